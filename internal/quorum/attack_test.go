@@ -57,6 +57,28 @@ func TestALiarsHintsCannotHideTheStewards(t *testing.T) {
 	}
 }
 
+// Former members go on showing the charter that unseated them, and they answer first.
+func TestFormerMembersCannotVouchForARoute(t *testing.T) {
+	net := prooftest.New(3, 4)
+	former, known, current := net.Seat(proof.Prefix{}), net.Seat(proof.Prefix{}), net.Seat(proof.Prefix{})
+	for _, shown := range []*prooftest.Cohort{former, known} {
+		client := quorum.NewClient(net.Verifier(), 8, func(proof.BlockID) []proof.Contact { return routeTo(former).Contacts() })
+		link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, _ wire.Message) (wire.Message, time.Duration) {
+			if former.Charter.Seat(to.ID) >= 0 {
+				return &wire.Located{Route: routeTo(shown)}, hop
+			}
+			return &wire.Located{Route: routeTo(current)}, 2 * hop
+		})
+		route, err := client.Refresh(link, proof.BlockID{}, routeTo(known))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if route.Charter.Term != current.Charter.Term {
+			t.Errorf("shown term %d, it settles for term %d", shown.Charter.Term, route.Charter.Term)
+		}
+	}
+}
+
 func TestACohortWhoseCharterHasExpiredCannotKeepAClient(t *testing.T) {
 	net := prooftest.New(3, 4)
 	retired := net.Seat(proof.Prefix{})

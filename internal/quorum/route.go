@@ -128,10 +128,10 @@ const (
 // so that they are off the path of any call that peers can serve.
 //
 // It stops at a route that has not expired: one newer than known, which may be
-// nil, or known itself once f+1 nodes have shown none newer.
+// nil, or known itself once f+1 nodes have vouched for it.
 func (c *Client) locate(link rpc.Link, block proof.BlockID, known *Route) (*Route, error) {
 	s := search{queue: c.guides(block, known), lastResort: c.stewards(block)}
-	request, best, shown := c.locateRequest(block), known, 0
+	request, best, vouched := c.locateRequest(block), known, 0
 	for waiting := 0; link.Err() == nil; {
 		// Keep two calls going, and add one whenever they are slow.
 		for more := max(2-waiting, 1); more > 0; more-- {
@@ -164,8 +164,10 @@ func (c *Client) locate(link rpc.Link, block proof.BlockID, known *Route) (*Rout
 			best = r
 		}
 		newer := known == nil || best.Charter.Term > known.Charter.Term
-		shown++
-		if (newer || shown > c.genesis.Faults()) && !c.expired(link, best) {
+		if c.vouches(a.From.ID, located.Route, best) {
+			vouched++
+		}
+		if (newer || vouched > c.genesis.Faults()) && !c.expired(link, best) {
 			break
 		}
 	}
@@ -173,6 +175,12 @@ func (c *Client) locate(link rpc.Link, block proof.BlockID, known *Route) (*Rout
 		return nil, fmt.Errorf("%w: none of %d nodes showed the way to the block's cohort", ErrRefused, len(s.asked))
 	}
 	return best, nil
+}
+
+// vouches reports whether a node that shows a route would know if r had a successor.
+// A former member would not: it goes on showing the charter that unseated it.
+func (c *Client) vouches(id proof.Key, shown *wire.Route, r *Route) bool {
+	return shown.Charter.Term == r.Charter.Term && (r.Charter.Seat(id) >= 0 || c.verifier.Council().Seat(id) >= 0)
 }
 
 func (c *Client) locateRequest(block proof.BlockID) *wire.Locate {
