@@ -54,13 +54,26 @@ Handlers run atomically, so races inside one peer are left to the race detector 
 | second | 1,008,000 | 5 | Our correction of the judge looked for holders after a wipe's power cut, not before. |
 | third | 882,000 | 0 | The same seeds, less 126,000 on machines that ran out of time. |
 | fourth, at `9025e04` | 1,000,000 | 0 | Seeds from 2,000,001, with [a stricter judge](mutations.md). |
-| fifth, at `f170117` | 1,000,000 | **2** | Seeds from 5,000,001, after two changes to the ledger. Both are open: see below. |
+| fifth, at `f170117` | 1,000,000 | **2** | Seeds from 5,000,001, after two changes to the ledger. See below. |
 
-**Two seeds fail, and neither has been traced.** Both fail at `9025e04` too. `lanternlab sim --seed S` replays them.
+Both failures of the fifth run were faults of ours. They replay at `77db251`, and pass with their fixes on top of that commit.
 
-- **5937647 loses a saved revision.** In a cohort of four, three disks are wiped at once, and the power is cut 3 s later. Our guess is that the fourth member held a copy that it had never synced or acknowledged.
-  If so, one honest holder was not enough, and the fault is ours.
-- **5986568:** a former member has not released a copy after 100 s without a fault.
+**5937647 lost a saved revision.** In a cohort of four, the member that had missed a write fetched it by repair at 22.1 s. Repair synced once for each page of revisions,
+and the page was waiting for another supplier's answer. At 23.5 s the other three disks were wiped, and at 26.8 s the power was cut, with the last copy still not on disk.
+No acknowledgement or receipt had rested on that copy, so no rule of ours was broken. But the peer had been showing it to others for 4.7 s, and one honest holder is meant to be enough.
+
+| option | why, or why not |
+|---|---|
+| Let the judge count only copies that are on disk | It would pass the seed, and lose the revision all the same. |
+| Sync every second in the background | That shortens the window, and does not close it. |
+| Have the store sync whenever a copy becomes whole | An acknowledgement would wait for two flushes. |
+| **Whoever completes a copy syncs before waiting for anything else** | A fetch still shares one flush among the answers that have already come. |
+
+Reading the code for that rule, we found five more places that broke it: a pulled proof that meets its pending bytes, an audit, an offer that fails half way, and bytes that come after their proof, in a vote or in a handover.
+The judge no longer waits for three wipes to show one up: it refuses any power cut that takes a whole copy. On the old code that gave 20 violations in 2,000 seeds, where the loss itself had taken two million.
+
+**In 5986568 a former holder kept a copy for two minutes,** offering it all the while to a term that had ended. A search for a route stopped once f + 1 nodes had shown none newer.
+But a former member shows for ever the charter that unseated it, and two such peers were always asked first. Now only a route's own members, and stewards, can vouch for it.
 
 Of the failures in the first two runs, none was a fault of the protocol. Each change to the judge was checked by someone else, who tightened the first: see [review.md](review.md). The order of audits changed after the third run.
 Each fuzz test ran for ten minutes and found nothing: the 24 that there were then, and all 27 beside the fourth run.

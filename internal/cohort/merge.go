@@ -168,7 +168,10 @@ func (h *handover) take(s *source, a rpc.Answer) error {
 		if err := p.CheckContent(content.Bytes); err != nil {
 			return err
 		}
-		return h.Store.AddPending(p, content.Bytes)
+		if err := h.Store.AddPending(p, content.Bytes); err != nil {
+			return err
+		}
+		return h.secure(p.Ref()) // its proof may have come meanwhile
 	}
 }
 

@@ -16,8 +16,11 @@ func (m *Member) vote(r *wire.Propose) (wire.Message, error) {
 	if refusal := m.notOpen(&p.Bid, ref.Block); refusal != nil {
 		return refusal, nil
 	}
-	if refusal, err := m.admit(r, ref); refusal != nil || err != nil {
-		return refusal, err
+	switch refusal, err := m.admit(r, ref); {
+	case err != nil:
+		return nil, err
+	case refusal != nil:
+		return refusal, m.secure(ref) // its proof may have come first
 	}
 	defer m.stripe(ref.Block).end(ref)
 	if m.Linger != nil && r.Reserved == nil {
@@ -31,6 +34,14 @@ func (m *Member) vote(r *wire.Propose) (wire.Message, error) {
 		return refusal, nil
 	}
 	return &wire.Vote{Signature: m.VotingKey.Sign(proof.VoteDigest(ref.Hash))}, nil
+}
+
+// secure syncs if a proposal's bytes make a whole copy, which may turn out to be the last.
+func (m *Member) secure(ref proof.Ref) error {
+	if e, _ := m.Store.Entry(ref); e.Held {
+		return m.Store.Sync()
+	}
+	return nil
 }
 
 // permit answers only in an open term, as vote does.

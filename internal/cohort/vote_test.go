@@ -40,3 +40,18 @@ func TestAProofWaitsForTheBytesThatItOvertook(t *testing.T) {
 		t.Fatalf("got %v, want an acknowledgement", reply)
 	}
 }
+
+func TestBytesThatComeAfterTheirProofSurviveAPowerCut(t *testing.T) {
+	net := prooftest.New(3, 4)
+	c, disk := net.Seat(proof.Prefix{}), storetest.NewDisk(proof.StoreID{})
+	m := firstMember(net, c, disk)
+	open(t, net, c, m)
+	bytes := []byte("maps")
+	p := c.Commit("atlas", 1, bytes)
+	m.Handle(proof.Key{}, &wire.Publish{Copy: wire.Copy{Proof: *p}})
+	m.Handle(proof.Key{}, &wire.Propose{Proposal: p.Proposal, Bytes: bytes})
+	disk.Crash()
+	if e, err := disk.Open().Entry(p.Proposal.Ref()); !e.Held {
+		t.Errorf("left with %+v; %v", e, err)
+	}
+}

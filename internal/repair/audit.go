@@ -253,7 +253,10 @@ func (r *Repairer) read(link rpc.Link, member proof.Contact, e store.Entry) erro
 
 // checkServed applies the one rule to what an audit brought, and so keeps anything new.
 func (r *Repairer) checkServed(member proof.Contact, c *wire.Copy) error {
-	_, err := r.Accept(&c.Proof, c.Bytes)
+	added, err := r.accept(&c.Proof, c.Bytes)
+	if added.GainedBytes {
+		_ = r.cfg.Store.Sync() // our own disk is no fault of the member's
+	}
 	if err != nil && r.Blame(member.ID, c.Proof.Proposal.Ref(), err) {
 		return fmt.Errorf("%w: %w", errWithheld, err)
 	}

@@ -145,9 +145,6 @@ func (r *Repairer) fetchPage(link *pacedLink, s *sweep, page []store.Entry) erro
 	}
 	h := r.newHaul(link, page, contacts)
 	err := cmp.Or(h.run(), link.Err())
-	if h.gained {
-		err = cmp.Or(err, r.cfg.Store.Sync())
-	}
 	s.copies = h.fewestCopies()
 	if err != nil || h.complete() {
 		return err

@@ -34,7 +34,7 @@ type haul struct {
 	suppliers []*supplier
 	sound     uint32 // bit i is set unless supplier i is shunned
 	batches   int
-	gained    bool
+	unsynced  bool // it has stored bytes since it last synced
 }
 
 type want struct {
@@ -68,22 +68,40 @@ func (r *Repairer) newHaul(link *pacedLink, page []store.Entry, contacts []proof
 }
 
 // run returns once every revision is here, or nobody is left to ask for the rest.
+// What it has fetched is durable by then.
 func (h *haul) run() error {
 	defer h.link.forget()
 	h.survey()
 	slices.SortStableFunc(h.queue, func(a, b *want) int { return cmp.Compare(a.copies, b.copies) })
 	for h.assign(); !h.complete() && h.link.Waiting() > 0; h.assign() {
-		a, ok := h.link.Next(h.link.Now().Add(forever))
-		if !ok {
-			break
+		until := h.link.Now()
+		if !h.unsynced { // or a slow supplier would keep the others' bytes off the disk
+			until = until.Add(forever)
 		}
-		if _, late := a.Request.(*wire.Survey); late {
+		var err error
+		if a, ok := h.link.Next(until); !ok {
+			err = cmp.Or(h.sync(), h.link.Err())
+		} else if _, late := a.Request.(*wire.Survey); late {
 			h.takeSurvey(a)
-		} else if err := h.takeBlocks(a); err != nil {
-			return err
+		} else {
+			err = h.takeBlocks(a)
+		}
+		if err != nil {
+			return errors.Join(err, h.sync())
 		}
 	}
-	return nil
+	return h.sync()
+}
+
+// sync makes what has been fetched durable. Waiting for the disk is not charged as work.
+func (h *haul) sync() error {
+	if !h.unsynced {
+		return nil
+	}
+	h.unsynced = false
+	h.link.settle()
+	defer h.link.resume()
+	return h.r.cfg.Store.Sync()
 }
 
 func (h *haul) complete() bool {
@@ -197,7 +215,7 @@ func (h *haul) takeBlocks(a rpc.Answer) error {
 		} else if err != nil && !gone(err) {
 			return fmt.Errorf("fetch %v: %w", w.Ref, err)
 		}
-		w.done, h.gained = true, true
+		w.done, h.unsynced = true, true
 		served++
 	}
 	if served < len(batch) {

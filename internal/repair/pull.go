@@ -370,15 +370,26 @@ func (p *Pull) takeProofs(e *errand, a rpc.Answer) error {
 	if len(m.Proofs) != len(e.items) {
 		return fmt.Errorf("%w: %d proofs for %d items", wire.ErrInvalid, len(m.Proofs), len(e.items))
 	}
-	for i, item := range e.items {
-		if m.Proofs[i].Proposal.Ref() != item.Ref {
-			return fmt.Errorf("%w: not the proof of %v", wire.ErrInvalid, item.Ref)
+	completed, err := p.accept(s, e.items, m.Proofs)
+	if completed {
+		return errors.Join(err, p.r.cfg.Store.Sync())
+	}
+	return err
+}
+
+// accept reports whether any of the proofs has completed a copy, its bytes being here already.
+func (p *Pull) accept(s *source, items []fingerprint.Item, proofs []proof.Proof) (completed bool, err error) {
+	for i, item := range items {
+		if proofs[i].Proposal.Ref() != item.Ref {
+			return completed, fmt.Errorf("%w: not the proof of %v", wire.ErrInvalid, item.Ref)
 		}
-		if _, err := p.r.Accept(&m.Proofs[i], nil); err != nil && !errors.Is(err, store.ErrPruned) {
+		added, err := p.r.accept(&proofs[i], nil)
+		if err != nil && !errors.Is(err, store.ErrPruned) {
 			p.r.Blame(s.ID, item.Ref, err)
-			return err
+			return completed, err
 		}
+		completed = completed || added.GainedBytes
 		s.delivered++
 	}
-	return nil
+	return completed, nil
 }

@@ -15,7 +15,8 @@
 //
 // A job returns how long to wait before its next round. Different jobs may run
 // at once, but no job alongside itself. All that they must not forget is in the
-// store, so a restart costs only time.
+// store, so a restart costs only time. Any copy may turn out to be the last, so
+// whoever completes one syncs it before waiting for anything else.
 package repair
 
 import (

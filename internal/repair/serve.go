@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -175,16 +176,21 @@ func (r *Repairer) custodyGiven(h wire.Holding, e store.Entry) wire.Custody {
 	return wire.Expects
 }
 
-// serveOffer stops at the first copy that fails, so a forger buys one check.
 func (r *Repairer) serveOffer(from proof.Key, m *wire.Offer) (*wire.Done, error) {
+	err := r.takeCopies(from, m)
+	return &wire.Done{}, cmp.Or(r.cfg.Store.Sync(), err)
+}
+
+// takeCopies stops at the first copy that fails, so a forger buys one check.
+func (r *Repairer) takeCopies(from proof.Key, m *wire.Offer) error {
 	claim := pace.Claim{Sender: from, Neighbour: r.Neighbour(from)}
 	for i := range m.Copies {
 		c := &m.Copies[i]
 		if _, seated := r.cfg.Seats.Standing(c.Proof.Proposal.Block()); !seated {
-			return nil, wire.ErrNotSeated
+			return wire.ErrNotSeated
 		}
 		if !r.cfg.Budget.Admit(r.cfg.Now(), claim) {
-			return nil, wire.ErrBusy
+			return wire.ErrBusy
 		}
 		r.progress.moved.Add(uint64(len(c.Bytes)))
 		added, err := r.accept(&c.Proof, c.Bytes)
@@ -196,11 +202,11 @@ func (r *Repairer) serveOffer(from proof.Key, m *wire.Offer) (*wire.Done, error)
 		}
 		r.cfg.Budget.Settle(r.cfg.Now(), claim, outcome)
 		if err != nil && !errors.Is(err, store.ErrPruned) {
-			return nil, err
+			return err
 		}
 		if added.New && added.Held {
 			r.progress.repaired(r.cfg.Now())
 		}
 	}
-	return &wire.Done{}, r.cfg.Store.Sync()
+	return nil
 }

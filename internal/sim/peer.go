@@ -110,11 +110,16 @@ func (p *peer) stop(clean bool) {
 	}
 	p.up = false
 	p.life++
-	id, mark := p.store.ID(), p.store.Mark()
+	id, mark, had := p.store.ID(), p.store.Mark(), p.entries()
 	p.disk.Tear(p.rand.IntN(600))
 	p.mount(p.disk, mark)
 	if p.store.ID() != id {
 		p.violate("%v took a power cut for a loss of records", p)
+	}
+	for _, e := range had {
+		if e.Held && !p.entry(e.Ref).Held {
+			p.violate("a power cut took %v's copy of %v", p, e.Revision)
+		}
 	}
 }
 
