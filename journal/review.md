@@ -178,8 +178,8 @@ These come from reading. None was tried.
 - **One bad member can keep caches from a hot block.** A fill that fails now bars it for that block, but it can still take their room with other blocks of its prefix. Readers are left with the members.
 - **A liar that is first to show a new charter** can give false addresses with it. That costs a slow or unconfirmed read, after which the client looks again.
 - **Junk datagrams with forged addresses** can use up a node's allowance for deriving keys, and its reserve for modest sites. Callers that it does not know then fall back to streams, after half a second.
-- **Readers share a peer's `--max-bandwidth` by who asks first.** A stranger who asks for all of it, at three capped members of a cohort, can keep others from a confirmed read.
-- **A stranger can take all eight places on a relay,** or all the circuits to a hidden peer, which is then out of reach. It can also have a hidden peer dial any address on its LAN, though only with libp2p's greeting.
+- **Readers share a peer's `--max-bandwidth` by who asks first.** A stranger who asks for all of it, at three capped members of a cohort, can keep others from a confirmed read. (It now takes [dozens of addresses](volunteers.md#whose-bandwidth).)
+- **A stranger can take all eight places on a relay,** or all the circuits to a hidden peer, which is then out of reach ([no longer](volunteers.md#whose-relay)). It can also have a hidden peer dial any address on its LAN, though only with libp2p's greeting.
 - **Pending proposals count toward no quota,** nor do empty blocks, so a registered writer can fill disks with writes that it never publishes.
 - **A folder can be far larger than its manifest says,** by naming one chunk or listing many times. `restore` writes it all.
 
@@ -197,7 +197,7 @@ A third reviewer, who wrote none of it, read every change to product code from 8
 | Signatures in lanes, with the assembly | No value straight from `gather` is subtracted, so no limb goes negative. Fuzzing found no difference from big numbers in 672,189 inputs, or from the library in 50,770. |
 | Caches only when replies pile up; initialisers unpacked | The first decides only who serves. The second changes no behaviour. |
 
-**Left, from reading:** the toll of a peer with `--max-bandwidth` is shared by all strangers, in every class. A flood of short requests at three such members of a cohort can make them busy for writers too.
+**Left, from reading:** the toll of a peer with `--max-bandwidth` is shared by all strangers, in every class. A flood of short requests at three such members of a cohort can make them busy for writers too. ([Fixed since](volunteers.md#whose-bandwidth).)
 
 Changes to tests since 9809491 that are not listed above. No built-in scenario changed, nor any rule of the lab's checker, and the simulator's judge only gained checks.
 

@@ -16,6 +16,26 @@ Neighbours and stewards may overdraw further than readers, or a crowd could make
 The first test of this had a leaving peer take 111 s to hand over 6 MB at 500 kB/s, and we blamed the new limit. It was older: in a cohort of one, reconcile never moved its turn on,
 so it spun, and the pacer charged repair for the spinning.
 
+## Whose bandwidth
+
+Two reviews noticed that the limit went to whoever asked first. One stranger who asked for all of it, at three capped members, stopped a cohort's writes and confirmed reads.
+
+| | why not |
+|---|---|
+| writes pay no toll | A writer also asks for a permit and for heads, readers gain nothing, and refused writes could pass the limit. |
+| favour senders whose writes have been useful | A new writer never gets the chance to be one. |
+| a fixed share for each address | A gateway alone with an idle peer would get a 64th of it. |
+| **an address that has lately had under a 64th may overdraw further than the rest** | Chosen. It is the way that neighbours were already favoured, with a rank between. |
+
+A datagram whose address could be forged has no share, or a forger would have every address's. So in a flood a cold reader loses half a second, and comes back on a stream.
+Sixty-four public addresses (calculated) can still use up the middle rank, and on a private network identities count as addresses. Neighbours and stewards get through even then.
+
+## Whose relay
+
+A relay has eight places, and 64 circuits to each, and one stranger could hold them all. A limit for each address would turn away a crowd behind one NAT from an empty relay, and a relay has no roster to check.
+So nobody is refused until it is full, and then the address that has most loses its oldest. In a tie a neighbour or a steward comes first. It now takes eight addresses to keep an unknown node off one relay, of the six that it tries,
+and 64 to keep unknown callers from a hidden peer (calculated).
+
 ## The dashboard
 
 `status` asks every peer, and pages through the whole roster from each steward. A dashboard on each of 40,000 peers doing that would be 1.6 billion calls a round (calculated).

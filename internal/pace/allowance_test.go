@@ -10,12 +10,12 @@ func TestAllowanceIsKeptAndACrowdOfReadersDoesNotShutOutNeighbours(t *testing.T)
 	a, now, sent := NewAllowance(limit), time.Unix(0, 0), 0
 	for tick := range 100 * seconds {
 		now = now.Add(10 * time.Millisecond)
-		a.Spend(now, 100)
-		if sent += 100; a.Ask(now, block, false) == 0 {
+		a.Spend(now, 100, Customer{})
+		if sent += 100; a.Ask(now, block, Customer{}) == 0 {
 			sent += block
 		}
 		if tick%6000 == 0 {
-			if sent += 5000; a.Ask(now, 5000, true) != 0 {
+			if sent += 5000; a.Ask(now, 5000, Customer{Neighbour: true}) != 0 {
 				t.Fatal("an audit was refused")
 			}
 		}

@@ -114,9 +114,10 @@ func Open(c Config) (_ *Peer, err error) {
 	network := transport.Config{
 		Identity: p.identity, Listen: c.Listen, Announce: c.Announce, Log: c.Log,
 		Relays: func() []proof.Contact { <-assembled; return p.acquaintances() },
+		Knows:  func(id proof.Key) bool { <-assembled; return p.knows(id) },
 	}
 	if c.MaxBytesPerSecond > 0 {
-		limited = newUplink(c.MaxBytesPerSecond, func(id proof.Key) bool { <-assembled; return p.knows(id) })
+		limited = newUplink(c.MaxBytesPerSecond, network.Knows)
 		network.Toll, network.RelayToll = limited.admit, limited.relay
 	}
 	if p.findings, err = findings.Open(home.FindingsPath(c.Dir)); err == nil {

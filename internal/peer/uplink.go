@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/pace"
+	"lanternpost.org/lanternpost/internal/recent"
 	"lanternpost.org/lanternpost/internal/rpc"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -12,6 +13,12 @@ import (
 // shortReplyBytes is the size up to which refusing a reply would save next to nothing.
 const shortReplyBytes = 512
 
+// maxSenders is as many as can be connected.
+const maxSenders = 4096
+
+// relayed is the customer for all that the peer carries for others.
+var relayed = pace.Customer{Account: proof.Key{0xff}}
+
 var overAllowance = &wire.Failure{Reason: wire.ErrBusy, Detail: "this peer has reached its limit on bandwidth"}
 
 // An uplink keeps a peer to its limit on bandwidth. Everything that the peer
@@ -19,17 +26,22 @@ var overAllowance = &wire.Failure{Reason: wire.ErrBusy, Detail: "this peer has r
 // which a cohort has other members. A peer without a limit has no uplink.
 //
 // Short replies give way only in a flood of requests, where even refusals would pass the limit.
+// Either way, those who have had least are the last to go without.
 type uplink struct {
 	allowance *pace.Allowance
 	chatter   *pace.Allowance // the part of it that short replies may take
 	known     func(proof.Key) bool
+	customers *recent.Map[proof.Key, pace.Customer] // as each sender was last admitted
 	handler   rpc.Handler
 	caller    rpc.Caller
 }
 
 // newUplink returns an uplink that favours the senders who are known.
 func newUplink(bytesPerSecond int64, known func(proof.Key) bool) *uplink {
-	return &uplink{allowance: pace.NewAllowance(bytesPerSecond), chatter: pace.NewAllowance(bytesPerSecond - bytesPerSecond/4), known: known}
+	return &uplink{
+		allowance: pace.NewAllowance(bytesPerSecond), chatter: pace.NewAllowance(bytesPerSecond - bytesPerSecond/4),
+		known: known, customers: recent.New[proof.Key, pace.Customer](maxSenders),
+	}
 }
 
 // headerBytes and withHeaders allow for the framing, encryption and packet headers around a payload.
@@ -40,14 +52,12 @@ func withHeaders(bytes int) int { return bytes + bytes/16 + headerBytes }
 func sizeOf(m wire.Message) int { return len(wire.Append(nil, m)) }
 
 // admit pays for the headers of a reply, or else says how long until it might.
-func (u *uplink) admit(from proof.Key) time.Duration {
-	now := time.Now()
-	wait := u.chatter.Ask(now, headerBytes, false)
-	if wait > 0 && u.known(from) {
-		wait = u.chatter.Ask(now, headerBytes, true)
-	}
+func (u *uplink) admit(from, account proof.Key) time.Duration {
+	now, c := time.Now(), pace.Customer{Account: account, Neighbour: u.known(from)}
+	wait := u.chatter.Ask(now, headerBytes, c)
 	if wait == 0 {
-		u.allowance.Spend(now, headerBytes)
+		u.allowance.Spend(now, headerBytes, c)
+		u.customers.Put(from, c)
 	}
 	return wait
 }
@@ -59,24 +69,25 @@ func (u *uplink) Handle(from proof.Key, request wire.Message) wire.Message {
 	}
 	unpaid := func(m wire.Message) int { return withHeaders(sizeOf(m)) - headerBytes }
 	now, size, class := time.Now(), unpaid(reply), wire.ClassOf(request)
+	c, _ := u.customers.Get(from)
 	if size > shortReplyBytes && (class == wire.Read || class == wire.Repair) {
-		if u.allowance.Ask(now, size, u.known(from)) == 0 {
+		if u.allowance.Ask(now, size, c) == 0 {
 			return reply
 		}
 		reply, size = overAllowance, unpaid(overAllowance)
 	}
-	u.allowance.Spend(now, size)
-	u.chatter.Spend(now, min(size, shortReplyBytes))
+	u.allowance.Spend(now, size, c)
+	u.chatter.Spend(now, min(size, shortReplyBytes), c)
 	return reply
 }
 
 // Go needs to refuse nothing: the only long requests are repair's, which the pacer holds back.
 func (u *uplink) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
-	u.allowance.Spend(time.Now(), withHeaders(sizeOf(request)))
+	u.allowance.Spend(time.Now(), withHeaders(sizeOf(request)), pace.Customer{})
 	u.caller.Go(to, request, timeout, done)
 }
 
 // relay returns how long bytes that the peer carries for others must wait, or zero if they may go.
 func (u *uplink) relay(bytes int) time.Duration {
-	return u.allowance.Ask(time.Now(), withHeaders(bytes), false)
+	return u.allowance.Ask(time.Now(), withHeaders(bytes), relayed)
 }

@@ -100,7 +100,7 @@ func (s *session) payFine() error {
 // The answer must then be "busy", or an auditor whose datagrams were dropped would take the node for a staller.
 func (s *session) payToll() (waited bool, err error) {
 	for s.node.toll != nil && err == nil {
-		d := s.node.toll(s.from)
+		d := s.node.toll(s.from, s.account)
 		if d == 0 {
 			break
 		}

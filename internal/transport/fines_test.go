@@ -98,7 +98,7 @@ func TestOneAcceptedWriteEndsTheTrial(t *testing.T) {
 func TestARequestThatWaitedForTheTollIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v, opens := newVictim(t, func() wire.Message { return new(wire.Done) }), time.Now().Add(time.Second)
-		v.toll = func(proof.Key) time.Duration { return max(time.Until(opens), 0) }
+		v.toll = func(_, _ proof.Key) time.Duration { return max(time.Until(opens), 0) }
 		v.offer(t, proof.Key{1}, bytes.Repeat(frameOf(t, 1, new(wire.Ack)), 2))
 		if sent := v.out[wire.Write].Load(); sent > 0 {
 			t.Errorf("%d bytes were sent before the toll was paid", sent)

@@ -51,9 +51,12 @@ type Config struct {
 	Relays func() []proof.Contact
 	// RelayToll, if set, paces what the node relays: see [p2p.Config].
 	RelayToll func(bytes int) time.Duration
+	// Knows, if set, picks the nodes for whom strangers must make way on the relay.
+	Knows func(proof.Key) bool
 	// Toll, if set, says how long a sender's request must wait even to be refused.
+	// Its account is that of its address, or zero if that could be forged.
 	// A datagram is dropped. A stream waits until Toll says zero, and is then told "busy".
-	Toll func(from proof.Key) time.Duration
+	Toll func(from, account proof.Key) time.Duration
 }
 
 // A Node makes calls and, once given a handler, answers them.
@@ -70,7 +73,7 @@ type Node struct {
 	bundlers  *recent.Map[laneKey, *bundler]
 	lastUsed  *recent.Map[laneKey, time.Time] // of lanes that were closed as idle
 	names     *names
-	toll      func(proof.Key) time.Duration
+	toll      func(from, account proof.Key) time.Duration
 	handler   atomic.Pointer[rpc.Handler]
 	budgets   [wire.Classes]*budget
 	dockets   [wire.Classes]*docket
@@ -129,7 +132,7 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 	c.MaxConnections = cmp.Or(c.MaxConnections, defaultMaxConnections)
 	host := p2p.Config{
 		Identity: c.Identity, Listen: c.Listen, MaxConnections: c.MaxConnections, Log: n.log,
-		Accept: n.accept, Bypassed: n.retireLanes, Relay: c.Relays != nil, RelayToll: c.RelayToll,
+		Accept: n.accept, Bypassed: n.retireLanes, Relay: c.Relays != nil, RelayToll: c.RelayToll, Knows: c.Knows,
 	}
 	if len(c.Announce) == 0 {
 		host.Relays = c.Relays

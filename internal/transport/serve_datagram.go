@@ -30,7 +30,7 @@ func (n *Node) listenForDatagrams(keys *datagram.Keyring) (all bool) {
 
 // answerDatagram admits or refuses a request, out of the same budgets as on a stream.
 func (n *Node) answerDatagram(c *datagram.Call) {
-	if n.toll != nil && n.toll(c.From) > 0 {
+	if !n.paysToll(c) {
 		c.Ignore()
 		return
 	}
@@ -57,6 +57,16 @@ func (n *Node) answerDatagram(c *datagram.Call) {
 			n.replyByDatagram(c, class, reply)
 		})
 	}
+}
+
+func (n *Node) paysToll(c *datagram.Call) bool {
+	switch {
+	case n.toll == nil:
+		return true
+	case c.Verified:
+		return n.toll(c.From, accountOf(c)) == 0
+	}
+	return n.toll(c.From, proof.Key{}) == 0
 }
 
 // accountOf charges a site only for calls that are known to come from it.

@@ -72,6 +72,8 @@ type Config struct {
 	Relay bool
 	// RelayToll, if set, says how long so many bytes must wait to be carried; after that it is asked again.
 	RelayToll func(bytes int) time.Duration
+	// Knows, if set, picks the nodes for whom strangers must make way on the relay.
+	Knows func(proof.Key) bool
 	// Relays, if set, lists nodes to ask whether this one can be reached, and to relay for it if not.
 	Relays func() []proof.Contact
 }

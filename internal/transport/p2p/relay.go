@@ -21,10 +21,11 @@ import (
 
 const (
 	// What one relay gives: to how many hidden nodes, how many circuits each, and how much on one.
-	maxReservations = 8
-	maxCircuits     = 64
-	circuitBytes    = 64 << 20
-	circuitLife     = 10 * time.Minute
+	maxPlaces    = 8
+	maxCircuits  = 64
+	circuitBytes = 64 << 20
+	circuitLife  = 10 * time.Minute
+	placeLife    = 3 * surveyInterval
 
 	relaysWanted  = 2
 	maxCandidates = 6 // asked in one survey
@@ -49,11 +50,12 @@ func (h *Host) addRelaying(up transport.Upgrader) error {
 		if h.config.RelayToll != nil {
 			carrier = tollHost{h.libp2p, h}
 		}
-		service, err := relay.New(carrier, relay.WithResources(relay.Resources{
+		// The usher keeps the limits. The library's have room for those whom it has yet to see leave.
+		service, err := relay.New(carrier, relay.WithACL(&usher{Host: h}), relay.WithResources(relay.Resources{
 			Limit:           &relay.RelayLimit{Duration: circuitLife, Data: circuitBytes},
-			ReservationTTL:  3 * surveyInterval,
-			MaxReservations: maxReservations, MaxReservationsPerIP: maxReservations, MaxReservationsPerASN: maxReservations,
-			MaxCircuits: maxCircuits, BufferSize: 16 << 10,
+			ReservationTTL:  placeLife,
+			MaxReservations: 2 * maxPlaces, MaxReservationsPerIP: 2 * maxPlaces, MaxReservationsPerASN: 2 * maxPlaces,
+			MaxCircuits: 2 * maxCircuits, BufferSize: 16 << 10,
 		}))
 		if err != nil {
 			return err
