@@ -41,10 +41,17 @@ The store does not know sizes by prefix, and keeping them would have cost every 
 
 An order to prune is a revision that repeats the newest content, so a quota would have refused the one write that frees it. Exempting such orders would let an owner mark every write as one. It passes if it drops as much as it adds.
 
+## Votes that are never published
+
+A member keeps what it has voted for, since the writer may hold a proof. At first only proven revisions were weighed, so a writer who never published paid nothing.
+Dropping old proposals would lose a revision that somebody has read. So they are counted: all of them by the member that holds them, and in the census those that no proof has superseded.
+The superseded are an honest writer's retries, and expire in ten minutes.
+
 ## What is left
 
 - A collection overshoots by what it can write before it is counted.
 - A writer who grinds names into the cohorts that are trimmed can store about 33 quotas at 40,000 peers, and one at under 64 cohorts (calculated).
+- A proposal that is sent to fewer than t members escapes the census, until a handover spreads it. Each of them still stops at one quota.
 - Proofs weigh nothing, so empty revisions are free.
 - A half-voted write at the edge can hold up a prune of that block, since a conditional write must finish it first. Deleting the block gets past it.
-- Folders count, but there is no command that frees their chunks.
+- Folders count, but [nothing frees their chunks](archive.md#why-chunks-are-never-freed).

@@ -35,7 +35,7 @@ func Check(s *store.Store, bid *proof.Bid, change *proof.Change, quota int64, sp
 			return err
 		}
 	}
-	return fmt.Errorf("%w: its %s, old revisions included, leave no room for this; to free some, delete a block and then prune it",
+	return fmt.Errorf("%w: its %s, old revisions and unfinished writes included, leave no room for this; to free some, delete a block and then prune it",
 		wire.ErrQuota, humanize.Bytes(uint64(quota)))
 }
 
@@ -46,10 +46,11 @@ type Scales struct {
 
 type weighing struct {
 	of      fingerprint.Summary
-	weights map[proof.Key]int64
+	proven  map[proof.Key]int64
+	weights map[proof.Key]int64 // with pending proposals, which a writer need never publish
 }
 
-// Update weighs those seats that have changed since it was last called.
+// Update weighs the seats. It reads the revisions only of those that have changed since it was last called.
 func (sc *Scales) Update(s *store.Store, seats []*wire.Route) error {
 	next := make(map[proof.Prefix]weighing)
 	for _, route := range seats {
@@ -58,10 +59,16 @@ func (sc *Scales) Update(s *store.Store, seats []*wire.Route) error {
 		w := sc.last(prefix)
 		if err == nil && (w.weights == nil || w.of != summary) {
 			w.of = summary
-			w.weights, err = s.Weigh(prefix)
+			w.proven, err = s.Weigh(prefix)
+		}
+		if err == nil {
+			w.weights, err = s.WeighPending(prefix)
 		}
 		if err != nil {
 			return fmt.Errorf("weigh %v: %w", prefix, err)
+		}
+		for collection, bytes := range w.proven {
+			w.weights[collection] += bytes
 		}
 		next[prefix] = w
 	}

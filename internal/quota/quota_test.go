@@ -3,6 +3,7 @@ package quota
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -94,4 +95,41 @@ func TestSpentCollectionTakesOnlyWhatMakesRoom(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+}
+
+func TestVotesThatAreNeverPublishedCountAndPublishedOnesCountOnce(t *testing.T) {
+	const blocks, size = 150, 10
+	net := prooftest.New(5, 7)
+	cohort, s := net.Seat(proof.Prefix{}), storetest.NewDisk(proof.StoreID{1}).Open()
+	var scales Scales
+	var proofs []*proof.Proof
+	weighs := func(want int64) {
+		t.Helper()
+		if err := scales.Update(s, []*wire.Route{{Charter: cohort.Charter}}); err != nil {
+			t.Fatal(err)
+		}
+		if got := scales.last(proof.Prefix{}).weights[net.Owner.Key()]; got != want || s.CollectionBytes(net.Owner.Key()) != want {
+			t.Fatalf("the seat weighs %d and the collection %d, want %d", got, s.CollectionBytes(net.Owner.Key()), want)
+		}
+	}
+	weighs(0)
+	for i := range blocks {
+		proofs = append(proofs, cohort.Commit(fmt.Sprint(i), 1, make([]byte, size)))
+		if err := s.AddPending(&proofs[i].Proposal, make([]byte, size)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	weighs(blocks * size)
+	if err := Check(s, &proofs[0].Proposal.Bid, &proof.Change{Size: 1}, blocks*size, false); !errors.Is(err, wire.ErrQuota) {
+		t.Fatalf("one more vote: %v", err)
+	}
+
+	v, err := net.Verifier().Verify(proofs[0], net.Now)
+	if err == nil {
+		_, err = s.AddProof(v, nil)
+	}
+	if err := errors.Join(err, s.Remove(proofs[1].Proposal.Ref())); err != nil {
+		t.Fatal(err)
+	}
+	weighs((blocks - 1) * size)
 }

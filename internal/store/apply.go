@@ -81,6 +81,7 @@ func (s *Store) setPending(h *head, ref proof.Ref, old, next row) {
 	added := s.putRow(pendingShelf, ref, old, next)
 	h.pendings += added
 	s.state.usage.Pendings += added
+	tally(s.state.usage.Collections, h.collection, int64(next.size)-int64(old.size))
 	higher := cmp.Or(ref.Revision.Compare(h.pending.Revision), ref.Hash.Compare(h.pending.Hash)) > 0
 	switch {
 	case added < 0 && ref == h.pending:

@@ -146,6 +146,13 @@ func (m *model) compare(r *rig, commits, stamped []commit) {
 	for _, e := range all {
 		items, size = append(items, fingerprint.Item{Ref: e.Ref, Unanchored: e.Unanchored}), size+int64(e.Size)
 	}
+	sizes := make(map[proof.Ref]uint32)
+	for _, c := range commits {
+		sizes[c.Ref()] = c.proposal().Size
+	}
+	for ref := range m.pending {
+		size += int64(sizes[ref])
+	}
 	slices.SortFunc(items, fingerprint.Compare)
 	equal(r.t, "the summary", must(r.Summary(proof.Prefix{})), fingerprint.Of(proof.Prefix{}, items))
 	equal(r.t, "the collection's size", r.CollectionBytes(commits[0].proposal().Collection), size)

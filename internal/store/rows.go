@@ -95,7 +95,7 @@ type state struct {
 
 // indexVersion changes with the form of any key or value. An index of another
 // version is rebuilt.
-const indexVersion = 3
+const indexVersion = 4
 
 const maxCollections = 1 << 24
 

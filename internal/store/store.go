@@ -109,7 +109,7 @@ type Usage struct {
 	Unstamped int64
 	Pendings  int64
 
-	Collections map[proof.Key]int64 // the total size of each one's revisions
+	Collections map[proof.Key]int64 // the total size of each one's revisions and pending proposals
 }
 
 // A Store is safe for concurrent use. A change is visible at once, and durable

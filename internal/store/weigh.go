@@ -5,24 +5,43 @@ import "lanternpost.org/lanternpost/proof"
 // Weigh returns the total size of each collection's revisions under a prefix.
 // It reads them all, a page at a time, so that others can use the store meanwhile.
 func (s *Store) Weigh(prefix proof.Prefix) (map[proof.Key]int64, error) {
-	const page = 256
+	return s.weigh(revisionShelf, prefix)
+}
+
+// WeighPending is Weigh for pending proposals, but for those that are superseded and will soon expire.
+func (s *Store) WeighPending(prefix proof.Prefix) (map[proof.Key]int64, error) {
+	return s.weigh(pendingShelf, prefix)
+}
+
+func (s *Store) weigh(sh shelf, prefix proof.Prefix) (map[proof.Key]int64, error) {
+	const page = 64
+	type item struct {
+		ref        proof.Ref
+		collection proof.Key
+		size       uint32
+	}
 	weights := make(map[proof.Key]int64)
-	var after proof.Ref
-	for {
-		entries, err := s.Scan(prefix, after, page)
-		if err != nil || len(entries) == 0 {
+	for keys := sh.within(prefix); ; {
+		items, err := view(s, func() (items []item, _ error) {
+			for ref, r := range s.rows(keys) {
+				var h head
+				s.decode(s.index.Get(headShelf.key(ref.Block[:])), &h) // past the cache, which is for readers
+				if sh == pendingShelf && !ref.Revision.After(h.newest.Revision) {
+					r.size = 0
+				}
+				items = append(items, item{ref, h.collection, r.size})
+				if len(items) == page {
+					break
+				}
+			}
+			return items, nil
+		})
+		for _, it := range items {
+			tally(weights, it.collection, int64(it.size))
+		}
+		if len(items) < page {
 			return weights, err
 		}
-		for _, e := range entries {
-			h, err := view(s, func() (h head, _ error) {
-				s.decode(s.index.Get(headShelf.key(e.Block[:])), &h) // past the cache, which is for readers
-				return h, nil
-			})
-			if err != nil {
-				return nil, err
-			}
-			tally(weights, h.collection, int64(e.Size))
-			after = e.Ref
-		}
+		keys = from(keys, successor(sh.refKey(items[page-1].ref)))
 	}
 }
