@@ -94,6 +94,19 @@ to get there, since every block begins again at the shortest timeout (one run ea
 We took the second, and a steward now warns when no block is being agreed. It is still slow, because
 CometBFT syncs many times for each block, so stewards want good disks. Leases need no blocks.
 
+## A version for the rules
+
+Two builds that seat differently would find out only at the first block on which they disagree, perhaps months after an upgrade. Then the minority halts, or with two against two the ledger does.
+
+| where to put a version | why not |
+|---|---|
+| in what stewards say when they meet | All four could be upgraded together, and would replay their old blocks by the new rules. |
+| in CometBFT's chain id | It has the same flaw, and the refusal looks like a network fault. |
+| in the genesis's own `version` | Every reader and peer would have to upgrade for a change that is nothing to them. |
+| **in a field of the genesis that only stewards look at** | Chosen. It is in the network's id, so they cannot differ on it, and the refusal comes before anything is opened. |
+
+A later program must keep the old rules to serve an old network, or bring a transaction that switches at an agreed block. Neither is needed yet.
+
 ## Full size
 
 `FullSize`: 40,000 peers call the handlers directly, so no handshake or encryption is counted.

@@ -180,7 +180,7 @@ These come from reading. None was tried.
 - **Junk datagrams with forged addresses** can use up a node's allowance for deriving keys, and its reserve for modest sites. Callers that it does not know then fall back to streams, after half a second.
 - **Readers share a peer's `--max-bandwidth` by who asks first.** A stranger who asks for all of it, at three capped members of a cohort, can keep others from a confirmed read. (It now takes [dozens of addresses](volunteers.md#whose-bandwidth).)
 - **A stranger can take all eight places on a relay,** or all the circuits to a hidden peer, which is then out of reach ([no longer](volunteers.md#whose-relay)). It can also have a hidden peer dial any address on its LAN, though only with libp2p's greeting.
-- **Pending proposals count toward no quota,** nor do empty blocks, so a registered writer can fill disks with writes that it never publishes.
+- **Empty blocks count toward no quota.** Nor did pending proposals, so that a writer could fill disks with writes that it never published; [now they do](quota.md#votes-that-are-never-published).
 - **A folder can be far larger than its manifest says,** by naming one chunk or listing many times. `restore` writes it all.
 
 ## A third review
@@ -215,4 +215,4 @@ Changes to tests since 9809491 that are not listed above. No built-in scenario c
 ## The last three changes
 
 Someone who wrote none of them read f5fa075, f7da9c5 and f170117, and found no way to lose data, answer wrongly or issue terms without end. Two things were left.
-The ledger's rules have no version, so stewards of different builds could diverge. And the extra wait for a crowd of silent peers, under 200 s, does not shrink with short timings.
+The ledger's rules have no version, so stewards of different builds could diverge ([they have one now](ledger.md#a-version-for-the-rules)). And the extra wait for a crowd of silent peers, under 200 s, does not shrink with short timings.

@@ -34,6 +34,8 @@ type Genesis struct {
 	FoundingPeers int    `json:"founding_peers"` // how many must join before the first charters
 	SeatsPerPeer  int    `json:"seats_per_peer"` // prefixes split to keep the mean near this
 	Timing        Timing `json:"timing"`
+	// Rules is the version of the ledger's rules, which concerns only stewards. Zero means the first.
+	Rules int `json:"rules,omitempty"`
 
 	Inviters    []Key        `json:"inviters"` // who may invite peers and collections
 	Stewards    Council      `json:"stewards"`
@@ -56,6 +58,9 @@ func (g *Genesis) Code(c *codec.Coder) {
 	codec.List(c, &g.Inviters, maxInviters)
 	keys := g.Stewards.keys()
 	keys.Code(c)
+	if g.Rules != 0 {
+		codec.Uint(c, &g.Rules)
+	}
 }
 
 // Seal completes a new genesis by giving it its version and network id.

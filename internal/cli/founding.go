@@ -9,6 +9,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/durable"
 	"lanternpost.org/lanternpost/internal/home"
+	"lanternpost.org/lanternpost/internal/ledger"
 	"lanternpost.org/lanternpost/internal/ledger/record"
 	"lanternpost.org/lanternpost/internal/transport"
 	"lanternpost.org/lanternpost/proof"
@@ -82,7 +83,7 @@ func (cmd *genesisCommand) genesis() (*proof.Genesis, error) {
 	g := &proof.Genesis{
 		Name: cmd.Name, Created: proof.At(time.Now()), Inviters: cmd.Inviters, Timing: proof.PublicTiming(),
 		CohortSize: cmd.CohortSize, Threshold: cmd.Threshold, SeatsPerPeer: cmd.SeatsPerPeer,
-		FoundingPeers: cmp.Or(cmd.FoundingPeers, cmd.CohortSize),
+		FoundingPeers: cmp.Or(cmd.FoundingPeers, cmd.CohortSize), Rules: ledger.Rules,
 	}
 	var err error
 	if g.Stewards, err = cmd.council(); err != nil {

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/home"
+	"lanternpost.org/lanternpost/internal/ledger"
 	"lanternpost.org/lanternpost/internal/ports"
 	"lanternpost.org/lanternpost/internal/transport"
 	"lanternpost.org/lanternpost/proof"
@@ -154,7 +155,7 @@ func (n *Network) found(plan Plan) error {
 	n.Genesis = &proof.Genesis{
 		Name: "local", Created: proof.At(time.Now()), Inviters: []proof.Key{n.Owner.Key()},
 		CohortSize: plan.CohortSize, Threshold: plan.Threshold, FoundingPeers: plan.Peers,
-		SeatsPerPeer: plan.SeatsPerPeer, Timing: plan.Timing,
+		SeatsPerPeer: plan.SeatsPerPeer, Timing: plan.Timing, Rules: ledger.Rules,
 	}
 	for i := range plan.Stewards + plan.Peers {
 		role := Peer

@@ -2,6 +2,7 @@ package steward
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/ledger"
 	"lanternpost.org/lanternpost/internal/steward/audit"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -119,5 +121,20 @@ func TestConvictionsAreSpacedByTheSizeOfTheNetwork(t *testing.T) {
 		if wait := desk.book(now.Add(time.Minute), peers); wait != 0 {
 			t.Errorf("among %d peers, a lone conviction waits %v", peers, wait)
 		}
+	}
+}
+
+func TestAStewardRefusesANetworkWithOtherRulesAndTouchesNothing(t *testing.T) {
+	g, dir := prooftest.New(5, 7).Genesis, t.TempDir()
+	g.Rules = ledger.Rules + 1
+	if _, err := proof.ParseGenesis(g.File()); !errors.Is(err, proof.ErrGenesis) {
+		t.Errorf("the rules can be changed within one network: %v", err)
+	}
+	if err := g.Seal(); err != nil {
+		t.Fatalf("a reader would be refused too: %v", err)
+	}
+	err := Run(t.Context(), Config{Dir: dir, Genesis: g})
+	if files, _ := os.ReadDir(dir); !errors.Is(err, proof.ErrGenesis) || len(files) > 0 {
+		t.Errorf("got %v, and the files %v", err, files)
 	}
 }

@@ -93,6 +93,9 @@ type steward struct {
 
 // Run serves as a steward until ctx is done, when it returns nil.
 func Run(ctx context.Context, c Config) error {
+	if err := ledger.CheckRules(c.Genesis); err != nil {
+		return err
+	}
 	c.fillDefaults()
 	identity, err := home.Identity(c.Dir)
 	if err != nil {

@@ -25,6 +25,7 @@ import (
 	"lanternpost.org/lanternpost/internal/lab/fleet"
 	"lanternpost.org/lanternpost/internal/lab/node"
 	"lanternpost.org/lanternpost/internal/lab/weather"
+	"lanternpost.org/lanternpost/internal/ledger"
 	"lanternpost.org/lanternpost/internal/ledger/record"
 	"lanternpost.org/lanternpost/internal/localnet"
 	"lanternpost.org/lanternpost/internal/ports"
@@ -147,7 +148,7 @@ func (b *Bed) found() (err error) {
 	b.Genesis = &proof.Genesis{
 		Name: "lab", Created: proof.At(cmp.Or(c.Created, time.Now())), Inviters: []proof.Key{b.Owner.Key()},
 		CohortSize: c.CohortSize, Threshold: c.Threshold, FoundingPeers: c.Peers,
-		SeatsPerPeer: c.SeatsPerPeer, Timing: c.Timing,
+		SeatsPerPeer: c.SeatsPerPeer, Timing: c.Timing, Rules: ledger.Rules,
 	}
 	if err := localnet.Seal(b.Genesis, founders); err != nil {
 		return err
