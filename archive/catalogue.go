@@ -42,6 +42,13 @@ func (a *Archive) Folders(ctx context.Context) ([]*Folder, error) {
 	return slices.DeleteFunc(folders, func(f *Folder) bool { return f == nil }), nil
 }
 
+// Added reports whether a folder was ever added under name. If so, its chunks
+// outlast any deletion or pruning of that block, since other folders may share them.
+func (a *Archive) Added(ctx context.Context, name string) (bool, error) {
+	names, _, err := a.catalogue(ctx)
+	return slices.Contains(names, name), err
+}
+
 // catalogue returns the sorted names, and the condition under which to replace them.
 func (a *Archive) catalogue(ctx context.Context) ([]string, client.PutOptions, error) {
 	block, err := a.get(ctx, catalogueName, client.GetOptions{})

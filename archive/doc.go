@@ -5,6 +5,7 @@
 // which are blocks named for the hash of their bytes. So a chunk is stored once
 // however many files and versions hold it, an interrupted upload has nothing to
 // remember, and the proof of a manifest vouches for every byte below it.
+// Chunks are never freed.
 //
 // # Format
 //

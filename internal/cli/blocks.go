@@ -162,6 +162,7 @@ func (cmd *deleteCommand) Run(ctx context.Context, g *globals) error {
 		if err := cmd.export(b); err != nil {
 			return err
 		}
+		warnOfChunks(ctx, g, c, cmd.Name)
 		return g.print(resultOf(b), "deleted at revision %v", b.Revision)
 	})
 }
@@ -189,12 +190,14 @@ func (cmd *pruneCommand) Run(ctx context.Context, g *globals) error {
 			return fmt.Errorf("revision %v of %q: %w", cmd.KeepFrom, cmd.Name, client.ErrNoRevision)
 		}
 		if cmd.DryRun {
+			warnOfChunks(ctx, g, c, cmd.Name)
 			return g.printHistory(history[kept:])
 		}
 		b, err := c.Prune(ctx, cmd.Name, cmd.KeepFrom.Revision)
 		if err != nil {
 			return err
 		}
+		warnOfChunks(ctx, g, c, cmd.Name)
 		pruned := len(history) - kept
 		return g.print(struct {
 			revisionResult

@@ -36,6 +36,13 @@ func (g *globals) withArchive(f func(*archive.Archive) error) error {
 	return g.connect(func(c *client.Client) error { return f(archive.New(c, g.Timeout)) })
 }
 
+// warnOfChunks says what deleting or pruning a folder leaves behind.
+func warnOfChunks(ctx context.Context, g *globals, c *client.Client, name string) {
+	if added, _ := archive.New(c, g.Timeout).Added(ctx, name); added {
+		warn("%q is a folder, and only its manifests can be dropped: the files' bytes stay on the network, readable and counted in the quota, because other folders may share them", name)
+	}
+}
+
 type versionFlag struct {
 	Revision revision `placeholder:"R" help:"Use this revision of the folder instead of the newest; \"log\" lists them."`
 }
