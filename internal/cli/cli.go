@@ -13,6 +13,8 @@ import (
 	"os/signal"
 	"reflect"
 	"runtime/debug"
+	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -30,8 +32,8 @@ type grammar struct {
 	globals
 	Version kong.VersionFlag `help:"Show the version."`
 
-	Demo demoCommand `cmd:"" group:"Try it" help:"Store a file, destroy six of its seven copies, and watch it come back."`
-	Up   upCommand   `cmd:"" group:"Try it" help:"Run a whole network on this machine."`
+	Demo demoCommand `cmd:"" group:"Try it" ignores:"home,genesis,collection" help:"Store a file, destroy six of its seven copies, and watch it come back."`
+	Up   upCommand   `cmd:"" group:"Try it" ignores:"home,collection" help:"Run a whole network on this machine."`
 
 	Put    putCommand    `cmd:"" group:"Blocks" help:"Save a block of up to 1 MiB."`
 	Get    getCommand    `cmd:"" group:"Blocks" help:"Read a block."`
@@ -46,27 +48,27 @@ type grammar struct {
 	Receipt receiptCommand `cmd:"" group:"Files and folders" help:"Export a folder's receipt, for verify."`
 
 	Where    whereCommand    `cmd:"" group:"Health" help:"Show who holds a block, and why any seat does not."`
-	Findings findingsCommand `cmd:"" group:"Health" help:"List what has gone wrong, across the network."`
-	Status   statusCommand   `cmd:"" group:"Health" help:"Show the epoch, the peers, and the repair that is left."`
+	Findings findingsCommand `cmd:"" group:"Health" ignores:"collection" help:"List what has gone wrong, across the network."`
+	Status   statusCommand   `cmd:"" group:"Health" ignores:"collection" help:"Show the epoch, the peers, and the repair that is left."`
 
 	Register registerCommand `cmd:"" group:"Collections" help:"Register this home's collection, by invitation."`
 	Grant    grantCommand    `cmd:"" group:"Collections" help:"Let another key write to this home's collection."`
 	Accept   acceptCommand   `cmd:"" group:"Collections" help:"Keep a grant, to write to its collection with --collection."`
 	Revoke   revokeCommand   `cmd:"" group:"Collections" help:"Stop a writer. What it has written stays."`
 
-	Key      keyCommand      `cmd:"" group:"Forming a network" help:"Show a home's id, making its key if it has none."`
-	Found    genesisCommand  `cmd:"" group:"Forming a network" name:"genesis" help:"Write the genesis file of a new network."`
-	Invite   inviteCommand   `cmd:"" group:"Forming a network" help:"Make an invitation."`
-	Join     joinCommand     `cmd:"" group:"Forming a network" help:"Join a network by invitation, and run as its peer."`
-	Leave    leaveCommand    `cmd:"" group:"Forming a network" help:"Have a running peer hand its data over and stop."`
-	Stewards stewardsCommand `cmd:"" group:"Forming a network" help:"List the stewards who serve now."`
-	Nominate nominateCommand `cmd:"" group:"Forming a network" help:"As a steward, vote for another set of stewards."`
+	Key      keyCommand      `cmd:"" group:"Forming a network" ignores:"collection" help:"Show a home's id, making its key if it has none."`
+	Found    genesisCommand  `cmd:"" group:"Forming a network" ignores:"genesis,collection" name:"genesis" help:"Write the genesis file of a new network."`
+	Invite   inviteCommand   `cmd:"" group:"Forming a network" ignores:"collection" help:"Make an invitation."`
+	Join     joinCommand     `cmd:"" group:"Forming a network" ignores:"collection" help:"Join a network by invitation, and run as its peer."`
+	Leave    leaveCommand    `cmd:"" group:"Forming a network" ignores:"genesis,collection" help:"Have a running peer hand its data over and stop."`
+	Stewards stewardsCommand `cmd:"" group:"Forming a network" ignores:"collection" help:"List the stewards who serve now."`
+	Nominate nominateCommand `cmd:"" group:"Forming a network" ignores:"collection" help:"As a steward, vote for another set of stewards."`
 
-	Peer    peerCommand    `cmd:"" group:"Daemons" help:"Hold blocks."`
-	Steward stewardCommand `cmd:"" group:"Daemons" help:"Keep the ledger of membership."`
+	Peer    peerCommand    `cmd:"" group:"Daemons" ignores:"collection" help:"Hold blocks."`
+	Steward stewardCommand `cmd:"" group:"Daemons" ignores:"collection" help:"Keep the ledger of membership."`
 	Gateway gatewayCommand `cmd:"" group:"Daemons" help:"Serve blocks and folders over HTTP."`
 
-	Completion completionCommand `cmd:"" group:"Shell" help:"Print a script that completes commands and flags."`
+	Completion completionCommand `cmd:"" group:"Shell" ignores:"home,genesis,collection" help:"Print a script that completes commands and flags."`
 	Complete   completeCommand   `cmd:"" hidden:""`
 }
 
@@ -91,11 +93,31 @@ func Main() int {
 		warn("%v; try --help", err)
 		return exitUsage
 	}
+	for _, flag := range ignored(command) {
+		warn("--%s has no effect on this command", flag)
+	}
 	if err := command.Run(&g.globals); err != nil {
 		warn("%v", err)
 		return exitCode(err)
 	}
 	return 0
+}
+
+// ignored returns the global flags that were typed, and that the command's "ignores" tag
+// lists. They are no error, since a script may give the same ones to every command.
+func ignored(command *kong.Context) (flags []string) {
+	var listed []string
+	for _, step := range command.Path {
+		if step.Command != nil {
+			listed = append(listed, strings.Split(step.Command.Tag.Get("ignores"), ",")...)
+		}
+	}
+	for _, step := range command.Path {
+		if step.Flag != nil && slices.Contains(listed, step.Flag.Name) {
+			flags = append(flags, step.Flag.Name)
+		}
+	}
+	return flags
 }
 
 // interruptible returns the context of a command, which ends at SIGINT or SIGTERM.

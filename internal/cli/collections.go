@@ -81,6 +81,9 @@ func (cmd *acceptCommand) Run(g *globals) error {
 	if !grant.IsFrom(genesis.Network, collection) {
 		return badInput("the grant is damaged, or is for another key or network")
 	}
+	if g.Collection != nil && *g.Collection != collection {
+		return badInput("the grant is for the collection %v", collection)
+	}
 	if err := home.SetGrant(dir, collection, grant); err != nil {
 		return err
 	}

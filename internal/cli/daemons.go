@@ -114,13 +114,17 @@ func (cmd *gatewayCommand) Run(ctx context.Context, g *globals) error {
 		return err
 	}
 	defer c.Close()
+	shown := c
+	if g.Collection != nil {
+		shown = c.In(*g.Collection)
+	}
 	l, url, err := listenHTTP(cmd.Listen)
 	if err != nil {
 		return err
 	}
 	log := g.logger(slog.LevelInfo)
-	log.Info("serving", "url", url, "collection", c.Collection(), "token_file", home.TokenPath(dir))
-	return serveGateway(ctx, l, c, dir, g.Timeout, log)
+	log.Info("serving", "url", url, "collection", shown.Collection(), "token_file", home.TokenPath(dir))
+	return serveGateway(ctx, l, c, shown, dir, g.Timeout, log)
 }
 
 func (cmd *gatewayCommand) openClient(dir string) (*client.Client, error) {
@@ -143,14 +147,15 @@ func listenHTTP(addr string) (net.Listener, string, error) {
 	return l, "http://" + at.String(), nil
 }
 
-func serveGateway(ctx context.Context, l net.Listener, c *client.Client, dir string, timeout time.Duration, log *slog.Logger) error {
+// serveGateway writes as c. Its dashboard looks in the collection of shown, unless it is asked for another.
+func serveGateway(ctx context.Context, l net.Listener, c, shown *client.Client, dir string, timeout time.Duration, log *slog.Logger) error {
 	token, err := home.GatewayToken(dir)
 	if err != nil {
 		return err
 	}
 	return gateway.Serve(ctx, l, gateway.New(gateway.Config{
 		Client:    func(collection proof.Key) (*client.Client, error) { return visit(c, dir, collection) },
-		Dashboard: dashboard.New(ctx, dashboard.Config{Client: c, Timeout: timeout}),
+		Dashboard: dashboard.New(ctx, dashboard.Config{Client: shown, Timeout: timeout}),
 		Token:     token, Timeout: timeout, Metrics: newRegistry(), Log: log,
 	}))
 }
