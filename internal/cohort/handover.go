@@ -21,6 +21,8 @@ var (
 const (
 	callTimeout = 3 * time.Second
 	retryPause  = 250 * time.Millisecond
+	// farBehind is more revisions than members differ by on account of writes in flight.
+	farBehind = 128
 )
 
 // close ends an old term here, on the evidence of a newer charter.
@@ -40,7 +42,7 @@ func (m *Member) close(r *wire.Close) (wire.Message, error) {
 	if news && m.Superseded != nil {
 		m.Superseded()
 	}
-	return m.closed(old.Members[seat]), nil
+	return m.closed(old.Members[seat], next.Prefix), nil
 }
 
 // confirmClosed answers for a term that was closed when we learned of the new one.
@@ -51,16 +53,22 @@ func (m *Member) confirmClosed(r *wire.AskClosed) (wire.Message, error) {
 	if !known {
 		return nil, wire.ErrMissing
 	}
-	return m.closed(r.Seat), nil
+	return m.closed(r.Seat, r.Prefix), nil
 }
 
-func (m *Member) closed(seat proof.Member) *wire.Closed {
+func (m *Member) closed(seat proof.Member, prefix proof.Prefix) *wire.Closed {
 	clean := seat.VotingKey == m.VotingKey.Key()
 	if !clean {
 		note, _ := m.Store.Note(stopNote(seat.VotingKey))
 		clean = len(note) > 0
 	}
-	return &wire.Closed{Clean: clean, Store: m.Store.ID()}
+	return &wire.Closed{Clean: clean, Store: m.Store.ID(), Revisions: m.count(prefix)}
+}
+
+// count returns the number of revisions under a prefix, or zero if the store cannot say.
+func (m *Member) count(prefix proof.Prefix) uint64 {
+	summary, _ := m.Store.Summary(prefix)
+	return summary.Count
 }
 
 func (m *Member) listPending(r *wire.ListPending) (wire.Message, error) {
@@ -88,7 +96,7 @@ func (m *Member) TakeOver(link rpc.Link, route *wire.Route, past []wire.Route) (
 		return false, err
 	}
 	h := &handover{Member: m, link: link, route: route, hash: ch.Hash(), pull: m.Pull(link, ch.Prefix), began: link.Now()}
-	h.witnesses = make(map[proof.Ref][]*source)
+	h.witnesses, h.revisions = make(map[proof.Ref][]*source), m.count(ch.Prefix)
 	if err := h.trace(past); err != nil {
 		return false, err
 	}
@@ -122,7 +130,8 @@ type handover struct {
 	witnesses map[proof.Ref][]*source // who has shown each proposal of a revoked writer
 
 	began     time.Time
-	truncated bool // past does not reach the start of the gap
+	revisions uint64 // that the store had then
+	truncated bool   // past does not reach the start of the gap
 }
 
 // A pastTerm is one that the new term takes over from.
@@ -184,33 +193,30 @@ func (h *handover) addTerm(old *wire.Route, hash proof.Hash, inGap bool) {
 			h.sources = append(h.sources, s)
 		}
 		if member.ID == h.ID {
-			s.state, s.store, p.closed[seat] = merged, h.Store.ID(), h.closed(member)
+			s.state, p.closed[seat] = merged, h.closed(member, h.route.Charter.Prefix)
+			s.heard(p.closed[seat])
 		}
 		p.sources = append(p.sources, s)
 	}
 	h.past = append(h.past, p)
 }
 
-// canWait reports whether this member is new to a cohort that can work without it.
-// It has a whole seat's proofs to check, and after a mass loss so have all the
+// canWait reports whether this member is far behind in a cohort that can work without it.
+// It has many proofs to check, and after a mass loss so have all the
 // others: done at full speed, that is what readers would feel of the repair.
 // The charter may still seat the dead, so a member that fails us is not counted on.
 func (h *handover) canWait() bool {
-	if len(h.past) == 0 || h.route.Charter.Incomplete() {
-		return false
+	var most uint64
+	for _, s := range h.sources {
+		most = max(most, s.revisions)
 	}
-	staying, oldest := 0, h.past[len(h.past)-1].request.Old.Members
+	able := 0
 	for _, m := range h.route.Charter.Members {
-		if slices.ContainsFunc(oldest, func(o proof.Member) bool { return o.ID == m.ID && o.Store == m.Store }) {
-			if m.ID == h.ID {
-				return false
-			}
-			if s := h.source(m.ID); !s.unreachable {
-				staying++
-			}
+		if s := h.source(m.ID); s != nil && !s.unreachable && (!s.counted || s.revisions+farBehind > most) {
+			able++
 		}
 	}
-	return staying >= h.genesis.Threshold
+	return h.revisions+farBehind <= most && able >= h.genesis.Threshold
 }
 
 // run merges old members until the new term may open. It gives up after a

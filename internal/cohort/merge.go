@@ -41,10 +41,16 @@ type source struct {
 	// between any two requests, so each names the store that it is meant for.
 	unreachable bool
 	store       proof.StoreID
+	counted     bool // it has said how many revisions it has
+	revisions   uint64
 
 	awaited []wire.Message   // requests whose answers the state waits for
 	queue   []proof.Proposal // pending proposals whose bytes are still to fetch
 	next    *wire.ListPending
+}
+
+func (s *source) heard(closed *wire.Closed) {
+	s.store, s.counted, s.revisions = closed.Store, true, closed.Revisions
 }
 
 type state uint8
@@ -135,7 +141,7 @@ func (h *handover) resume() time.Duration {
 }
 
 func (h *handover) fail(s *source) {
-	*s = source{Contact: s.Contact, failures: s.failures + 1, unaware: s.unaware, unreachable: s.unreachable}
+	*s = source{Contact: s.Contact, failures: s.failures + 1, unaware: s.unaware, unreachable: s.unreachable, counted: s.counted, revisions: s.revisions}
 	s.retryAt = h.link.Now().Add(retryPause * time.Duration(min(s.failures, 4)))
 }
 
@@ -180,7 +186,8 @@ func (h *handover) takeClosed(s *source, term proof.Term, a rpc.Answer) error {
 	s.unreachable = errors.Is(err, rpc.ErrUnreachable)
 	for _, p := range h.past {
 		if err == nil && p.request.Old.Term == term {
-			p.closed[slices.Index(p.sources, s)], s.store = closed, closed.Store
+			p.closed[slices.Index(p.sources, s)] = closed
+			s.heard(closed)
 		}
 	}
 	return err

@@ -65,6 +65,9 @@ func (r *Repairer) serveCompare(from proof.Key, m *wire.Compare) (*wire.Compared
 		if len(m.Spans) != 1 || m.Spans[0].Prefix != prefix || route.Charter.Seat(from) < 0 {
 			continue
 		}
+		if r.isTakingOver(prefix) {
+			return nil, wire.ErrMissing
+		}
 		ours, err := r.cfg.Store.Summary(prefix)
 		if err != nil {
 			return nil, err

@@ -163,6 +163,8 @@ func weight(m wire.Message) (bytes int) {
 			bytes += len(b.Bytes)
 		}
 	case *wire.Offer:
+		return weight((*wire.Copies)(m))
+	case *wire.Copies:
 		for _, c := range m.Copies {
 			bytes += proofBytes + len(c.Bytes)
 		}

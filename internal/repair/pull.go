@@ -24,8 +24,11 @@ const (
 	maxFetches = 4    // requests for proofs under way at one source
 	maxListed  = 1024 // items waiting at one source, above which it lists no more
 
-	// relaxedBatch proofs are checked in a few milliseconds, which a read can wait.
-	relaxedBatch = 24
+	// pacedBatch proofs are checked in a few milliseconds, which a read can wait.
+	pacedBatch = 24
+	// Up to smallBlock, finding and storing a block's bytes costs more than moving
+	// them. They come with the proof, which halves that, unless writes are waiting.
+	smallBlock = 8 << 10
 
 	// spareSpans is how many spans a source may make us compare beyond two for
 	// each proof that turns out to exist. No honest set is that sparse.
@@ -33,7 +36,7 @@ const (
 )
 
 // A Pull copies the proofs under one prefix that its sources have and we lack.
-// Their bytes become wanted. It asks through the link of the task that made it,
+// Bytes that do not come with them become wanted. It asks through the link of the task that made it,
 // which passes it the answers.
 //
 // Each source is walked by itself, cutting spans wherever its fingerprints
@@ -49,6 +52,8 @@ type Pull struct {
 	sources []*source
 	asked   map[wire.Message]*errand
 	claims  map[proof.Ref]*source // who was asked for a proof that has yet to come
+
+	unsynced bool // it has completed a copy since it last synced
 }
 
 type source struct {
@@ -92,6 +97,7 @@ func (p *Pull) Relax(relaxed bool) {
 	p.relaxed = relaxed
 	switch {
 	case relaxed && !was:
+		p.r.takingOver.Put(p.prefix, p.r.cfg.Now())
 		p.startAt = p.link.Now().Add(p.r.cfg.Pacer.Stagger(p.r.cfg.Now()) / 100 * time.Duration(p.r.randomBelow(100)))
 	case was && !relaxed:
 		p.advance()
@@ -103,7 +109,7 @@ func (p *Pull) Resume() time.Duration {
 	if !p.relaxed {
 		return 0
 	}
-	defer p.charge(p.r.cfg.Now())
+	defer p.charge(p.r.cfg.Now(), nil)
 	p.advance()
 	return p.delay()
 }
@@ -115,9 +121,9 @@ func (p *Pull) delay() time.Duration {
 	return max(p.r.cfg.Pacer.Delay(pace.Inbound, p.r.cfg.Now()), p.startAt.Sub(p.link.Now()))
 }
 
-func (p *Pull) charge(start time.Time) {
+func (p *Pull) charge(start time.Time, reply wire.Message) {
 	if p.relaxed {
-		p.r.cfg.Pacer.Spend(pace.Inbound, start, p.r.cfg.Now(), 0)
+		p.r.cfg.Pacer.Spend(pace.Inbound, start, p.r.cfg.Now(), weight(reply))
 	}
 }
 
@@ -158,12 +164,17 @@ func (p *Pull) Done(id proof.Key) (done bool, err error) {
 
 // Handle takes an answer, and reports whether it was for this pull.
 func (p *Pull) Handle(a rpc.Answer) bool {
+	defer p.sync()
+	return p.take(a)
+}
+
+func (p *Pull) take(a rpc.Answer) bool {
 	e, ok := p.asked[a.Request]
 	if !ok {
 		return false
 	}
 	delete(p.asked, a.Request)
-	defer p.charge(p.r.cfg.Now())
+	defer p.charge(p.r.cfg.Now(), a.Reply)
 	switch s := e.source; {
 	case s.err != nil:
 	case e.spans != nil:
@@ -247,13 +258,13 @@ func (p *Pull) mayFetch(s *source) bool {
 }
 
 func (p *Pull) askProofs(s *source) error {
-	batch := wire.MaxProofs
-	if p.relaxed {
-		batch = relaxedBatch
+	batch, hurried := pacedBatch, p.urgent && !p.relaxed
+	if hurried {
+		batch = wire.MaxProofs
 	}
 	var waiting []fingerprint.Item // on other sources
 	for p.mayFetch(s) && len(s.listed) > 0 {
-		e, m := &errand{source: s}, new(wire.FetchProofs)
+		e, m := &errand{source: s}, &wire.FetchProofs{WithBytes: !hurried}
 		for ; len(s.listed) > 0 && len(e.items) < batch; s.listed = s.listed[1:] {
 			item := s.listed[0]
 			if p.claims[item.Ref] != nil {
@@ -270,6 +281,9 @@ func (p *Pull) askProofs(s *source) error {
 		timeout := slowTimeout
 		if p.urgent && !s.slow {
 			timeout, e.claimed = claimTimeout, true
+			if m.WithBytes {
+				timeout = timeoutFor(len(m.Refs) * smallBlock)
+			}
 			for _, ref := range m.Refs {
 				p.claims[ref] = s
 			}
@@ -359,7 +373,7 @@ func (p *Pull) takeProofs(e *errand, a rpc.Answer) error {
 			delete(p.claims, item.Ref)
 		}
 	}
-	m, err := rpc.As[*wire.Proofs](a)
+	m, err := rpc.As[*wire.Copies](a)
 	if errors.Is(err, rpc.ErrUnreachable) && e.claimed {
 		s.slow, s.listed = true, append(s.listed, e.items...)
 		p.unclaim(s)
@@ -367,29 +381,42 @@ func (p *Pull) takeProofs(e *errand, a rpc.Answer) error {
 	} else if err != nil {
 		return err
 	}
-	if len(m.Proofs) != len(e.items) {
-		return fmt.Errorf("%w: %d proofs for %d items", wire.ErrInvalid, len(m.Proofs), len(e.items))
+	if len(m.Copies) != len(e.items) {
+		return fmt.Errorf("%w: %d proofs for %d items", wire.ErrInvalid, len(m.Copies), len(e.items))
 	}
-	completed, err := p.accept(s, e.items, m.Proofs)
-	if completed {
-		return errors.Join(err, p.r.cfg.Store.Sync())
-	}
-	return err
-}
-
-// accept reports whether any of the proofs has completed a copy, its bytes being here already.
-func (p *Pull) accept(s *source, items []fingerprint.Item, proofs []proof.Proof) (completed bool, err error) {
-	for i, item := range items {
-		if proofs[i].Proposal.Ref() != item.Ref {
-			return completed, fmt.Errorf("%w: not the proof of %v", wire.ErrInvalid, item.Ref)
+	for i, item := range e.items {
+		if err := p.takeCopy(s, item.Ref, &m.Copies[i]); err != nil {
+			return err
 		}
-		added, err := p.r.accept(&proofs[i], nil)
-		if err != nil && !errors.Is(err, store.ErrPruned) {
-			p.r.Blame(s.ID, item.Ref, err)
-			return completed, err
-		}
-		completed = completed || added.GainedBytes
 		s.delivered++
 	}
-	return completed, nil
+	if p.relaxed {
+		p.r.takingOver.Put(p.prefix, p.r.cfg.Now())
+	}
+	return nil
+}
+
+func (p *Pull) takeCopy(s *source, ref proof.Ref, c *wire.Copy) error {
+	if c.Proof.Proposal.Ref() != ref {
+		return fmt.Errorf("%w: not the proof of %v", wire.ErrInvalid, ref)
+	}
+	added, err := p.r.restore(c)
+	if errors.Is(err, proof.ErrContent) { // a handover may need this source, and needs only its proofs
+		p.r.Blame(s.ID, ref, err)
+		added, err = p.r.accept(&c.Proof, nil)
+	}
+	p.unsynced = p.unsynced || added.GainedBytes
+	if err != nil && !errors.Is(err, store.ErrPruned) {
+		p.r.Blame(s.ID, ref, err)
+		return err
+	}
+	return nil
+}
+
+// sync makes the copies that the pull has completed durable. A failure stays with the store,
+// and is met by the Sync that ends every pull.
+func (p *Pull) sync() {
+	if p.unsynced {
+		p.unsynced = p.r.cfg.Store.Sync() != nil
+	}
 }

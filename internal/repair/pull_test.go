@@ -117,7 +117,7 @@ func TestALiarCannotMakeAPullEndless(t *testing.T) {
 				}
 				forged := *real.proof
 				forged.Votes.Signatures = make([]proof.Signature, 5)
-				return &wire.Proofs{Proofs: []proof.Proof{forged}}
+				return &wire.Copies{Copies: []wire.Copy{{Proof: forged}}}
 			}
 		},
 	} {

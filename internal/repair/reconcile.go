@@ -38,7 +38,7 @@ func (r *Repairer) Reconcile(link rpc.Link) (time.Duration, error) {
 			t = &turn{due: now.Add(r.jitter(min(period, time.Minute) / 4)), next: r.randomBelow(proof.MaxSigners)}
 		}
 		turns[prefix] = t
-		if member, ok := r.partner(route, t, now); ok {
+		if member, ok := r.partner(route, t, now); ok && !r.isTakingOver(prefix) {
 			pull := r.newPull(paced, prefix)
 			pull.Add(member)
 			pulls = append(pulls, pull)
@@ -50,12 +50,22 @@ func (r *Repairer) Reconcile(link rpc.Link) (time.Duration, error) {
 	return r.endReconcile(pulls)
 }
 
+// isTakingOver reports whether a relaxed handover is filling a seat. To reconcile it
+// meanwhile, either way, would list all that the handover has yet to bring.
+func (r *Repairer) isTakingOver(prefix proof.Prefix) bool {
+	last, ok := r.takingOver.Get(prefix)
+	return ok && r.cfg.Now().Sub(last) < callTimeout
+}
+
 // drive passes answers to pulls until they end, or have had a round's worth.
 func drive(link *pacedLink, pulls ...*Pull) {
 	left := maxReconcileAnswers + len(pulls)
 	for a := range link.answers {
 		for _, p := range pulls {
-			p.Handle(a)
+			p.take(a)
+			link.settle() // waiting for the disk is not work
+			p.sync()
+			link.resume()
 		}
 		left--
 		if left == 0 {

@@ -122,12 +122,13 @@ type Repairer struct {
 	stampedTo  proof.Ref
 
 	// What the jobs and handlers tell each other.
-	progress progress
-	custody  custody
-	sources  sources
-	missed   *recent.Map[proof.Ref, time.Time]    // since when nobody has served a wanted revision
-	ahead    *recent.Map[proof.Prefix, proof.Key] // a neighbour that claims to have more there
-	behind   atomic.Pointer[seat]                 // a neighbour that seemed to have less
+	progress   progress
+	custody    custody
+	sources    sources
+	missed     *recent.Map[proof.Ref, time.Time]    // since when nobody has served a wanted revision
+	ahead      *recent.Map[proof.Prefix, proof.Key] // a neighbour that claims to have more there
+	takingOver *recent.Map[proof.Prefix, time.Time] // when a relaxed handover last got on there
+	behind     atomic.Pointer[seat]                 // a neighbour that seemed to have less
 
 	fetchAlarm, reconcileAlarm, releaseAlarm alarm
 
@@ -144,6 +145,7 @@ func New(c Config) *Repairer {
 		sources:    newSources(),
 		missed:     recent.New[proof.Ref, time.Time](2 * maxMissed),
 		ahead:      recent.New[proof.Prefix, proof.Key](wire.MaxSeats),
+		takingOver: recent.New[proof.Prefix, time.Time](wire.MaxSeats),
 		fetchAlarm: newAlarm(), reconcileAlarm: newAlarm(), releaseAlarm: newAlarm(),
 	}
 }
@@ -174,6 +176,16 @@ func (r *Repairer) accept(p *proof.Proof, bytes []byte) (store.Added, error) {
 	}
 	r.noteAdded(v, added)
 	return added, nil
+}
+
+// restore is accept for a copy that repair has moved.
+func (r *Repairer) restore(c *wire.Copy) (store.Added, error) {
+	r.progress.moved.Add(uint64(len(c.Bytes)))
+	added, err := r.accept(&c.Proof, c.Bytes)
+	if added.New && added.Held && len(c.Bytes) > 0 {
+		r.progress.repaired(r.cfg.Now())
+	}
+	return added, err
 }
 
 // noteAdded makes the reports that a newly stored proof calls for.

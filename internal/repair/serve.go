@@ -74,7 +74,7 @@ func (r *Repairer) serveUrgent(m *wire.Urgent) (answer wire.Message, err error) 
 	case m.Compare != nil:
 		answer, err = r.compare(m.Compare)
 	case m.FetchProofs != nil:
-		answer, err = r.serveProofs(m.FetchProofs)
+		answer, err = r.serveHandover(m.FetchProofs)
 	default:
 		return nil, wire.ErrInvalid
 	}
@@ -84,8 +84,8 @@ func (r *Repairer) serveUrgent(m *wire.Urgent) (answer wire.Message, err error) 
 	return answer, err
 }
 
-func (r *Repairer) serveProofs(m *wire.FetchProofs) (*wire.Proofs, error) {
-	proofs := make([]proof.Proof, len(m.Refs))
+func (r *Repairer) serveProofs(m *wire.FetchProofs) (*wire.Copies, error) {
+	copies := make([]wire.Copy, len(m.Refs))
 	for i, ref := range m.Refs {
 		p, err := r.cfg.Store.Proof(ref)
 		if gone(err) {
@@ -93,9 +93,25 @@ func (r *Repairer) serveProofs(m *wire.FetchProofs) (*wire.Proofs, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		proofs[i] = *p
+		copies[i] = wire.Copy{Proof: *p, Disposable: true}
+		if m.WithBytes && p.Proposal.Size <= smallBlock && i < pacedBatch {
+			copies[i].Bytes, _ = r.Bytes(ref) // or else they will be fetched like large ones
+		}
 	}
-	return &wire.Proofs{Proofs: proofs}, nil
+	return &wire.Copies{Copies: copies}, nil
+}
+
+// serveHandover never refuses proofs, but adds bytes only out of repair's share.
+func (r *Repairer) serveHandover(m *wire.FetchProofs) (*wire.Copies, error) {
+	start := r.cfg.Now()
+	if !m.WithBytes || r.cfg.Pacer.Delay(pace.Outbound, start) > 0 {
+		return r.serveProofs(&wire.FetchProofs{Refs: m.Refs})
+	}
+	copies, err := r.serveProofs(m)
+	if err == nil {
+		r.cfg.Pacer.Spend(pace.Outbound, start, r.cfg.Now(), weight(copies))
+	}
+	return copies, err
 }
 
 func (r *Repairer) serveOrders(m *wire.FetchOrders) (*wire.Proofs, error) {
@@ -192,8 +208,7 @@ func (r *Repairer) takeCopies(from proof.Key, m *wire.Offer) error {
 		if !r.cfg.Budget.Admit(r.cfg.Now(), claim) {
 			return wire.ErrBusy
 		}
-		r.progress.moved.Add(uint64(len(c.Bytes)))
-		added, err := r.accept(&c.Proof, c.Bytes)
+		added, err := r.restore(c)
 		outcome := pace.Redundant
 		if added.New || added.GainedBytes {
 			outcome = pace.Useful
@@ -203,9 +218,6 @@ func (r *Repairer) takeCopies(from proof.Key, m *wire.Offer) error {
 		r.cfg.Budget.Settle(r.cfg.Now(), claim, outcome)
 		if err != nil && !errors.Is(err, store.ErrPruned) {
 			return err
-		}
-		if added.New && added.Held {
-			r.progress.repaired(r.cfg.Now())
 		}
 	}
 	return nil

@@ -45,11 +45,14 @@ type Closed struct {
 	// term: it has run ever since, or its disk records an orderly stop.
 	Clean bool
 	Store proof.StoreID
+	// Revisions is how many the member has under the new term's prefix. It decides only who hurries.
+	Revisions uint64
 }
 
 func (m *Closed) Code(c *codec.Coder) {
 	c.Bool(&m.Clean)
 	m.Store.Code(c)
+	codec.Uint(c, &m.Revisions)
 }
 
 // ListPending asks for each block's highest unproven proposal, in order of

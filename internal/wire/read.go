@@ -107,10 +107,19 @@ func (m *Copy) Code(c *codec.Coder) {
 // Recycle gives up the disposable bytes of a reply that has been encoded. Fresh
 // memory for every block served would be most of a peer's garbage.
 func Recycle(reply Message) {
-	c, _ := reply.(*Copy)
-	if head, ok := reply.(*Head); ok {
-		c = head.Copy
+	switch m := reply.(type) {
+	case *Copy:
+		m.recycle()
+	case *Head:
+		m.Copy.recycle()
+	case *Copies:
+		for i := range m.Copies {
+			m.Copies[i].recycle()
+		}
 	}
+}
+
+func (c *Copy) recycle() {
 	if c != nil && c.Disposable {
 		pool.Put(c.Bytes)
 		c.Bytes = nil
