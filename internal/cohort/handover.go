@@ -21,8 +21,6 @@ var (
 const (
 	callTimeout = 3 * time.Second
 	retryPause  = 250 * time.Millisecond
-	// farBehind is more revisions than members differ by on account of writes in flight.
-	farBehind = 128
 )
 
 // close ends an old term here, on the evidence of a newer charter.
@@ -210,13 +208,14 @@ func (h *handover) canWait() bool {
 	for _, s := range h.sources {
 		most = max(most, s.revisions)
 	}
+	behind := func(revisions uint64) bool { return revisions < most-most/16 } // by more than writes in flight
 	able := 0
 	for _, m := range h.route.Charter.Members {
-		if s := h.source(m.ID); s != nil && !s.unreachable && (!s.counted || s.revisions+farBehind > most) {
+		if s := h.source(m.ID); s != nil && !s.unreachable && !(s.counted && behind(s.revisions)) {
 			able++
 		}
 	}
-	return h.revisions+farBehind <= most && able >= h.genesis.Threshold
+	return behind(h.revisions) && able >= h.genesis.Threshold
 }
 
 // run merges old members until the new term may open. It gives up after a

@@ -89,7 +89,17 @@ func (p watchedPull) Relax(relaxed bool) {
 }
 
 func TestANewcomerHurriesIfTheCohortCannotWorkWithoutIt(t *testing.T) {
-	for dead, want := range map[int]bool{1: true, 2: false} {
+	for _, c := range []struct {
+		dead, behind int
+		revisions    uint64 // of the members that are not behind
+		relaxed      bool
+	}{
+		{dead: 1, revisions: 1000, relaxed: true},
+		{behind: 1, revisions: 1000, relaxed: true},
+		{dead: 2, revisions: 1000},
+		{dead: 1, behind: 1, revisions: 1000},
+		{},
+	} {
 		net := prooftest.New(5, 7)
 		old := net.Seat(proof.Prefix{})
 		next := succeed(net, old, false)
@@ -97,13 +107,17 @@ func TestANewcomerHurriesIfTheCohortCannotWorkWithoutIt(t *testing.T) {
 		pull, relaxed := m.Pull, false
 		m.Pull = func(link rpc.Link, prefix proof.Prefix) cohort.Pull { return watchedPull{pull(link, prefix), &relaxed} }
 		link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
-			if old.Charter.Seat(to.ID) >= 7-dead {
+			seat, reply := old.Charter.Seat(to.ID), handOver(request, true)
+			if seat >= 7-c.dead {
 				return nil, rpctest.Never
 			}
-			return handOver(request, true), 2 * time.Second
+			if closed, ok := reply.(*wire.Closed); ok && seat < 7-c.dead-c.behind {
+				closed.Revisions = c.revisions
+			}
+			return reply, 2 * time.Second
 		})
-		if _, err := m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)}); err != nil || relaxed != want {
-			t.Errorf("with %d members dead, relaxed is %v: %v", dead, relaxed, err)
+		if _, err := m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)}); err != nil || relaxed != c.relaxed {
+			t.Errorf("%+v: relaxed is %v: %v", c, relaxed, err)
 		}
 	}
 }

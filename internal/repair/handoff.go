@@ -3,6 +3,8 @@ package repair
 import (
 	"slices"
 
+	pool "github.com/libp2p/go-buffer-pool"
+
 	"lanternpost.org/lanternpost/internal/rpc"
 	"lanternpost.org/lanternpost/internal/store"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -123,6 +125,16 @@ func (h *handoff) count(i int, answer wire.Custody) (n int) {
 	return n
 }
 
+// covered reports whether t open members claim each entry, and none lacks one.
+func (h *handoff) covered() bool {
+	for i := range h.page {
+		if h.count(i, wire.Has) < h.r.genesis.Threshold || h.count(i, wire.Lacks) > 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // challenge returns the revisions that may be dropped. What a survey says is
 // only a claim: it chooses which are worth asking for receipts, or for orders to prune.
 func (h *handoff) challenge() (safe []proof.Ref) {
@@ -213,6 +225,7 @@ func (h *handoff) goodReceipts(m *wire.Challenge, i int, given map[proof.Key][]p
 		if bytes, err = h.r.Bytes(asked.Ref); err != nil {
 			return 0
 		}
+		defer pool.Put(bytes)
 	}
 	for member, receipts := range given {
 		if receipts[i] == receipt(m.Nonce, member, asked.Ref, bytes) {

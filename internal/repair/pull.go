@@ -413,10 +413,14 @@ func (p *Pull) takeCopy(s *source, ref proof.Ref, c *wire.Copy) error {
 	return nil
 }
 
-// sync makes the copies that the pull has completed durable. A failure stays with the store,
-// and is met by the Sync that ends every pull.
+// sync makes the copies that the pull has completed durable.
 func (p *Pull) sync() {
-	if p.unsynced {
-		p.unsynced = p.r.cfg.Store.Sync() != nil
+	if !p.unsynced {
+		return
+	}
+	p.unsynced = false
+	err := p.r.cfg.Store.Sync()
+	for _, s := range p.sources {
+		p.fail(s, err)
 	}
 }

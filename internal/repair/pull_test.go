@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/findings"
 	"lanternpost.org/lanternpost/internal/fingerprint"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -47,6 +48,35 @@ func TestPullFetchesEachProofOnceFromAllSources(t *testing.T) {
 		t.Errorf("asked for %d proofs, want 1300: %v", asked, err)
 	}
 	peers[0].wantProofs(1400)
+}
+
+func TestSmallBlocksComeWithTheirProofsUnlessWritesAreWaiting(t *testing.T) {
+	w, peers := newWorld(t)
+	small, large := w.fill("small", 50, smallBlock, peers[2:]...), w.fill("large", 5, smallBlock+1, peers[2:]...)
+	if err := peers[0].pull(peers[2:3]); err != nil || peers[0].holds(small...) > 0 {
+		t.Errorf("a handover waited for bytes: %v", err)
+	}
+	peers[0].dead = true
+	w.run(3*w.Genesis.Timing.Reconcile.Std(), reconcile)
+	peers[1].wantProofs(55)
+	if s, l := peers[1].holds(small...), peers[1].holds(large...); s != len(small) || l != 0 {
+		t.Errorf("the proofs brought %d small blocks and %d large", s, l)
+	}
+}
+
+func TestWrongBytesDoNotSpoilASourcesProofs(t *testing.T) {
+	w, peers := newWorld(t)
+	r := w.commit("atlas", 1, 100, peers[1])
+	peers[1].lie = func(request wire.Message) wire.Message {
+		if request.(*wire.Urgent).FetchProofs == nil {
+			return nil
+		}
+		return &wire.Copies{Copies: []wire.Copy{{Proof: *r.proof, Bytes: make([]byte, 100)}}}
+	}
+	if err := peers[0].pull(peers[1:2]); err != nil || peers[0].holds(r) > 0 || len(found(findings.BadProof, peers[0])) != 1 {
+		t.Errorf("holds %d, with findings %v: %v", peers[0].holds(r), peers[0].book.List(), err)
+	}
+	peers[0].wantProofs(1)
 }
 
 func TestAStallingSourceHoldsUpAnHonestOneOnlyBriefly(t *testing.T) {

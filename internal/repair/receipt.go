@@ -3,6 +3,7 @@ package repair
 import (
 	"sync"
 
+	pool "github.com/libp2p/go-buffer-pool"
 	"lukechampine.com/blake3"
 
 	"lanternpost.org/lanternpost/internal/wire"
@@ -77,6 +78,7 @@ func (r *Repairer) serveChallenge(m *wire.Challenge) (*wire.Receipts, error) {
 			}
 		}
 		receipts[i], read = receipt(m.Nonce, r.cfg.Self, h.Ref, bytes), read+len(bytes)
+		pool.Put(bytes)
 	}
 	if err := r.cfg.Store.Sync(); err != nil {
 		return nil, err

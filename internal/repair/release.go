@@ -84,8 +84,13 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 	if route.Charter.Seat(r.cfg.Self) >= 0 {
 		return nil // news that our seats have yet to catch up with
 	}
-	if !prefix.Contains(after.Block) {
-		after = before(prefix)
+	g := state.graces.visit(prefix, r.cfg.Now())
+	ripe := g.age >= r.genesis.Timing.Release.Std()
+	if !ripe && g.covered == route.Charter.Term {
+		return nil // members who lose their copies lose their term too
+	}
+	if after.IsZero() || !prefix.Contains(after.Block) {
+		after, g.covering = before(prefix), route.Charter.Term
 	}
 	entries, err := r.cfg.Store.Scan(prefix, after, wire.MaxHoldings)
 	if err != nil {
@@ -97,9 +102,14 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 		state.after = page[len(page)-1].Ref
 	}
 
-	h := &handoff{r: r, link: r.paced(link), route: route, page: page,
-		ripe: state.graces.age(prefix, r.cfg.Now()) >= r.genesis.Timing.Release.Std()}
+	h := &handoff{r: r, link: r.paced(link), route: route, page: page, ripe: ripe}
 	h.survey()
+	if !h.covered() {
+		g.covering = 0
+	}
+	if last {
+		g.covered = g.covering
+	}
 	if h.offer() && h.ripe {
 		h.survey()
 	}

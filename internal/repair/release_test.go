@@ -40,6 +40,23 @@ func TestAStrayGoesSoonAfterItsGraceHoweverRareSweepsAre(t *testing.T) {
 	old[0].wantProofs(0)
 }
 
+func TestStraysThatTheCohortHasAreOfferedAgainOnlyToANewTerm(t *testing.T) {
+	w, old := newWorld(t)
+	w.Genesis.Timing.Release = 100 * w.Genesis.Timing.Reconcile
+	r := w.commit("atlas", 1, 100, old[0])
+	sweeps := 4 * w.Genesis.Timing.Reconcile.Std()
+	for range 2 {
+		peers := w.rotate()
+		w.run(sweeps, release)
+		w.wantHeld(peers, r)
+		calls := w.calls
+		w.run(sweeps, release)
+		if w.calls != calls {
+			t.Errorf("%d more calls in the same term", w.calls-calls)
+		}
+	}
+}
+
 func TestNothingIsReleasedWithoutReceiptsFromAnOpenThresholdOfOneTerm(t *testing.T) {
 	claimsAll := func(receipts func(*wire.Challenge) wire.Message) func(wire.Message) wire.Message {
 		return func(request wire.Message) wire.Message {

@@ -134,7 +134,7 @@ func TestAHealthyNetworkMovesNoDataBeyondAuditsAndFindsNothing(t *testing.T) {
 	w, peers := newWorld(t)
 	w.fill("block", 50, 1000, peers...)
 	w.run(2 * time.Minute)
-	for _, kind := range []string{"*wire.Blocks", "*wire.Offer", "*wire.Proofs", "*wire.Survey"} {
+	for _, kind := range []string{"*wire.Blocks", "*wire.Offer", "*wire.Copies", "*wire.Proofs", "*wire.Survey"} {
 		if w.traffic[kind] > 0 {
 			t.Errorf("%d bytes of %s", w.traffic[kind], kind)
 		}

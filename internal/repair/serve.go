@@ -151,7 +151,7 @@ func (r *Repairer) serveSurvey(m *wire.Survey) (*wire.Surveyed, error) {
 		return s, nil
 	}
 	// A survey is mostly of a run of revisions, which one scan finds far sooner than a lookup for each.
-	run, err := r.cfg.Store.Scan(proof.Prefix{}, proof.Ref{Block: m.Holdings[0].Ref.Block}, 2*len(m.Holdings))
+	run, err := r.cfg.Store.Scan(proof.Prefix{}, proof.Ref{Block: m.Holdings[0].Ref.Block}, len(m.Holdings)*9/8)
 	if err != nil {
 		return nil, err
 	}

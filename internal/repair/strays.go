@@ -69,6 +69,9 @@ type grace struct {
 	since  proof.Time
 	seen   bool          // in this sweep
 	age    time.Duration // when last seen
+
+	// The term in which t members had every stray: in the last sweep, and in this one so far.
+	covered, covering proof.Term
 }
 
 func (g *graces) Code(c *codec.Coder) {
@@ -78,17 +81,18 @@ func (g *graces) Code(c *codec.Coder) {
 	})
 }
 
-// age returns how long there have been strays under prefix, counting from now if they are news.
-func (g *graces) age(prefix proof.Prefix, now time.Time) time.Duration {
+// visit returns the grace of the strays under prefix, which begins now if they are news.
+func (g *graces) visit(prefix proof.Prefix, now time.Time) *grace {
 	if i := slices.IndexFunc(*g, func(e grace) bool { return e.prefix == prefix }); i >= 0 {
 		e := &(*g)[i]
 		e.seen, e.age = true, now.Sub(e.since.Std())
-		return e.age
+		return e
 	}
-	if len(*g) < maxGraces {
-		*g = append(*g, grace{prefix: prefix, since: proof.At(now), seen: true})
+	if len(*g) == maxGraces {
+		return new(grace)
 	}
-	return 0
+	*g = append(*g, grace{prefix: prefix, since: proof.At(now), seen: true})
+	return &(*g)[len(*g)-1]
 }
 
 // ripening returns how long it is until the next grace ends, of those that had not when last seen.
