@@ -211,6 +211,9 @@ func (r *read) patienceForHead(s *source, usable, confirmed bool) time.Duration 
 	switch {
 	case r.heard == 0:
 		return callTimeout
+	case r.heard <= r.genesis.Faults() && r.askedAt.Sub(s.heardAt) < warmFor:
+		// So few could all have missed a saved write, and the rest are more likely busy than dead.
+		return max(r.patience()*8, lateness)
 	case s.fetch != nil && !usable && !s.silent:
 		return r.patience() * 8 // its answer is slow for carrying the bytes
 	case !usable || r.Strict && !confirmed || r.heard <= r.genesis.Faults():
@@ -233,12 +236,26 @@ func (r *read) patienceForProof(s *source, usable, confirmed bool) time.Duration
 		return r.patience()*8 + transfer(r.expected(s)) // t say "absent", against one that has let us down
 	case !usable:
 		return callTimeout
-	case r.shunned(s):
+	case confirmed && r.shunned(s):
 		return 0
 	case confirmed:
 		return r.patience() + transfer(r.expected(s))
+	case r.outdated():
+		return callTimeout
 	}
+	// What we have may be stale, so a bad name is no reason not to wait: on a busy day everyone has one.
 	return r.patience()*4 + transfer(r.expected(s))
+}
+
+// outdated reports whether more members than can be lying hold something newer than we have.
+func (r *read) outdated() bool {
+	newer := 0
+	for i := range r.sources {
+		if h := r.sources[i].head; h != nil && h.Held && h.Revision.After(r.served.Revision()) {
+			newer++
+		}
+	}
+	return newer > r.genesis.Faults()
 }
 
 // blameTheSlow marks the members that have kept us waiting beyond all patience.

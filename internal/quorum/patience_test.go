@@ -90,3 +90,40 @@ func TestALargeWriteThatIsOutbidDoesNotWaitForASilentMember(t *testing.T) {
 		t.Errorf("after %v of simulated time: %v", took, err)
 	}
 }
+
+// On a busy day every member is late sooner or later. One of these has missed a write, and is always the quickest.
+func TestAReadOfASlowCohortIsNeverStale(t *testing.T) {
+	for name, delay := range map[string]func(wire.Message) time.Duration{
+		"all is slow": func(wire.Message) time.Duration { return 400 * time.Millisecond },
+		"copies are slow": func(request wire.Message) time.Duration {
+			if q, ok := request.(*wire.Query); ok && !q.WithProof {
+				return 2 * hop
+			}
+			return 400 * time.Millisecond
+		},
+	} {
+		net := prooftest.New(3, 4)
+		cohort := net.Seat(proof.Prefix{})
+		old, saved := cohort.Commit("atlas", 1, nil), cohort.Commit("atlas", 2, nil)
+		client := quorum.NewClient(net.Verifier(), 8, nil)
+		_, _ = client.Learn(routeTo(cohort))
+		busy := false
+		link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			switch {
+			case !busy:
+				return serving(cohort, old, request), hop
+			case cohort.Charter.Seat(to.ID) == 0:
+				return serving(cohort, old, request), hop
+			}
+			return serving(cohort, saved, request), delay(request)
+		})
+		for i := range 10 {
+			reading, err := client.Read(link, quorum.Read{Block: old.Proposal.Block()})
+			if err != nil || busy && reading.Revision() != saved.Proposal.Revision {
+				t.Errorf("%s: read %d returns %v, %v", name, i, reading.Revision(), err)
+			}
+			reading.Repair()
+			busy = true
+		}
+	}
+}
