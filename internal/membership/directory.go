@@ -59,7 +59,8 @@ func (a *Agent) keepHouse(ctx context.Context, n int) {
 	if n%beatsPerDirectory == 0 || len(routes) > 0 && len(a.directory.Load().Top.Rows) == 0 {
 		a.errand(ctx, "directory", func(link rpc.Link) {
 			request := &wire.FetchDirectory{Home: proof.BlockID(a.Identity.Key())}
-			if d, err := council.Any[*wire.Directory](link, a.verifier, request, nil); err == nil {
+			d, err := council.Any[*wire.Directory](link, a.verifier, request, nil)
+			if err == nil && proof.Digest("directory", d) != proof.Digest("directory", a.directory.Load()) {
 				a.directory.Store(d)
 				a.dirty.Store(true)
 			}

@@ -119,6 +119,7 @@ type Repairer struct {
 	fetcher    fetcher
 	releaser   releaser
 	auditor    auditor
+	scrubber   scrubber
 	stampedTo  proof.Ref
 
 	// What the jobs and handlers tell each other.

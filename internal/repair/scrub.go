@@ -18,7 +18,14 @@ const (
 	scrubRevisions = 64
 	scrubBytes     = 2 << 20
 	scrubNote      = "repair/scrub"
+	// A restart repeats at most this much scrubbing.
+	noteScrubEvery = 30 * time.Second
 )
+
+type scrubber struct {
+	after proof.Ref
+	noted time.Time // when after was last read from the store, or written to it
+}
 
 // Scrub reads the next few revisions from disk and checks them in full.
 // Its place is kept in the store.
@@ -29,28 +36,28 @@ func (r *Repairer) Scrub(rpc.Link) (time.Duration, error) {
 	}
 	defer func() { r.cfg.Pacer.Spend(pace.Inbound, start, r.cfg.Now(), 0) }()
 
-	var after, next proof.Ref
-	if note, err := r.cfg.Store.Note(scrubNote); err != nil || codec.Decode(note, &after) != nil {
-		after = proof.Ref{}
+	s := &r.scrubber
+	if s.noted.IsZero() {
+		if note, err := r.cfg.Store.Note(scrubNote); err != nil || codec.Decode(note, &s.after) != nil {
+			s.after = proof.Ref{}
+		}
+		s.noted = start
 	}
-	entries, err := r.cfg.Store.Scan(proof.Prefix{}, after, scrubRevisions)
+	suspects, next, err := r.cfg.Store.Examine(s.after, scrubRevisions, scrubBytes)
 	if err != nil {
 		return wait, err
 	}
-	n := fitting(entries, scrubBytes)
-	if n < len(entries) || n == scrubRevisions {
-		next = entries[n-1].Ref
-	}
-	for _, e := range entries[:n] {
+	for _, e := range suspects {
 		err = errors.Join(err, r.scrub(e))
 	}
-	if next != after {
-		err = errors.Join(err, r.cfg.Store.SetNote(scrubNote, codec.Encode(&next)))
+	if next != s.after && start.Sub(s.noted) >= noteScrubEvery {
+		s.noted, err = start, errors.Join(err, r.cfg.Store.SetNote(scrubNote, codec.Encode(&next)))
 	}
+	s.after = next
 	return wait, err
 }
 
-// scrub checks one revision. The store takes what fails its checksum out of the
+// scrub looks again at a suspect. The store takes what fails its checksum out of the
 // index, so that reconcile or fetch brings it again.
 func (r *Repairer) scrub(e store.Entry) error {
 	p, err := r.cfg.Store.Proof(e.Ref)

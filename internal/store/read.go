@@ -94,15 +94,19 @@ func (s *Store) find(ref proof.Ref) (source, error) {
 }
 
 func (s *Store) findProof(ref proof.Ref) (source, error) {
-	src := source{row: s.revision(ref), proven: true, log: s.log}
-	if !src.exists() {
+	r := s.revision(ref)
+	if !r.exists() {
 		return source{}, ErrNotFound
 	}
-	src.signedCharter = lookup[proof.SignedCharter](s, src.charter)
-	if src.anchor != 0 {
-		src.stampAnchor = lookup[proof.Anchor](s, src.anchor)
+	return s.provenSource(r), nil
+}
+
+func (s *Store) provenSource(r row) source {
+	src := source{row: r, proven: true, log: s.log, signedCharter: lookup[proof.SignedCharter](s, r.charter)}
+	if r.anchor != 0 {
+		src.stampAnchor = lookup[proof.Anchor](s, r.anchor)
 	}
-	return src, nil
+	return src
 }
 
 // fetch reads from the log without a lock. If that fails, compaction may just
