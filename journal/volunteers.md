@@ -36,6 +36,14 @@ A relay has eight places, and 64 circuits to each, and one stranger could hold t
 So nobody is refused until it is full, and then the address that has most loses its oldest. In a tie a neighbour or a steward comes first. It now takes eight addresses to keep an unknown node off one relay, of the six that it tries,
 and 64 to keep unknown callers from a hidden peer (calculated).
 
+## When will repair end?
+
+`status` could be hundreds of times out. On twelve local peers with 6,000 blocks (measured, one run), it said 515 to 894 s for a wiped peer that was whole within 7 s, and up to 6,133 s for a dead one that was replaced within 10 s.
+It took the usual rate among all peers, which was the fading memory of a few missed writes, and applied it to seats on which nobody had started.
+
+Now only peers that lack copies set the rate, each after five seconds of work, and there is no estimate until they account for most of the backlog. So a short repair gets none, which is the truth.
+Asking twice and timing the fall would have needed no rates at all, but doubles a survey of 40,000 peers, and is as wrong during the slow start.
+
 ## The dashboard
 
 `status` asks every peer, and pages through the whole roster from each steward. A dashboard on each of 40,000 peers doing that would be 1.6 billion calls a round (calculated).

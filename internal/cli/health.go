@@ -86,9 +86,9 @@ func outlook(s *client.Status) string {
 	case s.Backlog == s.Stuck:
 		return backlog
 	case s.Seconds == nil:
-		return backlog + "; none has moved lately, as when a seat waits for its peer or for a spare"
+		return backlog + "; too early to say how long: most have only just begun, or wait for a peer or a spare"
 	}
-	return fmt.Sprintf("%s; done in about %v", backlog, time.Duration(*s.Seconds)*time.Second)
+	return fmt.Sprintf("%s; done in about %v at this rate", backlog, time.Duration(*s.Seconds)*time.Second)
 }
 
 // also returns one more item for a list, unless there is none of it.

@@ -143,7 +143,7 @@ func outlook(s *client.Status) string {
 	case s.Backlog == s.Stuck:
 		return "nobody serves them"
 	case s.Seconds == nil:
-		return "waiting for a peer or a spare"
+		return "just begun, or waiting for a peer or a spare"
 	}
 	return fmt.Sprintf("done in about %v", time.Duration(*s.Seconds)*time.Second)
 }

@@ -43,7 +43,7 @@ func TestEachLostByteIsMovedOnceAndTheLoadIsSpread(t *testing.T) {
 		p.onFetch(func(m *wire.FetchBlocks) wire.Message { served[p] += len(m.Refs); return nil })
 	}
 	peers[0].drain()
-	if b := peers[0].Backlog(); b.Moved != blocks*size || b.Repaired != blocks || b.PerMinute == 0 || w.bytes > blocks*size*102/100 {
+	if b := peers[0].Backlog(); b.Moved != blocks*size || b.Repaired != blocks || w.bytes > blocks*size*102/100 {
 		t.Errorf("%+v, and %d bytes on the network for %d lost", b, w.bytes, blocks*size)
 	}
 	for _, p := range peers[1:] {

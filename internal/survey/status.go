@@ -30,7 +30,7 @@ type Status struct {
 	Backlog uint64 `json:"repair_backlog"`
 	// Stuck counts those of them that nobody served when last asked.
 	Stuck uint64 `json:"repair_stuck"`
-	// Seconds estimates when the others will be in place. It is nil while nothing moves.
+	// Seconds estimates when the others will be in place. It is nil until most of them are under way.
 	Seconds *float64 `json:"repair_seconds"`
 
 	Coverage
@@ -99,32 +99,47 @@ func (s Surveyor) status(link rpc.Link, l *ledger, asked []proof.Contact, part s
 // its neighbours say that there is.
 func (s *Status) tally(g *proof.Genesis, peers []*wire.Status) {
 	sizes := s.sizeCohorts(g, peers)
-	var rates []uint64
+	var jobs []job
 	for _, p := range peers {
-		if p.Backlog.PerMinute > 0 {
-			rates = append(rates, p.Backlog.PerMinute)
-		}
-	}
-	var usual, minutes float64
-	if len(rates) > 0 {
-		usual = float64(median(rates))
-	}
-	for _, p := range peers {
-		var share uint64
+		var share, lacking uint64
 		for _, seat := range p.Seats {
-			share += sizes[seat.Prefix]
+			size := sizes[seat.Prefix]
+			share, lacking = share+size, lacking+size-min(size, seat.Revisions)
 		}
 		wanted := min(p.Backlog.Copies, share)
 		stuck := min(p.Backlog.Stuck, wanted)
 		s.Backlog, s.Stuck = s.Backlog+wanted, s.Stuck+stuck
-		minutes = max(minutes, float64(wanted-stuck)/max(usual, float64(p.Backlog.PerMinute), 1))
+		if j := (job{lacking + wanted - stuck, p.Backlog.PerMinute}); j.copies > 0 && j.perMinute > 0 {
+			jobs = append(jobs, j)
+		}
 	}
-	// Peers work side by side, so repair ends with the slowest, or when all
-	// together have got through what no peer has taken on yet.
-	if left := s.Backlog - s.Stuck; left == 0 || usual > 0 {
-		seconds := math.Ceil(60 * max(minutes, float64(left)/max(usual*float64(len(peers)), 1)))
-		s.Seconds = &seconds
+	s.Seconds = estimate(jobs, s.Backlog-s.Stuck)
+}
+
+// A job is the repair that one peer is at work on.
+type job struct{ copies, perMinute uint64 }
+
+// estimate returns the seconds until so many copies are made, or nil if most are in
+// no job: how fast others go says nothing of a seat that is waiting for its peer.
+func estimate(jobs []job, copies uint64) *float64 {
+	if copies == 0 {
+		return new(0.0)
 	}
+	var begun uint64
+	var rates []uint64
+	for _, j := range jobs {
+		begun, rates = begun+j.copies, append(rates, j.perMinute)
+	}
+	if 2*begun <= copies {
+		return nil
+	}
+	// Peers work side by side, so repair ends with the slowest. None is believed to be slower than most.
+	usual := median(rates)
+	minutes := float64(copies) / float64(usual) / float64(len(jobs))
+	for _, j := range jobs {
+		minutes = max(minutes, float64(j.copies)/float64(max(usual, j.perMinute)))
+	}
+	return new(math.Ceil(60 * minutes))
 }
 
 // sizeCohorts returns how many revisions each cohort has, and counts the proofs that its seats lack.

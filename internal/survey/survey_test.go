@@ -3,6 +3,7 @@ package survey
 import (
 	"errors"
 	"math"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -173,5 +174,23 @@ func TestNoAnswerIsNotACleanBillOfHealth(t *testing.T) {
 	_, statusErr := w.Status(dead())
 	if !errors.Is(findingsErr, quorum.ErrRefused) || !errors.Is(statusErr, quorum.ErrRefused) {
 		t.Errorf("findings: %v; status: %v", findingsErr, statusErr)
+	}
+}
+
+func TestOnlyThePeersThatLackCopiesSetThePaceOfRepair(t *testing.T) {
+	for name, c := range map[string]struct {
+		status  wire.Message
+		seconds *float64
+	}{
+		"a seat whose peer is dead": {nil, nil},
+		"a peer that has not begun": {&wire.Status{Seats: []wire.SeatStatus{{}}}, nil},
+		"a peer that is under way":  {&wire.Status{Seats: []wire.SeatStatus{{Revisions: 50}}, Backlog: wire.Backlog{Copies: 10, PerMinute: 600}}, new(6.0)},
+	} {
+		w := newWorld(7)
+		w.backlog.PerMinute = 1 // the odd write that a member has missed
+		w.lies[w.peers[0].ID] = func(wire.Message) wire.Message { return c.status }
+		if s := must(w.Status(w.link)); !reflect.DeepEqual(s.Seconds, c.seconds) {
+			t.Errorf("%s: %+v", name, s)
+		}
 	}
 }
