@@ -73,6 +73,30 @@ That is 29. The other 28 got through those seeds, and each fails a test of its o
 
 The seeds saw none of repair's eight. The judge asks only that one honest copy be left, and we suppose that the cohort has nearly always copied a revision by the time that it is released.
 
+## Letting the seeds see release
+
+A copy that is dropped too soon is hardly ever the last, so waiting for a loss does not work. The judge now watches each release ([`custody.go`](../internal/sim/custody.go)).
+
+- When a holder's question reaches a member, the judge notes whether that member's term is really open, and what its store really has.
+- For each copy that then goes, t such members of the newest term that the holder was shown must have had one as good. For each proposal, t must have been open, liars included, in a complete and later term.
+- No peer may give a vote, an acknowledgement or a receipt, or say that it is ready, with anything unsynced. We first thought of opening a crashed copy of the disk each time; asking whether a sync has anything to do is simpler.
+
+Liars used to say that they had nothing. Now they also claim everything, and pass off another peer's receipts. The faults needed no change: 1,000 seeds make 11,212 releases, 1,310 of them before the faults end.
+A seed costs 56, 56 and 50 CPU-ms, against 54, 54 and 52 (measured on a busy machine, 400 seeds each, in turn).
+
+| what was broken | first seed to fail |
+|---|---|
+| t − 1 receipts; receipts unchecked; of any standing | 20; 6; 6 |
+| a receipt does not name its member | 33 |
+| the members need not have the bytes; nor the stamp | 20; 880 |
+| receipts outlive their term | 8 |
+| proposals are dropped with t − 1 open; under an incomplete term | 3; 3 |
+| no sync before a receipt; before a vote; before a term opens | 7; 1; 1 |
+| a pull does not sync a copy that it completes; a fetch syncs only at the end of its page | 55; 3,696 |
+| a copy is dropped though it has gained bytes or a stamp since the members were asked | none of 4,000 |
+
+The seeds still see nothing of pruning, which no simulated client orders, nor of the grace period.
+
 ## A hole, found by reading
 
 Listing the rules, we saw that a handover learned a source's store id once, when it closed, and trusted it for all the requests that followed.

@@ -140,11 +140,6 @@ func (p *peer) entry(ref proof.Ref) store.Entry {
 	return e
 }
 
-func (p *peer) entries() []store.Entry {
-	all, _ := p.store.Scan(proof.Prefix{}, proof.Ref{}, 0)
-	return all
-}
-
 func (w *world) survives(ref proof.Ref) bool {
 	return slices.ContainsFunc(w.peers, func(p *peer) bool { return p.liar == nil && p.entry(ref).Held })
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/cohort"
@@ -69,6 +70,12 @@ func (l *liar) handle(from proof.Key, request wire.Message) wire.Message {
 		return new(wire.Pending)
 	case *wire.Urgent:
 		return l.blank.Handle(from, &wire.Urgent{Compare: r.Compare, FetchProofs: r.FetchProofs, Store: l.blankID})
+	case *wire.Survey:
+		if l.chance(0.5) {
+			return &wire.Surveyed{Standing: l.boast(r.Block), Custody: slices.Repeat([]wire.Custody{wire.Has}, len(r.Holdings))}
+		}
+	case *wire.Challenge:
+		return l.receipts(from, r)
 	case *wire.Fetch, *wire.FetchBytes:
 		return pick[wire.Message](l.world, &wire.Failure{Reason: wire.ErrMissing}, &wire.Bytes{Bytes: []byte("forged")})
 	}
@@ -86,6 +93,23 @@ func (l *liar) flatter(sender proof.Key, block proof.BlockID) wire.Standing {
 		}
 	}
 	return standing
+}
+
+// boast calls the liar's newest term open.
+func (l *liar) boast(block proof.BlockID) wire.Standing {
+	standing, _ := l.member.Standing(block)
+	return wire.Standing{Term: standing.Term, Open: true}
+}
+
+// receipts passes off another peer's receipts, or blank ones, as its own.
+func (l *liar) receipts(from proof.Key, c *wire.Challenge) *wire.Receipts {
+	forged := &wire.Receipts{Standing: l.boast(c.Holdings[0].Ref.Block), Receipts: make([]proof.Hash, len(c.Holdings))}
+	if other := l.honest(); other.up {
+		if theirs, ok := other.repairer.Handle(from, c).(*wire.Receipts); ok {
+			forged.Receipts = theirs.Receipts
+		}
+	}
+	return forged
 }
 
 // head claims nothing, something old or something made up.

@@ -37,6 +37,8 @@ type peer struct {
 	up, leaving bool
 	member      *cohort.Member
 	repairer    *repair.Repairer
+	finder      *quorum.Client
+	releasing   *release                         // the latest round
 	seats       map[proof.Hash]*record.Readiness // being taken up if nil, else ready
 }
 
@@ -75,13 +77,10 @@ func (p *peer) start() {
 		MayWrite: func(*proof.Bid, *proof.Change) error { return nil },
 		Pull:     func(link rpc.Link, prefix proof.Prefix) cohort.Pull { return p.repairer.Pull(link, prefix) },
 	})
-	finder := quorum.NewClient(p.verifier, 64, nil)
+	p.finder, p.releasing = quorum.NewClient(p.verifier, 64, nil), new(release)
 	p.repairer = repair.New(repair.Config{
 		Self: p.id, Store: p.store, Verifier: p.verifier, Seats: p.member, Findings: p.findings, Now: p.clock,
-		Rand: rand.NewChaCha8(p.member.VotingKey.Seed()), Stamp: p.stamp,
-		Locate: func(link rpc.Link, block proof.BlockID) (*wire.Route, error) {
-			return finder.Refresh(link, block, p.member.Route(block))
-		},
+		Rand: rand.NewChaCha8(p.member.VotingKey.Seed()), Stamp: p.stamp, Locate: p.locate,
 	})
 	p.member.Accept, p.member.Bytes = p.repairer.Accept, p.repairer.Bytes
 
@@ -91,7 +90,7 @@ func (p *peer) start() {
 		}
 	})
 	r := p.repairer
-	for _, job := range []func(rpc.Link) (time.Duration, error){r.Reconcile, r.Fetch, r.Release, r.Audit, r.Scrub, r.Stamp} {
+	for _, job := range []func(rpc.Link) (time.Duration, error){r.Reconcile, r.Fetch, p.release, r.Audit, r.Scrub, r.Stamp} {
 		p.spawn(0, func(t *task) {
 			for wait := time.Duration(0); t.sleep(min(max(wait, 100*time.Millisecond), 4*time.Second)); {
 				wait, _ = job(t)
@@ -140,14 +139,30 @@ func (p *peer) handle(from proof.Key, request wire.Message) (reply wire.Message)
 	if reply == nil {
 		reply = p.repairer.Handle(from, request)
 	}
-	if _, ok := reply.(*wire.Vote); ok && p.liar == nil {
-		p.voted(p.id, &request.(*wire.Propose).Proposal)
-	}
-	if _, ok := reply.(*wire.Ack); ok && p.liar == nil {
-		// An earlier fault is no excuse for losing what has been confirmed since.
-		delete(p.truth.destroyed, request.(*wire.Publish).Proof.Proposal.Ref())
-	}
+	p.overhear(from, request, reply)
 	return reply
+}
+
+// overhear tells the judge of a reply that no liar has tampered with.
+func (p *peer) overhear(from proof.Key, request, reply wire.Message) {
+	switch reply.(type) {
+	case *wire.Vote:
+		p.judgeSynced("a vote")
+		if p.liar == nil {
+			p.voted(p.id, &request.(*wire.Propose).Proposal)
+		}
+	case *wire.Ack:
+		p.judgeSynced("an acknowledgement")
+		if p.liar == nil {
+			// An earlier fault is no excuse for losing what has been confirmed since.
+			delete(p.truth.destroyed, request.(*wire.Publish).Proof.Proposal.Ref())
+		}
+	case *wire.Surveyed:
+		p.testify(p.byID[from], request.(*wire.Survey).Block, nil)
+	case *wire.Receipts:
+		p.judgeSynced("receipts")
+		p.testify(p.byID[from], request.(*wire.Challenge).Holdings[0].Ref.Block, p.entries())
+	}
 }
 
 func (p *peer) heartbeat(t *task) {
@@ -235,6 +250,7 @@ func (p *peer) takeOver(t *task, seat *wire.Seat) {
 		if err == nil && t.Err() == nil {
 			p.seats[ch.Hash()] = &record.Readiness{Prefix: ch.Prefix, Term: ch.Term, Whole: whole}
 			p.note("ready", p, ch.Prefix, ch.Term, whole)
+			p.judgeSynced("word that it is ready")
 			p.judgeQuorums()
 		}
 		if whole || errors.Is(err, cohort.ErrSuperseded) {

@@ -35,6 +35,7 @@ func TestPromisesHoldUnderEverySeed(t *testing.T) {
 	for _, event := range []string{
 		"saved write", "conflict", "unknown write", "fresh read", "unconfirmed read", "equivocation", "smuggled proof", "abandoned proof",
 		"restart", "power cut", "old disk", "wipe", "slander", "ledger deaf", "split", "stamp", "incomplete", "healed", "written off",
+		"release amid faults", "dropped proposal",
 	} {
 		if result.Events[event] == 0 {
 			t.Errorf("no seed led to any %s", event)
@@ -77,6 +78,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"an incomplete term does not wait for leases", "cohort/lapse.go", "out >= h.genesis.Threshold", "true"},
 		{"pending proposals are not carried over", "cohort/merge.go", "s.queue = page.Proposals", ""},
 		{"reservations are not honoured", "cohort/vote.go", "held != nil && !honours(r, ref, held)", "false"},
+		{"a copy is released on too few receipts", "repair/handoff.go", "given) >= t {", "given) >= t-1 {"},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
 			overlay := plant(t, bug.file, bug.old, bug.new)
