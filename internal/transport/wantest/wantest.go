@@ -55,6 +55,7 @@ type Host struct {
 	inside  chan func() // run by the one thread that is in the namespace
 	nat     *nat        // nil if the host's address is public
 
+	many      bool     // each port stands for a machine
 	downlink  Uplink   // of each port; zero for none
 	downlinks sync.Map // from a port to its *line
 }
@@ -75,14 +76,14 @@ func (n *Network) AddHostBehindNAT(private, public string, up Uplink) (*Host, er
 }
 
 // AddSelf makes a host of this process's namespace, which must be new. It can
-// stand for many machines: each of its ports has a downlink, unless that is zero.
+// stand for many machines: each of its ports has an uplink, and a downlink unless that is zero.
 func (n *Network) AddSelf(addr string, up, down Uplink) error {
 	links, err := net.Interfaces()
 	if err != nil || slices.ContainsFunc(links, func(l net.Interface) bool { return l.Flags&net.FlagUp != 0 }) {
 		return errors.Join(errors.New("this needs a network namespace of its own: run it as root, under `unshare --net`"), err)
 	}
 	h := n.newHost()
-	h.downlink = down
+	h.many, h.downlink = true, down
 	return h.join(netip.MustParseAddr(addr), netip.MustParseAddr(addr), up)
 }
 
@@ -157,7 +158,7 @@ func (h *Host) plugIn(addr netip.Addr) error {
 }
 
 func (h *Host) transmit(up Uplink, random *rand.Rand) {
-	out := &line{link: up, deliver: h.network.deliver}
+	lines := make(map[uint16]*line)
 	for {
 		p := make(packet, mtu)
 		n, err := h.tun.Read(p)
@@ -171,7 +172,14 @@ func (h *Host) transmit(up Uplink, random *rand.Rand) {
 		if h.nat != nil {
 			h.nat.out(p)
 		}
-		out.send(p)
+		var port uint16
+		if h.many {
+			port = p.end(source).Port()
+		}
+		if lines[port] == nil {
+			lines[port] = &line{link: up, deliver: h.network.deliver}
+		}
+		lines[port].send(p)
 	}
 }
 
