@@ -16,13 +16,14 @@ type call struct {
 	path     *path
 	deadline time.Time
 	started  time.Time
-	asked    time.Time // when an answer was last called for, if it can be timed
+	asked    time.Time // when the request was sent, retries aside; zero once it has been timed
 	retryAt  time.Time
 	retries  int  // since the last progress
 	repeated bool // at the server's demand, since the last progress
 	editions int  // of the reply, abandoned
 	window   int  // asked for with the request
 	reply    *assembly
+	watch    stopwatch
 }
 
 // effects is what is left to do once the client's lock is released.
@@ -41,12 +42,16 @@ func (c *Client) start(r Request, p *path, now time.Time) effects {
 	if r.Long {
 		c.long++
 	}
-	return c.request(call, min(p.window, c.share()), now)
+	return c.request(call, min(p.window, c.share(call, now)), now)
 }
 
 // share returns how many fragments one call may have in flight.
-func (c *Client) share() int {
-	return min(max(c.window.fragments()/max(c.long, 1), minWindow), maxWindow)
+func (c *Client) share(call *call, now time.Time) int {
+	share := min(max(c.window.fragments()/max(c.long, 1), minWindow), maxWindow)
+	if call.yields() {
+		return min(share, call.spareWindow(now))
+	}
+	return share
 }
 
 // request sends the request, and asks for the start of the reply or for what it lacks.
@@ -54,13 +59,12 @@ func (c *Client) request(call *call, window int, now time.Time) effects {
 	want := []span{{0, window}}
 	call.window = window
 	if call.reply != nil {
-		want = call.reply.next(c.share())
+		want = call.reply.next(c.share(call, now))
 	} else if call.Long && call.path.long() && window > minWindow {
 		want = append(want, paritySpan)
 	}
-	call.asked = now
-	if call.retries > 0 {
-		call.asked = time.Time{}
+	if call.retries == 0 {
+		call.asked = now
 	}
 	c.expect(call, now)
 	return c.ask(call, want, call.Body)
@@ -105,7 +109,8 @@ func (c *Client) answered(packet []byte, more bool, now time.Time) effects {
 	}
 	p.state, p.heard, p.cookie = up, now, a.cookie
 	if !call.asked.IsZero() {
-		p.sample(now.Sub(call.asked))
+		p.sample(now.Sub(call.asked), call.retries > 0)
+		c.silence.heard(p.roundTrip)
 		call.asked = time.Time{}
 	}
 	switch {
@@ -116,15 +121,15 @@ func (c *Client) answered(packet []byte, more bool, now time.Time) effects {
 	case a.kind == parity:
 		return c.mend(call, a)
 	case a.kind == wait:
-		return c.wait(call)
+		return c.wait(call, now)
 	}
 	return c.repeat(call, now)
 }
 
 // wait takes note that the handler is running.
-func (c *Client) wait(call *call) effects {
+func (c *Client) wait(call *call, now time.Time) effects {
 	call.repeated = false
-	window := min(call.path.window, c.share())
+	window := min(call.path.window, c.share(call, now))
 	if call.reply != nil || call.window >= window {
 		return effects{}
 	}
@@ -143,7 +148,7 @@ func (c *Client) repeat(call *call, now time.Time) effects {
 		call.reply.stall()
 	}
 	call.repeated, call.retries = true, 0
-	return c.request(call, min(call.path.window, c.share()), now)
+	return c.request(call, min(call.path.window, c.share(call, now)), now)
 }
 
 func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects {
@@ -159,13 +164,14 @@ func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects 
 		if call.editions > maxEditions {
 			return c.end(call, nil, ErrNoPath)
 		}
-		call.reply = newAssembly(a.edition, a.length, 0)
+		call.reply, call.watch = newAssembly(a.edition, a.length, 0), stopwatch{}
 	}
 	r := call.reply
 	if r.add(a.index, a.data) {
 		call.repeated, call.retries = false, 0
 		c.window.count(r.losses)
 		r.losses = 0
+		call.timeArrival(now)
 		c.expect(call, now)
 	}
 	r.mend()
@@ -175,7 +181,8 @@ func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects 
 	if more || r.short() {
 		return effects{}
 	}
-	if want := r.next(c.share()); want != nil {
+	if want := r.next(c.share(call, now)); want != nil {
+		call.timeAsk(now)
 		c.expect(call, now)
 		return c.ask(call, want, nil)
 	}
@@ -205,7 +212,7 @@ func (c *Client) overdue(call *call, now time.Time) effects {
 			p.state = down
 		}
 		return c.end(call, nil, ErrTimeout)
-	case p.state != up && now.Sub(call.started) >= blockedAfter:
+	case p.state != up && c.silence.blocks(call.started, now):
 		// A path that has worked gets the whole timeout: a busy steward would
 		// be no better off if all its callers turned to dialling it.
 		p.state = down
@@ -224,7 +231,9 @@ func (c *Client) end(call *call, reply []byte, err error) (e effects) {
 		c.long--
 	}
 	if r := call.reply; r != nil && !r.short() {
-		call.path.window = min(int(r.window), firstWindow)
+		if !call.yields() {
+			call.path.window = min(int(r.window), firstWindow)
+		}
 		e = c.ask(call, nil, nil) // lets the server drop the reply
 	}
 	e.done, e.reply, e.err = call.Done, reply, err

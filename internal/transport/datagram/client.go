@@ -34,6 +34,7 @@ type Request struct {
 	To      Target
 	Body    []byte // at most MaxRequestBytes
 	Long    bool   // the reply may be several times the size of Body
+	Yield   bool   // the reply should take only what others leave of the path
 	Timeout time.Duration
 	Done    func(reply []byte, err error) // called once; must not block
 }
@@ -46,13 +47,14 @@ type Client struct {
 	paths   *recent.Map[Target, *path]
 	stopped chan struct{}
 
-	mu     sync.Mutex       // guards the paths' fields too
-	calls  map[uint64]*call // nil once closed
-	next   uint64
-	long   int // calls that share the window
-	window sharedWindow
-	timer  *time.Timer
-	alarm  time.Time // when it fires; zero if it is not set
+	mu      sync.Mutex       // guards the paths' fields too
+	calls   map[uint64]*call // nil once closed
+	next    uint64
+	long    int // calls that share the window
+	window  sharedWindow
+	silence silence
+	timer   *time.Timer
+	alarm   time.Time // when it fires; zero if it is not set
 }
 
 // NewClient opens a socket on any free port.
@@ -116,6 +118,13 @@ func (c *Client) Go(r Request) {
 	c.apply(todo)
 }
 
+// Bypassed says that a target was reached some other way after [ErrNoPath].
+func (c *Client) Bypassed() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.silence.bypassed = true
+}
+
 func (c *Client) path(to Target) (*path, error) {
 	if p, ok := c.paths.Get(to); ok {
 		return p, nil
@@ -128,7 +137,7 @@ func (c *Client) path(to Target) (*path, error) {
 		}
 		c.keys.pairs.Put(to.ID, pair)
 	}
-	p := &path{Target: to, pair: pair, window: firstWindow}
+	p := &path{Target: to, pair: pair, window: firstWindow, spare: firstSpare}
 	c.paths.Put(to, p)
 	return p, nil
 }

@@ -13,8 +13,6 @@ const (
 	retrySlack      = 40 * time.Millisecond
 	maxRetryDelay   = time.Second
 	longTrip        = 30 * time.Millisecond
-	// A path that has never answered is given up after blockedAfter.
-	blockedAfter = 500 * time.Millisecond
 	// A path that is down is probed at most once in probeInterval.
 	probeInterval = time.Second
 )
@@ -44,11 +42,17 @@ type path struct {
 	roundTrip time.Duration // smoothed; zero if unknown
 	quickest  time.Duration // the least round trip
 	window    int           // with which a call starts
+	spare     spare
 }
 
-func (p *path) sample(roundTrip time.Duration) {
-	if p.roundTrip == 0 {
+// sample takes note of how long a request took to be answered. If it was retried,
+// that is only a bound. It counts all the same, or a path slower than the retries
+// would never be timed, and be asked several times for everything.
+func (p *path) sample(roundTrip time.Duration, retried bool) {
+	if p.roundTrip == 0 || roundTrip < p.quickest/2 {
 		p.roundTrip, p.quickest = roundTrip, roundTrip
+	} else if retried {
+		roundTrip = min(roundTrip, 4*p.roundTrip)
 	}
 	p.quickest = min(p.quickest, roundTrip)
 	p.roundTrip += (roundTrip - p.roundTrip) / 8

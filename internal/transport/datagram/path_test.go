@@ -1,0 +1,114 @@
+package datagram
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+var epoch = time.Unix(1, 0)
+
+// givenUp returns when each of seven paths, all silent since the epoch, is given up within 5 s.
+func givenUp(s *silence) (after []time.Duration) {
+	for d := time.Duration(0); d <= 5*time.Second; d += 100 * time.Millisecond {
+		for len(after) < 7 && s.blocks(epoch, epoch.Add(d)) {
+			after = append(after, d)
+		}
+	}
+	return after
+}
+
+func TestASlowNetworkIsNotTakenForABlockedOne(t *testing.T) {
+	const ms = time.Millisecond
+	all := func(d time.Duration) []time.Duration { return slices.Repeat([]time.Duration{d}, 7) }
+	for name, c := range map[string]struct {
+		silence
+		want []time.Duration
+	}{
+		"nothing answers":       {silence{}, []time.Duration{500 * ms, 1000 * ms, 2000 * ms, 4000 * ms}},
+		"dialling works":        {silence{bypassed: true}, all(blockedAfter)},
+		"others answer quickly": {silence{usual: 50 * ms}, all(blockedAfter)},
+		"others answer slowly":  {silence{usual: 900 * ms}, all(2700 * ms)},
+	} {
+		if got := givenUp(&c.silence); !slices.Equal(got, c.want) {
+			t.Errorf("%s: paths are given up after %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestRetriesCatchUpWithASlowPath(t *testing.T) {
+	const trip = 700 * time.Millisecond
+	for _, was := range []time.Duration{0, 50 * time.Millisecond} {
+		p, retried := &path{roundTrip: was, quickest: was}, 0
+		for range 100 {
+			late := p.retryDelay(0, 5*time.Second) < trip
+			if late {
+				retried++
+			}
+			p.sample(trip, late)
+		}
+		if retried > 8 {
+			t.Errorf("%d calls were retried on a path that used to take %v", retried, was)
+		}
+	}
+}
+
+// An uplink sends 50 Mbit/s to a caller 50 ms away, in simulated time.
+type uplink struct {
+	idleAt  time.Time
+	flights []flight
+	worst   time.Duration // the longest that a fragment has queued
+}
+
+type flight struct {
+	call    *call
+	index   int
+	arrives time.Time
+}
+
+func (u *uplink) send(call *call, want []span, now time.Time) {
+	const trip, each = 50 * time.Millisecond, 200 * time.Microsecond
+	for _, s := range want {
+		for i := range s.count {
+			queued := max(u.idleAt.Sub(now), 0)
+			u.idleAt, u.worst = now.Add(queued+each), max(u.worst, queued)
+			u.flights = append(u.flights, flight{call, s.first + i, u.idleAt.Add(trip)})
+		}
+	}
+}
+
+// repair has so many peers fetch a mebibyte each through one uplink.
+func repair(peers int, timeout time.Duration) (took, queued time.Duration) {
+	var u uplink
+	for range peers {
+		p := &path{spare: firstSpare}
+		p.sample(50*time.Millisecond, false)
+		call := &call{Request: Request{Yield: true}, path: p, deadline: epoch.Add(timeout), reply: newAssembly(0, 1<<20, 0)}
+		u.send(call, call.reply.next(minWindow), epoch)
+	}
+	for ; len(u.flights) > 0; u.flights = u.flights[1:] {
+		call, now := u.flights[0].call, u.flights[0].arrives
+		call.reply.add(u.flights[0].index, nil)
+		call.timeArrival(now)
+		if want := call.reply.next(call.spareWindow(now)); want != nil {
+			call.timeAsk(now)
+			u.send(call, want, now)
+		}
+		took = now.Sub(epoch)
+	}
+	return took, u.worst
+}
+
+func TestRepairUsesAnUplinkAndLeavesItsQueueShort(t *testing.T) {
+	const peers, least = 12, 2200 * time.Millisecond
+	if took, queued := repair(peers, time.Minute); took > least*3/2 || queued > 25*time.Millisecond {
+		t.Errorf("repair took %v of a possible %v, and made a queue of %v", took, least, queued)
+	}
+}
+
+func TestYieldingDoesNotMakeACallLate(t *testing.T) {
+	const timeout = 600 * time.Millisecond
+	if took, _ := repair(1, timeout); took > timeout {
+		t.Errorf("the call took %v, and had %v", took, timeout)
+	}
+}
