@@ -22,7 +22,9 @@ type farCohort struct {
 	newest *wire.Copy
 	caches []proof.Contact // if any, the block is hot
 	bad    func(proof.Key) bool
-	sent   int // bytes of content, by members
+	older  *wire.Copy          // the revision before
+	lags   func(seat int) bool // whether a member's head is still of that
+	sent   int                 // bytes of content, by members
 }
 
 func newFarCohort(size int) *farCohort {
@@ -34,12 +36,30 @@ func newFarCohort(size int) *farCohort {
 
 func (f *farCohort) write(seq uint64, size int) {
 	data := bytes.Repeat([]byte{byte(seq)}, size)
-	f.newest = &wire.Copy{Proof: *f.cohort.Commit("atlas", seq, data), Bytes: data}
+	f.older, f.newest = f.newest, &wire.Copy{Proof: *f.cohort.Commit("atlas", seq, data), Bytes: data}
+}
+
+// served returns the revision that a request is answered with.
+func (f *farCohort) served(to proof.Contact, request wire.Message) *wire.Copy {
+	var older bool
+	switch r := request.(type) {
+	case *wire.Fetch:
+		older = r.Ref != f.newest.Proof.Proposal.Ref()
+	case *wire.FetchPiece:
+		older = r.Ref != f.newest.Proof.Proposal.Ref()
+	default:
+		older = f.lags != nil && f.lags(f.cohort.Charter.Seat(to.ID))
+	}
+	if older {
+		return f.older
+	}
+	return f.newest
 }
 
 // answer has bad nodes answer first, and with wrong bytes.
 func (f *farCohort) answer(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
-	p, data, delay := &f.newest.Proof.Proposal, f.newest.Bytes, farTrip
+	served := f.served(to, request)
+	p, data, delay := &served.Proof.Proposal, served.Bytes, farTrip
 	if f.bad(to.ID) {
 		data, delay = make([]byte, len(data)), farTrip-hop
 	}
@@ -47,7 +67,7 @@ func (f *farCohort) answer(to proof.Contact, request wire.Message) (wire.Message
 	case *wire.Fetch:
 		data = data[:min(len(data), int(r.MaxBytes))]
 		f.sent += len(data)
-		return &wire.Copy{Proof: f.newest.Proof, Bytes: data}, delay
+		return &wire.Copy{Proof: served.Proof, Bytes: data}, delay
 	case *wire.FetchPiece:
 		part := piece.Cut(p, data)[r.Index]
 		if f.cohort.Charter.Seat(to.ID) >= 0 {
@@ -83,6 +103,22 @@ func TestTwoLiarsCostAColdReaderOneRoundTrip(t *testing.T) {
 		f := newFarCohort(size)
 		f.bad = func(id proof.Key) bool { return f.cohort.Charter.Seat(id) < 2 }
 		f.read(t, nil, trips)
+	}
+}
+
+func TestAReadThatCrossesAWriteIsServedByTheWholeCohort(t *testing.T) {
+	f := newFarCohort(proof.MaxBlockBytes)
+	f.write(2, proof.MaxBlockBytes)
+	f.lags = func(seat int) bool { return seat > 0 }
+	f.read(t, nil, 6)
+}
+
+func TestMembersThatLagCostAReaderLittle(t *testing.T) {
+	f := newFarCohort(proof.MaxBlockBytes)
+	f.write(2, proof.MaxBlockBytes)
+	f.lags = func(seat int) bool { return seat < 2 }
+	if f.read(t, nil, 4); f.sent > proof.MaxBlockBytes*5/4 {
+		t.Errorf("members sent %d bytes", f.sent)
 	}
 }
 

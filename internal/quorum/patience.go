@@ -205,7 +205,14 @@ func (r *read) fetchFrom(s *source, now time.Time) {
 }
 
 // patience is how long a working member may take, going by those who have answered.
-func (r *read) patience() time.Duration { return max(r.trip*5/2, r.leastPatience()) }
+// Far away, the slowest of them has met a queue, and a queue does not grow with the path.
+func (r *read) patience() time.Duration {
+	trip := r.trip
+	if r.distant() {
+		trip = r.firstTrip
+	}
+	return max(r.trip+trip*3/2, r.leastPatience())
+}
 
 func (r *read) patienceForHead(s *source, usable, confirmed bool) time.Duration {
 	switch {
@@ -224,6 +231,8 @@ func (r *read) patienceForHead(s *source, usable, confirmed bool) time.Duration 
 		return r.patience() * 8
 	case s.silent:
 		return 0
+	case confirmed && r.distant() && s.queryAt.After(r.sources[0].queryAt):
+		return 0 // a newcomer to a route that was out of date, who would cost a third round trip
 	case confirmed:
 		return r.trip * 3 / 2 // a short grace, in case it is a lone holder
 	}
@@ -240,18 +249,18 @@ func (r *read) patienceForProof(s *source, usable, confirmed bool) time.Duration
 		return 0
 	case confirmed:
 		return r.patience() + transfer(r.expected(s))
-	case r.outdated():
+	case r.outdated(r.served.Revision()):
 		return callTimeout
 	}
 	// What we have may be stale, so a bad name is no reason not to wait: on a busy day everyone has one.
 	return r.patience()*4 + transfer(r.expected(s))
 }
 
-// outdated reports whether more members than can be lying hold something newer than we have.
-func (r *read) outdated() bool {
+// outdated reports whether more members than can be lying hold something newer than revision.
+func (r *read) outdated(revision proof.Revision) bool {
 	newer := 0
 	for i := range r.sources {
-		if h := r.sources[i].head; h != nil && h.Held && h.Revision.After(r.served.Revision()) {
+		if h := r.sources[i].head; h != nil && h.Held && h.Revision.After(revision) {
 			newer++
 		}
 	}

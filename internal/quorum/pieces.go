@@ -79,6 +79,22 @@ func (r *read) enlist(s *source) {
 	}
 }
 
+// enlistLaggards adds to the haul of a revision that few have claimed the members
+// that had an older one. The read has crossed a write, which will have reached them by now.
+func (r *read) enlistLaggards(h *piece.Haul) {
+	claims := 0
+	for i := range r.sources {
+		if s := &r.sources[i]; s.waiting() || s.head != nil && s.head.Held && s.head.Hash == h.Ref.Hash {
+			claims++
+		}
+	}
+	for i := 0; claims <= r.genesis.Faults() && i < len(r.sources); i++ {
+		if s := &r.sources[i]; s.head != nil && s.head.Held && !s.head.Hot && h.Ref.Revision.After(s.head.Revision) {
+			h.Add(piece.Holder, s.quickest, s.Contact)
+		}
+	}
+}
+
 // pursuePieces drives the hauls that could improve on what we have, and serves
 // any that is whole and proven. It returns when to look again, or zero: for the
 // hauls that are worth waiting for, and for those of claims not yet proven.
@@ -94,8 +110,13 @@ func (r *read) pursuePieces() (wake, meanwhile time.Time) {
 		}
 	}
 	for _, h := range r.hauls {
+		if until := r.heldBackUntil(h); until.After(r.link.Now()) {
+			wake = sooner(wake, until)
+			continue
+		}
 		// A claim's pieces are fetched while its proof is, but waited for only once that has passed.
 		if _, proven := r.improvement(h.Ref); proven {
+			r.enlistLaggards(h)
 			if at := r.patienceForPieces(h.Pursue()); !at.IsZero() {
 				wake = sooner(wake, sooner(at, r.askForCaches(h)))
 			}
@@ -104,6 +125,15 @@ func (r *read) pursuePieces() (wake, meanwhile time.Time) {
 		}
 	}
 	return wake, meanwhile
+}
+
+// heldBackUntil returns when to go on with a haul whose revision is out of date, or zero
+// if it is not. Fetching two would double the load on a cohort just when it has fallen behind.
+func (r *read) heldBackUntil(h *piece.Haul) time.Time {
+	if at := h.Ref.Revision; !r.outdated(at) || !r.best.Revision().After(at) || !at.After(r.served.Revision()) {
+		return time.Time{}
+	}
+	return r.askedAt.Add(min(8*r.patience()+transfer(h.Size), callTimeout/2))
 }
 
 // askForCaches has a member name more caches for a haul that is slow: the first

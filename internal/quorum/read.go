@@ -86,17 +86,18 @@ type read struct {
 	call
 	Read
 
-	asked   *Route // the route whose members have all been asked
-	askedAt time.Time
-	trip    time.Duration // the slowest round trip so far that was not a straggler's
-	heard   int
-	pushes  int // of read-repair, unanswered
-	sources []source
-	cold    bool // we have not heard from the cohort lately
-	far     bool // we have, and know it to be far away
-	hedging bool // it counts among the hedgers
-	hot     int  // how many heads have said so
-	hauls   []*piece.Haul
+	asked     *Route // the route whose members have all been asked
+	askedAt   time.Time
+	trip      time.Duration // the slowest round trip so far that was not a straggler's
+	firstTrip time.Duration // that of the round's first head
+	heard     int
+	pushes    int // of read-repair, unanswered
+	sources   []source
+	cold      bool // we have not heard from the cohort lately
+	far       bool // we have, and know it to be far away
+	hedging   bool // it counts among the hedgers
+	hot       int  // how many heads have said so
+	hauls     []*piece.Haul
 
 	forCaches  *wire.Query // asks for a head only to hear of more caches
 	cachesAt   time.Time   // when we last did, or first heard of any
@@ -286,6 +287,9 @@ func (r *read) takeHead(s *source, a rpc.Answer) {
 		r.note(s.ID, func(k *conduct) { k.lag = took })
 	}
 	r.heard++
+	if r.heard == 1 {
+		r.firstTrip = took
+	}
 	if r.heard <= r.genesis.Threshold || r.trip == 0 {
 		r.trip = took
 	}
