@@ -1,14 +1,16 @@
 package client
 
 import (
+	"container/list"
 	"context"
 	"fmt"
+	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
-// Limits on the calls of one Network. More at once would finish no sooner.
+// Limits on the calls of one Network, beyond those that are only travelling.
+// More at once would finish no sooner.
 const (
 	maxReads  = 256
 	maxWrites = 64
@@ -17,9 +19,9 @@ const (
 	leastWrites = 4
 	yieldFor    = 2 * time.Second
 
-	// A burst may queue for maxQueue. If that is not enough it was no burst, and
-	// from then on calls are refused early, until none has been for a while: each
-	// refusal adds to that, so that a lull in a long overload lets no queue form again.
+	// A burst may queue for maxQueue. If that is not enough it was no burst, and from
+	// then on calls may queue for overloadQueue, until none has been refused for a while:
+	// each refusal adds to that, so that a lull in a long overload lets no queue form again.
 	maxQueue      = time.Second
 	overloadQueue = 20 * time.Millisecond
 	leastOverload = 200 * time.Millisecond
@@ -36,7 +38,9 @@ var errOverloaded = fmt.Errorf("%w: too many calls are in progress; nothing was 
 // gates are those of one Network.
 type gates struct{ reads, writes, fewWrites *gate }
 
-func newGates() gates { return gates{newGate(maxReads), newGate(maxWrites), newGate(leastWrites)} }
+func newGates() gates {
+	return gates{&gate{limit: maxReads}, &gate{limit: maxWrites}, &gate{limit: leastWrites}}
+}
 
 // forWrite returns the gate that a write must pass now.
 func (gs gates) forWrite() *gate {
@@ -46,50 +50,107 @@ func (gs gates) forWrite() *gate {
 	return gs.writes
 }
 
-// A gate lets so many calls run, and refuses those that have queued too long.
+// A gate lets so many calls run, and refuses at once those that would queue too long.
+//
+// Distance is no load, so on top of its limit it lets through as many calls as end
+// in the time that the quickest has taken. By Little's law, those are the ones on the wire.
 type gate struct {
-	running chan struct{}
-	stuck   atomic.Int32
+	limit int
 
-	mu                     sync.Mutex
+	mu             sync.Mutex
+	running, stuck int
+	queue          list.List // of *turn
+
+	quickest   time.Duration
+	travelling float64 // calls that succeeded, fading over quickest
+	fadedAt    time.Time
+
 	heldUpAt, overloadEnds time.Time
 }
 
-func newGate(limit int) *gate { return &gate{running: make(chan struct{}, limit)} }
-
-// enter waits for a turn, which the caller must end with leave.
-func (g *gate) enter(ctx context.Context) error {
-	select {
-	case g.running <- struct{}{}:
-		return nil
-	default:
-	}
-	defer g.noteWait(time.Now())
-	select {
-	case g.running <- struct{}{}:
-		return nil
-	case <-time.After(g.patience()):
-		g.refuse()
-	case <-ctx.Done():
-	}
-	return errOverloaded
+// A turn is one call's passage through a gate.
+type turn struct {
+	gate    *gate
+	since   time.Time     // when it began to queue, and then to run
+	place   int           // in the queue, when it joined
+	granted chan struct{} // closed when it has left the queue to run
+	timer   *time.Timer   // for when it is stuck
+	state   turnState
 }
 
-func (g *gate) patience() time.Duration {
+type turnState uint8
+
+const (
+	queued turnState = iota
+	running
+	stuck
+	ended
+)
+
+// enter waits for a turn, which the caller must end.
+func (g *gate) enter(ctx context.Context) (*turn, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if time.Now().Before(g.overloadEnds) {
+	now := time.Now()
+	t := &turn{gate: g, since: now, place: g.queue.Len()}
+	if t.place == 0 && g.hasRoom(now) {
+		t.start(now)
+		return t, nil
+	}
+	if g.expectedWait(now) > g.patience(now) {
+		return nil, g.refuse(now)
+	}
+	t.granted = make(chan struct{})
+	defer g.queue.Remove(g.queue.PushBack(t))
+	g.mu.Unlock()
+	select {
+	case <-t.granted:
+	case <-time.After(2 * maxQueue): // the estimate was far out
+	case <-ctx.Done():
+	}
+	g.mu.Lock()
+	switch {
+	case t.state != queued:
+		return t, nil
+	case ctx.Err() != nil:
+		return nil, errOverloaded
+	}
+	return nil, g.refuse(time.Now())
+}
+
+func (g *gate) hasRoom(now time.Time) bool {
+	g.fade(now)
+	return g.running < g.limit+int(g.travelling)
+}
+
+func (g *gate) fade(now time.Time) {
+	if g.quickest > 0 {
+		g.travelling *= math.Exp(-float64(now.Sub(g.fadedAt)) / float64(g.quickest))
+	}
+	g.fadedAt = now
+}
+
+// expectedWait goes by the first in the queue: how long it has waited, and behind how many.
+func (g *gate) expectedWait(now time.Time) time.Duration {
+	if g.queue.Len() == 0 {
+		return 0
+	}
+	first := g.queue.Front().Value.(*turn)
+	waited := now.Sub(first.since)
+	return max(waited, waited*time.Duration(g.queue.Len())/time.Duration(max(first.place, g.running, 1)))
+}
+
+func (g *gate) patience(now time.Time) time.Duration {
+	if now.Before(g.overloadEnds) {
 		return overloadQueue
 	}
 	return maxQueue
 }
 
-func (g *gate) noteWait(began time.Time) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if now := time.Now(); now.Sub(began) >= overloadQueue {
-		g.heldUpAt = now
-	}
+func (g *gate) refuse(now time.Time) error {
+	left := max(g.overloadEnds.Sub(now), leastOverload) + overloadQueue
+	g.heldUpAt, g.overloadEnds = now, now.Add(min(left, mostOverload))
+	return errOverloaded
 }
 
 func (g *gate) heldUpWithin(d time.Duration) bool {
@@ -98,27 +159,52 @@ func (g *gate) heldUpWithin(d time.Duration) bool {
 	return time.Since(g.heldUpAt) < d
 }
 
-func (g *gate) refuse() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	left := max(time.Until(g.overloadEnds), leastOverload) + overloadQueue
-	g.overloadEnds = time.Now().Add(min(left, mostOverload))
+// admit starts as many from the queue as there is room for.
+func (g *gate) admit(now time.Time) {
+	for g.queue.Len() > 0 && g.hasRoom(now) {
+		t := g.queue.Remove(g.queue.Front()).(*turn)
+		if now.Sub(t.since) >= overloadQueue {
+			g.heldUpAt = now
+		}
+		t.start(now)
+		close(t.granted)
+	}
 }
 
-func (g *gate) leave() { <-g.running }
+func (t *turn) start(now time.Time) {
+	t.gate.running++
+	t.state, t.since, t.timer = running, now, time.AfterFunc(stuckAfter, t.makeWay)
+}
 
-// leaveEarly returns what to call in place of leave, for a turn that may get stuck.
-func (g *gate) leaveEarly() (leave func()) {
-	once := sync.OnceFunc(g.leave)
-	timer := time.AfterFunc(stuckAfter, func() {
-		if g.stuck.Add(1) <= maxStuck {
-			once()
-		}
-	})
-	return func() {
-		once()
-		if !timer.Stop() {
-			g.stuck.Add(-1)
-		}
+func (t *turn) makeWay() {
+	g := t.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if t.state == running && g.stuck < maxStuck {
+		t.state, g.running, g.stuck = stuck, g.running-1, g.stuck+1
+		g.admit(time.Now())
 	}
+}
+
+// end gives up the turn. A call that failed says nothing of the distance.
+func (t *turn) end(err error) {
+	t.timer.Stop()
+	g := t.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := time.Now()
+	if t.state == stuck {
+		g.stuck--
+	} else {
+		g.running--
+	}
+	if took := max(now.Sub(t.since), 1); err == nil && t.state == running {
+		if g.quickest == 0 || took < g.quickest {
+			g.quickest = took
+		}
+		g.fade(now)
+		g.travelling++
+	}
+	t.state = ended
+	g.admit(now)
 }

@@ -35,10 +35,11 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 	if newest {
 		read.Have = c.network.memory.recall(id)
 	}
-	if err := c.network.gates.reads.enter(ctx); err != nil {
+	turn, err := c.network.gates.reads.enter(ctx)
+	if err != nil {
 		return nil, err
 	}
-	defer c.network.gates.reads.leaveEarly()()
+	defer func() { turn.end(err) }()
 	link, cancel := c.network.link(ctx)
 	defer cancel()
 	reading, err := c.network.quorum.Read(link, read)

@@ -59,14 +59,12 @@ func (c *Client) Prune(ctx context.Context, name string, keepFrom proof.Revision
 
 func (c *Client) isOwner() bool { return !c.writer.IsZero() && c.writer.Key() == c.collection }
 
-func (c *Client) write(ctx context.Context, name string, change proof.Change, data []byte, o PutOptions) (*Block, error) {
+func (c *Client) write(ctx context.Context, name string, change proof.Change, data []byte, o PutOptions) (_ *Block, err error) {
 	id, floor, err := c.resolve(name)
 	if err != nil {
 		return nil, err
 	}
-	// The slowest members are still being sent the bytes after we return.
-	data = append([]byte(nil), data...)
-	w := quorum.Write{Collection: c.collection, Name: name, Writer: c.writer, Bytes: data}
+	w := quorum.Write{Collection: c.collection, Name: name, Writer: c.writer}
 	switch {
 	case o.IfAbsent && !o.IfRevision.IsZero():
 		return nil, fmt.Errorf("%w: a block cannot be both absent and at a revision", ErrBadInput)
@@ -76,19 +74,22 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 	default:
 		return nil, fmt.Errorf("%w: this key neither owns collection %s nor has its owner's grant", ErrForbidden, c.collection.Short())
 	}
+	turn, err := c.network.gates.forWrite().enter(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { turn.end(err) }()
+
+	// The slowest members are still being sent the bytes after we return.
+	w.Bytes = append([]byte(nil), data...)
 	rand.Read(change.ID[:])
-	change.Size, change.Content, change.Parent = uint32(len(data)), proof.ContentRoot(data), floor
+	change.Size, change.Content, change.Parent = uint32(len(data)), proof.ContentRoot(w.Bytes), floor
 	change.Conditional = o.IfAbsent || !o.IfRevision.IsZero()
 	if change.Conditional {
 		change.Parent = o.IfRevision
 	}
 	w.Change = change
 
-	gate := c.network.gates.forWrite()
-	if err := gate.enter(ctx); err != nil {
-		return nil, err
-	}
-	defer gate.leaveEarly()()
 	link, cancel := c.network.link(ctx)
 	defer cancel()
 	saved, err := c.network.quorum.Write(link, w)

@@ -1,6 +1,8 @@
 package run
 
 import (
+	"cmp"
+	"errors"
 	"io"
 	"regexp"
 	"runtime"
@@ -11,6 +13,7 @@ import (
 	"lanternpost.org/lanternpost/internal/lab/figures"
 	"lanternpost.org/lanternpost/internal/lab/history"
 	"lanternpost.org/lanternpost/internal/lab/load"
+	"lanternpost.org/lanternpost/internal/recent"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -82,8 +85,18 @@ func (rec *recorder) addLocked(record history.Record) {
 	}
 }
 
-// particulars are what makes two errors of one sort read differently.
-var particulars = regexp.MustCompile(`"block-\d+"|[0-9a-f]*\d[0-9a-f.]*`)
+var (
+	// particulars are what makes two errors of one sort read differently.
+	particulars = regexp.MustCompile(`[0-9a-f]*\d[0-9a-f.]*`)
+	// sorts spares an overloaded machine a search of each refusal.
+	sorts = recent.New[string, string](256)
+)
+
+// sortOf returns a client's error without the name of its call, or other particulars.
+func sortOf(err error) string {
+	text := cmp.Or(errors.Unwrap(err), err).Error()
+	return sorts.Memo(text, func() string { return particulars.ReplaceAllString(text, "#") })
+}
 
 func (rec *recorder) call(r *load.Result) {
 	missed, kept := r.Missed(), rec.header.Keeps(r.Block)
@@ -92,7 +105,7 @@ func (rec *recorder) call(r *load.Result) {
 	if missed {
 		rec.misses.Add(1)
 		if r.Err != nil {
-			message = particulars.ReplaceAllString(r.Op.String()+": "+r.Err.Error(), "#")
+			message = r.Op.String() + ": " + sortOf(r.Err)
 		}
 	}
 	rec.mu.Lock()
