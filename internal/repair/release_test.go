@@ -147,6 +147,22 @@ func TestReceiptsDieWithTheirTerm(t *testing.T) {
 	w.wantHeld(old[:1], saved)
 }
 
+func TestReceiptsForAProofAloneDoNotReleaseBytesThatCameLater(t *testing.T) {
+	w, old := newWorld(t)
+	saved := w.commit("atlas", 1, 100)
+	old[0].give(withoutBytes(saved)...)
+	peers := w.rotate()
+	peers[6].lie = func(request wire.Message) wire.Message {
+		if _, last := request.(*wire.Challenge); last {
+			old[0].give(saved)
+		}
+		return nil
+	}
+	w.run(2*time.Minute, release)
+	old[0].wantProofs(0)
+	w.wantHeld(peers, saved)
+}
+
 func TestTwoGenerationsDoNotReleaseToEachOther(t *testing.T) {
 	w, first := newWorld(t)
 	saved := w.commit("atlas", 1, 100, first...)
