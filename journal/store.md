@@ -106,9 +106,24 @@ Medians of three. The store holds 52,500 blocks, except where a count is given a
 | close and open / the same with a rebuild of the index | 21 ms / 1.2 s |
 | a million revisions: close, open and `Summary` / one change and `Summary` | 14 ms / 0.45 ms |
 
+## A backup of the whole folder
+
+The mark beside the store gives away a restored store, but most people would restore the folder, and nothing inside that can tell. With more than f such members, a cohort handed over a term whose end it had forgotten, and read stale as fresh.
+Somebody else has to remember.
+
+| who | why not |
+|---|---|
+| fellow members | Those who could tell may be the ones who are down, and f liars could disown every honest store after a power cut. |
+| the ledger | It would survive anything, but 40,000 marks change with every write. |
+| **each steward, in memory, from heartbeats** | Chosen. It costs under 30 bytes a heartbeat, and the reply to the first is needed before a restarted peer can do anything but serve. |
+
+The peer goes by the highest mark that an honest steward must have heard, so one liar can neither hide a backup nor invent one. Until a quorum has answered it does not enrol, and hands over no term.
+So a peer that restarts cut off from the stewards no longer counts toward a handover, which costs time.
+
+It is not airtight. A backup passes if all that it lacks was written since the last heartbeat, if the stewards have restarted meanwhile, or if it is restarted again, having grown past its old mark, before it has reached them.
+
 ## Left undone
 
 - A rebuild reads the whole log, and the store answers nothing meanwhile.
 - A disk that someone else has filled to the last byte cannot be compacted until some room returns.
 - After a failed sync the store only reads, until it is restarted.
-- An old copy of the whole folder keeps its id. Nothing inside the folder could tell.

@@ -1,8 +1,10 @@
 package outside
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"syscall"
 	"testing"
@@ -70,6 +72,31 @@ func TestARestoredStoreIsReportedAndACrashIsNot(t *testing.T) {
 // Five members save a revision. Four are restored from before it and the fifth
 // is down, so all six who answer agree on the draft.
 func TestRestoredStoresDoNotVouchForWhatTheyForgot(t *testing.T) {
+	testRestoredDoNotVouch(t, (*network).backUp)
+}
+
+func TestRestoredFoldersDoNotVouchForWhatTheyForgot(t *testing.T) {
+	testRestoredDoNotVouch(t, (*network).backUpWhole)
+}
+
+// backUpWhole is backUp for all that is in the nodes' folders.
+func (n *network) backUpWhole(nodes ...*node) (restore func()) {
+	n.signal(syscall.SIGSTOP, nodes...)
+	defer n.signal(syscall.SIGCONT, nodes...)
+	for _, node := range nodes {
+		eventually(n.t, "a folder is copied", func() error { // the signal may not have landed yet
+			os.RemoveAll(node.Dir + ".old")
+			return os.CopyFS(node.Dir+".old", os.DirFS(node.Dir))
+		})
+	}
+	return func() {
+		for _, node := range nodes {
+			must(n.t, errors.Join(os.RemoveAll(node.Dir), os.Rename(node.Dir+".old", node.Dir)))
+		}
+	}
+}
+
+func testRestoredDoNotVouch(t *testing.T, backUp func(*network, ...*node) (restore func())) {
 	onlyIfLong(t)
 	n := startNetwork(t, 7)
 	l := n.startLoad()
@@ -77,7 +104,7 @@ func TestRestoredStoresDoNotVouchForWhatTheyForgot(t *testing.T) {
 	peers := n.withRole("peer")
 	restored, witness, away := peers[:4], peers[4], peers[5:]
 	l.save("letter", 100)
-	restore := n.backUp(restored...)
+	restore := backUp(n, restored...)
 	n.kill(away...)
 	final, _ := l.retry(put, "letter", 100)
 	time.Sleep(marked)

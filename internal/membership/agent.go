@@ -7,6 +7,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,6 +49,7 @@ type Agent struct {
 	Config
 	verifier *proof.Verifier
 	genesis  *proof.Genesis
+	opened   wire.StoreMark
 	registry registry
 	spent    spentLists
 	tasks    sync.WaitGroup
@@ -55,6 +57,7 @@ type Agent struct {
 	readied  chan struct{}
 
 	directory atomic.Pointer[wire.Directory]
+	checked   atomic.Bool
 	leaving   atomic.Bool
 	left      atomic.Bool
 	dirty     atomic.Bool // File is out of date
@@ -70,6 +73,7 @@ func New(c Config) *Agent {
 		Config:   c,
 		verifier: c.Member.Verifier,
 		genesis:  c.Member.Verifier.Genesis(),
+		opened:   markOf(c.Member.Store),
 		spent:    spentLists{bySteward: make(map[proof.Key]wire.Spent)},
 		nudged:   make(chan struct{}, 1),
 		readied:  make(chan struct{}, 1),
@@ -151,7 +155,7 @@ type beat struct {
 func (a *Agent) beat(ctx context.Context) *beat {
 	link, timeout := rpc.NewLink(ctx, a.Caller), a.genesis.Timing.Lease.Std()/2
 	// In this order, or we might claim to know of a later council than the one whose replies we count.
-	request := &wire.Heartbeat{VotingKey: a.Member.VotingKey.Key(), Successions: len(a.verifier.Successions())}
+	request := &wire.Heartbeat{VotingKey: a.Member.VotingKey.Key(), Successions: len(a.verifier.Successions()), StoreMark: a.mark()}
 	b := &beat{sent: a.Member.Uptime(), council: a.verifier.Council()}
 	for _, s := range b.council {
 		link.Ask(s.Contact, request, timeout)
@@ -197,14 +201,14 @@ func (b *beat) agreed(same func(x, y *wire.Lease) bool) *wire.Lease {
 	return nil
 }
 
-// epoch returns one that an honest steward has reached. More must have replied than can lie.
-func (b *beat) epoch() proof.Term {
-	var epochs []proof.Term
+// attested returns the highest figure that an honest steward has reached. More must have replied than can lie.
+func attested[T cmp.Ordered](b *beat, figure func(*wire.Lease) T) T {
+	var figures []T
 	for _, lease := range b.leases {
-		epochs = append(epochs, lease.Epoch)
+		figures = append(figures, figure(lease))
 	}
-	slices.Sort(epochs)
-	return epochs[len(epochs)-1-b.council.Faults()]
+	slices.Sort(figures)
+	return figures[len(figures)-1-b.council.Faults()]
 }
 
 // heed acts on a beat, and reports whether that left nothing to ask about soon.
@@ -218,7 +222,8 @@ func (a *Agent) heed(ctx context.Context, b *beat, fail func(error)) (settled bo
 			a.errand(ctx, "registry/"+from.ID.String(), func(link rpc.Link) { a.followRegistry(link, from) })
 		}
 	}
-	enrolled := a.enrol(ctx, b, fail)
+	a.checkStore(b)
+	enrolled := a.Checked() && a.enrol(ctx, b, fail)
 	return a.heedSeats(ctx, b) && enrolled
 }
 
@@ -239,7 +244,8 @@ func (a *Agent) enrol(ctx context.Context, b *beat, fail func(error)) bool {
 		a.left.Store(leaving && len(lease.Seats) == 0)
 		return true
 	case known == nil && a.Invitation != nil:
-		enrol.Admission, enrol.Epoch = a.Invitation.Admit(a.Identity.Key()), b.epoch()
+		enrol.Admission = a.Invitation.Admit(a.Identity.Key())
+		enrol.Epoch = attested(b, func(l *wire.Lease) proof.Term { return l.Epoch })
 	case known == nil:
 	case known.VotingKey != enrol.VotingKey || known.Store != enrol.Store || !slices.Equal(known.Addrs, enrol.Addrs):
 		enrol.Previous = known.Enrolment

@@ -8,6 +8,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/findings"
 	"lanternpost.org/lanternpost/internal/home"
+	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
 )
@@ -43,5 +44,19 @@ func TestAStoreFromABackupIsReportedAndVouchesForNoOldTerm(t *testing.T) {
 	}
 	if id, found := live("draft"); id != renewed || found[0].Count != 1 {
 		t.Errorf("the restart after that: id %x after %x, findings %+v", id, renewed, found)
+	}
+}
+
+func TestAPeerVouchesForNoTermUntilTheStewardsHaveCheckedItsStore(t *testing.T) {
+	p, err := Open(Config{Dir: t.TempDir(), Genesis: prooftest.New(3, 4).Genesis})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer p.store.Close()
+	defer p.node.Close()
+	for _, request := range []wire.Message{new(wire.Close), new(wire.AskClosed)} {
+		if reply := p.handle(proof.Key{1}, request); reply != unchecked {
+			t.Errorf("%T: %+v", request, reply)
+		}
 	}
 }

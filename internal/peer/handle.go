@@ -37,8 +37,8 @@ func (p *Peer) handle(from proof.Key, request wire.Message) (reply wire.Message)
 	case *wire.Publish:
 		reply = p.budgeted(from, r, &r.Proof.Proposal.Bid)
 		p.pacer.Live(len(r.Bytes))
-	case *wire.Close:
-		reply = p.budgeted(from, r, nil)
+	case *wire.Close, *wire.AskClosed:
+		reply = p.closeTerm(from, r)
 	case *wire.Locate:
 		reply = p.agent.Locate(r)
 	case *wire.Weigh:
@@ -73,6 +73,19 @@ func contentBytes(reply wire.Message) int {
 		return len(r.Bytes)
 	}
 	return 0
+}
+
+var unchecked = &wire.Failure{Reason: wire.ErrBusy, Detail: "the stewards have yet to say whether this disk is an old one"}
+
+// closeTerm handles the requests in reply to which a member vouches for its store.
+func (p *Peer) closeTerm(from proof.Key, request wire.Message) wire.Message {
+	if !p.agent.Checked() {
+		return unchecked
+	}
+	if _, withCharters := request.(*wire.Close); withCharters {
+		return p.budgeted(from, request, nil)
+	}
+	return p.member.Handle(from, request)
 }
 
 var overBudget = &wire.Failure{Reason: wire.ErrBusy, Detail: "too many signatures to check"}

@@ -22,6 +22,7 @@ import (
 	"lanternpost.org/lanternpost/internal/home"
 	"lanternpost.org/lanternpost/internal/ledger"
 	"lanternpost.org/lanternpost/internal/ledger/record"
+	"lanternpost.org/lanternpost/internal/recent"
 	"lanternpost.org/lanternpost/internal/rpc"
 	"lanternpost.org/lanternpost/internal/steward/annals"
 	"lanternpost.org/lanternpost/internal/steward/comet"
@@ -33,6 +34,9 @@ import (
 
 // maxConnections leaves room for every peer to keep one open, and for clients.
 const maxConnections = 1 << 16
+
+// maxMarks leaves room for the peers who are away, too.
+const maxMarks = 4 * maxConnections
 
 // Config describes a steward. Dir, Genesis and Listen are required.
 type Config struct {
@@ -79,6 +83,7 @@ type steward struct {
 	replica    replica
 	notary     *notary
 	attendance attendance
+	marks      *recent.Map[proof.Key, wire.StoreMark]
 	leases     *leases.Book // on the real clock, whatever Now says
 	stamps     stampDesk
 	audits     auditDesk
@@ -142,6 +147,7 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 		replica:    replica{state: ledger.New(c.Genesis)},
 		verifier:   proof.NewVerifier(c.Genesis, 1024),
 		leases:     leases.NewBook(timing, time.Now()),
+		marks:      recent.New[proof.Key, wire.StoreMark](maxMarks),
 		stamps:     newStampDesk(timing),
 		audits:     newAuditDesk(timing),
 		submitters: newLimiter(timing.Heartbeat.Std()/16, 256),

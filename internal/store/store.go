@@ -172,6 +172,14 @@ func (s *Store) Mark() Mark {
 	return markOf(s.log)
 }
 
+// Disown gives the store a new id, for a caller who knows that it has lost something.
+func (s *Store) Disown() error {
+	return s.update(func() error {
+		s.renewID()
+		return nil
+	})
+}
+
 // Sync makes durable every change made before the call. Concurrent calls share
 // one flush of the disk. Once a flush has failed, the store takes no more changes.
 func (s *Store) Sync() error {

@@ -41,11 +41,20 @@ func init() {
 type Heartbeat struct {
 	VotingKey   proof.Key // only charters that name it are leased
 	Successions int       // how many changes of stewards the sender knows
+	StoreMark
 }
 
 func (m *Heartbeat) Code(c *codec.Coder) {
 	m.VotingKey.Code(c)
 	codec.Uint(c, &m.Successions)
+	c.Fixed(m.Store[:])
+	codec.Uint(c, &m.Mark)
+}
+
+// A StoreMark says how much one store has made durable.
+type StoreMark struct {
+	Store proof.StoreID
+	Mark  uint64
 }
 
 // MaxLeases bounds the seats in one message.
@@ -58,6 +67,7 @@ type Lease struct {
 	Epoch       proof.Term         // the newest
 	Registry    uint64             // the registry's version
 	Spent       uint64             // the edition of the steward's [Spent]
+	Reached     uint64             // the highest mark that the steward has heard of the sender's store
 	Peer        *record.Peer       // nil if the sender was never admitted, or is forgotten
 	Seats       []SeatLease        // its seat in each newest charter, sorted by prefix
 	Successions []proof.Succession // all of them, if the sender lacks any
@@ -67,6 +77,7 @@ func (m *Lease) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Epoch)
 	codec.Uint(c, &m.Registry)
 	codec.Uint(c, &m.Spent)
+	codec.Uint(c, &m.Reached)
 	codec.Optional(c, &m.Peer)
 	codec.List(c, &m.Seats, MaxLeases)
 	codec.List(c, &m.Successions, MaxSuccessions)
