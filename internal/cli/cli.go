@@ -48,8 +48,8 @@ type grammar struct {
 	Receipt receiptCommand `cmd:"" group:"Files and folders" help:"Export a folder's receipt, for verify."`
 
 	Where    whereCommand    `cmd:"" group:"Health" help:"Show who holds a block, and why any seat does not."`
-	Findings findingsCommand `cmd:"" group:"Health" ignores:"collection" help:"List what has gone wrong, across the network."`
-	Status   statusCommand   `cmd:"" group:"Health" ignores:"collection" help:"Show the epoch, the peers, and the repair that is left."`
+	Findings findingsCommand `cmd:"" group:"Health" help:"List what has gone wrong, across the network."`
+	Status   statusCommand   `cmd:"" group:"Health" help:"Show the whole network's epoch, peers, and repair that is left."`
 
 	Register registerCommand `cmd:"" group:"Collections" help:"Register this home's collection, by invitation."`
 	Grant    grantCommand    `cmd:"" group:"Collections" help:"Let another key write to this home's collection."`
