@@ -152,5 +152,5 @@ At 8a42143 the same test stalled for its whole three minutes in one run of two, 
 - **`findings` counted peers that had left in good order as not answering,** for at least three minutes, until f5fa075. By hand, in the 40 s after a `leave`, 2 of 16 calls to `findings` and `status` still did. A killed peer was counted every time.
 - **With all seven rolled back, old revisions were served as fresh** in the first check, to clients that had not seen the new ones. After a write-off they still can be. Both are beyond f, and documented.
 - **Not shown:** that members did recruit caches in the tests of crowds, which judge only the answers; that the peers in `excuses.toml` were suspended; that a suspended peer is seated again.
-- **Not checked from outside**, because it takes a member's keys or a long time: forks, unanchored proofs, a year of rotation, lying stewards, a revoked writer with a liar's help, a backup of a peer's whole folder,
+- **Not checked from outside**, because it takes a member's keys or a long time: forks, unanchored proofs, a year of rotation, lying stewards, a revoked writer with a liar's help,
   the cost of floods, and every figure about speed or scale. Nor were quotas, changes of stewards, relays, or `bench --against etcd`. `e2e/` and the lab cover most of those.

@@ -120,6 +120,9 @@ Somebody else has to remember.
 The peer goes by the highest mark that an honest steward must have heard, so one liar can neither hide a backup nor invent one. Until a quorum has answered it does not enrol, and hands over no term.
 So a peer that restarts cut off from the stewards no longer counts toward a handover, which costs time.
 
+Four of seven members were restored from whole folders, with the only other witness of the last write down (measured, one run each). Without the check a new reader got the draft, marked fresh.
+With it, reads were unconfirmed until the gap was reported as written off.
+
 It is not airtight. A backup passes if all that it lacks was written since the last heartbeat, if the stewards have restarted meanwhile, or if it is restarted again, having grown past its old mark, before it has reached them.
 
 ## Left undone
