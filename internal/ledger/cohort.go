@@ -21,6 +21,9 @@ type cohort struct {
 	stall        stall      // since the last term that was ready
 	moved        bool       // a member is new since then
 	settles      proof.Time // when the newest member will have had time to copy the bytes
+
+	need need   // for new members in place of lost ones, at its worst in this term
+	turn uptime // when it may have them
 }
 
 type seat struct {

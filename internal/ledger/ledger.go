@@ -56,6 +56,7 @@ type State struct {
 	depth      uint8 // the length to which prefixes are being split
 	unready    int
 	incomplete int
+	queues     [needs]queue
 
 	registry registry
 	reports  reports

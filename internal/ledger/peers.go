@@ -190,19 +190,10 @@ func (s *State) listen(p *peer, silentTo uint16) {
 	switch silent := bits.OnesCount16(silentTo) >= s.Council().Quorum(); {
 	case silent && p.live():
 		s.update(p, func() { p.Presence, p.silentAt = record.Silent, s.clock.up })
-		s.silences.set(p.ID, s.clock.up+span(s.timing.Silence-proof.Duration(SilentAfter(s.timing))+s.turnToGo()))
+		s.silences.set(p.ID, s.clock.up+span(s.timing.Silence-proof.Duration(SilentAfter(s.timing))))
 	case !silent && (p.Presence == record.Silent || p.Presence == record.Absent):
 		s.update(p, func() { p.Presence = record.Live })
 	}
-}
-
-// turnToGo is how much longer the seats of a newly silent peer wait, because many others are
-// silent already. When a tenth of the peers die, half of the cohorts would change term at one instant.
-func (s *State) turnToGo() proof.Duration {
-	const together, everybody, longestGap = 16, 200 * time.Second, 250 * time.Millisecond
-	silent := s.census[record.Silent]
-	gap := min(everybody/time.Duration(max(s.census[record.Live]+silent, 1)), longestGap)
-	return proof.Duration(gap * time.Duration(max(silent-together, 0)))
 }
 
 // An outage is the ledger's doubt that silence is the peers' fault.

@@ -46,7 +46,7 @@ func (s *State) review(c *cohort) {
 		r.bookFirstReview()
 		return
 	}
-	replaced := r.replaceLost()
+	replaced := r.replaceLost() && r.hasTurn()
 	if countLive(r.seats) < s.genesis.Threshold {
 		return // until a member returns or a peer joins
 	}

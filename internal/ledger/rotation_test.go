@@ -346,15 +346,30 @@ func TestAMemberLeftHalfwayThroughAHandoverGetsANewTermWhenItIsNeeded(t *testing
 }
 
 func TestTheSeatsOfACrowdOfDeadPeersAreGivenAwayInTurn(t *testing.T) {
-	for dead, spread := range map[int]time.Duration{16: 0, 56: 10 * time.Second} {
-		n := newNetwork(t, 400, public)
-		absent := func(count int) func() bool { return func() bool { return n.Status().Peers[record.Absent] >= count } }
-		n.kill(n.nodes[:dead]...)
-		n.run(n.g.Timing.Silence.Std() - SilentAfter(&n.g.Timing) - time.Second)
-		n.until(10*time.Second, "one is absent", absent(1))
-		if took := n.until(20*time.Second, "all are", absent(dead)); took.Round(time.Second) != spread {
-			t.Errorf("%d peers were given up over %v, want %v", dead, took, spread)
+	const peers, dead = 400, 56
+	n := newNetwork(t, peers, public)
+	heartbeat := n.g.Timing.Heartbeat.Std()
+	n.kill(n.nodes[:dead]...)
+	// waiting counts the cohorts that seat so many of the dead, or more.
+	waiting := func(least int) (cohorts int) {
+		for c := range n.within(proof.Prefix{}) {
+			if len(c.seats)-countLive(c.seats) >= least {
+				cohorts++
+			}
 		}
+		return cohorts
+	}
+	n.run(2*heartbeat + time.Second)
+	if stuck := waiting(3); stuck > 0 {
+		t.Errorf("%d cohorts that cannot write are waiting", stuck)
+	}
+	n.until(4*heartbeat, "every cohort can spare a member", func() bool { return waiting(2) == 0 })
+	n.until(n.g.Timing.Silence.Std(), "all are absent", func() bool { return n.Status().Peers[record.Absent] == dead })
+
+	want := heartbeat * time.Duration(waiting(1)*n.g.CohortSize) / (peers - dead)
+	took := n.until(12*heartbeat, "all are replaced", func() bool { return waiting(1) == 0 })
+	if want < heartbeat || (took-want).Abs() > want/20 {
+		t.Errorf("the rest took %v, want %v", took, want)
 	}
 }
 

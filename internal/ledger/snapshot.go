@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	snapshotVersion = 3
+	snapshotVersion = 4
 	unlimited       = math.MaxInt32 // a list is still no longer than its input
 )
 
@@ -106,6 +106,8 @@ func (im *image) Code(c *codec.Coder) {
 	codec.ListFunc(c, &im.pool.free, unlimited, func(slot *int) { codec.Uint(c, slot) })
 	codec.Uint(c, &im.outage.phase)
 	codec.Uint(c, &im.outage.until)
+	codec.Uint(c, &im.queues[ordinary].free)
+	codec.Uint(c, &im.queues[pressing].free)
 	codec.Uint(c, &im.depth)
 	c.Require(im.depth <= proof.MaxPrefixBits, "prefixes too long")
 	codePointers(c, &im.seated, unlimited)
@@ -279,6 +281,8 @@ func (co *cohort) Code(c *codec.Coder) {
 	c.Bool(&co.stall.retried)
 	c.Bool(&co.moved)
 	codec.Uint(c, &co.settles)
+	codec.Uint(c, &co.need)
+	codec.Uint(c, &co.turn)
 }
 
 func (ch *Charter) Code(c *codec.Coder) {
