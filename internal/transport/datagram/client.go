@@ -137,7 +137,7 @@ func (c *Client) path(to Target) (*path, error) {
 		}
 		c.keys.pairs.Put(to.ID, pair)
 	}
-	p := &path{Target: to, pair: pair, window: firstWindow, spare: firstSpare}
+	p := &path{Target: to, pair: pair, window: firstWindow, spare: minSpare}
 	c.paths.Put(to, p)
 	return p, nil
 }

@@ -81,7 +81,7 @@ func (u *uplink) send(call *call, want []span, now time.Time) {
 func repair(peers int, timeout time.Duration) (took, queued time.Duration) {
 	var u uplink
 	for range peers {
-		p := &path{spare: firstSpare}
+		p := &path{spare: minSpare}
 		p.sample(50*time.Millisecond, false)
 		call := &call{Request: Request{Yield: true}, path: p, deadline: epoch.Add(timeout), reply: newAssembly(0, 1<<20, 0)}
 		u.send(call, call.reply.next(minWindow), epoch)

@@ -16,7 +16,7 @@ const (
 	spareDelay = 8 * time.Millisecond
 
 	// In fragments. A call's first flight is a burst, so the most is about a reader's piece.
-	firstSpare, spareStep, maxSpare = 16, 4, 48
+	minSpare, spareStep, maxSpare = 16, 4, 48
 )
 
 // A spare is the window of a path's yielding calls.
@@ -25,7 +25,7 @@ type spare int
 // adapt takes note of how long one flight waited in queues.
 func (s *spare) adapt(queued time.Duration) {
 	if queued > spareDelay {
-		*s = max(*s/2, minWindow)
+		*s = max(*s/2, minSpare)
 	} else {
 		*s = min(*s+spareStep, maxSpare)
 	}
