@@ -145,7 +145,7 @@ func (h *Haul) Pursue() (wake time.Time) {
 			continue
 		}
 		if s := h.choose(index, now, overdue); s != nil {
-			held = !h.begun && h.nextAsk.After(now)
+			held = s.paced() && !h.begun && h.nextAsk.After(now)
 			if held {
 				break
 			}
@@ -216,6 +216,10 @@ func (h *Haul) nearest() time.Duration {
 	return slices.MinFunc(h.sources, func(a, b *source) int { return cmp.Compare(a.trip, b.trip) }).trip
 }
 
+// paced reports whether asks to s are spaced out. No heads have to pass a cache's
+// pieces, and its reader has lost a round trip to the detour already.
+func (s *source) paced() bool { return s.role != Cache }
+
 func (s *source) rank() int {
 	switch {
 	case s.role == Reserve:
@@ -232,8 +236,11 @@ func (h *Haul) ask(s *source, index int, now time.Time) {
 	if h.begun {
 		rivals = max(rivals-1, 0) // the sources are not all waiting, so this was bad luck
 	}
-	h.asks, s.restUntil = append(h.asks, ask{s, request, now, s.fairTime(h.nearest()), rivals}), now.Add(pieceTime)
-	h.nextAsk = now.Add(max(h.nextAsk.Sub(now), time.Duration(1-h.intake.burst())*gap) + gap)
+	h.asks = append(h.asks, ask{s, request, now, s.fairTime(h.nearest()), rivals})
+	if s.paced() {
+		s.restUntil = now.Add(pieceTime)
+		h.nextAsk = now.Add(max(h.nextAsk.Sub(now), time.Duration(1-h.intake.burst())*gap) + gap)
+	}
 	h.link.Ask(s.Contact, request, callTimeout)
 }
 

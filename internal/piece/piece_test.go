@@ -60,7 +60,7 @@ const (
 )
 
 // haul returns whether it got the bytes, how long that took, and how often each kind was asked.
-func haul(intake *piece.Intake, kinds ...byte) (ok bool, took time.Duration, asks map[byte]int) {
+func haul(intake *piece.Intake, role piece.Role, kinds ...byte) (ok bool, took time.Duration, asks map[byte]int) {
 	p, content := propose(512 << 10)
 	pieces, asks := piece.Cut(p, content), make(map[byte]int)
 	link := rpctest.NewLink(time.Unix(1, 0), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
@@ -77,7 +77,7 @@ func haul(intake *piece.Intake, kinds ...byte) (ok bool, took time.Duration, ask
 	})
 	h := piece.NewHaul(link, intake, p.Ref(), p.Size)
 	for i, kind := range kinds {
-		role := piece.Cache
+		role := role
 		if kind == reserve {
 			role = piece.Reserve
 		}
@@ -91,22 +91,31 @@ func haul(intake *piece.Intake, kinds ...byte) (ok bool, took time.Duration, ask
 	return h.Done() && bytes.Equal(h.Bytes(), content), link.Now().Sub(time.Unix(1, 0)), asks
 }
 
-// Hauls are paced, and a first haul more so. A bad source is measured against honest ones.
 func TestABadSourceCostsOnlyAHedge(t *testing.T) {
+	for kind, want := range map[byte]time.Duration{honest: trip, corrupt: 2 * trip, busy: 2 * trip, dead: 4 * trip} {
+		ok, took, asks := haul(piece.NewIntake(), piece.Cache, reserve, kind, honest, honest, honest)
+		if !ok || took > want || asks[reserve] > 0 {
+			t.Errorf("kind %d: got the bytes %v, after %v and asks %v; want them within %v, and none of the reserve", kind, ok, took, asks, want)
+		}
+	}
+}
+
+// Asks to holders are paced, and a first haul's more so.
+func TestABadHolderCostsOnlyAHedge(t *testing.T) {
 	wide := func() *piece.Intake {
 		intake := piece.NewIntake()
 		for range 4 {
-			haul(intake, honest, honest, honest, honest)
+			haul(intake, piece.Holder, honest, honest, honest, honest)
 		}
 		return intake
 	}
 	for pacing, intake := range map[time.Duration]func() *piece.Intake{12 * time.Millisecond: wide, 36 * time.Millisecond: piece.NewIntake} {
-		_, usual, _ := haul(intake(), reserve, honest, honest, honest, honest)
+		_, usual, _ := haul(intake(), piece.Holder, reserve, honest, honest, honest, honest)
 		if usual > trip+pacing {
 			t.Errorf("honest sources took %v, want a round trip and %v", usual, pacing)
 		}
 		for kind, hedge := range map[byte]time.Duration{honest: 0, corrupt: trip, busy: trip, dead: 3 * trip} {
-			ok, took, asks := haul(intake(), reserve, kind, honest, honest, honest)
+			ok, took, asks := haul(intake(), piece.Holder, reserve, kind, honest, honest, honest)
 			if want := usual + hedge; !ok || took > want || asks[reserve] > 0 {
 				t.Errorf("kind %d: got the bytes %v, after %v and asks %v; want them within %v, and none of the reserve", kind, ok, took, asks, want)
 			}
@@ -115,13 +124,13 @@ func TestABadSourceCostsOnlyAHedge(t *testing.T) {
 }
 
 func TestTheReserveServesWhenNobodyElseDoes(t *testing.T) {
-	if ok, _, _ := haul(piece.NewIntake(), dead, corrupt, busy, reserve); !ok {
+	if ok, _, _ := haul(piece.NewIntake(), piece.Cache, dead, corrupt, busy, reserve); !ok {
 		t.Error("the haul failed")
 	}
 }
 
 func TestAHaulWithNoGoodSourceEnds(t *testing.T) {
-	if ok, took, asks := haul(piece.NewIntake(), dead, corrupt, busy); ok || took > 5*time.Second {
+	if ok, took, asks := haul(piece.NewIntake(), piece.Cache, dead, corrupt, busy); ok || took > 5*time.Second {
 		t.Errorf("done %v after %v and asks %v", ok, took, asks)
 	}
 }
