@@ -40,6 +40,7 @@ func (s *Store) setHead(block proof.BlockID, h *head) {
 		h = noHead
 	} else {
 		s.index.Put(key, s.encode(h))
+		s.roster.add(block)
 	}
 	s.heads.Put(block, h)
 	s.tops.set(block, h.top())

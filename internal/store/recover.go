@@ -117,7 +117,7 @@ func (s *Store) load(cause error, reached Mark) error {
 func (s *Store) use(table index.Table) {
 	s.index, s.state = index.New(table), newState()
 	s.heads = recent.New[proof.BlockID, *head](cachedHeads)
-	s.tops = newTops()
+	s.tops, s.roster = newTops(), s.readRoster()
 	s.shared = recent.New[sharedID, *sharedValue](cachedShared)
 	var saved []fingerprint.Node
 	for key, value := range s.index.Walk(digestShelf.all()) {

@@ -156,6 +156,9 @@ var noHead = new(head)
 
 // head returns a block's head, which must not be changed.
 func (s *Store) head(block proof.BlockID) *head {
+	if s.roster.lacks(block) {
+		return noHead
+	}
 	h, ok := s.heads.Get(block)
 	if ok {
 		return h

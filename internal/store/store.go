@@ -140,6 +140,7 @@ type Store struct {
 	trie   *fingerprint.Trie
 	heads  *recent.Map[proof.BlockID, *head]
 	tops   *tops
+	roster *roster
 	shared *recent.Map[sharedID, *sharedValue]
 }
 
