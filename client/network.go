@@ -19,6 +19,7 @@ const DefaultTimeout = 10 * time.Second
 
 const (
 	maxRoutes      = 1 << 17 // every cohort of 40,000 peers, for a gateway that meets them all
+	maxPeers       = 1 << 17 // and all of those peers
 	maxSavedRoutes = 512
 	provenMemory   = 1 << 15
 	maxLingering   = 1024
@@ -61,7 +62,7 @@ type Network struct {
 
 // Dial prepares to use a network. It connects to nobody until a call needs it.
 func Dial(c Config) (*Network, error) {
-	node, err := transport.New(transport.Config{})
+	node, err := transport.New(transport.Config{MaxConnections: maxPeers})
 	if err != nil {
 		return nil, fmt.Errorf("dial: %w", err)
 	}

@@ -41,7 +41,7 @@ type Config struct {
 	Identity       proof.Secret // if zero, one is made up
 	Listen         []string     // multiaddrs; none for a client
 	Announce       []string     // where others reach the node, if not at Listen
-	MaxConnections int          // how many to accept at once, and callers' keys to cache; zero for 4,096
+	MaxConnections int          // how many to accept at once, and how many others to remember; zero for 4,096
 	StreamsOnly    bool         // neither send nor answer datagrams
 	Log            *slog.Logger
 

@@ -108,6 +108,7 @@ func (c *Client) answered(packet []byte, more bool, now time.Time) effects {
 		return effects{}
 	}
 	p.state, p.heard, p.cookie = up, now, a.cookie
+	c.heard = now
 	if !call.asked.IsZero() {
 		p.sample(now.Sub(call.asked), call.retries > 0)
 		c.silence.heard(p.roundTrip)
@@ -207,15 +208,14 @@ func (c *Client) overdue(call *call, now time.Time) effects {
 	p := call.path
 	switch {
 	case !now.Before(call.deadline):
-		// Answers of one packet prove little if the reply itself does not come.
-		if call.retries > 0 && (p.heard.Before(call.started) || call.reply != nil || call.repeated) {
-			p.state = down
+		if c.blamesPath(call, now) {
+			p.giveUp(now)
 		}
 		return c.end(call, nil, ErrTimeout)
 	case p.state != up && c.silence.blocks(call.started, now):
 		// A path that has worked gets the whole timeout: a busy steward would
 		// be no better off if all its callers turned to dialling it.
-		p.state = down
+		p.giveUp(now)
 		return c.end(call, nil, ErrNoPath)
 	}
 	call.retries++
@@ -223,6 +223,22 @@ func (c *Client) overdue(call *call, now time.Time) effects {
 		call.reply.stall()
 	}
 	return c.request(call, minWindow, now)
+}
+
+// blamesPath reports whether a call that has timed out is a reason to turn to streams.
+func (c *Client) blamesPath(call *call, now time.Time) bool {
+	switch p := call.path; {
+	case call.retries == 0:
+		return false
+	case call.reply != nil || call.repeated:
+		return true // answers of one packet prove little if the reply itself does not come
+	case p.workedLately(now) && c.heard.After(call.started):
+		// Datagrams reach others, so the target is likely dead or swamped.
+		// A steward would be no better off if all its callers turned to dialling it.
+		return false
+	default:
+		return p.heard.Before(call.started)
+	}
 }
 
 func (c *Client) end(call *call, reply []byte, err error) (e effects) {

@@ -22,7 +22,6 @@ var (
 )
 
 const (
-	maxPaths = 4096
 	// maxEditions bounds how often a server can make a call start over.
 	maxEditions = 8
 	// Timers are served in batches, up to timerSlack late.
@@ -53,18 +52,19 @@ type Client struct {
 	long    int // calls that share the window
 	window  sharedWindow
 	silence silence
+	heard   time.Time // when anybody last answered
 	timer   *time.Timer
 	alarm   time.Time // when it fires; zero if it is not set
 }
 
-// NewClient opens a socket on any free port.
+// NewClient opens a socket on any free port. It remembers as many targets as its keyring does.
 func NewClient(keys *Keyring) (*Client, error) {
 	s, err := openSocket(netip.AddrPort{}, true)
 	if err != nil {
 		return nil, err
 	}
 	c := &Client{
-		keys: keys, socket: s, paths: recent.New[Target, *path](maxPaths), stopped: make(chan struct{}),
+		keys: keys, socket: s, paths: recent.New[Target, *path](keys.limit), stopped: make(chan struct{}),
 		calls: make(map[uint64]*call), next: randomUint64(), window: newSharedWindow(s.capacity),
 	}
 	c.timer = time.AfterFunc(maxRetryDelay, c.tick)
@@ -101,6 +101,7 @@ func (c *Client) Go(r Request) {
 	now := time.Now()
 	var todo, probe effects
 	c.mu.Lock()
+	p.forgive(now)
 	switch {
 	case c.calls == nil:
 		todo = effects{done: r.Done, err: net.ErrClosed}
@@ -195,10 +196,11 @@ func (c *Client) tick() {
 // Anybody can forge that report, so it is no more than a reason to try another way.
 func (c *Client) refused(addr netip.AddrPort) {
 	var todo []effects
+	now := time.Now()
 	c.mu.Lock()
 	for _, call := range c.calls {
 		if call.path.Addr == addr {
-			call.path.state = down
+			call.path.giveUp(now)
 			todo = append(todo, c.end(call, nil, ErrNoPath))
 		}
 	}

@@ -20,6 +20,7 @@ import (
 type Keyring struct {
 	self   proof.Key
 	scalar []byte
+	limit  int
 	pairs  *recent.Map[proof.Key, cipher.AEAD]
 
 	// A pair's key outlives the process, so nonces count up from a point drawn
@@ -34,6 +35,7 @@ func NewKeyring(identity proof.Secret, limit int) *Keyring {
 	k := &Keyring{
 		self:   identity.Key(),
 		scalar: x25519.EdPrivateKeyToX25519(ed25519.NewKeyFromSeed(seed[:])),
+		limit:  limit,
 		pairs:  recent.New[proof.Key, cipher.AEAD](limit),
 	}
 	rand.Read(k.noncePrefix[:])

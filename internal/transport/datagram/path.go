@@ -15,6 +15,10 @@ const (
 	longTrip        = 30 * time.Millisecond
 	// A path that is down is probed at most once in probeInterval.
 	probeInterval = time.Second
+	// For trustFor after an answer, silence is more likely the target's than the path's.
+	trustFor = 2 * time.Minute
+	// forgiveAfter is less than the time between heartbeats.
+	forgiveAfter = 10 * time.Second
 )
 
 // A Target is a node and where it listens.
@@ -38,11 +42,24 @@ type path struct {
 	state     pathState
 	heard     time.Time // when it last answered, and cookie came
 	probed    time.Time
+	failed    time.Time // when it was last given up
 	cookie    cookie
 	roundTrip time.Duration // smoothed; zero if unknown
 	quickest  time.Duration // the least round trip
 	window    int           // with which a call starts
 	spare     spare
+}
+
+func (p *path) giveUp(now time.Time) { p.state, p.failed = down, now }
+
+func (p *path) workedLately(now time.Time) bool { return now.Sub(p.heard) < trustFor }
+
+// forgive has a path tried again if the reason to shun it is old. Otherwise a steward
+// that has restarted would be dialled by every peer, each for its next heartbeat.
+func (p *path) forgive(now time.Time) {
+	if p.state == down && p.workedLately(now) && now.Sub(p.failed) > forgiveAfter {
+		p.state = untried
+	}
 }
 
 // sample takes note of how long a request took to be answered. If it was retried,

@@ -112,3 +112,37 @@ func TestYieldingDoesNotMakeACallLate(t *testing.T) {
 		t.Errorf("the call took %v, and had %v", took, timeout)
 	}
 }
+
+func TestASilentTargetIsNotDialledWhileOthersAnswer(t *testing.T) {
+	start := time.Now()
+	now := start.Add(20 * time.Second)
+	for name, c := range map[string]struct {
+		target, anybody time.Time // when each was last heard
+		blamed          bool
+	}{
+		"others answer":       {start.Add(-time.Second), now, false},
+		"nobody answers":      {start.Add(-time.Second), start.Add(-time.Second), true},
+		"silent for too long": {start.Add(-trustFor), now, true},
+	} {
+		client := &Client{heard: c.anybody}
+		call := &call{path: &path{state: up, heard: c.target}, started: start, retries: 1}
+		if got := client.blamesPath(call, now); got != c.blamed {
+			t.Errorf("%s: blamed the path: %v, want %v", name, got, c.blamed)
+		}
+	}
+}
+
+func TestAPathThatWorkedLatelyIsTriedAgainByTheNextHeartbeat(t *testing.T) {
+	now := time.Now()
+	worked, never := &path{heard: now}, new(path)
+	for _, p := range []*path{worked, never} {
+		p.giveUp(now)
+		if p.forgive(now.Add(time.Second)); p.state != down {
+			t.Error("a path was forgiven at once")
+		}
+		p.forgive(now.Add(20 * time.Second))
+	}
+	if worked.state != untried || never.state != down {
+		t.Errorf("one that worked is in state %d, and one that never did in %d", worked.state, never.state)
+	}
+}
