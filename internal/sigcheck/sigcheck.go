@@ -36,7 +36,7 @@ const (
 	// A table costs about as much as four of the library's checks. Making a key earn it bounds
 	// the waste when more keys are busy than there is room for.
 	passesForTable = 16
-	maxTables      = 256 // of 24 KiB each
+	maxTables      = 4096 // of 24 KiB each
 )
 
 // A Checker remembers keys, but only from claims that held, so junk cannot
