@@ -6,6 +6,7 @@
 package quorum
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -64,10 +65,11 @@ type Client struct {
 	peers *recent.Map[proof.Key, conduct]
 }
 
-// NewClient returns a client that keeps up to maxRoutes routes. Hints, if not
-// nil, names the peers to ask first for the way to a block.
+// NewClient returns a client that keeps up to maxRoutes routes, and the conduct of about as many peers.
+// Hints, if not nil, names the peers to ask first for the way to a block.
 func NewClient(v *proof.Verifier, maxRoutes int, hints func(proof.BlockID) []proof.Contact) *Client {
-	c := &Client{verifier: v, genesis: v.Genesis(), hints: hints, intake: piece.NewIntake(), peers: recent.New[proof.Key, conduct](4096)}
+	c := &Client{verifier: v, genesis: v.Genesis(), hints: hints, intake: piece.NewIntake()}
+	c.peers = recent.New[proof.Key, conduct](max(maxRoutes, 4096))
 	c.routes = &routes{byPrefix: recent.New[proof.Prefix, *Route](maxRoutes)}
 	c.allowed = recent.New[author, struct{}](1024)
 	return c
@@ -81,8 +83,8 @@ func (c *Client) ShareRoutes(other *Client) { c.routes = other.routes }
 type conduct struct {
 	silent       bool          // we waited for it in vain, and have not heard from it since
 	lag          time.Duration // how long it took when last it answered too late
-	quickest     time.Duration // the least that it has taken over a head; zero if unknown
-	heardAt      time.Time     // when it last gave a head, to within a second
+	quickest     time.Duration // the least that it has taken to answer; zero if unknown
+	heardAt      time.Time     // when it last gave a head or showed the way, to within a second
 	shunnedUntil time.Time     // it failed to back a claim, or to send bytes that it has
 	tendedAt     time.Time     // when read-repair last pushed to it, or waited for it though silent
 }
@@ -104,6 +106,11 @@ func (c *Client) note(id proof.Key, change func(*conduct)) {
 	k := c.conductOf(id)
 	change(&k)
 	c.peers.Put(id, k)
+}
+
+// answered takes note of the answer to a short question.
+func (k *conduct) answered(askedAt time.Time, took time.Duration) {
+	k.quickest, k.heardAt = min(cmp.Or(k.quickest, took), took), askedAt
 }
 
 // A call is one read or write. It follows its block's cohort from term to term.

@@ -26,11 +26,11 @@ const (
 )
 
 // distant reports whether round trips are dear.
-func (r *read) distant() bool { return r.far || r.cold && r.trip >= farTrip && !r.seemsNear() }
+func (r *read) distant() bool { return r.far || r.cold && r.trip >= farTrip && r.nearness() <= 0 }
 
-// seemsNear reports whether most of the members that have ever answered have once done so quickly.
-func (r *read) seemsNear() bool {
-	lead := 0
+// nearness is the number of members that have once answered quickly, less those that have only ever been slow.
+// How long they take now would not do: an overloaded cohort next door must not be asked for pieces.
+func (r *read) nearness() (lead int) {
 	for i := range r.sources {
 		if quickest := r.sources[i].quickest; quickest >= farTrip {
 			lead--
@@ -38,19 +38,7 @@ func (r *read) seemsNear() bool {
 			lead++
 		}
 	}
-	return lead > 0
-}
-
-// knownFar reports whether most members have never answered quickly. How long they
-// take now would not do: an overloaded cohort next door must not be asked for pieces.
-func (r *read) knownFar() bool {
-	far := 0
-	for i := range r.sources {
-		if r.sources[i].quickest >= farTrip {
-			far++
-		}
-	}
-	return 2*far > len(r.sources)
+	return lead
 }
 
 // inPieces reports whether the bytes that s claims are to be fetched in pieces.

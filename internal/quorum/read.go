@@ -1,7 +1,6 @@
 package quorum
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -164,8 +163,8 @@ func (r *read) askAll() {
 	plain := &wire.Query{Block: r.block, Revision: r.Revision, Detour: !r.NoBytes}
 	chosen := -1
 	if first == 0 {
-		chosen, r.far = r.choose(), r.knownFar()
-		if !r.cold && !r.NoBytes && r.askedAt.Sub(r.sources[chosen].heardAt) > warmFor {
+		chosen, r.far = r.choose(), r.nearness() < 0
+		if !r.cold && !r.NoBytes && chosen < 0 {
 			r.cold = true
 			r.coldReads.Add(1)
 		}
@@ -189,16 +188,17 @@ func (r *read) askAll() {
 	}
 }
 
-// choose picks a well-behaved member at random.
+// choose picks at random a well-behaved member that will send bytes at once, or returns -1.
+// In a large network there is often just one, such as the one that showed the way.
 func (r *read) choose() int {
-	start := r.rotation()
-	for i := range r.sources {
-		at := (start + i) % len(r.sources)
-		if s := &r.sources[at]; !s.silent && !r.shunned(s) {
+	start, n := r.rotation(), len(r.sources)
+	for i := range n {
+		at := (start + i) % n
+		if s := &r.sources[at]; !s.silent && !r.shunned(s) && (r.NoBytes || r.askedAt.Sub(s.heardAt) <= warmFor) {
 			return at
 		}
 	}
-	return start % len(r.sources)
+	return -1
 }
 
 // rotation differs from read to read, even among those that begin together.
@@ -277,9 +277,9 @@ func (r *read) takeHead(s *source, a rpc.Answer) {
 		return
 	}
 	took := max(r.link.Now().Sub(s.queryAt), 1)
-	if s.quickest == 0 || took < s.quickest*7/8 {
+	if s.quickest == 0 || took < s.quickest*7/8 || r.askedAt.Sub(s.heardAt) > time.Second {
 		r.note(s.ID, func(k *conduct) { // another read may have done better meanwhile
-			k.quickest = min(cmp.Or(k.quickest, took), took)
+			k.answered(r.askedAt, took)
 			s.quickest = k.quickest
 		})
 	}
@@ -292,9 +292,6 @@ func (r *read) takeHead(s *source, a rpc.Answer) {
 	}
 	if r.heard <= r.genesis.Threshold || r.trip == 0 {
 		r.trip = took
-	}
-	if r.askedAt.Sub(s.heardAt) > time.Second {
-		r.note(s.ID, func(k *conduct) { k.heardAt = r.askedAt })
 	}
 	if s.head.Hot {
 		r.hot++

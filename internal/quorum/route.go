@@ -28,6 +28,7 @@ type routes struct {
 	byPrefix *recent.Map[proof.Prefix, *Route]
 	lengths  atomic.Uint32 // bit n is set if a prefix of n bits was ever added
 	last     atomic.Pointer[Route]
+	guides   guides
 }
 
 func (rs *routes) get(block proof.BlockID) (newest *Route) {
@@ -63,6 +64,7 @@ func (c *Client) Learn(route *wire.Route) (*Route, error) {
 	c.routes.byPrefix.Put(ch.Prefix, r)
 	c.routes.lengths.Or(1 << ch.Prefix.Len)
 	c.routes.last.Store(r)
+	c.routes.guides.add(r)
 	return r, nil
 }
 
@@ -120,6 +122,7 @@ func (c *Client) Refresh(link rpc.Link, block proof.BlockID, atLeast *wire.Route
 }
 
 const (
+	locateWidth    = 2
 	maxLocateCalls = 48
 	locateHedge    = 150 * time.Millisecond
 )
@@ -130,13 +133,15 @@ const (
 // It stops at a route that has not expired: one newer than known, which may be
 // nil, or known itself once f+1 nodes have vouched for it.
 func (c *Client) locate(link rpc.Link, block proof.BlockID, known *Route) (*Route, error) {
-	s := search{queue: c.guides(block, known), lastResort: c.stewards(block)}
+	s := search{queue: c.startingPoints(block, known), lastResort: c.stewards(block)}
 	request, best, vouched := c.locateRequest(block), known, 0
+	askedAt := make(map[proof.Key]time.Time)
 	for waiting := 0; link.Err() == nil; {
-		// Keep two calls going, and add one whenever they are slow.
-		for more := max(2-waiting, 1); more > 0; more-- {
+		// Keep a few calls going, and add one whenever they are slow.
+		for more := max(locateWidth-waiting, 1); more > 0; more-- {
 			if to, ok := s.next(); ok {
 				link.Ask(to, request, callTimeout)
+				askedAt[to.ID] = link.Now()
 				waiting++
 			}
 		}
@@ -160,6 +165,9 @@ func (c *Client) locate(link rpc.Link, block proof.BlockID, known *Route) (*Rout
 		if r == nil {
 			continue
 		}
+		// It can now send bytes at the first asking, which saves a read a round trip.
+		at := askedAt[a.From.ID]
+		c.note(a.From.ID, func(k *conduct) { k.answered(at, max(link.Now().Sub(at), 1)) })
 		if best == nil || r.Charter.Term >= best.Charter.Term {
 			best = r
 		}
@@ -199,19 +207,22 @@ func (c *Client) believe(located *wire.Located, block proof.BlockID, after proof
 	return r
 }
 
-// guides returns the peers to start a search with. Starting at a point that
+// startingPoints returns the peers to start a search with. Starting at a point that
 // depends on the block spreads searches over them.
-func (c *Client) guides(block proof.BlockID, known *Route) []proof.Contact {
-	var guides []proof.Contact
+func (c *Client) startingPoints(block proof.BlockID, known *Route) []proof.Contact {
+	var peers []proof.Contact
 	if c.hints != nil {
-		guides = c.hints(block)
+		peers = c.hints(block)
+	}
+	if len(peers) == 0 && known == nil {
+		peers = c.routes.guides.take(block, locateWidth)
 	}
 	for _, r := range []*Route{c.routes.last.Load(), known} {
 		for i := 0; r != nil && i <= c.genesis.Faults(); i++ {
-			guides = append(guides, r.Contact((i+int(block[31]))%len(r.Addrs)))
+			peers = append(peers, r.Contact((i+int(block[31]))%len(r.Addrs)))
 		}
 	}
-	return append(guides, rotate(c.genesis.Seeds, block)...)
+	return append(peers, rotate(c.genesis.Seeds, block)...)
 }
 
 func (c *Client) stewards(block proof.BlockID) []proof.Contact {
