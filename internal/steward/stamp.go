@@ -1,6 +1,7 @@
 package steward
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
@@ -15,8 +16,6 @@ import (
 const (
 	foldsPerRound = 3       // ledger entries that a steward makes in a Timing.Stamp, at most
 	maxFoldRoots  = 1 << 15 // so a fold adds at most 15 hashes to a stamp
-	// collectGap keeps a fold's thousands of peers from all coming back in one instant.
-	collectGap = time.Millisecond
 )
 
 // A stampDesk folds many peers' roots into one entry of the ledger.
@@ -82,7 +81,13 @@ func (s *steward) stamp(from proof.Key, m *wire.Stamp) (*wire.Stamped, error) {
 	if f := t.fold; f.anchor != nil {
 		return &wire.Stamped{Stamp: &proof.Stamp{Path: f.tree.Path(t.index), Anchor: *f.anchor}}, nil
 	}
-	return &wire.Stamped{Wait: max(time.Until(t.fold.due), 0) + s.timing.Heartbeat.Std()/4 + time.Duration(t.index)*collectGap}, nil
+	return &wire.Stamped{Wait: max(time.Until(t.fold.due), 0) + s.timing.Heartbeat.Std()/4 + d.stagger(m.Root)}, nil
+}
+
+// stagger spreads a fold's peers over half the time until the next. Otherwise they would all
+// come back together, and most members of most cohorts would be busy storing stamps at once.
+func (d *stampDesk) stagger(root proof.Hash) time.Duration {
+	return d.interval / 2 * time.Duration(binary.BigEndian.Uint16(root[:])) >> 16
 }
 
 // take adds root to the open fold. The caller holds d.mu.
