@@ -88,7 +88,10 @@ func (p *Peer) closeTerm(from proof.Key, request wire.Message) wire.Message {
 	return p.member.Handle(from, request)
 }
 
-var overBudget = &wire.Failure{Reason: wire.ErrBusy, Detail: "too many signatures to check"}
+var (
+	overBudget = &wire.Failure{Reason: wire.ErrBusy, Detail: "too many signatures to check"}
+	strained   = &wire.Failure{Reason: wire.ErrStrained, Detail: "reads are waiting"}
+)
 
 // budgeted handles a request that makes us check signatures of the sender's
 // choosing, if the sender can afford that. Bid is what the request is about.
@@ -99,6 +102,9 @@ func (p *Peer) budgeted(from proof.Key, request wire.Message, bid *proof.Bid) wi
 	}
 	_, claim.Proof = request.(*wire.Publish)
 	now := time.Now()
+	if bid != nil && !claim.Proof && !p.strain.Admit(now, bid.Revision.Seq) {
+		return strained
+	}
 	if !p.budget.Admit(now, claim) {
 		return overBudget
 	}

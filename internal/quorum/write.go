@@ -61,12 +61,13 @@ type write struct {
 	call
 	Write
 
-	above   proof.Revision // the highest that a writer is known to have signed
-	sent    proof.Revision // of the first proposal that carried our change
-	lacking []proof.Key    // members who refused the last proposal, and so have not kept its bytes
-	trip    time.Duration  // of the last round
-	yielded int            // how often it has stood back for another's pending proposal
-	revoked []proof.Key    // writers of such proposals whom the members no longer allow
+	above    proof.Revision // the highest that a writer is known to have signed
+	sent     proof.Revision // of the first proposal that carried our change
+	lacking  []proof.Key    // members who refused the last proposal, and so have not kept its bytes
+	trip     time.Duration  // of the last round
+	yielded  int            // how often it has stood back for another's pending proposal
+	revoked  []proof.Key    // writers of such proposals whom the members no longer allow
+	strained bool           // a cohort has turned it away as overloaded
 }
 
 // Rounds fail in these ways when another attempt may succeed.
@@ -93,6 +94,10 @@ func (w *write) persist(attempt func() (proof.Verified, error)) (proof.Verified,
 			stop = w.pause(n, 5*time.Millisecond, salt)
 		case errors.Is(err, wire.ErrBusy), errors.Is(err, errUnderWay):
 			stop = w.pause(n, max(2*w.trip, minPatience), salt)
+		case errors.Is(err, wire.ErrStrained) && !w.strained:
+			// Only once, and much later: even a refusal costs the cohort something.
+			w.strained, w.following = true, 0
+			stop = rpc.Sleep(w.link, time.Second+time.Second*time.Duration(salt)/256)
 		default:
 			return saved, err
 		}

@@ -11,14 +11,20 @@ import (
 // so the goroutine that reads requests answers it. But a slow disk or uplink
 // would then hold up all the requests behind it.
 
-// slowQuery is longer than any query takes that waits for nothing.
-const slowQuery = time.Millisecond
+const (
+	// slowQuery is longer than any query takes that waits for nothing.
+	slowQuery = time.Millisecond
+	// A slow query that follows luckyRun quick ones has only lost its processor. Handing
+	// the next ones over would add to the work just when the machine has too much.
+	luckyRun = 16
+)
 
 // A shortcut is open to one kind of query, except for a while after a slow one.
 type shortcut struct {
 	// penalty is how many times its own duration a slow query closes the shortcut for.
 	penalty     time.Duration
 	closedUntil atomic.Int64 // a time.Duration since the node started
+	quick       atomic.Int64 // queries since the last slow one
 }
 
 // A query for a head seldom reads the disk, and one for a copy always may.
@@ -53,7 +59,10 @@ func (n *Node) answersInline(request wire.Message) bool {
 
 // timeQuery takes note of a query that was handled from began until now.
 func (n *Node) timeQuery(s *shortcut, began time.Duration) {
-	if now := time.Since(n.started); now-began > slowQuery {
+	now := time.Since(n.started)
+	if now-began <= slowQuery {
+		s.quick.Add(1)
+	} else if s.quick.Swap(0) < luckyRun {
 		s.closedUntil.Store(max(s.closedUntil.Load(), int64(now+s.penalty*(now-began))))
 	}
 }

@@ -57,6 +57,8 @@ type Config struct {
 	// Its account is that of its address, or zero if that could be forged.
 	// A datagram is dropped. A stream waits until Toll says zero, and is then told "busy".
 	Toll func(from, account proof.Key) time.Duration
+	// Waited, if set, is told how long after its arrival each read by datagram was taken up.
+	Waited func(now time.Time, waited time.Duration)
 }
 
 // A Node makes calls and, once given a handler, answers them.
@@ -74,6 +76,7 @@ type Node struct {
 	lastUsed  *recent.Map[laneKey, time.Time] // of lanes that were closed as idle
 	names     *names
 	toll      func(from, account proof.Key) time.Duration
+	waited    func(time.Time, time.Duration)
 	handler   atomic.Pointer[rpc.Handler]
 	budgets   [wire.Classes]*budget
 	dockets   [wire.Classes]*docket
@@ -114,6 +117,7 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 		self:     c.Identity.Key(),
 		announce: c.Announce,
 		toll:     c.Toll,
+		waited:   c.Waited,
 		log:      cmp.Or(c.Log, slog.New(slog.DiscardHandler)),
 		demands:  recent.New[laneKey, *demand](maxDemands),
 		bundlers: recent.New[laneKey, *bundler](maxDemands),

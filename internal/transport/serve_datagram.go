@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"time"
+
 	pool "github.com/libp2p/go-buffer-pool"
 
 	"lanternpost.org/lanternpost/internal/transport/datagram"
@@ -47,11 +49,13 @@ func (n *Node) answerDatagram(c *datagram.Call) {
 	budget, cost := n.budgets[class], load{calls: 1, bytes: len(c.Request)}
 	switch {
 	case err != nil || n.answersInline(request):
+		n.noteWait(c, class)
 		n.replyByDatagram(c, class, n.handle(c.From, class, request, err))
 	case !budget.take(accountOf(c), cost):
 		n.replyByDatagram(c, class, busy)
 	default:
 		n.crew.do(func() {
+			n.noteWait(c, class)
 			reply := n.handle(c.From, class, request, nil)
 			budget.give(accountOf(c), cost)
 			n.replyByDatagram(c, class, reply)
@@ -67,6 +71,13 @@ func (n *Node) paysToll(c *datagram.Call) bool {
 		return n.toll(c.From, accountOf(c)) == 0
 	}
 	return n.toll(c.From, proof.Key{}) == 0
+}
+
+func (n *Node) noteWait(c *datagram.Call, class wire.Class) {
+	if n.waited != nil && class == wire.Read && !c.Arrived.IsZero() {
+		now := time.Now()
+		n.waited(now, now.Sub(c.Arrived))
+	}
 }
 
 // accountOf charges a site only for calls that are known to come from it.

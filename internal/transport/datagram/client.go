@@ -156,8 +156,8 @@ func (c *Client) apply(e effects) {
 }
 
 // receive takes in packets that arrived together.
-func (c *Client) receive(_ netip.AddrPort, packets []byte, size int) {
-	now := time.Now()
+func (c *Client) receive(d delivery) {
+	now, packets, size := time.Now(), d.packets, d.size
 	for len(packets) > 0 {
 		var packet []byte
 		packet, packets = packets[:min(size, len(packets))], packets[min(size, len(packets)):]

@@ -56,6 +56,8 @@ type Call struct {
 	// Verified says that the request is recent and its sender's address true.
 	// Without that, handle only what is cheap and harmless to repeat.
 	Verified bool
+	// Arrived is when the system received the request, by the wall clock, or zero if it does not say.
+	Arrived time.Time
 
 	server *Server
 	key    callKey
@@ -101,7 +103,8 @@ func (s *Server) Close() error {
 	return err
 }
 
-func (s *Server) receive(addr netip.AddrPort, packet []byte, _ int) {
+func (s *Server) receive(d delivery) {
+	addr, packet := d.from, d.packets
 	from, pair, a, ok := s.open(addr.Addr(), packet)
 	if !ok {
 		return
@@ -118,7 +121,7 @@ func (s *Server) receive(addr netip.AddrPort, packet []byte, _ int) {
 	c, known := s.calls[key]
 	if !known {
 		c = &Call{
-			From: from, Request: slices.Clone(a.request), Verified: verified,
+			From: from, Request: slices.Clone(a.request), Verified: verified, Arrived: d.arrived,
 			server: s, key: key, pair: pair, want: a.want, allowance: allowance,
 		}
 		if len(a.request) > 0 {

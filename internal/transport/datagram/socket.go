@@ -3,6 +3,7 @@ package datagram
 import (
 	"net"
 	"net/netip"
+	"time"
 )
 
 const (
@@ -16,13 +17,20 @@ const (
 //
 // Its send(to, packets) takes packets laid end to end, all full but the last,
 // and drops them rather than wait. Its receive(handle) passes on what arrives
-// until the socket is closed: packets from one sender, all of size bytes but the
-// last, in memory that is reused when handle returns.
+// until the socket is closed.
 type socket struct {
 	conn     *net.UDPConn
 	capacity int                  // how many packets can wait to be received
 	refused  func(netip.AddrPort) // for a client: told of addresses that cannot be reached
 	platform
+}
+
+// A delivery is packets from one sender, all of size bytes but the last, in memory that will be reused.
+type delivery struct {
+	from    netip.AddrPort
+	packets []byte
+	size    int
+	arrived time.Time // at a server's socket, by the wall clock; zero if the system does not say
 }
 
 // openSocket binds addr, or any port of any address for a client.

@@ -38,6 +38,7 @@ func (s *socket) tune(client bool) (err error) {
 		}
 		if !client {
 			s.unbatched.Store(unix.SetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_SEGMENT, 0) != nil)
+			unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1)
 			return
 		}
 		s.coalesces = unix.SetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_GRO, 1) == nil
@@ -46,10 +47,10 @@ func (s *socket) tune(client bool) (err error) {
 	})
 }
 
-// A control is a control message that holds one small integer.
+// A control is a control message that holds one small integer, or a time.
 type control struct {
 	unix.Cmsghdr
-	value [8]byte
+	value [16]byte
 }
 
 // A name is a sockaddr_in or a sockaddr_in6.
@@ -199,7 +200,18 @@ func (in *inbox) reset(i int) {
 	h.SetControllen(int(unsafe.Sizeof(slot.control)))
 }
 
-func (s *socket) receive(handle func(from netip.AddrPort, packets []byte, size int)) {
+func (slot *inboxSlot) delivery(length int) delivery {
+	d := delivery{from: slot.from.addr(), packets: slot.data[:length], size: length}
+	switch c := &slot.control; {
+	case c.Level == unix.SOL_UDP && c.Type == unix.UDP_GRO:
+		d.size = int(binary.NativeEndian.Uint32(c.value[:]))
+	case c.Level == unix.SOL_SOCKET && c.Type == unix.SO_TIMESTAMPNS_NEW:
+		d.arrived = time.Unix(int64(binary.NativeEndian.Uint64(c.value[:])), int64(binary.NativeEndian.Uint64(c.value[8:])))
+	}
+	return d
+}
+
+func (s *socket) receive(handle func(delivery)) {
 	in := newInbox(16, packetBytes)
 	if s.coalesces {
 		in = newInbox(4, 64<<10)
@@ -215,12 +227,7 @@ func (s *socket) receive(handle func(from netip.AddrPort, packets []byte, size i
 			return true
 		}
 		for i := range int(count) {
-			slot, length := &in.slots[i], int(in.headers[i].length)
-			size := length
-			if slot.control.Level == unix.SOL_UDP && slot.control.Type == unix.UDP_GRO {
-				size = int(binary.NativeEndian.Uint32(slot.control.value[:]))
-			}
-			handle(slot.from.addr(), slot.data[:length], size)
+			handle(in.slots[i].delivery(int(in.headers[i].length)))
 			in.reset(i)
 		}
 		return int(count) == len(in.headers)

@@ -22,7 +22,7 @@ func (s *socket) send(to netip.AddrPort, packets []byte) error {
 	return nil
 }
 
-func (s *socket) receive(handle func(from netip.AddrPort, packets []byte, size int)) {
+func (s *socket) receive(handle func(delivery)) {
 	buf := make([]byte, packetBytes)
 	for {
 		n, from, err := s.conn.ReadFromUDPAddrPort(buf)
@@ -30,7 +30,7 @@ func (s *socket) receive(handle func(from netip.AddrPort, packets []byte, size i
 			return
 		}
 		if err == nil {
-			handle(from, buf[:n], n)
+			handle(delivery{from: from, packets: buf[:n], size: n})
 		}
 	}
 }
