@@ -19,36 +19,44 @@ const (
 	// batch more than crowdCalls, or when more than bulkCalls long replies would
 	// compete for a link that has lately brought bulkBytes a second.
 	crowdCalls = 24
-	bulkCalls  = 4
-	bulkBytes  = 2 << 20
+	// With under crowdRate calls a second, that many only show that the node is
+	// slow to answer, and it would be slower if all its callers dialled it.
+	crowdRate = 240
+	bulkCalls = 4
+	bulkBytes = 2 << 20
 	// maxDatagramCalls bounds the calls to one node while its stream is opening.
 	maxDatagramCalls = 128
 )
 
 // A demand is the recent traffic of one class to one node.
 type demand struct {
-	mu       sync.Mutex
-	calls    int // in progress
-	long     int // of those, the ones that may have long replies
-	since    time.Time
-	bytes    int // of replies, since then
-	previous int // the same, in the second before
+	mu          sync.Mutex
+	calls       int // in progress
+	long        int // of those, the ones that may have long replies
+	since       time.Time
+	now, before tally // since then, and in the second before
 }
+
+// A tally is the calls begun in a second, and the bytes of replies.
+type tally struct{ calls, bytes int }
 
 // begin counts a call, and says whether a stream would be better for it.
 func (d *demand) begin(long bool, now time.Time) (calls int, heavy bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if age := now.Sub(d.since); age > 2*time.Second {
-		d.since, d.bytes, d.previous = now, 0, 0
+		d.since, d.now, d.before = now, tally{}, tally{}
 	} else if age > time.Second {
-		d.since, d.bytes, d.previous = now, 0, d.bytes
+		d.since, d.now, d.before = now, tally{}, d.now
 	}
 	d.calls++
+	d.now.calls++
 	if long {
 		d.long++
 	}
-	return d.calls, d.calls > crowdCalls || long && d.long > bulkCalls && max(d.bytes, d.previous) > bulkBytes
+	crowd := d.calls > crowdCalls && max(d.now.calls, d.before.calls) > crowdRate
+	bulk := long && d.long > bulkCalls && max(d.now.bytes, d.before.bytes) > bulkBytes
+	return d.calls, crowd || bulk || d.calls > maxDatagramCalls
 }
 
 func (d *demand) end(long bool, replyBytes int) {
@@ -58,7 +66,7 @@ func (d *demand) end(long bool, replyBytes int) {
 	if long {
 		d.long--
 	}
-	d.bytes += replyBytes
+	d.now.bytes += replyBytes
 }
 
 // A receiver takes the encoded reply to a call.

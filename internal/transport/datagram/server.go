@@ -11,6 +11,7 @@ import (
 
 	pool "github.com/libp2p/go-buffer-pool"
 
+	"lanternpost.org/lanternpost/internal/recent"
 	"lanternpost.org/lanternpost/internal/transport/site"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -25,6 +26,8 @@ const (
 	// Anybody can make a server derive a key, so that gets a part of one core.
 	strangersPerSecond = 5000
 	strangersAtOnce    = 500
+	// maxLate is twice as many requests as a socket holds.
+	maxLate = 8192
 )
 
 // A Server answers calls at one address.
@@ -35,6 +38,7 @@ type Server struct {
 	mint      *mint
 	editions  maphash.Seed
 	strangers *site.Ration
+	late      *recent.Map[callKey, time.Time] // when requests that had waited long were taken up
 	stopped   chan struct{}
 
 	mu       sync.Mutex
@@ -87,6 +91,7 @@ func Listen(keys *Keyring, addr netip.AddrPort, handle func(*Call)) (*Server, er
 	s := &Server{
 		keys: keys, socket: socket, handle: handle, mint: newMint(), editions: maphash.MakeSeed(),
 		strangers: site.NewRation(strangersPerSecond, strangersAtOnce),
+		late:      recent.New[callKey, time.Time](maxLate),
 		stopped:   make(chan struct{}), calls: make(map[callKey]*Call),
 	}
 	go func() {
@@ -117,6 +122,9 @@ func (s *Server) receive(d delivery) {
 	}
 
 	key := callKey{from, addr, a.call}
+	if len(a.request) > 0 && s.overtaken(key, d.arrived, now) {
+		return
+	}
 	s.mu.Lock()
 	c, known := s.calls[key]
 	if !known {
@@ -138,6 +146,19 @@ func (s *Server) receive(d delivery) {
 	case len(a.want) > 0:
 		c.signal(again)
 	}
+}
+
+// overtaken reports whether a request was repeated only because we had yet to get to it the
+// first time. Answering those too would double the work of a server that is already behind.
+func (s *Server) overtaken(key callKey, arrived, now time.Time) bool {
+	if arrived.IsZero() || now.Sub(arrived) < retrySlack/2 {
+		return false
+	}
+	if takenUp, _ := s.late.Get(key); arrived.Before(takenUp) {
+		return true
+	}
+	s.late.Put(key, now)
+	return false
 }
 
 // open authenticates and parses an ask.
