@@ -93,9 +93,13 @@ A seed costs 56, 56 and 50 CPU-ms, against 54, 54 and 52 (measured on a busy mac
 | proposals are dropped with t − 1 open; under an incomplete term | 3; 3 |
 | no sync before a receipt; before a vote; before a term opens | 7; 1; 1 |
 | a pull does not sync a copy that it completes; a fetch syncs only at the end of its page | 55; 3,696 |
+| a pruned stray is never dropped; an order prunes all below itself | 2; 31 |
 | a copy is dropped though it has gained bytes or a stamp since the members were asked | none of 4,000 |
 
-The seeds still see nothing of pruning, which no simulated client orders, nor of the grace period.
+The last row now has a test of its own, `ReceiptsForAProofAlone…`. The row above it came later: no simulated client had ever ordered a prune, and now those of one run in five do.
+The judge lets a revision go only if an order that covers it can be proven, and former holders must still be rid of it in time. That found no bug.
+
+The seeds still see nothing of the grace period. Nor do they see that an order to prune is verified before a stray goes, since it takes t members to call it pruned and at most f lie.
 
 ## A hole, found by reading
 

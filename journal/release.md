@@ -46,8 +46,8 @@ ends found all 601 copies still there fifteen seconds later.
 ## What it does not promise
 
 - t members who prove that they hold a copy can delete it the next moment.
-- A revision that t open members call pruned is dropped on their word. That asks no
-  more trust than the line above, but it is not a proof.
+- Their disks may also fail while their receipts are on the way. In 30,000 seeds, 18 copies were dropped after a member that
+  had answered for them had lost its own; at least two honest copies were left each time (simulated).
 - The grace runs for a cohort, not for each copy. Receipts are for each copy.
 - A liar who shares the bytes of an accomplice can compute its own receipt.
 

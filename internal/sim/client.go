@@ -122,6 +122,9 @@ func (c *client) write(t *task, name string, conditional bool) (saved bool) {
 	q := quorum.Write{Collection: c.keys.Owner.Key(), Name: name, Writer: c.keys.Owner}
 	q.Change, q.Bytes = c.newChange()
 	q.Change.Conditional, q.Change.Parent = conditional, c.floors[block]
+	if c.pruning && c.chance(0.3) {
+		q.Change.KeepFrom = c.floors[block]
+	}
 	before := len(c.truth.saved)
 	v, err := c.quorum.Write(t, q)
 	about := []any{c, name, fmt.Sprintf("%x", q.Change.ID[:2]), conditional, q.Change.Parent, v.Revision(), err}

@@ -90,6 +90,10 @@ func (r *release) count(test func(witness) bool) int {
 }
 
 func (p *peer) judgeDrop(r *release, dropped store.Entry) {
+	if p.truth.pruned(dropped.Ref) {
+		p.note("pruned", p, dropped.Revision)
+		return
+	}
 	if p.calm {
 		p.note("release", p, dropped.Revision)
 	} else {

@@ -39,7 +39,7 @@ func (w *world) plan() {
 	for range 1 + w.rand.IntN(7) {
 		w.after(w.upTo(turmoil*3/4), pick(w, faults...))
 	}
-	w.sleepy = w.chance(0.3)
+	w.sleepy, w.pruning = w.chance(0.3), w.chance(0.2)
 	if w.sleepy {
 		w.after(0, w.dormancy)
 		return

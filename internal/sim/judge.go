@@ -60,6 +60,11 @@ func (r *truth) newestProvable(name string) (newest proof.Revision) {
 	return newest
 }
 
+// pruned reports whether an order to drop a revision can be proven.
+func (r *truth) pruned(ref proof.Ref) bool {
+	return slices.ContainsFunc(r.provable, func(p *proof.Proposal) bool { return p.KeepFrom.After(ref.Revision) && p.Block() == ref.Block })
+}
+
 // writtenOff reports whether the ledger has said that a revision may be missed.
 func (r *truth) writtenOff(block proof.BlockID, revision proof.Revision) bool {
 	return slices.ContainsFunc(r.writeOffs, func(o record.Report) bool { return o.Prefix.Contains(block) && o.Gap.Hides(revision) })
@@ -147,7 +152,7 @@ func (w *world) survives(ref proof.Ref) bool {
 // judgeSurvival holds the protocol to account for any loss that no fault has explained.
 func (w *world) judgeSurvival() {
 	for _, ref := range w.truth.saved {
-		if !w.truth.destroyed[ref] && !w.survives(ref) {
+		if !w.truth.destroyed[ref] && !w.truth.pruned(ref) && !w.survives(ref) {
 			w.violate("no honest peer holds %v, which was saved", ref.Revision)
 		}
 	}
@@ -180,7 +185,7 @@ func (w *world) shortfalls() (left []string) {
 		})
 		for _, p := range w.peers {
 			switch e, seated := p.entry(ref), ch.Seat(p.id) >= 0; {
-			case p.liar != nil:
+			case p.liar != nil, seated && w.truth.pruned(ref):
 			// These two name no peer, or passing the seat on would count as repair.
 			case seated && !e.Held:
 				left = append(left, fmt.Sprintf("a member has no copy of %v", ref))

@@ -62,6 +62,7 @@ type world struct {
 	weather  weather
 	scratch  []byte // for encoding messages
 	sleepy   bool   // there are few calls, so that later ones do not cover up for earlier
+	pruning  bool   // some writes order older revisions dropped
 	calm     bool   // the faults are over
 
 	ledger  *stewards
