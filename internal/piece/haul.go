@@ -190,14 +190,15 @@ func (h *Haul) asksFor(index int) int {
 // is surely honest and alive, so a piece is seldom let down twice.
 func (h *Haul) choose(index int, now time.Time, overdue func(ask) bool) (best *source) {
 	hopeful := slices.ContainsFunc(h.sources, func(s *source) bool { return s.role != Reserve && s.refusals < maxRefusals })
+	least := 0
 	for _, s := range h.sources {
-		switch {
+		switch load := h.count(func(a ask) bool { return a.to == s }); {
 		case s.refusals >= maxRefusals || s.restUntil.After(now):
 		case s.role == Reserve && hopeful && h.asksFor(index) < desperate:
-		case h.count(func(a ask) bool { return a.to == s }) >= perSource:
+		case load >= perSource:
 		case h.count(func(a ask) bool { return a.to == s && (a.request.Index == index || overdue(a)) }) > 0:
-		case best == nil || s.rank() > best.rank():
-			best = s
+		case best == nil || s.rank() > best.rank() || s.rank() == best.rank() && load < least:
+			best, least = s, load
 		}
 	}
 	return best
