@@ -45,6 +45,7 @@ func (n *Node) answerDatagram(c *datagram.Call) {
 		c.Challenge()
 		return
 	}
+	_, c.Bulk = request.(*wire.FetchPiece) // a small block is one round trip from done, and goes first
 	n.in[class].Add(uint64(headerBytes + len(c.Request)))
 	budget, cost := n.budgets[class], load{calls: 1, bytes: len(c.Request)}
 	switch {

@@ -57,14 +57,14 @@ func (c *Client) share(call *call, now time.Time) int {
 // request sends the request, and asks for the start of the reply or for what it lacks.
 func (c *Client) request(call *call, window int, now time.Time) effects {
 	want := []span{{0, window}}
-	call.window = window
 	if call.reply != nil {
 		want = call.reply.next(c.share(call, now))
 	} else if call.Long && call.path.long() && window > minWindow {
 		want = append(want, paritySpan)
 	}
 	if call.retries == 0 {
-		call.asked = now
+		// A retry asks for little, but the whole flight may yet come, and must not be asked for twice.
+		call.asked, call.window = now, window
 	}
 	c.expect(call, now)
 	return c.ask(call, want, call.Body)
@@ -122,21 +122,18 @@ func (c *Client) answered(packet []byte, more bool, now time.Time) effects {
 	case a.kind == parity:
 		return c.mend(call, a)
 	case a.kind == wait:
-		return c.wait(call, now)
+		c.wait(call, now)
+		return effects{}
 	}
 	return c.repeat(call, now)
 }
 
-// wait takes note that the handler is running.
-func (c *Client) wait(call *call, now time.Time) effects {
+// wait takes note that the handler is running, or that its reply is queued.
+func (c *Client) wait(call *call, now time.Time) {
 	call.repeated = false
-	window := min(call.path.window, c.share(call, now))
-	if call.reply != nil || call.window >= window {
-		return effects{}
+	if call.reply == nil {
+		c.expect(call, now)
 	}
-	// The retry asked for little, fearing congestion, but the delay is the handler's.
-	call.window = window
-	return c.ask(call, []span{{0, window}}, nil)
 }
 
 // repeat sends the request again as the server demands, but only once until

@@ -53,8 +53,8 @@ func TestRetriesCatchUpWithASlowPath(t *testing.T) {
 	}
 }
 
-// An uplink sends 50 Mbit/s to a caller 50 ms away, in simulated time.
-type uplink struct {
+// A bottleneck sends 50 Mbit/s to a caller 50 ms away, in simulated time.
+type bottleneck struct {
 	idleAt  time.Time
 	flights []flight
 	worst   time.Duration // the longest that a fragment has queued
@@ -66,7 +66,7 @@ type flight struct {
 	arrives time.Time
 }
 
-func (u *uplink) send(call *call, want []span, now time.Time) {
+func (u *bottleneck) send(call *call, want []span, now time.Time) {
 	const trip, each = 50 * time.Millisecond, 200 * time.Microsecond
 	for _, s := range want {
 		for i := range s.count {
@@ -79,7 +79,7 @@ func (u *uplink) send(call *call, want []span, now time.Time) {
 
 // repair has so many peers fetch a mebibyte each through one uplink.
 func repair(peers int, timeout time.Duration) (took, queued time.Duration) {
-	var u uplink
+	var u bottleneck
 	for range peers {
 		p := &path{spare: minSpare}
 		p.sample(50*time.Millisecond, false)

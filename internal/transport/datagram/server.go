@@ -39,6 +39,7 @@ type Server struct {
 	editions  maphash.Seed
 	strangers *site.Ration
 	late      *recent.Map[callKey, time.Time] // when requests that had waited long were taken up
+	uplink    uplink
 	stopped   chan struct{}
 
 	mu       sync.Mutex
@@ -62,6 +63,8 @@ type Call struct {
 	Verified bool
 	// Arrived is when the system received the request, by the wall clock, or zero if it does not say.
 	Arrived time.Time
+	// Bulk, if the handler sets it, lets a long reply wait its turn on a crowded uplink.
+	Bulk bool
 
 	server *Server
 	key    callKey
@@ -77,6 +80,10 @@ type Call struct {
 	credit    int // fragments that may still be sent
 	expires   time.Time
 	latest    time.Time
+
+	// For the uplink's evidence.
+	behind    time.Duration // how long the replies before it were to take
+	oneFlight bool          // all of it has gone at once to a distant caller, who has not asked again
 }
 
 // Addr returns where the request came from, which is known to be true only if it is Verified.
@@ -207,17 +214,45 @@ func (c *Call) Reply(reply []byte, release func()) {
 		c.Challenge()
 		return
 	}
-	c.reply, c.release = reply, release
 	c.edition = uint32(maphash.Bytes(c.server.editions, reply))
 	if count <= minWindow {
 		c.server.forget(c) // first, or a repeated ask could find it and be left waiting
-		c.credit = count
+		c.reply, c.release, c.credit = reply, release, count
 		c.send([]span{{0, count}})
 		c.drop()
 		return
 	}
-	now := time.Now()
+	var hold time.Duration
+	c.behind, hold = c.server.uplink.queue(time.Now(), covered(c.want, count))
+	if hold == 0 || !c.Bulk || !c.distant() {
+		c.begin(reply, release)
+		return
+	}
+	c.signal(wait)
+	time.AfterFunc(hold, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.begin(reply, release)
+	})
+}
+
+// distant reports whether the caller has found its path to be long. Others may not be using the uplink at all.
+func (c *Call) distant() bool { return slices.Contains(c.want, paritySpan) }
+
+// covered returns how many of a reply's count fragments are wanted.
+func covered(want []span, count int) (n int) {
+	for _, w := range want {
+		n += max(min(w.count, count-w.first), 0)
+	}
+	return n
+}
+
+// begin sends the first flight of a long reply, and keeps it for further asks.
+func (c *Call) begin(reply []byte, release func()) {
+	now, count := time.Now(), fragments(len(reply))
+	c.reply, c.release = reply, release
 	c.credit, c.expires, c.latest = 3*count+firstWindow, now.Add(keepIdle), now.Add(keepAtMost)
+	c.oneFlight = c.distant() && hasParity(count) && covered(c.want, count) == count
 	c.server.sweepLater()
 	c.send(c.want)
 }
@@ -229,14 +264,23 @@ func (c *Call) resume(a ask, verified bool, now time.Time) {
 	switch {
 	case c.reply == nil:
 		if verified {
-			c.want, c.allowance = a.want, 0
+			c.allowance = 0
 		}
 		c.signal(wait)
 	case !verified:
 		c.signal(again)
 	case len(a.want) == 0 && len(a.request) == 0:
+		if c.oneFlight {
+			c.server.uplink.deliver(now, fragments(len(c.reply)))
+		}
 		c.drop()
 	default:
+		more := min(covered(a.want, fragments(len(c.reply))), c.credit)
+		if c.oneFlight && more >= minWindow {
+			c.server.uplink.lost(now, c.behind)
+		}
+		c.server.uplink.queue(now, more)
+		c.oneFlight = false
 		c.expires = now.Add(min(keepIdle, c.latest.Sub(now)))
 		c.send(a.want)
 		if c.credit == 0 {
