@@ -202,7 +202,8 @@ func (a *Agent) reportReadiness(ctx context.Context) {
 		}
 		a.mu.Unlock()
 		for some := range slices.Chunk(seats, record.MaxReady) {
-			_ = council.Submit(link, a.verifier, a.sign(&record.Ready{Seats: some}), true)
+			// A block takes longer than one steward is waited for, so waiting for it would have them all submit this.
+			_ = council.Submit(link, a.verifier, a.sign(&record.Ready{Seats: some}), false)
 		}
 	}
 }

@@ -18,13 +18,15 @@ import (
 
 const (
 	// A hearing mostly waits, for a heartbeat and a half if it ends in guilt.
-	// So this many at once convict 17 peers a second in the public timing.
+	// So in the public timing, this many at once keep ahead of the spacing below.
 	maxAudits       = 512
 	maxQueued       = 16 * maxAudits
 	accusationBurst = 8
 	// Liars are often caught together, and replacing them all at once would be a storm of our own making.
 	// So convictions are spaced as if every peer's were to take purgeTime, but at most a second apart.
 	purgeTime = 400 * time.Second
+	// Each conviction brings some eighty members to the stewards, whose strength does not grow with the network.
+	minConvictionGap = 100 * time.Millisecond
 )
 
 // An auditDesk holds the accusations that this steward has yet to see for itself.
@@ -129,7 +131,7 @@ func (d *auditDesk) book(now time.Time, peers int) time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	wait := max(d.freeAt.Sub(now), 0)
-	d.freeAt = now.Add(wait + min(purgeTime/time.Duration(max(peers, 1)), time.Second))
+	d.freeAt = now.Add(wait + min(max(purgeTime/time.Duration(max(peers, 1)), minConvictionGap), time.Second))
 	return wait
 }
 

@@ -112,7 +112,7 @@ func FuzzEpochFile(f *testing.F) {
 
 func TestConvictionsAreSpacedByTheSizeOfTheNetwork(t *testing.T) {
 	timing, now := proof.PublicTiming(), time.Now()
-	for peers, gap := range map[int]time.Duration{0: time.Second, 12: time.Second, 40_000: 10 * time.Millisecond} {
+	for peers, gap := range map[int]time.Duration{0: time.Second, 12: time.Second, 2000: 200 * time.Millisecond, 40_000: minConvictionGap} {
 		desk := newAuditDesk(&timing)
 		for i := range time.Duration(3) {
 			if wait := desk.book(now, peers); wait != i*gap {
