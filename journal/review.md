@@ -173,6 +173,7 @@ Every change to product code from 9809491 to 8742d1b was read in the same way. N
 These come from reading. None was tried.
 
 - **A revoked writer and a liar can still write once** to a block where honest members, with the liars, make over f who hold an unfinished write of its; or while over f members are out.
+  Counting only those who show the very same proposal would merely put that off until the next handover, which must in the end take what it is shown. So it stays.
 - **A backup of a peer's whole folder brings its mark back too,** and a store that has lost only its last second may be past its mark. Neither is noticed. (The first [now is](store.md#a-backup-of-the-whole-folder).)
 - **A read error that would have passed costs a copy.** After two tries the store takes the record for damaged, and compaction later frees it.
 - **One bad member can keep caches from a hot block.** A fill that fails now bars it for that block, but it can still take their room with other blocks of its prefix. Readers are left with the members.

@@ -124,6 +124,7 @@ Four of seven members were restored from whole folders, with the only other witn
 With it, reads were unconfirmed until the gap was reported as written off.
 
 It is not airtight. A backup passes if all that it lacks was written since the last heartbeat, if the stewards have restarted meanwhile, or if it is restarted again, having grown past its old mark, before it has reached them.
+And stewards remember only a peer's latest store, so a backup of an earlier one passes, for the terms that named it.
 
 ## Left undone
 
