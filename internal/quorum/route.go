@@ -148,11 +148,11 @@ func (c *Client) locate(link rpc.Link, block proof.BlockID, known *Route) (*Rout
 		if waiting == 0 {
 			break
 		}
-		a, ok := link.Next(link.Now().Add(locateHedge))
+		a, ok := nextTo(link, request, link.Now().Add(locateHedge))
 		if !ok && best != nil && s.exhausted() {
 			break
 		}
-		if !ok || a.Request != request {
+		if !ok {
 			continue
 		}
 		waiting--
@@ -189,6 +189,15 @@ func (c *Client) locate(link rpc.Link, block proof.BlockID, known *Route) (*Rout
 // A former member would not: it goes on showing the charter that unseated it.
 func (c *Client) vouches(id proof.Key, shown *wire.Route, r *Route) bool {
 	return shown.Charter.Term == r.Charter.Term && (r.Charter.Seat(id) >= 0 || c.verifier.Council().Seat(id) >= 0)
+}
+
+// nextTo passes over late answers to earlier requests, which are no reason to ask anyone else.
+func nextTo(link rpc.Link, request wire.Message, until time.Time) (rpc.Answer, bool) {
+	for {
+		if a, ok := link.Next(until); !ok || a.Request == request {
+			return a, ok
+		}
+	}
 }
 
 func (c *Client) locateRequest(block proof.BlockID) *wire.Locate {
