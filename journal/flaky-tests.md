@@ -31,5 +31,8 @@ A failed scenario's folder is now kept by `.ci/run`, and a failed test of `up` s
 - **A starved network is slow to resume.** Under the race detector, on two cores shared with scenarios and other tests, `up` once gave up on resuming 16 processes after its 3 minutes. Its logs were lost.
   With a third of a core each, two of three such networks ran out of time in their handovers and went into incomplete terms, after a clean stop, and none had resumed two minutes later. With the two cores to itself the test passed 3 of 3, in about 32 s.
   In that same overloaded run `cmd/lanternpost` and `sim` overran `go test`'s 10 minutes.
-- **One `up` in about 200 took 30 s**, and we do not know why. It did not recur in 132 starts (the slowest 11.5 s), nor in 473 foundings of four stewards at random moments (14.8 s). CometBFT's block sync has timers of 30 s, which is a guess.
+- **One `up` in about 200 took 30 s, most likely for a busy disk.** Its logs were not kept, so that is not proven. But a founding waits for over 200 syncs, one after another: some 60 for the keys, and about 19 for each of nine blocks of the ledger.
+  With `strace` delaying every sync by 0, 50, 100 and 200 ms, it took 3.5, 13.5, 25 and 48 s (one run each), and no sync there is ours to drop.
+  Our first guess was the timers of 30 s in CometBFT's block sync, and we could not make them fire. On a quiet disk the slowest of 301 foundings took 4.6 s, and of 212 foundings and resumptions, most with nodes paused at random, 7.7 s.
+  A steward that was held back for up to 5 s caught up within 4.9 s, 56 times of 56.
 - **`headroom`'s test can fail under `-count`**, where the governors of earlier rounds live on and set the same knob: 1 of 25. In 1,000 separate processes it never did.

@@ -28,6 +28,7 @@ Two reviews noticed that the limit went to whoever asked first. One stranger who
 | **an address that has lately had under a 64th may overdraw further than the rest** | Chosen. It is the way that neighbours were already favoured, with a rank between. |
 
 A datagram whose address could be forged has no share, or a forger would have every address's. So in a flood a cold reader loses half a second, and comes back on a stream.
+Against one peer capped at 100 kB/s, on loopback, two strangers each sent up to 3,000 short requests a second. Of 30 runs of `put --timeout 3s`, 21 succeeded before. Now all do, the slowest in 0.65 s (measured).
 Sixty-four public addresses (calculated) can still use up the middle rank, and on a private network identities count as addresses. Neighbours and stewards get through even then.
 
 ## Whose relay
