@@ -8,6 +8,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/quorum"
 	"lanternpost.org/lanternpost/internal/rpc"
+	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -113,6 +114,7 @@ const maxDrain = time.Second
 func drain(link rpc.Link) {
 	until := link.Now().Add(maxDrain)
 	for link.Waiting() > 0 {
+		rpc.Doze(link, link.Waiting()-1, func(wire.Message) bool { return true })
 		if _, ok := link.Next(until); !ok {
 			return
 		}

@@ -46,8 +46,6 @@ type Config struct {
 	Uptime func() time.Duration
 	// Superseded, if set, is called when a neighbour brings news of a charter.
 	Superseded func()
-	// Linger, if set, may delay a vote, so that lower proposals that are on their way can still get one.
-	Linger func(proof.BlockID)
 }
 
 // A Member is one process's part in all of its cohorts. It is safe for concurrent use.
@@ -91,7 +89,22 @@ func NewMember(c Config) *Member {
 }
 
 // Handle answers a request that is for a member. It returns nil for any other.
-func (m *Member) Handle(_ proof.Key, request wire.Message) wire.Message {
+func (m *Member) Handle(from proof.Key, request wire.Message) wire.Message {
+	return m.Start(from, request).Wait()
+}
+
+// Start is Handle, but leaves votes and acknowledgements waiting for the disk.
+func (m *Member) Start(_ proof.Key, request wire.Message) rpc.Reply {
+	switch r := request.(type) {
+	case *wire.Propose:
+		return m.vote(r)
+	case *wire.Publish:
+		return m.acknowledge(r)
+	}
+	return rpc.Now(m.answer(request))
+}
+
+func (m *Member) answer(request wire.Message) wire.Message {
 	switch r := request.(type) {
 	case *wire.Query:
 		return reply(m.query(r))
@@ -105,10 +118,6 @@ func (m *Member) Handle(_ proof.Key, request wire.Message) wire.Message {
 		return reply(m.permit(r))
 	case *wire.Reserve:
 		return reply(m.reserve(&r.Reservation))
-	case *wire.Propose:
-		return reply(m.vote(r))
-	case *wire.Publish:
-		return reply(m.acknowledge(r))
 	case *wire.Close:
 		return reply(m.close(r))
 	case *wire.AskClosed:

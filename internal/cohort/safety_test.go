@@ -7,7 +7,6 @@ import (
 	"lanternpost.org/lanternpost/internal/cohort"
 	"lanternpost.org/lanternpost/internal/repair"
 	"lanternpost.org/lanternpost/internal/rpc/rpctest"
-	"lanternpost.org/lanternpost/internal/store"
 	"lanternpost.org/lanternpost/internal/store/storetest"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -101,13 +100,9 @@ func TestATermThatClosesMidRequestVouchesForNothing(t *testing.T) {
 	for _, request := range []wire.Message{&wire.Propose{Proposal: saved.Proposal}, &wire.Publish{Copy: wire.Copy{Proof: *saved}}} {
 		m := memberAt(net, old, 1, storetest.NewDisk(proof.StoreID{}))
 		open(t, net, old, m)
-		accept := m.Accept
-		m.Linger = func(proof.BlockID) { m.Learn(routeTo(next)) }
-		m.Accept = func(p *proof.Proof, bytes []byte) (store.Entry, error) {
-			m.Learn(routeTo(next))
-			return accept(p, bytes)
-		}
-		reply := handle(m, request)
+		started := m.Start(proof.Key{}, request)
+		m.Learn(routeTo(next))
+		reply := started.Wait()
 		_, voted := reply.(*wire.Vote)
 		if ack, ok := reply.(*wire.Ack); voted || ok && ack.Open {
 			t.Errorf("%T got %+v", request, reply)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"lanternpost.org/lanternpost/internal/rpc"
 	"lanternpost.org/lanternpost/internal/store"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -11,29 +12,29 @@ import (
 
 // vote signs a proposal that is above everything the member has voted for,
 // promised or seen proven, once the proposal and its bytes are on disk.
-func (m *Member) vote(r *wire.Propose) (wire.Message, error) {
+func (m *Member) vote(r *wire.Propose) rpc.Reply {
 	p, ref := &r.Proposal, r.Proposal.Ref()
 	if refusal := m.notOpen(&p.Bid, ref.Block); refusal != nil {
-		return refusal, nil
+		return rpc.Now(refusal)
 	}
 	switch refusal, err := m.admit(r, ref); {
 	case err != nil:
-		return nil, err
+		return rpc.Now(reply(nil, err))
 	case refusal != nil:
-		return refusal, m.secure(ref) // its proof may have come first
+		return rpc.Soon(func() wire.Message { return reply(refusal, m.secure(ref)) }) // its proof may have come first
 	}
-	defer m.stripe(ref.Block).end(ref)
-	if m.Linger != nil && r.Reserved == nil {
-		m.Linger(ref.Block)
-	}
-	if err := m.Store.Sync(); err != nil {
-		return nil, err
-	}
-	// If the term is still open now, whoever closes it will find the proposal.
-	if refusal := m.notOpen(&p.Bid, ref.Block); refusal != nil {
-		return refusal, nil
-	}
-	return &wire.Vote{Signature: m.VotingKey.Sign(proof.VoteDigest(ref.Hash))}, nil
+	admitted := m.Store.Changes()
+	return rpc.Soon(func() wire.Message {
+		defer m.stripe(ref.Block).end(ref)
+		if err := admitted.Sync(); err != nil {
+			return reply(nil, err)
+		}
+		// If the term is still open now, whoever closes it will find the proposal.
+		if refusal := m.notOpen(&p.Bid, ref.Block); refusal != nil {
+			return refusal
+		}
+		return &wire.Vote{Signature: m.VotingKey.Sign(proof.VoteDigest(ref.Hash))}
+	})
 }
 
 // secure syncs if a proposal's bytes make a whole copy, which may turn out to be the last.
@@ -162,10 +163,10 @@ func (m *Member) promise(top store.Top) (promise *wire.Promise, err error) {
 }
 
 // acknowledge takes in a proof, and confirms once it and its bytes are on disk.
-func (m *Member) acknowledge(r *wire.Publish) (wire.Message, error) {
+func (m *Member) acknowledge(r *wire.Publish) rpc.Reply {
 	block := r.Proof.Proposal.Block()
 	if standing, seated := m.Standing(block); !seated {
-		return &wire.NotOpen{Standing: standing}, nil
+		return rpc.Now(&wire.NotOpen{Standing: standing})
 	}
 	// At the slower members the proof comes right behind the bytes. To say that
 	// those are missing would have the writer upload them again.
@@ -178,18 +179,21 @@ func (m *Member) acknowledge(r *wire.Publish) (wire.Message, error) {
 	switch {
 	case errors.Is(err, store.ErrPruned): // a later revision has taken its place for good
 	case err != nil:
-		return nil, err
+		return rpc.Now(reply(nil, err))
 	case !e.Held:
-		return nil, wire.ErrMissing
+		return rpc.Now(reply(nil, wire.ErrMissing))
 	default:
 		m.release(e.Ref)
 	}
-	if err := m.Store.Sync(); err != nil {
-		return nil, err
-	}
-	// As with a vote, only a term that is open after the fact can vouch for it.
-	standing, _ := m.Standing(block)
-	return &wire.Ack{Standing: standing}, nil
+	accepted := m.Store.Changes()
+	return rpc.Soon(func() wire.Message {
+		if err := accepted.Sync(); err != nil {
+			return reply(nil, err)
+		}
+		// As with a vote, only a term that is open after the fact can vouch for it.
+		standing, _ := m.Standing(block)
+		return &wire.Ack{Standing: standing}
+	})
 }
 
 // notOpen returns the refusal for a bid that is not under the block's open charter, or nil.

@@ -7,11 +7,54 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/pace"
+	"lanternpost.org/lanternpost/internal/rpc"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
 
-// handle passes a request to the part that it is for.
+// start does at once what a proposal or a proof needs before its sync. Other requests are left whole.
+func (p *Peer) start(from proof.Key, request wire.Message) (reply rpc.Reply) {
+	switch r := request.(type) {
+	case *wire.Propose:
+		reply = p.propose(from, r)
+		p.pacer.Live(len(r.Bytes))
+	case *wire.Publish:
+		reply = p.budgeted(from, r, &r.Proof.Proposal.Bid)
+		p.pacer.Live(len(r.Bytes))
+	default:
+		return rpc.Later(func() wire.Message { return p.handle(from, request) })
+	}
+	return reply.Then(func(reply wire.Message) wire.Message {
+		p.metrics.count(request, reply)
+		return reply
+	})
+}
+
+// propose holds back the vote on a block that writers race for, so that lower proposals
+// which are on their way can still get one, and on a hot block, until its caches have the bytes.
+func (p *Peer) propose(from proof.Key, r *wire.Propose) rpc.Reply {
+	vote := p.budgeted(from, r, &r.Proposal.Bid)
+	if vote.Due == rpc.DueNow {
+		return vote
+	}
+	block, hold := r.Proposal.Block(), time.Duration(0)
+	if r.Reserved == nil {
+		hold = p.contention.Hold(time.Now(), block)
+	}
+	if hold == 0 && !p.hot.Crowded(block) {
+		return vote
+	}
+	return rpc.Later(func() wire.Message {
+		time.Sleep(hold)
+		reply := vote.Wait()
+		if _, voted := reply.(*wire.Vote); voted {
+			p.hot.Voted(r)
+		}
+		return reply
+	})
+}
+
+// handle passes any other request to the part that it is for.
 func (p *Peer) handle(from proof.Key, request wire.Message) (reply wire.Message) {
 	member := func(m wire.Message) wire.Message { return p.member.Handle(from, m) }
 	switch r := request.(type) {
@@ -27,16 +70,7 @@ func (p *Peer) handle(from proof.Key, request wire.Message) (reply wire.Message)
 	case *wire.Recruit:
 		reply = p.recruited(from, r)
 	case *wire.Reserve:
-		reply = p.budgeted(from, r, &r.Reservation.Bid)
-	case *wire.Propose:
-		reply = p.budgeted(from, r, &r.Proposal.Bid)
-		p.pacer.Live(len(r.Bytes))
-		if _, voted := reply.(*wire.Vote); voted {
-			p.hot.Voted(r)
-		}
-	case *wire.Publish:
-		reply = p.budgeted(from, r, &r.Proof.Proposal.Bid)
-		p.pacer.Live(len(r.Bytes))
+		reply = p.budgeted(from, r, &r.Reservation.Bid).Wait()
 	case *wire.Close, *wire.AskClosed:
 		reply = p.closeTerm(from, r)
 	case *wire.Locate:
@@ -83,7 +117,7 @@ func (p *Peer) closeTerm(from proof.Key, request wire.Message) wire.Message {
 		return unchecked
 	}
 	if _, withCharters := request.(*wire.Close); withCharters {
-		return p.budgeted(from, request, nil)
+		return p.budgeted(from, request, nil).Wait()
 	}
 	return p.member.Handle(from, request)
 }
@@ -95,7 +129,7 @@ var (
 
 // budgeted handles a request that makes us check signatures of the sender's
 // choosing, if the sender can afford that. Bid is what the request is about.
-func (p *Peer) budgeted(from proof.Key, request wire.Message, bid *proof.Bid) wire.Message {
+func (p *Peer) budgeted(from proof.Key, request wire.Message, bid *proof.Bid) rpc.Reply {
 	claim := pace.Claim{Sender: from, Neighbour: p.repairer.Neighbour(from), Collection: from}
 	if bid != nil {
 		claim.Collection = bid.Collection // a Close has none, and goes on its sender's account
@@ -103,38 +137,42 @@ func (p *Peer) budgeted(from proof.Key, request wire.Message, bid *proof.Bid) wi
 	_, claim.Proof = request.(*wire.Publish)
 	now := time.Now()
 	if bid != nil && !claim.Proof && !p.strain.Admit(now, bid.Revision.Seq) {
-		return strained
+		return rpc.Now(strained)
 	}
 	if !p.budget.Admit(now, claim) {
-		return overBudget
+		return rpc.Now(overBudget)
 	}
 	news := bid != nil && p.isNews(request, bid)
-	reply := p.member.Handle(from, request)
+	return p.member.Start(from, request).Then(func(reply wire.Message) wire.Message {
+		p.budget.Settle(now, claim, p.outcome(from, request, bid, reply, news))
+		return reply
+	})
+}
 
-	outcome := pace.Redundant
+// outcome says what checking a request was worth, and takes note of races and forgeries.
+func (p *Peer) outcome(from proof.Key, request wire.Message, bid *proof.Bid, reply wire.Message, news bool) pace.Outcome {
 	switch r := reply.(type) {
 	case *wire.Vote, *wire.Ack:
 		if news {
-			outcome = pace.Useful
+			return pace.Useful
 		}
 	case *wire.Outbid:
 		// A proposal that its own proof has overtaken was in no race.
 		if _, proposed := request.(*wire.Propose); proposed && r.Proposal != nil && r.Proposal.Revision != bid.Revision {
-			p.contention.Outbid(now, bid.Block())
+			p.contention.Outbid(time.Now(), bid.Block())
 		}
 	case *wire.Closed:
 		// Only a peer that the stewards have seated gets this far, and writes are waiting for it.
 		if request.(*wire.Close).New.Charter.Seat(from) >= 0 {
-			outcome = pace.Useful
+			return pace.Useful
 		}
 	case *wire.Failure:
 		if errors.Is(r, wire.ErrInvalid) {
-			outcome = pace.Failed
 			p.blame(from, bid, r)
+			return pace.Failed
 		}
 	}
-	p.budget.Settle(now, claim, outcome)
-	return reply
+	return pace.Redundant
 }
 
 // isNews reports whether a request is for a revision beyond any that we have had one for.

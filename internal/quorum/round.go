@@ -26,9 +26,15 @@ func (w *write) round(size uint32, request func(seat int) wire.Message, count fu
 		ask(seat)
 	}
 
+	routine := func(reply wire.Message) bool {
+		_, voted := reply.(*wire.Vote)
+		ack, ok := reply.(*wire.Ack)
+		return voted || ok && ack.Standing == wire.Standing{Term: route.Charter.Term, Open: true}
+	}
 	var refusals refusals
 	favourable, waiting, until := 0, len(awaited), start.Add(callTimeout+4*upload)
 	for favourable < t && (favourable+waiting >= t || refusals.unclear(w, waiting)) && w.route == route {
+		rpc.Doze(w.link, min(t-1-favourable-refusals.spoken, waiting-1), routine)
 		a, ok := w.link.Next(until)
 		if !ok {
 			if favourable+waiting >= t && len(refusals.outbid) == 0 {

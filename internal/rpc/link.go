@@ -20,6 +20,8 @@ type Line struct {
 
 	mu      sync.Mutex
 	arrived []Answer
+	doze    int // how many more routine answers need not wake the task
+	routine func(wire.Message) bool
 }
 
 // NewLink returns a link that calls through c until ctx is done.
@@ -39,7 +41,12 @@ func (l *Line) Ask(to proof.Contact, request wire.Message, timeout time.Duration
 	l.caller.Go(to, request, timeout, func(reply wire.Message, err error) {
 		l.mu.Lock()
 		l.arrived = append(l.arrived, NewAnswer(to, request, reply, err))
+		l.doze--
+		dozing := l.doze >= 0 && l.routine(reply)
 		l.mu.Unlock()
+		if dozing {
+			return
+		}
 		select {
 		case l.wake <- struct{}{}:
 		default:
@@ -47,7 +54,18 @@ func (l *Line) Ask(to proof.Contact, request wire.Message, timeout time.Duration
 	})
 }
 
+// Doze is a hint that the task can do nothing with its next n answers, if they are all routine.
+// The next call of Next may then sleep on until there are more. Routine is called concurrently.
+func Doze(link Link, n int, routine func(reply wire.Message) bool) {
+	if l, ok := link.(*Line); ok {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.doze, l.routine = n-len(l.arrived), routine
+	}
+}
+
 func (l *Line) Next(until time.Time) (Answer, bool) {
+	defer Doze(l, 0, nil)
 	for l.Err() == nil {
 		if a, ok := l.pop(); ok {
 			return a, true

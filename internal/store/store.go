@@ -183,14 +183,36 @@ func (s *Store) Disown() error {
 
 // Sync makes durable every change made before the call. Concurrent calls share
 // one flush of the disk. Once a flush has failed, the store takes no more changes.
-func (s *Store) Sync() error {
+func (s *Store) Sync() error { return s.Changes().Sync() }
+
+// Changes are all that had been made to a store at some moment.
+type Changes struct {
+	store *Store
+	log   *seglog.Log
+	end   seglog.Position
+}
+
+// Changes returns those made so far.
+func (s *Store) Changes() Changes {
+	s.mu.RLock()
+	log := s.log
+	s.mu.RUnlock()
+	return Changes{s, log, log.End()}
+}
+
+// Sync is [Store.Sync], but does not wait for later changes.
+func (c Changes) Sync() error {
+	s := c.store
 	s.mu.RLock()
 	log, err := s.log, s.down
 	s.mu.RUnlock()
 	if err != nil {
 		return err
 	}
-	if err = log.Sync(); err != nil {
+	if log != c.log { // the store has been recovered since
+		c.end = log.End()
+	}
+	if err = log.SyncTo(c.end); err != nil {
 		s.recoverFrom(err)
 	}
 	return err

@@ -110,6 +110,7 @@ func (s *session) payToll() (waited bool, err error) {
 }
 
 func (s *session) wait(d time.Duration) error {
+	s.release()
 	select {
 	case <-time.After(d):
 		return nil
@@ -131,9 +132,11 @@ func newTrial() *trial {
 	return t
 }
 
+func (t *trial) full() bool { return t.refusals.Load() > 0 && t.running.Load() >= trialCalls }
+
 // await returns once another request may be read.
 func (t *trial) await() {
-	for t.refusals.Load() > 0 && t.running.Load() >= trialCalls {
+	for t.full() {
 		<-t.ended
 	}
 }

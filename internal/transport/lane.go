@@ -73,6 +73,8 @@ type lane struct {
 	used   time.Time
 	timer  *time.Timer // serves every call's deadline, and idleness
 	alarm  time.Time   // when it fires
+
+	gathering gathering
 }
 
 type call struct {
@@ -166,9 +168,7 @@ func (l *lane) send(p parcel, timeout time.Duration, done receiver) error {
 		l.alarm = deadline
 		l.timer.Reset(timeout)
 	}
-	if l.outbox.push(p, l.next) {
-		l.node.crew.do(l.flush)
-	}
+	l.gather(p.size(), l.outbox.push(p, l.next))
 	return nil
 }
 
@@ -231,6 +231,7 @@ func (l *lane) receive(r *bufio.Reader) error {
 		l.mu.Lock()
 		c, ok := l.calls[h.call]
 		delete(l.calls, h.call)
+		l.landed()
 		l.mu.Unlock()
 		if ok {
 			c.done(body, nil)

@@ -12,7 +12,7 @@ import (
 
 const (
 	// Frames that fit in batchBytes together are written together.
-	batchBytes = 16 << 10
+	batchBytes = 60 << 10
 	// stallTimeout is how long one frame may take to cross a stream.
 	stallTimeout = 20 * time.Second
 )

@@ -12,6 +12,7 @@ import (
 	ma "github.com/multiformats/go-multiaddr"
 
 	"lanternpost.org/lanternpost/internal/codec"
+	"lanternpost.org/lanternpost/internal/rpc"
 	"lanternpost.org/lanternpost/internal/transport/p2p"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -41,7 +42,8 @@ type session struct {
 	outbox  outbox
 	docket  *docket
 	trial   *trial
-	working atomic.Int32 // requests that have no reply yet
+	working atomic.Int32 // workers that have yet to post their replies
+	batch   []job        // writes that wait for the reader to run out of requests
 
 	mu      sync.Mutex
 	queued  int // bytes in the outbox
@@ -72,10 +74,12 @@ func (n *Node) accept(from proof.Key, addr ma.Multiaddr, class wire.Class, st p2
 }
 
 func (s *session) run() error {
-	r := bufio.NewReaderSize(s.stream, readBufferBytes)
+	defer s.release()
+	r := bufio.NewReaderSize(intake{s}, readBufferBytes)
 	var extended time.Time
 	for {
-		if s.class == wire.Write {
+		if s.class == wire.Write && s.trial.full() {
+			s.release()
 			s.trial.await()
 		}
 		if err := s.payFine(); err != nil {
@@ -114,38 +118,44 @@ func (s *session) receive(r *bufio.Reader, h header) error {
 		_, err := r.Discard(h.length)
 		return err
 	}
-	recycled := s.class == wire.Write // whose bytes no handler keeps
-	body, err := readBody(r, h, recycled)
-	if err != nil {
+	j := job{header: h}
+	if j.body, err = readBody(r, h, s.class == wire.Write); err != nil {
 		s.budget.give(s.account, cost)
 		return err
 	}
-	request, err := wire.Decode(body)
+	j.request, err = wire.Decode(j.body)
 	s.trial.begin()
-	inline := err != nil || s.node.answersInline(request)
-	s.working.Add(1)
-	answer := func() {
-		reply := s.node.handle(s.from, s.class, request, err)
-		s.budget.give(s.account, cost)
-		s.judge(h.length, reply)
-		s.trial.end()
-		attend := s.post(h.call, reply)
-		if recycled {
-			pool.Put(body)
-		}
-		// With no other reply to batch it with, a worker need not wake anyone to write its own.
-		if last := s.working.Add(-1) == 0; attend && last && !inline {
-			s.flush()
-		} else if attend {
+	switch {
+	case err != nil || s.node.answersInline(j.request):
+		j.reply = rpc.Now(s.node.handle(s.from, s.class, j.request, err))
+		if s.finish(j) {
 			s.node.crew.do(s.flush)
 		}
-	}
-	if inline {
-		answer()
-	} else {
-		s.node.crew.do(answer)
+	case s.class == wire.Write:
+		s.batch = append(s.batch, j)
+		if len(s.batch) == maxBatch {
+			s.release()
+		}
+	default:
+		s.answerAside(j)
 	}
 	return nil
+}
+
+func (s *session) answerAside(j job) {
+	s.delegate(func() bool {
+		j.reply = rpc.Now(s.node.handle(s.from, s.class, j.request, nil))
+		return s.finish(j)
+	})
+}
+
+// startWrite is handle, up to where the handler would wait.
+func (n *Node) startWrite(from proof.Key, request wire.Message) rpc.Reply {
+	handler := n.handler.Load()
+	if handler == nil || wire.ClassOf(request) != wire.Write {
+		return rpc.Later(func() wire.Message { return n.handle(from, wire.Write, request, nil) })
+	}
+	return rpc.Start(*handler, from, request).Then(func(reply wire.Message) wire.Message { return orUnsupported(reply, request) })
 }
 
 // handle answers a request that arrived in class, or failed to decode with err.
@@ -166,10 +176,14 @@ func (n *Node) handle(from proof.Key, class wire.Class, request wire.Message, er
 		began := time.Since(n.started)
 		defer n.timeQuery(s, began)
 	}
-	if reply := (*handler).Handle(from, request); reply != nil {
-		return reply
+	return orUnsupported((*handler).Handle(from, request), request)
+}
+
+func orUnsupported(reply, request wire.Message) wire.Message {
+	if reply == nil {
+		return wire.Fail(fmt.Errorf("%w: %T", wire.ErrUnsupported, request))
 	}
-	return wire.Fail(fmt.Errorf("%w: %T", wire.ErrUnsupported, request))
+	return reply
 }
 
 func (s *session) reply(call uint32, m wire.Message) {

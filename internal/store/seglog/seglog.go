@@ -272,10 +272,12 @@ func (l *Log) write(h header, meta, body []byte) (Place, error) {
 
 // Sync makes durable every record appended before the call. Callers that
 // arrive during one sync share the next.
-func (l *Log) Sync() error {
+func (l *Log) Sync() error { return l.SyncTo(l.End()) }
+
+// SyncTo is Sync for the records before an earlier [Log.End].
+func (l *Log) SyncTo(target Position) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	target := l.written
 	for l.syncing && l.synced.before(target) {
 		l.idle.Wait()
 	}

@@ -81,6 +81,15 @@ func (c *Conn) Read(b []byte) (n int, err error) {
 	return n, c.in.err
 }
 
+// Ready reports whether Read has something to return without asking the system.
+func (c *Conn) Ready() bool {
+	if len(c.unread) > 0 || c.r.Buffered() < lengthBytes {
+		return len(c.unread) > 0
+	}
+	header, _ := c.r.Peek(lengthBytes)
+	return c.r.Buffered() >= lengthBytes+int(binary.BigEndian.Uint16(header))+tagBytes
+}
+
 // readRecord puts the next record's contents in b, or else in c.unread.
 func (c *Conn) readRecord(b []byte) (n int, err error) {
 	header, err := c.take(lengthBytes)
