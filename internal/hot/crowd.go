@@ -29,7 +29,7 @@ const (
 	recruitTimeout = 4 * time.Second
 	// A cache that fails, or lacks a revision for fillTimeout, is left alone for rest.
 	rest = 15 * time.Second
-	// A crowd is over when coolMembers could serve it: after coolAfter, or at the next revision.
+	// A crowd is over when coolMembers could serve it: after coolAfter, or two more revisions.
 	coolMembers = 3
 	coolAfter   = 10 * time.Second
 	surveyEvery = time.Minute
@@ -139,7 +139,7 @@ func (c *crowd) run() {
 			}
 			if c.resize(now) {
 				hotAt = now
-			} else if c.revisedSince(hotAt) {
+			} else if c.rewrittenTwiceSince(hotAt) {
 				return // the cohort can serve what is left sooner than the caches can be refilled
 			}
 		case <-c.node.ctx.Done():
@@ -165,10 +165,10 @@ func (c *crowd) restless(now time.Time) bool {
 	return c.churn.restless(now)
 }
 
-func (c *crowd) revisedSince(t time.Time) bool {
+func (c *crowd) rewrittenTwiceSince(t time.Time) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.churn.at.After(t)
+	return c.churn.before.After(t)
 }
 
 // resize takes on more caches if they are needed, and reports whether the block is still hot.
@@ -184,7 +184,7 @@ func (c *crowd) resize(now time.Time) bool {
 	if 2*loaded > len(c.serving) {
 		c.grow(now)
 	}
-	return c.demand.add(now, 0) > max(coolMembers*c.node.threshold(c.size), firstCaches*c.churn.bytesPerSecond(now, c.size))
+	return c.demand.add(now, 0) > max(coolMembers*c.node.threshold(c.size), 2*firstCaches*c.churn.bytesPerSecond(now, c.size))
 }
 
 // grow doubles the caches, unless keeping them up to date would cost more than they serve.

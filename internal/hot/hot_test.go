@@ -351,6 +351,22 @@ func TestABlockRewrittenFasterThanCachesFillIsLeftToItsCohort(t *testing.T) {
 	})
 }
 
+func TestACrowdThatTheCohortCanServeEndsAfterTwoRevisions(t *testing.T) {
+	inVillage(t, 20, func(v *village) {
+		if !v.crowdFor(2 * time.Second).Hot {
+			t.Fatal("the block is not hot")
+		}
+		for seq := range uint64(2) {
+			v.write(2 + seq)
+			v.query(true)
+			time.Sleep(2 * spreadTime)
+		}
+		if v.query(true).Hot {
+			t.Error("the caches are kept")
+		}
+	})
+}
+
 func TestAMemberWhoseParentsFailMakesWayForTheOthers(t *testing.T) {
 	inVillage(t, 1, func(v *village) {
 		ref, cache := v.write(2), v.nodes[v.others[0].ID]

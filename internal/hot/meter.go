@@ -60,7 +60,8 @@ const maxGap = 16 * time.Second
 type churn struct {
 	newest proof.Revision
 	at     time.Time
-	gap    float64 // the smoothed seconds between revisions; zero until there have been two
+	before time.Time // when the revision before it was seen
+	gap    float64   // the smoothed seconds between revisions; zero until there have been two
 }
 
 func (c *churn) see(now time.Time, r proof.Revision) {
@@ -72,7 +73,7 @@ func (c *churn) see(now time.Time, r proof.Revision) {
 	} else if !c.newest.IsZero() {
 		c.gap = gap
 	}
-	c.newest, c.at = r, now
+	c.newest, c.at, c.before = r, now, c.at
 }
 
 // bytesPerSecond returns what it takes to keep one copy of the block up to date.
