@@ -59,6 +59,7 @@ type Client struct {
 
 	intake    *piece.Intake
 	coldReads atomic.Int32 // in progress
+	usualTrip atomic.Int64 // the time.Duration that t heads have lately taken from cohorts nearby
 	hedgers   atomic.Int32 // reads that are fetching a large block twice
 
 	mu    sync.Mutex

@@ -146,7 +146,7 @@ func (r *read) merit(i int) int {
 
 // turnOf returns when everyone who is being asked for the same as s has had a fair time to send it.
 func (r *read) turnOf(s *source) (at time.Time) {
-	hedge := max(r.trip*5/4, minHedge) + transfer(r.expected(s))
+	hedge := max(r.fairTrip()*5/4, minHedge) + transfer(r.expected(s))
 	if r.distant() {
 		hedge = max(hedge, r.intake.Patience(r.link.Now()))
 	}
@@ -159,7 +159,7 @@ func (r *read) turnOf(s *source) (at time.Time) {
 		var yield time.Time
 		switch {
 		case o.fetch == nil:
-		case o.head == nil && !o.silent && !r.shunned(o):
+		case o.head == nil && !o.silent:
 			yield = o.fetchAt.Add(r.trip + hedge) // the first choice, whose head comes with its bytes
 		case s.claimsSameAs(o) && (o.head.Held || !s.head.Held):
 			yield = o.fetchAt.Add(hedge)
@@ -204,10 +204,14 @@ func (r *read) fetchFrom(s *source, now time.Time) {
 	r.link.Ask(s.Contact, request, callTimeout)
 }
 
+// fairTrip is what to measure a member's delay by. On a busy machine the first answers say little
+// of the rest, and to ask again for everything that is later than those would make it busier.
+func (r *read) fairTrip() time.Duration { return max(r.trip, time.Duration(r.usualTrip.Load())) }
+
 // patience is how long a working member may take, going by those who have answered.
 // Far away, the slowest of them has met a queue, and a queue does not grow with the path.
 func (r *read) patience() time.Duration {
-	trip := r.trip
+	trip := r.fairTrip()
 	if r.distant() {
 		trip = r.firstTrip
 	}

@@ -147,3 +147,36 @@ func TestAnOverloadedCohortIsAskedOnlyTwice(t *testing.T) {
 		t.Errorf("after %d proposals: %v", proposals, err)
 	}
 }
+
+func TestAfterABusySpellCopiesComeAtOnceAndFromSeveralMembers(t *testing.T) {
+	net := prooftest.New(3, 4)
+	cohort := net.Seat(proof.Prefix{})
+	p := cohort.Commit("atlas", 1, nil)
+	client := quorum.NewClient(net.Verifier(), 8, nil)
+	_, _ = client.Learn(routeTo(cohort))
+	copyTakes, fetches, senders := 200*time.Millisecond, 0, make(map[proof.Key]bool)
+	link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		q, isQuery := request.(*wire.Query)
+		if isQuery && !q.WithProof {
+			return serving(cohort, p, request), hop
+		} else if !isQuery {
+			fetches++
+		}
+		senders[to.ID] = true
+		return serving(cohort, p, request), copyTakes
+	})
+	for i := range 20 {
+		if i == 10 {
+			copyTakes, fetches = hop, 0
+			clear(senders)
+		}
+		reading, err := client.Read(link, quorum.Read{Block: p.Proposal.Block()})
+		if err != nil {
+			t.Fatal(err)
+		}
+		reading.Repair()
+	}
+	if fetches > 0 || len(senders) < 2 {
+		t.Errorf("10 reads made %d fetches, and took copies from %d members", fetches, len(senders))
+	}
+}

@@ -191,14 +191,24 @@ func (r *read) askAll() {
 // choose picks at random a well-behaved member that will send bytes at once, or returns -1.
 // In a large network there is often just one, such as the one that showed the way.
 func (r *read) choose() int {
-	start, n := r.rotation(), len(r.sources)
-	for i := range n {
-		at := (start + i) % n
-		if s := &r.sources[at]; !s.silent && !r.shunned(s) && (r.NoBytes || r.askedAt.Sub(s.heardAt) <= warmFor) {
-			return at
+	var buffer [proof.MaxSigners]int
+	ready, inDisgrace := buffer[:0], 0
+	for i := range r.sources {
+		if s := &r.sources[i]; !s.silent && (r.NoBytes || r.askedAt.Sub(s.heardAt) <= warmFor) {
+			ready = append(ready, i)
+			if r.shunned(s) {
+				inDisgrace++
+			}
 		}
 	}
-	return -1
+	// When more have let us down than can be bad it was the day's fault, and the rest must not carry all the load.
+	if inDisgrace <= r.genesis.Faults() {
+		ready = slices.DeleteFunc(ready, func(i int) bool { return r.shunned(&r.sources[i]) })
+	}
+	if len(ready) == 0 {
+		return -1
+	}
+	return ready[r.rotation()%len(ready)]
 }
 
 // rotation differs from read to read, even among those that begin together.
@@ -292,6 +302,10 @@ func (r *read) takeHead(s *source, a rpc.Answer) {
 	}
 	if r.heard <= r.genesis.Threshold || r.trip == 0 {
 		r.trip = took
+	}
+	if r.heard == r.genesis.Threshold && !r.distant() {
+		usual := time.Duration(r.usualTrip.Load())
+		r.usualTrip.Store(int64(usual + (min(took, 2*usual+minPatience)-usual)/16))
 	}
 	if s.head.Hot {
 		r.hot++
