@@ -126,6 +126,23 @@ With local timing, that took a peer from about 75 switches a second to 45, and f
 
 Its live heap was 11 MB, and scrubbing's garbage slowly doubled that, to 47 MiB PSS. A calm process now collects after 4 MiB, and stays at 35.
 
+## An idle peer, a third time
+
+It still used 0.32% of a core with local timing, at 23 context switches a second. A third was scrubbing, and a tenth was collecting its garbage.
+Scrub listed 64 revisions and then looked each one up again, through the cache of heads, and dropped each buffer. It also wrote down its place every round, and so the store's mark too.
+The store now checks the rows that it has just listed (`Examine`), and the place is noted twice a minute. As many revisions are read, with the same checksums and hashes.
+
+Seven peers with 52,500 blocks, restarted and read once, on 3 cores of a busy machine: 0.31 to 0.35% before, and 0.20 to 0.27% after. Both had 29 MiB PSS.
+What is left is mostly waking for heartbeats and audits.
+
+## A wide network, again
+
+We profiled 30 peers once more, and found nothing that was worth 3% of a read. A quarter of a peer is going to sleep and waking, and a fifth of a client is its seven sends; the lab's second check is 4.5% of the client.
+With the usual share of writes, answering reads is only a quarter of a peer's time. Two ideas about the slowest reads came to nothing:
+
+- Asking a second member for the bytes sooner. Of the slowest 2% of reads, only a tenth were waiting for bytes. The rest waited for the fifth head: its p99 was 3.6 ms, and the read's 4.6.
+- A scheduling slice of 0.3 ms in place of 2.8, so that a peer that wakes waits less for the processor. In five alternating pairs p99 was 6.6, 8.4, 14.6, 23.0 and 18.4 ms with it, and 6.1, 8.6, 15.4, 16.6 and 43.0 without.
+
 ## Floors, again
 
 A first read's sync of its floor is a quarter of the client, and a quarter of that is writing the file's inode. We guessed that our own `stat` dirtied it, and asked `statx` for size and identity alone.

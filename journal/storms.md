@@ -93,7 +93,7 @@ Now, for 2 s after a read has been held up, only four writes run at once; and ea
 | 4, once one has waited 20 ms (`993cef3`) | 15% | 23% | 14,300 | 35 |
 
 No peer passed 42 MiB. An overload's first second still queues, so in these runs of 15 s over a tenth of the refusals came after a second. At 25,500 calls a second (`49a004c`) 11,600 were done, 86% of that commit's best,
-but a refusal took 0.9 s at the median. We think that the lab's own process could no longer start calls on time, and did not confirm it.
+but a refusal took 0.9 s at the median. It was the client's own queue: see [overload.md](overload.md).
 
 ## 9. Paused and slow members
 

@@ -1,0 +1,85 @@
+# Past saturation
+
+The aim: refuse early, keep 80% of the peak, and bound memory. [storms.md](storms.md#4-past-saturation) has the first limits.
+All figures here are measured, on 3 cores of a machine whose other 29 were busy, with blocks of 4 KB and 7.5 reads to a write. **Runs of one binary differed by up to
+a factor of two**, and each figure is of one run of 8 to 10 s. So we went by counts of messages, and by whether a run collapsed, more than by rates.
+
+## Stale reads from a healthy network
+
+Runs past the peak had single misses with no error. We printed the state of every unconfirmed read, and nearly every member in every one was *shunned*.
+A member that is late once with a copy is shunned for 30 s, like a liar, and on a busy machine that is soon everyone. It did harm in three ways.
+
+- A read gave a shunned member no time to back its claim. With an old copy in hand and five members claiming a newer one, it returned the old.
+  It now waits whenever it is unconfirmed, and waits out the call if more than f claim to hold something newer.
+  One that had heard from only f members gave up on the rest after 30 ms; it now gives a second to those heard from lately.
+  We never caught a stale read in that trace; `TestAReadOfASlowCohortIsNeverStale` shows both ways to one.
+- With nobody fit to ask for the bytes, reads went the cold way, heads first, for half a minute after any busy moment. Or one member was left, and sent every copy.
+  Shunning is now ignored once it covers more than f.
+- The first answers set the time after which a second member was asked. It now goes by what heads have lately taken, too.
+
+The last two went in together. At 12,750 calls a second, fetches fell from between 4,500 and 9,800 a second to 300.
+
+## One client: the gate
+
+We had blamed refusals that took 0.9 s on the lab falling behind. They were the gate's own: a call waited out its second in the queue, and only then was refused.
+The lab did fall behind, but as a result: at 34,000 calls a second, a second's worth of waiting goroutines made it collapse.
+
+The gate now works out the wait from the first in the queue, how long it has been there and behind how many, and refuses on arrival.
+A refused write no longer copies and hashes its bytes first, and the lab no longer runs a regular expression over every refusal.
+
+| 14 peers, one `Network` | before | after |
+|---|---|---|
+| 17,000 a second: median refusal in the first 2 s, and later | 1,003 ms, 42 ms | 8 ms, 6 ms; none of it in the client |
+| 34,000 a second: the same | 1,217 ms, up to 31 s | 5 ms, 6 ms |
+
+With all the changes on this page, 7,700 calls a second were done of 8,500, 7,100 of 12,750, and 7,900 of 25,500. No peer passed 37 MiB.
+
+Were writes refused while cores were idle? No: when a quarter of them were, the processes had used 27 of the 30 CPU-seconds there were.
+
+**Distance.** A fixed 256 reads at once is 850 a second at 300 ms, on an idle machine.
+
+| rule | |
+|---|---|
+| Shrink the limit as latency grows, as TCP Vegas does | Not built. On a full machine more calls at once are cheaper, since they share packets: 0.94 CPU-ms each at 2,550 a second, and 0.64 at 4,250. And sizes differ a thousandfold. |
+| **The fixed limit, plus the calls that end within the time of the quickest ever** | Those are on the wire, and no load. It is never less than before. |
+| The same, with the quickest of the last few seconds | Not built. In a standing queue that rises with the limit, and the limit with it. |
+
+At 300 ms with real packets, of 1,200 reads and 120 writes a second, 790 and 6 were done before. Now it is 1,190 after four seconds, and 64 writes and rising after eight.
+A path that gets longer after a client has started gains nothing, which a run with the `delay` fault showed.
+
+## Many clients: the peers
+
+No run had tried it. In [`many.toml`](../docs/scenarios/many.toml) a hundred clients each stay far below their gates, and seven peers share one core (by `taskset`, once the load starts).
+They carried 1,275 calls a second easily. At 2,550 writes took 5 s. At 2,950 nearly no write was saved, reads took seconds, and peers had over 200 MiB.
+Nobody ever said "busy" in time: a peer's limits count thousands of calls. Counting the clients' messages showed four things that fed on the delay.
+
+| what | the cure |
+|---|---|
+| Writes are most of the work: 5,000 reads a second alone took half of the core. | The kernel stamps each datagram. While most reads have waited over 20 ms, a peer refuses a growing share of new proposals, picked by their seq so that members agree. |
+| A query that lost its processor looked like a slow disk, so the next ones each got a goroutine, and grew its stack. | One slow query after 16 quick ones no longer counts. |
+| Late requests were sent again, which nearly doubled them. | A repeat that arrived before we took up the original is ignored. |
+| Late calls piled up past 24, so clients dialled streams: 12% of the peers' time went on handshakes. | A stream also takes 240 calls a second. |
+
+Refusing alone did nothing, and how the writer takes it mattered most. At 2,950 calls a second:
+
+| a refused writer | proposals a second, at most | median read |
+|---|---|---|
+| tries again as for "busy" | 7,200 | 1 to 5 s |
+| backs off from 250 ms, doubling, until its deadline | 11,100 | 0.1 to 2.2 s |
+| gives up | 2,700 | 8 to 47 ms |
+| **tries once more after 1 to 2 s** (and the second cure) | 4,700 | 19 to 23 ms after the first 2 s |
+
+We took the last, so that a spike of a second costs no write.
+
+With all four cures, at 4,250 calls a second, every read was answered in five runs of six, and the sixth refused 7. Peers stayed within 67 MiB.
+But the median read took 40 to 250 ms in two of those runs and 0.3 to 4.7 s in the other four, and only 20 to 170 writes a second were saved.
+
+We chose reads' waiting as the sign because it cannot trouble a network that only writes, or has a slow disk. The number of writes under way would.
+Readers' pushes to members that are merely behind looked like a fifth loop. Stopping them halved the proofs sent in one run and not in another, and changed no latency, so it was not kept.
+
+## What is left
+
+- Peers refuse no reads. A refusal costs nearly as much as a head, so with reads alone past saturation, they get slow and then time out.
+- An overload of writes alone, from many clients, is still bounded only by the queues.
+- A write that peers turn away has an unknown outcome, since it was signed and sent.
+- Only Linux tells us when a datagram arrived. Elsewhere a peer turns nothing away.
