@@ -32,10 +32,11 @@ const (
 )
 
 // hasTurn reports whether the cohort may replace its lost members now.
-// It does not wait if it cannot work meanwhile, nor to be rid of a convict.
+// It does not wait if it cannot work meanwhile, nor to be rid of a convict, nor
+// with a member who is going, whose seat cannot move until the lost are replaced.
 func (r *review) hasTurn() bool {
 	spare := countLive(r.cohort.seats) - r.genesis.Threshold
-	if spare < 0 || slices.ContainsFunc(r.cohort.seats, func(st seat) bool { return st.Presence == record.Evicted }) {
+	if spare < 0 || slices.ContainsFunc(r.cohort.seats, func(st seat) bool { return st.Presence == record.Evicted || st.going() }) {
 		return true
 	}
 	need := ordinary

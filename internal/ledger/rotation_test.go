@@ -433,3 +433,13 @@ func TestSeatsFollowCapacityAndKeepOperatorsApart(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaverDoesNotWaitForItsCohortsTurnToReplaceTheDead(t *testing.T) {
+	const peers, dead = 400, 56
+	n := newNetwork(t, peers, public)
+	n.kill(n.nodes[:dead]...)
+	n.until(2*n.g.Timing.Silence.Std(), "all are absent", func() bool { return n.Status().Peers[record.Absent] == dead })
+	leaver := n.nodes[dead]
+	n.leave(leaver)
+	n.until(n.g.Timing.Heartbeat.Std(), "the leaver has no seat", func() bool { return len(n.Seats(leaver.id)) == 0 })
+}
