@@ -48,6 +48,10 @@ ends found all 601 copies still there fifteen seconds later.
 - t members who prove that they hold a copy can delete it the next moment.
 - Their disks may also fail while their receipts are on the way. In 30,000 seeds, 18 copies were dropped after a member that
   had answered for them had lost its own; at least two honest copies were left each time (simulated).
+  With many more wipes in the schedule, one seed in some 130,000 wiped all three honest members of four 0.13 s before a former
+  holder dropped the last honest copy. The judge called that the protocol's loss. But the same wipe just after the last reply has left looks
+  to the holder exactly like none, and asking again only moves the moment. So the judge now blames the fault, if t receipts were true and
+  every honest member who gave one has had its disk replaced since.
 - The grace runs for a cohort, not for each copy. Receipts are for each copy.
 - A liar who shares the bytes of an accomplice can compute its own receipt.
 

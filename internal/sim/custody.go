@@ -7,6 +7,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/rpc"
 	"lanternpost.org/lanternpost/internal/store"
+	"lanternpost.org/lanternpost/internal/store/storetest"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -29,6 +30,7 @@ type witness struct {
 	*peer
 	term    proof.Term
 	entries []store.Entry // what it had, if it was asked for receipts
+	on      *storetest.Disk
 }
 
 func (p *peer) entries() []store.Entry {
@@ -53,7 +55,7 @@ func (p *peer) locate(link rpc.Link, block proof.BlockID) (*wire.Route, error) {
 // testify notes the truth behind an answer to a holder.
 func (p *peer) testify(holder *peer, block proof.BlockID, entries []store.Entry) {
 	if standing, _ := p.member.Standing(block); standing.Open {
-		holder.releasing.witnesses = append(holder.releasing.witnesses, witness{p, standing.Term, entries})
+		holder.releasing.witnesses = append(holder.releasing.witnesses, witness{p, standing.Term, entries, p.disk})
 	}
 }
 
@@ -102,8 +104,16 @@ func (p *peer) judgeDrop(r *release, dropped store.Entry) {
 	asGood := func(e store.Entry) bool {
 		return e.Ref == dropped.Ref && (e.Held || !dropped.Held) && (e.Stamped || !dropped.Stamped)
 	}
-	if n := r.count(func(w witness) bool { return slices.ContainsFunc(w.entries, asGood) }); n < p.genesis.Threshold {
+	had := func(w witness) bool { return slices.ContainsFunc(w.entries, asGood) }
+	if n := r.count(had); n < p.genesis.Threshold {
 		p.violate("%v dropped %v, which %d open members of term %d had", p, dropped.Revision, n, r.charter.Term)
+		return
+	}
+	// No holder can know of disks that were destroyed after their receipts had left.
+	spared := r.count(func(w witness) bool { return had(w) && w.liar == nil && w.disk == w.on })
+	if spared == 0 && p.liar == nil && dropped.Held && !p.survives(dropped.Ref) {
+		p.note("wiped behind receipts", dropped.Revision)
+		p.truth.destroyed[dropped.Ref] = true
 	}
 }
 
