@@ -37,7 +37,7 @@ on keys and nonces with every small-order part; it has had 118,000 inputs so far
 In a storm, a check cost nearly twice what the benchmark said, because with many processes no table stays in the processor's cache. Copying out all
 64 entries first lets the misses overlap: with cold tables, 18 µs became 11.6.
 
-The costs: some 300 lines of curve arithmetic of our own, over CIRCL's field; 135 µs to make a table; at most 256 tables, 6 MiB, for a verifier, and 1.7 MiB for a peer with 72 neighbours (calculated). A bad signature by a known key
+The costs: some 300 lines of curve arithmetic of our own, over CIRCL's field; 135 µs to make a table; at most 256 tables, 6 MiB, for a verifier ([since raised](scale.md#what-a-client-forgot) for clients), and 1.7 MiB for a peer with 72 neighbours (calculated). A bad signature by a known key
 pays for the table's try as well as the library's.
 
 ## Copies: the cost of 512 KB
