@@ -10,14 +10,20 @@ import (
 // cost. So writes that follow closely on one still unanswered wait for its answer,
 // and leave together. A lone write never waits.
 
-// gatherWritesFor is the longest that a write waits: about the time of a busy member's sync.
-const gatherWritesFor = 5 * time.Millisecond
+const (
+	// gatherWritesFor is the longest that a write waits: about the time of a busy member's sync.
+	gatherWritesFor = 5 * time.Millisecond
+	// Writes wait only for a member that has once answered within nearTrip.
+	// A distant one's answer would never cut the wait short.
+	nearTrip = 15 * time.Millisecond
+)
 
 // A gathering is the calls that a lane has queued, and nobody is sending yet.
 type gathering struct {
 	calls, bytes int
 	until        time.Time // when to stop waiting for the calls that left last
 	timer        *time.Timer
+	near         bool
 }
 
 // gather sees that a call just queued is sent. Unattended is what the outbox said of it.
@@ -29,7 +35,7 @@ func (l *lane) gather(bytes int, unattended bool) {
 	}
 	g.calls, g.bytes = g.calls+1, g.bytes+bytes
 	switch wait := g.until.Sub(l.used); {
-	case l.key.class != wire.Write || wait <= 0 || g.bytes >= batchBytes || len(l.calls) <= g.calls:
+	case l.key.class != wire.Write || !g.near || wait <= 0 || g.bytes >= batchBytes || len(l.calls) <= g.calls:
 		g.end(l.used)
 		l.node.crew.do(l.flush)
 	case g.timer == nil:
@@ -39,9 +45,12 @@ func (l *lane) gather(bytes int, unattended bool) {
 	}
 }
 
-// landed sends the gathering if it has no answer left to wait for. The caller holds l.mu.
-func (l *lane) landed() {
-	if g := &l.gathering; g.calls > 0 && len(l.calls) <= g.calls {
+// landed takes note of the answer to c, and sends the gathering if it has
+// no other to wait for. The caller holds l.mu.
+func (l *lane) landed(c call) {
+	g := &l.gathering
+	g.near = g.near || time.Since(c.made) < nearTrip
+	if g.calls > 0 && len(l.calls) <= g.calls {
 		g.end(time.Now())
 		l.node.crew.do(l.flush)
 	}

@@ -78,8 +78,8 @@ type lane struct {
 }
 
 type call struct {
-	deadline time.Time
-	done     receiver
+	made, deadline time.Time
+	done           receiver
 }
 
 // sendFrame makes a call on a stream. It takes over p.
@@ -163,7 +163,7 @@ func (l *lane) send(p parcel, timeout time.Duration, done receiver) error {
 	l.queued += p.size()
 	l.used = time.Now()
 	deadline := l.used.Add(timeout)
-	l.calls[l.next] = call{deadline, done}
+	l.calls[l.next] = call{l.used, deadline, done}
 	if deadline.Before(l.alarm) {
 		l.alarm = deadline
 		l.timer.Reset(timeout)
@@ -231,7 +231,7 @@ func (l *lane) receive(r *bufio.Reader) error {
 		l.mu.Lock()
 		c, ok := l.calls[h.call]
 		delete(l.calls, h.call)
-		l.landed()
+		l.landed(c)
 		l.mu.Unlock()
 		if ok {
 			c.done(body, nil)
