@@ -1,9 +1,10 @@
 # What a write costs
 
-**Both targets are missed:** a write does 0.55 times etcd's operations per CPU-second at 4 KB, against 0.8, and about 1.7 times at 512 KB, against 4.
-There were two passes. The first took about 40% off the baseline's CPU at 4 KB and 20% at 512 KB. [The second](#the-second-pass) took a fifth off what was left.
+**Both targets are missed.** On 32 cores a write of 4 KB costs 4.3 ms, which is about 0.47 times etcd's operations per CPU-second (calculated from an earlier run of etcd), against 0.8. At 512 KB it is about 1.1, against 4.
+There were three passes. The first took about 40% off the baseline's CPU at 4 KB and 20% at 512 KB. [The second](#the-second-pass) took a fifth off what was left.
+[The third](#the-third-pass) looked for a better structure, and found a sixth at 4 KB and nothing at 512 KB.
 
-All figures are measured, on eight cores of a 32-core virtual machine whose other cores were busy. Identical runs differed by up to 60%, so small
+The first pass was measured on eight cores of a 32-core virtual machine whose other cores were busy. Identical runs differed by up to 60%, so small
 changes were judged by their share of a `perf` profile. At 512 KB the yardstick was the share spent hashing and encrypting, which no change touched.
 
 ## Against the baseline
@@ -171,3 +172,59 @@ AES with 512-bit vectors might save 6 to 9% (estimated), for a cipher in our own
 
 At 4 KB the profile is now flat: the store with its lookups and stamps 17%, signatures 19%, streams 13%, scheduler 9%, syncs and floors 7%. We still see no way to 0.8. A goroutine that handles
 a batch would save little where there is a batch, since syncs are shared already, and nothing where there is none.
+
+## The third pass
+
+Measured with `lanternlab bench --ops put --duration 3s` on a quiet virtual machine of 32 AMD cores, unless stated. Our usual machine was too busy to resolve 10%, even side by side.
+
+### Why 5.0 ms there and 2.3 here
+
+We blamed the number of cores, and were two thirds right. Held to six cores, the quiet machine took 2.9 and 3.5 ms for the write that takes 5.4 on all 32. We put the rest down to the processor, which has no AVX-512 and checks
+votes one by one. With cores to spare, each hand-over between goroutines wakes a thread: there were 44 context switches a write, the nodes' start included, and Go's scheduler was 16% of the profile against 6%.
+With `GOMAXPROCS=2` in every process a write cost 3.8 ms, at half the rate. So waking fewer threads could win about a quarter, and no more.
+
+### What we kept
+
+| 4 KB | 32 cores: CPU-ms | writes a second | six cores: CPU-ms | writes a second |
+|---|---|---|---|---|
+| before (77db251) | 5.38, 5.40 | 4,277, 4,406 | 3.51, 2.85 | 1,549, 1,946 |
+| a filter, and a writer that dozes | 5.58, 4.84 | 3,703, 4,826 | 3.06, 2.98 | 1,807, 1,867 |
+| and one worker for a batch | 5.34, 4.87 | 4,035, 4,652 | | |
+| **and gathering** | 4.86, 4.51 | 3,631, 4,020 | 2.67, 2.73 | 2,093, 2,025 |
+| and one thread for all of a peer's batches | 4.22, 4.04 | 3,121, 3,258 | 3.04, 3.00 | 1,780, 1,811 |
+
+The first figures of the later rows come from a spell in which the host held our processors back. On another such machine, in three alternating runs, the filter alone gave 5.05, 5.00 and 4.93 ms, and
+all that we kept gave **4.30, 4.13 and 4.47**.
+
+- **A filter** of known blocks, 128 KiB, which the first pass had feared. It is filled from the index at each start and has one other writer; leaving out the filling fails five of the store's tests.
+  The store's part in a write went from 28-32 µs to 20-21 (`BenchmarkWrite`, our machine), and opening 52,500 blocks from 13 ms to 31.
+- **Dozing.** A writer can do nothing with its first four votes, so they no longer wake it. That took 4 to 6% off the client's CPU.
+- **Batches.** A handler can now stop before its sync ([`rpc.Reply`](../internal/rpc/reply.go)), so one worker starts all the writes that arrived together and then finishes them. A sync no longer waits for records later than the caller's own.
+- **Gathering.** Batches form only if the writer makes them, so a write behind an unanswered one waits for that answer, 5 ms at most.
+
+**Gathering is a trade.** Where cores are short it gives a tenth more writes. Where they are idle, 64 writers who each wait for their last write get a tenth fewer, and the median goes from 13 ms to 15.
+We took it because short cores are when reads suffer. But `peak.toml` at a third of its load was just past saturation both with it and without, at the same CPU, so reads have not been seen to gain.
+
+At a round trip of 50 ms and 200 writes a second from one client, gathering saved a fifth of the CPU but took the median from 106 ms to 113 (our machine, one run). So it is now only for members who have answered within 15 ms,
+and the median is 107.5 ms before and after. The figures above are from before that change. With 30 peers, where nothing batches, CPU did not change. With 300 writes a second racing for two blocks, the median rose by 2 to 3 ms.
+
+### What failed
+
+These were trials behind switches, and are not in the history.
+
+| trial | result |
+|---|---|
+| The stream's reader starts each write itself, with no hand-over | No cheaper on 32 cores (5.14 and 5.29 ms against 5.13 and 5.30), and a tenth slower. We think that nobody polls the network meanwhile. |
+| One thread for all of a peer's batches | In the table: cheapest where cores are idle, but slowest, and dearer where they are not. |
+| Gathering by the clock, every 5 ms | 4.25 and 4.11 ms against 4.39 and 4.41, but it would slow a few writers on a fast disk several times over. |
+| Waking only the next sync's leader, not all who wait | Nothing. |
+| 512 KB: hashing and storing on the core that decrypted | 22.0 and 22.4 ms against 23.0 and 24.5; it went with the first row. |
+| 512 KB: BLAKE3 on one goroutine | 1 to 1.6 ms worse. |
+| 512 KB: direct I/O again | 28.2 and 24.4 ms against 25.8, at 430 writes a second against 590. |
+| 512 KB: reusing the writer's copy of the block | 22.7, 21.8 and 23.4 ms against 23.9, 20.8 and 23.8. |
+
+At 512 KB, a quarter of one profile was page faults, nearly all where the benchmark makes its next block: Go gives pages back as the heap falls, and 32 cores then queue for the kernel's locks. We expected
+a steady heap to cure that, hence the last row. And a new machine's first run costs 35 to 40 ms, since the host has yet to supply the pages for its cache.
+
+Not built, each for a gain that we estimated from profiles: asking only t members to vote, 5 to 7%, since the other two must still hash and store the bytes; checking a batch's signatures together, 5% with AVX-512 and 1% without;
+keeping a proof's leaf in the queue for stamps, 3%; encrypting a large block once for all seven, 6% at 512 KB. Signatures and the store together are still 1.8 ms on that machine, where 0.8 times etcd allows 2.5 for everything.
