@@ -7,6 +7,8 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
+	"lanternpost.org/lanternpost/internal/rpc"
+	"lanternpost.org/lanternpost/internal/transport"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -53,8 +55,12 @@ func TestOnlyTheOwnerPrunesEvenWithTheWholeCohortsHelp(t *testing.T) {
 			order.Votes.Add(seat, c.keys[seat].Sign(proof.VoteDigest(order.Proposal.Hash())))
 		}
 		for _, request := range []wire.Message{&wire.Propose{Proposal: order.Proposal}, &wire.Publish{Copy: wire.Copy{Proof: order}}} {
+			// Each has a sender of its own, since one who has sent a forgery is not listened to.
+			sender, err := transport.New(transport.Config{})
+			n.Must(err)
+			defer sender.Close()
 			n.Eventually("a member calls the order invalid", func() bool {
-				reply, err := testbed.Ask[wire.Message](t.Context(), n.Bed, c.members[0].Contact, request)
+				reply, err := rpc.Call[wire.Message](rpc.NewLink(t.Context(), sender), c.members[0].Contact, request, time.Minute)
 				if _, closed := reply.(*wire.NotOpen); err == nil && !closed {
 					t.Fatalf("%T was answered with %T", request, reply)
 				}

@@ -228,3 +228,9 @@ a steady heap to cure that, hence the last row. And a new machine's first run co
 
 Not built, each for a gain that we estimated from profiles: asking only t members to vote, 5 to 7%, since the other two must still hash and store the bytes; checking a batch's signatures together, 5% with AVX-512 and 1% without;
 keeping a proof's leaf in the queue for stamps, 3%; encrypting a large block once for all seven, 6% at 512 KB. Signatures and the store together are still 1.8 ms on that machine, where 0.8 times etcd allows 2.5 for everything.
+
+### A test that batches broke
+
+`TestOnlyTheOwnerPrunesEvenWithTheWholeCohortsHelp` sent four forgeries from one identity, and asked again until each was called invalid. A forger's stream goes unread for 5 s, so its retries arrived together.
+They used to be checked side by side, and the test passed if the last was admitted before the first had been charged for. Now the first is checked and the rest are told "busy", which is what the budget
+was meant to do, so the test never got its answer. Nothing promises a forger one. Each forgery now has its own sender, and must still be called invalid.
