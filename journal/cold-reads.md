@@ -135,7 +135,7 @@ Seed 2 reads the most large blocks. Its first "after" run never got to its load,
 
 Five more runs at about `fe241d5`, with every core of the machine busy, all missed: 459, 207, 201 and 360 ms up to 64 KB, and 770, 307, 315 and 352 above. Write p99 was 0.6 s in two of them, and 4 and 6 s in the others.
 The fifth **collapsed**: from the moment that seats moved, which was also when a build took all the cores, every read missed until the load ended. No promise was broken, and repair then finished.
-The router and all the readers are one process, so starving it delays every packet. But a reader who hears nothing dials, which costs more still, and we have not ruled out that this keeps a collapse going.
+The router and all the readers are one process, so starving it delays every packet. But a reader who hears nothing dials, which costs more still, and that [did keep a collapse going](uplinks.md#the-collapse).
 
 **We expected small replies to be queueing behind large ones. Mostly they were being dropped.** Two pieces at once are half of a 50 ms queue, so three readers overflow it, and a call that
 lost its tail waited, fell to eight packets and climbed back: 300 ms for one piece.

@@ -117,3 +117,21 @@ It now also looks at how much of what it has answered is still undelivered, and 
 | 1 MiB, 200 reads and 6 writes a second | 999 | 67 | 53 |
 
 Before often rewritten blocks were left to their cohorts, the second of these missed 82% of its reads, and one peer grew to 933 MiB. A crowd on a slow link with no declared limit has been tried only in a unit test.
+
+## A crowd that would not end
+
+After a [stall](uplinks.md#the-collapse), a block with nine reads and one write a second went to caches, and its reads took 3 s for a quarter of a minute while its members had room to spare.
+A crowd now ends once three members could serve it, or it has under 32 readers for a revision: after ten seconds, or two more revisions.
+Ending it at the first revision made `TestDeadCachesAreReplaced` fail once in 150, because a crowd that formed again had forgotten who was dead. With two, it passed 600 times of 600.
+
+Asks to caches are no longer paced. Pacing had broken the limits of `TestABadSourceCostsOnlyAHedge`, which were then raised; they are now as first written. A reader of a hot block on a narrow downlink will lose some packets by it, which we did not measure.
+
+| measured, one run each; the bound is 284 ms | `crowd` | twenty times a cohort at 10 Mbit/s: 334 reads a second |
+|---|---|---|
+| misses | 0 | 0 |
+| from 5 s after the arrival: p50, p99, ms | 151, 248 | 185, **313** |
+| the arrival, until reads are within the bound | 2.5 s | 5 s |
+| a write, ms | 1,100 | 1,550 |
+
+In the second the lab's own lateness had a p99 of 117 ms, so five cores go no further. **The arrival is not mended.** It took 1.3 s in a run whose readers asked for pieces from the start, and 3.3 s in one
+where they took the cohort for near, and drew whole copies from uplinks that need 0.8 s for each.
