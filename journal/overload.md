@@ -64,7 +64,7 @@ Refusing alone did nothing, and how the writer takes it mattered most. At 2,950 
 
 | a refused writer | proposals a second, at most | median read |
 |---|---|---|
-| tries again as for "busy" | 7,200 | 1 to 5 s |
+| tries again as for "busy" (three runs; peers reacted more slowly) | 10,600 | 0.1 to 4.7 s |
 | backs off from 250 ms, doubling, until its deadline | 11,100 | 0.1 to 2.2 s |
 | gives up | 2,700 | 8 to 47 ms |
 | **tries once more after 1 to 2 s** (and the second cure) | 4,700 | 19 to 23 ms after the first 2 s |

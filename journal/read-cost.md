@@ -133,6 +133,7 @@ Scrub listed 64 revisions and then looked each one up again, through the cache o
 The store now checks the rows that it has just listed (`Examine`), and the place is noted twice a minute. As many revisions are read, with the same checksums and hashes.
 
 Seven peers with 52,500 blocks, restarted and read once, on 3 cores of a busy machine: 0.31 to 0.35% before, and 0.20 to 0.27% after. Both had 29 MiB PSS.
+Freshly written and not restarted, they took 0.29 to 0.36% before and 0.23 to 0.29% after, and 32 to 35 MiB either way: memory did not gain.
 What is left is mostly waking for heartbeats and audits.
 
 ## A wide network, again
