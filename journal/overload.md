@@ -77,8 +77,17 @@ But the median read took 40 to 250 ms in two of those runs and 0.3 to 4.7 s in t
 We chose reads' waiting as the sign because it cannot trouble a network that only writes, or has a slow disk. The number of writes under way would.
 Readers' pushes to members that are merely behind looked like a fifth loop. Stopping them halved the proofs sent in one run and not in another, and changed no latency, so it was not kept.
 
+**A stranger could stop writes by it.** Bursts of queries from one address, four times a second, were most of a peer's reads and kept each other waiting.
+At 22, 44 and 66 Mbit/s the peer refused 40%, 77% and 93% of proposals, which it had time to answer (one run each, with the whole network on one core).
+
+| cure | |
+|---|---|
+| Never go below some 40 votes a second | Not landed. The same flood then had no proposal refused. But a true overload collapsed in two runs of four, against none of four without it. |
+| **Count a public address once in 50 ms, and only if it has returned a cookie** | It takes ten. Private addresses count as before, so the figures above stand; for the same reason only a unit test shows it. |
+
 ## What is left
 
+- A flood that keeps over 200 other readers a second waiting, or comes from ten addresses, still makes writes give way.
 - Peers refuse no reads. A refusal costs nearly as much as a head, so with reads alone past saturation, they get slow and then time out.
 - An overload of writes alone, from many clients, is still bounded only by the queues.
 - A write that peers turn away has an unknown outcome, since it was signed and sent.

@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"net/netip"
 	"sync"
 	"time"
 )
@@ -26,14 +27,22 @@ type Strain struct {
 	mu          sync.Mutex
 	since       time.Time // the start of this period
 	reads, late int
+	sites       map[netip.Prefix]bool
 	refused     float64 // the share of writes
 }
 
-// Read notes how long a read had waited by the time it was answered.
-func (s *Strain) Read(now time.Time, waited time.Duration) {
+// Read notes how long a read had waited by the time it was answered. A public site,
+// if it came from one, counts once in a period: or anybody could stop writes by queueing reads of their own.
+func (s *Strain) Read(now time.Time, waited time.Duration, site netip.Prefix) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.review(now)
+	if site.IsValid() {
+		if s.sites[site] {
+			return
+		}
+		s.sites[site] = true
+	}
 	s.reads++
 	if waited > longWait {
 		s.late++
@@ -60,5 +69,5 @@ func (s *Strain) review(now time.Time) {
 		share, periods = max(share*shrink, leastShare), periods-1
 	}
 	s.refused = max(1-share-grow*float64(periods), 0)
-	s.since, s.reads, s.late = now, 0, 0
+	s.since, s.reads, s.late, s.sites = now, 0, 0, make(map[netip.Prefix]bool)
 }

@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 )
@@ -13,9 +14,9 @@ func TestWritesGiveWayOnlyWhileMostReadsWait(t *testing.T) {
 		for i := range int(2 * time.Second / gap) {
 			now = now.Add(gap)
 			if i%n == 0 {
-				s.Read(now, time.Second)
+				s.Read(now, time.Second, netip.Prefix{})
 			} else {
-				s.Read(now, 0)
+				s.Read(now, 0, netip.Prefix{})
 			}
 		}
 		for seq := range uint64(100) {
@@ -36,5 +37,19 @@ func TestWritesGiveWayOnlyWhileMostReadsWait(t *testing.T) {
 	}
 	if !s.Admit(now.Add(3*time.Second), 0) {
 		t.Error("writes did not come back when the reads stopped")
+	}
+}
+
+func TestAFewAddressesCannotMakeWritesGiveWay(t *testing.T) {
+	for sites, want := range map[int]bool{1: true, leastReads - 1: true, 100: false} {
+		var s Strain
+		now := time.Unix(1e9, 0)
+		for i := range 2000 {
+			now = now.Add(time.Millisecond)
+			s.Read(now, time.Second, netip.PrefixFrom(netip.AddrFrom4([4]byte{8, 8, 8, byte(i % sites)}), 32))
+		}
+		if admitted := s.Admit(now, 0); admitted != want {
+			t.Errorf("with late reads from %d addresses, a write was taken on: %v", sites, admitted)
+		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -57,8 +58,9 @@ type Config struct {
 	// Its account is that of its address, or zero if that could be forged.
 	// A datagram is dropped. A stream waits until Toll says zero, and is then told "busy".
 	Toll func(from, account proof.Key) time.Duration
-	// Waited, if set, is told how long after its arrival each read by datagram was taken up.
-	Waited func(now time.Time, waited time.Duration)
+	// Waited, if set, is told how long after its arrival each read by datagram was taken up,
+	// and from what site, if that is a public one. It hears of none whose site could be forged.
+	Waited func(now time.Time, waited time.Duration, site netip.Prefix)
 }
 
 // A Node makes calls and, once given a handler, answers them.
@@ -76,7 +78,7 @@ type Node struct {
 	lastUsed  *recent.Map[laneKey, time.Time] // of lanes that were closed as idle
 	names     *names
 	toll      func(from, account proof.Key) time.Duration
-	waited    func(time.Time, time.Duration)
+	waited    func(time.Time, time.Duration, netip.Prefix)
 	handler   atomic.Pointer[rpc.Handler]
 	budgets   [wire.Classes]*budget
 	dockets   [wire.Classes]*docket

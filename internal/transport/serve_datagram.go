@@ -1,12 +1,14 @@
 package transport
 
 import (
+	"net/netip"
 	"time"
 
 	pool "github.com/libp2p/go-buffer-pool"
 
 	"lanternpost.org/lanternpost/internal/transport/datagram"
 	"lanternpost.org/lanternpost/internal/transport/p2p"
+	"lanternpost.org/lanternpost/internal/transport/site"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -75,9 +77,14 @@ func (n *Node) paysToll(c *datagram.Call) bool {
 }
 
 func (n *Node) noteWait(c *datagram.Call, class wire.Class) {
-	if n.waited != nil && class == wire.Read && !c.Arrived.IsZero() {
-		now := time.Now()
-		n.waited(now, now.Sub(c.Arrived))
+	if n.waited == nil || class != wire.Read || c.Arrived.IsZero() {
+		return
+	}
+	now := time.Now()
+	if from, public := site.Of(c.Addr().Addr()); !public {
+		n.waited(now, now.Sub(c.Arrived), netip.Prefix{})
+	} else if c.Verified {
+		n.waited(now, now.Sub(c.Arrived), from)
 	}
 }
 
