@@ -75,6 +75,9 @@ The judge no longer waits for three wipes to show one up: it refuses any power c
 **In 5986568 a former holder kept a copy for two minutes,** offering it all the while to a term that had ended. A search for a route stopped once f + 1 nodes had shown none newer.
 But a former member shows for ever the charter that unseated it, and two such peers were always asked first. Now only a route's own members, and stewards, can vouch for it.
 
+After those fixes we ran some 380,000 seeds, nearly all from 6,000,001 and 7,000,001, on each new commit as it came. Nearly half had a schedule, not kept, with many more wipes and handovers.
+One of that kind failed, and [the judge was wrong](release.md#what-it-does-not-promise) there; someone else checked the correction.
+
 Of the failures in the first two runs, none was a fault of the protocol. Each change to the judge was checked by someone else, who tightened the first: see [review.md](review.md). The order of audits changed after the third run.
 Each fuzz test ran for ten minutes and found nothing: the 24 that there were then, and all 27 beside the fourth run.
 
