@@ -27,9 +27,10 @@ const (
 	leastOverload = 200 * time.Millisecond
 	mostOverload  = 3 * time.Second
 
-	// A call that takes this long is waiting for its cohort, not working.
-	// Up to maxStuck of those make way for others.
+	// A call that takes this long, and stuckTimes as long as is usual, is waiting for its cohort.
+	// Up to maxStuck of those make way for others. When all are slow, more would only be slower.
 	stuckAfter = time.Second
+	stuckTimes = 4
 	maxStuck   = 4096
 )
 
@@ -61,9 +62,9 @@ type gate struct {
 	running, stuck int
 	queue          list.List // of *turn
 
-	quickest   time.Duration
-	travelling float64 // calls that succeeded, fading over quickest
-	fadedAt    time.Time
+	quickest, usual time.Duration
+	travelling      float64 // calls that succeeded, fading over quickest
+	fadedAt         time.Time
 
 	heldUpAt, overloadEnds time.Time
 }
@@ -180,7 +181,12 @@ func (t *turn) makeWay() {
 	g := t.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if t.state == running && g.stuck < maxStuck {
+	if t.state != running {
+		return
+	}
+	if early := stuckTimes*g.usual - time.Since(t.since); early > 0 {
+		t.timer.Reset(min(early, stuckAfter))
+	} else if g.stuck < maxStuck {
 		t.state, g.running, g.stuck = stuck, g.running-1, g.stuck+1
 		g.admit(time.Now())
 	}
@@ -198,7 +204,11 @@ func (t *turn) end(err error) {
 	} else {
 		g.running--
 	}
-	if took := max(now.Sub(t.since), 1); err == nil && t.state == running {
+	took := max(now.Sub(t.since), 1)
+	if err == nil {
+		g.usual += (took - g.usual) / 16
+	}
+	if err == nil && t.state == running {
 		if g.quickest == 0 || took < g.quickest {
 			g.quickest = took
 		}
