@@ -18,8 +18,8 @@ import (
 const (
 	// So much garbage may gather between collections, while the process is busy and while it is not.
 	busyBytes, calmBytes = 20 << 20, 4 << 20
-	// A large heap gets at least these shares of itself.
-	busyPercent, calmPercent = 100, 40
+	// A large heap gets at least this share of itself.
+	leastPercent = 40
 	// It is busy once two collections come within busyGap, until none comes for calmGap.
 	busyGap = 4 * time.Second
 	calmGap = 20 * time.Second
@@ -63,17 +63,19 @@ func (g *governor) collected() {
 }
 
 func (g *governor) adjust() {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(live)
-	debug.SetGCPercent(percentFor(live[0].Value.Uint64(), g.busy))
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	metrics.Read(heap)
+	debug.SetGCPercent(percentFor(heap[0].Value.Uint64(), heap[1].Value.Uint64(), g.busy))
 }
 
-func percentFor(liveBytes uint64, busy bool) int {
-	liveBytes = max(liveBytes, leastHeapBytes)
+// percentFor goes by the part of the heap that has pointers. Blocks cost nothing
+// to scan, so a heap full of them is no reason to let as much garbage gather.
+func percentFor(liveBytes, scannedBytes uint64, busy bool) int {
+	garbage := uint64(calmBytes)
 	if busy {
-		return max(busyPercent, int(100*busyBytes/liveBytes))
+		garbage = max(busyBytes, min(scannedBytes, liveBytes))
 	}
-	return max(calmPercent, int(100*calmBytes/liveBytes))
+	return max(leastPercent, int(100*garbage/max(liveBytes, leastHeapBytes)))
 }
 
 // rest gives the headroom back to the system.

@@ -17,17 +17,20 @@ func TestHeadroomComesWithWorkAndGoesWithIt(t *testing.T) {
 	g := &governor{calm: time.NewTimer(time.Hour)}
 	g.rest()
 	g.watch()
-	for gcPercent() <= busyPercent {
+	for gcPercent() <= 100 {
 		runtime.GC()
 	}
 	g.rest()
-	if got := gcPercent(); got > busyPercent {
+	if got := gcPercent(); got > 100 {
 		t.Errorf("GOGC is %d at rest", got)
 	}
 }
 
 func TestALargeHeapGetsNoMoreThanUsual(t *testing.T) {
-	if got := percentFor(3*busyBytes, true); got != busyPercent {
+	if got := percentFor(3*busyBytes, 4*busyBytes, true); got != 100 {
 		t.Errorf("GOGC is %d", got)
+	}
+	if got := percentFor(3*busyBytes, busyBytes/2, true); got != leastPercent {
+		t.Errorf("GOGC is %d for a heap of blocks", got)
 	}
 }

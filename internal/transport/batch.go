@@ -79,6 +79,7 @@ func (s *session) finish(j job) (attend bool) {
 	if s.class == wire.Write { // whose bytes no handler keeps
 		defer pool.Put(j.body)
 	}
+	defer s.window.give(j.weight())
 	reply := j.reply.Wait()
 	s.budget.give(s.account, load{calls: 1, bytes: j.length})
 	s.judge(j.length, reply)

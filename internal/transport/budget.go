@@ -16,7 +16,7 @@ func (a load) minus(b load) load { return load{a.calls - b.calls, a.bytes - b.by
 // limits bounds what a node serves at once in each class. One sender gets half
 // at most, so half is also as much as a caller queues for one destination.
 var limits = [wire.Classes]load{
-	wire.Read:    {calls: 8192, bytes: 160 << 20},
+	wire.Read:    {calls: 8192, bytes: 64 << 20},
 	wire.Write:   {calls: 4096, bytes: 192 << 20},
 	wire.Control: {calls: 16384, bytes: 64 << 20},
 	wire.Repair:  {calls: 1024, bytes: 32 << 20},

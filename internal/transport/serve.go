@@ -42,6 +42,7 @@ type session struct {
 	outbox  outbox
 	docket  *docket
 	trial   *trial
+	window  *window
 	working atomic.Int32 // workers that have yet to post their replies
 	batch   []job        // writes that wait for the reader to run out of requests
 
@@ -53,7 +54,7 @@ type session struct {
 // accept serves a stream that another node has opened.
 func (n *Node) accept(from proof.Key, addr ma.Multiaddr, class wire.Class, st p2p.Stream) {
 	s := &session{node: n, from: from, account: p2p.AccountOf(from, p2p.IP(addr)), class: class, stream: st, budget: n.budgets[class]}
-	s.docket, s.trial = n.dockets[class], newTrial()
+	s.docket, s.trial, s.window = n.dockets[class], newTrial(), newWindow()
 	s.outbox.written, s.outbox.sent = s.unqueue, &n.out[class]
 	started := n.crew.do(func() {
 		err := s.run()
@@ -81,6 +82,10 @@ func (s *session) run() error {
 		if s.class == wire.Write && s.trial.full() {
 			s.release()
 			s.trial.await()
+		}
+		if s.window.full() {
+			s.release()
+			s.window.await()
 		}
 		if err := s.payFine(); err != nil {
 			return err
@@ -125,6 +130,7 @@ func (s *session) receive(r *bufio.Reader, h header) error {
 	}
 	j.request, err = wire.Decode(j.body)
 	s.trial.begin()
+	s.window.take(j.weight())
 	switch {
 	case err != nil || s.node.answersInline(j.request):
 		j.reply = rpc.Now(s.node.handle(s.from, s.class, j.request, err))
@@ -224,6 +230,7 @@ func (s *session) queue(bytes int) bool {
 		s.charged += bytes
 	}
 	s.queued += bytes
+	s.window.take(bytes)
 	return true
 }
 
@@ -231,6 +238,7 @@ func (s *session) unqueue(bytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.queued -= bytes
+	s.window.give(bytes)
 	if over := s.charged - s.queued; over > 0 {
 		s.charged -= over
 		s.budget.give(s.account, load{bytes: over})
