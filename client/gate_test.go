@@ -96,6 +96,23 @@ func TestAStuckCallMakesWayOnce(t *testing.T) {
 	})
 }
 
+func TestNoCallMakesWayWhileAllAreSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &gate{limit: 1, usual: stuckAfter}
+		if _, err := g.enter(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		for _, want := range []int{0, 1} {
+			time.Sleep(stuckAfter * stuckTimes * 3 / 4)
+			g.mu.Lock()
+			if g.stuck != want {
+				t.Errorf("%d are stuck, want %d", g.stuck, want)
+			}
+			g.mu.Unlock()
+		}
+	})
+}
+
 func TestWritesGiveWayWhileReadsQueueButNeverStop(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gs := newGates()

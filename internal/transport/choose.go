@@ -24,11 +24,16 @@ const (
 	crowdRate = 240
 	bulkCalls = 4
 	bulkBytes = 2 << 20
+	// All datagrams come through one socket. It is swamped with over swampCalls replies
+	// to come, while it brings swampBytes a second in replies that average swampReply.
+	swampCalls = 32
+	swampBytes = 32 << 20
+	swampReply = 64 << 10
 	// maxDatagramCalls bounds the calls to one node while its stream is opening.
 	maxDatagramCalls = 128
 )
 
-// A demand is the recent traffic of one class to one node.
+// A demand is some recent traffic: of one class to one node, or all that may have long replies.
 type demand struct {
 	mu          sync.Mutex
 	calls       int // in progress
@@ -57,6 +62,13 @@ func (d *demand) begin(long bool, now time.Time) (calls int, heavy bool) {
 	crowd := d.calls > crowdCalls && max(d.now.calls, d.before.calls) > crowdRate
 	bulk := long && d.long > bulkCalls && max(d.now.bytes, d.before.bytes) > bulkBytes
 	return d.calls, crowd || bulk || d.calls > maxDatagramCalls
+}
+
+func (d *demand) swamps() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	bytes := d.now.bytes + d.before.bytes
+	return d.calls > swampCalls && bytes > max(swampBytes, swampReply*(d.now.calls+d.before.calls))
 }
 
 func (d *demand) end(long bool, replyBytes int) {
@@ -134,9 +146,17 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, request wire.Message,
 	now, long := time.Now(), !wantsHead(request)
 	receive := func(reply []byte, err error) {
 		d.end(long, len(reply))
+		if long {
+			n.longCalls.end(long, len(reply))
+		}
 		done(decodeReply(reply, err))
 	}
-	if calls, heavy := d.begin(long, now); heavy && (n.laneIsOpen(to, key) || calls > maxDatagramCalls) {
+	calls, heavy := d.begin(long, now)
+	if long {
+		n.longCalls.begin(long, now)
+		heavy = heavy || n.longCalls.swamps()
+	}
+	if heavy && (n.laneIsOpen(to, key) || calls > maxDatagramCalls) {
 		n.sendFrame(to, key, p, timeout, receive)
 		return
 	}

@@ -1,0 +1,58 @@
+package transport
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/rpc"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
+)
+
+func TestLargeRequestsWaitInTheirStreamAndAreAllAnswered(t *testing.T) {
+	var running, most atomic.Int32
+	to := contact(server(t, rpc.HandlerFunc(func(proof.Key, wire.Message) wire.Message {
+		defer running.Add(-1)
+		for n, m := running.Add(1), most.Load(); n > m && !most.CompareAndSwap(m, n); {
+			m = most.Load()
+		}
+		time.Sleep(20 * time.Millisecond)
+		return new(wire.Done)
+	})))
+	const fit = windowBytes / proof.MaxBlockBytes
+	c, block := client(t), make([]byte, proof.MaxBlockBytes)
+	var answers []<-chan rpc.Answer
+	for range 3 * fit {
+		answers = append(answers, begin(c, to, &wire.Bytes{Bytes: block}, patience))
+	}
+	for _, a := range answers {
+		must(t, (<-a).Err)
+	}
+	if most.Load() > fit {
+		t.Errorf("%d blocks were held at once", most.Load())
+	}
+}
+
+func TestOnlyManyLargeRepliesSwampDatagrams(t *testing.T) {
+	for _, c := range []struct {
+		replies, bytes, waiting int
+		swamps                  bool
+	}{
+		{100, 1 << 20, 100, true},
+		{100, 1 << 20, 4, false},
+		{4, 1 << 20, 100, false},
+		{30_000, 4 << 10, 100, false},
+	} {
+		d, now := new(demand), time.Now()
+		for range c.replies + c.waiting {
+			d.begin(true, now)
+		}
+		for range c.replies {
+			d.end(true, c.bytes)
+		}
+		if d.swamps() != c.swamps {
+			t.Errorf("%+v: got the opposite", c)
+		}
+	}
+}
