@@ -27,3 +27,28 @@ A read that cannot get a turn goes ahead after 2 s, in case the four are stuck o
 **A cohort next door looked far away.** Heads took over 20 ms for being queued, so cold reads fetched in pieces, and seven members each loaded and hashed the whole block to serve a part.
 We had expected the first fix to be all, and found this in the profile after it. Distance is now judged by the quickest answer that a member has ever given.
 That figure existed, but each read of a burst overwrote it with its own.
+
+## A storm of large blocks that did not end
+
+A storm with the full mix of sizes, on nine cores that were 60% busy, collapsed two seconds in: over 10,000 reads missed in 35 s, peers grew to 250 MiB, and then it recovered under the same load.
+It happened in three runs of three, though the last two also filled the disk. Two thirds of the profile was page faults, which are very dear on a virtual machine that has not touched the memory before.
+
+So our first guess was memory, and we bounded it in three places. That helped memory, and not the collapse. Then we printed the state of every read that took over 3 s. Most had asked all seven members, and been told "busy" by each.
+
+All of a client's datagrams share one window. With hundreds of large replies to come, they waited at the members until their budgets were full, and a member refuses a reply only after it has read and encoded the block.
+A stream would have taken over, but that went by the bytes a second *from one member*, which fall just when the window is crowded. A client now also looks at all its long calls together.
+
+| 30 peers on nine busy cores, 4,000 reads and 200 writes a second of the full mix, about twice what they can do; measured, each step on top of the last | reads served in 25 s | a peer's PSS, median and most, MiB |
+|---|---|---|
+| before, one run | 32,000 | 284, 376 |
+| a slow call makes way for another only if it is four times slower than usual, two runs | 40,000; 38,000 | 255, 395; 262, 336 |
+| a stream goes unread while its calls hold 4 MiB, and unsent replies get 64 MiB in place of 160, two runs | 34,000; 38,000 | 207, 226; 205, 223 |
+| 8 MiB, and the collector leaves no extra room for memory that it need not scan, one run | 40,000 | 158, 174 |
+
+| the same for 6 s, which is mostly the first burst | reads served | the first second's p99, s | PSS |
+|---|---|---|---|
+| all of the above, two runs | 5,600; 5,400 | 6.7; 7.1 | 128, 148; 131, 148 |
+| and a swamped client takes large replies by stream, two runs | 13,900; 9,600 | 2.1; 5.0 | 83, 100; 106, 124 |
+
+Caches for hot blocks were another wrong guess: without them the burst was as slow. We had no room on the disk to repeat the storm that collapsed. In one with fewer writes and more reads,
+p99 after the deaths was 50 ms before the last change and 15 ms with it (one run each), and neither run collapsed.

@@ -128,3 +128,14 @@ With 1,000 peers on 24 cores it was five seconds of saturation. Beyond the first
 | in turn | 0 | 623 | 197 | 55 |
 
 **That is still over the bound**, for damaged blocks too (324 ms). What is left lasts two seconds. We take it for the cohorts that lost two or more, which are not made to wait, but did not check.
+
+### A queue of cohorts, in place of a queue of peers
+
+Spacing the peers left out the cohorts that had lost two, and did nothing below 17 deaths. But what costs is a cohort's new term, not a peer's going, so cohorts now queue (`b650793`, which removes the rule above).
+The rate needs no tuning for size: one handover for each peer in a heartbeat, and at least 16 cohorts. Cohorts that can spare nobody more have a queue of their own, and those that cannot write wait for nothing.
+A cohort that loses a second member while it waits replaces both in one term.
+
+The price is time: with heartbeats of 20 s, the last cohort after the loss of a tenth is reseated about 75 s later (calculated), on top of ten minutes of silence. [storms.md](storms.md#10-who-really-hurries-and-what-a-small-copy-costs) has the gain.
+
+We first put evictions through the same queue, which would have replaced the spacing of convictions too. Two tests objected, rightly: a peer caught in a fork kept its seats for a while.
+So a cohort with a convict does not wait, and there are still two mechanisms. Nor does one with a leaver, which we learned when leavers overran their three minutes on many machines.

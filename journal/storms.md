@@ -103,3 +103,43 @@ With one member outbidding and two silent, a round allowed the silent the time f
 Three runs each, on 7 cores of a busy machine: read p99 was 15 to 19 ms with paused members and 12 to 18 with slow ones, and write p99 57, 102 and 500 ms, and 43 to 135.
 The 500 is one second and a half in which some 90 writes took up to 0.7 s, for a reason that we did not find. A paused peer that wakes to 20 s of large writes briefly takes up to 132 MiB.
 The write of 5.8 s in [relay.md](relay.md) had no rival, so this is not its cause, and it is still unexplained.
+
+## 10. Who really hurries, and what a small copy costs
+
+At half of saturation the worst 10 s had a p99 of 166 to 459 ms, and section 7 had left two suspects. This time we recorded every sample of every core with its time, and sorted them
+by job and by the half second: 43 peers on nine cores, at 1,770 reads and 230 writes a second. Live traffic took 4.3 cores, and repair about 2 more. Four things stood out.
+
+**It was the second suspect.** A newcomer takes 10 to 20 s over a seat, and if another member goes meanwhile, the next charter lists it as staying. It then checked the rest of the seat flat out,
+and was counted on by the real newcomer as well. We had been reading from the charter something that the charter does not know.
+
+| how to tell who is behind | |
+|---|---|
+| A flag that a member sets until it has once been ready | Misses a member that was away for a week, and must be carried from term to term. Not built. |
+| Poll the new members until t say that the term is open | Sees liars who stall, too, but starts every needed hurry late. Not built. |
+| **Each old member says how many revisions it has** | No state, and no new call. A false count can only make members hurry, as all once did, or leave a cohort waiting for the liar, as its silence could. |
+
+We also thought of letting only as many hurry as the cohort lacks. With a tenth of the peers lying, that would too often be one too few.
+
+**A small block was repaired twice over.** Its proof came by handover. Then all six other members were surveyed for its bytes, one read them, and the newcomer's store was updated again.
+Answering surveys was nearly half of what repair cost its sources. Up to 8 KB, bytes now come with their proofs whenever no write is waiting, and the source adds them only out of repair's share.
+The price is that small blocks within a seat are no longer fetched scarcest first.
+
+**Reconcile raced the handover,** in both directions: every neighbour that compared itself with a half-filled newcomer walked the whole difference. A seat that is being filled is now left alone.
+
+**Former holders surveyed their whole seat at every sweep** of the grace, which in the public timing is 288 times. Once t members have everything, and none lacks anything, they wait for the grace's end or a new term.
+
+| 43 peers on nine cores of a busy machine, 94,000 copies lost | p99 after the deaths, ms | damaged | repair, s |
+|---|---|---|---|
+| `77db251`, two runs | 21, 18 | 26, 25 | 38, 39 |
+| the first three changes, one run | 12 | 13 | 27 |
+| all four, one run while the machine was busier | 24 | 28 | 33 |
+
+So these runs could not settle it. With [the ledger's queue](churn.md#giving-up-on-the-dead-in-turn) as well (`b650793`), on 32 quiet cores, with 7,140 calls a second and 163,000 copies lost, p99 after the deaths was
+8.1, 6.3 and 7.1 ms. The worst 10 s had 22, 10 and 16 ms, and now came *before* the deaths, while the liars were being evicted. We did not measure the changes apart.
+[docs/performance.md](../docs/performance.md) has the full size.
+
+**Shorter time slices did little.** A thread that wakes on a full machine can wait 3 ms for a batch of proofs to be checked, and recent Linux lets a process ask for shorter slices.
+With 0.3 ms for every process, alternating with the runs above, p99 was 7.3, 6.4 and 6.1 ms, and the worst 10 s 21, 9 and 7. That is within what the host's other tenants did to the same runs, so we wrote no code for it.
+
+**Release was left slow on purpose.** A leaver challenges one cohort at a time, at its members' pace, and in a storm can overrun the lab's three minutes. Taking cohorts in turns would cure that,
+but would let ten evicted liars use every member's share at once, just when readers can least spare it. We did not measure that cost.
