@@ -62,8 +62,8 @@ type gate struct {
 	running, stuck int
 	queue          list.List // of *turn
 
-	quickest, usual time.Duration
-	travelling      float64 // calls that succeeded, fading over quickest
+	quickest, usual time.Duration // of the calls that succeeded
+	travelling      float64       // their number, fading over quickest
 	fadedAt         time.Time
 
 	heldUpAt, overloadEnds time.Time
@@ -102,7 +102,8 @@ func (g *gate) enter(ctx context.Context) (*turn, error) {
 		return nil, g.refuse(now)
 	}
 	t.granted = make(chan struct{})
-	defer g.queue.Remove(g.queue.PushBack(t))
+	element := g.queue.PushBack(t)
+	defer g.queue.Remove(element) // unless admit has done so
 	g.mu.Unlock()
 	select {
 	case <-t.granted:
@@ -177,6 +178,7 @@ func (t *turn) start(now time.Time) {
 	t.state, t.since, t.timer = running, now, time.AfterFunc(stuckAfter, t.makeWay)
 }
 
+// makeWay stops counting a stuck call against the limit.
 func (t *turn) makeWay() {
 	g := t.gate
 	g.mu.Lock()

@@ -93,7 +93,7 @@ func Main() int {
 		warn("%v; try --help", err)
 		return exitUsage
 	}
-	for _, flag := range ignored(command) {
+	for _, flag := range ignoredFlags(command) {
 		warn("--%s has no effect on this command", flag)
 	}
 	if err := command.Run(&g.globals); err != nil {
@@ -103,9 +103,9 @@ func Main() int {
 	return 0
 }
 
-// ignored returns the global flags that were typed, and that the command's "ignores" tag
+// ignoredFlags returns the global flags that were typed, and that the command's "ignores" tag
 // lists. They are no error, since a script may give the same ones to every command.
-func ignored(command *kong.Context) (flags []string) {
+func ignoredFlags(command *kong.Context) (flags []string) {
 	var listed []string
 	for _, step := range command.Path {
 		if step.Command != nil {

@@ -38,7 +38,8 @@ func (g *globals) withArchive(f func(*archive.Archive) error) error {
 
 // warnOfChunks says what deleting or pruning a folder leaves behind.
 func warnOfChunks(ctx context.Context, g *globals, c *client.Client, name string) {
-	if added, _ := archive.New(c, g.Timeout).Added(ctx, name); added {
+	added, _ := archive.New(c, g.Timeout).Added(ctx, name) // a warning is not worth failing for
+	if added {
 		warn("%q is a folder, and only its manifests can be dropped: the files' bytes stay on the network, readable and counted in the quota, because other folders may share them", name)
 	}
 }

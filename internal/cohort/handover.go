@@ -60,11 +60,11 @@ func (m *Member) closed(seat proof.Member, prefix proof.Prefix) *wire.Closed {
 		note, _ := m.Store.Note(stopNote(seat.VotingKey))
 		clean = len(note) > 0
 	}
-	return &wire.Closed{Clean: clean, Store: m.Store.ID(), Revisions: m.count(prefix)}
+	return &wire.Closed{Clean: clean, Store: m.Store.ID(), Revisions: m.revisionsUnder(prefix)}
 }
 
-// count returns the number of revisions under a prefix, or zero if the store cannot say.
-func (m *Member) count(prefix proof.Prefix) uint64 {
+// revisionsUnder returns how many the store has under a prefix, or zero if it cannot say.
+func (m *Member) revisionsUnder(prefix proof.Prefix) uint64 {
 	summary, _ := m.Store.Summary(prefix)
 	return summary.Count
 }
@@ -94,7 +94,7 @@ func (m *Member) TakeOver(link rpc.Link, route *wire.Route, past []wire.Route) (
 		return false, err
 	}
 	h := &handover{Member: m, link: link, route: route, hash: ch.Hash(), pull: m.Pull(link, ch.Prefix), began: link.Now()}
-	h.witnesses, h.revisions = make(map[proof.Ref][]*source), m.count(ch.Prefix)
+	h.witnesses, h.revisions = make(map[proof.Ref][]*source), m.revisionsUnder(ch.Prefix)
 	if err := h.trace(past); err != nil {
 		return false, err
 	}

@@ -107,7 +107,9 @@ func (h *handover) advance(a rpc.Answer) {
 	if slices.ContainsFunc(h.past, func(p *pastTerm) bool { return p.lapse.take(a, h.link.Now()) }) {
 		return
 	}
-	if s := h.source(a.From.ID); !h.pull.Handle(a) && s != nil {
+	s := h.source(a.From.ID)
+	pulled := h.pull.Handle(a)
+	if !pulled && s != nil {
 		if i := slices.Index(s.awaited, a.Request); i >= 0 {
 			s.awaited = slices.Delete(s.awaited, i, i+1)
 			if err := h.take(s, a); err != nil {
@@ -141,7 +143,10 @@ func (h *handover) resume() time.Duration {
 }
 
 func (h *handover) fail(s *source) {
-	*s = source{Contact: s.Contact, failures: s.failures + 1, unaware: s.unaware, unreachable: s.unreachable, counted: s.counted, revisions: s.revisions}
+	*s = source{
+		Contact: s.Contact, failures: s.failures + 1, unaware: s.unaware, unreachable: s.unreachable,
+		counted: s.counted, revisions: s.revisions,
+	}
 	s.retryAt = h.link.Now().Add(retryPause * time.Duration(min(s.failures, 4)))
 }
 
@@ -177,7 +182,7 @@ func (h *handover) take(s *source, a rpc.Answer) error {
 		if err := h.Store.AddPending(p, content.Bytes); err != nil {
 			return err
 		}
-		return h.secure(p.Ref()) // its proof may have come meanwhile
+		return h.syncIfHeld(p.Ref()) // its proof may have come meanwhile
 	}
 }
 

@@ -21,7 +21,7 @@ func (m *Member) vote(r *wire.Propose) rpc.Reply {
 	case err != nil:
 		return rpc.Now(reply(nil, err))
 	case refusal != nil:
-		return rpc.Soon(func() wire.Message { return reply(refusal, m.secure(ref)) }) // its proof may have come first
+		return rpc.Soon(func() wire.Message { return reply(refusal, m.syncIfHeld(ref)) }) // its proof may have come first
 	}
 	admitted := m.Store.Changes()
 	return rpc.Soon(func() wire.Message {
@@ -37,8 +37,8 @@ func (m *Member) vote(r *wire.Propose) rpc.Reply {
 	})
 }
 
-// secure syncs if a proposal's bytes make a whole copy, which may turn out to be the last.
-func (m *Member) secure(ref proof.Ref) error {
+// syncIfHeld syncs if a proposal's bytes make a whole copy, which may turn out to be the last.
+func (m *Member) syncIfHeld(ref proof.Ref) error {
 	if e, _ := m.Store.Entry(ref); e.Held {
 		return m.Store.Sync()
 	}

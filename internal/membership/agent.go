@@ -49,18 +49,18 @@ type Agent struct {
 	Config
 	verifier *proof.Verifier
 	genesis  *proof.Genesis
-	opened   wire.StoreMark
+	opened   wire.StoreMark // how far the store had got when the peer started
 	registry registry
 	spent    spentLists
 	tasks    sync.WaitGroup
 	nudged   chan struct{}
 	readied  chan struct{}
 
-	directory atomic.Pointer[wire.Directory]
-	checked   atomic.Bool
-	leaving   atomic.Bool
-	left      atomic.Bool
-	dirty     atomic.Bool // File is out of date
+	directory    atomic.Pointer[wire.Directory]
+	storeChecked atomic.Bool
+	leaving      atomic.Bool
+	left         atomic.Bool
+	dirty        atomic.Bool // File is out of date
 
 	mu    sync.Mutex
 	seats map[seatID]*seat
@@ -223,7 +223,7 @@ func (a *Agent) heed(ctx context.Context, b *beat, fail func(error)) (settled bo
 		}
 	}
 	a.checkStore(b)
-	enrolled := a.Checked() && a.enrol(ctx, b, fail)
+	enrolled := a.StoreChecked() && a.enrol(ctx, b, fail)
 	return a.heedSeats(ctx, b) && enrolled
 }
 

@@ -160,8 +160,8 @@ func TestAStoreIsDisownedOnlyIfAnHonestStewardRemembersMore(t *testing.T) {
 				leases = append(leases, &wire.Lease{Peer: new(record.Peer), Reached: s.opened.Mark + ahead})
 			}
 			s.say(time.Minute, leases...)
-			if disowned := disk.ID() != s.opened.Store; s.Checked() != c.checked || disowned != c.disowned {
-				t.Errorf("%s: checked is %v, and disowned %v", name, s.Checked(), disowned)
+			if disowned := disk.ID() != s.opened.Store; s.StoreChecked() != c.checked || disowned != c.disowned {
+				t.Errorf("%s: checked is %v, and disowned %v", name, s.StoreChecked(), disowned)
 			}
 			if enrolled := slices.Compact(s.enrolled); c.checked != slices.Equal(enrolled, []proof.StoreID{disk.ID()}) {
 				t.Errorf("%s: it enrolled the stores %v", name, enrolled)

@@ -13,13 +13,13 @@ func markOf(s *store.Store) wire.StoreMark {
 	return wire.StoreMark{Store: id, Mark: uint64(s.Mark())}
 }
 
-// Checked reports whether the stewards have said how far the store had got. Until
+// StoreChecked reports whether the stewards have said how far the store had got. Until
 // then it may have forgotten the end of a term, and must hand over none.
-func (a *Agent) Checked() bool { return a.checked.Load() }
+func (a *Agent) StoreChecked() bool { return a.storeChecked.Load() }
 
 // mark returns what to tell the stewards. Until they have answered, it is what the peer started with.
 func (a *Agent) mark() wire.StoreMark {
-	if !a.Checked() {
+	if !a.StoreChecked() {
 		return a.opened
 	}
 	return markOf(a.Member.Store)
@@ -27,7 +27,7 @@ func (a *Agent) mark() wire.StoreMark {
 
 // checkStore gives the store a new id if it opened short of what an honest steward remembers.
 func (a *Agent) checkStore(b *beat) {
-	if a.Checked() || len(b.leases) < b.council.Quorum() {
+	if a.StoreChecked() || len(b.leases) < b.council.Quorum() {
 		return
 	}
 	reached := attested(b, func(l *wire.Lease) uint64 { return l.Reached })
@@ -37,5 +37,5 @@ func (a *Agent) checkStore(b *beat) {
 			return
 		}
 	}
-	a.checked.Store(true)
+	a.storeChecked.Store(true)
 }

@@ -1,5 +1,6 @@
-// Package pace keeps repair, and the checking of proofs that others choose,
-// from starving live traffic.
+// Package pace decides which work gives way. It keeps repair, and the checking of
+// proofs that others choose, from starving live traffic; it shares out a limit on
+// bandwidth; and it holds back writes that race, or that keep reads waiting.
 //
 // Nothing here sleeps or reads a clock. Work is paid for after it is done, when
 // its cost is known, and whoever is in debt waits or is refused.

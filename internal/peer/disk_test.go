@@ -55,7 +55,7 @@ func TestAPeerVouchesForNoTermUntilTheStewardsHaveCheckedItsStore(t *testing.T) 
 	defer p.store.Close()
 	defer p.node.Close()
 	for _, request := range []wire.Message{new(wire.Close), new(wire.AskClosed)} {
-		if reply := p.handle(proof.Key{1}, request); reply != unchecked {
+		if reply := p.handle(proof.Key{1}, request); reply != storeUnchecked {
 			t.Errorf("%T: %+v", request, reply)
 		}
 	}

@@ -109,12 +109,16 @@ func contentBytes(reply wire.Message) int {
 	return 0
 }
 
-var unchecked = &wire.Failure{Reason: wire.ErrBusy, Detail: "the stewards have yet to say whether this disk is an old one"}
+var (
+	storeUnchecked = &wire.Failure{Reason: wire.ErrBusy, Detail: "the stewards have yet to say whether this disk is an old one"}
+	overBudget     = &wire.Failure{Reason: wire.ErrBusy, Detail: "too many signatures to check"}
+	strained       = &wire.Failure{Reason: wire.ErrStrained, Detail: "reads are waiting"}
+)
 
 // closeTerm handles the requests in reply to which a member vouches for its store.
 func (p *Peer) closeTerm(from proof.Key, request wire.Message) wire.Message {
-	if !p.agent.Checked() {
-		return unchecked
+	if !p.agent.StoreChecked() {
+		return storeUnchecked
 	}
 	if _, withCharters := request.(*wire.Close); withCharters {
 		return p.budgeted(from, request, nil).Wait()
@@ -122,13 +126,8 @@ func (p *Peer) closeTerm(from proof.Key, request wire.Message) wire.Message {
 	return p.member.Handle(from, request)
 }
 
-var (
-	overBudget = &wire.Failure{Reason: wire.ErrBusy, Detail: "too many signatures to check"}
-	strained   = &wire.Failure{Reason: wire.ErrStrained, Detail: "reads are waiting"}
-)
-
 // budgeted handles a request that makes us check signatures of the sender's
-// choosing, if the sender can afford that. Bid is what the request is about.
+// choosing, if the sender can afford that and the peer is not strained. Bid is what the request is about.
 func (p *Peer) budgeted(from proof.Key, request wire.Message, bid *proof.Bid) rpc.Reply {
 	claim := pace.Claim{Sender: from, Neighbour: p.repairer.Neighbour(from), Collection: from}
 	if bid != nil {

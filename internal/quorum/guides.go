@@ -27,7 +27,8 @@ func (g *guides) add(r *Route) {
 func (g *guides) take(block proof.BlockID, n int) (peers []proof.Contact) {
 	region := regionOf(block)
 	for distance := 0; distance < len(g) && len(peers) < n; distance++ {
-		if peer := g[region^distance].Swap(nil); peer != nil {
+		peer := g[region^distance].Swap(nil)
+		if peer != nil {
 			peers = append(peers, *peer)
 		}
 	}

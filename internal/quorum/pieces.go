@@ -105,7 +105,8 @@ func (r *read) pursuePieces() (wake, meanwhile time.Time) {
 		// A claim's pieces are fetched while its proof is, but waited for only once that has passed.
 		if _, proven := r.improvement(h.Ref); proven {
 			r.enlistLaggards(h)
-			if at := r.patienceForPieces(h.Pursue()); !at.IsZero() {
+			at := r.patienceForPieces(h.Pursue())
+			if !at.IsZero() {
 				wake = sooner(wake, sooner(at, r.askForCaches(h)))
 			}
 		} else if h.Ref.Revision.After(r.served.Revision()) {

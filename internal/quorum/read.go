@@ -192,17 +192,17 @@ func (r *read) askAll() {
 // In a large network there is often just one, such as the one that showed the way.
 func (r *read) choose() int {
 	var buffer [proof.MaxSigners]int
-	ready, inDisgrace := buffer[:0], 0
+	ready, shunned := buffer[:0], 0
 	for i := range r.sources {
 		if s := &r.sources[i]; !s.silent && (r.NoBytes || r.askedAt.Sub(s.heardAt) <= warmFor) {
 			ready = append(ready, i)
 			if r.shunned(s) {
-				inDisgrace++
+				shunned++
 			}
 		}
 	}
 	// When more have let us down than can be bad it was the day's fault, and the rest must not carry all the load.
-	if inDisgrace <= r.genesis.Faults() {
+	if shunned <= r.genesis.Faults() {
 		ready = slices.DeleteFunc(ready, func(i int) bool { return r.shunned(&r.sources[i]) })
 	}
 	if len(ready) == 0 {

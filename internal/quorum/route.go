@@ -148,7 +148,7 @@ func (c *Client) locate(link rpc.Link, block proof.BlockID, known *Route) (*Rout
 		if waiting == 0 {
 			break
 		}
-		a, ok := nextTo(link, request, link.Now().Add(locateHedge))
+		a, ok := answerTo(link, request, link.Now().Add(locateHedge))
 		if !ok && best != nil && s.exhausted() {
 			break
 		}
@@ -191,10 +191,11 @@ func (c *Client) vouches(id proof.Key, shown *wire.Route, r *Route) bool {
 	return shown.Charter.Term == r.Charter.Term && (r.Charter.Seat(id) >= 0 || c.verifier.Council().Seat(id) >= 0)
 }
 
-// nextTo passes over late answers to earlier requests, which are no reason to ask anyone else.
-func nextTo(link rpc.Link, request wire.Message, until time.Time) (rpc.Answer, bool) {
+// answerTo passes over late answers to earlier requests, which are no reason to ask anyone else.
+func answerTo(link rpc.Link, request wire.Message, until time.Time) (rpc.Answer, bool) {
 	for {
-		if a, ok := link.Next(until); !ok || a.Request == request {
+		a, ok := link.Next(until)
+		if !ok || a.Request == request {
 			return a, ok
 		}
 	}

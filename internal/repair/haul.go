@@ -78,12 +78,14 @@ func (h *haul) run() error {
 		if !h.unsynced { // or a slow supplier would keep the others' bytes off the disk
 			until = until.Add(forever)
 		}
+		a, ok := h.link.Next(until)
 		var err error
-		if a, ok := h.link.Next(until); !ok {
+		switch _, lateSurvey := a.Request.(*wire.Survey); {
+		case !ok:
 			err = cmp.Or(h.sync(), h.link.Err())
-		} else if _, late := a.Request.(*wire.Survey); late {
+		case lateSurvey:
 			h.takeSurvey(a)
-		} else {
+		default:
 			err = h.takeBlocks(a)
 		}
 		if err != nil {

@@ -168,6 +168,7 @@ func (p *Pull) Handle(a rpc.Answer) bool {
 	return p.take(a)
 }
 
+// take is Handle, but leaves it to its caller to sync.
 func (p *Pull) take(a rpc.Answer) bool {
 	e, ok := p.asked[a.Request]
 	if !ok {

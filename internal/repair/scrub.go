@@ -22,6 +22,7 @@ const (
 	noteScrubEvery = 30 * time.Second
 )
 
+// A scrubber is how far scrubbing has got.
 type scrubber struct {
 	after proof.Ref
 	noted time.Time // when after was last read from the store, or written to it
@@ -38,7 +39,8 @@ func (r *Repairer) Scrub(rpc.Link) (time.Duration, error) {
 
 	s := &r.scrubber
 	if s.noted.IsZero() {
-		if note, err := r.cfg.Store.Note(scrubNote); err != nil || codec.Decode(note, &s.after) != nil {
+		note, err := r.cfg.Store.Note(scrubNote)
+		if err != nil || codec.Decode(note, &s.after) != nil {
 			s.after = proof.Ref{}
 		}
 		s.noted = start
@@ -51,7 +53,8 @@ func (r *Repairer) Scrub(rpc.Link) (time.Duration, error) {
 		err = errors.Join(err, r.scrub(e))
 	}
 	if next != s.after && start.Sub(s.noted) >= noteScrubEvery {
-		s.noted, err = start, errors.Join(err, r.cfg.Store.SetNote(scrubNote, codec.Encode(&next)))
+		err = errors.Join(err, r.cfg.Store.SetNote(scrubNote, codec.Encode(&next)))
+		s.noted = start
 	}
 	s.after = next
 	return wait, err

@@ -193,12 +193,12 @@ func (r *Repairer) custodyGiven(h wire.Holding, e store.Entry) wire.Custody {
 }
 
 func (r *Repairer) serveOffer(from proof.Key, m *wire.Offer) (*wire.Done, error) {
-	err := r.takeCopies(from, m)
+	err := r.takeOffer(from, m)
 	return &wire.Done{}, cmp.Or(r.cfg.Store.Sync(), err)
 }
 
-// takeCopies stops at the first copy that fails, so a forger buys one check.
-func (r *Repairer) takeCopies(from proof.Key, m *wire.Offer) error {
+// takeOffer stops at the first copy that fails, so a forger buys one check.
+func (r *Repairer) takeOffer(from proof.Key, m *wire.Offer) error {
 	claim := pace.Claim{Sender: from, Neighbour: r.Neighbour(from)}
 	for i := range m.Copies {
 		c := &m.Copies[i]

@@ -83,8 +83,8 @@ type steward struct {
 	replica    replica
 	notary     *notary
 	attendance attendance
-	marks      *recent.Map[proof.Key, wire.StoreMark]
-	leases     *leases.Book // on the real clock, whatever Now says
+	marks      *recent.Map[proof.Key, wire.StoreMark] // by peer; forgotten at a restart
+	leases     *leases.Book                           // on the real clock, whatever Now says
 	stamps     stampDesk
 	audits     auditDesk
 	directory  topCache

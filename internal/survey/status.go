@@ -109,7 +109,8 @@ func (s *Status) tally(g *proof.Genesis, peers []*wire.Status) {
 		wanted := min(p.Backlog.Copies, share)
 		stuck := min(p.Backlog.Stuck, wanted)
 		s.Backlog, s.Stuck = s.Backlog+wanted, s.Stuck+stuck
-		if j := (job{lacking + wanted - stuck, p.Backlog.PerMinute}); j.copies > 0 && j.perMinute > 0 {
+		j := job{copies: lacking + wanted - stuck, perMinute: p.Backlog.PerMinute}
+		if j.copies > 0 && j.perMinute > 0 {
 			jobs = append(jobs, j)
 		}
 	}

@@ -21,18 +21,18 @@ type job struct {
 	reply   rpc.Reply
 }
 
-// An intake reads a session's stream, and releases its batch before a read that may wait.
-type intake struct{ *session }
+// A batchReader reads a session's stream, and ends its batch before a read that may wait.
+type batchReader struct{ *session }
 
-func (in intake) Read(b []byte) (int, error) {
-	if s, ok := in.stream.(interface{ Ready() bool }); !ok || !s.Ready() {
-		in.release()
+func (r batchReader) Read(b []byte) (int, error) {
+	if s, ok := r.stream.(interface{ Ready() bool }); !ok || !s.Ready() {
+		r.endBatch()
 	}
-	return in.stream.Read(b)
+	return r.stream.Read(b)
 }
 
-// release ends the batch. The reader calls it before it waits for anything.
-func (s *session) release() {
+// endBatch hands the batch to a worker. The reader calls it before it waits for anything.
+func (s *session) endBatch() {
 	if batch := s.batch; len(batch) > 0 {
 		s.batch = nil
 		s.delegate(func() bool { return s.write(batch) })

@@ -35,11 +35,11 @@ const (
 
 // A demand is some recent traffic: of one class to one node, or all that may have long replies.
 type demand struct {
-	mu          sync.Mutex
-	calls       int // in progress
-	long        int // of those, the ones that may have long replies
-	since       time.Time
-	now, before tally // since then, and in the second before
+	mu             sync.Mutex
+	calls          int // in progress
+	long           int // of those, the ones that may have long replies
+	since          time.Time
+	lately, before tally // since then, and in the second before
 }
 
 // A tally is the calls begun in a second, and the bytes of replies.
@@ -50,25 +50,26 @@ func (d *demand) begin(long bool, now time.Time) (calls int, heavy bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if age := now.Sub(d.since); age > 2*time.Second {
-		d.since, d.now, d.before = now, tally{}, tally{}
+		d.since, d.lately, d.before = now, tally{}, tally{}
 	} else if age > time.Second {
-		d.since, d.now, d.before = now, tally{}, d.now
+		d.since, d.lately, d.before = now, tally{}, d.lately
 	}
 	d.calls++
-	d.now.calls++
+	d.lately.calls++
 	if long {
 		d.long++
 	}
-	crowd := d.calls > crowdCalls && max(d.now.calls, d.before.calls) > crowdRate
-	bulk := long && d.long > bulkCalls && max(d.now.bytes, d.before.bytes) > bulkBytes
+	crowd := d.calls > crowdCalls && max(d.lately.calls, d.before.calls) > crowdRate
+	bulk := long && d.long > bulkCalls && max(d.lately.bytes, d.before.bytes) > bulkBytes
 	return d.calls, crowd || bulk || d.calls > maxDatagramCalls
 }
 
+// swamps reports whether this traffic is more than one socket can take.
 func (d *demand) swamps() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	bytes := d.now.bytes + d.before.bytes
-	return d.calls > swampCalls && bytes > max(swampBytes, swampReply*(d.now.calls+d.before.calls))
+	bytes := d.lately.bytes + d.before.bytes
+	return d.calls > swampCalls && bytes > max(swampBytes, swampReply*(d.lately.calls+d.before.calls))
 }
 
 func (d *demand) end(long bool, replyBytes int) {
@@ -78,7 +79,7 @@ func (d *demand) end(long bool, replyBytes int) {
 	if long {
 		d.long--
 	}
-	d.now.bytes += replyBytes
+	d.lately.bytes += replyBytes
 }
 
 // A receiver takes the encoded reply to a call.

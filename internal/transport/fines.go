@@ -110,7 +110,7 @@ func (s *session) payToll() (waited bool, err error) {
 }
 
 func (s *session) wait(d time.Duration) error {
-	s.release()
+	s.endBatch()
 	select {
 	case <-time.After(d):
 		return nil

@@ -23,7 +23,7 @@ type gathering struct {
 	calls, bytes int
 	until        time.Time // when to stop waiting for the calls that left last
 	timer        *time.Timer
-	near         bool
+	near         bool // the member has once answered within nearTrip
 }
 
 // gather sees that a call just queued is sent. Unattended is what the outbox said of it.

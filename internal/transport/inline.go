@@ -62,7 +62,10 @@ func (n *Node) timeQuery(s *shortcut, began time.Duration) {
 	now := time.Since(n.started)
 	if now-began <= slowQuery {
 		s.quick.Add(1)
-	} else if s.quick.Swap(0) < luckyRun {
+		return
+	}
+	run := s.quick.Swap(0)
+	if run < luckyRun {
 		s.closedUntil.Store(max(s.closedUntil.Load(), int64(now+s.penalty*(now-began))))
 	}
 }

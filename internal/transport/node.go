@@ -74,7 +74,7 @@ type Node struct {
 	datagrams *datagram.Client // nil if streams are the only way
 	servers   []*datagram.Server
 	demands   *recent.Map[laneKey, *demand]
-	longCalls demand
+	longCalls demand // to every node
 	bundlers  *recent.Map[laneKey, *bundler]
 	lastUsed  *recent.Map[laneKey, time.Time] // of lanes that were closed as idle
 	names     *names

@@ -75,16 +75,16 @@ func (n *Node) accept(from proof.Key, addr ma.Multiaddr, class wire.Class, st p2
 }
 
 func (s *session) run() error {
-	defer s.release()
-	r := bufio.NewReaderSize(intake{s}, readBufferBytes)
+	defer s.endBatch()
+	r := bufio.NewReaderSize(batchReader{s}, readBufferBytes)
 	var extended time.Time
 	for {
 		if s.class == wire.Write && s.trial.full() {
-			s.release()
+			s.endBatch()
 			s.trial.await()
 		}
 		if s.window.full() {
-			s.release()
+			s.endBatch()
 			s.window.await()
 		}
 		if err := s.payFine(); err != nil {
@@ -140,7 +140,7 @@ func (s *session) receive(r *bufio.Reader, h header) error {
 	case s.class == wire.Write:
 		s.batch = append(s.batch, j)
 		if len(s.batch) == maxBatch {
-			s.release()
+			s.endBatch()
 		}
 	default:
 		s.answerAside(j)
@@ -148,6 +148,7 @@ func (s *session) receive(r *bufio.Reader, h header) error {
 	return nil
 }
 
+// answerAside has a worker handle a request, so that the reader can go on.
 func (s *session) answerAside(j job) {
 	s.delegate(func() bool {
 		j.reply = rpc.Now(s.node.handle(s.from, s.class, j.request, nil))

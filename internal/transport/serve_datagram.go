@@ -76,6 +76,7 @@ func (n *Node) paysToll(c *datagram.Call) bool {
 	return n.toll(c.From, proof.Key{}) == 0
 }
 
+// noteWait reports to [Config.Waited].
 func (n *Node) noteWait(c *datagram.Call, class wire.Class) {
 	if n.waited == nil || class != wire.Read || c.Arrived.IsZero() {
 		return

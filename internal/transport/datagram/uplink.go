@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// fragmentTime is how long a home's uplink of 50 Mbit/s takes over one, with some to spare.
+	// fragmentTime is how long a home's uplink of 50 Mbit/s takes over a fragment, with some to spare.
 	fragmentTime = 210 * time.Microsecond
 	// routerQueue is how much is left to wait in the router, so that the link is never idle.
 	routerQueue = 12 * time.Millisecond
@@ -31,10 +31,9 @@ const (
 // the guess predicts, nor once more has been delivered than it allows. A caller
 // who feigns losses can therefore slow down only a link that is slow.
 type uplink struct {
-	mu       sync.Mutex
-	idleAt   time.Time // by the guess
-	overflow time.Time // when it was last seen to be narrow
-	outran   time.Time // and wide
+	mu               sync.Mutex
+	idleAt           time.Time // by the guess
+	narrowAt, wideAt time.Time // when it was last seen to be so
 
 	second    time.Time
 	delivered int // fragments, since then
@@ -47,7 +46,7 @@ func (u *uplink) queue(now time.Time, fragments int) (behind, hold time.Duration
 	defer u.mu.Unlock()
 	behind = min(max(u.idleAt.Sub(now), 0), routerQueue+maxHold)
 	u.idleAt = now.Add(behind + time.Duration(fragments)*fragmentTime)
-	if now.Sub(u.overflow) < evidenceLife && now.Sub(u.outran) >= evidenceLife {
+	if now.Sub(u.narrowAt) < evidenceLife && now.Sub(u.wideAt) >= evidenceLife {
 		hold = max(behind-routerQueue, 0)
 	}
 	return behind, hold
@@ -58,7 +57,7 @@ func (u *uplink) lost(now time.Time, behind time.Duration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if behind >= overflowQueue {
-		u.overflow = now
+		u.narrowAt = now
 	}
 }
 
@@ -71,6 +70,6 @@ func (u *uplink) deliver(now time.Time, fragments int) {
 	}
 	u.delivered += fragments
 	if u.delivered > wideFragments {
-		u.outran = now
+		u.wideAt = now
 	}
 }

@@ -42,7 +42,7 @@ func TestRepliesAreHeldOnlyOnAnUplinkSeenToBeNarrow(t *testing.T) {
 
 func TestHeldRepliesLeaveAtTheLinksPaceAndNotTooLate(t *testing.T) {
 	now := time.Unix(1e9, 0)
-	u := uplink{overflow: now}
+	u := uplink{narrowAt: now}
 	if hold, want := burst(&u, now), 19*pieceFragments*fragmentTime-routerQueue; hold != want {
 		t.Errorf("held for %v, want %v", hold, want)
 	}

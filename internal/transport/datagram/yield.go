@@ -2,7 +2,7 @@ package datagram
 
 import "time"
 
-// This file is how a reply that can wait keeps out of the way of those that cannot.
+// A reply that can wait keeps out of the way of those that cannot.
 //
 // A call ordinarily speeds up until it loses packets, which is when the queue of
 // its target's uplink is full, and every read from that target waits in it or is

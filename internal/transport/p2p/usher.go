@@ -41,6 +41,7 @@ func (u *usher) greet(id peer.ID, addr ma.Multiaddr) guest {
 	return guest{id, AccountOf(key, IP(addr)), false, time.Now()}
 }
 
+// AllowReserve and AllowConnect are how the relay asks for a place, and for a circuit.
 func (u *usher) AllowReserve(id peer.ID, addr ma.Multiaddr) bool {
 	g := u.greet(id, addr)
 	return u.admit(func() (ousted peer.ID, ok bool) {
