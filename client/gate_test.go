@@ -134,3 +134,19 @@ func TestWritesGiveWayWhileReadsQueueButNeverStop(t *testing.T) {
 		}
 	})
 }
+
+func TestEachGateRunsItsLimitAndThenRefuses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gs := newGates()
+		for g, limit := range map[*gate]int{gs.reads: maxReads, gs.writes: maxWrites, gs.fewWrites: leastWrites} {
+			g.stuck = maxStuck // so that no call makes way
+			n, err := -1, error(nil)
+			for ; err == nil; n++ {
+				_, err = g.enter(t.Context())
+			}
+			if n != limit || !errors.Is(err, ErrRefused) {
+				t.Errorf("%d of %d calls ran, and then: %v", n, limit, err)
+			}
+		}
+	})
+}

@@ -217,3 +217,44 @@ Changes to tests since 9809491 that are not listed above. No built-in scenario c
 
 Someone who wrote none of them read f5fa075, f7da9c5 and f170117, and found no way to lose data, answer wrongly or issue terms without end. Two things were left.
 The ledger's rules have no version, so stewards of different builds could diverge ([they have one now](ledger.md#a-version-for-the-rules)). And the extra wait for a crowd of silent peers, under 200 s, does not shrink with short timings.
+
+## From 77db251 to 1e324c8
+
+Someone who wrote none of it read every change to the product, as a stranger, a seated peer, a writer and one steward would.
+One thing was serious: a single stranger could make a peer turn away most writes. [overload.md](overload.md#many-clients-the-peers) has the figures, the cure, and a cure that failed.
+The rest is from reading, and from the race detector on the packages that changed most.
+
+| change | why it holds |
+|---|---|
+| Votes and acknowledgements in two steps | The log's end is noted after the record, and synced to. The term is checked after that, and only then is a vote signed. No first step waits for another's second. |
+| Pooled buffers | A write's is returned after its reply is encoded, and a cache takes a copy. Frames are joined up to 60 KiB, and borrow only from 64. |
+| A stream's window | The batch is released before the reader waits. No handler changes the request that its weight comes from, and a failed write gives back its share. |
+| Stewards remember marks | A heartbeat needs a cookie and counts only for its sender. The (f+1)th highest is believed, so neither a stranger nor one steward can have a store disowned. With the stewards down a peer still starts, serves and repairs. |
+| Bytes with proofs | They pass the one rule, and are synced before the pull next waits. Wrong ones do not spoil their source's proofs. |
+| `Closed.Revisions` | It decides only who hurries. A liar's huge count makes everyone seem behind, so they hurry. |
+| Strays surveyed once a term | Only within the grace period. Dropping one takes the same receipts as before. |
+| The ledger's queue, the relay's usher, shares of bandwidth, guides | They decide order and delay. None changes what is believed. |
+
+**Left, from reading:**
+
+- A steward remembers one store for a peer. A folder that is restored a second time from the same backup passes for a crash, which matters only if a term that names it is still being handed over.
+- A lying steward who withholds a mark can hide a backup, if only one honest steward of those who answer had heard it.
+- An old member that is restored between closing a term and being copied answers the rest of that handover, until its first heartbeat is answered.
+
+Every existing test or judge that changed. No built-in scenario did, nor any rule of the lab's checker.
+
+| change | verdict |
+|---|---|
+| `TestABadSourceCostsOnlyAHedge` | Back at the limits and workload of 3db5689, exactly. The paced version stays beside it for holders, with its limits unchanged. |
+| `TestTheSeatsOfACrowdOfDeadPeersAreGivenAwayInTurn` | Rewritten for another design. It is as exact about the rate, to 5%, and newly bounds the wait of cohorts in need. **It no longer says that a small loss waits for nothing,** because now any loss takes turns. |
+| `TestANewcomerHurriesIfTheCohortCannotWorkWithoutIt` | Stricter: both old cases with their answers, now given something to copy, and three more. |
+| `TestATermThatClosesMidRequestVouchesForNothing` | As strict for a vote. Stricter for an acknowledgement, whose term now closes after the proof is stored. |
+| `TestOnlyTheOwnerPrunesEvenWithTheWholeCohortsHelp` | Changed after it failed, and as strict. The old one passed only when a fined sender's retries slipped by together. Each of the four forgeries must still be called invalid within the same two minutes; only a single call may wait longer. |
+| The gate's tests | Stricter about overload, but they had stopped checking the three limits and the kind of error. `TestEachGateRunsItsLimitAndThenRefuses` puts that back. |
+| `TestEachLostByteIsMovedOnce…` no longer wants a rate | A run so short now has none. A new test holds the rate to 10%, but not as `Backlog` reports it. |
+| `TestConvictionsAreSpaced…` | It follows a new cap of ten a second, which is a tenth of the old pace at 40,000 peers. As exact, with one more case. |
+| The simulator excuses pruned revisions | Only below a provable order, and no earlier workload had one. Its new draws change what each seed does. |
+| The simulator excuses disks wiped behind their receipts | Changed after a seed failed, and rightly: the holder cannot tell that run from one in which it must drop its copy. It applies only if t members truly had the copy, which nothing checked before. Its other changes only add checks and lies. |
+| `wantest` gives each client's port its own line | **Easier than before,** though clients were never meant to share a queue. Peers' links are the same. Figures over a simulated distance cannot be compared across 6160d8c. |
+| The lab's liars, hooks and recorder | The liars also deny and spoil the new reply. The recorder changed only the wording of errors. |
+| Backups, headroom, cold reads, allowances, pulls, tolls, datagrams | The same assertions, for new names and signatures. |
