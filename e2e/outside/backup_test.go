@@ -79,6 +79,38 @@ func TestRestoredFoldersDoNotVouchForWhatTheyForgot(t *testing.T) {
 	testRestoredDoNotVouch(t, (*network).backUpWhole)
 }
 
+// Stewards remember how far each store had got, until they restart. A folder that
+// is restored then passes for a crash, and two of those are still within f.
+func TestTwoRestoredFoldersChangeNoAnswerWhetherOrNotTheyAreCaught(t *testing.T) {
+	onlyIfLong(t)
+	n := startNetwork(t, 7)
+	l := n.startLoad()
+	peers := n.withRole("peer")
+	restored, behind := peers[:2], peers[2:4]
+	rollBack := func(with ...*node) {
+		l.works("before the backup")
+		n.awaitStatus("repair is over", func(s status) bool { return s.Peers == 7 && s.Backlog == 0 })
+		restore := n.backUpWhole(restored...)
+		n.signal(syscall.SIGSTOP, behind...)
+		l.works("while two miss the writes")
+		time.Sleep(marked)
+		down := slices.Concat(restored, behind, with)
+		n.kill(down...)
+		restore()
+		n.start(down...)
+		l.works("after two folders were restored")
+	}
+	rollBack()
+	for _, peer := range restored {
+		n.reported("a restored folder", func(f finding) bool { return f.Kind == "corruption" && f.Peer == peer.ID })
+	}
+	rollBack(slices.Concat(peers[4:], n.withRole("steward"))...)
+	l.finish(0)
+	if ids := n.damaged(); len(ids) != len(restored) {
+		t.Errorf("two were restored, and %v are reported", ids)
+	}
+}
+
 // backUpWhole is backUp for all that is in the nodes' folders.
 func (n *network) backUpWhole(nodes ...*node) (restore func()) {
 	n.signal(syscall.SIGSTOP, nodes...)

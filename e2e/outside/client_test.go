@@ -126,7 +126,7 @@ func (n *network) through(home string, flags ...string) *network {
 
 var address = regexp.MustCompile(`http://127\.0\.0\.1:\d+`)
 
-var exitCodes = map[int]int{200: done, 403: badInput, 404: absent, 412: conflict, 503: refused, 504: unknown}
+var exitCodes = map[int]int{200: done, 403: badInput, 404: absent, 412: conflict, 503: refused, 504: unknown, 507: badInput}
 
 func (b *browser) do(c *call, data []byte) {
 	headers := []string{b.net.authorization()}
@@ -191,7 +191,7 @@ func (n *network) request(method, path string, body []byte, headers ...string) r
 		name, value, _ := strings.Cut(header, ": ")
 		request.Header.Set(name, value)
 	}
-	answer, err := (&http.Client{Timeout: patience}).Do(request)
+	answer, err := (&http.Client{Transport: n.transport, Timeout: patience}).Do(request)
 	if err != nil {
 		return response{body: []byte(err.Error())}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -24,6 +25,8 @@ type network struct {
 	t   *testing.T
 	dir string
 	up  *os.Process
+
+	transport http.RoundTripper // nil keeps connections alive
 }
 
 type node struct {

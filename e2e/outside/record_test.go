@@ -42,6 +42,7 @@ type call struct {
 	If, Want          revision `json:",omitzero"`
 	IfAbsent, Strict  bool     `json:",omitzero"`
 	Revoked           bool     `json:",omitzero"` // the writer's grant was being withdrawn, or had been
+	Metered           bool     `json:",omitzero"` // the collection has a quota
 
 	Began, Ended time.Duration
 	Code         int
@@ -93,7 +94,7 @@ var rules = []rule{
 		case unknown:
 			return !c.isWrite()
 		case badInput:
-			return !c.Revoked
+			return !c.Revoked && !c.Metered
 		}
 		return c.Code != refused
 	}},
