@@ -33,7 +33,7 @@ That figure existed, but each read of a burst overwrote it with its own.
 A storm with the full mix of sizes, on nine cores that were 60% busy, collapsed two seconds in: over 10,000 reads missed in 35 s, peers grew to 250 MiB, and then it recovered under the same load.
 It happened in three runs of three, though the last two also filled the disk. Two thirds of the profile was page faults, which are very dear on a virtual machine that has not touched the memory before.
 
-So our first guess was memory, and we bounded it in three places. That helped memory, and not the collapse. Then we printed the state of every read that took over 3 s. Most had asked all seven members, and been told "busy" by each.
+So our first guess was memory, and we bounded it in three places. That helped memory, and not the collapse. Then we printed the state of every read that took over 3 s. Under the overload below, most had asked all seven members, and been refused or kept waiting by each.
 
 All of a client's datagrams share one window. With hundreds of large replies to come, they waited at the members until their budgets were full, and a member refuses a reply only after it has read and encoded the block.
 A stream would have taken over, but that went by the bytes a second *from one member*, which fall just when the window is crowded. A client now also looks at all its long calls together.
@@ -50,5 +50,5 @@ A stream would have taken over, but that went by the bytes a second *from one me
 | all of the above, two runs | 5,600; 5,400 | 6.7; 7.1 | 128, 148; 131, 148 |
 | and a swamped client takes large replies by stream, two runs | 13,900; 9,600 | 2.1; 5.0 | 83, 100; 106, 124 |
 
-Caches for hot blocks were another wrong guess: without them the burst was as slow. We had no room on the disk to repeat the storm that collapsed. In one with fewer writes and more reads,
-p99 after the deaths was 50 ms before the last change and 15 ms with it (one run each), and neither run collapsed.
+Caches for hot blocks were another wrong guess: without them the burst was as slow. In a storm with fewer writes and more reads,
+p99 after the deaths was 50 ms before the last change and 15 ms with it (one run each). The load that had collapsed, on fewer blocks to spare the disk, then gave 42 ms, no miss and 55 MiB (one run).

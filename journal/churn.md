@@ -135,7 +135,8 @@ Spacing the peers left out the cohorts that had lost two, and did nothing below 
 The rate needs no tuning for size: one handover for each peer in a heartbeat, and at least 16 cohorts. Cohorts that can spare nobody more have a queue of their own, and those that cannot write wait for nothing.
 A cohort that loses a second member while it waits replaces both in one term.
 
-The price is time: with heartbeats of 20 s, the last cohort after the loss of a tenth is reseated about 75 s later (calculated), on top of ten minutes of silence. [storms.md](storms.md#10-who-really-hurries-and-what-a-small-copy-costs) has the gain.
+The price is time: with heartbeats of 20 s, the last cohort after the loss of a tenth is reseated about 75 s later (calculated), on top of ten minutes of silence. With it and [cheaper handovers](storms.md#10-who-really-hurries-and-what-a-small-copy-costs),
+the run of 1,000 peers above missed no read, and p99 was 4.8 ms for damaged blocks and 7.4 ms in the worst 10 s, where it had been 324 and 623. It missed 158 writes, and repair took 124 s in place of 55 (`e8c4ba6`, one run).
 
 We first put evictions through the same queue, which would have replaced the spacing of convictions too. Two tests objected, rightly: a peer caught in a fork kept its seats for a while.
 So a cohort with a convict does not wait, and there are still two mechanisms. Nor does one with a leaver, which we learned when leavers overran their three minutes on many machines.

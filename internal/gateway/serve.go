@@ -13,14 +13,18 @@ import (
 const (
 	maxConnections = 1024 // each may hold a block in memory
 	shutdownGrace  = 2 * time.Second
+	// To close an idle connection may lose a request that is just being sent on it,
+	// and in a burst most are about to be used.
+	idleGrace = time.Second
 )
 
 // Serve runs a handler until ctx ends, and then lets requests finish for a moment.
 func Serve(ctx context.Context, l net.Listener, h http.Handler) error {
+	lobby := &lobby{idleSince: make(map[net.Conn]time.Time)}
 	server := &http.Server{
-		Handler: h, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 64 << 10,
+		Handler: lobby.dismiss(h), ConnState: lobby.track,
+		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 64 << 10,
 	}
-	server.ConnState = makeRoom(server)
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(netutil.LimitListener(l, maxConnections)) }()
 	select {
@@ -34,22 +38,58 @@ func Serve(ctx context.Context, l net.Listener, h http.Handler) error {
 	return server.Close()
 }
 
-// makeRoom stops a server keeping connections alive while it has all that it
-// may, or those that are idle or never pause would shut newcomers out.
-func makeRoom(server *http.Server) func(net.Conn, http.ConnState) {
-	var mu sync.Mutex
-	open := 0
-	return func(_ net.Conn, state http.ConnState) {
-		if state != http.StateNew && state != http.StateClosed {
-			return
+// A lobby makes room when the server has all the connections that it may,
+// or those that are idle or never pause would shut newcomers out.
+type lobby struct {
+	mu        sync.Mutex
+	open      int
+	idleSince map[net.Conn]time.Time
+	clearing  bool
+}
+
+// dismiss has each reply end its connection while the server is full.
+func (l *lobby) dismiss(h http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		l.mu.Lock()
+		full := l.clearing
+		l.mu.Unlock()
+		if full {
+			w.Header().Set("Connection", "close")
 		}
-		mu.Lock()
-		defer mu.Unlock()
-		if state == http.StateNew {
-			open++
-		} else {
-			open--
-		}
-		server.SetKeepAlivesEnabled(open < maxConnections)
+		h.ServeHTTP(w, r)
+	})
+}
+
+func (l *lobby) track(conn net.Conn, state http.ConnState) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.idleSince, conn)
+	switch state {
+	case http.StateNew:
+		l.open++
+	case http.StateClosed:
+		l.open--
+	case http.StateIdle:
+		l.idleSince[conn] = time.Now()
 	}
+	if l.open >= maxConnections && !l.clearing {
+		l.clearing = true
+		time.AfterFunc(idleGrace, l.clear)
+	}
+}
+
+// clear closes the connections that have lain idle all through the crowding.
+func (l *lobby) clear() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.clearing = l.open >= maxConnections
+	if !l.clearing {
+		return
+	}
+	for conn, since := range l.idleSince {
+		if time.Since(since) >= idleGrace {
+			conn.Close()
+		}
+	}
+	time.AfterFunc(idleGrace, l.clear)
 }
