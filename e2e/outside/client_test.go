@@ -191,7 +191,7 @@ func (n *network) request(method, path string, body []byte, headers ...string) r
 		name, value, _ := strings.Cut(header, ": ")
 		request.Header.Set(name, value)
 	}
-	answer, err := (&http.Client{Transport: n.transport, Timeout: patience}).Do(request)
+	answer, err := (&http.Client{Timeout: patience}).Do(request)
 	if err != nil {
 		return response{body: []byte(err.Error())}
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -25,8 +24,6 @@ type network struct {
 	t   *testing.T
 	dir string
 	up  *os.Process
-
-	transport http.RoundTripper // nil keeps connections alive
 }
 
 type node struct {

@@ -3,7 +3,6 @@ package outside
 import (
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"sync"
 	"syscall"
@@ -121,9 +120,6 @@ func TestManyWritersShareOneGateway(t *testing.T) {
 func TestABurstCostsOnlyRefusals(t *testing.T) {
 	onlyIfLong(t)
 	n := startNetwork(t, 7)
-	// A full gateway closes idle connections, as HTTP allows, and a call that was
-	// about to reuse one has no status. With a connection each, all must have one.
-	n.transport = &http.Transport{DisableKeepAlives: true}
 	l := n.startLoad()
 	peers := n.withRole("peer")
 	l.works("at first")
