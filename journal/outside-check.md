@@ -7,7 +7,7 @@ conditional puts, deletes and gets. Every call is recorded, and judged by the ru
 
     go test ./e2e/outside -v -count=1 -timeout 30m -long
 
-is the whole check. Without `-long` it is the part that `go test ./...` runs: 71 s on 2 cores. It has been made twice, and [the second check](#the-second-check) has the latest results, including [a failure](#repeated-after-the-last-fix).
+is the whole check. Without `-long` it is the part that `go test ./...` runs: 71 s on 2 cores. It has been made three times. The second had [a failure](#repeated-after-the-last-fix), and [the third](#the-third-check) has the latest results.
 
 ## What it found
 
@@ -145,6 +145,29 @@ the paused came back. The hole is old; it became easy to reach when restored sto
 A throwaway test then aimed at the hole, pausing two while neither restored peer was ready. It got there in four runs of four (in two, by pausing the restored briefly), and writes resumed after 16 s each time, in an *incomplete* term.
 At 8a42143 the same test stalled for its whole three minutes in one run of two, and resumed after 16 s in the other, so not every such run needs the fix.
 
+## The third check
+
+A third person, who has read none of the code, listed the promises as the documents now state them, and added tests for those that were new or not covered.
+
+**At 10cb90c, run once, all 33 tests passed:** 321 s on 8 cores of a busy machine, and 60,085 calls judged besides the lab's. Its programs are those of 1ae0b42.
+No call broke a promise within f. Seven did in tests that go beyond f on purpose: six `fresh`, after a write-off was reported, and one conditional write with every peer rolled back.
+
+| promise | how it is checked, always under load | at 10cb90c |
+|---|---|---|
+| Writes that travel together each get their own answer | Volleys of 160 calls through one gateway, with from none to three conditional writers to a block. In mid-volley two members are paused; they wake as two others crash; all crash. Three times over, 15,611 calls. | kept |
+| The same among liars | `stampede.toml`: 128 clients on one set of connections, one member that signs anything and one stale, and others paused and killed. | kept |
+| Overload costs refusals, and a refused write has no effect | 96 blocks of 1 MiB at once; 64 more as three members fail; 1,500 small ones while nothing can finish. A conditional write then follows each that was not saved, to finish whatever it left. 1,888 of 10,156 calls were refused. | kept |
+| Every cohort's turn comes to replace its dead | Of 19 peers, six die for good, and then six more. Each time all seven seats come to hold each of 120 blocks, of sizes around 8 KB. Then the last peer alone serves them all. | kept |
+| A folder that is restored whole is found out, or counts against f | Two are restored, reported, and no other is. Then again while every node restarts, so that the stewards forget. Nothing is excused. With four restored, none vouches for what it forgot. | kept |
+| Unfinished writes spend a quota, and a prune frees it | Seven writes of 1 MiB get four votes each. A quota of 8 MB then refused after 640,000 bytes were saved, and took 1 MiB again once the seven were deleted and pruned. | kept |
+
+**A rehearsal found that a full gateway dropped calls.** At 1e324c8, 54 of the 1,500 writes ended with no HTTP status; none took effect. With raw sockets, a gateway with 1,500 connections
+closed 117 in one try and 658 in another, after answers that had not said `Connection: close`. HTTP allows that, and for a moment the test gave each call a connection of its own.
+But a caller cannot safely repeat such a write, so the gateway was fixed, and the test ran in its first form.
+
+One failure in rehearsal was the check's. The quota's seven writes came from a writer who had written only once. They were refused with nothing written, so nothing was pending.
+The test now writes ten times first, and insists that all seven end with an unknown outcome.
+
 ## What is left
 
 - **Recovery from a partition can be slow.** After the one of 35 s had healed, most writes still missed for the 18 s until the next fault, and six of the smaller network's 16 cohorts were given another incomplete term in that time.
@@ -153,4 +176,5 @@ At 8a42143 the same test stalled for its whole three minutes in one run of two, 
 - **With all seven rolled back, old revisions were served as fresh** in the first check, to clients that had not seen the new ones. After a write-off they still can be. Both are beyond f, and documented.
 - **Not shown:** that members did recruit caches in the tests of crowds, which judge only the answers; that the peers in `excuses.toml` were suspended; that a suspended peer is seated again.
 - **Not checked from outside**, because it takes a member's keys or a long time: forks, unanchored proofs, a year of rotation, lying stewards, a revoked writer with a liar's help,
-  the cost of floods, and every figure about speed or scale. Nor were quotas, changes of stewards, relays, or `bench --against etcd`. `e2e/` and the lab cover most of those.
+  the cost of floods, and every figure about speed or scale. Nor were changes of stewards, relays, the shares of addresses, or `bench --against etcd`;
+  nor that a steward refuses other rules, since an edited genesis is refused for its hash first. `e2e/` and the lab cover most of those.
