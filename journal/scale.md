@@ -72,6 +72,8 @@ A peer that asked to leave kept its seat in any incomplete cohort until the gap 
 We took that for the whole reason why leavers overran the lab's three minutes, and it was not: about half still do in a storm. With these timings a leaver may have to wait for a handover to
 time out, for the last newcomer to settle, for its copies' grace and for a sweep, which can add up to over four minutes. We have not traced one, and have left the limit alone. (Traced [since](churn.md).)
 
+The last seat to be repaired in the second storm came in at about 75 copies a second, and a peer among 40,000 spent about 400 bytes a second each way on upkeep. The forecast uses both.
+
 ## The second visit
 
 It began with four misses: at 40,000 peers read p50 was 3.2 times that at 4,000 and connections 1.9 times, and over ten times the machines, reads scaled at 52% and writes at 73%. None had been profiled.
@@ -109,8 +111,9 @@ And a read that found every warm member shunned went the cold way, so that one b
 ### The tunnel
 
 On 35 machines we profiled a whole machine at full throughput. Nearly a third of its time was idle during reads, and a quarter during writes. The tunnel that carries its packets is one thread, and
-that was at 92% and 84% of a core. So **these machines run out of packets, not of processor**. A small network does better because calls to one peer share packets more often, and because more of its traffic stays on the machine.
+that was at 92% and 84% of a core. So those machines were **short of packets, not of processor**. A small network should do better for that, since calls to one peer share packets more often, and more of its traffic stays on the machine.
 Our guess had been colder caches; checking signatures was 3% of that profile of reads, with the larger tables.
+It is not the whole story: on 60 machines, reads were slower still with the tunnel at 75%.
 
 We tried to rehearse on cheaper machines, and learnt nothing from it. With 2 cores a machine did a third as many writes for each core, and with 6 a storm that passes on the same number of cores in machines of 8
 had a p99 of 446 ms, though with other code too. We did not find out why, and kept to 8.
@@ -139,3 +142,25 @@ and a leaver's seat moves only in a cohort that has no dead. Such a cohort now n
 
 That does not explain the leaver who had gone before the deaths. On one busy machine, with nobody dead, one with 21,000 copies took about 160 s, of which 60 are the grace. Release goes through one cohort after another,
 a page at a time, and each page waits for the members' share for repair. We take that for the cause. Taking the cohorts in turns should cure it, and is not built: the public grace is a day, so only the lab is in a hurry.
+In the storm of 2,000 peers all six finished in time.
+
+### What came of it
+
+| | first visit | second |
+|---|---|---|
+| storm: machines; CPU an operation, ms; the lab's verdict | 99; 3.3; failed, for its leavers | 60; 2.4; passed |
+| its p99: overall, damaged, worst 10 s, ms | 24, 28, 80 | 39, 54, 166 |
+| 40,000 peers: reads missed | 90,141 | 1,085 |
+| p50 and p99, ms (first: of the machines that did not spin) | 8.6, 152 | 6.6, 67 |
+| against 4,000: p50; connections | 3.2; 1.9 | 2.4; 0.6 |
+| efficiency of writes and reads (first: the storm's own, on 10 and 99 machines) | 73%, 52% | 60%, 52% |
+| the median machine's writes and reads a second, in the larger of that pair | 892, 3,384 | 1,080, 4,301 |
+
+Much else changed between the visits, so none of this is the measure of one change. We had hoped that the client's changes would mend efficiency. The large network did get faster, but the small one gained as much or more.
+
+### Not solved
+
+- **Latency still grows with size**, and throughput for each machine still falls. Readers at 40,000 start with few routes; a run long enough to warm them would tell how much is that.
+- **One machine's client refused calls** for some seconds in the storm, and one in the widest run. A stall of the machine would look the same. We have no trace of either.
+- **A steward writes much**: 766 KB a second while ten peers a second are evicted. We did not find what takes the room.
+- **Real faults were not run again** to a verdict. The widest run took the time that was left for them.
