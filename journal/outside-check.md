@@ -150,7 +150,7 @@ At 8a42143 the same test stalled for its whole three minutes in one run of two, 
 A third person, who has read none of the code, listed the promises as the documents now state them, and added tests for those that were new or not covered.
 
 **At 10cb90c, run once, all 33 tests passed:** 321 s on 8 cores of a busy machine, and 60,085 calls judged besides the lab's. Its programs are those of 1ae0b42.
-No call broke a promise within f. Seven did in tests that go beyond f on purpose: six `fresh`, after a write-off was reported, and one conditional write with every peer rolled back.
+No call broke a promise within f. Seven did in tests that go beyond f on purpose: six `fresh` with four of seven restored and the gap then written off, and one conditional write with every peer rolled back.
 
 | promise | how it is checked, always under load | at 10cb90c |
 |---|---|---|
@@ -158,7 +158,7 @@ No call broke a promise within f. Seven did in tests that go beyond f on purpose
 | The same among liars | `stampede.toml`: 128 clients on one set of connections, one member that signs anything and one stale, and others paused and killed. | kept |
 | Overload costs refusals, and a refused write has no effect | 96 blocks of 1 MiB at once; 64 more as three members fail; 1,500 small ones while nothing can finish. A conditional write then follows each that was not saved, to finish whatever it left. 1,888 of 10,156 calls were refused. | kept |
 | Every cohort's turn comes to replace its dead | Of 19 peers, six die for good, and then six more. Each time all seven seats come to hold each of 120 blocks, of sizes around 8 KB. Then the last peer alone serves them all. | kept |
-| A folder that is restored whole is found out, or counts against f | Two are restored, reported, and no other is. Then again while every node restarts, so that the stewards forget. Nothing is excused. With four restored, none vouches for what it forgot. | kept |
+| A folder that is restored whole is found out, or counts against f | Two are restored, reported, and no other is. Then again while every node restarts, so that the stewards forget. Nothing is excused. With four restored, none vouches for what it forgot before a write-off is reported. | kept |
 | Unfinished writes spend a quota, and a prune frees it | Seven writes of 1 MiB get four votes each. A quota of 8 MB then refused after 640,000 bytes were saved, and took 1 MiB again once the seven were deleted and pruned. | kept |
 
 **A rehearsal found that a full gateway dropped calls.** At 1e324c8, 54 of the 1,500 writes ended with no HTTP status; none took effect. With raw sockets, a gateway with 1,500 connections
