@@ -168,10 +168,33 @@ But a caller cannot safely repeat such a write, so the gateway was fixed, and th
 One failure in rehearsal was the check's. The quota's seven writes came from a writer who had written only once. They were refused with nothing written, so nothing was pending.
 The test now writes ten times first, and insists that all seven end with an unknown outcome.
 
+### On real machines, again
+
+At 10cb90c, one run of 440 s, laid out as [before](#on-real-machines): two networks on six machines of one core, the same liars, the same faults in the same order, and a checker that was told of none.
+There were eight power cuts, five of them at every machine that was left, and 40 s of bad packets. The faults came closer together than before, and one block in ten was of 128 KB.
+A rehearsal on one machine showed that a peer started this way does lie: it was evicted.
+
+| measured | 12 peers, audits off | 18 peers |
+|---|---|---|
+| violations; excused; undecided | 0; 0; 0 | 0; 0; 0 |
+| revisions saved, and read back | 6,961 | 7,633 |
+| peers evicted; reported as damaged; that took a new store id, of those not destroyed | 0; 0; 0 | 0; 0; 0 |
+| reads; misses; unconfirmed | 52,937; 159; 59% | 52,938; 137; 56% |
+| writes; those that missed | 17,640; **56%** | 17,411; **52%** |
+| of those misses, turned away because reads were waiting | 2,515 of 9,931 | 3,074 of 9,009 |
+| cohorts still incomplete at the end, with a machine gone and nothing written off | 0 | 1 |
+
+The cuts were real: a file that was never synced kept about 30 of 400 lines, which is those since the last cut. Near the end the machines were 81% busy (the median), and one 96%.
+
+Twice as large a share of writes missed as in the second check. The load and the schedule differ, so that does not show that the system has become worse, nor that it has not.
+
 ## What is left
 
 - **Recovery from a partition can be slow.** After the one of 35 s had healed, most writes still missed for the 18 s until the next fault, and six of the smaller network's 16 cohorts were given another incomplete term in that time.
   Handovers took 6 to 7 s on those busy machines, against a limit of 12 s. We did not separate that from the partition.
+  **The third check saw it again.** For the 27 s between the healing and the next fault nearly every write missed. The median handover took 8 s in one network and 10 s in the other,
+  and the ledger went on issuing incomplete terms, 19 and 35 of them to 16 cohorts each. It looks as if slow handovers are overtaken by new terms, which cause more handovers; we did not test that, and it is not fixed.
+  Writes came back within 15 s once the partitions and the bad packets had all ended.
 - **`findings` counted peers that had left in good order as not answering,** for at least three minutes, until f5fa075. By hand, in the 40 s after a `leave`, 2 of 16 calls to `findings` and `status` still did. A killed peer was counted every time.
 - **With all seven rolled back, old revisions were served as fresh** in the first check, to clients that had not seen the new ones. After a write-off they still can be. Both are beyond f, and documented.
 - **Not shown:** that members did recruit caches in the tests of crowds, which judge only the answers; that the peers in `excuses.toml` were suspended; that a suspended peer is seated again.
