@@ -155,6 +155,9 @@ In the storm of 2,000 peers all six finished in time.
 | against 4,000: p50; connections | 3.2; 1.9 | 2.4; 0.6 |
 | efficiency of writes and reads (first: the storm's own, on 10 and 99 machines) | 73%, 52% | 60%, 52% |
 | the median machine's writes and reads a second, in the larger of that pair | 892, 3,384 | 1,080, 4,301 |
+| real faults: violations; reads missed; writes missed | none in three runs; 0; 7% to 9% | none; 952; 11% |
+
+One more run of real faults, at ddbed39, reached its end, but we lost its verdict before reading it. Another was stopped within its first half minute, for its cost.
 
 Much else changed between the visits, so none of this is the measure of one change. We had hoped that the client's changes would mend efficiency. The large network did get faster, but the small one gained as much or more.
 
@@ -163,4 +166,4 @@ Much else changed between the visits, so none of this is the measure of one chan
 - **Latency still grows with size**, and throughput for each machine still falls. Readers at 40,000 start with few routes; a run long enough to warm them would tell how much is that.
 - **One machine's client refused calls** for some seconds in the storm, and one in the widest run. A stall of the machine would look the same. We have no trace of either.
 - **A steward writes much**: 766 KB a second while ten peers a second are evicted. We did not find what takes the room.
-- **Real faults were not run again** to a verdict. The widest run took the time that was left for them.
+- **A client now refuses reads through a short outage**, where it used to make them wait. That is the price of [refusing at once](overload.md) under overload.
