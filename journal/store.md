@@ -123,8 +123,25 @@ So a peer that restarts cut off from the stewards no longer counts toward a hand
 Four of seven members were restored from whole folders, with the only other witness of the last write down (measured, one run each). Without the check a new reader got the draft, marked fresh.
 With it, reads were unconfirmed until the gap was reported as written off.
 
-It is not airtight. A backup passes if all that it lacks was written since the last heartbeat, if the stewards have restarted meanwhile, or if it is restarted again, having grown past its old mark, before it has reached them.
-And stewards remember only a peer's latest store, so a backup of an earlier one passes, for the terms that named it.
+That first version had five gaps. Four are closed.
+
+| a backup passed if | now |
+|---|---|
+| the stewards had restarted meanwhile | They save the marks once in a lease, and when they stop. That is about 2 MB every two minutes at 40,000 peers (calculated). We had thought that peers would simply say their marks again, but the peer that matters is the one that is down. |
+| it was restarted again before it reached them, having grown past its old mark by repair | The mark at which it was first opened is a note in the store, until the stewards have judged it. |
+| it was of an earlier store, as when one backup is restored twice | A store that the ledger does not name takes a new id. If it is simply new, that costs nothing. Remembering several stores for each peer would have let a liar flush the rest out. |
+| it was restored in the middle of a handover, and had not yet heard from the stewards | Every request of a handover waits for the check, and not only the first. This one is from reading, and has no test. |
+
+The fifth stays: a backup that lacks only what was written since the last heartbeat that the stewards remember. Byte for byte, it is the disk that a power cut at the moment of the backup would have left.
+Only someone who saw the later writes can tell the two apart, and a handover already waits for such members until their leases end.
+
+| to close it | why not |
+|---|---|
+| Tell the stewards before each acknowledgement | Every write would wait for them, and stop with them. |
+| Never count a member that crashed | A power cut everywhere would leave every cohort incomplete until it was written off, which is a week. |
+| Note when a file of the store was created, which copying does not preserve | It sees `cp` and `tar`, but neither a snapshot of the disk nor `rsync` onto the old files. And it takes a folder that was only moved for a backup. Not tried. |
+
+It gives a wrong answer only if, in one cohort, such members and the liars are over f, and every other member who had the write is down.
 
 ## Left undone
 

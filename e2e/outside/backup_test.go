@@ -79,8 +79,8 @@ func TestRestoredFoldersDoNotVouchForWhatTheyForgot(t *testing.T) {
 	testRestoredDoNotVouch(t, (*network).backUpWhole)
 }
 
-// Stewards remember how far each store had got, until they restart. A folder that
-// is restored then passes for a crash, and two of those are still within f.
+// Stewards that are killed forget the last of how far each store had got. A folder that
+// is restored then may pass for a crash, and two of those are still within f.
 func TestTwoRestoredFoldersChangeNoAnswerWhetherOrNotTheyAreCaught(t *testing.T) {
 	onlyIfLong(t)
 	n := startNetwork(t, 7)

@@ -49,7 +49,7 @@ type Agent struct {
 	Config
 	verifier *proof.Verifier
 	genesis  *proof.Genesis
-	opened   wire.StoreMark // how far the store had got when the peer started
+	opened   wire.StoreMark // how far the store had got when the peer started; see openedAt
 	registry registry
 	spent    spentLists
 	tasks    sync.WaitGroup
@@ -73,7 +73,7 @@ func New(c Config) *Agent {
 		Config:   c,
 		verifier: c.Member.Verifier,
 		genesis:  c.Member.Verifier.Genesis(),
-		opened:   markOf(c.Member.Store),
+		opened:   openedAt(c.Member.Store),
 		spent:    spentLists{bySteward: make(map[proof.Key]wire.Spent)},
 		nudged:   make(chan struct{}, 1),
 		readied:  make(chan struct{}, 1),

@@ -15,6 +15,7 @@ import (
 	"lanternpost.org/lanternpost/internal/ledger/record"
 	"lanternpost.org/lanternpost/internal/rpc"
 	"lanternpost.org/lanternpost/internal/rpc/rpctest"
+	"lanternpost.org/lanternpost/internal/store"
 	"lanternpost.org/lanternpost/internal/store/storetest"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -36,9 +37,11 @@ type stage struct {
 // replyTime is how long a steward takes.
 const replyTime = 100 * time.Millisecond
 
-func newStage(t *testing.T) *stage {
+func newStage(t *testing.T) *stage { return newStageOn(t, storetest.NewDisk(proof.StoreID{1}).Open()) }
+
+func newStageOn(t *testing.T, disk *store.Store) *stage {
 	s := &stage{net: prooftest.New(5, 7)}
-	seated, disk, began := s.net.Seat(proof.Prefix{}), storetest.NewDisk(proof.StoreID{1}).Open(), time.Now()
+	seated, began := s.net.Seat(proof.Prefix{}), time.Now()
 	ch := seated.Charter.Charter
 	ch.Members[0].Store, ch.Term, ch.Since = disk.ID(), s.net.NextTerm(), s.net.NextTerm()
 	s.route.Charter = proof.SignedCharter{Charter: ch, Anchor: s.net.Epoch(ch.Hash())[0]}
@@ -133,6 +136,10 @@ func TestATermIsOpenOnlyOnTheLeasesOfAQuorum(t *testing.T) {
 	})
 }
 
+func enrolledWith(store proof.StoreID) *record.Peer {
+	return &record.Peer{Member: proof.Member{Store: store}}
+}
+
 func TestAStoreIsDisownedOnlyIfAnHonestStewardRemembersMore(t *testing.T) {
 	for name, c := range map[string]struct {
 		ahead             []uint64 // how far each steward that answers is beyond the store's mark
@@ -157,7 +164,7 @@ func TestAStoreIsDisownedOnlyIfAnHonestStewardRemembersMore(t *testing.T) {
 			}
 			var leases []*wire.Lease
 			for _, ahead := range c.ahead {
-				leases = append(leases, &wire.Lease{Peer: new(record.Peer), Reached: s.opened.Mark + ahead})
+				leases = append(leases, &wire.Lease{Peer: enrolledWith(s.opened.Store), Reached: s.opened.Mark + ahead})
 			}
 			s.say(time.Minute, leases...)
 			if disowned := disk.ID() != s.opened.Store; s.StoreChecked() != c.checked || disowned != c.disowned {
@@ -168,6 +175,47 @@ func TestAStoreIsDisownedOnlyIfAnHonestStewardRemembersMore(t *testing.T) {
 			}
 			if told := slices.Max(s.marks); c.checked && told != uint64(disk.Mark()) {
 				t.Errorf("%s: it told of mark %d, and is at %d", name, told, disk.Mark())
+			}
+		})
+	}
+}
+
+func TestABackupCannotOutgrowItsMarkWhileTheStewardsAreAway(t *testing.T) {
+	disk := storetest.NewDisk(proof.StoreID{1})
+	backup := markOf(disk.Open())
+	live := func(lease *wire.Lease) (told uint64, id proof.StoreID) {
+		synctest.Test(t, func(t *testing.T) {
+			disk.Crash()
+			s := newStageOn(t, disk.Open())
+			if err := errors.Join(s.Member.Store.SetNote(s.Member.VotingKey.Key().String(), make([]byte, 100)), s.Member.Store.Sync()); err != nil {
+				t.Fatal(err)
+			}
+			s.say(time.Minute, lease, lease, lease)
+			told, id = slices.Max(s.marks), s.Member.Store.ID()
+		})
+		return told, id
+	}
+	live(nil)
+	told, id := live(&wire.Lease{Reached: backup.Mark + 50})
+	if id == backup.Store {
+		t.Fatal("what it wrote in one life made up for what it lacked in the next")
+	}
+	if _, after := live(&wire.Lease{Reached: told}); after != id {
+		t.Error("a crash after the check was taken for a backup")
+	}
+}
+
+func TestAStoreThatTheLedgerHasReplacedStaysReplaced(t *testing.T) {
+	for replacedSay, disowned := range []bool{false, false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStage(t)
+			leases := slices.Repeat([]*wire.Lease{{Peer: enrolledWith(s.opened.Store)}}, 3)
+			for i := range replacedSay {
+				leases[i] = &wire.Lease{Peer: enrolledWith(proof.StoreID{9})}
+			}
+			s.say(time.Minute, leases...)
+			if got := s.Member.Store.ID() != s.opened.Store; got != disowned {
+				t.Errorf("on the word of %d stewards, disowned is %v", replacedSay, got)
 			}
 		})
 	}

@@ -1,6 +1,9 @@
 package membership
 
 import (
+	"math"
+
+	"lanternpost.org/lanternpost/internal/codec"
 	"lanternpost.org/lanternpost/internal/store"
 	"lanternpost.org/lanternpost/internal/wire"
 )
@@ -8,9 +11,25 @@ import (
 // A peer whose whole folder comes from a backup has nothing to tell it so. But
 // heartbeats say how far its store has got, and stewards remember that.
 
+// uncheckedNote holds the mark at which a store was opened, until the stewards have judged it.
+const uncheckedNote = "unchecked"
+
 func markOf(s *store.Store) wire.StoreMark {
 	id := s.ID() // first, or a new store might be credited with the mark of the last
 	return wire.StoreMark{Store: id, Mark: uint64(s.Mark())}
+}
+
+// openedAt returns the mark by which a store is to be judged. What it has
+// written since makes up for nothing, however often it has been restarted.
+func openedAt(s *store.Store) wire.StoreMark {
+	now := markOf(s)
+	var first wire.StoreMark
+	note, _ := s.Note(uncheckedNote)
+	if codec.Decode(note, &first) == nil && first.Store == now.Store {
+		return first
+	}
+	_ = s.SetNote(uncheckedNote, codec.Encode(&now)) // a store that takes no note does not grow either
+	return now
 }
 
 // StoreChecked reports whether the stewards have said how far the store had got. Until
@@ -25,17 +44,38 @@ func (a *Agent) mark() wire.StoreMark {
 	return markOf(a.Member.Store)
 }
 
-// checkStore gives the store a new id if it opened short of what an honest steward remembers.
+// checkStore judges the store, once enough stewards have answered.
 func (a *Agent) checkStore(b *beat) {
 	if a.StoreChecked() || len(b.leases) < b.council.Quorum() {
 		return
 	}
-	reached := attested(b, func(l *wire.Lease) uint64 { return l.Reached })
-	if a.opened.Mark < reached && a.Member.Store.ID() == a.opened.Store {
-		if err := a.Member.Store.Disown(); err != nil {
-			a.Log.Warn("the store is from a backup, and cannot take a new id", "err", err)
-			return
+	reached := attested(b, func(l *wire.Lease) uint64 {
+		if l.Peer != nil && l.Peer.Store != a.opened.Store {
+			return math.MaxUint64 // ours is an earlier one come back, or else so new that its id is no loss
 		}
+		return l.Reached
+	})
+	if err := a.judgeStore(reached); err != nil {
+		a.Log.Warn("the store cannot record whether it is from a backup", "err", err)
+		return
 	}
 	a.storeChecked.Store(true)
+}
+
+// judgeStore gives the store a new id if it opened short of what an honest steward remembers.
+func (a *Agent) judgeStore(reached uint64) error {
+	s := a.Member.Store
+	if a.opened.Mark < reached && s.ID() == a.opened.Store {
+		if err := s.Disown(); err != nil {
+			return err
+		}
+	}
+	if note, _ := s.Note(uncheckedNote); note == nil {
+		return nil
+	}
+	// The note must be gone before the stewards hear of more, or a crash would look like a backup.
+	if err := s.SetNote(uncheckedNote, nil); err != nil {
+		return err
+	}
+	return s.Sync()
 }

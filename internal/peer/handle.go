@@ -71,8 +71,8 @@ func (p *Peer) handle(from proof.Key, request wire.Message) (reply wire.Message)
 		reply = p.recruited(from, r)
 	case *wire.Reserve:
 		reply = p.budgeted(from, r, &r.Reservation.Bid).Wait()
-	case *wire.Close, *wire.AskClosed:
-		reply = p.closeTerm(from, r)
+	case *wire.Close, *wire.AskClosed, *wire.ListPending, *wire.Urgent:
+		reply = p.handOver(from, r)
 	case *wire.Locate:
 		reply = p.agent.Locate(r)
 	case *wire.Weigh:
@@ -115,13 +115,17 @@ var (
 	strained       = &wire.Failure{Reason: wire.ErrStrained, Detail: "reads are waiting"}
 )
 
-// closeTerm handles the requests in reply to which a member vouches for its store.
-func (p *Peer) closeTerm(from proof.Key, request wire.Message) wire.Message {
+// handOver handles the requests in reply to which a member vouches for its store.
+// It may have been restored from a backup between any two of them.
+func (p *Peer) handOver(from proof.Key, request wire.Message) wire.Message {
 	if !p.agent.StoreChecked() {
 		return storeUnchecked
 	}
-	if _, withCharters := request.(*wire.Close); withCharters {
+	switch request.(type) {
+	case *wire.Close:
 		return p.budgeted(from, request, nil).Wait()
+	case *wire.Urgent:
+		return p.repairer.Handle(from, request)
 	}
 	return p.member.Handle(from, request)
 }

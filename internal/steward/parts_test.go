@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/ledger"
-	"lanternpost.org/lanternpost/internal/recent"
 	"lanternpost.org/lanternpost/internal/steward/audit"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -141,13 +140,17 @@ func TestAStewardRefusesANetworkWithOtherRulesAndTouchesNothing(t *testing.T) {
 }
 
 func TestAStewardRemembersHowFarEachStoreGot(t *testing.T) {
-	s := steward{marks: recent.New[proof.Key, wire.StoreMark](maxMarks)}
+	path := filepath.Join(t.TempDir(), "marks")
 	for i, c := range []struct {
 		peer, store byte
 		mark, want  uint64
 	}{{1, 1, 50, 50}, {2, 1, 5, 5}, {1, 1, 40, 50}, {1, 1, 40, 50}, {1, 2, 7, 7}} {
-		if got := s.noteMark(proof.Key{c.peer}, wire.StoreMark{Store: proof.StoreID{c.store}, Mark: c.mark}); got != c.want {
+		m := openMarks(path) // it restarts between any two
+		if got := m.note(proof.Key{c.peer}, wire.StoreMark{Store: proof.StoreID{c.store}, Mark: c.mark}); got != c.want {
 			t.Errorf("heartbeat %d is told %d, want %d", i, got, c.want)
+		}
+		if err := m.save(); err != nil {
+			t.Fatal(err)
 		}
 	}
 }

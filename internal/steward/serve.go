@@ -93,7 +93,7 @@ func (s *steward) heartbeat(from proof.Key, m *wire.Heartbeat) (*wire.Lease, err
 			return
 		}
 		s.attendance.hear(from, now)
-		reply.Peer, reply.Reached = &peer, s.noteMark(from, m.StoreMark)
+		reply.Peer, reply.Reached = &peer, s.marks.note(from, m.StoreMark)
 		leasing := l.MayLease(s.identity.Key(), m.Successions) && peer.Presence != record.Evicted
 		seats, _ := page(l.Seats(from), wire.MaxLeases)
 		for _, ch := range seats {
@@ -107,15 +107,6 @@ func (s *steward) heartbeat(from proof.Key, m *wire.Heartbeat) (*wire.Lease, err
 		}
 	})
 	return reply, err
-}
-
-// noteMark returns the highest mark heard of a peer's store, by which the peer can tell that it is a backup.
-func (s *steward) noteMark(peer proof.Key, m wire.StoreMark) uint64 {
-	if last, _ := s.marks.Get(peer); last.Store == m.Store {
-		m.Mark = max(m.Mark, last.Mark)
-	}
-	s.marks.Put(peer, m)
-	return m.Mark
 }
 
 func (s *steward) leasesLeft(m *wire.AskLeases) (*wire.Leases, error) {

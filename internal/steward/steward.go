@@ -5,7 +5,7 @@
 // gathers signatures on epochs, folds stamps, and audits the accused.
 //
 // Its folder holds identity.key, which is the only thing that cannot be fetched
-// again from the other stewards, the file epochs, and the folders consensus and annals.
+// again from the other stewards, the files epochs and marks, and the folders consensus and annals.
 package steward
 
 import (
@@ -22,7 +22,6 @@ import (
 	"lanternpost.org/lanternpost/internal/home"
 	"lanternpost.org/lanternpost/internal/ledger"
 	"lanternpost.org/lanternpost/internal/ledger/record"
-	"lanternpost.org/lanternpost/internal/recent"
 	"lanternpost.org/lanternpost/internal/rpc"
 	"lanternpost.org/lanternpost/internal/steward/annals"
 	"lanternpost.org/lanternpost/internal/steward/comet"
@@ -34,9 +33,6 @@ import (
 
 // maxConnections leaves room for every peer to keep one open, and for clients.
 const maxConnections = 1 << 16
-
-// maxMarks leaves room for the peers who are away, too.
-const maxMarks = 4 * maxConnections
 
 // Config describes a steward. Dir, Genesis and Listen are required.
 type Config struct {
@@ -83,8 +79,8 @@ type steward struct {
 	replica    replica
 	notary     *notary
 	attendance attendance
-	marks      *recent.Map[proof.Key, wire.StoreMark] // by peer; forgotten at a restart
-	leases     *leases.Book                           // on the real clock, whatever Now says
+	marks      *marks
+	leases     *leases.Book // on the real clock, whatever Now says
 	stamps     stampDesk
 	audits     auditDesk
 	directory  topCache
@@ -131,7 +127,7 @@ func Run(ctx context.Context, c Config) error {
 	c.Log.Info("steward started", "id", identity.Key().Short(), "addrs", node.Addrs(), "consensus", s.ConsensusListen)
 
 	var tasks sync.WaitGroup
-	for _, task := range []func(){s.keepLedger, s.endorse, s.keepPulse, s.observe, s.foldStamps, s.nudgeSeated, s.runAudits, s.watchQuotas, s.keepAnnals} {
+	for _, task := range []func(){s.keepLedger, s.endorse, s.keepPulse, s.observe, s.foldStamps, s.nudgeSeated, s.runAudits, s.watchQuotas, s.keepAnnals, s.keepMarks} {
 		tasks.Go(task)
 	}
 	err = s.engine.Run(ctx)
@@ -147,7 +143,7 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 		replica:    replica{state: ledger.New(c.Genesis)},
 		verifier:   proof.NewVerifier(c.Genesis, 1024),
 		leases:     leases.NewBook(timing, time.Now()),
-		marks:      recent.New[proof.Key, wire.StoreMark](maxMarks),
+		marks:      openMarks(filepath.Join(c.Dir, "marks")),
 		stamps:     newStampDesk(timing),
 		audits:     newAuditDesk(timing),
 		submitters: newLimiter(timing.Heartbeat.Std()/16, 256),

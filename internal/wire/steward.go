@@ -47,14 +47,18 @@ type Heartbeat struct {
 func (m *Heartbeat) Code(c *codec.Coder) {
 	m.VotingKey.Code(c)
 	codec.Uint(c, &m.Successions)
-	c.Fixed(m.Store[:])
-	codec.Uint(c, &m.Mark)
+	m.StoreMark.Code(c)
 }
 
 // A StoreMark says how much one store has made durable.
 type StoreMark struct {
 	Store proof.StoreID
 	Mark  uint64
+}
+
+func (m *StoreMark) Code(c *codec.Coder) {
+	m.Store.Code(c)
+	codec.Uint(c, &m.Mark)
 }
 
 // MaxLeases bounds the seats in one message.
