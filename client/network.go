@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -61,8 +62,9 @@ type Network struct {
 }
 
 // Dial prepares to use a network. It connects to nobody until a call needs it.
+// If it meets a node of another version, it warns through the default logger.
 func Dial(c Config) (*Network, error) {
-	node, err := transport.New(transport.Config{MaxConnections: maxPeers})
+	node, err := transport.New(transport.Config{MaxConnections: maxPeers, Log: slog.Default()})
 	if err != nil {
 		return nil, fmt.Errorf("dial: %w", err)
 	}

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"strings"
 
@@ -47,7 +48,7 @@ func (g *globals) withCouncil(ctx context.Context, f func(rpc.Link, *proof.Verif
 	if err != nil {
 		return err
 	}
-	node, err := transport.New(transport.Config{})
+	node, err := transport.New(transport.Config{Log: slog.Default()})
 	if err != nil {
 		return err
 	}

@@ -9,7 +9,7 @@ import (
 
 // Stewards compare this hash after every block, so it must be the same in every build with these rules.
 func TestTheRulesDoNotChangeUnderOneVersion(t *testing.T) {
-	pinned := map[int]string{1: "48ddb465e96b86b30db1efbb671327186ac4b901ed847408f48decdc4d41b9b1"}
+	pinned := map[int]string{2: "48ddb465e96b86b30db1efbb671327186ac4b901ed847408f48decdc4d41b9b1"}
 
 	n, dice := newNetwork(t, 12, func(g *proof.Genesis) { g.SeatsPerPeer = 4 }), rand.New(rand.NewPCG(1, 1))
 	for range 300 {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/home"
+	"lanternpost.org/lanternpost/internal/ledger"
 	"lanternpost.org/lanternpost/internal/ledger/record"
 	"lanternpost.org/lanternpost/internal/ports"
 	"lanternpost.org/lanternpost/internal/rpc"
@@ -60,7 +61,7 @@ func newNetwork(t testing.TB, adjust ...func(*proof.Genesis)) *network {
 	inviter := proof.NewSecret()
 	n := &network{TB: t, inviter: inviter, genesis: &proof.Genesis{
 		Name: t.Name(), Created: proof.At(time.Now()), CohortSize: 4, Threshold: 3, FoundingPeers: 4, SeatsPerPeer: 1,
-		Timing: briskTiming(), Inviters: []proof.Key{inviter.Key()},
+		Timing: briskTiming(), Inviters: []proof.Key{inviter.Key()}, Rules: ledger.Rules,
 	}}
 	t.Cleanup(n.ports.Release)
 	for range 4 {

@@ -15,16 +15,17 @@ import (
 
 // A frame is a header and one message. Integers are big-endian.
 //
-//	1 byte   the version of this format
+//	1 byte   the version of the protocol
 //	3 bytes  the length of the message
 //	4 bytes  the number of the call, which its reply repeats
+//
+// A node answers a caller of another version with only that first byte.
 const (
-	frameVersion = 1
-	headerBytes  = 8
-	maxLength    = 1<<24 - 1
+	headerBytes = 8
+	maxLength   = 1<<24 - 1
 )
 
-var errVersion = errors.New("unknown frame version; one end needs an upgrade")
+var errVersion = errors.New("one end needs an upgrade")
 
 type header struct {
 	call   uint32
@@ -57,7 +58,7 @@ func withLength(frame []byte, borrowed int, m wire.Message) ([]byte, error) {
 	if length > maxLength {
 		return nil, fmt.Errorf("%w: %T of %d bytes fits no frame", wire.ErrInvalid, m, length)
 	}
-	binary.BigEndian.PutUint32(frame, frameVersion<<24|uint32(length))
+	binary.BigEndian.PutUint32(frame, wire.Version<<24|uint32(length))
 	return frame, nil
 }
 
@@ -83,8 +84,8 @@ func numbered(frame []byte, call uint32) []byte {
 // is checked against the kind of message before anything is allocated.
 func readHeader(r *bufio.Reader) (header, error) {
 	b, err := r.Peek(headerBytes + 1)
-	if len(b) > 0 && b[0] != frameVersion {
-		return header{}, fmt.Errorf("%w: got %d, speak %d", errVersion, b[0], frameVersion)
+	if len(b) > 0 && b[0] != wire.Version {
+		return header{}, fmt.Errorf("%w: that node speaks version %d of the protocol, and this program version %d", errVersion, b[0], wire.Version)
 	}
 	if err != nil {
 		return header{}, err

@@ -20,7 +20,7 @@ func frameOf(t testing.TB, call uint32, m wire.Message) []byte {
 }
 
 func claiming(length int, frame []byte) []byte {
-	return append(binary.BigEndian.AppendUint32(nil, frameVersion<<24|uint32(length)), frame[4:]...)
+	return append(binary.BigEndian.AppendUint32(nil, wire.Version<<24|uint32(length)), frame[4:]...)
 }
 
 func readFrame(r *bufio.Reader) (header, []byte, error) {
@@ -33,7 +33,7 @@ func readFrame(r *bufio.Reader) (header, []byte, error) {
 }
 
 func TestFrameFormatIsFixed(t *testing.T) {
-	if got, want := frameOf(t, 7, &wire.Done{}), []byte{1, 0, 0, 1, 0, 0, 0, 7, 2}; !bytes.Equal(got, want) {
+	if got, want := frameOf(t, 7, &wire.Done{}), []byte{wire.Version, 0, 0, 1, 0, 0, 0, 7, 2}; !bytes.Equal(got, want) {
 		t.Fatalf("got %v, want %v", got, want)
 	}
 }
@@ -45,7 +45,6 @@ func TestBadFrameEndsOnlyItsStream(t *testing.T) {
 		frame []byte
 		want  error
 	}{
-		"newer version":         {append([]byte{2}, good[1:]...), errVersion},
 		"empty":                 {claiming(0, good), codec.ErrOversized},
 		"too long for its kind": {claiming(wire.MaxBytes(good[headerBytes])+1, good), codec.ErrOversized},
 		"too long for any":      {append(claiming(1<<24-1, good[:headerBytes]), 255), codec.ErrOversized},
@@ -64,6 +63,23 @@ func TestBadFrameEndsOnlyItsStream(t *testing.T) {
 			t.Errorf("%s: answered with %v", name, reply)
 		}
 		must(t, fetch(c, contact(s), 1))
+	}
+}
+
+func TestACallerOfAnotherVersionIsToldSo(t *testing.T) {
+	s, c := server(t, library), client(t)
+	for _, class := range []wire.Class{wire.Read, wire.Write} {
+		st, err := c.open(contact(s), class)
+		must(t, err)
+		st.Write(append([]byte{wire.Version + 1}, frameOf(t, 1, query(1))[1:]...))
+		if told, err := bufio.NewReader(st).ReadByte(); told != wire.Version {
+			t.Fatalf("%v: answered with %v, %v", class, told, err)
+		}
+		st.Close()
+		must(t, fetch(c, contact(s), 1))
+	}
+	if _, _, err := readFrame(bufio.NewReader(bytes.NewReader([]byte{wire.Version + 1}))); !errors.Is(err, errVersion) {
+		t.Errorf("such an answer is taken for %v", err)
 	}
 }
 

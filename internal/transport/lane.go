@@ -196,6 +196,9 @@ func (l *lane) run(to proof.Contact) {
 		l.node.crew.do(l.flush)
 		err = l.receive(bufio.NewReaderSize(s, readBufferBytes))
 	}
+	if errors.Is(err, errVersion) {
+		l.node.noteVersion(to.ID, err)
+	}
 	l.forget()
 	l.fail(err)
 }

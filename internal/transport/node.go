@@ -22,6 +22,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"lanternpost.org/lanternpost/internal/recent"
 	"lanternpost.org/lanternpost/internal/rpc"
 	"lanternpost.org/lanternpost/internal/transport/datagram"
@@ -92,7 +94,7 @@ type Node struct {
 	mu     sync.RWMutex
 	lanes  map[laneKey]*lane // nil once closed
 
-	otherVersion sync.Once // anyone can cause this warning
+	otherVersion rate.Sometimes // anyone can cause this warning
 }
 
 // New starts a node. Until Serve is called it tells callers that it is busy.
@@ -132,6 +134,8 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 		crew:     new(crew),
 		closed:   make(chan struct{}),
 		lanes:    make(map[laneKey]*lane),
+
+		otherVersion: rate.Sometimes{Interval: time.Minute},
 	}
 	for class, limit := range limits {
 		n.budgets[class], n.dockets[class] = newBudget(limit), newDocket()
@@ -156,6 +160,11 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 		return n, n.listenForDatagrams(keys), nil
 	}
 	return n, true, nil
+}
+
+// noteVersion warns of a node that speaks another version. To the layers above it is only silent.
+func (n *Node) noteVersion(id proof.Key, err error) {
+	n.otherVersion.Do(func() { n.log.Warn("cannot talk to a node", "node", id.Short(), "err", err) })
 }
 
 // Serve makes h answer the node's requests.

@@ -62,11 +62,6 @@ func (n *Node) accept(from proof.Key, addr ma.Multiaddr, class wire.Class, st p2
 			s.docket.fine(time.Now(), from, junkFine, junkFine)
 		}
 		st.Close()
-		if errors.Is(err, errVersion) {
-			n.otherVersion.Do(func() {
-				n.log.Warn("a caller was turned away; later ones will not be logged", "from", from.Short(), "err", err)
-			})
-		}
 		n.log.Debug("stream ended", "from", from.Short(), "class", class, "err", err)
 	})
 	if !started {
@@ -78,7 +73,7 @@ func (s *session) run() error {
 	defer s.endBatch()
 	r := bufio.NewReaderSize(batchReader{s}, readBufferBytes)
 	var extended time.Time
-	for {
+	for first := true; ; first = false {
 		if s.class == wire.Write && s.trial.full() {
 			s.endBatch()
 			s.trial.await()
@@ -96,6 +91,10 @@ func (s *session) run() error {
 			s.stream.SetReadDeadline(extended.Add(abandonTimeout))
 		}
 		h, err := readHeader(r)
+		if first && errors.Is(err, errVersion) { // later, a worker might be writing too
+			s.node.noteVersion(s.from, err)
+			s.tellVersion(r)
+		}
 		if err != nil {
 			return err
 		}
@@ -108,6 +107,15 @@ func (s *session) run() error {
 			return err
 		}
 	}
+}
+
+// tellVersion lets the caller hang up first, since closing would discard what it has not read.
+func (s *session) tellVersion(r *bufio.Reader) {
+	deadline := time.Now().Add(stallTimeout)
+	s.stream.SetWriteDeadline(deadline)
+	s.stream.SetReadDeadline(deadline)
+	s.stream.Write([]byte{wire.Version})
+	r.Discard(headerBytes + wire.MaxMessageBytes)
 }
 
 // receive admits or refuses one request. It never waits for the caller to read.

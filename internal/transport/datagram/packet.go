@@ -10,10 +10,10 @@
 // a request may be handled more than once. On a long path the caller also asks
 // for a fragment of parity.
 //
-//	ask     0x11, the caller's key (32), nonce (12), and sealed:
+//	ask     0x21, the caller's key (32), nonce (12), and sealed:
 //	        call (8), cookie (12), count (1), that many of first (2) and length (2),
 //	        the request's length (2), the request, padding
-//	answer  0x12, call (8), nonce (12), and sealed:
+//	answer  0x22, call (8), nonce (12), and sealed:
 //	        kind (1), cookie (12), edition (4), the reply's length (4), index (2), data
 //
 // Integers are big-endian, and what precedes a nonce is authenticated too.
@@ -27,13 +27,15 @@ import (
 	"crypto/cipher"
 	"encoding/binary"
 
+	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
 
-// A packet's first byte holds this format's version, 1, and a direction.
+// A packet's first byte holds the protocol's version and a direction. One of another
+// version is ignored, so its sender turns to a stream, and is told there.
 const (
-	askByte    = 0x11
-	answerByte = 0x12
+	askByte    = wire.Version<<4 | 1
+	answerByte = wire.Version<<4 | 2
 )
 
 const (
