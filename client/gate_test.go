@@ -56,17 +56,43 @@ func oneAtATime(period time.Duration) func() {
 
 func TestABurstQueues(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		o := offer(t, &gate{limit: 8}, time.Microsecond, 800*time.Microsecond, oneAtATime(time.Millisecond))
-		if o.refused > 0 || o.mostRunning > 8+2 {
+		o := offer(t, &gate{limit: 32}, time.Microsecond, 800*time.Microsecond, oneAtATime(time.Millisecond))
+		if o.refused > 0 || o.mostRunning > 32+2 {
 			t.Errorf("%+v", o)
 		}
 	})
 }
 
+func TestAStallAtHalfLoadCostsNoCall(t *testing.T) {
+	for _, stall := range []time.Duration{200 * time.Millisecond, 2 * time.Second, 6 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			from, work := time.Now().Add(time.Second), oneAtATime(5*time.Millisecond)
+			o := offer(t, &gate{limit: 32}, 10*time.Millisecond, 2*time.Second+2*stall, func() {
+				if time.Now().After(from) {
+					time.Sleep(time.Until(from.Add(stall)))
+				}
+				work()
+			})
+			if o.refused > 0 || o.lastWait > 0 {
+				t.Errorf("a stall of %v: %+v", stall, o)
+			}
+		})
+	}
+}
+
 func TestAnOverloadIsRefusedEarlyAndLeavesNoQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		o := offer(t, &gate{limit: 8}, time.Millisecond, 6*time.Second, oneAtATime(3*time.Millisecond))
-		if o.done < 1900 || o.mostRunning > 8+2 || o.lastWait > 3*overloadQueue || o.slowestRefusal > 0 {
+		if o.done < 1900 || o.mostRunning > 8+2 || o.lastWait > 3*shortWait || o.slowestRefusal > 0 {
+			t.Errorf("%+v", o)
+		}
+	})
+}
+
+func TestAnOverloadIsRefusedThoughItNeverFillsTheQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := offer(t, &gate{limit: 32}, 20*time.Millisecond, 20*time.Second, oneAtATime(30*time.Millisecond))
+		if o.done < 660 || o.mostRunning > 32+2 || o.lastWait > 5*shortWait || o.slowestRefusal > 0 {
 			t.Errorf("%+v", o)
 		}
 	})
@@ -81,71 +107,94 @@ func TestDistanceIsNotTakenForOverload(t *testing.T) {
 	})
 }
 
+func TestASickCohortKeepsNoOtherCallWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &gate{limit: 8}
+		for i := range 1000 {
+			began := time.Now()
+			turn, err := g.enter(t.Context())
+			if err != nil || time.Since(began) > 0 {
+				t.Fatalf("call %d waited %v: %v", i, time.Since(began), err)
+			}
+			time.Sleep(time.Millisecond)
+			if i%3 > 0 { // the others never end
+				turn.end(nil)
+			}
+		}
+	})
+}
+
 func TestAStuckCallMakesWayOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := &gate{limit: 1}
 		first, _ := g.enter(t.Context())
-		time.Sleep(stuckAfter / 2)
 		if _, err := g.enter(t.Context()); err != nil {
 			t.Fatal(err)
 		}
-		first.end(nil)
-		if g.hasRoom(time.Now()) || g.stuck != 0 {
-			t.Errorf("%d are running and %d stuck", g.running, g.stuck)
+		first.end(ErrRefused)
+		if g.hasRoom(time.Now()) || g.stuck.Len() != 0 {
+			t.Errorf("%d are running and %d stuck", g.running.Len(), g.stuck.Len())
 		}
 	})
 }
 
 func TestNoCallMakesWayWhileAllAreSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := &gate{limit: 1, usual: stuckAfter}
+		g := &gate{limit: 1, usual: time.Second}
 		if _, err := g.enter(t.Context()); err != nil {
 			t.Fatal(err)
 		}
-		for _, want := range []int{0, 1} {
-			time.Sleep(stuckAfter * stuckTimes * 3 / 4)
-			g.mu.Lock()
-			if g.stuck != want {
-				t.Errorf("%d are stuck, want %d", g.stuck, want)
+		for _, want := range []bool{false, true} {
+			time.Sleep(time.Second * stuckTimes * 3 / 4)
+			if g.hasRoom(time.Now()) != want {
+				t.Errorf("%d are stuck", g.stuck.Len())
 			}
-			g.mu.Unlock()
 		}
 	})
+}
+
+// fill starts calls for as long as they need not wait.
+func fill(t *testing.T, g *gate) (turns []*turn) {
+	for g.hasRoom(time.Now()) {
+		turn, err := g.enter(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		turns = append(turns, turn)
+	}
+	return turns
 }
 
 func TestWritesGiveWayWhileReadsQueueButNeverStop(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gs := newGates()
-		for range maxReads {
-			if _, err := gs.reads.enter(t.Context()); err != nil || gs.forWrite() != gs.writes {
-				t.Fatalf("writes gave way too soon, or: %v", err)
-			}
-		}
-		time.Sleep(stuckAfter / 2)
-		_, err := gs.reads.enter(t.Context())
-		if gs.forWrite() != gs.fewWrites {
-			t.Error("writes did not give way")
-		}
-		if _, writeErr := gs.forWrite().enter(t.Context()); errors.Join(err, writeErr) != nil {
-			t.Error(err, writeErr)
-		}
-		if time.Sleep(yieldFor); gs.forWrite() != gs.writes {
-			t.Error("writes did not come back")
+		reads := fill(t, gs.reads)
+		go gs.reads.enter(t.Context())
+		time.Sleep(2 * shortWait)
+		few := len(fill(t, gs.writes))
+		reads[0].end(ErrRefused)
+		if all := few + len(fill(t, gs.writes)); len(reads) != maxReads || few != leastWrites || all != maxWrites {
+			t.Errorf("%d reads ran; %d writes while one waited, and then %d", len(reads), few, all)
 		}
 	})
 }
 
-func TestEachGateRunsItsLimitAndThenRefuses(t *testing.T) {
+func TestAQueueIsBoundedInLengthAndInTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gs := newGates()
-		for g, limit := range map[*gate]int{gs.reads: maxReads, gs.writes: maxWrites, gs.fewWrites: leastWrites} {
-			g.stuck = maxStuck // so that no call makes way
-			n, err := -1, error(nil)
-			for ; err == nil; n++ {
-				_, err = g.enter(t.Context())
-			}
-			if n != limit || !errors.Is(err, ErrRefused) {
-				t.Errorf("%d of %d calls ran, and then: %v", n, limit, err)
+		g := &gate{limit: 2, usual: time.Hour} // so that no call makes way
+		fill(t, g)
+		began, waits := time.Now(), make(chan time.Duration)
+		for range 2*queueTimes + 1 {
+			go func() {
+				if _, err := g.enter(t.Context()); !errors.Is(err, ErrRefused) {
+					t.Error(err)
+				}
+				waits <- time.Since(began)
+			}()
+		}
+		for i := range 2*queueTimes + 1 {
+			if wait := <-waits; wait != maxWait*time.Duration(min(i, 1)) {
+				t.Errorf("refusal %d came after %v", i, wait)
 			}
 		}
 	})

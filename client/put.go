@@ -75,7 +75,7 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 	default:
 		return nil, fmt.Errorf("%w: this key neither owns collection %s nor has its owner's grant", ErrForbidden, c.collection.Short())
 	}
-	turn, err := c.network.gates.forWrite().enter(ctx)
+	turn, err := c.network.gates.writes.enter(ctx)
 	if err != nil {
 		return nil, err
 	}
