@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"lanternpost.org/lanternpost/client"
@@ -74,6 +75,7 @@ const sentMemory = 1 << 16
 type adder struct {
 	AddOptions
 	archive  *Archive
+	root     *os.Root // so that nobody can swap in a link, and have us publish what is outside
 	uploads  transfers
 	sent     *recent.Map[proof.Hash, bool]
 	file     blobWriter // used again for each file, for its buffer
@@ -90,17 +92,24 @@ func (ad *adder) top(path string) error {
 	if err != nil {
 		return err
 	}
+	dir := target
+	if info.Mode().IsRegular() {
+		dir = filepath.Dir(target)
+	} else if !info.IsDir() {
+		return fmt.Errorf("%w: %s is neither a file nor a folder", client.ErrBadInput, path)
+	}
+	if ad.root, err = os.OpenRoot(dir); err != nil {
+		return err
+	}
+	defer ad.root.Close()
 	ad.Progress.Total.Store(measure(target))
-	switch {
-	case info.IsDir():
-		ad.manifest.top, err = ad.dir(target, 0)
-	case info.Mode().IsRegular():
-		listing := blobWriter{save: ad.saver(new(Progress))}
-		if err = ad.entry(&listing, target, filepath.Base(path), 0); err == nil {
-			ad.manifest.top, err = listing.finish()
-		}
-	default:
-		err = fmt.Errorf("%w: %s is neither a file nor a folder", client.ErrBadInput, path)
+	if info.IsDir() {
+		ad.manifest.top, err = ad.dir(".", 0)
+		return err
+	}
+	listing := blobWriter{save: ad.saver(new(Progress))}
+	if err = ad.entry(&listing, filepath.Base(target), filepath.Base(path), 0); err == nil {
+		ad.manifest.top, err = listing.finish()
 	}
 	return err
 }
@@ -122,22 +131,34 @@ func (ad *adder) dir(path string, nesting int) (blob, error) {
 	if nesting > maxNesting {
 		return blob{}, fmt.Errorf("%w: %s is nested over %d deep", client.ErrBadInput, path, maxNesting)
 	}
-	children, err := os.ReadDir(path)
+	children, err := ad.names(path)
 	if err != nil {
 		return blob{}, err
 	}
 	listing := blobWriter{save: ad.saver(new(Progress))}
 	for _, child := range children {
-		if err := ad.entry(&listing, filepath.Join(path, child.Name()), child.Name(), nesting); err != nil {
+		if err := ad.entry(&listing, filepath.Join(path, child), child, nesting); err != nil {
 			return blob{}, err
 		}
 	}
 	return listing.finish()
 }
 
+// names returns those in a folder, in order.
+func (ad *adder) names(path string) ([]string, error) {
+	dir, err := ad.root.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	names, err := dir.Readdirnames(0)
+	slices.Sort(names)
+	return names, err
+}
+
 // entry stores what is at path, and writes its entry to listing.
 func (ad *adder) entry(listing io.Writer, path, name string, nesting int) error {
-	info, err := os.Lstat(path)
+	info, err := ad.root.Lstat(path)
 	if err != nil {
 		return err
 	}
@@ -150,10 +171,10 @@ func (ad *adder) entry(listing io.Writer, path, name string, nesting int) error 
 		e.content, err = ad.dir(path, nesting+1)
 	case fs.ModeSymlink:
 		e.Kind = Link
-		e.Target, err = os.Readlink(path)
+		e.Target, err = ad.root.Readlink(path)
 	default:
 		if ad.Skipped != nil {
-			ad.Skipped(path)
+			ad.Skipped(filepath.Join(ad.root.Name(), path))
 		}
 		return nil
 	}
@@ -164,7 +185,7 @@ func (ad *adder) entry(listing io.Writer, path, name string, nesting int) error 
 }
 
 func (ad *adder) content(path string) (blob, error) {
-	f, err := os.Open(path)
+	f, err := ad.root.Open(path)
 	if err != nil {
 		return blob{}, err
 	}

@@ -211,16 +211,7 @@ func TestRestoreGoesThroughNoLinkInItsTarget(t *testing.T) {
 
 func TestHostileListingWritesNothingOutside(t *testing.T) {
 	a, m := newArchive()
-	listing := func(entries ...Entry) blob {
-		var data bytes.Buffer
-		for _, e := range entries {
-			writeFrame(&data, codec.Encode(&e))
-		}
-		b := blob{size: int64(data.Len()), hash: proof.ContentRoot(data.Bytes())}
-		_, err := m.Put(t.Context(), chunkName(b.hash), data.Bytes(), client.PutOptions{})
-		check(t, err)
-		return b
-	}
+	listing := func(entries ...Entry) blob { return m.plantListing(t, entries...) }
 	parent := t.TempDir()
 	planted := listing(Entry{Name: "planted"})
 	for name, top := range map[string]blob{
@@ -230,7 +221,7 @@ func TestHostileListingWritesNothingOutside(t *testing.T) {
 		"link then folder": listing(Entry{Name: "a", Kind: Link, Target: ".."}, Entry{Name: "a", Kind: Dir, content: planted}),
 		"setuid":           listing(Entry{Name: "a", Perm: fs.ModeSetuid | 0o755}),
 	} {
-		f := &Folder{Manifest: Manifest{top: top}, archive: a}
+		f := &Folder{Manifest: Manifest{Files: 1, top: top}, archive: a}
 		if err := f.Restore(t.Context(), parent+"/out", nil); !errors.Is(err, ErrFormat) {
 			t.Errorf("%s: got %v, want ErrFormat", name, err)
 		}

@@ -142,22 +142,30 @@ type blobReader struct {
 	chunkStart int64
 }
 
+// list returns the parts of b, and whether it had to fetch them.
+func (r *blobReader) list(b blob) (p parts, fetched bool, err error) {
+	list := &r.lists[b.depth]
+	if list.of == b {
+		return list.parts, false, nil
+	}
+	data, err := r.source(b.hash)
+	if err == nil {
+		p, err = parseParts(data, b)
+	}
+	if err == nil {
+		list.of, list.parts = b, p
+	}
+	return p, true, err
+}
+
 // leaf returns the chunk that holds the byte at offset, and where that chunk starts.
 func (r *blobReader) leaf(offset int64) (b blob, start int64, err error) {
 	for b = r.blob; b.depth > 0; {
-		list := &r.lists[b.depth]
-		if list.of != b {
-			data, err := r.source(b.hash)
-			if err != nil {
-				return b, 0, err
-			}
-			p, err := parseParts(data, b)
-			if err != nil {
-				return b, 0, err
-			}
-			list.of, list.parts = b, p
+		p, _, err := r.list(b)
+		if err != nil {
+			return b, 0, err
 		}
-		for _, b = range list.parts {
+		for _, b = range p {
 			if offset < start+b.size {
 				break
 			}
@@ -165,6 +173,23 @@ func (r *blobReader) leaf(offset int64) (b blob, start int64, err error) {
 		}
 	}
 	return b, start, nil
+}
+
+// skim fetches the lists that reading b would, in the same order. A few lists can
+// name each other a trillion times, so it passes over those in skimmed, which have needed no fetch since the last.
+func (r *blobReader) skim(b blob, skimmed map[blob]bool) error {
+	if b.depth == 0 || skimmed[b] {
+		return nil
+	}
+	p, fetched, err := r.list(b)
+	skimmed[b] = true
+	if fetched {
+		clear(skimmed)
+	}
+	for i := 0; i < len(p) && err == nil; i++ {
+		err = r.skim(p[i], skimmed)
+	}
+	return err
 }
 
 // eachLeaf calls f for every chunk of a blob in order, without fetching them.

@@ -57,9 +57,10 @@ func (a *Archive) catalogue(ctx context.Context) ([]string, client.PutOptions, e
 	} else if err != nil {
 		return nil, client.PutOptions{}, err
 	}
-	names := strings.FieldsFunc(string(block.Data), func(r rune) bool { return r == '\n' })
+	// Any writer of the collection can have put anything there.
+	names := slices.DeleteFunc(strings.Split(string(block.Data), "\n"), func(name string) bool { return checkName(name) != nil })
 	slices.Sort(names)
-	return names, client.PutOptions{IfRevision: block.Revision}, nil
+	return slices.Compact(names), client.PutOptions{IfRevision: block.Revision}, nil
 }
 
 // enlist puts name in the catalogue, without losing what others add meanwhile.

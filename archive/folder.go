@@ -73,7 +73,7 @@ func (f *Folder) List(ctx context.Context, dir Entry) iter.Seq2[Entry, error] {
 
 // Walk visits every entry with its slash-separated path, each folder before its contents.
 func (f *Folder) Walk(ctx context.Context, visit func(path string, e Entry) error) error {
-	return f.source(ctx).walk(f.Top(), "", visit)
+	return f.source(ctx).walk(f.Top(), visit)
 }
 
 // Lookup returns the entry at a slash-separated path, or client.ErrAbsent.

@@ -35,7 +35,7 @@ func (f *Folder) WriteReceipt(ctx context.Context, w io.Writer) error {
 		}
 		return data, writeFrame(out, data)
 	})
-	if err := copying.walk(f.Top(), "", copying.skipContent); err != nil {
+	if err := copying.walk(f.Top(), copying.skipContent); err != nil {
 		return err
 	}
 	return out.Flush()
@@ -43,10 +43,11 @@ func (f *Folder) WriteReceipt(ctx context.Context, w io.Writer) error {
 
 // skipContent fetches what checking a file would, and checks nothing.
 func (s source) skipContent(_ string, e Entry) error {
-	if e.Kind != File {
+	if e.Size() == 0 {
 		return nil
 	}
-	return s.eachLeaf(e.content, func(blob, int64) error { return nil })
+	r := blobReader{source: s}
+	return r.skim(e.content, make(map[blob]bool))
 }
 
 // IsReceipt reports whether r holds a receipt, without consuming any of it.
@@ -115,7 +116,7 @@ func (r receiptReader) head(v *proof.Verifier, now proof.Time) (verified proof.V
 func (r receiptReader) body(top Entry, path string) (err error) {
 	chunks := source(r.chunk)
 	if path == "" {
-		err = chunks.walk(top, "", chunks.skipContent)
+		err = chunks.walk(top, chunks.skipContent)
 	} else {
 		err = compare(chunks, top, path)
 	}
@@ -148,7 +149,7 @@ func compare(s source, top Entry, path string) error {
 		return err
 	}
 	var named int
-	err = s.walk(top, "", func(name string, e Entry) error {
+	err = s.walk(top, func(name string, e Entry) error {
 		named++
 		if info.IsDir() {
 			return compareEntry(s, e, filepath.Join(path, name))

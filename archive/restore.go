@@ -9,9 +9,11 @@ import (
 	"os"
 	"path"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 
+	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -20,7 +22,10 @@ import (
 // A file that is already right is not fetched, so to resume, call it again.
 // One that differs is replaced whole or not at all, and files that f does not
 // name are left alone. Whatever f holds and whatever links dir holds, nothing
-// is written outside dir.
+// is written outside dir, nor more files and bytes than f's manifest says.
+//
+// What the network cannot serve does not stop the rest. The error then names
+// each such file or folder, and is [client.ErrRefused].
 func (f *Folder) Restore(ctx context.Context, dir string, progress *Progress) error {
 	if err := os.MkdirAll(dir, 0o777); err != nil {
 		return err
@@ -30,33 +35,23 @@ func (f *Folder) Restore(ctx context.Context, dir string, progress *Progress) er
 		return err
 	}
 	defer root.Close()
-	r := &restorer{folder: f, root: root, chunks: newWindow(), progress: cmp.Or(progress, new(Progress))}
-	r.progress.Total.Store(f.Bytes)
-
-	type made struct {
-		path  string
-		entry Entry
+	r := &restorer{
+		folder: f, root: root, left: f.Manifest, progress: cmp.Or(progress, new(Progress)),
+		files: newTransfers(ctx, newWindow()), chunks: newWindow(),
 	}
-	var dirs []made
-	files := newTransfers(ctx, newWindow())
-	err = files.finish(f.Walk(files.ctx, func(path string, e Entry) error {
-		switch e.Kind {
-		case Dir:
-			dirs = append(dirs, made{path, e})
-			return r.dir(path)
-		case Link:
-			return r.replace(path, func(temp string) error { return root.Symlink(e.Target, temp) })
-		}
-		return files.start(min(e.Size(), windowBytes/4), func(ctx context.Context) error { return r.file(ctx, path, e) })
-	}))
-	if err != nil {
+	r.progress.Total.Store(f.Bytes)
+	unlisted := func(path string, err error) error { return r.doWithout(fmt.Errorf("restore %q: %w", path, err)) }
+	if err := r.files.finish(f.source(r.files.ctx).walkAround(f.Top(), ".", r.entry, unlisted)); err != nil {
 		return err
 	}
 	// Folders come last: writing in one changes its time, and it may be read-only.
-	for _, d := range slices.Backward(dirs) {
-		if err := r.attributes(d.path, d.entry); err != nil {
+	for _, d := range slices.Backward(r.dirs) {
+		if err := r.attributes(d.path, d.Entry); err != nil {
 			return err
 		}
+	}
+	if len(r.missed) > 0 {
+		return fmt.Errorf("%w\n%d files or folders could not be had, and the rest are restored", errors.Join(r.missed...), len(r.missed))
 	}
 	return nil
 }
@@ -64,8 +59,50 @@ func (f *Folder) Restore(ctx context.Context, dir string, progress *Progress) er
 type restorer struct {
 	folder   *Folder
 	root     *os.Root
+	left     Manifest // what the walk may yet meet
+	dirs     []madeDir
+	files    transfers
 	chunks   *semaphore.Weighted // the window that all files share
 	progress *Progress
+
+	mu     sync.Mutex
+	missed []error
+}
+
+type madeDir struct {
+	path string
+	Entry
+}
+
+func (r *restorer) entry(path string, e Entry) error {
+	switch e.Kind {
+	case Dir:
+		r.dirs = append(r.dirs, madeDir{path, e})
+		return r.dir(path)
+	case Link:
+		return r.replace(path, func(temp string) error { return r.root.Symlink(e.Target, temp) })
+	}
+	r.left.Files--
+	r.left.Bytes -= e.Size()
+	if r.left.Files < 0 || r.left.Bytes < 0 {
+		return fmt.Errorf("%w: it has more in it than its manifest says", ErrFormat)
+	}
+	return r.files.start(min(e.Size(), windowBytes/4), func(ctx context.Context) error { return r.doWithout(r.file(ctx, path, e)) })
+}
+
+// doWithout notes a refusal for later, unless the manifest is refused too: then it is the network that has gone.
+func (r *restorer) doWithout(err error) error {
+	if !errors.Is(err, client.ErrRefused) || r.files.ctx.Err() != nil {
+		return err
+	}
+	_, trouble := r.folder.archive.get(r.files.ctx, r.folder.Name, client.GetOptions{NoBytes: true})
+	if trouble != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.missed = append(r.missed, err)
+	return nil
 }
 
 // dir makes a folder that we can write in. A link in its place is removed, not followed.
