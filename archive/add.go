@@ -84,11 +84,11 @@ type adder struct {
 }
 
 func (ad *adder) top(path string) error {
-	target, err := filepath.EvalSymlinks(path)
+	info, err := os.Stat(path) // first, for EvalSymlinks would take an empty path for the working folder
 	if err != nil {
 		return err
 	}
-	info, err := os.Stat(target)
+	target, err := filepath.EvalSymlinks(path)
 	if err != nil {
 		return err
 	}

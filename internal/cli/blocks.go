@@ -40,7 +40,7 @@ func (f proofFlag) export(b *client.Block) error {
 	}
 	if err != nil {
 		// Not wrapped: the exit code for bad input would say that nothing was done.
-		return fmt.Errorf("revision %v is saved, but its proof could not be written: %v", b.Revision, err)
+		return fmt.Errorf("the network has revision %v, but its proof could not be written: %v", b.Revision, err)
 	}
 	return nil
 }
@@ -162,7 +162,7 @@ func (cmd *deleteCommand) Run(ctx context.Context, g *globals) error {
 		if err := cmd.export(b); err != nil {
 			return err
 		}
-		warnOfChunks(ctx, g, c, cmd.Name)
+		warnOfChunks(ctx, c, cmd.Name)
 		return g.print(resultOf(b), "deleted at revision %v", b.Revision)
 	})
 }
@@ -190,14 +190,14 @@ func (cmd *pruneCommand) Run(ctx context.Context, g *globals) error {
 			return fmt.Errorf("revision %v of %q: %w", cmd.KeepFrom, cmd.Name, client.ErrNoRevision)
 		}
 		if cmd.DryRun {
-			warnOfChunks(ctx, g, c, cmd.Name)
+			warnOfChunks(ctx, c, cmd.Name)
 			return g.printHistory(history[kept:])
 		}
 		b, err := c.Prune(ctx, cmd.Name, cmd.KeepFrom.Revision)
 		if err != nil {
 			return err
 		}
-		warnOfChunks(ctx, g, c, cmd.Name)
+		warnOfChunks(ctx, c, cmd.Name)
 		pruned := len(history) - kept
 		return g.print(struct {
 			revisionResult

@@ -60,6 +60,9 @@ func TestAStrangersNameCannotDriveTheTerminal(t *testing.T) {
 			t.Errorf("%q is shown as %s, want %s", name, got, want)
 		}
 	}
+	if got := harmless("rename \x1b[2Jü\r\x9b\nand more"); got != "rename \ufffd[2Jü\ufffd\ufffd\nand more" {
+		t.Errorf("an error is shown as %q", got)
+	}
 }
 
 func TestProgressStaysWithinItsBar(t *testing.T) {

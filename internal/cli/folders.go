@@ -6,13 +6,17 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"os"
+	"path/filepath"
 	"runtime/debug"
 	"text/tabwriter"
 	"time"
 
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/home"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -36,9 +40,12 @@ func (g *globals) withArchive(f func(*archive.Archive) error) error {
 	return g.connect(func(c *client.Client) error { return f(archive.New(c, g.Timeout)) })
 }
 
+// warningPatience is how long a warning is worth waiting for, from a cohort that the command did not need.
+const warningPatience = 2 * time.Second
+
 // warnOfChunks says what deleting or pruning a folder leaves behind.
-func warnOfChunks(ctx context.Context, g *globals, c *client.Client, name string) {
-	added, _ := archive.New(c, g.Timeout).Added(ctx, name) // a warning is not worth failing for
+func warnOfChunks(ctx context.Context, c *client.Client, name string) {
+	added, _ := archive.New(c, warningPatience).Added(ctx, name)
 	if added {
 		warn("%q is a folder, and only its manifests can be dropped: the files' bytes stay on the network, readable and counted in the quota, because other folders may share them", name)
 	}
@@ -67,6 +74,13 @@ type addCommand struct {
 }
 
 func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
+	dir, _, err := g.openHome()
+	if err != nil {
+		return err
+	}
+	if key := home.IdentityPath(dir); encloses(cmd.Path, key) {
+		return badInput("%s holds the secret key %s, and what is added is public for good", cmd.Path, key)
+	}
 	return g.withArchive(func(a *archive.Archive) error {
 		progress, stop := showProgress()
 		folder, err := a.Add(ctx, cmd.Path, cmd.Name, archive.AddOptions{
@@ -89,6 +103,25 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 		}{describeFolder(folder), moved},
 			"saved revision %v: %d files, %v, of which %v had to be uploaded", folder.Block.Revision, folder.Files, size(folder.Bytes), size(moved))
 	})
+}
+
+// encloses reports whether path is outer or lies below it, wherever links to either lead.
+func encloses(outer, path string) bool {
+	top, err := os.Stat(outer)
+	if err != nil {
+		return false
+	}
+	if _, err := os.Stat(path); err != nil {
+		path = filepath.Dir(path) // it may be about to be made
+	}
+	path, _ = filepath.Abs(path)
+	path, _ = filepath.EvalSymlinks(path)
+	for below := ""; path != below; path, below = filepath.Dir(path), path {
+		if info, err := os.Stat(path); err == nil && os.SameFile(info, top) {
+			return true
+		}
+	}
+	return false
 }
 
 func resumable(ctx context.Context, err error, progress *archive.Progress) error {
@@ -138,12 +171,23 @@ func (cmd *receiptCommand) Run(ctx context.Context, g *globals) error {
 	})
 }
 
+// writeReceipt touches no file until it has the whole receipt, for there may be an older one at path.
 func writeReceipt(ctx context.Context, folder *archive.Folder, path string) error {
+	draft, err := os.CreateTemp("", "lanternpost-receipt-")
+	if err != nil {
+		return err
+	}
+	defer draft.Close()
+	os.Remove(draft.Name())
+	if err := folder.WriteReceipt(ctx, draft); err != nil {
+		return err
+	}
 	out, err := os.Create(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(folder.WriteReceipt(ctx, out), out.Close())
+	_, err = io.Copy(out, io.NewSectionReader(draft, 0, math.MaxInt64))
+	return errors.Join(err, out.Close())
 }
 
 type lsCommand struct {

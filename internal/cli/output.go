@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
+	"unicode"
 )
 
 // print prints a result: as JSON, or as a line for people.
@@ -19,7 +20,20 @@ func (g *globals) print(result any, format string, args ...any) error {
 	return err
 }
 
-func warn(format string, args ...any) { fmt.Fprintf(os.Stderr, "lanternpost: "+format+"\n", args...) }
+// warn may be given a stranger's text, such as a file's name in the system's error.
+func warn(format string, args ...any) {
+	fmt.Fprintln(os.Stderr, "lanternpost:", harmless(fmt.Sprintf(format, args...)))
+}
+
+// harmless replaces what could do things to a terminal, apart from ending a line.
+func harmless(text string) string {
+	return strings.Map(func(r rune) rune {
+		if r == '\n' || unicode.IsGraphic(r) {
+			return r
+		}
+		return unicode.ReplacementChar
+	}, text)
+}
 
 func (g *globals) logger(level slog.Level) *slog.Logger {
 	options := &slog.HandlerOptions{Level: level}

@@ -73,7 +73,7 @@ func (*stewardsCommand) Run(ctx context.Context, g *globals) error {
 	return g.withCouncil(ctx, func(_ rpc.Link, v *proof.Verifier) error {
 		var lines []string
 		for _, s := range v.Council() {
-			lines = append(lines, fmt.Sprintf("%v\t%s\t%s", s.ID, strings.Join(s.Addrs, " "), s.Consensus))
+			lines = append(lines, fmt.Sprintf("%v\t%s\t%s", s.ID, printable(strings.Join(s.Addrs, " ")), printable(s.Consensus)))
 		}
 		return g.print(v.Council(), "%s", strings.Join(lines, "\n"))
 	})

@@ -12,8 +12,8 @@ import (
 )
 
 type verifyCommand struct {
-	Proof string `arg:"" help:"A proof, or a folder's receipt."`
-	File  string `arg:"" optional:"" help:"The block's bytes, or the folder, to check against it."`
+	Proof string  `arg:"" help:"A proof, or a folder's receipt."`
+	File  *string `arg:"" optional:"" help:"The block's bytes, or the folder, to check against it."`
 }
 
 // verifyResult names a block only when its proof holds.
@@ -26,11 +26,18 @@ type verifyResult struct {
 }
 
 func (cmd *verifyCommand) Run(g *globals) error {
+	var against string
+	if cmd.File != nil {
+		against = *cmd.File
+		if against == "" { // a script's unset variable must not pass for bytes that were checked
+			return badInput("the file's name is empty")
+		}
+	}
 	genesis, err := g.genesis()
 	if err != nil {
 		return err
 	}
-	verified, err := cmd.verify(proof.NewVerifier(genesis, 1), proof.At(time.Now()))
+	verified, err := cmd.verify(against, proof.NewVerifier(genesis, 1), proof.At(time.Now()))
 	if err == nil && g.Collection != nil && *g.Collection != verified.Proof().Proposal.Collection {
 		err = fmt.Errorf("%w: it is for the collection %v", proof.ErrInvalid, verified.Proof().Proposal.Collection)
 	}
@@ -49,7 +56,7 @@ func (cmd *verifyCommand) Run(g *globals) error {
 		"%v: revision %v of %q in collection %v", verified.Verdict(), p.Revision, p.Name, p.Collection)
 }
 
-func (cmd *verifyCommand) verify(v *proof.Verifier, now proof.Time) (none proof.Verified, err error) {
+func (cmd *verifyCommand) verify(against string, v *proof.Verifier, now proof.Time) (none proof.Verified, err error) {
 	input, err := openInput(cmd.Proof)
 	if err != nil {
 		return none, err
@@ -57,7 +64,7 @@ func (cmd *verifyCommand) verify(v *proof.Verifier, now proof.Time) (none proof.
 	defer input.Close()
 	r := bufio.NewReader(input)
 	if archive.IsReceipt(r) {
-		return archive.VerifyReceipt(r, cmd.File, v, now)
+		return archive.VerifyReceipt(r, against, v, now)
 	}
 
 	file, err := io.ReadAll(io.LimitReader(r, proof.MaxProofBytes+1))
@@ -69,10 +76,10 @@ func (cmd *verifyCommand) verify(v *proof.Verifier, now proof.Time) (none proof.
 		return none, err
 	}
 	verified, err := v.Verify(p, now)
-	if err != nil || cmd.File == "" {
+	if err != nil || against == "" {
 		return verified, err
 	}
-	data, err := readAtMost(cmd.File, proof.MaxBlockBytes)
+	data, err := readAtMost(against, proof.MaxBlockBytes)
 	if err != nil {
 		return none, err
 	}

@@ -3,9 +3,11 @@ package gateway
 import (
 	"bufio"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -27,4 +29,52 @@ func TestIdleConnectionsShutNobodyOut(t *testing.T) {
 			t.Fatalf("connection %d: %v", i, err)
 		}
 	}
+}
+
+// pipes is a listener that works on synctest's clock.
+type pipes chan net.Conn
+
+func (p pipes) Addr() net.Addr { return new(net.TCPAddr) }
+func (p pipes) Close() error   { close(p); return nil }
+
+func (p pipes) Accept() (net.Conn, error) {
+	if conn, ok := <-p; ok {
+		return conn, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (p pipes) send(request string) net.Conn {
+	near, far := net.Pipe()
+	p <- far
+	fmt.Fprint(near, request)
+	return near
+}
+
+func TestACallerThatStallsLosesItsPlaceAndASlowOneDoesNot(t *testing.T) {
+	const get, parts, partBytes = "GET / HTTP/1.1\r\nHost: gateway\r\n", 8, 32 << 10
+	synctest.Test(t, func(t *testing.T) {
+		l := make(pipes)
+		t.Cleanup(func() { time.Sleep(2 * shutdownGrace) })
+		go Serve(t.Context(), l, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			for i := 0; i < parts && r.Context().Err() == nil; i++ {
+				w.Write(make([]byte, partBytes))
+			}
+		}))
+		deaf, mute := l.send(get+"\r\n"), l.send(get+"Content-Length: 1\r\n\r\n")
+		reply, err := http.ReadResponse(bufio.NewReader(l.send(get+"\r\n")), nil)
+		for i := 0; i < parts && err == nil; i++ {
+			time.Sleep(stallLimit / 2)
+			_, err = io.CopyN(io.Discard, reply.Body, partBytes)
+		}
+		if err != nil {
+			t.Errorf("a slow download: %v", err)
+		}
+		time.Sleep(stallLimit)
+		for name, conn := range map[string]net.Conn{"never reads": deaf, "never sends its body": mute} {
+			if err := conn.SetDeadline(time.Time{}); err == nil { // which fails once either end is closed
+				t.Errorf("a caller that %s is still connected", name)
+			}
+		}
+	})
 }

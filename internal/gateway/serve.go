@@ -16,6 +16,8 @@ const (
 	// To close an idle connection may lose a request that is just being sent on it,
 	// and in a burst most are about to be used.
 	idleGrace = time.Second
+	// stallLimit is how long a caller may take over one block, in either direction.
+	stallLimit = 2 * time.Minute
 )
 
 // Serve runs a handler until ctx ends, and then lets requests finish for a moment.
@@ -23,10 +25,10 @@ func Serve(ctx context.Context, l net.Listener, h http.Handler) error {
 	lobby := &lobby{idleSince: make(map[net.Conn]time.Time)}
 	server := &http.Server{
 		Handler: lobby.dismiss(h), ConnState: lobby.track,
-		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 64 << 10,
+		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: stallLimit, IdleTimeout: time.Minute, MaxHeaderBytes: 64 << 10,
 	}
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(netutil.LimitListener(l, maxConnections)) }()
+	go func() { failed <- server.Serve(impatientListener{netutil.LimitListener(l, maxConnections)}) }()
 	select {
 	case err := <-failed:
 		return err
@@ -36,6 +38,22 @@ func Serve(ctx context.Context, l net.Listener, h http.Handler) error {
 	defer cancel()
 	server.Shutdown(grace)
 	return server.Close()
+}
+
+// An impatientListener ends the connections of callers that have stopped reading, which would
+// otherwise keep their places for ever. The server's own WriteTimeout would end long downloads too.
+type impatientListener struct{ net.Listener }
+
+func (l impatientListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return impatientConn{conn}, err
+}
+
+type impatientConn struct{ net.Conn }
+
+func (c impatientConn) Write(b []byte) (int, error) {
+	c.SetWriteDeadline(time.Now().Add(stallLimit))
+	return c.Conn.Write(b)
 }
 
 // A lobby makes room when the server has all the connections that it may,
