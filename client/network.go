@@ -126,8 +126,11 @@ func (n *Network) Close() error {
 }
 
 func (n *Network) link(ctx context.Context) (*rpc.Line, context.CancelFunc) {
-	cancel := func() {}
-	if _, ok := ctx.Deadline(); !ok {
+	var cancel context.CancelFunc
+	if _, ok := ctx.Deadline(); ok {
+		// Calls that waited on one shared context would queue for its lock at every answer.
+		ctx, cancel = context.WithCancel(ctx)
+	} else {
 		ctx, cancel = context.WithTimeout(ctx, DefaultTimeout)
 	}
 	return rpc.NewLink(ctx, n.caller), cancel

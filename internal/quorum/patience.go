@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/rpc"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -21,6 +22,8 @@ const (
 	maxHedgers   = 4
 	hedgeQueue   = 20 * time.Millisecond
 	longestHedge = 2 * time.Second
+	// For dozeFor after it has asked, a read is woken only by heads that could end it.
+	dozeFor = 10 * time.Millisecond
 )
 
 // pursue asks members to back the claims that could improve on what we have.
@@ -60,6 +63,33 @@ func (r *read) pursue() time.Time {
 		wait(meanwhile)
 	}
 	return wake
+}
+
+// doze spares a read from waking for each head: it can do little before the t'th,
+// and then nothing before the last. It returns when to wake regardless.
+func (r *read) doze(until time.Time) time.Time {
+	end := r.askedAt.Add(dozeFor)
+	if r.cold || r.far || !r.link.Now().Before(end) {
+		return until
+	}
+	expected := 0
+	for i := range r.sources {
+		if s := &r.sources[i]; s.waiting() && !s.silent {
+			expected++
+		}
+	}
+	switch t := r.genesis.Threshold; {
+	case r.heard < t:
+		rpc.Doze(r.link, min(t-r.heard, expected)-1, isHead)
+	case !r.served.IsZero() && r.confirmed():
+		rpc.Doze(r.link, expected-1, isHead)
+	}
+	return sooner(until, end)
+}
+
+func isHead(reply wire.Message) bool {
+	_, ok := reply.(*wire.Head)
+	return ok
 }
 
 // promising reports whether s claims something that would change the result.

@@ -139,10 +139,12 @@ func (r *read) gather() {
 		if until.IsZero() {
 			break
 		}
-		if a, ok := r.link.Next(until); ok {
-			r.take(a)
-		} else if r.link.Err() != nil {
+		a, ok := r.link.Next(r.doze(until))
+		if !ok && r.link.Err() != nil {
 			return
+		}
+		for ; ok; a, ok = r.link.Next(r.link.Now()) {
+			r.take(a)
 		}
 	}
 	r.blameTheSlow()

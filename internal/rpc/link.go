@@ -2,12 +2,16 @@ package rpc
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
+
+// usualAnswers is room for those of a whole cohort.
+const usualAnswers = 7
 
 // A Line is the Link of a real task: a Caller, the wall clock and a context.
 // It needs no closing.
@@ -39,19 +43,26 @@ func (l *Line) Err() error     { return l.ctx.Err() }
 func (l *Line) Ask(to proof.Contact, request wire.Message, timeout time.Duration) {
 	l.waiting++
 	l.caller.Go(to, request, timeout, func(reply wire.Message, err error) {
-		l.mu.Lock()
-		l.arrived = append(l.arrived, NewAnswer(to, request, reply, err))
-		l.doze--
-		dozing := l.doze >= 0 && l.routine(reply)
-		l.mu.Unlock()
-		if dozing {
-			return
-		}
-		select {
-		case l.wake <- struct{}{}:
-		default:
-		}
+		l.deliver(NewAnswer(to, request, reply, err))
 	})
+}
+
+func (l *Line) deliver(a Answer) {
+	l.mu.Lock()
+	if l.arrived == nil {
+		l.arrived = make([]Answer, 0, usualAnswers)
+	}
+	l.arrived = append(l.arrived, a)
+	l.doze--
+	dozing := l.doze >= 0 && l.routine(a.Reply)
+	l.mu.Unlock()
+	if dozing {
+		return
+	}
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
 }
 
 // Doze is a hint that the task can do nothing with its next n answers, if they are all routine.
@@ -95,7 +106,7 @@ func (l *Line) pop() (Answer, bool) {
 		return Answer{}, false
 	}
 	a := l.arrived[0]
-	l.arrived[0], l.arrived = Answer{}, l.arrived[1:]
+	l.arrived = slices.Delete(l.arrived, 0, 1)
 	l.waiting--
 	return a, true
 }
