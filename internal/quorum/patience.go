@@ -80,16 +80,11 @@ func (r *read) doze(until time.Time) time.Time {
 	}
 	switch t := r.genesis.Threshold; {
 	case r.heard < t:
-		rpc.Doze(r.link, min(t-r.heard, expected)-1, isHead)
+		rpc.Doze(r.link, min(t-r.heard, expected)-1, rpc.Is[*wire.Head])
 	case !r.served.IsZero() && r.confirmed():
-		rpc.Doze(r.link, expected-1, isHead)
+		rpc.Doze(r.link, expected-1, rpc.Is[*wire.Head])
 	}
 	return sooner(until, end)
-}
-
-func isHead(reply wire.Message) bool {
-	_, ok := reply.(*wire.Head)
-	return ok
 }
 
 // promising reports whether s claims something that would change the result.

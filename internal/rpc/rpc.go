@@ -82,6 +82,12 @@ func As[R wire.Message](a Answer) (R, error) {
 	return reply, a.Err
 }
 
+// Is reports whether reply is an R.
+func Is[R wire.Message](reply wire.Message) bool {
+	_, ok := reply.(R)
+	return ok
+}
+
 // Call asks one node and waits for its reply. It discards answers to earlier requests.
 func Call[R wire.Message](l Link, to proof.Contact, request wire.Message, timeout time.Duration) (R, error) {
 	l.Ask(to, request, timeout)
