@@ -162,12 +162,18 @@ func (a *Agent) fetch(link rpc.Link, request *wire.FetchSeat, term proof.Term) (
 		if ch := &s.Route.Charter; ch.Term < term || !ch.Prefix.Contains(request.Prefix.First()) {
 			return wire.ErrMissing
 		}
-		if known := a.Member.Route(request.Prefix.First()); known == nil || known.Charter.Term == term ||
-			proof.Digest("route", known) != proof.Digest("route", &s.Route) {
+		known := a.Member.Route(request.Prefix.First())
+		if known == nil || known.Charter.Term == term || gist(*known) != gist(s.Route) {
 			a.dirty.Store(true)
 		}
 		return a.Member.Learn(&s.Route)
 	})
+}
+
+// gist hashes a route without its epoch's signatures, of which each steward may show a different quorum.
+func gist(r wire.Route) proof.Hash {
+	r.Charter.Anchor.Epoch.Stewards = proof.Quorum{}
+	return proof.Digest("route", &r)
 }
 
 // refresh learns the newest routes that cover a prefix, and their members' addresses.

@@ -13,11 +13,13 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// One round of scrubbing. At a round a minute, 26 GB take about nine days.
+// One page of scrubbing. At a page a minute, 26 GB take about nine days.
 const (
 	scrubRevisions = 64
 	scrubBytes     = 2 << 20
-	scrubNote      = "repair/scrub"
+	// The first page after a rest finds the processor's caches cold, so a round takes several and rests for as many.
+	scrubPages = 8
+	scrubNote  = "repair/scrub"
 	// A restart repeats at most this much scrubbing.
 	noteScrubEvery = 30 * time.Second
 )
@@ -45,19 +47,31 @@ func (r *Repairer) Scrub(rpc.Link) (time.Duration, error) {
 		}
 		s.noted = start
 	}
-	suspects, next, err := r.cfg.Store.Examine(s.after, scrubRevisions, scrubBytes)
-	if err != nil {
-		return wait, err
-	}
-	for _, e := range suspects {
-		err = errors.Join(err, r.scrub(e))
-	}
-	if next != s.after && start.Sub(s.noted) >= noteScrubEvery {
-		err = errors.Join(err, r.cfg.Store.SetNote(scrubNote, codec.Encode(&next)))
+	from := s.after
+	pages, err := r.scrubOn()
+	if s.after != from && start.Sub(s.noted) >= noteScrubEvery {
+		err = errors.Join(err, r.cfg.Store.SetNote(scrubNote, codec.Encode(&s.after)))
 		s.noted = start
 	}
-	s.after = next
-	return wait, err
+	return wait * time.Duration(pages), err
+}
+
+// scrubOn scrubs a round's pages, or those up to the end of the store, and returns how many that was.
+func (r *Repairer) scrubOn() (pages int, err error) {
+	for s := &r.scrubber; ; {
+		pages++
+		suspects, next, err := r.cfg.Store.Examine(s.after, scrubRevisions, scrubBytes)
+		if err != nil {
+			return pages, err
+		}
+		for _, e := range suspects {
+			err = errors.Join(err, r.scrub(e))
+		}
+		s.after = next
+		if err != nil || next.IsZero() || pages == scrubPages {
+			return pages, err
+		}
+	}
 }
 
 // scrub looks again at a suspect. The store takes what fails its checksum out of the

@@ -240,6 +240,10 @@ func (c *Client) blamesPath(call *call, now time.Time) bool {
 
 func (c *Client) end(call *call, reply []byte, err error) (e effects) {
 	delete(c.calls, call.number)
+	if len(c.calls) == 0 { // or an idle peer would wake a second time for each heartbeat
+		c.alarm = time.Time{}
+		c.timer.Stop()
+	}
 	if call.Long {
 		c.long--
 	}
