@@ -6,7 +6,6 @@
 package quorum
 
 import (
-	"cmp"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -84,10 +83,10 @@ func (c *Client) ShareRoutes(other *Client) { c.routes = other.routes }
 type conduct struct {
 	silent       bool          // we waited for it in vain, and have not heard from it since
 	lag          time.Duration // how long it took when last it answered too late
-	quickest     time.Duration // the least that it has taken to answer; zero if unknown
-	heardAt      time.Time     // when it last gave a head or showed the way, to within a second
-	shunnedUntil time.Time     // it failed to back a claim, or to send bytes that it has
-	tendedAt     time.Time     // when read-repair last pushed to it, or waited for it though silent
+	distance     rpc.Distance
+	heardAt      time.Time // when it last gave a head or showed the way, to within a second
+	shunnedUntil time.Time // it failed to back a claim, or to send bytes that it has
+	tendedAt     time.Time // when read-repair last pushed to it, or waited for it though silent
 }
 
 const (
@@ -111,7 +110,8 @@ func (c *Client) note(id proof.Key, change func(*conduct)) {
 
 // answered takes note of the answer to a short question.
 func (k *conduct) answered(askedAt time.Time, took time.Duration) {
-	k.quickest, k.heardAt = min(cmp.Or(k.quickest, took), took), askedAt
+	k.distance.Note(took)
+	k.heardAt = askedAt
 }
 
 // A call is one read or write. It follows its block's cohort from term to term.

@@ -15,8 +15,6 @@ import (
 // and from several members if it is large and far away. The proof comes as ever.
 
 const (
-	// farTrip is the round trip from which the network, not the processor, sets the pace.
-	farTrip = 20 * time.Millisecond
 	// minStripedBytes is more than one flight of datagrams carries.
 	minStripedBytes = 96 << 10
 	// cachesInterval is longer than a haul takes from caches that are well.
@@ -26,15 +24,15 @@ const (
 )
 
 // distant reports whether round trips are dear.
-func (r *read) distant() bool { return r.far || r.cold && r.trip >= farTrip && r.nearness() <= 0 }
+func (r *read) distant() bool { return r.far || r.cold && r.trip >= rpc.FarTrip && r.nearness() <= 0 }
 
 // nearness is the number of members that have once answered quickly, less those that have only ever been slow.
 // How long they take now would not do: an overloaded cohort next door must not be asked for pieces.
 func (r *read) nearness() (lead int) {
 	for i := range r.sources {
-		if quickest := r.sources[i].quickest; quickest >= farTrip {
+		if d := r.sources[i].distance; d.Far() {
 			lead--
-		} else if quickest > 0 {
+		} else if d.Near() {
 			lead++
 		}
 	}
@@ -61,9 +59,9 @@ func (r *read) enlist(s *source) {
 	}
 	r.hauls[at].Add(piece.Cache, r.trip, s.head.Caches...)
 	if s.head.Hot {
-		r.hauls[at].Add(piece.Reserve, s.quickest, s.Contact)
+		r.hauls[at].Add(piece.Reserve, s.distance.Trip, s.Contact)
 	} else {
-		r.hauls[at].Add(piece.Holder, s.quickest, s.Contact)
+		r.hauls[at].Add(piece.Holder, s.distance.Trip, s.Contact)
 	}
 }
 
@@ -78,7 +76,7 @@ func (r *read) enlistLaggards(h *piece.Haul) {
 	}
 	for i := 0; claims <= r.genesis.Faults() && i < len(r.sources); i++ {
 		if s := &r.sources[i]; s.head != nil && s.head.Held && !s.head.Hot && h.Ref.Revision.After(s.head.Revision) {
-			h.Add(piece.Holder, s.quickest, s.Contact)
+			h.Add(piece.Holder, s.distance.Trip, s.Contact)
 		}
 	}
 }

@@ -289,10 +289,10 @@ func (r *read) takeHead(s *source, a rpc.Answer) {
 		return
 	}
 	took := max(r.link.Now().Sub(s.queryAt), 1)
-	if s.quickest == 0 || took < s.quickest*7/8 || r.askedAt.Sub(s.heardAt) > time.Second {
+	if s.distance.Trip == 0 || took < s.distance.Trip*7/8 || r.askedAt.Sub(s.heardAt) > time.Second {
 		r.note(s.ID, func(k *conduct) { // another read may have done better meanwhile
 			k.answered(r.askedAt, took)
-			s.quickest = k.quickest
+			s.distance = k.distance
 		})
 	}
 	if took > r.patience() && r.heard > 0 && !s.query.WithProof {

@@ -167,7 +167,7 @@ func (c *Client) locate(link rpc.Link, block proof.BlockID, known *Route) (*Rout
 		}
 		// It can now send bytes at the first asking, which saves a read a round trip.
 		at := askedAt[a.From.ID]
-		c.note(a.From.ID, func(k *conduct) { k.answered(at, max(link.Now().Sub(at), 1)) })
+		c.note(a.From.ID, func(k *conduct) { k.answered(at, link.Now().Sub(at)) })
 		if best == nil || r.Charter.Term >= best.Charter.Term {
 			best = r
 		}

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -168,6 +169,60 @@ func TestRepairKeepsToABandwidthLimitAtEitherEnd(t *testing.T) {
 		peers[limited].cfg.Pacer = pace.New(limit)
 		if rate := blocks * size / peers[0].drain().Seconds(); rate > 1.1*limit || rate < 0.8*limit {
 			t.Errorf("%.0f bytes a second, with a limit of %d at the %s", rate, limit, end)
+		}
+	}
+}
+
+func TestDistantSourcesAreAskedForAPartAtATime(t *testing.T) {
+	w, peers := newWorld(t)
+	w.roundTrip = 50 * time.Millisecond
+	var revisions []revision
+	for _, size := range []int{16, wire.PieceBytes, wire.PieceBytes + 1, 2 * wire.PieceBytes, proof.MaxBlockBytes - 1} {
+		revisions = append(revisions, w.fill(fmt.Sprint(size), 4, size, peers[1:]...)...)
+	}
+	peers[0].give(withoutBytes(revisions...)...)
+	for i, p := range peers {
+		p.onFetch(func(m *wire.FetchBlocks) wire.Message {
+			reply, bytes := p.Handle(peers[0].id, m).(*wire.Blocks), 0
+			for _, b := range reply.Blocks {
+				bytes += len(b.Bytes)
+			}
+			switch {
+			case bytes > wire.PieceBytes:
+				t.Errorf("%d bytes were asked for at once", bytes)
+			case i == 1 && m.Part == 2:
+				return stall
+			case i == 2 && m.Part == 2:
+				reply.Blocks[0].Bytes = nil
+			case i == 3 && m.Part > 0: // a part is a byte, so that they never end
+				reply.Blocks[0].Bytes = reply.Blocks[0].Bytes[:1]
+			}
+			return reply
+		})
+	}
+	if took := peers[0].drain(); took > 3*callTimeout {
+		t.Errorf("took %v", took)
+	}
+	w.wantHeld(peers[:1], revisions...)
+	if list := found(findings.BadProof, peers[0]); len(list) != 1 || list[0].Peer != peers[3].id {
+		t.Errorf("findings %v, want one that names the forger", list)
+	}
+}
+
+func TestADistantSourceRestsAfterAPartHasQueued(t *testing.T) {
+	for trip, rests := range map[time.Duration]bool{time.Millisecond: false, 50 * time.Millisecond: true} {
+		w, peers := newWorld(t)
+		peers[0].give(withoutBytes(w.fill("block", 8, proof.MaxBlockBytes, peers[1])...)...)
+		const queue = 40 * time.Millisecond
+		var busy time.Duration
+		w.roundTrip = trip
+		peers[1].onFetch(func(*wire.FetchBlocks) wire.Message {
+			w.roundTrip = trip + queue
+			busy += w.roundTrip
+			return nil
+		})
+		if took := peers[0].drain(); (took > 2*busy) != rests {
+			t.Errorf("%v away: the source was busy for %v of %v", trip, busy, took)
 		}
 	}
 }

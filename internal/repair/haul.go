@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// batchBytes is the most content asked for at once, unless one block is larger.
+	// batchBytes is the most content asked of a near supplier at once, unless one block is larger.
 	batchBytes = 256 << 10
 	// maxBatches bounds the batches under way, and with them a haul's memory.
 	maxBatches = 6
@@ -48,6 +48,7 @@ type supplier struct {
 	proof.Contact
 	bit   uint32
 	batch []*want // under way
+	parts []byte  // what has come of it, if it is one revision that comes in parts
 }
 
 func (r *Repairer) newHaul(link *pacedLink, page []store.Entry, contacts []proof.Contact) *haul {
@@ -159,17 +160,24 @@ func (h *haul) assign() {
 		if s.batch != nil || h.batches == maxBatches {
 			continue
 		}
-		m, bytes := new(wire.FetchBlocks), 0
+		m, bytes, most := new(wire.FetchBlocks), 0, batchBytes
+		far := h.r.sources.path(s.ID).Far()
+		if far {
+			most = wire.PieceBytes
+		}
 		for _, w := range h.queue {
 			holders := cmp.Or(w.holders&h.sound, w.holders)
 			if w.asked || w.done || holders&s.bit == 0 || h.arrived(w) {
 				continue
 			}
-			if len(s.batch) == wire.MaxBlocks || bytes > 0 && bytes+int(w.Size) > batchBytes {
+			if len(s.batch) == wire.MaxBlocks || len(s.batch) > 0 && bytes+int(w.Size) > most {
 				break
 			}
 			w.asked, bytes = true, bytes+int(w.Size)
 			s.batch, m.Refs = append(s.batch, w), append(m.Refs, w.Ref)
+		}
+		if far && bytes > most {
+			m.Part, s.parts, bytes = 1, make([]byte, 0, bytes), most
 		}
 		if s.batch != nil {
 			h.batches++
@@ -185,11 +193,31 @@ func (h *haul) arrived(w *want) bool {
 	return w.done
 }
 
+// takePart asks for the next part of a revision, or else returns the answer that all of them amount to.
+func (h *haul) takePart(s *supplier, a rpc.Answer) (_ rpc.Answer, last bool) {
+	asked := a.Request.(*wire.FetchBlocks)
+	m, err := rpc.As[*wire.Blocks](a)
+	if asked.Part == 0 || err != nil || len(m.Blocks) != 1 || len(m.Blocks[0].Bytes) == 0 {
+		return a, true
+	}
+	s.parts = append(s.parts, m.Blocks[0].Bytes...)
+	if len(s.parts) == asked.Part*wire.PieceBytes && len(s.parts) < int(s.batch[0].Size) {
+		h.link.Ask(s.Contact, &wire.FetchBlocks{Refs: asked.Refs, Part: asked.Part + 1}, timeoutFor(wire.PieceBytes))
+		return a, false
+	}
+	a.Reply = &wire.Blocks{Blocks: []wire.Bytes{{Bytes: s.parts}}}
+	return a, true
+}
+
 // takeBlocks returns an error only if our own store fails.
 func (h *haul) takeBlocks(a rpc.Answer) error {
 	s := h.supplier(a)
+	a, last := h.takePart(s, a)
+	if !last {
+		return nil
+	}
 	batch := s.batch
-	s.batch = nil
+	s.batch, s.parts = nil, nil
 	h.batches--
 	for _, w := range batch {
 		w.asked, w.holders = false, w.holders&^s.bit

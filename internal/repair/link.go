@@ -34,8 +34,9 @@ func timeoutFor(bytes int) time.Duration {
 // and charges for all the time that the job spends between its waits.
 type pacedLink struct {
 	rpc.Link
-	pacer *pace.Pacer
-	clock func() time.Time
+	pacer   *pace.Pacer
+	sources *sources
+	clock   func() time.Time
 
 	calls   []*call
 	arrived []rpc.Answer
@@ -47,20 +48,24 @@ type call struct {
 	to      proof.Contact
 	request wire.Message
 	timeout time.Duration
-	sent    bool
+	sentAt  time.Time // zero until it is sent
 	retries int
 	retryAt time.Time
 }
 
 // paced returns a link for one round of a job, which must end with its settle.
 func (r *Repairer) paced(link rpc.Link) *pacedLink {
-	return &pacedLink{Link: link, pacer: r.cfg.Pacer, clock: r.cfg.Now, resumed: r.cfg.Now()}
+	return &pacedLink{Link: link, pacer: r.cfg.Pacer, sources: &r.sources, clock: r.cfg.Now, resumed: r.cfg.Now()}
 }
 
 func (l *pacedLink) Waiting() int { return len(l.calls) + len(l.arrived) }
 
 func (l *pacedLink) Ask(to proof.Contact, request wire.Message, timeout time.Duration) {
-	l.calls = append(l.calls, &call{to: to, request: request, timeout: timeout})
+	c := &call{to: to, request: request, timeout: timeout}
+	if _, bytes := request.(*wire.FetchBlocks); bytes {
+		c.retryAt = l.sources.path(to.ID).restUntil
+	}
+	l.calls = append(l.calls, c)
 }
 
 func (l *pacedLink) Next(until time.Time) (rpc.Answer, bool) {
@@ -99,7 +104,7 @@ func (l *pacedLink) resume() { l.resumed = l.clock() }
 // or until if that is sooner.
 func (l *pacedLink) send(until time.Time) time.Time {
 	for _, c := range l.calls {
-		if c.sent {
+		if !c.sentAt.IsZero() {
 			continue
 		}
 		now, upload := l.clock(), weight(c.request)
@@ -107,10 +112,10 @@ func (l *pacedLink) send(until time.Time) time.Time {
 		if _, offer := c.request.(*wire.Offer); offer {
 			wait = max(wait, l.pacer.Delay(pace.Outbound, now))
 		} else if c.retries == 0 {
-			wait = l.pacer.Delay(pace.Inbound, now)
+			wait = max(wait, l.pacer.Delay(pace.Inbound, now))
 		}
 		if wait <= 0 {
-			c.sent = true
+			c.sentAt = l.Now()
 			l.pacer.Spend(pace.Outbound, now, now, upload)
 			l.Link.Ask(c.to, c.request, c.timeout)
 		} else {
@@ -133,8 +138,12 @@ func (l *pacedLink) finishes(a rpc.Answer) bool {
 	if i < 0 {
 		return false // left over from an earlier round
 	}
-	if c := l.calls[i]; errors.Is(a.Err, wire.ErrBusy) && c.retries < maxRetries {
-		c.sent, c.retryAt = false, l.Now().Add(min(firstRetry<<c.retries, lastRetry))
+	c := l.calls[i]
+	if a.Err == nil {
+		l.sources.answered(a, c.sentAt, l.Now())
+	}
+	if errors.Is(a.Err, wire.ErrBusy) && c.retries < maxRetries {
+		c.sentAt, c.retryAt = time.Time{}, l.Now().Add(min(firstRetry<<c.retries, lastRetry))
 		c.retries++
 		return false
 	}

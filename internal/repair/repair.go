@@ -129,6 +129,7 @@ type Repairer struct {
 	missed     *recent.Map[proof.Ref, time.Time]    // since when nobody has served a wanted revision
 	ahead      *recent.Map[proof.Prefix, proof.Key] // a neighbour that claims to have more there
 	takingOver *recent.Map[proof.Prefix, time.Time] // when a relaxed handover last got on there
+	serving    *recent.Map[proof.Ref, []byte]       // what distant peers are fetching in parts
 	behind     atomic.Pointer[seat]                 // a neighbour that seemed to have less
 
 	fetchAlarm, reconcileAlarm, releaseAlarm alarm
@@ -147,6 +148,7 @@ func New(c Config) *Repairer {
 		missed:     recent.New[proof.Ref, time.Time](2 * maxMissed),
 		ahead:      recent.New[proof.Prefix, proof.Key](wire.MaxSeats),
 		takingOver: recent.New[proof.Prefix, time.Time](wire.MaxSeats),
+		serving:    recent.New[proof.Ref, []byte](maxServing),
 		fetchAlarm: newAlarm(), reconcileAlarm: newAlarm(), releaseAlarm: newAlarm(),
 	}
 }

@@ -12,6 +12,9 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
+// maxServing is how many revisions are kept in memory while they leave in parts.
+const maxServing = 16
+
 // Handle answers a request of repair, findings or status. To any other it returns nil.
 func (r *Repairer) Handle(from proof.Key, request wire.Message) wire.Message {
 	var serve func() (wire.Message, error)
@@ -129,7 +132,7 @@ func (r *Repairer) serveOrders(m *wire.FetchOrders) (*wire.Proofs, error) {
 func (r *Repairer) serveBlocks(m *wire.FetchBlocks) (*wire.Blocks, error) {
 	blocks, total := make([]wire.Bytes, len(m.Refs)), 0
 	for i, ref := range m.Refs {
-		bytes, err := r.Bytes(ref)
+		bytes, err := r.part(ref, m.Part)
 		if err != nil && !gone(err) {
 			return nil, err
 		}
@@ -140,6 +143,25 @@ func (r *Repairer) serveBlocks(m *wire.FetchBlocks) (*wire.Blocks, error) {
 		blocks[i].Bytes = bytes
 	}
 	return &wire.Blocks{Blocks: blocks}, nil
+}
+
+// part returns a part of a revision, or all of it for part zero.
+// Between its parts a revision stays in memory, so as to be read and checked once.
+func (r *Repairer) part(ref proof.Ref, part int) (_ []byte, err error) {
+	if part == 0 {
+		return r.Bytes(ref)
+	}
+	bytes, ok := r.serving.Get(ref)
+	if !ok || part == 1 {
+		bytes, err = r.Bytes(ref)
+	}
+	from, to := (part-1)*wire.PieceBytes, part*wire.PieceBytes
+	if to < len(bytes) {
+		r.serving.Put(ref, bytes)
+	} else {
+		r.serving.Delete(ref)
+	}
+	return bytes[min(from, len(bytes)):min(to, len(bytes))], err
 }
 
 func (r *Repairer) serveSurvey(m *wire.Survey) (*wire.Surveyed, error) {

@@ -6,21 +6,31 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/recent"
+	"lanternpost.org/lanternpost/internal/rpc"
+	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
 
 const (
 	maxFormerHolders = 256
 	maxShunned       = 1024
+	maxPaths         = 1024
 
 	// shunFor is how long a source that failed us is only a last resort.
 	shunFor = 10 * time.Minute
+
+	// partTime is how long a home's uplink takes over a part. What one takes beyond
+	// that and the round trip, it has queued, and its source rests for restRatio times as long.
+	partTime  = 12 * time.Millisecond
+	restRatio = 4
+	maxRest   = 500 * time.Millisecond
 )
 
 // sources is what a peer remembers about where bytes may be had. None of it
 // need survive a restart, because former holders also offer what they have.
 type sources struct {
 	failed *recent.Map[proof.Key, time.Time]
+	paths  *recent.Map[proof.Key, path]
 
 	mu     *sync.Mutex
 	former []formerHolder // oldest first
@@ -32,7 +42,32 @@ type formerHolder struct {
 }
 
 func newSources() sources {
-	return sources{failed: recent.New[proof.Key, time.Time](maxShunned), mu: new(sync.Mutex)}
+	return sources{failed: recent.New[proof.Key, time.Time](maxShunned), paths: recent.New[proof.Key, path](maxPaths), mu: new(sync.Mutex)}
+}
+
+// A path is the way to a peer. A far one's uplink is narrow, and its readers wait
+// in the same queue as repair. So it is asked for a part at a time, and left alone
+// for a while when one has queued. Nobody needs to know how fast the uplink is.
+type path struct {
+	rpc.Distance
+	restUntil time.Time
+}
+
+func (s *sources) path(id proof.Key) path {
+	p, _ := s.paths.Get(id)
+	return p
+}
+
+// answered takes note of how long a peer took over a request.
+func (s *sources) answered(a rpc.Answer, asked, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	p, took := s.path(a.From.ID), now.Sub(asked)
+	p.Note(took)
+	if _, bytes := a.Reply.(*wire.Blocks); bytes && p.Far() {
+		p.restUntil = now.Add(min(restRatio*(took-p.Trip-partTime), maxRest))
+	}
+	s.paths.Put(a.From.ID, p)
 }
 
 // remember notes a member of an earlier term of prefix.

@@ -185,12 +185,10 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, request wire.Message,
 	})
 }
 
-// canWait reports whether a request is for bytes that no reader is waiting for:
-// those of repair, and of audits, which alone will not take a detour.
+// canWait reports whether a request is for a whole block that no reader is waiting for:
+// that of an audit, which alone will not take a detour.
 func canWait(request wire.Message) bool {
 	switch m := request.(type) {
-	case *wire.FetchBlocks:
-		return true
 	case *wire.Query:
 		return m.MaxBytes > 0 && !m.Detour
 	case *wire.Fetch:

@@ -3,6 +3,7 @@ package transport
 import (
 	"time"
 
+	"lanternpost.org/lanternpost/internal/rpc"
 	"lanternpost.org/lanternpost/internal/wire"
 )
 
@@ -13,9 +14,6 @@ import (
 const (
 	// gatherWritesFor is the longest that a write waits: about the time of a busy member's sync.
 	gatherWritesFor = 5 * time.Millisecond
-	// Writes wait only for a member that has once answered within nearTrip.
-	// A distant one's answer would never cut the wait short.
-	nearTrip = 15 * time.Millisecond
 )
 
 // A gathering is the calls that a lane has queued, and nobody is sending yet.
@@ -23,7 +21,7 @@ type gathering struct {
 	calls, bytes int
 	until        time.Time // when to stop waiting for the calls that left last
 	timer        *time.Timer
-	near         bool // the member has once answered within nearTrip
+	distance     rpc.Distance // a far member's answer would never cut the wait short
 }
 
 // gather sees that a call just queued is sent. Unattended is what the outbox said of it.
@@ -35,7 +33,7 @@ func (l *lane) gather(bytes int, unattended bool) {
 	}
 	g.calls, g.bytes = g.calls+1, g.bytes+bytes
 	switch wait := g.until.Sub(l.used); {
-	case l.key.class != wire.Write || !g.near || wait <= 0 || g.bytes >= batchBytes || len(l.calls) <= g.calls:
+	case l.key.class != wire.Write || !g.distance.Near() || wait <= 0 || g.bytes >= batchBytes || len(l.calls) <= g.calls:
 		g.end(l.used)
 		l.node.crew.do(l.flush)
 	case g.timer == nil:
@@ -49,7 +47,7 @@ func (l *lane) gather(bytes int, unattended bool) {
 // no other to wait for. The caller holds l.mu.
 func (l *lane) landed(c call) {
 	g := &l.gathering
-	g.near = g.near || time.Since(c.made) < nearTrip
+	g.distance.Note(time.Since(c.made))
 	if g.calls > 0 && len(l.calls) <= g.calls {
 		g.end(time.Now())
 		l.node.crew.do(l.flush)

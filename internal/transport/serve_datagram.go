@@ -47,7 +47,10 @@ func (n *Node) answerDatagram(c *datagram.Call) {
 		c.Challenge()
 		return
 	}
-	_, c.Bulk = request.(*wire.FetchPiece) // a small block is one round trip from done, and goes first
+	switch request.(type) {
+	case *wire.FetchPiece, *wire.FetchBlocks: // a small block is one round trip from done, and goes first
+		c.Bulk = true
+	}
 	n.in[class].Add(uint64(headerBytes + len(c.Request)))
 	budget, cost := n.budgets[class], load{calls: 1, bytes: len(c.Request)}
 	switch {

@@ -74,9 +74,15 @@ func (m *Surveyed) Code(c *codec.Coder) {
 // FetchBlocks asks for the bytes of several revisions. The reply is Blocks.
 type FetchBlocks struct {
 	Refs []proof.Ref
+	// Part, if not zero, asks for one part of a single revision. They have PieceBytes each, and count from 1.
+	Part int
 }
 
-func (m *FetchBlocks) Code(c *codec.Coder) { codec.List(c, &m.Refs, MaxBlocks) }
+func (m *FetchBlocks) Code(c *codec.Coder) {
+	codec.List(c, &m.Refs, MaxBlocks)
+	codec.Uint(c, &m.Part)
+	c.Require(m.Part == 0 || m.Part > 0 && m.Part <= MaxPieces && len(m.Refs) == 1, "no such part")
+}
 
 // Blocks has the bytes of each revision in order, and none for one that the peer lacks.
 type Blocks struct {

@@ -23,7 +23,6 @@ type call struct {
 	editions int  // of the reply, abandoned
 	window   int  // asked for with the request
 	reply    *assembly
-	watch    stopwatch
 }
 
 // effects is what is left to do once the client's lock is released.
@@ -54,12 +53,26 @@ func (c *Client) share(call *call, now time.Time) int {
 	return share
 }
 
+// yields reports whether the call is to keep out of the way of others. Otherwise
+// it speeds up until it loses packets, which is when its target's uplink is full.
+func (call *call) yields() bool { return call.Yield && call.path.distance.Far() }
+
+// spareWindow returns how many fragments a yielding call may have in flight.
+// That is always enough to finish in half of the time that it has left.
+func (call *call) spareWindow(now time.Time) int {
+	if call.reply == nil {
+		return yieldWindow
+	}
+	trips := call.deadline.Sub(now) / call.path.roundTrip
+	return max(yieldWindow, call.reply.missing/max(int(trips)/2, 1))
+}
+
 // request sends the request, and asks for the start of the reply or for what it lacks.
 func (c *Client) request(call *call, window int, now time.Time) effects {
 	want := []span{{0, window}}
 	if call.reply != nil {
 		want = call.reply.next(c.share(call, now))
-	} else if call.Long && call.path.long() && window > minWindow {
+	} else if call.Long && call.path.distance.Far() && window > minWindow {
 		want = append(want, paritySpan)
 	}
 	if call.retries == 0 {
@@ -162,14 +175,13 @@ func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects 
 		if call.editions > maxEditions {
 			return c.end(call, nil, ErrNoPath)
 		}
-		call.reply, call.watch = newAssembly(a.edition, a.length, 0), stopwatch{}
+		call.reply = newAssembly(a.edition, a.length, 0)
 	}
 	r := call.reply
 	if r.add(a.index, a.data) {
 		call.repeated, call.retries = false, 0
 		c.window.count(r.losses)
 		r.losses = 0
-		call.timeArrival(now)
 		c.expect(call, now)
 	}
 	r.mend()
@@ -180,7 +192,6 @@ func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects 
 		return effects{}
 	}
 	if want := r.next(c.share(call, now)); want != nil {
-		call.timeAsk(now)
 		c.expect(call, now)
 		return c.ask(call, want, nil)
 	}

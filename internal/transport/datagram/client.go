@@ -33,7 +33,7 @@ type Request struct {
 	To      Target
 	Body    []byte // at most MaxRequestBytes
 	Long    bool   // the reply may be several times the size of Body
-	Yield   bool   // the reply should take only what others leave of the path
+	Yield   bool   // the reply should come slowly, and leave the path to others
 	Timeout time.Duration
 	Done    func(reply []byte, err error) // called once; must not block
 }
@@ -138,7 +138,7 @@ func (c *Client) path(to Target) (*path, error) {
 		}
 		c.keys.pairs.Put(to.ID, pair)
 	}
-	p := &path{Target: to, pair: pair, window: firstWindow, spare: minSpare}
+	p := &path{Target: to, pair: pair, window: firstWindow}
 	c.paths.Put(to, p)
 	return p, nil
 }

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -12,7 +13,7 @@ const (
 	firstRetryDelay = 200 * time.Millisecond // on a path whose round trip is unknown
 	retrySlack      = 40 * time.Millisecond
 	maxRetryDelay   = time.Second
-	longTrip        = 30 * time.Millisecond
+	minLossDelay    = 10 * time.Millisecond
 	// A path that is down is probed at most once in probeInterval.
 	probeInterval = time.Second
 	// For trustFor after an answer, silence is more likely the target's than the path's.
@@ -45,9 +46,8 @@ type path struct {
 	failed    time.Time // when it was last given up
 	cookie    cookie
 	roundTrip time.Duration // smoothed; zero if unknown
-	quickest  time.Duration // the least round trip
-	window    int           // with which a call starts
-	spare     spare
+	distance  rpc.Distance
+	window    int // with which a call starts
 }
 
 func (p *path) giveUp(now time.Time) { p.state, p.failed = down, now }
@@ -66,12 +66,12 @@ func (p *path) forgive(now time.Time) {
 // that is only a bound. It counts all the same, or a path slower than the retries
 // would never be timed, and be asked several times for everything.
 func (p *path) sample(roundTrip time.Duration, retried bool) {
-	if p.roundTrip == 0 || roundTrip < p.quickest/2 {
-		p.roundTrip, p.quickest = roundTrip, roundTrip
+	if p.roundTrip == 0 || roundTrip < p.distance.Trip/2 {
+		p.roundTrip = roundTrip
 	} else if retried {
 		roundTrip = min(roundTrip, 4*p.roundTrip)
 	}
-	p.quickest = min(p.quickest, roundTrip)
+	p.distance.Note(roundTrip)
 	p.roundTrip += (roundTrip - p.roundTrip) / 8
 }
 
@@ -85,16 +85,12 @@ func (p *path) retryDelay(retries int, timeout time.Duration) time.Duration {
 	return min(max(delay, timeout/100)<<min(retries, 8), max(maxRetryDelay, timeout/4))
 }
 
-// long reports whether the path's delay is the network's. Load alone makes some
-// answers slow, but not all.
-func (p *path) long() bool { return p.quickest >= longTrip }
-
 // lossDelay returns how long to wait for fragments that the target has at hand.
 // Those of one ask leave together, so once some are arriving the rest need no
 // round trip. On a short path it would be the scheduler that we gave up on.
 func (p *path) lossDelay(arriving bool) time.Duration {
-	if arriving && p.long() {
-		return p.roundTrip / 3
+	if arriving && p.distance.Far() {
+		return max(p.roundTrip/3, minLossDelay)
 	}
 	return max(p.roundTrip*5/4, retrySlack)
 }

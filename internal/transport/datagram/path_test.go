@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"lanternpost.org/lanternpost/internal/rpc"
 )
 
 var epoch = time.Unix(1, 0)
@@ -39,7 +41,7 @@ func TestASlowNetworkIsNotTakenForABlockedOne(t *testing.T) {
 func TestRetriesCatchUpWithASlowPath(t *testing.T) {
 	const trip = 700 * time.Millisecond
 	for _, was := range []time.Duration{0, 50 * time.Millisecond} {
-		p, retried := &path{roundTrip: was, quickest: was}, 0
+		p, retried := &path{roundTrip: was, distance: rpc.Distance{Trip: was}}, 0
 		for range 100 {
 			late := p.retryDelay(0, 5*time.Second) < trip
 			if late {
@@ -53,63 +55,25 @@ func TestRetriesCatchUpWithASlowPath(t *testing.T) {
 	}
 }
 
-// A bottleneck sends 50 Mbit/s to a caller 50 ms away, in simulated time.
-type bottleneck struct {
-	idleAt  time.Time
-	flights []flight
-	worst   time.Duration // the longest that a fragment has queued
-}
-
-type flight struct {
-	call    *call
-	index   int
-	arrives time.Time
-}
-
-func (u *bottleneck) send(call *call, want []span, now time.Time) {
-	const trip, each = 50 * time.Millisecond, 200 * time.Microsecond
-	for _, s := range want {
-		for i := range s.count {
-			queued := max(u.idleAt.Sub(now), 0)
-			u.idleAt, u.worst = now.Add(queued+each), max(u.worst, queued)
-			u.flights = append(u.flights, flight{call, s.first + i, u.idleAt.Add(trip)})
+func TestYieldingIsSlowButDoesNotMakeACallLate(t *testing.T) {
+	const trip = 50 * time.Millisecond
+	for timeout, slow := range map[time.Duration]bool{600 * time.Millisecond: false, time.Minute: true} {
+		p, now := new(path), epoch
+		p.sample(trip, false)
+		call := &call{path: p, deadline: epoch.Add(timeout), reply: newAssembly(0, 1<<20, 0)}
+		for ; call.reply.missing > 0; now = now.Add(trip) {
+			for _, s := range call.reply.next(call.spareWindow(now)) {
+				if slow && s.count > yieldWindow {
+					t.Errorf("%d fragments were asked for at once", s.count)
+				}
+				for i := range s.count {
+					call.reply.add(s.first+i, nil)
+				}
+			}
 		}
-	}
-}
-
-// repair has so many peers fetch a mebibyte each through one uplink.
-func repair(peers int, timeout time.Duration) (took, queued time.Duration) {
-	var u bottleneck
-	for range peers {
-		p := &path{spare: minSpare}
-		p.sample(50*time.Millisecond, false)
-		call := &call{Request: Request{Yield: true}, path: p, deadline: epoch.Add(timeout), reply: newAssembly(0, 1<<20, 0)}
-		u.send(call, call.reply.next(minWindow), epoch)
-	}
-	for ; len(u.flights) > 0; u.flights = u.flights[1:] {
-		call, now := u.flights[0].call, u.flights[0].arrives
-		call.reply.add(u.flights[0].index, nil)
-		call.timeArrival(now)
-		if want := call.reply.next(call.spareWindow(now)); want != nil {
-			call.timeAsk(now)
-			u.send(call, want, now)
+		if now.After(call.deadline) {
+			t.Errorf("the call took %v, and had %v", now.Sub(epoch), timeout)
 		}
-		took = now.Sub(epoch)
-	}
-	return took, u.worst
-}
-
-func TestRepairUsesAnUplinkAndLeavesItsQueueShort(t *testing.T) {
-	const peers, least = 12, 2200 * time.Millisecond
-	if took, queued := repair(peers, time.Minute); took > least*3/2 || queued > 25*time.Millisecond {
-		t.Errorf("repair took %v of a possible %v, and made a queue of %v", took, least, queued)
-	}
-}
-
-func TestYieldingDoesNotMakeACallLate(t *testing.T) {
-	const timeout = 600 * time.Millisecond
-	if took, _ := repair(1, timeout); took > timeout {
-		t.Errorf("the call took %v, and had %v", took, timeout)
 	}
 }
 
