@@ -13,6 +13,8 @@ const (
 	// cache has a crowd behind it.
 	readerPatience = 60 * time.Millisecond
 	relayPatience  = time.Second
+	// When readers queue at one member they queue at all, and a refusal only costs them a round trip.
+	memberPatience = 400 * time.Millisecond
 
 	// Up to maxWaiters requests wait, for maxWait, for pieces that are coming.
 	maxWaiters = 256
@@ -51,7 +53,7 @@ func (n *Node) FetchPiece(r *wire.FetchPiece) wire.Message {
 		return n.serve(e, r, 0)
 	}
 	n.warm(r.Ref, e.size, min(int(e.size), wire.PieceBytes)) // even if it is refused
-	return n.serve(e, r, readerPatience)
+	return n.serve(e, r, memberPatience)
 }
 
 // cutOwn returns the pieces of a revision in the peer's store, or nil.

@@ -13,14 +13,18 @@ import (
 
 const (
 	// perSource bounds the pieces on their way from one source, whose uplink has others to serve.
+	// A reader asks a holder for more, so that four members can send the largest block in one round trip.
 	perSource = 2
+	perHolder = 4
+	// fewPieces is how many may be asked for, whatever the block's size, before any has come.
+	fewPieces = 8
 	// pieceTime is how long a source at 50 Mbit/s takes to send one. Asks to a source
 	// are that far apart: the piece would come no sooner, and would wait in a queue
 	// that is short, and that other readers' heads must pass.
 	pieceTime = 12 * time.Millisecond
 	sendTime  = perSource * pieceTime
 	// Until arrivals set its pace, a haul asks for a burst of pieces and then for one
-	// in each gap. Eight sources that sent together would overflow a home's link.
+	// in each gap. Sources that sent together would overflow a narrow link.
 	gap = 9 * time.Millisecond
 	// maxRefusals is how often a source may be busy, or not have the piece yet.
 	maxRefusals = 4
@@ -138,7 +142,7 @@ func (h *Haul) Pursue() (wake time.Time) {
 	for index, have := range h.pieces {
 		// If no source has sent anything, they are all waiting for a new revision,
 		// and a crowd that asked twice would only slow it down.
-		if !h.claim(h.count(coming)) || !h.begun && len(h.asks) >= firstWindow+perSource {
+		if !h.claim(h.count(coming)) || !h.begun && len(h.asks) >= max(len(h.pieces), fewPieces)+perSource {
 			break
 		}
 		if have != nil || h.count(func(a ask) bool { return coming(a) && a.request.Index == index }) > 0 {
@@ -195,7 +199,8 @@ func (h *Haul) choose(index int, now time.Time, overdue func(ask) bool) (best *s
 		switch load := h.count(func(a ask) bool { return a.to == s }); {
 		case s.refusals >= maxRefusals || s.restUntil.After(now):
 		case s.role == Reserve && hopeful && h.asksFor(index) < desperate:
-		case load >= perSource:
+		case load >= perHolder || load >= perSource && (s.role != Holder || h.Relay):
+		case s.role == Holder && !s.delivered && load > 0 && h.asksFor(index) > 0: // it is no quicker than the one that is late
 		case h.count(func(a ask) bool { return a.to == s && (a.request.Index == index || overdue(a)) }) > 0:
 		case best == nil || s.rank() > best.rank() || s.rank() == best.rank() && load < least:
 			best, least = s, load

@@ -4,13 +4,15 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"lanternpost.org/lanternpost/internal/wire"
 )
 
 // Windows, in pieces.
 const (
 	minWindow = 4
-	// firstWindow is about what a link of 50 Mbit/s holds at a round trip of 50 ms.
-	firstWindow = 8
+	// firstWindow takes the largest block in one burst. A narrow link soon closes it.
+	firstWindow = wire.MaxPieces + minWindow
 )
 
 // An Intake is what the hauls of one reader know of the link that they share.
@@ -71,8 +73,8 @@ func (in *Intake) adapt(late bool) {
 	}
 }
 
-// burst returns how many pieces may come at the same moment: more than a few only
-// once the link has shown itself wide.
+// burst returns how many pieces may come at the same moment: only a few
+// once the link has shown itself narrow.
 func (in *Intake) burst() int {
 	in.mu.Lock()
 	defer in.mu.Unlock()

@@ -117,8 +117,11 @@ func (r *read) pursuePieces() (wake, meanwhile time.Time) {
 // heldBackUntil returns when to go on with a haul whose revision is out of date, or zero
 // if it is not. Fetching two would double the load on a cohort just when it has fallen behind.
 func (r *read) heldBackUntil(h *piece.Haul) time.Time {
-	if at := h.Ref.Revision; !r.outdated(at) || !r.best.Revision().After(at) || !at.After(r.served.Revision()) {
+	switch at := h.Ref.Revision; {
+	case !r.outdated(at) || !at.After(r.served.Revision()):
 		return time.Time{}
+	case !r.best.Revision().After(at):
+		return r.askedAt.Add(r.patience()) // the newer one's proof is on its way
 	}
 	return r.askedAt.Add(min(8*r.patience()+transfer(h.Size), callTimeout/2))
 }

@@ -374,11 +374,12 @@ func (r *read) confirmations(revision proof.Revision) int {
 func (r *read) confirmed() bool { return r.confirmations(r.served.Revision()) >= r.genesis.Threshold }
 
 // looksAbandoned reports whether so few members still stand by the route that
-// the cohort may have moved on without them.
+// the cohort may have moved on without them. One whose earlier term is still open
+// has a lease, and so is about to hear of the route.
 func (r *read) looksAbandoned() bool {
-	loyal := 0
+	loyal, term := 0, r.route.Charter.Term
 	for i := range r.sources {
-		if head := r.sources[i].head; head != nil && head.Term == r.route.Charter.Term {
+		if head := r.sources[i].head; head != nil && (head.Term == term || head.Term < term && head.Open) {
 			loyal++
 		}
 	}

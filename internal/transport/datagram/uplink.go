@@ -12,6 +12,8 @@ const (
 	routerQueue = 12 * time.Millisecond
 	// Past maxHold replies leave as fast as they come, which shows whether the link can take more.
 	maxHold = 500 * time.Millisecond
+	// guessHold takes its place on a link of which nothing is known.
+	guessHold = 100 * time.Millisecond
 
 	// A loss is the uplink's doing if the reply was sent behind overflowQueue of others.
 	overflowQueue = 30 * time.Millisecond
@@ -27,8 +29,8 @@ const (
 // others. Each loss costs round trips, and heads are dropped along with the rest.
 // Waiting here costs no more than the link makes necessary, and heads go past.
 //
-// The link's speed is a guess, so nothing is held until replies have been lost as
-// the guess predicts, nor once more has been delivered than it allows. A caller
+// The link's speed is a guess, so nothing is held for long until replies have been lost as
+// the guess predicts, nor at all once more has been delivered than it allows. A caller
 // who feigns losses can therefore slow down only a link that is slow.
 type uplink struct {
 	mu               sync.Mutex
@@ -46,8 +48,12 @@ func (u *uplink) queue(now time.Time, fragments int) (behind, hold time.Duration
 	defer u.mu.Unlock()
 	behind = min(max(u.idleAt.Sub(now), 0), routerQueue+maxHold)
 	u.idleAt = now.Add(behind + time.Duration(fragments)*fragmentTime)
-	if now.Sub(u.narrowAt) < evidenceLife && now.Sub(u.wideAt) >= evidenceLife {
-		hold = max(behind-routerQueue, 0)
+	hold = max(behind-routerQueue, 0)
+	switch {
+	case now.Sub(u.wideAt) < evidenceLife:
+		return behind, 0
+	case now.Sub(u.narrowAt) >= evidenceLife:
+		return behind, min(hold, guessHold)
 	}
 	return behind, hold
 }
