@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/findings"
+	"lanternpost.org/lanternpost/internal/piece"
 	"lanternpost.org/lanternpost/internal/recent"
 	"lanternpost.org/lanternpost/internal/rpc"
 	"lanternpost.org/lanternpost/internal/store"
@@ -224,11 +225,12 @@ func (r *Repairer) accuse(link rpc.Link, s *suspect, failure error) error {
 // read returns nil if member serves e as it should to a client.
 func (r *Repairer) read(link rpc.Link, member proof.Contact, e store.Entry) error {
 	// First, what is the newest revision? A denier or a stale server fails here.
-	query := &wire.Query{Block: e.Block, WithProof: true, MaxBytes: e.Size}
+	asked, query := link.Now(), &wire.Query{Block: e.Block, WithProof: true, MaxBytes: r.atOnce(member, e)}
 	head, err := rpc.Call[*wire.Head](link, member, query, timeoutFor(int(e.Size)))
 	if err != nil {
 		return withheldIfMissing(err)
 	}
+	r.sources.answered(rpc.Answer{From: member, Reply: head}, asked, link.Now())
 	if e.Revision.After(head.Revision) {
 		return fmt.Errorf("%w: it says that the newest is %v", errWithheld, head.Revision)
 	}
@@ -240,8 +242,8 @@ func (r *Repairer) read(link rpc.Link, member proof.Contact, e store.Entry) erro
 		if err := r.checkServed(member, served); err != nil {
 			return err
 		}
-		fetch := &wire.Fetch{Ref: e.Ref, MaxBytes: e.Size}
-		if served, err = rpc.Call[*wire.Copy](link, member, fetch, timeoutFor(int(e.Size))); err != nil {
+		served, err = r.fetchAsReader(link, member, e)
+		if err != nil {
 			return withheldIfMissing(err)
 		}
 	}
@@ -249,6 +251,41 @@ func (r *Repairer) read(link rpc.Link, member proof.Contact, e store.Entry) erro
 		return fmt.Errorf("%w: it sends no bytes", errWithheld)
 	}
 	return r.checkServed(member, served)
+}
+
+// atOnce returns how many of e's bytes to ask for in one call.
+func (r *Repairer) atOnce(member proof.Contact, e store.Entry) uint32 {
+	if r.sources.path(member.ID).Near() {
+		return e.Size
+	}
+	return min(e.Size, wire.PieceBytes)
+}
+
+// fetchAsReader takes a large block from a far member in pieces, as its readers
+// do, but one at a time, so that they do not have to queue behind it.
+func (r *Repairer) fetchAsReader(link rpc.Link, member proof.Contact, e store.Entry) (*wire.Copy, error) {
+	fetch := &wire.Fetch{Ref: e.Ref, MaxBytes: r.atOnce(member, e)}
+	served, err := rpc.Call[*wire.Copy](link, member, fetch, timeoutFor(int(e.Size)))
+	if err != nil || fetch.MaxBytes == e.Size {
+		return served, err
+	}
+	whole, until := &wire.Copy{Proof: served.Proof}, link.Now().Add(timeoutFor(int(e.Size)))
+	for i := range piece.Count(e.Size) {
+		request := &wire.FetchPiece{Ref: e.Ref, Index: i, Relay: true}
+		p, err := rpc.Call[*wire.Piece](link, member, request, max(until.Sub(link.Now()), time.Millisecond))
+		if err != nil {
+			return nil, err
+		}
+		if len(p.Bytes) == 0 {
+			return nil, fmt.Errorf("%w: it sends no bytes", errWithheld)
+		}
+		if !piece.Matches(p, e.Ref, i) {
+			r.Blame(member.ID, e.Ref, proof.ErrContent)
+			return nil, fmt.Errorf("%w: %w", errWithheld, proof.ErrContent)
+		}
+		whole.Bytes = append(whole.Bytes, p.Bytes...)
+	}
+	return whole, nil
 }
 
 // checkServed applies the one rule to what an audit brought, and so keeps anything new.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/findings"
+	"lanternpost.org/lanternpost/internal/piece"
 	"lanternpost.org/lanternpost/internal/wire"
 )
 
@@ -70,6 +71,36 @@ func TestAuditFindsAMemberThatDoesNotServe(t *testing.T) {
 			}
 			if slices.ContainsFunc(omissions, func(f findings.Finding) bool { return f.Peer != liar.id }) {
 				t.Errorf("an honest peer is named: %v", omissions)
+			}
+		})
+	}
+}
+
+func TestADistantMemberIsAuditedInPieces(t *testing.T) {
+	for name, spoil := range map[string]func(*wire.Piece){
+		"is honest":      nil,
+		"withholds one":  func(p *wire.Piece) { p.Bytes = nil },
+		"corrupts one":   func(p *wire.Piece) { p.Bytes = make([]byte, len(p.Bytes)) },
+		"has bad hashes": func(p *wire.Piece) { p.Hashes = nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, peers := newWorld(t)
+			w.roundTrip = 50 * time.Millisecond
+			block := w.commit("block", 1, wire.PieceBytes+100, peers...)
+			member := peers[3]
+			member.lie = func(request wire.Message) wire.Message {
+				m, ok := request.(*wire.FetchPiece)
+				if !ok || m.Index == 0 || spoil == nil {
+					return nil
+				}
+				last := piece.Cut(&block.proof.Proposal, must(member.store.Bytes(m.Ref)))[m.Index]
+				spoil(last)
+				return last
+			}
+			w.run(time.Minute, audit)
+			omissions := found(findings.Omission, peers...)
+			if (len(omissions) > 0) != (spoil != nil) || slices.ContainsFunc(omissions, func(f findings.Finding) bool { return f.Peer != member.id }) {
+				t.Errorf("omissions: %v", omissions)
 			}
 		})
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/findings"
+	"lanternpost.org/lanternpost/internal/piece"
 	"lanternpost.org/lanternpost/internal/rpc"
 	"lanternpost.org/lanternpost/internal/store"
 	"lanternpost.org/lanternpost/internal/store/storetest"
@@ -138,6 +139,11 @@ func (p *peer) serve(from proof.Key, request wire.Message) wire.Message {
 	case *wire.Fetch:
 		if c := p.served(m.Ref, m.MaxBytes); c != nil {
 			return c
+		}
+		return wire.Fail(wire.ErrMissing)
+	case *wire.FetchPiece:
+		if c := p.served(m.Ref, proof.MaxBlockBytes); c != nil && c.HasBytes() {
+			return piece.Cut(&c.Proof.Proposal, c.Bytes)[m.Index]
 		}
 		return wire.Fail(wire.ErrMissing)
 	}

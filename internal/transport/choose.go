@@ -163,7 +163,7 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, request wire.Message,
 	}
 	n.out[key.class].Add(uint64(p.size()))
 	n.datagrams.Go(datagram.Request{
-		To: datagram.Target{ID: to.ID, Addr: addr}, Body: p.frame[headerBytes:], Long: long, Yield: canWait(request), Timeout: timeout,
+		To: datagram.Target{ID: to.ID, Addr: addr}, Body: p.frame[headerBytes:], Long: long, Timeout: timeout,
 		Done: func(reply []byte, err error) {
 			if errors.Is(err, datagram.ErrNoPath) {
 				n.sendFrame(to, key, p, timeout-time.Since(now), func(reply []byte, err error) {
@@ -183,18 +183,6 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, request wire.Message,
 			receive(reply, err)
 		},
 	})
-}
-
-// canWait reports whether a request is for a whole block that no reader is waiting for:
-// that of an audit, which alone will not take a detour.
-func canWait(request wire.Message) bool {
-	switch m := request.(type) {
-	case *wire.Query:
-		return m.MaxBytes > 0 && !m.Detour
-	case *wire.Fetch:
-		return m.MaxBytes > 0 && !m.Detour
-	}
-	return false
 }
 
 func decodeReply(body []byte, err error) (wire.Message, error) {

@@ -25,7 +25,7 @@ const (
 type FetchPiece struct {
 	Ref   proof.Ref
 	Index int
-	Relay bool // the sender is a cache, and others are waiting on it
+	Relay bool // the sender is a cache or an auditor, for whom no other source will do
 }
 
 func (m *FetchPiece) Code(c *codec.Coder) {

@@ -8,8 +8,6 @@ const (
 	// packets, calls start with less.
 	firstWindow = 96
 	maxWindow   = 512
-	// yieldWindow takes a home's uplink 5 ms.
-	yieldWindow = 24
 
 	// A fragment is lost once one asked for this many places after it has come.
 	reorderSlack = 3

@@ -41,37 +41,19 @@ func (c *Client) start(r Request, p *path, now time.Time) effects {
 	if r.Long {
 		c.long++
 	}
-	return c.request(call, min(p.window, c.share(call, now)), now)
+	return c.request(call, min(p.window, c.share()), now)
 }
 
 // share returns how many fragments one call may have in flight.
-func (c *Client) share(call *call, now time.Time) int {
-	share := min(max(c.window.fragments()/max(c.long, 1), minWindow), maxWindow)
-	if call.yields() {
-		return min(share, call.spareWindow(now))
-	}
-	return share
-}
-
-// yields reports whether the call is to keep out of the way of others. Otherwise
-// it speeds up until it loses packets, which is when its target's uplink is full.
-func (call *call) yields() bool { return call.Yield && call.path.distance.Far() }
-
-// spareWindow returns how many fragments a yielding call may have in flight.
-// That is always enough to finish in half of the time that it has left.
-func (call *call) spareWindow(now time.Time) int {
-	if call.reply == nil {
-		return yieldWindow
-	}
-	trips := call.deadline.Sub(now) / call.path.roundTrip
-	return max(yieldWindow, call.reply.missing/max(int(trips)/2, 1))
+func (c *Client) share() int {
+	return min(max(c.window.fragments()/max(c.long, 1), minWindow), maxWindow)
 }
 
 // request sends the request, and asks for the start of the reply or for what it lacks.
 func (c *Client) request(call *call, window int, now time.Time) effects {
 	want := []span{{0, window}}
 	if call.reply != nil {
-		want = call.reply.next(c.share(call, now))
+		want = call.reply.next(c.share())
 	} else if call.Long && call.path.distance.Far() && window > minWindow {
 		want = append(want, paritySpan)
 	}
@@ -159,7 +141,7 @@ func (c *Client) repeat(call *call, now time.Time) effects {
 		call.reply.stall()
 	}
 	call.repeated, call.retries = true, 0
-	return c.request(call, min(call.path.window, c.share(call, now)), now)
+	return c.request(call, min(call.path.window, c.share()), now)
 }
 
 func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects {
@@ -191,7 +173,7 @@ func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects 
 	if more || r.short() {
 		return effects{}
 	}
-	if want := r.next(c.share(call, now)); want != nil {
+	if want := r.next(c.share()); want != nil {
 		c.expect(call, now)
 		return c.ask(call, want, nil)
 	}
@@ -259,9 +241,7 @@ func (c *Client) end(call *call, reply []byte, err error) (e effects) {
 		c.long--
 	}
 	if r := call.reply; r != nil && !r.short() {
-		if !call.yields() {
-			call.path.window = min(int(r.window), firstWindow)
-		}
+		call.path.window = min(int(r.window), firstWindow)
 		e = c.ask(call, nil, nil) // lets the server drop the reply
 	}
 	e.done, e.reply, e.err = call.Done, reply, err

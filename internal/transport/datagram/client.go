@@ -33,7 +33,6 @@ type Request struct {
 	To      Target
 	Body    []byte // at most MaxRequestBytes
 	Long    bool   // the reply may be several times the size of Body
-	Yield   bool   // the reply should come slowly, and leave the path to others
 	Timeout time.Duration
 	Done    func(reply []byte, err error) // called once; must not block
 }

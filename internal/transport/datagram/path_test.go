@@ -55,28 +55,6 @@ func TestRetriesCatchUpWithASlowPath(t *testing.T) {
 	}
 }
 
-func TestYieldingIsSlowButDoesNotMakeACallLate(t *testing.T) {
-	const trip = 50 * time.Millisecond
-	for timeout, slow := range map[time.Duration]bool{600 * time.Millisecond: false, time.Minute: true} {
-		p, now := new(path), epoch
-		p.sample(trip, false)
-		call := &call{path: p, deadline: epoch.Add(timeout), reply: newAssembly(0, 1<<20, 0)}
-		for ; call.reply.missing > 0; now = now.Add(trip) {
-			for _, s := range call.reply.next(call.spareWindow(now)) {
-				if slow && s.count > yieldWindow {
-					t.Errorf("%d fragments were asked for at once", s.count)
-				}
-				for i := range s.count {
-					call.reply.add(s.first+i, nil)
-				}
-			}
-		}
-		if now.After(call.deadline) {
-			t.Errorf("the call took %v, and had %v", now.Sub(epoch), timeout)
-		}
-	}
-}
-
 func TestASilentTargetIsNotDialledWhileOthersAnswer(t *testing.T) {
 	start := time.Now()
 	now := start.Add(20 * time.Second)

@@ -15,29 +15,30 @@ func burst(u *uplink, now time.Time) (hold time.Duration) {
 	return hold
 }
 
-func TestRepliesAreHeldOnlyOnAnUplinkSeenToBeNarrow(t *testing.T) {
+func TestRepliesAreHeldLongOnlyOnAnUplinkSeenToBeNarrow(t *testing.T) {
+	const inFull = 19*pieceFragments*fragmentTime - routerQueue
 	var u uplink
 	now := time.Unix(1e9, 0)
-	step := func(what string, held bool) {
+	step := func(what string, want time.Duration) {
 		t.Helper()
 		now = now.Add(2 * time.Second)
-		if hold := burst(&u, now); (hold > 0) != held {
-			t.Errorf("%s: held for %v", what, hold)
+		if hold := burst(&u, now); hold != want {
+			t.Errorf("%s: held for %v, want %v", what, hold, want)
 		}
 	}
-	step("with no evidence", false)
+	step("with no evidence", guessHold)
 	u.lost(now, 0)
-	step("after a loss on an idle link", false)
+	step("after a loss on an idle link", guessHold)
 	u.lost(now, overflowQueue)
-	step("after an overflow", true)
+	step("after an overflow", inFull)
 	now = now.Add(evidenceLife)
-	step("long after it", false)
+	step("long after it", guessHold)
 
 	for range 2 * wideFragments / pieceFragments {
 		u.deliver(now, pieceFragments)
 	}
 	u.lost(now, overflowQueue)
-	step("after a feigned overflow on a wide link", false)
+	step("after a feigned overflow on a wide link", 0)
 }
 
 func TestHeldRepliesLeaveAtTheLinksPaceAndNotTooLate(t *testing.T) {
