@@ -33,7 +33,10 @@ func (r *Repairer) nextBlock(after proof.Ref) (block proof.BlockID, found bool, 
 	if err != nil {
 		return block, false, err
 	}
-	pendings, err := r.cfg.Store.Pendings(proof.Prefix{}, after.Block, math.MaxUint64, 1)
+	var pendings []proof.Proposal
+	if r.cfg.Store.Usage().Pendings > 0 { // to find none, the index steps over every one that there has been
+		pendings, err = r.cfg.Store.Pendings(proof.Prefix{}, after.Block, math.MaxUint64, 1)
+	}
 	switch {
 	case len(pendings) > 0 && (len(entries) == 0 || pendings[0].Block().Compare(entries[0].Block) < 0):
 		return pendings[0].Block(), true, nil

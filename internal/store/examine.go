@@ -3,6 +3,7 @@ package store
 import (
 	pool "github.com/libp2p/go-buffer-pool"
 
+	"lanternpost.org/lanternpost/internal/store/seglog"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -29,20 +30,33 @@ func (s *Store) Examine(after proof.Ref, limit, limitBytes int) (suspects []Entr
 		}
 		return page, nil
 	})
+	record := new(proofRecord)
 	for _, sp := range page {
-		if !sp.sound() {
+		if !sp.sound(record) {
 			suspects = append(suspects, sp.entry(sp.ref))
 		}
 	}
 	return suspects, next, err
 }
 
-func (src source) sound() bool {
-	r, err := src.proofRecord()
-	if err != nil || !src.held() {
-		return err == nil
+// sound decodes into r, since scrubbing makes most of an idle peer's garbage.
+func (src source) sound(r *proofRecord) bool {
+	*r = proofRecord{}
+	if src.read(src.record, r) != nil || !src.amendment.IsZero() && !src.intact(src.amendment) {
+		return false
+	}
+	if !src.held() {
+		return true
 	}
 	bytes, err := src.bytes()
 	defer pool.Put(bytes)
 	return err == nil && r.proposal.CheckContent(bytes) == nil
+}
+
+// intact reports whether part of the log still has the checksum that it was written with.
+func (src source) intact(at seglog.Extent) bool {
+	buf := pool.Get(int(at.Length))
+	defer pool.Put(buf)
+	_, err := src.log.Read(at, buf)
+	return err == nil
 }
