@@ -9,8 +9,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"unicode"
 	"unicode/utf8"
 
@@ -42,7 +44,24 @@ func CheckName(name string) error {
 
 // ContentRoot returns the BLAKE3 hash of data. It is the root of a Merkle tree,
 // so a piece of a block can be checked without the rest.
-func ContentRoot(data []byte) Hash { return blake3.Sum256(data) }
+func ContentRoot(data []byte) (root Hash) {
+	if len(data) <= serialBytes {
+		return blake3.Sum256(data)
+	}
+	h := hashers.Get().(*blake3.Hasher)
+	defer hashers.Put(h)
+	h.Reset()
+	for part := range slices.Chunk(data, serialBytes) {
+		h.Write(part)
+	}
+	h.Sum(root[:0])
+	return root
+}
+
+// The library shares anything over serialBytes among goroutines, which costs CPU and, for a block, saves no time.
+const serialBytes = 64 << 10
+
+var hashers = sync.Pool{New: func() any { return blake3.New(len(Hash{}), nil) }}
 
 // A BlockID places a block in the space that cohorts divide between them.
 type BlockID [32]byte
