@@ -161,11 +161,12 @@ func (c *call) relocate() {
 
 // pause waits before another attempt, longer each time. Salt spreads out rivals.
 func (c *call) pause(attempt int, unit time.Duration, salt byte) error {
-	d := min(unit<<min(attempt, 10), 500*time.Millisecond)
-	err := rpc.Sleep(c.link, d/2+d*time.Duration(salt)/256)
 	c.following = 0
-	return err
+	return rpc.Sleep(c.link, spread(min(unit<<min(attempt, 10), 500*time.Millisecond), salt))
 }
+
+// spread returns from a half to one and a half times d.
+func spread(d time.Duration, salt byte) time.Duration { return d/2 + d*time.Duration(salt)/256 }
 
 // leastPatience doubles with each setback, or a member that is needed but far
 // away would be given up on every time.

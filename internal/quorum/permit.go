@@ -2,7 +2,6 @@ package quorum
 
 import (
 	"errors"
-	"time"
 
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -48,7 +47,7 @@ func (w *write) awaitOpen() error {
 
 // canvass puts a question to the cohort until t members answer it in an open term.
 func (w *write) canvass(question func() wire.Message) error {
-	for n := 0; ; n++ {
+	for {
 		open, route, request := 0, w.route, question()
 		err := w.round(0, func(int) wire.Message { return request }, func(seat int, reply wire.Message) int {
 			var standing wire.Standing
@@ -66,11 +65,8 @@ func (w *write) canvass(question func() wire.Message) error {
 		if w.route != route {
 			continue
 		}
-		if !errors.Is(err, errNotOpen) && !errors.Is(err, wire.ErrBusy) || w.pause(n, 10*time.Millisecond, w.Change.ID[0]) != nil {
+		if !errors.Is(err, errNotOpen) && !errors.Is(err, wire.ErrBusy) || w.awaitTurn() != nil {
 			return err
-		}
-		if n%4 == 1 {
-			w.relocate()
 		}
 	}
 }

@@ -35,7 +35,7 @@ func (w *write) round(size uint32, request func(seat int) wire.Message, count fu
 	favourable, waiting, until := 0, len(awaited), start.Add(callTimeout+4*upload)
 	for favourable < t && (favourable+waiting >= t || refusals.unclear(w, waiting)) && w.route == route {
 		rpc.Doze(w.link, min(t-1-favourable-refusals.spoken, waiting-1), routine)
-		a, ok := w.link.Next(until)
+		a, ok := w.nextOrNews(until, awaited)
 		if !ok {
 			if favourable+waiting >= t && len(refusals.outbid) == 0 {
 				w.setbacks++
@@ -78,6 +78,27 @@ func (w *write) round(size uint32, request func(seat int) wire.Message, count fu
 		route.openAt.Store(0)
 	}
 	return err
+}
+
+// nextOrNews waits for an answer. The members that are awaited may be dead, and have been replaced
+// long before the round would give up on them, so those who have answered are asked in turn for news.
+func (w *write) nextOrNews(until time.Time, awaited []wire.Message) (rpc.Answer, bool) {
+	for {
+		look := w.link.Now().Add(lastLook)
+		if !look.Before(until) {
+			return w.link.Next(until)
+		}
+		if a, ok := w.link.Next(look); ok || w.link.Err() != nil {
+			return a, ok
+		}
+		for range awaited {
+			w.informant = (w.informant + 1) % len(awaited)
+			if awaited[w.informant] == nil {
+				w.follow(w.route.Contact(w.informant), w.route.Charter.Term+1)
+				break
+			}
+		}
+	}
 }
 
 func (w *write) lacks(seat int) bool {

@@ -20,6 +20,7 @@ type Route struct {
 	hash    proof.Hash
 	changes int          // of stewards, known when it was verified
 	openAt  atomic.Int64 // the proof.Time at which t members last said that the term was open
+	vigil   *vigil
 }
 
 // routes holds the newest route seen for each prefix.
@@ -55,11 +56,12 @@ func (c *Client) Learn(route *wire.Route) (*Route, error) {
 	if ok && known.Charter.Term > ch.Term {
 		return known, nil
 	}
-	r := &Route{Route: *route, hash: ch.Hash(), changes: changes}
+	r := &Route{Route: *route, hash: ch.Hash(), changes: changes, vigil: new(vigil)}
 	if ok && known.hash == r.hash {
 		// Addresses prove nothing, so never let a liar's push out ones that work.
 		r.Addrs = mergeAddrs(route.Addrs, known.Addrs)
 		r.openAt.Store(known.openAt.Load())
+		r.vigil = known.vigil
 	}
 	c.routes.byPrefix.Put(ch.Prefix, r)
 	c.routes.lengths.Or(1 << ch.Prefix.Len)

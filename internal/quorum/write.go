@@ -43,6 +43,9 @@ func (c *Client) Write(link rpc.Link, q Write) (proof.Verified, error) {
 	if err = w.askPermit(); err == nil {
 		saved, err = w.persist(attempt)
 	}
+	if link.Err() == nil {
+		w.route.vigil.makeWay()
+	}
 	if forbidden(err) {
 		c.allowed.Delete(w.author())
 	}
@@ -61,13 +64,14 @@ type write struct {
 	call
 	Write
 
-	above    proof.Revision // the highest that a writer is known to have signed
-	sent     proof.Revision // of the first proposal that carried our change
-	lacking  []proof.Key    // members who refused the last proposal, and so have not kept its bytes
-	trip     time.Duration  // of the last round
-	yielded  int            // how often it has stood back for another's pending proposal
-	revoked  []proof.Key    // writers of such proposals whom the members no longer allow
-	strained bool           // a cohort has turned it away as overloaded
+	above     proof.Revision // the highest that a writer is known to have signed
+	sent      proof.Revision // of the first proposal that carried our change
+	lacking   []proof.Key    // members who refused the last proposal, and so have not kept its bytes
+	trip      time.Duration  // of the last round
+	yielded   int            // how often it has stood back for another's pending proposal
+	revoked   []proof.Key    // writers of such proposals whom the members no longer allow
+	informant int            // the seat that was last asked for news
+	strained  bool           // a cohort has turned it away as overloaded
 }
 
 // Rounds fail in these ways when another attempt may succeed.
