@@ -82,9 +82,10 @@ func (m *Member) listPending(r *wire.ListPending) (wire.Message, error) {
 // members of each. Any t share an honest member with the t who saved a write or
 // voted for a proposal, so nothing that counted is left behind.
 //
-// Past must hold the routes of those terms; it need not be trusted. In an
-// incomplete term the member gets ready with what it can reach, and whole
-// reports whether that was everything. TakeOver may then be called again.
+// Past must hold the routes of those terms; it need not be trusted. An incomplete
+// term vouches for nothing in its gap, so it opens as soon as the missing terms can
+// do no more. TakeOver goes on until it has what it can reach, and whole reports
+// whether that was everything. It may then be called again, to look for the rest.
 func (m *Member) TakeOver(link rpc.Link, route *wire.Route, past []wire.Route) (whole bool, err error) {
 	ch := &route.Charter.Charter
 	if !m.Named(ch) {
@@ -98,22 +99,30 @@ func (m *Member) TakeOver(link rpc.Link, route *wire.Route, past []wire.Route) (
 	if err := h.trace(past); err != nil {
 		return false, err
 	}
+	h.again, _ = h.standing()
 	h.askStewards()
 	if err := h.run(); err != nil {
 		return false, err
 	}
-	whole = !h.truncated && !slices.ContainsFunc(h.past, func(p *pastTerm) bool { return !h.handedOver(p) })
-	if err := m.Store.Sync(); err != nil {
+	if err := h.open(); err != nil {
 		return false, err
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	t := m.find(h.hash)
+	return h.isWhole(), nil
+}
+
+// open makes the member ready, with all that it has merged so far on disk.
+func (h *handover) open() error {
+	if err := h.Store.Sync(); err != nil {
+		return err
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	t := h.find(h.hash)
 	if t == nil || t.closed {
-		return false, ErrSuperseded
+		return ErrSuperseded
 	}
 	t.ready = true
-	return whole, nil
+	return nil
 }
 
 type handover struct {
@@ -129,6 +138,7 @@ type handover struct {
 
 	began     time.Time
 	revisions uint64 // that the store had then
+	again     bool   // the member was ready before
 	truncated bool   // past does not reach the start of the gap
 }
 
@@ -218,13 +228,18 @@ func (h *handover) canWait() bool {
 	return behind(h.revisions) && able >= h.genesis.Threshold
 }
 
-// run merges old members until the new term may open. It gives up after a
-// while, so that the caller can come back with fresher addresses.
+// run merges old members until the new term may open, and there is no more to wait for.
+// It gives up after a while, so that the caller can come back with fresher addresses.
 func (h *handover) run() error {
 	giveUp := h.began.Add(2 * h.genesis.Timing.LeaseWait())
-	for wait := h.resume(); !h.mayOpen(); wait = h.resume() {
-		if h.isClosed() {
+	for wait := h.resume(); !h.done(); wait = h.resume() {
+		switch ready, closed := h.standing(); {
+		case closed:
 			return ErrSuperseded
+		case !ready && h.mayOpen():
+			if err := h.open(); err != nil {
+				return err
+			}
 		}
 		if h.link.Now().After(giveUp) && h.triedAll() {
 			return ErrTooFew
@@ -243,13 +258,24 @@ func (h *handover) run() error {
 	return nil
 }
 
+// done reports whether the ledger may be told that the member is ready, after which it could write off a gap.
+// A second handover goes on asking the missing, which costs far less than to merge all the others anew for each look.
+func (h *handover) done() bool {
+	allMerged := !slices.ContainsFunc(h.sources, func(s *source) bool { return s.state != merged })
+	return (h.again || h.mayOpen()) && (h.isWhole() || allMerged || h.triedAll() && !h.again || h.outOfTime())
+}
+
+func (h *handover) isWhole() bool {
+	return !h.truncated && !slices.ContainsFunc(h.past, func(p *pastTerm) bool { return !h.handedOver(p) })
+}
+
 func (h *handover) mayOpen() bool {
 	if h.truncated && h.link.Now().Before(h.began.Add(h.genesis.Timing.LeaseWait())) {
 		return false // a term that we were not shown may still be leased
 	}
 	for _, p := range h.past {
 		// A missing term must at least be unable to save any more writes.
-		excused := p.inGap && (h.waitedOut(p) || h.triedAll() && h.powerless(p))
+		excused := p.inGap && h.powerless(p)
 		if !excused && !h.handedOver(p) {
 			return false
 		}
@@ -283,20 +309,24 @@ func (h *handover) handedOver(p *pastTerm) bool {
 	return clean >= h.genesis.Threshold
 }
 
-// waitedOut reports whether p's leases have ended and every old member has had
-// its chance. The chance has an end, or a liar could stay half merged for ever.
+// waitedOut reports whether p's leases have ended and every old member has had its chance.
 func (h *handover) waitedOut(p *pastTerm) bool {
-	now := h.link.Now()
-	return now.After(p.leasesEnd) && (h.triedAll() || now.Sub(h.began) > h.genesis.Timing.LeaseWait()+callTimeout)
+	return h.link.Now().After(p.leasesEnd) && (h.triedAll() || h.outOfTime())
+}
+
+// outOfTime puts an end to that chance, or a liar could stay half merged for ever.
+func (h *handover) outOfTime() bool {
+	return h.link.Now().Sub(h.began) > h.genesis.Timing.LeaseWait()+callTimeout
 }
 
 func (h *handover) triedAll() bool {
 	return !slices.ContainsFunc(h.sources, func(s *source) bool { return s.state != merged && s.failures == 0 })
 }
 
-func (h *handover) isClosed() bool {
+// standing returns how it is with the new term at this member.
+func (h *handover) standing() (ready, closed bool) {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
 	t := h.find(h.hash)
-	return t == nil || t.closed
+	return t != nil && t.ready, t == nil || t.closed
 }

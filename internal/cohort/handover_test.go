@@ -77,6 +77,63 @@ func TestAnIncompleteTermOpensOnceTheMissingOneCanDoNothing(t *testing.T) {
 	}
 }
 
+// A watchedLink calls a function before each wait.
+type watchedLink struct {
+	rpc.Link
+	watch func()
+}
+
+func (l watchedLink) Next(until time.Time) (rpc.Answer, bool) {
+	l.watch()
+	return l.Link.Next(until)
+}
+
+// Three old members are silent, and their leases have a second to run. One of them comes back later.
+func TestAnIncompleteTermWaitsForLeasesAndNotForTheSilent(t *testing.T) {
+	const left, back = time.Second, 5 * time.Second
+	net := prooftest.New(5, 7)
+	old, wait := net.Seat(proof.Prefix{}), net.Genesis.Timing.LeaseWait()
+	next := succeed(net, old, true)
+	var link *rpctest.Link
+	elapsed := func() time.Duration { return link.Now().Sub(net.Now.Std()) }
+	merges := make(map[int]int)
+	link = rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		seat := old.Charter.Seat(to.ID)
+		switch _, merging := request.(*wire.ListPending); {
+		case seat < 0:
+			return &wire.Leases{Left: []time.Duration{left, left, left, wait, wait, wait, wait}}, time.Millisecond
+		case seat < 2, seat == 2 && elapsed() < back:
+			return nil, rpctest.Never
+		case merging:
+			merges[seat]++
+		}
+		return handOver(request, true), time.Millisecond
+	})
+	m := firstMember(net, next, storetest.NewDisk(proof.StoreID{}))
+	if err := m.Learn(routeTo(next)); err != nil {
+		t.Fatal(err)
+	}
+	m.Lease(proof.Prefix{}, next.Charter.Term, time.Hour)
+	var opened time.Duration
+	watched := watchedLink{link, func() {
+		if s, _ := m.Standing(proof.BlockID{}); s.Open && opened == 0 {
+			opened = elapsed()
+		}
+	}}
+
+	whole, err := m.TakeOver(watched, routeTo(next), []wire.Route{*routeTo(old)})
+	if whole || err != nil || opened < left || opened > left+time.Second/2 {
+		t.Errorf("open after %v, want %v; whole: %v; %v", opened, left, whole, err)
+	}
+	if elapsed() < 3*time.Second {
+		t.Errorf("the ledger could write off the gap after %v, before every old member had had its chance", elapsed())
+	}
+	whole, err = m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
+	if !whole || err != nil || merges[6] != 2 {
+		t.Errorf("a second handover is whole: %v, with these merges by seat: %v; %v", whole, merges, err)
+	}
+}
+
 // A watchedPull notes whether it was last told that it may give way.
 type watchedPull struct {
 	cohort.Pull

@@ -24,7 +24,7 @@ func (h *handover) askStewards() {
 		council = s.Stewards
 	}
 	for _, p := range h.past {
-		if !p.inGap || h.link.Now().After(p.leasesEnd) {
+		if !p.inGap || h.again || h.link.Now().After(p.leasesEnd) {
 			continue
 		}
 		p.lapse = lapse{request: &wire.AskLeases{Epoch: h.route.Charter.Term, Successions: len(successions)}, quorum: council.Quorum()}
@@ -66,5 +66,5 @@ func (h *handover) powerless(p *pastTerm) bool {
 			out++
 		}
 	}
-	return out >= h.genesis.Threshold
+	return out >= h.genesis.Threshold || h.link.Now().After(p.leasesEnd)
 }

@@ -147,7 +147,11 @@ func (h *handover) fail(s *source) {
 		Contact: s.Contact, failures: s.failures + 1, unaware: s.unaware, unreachable: s.unreachable,
 		counted: s.counted, revisions: s.revisions,
 	}
-	s.retryAt = h.link.Now().Add(retryPause * time.Duration(min(s.failures, 4)))
+	pause := retryPause * time.Duration(min(s.failures, 4))
+	if h.again {
+		pause = h.genesis.Timing.Heartbeat.Std() // a gap may last for days
+	}
+	s.retryAt = h.link.Now().Add(pause)
 }
 
 func (h *handover) take(s *source, a rpc.Answer) error {

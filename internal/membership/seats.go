@@ -110,13 +110,13 @@ func (a *Agent) takeUp(ctx context.Context, id seatID) *seat {
 	a.tasks.Go(func() {
 		for attempt := 0; ctx.Err() == nil; attempt++ {
 			link := rpc.NewLink(ctx, a.Caller)
-			pause := min(50*time.Millisecond<<min(attempt, 16), a.genesis.Timing.Lease.Std())
+			next := link.Now().Add(min(50*time.Millisecond<<min(attempt, 16), a.genesis.Timing.Lease.Std()))
 			if done, err := a.takeOver(link, id, s); done {
 				return
 			} else if err != nil && ctx.Err() == nil && attempt > 0 {
 				a.Log.Warn("handover is held up", "prefix", id.prefix, "term", id.term, "err", err)
 			}
-			_ = rpc.Sleep(link, pause)
+			_ = rpc.Sleep(link, next.Sub(link.Now()))
 		}
 	})
 	return s

@@ -246,7 +246,7 @@ func (p *peer) report(s *stewards) (seats []wire.Seat) {
 func (p *peer) takeOver(t *task, seat *wire.Seat) {
 	ch := &seat.Route.Charter
 	for pause := time.Duration(0); t.sleep(pause); pause = time.Second {
-		whole, err := p.member.TakeOver(t, &seat.Route, seat.Past)
+		whole, err := p.member.TakeOver(&opening{task: t, peer: p, term: ch.Term, block: ch.Prefix.First()}, &seat.Route, seat.Past)
 		if err == nil && t.Err() == nil {
 			p.seats[ch.Hash()] = &record.Readiness{Prefix: ch.Prefix, Term: ch.Term, Whole: whole}
 			p.note("ready", p, ch.Prefix, ch.Term, whole)
@@ -257,6 +257,23 @@ func (p *peer) takeOver(t *task, seat *wire.Seat) {
 			return
 		}
 	}
+}
+
+// An opening is the link of a handover. It calls the judge if the term opens before that has ended.
+type opening struct {
+	*task
+	peer   *peer
+	term   proof.Term
+	block  proof.BlockID
+	judged bool
+}
+
+func (o *opening) Next(until time.Time) (rpc.Answer, bool) {
+	if s, _ := o.peer.member.Standing(o.block); !o.judged && o.Err() == nil && s == (wire.Standing{Term: o.term, Open: true}) {
+		o.judged = true
+		o.peer.judgeQuorums()
+	}
+	return o.task.Next(until)
 }
 
 func (p *peer) stamp(link rpc.Link, root proof.Hash) (_ proof.Path, anchor proof.Anchor, err error) {
