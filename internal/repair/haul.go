@@ -96,15 +96,13 @@ func (h *haul) run() error {
 	return h.sync()
 }
 
-// sync makes what has been fetched durable. Waiting for the disk is not charged as work.
-func (h *haul) sync() error {
-	if !h.unsynced {
-		return nil
+// sync makes what has been fetched durable.
+func (h *haul) sync() (err error) {
+	if h.unsynced {
+		h.unsynced = false
+		h.link.offTheClock(func() { err = h.r.cfg.Store.Sync() })
 	}
-	h.unsynced = false
-	h.link.settle()
-	defer h.link.resume()
-	return h.r.cfg.Store.Sync()
+	return err
 }
 
 func (h *haul) complete() bool {

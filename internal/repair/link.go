@@ -98,6 +98,13 @@ func (l *pacedLink) settle() {
 	l.resume()
 }
 
+// offTheClock runs f, which waits for the disk. That is not charged as work.
+func (l *pacedLink) offTheClock(f func()) {
+	l.settle()
+	defer l.resume()
+	f()
+}
+
 func (l *pacedLink) resume() { l.resumed = l.clock() }
 
 // send sends the requests that may go now. It returns when the next one may,

@@ -100,6 +100,7 @@ func (p *Pull) Relax(relaxed bool) {
 		p.r.takingOver.Put(p.prefix, p.r.cfg.Now())
 		p.startAt = p.link.Now().Add(p.r.cfg.Pacer.Stagger(p.r.cfg.Now()) / 100 * time.Duration(p.r.randomBelow(100)))
 	case was && !relaxed:
+		clear(p.claims) // they were given time for bytes, which writes cannot wait for
 		p.advance()
 	}
 }

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"errors"
 	"testing"
 	"time"
@@ -95,6 +96,44 @@ func TestAStallingSourceHoldsUpAnHonestOneOnlyBriefly(t *testing.T) {
 		t.Errorf("took %v: %v", w.now.Sub(start), err)
 	}
 	peers[0].wantProofs(600)
+}
+
+// A paced pull has one batch out at a time, and gives it time for bytes.
+func TestAStallingSourceHoldsUpAPacedHandoverOnceAndNotWhenItIsNeeded(t *testing.T) {
+	for _, needed := range []bool{false, true} {
+		w, peers := newWorld(t)
+		w.fill("block", 100, 0, peers[1:3]...)
+		var stalledAt time.Time
+		peers[1].lie = func(request wire.Message) wire.Message {
+			if request.(*wire.Urgent).FetchProofs == nil {
+				return nil
+			}
+			stalledAt = cmp.Or(stalledAt, w.now)
+			return stall
+		}
+		l := peers[0].link()
+		pull := peers[0].Pull(l, proof.Prefix{})
+		until := func(done func() bool) {
+			for pull.Resume(); !done(); pull.Resume() {
+				if a, ok := l.Next(w.now.Add(10 * time.Millisecond)); ok {
+					pull.Handle(a)
+				}
+			}
+		}
+		pull.Relax(true)
+		pull.Merge(peers[1].contact(), peers[1].store.ID())
+		until(func() bool { return !stalledAt.IsZero() })
+		pull.Merge(peers[2].contact(), peers[2].store.ID())
+		limit := timeoutFor(pacedBatch*smallBlock) + claimTimeout
+		if needed {
+			pull.Relax(false)
+			limit = 2 * claimTimeout
+		}
+		until(func() bool { return peers[0].store.Usage().Revisions == 100 || w.now.Sub(stalledAt) > limit })
+		if got := peers[0].store.Usage().Revisions; got != 100 {
+			t.Errorf("needed: %v; has %d proofs of 100 after %v", needed, got, limit)
+		}
+	}
 }
 
 func TestPullFinishesOverASlowLink(t *testing.T) {

@@ -63,9 +63,7 @@ func drive(link *pacedLink, pulls ...*Pull) {
 	for a := range link.answers {
 		for _, p := range pulls {
 			p.take(a)
-			link.settle() // waiting for the disk is not work
-			p.sync()
-			link.resume()
+			link.offTheClock(p.sync)
 		}
 		left--
 		if left == 0 {
