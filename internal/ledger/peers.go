@@ -153,7 +153,10 @@ func (s *State) count(p *peer, sign int) {
 // SilentAfter returns how long a steward waits for a heartbeat before it
 // observes that a peer is silent. The ledger waits out the rest of the Silence
 // itself; learning early is what lets it tell a lost peer from an outage.
-func SilentAfter(t *proof.Timing) time.Duration { return min(t.Lease, t.Silence).Std() }
+// The peer is then missed just as its lease ends, unless leases are only a few heartbeats long.
+func SilentAfter(t *proof.Timing) time.Duration {
+	return min(t.Lease, t.Silence, max(t.Lease-2*t.Heartbeat, 3*t.Heartbeat)).Std()
+}
 
 // Watched yields each peer that should be sending heartbeats, in order of
 // admission, and whether the steward has it on record as silent.

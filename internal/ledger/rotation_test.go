@@ -324,6 +324,17 @@ func TestHandoverIsGivenUpEarlyOnlyIfTheStewardsMissTooManyAsWell(t *testing.T) 
 	}
 }
 
+func TestACohortThatLosesThreeCanGoOnAsSoonAsTheirLeasesAreSurelyOver(t *testing.T) {
+	n := newNetwork(t, 40, public)
+	n.loseOldMembers()
+	died, timing := n.Now().Std(), &n.g.Timing
+	n.kill(n.members(n.first())[:3]...)
+	n.until(time.Hour, "incomplete", func() bool { return n.first().Incomplete() })
+	if took := n.Now().Std().Sub(died); took < timing.Lease.Std() || took > timing.LeaseWait()+timing.Heartbeat.Std() {
+		t.Errorf("the term was incomplete after %v, with leases of %v", took, timing.Lease.Std())
+	}
+}
+
 func TestAMemberLeftHalfwayThroughAHandoverGetsANewTermWhenItIsNeeded(t *testing.T) {
 	for dead, needed := range map[int]bool{1: false, 2: true} {
 		n := newNetwork(t, 7, public) // so that nobody can be replaced
