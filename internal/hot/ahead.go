@@ -43,7 +43,7 @@ func (n *Node) Voted(r *wire.Propose) {
 func (c *crowd) runAhead(now time.Time, ref proof.Ref, size uint32, shelve func()) <-chan struct{} {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.serving) == 0 || now.Before(c.aheadUntil) || !ref.Revision.After(c.ref.Revision) {
+	if !slices.ContainsFunc(c.tree, func(k *cache) bool { return k.agreed }) || now.Before(c.aheadUntil) || !ref.Revision.After(c.ref.Revision) {
 		return nil
 	}
 	shelve()
@@ -59,12 +59,12 @@ func (c *crowd) checkSpread() {
 		return
 	}
 	have := 0
-	for _, k := range c.serving {
+	for _, k := range c.tree {
 		if k.has == c.ref {
 			have++
 		}
 	}
-	if 4*have >= 3*len(c.serving) {
+	if 4*have >= 3*len(c.tree) {
 		close(c.spread)
 		c.spread = nil
 	}

@@ -1,12 +1,10 @@
 package hot
 
 import (
-	"context"
 	"fmt"
+	"math"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/piece"
-	"lanternpost.org/lanternpost/internal/rpc"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -16,9 +14,6 @@ import (
 const (
 	// intakeShare is the part of the peer's limit that fetching for caches may use.
 	intakeShare = 0.5
-	// fillTrip stands for the round trip to a parent, which may itself be waiting.
-	fillTrip    = 150 * time.Millisecond
-	fillTimeout = 4 * time.Second
 	// The first member to name a revision says where to get it. If that fails it
 	// may start no other fill for barFor, or it could keep the cache from all the rest.
 	barFor = 5 * time.Minute
@@ -46,7 +41,7 @@ func (n *Node) Recruit(from proof.Key, r *wire.Recruit) wire.Message {
 		return wire.Fail(err)
 	}
 	e := n.borrowed.find(r.Ref, now, false)
-	if e == nil && len(r.Parents) > 0 {
+	if e == nil && len(r.Parents) == wire.Lanes {
 		e = n.borrow(s, r, now)
 		if e == nil {
 			return busy
@@ -55,7 +50,9 @@ func (n *Node) Recruit(from proof.Key, r *wire.Recruit) wire.Message {
 	if e != nil && r.Charter == nil {
 		n.await(e.slots) // the member may be holding a vote until it hears
 	}
-	return &wire.Recruited{Complete: e != nil && e.complete(), Load: uint8(min(100*n.uplink.load(now), 255))}
+	rate, _ := n.rate()
+	spare := min(rate*n.uplink.unused(time.Now()), math.MaxUint32)
+	return &wire.Recruited{Complete: e != nil && e.complete(), Spare: uint32(spare)}
 }
 
 func (n *Node) checkSponsor(s sponsor, ch *proof.SignedCharter, now proof.Time) error {
@@ -93,22 +90,4 @@ func (n *Node) borrow(s sponsor, r *wire.Recruit, now time.Time) *entry {
 		}
 	})
 	return e
-}
-
-// fill fetches an entry's pieces, and serves each as soon as it has passed.
-// It reports whether all came.
-func (n *Node) fill(e *entry, r *wire.Recruit) bool {
-	ctx, cancel := context.WithTimeout(n.ctx, fillTimeout)
-	defer cancel()
-	link := rpc.NewLink(ctx, n.Caller)
-	haul := piece.NewHaul(link, piece.NewIntake(), r.Ref, r.Size)
-	haul.Relay, haul.Got = true, e.settle
-	haul.Add(piece.Cache, fillTrip, r.Parents...)
-	haul.Add(piece.Reserve, fillTrip, r.Reserve...)
-	for until := haul.Pursue(); !until.IsZero() && link.Err() == nil; until = haul.Pursue() {
-		if a, ok := link.Next(until); ok {
-			haul.Take(a)
-		}
-	}
-	return haul.Done()
 }

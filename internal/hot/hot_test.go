@@ -3,6 +3,7 @@ package hot
 import (
 	"bytes"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,7 @@ type village struct {
 	others  []proof.Contact
 	newest  atomic.Pointer[wire.Copy]
 	dead    sync.Map
+	liars   sync.Map // they send empty pieces, and boast of their uplinks
 	calls   sync.WaitGroup
 	fromOwn atomic.Int64 // pieces that members have sent
 }
@@ -101,12 +103,25 @@ func (c caller) Go(to proof.Contact, request wire.Message, timeout time.Duration
 		case *wire.FetchPiece:
 			reply = c.nodes[to.ID].FetchPiece(r)
 		}
+		if _, lies := c.liars.Load(to.ID); lies {
+			reply = falsify(reply)
+		}
 		if _, sent := reply.(*wire.Piece); sent && c.route.Charter.Seat(to.ID) >= 0 {
 			c.fromOwn.Add(1)
 		}
 		time.Sleep(oneWay)
 		done(reply, nil)
 	})
+}
+
+func falsify(reply wire.Message) wire.Message {
+	switch r := reply.(type) {
+	case *wire.Piece:
+		return &wire.Piece{Proposal: r.Proposal, Hashes: r.Hashes}
+	case *wire.Recruited:
+		return &wire.Recruited{Complete: true, Spare: math.MaxUint32}
+	}
+	return reply
 }
 
 // query asks the first member for the block, with its bytes.
@@ -129,6 +144,13 @@ func (v *village) crowdFor(d time.Duration) (last *wire.Head) {
 	}
 	return last
 }
+
+// from returns the parents of a cache that is to get everything from one.
+func from(parent proof.Contact) []proof.Contact {
+	return slices.Repeat([]proof.Contact{parent}, wire.Lanes)
+}
+
+func namesCaches(head *wire.Head) bool { return len(head.Caches) > 0 }
 
 // get reports whether the caches that a head names supply its revision.
 func (v *village) get(head *wire.Head) bool {
@@ -166,10 +188,10 @@ func TestACrowdGetsEachRevisionFromCachesForTwoCopiesFromTheCohort(t *testing.T)
 }
 
 func TestDeadCachesAreReplaced(t *testing.T) {
-	inVillage(t, 2*firstCaches, func(v *village) {
+	inVillage(t, 2*minCaches, func(v *village) {
 		v.crowdFor(2 * time.Second)
 		c := (*v.nodes[v.route.Contact(0).ID].crowds.Load())[0]
-		for _, k := range c.candidates[:firstCaches] {
+		for _, k := range c.candidates[:minCaches] {
 			v.dead.Store(k.ID, true)
 		}
 		v.write(2)
@@ -181,8 +203,12 @@ func TestDeadCachesAreReplaced(t *testing.T) {
 
 func TestACohortWithNobodyToRecruitServesTheBytesItself(t *testing.T) {
 	inVillage(t, 0, func(v *village) {
-		if v.crowdFor(time.Second).Hot {
+		if namesCaches(v.crowdFor(time.Second)) {
 			t.Error("readers were sent away")
+		}
+		time.Sleep(wholePatience)
+		if head := v.query(true); head.Hot || len(head.Copy.Bytes) == 0 {
+			t.Error("an uplink with room for a copy did not send one")
 		}
 	})
 }
@@ -194,7 +220,7 @@ func TestOnlyAMemberCanMakeACacheFetch(t *testing.T) {
 		forged.Members = slices.Clone(forged.Members)
 		forged.Members[0].ID = proof.Key{}
 		for _, charter := range []*proof.SignedCharter{nil, &v.route.Charter, &forged} {
-			cache.Recruit(proof.Key{}, &wire.Recruit{Ref: ref, Size: blockBytes, Charter: charter, Parents: []proof.Contact{member}})
+			cache.Recruit(proof.Key{}, &wire.Recruit{Ref: ref, Size: blockBytes, Charter: charter, Parents: from(member)})
 		}
 		if reply := cache.FetchPiece(&wire.FetchPiece{Ref: ref}); reply != missing || len(cache.borrowed.entries) > 0 {
 			t.Errorf("the cache answers %T, and holds %d entries", reply, len(cache.borrowed.entries))
@@ -208,7 +234,7 @@ func TestAGreedyMemberCannotPushOutWhatACrowdIsReading(t *testing.T) {
 		v.dead.Store(proof.Key{0xff}, true)
 		for i := range 1000 {
 			junk := proof.Ref{Block: proof.BlockID{byte(i)}, Hash: proof.Hash{byte(i >> 8)}}
-			cache.Recruit(v.route.Contact(1).ID, &wire.Recruit{Ref: junk, Size: 1, Charter: &v.route.Charter, Parents: []proof.Contact{{ID: proof.Key{0xff}}}})
+			cache.Recruit(v.route.Contact(1).ID, &wire.Recruit{Ref: junk, Size: 1, Charter: &v.route.Charter, Parents: from(proof.Contact{ID: proof.Key{0xff}})})
 			if i%100 == 0 && !v.get(head) {
 				t.Fatalf("the block was gone after %d requests", i)
 			}
@@ -248,11 +274,11 @@ func TestACacheKeepsToItsVolunteersLimit(t *testing.T) {
 func TestBlockWithFewReadersForEachRevisionGetsNoCaches(t *testing.T) {
 	inVillage(t, 40, func(v *village) {
 		for seq := range uint64(50) {
-			if v.write(2 + seq); v.crowdFor(100 * time.Millisecond).Hot {
+			if v.write(2 + seq); namesCaches(v.crowdFor(100 * time.Millisecond)) {
 				t.Fatalf("hot after %d revisions", seq)
 			}
 		}
-		if !v.crowdFor(5 * time.Second).Hot {
+		if !namesCaches(v.crowdFor(5 * time.Second)) {
 			t.Fatal("not hot once the writes have stopped")
 		}
 	})
@@ -261,7 +287,7 @@ func TestBlockWithFewReadersForEachRevisionGetsNoCaches(t *testing.T) {
 func TestReadersWhoHappenToComeTogetherAreNoCrowd(t *testing.T) {
 	inVillage(t, 40, func(v *village) {
 		for range 10 {
-			if v.crowdFor(300 * time.Millisecond).Hot {
+			if namesCaches(v.crowdFor(300 * time.Millisecond)) {
 				t.Fatal("six readers made a crowd")
 			}
 			time.Sleep(10 * time.Second)
@@ -273,7 +299,7 @@ func TestALiarCannotStopItsFellowMembersServingPiecesByRecruitingThem(t *testing
 	inVillage(t, 0, func(v *village) {
 		ref, member, nobody := v.write(2), v.nodes[v.route.Contact(0).ID], proof.Contact{ID: proof.Key{0xff}}
 		v.dead.Store(nobody.ID, true)
-		member.Recruit(v.route.Contact(1).ID, &wire.Recruit{Ref: ref, Size: 1, Charter: &v.route.Charter, Parents: []proof.Contact{nobody}})
+		member.Recruit(v.route.Contact(1).ID, &wire.Recruit{Ref: ref, Size: 1, Charter: &v.route.Charter, Parents: from(nobody)})
 		if failure, failed := member.FetchPiece(&wire.FetchPiece{Ref: ref, Index: 1}).(*wire.Failure); failed {
 			t.Errorf("a member that holds the block says %v", failure)
 		}
@@ -299,12 +325,12 @@ func (v *village) caching(c *wire.Copy) (count int) {
 }
 
 func TestAVoteWaitsForTheCachesOnlyIfTheBlockIsHot(t *testing.T) {
-	inVillage(t, firstCaches, func(v *village) {
+	inVillage(t, minCaches, func(v *village) {
 		if _, held := v.propose(2); held > 0 {
 			t.Errorf("a vote on a quiet block was held for %v", held)
 		}
 		v.crowdFor(3 * time.Second)
-		if c, held := v.propose(3); held >= maxHold || v.caching(c) < firstCaches*3/4 {
+		if c, held := v.propose(3); held >= maxHold || v.caching(c) < minCaches*3/4 {
 			t.Errorf("after %v, %d caches have the proposal", held, v.caching(c))
 		}
 		if _, held := v.propose(4); held > 0 {
@@ -314,7 +340,7 @@ func TestAVoteWaitsForTheCachesOnlyIfTheBlockIsHot(t *testing.T) {
 }
 
 func TestDeadCachesHoldUpAVoteOnlyForAWhile(t *testing.T) {
-	inVillage(t, firstCaches, func(v *village) {
+	inVillage(t, minCaches, func(v *village) {
 		v.crowdFor(3 * time.Second)
 		for _, peer := range v.others {
 			v.dead.Store(peer.ID, true)
@@ -326,7 +352,7 @@ func TestDeadCachesHoldUpAVoteOnlyForAWhile(t *testing.T) {
 }
 
 func TestAProposalThatFailsDoesNotKeepTheCachesFromTheNewestRevision(t *testing.T) {
-	inVillage(t, firstCaches, func(v *village) {
+	inVillage(t, minCaches, func(v *village) {
 		v.crowdFor(3 * time.Second)
 		v.propose(9)
 		v.write(2)
@@ -342,7 +368,7 @@ func TestABlockRewrittenFasterThanCachesFillIsLeftToItsCohort(t *testing.T) {
 		for seq := range uint64(40) {
 			v.write(2 + seq)
 			for range 100 {
-				if v.query(true).Hot && seq > 20 {
+				if namesCaches(v.query(true)) && seq > 20 {
 					t.Fatalf("still hot after %d revisions", seq)
 				}
 				time.Sleep(3 * time.Millisecond)
@@ -353,7 +379,7 @@ func TestABlockRewrittenFasterThanCachesFillIsLeftToItsCohort(t *testing.T) {
 
 func TestACrowdThatTheCohortCanServeEndsAfterTwoRevisions(t *testing.T) {
 	inVillage(t, 20, func(v *village) {
-		if !v.crowdFor(2 * time.Second).Hot {
+		if !namesCaches(v.crowdFor(2 * time.Second)) {
 			t.Fatal("the block is not hot")
 		}
 		for seq := range uint64(2) {
@@ -372,7 +398,7 @@ func TestAMemberWhoseParentsFailMakesWayForTheOthers(t *testing.T) {
 		ref, cache := v.write(2), v.nodes[v.others[0].ID]
 		v.dead.Store(proof.Key{0xff}, true)
 		recruit := func(seat int, parent proof.Contact) {
-			cache.Recruit(v.route.Contact(seat).ID, &wire.Recruit{Ref: ref, Size: blockBytes, Charter: &v.route.Charter, Parents: []proof.Contact{parent}})
+			cache.Recruit(v.route.Contact(seat).ID, &wire.Recruit{Ref: ref, Size: blockBytes, Charter: &v.route.Charter, Parents: from(parent)})
 		}
 		for range 2 * fillTimeout / renewEvery {
 			recruit(0, proof.Contact{ID: proof.Key{0xff}})
@@ -395,6 +421,90 @@ func TestAnUplinkOfUnknownSpeedGetsCachesOnlyOnceItFallsBehind(t *testing.T) {
 		unsent = 20 * blockBytes
 		if !v.query(true).Hot {
 			t.Fatal("not hot with a second's copies unsent")
+		}
+	})
+}
+
+// named returns how often each cache is named in a second of so many reads.
+func (v *village) named(reads int) map[proof.Key]int {
+	counts := make(map[proof.Key]int)
+	for range reads {
+		for _, c := range v.query(true).Caches {
+			counts[c.ID]++
+		}
+		time.Sleep(time.Second / time.Duration(reads))
+	}
+	return counts
+}
+
+// tree returns the first member's caches, in order.
+func (v *village) tree() (tree []proof.Key) {
+	c := (*v.nodes[v.route.Contact(0).ID].crowds.Load())[0]
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, k := range c.tree {
+		tree = append(tree, k.ID)
+	}
+	return tree
+}
+
+func TestTheNumberOfCachesFollowsTheCrowd(t *testing.T) {
+	inVillage(t, 150, func(v *village) {
+		const reads = 300
+		v.named(reads)
+		if have, need := len(v.tree()), 4*reads*blockBytes/int(uplink); have < need*3/4 || have > need*3/2 {
+			t.Errorf("%d caches where %d would run at a quarter of their uplinks", have, need)
+		}
+		if v.crowdFor(7 * time.Second); len(v.tree()) != minCaches {
+			t.Errorf("%d caches for a crowd that has thinned", len(v.tree()))
+		}
+	})
+}
+
+func TestEveryCacheFillsThoughTheFirstRowLiesOrIsDead(t *testing.T) {
+	inVillage(t, minCaches, func(v *village) {
+		v.crowdFor(2 * time.Second)
+		for place, id := range v.tree()[:wire.Lanes] {
+			[]*sync.Map{&v.liars, &v.dead}[place%2].Store(id, true)
+		}
+		v.write(2)
+		if v.crowdFor(3 * time.Second); v.caching(v.newest.Load()) < minCaches-wire.Lanes {
+			t.Errorf("only %d caches have it", v.caching(v.newest.Load()))
+		}
+	})
+}
+
+func TestReadersAreNotDrawnToACacheThatBoastsNorSentToOneThatIsSilent(t *testing.T) {
+	inVillage(t, minCaches, func(v *village) {
+		v.crowdFor(2 * time.Second)
+		liar, dead := v.others[0].ID, v.others[1].ID
+		v.liars.Store(liar, true)
+		v.dead.Store(dead, true)
+		v.crowdFor(time.Second)
+		const reads = 2000
+		fair := reads * wire.MaxCaches / minCaches
+		if named := v.named(reads); named[liar] > 2*fair || named[dead] > fair/10 {
+			t.Errorf("the liar was named %d times and the dead %d, and a fair share is %d", named[liar], named[dead], fair)
+		}
+	})
+}
+
+func TestAThinUplinkSendsALargeBlockInPieces(t *testing.T) {
+	inVillage(t, 0, func(v *village) {
+		member, c := v.nodes[v.route.Contact(0).ID], v.newest.Load()
+		member.Limit = func() int64 { return uplink / 10 }
+		if head := v.query(true); !head.Hot || len(head.Copy.Bytes) > 0 {
+			t.Error("a query drew a whole copy")
+		}
+		fetch := &wire.Fetch{Ref: c.Proof.Proposal.Ref(), MaxBytes: blockBytes, Detour: true}
+		if _, ok := member.Fetch(fetch, func(wire.Message) wire.Message { return c }).(*wire.Detour); !ok {
+			t.Error("a fetch drew a whole copy")
+		}
+		if _, ok := member.FetchPiece(&wire.FetchPiece{Ref: fetch.Ref}).(*wire.Piece); !ok {
+			t.Error("a piece was refused")
+		}
+		if head := v.query(false); len(head.Copy.Bytes) == 0 {
+			t.Error("an auditor was refused")
 		}
 	})
 }

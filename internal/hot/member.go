@@ -22,6 +22,8 @@ const (
 	// together, or a few for each revision, are not worth a copy in every cache.
 	minCopies  = 6
 	maxBacklog = 1500 * time.Millisecond
+	// wholePatience is how soon a whole copy must have left, or it goes in pieces.
+	wholePatience = 200 * time.Millisecond
 	// retryAfter is the wait after a hot block could be given no caches.
 	retryAfter = 5 * time.Second
 )
@@ -33,13 +35,11 @@ type blockHeat struct {
 	streak int // bytes of the newest revision, since the heat passed the threshold
 }
 
-// Query answers q through member, but sends a reader to caches for the bytes of a hot block.
+// Query answers q through member, but leaves out bytes that had better take a detour.
 func (n *Node) Query(q *wire.Query, member func(wire.Message) wire.Message) wire.Message {
-	c := n.crowd(q.Block)
-	if c == nil || !q.Detour {
+	if !q.Detour || n.crowd(q.Block) == nil {
 		reply := member(q)
-		c = n.sending(reply, q.Detour)
-		if c == nil {
+		if head, ok := reply.(*wire.Head); !ok || n.sends(head.Copy, q.Detour) {
 			return reply
 		}
 	}
@@ -48,42 +48,43 @@ func (n *Node) Query(q *wire.Query, member func(wire.Message) wire.Message) wire
 	reply := member(&proofOnly)
 	if head, ok := reply.(*wire.Head); ok && head.Held && head.Size > 0 {
 		head.Hot = true
-		head.Caches = c.direct(proof.Ref{Block: q.Block, Revision: head.Revision, Hash: head.Hash}, head.Size)
+		if c := n.crowd(q.Block); c != nil {
+			head.Caches = c.direct(proof.Ref{Block: q.Block, Revision: head.Revision, Hash: head.Hash}, head.Size)
+		}
 	}
 	return reply
 }
 
-// Fetch answers f through member, but turns away a reader who has not yet heard that the block is hot.
+// Fetch answers f through member, unless the bytes had better take a detour.
 func (n *Node) Fetch(f *wire.Fetch, member func(wire.Message) wire.Message) wire.Message {
-	if f.Detour && f.MaxBytes > 0 && n.crowd(f.Ref.Block) != nil {
-		return busy
+	if !f.Detour || f.MaxBytes == 0 || n.crowd(f.Ref.Block) == nil {
+		reply := member(f)
+		if c, _ := reply.(*wire.Copy); n.sends(c, f.Detour) {
+			return reply
+		}
 	}
-	reply := member(f)
-	if n.sending(reply, f.Detour) != nil {
-		return busy
-	}
-	return reply
+	return n.crowd(f.Ref.Block).detour()
 }
 
-// sending takes note of the bytes in a member's reply. If they are the ones that
-// make the block hot, and can take a detour, it returns the crowd: they are not
-// to be sent, since the call for caches would queue behind them.
-func (n *Node) sending(reply wire.Message, detour bool) *crowd {
-	sent, _ := reply.(*wire.Copy)
-	if head, ok := reply.(*wire.Head); ok {
-		sent = head.Copy
+// sends takes note of a copy that has been asked for, and reports whether to send it.
+// If it can take a detour it is not sent once the block is hot, nor if it would tie
+// up a declared uplink: should a crowd be coming, the caches would be filled behind it.
+func (n *Node) sends(c *wire.Copy, detour bool) bool {
+	if c == nil || len(c.Bytes) < minHotBytes {
+		return true
 	}
-	if sent == nil || len(sent.Bytes) < minHotBytes {
-		return nil
+	ref, size, now := c.Proof.Proposal.Ref(), len(c.Bytes), time.Now()
+	n.warm(ref, c.Proof.Proposal.Size, size)
+	if detour && n.crowd(ref.Block) != nil {
+		return false
 	}
-	ref := sent.Proof.Proposal.Ref()
-	n.warm(ref, sent.Proof.Proposal.Size, len(sent.Bytes))
-	if c := n.crowd(ref.Block); c != nil && detour {
-		return c
+	rate, declared := n.rate()
+	patience := time.Hour
+	if detour && declared && size > wire.PieceBytes {
+		patience = wholePatience - time.Duration(float64(size)/rate*float64(time.Second))
 	}
-	rate, _ := n.rate()
-	n.uplink.admit(time.Now(), len(sent.Bytes), rate, time.Hour)
-	return nil
+	_, ok := n.uplink.admit(now, size, rate, patience)
+	return ok
 }
 
 func (n *Node) crowd(block proof.BlockID) *crowd {
@@ -142,12 +143,13 @@ func (n *Node) warm(ref proof.Ref, size uint32, bytes int) {
 		h.at.After(now.Add(time.Second)) || n.crowd(ref.Block) != nil {
 		return
 	}
-	crowds, c := *n.crowds.Load(), newCrowd(n, ref.Block, h.churn)
+	crowds, c := *n.crowds.Load(), newCrowd(n, ref, size, h.churn)
 	if len(crowds) == maxCrowds || !c.survey() {
 		h.at = now.Add(retryAfter)
 		return
 	}
 	n.crowds.Store(new(append(slices.Clip(crowds), c)))
+	n.uplink.clear(now) // its readers are queueing there, and will not be served
 	n.tasks.Go(func() {
 		c.run()
 		n.mu.Lock()

@@ -12,7 +12,7 @@ import (
 type meter struct {
 	mu     sync.Mutex
 	idleAt time.Time
-	demand heat // in seconds of the link's time, whether admitted or not
+	use    heat // in seconds of the link's time
 }
 
 // admit queues bytes at a rate, unless they would wait longer than patience.
@@ -21,21 +21,28 @@ func (m *meter) admit(now time.Time, bytes int, rate float64, patience time.Dura
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	seconds := float64(bytes) / rate
-	m.demand.add(now, seconds)
 	wait = max(m.idleAt.Sub(now), 0)
 	if wait > patience {
 		return wait, false
 	}
+	m.use.add(now, seconds)
 	// Debt is capped, so that a burst which we could not refuse is not held against readers for long.
 	m.idleAt = now.Add(min(wait, 2*relayPatience) + time.Duration(seconds*float64(time.Second)))
 	return wait, true
 }
 
-// load returns the recent demand as a share of the link.
-func (m *meter) load(now time.Time) float64 {
+// clear forgets the queue.
+func (m *meter) clear(now time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.demand.add(now, 0)
+	m.idleAt = now
+}
+
+// unused returns the share of the link that has lately been idle.
+func (m *meter) unused(now time.Time) float64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return max(1-m.use.add(now, 0), 0)
 }
 
 // A heat is a sum that fades, so that it settles at what is added in a second.

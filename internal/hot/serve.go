@@ -44,16 +44,30 @@ func (n *Node) FetchPiece(r *wire.FetchPiece) wire.Message {
 			return missing
 		}
 	}
-	if n.crowd(r.Ref.Block) != nil {
-		if rate, declared := n.rate(); !r.Relay && declared {
-			if _, ok := n.spare.admit(time.Now(), wire.PieceBytes, hotShare*rate, 0); !ok {
-				return busy // the rest of the uplink is for heads, proofs and recruiting
-			}
+	if c := n.crowd(r.Ref.Block); c != nil {
+		if !r.Relay && !n.canSpare(c) {
+			return c.detour()
 		}
-		return n.serve(e, r, 0)
+		return n.serve(e, r, readerPatience)
 	}
 	n.warm(r.Ref, e.size, min(int(e.size), wire.PieceBytes)) // even if it is refused
-	return n.serve(e, r, memberPatience)
+	reply := n.serve(e, r, memberPatience)
+	if c := n.crowd(r.Ref.Block); c != nil && !r.Relay {
+		return c.detour() // it has lost its place in the queue to the caches
+	}
+	return reply
+}
+
+// canSpare reports whether a crowded member has room for a piece to a reader. The
+// rest of its uplink is for heads, proofs and recruiting, and all of it for seeding.
+func (n *Node) canSpare(c *crowd) bool {
+	now := time.Now()
+	if c.seeding(now) {
+		return false
+	}
+	rate, declared := n.rate()
+	_, ok := n.spare.admit(now, wire.PieceBytes, hotShare*rate, 0)
+	return ok || !declared
 }
 
 // cutOwn returns the pieces of a revision in the peer's store, or nil.

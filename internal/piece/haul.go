@@ -13,7 +13,7 @@ import (
 
 const (
 	// perSource bounds the pieces on their way from one source, whose uplink has others to serve.
-	// A reader asks a holder for more, so that four members can send the largest block in one round trip.
+	// A holder is asked for more, so that four members can send the largest block in one round trip.
 	perSource = 2
 	perHolder = 4
 	// fewPieces is how many may be asked for, whatever the block's size, before any has come.
@@ -47,14 +47,14 @@ const (
 type Haul struct {
 	Ref  proof.Ref
 	Size uint32
-	// Relay says that the haul fills a cache, and Got, if set, sees each piece that passes.
-	Relay bool
-	Got   func(index int, p *wire.Piece)
+	// Expecting says that more caches are about to be added, so the first few need not take all the asks.
+	Expecting bool
 
 	link    rpc.Link
 	intake  *Intake
 	counted int // the pieces that the intake counts as coming for this haul
 	pieces  []*wire.Piece
+	tried   [wire.MaxPieces]bool
 	begun   bool // a piece has come
 	nextAsk time.Time
 	sources []*source
@@ -191,16 +191,19 @@ func (h *Haul) asksFor(index int) int {
 }
 
 // choose returns the source to ask for a piece, or nil. One that has delivered
-// is surely honest and alive, so a piece is seldom let down twice.
+// is surely honest and alive, so a piece is seldom let down twice. That is worth
+// waiting for: while a cache may yet deliver, a second try is not risked on another.
 func (h *Haul) choose(index int, now time.Time, overdue func(ask) bool) (best *source) {
 	hopeful := slices.ContainsFunc(h.sources, func(s *source) bool { return s.role != Reserve && s.refusals < maxRefusals })
+	again := h.tried[index] && slices.ContainsFunc(h.asks, func(a ask) bool { return !overdue(a) })
 	least := 0
 	for _, s := range h.sources {
 		switch load := h.count(func(a ask) bool { return a.to == s }); {
 		case s.refusals >= maxRefusals || s.restUntil.After(now):
 		case s.role == Reserve && hopeful && h.asksFor(index) < desperate:
-		case load >= perHolder || load >= perSource && (s.role != Holder || h.Relay):
+		case load >= perHolder || load >= perSource && s.role != Holder:
 		case s.role == Holder && !s.delivered && load > 0 && h.asksFor(index) > 0: // it is no quicker than the one that is late
+		case s.role == Cache && !s.delivered && (again || h.Expecting && load > 0):
 		case h.count(func(a ask) bool { return a.to == s && (a.request.Index == index || overdue(a)) }) > 0:
 		case best == nil || s.rank() > best.rank() || s.rank() == best.rank() && load < least:
 			best, least = s, load
@@ -226,6 +229,11 @@ func (h *Haul) nearest() time.Duration {
 // pieces, and its reader has lost a round trip to the detour already.
 func (s *source) paced() bool { return s.role != Cache }
 
+func (s *source) refuse(now time.Time) {
+	s.refusals++
+	s.restUntil = now.Add(sendTime << min(s.refusals, maxRefusals))
+}
+
 func (s *source) rank() int {
 	switch {
 	case s.role == Reserve:
@@ -237,8 +245,9 @@ func (s *source) rank() int {
 }
 
 func (h *Haul) ask(s *source, index int, now time.Time) {
-	request := &wire.FetchPiece{Ref: h.Ref, Index: index, Relay: h.Relay}
+	request := &wire.FetchPiece{Ref: h.Ref, Index: index}
 	rivals := h.asksFor(index)
+	h.tried[index] = true
 	if h.begun {
 		rivals = max(rivals-1, 0) // the sources are not all waiting, so this was bad luck
 	}
@@ -259,7 +268,12 @@ func (h *Haul) Take(a rpc.Answer) bool {
 	k := h.asks[at]
 	s, index := k.to, k.request.Index
 	h.asks = slices.Delete(h.asks, at, at+1)
+	detour, _ := a.Reply.(*wire.Detour)
 	switch p, err := rpc.As[*wire.Piece](a); {
+	case detour != nil && s.role != Cache:
+		s.role = Reserve
+		s.refuse(h.link.Now())
+		h.Add(Cache, s.trip, detour.Caches...)
 	case h.pieces[index] != nil:
 	case err == nil && p.Proposal.Size == h.Size && Matches(p, h.Ref, index):
 		now := h.link.Now()
@@ -269,12 +283,8 @@ func (h *Haul) Take(a rpc.Answer) bool {
 			h.intake.adapt(late)
 		}
 		h.pieces[index], s.delivered, s.refusals, h.begun = p, true, 0, true
-		if h.Got != nil {
-			h.Got(index, p)
-		}
 	case errors.Is(err, wire.ErrBusy) || errors.Is(err, wire.ErrMissing):
-		s.refusals++
-		s.restUntil = h.link.Now().Add(sendTime << min(s.refusals, maxRefusals))
+		s.refuse(h.link.Now())
 	default:
 		s.refusals = maxRefusals
 	}

@@ -131,6 +131,28 @@ func TestAHotBlockComesFromItsCachesThoughOneLies(t *testing.T) {
 	}
 }
 
+func TestAReaderFollowsDetoursFromAWholeCopyToPiecesAndFromMembersToCaches(t *testing.T) {
+	f := newFarCohort(512 << 10)
+	client := quorum.NewClient(f.net.Verifier(), 8, nil)
+	if _, err := client.Learn(routeTo(f.cohort)); err != nil {
+		t.Fatal(err)
+	}
+	link := rpctest.NewLink(f.net.Now.Std(), time.Second, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		if fetch, ok := request.(*wire.Fetch); ok && fetch.MaxBytes > 0 {
+			return new(wire.Detour), hop
+		}
+		if _, ok := request.(*wire.FetchPiece); ok && f.cohort.Charter.Seat(to.ID) >= 0 {
+			return &wire.Detour{Caches: []proof.Contact{{ID: proof.Key{1}}}}, hop
+		}
+		reply, _ := f.answer(to, request)
+		return reply, hop
+	})
+	got, err := client.Read(link, quorum.Read{Block: f.newest.Proof.Proposal.Block()})
+	if err != nil || !got.Fresh || !bytes.Equal(got.Bytes, f.newest.Bytes) {
+		t.Fatalf("read %v, fresh %v: %v", got.Revision(), got.Fresh, err)
+	}
+}
+
 func TestARememberedBlockCostsOnlyHeadsAndHidesNoWrite(t *testing.T) {
 	f := newFarCohort(64 << 10)
 	have := f.newest

@@ -1,7 +1,6 @@
 package quorum
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -17,10 +16,6 @@ import (
 const (
 	// minStripedBytes is more than one flight of datagrams carries.
 	minStripedBytes = 96 << 10
-	// cachesInterval is longer than a haul takes from caches that are well.
-	cachesInterval = 250 * time.Millisecond
-	// After maxCachesAsks a read makes do, so that it comes to the members in the end.
-	maxCachesAsks = 4
 )
 
 // distant reports whether round trips are dear.
@@ -43,7 +38,7 @@ func (r *read) nearness() (lead int) {
 func (r *read) inPieces(s *source) bool {
 	h := s.head
 	return !r.NoBytes && h.Held && h.Size > 0 && h.Size <= proof.MaxBlockBytes &&
-		(h.Hot || r.hot > r.genesis.Faults() || r.distant() && h.Size > minStripedBytes)
+		(h.Hot || r.detoured || r.hot > r.genesis.Faults() || r.distant() && h.Size > minStripedBytes)
 }
 
 // enlist adds s and its caches to the haul for its claim.
@@ -54,11 +49,8 @@ func (r *read) enlist(s *source) {
 		at, r.hauls = len(r.hauls), append(r.hauls, piece.NewHaul(r.link, r.intake, ref, s.head.Size))
 	}
 	s.enlisted = true
-	if r.cachesAt.IsZero() {
-		r.cachesAt = r.link.Now()
-	}
 	r.hauls[at].Add(piece.Cache, r.trip, s.head.Caches...)
-	if s.head.Hot {
+	if len(s.head.Caches) > 0 {
 		r.hauls[at].Add(piece.Reserve, s.distance.Trip, s.Contact)
 	} else {
 		r.hauls[at].Add(piece.Holder, s.distance.Trip, s.Contact)
@@ -96,6 +88,7 @@ func (r *read) pursuePieces() (wake, meanwhile time.Time) {
 		}
 	}
 	for _, h := range r.hauls {
+		h.Expecting = r.heard < r.genesis.Threshold
 		if until := r.heldBackUntil(h); until.After(r.link.Now()) {
 			wake = sooner(wake, until)
 			continue
@@ -103,10 +96,7 @@ func (r *read) pursuePieces() (wake, meanwhile time.Time) {
 		// A claim's pieces are fetched while its proof is, but waited for only once that has passed.
 		if _, proven := r.improvement(h.Ref); proven {
 			r.enlistLaggards(h)
-			at := r.patienceForPieces(h.Pursue())
-			if !at.IsZero() {
-				wake = sooner(wake, sooner(at, r.askForCaches(h)))
-			}
+			wake = sooner(wake, r.patienceForPieces(h.Pursue()))
 		} else if h.Ref.Revision.After(r.served.Revision()) {
 			meanwhile = sooner(meanwhile, h.Pursue())
 		}
@@ -124,27 +114,6 @@ func (r *read) heldBackUntil(h *piece.Haul) time.Time {
 		return r.askedAt.Add(r.patience()) // the newer one's proof is on its way
 	}
 	return r.askedAt.Add(min(8*r.patience()+transfer(h.Size), callTimeout/2))
-}
-
-// askForCaches has a member name more caches for a haul that is slow: the first
-// readers of a crowd hear of few, and all of the same ones. It returns when to
-// call it again, or zero.
-func (r *read) askForCaches(h *piece.Haul) time.Time {
-	if r.hot == 0 || r.cachesAsks == maxCachesAsks {
-		return time.Time{}
-	}
-	if now := r.link.Now(); !now.Before(r.cachesAt.Add(cachesInterval)) {
-		r.cachesAt, r.cachesAsks = now, r.cachesAsks+1
-		for i := range r.sources {
-			s := &r.sources[(i+scatter(now))%len(r.sources)]
-			if s.head != nil && s.head.Hot && s.head.Hash == h.Ref.Hash {
-				r.forCaches = cmp.Or(r.forCaches, &wire.Query{Block: r.block, Revision: r.Revision, Detour: true})
-				r.link.Ask(s.Contact, r.forCaches, callTimeout)
-				break
-			}
-		}
-	}
-	return r.cachesAt.Add(cachesInterval)
 }
 
 // sooner returns the earlier of two times, where zero means never.
@@ -192,14 +161,6 @@ func (r *read) improvement(ref proof.Ref) (best proof.Verified, ok bool) {
 
 // tookPiece reports whether a is an answer for a haul.
 func (r *read) tookPiece(a rpc.Answer) bool {
-	if head, ok := a.Reply.(*wire.Head); ok && a.Request == r.forCaches {
-		for _, h := range r.hauls {
-			if h.Ref.Hash == head.Hash {
-				h.Add(piece.Cache, r.trip, head.Caches...)
-			}
-		}
-		return true
-	}
 	_, isPiece := a.Request.(*wire.FetchPiece)
 	for i := 0; isPiece && i < len(r.hauls) && !r.hauls[i].Take(a); i++ {
 	}

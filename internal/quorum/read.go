@@ -95,12 +95,9 @@ type read struct {
 	cold      bool // we have not heard from the cohort lately
 	far       bool // we have, and know it to be far away
 	hedging   bool // it counts among the hedgers
-	hot       int  // how many heads have said so
+	hot       int  // how many heads have named caches
+	detoured  bool // a member that was asked for the bytes would not send them whole
 	hauls     []*piece.Haul
-
-	forCaches  *wire.Query // asks for a head only to hear of more caches
-	cachesAt   time.Time   // when we last did, or first heard of any
-	cachesAsks int
 
 	proven []proof.Verified // every proof that passed
 	best   proof.Verified   // the highest of them
@@ -265,6 +262,9 @@ func (r *read) take(a rpc.Answer) {
 	case *wire.Fetch:
 		if c, err := rpc.As[*wire.Copy](a); err == nil {
 			r.takeCopy(s, c, request.MaxBytes)
+		} else if _, ok := a.Reply.(*wire.Detour); ok && request.MaxBytes > 0 {
+			r.detoured = true
+			s.fetched = !r.inPieces(s) // the proof is still to be had
 		} else if !errors.Is(err, wire.ErrBusy) {
 			r.shun(s)
 		}
@@ -309,9 +309,10 @@ func (r *read) takeHead(s *source, a rpc.Answer) {
 		usual := time.Duration(r.usualTrip.Load())
 		r.usualTrip.Store(int64(usual + (min(took, 2*usual+minPatience)-usual)/16))
 	}
-	if s.head.Hot {
+	if len(s.head.Caches) > 0 {
 		r.hot++
 	}
+	r.detoured = r.detoured || s.head.Hot && s.query.MaxBytes > 0
 	r.follow(s.Contact, s.head.Term)
 	if r.Have != nil && s.head.Revision == r.Have.Proof.Proposal.Revision && s.head.Revision.After(r.served.Revision()) {
 		r.takeCopy(s, r.Have, 0)

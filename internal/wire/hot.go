@@ -10,6 +10,7 @@ func init() {
 	define[Piece](21, Read, PieceBytes+oneProof)
 	define[Recruit](22, Read, 64*small)
 	define[Recruited](23, Read, small)
+	define[Detour](24, Read, 16*small)
 }
 
 const (
@@ -17,11 +18,13 @@ const (
 	// One flight of datagrams carries it.
 	PieceBytes = 64 << 10
 	MaxPieces  = proof.MaxBlockBytes / PieceBytes
-	// MaxCaches is the most caches that one Head names.
+	// MaxCaches is the most caches that one reply names.
 	MaxCaches = 2
+	// Pieces travel between caches in Lanes: the i'th piece in lane i mod Lanes.
+	Lanes = 4
 )
 
-// FetchPiece asks a holder or a cache for part of a revision. The reply is a Piece.
+// FetchPiece asks a holder or a cache for part of a revision. The reply is a Piece, or a Detour.
 type FetchPiece struct {
 	Ref   proof.Ref
 	Index int
@@ -49,14 +52,23 @@ func (m *Piece) Code(c *codec.Coder) {
 	c.Bytes(&m.Bytes, PieceBytes)
 }
 
+// A Detour is a member's reply when its uplink has no room for the bytes. They are
+// to be fetched in pieces, from caches if it names any.
+type Detour struct {
+	Caches []proof.Contact
+}
+
+func (m *Detour) Code(c *codec.Coder) { codec.List(c, &m.Caches, MaxCaches) }
+
 // Recruit asks a peer to cache a revision of a hot block, or to go on doing so.
 // The sender must be a member of the block's cohort. The reply is Recruited.
 type Recruit struct {
 	Ref     proof.Ref
 	Size    uint32
 	Charter *proof.SignedCharter // which seats the sender; needed the first time
-	Parents []proof.Contact      // where to get it
-	Reserve []proof.Contact      // where to get it if they fail
+	Parents []proof.Contact      // where to get each lane's pieces; none if the cache is thought to have them
+	Reserve []proof.Contact      // where to get them if that fails, in order
+	Lane    int                  // the one that other caches will want from this one
 }
 
 func (m *Recruit) Code(c *codec.Coder) {
@@ -64,17 +76,19 @@ func (m *Recruit) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Size)
 	c.Require(m.Size > 0 && m.Size <= proof.MaxBlockBytes, "no such size")
 	codec.Optional(c, &m.Charter)
-	codec.List(c, &m.Parents, proof.MaxSigners)
-	codec.List(c, &m.Reserve, 1)
+	codec.List(c, &m.Parents, Lanes)
+	codec.List(c, &m.Reserve, 2)
+	codec.Uint(c, &m.Lane)
+	c.Require(m.Lane >= 0 && m.Lane < Lanes, "no such lane")
 }
 
 // Recruited says how a cache is doing.
 type Recruited struct {
-	Complete bool  // it has every piece
-	Load     uint8 // what it has lately been asked for, in percent of its uplink
+	Complete bool   // it has every piece
+	Spare    uint32 // the bytes a second of its uplink that it has lately left unused
 }
 
 func (m *Recruited) Code(c *codec.Coder) {
 	c.Bool(&m.Complete)
-	codec.Uint(c, &m.Load)
+	codec.Uint(c, &m.Spare)
 }

@@ -59,7 +59,7 @@ type Head struct {
 	Forked   bool  // the peer has another proof at this revision
 	Copy     *Copy // if asked for
 
-	// Hot says that the peer will not send the bytes whole. Caches are where to get them.
+	// Hot says that the peer will not send the bytes whole. Caches, if any, are where to get them.
 	Hot    bool
 	Caches []proof.Contact
 }
@@ -82,7 +82,7 @@ func (m *Head) Code(c *codec.Coder) {
 type Fetch struct {
 	Ref      proof.Ref // a zero Hash stands for the proof that the peer would serve
 	MaxBytes uint32
-	Detour   bool // as in a Query; for a hot block's bytes the reply is then ErrBusy
+	Detour   bool // as in a Query; the reply may then be a Detour
 }
 
 func (m *Fetch) Code(c *codec.Coder) {
