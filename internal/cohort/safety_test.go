@@ -92,6 +92,37 @@ func TestWhatAMemberVouchesForSurvivesAPowerCut(t *testing.T) {
 	}
 }
 
+// The bytes of a pending proposal complete a copy if its proof has come meanwhile,
+// and the handover may go on for a long time before it syncs everything.
+func TestACopyThatAHandoverCompletesIsSyncedAtOnce(t *testing.T) {
+	net := prooftest.New(3, 4)
+	old := net.Seat(proof.Prefix{})
+	saved, next := old.Commit("atlas", 1, []byte("maps")), succeed(net, old, false)
+	disk := storetest.NewDisk(proof.StoreID{})
+	m := firstMember(net, next, disk)
+	link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		if old.Charter.Seat(to.ID) == 0 { // the rest are down, so the handover never ends
+			switch request.(type) {
+			case *wire.AskClosed:
+				return new(wire.Closed), time.Millisecond
+			case *wire.ListPending:
+				return &wire.Pending{Proposals: []proof.Proposal{saved.Proposal}}, time.Millisecond
+			case *wire.FetchBytes:
+				m.Accept(saved, nil)
+				return &wire.Bytes{Bytes: []byte("maps")}, time.Millisecond
+			}
+		}
+		return nil, rpctest.Never
+	})
+	if _, err := m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)}); err == nil {
+		t.Fatal("the handover ended, and so synced anyway")
+	}
+	disk.Crash()
+	if e, err := disk.Open().Entry(saved.Proposal.Ref()); !e.Held {
+		t.Errorf("a power cut took the copy: %v", err)
+	}
+}
+
 // The new members may have copied its store before the request was in it.
 func TestATermThatClosesMidRequestVouchesForNothing(t *testing.T) {
 	net := prooftest.New(3, 4)

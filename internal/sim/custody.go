@@ -62,10 +62,16 @@ func (p *peer) testify(holder *peer, block proof.BlockID, entries []store.Entry)
 // release runs a round of that job, and judges whatever it has dropped.
 func (p *peer) release(link rpc.Link) (time.Duration, error) {
 	p.releasing = new(release)
+	began, seats := p.clock(), p.member.Routes()
 	wait, err := p.repairer.Release(link)
 	r := p.releasing
 	if link.Err() != nil {
 		return wait, err
+	}
+	if err == nil { // or else it may not have saved its graces
+		for _, seat := range seats {
+			p.seatedAt[seat.Charter.Prefix] = began
+		}
 	}
 	for _, e := range r.entries {
 		if p.entry(e.Ref).IsZero() {
@@ -74,6 +80,7 @@ func (p *peer) release(link rpc.Link) (time.Duration, error) {
 	}
 	for _, pending := range r.pendings {
 		if top, _ := p.store.Top(pending.Block()); pending.Revision.After(highestItem(top)) {
+			p.judgeGrace(pending.Ref())
 			p.judgeDroppedProposal(r, pending.Revision)
 		}
 	}
@@ -96,6 +103,7 @@ func (p *peer) judgeDrop(r *release, dropped store.Entry) {
 		p.note("pruned", p, dropped.Revision)
 		return
 	}
+	p.judgeGrace(dropped.Ref)
 	if p.calm {
 		p.note("release", p, dropped.Revision)
 	} else {
@@ -114,6 +122,46 @@ func (p *peer) judgeDrop(r *release, dropped store.Entry) {
 	if spared == 0 && p.liar == nil && dropped.Held && !p.survives(dropped.Ref) {
 		p.note("wiped behind receipts", dropped.Revision)
 		p.truth.destroyed[dropped.Ref] = true
+	}
+}
+
+// judgeGrace goes by the peer's own clock.
+func (p *peer) judgeGrace(dropped proof.Ref) {
+	var seated time.Time
+	for prefix, at := range p.seatedAt {
+		if prefix.Contains(dropped.Block) && at.After(seated) {
+			seated = at
+		}
+	}
+	if since := p.clock().Sub(seated); since < p.genesis.Timing.Release.Std() {
+		p.violate("%v dropped %v only %v after it had a seat", p, dropped.Revision, since)
+	}
+}
+
+// bluff has a whole cohort tell a former member that its copies are pruned, until it asks for
+// the orders, which are forged. That takes more than f liars, but a copy must outlast any number.
+func (p *peer) bluff(holder *peer, request, reply wire.Message) {
+	switch r := reply.(type) {
+	case *wire.Surveyed:
+		_, seated := holder.member.Standing(request.(*wire.Survey).Block)
+		if !seated && !holder.askedForOrders {
+			r.Custody = slices.Repeat([]wire.Custody{wire.Pruned}, len(r.Custody))
+		}
+	case *wire.Proofs:
+		orders, ok := request.(*wire.FetchOrders)
+		if !ok || holder.askedForOrders {
+			return
+		}
+		holder.askedForOrders, r.Proofs = true, nil
+		for _, block := range orders.Blocks {
+			top, _ := p.store.Top(block)
+			if genuine, err := p.store.Proof(top.Newest.Ref); err == nil {
+				forged := *genuine
+				forged.Proposal.KeepFrom = forged.Proposal.Revision
+				r.Proofs = append(r.Proofs, forged)
+				p.note("forged order", p, holder)
+			}
+		}
 	}
 }
 

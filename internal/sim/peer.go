@@ -34,6 +34,9 @@ type peer struct {
 	apartUntil   time.Duration // it turns peers away, but serves clients
 	unheardUntil time.Duration // stewards renew its leases, but have it on record as silent
 
+	seatedAt       map[proof.Prefix]time.Time // when release last saw each seat, on this disk
+	askedForOrders bool                       // to prune; see bluff
+
 	up, leaving bool
 	member      *cohort.Member
 	repairer    *repair.Repairer
@@ -63,6 +66,9 @@ func (p *peer) mount(d *storetest.Disk, reached store.Mark) {
 	s, err := d.OpenWith(store.Options{Reached: reached})
 	if err != nil {
 		panic(err)
+	}
+	if d != p.disk {
+		p.seatedAt = make(map[proof.Prefix]time.Time)
 	}
 	p.disk, p.store = d, s
 }
@@ -140,6 +146,9 @@ func (p *peer) handle(from proof.Key, request wire.Message) (reply wire.Message)
 		reply = p.repairer.Handle(from, request)
 	}
 	p.overhear(from, request, reply)
+	if p.bluffing && p.byID[from] != nil {
+		p.bluff(p.byID[from], request, reply)
+	}
 	return reply
 }
 

@@ -63,6 +63,7 @@ type world struct {
 	scratch  []byte // for encoding messages
 	sleepy   bool   // there are few calls, so that later ones do not cover up for earlier
 	pruning  bool   // some writes order older revisions dropped
+	bluffing bool   // cohorts tell former holders that their copies are pruned
 	calm     bool   // the faults are over
 
 	ledger  *stewards
@@ -82,6 +83,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	if seed%3 == 0 {
 		w.keys = prooftest.New(5, 7)
 	}
+	w.bluffing = seed%8 == 5
 	w.genesis, w.origin = w.keys.Genesis, w.keys.Now.Std()
 
 	// Short lives make charters expire, tenures end and copies be released within a run.

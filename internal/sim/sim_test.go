@@ -35,7 +35,7 @@ func TestPromisesHoldUnderEverySeed(t *testing.T) {
 	for _, event := range []string{
 		"saved write", "conflict", "unknown write", "fresh read", "unconfirmed read", "equivocation", "smuggled proof", "abandoned proof",
 		"restart", "power cut", "old disk", "wipe", "slander", "ledger deaf", "split", "stamp", "incomplete", "healed", "written off",
-		"release amid faults", "dropped proposal", "pruned",
+		"release amid faults", "dropped proposal", "pruned", "forged order",
 	} {
 		if result.Events[event] == 0 {
 			t.Errorf("no seed led to any %s", event)
