@@ -294,3 +294,19 @@ func TestAStrayIsNotDroppedForBeingCalledPruned(t *testing.T) {
 	w.run(2*time.Minute, release)
 	w.wantHeld(old[:1], saved)
 }
+
+func TestASeatThatComesBackStartsTheGraceAgain(t *testing.T) {
+	w, first := newWorld(t)
+	holder, grace := first[0], w.Genesis.Timing.Release.Std()
+	w.commit("atlas", 1, 100, holder)
+	w.rotate()
+	holder.step(release) // which meets the stray
+	w.rotate(first...)
+	holder.step(release) // which ends that sweep
+	w.now = w.now.Add(grace / 2)
+	w.rotate()
+	w.run(grace-time.Second, release)
+	holder.wantProofs(1)
+	w.run(grace/2, release)
+	holder.wantProofs(0)
+}

@@ -162,6 +162,7 @@ func (a *application[T]) checkpoint() error {
 	if err := a.checkpoints.save(cp); err != nil {
 		return err
 	}
+	a.data.trimMessages()
 	if kept := a.checkpoints.list(); len(kept) > 1 {
 		a.data.retain = kept[len(kept)-1].Height
 	}

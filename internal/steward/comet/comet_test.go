@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
+	"github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
@@ -126,4 +128,24 @@ func FuzzProgress(f *testing.F) {
 			t.Errorf("silenced up to block %d without the keys", height)
 		}
 	})
+}
+
+func TestOnlyTheOldestFilesOfMessagesAreRemoved(t *testing.T) {
+	dir := t.TempDir()
+	head := config.DefaultConfig().SetRoot(dir).Consensus.WalFile()
+	if err := os.MkdirAll(filepath.Dir(head), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	stays := map[string]bool{"": true, ".CORRUPTED": true, ".007": false, ".998": false, ".999": true, ".1000": true}
+	for suffix := range stays {
+		if err := os.WriteFile(head+suffix, nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	(&disk{dir: filepath.Join(dir, config.DefaultDataDir)}).trimMessages()
+	for suffix, want := range stays {
+		if _, err := os.Stat(head + suffix); (err == nil) != want {
+			t.Errorf("wal%s: %v", suffix, err)
+		}
+	}
 }

@@ -6,6 +6,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
 
 	dbm "github.com/cometbft/cometbft-db"
 	"github.com/cometbft/cometbft/config"
@@ -117,6 +120,25 @@ func (d *disk) bootstrap(cp *checkpoint) error {
 		d.states().SetOfflineStateSyncHeight(cp.Height),
 		d.blocks().SaveSeenCommit(cp.Height, commit),
 	)
+}
+
+// trimMessages removes all but the newest two of the files that CometBFT has filled with the messages of
+// consensus. It would keep a gigabyte of them, and reads back only those since the last block that it decided.
+// So call this only just after it has decided one.
+func (d *disk) trimMessages() {
+	dir := filepath.Join(d.dir, "cs.wal")
+	files, _ := os.ReadDir(dir) // what stays costs only room
+	var full []int
+	for _, f := range files {
+		number, err := strconv.Atoi(strings.TrimPrefix(f.Name(), "wal."))
+		if err == nil {
+			full = append(full, number)
+		}
+	}
+	slices.Sort(full)
+	for _, number := range full[:max(len(full)-2, 0)] {
+		os.Remove(filepath.Join(dir, fmt.Sprintf("wal.%03d", number)))
+	}
 }
 
 func parseCommit(b []byte) (*types.Commit, error) {
