@@ -168,8 +168,9 @@ func TestNoSeqIsTheLast(t *testing.T) {
 func TestALiarCannotPassARevokedWritersProposalOnToTheNextTerm(t *testing.T) {
 	for _, test := range []struct {
 		shownBy, dead int
+		unfinished    int // how many others show a genuine proposal of that writer's
 		carried       bool
-	}{{2, 0, false}, {3, 0, true}, {1, 2, true}} {
+	}{{2, 0, 0, false}, {3, 0, 0, true}, {1, 2, 0, true}, {1, 0, 2, false}, {2, 0, 3, false}} {
 		net := prooftest.New(5, 7)
 		old, next := net.Seat(proof.Prefix{}), net.Seat(proof.Prefix{})
 		ch := next.Charter.Charter
@@ -177,9 +178,11 @@ func TestALiarCannotPassARevokedWritersProposalOnToTheNextTerm(t *testing.T) {
 		next.Charter = proof.SignedCharter{Charter: ch, Anchor: net.Epoch(ch.Hash())[0]}
 		m := firstMember(net, next, storetest.NewDisk(proof.StoreID{}))
 
-		guest, p := prooftest.Secret("guest"), old.Propose("atlas", 1, nil)
-		p.Grant = proof.NewGrant(net.Genesis.Network, net.Owner, guest.Key())
-		p.Sign(guest)
+		guest, p, genuine := prooftest.Secret("guest"), old.Propose("atlas", 1, nil), old.Propose("folio", 1, nil)
+		for _, p := range []*proof.Proposal{p, genuine} {
+			p.Grant = proof.NewGrant(net.Genesis.Network, net.Owner, guest.Key())
+			p.Sign(guest)
+		}
 		link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
 			seat := old.Charter.Seat(to.ID)
 			if seat >= len(ch.Members)-test.dead {
@@ -192,6 +195,9 @@ func TestALiarCannotPassARevokedWritersProposalOnToTheNextTerm(t *testing.T) {
 				if seat < test.shownBy {
 					return &wire.Pending{Proposals: []proof.Proposal{*p}}, time.Millisecond
 				}
+				if seat < test.shownBy+test.unfinished {
+					return &wire.Pending{Proposals: []proof.Proposal{*genuine}}, 10 * time.Millisecond
+				}
 				return new(wire.Pending), 10 * time.Millisecond
 			case *wire.Urgent:
 				return &wire.Compared{Differences: make([]wire.Difference, len(r.Compare.Spans))}, time.Millisecond
@@ -199,7 +205,8 @@ func TestALiarCannotPassARevokedWritersProposalOnToTheNextTerm(t *testing.T) {
 			return new(wire.Bytes), time.Millisecond
 		})
 		whole, err := m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
-		carried, took := m.Store.Usage().Pendings > 0, link.Now().Sub(net.Now.Std())
+		top, _ := m.Store.Top(p.Block())
+		carried, took := !top.Pending.IsZero(), link.Now().Sub(net.Now.Std())
 		if !whole || carried != test.carried || took > net.Genesis.Timing.Handover.Std() {
 			t.Errorf("%+v: carried %v after %v, error %v", test, carried, took, err)
 		}

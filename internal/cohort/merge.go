@@ -236,18 +236,21 @@ func (h *handover) enqueue(s *source, request wire.ListPending, page *wire.Pendi
 
 // doubts notes that s has shown a revoked writer's proposal, and reports whether
 // to do without s for now. A liar could have been given that proposal yesterday.
-// Any t sources will do, so s is needed only if an honest one has it too, or if
-// the others have had their time.
+// Any t sources will do, so s is needed only if an honest one has it too. Once the others
+// have had their time, fewer and fewer witnesses will do, so that a lone liar is the last resort.
 func (h *handover) doubts(s *source, p *proof.Proposal) bool {
-	lastResort := h.triedAll() && h.link.Now().Sub(h.began) > h.genesis.Timing.LeaseWait()*3/2
-	if lastResort || h.route.Charter.Incomplete() || h.overtaken(p) {
+	if h.route.Charter.Incomplete() || h.overtaken(p) {
 		return false
 	}
 	ref := p.Ref()
 	if !slices.Contains(h.witnesses[ref], s) {
 		h.witnesses[ref] = append(h.witnesses[ref], s)
 	}
-	return len(h.witnesses[ref]) <= h.genesis.Faults()
+	tooFew, wait := h.genesis.Faults(), h.genesis.Timing.LeaseWait()
+	if late := h.link.Now().Sub(h.began) - wait; late > 0 && h.triedAll() {
+		tooFew -= int(time.Duration(tooFew) * late / (wait / 2))
+	}
+	return len(h.witnesses[ref]) <= tooFew
 }
 
 // carry asks s for the next thing that we need from it.

@@ -131,7 +131,7 @@ func (w *write) finish(top item, under *proof.Reservation) (v proof.Verified, er
 }
 
 // reserve collects t promises, and returns the highest item in them. Any t will do,
-// so those that show a revoked writer's proposal count only once one must be honest.
+// so those that show a revoked writer's proposal count only as far as they must.
 func (w *write) reserve(r *proof.Reservation) (top item, err error) {
 	request := &wire.Reserve{Reservation: *r}
 	var shown, doubtful []item
@@ -147,7 +147,11 @@ func (w *write) reserve(r *proof.Reservation) (top item, err error) {
 		}
 		return len(w.counted(shown, doubtful))
 	})
-	for _, it := range w.counted(shown, doubtful) {
+	counted := w.counted(shown, doubtful)
+	if setAside := len(shown) + len(doubtful) - len(counted); setAside > w.genesis.CohortSize-w.genesis.Threshold {
+		w.standoffs++ // the others are too few, however long we wait for them
+	}
+	for _, it := range counted {
 		if w.prefers(it, top) {
 			top = it
 		}
@@ -155,11 +159,19 @@ func (w *write) reserve(r *proof.Reservation) (top item, err error) {
 	return top, err
 }
 
+// counted adds to shown each doubtful item that so many have shown that one must be honest.
+// After each standoff one fewer will do, so that a lone liar's is the last to count.
 func (w *write) counted(shown, doubtful []item) []item {
-	if len(doubtful) > w.genesis.Faults() {
-		return slices.Concat(shown, doubtful)
+	if len(doubtful) <= w.genesis.Faults() {
+		return shown
 	}
-	return shown
+	witnesses := make(map[proof.Hash]int)
+	for _, it := range doubtful {
+		witnesses[it.proposal.Hash()]++
+	}
+	return slices.Concat(shown, slices.DeleteFunc(slices.Clone(doubtful), func(it item) bool {
+		return witnesses[it.proposal.Hash()]+w.standoffs <= w.genesis.Faults()
+	}))
 }
 
 var errOtherBlock = errors.New("for another block")

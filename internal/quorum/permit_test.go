@@ -81,6 +81,27 @@ func TestAWriteIsCalledNotAllowedOnlyIfNobodyHasItsProposal(t *testing.T) {
 	}
 }
 
+// Each digit is the seq of what a seat shows. The liar's is 9, and was signed after the revocation.
+func TestAnUnfinishedWriteIsNoCoverForARevokedWritersNext(t *testing.T) {
+	for shown, want := range map[string]uint64{
+		"9111111": 1, "9111": 1, "911": 1, "99111": 1,
+		"912": 9, // any of the three may be the lie, and one of them must be believed
+	} {
+		c, guest := newCommittee(), prooftest.Secret("guest")
+		c.revoked, c.pending = guest.Key(), make(map[int]*proof.Proposal)
+		for seat, digit := range shown {
+			p := c.Propose("atlas", uint64(digit-'0'), nil)
+			p.Grant, p.ID[0] = proof.NewGrant(c.net.Genesis.Network, c.net.Owner, guest.Key()), byte(digit-'0')
+			p.Sign(guest)
+			c.pending[seat] = p
+		}
+		_, err := c.put(proof.Secret{}, proof.Change{Conditional: true})
+		if !errors.Is(err, quorum.ErrConflict) || uint64(c.proposed[0].ID[0]) != want {
+			t.Errorf("shown %s, it did not finish %d: %v", shown, want, err)
+		}
+	}
+}
+
 func TestARevokedWritersProposalIsFinishedOnlyIfAnHonestMemberHasIt(t *testing.T) {
 	for _, test := range []struct {
 		shownBy           int
