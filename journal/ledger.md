@@ -59,6 +59,21 @@ since the older. With 1 MiB between checkpoints, 806 blocks left 103 on disk, in
 A change costs about 20 KB of disk, most of it CometBFT's write-ahead log, which it caps at 1 GiB.
 So a steward's disk is bounded by that, two checkpoints and about 64 MiB of blocks.
 
+### What fills the disk
+
+At 40,000 peers, with ten evicted a second, a steward's folder grew by 766 KB a second. We gave four stewards on one machine 300 transactions a second for 90 s, and looked (measured, one run).
+
+| | MB |
+|---|---|
+| the transactions themselves | 8.1 |
+| CometBFT's log of messages | 22.2 |
+| its blocks; its state | 9.9; 2.1 |
+| epochs and annals | 0.5 |
+
+The log has every vote and every part of a block, once for each steward that passed it on. Ten evictions are some 840 reports of readiness, or 100 KB, and four times that is the right order (calculated).
+CometBFT has no setting for a lower cap, though it reads back only what follows the last block decided.
+Each checkpoint now removes all but the newest two full files. After 48 MB of transactions, with a checkpoint every 8 MiB, it held 31 MB, having had six files removed, and all four stewards restarted from that (measured). The bytes are still written; they are no longer kept.
+
 ## Signatures on epochs
 
 Vote extensions come before the block is applied, when the epoch is not yet known. Transactions

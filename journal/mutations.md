@@ -99,7 +99,17 @@ A seed costs 56, 56 and 50 CPU-ms, against 54, 54 and 52 (measured on a busy mac
 The last row now has a test of its own, `ReceiptsForAProofAlone…`. The row above it came later: no simulated client had ever ordered a prune, and now those of one run in five do.
 The judge lets a revision go only if an order that covers it can be proven, and former holders must still be rid of it in time. That found no bug.
 
-The seeds still see nothing of the grace period. Nor do they see that an order to prune is verified before a stray goes, since it takes t members to call it pruned and at most f lie.
+Two rules were still out of sight. The judge now notes when each peer last had a seat, by its own clock, and times the grace period from that.
+Orders to prune were harder: a holder asks for one only when t members call its copy pruned, and at most f lie. But a copy must outlast any number of liars, so in one seed of eight the whole cohort bluffs each former member once, and forges the order.
+Our first bluff also went to members that were looking for bytes, and so never ended; two seeds failed for that fault of the test's. Neither check takes a random draw, so the other seeds play out as before. Seeds 1 to 12,000 passed.
+
+| what was broken | first seed to fail |
+|---|---|
+| no grace; half of it; none for proposals | 2; 2; 11 |
+| an order to prune is not verified; is not even asked for | 5; 5 |
+| a seat that comes back does not start the grace again | none of 1,000; it now has a test, `ASeatThatComesBack…` |
+
+The sync of a copy that a handover completes had no test either, and now has `ACopyThatAHandoverCompletes…`.
 
 ## A hole, found by reading
 

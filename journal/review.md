@@ -173,7 +173,7 @@ Every change to product code from 9809491 to 8742d1b was read in the same way. N
 These come from reading. None was tried.
 
 - **A revoked writer and a liar can still write once** to a block where honest members, with the liars, make over f who hold an unfinished write of its; or while over f members are out.
-  Counting only those who show the very same proposal would merely put that off until the next handover, which must in the end take what it is shown. So it stays.
+  Counting only those who show the very same proposal would merely put that off until the next handover, which must in the end take what it is shown. So it stays. ([That was wrong in part](revocation.md).)
 - **A backup of a peer's whole folder brings its mark back too,** and a store that has lost only its last second may be past its mark. Neither is noticed. (The first [now is](store.md#a-backup-of-the-whole-folder).)
 - **A read error that would have passed costs a copy.** After two tries the store takes the record for damaged, and compaction later frees it.
 - **One bad member can keep caches from a hot block.** A fill that fails now bars it for that block, but it can still take their room with other blocks of its prefix. Readers are left with the members.
@@ -258,3 +258,28 @@ Every existing test or judge that changed. No built-in scenario did, nor any rul
 | `wantest` gives each client's port its own line | **Easier than before,** though clients were never meant to share a queue. Peers' links are the same. Figures over a simulated distance cannot be compared across 6160d8c. |
 | The lab's liars, hooks and recorder | The liars also deny and spoil the new reply. The recorder changed only the wording of errors. |
 | Backups, headroom, cold reads, allowances, pulls, tolls, datagrams | The same assertions, for new names and signatures. |
+
+## The command line, folders and the gateway
+
+Someone who wrote none of them read `cli`, `archive` and `gateway` as an attacker and as an archivist, and tried them on a network from `up`.
+Each of these was first shown by a failing test or on that network, except where it says otherwise.
+
+| who | what happened | fix |
+|---|---|---|
+| an archivist | `add ~ backup` published the collection's secret key, for good. We fetched one through the gateway. | `add` refuses a path that has its own home's key in it. It does not know of other homes. |
+| a script with an unset variable | `add "" NAME` published the working folder, and `verify RECEIPT ""` said "anchored" having checked no file. | Both are bad input. |
+| an archivist | One lost chunk ended a restore, so that the files after it could not be had. | It goes on, names what is missing, and exits with 4. If the manifest cannot be read either, the network has gone, and it stops. |
+| any writer | Make `verify` run for ever, with a valid receipt of under 200 KB whose one file names a byte 2^50 times. | Checking a receipt visits lists and not chunks, and passes over those that it has just seen. |
+| any writer | Have `restore` write any amount, for a folder that `ls` calls 10 bytes. | It stops at the manifest's counts. |
+| anyone who can write in the tree | Swap a folder for a link during an `add`, and have it publish a file from outside. | `add` reads through an `os.Root`, as `restore` writes. |
+| a granted writer | Put a bad name in the catalogue, so that `ls` fails; or one name half a million times. | Bad and repeated names are ignored. |
+| any writer | Send escape codes to a terminal, by a file's name in one of the system's errors. | All that goes to stderr as a warning or error is cleaned. |
+| a stranger | Keep a gateway's connection for ever, by never reading, or never sending a body. There are 1,024. | Two minutes for one block, either way. A host that keeps reconnecting can still take them all, which is for the proxy. |
+| nobody | A `receipt` that failed half way had already emptied the older file of that name. From reading. | The file is touched only once the receipt is whole. |
+
+Nothing was found in restoring through links, in the gateway's paths, token and conditions, in its way of making room (1ae0b42), or in the exit codes.
+
+**Left:** a manifest does not count folders and links, so a hostile one can have `restore` make them until it is stopped. And `restore` does not sync; after a power cut, run it again, and it checks every file.
+
+`delete` and `prune` still read the catalogue for their warning, but now wait two seconds for it at most. Someone who thinks that they have unpublished a folder needs that warning, and the other ways to know cost more:
+a block's whole log, or its bytes. We looked again for a safe way to free chunks, and [found none](archive.md#why-chunks-are-never-freed).

@@ -1,0 +1,28 @@
+# What a revoked writer can still do
+
+## The problem
+
+Members refuse a revoked writer, but it can still sign, and a liar can show the result as pending. A conditional write must finish what it finds pending, and a handover must carry it over, since it may have been proven and read.
+Any t members will do for either, so [those who show a revoked writer's proposal are set aside](review.md#a-second-review) while that leaves t.
+
+The first rule believed them all as soon as more than f showed *anything* of that writer's. So one ordinary unfinished write, held by all the honest members, was cover for whatever a single liar showed above it.
+A test with scripted members shows that. We had left it, thinking that a stricter rule would only put the matter off until the next handover. But the handover already counted by proposal, and does without the liar in that case.
+
+## Options
+
+| | verdict |
+|---|---|
+| Believe a proposal only if more than f show the very same one | Never wrong. But two concurrent writes that a revocation cuts short can then stop conditional writes to their block until the next term, which may be days away. |
+| Never finish a revoked writer's proposal | The same, after every write that a revocation cuts short. |
+| Fall back on the old rule after some failed attempts | A liar and a slow link could bring that about. |
+| **Ask for one witness fewer each time that too many have been set aside for the rest to make t** | Chosen. Slow members alone cannot cause that, and a lone liar's proposal is the last to count. A handover does likewise, by the clock. |
+
+## What is left, and why
+
+Say that four of seven members show nothing, and three each show a different proposal of the revoked writer's. A fifth promise is needed.
+Any one of the three may be the liar, since a writer can send each member something else before it is revoked, and nothing in a signature says when it was made. Whichever is chosen, there is a world with one liar in which that was the forgery.
+The test has this case too, and expects the forgery to win. With two liars it is enough that two honest members, or one, have a write that the others lack.
+A handover sets aside whole members, so there the unfinished writes may be on any blocks of the cohort. An incomplete term takes whatever it is shown.
+
+Finishing none of them is no way out. If all three are honest, each may have voted for the lowest, which two liars among the four may have made a proof of.
+To tell, members would have to show, and handovers carry, every proposal that they have voted for, as in PBFT without signatures. That is a cost to every handover, against one late write by someone who could have made it the day before.
