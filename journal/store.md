@@ -130,7 +130,7 @@ That first version had five gaps. Four are closed.
 | the stewards had restarted meanwhile | They save the marks once in a lease, and when they stop. That is about 2 MB every two minutes at 40,000 peers (calculated). We had thought that peers would simply say their marks again, but the peer that matters is the one that is down. |
 | it was restarted again before it reached them, having grown past its old mark by repair | The mark at which it was first opened is a note in the store, until the stewards have judged it. |
 | it was of an earlier store, as when one backup is restored twice | A store that the ledger does not name takes a new id. If it is simply new, that costs nothing. Remembering several stores for each peer would have let a liar flush the rest out. |
-| it was restored in the middle of a handover, and had not yet heard from the stewards | Every request of a handover waits for the check, and not only the first. This one is from reading, and has no test. |
+| it was restored in the middle of a handover, and had not yet heard from the stewards | Every request of a handover waits for the check, and not only the first. |
 
 The fifth stays: a backup that lacks only what was written since the last heartbeat that the stewards remember. Byte for byte, it is the disk that a power cut at the moment of the backup would have left.
 Only someone who saw the later writes can tell the two apart, and a handover already waits for such members until their leases end.

@@ -111,6 +111,25 @@ func TestTwoRestoredFoldersChangeNoAnswerWhetherOrNotTheyAreCaught(t *testing.T)
 	}
 }
 
+func TestARestoredFolderIsReportedThoughTheStewardsHaveRestarted(t *testing.T) {
+	onlyIfLong(t)
+	const lease = 5 * time.Second // in which stewards save what they have heard
+	n := startNetwork(t, 7)
+	l := n.startLoad()
+	restored, stewards := n.withRole("peer")[0], n.withRole("steward")
+	restore := n.backUpWhole(restored)
+	l.save("letter", 100)
+	time.Sleep(marked)
+	n.kill(restored)
+	time.Sleep(lease + marked)
+	n.kill(stewards...)
+	restore()
+	n.start(append(stewards, restored)...)
+	n.reported("a restored folder", func(f finding) bool { return f.Kind == "corruption" && f.Peer == restored.ID })
+	l.works("in the end")
+	l.finish(0)
+}
+
 // backUpWhole is backUp for all that is in the nodes' folders.
 func (n *network) backUpWhole(nodes ...*node) (restore func()) {
 	n.signal(syscall.SIGSTOP, nodes...)

@@ -54,7 +54,7 @@ func TestAPeerVouchesForNoTermUntilTheStewardsHaveCheckedItsStore(t *testing.T) 
 	}
 	defer p.store.Close()
 	defer p.node.Close()
-	for _, request := range []wire.Message{new(wire.Close), new(wire.AskClosed)} {
+	for _, request := range []wire.Message{new(wire.Close), new(wire.AskClosed), new(wire.ListPending), new(wire.Urgent)} {
 		if reply := p.handle(proof.Key{1}, request); reply != storeUnchecked {
 			t.Errorf("%T: %+v", request, reply)
 		}
