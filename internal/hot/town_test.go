@@ -34,6 +34,7 @@ var (
 	peers      = flag.Int("peers", 65, "how many peers there are outside the cohort, each with 50 Mbit/s")
 	known      = flag.Int("known", 0, "how many of them a member knows, half of these in common (default all)")
 	cold       = flag.Bool("cold", false, "every reader is new, and spends a round trip on a cookie at each peer")
+	unsure     = flag.Bool("unsure", false, "the peers outside the cohort have not been told their uplinks' speed")
 	seed       = flag.Uint64("seed", 1, "decides when reads come and which peers are bad")
 )
 
@@ -78,6 +79,9 @@ func newTown(random *rand.Rand) *town {
 		others[i] = proof.Contact{ID: proof.Key{byte(i), byte(i >> 8), byte(*seed)}, Addrs: addrs}
 		h := w.build(others[i].ID, 50, nil)
 		h.Load = func(proof.Ref) (*proof.Proposal, []byte, error) { return nil, nil, wire.ErrMissing }
+		if *unsure {
+			h.Limit, h.Unsent = func() int64 { return 0 }, func() int { return 0 }
+		}
 		h.lies, h.dies = i%10 == 0, i%20 == 1
 	}
 	for _, member := range w.route.Contacts() {
@@ -185,6 +189,9 @@ func (s *street) Go(to proof.Contact, request wire.Message, timeout time.Duratio
 		h := s.houses[to.ID]
 		if _, has := s.cookies.Load(to.ID); !has && *cold && !isHead(request) {
 			time.Sleep(townTrip)
+		}
+		if r, ok := request.(*wire.Recruit); ok && r.Charter != nil && *cold {
+			time.Sleep(3 * townTrip) // too long for a datagram, so it waits for a connection
 		}
 		if h.dies && time.Since(s.began) > deathsAt {
 			return
