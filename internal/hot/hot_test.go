@@ -26,16 +26,18 @@ const (
 
 // A village is one cohort and some other peers, in made-up time.
 type village struct {
-	t       *testing.T
-	cohort  *prooftest.Cohort
-	route   *wire.Route
-	nodes   map[proof.Key]*Node
-	others  []proof.Contact
-	newest  atomic.Pointer[wire.Copy]
-	dead    sync.Map
-	liars   sync.Map // they send empty pieces, and boast of their uplinks
-	calls   sync.WaitGroup
-	fromOwn atomic.Int64 // pieces that members have sent
+	t          *testing.T
+	cohort     *prooftest.Cohort
+	route      *wire.Route
+	nodes      map[proof.Key]*Node
+	others     []proof.Contact
+	newest     atomic.Pointer[wire.Copy]
+	dead       sync.Map
+	liars      sync.Map // they send empty pieces, and boast of their uplinks
+	calls      sync.WaitGroup
+	undeclared atomic.Bool // nobody knows their uplink
+	unsent     atomic.Int64
+	fromOwn    atomic.Int64 // pieces that members have sent
 }
 
 func inVillage(t *testing.T, others int, f func(*village)) {
@@ -53,7 +55,8 @@ func inVillage(t *testing.T, others int, f func(*village)) {
 				v.others = append(v.others, proof.Contact{ID: id})
 			}
 			v.nodes[id] = New(Config{
-				Self: id, Caller: caller{v, id}, Verifier: net.Verifier(), Limit: func() int64 { return uplink }, Load: load,
+				Self: id, Caller: caller{v, id}, Verifier: net.Verifier(), Load: load,
+				Limit: v.limit, Unsent: func() int { return int(v.unsent.Load()) },
 				Route: func(proof.BlockID) *wire.Route { return v.route }, Acquaintances: func() []proof.Contact { return v.others },
 			})
 		}
@@ -67,6 +70,13 @@ func inVillage(t *testing.T, others int, f func(*village)) {
 			n.Close()
 		}
 	})
+}
+
+func (v *village) limit() int64 {
+	if v.undeclared.Load() {
+		return 0
+	}
+	return uplink
 }
 
 func (v *village) write(seq uint64) proof.Ref {
@@ -505,6 +515,22 @@ func TestAThinUplinkSendsALargeBlockInPieces(t *testing.T) {
 		}
 		if head := v.query(false); len(head.Copy.Bytes) == 0 {
 			t.Error("an auditor was refused")
+		}
+	})
+}
+
+func TestACacheOfUnknownSpeedRefusesReadersOnlyOnceItFallsBehind(t *testing.T) {
+	inVillage(t, 1, func(v *village) {
+		ref, cache := v.crowdFor(2*time.Second).Copy.Proof.Proposal.Ref(), v.nodes[v.others[0].ID]
+		v.undeclared.Store(true)
+		for range 100 {
+			if cache.FetchPiece(&wire.FetchPiece{Ref: ref}) == busy {
+				t.Fatal("refused though every piece has been delivered")
+			}
+		}
+		v.unsent.Store(2 * pileBytes)
+		if cache.FetchPiece(&wire.FetchPiece{Ref: ref}) != busy {
+			t.Error("not refused with a pile undelivered")
 		}
 	})
 }

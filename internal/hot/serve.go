@@ -16,6 +16,9 @@ const (
 	// When readers queue at one member they queue at all, and a refusal only costs them a round trip.
 	memberPatience = 400 * time.Millisecond
 
+	// With no declared limit, a crowd's reader is refused only if pileBytes are undelivered too.
+	pileBytes = 8 * wire.PieceBytes
+
 	// Up to maxWaiters requests wait, for maxWait, for pieces that are coming.
 	maxWaiters = 256
 	maxWait    = time.Second
@@ -105,10 +108,9 @@ func (n *Node) serve(e *entry, r *wire.FetchPiece, patience time.Duration) wire.
 	}
 	rate, declared := n.rate()
 	switch wait, ok := n.uplink.admit(time.Now(), len(s.piece.Bytes), rate, patience); {
-	case !declared: // a guess at the uplink is no reason to hold anything back
-	case !ok:
+	case !ok && (declared || patience == readerPatience && n.Unsent() > pileBytes):
 		return busy
-	default:
+	case declared: // a guess at the uplink is no reason to hold anything back
 		time.Sleep(wait) // here, and not in the router, where heads would queue behind it
 	}
 	return s.piece

@@ -24,7 +24,7 @@ const (
 	roots  = 2
 	fanOut = 3
 	// fillHedge is how long a parent may take before the next source is asked too.
-	fillHedge   = 300 * time.Millisecond
+	fillHedge   = 500 * time.Millisecond
 	fillTimeout = 4 * time.Second
 )
 

@@ -62,6 +62,7 @@ type town struct {
 type house struct {
 	*hot.Node
 	uplink     weather.Uplink
+	unsent     atomic.Int64
 	lies, dies bool
 	read       atomic.Bool // it has sent a reader a piece
 }
@@ -80,7 +81,7 @@ func newTown(random *rand.Rand) *town {
 		h := w.build(others[i].ID, 50, nil)
 		h.Load = func(proof.Ref) (*proof.Proposal, []byte, error) { return nil, nil, wire.ErrMissing }
 		if *unsure {
-			h.Limit, h.Unsent = func() int64 { return 0 }, func() int { return 0 }
+			h.Limit, h.Unsent = func() int64 { return 0 }, func() int { return int(h.unsent.Load()) }
 		}
 		h.lies, h.dies = i%10 == 0, i%20 == 1
 	}
@@ -198,8 +199,12 @@ func (s *street) Go(to proof.Contact, request wire.Message, timeout time.Duratio
 		}
 		s.cookies.Store(to.ID, true)
 		time.Sleep(townTrip / 2)
-		handler := rpc.HandlerFunc(func(from proof.Key, request wire.Message) wire.Message { return s.handle(h, from, request) })
-		reply := h.uplink.WrapHandler(handler).Handle(s.self, request)
+		reply := s.handle(h, s.self, request)
+		if p, ok := reply.(*wire.Piece); ok {
+			h.unsent.Add(int64(len(p.Bytes)))
+			defer h.unsent.Add(-int64(len(p.Bytes)))
+		}
+		h.uplink.WrapHandler(rpc.HandlerFunc(func(proof.Key, wire.Message) wire.Message { return reply })).Handle(s.self, request)
 		time.Sleep(townTrip / 2)
 		timer.Stop()
 		once.Do(func() { done(reply, nil) })
