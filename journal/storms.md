@@ -143,3 +143,31 @@ With 0.3 ms for every process, alternating with the runs above, p99 was 7.3, 6.4
 
 **Release was left slow on purpose.** A leaver challenges one cohort at a time, at its members' pace, and in a storm can overrun the lab's three minutes. Taking cohorts in turns would cure that,
 but would let ten evicted liars use every member's share at once, just when readers can least spare it. We did not measure that cost.
+
+## 11. What the slowest reads wait for
+
+The worst 10 s still missed twice the calm p99 plus 10 ms in two storms of three. So we had each slow read note where its time went, in `storm.toml` cut off at 42 s, on 32 quiet cores.
+
+**It was not the protocol's patience.** In the bad seconds a third of the slowest reads spent most of their time *sending* their seven queries, which takes a tenth of a millisecond of CPU. The client was waiting for a processor.
+In a profile from another machine, live traffic kept about 18 cores busy and paced repair 4 more, and for two seconds after the first charters some two dozen hurried handovers took another 5.
+
+**Our wrong guess** was that a peer's two threads were both taken, by a handover and a sync. With six each, the worst two seconds after the deaths had a p99 of 63, 38 and 93 ms, against 45, 11 and 20. The hurried took more at once.
+
+The usual hurried cohort had lost two members while the successor to an evicted liar was still filling. It lacked one member, and three hurried.
+
+| who hurries | |
+|---|---|
+| All who are behind, as before | Three times the work, and nobody at all if the fifth able member is a liar who will not vote. |
+| Nobody: a newcomer takes over one block at a time, when it is written | No burst, but it changes what "ready" means, on which safety rests. Not built. |
+| All, on threads of idle priority | Half of the work is under the store's lock, where reads would then wait for a starved thread. Not built. |
+| **As many as the cohort lacks, and the rest by turns while writers wait** | Section 10 had turned down the first half for fear of liars. The second half answers that. |
+
+A member needs no new message to see that writers wait: their proposals reach it, and no proof follows. Anyone can fake that, and so hasten work that had to be done anyway.
+
+| p99 in the worst 2 s after the deaths, ms; three alternating runs | |
+|---|---|
+| before (`5ec022f`) | 19 (on a contended host), 25, 24 |
+| after | 15, 10, 9 |
+
+**One burst is the lab's own.** Its process stands in for 2,048 readers, and every 14 s it collects its garbage on all cores for 20 to 80 ms. That delays up to 300 reads, half of the hundredth that decides a window of 10 s, and it is the 15 above.
+We left it in, since every earlier figure has it too.

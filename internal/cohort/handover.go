@@ -139,6 +139,7 @@ type handover struct {
 	began     time.Time
 	revisions uint64 // that the store had then
 	again     bool   // the member was ready before
+	lacked    bool   // the cohort has been seen to have fewer than t able members
 	truncated bool   // past does not reach the start of the gap
 }
 
@@ -207,25 +208,6 @@ func (h *handover) addTerm(old *wire.Route, hash proof.Hash, inGap bool) {
 		p.sources = append(p.sources, s)
 	}
 	h.past = append(h.past, p)
-}
-
-// canWait reports whether this member is far behind in a cohort that can work without it.
-// It has many proofs to check, and after a mass loss so have all the
-// others: done at full speed, that is what readers would feel of the repair.
-// The charter may still seat the dead, so a member that fails us is not counted on.
-func (h *handover) canWait() bool {
-	var most uint64
-	for _, s := range h.sources {
-		most = max(most, s.revisions)
-	}
-	behind := func(revisions uint64) bool { return revisions < most-most/16 } // by more than writes in flight
-	able := 0
-	for _, m := range h.route.Charter.Members {
-		if s := h.source(m.ID); s != nil && !s.unreachable && !(s.counted && behind(s.revisions)) {
-			able++
-		}
-	}
-	return behind(h.revisions) && able >= h.genesis.Threshold
 }
 
 // run merges old members until the new term may open, and there is no more to wait for.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/cohort"
 	"lanternpost.org/lanternpost/internal/rpc"
 	"lanternpost.org/lanternpost/internal/rpc/rpctest"
 	"lanternpost.org/lanternpost/internal/store/storetest"
@@ -131,50 +130,5 @@ func TestAnIncompleteTermWaitsForLeasesAndNotForTheSilent(t *testing.T) {
 	whole, err = m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
 	if !whole || err != nil || merges[6] != 2 {
 		t.Errorf("a second handover is whole: %v, with these merges by seat: %v; %v", whole, merges, err)
-	}
-}
-
-// A watchedPull notes whether it was last told that it may give way.
-type watchedPull struct {
-	cohort.Pull
-	relaxed *bool
-}
-
-func (p watchedPull) Relax(relaxed bool) {
-	*p.relaxed = relaxed
-	p.Pull.Relax(relaxed)
-}
-
-func TestANewcomerHurriesIfTheCohortCannotWorkWithoutIt(t *testing.T) {
-	for _, c := range []struct {
-		dead, behind int
-		revisions    uint64 // of the members that are not behind
-		relaxed      bool
-	}{
-		{dead: 1, revisions: 1000, relaxed: true},
-		{behind: 1, revisions: 1000, relaxed: true},
-		{dead: 2, revisions: 1000},
-		{dead: 1, behind: 1, revisions: 1000},
-		{},
-	} {
-		net := prooftest.New(5, 7)
-		old := net.Seat(proof.Prefix{})
-		next := succeed(net, old, false)
-		m := firstMember(net, next, storetest.NewDisk(proof.StoreID{}))
-		pull, relaxed := m.Pull, false
-		m.Pull = func(link rpc.Link, prefix proof.Prefix) cohort.Pull { return watchedPull{pull(link, prefix), &relaxed} }
-		link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
-			seat, reply := old.Charter.Seat(to.ID), handOver(request, true)
-			if seat >= 7-c.dead {
-				return nil, rpctest.Never
-			}
-			if closed, ok := reply.(*wire.Closed); ok && seat < 7-c.dead-c.behind {
-				closed.Revisions = c.revisions
-			}
-			return reply, 2 * time.Second
-		})
-		if _, err := m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)}); err != nil || relaxed != c.relaxed {
-			t.Errorf("%+v: relaxed is %v: %v", c, relaxed, err)
-		}
 	}
 }

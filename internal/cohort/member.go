@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/recent"
@@ -74,6 +75,8 @@ type term struct {
 	closed   bool
 	leaseEnd time.Duration
 	reserved promises
+
+	waitingSince atomic.Int64 // the Uptime of the first writer turned away since the last proof, or zero
 }
 
 // maxFormerSeats bounds the charters kept only to show readers the way.

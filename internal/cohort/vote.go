@@ -15,6 +15,7 @@ import (
 func (m *Member) vote(r *wire.Propose) rpc.Reply {
 	p, ref := &r.Proposal, r.Proposal.Ref()
 	if refusal := m.notOpen(&p.Bid, ref.Block); refusal != nil {
+		m.noteWaiting(ref.Block)
 		return rpc.Now(refusal)
 	}
 	switch refusal, err := m.admit(r, ref); {
@@ -49,6 +50,7 @@ func (m *Member) syncIfHeld(ref proof.Ref) error {
 func (m *Member) permit(r *wire.MayWrite) (wire.Message, error) {
 	standing, _ := m.Standing(r.Bid.Block())
 	if !standing.Open {
+		m.noteWaiting(r.Bid.Block())
 		return &wire.NotOpen{Standing: standing}, nil
 	}
 	return &wire.Permit{Standing: standing}, m.MayWrite(&r.Bid, r.Change)
@@ -118,6 +120,7 @@ func honours(r *wire.Propose, ref proof.Ref, held *proof.Reservation) bool {
 func (m *Member) reserve(r *proof.Reservation) (wire.Message, error) {
 	block := r.Block()
 	if refusal := m.notOpen(&r.Bid, block); refusal != nil {
+		m.noteWaiting(block)
 		return refusal, nil
 	}
 	if err := m.MayWrite(&r.Bid, nil); err != nil {
@@ -165,13 +168,17 @@ func (m *Member) promise(top store.Top) (promise *wire.Promise, err error) {
 // acknowledge takes in a proof, and confirms once it and its bytes are on disk.
 func (m *Member) acknowledge(r *wire.Publish) rpc.Reply {
 	block := r.Proof.Proposal.Block()
-	if standing, seated := m.Standing(block); !seated {
+	standing, seated := m.Standing(block)
+	if !seated {
 		return rpc.Now(&wire.NotOpen{Standing: standing})
 	}
 	// At the slower members the proof comes right behind the bytes. To say that
 	// those are missing would have the writer upload them again.
 	m.awaitArrivals(block)
 	e, err := m.Accept(&r.Proof, r.Bytes)
+	if err == nil && !standing.Open {
+		m.noteWorking(e.Ref)
+	}
 	if err == nil && !e.Held {
 		m.awaitArrivals(block) // the two may have been started in the wrong order
 		e, err = m.Store.Entry(e.Ref)
