@@ -260,12 +260,23 @@ func (r *read) patienceForHead(s *source, usable, confirmed bool) time.Duration 
 		return r.patience() * 8
 	case s.silent:
 		return 0
-	case confirmed && r.distant() && s.queryAt.After(r.sources[0].queryAt):
+	case r.distant() && s.queryAt.After(r.sources[0].queryAt) && (confirmed || r.beyondConfirming()):
 		return 0 // a newcomer to a route that was out of date, who would cost a third round trip
 	case confirmed:
 		return r.trip * 3 / 2 // a short grace, in case it is a lone holder
 	}
 	return max(r.patience(), min(s.lag*5/4, maxLag))
+}
+
+// beyondConfirming reports whether t members have answered, and the rest could not make the answer fresh.
+func (r *read) beyondConfirming() bool {
+	possible := r.confirmations(r.served.Revision())
+	for i := range r.sources {
+		if s := &r.sources[i]; s.waiting() && r.route.Charter.Seat(s.ID) >= 0 {
+			possible++
+		}
+	}
+	return r.heard >= r.genesis.Threshold && possible < r.genesis.Threshold
 }
 
 func (r *read) patienceForProof(s *source, usable, confirmed bool) time.Duration {
