@@ -124,7 +124,7 @@ func (n *Node) replyByDatagram(c *datagram.Call, class wire.Class, m wire.Messag
 	// Short replies are not kept, so they need no room.
 	budget, cost := n.budgets[class], load{bytes: len(frame)}
 	charged := len(frame) > readBufferBytes
-	if charged && !budget.take(accountOf(c), cost) {
+	if charged && (c.Crowded() || !budget.take(accountOf(c), cost)) {
 		pool.Put(frame)
 		n.replyByDatagram(c, class, busy)
 		return

@@ -204,6 +204,10 @@ func (c *Call) Challenge() {
 	c.signal(again)
 }
 
+// Crowded reports whether a long reply had better be refused. To send more than
+// the uplink can take would lose parts of every reply, and the short ones too.
+func (c *Call) Crowded() bool { return c.Bulk && c.distant() && c.server.uplink.full(time.Now()) }
+
 // Reply sends from one to MaxReplyBytes bytes, and calls release when it has no more use for them.
 func (c *Call) Reply(reply []byte, release func()) {
 	c.mu.Lock()
@@ -222,18 +226,17 @@ func (c *Call) Reply(reply []byte, release func()) {
 		c.drop()
 		return
 	}
-	var hold time.Duration
-	c.behind, hold = c.server.uplink.queue(time.Now(), covered(c.want, count))
-	if hold == 0 || !c.Bulk || !c.distant() {
-		c.begin(reply, release)
-		return
-	}
-	c.signal(wait)
-	time.AfterFunc(hold, func() {
+	now, first, uplink := time.Now(), covered(c.want, count), &c.server.uplink
+	later := func(behind time.Duration) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.begin(reply, release)
-	})
+		c.begin(reply, release, behind)
+	}
+	if c.Bulk && c.distant() && uplink.hold(now, first, later) {
+		c.signal(wait)
+		return
+	}
+	c.begin(reply, release, uplink.pass(now, first))
 }
 
 // distant reports whether the caller has found its path to be long. Others may not be using the uplink at all.
@@ -248,9 +251,9 @@ func covered(want []span, count int) (n int) {
 }
 
 // begin sends the first flight of a long reply, and keeps it for further asks.
-func (c *Call) begin(reply []byte, release func()) {
+func (c *Call) begin(reply []byte, release func(), behind time.Duration) {
 	now, count := time.Now(), fragments(len(reply))
-	c.reply, c.release = reply, release
+	c.reply, c.release, c.behind = reply, release, behind
 	c.credit, c.expires, c.latest = 3*count+firstWindow, now.Add(keepIdle), now.Add(keepAtMost)
 	c.oneFlight = c.distant() && hasParity(count) && covered(c.want, count) == count
 	c.server.sweepLater()
@@ -279,7 +282,7 @@ func (c *Call) resume(a ask, verified bool, now time.Time) {
 		if c.oneFlight && more >= minWindow {
 			c.server.uplink.lost(now, c.behind)
 		}
-		c.server.uplink.queue(now, more)
+		c.server.uplink.pass(now, more)
 		c.oneFlight = false
 		c.expires = now.Add(min(keepIdle, c.latest.Sub(now)))
 		c.send(a.want)

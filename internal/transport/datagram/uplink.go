@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
@@ -10,15 +11,22 @@ const (
 	fragmentTime = 210 * time.Microsecond
 	// routerQueue is how much is left to wait in the router, so that the link is never idle.
 	routerQueue = 12 * time.Millisecond
-	// Past maxHold replies leave as fast as they come, which shows whether the link can take more.
-	maxHold = 500 * time.Millisecond
-	// guessHold takes its place on a link of which nothing is known.
+	// longestQueue is about what a router holds. It drops the rest, which then takes no time.
+	longestQueue = 60 * time.Millisecond
+	// On a link of which nothing is known, replies leave after guessHold however many
+	// they are, which shows whether it can take more.
 	guessHold = 100 * time.Millisecond
+	// A narrow link is full with fullQueue to send. Other replies can put that off until maxHold.
+	fullQueue = 500 * time.Millisecond
+	maxHold   = 2 * fullQueue
 
 	// A loss is the uplink's doing if the reply was sent behind overflowQueue of others.
 	overflowQueue = 30 * time.Millisecond
-	// evidenceLife is how long an uplink is taken to be as narrow, or as wide, as it was seen to be.
-	evidenceLife = 10 * time.Minute
+	// An uplink is taken to be as it was seen to be for so long. One that was narrow
+	// then has a trial, in which no loss counts against it.
+	wideLife   = 10 * time.Minute
+	narrowLife = 2 * time.Minute
+	trial      = 3 * time.Second
 	// wideFragments is how many must be delivered in a second to show that it is wider than a home's.
 	wideFragments = int(1200 * time.Millisecond / fragmentTime)
 )
@@ -31,38 +39,87 @@ const (
 //
 // The link's speed is a guess, so nothing is held for long until replies have been lost as
 // the guess predicts, nor at all once more has been delivered than it allows. A caller
-// who feigns losses can therefore slow down only a link that is slow.
+// who feigns losses can therefore slow down a fast link only until its next trial.
 type uplink struct {
 	mu               sync.Mutex
-	idleAt           time.Time // by the guess
+	idleAt           time.Time // when, by the guess, what has been sent will have left
+	held             []heldReply
+	waiting          int       // their fragments
 	narrowAt, wideAt time.Time // when it was last seen to be so
 
 	second    time.Time
 	delivered int // fragments, since then
 }
 
-// queue counts fragments that are about to be sent. It returns how long those
-// before them will take, and for how much of that to hold them back.
-func (u *uplink) queue(now time.Time, fragments int) (behind, hold time.Duration) {
+type heldReply struct {
+	fragments int
+	since     time.Time
+	send      func(behind time.Duration)
+}
+
+// pass counts fragments that leave now. It returns how long those before them will take.
+func (u *uplink) pass(now time.Time, fragments int) (behind time.Duration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	behind = min(max(u.idleAt.Sub(now), 0), routerQueue+maxHold)
+	return u.count(now, fragments)
+}
+
+func (u *uplink) count(now time.Time, fragments int) (behind time.Duration) {
+	behind = min(max(u.idleAt.Sub(now), 0), longestQueue)
 	u.idleAt = now.Add(behind + time.Duration(fragments)*fragmentTime)
-	hold = max(behind-routerQueue, 0)
-	switch {
-	case now.Sub(u.wideAt) < evidenceLife:
-		return behind, 0
-	case now.Sub(u.narrowAt) >= evidenceLife:
-		return behind, min(hold, guessHold)
+	return behind
+}
+
+func (u *uplink) wide(now time.Time) bool   { return now.Sub(u.wideAt) < wideLife }
+func (u *uplink) narrow(now time.Time) bool { return now.Sub(u.narrowAt) < narrowLife && !u.wide(now) }
+
+// full reports whether a narrow link has as much to send as is worth waiting for.
+func (u *uplink) full(now time.Time) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.narrow(now) && time.Duration(u.waiting)*fragmentTime >= fullQueue
+}
+
+// hold reports whether a reply has to wait. If so, send is called when its turn comes.
+func (u *uplink) hold(now time.Time, fragments int, send func(behind time.Duration)) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.wide(now) || len(u.held) == 0 && u.idleAt.Sub(now) <= routerQueue {
+		return false
 	}
-	return behind, hold
+	u.held, u.waiting = append(u.held, heldReply{fragments, now, send}), u.waiting+fragments
+	if len(u.held) == 1 {
+		go u.drain()
+	}
+	return true
+}
+
+// drain sends the held replies in turn. Whatever has passed them meanwhile puts them off.
+func (u *uplink) drain() {
+	for more := true; more; {
+		u.mu.Lock()
+		now, next, limit := time.Now(), u.held[0], guessHold
+		if u.narrow(now) {
+			limit = maxHold
+		}
+		if wait := min(u.idleAt.Sub(now)-routerQueue, limit-now.Sub(next.since)); wait > 0 {
+			u.mu.Unlock()
+			time.Sleep(wait)
+			continue
+		}
+		behind := u.count(now, next.fragments)
+		u.held, u.waiting = slices.Delete(u.held, 0, 1), u.waiting-next.fragments
+		more = len(u.held) > 0
+		u.mu.Unlock()
+		next.send(behind)
+	}
 }
 
 // lost takes note that a distant caller lacks much of a reply that was sent so far behind others.
 func (u *uplink) lost(now time.Time, behind time.Duration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if behind >= overflowQueue {
+	if behind >= overflowQueue && now.Sub(u.narrowAt) >= narrowLife+trial {
 		u.narrowAt = now
 	}
 }

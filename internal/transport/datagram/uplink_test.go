@@ -1,57 +1,90 @@
 package datagram
 
 import (
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
 const pieceFragments = 58
 
-// burst queues twenty pieces at one moment, and returns how long the last is held.
-func burst(u *uplink, now time.Time) (hold time.Duration) {
-	for range 20 {
-		_, hold = u.queue(now, pieceFragments)
+// burst sends so many pieces at one moment, and returns when the last leaves.
+func burst(u *uplink, pieces int) (after time.Duration) {
+	start := time.Now()
+	var held sync.WaitGroup
+	for range pieces {
+		held.Add(1)
+		if !u.hold(start, pieceFragments, func(time.Duration) { held.Done() }) {
+			u.pass(start, pieceFragments)
+			held.Done()
+		}
 	}
-	return hold
+	held.Wait()
+	return time.Since(start)
 }
+
+// paced is when the last of twenty pieces leaves a narrow link.
+const paced = 19*pieceFragments*fragmentTime - routerQueue
 
 func TestRepliesAreHeldLongOnlyOnAnUplinkSeenToBeNarrow(t *testing.T) {
-	const inFull = 19*pieceFragments*fragmentTime - routerQueue
-	var u uplink
-	now := time.Unix(1e9, 0)
-	step := func(what string, want time.Duration) {
-		t.Helper()
-		now = now.Add(2 * time.Second)
-		if hold := burst(&u, now); hold != want {
-			t.Errorf("%s: held for %v, want %v", what, hold, want)
+	synctest.Test(t, func(t *testing.T) {
+		var u uplink
+		step := func(what string, want time.Duration) {
+			t.Helper()
+			if hold := burst(&u, 20); hold != want {
+				t.Errorf("%s: held for %v, want %v", what, hold, want)
+			}
+			time.Sleep(time.Second)
 		}
-	}
-	step("with no evidence", guessHold)
-	u.lost(now, 0)
-	step("after a loss on an idle link", guessHold)
-	u.lost(now, overflowQueue)
-	step("after an overflow", inFull)
-	now = now.Add(evidenceLife)
-	step("long after it", guessHold)
+		step("with no evidence", guessHold)
+		u.lost(time.Now(), 0)
+		step("after a loss on an idle link", guessHold)
+		u.lost(time.Now(), overflowQueue)
+		step("after an overflow", paced)
+		time.Sleep(narrowLife - time.Second)
+		u.lost(time.Now(), overflowQueue)
+		step("in its next trial", guessHold)
 
-	for range 2 * wideFragments / pieceFragments {
-		u.deliver(now, pieceFragments)
-	}
-	u.lost(now, overflowQueue)
-	step("after a feigned overflow on a wide link", 0)
+		time.Sleep(trial)
+		for range 2 * wideFragments / pieceFragments {
+			u.deliver(time.Now(), pieceFragments)
+		}
+		u.lost(time.Now(), overflowQueue)
+		step("after a feigned overflow on a wide link", 0)
+	})
 }
 
-func TestHeldRepliesLeaveAtTheLinksPaceAndNotTooLate(t *testing.T) {
-	now := time.Unix(1e9, 0)
-	u := uplink{narrowAt: now}
-	if hold, want := burst(&u, now), 19*pieceFragments*fragmentTime-routerQueue; hold != want {
-		t.Errorf("held for %v, want %v", hold, want)
+func TestWhatPassesHeldRepliesPutsThemOffButNotForEver(t *testing.T) {
+	for passing, want := range map[int]time.Duration{1: paced + pieceFragments*fragmentTime, 1000: maxHold} {
+		synctest.Test(t, func(t *testing.T) {
+			u, took := &uplink{narrowAt: time.Now()}, make(chan time.Duration)
+			go func() { took <- burst(u, 20) }()
+			for range passing {
+				time.Sleep(5 * time.Millisecond)
+				u.pass(time.Now(), pieceFragments)
+			}
+			if got := <-took; got != want {
+				t.Errorf("behind %d others: held for %v, want %v", passing, got, want)
+			}
+		})
 	}
-	for range 100 {
-		if hold := burst(&u, now); hold > maxHold {
-			t.Fatalf("held for %v", hold)
+}
+
+func TestOnlyANarrowUplinkIsEverFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var u uplink
+		var sender sync.WaitGroup
+		sender.Go(func() { burst(&u, 50) })
+		synctest.Wait()
+		guessed := u.full(time.Now())
+		u.lost(time.Now(), overflowQueue)
+		narrow := u.full(time.Now())
+		sender.Wait()
+		if drained := u.full(time.Now()); guessed || !narrow || drained {
+			t.Errorf("full by a guess: %v; when narrow: %v; once drained: %v", guessed, narrow, drained)
 		}
-	}
+	})
 }
 
 func TestAHeldReplyComesWholeAfterAWordToWait(t *testing.T) {
@@ -66,7 +99,7 @@ func TestAHeldReplyComesWholeAfterAWordToWait(t *testing.T) {
 	a.cookie = answers[0].cookie
 
 	s.uplink.lost(time.Now(), overflowQueue)
-	s.uplink.queue(time.Now(), int(patience/fragmentTime))
+	s.uplink.pass(time.Now(), int(patience/fragmentTime))
 	answers, _ = reader.exchange(a, false)
 	for len(answers) < 22 {
 		time.Sleep(time.Millisecond)
