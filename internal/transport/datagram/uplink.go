@@ -15,7 +15,7 @@ const (
 	longestQueue = 60 * time.Millisecond
 	// On a link of which nothing is known, replies leave after guessHold however many
 	// they are, which shows whether it can take more.
-	guessHold = 100 * time.Millisecond
+	guessHold = 200 * time.Millisecond
 	// A narrow link is full with fullQueue to send. Other replies can put that off until maxHold.
 	fullQueue = 500 * time.Millisecond
 	maxHold   = 2 * fullQueue
