@@ -53,7 +53,7 @@ func (w *write) awaitTurn() error {
 			w.route = known
 		}
 		turn := w.route.vigil.turn(w.link.Now())
-		if turn%8 == 3 {
+		if turn%8 == 5 {
 			w.relocate()
 		}
 		if turn > 0 {
