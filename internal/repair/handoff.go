@@ -77,15 +77,15 @@ func (h *handoff) open() (n int) {
 	return n
 }
 
-// offer sends each member what it says that it lacks. One that is still in its
-// handover is left to finish that first, but not for ever; and so is one that expects
-// to get the bytes or a stamp by itself. It reports whether anything was accepted.
+// offer sends each member what it says that it lacks. One that is still in its handover
+// is left to finish that, and so is one that expects to get the bytes or a stamp by itself,
+// unless a release is waiting for them. It reports whether anything was accepted.
 func (h *handoff) offer() (accepted bool) {
 	lacking := make(map[proof.Key][]store.Entry)
 	for _, m := range h.members {
 		for i, e := range h.page {
-			overdue := m.Custody[i] == wire.Expects && m.Open && h.ripe && h.count(i, wire.Has) < h.r.genesis.Threshold
-			if overdue || m.Custody[i] == wire.Lacks && (m.Open || h.ripe) {
+			overdue := h.ripe && h.count(i, wire.Has) < h.r.genesis.Threshold
+			if m.Custody[i] == wire.Lacks && (m.Open || overdue) || m.Custody[i] == wire.Expects && m.Open && overdue {
 				lacking[m.ID] = append(lacking[m.ID], e)
 			}
 		}
