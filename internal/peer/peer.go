@@ -209,7 +209,6 @@ func (p *Peer) Run(ctx context.Context) error {
 // they hold everything that it held. Run must be running.
 func (p *Peer) Leave(ctx context.Context) error {
 	p.agent.Leave()
-	p.repairer.Leave()
 	tick := time.NewTicker(time.Second)
 	defer tick.Stop()
 	for {

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/codec"
@@ -19,15 +18,7 @@ type releaser struct {
 	after  proof.Ref // the sweep's place; zero between sweeps
 	graces graces
 	saved  []byte // graces as the store has them; nil until read
-
-	leaving    atomic.Bool
-	unfinished bool // this sweep has left strays for the next, only to move on
 }
-
-// Leave says that somebody is waiting for the last stray to go. A cohort's members set the pace of
-// release there, so the cohorts then get a page each in turn. Other former holders keep to one cohort
-// at a time: after a storm they are many, and would use every member's share at once.
-func (r *Repairer) Leave() { r.releaser.leaving.Store(true) }
 
 // Release deals with one page of strays, the copies that lie outside this peer's
 // seats. It offers them to today's cohort, however long the peer was away, and
@@ -44,9 +35,6 @@ func (r *Repairer) Release(link rpc.Link) (time.Duration, error) {
 	}
 	rest := r.jitter(r.genesis.Timing.Reconcile.Std() / 2)
 	if !found {
-		if state.unfinished {
-			rest, state.unfinished = 0, false
-		}
 		state.after = proof.Ref{}
 		state.graces.endSweep()
 		// Wake for the end of a grace, but not for each of many that end close together.
@@ -129,9 +117,6 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 	h.link.settle()
 	if !h.ripe || h.open() < r.genesis.Threshold {
 		return nil
-	}
-	if !last && len(safe) > len(page)/2 && state.leaving.Load() { // so the next sweep will find mostly new ones
-		state.after, state.unfinished = beyond(prefix), true
 	}
 	// Proposals are dropped on the strength of the handover that carried them
 	// over. An incomplete one may yet come back for them.

@@ -40,31 +40,6 @@ func TestAStrayGoesSoonAfterItsGraceHoweverRareSweepsAre(t *testing.T) {
 	old[0].wantProofs(0)
 }
 
-func TestOnlyALeaverMovesOnAfterEachPageAndItComesBackAtOnce(t *testing.T) {
-	for _, leaving := range []bool{false, true} {
-		w, old := newWorld(t)
-		holder, revisions := old[0], w.fill("block", wire.MaxHoldings+1, 0, old[0])
-		for _, p := range w.rotate() {
-			p.give(revisions...)
-		}
-		if leaving {
-			holder.Leave()
-		}
-		w.run(time.Second, release)
-		w.now = w.now.Add(w.Genesis.Timing.Release.Std())
-		must(holder.Release(holder.link()))
-		if movedOn := holder.releaser.after == beyond(proof.Prefix{}); movedOn != leaving {
-			t.Errorf("leaving: %v; moved on: %v", leaving, movedOn)
-		}
-		for range 2 {
-			if holder.store.Usage().Revisions > 0 && must(holder.Release(holder.link())) > 0 {
-				t.Errorf("leaving: %v; rests with strays left", leaving)
-			}
-		}
-		holder.wantProofs(0)
-	}
-}
-
 func TestStraysThatTheCohortHasAreOfferedAgainOnlyToANewTerm(t *testing.T) {
 	w, old := newWorld(t)
 	w.Genesis.Timing.Release = 100 * w.Genesis.Timing.Reconcile
