@@ -100,7 +100,6 @@ func (m *Member) TakeOver(link rpc.Link, route *wire.Route, past []wire.Route) (
 		return false, err
 	}
 	h.again, _ = h.standing()
-	h.askStewards()
 	if err := h.run(); err != nil {
 		return false, err
 	}
@@ -226,6 +225,7 @@ func (h *handover) run() error {
 		if h.link.Now().After(giveUp) && h.triedAll() {
 			return ErrTooFew
 		}
+		h.askStewards()
 		for _, s := range h.sources {
 			if s.state == idle && !h.link.Now().Before(s.retryAt) {
 				h.begin(s)
@@ -269,7 +269,7 @@ func (h *handover) mayOpen() bool {
 //
 // A member that crashed cannot know whether its disk is current, or whether a
 // twin of itself still runs. It counts only as a last resort: when there is
-// nobody else to hear from, or no lease left under which a twin could act.
+// nobody else to hear from, or too few leases left for a twin to be part of a quorum.
 func (h *handover) handedOver(p *pastTerm) bool {
 	var heard, clean, crashed int
 	for seat, closed := range p.closed {
@@ -291,9 +291,9 @@ func (h *handover) handedOver(p *pastTerm) bool {
 	return clean >= h.genesis.Threshold
 }
 
-// waitedOut reports whether p's leases have ended and every old member has had its chance.
+// waitedOut reports whether p can do no more, and every old member has had its chance.
 func (h *handover) waitedOut(p *pastTerm) bool {
-	return h.link.Now().After(p.leasesEnd) && (h.triedAll() || h.outOfTime())
+	return h.powerless(p) && (h.triedAll() || h.outOfTime())
 }
 
 // outOfTime puts an end to that chance, or a liar could stay half merged for ever.

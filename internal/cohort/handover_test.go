@@ -76,6 +76,30 @@ func TestAnIncompleteTermOpensOnceTheMissingOneCanDoNothing(t *testing.T) {
 	}
 }
 
+// One old member is dead, and three have crashed. Their twins, if they have any, would be renewing leases.
+func TestCrashedMembersCountOnceTheOldTermCanDoNothing(t *testing.T) {
+	wait := prooftest.New(5, 7).Genesis.Timing.LeaseWait()
+	for _, twins := range []time.Duration{0, wait} {
+		net := prooftest.New(5, 7)
+		old := net.Seat(proof.Prefix{})
+		next := succeed(net, old, false)
+		link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			switch seat := old.Charter.Seat(to.ID); seat {
+			case -1:
+				return &wire.Leases{Left: []time.Duration{0, twins, twins, twins, wait, wait, wait}}, time.Millisecond
+			case 0:
+				return wire.Fail(wire.ErrInternal), time.Millisecond
+			default:
+				return handOver(request, seat > 3), time.Millisecond
+			}
+		})
+		whole, err := firstMember(net, next, storetest.NewDisk(proof.StoreID{})).TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
+		if took := link.Now().Sub(net.Now.Std()); !whole || err != nil || took < twins || took > twins+time.Second/2 {
+			t.Errorf("ready after %v, want %v; whole: %v; %v", took, twins, whole, err)
+		}
+	}
+}
+
 // A watchedLink calls a function before each wait.
 type watchedLink struct {
 	rpc.Link

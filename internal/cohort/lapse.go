@@ -9,23 +9,24 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// A lapse is what the stewards say of the leases on one missing term.
+// A lapse is what the stewards say of the leases on one old term.
 type lapse struct {
 	request *wire.AskLeases
 	quorum  int
 	ends    [proof.MaxSigners][]time.Time // by seat, one from each steward that has answered
 }
 
-// askStewards starts to find out when the leases on the gap's terms end. That is
-// much sooner than a whole lease from now, if their holders fell silent long ago.
+// askStewards starts to find out when the leases end on each term that is missing, or looks as if it will need
+// its crashed members. That is much sooner than a whole lease from now, if their holders fell silent long ago.
 func (h *handover) askStewards() {
-	successions, council := h.Verifier.Successions(), h.genesis.Stewards
-	for _, s := range successions {
-		council = s.Stewards
-	}
 	for _, p := range h.past {
-		if !p.inGap || h.again || h.link.Now().After(p.leasesEnd) {
+		crashed := slices.ContainsFunc(p.closed, func(c *wire.Closed) bool { return c != nil && !c.Clean })
+		if p.lapse.request != nil || h.again || h.powerless(p) || !p.inGap && !(crashed && h.triedAll()) {
 			continue
+		}
+		successions, council := h.Verifier.Successions(), h.genesis.Stewards
+		for _, s := range successions {
+			council = s.Stewards
 		}
 		p.lapse = lapse{request: &wire.AskLeases{Epoch: h.route.Charter.Term, Successions: len(successions)}, quorum: council.Quorum()}
 		for _, m := range p.request.Old.Members {

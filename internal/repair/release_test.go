@@ -40,6 +40,21 @@ func TestAStrayGoesSoonAfterItsGraceHoweverRareSweepsAre(t *testing.T) {
 	old[0].wantProofs(0)
 }
 
+func TestAMemberInItsHandoverIsOfferedStraysOnlyIfAReleaseNeedsIt(t *testing.T) {
+	for _, newcomers := range []int{2, 3} {
+		w, old := newWorld(t)
+		peers := w.rotate()
+		r := w.commit("atlas", 1, 100, append(peers[newcomers:], old[0])...)
+		for _, p := range peers[:newcomers] {
+			p.closed = true
+		}
+		w.run(w.Genesis.Timing.Release.Std()*5/4, release)
+		if offered, kept := peers[0].holds(r), old[0].holds(r); offered != newcomers-2 || kept != offered {
+			t.Errorf("with %d newcomers, one has %d copies and the former holder %d", newcomers, offered, kept)
+		}
+	}
+}
+
 func TestStraysThatTheCohortHasAreOfferedAgainOnlyToANewTerm(t *testing.T) {
 	w, old := newWorld(t)
 	w.Genesis.Timing.Release = 100 * w.Genesis.Timing.Reconcile
