@@ -465,7 +465,8 @@ func TestTheNumberOfCachesFollowsTheCrowd(t *testing.T) {
 		if have, need := len(v.tree()), 4*reads*blockBytes/int(uplink); have < need*3/4 || have > need*3/2 {
 			t.Errorf("%d caches where %d would run at a quarter of their uplinks", have, need)
 		}
-		if v.crowdFor(7 * time.Second); len(v.tree()) != minCaches {
+		v.crowdFor(7 * time.Second)
+		if len(v.tree()) != minCaches {
 			t.Errorf("%d caches for a crowd that has thinned", len(v.tree()))
 		}
 	})
@@ -478,7 +479,8 @@ func TestEveryCacheFillsThoughTheFirstRowLiesOrIsDead(t *testing.T) {
 			[]*sync.Map{&v.liars, &v.dead}[place%2].Store(id, true)
 		}
 		v.write(2)
-		if v.crowdFor(3 * time.Second); v.caching(v.newest.Load()) < minCaches-wire.Lanes {
+		v.crowdFor(3 * time.Second)
+		if v.caching(v.newest.Load()) < minCaches-wire.Lanes {
 			t.Errorf("only %d caches have it", v.caching(v.newest.Load()))
 		}
 	})
@@ -531,6 +533,16 @@ func TestACacheOfUnknownSpeedRefusesReadersOnlyOnceItFallsBehind(t *testing.T) {
 		v.unsent.Store(2 * pileBytes)
 		if cache.FetchPiece(&wire.FetchPiece{Ref: ref}) != busy {
 			t.Error("not refused with a pile undelivered")
+		}
+	})
+}
+
+func TestAWriteJustAfterACrowdArrivesDoesNotEndIt(t *testing.T) {
+	inVillage(t, minCaches, func(v *village) {
+		v.crowdFor(600 * time.Millisecond)
+		v.write(2)
+		if !namesCaches(v.crowdFor(time.Second)) {
+			t.Error("the block was taken for one that is often rewritten")
 		}
 	})
 }

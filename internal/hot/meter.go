@@ -78,7 +78,7 @@ func (c *churn) see(now time.Time, r proof.Revision) {
 	if gap := min(now.Sub(c.at), maxGap).Seconds(); c.gap > 0 {
 		c.gap += (gap - c.gap) / 4
 	} else if !c.newest.IsZero() {
-		c.gap = gap
+		c.gap = max(gap, 2*spreadTime.Seconds()) // the first may have been written long before we saw it
 	}
 	c.newest, c.at, c.before = r, now, c.at
 }

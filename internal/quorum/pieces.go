@@ -50,7 +50,7 @@ func (r *read) enlist(s *source) {
 	}
 	s.enlisted = true
 	r.hauls[at].Add(piece.Cache, r.trip, s.head.Caches...)
-	if len(s.head.Caches) > 0 {
+	if len(s.head.Caches) > 0 || r.hot > r.genesis.Faults() {
 		r.hauls[at].Add(piece.Reserve, s.distance.Trip, s.Contact)
 	} else {
 		r.hauls[at].Add(piece.Holder, s.distance.Trip, s.Contact)
