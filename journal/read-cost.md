@@ -148,3 +148,71 @@ With the usual share of writes, answering reads is only a quarter of a peer's ti
 
 A first read's sync of its floor is a quarter of the client, and a quarter of that is writing the file's inode. We guessed that our own `stat` dirtied it, and asked `statx` for size and identity alone.
 The share stayed at 6%: on this file system, which has no journal, the write itself is enough. Direct I/O with `O_DSYNC` cost the same as a write and a sync, 80 to 100 µs. Neither was kept.
+
+## A regression that was not one
+
+Reads of 4 KB had been 1.65 times etcd at `fe241d5`, and were later 1.4 to 1.55. We alternated that commit with `704ab64` on one quiet machine of 32 AMD cores.
+They cost 0.590, 0.492, 0.497 and 0.515 ms, and 0.510, 0.511, 0.501 and 0.533. So the code had not changed the cost. The host does: on a contended one, `704ab64` took 0.89 to 1.09 ms.
+
+That was also our first profile of reads on 32 cores, and it showed what six never had. **An eighth of the client was `select`**, against 3% on six cores, and most of that was waiting for a lock.
+A read waits for an answer, a timer or its context, and `select` locks all three. The benchmark's 64 clients share one context, as a program's workers often do, so they queued for it at every answer.
+
+| change | what it gave |
+|---|---|
+| A call derives a context of its own. | `select` is 3% of the client on 32 cores. |
+| A read dozes until the t'th head, and then until the last. | With four clients on six cores, 0.453, 0.470, 0.420 and 0.414 ms against 0.431, 0.497, 0.448 and 0.489. On full cores, 1% or nothing. |
+| BLAKE3 on one goroutine. | 512 KB on 32 contended cores: 4.30, 4.04 and 4.11 ms against 4.38 each time without it or dozing. Alone, a block takes 103 µs either way, give or take 4. |
+
+We had [turned dozing down](#what-did-not) on cores that were busy, where a wake-up is cheap. It stays out of the rules for patience by ending after 10 ms, which is less than they wait for a head that is needed; cold and distant reads never doze.
+It did show a fault. A read took one answer and then decided whether it was finished, so a head that had come within the grace could be left unread behind another. It now takes them all first.
+
+Not built, each for a gain that we estimated from that profile:
+
+- Less garbage. A read allocates 18 KB in 85 pieces, and collecting and allocating are a fifth of the client. A third is the block and no other piece is over a tenth, so each pool would give 1 or 2%.
+- At 512 KB, not copying the block into its frame, and not hashing the reply for its edition: 2% each.
+- Not sending a proof that the reader has: about a tenth for a block read again, and nothing for a first read. A gateway's cache does better already.
+
+## Where a wide network's time goes
+
+An operation costs about 3 ms among 100 peers, against 0.7 for a read in the benchmark. We profiled two smaller networks on six cores, with the usual two writes to fifteen reads. One run each.
+
+| | 40 peers, 1,700 calls a second from three pools | 21 peers, 5,100 from one |
+|---|---|---|
+| CPU-ms an operation | 1.99 | 0.97 |
+| peers: writes, without their syncs | 19% | 26% |
+| peers: syncs | 9% | 10% |
+| peers: stamps | 3% | 3% |
+| peers: reads | 15% | 14% |
+| peers: going to sleep and waking | 9% | 8% |
+| peers: the rest | 5% | 3% |
+| clients, with the lab's own work | 30% | 32% |
+| stewards | 8% | 4% |
+
+Two things make the difference. **An operation is not a read**: the 12% that are writes take about half of the time. And the shares hardly move while the total doubles, so no one part grows with the network.
+Everything is slower, we think because each message wakes a process whose code and data have left the processor's caches. This machine has no counters to confirm it. Waking a processor on a virtual machine is dear too: about a seventh of all samples.
+
+So the only structural saving is fewer messages, and we found no acceptable way to it.
+
+| way | why not |
+|---|---|
+| Huge pages for the heap, in case address translation was the cost | Tried, side by side: 2.24 ms against 2.21, and 3 MiB more for each peer. The program's code had them already. |
+| A peer waits a millisecond or two for more queries | That batches only where peers are busy, as they then do unasked, and it slows every read. |
+| Reads of one block through one client share a round | A tenth of the CPU near saturation (calculated), but only because the lab's readers share clients. Each would wait for the round before it. |
+| A stream's reader does a lone write itself | Up to 5%, but nobody would answer reads during its sync. |
+
+Wide networks cost what they did: 2.19 ms against 2.15, side by side. The full peak cannot fit one such machine in any case, since 8,000 writes a second at the benchmark's best, 2.3 ms, are 18 cores.
+
+## An idle peer, a fourth time
+
+This time we listed each context switch by the clock.
+
+- Every heartbeat woke the peer twice. The timer for repeating a datagram went off 40 ms later, with nothing to repeat: 5 of 21 switches a second. It is now stopped. Go leaves a stopped timer in its heap, so about half of them remain.
+- A heartbeat dozes until a quorum has replied.
+- The file of routes was written and synced every few seconds. A route was compared with its epoch's signatures, which need not be the same from steward to steward.
+- Looking for stray pending proposals took up to 6%, when there were none: the index steps over the deleted ones.
+- Scrub does eight pages in a row and rests eight times as long, and checks a stamp's checksum without decoding it. As many revisions are read in an hour.
+
+Two networks of seven peers with 52,500 blocks were filled together on the same six cores, left for a minute, and watched for 30 s four times. The old peers used 0.21 to 0.29% of a core, with a median of 0.24,
+and the new 0.16 to 0.24%, with a median of 0.19. The rest of the machine was busy, but those cores were not. Just after a fill, with tests running beside them, the old peers had used 0.34 to 0.56%, so the figure depends on the neighbours more than on this gain.
+
+What is left is audits, both ends (23%), waking (24%), heartbeats (19%) and scrubbing (18%). `up` does those twenty to thirty times as often as a public network.
