@@ -60,6 +60,9 @@ func (p *Peer) handle(from proof.Key, request wire.Message) (reply wire.Message)
 	switch r := request.(type) {
 	case *wire.Query:
 		reply = p.hot.Query(r, member)
+		if head, ok := reply.(*wire.Head); ok {
+			head.Strain = p.strain.At(time.Now())
+		}
 		p.pacer.Live(contentBytes(reply))
 	case *wire.Fetch:
 		reply = p.hot.Fetch(r, member)
@@ -112,7 +115,6 @@ func contentBytes(reply wire.Message) int {
 var (
 	storeUnchecked = &wire.Failure{Reason: wire.ErrBusy, Detail: "the stewards have yet to say whether this disk is an old one"}
 	overBudget     = &wire.Failure{Reason: wire.ErrBusy, Detail: "too many signatures to check"}
-	strained       = &wire.Failure{Reason: wire.ErrStrained, Detail: "reads are waiting"}
 )
 
 // handOver handles the requests in reply to which a member vouches for its store.
@@ -140,7 +142,7 @@ func (p *Peer) budgeted(from proof.Key, request wire.Message, bid *proof.Bid) rp
 	_, claim.Proof = request.(*wire.Publish)
 	now := time.Now()
 	if bid != nil && !claim.Proof && !p.strain.Admit(now, bid.Revision.Seq) {
-		return rpc.Now(strained)
+		return rpc.Now(&wire.Failure{Reason: wire.ErrStrained, Strain: p.strain.At(now)})
 	}
 	if !p.budget.Admit(now, claim) {
 		return rpc.Now(overBudget)
@@ -148,6 +150,9 @@ func (p *Peer) budgeted(from proof.Key, request wire.Message, bid *proof.Bid) rp
 	news := bid != nil && p.isNews(request, bid)
 	return p.member.Start(from, request).Then(func(reply wire.Message) wire.Message {
 		p.budget.Settle(now, claim, p.outcome(from, request, bid, reply, news))
+		if _, voted := reply.(*wire.Vote); voted {
+			p.strain.Vote(time.Now(), time.Since(now))
+		}
 		return reply
 	})
 }

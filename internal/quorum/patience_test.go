@@ -1,7 +1,6 @@
 package quorum_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -126,25 +125,6 @@ func TestAReadOfASlowCohortIsNeverStale(t *testing.T) {
 			reading.Repair()
 			busy = true
 		}
-	}
-}
-
-func TestAnOverloadedCohortIsAskedOnlyTwice(t *testing.T) {
-	net := prooftest.New(3, 4)
-	cohort := net.Seat(proof.Prefix{})
-	client := quorum.NewClient(net.Verifier(), 8, nil)
-	_, _ = client.Learn(routeTo(cohort))
-	proposals := 0
-	link := rpctest.NewLink(net.Now.Std(), 10*time.Second, func(_ proof.Contact, request wire.Message) (wire.Message, time.Duration) {
-		if _, ok := request.(*wire.Propose); ok {
-			proposals++
-			return wire.Fail(wire.ErrStrained), hop
-		}
-		return serving(cohort, nil, request), hop
-	})
-	_, err := client.Write(link, quorum.Write{Collection: net.Owner.Key(), Name: "atlas", Writer: net.Owner})
-	if !errors.Is(err, wire.ErrStrained) || proposals != 2*4 {
-		t.Errorf("after %d proposals: %v", proposals, err)
 	}
 }
 

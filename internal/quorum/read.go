@@ -42,6 +42,9 @@ func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
 		return Reading{}, err
 	}
 	r := &read{call: call{Client: c, link: link, block: q.Block, route: route}, Read: q}
+	if err := r.awaitTurn(); err != nil {
+		return Reading{}, err
+	}
 	defer func() {
 		if r.cold {
 			c.coldReads.Add(-1)
@@ -145,6 +148,7 @@ func (r *read) gather() {
 		}
 	}
 	r.blameTheSlow()
+	r.heedHeads()
 }
 
 // askAll queries the members not yet asked, and one of them for its copy.

@@ -21,6 +21,7 @@ type Route struct {
 	changes int          // of stewards, known when it was verified
 	openAt  atomic.Int64 // the proof.Time at which t members last said that the term was open
 	vigil   *vigil
+	strain  atomic.Pointer[heededStrain]
 }
 
 // routes holds the newest route seen for each prefix.

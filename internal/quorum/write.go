@@ -72,7 +72,6 @@ type write struct {
 	revoked   []proof.Key    // writers of such proposals whom the members no longer allow
 	standoffs int            // how often their proposals have left too few other promises
 	informant int            // the seat that was last asked for news
-	strained  bool           // a cohort has turned it away as overloaded
 }
 
 // Rounds fail in these ways when another attempt may succeed.
@@ -99,10 +98,8 @@ func (w *write) persist(attempt func() (proof.Verified, error)) (proof.Verified,
 			stop = w.pause(n, 5*time.Millisecond, salt)
 		case errors.Is(err, wire.ErrBusy), errors.Is(err, errUnderWay):
 			stop = w.pause(n, max(2*w.trip, minPatience), salt)
-		case errors.Is(err, wire.ErrStrained) && !w.strained:
-			// Only once, and much later: even a refusal costs the cohort something.
-			w.strained, w.following = true, 0
-			stop = rpc.Sleep(w.link, time.Second+time.Second*time.Duration(salt)/256)
+		case errors.Is(err, wire.ErrStrained) && !w.strain().Writes.Lasting:
+			stop = w.pause(0, heedFor/2, salt)
 		default:
 			return saved, err
 		}
@@ -119,7 +116,11 @@ func (w *write) stands(seat int, s wire.Standing) bool {
 }
 
 func (w *write) unconditional() (proof.Verified, error) {
-	v, err := w.vote(w.bid(), w.Change, w.Bytes, nil)
+	bid := w.bid()
+	if w.strain().Writes.Picks(bid.Revision.Seq) {
+		return proof.Verified{}, errHeldBack
+	}
+	v, err := w.vote(bid, w.Change, w.Bytes, nil)
 	if err != nil {
 		return v, err
 	}

@@ -32,7 +32,7 @@ const (
 	ErrForbidden                  // a writer, peer or invitation without the right
 	ErrFull                       // no room on disk
 	ErrQuota                      // the collection has used its quota
-	ErrStrained                   // the member cannot keep up, and is turning away new writes; try much later
+	ErrStrained                   // the member cannot keep up, and is turning away new writes
 	reasons
 )
 
@@ -50,6 +50,7 @@ const maxDetailBytes = 400
 type Failure struct {
 	Reason Reason
 	Detail string // for people; the sender may lie
+	Strain Strain // if the reason is ErrStrained
 }
 
 // Fail returns the reply that reports err, under the Reason that err wraps.
@@ -65,6 +66,9 @@ func (f *Failure) Code(c *codec.Coder) {
 	codec.Uint(c, &f.Reason)
 	c.Require(f.Reason < reasons, "unknown reason")
 	c.String(&f.Detail, maxDetailBytes)
+	if f.Reason == ErrStrained {
+		f.Strain.Code(c)
+	}
 }
 
 func (f *Failure) Unwrap() error { return f.Reason }
