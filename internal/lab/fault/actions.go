@@ -157,6 +157,9 @@ func (s *strike) apply(ctx context.Context, n *testbed.Node, on bool) (uint64, e
 	if on {
 		f = s.Fault
 	}
+	if s.Do == scenario.Flood {
+		n.Confine(!on) // an attacker has a machine of its own
+	}
 	var count uint64
 	err := n.Script(ctx, func(script *node.Script) {
 		switch s.Do {
@@ -166,7 +169,7 @@ func (s *strike) apply(ctx context.Context, n *testbed.Node, on bool) (uint64, e
 				count += tally.Lies[lie]
 			}
 		case scenario.Flood:
-			script.Flood = liar.Flood{Proofs: f.Proofs, Rate: s.Scale.Of(f.Rate), Strangers: f.Strangers}
+			script.Flood = liar.Flood{Proofs: f.Proofs, Rate: s.Scale.Of(f.Rate), Strangers: f.Strangers, From: f.From}
 			count = tally.Flooded
 		case scenario.Skew:
 			script.ClockError, count = f.By, tally.WrongTimes

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -46,8 +48,9 @@ const (
 // A Flood says what to send.
 type Flood struct {
 	Proofs    Ammo
-	Rate      int  // a second
-	Strangers bool // under a new identity four times a second
+	Rate      int          // a second
+	Strangers bool         // under a new identity four times a second
+	From      netip.Prefix `json:",omitzero"` // if set, the flood is a siege from these addresses
 }
 
 // A Target is a true proof, and the peers that have the most reason to check it.
@@ -58,8 +61,10 @@ type Target struct {
 
 // A Flooder floods from within a peer.
 type Flooder struct {
-	Caller  rpc.Caller
-	Targets func() []Target // may be empty for a while
+	Identity proof.Secret
+	Log      *slog.Logger
+	Caller   rpc.Caller
+	Targets  func() []Target // may be empty for a while
 
 	// Delivered counts the proofs that a victim answered or, if oversized, hung up on.
 	Delivered atomic.Uint64
@@ -69,6 +74,9 @@ type Flooder struct {
 // Run floods until ctx is done. It does not wait for replies, but it skips
 // shots when very many are outstanding.
 func (f *Flooder) Run(ctx context.Context, flood Flood) error {
+	if flood.From.IsValid() {
+		return f.besiege(ctx, flood)
+	}
 	var (
 		targets []Target
 		loaded  time.Time

@@ -57,13 +57,13 @@ type hooks struct {
 	stopFlood context.CancelFunc
 }
 
-func newHooks(ctx context.Context, self proof.Key, log *slog.Logger) *hooks {
+func newHooks(ctx context.Context, identity proof.Secret, log *slog.Logger) *hooks {
 	h := &hooks{ctx: ctx, log: log, metrics: prometheus.NewRegistry(), stopFlood: func() {}}
 	h.script.Store(new(Script))
 	h.liar.VotingKey = proof.NewSecret()
 	h.liar.Remove = func(ref proof.Ref) error { return h.inStore(func(s *store.Store) error { return s.Remove(ref) }) }
-	h.flooder.Targets = h.targets
-	h.weather.Self = self
+	h.flooder.Identity, h.flooder.Log, h.flooder.Targets = identity, log, h.targets
+	h.weather.Self = identity.Key()
 	return h
 }
 

@@ -88,7 +88,7 @@ func run(ctx context.Context, dir string) error {
 	headroom.Keep()
 	sysmon.Calm()
 	log := newLog()
-	h := newHooks(ctx, identity.Key(), log)
+	h := newHooks(ctx, identity, log)
 	h.follow(spec.Script)
 	if spec.Role == localnet.Steward {
 		go serveControl(h)

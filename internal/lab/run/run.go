@@ -100,6 +100,11 @@ func Share(ctx context.Context, o Options) error {
 		}
 	}
 
+	if cores := o.Scenario.Network.Cores; cores > 0 {
+		if err := r.bed.Confine(cores); err != nil {
+			return err
+		}
+	}
 	file, err := os.Create(filepath.Join(o.Out, fmt.Sprintf(historyName, o.Fleet.I)))
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -52,6 +53,7 @@ type Fault struct {
 	Proofs    liar.Ammo     // flood
 	Rate      Amount        // flood: a second, from each attacker
 	Strangers bool          // flood: under ever-new identities
+	From      netip.Prefix  // flood: makes it a siege, from these addresses
 }
 
 // Begins returns when the nodes must be drawn, which for a roll-back is when their disks are copied.

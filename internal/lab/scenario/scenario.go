@@ -45,6 +45,7 @@ type Network struct {
 	Timing       Timing
 	WAN          *WAN
 	NoCaches     bool `toml:"no_caches"`
+	Cores        int  // if set, the peers share so many once the load starts, and have them to themselves
 
 	// These peers turn bad as the load starts. Liars take turns among Lies.
 	Liars       Amount

@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternpost.org/lanternpost/client"
@@ -76,6 +77,8 @@ type Bed struct {
 	networks   []*client.Network
 	conditions []weather.Condition
 	crashes    []error
+
+	division atomic.Pointer[division] // nil unless the peers are confined
 }
 
 // Start founds a network, and returns once its owner's collection is registered
