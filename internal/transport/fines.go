@@ -45,13 +45,16 @@ type docket struct {
 
 func newDocket() *docket { return &docket{paidAt: recent.New[proof.Key, time.Time](maxFined)} }
 
-// fine adds to what sender owes, up to most.
-func (d *docket) fine(now time.Time, sender proof.Key, fine, most time.Duration) {
+// fine adds to what sender owes, up to most, and returns the sum.
+func (d *docket) fine(now time.Time, sender proof.Key, fine, most time.Duration) time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if owed := d.owed(now, sender); owed < most {
-		d.paidAt.Put(sender, now.Add(min(owed+fine, most)))
+	owed := d.owed(now, sender)
+	if owed < most {
+		owed = min(owed+fine, most)
+		d.paidAt.Put(sender, now.Add(owed))
 	}
+	return owed
 }
 
 func (d *docket) owed(now time.Time, sender proof.Key) time.Duration {
@@ -77,7 +80,14 @@ func (s *session) judge(bytes int, reply wire.Message) {
 	case write && bytes <= readBufferBytes, !write && f.Reason != wire.ErrInvalid && f.Reason != wire.ErrUnsupported:
 		return
 	}
-	s.docket.fine(time.Now(), s.from, fine, most)
+	s.fine(fine, most)
+}
+
+// fine adds to what the sender owes. Once that is much it could do better with a new identity, so those get scarce at its address.
+func (s *session) fine(fine, most time.Duration) {
+	if s.docket.fine(time.Now(), s.from, fine, most) >= maxBusyFine/2 {
+		s.node.suspect(s.ip)
+	}
 }
 
 // payFine waits for as long as the sender owes.

@@ -82,6 +82,7 @@ type Node struct {
 	names     *names
 	toll      func(from, account proof.Key) time.Duration
 	waited    func(time.Time, time.Duration, netip.Prefix)
+	suspect   func(netip.Addr) // makes handshakes scarce there
 	handler   atomic.Pointer[rpc.Handler]
 	budgets   [wire.Classes]*budget
 	dockets   [wire.Classes]*docket
@@ -152,6 +153,7 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 	if n.host, err = p2p.New(host); err != nil {
 		return nil, false, err
 	}
+	n.suspect = n.host.Suspect
 	if !c.StreamsOnly {
 		keys := datagram.NewKeyring(c.Identity, c.MaxConnections)
 		if n.datagrams, err = datagram.NewClient(keys); err != nil {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,6 +36,7 @@ var (
 type session struct {
 	node    *Node
 	from    proof.Key
+	ip      netip.Addr
 	account proof.Key // in the budget
 	class   wire.Class
 	stream  p2p.Stream
@@ -53,13 +55,13 @@ type session struct {
 
 // accept serves a stream that another node has opened.
 func (n *Node) accept(from proof.Key, addr ma.Multiaddr, class wire.Class, st p2p.Stream) {
-	s := &session{node: n, from: from, account: p2p.AccountOf(from, p2p.IP(addr)), class: class, stream: st, budget: n.budgets[class]}
+	s := &session{node: n, from: from, ip: p2p.IP(addr), account: p2p.AccountOf(from, p2p.IP(addr)), class: class, stream: st, budget: n.budgets[class]}
 	s.docket, s.trial, s.window = n.dockets[class], newTrial(), newWindow()
 	s.outbox.written, s.outbox.sent = s.unqueue, &n.out[class]
 	started := n.crew.do(func() {
 		err := s.run()
 		if errors.Is(err, codec.ErrOversized) {
-			s.docket.fine(time.Now(), from, junkFine, junkFine)
+			s.fine(junkFine, junkFine)
 		}
 		st.Close()
 		n.log.Debug("stream ended", "from", from.Short(), "class", class, "err", err)

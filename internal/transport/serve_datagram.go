@@ -43,6 +43,9 @@ func (n *Node) answerDatagram(c *datagram.Call) {
 	if err == nil {
 		class = wire.ClassOf(request)
 	}
+	if err != nil || class == wire.Write { // no honest caller sends either
+		c.Disown()
+	}
 	if err == nil && !c.Verified && !isHarmless(request) {
 		c.Challenge()
 		return

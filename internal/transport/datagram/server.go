@@ -179,13 +179,14 @@ func (s *Server) open(ip netip.Addr, packet []byte) (from proof.Key, pair cipher
 		if !s.strangers.Allow(time.Now(), ip) {
 			return from, nil, a, false
 		}
-		var err error
-		if pair, err = s.keys.derive(from); err != nil {
-			return from, nil, a, false
-		}
+		pair, _ = s.keys.derive(from)
 	}
-	body, ok := open(pair, packet, askClearBytes)
+	var body []byte
+	if pair != nil {
+		body, ok = open(pair, packet, askClearBytes)
+	}
 	if !ok {
+		s.strangers.Suspect(time.Now(), ip)
 		return from, nil, a, false
 	}
 	if !known {
@@ -193,6 +194,13 @@ func (s *Server) open(ip netip.Addr, packet []byte) (from proof.Key, pair cipher
 	}
 	a, ok = parseAsk(body)
 	return from, pair, a, ok
+}
+
+// Disown makes a stranger of the caller, at a suspect address: most of what it
+// sends next is dropped unopened. It does not end the call.
+func (c *Call) Disown() {
+	c.server.keys.pairs.Delete(c.From)
+	c.server.strangers.Suspect(time.Now(), c.key.addr.Addr())
 }
 
 // Ignore ends a call without a word.

@@ -72,6 +72,9 @@ func (g *gate) OpenConnection(dir network.Direction, _ bool, addr ma.Multiaddr) 
 	return &admission{leave: sync.OnceFunc(func() { g.leave(from) })}, nil
 }
 
+// Suspect lets those at ip have only a few handshakes, for a while.
+func (h *Host) Suspect(ip netip.Addr) { h.gate.handshakes.Suspect(time.Now(), ip) }
+
 func (g *gate) leave(from netip.Prefix) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -81,6 +81,7 @@ type Config struct {
 // A Host is one node's end of its connections. It is safe for concurrent use.
 type Host struct {
 	config  Config
+	gate    *gate
 	swarm   *swarm.Swarm
 	libp2p  bareHost
 	tcp     *tcp.TcpTransport
@@ -135,8 +136,9 @@ func (h *Host) assemble() error {
 	if err := peers.AddPrivKey(self, key); err != nil {
 		return err
 	}
-	gate, bus := newGate(affordable(h.config.MaxConnections)), eventbus.NewBus()
-	h.swarm, err = swarm.NewSwarm(self, peers, bus, swarm.WithResourceManager(gate), swarm.WithDialTimeout(dialTimeout),
+	h.gate = newGate(affordable(h.config.MaxConnections))
+	bus := eventbus.NewBus()
+	h.swarm, err = swarm.NewSwarm(self, peers, bus, swarm.WithResourceManager(h.gate), swarm.WithDialTimeout(dialTimeout),
 		// Dead peers are common, and no sign that UDP or IPv6 is blocked.
 		swarm.WithUDPBlackHoleSuccessCounter(nil), swarm.WithIPv6BlackHoleSuccessCounter(nil))
 	if err != nil {
@@ -165,11 +167,11 @@ func (h *Host) assemble() error {
 	if err != nil {
 		return err
 	}
-	up, err := upgrader.New([]sec.SecureTransport{security}, muxers, nil, gate, nil, upgrader.WithAcceptTimeout(dialTimeout))
+	up, err := upgrader.New([]sec.SecureTransport{security}, muxers, nil, h.gate, nil, upgrader.WithAcceptTimeout(dialTimeout))
 	if err != nil {
 		return err
 	}
-	return errors.Join(h.addTCP(up, gate), h.addQUIC(key, gate), h.addRelaying(up))
+	return errors.Join(h.addTCP(up, h.gate), h.addQUIC(key, h.gate), h.addRelaying(up))
 }
 
 func (h *Host) addQUIC(key crypto.PrivKey, gate *gate) error {

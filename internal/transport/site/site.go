@@ -21,16 +21,19 @@ func Of(ip netip.Addr) (site netip.Prefix, public bool) {
 const (
 	// A site is modest while it takes at most a hundredth of a ration's reserve.
 	modestShares = 100
+	suspectFor   = 5 * time.Second
 	maxSites     = 4096
 )
 
-// A Ration bounds the rate of something that any stranger can cause. Nothing that a
-// site has done is held against it, or an attacker could spoil an address for those who
-// share it. All draw on a common allowance, and when that is spent the modest have a reserve.
+// A Ration bounds the rate of something that any stranger can cause. All draw on a common
+// allowance, and when that is spent the modest have a reserve. Sites that have sent junk have
+// neither, and the modest among them share a tenth as much. None is shut out, or an attacker could
+// spoil an address for those who share it. A Ration is safe for concurrent use.
 type Ration struct {
-	common, reserve *rate.Limiter
-	modestGap       time.Duration
-	latest          *recent.Map[netip.Prefix, time.Time] // draw on the reserve
+	common, reserve, scraps *rate.Limiter
+	modestGap               time.Duration
+	suspected               *recent.Map[netip.Prefix, time.Time]
+	latest                  *recent.Map[netip.Prefix, time.Time] // modest draw
 }
 
 // NewRation returns a ration whose allowance and reserve each have the given rate and burst.
@@ -38,18 +41,29 @@ func NewRation(perSecond, atOnce int) *Ration {
 	return &Ration{
 		common:    rate.NewLimiter(rate.Limit(perSecond), atOnce),
 		reserve:   rate.NewLimiter(rate.Limit(perSecond), atOnce),
+		scraps:    rate.NewLimiter(rate.Limit(perSecond)/10, atOnce/10),
 		modestGap: modestShares * time.Second / time.Duration(perSecond),
+		suspected: recent.New[netip.Prefix, time.Time](maxSites),
 		latest:    recent.New[netip.Prefix, time.Time](maxSites),
 	}
 }
 
-// Allow reports whether whoever is at ip may have one now. It is safe for concurrent use.
+// Suspect notes that junk has come from ip.
+func (r *Ration) Suspect(now time.Time, ip netip.Addr) {
+	site, _ := Of(ip)
+	r.suspected.Put(site, now)
+}
+
+// Allow reports whether whoever is at ip may have one now.
 func (r *Ration) Allow(now time.Time, ip netip.Addr) bool {
-	if r.common.AllowN(now, 1) {
+	site, _ := Of(ip)
+	reserve := r.reserve
+	if suspected, _ := r.suspected.Get(site); now.Sub(suspected) < suspectFor {
+		reserve = r.scraps
+	} else if r.common.AllowN(now, 1) {
 		return true
 	}
-	site, _ := Of(ip)
-	if latest, _ := r.latest.Get(site); now.Sub(latest) < r.modestGap || !r.reserve.AllowN(now, 1) {
+	if latest, _ := r.latest.Get(site); now.Sub(latest) < r.modestGap || !reserve.AllowN(now, 1) {
 		return false
 	}
 	r.latest.Put(site, now)
