@@ -171,6 +171,13 @@ func (g *gate) heldUp(now time.Time) bool {
 	return g.wait(now) > shortWait || now.Before(g.overloadEnds)
 }
 
+// inGrace reports whether the gate has a backlog that may yet drain. Those who yield to it get their grace afterwards.
+func (g *gate) inGrace(now time.Time) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.longest > 0 && !now.Before(g.overloadEnds)
+}
+
 // makeWay stops counting the oldest call against the limit, if it is stuck and has run for at least so long.
 func (g *gate) makeWay(now time.Time, least time.Duration) bool {
 	t := oldest(&g.running)
@@ -187,7 +194,7 @@ func (g *gate) review(now time.Time) {
 	switch due := now.Sub(g.backlogAt) >= grace; {
 	case g.wait(now) < longWait && length < queueTimes*g.limit/2:
 		g.longest = 0
-	case g.longest == 0, due && length < g.longest*9/10:
+	case g.longest == 0, due && length < g.longest*9/10, g.yieldsTo != nil && g.yieldsTo.inGrace(now):
 		g.longest, g.backlogAt = length, now
 	case due:
 		g.overloadEnds = now.Add(calm)
