@@ -253,7 +253,7 @@ func (h *Haul) ask(s *source, index int, now time.Time) {
 	}
 	h.asks = append(h.asks, ask{s, request, now, s.fairTime(h.nearest()), rivals})
 	if s.paced() {
-		s.restUntil = now.Add(pieceTime)
+		s.restUntil = now.Add(max(pieceTime, s.trip/5)) // on a long path that costs little, and spares a slow uplink
 		h.nextAsk = now.Add(max(h.nextAsk.Sub(now), time.Duration(1-h.intake.burst())*gap) + gap)
 	}
 	h.link.Ask(s.Contact, request, callTimeout)

@@ -100,7 +100,7 @@ func TestABadSourceCostsOnlyAHedge(t *testing.T) {
 	}
 }
 
-// Asks to holders are paced, and a first haul's more so.
+// Asks to holders are paced.
 func TestABadHolderCostsOnlyAHedge(t *testing.T) {
 	wide := func() *piece.Intake {
 		intake := piece.NewIntake()
