@@ -43,7 +43,7 @@ type crowd struct {
 	churn      churn
 	route      *wire.Route
 	candidates []*cache // in the same order at every member
-	tree       []*cache // the first of them that are not resting
+	tree       []*cache // those that are recruited, row by row
 	planned    float64  // the demand that it is made for
 }
 

@@ -98,6 +98,28 @@ func (c *crowd) enough(now time.Time, count int, offered float64) bool {
 		float64(count)*c.churn.bytesPerSecond(now, c.size) >= c.planned)
 }
 
+// choose fills the tree with the lowest ranks that are not resting. A cache's rank
+// also gives it a lane, so that members who know different peers agree on that.
+// Only in a small network does a lane run out, and borrow from the next.
+func (c *crowd) choose(now time.Time) {
+	var lanes [wire.Lanes][]*cache
+	left := 0
+	for _, k := range c.candidates {
+		if lane := k.rank[len(k.rank)-1] % wire.Lanes; !k.restUntil.After(now) {
+			lanes[lane], left = append(lanes[lane], k), left+1
+		}
+	}
+	c.tree = c.tree[:0]
+	for offered := 0.0; len(c.tree) < left && !c.enough(now, len(c.tree), offered); {
+		lane := len(c.tree) % wire.Lanes
+		for len(lanes[lane]) == 0 {
+			lane = (lane + 1) % wire.Lanes
+		}
+		k := lanes[lane][0]
+		c.tree, lanes[lane], offered = append(c.tree, k), lanes[lane][1:], offered+k.offer
+	}
+}
+
 type call struct {
 	to      *cache
 	request *wire.Recruit
@@ -108,17 +130,7 @@ type call struct {
 func (c *crowd) plan(now time.Time, renew bool) (calls []call) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.tree = c.tree[:0]
-	offered := 0.0
-	for _, k := range c.candidates {
-		if c.enough(now, len(c.tree), offered) {
-			break
-		}
-		if k.restUntil.After(now) {
-			continue
-		}
-		c.tree, offered = append(c.tree, k), offered+k.offer
-	}
+	c.choose(now)
 	for place, k := range c.tree {
 		if k.calls == 0 && now.Sub(k.dueAt) > staleAfter/2 { // it has been out of the tree, and may have let go
 			k.agreed, k.asked, k.has = false, proof.Ref{}, proof.Ref{}

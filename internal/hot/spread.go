@@ -17,7 +17,7 @@ import (
 // The caches stand in rows, with one in each lane. A lane is a tree that carries
 // only its own pieces, so each step down takes a fraction of the time that a copy
 // would. A cache then gets the other lanes' pieces from the three just before it.
-// Beyond the first row all wait only for lower ranks, and so never in a circle.
+// Within a lane all wait only for lower ranks, and so never in a circle.
 
 const (
 	// The first roots rows fetch from the cohort, and each row feeds fanOut others.
