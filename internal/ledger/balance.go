@@ -37,13 +37,12 @@ func (s *State) glutted(p *peer) bool {
 
 // bookTurn gives p a turn to gain or lose a seat, if it needs one. Turns come
 // slowly, so that vacancies, which must move anyway, do most of the balancing.
-// Each peer has its own period, or those that return together would move seats together.
 func (s *State) bookTurn(p *peer) {
 	if p.suspended() {
 		s.turns.set(p.ID, p.barredUntil)
 	} else if s.hungry(p) || s.glutted(p) {
 		s.beacon.spent = true
-		s.turns.set(p.ID, s.clock.now.Add(s.timing.Handover+s.timing.Handover/512*proof.Duration(p.ID[0])))
+		s.turns.set(p.ID, s.clock.now.Add(s.timing.Handover))
 	}
 }
 
