@@ -191,3 +191,23 @@ func (l logger) Error(msg string, kv ...any) {
 	}
 	l.log.Debug(msg, kv...)
 }
+
+// dropSilent hangs up on the stewards that have missed two polls and sent nothing between. After a partition,
+// TCP can take as long again to retry, and the old connection would keep out a new one meanwhile.
+// It returns, for the next call, the bytes received from each that missed this poll.
+func (n *running) dropSilent(answered []report, before map[proof.Key]int64) map[proof.Key]int64 {
+	silent := make(map[proof.Key]int64)
+	for _, s := range n.config.colleagues() {
+		peer := n.Switch().Peers().Get(nodeID(s.ID))
+		if peer == nil || slices.ContainsFunc(answered, func(r report) bool { return r.from.ID == s.ID }) {
+			continue
+		}
+		received := peer.Status().RecvMonitor.Bytes
+		if last, missed := before[s.ID]; missed && last == received {
+			n.hangUp(s.ID)
+		} else {
+			silent[s.ID] = received
+		}
+	}
+	return silent
+}

@@ -182,12 +182,14 @@ func countSigners(chain string, council proof.Council, commit *types.Commit) (si
 // watchForLag returns errLeftBehind once we are stuck behind a checkpoint of the
 // others', as after a long partition: the blocks that we need may be pruned.
 func (e *Engine[T]) watchForLag(l rpc.Link, node *running) error {
+	var silent map[proof.Key]int64
 	for waiting := false; ; {
 		before := e.Height()
 		if err := rpc.Sleep(l, 20*e.proposeTimeout()); err != nil {
 			return err
 		}
 		reports, _ := e.poll(l, false)
+		silent = node.dropSilent(reports, silent)
 		if e.Height() != before {
 			waiting = false
 			continue
