@@ -51,7 +51,7 @@ and includes their upkeep in the pause between writes, so only its differences m
 | | the same with two silent / lying | 82 / as with none | 124 / 210 | 247 / 213 |
 
 With members at 50 Mbit/s and the writer still at 20, a healthy write of 1 MiB took 3,140, 2,376 and 1,855 ms, and the reads' p99 was 65, 79 and 94 ms.
-The slowest write of all was there: 5.8 s, with seven uploads and two members silent. We did not find out why.
+The slowest write of all was there: 5.8 s, with seven uploads and two members silent. We did not find out why at the time; [later runs](stalls.md#two-old-puzzles) point to the slowest upload.
 
 ## Why not a threshold?
 

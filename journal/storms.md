@@ -102,7 +102,7 @@ With one member outbidding and two silent, a round allowed the silent the time f
 
 Three runs each, on 7 cores of a busy machine: read p99 was 15 to 19 ms with paused members and 12 to 18 with slow ones, and write p99 57, 102 and 500 ms, and 43 to 135.
 The 500 is one second and a half in which some 90 writes took up to 0.7 s, for a reason that we did not find. A paused peer that wakes to 20 s of large writes briefly takes up to 132 MiB.
-The write of 5.8 s in [relay.md](relay.md) had no rival, so this is not its cause, and it is still unexplained.
+The write of 5.8 s in [relay.md](relay.md) had no rival, so this is not its cause. [Stalled writes](stalls.md#two-old-puzzles) returns to both.
 
 ## 10. Who really hurries, and what a small copy costs
 
