@@ -168,6 +168,9 @@ A member needs no new message to see that writers wait: their proposals reach it
 |---|---|
 | before (`5ec022f`) | 19 (on a contended host), 25, 24 |
 | after | 15, 10, 9 |
+| at the built-in storm's 10,880 calls a second: before (`704ab64`) | 676 (contended), 537, 249 |
+| after (`e0d44c9`, which has other work on reads and on waiting writes too) | 60, 56, 54 |
 
 **One burst is the lab's own.** Its process stands in for 2,048 readers, and every 14 s it collects its garbage on all cores for 20 to 80 ms. That delays up to 300 reads, half of the hundredth that decides a window of 10 s, and it is the 15 above.
+At the higher rate it comes every 9 s, and we take it to be why the two seconds from 8 s on had a p99 of 63 to 870 ms in all six runs.
 We left it in, since every earlier figure has it too.
