@@ -101,7 +101,7 @@ The judge lets a revision go only if an order that covers it can be proven, and 
 
 Two rules were still out of sight. The judge now notes when each peer last had a seat, by its own clock, and times the grace period from that.
 Orders to prune were harder: a holder asks for one only when t members call its copy pruned, and at most f lie. But a copy must outlast any number of liars, so in one seed of eight the whole cohort bluffs each former member once, and forges the order.
-Our first bluff also went to members that were looking for bytes, and so never ended; two seeds failed for that fault of the test's. Neither check takes a random draw, so the other seeds play out as before. Seeds 1 to 12,000 passed.
+Our first bluff also went to members that were looking for bytes, and so never ended; two seeds failed for that fault of the test's. Neither check takes a random draw, so the other seeds play out as before. Seeds 1 to 12,000 passed, and so did 20,000 more with the bluff in every one.
 
 | what was broken | first seed to fail |
 |---|---|
