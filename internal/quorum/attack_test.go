@@ -192,3 +192,35 @@ func TestLiarsAloneCannotVouchThatARevisionIsKept(t *testing.T) {
 		}
 	}
 }
+
+// The cohort is in a handover, so a strict read takes several rounds. The liar gives a head only in the first.
+func TestALiarsDetourFromAnEarlierRoundCannotCrashTheReader(t *testing.T) {
+	net := prooftest.New(3, 4)
+	cohort := net.Seat(proof.Prefix{})
+	p := cohort.Commit("atlas", 1, nil)
+	for delay := 50 * time.Millisecond; delay < 3*time.Second; delay += 50 * time.Millisecond {
+		fetched := false
+		link := rpctest.NewLink(net.Now.Std(), 4*time.Second, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			reply := serving(cohort, p, request)
+			head, isHead := reply.(*wire.Head)
+			switch liar := cohort.Charter.Seat(to.ID) == 0; {
+			case liar && fetched:
+				return nil, rpctest.Never
+			case liar && isHead:
+				return &wire.Head{Revision: proof.Revision{Term: cohort.Charter.Term, Seq: 2}, Size: 1, Held: true}, hop
+			case liar:
+				fetched = true
+				return new(wire.Detour), delay
+			case isHead:
+				head.Open = false
+			}
+			return reply, hop
+		})
+		client := quorum.NewClient(net.Verifier(), 8, nil)
+		_, _ = client.Learn(routeTo(cohort))
+		_, err := client.Read(link, quorum.Read{Block: p.Proposal.Block(), Strict: true})
+		if !fetched || !errors.Is(err, quorum.ErrRefused) {
+			t.Errorf("after %v: the liar was asked for bytes: %v; error %v", delay, fetched, err)
+		}
+	}
+}

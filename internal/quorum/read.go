@@ -268,7 +268,9 @@ func (r *read) take(a rpc.Answer) {
 			r.takeCopy(s, c, request.MaxBytes)
 		} else if _, ok := a.Reply.(*wire.Detour); ok && request.MaxBytes > 0 {
 			r.detoured = true
-			s.fetched = !r.inPieces(s) // the proof is still to be had
+			if s.head != nil { // it has none yet if it was asked in an earlier round
+				s.fetched = !r.inPieces(s) // the proof is still to be had
+			}
 		} else if !errors.Is(err, wire.ErrBusy) {
 			r.shun(s)
 		}
