@@ -166,9 +166,20 @@ A read waits for an answer, a timer or its context, and `select` locks all three
 We had [turned dozing down](#what-did-not) on cores that were busy, where a wake-up is cheap. It stays out of the rules for patience by ending after 10 ms, which is less than they wait for a head that is needed; cold and distant reads never doze.
 It did show a fault. A read took one answer and then decided whether it was finished, so a head that had come within the grace could be left unread behind another. It now takes them all first.
 
+The result, from `lanternlab bench --against etcd --duration 2s --put-mib 256` on a quiet machine of 32 AMD cores, alternating. "After" is `f328072`, which has the same hour's other work too.
+
+| CPU-ms | `704ab64` | after | after, times etcd |
+|---|---|---|---|
+| get 4 KB | 0.646, 0.567, 0.639 | 0.542, 0.538, 0.511 | 1.93, 1.95, 2.05 |
+| get-first 4 KB | 0.992, 0.859, 0.854 | 0.945, 0.916, 0.806 | 1.10, 1.13, 1.28 |
+| get 512 KB | 3.55, 3.01, 2.99 | 3.23, 2.90, 2.78 | 1.11, 1.24, 1.25 |
+| put 4 KB | 4.76, 4.49, 4.42 | 4.44, 4.30, 4.29 | 0.51, 0.50, 0.49 |
+
+Reads of 4 KB went from about 23,000 a second to 36,000. First reads did not measurably gain. On a contended host they were 0.87, 1.07 and 1.09 times etcd, and on six cores, before these changes, 0.75 in one run.
+
 Not built, each for a gain that we estimated from that profile:
 
-- Less garbage. A read allocates 18 KB in 85 pieces, and collecting and allocating are a fifth of the client. A third is the block and no other piece is over a tenth, so each pool would give 1 or 2%.
+- Less garbage. A read allocates 18 KB in 85 pieces, and collecting and allocating are a fifth of the client. A third is the block and no other piece is much over a tenth, so each pool would give 1 or 2%.
 - At 512 KB, not copying the block into its frame, and not hashing the reply for its edition: 2% each.
 - Not sending a proof that the reader has: about a tenth for a block read again, and nothing for a first read. A gateway's cache does better already.
 
@@ -208,7 +219,7 @@ This time we listed each context switch by the clock.
 
 - Every heartbeat woke the peer twice. The timer for repeating a datagram went off 40 ms later, with nothing to repeat: 5 of 21 switches a second. It is now stopped. Go leaves a stopped timer in its heap, so about half of them remain.
 - A heartbeat dozes until a quorum has replied.
-- The file of routes was written and synced every few seconds. A route was compared with its epoch's signatures, which need not be the same from steward to steward.
+- The file of routes was written and synced about every ten seconds. A route was compared with its epoch's signatures, which need not be the same from steward to steward.
 - Looking for stray pending proposals took up to 6%, when there were none: the index steps over the deleted ones.
 - Scrub does eight pages in a row and rests eight times as long, and checks a stamp's checksum without decoding it. As many revisions are read in an hour.
 
