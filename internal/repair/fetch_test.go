@@ -226,3 +226,24 @@ func TestADistantSourceRestsAfterAPartHasQueued(t *testing.T) {
 		}
 	}
 }
+
+func TestASourceThatDragsOutItsPartsBecomesALastResort(t *testing.T) {
+	w, peers := newWorld(t)
+	for _, p := range peers {
+		p.lie = func(request wire.Message) wire.Message {
+			w.roundTrip = 50 * time.Millisecond
+			if _, bytes := request.(*wire.FetchBlocks); bytes && p == peers[1] {
+				w.roundTrip = callTimeout // each is just in time
+			}
+			return nil
+		}
+	}
+	for haul := range 2 {
+		revisions := w.fill(fmt.Sprint(haul), len(peers), 4*wire.PieceBytes, peers[1:]...)
+		peers[0].give(withoutBytes(revisions...)...)
+		if took := peers[0].drain(); (took > callTimeout) != (haul == 0) {
+			t.Errorf("haul %d took %v", haul, took)
+		}
+		w.wantHeld(peers[:1], revisions...)
+	}
+}

@@ -47,8 +47,9 @@ type want struct {
 type supplier struct {
 	proof.Contact
 	bit   uint32
-	batch []*want // under way
-	parts []byte  // what has come of it, if it is one revision that comes in parts
+	batch []*want   // under way
+	parts []byte    // what has come of it, if it is one revision that comes in parts
+	due   time.Time // when all the parts should have
 }
 
 func (r *Repairer) newHaul(link *pacedLink, page []store.Entry, contacts []proof.Contact) *haul {
@@ -175,6 +176,7 @@ func (h *haul) assign() {
 			s.batch, m.Refs = append(s.batch, w), append(m.Refs, w.Ref)
 		}
 		if far && bytes > most {
+			s.due = h.link.Now().Add(timeoutFor(bytes))
 			m.Part, s.parts, bytes = 1, make([]byte, 0, bytes), most
 		}
 		if s.batch != nil {
@@ -214,7 +216,7 @@ func (h *haul) takeBlocks(a rpc.Answer) error {
 	if !last {
 		return nil
 	}
-	batch := s.batch
+	batch, dragged := s.batch, s.parts != nil && h.link.Now().After(s.due)
 	s.batch, s.parts = nil, nil
 	h.batches--
 	for _, w := range batch {
@@ -246,7 +248,7 @@ func (h *haul) takeBlocks(a rpc.Answer) error {
 		w.done, h.unsynced = true, true
 		served++
 	}
-	if served < len(batch) {
+	if served < len(batch) || dragged {
 		h.sound &^= s.bit
 		h.r.sources.failed.Put(s.ID, h.r.cfg.Now())
 	} else {
