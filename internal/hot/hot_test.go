@@ -201,9 +201,11 @@ func TestDeadCachesAreReplaced(t *testing.T) {
 	inVillage(t, 2*minCaches, func(v *village) {
 		v.crowdFor(2 * time.Second)
 		c := (*v.nodes[v.route.Contact(0).ID].crowds.Load())[0]
-		for _, k := range c.candidates[:minCaches] {
+		c.mu.Lock()
+		for _, k := range c.tree[:minCaches] {
 			v.dead.Store(k.ID, true)
 		}
+		c.mu.Unlock()
 		v.write(2)
 		if !v.get(v.crowdFor(recruitTimeout + 2*time.Second)) {
 			t.Error("readers are still sent to the dead")
@@ -215,6 +217,10 @@ func TestACohortWithNobodyToRecruitServesTheBytesItself(t *testing.T) {
 	inVillage(t, 0, func(v *village) {
 		if namesCaches(v.crowdFor(time.Second)) {
 			t.Error("readers were sent away")
+		}
+		request := &wire.FetchPiece{Ref: v.newest.Load().Proof.Proposal.Ref()}
+		if reply := v.nodes[v.route.Contact(0).ID].FetchPiece(request); !rpc.Is[*wire.Piece](reply) {
+			t.Errorf("a reader who is left to take pieces gets %+v", reply)
 		}
 		time.Sleep(wholePatience)
 		if head := v.query(true); head.Hot || len(head.Copy.Bytes) == 0 {

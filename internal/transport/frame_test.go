@@ -45,6 +45,7 @@ func TestBadFrameEndsOnlyItsStream(t *testing.T) {
 		frame []byte
 		want  error
 	}{
+		"newer version":         {append([]byte{wire.Version + 1}, good[1:]...), errVersion},
 		"empty":                 {claiming(0, good), codec.ErrOversized},
 		"too long for its kind": {claiming(wire.MaxBytes(good[headerBytes])+1, good), codec.ErrOversized},
 		"too long for any":      {append(claiming(1<<24-1, good[:headerBytes]), 255), codec.ErrOversized},
@@ -59,7 +60,11 @@ func TestBadFrameEndsOnlyItsStream(t *testing.T) {
 		must(t, err)
 		st.Write(bad.frame)
 		st.(interface{ CloseWrite() error }).CloseWrite()
-		if reply, _ := io.ReadAll(st); len(reply) > 0 {
+		reply, _ := io.ReadAll(st)
+		if bad.want == errVersion {
+			reply = bytes.TrimPrefix(reply, []byte{wire.Version})
+		}
+		if len(reply) > 0 {
 			t.Errorf("%s: answered with %v", name, reply)
 		}
 		must(t, fetch(c, contact(s), 1))
