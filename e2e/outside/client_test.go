@@ -114,6 +114,7 @@ func (n *network) through(home string, flags ...string) *network {
 	argv := []string{filepath.Join(bin, "lanternpost"), "gateway", "--home", home, "--genesis", n.Genesis, "--listen", "127.0.0.1:0"}
 	process := n.spawn(name, append(argv, flags...))
 	n.t.Cleanup(func() { process.Kill() })
+	other.up = process
 	eventually(n.t, "the gateway listens", func() error {
 		log, _ := os.ReadFile(filepath.Join(n.dir, name+".log"))
 		if other.Gateway = string(address.Find(log)); other.Gateway == "" {

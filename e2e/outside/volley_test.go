@@ -124,7 +124,6 @@ func TestABurstCostsOnlyRefusals(t *testing.T) {
 	peers := n.withRole("peer")
 	l.works("at first")
 	large := func(i int) int { return mib - i%3 }
-	small := func(int) int { return 2000 }
 	soon := func(fault func()) func() {
 		return func() {
 			time.Sleep(200 * time.Millisecond)
