@@ -196,6 +196,7 @@ Twice as large a share of writes missed as in the second check. The load and the
   and the ledger went on issuing incomplete terms, 19 and 35 of them to 16 cohorts each. It looks as if slow handovers are overtaken by new terms, which cause more handovers; we did not test that, and it is not fixed.
   Those terms were incomplete, and their handovers bunch at 9.3 to 9.9 s, which is the wait for old leases and one call's timeout. So the time goes in waiting, by our reading of the logs, and not in pacing.
   Writes came back within 15 s once the partitions and the bad packets had all ended.
+  [Later work](stalls.md#after-a-partition) found one cause and removed that wait, but has not been run on real machines.
 - **`findings` counted peers that had left in good order as not answering,** for at least three minutes, until f5fa075. By hand, in the 40 s after a `leave`, 2 of 16 calls to `findings` and `status` still did. A killed peer was counted every time.
 - **With all seven rolled back, old revisions were served as fresh** in the first check, to clients that had not seen the new ones. After a write-off they still can be. Both are beyond f, and documented.
 - **Not shown:** that members did recruit caches in the tests of crowds, which judge only the answers; that the peers in `excuses.toml` were suspended; that a suspended peer is seated again.
