@@ -23,8 +23,8 @@ const (
 	leastVotes = 5
 	longVote   = 250 * time.Millisecond
 
-	// The share that is let through is at least leastShare, and grows by about so much of itself
-	// and growthFloor in a second. So three calm seconds make it whole again.
+	// The share that is let through is at least leastShare, and grows at this rate, as if it were
+	// larger by growthFloor. So three calm seconds make it whole again.
 	leastShare          = 1.0 / 128
 	growth, growthFloor = 0.8, 0.1
 
@@ -37,8 +37,7 @@ const (
 // A client can tell only when its own calls queue. When it is the sum of many that is
 // too much, a peer that took on everything would answer nothing in time, and be asked
 // for it all again. A write costs it as much as dozens of reads, so writes give way
-// first. The zero Strain is ready,
-// and is safe for concurrent use.
+// first. The zero Strain is ready, and is safe for concurrent use.
 type Strain struct {
 	mu            sync.Mutex
 	period        period
@@ -100,15 +99,22 @@ func (s *Strain) review(now time.Time) *period {
 	if passed < p.length {
 		return p
 	}
-	// Writes give way at once. Reads are cut by the excess, which shows in how fast their waits have grown, and
-	// which the period before has already seen half of. Any more would leave the peer idle afterwards.
 	units := float64(p.length) / float64(leastPeriod)
-	excess := float64(p.longest-p.before) / float64(passed)
 	quorum := int(leastReads * units)
-	s.writes.adjust(p, passed, p.lateReads.carried(quorum) || p.slowVotes.carried(leastVotes), math.Pow(0.8, units))
-	s.reads.adjust(p, passed, p.tooLate.carried(quorum), min(max(1-excess/2, 0.5), 0.9))
+	s.writes.adjust(p, passed, p.lateReads.carried(quorum) || p.slowVotes.carried(leastVotes), math.Pow(0.7, units))
+	s.reads.adjust(p, passed, p.tooLate.carried(quorum), p.readShrink(passed))
 	*p = period{began: now, before: p.longest, length: min(max(p.longest, leastPeriod), mostPeriod), sites: make(map[netip.Prefix]bool)}
 	return p
+}
+
+// readShrink cuts reads by their excess, which shows in how fast their waits have grown, and of which the period
+// before has already seen half. Writes give way at once, but to cut reads by more would leave the peer idle afterwards.
+func (p *period) readShrink(passed time.Duration) float64 {
+	if p.longest < p.before*9/10 {
+		return 1
+	}
+	excess := float64(p.longest-p.before) / float64(passed)
+	return min(max(1-excess/2, 0.5), 0.9)
 }
 
 // A poll counts the calls of a period, and those of which something was true.
@@ -141,8 +147,7 @@ func (t *throttle) adjust(p *period, passed time.Duration, bad bool, shrink floa
 		calm -= p.length
 	}
 	// One bad period alone is a hiccup, which is over by the time that it is seen.
-	// And a queue that is already draining needs no more help.
-	if bad && (t.wasBad || t.held > 0) && p.longest >= p.before*9/10 {
+	if bad && (t.wasBad || t.held > 0) {
 		share = max(share*shrink, leastShare)
 	}
 	share += (share + growthFloor) * math.Expm1(growth*calm.Seconds())

@@ -83,6 +83,5 @@ func (s *session) finish(j job) (attend bool) {
 	reply := j.reply.Wait()
 	s.budget.give(s.account, load{calls: 1, bytes: j.length})
 	s.judge(j.length, reply)
-	s.trial.end()
 	return s.post(j.call, reply)
 }

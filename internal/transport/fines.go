@@ -27,10 +27,6 @@ const (
 	// An unread stream fills its window. Beyond maxJailed that wait out a
 	// junkFine, it is cheaper to hang up.
 	maxJailed = 64
-
-	// A refusal comes too late for the requests that were read meanwhile. So only
-	// trialCalls writes are read at once, until one has been accepted.
-	trialCalls = 8
 )
 
 var errJailFull = errors.New("too many senders of junk")
@@ -68,7 +64,7 @@ func (d *docket) owed(now time.Time, sender proof.Key) time.Duration {
 func (s *session) judge(bytes int, reply wire.Message) {
 	f, failed := reply.(*wire.Failure)
 	if !failed {
-		s.trial.refusals.Store(0)
+		s.window.refusals.Store(0)
 		return
 	}
 	fine, most := time.Duration(bytes)*byteFine, maxBusyFine
@@ -76,7 +72,7 @@ func (s *session) judge(bytes int, reply wire.Message) {
 	case write && f.Reason == wire.ErrInvalid:
 		fine, most = junkFine, junkFine
 	case write && f.Reason == wire.ErrBusy:
-		fine += busyFine * time.Duration(s.trial.refusals.Add(1))
+		fine += busyFine * time.Duration(s.window.refusals.Add(1))
 	case write && bytes <= readBufferBytes, !write && f.Reason != wire.ErrInvalid && f.Reason != wire.ErrUnsupported:
 		return
 	}
@@ -126,37 +122,5 @@ func (s *session) wait(d time.Duration) error {
 		return nil
 	case <-s.node.closed:
 		return errClosed
-	}
-}
-
-// A trial bounds the writes under way on a stream that is new, or has just been refused.
-type trial struct {
-	refusals atomic.Int64 // in a row
-	running  atomic.Int32
-	ended    chan struct{}
-}
-
-func newTrial() *trial {
-	t := &trial{ended: make(chan struct{}, 1)}
-	t.refusals.Store(1)
-	return t
-}
-
-func (t *trial) full() bool { return t.refusals.Load() > 0 && t.running.Load() >= trialCalls }
-
-// await returns once another request may be read.
-func (t *trial) await() {
-	for t.full() {
-		<-t.ended
-	}
-}
-
-func (t *trial) begin() { t.running.Add(1) }
-
-func (t *trial) end() {
-	t.running.Add(-1)
-	select {
-	case t.ended <- struct{}{}:
-	default:
 	}
 }

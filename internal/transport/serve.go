@@ -43,7 +43,6 @@ type session struct {
 	budget  *budget
 	outbox  outbox
 	docket  *docket
-	trial   *trial
 	window  *window
 	working atomic.Int32 // workers that have yet to post their replies
 	batch   []job        // writes that wait for the reader to run out of requests
@@ -56,7 +55,7 @@ type session struct {
 // accept serves a stream that another node has opened.
 func (n *Node) accept(from proof.Key, addr ma.Multiaddr, class wire.Class, st p2p.Stream) {
 	s := &session{node: n, from: from, ip: p2p.IP(addr), account: p2p.AccountOf(from, p2p.IP(addr)), class: class, stream: st, budget: n.budgets[class]}
-	s.docket, s.trial, s.window = n.dockets[class], newTrial(), newWindow()
+	s.docket, s.window = n.dockets[class], newWindow(class)
 	s.outbox.written, s.outbox.sent = s.unqueue, &n.out[class]
 	started := n.crew.do(func() {
 		err := s.run()
@@ -76,10 +75,6 @@ func (s *session) run() error {
 	r := bufio.NewReaderSize(batchReader{s}, readBufferBytes)
 	var extended time.Time
 	for first := true; ; first = false {
-		if s.class == wire.Write && s.trial.full() {
-			s.endBatch()
-			s.trial.await()
-		}
 		if s.window.full() {
 			s.endBatch()
 			s.window.await()
@@ -139,7 +134,6 @@ func (s *session) receive(r *bufio.Reader, h header) error {
 		return err
 	}
 	j.request, err = wire.Decode(j.body)
-	s.trial.begin()
 	s.window.take(j.weight())
 	switch {
 	case err != nil || s.node.answersInline(j.request):
@@ -241,7 +235,7 @@ func (s *session) queue(bytes int) bool {
 		s.charged += bytes
 	}
 	s.queued += bytes
-	s.window.take(bytes)
+	s.window.take(load{bytes: bytes})
 	return true
 }
 
@@ -249,7 +243,7 @@ func (s *session) unqueue(bytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.queued -= bytes
-	s.window.give(bytes)
+	s.window.give(load{bytes: bytes})
 	if over := s.charged - s.queued; over > 0 {
 		s.charged -= over
 		s.budget.give(s.account, load{bytes: over})

@@ -7,28 +7,45 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// windowBytes keeps a disk and a link busy. Beyond that, taking in requests
-// would only move their queue into our memory, a block for each.
-const windowBytes = 8 << 20
+const (
+	// windowBytes keeps a disk and a link busy. Beyond that, taking in requests
+	// would only move their queue into our memory, a block for each.
+	windowBytes = 8 << 20
+	// A refusal comes too late for the requests that were read meanwhile. So only
+	// trialCalls writes are read at once, until one has been accepted.
+	trialCalls = 8
+)
 
-// A window bounds the bytes that one stream's calls hold: requests that are being
-// handled, and replies that have yet to leave. While it is full the stream goes unread.
+// A window bounds what one stream's calls hold: requests that are being handled,
+// and replies that have yet to leave. While it is full the stream goes unread.
 type window struct {
-	held  atomic.Int64
-	freed chan struct{}
+	calls, bytes atomic.Int64
+	refusals     atomic.Int64 // of writes, in a row
+	freed        chan struct{}
 }
 
-func newWindow() *window { return &window{freed: make(chan struct{}, 1)} }
+func newWindow(class wire.Class) *window {
+	w := &window{freed: make(chan struct{}, 1)}
+	if class == wire.Write {
+		w.refusals.Store(1) // so that a new stream is no better than one just refused
+	}
+	return w
+}
 
-func (w *window) full() bool     { return w.held.Load() >= windowBytes }
-func (w *window) take(bytes int) { w.held.Add(int64(bytes)) }
+func (w *window) full() bool {
+	return w.bytes.Load() >= windowBytes || w.refusals.Load() > 0 && w.calls.Load() >= trialCalls
+}
 
-func (w *window) give(bytes int) {
-	if w.held.Add(-int64(bytes))+int64(bytes) >= windowBytes {
-		select {
-		case w.freed <- struct{}{}:
-		default:
-		}
+func (w *window) take(l load) {
+	w.calls.Add(int64(l.calls))
+	w.bytes.Add(int64(l.bytes))
+}
+
+func (w *window) give(l load) {
+	w.take(load{}.minus(l))
+	select {
+	case w.freed <- struct{}{}:
+	default:
 	}
 }
 
@@ -40,7 +57,7 @@ func (w *window) await() {
 
 // weight returns the room that a job takes in the window until it has a reply.
 // Most blocks are smaller than their readers allow for.
-func (j *job) weight() int {
+func (j *job) weight() load {
 	var most uint32
 	switch m := j.request.(type) {
 	case *wire.Query:
@@ -48,5 +65,5 @@ func (j *job) weight() int {
 	case *wire.Fetch:
 		most = m.MaxBytes
 	}
-	return j.length + int(min(most, proof.MaxBlockBytes)/2)
+	return load{calls: 1, bytes: j.length + int(min(most, proof.MaxBlockBytes)/2)}
 }

@@ -67,7 +67,7 @@ func (f *Flooder) besiege(ctx context.Context, flood Flood) error {
 		request := frames[8:][:datagram.MaxRequestBytes]
 		for _, stranger := range []bool{false, true} {
 			guns.Go(func() { s.streams(ctx, to, stranger, frames, count) })
-			guns.Go(func() { stop(s.volleys(ctx, to, stranger, request, float64(flood.Rate)/float64(len(victims)))) })
+			guns.Go(func() { stop(s.volleys(ctx, to, stranger, request, float64(flood.Rate)/float64(2*len(victims)))) })
 		}
 	}
 	guns.Wait()

@@ -21,7 +21,7 @@ func Of(ip netip.Addr) (site netip.Prefix, public bool) {
 const (
 	// A site is modest while it takes at most a hundredth of a ration's reserve.
 	modestShares = 100
-	suspectFor   = 5 * time.Second
+	suspectFor   = 30 * time.Second
 	maxSites     = 4096
 )
 
