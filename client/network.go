@@ -15,7 +15,7 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// DefaultTimeout bounds a call whose context has no deadline.
+// DefaultTimeout bounds a call whose context has no deadline. On a busy Network it may queue for nearly as long first.
 const DefaultTimeout = 10 * time.Second
 
 const (
