@@ -214,7 +214,17 @@ func (c *Call) Challenge() {
 
 // Crowded reports whether a long reply had better be refused. To send more than
 // the uplink can take would lose parts of every reply, and the short ones too.
-func (c *Call) Crowded() bool { return c.Bulk && c.distant() && c.server.uplink.full(time.Now()) }
+func (c *Call) Crowded() bool {
+	return c.Bulk && c.distant() && c.server.uplink.full(time.Now(), c.publicSite())
+}
+
+// publicSite returns the caller's, or zero.
+func (c *Call) publicSite() netip.Prefix {
+	if from, public := site.Of(c.key.addr.Addr()); public {
+		return from
+	}
+	return netip.Prefix{}
+}
 
 // Reply sends from one to MaxReplyBytes bytes, and calls release when it has no more use for them.
 func (c *Call) Reply(reply []byte, release func()) {
@@ -240,7 +250,7 @@ func (c *Call) Reply(reply []byte, release func()) {
 		defer c.mu.Unlock()
 		c.begin(reply, release, behind)
 	}
-	if c.Bulk && c.distant() && uplink.hold(now, first, later) {
+	if c.Bulk && c.distant() && uplink.hold(now, c.publicSite(), first, later) {
 		c.signal(wait)
 		return
 	}

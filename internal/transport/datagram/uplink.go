@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +20,8 @@ const (
 	// A narrow link is full with fullQueue to send. Other replies can put that off until maxHold.
 	fullQueue = 500 * time.Millisecond
 	maxHold   = 2 * fullQueue
+	// siteQueue is the most of that which one public site can put in the way of others: about four pieces.
+	siteQueue = fullQueue / 10
 
 	// A loss is the uplink's doing if the reply was sent behind overflowQueue of others.
 	overflowQueue = 30 * time.Millisecond
@@ -44,7 +47,6 @@ type uplink struct {
 	mu               sync.Mutex
 	idleAt           time.Time // when, by the guess, what has been sent will have left
 	held             []heldReply
-	waiting          int       // their fragments
 	narrowAt, wideAt time.Time // when it was last seen to be so
 
 	second    time.Time
@@ -52,6 +54,7 @@ type uplink struct {
 }
 
 type heldReply struct {
+	to        netip.Prefix // a public site, or zero
 	fragments int
 	since     time.Time
 	send      func(behind time.Duration)
@@ -73,21 +76,36 @@ func (u *uplink) count(now time.Time, fragments int) (behind time.Duration) {
 func (u *uplink) wide(now time.Time) bool   { return now.Sub(u.wideAt) < wideLife }
 func (u *uplink) narrow(now time.Time) bool { return now.Sub(u.narrowAt) < narrowLife && !u.wide(now) }
 
-// full reports whether a narrow link has as much to send as is worth waiting for.
-func (u *uplink) full(now time.Time) bool {
+// full reports whether a narrow link has as much to send as is worth waiting for, to a caller at site.
+// Other sites count for little each, or one stranger could have every reader refused.
+func (u *uplink) full(now time.Time, site netip.Prefix) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return u.narrow(now) && time.Duration(u.waiting)*fragmentTime >= fullQueue
+	if !u.narrow(now) {
+		return false
+	}
+	bySite := make(map[netip.Prefix]time.Duration)
+	for _, r := range u.held {
+		bySite[r.to] += time.Duration(r.fragments) * fragmentTime
+	}
+	var queue time.Duration
+	for other, its := range bySite {
+		if other != site && other.IsValid() {
+			its = min(its, siteQueue)
+		}
+		queue += its
+	}
+	return queue >= fullQueue
 }
 
 // hold reports whether a reply has to wait. If so, send is called when its turn comes.
-func (u *uplink) hold(now time.Time, fragments int, send func(behind time.Duration)) bool {
+func (u *uplink) hold(now time.Time, to netip.Prefix, fragments int, send func(behind time.Duration)) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.wide(now) || len(u.held) == 0 && u.idleAt.Sub(now) <= routerQueue {
 		return false
 	}
-	u.held, u.waiting = append(u.held, heldReply{fragments, now, send}), u.waiting+fragments
+	u.held = append(u.held, heldReply{to, fragments, now, send})
 	if len(u.held) == 1 {
 		go u.drain()
 	}
@@ -108,7 +126,7 @@ func (u *uplink) drain() {
 			continue
 		}
 		behind := u.count(now, next.fragments)
-		u.held, u.waiting = slices.Delete(u.held, 0, 1), u.waiting-next.fragments
+		u.held = slices.Delete(u.held, 0, 1)
 		more = len(u.held) > 0
 		u.mu.Unlock()
 		next.send(behind)

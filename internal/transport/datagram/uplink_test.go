@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"net/netip"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -15,7 +16,7 @@ func burst(u *uplink, pieces int) (after time.Duration) {
 	var held sync.WaitGroup
 	for range pieces {
 		held.Add(1)
-		if !u.hold(start, pieceFragments, func(time.Duration) { held.Done() }) {
+		if !u.hold(start, netip.Prefix{}, pieceFragments, func(time.Duration) { held.Done() }) {
 			u.pass(start, pieceFragments)
 			held.Done()
 		}
@@ -77,14 +78,31 @@ func TestOnlyANarrowUplinkIsEverFull(t *testing.T) {
 		var sender sync.WaitGroup
 		sender.Go(func() { burst(&u, 50) })
 		synctest.Wait()
-		guessed := u.full(time.Now())
+		guessed := u.full(time.Now(), netip.Prefix{})
 		u.lost(time.Now(), overflowQueue)
-		narrow := u.full(time.Now())
+		narrow := u.full(time.Now(), netip.Prefix{})
 		sender.Wait()
-		if drained := u.full(time.Now()); guessed || !narrow || drained {
+		if drained := u.full(time.Now(), netip.Prefix{}); guessed || !narrow || drained {
 			t.Errorf("full by a guess: %v; when narrow: %v; once drained: %v", guessed, narrow, drained)
 		}
 	})
+}
+
+func TestAFewSitesCannotFillAnUplinkForOthers(t *testing.T) {
+	siteOf := func(i int) netip.Prefix { return netip.PrefixFrom(netip.AddrFrom4([4]byte{8, 8, 8, byte(i)}), 32) }
+	for sites, want := range map[int]bool{1: false, 9: false, 10: true} {
+		synctest.Test(t, func(t *testing.T) {
+			u := uplink{narrowAt: time.Now()}
+			u.pass(time.Now(), 2*pieceFragments)
+			for i := range 50 * sites {
+				u.hold(time.Now(), siteOf(i%sites), pieceFragments, func(time.Duration) {})
+			}
+			if own, other := u.full(time.Now(), siteOf(0)), u.full(time.Now(), siteOf(sites)); !own || other != want {
+				t.Errorf("%d sites: full for them: %v; for another: %v", sites, own, other)
+			}
+			time.Sleep(2 * maxHold)
+		})
+	}
 }
 
 func TestAHeldReplyComesWholeAfterAWordToWait(t *testing.T) {
