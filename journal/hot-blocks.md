@@ -56,7 +56,7 @@ Spreading a revision before it is visible would hide it, at the price of slower 
 
 ## Not done
 
-- Full rate has not run. Seven members with 64 caches each have 22 Gbit/s (calculated), but only if they know different peers.
+- Full rate has not run on real processes. It was [simulated later](#twenty-times-at-any-speed).
 - A member cannot tell that a cache lies to readers, and goes on naming it. Each reader sent there pays a round trip.
 - A bad member can make any peer fetch junk with half its bandwidth, and so crowd out other cohorts' new revisions there. It cannot push out what is being read.
 - Blocks under 12 KB are never cached, and a member has at most eight hot blocks.
@@ -135,3 +135,82 @@ Asks to caches are no longer paced. Pacing had broken the limits of `TestABadSou
 
 In the second the lab's own lateness had a p99 of 117 ms, so five cores go no further. **The arrival is not mended.** It took 1.3 s in a run whose readers asked for pieces from the start, and 3.3 s in one
 where they took the cohort for near, and drew whole copies from uplinks that need 0.8 s for each.
+
+## Twenty times, at any speed
+
+We had blamed the miss at 10 Mbit/s on the lab's five cores. That was wrong: in seconds when the lab was only 2 ms late, reads were still over the bound.
+To take the processor out of it we put the shipped readers and caches in made-up time, with a queue for each uplink and nothing else:
+
+    go test ./internal/hot -run Town -v -cohort 10
+
+It missed as the lab did, and a run takes seconds. Figures from it are marked simulated. A tenth of its caches lie, and a twentieth die at once.
+
+### Why it missed
+
+| cause | change |
+|---|---|
+| A reader gave all eight asks to the first four caches that it heard of, two each. After a liar it tried another stranger. | One ask each while more heads are coming; a second try goes to a cache that has delivered. |
+| A dead cache was named until a call to it timed out, for four seconds. | One whose answer is 300 ms late is named only for want of others. |
+| There were at most 64 caches. At 20 Mbit/s reads took 6 s, or failed (simulated). | The number follows from the demand, up to 1,024. Doubling on reports of load is gone. |
+| A member that had just been seated had no caches, so readers queued at it for pieces. | Once more than f heads name caches, the other members are only reserves. |
+| A member took its first sight of a block for a write. One real write within a second then made the block "often rewritten". | The first gap counts as two seconds at least. |
+
+We found the last two because two of three lab runs were slow for two seconds after a write that followed a handover. A simulated member that never recruits
+showed the first (p50 220 ms for 176), and a unit test shows the second. We did not trace which had struck in the lab; it has not come back in eight runs.
+
+### The arrival
+
+Nobody can be served until the crowd has been noticed, a copy has left the cohort, and it has spread. At 10 Mbit/s and 50 ms we reckon 0.6 s for that.
+The readers who came meanwhile are then served from what the caches have to spare, which takes 0.8 s more in a network of 72. So the floor there is about 1.4 s (calculated).
+
+- **Whole copies blocked the way**, for 0.4 to 0.8 s each. A member with a declared limit now sends one only if it will have left in 200 ms, and otherwise answers with a `Detour`: take pieces.
+  Pieces that are queued when the crowd is noticed lose their places. A `Detour` names caches, which replaced the reader's asking again for heads.
+- **Lanes.** In the binary tree each step down passed on whole copies. Now each cache passes on a quarter of the pieces, and gets the rest from three neighbours.
+  Simulated with about 540 caches, the first readers took 1,518 ms by the old tree and 1,217 by lanes; with 65 the gain is under a tenth.
+  Lanes given by place in the list failed when members knew different peers (p99 322 to 411 ms around a write). A cache's rank now decides its lane (264 to 276).
+- **A cache with no declared limit refused nobody**, so the first to be named had seconds of readers ahead of their children. It now refuses once eight pieces are undelivered: 1,579 ms for 2,488, simulated.
+
+These were simulated and dropped. None was committed.
+
+| | why not |
+|---|---|
+| Readers remember the caches that lied. | p50 falls from 171 to 122 ms, but p99 stays, and a liar need only keep silent. |
+| Caches' asks go before readers'. | About 3% of the arrival. |
+| Readers wait until a cache has every piece. | The arrival was a tenth longer. |
+| Pacing the calls that recruit; sending pieces in order of their numbers. | No clear gain. |
+| Eight lanes. | Better with many caches, but the longer requests hurt a cohort at 5 Mbit/s. |
+| Each cache offers its uplink in shares to the members that use it. | It halves the caches where members know different peers. But a liar who offers everything would draw seven times its share of readers. |
+
+### The result
+
+    ./lanternlab run docs/scenarios/crowd-10.toml --seed 1
+
+Measured on five cores of a busy machine, for 60 s with two writes. No read missed or was stale. The bound is 284 ms, and the arrival lasts until nine reads in ten are within it.
+
+| cohort at | p99 from 5 s after the arrival, ms | the arrival, s | p99 of all reads, ms |
+|---|---|---|---|
+| 10 Mbit/s, before (one run) | 285 | 5.0 | 3,063 |
+| 10 Mbit/s | 244, 249, 254 | 1.25, 1.5, 1.75 | 636, 697, 708 |
+| 5 Mbit/s (`crowd`) | 215, 236 | 1.25, 1.5 | 533, 893 |
+
+`crowd-20.toml` saturated the five cores, and 98% of its reads timed out. So the rest is **simulated**, in which no packet is lost and computing takes no time. Each cell is the worst of three seeds.
+
+| | peers that served | the arrival, s | p99, ms: calm | the 3 s from a write | the 4 s from the deaths |
+|---|---|---|---|---|---|
+| `-cohort 20 -peers 400`: 2.8 Gbit/s | 294 | 1 | 211 | 259 | 263 |
+| `-cohort 50 -peers 1000`: 7 Gbit/s | 555 | 1 | 209 | 259 | 263 |
+| the same with `-cold -unsure`: new readers, and caches with no declared limit | 528 | 1.5 | 251 | **285** | 284 |
+| `-cohort 50 -times 35 -peers 8000 -known 1600`: 12 Gbit/s | 2,875 | 2 | 230 | 276 | 259 |
+
+With real packets and undeclared caches, at half of `crowd`'s rate, the arrival took 1.5 s for 2.5 before (one run each). At the full rate it took 3 to 6 s, and 3 before; the lab then uses most of its five cores.
+
+**Pieces have a price when nothing is hot.** With 16 peers capped at 50 Mbit/s, no delay, and 80 reads a second of up to 1 MiB, half as many reads took over 284 ms.
+But p99 was 695 and 896 ms against 609 and 721, and an operation took a quarter more CPU (two runs each; the "before" also lacks other changes of that day).
+
+### Still not done
+
+- The arrival is over the bound, and must be: no uplink of the cohort can serve those readers.
+- A member's first call to a cache carries its charter, which is too long for a datagram. A thousand caches mean a thousand connections, which has never run.
+- Each member recruits as if the others knew the same peers. Where they do not, there are three times the caches that are needed.
+- Once a block is hot every query counts as demand. A stranger's flood of them can raise the number of caches to the limit, though it cannot choose what they hold.
+- In one run at 5 Mbit/s a handover fell within a write, and reads took a second for two seconds. We did not find why.

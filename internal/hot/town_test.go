@@ -23,7 +23,7 @@ import (
 
 // This file measures crowds too large for one machine's processors, in made-up time:
 //
-//	go test ./internal/hot -run Town -v -cohort 50 -peers 4000 -known 1600
+//	go test ./internal/hot -run Town -v -cohort 50 -peers 1000
 //
 // The readers and the hot nodes are the shipped ones. Each peer has one queue for
 // all that it sends; no packet is lost, and nothing takes any time to compute.
