@@ -179,7 +179,7 @@ These were simulated and dropped. None was committed.
 | Readers wait until a cache has every piece. | The arrival was a tenth longer. |
 | Pacing the calls that recruit; sending pieces in order of their numbers. | No clear gain. |
 | Eight lanes. | Better with many caches, but the longer requests hurt a cohort at 5 Mbit/s. |
-| Each cache offers its uplink in shares to the members that use it. | It halves the caches where members know different peers. But a liar who offers everything would draw seven times its share of readers. |
+| Each cache offers its uplink in shares to the members that use it. | It used a quarter fewer caches where members know different peers. But a liar who offers everything would draw seven times its share of readers. |
 
 ### The result
 
