@@ -49,9 +49,36 @@ neighbours and stewards may overdraw. One peer limited to 100 kB/s, asked for ov
 The first version would have let a flood get an honest peer evicted. Stewards audit as strangers, and one whose datagrams were dropped while its stream got through would have seen a staller.
 Found by reading. A request that had to wait is now answered "busy", which an audit excuses.
 
+## A siege, at ten times what can be checked
+
+The attackers above never came near ten times what 32 cores could check. In [`siege.toml`](../docs/scenarios/siege.toml) the ten or eleven victims share **one** core, which checks 28,400 proofs a second (`BenchmarkVerify`, cohort known).
+The attacker has other cores, a public address, and packets built beforehand, and waits for no reply. It attacks as a seated peer and as ever-new strangers, with each kind of proof for 10 s, while a dead peer is repaired.
+
+A stream cannot be made to take that rate: it is kept full, and the victim reads what it likes. Datagrams can, but no proof fits in one, so they hold the first kilobyte of one. The host was busy, and a row is one run unless it says otherwise.
+
+| 500 reads and 60 writes a second; the calm p99 is 7 to 12 ms | datagrams sent, a second | proofs written to streams, a second, at most | read p99 in the siege, ms | writes missed, of 3,019 |
+|---|---|---|---|---|
+| before | 293,000 to 326,000 | 84,000 | half of all reads missed | 2,260 |
+| after, three runs | 237,000 to 298,000 | 11,000 | 356; 1,147; and in the third, 11% missed | 918; 1,480; 2,253 |
+| after, with half the honest load | 292,000 to 299,000 | 11,000 | 274; no miss | 158 of 1,485 |
+| after, streams and few datagrams, three runs | 1,200 | 14,000 | 31; 25; 56, when the calm was 16 | 0 |
+| the same from 256 addresses, two runs | 1,200 | 185,000 | 385; 639 | 984; 1,833 |
+
+Repair finished in every run. The victims answered 1,000 to 2,000 bad proofs a second in each row but the first, where it was 3,500.
+
+**What broke.** A junk datagram was opened, decoded and answered, since fines were only for streams. And one address could have the whole common allowance of new identities, at every victim.
+Now the sender of a junk datagram is forgotten, so it is a stranger again, and an address that has sent junk gets few new identities for 30 s. Callers who are already known there lose nothing.
+One address got 9 to 12 handshakes a second from all the victims together, for up to 1,300 dials.
+
+**The target is missed.** By stream from one address, reads stay within 200 ms and every write is saved, but p99 is a little over twice the calm plus 10 ms.
+Most of that is in the 10 s of replays, at 53 to 78 ms. We blamed the repair, but without a siege it left p99 at 8 ms. Our guess now, untested, is that each replay that is accepted opens the stream's window wide again.
+By datagram, about 40% of the victims' time goes on taking junk from the kernel and dropping it, a microsecond or two a packet, and the rest is not enough. Allowances are for each peer, so eleven on one core are worse off than any real one.
+
+We did not build a filter in the kernel. It could go only by address, which can be forged, and these datagrams are 2.6 Gbit/s: a volunteer's link would have been full long before.
+
 ## What is left
 
-- Rations are tested on a simulated clock only: on one machine every address is private, and handshakes from those are not rationed. There they are 6% of a victim's CPU.
+- Handshakes from private addresses are not rationed. In `flood.toml` they are 6% of a victim's CPU.
 - Over a hundred addresses, or forged ones for datagrams, drain the reserve too. The victim's CPU stays bounded, and those who are connected are unharmed, but newcomers compete with the flood.
-- So does a newcomer at the attacker's own address. Nothing tells the two apart.
+- So does a newcomer at the attacker's own address, or at one that it forges. Nothing tells the two apart.
 - Handshakes, TCP's acknowledgements and fragments that are asked for again are not counted against `--max-bandwidth`.

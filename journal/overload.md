@@ -85,10 +85,58 @@ At 22, 44 and 66 Mbit/s the peer refused 40%, 77% and 93% of proposals, which it
 | Never go below some 40 votes a second | Not landed. The same flood then had no proposal refused. But a true overload collapsed in two runs of four, against none of four without it. |
 | **Count a public address once in 50 ms, and only if it has returned a cookie** | It takes ten. Private addresses count as before, so the figures above stand; for the same reason only a unit test shows it. |
 
+## A stall is not an overload
+
+The gate above refused reads at half of saturation: 1,648 in a large storm, 952 in power cuts, and 2,763 on a contended host. It went by the expected wait, and after any stall
+that is long. One refusal then cut its patience to 20 ms, so it refused the rest of the backlog's time too. Stopping the processes with SIGSTOP reproduced it at once.
+
+A stall and an overload begin alike. So the gate now waits to see: a queue of over a second has 3 s, counted from when calls succeed again, to fall a tenth below its longest.
+
+| 14 peers on 5 busy cores, 3,750 reads and 500 writes a second; reads and writes refused | before, one run | after, two runs or more |
+|---|---|---|
+| every peer stopped for 2 s | 6,921 and 1,454 | none |
+| everything on one core for 3 s | 5,078 and 1,481 | no read; 585 writes in one run, before the last change below |
+| the clients stopped for 0.5 s, and later for 2 s | 5,813 and 2,182, at a fifth more load | none, in one run |
+
+At first we compared the queue with its length when the grace began, and 121 to 423 writes were still refused. Writes yield to reads, so their queue grows for as long as the reads' drains. They now get their grace afterwards.
+
+**The price** is that a true overload is refused only after 4 to 6 s, and the calls of that time are answered seconds late. Throughput is the same: at about twice saturation 201,600 reads were done against 205,500,
+and with large blocks 30,000 against 31,500 (one run each), though the largest peer then had 82 MiB against 65. Writes that queued before the refusals began may wait 8 s and be refused after all.
+With eight `Network`s in one process that had too little CPU even to make the calls, both gates collapsed, and a queue a quarter as long made no difference.
+
+A call that is stuck on a sick cohort used to make way after a second, so 256 of those a second could fill the gate. Now each call that succeeds lets the oldest make way, if that has taken four times as long as it, and as is usual.
+Only a unit test shows the difference: with a cohort stopped under 1,500 reads a second, neither gate held up the others.
+
+## Many clients again: callers hold back
+
+A refusal costs a peer nearly as much as a head, so no rule at the peers alone can shed reads. Heads now carry the share of calls that a strained member wants held back, and those are never sent.
+Slow votes count as strain too. Readers no longer push proofs to a strained member: we counted three for each vote.
+
+The runs are of `many.toml` and variants, for 20 s. Other work on the host changed the one core's capacity by up to half from run to run, so only large differences mean anything.
+
+| offered, a second | before, for 10 s, one run each | the last few versions, one run each |
+|---|---|---|
+| 1,200 writes alone | 1,200 saved of 12,000; the rest failed, most after seconds | 260 to 370 a second. The core does 250 easily. |
+| 12,000 reads alone (15,000 before) | a median of 8.8 s, and 45% missed | 5,000 to 6,900 a second, where the core's best is 9,000 to 10,000; from 10 s on, refused on the spot or answered within about a second. In one run the load's own process collapsed. |
+| 3,750 reads and 500 writes | medians of 40 ms to 4.7 s; 20 to 170 writes a second | as it is now, every read, with medians of 114 and 14 ms, and 65 and 139 writes a second, in two runs. Two earlier versions had medians of 1.4 s. |
+
+So the peers no longer collapse for good, memory stays near 60 MiB and at most 111, and refusals come before anything is sent. But **reads alone keep only 55 to 70% of their peak**, and the mixed case saves no more writes than it did.
+
+What we got wrong on the way:
+
+- **Holding back reads only after 5 s**, so as never to refuse for a stall. By then the queue was in the peers, which lose a third or more of their speed once they are behind, and clients had dialled streams.
+  Calls are now held back at once, and *wait* at their client. Only refusing is put off for 5 s.
+- **Periods of a fixed 50 ms.** A peer that is far behind takes up datagrams in bursts, and the empty periods between passed for calm.
+- **A floor of 3%.** A call that waits draws again, so thousands of waiting writes let 200 a second through it.
+- **Tuning on a model.** A simulated queue kept over 90% busy with gentle cuts and a share that grew ever faster. On real processes that had medians of 1.4 s, since the model does not slow down when it is behind.
+  The share still swings, every few seconds, and that is where the rest of the peak goes.
+
+A window for each cohort, as TCP has, would not swing. We did not build it: a hundred writers with one write each are already too many.
+
 ## What is left
 
-- A flood that keeps over 200 other readers a second waiting, or comes from ten addresses, still makes writes give way.
-- Peers refuse no reads. A refusal costs nearly as much as a head, so with reads alone past saturation, they get slow and then time out.
-- An overload of writes alone, from many clients, is still bounded only by the queues.
-- A write that peers turn away has an unknown outcome, since it was signed and sent.
-- Only Linux tells us when a datagram arrived. Elsewhere a peer turns nothing away.
+- Ten addresses that keep a peer's reads waiting can make writes give way. Twenty or more that keep over f members' reads waiting 100 ms can now have honest reads refused, which used to be only slow.
+- A client heeds a cohort for a second, so one that reads from it more seldom is never held back. With only such readers, an overload of reads still gets slow and then times out.
+- A write that a member turns away, rather than its client, has an unknown outcome, since it was signed and sent.
+- Over 4,096 calls stuck on sick cohorts still crowd out the rest.
+- Only Linux tells us when a datagram arrived. Elsewhere only slow votes count as strain.
