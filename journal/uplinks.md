@@ -27,6 +27,8 @@ Its newcomers were slow to get the bytes, since repair yields to the very reader
 
 ## Repair yields
 
+[Parts](distant-tail.md#repair-in-parts) have since replaced this, in `7c09498`.
+
 Repair and audits fetched whole mebibytes with a window that grew until packets were lost, which is when the supplier's queue is full.
 
 | option | |
@@ -84,4 +86,4 @@ Four things kept it going.
 - **Caches.** The backlog looked like a crowd, and a crowd lasted while its whole demand was over three quarters of *one* uplink. See [hot blocks](hot-blocks.md#a-crowd-that-would-not-end).
 
 **Recovery is still not prompt.** Nothing is missed, but a third of the reads are late for 18 s. The load takes over half of the five cores, so ten seconds of it need as long again, and the storm's repair falls in the same time.
-We have not told that apart from a fault of ours.
+We have not told that apart from a fault of ours. [A later look](distant-tail.md#the-collapse-again) did.
