@@ -82,7 +82,7 @@ func (s *session) judge(bytes int, reply wire.Message) {
 // fine adds to what the sender owes. Once that is much it could do better with a new identity, so those get scarce at its address.
 func (s *session) fine(fine, most time.Duration) {
 	if s.docket.fine(time.Now(), s.from, fine, most) >= maxBusyFine/2 {
-		s.node.suspect(s.ip)
+		s.node.suspect(s.addr)
 	}
 }
 

@@ -5,10 +5,11 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	ma "github.com/multiformats/go-multiaddr"
 
 	"lanternpost.org/lanternpost/internal/rpc"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -22,7 +23,7 @@ type victim struct {
 }
 
 func newVictim(t *testing.T, reply func() wire.Message) victim {
-	v := victim{&Node{crew: new(crew), suspect: func(netip.Addr) {}, closed: make(chan struct{}), log: slog.New(slog.DiscardHandler)}, make(chan proof.Key, 1000)}
+	v := victim{&Node{crew: new(crew), suspect: func(ma.Multiaddr) {}, closed: make(chan struct{}), log: slog.New(slog.DiscardHandler)}, make(chan proof.Key, 1000)}
 	v.budgets[wire.Write], v.dockets[wire.Write] = newBudget(limits[wire.Write]), newDocket()
 	v.Serve(rpc.HandlerFunc(func(from proof.Key, _ wire.Message) wire.Message {
 		v.handled <- from

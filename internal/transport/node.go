@@ -22,6 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	ma "github.com/multiformats/go-multiaddr"
 	"golang.org/x/time/rate"
 
 	"lanternpost.org/lanternpost/internal/recent"
@@ -82,7 +83,7 @@ type Node struct {
 	names     *names
 	toll      func(from, account proof.Key) time.Duration
 	waited    func(time.Time, time.Duration, netip.Prefix)
-	suspect   func(netip.Addr) // makes handshakes scarce there
+	suspect   func(ma.Multiaddr) // makes handshakes scarce there
 	handler   atomic.Pointer[rpc.Handler]
 	budgets   [wire.Classes]*budget
 	dockets   [wire.Classes]*docket

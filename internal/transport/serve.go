@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
-	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,7 +35,7 @@ var (
 type session struct {
 	node    *Node
 	from    proof.Key
-	ip      netip.Addr
+	addr    ma.Multiaddr
 	account proof.Key // in the budget
 	class   wire.Class
 	stream  p2p.Stream
@@ -54,7 +53,7 @@ type session struct {
 
 // accept serves a stream that another node has opened.
 func (n *Node) accept(from proof.Key, addr ma.Multiaddr, class wire.Class, st p2p.Stream) {
-	s := &session{node: n, from: from, ip: p2p.IP(addr), account: p2p.AccountOf(from, p2p.IP(addr)), class: class, stream: st, budget: n.budgets[class]}
+	s := &session{node: n, from: from, addr: addr, account: p2p.AccountOf(from, p2p.IP(addr)), class: class, stream: st, budget: n.budgets[class]}
 	s.docket, s.window = n.dockets[class], newWindow(class)
 	s.outbox.written, s.outbox.sent = s.unqueue, &n.out[class]
 	started := n.crew.do(func() {

@@ -72,8 +72,13 @@ func (g *gate) OpenConnection(dir network.Direction, _ bool, addr ma.Multiaddr) 
 	return &admission{leave: sync.OnceFunc(func() { g.leave(from) })}, nil
 }
 
-// Suspect lets those at ip have only a few handshakes, for a while.
-func (h *Host) Suspect(ip netip.Addr) { h.gate.handshakes.Suspect(time.Now(), ip) }
+// Suspect lets those at addr have only a few handshakes, for a while. A relayed
+// address shows only the relay's, by which all of a hidden node's callers may come.
+func (h *Host) Suspect(addr ma.Multiaddr) {
+	if !isRelayed(addr) {
+		h.gate.handshakes.Suspect(time.Now(), IP(addr))
+	}
+}
 
 func (g *gate) leave(from netip.Prefix) {
 	g.mu.Lock()

@@ -3,6 +3,7 @@ package p2p
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 
 	"github.com/libp2p/go-libp2p/core/network"
 	ma "github.com/multiformats/go-multiaddr"
@@ -37,6 +38,23 @@ func TestOneHostCannotTakeEveryConnection(t *testing.T) {
 	}
 	if g.connections != 0 || len(g.bySite) != 0 {
 		t.Fatalf("%d connections and %d sites remembered", g.connections, len(g.bySite))
+	}
+}
+
+func TestJunkThatComesByARelayIsNotHeldAgainstItsOtherCallers(t *testing.T) {
+	for addr, want := range map[string]int{"/ip4/8.8.8.8/tcp/1": 1, "/ip4/8.8.8.8/tcp/1/p2p-circuit": 10} {
+		synctest.Test(t, func(t *testing.T) {
+			h, admitted := &Host{gate: newGate(400)}, 0
+			h.Suspect(ma.StringCast(addr))
+			for range 10 {
+				if _, err := h.gate.OpenConnection(network.DirInbound, false, ma.StringCast(addr)); err == nil {
+					admitted++
+				}
+			}
+			if admitted != want {
+				t.Errorf("%s: %d were admitted, want %d", addr, admitted, want)
+			}
+		})
 	}
 }
 
