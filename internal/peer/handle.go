@@ -33,6 +33,7 @@ func (p *Peer) start(from proof.Key, request wire.Message) (reply rpc.Reply) {
 // propose holds back the vote on a block that writers race for, so that lower proposals
 // which are on their way can still get one, and on a hot block, until its caches have the bytes.
 func (p *Peer) propose(from proof.Key, r *wire.Propose) rpc.Reply {
+	began := time.Now()
 	vote := p.budgeted(from, r, &r.Proposal.Bid)
 	if vote.Due == rpc.DueNow {
 		return vote
@@ -42,7 +43,13 @@ func (p *Peer) propose(from proof.Key, r *wire.Propose) rpc.Reply {
 		hold = p.contention.Hold(time.Now(), block)
 	}
 	if hold == 0 && !p.hot.Crowded(block) {
-		return vote
+		// Only these show strain: any writer can have its votes held, by racing itself.
+		return vote.Then(func(reply wire.Message) wire.Message {
+			if rpc.Is[*wire.Vote](reply) {
+				p.strain.Vote(time.Now(), time.Since(began))
+			}
+			return reply
+		})
 	}
 	return rpc.Later(func() wire.Message {
 		time.Sleep(hold)
@@ -150,9 +157,6 @@ func (p *Peer) budgeted(from proof.Key, request wire.Message, bid *proof.Bid) rp
 	news := bid != nil && p.isNews(request, bid)
 	return p.member.Start(from, request).Then(func(reply wire.Message) wire.Message {
 		p.budget.Settle(now, claim, p.outcome(from, request, bid, reply, news))
-		if _, voted := reply.(*wire.Vote); voted {
-			p.strain.Vote(time.Now(), time.Since(now))
-		}
 		return reply
 	})
 }
