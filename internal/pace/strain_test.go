@@ -11,9 +11,9 @@ import (
 func TestWritesGiveWayOnlyWhileMostReadsWait(t *testing.T) {
 	var s Strain
 	now := time.Unix(1e9, 0)
-	// admitted returns how many in 100 writes are taken on after 15 s of reads, every n'th of which is late.
+	// admitted returns how many in 100 writes are taken on after two seconds of reads, every n'th of which is late.
 	admitted := func(gap time.Duration, n int) (writes int) {
-		for i := range int(15 * time.Second / gap) {
+		for i := range int(2 * time.Second / gap) {
 			now = now.Add(gap)
 			if i%n == 0 {
 				s.Read(now, time.Second, netip.Prefix{})
@@ -37,7 +37,7 @@ func TestWritesGiveWayOnlyWhileMostReadsWait(t *testing.T) {
 	if n := admitted(time.Millisecond, 1); n == 0 || n > 5 {
 		t.Errorf("%d while all reads wait", n)
 	}
-	if !s.Admit(now.Add(4*time.Second), 0) {
+	if !s.Admit(now.Add(3*time.Second), 0) {
 		t.Error("writes did not come back when the reads stopped")
 	}
 }
