@@ -283,3 +283,51 @@ Nothing was found in restoring through links, in the gateway's paths, token and 
 
 `delete` and `prune` still read the catalogue for their warning, but now wait two seconds for it at most. Someone who thinks that they have unpublished a folder needs that warning, and the other ways to know cost more:
 a block's whole log, or its bytes. We looked again for a safe way to free chunks, and [found none](archive.md#why-chunks-are-never-freed).
+
+## From 704ab64 to 805f94e
+
+Someone who wrote none of it read every change to the product, as a stranger, a seated peer, a writer and one steward would. No way was found to lose data or get a wrong answer.
+Each fix but the last has a test. The first, third and fourth were seen to fail without theirs.
+
+| who | what they could do | fix |
+|---|---|---|
+| one liar | **Crash a reader,** and so a gateway, by answering a fetch with a detour one round late, before giving a head in the new round. | The reader allows for that. Afterwards 20,000 seeds with two members who sent wrong replies at random times crashed and failed no ordinary read (simulated, and not kept). |
+| a stranger | Feign a narrow uplink and fill its queue, so that distant readers were refused pieces. | Each other public address counts for a tenth of the queue at most. It can still delay them by a second. |
+| one liar | Send each part of a revision just in time, and so hold up every round of repair for a minute or more, unpunished. | A source that takes longer over the parts than it may over the whole becomes a last resort. |
+| a stranger | Send one bad write through a relay, and limit all who came by that relay to a handshake a second. | A relay's address is never suspect. |
+| a writer | Race itself until its votes were held for 200 of the 250 ms that mean strain. From reading. | Held votes do not count. |
+
+| change | why it holds |
+|---|---|
+| An incomplete term opens before it has merged | Nothing older than the term is fresh or meets a condition, and the old one can save no more. Its proposals are not released, and the ledger hears of readiness as late as before. |
+| Backups, saved marks | It takes f+1 stewards to disown a store. The note is gone from the disk before any steward hears a higher mark. |
+| Trimming the log of consensus | It happens only as a block is applied, and spares the newest files. |
+| Audits in pieces | Each piece proves itself, and only a false or missing one is an omission at once. Stewards still audit for themselves. |
+| Strain in replies | It takes over f members, and lasts a second. |
+| The reply to another version | One byte, on a stream that has had its handshake. |
+| The gate, the hurry, restore, the gateway | The first two decide only order and delay. Nothing was found in the others. |
+
+**Left, from reading:**
+
+- Heads count as a crowd's demand, and cost a stranger little. One who has made a block of 1 MiB hot can have 1,024 peers fetch it with about 1,500 queries a second (calculated). Each keeps to half of its own limit.
+- A few dozen addresses whose reads really wait 100 ms at three members now have honest clients hold back reads, and not only writes. A writer who really slows most votes does that to writes.
+- One datagram with a forged address makes that address suspect for 30 s. Its new callers may then have to fall back to streams.
+- A member can tell an audit from a reader, as it always could, by a flag in the request.
+- An honest steward that is far behind, and a lying one, can have a store disowned whose id changed meanwhile. It keeps its copies.
+
+Every existing test or judge that changed. No built-in scenario did, nor any rule of the lab's checker.
+
+| change | verdict |
+|---|---|
+| The gate's tests | The limits, the kind of error and the bounds on an overload are kept. **Given up:** an overload is refused after about 4 s and not 1, and a burst must fit 32 times the limit, so its test has a wider gate. |
+| `TestWritesGiveWayOnlyWhileMostReadsWait` | Had been loosened to 15 s and 4 s. **Restored** to 2 s and 3 s. It now counts what callers hold back, since a member takes twice that share. |
+| `TestAnOverloadedCohortIsAskedOnlyTwice` | Now once, if the strain is lasting. **Given up:** until then a write keeps trying. |
+| `hot`: five tests ask whether caches are named | Needed, since a member may now send pieces with no crowd. **Tightened:** a cohort with nobody to recruit must serve those pieces. |
+| `TestDeadCachesAreReplaced` | Unchanged, but no longer killed the caches that were serving. **Restored.** |
+| `TestBadFrameEndsOnlyItsStream` | Had lost the check that another version gets no answer to its call. **Restored,** allowing the one byte. |
+| The uplink's tests | More exact. **Given up:** pieces may be held 200 ms with no evidence, and 1 s and not half of one with it. |
+| The two tests of yielding | Gone with it. Repair's tests bound a part and check the rest after it, but **none now bounds the queue that a dozen repairs make.** |
+| `TestALiarCannotPassARevoked…` | Stricter: the three old cases with their answers, and two more. |
+| `TestHostileListing…` has a manifest of one file | Needed, or every case would fail on the count and prove nothing. |
+| The simulator | It only gains checks and a lie. An eighth of the seeds now run differently. |
+| Marks, backups, the hurry, paths, the rules' pin | The same assertions, or more. |
