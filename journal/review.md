@@ -323,7 +323,7 @@ Every existing test or judge that changed. No built-in scenario did, nor any rul
 | `TestWritesGiveWayOnlyWhileMostReadsWait` | Had been loosened to 15 s and 4 s. **Restored** to 2 s and 3 s. It now counts what callers hold back, since a member takes twice that share. |
 | `TestAnOverloadedCohortIsAskedOnlyTwice` | Now once, if the strain is lasting. **Given up:** until then a write keeps trying. |
 | `hot`: five tests ask whether caches are named | Needed, since a member may now send pieces with no crowd. **Tightened:** a cohort with nobody to recruit must serve those pieces. |
-| `TestDeadCachesAreReplaced` | Unchanged, but no longer killed the caches that were serving. **Restored.** |
+| `TestDeadCachesAreReplaced` | Unchanged, but the caches that it killed were no longer sure to be those that served. **Restored.** |
 | `TestBadFrameEndsOnlyItsStream` | Had lost the check that another version gets no answer to its call. **Restored,** allowing the one byte. |
 | The uplink's tests | More exact. **Given up:** pieces may be held 200 ms with no evidence, and 1 s and not half of one with it. |
 | The two tests of yielding | Gone with it. Repair's tests bound a part and check the rest after it, but **none now bounds the queue that a dozen repairs make.** |
