@@ -116,8 +116,31 @@ func TestWritesReturnAfterEachHalfHasBeenAway(t *testing.T) {
 		shelf = l.shelve("shelf", len(shelf))
 	}
 	l.finish(0)
-	l.excuseWriteOffs()
 	n.awaitStatus("all are back, and nobody is evicted", func(s status) bool { return s.Peers == 14 && s.Evicted == 0 })
+}
+
+// One half of the peers sleeps, and the other saves revisions in terms of its own. Then they
+// change places. Together the absences outlast a write-off, but neither does, so nothing is excused.
+func TestTwoShortAbsencesExcuseNoStaleRead(t *testing.T) {
+	onlyIfLong(t)
+	const absence = 30 * time.Second // a write-off takes 40 s
+	n := startNetwork(t, 14)
+	l := n.startLoad()
+	peers := n.withRole("peer")
+	shelf := l.shelve("shelf", 40)
+	sleep := func(half []*node, meanwhile func() []*call) {
+		n.signal(syscall.SIGSTOP, half...)
+		defer n.signal(syscall.SIGCONT, half...)
+		for end := now() + absence; now() < end; time.Sleep(time.Second) {
+			for _, c := range meanwhile() {
+				l.clients.Go(func() { l.call(n.newBrowser(), c, small(0)) })
+			}
+		}
+	}
+	sleep(peers[:7], func() []*call { return puts("shelf", len(shelf)) })
+	sleep(peers[7:], func() []*call { return reads(shelf, false) })
+	l.works("once all are awake")
+	l.finish(0)
 }
 
 // A gateway is stopped with calls under way, and more pile up at its door. Meanwhile
