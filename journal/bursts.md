@@ -54,4 +54,4 @@ Caches for hot blocks were another wrong guess: without them the burst was as sl
 p99 after the deaths was 50 ms before the last change and 15 ms with it (one run each). The load that had collapsed, on fewer blocks to spare the disk, then gave 42 ms, no miss and 55 MiB (one run).
 
 The gate's stricter rule has a price. A client that stalls as a whole now refuses reads that it would have answered seconds late: on many machines, 952 during power cuts where there had been none, and 1,648 of 12 million in the large storm.
-The gate also began to [refuse on the spot](overload.md) at the same time, and we have not told the two apart. The trace above still misses nothing (`1ae0b42`, one run).
+The gate also began to [refuse on the spot](overload.md) at the same time, and we have not told the two apart. The trace above still misses nothing (`1ae0b42`, one run). [A later gate](overload.md#a-stall-is-not-an-overload) waits out a stall.

@@ -65,7 +65,7 @@ Two round trips is the least while the first may bring only a cookie. Small bloc
 | uplinks of 20 Mbit/s, 150 ms away | 584, 998 | 629, 1,228 |
 
 A reader that lives on closes its window: behind the 50 Mbit/s downlink its median was 434 ms before and 406 after.
-Asks 20 ms apart in place of 12 made the third row 314, and a pause before each member's third piece made it 336; but that pause cost `busy-cohort` 20 to 50 ms at p50 or p99, so we kept neither. Asks are spaced by a fifth of the round trip if that is longer, without which the last row's median was 892.
+Asks 20 ms apart in place of 12 made the third row's median 314, and a pause before each member's third piece made it 336; but that pause cost `busy-cohort` 20 to 50 ms at p50 or p99, so we kept neither. Asks are spaced by a fifth of the round trip if that is longer, without which the last row's median was 892.
 
 ## The member's queue
 
@@ -84,7 +84,7 @@ Asks 20 ms apart in place of 12 made the third row 314, and a pause before each 
 
 We ran [the same hundred busy loops](uplinks.md#the-collapse), from the 10th second to the 20th of `distant.toml`. With seed 1, even "before" was well again 4 s after they ended. Seed 2 reads more large blocks:
 
-| of the reads due from 22 s on, were late | small | large |
+| late reads, of those due from 22 s on | small | large |
 |---|---|---|
 | before | 25 of 373 | 224 of 740 |
 | before, with a build on the same cores | 334 of 419 | 639 of 694 |

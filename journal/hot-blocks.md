@@ -40,7 +40,7 @@ Readers are warm, 64 of them on 32 sets of connections, and none keeps bytes. Ca
 
 The run without caches is marked failed, because one liar had nothing to lie about. In the run with 309 ms, the lab's own lateness reached 434 ms.
 
-**So the bound is met for a steady crowd, in two runs of three, and not while a crowd arrives or in the second after a write.** No read was stale: readers wait for the new revision.
+**So the bound is met for a steady crowd, in two runs of three, and not while a crowd arrives or in the second after a write.** ([The latest figures](#the-result) are better.) No read was stale: readers wait for the new revision.
 We thought that second was the fault of the 5 Mbit/s caps, but one earlier run with the cohort at 50 also took 0.8 to 1.2 s, so it is mostly the tree's.
 Spreading a revision before it is visible would hide it, at the price of slower writes.
 
@@ -156,7 +156,7 @@ It missed as the lab did, and a run takes seconds. Figures from it are marked si
 | A member took its first sight of a block for a write. One real write within a second then made the block "often rewritten". | The first gap counts as two seconds at least. |
 
 We found the last two because two of three lab runs were slow for two seconds after a write that followed a handover. A simulated member that never recruits
-showed the first (p50 220 ms for 176), and a unit test shows the second. We did not trace which had struck in the lab; it has not come back in eight runs.
+showed the first (p50 rose from 176 ms to 220), and a unit test shows the second. We did not trace which had struck in the lab; it has not come back in eight runs.
 
 ### The arrival
 
@@ -168,7 +168,7 @@ The readers who came meanwhile are then served from what the caches have to spar
 - **Lanes.** In the binary tree each step down passed on whole copies. Now each cache passes on a quarter of the pieces, and gets the rest from three neighbours.
   Simulated with about 540 caches, the first readers took 1,518 ms by the old tree and 1,217 by lanes; with 65 the gain is under a tenth.
   Lanes given by place in the list failed when members knew different peers (p99 322 to 411 ms around a write). A cache's rank now decides its lane (264 to 276).
-- **A cache with no declared limit refused nobody**, so the first to be named had seconds of readers ahead of their children. It now refuses once eight pieces are undelivered: 1,579 ms for 2,488, simulated.
+- **A cache with no declared limit refused nobody**, so the first to be named queued seconds of readers ahead of the caches that they had to feed. It now refuses once eight pieces are undelivered: 1,579 ms where it had been 2,488, simulated.
 
 These were simulated and dropped. None was committed.
 
@@ -202,7 +202,7 @@ Measured on five cores of a busy machine, for 60 s with two writes. No read miss
 | the same with `-cold -unsure`: new readers, and caches with no declared limit | 528 | 1.5 | 251 | **285** | 284 |
 | `-cohort 50 -times 35 -peers 8000 -known 1600`: 12 Gbit/s | 2,875 | 2 | 230 | 276 | 259 |
 
-With real packets and undeclared caches, at half of `crowd`'s rate, the arrival took 1.5 s for 2.5 before (one run each). At the full rate it took 3 to 6 s, and 3 before; the lab then uses most of its five cores.
+With real packets and undeclared caches, at half of `crowd`'s rate, the arrival took 1.5 s, against 2.5 before (one run each). At the full rate it took 3 to 6 s, and 3 before; the lab then uses most of its five cores.
 
 **Pieces have a price when nothing is hot.** With 16 peers capped at 50 Mbit/s, no delay, and 80 reads a second of up to 1 MiB, half as many reads took over 284 ms.
 But p99 was 695 and 896 ms against 609 and 721, and an operation took a quarter more CPU (two runs each; the "before" also lacks other changes of that day).

@@ -166,4 +166,4 @@ Much else changed between the visits, so none of this is the measure of one chan
 - **Latency still grows with size**, and throughput for each machine still falls. Readers at 40,000 start with few routes; a run long enough to warm them would tell how much is that.
 - **One machine's client refused calls** for some seconds in the storm, and one in the widest run. A stall of the machine would look the same. We have no trace of either.
 - **A steward writes much**: 766 KB a second while ten peers a second are evicted. It is [mostly CometBFT's log of messages](ledger.md#what-fills-the-disk).
-- **A client now refuses reads through a short outage**, where it used to make them wait. That is the price of [refusing at once](overload.md) under overload.
+- **A client now refuses reads through a short outage**, where it used to make them wait. That is the price of [refusing at once](overload.md) under overload. (The gate has since learnt to [tell the two apart](overload.md#a-stall-is-not-an-overload).)

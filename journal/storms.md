@@ -155,7 +155,7 @@ In a profile from another machine, live traffic kept about 18 cores busy and pac
 
 The usual hurried cohort had lost two members while the successor to an evicted liar was still filling. It lacked one member, and three hurried.
 
-| who hurries | |
+| who hurries | verdict |
 |---|---|
 | All who are behind, as before | Three times the work, and nobody at all if the fifth able member is a liar who will not vote. |
 | Nobody: a newcomer takes over one block at a time, when it is written | No burst, but it changes what "ready" means, on which safety rests. Not built. |
@@ -164,7 +164,7 @@ The usual hurried cohort had lost two members while the successor to an evicted 
 
 A member needs no new message to see that writers wait: their proposals reach it, and no proof follows. Anyone can fake that, and so hasten work that had to be done anyway.
 
-| p99 in the worst 2 s after the deaths, ms; three alternating runs | |
+| three alternating runs | p99 in the worst 2 s after the deaths, ms |
 |---|---|
 | before (`5ec022f`) | 19 (on a contended host), 25, 24 |
 | after | 15, 10, 9 |

@@ -55,6 +55,8 @@ Five readers of a mebibyte within 100 ms are enough. The link could serve them a
 | a call does not start again from a small window | 419, 767 | 43,876 |
 | **the member holds pieces back, to 50 Mbit/s** | 149, 368 | 814 |
 
+(The rules for holding have [since changed](distant-tail.md#the-members-queue).)
+
 No reader can know of the others, so only the member can do it. It does not know its rate, and [a guess is not evidence](hot-blocks.md#a-guess-about-the-uplink-is-not-evidence).
 Readers could report how fast a piece came, but that measures their own links too, and they can lie. So the member only tests the guess: it holds pieces once a distant reader has lost one that
 the guess says was 30 ms behind others, and not if it has delivered a fifth more than the guess allows. An uplink much slower than 50 Mbit/s still needs `--max-bandwidth`, and a faster one has been tried only in a unit test.
@@ -86,4 +88,4 @@ Four things kept it going.
 - **Caches.** The backlog looked like a crowd, and a crowd lasted while its whole demand was over three quarters of *one* uplink. See [hot blocks](hot-blocks.md#a-crowd-that-would-not-end).
 
 **Recovery is still not prompt.** Nothing is missed, but a third of the reads are late for 18 s. The load takes over half of the five cores, so ten seconds of it need as long again, and the storm's repair falls in the same time.
-We have not told that apart from a fault of ours. [A later look](distant-tail.md#the-collapse-again) did.
+We have not told that apart from a fault of ours. [A later look](distant-tail.md#the-collapse-again) traced it, and did not mend it.

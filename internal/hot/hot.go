@@ -6,7 +6,8 @@
 // too much of one block recruits other peers as caches, and from then on names
 // some of them in each head in place of the bytes. It tells them of each new
 // revision, and they fetch it from each other, piece by piece, while it holds
-// back its vote.
+// back its vote. A member that knows its uplink to be thin sends large blocks only
+// in pieces, so that a crowd's first readers do not block the way to the caches.
 //
 // Only a member of a block's cohort can make a cache fetch or keep anything.
 // A reader gets what is there, or waits for what is coming.

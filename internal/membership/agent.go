@@ -1,6 +1,7 @@
 // Package membership is a peer's dealings with the stewards. It enrols the
 // peer, turns heartbeats into leases, takes up the seats that the ledger gives
-// it, and follows the registry of collections and the directory.
+// it, and follows the registry of collections and the directory. From what the
+// stewards remember, it also finds out whether the peer's store is a backup.
 //
 // All of that runs in the background. No read or write waits for a steward, and
 // nothing is done on the word of fewer stewards than must include an honest one.

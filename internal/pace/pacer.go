@@ -1,6 +1,7 @@
 // Package pace decides which work gives way. It keeps repair, and the checking of
 // proofs that others choose, from starving live traffic; it shares out a limit on
-// bandwidth; and it holds back writes that race, or that keep reads waiting.
+// bandwidth; it holds back writes that race; and it works out how many calls
+// a peer that cannot keep up should ask its callers to hold back.
 //
 // Nothing here sleeps or reads a clock. Work is paid for after it is done, when
 // its cost is known, and whoever is in debt waits or is refused.

@@ -13,7 +13,7 @@ const (
 	lastLook  = 250 * time.Millisecond
 )
 
-// A vigil is kept by the writes that wait for one term to open. There may be hundreds, so they
+// A vigil spaces out the writes that wait for one term to open. There may be hundreds, so they
 // go in turn: the members are busy with their handover, and readers would feel a rush when it ends.
 type vigil struct {
 	mu    sync.Mutex

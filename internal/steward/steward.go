@@ -4,8 +4,9 @@
 // what touches the world: it answers peers from memory, watches for silence,
 // gathers signatures on epochs, folds stamps, and audits the accused.
 //
-// Its folder holds identity.key, which is the only thing that cannot be fetched
-// again from the other stewards, the files epochs and marks, and the folders consensus and annals.
+// Its folder holds the files identity.key, epochs and marks, and the folders consensus
+// and annals. Only the key is irreplaceable: marks come again with the peers'
+// heartbeats, and the rest from the other stewards.
 package steward
 
 import (

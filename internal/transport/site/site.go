@@ -48,7 +48,7 @@ func NewRation(perSecond, atOnce int) *Ration {
 	}
 }
 
-// Suspect notes that junk has come from ip.
+// Suspect notes that junk has come from ip, which then gets only scraps for suspectFor.
 func (r *Ration) Suspect(now time.Time, ip netip.Addr) {
 	site, _ := Of(ip)
 	r.suspected.Put(site, now)
