@@ -24,13 +24,14 @@ const (
 
 	// A queue of over longWait is a backlog. One that is not shrinking after grace is an
 	// overload, in which calls queue for shortWait only, until none has been refused for calm.
-	longWait  = time.Second
-	grace     = 3 * time.Second
+	longWait  = 250 * time.Millisecond
+	grace     = time.Second
 	shortWait = 20 * time.Millisecond
 	calm      = time.Second
 
 	// A call that has taken stuckTimes as long as is usual is waiting for its cohort.
 	// Up to maxStuck of those make way for others. When all are slow, more would only be slower.
+	stuckAfter = time.Second // unless it has been overtaken
 	stuckTimes = 4
 	maxStuck   = 4096
 )
@@ -106,7 +107,7 @@ func (g *gate) enter(ctx context.Context) (*turn, error) {
 		select {
 		case <-t.granted:
 		case <-ctx.Done():
-		case <-time.After(longWait): // those ahead may be stuck by now
+		case <-time.After(stuckAfter): // those ahead may be stuck by now
 		}
 		g.mu.Lock()
 		g.admit(time.Now())
@@ -158,7 +159,7 @@ func (g *gate) hasRoom(now time.Time) bool {
 	}
 	g.fade(now)
 	for g.running.Len() >= limit+int(g.travelling) {
-		if !g.makeWay(now, longWait) {
+		if !g.makeWay(now, stuckAfter) {
 			return false
 		}
 	}
@@ -190,9 +191,9 @@ func (g *gate) makeWay(now time.Time, least time.Duration) bool {
 
 // review tells a backlog that is draining from an overload.
 func (g *gate) review(now time.Time) {
-	length := g.queue.Len()
+	length := g.queue.Len() + g.stuck.Len() // after a stall, those end first
 	switch due := now.Sub(g.backlogAt) >= grace; {
-	case g.wait(now) < longWait && length < queueTimes*g.limit/2:
+	case g.wait(now) < longWait && g.queue.Len() < queueTimes*g.limit/2:
 		g.longest = 0
 	case g.longest == 0, due && length < g.longest*9/10, g.yieldsTo != nil && g.yieldsTo.inGrace(now):
 		g.longest, g.backlogAt = length, now
