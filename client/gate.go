@@ -24,8 +24,10 @@ const (
 
 	// A queue of over longWait is a backlog. One that is not shrinking after grace is an
 	// overload, in which calls queue for shortWait only, until none has been refused for calm.
+	// After a stall the network is slow for a while, so nothing counts as an overload until its recovery.
 	longWait  = 250 * time.Millisecond
 	grace     = time.Second
+	recovery  = 3 * time.Second
 	shortWait = 20 * time.Millisecond
 	calm      = time.Second
 
@@ -67,6 +69,7 @@ type gate struct {
 
 	backlogAt    time.Time // when its grace began
 	longest      int       // the queue since then; zero if there is no backlog
+	stalledAt    time.Time // when a call last got stuck with none overtaking it
 	overloadEnds time.Time
 }
 
@@ -162,6 +165,7 @@ func (g *gate) hasRoom(now time.Time) bool {
 		if !g.makeWay(now, stuckAfter) {
 			return false
 		}
+		g.stalledAt = now
 	}
 	return true
 }
@@ -192,7 +196,7 @@ func (g *gate) makeWay(now time.Time, least time.Duration) bool {
 // review tells a backlog that is draining from an overload.
 func (g *gate) review(now time.Time) {
 	length := g.queue.Len() + g.stuck.Len() // after a stall, those end first
-	switch due := now.Sub(g.backlogAt) >= grace; {
+	switch due := now.Sub(g.backlogAt) >= grace && now.Sub(g.stalledAt) >= recovery; {
 	case g.wait(now) < longWait && g.queue.Len() < queueTimes*g.limit/2:
 		g.longest = 0
 	case g.longest == 0, due && length < g.longest*9/10, g.yieldsTo != nil && g.yieldsTo.inGrace(now):
