@@ -90,7 +90,7 @@ At 22, 44 and 66 Mbit/s the peer refused 40%, 77% and 93% of proposals, which it
 The gate above refused reads at half of saturation: 1,648 in a large storm, 952 in power cuts, and 2,763 on a contended host. It went by the expected wait, and after any stall
 that is long. One refusal then cut its patience to 20 ms, so it refused the rest of the backlog's time too. Stopping the processes with SIGSTOP reproduced it at once.
 
-A stall and an overload begin alike. So the gate now waits to see: a queue of over a second has 3 s, counted from when calls succeed again, to fall a tenth below its longest.
+A stall and an overload begin alike. So the gate waits to see. At first, a queue of over a second had 3 s, counted from when calls succeed again, to fall a tenth below its longest.
 
 | 14 peers on 5 busy cores, 3,750 reads and 500 writes a second; reads and writes refused | before, one run | after, two runs or more |
 |---|---|---|
@@ -100,12 +100,31 @@ A stall and an overload begin alike. So the gate now waits to see: a queue of ov
 
 At first we compared the queue with its length when the grace began, and 121 to 423 writes were still refused. Writes yield to reads, so their queue grows for as long as the reads' drains. They now get their grace afterwards.
 
-**The price** is that a true overload is refused only after 4 to 6 s, and the calls of that time are answered seconds late. Throughput is the same: at about twice saturation 201,600 reads were done against 205,500,
+**The price** was that a true overload was refused only after 4 to 6 s, and the calls of that time were answered seconds late. Throughput seemed the same: at about twice saturation 201,600 reads were done against 205,500,
 and with large blocks 30,000 against 31,500 (one run each), though the largest peer then had 82 MiB against 65. Writes that queued before the refusals began may wait 8 s and be refused after all.
 With eight `Network`s in one process that had too little CPU even to make the calls, both gates collapsed, and a queue a quarter as long made no difference.
 
 A call that is stuck on a sick cohort used to make way after a second, so 256 of those a second could fill the gate. Now each call that succeeds lets the oldest make way, if that has taken four times as long as it, and as is usual.
 Only a unit test shows the difference: with a cohort stopped under 1,500 reads a second, neither gate held up the others.
+
+### Three seconds were too long
+
+On five cores that looked free. On 32 it was not: at twice saturation, 50,000 calls were in progress before the first was refused, which is the lab's own limit, and fewer were done.
+We ran `overload.toml` three times for each rule: at 28,560 calls a second, and at 7,140 with 89 of the 100 peers stopped for 2 s. The last row's host was contended, and the others' were not.
+
+| a backlog must be shrinking after | twice saturation: thousands of calls done, of 429 | the stall: reads refused |
+|---|---|---|
+| the old gate, by the expected wait (`704ab64`) | 207, 245, 239 | not run |
+| 3 s (`805f94e`) | 185, 199, 199; up to 54,000 of the rest were turned away by the lab | 0, 0, 0 |
+| 1 s (`3a03586`) | 209, 243, 215 | 4,931, 0, 7,237 |
+| 1 s and half as many answers as are queued, or else 3 s; a trial, not in the history | 217, 195, 234 | 6,227, 4,537, 2,292 |
+| **1 s, but not within 3 s of a stall** | 191, 196, 187 | 0, 0, 0 |
+
+We had guessed that a trickle of answers during the stall was using up the second, hence the trial. It changed nothing, so we think that the network is simply slow for over a second after it wakes.
+But a stall leaves a mark that an overload does not: calls get stuck for a second with none overtaking them. The gate goes by that.
+
+The last row's overload never reached the lab's limit, and peers stayed within 39 MiB. It did no more calls than the 3 s rule; on a quiet host we expect it to do as the 1 s rule did, but have not measured that.
+At 14,280 calls a second it refused 4, 7 and 27% of the reads. In the stall, up to 174 reads of 94,601 missed under every rule without being refused. They gave no error, so they were stale, and marked unconfirmed: too few members had answered.
 
 ## Many clients again: callers hold back
 
