@@ -319,7 +319,7 @@ Every existing test or judge that changed. No built-in scenario did, nor any rul
 
 | change | verdict |
 |---|---|
-| The gate's tests | The limits, the kind of error and the bounds on an overload are kept. **Given up:** an overload is refused after about 4 s and not 1, and a burst must fit 32 times the limit, so its test has a wider gate. |
+| The gate's tests | The limits, the kind of error and the bounds on an overload are kept. **Given up:** an overload is refused after about 4 s and not 1, and a burst must fit 32 times the limit, so its test has a wider gate. (The wait has [since been shortened](overload.md#three-seconds-were-too-long).) |
 | `TestWritesGiveWayOnlyWhileMostReadsWait` | Had been loosened to 15 s and 4 s. **Restored** to 2 s and 3 s. It now counts what callers hold back, since a member takes twice that share. |
 | `TestAnOverloadedCohortIsAskedOnlyTwice` | Now once, if the strain is lasting. **Given up:** until then a write keeps trying. |
 | `hot`: five tests ask whether caches are named | Needed, since a member may now send pieces with no crowd. **Tightened:** a cohort with nobody to recruit must serve those pieces. |
