@@ -7,7 +7,7 @@ conditional puts, deletes and gets. Every call is recorded, and judged by the ru
 
     go test ./e2e/outside -v -count=1 -timeout 30m -long
 
-is the whole check. Without `-long` it is the part that `go test ./...` runs: 71 s on 2 cores. It has been made three times. The second had [a failure](#repeated-after-the-last-fix), and [the third](#the-third-check) has the latest results.
+is the whole check. Without `-long` it is the part that `go test ./...` runs: 71 s on 2 cores. It has been made four times. The second had [a failure](#repeated-after-the-last-fix), and [the fourth](#the-fourth-check) has the latest results.
 
 ## What it found
 
@@ -188,6 +188,52 @@ The cuts were real: a file that was never synced kept about 30 of 400 lines, whi
 
 Twice as large a share of writes missed as in the second check. The load and the schedule differ, so that does not show that the system has become worse, nor that it has not.
 
+## The fourth check
+
+A fourth person, who has read none of the code, listed the promises again, and added five tests and a scenario, all behind `-long`.
+
+**At 82a2579, run once, all 39 tests passed:** 325 s on 12 cores, and 76,096 calls judged besides the lab's. No call broke a promise within f.
+Two broke `fresh` in a test that goes beyond f on purpose, with four of seven folders restored and the gap then written off. No rehearsal found a fault either.
+
+| promise | how it is checked, always under load | at 82a2579 |
+|---|---|---|
+| A term that opens without the dead hides nothing that they saved | Two members miss 80 writes, and return as three, four or five others die. Once writes work, each block gets a strict read, a plain one and an outdated condition; from 13 to 47 blocks refused. Then the dead return, amid more writes. | kept |
+| The same among liars | `wake.toml`: three members die for 4, 6.5 and 15 s, beside one that signs anything and one that is stale. | kept |
+| Absences shorter than a write-off excuse nothing, even end to end | Seven of 14 peers sleep for 30 s while the rest save revisions in terms of their own. Then they change places. | kept |
+| Writes return after a long absence | Each half of the peers sleeps in turn, with two stewards and then with one. Conditional writes worked within 2 s of the last waking (logged, not asserted). | kept |
+| A client that stalls answers its backlog | A gateway is stopped with calls under way, and 900 more pile up while its blocks are rewritten. The second time, every peer restarts meanwhile. None of the 900 may be refused, or be stale and called fresh. | kept |
+| `restore` brings back what is left and names the rest; `add` refuses a folder with the home in it | One file of three is damaged at every peer, and two peers are down. | kept |
+
+To see that they can fail, the last two were run against 704ab64. The gateway refused 5 of its 900, and `add` took the folder with the home in it.
+
+**A wrong guess.** A rehearsal reported write-offs although no peer had been away for the 40 s that one takes. If the gap's clock ran on across both absences, revisions that only the second half had saved
+would be given up, and stale reads would pass for fresh. The third row was written to show that, and did not. In a run that we looked into, terms 2 to 10 were written off;
+blocks last written in term 11, the second half's own, read as unconfirmed until it woke. The test that had raised the doubt excused write-offs, and no longer does.
+
+### On real machines, a third time
+
+At 82a2579, one run of 500 s, laid out as [before](#on-real-machines): the same liars, the same faults in the same order, and a checker that was told of none. One block in ten was of 128 KB.
+The machine that made the calls had two cores, and 22 to 35 s of quiet followed each partition, to show the recovery. A rehearsal showed that a peer started this way does lie: it was evicted.
+
+| measured | 12 peers, audits off | 18 peers |
+|---|---|---|
+| violations; excused; undecided | 0; 0; 0 | 0; 0; 0 |
+| revisions saved, and read back | 13,133 | 14,705 |
+| peers evicted; that took a new store id; cohorts incomplete at the end | 0; 0; 0 | 0; 0; 0 |
+| reads; misses; unconfirmed | 60,155; 3; 32% | 59,956; 15; 32% |
+| writes; those that missed | 19,897; **26%** | 20,041; **18%** |
+
+| of the writes due between a healing and the next fault: the share that missed; when the last of those was due | 12 peers | 18 peers |
+|---|---|---|
+| stewards 2 and 2, for 18 s | 0.1%; 1 s | 0.1%; 1 s |
+| three stewards from half of the peers for 35 s, with a power cut inside | **35%; 32 s** of 35 | **23%; 26 s** of 35 |
+| one way, stewards 2 and 2, for 18 s | 16%; 9 s | 7%; 8 s |
+| one way, a steward and a third of the peers, for 28 s | **41%; still missing** after 22 s | 0.7%; 13 s |
+| bad packets for 45 s, with a power cut everywhere inside | 0.7%; 1 s | none |
+
+The cuts were real: a file that was never synced kept about 21 of 500 lines. The machines were 91% and 81% busy (the median) the two times that we looked.
+The schedule was gentler than the third check's, so the totals cannot be compared as they stand.
+
 ## What is left
 
 - **Recovery from a partition can be slow.** After the one of 35 s had healed, most writes still missed for the 18 s until the next fault, and six of the smaller network's 16 cohorts were given another incomplete term in that time.
@@ -196,6 +242,8 @@ Twice as large a share of writes missed as in the second check. The load and the
   and the ledger went on issuing incomplete terms, 19 and 35 of them to 16 cohorts each. It looks as if slow handovers are overtaken by new terms, which cause more handovers; we did not test that, and it is not fixed.
   Those terms were incomplete, and their handovers bunch at 9.3 to 9.9 s, which is the wait for old leases and one call's timeout. So the time goes in waiting, by our reading of the logs, and not in pacing.
   Writes came back within 15 s once the partitions and the bad packets had all ended.
+  **In the fourth check it was shorter, and not gone.** In the 20 s after that partition healed, 56% of writes missed in one network and 40% in the other; in the next 15 s, 9% and 1%.
+  After the two-way split of the stewards, writes stopped missing in about a second. We did not look for the cause of the rest; over the whole run, the commonest reason for a miss was too few working members, and the next was overload.
   [Later work](stalls.md#after-a-partition) found one cause and removed that wait, but has not been run on real machines.
 - **`findings` counted peers that had left in good order as not answering,** for at least three minutes, until f5fa075. By hand, in the 40 s after a `leave`, 2 of 16 calls to `findings` and `status` still did. A killed peer was counted every time.
 - **With all seven rolled back, old revisions were served as fresh** in the first check, to clients that had not seen the new ones. After a write-off they still can be. Both are beyond f, and documented.
