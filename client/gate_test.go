@@ -98,6 +98,15 @@ func TestAnOverloadIsRefusedThoughItNeverFillsTheQueue(t *testing.T) {
 	})
 }
 
+func TestAnOverloadIsNotGivenAsLongAsAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := offer(t, &gate{limit: 256}, time.Millisecond/2, 2500*time.Millisecond, oneAtATime(time.Millisecond))
+		if o.refused == 0 {
+			t.Errorf("%+v", o)
+		}
+	})
+}
+
 func TestDistanceIsNotTakenForOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		o := offer(t, &gate{limit: 32}, time.Millisecond, 3*time.Second, func() { time.Sleep(100*time.Millisecond + 7) })
