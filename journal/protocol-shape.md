@@ -56,6 +56,7 @@ Handlers run atomically, so races inside one peer are left to the race detector 
 | fourth, at `9025e04` | 1,000,000 | 0 | Seeds from 2,000,001, with [a stricter judge](mutations.md). |
 | fifth, at `f170117` | 1,000,000 | **2** | Seeds from 5,000,001, after two changes to the ledger. See below. |
 | sixth, at `1ae0b42` | 1,000,000 | 0 | Seeds from 8,000,001, with both fixed, and a judge that also checks syncs and releases. |
+| seventh, at `82a2579` | 1,000,000 | 0 | Seeds from 11,000,001, after incomplete terms began to open early. The judge now times the grace period too, and liars forge orders to prune. |
 
 Both failures of the fifth run were faults of ours. They replay at `77db251`, and pass with their fixes on top of that commit.
 
@@ -80,7 +81,7 @@ After those fixes we ran some 380,000 seeds, nearly all from 6,000,001 and 7,000
 One of that kind failed, and [the judge was wrong](release.md#what-it-does-not-promise) there; someone else checked the correction.
 
 Of the failures in the first two runs, none was a fault of the protocol. Each change to the judge was checked by someone else, who tightened the first: see [review.md](review.md). The order of audits changed after the third run.
-Each fuzz test ran for ten minutes and found nothing: the 24 that there were then, and all 27 beside the fourth run and the sixth.
+Each fuzz test ran for ten minutes and found nothing: the 24 that there were then, and all 27 beside the fourth run, the sixth and the seventh.
 
 ## A cheaper seed
 
