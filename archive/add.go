@@ -13,8 +13,8 @@ import (
 	"strings"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/codec"
-	"lanternpost.org/lanternpost/internal/recent"
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/proof"
 )
 

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/codec"
+	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/proof"
 )
 

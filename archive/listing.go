@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/codec"
+	"lanternpost.org/lanternpost/internal/base/codec"
 )
 
 const (

@@ -18,9 +18,9 @@ import (
 	"errors"
 	"fmt"
 
-	"lanternpost.org/lanternpost/internal/floors"
-	"lanternpost.org/lanternpost/internal/home"
-	"lanternpost.org/lanternpost/internal/quorum"
+	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/storage/floors"
+	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
 )
 

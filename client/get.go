@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"lanternpost.org/lanternpost/internal/quorum"
+	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/proof"
 )
 

@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/quorum"
-	"lanternpost.org/lanternpost/internal/routefile"
-	"lanternpost.org/lanternpost/internal/rpc"
+	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/storage/routefile"
 	"lanternpost.org/lanternpost/internal/transport"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 

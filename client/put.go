@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/quorum"
-	"lanternpost.org/lanternpost/internal/rpc"
+	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 

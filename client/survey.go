@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"lanternpost.org/lanternpost/internal/survey"
+	"lanternpost.org/lanternpost/internal/protocol/survey"
 )
 
 type (

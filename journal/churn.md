@@ -89,7 +89,7 @@ covers a peer that is always full, always just restarted, or never reachable. A 
 
 An eviction is kept as its key. An invitation's count is kept until it expires, which by default is now after 30 days. A first enrolment names a recent epoch, so that it cannot be replayed once its peer is forgotten.
 
-    go test ./internal/ledger -run '^$' -bench YearOfAdmissions -benchtime 1x -v -timeout 1h
+    go test ./internal/protocol/ledger -run '^$' -bench YearOfAdmissions -benchtime 1x -v -timeout 1h
 
 | simulated: 40,000 peers, 5% replaced each hour, 1% of those evicted | day 10 | 30 | 120 | 240 | 365 |
 |---|---|---|---|---|---|

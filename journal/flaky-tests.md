@@ -17,7 +17,7 @@ That few runs cannot show a failure of one in a hundred. What follows was found 
 
 | where | how it could fail | fix |
 |---|---|---|
-| `transport`, `datagram`, `steward` | They closed a port that the system had picked, and listened on it again. Meanwhile any other test's socket could be given it. Never seen to fail. | They take ports from below the ephemeral range, as local networks already did: `internal/ports`. |
+| `transport`, `datagram`, `steward` | They closed a port that the system had picked, and listened on it again. Meanwhile any other test's socket could be given it. Never seen to fail. | They take ports from below the ephemeral range, as local networks already did: `internal/base/ports`. |
 | `lab/bench` | It insists that the servers used some CPU, which was read in ticks of 10 ms. A slow disk leaves few blocks to read, and no tick. With the duration cut to 10 ms it failed 4 runs of 6. | The benchmark reads each process's CPU clock: 0 of 6. The test is unchanged. |
 | `lab/run` | A liar had to have nothing to sign, which was true only if a write took under 1.5 s. Never seen to fail. | Two runs in place of one: the liar's has no write, and the other must now pass outright. |
 | `cold` | A liar might not be audited in time. | Audits [take turns](promise-tests.md). |

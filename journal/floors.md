@@ -23,7 +23,7 @@ been synced, and are damage. The test flips a bit in each byte of a log in turn.
 Processes take turns by `flock`. Whoever reads another's records syncs the file
 before relying on them, since their writer may have died before its own sync.
 
-**Measured** (`go test -bench . -cpu 1 ./internal/floors`; one run, on a shared
+**Measured** (`go test -bench . -cpu 1 ./internal/storage/floors`; one run, on a shared
 machine): `Get` takes 0.76 µs, with the one `stat` that looks for other processes'
 raises. `Raise` takes 13 µs of wall time each when 64 goroutines share syncs.
 

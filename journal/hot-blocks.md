@@ -141,7 +141,7 @@ where they took the cohort for near, and drew whole copies from uplinks that nee
 We had blamed the miss at 10 Mbit/s on the lab's five cores. That was wrong: in seconds when the lab was only 2 ms late, reads were still over the bound.
 To take the processor out of it we put the shipped readers and caches in made-up time, with a queue for each uplink and nothing else:
 
-    go test ./internal/hot -run Town -v -cohort 10
+    go test ./internal/peer/hot -run Town -v -cohort 10
 
 It missed as the lab did, and a run takes seconds. Figures from it are marked simulated. A tenth of its caches lie, and a twentieth die at once.
 

@@ -11,7 +11,7 @@ So it did with seven other breakages of leases, 304 seeds each: even with leases
 - **Let the judge look into the members.** Whenever a term opens at a member or a write is saved, it asks what the worst client could be told. We took this.
 - **A test with scripted members for each rule.** It finds only what its author thought of. We took it for whatever the seeds still missed.
 
-The judge now also refuses three states, whether or not any client meets them ([`oracle.go`](../internal/sim/oracle.go)). Liars count as saying whatever is worst.
+The judge now also refuses three states, whether or not any client meets them ([`oracle.go`](../internal/lab/sim/oracle.go)). Liars count as saying whatever is worst.
 
 1. A term has a quorum while a later one is open at an honest member.
 2. A quorum of an open term lacks a saved revision, and no gap says so.
@@ -75,7 +75,7 @@ The seeds saw none of repair's eight. The judge asks only that one honest copy b
 
 ## Letting the seeds see release
 
-A copy that is dropped too soon is hardly ever the last, so waiting for a loss does not work. The judge now watches each release ([`custody.go`](../internal/sim/custody.go)).
+A copy that is dropped too soon is hardly ever the last, so waiting for a loss does not work. The judge now watches each release ([`custody.go`](../internal/lab/sim/custody.go)).
 
 - When a holder's question reaches a member, the judge notes whether that member's term is really open, and what its store really has.
 - For each copy that then goes, t such members of the newest term that the holder was shown must have had one as good. For each proposal, t must have been open, liars included, in a complete and later term.

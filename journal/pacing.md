@@ -33,7 +33,7 @@ second has a deadline.
 All on a 32-core machine that other work kept at a load average of 30 to 300.
 Differences under a factor of two mean little.
 
-`go test ./internal/repair -run - -bench During -benchtime 1x -cpu 2`: five members
+`go test ./internal/protocol/repair -run - -bench During -benchtime 1x -cpu 2`: five members
 fetch 10,000 blocks of 4 KB each, in one process with 2,000 reads a second. Three runs.
 
 | | read p99, median and worst | repair takes |

@@ -26,7 +26,7 @@ It also refuses when what it holds itself would pass the quota, which is never w
 A cohort counts for what t members say. The usual f+1 would be wrong here: with 10% liars, 2.6% of cohorts have three, and each could claim any amount. Even with t, a dozen of 68,000 are captured, so the
 √cohorts/8 heaviest count only as much as the next.
 
-What the census makes of a collection of 1 MiB blocks, as a share of the truth (simulated, `go test -v ./internal/quota`, one seed):
+What the census makes of a collection of 1 MiB blocks, as a share of the truth (simulated, `go test -v ./internal/protocol/quota`, one seed):
 
 | cohorts | blocks | nobody lies | 10% claim the most they can | 10% claim nothing |
 |---|---|---|---|---|

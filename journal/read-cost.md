@@ -121,7 +121,7 @@ Driving `up`'s gateway with plain HTTP, which no benchmark had done, showed thre
 
 ## An idle peer, again
 
-Half of an idle peer's time was waking up: seven chores with timers of their own, and some six context switches for each. They now fall due together ([`internal/pulse`](../internal/pulse/pulse.go)).
+Half of an idle peer's time was waking up: seven chores with timers of their own, and some six context switches for each. They now fall due together ([`internal/base/pulse`](../internal/base/pulse/pulse.go)).
 With local timing, that took a peer from about 75 switches a second to 45, and from 0.53% of a core (64,000 blocks) to 0.37% (43,000), on a busy machine. A quarter of what is left is scrubbing.
 
 Its live heap was 11 MB, and scrubbing's garbage slowly doubled that, to 47 MiB PSS. A calm process now collects after 4 MiB, and stays at 35.

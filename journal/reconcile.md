@@ -23,7 +23,7 @@ still spreads over it.
 
 ## What it costs
 
-`go test ./internal/repair -run - -bench 'Million|CatchUp' -benchtime 3x`. Real
+`go test ./internal/protocol/repair -run - -bench 'Million|CatchUp' -benchtime 3x`. Real
 stores in memory, real proofs and encodings, a simulated network. Bytes are
 both directions, without the transport's framing. Means of three.
 

@@ -74,7 +74,7 @@ The store's log and recovery, the floors' file, the ledger's snapshots and seati
 
 ## The signature tables
 
-`internal/sigcheck` is our own curve arithmetic, so someone who did not write it read it. The shortcut accepts only when [s]B − [k]A, computed with scalars taken modulo the group's order, encodes to the
+`internal/base/sigcheck` is our own curve arithmetic, so someone who did not write it read it. The shortcut accepts only when [s]B − [k]A, computed with scalars taken modulo the group's order, encodes to the
 signature's R. That differs from the true point by at most a small-order one, so ZIP 215's equation holds. The formulas are complete, so no z is zero; s must be canonical; keys that are not get no table.
 A mistake in the arithmetic would cause a mismatch, and a mismatch goes to the library. Nothing was found.
 

@@ -1,11 +1,11 @@
 # Seating: who sits where, and when a term starts
 
-`internal/ledger` is a state machine without I/O, so all of this was tried on the shipped code
+`internal/protocol/ledger` is a state machine without I/O, so all of this was tried on the shipped code
 with simulated peers and real signatures. Figures are **simulated** unless marked, each from a
 single run on a shared, busy 32-core machine: counts repeat exactly, times are rough.
 
-    go test ./internal/ledger -run '^$' -bench FortyThousand -benchtime 1x
-    go test ./internal/ledger -run Invariants -seeds 400
+    go test ./internal/protocol/ledger -run '^$' -bench FortyThousand -benchtime 1x
+    go test ./internal/protocol/ledger -run Invariants -seeds 400
 
 ## Moving few seats
 

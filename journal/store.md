@@ -2,7 +2,7 @@
 
 All figures are measured, on ext4 in a 32-core virtual machine that other work was using too, so
 trust the comparisons more than the absolute values. Those in the last table come from
-`go test -run - -bench . -cpu 4 ./internal/store`; the others from throwaway variants of that code.
+`go test -run - -bench . -cpu 4 ./internal/storage/store`; the others from throwaway variants of that code.
 
 ## The problem
 

@@ -25,7 +25,7 @@ The ratio depends on the machine. On all 32 cores the baseline cost 8.5 and 39 m
 ## Signatures: 38% of a peer
 
 A write is 47 checks: the writer's signature and five votes at each of seven members, and the votes at the client. But they are by few keys. A key that has passed 16 times
-now gets a table of 24 KiB, with which R is recomputed in 64 additions and 16 doublings ([`internal/sigcheck`](../internal/sigcheck)).
+now gets a table of 24 KiB, with which R is recomputed in 64 additions and 16 doublings ([`internal/base/sigcheck`](../internal/base/sigcheck)).
 
 | µs | the library, keys cached | tables |
 |---|---|---|
@@ -137,7 +137,7 @@ In wide, 12% of the profile was Go's monitor thread, which polls every 70 µs fo
 | Giving up the processor before a sync, by a private entry to the runtime | 2 to 8% |
 | A timer slack of 250 µs for the whole process | 3 to 7% |
 | 1 ms for the whole process | 14 to 16%, but every timer is late |
-| **1 ms for that thread alone** ([`internal/sysmon`](../internal/sysmon)) | 11 to 15% |
+| **1 ms for that thread alone** ([`internal/base/sysmon`](../internal/base/sysmon)) | 11 to 15% |
 
 The first added nothing to the last. Only a thread itself may set its slack, and this one runs no Go, so it takes a signal and ten lines of C. Without cgo or on one core nothing is done.
 A goroutine in a system call now keeps its processor for up to 2 ms, and threads that the monitor starts inherit the slack. Read p99 was lower in all three of those runs.
@@ -199,7 +199,7 @@ all that we kept gave **4.30, 4.13 and 4.47**.
 - **A filter** of known blocks, 128 KiB, which the first pass had feared. It is filled from the index at each start and has one other writer; leaving out the filling fails five of the store's tests.
   The store's part in a write went from 28-32 µs to 20-21 (`BenchmarkWrite`, our machine), and opening 52,500 blocks from 13 ms to 31.
 - **Dozing.** A writer can do nothing with its first four votes, so they no longer wake it. That took 4 to 6% off the client's CPU.
-- **Batches.** A handler can now stop before its sync ([`rpc.Reply`](../internal/rpc/reply.go)), so one worker starts all the writes that arrived together and then finishes them. A sync no longer waits for records later than the caller's own.
+- **Batches.** A handler can now stop before its sync ([`rpc.Reply`](../internal/wire/rpc/reply.go)), so one worker starts all the writes that arrived together and then finishes them. A sync no longer waits for records later than the caller's own.
 - **Gathering.** Batches form only if the writer makes them, so a write behind an unanswered one waits for that answer, 5 ms at most.
 
 **Gathering is a trade.** Where cores are short it gives a tenth more writes. Where they are idle, 64 writers who each wait for their last write get a tenth fewer, and the median goes from 13 ms to 15.

@@ -18,7 +18,7 @@ import (
 
 	"lukechampine.com/blake3"
 
-	"lanternpost.org/lanternpost/internal/codec"
+	"lanternpost.org/lanternpost/internal/base/codec"
 )
 
 // Limits on a block.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/codec"
+	"lanternpost.org/lanternpost/internal/base/codec"
 )
 
 // A Time is milliseconds since the Unix epoch.

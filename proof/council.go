@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"lanternpost.org/lanternpost/internal/codec"
+	"lanternpost.org/lanternpost/internal/base/codec"
 )
 
 // Limits on a contact.

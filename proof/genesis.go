@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/codec"
+	"lanternpost.org/lanternpost/internal/base/codec"
 )
 
 // ErrGenesis reports a genesis file that is damaged or makes no sense.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
-	"lanternpost.org/lanternpost/internal/codec"
-	"lanternpost.org/lanternpost/internal/sigcheck"
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/base/sigcheck"
 )
 
 // A Hash is a SHA-256 digest or, for content, a BLAKE3 one.

@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"slices"
 
-	"lanternpost.org/lanternpost/internal/codec"
+	"lanternpost.org/lanternpost/internal/base/codec"
 )
 
 // MaxPathHashes bounds a Merkle path.

@@ -3,7 +3,7 @@ package proof
 import (
 	"fmt"
 
-	"lanternpost.org/lanternpost/internal/codec"
+	"lanternpost.org/lanternpost/internal/base/codec"
 )
 
 // MaxProofBytes bounds an encoded proof with every limit reached at once.

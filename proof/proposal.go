@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"lanternpost.org/lanternpost/internal/codec"
+	"lanternpost.org/lanternpost/internal/base/codec"
 )
 
 // ErrContent reports bytes that are not the ones a proposal names.

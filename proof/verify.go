@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"lanternpost.org/lanternpost/internal/recent"
-	"lanternpost.org/lanternpost/internal/sigcheck"
+	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/internal/base/sigcheck"
 )
 
 var (

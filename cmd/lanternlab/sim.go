@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/sim"
+	"lanternpost.org/lanternpost/internal/lab/sim"
 )
 
 type simCommand struct {

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/localnet"
-	"lanternpost.org/lanternpost/internal/ports"
+	"lanternpost.org/lanternpost/internal/app/localnet"
+	"lanternpost.org/lanternpost/internal/base/ports"
 	"lanternpost.org/lanternpost/proof"
 )
 

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost.org/lanternpost/internal/home"
+	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
 )
 

@@ -6,7 +6,7 @@ package main
 import (
 	"os"
 
-	"lanternpost.org/lanternpost/internal/cli"
+	"lanternpost.org/lanternpost/internal/app/cli"
 )
 
 func main() { os.Exit(cli.Main()) }

@@ -15,7 +15,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"lanternpost.org/lanternpost/internal/localnet"
+	"lanternpost.org/lanternpost/internal/app/localnet"
 )
 
 // patience bounds every wait. It is there to end a hang, not to test speed.

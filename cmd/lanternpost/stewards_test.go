@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/home"
+	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
 )
 

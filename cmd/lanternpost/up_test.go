@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/home"
-	"lanternpost.org/lanternpost/internal/localnet"
-	"lanternpost.org/lanternpost/internal/ports"
+	"lanternpost.org/lanternpost/internal/app/localnet"
+	"lanternpost.org/lanternpost/internal/base/ports"
+	"lanternpost.org/lanternpost/internal/storage/home"
 )
 
 // These tests each run a network of their own, and so take turns.

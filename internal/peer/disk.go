@@ -6,10 +6,10 @@ import (
 	"errors"
 	"os"
 
-	"lanternpost.org/lanternpost/internal/durable"
-	"lanternpost.org/lanternpost/internal/findings"
-	"lanternpost.org/lanternpost/internal/home"
-	"lanternpost.org/lanternpost/internal/store"
+	"lanternpost.org/lanternpost/internal/base/durable"
+	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/internal/storage/store"
+	"lanternpost.org/lanternpost/internal/wire/findings"
 )
 
 // A diskWatch reports what the store has lost without any read failing. Repair

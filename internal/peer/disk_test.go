@@ -6,9 +6,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"lanternpost.org/lanternpost/internal/findings"
-	"lanternpost.org/lanternpost/internal/home"
+	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
 )

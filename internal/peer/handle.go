@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/pace"
-	"lanternpost.org/lanternpost/internal/rpc"
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -142,7 +142,7 @@ func (p *Peer) handOver(from proof.Key, request wire.Message) wire.Message {
 // budgeted handles a request that makes us check signatures of the sender's
 // choosing, if the sender can afford that and the peer is not strained. Bid is what the request is about.
 func (p *Peer) budgeted(from proof.Key, request wire.Message, bid *proof.Bid) rpc.Reply {
-	claim := pace.Claim{Sender: from, Neighbour: p.repairer.Neighbour(from), Collection: from}
+	claim := flow.Claim{Sender: from, Neighbour: p.repairer.Neighbour(from), Collection: from}
 	if bid != nil {
 		claim.Collection = bid.Collection // a Close has none, and goes on its sender's account
 	}
@@ -162,11 +162,11 @@ func (p *Peer) budgeted(from proof.Key, request wire.Message, bid *proof.Bid) rp
 }
 
 // outcome says what checking a request was worth, and takes note of races and forgeries.
-func (p *Peer) outcome(from proof.Key, request wire.Message, bid *proof.Bid, reply wire.Message, news bool) pace.Outcome {
+func (p *Peer) outcome(from proof.Key, request wire.Message, bid *proof.Bid, reply wire.Message, news bool) flow.Outcome {
 	switch r := reply.(type) {
 	case *wire.Vote, *wire.Ack:
 		if news {
-			return pace.Useful
+			return flow.Useful
 		}
 	case *wire.Outbid:
 		// A proposal that its own proof has overtaken was in no race.
@@ -176,15 +176,15 @@ func (p *Peer) outcome(from proof.Key, request wire.Message, bid *proof.Bid, rep
 	case *wire.Closed:
 		// Only a peer that the stewards have seated gets this far, and writes are waiting for it.
 		if request.(*wire.Close).New.Charter.Seat(from) >= 0 {
-			return pace.Useful
+			return flow.Useful
 		}
 	case *wire.Failure:
 		if errors.Is(r, wire.ErrInvalid) {
 			p.blame(from, bid, r)
-			return pace.Failed
+			return flow.Failed
 		}
 	}
-	return pace.Redundant
+	return flow.Redundant
 }
 
 // isNews reports whether a request is for a revision beyond any that we have had one for.

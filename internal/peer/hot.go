@@ -3,8 +3,8 @@ package peer
 import (
 	"time"
 
-	"lanternpost.org/lanternpost/internal/hot"
-	"lanternpost.org/lanternpost/internal/pace"
+	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/peer/hot"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -35,13 +35,13 @@ func (p *Peer) recruited(from proof.Key, r *wire.Recruit) wire.Message {
 	if r.Charter == nil {
 		return p.hot.Recruit(from, r)
 	}
-	now, claim := time.Now(), pace.Claim{Sender: from, Neighbour: p.repairer.Neighbour(from), Collection: from}
+	now, claim := time.Now(), flow.Claim{Sender: from, Neighbour: p.repairer.Neighbour(from), Collection: from}
 	if !p.budget.Admit(now, claim) {
 		return overBudget
 	}
-	reply, outcome := p.hot.Recruit(from, r), pace.Redundant
+	reply, outcome := p.hot.Recruit(from, r), flow.Redundant
 	if f, failed := reply.(*wire.Failure); failed && f.Reason == wire.ErrInvalid {
-		outcome = pace.Failed
+		outcome = flow.Failed
 	}
 	p.budget.Settle(now, claim, outcome)
 	return reply

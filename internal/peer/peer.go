@@ -14,23 +14,23 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"lanternpost.org/lanternpost/internal/cohort"
-	"lanternpost.org/lanternpost/internal/council"
-	"lanternpost.org/lanternpost/internal/findings"
-	"lanternpost.org/lanternpost/internal/home"
-	"lanternpost.org/lanternpost/internal/hot"
-	"lanternpost.org/lanternpost/internal/ledger/record"
-	"lanternpost.org/lanternpost/internal/membership"
-	"lanternpost.org/lanternpost/internal/pace"
-	"lanternpost.org/lanternpost/internal/pulse"
-	"lanternpost.org/lanternpost/internal/quorum"
-	"lanternpost.org/lanternpost/internal/quota"
-	"lanternpost.org/lanternpost/internal/repair"
-	"lanternpost.org/lanternpost/internal/rpc"
-	"lanternpost.org/lanternpost/internal/store"
+	"lanternpost.org/lanternpost/internal/base/pulse"
+	"lanternpost.org/lanternpost/internal/base/uptime"
+	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/peer/hot"
+	"lanternpost.org/lanternpost/internal/protocol/cohort"
+	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/protocol/membership"
+	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/protocol/quota"
+	"lanternpost.org/lanternpost/internal/protocol/repair"
+	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/transport"
-	"lanternpost.org/lanternpost/internal/uptime"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/findings"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -72,10 +72,10 @@ type Peer struct {
 	findings   *findings.Book
 	node       *transport.Node
 	caller     rpc.Caller
-	pacer      *pace.Pacer
-	budget     *pace.Budget
-	contention *pace.Contention
-	strain     pace.Strain
+	pacer      *flow.Pacer
+	budget     *flow.Budget
+	contention *flow.Contention
+	strain     flow.Strain
 	member     *cohort.Member
 	repairer   *repair.Repairer
 	agent      *membership.Agent
@@ -92,9 +92,9 @@ func Open(c Config) (_ *Peer, err error) {
 	p := &Peer{
 		config:     c,
 		verifier:   proof.NewVerifier(c.Genesis, provenMemory),
-		pacer:      pace.New(c.MaxBytesPerSecond),
-		budget:     pace.NewBudget(),
-		contention: pace.NewContention(),
+		pacer:      flow.New(c.MaxBytesPerSecond),
+		budget:     flow.NewBudget(),
+		contention: flow.NewContention(),
 	}
 	var invitation *record.Token
 	if c.Invitation != "" {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/pulse"
-	"lanternpost.org/lanternpost/internal/quota"
+	"lanternpost.org/lanternpost/internal/base/pulse"
+	"lanternpost.org/lanternpost/internal/protocol/quota"
 	"lanternpost.org/lanternpost/proof"
 )
 

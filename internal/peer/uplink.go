@@ -3,10 +3,10 @@ package peer
 import (
 	"time"
 
-	"lanternpost.org/lanternpost/internal/pace"
-	"lanternpost.org/lanternpost/internal/recent"
-	"lanternpost.org/lanternpost/internal/rpc"
+	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -17,7 +17,7 @@ const shortReplyBytes = 512
 const maxSenders = 4096
 
 // relayed is the customer for all that the peer carries for others.
-var relayed = pace.Customer{Account: proof.Key{0xff}}
+var relayed = flow.Customer{Account: proof.Key{0xff}}
 
 var overAllowance = &wire.Failure{Reason: wire.ErrBusy, Detail: "this peer has reached its limit on bandwidth"}
 
@@ -28,10 +28,10 @@ var overAllowance = &wire.Failure{Reason: wire.ErrBusy, Detail: "this peer has r
 // Short replies give way only in a flood of requests, where even refusals would pass the limit.
 // Either way, those who have had least are the last to go without.
 type uplink struct {
-	allowance *pace.Allowance
-	chatter   *pace.Allowance // the part of it that short replies may take
+	allowance *flow.Allowance
+	chatter   *flow.Allowance // the part of it that short replies may take
 	known     func(proof.Key) bool
-	customers *recent.Map[proof.Key, pace.Customer] // as each sender was last admitted
+	customers *recent.Map[proof.Key, flow.Customer] // as each sender was last admitted
 	handler   rpc.Handler
 	caller    rpc.Caller
 }
@@ -39,8 +39,8 @@ type uplink struct {
 // newUplink returns an uplink that favours the senders who are known.
 func newUplink(bytesPerSecond int64, known func(proof.Key) bool) *uplink {
 	return &uplink{
-		allowance: pace.NewAllowance(bytesPerSecond), chatter: pace.NewAllowance(bytesPerSecond - bytesPerSecond/4),
-		known: known, customers: recent.New[proof.Key, pace.Customer](maxSenders),
+		allowance: flow.NewAllowance(bytesPerSecond), chatter: flow.NewAllowance(bytesPerSecond - bytesPerSecond/4),
+		known: known, customers: recent.New[proof.Key, flow.Customer](maxSenders),
 	}
 }
 
@@ -53,7 +53,7 @@ func sizeOf(m wire.Message) int { return len(wire.Append(nil, m)) }
 
 // admit pays for the headers of a reply, or else says how long until it might.
 func (u *uplink) admit(from, account proof.Key) time.Duration {
-	now, c := time.Now(), pace.Customer{Account: account, Neighbour: u.known(from)}
+	now, c := time.Now(), flow.Customer{Account: account, Neighbour: u.known(from)}
 	wait := u.chatter.Ask(now, headerBytes, c)
 	if wait == 0 {
 		u.allowance.Spend(now, headerBytes, c)
@@ -91,7 +91,7 @@ func (u *uplink) pay(from proof.Key, request, reply wire.Message) wire.Message {
 
 // Go needs to refuse nothing: the only long requests are repair's, which the pacer holds back.
 func (u *uplink) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
-	u.allowance.Spend(time.Now(), withHeaders(sizeOf(request)), pace.Customer{})
+	u.allowance.Spend(time.Now(), withHeaders(sizeOf(request)), flow.Customer{})
 	u.caller.Go(to, request, timeout, done)
 }
 

@@ -9,8 +9,8 @@ import (
 	"io/fs"
 	"os"
 
-	"lanternpost.org/lanternpost/internal/codec"
-	"lanternpost.org/lanternpost/internal/durable"
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/base/durable"
 	"lanternpost.org/lanternpost/proof"
 )
 

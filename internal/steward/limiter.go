@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/recent"
+	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/proof"
 )
 

@@ -3,8 +3,8 @@ package steward
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"lanternpost.org/lanternpost/internal/ledger"
-	"lanternpost.org/lanternpost/internal/ledger/record"
+	"lanternpost.org/lanternpost/internal/protocol/ledger"
+	"lanternpost.org/lanternpost/internal/wire/record"
 )
 
 const metricPrefix = "lanternpost_steward_"

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/ledger"
-	"lanternpost.org/lanternpost/internal/quota"
-	"lanternpost.org/lanternpost/internal/rpc"
+	"lanternpost.org/lanternpost/internal/protocol/ledger"
+	"lanternpost.org/lanternpost/internal/protocol/quota"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 

@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/codec"
-	"lanternpost.org/lanternpost/internal/ledger"
-	"lanternpost.org/lanternpost/internal/ledger/record"
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/protocol/ledger"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
 

@@ -20,15 +20,15 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"lanternpost.org/lanternpost/internal/home"
-	"lanternpost.org/lanternpost/internal/ledger"
-	"lanternpost.org/lanternpost/internal/ledger/record"
-	"lanternpost.org/lanternpost/internal/rpc"
+	"lanternpost.org/lanternpost/internal/protocol/ledger"
 	"lanternpost.org/lanternpost/internal/steward/annals"
 	"lanternpost.org/lanternpost/internal/steward/comet"
 	"lanternpost.org/lanternpost/internal/steward/leases"
+	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/transport"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 

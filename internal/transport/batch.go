@@ -3,8 +3,8 @@ package transport
 import (
 	pool "github.com/libp2p/go-buffer-pool"
 
-	"lanternpost.org/lanternpost/internal/rpc"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 )
 
 // To wake a thread costs as much as to check a signature. So writes that arrive together

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/recent"
-	"lanternpost.org/lanternpost/internal/rpc"
+	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	pool "github.com/libp2p/go-buffer-pool"
 
-	"lanternpost.org/lanternpost/internal/codec"
+	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/wire"
 )
 

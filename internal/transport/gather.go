@@ -3,8 +3,8 @@ package transport
 import (
 	"time"
 
-	"lanternpost.org/lanternpost/internal/rpc"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 )
 
 // A member handles writes that arrive together for little more than their signatures

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/recent"
+	"lanternpost.org/lanternpost/internal/base/recent"
 )
 
 const (

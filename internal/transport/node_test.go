@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/ports"
-	"lanternpost.org/lanternpost/internal/rpc"
+	"lanternpost.org/lanternpost/internal/base/ports"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 

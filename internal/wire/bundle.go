@@ -1,6 +1,6 @@
 package wire
 
-import "lanternpost.org/lanternpost/internal/codec"
+import "lanternpost.org/lanternpost/internal/base/codec"
 
 func init() {
 	define[Bundle](28, Read, small)

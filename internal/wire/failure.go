@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"strings"
 
-	"lanternpost.org/lanternpost/internal/codec"
+	"lanternpost.org/lanternpost/internal/base/codec"
 )
 
 func init() {

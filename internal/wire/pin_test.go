@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost.org/lanternpost/internal/codec"
-	"lanternpost.org/lanternpost/internal/ledger/record"
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/wire/record"
 )
 
 var update = flag.Bool("update", false, "rewrite this version's file in testdata")

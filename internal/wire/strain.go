@@ -1,6 +1,6 @@
 package wire
 
-import "lanternpost.org/lanternpost/internal/codec"
+import "lanternpost.org/lanternpost/internal/base/codec"
 
 // A Strain is what a member that cannot keep up asks of its callers. The zero Strain asks for nothing.
 type Strain struct{ Writes, Reads Hold }

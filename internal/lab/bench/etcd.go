@@ -13,9 +13,9 @@ import (
 	"strings"
 	"sync"
 
+	"lanternpost.org/lanternpost/internal/app/localnet"
+	"lanternpost.org/lanternpost/internal/base/ports"
 	"lanternpost.org/lanternpost/internal/lab/bench/work"
-	"lanternpost.org/lanternpost/internal/localnet"
-	"lanternpost.org/lanternpost/internal/ports"
 )
 
 // etcdSource is a module that builds anywhere. Its go.mod and go.sum go by

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/floors"
+	"lanternpost.org/lanternpost/internal/app/localnet"
 	"lanternpost.org/lanternpost/internal/lab/bench/work"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
-	"lanternpost.org/lanternpost/internal/localnet"
+	"lanternpost.org/lanternpost/internal/storage/floors"
 )
 
 const startTimeout = time.Minute

@@ -9,13 +9,13 @@ import (
 	"sync"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/app/localnet"
 	"lanternpost.org/lanternpost/internal/lab/census"
 	"lanternpost.org/lanternpost/internal/lab/history"
 	"lanternpost.org/lanternpost/internal/lab/load"
 	"lanternpost.org/lanternpost/internal/lab/scenario"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
 	"lanternpost.org/lanternpost/internal/lab/weather"
-	"lanternpost.org/lanternpost/internal/localnet"
 	"lanternpost.org/lanternpost/proof"
 )
 

@@ -7,9 +7,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"lanternpost.org/lanternpost/internal/home"
+	"lanternpost.org/lanternpost/internal/app/localnet"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
-	"lanternpost.org/lanternpost/internal/localnet"
+	"lanternpost.org/lanternpost/internal/storage/home"
 )
 
 // Home gives an example what "lanternpost up" gives a person: a small network,

@@ -17,8 +17,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/floors"
 	"lanternpost.org/lanternpost/internal/lab/history"
+	"lanternpost.org/lanternpost/internal/storage/floors"
 	"lanternpost.org/lanternpost/proof"
 )
 

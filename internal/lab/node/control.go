@@ -11,7 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"lanternpost.org/lanternpost/internal/store"
+	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/proof"
 )
 

@@ -13,9 +13,9 @@ import (
 	"lanternpost.org/lanternpost/internal/lab/liar"
 	"lanternpost.org/lanternpost/internal/lab/weather"
 	"lanternpost.org/lanternpost/internal/peer"
-	"lanternpost.org/lanternpost/internal/rpc"
-	"lanternpost.org/lanternpost/internal/store"
+	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 

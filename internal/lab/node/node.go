@@ -15,12 +15,12 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"lanternpost.org/lanternpost/internal/headroom"
-	"lanternpost.org/lanternpost/internal/home"
-	"lanternpost.org/lanternpost/internal/localnet"
+	"lanternpost.org/lanternpost/internal/app/localnet"
+	"lanternpost.org/lanternpost/internal/base/headroom"
+	"lanternpost.org/lanternpost/internal/base/sysmon"
 	"lanternpost.org/lanternpost/internal/peer"
 	"lanternpost.org/lanternpost/internal/steward"
-	"lanternpost.org/lanternpost/internal/sysmon"
+	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
 )
 

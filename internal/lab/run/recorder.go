@@ -10,10 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/lab/figures"
 	"lanternpost.org/lanternpost/internal/lab/history"
 	"lanternpost.org/lanternpost/internal/lab/load"
-	"lanternpost.org/lanternpost/internal/recent"
 	"lanternpost.org/lanternpost/proof"
 )
 

@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"lanternpost.org/lanternpost/internal/home"
-	"lanternpost.org/lanternpost/internal/store"
+	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/proof"
 )
 

@@ -13,13 +13,13 @@ import (
 	"syscall"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/home"
+	"lanternpost.org/lanternpost/internal/app/localnet"
 	"lanternpost.org/lanternpost/internal/lab/fleet"
 	"lanternpost.org/lanternpost/internal/lab/liar"
 	"lanternpost.org/lanternpost/internal/lab/node"
-	"lanternpost.org/lanternpost/internal/ledger/record"
-	"lanternpost.org/lanternpost/internal/localnet"
+	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/transport"
+	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
 

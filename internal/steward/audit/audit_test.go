@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/rpc/rpctest"
 	"lanternpost.org/lanternpost/internal/steward/audit"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
 )

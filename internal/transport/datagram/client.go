@@ -10,7 +10,7 @@ import (
 
 	pool "github.com/libp2p/go-buffer-pool"
 
-	"lanternpost.org/lanternpost/internal/recent"
+	"lanternpost.org/lanternpost/internal/base/recent"
 )
 
 var (

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/ports"
+	"lanternpost.org/lanternpost/internal/base/ports"
 	"lanternpost.org/lanternpost/internal/transport/site"
 	"lanternpost.org/lanternpost/proof"
 )

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/recent"
+	"lanternpost.org/lanternpost/internal/base/recent"
 )
 
 func TestOnlyARepeatThatCrossedOurAnswerIsIgnored(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/rpc"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/rpc"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 )
 
 var epoch = time.Unix(1, 0)

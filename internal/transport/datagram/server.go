@@ -11,7 +11,7 @@ import (
 
 	pool "github.com/libp2p/go-buffer-pool"
 
-	"lanternpost.org/lanternpost/internal/recent"
+	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/transport/site"
 	"lanternpost.org/lanternpost/proof"
 )

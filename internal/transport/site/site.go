@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"lanternpost.org/lanternpost/internal/recent"
+	"lanternpost.org/lanternpost/internal/base/recent"
 )
 
 // Of returns the addresses that whoever is at ip can be assumed to have.

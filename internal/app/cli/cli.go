@@ -1,0 +1,185 @@
+// Package cli is the lanternpost command line.
+//
+// Each command is a struct whose tags are its grammar and its help, with a Run
+// method. Results go to stdout, and everything else to stderr.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/signal"
+	"reflect"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"lanternpost.org/lanternpost/archive"
+	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/storage/floors"
+	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/proof"
+)
+
+type grammar struct {
+	globals
+	Version kong.VersionFlag `help:"Show the version."`
+
+	Demo demoCommand `cmd:"" group:"Try it" ignores:"home,genesis,collection" help:"Store a file, destroy six of its seven copies, and watch it come back."`
+	Up   upCommand   `cmd:"" group:"Try it" ignores:"home,collection" help:"Run a whole network on this machine."`
+
+	Put    putCommand    `cmd:"" group:"Blocks" help:"Save a block of up to 1 MiB."`
+	Get    getCommand    `cmd:"" group:"Blocks" help:"Read a block."`
+	Log    logCommand    `cmd:"" group:"Blocks" help:"List a block's revisions, newest first."`
+	Verify verifyCommand `cmd:"" group:"Blocks" help:"Check a proof or a folder's receipt, offline."`
+	Delete deleteCommand `cmd:"" group:"Blocks" help:"Mark a block as deleted. Its history stays until pruned."`
+	Prune  pruneCommand  `cmd:"" group:"Blocks" help:"Drop a block's older revisions for good."`
+
+	Add     addCommand     `cmd:"" group:"Files and folders" help:"Store a folder or a file of any size."`
+	Ls      lsCommand      `cmd:"" group:"Files and folders" help:"List what was added, or what is in one folder."`
+	Restore restoreCommand `cmd:"" group:"Files and folders" help:"Bring a folder back."`
+	Receipt receiptCommand `cmd:"" group:"Files and folders" help:"Export a folder's receipt, for verify."`
+
+	Where    whereCommand    `cmd:"" group:"Health" help:"Show who holds a block, and why any seat does not."`
+	Findings findingsCommand `cmd:"" group:"Health" help:"List what has gone wrong, across the network."`
+	Status   statusCommand   `cmd:"" group:"Health" help:"Show the whole network's epoch, peers, and repair that is left."`
+
+	Register registerCommand `cmd:"" group:"Collections" help:"Register this home's collection, by invitation."`
+	Grant    grantCommand    `cmd:"" group:"Collections" help:"Let another key write to this home's collection."`
+	Accept   acceptCommand   `cmd:"" group:"Collections" help:"Keep a grant, to write to its collection with --collection."`
+	Revoke   revokeCommand   `cmd:"" group:"Collections" help:"Stop a writer. What it has written stays."`
+
+	Key      keyCommand      `cmd:"" group:"Forming a network" ignores:"collection" help:"Show a home's id, making its key if it has none."`
+	Found    genesisCommand  `cmd:"" group:"Forming a network" ignores:"genesis,collection" name:"genesis" help:"Write the genesis file of a new network."`
+	Invite   inviteCommand   `cmd:"" group:"Forming a network" ignores:"collection" help:"Make an invitation."`
+	Join     joinCommand     `cmd:"" group:"Forming a network" ignores:"collection" help:"Join a network by invitation, and run as its peer."`
+	Leave    leaveCommand    `cmd:"" group:"Forming a network" ignores:"genesis,collection" help:"Have a running peer hand its data over and stop."`
+	Stewards stewardsCommand `cmd:"" group:"Forming a network" ignores:"collection" help:"List the stewards who serve now."`
+	Nominate nominateCommand `cmd:"" group:"Forming a network" ignores:"collection" help:"As a steward, vote for another set of stewards."`
+
+	Peer    peerCommand    `cmd:"" group:"Daemons" ignores:"collection" help:"Hold blocks."`
+	Steward stewardCommand `cmd:"" group:"Daemons" ignores:"collection" help:"Keep the ledger of membership."`
+	Gateway gatewayCommand `cmd:"" group:"Daemons" help:"Serve blocks and folders over HTTP."`
+
+	Completion completionCommand `cmd:"" group:"Shell" ignores:"home,genesis,collection" help:"Print a script that completes commands and flags."`
+	Complete   completeCommand   `cmd:"" hidden:""`
+}
+
+const description = `A peer-to-peer block store in which every copy carries its proof.
+
+Exit codes: 0 done, 1 other error, 2 usage or bad input, 3 absent, 4 refused, 5 conflict, 6 outcome unknown, 7 invalid proof or bytes.`
+
+// Main runs the command in os.Args and returns its exit code.
+func Main() int {
+	var g grammar
+	parser := kong.Must(&g,
+		kong.Name("lanternpost"), kong.Description(description), kong.Vars{"version": version()},
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, FlagsLast: true}),
+		kong.KindMapper(reflect.String, kong.MapperFunc(exactString)), kong.BindToProvider(interruptible))
+	if len(os.Args) == 1 {
+		parser.Stdout, parser.Exit = os.Stderr, func(int) {}
+		parser.Parse([]string{"--help"})
+		return exitUsage
+	}
+	command, err := parser.Parse(os.Args[1:])
+	if err != nil {
+		warn("%v; try --help", err)
+		return exitUsage
+	}
+	for _, flag := range ignoredFlags(command) {
+		warn("--%s has no effect on this command", flag)
+	}
+	if err := command.Run(&g.globals); err != nil {
+		warn("%v", err)
+		return exitCode(err)
+	}
+	return 0
+}
+
+// ignoredFlags returns the global flags that were typed, and that the command's "ignores" tag
+// lists. They are no error, since a script may give the same ones to every command.
+func ignoredFlags(command *kong.Context) (flags []string) {
+	var listed []string
+	for _, step := range command.Path {
+		if step.Command != nil {
+			listed = append(listed, strings.Split(step.Command.Tag.Get("ignores"), ",")...)
+		}
+	}
+	for _, step := range command.Path {
+		if step.Flag != nil && slices.Contains(listed, step.Flag.Name) {
+			flags = append(flags, step.Flag.Name)
+		}
+	}
+	return flags
+}
+
+// interruptible returns the context of a command, which ends at SIGINT or SIGTERM.
+// A second Ctrl-C ends the process at once. A later SIGTERM does not, because
+// the nodes of a local network get one from up just after the terminal's SIGINT.
+func interruptible() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)
+	go func() {
+		<-signals
+		signal.Reset(syscall.SIGINT)
+		cancel()
+	}()
+	return ctx
+}
+
+func version() string {
+	info, ok := debug.ReadBuildInfo()
+	if !ok {
+		return "lanternpost (unknown version)"
+	}
+	return fmt.Sprintf("lanternpost %s, built with %s", info.Main.Version, info.GoVersion)
+}
+
+const (
+	exitOther = iota + 1
+	exitUsage
+	exitAbsent
+	exitRefused
+	exitConflict
+	exitUnknown
+	exitInvalid
+)
+
+// exitCodes is searched in order, because one error may wrap several. An
+// unknown outcome comes first: whatever caused it, the write may have happened.
+var exitCodes = []struct {
+	code   int
+	errors []error
+}{
+	{exitUnknown, []error{client.ErrUnknown}},
+	{exitConflict, []error{client.ErrConflict}},
+	{exitUsage, []error{client.ErrBadInput, client.ErrForbidden}},
+	{exitRefused, []error{client.ErrRefused}},
+	{exitAbsent, []error{client.ErrAbsent}},
+	{exitUsage, []error{proof.ErrGenesis, home.ErrDamaged, home.ErrNoGenesis, home.ErrOtherNetwork, floors.ErrDamaged}},
+	{exitInvalid, []error{proof.ErrInvalid, proof.ErrContent, archive.ErrMismatch}},
+	{exitUsage, []error{archive.ErrFormat, record.ErrInvitation, wire.ErrForbidden, fs.ErrNotExist, syscall.EISDIR, syscall.ENOTDIR}},
+}
+
+func exitCode(err error) int {
+	for _, class := range exitCodes {
+		for _, target := range class.errors {
+			if errors.Is(err, target) {
+				return class.code
+			}
+		}
+	}
+	return exitOther
+}
+
+func badInput(format string, args ...any) error {
+	return fmt.Errorf("%w: %w", client.ErrBadInput, fmt.Errorf(format, args...))
+}

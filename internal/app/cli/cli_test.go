@@ -1,0 +1,81 @@
+package cli
+
+// The commands themselves are tested as programs, in cmd/lanternpost.
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/proof"
+)
+
+func TestAnErrorWithTwoCausesExitsWithTheSaferCode(t *testing.T) {
+	both := func(a, b error) error { return fmt.Errorf("%w: %w", a, b) }
+	for _, c := range []struct {
+		err  error
+		want int
+	}{
+		{errors.New("anything else"), exitOther},
+		{fs.ErrNotExist, exitUsage},
+		{client.ErrNoRevision, exitAbsent},
+		{client.ErrConflict, exitConflict},
+		{proof.ErrContent, exitInvalid},
+		{both(client.ErrForbidden, client.ErrUnknown), exitUnknown}, // it may have been written
+		{both(client.ErrAbsent, client.ErrRefused), exitRefused},    // it may be there
+		{both(client.ErrRefused, proof.ErrInvalid), exitRefused},    // a peer's bad proof is not the user's
+		{both(home.ErrDamaged, proof.ErrInvalid), exitUsage},
+	} {
+		if got := exitCode(c.err); got != c.want {
+			t.Errorf("%v: exit code %d, want %d", c.err, got, c.want)
+		}
+	}
+}
+
+func TestSizesTakeEitherKindOfUnit(t *testing.T) {
+	for text, want := range map[string]size{"500": 500, "20MB": 20e6, "1.5GiB": 3 << 29} {
+		var got size
+		if err := got.UnmarshalText([]byte(text)); err != nil || got != want {
+			t.Errorf("%q is %d, %v; want %d", text, got, err, want)
+		}
+	}
+	for _, text := range []string{"", "-1", "lots", "15EiB"} {
+		if err := new(size).UnmarshalText([]byte(text)); err == nil {
+			t.Errorf("%q passed for a size", text)
+		}
+	}
+}
+
+func TestAStrangersNameCannotDriveTheTerminal(t *testing.T) {
+	for name, want := range map[string]string{
+		"ünï code.txt": "ünï code.txt",
+		"\x1b[2J":      `"\x1b[2J"`,
+		"two\nlines":   `"two\nlines"`,
+	} {
+		if got := printable(name); got != want {
+			t.Errorf("%q is shown as %s, want %s", name, got, want)
+		}
+	}
+	if got := harmless("rename \x1b[2Jü\r\x9b\nand more"); got != "rename \ufffd[2Jü\ufffd\ufffd\nand more" {
+		t.Errorf("an error is shown as %q", got)
+	}
+}
+
+func TestProgressStaysWithinItsBar(t *testing.T) {
+	for _, c := range []struct {
+		done, total int64
+		want        string
+	}{
+		{0, 0, "[------------------------]   0%  0 B of 0 B  0 B/s"},
+		{25, 100, "[######------------------]  25%  25 B of 100 B  25 B/s  3s left"},
+		{200, 100, "[########################] 100%  200 B of 100 B  200 B/s  0s left"}, // a file grew
+	} {
+		if got := progressLine(c.done, c.total, time.Second); got != c.want {
+			t.Errorf("got  %s\nwant %s", got, c.want)
+		}
+	}
+}

@@ -1,0 +1,161 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/app/dashboard"
+	"lanternpost.org/lanternpost/internal/app/gateway"
+	"lanternpost.org/lanternpost/internal/base/headroom"
+	"lanternpost.org/lanternpost/internal/base/sysmon"
+	"lanternpost.org/lanternpost/internal/steward"
+	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/proof"
+)
+
+func newRegistry() *prometheus.Registry {
+	r := prometheus.NewRegistry()
+	r.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return r
+}
+
+// nodeFlags are what peers and stewards have in common.
+type nodeFlags struct {
+	Listen   []string   `default:"0.0.0.0:4640" placeholder:"HOST:PORT" help:"Where to listen; a multiaddr will do too (default: 0.0.0.0:4640)."`
+	Announce []string   `placeholder:"HOST:PORT" help:"Where others reach this node, if not where it listens."`
+	Metrics  string     `placeholder:"HOST:PORT" help:"Serve Prometheus metrics here at /metrics, and a peer's dashboard at /."`
+	LogLevel slog.Level `default:"info" placeholder:"LEVEL" help:"debug, info, warn or error."`
+}
+
+// A node is what a peer or a steward is started with.
+type node struct {
+	dir              string
+	genesis          *proof.Genesis
+	listen, announce []string
+	log              *slog.Logger
+	metrics          *prometheus.Registry
+	web              *http.ServeMux // what --metrics serves; nil without it
+}
+
+// run calls daemon with the home locked and the metrics served.
+func (f *nodeFlags) run(ctx context.Context, g *globals, daemon func(node) error) (err error) {
+	if g.Home == "" {
+		return badInput("a node needs a folder of its own: give --home")
+	}
+	n := node{log: g.logger(f.LogLevel), metrics: newRegistry()}
+	if n.listen, err = multiaddrs(f.Listen); err != nil {
+		return err
+	}
+	if n.announce, err = multiaddrs(f.Announce); err != nil {
+		return err
+	}
+	if n.dir, n.genesis, err = g.openHome(); err != nil {
+		return err
+	}
+	lock, err := home.Lock(n.dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	headroom.Keep()
+	sysmon.Calm()
+	if f.Metrics != "" {
+		l, err := net.Listen("tcp", f.Metrics)
+		if err != nil {
+			return err
+		}
+		n.web = http.NewServeMux()
+		n.web.Handle("GET /metrics", promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}))
+		n.log.Info("serving metrics", "url", "http://"+l.Addr().String()+"/metrics")
+		go gateway.Serve(ctx, l, n.web)
+	}
+	if err = daemon(n); ctx.Err() != nil && errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+type stewardCommand struct {
+	nodeFlags
+	Consensus string `default:"0.0.0.0:4641" placeholder:"HOST:PORT" help:"Where to listen for other stewards (default: 0.0.0.0:4641)."`
+}
+
+func (cmd *stewardCommand) Run(ctx context.Context, g *globals) error {
+	return cmd.run(ctx, g, func(n node) error {
+		return steward.Run(ctx, steward.Config{
+			Dir: n.dir, Genesis: n.genesis, Listen: n.listen, Announce: n.announce,
+			ConsensusListen: cmd.Consensus, Log: n.log, Metrics: n.metrics,
+		})
+	})
+}
+
+type gatewayCommand struct {
+	Listen   string `default:"127.0.0.1:8640" placeholder:"HOST:PORT" help:"Where to serve HTTP (default: 127.0.0.1:8640)."`
+	CacheMiB int    `name:"cache-mib" default:"256" placeholder:"N" help:"Memory for blocks read lately, for which only freshness is asked again (default: 256)."`
+}
+
+func (cmd *gatewayCommand) Run(ctx context.Context, g *globals) error {
+	dir, _, err := g.openHome()
+	if err != nil {
+		return err
+	}
+	c, err := cmd.openClient(dir)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	shown := c
+	if g.Collection != nil {
+		shown = c.In(*g.Collection)
+	}
+	l, url, err := listenHTTP(cmd.Listen)
+	if err != nil {
+		return err
+	}
+	log := g.logger(slog.LevelInfo)
+	log.Info("serving", "url", url, "collection", shown.Collection(), "token_file", home.TokenPath(dir))
+	return serveGateway(ctx, l, c, shown, dir, g.Timeout, log)
+}
+
+func (cmd *gatewayCommand) openClient(dir string) (*client.Client, error) {
+	return client.OpenCached(dir, max(cmd.CacheMiB, 0)<<20)
+}
+
+// listenHTTP also returns the URL at which this machine reaches the listener.
+func listenHTTP(addr string) (net.Listener, string, error) {
+	l, err := net.Listen("tcp", addr)
+	if err != nil {
+		if _, malformed := errors.AsType[*net.AddrError](err); malformed {
+			return nil, "", badInput("--listen: %w", err)
+		}
+		return nil, "", fmt.Errorf("%w; choose another address with --listen", err)
+	}
+	at := *l.Addr().(*net.TCPAddr)
+	if at.IP.IsUnspecified() {
+		at.IP = net.IPv4(127, 0, 0, 1)
+	}
+	return l, "http://" + at.String(), nil
+}
+
+// serveGateway writes as c. Its dashboard looks in the collection of shown, unless it is asked for another.
+func serveGateway(ctx context.Context, l net.Listener, c, shown *client.Client, dir string, timeout time.Duration, log *slog.Logger) error {
+	token, err := home.GatewayToken(dir)
+	if err != nil {
+		return err
+	}
+	return gateway.Serve(ctx, l, gateway.New(gateway.Config{
+		Client:    func(collection proof.Key) (*client.Client, error) { return visit(c, dir, collection) },
+		Dashboard: dashboard.New(ctx, dashboard.Config{Client: shown, Timeout: timeout}),
+		Token:     token, Timeout: timeout, Metrics: newRegistry(), Log: log,
+	}))
+}

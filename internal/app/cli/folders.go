@@ -1,0 +1,270 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"text/tabwriter"
+	"time"
+
+	"lanternpost.org/lanternpost/archive"
+	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// transferHeapBytes makes the collector work harder before it lets the garbage
+// of a fast transfer double the process.
+const transferHeapBytes = 128 << 20
+
+type folderResult struct {
+	Name     string         `json:"name"`
+	Revision proof.Revision `json:"revision"`
+	Files    int64          `json:"files"`
+	Size     int64          `json:"size"`
+}
+
+func describeFolder(f *archive.Folder) folderResult {
+	return folderResult{f.Name, f.Block.Revision, f.Files, f.Bytes}
+}
+
+func (g *globals) withArchive(f func(*archive.Archive) error) error {
+	debug.SetMemoryLimit(transferHeapBytes)
+	return g.connect(func(c *client.Client) error { return f(archive.New(c, g.Timeout)) })
+}
+
+// warningPatience is how long a warning is worth waiting for, from a cohort that the command did not need.
+const warningPatience = 2 * time.Second
+
+// warnOfChunks says what deleting or pruning a folder leaves behind.
+func warnOfChunks(ctx context.Context, c *client.Client, name string) {
+	added, _ := archive.New(c, warningPatience).Added(ctx, name)
+	if added {
+		warn("%q is a folder, and only its manifests can be dropped: the files' bytes stay on the network, readable and counted in the quota, because other folders may share them", name)
+	}
+}
+
+type versionFlag struct {
+	Revision revision `placeholder:"R" help:"Use this revision of the folder instead of the newest; \"log\" lists them."`
+}
+
+func (v versionFlag) open(ctx context.Context, g *globals, name string, f func(*archive.Folder) error) error {
+	return g.withArchive(func(a *archive.Archive) error {
+		folder, err := a.Open(ctx, name, client.GetOptions{Revision: v.Revision.Revision})
+		if err != nil {
+			return err
+		}
+		warnOfDoubts(folder.Block, v.Revision)
+		return f(folder)
+	})
+}
+
+type addCommand struct {
+	Path    string `arg:"" name:"dir" help:"The folder or file to store."`
+	Name    string `arg:"" help:"The name to keep it under. Each change becomes a new revision."`
+	Receipt string `placeholder:"OUT" help:"Also write the folder's receipt to this file."`
+	Resend  bool   `help:"Upload everything, even what the network says it has."`
+}
+
+func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
+	dir, _, err := g.openHome()
+	if err != nil {
+		return err
+	}
+	if key := home.IdentityPath(dir); encloses(cmd.Path, key) {
+		return badInput("%s holds the secret key %s, and what is added is public for good", cmd.Path, key)
+	}
+	return g.withArchive(func(a *archive.Archive) error {
+		progress, stop := showProgress()
+		folder, err := a.Add(ctx, cmd.Path, cmd.Name, archive.AddOptions{
+			Progress: progress, Resend: cmd.Resend,
+			Skipped: func(path string) { warn("skipped %q: not a file, folder or link", path) },
+		})
+		stop()
+		if err != nil {
+			return resumable(ctx, err, progress)
+		}
+		if cmd.Receipt != "" {
+			if err := writeReceipt(ctx, folder, cmd.Receipt); err != nil {
+				return fmt.Errorf("revision %v is saved, but its receipt could not be written: %v", folder.Block.Revision, err)
+			}
+		}
+		moved := progress.Moved.Load()
+		return g.print(struct {
+			folderResult
+			Uploaded int64 `json:"uploaded"`
+		}{describeFolder(folder), moved},
+			"saved revision %v: %d files, %v, of which %v had to be uploaded", folder.Block.Revision, folder.Files, size(folder.Bytes), size(moved))
+	})
+}
+
+// encloses reports whether path is outer or lies below it, wherever links to either lead.
+func encloses(outer, path string) bool {
+	top, err := os.Stat(outer)
+	if err != nil {
+		return false
+	}
+	if _, err := os.Stat(path); err != nil {
+		path = filepath.Dir(path) // it may be about to be made
+	}
+	path, _ = filepath.Abs(path)
+	path, _ = filepath.EvalSymlinks(path)
+	for below := ""; path != below; path, below = filepath.Dir(path), path {
+		if info, err := os.Stat(path); err == nil && os.SameFile(info, top) {
+			return true
+		}
+	}
+	return false
+}
+
+func resumable(ctx context.Context, err error, progress *archive.Progress) error {
+	if ctx.Err() != nil {
+		err = errors.New("interrupted") // and not the fault of whichever call was cut short
+	}
+	if progress.Moved.Load() == 0 {
+		return err
+	}
+	return fmt.Errorf("%w; run the same command again to resume", err)
+}
+
+type restoreCommand struct {
+	Name string `arg:"" help:"The name that it was added under."`
+	Dir  string `arg:"" help:"The folder to write into. Files of the same names are replaced."`
+	versionFlag
+}
+
+func (cmd *restoreCommand) Run(ctx context.Context, g *globals) error {
+	return cmd.open(ctx, g, cmd.Name, func(folder *archive.Folder) error {
+		progress, stop := showProgress()
+		err := folder.Restore(ctx, cmd.Dir, progress)
+		stop()
+		if err != nil {
+			return resumable(ctx, err, progress)
+		}
+		return g.print(struct {
+			folderResult
+			Downloaded int64 `json:"downloaded"`
+		}{describeFolder(folder), progress.Moved.Load()},
+			"restored revision %v to %s: %d files, %v", folder.Block.Revision, cmd.Dir, folder.Files, size(folder.Bytes))
+	})
+}
+
+type receiptCommand struct {
+	Name   string `arg:"" help:"The name that the folder was added under."`
+	Output string `short:"o" required:"" placeholder:"FILE" help:"The file to write."`
+	versionFlag
+}
+
+func (cmd *receiptCommand) Run(ctx context.Context, g *globals) error {
+	return cmd.open(ctx, g, cmd.Name, func(folder *archive.Folder) error {
+		if err := writeReceipt(ctx, folder, cmd.Output); err != nil {
+			return err
+		}
+		return g.print(describeFolder(folder), "wrote the receipt for revision %v to %s", folder.Block.Revision, cmd.Output)
+	})
+}
+
+// writeReceipt touches no file until it has the whole receipt, for there may be an older one at path.
+func writeReceipt(ctx context.Context, folder *archive.Folder, path string) error {
+	draft, err := os.CreateTemp("", "lanternpost-receipt-")
+	if err != nil {
+		return err
+	}
+	defer draft.Close()
+	os.Remove(draft.Name())
+	if err := folder.WriteReceipt(ctx, draft); err != nil {
+		return err
+	}
+	out, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(out, io.NewSectionReader(draft, 0, math.MaxInt64))
+	return errors.Join(err, out.Close())
+}
+
+type lsCommand struct {
+	Name string `arg:"" optional:"" help:"A folder whose files to list."`
+	versionFlag
+}
+
+func (cmd *lsCommand) Run(ctx context.Context, g *globals) error {
+	if cmd.Name != "" {
+		return cmd.open(ctx, g, cmd.Name, func(folder *archive.Folder) error { return listFiles(ctx, g, folder) })
+	}
+	if !cmd.Revision.IsZero() {
+		return badInput("--revision needs a folder's name")
+	}
+	return g.withArchive(func(a *archive.Archive) error {
+		folders, err := a.Folders(ctx)
+		if err != nil {
+			return err
+		}
+		results := make([]folderResult, len(folders))
+		for i, f := range folders {
+			results[i] = describeFolder(f)
+		}
+		if g.JSON {
+			return g.print(results, "")
+		}
+		table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+		for _, r := range results {
+			fmt.Fprintf(table, "%s\t%v\t%d files\t%v\n", r.Name, r.Revision, r.Files, size(r.Size))
+		}
+		return table.Flush()
+	})
+}
+
+type entryResult struct {
+	Path     string       `json:"path"`
+	Kind     archive.Kind `json:"kind"`
+	Size     int64        `json:"size"`
+	Modified time.Time    `json:"modified"`
+	Target   string       `json:"target,omitempty"`
+}
+
+// listFiles prints as it goes, so that a tree of any size takes no memory.
+func listFiles(ctx context.Context, g *globals, folder *archive.Folder) error {
+	out := bufio.NewWriter(os.Stdout)
+	defer out.Flush()
+	if !g.JSON {
+		err := folder.Walk(ctx, func(path string, e archive.Entry) error {
+			_, err := fmt.Fprintln(out, entryLine(path, e))
+			return err
+		})
+		return errors.Join(err, out.Flush())
+	}
+	out.WriteString("[")
+	separator := ""
+	err := folder.Walk(ctx, func(path string, e archive.Entry) error {
+		out.WriteString(separator)
+		separator = ","
+		return json.NewEncoder(out).Encode(entryResult{path, e.Kind, e.Size(), e.Modified().UTC(), e.Target})
+	})
+	if err != nil {
+		return err
+	}
+	out.WriteString("]\n")
+	return out.Flush()
+}
+
+func entryLine(path string, e archive.Entry) string {
+	var length string
+	path = printable(path)
+	switch e.Kind {
+	case archive.File:
+		length = size(e.Size()).String()
+	case archive.Dir:
+		path += "/"
+	case archive.Link:
+		path += " -> " + printable(e.Target)
+	}
+	return fmt.Sprintf("%9s  %s  %s", length, e.Modified().Format("2006-01-02 15:04"), path)
+}

@@ -1,0 +1,175 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"strings"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/durable"
+	"lanternpost.org/lanternpost/internal/protocol/ledger"
+	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/internal/transport"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// identity returns the home's secret. Unlike most uses of a home, it needs no network yet.
+func (g *globals) identity() (proof.Secret, error) {
+	dir := g.Home
+	if dir == "" || g.Genesis != "" {
+		var err error
+		if dir, _, err = g.openHome(); errors.Is(err, home.ErrNoGenesis) {
+			return proof.Secret{}, badInput("name a folder for the key with --home")
+		} else if err != nil {
+			return proof.Secret{}, err
+		}
+	}
+	return home.Identity(dir)
+}
+
+type keyCommand struct{}
+
+func (*keyCommand) Run(g *globals) error {
+	secret, err := g.identity()
+	if err != nil {
+		return err
+	}
+	return g.print(map[string]proof.Key{"id": secret.Key()}, "%v", secret.Key())
+}
+
+type genesisCommand struct {
+	councilFlag
+	Output        string      `short:"o" default:"genesis.json" placeholder:"FILE" help:"The file to write, which must not exist."`
+	Name          string      `default:"lanternpost" help:"The network's name."`
+	Seeds         []string    `name:"seed" sep:"none" placeholder:"ID,HOST:PORT" help:"A peer that new readers may ask the way. May be repeated."`
+	Inviters      []proof.Key `name:"inviter" placeholder:"ID" help:"Who may invite peers and collections. By default, this home."`
+	CohortSize    int         `default:"7" help:"The peers that keep each block."`
+	Threshold     int         `default:"5" help:"How many of them must sign a write."`
+	FoundingPeers int         `placeholder:"N" help:"The peers that must join before the first write. By default, one cohort."`
+	SeatsPerPeer  int         `default:"12" help:"The cohorts that a peer sits in, on average."`
+	Timing        string      `default:"public" enum:"public,local" help:"public suits volunteers' machines; local replaces a lost peer in seconds."`
+}
+
+func (cmd *genesisCommand) Run(g *globals) error {
+	genesis, err := cmd.genesis()
+	if err != nil {
+		return err
+	}
+	if len(genesis.Inviters) == 0 {
+		if g.Home == "" {
+			return badInput("say who may invite: give --inviter ID, or --home DIR to use that home's key")
+		}
+		secret, err := home.Identity(g.Home)
+		if err != nil {
+			return err
+		}
+		genesis.Inviters = []proof.Key{secret.Key()}
+	}
+	if err := genesis.Seal(); err != nil {
+		return err
+	}
+	if err := durable.CreateFile(cmd.Output, genesis.File(), 0o644); errors.Is(err, fs.ErrExist) {
+		return badInput("%s exists, and a genesis is never replaced", cmd.Output)
+	} else if err != nil {
+		return err
+	}
+	return g.print(map[string]any{"network": genesis.Network, "genesis": cmd.Output},
+		"wrote %s for the network %v", cmd.Output, genesis.Network)
+}
+
+func (cmd *genesisCommand) genesis() (*proof.Genesis, error) {
+	g := &proof.Genesis{
+		Name: cmd.Name, Created: proof.At(time.Now()), Inviters: cmd.Inviters, Timing: proof.PublicTiming(),
+		CohortSize: cmd.CohortSize, Threshold: cmd.Threshold, SeatsPerPeer: cmd.SeatsPerPeer,
+		FoundingPeers: cmp.Or(cmd.FoundingPeers, cmd.CohortSize), Rules: ledger.Rules,
+	}
+	var err error
+	if g.Stewards, err = cmd.council(); err != nil {
+		return nil, err
+	}
+	if cmd.Timing == "local" {
+		g.Timing = proof.LocalTiming()
+	}
+	for _, text := range cmd.Seeds {
+		id, addr, _ := strings.Cut(text, ",")
+		contact, err := parseContact(id, addr)
+		if err != nil {
+			return nil, badInput("--seed %q: %w", text, err)
+		}
+		g.Seeds = append(g.Seeds, contact)
+	}
+	return g, nil
+}
+
+func parseContact(id, addr string) (c proof.Contact, err error) {
+	if err := c.ID.UnmarshalText([]byte(id)); err != nil {
+		return c, err
+	}
+	c.Addrs, err = transport.Multiaddrs(addr)
+	return c, err
+}
+
+type inviteCommand struct {
+	Peer       invitePeerCommand       `cmd:"" help:"Invite peers."`
+	Collection inviteCollectionCommand `cmd:"" help:"Invite the owner of a collection."`
+}
+
+type offerFlags struct {
+	Uses    int           `default:"1" help:"How many it admits."`
+	Expires time.Duration `default:"720h" help:"How long it stays valid. With 0 that is for ever, and so long must the stewards remember it."`
+}
+
+type invitePeerCommand struct {
+	Operator string `placeholder:"NAME" help:"Who runs the peers. One operator's peers are kept out of the same cohort."`
+	offerFlags
+}
+
+func (cmd *invitePeerCommand) Run(g *globals) error {
+	if len(cmd.Operator) > record.MaxOperatorBytes {
+		return badInput("--operator is over %d bytes", record.MaxOperatorBytes)
+	}
+	return cmd.invite(g, record.Offer{For: record.ForPeers, Operator: cmd.Operator})
+}
+
+type inviteCollectionCommand struct {
+	Quota size `placeholder:"SIZE" help:"How much the collection may hold, such as 50GB. By default, any amount."`
+	offerFlags
+}
+
+func (cmd *inviteCollectionCommand) Run(g *globals) error {
+	return cmd.invite(g, record.Offer{For: record.ForCollections, QuotaBytes: int64(cmd.Quota)})
+}
+
+func (f offerFlags) invite(g *globals, offer record.Offer) error {
+	if f.Uses < 1 || f.Expires < 0 {
+		return badInput("--uses and --expires must be positive")
+	}
+	offer.Uses = f.Uses
+	if f.Expires > 0 {
+		offer.Expires = proof.At(time.Now().Add(f.Expires))
+	}
+	dir, genesis, err := g.openHome()
+	if err != nil {
+		return err
+	}
+	inviter, err := home.Identity(dir)
+	if err != nil {
+		return err
+	}
+	token := record.Invite(genesis.Network, inviter, proof.NewSecret(), offer)
+	if token.Check(genesis, offer.For) != nil {
+		return badInput("the key in %s is not one of the network's inviters", dir)
+	}
+	return g.print(map[string]string{"invitation": token.String()}, "%v", token)
+}
+
+// checkInvitation catches a wrong invitation before anybody waits for the stewards.
+func checkInvitation(text string, genesis *proof.Genesis, purpose record.Purpose) error {
+	token, err := record.ParseToken(text)
+	if err != nil {
+		return err
+	}
+	return token.Check(genesis, purpose)
+}

@@ -1,0 +1,145 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/app/localnet"
+	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/proof"
+)
+
+const maxGenesisBytes = 16 << 20
+
+// globals are the flags that every command takes.
+type globals struct {
+	Home       string        `env:"LANTERNPOST_HOME" placeholder:"DIR" help:"The folder with keys, floors and genesis. By default, that of the network that \"up\" started."`
+	Genesis    string        `placeholder:"FILE" help:"The network's genesis file. A home needs it only once."`
+	Collection *proof.Key    `placeholder:"ID" help:"Use another owner's collection."`
+	Timeout    time.Duration `default:"10s" help:"The longest that one call to the network may take."`
+	JSON       bool          `help:"Print the result, or a daemon's log, as JSON."`
+}
+
+func (g *globals) Validate() error {
+	if g.Timeout <= 0 {
+		return errors.New("--timeout must be positive")
+	}
+	return nil
+}
+
+// userDir returns a folder under ~/.lanternpost.
+func userDir(name string) (string, error) {
+	dir, err := os.UserHomeDir()
+	if err != nil {
+		return "", badInput("%w; name a folder with --home, or with --dir for up", err)
+	}
+	return filepath.Join(dir, ".lanternpost", name), nil
+}
+
+func defaultNetworkDir() (string, error) { return userDir("local") }
+
+// homeDir returns the home to use: the one named, else the local network's.
+// Any other network gets a home of its own, since floors and keys belong to one.
+func (g *globals) homeDir(genesis *proof.Genesis) (string, error) {
+	if g.Home != "" {
+		return g.Home, nil
+	}
+	dir, err := defaultNetworkDir()
+	if err != nil {
+		return "", err
+	}
+	dir = localnet.HomeOf(dir)
+	if genesis == nil {
+		return dir, nil
+	}
+	if local, err := home.Genesis(dir); err == nil && local.Network == genesis.Network {
+		return dir, nil
+	}
+	return userDir(genesis.Network.String()[:16])
+}
+
+// genesis returns the genesis named by --genesis or else the home's, and changes nothing.
+func (g *globals) genesis() (*proof.Genesis, error) {
+	if g.Genesis != "" {
+		file, err := readAtMost(g.Genesis, maxGenesisBytes)
+		if err != nil {
+			return nil, err
+		}
+		genesis, err := proof.ParseGenesis(file)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", g.Genesis, err)
+		}
+		return genesis, nil
+	}
+	dir, err := g.homeDir(nil)
+	if err != nil {
+		return nil, err
+	}
+	genesis, err := home.Genesis(dir)
+	if errors.Is(err, home.ErrNoGenesis) {
+		return nil, fmt.Errorf(`%w; start a local network with "lanternpost up", or name one with --genesis`, err)
+	}
+	return genesis, err
+}
+
+// openHome returns the home to use, tied to its network.
+func (g *globals) openHome() (dir string, genesis *proof.Genesis, err error) {
+	if genesis, err = g.genesis(); err != nil {
+		return "", nil, err
+	}
+	if dir, err = g.homeDir(genesis); err != nil {
+		return "", nil, err
+	}
+	if err := home.SetGenesis(dir, genesis); err != nil {
+		return "", nil, err
+	}
+	genesis, err = home.Genesis(dir) // which may know more than the file that was named
+	return dir, genesis, err
+}
+
+// connect runs f with a client for the chosen collection.
+func (g *globals) connect(f func(*client.Client) error) error {
+	dir, _, err := g.openHome()
+	if err != nil {
+		return err
+	}
+	own, err := client.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer own.Close()
+	if g.Collection == nil {
+		return f(own)
+	}
+	c, err := visit(own, dir, *g.Collection)
+	if err != nil {
+		return err
+	}
+	return f(c)
+}
+
+// visit returns a client for a collection, with the grant that its home has for it, if any.
+func visit(own *client.Client, dir string, collection proof.Key) (*client.Client, error) {
+	if collection == own.Collection() {
+		return own, nil
+	}
+	grant, err := home.Grant(dir, collection)
+	if err != nil || grant == nil {
+		return own.In(collection), err
+	}
+	return own.In(collection).WithGrant(grant), nil
+}
+
+// call is connect for work that --timeout bounds as a whole.
+func (g *globals) call(ctx context.Context, f func(context.Context, *client.Client) error) error {
+	return g.connect(func(c *client.Client) error {
+		ctx, cancel := context.WithTimeout(ctx, g.Timeout)
+		defer cancel()
+		return f(ctx, c)
+	})
+}

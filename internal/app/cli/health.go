@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/protocol/survey"
+)
+
+type whereCommand struct {
+	Name string `arg:"" help:"The block's name."`
+}
+
+func (cmd *whereCommand) Run(ctx context.Context, g *globals) error {
+	return g.call(ctx, func(ctx context.Context, c *client.Client) error {
+		w, err := c.Where(ctx, cmd.Name)
+		if err != nil {
+			return err
+		}
+		var seats []string
+		for _, id := range w.Holders {
+			seats = append(seats, id.Short()+"\tholds it")
+		}
+		for _, m := range w.Missing {
+			seats = append(seats, m.Peer.Short()+"\t"+m.Reason)
+		}
+		return g.print(w, "revision %v of block %.12s is held by %d of the %d members of term %d\n%s",
+			w.Revision, w.Block, len(w.Holders), len(w.Cohort), w.Term, columns(seats))
+	})
+}
+
+type findingsCommand struct{}
+
+func (*findingsCommand) Run(ctx context.Context, g *globals) error {
+	return g.call(ctx, func(ctx context.Context, c *client.Client) error {
+		found, err := c.Network().Findings(ctx)
+		if err != nil {
+			return err
+		}
+		warnOfGaps(found.Coverage)
+		if len(found.List) == 0 {
+			return g.print(found.List, "no findings at %d peers", found.Asked-found.Unanswered)
+		}
+		rows := []string{"KIND\tPEER\tBLOCK\tCOUNT\tSAYS WHO\tDETAIL"}
+		for _, f := range found.List {
+			who := fmt.Sprintf("%d of %d peers", f.Reporters, found.Asked)
+			if f.Ledger {
+				who = "the ledger"
+			}
+			if f.Resolved {
+				f.Detail = "(resolved) " + f.Detail
+			}
+			rows = append(rows, fmt.Sprintf("%s\t%.8s\t%.12s\t%d\t%s\t%s", f.Kind, cmp.Or(f.Peer, "-"), cmp.Or(f.Block, "-"), f.Count, who, f.Detail))
+		}
+		return g.print(found.List, "%s", columns(rows))
+	})
+}
+
+type statusCommand struct{}
+
+func (*statusCommand) Run(ctx context.Context, g *globals) error {
+	return g.call(ctx, func(ctx context.Context, c *client.Client) error {
+		s, err := c.Network().Status(ctx)
+		if err != nil {
+			return err
+		}
+		warnOfGaps(s.Coverage)
+		return g.print(s, "%s", columns([]string{
+			fmt.Sprintf("epoch\t%d", s.Epoch),
+			fmt.Sprintf("peers\t%d live%s%s", s.Peers, also(s.Silent, "silent"), also(s.Evicted, "evicted")),
+			fmt.Sprintf("cohorts\t%d%s%s%s", s.Cohorts, also(s.InHandover, "in handover"), also(s.Incomplete, "incomplete"), also(s.Unheard, "not heard from")),
+			fmt.Sprintf("revisions\t%d", s.Revisions),
+			"repair backlog\t" + outlook(s),
+		}))
+	})
+}
+
+func outlook(s *client.Status) string {
+	backlog := fmt.Sprintf("%d copies%s", s.Backlog, also(int(s.Stuck), `that nobody serves (see "lanternpost findings")`))
+	switch {
+	case s.Backlog == 0:
+		return "none"
+	case s.Backlog == s.Stuck:
+		return backlog
+	case s.Seconds == nil:
+		return backlog + "; too early to say how long: most have only just begun, or wait for a peer or a spare"
+	}
+	return fmt.Sprintf("%s; done in about %v at this rate", backlog, time.Duration(*s.Seconds)*time.Second)
+}
+
+// also returns one more item for a list, unless there is none of it.
+func also(n int, what string) string {
+	if n == 0 {
+		return ""
+	}
+	return fmt.Sprintf(", %d %s", n, what)
+}
+
+func warnOfGaps(c survey.Coverage) {
+	if !c.Ledger {
+		warn("the stewards are out of reach, so this is only what the peers in sight say")
+	}
+	if c.Unanswered > 0 {
+		warn("%d of %d peers did not answer", c.Unanswered, c.Asked)
+	}
+}

@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"time"
+
+	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/app/localnet"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// This file has what up and demo share: starting a network on this machine.
+
+// startPatience allows a resumed network to write off what it has lost.
+const startPatience = 3 * time.Minute
+
+// pollInterval is how long a command rests before it looks or tries again.
+const pollInterval = 100 * time.Millisecond
+
+// startNodes runs this same program as each of the nodes.
+func startNodes(n *localnet.Network, nodes []*localnet.Node) error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	for _, node := range nodes {
+		args := []string{string(node.Role), "--home", node.Dir, "--genesis", n.GenesisPath(), "--listen", node.Listen}
+		if node.Role == localnet.Steward {
+			args = append(args, "--consensus", node.Consensus)
+		} else {
+			args = append(args, "--invitation", invitation(n, record.ForPeers))
+		}
+		cmd := exec.Command(program, args...)
+		cmd.Env = localnet.Environ(node.Role, len(n.All(localnet.Peer)))
+		if err := n.Start(node, cmd); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func invitation(n *localnet.Network, purpose record.Purpose) string {
+	return record.Invite(n.Genesis.Network, n.Owner, proof.NewSecret(), record.Offer{For: purpose, Uses: 1}).String()
+}
+
+// awaitWrites registers the network's collection, and returns once every cohort has saved a block in it.
+func awaitWrites(ctx context.Context, n *localnet.Network, c *client.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, startPatience)
+	defer cancel()
+	token := invitation(n, record.ForCollections)
+	if err := insist(ctx, func(ctx context.Context) error { return c.Network().Register(ctx, n.Owner, token) }); err != nil {
+		return err
+	}
+	var working []proof.Prefix
+	for i, covered := 0, 0.0; covered < 1; i++ {
+		name := fmt.Sprintf(".lanternpost/up/%d", i)
+		id := proof.NewBlockID(c.Collection(), name)
+		if slices.ContainsFunc(working, func(p proof.Prefix) bool { return p.Contains(id) }) {
+			continue
+		}
+		var b *client.Block
+		err := insist(ctx, func(ctx context.Context) (err error) {
+			b, err = c.Put(ctx, name, nil, client.PutOptions{})
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		prefix := b.Proof.Charter.Prefix
+		working = append(working, prefix)
+		covered += prefix.Share()
+	}
+	return nil
+}
+
+// insist calls f until it succeeds or ctx ends, with more time for each attempt.
+func insist(ctx context.Context, f func(context.Context) error) error {
+	for limit := 3 * time.Second; ; limit += time.Second {
+		attempt, cancel := context.WithTimeout(ctx, limit)
+		err := f(attempt)
+		cancel()
+		if err == nil {
+			return nil
+		}
+		if cause := pause(ctx, pollInterval); cause != nil {
+			return fmt.Errorf("%w (the last attempt: %w)", cause, err)
+		}
+	}
+}
+
+// pause waits for d, unless ctx ends first.
+func pause(ctx context.Context, d time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(d):
+		return nil
+	}
+}

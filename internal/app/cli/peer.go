@@ -1,0 +1,142 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/app/dashboard"
+	"lanternpost.org/lanternpost/internal/base/durable"
+	"lanternpost.org/lanternpost/internal/peer"
+	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// The leave command and the peer talk through the home, so only the peer's
+// owner can make it leave: one sends leaveSignal to whoever holds the lock, and
+// the other writes home.LeftPath before it ends.
+const leaveSignal = syscall.SIGUSR1
+
+type peerFlags struct {
+	nodeFlags
+	MaxDisk      size `placeholder:"SIZE" help:"The most to store, such as 50GB. By default, whatever fits."`
+	MaxBandwidth size `placeholder:"SIZE" help:"The most to send in a second, such as 2MB."`
+}
+
+// Below these a peer could not keep up with its own seats.
+const minDisk, minBandwidth size = 16e6, 100e3
+
+func (f *peerFlags) Validate() error {
+	if f.MaxDisk != 0 && f.MaxDisk < minDisk || f.MaxBandwidth != 0 && f.MaxBandwidth < minBandwidth {
+		return errors.New("a peer needs a --max-disk of at least 16MB, and a --max-bandwidth of at least 100kB")
+	}
+	return nil
+}
+
+type peerCommand struct {
+	Invitation string `env:"LANTERNPOST_INVITATION" help:"From \"lanternpost invite peer\". Only a peer's first start needs it."`
+	peerFlags
+}
+
+func (cmd *peerCommand) Run(ctx context.Context, g *globals) error {
+	return cmd.serve(ctx, g, cmd.Invitation)
+}
+
+type joinCommand struct {
+	Invitation string `arg:"" help:"From \"lanternpost invite peer\"."`
+	peerFlags
+}
+
+func (cmd *joinCommand) Run(ctx context.Context, g *globals) error {
+	return cmd.serve(ctx, g, cmd.Invitation)
+}
+
+func (f *peerFlags) serve(ctx context.Context, g *globals, invitation string) error {
+	// Before the home is locked, for from then on the signal may come.
+	leave := make(chan os.Signal, 1)
+	signal.Notify(leave, leaveSignal)
+	return f.run(ctx, g, func(n node) (err error) {
+		if invitation != "" {
+			if err := checkInvitation(invitation, n.genesis, record.ForPeers); err != nil {
+				return err
+			}
+		}
+		if err := os.Remove(home.LeftPath(n.dir)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		var reader *client.Network // the dashboard looks at the network as any reader would
+		if n.web != nil {
+			if reader, err = client.Dial(client.Config{Genesis: n.genesis}); err != nil {
+				return err
+			}
+			defer reader.Close()
+		}
+		p, err := peer.Open(peer.Config{
+			Dir: n.dir, Genesis: n.genesis, Listen: n.listen, Announce: n.announce, Invitation: invitation,
+			MaxDiskBytes: int64(f.MaxDisk), MaxBytesPerSecond: int64(f.MaxBandwidth), Log: n.log, Metrics: n.metrics,
+		})
+		if err != nil {
+			return err
+		}
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		if reader != nil {
+			n.web.Handle("GET /", dashboard.New(ctx, dashboard.Config{Client: reader.Client(proof.Secret{}, nil), Peer: p.Usage, Timeout: g.Timeout}))
+		}
+		return runPeer(ctx, p, n.dir, leave)
+	})
+}
+
+// runPeer runs p until it ends or, once it is told to leave, until it has handed its data over.
+func runPeer(ctx context.Context, p *peer.Peer, dir string, leave <-chan os.Signal) error {
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	ended := make(chan error, 1)
+	go func() {
+		ended <- p.Run(running)
+		stop()
+	}()
+	select {
+	case err := <-ended:
+		return err
+	case <-leave:
+	}
+	err := p.Leave(running)
+	if err == nil {
+		err = durable.WriteFile(home.LeftPath(dir), nil, 0o644)
+	}
+	stop()
+	if runErr := <-ended; !errors.Is(runErr, context.Canceled) {
+		err = errors.Join(err, runErr)
+	}
+	return err
+}
+
+type leaveCommand struct{}
+
+func (*leaveCommand) Run(ctx context.Context, g *globals) error {
+	if _, err := os.Stat(home.StorePath(g.Home)); err != nil || g.Home == "" {
+		return badInput("name a peer's folder with --home")
+	}
+	if pid := home.Holder(g.Home); pid != 0 {
+		if err := syscall.Kill(pid, leaveSignal); err != nil {
+			return fmt.Errorf("signal the peer, process %d: %w", pid, err)
+		}
+		warn("waiting while the peer hands its data over; it carries on if you stop waiting")
+	}
+	for home.Holder(g.Home) != 0 {
+		if err := pause(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
+	if _, err := os.Stat(home.LeftPath(g.Home)); err != nil {
+		return errors.New(`the peer is not running, and has not handed its data over; start it with "lanternpost peer" and try again`)
+	}
+	return g.print(map[string]bool{"left": true}, "the peer has handed its data over and stopped; %s may be deleted", g.Home)
+}

@@ -1,0 +1,135 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/app/localnet"
+	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/proof"
+)
+
+type upCommand struct {
+	Dir      string `placeholder:"DIR" help:"The network's folder; one that has a network resumes it (default: ~/.lanternpost/local)."`
+	Peers    int    `default:"12" help:"The peers of a new network."`
+	Stewards int    `default:"4" help:"The stewards of a new network."`
+	gatewayCommand
+}
+
+func (cmd *upCommand) Validate() error {
+	if cmd.Peers < 1 || cmd.Stewards < 1 || cmd.Stewards > proof.MaxSigners {
+		return fmt.Errorf("want at least one peer, and 1 to %d stewards", proof.MaxSigners)
+	}
+	return nil
+}
+
+func (cmd *upCommand) Run(ctx context.Context, g *globals) (err error) {
+	if g.Genesis != "" {
+		return badInput(`up makes its own genesis; to serve another network, use "lanternpost gateway"`)
+	}
+	if cmd.Dir == "" {
+		if cmd.Dir, err = defaultNetworkDir(); err != nil {
+			return err
+		}
+	}
+	n, err := localnet.Open(cmd.Dir, localnet.DefaultPlan(cmd.Peers, cmd.Stewards))
+	if err != nil {
+		return err
+	}
+	defer n.Close()
+	l, url, err := listenHTTP(cmd.Listen)
+	if err != nil {
+		return err
+	}
+	defer l.Close()
+	if err := cmd.serve(ctx, g, n, l, url); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (cmd *upCommand) serve(ctx context.Context, g *globals, n *localnet.Network, l net.Listener, url string) error {
+	// Scripts read the token as soon as network.json is there.
+	if _, err := home.GatewayToken(n.Home()); err != nil {
+		return err
+	}
+	c, err := cmd.openClient(n.Home())
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+
+	ctx, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	starting, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	warn("starting %d stewards and %d peers in %s", len(n.All(localnet.Steward)), len(n.All(localnet.Peer)), n.Dir)
+	if err := startNodes(n, n.Nodes); err != nil {
+		return err
+	}
+	watch(ctx, n, localnet.Steward, n.Genesis.Stewards.Quorum(), giveUp)
+	watch(ctx, n, localnet.Peer, n.Genesis.Threshold, giveUp)
+	if err := awaitWrites(starting, n, c); err != nil {
+		return fmt.Errorf("the network did not start: %v; its logs are in %s", err, filepath.Dir(n.LogPath(n.Nodes[0])))
+	}
+
+	manifest, err := n.Publish(url)
+	if err != nil {
+		return err
+	}
+	if err := g.print(manifest, "%s", welcome(g, manifest)); err != nil {
+		return err
+	}
+	return serveGateway(ctx, l, c, c, n.Home(), g.Timeout, g.logger(slog.LevelInfo))
+}
+
+// watch reports each node of a role that ends, and calls giveUp once fewer than needed are left.
+func watch(ctx context.Context, n *localnet.Network, role localnet.Role, needed int, giveUp func(error)) {
+	var left atomic.Int64
+	left.Store(int64(len(n.All(role))))
+	for _, node := range n.All(role) {
+		go func() {
+			err := node.Process.Wait()
+			// A terminal's signal reaches the nodes a moment before or after it reaches us.
+			if pause(ctx, 100*time.Millisecond) != nil {
+				return
+			}
+			if err == nil {
+				err = errors.New("exit status 0")
+			}
+			warn("%s has ended (%v) and will not be restarted; see %s", node.Name, err, n.LogPath(node))
+			if left.Add(-1) < int64(needed) {
+				giveUp(fmt.Errorf("too many %ss have ended", role))
+			}
+		}()
+	}
+}
+
+// welcome says what to try, in commands that work as they are printed.
+func welcome(g *globals, m *localnet.Manifest) string {
+	program := os.Args[0]
+	if strings.Contains(program, "go-build") {
+		program = "go run ./cmd/lanternpost"
+	}
+	var setup string
+	if dir, err := g.homeDir(nil); err != nil || dir != m.Home {
+		setup = fmt.Sprintf("  export LANTERNPOST_HOME='%s'\n", strings.ReplaceAll(m.Home, "'", `'\''`))
+	}
+	return fmt.Sprintf(`The network is ready. In another terminal, try:
+
+%[1]s  echo 'a light in the window' | %[2]s put hello - --proof hello.proof
+  %[2]s get hello
+  %[2]s verify hello.proof
+  curl -i %[3]s/v1/blocks/%[4]v/hello
+
+The dashboard is at %[3]s/
+Ctrl-C stops the network, and the same command resumes it.`, setup, program, m.Gateway, m.Collection)
+}

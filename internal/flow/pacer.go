@@ -1,0 +1,163 @@
+// Package flow decides which work gives way. It keeps repair, and the checking of
+// proofs that others choose, from starving live traffic; it shares out a limit on
+// bandwidth; it holds back writes that race; and it works out how many calls
+// a peer that cannot keep up should ask its callers to hold back.
+//
+// Nothing here sleeps or reads a clock. Work is paid for after it is done, when
+// its cost is known, and whoever is in debt waits or is refused.
+package flow
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A Lane is one direction of repair. Each has its own allowance, so that a
+// peer that is catching up still serves, and one that is serving still catches up.
+type Lane uint8
+
+const (
+	Inbound  Lane = iota // fetching, checking and storing; scrubbing too
+	Outbound             // reading and sending
+	lanes
+)
+
+// A lane's share of time. Time is what the clock says, so waiting for a busy
+// processor or disk counts, and repair slows down when its machine does.
+const (
+	idleShare = 0.5
+	minShare  = 0.05
+	// halvingRate is the number of live requests a second that halve the share.
+	halvingRate = 10
+
+	// minBandwidthShare is the part of a bandwidth limit that is repair's for sure.
+	minBandwidthShare = 0.1
+	// carriage stands for the encryption and copying that happen out of sight.
+	carriage = 2 * time.Nanosecond // for each byte
+
+	// longestStep is more than any one step of repair needs. One that took longer
+	// was waiting: for a sync, or in a paused process. Charging for all of that
+	// would let a struggling machine take away the guaranteed minimum.
+	longestStep = 40 * time.Millisecond
+	// burst is how far a lane may run ahead, so that small jobs need not wait for each other.
+	burst = 100 * time.Millisecond
+	// stagger is stretched like work: to 2 s at a busy peer, and a tenth of that at an idle one.
+	stagger = 100 * time.Millisecond
+	// window is how often live traffic is measured.
+	window = 500 * time.Millisecond
+
+	maxWaiters = 1024
+)
+
+// A Pacer gives repair what live traffic leaves, and never less than a minimum.
+// It is safe for concurrent use.
+type Pacer struct {
+	limit                   float64 // bytes a second each way; zero for none
+	liveRequests, liveBytes atomic.Int64
+
+	mu        sync.Mutex
+	measured  time.Time
+	share     float64
+	bandwidth float64
+	paidAt    [lanes]time.Time
+	waiters   *recent.Map[waiter, wait]
+}
+
+type waiter struct {
+	lane   Lane
+	sender proof.Key
+}
+
+// A wait is a run of refusals.
+type wait struct{ first, last time.Time }
+
+// New returns a pacer for a peer that may move bytesPerSecond, or any amount if that is zero.
+func New(bytesPerSecond int64) *Pacer {
+	return &Pacer{limit: float64(bytesPerSecond), waiters: recent.New[waiter, wait](maxWaiters)}
+}
+
+// Live notes a live read or write that moved so many bytes. It takes no lock.
+func (p *Pacer) Live(bytes int) {
+	p.liveRequests.Add(1)
+	p.liveBytes.Add(int64(bytes))
+}
+
+// Spend charges a lane for work that ran from start to now and moved bytes over the network.
+func (p *Pacer) Spend(lane Lane, start, now time.Time, bytes int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.measure(now)
+	took := min(now.Sub(start), longestStep) + time.Duration(bytes)*carriage
+	cost := float64(took) / p.share
+	if p.limit > 0 {
+		cost = max(cost, float64(bytes)/p.bandwidth*float64(time.Second))
+	}
+	p.paidAt[lane] = later(p.paidAt[lane], start).Add(time.Duration(cost))
+}
+
+// Stagger returns the time over which to spread the start of work that many peers are given at once.
+func (p *Pacer) Stagger(now time.Time) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.measure(now)
+	return time.Duration(float64(stagger) / p.share)
+}
+
+// Delay returns how long the peer's own work in a lane must wait.
+func (p *Pacer) Delay(lane Lane, now time.Time) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.delay(lane, now)
+}
+
+// Admit reports whether to do work in a lane for sender now. Strangers should
+// all go by one key.
+//
+// A sender gets in once it has kept asking for as long as the lane is in debt,
+// so one that asks without pause cannot take every turn.
+func (p *Pacer) Admit(lane Lane, now time.Time, sender proof.Key) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	key := waiter{lane, sender}
+	w, ok := p.waiters.Get(key)
+	if !ok || now.Sub(w.last) > 2*window {
+		w.first = now
+	}
+	if p.delay(lane, now) > now.Sub(w.first) {
+		p.waiters.Put(key, wait{w.first, now})
+		return false
+	}
+	p.waiters.Delete(key)
+	return true
+}
+
+func (p *Pacer) delay(lane Lane, now time.Time) time.Duration {
+	return max(later(p.paidAt[lane], now).Sub(now)-burst, 0)
+}
+
+// measure sets repair's shares from the live traffic since it was last called.
+func (p *Pacer) measure(now time.Time) {
+	elapsed := now.Sub(p.measured)
+	if elapsed < window {
+		return
+	}
+	if p.measured.IsZero() {
+		elapsed = window
+	}
+	requests := float64(p.liveRequests.Swap(0)) / elapsed.Seconds()
+	bytes := float64(p.liveBytes.Swap(0)) / elapsed.Seconds()
+	p.measured = now
+	p.share = max(idleShare/(1+requests/halvingRate), minShare)
+	p.bandwidth = max(p.limit-bytes, p.limit*minBandwidthShare)
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

@@ -1,0 +1,284 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/storage/store/storetest"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// found starts the network, and lets it seat its first cohort.
+func (w *world) found() {
+	w.truth = newTruth()
+	w.ledger, w.calm = w.newStewards(), true
+	for range w.genesis.CohortSize + w.rand.IntN(3) {
+		w.join()
+	}
+	for range 3 {
+		w.clients = append(w.clients, w.newClient())
+	}
+	w.runFor(5 * time.Second)
+	w.calm = false
+}
+
+// plan draws the run's liars, faults and load. Liars and old disks together stay
+// within f, which is what freshness assumes. Nothing else is limited.
+func (w *world) plan() {
+	budget := w.genesis.Faults()
+	for _, i := range w.rand.Perm(len(w.peers))[:pick(w, 0, budget, w.rand.IntN(budget+1))] {
+		w.peers[i].turnLiar()
+		budget--
+	}
+	for range budget {
+		w.after(w.upTo(turmoil/2), w.restoreOldDisk)
+	}
+	faults := []func(){w.restart, w.restart, w.restart, w.pause, w.cutOff, w.estrange, w.estrange, w.replace,
+		w.replace, w.wipe, w.powerCut, w.halt, w.grow, w.strand, w.slander, w.deafen}
+	for range 1 + w.rand.IntN(7) {
+		w.after(w.upTo(turmoil*3/4), pick(w, faults...))
+	}
+	w.sleepy, w.pruning = w.chance(0.3), w.chance(0.2)
+	if w.sleepy {
+		w.after(0, w.dormancy)
+		return
+	}
+	for range 6 {
+		w.after(w.upTo(turmoil), func() { w.burst(4, 20*w.weather.delay) })
+	}
+}
+
+// dormancy is the load of a sleepy run. It leaves a hidden proof on each block
+// while its voters are replaced, and then writes as if there were none.
+func (w *world) dormancy() {
+	c := pick(w, w.clients...)
+	for _, name := range w.names {
+		c.spawn(turmoil, func(t *task) {
+			t.hidden = w.minority(w.block(name))
+			c.abandon(t, name)
+			for _, m := range w.ledger.state.Cohort(w.block(name)).Members {
+				if p := w.byID[m.ID]; p.liar == nil && !p.leaving && !t.hidden(p) && w.chance(0.7) {
+					w.retire(p)
+				}
+			}
+			t.sleep(turmoil/3 + w.upTo(turmoil/2))
+			t.hidden = nil
+			c.write(t, name, true)
+		})
+	}
+}
+
+// burst starts calls close enough together to collide.
+func (w *world) burst(calls int, within time.Duration) {
+	for range calls {
+		w.after(w.upTo(within), func() {
+			if !w.calm {
+				w.act()
+			}
+		})
+	}
+}
+
+// issued hears of each charter. Handovers are where bugs hide, so load follows them.
+func (w *world) issued(route *wire.Route) {
+	ch := &route.Charter
+	old := w.truth.charters[ch.Previous]
+	if old != nil && old.Charter.Prefix != ch.Prefix {
+		w.note("split", ch.Prefix)
+	}
+	if old != nil && !w.calm && (w.unseatsSlandered(old, route) || !w.sleepy && w.chance(0.4)) {
+		w.schism(old, route)
+	}
+	w.truth.charters[ch.Hash()], w.truth.terms = route, append(w.truth.terms, &ch.Charter)
+	var members []*peer
+	for _, m := range ch.Members {
+		members = append(members, w.byID[m.ID])
+	}
+	w.note("charter", ch.Prefix, ch.Term, "since", ch.Since, "gap", ch.Gap, members)
+	if !w.sleepy {
+		w.burst(10, 2500*time.Millisecond)
+	}
+}
+
+func (w *world) unseatsSlandered(old, next *wire.Route) bool {
+	return slices.ContainsFunc(old.Charter.Members, func(m proof.Member) bool {
+		return w.byID[m.ID].unheardUntil > w.now && next.Charter.Seat(m.ID) < 0
+	})
+}
+
+// schism tries to keep two terms working side by side. It keeps the news from t
+// old members while their leases last, and sends clients to each side in turn.
+// If those also keep apart from the new members, no handover can tell them.
+func (w *world) schism(old, next *wire.Route) {
+	var loyal []*peer
+	for _, m := range old.Charter.Members {
+		if p := w.byID[m.ID]; p.liar != nil || next.Charter.Seat(m.ID) < 0 {
+			loyal = slices.Insert(loyal, 0, p)
+		} else {
+			loyal = append(loyal, p)
+		}
+	}
+	loyal = loyal[:w.genesis.Threshold]
+	until, apart := w.now+w.genesis.Timing.Lease.Std(), w.unseatsSlandered(old, next) || w.chance(0.2)
+	for _, p := range loyal {
+		if p.liar != nil {
+			continue
+		}
+		p.aloofUntil = max(p.aloofUntil, until)
+		if apart {
+			p.apartUntil = until
+		}
+	}
+	w.note("schism", loyal, "apart:", apart)
+	for i := range 8 {
+		w.after(time.Second+w.upTo(3*time.Second), func() {
+			c, name, side := w.newClient(), pick(w, w.names...), []*wire.Route{old, next}[i%2]
+			_, _ = c.quorum.Learn(side)
+			c.spawn(time.Second, func(t *task) {
+				t.hidden = func(p *peer) bool { return p.liar == nil && slices.Contains(loyal, p) != (side == old) }
+				if i%4 < 2 {
+					c.read(t, name)
+				} else {
+					c.write(t, name, false)
+				}
+			})
+		})
+	}
+}
+
+// honest returns an honest peer. Liars are spared faults, to do their worst throughout.
+func (w *world) honest() *peer {
+	for {
+		if p := pick(w, w.peers...); p.liar == nil {
+			return p
+		}
+	}
+}
+
+func (w *world) outage() time.Duration {
+	return w.upTo(pick(w, time.Second, 5*time.Second, 20*time.Second))
+}
+
+func (w *world) restart() {
+	p, clean := w.honest(), w.chance(0.3)
+	w.note("restart", p, "clean:", clean)
+	p.stop(clean)
+	w.after(w.outage(), p.start)
+}
+
+func (w *world) powerCut() {
+	w.note("power cut")
+	for _, p := range w.peers {
+		if p.liar == nil {
+			p.stop(false)
+			w.after(w.upTo(3*time.Second), p.start)
+		}
+	}
+}
+
+func (w *world) pause() {
+	p := w.honest()
+	p.pausedUntil = w.now + w.outage()
+	w.note("pause", p, p.pausedUntil)
+}
+
+func (w *world) cutOff() {
+	p := w.honest()
+	p.cutUntil = w.now + w.outage()
+	w.note("cut off", p, p.cutUntil)
+}
+
+// estrange keeps some peers from the stewards, so that they go on in an old term until its lease ends.
+func (w *world) estrange() {
+	until := w.now + w.outage()
+	for range 1 + w.rand.IntN(w.genesis.Threshold) {
+		w.honest().aloofUntil = until
+	}
+	w.note("out of touch", until)
+	w.replace()
+}
+
+// strand cuts off so many at once that no handover can finish, and offers others in their place.
+func (w *world) strand() {
+	w.note("mass loss")
+	until := w.now + turmoil
+	for range w.genesis.CohortSize - w.genesis.Threshold + 1 {
+		p := w.honest()
+		p.aloofUntil, p.cutUntil = until, pick(w, until, w.now+15*time.Second)
+		w.join()
+	}
+}
+
+// slander has the ledger give up on so many members that it opens an incomplete
+// term, while they are alive and hold leases. Seating may be wrong, and must still be safe.
+func (w *world) slander() {
+	w.note("slander")
+	left := w.genesis.CohortSize - w.genesis.Threshold + 1
+	for _, m := range w.ledger.state.Cohort(w.block(w.names[0])).Members {
+		if p := w.byID[m.ID]; p.liar == nil && left > 0 {
+			left--
+			w.ledger.heard[p.id], p.unheardUntil = w.now, w.now+3*w.genesis.Timing.Lease.Std()
+			w.join()
+		}
+	}
+}
+
+// deafen has terms work that the ledger takes for stalled.
+func (w *world) deafen() {
+	w.ledger.deafUntil = w.now + w.outage()
+	w.note("ledger deaf", w.ledger.deafUntil)
+	w.replace()
+}
+
+func (w *world) halt() {
+	w.ledger.pausedUntil = w.now + w.outage()
+	w.note("ledger down", w.ledger.pausedUntil)
+}
+
+func (w *world) replace() { w.retire(w.honest()) }
+
+func (w *world) retire(p *peer) {
+	p.leaving = true
+	w.note("leave", p, "for", w.join())
+}
+
+func (w *world) grow() {
+	w.note("growth")
+	for len(w.peers) < 3*w.genesis.CohortSize {
+		w.join()
+	}
+}
+
+func (w *world) wipe() {
+	for range pick(w, 1, 1, w.genesis.CohortSize-1) {
+		w.swapDisk("wipe", w.honest(), w.newDisk())
+	}
+}
+
+func (w *world) restoreOldDisk() {
+	p := w.honest()
+	backup := p.disk.Snapshot()
+	w.after(w.upTo(turmoil/3), func() { w.swapDisk("old disk", p, backup) })
+}
+
+func (w *world) swapDisk(fault string, p *peer, disk *storetest.Disk) {
+	w.note(fault, p)
+	w.judgeSurvival()
+	w.excuseDestroyed(func() {
+		p.stop(false)
+		p.mount(disk, 0) // the mark is as old as the disk, or the id would give it away
+	})
+	w.after(w.upTo(2*time.Second), p.start)
+}
+
+// heal ends every fault, except that liars go on lying.
+func (w *world) heal() {
+	w.calm = true
+	w.note("calm")
+	w.ledger.deafUntil = 0
+	for _, p := range w.peers {
+		p.cutUntil, p.aloofUntil, p.apartUntil, p.unheardUntil = 0, 0, 0, 0
+		p.start()
+	}
+}

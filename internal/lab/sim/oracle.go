@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"slices"
+
+	"lanternpost.org/lanternpost/internal/storage/store"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// Few clients call at the worst moment and hear from the worst quorum. So the judge
+// also looks into the members, for any quorum that would mislead a client who did.
+
+// An openTerm is one that some honest member has open for a block.
+type openTerm struct {
+	*proof.Charter
+	honest []*peer // who have it open
+	liars  int     // who will say that they have
+}
+
+func (w *world) openTerms(block proof.BlockID) (terms []*openTerm) {
+	for _, p := range w.peers {
+		standing, _ := p.member.Standing(block)
+		if !p.up || p.liar != nil || !standing.Open {
+			continue
+		}
+		i := slices.IndexFunc(terms, func(o *openTerm) bool { return o.Term == standing.Term })
+		if i < 0 {
+			ch := &p.member.Route(block).Charter.Charter
+			i, terms = len(terms), append(terms, &openTerm{Charter: ch, liars: w.liarsIn(ch)})
+		}
+		terms[i].honest = append(terms[i].honest, p)
+	}
+	return terms
+}
+
+func (w *world) liarsIn(ch *proof.Charter) (n int) {
+	for _, m := range ch.Members {
+		if w.byID[m.ID].liar != nil {
+			n++
+		}
+	}
+	return n
+}
+
+// judgeQuorums is for whenever a term opens at a member, or a write is saved.
+func (w *world) judgeQuorums() {
+	for _, name := range w.names {
+		block := w.block(name)
+		terms := w.openTerms(block)
+		for _, o := range terms {
+			if len(o.honest)+o.liars < w.genesis.Threshold {
+				continue
+			}
+			if i := slices.IndexFunc(terms, func(later *openTerm) bool { return later.Term > o.Term }); i >= 0 {
+				w.violate("term %d still has a quorum, though term %d is open at %v", o.Term, terms[i].Term, terms[i].honest)
+			}
+			if saved := w.truth.newestSaved(block); w.overlooks(o, block, saved, newestProof) {
+				w.violate("a quorum of term %d would tell a reader nothing of %v, which was saved", o.Term, saved)
+			}
+			if provable := w.truth.newestProvable(name); w.overlooks(o, block, provable, highestItem) {
+				w.violate("a quorum of term %d would tell a writer nothing of %v, which can be proven", o.Term, provable)
+			}
+		}
+	}
+}
+
+func newestProof(top store.Top) proof.Revision { return top.Newest.Revision }
+
+func highestItem(top store.Top) proof.Revision {
+	if top.Pending.IsZero() {
+		return top.Newest.Revision
+	}
+	return top.Pending.Revision
+}
+
+// overlooks reports whether t members of a term would show less than a revision, and no gap says that they may.
+func (w *world) overlooks(o *openTerm, block proof.BlockID, revision proof.Revision, shown func(store.Top) proof.Revision) bool {
+	if o.Gap.Hides(revision) || w.truth.writtenOff(block, revision) {
+		return false
+	}
+	ignorant := o.liars
+	for _, p := range o.honest {
+		if top, _ := p.store.Top(block); revision.After(shown(top)) {
+			ignorant++
+		}
+	}
+	return ignorant >= w.genesis.Threshold
+}

@@ -1,0 +1,108 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/json"
+	"flag"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+var (
+	seeds = flag.Int("seeds", 200, "how many seeds to simulate")
+	hunt  = flag.Bool("hunt", false, "stop at the first few seeds that break a promise")
+)
+
+func TestPromisesHoldUnderEverySeed(t *testing.T) {
+	batch := *seeds
+	if *hunt {
+		batch = 16
+	}
+	var result Result
+	for first := 1; first <= *seeds && !t.Failed(); first += batch {
+		result = Run(uint64(first), batch, nil)
+		for _, v := range result.Violations {
+			t.Errorf("seed %d: %s (replay with lanternlab sim --seed)", v.Seed, v.Detail)
+		}
+	}
+	if t.Log(result.Events); *hunt {
+		return
+	}
+	for _, event := range []string{
+		"saved write", "conflict", "unknown write", "fresh read", "unconfirmed read", "equivocation", "smuggled proof", "abandoned proof",
+		"restart", "power cut", "old disk", "wipe", "slander", "ledger deaf", "split", "stamp", "incomplete", "healed", "written off",
+		"release amid faults", "dropped proposal", "pruned", "forged order",
+	} {
+		if result.Events[event] == 0 {
+			t.Errorf("no seed led to any %s", event)
+		}
+	}
+}
+
+func TestALongRunAccountsForItsSeedsInOrder(t *testing.T) {
+	const first, count = 11, 4
+	next := uint64(first)
+	total := Run(first, count, func(seed uint64, one Result) {
+		if alone := Replay(seed, nil); seed != next || !maps.Equal(one.Events, alone.Events) {
+			t.Errorf("told of seed %d: %v, want seed %d: %v", seed, one.Events, next, alone.Events)
+		}
+		next++
+	})
+	if next != first+count || total.Runs != count || total.Events["calm"] != count {
+		t.Errorf("told of the seeds before %d, and summed them up as %+v", next, total)
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(8) {
+		var first, second bytes.Buffer
+		Replay(seed, &first)
+		Replay(seed, &second)
+		if first.String() != second.String() {
+			t.Errorf("seed %d told two different stories", seed)
+		}
+	}
+}
+
+// Each bug is planted in the shipped source, by an overlay that only the compiler sees.
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if testing.Short() {
+		t.Skip("compiles the protocol once for each bug")
+	}
+	for _, bug := range []struct{ name, file, old, new string }{
+		{"a closed term stays open", "cohort/handover.go", "m.learn(&r.New, false)", "false, error(nil)"},
+		{"an incomplete term does not wait for leases", "cohort/lapse.go", "out >= h.genesis.Threshold", "true"},
+		{"pending proposals are not carried over", "cohort/merge.go", "s.queue = page.Proposals", ""},
+		{"reservations are not honoured", "cohort/vote.go", "held != nil && !honours(r, ref, held)", "false"},
+		{"a copy is released on too few receipts", "repair/handoff.go", "given) >= t {", "given) >= t-1 {"},
+	} {
+		t.Run(bug.name, func(t *testing.T) {
+			overlay := plant(t, bug.file, bug.old, bug.new)
+			out, _ := exec.Command("go", "test", "-overlay", overlay, "-run", "EverySeed", ".", "-hunt", "-seeds=2000").CombinedOutput()
+			if !bytes.Contains(out, []byte(": seed ")) {
+				t.Fatalf("2,000 seeds did not catch it:\n%s", out)
+			}
+			t.Logf("caught:\n%s", bytes.SplitN(out, []byte("\n"), 3)[1])
+		})
+	}
+}
+
+func plant(t *testing.T, file, old, new string) (overlay string) {
+	path, _ := filepath.Abs(filepath.Join("..", "..", "protocol", file))
+	source, err := os.ReadFile(path)
+	if err != nil || strings.Count(string(source), old) != 1 {
+		t.Fatalf("want %q exactly once in %s: %v", old, file, err)
+	}
+	planted, overlay := filepath.Join(t.TempDir(), "planted.go"), filepath.Join(t.TempDir(), "overlay.json")
+	spec, _ := json.Marshal(map[string]any{"Replace": map[string]string{path: planted}})
+	for name, data := range map[string][]byte{planted: []byte(strings.Replace(string(source), old, new, 1)), overlay: spec} {
+		if err := os.WriteFile(name, data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return overlay
+}

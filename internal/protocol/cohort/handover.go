@@ -1,0 +1,314 @@
+package cohort
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+var (
+	// ErrSuperseded reports a handover to a term that has itself been closed.
+	ErrSuperseded = errors.New("a later term has begun")
+	// ErrTooFew reports that not enough old members could be merged, so far.
+	ErrTooFew = errors.New("too few members of an earlier term have handed over")
+)
+
+const (
+	callTimeout = 3 * time.Second
+	retryPause  = 250 * time.Millisecond
+)
+
+// close ends an old term here, on the evidence of a newer charter.
+func (m *Member) close(r *wire.Close) (wire.Message, error) {
+	old, next := &r.Old.Charter, &r.New.Charter.Charter
+	seat := old.Seat(m.ID)
+	if seat < 0 || next.Term <= old.Term || !old.Prefix.Covers(next.Prefix) {
+		return nil, fmt.Errorf("%w: not the successor to a seat of mine", wire.ErrInvalid)
+	}
+	if err := m.Verifier.CheckCharter(&r.Old); err != nil {
+		return nil, err
+	}
+	news, err := m.learn(&r.New, false)
+	if err != nil {
+		return nil, err
+	}
+	if news && m.Superseded != nil {
+		m.Superseded()
+	}
+	return m.closed(old.Members[seat], next.Prefix), nil
+}
+
+// confirmClosed answers for a term that was closed when we learned of the new one.
+func (m *Member) confirmClosed(r *wire.AskClosed) (wire.Message, error) {
+	m.mu.RLock()
+	known := r.New > r.Old && m.covered(r.Prefix, r.New-1)
+	m.mu.RUnlock()
+	if !known {
+		return nil, wire.ErrMissing
+	}
+	return m.closed(r.Seat, r.Prefix), nil
+}
+
+func (m *Member) closed(seat proof.Member, prefix proof.Prefix) *wire.Closed {
+	clean := seat.VotingKey == m.VotingKey.Key()
+	if !clean {
+		note, _ := m.Store.Note(stopNote(seat.VotingKey))
+		clean = len(note) > 0
+	}
+	return &wire.Closed{Clean: clean, Store: m.Store.ID(), Revisions: m.revisionsUnder(prefix)}
+}
+
+// revisionsUnder returns how many the store has under a prefix, or zero if it cannot say.
+func (m *Member) revisionsUnder(prefix proof.Prefix) uint64 {
+	summary, _ := m.Store.Summary(prefix)
+	return summary.Count
+}
+
+func (m *Member) listPending(r *wire.ListPending) (wire.Message, error) {
+	proposals, err := m.Store.Pendings(r.Prefix, r.After, r.Before, wire.MaxPending)
+	if m.Store.ID() != r.Store { // asked last, as a store that finds it has lost records changes its id
+		return nil, fmt.Errorf("%w: this is another store", wire.ErrMissing)
+	}
+	return &wire.Pending{Proposals: proposals, More: len(proposals) == wire.MaxPending}, err
+}
+
+// TakeOver makes the member ready in a new term. It closes the terms that the
+// charter takes over from, and merges the proofs and pending proposals of t
+// members of each. Any t share an honest member with the t who saved a write or
+// voted for a proposal, so nothing that counted is left behind.
+//
+// Past must hold the routes of those terms; it need not be trusted. An incomplete
+// term vouches for nothing in its gap, so it opens as soon as the missing terms can
+// do no more. TakeOver goes on until it has what it can reach, and whole reports
+// whether that was everything. It may then be called again, to look for the rest.
+func (m *Member) TakeOver(link rpc.Link, route *wire.Route, past []wire.Route) (whole bool, err error) {
+	ch := &route.Charter.Charter
+	if !m.Named(ch) {
+		return false, errors.New("the charter does not name this process")
+	}
+	if err := m.Learn(route); err != nil {
+		return false, err
+	}
+	h := &handover{Member: m, link: link, route: route, hash: ch.Hash(), pull: m.Pull(link, ch.Prefix), began: link.Now()}
+	h.witnesses, h.revisions = make(map[proof.Ref][]*source), m.revisionsUnder(ch.Prefix)
+	if err := h.trace(past); err != nil {
+		return false, err
+	}
+	h.again, _ = h.standing()
+	if err := h.run(); err != nil {
+		return false, err
+	}
+	if err := h.open(); err != nil {
+		return false, err
+	}
+	return h.isWhole(), nil
+}
+
+// open makes the member ready, with all that it has merged so far on disk.
+func (h *handover) open() error {
+	if err := h.Store.Sync(); err != nil {
+		return err
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	t := h.find(h.hash)
+	if t == nil || t.closed {
+		return ErrSuperseded
+	}
+	t.ready = true
+	return nil
+}
+
+type handover struct {
+	*Member
+	link    rpc.Link
+	route   *wire.Route
+	hash    proof.Hash
+	pull    Pull
+	past    []*pastTerm
+	sources []*source
+
+	witnesses map[proof.Ref][]*source // who has shown each proposal of a revoked writer
+
+	began     time.Time
+	revisions uint64 // that the store had then
+	again     bool   // the member was ready before
+	lacked    bool   // the cohort has been seen to have fewer than t able members
+	truncated bool   // past does not reach the start of the gap
+}
+
+// A pastTerm is one that the new term takes over from.
+type pastTerm struct {
+	request   *wire.Close
+	inGap     bool
+	leasesEnd time.Time      // by then nobody holds a lease on it
+	sources   []*source      // by seat
+	closed    []*wire.Closed // by seat; nil until the member has said so
+	lapse     lapse
+}
+
+// trace follows the chain of charters back as far as the new one demands.
+func (h *handover) trace(past []wire.Route) error {
+	ch := &h.route.Charter.Charter
+	oldest := ch.Since
+	if ch.Incomplete() {
+		oldest = ch.Gap.From
+	}
+	for next := ch; next.Term > oldest; {
+		i := slices.IndexFunc(past, func(r wire.Route) bool { return r.Charter.Hash() == next.Previous })
+		if i < 0 && next.Term <= ch.Since {
+			h.truncated = true // the ledger keeps only so much of a gap
+			return nil
+		}
+		if i < 0 {
+			return fmt.Errorf("the charter before term %d of %v is missing", next.Term, next.Prefix)
+		}
+		if err := h.Verifier.CheckCharter(&past[i].Charter); err != nil {
+			return err
+		}
+		hash := next.Previous
+		next = &past[i].Charter.Charter
+		if inGap := next.Term < ch.Gap.To; inGap || next.Term >= ch.Since {
+			h.addTerm(&past[i], hash, inGap)
+		}
+	}
+	return nil
+}
+
+func (h *handover) addTerm(old *wire.Route, hash proof.Hash, inGap bool) {
+	// A quorum of stewards signed the successor before we saw it, and an honest
+	// one among any quorum has refused to renew the old term ever since.
+	since, ok := h.superseded.Get(hash)
+	if !ok {
+		since = h.link.Now()
+		h.superseded.Put(hash, since)
+	}
+	p := &pastTerm{
+		request:   &wire.Close{Old: old.Charter, New: *h.route},
+		inGap:     inGap,
+		leasesEnd: since.Add(h.genesis.Timing.LeaseWait()),
+		closed:    make([]*wire.Closed, len(old.Charter.Members)),
+	}
+	for seat, member := range old.Charter.Members {
+		s := h.source(member.ID)
+		if s == nil {
+			s = &source{Contact: old.Contact(seat)}
+			h.sources = append(h.sources, s)
+		}
+		if member.ID == h.ID {
+			s.state, p.closed[seat] = merged, h.closed(member, h.route.Charter.Prefix)
+			s.heard(p.closed[seat])
+		}
+		p.sources = append(p.sources, s)
+	}
+	h.past = append(h.past, p)
+}
+
+// run merges old members until the new term may open, and there is no more to wait for.
+// It gives up after a while, so that the caller can come back with fresher addresses.
+func (h *handover) run() error {
+	giveUp := h.began.Add(2 * h.genesis.Timing.LeaseWait())
+	for wait := h.resume(); !h.done(); wait = h.resume() {
+		switch ready, closed := h.standing(); {
+		case closed:
+			return ErrSuperseded
+		case !ready && h.mayOpen():
+			if err := h.open(); err != nil {
+				return err
+			}
+		}
+		if h.link.Now().After(giveUp) && h.triedAll() {
+			return ErrTooFew
+		}
+		h.askStewards()
+		for _, s := range h.sources {
+			if s.state == idle && !h.link.Now().Before(s.retryAt) {
+				h.begin(s)
+			}
+		}
+		if a, ok := h.link.Next(h.link.Now().Add(wait)); ok {
+			h.advance(a)
+		} else if err := h.link.Err(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// done reports whether the ledger may be told that the member is ready, after which it could write off a gap.
+// A second handover goes on asking the missing, which costs far less than to merge all the others anew for each look.
+func (h *handover) done() bool {
+	allMerged := !slices.ContainsFunc(h.sources, func(s *source) bool { return s.state != merged })
+	return (h.again || h.mayOpen()) && (h.isWhole() || allMerged || h.triedAll() && !h.again || h.outOfTime())
+}
+
+func (h *handover) isWhole() bool {
+	return !h.truncated && !slices.ContainsFunc(h.past, func(p *pastTerm) bool { return !h.handedOver(p) })
+}
+
+func (h *handover) mayOpen() bool {
+	if h.truncated && h.link.Now().Before(h.began.Add(h.genesis.Timing.LeaseWait())) {
+		return false // a term that we were not shown may still be leased
+	}
+	for _, p := range h.past {
+		// A missing term must at least be unable to save any more writes.
+		excused := p.inGap && h.powerless(p)
+		if !excused && !h.handedOver(p) {
+			return false
+		}
+	}
+	return true
+}
+
+// handedOver reports whether t members of p have closed it and been merged.
+//
+// A member that crashed cannot know whether its disk is current, or whether a
+// twin of itself still runs. It counts only as a last resort: when there is
+// nobody else to hear from, or too few leases left for a twin to be part of a quorum.
+func (h *handover) handedOver(p *pastTerm) bool {
+	var heard, clean, crashed int
+	for seat, closed := range p.closed {
+		if closed == nil || p.sources[seat].state != merged {
+			continue
+		}
+		heard++
+		switch {
+		case p.sources[seat].store != p.request.Old.Members[seat].Store: // a new disk knows nothing of p
+		case closed.Clean:
+			clean++
+		default:
+			crashed++
+		}
+	}
+	if heard == len(p.closed) || h.waitedOut(p) {
+		clean += crashed
+	}
+	return clean >= h.genesis.Threshold
+}
+
+// waitedOut reports whether p can do no more, and every old member has had its chance.
+func (h *handover) waitedOut(p *pastTerm) bool {
+	return h.powerless(p) && (h.triedAll() || h.outOfTime())
+}
+
+// outOfTime puts an end to that chance, or a liar could stay half merged for ever.
+func (h *handover) outOfTime() bool {
+	return h.link.Now().Sub(h.began) > h.genesis.Timing.LeaseWait()+callTimeout
+}
+
+func (h *handover) triedAll() bool {
+	return !slices.ContainsFunc(h.sources, func(s *source) bool { return s.state != merged && s.failures == 0 })
+}
+
+// standing returns how it is with the new term at this member.
+func (h *handover) standing() (ready, closed bool) {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	t := h.find(h.hash)
+	return t != nil && t.ready, t == nil || t.closed
+}

@@ -1,0 +1,158 @@
+package cohort_test
+
+import (
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/storage/store/storetest"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
+	"lanternpost.org/lanternpost/proof"
+	"lanternpost.org/lanternpost/proof/prooftest"
+)
+
+// succeed returns a cohort that is old but for a newcomer in the first seat.
+func succeed(net *prooftest.Network, old *prooftest.Cohort, incomplete bool) *prooftest.Cohort {
+	next := net.Seat(proof.Prefix{})
+	ch := next.Charter.Charter
+	copy(ch.Members[1:], old.Charter.Members[1:])
+	ch.Term, ch.Previous, ch.Since = net.NextTerm(), old.Charter.Hash(), old.Charter.Term
+	if incomplete {
+		ch.Since, ch.Gap = ch.Term, proof.Gap{From: old.Charter.Term, To: ch.Term}
+	}
+	next.Charter = proof.SignedCharter{Charter: ch, Anchor: net.Epoch(ch.Hash())[0]}
+	return next
+}
+
+// handOver answers as a member with nothing to hand over.
+func handOver(request wire.Message, clean bool) wire.Message {
+	switch r := request.(type) {
+	case *wire.ListPending:
+		return new(wire.Pending)
+	case *wire.Urgent:
+		return &wire.Compared{Differences: make([]wire.Difference, len(r.Compare.Spans))}
+	}
+	return &wire.Closed{Clean: clean}
+}
+
+func TestAnIncompleteTermOpensOnceTheMissingOneCanDoNothing(t *testing.T) {
+	const s = time.Second
+	wait := prooftest.New(5, 7).Genesis.Timing.LeaseWait()
+	for name, c := range map[string]struct {
+		left    [4]time.Duration // of the dead members' leases, as each steward has it
+		crashed bool             // the others may have twins that still run
+		want    time.Duration
+	}{
+		"the leases have ended":      {want: 0},
+		"they end soon":              {left: [4]time.Duration{0, s, 2 * s, 4 * s}, want: 2 * s},
+		"one steward is dead":        {left: [4]time.Duration{rpctest.Never}, want: 0},
+		"only two stewards say so":   {left: [4]time.Duration{wait, wait}, want: wait},
+		"two stewards are dead":      {left: [4]time.Duration{rpctest.Never, rpctest.Never}, want: wait},
+		"the others have not closed": {crashed: true, want: wait},
+	} {
+		t.Run(name, func(t *testing.T) {
+			net := prooftest.New(5, 7)
+			old := net.Seat(proof.Prefix{})
+			next := succeed(net, old, true)
+			link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+				switch steward := net.Genesis.Stewards.Seat(to.ID); {
+				case steward >= 0 && c.left[steward] == rpctest.Never:
+					return nil, rpctest.Never
+				case steward >= 0:
+					dead := c.left[steward]
+					return &wire.Leases{Left: []time.Duration{dead, dead, dead, wait, wait, wait, wait}}, time.Millisecond
+				case old.Charter.Seat(to.ID) < 3:
+					return wire.Fail(wire.ErrInternal), time.Millisecond
+				}
+				return handOver(request, !c.crashed), time.Millisecond
+			})
+			m := firstMember(net, next, storetest.NewDisk(proof.StoreID{}))
+			whole, err := m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
+			if took := link.Now().Sub(net.Now.Std()); whole || err != nil || took < c.want || took > c.want+s/2 {
+				t.Errorf("ready after %v, want %v; whole: %v; %v", took, c.want, whole, err)
+			}
+		})
+	}
+}
+
+// One old member is dead, and three have crashed. Their twins, if they have any, would be renewing leases.
+func TestCrashedMembersCountOnceTheOldTermCanDoNothing(t *testing.T) {
+	wait := prooftest.New(5, 7).Genesis.Timing.LeaseWait()
+	for _, twins := range []time.Duration{0, wait} {
+		net := prooftest.New(5, 7)
+		old := net.Seat(proof.Prefix{})
+		next := succeed(net, old, false)
+		link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			switch seat := old.Charter.Seat(to.ID); seat {
+			case -1:
+				return &wire.Leases{Left: []time.Duration{0, twins, twins, twins, wait, wait, wait}}, time.Millisecond
+			case 0:
+				return wire.Fail(wire.ErrInternal), time.Millisecond
+			default:
+				return handOver(request, seat > 3), time.Millisecond
+			}
+		})
+		whole, err := firstMember(net, next, storetest.NewDisk(proof.StoreID{})).TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
+		if took := link.Now().Sub(net.Now.Std()); !whole || err != nil || took < twins || took > twins+time.Second/2 {
+			t.Errorf("ready after %v, want %v; whole: %v; %v", took, twins, whole, err)
+		}
+	}
+}
+
+// A watchedLink calls a function before each wait.
+type watchedLink struct {
+	rpc.Link
+	watch func()
+}
+
+func (l watchedLink) Next(until time.Time) (rpc.Answer, bool) {
+	l.watch()
+	return l.Link.Next(until)
+}
+
+// Three old members are silent, and their leases have a second to run. One of them comes back later.
+func TestAnIncompleteTermWaitsForLeasesAndNotForTheSilent(t *testing.T) {
+	const left, back = time.Second, 5 * time.Second
+	net := prooftest.New(5, 7)
+	old, wait := net.Seat(proof.Prefix{}), net.Genesis.Timing.LeaseWait()
+	next := succeed(net, old, true)
+	var link *rpctest.Link
+	elapsed := func() time.Duration { return link.Now().Sub(net.Now.Std()) }
+	merges := make(map[int]int)
+	link = rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		seat := old.Charter.Seat(to.ID)
+		switch _, merging := request.(*wire.ListPending); {
+		case seat < 0:
+			return &wire.Leases{Left: []time.Duration{left, left, left, wait, wait, wait, wait}}, time.Millisecond
+		case seat < 2, seat == 2 && elapsed() < back:
+			return nil, rpctest.Never
+		case merging:
+			merges[seat]++
+		}
+		return handOver(request, true), time.Millisecond
+	})
+	m := firstMember(net, next, storetest.NewDisk(proof.StoreID{}))
+	if err := m.Learn(routeTo(next)); err != nil {
+		t.Fatal(err)
+	}
+	m.Lease(proof.Prefix{}, next.Charter.Term, time.Hour)
+	var opened time.Duration
+	watched := watchedLink{link, func() {
+		if s, _ := m.Standing(proof.BlockID{}); s.Open && opened == 0 {
+			opened = elapsed()
+		}
+	}}
+
+	whole, err := m.TakeOver(watched, routeTo(next), []wire.Route{*routeTo(old)})
+	if whole || err != nil || opened < left || opened > left+time.Second/2 {
+		t.Errorf("open after %v, want %v; whole: %v; %v", opened, left, whole, err)
+	}
+	if elapsed() < 3*time.Second {
+		t.Errorf("the ledger could write off the gap after %v, before every old member had had its chance", elapsed())
+	}
+	whole, err = m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
+	if !whole || err != nil || merges[6] != 2 {
+		t.Errorf("a second handover is whole: %v, with these merges by seat: %v; %v", whole, merges, err)
+	}
+}

@@ -1,0 +1,281 @@
+package cohort
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A Pull copies, from several peers at once, the proofs that they have and we lack.
+type Pull interface {
+	// Merge starts on a source, or starts again after an error. Only the given store may answer.
+	Merge(source proof.Contact, store proof.StoreID)
+	// Handle takes an answer, and reports whether it was to one of the pull's requests.
+	Handle(rpc.Answer) bool
+	// Relax says whether the pull may give way to live traffic. It must then be resumed.
+	Relax(bool)
+	// Resume goes on if it may, and otherwise returns how long to wait.
+	Resume() time.Duration
+	// Done without an error means that we have all that the source had when it was added.
+	Done(source proof.Key) (bool, error)
+}
+
+// A source is an old member being merged. It goes through the states in order,
+// and back to idle if anything fails.
+//
+// Pending proposals come before proofs: the other way round, one that was
+// proven between the two steps would be in neither.
+type source struct {
+	proof.Contact
+	state    state
+	failures int
+	retryAt  time.Time
+	unaware  int // how often it had not heard of the new term
+
+	// As of when it was last asked to close. It may restart with an empty disk
+	// between any two requests, so each names the store that it is meant for.
+	unreachable bool
+	store       proof.StoreID
+	counted     bool // it has said how many revisions it has
+	revisions   uint64
+
+	awaited []wire.Message   // requests whose answers the state waits for
+	queue   []proof.Proposal // pending proposals whose bytes are still to fetch
+	next    *wire.ListPending
+}
+
+func (s *source) heard(closed *wire.Closed) {
+	s.store, s.counted, s.revisions = closed.Store, true, closed.Revisions
+}
+
+type state uint8
+
+const (
+	idle state = iota
+	closing
+	carrying // pending proposals
+	pulling  // proofs
+	merged
+)
+
+var (
+	errBadPending = errors.New("pending proposals out of order or out of range")
+	errDoubtful   = errors.New("a revoked writer's proposal, which too few have shown")
+)
+
+func (h *handover) source(id proof.Key) *source {
+	if i := slices.IndexFunc(h.sources, func(s *source) bool { return s.ID == id }); i >= 0 {
+		return h.sources[i]
+	}
+	return nil
+}
+
+func (h *handover) ask(s *source, request wire.Message) {
+	s.awaited = append(s.awaited, request)
+	h.link.Ask(s.Contact, request, callTimeout)
+}
+
+// The stewards tell all members of a charter at about the same time. Two charters
+// do not fit in a datagram, and showing them to everyone would cost a handshake
+// for each pair of members, so a source first gets a moment to hear for itself.
+const (
+	briefTries = 2
+	briefPause = 50 * time.Millisecond
+)
+
+func (h *handover) begin(s *source) {
+	s.state = closing
+	for _, p := range h.past {
+		switch seat, ch := slices.Index(p.sources, s), &h.route.Charter; {
+		case seat < 0:
+		case s.unaware < briefTries:
+			h.ask(s, &wire.AskClosed{Prefix: ch.Prefix, Old: p.request.Old.Term, New: ch.Term, Seat: p.request.Old.Members[seat]})
+		default:
+			request := *p.request // a new one, so that a late answer to an old one is ignored
+			h.ask(s, &request)
+		}
+	}
+}
+
+// advance moves the merge on by one answer.
+func (h *handover) advance(a rpc.Answer) {
+	if slices.ContainsFunc(h.past, func(p *pastTerm) bool { return p.lapse.take(a, h.link.Now()) }) {
+		return
+	}
+	s := h.source(a.From.ID)
+	pulled := h.pull.Handle(a)
+	if !pulled && s != nil {
+		if i := slices.Index(s.awaited, a.Request); i >= 0 {
+			s.awaited = slices.Delete(s.awaited, i, i+1)
+			if err := h.take(s, a); err != nil {
+				h.fail(s)
+			} else if len(s.awaited) == 0 && s.state != idle {
+				h.carry(s)
+			}
+		}
+	}
+}
+
+// resume moves the pull on, and returns how long to wait before doing so again.
+func (h *handover) resume() time.Duration {
+	h.pull.Relax(h.canWait())
+	wait := h.pull.Resume()
+	wait = cmp.Or(min(wait, retryPause), retryPause)
+	for _, s := range h.sources {
+		if s.state == idle && s.unaware > 0 {
+			wait = min(wait, briefPause)
+		}
+		if s.state != pulling {
+			continue
+		}
+		if done, err := h.pull.Done(s.ID); err != nil {
+			h.fail(s)
+		} else if done {
+			s.state = merged
+		}
+	}
+	return wait
+}
+
+func (h *handover) fail(s *source) {
+	*s = source{
+		Contact: s.Contact, failures: s.failures + 1, unaware: s.unaware, unreachable: s.unreachable,
+		counted: s.counted, revisions: s.revisions,
+	}
+	pause := retryPause * time.Duration(min(s.failures, 4))
+	if h.again {
+		pause = h.genesis.Timing.Heartbeat.Std() // a gap may last for days
+	}
+	s.retryAt = h.link.Now().Add(pause)
+}
+
+func (h *handover) take(s *source, a rpc.Answer) error {
+	switch request := a.Request.(type) {
+	case *wire.Close:
+		return h.takeClosed(s, request.Old.Term, a)
+
+	case *wire.AskClosed:
+		if a.Err != nil && !errors.Is(a.Err, rpc.ErrUnreachable) {
+			*s = source{Contact: s.Contact, failures: s.failures, unaware: s.unaware + 1, retryAt: h.link.Now().Add(briefPause)}
+			return nil
+		}
+		return h.takeClosed(s, request.Old, a)
+
+	case *wire.ListPending:
+		page, err := rpc.As[*wire.Pending](a)
+		if err != nil {
+			return err
+		}
+		return h.enqueue(s, *request, page)
+
+	default:
+		p := &s.queue[0]
+		s.queue = s.queue[1:]
+		content, err := rpc.As[*wire.Bytes](a)
+		if err != nil {
+			return err
+		}
+		if err := p.CheckContent(content.Bytes); err != nil {
+			return err
+		}
+		if err := h.Store.AddPending(p, content.Bytes); err != nil {
+			return err
+		}
+		return h.syncIfHeld(p.Ref()) // its proof may have come meanwhile
+	}
+}
+
+func (h *handover) takeClosed(s *source, term proof.Term, a rpc.Answer) error {
+	closed, err := rpc.As[*wire.Closed](a)
+	s.unreachable = errors.Is(err, rpc.ErrUnreachable)
+	for _, p := range h.past {
+		if err == nil && p.request.Old.Term == term {
+			p.closed[slices.Index(p.sources, s)] = closed
+			s.heard(closed)
+		}
+	}
+	return err
+}
+
+func (h *handover) enqueue(s *source, request wire.ListPending, page *wire.Pending) error {
+	doubtful := false
+	for i := range page.Proposals {
+		p := &page.Proposals[i]
+		block := p.Block()
+		if block.Compare(request.After) <= 0 || !request.Prefix.Contains(block) || p.Revision.Term >= request.Before {
+			return errBadPending
+		}
+		// Anyone can sign for a collection of their own making. If it is our registry
+		// that is behind, the source gets another turn.
+		refusal := h.MayWrite(&p.Bid, nil)
+		if errors.Is(refusal, wire.ErrUnregistered) {
+			return refusal
+		}
+		if err := h.Verifier.CheckProposal(p); err != nil {
+			return err
+		}
+		if errors.Is(refusal, wire.ErrForbidden) && h.doubts(s, p) {
+			doubtful = true
+		}
+		request.After = block
+	}
+	if doubtful {
+		return errDoubtful
+	}
+	s.queue = page.Proposals
+	if page.More && len(page.Proposals) > 0 {
+		s.next = &request
+	}
+	return nil
+}
+
+// doubts notes that s has shown a revoked writer's proposal, and reports whether
+// to do without s for now. A liar could have been given that proposal yesterday.
+// Any t sources will do, so s is needed only if an honest one has it too. Once the others
+// have had their time, fewer and fewer witnesses will do, so that a lone liar is the last resort.
+func (h *handover) doubts(s *source, p *proof.Proposal) bool {
+	if h.route.Charter.Incomplete() || h.overtaken(p) {
+		return false
+	}
+	ref := p.Ref()
+	if !slices.Contains(h.witnesses[ref], s) {
+		h.witnesses[ref] = append(h.witnesses[ref], s)
+	}
+	tooFew, wait := h.genesis.Faults(), h.genesis.Timing.LeaseWait()
+	if late := h.link.Now().Sub(h.began) - wait; late > 0 && h.triedAll() {
+		tooFew -= int(time.Duration(tooFew) * late / (wait / 2))
+	}
+	return len(h.witnesses[ref]) <= tooFew
+}
+
+// carry asks s for the next thing that we need from it.
+func (h *handover) carry(s *source) {
+	if s.state == closing {
+		ch := &h.route.Charter
+		s.state, s.next = carrying, &wire.ListPending{Prefix: ch.Prefix, Before: ch.Term, Store: s.store}
+	}
+	for len(s.queue) > 0 && h.overtaken(&s.queue[0]) {
+		s.queue = s.queue[1:]
+	}
+	switch {
+	case len(s.queue) > 0:
+		h.ask(s, &wire.FetchBytes{Ref: s.queue[0].Ref()})
+	case s.next != nil:
+		h.ask(s, s.next)
+		s.next = nil
+	default:
+		s.state = pulling
+		h.pull.Merge(s.Contact, s.store)
+	}
+}
+
+// overtaken reports whether we already have something as high as p.
+func (h *handover) overtaken(p *proof.Proposal) bool {
+	top, err := h.Store.Top(p.Block())
+	return err == nil && !p.Revision.After(highest(top).Revision)
+}

@@ -1,0 +1,215 @@
+package cohort_test
+
+import (
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/protocol/cohort"
+	"lanternpost.org/lanternpost/internal/protocol/repair"
+	"lanternpost.org/lanternpost/internal/storage/store/storetest"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
+	"lanternpost.org/lanternpost/proof"
+	"lanternpost.org/lanternpost/proof/prooftest"
+)
+
+// handle answers as the peer around m would.
+func handle(m *cohort.Member, request wire.Message) wire.Message {
+	if reply := m.Handle(proof.Key{}, request); reply != nil {
+		return reply
+	}
+	return repair.New(repair.Config{Self: m.ID, Store: m.Store, Verifier: m.Verifier, Seats: m}).Handle(proof.Key{}, request)
+}
+
+// Seat 0 lies, 1 loses its disk, 2 is slow and 3 missed the writes. So only seat 2 can hand them over.
+func TestAMemberThatLosesItsDiskDuringAHandoverDoesNotCount(t *testing.T) {
+	for answers := range 3 { // that it gives first: it has closed, its proposals, its proofs
+		net := prooftest.New(3, 4)
+		old := net.Seat(proof.Prefix{})
+		saved, pending := old.Commit("atlas", 1, nil), old.Propose("folio", 1, nil)
+		next := succeed(net, old, false)
+		var members [4]*cohort.Member
+		for seat := range members {
+			members[seat] = memberAt(net, old, seat, storetest.NewDisk(proof.StoreID{}))
+			if open(t, net, old, members[seat]); seat == 1 || seat == 2 {
+				handle(members[seat], &wire.Publish{Copy: wire.Copy{Proof: *saved}})
+				handle(members[seat], &wire.Propose{Proposal: *pending})
+			}
+			members[seat].Learn(routeTo(next))
+		}
+		left := answers
+		link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			seat := old.Charter.Seat(to.ID)
+			if seat == 2 {
+				return handle(members[seat], request), time.Second / 2
+			}
+			if _, bytes := request.(*wire.FetchBytes); seat == 1 && !bytes {
+				if left--; left == -1 {
+					members[seat] = memberAt(net, old, seat, storetest.NewDisk(proof.StoreID{1}))
+				}
+			}
+			return handle(members[seat], request), time.Millisecond
+		})
+		m := firstMember(net, next, storetest.NewDisk(proof.StoreID{}))
+		_, err := m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
+		if has := m.Store.Usage(); err != nil || has.Revisions != 1 || has.Pendings != 1 {
+			t.Errorf("wiped after %d answers: ready with %d proofs and %d proposals; %v", answers, has.Revisions, has.Pendings, err)
+		}
+	}
+}
+
+func TestWhatAMemberVouchesForSurvivesAPowerCut(t *testing.T) {
+	net := prooftest.New(3, 4)
+	old := net.Seat(proof.Prefix{})
+	saved, next := old.Commit("atlas", 1, []byte("maps")), succeed(net, old, false)
+	publish := &wire.Publish{Copy: wire.Copy{Proof: *saved, Bytes: []byte("maps")}}
+	for name, vouch := range map[string]func(m *cohort.Member){
+		"a vote": func(m *cohort.Member) {
+			open(t, net, old, m)
+			handle(m, &wire.Propose{Proposal: saved.Proposal, Bytes: publish.Bytes})
+		},
+		"an acknowledgement": func(m *cohort.Member) {
+			open(t, net, old, m)
+			handle(m, publish)
+		},
+		"a handover": func(m *cohort.Member) {
+			source := memberAt(net, old, 1, storetest.NewDisk(proof.StoreID{}))
+			open(t, net, old, source)
+			handle(source, publish)
+			link := rpctest.NewLink(net.Now.Std(), time.Minute, func(_ proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+				return handle(source, request), time.Millisecond
+			})
+			m.ID, m.VotingKey = next.Identities[0].Key(), next.VotingKeys[0]
+			m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
+		},
+	} {
+		disk := storetest.NewDisk(proof.StoreID{})
+		vouch(firstMember(net, old, disk))
+		disk.Crash()
+		if has := disk.Open().Usage(); has.Revisions+has.Pendings != 1 {
+			t.Errorf("after %s, the store has %+v", name, has)
+		}
+	}
+}
+
+// The bytes of a pending proposal complete a copy if its proof has come meanwhile,
+// and the handover may go on for a long time before it syncs everything.
+func TestACopyThatAHandoverCompletesIsSyncedAtOnce(t *testing.T) {
+	net := prooftest.New(3, 4)
+	old := net.Seat(proof.Prefix{})
+	saved, next := old.Commit("atlas", 1, []byte("maps")), succeed(net, old, false)
+	disk := storetest.NewDisk(proof.StoreID{})
+	m := firstMember(net, next, disk)
+	link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		if old.Charter.Seat(to.ID) == 0 { // the rest are down, so the handover never ends
+			switch request.(type) {
+			case *wire.AskClosed:
+				return new(wire.Closed), time.Millisecond
+			case *wire.ListPending:
+				return &wire.Pending{Proposals: []proof.Proposal{saved.Proposal}}, time.Millisecond
+			case *wire.FetchBytes:
+				m.Accept(saved, nil)
+				return &wire.Bytes{Bytes: []byte("maps")}, time.Millisecond
+			}
+		}
+		return nil, rpctest.Never
+	})
+	if _, err := m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)}); err == nil {
+		t.Fatal("the handover ended, and so synced anyway")
+	}
+	disk.Crash()
+	if e, err := disk.Open().Entry(saved.Proposal.Ref()); !e.Held {
+		t.Errorf("a power cut took the copy: %v", err)
+	}
+}
+
+// The new members may have copied its store before the request was in it.
+func TestATermThatClosesMidRequestVouchesForNothing(t *testing.T) {
+	net := prooftest.New(3, 4)
+	old := net.Seat(proof.Prefix{})
+	saved, next := old.Commit("atlas", 1, nil), succeed(net, old, false)
+	for _, request := range []wire.Message{&wire.Propose{Proposal: saved.Proposal}, &wire.Publish{Copy: wire.Copy{Proof: *saved}}} {
+		m := memberAt(net, old, 1, storetest.NewDisk(proof.StoreID{}))
+		open(t, net, old, m)
+		started := m.Start(proof.Key{}, request)
+		m.Learn(routeTo(next))
+		reply := started.Wait()
+		_, voted := reply.(*wire.Vote)
+		if ack, ok := reply.(*wire.Ack); voted || ok && ack.Open {
+			t.Errorf("%T got %+v", request, reply)
+		}
+	}
+}
+
+func TestARestartedMemberTakesNoPartInTheTermsOfItsLastLife(t *testing.T) {
+	net := prooftest.New(3, 4)
+	c := net.Seat(proof.Prefix{})
+	m := firstMember(net, c, storetest.NewDisk(proof.StoreID{}))
+	m.VotingKey = prooftest.Secret("next life")
+	if _, err := m.TakeOver(rpctest.NewLink(net.Now.Std(), time.Minute, nil), routeTo(c), nil); err == nil {
+		t.Error("it got ready")
+	}
+}
+
+func TestAHandoverWaitsOutTheLeasesThatItCannotRuleOut(t *testing.T) {
+	for name, c := range map[string]struct{ crashed, unshown, waits bool }{
+		"t members have closed":         {},
+		"they may have twins":           {crashed: true, waits: true},
+		"the missing term is not shown": {unshown: true, waits: true},
+	} {
+		net := prooftest.New(3, 4)
+		old := net.Seat(proof.Prefix{})
+		next, past := succeed(net, old, c.unshown), []wire.Route{*routeTo(old)}
+		if c.unshown {
+			past = nil
+		}
+		link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			if old.Charter.Seat(to.ID) == 0 {
+				return nil, rpctest.Never
+			}
+			return handOver(request, !c.crashed), time.Millisecond
+		})
+		_, err := firstMember(net, next, storetest.NewDisk(proof.StoreID{})).TakeOver(link, routeTo(next), past)
+		if took := link.Now().Sub(net.Now.Std()); err != nil || took >= net.Genesis.Timing.LeaseWait() != c.waits {
+			t.Errorf("%s: ready after %v; %v", name, took, err)
+		}
+	}
+}
+
+func TestAPromiseHoldsUntilSomethingAsHighIsProven(t *testing.T) {
+	net := prooftest.New(3, 4)
+	c := net.Seat(proof.Prefix{})
+	m := firstMember(net, c, storetest.NewDisk(proof.StoreID{}))
+	open(t, net, c, m)
+	reserve := func(seq uint64, nonce byte) *wire.Reserve {
+		r := proof.Reservation{Bid: c.Propose("atlas", seq, nil).Bid, Nonce: proof.WriteID{nonce}}
+		r.Sign(net.Owner)
+		return &wire.Reserve{Reservation: r}
+	}
+	handle(m, reserve(9, 1))
+	handle(m, &wire.Publish{Copy: wire.Copy{Proof: *c.Commit("atlas", 1, nil)}})
+	for _, request := range []wire.Message{
+		reserve(5, 1), reserve(9, 2),
+		&wire.Propose{Proposal: *c.Propose("atlas", 7, nil)},
+		&wire.Propose{Proposal: *c.Propose("atlas", 9, nil)},
+		&wire.Propose{Proposal: *c.Propose("atlas", 9, nil), Reserved: new(proof.Signature)},
+	} {
+		reply := handle(m, request)
+		if _, ok := reply.(*wire.Outbid); !ok {
+			t.Errorf("%+v got %T", request, reply)
+		}
+	}
+}
+
+func TestAMemberVotesOnlyUnderItsOpenCharterAndAcknowledgesOnlyWithTheBytes(t *testing.T) {
+	net := prooftest.New(3, 4)
+	old, c := net.Seat(proof.Prefix{}), net.Seat(proof.Prefix{})
+	m := firstMember(net, c, storetest.NewDisk(proof.StoreID{}))
+	open(t, net, c, m)
+	if _, ok := handle(m, &wire.Propose{Proposal: *old.Propose("atlas", 1, nil)}).(*wire.Vote); ok {
+		t.Error("it voted in an earlier term")
+	}
+	if _, ok := handle(m, &wire.Publish{Copy: wire.Copy{Proof: *c.Commit("atlas", 1, []byte("maps"))}}).(*wire.Ack); ok {
+		t.Error("it acknowledged a bare proof")
+	}
+}

@@ -1,0 +1,116 @@
+package cohort
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"lanternpost.org/lanternpost/internal/storage/store"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// What a peer holds proves itself, so it serves anyone, seated or not.
+// Only the Standing in a Head depends on the term.
+
+func (m *Member) query(q *wire.Query) (wire.Message, error) {
+	// Standing comes first: a term that opened after we looked at the store
+	// would vouch for a head from before its handover.
+	storeID := m.Store.ID()
+	standing, _ := m.Standing(q.Block)
+	e, forked, err := m.served(q.Block, q.Revision)
+	if err != nil {
+		return nil, err
+	}
+	standing.Open = standing.Open && m.Store.ID() == storeID // or it has just lost records
+	head := &wire.Head{Standing: standing, Revision: e.Revision, Hash: e.Hash, Size: e.Size, Held: e.Held, Forked: forked}
+	if q.WithProof && !e.IsZero() {
+		if head.Copy, err = m.copyOf(e, q.MaxBytes); err != nil {
+			return nil, err
+		}
+		head.Held = e.Held && (e.Size > q.MaxBytes || head.Copy.HasBytes())
+	}
+	return head, nil
+}
+
+// served returns the entry to serve for a revision, or for the newest if that
+// is zero. The entry is zero if there is none.
+func (m *Member) served(block proof.BlockID, revision proof.Revision) (e store.Entry, forked bool, err error) {
+	if revision.IsZero() {
+		top, err := m.Store.Top(block)
+		return top.Newest, top.Forked, err
+	}
+	next := proof.Revision{Term: revision.Term, Seq: revision.Seq + 1}
+	if revision.Seq == math.MaxUint64 {
+		next.Term++
+	}
+	entries, err := m.Store.Revisions(block, next, 2)
+	if len(entries) == 0 || entries[0].Revision != revision {
+		return e, false, err
+	}
+	return entries[0], len(entries) > 1 && entries[1].Revision == revision, err
+}
+
+// copyOf leaves out bytes that turn out to be corrupt; the store has queued them for repair.
+func (m *Member) copyOf(e store.Entry, maxBytes uint32) (*wire.Copy, error) {
+	p, err := m.Store.Proof(e.Ref)
+	if err != nil {
+		return nil, err
+	}
+	c := &wire.Copy{Proof: *p, Disposable: true}
+	if e.Held && e.Size <= maxBytes {
+		c.Bytes, _ = m.Bytes(e.Ref)
+	}
+	return c, nil
+}
+
+func (m *Member) fetch(f *wire.Fetch) (wire.Message, error) {
+	var e store.Entry
+	var err error
+	if f.Ref.Hash == (proof.Hash{}) {
+		e, _, err = m.served(f.Ref.Block, f.Ref.Revision)
+	} else {
+		e, err = m.Store.Entry(f.Ref)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return m.copyOf(e, f.MaxBytes)
+}
+
+func (m *Member) fetchBytes(f *wire.FetchBytes) (wire.Message, error) {
+	bytes, err := m.Bytes(f.Ref)
+	return &wire.Bytes{Bytes: bytes}, err
+}
+
+func (m *Member) log(l *wire.Log) (wire.Message, error) {
+	entries, err := m.Store.Revisions(l.Block, l.Before, wire.MaxProofs)
+	page := &wire.Proofs{More: len(entries) == wire.MaxProofs}
+	for _, e := range entries {
+		// One unreadable proof is no reason to withhold the others.
+		if p, err := m.Store.Proof(e.Ref); err == nil {
+			page.Proofs = append(page.Proofs, *p)
+		}
+	}
+	return page, err
+}
+
+// reply turns an error into the failure that tells the sender what to make of it.
+func reply(m wire.Message, err error) wire.Message {
+	var reason wire.Reason
+	switch {
+	case err == nil:
+		return m
+	case errors.Is(err, proof.ErrUnknownCouncil):
+		reason = wire.ErrBusy // no fault of the sender's, if this peer is behind
+	case errors.As(err, &reason):
+		return wire.Fail(err)
+	case errors.Is(err, proof.ErrInvalid), errors.Is(err, proof.ErrContent):
+		reason = wire.ErrInvalid
+	case errors.Is(err, store.ErrNotFound), errors.Is(err, store.ErrCorrupt):
+		reason = wire.ErrMissing
+	case errors.Is(err, store.ErrFull):
+		reason = wire.ErrFull
+	}
+	return wire.Fail(fmt.Errorf("%w: %w", reason, err))
+}

@@ -1,0 +1,282 @@
+package cohort
+
+import (
+	"errors"
+	"fmt"
+
+	"lanternpost.org/lanternpost/internal/storage/store"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// vote signs a proposal that is above everything the member has voted for,
+// promised or seen proven, once the proposal and its bytes are on disk.
+func (m *Member) vote(r *wire.Propose) rpc.Reply {
+	p, ref := &r.Proposal, r.Proposal.Ref()
+	if refusal := m.notOpen(&p.Bid, ref.Block); refusal != nil {
+		m.noteWaiting(ref.Block)
+		return rpc.Now(refusal)
+	}
+	switch refusal, err := m.admit(r, ref); {
+	case err != nil:
+		return rpc.Now(reply(nil, err))
+	case refusal != nil:
+		return rpc.Soon(func() wire.Message { return reply(refusal, m.syncIfHeld(ref)) }) // its proof may have come first
+	}
+	admitted := m.Store.Changes()
+	return rpc.Soon(func() wire.Message {
+		defer m.stripe(ref.Block).end(ref)
+		if err := admitted.Sync(); err != nil {
+			return reply(nil, err)
+		}
+		// If the term is still open now, whoever closes it will find the proposal.
+		if refusal := m.notOpen(&p.Bid, ref.Block); refusal != nil {
+			return refusal
+		}
+		return &wire.Vote{Signature: m.VotingKey.Sign(proof.VoteDigest(ref.Hash))}
+	})
+}
+
+// syncIfHeld syncs if a proposal's bytes make a whole copy, which may turn out to be the last.
+func (m *Member) syncIfHeld(ref proof.Ref) error {
+	if e, _ := m.Store.Entry(ref); e.Held {
+		return m.Store.Sync()
+	}
+	return nil
+}
+
+// permit answers only in an open term, as vote does.
+func (m *Member) permit(r *wire.MayWrite) (wire.Message, error) {
+	standing, _ := m.Standing(r.Bid.Block())
+	if !standing.Open {
+		m.noteWaiting(r.Bid.Block())
+		return &wire.NotOpen{Standing: standing}, nil
+	}
+	return &wire.Permit{Standing: standing}, m.MayWrite(&r.Bid, r.Change)
+}
+
+// admit checks a proposal and its bytes, and records them.
+func (m *Member) admit(r *wire.Propose, ref proof.Ref) (wire.Message, error) {
+	p, arriving := &r.Proposal, &m.stripe(ref.Block).arriving
+	arriving.RLock()
+	defer arriving.RUnlock()
+	if err := m.MayWrite(&p.Bid, &p.Change); err != nil {
+		return nil, err
+	}
+	if err := m.Verifier.CheckProposal(p); err != nil {
+		return nil, err
+	}
+	if err := p.CheckContent(r.Bytes); err != nil {
+		return nil, err
+	}
+	return m.record(r, ref)
+}
+
+// awaitArrivals returns once the proposals that are being admitted for a block are in the store.
+func (m *Member) awaitArrivals(block proof.BlockID) {
+	arriving := &m.stripe(block).arriving
+	arriving.Lock()
+	defer arriving.Unlock()
+}
+
+// record makes a proposal pending and begins the vote on it, or says what outbids it.
+func (m *Member) record(r *wire.Propose, ref proof.Ref) (wire.Message, error) {
+	defer m.lock(ref.Block)()
+	top, err := m.Store.Top(ref.Block)
+	if err != nil {
+		return nil, err
+	}
+	if top.Newest.Ref == ref && !top.Newest.Held {
+		// The proof overtook its proposal. Keep the bytes rather than fetch them again.
+		if p, err := m.Store.Proof(ref); err == nil {
+			_, _ = m.Accept(p, r.Bytes) // on failure, repair will
+		}
+	}
+	if held := m.reservation(&r.Proposal.Bid, ref.Block); held != nil && !honours(r, ref, held) {
+		return &wire.Outbid{Reservation: held}, nil
+	}
+	stripe := m.stripe(ref.Block)
+	inTurn := top.Pending == ref || ref.Revision.After(highest(top).Revision)
+	if !inTurn && !(ref.Revision.After(top.Newest.Revision) && stripe.fits(ref)) {
+		return m.outbid(top)
+	}
+	if err := m.Store.AddPending(&r.Proposal, r.Bytes); err != nil {
+		return nil, err
+	}
+	stripe.begin(ref, highest(top).Revision)
+	return nil, nil
+}
+
+// honours reports whether a promise to held leaves room for a vote on r.
+func honours(r *wire.Propose, ref proof.Ref, held *proof.Reservation) bool {
+	if ref.Revision != held.Revision {
+		return ref.Revision.After(held.Revision)
+	}
+	return r.Reserved != nil && held.Writer().Signed(wire.ReservedDigest(held.Hash(), ref.Hash), *r.Reserved)
+}
+
+// reserve promises to vote for nothing below r, and shows what is below it already.
+func (m *Member) reserve(r *proof.Reservation) (wire.Message, error) {
+	block := r.Block()
+	if refusal := m.notOpen(&r.Bid, block); refusal != nil {
+		m.noteWaiting(block)
+		return refusal, nil
+	}
+	if err := m.MayWrite(&r.Bid, nil); err != nil {
+		return nil, err
+	}
+	if err := m.Verifier.CheckReservation(r); err != nil {
+		return nil, err
+	}
+
+	defer m.lock(block)()
+	top, err := m.Store.Top(block)
+	if err != nil {
+		return nil, err
+	}
+	held := m.reservation(&r.Bid, block)
+	if held != nil && !r.Revision.After(held.Revision) && r.Hash() != held.Hash() {
+		return &wire.Outbid{Reservation: held}, nil
+	}
+	if !r.Revision.After(highest(top).Revision) {
+		return m.outbid(top)
+	}
+	// Had the store lost anything before we looked, the term would have closed by now.
+	if refusal := m.notOpen(&r.Bid, block); refusal != nil {
+		return refusal, nil
+	}
+	if err := m.hold(r, block); err != nil {
+		return nil, err
+	}
+	return m.promise(top)
+}
+
+func (m *Member) promise(top store.Top) (promise *wire.Promise, err error) {
+	promise = new(wire.Promise)
+	if !top.Newest.IsZero() {
+		promise.Newest, err = m.Store.Proof(top.Newest.Ref)
+	}
+	if !top.Pending.IsZero() && err == nil {
+		if promise.Pending, err = m.Store.Proposal(top.Pending); err == nil {
+			promise.Bytes, err = m.Bytes(top.Pending)
+		}
+	}
+	return promise, err
+}
+
+// acknowledge takes in a proof, and confirms once it and its bytes are on disk.
+func (m *Member) acknowledge(r *wire.Publish) rpc.Reply {
+	block := r.Proof.Proposal.Block()
+	standing, seated := m.Standing(block)
+	if !seated {
+		return rpc.Now(&wire.NotOpen{Standing: standing})
+	}
+	// At the slower members the proof comes right behind the bytes. To say that
+	// those are missing would have the writer upload them again.
+	m.awaitArrivals(block)
+	e, err := m.Accept(&r.Proof, r.Bytes)
+	if err == nil && !standing.Open {
+		m.noteWorking(e.Ref)
+	}
+	if err == nil && !e.Held {
+		m.awaitArrivals(block) // the two may have been started in the wrong order
+		e, err = m.Store.Entry(e.Ref)
+	}
+	switch {
+	case errors.Is(err, store.ErrPruned): // a later revision has taken its place for good
+	case err != nil:
+		return rpc.Now(reply(nil, err))
+	case !e.Held:
+		return rpc.Now(reply(nil, wire.ErrMissing))
+	default:
+		m.release(e.Ref)
+	}
+	accepted := m.Store.Changes()
+	return rpc.Soon(func() wire.Message {
+		if err := accepted.Sync(); err != nil {
+			return reply(nil, err)
+		}
+		// As with a vote, only a term that is open after the fact can vouch for it.
+		standing, _ := m.Standing(block)
+		return &wire.Ack{Standing: standing}
+	})
+}
+
+// notOpen returns the refusal for a bid that is not under the block's open charter, or nil.
+func (m *Member) notOpen(bid *proof.Bid, block proof.BlockID) *wire.NotOpen {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	t := m.newest(block)
+	if t == nil {
+		return new(wire.NotOpen)
+	}
+	standing := wire.Standing{Term: t.route.Charter.Term, Open: m.isOpen(t)}
+	if standing.Open && t.hash == bid.Charter && standing.Term == bid.Revision.Term && bid.Revision.Seq <= m.maxSeq(t) {
+		return nil
+	}
+	return &wire.NotOpen{Standing: standing}
+}
+
+// maxSeq is far beyond any clock, and keeps rising, so that no writer can take a block's last seq.
+func (m *Member) maxSeq(t *term) uint64 {
+	return 1<<62 + uint64((m.Uptime() - t.learned).Microseconds())
+}
+
+func highest(top store.Top) proof.Ref {
+	if top.Pending.IsZero() {
+		return top.Newest.Ref
+	}
+	return top.Pending
+}
+
+func (m *Member) outbid(top store.Top) (wire.Message, error) {
+	p, err := m.Store.Proposal(highest(top))
+	return &wire.Outbid{Proposal: p}, err
+}
+
+// reservation returns the promise in force for a block, in the term of a bid.
+func (m *Member) reservation(bid *proof.Bid, block proof.BlockID) *proof.Reservation {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if t := m.find(bid.Charter); t != nil {
+		return t.reserved.get(bid.Collection, block)
+	}
+	return nil
+}
+
+func (m *Member) hold(r *proof.Reservation, block proof.BlockID) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	t := m.find(r.Charter)
+	if t == nil || t.closed {
+		return fmt.Errorf("%w: the term has just closed", wire.ErrBusy)
+	}
+	t.reserved.add(r, block)
+	return nil
+}
+
+// release drops the promise that a proven revision has made redundant.
+func (m *Member) release(proven proof.Ref) {
+	redundant := func() *term {
+		if t := m.newest(proven.Block); t != nil {
+			if held := t.reserved.byBlock[proven.Block]; held != nil && !held.Revision.After(proven.Revision) {
+				return t
+			}
+		}
+		return nil
+	}
+	m.mu.RLock()
+	t := redundant()
+	m.mu.RUnlock()
+	if t == nil {
+		return
+	}
+	// A vote in progress may have read the store before the proof was in it.
+	defer m.lock(proven.Block)()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if t := redundant(); t != nil {
+		delete(t.reserved.byBlock, proven.Block)
+	}
+}

@@ -1,0 +1,132 @@
+// Package council is how peers and clients ask things of the stewards, when
+// any one steward may be dead, behind or lying.
+package council
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+const (
+	// Timeout bounds one call to a steward.
+	Timeout = wire.SubmitWait + time.Second
+	// hedge is how long one steward has before the next is asked as well.
+	hedge = 400 * time.Millisecond
+)
+
+// Any asks the stewards in turn, from a random one, and returns the first reply
+// that check accepts. Check may be nil. If all fail, the error wraps a
+// wire.Reason only if so many gave it that one of them is honest.
+func Any[R wire.Message](link rpc.Link, v *proof.Verifier, request wire.Message, check func(R) error) (R, error) {
+	stewards := v.Council()
+	var failures []error
+	for first, asked := rand.IntN(len(stewards)), 0; len(failures) < len(stewards) && link.Err() == nil; {
+		wait := Timeout
+		if asked < len(stewards) {
+			link.Ask(stewards[(first+asked)%len(stewards)].Contact, request, Timeout)
+			asked, wait = asked+1, hedge
+		}
+		a, ok := link.Next(link.Now().Add(wait))
+		if !ok && wait == Timeout {
+			break
+		}
+		if !ok || a.Request != request {
+			continue
+		}
+		reply, err := rpc.As[R](a)
+		if err == nil && check != nil {
+			err = check(reply)
+		}
+		if err == nil {
+			return reply, nil
+		}
+		failures = append(failures, err)
+		if verdict(stewards, failures) != nil && !errors.Is(err, wire.ErrMissing) && !errors.Is(err, wire.ErrBusy) {
+			break
+		}
+	}
+	var none R
+	if err := verdict(stewards, failures); err != nil {
+		return none, err
+	}
+	return none, fmt.Errorf("%w from the stewards: %v", rpc.ErrUnreachable, errors.Join(append(failures, link.Err())...))
+}
+
+func verdict(stewards proof.Council, failures []error) error {
+	given := make(map[wire.Reason]int)
+	for _, err := range failures {
+		if reason := wire.Reason(0); errors.As(err, &reason) {
+			given[reason]++
+			if given[reason] > stewards.Faults() {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Submit hands a transaction to some steward. Success is only that steward's
+// word, so look for the effect, and submit again if it does not come.
+func Submit(link rpc.Link, v *proof.Verifier, tx *record.Tx, wait bool) error {
+	_, err := Any[*wire.Done](link, v, &wire.Submit{Tx: *tx, Wait: wait}, nil)
+	return err
+}
+
+// Collection returns the registry's entry for a collection, or wire.ErrUnregistered.
+// An old entry is as genuine as a new one, so it takes the newest from so many
+// stewards that one is honest.
+func Collection(link rpc.Link, v *proof.Verifier, owner proof.Key) (*record.Collection, error) {
+	stewards, request := v.Council(), &wire.FetchCollection{Owner: owner}
+	for _, s := range stewards {
+		link.Ask(s.Contact, request, Timeout)
+	}
+	var newest *record.Collection
+	for heard, until := 0, link.Now().Add(Timeout); heard <= stewards.Faults(); {
+		if link.Waiting() == 0 || link.Err() != nil || !link.Now().Before(until) {
+			return nil, fmt.Errorf("%w from the stewards: only %d showed the collection's entry", rpc.ErrUnreachable, heard)
+		}
+		a, ok := link.Next(until)
+		if !ok || a.Request != request {
+			continue
+		}
+		page, err := rpc.As[*wire.Collections](a)
+		if errors.Is(err, wire.ErrUnregistered) {
+			heard++
+		} else if err == nil && len(page.Collections) == 1 && page.Collections[0].Owner == owner && page.Collections[0].Check(v) == nil {
+			heard++
+			if newest == nil || page.Collections[0].Version > newest.Version {
+				newest = &page.Collections[0].Collection
+			}
+		}
+	}
+	if newest == nil {
+		return nil, wire.ErrUnregistered
+	}
+	return newest, nil
+}
+
+// Stamp has the root of a tree of proofs dated by some steward. The caller verifies the result.
+func Stamp(link rpc.Link, v *proof.Verifier, root proof.Hash) (*proof.Stamp, error) {
+	stewards := v.Council()
+	steward, round := stewards[rand.IntN(len(stewards))], v.Genesis().Timing.Stamp.Std()
+	for until := link.Now().Add(2*round + Timeout); link.Now().Before(until); {
+		reply, err := rpc.Call[*wire.Stamped](link, steward.Contact, &wire.Stamp{Root: root}, Timeout)
+		if err != nil {
+			return nil, err
+		}
+		if reply.Stamp != nil {
+			return reply.Stamp, nil
+		}
+		if err := rpc.Sleep(link, min(max(reply.Wait, 50*time.Millisecond), round)); err != nil {
+			return nil, err
+		}
+	}
+	return nil, fmt.Errorf("steward %s keeps putting off a stamp", steward.ID.Short())
+}

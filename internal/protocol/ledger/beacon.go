@@ -1,0 +1,111 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/ecvrf"
+
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A beacon is the ledger's randomness.
+//
+// A hash of a block would not do: its proposer could try millions. Each seed
+// instead comes from a quorum's shares, of which every steward can make just
+// one. All that is left to a liar is to choose which quorum.
+type beacon struct {
+	seed       proof.Hash
+	round      uint64
+	renewed    proof.Time
+	spent      bool // the seed has been used, so a new one is wanted
+	collecting bool
+	shares     [proof.MaxSigners]proof.Hash // by seat; zero if not given
+}
+
+type (
+	vrfProof = [ecvrf.ProofSize]byte
+
+	// A lot is one steward's part in one round.
+	lot struct {
+		steward proof.Key
+		seed    proof.Hash
+	}
+	proven struct {
+		lot
+		proof vrfProof
+	}
+)
+
+// A share is owed again after every block until one takes it, and is judged by both
+// Check and Apply. These remember the work, by its whole input and only if it held.
+var (
+	proofs  = recent.New[lot, vrfProof](1 << 13)
+	outputs = recent.New[proven, proof.Hash](1 << 13)
+)
+
+// dice returns random numbers for the choice that label and about describe.
+// They depend on nothing that the order of transactions could change.
+func (b *beacon) dice(label string, about ...codec.Value) *rand.ChaCha8 {
+	b.spent = true
+	return rand.NewChaCha8(proof.Digest("lanternpost/dice/"+label, append(about, &b.seed)...))
+}
+
+// open starts a round if one is wanted, but at most one in a heartbeat.
+func (b *beacon) open(now proof.Time, t *proof.Timing) {
+	if b.spent && b.renewed.Add(t.Heartbeat) <= now {
+		b.collecting = true
+	}
+}
+
+func (b *beacon) wants(seat int) bool { return b.collecting && b.shares[seat] == proof.Hash{} }
+
+func (b *beacon) prove(steward proof.Secret) *record.Share {
+	return &record.Share{Proof: proofs.Memo(lot{steward.Key(), b.seed}, func() vrfProof {
+		seed := steward.Seed()
+		return vrfProof(ecvrf.Prove(ed25519.NewKeyFromSeed(seed[:]), b.seed[:]))
+	})}
+}
+
+// output returns the randomness in a share, if the share is the one for l.
+func (l lot) output(p vrfProof) (proof.Hash, bool) {
+	if known, ok := outputs.Get(proven{l, p}); ok {
+		return known, true
+	}
+	ok, output := ecvrf.Verify(l.steward[:], p[:], l.seed[:])
+	if !ok {
+		return proof.Hash{}, false
+	}
+	hash := sha256.Sum256(output)
+	outputs.Put(proven{l, p}, hash)
+	return hash, true
+}
+
+func (s *State) share(seat int, b *record.Share) (change, error) {
+	if !s.beacon.wants(seat) {
+		return nil, ErrStale
+	}
+	output, ok := lot{s.Council()[seat].ID, s.beacon.seed}.output(b.Proof)
+	if !ok {
+		return nil, fmt.Errorf("%w: not a share of this round", ErrEvidence)
+	}
+	return func() { s.beacon.add(seat, output, s.Council().Quorum(), s.clock.now) }, nil
+}
+
+func (b *beacon) add(seat int, share proof.Hash, quorum int, now proof.Time) {
+	b.shares[seat] = share
+	var given []codec.Value
+	for i := range b.shares {
+		if !b.wants(i) {
+			given = append(given, &b.shares[i])
+		}
+	}
+	if len(given) >= quorum {
+		*b = beacon{seed: proof.Digest("lanternpost/seed", given...), round: b.round + 1, renewed: now}
+	}
+}

@@ -1,0 +1,229 @@
+package ledger
+
+import (
+	"iter"
+	"math/bits"
+	"slices"
+
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A cohort is one prefix's current charter, and how its handover is going.
+type cohort struct {
+	charter *Charter
+	past    []*Charter // newest first
+	seats   []seat     // in the charter's order
+
+	ready, whole uint16     // a bit for each member that has said so
+	readyAt      uptime     // when t had; zero until then
+	gapAt        uptime     // when the charter's gap last grew
+	stall        stall      // since the last term that was ready
+	moved        bool       // a member is new since then
+	settles      proof.Time // when the newest member will have had time to copy the bytes
+
+	need need   // for new members in place of lost ones, at its worst in this term
+	turn uptime // when it may have them
+}
+
+type seat struct {
+	*peer
+	since, until proof.Time // its tenure; a founder's has no beginning
+	forced       bool       // its last holder was lost
+}
+
+func (c *cohort) prefix() proof.Prefix { return c.charter.Prefix }
+func (c *cohort) isReady() bool        { return c.readyAt != 0 }
+
+func holds(seats []seat, p *peer) bool {
+	return slices.ContainsFunc(seats, func(s seat) bool { return s.peer == p })
+}
+
+func countLive(seats []seat) (n int) {
+	for _, s := range seats {
+		if s.live() {
+			n++
+		}
+	}
+	return n
+}
+
+// calm reports whether c can afford a change that nothing forces on it.
+func (c *cohort) calm() bool { return c.working() && !c.charter.Incomplete() }
+
+func (c *cohort) working() bool { return c.isReady() && countLive(c.seats) == len(c.seats) }
+
+// crowded reports whether more terms could push c's gap out of the charters that are kept.
+func (c *cohort) crowded() bool { return c.charter.Incomplete() && len(c.past) >= record.MaxPast/2 }
+
+// cohortOf returns the cohort of a block, or nil before the first charters.
+func (s *State) cohortOf(block proof.BlockID) *cohort {
+	for n := int(s.depth); n >= 0; n-- {
+		if c := s.cohorts[block.Prefix(uint8(n))]; c != nil {
+			return c
+		}
+	}
+	return nil
+}
+
+// within yields the cohorts that overlap a prefix, in order.
+func (s *State) within(prefix proof.Prefix) iter.Seq[*cohort] {
+	return func(yield func(*cohort) bool) {
+		for at, more := prefix.First(), true; more && prefix.Contains(at); {
+			c := s.cohortOf(at)
+			if c == nil || !yield(c) {
+				return
+			}
+			at, more = c.prefix().Next()
+		}
+	}
+}
+
+// wake has c reviewed at the end of this block.
+func (s *State) wake(c *cohort) { s.waits.set(c.prefix(), s.clock.up) }
+
+func (s *State) ready(id proof.Key, b *record.Ready) (change, error) {
+	if _, err := s.admitted(id); err != nil {
+		return nil, err
+	}
+	if !slices.ContainsFunc(b.Seats, func(r record.Readiness) bool { return s.news(id, r) != nil }) {
+		return nil, ErrStale
+	}
+	return func() {
+		for _, r := range b.Seats {
+			if c := s.news(id, r); c != nil {
+				s.markReady(c, c.charter.Seat(id), r.Whole)
+			}
+		}
+	}, nil
+}
+
+// news returns the cohort that r is about, unless r tells the ledger nothing.
+func (s *State) news(id proof.Key, r record.Readiness) *cohort {
+	c := s.cohorts[r.Prefix]
+	if c == nil || c.charter.Term != r.Term || c.charter.Seat(id) < 0 {
+		return nil
+	}
+	if ready, whole := s.Reported(r.Prefix, id); ready && (whole || !r.Whole) {
+		return nil
+	}
+	return c
+}
+
+func (s *State) markReady(c *cohort, member int, whole bool) {
+	c.ready |= 1 << member
+	if whole {
+		c.whole |= 1 << member
+	}
+	if bits.OnesCount16(c.ready) < s.genesis.Threshold {
+		return
+	}
+	if !c.isReady() {
+		s.unready--
+		c.readyAt, c.stall = s.clock.up, stall{}
+		if c.moved {
+			c.moved, c.settles = false, s.clock.now.Add(s.timing.Handover)
+		}
+	}
+	s.wake(c)
+}
+
+// successor returns the cohort that follows c under prefix in an ordinary
+// handover. It is not yet in force.
+func (s *State) successor(c *cohort, prefix proof.Prefix, seats []seat) *cohort {
+	old := c.charter
+	next := &cohort{
+		charter: s.draft(prefix, seats),
+		past:    append([]*Charter{old}, c.past...),
+		seats:   seats,
+		gapAt:   c.gapAt,
+		stall:   c.stall,
+		moved:   c.moved || slices.ContainsFunc(seats, func(st seat) bool { return !holds(c.seats, st.peer) }),
+		settles: c.settles,
+	}
+	next.stall.pause(s.clock.up)
+	next.charter.Previous, next.charter.Since, next.charter.Gap = old.Hash(), old.Since, old.Gap
+	if c.isReady() {
+		next.charter.Since = old.Term
+	}
+	return next
+}
+
+// draft returns a charter that takes over from nothing.
+func (s *State) draft(prefix proof.Prefix, seats []seat) *Charter {
+	members := make([]proof.Member, len(seats))
+	for i, st := range seats {
+		members[i] = st.Member
+	}
+	return &Charter{Charter: proof.Charter{
+		Network: s.genesis.Network, Prefix: prefix, Term: s.nextTerm(), Since: s.nextTerm(),
+		Expires: s.clock.now.Add(s.timing.Charter), Members: members,
+	}}
+}
+
+// supersede ends c's term and issues the charters that follow it.
+func (s *State) supersede(c *cohort, successors ...*cohort) {
+	s.remove(c)
+	for _, next := range successors {
+		oldest := next.charter.Since
+		if next.charter.Incomplete() {
+			oldest = next.charter.Gap.From
+		}
+		needed := slices.DeleteFunc(next.past, func(ch *Charter) bool { return ch.Term < oldest })
+		next.past = needed[:min(len(needed), record.MaxPast)]
+		s.issue(next)
+	}
+	for _, st := range c.seats {
+		if !holds(successors[0].seats, st.peer) {
+			s.bookTurn(st.peer)
+		}
+	}
+}
+
+func (s *State) issue(c *cohort) {
+	s.install(c)
+	s.outcome.Charters = append(s.outcome.Charters, c.charter)
+	s.wake(c)
+}
+
+// install puts c in the indexes, and remove takes it out.
+func (s *State) install(c *cohort) {
+	s.cohorts[c.prefix()] = c
+	s.tally(c, +1)
+	for _, st := range c.seats {
+		st.seats = slices.Insert(st.seats, st.place(c), c)
+	}
+}
+
+func (s *State) remove(c *cohort) {
+	delete(s.cohorts, c.prefix())
+	s.tally(c, -1)
+	for _, st := range c.seats {
+		i := st.place(c)
+		st.seats = slices.Delete(st.seats, i, i+1)
+	}
+	s.waits.cancel(c.prefix())
+	s.dates.cancel(c.prefix())
+}
+
+func (s *State) tally(c *cohort, sign int) {
+	s.history.use(c.charter.Term, sign)
+	for _, ch := range c.past {
+		s.history.use(ch.Term, sign)
+	}
+	for _, st := range c.seats {
+		st.load += sign * breadth(c.prefix().Len)
+	}
+	if !c.isReady() {
+		s.unready += sign
+	}
+	if c.charter.Incomplete() {
+		s.incomplete += sign
+	}
+}
+
+// place returns where c belongs among p's seats.
+func (p *peer) place(c *cohort) int {
+	i, _ := slices.BinarySearchFunc(p.seats, c, func(a, b *cohort) int { return a.prefix().Compare(b.prefix()) })
+	return i
+}

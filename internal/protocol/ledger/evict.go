@@ -1,0 +1,141 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A conviction counts for the length of an Outage, so that the stewards' rare
+// mistakes do not add up to a quorum over the years.
+type conviction struct {
+	steward proof.Key
+	at      proof.Time
+	unfit   bool
+}
+
+func (s *State) convict(seat int, b *record.Convict) (change, error) {
+	p := s.peers[b.Peer]
+	switch {
+	case p == nil:
+		return nil, fmt.Errorf("%w: %s is not a peer", ErrEvidence, b.Peer.Short())
+	case p.Presence == record.Evicted:
+		return nil, ErrStale
+	case s.outage.phase != normal:
+		return nil, fmt.Errorf("%w: audits prove nothing while most peers are out of reach", ErrEvidence)
+	}
+	return func() {
+		council := s.Council()
+		p.convictions = slices.DeleteFunc(p.convictions, func(c conviction) bool {
+			by := council.Seat(c.steward)
+			return by < 0 || by == seat || c.at.Add(s.timing.Outage) <= s.clock.now
+		})
+		p.convictions = append(p.convictions, conviction{council[seat].ID, s.clock.now, b.Unfit})
+		guilty := slices.DeleteFunc(slices.Clone(p.convictions), func(c conviction) bool { return c.unfit })
+		if len(guilty) >= council.Quorum() {
+			s.evict(p, record.Report{Event: record.EvictedByAudit, Block: b.Block, Detail: b.Detail})
+		} else if len(p.convictions) >= council.Quorum() {
+			s.suspend(p, record.Report{Event: record.Suspended, Block: b.Block, Detail: b.Detail})
+		}
+	}, nil
+}
+
+const (
+	// A flood can make an honest peer unfit. So that it cannot drive the seats
+	// to the flooder's own, only one in so many is suspended at a time.
+	peersPerSuspension = 8
+	maxDoublings       = 8
+)
+
+// suspend has p hand over its seats as a leaver does, and keeps it from new
+// ones for an Outage, and twice as long each further time.
+func (s *State) suspend(p *peer, why record.Report) {
+	if p.suspended() || s.suspensions > s.pool.size()/peersPerSuspension {
+		return
+	}
+	s.update(p, func() { p.barredUntil = s.clock.now.Add(s.timing.Outage << p.doublings) })
+	p.doublings, why.Peer = min(p.doublings+1, maxDoublings), p.ID
+	p.convictions = slices.DeleteFunc(p.convictions, func(c conviction) bool { return c.unfit })
+	s.report(why)
+}
+
+func (s *State) fork(sender proof.Key, b *record.Fork) (change, error) {
+	if s.Council().Seat(sender) < 0 {
+		if _, err := s.admitted(sender); err != nil {
+			return nil, err
+		}
+	}
+	one, err1 := s.verify(&b.A)
+	other, err2 := s.verify(&b.B)
+	if err := errors.Join(err1, err2); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrEvidence, err)
+	}
+	signers := proof.DoubleSigners(one, other)
+	if len(signers) == 0 {
+		return nil, fmt.Errorf("%w: the proofs are not a fork", ErrEvidence)
+	}
+	var guilty []*peer
+	for _, id := range signers {
+		if p, err := s.admitted(id); err == nil {
+			guilty = append(guilty, p)
+		}
+	}
+	if len(guilty) == 0 {
+		return nil, ErrStale
+	}
+	return func() {
+		for _, p := range guilty {
+			s.evict(p, record.Report{
+				Event: record.EvictedForFork, Block: one.Ref().Block, Prefix: b.A.Charter.Prefix, Term: b.A.Charter.Term,
+				Detail: fmt.Sprintf("voted for two proposals at revision %v", one.Revision()),
+			})
+		}
+	}, nil
+}
+
+// verify insists on a charter that retired stewards cannot have forged, since
+// they could name in it any peer, with a voting key of their own.
+func (s *State) verify(p *proof.Proof) (proof.Verified, error) {
+	if err := s.verifier.CheckCharter(&p.Charter); err != nil {
+		return proof.Verified{}, err
+	}
+	return s.verifier.Verify(p, s.clock.now)
+}
+
+func (s *State) evict(p *peer, why record.Report) {
+	s.update(p, func() { p.Presence, p.convictions = record.Evicted, nil })
+	why.Peer = p.ID
+	s.report(why)
+}
+
+// maxReports is how many reports are kept of each event, so that a flood of one
+// cannot push out another.
+const maxReports = 1024
+
+type reports struct {
+	kept   [record.Events][]record.Report
+	counts [record.Events]uint64
+}
+
+func (s *State) report(r record.Report) {
+	s.reports.counts[r.Event]++
+	for _, n := range s.reports.counts {
+		r.Number += n
+	}
+	r.Time = s.clock.now
+	kept := append(s.reports.kept[r.Event], r)
+	s.reports.kept[r.Event] = kept[max(len(kept)-maxReports, 0):]
+	s.outcome.Reports = append(s.outcome.Reports, r)
+}
+
+// Reports returns, oldest first, up to limit of the kept reports numbered above after.
+func (s *State) Reports(after uint64, limit int) []record.Report {
+	all := slices.Concat(s.reports.kept[:]...)
+	all = slices.DeleteFunc(all, func(r record.Report) bool { return r.Number <= after })
+	slices.SortFunc(all, func(a, b record.Report) int { return cmp.Compare(a.Number, b.Number) })
+	return all[:min(limit, len(all))]
+}

@@ -1,0 +1,239 @@
+package ledger
+
+import (
+	"fmt"
+	"iter"
+	"math/bits"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A peer is one admitted identity. Only eviction ends an admission, or being
+// gone until the ledger needs the room.
+type peer struct {
+	record.Peer
+	silentTo    uint16     // a bit for each steward that does not hear it
+	silentAt    uptime     // when a quorum of them first did not
+	rekeyAt     uptime     // when its newest voting key may start terms
+	slot        int        // in the pool, while it is seatable
+	round       uint64     // of the beacon when it entered the pool
+	changed     proof.Term // the newest epoch when it last did
+	convictions []conviction
+	barredUntil proof.Time // when its suspension ends; zero if it has none
+	doublings   uint8      // of its next suspension
+
+	seats []*cohort // in order of prefix
+	load  int       // the sum of their breadths
+}
+
+func (p *peer) live() bool      { return p.Presence == record.Live }
+func (p *peer) suspended() bool { return p.barredUntil != 0 }
+func (p *peer) going() bool     { return p.Leaving || p.suspended() }
+func (p *peer) seatable() bool  { return p.live() && !p.going() }
+
+// admitted returns the peer that sent a transaction.
+func (s *State) admitted(id proof.Key) (*peer, error) {
+	switch p := s.peers[id]; {
+	case p == nil:
+		return nil, fmt.Errorf("%w: %s is not a peer", ErrSender, id.Short())
+	case p.Presence == record.Evicted:
+		return nil, ErrEvicted
+	default:
+		return p, nil
+	}
+}
+
+func (s *State) enrol(id proof.Key, b *record.Enrol, hash proof.Hash) (change, error) {
+	if b.VotingKey == (proof.Key{}) {
+		return nil, fmt.Errorf("%w: no voting key", ErrEvidence)
+	}
+	if s.peers[id] == nil {
+		return s.enrolNew(id, b, hash)
+	}
+	p, err := s.admitted(id)
+	if err != nil {
+		return nil, err
+	}
+	if b.Previous != p.Enrolment {
+		return nil, ErrStale
+	}
+	return func() {
+		// A new key waits a heartbeat, so that peers that restart together share a term.
+		if (b.VotingKey != p.VotingKey || b.Store != p.Store) && p.rekeyAt <= s.clock.up {
+			p.rekeyAt = max(s.clock.up+span(s.timing.Heartbeat), p.rekeyAt+span(s.timing.Rekey))
+		}
+		s.update(p, func() { p.enrol(b, hash) })
+	}, nil
+}
+
+func (s *State) enrolNew(id proof.Key, b *record.Enrol, hash proof.Hash) (change, error) {
+	if _, banned := s.memory.banned[id]; banned {
+		return nil, ErrEvicted
+	}
+	use, err := s.admit(b.Admission)
+	if err != nil {
+		return nil, err
+	}
+	if b.Epoch < s.memory.horizon {
+		return nil, ErrStale
+	}
+	return func() {
+		use()
+		s.makeRoom()
+		p := new(peer)
+		p.ID, p.Operator = id, b.Admission.Invitation.Operator
+		p.Leaving = true // so that update finds it counted nowhere
+		s.peers[id], s.roll = p, append(s.roll, p)
+		s.byID.add(p)
+		s.update(p, func() { p.enrol(b, hash) })
+	}, nil
+}
+
+// enrol also takes the transaction as a sign of life.
+func (p *peer) enrol(b *record.Enrol, hash proof.Hash) {
+	p.VotingKey, p.Store, p.Addrs, p.Capacity = b.VotingKey, b.Store, b.Addrs, b.CapacityBytes
+	p.Enrolment, p.Presence, p.Leaving, p.silentTo = hash, record.Live, false, 0
+}
+
+func (s *State) leave(id proof.Key, b *record.Leave) (change, error) {
+	p, err := s.admitted(id)
+	if err != nil {
+		return nil, err
+	}
+	if b.Enrolment != p.Enrolment || p.Leaving {
+		return nil, ErrStale
+	}
+	return func() { s.update(p, func() { p.Leaving = true }) }, nil
+}
+
+// update runs edit on p, and brings up to date all that depends on p.
+func (s *State) update(p *peer, edit func()) {
+	was := p.seatable()
+	s.count(p, -1)
+	edit()
+	p.changed = s.history.epochs
+	s.count(p, +1)
+	switch is := p.seatable(); {
+	case is && !was:
+		// Only with so few peers can a cohort have found nobody to seat.
+		if s.pool.size() <= s.genesis.CohortSize {
+			for c := range s.within(proof.Prefix{}) {
+				s.wake(c)
+			}
+		}
+		s.pool.add(p)
+		p.round = s.beacon.round
+	case was && !is:
+		s.pool.remove(p)
+	}
+	if p.Presence != record.Silent {
+		s.silences.cancel(p.ID)
+	}
+	s.bookTurn(p)
+	for _, c := range p.seats {
+		s.wake(c)
+	}
+}
+
+// count adds p to the totals, or with a sign of -1 takes it out.
+func (s *State) count(p *peer, sign int) {
+	if !p.Leaving {
+		s.census[p.Presence] += sign
+	}
+	if p.suspended() && p.live() && !p.Leaving {
+		s.suspensions += sign
+	}
+	if p.seatable() {
+		s.pool.weight += sign * p.weight()
+	}
+}
+
+// SilentAfter returns how long a steward waits for a heartbeat before it
+// observes that a peer is silent. The ledger waits out the rest of the Silence
+// itself; learning early is what lets it tell a lost peer from an outage.
+// The peer is then missed just as its lease ends, unless leases are only a few heartbeats long.
+func SilentAfter(t *proof.Timing) time.Duration {
+	return min(t.Lease, t.Silence, max(t.Lease-2*t.Heartbeat, 3*t.Heartbeat)).Std()
+}
+
+// Watched yields each peer that should be sending heartbeats, in order of
+// admission, and whether the steward has it on record as silent.
+func (s *State) Watched(steward proof.Key) iter.Seq2[proof.Key, bool] {
+	seat := s.Council().Seat(steward)
+	return func(yield func(proof.Key, bool) bool) {
+		for _, p := range s.roll {
+			if p.Presence == record.Evicted || p.Leaving && len(p.seats) == 0 {
+				continue
+			}
+			if !yield(p.ID, seat >= 0 && p.silentTo>>seat&1 == 1) {
+				return
+			}
+		}
+	}
+}
+
+func (s *State) observe(seat int, b *record.Observe) {
+	for _, id := range b.Silent {
+		if p := s.peers[id]; p != nil {
+			s.listen(p, p.silentTo|1<<seat)
+		}
+	}
+	for _, id := range b.Heard {
+		if p := s.peers[id]; p != nil {
+			s.listen(p, p.silentTo&^(1<<seat))
+		}
+	}
+}
+
+// listen records which stewards do not hear p. It is silent if they are a quorum.
+func (s *State) listen(p *peer, silentTo uint16) {
+	p.silentTo = silentTo
+	switch silent := bits.OnesCount16(silentTo) >= s.Council().Quorum(); {
+	case silent && p.live():
+		s.update(p, func() { p.Presence, p.silentAt = record.Silent, s.clock.up })
+		s.silences.set(p.ID, s.clock.up+span(s.timing.Silence-proof.Duration(SilentAfter(s.timing))))
+	case !silent && (p.Presence == record.Silent || p.Presence == record.Absent):
+		s.update(p, func() { p.Presence = record.Live })
+	}
+}
+
+// An outage is the ledger's doubt that silence is the peers' fault.
+type outage struct {
+	phase phase
+	until uptime // before which silence costs nobody a seat
+}
+
+type phase uint8
+
+const (
+	normal phase = iota
+	dim          // over half of the peers are silent
+	dark         // and too few are left for a cohort, so even the grace period stands still
+)
+
+func (s *State) weighOutage() {
+	live, now := s.census[record.Live], normal
+	grace := s.timing.Silence // for the stragglers, once most are back
+	if s.census[record.Silent] > live {
+		now, grace = dim, s.timing.Outage
+		if live < s.genesis.Threshold {
+			now = dark
+		}
+	}
+	if now != s.outage.phase {
+		s.outage = outage{now, s.clock.up + span(grace)}
+	}
+}
+
+func (s *State) giveUpOnSilent() {
+	for s.outage.phase != dark && s.outage.until <= s.clock.up {
+		id, ok := s.silences.take(s.clock.up)
+		if !ok {
+			return
+		}
+		p := s.peers[id]
+		s.update(p, func() { p.Presence = record.Absent })
+	}
+}

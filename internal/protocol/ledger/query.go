@@ -1,0 +1,147 @@
+package ledger
+
+import (
+	"slices"
+	"sort"
+
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// Peer returns what is known of an admitted peer.
+func (s *State) Peer(id proof.Key) (record.Peer, bool) {
+	if p := s.peers[id]; p != nil {
+		return p.Peer, true
+	}
+	if _, banned := s.memory.banned[id]; banned {
+		return record.Peer{Member: proof.Member{ID: id}, Presence: record.Evicted}, true
+	}
+	return record.Peer{}, false
+}
+
+// Peers returns up to limit of the admitted peers whose ids are above after, in order.
+func (s *State) Peers(after proof.Key, limit int) (peers []record.Peer) {
+	for _, shelf := range s.byID[after[0]:] {
+		rest := shelf[peersUpTo(shelf, after):]
+		for _, p := range rest[:min(limit-len(peers), len(rest))] {
+			peers = append(peers, p.Peer)
+		}
+	}
+	return peers
+}
+
+// An index is peers in order of id, shelved by its first byte so that adding one moves few.
+type index [256][]*peer
+
+func (x *index) add(p *peer) {
+	shelf := &x[p.ID[0]]
+	*shelf = slices.Insert(*shelf, peersUpTo(*shelf, p.ID), p)
+}
+
+// peersUpTo returns how many peers on a shelf have at most the given id.
+func peersUpTo(shelf []*peer, id proof.Key) int {
+	return sort.Search(len(shelf), func(i int) bool { return shelf[i].ID.Compare(id) > 0 })
+}
+
+// Contact returns the last addresses of a peer, however long it has been gone.
+func (s *State) Contact(id proof.Key) proof.Contact {
+	p, _ := s.Peer(id)
+	return proof.Contact{ID: id, Addrs: p.Addrs}
+}
+
+// Seats returns the current charters that name a peer, in order of prefix.
+func (s *State) Seats(id proof.Key) []*Charter {
+	p := s.peers[id]
+	if p == nil {
+		return nil
+	}
+	charters := make([]*Charter, len(p.seats))
+	for i, c := range p.seats {
+		charters[i] = c.charter
+	}
+	return charters
+}
+
+// Cohort returns the current charter for a block, or nil before the first.
+func (s *State) Cohort(block proof.BlockID) *Charter {
+	if c := s.cohortOf(block); c != nil {
+		return c.charter
+	}
+	return nil
+}
+
+// Past returns the charters that the current one of a prefix takes over from,
+// newest first, each the Previous of the one before. See [record.MaxPast].
+func (s *State) Past(prefix proof.Prefix) []*Charter {
+	if c := s.cohorts[prefix]; c != nil {
+		return c.past
+	}
+	return nil
+}
+
+// Reported returns what a member has said of the current term of a prefix.
+func (s *State) Reported(prefix proof.Prefix, id proof.Key) (ready, whole bool) {
+	if c := s.cohorts[prefix]; c != nil {
+		if i := c.charter.Seat(id); i >= 0 {
+			return c.ready>>i&1 == 1, c.whole>>i&1 == 1
+		}
+	}
+	return false, false
+}
+
+// Status returns the ledger in a few numbers.
+func (s *State) Status() record.Status {
+	peers := s.census
+	peers[record.Evicted] += len(s.memory.banned)
+	return record.Status{
+		Epoch: s.history.epochs, Time: s.clock.now, Peers: peers, Outage: s.outage.phase != normal,
+		Cohorts: len(s.cohorts), Unready: s.unready, Incomplete: s.incomplete,
+		Collections: len(s.registry.byOwner), Registry: s.registry.version(), Reports: s.reports.counts,
+	}
+}
+
+func (s *State) regionBits() uint8 {
+	return min(max(s.depth, record.PageBits)-record.PageBits, record.MaxRegionBits)
+}
+
+// Top returns the directory's top table. It may look at every live peer.
+// Different salts give different hints, which spreads the questions.
+func (s *State) Top(salt uint64) record.Table {
+	n := s.regionBits()
+	rows := make([]record.Row, 1<<n)
+	for k := range rows {
+		rows[k].Prefix = proof.Prefix{Bits: uint64(k) << (64 - n), Len: n}
+	}
+	slots, wanted := s.pool.slots, len(rows)*record.MaxHints
+	for i := 0; i < len(slots) && wanted > 0; i++ {
+		p := slots[(salt+uint64(i))%uint64(len(slots))]
+		if p == nil {
+			continue
+		}
+		if row := &rows[proof.BlockID(p.ID).Prefix(n).Bits>>(64-n)]; len(row.Hints) < record.MaxHints {
+			row.Hints = append(row.Hints, p.Contact())
+			wanted--
+		}
+	}
+	return record.Table{Rows: rows}
+}
+
+// Page returns the directory's page for the region that holds id. Its hints are
+// the live members whose tenures have longest to run.
+func (s *State) Page(id proof.BlockID) (page record.Table) {
+	for c := range s.within(id.Prefix(s.regionBits())) {
+		seats := slices.Clone(c.seats)
+		slices.SortStableFunc(seats, func(a, b seat) int { return int(b.until - a.until) })
+		row := record.Row{Prefix: c.prefix()}
+		for _, st := range seats {
+			if st.live() && len(row.Hints) < record.MaxHints {
+				row.Hints = append(row.Hints, st.Contact())
+			}
+		}
+		page.Rows = append(page.Rows, row)
+		if len(page.Rows) == record.MaxPageRows {
+			break
+		}
+	}
+	return page
+}

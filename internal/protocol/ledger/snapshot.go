@@ -1,0 +1,297 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"math/bits"
+	"slices"
+
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/proof"
+)
+
+const (
+	snapshotVersion = 4
+	unlimited       = math.MaxInt32 // a list is still no longer than its input
+)
+
+// ErrSnapshot reports a snapshot that cannot be restored.
+var ErrSnapshot = errors.New("bad ledger snapshot")
+
+// Snapshot returns the state between two blocks. Ledgers that were fed the same
+// blocks return the same bytes.
+func (s *State) Snapshot() []byte {
+	im := image{
+		State: s, version: snapshotVersion, network: s.genesis.Network,
+		successions: s.Successions(), slots: len(s.pool.slots), kept: s.history.inUse(),
+	}
+	for _, hash := range slices.SortedFunc(maps.Keys(s.memory.uses), proof.Hash.Compare) {
+		im.spent = append(im.spent, spent{hash, s.memory.uses[hash]})
+	}
+	im.banned = slices.SortedFunc(maps.Keys(s.memory.banned), proof.Key.Compare)
+	im.seated = slices.Collect(s.within(proof.Prefix{}))
+	return codec.Encode(&im)
+}
+
+// Restore returns the ledger that a snapshot was taken of. It checks that the
+// parts fit together, not that they are true: [State.Hash] is one of them.
+func Restore(g *proof.Genesis, snapshot []byte) (*State, error) {
+	im := image{State: New(g)}
+	err := codec.Decode(snapshot, &im)
+	switch {
+	case im.version != snapshotVersion:
+		err = fmt.Errorf("format version %d, but this program reads version %d", im.version, snapshotVersion)
+	case im.network != g.Network:
+		err = proof.ErrNetwork
+	case err == nil:
+		err = im.index()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrSnapshot, err)
+	}
+	return im.State, nil
+}
+
+// An image is a state with lists in place of its maps and pointers.
+type image struct {
+	*State
+	version     int
+	network     proof.Hash
+	successions []proof.Succession
+	kept        []keptEpoch
+	spent       []spent
+	banned      []proof.Key
+	slots       int
+	seated      []*cohort
+}
+
+type spent struct {
+	invitation proof.Hash
+	usage
+}
+
+func (im *image) Code(c *codec.Coder) {
+	codec.Uint(c, &im.version)
+	im.network.Code(c)
+	im.hash.Code(c)
+	codec.Uint(c, &im.clock.now)
+	codec.Uint(c, &im.clock.up)
+	codec.Uint(c, &im.history.epochs)
+	codec.List(c, &im.history.frontier, 64)
+	c.Require(len(im.history.frontier) == bits.OnesCount64(uint64(im.history.epochs)), "history of the wrong size")
+	annals := &im.history.annals
+	codec.List(c, &annals.Volumes, unlimited)
+	codec.List(c, &annals.Latest, record.VolumeEpochs-1)
+	c.Require(proof.Term(len(annals.Volumes)*record.VolumeEpochs+len(annals.Latest)) == im.history.epochs, "annals of the wrong size")
+	codec.ListFunc(c, &im.kept, unlimited, func(k *keptEpoch) {
+		k.Epoch.Code(c)
+		k.path.Code(c)
+	})
+	codec.List(c, &im.successions, unlimited)
+	im.council.Code(c)
+	im.beacon.Code(c)
+	codec.ListFunc(c, &im.spent, unlimited, func(s *spent) {
+		s.invitation.Code(c)
+		codec.Uint(c, &s.count)
+		codec.Uint(c, &s.expires)
+	})
+	codec.Uint(c, &im.memory.sweptAt)
+	codec.List(c, &im.banned, unlimited)
+	codec.Uint(c, &im.memory.horizon)
+	codePointers(c, &im.roll, unlimited)
+	codec.Uint(c, &im.slots)
+	codec.ListFunc(c, &im.pool.free, unlimited, func(slot *int) { codec.Uint(c, slot) })
+	codec.Uint(c, &im.outage.phase)
+	codec.Uint(c, &im.outage.until)
+	codec.Uint(c, &im.queues[ordinary].free)
+	codec.Uint(c, &im.queues[pressing].free)
+	codec.Uint(c, &im.depth)
+	c.Require(im.depth <= proof.MaxPrefixBits, "prefixes too long")
+	codePointers(c, &im.seated, unlimited)
+	codePointers(c, &im.registry.byVersion, unlimited)
+	for event := range record.Events {
+		codec.List(c, &im.reports.kept[event], maxReports)
+		codec.Uint(c, &im.reports.counts[event])
+	}
+	im.silences.code(c, (*proof.Key).Code)
+	im.turns.code(c, (*proof.Key).Code)
+	im.waits.code(c, (*proof.Prefix).Code)
+	im.dates.code(c, (*proof.Prefix).Code)
+}
+
+// index rebuilds what a snapshot leaves out.
+func (im *image) index() error {
+	im.history.kept = im.kept
+	for _, s := range im.spent {
+		im.memory.uses[s.invitation] = s.usage
+	}
+	for _, id := range im.banned {
+		im.memory.banned[id] = struct{}{}
+	}
+	for _, cl := range im.registry.byVersion {
+		im.registry.byOwner[cl.Owner] = cl
+		im.history.use(cl.Epoch, +1)
+	}
+	if err := errors.Join(im.verifier.Follow(im.successions), im.indexPeers(), im.indexCohorts()); err != nil {
+		return err
+	}
+	if !reindex(&im.silences, im.peers) || !reindex(&im.turns, im.peers) ||
+		!reindex(&im.waits, im.cohorts) || !reindex(&im.dates, im.cohorts) {
+		return errors.New("a timer belongs to nothing")
+	}
+	return nil
+}
+
+func (im *image) indexPeers() error {
+	errPool := errors.New("the pool does not match the peers")
+	if im.slots > len(im.roll)+len(im.pool.free) {
+		return errPool
+	}
+	im.pool.slots = make([]*peer, im.slots)
+	for _, p := range im.roll {
+		im.peers[p.ID] = p
+		im.byID.add(p)
+		im.count(p, +1)
+		if p.seatable() {
+			if p.slot >= im.slots || im.pool.slots[p.slot] != nil {
+				return errPool
+			}
+			im.pool.slots[p.slot] = p
+		}
+	}
+	taken := func(slot int) bool { return slot >= im.slots || im.pool.slots[slot] != nil }
+	if im.pool.size() != im.census[record.Live]-im.suspensions || slices.ContainsFunc(im.pool.free, taken) {
+		return errPool
+	}
+	return nil
+}
+
+func (im *image) indexCohorts() error {
+	var end uint64 // of the ids covered so far
+	for k, c := range im.seated {
+		prefix := c.prefix()
+		end += 1 << (64 - prefix.Len)
+		if prefix.Len > im.depth || prefix.Bits+1<<(64-prefix.Len) != end || (end == 0) != (k == len(im.seated)-1) {
+			return errors.New("the cohorts do not cover every id once")
+		}
+		if n := im.genesis.CohortSize; len(c.seats) != n || len(c.charter.Members) != n {
+			return fmt.Errorf("cohort %v has the wrong size", prefix)
+		}
+		for i, m := range c.charter.Members {
+			c.seats[i].peer = im.peers[m.ID]
+			if c.seats[i].peer == nil {
+				return fmt.Errorf("cohort %v seats a stranger", prefix)
+			}
+		}
+		im.install(c)
+	}
+	return nil
+}
+
+// reindex reports whether every key of a is known, once.
+func reindex[K comparable, T ~int64, V any](a *agenda[K, T], known map[K]*V) bool {
+	a.index = make(map[K]int, len(a.entries))
+	for i, e := range a.entries {
+		if known[e.key] != nil {
+			a.index[e.key] = i
+		}
+	}
+	return len(a.index) == len(a.entries)
+}
+
+func codePointers[T any, P interface {
+	*T
+	codec.Value
+}](c *codec.Coder, list *[]*T, limit int) {
+	codec.ListFunc(c, list, limit, func(e **T) {
+		if *e == nil {
+			*e = new(T)
+		}
+		P(*e).Code(c)
+	})
+}
+
+func (a *agenda[K, T]) code(c *codec.Coder, key func(*K, *codec.Coder)) {
+	codec.ListFunc(c, &a.entries, unlimited, func(e *entry[K, T]) {
+		key(&e.key, c)
+		codec.Uint(c, &e.at)
+	})
+}
+
+func (cl *council) Code(c *codec.Coder) {
+	codec.ListFunc(c, &cl.serials, unlimited, func(s *serial) {
+		s.steward.Code(c)
+		codec.Uint(c, &s.kind)
+		codec.Uint(c, &s.last)
+	})
+	for i := range cl.nominations {
+		cl.nominations[i].Code(c)
+	}
+	codec.Optional(c, &cl.next)
+}
+
+func (b *beacon) Code(c *codec.Coder) {
+	b.seed.Code(c)
+	codec.Uint(c, &b.round)
+	codec.Uint(c, &b.renewed)
+	c.Bool(&b.spent)
+	c.Bool(&b.collecting)
+	for i := range b.shares {
+		b.shares[i].Code(c)
+	}
+}
+
+func (p *peer) Code(c *codec.Coder) {
+	p.Peer.Code(c)
+	codec.Uint(c, &p.silentTo)
+	codec.Uint(c, &p.silentAt)
+	codec.Uint(c, &p.rekeyAt)
+	codec.Uint(c, &p.slot)
+	codec.Uint(c, &p.round)
+	codec.Uint(c, &p.changed)
+	codec.ListFunc(c, &p.convictions, proof.MaxSigners, func(cv *conviction) {
+		cv.steward.Code(c)
+		codec.Uint(c, &cv.at)
+		c.Bool(&cv.unfit)
+	})
+	codec.Uint(c, &p.barredUntil)
+	codec.Uint(c, &p.doublings)
+}
+
+func (co *cohort) Code(c *codec.Coder) {
+	if co.charter == nil {
+		co.charter = new(Charter)
+	}
+	co.charter.Code(c)
+	codePointers(c, &co.past, record.MaxPast)
+	codec.ListFunc(c, &co.seats, proof.MaxSigners, func(st *seat) {
+		codec.Uint(c, &st.since)
+		codec.Uint(c, &st.until)
+		c.Bool(&st.forced)
+	})
+	codec.Uint(c, &co.ready)
+	codec.Uint(c, &co.whole)
+	codec.Uint(c, &co.readyAt)
+	codec.Uint(c, &co.gapAt)
+	codec.Uint(c, &co.stall.since)
+	codec.Uint(c, &co.stall.before)
+	c.Bool(&co.stall.retried)
+	c.Bool(&co.moved)
+	codec.Uint(c, &co.settles)
+	codec.Uint(c, &co.need)
+	codec.Uint(c, &co.turn)
+}
+
+func (ch *Charter) Code(c *codec.Coder) {
+	ch.Charter.Code(c)
+	ch.Path.Code(c)
+}
+
+func (cl *Collection) Code(c *codec.Coder) {
+	cl.Collection.Code(c)
+	codec.Uint(c, &cl.Epoch)
+	cl.Path.Code(c)
+}

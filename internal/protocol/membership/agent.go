@@ -1,0 +1,308 @@
+// Package membership is a peer's dealings with the stewards. It enrols the
+// peer, turns heartbeats into leases, takes up the seats that the ledger gives
+// it, and follows the registry of collections and the directory. From what the
+// stewards remember, it also finds out whether the peer's store is a backup.
+//
+// All of that runs in the background. No read or write waits for a steward, and
+// nothing is done on the word of fewer stewards than must include an honest one.
+package membership
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/pulse"
+	"lanternpost.org/lanternpost/internal/protocol/cohort"
+	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// Config is what an Agent needs from the peer around it.
+type Config struct {
+	Identity   proof.Secret
+	Invitation *record.Token // needed only until the peer is admitted
+	Capacity   int64
+	Addrs      func() []string
+	Member     *cohort.Member
+	Caller     rpc.Caller
+	Log        *slog.Logger
+
+	// File keeps routes across restarts, so that the peer can show readers the
+	// way while the ledger is down. It may be lost at any time.
+	File string
+	// Moved is called when the peer has taken up a seat, or lost one.
+	Moved func(ch *proof.Charter)
+}
+
+// An Agent acts for one peer. It is safe for concurrent use.
+type Agent struct {
+	Config
+	verifier *proof.Verifier
+	genesis  *proof.Genesis
+	opened   wire.StoreMark // how far the store had got when the peer started; see openedAt
+	registry registry
+	spent    spentLists
+	tasks    sync.WaitGroup
+	nudged   chan struct{}
+	readied  chan struct{}
+
+	directory    atomic.Pointer[wire.Directory]
+	storeChecked atomic.Bool
+	leaving      atomic.Bool
+	left         atomic.Bool
+	dirty        atomic.Bool // File is out of date
+
+	mu    sync.Mutex
+	seats map[seatID]*seat
+	busy  map[string]bool // errands in progress, by name
+}
+
+// New returns an agent, having taught c.Member the routes in c.File.
+func New(c Config) *Agent {
+	a := &Agent{
+		Config:   c,
+		verifier: c.Member.Verifier,
+		genesis:  c.Member.Verifier.Genesis(),
+		opened:   openedAt(c.Member.Store),
+		spent:    spentLists{bySteward: make(map[proof.Key]wire.Spent)},
+		nudged:   make(chan struct{}, 1),
+		readied:  make(chan struct{}, 1),
+		seats:    make(map[seatID]*seat),
+		busy:     make(map[string]bool),
+	}
+	a.directory.Store(new(wire.Directory))
+	a.load()
+	return a
+}
+
+// Nudge asks for a heartbeat soon, because the ledger may have news.
+func (a *Agent) Nudge() { signal(a.nudged) }
+
+// Leave asks the ledger to give the peer's seats to others.
+func (a *Agent) Leave() {
+	a.leaving.Store(true)
+	a.Nudge()
+}
+
+// Left reports whether, after Leave, the ledger has taken note and has no seat left for the peer.
+func (a *Agent) Left() bool { return a.left.Load() }
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// minBeatGap limits the heartbeats that nudges can cause.
+const minBeatGap = 20 * time.Millisecond
+
+// Run acts for the peer until ctx is done. It fails only if the ledger will not admit it.
+func (a *Agent) Run(ctx context.Context) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer a.tasks.Wait()
+	defer fail(nil)
+	a.tasks.Go(func() { a.reportReadiness(ctx) })
+
+	every, eager := a.genesis.Timing.Heartbeat.Std(), minBeatGap
+	for n := rand.IntN(1000); ctx.Err() == nil; n++ {
+		b := a.beat(ctx)
+		settled := a.heed(ctx, b, fail)
+		a.keepHouse(ctx, n)
+
+		// After news, ask again soon and then less often until the stewards agree.
+		// But stewards who are slow or silent may be swamped, and every peer sees that at once.
+		wait := every - rand.N(every/8)
+		if !settled {
+			eager = max(eager, 2*(a.Member.Uptime()-b.sent))
+			if len(b.leases) < b.council.Quorum() {
+				eager = max(eager, every/4+rand.N(every/4))
+			}
+			wait, eager = min(eager, wait), min(2*eager, every)
+		}
+		select {
+		case <-pulse.After(wait):
+		case <-a.nudged:
+			eager = minBeatGap
+			time.Sleep(minBeatGap - (a.Member.Uptime() - b.sent))
+		case <-ctx.Done():
+		}
+	}
+	if err := context.Cause(ctx); errors.Is(err, wire.ErrForbidden) {
+		return err
+	}
+	return nil
+}
+
+// A beat is the stewards' replies to one round of heartbeats.
+type beat struct {
+	sent    time.Duration // on the member's Uptime
+	council proof.Council
+	from    []proof.Contact
+	leases  []*wire.Lease
+}
+
+func (a *Agent) beat(ctx context.Context) *beat {
+	link, timeout := rpc.NewLink(ctx, a.Caller), a.genesis.Timing.Lease.Std()/2
+	// In this order, or we might claim to know of a later council than the one whose replies we count.
+	request := &wire.Heartbeat{VotingKey: a.Member.VotingKey.Key(), Successions: len(a.verifier.Successions()), StoreMark: a.mark()}
+	b := &beat{sent: a.Member.Uptime(), council: a.verifier.Council()}
+	for _, s := range b.council {
+		link.Ask(s.Contact, request, timeout)
+	}
+	start := link.Now()
+	for until := start.Add(timeout); link.Waiting() > 0; {
+		rpc.Doze(link, min(b.council.Quorum()-len(b.leases), link.Waiting())-1, rpc.Is[*wire.Lease])
+		answer, ok := link.Next(until)
+		if !ok {
+			break
+		}
+		lease, err := rpc.As[*wire.Lease](answer)
+		if err != nil {
+			continue
+		}
+		if len(lease.Successions) > 0 && a.verifier.Follow(lease.Successions) == nil {
+			a.dirty.Store(true)
+		}
+		b.from, b.leases = append(b.from, answer.From), append(b.leases, lease)
+		if len(b.leases) == b.council.Quorum() && b.unanimous() {
+			until = link.Now().Add(link.Now().Sub(start)) // the rest could add nothing but a longer registry
+		}
+	}
+	return b
+}
+
+func (b *beat) unanimous() bool {
+	return !slices.ContainsFunc(b.leases, func(l *wire.Lease) bool { return !slices.Equal(l.Seats, b.leases[0].Seats) })
+}
+
+// agreed returns a reply that is the same as so many others that one is honest, or nil.
+func (b *beat) agreed(same func(x, y *wire.Lease) bool) *wire.Lease {
+	for _, x := range b.leases {
+		count := 0
+		for _, y := range b.leases {
+			if same(x, y) {
+				count++
+			}
+		}
+		if count > b.council.Faults() {
+			return x
+		}
+	}
+	return nil
+}
+
+// attested returns the highest figure that an honest steward has reached. More must have replied than can lie.
+func attested[T cmp.Ordered](b *beat, figure func(*wire.Lease) T) T {
+	var figures []T
+	for _, lease := range b.leases {
+		figures = append(figures, figure(lease))
+	}
+	slices.Sort(figures)
+	return figures[len(figures)-1-b.council.Faults()]
+}
+
+// heed acts on a beat, and reports whether that left nothing to ask about soon.
+func (a *Agent) heed(ctx context.Context, b *beat, fail func(error)) (settled bool) {
+	for i, lease := range b.leases {
+		from := b.from[i]
+		if a.spent.edition(from.ID) != lease.Spent {
+			a.errand(ctx, "spent/"+from.ID.String(), func(link rpc.Link) { a.followSpent(link, from) })
+		}
+		if a.registry.behind(from.ID, lease.Registry) {
+			a.errand(ctx, "registry/"+from.ID.String(), func(link rpc.Link) { a.followRegistry(link, from) })
+		}
+	}
+	a.checkStore(b)
+	enrolled := a.StoreChecked() && a.enrol(ctx, b, fail)
+	return a.heedSeats(ctx, b) && enrolled
+}
+
+// enrol brings the ledger's record of the peer up to date, and reports whether it was.
+func (a *Agent) enrol(ctx context.Context, b *beat, fail func(error)) bool {
+	lease := b.agreed(func(x, y *wire.Lease) bool {
+		return x.Peer == y.Peer || x.Peer != nil && y.Peer != nil &&
+			proof.Digest("peer", x.Peer) == proof.Digest("peer", y.Peer)
+	})
+	if lease == nil {
+		return false
+	}
+	known := lease.Peer
+	enrol := &record.Enrol{VotingKey: a.Member.VotingKey.Key(), Store: a.Member.Store.ID(), Addrs: a.Addrs(), CapacityBytes: a.Capacity}
+	var body record.Body = enrol
+	switch leaving := a.leaving.Load(); {
+	case known == nil && leaving, known != nil && (known.Presence == record.Evicted || leaving && known.Leaving):
+		a.left.Store(leaving && len(lease.Seats) == 0)
+		return true
+	case known == nil && a.Invitation != nil:
+		enrol.Admission = a.Invitation.Admit(a.Identity.Key())
+		enrol.Epoch = attested(b, func(l *wire.Lease) proof.Term { return l.Epoch })
+	case known == nil:
+	case known.VotingKey != enrol.VotingKey || known.Store != enrol.Store || !slices.Equal(known.Addrs, enrol.Addrs):
+		enrol.Previous = known.Enrolment
+	case leaving:
+		body = &record.Leave{Enrolment: known.Enrolment}
+	default:
+		return true
+	}
+	a.errand(ctx, "enrol", func(link rpc.Link) {
+		err := council.Submit(link, a.verifier, a.sign(body), true)
+		switch {
+		case err == nil:
+			a.Nudge()
+		case !errors.Is(err, wire.ErrForbidden) || known != nil:
+		case a.Member.Store.Usage().Revisions > 0: // among which may be a last copy
+			a.Log.Warn("the ledger has forgotten this peer; without a new invitation it only hands over what it holds")
+		default:
+			fail(fmt.Errorf("the ledger does not admit this peer; it needs a valid invitation: %w", err))
+		}
+	})
+	return false
+}
+
+func (a *Agent) sign(body record.Body) *record.Tx {
+	return record.Sign(a.genesis.Network, a.Identity, body)
+}
+
+// errand runs f in the background, unless the last errand of that name is still running.
+func (a *Agent) errand(ctx context.Context, name string, f func(rpc.Link)) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.busy[name] {
+		return
+	}
+	a.busy[name] = true
+	a.tasks.Go(func() {
+		f(rpc.NewLink(ctx, a.Caller))
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		delete(a.busy, name)
+	})
+}
+
+// Accuse asks every steward to audit a peer that fails to serve a revision. It does not block.
+func (a *Agent) Accuse(peer proof.Key, p *proof.Proof) {
+	a.tell(&wire.Accuse{Peer: peer, Proof: *p})
+}
+
+// ReportFork gives every steward the evidence that evicts double-signers. It does not block.
+func (a *Agent) ReportFork(x, y *proof.Proof) {
+	a.tell(&wire.Submit{Tx: *a.sign(&record.Fork{A: *x, B: *y})})
+}
+
+func (a *Agent) tell(request wire.Message) {
+	for _, s := range a.verifier.Council() {
+		a.Caller.Go(s.Contact, request, council.Timeout, func(wire.Message, error) {})
+	}
+}

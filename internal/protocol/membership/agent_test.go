@@ -1,0 +1,241 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/protocol/cohort"
+	"lanternpost.org/lanternpost/internal/storage/store"
+	"lanternpost.org/lanternpost/internal/storage/store/storetest"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
+	"lanternpost.org/lanternpost/proof"
+	"lanternpost.org/lanternpost/proof/prooftest"
+)
+
+// A stage is an agent that is running, and four scripted stewards. It needs synctest's clock.
+type stage struct {
+	*Agent
+	net   *prooftest.Network
+	route wire.Route
+
+	mu       sync.Mutex
+	leases   [4]*wire.Lease // what each steward says; nil is silence
+	marks    []uint64       // in the heartbeats
+	enrolled []proof.StoreID
+}
+
+// replyTime is how long a steward takes.
+const replyTime = 100 * time.Millisecond
+
+func newStage(t *testing.T) *stage { return newStageOn(t, storetest.NewDisk(proof.StoreID{1}).Open()) }
+
+func newStageOn(t *testing.T, disk *store.Store) *stage {
+	s := &stage{net: prooftest.New(5, 7)}
+	seated, began := s.net.Seat(proof.Prefix{}), time.Now()
+	ch := seated.Charter.Charter
+	ch.Members[0].Store, ch.Term, ch.Since = disk.ID(), s.net.NextTerm(), s.net.NextTerm()
+	s.route.Charter = proof.SignedCharter{Charter: ch, Anchor: s.net.Epoch(ch.Hash())[0]}
+	s.Agent = New(Config{
+		Identity: seated.Identities[0], Caller: s, Log: slog.New(slog.DiscardHandler), File: filepath.Join(t.TempDir(), "routes"),
+		Addrs: func() []string { return nil }, Moved: func(*proof.Charter) {},
+		Member: cohort.NewMember(cohort.Config{
+			ID: ch.Members[0].ID, VotingKey: seated.VotingKeys[0], Store: disk, Verifier: s.net.Verifier(),
+			Uptime: func() time.Duration { return time.Since(began) },
+			Pull:   func(rpc.Link, proof.Prefix) cohort.Pull { return noPull{} },
+		}),
+	})
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { s.Run(ctx) })
+	t.Cleanup(func() {
+		stop()
+		running.Wait()
+	})
+	return s
+}
+
+// noPull is enough for a first term, which takes over from nobody.
+type noPull struct{ cohort.Pull }
+
+func (noPull) Relax(bool)            {}
+func (noPull) Resume() time.Duration { return 0 }
+
+func (s *stage) Go(to proof.Contact, request wire.Message, _ time.Duration, done func(wire.Message, error)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	lease := s.leases[s.net.Genesis.Stewards.Seat(to.ID)]
+	var reply wire.Message
+	switch r := request.(type) {
+	case *wire.Heartbeat:
+		reply, s.marks = lease, append(s.marks, r.Mark)
+	case *wire.FetchSeat:
+		reply = &wire.Seat{Route: s.route}
+	case *wire.Submit:
+		if enrol, ok := r.Tx.Body.(*record.Enrol); ok {
+			s.enrolled = append(s.enrolled, enrol.Store)
+		}
+	}
+	time.AfterFunc(replyTime, func() {
+		if lease == nil || reply == nil {
+			done(nil, rpc.ErrUnreachable)
+		} else {
+			done(reply, nil)
+		}
+	})
+}
+
+// say has the stewards give these replies for a while. Any that are left out are silent.
+func (s *stage) say(d time.Duration, leases ...*wire.Lease) {
+	s.mu.Lock()
+	s.leases = [4]*wire.Lease{}
+	copy(s.leases[:], leases)
+	s.mu.Unlock()
+	time.Sleep(d)
+	synctest.Wait()
+}
+
+func (s *stage) isOpen() bool {
+	standing, _ := s.Member.Standing(proof.BlockID{})
+	return standing.Open
+}
+
+func TestATermIsOpenOnlyOnTheLeasesOfAQuorum(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t)
+		seat, lease := wire.SeatLease{Term: s.route.Charter.Term, Leased: true}, s.genesis.Timing.Lease.Std()
+		yes, no := &wire.Lease{Seats: []wire.SeatLease{seat}}, &wire.Lease{Seats: []wire.SeatLease{{Term: seat.Term}}}
+		thrice := &wire.Lease{Seats: []wire.SeatLease{seat, seat, seat}}
+		behind := &wire.Lease{Seats: yes.Seats, Registry: 1}
+		for name, leases := range map[string][]*wire.Lease{
+			"two of four":                        {yes, yes, no, no},
+			"two, with the rest silent":          {yes, yes},
+			"one who says it three times":        {thrice, no, no, no},
+			"all, but the registry is not known": {behind, behind, behind, yes},
+		} {
+			if s.say(2*lease, leases...); s.isOpen() {
+				t.Fatalf("open on the word of %s", name)
+			}
+		}
+		if s.say(lease, yes, yes, yes); !s.isOpen() {
+			t.Fatal("not open on the word of three")
+		}
+		// The last replies may be on their way, and are older than they look.
+		if s.say(lease, no, no, yes, yes); s.isOpen() {
+			t.Fatal("open for longer than a lease from the last heartbeat that was granted")
+		}
+	})
+}
+
+func enrolledWith(store proof.StoreID) *record.Peer {
+	return &record.Peer{Member: proof.Member{Store: store}}
+}
+
+func TestAStoreIsDisownedOnlyIfAnHonestStewardRemembersMore(t *testing.T) {
+	for name, c := range map[string]struct {
+		ahead             []uint64 // how far each steward that answers is beyond the store's mark
+		checked, disowned bool
+	}{
+		"a crash":                   {[]uint64{0, 0, 0, 0}, true, false},
+		"a crash, and a liar":       {[]uint64{1000, 0, 0}, true, false},
+		"a backup":                  {[]uint64{1, 1, 1, 1}, true, true},
+		"a backup, and a liar":      {[]uint64{0, 1, 1}, true, true},
+		"too few stewards to judge": {[]uint64{0, 1}, false, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStage(t)
+			disk := s.Member.Store
+			// What it writes meanwhile makes up for nothing, and must not pass for what it had.
+			if err := errors.Join(disk.SetNote("since", make([]byte, 100)), disk.Sync()); err != nil {
+				t.Fatal(err)
+			}
+			s.say(time.Minute)
+			if slices.Max(s.marks) != s.opened.Mark {
+				t.Errorf("%s: it told of a mark beyond %d before it was checked", name, s.opened.Mark)
+			}
+			var leases []*wire.Lease
+			for _, ahead := range c.ahead {
+				leases = append(leases, &wire.Lease{Peer: enrolledWith(s.opened.Store), Reached: s.opened.Mark + ahead})
+			}
+			s.say(time.Minute, leases...)
+			if disowned := disk.ID() != s.opened.Store; s.StoreChecked() != c.checked || disowned != c.disowned {
+				t.Errorf("%s: checked is %v, and disowned %v", name, s.StoreChecked(), disowned)
+			}
+			if enrolled := slices.Compact(s.enrolled); c.checked != slices.Equal(enrolled, []proof.StoreID{disk.ID()}) {
+				t.Errorf("%s: it enrolled the stores %v", name, enrolled)
+			}
+			if told := slices.Max(s.marks); c.checked && told != uint64(disk.Mark()) {
+				t.Errorf("%s: it told of mark %d, and is at %d", name, told, disk.Mark())
+			}
+		})
+	}
+}
+
+func TestABackupCannotOutgrowItsMarkWhileTheStewardsAreAway(t *testing.T) {
+	disk := storetest.NewDisk(proof.StoreID{1})
+	backup := markOf(disk.Open())
+	live := func(lease *wire.Lease) (told uint64, id proof.StoreID) {
+		synctest.Test(t, func(t *testing.T) {
+			disk.Crash()
+			s := newStageOn(t, disk.Open())
+			if err := errors.Join(s.Member.Store.SetNote(s.Member.VotingKey.Key().String(), make([]byte, 100)), s.Member.Store.Sync()); err != nil {
+				t.Fatal(err)
+			}
+			s.say(time.Minute, lease, lease, lease)
+			told, id = slices.Max(s.marks), s.Member.Store.ID()
+		})
+		return told, id
+	}
+	live(nil)
+	told, id := live(&wire.Lease{Reached: backup.Mark + 50})
+	if id == backup.Store {
+		t.Fatal("what it wrote in one life made up for what it lacked in the next")
+	}
+	if _, after := live(&wire.Lease{Reached: told}); after != id {
+		t.Error("a crash after the check was taken for a backup")
+	}
+}
+
+func TestAStoreThatTheLedgerHasReplacedStaysReplaced(t *testing.T) {
+	for replacedSay, disowned := range []bool{false, false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStage(t)
+			leases := slices.Repeat([]*wire.Lease{{Peer: enrolledWith(s.opened.Store)}}, 3)
+			for i := range replacedSay {
+				leases[i] = &wire.Lease{Peer: enrolledWith(proof.StoreID{9})}
+			}
+			s.say(time.Minute, leases...)
+			if got := s.Member.Store.ID() != s.opened.Store; got != disowned {
+				t.Errorf("on the word of %d stewards, disowned is %v", replacedSay, got)
+			}
+		})
+	}
+}
+
+func TestOneStewardCannotHideARevocationOrSpendAQuota(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, owner := newStage(t), proof.Key{1}
+		s.registry.add(record.Collection{Owner: owner, Version: 2})
+		s.registry.add(record.Collection{Owner: owner, Version: 1})
+		if got := s.registry.get(owner).Version; got != 2 {
+			t.Errorf("a steward that is behind took the registry back to version %d", got)
+		}
+		for i, steward := range s.genesis.Stewards[:2] {
+			s.followSpent(rpctest.NewLink(time.Now(), time.Minute, func(proof.Contact, wire.Message) (wire.Message, time.Duration) {
+				return &wire.Spent{Collections: []proof.Key{{9}, owner, owner}}, 0
+			}), steward.Contact)
+			if s.Spent(owner) != (i == 1) {
+				t.Errorf("on the word of %d stewards, spent is %v", i+1, s.Spent(owner))
+			}
+		}
+	})
+}

@@ -1,0 +1,81 @@
+package membership
+
+import (
+	"math"
+
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/storage/store"
+	"lanternpost.org/lanternpost/internal/wire"
+)
+
+// A peer whose whole folder comes from a backup has nothing to tell it so. But
+// heartbeats say how far its store has got, and stewards remember that.
+
+// uncheckedNote holds the mark at which a store was opened, until the stewards have judged it.
+const uncheckedNote = "unchecked"
+
+func markOf(s *store.Store) wire.StoreMark {
+	id := s.ID() // first, or a new store might be credited with the mark of the last
+	return wire.StoreMark{Store: id, Mark: uint64(s.Mark())}
+}
+
+// openedAt returns the mark by which a store is to be judged. What it has
+// written since makes up for nothing, however often it has been restarted.
+func openedAt(s *store.Store) wire.StoreMark {
+	now := markOf(s)
+	var first wire.StoreMark
+	note, _ := s.Note(uncheckedNote)
+	if codec.Decode(note, &first) == nil && first.Store == now.Store {
+		return first
+	}
+	_ = s.SetNote(uncheckedNote, codec.Encode(&now)) // a store that takes no note does not grow either
+	return now
+}
+
+// StoreChecked reports whether the stewards have said how far the store had got. Until
+// then it may have forgotten the end of a term, and must hand over none.
+func (a *Agent) StoreChecked() bool { return a.storeChecked.Load() }
+
+// mark returns what to tell the stewards. Until they have answered, it is what the peer started with.
+func (a *Agent) mark() wire.StoreMark {
+	if !a.StoreChecked() {
+		return a.opened
+	}
+	return markOf(a.Member.Store)
+}
+
+// checkStore judges the store, once enough stewards have answered.
+func (a *Agent) checkStore(b *beat) {
+	if a.StoreChecked() || len(b.leases) < b.council.Quorum() {
+		return
+	}
+	reached := attested(b, func(l *wire.Lease) uint64 {
+		if l.Peer != nil && l.Peer.Store != a.opened.Store {
+			return math.MaxUint64 // ours is an earlier one come back, or else so new that its id is no loss
+		}
+		return l.Reached
+	})
+	if err := a.judgeStore(reached); err != nil {
+		a.Log.Warn("the store cannot record whether it is from a backup", "err", err)
+		return
+	}
+	a.storeChecked.Store(true)
+}
+
+// judgeStore gives the store a new id if it opened short of what an honest steward remembers.
+func (a *Agent) judgeStore(reached uint64) error {
+	s := a.Member.Store
+	if a.opened.Mark < reached && s.ID() == a.opened.Store {
+		if err := s.Disown(); err != nil {
+			return err
+		}
+	}
+	if note, _ := s.Note(uncheckedNote); note == nil {
+		return nil
+	}
+	// The note must be gone before the stewards hear of more, or a crash would look like a backup.
+	if err := s.SetNote(uncheckedNote, nil); err != nil {
+		return err
+	}
+	return s.Sync()
+}

@@ -1,0 +1,113 @@
+package membership
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A registry is the peer's copy of the ledger's collections. Each steward is
+// followed separately, so one that leaves out a revocation hides nothing.
+type registry struct {
+	limited atomic.Bool // some collection has a quota
+
+	mu          sync.RWMutex
+	collections map[proof.Key]*record.Collection
+	followed    map[proof.Key]uint64 // by steward, the version reached
+}
+
+func (r *registry) behind(steward proof.Key, version uint64) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.followed[steward] < version
+}
+
+// current counts the stewards in a beat with whom we have caught up at least once.
+func (r *registry) current(b *beat) (n int) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for i, lease := range b.leases {
+		if _, ok := r.followed[b.from[i].ID]; ok || lease.Registry == 0 {
+			n++
+		}
+	}
+	return n
+}
+
+func (r *registry) get(owner proof.Key) *record.Collection {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.collections[owner]
+}
+
+func (r *registry) add(c record.Collection) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.collections == nil {
+		r.collections = make(map[proof.Key]*record.Collection)
+	}
+	if known := r.collections[c.Owner]; known == nil || known.Version < c.Version {
+		r.collections[c.Owner] = &c
+	}
+	if c.QuotaBytes > 0 {
+		r.limited.Store(true)
+	}
+}
+
+func (r *registry) cursor(steward proof.Key) uint64 {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.followed[steward]
+}
+
+func (r *registry) advance(steward proof.Key, version uint64) (first bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.followed == nil {
+		r.followed = make(map[proof.Key]uint64)
+	}
+	_, known := r.followed[steward]
+	r.followed[steward] = version
+	return !known
+}
+
+func (a *Agent) followRegistry(link rpc.Link, steward proof.Contact) {
+	after := a.registry.cursor(steward.ID)
+	for more := true; more; {
+		page, err := rpc.Call[*wire.Collections](link, steward, &wire.ListCollections{After: after}, council.Timeout)
+		if err != nil || len(page.Collections) == 0 {
+			return
+		}
+		for i := range page.Collections {
+			c := &page.Collections[i]
+			if c.Version <= after || c.Check(a.verifier) != nil {
+				return
+			}
+			a.registry.add(c.Collection)
+			after = c.Version
+		}
+		more = page.More
+	}
+	if a.registry.advance(steward.ID, after) {
+		a.Nudge()
+	}
+}
+
+// Collection returns the registry's entry for the collection of a bid, provided
+// that it allows the bid's writer.
+func (a *Agent) Collection(bid *proof.Bid) (*record.Collection, error) {
+	switch c := a.registry.get(bid.Collection); {
+	case c == nil:
+		return nil, wire.ErrUnregistered
+	case !c.Allows(bid.Writer()):
+		return nil, fmt.Errorf("%w: %s is not a writer of this collection", wire.ErrForbidden, bid.Writer().Short())
+	default:
+		return c, nil
+	}
+}

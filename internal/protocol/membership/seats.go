@@ -1,0 +1,215 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/protocol/cohort"
+	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+type seatID struct {
+	prefix proof.Prefix
+	term   proof.Term
+}
+
+// A seat is the peer's place in one term, from when the stewards first list it
+// until they stop. Agent.mu guards its fields.
+type seat struct {
+	cancel       context.CancelFunc
+	leaseEnd     time.Duration
+	ready, whole bool // as the member is
+	reported     bool // the ledger knows as much
+}
+
+// A tally counts the stewards who say each thing of a seat.
+type tally struct{ listed, leased, ready, whole int }
+
+func (b *beat) tallies() map[seatID]tally {
+	tallies := make(map[seatID]tally)
+	for _, lease := range b.leases {
+		for i, s := range lease.Seats {
+			if i > 0 && s.Prefix.Compare(lease.Seats[i-1].Prefix) <= 0 {
+				break // or one steward could count many times
+			}
+			id := seatID{s.Prefix, s.Term}
+			t := tallies[id]
+			tallies[id] = tally{t.listed + 1, t.leased + count(s.Leased), t.ready + count(s.Ready), t.whole + count(s.Whole)}
+		}
+	}
+	return tallies
+}
+
+func count(yes bool) int {
+	if yes {
+		return 1
+	}
+	return 0
+}
+
+// heedSeats renews leases, takes up new seats and gives up old ones.
+// It reports whether the stewards were of one mind.
+func (a *Agent) heedSeats(ctx context.Context, b *beat) (settled bool) {
+	tallies, faults := b.tallies(), b.council.Faults()
+	// Until then we could refuse a registered collection, or obey a revoked writer.
+	informed := a.registry.current(b) > faults
+	settled = informed && b.unanimous()
+
+	a.mu.Lock()
+	for id, t := range tallies {
+		if t.listed <= faults {
+			continue
+		}
+		s := a.seats[id]
+		if s == nil {
+			s = a.takeUp(ctx, id)
+		}
+		if t.leased >= b.council.Quorum() && informed {
+			s.leaseEnd = b.sent + a.genesis.Timing.Lease.Std()
+			a.Member.Lease(id.prefix, id.term, s.leaseEnd)
+		}
+		s.reported = t.ready > faults && (t.whole > faults || !s.whole)
+		if s.ready && !s.reported {
+			signal(a.readied)
+		}
+	}
+	gone := func(id seatID) bool {
+		listed := tallies[id].listed
+		return listed <= faults && len(b.leases)-listed > faults
+	}
+	for id, s := range a.seats {
+		if gone(id) {
+			s.cancel()
+			delete(a.seats, id)
+		}
+	}
+	a.mu.Unlock()
+
+	for _, route := range a.Member.Routes() {
+		if ch := &route.Charter; gone(seatID{ch.Prefix, ch.Term}) {
+			a.errand(ctx, "successors/"+ch.Prefix.String(), func(link rpc.Link) {
+				a.refresh(link, ch.Prefix)
+				a.Moved(&ch.Charter)
+			})
+		}
+	}
+	return settled
+}
+
+// takeUp starts to get ready in a term. It needs a.mu.
+func (a *Agent) takeUp(ctx context.Context, id seatID) *seat {
+	ctx, cancel := context.WithCancel(ctx)
+	s := &seat{cancel: cancel}
+	a.seats[id] = s
+	a.tasks.Go(func() {
+		for attempt := 0; ctx.Err() == nil; attempt++ {
+			link := rpc.NewLink(ctx, a.Caller)
+			next := link.Now().Add(min(50*time.Millisecond<<min(attempt, 16), a.genesis.Timing.Lease.Std()))
+			if done, err := a.takeOver(link, id, s); done {
+				return
+			} else if err != nil && ctx.Err() == nil && attempt > 0 {
+				a.Log.Warn("handover is held up", "prefix", id.prefix, "term", id.term, "err", err)
+			}
+			_ = rpc.Sleep(link, next.Sub(link.Now()))
+		}
+	})
+	return s
+}
+
+// takeOver makes one attempt at a handover, and reports whether no more are needed.
+// An incomplete term keeps trying, in case its missing members come back.
+func (a *Agent) takeOver(link rpc.Link, id seatID, s *seat) (done bool, err error) {
+	fetched, err := a.fetch(link, &wire.FetchSeat{Prefix: id.prefix}, id.term)
+	if err != nil {
+		return false, err
+	}
+	ch := &fetched.Route.Charter.Charter
+	if ch.Term != id.term || !a.Member.Named(ch) {
+		return true, nil
+	}
+	a.mu.Lock()
+	a.Member.Lease(id.prefix, id.term, s.leaseEnd)
+	a.mu.Unlock()
+
+	start := time.Now()
+	whole, err := a.Member.TakeOver(link, &fetched.Route, fetched.Past)
+	if err != nil {
+		return errors.Is(err, cohort.ErrSuperseded), err
+	}
+	a.mu.Lock()
+	first := !s.ready
+	if first || whole {
+		s.ready, s.whole, s.reported = true, whole, false
+	}
+	a.mu.Unlock()
+	signal(a.readied)
+	if first {
+		a.Log.Info("ready", "prefix", id.prefix, "term", id.term, "incomplete", ch.Incomplete(), "took", time.Since(start))
+		a.Moved(ch)
+	}
+	return whole, nil
+}
+
+// fetch gets a route of at least the given term from some steward, and learns it.
+func (a *Agent) fetch(link rpc.Link, request *wire.FetchSeat, term proof.Term) (*wire.Seat, error) {
+	return council.Any(link, a.verifier, request, func(s *wire.Seat) error {
+		if ch := &s.Route.Charter; ch.Term < term || !ch.Prefix.Contains(request.Prefix.First()) {
+			return wire.ErrMissing
+		}
+		known := a.Member.Route(request.Prefix.First())
+		if known == nil || known.Charter.Term == term || gist(*known) != gist(s.Route) {
+			a.dirty.Store(true)
+		}
+		return a.Member.Learn(&s.Route)
+	})
+}
+
+// gist hashes a route without its epoch's signatures, of which each steward may show a different quorum.
+func gist(r wire.Route) proof.Hash {
+	r.Charter.Anchor.Epoch.Stewards = proof.Quorum{}
+	return proof.Digest("route", &r)
+}
+
+// refresh learns the newest routes that cover a prefix, and their members' addresses.
+func (a *Agent) refresh(link rpc.Link, prefix proof.Prefix) {
+	s, err := a.fetch(link, &wire.FetchSeat{Prefix: prefix, SkipPast: true}, 0)
+	if err != nil {
+		return
+	}
+	// If the prefix has split, that was only its first part.
+	for n := s.Route.Charter.Prefix.Len; n > prefix.Len; n-- {
+		_, high := s.Route.Charter.Prefix.Truncate(n - 1).Halves()
+		a.refresh(link, high)
+	}
+}
+
+// reportReadiness tells the ledger of finished handovers, until heartbeats show that it knows.
+func (a *Agent) reportReadiness(ctx context.Context) {
+	for {
+		select {
+		case <-a.readied:
+		case <-ctx.Done():
+			return
+		}
+		link := rpc.NewLink(ctx, a.Caller)
+		_ = rpc.Sleep(link, a.genesis.Timing.Heartbeat.Std()/10) // handovers come in bunches
+		var seats []record.Readiness
+		a.mu.Lock()
+		for id, s := range a.seats {
+			if s.ready && !s.reported {
+				seats = append(seats, record.Readiness{Prefix: id.prefix, Term: id.term, Whole: s.whole})
+			}
+		}
+		a.mu.Unlock()
+		for some := range slices.Chunk(seats, record.MaxReady) {
+			// A block takes longer than one steward is waited for, so waiting for it would have them all submit this.
+			_ = council.Submit(link, a.verifier, a.sign(&record.Ready{Seats: some}), false)
+		}
+	}
+}

@@ -1,0 +1,182 @@
+package quorum
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// round sends every member a request that moves size bytes, and passes each
+// reply to count, which returns how many have been favourable so far. It
+// succeeds as soon as that is t, and fails as soon as it cannot be.
+func (w *write) round(size uint32, request func(seat int) wire.Message, count func(seat int, reply wire.Message) int) error {
+	route, t, start := w.route, w.genesis.Threshold, w.link.Now()
+	awaited := make([]wire.Message, len(route.Addrs))
+	upload := transfer(size) * time.Duration(len(awaited))
+	ask := func(seat int) {
+		awaited[seat] = request(seat)
+		w.link.Ask(route.Contact(seat), awaited[seat], callTimeout+4*upload)
+	}
+	for seat := range awaited {
+		ask(seat)
+	}
+
+	routine := func(reply wire.Message) bool {
+		_, voted := reply.(*wire.Vote)
+		ack, ok := reply.(*wire.Ack)
+		return voted || ok && ack.Standing == wire.Standing{Term: route.Charter.Term, Open: true}
+	}
+	var refusals refusals
+	favourable, waiting, until := 0, len(awaited), start.Add(callTimeout+4*upload)
+	for favourable < t && (favourable+waiting >= t || refusals.unclear(w, waiting)) && w.route == route {
+		rpc.Doze(w.link, min(t-1-favourable-refusals.spoken, waiting-1), routine)
+		a, ok := w.nextOrNews(until, awaited)
+		if !ok {
+			if favourable+waiting >= t && len(refusals.outbid) == 0 {
+				w.setbacks++
+			}
+			break
+		}
+		seat := route.Charter.Seat(a.From.ID)
+		if w.followed(a) || seat < 0 || a.Request != awaited[seat] {
+			continue
+		}
+		if errors.Is(a.Err, wire.ErrMissing) && !w.lacks(seat) {
+			w.lacking = append(w.lacking, a.From.ID)
+			ask(seat)
+			continue
+		}
+		awaited[seat], waiting = nil, waiting-1
+		before := favourable
+		if a.Err == nil {
+			favourable = count(seat, a.Reply)
+		}
+		if favourable <= before {
+			refusals.add(w, a)
+		}
+		// With t heard from and no decision, an attempt that waits for the silent
+		// would be slower than a new one.
+		w.trip = w.link.Now().Sub(start)
+		if favourable+refusals.spoken >= t || favourable+waiting < t {
+			until = w.link.Now().Add(max(2*w.trip, w.leastPatience()))
+			if len(refusals.outbid) == 0 {
+				until = until.Add(upload) // a new attempt would need the same members, and send them the same bytes
+			}
+		}
+	}
+	if favourable >= t {
+		route.openAt.Store(int64(w.now()))
+		return nil
+	}
+	err := refusals.explain(w, favourable)
+	if errors.Is(err, wire.ErrStrained) {
+		w.heedRefusals(refusals.failures)
+	} else if !errors.Is(err, errOutbid) {
+		route.openAt.Store(0)
+	}
+	return err
+}
+
+// nextOrNews waits for an answer. The members that are awaited may be dead, and have been replaced
+// long before the round would give up on them, so those who have answered are asked in turn for news.
+func (w *write) nextOrNews(until time.Time, awaited []wire.Message) (rpc.Answer, bool) {
+	for {
+		look := w.link.Now().Add(lastLook)
+		if !look.Before(until) {
+			return w.link.Next(until)
+		}
+		if a, ok := w.link.Next(look); ok || w.link.Err() != nil {
+			return a, ok
+		}
+		for range awaited {
+			w.informant = (w.informant + 1) % len(awaited)
+			if awaited[w.informant] == nil {
+				w.follow(w.route.Contact(w.informant), w.route.Charter.Term+1)
+				break
+			}
+		}
+	}
+}
+
+func (w *write) lacks(seat int) bool {
+	return slices.Contains(w.lacking, w.route.Charter.Members[seat].ID)
+}
+
+// refusals is why members did not go along with a round.
+type refusals struct {
+	spoken   int              // how many answered at all
+	outbid   []proof.Revision // what they showed against us
+	failures []error
+}
+
+func (rs *refusals) add(w *write, a rpc.Answer) {
+	if errors.Is(a.Err, rpc.ErrUnreachable) {
+		return
+	}
+	rs.spoken++
+	switch reply := a.Reply.(type) {
+	case nil:
+		rs.failures = append(rs.failures, a.Err)
+	case *wire.NotOpen:
+		w.follow(a.From, reply.Term)
+	case *wire.Outbid:
+		if bid := w.evidence(reply); bid != nil && bid.Revision.Term == w.route.Charter.Term {
+			rs.outbid = append(rs.outbid, bid.Revision)
+		} else if bid != nil {
+			w.follow(a.From, bid.Revision.Term)
+		}
+	}
+}
+
+// evidence returns the bid in o if a writer really signed it for this block.
+// A member may have widened a reservation to the whole collection.
+func (w *write) evidence(o *wire.Outbid) *proof.Bid {
+	switch {
+	case o.Proposal != nil && o.Proposal.Block() == w.block && w.verifier.CheckProposal(o.Proposal) == nil:
+		return &o.Proposal.Bid
+	case o.Reservation != nil && o.Reservation.Collection == w.Collection && w.verifier.CheckReservation(o.Reservation) == nil:
+		return &o.Reservation.Bid
+	}
+	return nil
+}
+
+// unclear reports whether a round that is lost is still worth listening to,
+// for a newer charter or for the reason.
+func (rs *refusals) unclear(w *write, waiting int) bool {
+	return w.following > 0 || waiting > 0 && len(rs.outbid) == 0 && rs.verdict(w) == nil
+}
+
+// verdict returns a failure that more members gave than can be lying.
+func (rs *refusals) verdict(w *write) error {
+	for _, err := range rs.failures {
+		var reason wire.Reason
+		same := 0
+		for _, other := range rs.failures {
+			if errors.As(err, &reason) && errors.Is(other, reason) {
+				same++
+			}
+		}
+		if same > w.genesis.CohortSize-w.genesis.Threshold && reason != wire.ErrMissing && reason != wire.ErrInternal {
+			return err
+		}
+	}
+	return nil
+}
+
+func (rs *refusals) explain(w *write, favourable int) error {
+	if err := rs.verdict(w); err != nil {
+		return err
+	}
+	if len(rs.outbid) > 0 {
+		// Pass over the f highest, which could come from a liar with a writer's help.
+		slices.SortFunc(rs.outbid, proof.Revision.Compare)
+		w.raise(rs.outbid[max(len(rs.outbid)-1-w.genesis.Faults(), 0)])
+		return errOutbid
+	}
+	return fmt.Errorf("%w: %d went along in term %d, and %d must", errNotOpen, favourable, w.route.Charter.Term, w.genesis.Threshold)
+}

@@ -1,0 +1,63 @@
+package quorum
+
+import (
+	"sync"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+)
+
+// A term that is not open is asked again after firstLook, and then less and less often, down to once in lastLook.
+const (
+	firstLook = 10 * time.Millisecond
+	lastLook  = 250 * time.Millisecond
+)
+
+// A vigil spaces out the writes that wait for one term to open. There may be hundreds, so they
+// go in turn: the members are busy with their handover, and readers would feel a rush when it ends.
+type vigil struct {
+	mu    sync.Mutex
+	turns int // since a write last ended
+	next  time.Time
+}
+
+// turn returns the number of the turn that it gives the caller, from 1, or 0 if it is too soon.
+func (v *vigil) turn(now time.Time) int {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if now.Before(v.next) {
+		return 0
+	}
+	v.turns++
+	v.next = now.Add(look(v.turns))
+	return v.turns
+}
+
+// makeWay gives the place of a write that has had its answer to one that is waiting.
+func (v *vigil) makeWay() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.turns, v.next = 0, time.Time{}
+}
+
+func look(n int) time.Duration { return min(firstLook<<min(n, 10), lastLook) }
+
+// awaitTurn returns when the write may ask its cohort again, by the newest route that any call has found.
+func (w *write) awaitTurn() error {
+	w.following = 0
+	for n := 0; ; n++ {
+		if err := rpc.Sleep(w.link, spread(min(look(n), lastLook/4), w.Change.ID[0])); err != nil {
+			return err
+		}
+		if known := w.routes.get(w.block); known != nil && known.Charter.Term >= w.route.Charter.Term {
+			w.route = known
+		}
+		turn := w.route.vigil.turn(w.link.Now())
+		if turn%8 == 5 {
+			w.relocate()
+		}
+		if turn > 0 {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,240 @@
+package quorum
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A Write says what to write.
+type Write struct {
+	Collection proof.Key
+	Name       string
+	Writer     proof.Secret
+	Grant      *proof.Grant // nil if the writer is the owner
+
+	// Change has a new random ID. If it is conditional on a zero Parent,
+	// a tombstone counts as no revision.
+	Change proof.Change
+	Bytes  []byte
+}
+
+// Write commits a change. It returns a proof only once t members of one term
+// have acknowledged it, which is when the write is saved.
+//
+// From the moment a proposal has left, any member can bring it to life, so a
+// failure is then ErrUnknown unless the protocol rules that out.
+func (c *Client) Write(link rpc.Link, q Write) (proof.Verified, error) {
+	block := proof.NewBlockID(q.Collection, q.Name)
+	route, err := c.Route(link, block)
+	if err != nil {
+		return proof.Verified{}, err
+	}
+	w := &write{call: call{Client: c, link: link, block: block, route: route}, Write: q}
+	attempt := w.conditional
+	if !q.Change.Conditional {
+		attempt, w.above = w.unconditional, q.Change.Parent
+	}
+	var saved proof.Verified
+	if err = w.askPermit(); err == nil {
+		saved, err = w.persist(attempt)
+	}
+	if link.Err() == nil {
+		w.route.vigil.makeWay()
+	}
+	if forbidden(err) {
+		c.allowed.Delete(w.author())
+	}
+	switch {
+	case err == nil, errors.Is(err, ErrConflict), errors.Is(err, ErrUnknown):
+		return saved, err
+	case forbidden(err) && w.sent.IsZero():
+		return saved, fmt.Errorf("%w: %w", ErrForbidden, err)
+	case w.sent.IsZero():
+		return saved, fmt.Errorf("%w: nothing was written: %w", ErrRefused, err)
+	}
+	return saved, fmt.Errorf("%w: the write may or may not take effect: %w", ErrUnknown, err)
+}
+
+type write struct {
+	call
+	Write
+
+	above     proof.Revision // the highest that a writer is known to have signed
+	sent      proof.Revision // of the first proposal that carried our change
+	lacking   []proof.Key    // members who refused the last proposal, and so have not kept its bytes
+	trip      time.Duration  // of the last round
+	yielded   int            // how often it has stood back for another's pending proposal
+	revoked   []proof.Key    // writers of such proposals whom the members no longer allow
+	standoffs int            // how often their proposals have left too few other promises
+	informant int            // the seat that was last asked for news
+}
+
+// Rounds fail in these ways when another attempt may succeed.
+var (
+	errUnderWay = errors.New("another write is under way")
+	errOutbid   = errors.New("other writers kept getting ahead")
+	errNotOpen  = errors.New("too few members of the cohort are working")
+)
+
+// persist makes attempts until one settles the matter, or the link ends.
+func (w *write) persist(attempt func() (proof.Verified, error)) (proof.Verified, error) {
+	for n := 0; ; n++ {
+		if err := w.awaitOpen(); err != nil {
+			return proof.Verified{}, err
+		}
+		saved, err := attempt()
+		var stop error
+		switch salt := w.Change.ID[n%len(w.Change.ID)]; {
+		case errors.Is(err, errOutbid) && n == 0:
+		case errors.Is(err, errOutbid):
+			stop = w.pause(min(n-1, 4), w.trip/2, salt)
+		case errors.Is(err, errNotOpen) && n == 0:
+		case errors.Is(err, errNotOpen):
+			stop = w.pause(n, 5*time.Millisecond, salt)
+		case errors.Is(err, wire.ErrBusy), errors.Is(err, errUnderWay):
+			stop = w.pause(n, max(2*w.trip, minPatience), salt)
+		case errors.Is(err, wire.ErrStrained) && !w.strain().Writes.Lasting:
+			stop = w.pause(0, heedFor/2, salt)
+		default:
+			return saved, err
+		}
+		if stop != nil || w.link.Err() != nil {
+			return saved, err
+		}
+	}
+}
+
+// stands reports whether a member has the route's term open, and follows it to a later one.
+func (w *write) stands(seat int, s wire.Standing) bool {
+	w.follow(w.route.Contact(seat), s.Term)
+	return s == wire.Standing{Term: w.route.Charter.Term, Open: true}
+}
+
+func (w *write) unconditional() (proof.Verified, error) {
+	bid := w.bid()
+	if w.strain().Writes.Picks(bid.Revision.Seq) {
+		return proof.Verified{}, errHeldBack
+	}
+	v, err := w.vote(bid, w.Change, w.Bytes, nil)
+	if err != nil {
+		return v, err
+	}
+	return w.publish(v, w.Bytes)
+}
+
+// bid picks the revision to try for. Seq is a clock reading, which is nearly
+// always above the block's last without a round trip to find that out. Safety
+// owes nothing to the clock: members refuse what is too low, and show why.
+func (w *write) bid() proof.Bid {
+	ch := &w.route.Charter
+	seq := uint64(max(w.link.Now().Sub(ch.Anchor.Epoch.Time.Std()).Microseconds(), 1))
+	if w.above.Term == ch.Term {
+		seq = max(seq, w.above.Seq+1+uint64(w.Change.ID[0]%16))
+	}
+	revision := proof.Revision{Term: ch.Term, Seq: seq}
+	w.raise(revision)
+	return proof.Bid{
+		Network: ch.Network, Collection: w.Collection, Name: w.Name,
+		Revision: revision, Charter: w.route.hash, Grant: w.Grant,
+	}
+}
+
+func (w *write) raise(r proof.Revision) {
+	if r.After(w.above) || w.above.Term > w.route.Charter.Term {
+		w.above = r
+	}
+}
+
+// vote turns a change into a proof, under a reservation if there is one.
+func (w *write) vote(bid proof.Bid, change proof.Change, bytes []byte, under *proof.Reservation) (proof.Verified, error) {
+	if change.Parent.Term > bid.Revision.Term {
+		// The writer has seen a later term than this route's, so the route is stale.
+		w.route.openAt.Store(0)
+		w.relocate()
+		return proof.Verified{}, errNotOpen
+	}
+	request := &wire.Propose{Proposal: proof.Proposal{Bid: bid, Change: change}, Bytes: bytes}
+	request.Proposal.Sign(w.Writer)
+	hash := request.Proposal.Hash()
+	if under != nil {
+		signature := w.Writer.Sign(wire.ReservedDigest(under.Hash(), hash))
+		request.Reserved = &signature
+	}
+	if change.ID == w.Change.ID && w.sent.IsZero() {
+		w.sent = bid.Revision
+	}
+
+	ballot := ballot{call: &w.call, proof: &proof.Proof{Proposal: request.Proposal, Charter: w.route.Charter}}
+	w.lacking = nil
+	err := w.round(change.Size, func(int) wire.Message { return request }, func(seat int, reply wire.Message) int {
+		if vote, ok := reply.(*wire.Vote); ok {
+			return ballot.add(seat, vote.Signature)
+		}
+		w.lacking = append(w.lacking, w.route.Charter.Members[seat].ID)
+		return len(ballot.proof.Votes.Signatures)
+	})
+	return ballot.verified, err
+}
+
+// A ballot collects votes. It checks them all at once, and one by one only if that fails.
+type ballot struct {
+	*call
+	proof    *proof.Proof
+	verified proof.Verified
+}
+
+// add returns the number of votes that are not known to be bad.
+func (b *ballot) add(seat int, signature proof.Signature) int {
+	votes := &b.proof.Votes
+	votes.Add(seat, signature)
+	if len(votes.Signatures) < b.genesis.Threshold {
+		return len(votes.Signatures)
+	}
+	var err error
+	if b.verified, err = b.verifier.Verify(b.proof, b.now()); err == nil {
+		return len(votes.Signatures)
+	}
+	var good proof.Quorum
+	digest, rest := proof.VoteDigest(b.proof.Proposal.Hash()), votes.Signatures
+	for i, member := range b.proof.Charter.Members {
+		if votes.Has(i) {
+			if member.VotingKey.Signed(digest, rest[0]) {
+				good.Add(i, rest[0])
+			}
+			rest = rest[1:]
+		}
+	}
+	*votes = good
+	return min(len(good.Signatures), b.genesis.Threshold-1)
+}
+
+// publish saves a proven revision. If the term closes meanwhile it goes on to
+// the next: the proof is good for ever, and only the acknowledgements are not.
+func (w *write) publish(v proof.Verified, bytes []byte) (proof.Verified, error) {
+	bare := &wire.Publish{Copy: wire.Copy{Proof: *v.Proof()}}
+	full := &wire.Publish{Copy: wire.Copy{Proof: *v.Proof(), Bytes: bytes}}
+	saved, err := w.persist(func() (proof.Verified, error) {
+		acks := 0
+		return v, w.round(uint32(len(bytes)), func(seat int) wire.Message {
+			if w.lacks(seat) {
+				return full
+			}
+			return bare
+		}, func(seat int, reply wire.Message) int {
+			if ack, ok := reply.(*wire.Ack); ok && w.stands(seat, ack.Standing) {
+				acks++
+			}
+			return acks
+		})
+	})
+	if err != nil {
+		// Not errNotOpen: the caller must not start again with a new revision.
+		return proof.Verified{}, fmt.Errorf("revision %v is proven but not acknowledged: %v", v.Revision(), err)
+	}
+	return saved, nil
+}

@@ -1,0 +1,112 @@
+package quorum_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
+	"lanternpost.org/lanternpost/proof"
+	"lanternpost.org/lanternpost/proof/prooftest"
+)
+
+// The members are busy at first. Then they show a rival's proposal, whose proof follows a little later.
+func TestALoserWaitsOutBusyMembersAndDoesNotSaveTheWinnerAgain(t *testing.T) {
+	net := prooftest.New(3, 4)
+	cohort := net.Seat(proof.Prefix{})
+	winner := cohort.Commit("baton", 1, nil)
+	var link *rpctest.Link
+	var shown time.Time
+	reserves := 0
+	link = rpctest.NewLink(net.Now.Std().Add(time.Second), time.Minute, func(_ proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		switch request.(type) {
+		case *wire.Reserve:
+			if reserves++; reserves <= 8 {
+				return wire.Fail(wire.ErrBusy), hop
+			}
+			if shown.IsZero() {
+				shown = link.Now()
+			}
+			if link.Now().Sub(shown) < 5*hop {
+				return &wire.Promise{Pending: &winner.Proposal}, hop
+			}
+			return &wire.Promise{Newest: winner}, hop
+		case *wire.Propose:
+			t.Error("the loser asked for votes")
+		case *wire.Publish:
+			return &wire.Ack{Standing: wire.Standing{Term: cohort.Charter.Term, Open: true}}, hop
+		}
+		return serving(cohort, winner, request), hop
+	})
+	_, err := quorum.NewClient(net.Verifier(), 8, func(proof.BlockID) []proof.Contact { return nil }).Write(link, quorum.Write{
+		Collection: winner.Proposal.Collection, Name: "baton", Writer: net.Owner, Change: proof.Change{Conditional: true},
+	})
+	if !errors.Is(err, quorum.ErrConflict) {
+		t.Errorf("want a conflict, have %v", err)
+	}
+}
+
+// replaced returns a cohort of four of which two are silent, and a script in which it has a successor from some time on.
+func replaced(net *prooftest.Network, since func() bool) (*prooftest.Cohort, rpctest.Script) {
+	old, next := net.Seat(proof.Prefix{}), net.Seat(proof.Prefix{})
+	return old, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		cohort := old
+		if since() {
+			cohort = next
+		}
+		if seat := old.Charter.Seat(to.ID); seat == 0 || seat == 1 {
+			return nil, rpctest.Never
+		}
+		seat := cohort.Charter.Seat(to.ID)
+		standing := wire.Standing{Term: cohort.Charter.Term, Open: seat >= 0}
+		switch r := request.(type) {
+		case *wire.Locate:
+			return &wire.Located{Route: routeTo(cohort)}, hop
+		case *wire.Propose:
+			return &wire.Vote{Signature: cohort.VotingKeys[seat].Sign(proof.VoteDigest(r.Proposal.Hash()))}, hop
+		case *wire.Publish:
+			return &wire.Ack{Standing: standing}, hop
+		}
+		return &wire.Permit{Standing: standing}, hop
+	}
+}
+
+func TestAWriteDoesNotWaitForSilentMembersWhoHaveBeenReplaced(t *testing.T) {
+	const after = time.Second
+	net := prooftest.New(3, 4)
+	var link *rpctest.Link
+	old, script := replaced(net, func() bool { return link.Now().Sub(net.Now.Std()) > after })
+	link = rpctest.NewLink(net.Now.Std(), time.Minute, script)
+	client := quorum.NewClient(net.Verifier(), 8, nil)
+	_, _ = client.Learn(routeTo(old))
+	_, err := client.Write(link, quorum.Write{Collection: net.Owner.Key(), Name: "atlas", Writer: net.Owner})
+	if took := link.Now().Sub(net.Now.Std()); err != nil || took > after+time.Second/2 {
+		t.Errorf("took %v: %v", took, err)
+	}
+}
+
+// The writes run one after another, but each on a clock that starts at the same moment.
+func TestWritesThatWaitForOneTermTakeTurnsToAsk(t *testing.T) {
+	net := prooftest.New(3, 4)
+	cohort := net.Seat(proof.Prefix{})
+	client := quorum.NewClient(net.Verifier(), 8, nil)
+	_, _ = client.Learn(routeTo(cohort))
+	var rounds [10]int
+	for i := range rounds {
+		link := rpctest.NewLink(net.Now.Std(), 5*time.Second, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			if _, ok := request.(*wire.MayWrite); ok && cohort.Charter.Seat(to.ID) == 0 {
+				rounds[i]++
+			}
+			return &wire.NotOpen{Standing: wire.Standing{Term: cohort.Charter.Term}}, hop
+		})
+		if _, err := client.Write(link, quorum.Write{Collection: net.Owner.Key(), Name: "atlas", Writer: net.Owner}); !errors.Is(err, quorum.ErrRefused) {
+			t.Fatal(err)
+		}
+	}
+	if rounds[0] < 10 || slices.Max(rounds[1:]) > 2 {
+		t.Errorf("the writes asked this often: %v", rounds)
+	}
+}

@@ -1,0 +1,135 @@
+package quota
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/storage/store/storetest"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
+	"lanternpost.org/lanternpost/proof"
+	"lanternpost.org/lanternpost/proof/prooftest"
+)
+
+const mib = 1 << 20
+
+// count takes a census of one collection of so many full blocks, in a network where a
+// share of all seats say lie instead of the truth. It returns the total, as a share of the true one.
+func count(cohorts, blocks int, liars float64, lie int64) float64 {
+	random, collection := rand.New(rand.NewPCG(1, 2)), proof.Key{1}
+	truth := make([]int64, cohorts)
+	for range blocks {
+		truth[random.IntN(cohorts)] += mib
+	}
+	link := rpctest.NewLink(time.Unix(0, 0), 1000*time.Hour, func(to proof.Contact, _ wire.Message) (wire.Message, time.Duration) {
+		w := wire.Weight{Collection: collection, Bytes: truth[binary.BigEndian.Uint32(to.ID[:])]}
+		if random.Float64() < liars {
+			w.Bytes = lie
+			return &wire.Weights{Weights: slices.Repeat([]wire.Weight{w}, 5)}, time.Millisecond
+		}
+		return &wire.Weights{Weights: []wire.Weight{w}}, time.Millisecond
+	})
+	c := NewCensus(5, cohorts, map[proof.Key]int64{collection: 1})
+	for i := range cohorts {
+		var member proof.Contact
+		binary.BigEndian.PutUint32(member.ID[:], uint32(i))
+		c.Visit(link, []Cohort{{Members: slices.Repeat([]proof.Contact{member}, 7)}})
+	}
+	return float64(c.tallies[collection].total()) / float64(blocks*mib)
+}
+
+func TestCensusIsCloseAtEverySizeWhateverATenthOfThePeersSay(t *testing.T) {
+	for _, cohorts := range []int{16, 1 << 10, 1 << 16} {
+		for _, blocks := range []int{100, 100_000} {
+			honest, inflated, hidden := count(cohorts, blocks, 0, 0), count(cohorts, blocks, 0.1, math.MaxInt64), count(cohorts, blocks, 0.1, 0)
+			t.Logf("%d cohorts, %d MiB: %.3f honest, %.3f inflated, %.3f hidden", cohorts, blocks, honest, inflated, hidden)
+			if honest > 1 || honest < 0.95 || inflated > 1.2 || hidden < 0.85 {
+				t.Error("too far out")
+			}
+		}
+	}
+}
+
+func TestSpentCollectionTakesOnlyWhatMakesRoom(t *testing.T) {
+	net := prooftest.New(5, 7)
+	cohort, s := net.Seat(proof.Prefix{}), storetest.NewDisk(proof.StoreID{1}).Open()
+	var last *proof.Proof
+	for seq := range uint64(3) {
+		last = cohort.Commit("atlas", seq+1, make([]byte, 100))
+		v, err := net.Verifier().Verify(last, net.Now)
+		if err == nil {
+			_, err = s.AddProof(v, nil)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	var scales Scales
+	if err := scales.Update(s, []*wire.Route{{Charter: cohort.Charter}}); err != nil {
+		t.Fatal(err)
+	}
+	weights := scales.Answer(new(wire.Weigh), func(proof.Key) bool { return true }).(*wire.Weights).Weights
+	if !slices.Equal(weights, []wire.Weight{{Collection: net.Owner.Key(), Bytes: 300}}) {
+		t.Errorf("the seat weighs %v", weights)
+	}
+
+	at := func(seq uint64) proof.Revision { return proof.Revision{Term: cohort.Charter.Term, Seq: seq} }
+	for name, c := range map[string]struct {
+		change         proof.Change
+		spent, refused bool
+	}{
+		"what fits":                {proof.Change{Size: 100}, false, false},
+		"what does not fit here":   {proof.Change{Size: 101}, false, true},
+		"what the stewards forbid": {proof.Change{Size: 1}, true, true},
+		"a tombstone":              {proof.Change{Deleted: true}, true, false},
+		"a prune":                  {proof.Change{Size: 100, KeepFrom: at(2)}, true, false},
+		"a write posing as one":    {proof.Change{Size: 101, KeepFrom: at(2)}, true, true},
+	} {
+		if err := Check(s, &last.Proposal.Bid, &c.change, 400, c.spent); errors.Is(err, wire.ErrQuota) != c.refused {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestVotesThatAreNeverPublishedCountAndPublishedOnesCountOnce(t *testing.T) {
+	const blocks, size = 150, 10
+	net := prooftest.New(5, 7)
+	cohort, s := net.Seat(proof.Prefix{}), storetest.NewDisk(proof.StoreID{1}).Open()
+	var scales Scales
+	var proofs []*proof.Proof
+	weighs := func(want int64) {
+		t.Helper()
+		if err := scales.Update(s, []*wire.Route{{Charter: cohort.Charter}}); err != nil {
+			t.Fatal(err)
+		}
+		if got := scales.last(proof.Prefix{}).weights[net.Owner.Key()]; got != want || s.CollectionBytes(net.Owner.Key()) != want {
+			t.Fatalf("the seat weighs %d and the collection %d, want %d", got, s.CollectionBytes(net.Owner.Key()), want)
+		}
+	}
+	weighs(0)
+	for i := range blocks {
+		proofs = append(proofs, cohort.Commit(fmt.Sprint(i), 1, make([]byte, size)))
+		if err := s.AddPending(&proofs[i].Proposal, make([]byte, size)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	weighs(blocks * size)
+	if err := Check(s, &proofs[0].Proposal.Bid, &proof.Change{Size: 1}, blocks*size, false); !errors.Is(err, wire.ErrQuota) {
+		t.Fatalf("one more vote: %v", err)
+	}
+
+	v, err := net.Verifier().Verify(proofs[0], net.Now)
+	if err == nil {
+		_, err = s.AddProof(v, nil)
+	}
+	if err := errors.Join(err, s.Remove(proofs[1].Proposal.Ref())); err != nil {
+		t.Fatal(err)
+	}
+	weighs((blocks - 1) * size)
+}

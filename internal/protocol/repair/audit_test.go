@@ -1,0 +1,146 @@
+package repair
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/protocol/piece"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/findings"
+)
+
+func TestAuditFindsAMemberThatDoesNotServe(t *testing.T) {
+	onQuery := func(lie func(*wire.Query) wire.Message) func(wire.Message) wire.Message {
+		return func(request wire.Message) wire.Message {
+			if m, ok := request.(*wire.Query); ok {
+				return lie(m)
+			}
+			return nil
+		}
+	}
+	withCopy := func(p *peer, change func(*wire.Head)) func(wire.Message) wire.Message {
+		return onQuery(func(m *wire.Query) wire.Message {
+			top := must(p.store.Top(m.Block)).Newest
+			head := &wire.Head{Revision: top.Revision, Hash: top.Hash, Copy: p.served(top.Ref, m.MaxBytes)}
+			change(head)
+			return head
+		})
+	}
+	for name, c := range map[string]struct {
+		within time.Duration
+		lie    func(*peer) func(wire.Message) wire.Message
+	}{
+		"denies": {15 * time.Second, func(*peer) func(wire.Message) wire.Message {
+			return onQuery(func(*wire.Query) wire.Message { return new(wire.Head) })
+		}},
+		"claims more than it can prove": {15 * time.Second, func(p *peer) func(wire.Message) wire.Message {
+			return withCopy(p, func(h *wire.Head) { h.Revision.Seq++ })
+		}},
+		"corrupts": {15 * time.Second, func(p *peer) func(wire.Message) wire.Message {
+			return withCopy(p, func(h *wire.Head) { h.Copy.Bytes = make([]byte, 100) })
+		}},
+		"stalls reads": {2 * time.Minute, func(*peer) func(wire.Message) wire.Message {
+			return onQuery(func(*wire.Query) wire.Message { return stall })
+		}},
+		"is always busy": {2 * time.Minute, func(*peer) func(wire.Message) wire.Message {
+			return func(wire.Message) wire.Message { return wire.Fail(wire.ErrBusy) }
+		}},
+		"drops all that it has now and then": {time.Minute, func(p *peer) func(wire.Message) wire.Message {
+			var next time.Time
+			return func(wire.Message) wire.Message {
+				if p.now.After(next) {
+					next = p.now.Add(5 * time.Second)
+					for _, e := range must(p.store.Scan(p.route.Charter.Prefix, before(p.route.Charter.Prefix), 0)) {
+						must(0, p.store.Remove(e.Ref))
+					}
+				}
+				return nil
+			}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, peers := newWorld(t)
+			w.fill("block", 20, 100, peers...)
+			liar := peers[3]
+			liar.lie = c.lie(liar)
+			w.run(c.within, audit)
+			omissions := found(findings.Omission, peers...)
+			if len(omissions) == 0 || len(w.accused) == 0 {
+				t.Fatalf("%d omissions and %d accusations", len(omissions), len(w.accused))
+			}
+			if slices.ContainsFunc(omissions, func(f findings.Finding) bool { return f.Peer != liar.id }) {
+				t.Errorf("an honest peer is named: %v", omissions)
+			}
+		})
+	}
+}
+
+func TestADistantMemberIsAuditedInPieces(t *testing.T) {
+	for name, spoil := range map[string]func(*wire.Piece){
+		"is honest":      nil,
+		"withholds one":  func(p *wire.Piece) { p.Bytes = nil },
+		"corrupts one":   func(p *wire.Piece) { p.Bytes = make([]byte, len(p.Bytes)) },
+		"has bad hashes": func(p *wire.Piece) { p.Hashes = nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, peers := newWorld(t)
+			w.roundTrip = 50 * time.Millisecond
+			block := w.commit("block", 1, wire.PieceBytes+100, peers...)
+			member := peers[3]
+			member.lie = func(request wire.Message) wire.Message {
+				m, ok := request.(*wire.FetchPiece)
+				if !ok || m.Index == 0 || spoil == nil {
+					return nil
+				}
+				last := piece.Cut(&block.proof.Proposal, must(member.store.Bytes(m.Ref)))[m.Index]
+				spoil(last)
+				return last
+			}
+			w.run(time.Minute, audit)
+			omissions := found(findings.Omission, peers...)
+			if (len(omissions) > 0) != (spoil != nil) || slices.ContainsFunc(omissions, func(f findings.Finding) bool { return f.Peer != member.id }) {
+				t.Errorf("omissions: %v", omissions)
+			}
+		})
+	}
+}
+
+func TestNoNeighbourIsAuditedTwiceBeforeAllHaveBeen(t *testing.T) {
+	w, peers := newWorld(t)
+	w.fill("block", 20, 100, peers...)
+	asked := make([]int, len(peers)-1)
+	for i, p := range peers[1:] {
+		p.lie = func(wire.Message) wire.Message { asked[i]++; return nil }
+	}
+	for round := range 10 * len(asked) {
+		must(peers[0].Audit(peers[0].link()))
+		if slices.Min(asked) != (round+1)/len(asked) {
+			t.Fatalf("after %d audits, the neighbours have had %v", round+1, asked)
+		}
+	}
+}
+
+func TestAuditHelpsANewMemberAndBlamesNobodyHonest(t *testing.T) {
+	w, peers := newWorld(t)
+	revisions := w.fill("block", 3, 100, peers[1:]...)
+	// Only one member knows of this order, and it is not the newest revision.
+	w.commit("atlas", 1, 100, peers...)
+	w.prune("atlas", 2, peers[1])
+	w.commit("atlas", 3, 100, peers...)
+	w.run(5*time.Minute, audit)
+	w.wantHeld(peers, revisions...)
+	if list := found(findings.Omission, peers...); len(list) > 0 || len(w.accused) > 0 {
+		t.Errorf("omissions %v, and %d accusations", list, len(w.accused))
+	}
+}
+
+func TestSilenceAloneIsNoOmission(t *testing.T) {
+	w, peers := newWorld(t)
+	w.fill("block", 3, 100, peers...)
+	peers[0].dead = true
+	w.run(5*time.Minute, audit)
+	if list := found(findings.Omission, peers...); len(list) > 0 || !slices.Contains(w.accused, peers[0].id) {
+		t.Errorf("omissions %v, and %d accusations", list, len(w.accused))
+	}
+}

@@ -1,0 +1,60 @@
+package repair
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// Bridge gets bridges for one batch of the epochs of retired councils that
+// stored proofs rest on. With those, they stay anchored when all who signed have gone.
+func (r *Repairer) Bridge(link rpc.Link) (time.Duration, error) {
+	wait, successions := r.jitter(r.genesis.Timing.Stamp.Std()), r.cfg.Verifier.Successions()
+	if len(successions) == 0 {
+		return wait, nil
+	}
+	bridged := func(e *proof.SignedEpoch) bool { return e.Bridge.Root(e.Hash()) == successions[e.Council].History }
+	wanted := make(map[proof.Hash]proof.Epoch)
+	err := r.cfg.Store.Unbridged(func(e *proof.SignedEpoch) {
+		if int(e.Council) < len(successions) && !bridged(e) {
+			wanted[e.Hash()] = e.Epoch
+		}
+	})
+	if err != nil || len(wanted) == 0 {
+		return wait, err
+	}
+	// A forged epoch has no bridge, and stays wanted. It must not always take a genuine one's place.
+	hashes, request := slices.SortedFunc(maps.Keys(wanted), proof.Hash.Compare), new(wire.FetchBridges)
+	rand.New(rand.NewChaCha8(r.randomHash())).Shuffle(len(hashes), func(i, j int) { hashes[i], hashes[j] = hashes[j], hashes[i] })
+	for _, hash := range hashes[:min(len(hashes), wire.MaxBridges)] {
+		request.Epochs = append(request.Epochs, wanted[hash].Number)
+	}
+	reply, err := council.Any(link, r.cfg.Verifier, request, func(reply *wire.Bridges) error {
+		if len(reply.Paths) != len(request.Epochs) {
+			return errors.New("not one bridge for each epoch")
+		}
+		return nil
+	})
+	if err != nil {
+		return wait, fmt.Errorf("fetch bridges: %w", err)
+	}
+	var genuine []proof.SignedEpoch
+	for i, path := range reply.Paths {
+		if e := (proof.SignedEpoch{Epoch: wanted[hashes[i]], Bridge: path}); bridged(&e) {
+			genuine = append(genuine, e)
+		}
+	}
+	if len(genuine) == 0 {
+		return wait, nil
+	}
+	r.cfg.Log.Info("bridged the epochs of retired stewards", "epochs", len(genuine), "left", len(wanted)-len(genuine))
+	return wait, errors.Join(r.cfg.Store.SetBridges(genuine), r.cfg.Store.Sync())
+}

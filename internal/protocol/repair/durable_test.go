@@ -1,0 +1,67 @@
+package repair
+
+import (
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+)
+
+// An anxiousLink looks at the disk whenever its job is about to wait.
+type anxiousLink struct {
+	*link
+	revisions []revision
+}
+
+func (l anxiousLink) Next(until time.Time) (rpc.Answer, bool) {
+	if until.After(l.now) {
+		l.wantDurable(l.revisions...)
+	}
+	return l.link.Next(until)
+}
+
+// wantDurable checks that a power cut would take none of p's copies.
+func (p *peer) wantDurable(revisions ...revision) {
+	p.Helper()
+	disk := p.disk.Snapshot()
+	disk.Crash()
+	if held, left := p.holds(revisions...), (&peer{store: disk.Open()}).holds(revisions...); left != held {
+		p.Fatalf("a power cut would leave %d of %d copies", left, held)
+	}
+}
+
+func TestFetchedBytesDoNotWaitInMemoryForASlowSupplier(t *testing.T) {
+	w, peers := newWorld(t)
+	revisions := append(w.fill("quick", 2, 100, peers[1]), w.commit("slow", 1, 100, peers[2]))
+	peers[0].give(withoutBytes(revisions...)...)
+	peers[2].onFetch(func(*wire.FetchBlocks) wire.Message { return stall })
+	must(peers[0].Fetch(anxiousLink{peers[0].link(), revisions}))
+	w.wantHeld(peers[:1], revisions[:2]...)
+}
+
+func TestAPulledProofThatCompletesACopyIsSyncedAtOnce(t *testing.T) {
+	w, peers := newWorld(t)
+	saved := w.commit("atlas", 1, 100, peers[1])
+	must(0, peers[0].store.AddPending(&saved.proof.Proposal, saved.bytes))
+	must(0, peers[0].pull(peers[1:2]))
+	w.wantHeld(peers[:1], saved)
+	peers[0].wantDurable(saved)
+}
+
+func TestACopyThatAnAuditBringsIsSyncedAtOnce(t *testing.T) {
+	w, peers := newWorld(t)
+	saved := w.commit("atlas", 1, 100)
+	must(0, peers[0].checkServed(peers[1].contact(), &wire.Copy{Proof: *saved.proof, Bytes: saved.bytes}))
+	w.wantHeld(peers[:1], saved)
+	peers[0].wantDurable(saved)
+}
+
+func TestTheGoodPartOfAnOfferIsSynced(t *testing.T) {
+	w, peers := newWorld(t)
+	good, forged := w.commit("atlas", 1, 10), w.commit("folio", 1, 10)
+	peers[0].Handle(peers[1].id, &wire.Offer{Copies: []wire.Copy{
+		{Proof: *good.proof, Bytes: good.bytes}, {Proof: *forged.proof, Bytes: good.bytes}}})
+	w.wantHeld(peers[:1], good)
+	peers[0].wantDurable(good)
+}

@@ -1,0 +1,207 @@
+package repair
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/storage/store"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/findings"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+const (
+	// maxPageBytes bounds the content that one round deals with.
+	maxPageBytes = 16 << 20
+	// maxMissed is how many revisions that nobody serves are timed one by one.
+	maxMissed = 2048
+	// firstPause is the rest between sweeps of one seat. It doubles while
+	// something there is stuck and nothing new is wanted.
+	firstPause = 500 * time.Millisecond
+	// fairTurn is how often a round goes to the sweep that has waited longest,
+	// however many copies there are elsewhere. A busy peer always wants a little
+	// in some seat, and a new sweep counts as urgent until it has looked.
+	fairTurn = 3
+)
+
+type fetcher struct {
+	sweeps map[proof.Prefix]*sweep
+	rounds uint64
+}
+
+// A sweep goes twice through what is wanted in one seat: for each block's
+// newest revision, then for all. The store holds the queue, and this only a place in it.
+type sweep struct {
+	route  *wire.Route
+	after  proof.Ref // zero between passes
+	older  bool      // this is the second pass
+	wide   bool      // the members have not sufficed, so former holders are asked too
+	copies int       // of the scarcest revision that the last round found
+
+	alarms  uint64 // how often the alarm had rung when the sweep began
+	turn    uint64 // the round that it last had, or in which it was made
+	running bool
+	ended   time.Time
+	pause   time.Duration
+
+	missed, stuck int // revisions that nobody served, in this sweep and the last
+	stuckSince    time.Time
+}
+
+// Fetch gets one page of wanted bytes, for the seat where copies are fewest.
+func (r *Repairer) Fetch(link rpc.Link) (time.Duration, error) {
+	s, wait, err := r.mostUrgentSweep()
+	if s == nil {
+		return wait, err
+	}
+	r.fetcher.rounds++
+	s.turn = r.fetcher.rounds
+	paced := r.paced(link)
+	defer paced.settle()
+	if !s.running {
+		s.running, s.alarms = true, r.fetchAlarm.rings.Load()
+	}
+	page, last, err := r.nextPage(s)
+	if err == nil && len(page) > 0 {
+		err = r.fetchPage(paced, s, page)
+	}
+	if last {
+		r.endPass(s)
+	}
+	return 0, err
+}
+
+// mostUrgentSweep returns the sweep to go on with, or else how long to wait.
+func (r *Repairer) mostUrgentSweep() (best *sweep, wait time.Duration, err error) {
+	wait = r.genesis.Timing.Reconcile.Std()
+	sweeps, stuck := make(map[proof.Prefix]*sweep), 0
+	for _, route := range r.cfg.Seats.Routes() {
+		prefix := route.Charter.Prefix
+		first, err := r.cfg.Store.Wanted(before(prefix), 1)
+		if err != nil {
+			return nil, 0, err
+		}
+		if len(first) == 0 || !prefix.Contains(first[0].Block) {
+			continue
+		}
+		s := cmp.Or(r.fetcher.sweeps[prefix], &sweep{pause: firstPause, turn: r.fetcher.rounds})
+		s.route, sweeps[prefix], stuck = route, s, stuck+s.stuck
+		if s.alarms != r.fetchAlarm.rings.Load() {
+			s.pause = firstPause
+		}
+		if rest := s.ended.Add(s.pause).Sub(r.cfg.Now()); rest > 0 && !s.running {
+			wait = min(wait, rest)
+		} else if best == nil || r.fetcher.prefers(s, best) {
+			best = s
+		}
+	}
+	r.fetcher.sweeps = sweeps
+	r.progress.stuck.Store(uint64(stuck))
+	return best, wait, nil
+}
+
+func (f *fetcher) prefers(s, other *sweep) bool {
+	if f.rounds%fairTurn == fairTurn-1 {
+		return s.turn < other.turn
+	}
+	return s.copies < other.copies || s.copies == other.copies && other.older && !s.older
+}
+
+// nextPage moves s on, and reports whether that ends its pass.
+func (r *Repairer) nextPage(s *sweep) (page []store.Entry, last bool, err error) {
+	prefix := s.route.Charter.Prefix
+	wanted, err := r.cfg.Store.Wanted(cmp.Or(s.after, before(prefix)), wire.MaxHoldings)
+	if err != nil {
+		return nil, false, err
+	}
+	bytes := 0
+	for _, e := range wanted {
+		if !prefix.Contains(e.Block) {
+			return page, true, nil
+		}
+		if bytes >= maxPageBytes {
+			return page, false, nil
+		}
+		s.after = e.Ref
+		if !s.older {
+			if top, err := r.cfg.Store.Top(e.Block); err != nil {
+				return nil, false, err
+			} else if top.Newest.Revision != e.Revision {
+				continue
+			}
+		}
+		page, bytes = append(page, e), bytes+int(e.Size)
+	}
+	return page, len(wanted) < wire.MaxHoldings, nil
+}
+
+func (r *Repairer) fetchPage(link *pacedLink, s *sweep, page []store.Entry) error {
+	contacts := r.others(s.route)
+	all := r.sources.widen(s.route.Charter.Prefix, contacts)
+	if s.wide {
+		contacts = all
+	}
+	h := r.newHaul(link, page, contacts)
+	err := cmp.Or(h.run(), link.Err())
+	s.copies = h.fewestCopies()
+	if err != nil || h.complete() {
+		return err
+	}
+	var left []store.Entry
+	for _, w := range h.wants {
+		if !w.done {
+			left = append(left, w.Entry)
+		}
+	}
+	if len(contacts) < len(all) {
+		s.wide = true
+		return r.fetchPage(link, s, left)
+	}
+	if s.older {
+		for _, e := range left {
+			r.noteMissed(s, e.Ref, len(all))
+		}
+	}
+	return nil
+}
+
+// noteMissed reports a revision as lost once nobody has served it for as long
+// as a handover waits for absent peers. It stays wanted all the same.
+func (r *Repairer) noteMissed(s *sweep, ref proof.Ref, asked int) {
+	now := r.cfg.Now()
+	s.missed++
+	if s.stuckSince.IsZero() {
+		s.stuckSince = now
+	}
+	since, ok := r.missed.Get(ref)
+	if !ok {
+		since = now
+		if r.progress.stuck.Load() > maxMissed {
+			since = s.stuckSince
+		}
+		r.missed.Put(ref, since)
+	}
+	if now.Sub(since) >= r.genesis.Timing.Handover.Std() {
+		r.report(findings.Finding{Kind: findings.Loss, Ref: ref,
+			Detail: fmt.Sprintf("proven, but none of %d members and former holders serves its bytes", asked)})
+	}
+}
+
+func (r *Repairer) endPass(s *sweep) {
+	s.after, s.older = proof.Ref{}, !s.older
+	if s.older {
+		return
+	}
+	s.running, s.ended, s.copies = false, r.cfg.Now(), 0
+	s.stuck, s.missed = s.missed, 0
+	if s.stuck == 0 {
+		s.pause, s.stuckSince = firstPause, time.Time{}
+	} else {
+		s.pause = min(2*s.pause, r.genesis.Timing.Reconcile.Std())
+	}
+}
+
+// before returns a place just ahead of every revision under prefix.
+func before(prefix proof.Prefix) proof.Ref { return proof.Ref{Block: prefix.First()} }

@@ -1,0 +1,249 @@
+package repair
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/findings"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// drain runs p's Fetch until nothing is wanted, and returns how long that took.
+func (p *peer) drain() time.Duration {
+	p.Helper()
+	start := p.now
+	for p.Backlog().Copies > 0 {
+		if p.now.Sub(start) > time.Hour {
+			p.Fatalf("left after an hour: %+v", p.Backlog())
+		}
+		p.now = p.now.Add(must(p.Fetch(p.link())))
+	}
+	return p.now.Sub(start)
+}
+
+// onFetch makes p answer FetchBlocks by lie.
+func (p *peer) onFetch(lie func(*wire.FetchBlocks) wire.Message) {
+	p.lie = func(request wire.Message) wire.Message {
+		if m, ok := request.(*wire.FetchBlocks); ok {
+			return lie(m)
+		}
+		return nil
+	}
+}
+
+func TestEachLostByteIsMovedOnceAndTheLoadIsSpread(t *testing.T) {
+	w, peers := newWorld(t)
+	const blocks, size = 120, 64 << 10
+	peers[0].give(withoutBytes(w.fill("block", blocks, size, peers[1:]...)...)...)
+	peers[0].restart() // the queue is in the store
+	served := make(map[*peer]int)
+	for _, p := range peers {
+		p.onFetch(func(m *wire.FetchBlocks) wire.Message { served[p] += len(m.Refs); return nil })
+	}
+	peers[0].drain()
+	if b := peers[0].Backlog(); b.Moved != blocks*size || b.Repaired != blocks || w.bytes > blocks*size*102/100 {
+		t.Errorf("%+v, and %d bytes on the network for %d lost", b, w.bytes, blocks*size)
+	}
+	for _, p := range peers[1:] {
+		if served[p] > blocks/3 {
+			t.Errorf("one peer served %d of %d", served[p], blocks)
+		}
+	}
+}
+
+func TestDeadAndLyingSourcesCostOneTimeoutInAll(t *testing.T) {
+	w, peers := newWorld(t)
+	revisions := w.fill("block", 1100, 16, peers[1:]...)
+	peers[0].give(withoutBytes(revisions...)...)
+	peers[1].dead, peers[2].dead = true, true
+	peers[3].onFetch(func(*wire.FetchBlocks) wire.Message { return stall })
+	peers[4].onFetch(func(m *wire.FetchBlocks) wire.Message { return &wire.Blocks{Blocks: make([]wire.Bytes, len(m.Refs))} })
+	peers[5].onFetch(func(m *wire.FetchBlocks) wire.Message {
+		junk := new(wire.Blocks)
+		for range m.Refs {
+			junk.Blocks = append(junk.Blocks, wire.Bytes{Bytes: make([]byte, 16)})
+		}
+		return junk
+	})
+	if took := peers[0].drain(); took > 2*callTimeout {
+		t.Errorf("took %v", took)
+	}
+	w.wantHeld(peers[:1], revisions...)
+	if list := found(findings.BadProof, peers[0]); len(list) != 1 || list[0].Peer != peers[5].id {
+		t.Errorf("findings %v, want one that names the forger", list)
+	}
+}
+
+func TestScarceAndNewestRevisionsComeFirst(t *testing.T) {
+	w, peers := newWorld(t)
+	old, newest := w.commit("atlas", 1, batchBytes, peers[1:3]...), w.commit("atlas", 2, batchBytes, peers[1:3]...)
+	common := w.fill("common", 8, batchBytes, peers[1:3]...)
+	scarce := w.commit("scarce", 1, batchBytes, peers[1])
+	peers[0].give(withoutBytes(append(common, old, newest, scarce)...)...)
+	var order []proof.Ref
+	for _, p := range peers[1:3] {
+		p.onFetch(func(m *wire.FetchBlocks) wire.Message { order = append(order, m.Refs...); return nil })
+	}
+	peers[0].drain()
+	if order[0] != scarce.ref() && order[1] != scarce.ref() || order[len(order)-1] != old.ref() {
+		t.Errorf("fetched %v, want %v in the first batches and %v last", order, scarce.ref(), old.ref())
+	}
+}
+
+// halved shows a peer's one seat as two.
+type halved struct{ *peer }
+
+func (h halved) Routes() []*wire.Route {
+	low, high := *h.peer.Routes()[0], *h.peer.Routes()[0]
+	low.Charter.Prefix, high.Charter.Prefix = proof.Prefix{}.Halves()
+	return []*wire.Route{&low, &high}
+}
+
+func TestATrickleInOneSeatDoesNotStarveAnother(t *testing.T) {
+	w, peers := newWorld(t)
+	p := peers[0]
+	p.cfg.Seats = halved{p}
+	var backlog, trickle []revision
+	for _, r := range w.fill("block", 120, 16, peers[1:]...) {
+		if r.ref().Block[0] < 0x80 {
+			trickle = append(trickle, r)
+		} else { // older revisions, which come last
+			backlog = append(backlog, r, w.commit(r.proof.Proposal.Name, r.ref().Revision.Seq+1, 16, peers[1:]...))
+		}
+	}
+	p.give(withoutBytes(backlog...)...)
+	for _, r := range trickle[:40] {
+		p.give(withoutBytes(r)...) // as when a busy peer misses a write now and then
+		must(p.Fetch(p.link()))
+		p.now = p.now.Add(2 * firstPause)
+	}
+	w.wantHeld(peers[:1], backlog...)
+}
+
+func TestBytesComeFromFormerHolders(t *testing.T) {
+	w, old := newWorld(t)
+	revisions := w.fill("block", 10, 100, old[3])
+	p := w.rotate()[0]
+	must(0, p.pull(old))
+	p.drain()
+	w.wantHeld([]*peer{p}, revisions...)
+}
+
+func TestARevisionWithNoCopyIsReportedLostUntilOneTurnsUp(t *testing.T) {
+	w, old := newWorld(t)
+	saved := w.commit("atlas", 1, 100, old[0])
+	old[0].dead = true
+	peers := w.rotate()
+	peers[0].give(withoutBytes(saved)...)
+	w.run(5 * time.Second)
+	if list := found(findings.Loss, peers...); len(list) > 0 {
+		t.Errorf("reported too soon: %v", list)
+	}
+	w.run(2 * time.Minute)
+	for _, p := range peers {
+		if list, b := found(findings.Loss, p), p.Backlog(); len(list) != 1 || list[0].Resolved || b.Copies != 1 || b.Stuck != 1 {
+			t.Fatalf("findings %v, backlog %+v", list, b)
+		}
+	}
+	before := w.calls
+	if w.run(time.Minute, fetch); w.calls-before > 7*6*2*7 {
+		t.Errorf("%d calls in a minute for a hopeless revision", w.calls-before)
+	}
+
+	old[0].dead = false
+	w.run(10 * time.Second)
+	w.wantHeld(peers, saved)
+	if list := found(findings.Loss, peers[0]); !list[0].Resolved || peers[0].Backlog().Copies != 0 {
+		t.Errorf("findings %v, backlog %+v", list, peers[0].Backlog())
+	}
+}
+
+func TestRepairKeepsToABandwidthLimitAtEitherEnd(t *testing.T) {
+	const blocks, size, limit = 100, 128 << 10, 256 << 10
+	for limited, end := range []string{"receiver", "sender"} {
+		w, peers := newWorld(t)
+		peers[0].give(withoutBytes(w.fill("block", blocks, size, peers[1])...)...)
+		peers[limited].cfg.Pacer = flow.New(limit)
+		if rate := blocks * size / peers[0].drain().Seconds(); rate > 1.1*limit || rate < 0.8*limit {
+			t.Errorf("%.0f bytes a second, with a limit of %d at the %s", rate, limit, end)
+		}
+	}
+}
+
+func TestDistantSourcesAreAskedForAPartAtATime(t *testing.T) {
+	w, peers := newWorld(t)
+	w.roundTrip = 50 * time.Millisecond
+	var revisions []revision
+	for _, size := range []int{16, wire.PieceBytes, wire.PieceBytes + 1, 2 * wire.PieceBytes, proof.MaxBlockBytes - 1} {
+		revisions = append(revisions, w.fill(fmt.Sprint(size), 4, size, peers[1:]...)...)
+	}
+	peers[0].give(withoutBytes(revisions...)...)
+	for i, p := range peers {
+		p.onFetch(func(m *wire.FetchBlocks) wire.Message {
+			reply, bytes := p.Handle(peers[0].id, m).(*wire.Blocks), 0
+			for _, b := range reply.Blocks {
+				bytes += len(b.Bytes)
+			}
+			switch {
+			case bytes > wire.PieceBytes:
+				t.Errorf("%d bytes were asked for at once", bytes)
+			case i == 1 && m.Part == 2:
+				return stall
+			case i == 2 && m.Part == 2:
+				reply.Blocks[0].Bytes = nil
+			case i == 3 && m.Part > 0: // a part is a byte, so that they never end
+				reply.Blocks[0].Bytes = reply.Blocks[0].Bytes[:1]
+			}
+			return reply
+		})
+	}
+	if took := peers[0].drain(); took > 3*callTimeout {
+		t.Errorf("took %v", took)
+	}
+	w.wantHeld(peers[:1], revisions...)
+	if list := found(findings.BadProof, peers[0]); len(list) != 1 || list[0].Peer != peers[3].id {
+		t.Errorf("findings %v, want one that names the forger", list)
+	}
+}
+
+func TestADistantSourceRestsAfterAPartHasQueued(t *testing.T) {
+	for trip, rests := range map[time.Duration]bool{time.Millisecond: false, 50 * time.Millisecond: true} {
+		w, peers := newWorld(t)
+		peers[0].give(withoutBytes(w.fill("block", 8, proof.MaxBlockBytes, peers[1])...)...)
+		const queue = 40 * time.Millisecond
+		var busy time.Duration
+		w.roundTrip = trip
+		peers[1].onFetch(func(*wire.FetchBlocks) wire.Message {
+			w.roundTrip = trip + queue
+			busy += w.roundTrip
+			return nil
+		})
+		if took := peers[0].drain(); (took > 2*busy) != rests {
+			t.Errorf("%v away: the source was busy for %v of %v", trip, busy, took)
+		}
+	}
+}
+
+func TestASourceThatDragsOutItsPartsBecomesALastResort(t *testing.T) {
+	w, peers := newWorld(t)
+	for _, p := range peers {
+		p.lie = func(request wire.Message) wire.Message {
+			w.roundTrip = 50 * time.Millisecond
+			if _, bytes := request.(*wire.FetchBlocks); bytes && p == peers[1] {
+				w.roundTrip = callTimeout // each is just in time
+			}
+			return nil
+		}
+	}
+	for haul := range 2 {
+		revisions := w.fill(fmt.Sprint(haul), len(peers), 4*wire.PieceBytes, peers[1:]...)
+		peers[0].give(withoutBytes(revisions...)...)
+		if took := peers[0].drain(); (took > callTimeout) != (haul == 0) {
+			t.Errorf("haul %d took %v", haul, took)
+		}
+		w.wantHeld(peers[:1], revisions...)
+	}
+}

@@ -1,0 +1,428 @@
+package repair
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/storage/store"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/fingerprint"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+const (
+	// claimTimeout is how long other sources leave a proof to the one that was
+	// asked for it. A source that takes longer is slow: it gets more time from
+	// then on, but nobody waits for it.
+	claimTimeout = time.Second
+	slowTimeout  = 20 * time.Second
+
+	maxFetches = 4    // requests for proofs under way at one source
+	maxListed  = 1024 // items waiting at one source, above which it lists no more
+
+	// pacedBatch proofs are checked in a few milliseconds, which a read can wait.
+	pacedBatch = 24
+	// Up to smallBlock, finding and storing a block's bytes costs more than moving
+	// them. They come with the proof, which halves that, unless writes are waiting.
+	smallBlock = 8 << 10
+
+	// spareSpans is how many spans a source may make us compare beyond two for
+	// each proof that turns out to exist. No honest set is that sparse.
+	spareSpans = 1024
+)
+
+// A Pull copies the proofs under one prefix that its sources have and we lack.
+// Bytes that do not come with them become wanted. It asks through the link of the task that made it,
+// which passes it the answers.
+//
+// Each source is walked by itself, cutting spans wherever its fingerprints
+// differ from ours, so that no source's word can hide another's proofs. They
+// share only the fetching, to get each proof once.
+type Pull struct {
+	r       *Repairer
+	link    rpc.Link
+	prefix  proof.Prefix
+	urgent  bool
+	relaxed bool
+	startAt time.Time // if relaxed
+	sources []*source
+	asked   map[wire.Message]*errand
+	claims  map[proof.Ref]*source // who was asked for a proof that has yet to come
+
+	unsynced bool // it has completed a copy since it last synced
+}
+
+type source struct {
+	proof.Contact
+	store proof.StoreID // in a handover
+	slow  bool
+	err   error
+
+	spans  []proof.Prefix     // yet to compare; a stack, which keeps it short
+	listed []fingerprint.Item // yet to fetch
+
+	comparing           bool
+	fetching            int
+	compared, delivered uint64
+}
+
+// An errand is one request: to compare spans, or to fetch items.
+type errand struct {
+	source  *source
+	spans   []proof.Prefix
+	items   []fingerprint.Item
+	claimed bool
+}
+
+// Pull starts a pull for a handover. Writes may be waiting, so it is not paced unless relaxed.
+func (r *Repairer) Pull(link rpc.Link, prefix proof.Prefix) *Pull {
+	p := r.newPull(link, prefix)
+	p.urgent = true
+	return p
+}
+
+func (r *Repairer) newPull(link rpc.Link, prefix proof.Prefix) *Pull {
+	return &Pull{r: r, link: link, prefix: prefix,
+		asked: make(map[wire.Message]*errand), claims: make(map[proof.Ref]*source)}
+}
+
+// Relax makes the pull take turns with the rest of repair, a batch at a time, or go flat out again.
+// It first rests, or after a mass loss every newcomer would begin at the same moment.
+func (p *Pull) Relax(relaxed bool) {
+	was := p.relaxed
+	p.relaxed = relaxed
+	switch {
+	case relaxed && !was:
+		p.r.takingOver.Put(p.prefix, p.r.cfg.Now())
+		p.startAt = p.link.Now().Add(p.r.cfg.Pacer.Stagger(p.r.cfg.Now()) / 100 * time.Duration(p.r.randomBelow(100)))
+	case was && !relaxed:
+		clear(p.claims) // they were given time for bytes, which writes cannot wait for
+		p.advance()
+	}
+}
+
+// Resume sends what a relaxed pull has held back, or returns how long it must still wait.
+func (p *Pull) Resume() time.Duration {
+	if !p.relaxed {
+		return 0
+	}
+	defer p.charge(p.r.cfg.Now(), nil)
+	p.advance()
+	return p.delay()
+}
+
+func (p *Pull) delay() time.Duration {
+	if !p.relaxed {
+		return 0
+	}
+	return max(p.r.cfg.Pacer.Delay(flow.Inbound, p.r.cfg.Now()), p.startAt.Sub(p.link.Now()))
+}
+
+func (p *Pull) charge(start time.Time, reply wire.Message) {
+	if p.relaxed {
+		p.r.cfg.Pacer.Spend(flow.Inbound, start, p.r.cfg.Now(), weight(reply))
+	}
+}
+
+// Add starts on a source, or starts on it afresh.
+func (p *Pull) Add(contact proof.Contact) { p.add(&source{Contact: contact}) }
+
+// Merge is Add for a handover, which must hear all of it from one store.
+func (p *Pull) Merge(contact proof.Contact, id proof.StoreID) {
+	if contact.ID != p.r.cfg.Self {
+		p.r.sources.remember(p.prefix, contact)
+	}
+	p.add(&source{Contact: contact, store: id})
+}
+
+func (p *Pull) add(s *source) {
+	p.r.custody.vouch()
+	s.spans = []proof.Prefix{p.prefix}
+	if i := p.index(s.ID); i >= 0 {
+		p.fail(p.sources[i], errors.New("superseded"))
+		s.slow, p.sources[i] = p.sources[i].slow, s
+	} else {
+		p.sources = append(p.sources, s)
+	}
+	p.advance()
+}
+
+// Done reports whether the pull from a source has ended. If it ended with no
+// error, the store has every proof that the source held when it was added,
+// unless the source lied. They are durable after the store's next Sync.
+func (p *Pull) Done(id proof.Key) (done bool, err error) {
+	i := p.index(id)
+	if i < 0 {
+		return false, nil
+	}
+	s := p.sources[i]
+	return s.err != nil || len(s.spans) == 0 && len(s.listed) == 0 && !s.comparing && s.fetching == 0, s.err
+}
+
+// Handle takes an answer, and reports whether it was for this pull.
+func (p *Pull) Handle(a rpc.Answer) bool {
+	defer p.sync()
+	return p.take(a)
+}
+
+// take is Handle, but leaves it to its caller to sync.
+func (p *Pull) take(a rpc.Answer) bool {
+	e, ok := p.asked[a.Request]
+	if !ok {
+		return false
+	}
+	delete(p.asked, a.Request)
+	defer p.charge(p.r.cfg.Now(), a.Reply)
+	switch s := e.source; {
+	case s.err != nil:
+	case e.spans != nil:
+		s.comparing = false
+		p.fail(s, p.takeDifferences(e, a))
+	default:
+		s.fetching--
+		p.fail(s, p.takeProofs(e, a))
+	}
+	p.advance()
+	return true
+}
+
+func (p *Pull) index(id proof.Key) int {
+	return slices.IndexFunc(p.sources, func(s *source) bool { return s.ID == id })
+}
+
+// fail ends s, unless err is nil.
+func (p *Pull) fail(s *source, err error) {
+	if err != nil && s.err == nil {
+		s.err = fmt.Errorf("pull %v from %s: %w", p.prefix, s.ID.Short(), err)
+		s.spans, s.listed = nil, nil
+		p.unclaim(s)
+	}
+}
+
+func (p *Pull) unclaim(s *source) {
+	for ref, claimant := range p.claims {
+		if claimant == s {
+			delete(p.claims, ref)
+		}
+	}
+}
+
+// advance sends whatever requests can go now. A source that fails here frees
+// its claims, so those before it get another look.
+func (p *Pull) advance() {
+	for i := 0; i < len(p.sources) && p.delay() == 0; i++ {
+		if s := p.sources[i]; s.err == nil {
+			if err := errors.Join(p.askProofs(s), p.askDifferences(s)); err != nil {
+				p.fail(s, err)
+				i = -1
+			}
+		}
+	}
+}
+
+func (p *Pull) askDifferences(s *source) error {
+	// What a relaxed pull has fetched meanwhile, it need not have listed by every source.
+	if s.comparing || len(s.spans) == 0 || len(s.listed) > maxListed || p.relaxed && len(p.claims) > 0 {
+		return nil
+	}
+	all, err := p.r.cfg.Store.Summary(p.prefix)
+	if err != nil {
+		return err
+	}
+	if s.compared > spareSpans+2*(all.Count+s.delivered+uint64(len(s.listed))) {
+		return fmt.Errorf("%w: its fingerprints lead to nothing", wire.ErrInvalid)
+	}
+	rest := max(len(s.spans)-wire.MaxSpans, 0)
+	e, m := &errand{source: s, spans: slices.Clone(s.spans[rest:])}, new(wire.Compare)
+	for _, span := range e.spans {
+		summary, err := p.r.cfg.Store.Summary(span)
+		if err != nil {
+			return err
+		}
+		m.Spans = append(m.Spans, wire.Span{Prefix: span, Summary: summary})
+	}
+	s.spans, s.comparing = s.spans[:rest], true
+	s.compared += uint64(len(e.spans))
+	p.ask(e, m, &wire.Urgent{Compare: m}, 2*callTimeout)
+	return nil
+}
+
+// mayFetch allows a relaxed pull one batch at a time, not counting those of slow sources.
+func (p *Pull) mayFetch(s *source) bool {
+	if p.relaxed {
+		return s.fetching == 0 && len(p.claims) == 0
+	}
+	return s.fetching < maxFetches
+}
+
+func (p *Pull) askProofs(s *source) error {
+	batch, hurried := pacedBatch, p.urgent && !p.relaxed
+	if hurried {
+		batch = wire.MaxProofs
+	}
+	var waiting []fingerprint.Item // on other sources
+	for p.mayFetch(s) && len(s.listed) > 0 {
+		e, m := &errand{source: s}, &wire.FetchProofs{WithBytes: !hurried}
+		for ; len(s.listed) > 0 && len(e.items) < batch; s.listed = s.listed[1:] {
+			item := s.listed[0]
+			if p.claims[item.Ref] != nil {
+				waiting = append(waiting, item)
+			} else if lacks, err := p.lacks(item); err != nil {
+				return err
+			} else if lacks {
+				e.items, m.Refs = append(e.items, item), append(m.Refs, item.Ref)
+			}
+		}
+		if len(e.items) == 0 {
+			break
+		}
+		timeout := slowTimeout
+		if p.urgent && !s.slow {
+			timeout, e.claimed = claimTimeout, true
+			if m.WithBytes {
+				timeout = timeoutFor(len(m.Refs) * smallBlock)
+			}
+			for _, ref := range m.Refs {
+				p.claims[ref] = s
+			}
+		}
+		s.fetching++
+		p.ask(e, m, &wire.Urgent{FetchProofs: m}, timeout)
+	}
+	s.listed = append(s.listed, waiting...)
+	return nil
+}
+
+func (p *Pull) ask(e *errand, m wire.Message, urgent *wire.Urgent, timeout time.Duration) {
+	if p.urgent {
+		m, urgent.Store = urgent, e.source.store
+	}
+	p.asked[m] = e
+	p.link.Ask(e.source.Contact, m, timeout)
+}
+
+// lacks reports whether a source's item is worth fetching: for its proof, or for
+// its stamp. One that we have pruned is fetched and thrown away, since only its
+// proof shows that the source is not leading us on.
+func (p *Pull) lacks(item fingerprint.Item) (bool, error) {
+	e, err := p.r.cfg.Store.Entry(item.Ref)
+	if errors.Is(err, store.ErrNotFound) {
+		return true, nil
+	}
+	return e.Unanchored && !item.Unanchored, err
+}
+
+func (p *Pull) takeDifferences(e *errand, a rpc.Answer) error {
+	m, err := rpc.As[*wire.Compared](a)
+	if err != nil {
+		return err
+	}
+	if len(m.Differences) != len(e.spans) {
+		return fmt.Errorf("%w: %d answers for %d spans", wire.ErrInvalid, len(m.Differences), len(e.spans))
+	}
+	for i, d := range m.Differences {
+		if err := errors.Join(p.takeItems(e.source, e.spans[i], d.Items), p.takeParts(e.source, e.spans[i], d.Parts)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *Pull) takeItems(s *source, span proof.Prefix, items []fingerprint.Item) error {
+	seen := make(map[proof.Ref]bool, len(items))
+	for _, item := range items {
+		if seen[item.Ref] || !fingerprint.Contains(span, item.Ref) {
+			return fmt.Errorf("%w: an item is listed twice, or outside its span", wire.ErrInvalid)
+		}
+		seen[item.Ref] = true
+	}
+	// Sources that list the same items each start somewhere else in them.
+	start := 0
+	if len(items) > wire.MaxProofs {
+		start = p.r.randomBelow(len(items))
+	}
+	s.listed = append(append(s.listed, items[start:]...), items[:start]...)
+	return nil
+}
+
+func (p *Pull) takeParts(s *source, span proof.Prefix, theirs []fingerprint.Summary) error {
+	if len(theirs) == 0 {
+		return nil
+	}
+	if len(theirs) != len(fingerprint.Children(span)) {
+		return fmt.Errorf("%w: %v does not have %d parts", wire.ErrInvalid, span, len(theirs))
+	}
+	for i, part := range fingerprint.Children(span) {
+		ours, err := p.r.cfg.Store.Summary(part)
+		if err != nil {
+			return err
+		}
+		if theirs[i].Count > 0 && theirs[i] != ours {
+			s.spans = append(s.spans, part)
+		}
+	}
+	return nil
+}
+
+func (p *Pull) takeProofs(e *errand, a rpc.Answer) error {
+	s := e.source
+	for _, item := range e.items {
+		if p.claims[item.Ref] == s {
+			delete(p.claims, item.Ref)
+		}
+	}
+	m, err := rpc.As[*wire.Copies](a)
+	if errors.Is(err, rpc.ErrUnreachable) && e.claimed {
+		s.slow, s.listed = true, append(s.listed, e.items...)
+		p.unclaim(s)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if len(m.Copies) != len(e.items) {
+		return fmt.Errorf("%w: %d proofs for %d items", wire.ErrInvalid, len(m.Copies), len(e.items))
+	}
+	for i, item := range e.items {
+		if err := p.takeCopy(s, item.Ref, &m.Copies[i]); err != nil {
+			return err
+		}
+		s.delivered++
+	}
+	if p.relaxed {
+		p.r.takingOver.Put(p.prefix, p.r.cfg.Now())
+	}
+	return nil
+}
+
+func (p *Pull) takeCopy(s *source, ref proof.Ref, c *wire.Copy) error {
+	if c.Proof.Proposal.Ref() != ref {
+		return fmt.Errorf("%w: not the proof of %v", wire.ErrInvalid, ref)
+	}
+	added, err := p.r.restore(c)
+	if errors.Is(err, proof.ErrContent) { // a handover may need this source, and needs only its proofs
+		p.r.Blame(s.ID, ref, err)
+		added, err = p.r.accept(&c.Proof, nil)
+	}
+	p.unsynced = p.unsynced || added.GainedBytes
+	if err != nil && !errors.Is(err, store.ErrPruned) {
+		p.r.Blame(s.ID, ref, err)
+		return err
+	}
+	return nil
+}
+
+// sync makes the copies that the pull has completed durable.
+func (p *Pull) sync() {
+	if !p.unsynced {
+		return
+	}
+	p.unsynced = false
+	err := p.r.cfg.Store.Sync()
+	for _, s := range p.sources {
+		p.fail(s, err)
+	}
+}

@@ -1,0 +1,229 @@
+package repair
+
+import (
+	"cmp"
+	"errors"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/findings"
+	"lanternpost.org/lanternpost/internal/wire/fingerprint"
+	"lanternpost.org/lanternpost/proof"
+)
+
+func (p *peer) wantProofs(n int) {
+	p.Helper()
+	if got := p.store.Usage().Revisions; got != int64(n) {
+		p.Errorf("has %d proofs, want %d", got, n)
+	}
+}
+
+func TestEqualSetsCostOneSmallRoundTrip(t *testing.T) {
+	w, peers := newWorld(t)
+	w.fill("block", 300, 0, peers[:2]...)
+	if err := peers[0].pull(peers[1:2]); err != nil || w.calls != 1 || w.bytes > 100 {
+		t.Errorf("%d calls and %d bytes: %v", w.calls, w.bytes, err)
+	}
+}
+
+func TestPullFetchesEachProofOnceFromAllSources(t *testing.T) {
+	w, peers := newWorld(t)
+	w.fill("shared", 1200, 0, peers[1:4]...)
+	w.fill("had", 100, 0, peers[:4]...)
+	for seq := range uint64(100) {
+		w.commit("busy", seq+1, 0, peers[1+seq%3])
+	}
+	asked := 0
+	for _, p := range peers {
+		p.lie = func(request wire.Message) wire.Message {
+			if wire.ClassOf(request) != wire.Control {
+				t.Errorf("a handover sent %T", request)
+			} else if m := request.(*wire.Urgent).FetchProofs; m != nil {
+				asked += len(m.Refs)
+			}
+			return nil
+		}
+	}
+	if err := peers[0].pull(peers[1:4]); err != nil || asked != 1300 {
+		t.Errorf("asked for %d proofs, want 1300: %v", asked, err)
+	}
+	peers[0].wantProofs(1400)
+}
+
+func TestSmallBlocksComeWithTheirProofsUnlessWritesAreWaiting(t *testing.T) {
+	w, peers := newWorld(t)
+	small, large := w.fill("small", 50, smallBlock, peers[2:]...), w.fill("large", 5, smallBlock+1, peers[2:]...)
+	if err := peers[0].pull(peers[2:3]); err != nil || peers[0].holds(small...) > 0 {
+		t.Errorf("a handover waited for bytes: %v", err)
+	}
+	peers[0].dead = true
+	w.run(3*w.Genesis.Timing.Reconcile.Std(), reconcile)
+	peers[1].wantProofs(55)
+	if s, l := peers[1].holds(small...), peers[1].holds(large...); s != len(small) || l != 0 {
+		t.Errorf("the proofs brought %d small blocks and %d large", s, l)
+	}
+}
+
+func TestWrongBytesDoNotSpoilASourcesProofs(t *testing.T) {
+	w, peers := newWorld(t)
+	r := w.commit("atlas", 1, 100, peers[1])
+	peers[1].lie = func(request wire.Message) wire.Message {
+		if request.(*wire.Urgent).FetchProofs == nil {
+			return nil
+		}
+		return &wire.Copies{Copies: []wire.Copy{{Proof: *r.proof, Bytes: make([]byte, 100)}}}
+	}
+	if err := peers[0].pull(peers[1:2]); err != nil || peers[0].holds(r) > 0 || len(found(findings.BadProof, peers[0])) != 1 {
+		t.Errorf("holds %d, with findings %v: %v", peers[0].holds(r), peers[0].book.List(), err)
+	}
+	peers[0].wantProofs(1)
+}
+
+func TestAStallingSourceHoldsUpAnHonestOneOnlyBriefly(t *testing.T) {
+	w, peers := newWorld(t)
+	w.fill("block", 600, 0, peers[1:4]...)
+	for _, liar := range peers[1:3] {
+		liar.lie = func(request wire.Message) wire.Message {
+			if request.(*wire.Urgent).FetchProofs != nil {
+				return stall
+			}
+			return nil
+		}
+	}
+	start := w.now
+	if err := peers[0].pull(peers[3:4], peers[1:3]...); err != nil || w.now.Sub(start) > 3*claimTimeout {
+		t.Errorf("took %v: %v", w.now.Sub(start), err)
+	}
+	peers[0].wantProofs(600)
+}
+
+// A paced pull has one batch out at a time, and gives it time for bytes.
+func TestAStallingSourceHoldsUpAPacedHandoverOnceAndNotWhenItIsNeeded(t *testing.T) {
+	for _, needed := range []bool{false, true} {
+		w, peers := newWorld(t)
+		w.fill("block", 100, 0, peers[1:3]...)
+		var stalledAt time.Time
+		peers[1].lie = func(request wire.Message) wire.Message {
+			if request.(*wire.Urgent).FetchProofs == nil {
+				return nil
+			}
+			stalledAt = cmp.Or(stalledAt, w.now)
+			return stall
+		}
+		l := peers[0].link()
+		pull := peers[0].Pull(l, proof.Prefix{})
+		until := func(done func() bool) {
+			for pull.Resume(); !done(); pull.Resume() {
+				if a, ok := l.Next(w.now.Add(10 * time.Millisecond)); ok {
+					pull.Handle(a)
+				}
+			}
+		}
+		pull.Relax(true)
+		pull.Merge(peers[1].contact(), peers[1].store.ID())
+		until(func() bool { return !stalledAt.IsZero() })
+		pull.Merge(peers[2].contact(), peers[2].store.ID())
+		limit := timeoutFor(pacedBatch*smallBlock) + claimTimeout
+		if needed {
+			pull.Relax(false)
+			limit = 2 * claimTimeout
+		}
+		until(func() bool { return peers[0].store.Usage().Revisions == 100 || w.now.Sub(stalledAt) > limit })
+		if got := peers[0].store.Usage().Revisions; got != 100 {
+			t.Errorf("needed: %v; has %d proofs of 100 after %v", needed, got, limit)
+		}
+	}
+}
+
+func TestPullFinishesOverASlowLink(t *testing.T) {
+	w, peers := newWorld(t)
+	w.fill("block", 300, 0, peers[1])
+	w.roundTrip = 3 * claimTimeout
+	if err := peers[0].pull(peers[1:2]); err != nil {
+		t.Error(err)
+	}
+	peers[0].wantProofs(300)
+}
+
+func TestALiarCannotMakeAPullEndless(t *testing.T) {
+	differences := func(each func(proof.Prefix) wire.Difference) func(wire.Message) wire.Message {
+		return func(request wire.Message) wire.Message {
+			m := request.(*wire.Urgent).Compare
+			if m == nil {
+				return nil
+			}
+			reply := new(wire.Compared)
+			for _, span := range m.Spans {
+				reply.Differences = append(reply.Differences, each(span.Prefix))
+			}
+			return reply
+		}
+	}
+	for name, lie := range map[string]func(real revision) func(wire.Message) wire.Message{
+		"everything differs": func(revision) func(wire.Message) wire.Message {
+			return differences(func(span proof.Prefix) (d wire.Difference) {
+				for range fingerprint.Children(span) {
+					d.Parts = append(d.Parts, fingerprint.Summary{Count: 1 << 50})
+				}
+				return d
+			})
+		},
+		"items that do not exist": func(revision) func(wire.Message) wire.Message {
+			return differences(func(proof.Prefix) wire.Difference {
+				return wire.Difference{Items: []fingerprint.Item{{Ref: proof.Ref{Revision: proof.Revision{Term: 9, Seq: 9}}}}}
+			})
+		},
+		"one item over and over": func(real revision) func(wire.Message) wire.Message {
+			return differences(func(span proof.Prefix) wire.Difference {
+				return wire.Difference{Items: []fingerprint.Item{{Ref: real.ref()}, {Ref: real.ref()}}}
+			})
+		},
+		"forged proofs": func(real revision) func(wire.Message) wire.Message {
+			return func(request wire.Message) wire.Message {
+				if request.(*wire.Urgent).FetchProofs == nil {
+					return nil
+				}
+				forged := *real.proof
+				forged.Votes.Signatures = make([]proof.Signature, 5)
+				return &wire.Copies{Copies: []wire.Copy{{Proof: forged}}}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, peers := newWorld(t)
+			peers[1].lie = lie(w.commit("atlas", 1, 0, peers[1:3]...))
+			err := peers[0].pull(peers[1:3])
+			if !errors.Is(err, wire.ErrInvalid) && !errors.Is(err, wire.ErrMissing) || w.calls > 50 {
+				t.Errorf("after %d calls: %v", w.calls, err)
+			}
+			peers[0].wantProofs(1)
+		})
+	}
+}
+
+// prune commits a revision that orders all before it pruned.
+func (w *world) prune(name string, seq uint64, holders ...*peer) revision {
+	p := w.cohort.Propose(name, seq, nil)
+	p.KeepFrom = p.Revision
+	p.Sign(w.Owner)
+	order := revision{proof: w.cohort.Prove(p)}
+	for _, holder := range holders {
+		holder.give(order)
+	}
+	return order
+}
+
+func TestRepairDoesNotBringBackWhatWasPruned(t *testing.T) {
+	w, peers := newWorld(t)
+	w.commit("atlas", 1, 10, peers...)
+	w.prune("atlas", 2, peers[0])
+	if err := peers[0].pull(peers[1:]); err != nil {
+		t.Error(err)
+	}
+	peers[0].wantProofs(1)
+	w.run(time.Minute)
+	for _, p := range peers {
+		p.wantProofs(1)
+	}
+}

@@ -1,0 +1,178 @@
+package repair
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/storage/store"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+type releaser struct {
+	after  proof.Ref // the sweep's place; zero between sweeps
+	graces graces
+	saved  []byte // graces as the store has them; nil until read
+}
+
+// Release deals with one page of strays, the copies that lie outside this peer's
+// seats. It offers them to today's cohort, however long the peer was away, and
+// once the grace period is over it drops those that t members prove they hold.
+func (r *Repairer) Release(link rpc.Link) (time.Duration, error) {
+	state, routes := &r.releaser, r.cfg.Seats.Routes()
+	if err := r.loadGraces(); err != nil {
+		return 0, err
+	}
+	state.graces.forgetSeated(routes)
+	block, found, err := r.nextStray(routes, state.after)
+	if err != nil {
+		return 0, err
+	}
+	rest := r.jitter(r.genesis.Timing.Reconcile.Std() / 2)
+	if !found {
+		state.after = proof.Ref{}
+		state.graces.endSweep()
+		// Wake for the end of a grace, but not for each of many that end close together.
+		ripening := state.graces.ripening(r.cfg.Now(), r.genesis.Timing.Release.Std())
+		return min(rest, max(ripening, rest/8)), r.saveGraces()
+	}
+	route, err := r.cfg.Locate(link, block)
+	if err != nil {
+		// The cohort's extent is unknown too. Step past a random part of the id
+		// space, so that one cohort that cannot be found holds up no other for long.
+		state.after = beyond(block.Prefix(uint8(r.randomBelow(proof.MaxPrefixBits))))
+		state.graces.keepAll()
+		return 0, fmt.Errorf("offer %.12s: %w", block, err)
+	}
+	return 0, errors.Join(r.releasePage(link, route), r.saveGraces())
+}
+
+func (r *Repairer) loadGraces() error {
+	if r.releaser.saved != nil {
+		return nil
+	}
+	note, err := r.cfg.Store.Note(gracesNote)
+	if err != nil && !gone(err) {
+		return err
+	}
+	if codec.Decode(note, &r.releaser.graces) != nil {
+		r.releaser.graces = nil // which only makes the grace longer
+	}
+	r.releaser.saved = codec.Encode(&r.releaser.graces)
+	return nil
+}
+
+func (r *Repairer) saveGraces() error {
+	note := codec.Encode(&r.releaser.graces)
+	if bytes.Equal(note, r.releaser.saved) {
+		return nil
+	}
+	r.releaser.saved = note
+	return errors.Join(r.cfg.Store.SetNote(gracesNote, note), r.cfg.Store.Sync())
+}
+
+// releasePage moves the sweep on through the strays that belong to route.
+func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
+	state, prefix := &r.releaser, route.Charter.Prefix
+	after := state.after
+	state.after = beyond(prefix)
+	if route.Charter.Seat(r.cfg.Self) >= 0 {
+		return nil // news that our seats have yet to catch up with
+	}
+	g := state.graces.visit(prefix, r.cfg.Now())
+	ripe := g.age >= r.genesis.Timing.Release.Std()
+	if !ripe && g.covered == route.Charter.Term {
+		return nil // members who lose their copies lose their term too
+	}
+	if after.IsZero() || !prefix.Contains(after.Block) {
+		after, g.covering = before(prefix), route.Charter.Term
+	}
+	entries, err := r.cfg.Store.Scan(prefix, after, wire.MaxHoldings)
+	if err != nil {
+		return err
+	}
+	page := entries[:fitting(entries, maxChallengeBytes)]
+	last := len(page) == len(entries) && len(entries) < wire.MaxHoldings
+	if !last {
+		state.after = page[len(page)-1].Ref
+	}
+
+	h := &handoff{r: r, link: r.paced(link), route: route, page: page, ripe: ripe}
+	h.survey()
+	if !h.covered() {
+		g.covering = 0
+	}
+	if last {
+		g.covered = g.covering
+	}
+	if h.offer() && h.ripe {
+		h.survey()
+	}
+	safe := h.challenge()
+	h.link.settle()
+	if !h.ripe || h.open() < r.genesis.Threshold {
+		return nil
+	}
+	// Proposals are dropped on the strength of the handover that carried them
+	// over. An incomplete one may yet come back for them.
+	if last && !route.Charter.Incomplete() {
+		pendings, err := r.cfg.Store.Pendings(prefix, proof.BlockID{}, route.Charter.Term, wire.MaxHoldings)
+		if err != nil {
+			return err
+		}
+		for i := range pendings {
+			safe = append(safe, pendings[i].Ref())
+		}
+	}
+	return r.drop(link, route, safe, page)
+}
+
+// drop removes copies that route's term has vouched for, unless a newer term is
+// known by now. Were receipts to outlive their term, two generations could each
+// release to the other.
+func (r *Repairer) drop(link rpc.Link, route *wire.Route, refs []proof.Ref, page []store.Entry) error {
+	if len(refs) == 0 {
+		return nil
+	}
+	newest, err := r.cfg.Locate(link, refs[0].Block)
+	if err != nil || newest.Charter.Term != route.Charter.Term {
+		return err
+	}
+	vouched := make(map[proof.Ref]store.Entry, len(page))
+	for _, e := range page {
+		vouched[e.Ref] = e
+	}
+	for _, ref := range refs {
+		unseated := func() bool {
+			_, seated := r.cfg.Seats.Standing(ref.Block)
+			return !seated
+		}
+		err := r.custody.drop(unseated, func() error {
+			// A proof, bytes or a stamp may have come since the members were asked.
+			if e, err := r.cfg.Store.Entry(ref); e != vouched[ref] || err != nil && !gone(err) {
+				return err
+			}
+			return r.cfg.Store.Remove(ref)
+		})
+		if err != nil && !gone(err) {
+			return fmt.Errorf("release %v: %w", ref, err)
+		}
+	}
+	return r.cfg.Store.Sync()
+}
+
+// fitting returns how many of entries make up about limit bytes: never more, unless it is one.
+func fitting(entries []store.Entry, limit int) int {
+	for i, e := range entries {
+		limit -= int(e.Size)
+		if limit < 0 {
+			return cmp.Or(i, 1)
+		}
+	}
+	return len(entries)
+}

@@ -1,0 +1,339 @@
+// Package repair keeps every saved revision with the cohort that should hold it.
+//
+// It has one rule, in [Repairer.Accept]: a copy is accepted if and only if its
+// proof verifies and its bytes match. Nobody counts heads, and nobody asks who
+// signed compared with who is seated today. The rest is ways of bringing copies
+// to that rule, each a job that does one bounded round over an rpc.Link:
+//
+//	Reconcile  compare a seat with a neighbour, and pull the proofs we lack
+//	Fetch      get the bytes of proofs that came without them
+//	Release    offer what lies outside our seats, and drop it against receipts
+//	Audit      read from a neighbour as a client would, and pursue its failures
+//	Scrub      check our own disk
+//	Stamp      have new proofs dated before their charters expire
+//	Bridge     keep proofs anchored when their stewards have retired
+//
+// A job returns how long to wait before its next round. Different jobs may run
+// at once, but no job alongside itself. All that they must not forget is in the
+// store, so a restart costs only time. Any copy may turn out to be the last, so
+// whoever completes one syncs it before waiting for anything else.
+package repair
+
+import (
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/storage/store"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/findings"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// Seats is what a peer knows of its cohorts.
+type Seats interface {
+	// Routes returns the newest charters that seat the peer, sorted by prefix.
+	Routes() []*wire.Route
+	// Standing reports false if the newest charter that the peer knows for a
+	// block does not seat it.
+	Standing(proof.BlockID) (wire.Standing, bool)
+}
+
+// Config connects a Repairer to its peer.
+type Config struct {
+	Self     proof.Key
+	Store    *store.Store
+	Verifier *proof.Verifier
+	Seats    Seats
+
+	// Locate returns the newest route known for a block, verified. Release needs it.
+	Locate func(rpc.Link, proof.BlockID) (*wire.Route, error)
+	// Stamp has the stewards date root. It returns the path from there to the root
+	// of their batch, and the anchor of that batch. The Stamp job needs it.
+	Stamp func(link rpc.Link, root proof.Hash) (proof.Path, proof.Anchor, error)
+
+	// The rest is optional.
+
+	// Accuse asks the stewards to audit a peer for a revision. It must not block.
+	Accuse func(peer proof.Key, p *proof.Proof)
+	// ReportFork shows the stewards both sides of a fork. It must not block.
+	ReportFork func(a, b *proof.Proof)
+
+	Findings *findings.Book
+	Pacer    *flow.Pacer
+	Budget   *flow.Budget
+	Now      func() time.Time // for pacing, which a clock that is set back must not stall
+	Date     func() time.Time // for judging and reporting; by default, Now
+	Rand     *rand.ChaCha8    // for the Repairer alone; audits and receipts rely on its secrecy
+	Log      *slog.Logger
+}
+
+func (c *Config) fillDefaults() {
+	if c.Accuse == nil {
+		c.Accuse = func(proof.Key, *proof.Proof) {}
+	}
+	if c.ReportFork == nil {
+		c.ReportFork = func(_, _ *proof.Proof) {}
+	}
+	if c.Findings == nil {
+		c.Findings = new(findings.Book)
+	}
+	if c.Pacer == nil {
+		c.Pacer = flow.New(0)
+	}
+	if c.Budget == nil {
+		c.Budget = flow.NewBudget()
+	}
+	if c.Now == nil {
+		c.Now = time.Now
+	}
+	if c.Date == nil {
+		c.Date = c.Now
+	}
+	if c.Rand == nil {
+		var seed [32]byte
+		cryptorand.Read(seed[:])
+		c.Rand = rand.NewChaCha8(seed)
+	}
+	if c.Log == nil {
+		c.Log = slog.New(slog.DiscardHandler)
+	}
+}
+
+// A Repairer does one peer's share of repair. It is safe for concurrent use.
+type Repairer struct {
+	cfg     Config
+	genesis *proof.Genesis
+
+	// Each job's memory between its rounds.
+	reconciler reconciler
+	fetcher    fetcher
+	releaser   releaser
+	auditor    auditor
+	scrubber   scrubber
+	stampedTo  proof.Ref
+
+	// What the jobs and handlers tell each other.
+	progress   progress
+	custody    custody
+	sources    sources
+	missed     *recent.Map[proof.Ref, time.Time]    // since when nobody has served a wanted revision
+	ahead      *recent.Map[proof.Prefix, proof.Key] // a neighbour that claims to have more there
+	takingOver *recent.Map[proof.Prefix, time.Time] // when a relaxed handover last got on there
+	serving    *recent.Map[proof.Ref, []byte]       // what distant peers are fetching in parts
+	behind     atomic.Pointer[seat]                 // a neighbour that seemed to have less
+
+	fetchAlarm, reconcileAlarm, releaseAlarm alarm
+
+	randMu sync.Mutex
+}
+
+// New returns a Repairer that does nothing until it is called on.
+func New(c Config) *Repairer {
+	c.fillDefaults()
+	return &Repairer{
+		cfg:        c,
+		genesis:    c.Verifier.Genesis(),
+		auditor:    auditor{met: recent.New[proof.Key, uint64](maxMet)},
+		sources:    newSources(),
+		missed:     recent.New[proof.Ref, time.Time](2 * maxMissed),
+		ahead:      recent.New[proof.Prefix, proof.Key](wire.MaxSeats),
+		takingOver: recent.New[proof.Prefix, time.Time](wire.MaxSeats),
+		serving:    recent.New[proof.Ref, []byte](maxServing),
+		fetchAlarm: newAlarm(), reconcileAlarm: newAlarm(), releaseAlarm: newAlarm(),
+	}
+}
+
+// Accept is the one rule of repair. It stores p if it verifies, along with
+// bytes if there are any and they match. Without them, the bytes become wanted.
+// What it stored is durable after the store's next Sync.
+//
+// A copy that fails the rule gets an error that wraps wire.ErrInvalid.
+func (r *Repairer) Accept(p *proof.Proof, bytes []byte) (store.Entry, error) {
+	added, err := r.accept(p, bytes)
+	return added.Entry, err
+}
+
+func (r *Repairer) accept(p *proof.Proof, bytes []byte) (store.Added, error) {
+	v, err := r.cfg.Verifier.Verify(p, proof.At(r.cfg.Date()))
+	if len(bytes) == 0 {
+		bytes = nil
+	} else if err == nil {
+		err = p.Proposal.CheckContent(bytes)
+	}
+	if err != nil {
+		return store.Added{}, fmt.Errorf("%w: %w", wire.ErrInvalid, err)
+	}
+	added, err := r.cfg.Store.AddProof(v, bytes)
+	if err != nil {
+		return added, fmt.Errorf("accept %v: %w", v.Ref(), err)
+	}
+	r.noteAdded(v, added)
+	return added, nil
+}
+
+// restore is accept for a copy that repair has moved.
+func (r *Repairer) restore(c *wire.Copy) (store.Added, error) {
+	r.progress.moved.Add(uint64(len(c.Bytes)))
+	added, err := r.accept(&c.Proof, c.Bytes)
+	if added.New && added.Held && len(c.Bytes) > 0 {
+		r.progress.repaired(r.cfg.Now())
+	}
+	return added, err
+}
+
+// noteAdded makes the reports that a newly stored proof calls for.
+func (r *Repairer) noteAdded(v proof.Verified, added store.Added) {
+	if added.New {
+		r.cfg.Findings.Resolve(findings.Finding{Kind: findings.Corruption, Ref: v.Ref()})
+	}
+	switch {
+	case added.New && !added.Held:
+		r.fetchAlarm.ring()
+	case !added.New && added.GainedBytes:
+		r.noteRestored(v.Ref())
+	}
+	switch {
+	case added.New && v.Verdict() == proof.Unanchored:
+		r.report(findings.Finding{Kind: findings.Unanchored, Ref: v.Ref(),
+			Detail: "accepted after its charter expired, with no timely stamp"})
+	case !added.New && v.Stamped():
+		r.cfg.Findings.Resolve(findings.Finding{Kind: findings.Unanchored, Ref: v.Ref()})
+	}
+	if added.New && added.Rival != nil {
+		r.reportFork(v, added.Rival.Ref)
+	}
+}
+
+func (r *Repairer) noteRestored(ref proof.Ref) {
+	r.progress.repaired(r.cfg.Now())
+	r.missed.Delete(ref)
+	r.cfg.Findings.Resolve(findings.Finding{Kind: findings.Loss, Ref: ref})
+	r.cfg.Findings.Resolve(findings.Finding{Kind: findings.Corruption, Ref: ref})
+}
+
+func (r *Repairer) reportFork(a proof.Verified, rival proof.Ref) {
+	b, err := r.verified(rival)
+	if err != nil {
+		r.report(findings.Finding{Kind: findings.Fork, Ref: a.Ref(), Detail: "the other proof is unreadable: " + err.Error()})
+		return
+	}
+	if b.Ref().Hash.Compare(a.Ref().Hash) < 0 {
+		a, b = b, a // so that every peer makes the same report
+	}
+	detail := fmt.Sprintf("voted for both %.12s and %.12s", a.Ref().Hash, b.Ref().Hash)
+	for _, signer := range proof.DoubleSigners(a, b) {
+		r.report(findings.Finding{Kind: findings.Fork, Peer: signer, Ref: a.Ref(), Detail: detail})
+	}
+	r.cfg.ReportFork(a.Proof(), b.Proof())
+}
+
+func (r *Repairer) verified(ref proof.Ref) (proof.Verified, error) {
+	p, err := r.cfg.Store.Proof(ref)
+	if err != nil {
+		return proof.Verified{}, err
+	}
+	return r.cfg.Verifier.Verify(p, proof.At(r.cfg.Date()))
+}
+
+// Bytes reads a revision's content from the store. If the disk has damaged it,
+// that is reported and another copy is fetched.
+func (r *Repairer) Bytes(ref proof.Ref) ([]byte, error) {
+	bytes, err := r.cfg.Store.Bytes(ref)
+	if errors.Is(err, store.ErrCorrupt) {
+		r.noteRotten(ref)
+	}
+	return bytes, err
+}
+
+func (r *Repairer) noteRotten(ref proof.Ref) {
+	r.report(findings.Finding{Kind: findings.Corruption, Ref: ref, Detail: "the bytes on disk do not match their proof"})
+	r.fetchAlarm.ring()
+}
+
+// copyOf returns the proof of e, with the bytes if they are held.
+func (r *Repairer) copyOf(e store.Entry) (wire.Copy, error) {
+	p, err := r.cfg.Store.Proof(e.Ref)
+	if err != nil {
+		return wire.Copy{}, err
+	}
+	c := wire.Copy{Proof: *p}
+	if e.Held {
+		c.Bytes, err = r.Bytes(e.Ref)
+	}
+	return c, err
+}
+
+// Blame reports the sender of a copy, if err says that the copy was forged, and
+// reports whether it does. Only neighbours are named: other names cost nothing.
+func (r *Repairer) Blame(sender proof.Key, ref proof.Ref, err error) bool {
+	// An unknown council may mean only that this peer is behind.
+	forged := errors.Is(err, proof.ErrContent) || errors.Is(err, proof.ErrInvalid) && !errors.Is(err, proof.ErrUnknownCouncil)
+	if forged {
+		r.report(findings.Finding{Kind: findings.BadProof, Peer: r.account(sender), Ref: ref, Detail: err.Error()})
+	}
+	return forged
+}
+
+func (r *Repairer) report(f findings.Finding) {
+	if r.cfg.Findings.Report(r.cfg.Date(), f) {
+		r.cfg.Log.Warn("finding", "kind", f.Kind, "peer", f.Peer.Short(), "revision", f.Ref, "detail", f.Detail)
+	}
+}
+
+// Neighbour reports whether id shares a cohort with this peer.
+func (r *Repairer) Neighbour(id proof.Key) bool {
+	return slices.ContainsFunc(r.cfg.Seats.Routes(), func(route *wire.Route) bool { return route.Charter.Seat(id) >= 0 })
+}
+
+// account returns id for a neighbour, and the zero key for every stranger.
+func (r *Repairer) account(id proof.Key) proof.Key {
+	if r.Neighbour(id) {
+		return id
+	}
+	return proof.Key{}
+}
+
+// others returns the members of a cohort but for this peer.
+func (r *Repairer) others(route *wire.Route) []proof.Contact {
+	var others []proof.Contact
+	for i, m := range route.Charter.Members {
+		if m.ID != r.cfg.Self {
+			others = append(others, route.Contact(i))
+		}
+	}
+	return others
+}
+
+// A seat is another peer's place in one of our cohorts.
+type seat struct {
+	prefix proof.Prefix
+	member proof.Contact
+}
+
+func (r *Repairer) randomHash() (h proof.Hash) {
+	r.randMu.Lock()
+	defer r.randMu.Unlock()
+	r.cfg.Rand.Read(h[:])
+	return h
+}
+
+func (r *Repairer) randomBelow(n int) int {
+	r.randMu.Lock()
+	defer r.randMu.Unlock()
+	return int(r.cfg.Rand.Uint64() % uint64(n))
+}
+
+// jitter spreads waits around d, so that peers started together drift apart.
+func (r *Repairer) jitter(d time.Duration) time.Duration {
+	return d * time.Duration(75+r.randomBelow(51)) / 100
+}

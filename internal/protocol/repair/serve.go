@@ -1,0 +1,246 @@
+package repair
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/storage/store"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// maxServing is how many revisions are kept in memory while they leave in parts.
+const maxServing = 16
+
+// Handle answers a request of repair, findings or status. To any other it returns nil.
+func (r *Repairer) Handle(from proof.Key, request wire.Message) wire.Message {
+	var serve func() (wire.Message, error)
+	lane := flow.Outbound
+	switch m := request.(type) {
+	case *wire.Urgent:
+		return reply(r.serveUrgent(m))
+	case *wire.AskStatus:
+		return reply(r.Status())
+	case *wire.ListFindings:
+		return &wire.Findings{Findings: r.cfg.Findings.List()}
+	case *wire.Compare:
+		serve = func() (wire.Message, error) { return r.serveCompare(from, m) }
+	case *wire.FetchProofs:
+		serve = func() (wire.Message, error) { return r.serveProofs(m) }
+	case *wire.FetchOrders:
+		serve = func() (wire.Message, error) { return r.serveOrders(m) }
+	case *wire.Survey:
+		serve = func() (wire.Message, error) { return r.serveSurvey(m) }
+	case *wire.FetchBlocks:
+		serve = func() (wire.Message, error) { return r.serveBlocks(m) }
+	case *wire.Challenge:
+		serve = func() (wire.Message, error) { return r.serveChallenge(m) }
+	case *wire.Offer:
+		lane, serve = flow.Inbound, func() (wire.Message, error) { return r.serveOffer(from, m) }
+	default:
+		return nil
+	}
+
+	start := r.cfg.Now()
+	if !r.cfg.Pacer.Admit(lane, start, r.account(from)) {
+		return wire.Fail(wire.ErrBusy)
+	}
+	answer := reply(serve())
+	bytes := weight(answer)
+	if lane == flow.Inbound {
+		bytes = weight(request)
+	}
+	r.cfg.Pacer.Spend(lane, start, r.cfg.Now(), bytes)
+	return answer
+}
+
+func reply(m wire.Message, err error) wire.Message {
+	switch {
+	case errors.Is(err, store.ErrFull):
+		return wire.Fail(wire.ErrFull)
+	case err != nil:
+		return wire.Fail(err)
+	}
+	return m
+}
+
+// gone reports whether err says only that the store has not got something.
+func gone(err error) bool {
+	return errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrPruned) || errors.Is(err, store.ErrCorrupt)
+}
+
+func (r *Repairer) serveUrgent(m *wire.Urgent) (answer wire.Message, err error) {
+	switch {
+	case m.Compare != nil:
+		answer, err = r.compare(m.Compare)
+	case m.FetchProofs != nil:
+		answer, err = r.serveHandover(m.FetchProofs)
+	default:
+		return nil, wire.ErrInvalid
+	}
+	if r.cfg.Store.ID() != m.Store { // asked last, as a store that finds it has lost records changes its id
+		return nil, fmt.Errorf("%w: this is another store", wire.ErrMissing)
+	}
+	return answer, err
+}
+
+func (r *Repairer) serveProofs(m *wire.FetchProofs) (*wire.Copies, error) {
+	copies := make([]wire.Copy, len(m.Refs))
+	for i, ref := range m.Refs {
+		p, err := r.cfg.Store.Proof(ref)
+		if gone(err) {
+			return nil, fmt.Errorf("%w: the proof of %v", wire.ErrMissing, ref)
+		} else if err != nil {
+			return nil, err
+		}
+		copies[i] = wire.Copy{Proof: *p, Disposable: true}
+		if m.WithBytes && p.Proposal.Size <= smallBlock && i < pacedBatch {
+			copies[i].Bytes, _ = r.Bytes(ref) // or else they will be fetched like large ones
+		}
+	}
+	return &wire.Copies{Copies: copies}, nil
+}
+
+// serveHandover never refuses proofs, but adds bytes only out of repair's share.
+func (r *Repairer) serveHandover(m *wire.FetchProofs) (*wire.Copies, error) {
+	start := r.cfg.Now()
+	if !m.WithBytes || r.cfg.Pacer.Delay(flow.Outbound, start) > 0 {
+		return r.serveProofs(&wire.FetchProofs{Refs: m.Refs})
+	}
+	copies, err := r.serveProofs(m)
+	if err == nil {
+		r.cfg.Pacer.Spend(flow.Outbound, start, r.cfg.Now(), weight(copies))
+	}
+	return copies, err
+}
+
+func (r *Repairer) serveOrders(m *wire.FetchOrders) (*wire.Proofs, error) {
+	orders := new(wire.Proofs)
+	for _, block := range m.Blocks {
+		if p, err := r.cfg.Store.Order(block); err == nil {
+			orders.Proofs = append(orders.Proofs, *p)
+		} else if !gone(err) {
+			return nil, err
+		}
+	}
+	return orders, nil
+}
+
+func (r *Repairer) serveBlocks(m *wire.FetchBlocks) (*wire.Blocks, error) {
+	blocks, total := make([]wire.Bytes, len(m.Refs)), 0
+	for i, ref := range m.Refs {
+		bytes, err := r.part(ref, m.Part)
+		if err != nil && !gone(err) {
+			return nil, err
+		}
+		total += len(bytes)
+		if total > proof.MaxBlockBytes {
+			return nil, fmt.Errorf("%w: more bytes than one reply can carry", wire.ErrInvalid)
+		}
+		blocks[i].Bytes = bytes
+	}
+	return &wire.Blocks{Blocks: blocks}, nil
+}
+
+// part returns a part of a revision, or all of it for part zero.
+// Between its parts a revision stays in memory, so as to be read and checked once.
+func (r *Repairer) part(ref proof.Ref, part int) (_ []byte, err error) {
+	if part == 0 {
+		return r.Bytes(ref)
+	}
+	bytes, ok := r.serving.Get(ref)
+	if !ok || part == 1 {
+		bytes, err = r.Bytes(ref)
+	}
+	from, to := (part-1)*wire.PieceBytes, part*wire.PieceBytes
+	if to < len(bytes) {
+		r.serving.Put(ref, bytes)
+	} else {
+		r.serving.Delete(ref)
+	}
+	return bytes[min(from, len(bytes)):min(to, len(bytes))], err
+}
+
+func (r *Repairer) serveSurvey(m *wire.Survey) (*wire.Surveyed, error) {
+	s := &wire.Surveyed{Custody: make([]wire.Custody, len(m.Holdings))}
+	if standing, seated := r.cfg.Seats.Standing(m.Block); seated {
+		s.Standing = standing
+	}
+	if len(m.Holdings) == 0 {
+		return s, nil
+	}
+	// A survey is mostly of a run of revisions, which one scan finds far sooner than a lookup for each.
+	run, err := r.cfg.Store.Scan(proof.Prefix{}, proof.Ref{Block: m.Holdings[0].Ref.Block}, len(m.Holdings)*9/8)
+	if err != nil {
+		return nil, err
+	}
+	for i, h := range m.Holdings {
+		for len(run) > 0 && run[0].Block.Compare(h.Ref.Block) < 0 {
+			run = run[1:]
+		}
+		if j := slices.IndexFunc(run, func(e store.Entry) bool { return e.Ref == h.Ref }); j >= 0 {
+			s.Custody[i] = r.custodyGiven(h, run[j])
+		} else if s.Custody[i], err = r.custodyOf(h); err != nil {
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+func (r *Repairer) custodyOf(h wire.Holding) (wire.Custody, error) {
+	e, err := r.cfg.Store.Entry(h.Ref)
+	if errors.Is(err, store.ErrNotFound) {
+		if pruned, err := r.cfg.Store.Pruned(h.Ref); pruned || err != nil {
+			return wire.Pruned, err
+		}
+		return wire.Lacks, nil
+	} else if err != nil {
+		return wire.Lacks, err
+	}
+	return r.custodyGiven(h, e), nil
+}
+
+func (r *Repairer) custodyGiven(h wire.Holding, e store.Entry) wire.Custody {
+	needsBytes, needsStamp := h.Bytes && !e.Held, h.Stamp && !e.Stamped
+	if !needsBytes && !needsStamp {
+		return wire.Has
+	}
+	if _, missed := r.missed.Get(h.Ref); needsBytes && missed || needsStamp && e.Unanchored {
+		return wire.Lacks
+	}
+	return wire.Expects
+}
+
+func (r *Repairer) serveOffer(from proof.Key, m *wire.Offer) (*wire.Done, error) {
+	err := r.takeOffer(from, m)
+	return &wire.Done{}, cmp.Or(r.cfg.Store.Sync(), err)
+}
+
+// takeOffer stops at the first copy that fails, so a forger buys one check.
+func (r *Repairer) takeOffer(from proof.Key, m *wire.Offer) error {
+	claim := flow.Claim{Sender: from, Neighbour: r.Neighbour(from)}
+	for i := range m.Copies {
+		c := &m.Copies[i]
+		if _, seated := r.cfg.Seats.Standing(c.Proof.Proposal.Block()); !seated {
+			return wire.ErrNotSeated
+		}
+		if !r.cfg.Budget.Admit(r.cfg.Now(), claim) {
+			return wire.ErrBusy
+		}
+		added, err := r.restore(c)
+		outcome := flow.Redundant
+		if added.New || added.GainedBytes {
+			outcome = flow.Useful
+		} else if err != nil && r.Blame(from, c.Proof.Proposal.Ref(), err) {
+			outcome = flow.Failed
+		}
+		r.cfg.Budget.Settle(r.cfg.Now(), claim, outcome)
+		if err != nil && !errors.Is(err, store.ErrPruned) {
+			return err
+		}
+	}
+	return nil
+}

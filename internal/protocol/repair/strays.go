@@ -1,0 +1,132 @@
+package repair
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// nextStray returns the first block after a place that the store has something
+// for and no seat covers. It skips each seat in one step, so with no strays it
+// costs a few seeks however large the store is.
+func (r *Repairer) nextStray(routes []*wire.Route, after proof.Ref) (block proof.BlockID, found bool, err error) {
+	for {
+		block, found, err = r.nextBlock(after)
+		if !found {
+			return block, false, err
+		}
+		i := slices.IndexFunc(routes, func(route *wire.Route) bool { return route.Charter.Prefix.Contains(block) })
+		if i < 0 {
+			return block, true, nil
+		}
+		after = beyond(routes[i].Charter.Prefix)
+	}
+}
+
+// nextBlock returns the first block after a place with a proof or a pending proposal.
+func (r *Repairer) nextBlock(after proof.Ref) (block proof.BlockID, found bool, err error) {
+	entries, err := r.cfg.Store.Scan(proof.Prefix{}, after, 1)
+	if err != nil {
+		return block, false, err
+	}
+	var pendings []proof.Proposal
+	if r.cfg.Store.Usage().Pendings > 0 { // to find none, the index steps over every one that there has been
+		pendings, err = r.cfg.Store.Pendings(proof.Prefix{}, after.Block, math.MaxUint64, 1)
+	}
+	switch {
+	case len(pendings) > 0 && (len(entries) == 0 || pendings[0].Block().Compare(entries[0].Block) < 0):
+		return pendings[0].Block(), true, nil
+	case len(entries) > 0 && err == nil:
+		return entries[0].Block, true, nil
+	}
+	return block, false, err
+}
+
+// beyond returns a place just past every revision under prefix.
+func beyond(prefix proof.Prefix) proof.Ref {
+	last := proof.Ref{
+		Block:    proof.Prefix{Bits: prefix.Bits | ^uint64(0)>>prefix.Len, Len: 64}.First(),
+		Revision: proof.Revision{Term: math.MaxUint64, Seq: math.MaxUint64},
+	}
+	for i := 8; i < len(last.Block); i++ {
+		last.Block[i] = 0xff
+	}
+	return last
+}
+
+const (
+	gracesNote = "repair/graces"
+	maxGraces  = 1024
+)
+
+// graces says since when a peer has had strays in each cohort. It is kept in the
+// store, or a peer that restarts every day would never release anything.
+type graces []grace
+
+type grace struct {
+	prefix proof.Prefix
+	since  proof.Time
+	seen   bool          // in this sweep
+	age    time.Duration // when last seen
+
+	// The term in which t members had every stray: in the last sweep, and in this one so far.
+	covered, covering proof.Term
+}
+
+func (g *graces) Code(c *codec.Coder) {
+	codec.ListFunc(c, (*[]grace)(g), maxGraces, func(e *grace) {
+		e.prefix.Code(c)
+		codec.Uint(c, &e.since)
+	})
+}
+
+// visit returns the grace of the strays under prefix, which begins now if they are news.
+func (g *graces) visit(prefix proof.Prefix, now time.Time) *grace {
+	if i := slices.IndexFunc(*g, func(e grace) bool { return e.prefix == prefix }); i >= 0 {
+		e := &(*g)[i]
+		e.seen, e.age = true, now.Sub(e.since.Std())
+		return e
+	}
+	if len(*g) == maxGraces {
+		return new(grace)
+	}
+	*g = append(*g, grace{prefix: prefix, since: proof.At(now), seen: true})
+	return &(*g)[len(*g)-1]
+}
+
+// ripening returns how long it is until the next grace ends, of those that had not when last seen.
+func (g graces) ripening(now time.Time, length time.Duration) time.Duration {
+	soonest := length
+	for _, e := range g {
+		if e.age < length {
+			soonest = min(soonest, length-now.Sub(e.since.Std()))
+		}
+	}
+	return soonest
+}
+
+// endSweep forgets the cohorts where the sweep met no strays.
+func (g *graces) endSweep() {
+	*g = slices.DeleteFunc(*g, func(e grace) bool { return !e.seen })
+	for i := range *g {
+		(*g)[i].seen = false
+	}
+}
+
+// forgetSeated forgets the cohorts where the peer has a seat again.
+func (g *graces) forgetSeated(routes []*wire.Route) {
+	*g = slices.DeleteFunc(*g, func(e grace) bool {
+		return slices.ContainsFunc(routes, func(route *wire.Route) bool { return route.Charter.Prefix.Overlaps(e.prefix) })
+	})
+}
+
+// keepAll carries every cohort over a sweep that has missed some.
+func (g graces) keepAll() {
+	for i := range g {
+		g[i].seen = true
+	}
+}

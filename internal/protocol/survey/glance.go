@@ -1,0 +1,106 @@
+package survey
+
+import (
+	"math"
+	"slices"
+
+	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// GlancePeers is the most peers that a glance questions.
+const GlancePeers = 256
+
+// A Glance is a survey that is cheap enough to repeat, however large the network.
+type Glance struct {
+	Status   *Status
+	Findings *Findings
+}
+
+// Glance asks the stewards and every peer or, if there are over GlancePeers,
+// the members of some cohorts that are spread evenly over the ids.
+func (s Surveyor) Glance(link rpc.Link) (g *Glance, err error) {
+	l := s.ledger(link, true)
+	var peers []proof.Contact
+	if l == nil || figure(l, admitted) <= GlancePeers {
+		peers = s.everyone(link, l)
+	}
+	var part sample
+	if len(peers) == 0 || len(peers) > GlancePeers {
+		part = s.sample(link)
+		peers = members(part, nil)
+	}
+	g = new(Glance)
+	if g.Status, err = s.status(link, l, peers, part); err != nil {
+		return nil, err
+	}
+	if g.Findings, err = gatherFindings(link, l, peers); err != nil {
+		return nil, err
+	}
+	return g, nil
+}
+
+func admitted(r *record.Status) (n int) {
+	for _, count := range r.Peers {
+		n += count
+	}
+	return n
+}
+
+// A sample is some cohorts that stand for all. An empty one stands for no sampling.
+type sample []*quorum.Route
+
+// sample takes the same places each time, so that a change in the figures is a change in the network.
+func (s Surveyor) sample(link rpc.Link) (part sample) {
+	places := uint64(GlancePeers / s.Verifier.Genesis().CohortSize)
+	for i := range places {
+		at := proof.Prefix{Bits: math.MaxUint64 / places * i, Len: 64}.First()
+		if part.covers(at) {
+			continue
+		}
+		if route, err := s.Routes.Refresh(link, at, nil); err == nil {
+			part = append(part, &quorum.Route{Route: *route})
+		}
+	}
+	return part
+}
+
+func (part sample) covers(id proof.BlockID) bool {
+	return slices.ContainsFunc(part, func(r *quorum.Route) bool { return r.Charter.Prefix.Contains(id) })
+}
+
+// narrow cuts a peer's status down to its seats in the sample.
+func (part sample) narrow(p *wire.Status) *wire.Status {
+	all := len(p.Seats)
+	if len(part) == 0 || all == 0 {
+		return p
+	}
+	p.Seats = slices.DeleteFunc(p.Seats, func(seat wire.SeatStatus) bool {
+		return !slices.ContainsFunc(part, func(r *quorum.Route) bool { return r.Charter.Prefix == seat.Prefix })
+	})
+	scale(float64(len(p.Seats))/float64(all), &p.Backlog.Copies, &p.Backlog.Stuck, &p.Backlog.PerMinute)
+	return p
+}
+
+// widen turns the sample's figures into estimates for the network.
+func (part sample) widen(s *Status) {
+	if len(part) == 0 {
+		return
+	}
+	var share float64
+	for _, route := range part {
+		share += route.Charter.Prefix.Share()
+	}
+	s.Sampled = len(part)
+	scale(1/share, &s.Revisions, &s.Backlog, &s.Stuck)
+}
+
+// scale rounds up, so that a little never turns into none.
+func scale(factor float64, figures ...*uint64) {
+	for _, n := range figures {
+		*n = uint64(math.Ceil(min(float64(*n)*factor, math.MaxInt64)))
+	}
+}

@@ -1,0 +1,196 @@
+package survey
+
+import (
+	"errors"
+	"math"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/findings"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
+	"lanternpost.org/lanternpost/proof"
+	"lanternpost.org/lanternpost/proof/prooftest"
+)
+
+// A world is four stewards and some peers. The first seven have one cohort of 100 revisions.
+type world struct {
+	*prooftest.Network
+	Surveyor
+	peers   []record.Peer
+	reports []record.Report
+	books   map[proof.Key][]findings.Finding
+	backlog wire.Backlog                                  // of each member
+	lies    map[proof.Key]func(wire.Message) wire.Message // a nil reply is silence
+	link    *rpctest.Link
+	busiest int // the most questions that were out at once
+}
+
+func newWorld(peers int) *world {
+	w := &world{Network: prooftest.New(5, 7), books: map[proof.Key][]findings.Finding{}, lies: map[proof.Key]func(wire.Message) wire.Message{}}
+	v := w.Network.Verifier()
+	w.Surveyor = Surveyor{v, quorum.NewClient(v, 16, nil)}
+	for i := range peers {
+		w.peers = append(w.peers, record.Peer{Member: proof.Member{ID: proof.Key{1, byte(i >> 8), byte(i)}}, Addrs: []string{"true"}})
+	}
+	w.link = rpctest.NewLink(w.Now.Std(), 10*time.Second, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		w.busiest = max(w.busiest, w.link.Waiting()+1)
+		reply := w.truth(to.ID, request)
+		if lie := w.lies[to.ID]; lie != nil {
+			reply = lie(request)
+		}
+		if reply == nil || len(to.Addrs) > 0 && to.Addrs[0] != "true" {
+			return nil, rpctest.Never
+		}
+		return reply, 10 * time.Millisecond
+	})
+	return w
+}
+
+func (w *world) truth(id proof.Key, request wire.Message) wire.Message {
+	switch r := request.(type) {
+	case *wire.AskLedger:
+		return &wire.Ledger{Status: record.Status{Epoch: 40, Cohorts: 1, Peers: [4]int{len(w.peers)}}, Reports: w.reports}
+	case *wire.ListPeers:
+		rest := slices.DeleteFunc(slices.Clone(w.peers), func(p record.Peer) bool { return p.ID.Compare(r.After) <= 0 })
+		return &wire.Peers{Peers: rest[:min(len(rest), wire.MaxPeers)], More: len(rest) > wire.MaxPeers}
+	case *wire.ListFindings:
+		return &wire.Findings{Findings: w.books[id]}
+	case *wire.AskStatus:
+		if id.Compare(w.peers[6].ID) > 0 {
+			return new(wire.Status)
+		}
+		return &wire.Status{Backlog: w.backlog, Seats: []wire.SeatStatus{{Revisions: 100}}}
+	}
+	return nil
+}
+
+func silence(wire.Message) wire.Message { return nil }
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func TestOneLyingStewardChangesNothing(t *testing.T) {
+	slander := []record.Report{{Number: 1, Event: record.EvictedForFork, Peer: proof.Key{1}}}
+	for name, lie := range map[string]func(wire.Message) wire.Message{
+		"silent": silence,
+		"inventive": func(request wire.Message) wire.Message {
+			if _, ok := request.(*wire.ListPeers); ok {
+				moved, made := record.Peer{Member: proof.Member{ID: proof.Key{1}}, Addrs: []string{"a trap"}}, record.Peer{Member: proof.Member{ID: proof.Key{9}}}
+				return &wire.Peers{Peers: []record.Peer{moved, made, made}}
+			}
+			return &wire.Ledger{Status: record.Status{Epoch: 1 << 40, Peers: [4]int{1 << 40}}, Reports: slices.Repeat(slander, 3)}
+		},
+		"endless": func(request wire.Message) wire.Message {
+			if _, ok := request.(*wire.ListPeers); ok {
+				return &wire.Peers{Peers: make([]record.Peer, 1), More: true}
+			}
+			return &wire.Ledger{Reports: slander, More: true}
+		},
+	} {
+		w := newWorld(7)
+		w.lies[w.Stewards[0].Key()] = lie
+		if s := must(w.Status(w.link)); s.Epoch != 40 || s.Peers != 7 || s.Coverage != (Coverage{Asked: 7, Ledger: true}) {
+			t.Errorf("%s: %+v", name, s)
+		}
+		if f := must(w.Findings(w.link)); len(f.List) != 0 || f.Unanswered != 0 {
+			t.Errorf("%s: %+v", name, f)
+		}
+	}
+}
+
+func TestLyingPeerCanClaimNoMoreBacklogThanItsShare(t *testing.T) {
+	w := newWorld(7)
+	w.backlog = wire.Backlog{Copies: 50, PerMinute: 100}
+	w.lies[w.peers[0].ID] = func(wire.Message) wire.Message {
+		seats := []wire.SeatStatus{{Revisions: math.MaxUint64}, {Prefix: proof.Prefix{Len: 1}, Revisions: math.MaxUint64}}
+		return &wire.Status{Backlog: wire.Backlog{Copies: math.MaxUint64, PerMinute: 1}, Seats: slices.Repeat(seats, 5)}
+	}
+	if s := must(w.Status(w.link)); s.Revisions != 100 || s.Backlog != 6*50+100 || *s.Seconds != 60 {
+		t.Errorf("%+v, done in %v s", s, *s.Seconds)
+	}
+}
+
+func TestSeatThatDoesNotAnswerIsNotCountedHealthy(t *testing.T) {
+	w := newWorld(7)
+	w.lies[w.peers[0].ID] = silence
+	if s := must(w.Status(w.link)); s.Backlog != 100 || s.Seconds != nil || s.Unanswered != 1 {
+		t.Errorf("%+v", s)
+	}
+}
+
+func TestFindingsAreMergedAcrossManyPeersAskedAFewAtATime(t *testing.T) {
+	w := newWorld(1000)
+	lost := proof.Ref{Block: proof.BlockID{7}, Revision: proof.Revision{Term: 1, Seq: 1}}
+	for i, p := range w.peers[:3] {
+		w.books[p.ID] = []findings.Finding{
+			{Kind: findings.Loss, Ref: lost, Count: 2, Resolved: i == 0, Detail: "\x1b[2J"},
+			{Kind: findings.Omission, Peer: proof.Key{2}, Ref: proof.Ref{Block: proof.BlockID{byte(i)}}, Count: 1},
+			{Kind: findings.IncompleteHandover, Ref: proof.Ref{Revision: proof.Revision{Term: 9}}, Count: 1},
+		}
+	}
+	gap := proof.Gap{From: 3, To: 9}
+	w.reports = []record.Report{{Number: 1, Event: record.OpenedIncomplete, Gap: gap}, {Number: 2, Event: record.WrittenOff, Gap: gap}}
+	w.lies[w.peers[999].ID] = silence
+
+	found := must(w.Findings(w.link))
+	if found.Coverage != (Coverage{Asked: 1000, Unanswered: 1, Ledger: true}) || w.busiest > maxAsking {
+		t.Errorf("%+v, with %d questions out at once", found.Coverage, w.busiest)
+	}
+	type row struct {
+		kind      string
+		count     uint64
+		reporters int
+		resolved  bool
+	}
+	var got []row
+	for _, f := range found.List {
+		if got = append(got, row{f.Kind, f.Count, f.Reporters, f.Resolved}); strings.Contains(f.Detail, "\x1b") {
+			t.Errorf("a peer can write to the terminal: %q", f.Detail)
+		}
+	}
+	want := []row{{"loss", 6, 3, false}, {"write-off", 1, 0, false}, {"omission", 3, 3, false}, {"incomplete-handover", 4, 3, true}}
+	if !slices.Equal(got, want) {
+		t.Errorf("have %v, want %v", got, want)
+	}
+}
+
+func TestNoAnswerIsNotACleanBillOfHealth(t *testing.T) {
+	w := newWorld(7)
+	dead := func() rpc.Link {
+		return rpctest.NewLink(w.Now.Std(), 10*time.Second, func(proof.Contact, wire.Message) (wire.Message, time.Duration) { return nil, rpctest.Never })
+	}
+	_, findingsErr := w.Findings(dead())
+	_, statusErr := w.Status(dead())
+	if !errors.Is(findingsErr, quorum.ErrRefused) || !errors.Is(statusErr, quorum.ErrRefused) {
+		t.Errorf("findings: %v; status: %v", findingsErr, statusErr)
+	}
+}
+
+func TestOnlyThePeersThatLackCopiesSetThePaceOfRepair(t *testing.T) {
+	for name, c := range map[string]struct {
+		status  wire.Message
+		seconds *float64
+	}{
+		"a seat whose peer is dead": {nil, nil},
+		"a peer that has not begun": {&wire.Status{Seats: []wire.SeatStatus{{}}}, nil},
+		"a peer that is under way":  {&wire.Status{Seats: []wire.SeatStatus{{Revisions: 50}}, Backlog: wire.Backlog{Copies: 10, PerMinute: 600}}, new(6.0)},
+	} {
+		w := newWorld(7)
+		w.backlog.PerMinute = 1 // the odd write that a member has missed
+		w.lies[w.peers[0].ID] = func(wire.Message) wire.Message { return c.status }
+		if s := must(w.Status(w.link)); !reflect.DeepEqual(s.Seconds, c.seconds) {
+			t.Errorf("%s: %+v", name, s)
+		}
+	}
+}

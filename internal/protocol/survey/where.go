@@ -1,0 +1,156 @@
+package survey
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// Whereabouts says who holds the newest revision of a block, and why the others do not.
+type Whereabouts struct {
+	Block    proof.BlockID  `json:"block"`
+	Revision proof.Revision `json:"revision"`
+	Term     proof.Term     `json:"term"`
+	Cohort   []proof.Key    `json:"cohort"`
+	Holders  []proof.Key    `json:"holders"` // members that have just sent the proof and matching bytes
+	Missing  []Missing      `json:"missing"` // the other members
+}
+
+// Missing is a seat that has not shown a revision.
+type Missing struct {
+	Peer   proof.Key `json:"peer"`
+	Reason string    `json:"reason"`
+}
+
+// A showing is what one member sent when asked for its newest copy.
+type showing struct {
+	head   *wire.Head
+	err    error          // why there is no head, or why its proof fails
+	proven proof.Verified // zero if it sent no valid proof
+}
+
+// Where has every member of a block's cohort send its copy, and checks them all.
+// If none reaches floor, that is the revision which they are found to lack.
+func (s Surveyor) Where(link rpc.Link, block proof.BlockID, floor proof.Revision) (*Whereabouts, error) {
+	route, err := s.Routes.Refresh(link, block, nil)
+	if err != nil {
+		return nil, err
+	}
+	shown := s.inspect(link, route, block)
+	if newer := s.follow(link, route, block, shown); newer != nil {
+		route, shown = newer, s.inspect(link, newer, block)
+	}
+	var best proof.Verified
+	for _, sh := range shown {
+		if !sh.proven.IsZero() && (best.IsZero() || sh.proven.Outranks(best)) {
+			best = sh.proven
+		}
+	}
+	newest := best.Ref()
+	if floor.After(newest.Revision) {
+		newest = proof.Ref{Block: block, Revision: floor}
+	}
+	if newest.Revision.IsZero() {
+		return nil, s.nothingFound(route, shown)
+	}
+	w := &Whereabouts{Block: block, Revision: newest.Revision, Term: route.Charter.Term, Holders: []proof.Key{}, Missing: []Missing{}}
+	for i, m := range route.Charter.Members {
+		w.Cohort = append(w.Cohort, m.ID)
+		if reason := shown[i].lacks(newest); reason != "" {
+			w.Missing = append(w.Missing, Missing{m.ID, reason})
+		} else {
+			w.Holders = append(w.Holders, m.ID)
+		}
+	}
+	return w, nil
+}
+
+// inspect returns what each seat shows.
+func (s Surveyor) inspect(link rpc.Link, route *wire.Route, block proof.BlockID) []showing {
+	shown := slices.Repeat([]showing{{err: rpc.ErrUnreachable}}, len(route.Addrs))
+	poll(link, route.Contacts(), &wire.Query{Block: block, WithProof: true, MaxBytes: proof.MaxBlockBytes}, func(a rpc.Answer) {
+		sh := &shown[route.Charter.Seat(a.From.ID)]
+		if sh.head, sh.err = rpc.As[*wire.Head](a); sh.err != nil || sh.head.Copy == nil {
+			return
+		}
+		if p := &sh.head.Copy.Proof; p.Proposal.Block() != block {
+			sh.err = fmt.Errorf("%w: it is for another block", proof.ErrInvalid)
+		} else {
+			sh.proven, sh.err = s.Verifier.Verify(p, proof.At(link.Now()))
+		}
+	})
+	return shown
+}
+
+// follow returns a newer route, if members speak of one and can show it.
+func (s Surveyor) follow(link rpc.Link, route *wire.Route, block proof.BlockID, shown []showing) (newer *wire.Route) {
+	var ahead []proof.Contact
+	for i, sh := range shown {
+		if sh.head != nil && sh.head.Term > route.Charter.Term {
+			ahead = append(ahead, route.Contact(i))
+		}
+	}
+	poll(link, ahead, &wire.Locate{Block: block}, func(a rpc.Answer) {
+		located, err := rpc.As[*wire.Located](a)
+		if err != nil || located.Route == nil || !located.Route.Charter.Prefix.Contains(block) {
+			return
+		}
+		if r, err := s.Routes.Learn(located.Route); err == nil && r.Charter.Term > route.Charter.Term {
+			route, newer = &r.Route, &r.Route
+		}
+	})
+	return newer
+}
+
+func (s Surveyor) nothingFound(route *wire.Route, shown []showing) error {
+	ch, t := &route.Charter, s.Verifier.Genesis().Threshold
+	sure := slices.DeleteFunc(shown, func(sh showing) bool {
+		return sh.head == nil || sh.head.Standing != wire.Standing{Term: ch.Term, Open: true} || !sh.head.Revision.IsZero()
+	})
+	switch {
+	case len(sure) < t:
+		return fmt.Errorf("%w: no member shows the block, but only %d confirm that there is none, and %d must", quorum.ErrRefused, len(sure), t)
+	case ch.Incomplete():
+		return fmt.Errorf("%w: no member shows the block, but the cohort took over without terms %d to %d", quorum.ErrRefused, ch.Gap.From, ch.Gap.To-1)
+	}
+	return quorum.ErrAbsent
+}
+
+// lacks says why sh does not show ref, or nothing if it does.
+func (sh showing) lacks(ref proof.Ref) string {
+	switch {
+	case errors.Is(sh.err, rpc.ErrUnreachable):
+		return "does not answer"
+	case sh.head == nil:
+		return fmt.Sprintf("refuses: %v", sh.err)
+	case sh.err != nil:
+		return fmt.Sprintf("sends a bad proof: %v", sh.err)
+	case sh.head.Revision.IsZero() && sh.proven.IsZero():
+		return "says that it has no revision" + sh.excuse()
+	case sh.proven.IsZero():
+		return fmt.Sprintf("claims revision %v, without its proof", sh.head.Revision)
+	case sh.proven.Revision() != ref.Revision:
+		return fmt.Sprintf("shows only the older revision %v%s", sh.proven.Revision(), sh.excuse())
+	case sh.proven.Ref() != ref:
+		return "shows the other side of a fork"
+	case !sh.head.Copy.HasBytes() && sh.head.Held:
+		return "says that it has the bytes, but does not send them"
+	case !sh.head.Copy.HasBytes():
+		return "has the proof, but not the bytes"
+	case sh.head.Copy.Proof.Proposal.CheckContent(sh.head.Copy.Bytes) != nil:
+		return "sends bytes that do not match the proof"
+	}
+	return ""
+}
+
+func (sh showing) excuse() string {
+	if sh.head.Open {
+		return ""
+	}
+	return " (it is in a handover, or has no lease)"
+}

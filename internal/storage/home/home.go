@@ -1,0 +1,203 @@
+// Package home keeps the small files in a node's or a client's folder.
+//
+//	identity.key    the lasting secret: a node's id, or the owner of a collection
+//	genesis.json    the network that the folder belongs to
+//	routes          cached routes, which may be deleted at any time
+//	lock            held by the daemon that runs from the folder
+//
+// A client's home also has:
+//
+//	floors          the newest revision seen of each block (package floors)
+//	grants/         permission to write to other owners' collections
+//	gateway.token   what a PUT through the gateway must present
+//
+// And a peer's:
+//
+//	store/          its blocks (package store)
+//	store.id        which store that was, so that a replaced one is noticed
+//	store.mark      how far it had got, so that a rolled-back one is
+//	findings        what the peer has to report (package findings)
+//	left            there once the peer has handed its data over
+//
+// A file that is there but cannot be understood is an error. It is never
+// replaced: a new key would be another peer, or another collection.
+package home
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"lanternpost.org/lanternpost/internal/base/durable"
+	"lanternpost.org/lanternpost/proof"
+)
+
+var (
+	// ErrDamaged reports a file in a home that cannot be understood.
+	ErrDamaged = errors.New("damaged home")
+	// ErrNoGenesis reports a home that belongs to no network yet.
+	ErrNoGenesis = errors.New("no genesis file")
+	// ErrOtherNetwork reports an attempt to move a home to another network.
+	ErrOtherNetwork = errors.New("home belongs to another network")
+)
+
+const (
+	keyLabel      = "lanternpost-key-1"
+	minTokenBytes = 16
+)
+
+func IdentityPath(dir string) string { return filepath.Join(dir, "identity.key") }
+func GenesisPath(dir string) string  { return filepath.Join(dir, "genesis.json") }
+func FloorsPath(dir string) string   { return filepath.Join(dir, "floors") }
+func RoutesPath(dir string) string   { return filepath.Join(dir, "routes") }
+func StorePath(dir string) string    { return filepath.Join(dir, "store") }
+func FindingsPath(dir string) string { return filepath.Join(dir, "findings") }
+func LeftPath(dir string) string     { return filepath.Join(dir, "left") }
+func StoreIDPath(dir string) string  { return filepath.Join(dir, "store.id") }
+func MarkPath(dir string) string     { return filepath.Join(dir, "store.mark") }
+func TokenPath(dir string) string    { return filepath.Join(dir, "gateway.token") }
+
+// Identity returns the secret of a home, making one if it has never had one.
+func Identity(dir string) (proof.Secret, error) {
+	path := IdentityPath(dir)
+	// A client has its key before its floors, so floors without a key mean a lost key.
+	if _, err := os.Stat(FloorsPath(dir)); err == nil {
+		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+			return proof.Secret{}, damaged(path, fs.ErrNotExist, "restore it from a backup")
+		}
+	}
+	file, err := readOrCreate(path, func() []byte { return keyFile(proof.NewSecret()) })
+	if err != nil {
+		return proof.Secret{}, err
+	}
+	secret, err := parseKeyFile(file)
+	if err != nil {
+		return proof.Secret{}, damaged(path, err, "restore it from a backup")
+	}
+	return secret, nil
+}
+
+// SetIdentity gives a home that has no secret yet the given one.
+func SetIdentity(dir string, secret proof.Secret) error {
+	return durable.CreateFile(IdentityPath(dir), keyFile(secret), 0o600)
+}
+
+// keyFile writes the public key beside the seed, where it serves as a checksum.
+func keyFile(s proof.Secret) []byte {
+	return fmt.Appendf(nil, "%s %x %v\n", keyLabel, s.Seed(), s.Key())
+}
+
+func parseKeyFile(file []byte) (proof.Secret, error) {
+	fields := strings.Fields(string(file))
+	if len(fields) != 3 || fields[0] != keyLabel {
+		return proof.Secret{}, fmt.Errorf("not a key in the format %s", keyLabel)
+	}
+	var seed proof.Hash
+	err := seed.UnmarshalText([]byte(fields[1]))
+	secret := proof.SecretFromSeed(seed)
+	if err != nil || secret.Key().String() != fields[2] {
+		return proof.Secret{}, errors.New("the secret does not match its public key")
+	}
+	return secret, nil
+}
+
+// Genesis returns the genesis of the network that a home belongs to.
+func Genesis(dir string) (*proof.Genesis, error) {
+	path := GenesisPath(dir)
+	file, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w in %s", ErrNoGenesis, dir)
+	} else if err != nil {
+		return nil, err
+	}
+	g, err := proof.ParseGenesis(file)
+	if err != nil {
+		return nil, damaged(path, err, "replace it with a good copy")
+	}
+	return g, nil
+}
+
+// SetGenesis ties a home to a network for good. Another copy of the same
+// network's genesis replaces the kept one, unless it knows of fewer changes of
+// stewards: forgetting one would mean trusting retired keys again.
+func SetGenesis(dir string, g *proof.Genesis) error {
+	kept, err := Genesis(dir)
+	switch {
+	case errors.Is(err, ErrNoGenesis):
+		if err := durable.CreateFile(GenesisPath(dir), g.File(), 0o644); !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		if kept, err = Genesis(dir); err != nil { // another process came first
+			return err
+		}
+	case err != nil:
+		return err
+	}
+	if kept.Network != g.Network {
+		return fmt.Errorf("%w: %s is for %.8s, not %.8s; use another folder", ErrOtherNetwork, dir, kept.Network, g.Network)
+	}
+	if len(g.Successions) < len(kept.Successions) || string(g.File()) == string(kept.File()) {
+		return nil
+	}
+	return durable.WriteFile(GenesisPath(dir), g.File(), 0o644)
+}
+
+// GatewayToken returns the token of a home, making one if it has none.
+func GatewayToken(dir string) (string, error) {
+	path := TokenPath(dir)
+	file, err := readOrCreate(path, func() []byte { return []byte(rand.Text() + "\n") })
+	if err != nil {
+		return "", err
+	}
+	token := strings.TrimSpace(string(file))
+	if len(token) < minTokenBytes {
+		return "", damaged(path, fmt.Errorf("shorter than %d characters", minTokenBytes), "delete it to get a new token")
+	}
+	return token, nil
+}
+
+func grantPath(dir string, collection proof.Key) string {
+	return filepath.Join(dir, "grants", collection.String())
+}
+
+// Grant returns a home's permission to write to a collection, or nil if it has none.
+func Grant(dir string, collection proof.Key) (*proof.Grant, error) {
+	path := grantPath(dir, collection)
+	file, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	g := new(proof.Grant)
+	writer, signature, _ := strings.Cut(strings.TrimSpace(string(file)), " ")
+	if err := errors.Join(g.Writer.UnmarshalText([]byte(writer)), g.Signature.UnmarshalText([]byte(signature))); err != nil {
+		return nil, damaged(path, err, "delete it and ask the owner for the grant again")
+	}
+	return g, nil
+}
+
+// SetGrant keeps a permission to write to a collection.
+func SetGrant(dir string, collection proof.Key, g *proof.Grant) error {
+	return durable.WriteFile(grantPath(dir, collection), fmt.Appendf(nil, "%v %x\n", g.Writer, g.Signature[:]), 0o600)
+}
+
+// readOrCreate returns a private file, the same one to every process that asks.
+func readOrCreate(path string, contents func() []byte) ([]byte, error) {
+	file, err := os.ReadFile(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return file, err
+	}
+	if err := durable.CreateFile(path, contents(), 0o600); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	return os.ReadFile(path)
+}
+
+func damaged(path string, err error, remedy string) error {
+	return fmt.Errorf("%w: %s: %w; %s", ErrDamaged, path, err, remedy)
+}

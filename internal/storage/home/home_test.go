@@ -1,0 +1,107 @@
+package home
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"lanternpost.org/lanternpost/internal/base/durable"
+	"lanternpost.org/lanternpost/proof"
+	"lanternpost.org/lanternpost/proof/prooftest"
+)
+
+func TestRacingProcessesAgreeOnOneIdentity(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "new", "home")
+	keys := make([]proof.Key, 8)
+	var wg sync.WaitGroup
+	for i := range keys {
+		wg.Go(func() {
+			secret, err := Identity(dir)
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			keys[i] = secret.Key()
+		})
+	}
+	wg.Wait()
+	for _, k := range keys {
+		if k != keys[0] {
+			t.Fatalf("identities differ: %v", keys)
+		}
+	}
+	if info, err := os.Stat(IdentityPath(dir)); err != nil || info.Mode().Perm() != 0o600 {
+		t.Errorf("key file: %v, %v; want mode 0600", info, err)
+	}
+}
+
+func TestDamageIsReportedAndNeverReplaced(t *testing.T) {
+	net := prooftest.New(5, 7)
+	flipped := keyFile(net.Owner)
+	flipped[len(keyLabel)+5] ^= 1
+	identity := func(dir string) error { _, err := Identity(dir); return err }
+	for name, c := range map[string]struct {
+		path     func(string) string
+		contents string
+		use      func(dir string) error
+	}{
+		"empty key":   {IdentityPath, "", identity},
+		"lost key":    {FloorsPath, "", identity},
+		"flipped key": {IdentityPath, string(flipped), identity},
+		"genesis":     {GenesisPath, "{", func(dir string) error { return SetGenesis(dir, net.Genesis) }},
+		"empty token": {TokenPath, "\n", func(dir string) error { _, err := GatewayToken(dir); return err }},
+		"grant": {
+			func(dir string) string { return grantPath(dir, proof.Key{}) }, "x",
+			func(dir string) error { _, err := Grant(dir, proof.Key{}); return err },
+		},
+	} {
+		dir := t.TempDir()
+		if err := durable.WriteFile(c.path(dir), []byte(c.contents), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if err := c.use(dir); !errors.Is(err, ErrDamaged) {
+			t.Errorf("%s: got %v, want ErrDamaged", name, err)
+		}
+		if after, _ := os.ReadFile(c.path(dir)); string(after) != c.contents {
+			t.Errorf("%s: the file was changed", name)
+		}
+	}
+}
+
+func TestHomeStaysWithItsNetwork(t *testing.T) {
+	dir, g := t.TempDir(), prooftest.New(5, 7).Genesis
+	if _, err := Genesis(dir); !errors.Is(err, ErrNoGenesis) {
+		t.Fatalf("empty home: got %v, want ErrNoGenesis", err)
+	}
+	if err := SetGenesis(dir, g); err != nil {
+		t.Fatal(err)
+	}
+	if err := SetGenesis(dir, prooftest.New(3, 4).Genesis); !errors.Is(err, ErrOtherNetwork) {
+		t.Fatalf("got %v, want ErrOtherNetwork", err)
+	}
+	if kept, err := Genesis(dir); err != nil || kept.Network != g.Network {
+		t.Fatalf("kept %v, %v", kept, err)
+	}
+}
+
+func TestGrantIsKept(t *testing.T) {
+	dir, net := t.TempDir(), prooftest.New(5, 7)
+	want := proof.NewGrant(net.Genesis.Network, net.Owner, net.Inviter.Key())
+	if err := SetGrant(dir, net.Owner.Key(), want); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := Grant(dir, net.Owner.Key()); err != nil || *got != *want {
+		t.Fatalf("got %v, %v; want %v", got, err, want)
+	}
+}
+
+func FuzzKeyFile(f *testing.F) {
+	f.Add(keyFile(prooftest.Secret("key")))
+	f.Fuzz(func(t *testing.T, file []byte) {
+		if secret, err := parseKeyFile(file); (err == nil) == secret.IsZero() {
+			t.Fatalf("want a secret or an error, have %v", err)
+		}
+	})
+}

@@ -1,0 +1,151 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/storage/store/seglog"
+	"lanternpost.org/lanternpost/proof"
+)
+
+const (
+	// A segment is a 32nd of the store's capacity, within these bounds.
+	minSegmentBytes = 64 << 10
+	maxSegmentBytes = 64 << 20
+
+	// The disk is asked how much room it has after at most this many bytes.
+	measureBytes = 1 << 20
+)
+
+// A writer is what only the holder of Store.writing uses.
+type writer struct {
+	segmentBytes int64
+	room         int64    // as last measured, less what was written since
+	unmeasured   int64    // bytes written since then
+	unsaved      int64    // bytes written since the last checkpoint began
+	backlog      int      // the index's unsaved bytes when a checkpoint last failed
+	layoutDue    bool     // the log's latest layoutRecord is out of date
+	emptied      []uint32 // segments that are about to be deleted
+	scratch      []byte
+}
+
+// reserveFor returns the room that a record must leave. Block bytes stop first,
+// so that a full store can still take the proofs and stamps for what it has,
+// and orders to prune. Those stop in time to leave room for compaction.
+func (w *writer) reserveFor(body []byte) int64 {
+	if len(body) > 0 {
+		return 3 * w.segmentBytes
+	}
+	return 2 * w.segmentBytes
+}
+
+func (s *Store) diskBytes() int64 { return s.log.Bytes() + s.index.SavedBytes() }
+
+// measure finds how much room the log has. It sets aside what the index will
+// need for its next checkpoint.
+func (s *Store) measure() error {
+	free, total, err := s.medium.Space()
+	if err != nil {
+		return err
+	}
+	if s.maxBytes > 0 {
+		free, total = min(free, s.maxBytes-s.diskBytes()), min(total, s.maxBytes)
+	}
+	w := &s.writer
+	w.room, w.unmeasured = free-int64(s.index.UnsavedBytes()), 0
+	w.segmentBytes = min(max(total/32, minSegmentBytes), maxSegmentBytes)
+	return nil
+}
+
+// commit appends a record and applies it, if that leaves reserve bytes of room.
+func (s *Store) commit(r record, body []byte, reserve int64) error {
+	if err := s.index.Err(); err != nil {
+		return err // r may rest on a wrong answer
+	}
+	w := &s.writer
+	if need := int64(len(body)) + reserve; reserve > 0 {
+		if w.room < need || w.unmeasured >= min(measureBytes, w.segmentBytes/4) {
+			if err := s.measure(); err != nil {
+				return err
+			}
+		}
+		if w.room < need {
+			return ErrFull
+		}
+	}
+	if int64(s.log.End().Offset) >= w.segmentBytes {
+		if err := s.roll(); err != nil {
+			return err
+		}
+	}
+	if w.layoutDue {
+		if err := s.writeLayout(); err != nil {
+			return err
+		}
+	}
+	return s.append(r, body)
+}
+
+func (s *Store) append(r record, body []byte) error {
+	w := &s.writer
+	w.scratch = codec.Append(w.scratch[:0], r)
+	at, err := s.log.Append(r.kind(), w.scratch, body)
+	if err != nil {
+		return asFull(err)
+	}
+	n := int64(seglog.HeaderBytes + len(w.scratch) + len(body))
+	w.room, w.unmeasured, w.unsaved = w.room-n, w.unmeasured+n, w.unsaved+n
+	s.change(func() { s.apply(r, at) })
+	return nil
+}
+
+func asFull(err error) error {
+	if !errors.Is(err, seglog.ErrSync) && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)) {
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return err
+}
+
+func (s *Store) roll() error {
+	if err := s.log.Roll(); err != nil {
+		return asFull(err)
+	}
+	s.writer.layoutDue = true
+	return nil
+}
+
+// writeLayout records the store's id, and the segments that it needs.
+func (s *Store) writeLayout() error {
+	err := s.append(s.layout(), nil)
+	s.writer.layoutDue = err != nil
+	return err
+}
+
+func (s *Store) layout() *layoutRecord {
+	return &layoutRecord{s.ID(), slices.DeleteFunc(s.log.Segments(), func(end seglog.Position) bool {
+		return slices.Contains(s.writer.emptied, end.Segment)
+	})}
+}
+
+func (s *Store) drawID() {
+	id := new(proof.StoreID)
+	binary.BigEndian.PutUint64(id[:], s.medium.Random())
+	s.id.Store(id)
+	s.writer.layoutDue = true
+}
+
+// renewID gives up the id under which the store has lost something. If there is
+// no room to say so, the next record or checkpoint says it; until
+// then a restart would bring back the old id, but with it the damage to be found.
+func (s *Store) renewID() {
+	s.drawID()
+	err := s.writeLayout()
+	if err == nil {
+		err = s.log.Sync()
+	}
+	s.logger.Warn("store: took a new id, because records were lost", "error", err)
+}

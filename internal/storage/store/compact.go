@@ -1,0 +1,203 @@
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"lanternpost.org/lanternpost/internal/storage/store/index"
+	"lanternpost.org/lanternpost/internal/storage/store/seglog"
+	"lanternpost.org/lanternpost/proof"
+)
+
+const (
+	// minGarbageBytes is the least that is worth a compaction, in a store with large segments.
+	minGarbageBytes = 1 << 20
+	// maxVictims bounds how many segments share one pass over the index.
+	maxVictims = 8
+)
+
+// A compaction empties some segments, then deletes them. It finds what they
+// hold by a pass over the index, so it reads nothing that is dead and is not
+// misled by damage. Each move is an ordinary record, so a crash at any point
+// leaves only a spare copy.
+type compaction struct {
+	victims []uint32
+	ahead   []index.Range // what is left of the pass
+}
+
+func (c *compaction) takes(e seglog.Extent) bool { return slices.Contains(c.victims, e.Segment) }
+
+// compact does one step of compaction, if any is worth doing.
+func (s *Store) compact() error {
+	if s.chores.compaction == nil {
+		if err := s.step(s.plan); err != nil || s.chores.compaction == nil {
+			return err
+		}
+	}
+	c := s.chores.compaction
+	var err error
+	for seen, moved := 0, 0; err == nil && len(c.ahead) > 0; seen += pageKeys {
+		if seen >= stepKeys || moved >= stepBytes {
+			return nil
+		}
+		err = s.sweep(c, &moved)
+	}
+	s.chores.compaction = nil // after an error, other victims may suit the room better
+	if err != nil {
+		return err
+	}
+	return s.retire(c.victims)
+}
+
+// plan picks the emptiest segments, as many as there is room to empty.
+func (s *Store) plan() error {
+	w, live := &s.writer, s.state.live
+	garbage := func(end seglog.Position) int64 { return int64(end.Offset) - live[end.Segment] }
+	last := s.log.End().Segment
+	candidates := slices.DeleteFunc(s.log.Segments(), func(end seglog.Position) bool {
+		abandoned := end.Segment != last && live[end.Segment] == 0
+		return !abandoned && garbage(end) < max(min(minGarbageBytes, w.segmentBytes/8), int64(end.Offset)/8)
+	})
+	if len(candidates) == 0 {
+		return nil
+	}
+	if err := s.measure(); err != nil {
+		return err
+	}
+	slices.SortStableFunc(candidates, func(a, b seglog.Position) int { return cmp.Compare(live[a.Segment], live[b.Segment]) })
+	// With room to spare, wait until a segment frees as much as must be copied.
+	cramped := w.room < 2*w.segmentBytes+w.reserveFor(nil)+proof.MaxBlockBytes
+	// Nothing is freed until the index has been saved, so leave half of the room for that.
+	c, room := new(compaction), w.room/2
+	for _, end := range candidates {
+		n := live[end.Segment]
+		if len(c.victims) < maxVictims && (cramped || garbage(end) >= n) && (n == 0 || n < room || s.overLimit(c)) {
+			c.victims, room = append(c.victims, end.Segment), room-n
+		}
+	}
+	if len(c.victims) == 0 {
+		return nil
+	}
+	if slices.Contains(c.victims, last) {
+		if err := s.roll(); err != nil {
+			return err
+		}
+	}
+	// Pending proposals come first, or a proof could take over their bytes behind the pass.
+	c.ahead = []index.Range{pendingShelf.all(), revisionShelf.all(), shareShelf.all(), noteShelf.all()}
+	s.chores.compaction = c
+	return nil
+}
+
+// overLimit reports whether c needs a first victim whatever the room, because
+// only MaxBytes is in the way and compaction is the way back under it.
+func (s *Store) overLimit(c *compaction) bool {
+	free, _, err := s.medium.Space()
+	return len(c.victims) == 0 && err == nil && free > 2*maxSegmentBytes
+}
+
+// sweep moves what the next page of the index has in c's victims.
+func (s *Store) sweep(c *compaction, moved *int) error {
+	var keys [][]byte
+	var next []byte
+	err := s.step(func() error {
+		keys, next = s.page(c.ahead[0], func(key, value []byte) bool { return s.pointsInto(c, key, value) })
+		return nil
+	})
+	for _, key := range keys {
+		if err != nil || *moved >= stepBytes {
+			next = key
+			break
+		}
+		err = s.step(func() error {
+			before := s.writer.unsaved
+			err := s.move(c, key)
+			*moved += int(s.writer.unsaved - before)
+			return err
+		})
+	}
+	c.ahead[0].From = next
+	if next == nil {
+		c.ahead = c.ahead[1:]
+	}
+	return err
+}
+
+func (s *Store) pointsInto(c *compaction, key, value []byte) bool {
+	switch shelf(key[0]) {
+	case shareShelf:
+		var sh share
+		return s.decode(value, &sh) && c.takes(sh.record)
+	case noteShelf:
+		var n note
+		return s.decode(value, &n) && c.takes(n.record)
+	}
+	var r row
+	return s.decode(value, &r) && (c.takes(r.record) || c.takes(r.body) || c.takes(r.amendment))
+}
+
+// move writes again what a key points to.
+func (s *Store) move(c *compaction, key []byte) error {
+	switch shelf(key[0]) {
+	case shareShelf:
+		id := sharedID(binary.BigEndian.Uint64(key[1:]))
+		if s.share(id).users > 0 {
+			return s.commit(&sharedRecord{id, s.index.Get(valueShelf.sharedKey(id))}, nil, 0)
+		}
+		s.change(func() { s.editShare(id, func(sh *share) { *sh = share{} }) })
+		return nil
+	case noteShelf:
+		name := string(key[1:])
+		if n := s.note(name); len(n.value) > 0 || n.record.Segment != s.log.Segments()[0].Segment {
+			return s.commit(&noteRecord{name, n.value}, nil, 0)
+		}
+		s.change(func() { s.setNote(name, note{}) })
+		return nil
+	}
+	err := s.moveProposal(c, refOf(key))
+	if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrNotFound) {
+		return nil // gone, and so out of the way
+	}
+	return err
+}
+
+func (s *Store) moveProposal(c *compaction, ref proof.Ref) error {
+	var body []byte
+	r, proven := s.either(ref)
+	if c.takes(r.body) {
+		body, _ = readOrMend(s, ref, s.find, source.bytes) // without its bytes, the rest still moves
+	}
+	if proven {
+		record, err := readOrMend(s, ref, s.find, source.proofRecord)
+		if err != nil {
+			return err
+		}
+		return s.commit(record, body, 0)
+	}
+	p, err := readOrMend(s, ref, s.find, source.proposal)
+	if err != nil {
+		return err
+	}
+	return s.commit(&bytesRecord{*p}, body, 0)
+}
+
+// retire deletes emptied segments, once both the log and the saved index say
+// that they are not needed.
+func (s *Store) retire(victims []uint32) error {
+	err := s.step(func() error {
+		victims = slices.DeleteFunc(victims, func(n uint32) bool { return s.state.live[n] != 0 })
+		s.writer.emptied = victims
+		return s.writeLayout()
+	})
+	if err == nil {
+		err = s.checkpoint()
+	}
+	for _, n := range victims {
+		if err == nil {
+			err = s.log.Delete(n)
+		}
+	}
+	return err
+}

@@ -1,0 +1,145 @@
+// Package disk puts a store in a folder: the log's segments as files, and the
+// index in Pebble.
+package disk
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternpost.org/lanternpost/internal/base/durable"
+	"lanternpost.org/lanternpost/internal/storage/store/index"
+	"lanternpost.org/lanternpost/internal/storage/store/seglog"
+)
+
+const (
+	lockName  = "lock"
+	indexName = "index"
+)
+
+// ErrLocked reports a folder that another store has open.
+var ErrLocked = errors.New("in use; is another peer running on this folder?")
+
+// A Folder is a store's medium on a real disk.
+type Folder struct {
+	dir  string
+	lock io.Closer
+}
+
+// New returns the medium in dir, without touching it.
+func New(dir string) *Folder { return &Folder{dir: dir} }
+
+func (f *Folder) path(name string) string { return filepath.Join(f.dir, name) }
+
+// Mount creates the folder if need be, and locks it until Close.
+func (f *Folder) Mount() error {
+	if err := errors.Join(f.Close(), os.MkdirAll(f.dir, 0o700)); err != nil {
+		return err
+	}
+	lock, err := vfs.Default.Lock(f.path(lockName))
+	if _, ok := errors.AsType[*fs.PathError](err); ok {
+		return err
+	} else if err != nil {
+		return fmt.Errorf("%w (%w)", ErrLocked, err)
+	}
+	f.lock = lock
+	return durable.SyncDir(filepath.Dir(filepath.Clean(f.dir)))
+}
+
+// Close unlocks the folder.
+func (f *Folder) Close() error {
+	lock := f.lock
+	f.lock = nil
+	if lock == nil {
+		return nil
+	}
+	return lock.Close()
+}
+
+// List returns the names in the folder, sorted.
+func (f *Folder) List() ([]string, error) {
+	entries, err := os.ReadDir(f.dir)
+	var names []string
+	for _, e := range entries {
+		names = append(names, e.Name())
+	}
+	return names, err
+}
+
+// Open opens a file, and creates it durably if it is absent.
+func (f *Folder) Open(name string) (seglog.File, int64, error) {
+	path := f.path(name)
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		file, err = f.create(path)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, 0, errors.Join(err, file.Close())
+	}
+	return &segment{File: file, opened: info, size: info.Size()}, info.Size(), nil
+}
+
+func (f *Folder) create(path string) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := durable.SyncDir(f.dir); err != nil {
+		return nil, errors.Join(err, file.Close(), os.Remove(path))
+	}
+	return file, nil
+}
+
+// Remove deletes a file durably.
+func (f *Folder) Remove(name string) error {
+	if err := os.Remove(f.path(name)); err != nil {
+		return err
+	}
+	return durable.SyncDir(f.dir)
+}
+
+// Space returns the free and total bytes of the file system.
+func (f *Folder) Space() (free, total int64, err error) {
+	u, err := vfs.Default.GetDiskUsage(f.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = seglog.ErrVanished
+	}
+	return int64(u.AvailBytes), int64(u.TotalBytes), err
+}
+
+// Random returns a number that nobody can guess.
+func (*Folder) Random() uint64 {
+	var b [8]byte
+	rand.Read(b[:])
+	return binary.BigEndian.Uint64(b[:])
+}
+
+// Go runs f on its own goroutine.
+func (*Folder) Go(f func()) { go f() }
+
+// OpenTable opens the saved index: on a full disk, only for reading until there is room.
+func (f *Folder) OpenTable() (index.Table, error) {
+	t := &table{dir: f.path(indexName)}
+	if _, err := os.Stat(t.dir); err != nil {
+		return nil, err
+	}
+	return t, t.open(!t.hasRoom())
+}
+
+// NewTable deletes the saved index. The new one takes no room until it is
+// first written, so a store can open on a full disk.
+func (f *Folder) NewTable() (index.Table, error) {
+	t := &table{dir: f.path(indexName)}
+	return t, os.RemoveAll(t.dir)
+}

@@ -1,0 +1,160 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternpost.org/lanternpost/internal/storage/store/index"
+)
+
+// This file opens Pebble so that it is small, silent when idle, and can neither
+// end nor hang the process, whatever happens to its files or the disk.
+
+const (
+	cacheBytes = 2 << 20
+	// openingBytes is ample for the files that Pebble writes as it opens.
+	openingBytes = 128 << 10
+)
+
+func (t *table) newOptions(readOnly bool, s *scheduler, onError func(error)) *pebble.Options {
+	o := &pebble.Options{
+		ReadOnly:            readOnly,
+		FS:                  unlocked{vfs.Default},
+		Logger:              logger{t},
+		FormatMajorVersion:  pebble.FormatNewest, // older ones leave a file's footer unchecked
+		DisableWAL:          true,
+		DisableTableStats:   true,
+		MemTableSize:        64 << 10,
+		CacheSize:           cacheBytes,
+		LBaseMaxBytes:       16 << 20,
+		MaxManifestFileSize: 256 << 10,
+		MaxOpenFiles:        256,
+		// Every batch spans all keys, so each is a level of its own until it is merged.
+		L0CompactionThreshold: 6,
+		L0StopWritesThreshold: 1 << 20,
+		EventListener: &pebble.EventListener{
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { t.fail(info.Details) },
+			BackgroundError: onError,
+			TableDeleted:    func(pebble.TableDeleteInfo) { t.measured.Store(false) },
+		},
+	}
+	o.Experimental.CompactionScheduler = s
+	o.Experimental.FileCacheShards = 1
+	o.Experimental.ReadSamplingMultiplier = -1
+	for i := range o.Levels {
+		// Keys and values are mostly hashes.
+		o.Levels[i].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+		o.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
+	}
+	o.EnsureDefaults()
+	return o
+}
+
+// open opens the database. If a write fails while Pebble is opening, it retries
+// for ever and cannot be cancelled, so that attempt is parked and abandoned.
+func (t *table) open(readOnly bool) error {
+	var db *pebble.DB
+	var decided, abandoned atomic.Bool
+	s, outcome := new(scheduler), make(chan error, 1)
+	s.paused.Store(true) // until the first write
+	o := t.newOptions(readOnly, s, func(err error) {
+		if decided.CompareAndSwap(false, true) {
+			abandoned.Store(true)
+			outcome <- err
+		}
+		if abandoned.Load() {
+			select {}
+		}
+		s.paused.Store(true) // or a failed merge is retried in a tight loop
+		if pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) {
+			t.fail(err)
+		}
+	})
+	go func() {
+		var err error
+		defer func() {
+			if decided.CompareAndSwap(false, true) {
+				outcome <- err
+			}
+		}()
+		defer t.survive(&err)
+		db, err = pebble.Open(t.dir, o)
+	}()
+	if err := <-outcome; err != nil {
+		return err
+	}
+	t.options, t.scheduler, t.replaced = o, s, t.db.Swap(db)
+	t.measured.Store(false)
+	return nil
+}
+
+func (t *table) hasRoom() bool {
+	u, err := vfs.Default.GetDiskUsage(filepath.Dir(t.dir))
+	return err != nil || u.AvailBytes >= openingBytes
+}
+
+func (t *table) makeWritable() error {
+	exists := t.db.Load() != nil
+	switch {
+	case exists && (!t.options.ReadOnly || t.err() != nil):
+		return t.err()
+	case !t.hasRoom():
+		return syscall.ENOSPC
+	case exists:
+		if err := t.open(false); err != nil {
+			t.fail(err)
+		}
+		return t.err()
+	}
+	// Start clean: an earlier try may have failed half way.
+	t.damage.Store(nil)
+	if err := errors.Join(os.RemoveAll(t.dir), t.open(false)); err != nil {
+		return fmt.Errorf("create the index: %v", err) // not ErrDamaged: there is nothing to rebuild
+	}
+	return nil
+}
+
+func (t *table) fail(err error) {
+	err = fmt.Errorf("%w: %w", index.ErrDamaged, err)
+	t.damage.CompareAndSwap(nil, &err)
+}
+
+func (t *table) err() error {
+	if err := t.damage.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// survive turns a panic into damage. Whatever Pebble makes of a bad file, the
+// remedy is to build the index again, not to crash at every start.
+func (t *table) survive(err *error) {
+	if p := recover(); p != nil {
+		t.fail(fmt.Errorf("panic: %v", p))
+		*err = t.err()
+	}
+}
+
+// unlocked is the plain file system, without the watchdog that Pebble would add,
+// which ticks, and without Pebble's lock. The folder has one already, and this
+// one could be left held by a database too damaged to close.
+type unlocked struct{ vfs.FS }
+
+func (unlocked) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+// A logger keeps Pebble quiet, and from ending the process.
+type logger struct{ t *table }
+
+func (logger) Infof(string, ...any)                {}
+func (logger) Errorf(string, ...any)               {}
+func (l logger) Fatalf(format string, args ...any) { l.t.fail(fmt.Errorf(format, args...)) }

@@ -1,0 +1,139 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	"lanternpost.org/lanternpost/internal/wire/fingerprint"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// Revisions lists a block's revisions that are older than before, or all if
+// that is zero, newest first. Of the sides of a fork, the one served comes first.
+func (s *Store) Revisions(block proof.BlockID, before proof.Revision, limit int) ([]Entry, error) {
+	keys := revisionShelf.block(block)
+	if !before.IsZero() {
+		keys = revisionShelf.below(block, before)
+	}
+	return view(s, func() (entries []Entry, _ error) {
+		for ref, r := range s.rows(reversed(keys)) {
+			n := len(entries)
+			if limit > 0 && n >= limit && entries[n-1].Revision != ref.Revision {
+				break
+			}
+			e := r.entry(ref)
+			for n > 0 && e.outranks(entries[n-1]) {
+				n--
+			}
+			entries = slices.Insert(entries, n, e)
+		}
+		if limit > 0 {
+			entries = entries[:min(limit, len(entries))]
+		}
+		return entries, nil
+	})
+}
+
+// Scan lists the revisions in prefix that come after a ref, in order of block,
+// revision and hash.
+func (s *Store) Scan(prefix proof.Prefix, after proof.Ref, limit int) ([]Entry, error) {
+	keys := from(revisionShelf.within(prefix), successor(revisionShelf.refKey(after)))
+	return view(s, func() (entries []Entry, _ error) {
+		for ref, r := range s.rows(keys) {
+			entries = append(entries, r.entry(ref))
+			if len(entries) == limit {
+				break
+			}
+		}
+		return entries, nil
+	})
+}
+
+// Wanted lists the revisions whose bytes are missing, in the order of Scan.
+func (s *Store) Wanted(after proof.Ref, limit int) ([]Entry, error) {
+	return s.queue(wantedShelf, &s.state.usage.Wanted, after, limit)
+}
+
+// Unstamped lists the revisions that are neither stamped nor unanchored, in the order of Scan.
+func (s *Store) Unstamped(after proof.Ref, limit int) ([]Entry, error) {
+	return s.queue(unstampedShelf, &s.state.usage.Unstamped, after, limit)
+}
+
+func (s *Store) queue(sh shelf, length *int64, after proof.Ref, limit int) ([]Entry, error) {
+	return view(s, func() (entries []Entry, _ error) {
+		if *length == 0 { // the usual case, in which a walk would meet only deleted keys
+			return nil, nil
+		}
+		for key := range s.index.Walk(from(sh.all(), successor(sh.refKey(after)))) {
+			ref := refOf(key)
+			entries = append(entries, s.row(revisionShelf, ref).entry(ref))
+			if len(entries) == limit {
+				break
+			}
+		}
+		return entries, nil
+	})
+}
+
+// Pendings returns, for each block in prefix that comes after the given one,
+// its highest pending proposal of a term before the given one, if that is above
+// its newest proof.
+func (s *Store) Pendings(prefix proof.Prefix, after proof.BlockID, before proof.Term, limit int) ([]proof.Proposal, error) {
+list:
+	for {
+		refs, err := view(s, func() ([]proof.Ref, error) { return s.pendingRefs(prefix, after, before, limit), nil })
+		if err != nil {
+			return nil, err
+		}
+		var proposals []proof.Proposal
+		for _, ref := range refs {
+			p, err := s.Proposal(ref)
+			if errors.Is(err, ErrNotFound) {
+				continue list // removed meanwhile; a short list would pass for the last
+			} else if err != nil {
+				return nil, err
+			}
+			proposals = append(proposals, *p)
+		}
+		return proposals, nil
+	}
+}
+
+func (s *Store) pendingRefs(prefix proof.Prefix, after proof.BlockID, before proof.Term, limit int) (refs []proof.Ref) {
+	for key := range s.index.Walk(from(pendingShelf.within(prefix), pendingShelf.block(after).To)) {
+		ref, n := refOf(key), len(refs)
+		switch {
+		case ref.Revision.Term >= before || !ref.Revision.After(s.head(ref.Block).newest.Revision):
+		case n > 0 && refs[n-1].Block == ref.Block:
+			refs[n-1] = ref
+		case n > 0 && n == limit:
+			return refs
+		default:
+			refs = append(refs, ref)
+		}
+	}
+	return refs
+}
+
+// Items lists the first items of a span, in the order of [fingerprint.Compare].
+func (s *Store) Items(span proof.Prefix, limit int) ([]fingerprint.Item, error) {
+	return view(s, func() (items []fingerprint.Item, _ error) {
+		for key, value := range s.index.Walk(itemShelf.within(span)) {
+			items = append(items, fingerprint.Item{Ref: refOf(key), Unanchored: len(value) > 0})
+			if len(items) == limit {
+				break
+			}
+		}
+		return items, nil
+	})
+}
+
+// Summary returns the fingerprint of a span, with every change made before the
+// call. It reads only what has changed since it was last asked.
+func (s *Store) Summary(span proof.Prefix) (fingerprint.Summary, error) {
+	trie, err := view(s, func() (*fingerprint.Trie, error) { return s.trie, nil })
+	if err != nil {
+		return fingerprint.Summary{}, err
+	}
+	return trie.Summary(span)
+}

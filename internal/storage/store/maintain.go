@@ -1,0 +1,149 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/storage/store/index"
+	"lanternpost.org/lanternpost/internal/storage/store/seglog"
+	"lanternpost.org/lanternpost/proof"
+)
+
+const (
+	// supersededFor is how long a pending proposal outlives a proof at or above
+	// it. Its own proof may still be on the way, and will want the bytes.
+	supersededFor = 10 * time.Minute
+
+	// How often Maintain looks for missing files and for old pending proposals,
+	// and saves an index that is not growing fast enough to save itself.
+	inspectEvery = 5 * time.Second
+	expireEvery  = time.Minute
+	saveEvery    = 30 * time.Second
+	// A few saves, however small, make the table rewrite itself. So changes of
+	// under trifleBytes, such as an idle peer's notes, wait for saveTrifleEvery.
+	trifleBytes     = 16 << 10
+	saveTrifleEvery = time.Hour
+
+	// Bounds on one step.
+	stepKeys  = 32 << 10
+	stepBytes = 16 << 20
+	pageKeys  = 512 // looked at while writers wait
+)
+
+// chores is the progress of upkeep. None of it need survive a restart.
+type chores struct {
+	inspected, expired, saved time.Time
+	expiring                  []byte // where the pass over pending proposals has got to
+	compaction                *compaction
+}
+
+// due reports whether it is time for a chore, and if so notes it as done.
+func due(last *time.Time, now time.Time, every time.Duration) bool {
+	if now.Sub(*last).Abs() < every {
+		return false
+	}
+	*last = now
+	return true
+}
+
+// Maintain does one bounded step of upkeep: it reclaims space, drops pending
+// proposals that were superseded a while ago, and saves the index. Call it about
+// once a second; with nothing to do it costs a few microseconds.
+func (s *Store) Maintain(now time.Time) error {
+	err := s.maintain(now)
+	if err != nil && s.recoverFrom(err) {
+		return nil
+	}
+	return err
+}
+
+func (s *Store) maintain(now time.Time) error {
+	s.upkeep.Lock()
+	defer s.upkeep.Unlock()
+	if due(&s.chores.inspected, now, inspectEvery) {
+		if err := s.inspect(); err != nil {
+			return err
+		}
+	}
+	if s.down != nil {
+		return s.down
+	}
+	if s.chores.expiring != nil || due(&s.chores.expired, now, expireEvery) {
+		if err := s.step(func() error { return s.expire(proof.At(now)) }); err != nil {
+			return err
+		}
+	}
+	if err := s.compact(); err != nil {
+		return err
+	}
+	every := saveEvery
+	unsaved, err := guarded(s, s.mu.RLocker(), func() (bool, error) {
+		if s.index.UnsavedBytes() < trifleBytes {
+			every = saveTrifleEvery
+		}
+		return s.index.UnsavedBytes() > 0 || s.trie.Changed(), nil
+	})
+	if unsaved && due(&s.chores.saved, now, every) {
+		return s.checkpoint()
+	}
+	return err
+}
+
+func (s *Store) inspect() error {
+	if down, ok := errors.AsType[*downError](s.down); ok {
+		defer s.lockAll()()
+		s.reload(down.cause)
+		return s.down
+	}
+	if err := cmp.Or(s.down, s.log.Err()); err != nil || s.log.Intact() {
+		return err
+	}
+	return seglog.ErrVanished
+}
+
+// page returns the keys that match among the first pageKeys of a range, and
+// where to go on from: nil if the range is done.
+func (s *Store) page(keys index.Range, match func(key, value []byte) bool) (matched [][]byte, next []byte) {
+	seen := 0
+	for key, value := range s.index.Walk(keys) {
+		seen++
+		if seen > pageKeys {
+			return matched, bytes.Clone(key)
+		}
+		if match(key, value) {
+			matched = append(matched, bytes.Clone(key))
+		}
+	}
+	return matched, nil
+}
+
+// expire goes on with the pass over pending proposals. It writes no record:
+// any that a replay brings back will expire again.
+func (s *Store) expire(now proof.Time) error {
+	if s.state.usage.Pendings == 0 {
+		s.chores.expiring = nil
+		return nil
+	}
+	var keys [][]byte
+	keys, s.chores.expiring = s.page(from(pendingShelf.all(), s.chores.expiring), func(key, _ []byte) bool {
+		ref := refOf(key)
+		return !ref.Revision.After(s.head(ref.Block).newest.Revision)
+	})
+	for _, key := range keys {
+		ref := refOf(key)
+		old := s.pending(ref)
+		next := old
+		switch {
+		case old.superseded == 0:
+			next.superseded = max(now, 1)
+		case now > old.superseded.Add(proof.Duration(supersededFor)):
+			next = row{}
+		default:
+			continue
+		}
+		s.change(func() { s.editRow(ref, false, old, next) })
+	}
+	return nil
+}

@@ -1,0 +1,80 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/storage/store/seglog"
+)
+
+// Limits on a note.
+const (
+	maxNoteKeyBytes = 1 << 10
+	maxNoteBytes    = 1 << 20
+)
+
+// Note returns the value last set for key, or ErrNotFound.
+func (s *Store) Note(key string) ([]byte, error) {
+	return view(s, func() ([]byte, error) {
+		if n := s.note(key); len(n.value) > 0 {
+			return bytes.Clone(n.value), nil
+		}
+		return nil, ErrNotFound
+	})
+}
+
+// SetNote keeps a small value that lives and dies with the blocks. An empty
+// value deletes the note. Damage that changes the store's id may also have
+// brought back an older value.
+func (s *Store) SetNote(key string, value []byte) error {
+	if len(key) > maxNoteKeyBytes || len(value) > maxNoteBytes {
+		return fmt.Errorf("note %.40q of %d bytes is too large", key, len(value))
+	}
+	return s.update(func() error {
+		if bytes.Equal(s.note(key).value, value) {
+			return nil
+		}
+		return s.commit(&noteRecord{key, value}, nil, 0)
+	})
+}
+
+// A note is the index's copy of a noteRecord. A deleted one is kept, empty, for
+// as long as an older segment might hold a value for it.
+type note struct {
+	record seglog.Extent
+	value  []byte
+}
+
+func (n *note) Code(c *codec.Coder) {
+	n.record.Code(c)
+	c.Bytes(&n.value, maxNoteBytes)
+}
+
+func (s *Store) note(key string) (n note) {
+	s.decode(s.index.Get(noteShelf.key([]byte(key))), &n)
+	return n
+}
+
+func (s *Store) setNote(key string, next note) {
+	s.moveRecord(s.note(key).record, next.record)
+	if k := noteShelf.key([]byte(key)); next.record.IsZero() {
+		s.index.Delete(k)
+	} else {
+		s.index.Put(k, s.encode(&next))
+	}
+}
+
+type noteRecord struct {
+	key   string
+	value []byte
+}
+
+func (*noteRecord) kind() seglog.Kind { return kindNote }
+
+func (r *noteRecord) Code(c *codec.Coder) {
+	c.String(&r.key, maxNoteKeyBytes)
+	c.Bytes(&r.value, maxNoteBytes)
+}
+
+func (r *noteRecord) apply(s *Store, at seglog.Place) { s.setNote(r.key, note{at.Meta, r.value}) }

@@ -1,0 +1,106 @@
+package seglog
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+
+	"lanternpost.org/lanternpost/internal/base/codec"
+)
+
+const (
+	// HeaderBytes is what the log adds to each record.
+	HeaderBytes = markerBytes + 1 + 5*4
+	// MaxPartBytes bounds a record's metadata, and its body.
+	MaxPartBytes = 4 << 20
+
+	markerBytes = 8
+)
+
+// A Kind tells the log's user what a record is. Zero is the log's own.
+type Kind uint8
+
+// A seal follows each sync, and holds the offset up to which it reached.
+const kindSeal Kind = 0
+
+// An Extent is a run of bytes in the log. The zero Extent is nowhere.
+type Extent struct {
+	Segment, Offset, Length uint32
+	CRC                     uint32
+}
+
+func (e *Extent) Code(c *codec.Coder) {
+	codec.Uint(c, &e.Segment)
+	if e.Segment != 0 {
+		codec.Uint(c, &e.Offset)
+		codec.Uint(c, &e.Length)
+		codec.Uint(c, &e.CRC)
+	}
+}
+
+// IsZero reports whether e is nowhere.
+func (e Extent) IsZero() bool { return e.Segment == 0 }
+
+// A Place is where a record's parts are. Body is zero if it is empty or damaged.
+type Place struct {
+	Meta, Body Extent
+	Rotten     bool // Replay found the body damaged
+}
+
+// A Position is the end of a record. The zero Position is the start of the log.
+type Position struct {
+	Segment uint32
+	Offset  uint32
+	Marker  uint64 // tells this log's segment from another's with the same number
+}
+
+func (p *Position) Code(c *codec.Coder) {
+	codec.Uint(c, &p.Segment)
+	codec.Uint(c, &p.Offset)
+	codec.Uint(c, &p.Marker)
+}
+
+func (p Position) before(o Position) bool {
+	return p.Segment < o.Segment || p.Segment == o.Segment && p.Offset < o.Offset
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
+
+// A header starts a record. It has a fixed width, so that one damaged field
+// cannot shift the others.
+type header struct {
+	kind               Kind
+	metaBytes, metaCRC uint32
+	bodyBytes, bodyCRC uint32
+}
+
+func (h header) recordBytes() uint32 { return HeaderBytes + h.metaBytes + h.bodyBytes }
+
+// append encodes h for one position: a copy of it anywhere else does not parse.
+func (h header) append(b []byte, at Position) []byte {
+	start := len(b)
+	b = append(binary.BigEndian.AppendUint64(b, at.Marker), byte(h.kind))
+	for _, field := range [...]uint32{h.metaBytes, h.metaCRC, h.bodyBytes, h.bodyCRC} {
+		b = binary.BigEndian.AppendUint32(b, field)
+	}
+	return binary.BigEndian.AppendUint32(b, crc32.Update(at.Offset, castagnoli, b[start:]))
+}
+
+func parseHeader(b []byte, at Position) (h header, ok bool) {
+	if len(b) < HeaderBytes || binary.BigEndian.Uint64(b) != at.Marker {
+		return h, false
+	}
+	field := func(i int) uint32 { return binary.BigEndian.Uint32(b[markerBytes+1+4*i:]) }
+	h = header{Kind(b[markerBytes]), field(0), field(1), field(2), field(3)}
+	return h, field(4) == crc32.Update(at.Offset, castagnoli, b[:HeaderBytes-4]) &&
+		h.metaBytes <= MaxPartBytes && h.bodyBytes <= MaxPartBytes
+}
+
+func (h header) place(at Position) Place {
+	p := Place{Meta: Extent{at.Segment, at.Offset + HeaderBytes, h.metaBytes, h.metaCRC}}
+	if h.bodyBytes > 0 {
+		p.Body = Extent{at.Segment, p.Meta.Offset + h.metaBytes, h.bodyBytes, h.bodyCRC}
+	}
+	return p
+}

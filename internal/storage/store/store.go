@@ -1,0 +1,314 @@
+// Package store keeps a peer's proofs, pending proposals and bytes.
+//
+// A log of records is the only truth, and the only thing that a write waits to
+// sync. An index says what the log holds and where. It is saved now and then,
+// with the position in the log that it reflects, so opening a store replays
+// only what came after. An index that is missing or damaged is built again.
+//
+// The store verifies nothing that it is given: that is the caller's part. It
+// does check everything that it reads back. A revision whose bytes are damaged
+// becomes wanted, and one whose proof is damaged is forgotten, so that ordinary
+// repair brings either back. Whenever the store may have forgotten something
+// that it had synced, it takes a new id.
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"sync"
+	"sync/atomic"
+
+	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/internal/storage/store/disk"
+	"lanternpost.org/lanternpost/internal/storage/store/index"
+	"lanternpost.org/lanternpost/internal/storage/store/seglog"
+	"lanternpost.org/lanternpost/internal/wire/fingerprint"
+	"lanternpost.org/lanternpost/proof"
+)
+
+var (
+	// ErrNotFound reports something that the store does not have.
+	ErrNotFound = errors.New("not in the store")
+	// ErrCorrupt reports something that the store had, but found damaged.
+	ErrCorrupt = seglog.ErrCorrupt
+	// ErrFull reports a write for which there is no room. None of it was kept.
+	ErrFull = errors.New("the store is full")
+	// ErrPruned reports a revision that its owner has ordered holders to drop.
+	ErrPruned = errors.New("revision was pruned")
+	// ErrClosed reports use of a store after Close.
+	ErrClosed = errors.New("the store is closed")
+)
+
+// Options adjust a store. The zero value is ready to use.
+type Options struct {
+	MaxBytes int64 // on disk, log and index together; zero means no limit
+	Reached  Mark  // as noted in an earlier run; a store that falls short of it takes a new id
+	Log      *slog.Logger
+}
+
+// A Mark says how much a store has made durable. It never falls, unless the store
+// loses something. Kept outside the store, it gives away one restored from a backup.
+type Mark uint64
+
+func markOf(log *seglog.Log) Mark {
+	synced := log.Synced()
+	return Mark(synced.Segment)<<32 | Mark(synced.Offset)
+}
+
+// A Medium is what a store lives on.
+type Medium interface {
+	seglog.Folder
+	// Mount claims the medium, or claims it again if it has been replaced.
+	Mount() error
+	// OpenTable opens the saved index.
+	OpenTable() (index.Table, error)
+	// NewTable replaces the saved index, which is not open, with an empty one.
+	NewTable() (index.Table, error)
+	// Space returns how many bytes are free, and how many there are in all.
+	Space() (free, total int64, err error)
+	// Go runs upkeep, in the background if it can.
+	Go(func())
+	Close() error
+}
+
+// An Entry describes one proven revision.
+type Entry struct {
+	proof.Ref
+	Size       uint32
+	Held       bool // the bytes are here; always so if Size is zero
+	Stamped    bool // in time, so that it is anchored for good
+	Unanchored bool
+}
+
+// outranks is the rule of [proof.Verified.Outranks].
+func (e Entry) outranks(o Entry) bool {
+	if e.Revision != o.Revision {
+		return e.Revision.After(o.Revision)
+	}
+	if e.Unanchored != o.Unanchored {
+		return o.Unanchored
+	}
+	return e.Hash.Compare(o.Hash) < 0
+}
+
+// A Top is the latest that the store knows of a block.
+type Top struct {
+	Newest  Entry     // the proven revision to serve; zero if there is none
+	Forked  bool      // another proposal is proven at Newest's revision
+	Pending proof.Ref // the highest unproven proposal above Newest, if any
+}
+
+// Usage says what a store holds.
+type Usage struct {
+	Bytes     int64 // on disk
+	Revisions int64
+	Wanted    int64 // revisions whose bytes are missing
+	Unstamped int64
+	Pendings  int64
+
+	Collections map[proof.Key]int64 // the total size of each one's revisions and pending proposals
+}
+
+// A Store is safe for concurrent use. A change is visible at once, and durable
+// after [Store.Sync]. Where a method takes a limit, zero means none.
+type Store struct {
+	medium   Medium
+	logger   *slog.Logger
+	maxBytes int64
+	id       atomic.Pointer[proof.StoreID]
+	mishaps  atomic.Uint64
+	saving   atomic.Bool // a checkpoint has been started in the background
+
+	// Locks are taken in this order. What mu guards is changed only with writing
+	// held too, so either is enough for reading it, and readers never wait for
+	// the disk to take a write.
+	upkeep  sync.Mutex // one checkpoint, compaction step or recovery at a time
+	writing sync.Mutex // one change at a time
+	mu      sync.RWMutex
+
+	chores chores // guarded by upkeep
+	writer writer // guarded by writing
+
+	// Guarded by mu.
+	down   error // why the store cannot be used, if it cannot
+	log    *seglog.Log
+	index  *index.Index
+	state  state
+	trie   *fingerprint.Trie
+	heads  *recent.Map[proof.BlockID, *head]
+	tops   *tops
+	roster *roster
+	shared *recent.Map[sharedID, *sharedValue]
+}
+
+// Open opens the store in dir, creating it if need be.
+func Open(dir string, o Options) (*Store, error) {
+	s, err := OpenOn(disk.New(dir), o)
+	if err != nil {
+		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
+	}
+	return s, nil
+}
+
+// OpenOn opens the store on a medium.
+func OpenOn(medium Medium, o Options) (*Store, error) {
+	s := &Store{medium: medium, maxBytes: o.MaxBytes, logger: cmp.Or(o.Log, slog.New(slog.DiscardHandler))}
+	if err := s.load(nil, o.Reached); err != nil {
+		return nil, errors.Join(err, medium.Close())
+	}
+	return s, nil
+}
+
+// ID returns the store's id. It changes, even while the store is open, when
+// damage has made the store forget something.
+func (s *Store) ID() proof.StoreID { return *s.id.Load() }
+
+// Mark returns how far the store has got.
+func (s *Store) Mark() Mark {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return markOf(s.log)
+}
+
+// Disown gives the store a new id, for a caller who knows that it has lost something.
+func (s *Store) Disown() error {
+	return s.update(func() error {
+		s.renewID()
+		return nil
+	})
+}
+
+// Sync makes durable every change made before the call. Concurrent calls share
+// one flush of the disk. Once a flush has failed, the store takes no more changes.
+func (s *Store) Sync() error { return s.Changes().Sync() }
+
+// Changes are all that had been made to a store at some moment.
+type Changes struct {
+	store *Store
+	log   *seglog.Log
+	end   seglog.Position
+}
+
+// Changes returns those made so far.
+func (s *Store) Changes() Changes {
+	s.mu.RLock()
+	log := s.log
+	s.mu.RUnlock()
+	return Changes{s, log, log.End()}
+}
+
+// Sync is [Store.Sync], but does not wait for later changes.
+func (c Changes) Sync() error {
+	s := c.store
+	s.mu.RLock()
+	log, err := s.log, s.down
+	s.mu.RUnlock()
+	if err != nil {
+		return err
+	}
+	if log != c.log { // the store has been recovered since
+		c.end = log.End()
+	}
+	if err = log.SyncTo(c.end); err != nil {
+		s.recoverFrom(err)
+	}
+	return err
+}
+
+// Close syncs and closes the store.
+func (s *Store) Close() error {
+	s.upkeep.Lock()
+	defer s.upkeep.Unlock()
+	if err := s.checkpoint(); err != nil && !errors.Is(err, ErrClosed) {
+		s.logger.Warn("store: the index was not saved, so the next start will be slower", "error", err)
+	}
+	defer s.lockAll()()
+	var err error
+	switch s.down {
+	case ErrClosed:
+		return nil
+	case nil:
+		err = errors.Join(s.log.Sync(), s.unload())
+	}
+	s.down = ErrClosed
+	return errors.Join(err, s.medium.Close())
+}
+
+// Usage returns what the store holds.
+func (s *Store) Usage() Usage {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	u := s.state.usage
+	u.Bytes, u.Collections = s.diskBytes(), maps.Clone(u.Collections)
+	return u
+}
+
+// CollectionBytes returns one collection's part of [Store.Usage], at no cost.
+func (s *Store) CollectionBytes(collection proof.Key) int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.state.usage.Collections[collection]
+}
+
+// lockAll shuts out readers and writers, and returns the way to let them in.
+func (s *Store) lockAll() (unlock func()) {
+	s.writing.Lock()
+	s.mu.Lock()
+	return func() {
+		s.mu.Unlock()
+		s.writing.Unlock()
+	}
+}
+
+// guarded runs f under a lock. Whatever f made of a damaged index is void.
+func guarded[T any](s *Store, lock sync.Locker, f func() (T, error)) (T, error) {
+	lock.Lock()
+	defer lock.Unlock()
+	var zero T
+	if s.down != nil {
+		return zero, s.down
+	}
+	result, err := f()
+	if err = cmp.Or(s.index.Err(), err); err != nil {
+		return zero, err
+	}
+	return result, nil
+}
+
+// persist is guarded, with a second try if the store had to be recovered.
+func persist[T any](s *Store, lock sync.Locker, f func() (T, error)) (T, error) {
+	result, err := guarded(s, lock, f)
+	if err != nil && s.recoverFrom(err) {
+		return guarded(s, lock, f)
+	}
+	return result, err
+}
+
+// view runs f, which changes nothing.
+func view[T any](s *Store, f func() (T, error)) (T, error) { return persist(s, s.mu.RLocker(), f) }
+
+// update runs f as the only writer. It may be run twice.
+func (s *Store) update(f func() error) error {
+	overdue, err := persist(s, &s.writing, func() (int64, error) {
+		err := f()
+		return s.overdue(), err
+	})
+	s.checkpointIfDue(overdue)
+	return err
+}
+
+// step runs f as the only writer, for a caller that holds upkeep.
+func (s *Store) step(f func() error) error {
+	_, err := guarded(s, &s.writing, func() (none struct{}, err error) { return none, f() })
+	return err
+}
+
+// change runs f, which changes the index, for a caller that holds writing.
+func (s *Store) change(f func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f()
+}

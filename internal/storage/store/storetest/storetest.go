@@ -1,0 +1,138 @@
+// Package storetest runs the real store on a disk in memory, which can crash,
+// fill up, rot and be copied. It starts no goroutine, and the same calls always
+// give the same results.
+package storetest
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"lanternpost.org/lanternpost/internal/storage/store"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// ErrCrashed is what a store meets once its disk has crashed.
+var ErrCrashed = errors.New("the disk has crashed")
+
+// A Disk holds one store. It is safe for concurrent use.
+type Disk struct {
+	mu sync.RWMutex
+	contents
+	mounted   *mount // the one user that has not crashed or closed
+	fuse      int    // if positive, the writes left before power fails, plus one
+	syncError error
+}
+
+// contents is what a snapshot copies. Bytes and rows are never changed in
+// place, so copies can share them.
+type contents struct {
+	files    map[string]file
+	table    rows
+	capacity int64
+	next     uint64 // what Random returns next
+}
+
+type file struct {
+	data   []byte
+	synced int
+}
+
+// NewDisk returns an empty disk, whose store will have the given id.
+func NewDisk(id proof.StoreID) *Disk {
+	return &Disk{contents: contents{files: make(map[string]file), capacity: 1 << 40, next: binary.BigEndian.Uint64(id[:])}}
+}
+
+// Open opens the disk's store, and panics if it cannot. A store that was open
+// already stops working, as if its process had been killed.
+func (d *Disk) Open() *store.Store {
+	s, err := d.OpenWith(store.Options{})
+	if err != nil {
+		panic(err)
+	}
+	return s
+}
+
+// OpenWith is Open with options, and an error.
+func (d *Disk) OpenWith(o store.Options) (*store.Store, error) {
+	m := &mount{d}
+	d.edit(func() { d.mounted = m })
+	return store.OpenOn(m, o)
+}
+
+func (d *Disk) edit(f func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f()
+}
+
+// Crash cuts the power: what was not synced is gone, and the open store stops working.
+func (d *Disk) Crash() { d.Tear(0) }
+
+// Tear is Crash, except that up to keep bytes of what was not synced survive.
+func (d *Disk) Tear(keep int) {
+	d.edit(func() {
+		d.mounted, d.fuse = nil, 0
+		for name, f := range d.files {
+			n := min(f.synced+keep, len(f.data))
+			d.files[name] = file{f.data[:n:n], n}
+		}
+	})
+}
+
+// FailAfter makes the disk stop after n more writes of any kind, until Crash or Tear.
+func (d *Disk) FailAfter(n int) { d.edit(func() { d.fuse = n + 1 }) }
+
+// FailSyncs makes every sync return err, or work again if err is nil.
+func (d *Disk) FailSyncs(err error) { d.edit(func() { d.syncError = err }) }
+
+// SetCapacity sets the size of the disk, which may be less than is in use.
+func (d *Disk) SetCapacity(n int64) { d.edit(func() { d.capacity = n }) }
+
+// LoseIndex deletes the saved index of a store that is not open.
+func (d *Disk) LoseIndex() { d.edit(func() { d.table = nil }) }
+
+// Corrupt flips a bit in every copy of needle in the log, such as a block's
+// bytes or a vote's signature, and reports whether there was one.
+func (d *Disk) Corrupt(needle []byte) (found bool) {
+	flipped := bytes.Clone(needle)
+	flipped[len(flipped)/2] ^= 1
+	d.edit(func() {
+		for name, f := range d.files {
+			if bytes.Contains(f.data, needle) {
+				d.files[name], found = file{bytes.ReplaceAll(f.data, needle, flipped), f.synced}, true
+			}
+		}
+	})
+	return found
+}
+
+// Snapshot returns a copy of the disk as it is now, at a cost that does not grow with its data.
+func (d *Disk) Snapshot() *Disk {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	c := d.contents
+	c.files = maps.Clone(d.files)
+	for name, f := range c.files {
+		c.files[name] = file{slices.Clip(f.data), f.synced}
+	}
+	return &Disk{contents: c}
+}
+
+func (c *contents) free() int64 {
+	used := c.table.bytes()
+	for _, f := range c.files {
+		used += int64(len(f.data))
+	}
+	return max(c.capacity-used, 0)
+}
+
+func (c *contents) random() uint64 {
+	n := c.next
+	c.next = rand.NewPCG(n, 1).Uint64()
+	return n
+}

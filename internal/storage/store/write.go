@@ -1,0 +1,257 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"lanternpost.org/lanternpost/internal/storage/store/index"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// ErrStamp reports a stamp that is not for the votes that the store has.
+var ErrStamp = errors.New("the stamp is for another proof")
+
+// maxTwins bounds the search of a block's proposals for bytes to reuse.
+const maxTwins = 8
+
+// Added says what AddProof did.
+type Added struct {
+	Entry
+	New         bool   // the revision was not proven here before
+	GainedBytes bool   // it is held now, and was not before
+	Rival       *Entry // if New, another proposal that is proven at its revision
+}
+
+// AddPending keeps a proposal and its bytes, which the caller has verified.
+// Adding it again does nothing, except to restore bytes that are missing.
+func (s *Store) AddPending(p *proof.Proposal, bytes []byte) error {
+	if len(bytes) != int(p.Size) {
+		return proof.ErrContent
+	}
+	ref := p.Ref()
+	return s.update(func() error {
+		if s.pruned(ref) {
+			return ErrPruned
+		}
+		if r, _ := s.either(ref); r.held() {
+			return nil
+		}
+		return s.commit(&bytesRecord{*p}, bytes, s.writer.reserveFor(bytes))
+	})
+}
+
+// AddProof keeps a proof, and its bytes if they are given or the store has them
+// under any recent proposal for the block. The caller has verified both. For a
+// revision that is here already, it takes what is better: bytes, or a timely stamp.
+// It carries out the proposal's order to prune, if there is one.
+func (s *Store) AddProof(v proof.Verified, bytes []byte) (Added, error) {
+	if len(bytes) != 0 && len(bytes) != int(v.Proof().Proposal.Size) {
+		return Added{}, proof.ErrContent
+	}
+	ref := v.Ref()
+	if err := s.pruneAhead(ref.Block, v.Proof().Proposal.KeepFrom); err != nil {
+		return Added{}, err
+	}
+	var added Added
+	err := s.update(func() error {
+		if s.pruned(ref) {
+			return ErrPruned
+		}
+		old, newest := s.revision(ref), s.head(ref.Block).newest
+		// Should this be run again, the first run may have got as far as the log.
+		added.New = added.New || !old.exists()
+		added.GainedBytes = added.GainedBytes || !old.held()
+		if err := s.addProof(v, bytes); err != nil {
+			return err
+		}
+		added.Entry = s.revision(ref).entry(ref)
+		added.GainedBytes = added.GainedBytes && added.Held
+		if added.New && !ref.Revision.After(newest.Revision) {
+			added.Rival = s.rival(ref)
+		}
+		return nil
+	})
+	if err != nil {
+		return Added{}, err
+	}
+	return added, nil
+}
+
+// pruneAhead does most of a large prune a page at a time, so that others can
+// use the store meanwhile. The order is not in the log yet, so it leaves the
+// newest revision alone.
+func (s *Store) pruneAhead(block proof.BlockID, keepFrom proof.Revision) (err error) {
+	var next []byte
+	for more := !keepFrom.IsZero(); more && err == nil; more = next != nil {
+		err = s.update(func() error {
+			limit := keepFrom
+			if newest := s.head(block).newest.Revision; limit.After(newest) {
+				limit = newest
+			}
+			var keys [][]byte
+			keys, next = s.page(from(revisionShelf.below(block, limit), next), func(_, _ []byte) bool { return true })
+			if next == nil {
+				return nil
+			}
+			for _, key := range keys {
+				ref := refOf(key)
+				s.change(func() { s.editRow(ref, true, s.revision(ref), row{}) })
+			}
+			return nil
+		})
+	}
+	return err
+}
+
+func (s *Store) addProof(v proof.Verified, bytes []byte) (err error) {
+	p := v.Proof()
+	old, proven := s.either(v.Ref())
+	if old.held() {
+		bytes = nil
+	} else if len(bytes) == 0 {
+		bytes = s.twinBytes(v.Ref().Block, &p.Proposal.Change)
+	}
+	reserve := s.writer.reserveFor(bytes)
+	if proven && (old.stamped || !v.Stamped()) {
+		if len(bytes) == 0 {
+			return nil
+		}
+		return s.commit(&bytesRecord{p.Proposal}, bytes, reserve)
+	}
+	r := &proofRecord{proposal: p.Proposal, votes: p.Votes}
+	r.standing.stamped, r.standing.unanchored = v.Stamped(), v.Verdict() == proof.Unanchored
+	if r.charter, err = s.intern(&p.Charter, reserve); err != nil {
+		return err
+	}
+	if p.Stamp != nil {
+		r.standing.path = p.Stamp.Path
+		if r.standing.anchor, err = s.intern(&p.Stamp.Anchor, reserve); err != nil {
+			return err
+		}
+	}
+	return s.commit(r, bytes, reserve)
+}
+
+// AddBytes completes a revision that is proven here, which saves verifying its
+// proof again. It checks the bytes itself, and reports whether they were missing.
+func (s *Store) AddBytes(ref proof.Ref, bytes []byte) (gained bool, err error) {
+	p, err := s.Proposal(ref)
+	if err != nil {
+		return false, err
+	}
+	if err := p.CheckContent(bytes); err != nil {
+		return false, err
+	}
+	err = s.update(func() error {
+		switch r := s.revision(ref); {
+		case !r.exists():
+			return ErrNotFound
+		case r.held():
+			return nil
+		}
+		gained = true
+		return s.commit(&bytesRecord{*p}, bytes, s.writer.reserveFor(bytes))
+	})
+	return gained && err == nil, err
+}
+
+// DropBytes makes a revision wanted, for bytes that are wrong though their
+// checksum holds. Like other damage, that may have to be found again after a crash.
+func (s *Store) DropBytes(ref proof.Ref) error {
+	return s.update(func() error {
+		if r := s.revision(ref); !r.body.IsZero() {
+			s.mend(ref, source{row: r, proven: true}, r.body)
+		}
+		return nil
+	})
+}
+
+// twinBytes returns a change's content if another proposal for the block has
+// it, as when a write was retried at a higher revision. The bytes are then
+// written again, so that each run of bytes in the log has one owner.
+func (s *Store) twinBytes(block proof.BlockID, ch *proof.Change) []byte {
+	if ch.Size == 0 || s.head(block) == noHead {
+		return nil
+	}
+	for _, keys := range []index.Range{pendingShelf.block(block), revisionShelf.block(block)} {
+		seen := 0
+		for _, r := range s.rows(reversed(keys)) {
+			if r.held() && r.size == ch.Size && r.hint == contentHint(ch.Content[:]) {
+				if b, err := s.log.Read(r.body, nil); err == nil && ch.CheckContent(b) == nil {
+					return b
+				}
+			}
+			seen++
+			if seen == maxTwins {
+				break
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Store) rival(of proof.Ref) *Entry {
+	for ref, r := range s.rows(revisionShelf.revision(of)) {
+		if ref != of {
+			return new(r.entry(ref))
+		}
+	}
+	return nil
+}
+
+// SetStamp attaches a stamp, whose anchor the caller has verified, to a revision
+// that has no timely one. A stamp that came too late marks it unanchored.
+func (s *Store) SetStamp(ref proof.Ref, stamp *proof.Stamp) error {
+	return s.update(func() error {
+		if s.revision(ref).stamped {
+			return nil
+		}
+		p, err := readOrMend(s, ref, s.findProof, source.proof)
+		if err != nil {
+			return err
+		}
+		// The proof may have been lost, and replaced by one with other signers, since the caller read it.
+		if stamp.Anchor.Path.Root(proof.BatchLeaf(stamp.Path.Root(p.StampLeaf()))) != stamp.Anchor.Epoch.Root {
+			return fmt.Errorf("%v: %w", ref, ErrStamp)
+		}
+		if stamp.Anchor.Epoch.Time >= p.Charter.Expires {
+			return s.markUnanchored(ref)
+		}
+		anchor, err := s.intern(&stamp.Anchor, s.writer.reserveFor(nil))
+		if err != nil {
+			return err
+		}
+		return s.amend(ref, standing{anchor: anchor, path: stamp.Path, stamped: true})
+	})
+}
+
+// MarkUnanchored notes that a revision's charter has expired before any stamp
+// was had, and takes it out of Unstamped. It does nothing to a stamped revision.
+func (s *Store) MarkUnanchored(ref proof.Ref) error {
+	return s.update(func() error { return s.markUnanchored(ref) })
+}
+
+func (s *Store) markUnanchored(ref proof.Ref) error {
+	switch r := s.revision(ref); {
+	case !r.exists():
+		return ErrNotFound
+	case !r.unstamped():
+		return nil
+	}
+	return s.amend(ref, standing{unanchored: true})
+}
+
+func (s *Store) amend(ref proof.Ref, st standing) error {
+	return s.commit(&amendRecord{ref, s.revision(ref).record, st}, nil, s.writer.reserveFor(nil))
+}
+
+// Remove drops a proposal, pending or proven, if the store has it. Should the
+// index ever have to be rebuilt, the proposal may come back.
+func (s *Store) Remove(ref proof.Ref) error {
+	return s.update(func() error {
+		if r, _ := s.either(ref); !r.exists() {
+			return nil
+		}
+		return s.commit(&removeRecord{ref}, nil, 0)
+	})
+}

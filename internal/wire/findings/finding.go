@@ -1,0 +1,92 @@
+// Package findings keeps a peer's durable reports of what went wrong.
+//
+// Repair may be delayed, but it never patches anything over in silence. A
+// finding is one peer's word: it informs people, and evicts nobody.
+package findings
+
+import (
+	"cmp"
+
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A Kind is what a finding is about. The gravest come first.
+type Kind uint8
+
+const (
+	Loss               Kind = iota // nobody serves the bytes of a proven revision
+	Fork                           // Peer voted for two proposals at one revision
+	WriteOff                       // the ledger gave up on missing terms
+	IncompleteHandover             // a term opened without all that came before it
+	Omission                       // Peer keeps failing to serve what its seat obliges it to
+	Unanchored                     // a proof was accepted with nothing to date it
+	Corruption                     // the reporter's own disk damaged or lost data
+	BadProof                       // Peer, or a stranger, sent a proof or bytes that failed
+	Kinds                          // how many there are
+)
+
+func (k Kind) String() string {
+	return [Kinds]string{
+		"loss", "fork", "write-off", "incomplete-handover", "omission", "unanchored", "corruption", "bad-proof",
+	}[k]
+}
+
+func (k Kind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
+
+func (k *Kind) Code(c *codec.Coder) {
+	codec.Uint(c, k)
+	c.Require(*k < Kinds, "unknown kind of finding")
+}
+
+const maxDetailBytes = 200
+
+// A Finding is one fault, however often it was seen.
+type Finding struct {
+	Kind Kind
+	Peer proof.Key // who is to blame, if anyone
+
+	// Ref is the revision concerned. For a whole cohort, it is the first id of
+	// the prefix and the term. For Omission and BadProof, it is the latest case.
+	Ref    proof.Ref
+	Detail string
+
+	// The Book sets these.
+	Count       uint64
+	First, Last proof.Time
+	Resolved    bool // put right since it was last seen
+}
+
+func (f *Finding) Code(c *codec.Coder) {
+	f.Kind.Code(c)
+	f.Peer.Code(c)
+	f.Ref.Code(c)
+	c.String(&f.Detail, maxDetailBytes)
+	codec.Uint(c, &f.Count)
+	codec.Uint(c, &f.First)
+	codec.Uint(c, &f.Last)
+	c.Bool(&f.Resolved)
+}
+
+// A subject tells findings of one kind apart.
+type subject struct {
+	peer proof.Key
+	ref  proof.Ref
+}
+
+func (f *Finding) subject() subject { return subject{f.Peer, f.About()} }
+
+// About returns the revision that tells f from others of its kind and peer, if one does.
+func (f *Finding) About() proof.Ref {
+	if f.Kind == Omission || f.Kind == BadProof {
+		// One bad peer can fail on any number of blocks, and would crowd out the others.
+		return proof.Ref{}
+	}
+	return f.Ref
+}
+
+// Compare orders findings by kind, then by when they were first seen.
+func Compare(a, b Finding) int {
+	return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.First, b.First), a.Peer.Compare(b.Peer),
+		a.Ref.Block.Compare(b.Ref.Block), a.Ref.Revision.Compare(b.Ref.Revision), a.Ref.Hash.Compare(b.Ref.Hash))
+}

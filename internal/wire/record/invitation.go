@@ -1,0 +1,155 @@
+package record
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// ErrInvitation reports an invitation that is missing, damaged, foreign, expired or used up.
+var ErrInvitation = errors.New("no valid invitation")
+
+// MaxOperatorBytes bounds an operator's name.
+const MaxOperatorBytes = 64
+
+// tokenPrefix carries the format's version.
+const tokenPrefix = "lpi1-"
+
+// A Purpose is what an invitation admits.
+type Purpose uint8
+
+const (
+	ForPeers Purpose = iota + 1
+	ForCollections
+)
+
+func (p Purpose) String() string {
+	if p == ForPeers {
+		return "peers"
+	}
+	return "collections"
+}
+
+// An Offer is what an inviter allows.
+type Offer struct {
+	For        Purpose
+	Uses       int        // how many peers or collections it admits
+	Expires    proof.Time // zero for never
+	Operator   string     // who runs the peers; peers without one count as independent
+	QuotaBytes int64      // for each collection; zero for no limit
+}
+
+func (o *Offer) Code(c *codec.Coder) {
+	codec.Uint(c, &o.For)
+	c.Require(o.For == ForPeers || o.For == ForCollections, "unknown purpose")
+	codec.Uint(c, &o.Uses)
+	codec.Uint(c, &o.Expires)
+	c.String(&o.Operator, MaxOperatorBytes)
+	codec.Uint(c, &o.QuotaBytes)
+}
+
+// An Invitation is an offer to whoever holds the secret of Bearer.
+type Invitation struct {
+	Offer
+	Inviter   proof.Key
+	Bearer    proof.Key
+	Signature proof.Signature // by the inviter
+}
+
+func (in *Invitation) Code(c *codec.Coder) {
+	in.Offer.Code(c)
+	in.Inviter.Code(c)
+	in.Bearer.Code(c)
+	in.Signature.Code(c)
+}
+
+// Hash identifies in, and is what the inviter signs.
+func (in *Invitation) Hash(network proof.Hash) proof.Hash {
+	return proof.Digest("lanternpost/invitation", &network, &in.Offer, &in.Inviter, &in.Bearer)
+}
+
+// Check reports whether one of g's inviters signed in for the purpose.
+// Only the ledger knows whether it has expired or been used up.
+func (in *Invitation) Check(g *proof.Genesis, purpose Purpose) error {
+	switch {
+	case !slices.Contains(g.Inviters, in.Inviter) || !signed(in.Inviter, in.Hash(g.Network), in.Signature):
+		return fmt.Errorf("%w: not signed by an inviter of this network", ErrInvitation)
+	case in.For != purpose:
+		return fmt.Errorf("%w: this one is for %v, not %v", ErrInvitation, in.For, purpose)
+	}
+	return nil
+}
+
+// A Token is an invitation with its bearer's secret. The secret never reaches
+// the ledger, so a steward that sees one use cannot help itself to the others.
+type Token struct {
+	Invitation
+	seed [32]byte
+}
+
+// Invite makes a token. The bearer is a new secret, as from [proof.NewSecret].
+func Invite(network proof.Hash, inviter, bearer proof.Secret, offer Offer) *Token {
+	t := &Token{Invitation{Offer: offer, Inviter: inviter.Key(), Bearer: bearer.Key()}, bearer.Seed()}
+	t.Signature = inviter.Sign(t.Hash(network))
+	return t
+}
+
+// ParseToken parses what [Token.String] returns.
+func ParseToken(s string) (*Token, error) {
+	text, ok := strings.CutPrefix(strings.TrimSpace(s), tokenPrefix)
+	if !ok {
+		return nil, fmt.Errorf("%w: this program reads invitations that start with %q", ErrInvitation, tokenPrefix)
+	}
+	t := new(Token)
+	b, err := base64.RawURLEncoding.Strict().DecodeString(text)
+	if err != nil || codec.Decode(b, t) != nil || proof.SecretFromSeed(t.seed).Key() != t.Bearer {
+		return nil, fmt.Errorf("%w: it is damaged; was all of it copied?", ErrInvitation)
+	}
+	return t, nil
+}
+
+func (t *Token) Code(c *codec.Coder) {
+	t.Invitation.Code(c)
+	c.Fixed(t.seed[:])
+}
+
+// String returns t as one word, to be kept as secret as a password.
+func (t *Token) String() string {
+	return tokenPrefix + base64.RawURLEncoding.EncodeToString(codec.Encode(t))
+}
+
+// Admit spends t on one peer or collection.
+func (t *Token) Admit(guest proof.Key) *Admission {
+	return &Admission{t.Invitation, proof.SecretFromSeed(t.seed).Sign(admissionDigest(guest))}
+}
+
+// An Admission is an invitation made out to one key.
+type Admission struct {
+	Invitation  Invitation
+	Endorsement proof.Signature // by the bearer
+}
+
+func (a *Admission) Code(c *codec.Coder) {
+	a.Invitation.Code(c)
+	a.Endorsement.Code(c)
+}
+
+func admissionDigest(guest proof.Key) proof.Hash {
+	return proof.Digest("lanternpost/admission", &guest)
+}
+
+// check passes a nil admission: whether one is needed depends on the ledger.
+func (a *Admission) check(g *proof.Genesis, guest proof.Key, purpose Purpose) error {
+	if a == nil {
+		return nil
+	}
+	if !signed(a.Invitation.Bearer, admissionDigest(guest), a.Endorsement) {
+		return fmt.Errorf("%w: it was made out to another key", ErrInvitation)
+	}
+	return a.Invitation.Check(g, purpose)
+}

@@ -1,0 +1,158 @@
+// Package record defines what is written to the ledger and read from it:
+// signed transactions, invitations, and the records that peers and clients ask
+// stewards for. It holds no state; package ledger gives these their meaning.
+package record
+
+import (
+	"errors"
+	"fmt"
+
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/base/sigcheck"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// MaxTxBytes bounds an encoded transaction of any kind.
+const MaxTxBytes = 72 << 10
+
+// ErrSignature reports a transaction that its sender did not sign for this network.
+var ErrSignature = errors.New("transaction is not signed for this network")
+
+// A Kind tells the bodies of transactions apart.
+type Kind uint8
+
+// The kinds from KindObserve on are for stewards alone.
+const (
+	KindEnrol Kind = iota + 1
+	KindLeave
+	KindReady
+	KindRegister
+	KindFork
+	KindObserve
+	KindStamps
+	KindConvict
+	KindNominate
+	KindRetire
+	KindShare
+)
+
+// A Body is what a transaction asks for.
+type Body interface {
+	codec.Value
+	Kind() Kind
+}
+
+var bodies = map[Kind]func() Body{
+	KindEnrol:    func() Body { return new(Enrol) },
+	KindLeave:    func() Body { return new(Leave) },
+	KindReady:    func() Body { return new(Ready) },
+	KindRegister: func() Body { return new(Register) },
+	KindFork:     func() Body { return new(Fork) },
+	KindObserve:  func() Body { return new(Observe) },
+	KindStamps:   func() Body { return new(Stamps) },
+	KindConvict:  func() Body { return new(Convict) },
+	KindNominate: func() Body { return new(Nominate) },
+	KindRetire:   func() Body { return new(Retire) },
+	KindShare:    func() Body { return new(Share) },
+}
+
+// A Tx is a signed request to change the ledger. None takes effect twice.
+type Tx struct {
+	Sender proof.Key
+	// Serial is for stewards, whose every transaction must exceed their last
+	// of the same kind. Other senders name what they replace, and leave it zero.
+	Serial    uint64
+	Body      Body
+	Signature proof.Signature
+}
+
+// Sign returns the transaction of a peer or of a collection's owner.
+func Sign(network proof.Hash, sender proof.Secret, body Body) *Tx {
+	return SignSerial(network, sender, 0, body)
+}
+
+// SignSerial returns the transaction of a steward.
+func SignSerial(network proof.Hash, sender proof.Secret, serial uint64, body Body) *Tx {
+	tx := &Tx{Sender: sender.Key(), Serial: serial, Body: body}
+	tx.Signature = sender.Sign(tx.Hash(network))
+	return tx
+}
+
+func (tx *Tx) Code(c *codec.Coder) {
+	(*unsigned)(tx).Code(c)
+	tx.Signature.Code(c)
+}
+
+type unsigned Tx
+
+func (u *unsigned) Code(c *codec.Coder) {
+	u.Sender.Code(c)
+	codec.Uint(c, &u.Serial)
+	var kind Kind
+	if u.Body != nil {
+		kind = u.Body.Kind()
+	}
+	codec.Uint(c, &kind)
+	newBody, known := bodies[kind]
+	c.Require(known, "unknown kind of transaction")
+	if !known {
+		return
+	}
+	if u.Body == nil {
+		u.Body = newBody()
+	}
+	u.Body.Code(c)
+}
+
+// Hash identifies tx, and is what its sender signs.
+func (tx *Tx) Hash(network proof.Hash) proof.Hash {
+	return proof.Digest("lanternpost/tx", &network, (*unsigned)(tx))
+}
+
+// Checked is a transaction whose signatures hold. Only [Tx.Check] makes one.
+type Checked struct {
+	tx   *Tx
+	hash proof.Hash
+}
+
+// Tx returns the transaction, which must not be changed.
+func (c Checked) Tx() *Tx { return c.tx }
+
+// Hash returns the transaction's hash.
+func (c Checked) Hash() proof.Hash { return c.hash }
+
+// signers gets faster for the keys that sign often: stewards, inviters and busy peers.
+var signers = sigcheck.New(256)
+
+func signed(key proof.Key, digest proof.Hash, sig proof.Signature) bool {
+	return signers.AllHold([]sigcheck.Claim{{Key: key, Digest: digest, Signature: (*[64]byte)(&sig)}})
+}
+
+// Check verifies the sender's signature and any invitation. It needs no state,
+// so it can run in parallel and ahead of the ledger.
+func (tx *Tx) Check(g *proof.Genesis) (Checked, error) {
+	hash := tx.Hash(g.Network)
+	if tx.Body == nil || !signed(tx.Sender, hash, tx.Signature) {
+		return Checked{}, ErrSignature
+	}
+	var err error
+	switch body := tx.Body.(type) {
+	case *Enrol:
+		err = body.Admission.check(g, tx.Sender, ForPeers)
+	case *Register:
+		err = body.Admission.check(g, tx.Sender, ForCollections)
+	}
+	if err != nil {
+		return Checked{}, err
+	}
+	return Checked{tx, hash}, nil
+}
+
+// Parse decodes a transaction and checks it.
+func Parse(g *proof.Genesis, b []byte) (Checked, error) {
+	tx := new(Tx)
+	if err := codec.Decode(b, tx); err != nil {
+		return Checked{}, fmt.Errorf("transaction: %w", err)
+	}
+	return tx.Check(g)
+}
