@@ -21,13 +21,14 @@ import (
 )
 
 type runCommand struct {
-	Scenario string `arg:"" help:"A scenario file, or a built-in name such as smoke; \"lanternlab scenario\" lists them."`
-	Seed     uint64 `default:"1" help:"Decides keys, calls and the victims of faults."`
-	Trace    string `placeholder:"CSV" help:"Replay these calls in place of the scenario's load."`
-	Cores    int    `placeholder:"N" help:"Size the scenario for so many cores a machine (default: this one's)."`
-	Out      string `placeholder:"DIR" help:"Where to leave the history, the figures and, if the run fails, the logs (default: a new temporary folder)."`
-	Dir      string `placeholder:"DIR" help:"Where the nodes keep their data (default: a temporary folder, removed at the end)."`
-	Profiles string `placeholder:"DIR" type:"path" help:"Write CPU profiles of every process during the load."`
+	Scenario string           `arg:"" help:"A scenario file, or a built-in name such as smoke; \"lanternlab scenario\" lists them."`
+	Seed     uint64           `default:"1" help:"Decides keys, calls and the victims of faults."`
+	Trace    string           `placeholder:"CSV" help:"Replay these calls in place of the scenario's load."`
+	Readers  scenario.Readers `placeholder:"KIND" help:"Use warm, cold or routeless readers in place of the scenario's."`
+	Cores    int              `placeholder:"N" help:"Size the scenario for so many cores a machine (default: this one's)."`
+	Out      string           `placeholder:"DIR" help:"Where to leave the history, the figures and, if the run fails, the logs (default: a new temporary folder)."`
+	Dir      string           `placeholder:"DIR" help:"Where the nodes keep their data (default: a temporary folder, removed at the end)."`
+	Profiles string           `placeholder:"DIR" type:"path" help:"Write CPU profiles of every process during the load."`
 
 	Share         fleet.Share   `group:"Many machines" default:"0/1" placeholder:"I/N" help:"Run the I'th of N shares, counting from 0."`
 	Hosts         []string      `group:"Many machines" help:"The machine of each share, in order."`
@@ -101,6 +102,10 @@ func (c *runCommand) options() (o run.Options, err error) {
 	}
 	if o.Scenario, err = scenario.Open(c.Scenario); err != nil {
 		return o, err
+	}
+	o.Scenario.Load.Readers = cmp.Or(c.Readers, o.Scenario.Load.Readers)
+	if o.Scenario.Network.ReplaceEvicted && len(c.Hosts)+len(c.Outside) > 0 {
+		return o, errors.New("a scenario with replace_evicted runs on one machine")
 	}
 	if c.StewardsApart {
 		o.Fleet.Apart = o.Scenario.Network.Stewards

@@ -59,7 +59,7 @@ func playPeer(parent *talk) error {
 	return err
 }
 
-var homeUplink = wantest.Uplink{Delay: 5 * time.Millisecond, BitsPerSecond: 100e6, Queue: 50 * time.Millisecond}
+var homeUplink = wantest.Link{Delay: 5 * time.Millisecond, BitsPerSecond: 100e6, Queue: 50 * time.Millisecond}
 
 // A village is three public peers and one behind NAT, which has found two of them to relay for it.
 type village struct {

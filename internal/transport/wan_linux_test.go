@@ -44,11 +44,11 @@ func newWAN(t testing.TB) *wan {
 	return w
 }
 
-func (w *wan) AddHost(addr string, up wantest.Uplink) *wantest.Host {
+func (w *wan) AddHost(addr string, up wantest.Link) *wantest.Host {
 	return w.AddHostBehindNAT(addr, addr, up)
 }
 
-func (w *wan) AddHostBehindNAT(private, public string, up wantest.Uplink) *wantest.Host {
+func (w *wan) AddHostBehindNAT(private, public string, up wantest.Link) *wantest.Host {
 	h, err := w.Network.AddHostBehindNAT(private, public, up)
 	if err != nil {
 		w.t.Skip(err)
@@ -154,7 +154,7 @@ func BenchmarkColdRead(b *testing.B) {
 
 func benchmarkColdRead(b *testing.B, way string, size int, loss float64) {
 	wan := newWAN(b)
-	up := wantest.Uplink{Delay: 25 * time.Millisecond, BitsPerSecond: 50e6, Queue: 50 * time.Millisecond, Loss: loss}
+	up := wantest.Link{Delay: 25 * time.Millisecond, BitsPerSecond: 50e6, Queue: 50 * time.Millisecond, Loss: loss}
 	cohort := cast(b, wan.AddHost("192.0.2.1", up), "cohort")
 	reader := cast(b, wan.AddHost("192.0.2.2", up), "coldReader")
 	listen := "/ip4/192.0.2.1/tcp/0"

@@ -176,7 +176,7 @@ func (s *strike) apply(ctx context.Context, n *testbed.Node, on bool) (uint64, e
 		case scenario.Throttle:
 			script.UplinkMbit, count = f.Mbit, tally.Throttled
 		case scenario.Partition, scenario.Delay:
-			count = tally.Weathered[s.id]
+			count = tally.Weathered[s.id] + s.Bed.PacketsAffected(s.id)
 		}
 	})
 	return count, errors.Join(tallyErr, err)
@@ -192,7 +192,7 @@ func (s *strike) credit(n *testbed.Node, began time.Duration, count uint64) {
 		if s.Proofs == liar.BadSignature && !s.Strangers {
 			s.Record(history.Injection{At: began, Kind: history.BadProof, Peer: n.Name})
 		}
-	case s.Do == scenario.Lie && s.lasting() && slices.ContainsFunc(s.Lies, liar.Lie.Omits):
+	case s.Do == scenario.Lie && s.lasting() && s.AwaitAudits && slices.ContainsFunc(s.Lies, liar.Lie.Omits):
 		// Audits are random, so only a liar that keeps at it is sure to be caught.
 		s.omitters = append(s.omitters, n)
 		s.Record(history.Injection{At: began, Kind: history.Omission, Peer: n.Name})

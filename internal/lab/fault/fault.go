@@ -17,6 +17,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/lab/census"
 	"lanternpost.org/lanternpost/internal/lab/history"
+	"lanternpost.org/lanternpost/internal/lab/liar"
 	"lanternpost.org/lanternpost/internal/lab/scenario"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
 	"lanternpost.org/lanternpost/proof"
@@ -33,6 +34,9 @@ type Config struct {
 	Record func(history.Record)                     // called concurrently
 	Lost   func(peers []proof.Key, since time.Time) // told of lost copies
 	Log    *slog.Logger
+
+	// AwaitAudits says that the run lasts until every peer that omits copies for good has been reported.
+	AwaitAudits bool
 }
 
 // An Outcome is what this machine's faults came to.
@@ -45,10 +49,13 @@ type Outcome struct {
 // An Injector runs one schedule.
 type Injector struct {
 	Config
-	random    *rand.Rand
-	busyUntil map[*testbed.Node]time.Duration // by the schedule
-	strikes   sync.WaitGroup
-	over      chan struct{} // closed when the load ends
+	strikes sync.WaitGroup
+	over    chan struct{} // closed when the load ends
+
+	drawing      sync.Mutex
+	random       *rand.Rand
+	busyUntil    map[*testbed.Node]time.Duration // by the schedule
+	standingLies map[proof.Key][]liar.Lie        // of the peers that lie for good, until they are replaced
 
 	mu       sync.Mutex
 	duties   map[proof.Key]census.Duty
@@ -62,6 +69,7 @@ func New(c Config) *Injector {
 	return &Injector{
 		Config: c, random: rand.New(rand.NewPCG(c.Seed, 0xfa017)), over: make(chan struct{}),
 		busyUntil: make(map[*testbed.Node]time.Duration), duties: make(map[proof.Key]census.Duty),
+		standingLies: make(map[proof.Key][]liar.Lie),
 	}
 }
 

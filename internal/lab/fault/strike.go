@@ -50,6 +50,8 @@ func (s *strike) ends() time.Duration {
 
 // draw picks the victims, and names any newcomers.
 func (s *strike) draw(ctx context.Context) error {
+	s.drawing.Lock()
+	defer s.drawing.Unlock()
 	peers := s.Bed.Peers()
 	if s.Holding != nil {
 		var err error
@@ -63,6 +65,9 @@ func (s *strike) draw(ctx context.Context) error {
 	if !s.Shapes() {
 		for _, n := range s.victims {
 			s.busyUntil[n] = s.ends()
+			if s.Do == scenario.Lie && s.lasting() {
+				s.standingLies[n.ID] = s.Lies
+			}
 		}
 	}
 	if s.Do != scenario.Rotate && s.Do != scenario.Replace {
@@ -109,7 +114,11 @@ func (s *strike) run(ctx context.Context) {
 	s.Log.Info("fault", "at", s.At, "do", s.Do, "nodes", brief(s.victims))
 	for _, n := range s.newcomers {
 		if n.Local {
-			hits.Go(func() { s.join(n) })
+			hits.Go(func() {
+				if err := s.join(n); err != nil {
+					s.fail(s.Fault, err)
+				}
+			})
 		}
 	}
 	lift := s.impair(ctx)
@@ -176,11 +185,9 @@ func (s *strike) setDuty(duty census.Duty) {
 	}
 }
 
-func (s *strike) join(n *testbed.Node) {
-	s.Record(history.Fault{Kind: history.Join, At: s.now(), Until: s.now(), Nodes: []string{n.Name}})
-	if err := n.Start(); err != nil {
-		s.fail(s.Fault, err)
-	}
+func (in *Injector) join(n *testbed.Node) error {
+	in.Record(history.Fault{Kind: history.Join, At: in.now(), Until: in.now(), Nodes: []string{n.Name}})
+	return n.Start()
 }
 
 func ids(nodes []*testbed.Node) (ids []proof.Key) {

@@ -18,14 +18,15 @@ import (
 	"lanternpost.org/lanternpost/internal/lab/latency"
 )
 
-// Window is the length of the worst window that is reported.
-const Window = 10 * time.Second
-
-// The bound on reads allows a block of over smallBytes its time at 50 Mbit/s.
+// Window is the length of the spans that are reported. The worst window is at
+// least as long, and has at least windowReads, so that its p99 rests on ten reads.
 const (
-	smallBytes = 64 << 10
-	uplinkByte = 160 * time.Nanosecond
+	Window      = 10 * time.Second
+	windowReads = 1000
 )
+
+// smallBytes is the size of the largest block that counts as small.
+const smallBytes = 64 << 10
 
 // Calls sums up the calls that were due once the clock had started.
 type Calls struct {
@@ -35,7 +36,7 @@ type Calls struct {
 	CalmReads, TroubledReads, DamagedReads, Writes latency.Histogram
 	Slots                                          []latency.Histogram // of reads, by when they were due
 	Lateness                                       latency.Histogram   // from due to begun
-	SmallReads, LargeReads                         latency.Histogram   // the large ones less their time on an uplink
+	SmallReads, LargeReads                         latency.Histogram
 	Unconfirmed, Conflicts                         uint64
 }
 
@@ -62,7 +63,7 @@ func (cs *Calls) Add(c *history.Call, missed bool) {
 	if c.Size <= smallBytes {
 		cs.SmallReads.Add(took, missed)
 	} else {
-		cs.LargeReads.Add(max(took-time.Duration(c.Size)*uplinkByte, 0), missed)
+		cs.LargeReads.Add(took, missed)
 	}
 	if c.Damaged {
 		cs.DamagedReads.Add(took, missed)
@@ -97,6 +98,7 @@ func (cs *Calls) merge(o *Calls) {
 // A Span is the reads that were due in one window.
 type Span struct {
 	From float64 `json:"from_s"`
+	To   float64 `json:"to_s"`
 	latency.Summary
 }
 
@@ -107,21 +109,27 @@ func (cs *Calls) windows() (spans []Span) {
 		for _, slot := range slots {
 			h.Merge(slot)
 		}
-		spans = append(spans, Span{float64(len(spans)) * Window.Seconds(), h.Summary()})
+		from := time.Duration(len(spans)) * Window
+		spans = append(spans, Span{from.Seconds(), (from + Window).Seconds(), h.Summary()})
 	}
 	return spans
 }
 
-// worstWindow returns the window with the highest p99, and of those the most misses.
+// worstWindow returns the window with the highest p99, and of those the most
+// misses. A run that is too short to fill a window is taken whole.
 func (cs *Calls) worstWindow() (worst Span) {
-	width := min(int(Window/cs.Slot), len(cs.Slots))
-	for first := 0; first+width <= len(cs.Slots); first++ {
+	for first := range cs.Slots {
 		var h latency.Histogram
-		for _, slot := range cs.Slots[first : first+width] {
-			h.Merge(slot)
+		end := first
+		full := func() bool { return end-first >= int(Window/cs.Slot) && h.Count() >= windowReads }
+		for ; end < len(cs.Slots) && !full(); end++ {
+			h.Merge(cs.Slots[end])
+		}
+		if first > 0 && !full() {
+			break
 		}
 		if s := h.Summary(); s.P99 > worst.P99 || s.P99 == worst.P99 && s.Misses > worst.Misses {
-			worst = Span{(time.Duration(first) * cs.Slot).Seconds(), s}
+			worst = Span{float64(first) * cs.Slot.Seconds(), float64(end) * cs.Slot.Seconds(), s}
 		}
 	}
 	return worst
@@ -134,6 +142,7 @@ type Setup struct {
 	Machines int    `json:"machines"`
 	Cores    int    `json:"cores"`
 	Peers    int    `json:"peers"`
+	Readers  string `json:"readers"`
 }
 
 // CPU is the processor time used while the load ran, in seconds.
@@ -154,6 +163,7 @@ type Part struct {
 	Clients, Networks int
 	Seconds           float64 // for which the load ran
 	Calls             Calls
+	WANLateness       latency.Histogram // of probes through the delay line, if there is one
 	Repair            census.Repair
 	SettleSeconds     float64
 	CPU               CPU
@@ -161,7 +171,7 @@ type Part struct {
 	Gauges            Gauges
 	FaultsFired       int
 	Flooded           uint64
-	RouteBytes        int64             // the most that one cold or new reader downloaded to find its way
+	RouteBytes        int64             // the most that one cold or routeless reader downloaded to find its way
 	Errors            map[string]uint64 // of calls, by message
 
 	// Violations counts those on blocks outside the history's sample that one

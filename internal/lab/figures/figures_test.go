@@ -34,6 +34,16 @@ func TestSlowSpellShowsFromWhenItsReadsWereDue(t *testing.T) {
 	}
 }
 
+func TestTheWorstWindowHasAThousandReads(t *testing.T) {
+	cs := Calls{Slot: time.Second}
+	for due := time.Duration(0); due < 100*time.Second; due += 40 * time.Millisecond {
+		cs.Add(&history.Call{Due: due, End: due + due/100}, false)
+	}
+	if w := cs.worstWindow(); w.Count != 1000 || w.To-w.From != 40 || w.P99 < 990 {
+		t.Errorf("worst %+v", w)
+	}
+}
+
 func TestPartsAddUpThroughTheirFiles(t *testing.T) {
 	whole, path := &Part{Calls: reads(Window, 0, 0)}, filepath.Join(t.TempDir(), "part")
 	if err := (&Part{Machine: 1, Calls: reads(Window, 41, 42), Violations: 1}).Save(path); err != nil {

@@ -31,12 +31,13 @@ type Result struct {
 	TroubledReads latency.Summary  `json:"troubled_reads"`
 	DamagedReads  latency.Summary  `json:"damaged_reads"`
 	SmallReads    latency.Summary  `json:"small_reads"`
-	LargeReads    latency.Summary  `json:"large_reads_less_transfer"`
+	LargeReads    latency.Summary  `json:"large_reads"`
 	WorstWindow   Span             `json:"worst_window"`
 	Windows       []Span           `json:"windows"`
 	SampledReads  *latency.Summary `json:"sampled_reads,omitempty"`
 	Writes        latency.Summary  `json:"writes"`
 	Lateness      latency.Summary  `json:"lateness"`
+	WANLateness   latency.Summary  `json:"wan_lateness,omitzero"`
 	Unconfirmed   float64          `json:"unconfirmed_share"`
 	Conflicts     uint64           `json:"conflicts"`
 	Flooded       uint64           `json:"flooded"`
@@ -70,7 +71,7 @@ func NewResult(p *Part, h *history.History, verdict *check.Result) *Result {
 		Setup: p.Setup, Clients: p.Clients, Networks: p.Networks, Seconds: p.Seconds,
 		Violations: verdict.Count() + p.Violations, FaultsFired: p.FaultsFired, Failures: append([]string{}, p.Failures...),
 		Flooded: p.Flooded, Repair: p.Repair, SettleSeconds: p.SettleSeconds, CPU: p.CPU, Errors: p.Errors, Check: verdict,
-		Gauges: p.Gauges.spreads(), RouteBytes: p.RouteBytes,
+		Gauges: p.Gauges.spreads(), RouteBytes: p.RouteBytes, WANLateness: p.WANLateness.Summary(),
 	}
 	if h.SampleOneIn > 1 {
 		r.setCalls(&p.Calls)
@@ -105,8 +106,8 @@ func (r *Result) Passed() bool { return r.Violations == 0 && len(r.Failures) == 
 
 // Print writes r for people.
 func (r *Result) Print(w io.Writer) {
-	fmt.Fprintf(w, "%s, seed %d: %d peers on %d cores; %d clients sharing %d sets of connections and caches; %.0f s of load\n\n",
-		r.Scenario, r.Seed, r.Peers, r.Cores, r.Clients, r.Networks, r.Seconds)
+	fmt.Fprintf(w, "%s, seed %d: %d peers on %d cores; %d clients sharing %d sets of connections and caches; %s readers; %.0f s of load\n\n",
+		r.Scenario, r.Seed, r.Peers, r.Cores, r.Clients, r.Networks, r.Readers, r.Seconds)
 	r.printLatencies(w)
 	fmt.Fprintf(w, "\nunconfirmed  %.1f%% of reads\n", 100*r.Unconfirmed)
 	fmt.Fprintf(w, "repair       %d copies lost, %d left, %.1f s; every seat had shown every copy %.1f s after the faults\n",
@@ -160,12 +161,13 @@ func (r *Result) printLatencies(w io.Writer) {
 	row("  calm", &r.CalmReads)
 	row("  from the first fault", &r.TroubledReads)
 	row("  of damaged blocks", &r.DamagedReads)
-	row(fmt.Sprintf("  worst 10 s, from %.0f s", r.WorstWindow.From), &r.WorstWindow.Summary)
+	row(fmt.Sprintf("  worst, %.0f to %.0f s", r.WorstWindow.From, r.WorstWindow.To), &r.WorstWindow.Summary)
 	if r.SmallReads.Count > 0 && r.LargeReads.Count > 0 {
 		row("  up to 64 KB", &r.SmallReads)
-		row("  larger, less transfer", &r.LargeReads)
+		row("  larger", &r.LargeReads)
 	}
 	row("  in the sample", r.SampledReads)
 	row("writes", &r.Writes)
 	row("the load's own lateness", &r.Lateness)
+	row("the delay line's own", &r.WANLateness)
 }

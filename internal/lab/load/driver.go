@@ -61,7 +61,13 @@ type Driver struct {
 
 	clients sync.Map // from a client's number to its *user
 	mu      sync.RWMutex
-	newest  map[history.Block]proof.Revision // that this machine has saved
+	newest  map[history.Block]saved
+}
+
+// saved is the newest revision of a block that this machine has written.
+type saved struct {
+	revision proof.Revision
+	size     uint32
 }
 
 type user struct {
@@ -143,14 +149,17 @@ func (d *Driver) do(ctx context.Context, op Op) *Result {
 	d.mu.RUnlock()
 
 	if op.Verb == Get {
-		d.readNewest(ctx, u, r, block, newest)
+		d.readNewest(ctx, u, r, block, newest.revision)
+		if r.Outcome == history.Refused || r.Outcome == history.Unknown {
+			r.Size = newest.size // so that the miss counts among the reads of its size
+		}
 		return r
 	}
 	var options client.PutOptions
 	if op.Verb == PutIf {
 		// If every condition were true, a network that ignored them would pass.
 		// So a quarter of the clients go by what they last saw themselves.
-		want := newest
+		want := newest.revision
 		if op.Client%4 == 1 {
 			want, _ = u.floors.Get(block)
 		}
@@ -200,10 +209,10 @@ func (d *Driver) write(ctx context.Context, u *user, r *Result, data []byte, opt
 	}
 	d.mu.Lock()
 	if d.newest == nil {
-		d.newest = make(map[history.Block]proof.Revision)
+		d.newest = make(map[history.Block]saved)
 	}
-	if b.Revision.After(d.newest[r.Block]) {
-		d.newest[r.Block] = b.Revision
+	if b.Revision.After(d.newest[r.Block].revision) {
+		d.newest[r.Block] = saved{b.Revision, r.Size}
 	}
 	d.mu.Unlock()
 	d.verify(r, b, data)

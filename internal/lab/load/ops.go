@@ -39,6 +39,7 @@ type Mix struct {
 	Conditional   float64
 	Zipf          float64
 	Sizes         []int
+	Resize        bool // each write draws its size anew
 	Clients       int
 }
 
@@ -76,6 +77,9 @@ func (m Mix) Ops(share fleet.Share) iter.Seq[Op] {
 			op := Op{Due: due, Client: m.client(share, random.Int()), Name: Name(block)}
 			if random.Float64()*(m.Reads+m.Writes) < m.Writes {
 				op.Verb, op.Size = Put, m.size(block)
+				if m.Resize {
+					op.Size = m.Sizes[random.IntN(len(m.Sizes))]
+				}
 				if random.Float64() < m.Conditional {
 					op.Verb = PutIf
 				}

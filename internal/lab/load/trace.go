@@ -60,14 +60,16 @@ func (t *Trace) add(row []string) error {
 	switch row[2] {
 	case "load":
 		t.Preload = append(t.Preload, op)
+		return nil
 	case "get":
 		op.Verb = Get
-		fallthrough
+	case "put-if":
+		op.Verb = PutIf
 	case "put":
-		t.Ops = append(t.Ops, op)
 	default:
-		return fmt.Errorf("op %q: want load, get or put", row[2])
+		return fmt.Errorf("op %q: want load, get, put or put-if", row[2])
 	}
+	t.Ops = append(t.Ops, op)
 	return nil
 }
 

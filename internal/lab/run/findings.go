@@ -2,6 +2,7 @@ package run
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -80,6 +81,25 @@ func (r *runner) evictions(ctx context.Context) (all []record.Report, err error)
 		}
 		if !reply.More || len(reply.Reports) == 0 {
 			return all, nil
+		}
+	}
+}
+
+// replaceEvicted keeps up the number of liars until stop is called, if the scenario says so.
+func (r *runner) replaceEvicted(ctx context.Context) (stop func()) {
+	if !r.Scenario.Network.ReplaceEvicted {
+		return func() {}
+	}
+	var errs error
+	stopWatching := every(ctx, 2*r.censusInterval(), func() {
+		evictions, _ := r.evictions(ctx) // asked again in a moment
+		for _, report := range evictions {
+			errs = errors.Join(errs, r.injector.ReplaceLiar(ctx, report.Peer))
+		}
+	})
+	return func() {
+		if stopWatching(); errs != nil {
+			r.fail("an evicted liar was not replaced: %v", errs)
 		}
 	}
 }

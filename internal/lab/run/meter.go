@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -18,6 +19,7 @@ type meter struct {
 	peakPSS      map[*testbed.Node]int64
 	stopSampling func()
 	stopProfiles func() error
+	stopProbing  func()
 	gauges       func() // adds those of the time since the start
 }
 
@@ -30,9 +32,27 @@ func (r *runner) startMeter(ctx context.Context) *meter {
 		}
 	}
 	m.gauges = r.startGauges(ctx)
+	m.stopProbing = r.probeWAN(ctx)
 	m.before = m.cpu()
 	m.stopSampling = every(ctx, 5*time.Second, m.sampleMemory)
 	return m
+}
+
+// probeWAN measures what the delay line adds of its own, until stop is called.
+func (r *runner) probeWAN(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var wg sync.WaitGroup
+	if r.Scenario.Network.WAN != nil {
+		wg.Go(func() {
+			if err := r.bed.ProbeWAN(ctx, func(late time.Duration) { r.part.WANLateness.Add(late, false) }); err != nil {
+				r.Log.Warn("the delay line was not measured", "err", err)
+			}
+		})
+	}
+	return func() {
+		cancel()
+		wg.Wait()
+	}
 }
 
 // sampleMemory looks at only a few peers, because looking stalls them.
@@ -62,6 +82,7 @@ func (m *meter) cpu() (cpu figures.CPU) {
 
 func (m *meter) stop() (figures.CPU, []int64) {
 	m.stopSampling()
+	m.stopProbing()
 	if m.stopProfiles != nil {
 		if err := m.stopProfiles(); err != nil {
 			m.Log.Warn("no profile", "err", err)

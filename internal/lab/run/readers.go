@@ -11,7 +11,7 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// newReader returns the network for one read by a cold or new reader.
+// newReader returns the network for one read by a cold or routeless reader.
 func (r *runner) newReader(shared *client.Network) (*client.Network, error) {
 	var routeBytes atomic.Int64
 	countRoutes := func(reply wire.Message) {

@@ -68,7 +68,7 @@ type runner struct {
 	recorder *recorder
 	part     *figures.Part
 
-	routeBytes highWater // the most that one cold or new reader has downloaded to find its way
+	routeBytes highWater // the most that one cold or routeless reader has downloaded to find its way
 }
 
 // Share plays this machine's share, and leaves its history and figures in o.Out.
@@ -127,7 +127,7 @@ func Share(ctx context.Context, o Options) error {
 
 func (r *runner) newPart() *figures.Part {
 	p := &figures.Part{
-		Setup:   figures.Setup{Scenario: r.Scenario.Name, Seed: r.Seed, Machines: r.Fleet.N, Cores: r.scale.Cores, Peers: r.scale.Peers},
+		Setup:   figures.Setup{Scenario: r.Scenario.Name, Seed: r.Seed, Machines: r.Fleet.N, Cores: r.scale.Cores, Peers: r.scale.Peers, Readers: string(r.Scenario.Load.Readers)},
 		Machine: r.Fleet.I, Clients: r.work.clients, Networks: max(r.scale.Of(r.Scenario.Load.Networks)/r.Fleet.N, 1),
 		Calls: figures.Calls{Calm: r.Scenario.Calm(), Slot: figures.Window},
 	}
@@ -156,7 +156,7 @@ func (o *Options) network() testbed.Config {
 	}}
 	config.NoCaches = n.NoCaches
 	if w := n.WAN; w != nil {
-		config.WAN = &testbed.WAN{RoundTrip: w.RoundTrip, Mbit: w.Mbit, DownMbit: w.DownMbit, Loss: w.Loss}
+		config.WAN = &testbed.WAN{RoundTrips: w.RoundTrips(), Jitter: w.Jitter, Mbit: w.Mbit, DownMbit: w.DownMbit, Loss: w.Loss}
 	}
 	if !o.Start.IsZero() {
 		config.Created = o.Start.Add(-24 * time.Hour)
@@ -217,6 +217,7 @@ func (r *runner) report(result *load.Result) {
 func (r *runner) play(ctx context.Context) {
 	r.injector = fault.New(fault.Config{
 		Bed: r.bed, Scale: r.scale, Seed: r.Seed, Origin: r.Start, Record: r.recorder.add, Lost: r.census.Lose, Log: r.Log,
+		AwaitAudits: r.Scenario.Network.AwaitAudits,
 	})
 	r.Log.Info("the load starts", "in", time.Until(r.Start).Round(time.Second))
 	sleep(ctx, time.Until(r.Start)-time.Second/2)
@@ -227,7 +228,9 @@ func (r *runner) play(ctx context.Context) {
 
 	var faults sync.WaitGroup
 	faults.Go(func() { r.injector.Run(ctx, r.Scenario.Schedule(r.scale)) })
+	stopReplacing := r.replaceEvicted(ctx)
 	r.driver.Run(ctx, r.work.ops, r.loadEnds)
+	stopReplacing()
 	faults.Wait()
 	sleep(ctx, time.Until(r.Start.Add(r.Scenario.Duration)))
 	r.part.Seconds = time.Since(r.Start).Seconds()

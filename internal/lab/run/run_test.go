@@ -15,16 +15,21 @@ import (
 
 func TestMain(m *testing.M) { labtest.Main(m) }
 
-// play runs four peers through some faults and the lines of a trace.
-func play(t *testing.T, faults, calls string) *figures.Result {
+// play runs four peers through more settings and the lines of a trace.
+func play(t *testing.T, settings, calls string) *figures.Result {
 	if testing.Short() {
 		t.Skip("starts real processes")
 	}
 	t.Parallel()
 	s, err := scenario.Parse([]byte(`
 		duration = "2s"
-		network = { peers = 4, stewards = 1, cohort = 4, threshold = 3, liars = 0, withholders = 0 }
-		fault = [` + faults + `]`))
+		network.peers = 4
+		network.stewards = 1
+		network.cohort = 4
+		network.threshold = 3
+		network.liars = 0
+		network.withholders = 0
+		` + settings))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -53,7 +58,7 @@ func TestTraceIsReplayed(t *testing.T) {
 	for i := range 20 {
 		calls += fmt.Sprintf("%d,%d,get,old,0\n", 1_000_000+10_000*i, i%3)
 	}
-	r := play(t, delay, calls)
+	r := play(t, "fault = ["+delay+"]", calls)
 	if !r.Passed() || r.FaultsFired != 1 || r.Reads.Count != 21 || r.Writes.Count != 1 || r.Reads.P50 < 40 {
 		t.Errorf("%d violations, %d faults fired, failures %q, reads %+v, writes %+v", r.Violations, r.FaultsFired, r.Failures, r.Reads, r.Writes)
 	}
@@ -61,8 +66,17 @@ func TestTraceIsReplayed(t *testing.T) {
 
 // The liar has nothing to sign, since the one write is stored before the clock starts.
 func TestAnIdleFaultFailsTheRun(t *testing.T) {
-	r := play(t, delay+`{ do = "lie", lies = ["sign-everything"], peers = 1, at = "1500ms" }`, "0,0,load,old,4096\n1000000,1,get,old,0\n")
+	r := play(t, "fault = ["+delay+`{ do = "lie", lies = ["sign-everything"], peers = 1, at = "1500ms" }]`, "0,0,load,old,4096\n1000000,1,get,old,0\n")
 	if r.Passed() || r.Violations != 0 || r.FaultsFired != 1 || len(r.Failures) != 1 || !strings.Contains(r.Failures[0], "lie at 1.5s did not fire") {
 		t.Errorf("%d violations, %d faults fired; failures: %q", r.Violations, r.FaultsFired, r.Failures)
+	}
+}
+
+// Both writers expect the revision that was stored before the clock started, so only one can win.
+func TestATraceCanHoldConditionalWrites(t *testing.T) {
+	r := play(t, `fault = [{ do = "delay", round_trip = "400ms", peers = "100%" }]`,
+		"0,0,load,old,4096\n1000000,0,put-if,old,100\n1000000,2,put-if,old,100\n")
+	if !r.Passed() || r.Writes.Count != 2 || r.Conflicts+r.Writes.Misses == 0 {
+		t.Errorf("%d violations, failures %q, writes %+v, %d conflicts", r.Violations, r.Failures, r.Writes, r.Conflicts)
 	}
 }

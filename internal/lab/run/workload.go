@@ -36,7 +36,7 @@ func (r *runner) workload() workload {
 	mix := load.Mix{
 		Seed: r.Seed, Blocks: r.scale.Of(s.Load.Blocks), Clients: r.scale.Of(s.Load.Clients),
 		Reads: float64(r.scale.Of(s.Load.Reads)), Writes: float64(r.scale.Of(s.Load.Writes)),
-		Conditional: s.Load.Conditional, Zipf: s.Load.Zipf, Sizes: s.Load.Sizes,
+		Conditional: s.Load.Conditional, Zipf: s.Load.Zipf, Sizes: s.Load.Sizes, Resize: s.Load.Resize,
 	}
 	w := workload{mix, mix.Preload(share), mix.Ops(share), max(mix.Clients/share.N, 1), s.Duration, s.Duration}
 	if s.Load.Crowd.Size > 0 {

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -51,6 +52,12 @@ type Network struct {
 	Liars       Amount
 	Withholders Amount
 	Lies        []liar.Lie
+
+	// ReplaceEvicted has a new peer join for each liar or withholder that is evicted, and do as it did.
+	ReplaceEvicted bool `toml:"replace_evicted"`
+	// AwaitAudits makes the run wait until each peer that omits copies for good
+	// has been reported, and fail if one is not. That takes several rounds of audits.
+	AwaitAudits bool `toml:"await_audits"`
 }
 
 // Load says what clients do.
@@ -61,6 +68,7 @@ type Load struct {
 	Conditional float64 // the share of writes that are conditional
 	Zipf        float64 // the skew of keys; 0 is uniform
 	Sizes       []int   // in bytes, drawn evenly; repeat one to give it more weight
+	Resize      bool    // each write draws its size anew; otherwise a block keeps its size
 	Clients     Amount  // each has its own floors
 	Networks    Amount  // sets of connections and caches, which the clients share
 	Readers     Readers
@@ -83,24 +91,31 @@ type Crowd struct {
 type Readers string
 
 const (
-	Warm Readers = "warm" // all of its client's network
-	Cold Readers = "cold" // the routes alone: a new identity, and no memory of peers or signatures
-	New  Readers = "new"  // only the genesis
+	Warm      Readers = "warm"      // all of its client's network
+	Cold      Readers = "cold"      // the routes alone: a new identity, and no memory of peers or signatures
+	Routeless Readers = "routeless" // only the genesis
 )
 
-// A WAN puts each node in a network namespace, and a delay line between them.
-type WAN struct {
-	RoundTrip time.Duration `toml:"round_trip"`
-	Mbit      float64       // each node's uplink
-	DownMbit  float64       `toml:"down_mbit"` // each reader's downlink; zero for no cap
-	Loss      float64       // the share of packets lost, each way
+func (r *Readers) UnmarshalText(text []byte) error {
+	*r = Readers(text)
+	if *r != Warm && *r != Cold && *r != Routeless {
+		return errors.New(`readers must be "warm", "cold" or "routeless"`)
+	}
+	return nil
 }
 
-// Timing is a genesis timing, of which a file may set any part.
+// Timing is a genesis timing, of which a file may set any part. The rest is that
+// of a local network, or with public = true that of a public one.
 type Timing struct{ proof.Timing }
 
 // UnmarshalTOML goes by way of JSON, so that the names are those of a genesis file.
 func (t *Timing) UnmarshalTOML(table any) error {
+	if settings, ok := table.(map[string]any); ok && settings["public"] == true {
+		t.Timing = proof.PublicTiming()
+		settings = maps.Clone(settings)
+		delete(settings, "public")
+		table = settings
+	}
 	text, err := json.Marshal(table)
 	if err != nil {
 		return err
@@ -118,7 +133,8 @@ func defaults() *Scenario {
 			Peers: Amount{Fixed: 16}, Stewards: 4, Cohort: 7, Threshold: 5, SeatsPerPeer: 12,
 			Timing: Timing{proof.LocalTiming()},
 			Liars:  Amount{PerPeer: 0.05}, Withholders: Amount{PerPeer: 0.05},
-			Lies: []liar.Lie{liar.Stale, liar.Forge, liar.Deny, liar.Inflate, liar.Corrupt, liar.Drop},
+			Lies:        []liar.Lie{liar.Stale, liar.Forge, liar.Deny, liar.Inflate, liar.Corrupt, liar.Drop},
+			AwaitAudits: true,
 		},
 		Load: Load{
 			Blocks: Amount{Fixed: 500}, Reads: Amount{Fixed: 150}, Writes: Amount{Fixed: 20},
@@ -199,10 +215,6 @@ func (s *Scenario) check() error {
 		return errors.New("liars need lies")
 	case load.Blocks.IsZero() || load.Clients.IsZero() || load.Networks.IsZero():
 		return errors.New("the load needs blocks, clients and networks")
-	case !slices.Contains([]Readers{Warm, Cold, New}, load.Readers):
-		return errors.New(`readers must be "warm", "cold" or "new"`)
-	case s.Network.WAN != nil && (s.Network.WAN.RoundTrip <= 0 || s.Network.WAN.Mbit <= 0):
-		return errors.New("a wan needs a round_trip and mbit")
 	case load.Crowd != Crowd{} && (badSize(load.Crowd.Size) || load.Reads.IsZero()):
 		return errors.New("a crowd needs reads, and a size that a block can have")
 	case len(load.Sizes) == 0 || slices.ContainsFunc(load.Sizes, badSize):
@@ -215,5 +227,5 @@ func (s *Scenario) check() error {
 			return fmt.Errorf("fault %d: %w", i+1, err)
 		}
 	}
-	return nil
+	return s.Network.WAN.check()
 }

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"lanternpost.org/lanternpost/proof"
 )
 
 func open(t *testing.T, name string) *Scenario {
@@ -30,6 +32,16 @@ func TestStormIsFullSizeOn32Cores(t *testing.T) {
 	copies := scale.Of(s.Load.Blocks) * s.Network.Cohort * dead / scale.Peers
 	if scale.Peers < 100 || dead*10 != scale.Peers || copies < 250_000 {
 		t.Fatalf("%d of %d peers die, with %d copies", dead, scale.Peers, copies)
+	}
+}
+
+func TestTheThreeNetworksCutNoTimerButTheWaitForTheDead(t *testing.T) {
+	for _, name := range []string{"town", "home", "world"} {
+		s, want := open(t, name), proof.PublicTiming()
+		want.Silence = 2 * want.Heartbeat
+		if s.Network.Timing.Timing != want || s.Scale(32).Peers != 60 || s.Load.Readers != Routeless {
+			t.Errorf("%s has %d peers, %s readers and the timing %+v", name, s.Scale(32).Peers, s.Load.Readers, s.Network.Timing)
+		}
 	}
 }
 
@@ -78,6 +90,9 @@ func TestMistakesAreRefused(t *testing.T) {
 		`network.timing.leas = "1s"`:                          "unknown field",
 		`network.peers = "3/cpu"`:                             "/core",
 		`network.lies = ["fib"]`:                              "unknown lie",
+		`load.readers = "new"`:                                "routeless",
+		`network.wan = {regions = [["1s", "1s"]], mbit = 1}`:  "each to each",
+		`network.wan = {round_trip = "1s", mbit = [1, 0]}`:    "mbit",
 		`load.sizes = [2000000]`:                              "sizes",
 		`fault = [{do = "kil", peers = 1}]`:                   "unknown action",
 		`fault = [{do = "kill"}]`:                             "how many",

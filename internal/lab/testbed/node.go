@@ -38,7 +38,7 @@ type Node struct {
 
 	bed   *Bed
 	place localnet.Node
-	site  site
+	site  *site
 
 	mu       sync.Mutex
 	spec     node.Spec
@@ -112,6 +112,7 @@ func (n *Node) launch() error {
 	if l.control, err = node.Attach(cmd); err != nil {
 		return err
 	}
+	n.site.dead.Store(false)
 	err = n.site.enter(func() (err error) {
 		l.Process, err = localnet.Start(cmd, n.LogPath())
 		return err
@@ -169,8 +170,12 @@ func (n *Node) PID() int {
 	return 0
 }
 
-// Kill ends the node with no warning.
-func (n *Node) Kill() { n.end(func(l *life) { l.Kill() }) }
+// Kill ends the node with no warning. On a WAN its machine falls silent too,
+// so that no connection is reset and no port is found closed.
+func (n *Node) Kill() {
+	n.site.dead.Store(true)
+	n.end(func(l *life) { l.Kill() })
+}
 
 // Stop ends the node cleanly.
 func (n *Node) Stop() { n.end(func(l *life) { l.Stop(stopGrace) }) }

@@ -62,13 +62,13 @@ type Config struct {
 type Bed struct {
 	Genesis *proof.Genesis
 	Owner   proof.Secret // the inviter, and the owner of a registered collection
-	Caller  rpc.Caller   // reaches every node, whatever the weather
+	Caller  rpc.Caller   // reaches every node, whatever the weather unless there is a WAN
 
 	config    Config
 	fleet     fleet.Fleet // the machines that run the nodes
 	ports     ports.Pool
 	transport *transport.Node
-	clients   weather.Weather
+	weather   weather.Weather // of the packets if there is a WAN, and otherwise of the clients' calls
 	wan       delayLine
 
 	mu         sync.Mutex
@@ -132,7 +132,7 @@ func (b *Bed) found() (err error) {
 		return errors.New("a wan runs on one machine")
 	}
 	if c.WAN != nil {
-		if err := b.wan.open(c.WAN); err != nil {
+		if err := b.wan.open(c.WAN, b.path); err != nil {
 			return err
 		}
 	}
@@ -163,12 +163,15 @@ func (b *Bed) found() (err error) {
 func (b *Bed) add(number int) (*Node, error) {
 	c := &b.config
 	place := localnet.Node{Role: localnet.Peer, Name: fmt.Sprintf("peer-%d", number-c.Stewards+1)}
-	site, err := b.siteOf(number)
+	if number < c.Stewards {
+		place = localnet.Node{Role: localnet.Steward, Name: fmt.Sprintf("steward-%d", number+1)}
+	}
+	place.ID = b.secret(place.Name).Key()
+	site, err := b.siteOf(number, place.ID)
 	if err != nil {
 		return nil, err
 	}
 	if number < c.Stewards {
-		place = localnet.Node{Role: localnet.Steward, Name: fmt.Sprintf("steward-%d", number+1)}
 		if place.Consensus, err = b.address(site, b.fleet.Consensus, number); err != nil {
 			return nil, err
 		}
@@ -180,24 +183,31 @@ func (b *Bed) add(number int) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	place.ID = b.secret(place.Name).Key()
 	n := &Node{
 		Contact: proof.Contact{ID: place.ID, Addrs: addrs}, Name: place.Name, Role: place.Role,
 		Dir: filepath.Join(c.Dir, place.Name), Local: b.fleet.Runs(number), bed: b, place: place, site: site,
 	}
-	n.spec.Script.Weather = b.conditions
+	if c.WAN == nil {
+		n.spec.Script.Weather = b.conditions
+	}
 	b.nodes, b.byID[n.ID] = append(b.nodes, n), n
 	return n, nil
 }
 
-func (b *Bed) siteOf(number int) (site, error) {
-	if b.config.WAN != nil {
-		return b.wan.addSite(number)
+func (b *Bed) siteOf(number int, id proof.Key) (*site, error) {
+	s, w := &site{id: id, enter: func(f func() error) error { return f() }}, b.config.WAN
+	if w == nil {
+		return s, nil
 	}
-	return site{enter: func(f func() error) error { return f() }}, nil
+	s.region = number % len(w.RoundTrips)
+	mbit := float64(fastMbit)
+	if peer := number - b.config.Stewards; peer >= 0 {
+		mbit = w.Mbit[peer%len(w.Mbit)]
+	}
+	return s, b.wan.plugIn(s, nodeAddress(number), mbit)
 }
 
-func (b *Bed) address(s site, inFleet func(int) (string, error), number int) (string, error) {
+func (b *Bed) address(s *site, inFleet func(int) (string, error), number int) (string, error) {
 	if len(b.fleet.Hosts) > 0 {
 		return inFleet(number)
 	}
@@ -283,7 +293,26 @@ func (b *Bed) Dial() (*client.Network, error) {
 }
 
 // Weathered returns a caller that suffers the weather of this machine's clients.
-func (b *Bed) Weathered(c rpc.Caller) rpc.Caller { return b.clients.Wrap(c) }
+func (b *Bed) Weathered(c rpc.Caller) rpc.Caller {
+	if b.config.WAN != nil {
+		return c // its packets suffer it
+	}
+	return b.weather.Wrap(c)
+}
+
+// PacketsAffected returns how many of a WAN's packets a condition has dropped or delayed.
+func (b *Bed) PacketsAffected(condition int) uint64 {
+	if b.config.WAN == nil {
+		return 0
+	}
+	return b.weather.Affected()[condition]
+}
+
+// ProbeWAN measures the delay that the WAN adds by being slow itself, until ctx
+// is done. It reports by how much each probe's round trip was longer than it should have been.
+func (b *Bed) ProbeWAN(ctx context.Context, late func(time.Duration)) error {
+	return b.wan.probe(ctx, late)
+}
 
 // Block returns the id of a name in the owner's collection.
 func (b *Bed) Block(name string) proof.BlockID { return proof.NewBlockID(b.Owner.Key(), name) }
@@ -341,8 +370,11 @@ func (b *Bed) Impair(ctx context.Context, c weather.Condition) (lift func()) {
 func (b *Bed) changeWeather(ctx context.Context, change func([]weather.Condition) []weather.Condition) {
 	b.mu.Lock()
 	b.conditions = change(slices.Clone(b.conditions))
-	b.clients.Set(b.conditions)
+	b.weather.Set(b.conditions)
 	b.mu.Unlock()
+	if b.config.WAN != nil {
+		return
+	}
 
 	// A node that is paused or starting learns of the change when it can.
 	ctx, cancel := context.WithTimeout(ctx, askTimeout/4)
@@ -373,7 +405,7 @@ func (b *Bed) Close() {
 		b.transport.Close()
 	}
 	b.ports.Release()
-	b.wan.Close()
+	b.wan.close()
 }
 
 // each calls f on this machine's nodes, all at once.

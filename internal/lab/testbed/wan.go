@@ -1,19 +1,51 @@
 package testbed
 
-import "time"
+import (
+	"math/rand/v2"
+	"net/netip"
+	"sync/atomic"
+	"time"
 
-// A WAN puts each node behind a delay line of its own, so that real packets are
-// delayed, paced and lost. It needs Linux, root, and a new network namespace for
-// this process, whose clients have no cap on their uplinks.
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A WAN puts each node in a network namespace behind a link of its own, so that
+// real packets are delayed, paced and lost. It needs Linux, root, and a new
+// network namespace for this process.
+//
+// Nodes are dealt to the regions in turn, and so are the clients' sockets.
 type WAN struct {
-	RoundTrip time.Duration
-	Mbit      float64 // each node's uplink
-	DownMbit  float64 // the downlink of each client's socket; zero for no cap
-	Loss      float64 // the share of packets lost, each way
+	RoundTrips [][]time.Duration // from each region to each
+	Jitter     time.Duration     // the most that is added to a round trip, at random
+	Loss       float64           // the share of packets lost, each way
+	Mbit       []float64         // the speeds of the peers' links, each way, which are dealt in turn
+	DownMbit   float64           // the downlink of each client's socket; zero for a fast one
 }
+
+// fastMbit is the speed of a steward's link and a client's.
+const fastMbit = 1000
 
 // A site is where a node runs.
 type site struct {
-	ip    string
-	enter func(func() error) error // runs a function there, and so any process that it starts
+	id     proof.Key
+	region int
+	ip     string                   // empty without a WAN
+	enter  func(func() error) error // runs a function there, and so any process that it starts
+	dead   atomic.Bool              // no packet leaves or reaches it
+}
+
+// path says what happens to one packet between two sites.
+func (b *Bed) path(from, to *site) (delay time.Duration, lost bool) {
+	w := b.config.WAN
+	if from.dead.Load() || to.dead.Load() {
+		return 0, true
+	}
+	delay, lost = b.weather.OneWay(from.id, to.id)
+	delay += (w.RoundTrips[from.region][to.region] + rand.N(w.Jitter+1)) / 2
+	return delay, lost || rand.Float64() < w.Loss
+}
+
+// nodeAddress is in the block that RFC 2544 sets aside for benchmarks, as are the other addresses of a WAN.
+func nodeAddress(number int) netip.Addr {
+	return netip.AddrFrom4([4]byte{198, 19, byte(number / 250), byte(1 + number%250)})
 }

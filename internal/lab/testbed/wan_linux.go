@@ -1,30 +1,126 @@
 package testbed
 
 import (
-	"fmt"
+	"context"
+	"encoding/binary"
+	"net"
+	"net/netip"
+	"sync"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/transport/wantest"
 )
 
-// wanQueue is how much a link holds before it drops packets.
-const wanQueue = 50 * time.Millisecond
+const (
+	// wanQueue is how much a link holds before it drops packets: about a round trip, as routers are advised to.
+	wanQueue = 50 * time.Millisecond
 
-// A delayLine joins this process and the nodes' sites, in the addresses set aside for benchmarks.
+	// Probes go to an echo this far away, with no jitter or loss.
+	probeRoundTrip = 20 * time.Millisecond
+	probeInterval  = 20 * time.Millisecond
+)
+
+var (
+	clientsAddress = netip.MustParseAddr("198.18.0.1")
+	echoAddress    = netip.MustParseAddrPort("198.19.255.1:7")
+)
+
+// A delayLine joins this process and the nodes' sites.
 type delayLine struct {
 	wantest.Network
-	uplink wantest.Uplink
+	sites   sync.Map // of the nodes, by address
+	clients []site   // one for each region
+	echo    *net.UDPConn
 }
 
-func (d *delayLine) open(w *WAN) error {
-	d.uplink = wantest.Uplink{Delay: w.RoundTrip / 2, BitsPerSecond: w.Mbit * 1e6, Queue: wanQueue, Loss: w.Loss}
-	clients := d.uplink
-	clients.BitsPerSecond = 1e12
-	return d.AddSelf("198.18.0.1", clients, wantest.Uplink{BitsPerSecond: w.DownMbit * 1e6, Queue: wanQueue})
+func linkOf(upMbit, downMbit float64) wantest.Link {
+	return wantest.Link{BitsPerSecond: upMbit * 1e6, DownBitsPerSecond: downMbit * 1e6, Queue: wanQueue}
 }
 
-func (d *delayLine) addSite(number int) (site, error) {
-	ip := fmt.Sprintf("198.19.%d.%d", number/250, 1+number%250)
-	host, err := d.AddHost(ip, d.uplink)
-	return site{ip, host.Do}, err
+func (d *delayLine) open(w *WAN, path func(from, to *site) (time.Duration, bool)) error {
+	d.clients = make([]site, len(w.RoundTrips))
+	for region := range d.clients {
+		d.clients[region].region = region
+	}
+	d.Path = func(from, to netip.Addr) (time.Duration, bool) {
+		if from == echoAddress.Addr() || to == echoAddress.Addr() {
+			return probeRoundTrip / 2, false
+		}
+		return path(d.siteAt(from), d.siteAt(to))
+	}
+	clients := linkOf(fastMbit, fastMbit)
+	if w.DownMbit > 0 {
+		clients = linkOf(fastMbit, w.DownMbit)
+	}
+	if err := d.AddCrowd(clientsAddress.String(), clients); err != nil {
+		return err
+	}
+	return d.startEcho()
+}
+
+func (d *delayLine) siteAt(addr netip.Addr) *site {
+	if s, ok := d.sites.Load(addr); ok {
+		return s.(*site)
+	}
+	// Linux gives even ports to outgoing connections, so the lowest bit would not deal them fairly.
+	return &d.clients[int(addr.As4()[3]>>1)%len(d.clients)]
+}
+
+func (d *delayLine) plugIn(s *site, addr netip.Addr, mbit float64) error {
+	d.sites.Store(addr, s)
+	host, err := d.AddHost(addr.String(), linkOf(mbit, mbit))
+	s.ip, s.enter = addr.String(), host.Do
+	return err
+}
+
+func (d *delayLine) startEcho() error {
+	host, err := d.AddHost(echoAddress.Addr().String(), linkOf(fastMbit, fastMbit))
+	if err != nil {
+		return err
+	}
+	return host.Do(func() (err error) {
+		if d.echo, err = net.ListenUDP("udp4", net.UDPAddrFromAddrPort(echoAddress)); err != nil {
+			return err
+		}
+		go func() {
+			for probe := make([]byte, 8); ; {
+				_, from, err := d.echo.ReadFromUDPAddrPort(probe)
+				if err != nil {
+					return
+				}
+				d.echo.WriteToUDPAddrPort(probe, from)
+			}
+		}()
+		return nil
+	})
+}
+
+// probe sends datagrams to the echo by the way that all the clients' packets take.
+func (d *delayLine) probe(ctx context.Context, late func(time.Duration)) error {
+	conn, err := net.DialUDP("udp4", nil, net.UDPAddrFromAddrPort(echoAddress))
+	if err != nil {
+		return err
+	}
+	began := time.Now()
+	go func() {
+		defer conn.Close()
+		for ; ctx.Err() == nil; time.Sleep(probeInterval) {
+			conn.Write(binary.BigEndian.AppendUint64(nil, uint64(time.Since(began))))
+		}
+	}()
+	for probe := make([]byte, 8); ; {
+		if _, err := conn.Read(probe); ctx.Err() != nil {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		late(time.Since(began) - time.Duration(binary.BigEndian.Uint64(probe)) - probeRoundTrip)
+	}
+}
+
+func (d *delayLine) close() {
+	if d.echo != nil {
+		d.echo.Close()
+	}
+	d.Close()
 }

@@ -1,10 +1,10 @@
 // Package weather makes a fast, sound network look slow or broken, with no need
 // for root. It works on calls, above the transport, so it leaves handshakes and
-// the stewards' consensus alone.
+// the stewards' consensus alone. A network with real packets applies the same
+// conditions to those, through [Weather.OneWay].
 package weather
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,7 +56,7 @@ func (w *Weather) Set(conditions []Condition) {
 	w.conditions.Store(&all)
 }
 
-// Affected returns how many calls each condition has cut or delayed.
+// Affected returns how many messages or packets each condition has cut or delayed.
 func (w *Weather) Affected() map[int]uint64 {
 	counts := make(map[int]uint64)
 	for id, count := range w.affected.Range {
@@ -65,28 +65,21 @@ func (w *Weather) Affected() map[int]uint64 {
 	return counts
 }
 
-// A path is what the weather does to one call.
-type path struct {
-	loseRequest, loseReply bool
-	roundTrip              time.Duration
-}
-
-func (w *Weather) path(to proof.Key) (p path) {
+// OneWay returns what the conditions do to a message or a packet. A client's key is zero.
+func (w *Weather) OneWay(from, to proof.Key) (delay time.Duration, lost bool) {
 	conditions := w.conditions.Load()
 	if conditions == nil {
-		return p
+		return 0, false
 	}
-	for c := range slices.Values(*conditions) {
-		from, to := c.inside[w.Self], c.inside[to]
-		leaving, entering := from && !to, to && !from
-		loseRequest := leaving && c.LoseOut || entering && c.LoseIn
-		loseReply := leaving && c.LoseIn || entering && c.LoseOut
-		if loseRequest || loseReply || (from || to) && c.RoundTrip > 0 {
+	for _, c := range *conditions {
+		from, to := c.inside[from], c.inside[to]
+		loses := from && !to && c.LoseOut || to && !from && c.LoseIn
+		if loses || (from || to) && c.RoundTrip > 0 {
 			c.affected.Add(1)
-			p = path{p.loseRequest || loseRequest, p.loseReply || loseReply, p.roundTrip + c.RoundTrip}
+			delay, lost = delay+c.RoundTrip/2, lost || loses
 		}
 	}
-	return p
+	return delay, lost
 }
 
 // Wrap returns a caller that suffers the weather.
@@ -98,21 +91,21 @@ type weathered struct {
 }
 
 func (w weathered) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
-	p := w.path(to.ID)
-	if p == (path{}) {
+	oneWay, loseRequest := w.OneWay(w.Self, to.ID)
+	_, loseReply := w.OneWay(to.ID, w.Self)
+	if oneWay == 0 && !loseRequest && !loseReply {
 		w.caller.Go(to, request, timeout, done)
 		return
 	}
-	oneWay := p.roundTrip / 2
-	if p.loseRequest || p.loseReply || p.roundTrip >= timeout {
-		if !p.loseRequest {
+	if loseRequest || loseReply || 2*oneWay >= timeout {
+		if !loseRequest {
 			time.AfterFunc(oneWay, func() { w.caller.Go(to, request, timeout, func(wire.Message, error) {}) })
 		}
 		time.AfterFunc(timeout, func() { done(nil, rpc.ErrUnreachable) })
 		return
 	}
 	time.AfterFunc(oneWay, func() {
-		w.caller.Go(to, request, timeout-p.roundTrip, func(reply wire.Message, err error) {
+		w.caller.Go(to, request, timeout-2*oneWay, func(reply wire.Message, err error) {
 			time.AfterFunc(oneWay, func() { done(reply, err) })
 		})
 	})

@@ -19,6 +19,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -26,18 +27,16 @@ import (
 
 const mtu = 1500
 
-// An Uplink describes what happens to the packets that a host sends.
-type Uplink struct {
-	Delay         time.Duration
-	BitsPerSecond float64
-	Queue         time.Duration // a packet that would wait longer is dropped
-	Loss          float64       // the share dropped at random
-}
-
 // A Network routes IPv4 packets among its hosts, and nowhere else. The zero
 // Network is ready to use.
 type Network struct {
-	hosts sync.Map // by public address
+	// Path, if set before the first host is added, is asked about every packet
+	// that has left its sender's link. The packets from one address to another
+	// stay in order, whatever their delays.
+	Path func(from, to netip.Addr) (delay time.Duration, lost bool)
+
+	hosts sync.Map             // by public address
+	crowd atomic.Pointer[Host] // gets what is for no other host
 }
 
 // Close unplugs every host.
@@ -46,6 +45,9 @@ func (n *Network) Close() {
 		h.(*Host).close()
 	}
 	n.hosts.Clear()
+	if h := n.crowd.Swap(nil); h != nil {
+		h.close()
+	}
 }
 
 // A Host is a network namespace with one link.
@@ -54,41 +56,55 @@ type Host struct {
 	tun     *os.File
 	inside  chan func() // run by the one thread that is in the namespace
 	nat     *nat        // nil if the host's address is public
+	link    Link
+	addr    netip.Addr // as the host itself knows it
 
-	many      bool     // each port stands for a machine
-	downlink  Uplink   // of each port; zero for none
-	downlinks sync.Map // from a port to its *line
+	crowd    bool     // each port stands for a machine
+	stations sync.Map // by port in a crowd; otherwise there is one, under zero
 }
 
 // AddHost adds a host with a public address.
-func (n *Network) AddHost(addr string, up Uplink) (*Host, error) {
-	return n.AddHostBehindNAT(addr, addr, up)
+func (n *Network) AddHost(addr string, link Link) (*Host, error) {
+	return n.AddHostBehindNAT(addr, addr, link)
 }
 
 // AddHostBehindNAT adds a host that gets packets only from where it has sent some.
-func (n *Network) AddHostBehindNAT(private, public string, up Uplink) (*Host, error) {
-	h := n.newHost()
+func (n *Network) AddHostBehindNAT(private, public string, link Link) (*Host, error) {
+	h := n.newHost(private, link)
 	if err := h.Do(func() error { return unix.Unshare(unix.CLONE_NEWNET) }); err != nil {
 		h.close()
 		return nil, fmt.Errorf("make a network namespace: %w", err)
 	}
-	return h, h.join(netip.MustParseAddr(private), netip.MustParseAddr(public), up)
+	if private != public {
+		h.nat = &nat{private: h.addr}
+		h.nat.renumber(netip.MustParseAddr(public))
+	}
+	if err := h.join(); err != nil {
+		return nil, err
+	}
+	n.hosts.Store(netip.MustParseAddr(public), h)
+	return h, nil
 }
 
-// AddSelf makes a host of this process's namespace, which must be new. It can
-// stand for many machines: each of its ports has an uplink, and a downlink unless that is zero.
-func (n *Network) AddSelf(addr string, up, down Uplink) error {
+// AddCrowd makes a host of this process's namespace, which must be new. Each of
+// its ports stands for a machine with a link and a public address of its own:
+// the first two bytes of addr, and then the port.
+func (n *Network) AddCrowd(addr string, link Link) error {
 	links, err := net.Interfaces()
 	if err != nil || slices.ContainsFunc(links, func(l net.Interface) bool { return l.Flags&net.FlagUp != 0 }) {
 		return errors.Join(errors.New("this needs a network namespace of its own: run it as root, under `unshare --net`"), err)
 	}
-	h := n.newHost()
-	h.many, h.downlink = true, down
-	return h.join(netip.MustParseAddr(addr), netip.MustParseAddr(addr), up)
+	h := n.newHost(addr, link)
+	h.crowd = true
+	if err := h.join(); err != nil {
+		return err
+	}
+	n.crowd.Store(h)
+	return nil
 }
 
-func (n *Network) newHost() *Host {
-	h := &Host{network: n, inside: make(chan func())}
+func (n *Network) newHost(addr string, link Link) *Host {
+	h := &Host{network: n, addr: netip.MustParseAddr(addr), link: link, inside: make(chan func())}
 	go func() {
 		runtime.LockOSThread() // for good, so that the thread dies with the goroutine
 		for f := range h.inside {
@@ -98,17 +114,12 @@ func (n *Network) newHost() *Host {
 	return h
 }
 
-func (h *Host) join(own, public netip.Addr, up Uplink) error {
-	if own != public {
-		h.nat = &nat{private: own}
-		h.nat.renumber(public)
-	}
-	if err := h.Do(func() error { return h.plugIn(own) }); err != nil {
+func (h *Host) join() error {
+	if err := h.Do(h.plugIn); err != nil {
 		h.close()
-		return fmt.Errorf("plug in %v: %w", own, err)
+		return fmt.Errorf("plug in %v: %w", h.addr, err)
 	}
-	h.network.hosts.Store(public, h)
-	go h.transmit(up, rand.New(rand.NewPCG(uint64(public.As4()[3]), 0)))
+	go h.transmit(rand.New(rand.NewPCG(uint64(h.addr.As4()[3]), 0)))
 	return nil
 }
 
@@ -136,7 +147,7 @@ func (h *Host) Renumber(public string) {
 // Start starts cmd on the host.
 func (h *Host) Start(cmd *exec.Cmd) error { return h.Do(cmd.Start) }
 
-func (h *Host) plugIn(addr netip.Addr) error {
+func (h *Host) plugIn() error {
 	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return err
@@ -150,93 +161,76 @@ func (h *Host) plugIn(addr netip.Addr) error {
 	h.tun = os.NewFile(uintptr(fd), "wan")
 	ip := exec.Command("ip", "-batch", "-")
 	ip.Stdin = strings.NewReader(fmt.Sprintf(
-		"link set lo up\nlink set wan up mtu %d txqueuelen 4096\naddr add %v/32 dev wan\nroute add default dev wan\n", mtu, addr))
+		"link set lo up\nlink set wan up mtu %d txqueuelen 4096\naddr add %v/32 dev wan\nroute add default dev wan\n", mtu, h.addr))
 	if out, err := ip.CombinedOutput(); err != nil {
 		return fmt.Errorf("ip: %w: %s", err, out)
 	}
 	return nil
 }
 
-func (h *Host) transmit(up Uplink, random *rand.Rand) {
-	lines := make(map[uint16]*line)
-	for {
-		p := make(packet, mtu)
-		n, err := h.tun.Read(p)
+// transmit sends the host's packets through its uplink. Only TCP and UDP pass,
+// so nobody is told by ICMP that a port is closed.
+func (h *Host) transmit(random *rand.Rand) {
+	for buffer := make(packet, mtu); ; {
+		n, err := h.tun.Read(buffer)
 		if err != nil {
 			return
 		}
-		p = p[:n]
-		if !p.isTCPOrUDP() || random.Float64() < up.Loss {
+		p := slices.Clone(buffer[:n])
+		if !p.isTCPOrUDP() {
+			continue
+		}
+		port := p.end(source).Port()
+		from := h.station(port)
+		left, ok := from.up.admit(p, time.Now(), h.link.BitsPerSecond, h.link.Queue)
+		if !ok || random.Float64() < h.link.Loss {
 			continue
 		}
 		if h.nat != nil {
 			h.nat.out(p)
+		} else if h.crowd {
+			public := h.addr.As4()
+			be.PutUint16(public[2:], port)
+			p.setEnd(source, netip.AddrPortFrom(netip.AddrFrom4(public), port))
 		}
-		var port uint16
-		if h.many {
-			port = p.end(source).Port()
-		}
-		if lines[port] == nil {
-			lines[port] = &line{link: up, deliver: h.network.deliver}
-		}
-		lines[port].send(p)
+		h.network.route(from, flight{p, left.Add(h.link.Delay)})
 	}
 }
 
-func (n *Network) deliver(p packet) {
-	to := p.end(destination)
-	found, _ := n.hosts.Load(to.Addr())
-	switch h, ok := found.(*Host); {
-	case !ok || h.nat != nil && !h.nat.in(p):
-	case h.downlink.BitsPerSecond == 0:
-		h.receive(p)
-	default:
-		down, _ := h.downlinks.LoadOrStore(to.Port(), &line{link: h.downlink, deliver: h.receive})
-		down.(*line).send(p)
-	}
-}
-
-func (h *Host) receive(p packet) { h.tun.Write(p) }
-
-// A line queues, paces and delays packets, and keeps them in order.
-type line struct {
-	link    Uplink
-	deliver func(packet)
-
-	mu      sync.Mutex
-	free    time.Time // when it will have sent what it has
-	flights []flight  // a goroutine runs while there are any
-}
-
-type flight struct {
-	packet  packet
-	arrival time.Time
-}
-
-func (l *line) send(p packet) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	now := time.Now()
-	if l.free.Sub(now) > l.link.Queue {
-		return
-	}
-	l.free = now.Add(max(l.free.Sub(now), 0) + time.Duration(float64(8*len(p))/l.link.BitsPerSecond*float64(time.Second)))
-	l.flights = append(l.flights, flight{p, l.free.Add(l.link.Delay)})
-	if len(l.flights) == 1 {
-		go l.run(l.flights[0])
-	}
-}
-
-func (l *line) run(next flight) {
-	for more := true; more; {
-		time.Sleep(time.Until(next.arrival))
-		l.deliver(next.packet)
-		l.mu.Lock()
-		l.flights[0], l.flights = flight{}, l.flights[1:]
-		more = len(l.flights) > 0
-		if more {
-			next = l.flights[0]
+// route sends a packet on from its sender's link to its receiver's.
+func (n *Network) route(from *station, f flight) {
+	to := f.packet.end(destination)
+	if n.Path != nil {
+		delay, lost := n.Path(f.packet.end(source).Addr(), to.Addr())
+		if lost {
+			return
 		}
-		l.mu.Unlock()
+		f.arrival = from.keepOrder(to.Addr(), f.arrival.Add(delay))
+	}
+	if h, ok := n.hosts.Load(to.Addr()); ok {
+		h.(*Host).station(0).expect(f)
+	} else if h := n.crowd.Load(); h != nil && netip.PrefixFrom(h.addr, 16).Contains(to.Addr()) {
+		h.station(to.Port()).expect(f)
+	}
+}
+
+func (h *Host) station(port uint16) *station {
+	if !h.crowd {
+		port = 0
+	}
+	s, ok := h.stations.Load(port)
+	if !ok {
+		s, _ = h.stations.LoadOrStore(port, newStation(h))
+	}
+	return s.(*station)
+}
+
+// receive hands the host a packet that has come through its downlink.
+func (h *Host) receive(p packet) {
+	if h.crowd {
+		p.setEnd(destination, netip.AddrPortFrom(h.addr, p.end(destination).Port()))
+	}
+	if h.nat == nil || h.nat.in(p) {
+		h.tun.Write(p)
 	}
 }

@@ -1,0 +1,47 @@
+package run
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+)
+
+// inNamespace reports whether the test has a network namespace to itself.
+// If it has not, the test has been run again in one, or skipped for want of the right to make one.
+func inNamespace(t *testing.T) bool {
+	const marker = "LANTERNLAB_TEST_NAMESPACE"
+	if os.Getenv(marker) != "" {
+		return true
+	}
+	if _, err := exec.LookPath("ip"); err != nil || testing.Short() {
+		t.Skip("starts real processes, and needs the ip command")
+	}
+	t.Parallel()
+	cmd := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+	cmd.Env, cmd.SysProcAttr = append(os.Environ(), marker+"=1"), &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
+	if out, err := cmd.CombinedOutput(); cmd.Process == nil {
+		t.Skip(err)
+	} else if err != nil {
+		t.Errorf("%v\n%s", err, out)
+	}
+	return false
+}
+
+// The peers are cut off from the clients while the first read is due, and back for the others.
+func TestAPartitionOfAWANDropsPackets(t *testing.T) {
+	if !inNamespace(t) {
+		return
+	}
+	calls := "0,0,load,old,4096\n1000000,1,get,old,0\n"
+	for i := range 5 {
+		calls += fmt.Sprintf("%d,1,get,old,0\n", 3_000_000+10_000*i)
+	}
+	r := play(t, `network.wan = { round_trip = "40ms", mbit = 50 }
+		load = { readers = "routeless", timeout = "5s" }
+		fault = [{ do = "partition", peers = "100%", for = "1900ms" }]`, calls)
+	if !r.Passed() || r.FaultsFired != 1 || r.WANLateness.Count == 0 || r.Reads.P50 < 80 || r.Reads.P99 < 900 {
+		t.Errorf("%d violations, %d faults fired, failures %q, reads %+v, probes %+v", r.Violations, r.FaultsFired, r.Failures, r.Reads, r.WANLateness)
+	}
+}
