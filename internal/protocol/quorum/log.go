@@ -17,7 +17,7 @@ func (c *Client) Log(link rpc.Link, block proof.BlockID, floor proof.Revision) (
 		return nil, err
 	}
 	r := newest.read
-	log := slices.Clone(r.proven)
+	log := slices.Clone(r.tally.Proven())
 	waiting := len(r.route.Addrs)
 	for i := range waiting {
 		link.Ask(r.route.Contact(i), &wire.Log{Block: block}, callTimeout)

@@ -10,7 +10,7 @@ import (
 )
 
 // This file decides whom a read asks next and how long it waits. A mistake here
-// costs time or freshness; what is returned, and as what, is decided in conclude.
+// costs time or freshness; what is returned, and as what, is decided by the tally.
 
 const (
 	// minHedge is the least wait before a second holder is asked for the same bytes.
@@ -40,14 +40,14 @@ func (r *read) pursue() time.Time {
 	wait(pieces)
 	wait(r.fetchClaims(now))
 	for i := range r.sources {
-		if s := &r.sources[i]; s.head != nil && s.head.Forked && !s.logged && s.fetch == nil && s.head.Revision == r.served.Revision() {
+		if s := &r.sources[i]; s.head != nil && s.head.Forked && !s.logged && s.fetch == nil && s.head.Revision == r.tally.Served().Revision() {
 			above := proof.Revision{Term: s.head.Revision.Term, Seq: s.head.Revision.Seq + 1}
 			s.logged, s.fetch, s.fetchAt = true, &wire.Log{Block: r.block, Before: above}, now
 			r.link.Ask(s.Contact, s.fetch, callTimeout)
 		}
 	}
 
-	usable := !r.served.IsZero() && !r.Floor.After(r.served.Revision())
+	usable := !r.tally.Served().IsZero() && !r.Floor.After(r.tally.Served().Revision())
 	confirmed := r.confirmed()
 	for i := range r.sources {
 		if s := &r.sources[i]; s.waiting() {
@@ -81,7 +81,7 @@ func (r *read) doze(until time.Time) time.Time {
 	switch t := r.genesis.Threshold; {
 	case r.heard < t:
 		rpc.Doze(r.link, min(t-r.heard, expected)-1, rpc.Is[*wire.Head])
-	case !r.served.IsZero() && r.confirmed():
+	case !r.tally.Served().IsZero() && r.confirmed():
 		rpc.Doze(r.link, expected-1, rpc.Is[*wire.Head])
 	}
 	return sooner(until, end)
@@ -91,11 +91,11 @@ func (r *read) doze(until time.Time) time.Time {
 func (r *read) promising(s *source) bool {
 	h := s.head
 	switch {
-	case h == nil || h.Revision.IsZero() || r.served.Revision().After(h.Revision):
+	case h == nil || h.Revision.IsZero() || r.tally.Served().Revision().After(h.Revision):
 		return false
-	case h.Revision == r.served.Revision() && h.Hash == r.served.Ref().Hash:
-		return r.served.Verdict() != proof.Anchored // it may have the stamp
-	case h.Revision == r.served.Revision():
+	case h.Revision == r.tally.Served().Revision() && h.Hash == r.tally.Served().Ref().Hash:
+		return r.tally.Served().Verdict() != proof.Anchored // it may have the stamp
+	case h.Revision == r.tally.Served().Revision():
 		return !r.isProven(h) // a fork
 	}
 	return h.Held && !r.inPieces(s) || !r.isProven(h)
@@ -110,7 +110,7 @@ func (r *read) expected(s *source) uint32 {
 }
 
 func (r *read) isProven(h *wire.Head) bool {
-	for _, v := range r.proven {
+	for _, v := range r.tally.Proven() {
 		if v.Ref().Hash == h.Hash {
 			return true
 		}
@@ -222,7 +222,7 @@ func (r *read) mayHedge(s *source, now time.Time) bool {
 
 func (r *read) fetchFrom(s *source, now time.Time) {
 	request := &wire.Fetch{Ref: proof.Ref{Block: r.block, Revision: s.head.Revision, Hash: s.head.Hash}}
-	if request.Ref != r.served.Ref() && !r.inPieces(s) {
+	if request.Ref != r.tally.Served().Ref() && !r.inPieces(s) {
 		request.MaxBytes, request.Detour = r.maxBytes(), true
 	}
 	s.fetched, s.fetch, s.fetchAt = true, request, now
@@ -270,7 +270,7 @@ func (r *read) patienceForHead(s *source, usable, confirmed bool) time.Duration 
 
 // beyondConfirming reports whether t members have answered, and the rest could not make the answer fresh.
 func (r *read) beyondConfirming() bool {
-	possible := r.confirmations(r.served.Revision())
+	possible := r.confirmations()
 	for i := range r.sources {
 		if s := &r.sources[i]; s.waiting() && r.route.Charter.Seat(s.ID) >= 0 {
 			possible++
@@ -289,7 +289,7 @@ func (r *read) patienceForProof(s *source, usable, confirmed bool) time.Duration
 		return 0
 	case confirmed:
 		return r.patience() + transfer(r.expected(s))
-	case r.outdated(r.served.Revision()):
+	case r.outdated(r.tally.Served().Revision()):
 		return callTimeout
 	}
 	// What we have may be stale, so a bad name is no reason not to wait: on a busy day everyone has one.
@@ -316,7 +316,7 @@ func (r *read) blameTheSlow() {
 		case s.waiting() && s.fetch == nil && !s.silent && now.Sub(s.queryAt) >= r.patience():
 			s.silent = true
 			r.note(s.ID, func(k *conduct) { k.silent = true })
-		case s.fetch != nil && !r.shunned(s) && now.Sub(s.fetchAt) >= r.patience()+transfer(uint32(len(r.bytes))):
+		case s.fetch != nil && !r.shunned(s) && now.Sub(s.fetchAt) >= r.patience()+transfer(uint32(len(r.tally.Result(&r.route.Charter.Charter).Bytes))):
 			r.shun(s)
 		}
 	}

@@ -83,8 +83,8 @@ func (r *read) pursuePieces() (wake, meanwhile time.Time) {
 		}
 	}
 	for _, h := range r.hauls {
-		if v, ok := r.improvement(h.Ref); ok && h.Done() {
-			r.served, r.bytes = v, h.Bytes()
+		if r.improves(h.Ref) && h.Done() {
+			r.tally.AddBytes(h.Ref, h.Bytes())
 		}
 	}
 	for _, h := range r.hauls {
@@ -94,10 +94,10 @@ func (r *read) pursuePieces() (wake, meanwhile time.Time) {
 			continue
 		}
 		// A claim's pieces are fetched while its proof is, but waited for only once that has passed.
-		if _, proven := r.improvement(h.Ref); proven {
+		if r.improves(h.Ref) {
 			r.enlistLaggards(h)
 			wake = sooner(wake, r.patienceForPieces(h.Pursue()))
-		} else if h.Ref.Revision.After(r.served.Revision()) {
+		} else if h.Ref.Revision.After(r.tally.Served().Revision()) {
 			meanwhile = sooner(meanwhile, h.Pursue())
 		}
 	}
@@ -108,9 +108,9 @@ func (r *read) pursuePieces() (wake, meanwhile time.Time) {
 // if it is not. Fetching two would double the load on a cohort just when it has fallen behind.
 func (r *read) heldBackUntil(h *piece.Haul) time.Time {
 	switch at := h.Ref.Revision; {
-	case !r.outdated(at) || !at.After(r.served.Revision()):
+	case !r.outdated(at) || !at.After(r.tally.Served().Revision()):
 		return time.Time{}
-	case !r.best.Revision().After(at):
+	case !r.tally.Best().Revision().After(at):
 		return r.askedAt.Add(r.patience()) // the newer one's proof is on its way
 	}
 	return r.askedAt.Add(min(8*r.patience()+transfer(h.Size), callTimeout/2))
@@ -128,15 +128,14 @@ func sooner(a, b time.Time) time.Time {
 func (r *read) restHauls() {
 	r.hauls = slices.DeleteFunc(r.hauls, func(h *piece.Haul) bool {
 		h.Rest()
-		_, wanted := r.improvement(h.Ref)
-		return !wanted
+		return !r.improves(h.Ref)
 	})
 }
 
 // patienceForPieces cuts short a wait that slow sources could otherwise draw out.
 func (r *read) patienceForPieces(wake time.Time) time.Time {
 	limit := r.askedAt.Add(callTimeout)
-	if !r.served.IsZero() && !r.Floor.After(r.served.Revision()) {
+	if !r.tally.Served().IsZero() && !r.Floor.After(r.tally.Served().Revision()) {
 		limit = r.askedAt.Add(8*r.patience() + transfer(proof.MaxBlockBytes))
 	}
 	switch {
@@ -148,15 +147,12 @@ func (r *read) patienceForPieces(wake time.Time) time.Time {
 	return wake
 }
 
-// improvement returns the best proof of ref, if there is one and it outranks what is served.
-func (r *read) improvement(ref proof.Ref) (best proof.Verified, ok bool) {
-	best = r.served
-	for _, v := range r.proven {
-		if v.Ref() == ref && ref != r.served.Ref() && (best.IsZero() || v.Outranks(best)) {
-			best, ok = v, true
-		}
-	}
-	return best, ok
+// improves reports whether ref is proven, and outranks what is served.
+func (r *read) improves(ref proof.Ref) bool {
+	served := r.tally.Served()
+	return ref != served.Ref() && slices.ContainsFunc(r.tally.Proven(), func(v proof.Verified) bool {
+		return v.Ref() == ref && (served.IsZero() || v.Outranks(served))
+	})
 }
 
 // tookPiece reports whether a is an answer for a haul.

@@ -7,29 +7,18 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/piece"
+	"lanternpost.org/lanternpost/internal/protocol/quorum/tally"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
 // A Read says what to read.
-type Read struct {
-	Block    proof.BlockID
-	Revision proof.Revision // if set, this one and not the newest
-	Floor    proof.Revision // refuse rather than return anything older
-	Strict   bool           // refuse rather than return an unconfirmed revision
-	NoBytes  bool           // the proof is enough
-	Have     *wire.Copy     // what an earlier read returned; it saves fetching and hashing those bytes again
-}
+type Read = tally.Question
 
 // A Reading is a proven revision, with bytes that match it.
 type Reading struct {
-	proof.Verified
-	Bytes  []byte
-	Fresh  bool // at least as new as every write saved before the read began
-	Forked bool // another proposal is proven at the same revision
-	Kept   bool // more members than can be lying say that they hold it, with its bytes
-
+	tally.Result
 	read *read
 }
 
@@ -41,7 +30,7 @@ func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
 	if err != nil {
 		return Reading{}, err
 	}
-	r := &read{call: call{Client: c, link: link, block: q.Block, route: route}, Read: q}
+	r := newRead(call{Client: c, link: link, block: q.Block, route: route}, q)
 	if err := r.awaitTurn(); err != nil {
 		return Reading{}, err
 	}
@@ -69,10 +58,8 @@ func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
 			}
 			continue
 		}
-		if !final && attempt == salvageAttempt {
-			if earlier, ok := r.salvage(); ok {
-				return earlier, nil
-			}
+		if !final && attempt == salvageAttempt && r.salvage() {
+			reading, final, err = r.conclude()
 		}
 		if final || r.pause(attempt, 20*time.Millisecond, byte(r.rotation())) != nil {
 			return reading, err
@@ -84,9 +71,11 @@ func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
 	}
 }
 
+// A read schedules the questions of one Read. It gives the answers to its tally, which alone decides the result.
 type read struct {
 	call
 	Read
+	tally *tally.Tally
 
 	asked     *Route // the route whose members have all been asked
 	askedAt   time.Time
@@ -101,12 +90,9 @@ type read struct {
 	hot       int  // how many heads have named caches
 	detoured  bool // a member that was asked for the bytes would not send them whole
 	hauls     []*piece.Haul
-
-	proven []proof.Verified // every proof that passed
-	best   proof.Verified   // the highest of them
-	served proof.Verified   // the highest whose bytes we have
-	bytes  []byte
 }
+
+func newRead(c call, q Read) *read { return &read{call: c, Read: q, tally: tally.New(c.genesis, q)} }
 
 // A source is a member and what it has said.
 type source struct {
@@ -130,6 +116,7 @@ func (s *source) waiting() bool { return s.head == nil && s.err == nil }
 func (r *read) gather() {
 	r.sources, r.asked, r.heard = make([]source, 0, len(r.route.Addrs)), nil, 0
 	r.hot = 0
+	r.tally.ForgetHeads()
 	defer r.restHauls()
 	for {
 		if r.asked != r.route {
@@ -171,7 +158,7 @@ func (r *read) askAll() {
 			r.cold = true
 			r.coldReads.Add(1)
 		}
-		if r.cold || r.Have != nil || !r.best.IsZero() {
+		if r.cold || r.Have != nil || !r.tally.Best().IsZero() {
 			chosen = -1
 		}
 	}
@@ -294,6 +281,7 @@ func (r *read) takeHead(s *source, a rpc.Answer) {
 	if s.err != nil {
 		return
 	}
+	r.tally.AddHead(s.ID, s.head)
 	took := max(r.link.Now().Sub(s.queryAt), 1)
 	if s.distance.Trip == 0 || took < s.distance.Trip*7/8 || r.askedAt.Sub(s.heardAt) > time.Second {
 		r.note(s.ID, func(k *conduct) { // another read may have done better meanwhile
@@ -320,8 +308,8 @@ func (r *read) takeHead(s *source, a rpc.Answer) {
 	}
 	r.detoured = r.detoured || s.head.Hot && s.query.MaxBytes > 0
 	r.follow(s.Contact, s.head.Term)
-	if r.Have != nil && s.head.Revision == r.Have.Proof.Proposal.Revision && s.head.Revision.After(r.served.Revision()) {
-		r.takeCopy(s, r.Have, 0)
+	if r.Have != nil && s.head.Revision == r.Have.Proof.Proposal.Revision && s.head.Revision.After(r.tally.Served().Revision()) {
+		r.takeProof(s, &r.Have.Proof)
 	}
 	if s.head.Copy != nil && s.query.WithProof {
 		s.fetched = true
@@ -332,12 +320,9 @@ func (r *read) takeHead(s *source, a rpc.Answer) {
 func (r *read) takeCopy(s *source, c *wire.Copy, maxBytes uint32) {
 	v, ok := r.takeProof(s, &c.Proof)
 	switch {
-	case !ok || !r.served.IsZero() && !v.Outranks(r.served):
-	case r.NoBytes || v.Ref() == r.served.Ref():
-		r.served = v
-	case c == r.Have || c.HasBytes() && c.Proof.Proposal.CheckContent(c.Bytes) == nil:
-		r.served, r.bytes = v, c.Bytes
-		if c != r.Have && r.distant() {
+	case !ok || !r.tally.Wants(v.Ref()):
+	case c.HasBytes() && r.tally.AddBytes(v.Ref(), c.Bytes):
+		if r.distant() {
 			r.intake.Time(s.fetchAt, r.link.Now())
 		}
 	case c.HasBytes() || s.head != nil && s.head.Held && !s.head.Hot && maxBytes > 0 && maxBytes >= c.Proof.Proposal.Size:
@@ -354,31 +339,11 @@ func (r *read) takeProof(s *source, p *proof.Proof) (proof.Verified, bool) {
 		r.shun(s)
 		return v, false
 	}
-	if !r.Revision.IsZero() && v.Revision() != r.Revision {
-		return v, false
-	}
-	r.proven = append(r.proven, v)
-	if r.best.IsZero() || v.Outranks(r.best) {
-		r.best = v
-	}
-	return v, true
+	return v, r.tally.AddProof(v)
 }
 
-// confirmations counts the members of the route who, with the term open, knew
-// of nothing newer than revision.
-func (r *read) confirmations(revision proof.Revision) int {
-	count, ch := 0, &r.route.Charter
-	for i := range r.sources {
-		s := &r.sources[i]
-		if s.head != nil && s.head.Standing == (wire.Standing{Term: ch.Term, Open: true}) &&
-			!s.head.Revision.After(revision) && ch.Seat(s.ID) >= 0 {
-			count++
-		}
-	}
-	return count
-}
-
-func (r *read) confirmed() bool { return r.confirmations(r.served.Revision()) >= r.genesis.Threshold }
+func (r *read) confirmations() int { return r.tally.Confirmations(&r.route.Charter.Charter) }
+func (r *read) confirmed() bool    { return r.confirmations() >= r.genesis.Threshold }
 
 // looksAbandoned reports whether so few members still stand by the route that
 // the cohort may have moved on without them. One whose earlier term is still open
@@ -393,39 +358,24 @@ func (r *read) looksAbandoned() bool {
 	return loyal <= r.genesis.Faults() && r.link.Err() == nil
 }
 
-// conclude says what the round amounts to, and whether another would be pointless.
+// conclude puts the tally's result into words, and says whether another round would be pointless.
 func (r *read) conclude() (_ Reading, final bool, _ error) {
-	revision, confirmed := r.served.Revision(), r.confirmed()
-	if confirmed {
+	if r.confirmed() {
 		r.route.openAt.Store(int64(r.now()))
 	}
-	newest := r.best.Revision() == revision
-	fresh := confirmed && newest && !r.route.Charter.Gap.Hides(revision)
-	switch {
-	case r.served.IsZero() && fresh && !r.Revision.IsZero():
-		return Reading{}, true, ErrNoRevision
-	case r.served.IsZero() && fresh && r.Floor.IsZero():
-		return Reading{}, true, ErrAbsent
-	case r.Floor.After(revision) && (fresh || !r.served.IsZero()):
-		return Reading{}, fresh && r.heard == len(r.sources), fmt.Errorf(
-			"%w: nobody serves revision %v, which this client has seen, or a newer one", ErrRefused, r.Floor)
-	case r.served.IsZero() || r.Strict && !fresh:
-		return Reading{}, r.overloaded(), fmt.Errorf("%w: %s", ErrRefused, r.doubt())
-	}
-	forked := slices.ContainsFunc(r.proven, func(v proof.Verified) bool {
-		return v.Revision() == revision && v.Ref() != r.served.Ref()
-	})
-	return Reading{Verified: r.served, Bytes: r.bytes, Fresh: fresh, Forked: forked, Kept: r.kept(), read: r}, true, nil
-}
-
-func (r *read) kept() bool {
-	holders := 0
-	for i := range r.sources {
-		if h := r.sources[i].head; h != nil && h.Held && h.Hash == r.served.Ref().Hash {
-			holders++
+	switch result := r.tally.Result(&r.route.Charter.Charter); result.Outcome {
+	case tally.Found:
+		return Reading{result, r}, true, nil
+	case tally.Absent:
+		if !r.Revision.IsZero() {
+			return Reading{}, true, ErrNoRevision
 		}
+		return Reading{}, true, ErrAbsent
+	case tally.BelowFloor:
+		return Reading{}, result.Fresh && r.heard == len(r.sources), fmt.Errorf(
+			"%w: nobody serves revision %v, which this client has seen, or a newer one", ErrRefused, r.Floor)
 	}
-	return holders > r.genesis.Faults()
+	return Reading{}, r.overloaded(), fmt.Errorf("%w: %s", ErrRefused, r.doubt())
 }
 
 // overloaded reports whether the cohort has asked to be left alone.
@@ -442,13 +392,13 @@ func (r *read) overloaded() bool {
 func (r *read) doubt() string {
 	ch := &r.route.Charter
 	switch {
-	case r.best.Revision().After(r.served.Revision()):
-		return fmt.Sprintf("revision %v is proven, but nobody serves its bytes", r.best.Revision())
+	case r.tally.Best().Revision().After(r.tally.Served().Revision()):
+		return fmt.Sprintf("revision %v is proven, but nobody serves its bytes", r.tally.Best().Revision())
 	case r.overloaded():
 		return "the cohort is overloaded"
 	case r.confirmed():
 		return fmt.Sprintf("the cohort of %v took over without terms %d to %d", ch.Prefix, ch.Gap.From, ch.Gap.To-1)
 	}
 	return fmt.Sprintf("could not find out: %d members answered, %d of them in the open term %d, and %d must",
-		r.heard, r.confirmations(r.served.Revision()), ch.Term, r.genesis.Threshold)
+		r.heard, r.confirmations(), ch.Term, r.genesis.Threshold)
 }

@@ -3,6 +3,7 @@ package quorum
 import (
 	"time"
 
+	"lanternpost.org/lanternpost/internal/protocol/quorum/tally"
 	"lanternpost.org/lanternpost/internal/wire"
 )
 
@@ -30,7 +31,12 @@ func (g Reading) Unfinished() bool {
 // its answer.
 func (g Reading) Repair() {
 	r := g.read
+	proven := r.tally.Proven()
 	r.NoBytes = true
+	r.tally = tally.New(r.genesis, r.Read) // from here on only proofs are wanted
+	for _, v := range proven {
+		r.tally.AddProof(v)
+	}
 	for i := range r.sources {
 		if s := &r.sources[i]; s.waiting() && s.silent && r.due(s) {
 			r.note(s.ID, func(k *conduct) { k.tendedAt = r.askedAt })
@@ -60,13 +66,13 @@ func (r *read) due(s *source) bool { return r.askedAt.Sub(s.tendedAt) > repairGa
 // lags reports whether s is a member that lacks the best proof, and is due a push.
 // A strained one is most likely about to hear from the writer, and every reader would push to it.
 func (r *read) lags(s *source) bool {
-	return s.head != nil && s.head.Strain.Writes.Share == 0 && r.best.Revision().After(s.head.Revision) &&
-		s.pushed != r.best.Revision() && r.due(s) && r.route.Charter.Seat(s.ID) >= 0
+	return s.head != nil && s.head.Strain.Writes.Share == 0 && r.tally.Best().Revision().After(s.head.Revision) &&
+		s.pushed != r.tally.Best().Revision() && r.due(s) && r.route.Charter.Seat(s.ID) >= 0
 }
 
 func (r *read) push(s *source) {
-	s.pushed = r.best.Revision()
+	s.pushed = r.tally.Best().Revision()
 	r.pushes++
 	r.note(s.ID, func(k *conduct) { k.tendedAt = r.link.Now() })
-	r.link.Ask(s.Contact, &wire.Publish{Copy: wire.Copy{Proof: *r.best.Proof()}}, callTimeout)
+	r.link.Ask(s.Contact, &wire.Publish{Copy: wire.Copy{Proof: *r.tally.Best().Proof()}}, callTimeout)
 }

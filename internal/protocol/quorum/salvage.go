@@ -9,10 +9,10 @@ const (
 
 // salvage looks for an earlier revision when nobody serves the newest. Members
 // name only their newest, so one lost revision would otherwise hide all before it.
-// What it finds is never fresh.
-func (r *read) salvage() (Reading, bool) {
-	if r.Strict || r.NoBytes || !r.Revision.IsZero() || !r.served.IsZero() || !r.best.Revision().After(r.Floor) {
-		return Reading{}, false
+// It gives what it finds to the tally, which knows of a newer proof and so will not call that fresh.
+func (r *read) salvage() (found bool) {
+	if r.Strict || r.NoBytes || !r.Revision.IsZero() || !r.tally.Served().IsZero() || !r.tally.Best().Revision().After(r.Floor) {
+		return false
 	}
 	log, _ := r.Log(r.link, r.block, r.Floor)
 	tried := 0
@@ -20,16 +20,18 @@ func (r *read) salvage() (Reading, bool) {
 		if r.Floor.After(v.Revision()) || tried == maxSalvaged {
 			break
 		}
-		if !r.best.Revision().After(v.Revision()) {
+		if !r.tally.Best().Revision().After(v.Revision()) {
 			continue
 		}
 		tried++
-		earlier := &read{call: r.call, Read: Read{Block: r.block, Revision: v.Revision()}}
+		earlier := newRead(r.call, Read{Block: r.block, Revision: v.Revision()})
 		earlier.gather()
 		if reading, _, err := earlier.conclude(); err == nil {
-			reading.Fresh = false
-			return reading, true
+			for _, side := range earlier.tally.Proven() {
+				r.tally.AddProof(side)
+			}
+			return r.tally.AddBytes(reading.Ref(), reading.Bytes)
 		}
 	}
-	return Reading{}, false
+	return false
 }
