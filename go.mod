@@ -5,7 +5,6 @@ go 1.26.0
 require (
 	github.com/alecthomas/kong v1.17.0
 	github.com/anishathalye/porcupine v1.3.1
-	github.com/cloudflare/circl v1.6.3
 	github.com/cockroachdb/pebble/v2 v2.1.7
 	github.com/cometbft/cometbft v0.40.1
 	github.com/google/btree v1.1.3
@@ -14,6 +13,8 @@ require (
 	github.com/prometheus/client_golang v1.25.0
 	lukechampine.com/blake3 v1.5.2
 )
+
+require github.com/cloudflare/circl v1.6.3 // indirect
 
 require (
 	filippo.io/bigmod v0.1.1-0.20260103110540-f8a47775ebe5 // indirect

@@ -12,7 +12,6 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
-	"lanternpost.org/lanternpost/internal/base/sigcheck"
 )
 
 // A Hash is a SHA-256 digest or, for content, a BLAKE3 one.
@@ -50,13 +49,6 @@ func (k *Key) UnmarshalText(b []byte) error { return unhex(k[:], b) }
 
 // Short abbreviates k for people.
 func (k Key) Short() string { return hex.EncodeToString(k[:4]) }
-
-// Signed reports whether sig is k's signature on digest.
-func (k Key) Signed(digest Hash, sig Signature) bool { return k.claim(digest, &sig).Holds() }
-
-func (k Key) claim(digest Hash, sig *Signature) sigcheck.Claim {
-	return sigcheck.Claim{Key: k, Digest: digest, Signature: (*[64]byte)(sig)}
-}
 
 // A Secret is an Ed25519 private key.
 type Secret struct{ private ed25519.PrivateKey }

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
-	"lanternpost.org/lanternpost/internal/base/sigcheck"
 )
 
 var (
@@ -76,7 +75,7 @@ type Verifier struct {
 	lineage atomic.Pointer[lineage]
 	newest  atomic.Int64 // the latest Time in any epoch seen
 	passed  *recent.Map[Hash, struct{}]
-	checker *sigcheck.Checker
+	keys    keyCache
 }
 
 // NewVerifier returns a verifier for g, which came from [ParseGenesis] or
@@ -85,7 +84,7 @@ func NewVerifier(g *Genesis, memory int) *Verifier {
 	v := &Verifier{
 		genesis: g,
 		passed:  recent.New[Hash, struct{}](2 * memory),
-		checker: sigcheck.New(max(memory/8, 64)),
+		keys:    newKeyCache(max(memory/8, 64)),
 	}
 	v.lineage.Store(&lineage{g.Stewards, g.Successions})
 	return v
@@ -175,9 +174,9 @@ type check struct {
 	*Verifier
 	lineage *lineage
 	err     error
-	time    Time             // of the newest epoch in the batch
-	claims  []Hash           // what to remember if the batch passes
-	batch   []sigcheck.Claim // at most 2 + 3*MaxSigners
+	time    Time      // of the newest epoch in the batch
+	claims  []Hash    // what to remember if the batch passes
+	batch   []signing // at most 2 + 3*MaxSigners
 }
 
 func (v *Verifier) begin() check { return check{Verifier: v, lineage: v.lineage.Load()} }
@@ -201,7 +200,7 @@ func (c *check) network(n Hash) {
 }
 
 func (c *check) signed(key Key, digest Hash, sig *Signature) {
-	c.batch = append(c.batch, key.claim(digest, sig))
+	c.batch = append(c.batch, signing{key, digest, sig})
 }
 
 // isNew reports whether the signatures that claim stands for need checking.
@@ -290,7 +289,7 @@ func (c *check) anchor(leaf Hash, a *Anchor) bool {
 
 func (c *check) finish() error {
 	if c.err == nil {
-		c.require(c.checker.AllHold(c.batch), "a signature is wrong")
+		c.require(c.keys.allSigned(c.batch), "a signature is wrong")
 	}
 	if c.err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, c.err)

@@ -77,7 +77,7 @@ func (in *Invitation) Hash(network proof.Hash) proof.Hash {
 // Only the ledger knows whether it has expired or been used up.
 func (in *Invitation) Check(g *proof.Genesis, purpose Purpose) error {
 	switch {
-	case !slices.Contains(g.Inviters, in.Inviter) || !signed(in.Inviter, in.Hash(g.Network), in.Signature):
+	case !slices.Contains(g.Inviters, in.Inviter) || !in.Inviter.Signed(in.Hash(g.Network), in.Signature):
 		return fmt.Errorf("%w: not signed by an inviter of this network", ErrInvitation)
 	case in.For != purpose:
 		return fmt.Errorf("%w: this one is for %v, not %v", ErrInvitation, in.For, purpose)
@@ -148,7 +148,7 @@ func (a *Admission) check(g *proof.Genesis, guest proof.Key, purpose Purpose) er
 	if a == nil {
 		return nil
 	}
-	if !signed(a.Invitation.Bearer, admissionDigest(guest), a.Endorsement) {
+	if !a.Invitation.Bearer.Signed(admissionDigest(guest), a.Endorsement) {
 		return fmt.Errorf("%w: it was made out to another key", ErrInvitation)
 	}
 	return a.Invitation.Check(g, purpose)

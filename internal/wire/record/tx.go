@@ -8,7 +8,6 @@ import (
 	"fmt"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
-	"lanternpost.org/lanternpost/internal/base/sigcheck"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -121,18 +120,11 @@ func (c Checked) Tx() *Tx { return c.tx }
 // Hash returns the transaction's hash.
 func (c Checked) Hash() proof.Hash { return c.hash }
 
-// signers gets faster for the keys that sign often: stewards, inviters and busy peers.
-var signers = sigcheck.New(256)
-
-func signed(key proof.Key, digest proof.Hash, sig proof.Signature) bool {
-	return signers.AllHold([]sigcheck.Claim{{Key: key, Digest: digest, Signature: (*[64]byte)(&sig)}})
-}
-
 // Check verifies the sender's signature and any invitation. It needs no state,
 // so it can run in parallel and ahead of the ledger.
 func (tx *Tx) Check(g *proof.Genesis) (Checked, error) {
 	hash := tx.Hash(g.Network)
-	if tx.Body == nil || !signed(tx.Sender, hash, tx.Signature) {
+	if tx.Body == nil || !tx.Sender.Signed(hash, tx.Signature) {
 		return Checked{}, ErrSignature
 	}
 	var err error
