@@ -17,7 +17,6 @@ import (
 	"lanternpost.org/lanternpost/internal/app/dashboard"
 	"lanternpost.org/lanternpost/internal/app/gateway"
 	"lanternpost.org/lanternpost/internal/base/headroom"
-	"lanternpost.org/lanternpost/internal/base/sysmon"
 	"lanternpost.org/lanternpost/internal/steward"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
@@ -68,7 +67,6 @@ func (f *nodeFlags) run(ctx context.Context, g *globals, daemon func(node) error
 	}
 	defer lock.Close()
 	headroom.Keep()
-	sysmon.Calm()
 	if f.Metrics != "" {
 		l, err := net.Listen("tcp", f.Metrics)
 		if err != nil {

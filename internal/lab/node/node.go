@@ -17,7 +17,6 @@ import (
 
 	"lanternpost.org/lanternpost/internal/app/localnet"
 	"lanternpost.org/lanternpost/internal/base/headroom"
-	"lanternpost.org/lanternpost/internal/base/sysmon"
 	"lanternpost.org/lanternpost/internal/peer"
 	"lanternpost.org/lanternpost/internal/steward"
 	"lanternpost.org/lanternpost/internal/storage/home"
@@ -86,7 +85,6 @@ func run(ctx context.Context, dir string) error {
 		return err
 	}
 	headroom.Keep()
-	sysmon.Calm()
 	log := newLog()
 	h := newHooks(ctx, identity, log)
 	h.follow(spec.Script)
