@@ -14,7 +14,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"lanternpost.org/lanternpost/internal/base/pulse"
 	"lanternpost.org/lanternpost/internal/base/uptime"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/peer/hot"
@@ -230,7 +229,7 @@ func (p *Peer) maintain(ctx context.Context) {
 	for failing := false; ; {
 		watch.look()
 		select {
-		case <-pulse.After(time.Second):
+		case <-time.After(time.Second):
 		case <-ctx.Done():
 			return
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/pulse"
 	"lanternpost.org/lanternpost/internal/protocol/quota"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -23,7 +22,7 @@ func (p *Peer) mayWrite(bid *proof.Bid, change *proof.Change) error {
 func (p *Peer) weigh(ctx context.Context) {
 	for took := time.Duration(0); ; {
 		select {
-		case <-pulse.After(max(p.config.Genesis.Timing.Heartbeat.Std(), weighingRest*took)):
+		case <-time.After(max(p.config.Genesis.Timing.Heartbeat.Std(), weighingRest*took)):
 		case <-ctx.Done():
 			return
 		}

@@ -19,7 +19,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/pulse"
 	"lanternpost.org/lanternpost/internal/protocol/cohort"
 	"lanternpost.org/lanternpost/internal/protocol/council"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -132,7 +131,7 @@ func (a *Agent) Run(ctx context.Context) error {
 			wait, eager = min(eager, wait), min(2*eager, every)
 		}
 		select {
-		case <-pulse.After(wait):
+		case <-time.After(wait):
 		case <-a.nudged:
 			eager = minBeatGap
 			time.Sleep(minBeatGap - (a.Member.Uptime() - b.sent))

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/pulse"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 )
 
@@ -76,7 +75,7 @@ func sleep(ctx context.Context, d time.Duration, bell <-chan struct{}) bool {
 	select {
 	case <-bell:
 		return d > 0
-	case <-pulse.After(d):
+	case <-time.After(d):
 	case <-ctx.Done():
 	}
 	return false
