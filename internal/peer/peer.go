@@ -24,6 +24,7 @@ import (
 	"lanternpost.org/lanternpost/internal/protocol/quota"
 	"lanternpost.org/lanternpost/internal/protocol/repair"
 	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/internal/storage/routefile"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/transport"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -168,13 +169,20 @@ func (p *Peer) assemble(invitation *record.Token) {
 	})
 	p.agent = membership.New(membership.Config{
 		Identity: p.identity, Invitation: invitation, Capacity: c.MaxDiskBytes, Addrs: p.node.Addrs,
-		Member: p.member, Caller: p.caller, Log: c.Log, File: home.RoutesPath(c.Dir), Moved: p.moved,
+		Member: p.member, Caller: p.caller, Log: c.Log, Moved: p.moved,
+		SaveRoutes: func(routes []wire.Route, directory *wire.Directory) error {
+			return routefile.Save(home.RoutesPath(c.Dir), p.verifier, routes, directory)
+		},
 	})
+	directory := new(wire.Directory)
+	if routes, ok := routefile.Load(home.RoutesPath(c.Dir), p.verifier, directory); ok {
+		p.agent.Restore(routes, directory)
+	}
 	p.hot = p.newHot()
 	p.finder = quorum.NewClient(p.verifier, maxRoutes, p.agent.Hints)
 	p.repairer = repair.New(repair.Config{
 		Self: p.ID(), Store: p.store, Verifier: p.verifier, Seats: p.member,
-		Findings: p.findings, Pacer: p.pacer, Budget: p.budget, Date: c.Now, Log: c.Log,
+		Findings: p.findings, Pacer: p.pacer, Budget: p.budget, Now: time.Now, Date: c.Now, Log: c.Log,
 		Locate: p.locate, Stamp: p.stamp, Accuse: p.agent.Accuse, ReportFork: p.agent.ReportFork,
 	})
 	p.member.Accept, p.member.Bytes = p.repairer.Accept, p.repairer.Bytes
@@ -194,10 +202,13 @@ func (p *Peer) Run(ctx context.Context) error {
 
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
-	tasks.Go(func() { p.repairer.Run(ctx, p.caller) })
 	tasks.Go(func() { p.maintain(ctx) })
 	tasks.Go(func() { p.weigh(ctx) })
-	err := p.agent.Run(ctx)
+	var err error
+	rpc.Run(ctx, p.caller, func(task rpc.Task) {
+		p.repairer.Start(task, p.repairer.Jobs())
+		err = p.agent.Run(task)
+	})
 	cancel()
 	tasks.Wait()
 	defer p.hot.Close() // once no handler is running

@@ -40,7 +40,7 @@ func memberAt(net *prooftest.Network, c *prooftest.Cohort, seat int, disk *store
 			return nil
 		},
 	})
-	r := repair.New(repair.Config{Self: m.ID, Store: m.Store, Verifier: m.Verifier, Seats: m})
+	r := repair.New(repair.Config{Self: m.ID, Store: m.Store, Verifier: m.Verifier, Seats: m, Now: time.Now})
 	m.Accept, m.Bytes = r.Accept, r.Bytes
 	m.Pull = func(link rpc.Link, prefix proof.Prefix) cohort.Pull { return r.Pull(link, prefix) }
 	return m

@@ -18,7 +18,7 @@ func handle(m *cohort.Member, request wire.Message) wire.Message {
 	if reply := m.Handle(proof.Key{}, request); reply != nil {
 		return reply
 	}
-	return repair.New(repair.Config{Self: m.ID, Store: m.Store, Verifier: m.Verifier, Seats: m}).Handle(proof.Key{}, request)
+	return repair.New(repair.Config{Self: m.ID, Store: m.Store, Verifier: m.Verifier, Seats: m, Now: time.Now}).Handle(proof.Key{}, request)
 }
 
 // Seat 0 lies, 1 loses its disk, 2 is slow and 3 missed the writes. So only seat 2 can hand them over.

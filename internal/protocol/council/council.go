@@ -27,7 +27,7 @@ const (
 func Any[R wire.Message](link rpc.Link, v *proof.Verifier, request wire.Message, check func(R) error) (R, error) {
 	stewards := v.Council()
 	var failures []error
-	for first, asked := rand.IntN(len(stewards)), 0; len(failures) < len(stewards) && link.Err() == nil; {
+	for first, asked := anySeat(link, stewards), 0; len(failures) < len(stewards) && link.Err() == nil; {
 		wait := Timeout
 		if asked < len(stewards) {
 			link.Ask(stewards[(first+asked)%len(stewards)].Contact, request, Timeout)
@@ -57,6 +57,11 @@ func Any[R wire.Message](link rpc.Link, v *proof.Verifier, request wire.Message,
 		return none, err
 	}
 	return none, fmt.Errorf("%w from the stewards: %v", rpc.ErrUnreachable, errors.Join(append(failures, link.Err())...))
+}
+
+// anySeat spreads callers over the stewards. It draws on the link's clock, so that a simulated run can be replayed.
+func anySeat(link rpc.Link, stewards proof.Council) int {
+	return rand.New(rand.NewPCG(uint64(link.Now().UnixNano()), 0)).IntN(len(stewards))
 }
 
 func verdict(stewards proof.Council, failures []error) error {
@@ -115,7 +120,7 @@ func Collection(link rpc.Link, v *proof.Verifier, owner proof.Key) (*record.Coll
 // Stamp has the root of a tree of proofs dated by some steward. The caller verifies the result.
 func Stamp(link rpc.Link, v *proof.Verifier, root proof.Hash) (*proof.Stamp, error) {
 	stewards := v.Council()
-	steward, round := stewards[rand.IntN(len(stewards))], v.Genesis().Timing.Stamp.Std()
+	steward, round := stewards[anySeat(link, stewards)], v.Genesis().Timing.Stamp.Std()
 	for until := link.Now().Add(2*round + Timeout); link.Now().Before(until); {
 		reply, err := rpc.Call[*wire.Stamped](link, steward.Contact, &wire.Stamp{Root: root}, Timeout)
 		if err != nil {

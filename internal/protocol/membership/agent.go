@@ -9,7 +9,6 @@ package membership
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -37,9 +36,9 @@ type Config struct {
 	Caller     rpc.Caller
 	Log        *slog.Logger
 
-	// File keeps routes across restarts, so that the peer can show readers the
-	// way while the ledger is down. It may be lost at any time.
-	File string
+	// SaveRoutes keeps what [Agent.Restore] is given after a restart, so that the peer
+	// can show readers the way while the ledger is down. That may be lost at any time.
+	SaveRoutes func([]wire.Route, *wire.Directory) error
 	// Moved is called when the peer has taken up a seat, or lost one.
 	Moved func(ch *proof.Charter)
 }
@@ -52,41 +51,41 @@ type Agent struct {
 	opened   wire.StoreMark // how far the store had got when the peer started; see openedAt
 	registry registry
 	spent    spentLists
-	tasks    sync.WaitGroup
-	nudged   chan struct{}
-	readied  chan struct{}
+	rand     *rand.Rand // for the heartbeats alone, to keep peers out of step
+	nudged   rpc.Signal
+	readied  rpc.Signal
 
 	directory    atomic.Pointer[wire.Directory]
 	storeChecked atomic.Bool
 	leaving      atomic.Bool
 	left         atomic.Bool
-	dirty        atomic.Bool // File is out of date
+	dirty        atomic.Bool           // the saved routes are out of date
+	refusal      atomic.Pointer[error] // set if the ledger will not admit the peer
 
 	mu    sync.Mutex
 	seats map[seatID]*seat
 	busy  map[string]bool // errands in progress, by name
 }
 
-// New returns an agent, having taught c.Member the routes in c.File.
+// New returns an agent.
 func New(c Config) *Agent {
+	seed := c.Member.VotingKey.Key() // which is new at each start
 	a := &Agent{
 		Config:   c,
 		verifier: c.Member.Verifier,
 		genesis:  c.Member.Verifier.Genesis(),
 		opened:   openedAt(c.Member.Store),
 		spent:    spentLists{bySteward: make(map[proof.Key]wire.Spent)},
-		nudged:   make(chan struct{}, 1),
-		readied:  make(chan struct{}, 1),
+		rand:     rand.New(rand.NewChaCha8(seed)),
 		seats:    make(map[seatID]*seat),
 		busy:     make(map[string]bool),
 	}
 	a.directory.Store(new(wire.Directory))
-	a.load()
 	return a
 }
 
 // Nudge asks for a heartbeat soon, because the ledger may have news.
-func (a *Agent) Nudge() { signal(a.nudged) }
+func (a *Agent) Nudge() { a.nudged.Raise() }
 
 // Leave asks the ledger to give the peer's seats to others.
 func (a *Agent) Leave() {
@@ -97,52 +96,41 @@ func (a *Agent) Leave() {
 // Left reports whether, after Leave, the ledger has taken note and has no seat left for the peer.
 func (a *Agent) Left() bool { return a.left.Load() }
 
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
-
 // minBeatGap limits the heartbeats that nudges can cause.
 const minBeatGap = 20 * time.Millisecond
 
-// Run acts for the peer until ctx is done. It fails only if the ledger will not admit it.
-func (a *Agent) Run(ctx context.Context) error {
-	ctx, fail := context.WithCancelCause(ctx)
-	defer a.tasks.Wait()
-	defer fail(nil)
-	a.tasks.Go(func() { a.reportReadiness(ctx) })
+// Run acts for the peer until the task should give up. It fails only if the ledger will not admit the peer.
+func (a *Agent) Run(task rpc.Task) error {
+	task.Go(a.reportReadiness)
 
 	every, eager := a.genesis.Timing.Heartbeat.Std(), minBeatGap
-	for n := rand.IntN(1000); ctx.Err() == nil; n++ {
-		b := a.beat(ctx)
-		settled := a.heed(ctx, b, fail)
-		a.keepHouse(ctx, n)
+	for n := a.rand.IntN(1000); task.Err() == nil; n++ {
+		if err := a.refusal.Load(); err != nil {
+			return *err
+		}
+		b := a.beat(task.Link())
+		settled := a.heed(task, b)
+		a.keepHouse(task, n)
 
 		// After news, ask again soon and then less often until the stewards agree.
 		// But stewards who are slow or silent may be swamped, and every peer sees that at once.
-		wait := every - rand.N(every/8)
+		wait := every - a.upTo(every/8)
 		if !settled {
 			eager = max(eager, 2*(a.Member.Uptime()-b.sent))
 			if len(b.leases) < b.council.Quorum() {
-				eager = max(eager, every/4+rand.N(every/4))
+				eager = max(eager, every/4+a.upTo(every/4))
 			}
 			wait, eager = min(eager, wait), min(2*eager, every)
 		}
-		select {
-		case <-time.After(wait):
-		case <-a.nudged:
+		if task.Sleep(wait, &a.nudged) {
 			eager = minBeatGap
-			time.Sleep(minBeatGap - (a.Member.Uptime() - b.sent))
-		case <-ctx.Done():
+			task.Sleep(minBeatGap-(a.Member.Uptime()-b.sent), nil)
 		}
-	}
-	if err := context.Cause(ctx); errors.Is(err, wire.ErrForbidden) {
-		return err
 	}
 	return nil
 }
+
+func (a *Agent) upTo(d time.Duration) time.Duration { return time.Duration(a.rand.Int64N(int64(d))) }
 
 // A beat is the stewards' replies to one round of heartbeats.
 type beat struct {
@@ -152,8 +140,8 @@ type beat struct {
 	leases  []*wire.Lease
 }
 
-func (a *Agent) beat(ctx context.Context) *beat {
-	link, timeout := rpc.NewLink(ctx, a.Caller), a.genesis.Timing.Lease.Std()/2
+func (a *Agent) beat(link rpc.Link) *beat {
+	timeout := a.genesis.Timing.Lease.Std() / 2
 	// In this order, or we might claim to know of a later council than the one whose replies we count.
 	request := &wire.Heartbeat{VotingKey: a.Member.VotingKey.Key(), Successions: len(a.verifier.Successions()), StoreMark: a.mark()}
 	b := &beat{sent: a.Member.Uptime(), council: a.verifier.Council()}
@@ -213,23 +201,23 @@ func attested[T cmp.Ordered](b *beat, figure func(*wire.Lease) T) T {
 }
 
 // heed acts on a beat, and reports whether that left nothing to ask about soon.
-func (a *Agent) heed(ctx context.Context, b *beat, fail func(error)) (settled bool) {
+func (a *Agent) heed(task rpc.Task, b *beat) (settled bool) {
 	for i, lease := range b.leases {
 		from := b.from[i]
 		if a.spent.edition(from.ID) != lease.Spent {
-			a.errand(ctx, "spent/"+from.ID.String(), func(link rpc.Link) { a.followSpent(link, from) })
+			a.errand(task, "spent/"+from.ID.String(), func(link rpc.Link) { a.followSpent(link, from) })
 		}
 		if a.registry.behind(from.ID, lease.Registry) {
-			a.errand(ctx, "registry/"+from.ID.String(), func(link rpc.Link) { a.followRegistry(link, from) })
+			a.errand(task, "registry/"+from.ID.String(), func(link rpc.Link) { a.followRegistry(link, from) })
 		}
 	}
 	a.checkStore(b)
-	enrolled := a.StoreChecked() && a.enrol(ctx, b, fail)
-	return a.heedSeats(ctx, b) && enrolled
+	enrolled := a.StoreChecked() && a.enrol(task, b)
+	return a.heedSeats(task, b) && enrolled
 }
 
 // enrol brings the ledger's record of the peer up to date, and reports whether it was.
-func (a *Agent) enrol(ctx context.Context, b *beat, fail func(error)) bool {
+func (a *Agent) enrol(task rpc.Task, b *beat) bool {
 	lease := b.agreed(func(x, y *wire.Lease) bool {
 		return x.Peer == y.Peer || x.Peer != nil && y.Peer != nil &&
 			proof.Digest("peer", x.Peer) == proof.Digest("peer", y.Peer)
@@ -255,7 +243,7 @@ func (a *Agent) enrol(ctx context.Context, b *beat, fail func(error)) bool {
 	default:
 		return true
 	}
-	a.errand(ctx, "enrol", func(link rpc.Link) {
+	a.errand(task, "enrol", func(link rpc.Link) {
 		err := council.Submit(link, a.verifier, a.sign(body), true)
 		switch {
 		case err == nil:
@@ -264,7 +252,8 @@ func (a *Agent) enrol(ctx context.Context, b *beat, fail func(error)) bool {
 		case a.Member.Store.Usage().Revisions > 0: // among which may be a last copy
 			a.Log.Warn("the ledger has forgotten this peer; without a new invitation it only hands over what it holds")
 		default:
-			fail(fmt.Errorf("the ledger does not admit this peer; it needs a valid invitation: %w", err))
+			a.refusal.Store(new(fmt.Errorf("the ledger does not admit this peer; it needs a valid invitation: %w", err)))
+			a.Nudge()
 		}
 	})
 	return false
@@ -275,15 +264,15 @@ func (a *Agent) sign(body record.Body) *record.Tx {
 }
 
 // errand runs f in the background, unless the last errand of that name is still running.
-func (a *Agent) errand(ctx context.Context, name string, f func(rpc.Link)) {
+func (a *Agent) errand(task rpc.Task, name string, f func(rpc.Link)) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.busy[name] {
 		return
 	}
 	a.busy[name] = true
-	a.tasks.Go(func() {
-		f(rpc.NewLink(ctx, a.Caller))
+	task.Go(func(errand rpc.Task) {
+		f(errand.Link())
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		delete(a.busy, name)

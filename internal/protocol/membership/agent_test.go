@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -46,8 +45,9 @@ func newStageOn(t *testing.T, disk *store.Store) *stage {
 	ch.Members[0].Store, ch.Term, ch.Since = disk.ID(), s.net.NextTerm(), s.net.NextTerm()
 	s.route.Charter = proof.SignedCharter{Charter: ch, Anchor: s.net.Epoch(ch.Hash())[0]}
 	s.Agent = New(Config{
-		Identity: seated.Identities[0], Caller: s, Log: slog.New(slog.DiscardHandler), File: filepath.Join(t.TempDir(), "routes"),
-		Addrs: func() []string { return nil }, Moved: func(*proof.Charter) {},
+		Identity: seated.Identities[0], Caller: s, Log: slog.New(slog.DiscardHandler),
+		SaveRoutes: func([]wire.Route, *wire.Directory) error { return nil },
+		Addrs:      func() []string { return nil }, Moved: func(*proof.Charter) {},
 		Member: cohort.NewMember(cohort.Config{
 			ID: ch.Members[0].ID, VotingKey: seated.VotingKeys[0], Store: disk, Verifier: s.net.Verifier(),
 			Uptime: func() time.Duration { return time.Since(began) },
@@ -56,7 +56,7 @@ func newStageOn(t *testing.T, disk *store.Store) *stage {
 	})
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
-	running.Go(func() { s.Run(ctx) })
+	running.Go(func() { rpc.Run(ctx, s, func(task rpc.Task) { s.Run(task) }) })
 	t.Cleanup(func() {
 		stop()
 		running.Wait()

@@ -1,11 +1,9 @@
 package membership
 
 import (
-	"context"
 	"slices"
 
 	"lanternpost.org/lanternpost/internal/protocol/council"
-	"lanternpost.org/lanternpost/internal/storage/routefile"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -54,10 +52,10 @@ func (a *Agent) Locate(r *wire.Locate) *wire.Located {
 }
 
 // keepHouse starts whatever slow upkeep falls on the n'th heartbeat.
-func (a *Agent) keepHouse(ctx context.Context, n int) {
+func (a *Agent) keepHouse(task rpc.Task, n int) {
 	routes := a.Member.Routes()
 	if n%beatsPerDirectory == 0 || len(routes) > 0 && len(a.directory.Load().Top.Rows) == 0 {
-		a.errand(ctx, "directory", func(link rpc.Link) {
+		a.errand(task, "directory", func(link rpc.Link) {
 			request := &wire.FetchDirectory{Home: proof.BlockID(a.Identity.Key())}
 			d, err := council.Any[*wire.Directory](link, a.verifier, request, nil)
 			if err == nil && proof.Digest("directory", d) != proof.Digest("directory", a.directory.Load()) {
@@ -68,10 +66,10 @@ func (a *Agent) keepHouse(ctx context.Context, n int) {
 	}
 	if n%beatsPerAddresses == 0 && len(routes) > 0 {
 		prefix := routes[n/beatsPerAddresses%len(routes)].Charter.Prefix
-		a.errand(ctx, "addresses", func(link rpc.Link) { a.refresh(link, prefix) })
+		a.errand(task, "addresses", func(link rpc.Link) { a.refresh(link, prefix) })
 	}
 	if n%beatsPerSave == 0 && a.dirty.Swap(false) {
-		a.errand(ctx, "save", func(rpc.Link) { a.save() })
+		a.errand(task, "save", func(rpc.Link) { a.save() })
 	}
 }
 
@@ -80,17 +78,13 @@ func (a *Agent) save() {
 	for _, r := range a.Member.Routes() {
 		routes = append(routes, *r)
 	}
-	if err := routefile.Save(a.File, a.verifier, routes, a.directory.Load()); err != nil {
+	if err := a.SaveRoutes(routes, a.directory.Load()); err != nil {
 		a.Log.Warn("routes were not saved", "err", err)
 	}
 }
 
-func (a *Agent) load() {
-	directory := new(wire.Directory)
-	routes, ok := routefile.Load(a.File, a.verifier, directory)
-	if !ok {
-		return
-	}
+// Restore takes up what the peer saved in an earlier life. Routes that do not verify are left out.
+func (a *Agent) Restore(routes []wire.Route, directory *wire.Directory) {
 	for i := range routes {
 		_ = a.Member.Learn(&routes[i])
 	}

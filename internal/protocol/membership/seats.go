@@ -1,8 +1,9 @@
 package membership
 
 import (
-	"context"
+	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -19,10 +20,17 @@ type seatID struct {
 	term   proof.Term
 }
 
+// inOrder returns the keys of a map in order, so that a simulated run can be replayed.
+func inOrder[V any](m map[seatID]V) []seatID {
+	return slices.SortedFunc(maps.Keys(m), func(x, y seatID) int {
+		return cmp.Or(x.prefix.Compare(y.prefix), cmp.Compare(x.term, y.term))
+	})
+}
+
 // A seat is the peer's place in one term, from when the stewards first list it
 // until they stop. Agent.mu guards its fields.
 type seat struct {
-	cancel       context.CancelFunc
+	cancel       func()
 	leaseEnd     time.Duration
 	ready, whole bool // as the member is
 	reported     bool // the ledger knows as much
@@ -55,20 +63,21 @@ func count(yes bool) int {
 
 // heedSeats renews leases, takes up new seats and gives up old ones.
 // It reports whether the stewards were of one mind.
-func (a *Agent) heedSeats(ctx context.Context, b *beat) (settled bool) {
+func (a *Agent) heedSeats(task rpc.Task, b *beat) (settled bool) {
 	tallies, faults := b.tallies(), b.council.Faults()
 	// Until then we could refuse a registered collection, or obey a revoked writer.
 	informed := a.registry.current(b) > faults
 	settled = informed && b.unanimous()
 
 	a.mu.Lock()
-	for id, t := range tallies {
+	for _, id := range inOrder(tallies) {
+		t := tallies[id]
 		if t.listed <= faults {
 			continue
 		}
 		s := a.seats[id]
 		if s == nil {
-			s = a.takeUp(ctx, id)
+			s = a.takeUp(task, id)
 		}
 		if t.leased >= b.council.Quorum() && informed {
 			s.leaseEnd = b.sent + a.genesis.Timing.Lease.Std()
@@ -76,16 +85,16 @@ func (a *Agent) heedSeats(ctx context.Context, b *beat) (settled bool) {
 		}
 		s.reported = t.ready > faults && (t.whole > faults || !s.whole)
 		if s.ready && !s.reported {
-			signal(a.readied)
+			a.readied.Raise()
 		}
 	}
 	gone := func(id seatID) bool {
 		listed := tallies[id].listed
 		return listed <= faults && len(b.leases)-listed > faults
 	}
-	for id, s := range a.seats {
+	for _, id := range inOrder(a.seats) {
 		if gone(id) {
-			s.cancel()
+			a.seats[id].cancel()
 			delete(a.seats, id)
 		}
 	}
@@ -93,7 +102,7 @@ func (a *Agent) heedSeats(ctx context.Context, b *beat) (settled bool) {
 
 	for _, route := range a.Member.Routes() {
 		if ch := &route.Charter; gone(seatID{ch.Prefix, ch.Term}) {
-			a.errand(ctx, "successors/"+ch.Prefix.String(), func(link rpc.Link) {
+			a.errand(task, "successors/"+ch.Prefix.String(), func(link rpc.Link) {
 				a.refresh(link, ch.Prefix)
 				a.Moved(&ch.Charter)
 			})
@@ -103,20 +112,19 @@ func (a *Agent) heedSeats(ctx context.Context, b *beat) (settled bool) {
 }
 
 // takeUp starts to get ready in a term. It needs a.mu.
-func (a *Agent) takeUp(ctx context.Context, id seatID) *seat {
-	ctx, cancel := context.WithCancel(ctx)
-	s := &seat{cancel: cancel}
+func (a *Agent) takeUp(heartbeats rpc.Task, id seatID) *seat {
+	s := new(seat)
 	a.seats[id] = s
-	a.tasks.Go(func() {
-		for attempt := 0; ctx.Err() == nil; attempt++ {
-			link := rpc.NewLink(ctx, a.Caller)
+	s.cancel = heartbeats.Go(func(task rpc.Task) {
+		for attempt := 0; task.Err() == nil; attempt++ {
+			link := task.Link()
 			next := link.Now().Add(min(50*time.Millisecond<<min(attempt, 16), a.genesis.Timing.Lease.Std()))
 			if done, err := a.takeOver(link, id, s); done {
 				return
-			} else if err != nil && ctx.Err() == nil && attempt > 0 {
+			} else if err != nil && task.Err() == nil && attempt > 0 {
 				a.Log.Warn("handover is held up", "prefix", id.prefix, "term", id.term, "err", err)
 			}
-			_ = rpc.Sleep(link, next.Sub(link.Now()))
+			task.Sleep(next.Sub(link.Now()), nil)
 		}
 	})
 	return s
@@ -137,7 +145,7 @@ func (a *Agent) takeOver(link rpc.Link, id seatID, s *seat) (done bool, err erro
 	a.Member.Lease(id.prefix, id.term, s.leaseEnd)
 	a.mu.Unlock()
 
-	start := time.Now()
+	start := link.Now()
 	whole, err := a.Member.TakeOver(link, &fetched.Route, fetched.Past)
 	if err != nil {
 		return errors.Is(err, cohort.ErrSuperseded), err
@@ -148,9 +156,9 @@ func (a *Agent) takeOver(link rpc.Link, id seatID, s *seat) (done bool, err erro
 		s.ready, s.whole, s.reported = true, whole, false
 	}
 	a.mu.Unlock()
-	signal(a.readied)
+	a.readied.Raise()
 	if first {
-		a.Log.Info("ready", "prefix", id.prefix, "term", id.term, "incomplete", ch.Incomplete(), "took", time.Since(start))
+		a.Log.Info("ready", "prefix", id.prefix, "term", id.term, "incomplete", ch.Incomplete(), "took", link.Now().Sub(start))
 		a.Moved(ch)
 	}
 	return whole, nil
@@ -190,26 +198,20 @@ func (a *Agent) refresh(link rpc.Link, prefix proof.Prefix) {
 }
 
 // reportReadiness tells the ledger of finished handovers, until heartbeats show that it knows.
-func (a *Agent) reportReadiness(ctx context.Context) {
-	for {
-		select {
-		case <-a.readied:
-		case <-ctx.Done():
-			return
-		}
-		link := rpc.NewLink(ctx, a.Caller)
-		_ = rpc.Sleep(link, a.genesis.Timing.Heartbeat.Std()/10) // handovers come in bunches
+func (a *Agent) reportReadiness(task rpc.Task) {
+	for task.Sleep(rpc.Forever, &a.readied) && task.Err() == nil {
+		task.Sleep(a.genesis.Timing.Heartbeat.Std()/10, nil) // handovers come in bunches
 		var seats []record.Readiness
 		a.mu.Lock()
-		for id, s := range a.seats {
-			if s.ready && !s.reported {
+		for _, id := range inOrder(a.seats) {
+			if s := a.seats[id]; s.ready && !s.reported {
 				seats = append(seats, record.Readiness{Prefix: id.prefix, Term: id.term, Whole: s.whole})
 			}
 		}
 		a.mu.Unlock()
 		for some := range slices.Chunk(seats, record.MaxReady) {
 			// A block takes longer than one steward is waited for, so waiting for it would have them all submit this.
-			_ = council.Submit(link, a.verifier, a.sign(&record.Ready{Seats: some}), false)
+			_ = council.Submit(task.Link(), a.verifier, a.sign(&record.Ready{Seats: some}), false)
 		}
 	}
 }

@@ -54,6 +54,7 @@ type Config struct {
 	Store    *store.Store
 	Verifier *proof.Verifier
 	Seats    Seats
+	Now      func() time.Time // for pacing, which a clock that is set back must not stall
 
 	// Locate returns the newest route known for a block, verified. Release needs it.
 	Locate func(rpc.Link, proof.BlockID) (*wire.Route, error)
@@ -71,7 +72,6 @@ type Config struct {
 	Findings *findings.Book
 	Pacer    *flow.Pacer
 	Budget   *flow.Budget
-	Now      func() time.Time // for pacing, which a clock that is set back must not stall
 	Date     func() time.Time // for judging and reporting; by default, Now
 	Rand     *rand.ChaCha8    // for the Repairer alone; audits and receipts rely on its secrecy
 	Log      *slog.Logger
@@ -92,9 +92,6 @@ func (c *Config) fillDefaults() {
 	}
 	if c.Budget == nil {
 		c.Budget = flow.NewBudget()
-	}
-	if c.Now == nil {
-		c.Now = time.Now
 	}
 	if c.Date == nil {
 		c.Date = c.Now
@@ -149,7 +146,6 @@ func New(c Config) *Repairer {
 		ahead:      recent.New[proof.Prefix, proof.Key](wire.MaxSeats),
 		takingOver: recent.New[proof.Prefix, time.Time](wire.MaxSeats),
 		serving:    recent.New[proof.Ref, []byte](maxServing),
-		fetchAlarm: newAlarm(), reconcileAlarm: newAlarm(), releaseAlarm: newAlarm(),
 	}
 }
 

@@ -183,7 +183,12 @@ func TestRunHandsEverythingToANewCohort(t *testing.T) {
 			p.cfg.Now = time.Now
 		}
 		for _, p := range w.peers {
-			running.Go(func() { p.Run(ctx, direct{p}) })
+			running.Go(func() {
+				rpc.Run(ctx, direct{p}, func(task rpc.Task) {
+					p.Start(task, p.Jobs())
+					task.Sleep(rpc.Forever, nil)
+				})
+			})
 		}
 		time.Sleep(time.Minute)
 		stop()

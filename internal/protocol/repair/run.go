@@ -1,8 +1,6 @@
 package repair
 
 import (
-	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,18 +16,13 @@ const (
 
 // An alarm ends a job's wait early.
 type alarm struct {
-	rings *atomic.Uint64
-	bell  chan struct{}
+	rings atomic.Uint64
+	bell  rpc.Signal
 }
 
-func newAlarm() alarm { return alarm{new(atomic.Uint64), make(chan struct{}, 1)} }
-
-func (a alarm) ring() {
+func (a *alarm) ring() {
 	a.rings.Add(1)
-	select {
-	case a.bell <- struct{}{}:
-	default:
-	}
+	a.bell.Raise()
 }
 
 // Wake says that the peer's seats have changed.
@@ -39,44 +32,43 @@ func (r *Repairer) Wake() {
 	r.releaseAlarm.ring()
 }
 
-// Run runs every job until ctx is done.
-func (r *Repairer) Run(ctx context.Context, caller rpc.Caller) {
-	var jobs sync.WaitGroup
-	start := func(name string, round func(rpc.Link) (time.Duration, error), bell <-chan struct{}) {
-		jobs.Go(func() {
-			for ctx.Err() == nil {
-				wait, err := round(rpc.NewLink(ctx, caller))
-				if err != nil && ctx.Err() == nil {
-					r.cfg.Log.Warn("a round of repair failed", "job", name, "err", err)
-					sleep(ctx, afterFailure, nil)
+// A Job is one kind of background work, done in rounds.
+type Job struct {
+	Name string
+	// Round does some of the work, and returns how long to wait before the next round.
+	Round func(rpc.Link) (time.Duration, error)
+
+	bell *rpc.Signal // cuts the wait short; it may be nil
+}
+
+// Jobs returns all that a repairer does in the background.
+func (r *Repairer) Jobs() []Job {
+	return []Job{
+		{"reconcile", r.Reconcile, &r.reconcileAlarm.bell},
+		{"fetch", r.Fetch, &r.fetchAlarm.bell},
+		{"release", r.Release, &r.releaseAlarm.bell},
+		{"audit", r.Audit, nil},
+		{"scrub", r.Scrub, nil},
+		{"stamp", r.Stamp, nil},
+		{"bridge", r.Bridge, nil},
+		{"findings", func(rpc.Link) (time.Duration, error) { return saveEvery, r.cfg.Findings.Sync() }, nil},
+	}
+}
+
+// Start runs each of the jobs as a task of its own, until the parent ends.
+func (r *Repairer) Start(parent rpc.Task, jobs []Job) {
+	for _, job := range jobs {
+		parent.Go(func(task rpc.Task) {
+			for task.Err() == nil {
+				wait, err := job.Round(task.Link())
+				if err != nil && task.Err() == nil {
+					r.cfg.Log.Warn("a round of repair failed", "job", job.Name, "err", err)
+					task.Sleep(afterFailure, nil)
 				}
-				if sleep(ctx, wait, bell) {
-					sleep(ctx, gather, nil)
+				if task.Sleep(wait, job.bell) && wait > 0 {
+					task.Sleep(gather, nil)
 				}
 			}
 		})
 	}
-	start("reconcile", r.Reconcile, r.reconcileAlarm.bell)
-	start("fetch", r.Fetch, r.fetchAlarm.bell)
-	start("release", r.Release, r.releaseAlarm.bell)
-	start("audit", r.Audit, nil)
-	start("scrub", r.Scrub, nil)
-	start("stamp", r.Stamp, nil)
-	start("bridge", r.Bridge, nil)
-	start("findings", func(rpc.Link) (time.Duration, error) { return saveEvery, r.cfg.Findings.Sync() }, nil)
-	jobs.Wait()
-	if err := r.cfg.Findings.Sync(); err != nil {
-		r.cfg.Log.Error("the last findings were not saved", "err", err)
-	}
-}
-
-// sleep waits for d, and reports whether the bell cut that short.
-func sleep(ctx context.Context, d time.Duration, bell <-chan struct{}) bool {
-	select {
-	case <-bell:
-		return d > 0
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return false
 }

@@ -239,17 +239,14 @@ func (w *world) run(d time.Duration, jobs ...int) {
 
 func (p *peer) step(job int) {
 	p.Helper()
-	bells := [6]chan struct{}{p.reconcileAlarm.bell, p.fetchAlarm.bell, p.releaseAlarm.bell}
-	select {
-	case <-bells[job]:
+	j := p.Jobs()[job]
+	if j.bell.Lower(nil) {
 		p.due[job] = p.now
-	default:
 	}
 	if p.dead || p.due[job].After(p.now) {
 		return
 	}
-	rounds := [6]func(rpc.Link) (time.Duration, error){p.Reconcile, p.Fetch, p.Release, p.Audit, p.Scrub, p.Repairer.Stamp}
-	wait, err := rounds[job](p.link())
+	wait, err := j.Round(p.link())
 	if err != nil && !errors.Is(err, rpc.ErrUnreachable) {
 		p.Fatalf("job %d: %v", job, err)
 	}
