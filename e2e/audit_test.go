@@ -76,6 +76,34 @@ func TestFalseAccusationsEvictNobody(t *testing.T) {
 	n.expectNoFinding("eviction", "omission", "fork")
 }
 
+// The owner has a friend keep a revision that the victim was told to prune. It buries that order under
+// many later revisions, and prunes those too at the moment when a steward might be looking through them.
+func TestAnOwnerWhoPrunesDuringAHearingEvictsNobody(t *testing.T) {
+	const later = 900
+	p := plan(8)
+	p.Timing.Reconcile, p.Timing.Audit = never, never // so that the friend does not learn of the order
+	n := start(t, p)
+	c, steward := n.conspire("atlas"), n.Stewards()[0]
+	_, accuser := n.turn(n.spares("atlas")[0])
+	victim, friend, pruned := c.members[0], c.members[1], c.prove("atlas", 1, "pruned", 0)
+	n.hand(friend, pruned)
+	n.hand(victim, c.prune("atlas", 2))
+	for seq := range uint64(later) {
+		n.hand(victim, c.prove("atlas", 3+seq, "later", 0))
+	}
+
+	n.Eventually("the steward takes the accusation", func() bool {
+		_, err := rpc.Call[*wire.Done](accuser, steward.Contact, &wire.Accuse{Peer: victim.ID, Proof: pruned.Proof}, 5*time.Second)
+		return err == nil
+	})
+	time.Sleep(p.Timing.Heartbeat.Std()*3/2 + 50*time.Millisecond)
+	n.hand(victim, c.prune("atlas", 3+later))
+	n.Eventually("the steward has heard the case", func() bool { return n.logged(steward, "msg=audited peer="+victim.ID.Short()) })
+
+	n.join(1) // any conviction would be in the ledger before this
+	n.awaitEvicted()
+}
+
 func (n *network) logged(node *testbed.Node, text string) bool {
 	log, err := os.ReadFile(node.LogPath())
 	n.Must(err)

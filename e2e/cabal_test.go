@@ -49,7 +49,18 @@ func (n *network) propose(ch *proof.SignedCharter, name string, seq uint64, data
 // prove returns a copy that t members have voted for, from the given seat on.
 func (c *cabal) prove(name string, seq uint64, label string, firstSeat int) *wire.Copy {
 	data := content(label)
-	p := proof.Proof{Proposal: c.propose(c.charter, name, seq, data), Charter: *c.charter}
+	return c.commit(c.propose(c.charter, name, seq, data), data, firstSeat)
+}
+
+// prune returns an order to drop every revision before the order itself.
+func (c *cabal) prune(name string, seq uint64) *wire.Copy {
+	order := c.propose(c.charter, name, seq, nil)
+	order.KeepFrom = order.Revision
+	return c.commit(order, nil, 0)
+}
+
+func (c *cabal) commit(proposal proof.Proposal, data []byte, firstSeat int) *wire.Copy {
+	p := proof.Proof{Proposal: proposal, Charter: *c.charter}
 	p.Proposal.Sign(c.Owner)
 	for seat := firstSeat; seat < firstSeat+c.Genesis.Threshold; seat++ {
 		p.Votes.Add(seat, c.keys[seat].Sign(proof.VoteDigest(p.Proposal.Hash())))

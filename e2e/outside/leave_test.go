@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -70,7 +69,7 @@ func TestAllTheFoundersLeaveAtOnceUnderLoad(t *testing.T) {
 	}
 }
 
-func TestAPeerThatIsAlwaysFullIsSuspendedAndNotEvicted(t *testing.T) {
+func TestAPeerThatIsAlwaysFullIsReportedAndNotEvicted(t *testing.T) {
 	onlyIfLong(t)
 	n := startNetwork(t, 9)
 	l := n.startLoad()
@@ -89,9 +88,7 @@ func TestAPeerThatIsAlwaysFullIsSuspendedAndNotEvicted(t *testing.T) {
 	if slices.Contains(n.whole("letter"), full) {
 		t.Error("a peer went over its limit on disk")
 	}
-	n.reported("the suspension", func(f finding) bool {
-		return f.Kind == "omission" && f.Peer == full.ID && strings.Contains(f.Detail, "suspen")
-	})
+	n.reported("the omission", func(f finding) bool { return f.Kind == "omission" && f.Peer == full.ID })
 	n.kill(full)
 	full.Argv = roomy
 	n.start(full)

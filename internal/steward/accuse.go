@@ -66,42 +66,19 @@ func (s *steward) accuse(from proof.Key, m *wire.Accuse) error {
 
 // frame returns the case against a peer, or nil if it has nothing to answer for.
 func (s *steward) frame(accuser, accused proof.Key, v proof.Verified) *audit.Case {
-	c := &audit.Case{Item: v, Verifier: s.verifier}
-	var enrolment proof.Hash
-	s.read(func(l *ledger.State) {
+	return query(s, func(l *ledger.State) *audit.Case {
 		peer, _ := l.Peer(accused)
-		c.Accused, enrolment = l.Contact(accused), peer.Enrolment
-		c.Accuser = l.Contact(accuser)
-		if cohort := l.Cohort(v.Ref().Block); cohort != nil {
-			for _, m := range cohort.Members {
-				if m.ID != accused {
-					c.Fellows = append(c.Fellows, l.Contact(m.ID))
-				}
+		cohort := l.Cohort(v.Ref().Block)
+		if cohort == nil || cohort.Seat(accused) < 0 || peer.Presence == record.Evicted || !s.isHeard(accused) {
+			return nil
+		}
+		c := &audit.Case{Accused: peer.Contact(), Item: v, Holders: []proof.Contact{l.Contact(accuser)}, Verifier: s.verifier}
+		for _, m := range cohort.Members {
+			if m.ID != accuser {
+				c.Holders = append(c.Holders, l.Contact(m.ID))
 			}
 		}
-	})
-	c.Duty = func() audit.Duty { return s.duty(accused, enrolment, v.Ref().Block) }
-	if c.Duty() == audit.Excused {
-		return nil
-	}
-	return c
-}
-
-// duty returns what can be expected of a peer now.
-func (s *steward) duty(id proof.Key, enrolment proof.Hash, block proof.BlockID) audit.Duty {
-	return query(s, func(l *ledger.State) audit.Duty {
-		peer, _ := l.Peer(id)
-		cohort := l.Cohort(block)
-		if cohort == nil || cohort.Seat(id) < 0 || peer.Presence == record.Evicted || !s.isHeard(id) {
-			return audit.Excused
-		}
-		if peer.Enrolment != enrolment {
-			return audit.Restarted
-		}
-		if ready, _ := l.Reported(cohort.Prefix, id); ready {
-			return audit.Serving
-		}
-		return audit.Arriving
+		return c
 	})
 }
 
@@ -173,14 +150,14 @@ func (s *steward) audit(c *audit.Case) error {
 	stranger.Close()
 	s.metrics.audits.WithLabelValues(verdict.String()).Inc()
 	s.Log.Info("audited", "peer", c.Accused.ID.Short(), "item", c.Item.Ref(), "verdict", verdict, "why", why)
-	if verdict != audit.Guilty && verdict != audit.Unfit {
+	if verdict != audit.Guilty {
 		return nil
 	}
 	peers := query(s, func(l *ledger.State) int { return l.Status().Peers[record.Live] })
 	if !s.sleep(s.audits.book(time.Now(), peers)) {
 		return nil
 	}
-	err = s.attest(&record.Convict{Peer: c.Accused.ID, Block: c.Item.Ref().Block, Detail: why[:min(len(why), record.MaxDetailBytes)], Unfit: verdict == audit.Unfit})
+	err = s.attest(&record.Convict{Peer: c.Accused.ID, Block: c.Item.Ref().Block, Detail: why[:min(len(why), record.MaxDetailBytes)]})
 	if errors.Is(err, ledger.ErrStale) || errors.Is(err, ledger.ErrEvicted) {
 		return nil // the others were quicker
 	}

@@ -113,4 +113,12 @@ type Publish struct {
 // It counts toward saving a write only if its term is open.
 type Ack struct {
 	Standing
+	// Pruned says that the peer has kept nothing, because a later revision has ordered this one dropped.
+	// Without it, an Ack is the peer's word that it will serve the revision, and stewards hold it to that.
+	Pruned bool
+}
+
+func (m *Ack) Code(c *codec.Coder) {
+	m.Standing.Code(c)
+	c.Bool(&m.Pruned)
 }

@@ -183,8 +183,9 @@ func (m *Member) acknowledge(r *wire.Publish) rpc.Reply {
 		m.awaitArrivals(block) // the two may have been started in the wrong order
 		e, err = m.Store.Entry(e.Ref)
 	}
+	pruned := errors.Is(err, store.ErrPruned)
 	switch {
-	case errors.Is(err, store.ErrPruned): // a later revision has taken its place for good
+	case pruned: // a later revision has taken its place for good
 	case err != nil:
 		return rpc.Now(reply(nil, err))
 	case !e.Held:
@@ -199,7 +200,7 @@ func (m *Member) acknowledge(r *wire.Publish) rpc.Reply {
 		}
 		// As with a vote, only a term that is open after the fact can vouch for it.
 		standing, _ := m.Standing(block)
-		return &wire.Ack{Standing: standing}
+		return &wire.Ack{Standing: standing, Pruned: pruned}
 	})
 }
 

@@ -38,9 +38,7 @@ func (s *State) glutted(p *peer) bool {
 // bookTurn gives p a turn to gain or lose a seat, if it needs one. Turns come
 // slowly, so that vacancies, which must move anyway, do most of the balancing.
 func (s *State) bookTurn(p *peer) {
-	if p.suspended() {
-		s.turns.set(p.ID, p.barredUntil)
-	} else if s.hungry(p) || s.glutted(p) {
+	if s.hungry(p) || s.glutted(p) {
 		s.beacon.spent = true
 		s.turns.set(p.ID, s.clock.now.Add(s.timing.Handover))
 	}
@@ -71,11 +69,6 @@ func (s *State) takeTurn(p *peer) {
 	var m move
 	var retry bool
 	switch {
-	case p.suspended() && p.barredUntil <= s.clock.now:
-		s.update(p, func() { p.barredUntil = 0 })
-		return
-	case p.suspended():
-		retry = true
 	case s.glutted(p):
 		m, retry = s.findTaker(p)
 	case !s.hungry(p):

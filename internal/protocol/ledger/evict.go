@@ -15,7 +15,6 @@ import (
 type conviction struct {
 	steward proof.Key
 	at      proof.Time
-	unfit   bool
 }
 
 func (s *State) convict(seat int, b *record.Convict) (change, error) {
@@ -25,8 +24,6 @@ func (s *State) convict(seat int, b *record.Convict) (change, error) {
 		return nil, fmt.Errorf("%w: %s is not a peer", ErrEvidence, b.Peer.Short())
 	case p.Presence == record.Evicted:
 		return nil, ErrStale
-	case s.outage.phase != normal:
-		return nil, fmt.Errorf("%w: audits prove nothing while most peers are out of reach", ErrEvidence)
 	}
 	return func() {
 		council := s.Council()
@@ -34,33 +31,11 @@ func (s *State) convict(seat int, b *record.Convict) (change, error) {
 			by := council.Seat(c.steward)
 			return by < 0 || by == seat || c.at.Add(s.timing.Outage) <= s.clock.now
 		})
-		p.convictions = append(p.convictions, conviction{council[seat].ID, s.clock.now, b.Unfit})
-		guilty := slices.DeleteFunc(slices.Clone(p.convictions), func(c conviction) bool { return c.unfit })
-		if len(guilty) >= council.Quorum() {
+		p.convictions = append(p.convictions, conviction{council[seat].ID, s.clock.now})
+		if len(p.convictions) >= council.Quorum() {
 			s.evict(p, record.Report{Event: record.EvictedByAudit, Block: b.Block, Detail: b.Detail})
-		} else if len(p.convictions) >= council.Quorum() {
-			s.suspend(p, record.Report{Event: record.Suspended, Block: b.Block, Detail: b.Detail})
 		}
 	}, nil
-}
-
-const (
-	// A flood can make an honest peer unfit. So that it cannot drive the seats
-	// to the flooder's own, only one in so many is suspended at a time.
-	peersPerSuspension = 8
-	maxDoublings       = 8
-)
-
-// suspend has p hand over its seats as a leaver does, and keeps it from new
-// ones for an Outage, and twice as long each further time.
-func (s *State) suspend(p *peer, why record.Report) {
-	if p.suspended() || s.suspensions > s.pool.size()/peersPerSuspension {
-		return
-	}
-	s.update(p, func() { p.barredUntil = s.clock.now.Add(s.timing.Outage << p.doublings) })
-	p.doublings, why.Peer = min(p.doublings+1, maxDoublings), p.ID
-	p.convictions = slices.DeleteFunc(p.convictions, func(c conviction) bool { return c.unfit })
-	s.report(why)
 }
 
 func (s *State) fork(sender proof.Key, b *record.Fork) (change, error) {

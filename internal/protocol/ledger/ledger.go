@@ -44,13 +44,12 @@ type State struct {
 	beacon  beacon
 	memory  memory
 
-	peers       map[proof.Key]*peer
-	roll        []*peer // in order of admission
-	byID        index
-	pool        pool
-	census      [record.Evicted + 1]int
-	suspensions int // among those that the census has as live
-	outage      outage
+	peers  map[proof.Key]*peer
+	roll   []*peer // in order of admission
+	byID   index
+	pool   pool
+	census [record.Evicted + 1]int
+	outage outage
 
 	cohorts    map[proof.Prefix]*cohort
 	depth      uint8 // the length to which prefixes are being split
@@ -62,7 +61,7 @@ type State struct {
 	reports  reports
 
 	silences agenda[proof.Key, uptime]        // when a silent peer becomes absent
-	turns    agenda[proof.Key, proof.Time]    // when a peer may gain or lose a seat for its share, or ends a suspension
+	turns    agenda[proof.Key, proof.Time]    // when a peer may gain or lose a seat for its share
 	waits    agenda[proof.Prefix, uptime]     // when to review a cohort,
 	dates    agenda[proof.Prefix, proof.Time] // by either clock
 

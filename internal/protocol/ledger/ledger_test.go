@@ -119,45 +119,6 @@ func TestConvictionByAQuorumEvicts(t *testing.T) {
 	n.expect(ErrEvicted, "its return", cheat.identity, n.start(cheat))
 }
 
-func (n *network) findUnfit(p *node, stewards ...proof.Secret) {
-	for _, steward := range stewards {
-		n.send(steward, &record.Convict{Peer: p.id, Unfit: true})
-	}
-	n.run(0)
-}
-
-func TestAnUnfitPeerLosesItsSeatsForLongerEachTimeButKeepsItsPlace(t *testing.T) {
-	n := newNetwork(t, 12, public)
-	p, term := n.nodes[0], n.g.Timing.Outage.Std()
-	seated := func() bool { return len(n.Seats(p.id)) > 0 }
-	for range 2 {
-		n.send(n.stewards[0], &record.Convict{Peer: p.id})
-		if n.findUnfit(p, n.stewards[1]); n.peers[p.id].suspended() {
-			t.Fatal("two stewards suspended a peer")
-		}
-		n.findUnfit(p, n.stewards[2])
-		n.restart(p) // is no way out
-		if n.run(term - time.Minute); seated() || n.Status().Peers[record.Evicted] > 0 {
-			t.Fatalf("seated: %v; %+v", seated(), n.Status())
-		}
-		n.until(time.Hour, "seated again", seated)
-		term *= 2
-	}
-	if len(n.reports) != 2 || n.reports[0].Event != record.Suspended || n.reports[0].Peer != p.id {
-		t.Errorf("reports %+v", n.reports)
-	}
-}
-
-func TestAFloodCanHaveOnlyAFewPeersSuspended(t *testing.T) {
-	n := newNetwork(t, 40)
-	for _, p := range n.nodes {
-		n.findUnfit(p, n.stewards...)
-	}
-	if got := n.count(record.Suspended); got != 5 {
-		t.Errorf("%d of 40 peers are suspended", got)
-	}
-}
-
 func TestForkEvictsExactlyItsDoubleSigners(t *testing.T) {
 	n := newNetwork(t, 12)
 	ch := n.Cohort(atlas)

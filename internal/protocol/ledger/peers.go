@@ -21,17 +21,13 @@ type peer struct {
 	round       uint64     // of the beacon when it entered the pool
 	changed     proof.Term // the newest epoch when it last did
 	convictions []conviction
-	barredUntil proof.Time // when its suspension ends; zero if it has none
-	doublings   uint8      // of its next suspension
 
 	seats []*cohort // in order of prefix
 	load  int       // the sum of their breadths
 }
 
-func (p *peer) live() bool      { return p.Presence == record.Live }
-func (p *peer) suspended() bool { return p.barredUntil != 0 }
-func (p *peer) going() bool     { return p.Leaving || p.suspended() }
-func (p *peer) seatable() bool  { return p.live() && !p.going() }
+func (p *peer) live() bool     { return p.Presence == record.Live }
+func (p *peer) seatable() bool { return p.live() && !p.Leaving }
 
 // admitted returns the peer that sent a transaction.
 func (s *State) admitted(id proof.Key) (*peer, error) {
@@ -141,9 +137,6 @@ func (s *State) update(p *peer, edit func()) {
 func (s *State) count(p *peer, sign int) {
 	if !p.Leaving {
 		s.census[p.Presence] += sign
-	}
-	if p.suspended() && p.live() && !p.Leaving {
-		s.suspensions += sign
 	}
 	if p.seatable() {
 		s.pool.weight += sign * p.weight()

@@ -53,8 +53,6 @@ func (n *network) stir(dice *rand.Rand) {
 		n.now = n.now.Add(proof.Duration(dice.Int64N(int64(time.Hour))))
 	case roll == 38:
 		n.elect(3, append(slices.Clone(n.stewards[1:]), prooftest.Secret("steward after %d", n.serial))...)
-	case roll == 39:
-		n.findUnfit(p, n.stewards[int(p.id[0])%3:]...)
 	}
 	n.run(time.Duration(dice.Int64N(int64(6 * time.Second))))
 }

@@ -36,7 +36,7 @@ const (
 // with a member who is going, whose seat cannot move until the lost are replaced.
 func (r *review) hasTurn() bool {
 	spare := countLive(r.cohort.seats) - r.genesis.Threshold
-	if spare < 0 || slices.ContainsFunc(r.cohort.seats, func(st seat) bool { return st.Presence == record.Evicted || st.going() }) {
+	if spare < 0 || slices.ContainsFunc(r.cohort.seats, func(st seat) bool { return st.Presence == record.Evicted || st.Leaving }) {
 		return true
 	}
 	need := ordinary

@@ -231,7 +231,7 @@ func (r *review) rekeyed() bool {
 	return true
 }
 
-// rotate replaces one member that is leaving or suspended, or whose tenure has ended.
+// rotate replaces one member that is leaving, or whose tenure has ended.
 // Tenure can wait for a gap to close. A volunteer who is leaving would not.
 func (r *review) rotate() bool {
 	if !r.working() || r.crowded() {
@@ -239,16 +239,16 @@ func (r *review) rotate() bool {
 	}
 	for _, i := range r.byTenure() {
 		st := r.seats[i]
-		due := st.going() && r.canSpare(i) || r.calm() && r.reached(st.until) && r.reached(r.settles)
+		due := st.Leaving && r.canSpare(i) || r.calm() && r.reached(st.until) && r.reached(r.settles)
 		if !due {
 			continue
 		}
 		p := r.draw(r.prefix(), r.seats, i)
-		if p != nil && (st.going() || clashes(r.seats, i, p) <= clashes(r.seats, i, st.peer)) {
+		if p != nil && (st.Leaving || clashes(r.seats, i, p) <= clashes(r.seats, i, st.peer)) {
 			r.seats[i] = r.seatFor(r.prefix(), p)
 			return true
 		}
-		if !st.going() { // nobody else is as fit, so it serves again
+		if !st.Leaving { // nobody else is as fit, so it serves again
 			r.seats[i].until = r.seatFor(r.prefix(), st.peer).until
 			r.cohort.seats[i] = r.seats[i]
 			r.reached(r.seats[i].until)

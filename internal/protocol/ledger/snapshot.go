@@ -163,7 +163,7 @@ func (im *image) indexPeers() error {
 		}
 	}
 	taken := func(slot int) bool { return slot >= im.slots || im.pool.slots[slot] != nil }
-	if im.pool.size() != im.census[record.Live]-im.suspensions || slices.ContainsFunc(im.pool.free, taken) {
+	if im.pool.size() != im.census[record.Live] || slices.ContainsFunc(im.pool.free, taken) {
 		return errPool
 	}
 	return nil
@@ -255,10 +255,7 @@ func (p *peer) Code(c *codec.Coder) {
 	codec.ListFunc(c, &p.convictions, proof.MaxSigners, func(cv *conviction) {
 		cv.steward.Code(c)
 		codec.Uint(c, &cv.at)
-		c.Bool(&cv.unfit)
 	})
-	codec.Uint(c, &p.barredUntil)
-	codec.Uint(c, &p.doublings)
 }
 
 func (co *cohort) Code(c *codec.Coder) {

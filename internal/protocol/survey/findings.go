@@ -130,8 +130,6 @@ func (m *merger) addLedger(reports []record.Report) {
 			detail = fmt.Sprintf("the cohort of %v took over without %s", r.Prefix, terms)
 		case record.WrittenOff:
 			s.kind, detail = findings.WriteOff, fmt.Sprintf("the cohort of %v gave up on %s; what was saved only there may be lost", r.Prefix, terms)
-		case record.Suspended:
-			s.kind, s.ref, detail = findings.Omission, proof.Ref{}, fmt.Sprintf("%v: %s", r.Event, r.Detail)
 		default:
 			s.kind, s.ref, detail = evictionKind, proof.Ref{Block: r.Block}, fmt.Sprintf("%v: %s", r.Event, r.Detail)
 		}

@@ -79,7 +79,9 @@ func (s *Store) AddProof(v proof.Verified, bytes []byte) (Added, error) {
 
 // pruneAhead does most of a large prune a page at a time, so that others can
 // use the store meanwhile. The order is not in the log yet, so it leaves the
-// newest revision alone.
+// newest revision alone. What it has dropped counts as pruned at once, even if
+// the order then finds no room: a peer that took such a revision back, only to
+// drop it again, would look like one that withholds.
 func (s *Store) pruneAhead(block proof.BlockID, keepFrom proof.Revision) (err error) {
 	var next []byte
 	for more := !keepFrom.IsZero(); more && err == nil; more = next != nil {
@@ -93,9 +95,14 @@ func (s *Store) pruneAhead(block proof.BlockID, keepFrom proof.Revision) (err er
 			if next == nil {
 				return nil
 			}
+			if h, reached := *s.head(block), refOf(next).Revision; reached.After(h.keepFrom) {
+				h.keepFrom = reached
+				s.change(func() { s.setHead(block, &h) })
+			}
 			for _, key := range keys {
-				ref := refOf(key)
-				s.change(func() { s.editRow(ref, true, s.revision(ref), row{}) })
+				if ref := refOf(key); s.pruned(ref) {
+					s.change(func() { s.editRow(ref, true, s.revision(ref), row{}) })
+				}
 			}
 			return nil
 		})

@@ -124,7 +124,6 @@ type Convict struct {
 	Peer   proof.Key
 	Block  proof.BlockID
 	Detail string
-	Unfit  bool // it may mean no harm, so it is only to be suspended
 }
 
 func (*Convict) Kind() Kind { return KindConvict }
@@ -133,7 +132,6 @@ func (b *Convict) Code(c *codec.Coder) {
 	b.Peer.Code(c)
 	b.Block.Code(c)
 	c.String(&b.Detail, MaxDetailBytes)
-	c.Bool(&b.Unfit)
 }
 
 // Nominate is one steward's vote for the next council. It replaces that

@@ -94,15 +94,14 @@ const (
 	OpenedIncomplete              // a term began without all that came before it
 	Healed                        // the missing terms were found again
 	WrittenOff                    // the missing terms were given up
-	Suspended                     // a peer served nothing for so long that its seats go to others
 	Events                        // the number of kinds
 )
 
 func (e Event) String() string {
-	return [Events]string{"evicted for a fork", "evicted by audit", "incomplete", "healed", "written off", "suspended"}[e]
+	return [Events]string{"evicted for a fork", "evicted by audit", "incomplete", "healed", "written off"}[e]
 }
 
-// A Report records one event. Evictions and suspensions name a peer and a block; the rest, a term and its gap.
+// A Report records one event. Evictions name a peer and a block; the rest, a term and its gap.
 type Report struct {
 	Number uint64 // counts all reports, from 1
 	Event  Event
