@@ -69,7 +69,7 @@ func (s *steward) frame(accuser, accused proof.Key, v proof.Verified) *audit.Cas
 	return query(s, func(l *ledger.State) *audit.Case {
 		peer, _ := l.Peer(accused)
 		cohort := l.Cohort(v.Ref().Block)
-		if cohort == nil || cohort.Seat(accused) < 0 || peer.Presence == record.Evicted || !s.isHeard(accused) {
+		if cohort == nil || cohort.Seat(accused) < 0 || peer.Presence == record.Evicted || !s.desk.IsHeard(accused) {
 			return nil
 		}
 		c := &audit.Case{Accused: peer.Contact(), Item: v, Holders: []proof.Contact{l.Contact(accuser)}, Verifier: s.verifier}

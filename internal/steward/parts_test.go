@@ -17,17 +17,6 @@ import (
 	"lanternpost.org/lanternpost/proof/prooftest"
 )
 
-func TestStewardDoesNotCountItsOwnPauseAsSilence(t *testing.T) {
-	var a attendance
-	start := time.Now()
-	a.restart(start)
-	for _, step := range []struct{ at, want time.Duration }{{1, 1}, {3, 3}, {60, 0}, {61, 1}, {20, 0}} {
-		if got := a.listenedFor(start.Add(step.at*time.Second), 2*time.Second); got != step.want*time.Second {
-			t.Errorf("at second %d it has listened for %v, want %ds", step.at, got, step.want)
-		}
-	}
-}
-
 func TestOneSenderCannotUseUpAnothersRate(t *testing.T) {
 	l, now := newLimiter(time.Second, 3), time.Now()
 	allowed := 0
@@ -140,16 +129,16 @@ func TestAStewardRefusesANetworkWithOtherRulesAndTouchesNothing(t *testing.T) {
 }
 
 func TestAStewardRemembersHowFarEachStoreGot(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "marks")
+	dir := t.TempDir()
 	for i, c := range []struct {
 		peer, store byte
 		mark, want  uint64
 	}{{1, 1, 50, 50}, {2, 1, 5, 5}, {1, 1, 40, 50}, {1, 1, 40, 50}, {1, 2, 7, 7}} {
-		m := openMarks(path) // it restarts between any two
-		if got := m.note(proof.Key{c.peer}, wire.StoreMark{Store: proof.StoreID{c.store}, Mark: c.mark}); got != c.want {
+		m := loadMarks(dir) // it restarts between any two
+		if got := m.Note(proof.Key{c.peer}, wire.StoreMark{Store: proof.StoreID{c.store}, Mark: c.mark}); got != c.want {
 			t.Errorf("heartbeat %d is told %d, want %d", i, got, c.want)
 		}
-		if err := m.save(); err != nil {
+		if err := saveMarks(dir, m); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
 	"lanternpost.org/lanternpost/internal/protocol/quota"
+	"lanternpost.org/lanternpost/internal/protocol/stewardship"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -76,7 +77,7 @@ func nextCohorts(l *ledger.State, from proof.BlockID) (cohorts []quota.Cohort, n
 func (s *steward) setSpent(collections []proof.Key) {
 	slices.SortFunc(collections, proof.Key.Compare)
 	spent := new(wire.Spent)
-	spent.Collections, _ = page(slices.Compact(collections), wire.MaxWeights)
+	spent.Collections, _ = stewardship.Page(slices.Compact(collections), wire.MaxWeights)
 	if len(spent.Collections) > 0 {
 		digest := proof.Digest("spent", spent)
 		spent.Edition = binary.BigEndian.Uint64(digest[:]) | 1

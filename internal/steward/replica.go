@@ -61,7 +61,7 @@ func (m machine) Restore(snapshot []byte) (err error) {
 	r.mu.Lock()
 	r.caughtUp.Store(false)
 	r.state = state
-	m.leases.Reopen(time.Now()) // the council may have changed in the blocks that it skips
+	m.desk.CouncilMayHaveChanged() // in the blocks that it skips
 	r.mu.Unlock()
 	m.notary.add(state.Epochs()...)
 	r.changed.raise()
@@ -76,12 +76,12 @@ func (m machine) Apply(b comet.Block[record.Checked]) comet.Outcome {
 	for i, tx := range b.Txs {
 		result.Errs[i] = r.state.Apply(tx)
 		if result.Errs[i] == nil && tx.Tx().Body.Kind() == record.KindEnrol {
-			m.attendance.hear(tx.Tx().Sender, m.Now())
+			m.desk.Hear(tx.Tx().Sender)
 		}
 	}
 	outcome := r.state.End()
 	if outcome.Succession != nil {
-		m.leases.Reopen(time.Now())
+		m.desk.CouncilMayHaveChanged()
 	}
 	result.State = r.state.Hash()
 	r.blockTime, r.appliedAt = b.Time, time.Now()
@@ -160,7 +160,7 @@ func (s *steward) catchUp() error {
 	if err := s.engine.Sync(s.ctx); err != nil {
 		return err
 	}
-	s.attendance.restart(s.Now())
+	s.desk.StartListening()
 	s.pruneEpochs()
 	s.replica.caughtUp.Store(true)
 	s.Log.Info("caught up", "block", s.engine.Height(), "epoch", query(s, (*ledger.State).Status).Epoch)

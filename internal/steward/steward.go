@@ -21,9 +21,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
+	"lanternpost.org/lanternpost/internal/protocol/stewardship"
 	"lanternpost.org/lanternpost/internal/steward/annals"
 	"lanternpost.org/lanternpost/internal/steward/comet"
-	"lanternpost.org/lanternpost/internal/steward/leases"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/transport"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -79,12 +79,9 @@ type steward struct {
 
 	replica    replica
 	notary     *notary
-	attendance attendance
-	marks      *marks
-	leases     *leases.Book // on the real clock, whatever Now says
+	desk       *stewardship.Desk
 	stamps     stampDesk
 	audits     auditDesk
-	directory  topCache
 	serials    serials
 	submitters *limiter
 	bridgers   *limiter
@@ -143,8 +140,6 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 		Config: c, ctx: ctx, identity: identity, timing: timing, caller: caller,
 		replica:    replica{state: ledger.New(c.Genesis)},
 		verifier:   proof.NewVerifier(c.Genesis, 1024),
-		leases:     leases.NewBook(timing, time.Now()),
-		marks:      openMarks(filepath.Join(c.Dir, "marks")),
 		stamps:     newStampDesk(timing),
 		audits:     newAuditDesk(timing),
 		submitters: newLimiter(timing.Heartbeat.Std()/16, 256),
@@ -153,6 +148,10 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 		seated:     make(chan seating, 64),
 	}
 	s.spent.Store(new(wire.Spent))
+	s.desk = stewardship.New(stewardship.Config{
+		ID: identity.Key(), Verifier: s.verifier, Marks: loadMarks(c.Dir), Read: s.read, CaughtUp: s.replica.caughtUp.Load,
+		SignedEpoch: s.signedEpoch, Spent: s.spent.Load, Now: time.Now, Date: c.Now,
+	})
 	if s.ConsensusListen == "" {
 		seat := s.seat()
 		if seat < 0 {

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
-	"lanternpost.org/lanternpost/internal/steward/leases"
+	"lanternpost.org/lanternpost/internal/protocol/stewardship"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
@@ -20,7 +20,7 @@ type stewards struct {
 	stamps  map[proof.Hash]proof.Anchor
 	routes  map[*ledger.Charter]*wire.Route
 	heard   map[proof.Key]time.Duration
-	leases  *leases.Book
+	leases  *stewardship.LeaseBook
 	mempool []record.Checked
 	serials uint64
 
@@ -35,7 +35,7 @@ func (w *world) newStewards() *stewards {
 		routes: make(map[*ledger.Charter]*wire.Route),
 		heard:  make(map[proof.Key]time.Duration),
 	}
-	s.leases = leases.NewBook(&w.genesis.Timing, s.clock())
+	s.leases = stewardship.NewLeaseBook(&w.genesis.Timing, s.clock())
 	s.spawn(0, func(t *task) {
 		for t.sleep(blockEvery) {
 			s.observe()

@@ -1,9 +1,4 @@
-// Package leases is one steward's memory of the leases that it has granted.
-//
-// A term that takes over from missing members must not open while they could
-// still act. By the time that they are missed, their leases have all but ended,
-// but only the stewards know that.
-package leases
+package stewardship
 
 import (
 	"maps"
@@ -13,9 +8,15 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// A Book is safe for concurrent use. Its times must come from a clock that is
-// never set, and may stop while the machine sleeps.
-type Book struct {
+// A LeaseBook is one steward's memory of the leases that it has granted.
+//
+// A term that takes over from missing members must not open while they could
+// still act. By the time that they are missed, their leases have all but ended,
+// but only the stewards know that.
+//
+// It is safe for concurrent use. Its times must come from a clock that is never
+// set, and may stop while the machine sleeps.
+type LeaseBook struct {
 	wait time.Duration
 
 	mu      sync.Mutex
@@ -24,20 +25,20 @@ type Book struct {
 	granted map[proof.Key]time.Time // by voting key
 }
 
-// NewBook returns a book that takes any lease to have been granted just now.
-func NewBook(t *proof.Timing, now time.Time) *Book {
-	return &Book{wait: t.LeaseWait(), opened: now, swept: now, granted: make(map[proof.Key]time.Time)}
+// NewLeaseBook returns a book that takes any lease to have been granted just now.
+func NewLeaseBook(t *proof.Timing, now time.Time) *LeaseBook {
+	return &LeaseBook{wait: t.LeaseWait(), opened: now, swept: now, granted: make(map[proof.Key]time.Time)}
 }
 
 // Reopen makes b as new, because others may have granted leases in its keeper's place.
-func (b *Book) Reopen(now time.Time) {
+func (b *LeaseBook) Reopen(now time.Time) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.opened = now
 }
 
 // Grant notes a lease, in reply to a heartbeat that has arrived by now.
-func (b *Book) Grant(votingKey proof.Key, now time.Time) {
+func (b *LeaseBook) Grant(votingKey proof.Key, now time.Time) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if now.After(b.granted[votingKey]) {
@@ -50,7 +51,7 @@ func (b *Book) Grant(votingKey proof.Key, now time.Time) {
 }
 
 // Left returns, for each voting key, how long to wait to be sure that its leases have ended.
-func (b *Book) Left(votingKeys []proof.Key, now time.Time) []time.Duration {
+func (b *LeaseBook) Left(votingKeys []proof.Key, now time.Time) []time.Duration {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	left := make([]time.Duration, len(votingKeys))
