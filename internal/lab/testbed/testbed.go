@@ -90,15 +90,7 @@ func Start(ctx context.Context, c Config) (*Bed, error) {
 	b := newBed(c)
 	err := b.found()
 	if err == nil {
-		err = each(b.Nodes(), func(n *Node) error {
-			if n.Role == localnet.Peer {
-				time.Sleep(rand.N(time.Duration(c.Peers) * startGap))
-			}
-			return n.Start()
-		})
-	}
-	if err == nil {
-		err = b.awaitFounding(ctx)
+		err = b.start(ctx)
 	}
 	if err != nil {
 		b.Close()
@@ -224,36 +216,56 @@ func (b *Bed) Invite(purpose record.Purpose, guest string) string {
 	return record.Invite(b.Genesis.Network, b.Owner, b.secret("bearer for "+guest), offer).String()
 }
 
-func (b *Bed) awaitFounding(ctx context.Context) error {
-	for {
-		_, err := b.Locate(ctx, proof.BlockID{})
-		if err == nil {
-			break
+// start registers the owner before it starts the peers, so that they need not
+// wait a heartbeat to learn of the collection.
+func (b *Bed) start(ctx context.Context) error {
+	if err := each(b.Stewards(), (*Node).Start); err != nil {
+		return err
+	}
+	if err := b.register(ctx); err != nil {
+		return fmt.Errorf("the owner was not registered: %w", err)
+	}
+	if err := each(b.Peers(), func(n *Node) error {
+		time.Sleep(rand.N(time.Duration(b.config.Peers) * startGap))
+		return n.Start()
+	}); err != nil {
+		return err
+	}
+	if err := b.await(ctx, func() error { _, err := b.Locate(ctx, proof.BlockID{}); return err }); err != nil {
+		return fmt.Errorf("no cohorts were seated: %w", err)
+	}
+	return nil
+}
+
+// register returns once the owner's collection exists. The first machine registers it for all.
+func (b *Bed) register(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil) // which cuts short Register's wait for the peers to hear
+	if b.config.Fleet.I == 0 {
+		network, err := b.Dial()
+		if err != nil {
+			return err
 		}
-		if ctx.Err() != nil || len(b.Crashes()) > 0 {
-			return fmt.Errorf("no cohorts were seated: %w", err)
+		go func() {
+			if err := network.Register(ctx, b.Owner, b.Invite(record.ForCollections, "owner")); err != nil {
+				cancel(err)
+			}
+		}()
+	}
+	return b.await(ctx, func() error {
+		_, err := AskStewards[*wire.Collections](ctx, b, &wire.FetchCollection{Owner: b.Owner.Key()})
+		return cmp.Or(context.Cause(ctx), err)
+	})
+}
+
+// await calls try until it succeeds, ctx is done or a node has crashed.
+func (b *Bed) await(ctx context.Context, try func() error) error {
+	for {
+		if err := try(); err == nil || ctx.Err() != nil || len(b.Crashes()) > 0 {
+			return err
 		}
 		time.Sleep(200*time.Millisecond + time.Duration(b.fleet.N)*10*time.Millisecond)
 	}
-	if b.config.Fleet.I != 0 {
-		return b.awaitRegistration(ctx) // the first machine registers for all
-	}
-	network, err := b.Dial()
-	if err != nil {
-		return err
-	}
-	return network.Register(ctx, b.Owner, b.Invite(record.ForCollections, "owner"))
-}
-
-// awaitRegistration returns once the owner's collection exists, and the peers have had a heartbeat to learn of it.
-func (b *Bed) awaitRegistration(ctx context.Context) error {
-	for ; ctx.Err() == nil; time.Sleep(time.Second) {
-		if _, err := AskStewards[*wire.Collections](ctx, b, &wire.FetchCollection{Owner: b.Owner.Key()}); err == nil {
-			time.Sleep(b.Genesis.Timing.Heartbeat.Std() * 5 / 4)
-			break
-		}
-	}
-	return ctx.Err()
 }
 
 // Nodes returns every node that there has been, stewards first.
