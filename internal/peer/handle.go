@@ -12,8 +12,25 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// start does at once what a proposal or a proof needs before its sync. Other requests are left whole.
-func (p *Peer) start(from proof.Key, request wire.Message) (reply rpc.Reply) {
+// propose holds back the vote on a hot block until its caches have the bytes.
+func (p *Peer) propose(from proof.Key, r *wire.Propose) wire.Message {
+	reply := p.budgeted(from, r, &r.Proposal.Bid)
+	if rpc.Is[*wire.Vote](reply) {
+		p.hot.Voted(r)
+	}
+	return reply
+}
+
+// holdVote delays the vote on a block that writers race for, so that lower proposals which are on their way can still get one.
+func (p *Peer) holdVote(r *wire.Propose) {
+	if r.Reserved == nil {
+		time.Sleep(p.contention.Hold(time.Now(), r.Proposal.Block()))
+	}
+}
+
+// handle passes a request to the part that it is for.
+func (p *Peer) handle(from proof.Key, request wire.Message) (reply wire.Message) {
+	member := func(m wire.Message) wire.Message { return p.member.Handle(from, m) }
 	switch r := request.(type) {
 	case *wire.Propose:
 		reply = p.propose(from, r)
@@ -21,50 +38,6 @@ func (p *Peer) start(from proof.Key, request wire.Message) (reply rpc.Reply) {
 	case *wire.Publish:
 		reply = p.budgeted(from, r, &r.Proof.Proposal.Bid)
 		p.pacer.Live(len(r.Bytes))
-	default:
-		return rpc.Later(func() wire.Message { return p.handle(from, request) })
-	}
-	return reply.Then(func(reply wire.Message) wire.Message {
-		p.metrics.count(request, reply)
-		return reply
-	})
-}
-
-// propose holds back the vote on a block that writers race for, so that lower proposals
-// which are on their way can still get one, and on a hot block, until its caches have the bytes.
-func (p *Peer) propose(from proof.Key, r *wire.Propose) rpc.Reply {
-	began := time.Now()
-	vote := p.budgeted(from, r, &r.Proposal.Bid)
-	if vote.Due == rpc.DueNow {
-		return vote
-	}
-	block, hold := r.Proposal.Block(), time.Duration(0)
-	if r.Reserved == nil {
-		hold = p.contention.Hold(time.Now(), block)
-	}
-	if hold == 0 && !p.hot.Crowded(block) {
-		// Only these show strain: any writer can have its votes held, by racing itself.
-		return vote.Then(func(reply wire.Message) wire.Message {
-			if rpc.Is[*wire.Vote](reply) {
-				p.strain.Vote(time.Now(), time.Since(began))
-			}
-			return reply
-		})
-	}
-	return rpc.Later(func() wire.Message {
-		time.Sleep(hold)
-		reply := vote.Wait()
-		if _, voted := reply.(*wire.Vote); voted {
-			p.hot.Voted(r)
-		}
-		return reply
-	})
-}
-
-// handle passes any other request to the part that it is for.
-func (p *Peer) handle(from proof.Key, request wire.Message) (reply wire.Message) {
-	member := func(m wire.Message) wire.Message { return p.member.Handle(from, m) }
-	switch r := request.(type) {
 	case *wire.Query:
 		reply = p.hot.Query(r, member)
 		if head, ok := reply.(*wire.Head); ok {
@@ -80,7 +53,7 @@ func (p *Peer) handle(from proof.Key, request wire.Message) (reply wire.Message)
 	case *wire.Recruit:
 		reply = p.recruited(from, r)
 	case *wire.Reserve:
-		reply = p.budgeted(from, r, &r.Reservation.Bid).Wait()
+		reply = p.budgeted(from, r, &r.Reservation.Bid)
 	case *wire.Close, *wire.AskClosed, *wire.ListPending, *wire.Urgent:
 		reply = p.handOver(from, r)
 	case *wire.Locate:
@@ -132,7 +105,7 @@ func (p *Peer) handOver(from proof.Key, request wire.Message) wire.Message {
 	}
 	switch request.(type) {
 	case *wire.Close:
-		return p.budgeted(from, request, nil).Wait()
+		return p.budgeted(from, request, nil)
 	case *wire.Urgent:
 		return p.repairer.Handle(from, request)
 	}
@@ -141,7 +114,7 @@ func (p *Peer) handOver(from proof.Key, request wire.Message) wire.Message {
 
 // budgeted handles a request that makes us check signatures of the sender's
 // choosing, if the sender can afford that and the peer is not strained. Bid is what the request is about.
-func (p *Peer) budgeted(from proof.Key, request wire.Message, bid *proof.Bid) rpc.Reply {
+func (p *Peer) budgeted(from proof.Key, request wire.Message, bid *proof.Bid) wire.Message {
 	claim := flow.Claim{Sender: from, Neighbour: p.repairer.Neighbour(from), Collection: from}
 	if bid != nil {
 		claim.Collection = bid.Collection // a Close has none, and goes on its sender's account
@@ -149,16 +122,18 @@ func (p *Peer) budgeted(from proof.Key, request wire.Message, bid *proof.Bid) rp
 	_, claim.Proof = request.(*wire.Publish)
 	now := time.Now()
 	if bid != nil && !claim.Proof && !p.strain.Admit(now, bid.Revision.Seq) {
-		return rpc.Now(&wire.Failure{Reason: wire.ErrStrained, Strain: p.strain.At(now)})
+		return &wire.Failure{Reason: wire.ErrStrained, Strain: p.strain.At(now)}
 	}
 	if !p.budget.Admit(now, claim) {
-		return rpc.Now(overBudget)
+		return overBudget
 	}
 	news := bid != nil && p.isNews(request, bid)
-	return p.member.Start(from, request).Then(func(reply wire.Message) wire.Message {
-		p.budget.Settle(now, claim, p.outcome(from, request, bid, reply, news))
-		return reply
-	})
+	reply := p.member.Handle(from, request)
+	p.budget.Settle(now, claim, p.outcome(from, request, bid, reply, news))
+	if rpc.Is[*wire.Vote](reply) {
+		p.strain.Vote(time.Now(), time.Since(now)) // a hold alone is too short to count as slow
+	}
+	return reply
 }
 
 // outcome says what checking a request was worth, and takes note of races and forgeries.

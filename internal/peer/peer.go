@@ -127,7 +127,7 @@ func Open(c Config) (_ *Peer, err error) {
 	if err != nil {
 		return nil, errors.Join(err, p.store.Close())
 	}
-	p.handler, p.caller = rpc.StarterFunc(p.start), c.WrapCaller(p.node)
+	p.handler, p.caller = rpc.HandlerFunc(p.handle), c.WrapCaller(p.node)
 	if limited != nil {
 		limited.handler, limited.caller = p.handler, p.caller
 		p.handler, p.caller = limited, limited
@@ -166,6 +166,7 @@ func (p *Peer) assemble(invitation *record.Token) {
 		MayWrite:   p.mayWrite,
 		Pull:       func(link rpc.Link, prefix proof.Prefix) cohort.Pull { return p.repairer.Pull(link, prefix) },
 		Superseded: func() { p.agent.Nudge() },
+		HoldVote:   p.holdVote,
 	})
 	p.agent = membership.New(membership.Config{
 		Identity: p.identity, Invitation: invitation, Capacity: c.MaxDiskBytes, Addrs: p.node.Addrs,

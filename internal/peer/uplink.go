@@ -66,10 +66,6 @@ func (u *uplink) Handle(from proof.Key, request wire.Message) wire.Message {
 	return u.pay(from, request, u.handler.Handle(from, request))
 }
 
-func (u *uplink) Start(from proof.Key, request wire.Message) rpc.Reply {
-	return rpc.Start(u.handler, from, request).Then(func(reply wire.Message) wire.Message { return u.pay(from, request, reply) })
-}
-
 // pay counts a reply, or returns a refusal in its place.
 func (u *uplink) pay(from proof.Key, request, reply wire.Message) wire.Message {
 	if reply == nil {

@@ -116,7 +116,6 @@ func (s *session) payToll() (waited bool, err error) {
 }
 
 func (s *session) wait(d time.Duration) error {
-	s.endBatch()
 	select {
 	case <-time.After(d):
 		return nil

@@ -73,13 +73,11 @@ type lane struct {
 	used   time.Time
 	timer  *time.Timer // serves every call's deadline, and idleness
 	alarm  time.Time   // when it fires
-
-	gathering gathering
 }
 
 type call struct {
-	made, deadline time.Time
-	done           receiver
+	deadline time.Time
+	done     receiver
 }
 
 // sendFrame makes a call on a stream. It takes over p.
@@ -163,12 +161,14 @@ func (l *lane) send(p parcel, timeout time.Duration, done receiver) error {
 	l.queued += p.size()
 	l.used = time.Now()
 	deadline := l.used.Add(timeout)
-	l.calls[l.next] = call{l.used, deadline, done}
+	l.calls[l.next] = call{deadline, done}
 	if deadline.Before(l.alarm) {
 		l.alarm = deadline
 		l.timer.Reset(timeout)
 	}
-	l.gather(p.size(), l.outbox.push(p, l.next))
+	if l.outbox.push(p, l.next) {
+		l.node.crew.do(l.flush)
+	}
 	return nil
 }
 
@@ -234,7 +234,6 @@ func (l *lane) receive(r *bufio.Reader) error {
 		l.mu.Lock()
 		c, ok := l.calls[h.call]
 		delete(l.calls, h.call)
-		l.landed(c)
 		l.mu.Unlock()
 		if ok {
 			c.done(body, nil)

@@ -14,7 +14,6 @@ import (
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/transport/p2p"
 	"lanternpost.org/lanternpost/internal/wire"
-	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -44,7 +43,6 @@ type session struct {
 	docket  *docket
 	window  *window
 	working atomic.Int32 // workers that have yet to post their replies
-	batch   []job        // writes that wait for the reader to run out of requests
 
 	mu      sync.Mutex
 	queued  int // bytes in the outbox
@@ -70,14 +68,10 @@ func (n *Node) accept(from proof.Key, addr ma.Multiaddr, class wire.Class, st p2
 }
 
 func (s *session) run() error {
-	defer s.endBatch()
-	r := bufio.NewReaderSize(batchReader{s}, readBufferBytes)
+	r := bufio.NewReaderSize(s.stream, readBufferBytes)
 	var extended time.Time
 	for first := true; ; first = false {
-		if s.window.full() {
-			s.endBatch()
-			s.window.await()
-		}
+		s.window.await()
 		if err := s.payFine(); err != nil {
 			return err
 		}
@@ -134,38 +128,42 @@ func (s *session) receive(r *bufio.Reader, h header) error {
 	}
 	j.request, err = wire.Decode(j.body)
 	s.window.take(j.weight())
-	switch {
-	case err != nil || s.node.answersInline(j.request):
-		j.reply = rpc.Now(s.node.handle(s.from, s.class, j.request, err))
-		if s.finish(j) {
+	if err != nil || s.node.answersInline(j.request) {
+		if s.answer(j, err) {
 			s.node.crew.do(s.flush)
 		}
-	case s.class == wire.Write:
-		s.batch = append(s.batch, j)
-		if len(s.batch) == maxBatch {
-			s.endBatch()
-		}
-	default:
-		s.answerAside(j)
+		return nil
 	}
+	s.working.Add(1)
+	s.node.crew.do(func() {
+		attend := s.answer(j, nil)
+		// With no other reply to send them with, a worker need not wake anyone to write its own.
+		if last := s.working.Add(-1) == 0; attend && last {
+			s.flush()
+		} else if attend {
+			s.node.crew.do(s.flush)
+		}
+	})
 	return nil
 }
 
-// answerAside has a worker handle a request, so that the reader can go on.
-func (s *session) answerAside(j job) {
-	s.delegate(func() bool {
-		j.reply = rpc.Now(s.node.handle(s.from, s.class, j.request, nil))
-		return s.finish(j)
-	})
+// A job is a request that has been admitted.
+type job struct {
+	header
+	body    []byte
+	request wire.Message
 }
 
-// startWrite is handle, up to where the handler would wait.
-func (n *Node) startWrite(from proof.Key, request wire.Message) rpc.Reply {
-	handler := n.handler.Load()
-	if handler == nil || wire.ClassOf(request) != wire.Write {
-		return rpc.Later(func() wire.Message { return n.handle(from, wire.Write, request, nil) })
+// answer handles a job, which failed to decode if err is set. If it returns true, the caller must see that flush is called.
+func (s *session) answer(j job, err error) (attend bool) {
+	if s.class == wire.Write { // whose bytes no handler keeps
+		defer pool.Put(j.body)
 	}
-	return rpc.Start(*handler, from, request).Then(func(reply wire.Message) wire.Message { return orUnsupported(reply, request) })
+	defer s.window.give(j.weight())
+	reply := s.node.handle(s.from, s.class, j.request, err)
+	s.budget.give(s.account, load{calls: 1, bytes: j.length})
+	s.judge(j.length, reply)
+	return s.post(j.call, reply)
 }
 
 // handle answers a request that arrived in class, or failed to decode with err.

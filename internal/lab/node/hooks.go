@@ -110,18 +110,12 @@ func (h *hooks) now() time.Time {
 
 func (h *hooks) wrapHandler(honest rpc.Handler) rpc.Handler {
 	h.honest.Store(&honest)
-	scripted := h.uplink.WrapHandler(rpc.HandlerFunc(func(from proof.Key, request wire.Message) wire.Message {
+	return h.uplink.WrapHandler(rpc.HandlerFunc(func(from proof.Key, request wire.Message) wire.Message {
 		if lies := h.script.Load().Lies; len(lies) > 0 {
 			return h.liar.Handle(lies, honest, from, request)
 		}
 		return honest.Handle(from, request)
 	}))
-	return rpc.StarterFunc(func(from proof.Key, request wire.Message) rpc.Reply {
-		if s := h.script.Load(); len(s.Lies) > 0 || s.UplinkMbit > 0 {
-			return rpc.Start(scripted, from, request)
-		}
-		return rpc.Start(honest, from, request)
-	})
 }
 
 func (h *hooks) wrapCaller(caller rpc.Caller) rpc.Caller {

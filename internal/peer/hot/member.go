@@ -96,9 +96,6 @@ func (n *Node) crowd(block proof.BlockID) *crowd {
 	return nil
 }
 
-// Crowded reports whether a block is hot here. If not, [Node.Voted] has nothing to do.
-func (n *Node) Crowded(block proof.BlockID) bool { return n.crowd(block) != nil }
-
 // threshold returns the bytes a second that make a block of some size hot.
 func (n *Node) threshold(size uint32) float64 {
 	rate, _ := n.rate()

@@ -47,6 +47,8 @@ type Config struct {
 	Uptime func() time.Duration
 	// Superseded, if set, is called when a neighbour brings news of a charter.
 	Superseded func()
+	// HoldVote, if set, may delay the vote on a proposal that has been recorded. Lower proposals can still get one meanwhile.
+	HoldVote func(*wire.Propose)
 }
 
 // A Member is one process's part in all of its cohorts. It is safe for concurrent use.
@@ -92,23 +94,12 @@ func NewMember(c Config) *Member {
 }
 
 // Handle answers a request that is for a member. It returns nil for any other.
-func (m *Member) Handle(from proof.Key, request wire.Message) wire.Message {
-	return m.Start(from, request).Wait()
-}
-
-// Start is Handle, but leaves votes and acknowledgements waiting for the disk.
-func (m *Member) Start(_ proof.Key, request wire.Message) rpc.Reply {
+func (m *Member) Handle(_ proof.Key, request wire.Message) wire.Message {
 	switch r := request.(type) {
 	case *wire.Propose:
 		return m.vote(r)
 	case *wire.Publish:
 		return m.acknowledge(r)
-	}
-	return rpc.Now(m.answer(request))
-}
-
-func (m *Member) answer(request wire.Message) wire.Message {
-	switch r := request.(type) {
 	case *wire.Query:
 		return reply(m.query(r))
 	case *wire.Fetch:

@@ -6,6 +6,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/protocol/cohort"
 	"lanternpost.org/lanternpost/internal/protocol/repair"
+	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
@@ -131,11 +132,16 @@ func TestATermThatClosesMidRequestVouchesForNothing(t *testing.T) {
 	for _, request := range []wire.Message{&wire.Propose{Proposal: saved.Proposal}, &wire.Publish{Copy: wire.Copy{Proof: *saved}}} {
 		m := memberAt(net, old, 1, storetest.NewDisk(proof.StoreID{}))
 		open(t, net, old, m)
-		started := m.Start(proof.Key{}, request)
-		m.Learn(routeTo(next))
-		reply := started.Wait()
+		// The term closes once the request is in the store, and before the member has answered.
+		closed, accept := false, m.Accept
+		m.HoldVote = func(*wire.Propose) { closed = m.Learn(routeTo(next)) == nil }
+		m.Accept = func(p *proof.Proof, bytes []byte) (store.Entry, error) {
+			defer m.HoldVote(nil)
+			return accept(p, bytes)
+		}
+		reply := m.Handle(proof.Key{}, request)
 		_, voted := reply.(*wire.Vote)
-		if ack, ok := reply.(*wire.Ack); voted || ok && ack.Open {
+		if ack, ok := reply.(*wire.Ack); voted || ok && ack.Open || !closed {
 			t.Errorf("%T got %+v", request, reply)
 		}
 	}

@@ -6,36 +6,36 @@ import (
 
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
-	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
 // vote signs a proposal that is above everything the member has voted for,
 // promised or seen proven, once the proposal and its bytes are on disk.
-func (m *Member) vote(r *wire.Propose) rpc.Reply {
+func (m *Member) vote(r *wire.Propose) wire.Message {
 	p, ref := &r.Proposal, r.Proposal.Ref()
 	if refusal := m.notOpen(&p.Bid, ref.Block); refusal != nil {
 		m.noteWaiting(ref.Block)
-		return rpc.Now(refusal)
+		return refusal
 	}
 	switch refusal, err := m.admit(r, ref); {
 	case err != nil:
-		return rpc.Now(reply(nil, err))
+		return reply(nil, err)
 	case refusal != nil:
-		return rpc.Soon(func() wire.Message { return reply(refusal, m.syncIfHeld(ref)) }) // its proof may have come first
+		return reply(refusal, m.syncIfHeld(ref)) // its proof may have come first
 	}
+	defer m.stripe(ref.Block).end(ref)
 	admitted := m.Store.Changes()
-	return rpc.Soon(func() wire.Message {
-		defer m.stripe(ref.Block).end(ref)
-		if err := admitted.Sync(); err != nil {
-			return reply(nil, err)
-		}
-		// If the term is still open now, whoever closes it will find the proposal.
-		if refusal := m.notOpen(&p.Bid, ref.Block); refusal != nil {
-			return refusal
-		}
-		return &wire.Vote{Signature: m.VotingKey.Sign(proof.VoteDigest(ref.Hash))}
-	})
+	if m.HoldVote != nil {
+		m.HoldVote(r)
+	}
+	if err := admitted.Sync(); err != nil {
+		return reply(nil, err)
+	}
+	// If the term is still open now, whoever closes it will find the proposal.
+	if refusal := m.notOpen(&p.Bid, ref.Block); refusal != nil {
+		return refusal
+	}
+	return &wire.Vote{Signature: m.VotingKey.Sign(proof.VoteDigest(ref.Hash))}
 }
 
 // syncIfHeld syncs if a proposal's bytes make a whole copy, which may turn out to be the last.
@@ -166,11 +166,11 @@ func (m *Member) promise(top store.Top) (promise *wire.Promise, err error) {
 }
 
 // acknowledge takes in a proof, and confirms once it and its bytes are on disk.
-func (m *Member) acknowledge(r *wire.Publish) rpc.Reply {
+func (m *Member) acknowledge(r *wire.Publish) wire.Message {
 	block := r.Proof.Proposal.Block()
 	standing, seated := m.Standing(block)
 	if !seated {
-		return rpc.Now(&wire.NotOpen{Standing: standing})
+		return &wire.NotOpen{Standing: standing}
 	}
 	// At the slower members the proof comes right behind the bytes. To say that
 	// those are missing would have the writer upload them again.
@@ -187,21 +187,18 @@ func (m *Member) acknowledge(r *wire.Publish) rpc.Reply {
 	switch {
 	case pruned: // a later revision has taken its place for good
 	case err != nil:
-		return rpc.Now(reply(nil, err))
+		return reply(nil, err)
 	case !e.Held:
-		return rpc.Now(reply(nil, wire.ErrMissing))
+		return reply(nil, wire.ErrMissing)
 	default:
 		m.release(e.Ref)
 	}
-	accepted := m.Store.Changes()
-	return rpc.Soon(func() wire.Message {
-		if err := accepted.Sync(); err != nil {
-			return reply(nil, err)
-		}
-		// As with a vote, only a term that is open after the fact can vouch for it.
-		standing, _ := m.Standing(block)
-		return &wire.Ack{Standing: standing, Pruned: pruned}
-	})
+	if err := m.Store.Sync(); err != nil {
+		return reply(nil, err)
+	}
+	// As with a vote, only a term that is open after the fact can vouch for it.
+	standing, _ = m.Standing(block)
+	return &wire.Ack{Standing: standing, Pruned: pruned}
 }
 
 // notOpen returns the refusal for a bid that is not under the block's open charter, or nil.

@@ -15,31 +15,24 @@ func proposal(name string, size int) *wire.Propose {
 	return &wire.Propose{Proposal: proof.Proposal{Bid: proof.Bid{Name: name}}, Bytes: content[:size]}
 }
 
-// stepwise answers a proposal with its name, at a stage that goes by its size.
-// One named "stuck" waits until free is closed.
-func stepwise(free <-chan struct{}) rpc.Starter {
-	return rpc.StarterFunc(func(_ proof.Key, request wire.Message) rpc.Reply {
-		r := request.(*wire.Propose)
-		name := func() wire.Message { return &wire.Bytes{Bytes: []byte(r.Proposal.Name)} }
-		switch {
-		case r.Proposal.Name == "stuck":
-			return rpc.Later(func() wire.Message { <-free; return name() })
-		case len(r.Bytes)%4 == 1:
-			return rpc.Now(name())
-		case len(r.Bytes)%4 == 2:
-			return rpc.Later(name)
+// byName answers a proposal with its name. One named "stuck" waits until free is closed.
+func byName(free <-chan struct{}) rpc.Handler {
+	return rpc.HandlerFunc(func(_ proof.Key, request wire.Message) wire.Message {
+		name := request.(*wire.Propose).Proposal.Name
+		if name == "stuck" {
+			<-free
 		}
-		return rpc.Soon(name)
+		return &wire.Bytes{Bytes: []byte(name)}
 	})
 }
 
 func TestWritesThatTravelTogetherEachGetTheirOwnReply(t *testing.T) {
 	free := make(chan struct{})
-	s, c := server(t, stepwise(free)), client(t)
+	s, c := server(t, byName(free)), client(t)
 	defer close(free)
 	begin(c, contact(s), proposal("stuck", 0), patience) // which must hold up neither end
 	var writers sync.WaitGroup
-	for writer := range 3 * maxBatch {
+	for writer := range 48 {
 		writers.Go(func() {
 			for i := range 8 {
 				name := strconv.Itoa(writer*100 + i)
@@ -54,7 +47,7 @@ func TestWritesThatTravelTogetherEachGetTheirOwnReply(t *testing.T) {
 }
 
 func TestAWriteIsAnsweredWhileTheNextIsStillOnItsWay(t *testing.T) {
-	s := server(t, stepwise(nil))
+	s := server(t, byName(nil))
 	near, far := net.Pipe()
 	defer near.Close()
 	s.accept(proof.Key{1}, nil, wire.Write, far)
