@@ -1,13 +1,10 @@
 // Package direct secures a TCP connection that carries a single stream.
 //
-// TLS 1.3 authenticates both ends by their Ed25519 identities, and agrees on
-// what the stream is for and on its keys (RFC 8446, section 7.5). The bytes then
-// go in this package's own records, because crypto/tls copies each of them once
-// more on either side, and makes a system call for every 16 KiB.
+// TLS 1.3 authenticates both ends by their Ed25519 identities, agrees on what
+// the stream is for, and carries its bytes.
 package direct
 
 import (
-	"bufio"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -22,7 +19,14 @@ import (
 // FirstByte is what a caller sends first: the type of TLS's handshake records.
 const FirstByte = 0x16
 
-const keyLabel = "EXPORTER-lanternpost-direct-1"
+// A Conn is a connection whose handshake is done.
+type Conn struct {
+	*tls.Conn
+	Remote proof.Key
+}
+
+// Close abandons the connection. Unlike TLS's own, it sends nothing, and so never waits.
+func (c *Conn) Close() error { return c.NetConn().Close() }
 
 // An Identity is one node's means of shaking hands. It is safe for concurrent use.
 type Identity struct{ certificate tls.Certificate }
@@ -46,16 +50,12 @@ func (id *Identity) Call(c net.Conn, to proof.Key, purpose string) (*Conn, error
 		}
 		return err
 	}
-	return shakeHands(c, tls.Client, config)
+	return shakeHands(tls.Client(c, config))
 }
 
 // Answer shakes hands with whoever has made a connection for that purpose.
 func (id *Identity) Answer(c net.Conn, purpose string) (*Conn, error) {
-	conn, err := shakeHands(c, tls.Server, id.config(purpose))
-	if err == nil {
-		conn.in, conn.out = conn.out, conn.in
-	}
-	return conn, err
+	return shakeHands(tls.Server(c, id.config(purpose)))
 }
 
 func (id *Identity) config(purpose string) *tls.Config {
@@ -72,10 +72,7 @@ func (id *Identity) config(purpose string) *tls.Config {
 	}
 }
 
-// shakeHands returns a connection with its keys as the caller needs them.
-func shakeHands(c net.Conn, role func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*Conn, error) {
-	r := bufio.NewReaderSize(c, readBufferBytes)
-	session := role(trickle{c, r}, config)
+func shakeHands(session *tls.Conn) (*Conn, error) {
 	if err := session.Handshake(); err != nil {
 		return nil, err
 	}
@@ -87,11 +84,7 @@ func shakeHands(c net.Conn, role func(net.Conn, *tls.Config) *tls.Conn, config *
 	if err != nil {
 		return nil, err
 	}
-	keys, err := state.ExportKeyingMaterial(keyLabel, nil, 2*keyBytes)
-	if err != nil {
-		return nil, err
-	}
-	return &Conn{Conn: c, Remote: remote, r: r, out: &flow{key: key(keys)}, in: &flow{key: key(keys[keyBytes:])}}, nil
+	return &Conn{session, remote}, nil
 }
 
 func keyOf(s tls.ConnectionState) (proof.Key, error) {
@@ -102,11 +95,3 @@ func keyOf(s tls.ConnectionState) (proof.Key, error) {
 	}
 	return proof.Key{}, errors.New("the identity is not an Ed25519 key")
 }
-
-// A trickle yields a byte at a time, so that TLS takes none beyond its handshake.
-type trickle struct {
-	net.Conn
-	r *bufio.Reader
-}
-
-func (t trickle) Read(b []byte) (int, error) { return t.r.Read(b[:min(len(b), 1)]) }
