@@ -104,6 +104,7 @@ func (a *Archive) chunk(ctx context.Context, hash proof.Hash) ([]byte, error) {
 	} else if err != nil && !errors.Is(err, client.ErrAbsent) {
 		return nil, err
 	}
+	gap := errors.Is(err, client.ErrGap)
 	history, err := persist(ctx, a.timeout, func(ctx context.Context) ([]*client.Block, error) { return a.blocks.Log(ctx, name) })
 	if err != nil && !errors.Is(err, client.ErrAbsent) {
 		return nil, err
@@ -119,6 +120,9 @@ func (a *Archive) chunk(ctx context.Context, hash proof.Hash) ([]byte, error) {
 		}
 	}
 	// Not ErrAbsent: the folder is there, and a part of it cannot be had.
+	if gap {
+		return nil, fmt.Errorf("%w: chunk %v is missing; %w", client.ErrRefused, hash, client.ErrGap)
+	}
 	return nil, fmt.Errorf("%w: chunk %v is missing", client.ErrRefused, hash)
 }
 

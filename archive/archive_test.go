@@ -243,7 +243,7 @@ func TestFoldersListsEveryRacingAdd(t *testing.T) {
 		})
 	}
 	wg.Wait()
-	folders, err := a.Folders(t.Context())
+	folders, _, err := a.Folders(t.Context())
 	check(t, err)
 	if !slices.EqualFunc(folders, want, func(f *Folder, name string) bool { return f.Name == name }) {
 		t.Errorf("listed %d folders, want %v", len(folders), want)

@@ -20,16 +20,19 @@ const (
 
 // Folders returns the newest version of every folder that was added, in order
 // of name, except those that have since been deleted or written over.
-func (a *Archive) Folders(ctx context.Context) ([]*Folder, error) {
-	names, _, err := a.catalogue(ctx)
+//
+// Gap reports that lost terms may have held more folders, or newer versions.
+func (a *Archive) Folders(ctx context.Context) (_ []*Folder, gap bool, _ error) {
+	c, err := a.catalogue(ctx)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	folders := make([]*Folder, len(names))
+	folders, gaps := make([]*Folder, len(c.names)), make([]bool, len(c.names))
 	reads := newTransfers(ctx, newWindow())
-	for i := 0; i < len(names) && err == nil; i++ {
+	for i := 0; i < len(c.names) && err == nil; i++ {
 		err = reads.start(0, func(ctx context.Context) (err error) {
-			folders[i], err = a.Open(ctx, names[i], client.GetOptions{})
+			folders[i], err = a.Open(ctx, c.names[i], client.GetOptions{})
+			gaps[i] = errors.Is(err, client.ErrGap) || err == nil && folders[i].Block.Gap
 			if errors.Is(err, client.ErrAbsent) || errors.Is(err, ErrFormat) {
 				return nil
 			}
@@ -37,41 +40,47 @@ func (a *Archive) Folders(ctx context.Context) ([]*Folder, error) {
 		})
 	}
 	if err := reads.finish(err); err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	return slices.DeleteFunc(folders, func(f *Folder) bool { return f == nil }), nil
+	return slices.DeleteFunc(folders, func(f *Folder) bool { return f == nil }), c.gap || slices.Contains(gaps, true), nil
 }
 
 // Added reports whether a folder was ever added under name. If so, its chunks
 // outlast any deletion or pruning of that block, since other folders may share them.
 func (a *Archive) Added(ctx context.Context, name string) (bool, error) {
-	names, _, err := a.catalogue(ctx)
-	return slices.Contains(names, name), err
+	c, err := a.catalogue(ctx)
+	return slices.Contains(c.names, name), err
 }
 
-// catalogue returns the sorted names, and the condition under which to replace them.
-func (a *Archive) catalogue(ctx context.Context) ([]string, client.PutOptions, error) {
+// A catalogue is what one read of that block showed.
+type catalogue struct {
+	names     []string          // sorted
+	unchanged client.PutOptions // the condition under which to replace them
+	gap       bool
+}
+
+func (a *Archive) catalogue(ctx context.Context) (catalogue, error) {
 	block, err := a.get(ctx, catalogueName, client.GetOptions{})
 	if errors.Is(err, client.ErrAbsent) {
-		return nil, client.PutOptions{IfAbsent: true}, nil
+		return catalogue{unchanged: client.PutOptions{IfAbsent: true}, gap: errors.Is(err, client.ErrGap)}, nil
 	} else if err != nil {
-		return nil, client.PutOptions{}, err
+		return catalogue{}, err
 	}
 	// Any writer of the collection can have put anything there.
 	names := slices.DeleteFunc(strings.Split(string(block.Data), "\n"), func(name string) bool { return checkName(name) != nil })
 	slices.Sort(names)
-	return slices.Compact(names), client.PutOptions{IfRevision: block.Revision}, nil
+	return catalogue{slices.Compact(names), client.PutOptions{IfRevision: block.Revision}, block.Gap}, nil
 }
 
 // enlist puts name in the catalogue, without losing what others add meanwhile.
 func (a *Archive) enlist(ctx context.Context, name string) error {
 	for attempt := 1; ; attempt++ {
-		names, unchanged, err := a.catalogue(ctx)
-		at, listed := slices.BinarySearch(names, name)
+		c, err := a.catalogue(ctx)
+		at, listed := slices.BinarySearch(c.names, name)
 		if err != nil || listed {
 			return err
 		}
-		_, err = a.put(ctx, catalogueName, []byte(strings.Join(slices.Insert(names, at, name), "\n")), unchanged)
+		_, err = a.put(ctx, catalogueName, []byte(strings.Join(slices.Insert(c.names, at, name), "\n")), c.unchanged)
 		if !errors.Is(err, client.ErrConflict) || attempt == catalogueAttempts {
 			return err
 		}

@@ -146,8 +146,8 @@ func TestJunkInTheCatalogueHidesNoFolder(t *testing.T) {
 	add(t, a, t.TempDir(), "real")
 	_, err := m.Put(t.Context(), catalogueName, []byte("real\n\x1b[2J\nreal\n.lanternpost/folders\nreal"), client.PutOptions{})
 	check(t, err)
-	names, _, err := a.catalogue(t.Context())
-	if !slices.Equal(names, []string{"real"}) {
-		t.Errorf("got %q, %v", names, err)
+	c, err := a.catalogue(t.Context())
+	if !slices.Equal(c.names, []string{"real"}) {
+		t.Errorf("got %q, %v", c.names, err)
 	}
 }

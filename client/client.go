@@ -32,7 +32,10 @@ var (
 	ErrTooLarge = fmt.Errorf("%w: a block holds at most 1 MiB", ErrBadInput)
 	// ErrAbsent reports that the cohort has confirmed that there is no such
 	// block or revision, or that the block's newest revision is a tombstone.
+	// Unless the error is also ErrGap, no saved write says otherwise.
 	ErrAbsent = quorum.ErrAbsent
+	// ErrGap comes with ErrAbsent, ErrRefused or ErrConflict, and means what [Block.Gap] does.
+	ErrGap = quorum.ErrGap
 	// ErrNoRevision reports that the revision asked for is not there. It is also ErrAbsent.
 	ErrNoRevision = quorum.ErrNoRevision
 	// ErrRefused reports a read that could not find out, or found only what is
@@ -152,6 +155,11 @@ type Block struct {
 	Anchored bool // see proof.Anchored
 	Forked   bool // another proposal is proven at the same revision
 	Deleted  bool // a tombstone
+
+	// Gap means that the cohort has lost terms which may have held something newer.
+	// A read with a gap is never fresh, and the gap stays until the block is written again.
+	// From a conditional write, it means that the condition was judged without those terms.
+	Gap bool
 
 	// Kept means that more members than can be lying say that they hold it. A proof
 	// alone does not show that: its write may have been cut short, or its bytes lost.

@@ -48,6 +48,7 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 	}
 	block := newBlock(reading.Verified)
 	block.Data, block.Fresh, block.Forked, block.Kept = reading.Bytes, reading.Fresh, reading.Forked, reading.Kept
+	block.Gap = reading.Gap
 	if newest && (read.Have == nil || block.Proof != &read.Have.Proof) {
 		c.network.memory.keep(id, block)
 	}
@@ -60,15 +61,16 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 		}
 	}
 	switch {
-	case block.Deleted && (block.Fresh || !o.Revision.IsZero()):
-		return nil, fmt.Errorf("%w: deleted at revision %v", ErrAbsent, block.Revision)
+	case block.Deleted && (reading.Settled || !o.Revision.IsZero()):
+		return nil, reading.Qualify(fmt.Errorf("%w: deleted at revision %v", ErrAbsent, block.Revision))
 	case block.Deleted:
-		return nil, fmt.Errorf("%w: deleted at revision %v, but too few members confirm that", ErrRefused, block.Revision)
+		return nil, reading.Qualify(fmt.Errorf("%w: deleted at revision %v, but that is not confirmed", ErrRefused, block.Revision))
 	}
 	return block, nil
 }
 
 // Log returns every revision of a block that any member can prove, newest first.
+// A revision has Gap set if lost terms may have held others after it.
 func (c *Client) Log(ctx context.Context, name string) (_ []*Block, err error) {
 	defer annotate(&err, "log", name)
 	id, floor, err := c.resolve(name)
@@ -77,13 +79,14 @@ func (c *Client) Log(ctx context.Context, name string) (_ []*Block, err error) {
 	}
 	link, cancel := c.network.link(ctx)
 	defer cancel()
-	proofs, err := c.network.quorum.Log(link, id, floor)
+	proofs, gap, err := c.network.quorum.Log(link, id, floor)
 	if err != nil {
 		return nil, err
 	}
 	log := make([]*Block, len(proofs))
 	for i, v := range proofs {
 		log[i] = newBlock(v)
+		log[i].Gap = gap.Hides(v.Revision())
 		if i > 0 && log[i-1].Revision == log[i].Revision {
 			log[i-1].Forked, log[i].Forked = true, true
 		}

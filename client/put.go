@@ -105,6 +105,7 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 	}
 	block := newBlock(saved)
 	block.Fresh, block.Kept = true, true
+	block.Gap = change.Conditional && block.Proof.Charter.Gap.Hides(block.Proof.Proposal.Parent)
 	return block, nil
 }
 

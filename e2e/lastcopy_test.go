@@ -120,6 +120,9 @@ func TestLossOfEveryDiskIsReportedBeforeABlockIsCalledAbsent(t *testing.T) {
 		if !errors.Is(err, client.ErrAbsent) && !errors.Is(err, client.ErrRefused) {
 			t.Fatalf("read: %v", err)
 		}
+		if errors.Is(err, client.ErrAbsent) && !errors.Is(err, client.ErrGap) {
+			t.Fatalf("a total loss reads as a plain absence: %v", err)
+		}
 		return errors.Is(err, client.ErrAbsent)
 	})
 	if len(n.findings("write-off")) == 0 {
@@ -166,7 +169,11 @@ func TestClientNeverGoesBelowWhatItHasSeenWhateverAllPeersSay(t *testing.T) {
 	n.each(members, func(m *testbed.Node) error { return m.Lie(t.Context()) })
 
 	rollBack()
-	n.read(draft.Proof, client.GetOptions{Strict: true}) // a new reader is taken in
+	n.Eventually("the cohort vouches for its old disks", func() bool {
+		_, err := n.NewClient().Get(n.within(time.Second), "never written", client.GetOptions{})
+		return errors.Is(err, client.ErrAbsent)
+	})
+	n.read(draft.Proof, client.GetOptions{}) // which is all that a new reader can get
 	holdsItsFloor("all rolled back")
 	n.Eventually("a newer revision ends the refusals", sees(n.save("atlas", "sequel")))
 }

@@ -152,7 +152,9 @@ func TestOnlyCopyOnAPeerLongOfflineIsAcceptedAsAnchoredAndSpread(t *testing.T) {
 	if n.charter("atlas").Seat(holder.ID) >= 0 {
 		t.Fatal("the holder was to have no seat")
 	}
-	n.read(final, client.GetOptions{Strict: true})
+	if got := n.read(final, client.GetOptions{}); !got.Gap || got.Fresh {
+		t.Errorf("nobody can know that the lost terms held nothing newer, yet gap is %v and fresh is %v", got.Gap, got.Fresh)
+	}
 	for _, p := range history {
 		if got := n.read(p, client.GetOptions{Revision: p.Proposal.Revision}); !got.Anchored {
 			t.Errorf("revision %v is served as unanchored", got.Revision)

@@ -39,6 +39,9 @@ func (m *Member) Code(c *codec.Coder) {
 
 // A Gap is the terms from From up to, but not including, To, of which too few
 // members could be found at handover. The zero Gap is empty.
+//
+// Once the missing terms are written off, nobody looks for them, and From is zero.
+// Every later charter keeps To, since what was saved before it may be lost.
 type Gap struct{ From, To Term }
 
 // Hides reports whether a write newer than r may have been saved in g.
@@ -81,8 +84,8 @@ func (ch *Charter) Seat(id Key) int {
 	return slices.IndexFunc(ch.Members, func(m Member) bool { return m.ID == id })
 }
 
-// Incomplete reports whether the term was opened without all that came before it.
-func (ch *Charter) Incomplete() bool { return ch.Gap != Gap{} }
+// Incomplete reports whether the term was opened without all that came before it, and is still looking for the rest.
+func (ch *Charter) Incomplete() bool { return ch.Gap.From != 0 }
 
 // A SignedCharter is a charter with the evidence that the stewards issued it.
 type SignedCharter struct {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -226,7 +227,7 @@ func TestTheLastCopyComesBackAfterItWasWrittenOff(t *testing.T) {
 	l.survives(draft)
 	n.start(holders[0])
 	eventually(t, "the newest revision is back", func() error {
-		if r := n.asStranger("get", "letter", "--strict"); digest([]byte(r.stdout)) != final.Content {
+		if r := n.asStranger("get", "letter"); digest([]byte(r.stdout)) != final.Content || !strings.Contains(r.stderr, "gap") {
 			return errors.New(r.stderr)
 		}
 		return nil

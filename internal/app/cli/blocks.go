@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"lanternpost.org/lanternpost/client"
@@ -15,9 +16,12 @@ type revisionResult struct {
 	Revision proof.Revision `json:"revision"`
 	Size     int            `json:"size"`
 	Deleted  bool           `json:"deleted,omitempty"`
+	Gap      bool           `json:"gap"`
 }
 
-func resultOf(b *client.Block) revisionResult { return revisionResult{b.Revision, b.Size, b.Deleted} }
+func resultOf(b *client.Block) revisionResult {
+	return revisionResult{b.Revision, b.Size, b.Deleted, b.Gap}
+}
 
 func (r revisionResult) String() string {
 	if r.Deleted {
@@ -70,6 +74,9 @@ func (cmd *putCommand) Run(g *globals) error {
 		if err := cmd.export(b); err != nil {
 			return err
 		}
+		if b.Gap {
+			warn("%v, so the condition was judged without what its lost terms saved; if that returns and clashes with this write, \"lanternpost findings\" will say so", client.ErrGap)
+		}
 		return g.print(resultOf(b), "saved revision %v (%v)", b.Revision, size(b.Size))
 	})
 }
@@ -113,7 +120,9 @@ func (cmd *getCommand) Run(ctx context.Context, g *globals) error {
 
 // warnOfDoubts says what is not known about a proven revision.
 func warnOfDoubts(b *client.Block, asked revision) {
-	if !b.Fresh && asked.IsZero() {
+	if b.Gap {
+		warnOfGap(b)
+	} else if !b.Fresh && asked.IsZero() {
 		warn("revision %v is unconfirmed: it is proven, but there may be a newer one", b.Revision)
 	}
 	if !b.Anchored {
@@ -122,6 +131,10 @@ func warnOfDoubts(b *client.Block, asked revision) {
 	if b.Forked {
 		warn("revision %v is forked: its cohort also signed other bytes; see \"lanternpost findings\"", b.Revision)
 	}
+}
+
+func warnOfGap(b *client.Block) {
+	warn("%v: revisions after %v may have been saved and lost; see \"lanternpost findings\"", client.ErrGap, b.Revision)
 }
 
 type logCommand struct {
@@ -133,6 +146,9 @@ func (cmd *logCommand) Run(ctx context.Context, g *globals) error {
 		history, err := c.Log(ctx, cmd.Name)
 		if err != nil {
 			return err
+		}
+		if i := slices.IndexFunc(history, func(b *client.Block) bool { return b.Gap }); i >= 0 {
+			warnOfGap(history[i])
 		}
 		return g.printHistory(history)
 	})

@@ -29,10 +29,11 @@ type folderResult struct {
 	Revision proof.Revision `json:"revision"`
 	Files    int64          `json:"files"`
 	Size     int64          `json:"size"`
+	Gap      bool           `json:"gap"`
 }
 
 func describeFolder(f *archive.Folder) folderResult {
-	return folderResult{f.Name, f.Block.Revision, f.Files, f.Bytes}
+	return folderResult{f.Name, f.Block.Revision, f.Files, f.Bytes, f.Block.Gap}
 }
 
 func (g *globals) withArchive(f func(*archive.Archive) error) error {
@@ -203,9 +204,12 @@ func (cmd *lsCommand) Run(ctx context.Context, g *globals) error {
 		return badInput("--revision needs a folder's name")
 	}
 	return g.withArchive(func(a *archive.Archive) error {
-		folders, err := a.Folders(ctx)
+		folders, gap, err := a.Folders(ctx)
 		if err != nil {
 			return err
+		}
+		if gap {
+			warn("%v: folders, or their newest revisions, may be missing from this list; see \"lanternpost findings\"", client.ErrGap)
 		}
 		results := make([]folderResult, len(folders))
 		for i, f := range folders {

@@ -45,6 +45,8 @@ func (d *dashboard) block(w http.ResponseWriter, r *http.Request) {
 	page.Collection, page.Name = strings.TrimSpace(r.FormValue("collection")), r.FormValue("name")
 	status := http.StatusOK
 	switch err := d.lookUp(r.Context(), page); {
+	case errors.Is(err, client.ErrAbsent) && errors.Is(err, client.ErrGap):
+		status, page.Verdict = http.StatusNotFound, verdict{bad, "This block may have been lost", err.Error()}
 	case errors.Is(err, client.ErrAbsent):
 		status, page.Verdict = http.StatusNotFound, verdict{unknown, "There is no such block", "Its cohort confirms that it was never saved."}
 	case errors.Is(err, client.ErrBadInput):

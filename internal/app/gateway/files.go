@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -32,15 +33,15 @@ func (g *gateway) file(w http.ResponseWriter, r *http.Request) error {
 	if len(segments) == 1 {
 		return serveFolders(w, r, a)
 	}
-	folder, path, err := openFolder(r, a, segments[1:])
+	folder, path, err := openFolder(w, r, a, segments[1:])
 	if err != nil {
 		return err
 	}
+	describe(w, folder.Block) // a 404 for a path is only as good as the folder's revision
 	entry, err := folder.Lookup(r.Context(), path)
 	if err != nil {
 		return err
 	}
-	describe(w, folder.Block)
 	switch {
 	case entry.Kind == archive.Dir:
 		return serveDir(w, r, folder, path, entry)
@@ -66,21 +67,22 @@ func splitPath(u *url.URL) (segments []string, err error) {
 
 // openFolder finds the folder whose name is the fewest of the segments, since a
 // name may have slashes in it, and returns the rest as a path.
-func openFolder(r *http.Request, a *archive.Archive, segments []string) (*archive.Folder, string, error) {
+func openFolder(w http.ResponseWriter, r *http.Request, a *archive.Archive, segments []string) (*archive.Folder, string, error) {
 	o, err := readOptions(r)
 	if err != nil {
 		return nil, "", err
 	}
 	var first error
+	var gap bool
 	for n := 1; n <= min(len(segments), maxNameSegments); n++ {
 		folder, err := a.Open(r.Context(), strings.Join(segments[:n], "/"), o)
 		if !errors.Is(err, client.ErrAbsent) && !errors.Is(err, archive.ErrFormat) {
 			return folder, strings.Join(segments[n:], "/"), err
 		}
-		if first == nil {
-			first = err
-		}
+		first = cmp.Or(first, err)
+		gap = gap || errors.Is(err, client.ErrGap)
 	}
+	markGap(w, gap) // any of those names may have been the folder's
 	return nil, "", first
 }
 

@@ -98,6 +98,7 @@ func (g *gateway) stored(serve func(http.ResponseWriter, *http.Request) error) h
 				g.Log.Warn("request failed", "method", r.Method, "path", r.URL.Path, "status", code, "error", err)
 			}
 			w.Header().Del("ETag")
+			markGap(w, errors.Is(err, client.ErrGap))
 			http.Error(w, err.Error(), code)
 		}
 	})
@@ -173,4 +174,12 @@ func describe(w http.ResponseWriter, b *client.Block) {
 	h.Set("Lanternpost-Fresh", strconv.FormatBool(b.Fresh))
 	h.Set("Lanternpost-Anchored", strconv.FormatBool(b.Anchored))
 	h.Set("Lanternpost-Forked", strconv.FormatBool(b.Forked))
+	markGap(w, b.Gap)
+}
+
+// markGap says, if it is so, that lost terms may have held something newer than the answer.
+func markGap(w http.ResponseWriter, gap bool) {
+	if gap {
+		w.Header().Set("Lanternpost-Gap", "true")
+	}
 }

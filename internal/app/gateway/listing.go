@@ -96,7 +96,8 @@ func serveFolders(w http.ResponseWriter, r *http.Request, a *archive.Archive) er
 		return nil
 	}
 	page := listing{w: w, title: "Folders"}
-	folders, err := a.Folders(r.Context())
+	folders, gap, err := a.Folders(r.Context())
+	markGap(w, gap)
 	for _, f := range folders {
 		page.add(row{f.Name + "/", link(f.Name) + "/", humanize.IBytes(uint64(f.Bytes)), "revision " + f.Block.Revision.String()})
 	}

@@ -17,7 +17,7 @@ import (
 type Promise int
 
 // The first five hold always. The next five hold while a block's cohorts stay
-// within f bad members.
+// within f bad members. Gap holds however many members are lost, if at most f deceive.
 const (
 	Saved    Promise = iota // a saved write has a valid proof
 	Proven                  // a read returns only what was proven, and what a writer sent
@@ -31,13 +31,14 @@ const (
 	NoEffect    // a refused or conflicting write never shows
 	Conditional // conditional writes are linearizable and take effect at most once
 
+	Gap             // a read that misses a lost write says that there is a gap, and is not fresh
 	NoFalseEviction // no honest peer is evicted
 	numPromises
 )
 
 var promiseNames = [numPromises]string{
 	"saved-has-proof", "read-is-proven", "floor", "survives", "reported",
-	"one-proposal", "fresh", "ordered", "no-effect", "conditional", "no-false-eviction",
+	"one-proposal", "fresh", "ordered", "no-effect", "conditional", "gap", "no-false-eviction",
 }
 
 func (p Promise) String() string { return promiseNames[p] }
@@ -157,7 +158,7 @@ func (c *checker) violated(p Promise, b history.Block, format string, args ...an
 }
 
 func (c *checker) countOverF(b *block) {
-	breach := c.cohorts.breach(b.id)
+	breach := c.cohorts.breach(b.id, bad)
 	for _, x := range b.calls {
 		if x.End+c.history.Skew >= breach.at {
 			c.OverF++
@@ -168,7 +169,7 @@ func (c *checker) countOverF(b *block) {
 // violatedWithinF records a violation that witness brought to light, unless by
 // then a cohort of its block had gone over f.
 func (c *checker) violatedWithinF(p Promise, witness *call, format string, args ...any) {
-	switch breach := c.cohorts.breach(witness.Block); {
+	switch breach := c.cohorts.breach(witness.Block, bad); {
 	case witness.End+c.history.Skew < breach.at:
 		c.violated(p, witness.Block, format, args...)
 	case breach.known:

@@ -154,6 +154,14 @@ var plantedBugs = []struct {
 		s.putIfFails(1, 'c', history.Conflict)
 		s.putIf(1, 'd', 2)
 	}},
+	{"fresh after a write-off", Gap, func(s *script) { s.fault(history.Pause, time.Hour, "a", "b", "c"); s.staleFreshRead() }},
+	{"total loss passed off as absent", Gap, func(s *script) {
+		s.lie("a", "b")
+		s.put('a', 1)
+		s.fault(history.Wipe, 0, members...)
+		s.absent()
+	}},
+	{"fresh in spite of a gap", Gap, func(s *script) { s.put('a', 1); s.get('a', 1).Gap = true }},
 	{"paused peer evicted", NoFalseEviction, func(s *script) {
 		s.fault(history.Pause, time.Hour, "a")
 		s.Evictions = []history.Eviction{{At: time.Minute, Peer: "a"}}
@@ -180,7 +188,12 @@ func TestWhatTheDesignAllowsIsNoViolation(t *testing.T) {
 		"unconfirmed stale read": func(s *script) { s.staleFreshRead().Fresh = false },
 		"three liars":            func(s *script) { s.lie("a", "b", "c"); s.staleFreshRead() },
 		"two liars, an old disk": func(s *script) { s.lie("a", "b"); s.fault(history.OldDisk, 0, "c"); s.staleFreshRead() },
-		"written off":            func(s *script) { s.fault(history.Pause, time.Hour, "a", "b", "c"); s.staleFreshRead() },
+		"written off, and says so": func(s *script) {
+			s.fault(history.Pause, time.Hour, "a", "b", "c")
+			read := s.staleFreshRead()
+			read.Fresh, read.Gap = false, true
+		},
+		"all wiped, and says so": func(s *script) { s.put('a', 1); s.fault(history.Wipe, 0, members...); s.absent().Gap = true },
 		"within the skew":        func(s *script) { s.Skew = 2 * time.Second; s.staleFreshRead().Machine = 1 },
 		"no honest holder":       func(s *script) { s.lostRevision(); s.fault(history.Wipe, 0, members...) },
 		"all dead for good": func(s *script) {

@@ -24,10 +24,15 @@ const (
 type flaw uint8
 
 const (
-	lying     flaw = 1 << iota
-	forgetful      // its disk was wiped, rolled back or corrupted
-	gone           // silent for so long that the network may stop waiting
-	flooding       // which is grounds for eviction, but does not count against f
+	lying    flaw = 1 << iota
+	wiped         // its disk was emptied, which nobody can mistake
+	misled        // its disk was rolled back or corrupted, so it may vouch for what it has forgotten
+	gone          // silent for so long that the network may stop waiting
+	flooding      // which is grounds for eviction, but does not count against f
+
+	forgetful = wiped | misled
+	deceiving = lying | misled
+	bad       = lying | forgetful | gone
 )
 
 // A spell is a time during which a peer was bad.
@@ -50,7 +55,7 @@ type cohorts struct {
 	terms     map[prefix][]history.Cohort
 	bits      int // of the longest prefix
 	destroyed map[history.Block]bool
-	breaches  map[prefix]breach // a cache, by prefixes of that length
+	breaches  map[breachKey]breach // a cache, by prefixes of that length
 }
 
 func newCohorts(h *history.History) *cohorts {
@@ -59,13 +64,13 @@ func newCohorts(h *history.History) *cohorts {
 		spells:    make(map[string][]spell),
 		terms:     make(map[prefix][]history.Cohort),
 		destroyed: make(map[history.Block]bool),
-		breaches:  make(map[prefix]breach),
+		breaches:  make(map[breachKey]breach),
 	}
 	for _, l := range h.Liars {
 		c.spells[l.Peer] = append(c.spells[l.Peer], spellOfLiar(l))
 	}
 	for _, f := range h.Faults {
-		if s, bad := spellOf(f, h.WriteOff); bad {
+		if s, ok := spellOf(f, h.WriteOff); ok {
 			for _, peer := range f.Nodes {
 				c.spells[peer] = append(c.spells[peer], s)
 			}
@@ -99,8 +104,10 @@ func spellOfLiar(l history.Liar) spell {
 // write-off does not: it may cost time, but never a right answer.
 func spellOf(f history.Fault, writeOff time.Duration) (spell, bool) {
 	switch f.Kind {
-	case history.Wipe, history.OldDisk, history.Corrupt:
-		return spell{forgetful, f.At, max(f.At, f.Until) + handover}, true
+	case history.Wipe:
+		return spell{wiped, f.At, max(f.At, f.Until) + handover}, true
+	case history.OldDisk, history.Corrupt:
+		return spell{misled, f.At, max(f.At, f.Until) + handover}, true
 	case history.Kill, history.Pause, history.Partition, history.FullDisk:
 		if f.Until == 0 {
 			return spell{gone, f.At, never}, true
@@ -145,15 +152,21 @@ type breach struct {
 	known bool
 }
 
-func (c *cohorts) breach(b history.Block) breach {
-	key := prefixOf(b, c.bits)
+type breachKey struct {
+	prefix
+	flaws flaw
+}
+
+// breach counts the members that had any of the flaws.
+func (c *cohorts) breach(b history.Block, flaws flaw) breach {
+	key := breachKey{prefixOf(b, c.bits), flaws}
 	if cached, ok := c.breaches[key]; ok {
 		return cached
 	}
 	line := c.lineage(b)
 	found := breach{at: never, known: len(line) > 0}
 	if !found.known {
-		found.at = c.overF(slices.Collect(maps.Keys(c.spells)), always, never)
+		found.at = c.overF(slices.Collect(maps.Keys(c.spells)), flaws, always, never)
 	}
 	for i, cohort := range line {
 		// Only sightings are recorded, so a term's life is bounded by its neighbours'.
@@ -164,20 +177,20 @@ func (c *cohorts) breach(b history.Block) breach {
 		if i+1 < len(line) {
 			until = line[i+1].At + handover
 		}
-		found.at = min(found.at, c.overF(cohort.Members, from, until))
+		found.at = min(found.at, c.overF(cohort.Members, flaws, from, until))
 	}
 	c.breaches[key] = found
 	return found
 }
 
 // overF returns the time in a period by which more than f of the peers had been bad, or never.
-func (c *cohorts) overF(peers []string, from, until time.Duration) time.Duration {
+func (c *cohorts) overF(peers []string, flaws flaw, from, until time.Duration) time.Duration {
 	if len(peers) <= c.f {
 		return never
 	}
 	times := make([]time.Duration, len(peers))
 	for i, peer := range peers {
-		times[i] = c.first(peer, lying|forgetful|gone, from, until)
+		times[i] = c.first(peer, flaws, from, until)
 	}
 	slices.Sort(times)
 	return times[c.f]

@@ -70,11 +70,13 @@ func (c *checker) checkFreshness(b *block) {
 		switch {
 		case x.Op == history.Get && answered(x):
 			c.Missed[x.index] = x.Revision.Before(saved.before(x).revision)
+			c.checkGap(x, saved.before(x).by)
 			top := settled.before(x)
 			c.checkClaim(x, x.Revision.Before(top.revision), top.by)
 		case x.Op == history.GetRevision && x.Outcome == history.Absent:
 			w := savedBy[x.Want]
 			c.Missed[x.index] = w != nil && precedes(w, x, skew)
+			c.checkGap(x, w)
 			c.checkClaim(x, c.Missed[x.index], w)
 		}
 	}
@@ -89,6 +91,23 @@ func (c *checker) checkClaim(read *call, stale bool, overlooked *call) {
 		c.violatedWithinF(Fresh, read, "%v claimed to be fresh, but came after %v", read, overlooked)
 	default:
 		c.kept(Fresh)
+	}
+}
+
+// checkGap judges the reads that checkClaim excuses because members were lost.
+// Such a read may miss a saved write, but not without saying so.
+func (c *checker) checkGap(read, saved *call) {
+	within := func(flaws flaw) bool { return read.End+c.history.Skew < c.cohorts.breach(read.Block, flaws).at }
+	switch {
+	case read.Gap && read.Fresh:
+		c.violated(Gap, read.Block, "%v claimed to be fresh in spite of a gap", read)
+	case !c.Missed[read.index] || within(bad):
+	case read.Gap || !read.Fresh && read.Outcome != history.Absent:
+		c.kept(Gap)
+	case within(deceiving):
+		c.violated(Gap, read.Block, "%v came after %v, and said nothing of a gap", read, saved)
+	default:
+		c.excused(Gap)
 	}
 }
 

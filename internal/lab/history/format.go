@@ -73,8 +73,8 @@ func decodeCohort(body []byte) (Record, error) {
 	return r, err
 }
 
-func (c *Call) flags() [5]*bool {
-	return [...]*bool{&c.Fresh, &c.Anchored, &c.Forked, &c.Verified, &c.Damaged}
+func (c *Call) flags() [6]*bool {
+	return [...]*bool{&c.Fresh, &c.Anchored, &c.Forked, &c.Verified, &c.Damaged, &c.Gap}
 }
 
 // appendCall writes op, outcome and flags in a byte each, four 64-bit ids, and

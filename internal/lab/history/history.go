@@ -135,7 +135,7 @@ type Call struct {
 	Op      Op
 	Outcome Outcome
 
-	Fresh, Anchored, Forked bool // what the client said of its answer
+	Fresh, Anchored, Forked, Gap bool // what the client said of its answer
 	// Verified says that the lab checked the proof again with its own verifier,
 	// and that the proof is for this block, this revision and these bytes.
 	Verified bool

@@ -192,6 +192,7 @@ func (d *Driver) read(ctx context.Context, u *user, r *Result, options client.Ge
 	b, err := u.Get(ctx, r.Name, options)
 	r.End = time.Since(d.Origin)
 	r.Outcome, r.Err = outcomeOf(err), err
+	r.Gap = errors.Is(err, client.ErrGap) || err == nil && b.Gap
 	if err == nil {
 		r.Size, r.Content = uint32(len(b.Data)), history.Digest(xxhash.Sum64(b.Data))
 		d.verify(r, b, b.Data)

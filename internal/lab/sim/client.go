@@ -97,16 +97,20 @@ func (c *client) read(t *task, name string) (fresh bool) {
 		c.note("unconfirmed read", c, name, reading.Revision())
 	case errors.Is(err, quorum.ErrAbsent):
 		c.note("absent read", c, name)
+		reading.Gap = errors.Is(err, quorum.ErrGap)
 	default:
 		c.note("refused read", c, name, err)
 		return false
+	}
+	if reading.Gap {
+		c.note("read with a gap", c, name)
 	}
 	c.judgeRead(q, reading, err != nil, c.truth.saved[:before])
 	c.raise(block, reading.Revision())
 	if err == nil {
 		reading.Repair()
 	}
-	return err != nil || reading.Fresh
+	return (err != nil || reading.Fresh) && !reading.Gap
 }
 
 func (w *world) newChange() (proof.Change, []byte) {

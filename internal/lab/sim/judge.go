@@ -65,6 +65,11 @@ func (r *truth) pruned(ref proof.Ref) bool {
 	return slices.ContainsFunc(r.provable, func(p *proof.Proposal) bool { return p.KeepFrom.After(ref.Revision) && p.Block() == ref.Block })
 }
 
+// hidden reports whether some charter of a block has had a gap that comes after a revision.
+func (r *truth) hidden(block proof.BlockID, revision proof.Revision) bool {
+	return slices.ContainsFunc(r.terms, func(ch *proof.Charter) bool { return ch.Prefix.Contains(block) && ch.Gap.Hides(revision) })
+}
+
 // writtenOff reports whether the ledger has said that a revision may be missed.
 func (r *truth) writtenOff(block proof.BlockID, revision proof.Revision) bool {
 	return slices.ContainsFunc(r.writeOffs, func(o record.Report) bool { return o.Prefix.Contains(block) && o.Gap.Hides(revision) })
@@ -98,7 +103,10 @@ func (w *world) judgeRead(q quorum.Read, reading quorum.Reading, absent bool, sa
 	if !absent && (reading.Ref().Block != q.Block || reading.Proof().Proposal.CheckContent(reading.Bytes) != nil) {
 		w.violate("a read returned bytes that %v does not prove", revision)
 	}
-	if absent || reading.Fresh {
+	if reading.Gap && (reading.Fresh || !w.truth.hidden(q.Block, revision)) {
+		w.violate("a read of %v has a gap, though it is fresh or no charter has one there", revision)
+	}
+	if absent && !reading.Gap || reading.Fresh {
 		w.judgeOrder("a fresh read", q.Block, revision, savedBefore)
 	}
 }
@@ -114,7 +122,7 @@ func (w *world) judgeSaved(q quorum.Write, v proof.Verified, savedBefore []proof
 
 func (w *world) judgeOrder(what string, block proof.BlockID, revision proof.Revision, savedBefore []proof.Ref) {
 	for _, ref := range savedBefore {
-		if ref.Block == block && ref.Revision.After(revision) && !w.truth.writtenOff(block, ref.Revision) {
+		if ref.Block == block && ref.Revision.After(revision) {
 			w.violate("%s at %v came after %v was saved", what, revision, ref.Revision)
 		}
 	}

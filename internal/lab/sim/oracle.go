@@ -75,7 +75,7 @@ func highestItem(top store.Top) proof.Revision {
 
 // overlooks reports whether t members of a term would show less than a revision, and no gap says that they may.
 func (w *world) overlooks(o *openTerm, block proof.BlockID, revision proof.Revision, shown func(store.Top) proof.Revision) bool {
-	if o.Gap.Hides(revision) || w.truth.writtenOff(block, revision) {
+	if o.Gap.Hides(revision) {
 		return false
 	}
 	ignorant := o.liars

@@ -34,7 +34,7 @@ func TestPromisesHoldUnderEverySeed(t *testing.T) {
 	}
 	for _, event := range []string{
 		"saved write", "conflict", "unknown write", "fresh read", "unconfirmed read", "equivocation", "smuggled proof", "abandoned proof",
-		"restart", "power cut", "old disk", "wipe", "slander", "ledger deaf", "split", "stamp", "incomplete", "healed", "written off",
+		"restart", "power cut", "old disk", "wipe", "slander", "ledger deaf", "split", "stamp", "incomplete", "healed", "written off", "read with a gap",
 		"release amid faults", "dropped proposal", "pruned", "forged order",
 	} {
 		if result.Events[event] == 0 {

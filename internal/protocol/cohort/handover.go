@@ -173,7 +173,7 @@ func (h *handover) trace(past []wire.Route) error {
 		}
 		hash := next.Previous
 		next = &past[i].Charter.Charter
-		if inGap := next.Term < ch.Gap.To; inGap || next.Term >= ch.Since {
+		if inGap := ch.Incomplete() && next.Term < ch.Gap.To; inGap || next.Term >= ch.Since {
 			h.addTerm(&past[i], hash, inGap)
 		}
 	}

@@ -18,6 +18,7 @@ type cohort struct {
 	ready, whole uint16     // a bit for each member that has said so
 	readyAt      uptime     // when t had; zero until then
 	gapAt        uptime     // when the charter's gap last grew
+	writtenOffTo proof.Term // the end of the last gap that was written off, which a later gap covers while it is open
 	stall        stall      // since the last term that was ready
 	moved        bool       // a member is new since then
 	settles      proof.Time // when the newest member will have had time to copy the bytes
@@ -133,13 +134,14 @@ func (s *State) markReady(c *cohort, member int, whole bool) {
 func (s *State) successor(c *cohort, prefix proof.Prefix, seats []seat) *cohort {
 	old := c.charter
 	next := &cohort{
-		charter: s.draft(prefix, seats),
-		past:    append([]*Charter{old}, c.past...),
-		seats:   seats,
-		gapAt:   c.gapAt,
-		stall:   c.stall,
-		moved:   c.moved || slices.ContainsFunc(seats, func(st seat) bool { return !holds(c.seats, st.peer) }),
-		settles: c.settles,
+		charter:      s.draft(prefix, seats),
+		past:         append([]*Charter{old}, c.past...),
+		seats:        seats,
+		gapAt:        c.gapAt,
+		writtenOffTo: c.writtenOffTo,
+		stall:        c.stall,
+		moved:        c.moved || slices.ContainsFunc(seats, func(st seat) bool { return !holds(c.seats, st.peer) }),
+		settles:      c.settles,
 	}
 	next.stall.pause(s.clock.up)
 	next.charter.Previous, next.charter.Since, next.charter.Gap = old.Hash(), old.Since, old.Gap

@@ -141,6 +141,7 @@ func (a *auditor) auditCharter(ch *Charter, out Outcome) {
 		}
 	}
 	require(told == (ch.Gap != old.Gap), "a gap opens or closes only with a report")
+	require(old.Incomplete() || ch.Gap.To >= old.Gap.To, "what was written off stays in every later charter")
 	if ch.Since == ch.Term {
 		require(ch.Gap.To == ch.Term && ch.Gap.From <= old.Since && (!old.Incomplete() || ch.Gap.From == old.Gap.From), "the gap covers what is skipped")
 	} else {

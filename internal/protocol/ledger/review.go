@@ -297,8 +297,12 @@ func (r *review) openGap(next *cohort) {
 	r.report(record.Report{Event: record.OpenedIncomplete, Prefix: ch.Prefix, Term: ch.Term, Gap: ch.Gap})
 }
 
+// closeGap ends the search for missing terms. What was ever written off stays in the charter, so that readers are told.
 func (r *review) closeGap(next *cohort, how record.Event) {
 	ch := next.charter
 	r.report(record.Report{Event: how, Prefix: ch.Prefix, Term: ch.Term, Gap: ch.Gap})
-	ch.Gap = proof.Gap{}
+	if how == record.WrittenOff {
+		next.writtenOffTo = ch.Gap.To
+	}
+	ch.Gap = proof.Gap{To: next.writtenOffTo}
 }

@@ -169,6 +169,40 @@ func TestIncompleteTermIsWrittenOffWithin60Seconds(t *testing.T) {
 	}
 }
 
+func TestAWriteOffOutlastsSplitsAndLaterGaps(t *testing.T) {
+	n := newNetwork(t, 7)
+	openGap := func() proof.Gap {
+		n.loseOldMembers()
+		n.restart(n.nodes...)
+		n.until(time.Minute, "incomplete", func() bool { return n.first().Incomplete() && n.writable() })
+		return n.first().Gap
+	}
+	lost := proof.Gap{To: openGap().To}
+	n.until(time.Minute, "written off", func() bool { return n.Status().Incomplete == 0 })
+	if n.first().Gap != lost {
+		t.Fatalf("written off as %v, want %v", n.first().Gap, lost)
+	}
+
+	if second := openGap(); second.From < lost.To {
+		t.Fatalf("the second gap, %v, looks for terms that were written off", second)
+	}
+	n.reportReady(true, n.first())
+	if n.run(0); n.count(record.Healed) == 0 || n.first().Gap != lost {
+		t.Fatalf("healed as %v, want %v", n.first().Gap, lost)
+	}
+
+	before := n.first().Prefix.Len
+	for i := range 30 {
+		n.join(fmt.Sprint("newcomer ", i), 0)
+	}
+	n.until(10*time.Minute, "split", func() bool { return n.first().Prefix.Len > before })
+	for c := range n.within(n.first().Prefix.Truncate(before)) {
+		if c.charter.Gap != lost {
+			t.Errorf("%v has the gap %v, want %v", c.prefix(), c.charter.Gap, lost)
+		}
+	}
+}
+
 func TestGapHealsOnceTMembersAreWhole(t *testing.T) {
 	n := newNetwork(t, 7)
 	n.loseOldMembers()

@@ -273,6 +273,7 @@ func (co *cohort) Code(c *codec.Coder) {
 	codec.Uint(c, &co.whole)
 	codec.Uint(c, &co.readyAt)
 	codec.Uint(c, &co.gapAt)
+	codec.Uint(c, &co.writtenOffTo)
 	codec.Uint(c, &co.stall.since)
 	codec.Uint(c, &co.stall.before)
 	c.Bool(&co.stall.retried)

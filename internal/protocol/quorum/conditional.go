@@ -41,9 +41,10 @@ func (w *write) conditional() (proof.Verified, error) {
 	if err != nil {
 		return proof.Verified{}, err
 	}
-	if ch := &w.route.Charter; ch.Gap.Hides(top.revision()) {
-		return proof.Verified{}, fmt.Errorf("the block's newest revision is in doubt until terms %d to %d of %v are found or written off",
-			ch.Gap.From, ch.Gap.To-1, ch.Prefix)
+	// After a write-off the condition is judged by what is left, or no new name could ever be created.
+	gap := w.route.Charter.Gap.Hides(top.revision())
+	if gap && w.route.Charter.Incomplete() {
+		return proof.Verified{}, w.withGap(errors.New("the block's newest revision is in doubt"), gap)
 	}
 
 	ours := top.proposal != nil && top.proposal.Change == w.Change
@@ -56,7 +57,7 @@ func (w *write) conditional() (proof.Verified, error) {
 		top, ours = item{proposal: &proof.Proposal{Change: w.Change}, bytes: w.Bytes}, true
 	}
 	if top.proposal == nil {
-		return proof.Verified{}, fmt.Errorf("%w: the block does not exist", ErrConflict)
+		return proof.Verified{}, w.withGap(fmt.Errorf("%w: the block does not exist", ErrConflict), gap)
 	}
 	if !ours && top.proven.IsZero() {
 		if err := w.mayFinish(top.proposal); err != nil {
@@ -67,7 +68,7 @@ func (w *write) conditional() (proof.Verified, error) {
 	if err != nil || ours {
 		return saved, err
 	}
-	return proof.Verified{}, fmt.Errorf("%w: the block is at revision %v", ErrConflict, saved.Revision())
+	return proof.Verified{}, w.withGap(fmt.Errorf("%w: the block is at revision %v", ErrConflict, saved.Revision()), gap)
 }
 
 // mayFinish says why not to sign another's pending proposal as our own, yet.

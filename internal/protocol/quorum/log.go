@@ -10,11 +10,12 @@ import (
 )
 
 // Log returns every revision of a block that any member can prove, newest first.
+// Lost terms may have held more, after any revision that the gap hides.
 // It starts with a read, so that it heeds the floor and follows the cohort.
-func (c *Client) Log(link rpc.Link, block proof.BlockID, floor proof.Revision) ([]proof.Verified, error) {
+func (c *Client) Log(link rpc.Link, block proof.BlockID, floor proof.Revision) ([]proof.Verified, proof.Gap, error) {
 	newest, err := c.Read(link, Read{Block: block, Floor: floor, NoBytes: true})
 	if err != nil {
-		return nil, err
+		return nil, proof.Gap{}, err
 	}
 	r := newest.read
 	log := slices.Clone(r.tally.Proven())
@@ -49,9 +50,9 @@ func (c *Client) Log(link rpc.Link, block proof.BlockID, floor proof.Revision) (
 		}
 	}
 	if finished == 0 || link.Err() != nil && finished < c.genesis.Threshold {
-		return nil, fmt.Errorf("%w: only %d members listed their revisions", ErrRefused, finished)
+		return nil, proof.Gap{}, fmt.Errorf("%w: only %d members listed their revisions", ErrRefused, finished)
 	}
-	return distinct(log), nil
+	return distinct(log), r.route.Charter.Gap, nil
 }
 
 // takePage returns the valid proofs in a page, and the request for the next page if there is one.

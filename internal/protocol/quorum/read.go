@@ -44,11 +44,12 @@ func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
 	}()
 	for attempt := 0; ; attempt++ {
 		r.gather()
-		if attempt == 0 && r.looksAbandoned() {
-			r.relocate()
-			if r.route.Charter.Term > r.asked.Charter.Term {
-				r.gather()
+		// Liars can show one outdated route after another, and an outdated route may hide a gap.
+		for attempt == 0 && r.looksAbandoned() {
+			if r.relocate(); r.route.Charter.Term <= r.asked.Charter.Term {
+				break
 			}
+			r.gather()
 		}
 		reading, final, err := r.conclude()
 		if !final && r.hot > c.genesis.Faults() {
@@ -359,23 +360,25 @@ func (r *read) looksAbandoned() bool {
 }
 
 // conclude puts the tally's result into words, and says whether another round would be pointless.
-func (r *read) conclude() (_ Reading, final bool, _ error) {
+func (r *read) conclude() (_ Reading, final bool, err error) {
 	if r.confirmed() {
 		r.route.openAt.Store(int64(r.now()))
 	}
-	switch result := r.tally.Result(&r.route.Charter.Charter); result.Outcome {
-	case tally.Found:
+	result := r.tally.Result(&r.route.Charter.Charter)
+	switch {
+	case result.Outcome == tally.Found:
 		return Reading{result, r}, true, nil
-	case tally.Absent:
-		if !r.Revision.IsZero() {
-			return Reading{}, true, ErrNoRevision
-		}
-		return Reading{}, true, ErrAbsent
-	case tally.BelowFloor:
-		return Reading{}, result.Fresh && r.heard == len(r.sources), fmt.Errorf(
-			"%w: nobody serves revision %v, which this client has seen, or a newer one", ErrRefused, r.Floor)
+	case result.Outcome == tally.Absent && r.Revision.IsZero():
+		final, err = true, ErrAbsent
+	case result.Outcome == tally.Absent:
+		final, err = true, ErrNoRevision
+	case result.Outcome == tally.BelowFloor:
+		final = result.Settled && r.heard == len(r.sources)
+		err = fmt.Errorf("%w: nobody serves revision %v, which this client has seen, or a newer one", ErrRefused, r.Floor)
+	default:
+		final, err = result.Settled || r.overloaded(), fmt.Errorf("%w: %s", ErrRefused, r.doubt())
 	}
-	return Reading{}, r.overloaded(), fmt.Errorf("%w: %s", ErrRefused, r.doubt())
+	return Reading{}, final, r.withGap(err, result.Gap)
 }
 
 // overloaded reports whether the cohort has asked to be left alone.
@@ -397,7 +400,7 @@ func (r *read) doubt() string {
 	case r.overloaded():
 		return "the cohort is overloaded"
 	case r.confirmed():
-		return fmt.Sprintf("the cohort of %v took over without terms %d to %d", ch.Prefix, ch.Gap.From, ch.Gap.To-1)
+		return "the members cannot vouch that nothing newer was saved"
 	}
 	return fmt.Sprintf("could not find out: %d members answered, %d of them in the open term %d, and %d must",
 		r.heard, r.confirmations(), ch.Term, r.genesis.Threshold)

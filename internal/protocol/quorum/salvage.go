@@ -14,7 +14,7 @@ func (r *read) salvage() (found bool) {
 	if r.Strict || r.NoBytes || !r.Revision.IsZero() || !r.tally.Served().IsZero() || !r.tally.Best().Revision().After(r.Floor) {
 		return false
 	}
-	log, _ := r.Log(r.link, r.block, r.Floor)
+	log, _, _ := r.Log(r.link, r.block, r.Floor)
 	tried := 0
 	for _, v := range log {
 		if r.Floor.After(v.Revision()) || tried == maxSalvaged {

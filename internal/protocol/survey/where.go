@@ -116,7 +116,9 @@ func (s Surveyor) nothingFound(route *wire.Route, shown []showing) error {
 	case len(sure) < t:
 		return fmt.Errorf("%w: no member shows the block, but only %d confirm that there is none, and %d must", quorum.ErrRefused, len(sure), t)
 	case ch.Incomplete():
-		return fmt.Errorf("%w: no member shows the block, but the cohort took over without terms %d to %d", quorum.ErrRefused, ch.Gap.From, ch.Gap.To-1)
+		return fmt.Errorf("%w: no member shows the block; %w", quorum.ErrRefused, quorum.GapError(&ch.Charter))
+	case ch.Gap.Hides(proof.Revision{}):
+		return fmt.Errorf("%w; %w", quorum.ErrAbsent, quorum.GapError(&ch.Charter))
 	}
 	return quorum.ErrAbsent
 }

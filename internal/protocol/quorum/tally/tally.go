@@ -30,7 +30,7 @@ type Outcome uint8
 const (
 	Undecided  Outcome = iota // there is too little evidence to say anything
 	Found                     // a proven revision may be returned
-	Absent                    // t members of the open term know of nothing
+	Absent                    // t members of the open term know of nothing; see also Result.Gap
 	BelowFloor                // all that the cohort shows is older than the floor
 )
 
@@ -43,6 +43,13 @@ type Result struct {
 	Fresh          bool   // it is at least as new as every write saved before the read began
 	Forked         bool   // another proposal is proven at the same revision
 	Kept           bool   // more members than can be lying say that they hold it, with its bytes
+
+	// Gap means that the cohort has lost terms which may have held something newer.
+	// It goes by the charter, which the stewards sign, and not by any member's word.
+	Gap bool
+	// Settled means that t members know of nothing newer, and that no missing term
+	// is still being looked for. A result is fresh if it is settled and has no gap.
+	Settled bool
 }
 
 // A Tally holds the evidence of one read.
@@ -163,21 +170,24 @@ func (t *Tally) Result(ch *proof.Charter) Result {
 	q, revision := &t.question, t.served.Revision()
 	r := Result{Verified: t.served}
 	r.Bytes, _ = t.bytesOf(t.served.Ref())
-	r.Fresh = t.Confirmations(ch) >= t.genesis.Threshold && t.best.Revision() == revision && !ch.Gap.Hides(revision)
+	// Lost terms bear on no read that asks for a later revision, or has seen one.
+	r.Gap = ch.Gap.Hides(revision) && ch.Gap.Hides(q.Revision) && ch.Gap.Hides(q.Floor)
+	r.Settled = t.Confirmations(ch) >= t.genesis.Threshold && t.best.Revision() == revision && !(r.Gap && ch.Incomplete())
+	r.Fresh = r.Settled && !r.Gap
 	r.Forked = slices.ContainsFunc(t.proven, func(v proof.Verified) bool {
 		return v.Revision() == revision && v.Ref() != t.served.Ref()
 	})
 	r.Kept = !t.served.IsZero() && t.holders() > t.genesis.Faults()
 
 	switch {
-	case t.served.IsZero() && !r.Fresh:
+	case t.served.IsZero() && !r.Settled:
 		r.Outcome = Undecided
-	case t.served.IsZero() && (q.Floor.IsZero() || !q.Revision.IsZero()):
-		r.Outcome = Absent
 	case q.Floor.After(revision):
 		r.Outcome = BelowFloor
 	case q.Strict && !r.Fresh:
 		r.Outcome = Undecided
+	case t.served.IsZero():
+		r.Outcome = Absent
 	default:
 		r.Outcome = Found
 	}

@@ -88,7 +88,9 @@ func (w *world) draw(rng *rand.Rand) trial {
 		tr.Have = &wire.Copy{Proof: *v.Proof(), Bytes: w.content[v.Ref()]}
 	}
 	if sometimes() {
-		tr.charter.Since, tr.charter.Gap = w.charter.Term, proof.Gap{From: 1, To: w.charter.Term}
+		tr.charter.Gap = proof.Gap{From: 1, To: w.charter.Term}
+	} else if sometimes() {
+		tr.charter.Gap = proof.Gap{To: w.charter.Term} // written off
 	}
 	var usual proof.Ref // what most members say
 	for range rng.IntN(5) {
@@ -155,15 +157,17 @@ func (w *world) model(tr trial) (r tally.Result) {
 		r.Forked = r.Forked || v.Revision() == r.Revision() && v.Ref() != r.Ref()
 	}
 	r.Kept = holders >= 3
-	r.Fresh = confirmations >= 5 && !overtaken && r.Revision().Term >= tr.charter.Gap.To
+	r.Gap = max(r.Revision().Term, tr.Revision.Term, tr.Floor.Term) < tr.charter.Gap.To
+	r.Fresh = confirmations >= 5 && !overtaken && !r.Gap
+	r.Settled = r.Fresh || confirmations >= 5 && !overtaken && tr.charter.Gap.From == 0
 
 	reachesFloor := r.Revision().Compare(tr.Floor) >= 0
 	switch {
 	case !r.IsZero() && reachesFloor && (r.Fresh || !tr.Strict):
 		r.Outcome = tally.Found
-	case r.IsZero() && r.Fresh && reachesFloor:
+	case r.IsZero() && reachesFloor && (r.Fresh || r.Settled && !tr.Strict):
 		r.Outcome = tally.Absent
-	case !reachesFloor && (r.Fresh || !r.IsZero()):
+	case !reachesFloor && (r.Settled || !r.IsZero()):
 		r.Outcome = tally.BelowFloor
 	}
 	return r
@@ -198,7 +202,7 @@ func TestTheTallyAgreesWithANaiveModelInWhateverOrderTheEvidenceComes(t *testing
 		tr := w.draw(rng)
 		got, want := w.run(tr, rng), w.model(tr)
 		if got.Outcome != want.Outcome || got.Verified != want.Verified || !bytes.Equal(got.Bytes, want.Bytes) ||
-			got.Fresh != want.Fresh || got.Forked != want.Forked || got.Kept != want.Kept {
+			got.Fresh != want.Fresh || got.Forked != want.Forked || got.Kept != want.Kept || got.Gap != want.Gap || got.Settled != want.Settled {
 			t.Fatalf("seed %d: the tally says %+v, and the model %+v", seed, got, want)
 		}
 		outcomes[got.Outcome]++
