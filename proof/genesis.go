@@ -37,7 +37,7 @@ type Genesis struct {
 	// Rules is the version of the ledger's rules, which concerns only stewards. Zero means the first.
 	Rules int `json:"rules,omitempty"`
 
-	Inviters    []Key        `json:"inviters"` // who may invite peers and collections
+	Inviters    []Key        `json:"inviters"` // the first who may invite peers and collections
 	Stewards    Council      `json:"stewards"`
 	Seeds       []Contact    `json:"seeds,omitempty"` // peers that a new reader may ask the way
 	Successions []Succession `json:"successions,omitempty"`

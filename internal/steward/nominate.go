@@ -8,7 +8,6 @@ import (
 
 	"lanternpost.org/lanternpost/internal/protocol/council"
 	"lanternpost.org/lanternpost/internal/wire"
-	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -40,10 +39,9 @@ func Serving(l rpc.Link, v *proof.Verifier) (proof.Council, error) {
 	return v.Council(), nil
 }
 
-// Nominate records a serving steward's vote for the next council. Once a quorum
-// has named the same one, with the same addresses in the same order, it takes
-// over. A newcomer may be started before or after: it waits until it is let in.
-func Nominate(l rpc.Link, v *proof.Verifier, voter proof.Secret, next proof.Council) error {
+// CheckNomination objects to a next council that the serving one could not safely hand over to now.
+// A newcomer may be started before or after the vote: it waits until it is let in.
+func CheckNomination(l rpc.Link, v *proof.Verifier, next proof.Council) error {
 	serving := v.Council()
 	staying := slices.DeleteFunc(slices.Clone(serving), func(s proof.Steward) bool { return next.Seat(s.ID) < 0 })
 	// Those who stay decide the blocks in between, and are where newcomers get the ledger.
@@ -53,11 +51,6 @@ func Nominate(l rpc.Link, v *proof.Verifier, voter proof.Secret, next proof.Coun
 	}
 	if ready := caughtUp(l, staying, need); ready < need {
 		return fmt.Errorf("nominate: %d of the stewards who would stay are running and have caught up, but %d must be; try again when they are", ready, need)
-	}
-	// The clock stands in for a count that only the ledger knows.
-	tx := record.SignSerial(v.Genesis().Network, voter, uint64(l.Now().UnixMicro()), &record.Nominate{Stewards: next})
-	if err := council.Submit(l, v, tx, true); err != nil {
-		return fmt.Errorf("nominate: %w", err)
 	}
 	return nil
 }

@@ -50,6 +50,12 @@ func (s *steward) answer(from proof.Key, request wire.Message) (wire.Message, er
 		return s.stamp(from, m)
 	case *wire.AskLedger:
 		return s.status(m), nil
+	case *wire.ListMotions:
+		return query(s, func(l *ledger.State) *wire.Motions {
+			return &wire.Motions{Open: l.Motions(), Serial: l.Serial(m.Voter, record.KindVote)}
+		}), nil
+	case *wire.ListInvitations:
+		return s.listInvitations(m), nil
 	case *wire.ListPeers:
 		return s.listPeers(m), nil
 	case *wire.Accuse:
@@ -85,6 +91,17 @@ func (s *steward) status(m *wire.AskLedger) *wire.Ledger {
 		reply.Status, reply.Successions = l.Status(), l.Successions()
 		reply.Reports, reply.More = stewardship.Page(l.Reports(m.AfterReport, wire.MaxReports+1), wire.MaxReports)
 	})
+	return reply
+}
+
+func (s *steward) listInvitations(m *wire.ListInvitations) *wire.Invitations {
+	reply := new(wire.Invitations)
+	s.read(func(l *ledger.State) {
+		reply.Inviters, reply.Invitations = l.Inviters(), l.Invitations(m.From, wire.MaxInvitations+1)
+	})
+	if all := reply.Invitations; len(all) > wire.MaxInvitations {
+		reply.Invitations, reply.Next = all[:wire.MaxInvitations], all[wire.MaxInvitations].ID
+	}
 	return reply
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"lanternpost.org/lanternpost/internal/protocol/council"
 	"lanternpost.org/lanternpost/internal/steward"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -195,7 +196,8 @@ func TestOneLyingStewardMovesNothing(t *testing.T) {
 	for i, body := range []record.Body{
 		&record.Convict{Peer: peers[0].id()},
 		&record.Observe{Silent: []proof.Key{peers[1].id()}},
-		&record.Nominate{Stewards: proof.Council{liar.Steward}},
+		&record.Vote{Motion: record.Motion{Action: record.Nominate, Stewards: proof.Council{liar.Steward}}},
+		&record.Vote{Motion: record.Motion{Action: record.Evict, Subject: proof.Hash(peers[2].id())}},
 	} {
 		tx := record.SignSerial(n.genesis.Network, liar.identity, uint64(1000+i), body)
 		insist[*wire.Done](n, n.client, honest, &wire.Submit{Tx: *tx, Wait: true})
@@ -344,11 +346,13 @@ func TestStewardIsReplacedWhileTheNetworkRuns(t *testing.T) {
 
 	link := rpc.NewLink(context.Background(), n.client)
 	next := proof.Council{founders[1].Steward, founders[2].Steward, founders[3].Steward, newcomer.Steward}
-	if steward.Nominate(link, n.verifier, founders[0].identity, next[1:]) == nil {
+	if steward.CheckNomination(link, n.verifier, next[1:]) == nil {
 		t.Error("two of four stewards could be dropped at once")
 	}
 	for _, voter := range founders[1:] {
-		n.must(steward.Nominate(link, n.verifier, voter.identity, next))
+		n.must(steward.CheckNomination(link, n.verifier, next))
+		_, err := council.Vote(link, n.verifier, voter.identity, &record.Vote{Motion: record.Motion{Action: record.Nominate, Stewards: next}})
+		n.must(err)
 	}
 	n.eventually("change the council", func() error {
 		if serving, err := steward.Serving(link, n.verifier); err != nil || serving.Seat(newcomer.ID) < 0 {

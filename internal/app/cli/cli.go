@@ -56,13 +56,19 @@ type grammar struct {
 	Accept   acceptCommand   `cmd:"" group:"Collections" help:"Keep a grant, to write to its collection with --collection."`
 	Revoke   revokeCommand   `cmd:"" group:"Collections" help:"Stop a writer. What it has written stays."`
 
-	Key      keyCommand      `cmd:"" group:"Forming a network" ignores:"collection" help:"Show a home's id, making its key if it has none."`
-	Found    genesisCommand  `cmd:"" group:"Forming a network" ignores:"genesis,collection" name:"genesis" help:"Write the genesis file of a new network."`
-	Invite   inviteCommand   `cmd:"" group:"Forming a network" ignores:"collection" help:"Make an invitation."`
-	Join     joinCommand     `cmd:"" group:"Forming a network" ignores:"collection" help:"Join a network by invitation, and run as its peer."`
-	Leave    leaveCommand    `cmd:"" group:"Forming a network" ignores:"genesis,collection" help:"Have a running peer hand its data over and stop."`
-	Stewards stewardsCommand `cmd:"" group:"Forming a network" ignores:"collection" help:"List the stewards who serve now."`
-	Nominate nominateCommand `cmd:"" group:"Forming a network" ignores:"collection" help:"As a steward, vote for another set of stewards."`
+	Key    keyCommand     `cmd:"" group:"Forming a network" ignores:"collection" help:"Show a home's id, making its key if it has none."`
+	Found  genesisCommand `cmd:"" group:"Forming a network" ignores:"genesis,collection" name:"genesis" help:"Write the genesis file of a new network."`
+	Invite inviteCommand  `cmd:"" group:"Forming a network" ignores:"collection" help:"Make an invitation."`
+	Join   joinCommand    `cmd:"" group:"Forming a network" ignores:"collection" help:"Join a network by invitation, and run as its peer."`
+	Leave  leaveCommand   `cmd:"" group:"Forming a network" ignores:"genesis,collection" help:"Have a running peer hand its data over and stop."`
+
+	Stewards    stewardsCommand    `cmd:"" group:"Governing a network" ignores:"collection" help:"List the stewards who serve now."`
+	Motions     motionsCommand     `cmd:"" group:"Governing a network" ignores:"collection" help:"List what the stewards are voting on."`
+	Nominate    nominateCommand    `cmd:"" group:"Governing a network" ignores:"collection" help:"As a steward, vote for another set of stewards."`
+	Evict       evictCommand       `cmd:"" group:"Governing a network" ignores:"collection" help:"As a steward, vote to evict a peer."`
+	Pardon      pardonCommand      `cmd:"" group:"Governing a network" ignores:"collection" help:"As a steward, vote to let an evicted peer hold seats again."`
+	Inviters    invitersCommand    `cmd:"" group:"Governing a network" ignores:"collection" help:"List who may invite, or vote to change that."`
+	Invitations invitationsCommand `cmd:"" group:"Governing a network" ignores:"collection" help:"List invitations, or cancel one."`
 
 	Peer    peerCommand    `cmd:"" group:"Daemons" ignores:"collection" help:"Hold blocks."`
 	Steward stewardCommand `cmd:"" group:"Daemons" ignores:"collection" help:"Keep the ledger of membership."`

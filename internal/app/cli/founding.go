@@ -2,8 +2,10 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"strings"
 	"time"
 
@@ -44,7 +46,7 @@ type genesisCommand struct {
 	Output        string      `short:"o" default:"genesis.json" placeholder:"FILE" help:"The file to write, which must not exist."`
 	Name          string      `default:"lanternpost" help:"The network's name."`
 	Seeds         []string    `name:"seed" sep:"none" placeholder:"ID,HOST:PORT" help:"A peer that new readers may ask the way. May be repeated."`
-	Inviters      []proof.Key `name:"inviter" placeholder:"ID" help:"Who may invite peers and collections. By default, this home."`
+	Inviters      []proof.Key `name:"inviter" placeholder:"ID" help:"Who may invite peers and collections, until the stewards vote otherwise. By default, this home."`
 	CohortSize    int         `default:"7" help:"The peers that keep each block."`
 	Threshold     int         `default:"5" help:"How many of them must sign a write."`
 	FoundingPeers int         `placeholder:"N" help:"The peers that must join before the first write. By default, one cohort."`
@@ -126,11 +128,11 @@ type invitePeerCommand struct {
 	offerFlags
 }
 
-func (cmd *invitePeerCommand) Run(g *globals) error {
+func (cmd *invitePeerCommand) Run(ctx context.Context, g *globals) error {
 	if len(cmd.Operator) > record.MaxOperatorBytes {
 		return badInput("--operator is over %d bytes", record.MaxOperatorBytes)
 	}
-	return cmd.invite(g, record.Offer{For: record.ForPeers, Operator: cmd.Operator})
+	return cmd.invite(ctx, g, record.Offer{For: record.ForPeers, Operator: cmd.Operator})
 }
 
 type inviteCollectionCommand struct {
@@ -138,11 +140,11 @@ type inviteCollectionCommand struct {
 	offerFlags
 }
 
-func (cmd *inviteCollectionCommand) Run(g *globals) error {
-	return cmd.invite(g, record.Offer{For: record.ForCollections, QuotaBytes: int64(cmd.Quota)})
+func (cmd *inviteCollectionCommand) Run(ctx context.Context, g *globals) error {
+	return cmd.invite(ctx, g, record.Offer{For: record.ForCollections, QuotaBytes: int64(cmd.Quota)})
 }
 
-func (f offerFlags) invite(g *globals, offer record.Offer) error {
+func (f offerFlags) invite(ctx context.Context, g *globals, offer record.Offer) error {
 	if f.Uses < 1 || f.Expires < 0 {
 		return badInput("--uses and --expires must be positive")
 	}
@@ -158,11 +160,16 @@ func (f offerFlags) invite(g *globals, offer record.Offer) error {
 	if err != nil {
 		return err
 	}
-	token := record.Invite(genesis.Network, inviter, proof.NewSecret(), offer)
-	if token.Check(genesis, offer.For) != nil {
-		return badInput("the key in %s is not one of the network's inviters", dir)
+	// A founder must be able to invite before any steward runs.
+	if !slices.Contains(genesis.Inviters, inviter.Key()) {
+		if inviters, err := g.inviters(ctx); err != nil {
+			warn("the stewards cannot say whether the key in %s may invite: %v", dir, err)
+		} else if !slices.Contains(inviters, inviter.Key()) {
+			return badInput("the key in %s is not one of the network's inviters", dir)
+		}
 	}
-	return g.print(map[string]string{"invitation": token.String()}, "%v", token)
+	token := record.Invite(genesis.Network, inviter, proof.NewSecret(), offer)
+	return g.print(map[string]any{"invitation": token.String(), "id": token.Hash(genesis.Network)}, "%v", token)
 }
 
 // checkInvitation catches a wrong invitation before anybody waits for the stewards.

@@ -11,6 +11,7 @@ import (
 	"lanternpost.org/lanternpost/internal/steward"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/transport"
+	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -80,6 +81,7 @@ func (*stewardsCommand) Run(ctx context.Context, g *globals) error {
 }
 
 type nominateCommand struct {
+	ballot
 	councilFlag
 }
 
@@ -88,19 +90,7 @@ func (cmd *nominateCommand) Run(ctx context.Context, g *globals) error {
 	if err != nil {
 		return err
 	}
-	voter, err := g.identity()
-	if err != nil {
-		return err
-	}
-	return g.withCouncil(ctx, func(link rpc.Link, v *proof.Verifier) error {
-		serving := v.Council()
-		if serving.Seat(voter.Key()) < 0 {
-			return badInput("only a serving steward has a vote: name its folder with --home")
-		}
-		if err := steward.Nominate(link, v, voter, next); err != nil {
-			return err
-		}
-		return g.print(map[string]int{"votes_needed": serving.Quorum()},
-			"voted; the change happens once %d stewards have given the same list", serving.Quorum())
+	return cmd.vote(ctx, g, record.Motion{Action: record.Nominate, Stewards: next}, func(link rpc.Link, v *proof.Verifier) error {
+		return steward.CheckNomination(link, v, next)
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -15,9 +14,10 @@ import (
 // epochs pause, which fixes the history that the succession names. Once a
 // quorum has signed that, the successors take over.
 type council struct {
-	serials     []serial
-	nominations [proof.MaxSigners]record.Nominate // by seat
-	next        *proof.Succession                 // while it is being signed
+	serials []serial
+	motions []*record.OpenMotion
+	elected proof.Council     // from the vote that elects them to the end of its block
+	next    *proof.Succession // while it is being signed
 }
 
 // A serial is the last that a steward, serving or not, used for one kind of transaction.
@@ -84,29 +84,22 @@ func (s *State) Duties(steward proof.Secret) []*record.Tx {
 	return duties
 }
 
-func (s *State) nominate(seat int, b *record.Nominate) (change, error) {
-	if s.council.retiring() {
-		return nil, ErrRetiring
+func (s *State) nominate(next proof.Council) (change, error) {
+	if len(next) == 0 {
+		return nil, fmt.Errorf("%w: a council needs a steward", ErrEvidence)
 	}
-	for i, steward := range b.Stewards {
-		if b.Stewards.Seat(steward.ID) != i {
+	for i, steward := range next {
+		if next.Seat(steward.ID) != i {
 			return nil, fmt.Errorf("%w: steward %s is listed twice", ErrEvidence, steward.ID.Short())
 		}
 	}
-	return func() { s.council.nominations[seat] = *b }, nil
+	return func() { s.council.elected = next }, nil
 }
 
-func (s *State) countNominations() {
-	votes := make(map[string]int)
-	for _, n := range s.council.nominations {
-		if len(n.Stewards) == 0 {
-			continue
-		}
-		slate := string(codec.Encode(&n))
-		votes[slate]++
-		if votes[slate] == s.Council().Quorum() {
-			s.council.next = &proof.Succession{From: s.nextTerm(), History: s.history.root(), Stewards: n.Stewards}
-		}
+// beginSuccession must follow the block's epoch, which is the last of the history that a succession names.
+func (s *State) beginSuccession() {
+	if c := &s.council; c.elected != nil {
+		c.next, c.elected = &proof.Succession{From: s.nextTerm(), History: s.history.root(), Stewards: c.elected}, nil
 	}
 }
 

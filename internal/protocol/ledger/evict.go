@@ -55,7 +55,7 @@ func (s *State) fork(sender proof.Key, b *record.Fork) (change, error) {
 	}
 	var guilty []*peer
 	for _, id := range signers {
-		if p, err := s.admitted(id); err == nil {
+		if p, err := s.admitted(id); err == nil && one.Revision().Term > p.absolved {
 			guilty = append(guilty, p)
 		}
 	}
@@ -85,6 +85,33 @@ func (s *State) evict(p *peer, why record.Report) {
 	s.update(p, func() { p.Presence, p.convictions = record.Evicted, nil })
 	why.Peer = p.ID
 	s.report(why)
+}
+
+// evictByMotion is for what no audit can prove, such as a peer that always pleads that it is busy.
+func (s *State) evictByMotion(id proof.Key) (change, error) {
+	switch p := s.peers[id]; {
+	case p == nil:
+		return nil, fmt.Errorf("%w: %s is not a peer", ErrEvidence, id.Short())
+	case p.Presence == record.Evicted:
+		return nil, fmt.Errorf("%w: %s is evicted already", ErrStale, id.Short())
+	default:
+		return func() { s.evict(p, record.Report{Event: record.EvictedByMotion}) }, nil
+	}
+}
+
+// pardon undoes an eviction. The peer may have gone long ago, so it counts as absent
+// until the stewards hear it. One that the ledger has forgotten needs a new invitation too.
+func (s *State) pardon(id proof.Key) (change, error) {
+	if known, _ := s.Peer(id); known.Presence != record.Evicted {
+		return nil, fmt.Errorf("%w: %s is not an evicted peer", ErrStale, id.Short())
+	}
+	return func() {
+		delete(s.memory.banned, id)
+		if p := s.peers[id]; p != nil {
+			s.update(p, func() { p.Presence, p.silentTo, p.absolved = record.Absent, 1<<len(s.Council())-1, s.history.epochs })
+		}
+		s.report(record.Report{Event: record.Pardoned, Peer: id})
+	}, nil
 }
 
 // maxReports is how many reports are kept of each event, so that a flood of one

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -14,36 +13,16 @@ import (
 // identity, it is ten days' worth, which outlasts the wait for a write-off.
 const maxFormer = 500_000
 
-// A memory is what must outlast the records of peers and invitations.
+// A memory is what must outlast the records of peers.
 type memory struct {
 	maxFormer int
-
-	uses    map[proof.Hash]usage // by invitation, until it expires
-	sweptAt proof.Time
 
 	banned  map[proof.Key]struct{} // evicted peers whose records are gone
 	horizon proof.Term             // every forgotten enrolment was signed before this epoch
 }
 
-// A usage is how often an invitation has been used.
-type usage struct {
-	count   int
-	expires proof.Time
-}
-
 func newMemory() memory {
-	return memory{maxFormer: maxFormer, uses: make(map[proof.Hash]usage), banned: make(map[proof.Key]struct{})}
-}
-
-// use counts one admission. Now and then it drops the counts of invitations that
-// have expired, which they stay, since the ledger's time never runs backwards.
-func (s *State) use(invitation proof.Hash, expires proof.Time) {
-	m, now := &s.memory, s.clock.now
-	if m.sweptAt.Add(s.timing.Outage) <= now {
-		m.sweptAt = now
-		maps.DeleteFunc(m.uses, func(_ proof.Hash, u usage) bool { return u.expires != 0 && u.expires <= now })
-	}
-	m.uses[invitation] = usage{m.uses[invitation].count + 1, expires}
+	return memory{maxFormer: maxFormer, banned: make(map[proof.Key]struct{})}
 }
 
 func (p *peer) former() bool {

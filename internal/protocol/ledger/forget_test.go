@@ -38,7 +38,7 @@ func TestForgettingLetsNobodyInAgainUninvited(t *testing.T) {
 		n.join("", 0)
 	}
 	n.run(time.Minute)
-	if _, kept := n.memory.uses[brief.Hash(n.g.Network)]; kept || len(n.roll) > 12+16 {
+	if _, kept := n.invitations.search(brief.Hash(n.g.Network)); kept || len(n.roll) > 12+16 {
 		t.Fatalf("%d peers are remembered; the expired invitation: %v", len(n.roll), kept)
 	}
 

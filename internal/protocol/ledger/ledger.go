@@ -6,7 +6,7 @@
 // [State.End]. Its cost grows with what it changes, not with the network.
 //
 // Nothing that one steward says moves a seat. Silence, convictions, randomness
-// and changes of council each need over two thirds of them.
+// and motions each need over two thirds of them.
 package ledger
 
 import (
@@ -57,8 +57,9 @@ type State struct {
 	incomplete int
 	queues     [needs]queue
 
-	registry registry
-	reports  reports
+	invitations invitations
+	registry    registry
+	reports     reports
 
 	silences agenda[proof.Key, uptime]        // when a silent peer becomes absent
 	turns    agenda[proof.Key, proof.Time]    // when a peer may gain or lose a seat for its share
@@ -73,17 +74,18 @@ func New(g *proof.Genesis) *State {
 	founding := *g
 	founding.Successions = nil // stewards' copies may differ; the ledger makes its own
 	return &State{
-		genesis:  g,
-		timing:   &g.Timing,
-		verifier: proof.NewVerifier(&founding, 64),
-		hash:     g.Network,
-		clock:    clock{up: 1},
-		history:  history{users: make(map[proof.Term]int)},
-		beacon:   beacon{seed: g.Network},
-		memory:   newMemory(),
-		peers:    make(map[proof.Key]*peer),
-		cohorts:  make(map[proof.Prefix]*cohort),
-		registry: registry{byOwner: make(map[proof.Key]*Collection)},
+		genesis:     g,
+		timing:      &g.Timing,
+		verifier:    proof.NewVerifier(&founding, 64),
+		hash:        g.Network,
+		clock:       clock{up: 1},
+		history:     history{users: make(map[proof.Term]int)},
+		beacon:      beacon{seed: g.Network},
+		memory:      newMemory(),
+		peers:       make(map[proof.Key]*peer),
+		cohorts:     make(map[proof.Prefix]*cohort),
+		invitations: invitations{inviters: g.Inviters},
+		registry:    registry{byOwner: make(map[proof.Key]*Collection)},
 	}
 }
 
@@ -120,7 +122,8 @@ func (s *State) End() Outcome {
 		s.grow()
 		s.attend()
 		s.seal()
-		s.countNominations()
+		s.beginSuccession()
+		s.dropMootMotions()
 		s.beacon.open(s.clock.now, s.timing)
 	}
 	outcome := s.outcome
@@ -163,6 +166,8 @@ func (s *State) prepare(checked record.Checked) (change, error) {
 		return s.ready(tx.Sender, body)
 	case *record.Register:
 		return s.register(tx.Sender, body)
+	case *record.Cancel:
+		return s.cancel(tx.Sender, body)
 	case *record.Fork:
 		return s.fork(tx.Sender, body)
 	}
@@ -191,28 +196,12 @@ func (s *State) prepareSteward(seat int, body record.Body) (change, error) {
 		return s.stamp(body)
 	case *record.Convict:
 		return s.convict(seat, body)
-	case *record.Nominate:
-		return s.nominate(seat, body)
+	case *record.Vote:
+		return s.vote(seat, body)
 	case *record.Retire:
 		return s.retire(seat, body)
 	case *record.Share:
 		return s.share(seat, body)
 	}
 	return nil, fmt.Errorf("%w: unknown kind %d", ErrEvidence, body.Kind())
-}
-
-// admit returns the change that uses up one admission of an invitation.
-func (s *State) admit(a *record.Admission) (change, error) {
-	if a == nil {
-		return nil, fmt.Errorf("%w: none was given", record.ErrInvitation)
-	}
-	in := &a.Invitation
-	hash := in.Hash(s.genesis.Network)
-	switch {
-	case in.Expires != 0 && in.Expires <= s.clock.now:
-		return nil, fmt.Errorf("%w: it expired at %v", record.ErrInvitation, in.Expires.Std().UTC())
-	case s.memory.uses[hash].count >= in.Uses:
-		return nil, fmt.Errorf("%w: all %d of its uses are spent", record.ErrInvitation, in.Uses)
-	}
-	return func() { s.use(hash, in.Expires) }, nil
 }

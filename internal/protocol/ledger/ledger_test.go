@@ -63,7 +63,7 @@ func TestOneLyingStewardMovesNoSeat(t *testing.T) {
 	for range 5 {
 		n.observe([]proof.Secret{liar}, true, n.nodes[:3]...)
 		n.send(liar, &record.Convict{Peer: n.nodes[4].id})
-		n.send(liar, &record.Nominate{Stewards: council[:1]})
+		n.send(liar, nomination(council[:1]))
 		n.run(time.Minute)
 	}
 	n.observe(n.stewards[1:2], true, n.nodes[:3]...) // even with another's honest mistake
@@ -187,7 +187,7 @@ func (n *network) elect(voters int, next ...proof.Secret) {
 		council = append(council, proof.Steward{Contact: proof.Contact{ID: s.Key()}})
 	}
 	for _, s := range n.stewards[:voters] {
-		n.send(s, &record.Nominate{Stewards: council})
+		n.send(s, nomination(council))
 	}
 	old := n.stewards
 	n.stewards = slices.Concat(old, next)
@@ -205,7 +205,7 @@ func TestNoLeaseSpansAChangeOfStewards(t *testing.T) {
 		t.Fatal("no leases before the change")
 	}
 	for _, s := range n.stewards[1:] {
-		n.send(s, &record.Nominate{Stewards: next})
+		n.send(s, nomination(next))
 	}
 	n.block()
 	if len(n.Successions()) > 0 || n.MayLease(staying, 0) || n.MayLease(leaving, 0) {

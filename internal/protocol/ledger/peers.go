@@ -21,6 +21,7 @@ type peer struct {
 	round       uint64     // of the beacon when it entered the pool
 	changed     proof.Term // the newest epoch when it last did
 	convictions []conviction
+	absolved    proof.Term // it does not answer for forks up to this term, having been pardoned or admitted since
 
 	seats []*cohort // in order of prefix
 	load  int       // the sum of their breadths
@@ -80,7 +81,8 @@ func (s *State) enrolNew(id proof.Key, b *record.Enrol, hash proof.Hash) (change
 		s.makeRoom()
 		p := new(peer)
 		p.ID, p.Operator = id, b.Admission.Invitation.Operator
-		p.Leaving = true // so that update finds it counted nowhere
+		p.absolved = s.history.epochs // it may be a pardoned peer that the ledger had forgotten
+		p.Leaving = true              // so that update finds it counted nowhere
 		s.peers[id], s.roll = p, append(s.roll, p)
 		s.byID.add(p)
 		s.update(p, func() { p.enrol(b, hash) })

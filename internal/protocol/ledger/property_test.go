@@ -53,6 +53,8 @@ func (n *network) stir(dice *rand.Rand) {
 		n.now = n.now.Add(proof.Duration(dice.Int64N(int64(time.Hour))))
 	case roll == 38:
 		n.elect(3, append(slices.Clone(n.stewards[1:]), prooftest.Secret("steward after %d", n.serial))...)
+	case roll == 39:
+		n.move(record.Pardon+record.Action(dice.IntN(2)), p.id, n.stewards[dice.IntN(3):]...)
 	}
 	n.run(time.Duration(dice.Int64N(int64(6 * time.Second))))
 }

@@ -28,9 +28,6 @@ func (s *State) Snapshot() []byte {
 		State: s, version: snapshotVersion, network: s.genesis.Network,
 		successions: s.Successions(), slots: len(s.pool.slots), kept: s.history.inUse(),
 	}
-	for _, hash := range slices.SortedFunc(maps.Keys(s.memory.uses), proof.Hash.Compare) {
-		im.spent = append(im.spent, spent{hash, s.memory.uses[hash]})
-	}
 	im.banned = slices.SortedFunc(maps.Keys(s.memory.banned), proof.Key.Compare)
 	im.seated = slices.Collect(s.within(proof.Prefix{}))
 	return codec.Encode(&im)
@@ -62,15 +59,9 @@ type image struct {
 	network     proof.Hash
 	successions []proof.Succession
 	kept        []keptEpoch
-	spent       []spent
 	banned      []proof.Key
 	slots       int
 	seated      []*cohort
-}
-
-type spent struct {
-	invitation proof.Hash
-	usage
 }
 
 func (im *image) Code(c *codec.Coder) {
@@ -93,12 +84,9 @@ func (im *image) Code(c *codec.Coder) {
 	codec.List(c, &im.successions, unlimited)
 	im.council.Code(c)
 	im.beacon.Code(c)
-	codec.ListFunc(c, &im.spent, unlimited, func(s *spent) {
-		s.invitation.Code(c)
-		codec.Uint(c, &s.count)
-		codec.Uint(c, &s.expires)
-	})
-	codec.Uint(c, &im.memory.sweptAt)
+	codec.List(c, &im.invitations.inviters, record.MaxInviters)
+	codePointers(c, &im.invitations.known, unlimited)
+	codec.Uint(c, &im.invitations.sweptAt)
 	codec.List(c, &im.banned, unlimited)
 	codec.Uint(c, &im.memory.horizon)
 	codePointers(c, &im.roll, unlimited)
@@ -125,9 +113,6 @@ func (im *image) Code(c *codec.Coder) {
 // index rebuilds what a snapshot leaves out.
 func (im *image) index() error {
 	im.history.kept = im.kept
-	for _, s := range im.spent {
-		im.memory.uses[s.invitation] = s.usage
-	}
 	for _, id := range im.banned {
 		im.memory.banned[id] = struct{}{}
 	}
@@ -227,9 +212,7 @@ func (cl *council) Code(c *codec.Coder) {
 		codec.Uint(c, &s.kind)
 		codec.Uint(c, &s.last)
 	})
-	for i := range cl.nominations {
-		cl.nominations[i].Code(c)
-	}
+	codePointers(c, &cl.motions, unlimited)
 	codec.Optional(c, &cl.next)
 }
 
@@ -256,6 +239,7 @@ func (p *peer) Code(c *codec.Coder) {
 		cv.steward.Code(c)
 		codec.Uint(c, &cv.at)
 	})
+	codec.Uint(c, &p.absolved)
 }
 
 func (co *cohort) Code(c *codec.Coder) {

@@ -126,16 +126,28 @@ func (m *merger) addLedger(reports []record.Report) {
 		switch r.Event {
 		case record.Healed:
 			continue
+		case record.Pardoned:
+			m.pardon(r.Peer)
+			continue
 		case record.OpenedIncomplete:
 			detail = fmt.Sprintf("the cohort of %v took over without %s", r.Prefix, terms)
 		case record.WrittenOff:
 			s.kind, detail = findings.WriteOff, fmt.Sprintf("the cohort of %v gave up on %s; what was saved only there may be lost", r.Prefix, terms)
 		default:
-			s.kind, s.ref, detail = evictionKind, proof.Ref{Block: r.Block}, fmt.Sprintf("%v: %s", r.Event, r.Detail)
+			s.kind, s.ref, detail = evictionKind, proof.Ref{Block: r.Block}, strings.TrimSuffix(fmt.Sprintf("%v: %s", r.Event, r.Detail), ": ")
 		}
 		into := m.entry(s)
 		into.Count, into.Ledger, into.Resolved = into.Count+1, true, false
 		into.describe(s.ref, detail, r.Time.Std())
+	}
+}
+
+// pardon resolves a peer's evictions.
+func (m *merger) pardon(peer proof.Key) {
+	for s, f := range m.merged {
+		if s.kind == evictionKind && s.peer == peer {
+			f.Resolved = true
+		}
 	}
 }
 

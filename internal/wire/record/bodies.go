@@ -134,17 +134,13 @@ func (b *Convict) Code(c *codec.Coder) {
 	c.String(&b.Detail, MaxDetailBytes)
 }
 
-// Nominate is one steward's vote for the next council. It replaces that
-// steward's earlier vote, and naming nobody withdraws it.
-type Nominate struct {
-	Stewards proof.Council
+// Cancel stops one of its sender's invitations from admitting anyone more.
+type Cancel struct {
+	Invitation proof.Hash
 }
 
-func (*Nominate) Kind() Kind { return KindNominate }
-
-func (b *Nominate) Code(c *codec.Coder) {
-	codec.List(c, (*[]proof.Steward)(&b.Stewards), proof.MaxSigners)
-}
+func (*Cancel) Kind() Kind            { return KindCancel }
+func (b *Cancel) Code(c *codec.Coder) { b.Invitation.Code(c) }
 
 // Retire is one steward's signature on the succession that was voted for.
 type Retire struct {

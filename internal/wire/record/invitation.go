@@ -11,7 +11,7 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// ErrInvitation reports an invitation that is missing, damaged, foreign, expired or used up.
+// ErrInvitation reports an invitation that is missing, damaged, foreign, cancelled, expired or used up.
 var ErrInvitation = errors.New("no valid invitation")
 
 // MaxOperatorBytes bounds an operator's name.
@@ -73,16 +73,38 @@ func (in *Invitation) Hash(network proof.Hash) proof.Hash {
 	return proof.Digest("lanternpost/invitation", &network, &in.Offer, &in.Inviter, &in.Bearer)
 }
 
-// Check reports whether one of g's inviters signed in for the purpose.
-// Only the ledger knows whether it has expired or been used up.
+// Check reports whether in was signed for g's network and for the purpose. Only the ledger
+// knows whether its signer may invite, and whether it is cancelled, expired or used up.
 func (in *Invitation) Check(g *proof.Genesis, purpose Purpose) error {
 	switch {
-	case !slices.Contains(g.Inviters, in.Inviter) || !in.Inviter.Signed(in.Hash(g.Network), in.Signature):
-		return fmt.Errorf("%w: not signed by an inviter of this network", ErrInvitation)
+	case !in.Inviter.Signed(in.Hash(g.Network), in.Signature):
+		return fmt.Errorf("%w: it is not signed for this network", ErrInvitation)
 	case in.For != purpose:
 		return fmt.Errorf("%w: this one is for %v, not %v", ErrInvitation, in.For, purpose)
 	}
 	return nil
+}
+
+// An InvitationStatus is what the ledger knows of an invitation that has been used or cancelled.
+type InvitationStatus struct {
+	ID          proof.Hash  // the invitation's hash
+	Invitation  *Invitation // nil if it has never been used
+	Used        int
+	Overruled   bool        // the stewards have cancelled it
+	CancelledBy []proof.Key // the inviters who have asked for that, of whom only its own counts
+}
+
+func (s *InvitationStatus) Code(c *codec.Coder) {
+	s.ID.Code(c)
+	codec.Optional(c, &s.Invitation)
+	codec.Uint(c, &s.Used)
+	c.Bool(&s.Overruled)
+	codec.List(c, &s.CancelledBy, MaxInviters)
+}
+
+// Cancelled reports whether the invitation is known to admit nobody more.
+func (s *InvitationStatus) Cancelled() bool {
+	return s.Overruled || s.Invitation != nil && slices.Contains(s.CancelledBy, s.Invitation.Inviter)
 }
 
 // A Token is an invitation with its bearer's secret. The secret never reaches

@@ -41,7 +41,7 @@ func TestLargestTransactionsFit(t *testing.T) {
 	steward := proof.Steward{Contact: proof.Contact{Addrs: slices.Repeat([]string{long}, proof.MaxAddrs)}, Consensus: long}
 	for _, body := range []Body{
 		&Observe{make([]proof.Key, MaxObserved), make([]proof.Key, MaxObserved)},
-		&Nominate{slices.Repeat(proof.Council{steward}, proof.MaxSigners)},
+		&Vote{Motion: Motion{Stewards: slices.Repeat(proof.Council{steward}, proof.MaxSigners)}},
 	} {
 		if size := len(codec.Encode(SignSerial(proof.Hash{}, sender, 1<<63, body))); size > MaxTxBytes {
 			t.Errorf("%T takes %d bytes", body, size)

@@ -18,7 +18,7 @@ const (
 	Live    Presence = iota // heard from
 	Silent                  // not heard lately, but its seats wait for it
 	Absent                  // silent for so long that its seats go to others
-	Evicted                 // convicted, and never seated again
+	Evicted                 // convicted, and never seated again unless it is pardoned
 )
 
 func (p Presence) String() string { return [...]string{"live", "silent", "absent", "evicted"}[p] }
@@ -94,14 +94,16 @@ const (
 	OpenedIncomplete              // a term began without all that came before it
 	Healed                        // the missing terms were found again
 	WrittenOff                    // the missing terms were given up
+	EvictedByMotion               // the stewards voted a peer out
+	Pardoned                      // the stewards voted to undo an eviction
 	Events                        // the number of kinds
 )
 
 func (e Event) String() string {
-	return [Events]string{"evicted for a fork", "evicted by audit", "incomplete", "healed", "written off"}[e]
+	return [Events]string{"evicted for a fork", "evicted by audit", "incomplete", "healed", "written off", "evicted by the stewards' vote", "pardoned"}[e]
 }
 
-// A Report records one event. Evictions name a peer and a block; the rest, a term and its gap.
+// A Report records one event. Evictions and pardons name a peer, and perhaps a block; the rest, a term and its gap.
 type Report struct {
 	Number uint64 // counts all reports, from 1
 	Event  Event

@@ -20,7 +20,7 @@ var ErrSignature = errors.New("transaction is not signed for this network")
 // A Kind tells the bodies of transactions apart.
 type Kind uint8
 
-// The kinds from KindObserve on are for stewards alone.
+// The kinds from KindObserve to KindShare, and KindVote, are for stewards alone.
 const (
 	KindEnrol Kind = iota + 1
 	KindLeave
@@ -30,9 +30,12 @@ const (
 	KindObserve
 	KindStamps
 	KindConvict
-	KindNominate
+	_ // once a nomination, which is now a vote
 	KindRetire
 	KindShare
+
+	KindVote   Kind = 30
+	KindCancel Kind = 31
 )
 
 // A Body is what a transaction asks for.
@@ -50,7 +53,8 @@ var bodies = map[Kind]func() Body{
 	KindObserve:  func() Body { return new(Observe) },
 	KindStamps:   func() Body { return new(Stamps) },
 	KindConvict:  func() Body { return new(Convict) },
-	KindNominate: func() Body { return new(Nominate) },
+	KindVote:     func() Body { return new(Vote) },
+	KindCancel:   func() Body { return new(Cancel) },
 	KindRetire:   func() Body { return new(Retire) },
 	KindShare:    func() Body { return new(Share) },
 }

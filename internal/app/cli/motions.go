@@ -1,0 +1,121 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A ballot is what every command has by which a steward votes.
+type ballot struct {
+	Withdraw bool `help:"Take back this steward's vote instead."`
+}
+
+// vote casts the vote of the steward whose folder is the home. Check, if set, may object first.
+func (b ballot) vote(ctx context.Context, g *globals, motion record.Motion, check func(rpc.Link, *proof.Verifier) error) error {
+	voter, err := g.identity()
+	if err != nil {
+		return err
+	}
+	return g.withCouncil(ctx, func(link rpc.Link, v *proof.Verifier) error {
+		serving := v.Council()
+		if serving.Seat(voter.Key()) < 0 {
+			return badInput("only a serving steward has a vote: name its folder with --home")
+		}
+		if check != nil && !b.Withdraw {
+			if err := check(link, v); err != nil {
+				return err
+			}
+		}
+		voters, err := council.Vote(link, v, voter, &record.Vote{Motion: motion, Withdraw: b.Withdraw})
+		if err != nil {
+			return fmt.Errorf("%v: %w", &motion, fromStewards(err))
+		}
+		carried := len(voters) == 0 && !b.Withdraw
+		result := map[string]any{"carried": carried, "votes": len(voters), "votes_needed": serving.Quorum()}
+		switch {
+		case carried:
+			result["votes"] = serving.Quorum()
+			return g.print(result, "voted, and the motion is carried")
+		case b.Withdraw:
+			return g.print(result, "withdrawn; the motion has %d of the %d votes that it needs", len(voters), serving.Quorum())
+		}
+		return g.print(result, "voted; the motion has %d of the %d votes that it needs", len(voters), serving.Quorum())
+	})
+}
+
+// fromStewards gives an error of package council its exit code.
+func fromStewards(err error) error {
+	switch {
+	case errors.Is(err, council.ErrUnconfirmed):
+		return fmt.Errorf("%w: %w", client.ErrUnknown, err)
+	case errors.Is(err, rpc.ErrUnreachable):
+		return fmt.Errorf("%w: %w", client.ErrRefused, err)
+	}
+	if failure, ok := errors.AsType[*wire.Failure](err); ok {
+		return badInput("%s", failure.Detail)
+	}
+	return err
+}
+
+// A keyBallot is a vote on a motion about one key.
+type keyBallot struct {
+	ballot
+	ID proof.Key `arg:"" help:"Its id."`
+}
+
+func (b *keyBallot) voteTo(ctx context.Context, g *globals, action record.Action) error {
+	return b.vote(ctx, g, record.Motion{Action: action, Subject: proof.Hash(b.ID)}, nil)
+}
+
+type pardonCommand struct{ keyBallot }
+
+func (cmd *pardonCommand) Run(ctx context.Context, g *globals) error {
+	return cmd.voteTo(ctx, g, record.Pardon)
+}
+
+type evictCommand struct{ keyBallot }
+
+func (cmd *evictCommand) Run(ctx context.Context, g *globals) error {
+	return cmd.voteTo(ctx, g, record.Evict)
+}
+
+type motionsCommand struct{}
+
+func (*motionsCommand) Run(ctx context.Context, g *globals) error {
+	type shown struct {
+		Action      string        `json:"action"`
+		Subject     proof.Hash    `json:"subject,omitzero"`
+		Stewards    proof.Council `json:"stewards,omitempty"`
+		Voters      []proof.Key   `json:"voters"`
+		VotesNeeded int           `json:"votes_needed"`
+	}
+	return g.withCouncil(ctx, func(link rpc.Link, v *proof.Verifier) error {
+		open, err := council.Motions(link, v)
+		if err != nil {
+			return fromStewards(err)
+		}
+		list, needed := []shown{}, v.Council().Quorum()
+		if len(open) == 0 {
+			return g.print(list, "no motion is open")
+		}
+		rows := []string{"MOTION\tVOTES\tVOTERS"}
+		for _, m := range open {
+			list = append(list, shown{m.Action.String(), m.Subject, m.Stewards, m.Voters, needed})
+			var voters []string
+			for _, voter := range m.Voters {
+				voters = append(voters, voter.Short())
+			}
+			rows = append(rows, fmt.Sprintf("%v\t%d of %d\t%s", &m.Motion, len(voters), needed, strings.Join(voters, " ")))
+		}
+		return g.print(list, "%s", columns(rows))
+	})
+}

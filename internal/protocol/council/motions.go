@@ -1,0 +1,138 @@
+package council
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// agreed returns the reply that a quorum of the stewards give alike, once it is one that ready accepts.
+// Any two quorums share an honest steward, so no reply is older than one that was returned before.
+func agreed[R wire.Message](link rpc.Link, v *proof.Verifier, request wire.Message, ready func(R) bool) (reply R, err error) {
+	stewards, latest := v.Council(), make(map[proof.Key]proof.Hash)
+	asked := make(map[proof.Key]bool)
+	for until := link.Now().Add(Timeout); link.Now().Before(until) && link.Err() == nil; {
+		// Stewards who differ are mostly a block apart, so they are asked again.
+		for _, s := range stewards {
+			if !asked[s.ID] {
+				asked[s.ID] = true
+				link.Ask(s.Contact, request, Timeout)
+			}
+		}
+		for round := link.Now().Add(hedge); ; {
+			a, ok := link.Next(round)
+			if !ok {
+				break
+			}
+			if a.Request != request {
+				continue
+			}
+			asked[a.From.ID] = false
+			if reply, err = rpc.As[R](a); err != nil || ready != nil && !ready(reply) {
+				continue
+			}
+			latest[a.From.ID] = proof.Digest("reply", reply)
+			differs := func(s proof.Steward) bool { return latest[s.ID] != latest[a.From.ID] }
+			if len(slices.DeleteFunc(slices.Clone(stewards), differs)) >= stewards.Quorum() {
+				return reply, nil
+			}
+		}
+	}
+	var none R
+	return none, fmt.Errorf("%w on which %d of the %d stewards agree", rpc.ErrUnreachable, stewards.Quorum(), len(stewards))
+}
+
+// Motions returns the motions that have some votes, but not yet enough.
+func Motions(link rpc.Link, v *proof.Verifier) ([]record.OpenMotion, error) {
+	motions, err := agreed[*wire.Motions](link, v, new(wire.ListMotions), nil)
+	if err != nil {
+		return nil, err
+	}
+	return motions.Open, nil
+}
+
+// ErrUnconfirmed reports a transaction that was handed in, and may or may not take effect.
+var ErrUnconfirmed = errors.New("it was sent, but the stewards have not confirmed it")
+
+// Vote casts or withdraws a steward's vote, and returns the stewards whose votes for the
+// motion are then open. After a vote that carried the motion, there are none.
+func Vote(link rpc.Link, v *proof.Verifier, voter proof.Secret, vote *record.Vote) ([]proof.Key, error) {
+	before, err := agreed[*wire.Motions](link, v, &wire.ListMotions{Voter: voter.Key()}, nil)
+	if err != nil {
+		return nil, err
+	}
+	tx := record.SignSerial(v.Genesis().Network, voter, before.Serial+1, vote)
+	after, err := settle(link, v, tx, &wire.ListMotions{Voter: voter.Key()}, func(m *wire.Motions) bool { return m.Serial >= tx.Serial })
+	if err != nil {
+		// Whoever saw the vote could hand it in later, when it might count. Using up its serial prevents that.
+		if !errors.Is(err, ErrUnconfirmed) {
+			void := record.SignSerial(v.Genesis().Network, voter, tx.Serial, &record.Vote{Motion: vote.Motion, Withdraw: true})
+			_ = Submit(link, v, void, true) // or else the steward's next vote does it
+		}
+		return nil, err
+	}
+	for _, m := range after.Open {
+		if m.ID() == vote.Motion.ID() {
+			return m.Voters, nil
+		}
+	}
+	return nil, nil
+}
+
+// settle submits a transaction, and returns the reply to request in which a quorum shows its effect.
+// A lying steward may take the transaction and drop it, so all the others are given it too.
+func settle[R wire.Message](link rpc.Link, v *proof.Verifier, tx *record.Tx, request wire.Message, applied func(R) bool) (reply R, err error) {
+	if err := Submit(link, v, tx, true); errors.Is(err, wire.ErrForbidden) || errors.Is(err, wire.ErrInvalid) || errors.Is(err, wire.ErrMissing) {
+		return reply, err
+	}
+	for _, s := range v.Council() {
+		link.Ask(s.Contact, &wire.Submit{Tx: *tx}, Timeout)
+	}
+	if reply, err = agreed(link, v, request, applied); err != nil {
+		err = fmt.Errorf("%w: %w", ErrUnconfirmed, err)
+	}
+	return reply, err
+}
+
+// Inviters returns the keys that may invite now.
+func Inviters(link rpc.Link, v *proof.Verifier) ([]proof.Key, error) {
+	// No invitation has the highest id, so the reply does not change as guests arrive.
+	highest := proof.Hash(slices.Repeat([]byte{0xff}, len(proof.Hash{})))
+	page, err := agreed[*wire.Invitations](link, v, &wire.ListInvitations{From: highest}, nil)
+	if err != nil {
+		return nil, err
+	}
+	return page.Inviters, nil
+}
+
+// Invitations returns the invitations that have been used or cancelled, and are not long expired.
+func Invitations(link rpc.Link, v *proof.Verifier) (all []record.InvitationStatus, err error) {
+	for from := (proof.Hash{}); ; {
+		page, err := agreed[*wire.Invitations](link, v, &wire.ListInvitations{From: from}, nil)
+		if err != nil {
+			return nil, err
+		}
+		if all, from = append(all, page.Invitations...), page.Next; from == (proof.Hash{}) {
+			return all, nil
+		}
+	}
+}
+
+// Cancel stops one of an inviter's own invitations. That it was stopped before is no error.
+func Cancel(link rpc.Link, v *proof.Verifier, inviter proof.Secret, invitation proof.Hash) error {
+	tx := record.Sign(v.Genesis().Network, inviter, &record.Cancel{Invitation: invitation})
+	_, err := settle(link, v, tx, &wire.ListInvitations{From: invitation}, func(page *wire.Invitations) bool {
+		return slices.ContainsFunc(page.Invitations, func(s record.InvitationStatus) bool {
+			return s.ID == invitation && slices.Contains(s.CancelledBy, inviter.Key())
+		})
+	})
+	if errors.Is(err, wire.ErrMissing) {
+		return nil
+	}
+	return err
+}

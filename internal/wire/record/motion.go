@@ -1,0 +1,92 @@
+package record
+
+import (
+	"fmt"
+	"slices"
+
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// Limits on what the ledger keeps for its stewards, so that one message can show it all.
+const (
+	MaxOpenVotes = 32 // of one steward
+	MaxInviters  = 64
+)
+
+// An Action is the sort of thing that a motion asks for.
+type Action uint8
+
+const (
+	Nominate         Action = iota // Stewards are to be the next council
+	Pardon                         // the peer Subject is to be evicted no longer
+	Evict                          // the peer Subject is to be evicted
+	AddInviter                     // the key Subject may invite
+	RemoveInviter                  // the key Subject may not, and its invitations admit nobody more
+	CancelInvitation               // the invitation whose hash is Subject admits nobody more
+	actions
+)
+
+func (a Action) String() string {
+	return [actions]string{"nominate", "pardon", "evict", "add inviter", "remove inviter", "cancel invitation"}[a]
+}
+
+// A Motion is something that happens once a quorum of the stewards has voted for it.
+// Votes come from the people who run the stewards, and never from the daemons.
+type Motion struct {
+	Action   Action
+	Subject  proof.Hash    // of every action but Nominate
+	Stewards proof.Council // of Nominate
+}
+
+func (m *Motion) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Action)
+	c.Require(m.Action < actions, "unknown motion")
+	if m.Action == Nominate {
+		codec.List(c, (*[]proof.Steward)(&m.Stewards), proof.MaxSigners)
+	} else {
+		m.Subject.Code(c)
+	}
+}
+
+// ID is the same for two motions if they ask for the same thing.
+func (m *Motion) ID() proof.Hash { return proof.Digest("lanternpost/motion", m) }
+
+func (m *Motion) String() string {
+	if m.Action != Nominate {
+		return fmt.Sprint(m.Action, " ", m.Subject)
+	}
+	text := m.Action.String()
+	for _, s := range m.Stewards {
+		text += " " + s.ID.Short()
+	}
+	return text
+}
+
+// Vote is one steward's vote for a motion, or takes that vote back.
+// Taking back a vote that was never cast is no error: it uses up the serial.
+type Vote struct {
+	Motion   Motion
+	Withdraw bool
+}
+
+func (*Vote) Kind() Kind { return KindVote }
+
+func (b *Vote) Code(c *codec.Coder) {
+	b.Motion.Code(c)
+	c.Bool(&b.Withdraw)
+}
+
+// An OpenMotion is one that has some votes, but not yet enough.
+type OpenMotion struct {
+	Motion
+	Voters []proof.Key
+}
+
+func (m *OpenMotion) Code(c *codec.Coder) {
+	m.Motion.Code(c)
+	codec.List(c, &m.Voters, proof.MaxSigners)
+}
+
+// HasVoter reports whether a steward has voted for m.
+func (m *OpenMotion) HasVoter(steward proof.Key) bool { return slices.Contains(m.Voters, steward) }
