@@ -125,6 +125,7 @@ type offerFlags struct {
 
 type invitePeerCommand struct {
 	Operator string `placeholder:"NAME" help:"Who runs the peers. One operator's peers are kept out of the same cohort."`
+	Capacity size   `placeholder:"SIZE" help:"The disk that you vouch for in each peer, such as 100GB. A peer gets seats for that, or for its --max-disk if that is less. By default, 32GiB."`
 	offerFlags
 }
 
@@ -132,7 +133,7 @@ func (cmd *invitePeerCommand) Run(ctx context.Context, g *globals) error {
 	if len(cmd.Operator) > record.MaxOperatorBytes {
 		return badInput("--operator is over %d bytes", record.MaxOperatorBytes)
 	}
-	return cmd.invite(ctx, g, record.Offer{For: record.ForPeers, Operator: cmd.Operator})
+	return cmd.invite(ctx, g, record.Offer{For: record.ForPeers, Operator: cmd.Operator, CapacityBytes: int64(cmd.Capacity)})
 }
 
 type inviteCollectionCommand struct {

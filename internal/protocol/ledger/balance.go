@@ -2,14 +2,26 @@ package ledger
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 
 	"lanternpost.org/lanternpost/proof"
 )
 
-// offers is how many random cohorts a hungry peer looks into at each turn.
-const offers = 8
+const (
+	// A peer's weight is its capacity in units. Whatever its weight, it can have no more
+	// seats than candidacies, which is about twice the mean.
+	unitBytes = 8 << 30
+	maxWeight = 16
+
+	// defaultCapacity is what a peer is taken to have if its invitation does not say.
+	defaultCapacity = 4 * unitBytes
+)
+
+// weight is what p's inviter has vouched for, or less if p says that it has less.
+func (p *peer) weight() int {
+	capacity := min(p.granted, cmp.Or(p.Capacity, p.granted))
+	return int(min(max(capacity/unitBytes, 1), maxWeight))
+}
 
 // breadth returns how much of the id space lies under a prefix of a length.
 // Loads are sums of breadths, so that a split changes nobody's.
@@ -38,8 +50,7 @@ func (s *State) glutted(p *peer) bool {
 // bookTurn gives p a turn to gain or lose a seat, if it needs one. Turns come
 // slowly, so that vacancies, which must move anyway, do most of the balancing.
 func (s *State) bookTurn(p *peer) {
-	if s.hungry(p) || s.glutted(p) {
-		s.beacon.spent = true
+	if s.hungry(p) || s.glutted(p) || p.returning() {
 		s.turns.set(p.ID, s.clock.now.Add(s.timing.Handover))
 	}
 }
@@ -62,26 +73,40 @@ func (m move) helps() bool {
 	return m.gain() >= 0 && compareLoad(m.from(), -size, m.to, +size) >= 0
 }
 
+// settled reports whether c can change a member for no pressing reason.
 func (s *State) settled(c *cohort) bool { return c.calm() && c.settles <= s.clock.now }
 
-// takeTurn moves at most one seat to or from p.
+// better reports whether m does more than o to keep operators apart or, failing that, to even out loads.
+func (m move) better(o move) bool {
+	return o.cohort == nil ||
+		cmp.Or(m.gain()-o.gain(), compareLoad(m.from(), 0, o.from(), 0), compareLoad(o.to, 0, m.to, 0)) > 0
+}
+
+func (s *State) carryOut(m move) {
+	seats := slices.Clone(m.seats)
+	seats[m.i] = s.seatFor(m.prefix(), m.to)
+	s.supersede(m.cohort, s.successor(m.cohort, m.prefix(), seats))
+}
+
+// takeTurn gives p back the seats that it has been away from, or else moves at most one seat to or from it.
 func (s *State) takeTurn(p *peer) {
 	var m move
 	var retry bool
 	switch {
+	case p.returning():
+		s.reseat(p)
+		retry = true
 	case s.glutted(p):
 		m, retry = s.findTaker(p)
-	case !s.hungry(p):
-		return
-	case p.round == s.beacon.round:
-		retry = true // it could have chosen its identity to suit this seed
-	default:
+	case s.hungry(p) && s.justSeated(p):
+		retry = true // vacancies are feeding it, and they cost no extra move
+	case s.hungry(p):
 		m, retry = s.findSeat(p)
+	default:
+		return
 	}
 	if m.cohort != nil {
-		seats := slices.Clone(m.seats)
-		seats[m.i] = s.seatFor(m.prefix(), m.to)
-		s.supersede(m.cohort, s.successor(m.cohort, m.prefix(), seats))
+		s.carryOut(m)
 	} else if !retry {
 		s.turns.set(p.ID, s.clock.now.Add(s.timing.Charter/2))
 		return
@@ -89,14 +114,50 @@ func (s *State) takeTurn(p *peer) {
 	s.bookTurn(p)
 }
 
-// findSeat returns the best move to p in a few random cohorts, if any, and
-// whether another look soon could find more.
+// justSeated reports whether p has been given a seat within the last Handover.
+func (s *State) justSeated(p *peer) bool {
+	return slices.ContainsFunc(p.seats, func(c *cohort) bool {
+		return c.seats[c.charter.Seat(p.ID)].since.Add(s.timing.Handover) > s.clock.now
+	})
+}
+
+// A vacated seat is one that a peer lost by being away: the i'th in the cohort at a point.
+type vacated struct {
+	at point
+	i  int
+}
+
+// welcomeBack gives a peer that has returned a turn at once, to take back its seats. After a
+// WriteOff they are no longer its own. It also forfeits them by returning again too soon, so
+// that by coming and going it moves no more seats on average than any peer may: one in a Handover.
+func (s *State) welcomeBack(p *peer) {
+	if p.vacatedAt.Add(s.timing.WriteOff) <= s.clock.now || p.restedAt > s.clock.now {
+		p.vacated = nil
+	}
+	if len(p.vacated) > 0 {
+		p.restedAt = s.clock.now.Add(s.timing.Handover * proof.Duration(len(p.vacated)))
+		s.turns.set(p.ID, s.clock.now)
+	}
+}
+
+// reseat gives a peer that has returned the seats that it vacated, whose bytes it is likely still
+// to have, wherever it is still a candidate. A cohort that has not settled waits for another turn.
+func (s *State) reseat(p *peer) {
+	p.vacated = slices.DeleteFunc(p.vacated, func(v vacated) (done bool) {
+		m := move{s.cohortAt(v.at), v.i, p}
+		if holds(m.seats, p) || m.gain() < 0 || !slices.Contains(s.candidates(m.prefix()), p) {
+			return true
+		}
+		if done = s.settled(m.cohort); done {
+			s.carryOut(m)
+		}
+		return done
+	})
+}
+
+// findSeat returns the best move to p, if any, and whether another look soon could find more.
 func (s *State) findSeat(p *peer) (best move, retry bool) {
-	dice := s.beacon.dice("seek", &p.ID)
-	for range offers {
-		var block proof.BlockID
-		binary.BigEndian.PutUint64(block[:], dice.Uint64())
-		c := s.cohortOf(block)
+	for _, c := range s.candidacies(p) {
 		if holds(c.seats, p) {
 			continue
 		}
@@ -105,8 +166,7 @@ func (s *State) findSeat(p *peer) (best move, retry bool) {
 			continue
 		}
 		for i := range c.seats {
-			m := move{c, i, p}
-			if m.helps() && (best.cohort == nil || cmp.Or(m.gain()-best.gain(), compareLoad(m.from(), 0, best.from(), 0)) > 0) {
+			if m := (move{c, i, p}); m.helps() && m.better(best) {
 				best = m
 			}
 		}
@@ -115,17 +175,16 @@ func (s *State) findSeat(p *peer) (best move, retry bool) {
 }
 
 // findTaker is findSeat for a move from p.
-func (s *State) findTaker(p *peer) (_ move, retry bool) {
-	first := int(s.beacon.dice("shed", &p.ID).Uint64() % uint64(len(p.seats)))
-	for _, c := range slices.Concat(p.seats[first:], p.seats[:first]) {
+func (s *State) findTaker(p *peer) (best move, retry bool) {
+	for _, c := range p.seats {
 		if !s.settled(c) {
 			retry = true
 			continue
 		}
 		i := c.charter.Seat(p.ID)
-		if m := (move{c, i, s.draw(c.prefix(), c.seats, i)}); m.to != nil && m.helps() {
-			return m, true
+		if m := (move{c, i, s.heir(c.prefix(), c.seats, i)}); m.to != nil && m.helps() && m.better(best) {
+			best = m
 		}
 	}
-	return move{}, retry
+	return best, retry
 }

@@ -3,7 +3,6 @@ package ledger
 import (
 	"crypto/sha256"
 	"fmt"
-	"math/rand/v2"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/ecvrf"
@@ -23,7 +22,7 @@ type beacon struct {
 	seed       proof.Hash
 	round      uint64
 	renewed    proof.Time
-	spent      bool // the seed has been used, so a new one is wanted
+	spent      bool // a newcomer is waiting for a new seed
 	collecting bool
 	shares     [proof.MaxSigners]proof.Hash // by seat; zero if not given
 }
@@ -49,11 +48,13 @@ var (
 	outputs = recent.New[proven, proof.Hash](1 << 13)
 )
 
-// dice returns random numbers for the choice that label and about describe.
-// They depend on nothing that the order of transactions could change.
-func (b *beacon) dice(label string, about ...codec.Value) *rand.ChaCha8 {
-	b.spent = true
-	return rand.NewChaCha8(proof.Digest("lanternpost/dice/"+label, append(about, &b.seed)...))
+// unforeseen returns the first round of whose seed nobody can know anything yet.
+// Once a round is open, its shares may have been seen.
+func (b *beacon) unforeseen() uint64 {
+	if b.collecting {
+		return b.round + 2
+	}
+	return b.round + 1
 }
 
 // open starts a round if one is wanted, but at most one in a heartbeat.

@@ -50,7 +50,9 @@ func (s *State) NextDeadline() (deadline proof.Time, ok bool) {
 	}
 	byDate(s.dates.next())
 	byDate(s.turns.next())
+	byDate(s.beacon.renewed.Add(s.timing.Heartbeat), s.beacon.spent && !s.beacon.collecting)
 	byUptime(s.waits.next())
+	byUptime(s.splitAt, s.splitAt != 0)
 	at, set := s.silences.next()
 	byUptime(max(at, s.outage.until), set && s.outage.phase != dark)
 	return deadline, ok

@@ -175,10 +175,14 @@ func (s *State) supersede(c *cohort, successors ...*cohort) {
 		next.past = needed[:min(len(needed), record.MaxPast)]
 		s.issue(next)
 	}
-	for _, st := range c.seats {
-		if !holds(successors[0].seats, st.peer) {
-			s.bookTurn(st.peer)
+	for i, st := range c.seats {
+		if holds(successors[0].seats, st.peer) {
+			continue
 		}
+		if v := (vacated{c.prefix().Bits, i}); !st.seatable() && !slices.Contains(st.vacated, v) {
+			st.vacated, st.vacatedAt = append(st.vacated, v), s.clock.now
+		}
+		s.bookTurn(st.peer)
 	}
 }
 

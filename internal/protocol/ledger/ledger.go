@@ -52,7 +52,8 @@ type State struct {
 	outage outage
 
 	cohorts    map[proof.Prefix]*cohort
-	depth      uint8 // the length to which prefixes are being split
+	depth      uint8  // the length to which prefixes are being split
+	splitAt    uptime // when that will grow by one; zero while there are too few peers
 	unready    int
 	incomplete int
 	queues     [needs]queue
@@ -83,6 +84,7 @@ func New(g *proof.Genesis) *State {
 		beacon:      beacon{seed: g.Network},
 		memory:      newMemory(),
 		peers:       make(map[proof.Key]*peer),
+		pool:        pool{sponsors: make(map[proof.Hash]int)},
 		cohorts:     make(map[proof.Prefix]*cohort),
 		invitations: invitations{inviters: g.Inviters},
 		registry:    registry{byOwner: make(map[proof.Key]*Collection)},
@@ -119,6 +121,7 @@ func (s *State) End() Outcome {
 	if !s.council.retiring() {
 		s.weighOutage()
 		s.giveUpOnSilent()
+		s.drawLots()
 		s.grow()
 		s.attend()
 		s.seal()

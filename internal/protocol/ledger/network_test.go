@@ -93,11 +93,15 @@ func (n *network) sign(from proof.Secret, body record.Body) *record.Tx {
 }
 
 func (n *network) join(operator string, capacity int64) *node {
+	return n.joinWith(n.invite(record.Offer{For: record.ForPeers, Uses: 1, Operator: operator, CapacityBytes: capacity}), capacity)
+}
+
+func (n *network) joinWith(token *record.Token, capacity int64) *node {
 	p := &node{identity: prooftest.Secret("peer %d", len(n.nodes)), capacity: capacity}
 	p.id = p.identity.Key()
 	n.nodes, n.byID[p.id] = append(n.nodes, p), p
 	body := n.start(p)
-	body.Admission = n.invite(record.Offer{For: record.ForPeers, Uses: 1, Operator: operator}).Admit(p.id)
+	body.Admission = token.Admit(p.id)
 	n.send(p.identity, body)
 	return p
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"math/bits"
@@ -17,18 +18,27 @@ type peer struct {
 	silentTo    uint16     // a bit for each steward that does not hear it
 	silentAt    uptime     // when a quorum of them first did not
 	rekeyAt     uptime     // when its newest voting key may start terms
-	slot        int        // in the pool, while it is seatable
-	round       uint64     // of the beacon when it entered the pool
 	changed     proof.Term // the newest epoch when it last did
 	convictions []conviction
 	absolved    proof.Term // it does not answer for forks up to this term, having been pardoned or admitted since
 
-	seats []*cohort // in order of prefix
-	load  int       // the sum of their breadths
+	// These are settled at its admission, and nothing that it does later changes them.
+	sponsor proof.Hash // see sponsorOf
+	granted int64      // the capacity in bytes that its invitation vouches for
+	round   uint64     // of the beacon, from whose seed its lot comes
+	lot     proof.Hash // which fixes its points on the ring; zero until that round
+
+	seats     []*cohort  // in order of prefix
+	load      int        // the sum of their breadths
+	vacated   []vacated  // until it has them back
+	vacatedAt proof.Time // when it lost the last of those
+	restedAt  proof.Time // before which it cannot return to its seats again
 }
 
-func (p *peer) live() bool     { return p.Presence == record.Live }
-func (p *peer) seatable() bool { return p.live() && !p.Leaving }
+func (p *peer) live() bool      { return p.Presence == record.Live }
+func (p *peer) hasLot() bool    { return p.lot != proof.Hash{} }
+func (p *peer) seatable() bool  { return p.live() && !p.Leaving && p.hasLot() }
+func (p *peer) returning() bool { return p.seatable() && len(p.vacated) > 0 }
 
 // admitted returns the peer that sent a transaction.
 func (s *State) admitted(id proof.Key) (*peer, error) {
@@ -79,8 +89,9 @@ func (s *State) enrolNew(id proof.Key, b *record.Enrol, hash proof.Hash) (change
 	return func() {
 		use()
 		s.makeRoom()
-		p := new(peer)
-		p.ID, p.Operator = id, b.Admission.Invitation.Operator
+		in := &b.Admission.Invitation
+		p := &peer{sponsor: s.sponsorOf(in), granted: cmp.Or(in.CapacityBytes, defaultCapacity), round: s.beacon.unforeseen()}
+		p.ID, p.Operator = id, in.Operator
 		p.absolved = s.history.epochs // it may be a pardoned peer that the ledger had forgotten
 		p.Leaving = true              // so that update finds it counted nowhere
 		s.peers[id], s.roll = p, append(s.roll, p)
@@ -116,13 +127,13 @@ func (s *State) update(p *peer, edit func()) {
 	switch is := p.seatable(); {
 	case is && !was:
 		// Only with so few peers can a cohort have found nobody to seat.
-		if s.pool.size() <= s.genesis.CohortSize {
+		if s.pool.size() <= s.genesis.CohortSize+1 {
 			for c := range s.within(proof.Prefix{}) {
 				s.wake(c)
 			}
 		}
 		s.pool.add(p)
-		p.round = s.beacon.round
+		s.welcomeBack(p)
 	case was && !is:
 		s.pool.remove(p)
 	}
@@ -141,7 +152,9 @@ func (s *State) count(p *peer, sign int) {
 		s.census[p.Presence] += sign
 	}
 	if p.seatable() {
+		s.pool.peers += sign
 		s.pool.weight += sign * p.weight()
+		s.pool.vouch(p.sponsor, sign)
 	}
 }
 

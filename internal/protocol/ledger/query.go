@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -112,15 +113,14 @@ func (s *State) Top(salt uint64) record.Table {
 	for k := range rows {
 		rows[k].Prefix = proof.Prefix{Bits: uint64(k) << (64 - n), Len: n}
 	}
-	slots, wanted := s.pool.slots, len(rows)*record.MaxHints
-	for i := 0; i < len(slots) && wanted > 0; i++ {
-		p := slots[(salt+uint64(i))%uint64(len(slots))]
-		if p == nil {
-			continue
-		}
-		if row := &rows[proof.BlockID(p.ID).Prefix(n).Bits>>(64-n)]; len(row.Hints) < record.MaxHints {
+	wanted := min(len(rows)*record.MaxHints, s.pool.size())
+	for p := range s.pool.from(bits.Reverse64(salt)) {
+		row := &rows[proof.BlockID(p.ID).Prefix(n).Bits>>(64-n)]
+		if len(row.Hints) < record.MaxHints && !slices.ContainsFunc(row.Hints, func(c proof.Contact) bool { return c.ID == p.ID }) {
 			row.Hints = append(row.Hints, p.Contact())
-			wanted--
+			if wanted--; wanted == 0 {
+				break
+			}
 		}
 	}
 	return record.Table{Rows: rows}

@@ -125,7 +125,7 @@ func (r *review) replaceLost() (replaced bool) {
 		if !lost {
 			continue
 		}
-		if p := r.draw(r.prefix(), r.seats, i); p != nil {
+		if p := r.heir(r.prefix(), r.seats, i); p != nil {
 			r.seats[i], replaced = r.seatFor(r.prefix(), p), true
 			r.seats[i].forced = true
 		}
@@ -243,7 +243,7 @@ func (r *review) rotate() bool {
 		if !due {
 			continue
 		}
-		p := r.draw(r.prefix(), r.seats, i)
+		p := r.heir(r.prefix(), r.seats, i)
 		if p != nil && (st.Leaving || clashes(r.seats, i, p) <= clashes(r.seats, i, st.peer)) {
 			r.seats[i] = r.seatFor(r.prefix(), p)
 			return true

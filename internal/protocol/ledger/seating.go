@@ -2,76 +2,72 @@ package ledger
 
 import (
 	"cmp"
-	"iter"
-	"math/bits"
-	"math/rand/v2"
+	"encoding/binary"
 	"slices"
 
+	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
 
-const (
-	// A peer's weight is its capacity in units. Nobody can check a claim of
-	// capacity, so the cap bounds what a false one wins.
-	unitBytes     = 8 << 30
-	maxWeight     = 16
-	defaultWeight = 4
+// Who may sit in a cohort is decided by lot, and who does sit there by load.
+//
+// Each identity draws one lot in its life, which fixes its points on a ring. A
+// cohort's candidates are the first few peers on the ring from its prefix on,
+// and no seat is ever given to anyone else. A peer can change its load, its
+// capacity and its presence as it likes, but none of those brings it any nearer.
 
-	// A vacancy goes to the best of a few peers drawn at random, or of more if
-	// none of those is fit.
-	choices    = 32
-	maxChoices = 256
+// candidatesPerSeat sets how many candidates a cohort has. More would move fewer
+// seats and bring more attackers within reach; journal/seating.md has the figures.
+const candidatesPerSeat = 2
 
-	splitsPerHeartbeat = 256
-)
-
-func (p *peer) weight() int {
-	if p.Capacity == 0 {
-		return defaultWeight
-	}
-	return int(min(max(p.Capacity/unitBytes, 1), maxWeight))
-}
-
-// A pool is the peers that can be given a seat. Each stays in its slot while
-// others come and go, so that nobody steers a draw by coming or going.
+// A pool is the peers that can be given a seat.
 type pool struct {
-	slots  []*peer
-	free   []int
-	weight int
+	ring
+	peers    int
+	weight   int                // the sum of theirs
+	sponsors map[proof.Hash]int // how many of them each has
+	vouched  int                // how many of them count towards a split
 }
 
-func (pl *pool) size() int { return len(pl.slots) - len(pl.free) }
+func (pl *pool) size() int { return pl.peers }
 
-func (pl *pool) add(p *peer) {
-	if last := len(pl.free) - 1; last >= 0 {
-		p.slot, pl.free = pl.free[last], pl.free[:last]
-		pl.slots[p.slot] = p
-	} else {
-		p.slot, pl.slots = len(pl.slots), append(pl.slots, p)
+// drawLots gives each newcomer its lot, once the beacon has a seed that nobody
+// could know when it was admitted. Otherwise it could choose its identity to suit.
+func (s *State) drawLots() {
+	if len(s.cohorts) == 0 && s.census[record.Live] < s.genesis.FoundingPeers {
+		return // the founders can all share one round
+	}
+	waiting := len(s.roll)
+	for waiting > 0 && !s.roll[waiting-1].hasLot() {
+		waiting--
+	}
+	for _, p := range s.roll[waiting:] {
+		if p.round > s.beacon.round {
+			s.beacon.spent = true
+			return
+		}
+		s.update(p, func() { p.lot = proof.Digest("lanternpost/lot", &s.beacon.seed, &p.ID) })
 	}
 }
 
-func (pl *pool) remove(p *peer) { pl.slots[p.slot], pl.free = nil, append(pl.free, p.slot) }
+// candidates returns the peers that may be given a seat under a prefix, nearest first.
+func (s *State) candidates(prefix proof.Prefix) []*peer {
+	return s.pool.nearest(prefix.Bits, min(candidatesPerSeat*s.genesis.CohortSize, s.pool.size()))
+}
 
-// sample yields peers at random: each once if they are few, else without end.
-func (pl *pool) sample(dice *rand.ChaCha8) iter.Seq[*peer] {
-	mask := uint64(1)<<bits.Len(uint(len(pl.slots))) - 1
-	return func(yield func(*peer) bool) {
-		few := pl.size() <= choices
-		var seen []*peer
-		for !few || len(seen) < pl.size() {
-			i := dice.Uint64() & mask
-			if i >= uint64(len(pl.slots)) || pl.slots[i] == nil || slices.Contains(seen, pl.slots[i]) {
-				continue
-			}
-			if few {
-				seen = append(seen, pl.slots[i])
-			}
-			if !yield(pl.slots[i]) {
-				return
-			}
+// candidacies returns the cohorts of which p is a candidate. They lie just before its points.
+func (s *State) candidacies(p *peer) (cohorts []*cohort) {
+	seen := make(map[*cohort]bool)
+	for at := range p.points() {
+		for c := s.cohortAt(at); !seen[c] && slices.Contains(s.candidates(c.prefix()), p); c = s.cohortAt(c.prefix().Bits - 1) {
+			seen[c], cohorts = true, append(cohorts, c)
 		}
 	}
+	return cohorts
+}
+
+func (s *State) cohortAt(at point) *cohort {
+	return s.cohortOf(proof.Prefix{Bits: at, Len: 64}.First())
 }
 
 // clashes returns how many members share p's operator, apart from the one in the i'th seat.
@@ -84,16 +80,11 @@ func clashes(seats []seat, i int, p *peer) (n int) {
 	return n
 }
 
-// draw chooses a peer for the i'th seat. It returns nil only if every peer of
-// the pool is a member already.
-func (s *State) draw(prefix proof.Prefix, seats []seat, i int) (best *peer) {
-	var drawn, bestFlaws int
-	size, which := breadth(prefix.Len), proof.Hash{byte(i)}
-	for p := range s.pool.sample(s.beacon.dice("seat", &prefix, &which)) {
-		drawn++
-		if drawn > choices && best != nil && (bestFlaws == 0 || drawn > maxChoices) {
-			break
-		}
+// heir chooses a peer for the i'th seat: the least loaded candidate of another
+// operator. It returns nil only if every peer of the pool is a member already.
+func (s *State) heir(prefix proof.Prefix, seats []seat, i int) (best *peer) {
+	size, bestFlaws := breadth(prefix.Len), 0
+	for _, p := range s.candidates(prefix) {
 		if holds(seats, p) {
 			continue
 		}
@@ -113,48 +104,7 @@ func (s *State) draw(prefix proof.Prefix, seats []seat, i int) (best *peer) {
 // together do not go together, and leaves time to wait for a calm moment.
 func (s *State) seatFor(prefix proof.Prefix, p *peer) seat {
 	sixteenth := max(uint64(span(s.timing.Tenure))/16, 1)
-	length := 8*sixteenth + s.beacon.dice("tenure", &prefix, &p.ID).Uint64()%(7*sixteenth)
+	chance := proof.Digest("lanternpost/tenure", &prefix, &p.lot)
+	length := 8*sixteenth + binary.BigEndian.Uint64(chance[:])%(7*sixteenth)
 	return seat{peer: p, since: s.clock.now, until: s.clock.now + proof.Time(length)}
-}
-
-// fittingDepth returns the longest prefixes that leave the mean peer with at
-// most SeatsPerPeer seats. With hardly more peers than seats in a cohort, all
-// cohorts would be much the same, so there are fewer.
-func (s *State) fittingDepth() uint8 {
-	peers, n := s.pool.size(), s.genesis.CohortSize
-	cohorts := max(min(peers*s.genesis.SeatsPerPeer/n, (peers-n)*s.genesis.SeatsPerPeer), 1)
-	return uint8(min(bits.Len(uint(cohorts))-1, proof.MaxPrefixBits))
-}
-
-// grow issues the first charters, and later has prefixes split. They never merge.
-func (s *State) grow() {
-	switch depth := s.fittingDepth(); {
-	case len(s.cohorts) == 0 && s.pool.size() >= s.genesis.FoundingPeers:
-		s.depth = depth
-		s.found()
-	case len(s.cohorts) > 0 && depth > s.depth:
-		s.depth = depth
-		var turn proof.Duration
-		for c := range s.within(proof.Prefix{}) {
-			s.dates.set(c.prefix(), s.clock.now.Add(turn/splitsPerHeartbeat*s.timing.Heartbeat))
-			turn++
-		}
-		for _, p := range s.pool.slots { // smaller seats fit where larger ones did not
-			if p != nil {
-				s.bookTurn(p)
-			}
-		}
-	}
-}
-
-func (s *State) found() {
-	for k := range uint64(1) << s.depth {
-		prefix := proof.Prefix{Bits: k << (64 - s.depth), Len: s.depth}
-		seats := make([]seat, s.genesis.CohortSize)
-		for i := range seats {
-			seats[i] = s.seatFor(prefix, s.draw(prefix, seats, i))
-			seats[i].since = 0 // there is nothing to copy
-		}
-		s.issue(&cohort{charter: s.draft(prefix, seats), seats: seats, readyAt: s.clock.up})
-	}
 }

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	snapshotVersion = 4
+	snapshotVersion = 5
 	unlimited       = math.MaxInt32 // a list is still no longer than its input
 )
 
@@ -26,7 +26,7 @@ var ErrSnapshot = errors.New("bad ledger snapshot")
 func (s *State) Snapshot() []byte {
 	im := image{
 		State: s, version: snapshotVersion, network: s.genesis.Network,
-		successions: s.Successions(), slots: len(s.pool.slots), kept: s.history.inUse(),
+		successions: s.Successions(), kept: s.history.inUse(),
 	}
 	im.banned = slices.SortedFunc(maps.Keys(s.memory.banned), proof.Key.Compare)
 	im.seated = slices.Collect(s.within(proof.Prefix{}))
@@ -60,7 +60,6 @@ type image struct {
 	successions []proof.Succession
 	kept        []keptEpoch
 	banned      []proof.Key
-	slots       int
 	seated      []*cohort
 }
 
@@ -90,14 +89,13 @@ func (im *image) Code(c *codec.Coder) {
 	codec.List(c, &im.banned, unlimited)
 	codec.Uint(c, &im.memory.horizon)
 	codePointers(c, &im.roll, unlimited)
-	codec.Uint(c, &im.slots)
-	codec.ListFunc(c, &im.pool.free, unlimited, func(slot *int) { codec.Uint(c, slot) })
 	codec.Uint(c, &im.outage.phase)
 	codec.Uint(c, &im.outage.until)
 	codec.Uint(c, &im.queues[ordinary].free)
 	codec.Uint(c, &im.queues[pressing].free)
 	codec.Uint(c, &im.depth)
 	c.Require(im.depth <= proof.MaxPrefixBits, "prefixes too long")
+	codec.Uint(c, &im.splitAt)
 	codePointers(c, &im.seated, unlimited)
 	codePointers(c, &im.registry.byVersion, unlimited)
 	for event := range record.Events {
@@ -131,25 +129,19 @@ func (im *image) index() error {
 }
 
 func (im *image) indexPeers() error {
-	errPool := errors.New("the pool does not match the peers")
-	if im.slots > len(im.roll)+len(im.pool.free) {
-		return errPool
-	}
-	im.pool.slots = make([]*peer, im.slots)
 	for _, p := range im.roll {
+		if im.peers[p.ID] != nil {
+			return fmt.Errorf("peer %s is listed twice", p.ID.Short())
+		}
+		if slices.ContainsFunc(p.vacated, func(v vacated) bool { return v.i >= im.genesis.CohortSize || len(im.seated) == 0 }) {
+			return fmt.Errorf("peer %s has vacated a seat that does not exist", p.ID.Short())
+		}
 		im.peers[p.ID] = p
 		im.byID.add(p)
 		im.count(p, +1)
 		if p.seatable() {
-			if p.slot >= im.slots || im.pool.slots[p.slot] != nil {
-				return errPool
-			}
-			im.pool.slots[p.slot] = p
+			im.pool.add(p)
 		}
-	}
-	taken := func(slot int) bool { return slot >= im.slots || im.pool.slots[slot] != nil }
-	if im.pool.size() != im.census[record.Live] || slices.ContainsFunc(im.pool.free, taken) {
-		return errPool
 	}
 	return nil
 }
@@ -232,8 +224,16 @@ func (p *peer) Code(c *codec.Coder) {
 	codec.Uint(c, &p.silentTo)
 	codec.Uint(c, &p.silentAt)
 	codec.Uint(c, &p.rekeyAt)
-	codec.Uint(c, &p.slot)
+	p.sponsor.Code(c)
+	codec.Uint(c, &p.granted)
 	codec.Uint(c, &p.round)
+	p.lot.Code(c)
+	codec.ListFunc(c, &p.vacated, unlimited, func(v *vacated) {
+		codec.Uint(c, &v.at)
+		codec.Uint(c, &v.i)
+	})
+	codec.Uint(c, &p.vacatedAt)
+	codec.Uint(c, &p.restedAt)
 	codec.Uint(c, &p.changed)
 	codec.ListFunc(c, &p.convictions, proof.MaxSigners, func(cv *conviction) {
 		cv.steward.Code(c)

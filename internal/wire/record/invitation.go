@@ -42,6 +42,9 @@ type Offer struct {
 	Expires    proof.Time // zero for never
 	Operator   string     // who runs the peers; peers without one count as independent
 	QuotaBytes int64      // for each collection; zero for no limit
+
+	// CapacityBytes is the most disk that each peer is believed to have, whatever it claims; zero for the default.
+	CapacityBytes int64
 }
 
 func (o *Offer) Code(c *codec.Coder) {
@@ -51,6 +54,7 @@ func (o *Offer) Code(c *codec.Coder) {
 	codec.Uint(c, &o.Expires)
 	c.String(&o.Operator, MaxOperatorBytes)
 	codec.Uint(c, &o.QuotaBytes)
+	codec.Uint(c, &o.CapacityBytes)
 }
 
 // An Invitation is an offer to whoever holds the secret of Bearer.

@@ -1,0 +1,100 @@
+package ledger
+
+import (
+	"cmp"
+	"iter"
+	"math/rand/v2"
+	"slices"
+)
+
+// pointsPerPeer is how many points each peer has on the ring. It is a little
+// over a peer's usual number of seats, so that it meets other peers in each.
+const pointsPerPeer = 16
+
+// A point is a place on the ring: the first 64 bits of an id.
+type point = uint64
+
+// points yields p's places on the ring, which follow from its lot and so never change.
+func (p *peer) points() iter.Seq[point] {
+	return func(yield func(point) bool) {
+		dice := rand.NewChaCha8(p.lot)
+		for range pointsPerPeer {
+			if !yield(dice.Uint64()) {
+				return
+			}
+		}
+	}
+}
+
+// A ring holds peers in order of their points, as in consistent hashing.
+// It is shelved by a point's first byte, so that adding a peer moves few others.
+type ring [256][]mark
+
+type mark struct {
+	at   point
+	peer *peer
+}
+
+// compare orders peers that share a point by id, so that it does not matter who was added first.
+func (m mark) compare(o mark) int {
+	if m.at != o.at || o.peer == nil {
+		return cmp.Compare(m.at, o.at)
+	}
+	return m.peer.ID.Compare(o.peer.ID)
+}
+
+// find returns where m belongs. Without a peer, that is before all others at its point.
+func (r *ring) find(m mark) (shelf uint8, i int) {
+	shelf = uint8(m.at >> 56)
+	i, _ = slices.BinarySearchFunc(r[shelf], m, mark.compare)
+	return shelf, i
+}
+
+func (r *ring) add(p *peer) {
+	for at := range p.points() {
+		shelf, i := r.find(mark{at, p})
+		r[shelf] = slices.Insert(r[shelf], i, mark{at, p})
+	}
+}
+
+func (r *ring) remove(p *peer) {
+	for at := range p.points() {
+		shelf, i := r.find(mark{at, p})
+		r[shelf] = slices.Delete(r[shelf], i, i+1)
+	}
+}
+
+// from goes once round the ring from a point, and yields a peer at each of its points.
+func (r *ring) from(at point) iter.Seq[*peer] {
+	return func(yield func(*peer) bool) {
+		first, i := r.find(mark{at: at})
+		for k := range len(r) + 1 {
+			marks := r[first+uint8(k)]
+			switch k {
+			case 0:
+				marks = marks[i:]
+			case len(r):
+				marks = marks[:i]
+			}
+			for _, m := range marks {
+				if !yield(m.peer) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// nearest returns the first n distinct peers from a point on, or all if there are fewer.
+func (r *ring) nearest(at point, n int) []*peer {
+	peers := make([]*peer, 0, n)
+	for p := range r.from(at) {
+		if len(peers) == n {
+			break
+		}
+		if !slices.Contains(peers, p) {
+			peers = append(peers, p)
+		}
+	}
+	return peers
+}
