@@ -41,7 +41,7 @@ func (c *checker) checkFloors(b *block) {
 	floors := make(map[uint32]staircase)
 	for _, x := range b.calls {
 		if x.Op == history.Get && answered(x) {
-			if floor := floors[x.Client].before(x.Start); x.Revision.Before(floor.revision) {
+			if floor := floors[x.Client].before(x.Start); b.shown(x, c.history.Skew).Before(floor.revision) {
 				c.violated(Floor, b.id, "%v came after %v", x, floor.by)
 			} else {
 				c.kept(Floor)
@@ -65,7 +65,7 @@ func (c *checker) checkSurvival(b *block) {
 		}
 	}
 	for _, w := range b.calls {
-		if !w.saved() {
+		if !w.saved() || b.mayBeGone(w) {
 			continue
 		}
 		switch final := finals[w.Revision]; {

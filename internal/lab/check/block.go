@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -24,7 +25,7 @@ func (c *call) saved() bool { return c.Op.IsWrite() && c.proven() }
 
 func (c *call) String() string {
 	s := fmt.Sprintf("client %d's %v", c.Client, c.Op)
-	if c.Op != history.Get && c.Op != history.Put {
+	if c.Op != history.Get && c.Op != history.Put && c.Op != history.Delete {
 		s += fmt.Sprintf(" %v", c.Want)
 	}
 	s += fmt.Sprintf(" (%v to %v: %v", c.Start.Round(time.Microsecond), c.End.Round(time.Microsecond), c.Outcome)
@@ -40,6 +41,7 @@ type block struct {
 	calls   []*call                    // by End
 	commits []*call                    // for each revision, oldest first, the first call to return its proof
 	writes  map[history.Digest][]*call // by the content sent
+	orders  []*call                    // the deletes and prunes that took effect, or may have
 }
 
 func blocks(h *history.History) iter.Seq[*block] {
@@ -75,8 +77,10 @@ func newBlock(id history.Block, calls []*call) *block {
 	b := &block{id: id, calls: calls, writes: make(map[history.Digest][]*call)}
 	seen := make(map[history.Revision]bool)
 	for _, c := range calls {
-		if c.Op.IsWrite() {
+		if c.Op.Sends() {
 			b.writes[c.Content] = append(b.writes[c.Content], c)
+		} else if c.Op.IsWrite() && (c.Outcome == history.OK || c.Outcome == history.Unknown) {
+			b.orders = append(b.orders, c)
 		}
 		if c.proven() && !seen[c.Revision] {
 			seen[c.Revision] = true
@@ -93,12 +97,37 @@ func (b *block) find(r history.Revision) (int, bool) {
 }
 
 // source returns the write that sent the bytes that c returned, or nil unless
-// there is exactly one.
+// there is exactly one. A delete or a prune is its own source.
 func (b *block) source(c *call) *call {
+	if c.Op.IsWrite() && !c.Op.Sends() {
+		return c
+	}
 	if writes := b.writes[c.Content]; len(writes) == 1 {
 		return writes[0]
 	}
 	return nil
+}
+
+// shown returns the newest revision that a read's answer can stand for. "Absent" names
+// none, so it stands for the newest tombstone that may have been written by then.
+func (b *block) shown(read *call, skew time.Duration) history.Revision {
+	newest := read.Revision
+	for _, w := range b.orders {
+		switch {
+		case read.Outcome != history.Absent || w.Op != history.Delete || precedes(read, w, skew):
+		case w.Outcome == history.Unknown:
+			return history.Revision{Term: math.MaxUint64} // nobody knows which revision it has
+		case newest.Before(w.Revision):
+			newest = w.Revision
+		}
+	}
+	return newest
+}
+
+// mayBeGone reports whether there may be nothing to read of a saved revision, by its owner's wish.
+func (b *block) mayBeGone(w *call) bool {
+	return w.Op == history.Delete ||
+		slices.ContainsFunc(b.orders, func(o *call) bool { return o.Op == history.Prune && w.Revision.Before(o.Want) })
 }
 
 // precedes reports whether a had certainly returned before b began.

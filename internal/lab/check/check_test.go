@@ -61,6 +61,12 @@ func (s *script) get(content rune, seq int) *history.Call {
 	return s.call(history.Get, 0, content, history.OK, seq)
 }
 
+func (s *script) delete(seq int) *history.Call { return s.call(history.Delete, 0, 0, history.OK, seq) }
+
+func (s *script) prune(keepFrom int, content rune, seq int) *history.Call {
+	return s.call(history.Prune, keepFrom, content, history.OK, seq)
+}
+
 func (s *script) absent() *history.Call { return s.call(history.Get, 0, 0, history.Absent, 0) }
 
 func (s *script) staleFreshRead() *history.Call {
@@ -162,6 +168,19 @@ var plantedBugs = []struct {
 		s.absent()
 	}},
 	{"fresh in spite of a gap", Gap, func(s *script) { s.put('a', 1); s.get('a', 1).Gap = true }},
+	{"wiped peer evicted", NoFalseEviction, func(s *script) {
+		s.fault(history.Wipe, 0, "a")
+		s.Evictions = []history.Eviction{{At: time.Minute, Peer: "a"}}
+	}},
+	{"falsely accused peer evicted", NoFalseEviction, func(s *script) {
+		s.Accusations = []history.Accusation{{Peer: "a"}}
+		s.Evictions = []history.Eviction{{At: time.Minute, Peer: "a"}}
+	}},
+	{"deleted block read again", Fresh, func(s *script) { s.put('a', 1); s.delete(2); s.get('a', 1) }},
+	{"absent after it was written anew", Fresh, func(s *script) { s.delete(1); s.put('a', 2); s.absent() }},
+	{"absent before it was deleted", Fresh, func(s *script) { s.put('a', 1); s.absent(); s.delete(2) }},
+	{"refused delete shows", Fresh, func(s *script) { s.put('a', 1); s.call(history.Delete, 0, 0, history.Refused, 0); s.absent() }},
+	{"prune took what it was to keep", Survives, func(s *script) { s.lostRevision(); s.prune(1, 'a', 2) }},
 	{"paused peer evicted", NoFalseEviction, func(s *script) {
 		s.fault(history.Pause, time.Hour, "a")
 		s.Evictions = []history.Eviction{{At: time.Minute, Peer: "a"}}
@@ -224,6 +243,9 @@ func TestWhatTheDesignAllowsIsNoViolation(t *testing.T) {
 			s.putIfFails(1, 'c', history.Conflict)
 			s.get('a', 2)
 		},
+		"deleted":         func(s *script) { s.put('a', 1); s.delete(2); s.absent().Client = 0 },
+		"perhaps deleted": func(s *script) { s.put('a', 1); s.call(history.Delete, 0, 0, history.Unknown, 0); s.absent() },
+		"pruned":          func(s *script) { s.lostRevision(); s.put('b', 2); s.prune(2, 'b', 3); s.get('b', 3) },
 		"liar reported and evicted": func(s *script) {
 			s.lie("a")
 			s.Injections = []history.Injection{{Kind: history.Omission, Peer: "a", Block: atlas}}

@@ -28,7 +28,7 @@ const (
 	wiped         // its disk was emptied, which nobody can mistake
 	misled        // its disk was rolled back or corrupted, so it may vouch for what it has forgotten
 	gone          // silent for so long that the network may stop waiting
-	flooding      // which is grounds for eviction, but does not count against f
+	flooding      // which does not count against f
 
 	forgetful = wiped | misled
 	deceiving = lying | misled

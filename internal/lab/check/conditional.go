@@ -54,7 +54,7 @@ func (c *checker) checkConditionals(b *block) {
 	if !slices.ContainsFunc(b.calls, func(x *call) bool { return x.Op == history.PutIf }) {
 		return
 	}
-	if !c.history.Whole() || slices.ContainsFunc(b.commits, func(x *call) bool { return b.source(x) == nil }) {
+	if !c.history.Whole() || len(b.orders) > 0 || slices.ContainsFunc(b.commits, func(x *call) bool { return b.source(x) == nil }) {
 		c.undecided(Conditional)
 		return
 	}

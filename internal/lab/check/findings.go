@@ -62,10 +62,16 @@ func (c *checker) checkMarks(b *block) {
 	expect(history.Fork, func(x *call) bool { return x.Forked })
 }
 
-// checkEvictions checks that only peers that lied, flooded or lost data were evicted.
+// checkEvictions checks that only peers that lied were evicted. A full, slow,
+// flooded or wiped peer is honest, and so is one that floods others but answers truly.
 func (c *checker) checkEvictions() {
+	for _, a := range c.history.Accusations {
+		if !slices.ContainsFunc(c.history.Evictions, func(e history.Eviction) bool { return e.Peer == a.Peer }) {
+			c.kept(NoFalseEviction)
+		}
+	}
 	for _, e := range c.history.Evictions {
-		if c.cohorts.is(e.Peer, lying|flooding|forgetful, always, e.At+c.history.Skew) {
+		if c.cohorts.is(e.Peer, lying, always, e.At+c.history.Skew) {
 			c.kept(NoFalseEviction)
 		} else {
 			c.violated(NoFalseEviction, 0, "honest peer %s was evicted at %v", e.Peer, e.At)

@@ -37,7 +37,7 @@ func (c *checker) checkCommits(b *block) {
 		}
 	}
 	for _, w := range b.calls {
-		if !w.Op.IsWrite() || (w.Outcome != history.Refused && w.Outcome != history.Conflict) {
+		if !w.Op.Sends() || (w.Outcome != history.Refused && w.Outcome != history.Conflict) {
 			continue
 		}
 		if x := shown[w.Content]; x == nil {
@@ -61,7 +61,7 @@ func (c *checker) checkFreshness(b *block) {
 			saved.add(x.Revision, x)
 			settled.add(x.Revision, x)
 			savedBy[x.Revision] = x
-		case x.Outcome == history.Conflict && b.expectedExisted(x, skew):
+		case x.Op != history.Prune && x.Outcome == history.Conflict && b.expectedExisted(x, skew):
 			// A conflict is reported only once something newer is saved.
 			settled.add(history.Revision{Term: x.Want.Term, Seq: x.Want.Seq + 1}, x)
 		}
@@ -69,13 +69,14 @@ func (c *checker) checkFreshness(b *block) {
 		c.Missed[x.index] = !answered(x) && x.Outcome != history.Conflict
 		switch {
 		case x.Op == history.Get && answered(x):
-			c.Missed[x.index] = x.Revision.Before(saved.before(x).revision)
+			shown := b.shown(x, skew)
+			c.Missed[x.index] = shown.Before(saved.before(x).revision)
 			c.checkGap(x, saved.before(x).by)
 			top := settled.before(x)
-			c.checkClaim(x, x.Revision.Before(top.revision), top.by)
+			c.checkClaim(x, shown.Before(top.revision), top.by)
 		case x.Op == history.GetRevision && x.Outcome == history.Absent:
 			w := savedBy[x.Want]
-			c.Missed[x.index] = w != nil && precedes(w, x, skew)
+			c.Missed[x.index] = w != nil && precedes(w, x, skew) && !b.mayBeGone(w)
 			c.checkGap(x, w)
 			c.checkClaim(x, c.Missed[x.index], w)
 		}

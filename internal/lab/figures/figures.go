@@ -42,7 +42,7 @@ type Calls struct {
 
 // Add counts one call.
 func (cs *Calls) Add(c *history.Call, missed bool) {
-	if c.Due < 0 || c.Op == history.Final {
+	if !c.Timed() {
 		return
 	}
 	took := c.End - c.Due

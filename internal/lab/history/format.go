@@ -24,6 +24,7 @@ const (
 	tagCohort  tag = 'o'
 	tagInject  tag = 'i'
 	tagFinding tag = 'n'
+	tagAccuse  tag = 'a'
 	tagEvict   tag = 'e'
 	tagBacklog tag = 'b'
 	tagEnd     tag = 'E'
@@ -35,16 +36,17 @@ const (
 // ErrMalformed means that the input is not a history that this version reads.
 var ErrMalformed = errors.New("malformed history")
 
-func (Header) tag() tag    { return tagHeader }
-func (Call) tag() tag      { return tagCall }
-func (Fault) tag() tag     { return tagFault }
-func (Liar) tag() tag      { return tagLiar }
-func (Cohort) tag() tag    { return tagCohort }
-func (Injection) tag() tag { return tagInject }
-func (Finding) tag() tag   { return tagFinding }
-func (Eviction) tag() tag  { return tagEvict }
-func (Backlog) tag() tag   { return tagBacklog }
-func (End) tag() tag       { return tagEnd }
+func (Header) tag() tag     { return tagHeader }
+func (Call) tag() tag       { return tagCall }
+func (Fault) tag() tag      { return tagFault }
+func (Liar) tag() tag       { return tagLiar }
+func (Cohort) tag() tag     { return tagCohort }
+func (Injection) tag() tag  { return tagInject }
+func (Finding) tag() tag    { return tagFinding }
+func (Accusation) tag() tag { return tagAccuse }
+func (Eviction) tag() tag   { return tagEvict }
+func (Backlog) tag() tag    { return tagBacklog }
+func (End) tag() tag        { return tagEnd }
 
 var decoders = map[tag]func([]byte) (Record, error){
 	tagHeader:  decodeJSON[Header],
@@ -54,6 +56,7 @@ var decoders = map[tag]func([]byte) (Record, error){
 	tagCohort:  decodeCohort,
 	tagInject:  decodeJSON[Injection],
 	tagFinding: decodeJSON[Finding],
+	tagAccuse:  decodeJSON[Accusation],
 	tagEvict:   decodeJSON[Eviction],
 	tagBacklog: decodeJSON[Backlog],
 	tagEnd:     decodeJSON[End],
@@ -73,8 +76,8 @@ func decodeCohort(body []byte) (Record, error) {
 	return r, err
 }
 
-func (c *Call) flags() [6]*bool {
-	return [...]*bool{&c.Fresh, &c.Anchored, &c.Forked, &c.Verified, &c.Damaged, &c.Gap}
+func (c *Call) flags() [7]*bool {
+	return [...]*bool{&c.Fresh, &c.Anchored, &c.Forked, &c.Verified, &c.Damaged, &c.Gap, &c.Aside}
 }
 
 // appendCall writes op, outcome and flags in a byte each, four 64-bit ids, and

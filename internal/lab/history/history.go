@@ -16,7 +16,7 @@ import (
 )
 
 // A Record is a Header, Call, Fault, Liar, Cohort, Injection, Finding,
-// Eviction, Backlog or End.
+// Accusation, Eviction, Backlog or End.
 type Record interface{ tag() tag }
 
 // A Header opens one machine's part of a history.
@@ -86,14 +86,19 @@ const (
 	Put                   // an unconditional write
 	PutIf                 // a write if the newest revision is Want; if absent, when Want is zero
 	Final                 // after the faults, a new reader's read of the saved revision Want
+	Delete                // an unconditional write of a tombstone, after which the block reads as absent
+	Prune                 // a write of the newest bytes again, with an order to drop every revision before Want
 	numOps
 )
 
-// IsWrite reports whether the call is a Put or a PutIf.
-func (o Op) IsWrite() bool { return o == Put || o == PutIf }
+// IsWrite reports whether the call makes a revision.
+func (o Op) IsWrite() bool { return o.Sends() || o == Delete || o == Prune }
+
+// Sends reports whether the call is a write with bytes of its own.
+func (o Op) Sends() bool { return o == Put || o == PutIf }
 
 func (o Op) String() string {
-	return [...]string{"get", "get-revision", "put", "put-if", "final read"}[o]
+	return [...]string{"get", "get-revision", "put", "put-if", "final read", "delete", "prune"}[o]
 }
 
 // An Outcome is how a call ended.
@@ -141,7 +146,12 @@ type Call struct {
 	Verified bool
 	// Damaged says that the block had lost a holder when the call was due.
 	Damaged bool
+	// Aside says that the call was made beside the open loop, and so is judged but not timed.
+	Aside bool
 }
+
+// Timed reports whether the call is part of the load whose figures are reported.
+func (c *Call) Timed() bool { return c.Due >= 0 && c.Op != Final && !c.Aside }
 
 // A FaultKind names what was done to a node.
 type FaultKind string
@@ -223,6 +233,12 @@ type Finding struct {
 	Block  Block
 	Count  uint64
 	Detail string
+}
+
+// An Accusation is a false one that the lab made, and that enough stewards took to evict its victim.
+type Accusation struct {
+	At   time.Duration
+	Peer string
 }
 
 // An Eviction is a peer whose admission the ledger revoked. Losing a seat

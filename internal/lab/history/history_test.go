@@ -23,6 +23,7 @@ var (
 		Cohort{Prefix: 1 << 63, Bits: 1, Term: 3, Members: []string{"a", "b"}},
 		Injection{Kind: Omission, Peer: "b"},
 		Finding{Kind: Omission, Peer: "b", Block: 1<<63 + 1, Count: 2},
+		Accusation{Peer: "b"},
 		Eviction{Peer: "b"},
 		Backlog{At: 3, Copies: 4},
 	}

@@ -88,14 +88,15 @@ type History struct {
 	Parts  int // how many machines recorded
 	Ends   []End
 
-	Calls      []Call
-	Faults     []Fault
-	Liars      []Liar
-	Cohorts    []Cohort
-	Injections []Injection
-	Findings   []Finding
-	Evictions  []Eviction
-	Backlog    []Backlog
+	Calls       []Call
+	Faults      []Fault
+	Liars       []Liar
+	Cohorts     []Cohort
+	Injections  []Injection
+	Findings    []Finding
+	Accusations []Accusation
+	Evictions   []Eviction
+	Backlog     []Backlog
 }
 
 // Whole reports whether every machine finished its part.
@@ -152,6 +153,8 @@ func (h *History) add(r Record) error {
 		h.Injections = append(h.Injections, r)
 	case Finding:
 		h.Findings = append(h.Findings, r)
+	case Accusation:
+		h.Accusations = append(h.Accusations, r)
 	case Eviction:
 		h.Evictions = append(h.Evictions, r)
 	case Backlog:

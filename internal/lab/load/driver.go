@@ -248,7 +248,7 @@ func outcomeOf(err error) history.Outcome {
 		return history.Unknown
 	case errors.Is(err, client.ErrAbsent):
 		return history.Absent
-	case errors.Is(err, client.ErrRefused):
+	case errors.Is(err, client.ErrRefused), errors.Is(err, client.ErrForbidden):
 		return history.Refused
 	case errors.Is(err, client.ErrConflict):
 		return history.Conflict

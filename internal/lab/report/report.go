@@ -39,7 +39,7 @@ func Write(w io.Writer, h *history.History, r *check.Result, failures []string) 
 	reads, damaged, writes := newCalls("reads", axis), newCalls("reads of damaged blocks", axis), newCalls("writes", axis)
 	for i, c := range h.Calls {
 		switch {
-		case c.Due < 0 || c.Op == history.Final: // not part of the load
+		case !c.Timed():
 		case c.Op.IsWrite():
 			writes.add(c, r.Missed[i])
 		case c.Damaged:

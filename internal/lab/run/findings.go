@@ -75,7 +75,7 @@ func (r *runner) evictions(ctx context.Context) (all []record.Report, err error)
 		}
 		for _, report := range reply.Reports {
 			ask = &wire.AskLedger{AfterReport: report.Number}
-			if report.Event == record.EvictedByAudit || report.Event == record.EvictedForFork {
+			if slices.Contains([]record.Event{record.EvictedByAudit, record.EvictedForFork, record.EvictedByMotion}, report.Event) {
 				all = append(all, report)
 			}
 		}

@@ -99,7 +99,7 @@ func sortOf(err error) string {
 }
 
 func (rec *recorder) call(r *load.Result) {
-	missed, kept := r.Missed(), rec.header.Keeps(r.Block)
+	missed, kept := r.Missed() && !r.Aside, rec.header.Keeps(r.Block)
 	rec.calls.Add(1)
 	var message string
 	if missed {

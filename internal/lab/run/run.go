@@ -23,6 +23,7 @@ import (
 	"lanternpost.org/lanternpost/internal/lab/fleet"
 	"lanternpost.org/lanternpost/internal/lab/history"
 	"lanternpost.org/lanternpost/internal/lab/load"
+	"lanternpost.org/lanternpost/internal/lab/mischief"
 	"lanternpost.org/lanternpost/internal/lab/scenario"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -65,6 +66,7 @@ type runner struct {
 	driver   *load.Driver
 	census   *census.Census
 	injector *fault.Injector
+	mischief *mischief.Mischief // nil if this machine makes none
 	recorder *recorder
 	part     *figures.Part
 
@@ -91,6 +93,9 @@ func Share(ctx context.Context, o Options) error {
 	defer r.bed.Close()
 	if err := r.preload(ctx); err != nil {
 		return errors.Join(append(r.bed.Crashes(), err)...)
+	}
+	if r.mischief != nil {
+		defer r.mischief.Close()
 	}
 
 	if len(o.Fleet.Hosts) > 0 {
@@ -191,6 +196,9 @@ func (r *runner) preload(ctx context.Context) error {
 		}
 		r.driver.Networks = append(r.driver.Networks, network)
 	}
+	if err := r.startMischief(ctx); err != nil {
+		return err
+	}
 	r.Log.Info("storing the first blocks")
 	defer every(ctx, progressInterval, r.progress)()
 	stored := r.gaugeRate("preload_writes_per_s")
@@ -207,7 +215,7 @@ func (r *runner) preload(ctx context.Context) error {
 }
 
 func (r *runner) report(result *load.Result) {
-	if result.Op.IsWrite() && result.Verified {
+	if result.Op.IsWrite() && result.Verified && !result.Aside {
 		r.census.Saved(result.Name, result.Proof)
 	}
 	r.recorder.call(result)
@@ -229,6 +237,7 @@ func (r *runner) play(ctx context.Context) {
 	var faults sync.WaitGroup
 	faults.Go(func() { r.injector.Run(ctx, r.Scenario.Schedule(r.scale)) })
 	stopReplacing := r.replaceEvicted(ctx)
+	awaitMischief := r.makeMischief(ctx)
 	r.driver.Run(ctx, r.work.ops, r.loadEnds)
 	stopReplacing()
 	faults.Wait()
@@ -241,6 +250,7 @@ func (r *runner) play(ctx context.Context) {
 	outcome := r.injector.Heal()
 	r.part.FaultsFired, r.part.Flooded = outcome.Fired, outcome.Flooded
 	r.part.Failures = append(r.part.Failures, outcome.Failures...)
+	awaitMischief()
 	stopCensus()
 	r.settle(ctx)
 }

@@ -75,6 +75,9 @@ type Load struct {
 	Crowd       Crowd
 	Timeout     time.Duration
 
+	// Mischief adds an owner who deletes, prunes and revokes, and a peer who accuses honest members over it.
+	Mischief bool
+
 	// UntilRepaired keeps the load on past Duration while repair is unfinished.
 	UntilRepaired bool `toml:"until_repaired"`
 }

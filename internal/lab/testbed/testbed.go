@@ -280,6 +280,19 @@ func (b *Bed) AddPeer() (*Node, error) {
 	return b.add(len(b.nodes))
 }
 
+// Listen returns a transport that the nodes can call, for something of the lab's own that poses as a peer.
+func (b *Bed) Listen(identity proof.Secret) (*transport.Node, error) {
+	host := "127.0.0.1"
+	if len(b.fleet.Hosts) > 0 || b.config.WAN != nil {
+		host = "0.0.0.0"
+	}
+	addrs, err := transport.Multiaddrs(net.JoinHostPort(host, "0"))
+	if err != nil {
+		return nil, err
+	}
+	return transport.New(transport.Config{Identity: identity, Listen: addrs})
+}
+
 // Dial returns a client's connections, which suffer the weather and close with b.
 func (b *Bed) Dial() (*client.Network, error) {
 	network, err := client.Dial(client.Config{Genesis: b.Genesis, WrapCaller: b.Weathered})
