@@ -64,7 +64,7 @@ type Network struct {
 // Dial prepares to use a network. It connects to nobody until a call needs it.
 // If it meets a node of another version, it warns through the default logger.
 func Dial(c Config) (*Network, error) {
-	node, err := transport.New(transport.Config{MaxConnections: maxPeers, Log: slog.Default()})
+	node, err := transport.New(transport.Config{Network: c.Genesis.Network, MaxConnections: maxPeers, Log: slog.Default()})
 	if err != nil {
 		return nil, fmt.Errorf("dial: %w", err)
 	}

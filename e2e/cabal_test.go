@@ -83,7 +83,7 @@ func (n *network) turn(peer *testbed.Node) (proof.Secret, rpc.Link) {
 	peer.Stop()
 	identity, err := home.Identity(peer.Dir)
 	n.Must(err)
-	node, err := transport.New(transport.Config{Identity: identity})
+	node, err := transport.New(transport.Config{Network: n.Genesis.Network, Identity: identity})
 	n.Must(err)
 	n.t.Cleanup(func() { node.Close() })
 	return identity, rpc.NewLink(n.t.Context(), node)

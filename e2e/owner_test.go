@@ -56,7 +56,7 @@ func TestOnlyTheOwnerPrunesEvenWithTheWholeCohortsHelp(t *testing.T) {
 		}
 		for _, request := range []wire.Message{&wire.Propose{Proposal: order.Proposal}, &wire.Publish{Copy: wire.Copy{Proof: order}}} {
 			// Each has a sender of its own, since one who has sent a forgery is not listened to.
-			sender, err := transport.New(transport.Config{})
+			sender, err := transport.New(transport.Config{Network: n.Genesis.Network})
 			n.Must(err)
 			defer sender.Close()
 			n.Eventually("a member calls the order invalid", func() bool {

@@ -52,8 +52,6 @@ const (
 
 	// An idler has wasted idleRun checks since its last useful one. No writer does that.
 	idleRun = 500
-
-	maxAccounts = 4096 // of each sort
 )
 
 // A Budget decides whose proofs get checked. It is safe for concurrent use.
@@ -78,7 +76,7 @@ type Budget struct {
 func NewBudget() *Budget {
 	accounts := func() *recent.Map[proof.Key, time.Time] { return recent.New[proof.Key, time.Time](maxAccounts) }
 	return &Budget{
-		wasted:      recent.New[proof.Key, int](4 * maxAccounts),
+		wasted:      recent.New[proof.Key, int](maxAccounts),
 		collections: accounts(), neighbours: accounts(), regulars: accounts(), strangers: accounts(),
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -25,6 +26,11 @@ func newMetrics(p *Peer) *metrics {
 	gauge("unstamped_revisions", "Revisions whose proofs are still to stamp.", func() int { return int(p.store.Usage().Unstamped) })
 	gauge("findings", "Distinct findings on record.", func() int { return len(p.findings.List()) })
 	gauge("connections", "Open connections.", func() int { return p.node.Traffic().Connections })
+
+	for cause := range flow.Causes {
+		options := prometheus.CounterOpts{Name: "shed_total", Help: flow.CountersHelp, ConstLabels: prometheus.Labels{"cause": cause.String()}}
+		f.NewCounterFunc(options, func() float64 { return float64(p.node.Counters()[cause].Load()) })
+	}
 
 	m := new(metrics)
 	for class := range wire.Classes {

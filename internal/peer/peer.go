@@ -113,7 +113,7 @@ func Open(c Config) (_ *Peer, err error) {
 	defer close(assembled)
 	var limited *uplink
 	network := transport.Config{
-		Identity: p.identity, Listen: c.Listen, Announce: c.Announce, Log: c.Log, Waited: p.strain.Read,
+		Network: c.Genesis.Network, Identity: p.identity, Listen: c.Listen, Announce: c.Announce, Log: c.Log, Waited: p.strain.Read,
 		Relays: func() []proof.Contact { <-assembled; return p.acquaintances() },
 		Knows:  func(id proof.Key) bool { <-assembled; return p.knows(id) },
 	}

@@ -142,7 +142,7 @@ func (s *steward) runAudits() {
 
 // audit hears a case under a new identity, so that the accused cannot tell it from a reader's.
 func (s *steward) audit(c *audit.Case) error {
-	stranger, err := transport.New(transport.Config{Log: s.Log})
+	stranger, err := transport.New(transport.Config{Network: s.Genesis.Network, Log: s.Log})
 	if err != nil {
 		return err
 	}

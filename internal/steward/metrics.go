@@ -3,6 +3,7 @@ package steward
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
 	"lanternpost.org/lanternpost/internal/wire/record"
 )
@@ -45,6 +46,14 @@ func newMetrics(s *steward) *metrics {
 		status("peers", "Admitted peers.", prometheus.Labels{"presence": presence.String()}, func(st record.Status) int { return st.Peers[presence] })
 	}
 	return m
+}
+
+// addShed adds what the steward's transport counts.
+func (m *metrics) addShed(counters *flow.Counters) {
+	for cause := range flow.Causes {
+		options := prometheus.CounterOpts{Name: metricPrefix + "shed_total", Help: flow.CountersHelp, ConstLabels: prometheus.Labels{"cause": cause.String()}}
+		m.all = append(m.all, prometheus.NewCounterFunc(options, func() float64 { return float64(counters[cause].Load()) }))
+	}
 }
 
 func (m *metrics) counter(name, help string) prometheus.Counter {

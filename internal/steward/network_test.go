@@ -152,7 +152,7 @@ func (n *network) wipe(d *daemon) {
 }
 
 func (n *network) newNode(identity proof.Secret) *transport.Node {
-	node, err := transport.New(transport.Config{Identity: identity})
+	node, err := transport.New(transport.Config{Network: n.genesis.Network, Identity: identity})
 	n.must(err)
 	n.Cleanup(func() { node.Close() })
 	return node
@@ -220,7 +220,7 @@ func (n *network) join(via *daemon, count int) []*peer {
 	for range count {
 		p := &peer{identity: proof.NewSecret(), voting: proof.NewSecret()}
 		var err error
-		p.Node, err = transport.New(transport.Config{Identity: p.identity, Listen: []string{"/ip4/127.0.0.1/tcp/0"}})
+		p.Node, err = transport.New(transport.Config{Network: n.genesis.Network, Identity: p.identity, Listen: []string{"/ip4/127.0.0.1/tcp/0"}})
 		n.must(err)
 		ctx, cancel := context.WithCancel(context.Background())
 		var tasks sync.WaitGroup

@@ -119,6 +119,9 @@ func (s *steward) listPeers(m *wire.ListPeers) *wire.Peers {
 	return reply
 }
 
+// knows reports whether id is a steward or an admitted peer.
+func (s *steward) knows(id proof.Key) bool { return s.verifier.Council().Seat(id) >= 0 || s.isPeer(id) }
+
 // isPeer reports whether id was admitted and has not been evicted.
 func (s *steward) isPeer(id proof.Key) bool {
 	return query(s, func(l *ledger.State) bool {

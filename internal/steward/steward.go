@@ -100,8 +100,10 @@ func Run(ctx context.Context, c Config) error {
 	if err != nil {
 		return err
 	}
+	var serving atomic.Pointer[steward]
 	node, err := transport.New(transport.Config{
-		Identity: identity, Listen: c.Listen, Announce: c.Announce, MaxConnections: maxConnections, Log: c.Log,
+		Network: c.Genesis.Network, Identity: identity, Listen: c.Listen, Announce: c.Announce, MaxConnections: maxConnections, Log: c.Log,
+		Knows: func(id proof.Key) bool { s := serving.Load(); return s != nil && s.knows(id) },
 	})
 	if err != nil {
 		return err
@@ -115,6 +117,8 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	defer s.notary.close()
+	serving.Store(s)
+	s.metrics.addShed(node.Counters())
 	if c.Metrics != nil {
 		if err := c.Metrics.Register(s.metrics); err != nil {
 			return err

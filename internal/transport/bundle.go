@@ -127,18 +127,14 @@ func (n *Node) handleBundle(from proof.Key, bundle *wire.Bundle) wire.Message {
 	answer := func(i int) {
 		replies[i] = wire.Append(make([]byte, 0, headBytes), n.handle(from, wire.Read, &bundle.Queries[i], nil))
 	}
-	// Those that may wait for the disk do so side by side, if there is room.
+	// Those that may wait for the disk do so side by side.
 	var slow sync.WaitGroup
-	budget, cost := n.budgets[wire.Read], load{calls: 1}
 	for i := range replies {
-		if n.answersInline(bundle) || !budget.take(from, cost) {
+		if n.answersInline(bundle) {
 			answer(i)
 			continue
 		}
-		slow.Go(func() {
-			answer(i)
-			budget.give(from, cost)
-		})
+		slow.Go(func() { answer(i) })
 	}
 	slow.Wait()
 	return &wire.Bundled{Replies: replies}

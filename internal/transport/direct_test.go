@@ -38,7 +38,7 @@ func TestWritersShareTheBoundOnConnectionsAndGiveThemBack(t *testing.T) {
 	writer := client(t)
 	must(t, propose(writer, contact(s)))
 	must(t, (<-begin(client(t), contact(s), &wire.Bytes{Bytes: content}, patience)).Err)
-	if propose(client(t), contact(s)) == nil {
+	if propose(client(t), contact(s)) == nil && !evicted(s) {
 		t.Fatal("a third connection was let in")
 	}
 	must(t, writer.Close())

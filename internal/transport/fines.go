@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -41,16 +42,13 @@ type docket struct {
 
 func newDocket() *docket { return &docket{paidAt: recent.New[proof.Key, time.Time](maxFined)} }
 
-// fine adds to what sender owes, up to most, and returns the sum.
-func (d *docket) fine(now time.Time, sender proof.Key, fine, most time.Duration) time.Duration {
+// fine adds to what sender owes, up to most.
+func (d *docket) fine(now time.Time, sender proof.Key, fine, most time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	owed := d.owed(now, sender)
-	if owed < most {
-		owed = min(owed+fine, most)
-		d.paidAt.Put(sender, now.Add(owed))
+	if owed := d.owed(now, sender); owed < most {
+		d.paidAt.Put(sender, now.Add(min(owed+fine, most)))
 	}
-	return owed
 }
 
 func (d *docket) owed(now time.Time, sender proof.Key) time.Duration {
@@ -67,23 +65,26 @@ func (s *session) judge(bytes int, reply wire.Message) {
 		s.window.refusals.Store(0)
 		return
 	}
-	fine, most := time.Duration(bytes)*byteFine, maxBusyFine
+	fine := time.Duration(bytes) * byteFine
 	switch write := s.class == wire.Write; {
 	case write && f.Reason == wire.ErrInvalid:
-		fine, most = junkFine, junkFine
+		s.punishJunk()
+		return
 	case write && f.Reason == wire.ErrBusy:
 		fine += busyFine * time.Duration(s.window.refusals.Add(1))
+	case f.Reason == wire.ErrFull, f.Reason == wire.ErrQuota: // an honest writer cannot know beforehand
+		return
 	case write && bytes <= readBufferBytes, !write && f.Reason != wire.ErrInvalid && f.Reason != wire.ErrUnsupported:
 		return
 	}
-	s.fine(fine, most)
+	s.docket.fine(time.Now(), s.from, fine, maxBusyFine)
 }
 
-// fine adds to what the sender owes. Once that is much it could do better with a new identity, so those get scarce at its address.
-func (s *session) fine(fine, most time.Duration) {
-	if s.docket.fine(time.Now(), s.from, fine, most) >= maxBusyFine/2 {
-		s.node.suspect(s.addr)
-	}
+// punishJunk fines the sender of what no honest node sends. It could do better with a new identity, so those get scarce at its address.
+func (s *session) punishJunk() {
+	s.node.counters.Count(flow.Junk)
+	s.docket.fine(time.Now(), s.from, junkFine, junkFine)
+	s.node.suspect(s.addr)
 }
 
 // payFine waits for as long as the sender owes.
@@ -106,7 +107,7 @@ func (s *session) payFine() error {
 // The answer must then be "busy", or an auditor whose datagrams were dropped would take the node for a staller.
 func (s *session) payToll() (waited bool, err error) {
 	for s.node.toll != nil && err == nil {
-		d := s.node.toll(s.from, s.account)
+		d := s.node.toll(s.from, s.account.ID)
 		if d == 0 {
 			break
 		}

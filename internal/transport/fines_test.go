@@ -5,12 +5,14 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	ma "github.com/multiformats/go-multiaddr"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -24,7 +26,8 @@ type victim struct {
 
 func newVictim(t *testing.T, reply func() wire.Message) victim {
 	v := victim{&Node{crew: new(crew), suspect: func(ma.Multiaddr) {}, closed: make(chan struct{}), log: slog.New(slog.DiscardHandler)}, make(chan proof.Key, 1000)}
-	v.budgets[wire.Write], v.dockets[wire.Write] = newBudget(limits[wire.Write]), newDocket()
+	v.memory[wire.Write], v.dockets[wire.Write] = flow.NewPool(limits[wire.Write].bytes), newDocket()
+	v.streams, v.knows = flow.NewPool(100), func(proof.Key) bool { return false }
 	v.Serve(rpc.HandlerFunc(func(from proof.Key, _ wire.Message) wire.Message {
 		v.handled <- from
 		return reply()
@@ -68,6 +71,39 @@ func TestJunkLeavesItsSenderUnreadOnAnyStreamAndNobodyElse(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestWritesRefusedAsFullOrOverQuotaAreNotJunk(t *testing.T) {
+	for _, reason := range []wire.Reason{wire.ErrFull, wire.ErrQuota} {
+		synctest.Test(t, func(t *testing.T) {
+			v := newVictim(t, func() wire.Message { return wire.Fail(reason) })
+			v.suspect = func(ma.Multiaddr) { t.Errorf("%v: the writer's address became suspect", reason) }
+			if handled := v.offer(t, proof.Key{1}, bytes.Repeat(frameOf(t, 1, proposal("a", len(content))), 20)); handled != 20 {
+				t.Errorf("%v: only %d writes were read without delay", reason, handled)
+			}
+		})
+	}
+}
+
+func TestARequestMayTakeAnyTimeWhileItsBytesMove(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, frame := newVictim(t, func() wire.Message { return new(wire.Done) }), frameOf(t, 1, proposal("a", len(content)))
+		near, far := net.Pipe()
+		defer near.Close()
+		v.accept(proof.Key{1}, nil, wire.Write, far)
+		go io.Copy(io.Discard, near)
+		near.Write(frame[:100])
+		if synctest.Wait(); limits[wire.Write].bytes-v.memory[wire.Write].Free() > 100_000 {
+			t.Error("to announce a request holds memory for all of it")
+		}
+		for part := range slices.Chunk(frame[100:], 30_000) {
+			time.Sleep(stallTimeout * 3 / 4)
+			near.Write(part)
+		}
+		if synctest.Wait(); len(v.handled) != 1 || v.memory[wire.Write].Free() != limits[wire.Write].bytes {
+			t.Error("the request was not handled, or its memory was not given back")
+		}
+	})
 }
 
 func TestANewSenderGetsFewForgeriesChecked(t *testing.T) {

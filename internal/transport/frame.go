@@ -103,13 +103,9 @@ func readHeader(r *bufio.Reader) (header, error) {
 	return h, err
 }
 
-// readBody reads the message of a frame into a pooled buffer, or into memory of its own.
-func readBody(r *bufio.Reader, h header, pooled bool) (body []byte, err error) {
-	if pooled {
-		body = pool.Get(h.length)
-	} else {
-		body = make([]byte, h.length)
-	}
-	_, err = io.ReadFull(r, body)
+// readBody reads the message of a frame.
+func readBody(r *bufio.Reader, h header) ([]byte, error) {
+	body := make([]byte, h.length)
+	_, err := io.ReadFull(r, body)
 	return body, err
 }

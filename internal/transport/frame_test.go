@@ -28,7 +28,7 @@ func readFrame(r *bufio.Reader) (header, []byte, error) {
 	if err != nil {
 		return h, nil, err
 	}
-	body, err := readBody(r, h, false)
+	body, err := readBody(r, h)
 	return h, body, err
 }
 

@@ -227,7 +227,7 @@ func (l *lane) receive(r *bufio.Reader) error {
 			return err
 		}
 		l.node.in[l.key.class].Add(uint64(headerBytes + h.length))
-		body, err := readBody(r, h, false)
+		body, err := readBody(r, h)
 		if err != nil {
 			return err
 		}

@@ -29,7 +29,8 @@ func playPeer(parent *talk) error {
 	relays.Store(new([]proof.Contact))
 	var wait atomic.Int64
 	n, err := New(Config{
-		Listen: []string{"/ip4/0.0.0.0/tcp/4001"}, Relays: func() []proof.Contact { return *relays.Load() },
+		Network: network,
+		Listen:  []string{"/ip4/0.0.0.0/tcp/4001"}, Relays: func() []proof.Contact { return *relays.Load() },
 		RelayToll: func(int) time.Duration { return time.Duration(wait.Load()) },
 	})
 	if err != nil {

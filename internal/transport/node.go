@@ -26,6 +26,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/transport/datagram"
 	"lanternpost.org/lanternpost/internal/transport/p2p"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -42,10 +43,11 @@ var errClosed = errors.New("the transport is closed")
 
 // Config describes a node.
 type Config struct {
+	Network        proof.Hash   // the id in its genesis; required
 	Identity       proof.Secret // if zero, one is made up
 	Listen         []string     // multiaddrs; none for a client
 	Announce       []string     // where others reach the node, if not at Listen
-	MaxConnections int          // how many to accept at once, and how many others to remember; zero for 4,096
+	MaxConnections int          // how many strangers may be connected, and how many others to remember; zero for 4,096
 	StreamsOnly    bool         // neither send nor answer datagrams
 	Log            *slog.Logger
 
@@ -55,7 +57,8 @@ type Config struct {
 	Relays func() []proof.Contact
 	// RelayToll, if set, paces what the node relays: see [p2p.Config].
 	RelayToll func(bytes int) time.Duration
-	// Knows, if set, picks the nodes for whom strangers must make way on the relay.
+	// Knows, if set, picks the admitted peers and stewards that this node works with. They have
+	// connections and memory of their own, which strangers cannot use up. It must not block.
 	Knows func(proof.Key) bool
 	// Toll, if set, says how long a sender's request must wait even to be refused.
 	// Its account is that of its address, or zero if that could be forged.
@@ -85,7 +88,10 @@ type Node struct {
 	waited    func(time.Time, time.Duration, netip.Prefix)
 	suspect   func(ma.Multiaddr) // makes handshakes scarce there
 	handler   atomic.Pointer[rpc.Handler]
-	budgets   [wire.Classes]*budget
+	knows     func(proof.Key) bool
+	memory    [wire.Classes]*flow.Pool
+	streams   *flow.Pool // that others have opened
+	counters  flow.Counters
 	dockets   [wire.Classes]*docket
 	in, out   [wire.Classes]atomic.Uint64
 
@@ -114,6 +120,12 @@ func New(c Config) (*Node, error) {
 
 // newNode also reports whether the node listens for datagrams wherever it should.
 func newNode(c Config) (_ *Node, whole bool, _ error) {
+	if c.Network == (proof.Hash{}) {
+		return nil, false, errors.New("the transport must be told the id of its network")
+	}
+	if c.Knows == nil {
+		c.Knows = func(proof.Key) bool { return false }
+	}
 	if c.Identity.IsZero() {
 		c.Identity = proof.NewSecret()
 	}
@@ -123,6 +135,7 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 	n := &Node{
 		self:     c.Identity.Key(),
 		announce: c.Announce,
+		knows:    c.Knows,
 		toll:     c.Toll,
 		waited:   c.Waited,
 		log:      cmp.Or(c.Log, slog.New(slog.DiscardHandler)),
@@ -140,11 +153,12 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 		otherVersion: rate.Sometimes{Interval: time.Minute},
 	}
 	for class, limit := range limits {
-		n.budgets[class], n.dockets[class] = newBudget(limit), newDocket()
+		n.memory[class], n.dockets[class] = flow.NewPool(limit.bytes), newDocket()
 	}
 	c.MaxConnections = cmp.Or(c.MaxConnections, defaultMaxConnections)
+	n.streams = flow.NewPool(int(wire.Classes) + c.MaxConnections)
 	host := p2p.Config{
-		Identity: c.Identity, Listen: c.Listen, MaxConnections: c.MaxConnections, Log: n.log,
+		Identity: c.Identity, Listen: c.Listen, MaxConnections: c.MaxConnections, Log: n.log, Counters: &n.counters,
 		Accept: n.accept, Bypassed: n.retireLanes, Relay: c.Relays != nil, RelayToll: c.RelayToll, Knows: c.Knows,
 	}
 	if len(c.Announce) == 0 {
@@ -156,7 +170,7 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 	}
 	n.suspect = n.host.Suspect
 	if !c.StreamsOnly {
-		keys := datagram.NewKeyring(c.Identity, c.MaxConnections)
+		keys := datagram.NewKeyring(c.Network, c.Identity, c.MaxConnections)
 		if n.datagrams, err = datagram.NewClient(keys); err != nil {
 			return nil, false, errors.Join(fmt.Errorf("open a UDP socket: %w", err), n.Close())
 		}
@@ -197,7 +211,10 @@ func (n *Node) Traffic() Traffic {
 }
 
 // Unsent returns the bytes of the long replies to reads that have yet to reach their callers.
-func (n *Node) Unsent() int { return limits[wire.Read].bytes - n.budgets[wire.Read].left().bytes }
+func (n *Node) Unsent() int { return limits[wire.Read].bytes - n.memory[wire.Read].Free() }
+
+// Counters returns how often the node has made its callers wait, or refused them.
+func (n *Node) Counters() *flow.Counters { return &n.counters }
 
 // Close fails the calls in progress and waits for running handlers to return.
 func (n *Node) Close() error {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/ports"
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -20,6 +21,8 @@ const (
 	anyQUIC  = "/ip4/127.0.0.1/udp/0/quic-v1"
 	patience = 20 * time.Second
 )
+
+var network = proof.Hash{1}
 
 var content = func() []byte {
 	b := make([]byte, proof.MaxBlockBytes)
@@ -41,6 +44,7 @@ func query(size int) *wire.Query { return &wire.Query{WithProof: size > 100, Max
 
 func start(t testing.TB, c Config, h rpc.Handler) *Node {
 	t.Helper()
+	c.Network = network
 	n, err := New(c)
 	if err != nil {
 		t.Fatal(err)
@@ -293,18 +297,21 @@ func TestCrowdMayShareAnAddress(t *testing.T) {
 	}
 }
 
+// evicted reports whether a connection has made way for another, as it may on a machine so slow that it looked idle.
+func evicted(n *Node) bool { return n.counters[flow.EvictedConnection].Load() > 0 }
+
 func TestConnectionsAreBounded(t *testing.T) {
 	s := start(t, Config{Listen: []string{anyTCP}, MaxConnections: 2}, library)
 	for i := range 3 {
 		err := (<-begin(client(t), contact(s), &wire.Bytes{Bytes: content}, patience)).Err
-		if (err == nil) != (i < 2) {
+		if (err == nil) != (i < 2 || evicted(s)) {
 			t.Fatalf("connection %d: %v", i, err)
 		}
 	}
 }
 
 func TestPortInUseIsAnError(t *testing.T) {
-	if n, err := New(Config{Listen: server(t, library).Addrs()}); err == nil {
+	if n, err := New(Config{Network: network, Listen: server(t, library).Addrs()}); err == nil {
 		n.Close()
 		t.Fatal("two nodes listen on one port")
 	}

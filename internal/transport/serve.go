@@ -2,8 +2,11 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,21 +15,28 @@ import (
 	ma "github.com/multiformats/go-multiaddr"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/transport/p2p"
+	"lanternpost.org/lanternpost/internal/transport/site"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
 
 const (
 	readBufferBytes = 4 << 10
-	// graceBytes of short replies may wait on a stream beyond the budget, so
+	// graceBytes of short replies may wait on a stream without a charge, so
 	// that a node with no room left can still say so.
-	graceBytes = 64 << 10
+	graceBytes = 16 << 10
+	// A request's buffer starts at firstBodyBytes, and grows by bodyGrowth each time that it is full.
+	// So to announce a long request holds next to nothing, and the copying costs a third of its length.
+	firstBodyBytes = 17 << 10
+	bodyGrowth     = 4
 )
 
 var (
 	busy          = &wire.Failure{Reason: wire.ErrBusy, Detail: "too many calls at once"}
 	starting      = &wire.Failure{Reason: wire.ErrBusy, Detail: "not serving yet"}
+	noMemory      = &wire.Failure{Reason: wire.ErrBusy, Detail: "no memory to spare for this call"}
 	errNotReading = errors.New("the caller does not read its replies")
 )
 
@@ -35,29 +45,44 @@ type session struct {
 	node    *Node
 	from    proof.Key
 	addr    ma.Multiaddr
-	account proof.Key // in the budget
+	account flow.Account
 	class   wire.Class
 	stream  p2p.Stream
-	budget  *budget
+	memory  *flow.Pool
 	outbox  outbox
 	docket  *docket
 	window  *window
 	working atomic.Int32 // workers that have yet to post their replies
 
+	place    flow.Hold // among the node's streams
+	replies  flow.Hold // the memory of the outbox
+	deadline time.Time // for reading
+
 	mu      sync.Mutex
 	queued  int // bytes in the outbox
-	charged int // how many of them the budget has granted
+	charged int // how many of them the pool has granted
 }
 
 // accept serves a stream that another node has opened.
 func (n *Node) accept(from proof.Key, addr ma.Multiaddr, class wire.Class, st p2p.Stream) {
-	s := &session{node: n, from: from, addr: addr, account: p2p.AccountOf(from, p2p.IP(addr)), class: class, stream: st, budget: n.budgets[class]}
-	s.docket, s.window = n.dockets[class], newWindow(class)
+	account := site.AccountOf(from, n.knows(from), p2p.IP(addr))
+	s := &session{
+		node: n, from: from, addr: addr, account: account, class: class, memory: n.memory[class],
+		docket: n.dockets[class], window: newWindow(class), place: flow.Hold{Account: account}, replies: flow.Hold{Account: account},
+	}
+	s.stream = watchedStream{st, s}
 	s.outbox.written, s.outbox.sent = s.unqueue, &n.out[class]
+	if !n.streams.Take(time.Now(), &s.place, 1) {
+		n.counters.Count(flow.NoStream)
+		st.Close()
+		return
+	}
+	n.streams.Await(time.Now(), &s.place, func() { s.evict(flow.EvictedStream) })
 	started := n.crew.do(func() {
+		defer n.streams.Release(&s.place)
 		err := s.run()
 		if errors.Is(err, codec.ErrOversized) {
-			s.fine(junkFine, junkFine)
+			s.punishJunk()
 		}
 		st.Close()
 		n.log.Debug("stream ended", "from", from.Short(), "class", class, "err", err)
@@ -67,19 +92,54 @@ func (n *Node) accept(from proof.Key, addr ma.Multiaddr, class wire.Class, st p2
 	}
 }
 
+// evict ends the session, because a pool needs what it holds for a better use.
+func (s *session) evict(cause flow.Cause) {
+	s.node.counters.Count(cause)
+	go s.stream.Close()
+}
+
+func (s *session) evictTransfer() { s.evict(flow.EvictedTransfer) }
+
+// A watchedStream tells the pools how a session's bytes are moving.
+type watchedStream struct {
+	p2p.Stream
+	s *session
+}
+
+func (w watchedStream) Read(b []byte) (int, error) {
+	n, err := w.Stream.Read(b)
+	w.s.node.streams.Moved(time.Now(), &w.s.place, n)
+	return n, err
+}
+
+func (w watchedStream) Write(b []byte) (int, error) {
+	n, err := w.Stream.Write(b)
+	now, s := time.Now(), w.s
+	s.node.streams.Moved(now, &s.place, n)
+	s.memory.Moved(now, &s.replies, n)
+	if err != nil {
+		s.memory.Abandon(now, &s.replies)
+	}
+	return n, err
+}
+
+// allowSilence lets the next read wait for about d. Moving a deadline is dear, so it is moved a second at a time.
+func (s *session) allowSilence(now time.Time, d time.Duration) {
+	if left := s.deadline.Sub(now); left < d || left > d+time.Second {
+		s.deadline = now.Add(d + time.Second)
+		s.stream.SetReadDeadline(s.deadline)
+	}
+}
+
 func (s *session) run() error {
 	r := bufio.NewReaderSize(s.stream, readBufferBytes)
-	var extended time.Time
 	for first := true; ; first = false {
 		s.window.await()
 		if err := s.payFine(); err != nil {
 			return err
 		}
 		// Callers close idle streams; this deadline is for those that vanish.
-		if time.Since(extended) > time.Second {
-			extended = time.Now()
-			s.stream.SetReadDeadline(extended.Add(abandonTimeout))
-		}
+		s.allowSilence(time.Now(), abandonTimeout)
 		h, err := readHeader(r)
 		if first && errors.Is(err, errVersion) { // later, a worker might be writing too
 			s.node.noteVersion(s.from, err)
@@ -89,10 +149,6 @@ func (s *session) run() error {
 			return err
 		}
 		s.node.in[s.class].Add(uint64(headerBytes + h.length))
-		if h.length > r.Buffered() {
-			extended = time.Time{}
-			s.stream.SetReadDeadline(time.Now().Add(stallTimeout))
-		}
 		if err := s.receive(r, h); err != nil {
 			return err
 		}
@@ -114,17 +170,16 @@ func (s *session) receive(r *bufio.Reader, h header) error {
 	if err != nil {
 		return err
 	}
-	cost := load{calls: 1, bytes: h.length}
-	if waited || !s.budget.take(s.account, cost) {
-		s.judge(h.length, busy)
-		s.reply(h.call, busy)
-		_, err := r.Discard(h.length)
+	j := &job{header: h, memory: flow.Hold{Account: s.account}}
+	if err = s.readBody(r, j); err != nil && err != noMemory {
 		return err
 	}
-	j := job{header: h}
-	if j.body, err = readBody(r, h, s.class == wire.Write); err != nil {
-		s.budget.give(s.account, cost)
-		return err
+	if err != nil || waited {
+		s.memory.Release(&j.memory)
+		s.node.counters.Count(flow.NoMemory)
+		s.judge(h.length, busy)
+		s.reply(h.call, busy)
+		return nil
 	}
 	j.request, err = wire.Decode(j.body)
 	s.window.take(j.weight())
@@ -150,18 +205,83 @@ func (s *session) receive(r *bufio.Reader, h header) error {
 // A job is a request that has been admitted.
 type job struct {
 	header
+	memory  flow.Hold
 	body    []byte
 	request wire.Message
 }
 
-// answer handles a job, which failed to decode if err is set. If it returns true, the caller must see that flush is called.
-func (s *session) answer(j job, err error) (attend bool) {
-	if s.class == wire.Write { // whose bytes no handler keeps
-		defer pool.Put(j.body)
+// readBody reads a job's request, taking memory only as the bytes come. However slowly that is,
+// only silence or an eviction ends it. If it returns noMemory, it has read and dropped the request.
+func (s *session) readBody(r *bufio.Reader, j *job) error {
+	if j.length <= r.Buffered() { // the usual case, in which nothing waits for the caller
+		if !s.memory.Take(time.Now(), &j.memory, callBytes(s.class)+j.length) {
+			r.Discard(j.length)
+			return noMemory
+		}
+		j.body = s.newBody(j.length)
+		_, err := io.ReadFull(r, j.body)
+		return err
 	}
+	body := arrivingBody{r, s, &j.memory}
+	for extra := callBytes(s.class); len(j.body) < j.length; extra = 0 {
+		had := len(j.body)
+		size := min(max(bodyGrowth*had, firstBodyBytes), j.length)
+		if !s.memory.Take(time.Now(), &j.memory, extra+size-had) {
+			s.memory.Release(&j.memory)
+			j.body = nil
+			_, err := io.CopyN(io.Discard, body, int64(j.length-had))
+			return cmp.Or[error](err, noMemory)
+		}
+		s.memory.Await(time.Now(), &j.memory, s.evictTransfer)
+		grown := s.newBody(size)
+		copy(grown, j.body)
+		s.freeBody(j.body)
+		j.body = grown
+		if _, err := io.ReadFull(body, j.body[had:]); err != nil {
+			s.memory.Abandon(time.Now(), &j.memory)
+			return err
+		}
+	}
+	if !s.memory.Await(time.Now(), &j.memory, nil) {
+		return net.ErrClosed
+	}
+	return nil
+}
+
+// newBody reuses the buffers of writes, whose bytes no handler keeps.
+func (s *session) newBody(size int) []byte {
+	if s.class == wire.Write {
+		return pool.Get(size)
+	}
+	return make([]byte, size)
+}
+
+func (s *session) freeBody(body []byte) {
+	if s.class == wire.Write {
+		pool.Put(body)
+	}
+}
+
+// An arrivingBody reads a request that may be slow to come.
+type arrivingBody struct {
+	r      io.Reader
+	s      *session
+	memory *flow.Hold
+}
+
+func (a arrivingBody) Read(b []byte) (int, error) {
+	a.s.allowSilence(time.Now(), stallTimeout)
+	n, err := a.r.Read(b)
+	a.s.memory.Moved(time.Now(), a.memory, n)
+	return n, err
+}
+
+// answer handles a job, which failed to decode if err is set. If it returns true, the caller must see that flush is called.
+func (s *session) answer(j *job, err error) (attend bool) {
+	defer s.freeBody(j.body)
 	defer s.window.give(j.weight())
 	reply := s.node.handle(s.from, s.class, j.request, err)
-	s.budget.give(s.account, load{calls: 1, bytes: j.length})
+	s.memory.Release(&j.memory)
 	s.judge(j.length, reply)
 	return s.post(j.call, reply)
 }
@@ -209,9 +329,10 @@ func (s *session) post(call uint32, m wire.Message) (attend bool) {
 		return s.post(call, &wire.Failure{Reason: wire.ErrInternal, Detail: err.Error()})
 	case s.queue(len(frame)):
 		return s.outbox.push(parcel{frame: frame}, call)
-	case m != busy:
+	case m != noMemory:
 		pool.Put(frame)
-		return s.post(call, busy)
+		s.node.counters.Count(flow.NoMemory)
+		return s.post(call, noMemory)
 	default:
 		s.node.log.Debug("dropping a stream", "from", s.from.Short(), "err", errNotReading)
 		s.stream.Close()
@@ -226,9 +347,11 @@ func (s *session) queue(bytes int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.queued+bytes-s.charged > graceBytes || bytes > readBufferBytes {
-		if !s.budget.take(s.account, load{bytes: bytes}) {
+		now := time.Now()
+		if !s.memory.Take(now, &s.replies, bytes) {
 			return false
 		}
+		s.memory.Await(now, &s.replies, s.evictTransfer)
 		s.charged += bytes
 	}
 	s.queued += bytes
@@ -243,6 +366,6 @@ func (s *session) unqueue(bytes int) {
 	s.window.give(load{bytes: bytes})
 	if over := s.charged - s.queued; over > 0 {
 		s.charged -= over
-		s.budget.give(s.account, load{bytes: over})
+		s.memory.Give(&s.replies, over)
 	}
 }

@@ -6,8 +6,8 @@ import (
 
 	pool "github.com/libp2p/go-buffer-pool"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/transport/datagram"
-	"lanternpost.org/lanternpost/internal/transport/p2p"
 	"lanternpost.org/lanternpost/internal/transport/site"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -22,7 +22,7 @@ func (n *Node) listenForDatagrams(keys *datagram.Keyring) (all bool) {
 		if !ok {
 			continue
 		}
-		if s, err := datagram.Listen(keys, addr, n.answerDatagram); err != nil {
+		if s, err := datagram.Listen(keys, addr, datagram.Host{Handle: n.answerDatagram, Knows: n.knows, Counters: &n.counters}); err != nil {
 			n.log.Warn("no datagrams at this address; first calls to it will be slow", "addr", addr, "err", err)
 			all = false
 		} else {
@@ -32,7 +32,7 @@ func (n *Node) listenForDatagrams(keys *datagram.Keyring) (all bool) {
 	return all
 }
 
-// answerDatagram admits or refuses a request, out of the same budgets as on a stream.
+// answerDatagram admits or refuses a request, out of the same memory as on a stream.
 func (n *Node) answerDatagram(c *datagram.Call) {
 	if !n.paysToll(c) {
 		c.Ignore()
@@ -55,21 +55,23 @@ func (n *Node) answerDatagram(c *datagram.Call) {
 		c.Bulk = true
 	}
 	n.in[class].Add(uint64(headerBytes + len(c.Request)))
-	budget, cost := n.budgets[class], load{calls: 1, bytes: len(c.Request)}
-	switch {
-	case err != nil || n.answersInline(request):
+	if err != nil || n.answersInline(request) {
 		n.noteWait(c, class)
 		n.replyByDatagram(c, class, n.handle(c.From, class, request, err))
-	case !budget.take(accountOf(c), cost):
-		n.replyByDatagram(c, class, busy)
-	default:
-		n.crew.do(func() {
-			n.noteWait(c, class)
-			reply := n.handle(c.From, class, request, nil)
-			budget.give(accountOf(c), cost)
-			n.replyByDatagram(c, class, reply)
-		})
+		return
 	}
+	hold := &flow.Hold{Account: n.accountOf(c)}
+	if !n.memory[class].Take(time.Now(), hold, callBytes(class)+len(c.Request)) {
+		n.counters.Count(flow.NoMemory)
+		n.replyByDatagram(c, class, noMemory)
+		return
+	}
+	n.crew.do(func() {
+		n.noteWait(c, class)
+		reply := n.handle(c.From, class, request, nil)
+		n.memory[class].Release(hold)
+		n.replyByDatagram(c, class, reply)
+	})
 }
 
 func (n *Node) paysToll(c *datagram.Call) bool {
@@ -77,7 +79,7 @@ func (n *Node) paysToll(c *datagram.Call) bool {
 	case n.toll == nil:
 		return true
 	case c.Verified:
-		return n.toll(c.From, accountOf(c)) == 0
+		return n.toll(c.From, n.accountOf(c).ID) == 0
 	}
 	return n.toll(c.From, proof.Key{}) == 0
 }
@@ -95,12 +97,12 @@ func (n *Node) noteWait(c *datagram.Call, class wire.Class) {
 	}
 }
 
-// accountOf charges a site only for calls that are known to come from it.
-func accountOf(c *datagram.Call) proof.Key {
+// accountOf charges a site or a known node only for calls that cannot be forged or replayed.
+func (n *Node) accountOf(c *datagram.Call) flow.Account {
 	if !c.Verified {
-		return c.From
+		return flow.Account{ID: c.From}
 	}
-	return p2p.AccountOf(c.From, c.Addr().Addr())
+	return site.AccountOf(c.From, n.knows(c.From), c.Addr().Addr())
 }
 
 // isHarmless reports whether request may be handled though it could be a replay
@@ -124,19 +126,29 @@ func (n *Node) replyByDatagram(c *datagram.Call, class wire.Class, m wire.Messag
 		n.replyByDatagram(c, class, &wire.Failure{Reason: wire.ErrInternal, Detail: "the reply is too long"})
 		return
 	}
-	// Short replies are not kept, so they need no room.
-	budget, cost := n.budgets[class], load{bytes: len(frame)}
-	charged := len(frame) > readBufferBytes
-	if charged && (c.Crowded() || !budget.take(accountOf(c), cost)) {
+	if len(frame) <= readBufferBytes { // it is not kept, so it needs no room
+		n.out[class].Add(uint64(len(frame)))
+		c.Reply(frame[headerBytes:], func(bool) { pool.Put(frame) })
+		return
+	}
+	memory, hold := n.memory[class], &flow.Hold{Account: n.accountOf(c)}
+	if c.Crowded() || !memory.Take(time.Now(), hold, len(frame)) {
 		pool.Put(frame)
-		n.replyByDatagram(c, class, busy)
+		n.counters.Count(flow.NoMemory)
+		n.replyByDatagram(c, class, noMemory)
 		return
 	}
 	n.out[class].Add(uint64(len(frame)))
-	c.Reply(frame[headerBytes:], func() {
+	c.Moved = func(bytes int) { memory.Moved(time.Now(), hold, bytes) }
+	c.Reply(frame[headerBytes:], func(collected bool) {
 		pool.Put(frame)
-		if charged {
-			budget.give(accountOf(c), cost)
+		if !collected {
+			memory.Abandon(time.Now(), hold)
 		}
+		memory.Release(hold)
+	})
+	memory.Await(time.Now(), hold, func() {
+		n.counters.Count(flow.EvictedTransfer)
+		c.Evict()
 	})
 }

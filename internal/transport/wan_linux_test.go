@@ -94,7 +94,7 @@ func playCohort(parent *talk) error {
 	}
 	var cohort []proof.Contact
 	for range 7 {
-		n, err := New(Config{Listen: []string{listen}})
+		n, err := New(Config{Network: network, Listen: []string{listen}})
 		if err != nil {
 			return err
 		}
@@ -125,7 +125,7 @@ func playColdReader(parent *talk) error {
 		if err := parent.Decode(&r); err != nil {
 			return err
 		}
-		n, err := New(Config{StreamsOnly: r.StreamsOnly})
+		n, err := New(Config{Network: network, StreamsOnly: r.StreamsOnly})
 		if err != nil {
 			return err
 		}

@@ -42,7 +42,7 @@ func (w *window) take(l load) {
 }
 
 func (w *window) give(l load) {
-	w.take(load{}.minus(l))
+	w.take(load{-l.calls, -l.bytes})
 	select {
 	case w.freed <- struct{}{}:
 	default:

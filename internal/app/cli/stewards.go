@@ -49,7 +49,7 @@ func (g *globals) withCouncil(ctx context.Context, f func(rpc.Link, *proof.Verif
 	if err != nil {
 		return err
 	}
-	node, err := transport.New(transport.Config{Log: slog.Default()})
+	node, err := transport.New(transport.Config{Network: genesis.Network, Log: slog.Default()})
 	if err != nil {
 		return err
 	}

@@ -61,6 +61,7 @@ type Target struct {
 
 // A Flooder floods from within a peer.
 type Flooder struct {
+	Network  proof.Hash
 	Identity proof.Secret
 	Log      *slog.Logger
 	Caller   rpc.Caller
@@ -108,7 +109,7 @@ func (f *Flooder) caller(flood Flood) (rpc.Caller, func(), error) {
 	if !flood.Strangers {
 		return f.Caller, func() {}, nil
 	}
-	stranger, err := transport.New(transport.Config{})
+	stranger, err := transport.New(transport.Config{Network: f.Network})
 	return stranger, func() { stranger.Close() }, err
 }
 

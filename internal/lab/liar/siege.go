@@ -178,7 +178,7 @@ func (s *siege) load(to datagram.Target, stranger bool, request []byte) (_ *net.
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w; try: ip route add local %v dev lo", err, s.From)
 	}
-	client, err := datagram.NewClient(datagram.NewKeyring(secret, 1))
+	client, err := datagram.NewClient(datagram.NewKeyring(s.Network, secret, 1))
 	if err != nil {
 		return nil, nil, err
 	}

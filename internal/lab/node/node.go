@@ -87,6 +87,7 @@ func run(ctx context.Context, dir string) error {
 	headroom.Keep()
 	log := newLog()
 	h := newHooks(ctx, identity, log)
+	h.flooder.Network = genesis.Network
 	h.follow(spec.Script)
 	if spec.Role == localnet.Steward {
 		go serveControl(h)

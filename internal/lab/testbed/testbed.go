@@ -136,10 +136,6 @@ func (b *Bed) found() (err error) {
 			return err
 		}
 	}
-	if b.transport, err = transport.New(transport.Config{}); err != nil {
-		return err
-	}
-	b.Caller = b.transport
 	var founders []*localnet.Node
 	for number := range c.Stewards + c.Peers {
 		n, err := b.add(number)
@@ -156,6 +152,10 @@ func (b *Bed) found() (err error) {
 	if err := localnet.Seal(b.Genesis, founders); err != nil {
 		return err
 	}
+	if b.transport, err = transport.New(transport.Config{Network: b.Genesis.Network}); err != nil {
+		return err
+	}
+	b.Caller = b.transport
 	return home.SetGenesis(c.Dir, b.Genesis)
 }
 

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/ports"
-	"lanternpost.org/lanternpost/internal/transport/site"
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -43,19 +43,19 @@ func noise(length int, seed byte) []byte {
 	return b
 }
 
-func newKeys() *Keyring { return NewKeyring(proof.NewSecret(), 16) }
+func newKeys() *Keyring { return NewKeyring(proof.Hash{1}, proof.NewSecret(), 16) }
 
 func localAddr(c *net.UDPConn) netip.AddrPort { return c.LocalAddr().(*net.UDPAddr).AddrPort() }
 
 func listen(t testing.TB, keys *Keyring, addr netip.AddrPort, handle func(*Call)) (*Server, Target) {
-	s, err := Listen(keys, addr, handle)
+	s, err := Listen(keys, addr, Host{Handle: handle, Knows: func(proof.Key) bool { return false }, Counters: new(flow.Counters)})
 	must(t, err)
 	t.Cleanup(func() { s.Close() })
 	return s, Target{keys.self, localAddr(s.socket.conn)}
 }
 
 // sized replies with as much noise as the request names.
-func sized(c *Call) { c.Reply(noise(int(be.Uint32(c.Request)), 0), func() {}) }
+func sized(c *Call) { c.Reply(noise(int(be.Uint32(c.Request)), 0), func(bool) {}) }
 
 func newClient(t testing.TB) *Client {
 	c, err := NewClient(newKeys())
@@ -160,7 +160,7 @@ func TestTwoRepliesToOneRequestAreNeverMixed(t *testing.T) {
 	const length = 3 * fragmentBytes
 	var handled atomic.Int32
 	_, server := listen(t, newKeys(), loopback, func(c *Call) {
-		c.Reply(noise(length, byte(min(handled.Add(1), 2))), func() {})
+		c.Reply(noise(length, byte(min(handled.Add(1), 2))), func(bool) {})
 	})
 	answers := 0
 	to := meddle(t, server, func(packet []byte) [][]byte {
@@ -232,6 +232,28 @@ func TestOnlyTheKeysHolderCanAnswer(t *testing.T) {
 			t.Errorf("%v: %v", to.ID, err)
 		}
 	}
+}
+
+func TestAKeyIsGoodInOneNetworkOnly(t *testing.T) {
+	_, to := listen(t, NewKeyring(proof.Hash{2}, proof.NewSecret(), 16), loopback, sized)
+	if _, err := get(newClient(t), to, 1, patience); !errors.Is(err, ErrNoPath) {
+		t.Errorf("a caller from another network: %v", err)
+	}
+}
+
+func TestACallerWhoseReplyIsEvictedStillGetsIt(t *testing.T) {
+	var kept atomic.Pointer[Call]
+	_, server := listen(t, newKeys(), loopback, func(c *Call) {
+		kept.Store(c)
+		sized(c)
+	})
+	packets := 0
+	mustGet(t, newClient(t), meddle(t, server, func(packet []byte) [][]byte {
+		if packets++; packets%60 == 0 {
+			kept.Load().Evict()
+		}
+		return [][]byte{packet}
+	}), MaxReplyBytes)
 }
 
 func TestPathThatWasDownIsUsedAgain(t *testing.T) {
@@ -306,7 +328,7 @@ func TestUnverifiedAskIsNotAmplified(t *testing.T) {
 func TestAbandonedReplyIsReleased(t *testing.T) {
 	released := make(chan bool, 2)
 	_, server := listen(t, newKeys(), loopback, func(c *Call) {
-		c.Reply(noise(1<<20, 0), func() { released <- c.Verified })
+		c.Reply(noise(1<<20, 0), func(bool) { released <- c.Verified })
 	})
 	s, a := newStranger(t, newKeys(), server), asking(1<<20)
 	answers, _ := s.exchange(a, false)
@@ -371,8 +393,9 @@ func FuzzPackets(f *testing.F) {
 	f.Add(body)
 	body, _ = open(pair, keys.appendAnswer(nil, pair, 1, answer{length: fragmentBytes + 1, index: 1, data: []byte{1}}), answerClearBytes)
 	f.Add(body)
+	s, _ := listen(f, keys, loopback, sized)
 	f.Fuzz(func(t *testing.T, body []byte) {
-		(&Server{keys: keys, strangers: site.NewRation(1, 1)}).open(netip.Addr{}, slices.Clone(body))
+		s.open(netip.Addr{}, slices.Clone(body))
 		if a, ok := parseAsk(body); ok {
 			if again, _ := open(pair, keys.appendAsk(nil, pair, a, false), askClearBytes); !bytes.HasPrefix(body, again) {
 				t.Fatal("the ask does not encode as it came")
@@ -386,7 +409,7 @@ func FuzzPackets(f *testing.F) {
 
 // Its first packet would otherwise make the caller set aside a megabyte.
 func TestLongReplyToAShortQuestionIsRefused(t *testing.T) {
-	_, server := listen(t, newKeys(), loopback, func(c *Call) { c.Reply(noise(MaxReplyBytes, 0), func() {}) })
+	_, server := listen(t, newKeys(), loopback, func(c *Call) { c.Reply(noise(MaxReplyBytes, 0), func(bool) {}) })
 	if reply, err := get(newClient(t), server, 1, patience); !errors.Is(err, ErrNoPath) {
 		t.Errorf("got %d bytes, error %v", len(reply), err)
 	}

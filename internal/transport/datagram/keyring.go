@@ -18,10 +18,11 @@ import (
 
 // A Keyring holds the keys that one node shares with the others whom it met lately.
 type Keyring struct {
-	self   proof.Key
-	scalar []byte
-	limit  int
-	pairs  *recent.Map[proof.Key, cipher.AEAD]
+	network proof.Hash
+	self    proof.Key
+	scalar  []byte
+	limit   int
+	pairs   *recent.Map[proof.Key, cipher.AEAD]
 
 	// A pair's key outlives the process, so nonces count up from a point drawn
 	// afresh among 2^96. Two runs clash only if their ranges overlap.
@@ -30,13 +31,15 @@ type Keyring struct {
 }
 
 // NewKeyring returns a keyring that remembers at most limit others.
-func NewKeyring(identity proof.Secret, limit int) *Keyring {
+// Its keys are for one network, so no packet can be replayed to the same node in another.
+func NewKeyring(network proof.Hash, identity proof.Secret, limit int) *Keyring {
 	seed := identity.Seed()
 	k := &Keyring{
-		self:   identity.Key(),
-		scalar: x25519.EdPrivateKeyToX25519(ed25519.NewKeyFromSeed(seed[:])),
-		limit:  limit,
-		pairs:  recent.New[proof.Key, cipher.AEAD](limit),
+		network: network,
+		self:    identity.Key(),
+		scalar:  x25519.EdPrivateKeyToX25519(ed25519.NewKeyFromSeed(seed[:])),
+		limit:   limit,
+		pairs:   recent.New[proof.Key, cipher.AEAD](limit),
 	}
 	rand.Read(k.noncePrefix[:])
 	k.nonce.Store(randomUint64())
@@ -68,7 +71,7 @@ func (k *Keyring) derive(other proof.Key) (cipher.AEAD, error) {
 	if low.Compare(high) > 0 {
 		low, high = high, low
 	}
-	key := sha256.Sum256(slices.Concat([]byte("lanternpost/datagram/1\x00"), shared, low[:], high[:]))
+	key := sha256.Sum256(slices.Concat([]byte("lanternpost/datagram/2\x00"), k.network[:], shared, low[:], high[:]))
 	block, err := aes.NewCipher(key[:16])
 	if err != nil {
 		return nil, err

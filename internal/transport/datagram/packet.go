@@ -3,7 +3,8 @@
 // caller may never ask again.
 //
 // Two nodes that know each other's Ed25519 keys already share a secret, by
-// X25519, and seal every packet under it with AES-GCM. There is no forward secrecy.
+// X25519. They hash it with the network's id, and seal every packet under the
+// result with AES-GCM. There is no forward secrecy.
 //
 // The caller drives. It sends asks, each naming the fragments of the reply that
 // it wants next, and repeats them until it has all. The server only answers, so

@@ -12,6 +12,7 @@ import (
 	pool "github.com/libp2p/go-buffer-pool"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/transport/site"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -19,28 +20,30 @@ import (
 const (
 	// amplification is how many times its own size an unverified ask may draw.
 	amplification = 3
-	// A long reply is kept until its caller is done or is silent for keepIdle,
-	// and for keepAtMost in any case.
+	// A long reply is kept until its caller is done or is silent for keepIdle, and for keepAtMost
+	// in any case. A caller who still wants it then asks again, and keeps what it has had.
 	keepIdle   = 2 * time.Second
 	keepAtMost = 30 * time.Second
 	// Anybody can make a server derive a key, so that gets a part of one core.
-	strangersPerSecond = 5000
-	strangersAtOnce    = 500
+	derivationsPerSecond = 5000
+	derivationsAtOnce    = 500
+	// A site that sends only junk gets a derivation in each junkPenalty. That is short, since its address may be forged.
+	junkPenalty = 20 * time.Millisecond
 	// maxLate is twice as many requests as a socket holds.
 	maxLate = 8192
 )
 
 // A Server answers calls at one address.
 type Server struct {
-	keys      *Keyring
-	socket    *socket
-	handle    func(*Call)
-	mint      *mint
-	editions  maphash.Seed
-	strangers *site.Ration
-	late      *recent.Map[callKey, time.Time] // when requests that had waited long were taken up
-	uplink    uplink
-	stopped   chan struct{}
+	keys             *Keyring
+	socket           *socket
+	host             Host
+	mint             *mint
+	editions         maphash.Seed
+	strangers, known *flow.FairBucket                // of key derivations
+	late             *recent.Map[callKey, time.Time] // when requests that had waited long were taken up
+	uplink           uplink
+	stopped          chan struct{}
 
 	mu       sync.Mutex
 	calls    map[callKey]*Call
@@ -65,6 +68,8 @@ type Call struct {
 	Arrived time.Time
 	// Bulk, if the handler sets it, lets a long reply wait its turn on a crowded uplink.
 	Bulk bool
+	// Moved, if the handler sets it, is told of the bytes of the reply as they are sent.
+	Moved func(bytes int)
 
 	server *Server
 	key    callKey
@@ -76,8 +81,9 @@ type Call struct {
 	allowance int    // bytes that may be sent, until an ask is verified; then zero
 	reply     []byte // nil until there is one, and once it is dropped
 	edition   uint32
-	release   func()
+	release   func(collected bool)
 	credit    int // fragments that may still be sent
+	sent      int
 	expires   time.Time
 	latest    time.Time
 
@@ -89,15 +95,23 @@ type Call struct {
 // Addr returns where the request came from, which is known to be true only if it is Verified.
 func (c *Call) Addr() netip.AddrPort { return c.key.addr }
 
-// Listen starts a server. It calls handle for one request at a time, which must not block.
-func Listen(keys *Keyring, addr netip.AddrPort, handle func(*Call)) (*Server, error) {
+// A Host is what a server needs of its node.
+type Host struct {
+	Handle   func(*Call) // is called for one request at a time, and must not block
+	Knows    func(proof.Key) bool
+	Counters *flow.Counters
+}
+
+// Listen starts a server.
+func Listen(keys *Keyring, addr netip.AddrPort, host Host) (*Server, error) {
 	socket, err := openSocket(addr, false)
 	if err != nil {
 		return nil, err
 	}
 	s := &Server{
-		keys: keys, socket: socket, handle: handle, mint: newMint(), editions: maphash.MakeSeed(),
-		strangers: site.NewRation(strangersPerSecond, strangersAtOnce),
+		keys: keys, socket: socket, host: host, mint: newMint(), editions: maphash.MakeSeed(),
+		strangers: flow.NewFairBucket(derivationsPerSecond, derivationsAtOnce),
+		known:     flow.NewFairBucket(derivationsPerSecond, derivationsAtOnce),
 		late:      recent.New[callKey, time.Time](maxLate),
 		stopped:   make(chan struct{}), calls: make(map[callKey]*Call),
 	}
@@ -108,7 +122,7 @@ func Listen(keys *Keyring, addr netip.AddrPort, handle func(*Call)) (*Server, er
 	return s, nil
 }
 
-// Close stops the server. Once it has returned, handle is not called again.
+// Close stops the server. Once it has returned, Handle is not called again.
 func (s *Server) Close() error {
 	err := s.socket.conn.Close()
 	<-s.stopped
@@ -149,7 +163,7 @@ func (s *Server) receive(d delivery) {
 	case known:
 		c.resume(a, verified, now)
 	case len(a.request) > 0:
-		s.handle(c)
+		s.host.Handle(c)
 	case len(a.want) > 0:
 		c.signal(again)
 	}
@@ -174,33 +188,50 @@ func (s *Server) open(ip netip.Addr, packet []byte) (from proof.Key, pair cipher
 		return from, nil, a, false
 	}
 	from = proof.Key(packet[1:])
-	pair, known := s.keys.pairs.Get(from)
-	if !known {
-		if !s.strangers.Allow(time.Now(), ip) {
+	pair, met := s.keys.pairs.Get(from)
+	if !met {
+		ration, account := s.rationOf(from, ip)
+		if !ration.Take(time.Now(), account) {
+			s.host.Counters.Count(flow.NoKeyDerivation)
 			return from, nil, a, false
 		}
-		pair, _ = s.keys.derive(from)
+		// Anybody can name a known node, but that must not use up its ration.
+		if pair, _ = s.keys.derive(from); pair != nil && account.Known {
+			s.keys.pairs.Put(from, pair)
+		}
 	}
 	var body []byte
 	if pair != nil {
 		body, ok = open(pair, packet, askClearBytes)
 	}
 	if !ok {
-		s.strangers.Suspect(time.Now(), ip)
+		s.host.Counters.Count(flow.Junk)
+		s.strangers.Penalize(time.Now(), site.Account(ip), junkPenalty)
 		return from, nil, a, false
 	}
-	if !known {
+	if !met {
 		s.keys.pairs.Put(from, pair) // only now, so that noise evicts nobody
 	}
 	a, ok = parseAsk(body)
 	return from, pair, a, ok
 }
 
-// Disown makes a stranger of the caller, at a suspect address: most of what it
-// sends next is dropped unopened. It does not end the call.
+// rationOf returns where the derivation of a sender's key is charged.
+func (s *Server) rationOf(from proof.Key, ip netip.Addr) (*flow.FairBucket, flow.Account) {
+	if s.host.Knows(from) {
+		return s.known, flow.Account{ID: from, Known: true}
+	}
+	return s.strangers, site.Account(ip)
+}
+
+// Disown forgets the key of a caller who has sent junk, and makes new ones scarce for it:
+// most of what it sends next is dropped unopened. It does not end the call.
 func (c *Call) Disown() {
-	c.server.keys.pairs.Delete(c.From)
-	c.server.strangers.Suspect(time.Now(), c.key.addr.Addr())
+	s := c.server
+	s.keys.pairs.Delete(c.From)
+	s.host.Counters.Count(flow.Junk)
+	ration, account := s.rationOf(c.From, c.key.addr.Addr())
+	ration.Penalize(time.Now(), account, junkPenalty)
 }
 
 // Ignore ends a call without a word.
@@ -227,12 +258,13 @@ func (c *Call) publicSite() netip.Prefix {
 }
 
 // Reply sends from one to MaxReplyBytes bytes, and calls release when it has no more use for them.
-func (c *Call) Reply(reply []byte, release func()) {
+// A reply has not been collected if it was kept for a caller who never finished with it.
+func (c *Call) Reply(reply []byte, release func(collected bool)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	count := fragments(len(reply))
 	if c.allowance > 0 && len(reply)+count*answerOverhead > c.allowance {
-		release()
+		release(true)
 		c.Challenge()
 		return
 	}
@@ -241,7 +273,7 @@ func (c *Call) Reply(reply []byte, release func()) {
 		c.server.forget(c) // first, or a repeated ask could find it and be left waiting
 		c.reply, c.release, c.credit = reply, release, count
 		c.send([]span{{0, count}})
-		c.drop()
+		c.drop(true)
 		return
 	}
 	now, first, uplink := time.Now(), covered(c.want, count), &c.server.uplink
@@ -269,7 +301,7 @@ func covered(want []span, count int) (n int) {
 }
 
 // begin sends the first flight of a long reply, and keeps it for further asks.
-func (c *Call) begin(reply []byte, release func(), behind time.Duration) {
+func (c *Call) begin(reply []byte, release func(collected bool), behind time.Duration) {
 	now, count := time.Now(), fragments(len(reply))
 	c.reply, c.release, c.behind = reply, release, behind
 	c.credit, c.expires, c.latest = 3*count+firstWindow, now.Add(keepIdle), now.Add(keepAtMost)
@@ -294,7 +326,7 @@ func (c *Call) resume(a ask, verified bool, now time.Time) {
 		if c.oneFlight {
 			c.server.uplink.deliver(now, fragments(len(c.reply)))
 		}
-		c.drop()
+		c.drop(c.sent >= fragments(len(c.reply)))
 	default:
 		more := min(covered(a.want, fragments(len(c.reply))), c.credit)
 		if c.oneFlight && more >= minWindow {
@@ -305,7 +337,7 @@ func (c *Call) resume(a ask, verified bool, now time.Time) {
 		c.expires = now.Add(min(keepIdle, c.latest.Sub(now)))
 		c.send(a.want)
 		if c.credit == 0 {
-			c.drop()
+			c.drop(false)
 		}
 	}
 }
@@ -323,11 +355,15 @@ func (c *Call) signal(kind answerKind) {
 func (c *Call) send(want []span) {
 	s, count := c.server, fragments(len(c.reply))
 	a := answer{kind: fragment, cookie: c.cookie(), edition: c.edition, length: len(c.reply)}
+	if c.Moved != nil {
+		c.Moved(covered(want, count) * fragmentBytes)
+	}
 	batch := pool.Get(min(count, maxBatch) * packetBytes)[:0]
 	defer pool.Put(batch)
 	for _, w := range want {
 		for a.index = w.first; a.index < min(w.first+w.count, count) && c.credit > 0; a.index++ {
 			c.credit--
+			c.sent++
 			a.data = c.reply[a.index*fragmentBytes : min((a.index+1)*fragmentBytes, a.length)]
 			batch = s.keys.appendAnswer(batch, c.pair, c.key.number, a)
 			if len(batch) == min(count, maxBatch)*packetBytes || len(a.data) < fragmentBytes {
@@ -347,9 +383,18 @@ func (c *Call) send(want []span) {
 	}
 }
 
-func (c *Call) drop() {
+// Evict drops a long reply that is being kept. Its caller can ask again.
+func (c *Call) Evict() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.reply != nil {
+		c.drop(false)
+	}
+}
+
+func (c *Call) drop(collected bool) {
 	c.server.forget(c)
-	c.release()
+	c.release(collected)
 	c.reply, c.release = nil, nil
 }
 
@@ -381,7 +426,7 @@ func (s *Server) sweep() {
 	for _, c := range calls {
 		c.mu.Lock()
 		if c.reply != nil && now.After(c.expires) {
-			c.drop()
+			c.drop(false)
 		} else if c.reply != nil {
 			s.sweepLater()
 		}

@@ -161,23 +161,27 @@ func (s *sorter) run() {
 
 // sort reports whether anyone has taken the connection over.
 func (s *sorter) sort(a arrival) bool {
-	h, conn := s.host, a.conn
+	h, conn, place := s.host, a.conn, a.scope.(*admission)
+	place.makesWay(conn)
 	defer context.AfterFunc(h.ctx, func() { conn.Close() })()
 	conn.SetDeadline(time.Now().Add(dialTimeout))
 	first := make([]byte, 1)
 	if _, err := io.ReadFull(conn, first); err != nil {
+		h.Suspect(conn.RemoteMultiaddr())
 		return false
 	}
-	a.conn = rewound{conn, io.MultiReader(bytes.NewReader(first), conn)}
+	a.conn = admitted{conn, io.MultiReader(bytes.NewReader(first), conn), place}
 	if first[0] != direct.FirstByte {
 		conn.SetDeadline(time.Time{})
 		return s.passOn(a)
 	}
 	secured, err := h.identity.Answer(a.conn, string(protocolOf(directClass)))
 	if err != nil {
+		h.Suspect(conn.RemoteMultiaddr())
 		return false
 	}
 	conn.SetDeadline(time.Time{})
+	place.identify(secured.Remote)
 	h.config.Accept(secured.Remote, conn.RemoteMultiaddr(), directClass, h.adopt(secured, a.scope.Done))
 	return true
 }
@@ -201,10 +205,21 @@ func (s *sorter) Accept() (manet.Conn, network.ConnManagementScope, error) {
 	}
 }
 
-// A rewound connection yields again what has been read from it.
-type rewound struct {
+// An admitted connection yields again what the sorter has read from it, and shows the gate that it is in use.
+type admitted struct {
 	manet.Conn
-	all io.Reader
+	all   io.Reader
+	place *admission
 }
 
-func (c rewound) Read(b []byte) (int, error) { return c.all.Read(b) }
+func (c admitted) Read(b []byte) (int, error) {
+	n, err := c.all.Read(b)
+	c.place.moved(n)
+	return n, err
+}
+
+func (c admitted) Write(b []byte) (int, error) {
+	n, err := c.Conn.Write(b)
+	c.place.moved(n)
+	return n, err
+}

@@ -1,20 +1,22 @@
 package p2p
 
 import (
+	"crypto/rand"
 	"errors"
 	"io"
 	"net"
-	"net/netip"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
 	libp2pyamux "github.com/libp2p/go-libp2p/p2p/muxer/yamux"
 	"github.com/libp2p/go-yamux/v5"
 	ma "github.com/multiformats/go-multiaddr"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/transport/site"
+	"lanternpost.org/lanternpost/proof"
 )
 
 const (
@@ -29,73 +31,103 @@ const (
 
 var errAtLimit = errors.New("at the node's limit")
 
-// A gate bounds the connections that others hold open, handshakes included.
-// A crowd of honest nodes may share an address, so it pays no heed to addresses
-// until it is three quarters full. The rest is for sites that have few.
-type gate struct {
-	network.NullResourceManager
-	maxConnections int
-
-	mu          sync.Mutex
-	connections int
-	bySite      map[netip.Prefix]int
-	handshakes  *site.Ration
-}
-
 const (
-	fewConnections = 4
-	// A handshake takes about a millisecond, and lets a sender shed its fines with its identity.
-	handshakesPerSecond = 100
+	// A handshake takes about a millisecond, so strangers can have a fifth of a core spent on them.
+	handshakesPerSecond = 200
 	handshakesAtOnce    = 1000
+	// A site whose connections bring only junk, or nothing at all, gets a new one in each junkPenalty.
+	junkPenalty = time.Second
 )
 
-func newGate(maxConnections int) *gate {
-	return &gate{maxConnections: maxConnections, bySite: make(map[netip.Prefix]int), handshakes: site.NewRation(handshakesPerSecond, handshakesAtOnce)}
+// A gate bounds the handshakes that others can cause, and the connections that they hold open.
+type gate struct {
+	network.NullResourceManager
+	connections *flow.Pool
+	handshakes  *flow.FairBucket
+	knows       func(proof.Key) bool
+	counters    *flow.Counters
 }
 
+func newGate(maxConnections int, knows func(proof.Key) bool, counters *flow.Counters) *gate {
+	return &gate{
+		connections: flow.NewPool(maxConnections), handshakes: flow.NewFairBucket(handshakesPerSecond, handshakesAtOnce),
+		knows: knows, counters: counters,
+	}
+}
+
+// OpenConnection takes every caller for a stranger, since it has yet to show who it is.
 func (g *gate) OpenConnection(dir network.Direction, _ bool, addr ma.Multiaddr) (network.ConnManagementScope, error) {
 	if dir == network.DirOutbound {
 		return &network.NullScope{}, nil
 	}
-	from, public := site.Of(IP(addr))
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	crowded := 4*g.connections >= 3*g.maxConnections
-	if g.connections >= g.maxConnections || crowded && public && g.bySite[from] >= fewConnections {
+	now, account := time.Now(), site.Account(IP(addr))
+	if _, public := site.Of(IP(addr)); !public {
+		rand.Read(account.ID[:]) // a private address may be a whole crowd's, so each connection counts by itself
+	} else if !g.handshakes.Take(now, account) {
+		g.counters.Count(flow.NoHandshake)
 		return nil, errAtLimit
 	}
-	if public && !g.handshakes.Allow(time.Now(), IP(addr)) {
+	a := &admission{gate: g, stranger: flow.Hold{Account: account}}
+	if !g.connections.Take(now, &a.stranger, 1) {
+		g.counters.Count(flow.NoConnection)
 		return nil, errAtLimit
 	}
-	g.connections++
-	g.bySite[from]++
-	return &admission{leave: sync.OnceFunc(func() { g.leave(from) })}, nil
+	return a, nil
 }
 
 // Suspect lets those at addr have only a few handshakes, for a while. A relayed
 // address shows only the relay's, by which all of a hidden node's callers may come.
 func (h *Host) Suspect(addr ma.Multiaddr) {
 	if !isRelayed(addr) {
-		h.gate.handshakes.Suspect(time.Now(), IP(addr))
+		h.gate.handshakes.Penalize(time.Now(), site.Account(IP(addr)), junkPenalty)
 	}
 }
 
-func (g *gate) leave(from netip.Prefix) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.connections--
-	g.bySite[from]--
-	if g.bySite[from] == 0 {
-		delete(g.bySite, from)
-	}
-}
-
+// An admission is one connection's place: among the strangers', until it turns out to be a known node's.
 type admission struct {
 	network.NullScope
-	leave func()
+	gate            *gate
+	stranger, known flow.Hold
 }
 
-func (a *admission) Done() { a.leave() }
+// makesWay lets a stranger's connection be closed when another needs its place more.
+func (a *admission) makesWay(c io.Closer) {
+	a.gate.connections.Await(time.Now(), &a.stranger, func() {
+		a.gate.counters.Count(flow.EvictedConnection)
+		go c.Close()
+	})
+}
+
+func (a *admission) moved(bytes int) { a.gate.connections.Moved(time.Now(), &a.stranger, bytes) }
+
+// identify takes note of who has shaken hands. A known node that has more than its share stays among the strangers.
+func (a *admission) identify(id proof.Key) {
+	if g := a.gate; g.knows != nil && g.knows(id) {
+		a.known.Account = flow.Account{ID: id, Known: true}
+		if g.connections.Take(time.Now(), &a.known, 1) {
+			g.connections.Release(&a.stranger)
+		}
+	}
+}
+
+// SetPeer is how libp2p says who has shaken hands.
+func (a *admission) SetPeer(id peer.ID) error {
+	a.identify(keyOfID(id))
+	return nil
+}
+
+func (a *admission) Done() {
+	a.gate.connections.Release(&a.stranger)
+	a.gate.connections.Release(&a.known)
+}
+
+// keyOfID returns the zero key for an identity that is not an Ed25519 key.
+func keyOfID(id peer.ID) (key proof.Key) {
+	if public, err := id.ExtractPublicKey(); err == nil {
+		key, _ = keyOfPeer(public)
+	}
+	return key
+}
 
 // A muxer is yamux with bounded windows and without its idle chatter.
 type muxer struct {

@@ -36,6 +36,7 @@ import (
 	ma "github.com/multiformats/go-multiaddr"
 	"github.com/quic-go/quic-go"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/transport/direct"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -60,7 +61,8 @@ type Stream interface {
 type Config struct {
 	Identity       proof.Secret
 	Listen         []string
-	MaxConnections int // that others may hold open
+	MaxConnections int // that strangers may hold open, and known nodes too
+	Counters       *flow.Counters
 	Log            *slog.Logger
 
 	// Accept takes over a stream that another node has opened.
@@ -72,7 +74,7 @@ type Config struct {
 	Relay bool
 	// RelayToll, if set, says how long so many bytes must wait to be carried; after that it is asked again.
 	RelayToll func(bytes int) time.Duration
-	// Knows, if set, picks the nodes for whom strangers must make way on the relay.
+	// Knows, if set, picks the nodes that need not compete with strangers for connections, or on the relay.
 	Knows func(proof.Key) bool
 	// Relays, if set, lists nodes to ask whether this one can be reached, and to relay for it if not.
 	Relays func() []proof.Contact
@@ -136,7 +138,7 @@ func (h *Host) assemble() error {
 	if err := peers.AddPrivKey(self, key); err != nil {
 		return err
 	}
-	h.gate = newGate(affordable(h.config.MaxConnections))
+	h.gate = newGate(affordable(h.config.MaxConnections), h.config.Knows, h.config.Counters)
 	bus := eventbus.NewBus()
 	h.swarm, err = swarm.NewSwarm(self, peers, bus, swarm.WithResourceManager(h.gate), swarm.WithDialTimeout(dialTimeout),
 		// Dead peers are common, and no sign that UDP or IPv6 is blocked.

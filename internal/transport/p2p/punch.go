@@ -19,6 +19,9 @@ const punchProtocol = "/lanternpost/punch"
 
 // connected tries to replace each connection that we make through a relay.
 func (h *Host) connected(_ network.Network, c network.Conn) {
+	if a, inbound := c.Scope().(*admission); inbound {
+		a.makesWay(c) // which the sorter has seen to already, if it came by TCP
+	}
 	if isRelayed(c.RemoteMultiaddr()) {
 		if c.Stat().Direction == network.DirOutbound {
 			go h.errand(func() { h.config.Log.Debug("hole punching", "to", c.RemotePeer(), "err", h.punch(c)) })

@@ -10,6 +10,7 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/proto"
 	ma "github.com/multiformats/go-multiaddr"
 
+	"lanternpost.org/lanternpost/internal/transport/site"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -31,14 +32,9 @@ type guest struct {
 }
 
 func (u *usher) greet(id peer.ID, addr ma.Multiaddr) guest {
-	var key proof.Key
-	if public, err := id.ExtractPublicKey(); err == nil {
-		key, _ = keyOfPeer(public) // keys of other kinds share an account
-	}
-	if u.config.Knows != nil && u.config.Knows(key) {
-		return guest{id, key, true, time.Now()}
-	}
-	return guest{id, AccountOf(key, IP(addr)), false, time.Now()}
+	key := keyOfID(id)
+	account := site.AccountOf(key, u.config.Knows != nil && u.config.Knows(key), IP(addr))
+	return guest{id, account.ID, account.Known, time.Now()}
 }
 
 // AllowReserve and AllowConnect are how the relay asks for a place, and for a circuit.

@@ -1,0 +1,43 @@
+package flow
+
+import "sync/atomic"
+
+// A Cause is why a server made a caller wait, refused it, or took something back from it.
+type Cause uint8
+
+const (
+	NoMemory Cause = iota
+	EvictedTransfer
+	NoConnection
+	EvictedConnection
+	NoStream
+	EvictedStream
+	NoHandshake
+	NoKeyDerivation
+	Junk
+	Causes // how many there are
+)
+
+// String returns the label of the cause's counter.
+func (c Cause) String() string {
+	return [Causes]string{
+		NoMemory:          "no_memory",
+		EvictedTransfer:   "evicted_transfer",
+		NoConnection:      "no_connection",
+		EvictedConnection: "evicted_connection",
+		NoStream:          "no_stream",
+		EvictedStream:     "evicted_stream",
+		NoHandshake:       "no_handshake",
+		NoKeyDerivation:   "no_key_derivation",
+		Junk:              "junk",
+	}[c]
+}
+
+// CountersHelp describes the counters to an operator.
+const CountersHelp = "Callers who were made to wait, refused or cut off, by cause."
+
+// Counters say how often each cause has occurred.
+type Counters [Causes]atomic.Uint64
+
+// Count notes one occurrence.
+func (c *Counters) Count(cause Cause) { c[cause].Add(1) }

@@ -1,0 +1,52 @@
+package flow
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/recent"
+)
+
+// A FairBucket is a token bucket that many accounts draw on. The more an account has had
+// lately, the more tokens it must leave in the bucket for others. So one account alone can
+// have the whole rate, and however many are greedy, there is a token for whoever has had
+// fewer than they have. It is safe for concurrent use.
+type FairBucket struct {
+	mu     sync.Mutex
+	bucket Bucket
+	had    *recent.Map[Account, DecayingSum]
+}
+
+// NewFairBucket returns a full bucket.
+func NewFairBucket(rate, burst float64) *FairBucket {
+	return &FairBucket{bucket: Bucket{Rate: rate, Burst: burst}, had: recent.New[Account, DecayingSum](maxAccounts)}
+}
+
+// wholeRate is what an account is remembered to have had if it takes every token.
+func (f *FairBucket) wholeRate() float64 { return f.bucket.Rate * accountMemory.Seconds() }
+
+// Take gives a token to an account, and reports false if there is none for it.
+func (f *FairBucket) Take(now time.Time, a Account) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	had, _ := f.had.Get(a)
+	// The square root keeps small users well apart from each other.
+	leave := (f.bucket.Burst - 1) * math.Sqrt(had.Value(now, accountMemory)/f.wholeRate())
+	if f.bucket.Level(now) < leave+1 {
+		return false
+	}
+	f.bucket.Charge(now, 1)
+	f.had.Put(a, had.Plus(now, accountMemory, 1, math.Inf(1)))
+	return true
+}
+
+// Penalize treats an account as if it had taken the whole rate for d. If that follows every token
+// that it takes, it gets one in each d. A penalty can shut an account out for about a second at
+// most, since an attacker could otherwise spoil an address for all who share it.
+func (f *FairBucket) Penalize(now time.Time, a Account, d time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	had, _ := f.had.Get(a)
+	f.had.Put(a, had.Plus(now, accountMemory, f.bucket.Rate*d.Seconds(), f.wholeRate()+f.bucket.Rate))
+}

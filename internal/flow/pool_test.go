@@ -1,0 +1,110 @@
+package flow
+
+import (
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/proof"
+)
+
+const mib = 1 << 20
+
+func stranger(i int) Account { return Account{ID: proof.Key{byte(i), byte(i >> 8), 1}} }
+
+func TestGreedyAccountsLeaveRoomAndKnownOnesHaveTheirOwn(t *testing.T) {
+	p, now := NewPool(64), time.Unix(1e9, 0)
+	var holds []*Hold
+	fill := func(a Account) (got int) {
+		holds = append(holds, &Hold{Account: a})
+		for p.Take(now, holds[len(holds)-1], 1) {
+			got++
+		}
+		return got
+	}
+	for i, want := range []int{32, 16, 8, 4, 2, 1, 1, 0} {
+		if got := fill(stranger(i)); got != want {
+			t.Fatalf("stranger %d got %d, want %d", i, got, want)
+		}
+	}
+	if got := fill(Account{Known: true}); got != 32 {
+		t.Errorf("a known account got %d, want 32", got)
+	}
+	for _, h := range holds {
+		p.Release(h)
+	}
+	if p.known.free != 64 || p.strangers.free != 64 || len(p.held) != 0 {
+		t.Errorf("%d and %d free, and %d accounts remembered", p.known.free, p.strangers.free, len(p.held))
+	}
+}
+
+// A transfer takes some of a pool, moves at a steady rate, and starts again when it ends.
+type transfer struct {
+	account          Account
+	size, rate       int
+	hold             *Hold
+	moved            int
+	done, lost, shut int // times that it finished, was evicted, and was refused
+}
+
+func (tr *transfer) step(p *Pool, now time.Time, d time.Duration) {
+	if tr.hold == nil {
+		h := &Hold{Account: tr.account}
+		if !p.Take(now, h, tr.size) {
+			tr.shut++
+			return
+		}
+		tr.hold, tr.moved = h, 0
+		p.Await(now, h, func() { tr.hold, tr.lost = nil, tr.lost+1 })
+	}
+	bytes := int(float64(tr.rate) * d.Seconds())
+	p.Moved(now, tr.hold, bytes)
+	if tr.moved += bytes; tr.moved >= tr.size {
+		p.Release(tr.hold)
+		tr.hold, tr.done = nil, tr.done+1
+	}
+}
+
+func TestAThousandSlowHoldersShutOutNeitherAQuickTransferNorASlowLine(t *testing.T) {
+	const step = 250 * time.Millisecond
+	for _, size := range []int{70_000, mib} {
+		for _, rate := range []int{0, 1000, 4000} {
+			p, start := NewPool(64*mib), time.Unix(1e9, 0)
+			crowd := make([]transfer, 1000)
+			for i := range crowd {
+				crowd[i] = transfer{account: stranger(i), size: size, rate: rate}
+			}
+			quick := transfer{account: stranger(-1), size: mib, rate: 100 * mib}
+			// A writer on a slow line shares it among seven members.
+			slow := transfer{account: stranger(-2), size: mib, rate: slowLine / 7}
+			for now := start; now.Sub(start) < 90*time.Second; now = now.Add(step) {
+				for i := range crowd {
+					crowd[i].step(p, now, step)
+				}
+				if now.Sub(start) > 10*time.Second {
+					quick.step(p, now, step)
+					slow.step(p, now, step)
+				}
+			}
+			if quick.shut > quick.done/100 || slow.done == 0 {
+				t.Errorf("beside holds of %d bytes at %d a second, %d quick transfers were refused, and the slow one was evicted %d times", size, rate, quick.shut, slow.lost)
+			}
+		}
+	}
+}
+
+func TestMoreHonestTransfersThanFitStillKeepThePoolAtWork(t *testing.T) {
+	const room, seconds = 16, 120
+	p, start, crowd, done := NewPool(room*mib), time.Unix(1e9, 0), make([]transfer, 100), 0
+	for now := start; now.Sub(start) < seconds*time.Second; now = now.Add(time.Second / 4) {
+		for i := range crowd {
+			tr := &crowd[i]
+			tr.account, tr.size, tr.rate = stranger(i), mib, mib
+			done -= tr.done
+			tr.step(p, now, time.Second/4)
+			done += tr.done
+		}
+	}
+	if done < room*seconds*8/10 {
+		t.Errorf("%d transfers were finished, of the %d for which there was room", done, room*seconds)
+	}
+}
