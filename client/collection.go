@@ -66,9 +66,10 @@ const amendPause = 100 * time.Millisecond
 
 // amend submits what change asks for until the registry's entry satisfies it,
 // and then waits for the heartbeat that brings the news to every peer.
-func (n *Network) amend(ctx context.Context, owner proof.Secret, change func(*record.Collection) *record.Register) error {
+func (n *Network) amend(ctx context.Context, owner proof.Secret, change func(*record.Collection) *record.Register) (err error) {
 	link, cancel := n.link(ctx)
 	defer cancel()
+	defer n.diagnose(ctx, nil)(&err)
 	var submitted bool
 	for {
 		known, err := council.Collection(link, n.verifier, owner.Key())

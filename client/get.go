@@ -42,6 +42,7 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 	defer func() { turn.end(err) }()
 	link, cancel := c.network.link(ctx)
 	defer cancel()
+	defer c.network.diagnose(ctx, &id)(&err)
 	reading, err := c.network.quorum.Read(link, read)
 	if err != nil {
 		return nil, err
@@ -79,6 +80,7 @@ func (c *Client) Log(ctx context.Context, name string) (_ []*Block, err error) {
 	}
 	link, cancel := c.network.link(ctx)
 	defer cancel()
+	defer c.network.diagnose(ctx, &id)(&err)
 	proofs, gap, err := c.network.quorum.Log(link, id, floor)
 	if err != nil {
 		return nil, err

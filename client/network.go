@@ -52,6 +52,7 @@ type Network struct {
 	caller   rpc.Caller
 	quorum   *quorum.Client
 	memory   memory
+	probes   probes
 	gates    gates
 
 	// What calls leave running after they return.
@@ -74,6 +75,7 @@ func Dial(c Config) (*Network, error) {
 		node:      node,
 		caller:    node,
 		memory:    memory{limit: c.CacheBytes},
+		probes:    probes{recent: make(map[proof.Hash]*probe)},
 		gates:     newGates(),
 		lingering: make(chan struct{}, maxLingering),
 	}

@@ -47,7 +47,9 @@ func (c *Client) Prune(ctx context.Context, name string, keepFrom proof.Revision
 	}
 	link, cancel := c.network.link(ctx)
 	defer cancel()
+	explain := c.network.diagnose(ctx, &id)
 	newest, err := c.network.quorum.Read(link, quorum.Read{Block: id, Floor: floor, Strict: true})
+	explain(&err)
 	if err != nil {
 		return nil, err
 	}
@@ -93,6 +95,7 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 
 	link, cancel := c.network.link(ctx)
 	defer cancel()
+	defer c.network.diagnose(ctx, &id)(&err)
 	saved, err := c.network.quorum.Write(link, w)
 	if err != nil {
 		return nil, err

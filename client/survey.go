@@ -16,9 +16,17 @@ type (
 	// A Finding is one fault, however many have reported it.
 	Finding = survey.Finding
 	// Status is a network's Epoch, its Peers, and the Backlog of repair with the Seconds that it should take.
+	// Its State sums all that up, and its Reasons say why in sentences.
 	Status = survey.Status
-	// A Glance is the Status and the Findings of a network, or of a sample of it.
-	Glance = survey.Glance
+	// A State is a network's health in one word.
+	State = survey.State
+)
+
+// The states of a network.
+const (
+	OK       = survey.OK       // every seat was reached, and nothing is wrong
+	Degraded = survey.Degraded // something needs repair or attention, or the survey could not find out
+	Damaged  = survey.Damaged  // a saved revision may be lost or out of reach
 )
 
 // Where has every member of a block's cohort send its copy, and says who showed
@@ -49,9 +57,9 @@ func (n *Network) Status(ctx context.Context) (*Status, error) {
 	return n.surveyor().Status(link)
 }
 
-// Glance is Status and Findings at a cost that does not grow with the network:
+// Glance is Status at a cost that does not grow with the network:
 // it asks a few hundred peers at most.
-func (n *Network) Glance(ctx context.Context) (*Glance, error) {
+func (n *Network) Glance(ctx context.Context) (*Status, error) {
 	link, cancel := n.link(ctx)
 	defer cancel()
 	return n.surveyor().Glance(link)

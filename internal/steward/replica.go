@@ -191,11 +191,17 @@ func (s *steward) untilDeadline() time.Duration {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	deadline, ok := r.state.NextDeadline()
-	if !ok {
-		return forever
+	wait := s.timing.Lease.Std() // even an idle ledger shows that often that it can still make a block
+	if ok {
+		wait = min(wait, max(deadline.Std().Sub(r.blockTime.Std()), 0))
 	}
 	turn := time.Duration(s.seat()+1) * s.timing.Heartbeat.Std() / 10
-	return max(deadline.Std().Sub(r.blockTime.Std()), 0) + turn - time.Since(r.appliedAt)
+	return wait + turn - time.Since(r.appliedAt)
+}
+
+// stalled returns what [wire.Ledger] calls Stalled.
+func (s *steward) stalled() time.Duration {
+	return max(-s.untilDeadline(), query(s, (*ledger.State).Now).Std().Sub(s.Now()), 0)
 }
 
 // serials numbers this steward's own transactions.

@@ -86,7 +86,7 @@ func (s *steward) submit(m *wire.Submit) error {
 }
 
 func (s *steward) status(m *wire.AskLedger) *wire.Ledger {
-	reply := new(wire.Ledger)
+	reply := &wire.Ledger{Stalled: s.stalled()}
 	s.read(func(l *ledger.State) {
 		reply.Status, reply.Successions = l.Status(), l.Successions()
 		reply.Reports, reply.More = stewardship.Page(l.Reports(m.AfterReport, wire.MaxReports+1), wire.MaxReports)
@@ -108,12 +108,19 @@ func (s *steward) listInvitations(m *wire.ListInvitations) *wire.Invitations {
 func (s *steward) listPeers(m *wire.ListPeers) *wire.Peers {
 	reply := new(wire.Peers)
 	s.read(func(l *ledger.State) {
-		reply.Peers, reply.More = stewardship.Page(l.Peers(m.After, wire.MaxPeers+1), wire.MaxPeers)
-		// The ledger stops watching a leaver with its last seat, and so would list it as live for ever.
-		for i, p := range reply.Peers {
-			if p.Leaving && p.Presence == record.Live && len(l.Seats(p.ID)) == 0 && !s.desk.IsHeard(p.ID) {
-				reply.Peers[i].Presence = record.Absent
+		var peers []record.Peer
+		peers, reply.More = stewardship.Page(l.Peers(m.After, wire.MaxPeers+1), wire.MaxPeers)
+		for _, p := range peers {
+			listed := wire.ListedPeer{Peer: p}
+			seats, _ := stewardship.Page(l.Seats(p.ID), wire.MaxSeats)
+			for _, ch := range seats {
+				listed.Seats = append(listed.Seats, ch.Prefix)
 			}
+			// The ledger stops watching a leaver with its last seat, and so would list it as live for ever.
+			if p.Leaving && p.Presence == record.Live && len(seats) == 0 && !s.desk.IsHeard(p.ID) {
+				listed.Presence = record.Absent
+			}
+			reply.Peers = append(reply.Peers, listed)
 		}
 	})
 	return reply

@@ -87,7 +87,7 @@ func TestAPeerThatHasLeftIsNotListedAsLive(t *testing.T) {
 	leaver := n.join(first, 5)[0]
 	listed := func() record.Peer {
 		peers := insist[*wire.Peers](n, n.client, first, new(wire.ListPeers)).Peers
-		return peers[slices.IndexFunc(peers, func(p record.Peer) bool { return p.ID == leaver.id() })]
+		return peers[slices.IndexFunc(peers, func(p wire.ListedPeer) bool { return p.ID == leaver.id() })].Peer
 	}
 	n.commit(first, leaver.identity, &record.Leave{Enrolment: listed().Enrolment})
 	n.eventually("unseat the leaver", func() error {

@@ -282,6 +282,10 @@ type Ledger struct {
 	Successions []proof.Succession
 	Reports     []record.Report // oldest first
 	More        bool
+
+	// Stalled is how long this steward has waited for a block that the ledger
+	// needs, or how far the ledger's time is ahead of its clock, whichever is more.
+	Stalled time.Duration
 }
 
 func (m *Ledger) Code(c *codec.Coder) {
@@ -289,6 +293,7 @@ func (m *Ledger) Code(c *codec.Coder) {
 	codec.List(c, &m.Successions, MaxSuccessions)
 	codec.List(c, &m.Reports, MaxReports)
 	c.Bool(&m.More)
+	codec.Uint(c, &m.Stalled)
 }
 
 // ListPeers asks for the peers whose ids are above After, in order. The reply is Peers.
@@ -303,13 +308,24 @@ const MaxPeers = 256
 
 // Peers is a page of the admitted peers, present or not.
 type Peers struct {
-	Peers []record.Peer
+	Peers []ListedPeer
 	More  bool
 }
 
 func (m *Peers) Code(c *codec.Coder) {
 	codec.List(c, &m.Peers, MaxPeers)
 	c.Bool(&m.More)
+}
+
+// A ListedPeer is a peer with the cohorts in which it sits.
+type ListedPeer struct {
+	record.Peer
+	Seats []proof.Prefix
+}
+
+func (p *ListedPeer) Code(c *codec.Coder) {
+	p.Peer.Code(c)
+	codec.List(c, &p.Seats, MaxSeats)
 }
 
 // Accuse says that a peer does not serve a proven revision of a block for which

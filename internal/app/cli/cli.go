@@ -49,7 +49,7 @@ type grammar struct {
 
 	Where    whereCommand    `cmd:"" group:"Health" help:"Show who holds a block, and why any seat does not."`
 	Findings findingsCommand `cmd:"" group:"Health" help:"List what has gone wrong, across the network."`
-	Status   statusCommand   `cmd:"" group:"Health" help:"Show the whole network's epoch, peers, and repair that is left."`
+	Status   statusCommand   `cmd:"" group:"Health" help:"Say whether the network is ok, degraded or damaged, and why."`
 
 	Register registerCommand `cmd:"" group:"Collections" help:"Register this home's collection, by invitation."`
 	Grant    grantCommand    `cmd:"" group:"Collections" help:"Let another key write to this home's collection."`

@@ -28,12 +28,23 @@ func newRegistry() *prometheus.Registry {
 	return r
 }
 
+// hostFlag belongs to every command that serves HTTP.
+type hostFlag struct {
+	AllowHost []string `placeholder:"NAME" help:"Also answer HTTP requests for this host name. IP addresses, localhost and the name that is listened on always work."`
+}
+
+// serveHTTP serves h on l, which listens at addr.
+func (f hostFlag) serveHTTP(ctx context.Context, l net.Listener, addr string, h http.Handler) error {
+	return gateway.Serve(ctx, l, h, append([]string{addr}, f.AllowHost...)...)
+}
+
 // nodeFlags are what peers and stewards have in common.
 type nodeFlags struct {
 	Listen   []string   `default:"0.0.0.0:4640" placeholder:"HOST:PORT" help:"Where to listen; a multiaddr will do too (default: 0.0.0.0:4640)."`
 	Announce []string   `placeholder:"HOST:PORT" help:"Where others reach this node, if not where it listens."`
 	Metrics  string     `placeholder:"HOST:PORT" help:"Serve Prometheus metrics here at /metrics, and a peer's dashboard at /."`
 	LogLevel slog.Level `default:"info" placeholder:"LEVEL" help:"debug, info, warn or error."`
+	hostFlag
 }
 
 // A node is what a peer or a steward is started with.
@@ -75,7 +86,7 @@ func (f *nodeFlags) run(ctx context.Context, g *globals, daemon func(node) error
 		n.web = http.NewServeMux()
 		n.web.Handle("GET /metrics", promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}))
 		n.log.Info("serving metrics", "url", "http://"+l.Addr().String()+"/metrics")
-		go gateway.Serve(ctx, l, n.web)
+		go f.serveHTTP(ctx, l, f.Metrics, n.web)
 	}
 	if err = daemon(n); ctx.Err() != nil && errors.Is(err, context.Canceled) {
 		return nil
@@ -100,6 +111,7 @@ func (cmd *stewardCommand) Run(ctx context.Context, g *globals) error {
 type gatewayCommand struct {
 	Listen   string `default:"127.0.0.1:8640" placeholder:"HOST:PORT" help:"Where to serve HTTP (default: 127.0.0.1:8640)."`
 	CacheMiB int    `name:"cache-mib" default:"256" placeholder:"N" help:"Memory for blocks read lately, for which only freshness is asked again (default: 256)."`
+	hostFlag
 }
 
 func (cmd *gatewayCommand) Run(ctx context.Context, g *globals) error {
@@ -122,7 +134,7 @@ func (cmd *gatewayCommand) Run(ctx context.Context, g *globals) error {
 	}
 	log := g.logger(slog.LevelInfo)
 	log.Info("serving", "url", url, "collection", shown.Collection(), "token_file", home.TokenPath(dir))
-	return serveGateway(ctx, l, c, shown, dir, g.Timeout, log)
+	return cmd.serveGateway(ctx, l, c, shown, dir, g.Timeout, log)
 }
 
 func (cmd *gatewayCommand) openClient(dir string) (*client.Client, error) {
@@ -146,14 +158,15 @@ func listenHTTP(addr string) (net.Listener, string, error) {
 }
 
 // serveGateway writes as c. Its dashboard looks in the collection of shown, unless it is asked for another.
-func serveGateway(ctx context.Context, l net.Listener, c, shown *client.Client, dir string, timeout time.Duration, log *slog.Logger) error {
+func (cmd *gatewayCommand) serveGateway(ctx context.Context, l net.Listener, c, shown *client.Client, dir string, timeout time.Duration, log *slog.Logger) error {
 	token, err := home.GatewayToken(dir)
 	if err != nil {
 		return err
 	}
-	return gateway.Serve(ctx, l, gateway.New(gateway.Config{
+	metrics := newRegistry()
+	return cmd.serveHTTP(ctx, l, cmd.Listen, gateway.New(gateway.Config{
 		Client:    func(collection proof.Key) (*client.Client, error) { return visit(c, dir, collection) },
-		Dashboard: dashboard.New(ctx, dashboard.Config{Client: shown, Timeout: timeout}),
-		Token:     token, Timeout: timeout, Metrics: newRegistry(), Log: log,
+		Dashboard: dashboard.New(ctx, dashboard.Config{Client: shown, Timeout: timeout, Metrics: metrics}),
+		Token:     token, Timeout: timeout, Metrics: metrics, Log: log,
 	}))
 }

@@ -67,11 +67,16 @@ func (*statusCommand) Run(ctx context.Context, g *globals) error {
 		if err != nil {
 			return err
 		}
-		warnOfGaps(s.Coverage)
+		state := "state\t" + string(s.State)
+		for _, reason := range s.Reasons {
+			state += "\n\t" + reason
+		}
 		return g.print(s, "%s", columns([]string{
+			state,
 			fmt.Sprintf("epoch\t%d", s.Epoch),
-			fmt.Sprintf("peers\t%d live%s%s", s.Peers, also(s.Silent, "silent"), also(s.Evicted, "evicted")),
-			fmt.Sprintf("cohorts\t%d%s%s%s", s.Cohorts, also(s.InHandover, "in handover"), also(s.Incomplete, "incomplete"), also(s.Unheard, "not heard from")),
+			fmt.Sprintf("stewards\t%d of %d answer", s.Stewards, s.Council),
+			fmt.Sprintf("peers\t%d live%s%s%s", s.Peers, also(s.Silent, "silent"), also(s.Evicted, "evicted"), also(s.Unanswered, "did not answer just now")),
+			fmt.Sprintf("cohorts\t%d%s%s", s.Cohorts, also(s.InHandover, "in handover"), also(s.Incomplete, "incomplete")),
 			fmt.Sprintf("revisions\t%d", s.Revisions),
 			"repair backlog\t" + outlook(s),
 		}))
@@ -81,6 +86,8 @@ func (*statusCommand) Run(ctx context.Context, g *globals) error {
 func outlook(s *client.Status) string {
 	backlog := fmt.Sprintf("%d copies%s", s.Backlog, also(int(s.Stuck), `that nobody serves (see "lanternpost findings")`))
 	switch {
+	case s.Backlog == 0 && s.State == client.Damaged:
+		return "none that is known; repair cannot count what no member knows of"
 	case s.Backlog == 0:
 		return "none"
 	case s.Backlog == s.Stuck:

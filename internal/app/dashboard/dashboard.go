@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/peer"
@@ -56,8 +57,9 @@ func digest(source string) string {
 // Config says what a dashboard shows.
 type Config struct {
 	Client  *client.Client
-	Peer    func() peer.Usage // nil, unless this is a peer's own dashboard
-	Timeout time.Duration     // of one call to the network
+	Peer    func() peer.Usage     // nil, unless this is a peer's own dashboard
+	Timeout time.Duration         // of one call to the network
+	Metrics prometheus.Registerer // if set, it is given the verdict too
 }
 
 // maxLookups bounds the block pages being made: each has a whole cohort send its copy.
@@ -70,11 +72,14 @@ type dashboard struct {
 	lookups chan struct{}
 }
 
-// New returns the handler of a dashboard, which surveys until ctx ends.
+// New returns the handler of a dashboard, which surveys the network at each visit until ctx ends.
 func New(ctx context.Context, c Config) http.Handler {
 	network := c.Client.Network()
 	d := &dashboard{Config: c, genesis: network.Genesis(), lookups: make(chan struct{}, maxLookups)}
-	d.watcher = &watcher{ctx: ctx, glance: network.Glance, peer: c.Peer, every: 3 * d.genesis.Timing.Heartbeat.Std()}
+	d.watcher = &watcher{ctx: ctx, glance: network.Glance, peer: c.Peer}
+	if c.Metrics != nil {
+		c.Metrics.MustRegister(collector{d})
+	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{$}", d.overview)
 	mux.HandleFunc("GET /block", d.block)
@@ -84,9 +89,10 @@ func New(ctx context.Context, c Config) http.Handler {
 // A frame is what every page has around it.
 type frame struct {
 	Title, Network   string
-	Collection, Name string // in the search form
-	Refreshes        bool
+	Collection, Name string        // in the search form
+	Refresh          time.Duration // how often the page renews itself, if it does
 	Verdict          verdict
+	Reasons          []string
 }
 
 // A verdict is a page's headline.

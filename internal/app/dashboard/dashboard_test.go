@@ -4,10 +4,14 @@ import (
 	"context"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/protocol/survey"
@@ -16,50 +20,62 @@ import (
 
 func TestSurveysRunOnlyWhileSomebodyLooksAndACrowdCostsNoMore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var surveys atomic.Int32
-		w := &watcher{ctx: t.Context(), every: time.Second, glance: func(context.Context) (*client.Glance, error) {
-			surveys.Add(1)
-			return &client.Glance{Status: new(client.Status)}, nil
+		var surveys atomic.Int64
+		w := &watcher{ctx: t.Context(), glance: func(context.Context) (*client.Status, error) {
+			defer time.Sleep(surveySpacing / 10)
+			return &client.Status{Peers: int(surveys.Add(1))}, nil
 		}}
-		for visit := range int32(10) {
+		for visit := range int64(2 * maxPoints) {
 			time.Sleep(time.Hour)
-			if got := surveys.Load(); got != visit*lingering {
+			if got := surveys.Load(); got != visit {
 				t.Fatalf("%d surveys after %d visits", got, visit)
 			}
-			for range 100 {
-				if seen := w.look(); seen.glance == nil || len(seen.history) > maxPoints {
-					t.Fatalf("saw %v, and %d points", seen.glance, len(seen.history))
-				}
+			if seen := w.look(); int64(seen.status.Peers) <= visit || len(seen.history) > maxPoints {
+				t.Fatalf("visit %d saw survey %d, and %d points", visit, seen.status.Peers, len(seen.history))
 			}
+		}
+
+		before := surveys.Load()
+		var crowd sync.WaitGroup
+		for range 100 {
+			crowd.Go(func() { w.look() })
+		}
+		crowd.Wait()
+		if got := surveys.Load() - before; got != 1 {
+			t.Errorf("a crowd caused %d surveys", got)
 		}
 	})
 }
 
-func TestHeadlineIsCalmOnlyWhenNothingIsWrong(t *testing.T) {
-	network, err := client.Dial(client.Config{Genesis: prooftest.New(5, 7).Genesis})
+func TestPageAndMetricsShowTheSurveysVerdict(t *testing.T) {
+	genesis := prooftest.New(5, 7).Genesis
+	network, err := client.Dial(client.Config{Genesis: genesis})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer network.Close()
-	d := &dashboard{Config: Config{Client: network.Client(prooftest.Secret("reader"), nil)}, genesis: network.Genesis(), watcher: new(watcher)}
-
-	for want, spoil := range map[string]func(*client.Status, *client.Findings){
-		"All is well":                   func(*client.Status, *client.Findings) {},
-		"The stewards are out of reach": func(s *client.Status, _ *client.Findings) { s.Ledger = false },
-		"1 cohort is short of copies":   func(s *client.Status, _ *client.Findings) { s.ByCohort[0].Complete = 4 },
-		"2 cohorts are short of copies": func(s *client.Status, _ *client.Findings) { s.Unheard = 2 },
-		"3 copies are served by nobody": func(s *client.Status, _ *client.Findings) { s.Backlog, s.Stuck = 3, 3 },
-		"The network is mending":        func(s *client.Status, _ *client.Findings) { s.Backlog = 3 },
-		"&lt;img src=x&gt;":             func(_ *client.Status, f *client.Findings) { f.List = []client.Finding{{Detail: "<img src=x>"}} },
+	for _, c := range []struct {
+		state  client.State
+		text   string
+		status *client.Status
+	}{
+		{client.OK, "&lt;img src=x&gt;", &client.Status{Verdict: survey.Verdict{State: client.OK}, Findings: []client.Finding{{Detail: "<img src=x>"}}}},
+		{client.Damaged, "All is lost.", &client.Status{Verdict: survey.Verdict{State: client.Damaged, Reasons: []string{"All is lost."}}}},
+		{client.Degraded, "Nobody answers", nil},
 	} {
-		g := &client.Glance{Findings: new(client.Findings), Status: &client.Status{
-			Coverage: survey.Coverage{Ledger: true}, ByCohort: []survey.CohortStatus{{Answered: 7, Complete: 7}},
-		}}
-		spoil(g.Status, g.Findings)
-		response := httptest.NewRecorder()
-		render(response, 200, "overview", d.describe(sight{glance: g, history: []point{{at: time.Now()}}}))
-		if page := response.Body.String(); !strings.Contains(page, want) || strings.Contains(page, "All is well") != (want == "All is well") {
-			t.Errorf("want %q in:\n%s", want, page)
+		watch := func() *dashboard {
+			return &dashboard{Config: Config{Client: network.Client(prooftest.Secret("reader"), nil)}, genesis: genesis,
+				watcher: &watcher{ctx: t.Context(), glance: func(context.Context) (*client.Status, error) { return c.status, nil }}}
+		}
+		page, scrape, registry := httptest.NewRecorder(), httptest.NewRecorder(), prometheus.NewRegistry()
+		watch().overview(page, nil)
+		if text := page.Body.String(); !strings.Contains(text, "The network is "+string(c.state)) || !strings.Contains(text, c.text) {
+			t.Errorf("want %s and %q in:\n%s", c.state, c.text, text)
+		}
+		registry.MustRegister(collector{watch()})
+		promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(scrape, httptest.NewRequest("GET", "/", nil))
+		if text := scrape.Body.String(); strings.Count(text, `"} 1`) != 1 || !strings.Contains(text, `{state="`+string(c.state)+`"} 1`) {
+			t.Errorf("want only %s in:\n%s", c.state, text)
 		}
 	}
 }

@@ -11,34 +11,37 @@ import (
 )
 
 const (
-	// lingering is how many surveys follow the last visit. A dashboard that
-	// nobody looks at costs the network nothing, and a crowd costs as much as one.
-	lingering = 60
 	maxPoints = 360
 
-	surveyTimeout = 30 * time.Second
-	// firstWait is how long a visitor waits for a survey before getting a page without one.
-	firstWait = 2 * time.Second
+	// surveySpacing is the least time between the starts of two surveys, which bounds what a crowd of visitors costs.
+	surveySpacing = time.Second
+	// surveyTimeout keeps an answer within the ten seconds that Prometheus allows a scrape by default.
+	surveyTimeout = 8 * time.Second
 )
 
-// A watcher surveys the network for as long as somebody is looking.
+// A watcher surveys the network when somebody looks. Each visitor gets a survey that
+// began after the visit did, so what was well a moment ago is never shown as well now.
 type watcher struct {
 	ctx    context.Context
-	glance func(context.Context) (*client.Glance, error)
+	glance func(context.Context) (*client.Status, error)
 	peer   func() peer.Usage // may be nil
-	every  time.Duration
 
-	mu    sync.Mutex
-	left  int           // surveys to go; zero if none is running
-	first chan struct{} // closed after the first survey of a run
+	mu      sync.Mutex
+	running *round // the latest to have begun
+	next    *round // the one that visitors are gathering for, if any
+}
+
+// A round is one survey, shared by all who came before it began.
+type round struct {
+	began time.Time
+	done  chan struct{}
 	seen  sight
 }
 
 // A sight is what a watcher has seen.
 type sight struct {
 	at      time.Time
-	glance  *client.Glance // nil if the last survey failed, or there has been none lately
-	err     error
+	status  *client.Status // nil if the survey failed
 	history []point
 	usage   peer.Usage
 	sending float64 // bytes a second, between the last two surveys
@@ -49,65 +52,48 @@ type point struct {
 	backlog, stuck uint64
 }
 
-// look returns what has been seen, and keeps the surveys going.
+// look returns the result of the next survey to begin.
 func (w *watcher) look() sight {
 	w.mu.Lock()
-	if w.left == 0 {
-		w.first, w.seen = make(chan struct{}), sight{history: w.seen.history}
-		go w.run(sync.OnceFunc(func() { close(w.first) }))
+	if w.next == nil {
+		w.next = &round{done: make(chan struct{})}
+		go w.run(w.next, w.running)
 	}
-	w.left = lingering
-	first := w.first
+	next := w.next
 	w.mu.Unlock()
+	<-next.done
+	return next.seen
+}
 
-	select {
-	case <-first:
-	case <-time.After(firstWait):
+func (w *watcher) run(r, previous *round) {
+	var last sight
+	if previous != nil {
+		<-previous.done
+		time.Sleep(time.Until(previous.began.Add(surveySpacing)))
+		last = previous.seen
 	}
 	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.seen
+	w.running, w.next, r.began = r, nil, time.Now()
+	w.mu.Unlock()
+	r.seen = w.survey(last)
+	close(r.done)
 }
 
-func (w *watcher) run(surveyed func()) {
-	for {
-		w.survey()
-		surveyed()
-		select {
-		case <-w.ctx.Done():
-			return
-		case <-time.After(w.every):
-		}
-		w.mu.Lock()
-		w.left--
-		done := w.left == 0
-		w.mu.Unlock()
-		if done {
-			return
-		}
-	}
-}
-
-func (w *watcher) survey() {
+func (w *watcher) survey(last sight) sight {
 	ctx, cancel := context.WithTimeout(w.ctx, surveyTimeout)
 	defer cancel()
-	var next sight
-	next.glance, next.err = w.glance(ctx)
+	next := sight{history: last.history}
+	next.status, _ = w.glance(ctx) // it fails only if nobody answers, and the verdict says so
 	next.at = time.Now()
 	if w.peer != nil {
 		next.usage = w.peer()
 	}
-
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	last := w.seen
 	if !last.at.IsZero() {
 		next.sending = float64(next.usage.SentBytes-last.usage.SentBytes) / next.at.Sub(last.at).Seconds()
 	}
-	next.history = last.history
-	if next.err == nil {
+	if next.status != nil {
 		kept := slices.Clone(last.history[max(len(last.history)+1-maxPoints, 0):])
-		next.history = append(kept, point{next.at, next.glance.Status.Backlog, next.glance.Status.Stuck})
+		next.history = append(kept, point{next.at, next.status.Backlog, next.status.Stuck})
 	}
-	w.seen = next
+	return next
 }

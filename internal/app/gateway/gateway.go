@@ -99,6 +99,9 @@ func (g *gateway) stored(serve func(http.ResponseWriter, *http.Request) error) h
 			}
 			w.Header().Del("ETag")
 			markGap(w, errors.Is(err, client.ErrGap))
+			if cause := causeOf(err); cause != "" {
+				w.Header().Set("Lanternpost-Cause", cause)
+			}
 			http.Error(w, err.Error(), code)
 		}
 	})
@@ -134,6 +137,19 @@ func status(err error) int {
 		return http.StatusNotFound
 	}
 	return http.StatusInternalServerError
+}
+
+// causeOf says in a word why the network could not serve a request, if that is known.
+func causeOf(err error) string {
+	switch {
+	case errors.Is(err, client.ErrOffline):
+		return "offline"
+	case errors.Is(err, client.ErrStewards):
+		return "stewards"
+	case errors.Is(err, client.ErrCohort):
+		return "cohort"
+	}
+	return ""
 }
 
 func notAllowed(w http.ResponseWriter, allowed string) error {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,7 +25,7 @@ func TestIdleConnectionsShutNobodyOut(t *testing.T) {
 		}
 		defer conn.Close()
 		conn.SetDeadline(time.Now().Add(30 * time.Second)) // before the first would time out
-		fmt.Fprint(conn, "GET / HTTP/1.1\r\nHost: gateway\r\n\r\n")
+		fmt.Fprint(conn, "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")
 		if _, err := http.ReadResponse(bufio.NewReader(conn), nil); err != nil {
 			t.Fatalf("connection %d: %v", i, err)
 		}
@@ -52,7 +53,7 @@ func (p pipes) send(request string) net.Conn {
 }
 
 func TestACallerThatStallsLosesItsPlaceAndASlowOneDoesNot(t *testing.T) {
-	const get, parts, partBytes = "GET / HTTP/1.1\r\nHost: gateway\r\n", 8, 32 << 10
+	const get, parts, partBytes = "GET / HTTP/1.1\r\nHost: localhost\r\n", 8, 32 << 10
 	synctest.Test(t, func(t *testing.T) {
 		l := make(pipes)
 		t.Cleanup(func() { time.Sleep(2 * shutdownGrace) })
@@ -77,4 +78,21 @@ func TestACallerThatStallsLosesItsPlaceAndASlowOneDoesNot(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestOnlyAddressesAndAllowedNamesAreServed(t *testing.T) {
+	h := checkHost(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), []string{"archive.example:443", ":8640"})
+	for want, hosts := range map[int][]string{
+		http.StatusOK:        {"127.0.0.1:8640", "[::1]:8640", "192.0.2.7", "LocalHost:8640", "Archive.Example.", "archive.example:8080"},
+		http.StatusForbidden: {"evil.example", "evil.example:8640", "127.0.0.1.evil.example", "localhost.evil.example", "evil.archive.example"},
+	} {
+		for _, host := range hosts {
+			reply, request := httptest.NewRecorder(), httptest.NewRequest("GET", "/", nil)
+			request.Host = host
+			request.Header.Set("X-Forwarded-Host", "localhost")
+			if h.ServeHTTP(reply, request); reply.Code != want {
+				t.Errorf("%s: status %d, want %d", host, reply.Code, want)
+			}
+		}
+	}
 }

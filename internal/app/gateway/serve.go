@@ -21,10 +21,11 @@ const (
 )
 
 // Serve runs a handler until ctx ends, and then lets requests finish for a moment.
-func Serve(ctx context.Context, l net.Listener, h http.Handler) error {
+// It answers only requests for an IP address, for localhost, or for one of the given host names.
+func Serve(ctx context.Context, l net.Listener, h http.Handler, hosts ...string) error {
 	lobby := &lobby{idleSince: make(map[net.Conn]time.Time)}
 	server := &http.Server{
-		Handler: lobby.dismiss(h), ConnState: lobby.track,
+		Handler: lobby.dismiss(checkHost(h, hosts)), ConnState: lobby.track,
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: stallLimit, IdleTimeout: time.Minute, MaxHeaderBytes: 64 << 10,
 	}
 	failed := make(chan error, 1)

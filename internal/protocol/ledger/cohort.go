@@ -226,6 +226,17 @@ func (s *State) tally(c *cohort, sign int) {
 	if c.charter.Incomplete() {
 		s.incomplete += sign
 	}
+	if mostOfOneOperator(c.seats) > max(s.genesis.Faults(), 1) {
+		s.concentrated += sign
+	}
+}
+
+// mostOfOneOperator returns the most seats that any one operator has.
+func mostOfOneOperator(seats []seat) (most int) {
+	for i, st := range seats {
+		most = max(most, 1+clashes(seats, i, st.peer))
+	}
+	return most
 }
 
 // place returns where c belongs among p's seats.

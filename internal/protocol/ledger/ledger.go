@@ -51,12 +51,13 @@ type State struct {
 	census [record.Evicted + 1]int
 	outage outage
 
-	cohorts    map[proof.Prefix]*cohort
-	depth      uint8  // the length to which prefixes are being split
-	splitAt    uptime // when that will grow by one; zero while there are too few peers
-	unready    int
-	incomplete int
-	queues     [needs]queue
+	cohorts      map[proof.Prefix]*cohort
+	depth        uint8  // the length to which prefixes are being split
+	splitAt      uptime // when that will grow by one; zero while there are too few peers
+	unready      int
+	incomplete   int
+	concentrated int // cohorts in which one operator has more than f seats
+	queues       [needs]queue
 
 	invitations invitations
 	registry    registry

@@ -93,6 +93,9 @@ func (r *Route) openWithin(now proof.Time, d proof.Duration) bool {
 // Routes returns up to limit of the routes in use.
 func (c *Client) Routes(limit int) []*Route { return c.routes.byPrefix.Values(limit) }
 
+// Known returns the route to a block that is at hand, however old, or nil.
+func (c *Client) Known(block proof.BlockID) *Route { return c.routes.get(block) }
+
 // Route returns the known route to a block, unless that has expired and a newer can be found.
 func (c *Client) Route(link rpc.Link, block proof.BlockID) (*Route, error) {
 	known := c.routes.get(block)

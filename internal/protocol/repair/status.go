@@ -71,6 +71,7 @@ func (r *Repairer) Status() (*wire.Status, error) {
 		Revisions: uint64(usage.Revisions),
 		Bytes:     uint64(usage.Bytes),
 		Unstamped: uint64(usage.Unstamped),
+		Full:      r.cfg.Store.Full(),
 	}
 	routes := r.cfg.Seats.Routes()
 	for _, route := range routes[:min(len(routes), wire.MaxSeats)] {

@@ -43,6 +43,8 @@ type Finding struct {
 	Ledger    bool      `json:"ledger"`    // the ledger says so too
 	Resolved  bool      `json:"resolved"`  // it has been put right
 	Last      time.Time `json:"last"`
+
+	open int // of the reporters, how many say that it has not been put right
 }
 
 // Findings is what has gone wrong in a network, the gravest first.
@@ -54,7 +56,8 @@ type Findings struct {
 // Findings gathers every peer's findings, and the ledger's. It fails only if nobody answers.
 func (s Surveyor) Findings(link rpc.Link) (*Findings, error) {
 	l := s.ledger(link, true)
-	return gatherFindings(link, l, s.everyone(link, l))
+	peers, _ := s.everyone(link, l)
+	return gatherFindings(link, l, peers)
 }
 
 func gatherFindings(link rpc.Link, l *ledger, peers []proof.Contact) (*Findings, error) {
@@ -71,9 +74,19 @@ func gatherFindings(link rpc.Link, l *ledger, peers []proof.Contact) (*Findings,
 
 func (c Coverage) check() error {
 	if !c.Ledger && c.Unanswered == c.Asked {
-		return fmt.Errorf("%w: neither the stewards nor any of %d known peers answered", quorum.ErrRefused, c.Asked)
+		return fmt.Errorf("%w: %w", quorum.ErrRefused, ErrOffline)
 	}
 	return nil
+}
+
+// lost counts the revisions that more peers than can be lying still report as lost.
+func (f *Findings) lost(g *proof.Genesis) (n int) {
+	for _, found := range f.List {
+		if found.Kind == findings.Loss.String() && found.open > g.Faults() {
+			n++
+		}
+	}
+	return n
 }
 
 // A subject is what two reports of one fault have in common.
@@ -105,6 +118,9 @@ func (m *merger) addPeer(book []findings.Finding) {
 		if !seen[s] {
 			seen[s] = true
 			into.Reporters++
+			if !f.Resolved {
+				into.open++
+			}
 		}
 		into.Count += min(f.Count, maxCount)
 		into.Resolved = into.Resolved && f.Resolved

@@ -6,7 +6,6 @@ import (
 
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
-	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -14,37 +13,21 @@ import (
 // GlancePeers is the most peers that a glance questions.
 const GlancePeers = 256
 
-// A Glance is a survey that is cheap enough to repeat, however large the network.
-type Glance struct {
-	Status   *Status
-	Findings *Findings
-}
-
-// Glance asks the stewards and every peer or, if there are over GlancePeers,
-// the members of some cohorts that are spread evenly over the ids.
-func (s Surveyor) Glance(link rpc.Link) (g *Glance, err error) {
+// Glance is Status at a cost that does not grow with the network. If there are over
+// GlancePeers, it asks only the members of some cohorts that are spread evenly over the ids.
+func (s Surveyor) Glance(link rpc.Link) (*Status, error) {
 	l := s.ledger(link, true)
-	var peers []proof.Contact
 	if l == nil || figure(l, admitted) <= GlancePeers {
-		peers = s.everyone(link, l)
+		if peers, seats := s.everyone(link, l); len(peers) <= GlancePeers {
+			return s.status(link, l, peers, seats, nil)
+		}
 	}
-	var part sample
-	if len(peers) == 0 || len(peers) > GlancePeers {
-		part = s.sample(link)
-		peers = members(part, nil)
-	}
-	g = new(Glance)
-	if g.Status, err = s.status(link, l, peers, part); err != nil {
-		return nil, err
-	}
-	if g.Findings, err = gatherFindings(link, l, peers); err != nil {
-		return nil, err
-	}
-	return g, nil
+	part := s.sample(link)
+	return s.status(link, l, members(part, nil), part.seating(), part)
 }
 
-func admitted(r *record.Status) (n int) {
-	for _, count := range r.Peers {
+func admitted(r *wire.Ledger) (n int) {
+	for _, count := range r.Status.Peers {
 		n += count
 	}
 	return n
@@ -66,6 +49,16 @@ func (s Surveyor) sample(link rpc.Link) (part sample) {
 		}
 	}
 	return part
+}
+
+func (part sample) seating() seating {
+	seats := make(seating)
+	for _, route := range part {
+		for _, m := range route.Charter.Members {
+			seats[route.Charter.Prefix] = append(seats[route.Charter.Prefix], m.ID)
+		}
+	}
+	return seats
 }
 
 func (part sample) covers(id proof.BlockID) bool {

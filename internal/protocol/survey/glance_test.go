@@ -29,9 +29,9 @@ func TestGlanceAtFortyThousandPeersAsksAFewHundredAndEstimatesTheRest(t *testing
 			if routes[prefix] == nil {
 				routes[prefix] = &wire.Route{Charter: net.Seat(prefix).Charter, Addrs: make([][]string, 7)}
 				for _, m := range routes[prefix].Charter.Members {
-					seats[m.ID] = wire.SeatStatus{Prefix: prefix, Revisions: revisions}
+					seats[m.ID] = wire.SeatStatus{Prefix: prefix, Standing: wire.Standing{Open: true}, Revisions: revisions}
 				}
-				seats[routes[prefix].Charter.Members[0].ID] = wire.SeatStatus{Prefix: prefix, Revisions: revisions - lacking}
+				seats[routes[prefix].Charter.Members[0].ID] = wire.SeatStatus{Prefix: prefix, Standing: wire.Standing{Open: true}, Revisions: revisions - lacking}
 			}
 			reply = &wire.Located{Route: routes[prefix]}
 		case *wire.AskStatus:
@@ -46,15 +46,14 @@ func TestGlanceAtFortyThousandPeersAsksAFewHundredAndEstimatesTheRest(t *testing
 	})
 
 	v := net.Verifier()
-	g, err := survey.Surveyor{Verifier: v, Routes: quorum.NewClient(v, 1024, nil)}.Glance(link)
+	s, err := survey.Surveyor{Verifier: v, Routes: quorum.NewClient(v, 1024, nil)}.Glance(link)
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := g.Status
 	if s.Asked > survey.GlancePeers || calls > 3*survey.GlancePeers {
 		t.Errorf("made %d calls, to %d peers", calls, s.Asked)
 	}
-	if s.Peers != 40_000 || s.Sampled != len(s.ByCohort) || s.Unheard != 0 || s.Revisions/cohorts != revisions || s.Backlog/cohorts != lacking {
-		t.Errorf("%d peers; %d cohorts sampled, %d unheard; %d revisions, backlog %d", s.Peers, s.Sampled, s.Unheard, s.Revisions, s.Backlog)
+	if s.Peers != 40_000 || s.Sampled != len(s.ByCohort) || s.Unanswered != 0 || s.Revisions/cohorts != revisions || s.Backlog/cohorts != lacking {
+		t.Errorf("%d peers; %d cohorts sampled, %d peers unheard; %d revisions, backlog %d", s.Peers, s.Sampled, s.Unanswered, s.Revisions, s.Backlog)
 	}
 }

@@ -1,7 +1,7 @@
 package survey
 
 import (
-	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -11,21 +11,28 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// Status is a network in a few numbers. With the ledger out of reach, Epoch is
-// the newest term in sight, Peers counts those that answered, and the ledger's
-// other figures are zero.
+// Status is a verdict on a network, with the figures behind it. With the ledger
+// out of reach, Epoch is the newest term in sight, Peers counts those that
+// answered, and the ledger's other figures are zero.
 type Status struct {
+	Verdict
+
 	Epoch   proof.Term `json:"epoch"`
 	Peers   int        `json:"peers"` // that are live
 	Silent  int        `json:"silent_peers"`
 	Evicted int        `json:"evicted_peers"`
+	Stewardship
 
-	Cohorts    int `json:"cohorts"`
-	InHandover int `json:"cohorts_in_handover"`
-	Incomplete int `json:"cohorts_incomplete"`
-	Unheard    int `json:"cohorts_unheard"` // too few members answered to say what they lack
+	Cohorts      int `json:"cohorts"`
+	InHandover   int `json:"cohorts_in_handover"`
+	Incomplete   int `json:"cohorts_incomplete"`
+	WrittenOff   int `json:"write_offs"`
+	Concentrated int `json:"cohorts_concentrated"` // one operator has more than f seats
+	Unlisted     int `json:"cohorts_unlisted"`     // the survey did not learn who sits in them
 
 	Revisions uint64 `json:"revisions"`
+	// Lost counts the proven revisions whose bytes have been served by nobody for a long time.
+	Lost int `json:"revisions_lost"`
 	// Backlog counts the copies that seats lack, and all those of a seat that does not answer.
 	Backlog uint64 `json:"repair_backlog"`
 	// Stuck counts those of them that nobody served when last asked.
@@ -34,10 +41,12 @@ type Status struct {
 	Seconds *float64 `json:"repair_seconds"`
 
 	Coverage
-	ByCohort []CohortStatus `json:"-"` // sorted by prefix
-	ByPeer   []PeerStatus   `json:"-"` // those that answered, sorted by id
+	CutShort bool           `json:"cut_short"` // the time ran out before every peer had had its chance to answer
+	ByCohort []CohortStatus `json:"-"`         // sorted by prefix
+	ByPeer   []PeerStatus   `json:"-"`         // those that answered, sorted by id
+	Findings []Finding      `json:"-"`         // the gravest first
 	// Sampled is the number of cohorts that were asked, if not all were.
-	// Revisions and repair are then estimates, and Unheard is of those cohorts.
+	// Revisions and repair are then estimates.
 	Sampled int `json:"-"`
 }
 
@@ -52,55 +61,186 @@ type PeerStatus struct {
 type CohortStatus struct {
 	Prefix    proof.Prefix
 	Revisions uint64 // that an honest member knows of
+	Silent    int    // members that are known to be seated, and did not answer
 	Answered  int    // members
-	Complete  int    // of those, how many have that many proofs
+	Writable  int    // of those, how many have an open term and room on disk
+	Complete  int    // of those that answered, how many have that many proofs
 	Fetching  int    // of those, how many lack bytes, for this cohort or another
 }
 
+// Unreachable reports whether all the members that saved some write could be among the silent.
+func (c CohortStatus) Unreachable(g *proof.Genesis) bool { return c.Silent >= g.Threshold }
+
+// A seating is the members of each cohort. It keeps a peer from speaking for a seat that it does not have.
+type seating map[proof.Prefix][]proof.Key
+
 // Status asks the stewards and every peer. It fails only if nobody answers.
 func (s Surveyor) Status(link rpc.Link) (*Status, error) {
-	l := s.ledger(link, false)
-	return s.status(link, l, s.everyone(link, l), nil)
+	l := s.ledger(link, true)
+	peers, seats := s.everyone(link, l)
+	return s.status(link, l, peers, seats, nil)
 }
 
 // status goes by the cohorts of a sample, if there is one, and scales what they say to the whole network.
-func (s Surveyor) status(link rpc.Link, l *ledger, asked []proof.Contact, part sample) (*Status, error) {
-	status := new(Status)
-	var peers []*wire.Status
-	status.Coverage = pollPeers(link, l, asked, new(wire.AskStatus), func(id proof.Key, reply *wire.Status) {
+func (s Surveyor) status(link rpc.Link, l *ledger, peers []proof.Contact, seats seating, part sample) (*Status, error) {
+	g, status, said := s.Verifier.Genesis(), new(Status), make(map[proof.Key]*wire.Status)
+	status.Coverage = pollPeers(link, l, peers, new(wire.AskStatus), func(id proof.Key, reply *wire.Status) {
 		status.ByPeer = append(status.ByPeer, PeerStatus{id, len(reply.Seats), reply.Revisions, reply.Bytes, reply.Backlog.Copies})
-		peers = append(peers, part.narrow(reply))
+		said[id] = part.narrow(reply)
 	})
 	slices.SortFunc(status.ByPeer, func(a, b PeerStatus) int { return a.ID.Compare(b.ID) })
 	if err := status.check(); err != nil {
 		return nil, err
 	}
-	status.tally(s.Verifier.Genesis(), peers)
+	status.CutShort = link.Err() != nil
+	if seats == nil {
+		seats = claimedSeats(g, said)
+	}
+	sizes := cohortSizes(g, seats, said)
+	peers = slices.DeleteFunc(peers, func(p proof.Contact) bool { return said[p.ID] == nil }) // so as not to wait for them again
+	lookAgain(link, peers, sizes, said, part)
+	status.tallyCohorts(g, seats, sizes, said)
+	status.tallyRepair(sizes, said)
 	part.widen(status)
+	if found, err := gatherFindings(link, l, peers); err == nil {
+		status.Findings, status.Lost = found.List, found.lost(g)
+	}
+
+	status.Stewardship = l.stewardship(s.Verifier.Council())
 	if l == nil {
-		status.Peers, status.Cohorts = len(peers), len(status.ByCohort)
+		status.Peers, status.Cohorts = len(said), len(seats)
 		if routes := s.knownRoutes(); len(routes) > 0 {
 			status.Epoch = routes[0].Charter.Term
 		}
-		return status, nil
+	} else {
+		status.readLedger(l)
+		if len(part) == 0 {
+			status.Unlisted = max(status.Cohorts-len(seats), 0)
+		}
 	}
-	status.Epoch = figure(l, func(r *record.Status) proof.Term { return r.Epoch })
-	status.Peers = figure(l, func(r *record.Status) int { return r.Peers[record.Live] })
-	status.Silent = figure(l, func(r *record.Status) int { return r.Peers[record.Silent] + r.Peers[record.Absent] })
-	status.Evicted = figure(l, func(r *record.Status) int { return r.Peers[record.Evicted] })
-	status.Cohorts = figure(l, func(r *record.Status) int { return r.Cohorts })
-	status.InHandover = figure(l, func(r *record.Status) int { return r.Unready })
-	status.Incomplete = figure(l, func(r *record.Status) int { return r.Incomplete })
-	status.Unheard = max(cmp.Or(status.Sampled, status.Cohorts)-len(status.ByCohort), 0)
+	status.Verdict = Judge(g, status)
 	return status, nil
 }
 
-// tally adds up the repair that is left. No peer is believed to lack more than
-// its neighbours say that there is.
-func (s *Status) tally(g *proof.Genesis, peers []*wire.Status) {
-	sizes := s.sizeCohorts(g, peers)
+func (s *Status) readLedger(l *ledger) {
+	s.Epoch = figure(l, func(r *wire.Ledger) proof.Term { return r.Status.Epoch })
+	count := func(of func(*record.Status) int) int {
+		return figure(l, func(r *wire.Ledger) int { return of(&r.Status) })
+	}
+	s.Peers = count(func(r *record.Status) int { return r.Peers[record.Live] })
+	s.Silent = count(func(r *record.Status) int { return r.Peers[record.Silent] + r.Peers[record.Absent] })
+	s.Evicted = count(func(r *record.Status) int { return r.Peers[record.Evicted] })
+	s.Cohorts = count(func(r *record.Status) int { return r.Cohorts })
+	s.InHandover = count(func(r *record.Status) int { return r.Unready })
+	s.Incomplete = count(func(r *record.Status) int { return r.Incomplete })
+	s.WrittenOff = count(func(r *record.Status) int { return int(r.Reports[record.WrittenOff]) })
+	s.Concentrated = count(func(r *record.Status) int { return r.Concentrated })
+}
+
+// claimedSeats stands in for the ledger's seating, with the cohorts that an honest peer says it sits in.
+func claimedSeats(g *proof.Genesis, said map[proof.Key]*wire.Status) seating {
+	seats := make(seating)
+	for _, id := range slices.SortedFunc(maps.Keys(said), proof.Key.Compare) {
+		for _, seat := range said[id].Seats {
+			if !slices.Contains(seats[seat.Prefix], id) {
+				seats[seat.Prefix] = append(seats[seat.Prefix], id)
+			}
+		}
+	}
+	maps.DeleteFunc(seats, func(_ proof.Prefix, members []proof.Key) bool { return len(members) <= g.Faults() })
+	return seats
+}
+
+// seatIn returns what a peer says of its seat in a cohort, which is nothing if it knows of none.
+func seatIn(p *wire.Status, prefix proof.Prefix) wire.SeatStatus {
+	if i := slices.IndexFunc(p.Seats, func(seat wire.SeatStatus) bool { return seat.Prefix == prefix }); i >= 0 {
+		return p.Seats[i]
+	}
+	return wire.SeatStatus{Prefix: prefix}
+}
+
+// cohortSizes returns how many revisions each cohort has, which is its (f+1)th highest claim.
+// It drops the claims to seats that a peer does not have.
+func cohortSizes(g *proof.Genesis, seats seating, said map[proof.Key]*wire.Status) map[proof.Prefix]uint64 {
+	sizes, held := make(map[proof.Prefix]uint64), make(map[proof.Key][]wire.SeatStatus)
+	for prefix, members := range seats {
+		var claims []uint64
+		for _, id := range members {
+			if p := said[id]; p != nil {
+				seat := seatIn(p, prefix)
+				claims, held[id] = append(claims, min(seat.Revisions, maxCount)), append(held[id], seat)
+			}
+		}
+		sizes[prefix] = attested(claims, g.Faults())
+	}
+	for id, p := range said {
+		p.Seats = held[id]
+	}
+	return sizes
+}
+
+// settleTime is how long the last members get to finish a write that the others have
+// saved. That takes a round trip and a sync, which fit into it on any line that a peer can serve from.
+const settleTime = askTimeout / 6
+
+// lookAgain asks the peers that seem to be behind once more, and gives each the better of its two
+// answers. A busy network always has writes and handovers in flight, and those are not faults.
+func lookAgain(link rpc.Link, peers []proof.Contact, sizes map[proof.Prefix]uint64, said map[proof.Key]*wire.Status, part sample) {
+	behind := slices.DeleteFunc(slices.Clone(peers), func(c proof.Contact) bool {
+		p := said[c.ID]
+		return p.Backlog.Copies == 0 && !slices.ContainsFunc(p.Seats, func(seat wire.SeatStatus) bool {
+			return !seat.Open || seat.Revisions < sizes[seat.Prefix]
+		})
+	})
+	if len(behind) == 0 || rpc.Sleep(link, settleTime) != nil {
+		return
+	}
+	pollPeers(link, nil, behind, new(wire.AskStatus), func(id proof.Key, reply *wire.Status) {
+		p := said[id]
+		p.Backlog.Copies = min(p.Backlog.Copies, part.narrow(reply).Backlog.Copies)
+		for i, seat := range p.Seats {
+			later := seatIn(reply, seat.Prefix)
+			p.Seats[i].Revisions, p.Seats[i].Open = max(seat.Revisions, later.Revisions), seat.Open || later.Open
+		}
+	})
+}
+
+// tallyCohorts describes each cohort, and counts the proofs that its seats lack.
+func (s *Status) tallyCohorts(g *proof.Genesis, seats seating, sizes map[proof.Prefix]uint64, said map[proof.Key]*wire.Status) {
+	for _, prefix := range slices.SortedFunc(maps.Keys(seats), proof.Prefix.Compare) {
+		c := CohortStatus{Prefix: prefix, Revisions: sizes[prefix]}
+		// Stewards that are a block apart can between them list more members than there are seats.
+		for _, id := range seats[prefix][:min(len(seats[prefix]), g.CohortSize)] {
+			p := said[id]
+			if p == nil {
+				c.Silent++
+				continue
+			}
+			c.Answered++
+			seat := seatIn(p, prefix)
+			if seat.Open && !p.Full {
+				c.Writable++
+			}
+			if seat.Revisions < c.Revisions {
+				s.Backlog += c.Revisions - seat.Revisions
+				continue
+			}
+			c.Complete++
+			if p.Backlog.Copies > 0 {
+				c.Fetching++
+			}
+		}
+		s.Backlog += uint64(g.CohortSize-c.Answered) * c.Revisions
+		s.Revisions += c.Revisions
+		s.ByCohort = append(s.ByCohort, c)
+	}
+}
+
+// tallyRepair adds the bytes that are still to be fetched, and estimates when all will be done.
+// No peer is believed to lack more than its neighbours say that there is.
+func (s *Status) tallyRepair(sizes map[proof.Prefix]uint64, said map[proof.Key]*wire.Status) {
 	var jobs []job
-	for _, p := range peers {
+	for _, p := range said {
 		var share, lacking uint64
 		for _, seat := range p.Seats {
 			size := sizes[seat.Prefix]
@@ -141,46 +281,4 @@ func estimate(jobs []job, copies uint64) *float64 {
 		minutes = max(minutes, float64(j.copies)/float64(max(usual, j.perMinute)))
 	}
 	return new(math.Ceil(60 * minutes))
-}
-
-// sizeCohorts returns how many revisions each cohort has, and counts the proofs that its seats lack.
-func (s *Status) sizeCohorts(g *proof.Genesis, peers []*wire.Status) map[proof.Prefix]uint64 {
-	byPrefix := func(a, b wire.SeatStatus) int { return a.Prefix.Compare(b.Prefix) }
-	type claim struct {
-		revisions uint64
-		fetching  bool
-	}
-	claims := make(map[proof.Prefix][]claim)
-	for _, p := range peers {
-		slices.SortFunc(p.Seats, byPrefix)
-		p.Seats = slices.CompactFunc(p.Seats, func(a, b wire.SeatStatus) bool { return a.Prefix == b.Prefix })
-		for _, seat := range p.Seats {
-			claims[seat.Prefix] = append(claims[seat.Prefix], claim{min(seat.Revisions, maxCount), p.Backlog.Copies > 0})
-		}
-	}
-	sizes := make(map[proof.Prefix]uint64)
-	for prefix, counts := range claims {
-		if len(counts) <= g.Faults() {
-			continue
-		}
-		slices.SortFunc(counts, func(a, b claim) int { return cmp.Compare(b.revisions, a.revisions) })
-		counts = counts[:min(len(counts), g.CohortSize)]
-		c := CohortStatus{Prefix: prefix, Revisions: counts[g.Faults()].revisions, Answered: len(counts)}
-		s.Backlog += uint64(g.CohortSize-c.Answered) * c.Revisions
-		for _, count := range counts {
-			if count.revisions < c.Revisions {
-				s.Backlog += c.Revisions - count.revisions
-				continue
-			}
-			c.Complete++
-			if count.fetching {
-				c.Fetching++
-			}
-		}
-		sizes[prefix] = c.Revisions
-		s.Revisions += c.Revisions
-		s.ByCohort = append(s.ByCohort, c)
-	}
-	slices.SortFunc(s.ByCohort, func(a, b CohortStatus) int { return a.Prefix.Compare(b.Prefix) })
-	return sizes
 }

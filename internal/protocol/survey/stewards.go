@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -17,13 +18,17 @@ const (
 	maxReports = 1 << 13
 )
 
-// stragglerGrace is how long the other stewards have once a quorum has finished.
-const stragglerGrace = askTimeout / 10
+// noReports is beyond the number of any report.
+const noReports = 1 << 62
 
-// canvass asks every steward for one page after another, until turn returns nil.
-// It returns the pages of those who got to the end, and waits for the last few
-// only briefly, since they may be dead or stalling.
-func canvass[R wire.Message](link rpc.Link, council proof.Council, first wire.Message, maxPages int, turn func(R) wire.Message) (books [][]R) {
+// stragglerGrace is how long the other stewards have once a quorum has finished.
+// One that takes longer is reported as not answering, so it allows for a handshake across the world.
+const stragglerGrace = askTimeout / 3
+
+// canvass asks some stewards for one page after another, until turn returns nil.
+// It returns those who got to the end, and their pages. Once a quorum has, it waits
+// for the others only briefly, since they may be dead or stalling.
+func canvass[R wire.Message](link rpc.Link, council proof.Council, quorum int, first wire.Message, maxPages int, turn func(R) wire.Message) (heard proof.Council, books [][]R) {
 	asked, pages := make([]wire.Message, len(council)), make([][]R, len(council))
 	for i, steward := range council {
 		asked[i] = first
@@ -38,7 +43,7 @@ func canvass[R wire.Message](link rpc.Link, council proof.Council, first wire.Me
 		if i < 0 || a.Request != asked[i] {
 			continue
 		}
-		if len(books) < council.Quorum() {
+		if len(books) < quorum {
 			until = link.Now().Add(askTimeout)
 		}
 		page, err := rpc.As[R](a)
@@ -52,49 +57,73 @@ func canvass[R wire.Message](link rpc.Link, council proof.Council, first wire.Me
 			link.Ask(a.From, asked[i], askTimeout)
 			continue
 		}
-		books = append(books, pages[i])
+		heard, books = append(heard, council[i]), append(books, pages[i])
 		left--
-		if len(books) == council.Quorum() {
+		if len(books) == quorum {
 			until = link.Now().Add(stragglerGrace)
 		}
 	}
-	return books
+	return heard, books
 }
 
 // A ledger is what the stewards agree on.
 type ledger struct {
-	statuses []record.Status // one from each steward
-	reports  []record.Report // those that an honest steward has shown, oldest first
+	council, heard proof.Council
+	replies        []*wire.Ledger  // the last page from each steward that was heard
+	reports        []record.Report // those that an honest steward has shown, oldest first
 }
 
-// figure returns what the middle steward says.
-func figure[T cmp.Ordered](l *ledger, of func(*record.Status) T) T {
-	values := make([]T, len(l.statuses))
-	for i := range l.statuses {
-		values[i] = of(&l.statuses[i])
+// figure returns a value that a liar can neither push above every honest steward's nor,
+// while a quorum answers, below.
+func figure[T cmp.Ordered](l *ledger, of func(*wire.Ledger) T) T {
+	values := make([]T, len(l.replies))
+	for i, reply := range l.replies {
+		values[i] = of(reply)
 	}
-	return median(values)
+	return attested(values, l.council.Faults())
 }
+
+// Stewardship says whether the stewards can do their work.
+type Stewardship struct {
+	Council  int           `json:"stewards"`
+	Quorum   int           `json:"stewards_needed"`
+	Stewards int           `json:"stewards_answering"` // zero if all that answer could be liars
+	Stalled  time.Duration `json:"-"`                  // see [wire.Ledger]
+}
+
+// stewardship may be called on a nil ledger.
+func (l *ledger) stewardship(council proof.Council) Stewardship {
+	if l == nil {
+		return Stewardship{Council: len(council), Quorum: council.Quorum()}
+	}
+	return Stewardship{len(l.council), l.council.Quorum(), len(l.heard), figure(l, func(r *wire.Ledger) time.Duration { return r.Stalled })}
+}
+
+// stalled allows the ledger as long as a lease, which is the longest pause that writers do not notice.
+func (s Stewardship) stalled(g *proof.Genesis) bool { return s.Stalled > g.Timing.Lease.Std() }
 
 // ledger returns nil if all the stewards that answer could be liars.
 func (s Surveyor) ledger(link rpc.Link, withReports bool) *ledger {
 	council, first := s.Verifier.Council(), new(wire.AskLedger)
 	if !withReports {
-		first.AfterReport = 1 << 62 // beyond any report
+		first.AfterReport = noReports
 	}
-	books := canvass(link, council, first, maxReports/wire.MaxReports, func(page *wire.Ledger) wire.Message {
+	heard, books := canvass(link, council, council.Quorum(), first, maxReports/wire.MaxReports, func(page *wire.Ledger) wire.Message {
 		_ = s.Verifier.Follow(page.Successions) // they prove themselves, or are ignored
 		if !page.More || len(page.Reports) == 0 {
 			return nil
 		}
 		return &wire.AskLedger{AfterReport: page.Reports[len(page.Reports)-1].Number}
 	})
+	if now := s.Verifier.Council(); !slices.EqualFunc(now, council, func(a, b proof.Steward) bool { return a.ID == b.ID }) {
+		return s.ledger(link, withReports) // we have just learned that other stewards serve now
+	}
 	if len(books) <= council.Faults() {
 		return nil
 	}
-	l, witnesses := new(ledger), make(map[record.Report]int)
+	l, witnesses := &ledger{council: council, heard: heard}, make(map[record.Report]int)
 	for _, pages := range books {
-		l.statuses = append(l.statuses, pages[len(pages)-1].Status)
+		l.replies = append(l.replies, pages[len(pages)-1])
 		shown := make(map[record.Report]bool)
 		for _, page := range pages {
 			for _, r := range page.Reports {
@@ -113,33 +142,44 @@ func (s Surveyor) ledger(link rpc.Link, withReports bool) *ledger {
 	return l
 }
 
-// roster returns the peers that an honest steward lists as neither evicted nor
-// gone for good, each at the addresses that most stewards give.
-func (s Surveyor) roster(link rpc.Link) (peers []proof.Contact) {
-	council := s.Verifier.Council()
-	books := canvass(link, council, new(wire.ListPeers), maxPeers/wire.MaxPeers, func(page *wire.Peers) wire.Message {
+// roster returns the peers that an honest steward lists as seated or as likely to answer,
+// each at the addresses that most stewards give, and the seats that an honest steward lists.
+func (l *ledger) roster(link rpc.Link) (peers []proof.Contact, seats seating) {
+	_, books := canvass(link, l.heard, l.council.Quorum(), new(wire.ListPeers), maxPeers/wire.MaxPeers, func(page *wire.Peers) wire.Message {
 		if !page.More || len(page.Peers) == 0 {
 			return nil
 		}
 		return &wire.ListPeers{After: page.Peers[len(page.Peers)-1].ID}
 	})
-	addrs := make(map[proof.Key][][]string)
+	listings := make(map[proof.Key][]wire.ListedPeer)
 	for _, pages := range books {
 		var last proof.Key
 		for _, page := range pages {
 			for _, p := range page.Peers {
-				gone := p.Presence == record.Evicted || p.Leaving && p.Presence != record.Live
-				if p.ID.Compare(last) > 0 && !gone { // insisting on order lets nobody list a peer twice
-					last, addrs[p.ID] = p.ID, append(addrs[p.ID], p.Addrs)
+				gone := p.Presence >= record.Absent || p.Leaving && p.Presence != record.Live
+				if p.ID.Compare(last) > 0 && (!gone || len(p.Seats) > 0) { // insisting on order lets nobody list a peer twice
+					last, listings[p.ID] = p.ID, append(listings[p.ID], p)
 				}
 			}
 		}
 	}
-	for _, id := range slices.SortedFunc(maps.Keys(addrs), proof.Key.Compare) {
-		if given := addrs[id]; len(given) > council.Faults() {
-			slices.SortFunc(given, slices.Compare)
-			peers = append(peers, proof.Contact{ID: id, Addrs: given[len(given)/2]})
+	seats = make(seating)
+	for _, id := range slices.SortedFunc(maps.Keys(listings), proof.Key.Compare) {
+		given := listings[id]
+		if len(given) <= l.council.Faults() {
+			continue
+		}
+		slices.SortFunc(given, func(a, b wire.ListedPeer) int { return slices.Compare(a.Addrs, b.Addrs) })
+		peers = append(peers, given[len(given)/2].Contact())
+		witnesses := make(map[proof.Prefix]int)
+		for _, p := range given {
+			for _, prefix := range slices.Compact(slices.SortedFunc(slices.Values(p.Seats), proof.Prefix.Compare)) {
+				witnesses[prefix]++
+				if witnesses[prefix] == l.council.Faults()+1 {
+					seats[prefix] = append(seats[prefix], id)
+				}
+			}
 		}
 	}
-	return peers
+	return peers, seats
 }

@@ -1,5 +1,6 @@
 // Package survey asks a network how it is doing: who holds a block, what has
-// gone wrong, and how much repair is left.
+// gone wrong, how much repair is left, and why a call has failed. [Judge] turns
+// the answers into one verdict.
 //
 // Only [Surveyor.Where] rests on proofs. The rest is the word of peers and
 // stewards, weighed so that no single liar decides the result. It informs
@@ -56,15 +57,15 @@ func poll(link rpc.Link, nodes []proof.Contact, request wire.Message, take func(
 	}
 }
 
-// everyone returns each peer that the ledger counts on or, with the ledger out
-// of reach, each that can be found without it.
-func (s Surveyor) everyone(link rpc.Link, l *ledger) []proof.Contact {
+// everyone returns each peer that the ledger counts on, and where they sit. With the
+// ledger out of reach it returns each that can be found without it, and no seating.
+func (s Surveyor) everyone(link rpc.Link, l *ledger) ([]proof.Contact, seating) {
 	if l != nil {
-		if peers := s.roster(link); len(peers) > 0 {
-			return peers
+		if peers, seats := l.roster(link); len(peers) > 0 {
+			return peers, seats
 		}
 	}
-	return s.seated(link)
+	return s.seated(link), nil
 }
 
 // pollPeers passes on the reply of each peer.
@@ -108,6 +109,16 @@ func (s Surveyor) knownRoutes() []*quorum.Route {
 	routes := s.Routes.Routes(maxPeers)
 	slices.SortFunc(routes, func(a, b *quorum.Route) int { return cmp.Compare(b.Charter.Term, a.Charter.Term) })
 	return routes
+}
+
+// attested returns the highest value that one of the honest claims reaches, when up to
+// the given number are lies. It is zero if all of them could be. It sorts the claims.
+func attested[T cmp.Ordered](claims []T, liars int) (value T) {
+	if len(claims) <= liars {
+		return value
+	}
+	slices.Sort(claims)
+	return claims[len(claims)-1-liars]
 }
 
 // median returns the middle one of some values, which it sorts.

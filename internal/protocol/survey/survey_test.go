@@ -23,7 +23,8 @@ import (
 type world struct {
 	*prooftest.Network
 	Surveyor
-	peers   []record.Peer
+	peers   []wire.ListedPeer
+	ledger  wire.Ledger // without its reports
 	reports []record.Report
 	books   map[proof.Key][]findings.Finding
 	backlog wire.Backlog                                  // of each member
@@ -37,8 +38,12 @@ func newWorld(peers int) *world {
 	v := w.Network.Verifier()
 	w.Surveyor = Surveyor{v, quorum.NewClient(v, 16, nil)}
 	for i := range peers {
-		w.peers = append(w.peers, record.Peer{Member: proof.Member{ID: proof.Key{1, byte(i >> 8), byte(i)}}, Addrs: []string{"true"}})
+		w.peers = append(w.peers, listed(proof.Key{1, byte(i >> 8), byte(i)}, "true"))
 	}
+	for i := range 7 {
+		w.peers[i].Seats = []proof.Prefix{{}}
+	}
+	w.ledger.Status = record.Status{Epoch: 40, Cohorts: 1, Peers: [4]int{peers}}
 	w.link = rpctest.NewLink(w.Now.Std(), 10*time.Second, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
 		w.busiest = max(w.busiest, w.link.Waiting()+1)
 		reply := w.truth(to.ID, request)
@@ -53,12 +58,21 @@ func newWorld(peers int) *world {
 	return w
 }
 
+func listed(id proof.Key, addrs ...string) wire.ListedPeer {
+	return wire.ListedPeer{Peer: record.Peer{Member: proof.Member{ID: id}, Addrs: addrs}}
+}
+
+// seated is what a member in good order says of itself.
+func seated(revisions uint64) *wire.Status {
+	return &wire.Status{Seats: []wire.SeatStatus{{Standing: wire.Standing{Open: true}, Revisions: revisions}}}
+}
+
 func (w *world) truth(id proof.Key, request wire.Message) wire.Message {
 	switch r := request.(type) {
 	case *wire.AskLedger:
-		return &wire.Ledger{Status: record.Status{Epoch: 40, Cohorts: 1, Peers: [4]int{len(w.peers)}}, Reports: w.reports}
+		return &wire.Ledger{Status: w.ledger.Status, Stalled: w.ledger.Stalled, Reports: w.reports}
 	case *wire.ListPeers:
-		rest := slices.DeleteFunc(slices.Clone(w.peers), func(p record.Peer) bool { return p.ID.Compare(r.After) <= 0 })
+		rest := slices.DeleteFunc(slices.Clone(w.peers), func(p wire.ListedPeer) bool { return p.ID.Compare(r.After) <= 0 })
 		return &wire.Peers{Peers: rest[:min(len(rest), wire.MaxPeers)], More: len(rest) > wire.MaxPeers}
 	case *wire.ListFindings:
 		return &wire.Findings{Findings: w.books[id]}
@@ -66,7 +80,9 @@ func (w *world) truth(id proof.Key, request wire.Message) wire.Message {
 		if id.Compare(w.peers[6].ID) > 0 {
 			return new(wire.Status)
 		}
-		return &wire.Status{Backlog: w.backlog, Seats: []wire.SeatStatus{{Revisions: 100}}}
+		return &wire.Status{Backlog: w.backlog, Seats: seated(100).Seats}
+	case *wire.Query:
+		return &wire.Head{Standing: wire.Standing{Open: true}}
 	}
 	return nil
 }
@@ -86,14 +102,14 @@ func TestOneLyingStewardChangesNothing(t *testing.T) {
 		"silent": silence,
 		"inventive": func(request wire.Message) wire.Message {
 			if _, ok := request.(*wire.ListPeers); ok {
-				moved, made := record.Peer{Member: proof.Member{ID: proof.Key{1}}, Addrs: []string{"a trap"}}, record.Peer{Member: proof.Member{ID: proof.Key{9}}}
-				return &wire.Peers{Peers: []record.Peer{moved, made, made}}
+				moved, made := listed(proof.Key{1}, "a trap"), listed(proof.Key{9})
+				return &wire.Peers{Peers: []wire.ListedPeer{moved, made, made}}
 			}
 			return &wire.Ledger{Status: record.Status{Epoch: 1 << 40, Peers: [4]int{1 << 40}}, Reports: slices.Repeat(slander, 3)}
 		},
 		"endless": func(request wire.Message) wire.Message {
 			if _, ok := request.(*wire.ListPeers); ok {
-				return &wire.Peers{Peers: make([]record.Peer, 1), More: true}
+				return &wire.Peers{Peers: make([]wire.ListedPeer, 1), More: true}
 			}
 			return &wire.Ledger{Reports: slander, More: true}
 		},

@@ -19,6 +19,9 @@ const (
 
 	// The disk is asked how much room it has after at most this many bytes.
 	measureBytes = 1 << 20
+
+	// A block's bytes must leave room for this many segments.
+	bytesReserve = 3
 )
 
 // A writer is what only the holder of Store.writing uses.
@@ -38,7 +41,7 @@ type writer struct {
 // and orders to prune. Those stop in time to leave room for compaction.
 func (w *writer) reserveFor(body []byte) int64 {
 	if len(body) > 0 {
-		return 3 * w.segmentBytes
+		return bytesReserve * w.segmentBytes
 	}
 	return 2 * w.segmentBytes
 }
@@ -59,6 +62,13 @@ func (s *Store) measure() error {
 	w.room, w.unmeasured = free-int64(s.index.UnsavedBytes()), 0
 	w.segmentBytes = min(max(total/32, minSegmentBytes), maxSegmentBytes)
 	return nil
+}
+
+// Full reports whether a block of the largest size would be refused now.
+func (s *Store) Full() bool {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	return s.down != nil || s.measure() != nil || s.writer.room < proof.MaxBlockBytes+bytesReserve*s.writer.segmentBytes
 }
 
 // commit appends a record and applies it, if that leaves reserve bytes of room.

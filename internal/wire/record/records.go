@@ -132,16 +132,18 @@ func (r *Report) Code(c *codec.Coder) {
 
 // Status is the ledger in a few numbers.
 type Status struct {
-	Epoch       proof.Term
-	Time        proof.Time
-	Peers       [Evicted + 1]int // by presence, not counting those that asked to leave
-	Outage      bool             // over half of the peers are silent
-	Cohorts     int
-	Unready     int // cohorts in handover
-	Incomplete  int // cohorts whose charter has a gap
-	Collections int
-	Registry    uint64         // the registry's version
-	Reports     [Events]uint64 // ever made, by event
+	Epoch      proof.Term
+	Time       proof.Time
+	Peers      [Evicted + 1]int // by presence, not counting those that asked to leave
+	Outage     bool             // over half of the peers are silent
+	Cohorts    int
+	Unready    int // cohorts in handover
+	Incomplete int // cohorts whose charter has a gap
+	// Concentrated counts the cohorts in which one operator has more than f seats.
+	Concentrated int
+	Collections  int
+	Registry     uint64         // the registry's version
+	Reports      [Events]uint64 // ever made, by event
 }
 
 func (s *Status) Code(c *codec.Coder) {
@@ -154,6 +156,7 @@ func (s *Status) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Cohorts)
 	codec.Uint(c, &s.Unready)
 	codec.Uint(c, &s.Incomplete)
+	codec.Uint(c, &s.Concentrated)
 	codec.Uint(c, &s.Collections)
 	codec.Uint(c, &s.Registry)
 	for i := range s.Reports {

@@ -8,4 +8,4 @@ setInterval(async () => {
 	} catch {
 		old.classList.add("stale");
 	}
-}, 3000);
+}, document.currentScript.dataset.every);

@@ -1,0 +1,31 @@
+package gateway
+
+import (
+	"fmt"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+)
+
+// checkHost stops DNS rebinding. A web page can point its own name at this server, and
+// the visitor's browser would then let it read our replies. Such a request still carries
+// that name as its Host. No stranger can repoint an IP address or localhost.
+func checkHost(h http.Handler, allowed []string) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		name := hostName(r.Host)
+		_, notAddress := netip.ParseAddr(name)
+		// A browser always sends a Host, so a request without one is no danger.
+		if notAddress == nil || name == "" || name == "localhost" || slices.ContainsFunc(allowed, func(a string) bool { return hostName(a) == name }) {
+			h.ServeHTTP(w, r)
+			return
+		}
+		http.Error(w, fmt.Sprintf("this server does not answer to the name %q; its operator can allow that with --allow-host", name), http.StatusForbidden)
+	})
+}
+
+// hostName strips the port, and what else makes no difference to a name.
+func hostName(host string) string {
+	return strings.ToLower(strings.TrimSuffix((&url.URL{Host: host}).Hostname(), "."))
+}

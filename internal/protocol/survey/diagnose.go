@@ -1,0 +1,64 @@
+package survey
+
+import (
+	"errors"
+	"fmt"
+
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// The causes for which a call can fail.
+var (
+	ErrOffline  = errors.New("nobody answers, not even the stewards; check this machine's connection")
+	ErrStewards = errors.New("the stewards are not working")
+	ErrCohort   = errors.New("the block's cohort is not working")
+)
+
+// Diagnose asks the stewards and a cohort how they are, all at once, and returns why a call
+// to that cohort cannot succeed, or nil if it sees no reason. It goes by the answers that have
+// come when the link ends. Without members, it diagnoses a call that needs only the stewards.
+func (s Surveyor) Diagnose(link rpc.Link, block proof.BlockID, members []proof.Contact) error {
+	g, l := s.Verifier.Genesis(), &ledger{council: s.Verifier.Council()}
+	for _, steward := range l.council {
+		link.Ask(steward.Contact, &wire.AskLedger{AfterReport: noReports}, askTimeout)
+	}
+	for _, member := range members {
+		link.Ask(member, &wire.Query{Block: block}, askTimeout)
+	}
+	var anyone bool
+	var answering, open int
+	for until := link.Now().Add(askTimeout); link.Waiting() > 0; {
+		a, ok := link.Next(until)
+		if !ok {
+			break
+		}
+		anyone = anyone || a.Reply != nil || errors.As(a.Err, new(*wire.Failure))
+		switch reply := a.Reply.(type) {
+		case *wire.Ledger:
+			if l.council.Seat(a.From.ID) >= 0 {
+				l.heard, l.replies = append(l.heard, l.council[l.council.Seat(a.From.ID)]), append(l.replies, reply)
+			}
+		case *wire.Head:
+			answering++
+			if reply.Open {
+				open++
+			}
+		}
+		if open >= g.Threshold {
+			return nil
+		}
+	}
+	switch stewards := l.stewardship(l.council); {
+	case !anyone:
+		return ErrOffline
+	case stewards.Stewards < stewards.Quorum:
+		return fmt.Errorf("%w: only %d of the %d answer, and it takes %d to keep the network writing", ErrStewards, stewards.Stewards, stewards.Council, stewards.Quorum)
+	case stewards.stalled(g):
+		return fmt.Errorf("%w: their ledger is stuck, so no new term can begin", ErrStewards)
+	case len(members) == 0:
+		return nil
+	}
+	return fmt.Errorf("%w: %d of its %d members answer, %d have an open term, and it takes %d", ErrCohort, answering, len(members), open, g.Threshold)
+}

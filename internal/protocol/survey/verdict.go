@@ -1,0 +1,90 @@
+package survey
+
+import (
+	"fmt"
+	"time"
+
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A State is a network's health in one word.
+type State string
+
+const (
+	// OK means that a survey reached every seat, and found nothing wrong.
+	OK State = "ok"
+	// Degraded means that something needs repair or attention, or that the survey could not find out.
+	Degraded State = "degraded"
+	// Damaged means that a saved revision may be lost or out of reach.
+	Damaged State = "damaged"
+)
+
+// A Verdict is a state with the reasons for it, the gravest first. It has none exactly if it is OK.
+type Verdict struct {
+	State   State    `json:"state"`
+	Reasons []string `json:"reasons"`
+}
+
+// Judge gives the one verdict that the status command, the dashboard and the metrics all show.
+// The zero Status, of a survey that learned nothing, is Degraded.
+//
+// Damage takes the word of more stewards or peers than can be lying, or the silence of
+// t members. So one liar can make a healthy network Degraded, as it could by switching
+// itself off, but it cannot make one Damaged.
+func Judge(g *proof.Genesis, s *Status) Verdict {
+	var unreachable, unwritable, short int
+	for _, c := range s.ByCohort {
+		switch {
+		case s.CutShort: // its members may never have been asked
+		case c.Unreachable(g):
+			unreachable++
+		case c.Writable < g.Threshold:
+			unwritable++
+		case c.Complete < g.CohortSize:
+			short++
+		}
+	}
+
+	var r reasons
+	r.count(s.Lost, "revision is", "revisions are", "proven, but nobody serves the bytes.")
+	r.count(s.WrittenOff, "cohort has", "cohorts have", "given up on earlier terms, so whatever was saved only in those is lost.")
+	r.count(s.Incomplete, "cohort", "cohorts", "took over without enough of the earlier members, so saved revisions may be missing.")
+	r.count(unreachable, "cohort has", "cohorts have", fmt.Sprintf("%d or more members that do not answer, so saved revisions may have no holder within reach.", g.Threshold))
+	damaged := len(r) > 0
+
+	if s.Asked == s.Unanswered && s.Stewards == 0 {
+		return Verdict{Degraded, []string{"Nobody answers, so the network's state is unknown. Check this machine's connection."}}
+	}
+	r.when(s.CutShort, "The survey ran out of time, so the state of some cohorts is unknown.")
+	r.when(s.Stewards < s.Quorum, "Only %d of the %d stewards answer, and it takes %d to renew leases and replace peers, so writes stop.", s.Stewards, s.Council, s.Quorum)
+	r.when(s.stalled(g), "The stewards' ledger has been stuck for %v, so rotation has stopped: lost and restarted peers get no new term.", s.Stalled.Round(time.Second))
+	r.when(s.Ledger && s.Cohorts == 0, "No cohort is seated, so nothing can be saved until %d peers have joined.", g.FoundingPeers)
+	r.count(unwritable, "cohort cannot", "cohorts cannot", fmt.Sprintf("save writes: fewer than %d members answer, have an open term and have room on disk.", g.Threshold))
+	r.count(s.Concentrated, "cohort has", "cohorts have", fmt.Sprintf("more than %d seats with one operator, who could stop writes or pass off an old revision as the newest.", g.Faults()))
+	r.count(s.Unlisted, "cohort was", "cohorts were", "not surveyed, because nobody showed who is seated there.")
+	r.count(short, "cohort has", "cohorts have", "a member that does not answer or lacks revisions.")
+	r.count(int(s.Stuck), "copy is", "copies are", "waiting for bytes that nobody served when last asked.")
+	r.count(int(s.Backlog-s.Stuck), "copy is", "copies are", "still to be made.")
+	r.when(s.Quorum <= s.Stewards && s.Stewards < s.Council, "Only %d of the %d stewards answer. Writes stop if fewer than %d do.", s.Stewards, s.Council, s.Quorum)
+	switch {
+	case damaged:
+		return Verdict{Damaged, r}
+	case len(r) > 0:
+		return Verdict{Degraded, r}
+	}
+	return Verdict{OK, []string{}}
+}
+
+// reasons collects the sentences that apply.
+type reasons []string
+
+func (r *reasons) when(applies bool, format string, args ...any) {
+	if applies {
+		*r = append(*r, fmt.Sprintf(format, args...))
+	}
+}
+
+func (r *reasons) count(n int, one, many, rest string) {
+	r.when(n == 1, "1 %s %s", one, rest)
+	r.when(n > 1, "%d %s %s", n, many, rest)
+}

@@ -1,0 +1,150 @@
+package survey
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/findings"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// answer has the first n members reply so to everything. A nil reply is silence.
+func (w *world) answer(n int, reply func() wire.Message) {
+	for _, p := range w.peers[:n] {
+		w.lies[p.ID] = func(wire.Message) wire.Message { return reply() }
+	}
+}
+
+func (w *world) killPeers(n int) { w.answer(n, func() wire.Message { return nil }) }
+
+func (w *world) killStewards(n int) {
+	for _, s := range w.Stewards[:n] {
+		w.lies[s.Key()] = silence
+	}
+}
+
+func (w *world) reportLoss(reporters int, resolved bool) {
+	for _, p := range w.peers[:reporters] {
+		w.books[p.ID] = []findings.Finding{{Kind: findings.Loss, Ref: proof.Ref{Block: proof.BlockID{7}}, Count: 1, Resolved: resolved}}
+	}
+}
+
+// Each condition is met in a network of nine peers, of which seven are seated.
+var conditions = []struct {
+	name   string
+	cause  func(*world)
+	state  State
+	reason string
+}{
+	{"nothing is wrong", func(*world) {}, OK, ""},
+	{"a spare peer is dead", func(w *world) { w.lies[w.peers[7].ID] = silence }, OK, ""},
+	{"a loss has been put right", func(w *world) { w.reportLoss(7, true) }, OK, ""},
+	{"writes are in flight", func(w *world) {
+		revisions := uint64(90)
+		w.answer(1, func() wire.Message { revisions += 5; return seated(revisions) })
+	}, OK, ""},
+
+	{"a member is dead", func(w *world) { w.killPeers(1) }, Degraded, "100 copies are still to be made"},
+	{"a member is behind", func(w *world) { w.answer(1, func() wire.Message { return seated(99) }) }, Degraded, "1 copy is still"},
+	{"three members are dead", func(w *world) { w.killPeers(3) }, Degraded, "cannot save writes"},
+	{"three members have no term", func(w *world) {
+		w.answer(3, func() wire.Message { return &wire.Status{Seats: []wire.SeatStatus{{Revisions: 100}}} })
+	}, Degraded, "cannot save writes"},
+	{"three disks are full", func(w *world) {
+		w.answer(3, func() wire.Message { return &wire.Status{Seats: seated(100).Seats, Full: true} })
+	}, Degraded, "cannot save writes"},
+	{"a steward is dead", func(w *world) { w.killStewards(1) }, Degraded, "Only 3 of the 4 stewards"},
+	{"two stewards are dead", func(w *world) { w.killStewards(2) }, Degraded, "so writes stop"},
+	{"the ledger is stuck", func(w *world) { w.ledger.Stalled = time.Hour }, Degraded, "rotation has stopped"},
+	{"an operator has three seats", func(w *world) { w.ledger.Status.Concentrated = 1 }, Degraded, "one operator"},
+	{"a cohort is not listed", func(w *world) { w.ledger.Status.Cohorts = 2 }, Degraded, "not surveyed"},
+
+	{"five members are dead, and the ledger has not noticed", func(w *world) { w.killPeers(5) }, Damaged, "no holder within reach"},
+	{"a term is incomplete", func(w *world) { w.ledger.Status.Incomplete = 1 }, Damaged, "may be missing"},
+	{"terms were written off", func(w *world) { w.ledger.Status.Reports[record.WrittenOff] = 1 }, Damaged, "given up"},
+	{"bytes are lost", func(w *world) { w.reportLoss(5, false) }, Damaged, "nobody serves the bytes"},
+}
+
+func TestVerdictNamesWhatIsWrong(t *testing.T) {
+	for _, c := range conditions {
+		w := newWorld(9)
+		c.cause(w)
+		v := must(w.Status(w.link)).Verdict
+		if v.State != c.state || !strings.Contains(strings.Join(v.Reasons, " "), c.reason) || (len(v.Reasons) == 0) != (v.State == OK) {
+			t.Errorf("%s: %+v, want %s and %q", c.name, v, c.state, c.reason)
+		}
+	}
+}
+
+func TestOneLiarNeitherInventsDamageNorHidesTrouble(t *testing.T) {
+	// A liar answers as it would in the best world or in the worst.
+	rosy, grim := newWorld(9), newWorld(9)
+	rosy.reportLoss(9, true)
+	grim.reportLoss(9, false)
+	grim.backlog = wire.Backlog{Copies: 1 << 40, Stuck: 1 << 40}
+	grim.ledger = wire.Ledger{Stalled: time.Hour, Status: record.Status{Cohorts: 99, Incomplete: 9, Concentrated: 9}}
+	grim.ledger.Status.Reports[record.WrittenOff] = 9
+	for i := range grim.peers {
+		grim.peers[i].Seats, rosy.peers[i].Seats = slices.Repeat([]proof.Prefix{{Len: 1}}, 3), []proof.Prefix{{}}
+		grim.peers[i].Addrs = []string{"nowhere"}
+	}
+	member, spare, steward := rosy.peers[6].ID, rosy.peers[8].ID, rosy.Stewards[3].Key()
+	for _, c := range conditions {
+		for _, liar := range []proof.Key{member, spare, steward} {
+			for _, story := range []*world{rosy, grim} {
+				w := newWorld(9)
+				c.cause(w)
+				w.lies[liar] = func(request wire.Message) wire.Message { return story.truth(member, request) }
+				v := must(w.Status(w.link)).Verdict
+				if (v.State == Damaged) != (c.state == Damaged) || v.State == OK && c.state != OK {
+					t.Errorf("%s, and %s lies (rosy: %v): %+v", c.name, liar.Short(), story == rosy, v)
+				}
+			}
+		}
+	}
+}
+
+func TestSurveyThatRunsOutOfTimeIsNeitherOKNorDamaged(t *testing.T) {
+	for limit := 15 * time.Millisecond; limit < 30*time.Millisecond; limit += 10 * time.Millisecond {
+		w := newWorld(7)
+		link := rpctest.NewLink(w.Now.Std(), limit, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			return w.truth(to.ID, request), 10 * time.Millisecond
+		})
+		if s := must(w.Status(link)); s.State != Degraded || !s.CutShort {
+			t.Errorf("after %v: %+v", limit, s)
+		}
+	}
+}
+
+func TestDiagnosisNamesTheCause(t *testing.T) {
+	closed := func() wire.Message { return new(wire.Head) }
+	for name, c := range map[string]struct {
+		cause func(*world)
+		want  error
+	}{
+		"nothing is wrong":             {func(w *world) { w.killPeers(2) }, nil},
+		"the leases have yet to end":   {func(w *world) { w.killStewards(4) }, nil},
+		"two stewards are dead":        {func(w *world) { w.killStewards(2); w.answer(7, closed) }, ErrStewards},
+		"all stewards are dead":        {func(w *world) { w.killStewards(4); w.answer(7, closed) }, ErrStewards},
+		"the ledger is stuck":          {func(w *world) { w.ledger.Stalled = time.Hour; w.answer(3, closed) }, ErrStewards},
+		"members and one steward died": {func(w *world) { w.killStewards(1); w.killPeers(3) }, ErrCohort},
+		"the whole cohort is dead":     {func(w *world) { w.killPeers(7) }, ErrCohort},
+		"nobody answers":               {func(w *world) { w.killStewards(4); w.killPeers(7) }, ErrOffline},
+	} {
+		w := newWorld(7)
+		c.cause(w)
+		var cohort []proof.Contact
+		for _, p := range w.peers {
+			cohort = append(cohort, p.Contact())
+		}
+		if err := w.Diagnose(w.link, proof.BlockID{}, cohort); !errors.Is(err, c.want) {
+			t.Errorf("%s: %v, want %v", name, err, c.want)
+		}
+	}
+}
