@@ -37,7 +37,10 @@ func TestLoneHolderRestoresSixRolledBackMembersThoughNobodyReads(t *testing.T) {
 
 	rollBack()
 	n.awaitCopies(draft.Proof, final.Proof)
-	n.read(final.Proof, client.GetOptions{Strict: true})
+	n.Eventually("the cohort confirms it, or has found the old disks out and says that there is a gap", func() bool {
+		got := n.read(final.Proof, client.GetOptions{})
+		return got.Fresh || got.Gap
+	})
 	n.awaitEvicted()
 }
 

@@ -16,7 +16,7 @@ type revisionResult struct {
 	Revision proof.Revision `json:"revision"`
 	Size     int            `json:"size"`
 	Deleted  bool           `json:"deleted,omitempty"`
-	Gap      bool           `json:"gap"`
+	Gap      bool           `json:"gap,omitempty"`
 }
 
 func resultOf(b *client.Block) revisionResult {
@@ -114,7 +114,8 @@ func (cmd *getCommand) Run(ctx context.Context, g *globals) error {
 			Fresh    bool `json:"fresh"`
 			Anchored bool `json:"anchored"`
 			Forked   bool `json:"forked"`
-		}{resultOf(b), b.Fresh, b.Anchored, b.Forked}, "wrote revision %v (%v) to %s", b.Revision, size(b.Size), cmd.Output)
+			Gap      bool `json:"gap"`
+		}{resultOf(b), b.Fresh, b.Anchored, b.Forked, b.Gap}, "wrote revision %v (%v) to %s", b.Revision, size(b.Size), cmd.Output)
 	})
 }
 

@@ -134,8 +134,15 @@ func (d *demo) revive(ctx context.Context) error {
 }
 
 func (d *demo) settle(ctx context.Context) error {
-	d.scene("Nothing is patched over: the network reports the loss, and waits a while before it vouches for the file again.")
-	if err := d.read(ctx, client.GetOptions{Strict: true}); err != nil {
+	d.scene("Nothing is patched over: the network reports the loss, since the six might have held something newer.")
+	err := insist(ctx, func(ctx context.Context) error {
+		got, err := d.writer.Get(ctx, demoName, client.GetOptions{NoBytes: true})
+		if err == nil && !got.Gap {
+			return errors.New("the ledger has not yet opened a term without the six disks")
+		}
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	found, err := d.writer.Network().Findings(ctx)
@@ -147,7 +154,15 @@ func (d *demo) settle(ctx context.Context) error {
 			d.say("On the ledger, %s: %s.", f.Kind, f.Detail)
 		}
 	}
-	return nil
+	d.scene("Readers are told of that gap until the owner, who knows that this is the newest, writes it again.")
+	err = insist(ctx, func(ctx context.Context) error {
+		_, err := d.writer.Put(ctx, demoName, d.content, client.PutOptions{})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return d.read(ctx, client.GetOptions{Strict: true})
 }
 
 // awaitHolders draws the cohort each time that it changes, until so many members prove that they hold the file.

@@ -29,7 +29,7 @@ type folderResult struct {
 	Revision proof.Revision `json:"revision"`
 	Files    int64          `json:"files"`
 	Size     int64          `json:"size"`
-	Gap      bool           `json:"gap"`
+	Gap      bool           `json:"gap,omitempty"`
 }
 
 func describeFolder(f *archive.Folder) folderResult {
