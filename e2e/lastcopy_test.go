@@ -109,6 +109,21 @@ func TestRevisionWithNoCopyLeftIsReportedLostAndNeverCountedHealthy(t *testing.T
 	n.awaitStatus("no backlog", func(s *client.Status) bool { return s.Backlog == 0 })
 }
 
+func TestFindingsOutliveEveryPeerThatMadeThem(t *testing.T) {
+	n := start(t, plan(7))
+	final, members := n.save("atlas", "final"), n.Peers()
+	n.rot("final", members...)
+	kept := func(f client.Finding) bool {
+		return about(final.Proof)(f) && f.Name == "atlas" && f.Ledger && !f.Resolved
+	}
+	n.awaitFinding("loss", kept)
+
+	n.kill(members...)
+	n.kill(n.Stewards()...)
+	n.each(n.Stewards(), (*testbed.Node).Start)
+	n.awaitFinding("loss", kept)
+}
+
 func TestLossOfEveryDiskIsReportedBeforeABlockIsCalledAbsent(t *testing.T) {
 	n := start(t, plan(7))
 	n.save("atlas", "final")

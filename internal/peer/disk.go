@@ -28,6 +28,7 @@ func (p *Peer) watchDisk() *diskWatch {
 
 func (w *diskWatch) look() {
 	defer w.noteMark()
+	defer w.saveFindings()
 	if mishaps := w.store.Mishaps(); mishaps != w.mishaps {
 		w.mishaps = mishaps
 		w.report("its store had damaged contents, or a damaged index")
@@ -72,6 +73,10 @@ func readMark(dir string) store.Mark {
 func (w *diskWatch) report(detail string) {
 	w.config.Log.Warn("finding", "kind", findings.Corruption, "detail", detail)
 	w.findings.Report(w.config.Now(), findings.Finding{Kind: findings.Corruption, Peer: w.ID(), Detail: detail})
+	w.saveFindings()
+}
+
+func (w *diskWatch) saveFindings() {
 	if err := w.findings.Sync(); err != nil {
 		w.config.Log.Warn("findings are not saved", "err", err)
 	}

@@ -23,6 +23,7 @@ import (
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/protocol/quota"
 	"lanternpost.org/lanternpost/internal/protocol/repair"
+	"lanternpost.org/lanternpost/internal/storage/findingsfile"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/storage/routefile"
 	"lanternpost.org/lanternpost/internal/storage/store"
@@ -69,7 +70,7 @@ type Peer struct {
 	identity   proof.Secret
 	verifier   *proof.Verifier
 	store      *store.Store
-	findings   *findings.Book
+	findings   *findingsfile.File
 	node       *transport.Node
 	caller     rpc.Caller
 	pacer      *flow.Pacer
@@ -121,7 +122,7 @@ func Open(c Config) (_ *Peer, err error) {
 		limited = newUplink(c.MaxBytesPerSecond, network.Knows)
 		network.Toll, network.RelayToll = limited.admit, limited.relay
 	}
-	if p.findings, err = findings.Open(home.FindingsPath(c.Dir)); err == nil {
+	if p.findings, err = findingsfile.Open(home.FindingsPath(c.Dir)); err == nil {
 		p.node, err = transport.New(network)
 	}
 	if err != nil {
@@ -183,8 +184,8 @@ func (p *Peer) assemble(invitation *record.Token) {
 	p.finder = quorum.NewClient(p.verifier, maxRoutes, p.agent.Hints)
 	p.repairer = repair.New(repair.Config{
 		Self: p.ID(), Store: p.store, Verifier: p.verifier, Seats: p.member,
-		Findings: p.findings, Pacer: p.pacer, Budget: p.budget, Now: time.Now, Date: c.Now, Log: c.Log,
-		Locate: p.locate, Stamp: p.stamp, Accuse: p.agent.Accuse, ReportFork: p.agent.ReportFork,
+		Findings: p.findings.Book, Pacer: p.pacer, Budget: p.budget, Now: time.Now, Date: c.Now, Log: c.Log,
+		Locate: p.locate, Stamp: p.stamp, Accuse: p.agent.Accuse, ReportFork: p.agent.ReportFork, File: p.agent.FileFindings,
 	})
 	p.member.Accept, p.member.Bytes = p.repairer.Accept, p.repairer.Bytes
 }

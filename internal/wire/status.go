@@ -3,12 +3,15 @@ package wire
 import (
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/wire/findings"
+	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
 
 func init() {
 	define[ListFindings](90, Repair, small)
 	define[Findings](91, Repair, large)
+	define[ListFiled](140, Read, small)
+	define[Filed](141, Read, large)
 	define[AskStatus](92, Read, small)
 	define[Status](93, Read, 64*small)
 }
@@ -24,6 +27,27 @@ type Findings struct {
 }
 
 func (m *Findings) Code(c *codec.Coder) { codec.List(c, &m.Findings, findings.Max) }
+
+// ListFiled asks a steward for the findings that the ledger keeps. The reply is Filed.
+type ListFiled struct {
+	Skip int // so many have been listed already
+}
+
+func (m *ListFiled) Code(c *codec.Coder) { codec.Uint(c, &m.Skip) }
+
+// MaxFiled bounds one page of filed findings.
+const MaxFiled = 2048
+
+// Filed is one page of the findings that the ledger keeps.
+type Filed struct {
+	Findings []record.Filed
+	More     bool
+}
+
+func (m *Filed) Code(c *codec.Coder) {
+	codec.List(c, &m.Findings, MaxFiled)
+	c.Bool(&m.More)
+}
 
 // AskStatus asks a peer how it is doing. The reply is Status.
 type AskStatus struct{}

@@ -62,6 +62,7 @@ type State struct {
 	invitations invitations
 	registry    registry
 	reports     reports
+	cases       cases
 
 	silences agenda[proof.Key, uptime]        // when a silent peer becomes absent
 	turns    agenda[proof.Key, proof.Time]    // when a peer may gain or lose a seat for its share
@@ -172,6 +173,8 @@ func (s *State) prepare(checked record.Checked) (change, error) {
 		return s.register(tx.Sender, body)
 	case *record.Cancel:
 		return s.cancel(tx.Sender, body)
+	case *record.Findings:
+		return s.file(tx.Sender, body)
 	case *record.Fork:
 		return s.fork(tx.Sender, body)
 	}

@@ -102,6 +102,7 @@ func (im *image) Code(c *codec.Coder) {
 		codec.List(c, &im.reports.kept[event], maxReports)
 		codec.Uint(c, &im.reports.counts[event])
 	}
+	im.cases.Code(c)
 	im.silences.code(c, (*proof.Key).Code)
 	im.turns.code(c, (*proof.Key).Code)
 	im.waits.code(c, (*proof.Prefix).Code)

@@ -21,6 +21,7 @@ import (
 	"lanternpost.org/lanternpost/internal/protocol/cohort"
 	"lanternpost.org/lanternpost/internal/protocol/council"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -287,6 +288,15 @@ func (a *Agent) Accuse(peer proof.Key, p *proof.Proof) {
 // ReportFork gives every steward the evidence that evicts double-signers. It does not block.
 func (a *Agent) ReportFork(x, y *proof.Proof) {
 	a.tell(&wire.Submit{Tx: *a.sign(&record.Fork{A: *x, B: *y})})
+}
+
+// FileFindings hands findings to the ledger, and reports whether it had them all already.
+func (a *Agent) FileFindings(link rpc.Link, list []findings.Finding) (known bool, err error) {
+	err = council.Submit(link, a.verifier, a.sign(record.NewFindings(list)), false)
+	if errors.Is(err, wire.ErrMissing) { // the stewards' word for a transaction that changes nothing
+		return true, nil
+	}
+	return false, err
 }
 
 func (a *Agent) tell(request wire.Message) {

@@ -12,6 +12,7 @@
 //	Scrub      check our own disk
 //	Stamp      have new proofs dated before their charters expire
 //	Bridge     keep proofs anchored when their stewards have retired
+//	File       have the ledger keep the findings that must outlive this peer
 //
 // A job returns how long to wait before its next round. Different jobs may run
 // at once, but no job alongside itself. All that they must not forget is in the
@@ -68,6 +69,8 @@ type Config struct {
 	Accuse func(peer proof.Key, p *proof.Proof)
 	// ReportFork shows the stewards both sides of a fork. It must not block.
 	ReportFork func(a, b *proof.Proof)
+	// File hands findings to the ledger, and reports whether it had them all already.
+	File func(rpc.Link, []findings.Finding) (known bool, err error)
 
 	Findings *findings.Book
 	Pacer    *flow.Pacer
@@ -83,6 +86,9 @@ func (c *Config) fillDefaults() {
 	}
 	if c.ReportFork == nil {
 		c.ReportFork = func(_, _ *proof.Proof) {}
+	}
+	if c.File == nil {
+		c.File = func(rpc.Link, []findings.Finding) (bool, error) { return true, nil }
 	}
 	if c.Findings == nil {
 		c.Findings = new(findings.Book)
@@ -117,6 +123,7 @@ type Repairer struct {
 	releaser   releaser
 	auditor    auditor
 	scrubber   scrubber
+	filer      filer
 	stampedTo  proof.Ref
 
 	// What the jobs and handlers tell each other.
@@ -208,6 +215,9 @@ func (r *Repairer) noteAdded(v proof.Verified, added store.Added) {
 	if added.New && added.Rival != nil {
 		r.reportFork(v, added.Rival.Ref)
 	}
+	if added.New {
+		r.reportClash(v)
+	}
 }
 
 func (r *Repairer) noteRestored(ref proof.Ref) {
@@ -281,7 +291,13 @@ func (r *Repairer) Blame(sender proof.Key, ref proof.Ref, err error) bool {
 }
 
 func (r *Repairer) report(f findings.Finding) {
+	if f.Kind.Lasting() {
+		if p, err := r.cfg.Store.Proof(f.Ref); err == nil {
+			f.Label = findings.Label{Collection: p.Proposal.Collection, Name: p.Proposal.Name}
+		}
+	}
 	if r.cfg.Findings.Report(r.cfg.Date(), f) {
+		r.filer.bell.Raise()
 		r.cfg.Log.Warn("finding", "kind", f.Kind, "peer", f.Peer.Short(), "revision", f.Ref, "detail", f.Detail)
 	}
 }

@@ -8,7 +8,6 @@ import (
 )
 
 const (
-	saveEvery    = time.Second     // for findings
 	afterFailure = 2 * time.Second // the least rest for a job that failed
 	// gather lets a job that has been woken wait for more of the same.
 	gather = 50 * time.Millisecond
@@ -51,7 +50,7 @@ func (r *Repairer) Jobs() []Job {
 		{"scrub", r.Scrub, nil},
 		{"stamp", r.Stamp, nil},
 		{"bridge", r.Bridge, nil},
-		{"findings", func(rpc.Link) (time.Duration, error) { return saveEvery, r.cfg.Findings.Sync() }, nil},
+		{"file", r.File, &r.filer.bell},
 	}
 }
 

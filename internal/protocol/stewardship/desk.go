@@ -71,6 +71,12 @@ func (d *Desk) Answer(from proof.Key, request wire.Message) (wire.Message, error
 		return d.listCollections(m)
 	case *wire.FetchCollection:
 		return d.fetchCollection(m)
+	case *wire.ListFiled:
+		reply := new(wire.Filed)
+		d.Read(func(l *ledger.State) {
+			reply.Findings, reply.More = Page(l.Filed(m.Skip, wire.MaxFiled+1), wire.MaxFiled)
+		})
+		return reply, nil
 	case *wire.ListSpent:
 		return d.Spent(), nil
 	}

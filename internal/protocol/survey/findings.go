@@ -32,12 +32,14 @@ const (
 
 // A Finding is one fault, however many have reported it.
 type Finding struct {
-	Kind     string `json:"kind"`
-	Peer     string `json:"peer"`               // the id of the one to blame, if any
-	Block    string `json:"block"`              // an id, if any; for a whole cohort, the first of its prefix
-	Revision string `json:"revision,omitempty"` // of that block
-	Count    uint64 `json:"count"`              // how often it was seen, by all together
-	Detail   string `json:"detail"`
+	Kind       string `json:"kind"`
+	Peer       string `json:"peer"`                 // the id of the one to blame, if any
+	Block      string `json:"block"`                // an id, if any; for a whole cohort, the first of its prefix
+	Collection string `json:"collection,omitempty"` // of that block
+	Name       string `json:"name,omitempty"`       // of that block, if it is known
+	Revision   string `json:"revision,omitempty"`   // of that block
+	Count      uint64 `json:"count"`                // how often it was seen, by all together
+	Detail     string `json:"detail"`
 
 	Reporters int       `json:"reporters"` // how many peers say so
 	Ledger    bool      `json:"ledger"`    // the ledger says so too
@@ -67,6 +69,7 @@ func gatherFindings(link rpc.Link, l *ledger, peers []proof.Contact) (*Findings,
 		return nil, err
 	}
 	if l != nil {
+		m.addFiled(l.filed)
 		m.addLedger(l.reports)
 	}
 	return &Findings{m.list(), coverage}, nil
@@ -79,22 +82,17 @@ func (c Coverage) check() error {
 	return nil
 }
 
-// lost counts the revisions that more peers than can be lying still report as lost.
+// lost counts the revisions that more peers than can be lying still report as lost, or have had the ledger keep as lost.
 func (f *Findings) lost(g *proof.Genesis) (n int) {
 	for _, found := range f.List {
-		if found.Kind == findings.Loss.String() && found.open > g.Faults() {
+		if found.Kind == findings.Loss.String() && (found.open > g.Faults() || found.Ledger && !found.Resolved) {
 			n++
 		}
 	}
 	return n
 }
 
-// A subject is what two reports of one fault have in common.
-type subject struct {
-	kind findings.Kind
-	peer proof.Key
-	ref  proof.Ref
-}
+type subject = findings.Subject
 
 type merger struct {
 	merged map[subject]*Finding
@@ -106,9 +104,9 @@ func (m *merger) addPeer(book []findings.Finding) {
 	var taken [findings.Kinds]int
 	seen := make(map[subject]bool)
 	for _, f := range book {
-		s := subject{f.Kind, f.Peer, f.About()}
+		s := f.Subject()
 		if m.merged[s] == nil && m.sizes[f.Kind] >= maxPerKind {
-			s, f.Ref, f.Detail = subject{kind: f.Kind}, proof.Ref{}, "more of this kind than can be listed"
+			s, f.Ref, f.Label, f.Detail = subject{Kind: f.Kind}, proof.Ref{}, findings.Label{}, "more of this kind than can be listed"
 		}
 		taken[f.Kind]++
 		if taken[f.Kind] > findings.MaxPerKind+1 {
@@ -122,6 +120,7 @@ func (m *merger) addPeer(book []findings.Finding) {
 				into.open++
 			}
 		}
+		into.label(f.Label)
 		into.Count += min(f.Count, maxCount)
 		into.Resolved = into.Resolved && f.Resolved
 		if last := min(f.Last, proof.At(m.now)).Std(); into.Detail == "" || last.After(into.Last) {
@@ -130,10 +129,35 @@ func (m *merger) addPeer(book []findings.Finding) {
 	}
 }
 
+// filedDetails stand in for the words of peers that are gone.
+var filedDetails = [findings.Kinds]string{
+	findings.Loss:       "proven, but nobody served its bytes",
+	findings.Fork:       "voted for two proposals at this revision",
+	findings.Clash:      "it hides an earlier revision, which has come back from a lost term",
+	findings.Unanchored: "accepted with nothing to show when it was made",
+}
+
+// addFiled adds what the ledger keeps of peers' findings. Where peers still make one, theirs is the later word,
+// except that they cannot resolve a confirmed finding by themselves: those who are left may all be lying.
+func (m *merger) addFiled(filed []record.Filed) {
+	for _, f := range filed {
+		into := m.entry(f.Subject())
+		into.label(f.Label)
+		if into.Reporters == 0 {
+			into.Count, into.Reporters, into.Resolved = 1, 1, f.Resolved
+			into.describe(f.Ref, filedDetails[f.Kind], min(f.Last, proof.At(m.now)).Std())
+		}
+		if f.Confirmed {
+			into.Resolved = into.Resolved && f.Resolved
+			into.Ledger = into.Resolved == f.Resolved
+		}
+	}
+}
+
 // addLedger comes last, because the ledger has the final word on terms.
 func (m *merger) addLedger(reports []record.Report) {
 	for _, r := range reports {
-		s := subject{findings.IncompleteHandover, r.Peer, proof.Ref{Block: r.Prefix.First(), Revision: proof.Revision{Term: r.Gap.To}}}
+		s := subject{Kind: findings.IncompleteHandover, Peer: r.Peer, Ref: proof.Ref{Block: r.Prefix.First(), Revision: proof.Revision{Term: r.Gap.To}}}
 		terms := fmt.Sprintf("terms %d to %d", r.Gap.From, r.Gap.To-1)
 		if r.Event == record.Healed || r.Event == record.WrittenOff {
 			m.closeGap(r)
@@ -148,20 +172,20 @@ func (m *merger) addLedger(reports []record.Report) {
 		case record.OpenedIncomplete:
 			detail = fmt.Sprintf("the cohort of %v took over without %s", r.Prefix, terms)
 		case record.WrittenOff:
-			s.kind, detail = findings.WriteOff, fmt.Sprintf("the cohort of %v gave up on %s; what was saved only there may be lost", r.Prefix, terms)
+			s.Kind, detail = findings.WriteOff, fmt.Sprintf("the cohort of %v gave up on %s; what was saved only there may be lost", r.Prefix, terms)
 		default:
-			s.kind, s.ref, detail = evictionKind, proof.Ref{Block: r.Block}, strings.TrimSuffix(fmt.Sprintf("%v: %s", r.Event, r.Detail), ": ")
+			s.Kind, s.Ref, detail = evictionKind, proof.Ref{Block: r.Block}, strings.TrimSuffix(fmt.Sprintf("%v: %s", r.Event, r.Detail), ": ")
 		}
 		into := m.entry(s)
 		into.Count, into.Ledger, into.Resolved = into.Count+1, true, false
-		into.describe(s.ref, detail, r.Time.Std())
+		into.describe(s.Ref, detail, r.Time.Std())
 	}
 }
 
 // pardon resolves a peer's evictions.
 func (m *merger) pardon(peer proof.Key) {
 	for s, f := range m.merged {
-		if s.kind == evictionKind && s.peer == peer {
+		if s.Kind == evictionKind && s.Peer == peer {
 			f.Resolved = true
 		}
 	}
@@ -170,7 +194,7 @@ func (m *merger) pardon(peer proof.Key) {
 // closeGap resolves the incomplete handovers that a report ends.
 func (m *merger) closeGap(r record.Report) {
 	for s, f := range m.merged {
-		if s.kind == findings.IncompleteHandover && r.Prefix.Contains(s.ref.Block) && s.ref.Revision.Term <= r.Gap.To {
+		if s.Kind == findings.IncompleteHandover && r.Prefix.Contains(s.Ref.Block) && s.Ref.Revision.Term <= r.Gap.To {
 			f.Resolved = true
 		}
 	}
@@ -182,15 +206,22 @@ func (m *merger) entry(s subject) *Finding {
 		return f
 	}
 	f = &Finding{Kind: Eviction, Resolved: true}
-	if s.kind != evictionKind {
-		f.Kind = s.kind.String()
-		m.sizes[s.kind]++
+	if s.Kind != evictionKind {
+		f.Kind = s.Kind.String()
+		m.sizes[s.Kind]++
 	}
-	if s.peer != (proof.Key{}) {
-		f.Peer = s.peer.String()
+	if s.Peer != (proof.Key{}) {
+		f.Peer = s.Peer.String()
 	}
 	m.merged[s] = f
 	return f
+}
+
+// label names f's block. The name has been checked against the block's id, but is a stranger's text.
+func (f *Finding) label(l findings.Label) {
+	if l.Name != "" {
+		f.Collection, f.Name = l.Collection.String(), l.Name
+	}
 }
 
 // describe takes the latest case. Its detail is a stranger's text, bound for a terminal.
@@ -215,17 +246,19 @@ func (m *merger) list() []Finding {
 	subjects := slices.Collect(maps.Keys(m.merged))
 	rank := func(s subject) int {
 		if m.merged[s].Resolved {
-			return int(s.kind) + int(evictionKind) + 1
+			return int(s.Kind) + int(evictionKind) + 1
 		}
-		return int(s.kind)
+		return int(s.Kind)
 	}
 	slices.SortFunc(subjects, func(a, b subject) int {
-		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(m.merged[b].Reporters, m.merged[a].Reporters), a.peer.Compare(b.peer),
-			a.ref.Block.Compare(b.ref.Block), a.ref.Revision.Compare(b.ref.Revision), a.ref.Hash.Compare(b.ref.Hash))
+		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(m.merged[b].Reporters, m.merged[a].Reporters), a.Peer.Compare(b.Peer),
+			a.Ref.Block.Compare(b.Ref.Block), a.Ref.Revision.Compare(b.Ref.Revision), a.Ref.Hash.Compare(b.Ref.Hash))
 	})
 	list := make([]Finding, len(subjects))
 	for i, s := range subjects {
-		list[i] = *m.merged[s]
+		if list[i] = *m.merged[s]; list[i].Name != "" {
+			list[i].Detail = fmt.Sprintf("%q: %s", list[i].Name, list[i].Detail)
+		}
 	}
 	return list
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -16,6 +17,7 @@ import (
 const (
 	maxPeers   = 1 << 17
 	maxReports = 1 << 13
+	maxFiled   = 1 << 14
 )
 
 // noReports is beyond the number of any report.
@@ -28,7 +30,7 @@ const stragglerGrace = askTimeout / 3
 // canvass asks some stewards for one page after another, until turn returns nil.
 // It returns those who got to the end, and their pages. Once a quorum has, it waits
 // for the others only briefly, since they may be dead or stalling.
-func canvass[R wire.Message](link rpc.Link, council proof.Council, quorum int, first wire.Message, maxPages int, turn func(R) wire.Message) (heard proof.Council, books [][]R) {
+func canvass[R wire.Message](link rpc.Link, council proof.Council, quorum int, first wire.Message, maxPages int, turn func(last R, pages int) wire.Message) (heard proof.Council, books [][]R) {
 	asked, pages := make([]wire.Message, len(council)), make([][]R, len(council))
 	for i, steward := range council {
 		asked[i] = first
@@ -52,7 +54,7 @@ func canvass[R wire.Message](link rpc.Link, council proof.Council, quorum int, f
 			continue
 		}
 		pages[i] = append(pages[i], page)
-		asked[i] = turn(page)
+		asked[i] = turn(page, len(pages[i]))
 		if asked[i] != nil {
 			link.Ask(a.From, asked[i], askTimeout)
 			continue
@@ -71,6 +73,7 @@ type ledger struct {
 	council, heard proof.Council
 	replies        []*wire.Ledger  // the last page from each steward that was heard
 	reports        []record.Report // those that an honest steward has shown, oldest first
+	filed          []record.Filed  // likewise, in no order
 }
 
 // figure returns a value that a liar can neither push above every honest steward's nor,
@@ -108,7 +111,7 @@ func (s Surveyor) ledger(link rpc.Link, withReports bool) *ledger {
 	if !withReports {
 		first.AfterReport = noReports
 	}
-	heard, books := canvass(link, council, council.Quorum(), first, maxReports/wire.MaxReports, func(page *wire.Ledger) wire.Message {
+	heard, books := canvass(link, council, council.Quorum(), first, maxReports/wire.MaxReports, func(page *wire.Ledger, _ int) wire.Message {
 		_ = s.Verifier.Follow(page.Successions) // they prove themselves, or are ignored
 		if !page.More || len(page.Reports) == 0 {
 			return nil
@@ -139,13 +142,49 @@ func (s Surveyor) ledger(link rpc.Link, withReports bool) *ledger {
 		}
 	}
 	slices.SortFunc(l.reports, func(a, b record.Report) int { return cmp.Compare(a.Number, b.Number) })
+	if withReports && figure(l, func(r *wire.Ledger) int { return r.Status.Filed }) > 0 {
+		l.filed = l.listFiled(link)
+	}
 	return l
+}
+
+// listFiled returns the findings that an honest steward shows, each confirmed or resolved if an honest one says so.
+func (l *ledger) listFiled(link rpc.Link) (list []record.Filed) {
+	_, books := canvass(link, l.heard, l.council.Quorum(), new(wire.ListFiled), maxFiled/wire.MaxFiled, func(page *wire.Filed, pages int) wire.Message {
+		if !page.More {
+			return nil
+		}
+		return &wire.ListFiled{Skip: pages * wire.MaxFiled}
+	})
+	shown := make(map[findings.Subject][]record.Filed) // once by each steward
+	for _, pages := range books {
+		own := make(map[findings.Subject]record.Filed)
+		for _, page := range pages {
+			for _, f := range page.Findings {
+				own[f.Subject()] = f
+			}
+		}
+		for subject, f := range own {
+			shown[subject] = append(shown[subject], f)
+		}
+	}
+	for _, copies := range shown {
+		honest := func(says func(record.Filed) bool) bool {
+			return len(copies)-len(slices.DeleteFunc(slices.Clone(copies), says)) > l.council.Faults()
+		}
+		if f := copies[0]; len(copies) > l.council.Faults() {
+			f.Confirmed = honest(func(f record.Filed) bool { return f.Confirmed })
+			f.Resolved = honest(func(f record.Filed) bool { return f.Resolved })
+			list = append(list, f)
+		}
+	}
+	return list
 }
 
 // roster returns the peers that an honest steward lists as seated or as likely to answer,
 // each at the addresses that most stewards give, and the seats that an honest steward lists.
 func (l *ledger) roster(link rpc.Link) (peers []proof.Contact, seats seating) {
-	_, books := canvass(link, l.heard, l.council.Quorum(), new(wire.ListPeers), maxPeers/wire.MaxPeers, func(page *wire.Peers) wire.Message {
+	_, books := canvass(link, l.heard, l.council.Quorum(), new(wire.ListPeers), maxPeers/wire.MaxPeers, func(page *wire.Peers, _ int) wire.Message {
 		if !page.More || len(page.Peers) == 0 {
 			return nil
 		}

@@ -26,6 +26,7 @@ type world struct {
 	peers   []wire.ListedPeer
 	ledger  wire.Ledger // without its reports
 	reports []record.Report
+	filed   []record.Filed
 	books   map[proof.Key][]findings.Finding
 	backlog wire.Backlog                                  // of each member
 	lies    map[proof.Key]func(wire.Message) wire.Message // a nil reply is silence
@@ -70,10 +71,14 @@ func seated(revisions uint64) *wire.Status {
 func (w *world) truth(id proof.Key, request wire.Message) wire.Message {
 	switch r := request.(type) {
 	case *wire.AskLedger:
+		w.ledger.Status.Filed = len(w.filed)
 		return &wire.Ledger{Status: w.ledger.Status, Stalled: w.ledger.Stalled, Reports: w.reports}
 	case *wire.ListPeers:
 		rest := slices.DeleteFunc(slices.Clone(w.peers), func(p wire.ListedPeer) bool { return p.ID.Compare(r.After) <= 0 })
 		return &wire.Peers{Peers: rest[:min(len(rest), wire.MaxPeers)], More: len(rest) > wire.MaxPeers}
+	case *wire.ListFiled:
+		rest := w.filed[r.Skip:]
+		return &wire.Filed{Findings: rest[:min(len(rest), wire.MaxFiled)], More: len(rest) > wire.MaxFiled}
 	case *wire.ListFindings:
 		return &wire.Findings{Findings: w.books[id]}
 	case *wire.AskStatus:
@@ -178,6 +183,34 @@ func TestFindingsAreMergedAcrossManyPeersAskedAFewAtATime(t *testing.T) {
 	want := []row{{"loss", 6, 3, false}, {"write-off", 1, 0, false}, {"omission", 3, 3, false}, {"incomplete-handover", 4, 3, true}}
 	if !slices.Equal(got, want) {
 		t.Errorf("have %v, want %v", got, want)
+	}
+}
+
+func TestFindingsOutliveTheirPeersWhateverOneStewardAndOnePeerSay(t *testing.T) {
+	w := newWorld(7)
+	loss := func(seq int, resolved bool) findings.Finding {
+		return findings.Finding{Kind: findings.Loss, Ref: proof.Ref{Revision: proof.Revision{Term: 1, Seq: uint64(seq)}}, Resolved: resolved}
+	}
+	for seq := range wire.MaxFiled + 1 {
+		w.filed = append(w.filed, record.Filed{Finding: loss(seq+1, false), Confirmed: seq > 0})
+	}
+	w.books[w.peers[0].ID] = []findings.Finding{loss(2, true)}
+	liar := w.Stewards[0].Key()
+	w.lies[liar] = func(request wire.Message) wire.Message {
+		if _, ok := request.(*wire.ListFiled); !ok {
+			return w.truth(liar, request)
+		}
+		invented := record.Filed{Finding: loss(1<<20, false), Confirmed: true}
+		return &wire.Filed{Findings: []record.Filed{{Finding: loss(1, false), Confirmed: true}, {Finding: loss(3, true)}, invented, invented}}
+	}
+	list := must(w.Findings(w.link)).List
+	if len(list) != len(w.filed) {
+		t.Fatalf("%d findings, want %d", len(list), len(w.filed))
+	}
+	for _, f := range list {
+		if f.Resolved || f.Ledger == (f.Revision == "1.1") {
+			t.Errorf("%+v", f)
+		}
 	}
 }
 

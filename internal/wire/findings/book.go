@@ -18,33 +18,47 @@ const (
 	Max = int(Kinds) * (MaxPerKind + 1)
 )
 
-// A Book holds one peer's findings. The zero Book is empty and has no file.
-// It is safe for concurrent use.
+// A Book holds one peer's findings. The zero Book is empty. It is safe for concurrent use.
 type Book struct {
-	path   string
-	saving sync.Mutex
+	mu      sync.Mutex
+	kinds   [Kinds]map[Subject]*Finding
+	changes uint64
+}
 
-	mu    sync.Mutex
-	kinds [Kinds]map[subject]*Finding
-	dirty bool
+// NewBook returns a book that holds what another once listed.
+func NewBook(list []Finding) *Book {
+	b := new(Book)
+	for _, f := range list {
+		b.put(&f)
+	}
+	return b
+}
+
+// Changes counts the changes to b, so that whoever saves it can tell when to.
+func (b *Book) Changes() uint64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.changes
 }
 
 // Report records f, or counts it again, and reports whether it is news.
-// It is durable after the next Sync.
 func (b *Book) Report(now time.Time, f Finding) (news bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.kinds[f.Kind][f.subject()] == nil && !b.makeRoom(f.Kind) {
+	if b.kinds[f.Kind][f.Subject()] == nil && !b.makeRoom(f.Kind) {
 		f = Finding{Kind: f.Kind, Detail: "more of this kind than can be listed"}
 	}
 	f.Detail = strings.ToValidUTF8(f.Detail[:min(len(f.Detail), maxDetailBytes)], "")
+	if !f.labelFits() {
+		f.Label = Label{}
+	}
 	f.Count, f.First, f.Last, f.Resolved = 1, proof.At(now), proof.At(now), false
-	old := b.kinds[f.Kind][f.subject()]
+	old := b.kinds[f.Kind][f.Subject()]
 	if old != nil {
 		f.Count, f.First = old.Count+1, old.First
 	}
 	b.put(&f)
-	b.dirty = true
+	b.changes++
 	return old == nil || old.Resolved
 }
 
@@ -53,8 +67,9 @@ func (b *Book) Report(now time.Time, f Finding) (news bool) {
 func (b *Book) Resolve(f Finding) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if old := b.kinds[f.Kind][f.subject()]; old != nil && !old.Resolved {
-		old.Resolved, b.dirty = true, true
+	if old := b.kinds[f.Kind][f.Subject()]; old != nil && !old.Resolved {
+		old.Resolved = true
+		b.changes++
 	}
 }
 
@@ -74,9 +89,9 @@ func (b *Book) List() []Finding {
 
 func (b *Book) put(f *Finding) {
 	if b.kinds[f.Kind] == nil {
-		b.kinds[f.Kind] = make(map[subject]*Finding)
+		b.kinds[f.Kind] = make(map[Subject]*Finding)
 	}
-	b.kinds[f.Kind][f.subject()] = f
+	b.kinds[f.Kind][f.Subject()] = f
 }
 
 // makeRoom reports whether there is room for one more finding of a kind,
@@ -92,7 +107,7 @@ func (b *Book) makeRoom(k Kind) bool {
 		}
 	}
 	if oldest != nil {
-		delete(b.kinds[k], oldest.subject())
+		delete(b.kinds[k], oldest.Subject())
 	}
 	return oldest != nil
 }

@@ -2,28 +2,17 @@ package findings
 
 import (
 	"bytes"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/proof"
 )
 
 var noon = time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
 
 func revision(n int) proof.Ref { return proof.Ref{Revision: proof.Revision{Term: 1, Seq: uint64(n)}} }
-
-func open(t *testing.T, path string) *Book {
-	t.Helper()
-	b, err := Open(path)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return b
-}
 
 func TestRepeatsAreCountedNotListed(t *testing.T) {
 	var b Book
@@ -71,38 +60,14 @@ func TestOnlyAResolvedFindingGivesUpItsPlace(t *testing.T) {
 	}
 }
 
-func TestFindingsSurviveARestart(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "findings")
-	b := open(t, path)
-	b.Report(noon, Finding{Kind: Loss, Ref: revision(1), Detail: "x" + strings.Repeat("é", maxDetailBytes)})
-	b.Report(noon, Finding{Kind: Fork, Peer: proof.Key{3}, Ref: revision(2)})
-	b.Resolve(Finding{Kind: Loss, Ref: revision(1)})
-	if err := b.Sync(); err != nil {
-		t.Fatal(err)
+func TestAFindingCannotCarryAnotherBlocksName(t *testing.T) {
+	label := Label{proof.Key{1}, "atlas"}
+	f := Finding{Kind: Loss, Ref: proof.Ref{Block: proof.NewBlockID(label.Collection, label.Name)}, Label: label}
+	encoded, got := codec.Encode(&f), Finding{}
+	if err := codec.Decode(encoded, &got); err != nil || got != f {
+		t.Fatalf("got %+v, %v", got, err)
 	}
-	if got := open(t, path).List(); !slices.Equal(got, b.List()) {
-		t.Errorf("got %+v, want %+v", got, b.List())
+	if codec.Decode(bytes.Replace(encoded, []byte("atlas"), []byte("globe"), 1), &got) == nil {
+		t.Error("a false name was taken")
 	}
-
-	data, _ := os.ReadFile(path)
-	data[20] ^= 1
-	if err := os.WriteFile(path, data, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	if got := open(t, path).List(); len(got) != 1 || got[0].Kind != Corruption {
-		t.Errorf("a damaged file gave %+v", got)
-	}
-	if kept, _ := os.ReadFile(path + ".unreadable"); !bytes.Equal(kept, data) {
-		t.Error("the damaged file was not kept")
-	}
-}
-
-func FuzzParse(f *testing.F) {
-	encode := func(l list) []byte { return fileFormat.Encode(&file{l, l.digest()}) }
-	f.Add(encode(list{{Kind: Fork, Ref: revision(2), Detail: "both", Count: 1}}))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		if l, err := parse(data); err == nil && !bytes.Equal(encode(l), data) {
-			t.Error("not canonical")
-		}
-	})
 }

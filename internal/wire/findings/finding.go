@@ -1,4 +1,4 @@
-// Package findings keeps a peer's durable reports of what went wrong.
+// Package findings describes a peer's reports of what went wrong.
 //
 // Repair may be delayed, but it never patches anything over in silence. A
 // finding is one peer's word: it informs people, and evicts nobody.
@@ -17,6 +17,7 @@ type Kind uint8
 const (
 	Loss               Kind = iota // nobody serves the bytes of a proven revision
 	Fork                           // Peer voted for two proposals at one revision
+	Clash                          // Ref hides an earlier revision, which has come back from a lost term
 	WriteOff                       // the ledger gave up on missing terms
 	IncompleteHandover             // a term opened without all that came before it
 	Omission                       // Peer keeps failing to serve what its seat obliges it to
@@ -28,9 +29,13 @@ const (
 
 func (k Kind) String() string {
 	return [Kinds]string{
-		"loss", "fork", "write-off", "incomplete-handover", "omission", "unanchored", "corruption", "bad-proof",
+		"loss", "fork", "clash", "write-off", "incomplete-handover", "omission", "unanchored", "corruption", "bad-proof",
 	}[k]
 }
+
+// Lasting reports whether findings of this kind are filed in the ledger, to outlive
+// the peers that made them. They are the ones about a revision, and not about a peer or a term.
+func (k Kind) Lasting() bool { return k == Loss || k == Fork || k == Clash || k == Unanchored }
 
 func (k Kind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
 
@@ -39,7 +44,17 @@ func (k *Kind) Code(c *codec.Coder) {
 	c.Require(*k < Kinds, "unknown kind of finding")
 }
 
-const maxDetailBytes = 200
+// These let a full book fit in one message.
+const (
+	maxDetailBytes = 200
+	maxNameBytes   = 160
+)
+
+// A Label says whose block an id stands for.
+type Label struct {
+	Collection proof.Key
+	Name       string
+}
 
 // A Finding is one fault, however often it was seen.
 type Finding struct {
@@ -49,6 +64,7 @@ type Finding struct {
 	// Ref is the revision concerned. For a whole cohort, it is the first id of
 	// the prefix and the term. For Omission and BadProof, it is the latest case.
 	Ref    proof.Ref
+	Label  Label // of Ref's block, for a lasting kind; zero if it is not known, or the name is very long
 	Detail string
 
 	// The Book sets these.
@@ -61,6 +77,11 @@ func (f *Finding) Code(c *codec.Coder) {
 	f.Kind.Code(c)
 	f.Peer.Code(c)
 	f.Ref.Code(c)
+	c.String(&f.Label.Name, maxNameBytes)
+	if f.Label.Name != "" {
+		f.Label.Collection.Code(c)
+		c.Require(f.labelFits(), "a finding with another block's name")
+	}
 	c.String(&f.Detail, maxDetailBytes)
 	codec.Uint(c, &f.Count)
 	codec.Uint(c, &f.First)
@@ -68,13 +89,19 @@ func (f *Finding) Code(c *codec.Coder) {
 	c.Bool(&f.Resolved)
 }
 
-// A subject tells findings of one kind apart.
-type subject struct {
-	peer proof.Key
-	ref  proof.Ref
+func (f *Finding) labelFits() bool {
+	return f.Kind.Lasting() && len(f.Label.Name) <= maxNameBytes && proof.NewBlockID(f.Label.Collection, f.Label.Name) == f.Ref.Block
 }
 
-func (f *Finding) subject() subject { return subject{f.Peer, f.About()} }
+// A Subject is what all reports of one fault have in common.
+type Subject struct {
+	Kind Kind
+	Peer proof.Key
+	Ref  proof.Ref
+}
+
+// Subject returns what f is a report of.
+func (f *Finding) Subject() Subject { return Subject{f.Kind, f.Peer, f.About()} }
 
 // About returns the revision that tells f from others of its kind and peer, if one does.
 func (f *Finding) About() proof.Ref {

@@ -141,6 +141,7 @@ type Status struct {
 	Incomplete int // cohorts whose charter has a gap
 	// Concentrated counts the cohorts in which one operator has more than f seats.
 	Concentrated int
+	Filed        int // findings that it keeps
 	Collections  int
 	Registry     uint64         // the registry's version
 	Reports      [Events]uint64 // ever made, by event
@@ -157,6 +158,7 @@ func (s *Status) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Unready)
 	codec.Uint(c, &s.Incomplete)
 	codec.Uint(c, &s.Concentrated)
+	codec.Uint(c, &s.Filed)
 	codec.Uint(c, &s.Collections)
 	codec.Uint(c, &s.Registry)
 	for i := range s.Reports {

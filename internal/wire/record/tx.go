@@ -38,6 +38,9 @@ const (
 	KindCancel Kind = 31
 )
 
+// KindFindings is for peers.
+const KindFindings Kind = 20
+
 // A Body is what a transaction asks for.
 type Body interface {
 	codec.Value
@@ -50,6 +53,7 @@ var bodies = map[Kind]func() Body{
 	KindReady:    func() Body { return new(Ready) },
 	KindRegister: func() Body { return new(Register) },
 	KindFork:     func() Body { return new(Fork) },
+	KindFindings: func() Body { return new(Findings) },
 	KindObserve:  func() Body { return new(Observe) },
 	KindStamps:   func() Body { return new(Stamps) },
 	KindConvict:  func() Body { return new(Convict) },

@@ -1,0 +1,203 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/wire/findings"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// The ledger keeps members' findings, so that they outlive the peers that made them.
+// A finding is only alleged until more members of its block's cohort have made it than
+// can be lying. It is then confirmed, and in the end resolved if as many say so.
+// The two sorts are kept apart, so that no number of allegations can push out a confirmed finding.
+const (
+	maxCases       = 1024               // of each kind and sort
+	maxAllegations = record.MaxFindings // of each kind, by one peer
+)
+
+var errNoRoom = fmt.Errorf("%w: the sender is not seated for these findings, or has alleged too many lately", ErrSender)
+
+// cases holds the filed findings of each kind, oldest first.
+type cases struct{ alleged, confirmed [findings.Kinds][]*filing }
+
+type filing struct {
+	record.Filed
+	account   account
+	at        uptime
+	reporters []proof.Key // members who have made the finding, until it is confirmed
+	resolvers []proof.Key // members who say that it has been put right
+}
+
+// An account is whose share of the room a filing takes: the peer that alleged it, or the cohort that confirmed it.
+type account struct {
+	peer   proof.Key
+	prefix proof.Prefix
+}
+
+func (s *State) file(sender proof.Key, b *record.Findings) (change, error) {
+	if _, err := s.admitted(sender); err != nil {
+		return nil, err
+	}
+	refusal := ErrStale
+	for _, f := range b.List {
+		if !f.Kind.Lasting() || f != record.Bare(f) {
+			return nil, fmt.Errorf("%w: the ledger keeps no such finding", ErrEvidence)
+		}
+		if _, err := s.fileOne(sender, f); refusal != nil && err != ErrStale {
+			refusal = err
+		}
+	}
+	if refusal != nil {
+		return nil, refusal
+	}
+	return func() {
+		for _, f := range b.List {
+			if apply, err := s.fileOne(sender, f); err == nil {
+				apply()
+			}
+		}
+	}, nil
+}
+
+func (s *State) fileOne(sender proof.Key, f findings.Finding) (change, error) {
+	c, known := s.cohortOf(f.Ref.Block), s.cases.find(f.Subject())
+	switch {
+	case c == nil || c.charter.Seat(sender) < 0:
+		return nil, errNoRoom
+	case known == nil && f.Resolved, known != nil && !known.learnsFrom(sender, f):
+		return nil, ErrStale
+	case known != nil:
+		return func() { s.second(c, known, sender, f) }, nil
+	}
+	// A peer that has had its share can replace only an allegation that has
+	// had a handover's time to be confirmed, and that no other member has made.
+	alleged, from := &s.cases.alleged[f.Kind], account{peer: sender}
+	victim, fair := displaced(*alleged, from, maxAllegations)
+	if !fair && (s.clock.up < victim.at+span(s.timing.Handover) || len(victim.reporters) > 1 && !victim.Resolved) {
+		return nil, errNoRoom
+	}
+	return func() {
+		f.Last = s.clock.now
+		fresh := &filing{Filed: record.Filed{Finding: f}, account: from, at: s.clock.up}
+		*alleged = append(without(*alleged, victim), fresh)
+		s.second(c, fresh, sender, f)
+	}, nil
+}
+
+func (g *filing) learnsFrom(sender proof.Key, f findings.Finding) bool {
+	return !g.Confirmed && !slices.Contains(g.reporters, sender) ||
+		f.Resolved && !(g.Confirmed && g.Resolved) && !slices.Contains(g.resolvers, sender)
+}
+
+// second adds a member's word to a filing. Only those who are seated together
+// count, or liars who pass through a cohort over the years would add up.
+func (s *State) second(c *cohort, g *filing, sender proof.Key, f findings.Finding) {
+	unseated := func(id proof.Key) bool { return c.charter.Seat(id) < 0 }
+	enough := func(ids []proof.Key) bool {
+		return len(slices.DeleteFunc(slices.Clone(ids), unseated)) > s.genesis.Faults()
+	}
+	with := func(ids []proof.Key) []proof.Key {
+		if len(ids) == proof.MaxSigners {
+			ids = slices.DeleteFunc(ids, unseated)
+		}
+		if slices.Contains(ids, sender) {
+			return ids
+		}
+		return append(ids, sender)
+	}
+	if g.Label.Name == "" {
+		g.Label = f.Label
+	}
+	if f.Resolved {
+		g.resolvers = with(g.resolvers)
+	}
+	if !g.Confirmed {
+		g.reporters = with(g.reporters)
+	}
+	if enough(g.reporters) {
+		g.Confirmed, g.reporters, g.account = true, nil, account{prefix: c.prefix()}
+		alleged, confirmed := &s.cases.alleged[g.Kind], &s.cases.confirmed[g.Kind]
+		victim, _ := displaced(*confirmed, g.account, maxCases)
+		*alleged, *confirmed = without(*alleged, g), append(without(*confirmed, victim), g)
+	}
+	g.Resolved = enough(g.resolvers) || !g.Confirmed && len(g.resolvers) == len(g.reporters)
+}
+
+// displaced returns the filing that must make way for one more of an account, or nil if there is room.
+// It is taken from the largest account, which is the newcomer's own if that has used its quota,
+// and is the oldest of those there that matter least. Fair reports whether
+// there is room, or the account that pays is still left with as many as the newcomer's.
+func displaced(list []*filing, newcomer account, quota int) (_ *filing, fair bool) {
+	sizes := make(map[account]int)
+	for _, g := range list {
+		sizes[g.account]++
+	}
+	if sizes[newcomer] < quota && len(list) < maxCases {
+		return nil, true
+	}
+	payer := newcomer
+	for _, g := range list {
+		if sizes[g.account] > sizes[payer] {
+			payer = g.account
+		}
+	}
+	theirs := slices.DeleteFunc(slices.Clone(list), func(g *filing) bool { return g.account != payer })
+	return slices.MinFunc(theirs, func(a, b *filing) int { return a.weight() - b.weight() }), sizes[payer] > sizes[newcomer]+1
+}
+
+func (g *filing) weight() int {
+	if g.Resolved {
+		return 0
+	}
+	return 1 + len(g.reporters)
+}
+
+func without(list []*filing, g *filing) []*filing {
+	return slices.DeleteFunc(list, func(other *filing) bool { return other == g })
+}
+
+func (cs *cases) find(subject findings.Subject) *filing {
+	for _, list := range [][]*filing{cs.confirmed[subject.Kind], cs.alleged[subject.Kind]} {
+		if i := slices.IndexFunc(list, func(g *filing) bool { return g.Subject() == subject }); i >= 0 {
+			return list[i]
+		}
+	}
+	return nil
+}
+
+func (cs *cases) count() (n int) {
+	for kind := range findings.Kinds {
+		n += len(cs.confirmed[kind]) + len(cs.alleged[kind])
+	}
+	return n
+}
+
+// Filed returns up to limit of the findings that the ledger keeps, after the first skip. The confirmed come first.
+func (s *State) Filed(skip, limit int) (page []record.Filed) {
+	all := slices.Concat(slices.Concat(s.cases.confirmed[:]...), slices.Concat(s.cases.alleged[:]...))
+	all = all[min(skip, len(all)):]
+	for _, g := range all[:min(limit, len(all))] {
+		page = append(page, g.Filed)
+	}
+	return page
+}
+
+func (cs *cases) Code(c *codec.Coder) {
+	for kind := range findings.Kinds {
+		codePointers(c, &cs.alleged[kind], maxCases)
+		codePointers(c, &cs.confirmed[kind], maxCases)
+	}
+}
+
+func (g *filing) Code(c *codec.Coder) {
+	g.Filed.Code(c)
+	g.account.peer.Code(c)
+	g.account.prefix.Code(c)
+	codec.Uint(c, &g.at)
+	codec.List(c, &g.reporters, proof.MaxSigners)
+	codec.List(c, &g.resolvers, proof.MaxSigners)
+}

@@ -1,0 +1,94 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+
+	"lanternpost.org/lanternpost/internal/wire/findings"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/proof"
+)
+
+func loss(seq int) findings.Finding {
+	return findings.Finding{Kind: findings.Loss, Ref: proof.Ref{Revision: proof.Revision{Term: 1, Seq: uint64(seq)}}}
+}
+
+// tell has each peer file the findings, and returns the last refusal.
+func (n *network) tell(peers []*node, list ...findings.Finding) (refusal error) {
+	for _, p := range peers {
+		tx, err := record.Sign(n.g.Network, p.identity, record.NewFindings(list)).Check(n.g)
+		if err != nil {
+			n.t.Fatal(err)
+		}
+		refusal = n.Apply(tx)
+	}
+	return refusal
+}
+
+func (n *network) expectFiled(when string, f findings.Finding, confirmed, resolved bool) {
+	n.t.Helper()
+	if g := n.cases.find(f.Subject()); g == nil || g.Confirmed != confirmed || g.Resolved != resolved {
+		n.t.Fatalf("%s, the ledger has %+v", when, g)
+	}
+}
+
+func TestOnlyMoreThanFMembersConfirmOrResolveAFinding(t *testing.T) {
+	n := newNetwork(t, 12)
+	members := n.members(n.first())
+	strangers := slices.DeleteFunc(slices.Clone(n.nodes), func(p *node) bool { return slices.Contains(members, p) })
+	lost, found := loss(1), loss(1)
+	found.Resolved = true
+
+	if err := n.tell(strangers, lost); !errors.Is(err, ErrSender) || n.Status().Filed != 0 {
+		t.Fatalf("peers without a seat filed a finding: %v", err)
+	}
+	n.tell(members[:2], lost, lost)
+	if err := n.tell(members[:2], lost); !errors.Is(err, ErrStale) {
+		t.Errorf("a repeat: %v", err)
+	}
+	n.tell(members[1:2], found)
+	n.expectFiled("after two members", lost, false, false)
+	n.tell(members[2:3], lost)
+	n.tell(members[:2], found)
+	n.expectFiled("after three, of whom two take it back", lost, true, false)
+	n.tell(members[6:], found)
+	n.tell(members, lost) // anyone can send their old transactions again
+	n.expectFiled("after three have resolved it", lost, true, true)
+
+	restored, err := Restore(n.g, n.Snapshot())
+	if err != nil || !slices.Equal(restored.Filed(0, 10), n.Filed(0, 10)) || !bytes.Equal(restored.Snapshot(), n.Snapshot()) {
+		t.Errorf("the finding does not survive a snapshot: %v", err)
+	}
+}
+
+func TestLiarsCanNeitherFloodTheFindingsNorPushOutAnothers(t *testing.T) {
+	n := newNetwork(t, 7)
+	liars, honest := n.nodes[:2], n.nodes[2:]
+	n.tell(honest[:1], loss(1))
+	n.tell(honest, loss(2))
+	n.tell([]*node{liars[0], honest[0]}, loss(3)) // the liar gets in first, to have it on its own account
+	for seq := 4; seq < 2*maxCases; seq++ {
+		if n.tell(liars[seq%2:][:1], loss(seq)); seq%256 == 0 {
+			n.run(n.g.Timing.Handover.Std())
+		}
+	}
+	n.expectFiled("after a flood", loss(1), false, false)
+	n.expectFiled("after a flood", loss(2), true, false)
+	n.expectFiled("after a flood", loss(3), false, false)
+	if filed := n.Status().Filed; filed > 2+len(liars)*maxAllegations {
+		t.Errorf("two liars have left %d findings", filed)
+	}
+
+	// A cohort with more than f liars can confirm anything, but only at its own cost.
+	elsewhere := n.cases.find(findings.Subject{Kind: findings.Loss, Ref: loss(2).Ref})
+	elsewhere.account.prefix = proof.Prefix{Bits: 1 << 63, Len: 8}
+	for seq := range maxCases + 10 {
+		n.tell(honest[1:4], loss(10*maxCases+seq))
+	}
+	n.expectFiled("after a flood by a whole cohort", loss(2), true, false)
+	if kept := len(n.cases.confirmed[findings.Loss]); kept != maxCases {
+		t.Errorf("%d confirmed losses are kept", kept)
+	}
+}

@@ -1,0 +1,90 @@
+package repair
+
+import (
+	"errors"
+	"testing"
+
+	"lanternpost.org/lanternpost/internal/wire/findings"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+func TestACopyThatReturnsFromALostTermIsReportedIfALaterWriteHidesIt(t *testing.T) {
+	const voter, newcomer = 0, 6
+	for name, c := range map[string]struct {
+		seat                  int
+		ifAbsent, sameBytes   bool
+		nothingLost, reported bool
+	}{
+		"on condition that there was none":           {seat: newcomer, ifAbsent: true, reported: true},
+		"at a member that voted for the later write": {seat: voter, reported: true},
+		"at a member that may only be catching up":   {seat: newcomer},
+		"with the same bytes":                        {seat: voter, ifAbsent: true, sameBytes: true},
+		"in a cohort that has lost nothing":          {seat: voter, nothingLost: true},
+	} {
+		w, _ := newWorld(t)
+		original := w.cohort.Commit("deed", 1, []byte("original"))
+		p, ch := w.rotate()[c.seat], &w.cohort.Charter
+		if !c.nothingLost {
+			ch.Gap = proof.Gap{To: ch.Term}
+		}
+		ch.Members[c.seat].Store, w.Epochs = p.store.ID(), w.Epochs[:len(w.Epochs)-1]
+		ch.Anchor = w.Epoch(ch.Hash())[0]
+		w.route.Charter = *ch
+
+		later := w.cohort.Propose("deed", 1, []byte("usurper"))
+		if c.sameBytes {
+			later = w.cohort.Propose("deed", 1, []byte("original"))
+		}
+		later.Conditional = c.ifAbsent
+		later.Sign(w.Owner)
+		for _, pr := range []*proof.Proof{w.cohort.Prove(later), original} {
+			if _, err := p.Accept(pr, nil); err != nil {
+				t.Fatal(err)
+			}
+		}
+		got := found(findings.Clash, p)
+		if (len(got) == 1) != c.reported || c.reported && (got[0].Ref != later.Ref() || got[0].Label.Name != "deed") {
+			t.Errorf("%s: %+v", name, got)
+		}
+	}
+}
+
+func TestFindingsAreSentUntilTheStewardsSayThatTheyHaveThem(t *testing.T) {
+	_, peers := newWorld(t)
+	p, ledger, calls := peers[0], make(map[findings.Finding]bool), 0
+	p.cfg.File = func(_ rpc.Link, batch []findings.Finding) (known bool, err error) {
+		switch calls++; calls % 3 {
+		case 0:
+			return false, errors.New("no room")
+		case 1:
+			return false, nil // a steward takes them, and drops them
+		}
+		known = true
+		for _, f := range record.NewFindings(batch).List {
+			known, ledger[f] = known && ledger[f], true
+		}
+		return known, nil
+	}
+	loss := func(seq uint64) findings.Finding {
+		return findings.Finding{Kind: findings.Loss, Ref: proof.Ref{Revision: proof.Revision{Term: 1, Seq: seq}}}
+	}
+	settle := func(want int) {
+		t.Helper()
+		for range 300 {
+			p.File(nil)
+		}
+		before := calls
+		if p.File(nil); calls != before || len(ledger) != want {
+			t.Fatalf("the ledger has %d findings, want %d; still sending: %v", len(ledger), want, calls != before)
+		}
+	}
+	p.report(findings.Finding{Kind: findings.Corruption, Ref: loss(1).Ref})
+	for seq := range uint64(100) {
+		p.report(loss(seq + 1))
+	}
+	settle(100)
+	p.book.Resolve(loss(1))
+	settle(101)
+}

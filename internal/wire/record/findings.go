@@ -1,0 +1,42 @@
+package record
+
+import (
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/wire/findings"
+)
+
+// MaxFindings bounds the findings in one transaction.
+const MaxFindings = 32
+
+// Findings is a member's word on revisions of its cohorts, for the ledger to keep.
+type Findings struct {
+	List []findings.Finding // of lasting kinds, each with only its subject, its label and whether it is resolved
+}
+
+// NewFindings leaves out of list all that the ledger would have to take on one peer's word.
+func NewFindings(list []findings.Finding) *Findings {
+	b := new(Findings)
+	for _, f := range list {
+		b.List = append(b.List, Bare(f))
+	}
+	return b
+}
+
+// Bare returns the part of f that the ledger keeps.
+func Bare(f findings.Finding) findings.Finding {
+	return findings.Finding{Kind: f.Kind, Peer: f.Peer, Ref: f.Ref, Label: f.Label, Resolved: f.Resolved}
+}
+
+func (*Findings) Kind() Kind            { return KindFindings }
+func (b *Findings) Code(c *codec.Coder) { codec.List(c, &b.List, MaxFindings) }
+
+// Filed is a finding as the ledger keeps it. It has no detail, and Last is when it was filed.
+type Filed struct {
+	findings.Finding
+	Confirmed bool // more members of the block's cohort have made it than can be lying
+}
+
+func (f *Filed) Code(c *codec.Coder) {
+	f.Finding.Code(c)
+	c.Bool(&f.Confirmed)
+}
