@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"lanternpost.org/lanternpost/internal/protocol/dispatch"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
@@ -55,7 +56,7 @@ func TestAPeerVouchesForNoTermUntilTheStewardsHaveCheckedItsStore(t *testing.T) 
 	defer p.store.Close()
 	defer p.node.Close()
 	for _, request := range []wire.Message{new(wire.Close), new(wire.AskClosed), new(wire.ListPending), new(wire.Urgent)} {
-		if reply := p.handle(proof.Key{1}, request); reply != storeUnchecked {
+		if reply := p.handle(proof.Key{1}, request); reply != dispatch.StoreUnchecked {
 			t.Errorf("%T: %+v", request, reply)
 		}
 	}

@@ -28,9 +28,9 @@ func (p *Peer) holdVote(r *wire.Propose) {
 	}
 }
 
-// handle passes a request to the part that it is for.
+// handle puts the caches and the limits on load in front of the protocol.
 func (p *Peer) handle(from proof.Key, request wire.Message) (reply wire.Message) {
-	member := func(m wire.Message) wire.Message { return p.member.Handle(from, m) }
+	member := func(m wire.Message) wire.Message { return p.protocol.Handle(from, m) }
 	switch r := request.(type) {
 	case *wire.Propose:
 		reply = p.propose(from, r)
@@ -54,25 +54,10 @@ func (p *Peer) handle(from proof.Key, request wire.Message) (reply wire.Message)
 		reply = p.recruited(from, r)
 	case *wire.Reserve:
 		reply = p.budgeted(from, r, &r.Reservation.Bid)
-	case *wire.Close, *wire.AskClosed, *wire.ListPending, *wire.Urgent:
-		reply = p.handOver(from, r)
-	case *wire.Locate:
-		reply = p.agent.Locate(r)
-	case *wire.Weigh:
-		reply = wire.Fail(wire.ErrForbidden)
-		if p.verifier.Council().Seat(from) >= 0 {
-			reply = p.scales.Answer(r, p.agent.Limited)
-		}
-	case *wire.Nudge:
-		if p.verifier.Council().Seat(from) >= 0 {
-			p.agent.Nudge()
-		}
-		reply = new(wire.Done)
+	case *wire.Close:
+		reply = p.budgeted(from, r, nil)
 	default:
-		reply = p.member.Handle(from, request)
-		if reply == nil {
-			reply = p.repairer.Handle(from, request)
-		}
+		reply = p.protocol.Handle(from, request)
 	}
 	p.metrics.count(request, reply)
 	return reply
@@ -92,25 +77,7 @@ func contentBytes(reply wire.Message) int {
 	return 0
 }
 
-var (
-	storeUnchecked = &wire.Failure{Reason: wire.ErrBusy, Detail: "the stewards have yet to say whether this disk is an old one"}
-	overBudget     = &wire.Failure{Reason: wire.ErrBusy, Detail: "too many signatures to check"}
-)
-
-// handOver handles the requests in reply to which a member vouches for its store.
-// It may have been restored from a backup between any two of them.
-func (p *Peer) handOver(from proof.Key, request wire.Message) wire.Message {
-	if !p.agent.StoreChecked() {
-		return storeUnchecked
-	}
-	switch request.(type) {
-	case *wire.Close:
-		return p.budgeted(from, request, nil)
-	case *wire.Urgent:
-		return p.repairer.Handle(from, request)
-	}
-	return p.member.Handle(from, request)
-}
+var overBudget = &wire.Failure{Reason: wire.ErrBusy, Detail: "too many signatures to check"}
 
 // budgeted handles a request that makes us check signatures of the sender's
 // choosing, if the sender can afford that and the peer is not strained. Bid is what the request is about.
@@ -128,7 +95,7 @@ func (p *Peer) budgeted(from proof.Key, request wire.Message, bid *proof.Bid) wi
 		return overBudget
 	}
 	news := bid != nil && p.isNews(request, bid)
-	reply := p.member.Handle(from, request)
+	reply := p.protocol.Handle(from, request)
 	p.budget.Settle(now, claim, p.outcome(from, request, bid, reply, news))
 	if rpc.Is[*wire.Vote](reply) {
 		p.strain.Vote(time.Now(), time.Since(now)) // a hold alone is too short to count as slow

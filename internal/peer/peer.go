@@ -1,5 +1,5 @@
-// Package peer puts a peer together: a store, a transport, a cohort member, a
-// repairer and an agent for the stewards. The protocol is in those parts.
+// Package peer is the daemon that holds blocks. It gives the protocol, which is
+// package dispatch, a store on disk and a transport, and limits the load on it.
 package peer
 
 import (
@@ -18,10 +18,8 @@ import (
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/peer/hot"
 	"lanternpost.org/lanternpost/internal/protocol/cohort"
-	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/protocol/dispatch"
 	"lanternpost.org/lanternpost/internal/protocol/membership"
-	"lanternpost.org/lanternpost/internal/protocol/quorum"
-	"lanternpost.org/lanternpost/internal/protocol/quota"
 	"lanternpost.org/lanternpost/internal/protocol/repair"
 	"lanternpost.org/lanternpost/internal/storage/findingsfile"
 	"lanternpost.org/lanternpost/internal/storage/home"
@@ -29,7 +27,6 @@ import (
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/transport"
 	"lanternpost.org/lanternpost/internal/wire"
-	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -57,12 +54,9 @@ type Config struct {
 	WrapCaller  func(rpc.Caller) rpc.Caller
 }
 
-// What a peer remembers of others' signatures and routes. It needs little of
-// either, since nearly all its dealings are with its own cohorts.
-const (
-	provenMemory = 2048
-	maxRoutes    = 256
-)
+// provenMemory is how many proofs a peer remembers having checked. It needs
+// few, since nearly all its dealings are with its own cohorts.
+const provenMemory = 2048
 
 // A Peer holds blocks for the cohorts that it is seated in.
 type Peer struct {
@@ -77,12 +71,11 @@ type Peer struct {
 	budget     *flow.Budget
 	contention *flow.Contention
 	strain     flow.Strain
-	member     *cohort.Member
+	protocol   *dispatch.Peer
+	member     *cohort.Member // this and the next two are parts of protocol
 	repairer   *repair.Repairer
 	agent      *membership.Agent
 	hot        *hot.Node
-	finder     *quorum.Client
-	scales     quota.Scales
 	handler    rpc.Handler
 	metrics    *metrics
 }
@@ -159,35 +152,23 @@ func (c *Config) fillDefaults() {
 	}
 }
 
-// assemble makes the three parts that act, each of which calls on the others.
+// assemble gives the protocol this machine's clocks, disk and network.
 func (p *Peer) assemble(invitation *record.Token) {
 	c := &p.config
-	p.member = cohort.NewMember(cohort.Config{
-		ID: p.ID(), VotingKey: c.VotingKey, Store: p.store, Verifier: p.verifier, Uptime: uptime.Now,
-		MayWrite:   p.mayWrite,
-		Pull:       func(link rpc.Link, prefix proof.Prefix) cohort.Pull { return p.repairer.Pull(link, prefix) },
-		Superseded: func() { p.agent.Nudge() },
-		HoldVote:   p.holdVote,
-	})
-	p.agent = membership.New(membership.Config{
-		Identity: p.identity, Invitation: invitation, Capacity: c.MaxDiskBytes, Addrs: p.node.Addrs,
-		Member: p.member, Caller: p.caller, Log: c.Log, Moved: p.moved,
+	p.protocol = dispatch.New(dispatch.Config{
+		Identity: p.identity, VotingKey: c.VotingKey, Invitation: invitation, CapacityBytes: c.MaxDiskBytes, Addrs: p.node.Addrs,
+		Verifier: p.verifier, Store: p.store, Findings: p.findings.Book, Caller: p.caller, Log: c.Log,
+		Uptime: uptime.Now, Now: time.Now, Date: c.Now, Pacer: p.pacer, Budget: p.budget, HoldVote: p.holdVote,
 		SaveRoutes: func(routes []wire.Route, directory *wire.Directory) error {
 			return routefile.Save(home.RoutesPath(c.Dir), p.verifier, routes, directory)
 		},
 	})
+	p.member, p.repairer, p.agent = p.protocol.Member, p.protocol.Repairer, p.protocol.Agent
 	directory := new(wire.Directory)
 	if routes, ok := routefile.Load(home.RoutesPath(c.Dir), p.verifier, directory); ok {
 		p.agent.Restore(routes, directory)
 	}
 	p.hot = p.newHot()
-	p.finder = quorum.NewClient(p.verifier, maxRoutes, p.agent.Hints)
-	p.repairer = repair.New(repair.Config{
-		Self: p.ID(), Store: p.store, Verifier: p.verifier, Seats: p.member,
-		Findings: p.findings.Book, Pacer: p.pacer, Budget: p.budget, Now: time.Now, Date: c.Now, Log: c.Log,
-		Locate: p.locate, Stamp: p.stamp, Accuse: p.agent.Accuse, ReportFork: p.agent.ReportFork, File: p.agent.FileFindings,
-	})
-	p.member.Accept, p.member.Bytes = p.repairer.Accept, p.repairer.Bytes
 }
 
 // ID returns the peer's lasting identity.
@@ -205,12 +186,8 @@ func (p *Peer) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { p.maintain(ctx) })
-	tasks.Go(func() { p.weigh(ctx) })
 	var err error
-	rpc.Run(ctx, p.caller, func(task rpc.Task) {
-		p.repairer.Start(task, p.repairer.Jobs())
-		err = p.agent.Run(task)
-	})
+	rpc.Run(ctx, p.caller, func(task rpc.Task) { err = p.protocol.Run(task) })
 	cancel()
 	tasks.Wait()
 	defer p.hot.Close() // once no handler is running
@@ -255,17 +232,6 @@ func (p *Peer) maintain(ctx context.Context) {
 	}
 }
 
-func (p *Peer) moved(ch *proof.Charter) {
-	if ch.Incomplete() {
-		p.findings.Report(p.config.Now(), findings.Finding{
-			Kind:   findings.IncompleteHandover,
-			Ref:    proof.Ref{Block: ch.Prefix.First(), Revision: proof.Revision{Term: ch.Gap.To}},
-			Detail: fmt.Sprintf("the cohort of %v took over without terms %d to %d", ch.Prefix, ch.Gap.From, ch.Gap.To-1),
-		})
-	}
-	p.repairer.Wake()
-}
-
 // knows reports whether id is a neighbour or a steward.
 func (p *Peer) knows(id proof.Key) bool {
 	return p.repairer.Neighbour(id) || p.verifier.Council().Seat(id) >= 0
@@ -280,16 +246,4 @@ func (p *Peer) acquaintances() (some []proof.Contact) {
 	}
 	mathrand.Shuffle(len(some), func(i, j int) { some[i], some[j] = some[j], some[i] })
 	return some
-}
-
-func (p *Peer) locate(link rpc.Link, block proof.BlockID) (*wire.Route, error) {
-	return p.finder.Refresh(link, block, p.member.Route(block))
-}
-
-func (p *Peer) stamp(link rpc.Link, root proof.Hash) (proof.Path, proof.Anchor, error) {
-	s, err := council.Stamp(link, p.verifier, root)
-	if err != nil {
-		return proof.Path{}, proof.Anchor{}, err
-	}
-	return s.Path, s.Anchor, nil
 }

@@ -42,6 +42,8 @@ type Config struct {
 	SaveRoutes func([]wire.Route, *wire.Directory) error
 	// Moved is called when the peer has taken up a seat, or lost one.
 	Moved func(ch *proof.Charter)
+	// TookOver, if set, is called after each attempt at a handover that leaves the peer ready.
+	TookOver func(ch *proof.Charter, whole bool)
 }
 
 // An Agent acts for one peer. It is safe for concurrent use.

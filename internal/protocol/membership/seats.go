@@ -157,6 +157,9 @@ func (a *Agent) takeOver(link rpc.Link, id seatID, s *seat) (done bool, err erro
 	}
 	a.mu.Unlock()
 	a.readied.Raise()
+	if a.TookOver != nil {
+		a.TookOver(ch, whole)
+	}
 	if first {
 		a.Log.Info("ready", "prefix", id.prefix, "term", id.term, "incomplete", ch.Incomplete(), "took", link.Now().Sub(start))
 		a.Moved(ch)

@@ -1,0 +1,174 @@
+// Package dispatch joins the parts of the protocol that make up one peer: a cohort
+// member, a repairer and an agent for the stewards. It passes each request to the
+// part that it is for, and runs their background work.
+//
+// The peer's daemon and the simulator both run this. They differ only in the
+// clocks, the disk and the network that they give it.
+package dispatch
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/protocol/cohort"
+	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/protocol/membership"
+	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/protocol/quota"
+	"lanternpost.org/lanternpost/internal/protocol/repair"
+	"lanternpost.org/lanternpost/internal/storage/store"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/findings"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// Config is what the protocol needs from the machine that it runs on.
+type Config struct {
+	Identity      proof.Secret
+	VotingKey     proof.Secret  // new at each start
+	Invitation    *record.Token // needed only until the peer is admitted
+	CapacityBytes int64
+	Addrs         func() []string
+
+	Verifier   *proof.Verifier
+	Store      *store.Store
+	Findings   *findings.Book
+	SaveRoutes func([]wire.Route, *wire.Directory) error // see [membership.Config]
+	Caller     rpc.Caller
+	Log        *slog.Logger
+
+	Uptime func() time.Duration // goes on counting while the machine sleeps
+	Now    func() time.Time     // a clock that is never set
+	Date   func() time.Time     // the wall clock
+
+	// The rest is optional.
+	Pacer    *flow.Pacer
+	Budget   *flow.Budget
+	Rand     *rand.ChaCha8       // see [repair.Config]
+	HoldVote func(*wire.Propose) // see [cohort.Config]
+	Watcher  Watcher
+}
+
+// A Watcher is told of steps that leave no trace in any message. The simulator's judge is one.
+type Watcher interface {
+	// Located is called when repair has looked for a block's cohort, and found this route.
+	Located(*wire.Route)
+	// TookOver is called when a handover has made the peer ready in a term.
+	TookOver(ch *proof.Charter, whole bool)
+}
+
+// maxRoutes bounds the routes that a peer keeps to other cohorts than its own. It seldom needs any.
+const maxRoutes = 256
+
+// A Peer is safe for concurrent use.
+type Peer struct {
+	Member   *cohort.Member
+	Repairer *repair.Repairer
+	Agent    *membership.Agent
+	Jobs     []repair.Job // that Run starts
+
+	config Config
+	finder *quorum.Client
+	scales quota.Scales
+}
+
+// New makes the three parts, each of which calls on the others.
+func New(c Config) *Peer {
+	p, id := &Peer{config: c}, c.Identity.Key()
+	p.Member = cohort.NewMember(cohort.Config{
+		ID: id, VotingKey: c.VotingKey, Store: c.Store, Verifier: c.Verifier, Uptime: c.Uptime,
+		MayWrite:   p.mayWrite,
+		HoldVote:   c.HoldVote,
+		Pull:       func(link rpc.Link, prefix proof.Prefix) cohort.Pull { return p.Repairer.Pull(link, prefix) },
+		Superseded: func() { p.Agent.Nudge() },
+	})
+	p.Agent = membership.New(membership.Config{
+		Identity: c.Identity, Invitation: c.Invitation, Capacity: c.CapacityBytes, Addrs: c.Addrs,
+		Member: p.Member, Caller: c.Caller, Log: c.Log, SaveRoutes: c.SaveRoutes, Moved: p.moved,
+	})
+	if c.Watcher != nil {
+		p.Agent.TookOver = c.Watcher.TookOver
+	}
+	p.finder = quorum.NewClient(c.Verifier, maxRoutes, p.Agent.Hints)
+	p.Repairer = repair.New(repair.Config{
+		Self: id, Store: c.Store, Verifier: c.Verifier, Seats: p.Member, Findings: c.Findings,
+		Pacer: c.Pacer, Budget: c.Budget, Now: c.Now, Date: c.Date, Rand: c.Rand, Log: c.Log,
+		Locate: p.locate, Stamp: p.stamp, Accuse: p.Agent.Accuse, ReportFork: p.Agent.ReportFork, File: p.Agent.FileFindings,
+	})
+	p.Member.Accept, p.Member.Bytes = p.Repairer.Accept, p.Repairer.Bytes
+	p.Jobs = p.Repairer.Jobs()
+	return p
+}
+
+// Run does the peer's background work until the task should give up.
+// It fails only if the ledger will not admit the peer.
+func (p *Peer) Run(task rpc.Task) error {
+	p.Repairer.Start(task, p.Jobs)
+	task.Go(p.weigh)
+	return p.Agent.Run(task)
+}
+
+// StoreUnchecked is the refusal to hand over a term before the stewards have judged the store.
+var StoreUnchecked = &wire.Failure{Reason: wire.ErrBusy, Detail: "the stewards have yet to say whether this disk is an old one"}
+
+// Handle implements [rpc.Handler]. It returns nil for a request that no part takes.
+func (p *Peer) Handle(from proof.Key, request wire.Message) wire.Message {
+	switch r := request.(type) {
+	case *wire.Close, *wire.AskClosed, *wire.ListPending, *wire.Urgent:
+		// In reply to these a member vouches for its store, which may
+		// have been restored from a backup between any two of them.
+		if !p.Agent.StoreChecked() {
+			return StoreUnchecked
+		}
+	case *wire.Locate:
+		return p.Agent.Locate(r)
+	case *wire.Weigh:
+		if !p.isSteward(from) {
+			return wire.Fail(wire.ErrForbidden)
+		}
+		return p.scales.Answer(r, p.Agent.Limited)
+	case *wire.Nudge:
+		if p.isSteward(from) {
+			p.Agent.Nudge()
+		}
+		return new(wire.Done)
+	}
+	if reply := p.Member.Handle(from, request); reply != nil {
+		return reply
+	}
+	return p.Repairer.Handle(from, request)
+}
+
+func (p *Peer) isSteward(id proof.Key) bool { return p.config.Verifier.Council().Seat(id) >= 0 }
+
+func (p *Peer) moved(ch *proof.Charter) {
+	if ch.Incomplete() {
+		p.config.Findings.Report(p.config.Date(), findings.Finding{
+			Kind:   findings.IncompleteHandover,
+			Ref:    proof.Ref{Block: ch.Prefix.First(), Revision: proof.Revision{Term: ch.Gap.To}},
+			Detail: fmt.Sprintf("the cohort of %v took over without terms %d to %d", ch.Prefix, ch.Gap.From, ch.Gap.To-1),
+		})
+	}
+	p.Repairer.Wake()
+}
+
+func (p *Peer) locate(link rpc.Link, block proof.BlockID) (*wire.Route, error) {
+	route, err := p.finder.Refresh(link, block, p.Member.Route(block))
+	if err == nil && p.config.Watcher != nil {
+		p.config.Watcher.Located(route)
+	}
+	return route, err
+}
+
+func (p *Peer) stamp(link rpc.Link, root proof.Hash) (proof.Path, proof.Anchor, error) {
+	s, err := council.Stamp(link, p.config.Verifier, root)
+	if err != nil {
+		return proof.Path{}, proof.Anchor{}, err
+	}
+	return s.Path, s.Anchor, nil
+}
