@@ -231,15 +231,17 @@ func (a *Agent) enrol(task rpc.Task, b *beat) bool {
 	known := lease.Peer
 	enrol := &record.Enrol{VotingKey: a.Member.VotingKey.Key(), Store: a.Member.Store.ID(), Addrs: a.Addrs(), CapacityBytes: a.Capacity}
 	var body record.Body = enrol
+	current := known != nil && known.VotingKey == enrol.VotingKey && known.Store == enrol.Store && slices.Equal(known.Addrs, enrol.Addrs)
 	switch leaving := a.leaving.Load(); {
-	case known == nil && leaving, known != nil && (known.Presence == record.Evicted || leaving && known.Leaving):
+	// A leaver that has restarted must enrol its new key while it has seats, for its cohorts may need it to hand them over.
+	case known == nil && leaving, known != nil && (known.Presence == record.Evicted || leaving && known.Leaving && (current || len(lease.Seats) == 0)):
 		a.left.Store(leaving && len(lease.Seats) == 0)
 		return true
 	case known == nil && a.Invitation != nil:
 		enrol.Admission = a.Invitation.Admit(a.Identity.Key())
 		enrol.Epoch = attested(b, func(l *wire.Lease) proof.Term { return l.Epoch })
 	case known == nil:
-	case known.VotingKey != enrol.VotingKey || known.Store != enrol.Store || !slices.Equal(known.Addrs, enrol.Addrs):
+	case !current:
 		enrol.Previous = known.Enrolment
 	case leaving:
 		body = &record.Leave{Enrolment: known.Enrolment}
