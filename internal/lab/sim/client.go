@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/storage/floors"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -17,13 +18,13 @@ type client struct {
 	host
 	name   string
 	quorum *quorum.Client
-	floors map[proof.BlockID]proof.Revision
+	floors *floors.Floors
 }
 
 func (c *client) String() string { return c.name }
 
 func (w *world) newClient() *client {
-	c := &client{name: fmt.Sprint("client", len(w.callers)), floors: make(map[proof.BlockID]proof.Revision)}
+	c := &client{name: fmt.Sprint("client", len(w.callers)), floors: floors.InMemory()}
 	c.host, c.quorum = w.newHost(proof.Key(proof.ContentRoot([]byte(c.name)))), quorum.NewClient(w.verifier, 64, nil)
 	w.callers[c.id] = c
 	return c
@@ -59,7 +60,7 @@ func (w *world) blinkers(block proof.BlockID) func(*peer) bool {
 	switch dice := w.rand.IntN(3); {
 	case dice == 0 && len(terms) > 1 && w.chance(0.1):
 		return func(p *peer) bool {
-			standing, _ := p.member.Standing(block)
+			standing, _ := p.Member.Standing(block)
 			return p.liar == nil && standing.Term == terms[len(terms)-1]
 		}
 	case dice == 1:
@@ -80,15 +81,22 @@ func (w *world) minority(block proof.BlockID) func(*peer) bool {
 	return func(p *peer) bool { return slices.Contains(chosen, p) }
 }
 
-func (c *client) raise(block proof.BlockID, r proof.Revision) {
-	if r.After(c.floors[block]) {
-		c.floors[block] = r
-	}
+func grantee() proof.Secret { return secret("grantee") }
+
+// isGrantee reports whether the client writes by the owner's grant, and not with the owner's key.
+func (c *client) isGrantee() bool { return c.granting && c == c.clients[len(c.clients)-1] }
+
+// Floors in memory cannot fail.
+func (c *client) raise(block proof.BlockID, r proof.Revision) { _ = c.floors.Raise(block, r) }
+
+func (c *client) floor(block proof.BlockID) proof.Revision {
+	floor, _ := c.floors.Get(block)
+	return floor
 }
 
 func (c *client) read(t *task, name string) (fresh bool) {
 	block := c.block(name)
-	q, before := quorum.Read{Block: block, Floor: c.floors[block]}, len(c.truth.saved)
+	q, before := quorum.Read{Block: block, Floor: c.floor(block)}, len(c.truth.saved)
 	reading, err := c.quorum.Read(t, q)
 	switch {
 	case err == nil && reading.Fresh:
@@ -124,10 +132,13 @@ func (c *client) write(t *task, name string, conditional bool) (saved bool) {
 		c.raise(block, c.truth.newestSaved(block)) // as if it had just read
 	}
 	q := quorum.Write{Collection: c.keys.Owner.Key(), Name: name, Writer: c.keys.Owner}
+	if c.isGrantee() {
+		q.Writer, q.Grant = grantee(), proof.NewGrant(c.genesis.Network, c.keys.Owner, grantee().Key())
+	}
 	q.Change, q.Bytes = c.newChange()
-	q.Change.Conditional, q.Change.Parent = conditional, c.floors[block]
-	if c.pruning && c.chance(0.3) {
-		q.Change.KeepFrom = c.floors[block]
+	q.Change.Conditional, q.Change.Parent = conditional, c.floor(block)
+	if c.pruning && !c.isGrantee() && c.chance(0.3) {
+		q.Change.KeepFrom = c.floor(block)
 	}
 	before := len(c.truth.saved)
 	v, err := c.quorum.Write(t, q)

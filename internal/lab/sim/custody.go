@@ -43,18 +43,15 @@ func (p *peer) pendings() []proof.Proposal {
 	return all
 }
 
-// locate is how the peer's repair finds a cohort.
-func (p *peer) locate(link rpc.Link, block proof.BlockID) (*wire.Route, error) {
-	route, err := p.finder.Refresh(link, block, p.member.Route(block))
-	if r := p.releasing; err == nil && link.Err() == nil {
-		r.charter, r.entries, r.pendings = &route.Charter.Charter, p.entries(), p.pendings()
-	}
-	return route, err
+// Located implements dispatch.Watcher.
+func (p *peer) Located(route *wire.Route) {
+	r := p.releasing
+	r.charter, r.entries, r.pendings = &route.Charter.Charter, p.entries(), p.pendings()
 }
 
 // testify notes the truth behind an answer to a holder.
 func (p *peer) testify(holder *peer, block proof.BlockID, entries []store.Entry) {
-	if standing, _ := p.member.Standing(block); standing.Open {
+	if standing, _ := p.Member.Standing(block); standing.Open {
 		holder.releasing.witnesses = append(holder.releasing.witnesses, witness{p, standing.Term, entries, p.disk})
 	}
 }
@@ -62,8 +59,8 @@ func (p *peer) testify(holder *peer, block proof.BlockID, entries []store.Entry)
 // release runs a round of that job, and judges whatever it has dropped.
 func (p *peer) release(link rpc.Link) (time.Duration, error) {
 	p.releasing = new(release)
-	began, seats := p.clock(), p.member.Routes()
-	wait, err := p.repairer.Release(link)
+	began, seats := p.clock(), p.Member.Routes()
+	wait, err := p.Repairer.Release(link)
 	r := p.releasing
 	if link.Err() != nil {
 		return wait, err
@@ -143,7 +140,7 @@ func (p *peer) judgeGrace(dropped proof.Ref) {
 func (p *peer) bluff(holder *peer, request, reply wire.Message) {
 	switch r := reply.(type) {
 	case *wire.Surveyed:
-		_, seated := holder.member.Standing(request.(*wire.Survey).Block)
+		_, seated := holder.Member.Standing(request.(*wire.Survey).Block)
 		if !seated && !holder.askedForOrders {
 			r.Custody = slices.Repeat([]wire.Custody{wire.Pruned}, len(r.Custody))
 		}

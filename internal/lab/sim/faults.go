@@ -4,15 +4,21 @@ import (
 	"slices"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/protocol/ledger"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
 
 // found starts the network, and lets it seat its first cohort.
 func (w *world) found() {
 	w.truth = newTruth()
-	w.ledger, w.calm = w.newStewards(), true
+	w.ledger, w.calm = w.newConsensus(), true
+	for seat := range w.genesis.Stewards {
+		w.stewards = append(w.stewards, w.newSteward(seat))
+	}
+	w.register(w.granting)
 	for range w.genesis.CohortSize + w.rand.IntN(3) {
 		w.join()
 	}
@@ -20,6 +26,9 @@ func (w *world) found() {
 		w.clients = append(w.clients, w.newClient())
 	}
 	w.runFor(5 * time.Second)
+	for w.ledger.state.Cohort(w.blocks[0]) == nil {
+		w.runFor(time.Second)
+	}
 	w.calm = false
 }
 
@@ -38,6 +47,12 @@ func (w *world) plan() {
 		w.replace, w.wipe, w.powerCut, w.halt, w.grow, w.strand, w.slander, w.deafen}
 	for range 1 + w.rand.IntN(7) {
 		w.after(w.upTo(turmoil*3/4), pick(w, faults...))
+	}
+	if w.chance(0.4) {
+		w.after(w.upTo(turmoil*3/4), pick(w, w.crashSteward, w.crashStewards, w.cutOffSteward, w.divideStewards, w.divideStewards))
+	}
+	if w.granting {
+		w.after(w.upTo(turmoil*3/4), w.revoke)
 	}
 	w.sleepy, w.pruning = w.chance(0.3), w.chance(0.2)
 	if w.sleepy {
@@ -90,7 +105,7 @@ func (w *world) issued(route *wire.Route) {
 	if old != nil && !w.calm && (w.unseatsSlandered(old, route) || !w.sleepy && w.chance(0.4)) {
 		w.schism(old, route)
 	}
-	w.truth.charters[ch.Hash()], w.truth.terms = route, append(w.truth.terms, &ch.Charter)
+	w.truth.terms = append(w.truth.terms, &ch.Charter)
 	var members []*peer
 	for _, m := range ch.Members {
 		members = append(members, w.byID[m.ID])
@@ -131,6 +146,9 @@ func (w *world) schism(old, next *wire.Route) {
 		}
 	}
 	w.note("schism", loyal, "apart:", apart)
+	if apart && w.chance(0.15) {
+		w.after(0, w.crashStewards)
+	}
 	for i := range 8 {
 		w.after(time.Second+w.upTo(3*time.Second), func() {
 			c, name, side := w.newClient(), pick(w, w.names...), []*wire.Route{old, next}[i%2]
@@ -218,7 +236,7 @@ func (w *world) slander() {
 	for _, m := range w.ledger.state.Cohort(w.block(w.names[0])).Members {
 		if p := w.byID[m.ID]; p.liar == nil && left > 0 {
 			left--
-			w.ledger.heard[p.id], p.unheardUntil = w.now, w.now+3*w.genesis.Timing.Lease.Std()
+			p.unheardFrom, p.unheardUntil = w.now+ledger.SilentAfter(&w.genesis.Timing), w.now+3*w.genesis.Timing.Lease.Std()
 			w.join()
 		}
 	}
@@ -232,14 +250,68 @@ func (w *world) deafen() {
 }
 
 func (w *world) halt() {
-	w.ledger.pausedUntil = w.now + w.outage()
-	w.note("ledger down", w.ledger.pausedUntil)
+	until := w.now + w.outage()
+	for _, s := range w.stewards[pick(w, 0, 0, 2):] {
+		s.pausedUntil = until
+	}
+	w.note("ledger down", until)
+}
+
+func (w *world) crashSteward() {
+	s := pick(w, w.stewards...)
+	w.note("steward crash", s)
+	s.crash()
+	w.after(w.outage(), s.start)
+}
+
+// crashStewards has them all forget the leases that they have granted.
+func (w *world) crashStewards() {
+	w.note("stewards' power cut")
+	for _, s := range w.stewards {
+		s.crash()
+		w.after(w.upTo(time.Second), s.start)
+	}
+}
+
+// cutOffSteward leaves one steward behind the others, until it can catch up.
+func (w *world) cutOffSteward() {
+	s := pick(w, w.stewards...)
+	s.cutUntil = w.now + w.outage()
+	w.note("steward cut off", s, s.cutUntil)
+}
+
+// divideStewards has one steward lie while another falls behind, so that two of four vouch for old terms.
+func (w *world) divideStewards() {
+	seats := w.rand.Perm(len(w.stewards))
+	w.stewards[seats[0]].turnLiar()
+	w.stewards[seats[1]].behindUntil = w.now + turmoil/2 + w.upTo(turmoil/2)
+	pick(w, w.slander, w.slander, w.estrange)()
+}
+
+// register enters the owner's collection in the ledger, with the grantee as a writer or without.
+func (w *world) register(granted bool) {
+	owner, entry := w.keys.Owner, new(record.Register)
+	if known := w.ledger.state.Collection(owner.Key()); known != nil {
+		entry.Previous = known.Version
+	} else {
+		entry.Admission = invitation(w.genesis.Network, w.keys.Inviter, "owner", record.ForCollections).Admit(owner.Key())
+	}
+	if granted {
+		entry.Writers = []proof.Key{grantee().Key()}
+	}
+	w.ledger.submit(record.Sign(w.genesis.Network, owner, entry))
+}
+
+func (w *world) revoke() {
+	w.note("revocation")
+	w.register(false)
 }
 
 func (w *world) replace() { w.retire(w.honest()) }
 
 func (w *world) retire(p *peer) {
 	p.leaving = true
+	p.Agent.Leave()
 	w.note("leave", p, "for", w.join())
 }
 
@@ -259,7 +331,20 @@ func (w *world) wipe() {
 func (w *world) restoreOldDisk() {
 	p := w.honest()
 	backup := p.disk.Snapshot()
-	w.after(w.upTo(turmoil/3), func() { w.swapDisk("old disk", p, backup) })
+	w.after(w.upTo(turmoil/3), func() {
+		w.swapDisk("old disk", p, backup)
+		if w.chance(0.75) {
+			w.forgetMark(p)
+		}
+	})
+}
+
+// forgetMark lets an old disk pass for one that only crashed, as it can if the stewards have crashed too.
+func (w *world) forgetMark(p *peer) {
+	for _, s := range w.stewards {
+		s.desk.Marks.Note(p.id, wire.StoreMark{})
+		s.saveMarks()
+	}
 }
 
 func (w *world) swapDisk(fault string, p *peer, disk *storetest.Disk) {
@@ -277,6 +362,10 @@ func (w *world) heal() {
 	w.calm = true
 	w.note("calm")
 	w.ledger.deafUntil = 0
+	for _, s := range w.stewards {
+		s.cutUntil, s.behindUntil = 0, 0
+		s.start()
+	}
 	for _, p := range w.peers {
 		p.cutUntil, p.aloofUntil, p.apartUntil, p.unheardUntil = 0, 0, 0, 0
 		p.start()

@@ -250,6 +250,20 @@ func (w *world) judge() {
 	if !done {
 		w.violate("a minute after repair, the network still does not save a write and confirm a read")
 	}
+	if w.granting {
+		w.judgeRevocation()
+	}
 	w.judgeSurvival()
 	w.judgeProposals()
+}
+
+// judgeRevocation has the revoked writer try once more, when every honest peer has had time to hear.
+func (w *world) judgeRevocation() {
+	w.runFor(w.genesis.Timing.Lease.Std())
+	c, before := w.clients[len(w.clients)-1], len(w.truth.provable)
+	c.spawn(3*time.Second, func(t *task) { c.write(t, w.names[0], false) })
+	w.runFor(3 * time.Second)
+	if slices.ContainsFunc(w.truth.provable[before:], func(p *proof.Proposal) bool { return p.Grant != nil }) {
+		w.violate("a writer got its votes long after it was revoked")
+	}
 }

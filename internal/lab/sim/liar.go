@@ -59,7 +59,7 @@ func (l *liar) handle(from proof.Key, request wire.Message) wire.Message {
 	case *wire.Reserve:
 		return l.promise(r.Reservation.Block())
 	case *wire.Propose:
-		return &wire.Vote{Signature: l.member.VotingKey.Sign(proof.VoteDigest(r.Proposal.Hash()))}
+		return &wire.Vote{Signature: l.Member.VotingKey.Sign(proof.VoteDigest(r.Proposal.Hash()))}
 	case *wire.Publish:
 		return &wire.Ack{Standing: l.flatter(from, r.Proof.Proposal.Block())}
 	case *wire.Close:
@@ -97,7 +97,7 @@ func (l *liar) flatter(sender proof.Key, block proof.BlockID) wire.Standing {
 
 // boast calls the liar's newest term open.
 func (l *liar) boast(block proof.BlockID) wire.Standing {
-	standing, _ := l.member.Standing(block)
+	standing, _ := l.Member.Standing(block)
 	return wire.Standing{Term: standing.Term, Open: true}
 }
 
@@ -105,7 +105,7 @@ func (l *liar) boast(block proof.BlockID) wire.Standing {
 func (l *liar) receipts(from proof.Key, c *wire.Challenge) *wire.Receipts {
 	forged := &wire.Receipts{Standing: l.boast(c.Holdings[0].Ref.Block), Receipts: make([]proof.Hash, len(c.Holdings))}
 	if other := l.honest(); other.up {
-		if theirs, ok := other.repairer.Handle(from, c).(*wire.Receipts); ok {
+		if theirs, ok := other.Repairer.Handle(from, c).(*wire.Receipts); ok {
 			forged.Receipts = theirs.Receipts
 		}
 	}

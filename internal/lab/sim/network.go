@@ -21,7 +21,7 @@ func (w *world) flight(a, b *host) (time.Duration, bool) {
 	switch {
 	case w.calm:
 		return d, true
-	case a.cutUntil > w.now || b.cutUntil > w.now || w.chance(w.weather.loss/2):
+	case a.cutUntil > w.now || b.cutUntil > w.now || a.shuns(b) || b.shuns(a) || w.chance(w.weather.loss/2):
 		return 0, false
 	case w.chance(w.weather.late):
 		return d + w.upTo(pick(w, 200*time.Millisecond, time.Second, 6*time.Second)), true
@@ -29,26 +29,56 @@ func (w *world) flight(a, b *host) (time.Duration, bool) {
 	return d, true
 }
 
-// send carries a request and its reply, each through its encoding.
-func (h *host) send(to proof.Key, request wire.Message, deliver func(wire.Message, error)) {
-	server, handle := &h.ledger.host, h.ledger.handle
-	if p := h.byID[to]; p != nil {
-		server, handle = &p.host, p.handle
+// A server answers requests, at once or later. A nil reply is a closed port.
+type server interface {
+	serve(from proof.Key, request wire.Message, respond func(reply wire.Message))
+}
+
+// Go implements rpc.Caller. It carries a request and its reply, each through its encoding.
+func (h *host) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+	answered, life := false, h.life
+	answer := func(after time.Duration, reply wire.Message, err error) {
+		h.schedule(after, event{host: h, life: life, run: func() {
+			if !answered {
+				answered = true
+				done(reply, err)
+			}
+		}})
 	}
-	out, ok := h.flight(h, server)
+	answer(timeout, nil, rpc.ErrUnreachable)
+
+	there, server := h.node(to.ID)
+	out, ok := h.flight(h, there)
 	if !ok {
 		return
 	}
 	request = h.carried(request)
-	server.do(out, func() {
-		reply := handle(h.id, request)
-		if back, ok := h.flight(server, h); ok && reply == nil {
-			h.do(back, func() { deliver(nil, rpc.ErrUnreachable) })
-		} else if ok {
-			reply = h.carried(reply)
-			h.do(back, func() { deliver(reply, nil) })
-		}
+	there.do(out, func() {
+		server.serve(h.id, request, func(reply wire.Message) {
+			if back, ok := h.flight(there, h); ok && reply == nil {
+				answer(back, nil, rpc.ErrUnreachable)
+			} else if ok {
+				answer(back, h.carried(reply), nil)
+			}
+		})
 	})
+}
+
+func (w *world) node(id proof.Key) (*host, server) {
+	if p := w.byID[id]; p != nil {
+		return &p.host, p
+	}
+	s := w.stewards[w.genesis.Stewards.Seat(id)]
+	return &s.host, s
+}
+
+// shuns reports whether h is being kept from the news, and the other host is a steward that would tell it.
+func (h *host) shuns(other *host) bool {
+	if h.aloofUntil <= h.now {
+		return false
+	}
+	seat := h.genesis.Stewards.Seat(other.id)
+	return seat >= 0 && !h.stewards[seat].lies() && h.stewards[seat].behindUntil <= h.now
 }
 
 func (w *world) carried(m wire.Message) wire.Message {

@@ -19,13 +19,13 @@ type openTerm struct {
 
 func (w *world) openTerms(block proof.BlockID) (terms []*openTerm) {
 	for _, p := range w.peers {
-		standing, _ := p.member.Standing(block)
+		standing, _ := p.Member.Standing(block)
 		if !p.up || p.liar != nil || !standing.Open {
 			continue
 		}
 		i := slices.IndexFunc(terms, func(o *openTerm) bool { return o.Term == standing.Term })
 		if i < 0 {
-			ch := &p.member.Route(block).Charter.Charter
+			ch := &p.Member.Route(block).Charter.Charter
 			i, terms = len(terms), append(terms, &openTerm{Charter: ch, liars: w.liarsIn(ch)})
 		}
 		terms[i].honest = append(terms[i].honest, p)

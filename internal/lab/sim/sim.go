@@ -1,10 +1,10 @@
 // Package sim runs the shipped protocol in one goroutine's worth of virtual
 // time, against liars and faults drawn from a seed, and checks what must hold.
 //
-// Members, clients, repair, the store and the ledger's state machine are the
-// real ones, with real signatures. Time, the network and the disks are
-// simulated, and so is the stewards' consensus: the ledger is one machine that
-// may be slow, down or out of reach. The same seed always gives the same run.
+// Peers and clients run the real protocol, with real signatures: dispatch, membership,
+// cohorts, repair, the store and floors. Each of four stewards has a copy of the real
+// ledger, and answers peers with the real code. Time, the network and the disks are
+// simulated, and so is the stewards' consensus. The same seed always gives the same run.
 package sim
 
 import (
@@ -22,6 +22,9 @@ const (
 	recovery     = 150 * time.Second // at most, of watching for shortfalls afterwards
 	maxShortfall = 100 * time.Second // for any one thing to be put right
 )
+
+// maxNames is how many blocks a run writes to, at most. Few blocks make calls collide.
+const maxNames = 2
 
 // A Violation is a broken promise, and the seed that replays it.
 type Violation struct {
@@ -64,15 +67,18 @@ type world struct {
 	sleepy   bool   // there are few calls, so that later ones do not cover up for earlier
 	pruning  bool   // some writes order older revisions dropped
 	bluffing bool   // cohorts tell former holders that their copies are pruned
+	granting bool   // one client writes by the owner's grant, which may be revoked
 	calm     bool   // the faults are over
 
-	ledger  *stewards
-	peers   []*peer
-	byID    map[proof.Key]*peer
-	clients []*client // that last the whole run
-	callers map[proof.Key]*client
-	names   []string
-	truth   truth
+	ledger   *consensus
+	stewards []*steward
+	peers    []*peer
+	byID     map[proof.Key]*peer
+	clients  []*client // that last the whole run
+	callers  map[proof.Key]*client
+	names    []string
+	blocks   []proof.BlockID // of the names
+	truth    truth
 }
 
 func newWorld(seed uint64, trace io.Writer) *world {
@@ -83,7 +89,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	if seed%3 == 0 {
 		w.keys = prooftest.New(5, 7)
 	}
-	w.bluffing = seed%8 == 5
+	w.bluffing, w.granting = seed%8 == 5, seed%5 == 2
 	w.genesis, w.origin = w.keys.Genesis, w.keys.Now.Std()
 
 	// Short lives make charters expire, tenures end and copies be released within a run.
@@ -96,7 +102,10 @@ func newWorld(seed uint64, trace io.Writer) *world {
 		panic(err)
 	}
 	w.verifier = w.keys.Verifier()
-	w.names = []string{"atlas", fmt.Sprint("folio ", seed)}[:pick(w, 1, 2)]
+	w.names = []string{"atlas", fmt.Sprint("folio ", seed)}[:pick(w, 1, maxNames)]
+	for _, name := range w.names {
+		w.blocks = append(w.blocks, w.block(name))
+	}
 	w.weather = weather{
 		delay: pick(w, time.Millisecond, 10*time.Millisecond, 40*time.Millisecond),
 		loss:  pick(w, 0, 0.01, 0.1), late: pick(w, 0, 0.02, 0.1),

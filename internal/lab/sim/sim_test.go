@@ -35,6 +35,7 @@ func TestPromisesHoldUnderEverySeed(t *testing.T) {
 	for _, event := range []string{
 		"saved write", "conflict", "unknown write", "fresh read", "unconfirmed read", "equivocation", "smuggled proof", "abandoned proof",
 		"restart", "power cut", "old disk", "wipe", "slander", "ledger deaf", "split", "stamp", "incomplete", "healed", "written off", "read with a gap",
+		"steward crash", "stewards' power cut", "steward cut off", "lying steward", "revocation",
 		"release amid faults", "dropped proposal", "pruned", "forged order",
 	} {
 		if result.Events[event] == 0 {
@@ -79,6 +80,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"pending proposals are not carried over", "cohort/merge.go", "s.queue = page.Proposals", ""},
 		{"reservations are not honoured", "cohort/vote.go", "held != nil && !honours(r, ref, held)", "false"},
 		{"a copy is released on too few receipts", "repair/handoff.go", "given) >= t {", "given) >= t-1 {"},
+		{"two stewards of four can grant a lease", "membership/seats.go", "t.leased >= b.council.Quorum()", "t.leased > faults"},
+		{"a steward that restarts forgets its leases", "stewardship/leases.go", "min(now.Sub(b.opened), ", "min("},
+		{"a revoked writer is obeyed", "membership/registry.go", "case !c.Allows(bid.Writer()):", "case false:"},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
 			overlay := plant(t, bug.file, bug.old, bug.new)

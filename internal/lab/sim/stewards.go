@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"cmp"
+	"fmt"
+	"slices"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
@@ -10,145 +13,208 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-const blockEvery = 250 * time.Millisecond
-
-// stewards is the whole council as one machine around the real ledger.
-type stewards struct {
+// A steward is the shipped desk in front of its own copy of the shipped ledger.
+type steward struct {
 	host
-	state   *ledger.State
-	epochs  []proof.SignedEpoch
-	stamps  map[proof.Hash]proof.Anchor
-	routes  map[*ledger.Charter]*wire.Route
-	heard   map[proof.Key]time.Duration
-	leases  *stewardship.LeaseBook
-	mempool []record.Checked
-	serials uint64
+	seat     int
+	identity proof.Secret
 
-	deafUntil time.Duration // members' word that they are ready does not reach the ledger
+	// On its disk.
+	state   *ledger.State
+	applied int    // how many blocks of the log
+	marks   []byte // as last saved
+
+	up        bool
+	startedAt int // the length of the log when it started
+	desk      *stewardship.Desk
+	waiting   []func() // submissions that wait for a block
+
+	behindUntil time.Duration // it answers peers, but hears of no new block
+
+	// A steward that lies takes part in consensus, but shows peers the ledger as it once was. So it goes on
+	// granting leases in old terms, and hides revocations. It also tells new members that all leases have ended.
+	stale *ledger.State // nil if it is honest
 }
 
-func (w *world) newStewards() *stewards {
-	s := &stewards{
-		host:   host{world: w, id: w.genesis.Stewards[0].ID, rate: 1},
-		state:  ledger.New(w.genesis),
-		stamps: make(map[proof.Hash]proof.Anchor),
-		routes: make(map[*ledger.Charter]*wire.Route),
-		heard:  make(map[proof.Key]time.Duration),
-	}
-	s.leases = stewardship.NewLeaseBook(&w.genesis.Timing, s.clock())
-	s.spawn(0, func(t *task) {
-		for t.sleep(blockEvery) {
-			s.observe()
-			if due, ok := s.state.NextDeadline(); len(s.mempool) > 0 || ok && due <= proof.At(s.clock()) {
-				s.block()
-			}
-		}
-	})
+func (s *steward) String() string { return fmt.Sprint("steward", s.seat) }
+
+func (w *world) newSteward(seat int) *steward {
+	s := &steward{seat: seat, identity: w.keys.Stewards[seat], state: ledger.New(w.genesis)}
+	s.host = w.newHost(s.identity.Key())
+	s.start()
 	return s
 }
 
-func (s *stewards) quorum() []proof.Secret { return s.keys.Stewards[:s.genesis.Stewards.Quorum()] }
-
-func (s *stewards) submit(from proof.Secret, body record.Body) {
-	s.mempool = append(s.mempool, checked(s.genesis, record.Sign(s.genesis.Network, from, body)))
-}
-
-func (s *stewards) submitOwn(steward proof.Secret, body record.Body) {
-	s.serials++
-	s.mempool = append(s.mempool, checked(s.genesis, record.SignSerial(s.genesis.Network, steward, s.serials, body)))
-}
-
-func (s *stewards) observe() {
-	var change record.Observe
-	for id, onRecord := range s.state.Watched(s.id) {
-		switch silent := s.now-max(s.heard[id], s.pausedUntil) > ledger.SilentAfter(&s.genesis.Timing); {
-		case silent && !onRecord:
-			change.Silent = append(change.Silent, id)
-		case onRecord && s.now-s.heard[id] < time.Second:
-			change.Heard = append(change.Heard, id)
+func (s *steward) start() {
+	if s.up {
+		return
+	}
+	s.up, s.startedAt, s.ledger.wanted = true, len(s.ledger.log), true
+	s.desk = stewardship.New(stewardship.Config{
+		ID: s.id, Verifier: s.verifier, Marks: stewardship.LoadMarks(s.marks), CaughtUp: s.caughtUp,
+		Read:        func(f func(*ledger.State)) { f(cmp.Or(s.stale, s.state)) },
+		SignedEpoch: s.ledger.signedEpoch,
+		Spent:       func() *wire.Spent { return new(wire.Spent) },
+		Now:         s.clock, Date: s.clock,
+	})
+	timing := &s.genesis.Timing
+	s.spawn(0, func(t *task) {
+		for t.sleep(timing.Heartbeat.Std() / 2) {
+			s.desk.Tick()
+			s.catchUp()
+			s.observe()
 		}
-	}
-	if len(change.Silent)+len(change.Heard) > 0 {
-		for _, steward := range s.quorum() {
-			s.submitOwn(steward, &change)
+	})
+	s.spawn(0, func(t *task) {
+		for t.sleep(timing.Lease.Std()) {
+			s.saveMarks()
 		}
-	}
+	})
 }
 
-func (s *stewards) block() {
-	s.state.Begin(proof.At(s.clock()))
-	for _, tx := range s.mempool {
-		_ = s.state.Apply(tx) // repeats are refused, and that is all
+func (s *steward) saveMarks() {
+	_ = s.desk.Marks.Save(func(file []byte) error {
+		s.marks = file
+		return nil
+	})
+}
+
+// crash loses whom it has heard, the leases that it has granted, and the latest marks.
+func (s *steward) crash() {
+	s.up, s.waiting = false, nil
+	s.life++
+}
+
+func (s *steward) turnLiar() {
+	var err error
+	if s.stale, err = ledger.Restore(s.genesis, s.state.Snapshot()); err != nil {
+		panic(err)
 	}
-	out := s.state.End()
-	s.mempool = nil
-	for _, steward := range s.quorum() {
-		for _, tx := range s.state.Duties(steward) {
-			s.mempool = append(s.mempool, duty(s.genesis, tx))
+	s.note("lying steward", s)
+}
+
+func (s *steward) lies() bool { return s.stale != nil }
+
+func (s *steward) caughtUp() bool { return s.applied > s.startedAt }
+
+func (s *steward) takesPart() bool {
+	return s.up && max(s.pausedUntil, s.cutUntil, s.behindUntil) <= s.now
+}
+
+// catchUp applies the blocks that are new, and then does what the ledger asks of this steward.
+func (s *steward) catchUp() {
+	if !s.takesPart() || s.applied == len(s.ledger.log) {
+		return
+	}
+	for s.applied < len(s.ledger.log) {
+		if s.applied == s.startedAt {
+			s.desk.StartListening()
+		}
+		s.apply(&s.ledger.log[s.applied])
+		s.applied++
+	}
+	for _, tx := range s.state.Duties(s.identity) {
+		s.ledger.submit(tx)
+	}
+	for _, respond := range s.waiting {
+		respond()
+	}
+	s.waiting = nil
+}
+
+func (s *steward) apply(b *block) {
+	out := b.applyTo(s.state)
+	for _, tx := range b.txs {
+		if tx.Tx().Body.Kind() == record.KindEnrol {
+			s.desk.Hear(tx.Tx().Sender)
 		}
 	}
 	if out.Epoch != nil {
-		signed := proof.SignedEpoch{Epoch: *out.Epoch}
-		for i, steward := range s.quorum() {
-			signed.Stewards.Add(i, steward.Sign(signed.Hash()))
+		s.ledger.endorse(s, &out)
+	}
+	if len(out.Charters) > 0 && !s.lies() {
+		s.do(s.weather.delay, func() { // by when the others have usually signed
+			for _, member := range s.desk.ToNudge(out.Charters) {
+				s.Go(member, new(wire.Nudge), time.Second, func(wire.Message, error) {})
+			}
+		})
+	}
+}
+
+// observe tells the ledger who has fallen silent, and slanders whom it has been told to.
+func (s *steward) observe() {
+	if !s.takesPart() || !s.caughtUp() {
+		return
+	}
+	slandered := func(id proof.Key) bool { return s.byID[id].unheardFrom <= s.now && s.now < s.byID[id].unheardUntil }
+	change := new(record.Observe)
+	if !s.lies() { // a liar joins in slander, and says nothing else
+		change = s.desk.ChangeInAttendance()
+	}
+	change.Heard = slices.DeleteFunc(change.Heard, slandered)
+	for id, onRecord := range s.state.Watched(s.id) {
+		if !onRecord && slandered(id) && !slices.Contains(change.Silent, id) {
+			change.Silent = append(change.Silent, id)
 		}
-		s.epochs = append(s.epochs, signed)
 	}
-	for _, stamp := range out.Stamps {
-		s.stamps[stamp.Root] = s.anchor(out.Epoch.Number, stamp.Path)
-	}
-	for _, report := range out.Reports {
-		s.reported(report)
-	}
-	for _, ch := range out.Charters {
-		s.issued(s.route(ch))
+	if len(change.Silent)+len(change.Heard) > 0 {
+		s.ledger.attest(s.identity, change)
 	}
 }
 
-func (s *stewards) anchor(epoch proof.Term, path proof.Path) proof.Anchor {
-	return proof.Anchor{Path: path, Epoch: s.epochs[epoch-1]}
-}
-
-func (s *stewards) route(ch *ledger.Charter) *wire.Route {
-	if s.routes[ch] == nil {
-		s.routes[ch] = &wire.Route{
-			Charter: proof.SignedCharter{Charter: ch.Charter, Anchor: s.anchor(ch.Term, ch.Path)},
-			Addrs:   make([][]string, len(ch.Members)),
-		}
+func (s *steward) serve(from proof.Key, request wire.Message, respond func(wire.Message)) {
+	if !s.up {
+		respond(nil)
+		return
 	}
-	return s.routes[ch]
-}
-
-// covering returns the newest routes for all of a prefix, however often it has split.
-func (s *stewards) covering(prefix proof.Prefix) []*wire.Route {
-	if ch := s.state.Cohort(prefix.First()); ch.Prefix.Covers(prefix) {
-		return []*wire.Route{s.route(ch)}
+	reply, err := s.answer(from, request)
+	if submit, ok := request.(*wire.Submit); ok && submit.Wait && err == nil {
+		s.waiting = append(s.waiting, func() { respond(reply) })
+	} else if err != nil {
+		respond(wire.Fail(err))
+	} else {
+		respond(reply)
 	}
-	low, high := prefix.Halves()
-	return append(s.covering(low), s.covering(high)...)
 }
 
-func (s *stewards) handle(_ proof.Key, request wire.Message) wire.Message {
+func (s *steward) answer(from proof.Key, request wire.Message) (wire.Message, error) {
+	if !s.caughtUp() {
+		return nil, stewardship.ErrCatchingUp
+	}
 	switch m := request.(type) {
-	case *wire.Locate:
-		if ch := s.state.Cohort(m.Block); ch != nil {
-			return &wire.Located{Route: s.route(ch)}
-		}
+	case *wire.Submit:
+		return new(wire.Done), s.submit(&m.Tx)
+	case *wire.Stamp:
+		return s.stamp(m.Root)
 	case *wire.AskLeases:
-		return &wire.Leases{Left: s.leases.Left(m.VotingKeys, s.clock())}
+		if s.lies() {
+			return &wire.Leases{Left: make([]time.Duration, len(m.VotingKeys))}, nil
+		}
 	}
-	return &wire.Failure{Reason: wire.ErrMissing}
+	return s.desk.Answer(from, request)
 }
 
-// visit makes one round trip to the stewards, running there on arrival.
-// It reports whether the reply came back.
-func (t *task) visit(there func(*stewards)) bool {
-	s := t.host.ledger
-	out, ok := s.flight(t.host, &s.host)
-	if !ok || !t.sleep(out) || s.pausedUntil > s.now {
-		return false
+func (s *steward) submit(tx *record.Tx) error {
+	if err := s.state.Check(checked(s.genesis, tx)); err != nil {
+		return stewardship.Refusal(err)
 	}
-	there(s)
-	back, ok := s.flight(&s.host, t.host)
-	return ok && t.sleep(back)
+	if !s.lies() && (tx.Body.Kind() != record.KindReady || s.ledger.deafUntil <= s.now) {
+		s.ledger.submit(tx)
+	}
+	return nil
+}
+
+// stamp gives each root an entry of its own in the ledger.
+func (s *steward) stamp(root proof.Hash) (*wire.Stamped, error) {
+	anchor, recorded := s.ledger.stamps[root]
+	if !recorded && s.takesPart() {
+		s.ledger.attest(s.identity, &record.Stamps{Root: root})
+	}
+	if !recorded {
+		return &wire.Stamped{Wait: 2 * blockEvery}, nil
+	}
+	var err error
+	anchor.Epoch, err = s.ledger.signedEpoch(anchor.Epoch.Number)
+	s.note("stamp", s)
+	return &wire.Stamped{Stamp: &proof.Stamp{Anchor: anchor}}, err
 }

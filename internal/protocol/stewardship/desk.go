@@ -44,14 +44,14 @@ type Desk struct {
 	genesis    *proof.Genesis
 	timing     *proof.Timing
 	attendance attendance
-	leases     *LeaseBook
+	leases     *leaseBook
 	directory  topCache
 }
 
 // New returns a desk that has heard from nobody, and takes any lease to have been granted just now.
 func New(c Config) *Desk {
 	g := c.Verifier.Genesis()
-	return &Desk{Config: c, genesis: g, timing: &g.Timing, leases: NewLeaseBook(&g.Timing, c.Now())}
+	return &Desk{Config: c, genesis: g, timing: &g.Timing, leases: newLeaseBook(&g.Timing, c.Now())}
 }
 
 // Answer answers a request. The steward must have caught up.

@@ -8,7 +8,7 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// A LeaseBook is one steward's memory of the leases that it has granted.
+// A leaseBook is one steward's memory of the leases that it has granted.
 //
 // A term that takes over from missing members must not open while they could
 // still act. By the time that they are missed, their leases have all but ended,
@@ -16,7 +16,7 @@ import (
 //
 // It is safe for concurrent use. Its times must come from a clock that is never
 // set, and may stop while the machine sleeps.
-type LeaseBook struct {
+type leaseBook struct {
 	wait time.Duration
 
 	mu      sync.Mutex
@@ -25,20 +25,20 @@ type LeaseBook struct {
 	granted map[proof.Key]time.Time // by voting key
 }
 
-// NewLeaseBook returns a book that takes any lease to have been granted just now.
-func NewLeaseBook(t *proof.Timing, now time.Time) *LeaseBook {
-	return &LeaseBook{wait: t.LeaseWait(), opened: now, swept: now, granted: make(map[proof.Key]time.Time)}
+// newLeaseBook returns a book that takes any lease to have been granted just now.
+func newLeaseBook(t *proof.Timing, now time.Time) *leaseBook {
+	return &leaseBook{wait: t.LeaseWait(), opened: now, swept: now, granted: make(map[proof.Key]time.Time)}
 }
 
 // Reopen makes b as new, because others may have granted leases in its keeper's place.
-func (b *LeaseBook) Reopen(now time.Time) {
+func (b *leaseBook) Reopen(now time.Time) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.opened = now
 }
 
 // Grant notes a lease, in reply to a heartbeat that has arrived by now.
-func (b *LeaseBook) Grant(votingKey proof.Key, now time.Time) {
+func (b *leaseBook) Grant(votingKey proof.Key, now time.Time) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if now.After(b.granted[votingKey]) {
@@ -51,7 +51,7 @@ func (b *LeaseBook) Grant(votingKey proof.Key, now time.Time) {
 }
 
 // Left returns, for each voting key, how long to wait to be sure that its leases have ended.
-func (b *LeaseBook) Left(votingKeys []proof.Key, now time.Time) []time.Duration {
+func (b *leaseBook) Left(votingKeys []proof.Key, now time.Time) []time.Duration {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	left := make([]time.Duration, len(votingKeys))

@@ -11,7 +11,7 @@ import (
 func TestALeaseIsSaidToHaveEndedOnlyIfItMustHave(t *testing.T) {
 	const s = time.Second
 	start, keys := time.Unix(1e9, 0), []proof.Key{{1}, {2}, {3}}
-	b := NewLeaseBook(&proof.Timing{Lease: proof.Duration(8 * s)}, start)
+	b := newLeaseBook(&proof.Timing{Lease: proof.Duration(8 * s)}, start)
 	want := func(at time.Duration, left ...time.Duration) {
 		t.Helper()
 		if got := b.Left(keys, start.Add(at)); !slices.Equal(got, left) {

@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"time"
+
+	"lanternpost.org/lanternpost/internal/protocol/ledger"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/proof"
+)
+
+const blockEvery = 250 * time.Millisecond
+
+// consensus stands in for the library by which stewards agree on the order of transactions.
+// It adds a block to one shared log whenever a quorum of them takes part. Each applies
+// the log in its own time.
+type consensus struct {
+	*world
+	log     []block
+	mempool []record.Checked
+	wanted  bool // a steward that has just started needs a block, to know that it has caught up
+
+	state   *ledger.State // as of the last block, for the judge and the faults
+	epochs  []proof.SignedEpoch
+	stamps  map[proof.Hash]proof.Anchor // without the epoch's signatures
+	serials uint64
+
+	deafUntil time.Duration // members' word that they are ready does not reach the ledger
+}
+
+type block struct {
+	time proof.Time
+	txs  []record.Checked
+}
+
+func (b *block) applyTo(l *ledger.State) ledger.Outcome {
+	l.Begin(b.time)
+	for _, tx := range b.txs {
+		_ = l.Apply(tx) // repeats are refused, and that is all
+	}
+	return l.End()
+}
+
+func (w *world) newConsensus() *consensus {
+	c := &consensus{world: w, state: ledger.New(w.genesis), stamps: make(map[proof.Hash]proof.Anchor)}
+	w.after(blockEvery, c.round)
+	return c
+}
+
+func (c *consensus) submit(tx *record.Tx) { c.mempool = append(c.mempool, checked(c.genesis, tx)) }
+
+// attest submits a steward's own word.
+func (c *consensus) attest(steward proof.Secret, body record.Body) {
+	c.serials++
+	c.submit(record.SignSerial(c.genesis.Network, steward, c.serials, body))
+}
+
+func (c *consensus) round() {
+	c.after(blockEvery, c.round)
+	var present []*steward
+	for _, s := range c.stewards {
+		if s.takesPart() {
+			present = append(present, s)
+		}
+	}
+	now := proof.At(c.origin.Add(c.now))
+	due, ok := c.state.NextDeadline()
+	if len(present) < c.genesis.Stewards.Quorum() || len(c.mempool) == 0 && !c.wanted && !(ok && due <= now) {
+		return
+	}
+	c.log = append(c.log, block{now, c.mempool})
+	c.mempool, c.wanted = nil, false
+	c.record(c.log[len(c.log)-1].applyTo(c.state))
+	for _, s := range present {
+		s.do(c.upTo(c.weather.delay), s.catchUp)
+	}
+}
+
+// record tells the judge what a block has brought.
+func (c *consensus) record(out ledger.Outcome) {
+	if out.Epoch != nil {
+		c.epochs = append(c.epochs, proof.SignedEpoch{Epoch: *out.Epoch})
+	}
+	for _, stamp := range out.Stamps {
+		c.stamps[stamp.Root] = proof.Anchor{Path: stamp.Path, Epoch: proof.SignedEpoch{Epoch: *out.Epoch}}
+	}
+	for _, report := range out.Reports {
+		c.reported(report)
+	}
+	for _, ch := range out.Charters {
+		c.truth.charters[ch.Hash()] = &wire.Route{
+			Charter: proof.SignedCharter{Charter: ch.Charter, Anchor: proof.Anchor{Path: ch.Path}},
+			Addrs:   make([][]string, len(ch.Members)),
+		}
+	}
+}
+
+// endorse adds a steward's signature to an epoch that it has made from its own copy of the ledger.
+// The epoch's charters come into being with the signature that makes a quorum.
+func (c *consensus) endorse(s *steward, out *ledger.Outcome) {
+	e, quorum := &c.epochs[out.Epoch.Number-1], c.genesis.Stewards.Quorum()
+	if e.Epoch != *out.Epoch {
+		c.violate("%v made another epoch %d from the same blocks", s, e.Number)
+	}
+	if len(e.Stewards.Signatures) == quorum {
+		return
+	}
+	e.Stewards.Add(s.seat, s.identity.Sign(e.Hash()))
+	if len(e.Stewards.Signatures) < quorum {
+		return
+	}
+	for _, ch := range out.Charters {
+		route := c.truth.charters[ch.Hash()]
+		route.Charter.Anchor.Epoch = *e
+		c.issued(route)
+	}
+}
+
+func (c *consensus) signedEpoch(number proof.Term) (proof.SignedEpoch, error) {
+	e := c.epochs[number-1]
+	if len(e.Stewards.Signatures) < c.genesis.Stewards.Quorum() {
+		return proof.SignedEpoch{}, wire.ErrBusy
+	}
+	return e, nil
+}
