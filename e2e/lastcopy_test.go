@@ -184,11 +184,7 @@ func TestClientNeverGoesBelowWhatItHasSeenWhateverAllPeersSay(t *testing.T) {
 	n.each(members, func(m *testbed.Node) error { return m.Lie(t.Context()) })
 
 	rollBack()
-	n.Eventually("the cohort vouches for its old disks", func() bool {
-		_, err := n.NewClient().Get(n.within(time.Second), "never written", client.GetOptions{})
-		return errors.Is(err, client.ErrAbsent)
-	})
-	n.read(draft.Proof, client.GetOptions{}) // which is all that a new reader can get
+	n.readAfterLoss(draft.Proof) // which is all that a new reader can get
 	holdsItsFloor("all rolled back")
 	n.Eventually("a newer revision ends the refusals", sees(n.save("atlas", "sequel")))
 }

@@ -37,10 +37,7 @@ func TestLoneHolderRestoresSixRolledBackMembersThoughNobodyReads(t *testing.T) {
 
 	rollBack()
 	n.awaitCopies(draft.Proof, final.Proof)
-	n.Eventually("the cohort confirms it, or has found the old disks out and says that there is a gap", func() bool {
-		got := n.read(final.Proof, client.GetOptions{})
-		return got.Fresh || got.Gap
-	})
+	n.readAfterLoss(final.Proof)
 	n.awaitEvicted()
 }
 

@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"slices"
@@ -108,6 +109,21 @@ func (n *network) read(want *proof.Proof, o client.GetOptions) (got *client.Bloc
 	})
 	n.expect(got, want)
 	return got
+}
+
+// readAfterLoss stands in for a strict read where more than f disks were lost or rolled back.
+// It waits until the one cohort has stopped looking for them. The read must then be fresh, or else say why not.
+func (n *network) readAfterLoss(want *proof.Proof) {
+	n.t.Helper()
+	reader := n.NewClient()
+	n.Eventually("the cohort calls an unused name absent", func() bool {
+		_, err := reader.Get(n.within(time.Second), "unused", client.GetOptions{})
+		return errors.Is(err, client.ErrAbsent)
+	})
+	n.Eventually("the read is fresh or has a gap", func() bool {
+		got := n.read(want, client.GetOptions{})
+		return got.Fresh != got.Gap
+	})
 }
 
 func (n *network) expect(got *client.Block, want *proof.Proof) {

@@ -99,5 +99,5 @@ func TestRevokedWriterIsRefusedEvenByMembersThatRestartEmpty(t *testing.T) {
 		}
 		return errors.Is(err, client.ErrForbidden)
 	})
-	n.read(allowed.Proof, client.GetOptions{Strict: true})
+	n.readAfterLoss(allowed.Proof)
 }
