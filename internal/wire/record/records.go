@@ -138,7 +138,7 @@ type Status struct {
 	Outage     bool             // over half of the peers are silent
 	Cohorts    int
 	Unready    int // cohorts in handover
-	Incomplete int // cohorts whose charter has a gap
+	Incomplete int // cohorts that are still looking for missing terms
 	// Concentrated counts the cohorts in which one operator has more than f seats.
 	Concentrated int
 	Filed        int // findings that it keeps
