@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline`, `21e557635885f4b94d3869642686951f9fb55382`, is the system before the work on speed. All figures are measured on a 32-core
+The baseline is commit `21e557635885f4b94d3869642686951f9fb55382`: the system before the work on speed. All figures are measured on a 32-core
 AMD EPYC virtual machine. [docs/performance.md](../docs/performance.md) has the commands, and the same figures afterwards.
 
 ## Cost
@@ -17,7 +17,7 @@ AMD EPYC virtual machine. [docs/performance.md](../docs/performance.md) has the 
 
 ## Storm and flood
 
-`docs/scenarios/storm.toml` and `flood.toml`, which came later but run under the tag. **One run each.** Neither broke a promise.
+`docs/scenarios/storm.toml` and `flood.toml`, which came later but run at that commit. **One run each.** Neither broke a promise.
 
 | | storm | flood |
 |---|---|---|
