@@ -17,6 +17,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/storage/floors"
@@ -107,11 +108,16 @@ func OpenCached(dir string, cacheBytes int) (*Client, error) {
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
-	c := n.Client(writer, f)
+	c, witness := n.Client(writer, f), home.OpenWitness(dir, n.verifier)
 	c.close = func() error {
 		var err error
 		if g := n.Genesis(); len(g.Successions) > len(genesis.Successions) {
 			err = home.SetGenesis(dir, g)
+		}
+		if pair := n.verifier.Equivocation(); pair != nil {
+			slog.Warn("the stewards have signed two different epochs of one number; run \"lanternpost findings\"", "epoch", pair[0].Number)
+			_, unsaved := witness.Save()
+			err = errors.Join(err, unsaved)
 		}
 		return errors.Join(err, n.Close(), f.Close())
 	}

@@ -74,6 +74,7 @@ type Verifier struct {
 	genesis *Genesis
 	lineage atomic.Pointer[lineage]
 	newest  atomic.Int64 // the latest Time in any epoch seen
+	witness witness
 	passed  *recent.Map[Hash, struct{}]
 	keys    keyCache
 }
@@ -174,9 +175,10 @@ type check struct {
 	*Verifier
 	lineage *lineage
 	err     error
-	time    Time      // of the newest epoch in the batch
-	claims  []Hash    // what to remember if the batch passes
-	batch   []signing // at most 2 + 3*MaxSigners
+	time    Time           // of the newest epoch in the batch
+	epochs  []*SignedEpoch // those in the batch that someone still trusted vouches for
+	claims  []Hash         // what to remember if the batch passes
+	batch   []signing      // at most 2 + 3*MaxSigners
 }
 
 func (v *Verifier) begin() check { return check{Verifier: v, lineage: v.lineage.Load()} }
@@ -271,17 +273,25 @@ func (c *check) stamp(p *Proof) bool {
 }
 
 func (c *check) anchor(leaf Hash, a *Anchor) bool {
-	e := &a.Epoch
+	c.network(a.Epoch.Network)
+	c.require(a.Path.Root(leaf) == a.Epoch.Root, "a Merkle path does not lead to its epoch")
+	return c.epoch(&a.Epoch)
+}
+
+func (c *check) epoch(e *SignedEpoch) bool {
 	c.network(e.Network)
-	c.require(a.Path.Root(leaf) == e.Root, "a Merkle path does not lead to its epoch")
 	council, err := c.lineage.signersOf(&e.Epoch)
 	c.fail(err)
 	if c.err != nil {
 		return false
 	}
+	known := len(c.claims)
 	c.quorum(&e.Stewards, e.Hash(), council.Quorum(), len(council), func(i int) Key { return council[i].ID })
 	if !c.lineage.vouchesFor(e) {
 		return false
+	}
+	if len(c.claims) > known {
+		c.epochs = append(c.epochs, e)
 	}
 	c.time = max(c.time, e.Time)
 	return true
@@ -293,6 +303,9 @@ func (c *check) finish() error {
 	}
 	if c.err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, c.err)
+	}
+	for _, e := range c.epochs {
+		c.witness.note(e)
 	}
 	for _, claim := range c.claims {
 		c.passed.Put(claim, struct{}{})

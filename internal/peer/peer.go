@@ -78,6 +78,7 @@ type Peer struct {
 	hot        *hot.Node
 	handler    rpc.Handler
 	metrics    *metrics
+	witness    *home.Witness
 }
 
 // Open opens a peer's folder and sockets. Run must follow, and closes them.
@@ -99,6 +100,7 @@ func Open(c Config) (_ *Peer, err error) {
 	if p.identity, err = home.Identity(c.Dir); err != nil {
 		return nil, err
 	}
+	p.witness = home.OpenWitness(c.Dir, p.verifier)
 	options := store.Options{MaxBytes: c.MaxDiskBytes, Reached: readMark(c.Dir), Log: c.Log}
 	if p.store, err = store.Open(home.StorePath(c.Dir), options); err != nil {
 		return nil, err
@@ -215,6 +217,7 @@ func (p *Peer) Leave(ctx context.Context) error {
 
 func (p *Peer) maintain(ctx context.Context) {
 	watch := p.watchDisk()
+	defer p.keepWitness()
 	defer watch.look()
 	for failing := false; ; {
 		watch.look()
@@ -224,6 +227,7 @@ func (p *Peer) maintain(ctx context.Context) {
 			return
 		}
 		p.hot.Sweep()
+		p.keepWitness()
 		err := p.store.Maintain(p.config.Now())
 		if err != nil && !failing {
 			p.config.Log.Error("store upkeep fails", "err", err)

@@ -51,7 +51,7 @@ func (s *steward) accuse(from proof.Key, m *wire.Accuse) error {
 	if !s.isPeer(from) {
 		return errNotAPeer
 	}
-	if !s.audits.accusers.allow(from, s.Now()) {
+	if !s.audits.accusers.allow(from, time.Now()) {
 		return errTooOften
 	}
 	verified, err := s.verifier.Verify(&m.Proof, proof.At(s.Now()))

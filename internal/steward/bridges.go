@@ -2,6 +2,7 @@ package steward
 
 import (
 	"errors"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/council"
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
@@ -16,7 +17,7 @@ func (s *steward) fetchBridges(from proof.Key, m *wire.FetchBridges) (*wire.Brid
 	if !s.isPeer(from) {
 		return nil, errNotAPeer
 	}
-	if !s.bridgers.allow(from, s.Now()) {
+	if !s.bridgers.allow(from, time.Now()) {
 		return nil, errTooOften
 	}
 	var all record.Annals

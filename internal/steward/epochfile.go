@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"log/slog"
 	"os"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
@@ -27,7 +28,7 @@ type epochFile struct {
 }
 
 // openEpochFile returns the epochs up to the first damage, and drops the rest.
-func openEpochFile(path string) (*epochFile, map[proof.Term]proof.SignedEpoch, error) {
+func openEpochFile(path string, log *slog.Logger) (*epochFile, map[proof.Term]proof.SignedEpoch, error) {
 	b, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, err
@@ -39,14 +40,17 @@ func openEpochFile(path string) (*epochFile, map[proof.Term]proof.SignedEpoch, e
 		if err != nil {
 			return nil, nil, fmt.Errorf("%s has %w", path, err)
 		}
-		epochs = parseEpochs(body)
+		epochs, b = parseEpochs(body)
+	}
+	if len(b) > 0 {
+		log.Warn("dropping the damaged end of a file; the other stewards will supply its signatures", "file", path, "bytes", len(b))
 	}
 	f := &epochFile{path: path}
 	return f, epochs, f.replace(epochs)
 }
 
-func parseEpochs(b []byte) map[proof.Term]proof.SignedEpoch {
-	epochs := make(map[proof.Term]proof.SignedEpoch)
+func parseEpochs(b []byte) (epochs map[proof.Term]proof.SignedEpoch, rest []byte) {
+	epochs = make(map[proof.Term]proof.SignedEpoch)
 	for len(b) >= epochHeaderBytes {
 		end := epochHeaderBytes + int(binary.BigEndian.Uint16(b))
 		var e proof.SignedEpoch
@@ -56,7 +60,7 @@ func parseEpochs(b []byte) map[proof.Term]proof.SignedEpoch {
 		}
 		epochs[e.Number], b = e, b[end:]
 	}
-	return epochs
+	return epochs, b
 }
 
 func appendEpoch(b []byte, e *proof.SignedEpoch) []byte {

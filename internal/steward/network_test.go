@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -112,7 +113,7 @@ func (n *network) newSteward() *daemon {
 		d.config.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug})).With("n", len(n.stewards))
 	}
 	var err error
-	d.identity, err = home.Identity(d.config.Dir)
+	d.identity, err = home.StewardIdentity(d.config.Dir)
 	n.must(err)
 	d.config.Listen, err = transport.Multiaddrs(n.freeAddress())
 	n.must(err)
@@ -208,10 +209,18 @@ type peer struct {
 	*transport.Node
 	identity, voting proof.Secret
 	silence          func()
+	witness          atomic.Pointer[proof.Verifier] // if set, heartbeats show what it has seen
 }
 
-func (p *peer) id() proof.Key              { return p.identity.Key() }
-func (p *peer) heartbeat() *wire.Heartbeat { return &wire.Heartbeat{VotingKey: p.voting.Key()} }
+func (p *peer) id() proof.Key { return p.identity.Key() }
+
+func (p *peer) heartbeat() *wire.Heartbeat {
+	m := &wire.Heartbeat{VotingKey: p.voting.Key()}
+	if v := p.witness.Load(); v != nil {
+		m.Witnessed = v.Witnessed()
+	}
+	return m
+}
 
 // join enrols count peers through one steward.
 func (n *network) join(via *daemon, count int) []*peer {

@@ -25,7 +25,8 @@ const (
 )
 
 // A notary signs the epochs that the ledger makes, and gathers a quorum on each.
-// It signs nothing that it has not made itself, so it needs no memory to be safe.
+// It signs only what an agreed block has made. What keeps a forgetful quorum from
+// agreeing on a second history is in witness.go.
 type notary struct {
 	identity proof.Secret
 	verifier *proof.Verifier
@@ -41,7 +42,7 @@ type notary struct {
 }
 
 func openNotary(path string, identity proof.Secret, v *proof.Verifier, log *slog.Logger) (*notary, error) {
-	file, done, err := openEpochFile(path)
+	file, done, err := openEpochFile(path, log)
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package steward
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,8 +45,7 @@ func query[T any](s *steward, f func(*ledger.State) T) (result T) {
 // A machine is the steward as consensus sees it.
 type machine struct{ *steward }
 
-func (m machine) Check(tx []byte) (record.Checked, error) { return record.Parse(m.Genesis, tx) }
-func (m machine) Snapshot() []byte                        { return query(m.steward, (*ledger.State).Snapshot) }
+func (m machine) Snapshot() []byte { return query(m.steward, (*ledger.State).Snapshot) }
 
 func (m machine) Restore(snapshot []byte) (err error) {
 	state := ledger.New(m.Genesis)
@@ -68,14 +68,35 @@ func (m machine) Restore(snapshot []byte) (err error) {
 	return nil
 }
 
-func (m machine) Apply(b comet.Block[record.Checked]) comet.Outcome {
+// logBytesPerPeer is about what a peer and its seats take in a snapshot, so that checkpoints write no more than the log does.
+const logBytesPerPeer = 1 << 10
+
+// parse checks transactions on all cores. Only a lying steward sends one that fails.
+func (m machine) parse(encoded [][]byte) ([]record.Checked, []error) {
+	txs, errs := make([]record.Checked, len(encoded)), make([]error, len(encoded))
+	var workers sync.WaitGroup
+	for first, n := 0, min(runtime.GOMAXPROCS(0), len(txs)); first < n; first++ {
+		workers.Go(func() {
+			for i := first; i < len(txs); i += n {
+				txs[i], errs[i] = record.Parse(m.Genesis, encoded[i])
+			}
+		})
+	}
+	workers.Wait()
+	return txs, errs
+}
+
+func (m machine) Apply(b comet.Block) comet.Outcome {
 	r := &m.replica
-	result := comet.Outcome{Errs: make([]error, len(b.Txs))}
+	txs, errs := m.parse(b.Txs)
+	result := comet.Outcome{Errs: errs}
 	r.mu.Lock()
 	r.state.Begin(b.Time)
-	for i, tx := range b.Txs {
-		result.Errs[i] = r.state.Apply(tx)
-		if result.Errs[i] == nil && tx.Tx().Body.Kind() == record.KindEnrol {
+	for i, tx := range txs {
+		if errs[i] == nil {
+			errs[i] = r.state.Apply(tx)
+		}
+		if errs[i] == nil && tx.Tx().Body.Kind() == record.KindEnrol {
 			m.desk.Hear(tx.Tx().Sender)
 		}
 	}
@@ -83,7 +104,8 @@ func (m machine) Apply(b comet.Block[record.Checked]) comet.Outcome {
 	if outcome.Succession != nil {
 		m.desk.CouncilMayHaveChanged()
 	}
-	result.State = r.state.Hash()
+	peers := r.state.Status().Peers
+	result.State, result.LogBytes = r.state.Hash(), logBytesPerPeer*(peers[record.Live]+peers[record.Silent])
 	r.blockTime, r.appliedAt = b.Time, time.Now()
 	r.mu.Unlock()
 
@@ -160,6 +182,9 @@ func (s *steward) catchUp() error {
 	if err := s.engine.Sync(s.ctx); err != nil {
 		return err
 	}
+	if err := s.showClock(); err != nil {
+		return err
+	}
 	s.desk.StartListening()
 	s.pruneEpochs()
 	s.replica.caughtUp.Store(true)
@@ -199,11 +224,6 @@ func (s *steward) untilDeadline() time.Duration {
 	return wait + turn - time.Since(r.appliedAt)
 }
 
-// stalled returns what [wire.Ledger] calls Stalled.
-func (s *steward) stalled() time.Duration {
-	return max(-s.untilDeadline(), query(s, (*ledger.State).Now).Std().Sub(s.Now()), 0)
-}
-
 // serials numbers this steward's own transactions.
 type serials struct {
 	mu   sync.Mutex
@@ -224,9 +244,28 @@ func (s *steward) attest(body record.Body) error {
 }
 
 func (s *steward) enqueue(tx *record.Tx) (comet.Receipt, error) {
-	checked, err := tx.Check(s.Genesis)
-	if err != nil {
-		return nil, err
+	return s.engine.Submit(codec.Encode(tx))
+}
+
+// keepClock tells the ledger whenever this steward's wall clock has stepped or drifted.
+func (s *steward) keepClock() {
+	for s.sleep(ledger.ClockTolerance) {
+		if !s.replica.caughtUp.Load() {
+			continue
+		}
+		if err := s.showClock(); err != nil {
+			s.Log.Debug("show the ledger this clock", "err", err)
+		}
 	}
-	return s.engine.Submit(codec.Encode(tx), checked)
+}
+
+func (s *steward) showClock() error {
+	running, ok := s.engine.RunningTime()
+	shows := s.Now()
+	due := query(s, func(l *ledger.State) *record.Clock { return l.ClockDue(s.identity.Key(), proof.At(shows), running) })
+	if !ok || due == nil {
+		return nil
+	}
+	s.Log.Info("telling the ledger what this steward's clock shows", "time", shows.UTC())
+	return s.attest(due)
 }

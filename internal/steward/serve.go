@@ -3,8 +3,8 @@ package steward
 import (
 	"context"
 	"fmt"
+	"time"
 
-	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
 	"lanternpost.org/lanternpost/internal/protocol/stewardship"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -31,8 +31,13 @@ func (s *steward) Handle(from proof.Key, request wire.Message) wire.Message {
 }
 
 func (s *steward) answer(from proof.Key, request wire.Message) (wire.Message, error) {
-	if m, ok := request.(*wire.Endorsements); ok {
+	switch m := request.(type) {
+	case *wire.Endorsements:
 		return s.notary.exchange(from, m)
+	case *wire.Heartbeat:
+		s.hearWitness(from, m.Witnessed)
+	case *wire.AskLedger:
+		s.compare(m.Equivocation)
 	}
 	if !s.replica.caughtUp.Load() {
 		return nil, stewardship.ErrCatchingUp
@@ -73,10 +78,10 @@ func (s *steward) submit(m *wire.Submit) error {
 		return stewardship.Refusal(err)
 	}
 	// Charged to the signer, and only for what is new, so that nobody can use up another's rate.
-	if !s.submitters.allow(m.Tx.Sender, s.Now()) {
+	if !s.submitters.allow(m.Tx.Sender, time.Now()) {
 		return errTooOften
 	}
-	receipt, err := s.engine.Submit(codec.Encode(&m.Tx), checked)
+	receipt, err := s.enqueue(&m.Tx)
 	if err != nil || !m.Wait {
 		return err
 	}
@@ -86,7 +91,7 @@ func (s *steward) submit(m *wire.Submit) error {
 }
 
 func (s *steward) status(m *wire.AskLedger) *wire.Ledger {
-	reply := &wire.Ledger{Stalled: s.stalled()}
+	reply := &wire.Ledger{Stalled: s.engine.Overdue(), Equivocation: s.verifier.Equivocation()}
 	s.read(func(l *ledger.State) {
 		reply.Status, reply.Successions = l.Status(), l.Successions()
 		reply.Reports, reply.More = stewardship.Page(l.Reports(m.AfterReport, wire.MaxReports+1), wire.MaxReports)

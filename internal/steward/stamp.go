@@ -70,7 +70,7 @@ func (s *steward) stamp(from proof.Key, m *wire.Stamp) (*wire.Stamped, error) {
 	defer d.mu.Unlock()
 	t, ok := d.tickets.Get(m.Root)
 	if !ok || t.fold.failed {
-		if !d.senders.allow(from, s.Now()) {
+		if !d.senders.allow(from, time.Now()) {
 			return nil, errTooOften
 		}
 		var err error

@@ -4,9 +4,9 @@
 // what touches the world: it answers peers from memory, watches for silence,
 // gathers signatures on epochs, folds stamps, and audits the accused.
 //
-// Its folder holds the files identity.key, epochs and marks, and the folders consensus
-// and annals. Only the key is irreplaceable: marks come again with the peers'
-// heartbeats, and the rest from the other stewards.
+// Its folder holds the files identity.key, epochs, marks and witnessed, and the folders consensus
+// and annals. While the other stewards have the ledger, only the key is irreplaceable:
+// marks come again with the peers' heartbeats, and the rest from those stewards.
 package steward
 
 import (
@@ -20,6 +20,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
 	"lanternpost.org/lanternpost/internal/protocol/stewardship"
 	"lanternpost.org/lanternpost/internal/steward/annals"
@@ -27,7 +28,6 @@ import (
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/transport"
 	"lanternpost.org/lanternpost/internal/wire"
-	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -44,12 +44,11 @@ type Config struct {
 	Log              *slog.Logger
 	Metrics          prometheus.Registerer
 
-	// These let tests and the lab interfere. Consensus itself keeps to the real
-	// clock and its own connections.
-	Now             func() time.Time
+	// These let tests and the lab interfere. Consensus itself keeps to its own connections.
+	Now             func() time.Time // the wall clock, which no wait goes by
 	WrapHandler     func(rpc.Handler) rpc.Handler
 	WrapCaller      func(rpc.Caller) rpc.Caller
-	CheckpointBytes uint64 // see comet.Config
+	CheckpointBytes int // see comet.Config
 }
 
 func (c *Config) fillDefaults() {
@@ -74,12 +73,14 @@ type steward struct {
 	timing   *proof.Timing
 	verifier *proof.Verifier
 	caller   rpc.Caller
-	engine   *comet.Engine[record.Checked]
+	engine   *comet.Engine
 	metrics  *metrics
 
 	replica    replica
 	notary     *notary
 	desk       *stewardship.Desk
+	witness    *home.Witness
+	testified  *recent.Map[proof.Key, struct{}] // who sent a heartbeat while this steward was catching up
 	stamps     stampDesk
 	audits     auditDesk
 	serials    serials
@@ -129,7 +130,7 @@ func Run(ctx context.Context, c Config) error {
 	c.Log.Info("steward started", "id", identity.Key().Short(), "addrs", node.Addrs(), "consensus", s.ConsensusListen)
 
 	var tasks sync.WaitGroup
-	for _, task := range []func(){s.keepLedger, s.endorse, s.keepPulse, s.observe, s.foldStamps, s.nudgeSeated, s.runAudits, s.watchQuotas, s.keepAnnals, s.keepMarks} {
+	for _, task := range []func(){s.keepLedger, s.endorse, s.keepPulse, s.observe, s.foldStamps, s.nudgeSeated, s.runAudits, s.watchQuotas, s.keepAnnals, s.keepMarks, s.keepWitness, s.keepClock} {
 		tasks.Go(task)
 	}
 	err = s.engine.Run(ctx)
@@ -144,6 +145,7 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 		Config: c, ctx: ctx, identity: identity, timing: timing, caller: caller,
 		replica:    replica{state: ledger.New(c.Genesis)},
 		verifier:   proof.NewVerifier(c.Genesis, 1024),
+		testified:  recent.New[proof.Key, struct{}](maxConnections),
 		stamps:     newStampDesk(timing),
 		audits:     newAuditDesk(timing),
 		submitters: newLimiter(timing.Heartbeat.Std()/16, 256),
@@ -154,7 +156,7 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 	s.spent.Store(new(wire.Spent))
 	s.desk = stewardship.New(stewardship.Config{
 		ID: identity.Key(), Verifier: s.verifier, Marks: loadMarks(c.Dir), Read: s.read, CaughtUp: s.replica.caughtUp.Load,
-		SignedEpoch: s.signedEpoch, Spent: s.spent.Load, Now: time.Now, Date: c.Now,
+		SignedEpoch: s.signedEpoch, Spent: s.spent.Load, Now: time.Now, LastBlock: func() time.Time { return s.replica.appliedAt },
 	})
 	if s.ConsensusListen == "" {
 		seat := s.seat()
@@ -167,10 +169,15 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 	if s.notary, err = openNotary(filepath.Join(c.Dir, "epochs"), identity, s.verifier, c.Log); err != nil {
 		return nil, err
 	}
-	s.engine = comet.New(comet.Config{
+	s.witness = home.OpenWitness(c.Dir, s.verifier)
+	consensus := comet.Config{
 		Dir: filepath.Join(c.Dir, "consensus"), Identity: identity, Listen: s.ConsensusListen,
-		Verifier: s.verifier, Caller: caller, Log: c.Log, CheckpointBytes: c.CheckpointBytes,
-	}, machine{s})
+		Verifier: s.verifier, Caller: caller, Log: c.Log, Now: c.Now, CheckpointBytes: c.CheckpointBytes,
+	}
+	if home.Unused(c.Dir) {
+		consensus.Found = func() error { return home.MarkUsed(c.Dir) }
+	}
+	s.engine = comet.New(consensus, machine{s})
 	s.metrics = newMetrics(s)
 	return s, nil
 }

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -156,14 +155,15 @@ func TestStewardSaysWhenLeasesEndOnlyOnceItGrantsNoMore(t *testing.T) {
 
 func TestExpiredCharterIsNotLeased(t *testing.T) {
 	t.Parallel()
-	n := newNetwork(t)
-	var skew atomic.Int64
+	n := newNetwork(t, func(g *proof.Genesis) { g.Timing.Charter = 4 * g.Timing.Stamp })
 	d := n.stewards[0]
-	d.config.Now = func() time.Time { return time.Now().Add(time.Duration(skew.Load())) }
 	n.start(n.stewards...)
 	p := n.join(d, 4)[0]
 	n.route(d)
-	skew.Store(int64(2 * n.genesis.Timing.Charter))
+	for _, other := range n.stewards[1:] { // so that the charter is not renewed
+		other.stop()
+	}
+	time.Sleep(n.genesis.Timing.Charter.Std() + n.genesis.Timing.Heartbeat.Std())
 	if seats := insist[*wire.Lease](n, p, d, p.heartbeat()).Seats; len(seats) != 1 || seats[0].Leased {
 		t.Errorf("seats are %+v, want one not leased", seats)
 	}

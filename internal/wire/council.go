@@ -38,16 +38,44 @@ func (e *Endorsement) Code(c *codec.Coder) {
 
 // AskProgress asks how far a steward has got. The reply is Progress.
 type AskProgress struct {
+	Link     LinkKey
 	Starting bool // the sender has yet to join consensus, and wants Commit and Vote
 }
 
-func (m *AskProgress) Code(c *codec.Coder) { c.Bool(&m.Starting) }
+func (m *AskProgress) Code(c *codec.Coder) {
+	m.Link.Code(c)
+	c.Bool(&m.Starting)
+}
+
+// A LinkKey is the key with which the sender opens connections for consensus.
+type LinkKey struct {
+	Key       proof.Key
+	Signature proof.Signature // by Key, on the sender's id
+}
+
+func (k *LinkKey) Code(c *codec.Coder) {
+	k.Key.Code(c)
+	k.Signature.Code(c)
+}
+
+// Witnessed is some of what the sender's verifier has [proof.Verifier.Witnessed].
+type Witnessed []proof.SignedEpoch
+
+// witnessedBytes is room for the most that Witnessed can hold.
+const witnessedBytes = 8 * small
+
+func (w *Witnessed) Code(c *codec.Coder) {
+	codec.List(c, (*[]proof.SignedEpoch)(w), proof.MaxWitnessed)
+}
 
 // MaxCheckpoints is how many checkpoints a steward keeps.
 const MaxCheckpoints = 2
 
 // Progress is what a steward with an old or empty disk needs to know.
 type Progress struct {
+	Link        LinkKey
+	Voting      bool // the sender has joined consensus
+	Witnessed   Witnessed
 	Successions []proof.Succession
 	Checkpoints []Checkpoint
 	Commit      []byte // CometBFT's votes for the newest block
@@ -55,6 +83,9 @@ type Progress struct {
 }
 
 func (m *Progress) Code(c *codec.Coder) {
+	m.Link.Code(c)
+	c.Bool(&m.Voting)
+	m.Witnessed.Code(c)
 	codec.List(c, &m.Successions, MaxSuccessions)
 	codec.List(c, &m.Checkpoints, MaxCheckpoints)
 	c.Bytes(&m.Commit, 4*small)

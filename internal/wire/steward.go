@@ -14,7 +14,7 @@ import (
 // may still lag, or lie, so only what is signed or anchored stands on one reply.
 
 func init() {
-	define[Heartbeat](100, Control, small)
+	define[Heartbeat](100, Control, small+witnessedBytes)
 	define[Lease](101, Control, 128*small)
 	define[Nudge](102, Control, small)
 	define[FetchSeat](103, Control, small)
@@ -27,7 +27,7 @@ func init() {
 	define[Stamped](110, Repair, 8*small)
 	define[FetchDirectory](111, Repair, small)
 	define[Directory](112, Repair, large)
-	define[AskLedger](113, Read, small)
+	define[AskLedger](113, Read, small+witnessedBytes)
 	define[Ledger](114, Read, 256*small)
 	define[ListPeers](115, Repair, small)
 	define[Peers](116, Repair, large)
@@ -42,12 +42,14 @@ type Heartbeat struct {
 	VotingKey   proof.Key // only charters that name it are leased
 	Successions int       // how many changes of stewards the sender knows
 	StoreMark
+	Witnessed Witnessed // by which stewards who came back from backups find that out
 }
 
 func (m *Heartbeat) Code(c *codec.Coder) {
 	m.VotingKey.Code(c)
 	codec.Uint(c, &m.Successions)
 	m.StoreMark.Code(c)
+	m.Witnessed.Code(c)
 }
 
 // A StoreMark says how much one store has made durable.
@@ -268,10 +270,14 @@ func (m *Directory) Code(c *codec.Coder) {
 // AskLedger asks for the ledger's status, and for those of its kept reports that
 // are numbered above AfterReport. The reply is a Ledger.
 type AskLedger struct {
-	AfterReport uint64
+	AfterReport  uint64
+	Equivocation Witnessed // if the sender has seen one
 }
 
-func (m *AskLedger) Code(c *codec.Coder) { codec.Uint(c, &m.AfterReport) }
+func (m *AskLedger) Code(c *codec.Coder) {
+	codec.Uint(c, &m.AfterReport)
+	m.Equivocation.Code(c)
+}
 
 // MaxReports is the most reports in one message.
 const MaxReports = 256
@@ -283,12 +289,14 @@ type Ledger struct {
 	Reports     []record.Report // oldest first
 	More        bool
 
-	// Stalled is how long this steward has waited for a block that the ledger
-	// needs, or how far the ledger's time is ahead of its clock, whichever is more.
+	// Stalled is how long this steward has waited for a block that the ledger needs.
 	Stalled time.Duration
+	// Equivocation is two epochs of one number, if this steward has seen any.
+	Equivocation Witnessed
 }
 
 func (m *Ledger) Code(c *codec.Coder) {
+	m.Equivocation.Code(c)
 	m.Status.Code(c)
 	codec.List(c, &m.Successions, MaxSuccessions)
 	codec.List(c, &m.Reports, MaxReports)

@@ -97,10 +97,16 @@ func (f *nodeFlags) run(ctx context.Context, g *globals, daemon func(node) error
 type stewardCommand struct {
 	nodeFlags
 	Consensus string `default:"0.0.0.0:4641" placeholder:"HOST:PORT" help:"Where to listen for other stewards (default: 0.0.0.0:4641)."`
+	Found     bool   `help:"Declare that this network has never run, if the key was not made in this home. Never use it to restart."`
 }
 
 func (cmd *stewardCommand) Run(ctx context.Context, g *globals) error {
 	return cmd.run(ctx, g, func(n node) error {
+		if cmd.Found {
+			if err := home.MarkUnused(n.dir); err != nil {
+				return err
+			}
+		}
 		return steward.Run(ctx, steward.Config{
 			Dir: n.dir, Genesis: n.genesis, Listen: n.listen, Announce: n.announce,
 			ConsensusListen: cmd.Consensus, Log: n.log, Metrics: n.metrics,

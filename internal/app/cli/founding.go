@@ -28,7 +28,7 @@ func (g *globals) identity() (proof.Secret, error) {
 			return proof.Secret{}, err
 		}
 	}
-	return home.Identity(dir)
+	return home.StewardIdentity(dir) // nobody has said yet what the key is for
 }
 
 type keyCommand struct{}

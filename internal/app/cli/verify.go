@@ -37,7 +37,11 @@ func (cmd *verifyCommand) Run(g *globals) error {
 	if err != nil {
 		return err
 	}
-	verified, err := cmd.verify(against, proof.NewVerifier(genesis, 1), proof.At(time.Now()))
+	verifier := proof.NewVerifier(genesis, 1)
+	verified, err := cmd.verify(against, verifier, proof.At(time.Now()))
+	if pair := verifier.Equivocation(); pair != nil {
+		warn("the stewards have signed two different epochs numbered %d, so the ledger has two histories", pair[0].Number)
+	}
 	if err == nil && g.Collection != nil && *g.Collection != verified.Proof().Proposal.Collection {
 		err = fmt.Errorf("%w: it is for the collection %v", proof.ErrInvalid, verified.Proof().Proposal.Collection)
 	}

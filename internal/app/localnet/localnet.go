@@ -203,6 +203,9 @@ func (n *Network) add(role Role) (*Node, error) {
 	node := &Node{Role: role, Name: fmt.Sprintf("%s-%d", role, len(n.All(role))+1)}
 	node.Dir = filepath.Join(n.Dir, node.Name)
 	secret, err := home.Identity(node.Dir)
+	if err == nil && role == Steward {
+		err = home.MarkUnused(node.Dir)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -95,6 +95,11 @@ func (n *Node) furnish() (err error) {
 	if err := home.SetIdentity(n.Dir, n.bed.secret(n.Name)); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
+	if n.Role == localnet.Steward {
+		if err := home.MarkUnused(n.Dir); err != nil {
+			return err
+		}
+	}
 	return home.SetGenesis(n.Dir, n.bed.Genesis)
 }
 

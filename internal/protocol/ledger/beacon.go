@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 
@@ -69,7 +70,14 @@ func (b *beacon) wants(seat int) bool { return b.collecting && b.shares[seat] ==
 func (b *beacon) prove(steward proof.Secret) *record.Share {
 	return &record.Share{Proof: proofs.Memo(lot{steward.Key(), b.seed}, func() vrfProof {
 		seed := steward.Seed()
-		return vrfProof(ecvrf.Prove(ed25519.NewKeyFromSeed(seed[:]), b.seed[:]))
+		// RFC 9381 makes its nonce as Ed25519 does, from the key and 32 bytes, and one nonce
+		// used in both would give the key away. This label is hashed into the proof's alone.
+		label := proof.Digest("lanternpost/beacon-nonce")
+		p, err := ecvrf.ProveWithAddedRandomness(bytes.NewReader(label[:]), ed25519.NewKeyFromSeed(seed[:]), b.seed[:])
+		if err != nil {
+			panic(err) // the key is sound, and the label is long enough
+		}
+		return vrfProof(p)
 	})}
 }
 

@@ -14,9 +14,9 @@ type uptime int64
 
 func span(d proof.Duration) uptime { return uptime(d.Std().Milliseconds()) }
 
-// A clock tells both times.
+// A clock tells the two times that timers go by. Neither follows a wall clock; see [calendar].
 type clock struct {
-	now proof.Time
+	now proof.Time // the running time, which stands still only while the stewards are switched off
 	up  uptime
 }
 
@@ -24,17 +24,17 @@ type clock struct {
 // Without that, it could not tell having been down from having been idle.
 func pulse(t *proof.Timing) uptime { return max(span(t.Lease)/4, 1) }
 
-func (c *clock) advance(now proof.Time, t *proof.Timing) {
-	if now > c.now {
-		c.up += min(uptime(now-c.now), 2*pulse(t))
-		c.now = now
-	}
+func (c *clock) advance(now proof.Time, t *proof.Timing) (elapsed proof.Time) {
+	elapsed = max(now-c.now, 0)
+	c.up += min(uptime(elapsed), 2*pulse(t))
+	c.now += elapsed
+	return elapsed
 }
 
-// Now returns the time of the latest block.
+// Now returns the running time of the latest block.
 func (s *State) Now() proof.Time { return s.clock.now }
 
-// NextDeadline returns the time from which the ledger wants a block even if
+// NextDeadline returns the running time from which the ledger wants a block even if
 // there are no transactions, which may be past, or false if it wants none.
 func (s *State) NextDeadline() (deadline proof.Time, ok bool) {
 	if s.council.retiring() {

@@ -159,7 +159,7 @@ func (s *State) draft(prefix proof.Prefix, seats []seat) *Charter {
 	}
 	return &Charter{Charter: proof.Charter{
 		Network: s.genesis.Network, Prefix: prefix, Term: s.nextTerm(), Since: s.nextTerm(),
-		Expires: s.clock.now.Add(s.timing.Charter), Members: members,
+		Expires: s.expiry(), Members: members,
 	}}
 }
 

@@ -130,6 +130,7 @@ func (s *State) handOverCouncil() {
 	s.history.bridge(len(s.Successions()) - 1)
 	s.council = council{serials: s.council.serials}
 	s.beacon.shares = [proof.MaxSigners]proof.Hash{}
+	s.calendar.reseat()
 	s.outcome.Succession = next
 
 	// A new steward starts from the old council's verdict, or the dead would

@@ -74,7 +74,7 @@ func (s *State) seal() {
 	}
 	out.Epoch = &proof.Epoch{
 		Network: s.genesis.Network, Number: s.nextTerm(), Council: uint32(len(s.Successions())),
-		Time: s.clock.now, Root: tree.Root(), History: s.history.root(),
+		Time: s.Date(), Root: tree.Root(), History: s.history.root(),
 	}
 	out.Volume = s.history.add(out.Epoch)
 	s.absorb(out.Epoch.Hash())

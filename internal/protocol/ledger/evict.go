@@ -78,7 +78,7 @@ func (s *State) verify(p *proof.Proof) (proof.Verified, error) {
 	if err := s.verifier.CheckCharter(&p.Charter); err != nil {
 		return proof.Verified{}, err
 	}
-	return s.verifier.Verify(p, s.clock.now)
+	return s.verifier.Verify(p, s.Date())
 }
 
 func (s *State) evict(p *peer, why record.Report) {
@@ -128,7 +128,7 @@ func (s *State) report(r record.Report) {
 	for _, n := range s.reports.counts {
 		r.Number += n
 	}
-	r.Time = s.clock.now
+	r.Time = s.wall()
 	kept := append(s.reports.kept[r.Event], r)
 	s.reports.kept[r.Event] = kept[max(len(kept)-maxReports, 0):]
 	s.outcome.Reports = append(s.outcome.Reports, r)

@@ -14,6 +14,7 @@ type invitations struct {
 	inviters []proof.Key
 	known    []*record.InvitationStatus // in order of id, each until it expires
 	sweptAt  proof.Time
+	swept    proof.Time // the latest expiry of those that have been forgotten
 }
 
 func (v *invitations) search(id proof.Hash) (int, bool) {
@@ -60,17 +61,26 @@ func (s *State) admit(a *record.Admission) (change, error) {
 	}, nil
 }
 
+// expired goes by the stewards' wall clocks. But an invitation whose uses may
+// have been forgotten stays expired, even if those clocks are set back.
 func (s *State) expired(in *record.Invitation) bool {
-	return in.Expires != 0 && in.Expires <= s.clock.now
+	return in.Expires != 0 && in.Expires <= max(s.wall(), s.invitations.swept)
 }
 
-// sweepInvitations now and then forgets the invitations that have expired,
-// which they stay, since the ledger's time never runs backwards.
+// sweepInvitations now and then forgets the invitations that have expired by both the wall time and the date.
 func (s *State) sweepInvitations() {
-	if v := &s.invitations; v.sweptAt.Add(s.timing.Outage) <= s.clock.now {
-		v.sweptAt = s.clock.now
-		v.known = slices.DeleteFunc(v.known, func(k *record.InvitationStatus) bool { return k.Invitation != nil && s.expired(k.Invitation) })
+	v := &s.invitations
+	if v.sweptAt.Add(s.timing.Outage) > s.clock.now {
+		return
 	}
+	v.sweptAt = s.clock.now
+	v.known = slices.DeleteFunc(v.known, func(k *record.InvitationStatus) bool {
+		over := k.Invitation != nil && s.expired(k.Invitation) && k.Invitation.Expires <= s.Date()
+		if over {
+			v.swept = max(v.swept, k.Invitation.Expires)
+		}
+		return over
+	})
 }
 
 // cancel stops an invitation at the word of its inviter. If the ledger has yet to see the invitation,

@@ -37,12 +37,13 @@ type State struct {
 	timing   *proof.Timing
 	verifier *proof.Verifier
 
-	hash    proof.Hash
-	clock   clock
-	history history
-	council council
-	beacon  beacon
-	memory  memory
+	hash     proof.Hash
+	clock    clock
+	calendar calendar
+	history  history
+	council  council
+	beacon   beacon
+	memory   memory
 
 	peers  map[proof.Key]*peer
 	roll   []*peer // in order of admission
@@ -97,8 +98,9 @@ func New(g *proof.Genesis) *State {
 // A block with neither leaves it alone.
 func (s *State) Hash() proof.Hash { return s.hash }
 
-// Begin starts a block. Time never runs backwards, whatever now says.
-func (s *State) Begin(now proof.Time) { s.clock.advance(now, s.timing) }
+// Begin starts a block at a running time: one that advances as time passes, and
+// does not step when wall clocks do. It never runs backwards, whatever now says.
+func (s *State) Begin(now proof.Time) { s.followWall(s.clock.advance(now, s.timing)) }
 
 // Check reports whether Apply would accept tx now.
 func (s *State) Check(tx record.Checked) error {
@@ -199,6 +201,8 @@ func (s *State) prepareSteward(seat int, body record.Body) (change, error) {
 	switch body := body.(type) {
 	case *record.Observe:
 		return func() { s.observe(seat, body) }, nil
+	case *record.Clock:
+		return func() { s.showClock(seat, body) }, nil
 	case *record.Stamps:
 		return s.stamp(body)
 	case *record.Convict:

@@ -200,7 +200,9 @@ func (r *review) writtenOff() bool {
 	return r.charter.Incomplete() && r.isReady() && r.elapsed(max(r.gapAt+span(r.timing.WriteOff), r.outage.until))
 }
 
-func (r *review) halfSpent() bool { return r.reached(r.charter.Expires.Add(-r.timing.Charter / 2)) }
+func (r *review) halfSpent() bool {
+	return r.reached(r.when(r.charter.Expires.Add(-r.timing.Charter / 2)))
+}
 
 // rekeyed reports whether a term should start for the sake of restarted members.
 func (r *review) rekeyed() bool {

@@ -147,6 +147,7 @@ func (a *Agent) beat(link rpc.Link) *beat {
 	timeout := a.genesis.Timing.Lease.Std() / 2
 	// In this order, or we might claim to know of a later council than the one whose replies we count.
 	request := &wire.Heartbeat{VotingKey: a.Member.VotingKey.Key(), Successions: len(a.verifier.Successions()), StoreMark: a.mark()}
+	request.Witnessed = a.verifier.Witnessed()
 	b := &beat{sent: a.Member.Uptime(), council: a.verifier.Council()}
 	for _, s := range b.council {
 		link.Ask(s.Contact, request, timeout)

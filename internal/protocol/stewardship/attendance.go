@@ -66,14 +66,14 @@ func (d *Desk) listenedFor(now time.Time) time.Duration {
 }
 
 // StartListening forgets who has been heard. A steward calls it once it has caught up.
-func (d *Desk) StartListening() { d.attendance.restart(d.Date()) }
+func (d *Desk) StartListening() { d.attendance.restart(d.Now()) }
 
 // Hear notes a sign of life other than a heartbeat, such as an enrolment.
-func (d *Desk) Hear(peer proof.Key) { d.attendance.hear(peer, d.Date()) }
+func (d *Desk) Hear(peer proof.Key) { d.attendance.hear(peer, d.Now()) }
 
 // Tick tells the desk that the steward is running. It must be called twice in a heartbeat.
 func (d *Desk) Tick() {
-	now := d.Date()
+	now := d.Now()
 	d.listenedFor(now)
 	d.attendance.forget(now.Add(-d.timing.Silence.Std()))
 }
@@ -82,7 +82,7 @@ func (d *Desk) Tick() {
 func (d *Desk) ChangeInAttendance() *record.Observe {
 	change, patience := new(record.Observe), ledger.SilentAfter(d.timing)
 	d.Read(func(l *ledger.State) {
-		now := d.Date()
+		now := d.Now()
 		mayBlame := d.listenedFor(now) > patience
 		for peer, reportedSilent := range l.Watched(d.ID) {
 			switch heard := now.Sub(d.attendance.lastHeard(peer)) <= patience; {
@@ -120,5 +120,5 @@ func (d *Desk) ToNudge(charters []*ledger.Charter) []proof.Contact {
 
 // IsHeard reports whether a peer's heartbeats are arriving.
 func (d *Desk) IsHeard(peer proof.Key) bool {
-	return d.Date().Sub(d.attendance.lastHeard(peer)) < 2*d.timing.Heartbeat.Std()
+	return d.Now().Sub(d.attendance.lastHeard(peer)) < 2*d.timing.Heartbeat.Std()
 }

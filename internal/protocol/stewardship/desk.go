@@ -34,8 +34,9 @@ type Config struct {
 	// Spent returns this steward's list of the collections that have spent their quota.
 	Spent func() *wire.Spent
 
-	Now  func() time.Time // a clock that is never set
-	Date func() time.Time // the wall clock
+	Now func() time.Time // a clock that is never set
+	// LastBlock returns when, by Now, the ledger's last block was applied. It is called only within Read.
+	LastBlock func() time.Time
 }
 
 // A Desk answers peers for one steward. It is safe for concurrent use.
@@ -88,7 +89,7 @@ func (d *Desk) CouncilMayHaveChanged() { d.leases.Reopen(d.Now()) }
 
 func (d *Desk) heartbeat(from proof.Key, m *wire.Heartbeat) (*wire.Lease, error) {
 	reply := &wire.Lease{Spent: d.Spent().Edition, Successions: d.successionsBeyond(m.Successions)}
-	now := d.Date()
+	now := d.Now()
 	var err error
 	d.Read(func(l *ledger.State) {
 		if !d.CaughtUp() { // a restore may have come between
@@ -104,10 +105,11 @@ func (d *Desk) heartbeat(from proof.Key, m *wire.Heartbeat) (*wire.Lease, error)
 		d.attendance.hear(from, now)
 		reply.Peer, reply.Reached = &peer, d.Marks.Note(from, m.StoreMark)
 		leasing := l.MayLease(d.ID, m.Successions) && peer.Presence != record.Evicted
+		date := l.Date().Add(proof.Duration(now.Sub(d.LastBlock())))
 		seats, _ := Page(l.Seats(from), wire.MaxLeases)
 		for _, ch := range seats {
 			seat := wire.SeatLease{Prefix: ch.Prefix, Term: ch.Term}
-			seat.Leased = leasing && ch.Members[ch.Seat(from)].VotingKey == m.VotingKey && max(proof.At(now), l.Now()) < ch.Expires
+			seat.Leased = leasing && ch.Members[ch.Seat(from)].VotingKey == m.VotingKey && date < ch.Expires
 			seat.Ready, seat.Whole = l.Reported(ch.Prefix, from)
 			reply.Seats = append(reply.Seats, seat)
 		}

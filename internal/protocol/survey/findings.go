@@ -59,10 +59,10 @@ type Findings struct {
 func (s Surveyor) Findings(link rpc.Link) (*Findings, error) {
 	l := s.ledger(link, true)
 	peers, _ := s.everyone(link, l)
-	return gatherFindings(link, l, peers)
+	return s.gatherFindings(link, l, peers)
 }
 
-func gatherFindings(link rpc.Link, l *ledger, peers []proof.Contact) (*Findings, error) {
+func (s Surveyor) gatherFindings(link rpc.Link, l *ledger, peers []proof.Contact) (*Findings, error) {
 	m := merger{merged: make(map[subject]*Finding), now: link.Now()}
 	coverage := pollPeers(link, l, peers, new(wire.ListFindings), func(_ proof.Key, reply *wire.Findings) { m.addPeer(reply.Findings) })
 	if err := coverage.check(); err != nil {
@@ -71,6 +71,11 @@ func gatherFindings(link rpc.Link, l *ledger, peers []proof.Contact) (*Findings,
 	if l != nil {
 		m.addFiled(l.filed)
 		m.addLedger(l.reports)
+	}
+	if pair := s.Verifier.Equivocation(); pair != nil {
+		into := m.entry(subject{kind: findings.Equivocation})
+		into.Count, into.Ledger, into.Resolved = into.Count+1, true, false // the stewards' own signatures say so
+		into.describe(proof.Ref{}, findings.TwoEpochs(pair).Detail, max(pair[0].Time, pair[1].Time).Std())
 	}
 	return &Findings{m.list(), coverage}, nil
 }

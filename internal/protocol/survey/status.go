@@ -102,11 +102,14 @@ func (s Surveyor) status(link rpc.Link, l *ledger, peers []proof.Contact, seats 
 	status.tallyCohorts(g, seats, sizes, said)
 	status.tallyRepair(sizes, said)
 	part.widen(status)
-	if found, err := gatherFindings(link, l, peers); err == nil {
+	if found, err := s.gatherFindings(link, l, peers); err == nil {
 		status.Findings, status.Lost = found.List, found.lost(g)
 	}
 
 	status.Stewardship = l.stewardship(s.Verifier.Council())
+	if pair := s.Verifier.Equivocation(); pair != nil {
+		status.SignedTwice = pair[0].Number
+	}
 	if l == nil {
 		status.Peers, status.Cohorts = len(said), len(seats)
 		if routes := s.knownRoutes(); len(routes) > 0 {

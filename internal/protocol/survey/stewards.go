@@ -92,6 +92,8 @@ type Stewardship struct {
 	Quorum   int           `json:"stewards_needed"`
 	Stewards int           `json:"stewards_answering"` // zero if all that answer could be liars
 	Stalled  time.Duration `json:"-"`                  // see [wire.Ledger]
+	// SignedTwice is the number of an epoch that the stewards are proven to have signed twice, or zero.
+	SignedTwice proof.Term `json:"epoch_signed_twice,omitempty"`
 }
 
 // stewardship may be called on a nil ledger.
@@ -99,7 +101,8 @@ func (l *ledger) stewardship(council proof.Council) Stewardship {
 	if l == nil {
 		return Stewardship{Council: len(council), Quorum: council.Quorum()}
 	}
-	return Stewardship{len(l.council), l.council.Quorum(), len(l.heard), figure(l, func(r *wire.Ledger) time.Duration { return r.Stalled })}
+	stalled := figure(l, func(r *wire.Ledger) time.Duration { return r.Stalled })
+	return Stewardship{Council: len(l.council), Quorum: l.council.Quorum(), Stewards: len(l.heard), Stalled: stalled}
 }
 
 // stalled allows the ledger as long as a lease, which is the longest pause that writers do not notice.
@@ -107,12 +110,13 @@ func (s Stewardship) stalled(g *proof.Genesis) bool { return s.Stalled > g.Timin
 
 // ledger returns nil if all the stewards that answer could be liars.
 func (s Surveyor) ledger(link rpc.Link, withReports bool) *ledger {
-	council, first := s.Verifier.Council(), new(wire.AskLedger)
+	council, first := s.Verifier.Council(), &wire.AskLedger{Equivocation: s.Verifier.Equivocation()}
 	if !withReports {
 		first.AfterReport = noReports
 	}
 	heard, books := canvass(link, council, council.Quorum(), first, maxReports/wire.MaxReports, func(page *wire.Ledger, _ int) wire.Message {
 		_ = s.Verifier.Follow(page.Successions) // they prove themselves, or are ignored
+		_ = s.Verifier.Witness(page.Equivocation...)
 		if !page.More || len(page.Reports) == 0 {
 			return nil
 		}

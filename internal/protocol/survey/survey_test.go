@@ -72,7 +72,7 @@ func (w *world) truth(id proof.Key, request wire.Message) wire.Message {
 	switch r := request.(type) {
 	case *wire.AskLedger:
 		w.ledger.Status.Filed = len(w.filed)
-		return &wire.Ledger{Status: w.ledger.Status, Stalled: w.ledger.Stalled, Reports: w.reports}
+		return &wire.Ledger{Status: w.ledger.Status, Stalled: w.ledger.Stalled, Equivocation: w.ledger.Equivocation, Reports: w.reports}
 	case *wire.ListPeers:
 		rest := slices.DeleteFunc(slices.Clone(w.peers), func(p wire.ListedPeer) bool { return p.ID.Compare(r.After) <= 0 })
 		return &wire.Peers{Peers: rest[:min(len(rest), wire.MaxPeers)], More: len(rest) > wire.MaxPeers}

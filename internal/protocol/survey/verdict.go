@@ -46,6 +46,7 @@ func Judge(g *proof.Genesis, s *Status) Verdict {
 	}
 
 	var r reasons
+	r.when(s.SignedTwice != 0, "The stewards have signed two different epochs numbered %d, so the ledger has two histories, and a read may miss what was saved under the other.", s.SignedTwice)
 	r.count(s.Lost, "revision is", "revisions are", "proven, but nobody serves the bytes.")
 	r.count(s.WrittenOff, "cohort has", "cohorts have", "given up on earlier terms, so whatever was saved only in those is lost.")
 	r.count(s.Incomplete, "cohort", "cohorts", "took over without enough of the earlier members, so saved revisions may be missing.")

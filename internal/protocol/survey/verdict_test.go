@@ -35,6 +35,16 @@ func (w *world) reportLoss(reporters int, resolved bool) {
 	}
 }
 
+func (w *world) signTwice() {
+	for i := range 2 {
+		e := proof.SignedEpoch{Epoch: proof.Epoch{Network: w.Genesis.Network, Number: 99, Time: proof.Time(i)}}
+		for seat, s := range w.Stewards[:3] {
+			e.Stewards.Add(seat, s.Sign(e.Hash()))
+		}
+		w.ledger.Equivocation = append(w.ledger.Equivocation, e)
+	}
+}
+
 // Each condition is met in a network of nine peers, of which seven are seated.
 var conditions = []struct {
 	name   string
@@ -61,6 +71,7 @@ var conditions = []struct {
 	}, Degraded, "cannot save writes"},
 	{"a steward is dead", func(w *world) { w.killStewards(1) }, Degraded, "Only 3 of the 4 stewards"},
 	{"two stewards are dead", func(w *world) { w.killStewards(2) }, Degraded, "so writes stop"},
+	{"the stewards have signed one epoch twice", (*world).signTwice, Damaged, "two different epochs"},
 	{"the ledger is stuck", func(w *world) { w.ledger.Stalled = time.Hour }, Degraded, "rotation has stopped"},
 	{"an operator has three seats", func(w *world) { w.ledger.Status.Concentrated = 1 }, Degraded, "one operator"},
 	{"a cohort is not listed", func(w *world) { w.ledger.Status.Cohorts = 2 }, Degraded, "not surveyed"},

@@ -1,11 +1,12 @@
 package comet
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 
@@ -18,143 +19,185 @@ const blockOverheadBytes = 16 << 10
 
 // A position is all that the application keeps besides its machine.
 type position struct {
-	Height  int64
+	book
 	AppHash proof.Hash
-	State   proof.Hash  // from the machine's last Outcome
-	Voters  []proof.Key // the council, as CometBFT was last told it
+	State   proof.Hash // from the machine's last Outcome
 
 	// Held is the bundles of block Height, which the machine has yet to see.
 	// A block's own time comes from the votes on the block before, however long
 	// ago those were. The next block's comes from the votes on this one.
-	Held [][]byte
+	Held []*bundle
 }
 
 func (p *position) Code(c *codec.Coder) {
-	codec.Uint(c, &p.Height)
+	p.book.Code(c)
 	p.AppHash.Code(c)
 	p.State.Code(c)
-	codec.List(c, &p.Voters, proof.MaxSigners)
-	codec.ListFunc(c, &p.Held, maxBlockBytes, func(b *[]byte) { c.Bytes(b, maxBlockBytes) })
+	codec.ListFunc(c, &p.Held, proof.MaxSigners, func(b **bundle) {
+		if *b == nil {
+			*b = new(bundle)
+		}
+		(*b).Code(c)
+	})
 }
 
 // An application is the engine as CometBFT sees it, for one run.
-type application[T any] struct {
+// CometBFT calls CheckTx and Query at the same time as the rest.
+type application struct {
 	abci.BaseApplication
-	*Engine[T]
-	position
+	*Engine
+	at       position
 	data     *disk
-	logBytes uint64 // since the last checkpoint was due
+	logBytes int         // since the last checkpoint was due
+	replayed atomic.Bool // the blocks that come now are new to this disk
+
+	// pooled is, for each author, the least After that the mempool still takes. It belongs to CheckTx.
+	pooled map[proof.Key]int64
 }
 
 // open restores the newest checkpoint, and opens data that CometBFT can replay on top of it.
-func (a *application[T]) open() (*disk, error) {
+func (a *application) open(fail func(error)) (*disk, error) {
 	cp, err := a.checkpoints.newest(a.Log)
 	if err != nil {
 		return nil, err
 	}
-	a.position = cp.position
+	a.at, a.pooled = cp.position, make(map[proof.Key]int64)
 	if cp.Height == 0 {
-		a.Voters = keysOf(a.Verifier.Genesis().Stewards)
+		a.at.book = book{LogBytes: minLogBytes}.seat(a.Verifier.Genesis().Stewards)
 	}
 	if err := a.machine.Restore(cp.Snapshot); err != nil {
 		return nil, fmt.Errorf("restore the ledger at block %d: %w", cp.Height, err)
 	}
-	a.height.Store(cp.Height)
-	a.data, err = openDisk(a.Config, cp)
+	a.publish(a.at.book, nil)
+	a.data, err = openDisk(a.Config, cp, fail)
 	return a.data, err
 }
 
-func (a *application[T]) Info(context.Context, *abci.RequestInfo) (*abci.ResponseInfo, error) {
-	return &abci.ResponseInfo{LastBlockHeight: a.position.Height, LastBlockAppHash: slices.Clone(a.AppHash[:])}, nil
+func (a *application) Info(context.Context, *abci.RequestInfo) (*abci.ResponseInfo, error) {
+	return &abci.ResponseInfo{LastBlockHeight: a.at.Height, LastBlockAppHash: slices.Clone(a.at.AppHash[:])}, nil
 }
 
-func (a *application[T]) InitChain(context.Context, *abci.RequestInitChain) (*abci.ResponseInitChain, error) {
-	return &abci.ResponseInitChain{AppHash: slices.Clone(a.AppHash[:])}, nil
+func (a *application) InitChain(context.Context, *abci.RequestInitChain) (*abci.ResponseInitChain, error) {
+	return &abci.ResponseInitChain{AppHash: slices.Clone(a.at.AppHash[:])}, nil
 }
 
 // Query answers CometBFT's question whether to talk to a node. Only stewards
 // are let in, so strangers can fill neither the mempool nor the connections.
-func (a *application[T]) Query(_ context.Context, q *abci.RequestQuery) (*abci.ResponseQuery, error) {
+func (a *application) Query(_ context.Context, q *abci.RequestQuery) (*abci.ResponseQuery, error) {
 	id, byID := strings.CutPrefix(q.Path, "/p2p/filter/id/")
-	if byID && !slices.ContainsFunc(a.colleagues(), func(s proof.Steward) bool { return string(nodeID(s.ID)) == id }) {
+	if byID && !slices.ContainsFunc(a.colleagues(), func(s proof.Steward) bool { return string(a.nodeID(s.ID)) == id }) {
 		return &abci.ResponseQuery{Code: 1, Log: "not a steward"}, nil
 	}
 	return &abci.ResponseQuery{}, nil
 }
 
-func (a *application[T]) CheckTx(_ context.Context, r *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
-	txs, err := a.check(r.Tx)
-	if err != nil || slices.ContainsFunc(txs, func(c checked[T]) bool { return c.err != nil }) {
-		a.checked.Delete(sha256.Sum256(r.Tx))
+// CheckTx keeps the mempool to one bundle from each steward for each of the next few blocks.
+func (a *application) CheckTx(_ context.Context, r *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+	b := new(bundle)
+	ok := codec.Decode(r.Tx, b) == nil && a.book.Load().mayAdmit(b)
+	if r.Type == abci.CheckTxType_New {
+		if ok = ok && b.After >= a.pooled[b.Author] && b.signed(a.network()); ok {
+			a.pooled[b.Author] = b.After + 1
+		}
+	} else if !ok && a.pooled[b.Author] == b.After+1 {
+		a.pooled[b.Author]--
+	}
+	if !ok {
 		return &abci.ResponseCheckTx{Code: 1}, nil
 	}
 	return &abci.ResponseCheckTx{}, nil
 }
 
-func (a *application[T]) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
-	if a.logBytes >= a.CheckpointBytes {
+// admissible returns those of the encoded bundles that may make up the next block, as they are and decoded.
+func (a *application) admissible(offered [][]byte) (encoded [][]byte, bundles []*bundle) {
+	for _, tx := range offered[:min(len(offered), maxMempoolBundles)] {
+		b := new(bundle)
+		rival := func(other *bundle) bool { return other.Author == b.Author }
+		if codec.Decode(tx, b) == nil && a.at.admits(b) && !slices.ContainsFunc(bundles, rival) && b.signed(a.network()) {
+			encoded, bundles = append(encoded, tx), append(bundles, b)
+		}
+	}
+	return encoded, bundles
+}
+
+func (a *application) PrepareProposal(_ context.Context, r *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	txs, _ := a.admissible(r.Txs)
+	return &abci.ResponsePrepareProposal{Txs: txs}, nil
+}
+
+// ProcessProposal holds a proposer to the same shares as the mempool.
+func (a *application) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+	if txs, _ := a.admissible(r.Txs); len(txs) < len(r.Txs) {
+		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
+	}
+	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
+}
+
+func (a *application) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	if a.Found != nil {
+		if err := a.Found(); err != nil {
+			return nil, fmt.Errorf("record that the ledger has begun: %w", err)
+		}
+		a.Found = nil
+	}
+	if a.replayed.Load() {
+		a.data.trimMessages()
+	}
+	if a.logBytes >= cmp.Or(a.CheckpointBytes, a.at.LogBytes) {
 		a.logBytes = 0
 		if err := a.checkpoint(); err != nil {
-			return nil, fmt.Errorf("checkpoint at block %d: %w", a.position.Height, err)
+			return nil, fmt.Errorf("checkpoint at block %d: %w", a.at.Height, err)
 		}
 	}
-	reply := new(abci.ResponseFinalizeBlock)
-	if len(a.Held) > 0 {
-		outcome := a.applyHeld(Block[T]{Time: proof.At(r.Time)})
-		a.State = outcome.State
+	_, bundles := a.admissible(r.Txs)
+	reply, book := new(abci.ResponseFinalizeBlock), a.at.next(proof.At(r.Time), bundles)
+	if len(a.at.Held) > 0 {
+		outcome := a.applyHeld(book.Time)
+		a.at.State, book.LogBytes = outcome.State, max(outcome.LogBytes, minLogBytes)
 		if outcome.Council != nil {
-			reply.ValidatorUpdates = validatorUpdates(a.Voters, keysOf(outcome.Council))
-			a.Voters = keysOf(outcome.Council)
+			book = book.seat(outcome.Council)
+			reply.ValidatorUpdates = validatorUpdates(&a.at.book, &book)
 		}
 	}
-	a.position.Height, a.Held = r.Height, r.Txs
-	a.height.Store(r.Height)
+	a.at.book, a.at.Held = book, bundles
+	a.publish(book, bundles)
 	a.logBytes += blockOverheadBytes
 	for _, b := range r.Txs {
-		a.logBytes += uint64(len(b))
+		a.logBytes += len(b)
 		reply.TxResults = append(reply.TxResults, new(abci.ExecTxResult))
 	}
 	// CometBFT makes one more block after any that changes this hash. That is
 	// the block that the held bundles need, and it changes nothing in turn.
-	if len(a.Held) > 0 {
-		a.AppHash = proof.Digest("lanternpost/consensus", &a.AppHash, &a.State)
+	if len(bundles) > 0 {
+		a.at.AppHash = proof.Digest("lanternpost/consensus", &a.at.AppHash, &a.at.State)
 	}
-	reply.AppHash = slices.Clone(a.AppHash[:])
+	reply.AppHash = slices.Clone(a.at.AppHash[:])
 	return reply, nil
 }
 
-// applyHeld hands the machine the held transactions. Those that fail their check
-// can come only from a lying proposer, and are skipped.
-func (a *application[T]) applyHeld(block Block[T]) Outcome {
-	ends := make([]int, len(a.Held))
-	for i, encoded := range a.Held {
-		txs, _ := a.check(encoded)
-		for _, c := range txs {
-			if c.err == nil {
-				block.Txs = append(block.Txs, c.tx)
-			}
-		}
-		ends[i] = len(block.Txs)
+// applyHeld hands the machine the held transactions.
+func (a *application) applyHeld(at proof.Time) Outcome {
+	block := Block{Time: at}
+	for _, b := range a.at.Held {
+		block.Txs = append(block.Txs, b.Txs...)
 	}
 	outcome := a.machine.Apply(block)
-	start := 0
-	for i, encoded := range a.Held {
-		id := sha256.Sum256(encoded)
-		a.checked.Delete(id)
-		a.outbox.finish(id, append([]error{}, outcome.Errs[start:ends[i]]...))
-		start = ends[i]
+	errs := outcome.Errs
+	for _, b := range a.at.Held {
+		a.outbox.finish(b, errs[:len(b.Txs)])
+		errs = errs[len(b.Txs):]
 	}
 	return outcome
 }
 
 // Commit lets CometBFT prune the blocks that neither checkpoint needs.
-func (a *application[T]) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
+func (a *application) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
 	return &abci.ResponseCommit{RetainHeight: a.data.retain}, nil
 }
 
 // checkpoint saves the state as it is before the block now being finalized.
-func (a *application[T]) checkpoint() error {
-	cp := &checkpoint{position: a.position}
+func (a *application) checkpoint() error {
+	cp := &checkpoint{position: a.at}
 	if ok, err := a.data.describe(cp); !ok {
 		return err
 	}
@@ -162,32 +205,23 @@ func (a *application[T]) checkpoint() error {
 	if err := a.checkpoints.save(cp); err != nil {
 		return err
 	}
-	a.data.trimMessages()
 	if kept := a.checkpoints.list(); len(kept) > 1 {
 		a.data.retain = kept[len(kept)-1].Height
 	}
 	return nil
 }
 
-func validatorUpdates(before, after []proof.Key) []abci.ValidatorUpdate {
+func validatorUpdates(before, after *book) []abci.ValidatorUpdate {
 	var updates []abci.ValidatorUpdate
-	for _, k := range before {
-		if !slices.Contains(after, k) {
-			updates = append(updates, abci.Ed25519ValidatorUpdate(k[:], 0))
+	for _, a := range before.Accounts {
+		if after.account(a.Steward) == nil {
+			updates = append(updates, abci.Ed25519ValidatorUpdate(a.Steward[:], 0))
 		}
 	}
-	for _, k := range after {
-		if !slices.Contains(before, k) {
-			updates = append(updates, abci.Ed25519ValidatorUpdate(k[:], votingPower))
+	for _, a := range after.Accounts {
+		if before.account(a.Steward) == nil {
+			updates = append(updates, abci.Ed25519ValidatorUpdate(a.Steward[:], votingPower))
 		}
 	}
 	return updates
-}
-
-func keysOf(council proof.Council) []proof.Key {
-	keys := make([]proof.Key, len(council))
-	for i, s := range council {
-		keys[i] = s.ID
-	}
-	return keys
 }

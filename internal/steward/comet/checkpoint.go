@@ -17,7 +17,7 @@ import (
 	"lanternpost.org/lanternpost/internal/wire"
 )
 
-const checkpointVersion = 1
+const checkpointVersion = 2
 
 // A checkpoint is all that a steward needs to go on from one block. Stewards make
 // them at the same blocks and in the same bytes, so they can vouch for each other's.

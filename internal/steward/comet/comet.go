@@ -1,50 +1,59 @@
 // Package comet orders a steward's transactions with CometBFT, run in process,
 // and feeds them to a [Machine].
 //
-// It adds what CometBFT leaves to its user: bundling, a block time that does not
-// go stale while there are no blocks, checkpoints and pruning, and a safe return
-// from an old or empty disk. It knows nothing of what a transaction means.
+// It adds what CometBFT leaves to its user: bundling, a fair share of the blocks
+// for each steward, a block time that neither goes stale nor steps with the wall
+// clock, checkpoints and pruning, and a safe return from an old, empty or damaged
+// disk. It knows nothing of what a transaction means.
 //
 // Its folder holds:
 //
 //	signed.json   the last vote that this steward signed
 //	checkpoints/  the two newest checkpoints
 //	data/         CometBFT's blocks since the older of them, its state and its log
+//	damaged/      the last data/ that was found damaged, if any was; it may be removed
 package comet
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/cometbft/cometbft/p2p"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
-// A Machine is the state that stewards replicate. T is a checked transaction.
-type Machine[T any] interface {
-	// Check parses a transaction and verifies its signatures. It is called
-	// concurrently, and must give the same answer at every steward and time.
-	Check(tx []byte) (T, error)
+// A Machine is the state that stewards replicate.
+type Machine interface {
 	// Apply carries out a block. After a restart it sees again, in order,
 	// the blocks since the snapshot that it was given.
-	Apply(Block[T]) Outcome
+	Apply(Block) Outcome
 	// Snapshot returns the state, in the same bytes at every steward.
 	Snapshot() []byte
 	// Restore replaces the state. An empty snapshot is the state at genesis.
 	Restore(snapshot []byte) error
+
+	// Behind reports whether the machine has been shown the outcome of a block
+	// that it has yet to apply. A steward does not vote while that is so.
+	Behind() bool
+	// AwaitWitnesses gives those who could show that time to do so. It is called
+	// before voting when most stewards have just started, perhaps all from backups.
+	AwaitWitnesses(context.Context)
 }
 
-// A Block is transactions in their agreed order. There may be none.
-type Block[T any] struct {
-	// Time is the median of stewards' clocks when they voted for the block,
-	// so whatever is in it existed by then.
+// A Block is transactions in their agreed order. There may be none, and a lying steward's may be junk.
+type Block struct {
+	// Time is the median of the stewards' running times when they voted for the
+	// block, so whatever is in it existed by then. See [Engine.RunningTime].
 	Time proof.Time
-	Txs  []T
+	Txs  [][]byte
 }
 
 // An Outcome is what came of a block.
@@ -52,6 +61,10 @@ type Outcome struct {
 	Errs    []error       // for each transaction
 	State   proof.Hash    // stewards who disagree on it halt rather than diverge
 	Council proof.Council // who orders blocks from now on; nil for no change
+
+	// LogBytes is how much log is worth a checkpoint, which grows with the state.
+	// It also sets how fast each steward may add to the log.
+	LogBytes int
 }
 
 // Config describes one steward's part in consensus.
@@ -63,19 +76,27 @@ type Config struct {
 	Caller   rpc.Caller      // to reach the other stewards' Handle
 	Log      *slog.Logger
 
-	// CheckpointBytes is how much log there is between checkpoints. It must be
-	// the same at every steward. Zero means 32 MiB.
-	CheckpointBytes uint64
+	Now func() time.Time // the wall clock
+
+	// Found is set only if Identity has never served, and so may start a ledger
+	// from nothing. It is called before the first block is applied, and must
+	// durably make sure that it is never set again.
+	Found func() error
+
+	// CheckpointBytes, if not zero, overrides how much log there is between
+	// checkpoints. It must be the same at every steward.
+	CheckpointBytes int
 }
 
 // An Engine is one steward's part in consensus.
-type Engine[T any] struct {
+type Engine struct {
 	Config
-	machine     Machine[T]
+	machine     Machine
 	checkpoints checkpoints
-	outbox      outbox[T]
-	checked     *recent.Map[proof.Hash, []checked[T]] // by bundle, so that signatures are verified once
-	height      atomic.Int64
+	outbox      outbox
+	clock       runningClock
+	book        atomic.Pointer[book] // after the last block applied
+	nodeIDs     *recent.Map[proof.Key, p2p.ID]
 
 	mu   sync.RWMutex
 	disk *disk    // nil while the data is closed
@@ -83,41 +104,58 @@ type Engine[T any] struct {
 }
 
 // New returns an engine, which does nothing until it is run.
-func New[T any](c Config, m Machine[T]) *Engine[T] {
-	if c.CheckpointBytes == 0 {
-		c.CheckpointBytes = 32 << 20
+func New(c Config, m Machine) *Engine {
+	e := &Engine{
+		Config: c, machine: m, checkpoints: checkpointsIn(c.Dir), outbox: outbox{wake: make(chan struct{}, 1)},
+		nodeIDs: recent.New[proof.Key, p2p.ID](4 * proof.MaxSigners),
 	}
-	return &Engine[T]{
-		Config: c, machine: m, checkpoints: checkpointsIn(c.Dir), outbox: newOutbox[T](),
-		checked: recent.New[proof.Hash, []checked[T]](2 * maxMempoolBundles),
-	}
+	e.book.Store(&book{LogBytes: minLogBytes})
+	return e
 }
 
 // Height returns the number of the last block applied.
-func (e *Engine[T]) Height() int64 { return e.height.Load() }
+func (e *Engine) Height() int64 { return e.book.Load().Height }
 
-// errLeftBehind ends a run of consensus so that the next starts from a checkpoint just fetched.
-var errLeftBehind = errors.New("left behind")
+// A run of consensus that ends in one of these is followed by another.
+var (
+	errLeftBehind = errors.New("left behind") // the next starts from a checkpoint just fetched
+	errSetBack    = errors.New("the wall clock was set back")
+	errHalted     = errors.New("consensus halted") // the next checks the disk first
+	errDamaged    = errors.New("the consensus data is damaged")
+)
 
 // Run takes part in consensus until ctx is done or the disk fails.
-func (e *Engine[T]) Run(ctx context.Context) error {
-	for {
+func (e *Engine) Run(ctx context.Context) error {
+	// Each remedy is tried once at a height. If it does not help, an operator is needed.
+	for haltedAt, damagedAt := int64(-1), int64(-1); ; {
 		err := e.runOnce(ctx)
-		if ctx.Err() != nil {
+		switch {
+		case ctx.Err() != nil:
 			return nil
-		}
-		if !errors.Is(err, errLeftBehind) {
+		case errors.Is(err, errLeftBehind):
+		case errors.Is(err, errSetBack):
+			e.Log.Warn("restarting consensus, which may be waiting for a time that the wall clock has been set back from")
+		case errors.Is(err, errHalted) && e.Height() != haltedAt:
+			haltedAt = e.Height()
+			e.Log.Error("restarting consensus", "err", err)
+		case errors.Is(err, errDamaged) && e.Height() != damagedAt:
+			damagedAt = e.Height()
+			e.Log.Error("setting damaged data aside; the other stewards will supply the ledger", "dir", e.Dir, "err", err)
+			if err := setAside(e.Config); err != nil {
+				return err
+			}
+		default:
 			return err
 		}
 	}
 }
 
-func (e *Engine[T]) runOnce(parent context.Context) error {
+func (e *Engine) runOnce(parent context.Context) error {
 	ctx, fail := context.WithCancelCause(parent)
 	defer fail(nil)
 
-	app := &application[T]{Engine: e}
-	d, err := app.open()
+	app := &application{Engine: e}
+	d, err := app.open(fail)
 	if err != nil {
 		return err
 	}
@@ -126,12 +164,20 @@ func (e *Engine[T]) runOnce(parent context.Context) error {
 	defer e.attach(nil, nil)
 
 	link := rpc.NewLink(ctx, e.Caller)
-	if err := e.rejoin(link, d); err != nil {
-		return err
-	}
-	node, err := startNode(ctx, e.Config, d, app, fail)
+	cold, err := e.rejoin(link, d)
 	if err != nil {
 		return err
+	}
+	node, err := e.replay(ctx, d, app, fail)
+	if err != nil {
+		return err
+	}
+	app.replayed.Store(true)
+	if cold {
+		e.machine.AwaitWitnesses(ctx)
+	}
+	if err := node.Start(); err != nil {
+		return fmt.Errorf("start consensus on %s: %w", e.Listen, err)
 	}
 	defer node.stop()
 	e.attach(d, node)
@@ -144,7 +190,7 @@ func (e *Engine[T]) runOnce(parent context.Context) error {
 	return context.Cause(ctx)
 }
 
-func (e *Engine[T]) attach(d *disk, node *running) {
+func (e *Engine) attach(d *disk, node *running) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.disk, e.node = d, node

@@ -48,7 +48,7 @@ func commitEvidence(net *prooftest.Network, height int64, seats ...int) *wire.Pr
 
 func TestStewardAbstainsWhereverItMayHaveVotedAndOnlyThere(t *testing.T) {
 	net := prooftest.New(3, 4)
-	e := New[[]byte](Config{Identity: net.Stewards[0], Verifier: net.Verifier()}, nil)
+	e := New(Config{Identity: net.Stewards[0], Verifier: net.Verifier()}, nil)
 	last := &privval.FilePVLastSignState{Height: 7, Round: 1, Step: 2} // a prevote
 	const prevote, precommit = cmtproto.PrevoteType, cmtproto.PrecommitType
 	for _, c := range []struct {
@@ -79,7 +79,7 @@ func TestStewardAbstainsAfterTheLastCouncilsLastBlock(t *testing.T) {
 	for i, steward := range net.Stewards[:3] {
 		s.Retiring.Add(i, steward.Sign(s.Digest(net.Genesis.Network)))
 	}
-	e := New[[]byte](Config{Identity: net.Stewards[0], Verifier: net.Verifier()}, nil)
+	e := New(Config{Identity: net.Stewards[0], Verifier: net.Verifier()}, nil)
 	if err := e.Verifier.Follow([]proof.Succession{s}); err != nil {
 		t.Fatal(err)
 	}
@@ -91,7 +91,7 @@ func TestStewardAbstainsAfterTheLastCouncilsLastBlock(t *testing.T) {
 func TestDamagedCheckpointGivesWayToTheOneBefore(t *testing.T) {
 	dir := checkpointsIn(t.TempDir())
 	for height := range int64(3) {
-		if err := dir.save(&checkpoint{position: position{Height: 9 + height}, Snapshot: []byte("ledger")}); err != nil {
+		if err := dir.save(&checkpoint{position: position{book: book{Height: 9 + height}}, Snapshot: []byte("ledger")}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -108,8 +108,8 @@ func TestDamagedCheckpointGivesWayToTheOneBefore(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(codec.Encode(&bundle{Txs: [][]byte{{1}, {2, 3}}}))
-	f.Add(codec.Encode(&checkpoint{position: position{Height: 5, Held: [][]byte{{1}}}, Snapshot: []byte{2}}))
+	f.Add(codec.Encode(&bundle{unsignedBundle: unsignedBundle{Txs: [][]byte{{1}, {2, 3}}}}))
+	f.Add(codec.Encode(&checkpoint{position: position{book: book{Height: 5}, Held: []*bundle{{}}}, Snapshot: []byte{2}}))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		for _, v := range []codec.Value{new(bundle), new(checkpoint)} {
 			if codec.Decode(b, v) == nil && !bytes.Equal(codec.Encode(v), b) {
@@ -121,7 +121,7 @@ func FuzzDecode(f *testing.F) {
 
 func FuzzProgress(f *testing.F) {
 	net := prooftest.New(3, 4)
-	e := New[[]byte](Config{Identity: proof.NewSecret(), Verifier: net.Verifier()}, nil)
+	e := New(Config{Identity: proof.NewSecret(), Verifier: net.Verifier()}, nil)
 	f.Add(voteEvidence(signedVote(net, 1, cmtproto.PrevoteType, 9, 0)).Vote, commitEvidence(net, 9, 1, 2).Commit)
 	f.Fuzz(func(t *testing.T, vote, commit []byte) {
 		if height := e.forgottenUpTo(new(privval.FilePVLastSignState), &wire.Progress{Vote: vote, Commit: commit}); height != 0 {

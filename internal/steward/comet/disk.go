@@ -3,16 +3,15 @@ package comet
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	dbm "github.com/cometbft/cometbft-db"
 	"github.com/cometbft/cometbft/config"
-	cmtjson "github.com/cometbft/cometbft/libs/json"
 	"github.com/cometbft/cometbft/privval"
 	cmtstate "github.com/cometbft/cometbft/proto/tendermint/state"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -31,12 +30,16 @@ type disk struct {
 }
 
 // openDisk opens data that leads on from cp, and replaces data that does not.
-func openDisk(c Config, cp *checkpoint) (*disk, error) {
+// It calls fail if a later read finds damage.
+func openDisk(c Config, cp *checkpoint, fail func(error)) (*disk, error) {
 	d := &disk{dir: filepath.Join(c.Dir, config.DefaultDataDir)}
-	err := d.open()
+	err := d.open(fail)
+	if err == nil {
+		err = d.verify(cp.Height)
+	}
 	if err == nil && !d.leadsOnFrom(cp.Height) {
 		d.close()
-		err = errors.Join(os.RemoveAll(d.dir), d.open())
+		err = errors.Join(os.RemoveAll(d.dir), d.open(fail))
 		if err == nil && cp.Height > 0 {
 			err = d.bootstrap(cp)
 		}
@@ -46,21 +49,80 @@ func openDisk(c Config, cp *checkpoint) (*disk, error) {
 	}
 	if err != nil {
 		d.close()
-		return nil, fmt.Errorf("open %s: %w; if it is damaged, remove it and it will be fetched from the other stewards", c.Dir, err)
+		return nil, fmt.Errorf("open %s: %w", c.Dir, err)
 	}
 	return d, nil
 }
 
-func (d *disk) open() error {
+func (d *disk) open(fail func(error)) error {
 	d.dbs = make(map[string]dbm.DB)
 	for _, name := range []string{"blockstore", "state", "evidence"} {
 		db, err := dbm.NewGoLevelDB(name, d.dir)
-		if err != nil {
-			return err
+		if err == nil {
+			d.dbs[name] = lenientDB{db, fail}
+			err = readAll(db)
 		}
-		d.dbs[name] = lenientDB{db}
+		// An error from the system, such as a full disk, says nothing about the data.
+		if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.ENOENT && errno != syscall.EIO {
+			return err
+		} else if err != nil {
+			return fmt.Errorf("%w: %s: %w", errDamaged, name, err)
+		}
 	}
 	return nil
+}
+
+// readAll makes LevelDB test every checksum now. CometBFT panics on a read that fails later.
+func readAll(db dbm.DB) error {
+	all, err := db.Iterator(nil, nil)
+	if err != nil {
+		return err
+	}
+	defer all.Close()
+	for all.Valid() {
+		all.Next()
+	}
+	return all.Error()
+}
+
+// verify checks that nothing is missing from the blocks above a height. LevelDB takes
+// a damaged record in its journal for a torn write, and drops it without a word.
+func (d *disk) verify(above int64) (err error) {
+	defer blameDisk(&err)
+	blocks, states := d.blocks(), d.states()
+	s, err := states.Load()
+	if err != nil {
+		return fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	last := blocks.Height()
+	if last == 0 && s.LastBlockHeight <= above {
+		return nil
+	}
+	if s.LastBlockHeight != last && s.LastBlockHeight != last-1 || blocks.LoadSeenCommit(last) == nil {
+		return fmt.Errorf("%w: it has blocks up to %d, and the state after block %d", errDamaged, last, s.LastBlockHeight)
+	}
+	for height := max(blocks.Base(), above+1); height <= last; height++ {
+		if _, err := states.LoadValidators(height); err != nil || blocks.LoadBlock(height) == nil {
+			return fmt.Errorf("%w: part of block %d is missing", errDamaged, height)
+		}
+	}
+	return nil
+}
+
+// blameDisk, when deferred, turns a panic into errDamaged. That is how CometBFT reports data that makes no sense.
+func blameDisk(err *error) {
+	if cause := recover(); cause != nil {
+		*err = fmt.Errorf("%w: %v", errDamaged, cause)
+	}
+}
+
+// setAside moves CometBFT's data out of the way. It is kept, in case no other steward has better.
+func setAside(c Config) error {
+	aside := filepath.Join(c.Dir, "damaged")
+	if err := os.RemoveAll(aside); err != nil {
+		return err
+	}
+	return os.Rename(filepath.Join(c.Dir, config.DefaultDataDir), aside)
 }
 
 func (d *disk) close() {
@@ -149,27 +211,17 @@ func parseCommit(b []byte) (*types.Commit, error) {
 	return types.CommitFromProto(&encoded)
 }
 
-// loadSigner returns a signer that remembers its last vote on disk, but not its key.
-func loadSigner(c Config) (*privval.FilePV, error) {
-	path := filepath.Join(c.Dir, "signed.json")
-	signer := privval.NewFilePV(privateKey(c.Identity), "", path)
-	file, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return signer, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return signer, cmtjson.Unmarshal(file, &signer.LastSignState)
+// A lenientDB looks empty once it is closed or found damaged. CometBFT does not wait
+// for its gossip goroutines when it stops, and they panic on a failed read.
+type lenientDB struct {
+	dbm.DB
+	fail func(error)
 }
-
-// A lenientDB looks empty once it is closed. CometBFT does not wait for its
-// gossip goroutines when it stops, and they panic on a failed read.
-type lenientDB struct{ dbm.DB }
 
 func (db lenientDB) Get(key []byte) ([]byte, error) {
 	value, err := db.DB.Get(key)
-	if errors.Is(err, leveldb.ErrClosed) {
-		return nil, nil
+	if err != nil && !errors.Is(err, leveldb.ErrClosed) {
+		db.fail(fmt.Errorf("%w: %w", errHalted, err))
 	}
-	return value, err
+	return value, nil
 }

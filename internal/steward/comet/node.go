@@ -2,7 +2,6 @@ package comet
 
 import (
 	"context"
-	stded25519 "crypto/ed25519"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -13,11 +12,11 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/consensus"
-	"github.com/cometbft/cometbft/crypto/ed25519"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
+	protomem "github.com/cometbft/cometbft/proto/tendermint/mempool"
 	"github.com/cometbft/cometbft/proxy"
 	"github.com/cometbft/cometbft/types"
 
@@ -26,6 +25,8 @@ import (
 
 const (
 	maxBlockBytes = 4 << 20
+	// maxMempoolBundles is more than CheckTx ever lets in.
+	maxMempoolBundles = 4 * proof.MaxSigners
 
 	// votingPower is each steward's. With a power of one, CometBFT's median of
 	// three clocks rounds down to the slowest, which may be a liar's.
@@ -35,29 +36,28 @@ const (
 // A running node is CometBFT itself.
 type running struct {
 	*node.Node
-	config Config
+	engine *Engine
 	rounds *consensus.State
 }
 
-// startNode replays the blocks that app has not seen, and joins consensus.
-// It calls fail if consensus halts later.
-func startNode(ctx context.Context, c Config, d *disk, app abci.Application, fail func(error)) (*running, error) {
-	settings := c.settings()
-	n, err := node.NewNodeWithContext(ctx, settings, d.signer, &p2p.NodeKey{PrivKey: privateKey(c.Identity)},
+// replay gives app the blocks that it has not seen, and returns a node that has yet to be started.
+// The node calls fail if consensus halts later.
+func (e *Engine) replay(ctx context.Context, d *disk, app abci.Application, fail func(error)) (_ *running, err error) {
+	defer blameDisk(&err)
+	settings, signer := e.settings(), &signer{FilePV: d.signer, engine: e}
+	n, err := node.NewNodeWithContext(ctx, settings, signer, &p2p.NodeKey{PrivKey: privateKey(e.linkSecret())},
 		proxy.NewConnSyncLocalClientCreator(app),
-		func() (*types.GenesisDoc, error) { return genesisDoc(c.Verifier.Genesis()), nil },
-		d.provide, node.DefaultMetricsProvider(settings.Instrumentation), logger{c.Log, fail})
+		func() (*types.GenesisDoc, error) { return genesisDoc(e.Verifier.Genesis()), nil },
+		d.provide, node.DefaultMetricsProvider(settings.Instrumentation), logger{e.Log, fail})
 	if err != nil {
 		return nil, fmt.Errorf("open consensus: %w", err)
 	}
 	env, err := n.ConfigureRPC() // the only way to the votes; it opens no port
-	if err == nil {
-		err = n.Start()
-	}
 	if err != nil {
-		return nil, fmt.Errorf("start consensus on %s: %w", c.Listen, err)
+		return nil, fmt.Errorf("open consensus: %w", err)
 	}
-	return &running{n, c, env.ConsensusState.(*consensus.State)}, nil
+	signer.rounds = env.ConsensusState.(*consensus.State)
+	return &running{n, e, signer.rounds}, nil
 }
 
 func (n *running) stop() {
@@ -66,8 +66,12 @@ func (n *running) stop() {
 	}
 }
 
-func (n *running) offer(bundle []byte) error {
-	return n.Mempool().CheckTx(bundle, nil, mempool.TxInfo{})
+// offer puts a bundle in the mempool, unless it is there already or is no longer wanted.
+func (n *running) offer(bundle []byte) { _ = n.Mempool().CheckTx(bundle, nil, mempool.TxInfo{}) }
+
+// broadcast sends a bundle to the other stewards, whether or not they have had it.
+func (n *running) broadcast(bundle []byte) {
+	n.Switch().TryBroadcast(p2p.Envelope{ChannelID: mempool.MempoolChannel, Message: &protomem.Txs{Txs: [][]byte{bundle}}})
 }
 
 func (c *Config) settings() *config.Config {
@@ -83,10 +87,9 @@ func (c *Config) settings() *config.Config {
 	s.P2P.PexReactor, s.P2P.AddrBookStrict, s.P2P.AllowDuplicateIP = false, false, true
 	s.P2P.FlushThrottleTimeout = time.Millisecond
 	s.P2P.MaxPacketMsgPayloadSize = 16 << 10
-	s.P2P.SendRate, s.P2P.RecvRate = 100<<20, 100<<20
+	s.P2P.SendRate, s.P2P.RecvRate = 0, 0 // CometBFT's limiter goes by the wall clock, and stalls if that is set back
 
-	s.Mempool.Recheck = false // a check does not depend on the state
-	s.Mempool.Size, s.Mempool.MaxTxsBytes, s.Mempool.MaxTxBytes = maxMempoolBundles, 64<<20, 2*maxBundleBytes
+	s.Mempool.Size, s.Mempool.MaxTxBytes = maxMempoolBundles, maxBundleBytes+envelopeBytes
 
 	propose := c.proposeTimeout()
 	s.Consensus.CreateEmptyBlocks = false
@@ -98,7 +101,7 @@ func (c *Config) settings() *config.Config {
 	s.Consensus.TimeoutCommit, s.Consensus.SkipTimeoutCommit = propose/25, true
 	// Gossip polls, so this trades idle CPU for the time that a block takes.
 	s.Consensus.PeerGossipSleepDuration = c.pace(50, 20*time.Millisecond, 100*time.Millisecond)
-	// One steward's slow clock must not make it reject what the others agreed.
+	// Block times are running times, which have nothing to do with what the wall clock shows.
 	s.Consensus.BlockTimeTolerance = 0
 	return s
 }
@@ -123,14 +126,6 @@ func genesisDoc(g *proof.Genesis) *types.GenesisDoc {
 
 func chainID(g *proof.Genesis) string { return g.Network.String()[:types.MaxChainIDLen] }
 
-func privateKey(s proof.Secret) ed25519.PrivKey {
-	seed := s.Seed()
-	return ed25519.PrivKey(stded25519.NewKeyFromSeed(seed[:]))
-}
-
-func publicKey(k proof.Key) ed25519.PubKey { return k[:] }
-func nodeID(k proof.Key) p2p.ID            { return p2p.PubKeyToID(publicKey(k)) }
-
 // colleagues returns the other stewards of the newest council that we know.
 func (c *Config) colleagues() proof.Council {
 	return slices.DeleteFunc(slices.Clone(c.Verifier.Council()), func(s proof.Steward) bool { return s.ID == c.Identity.Key() })
@@ -139,10 +134,10 @@ func (c *Config) colleagues() proof.Council {
 // keepConnected dials the other stewards until ctx is done. CometBFT's own
 // dialer waits up to 3 s at first, and later backs off for hours.
 func (n *running) keepConnected(ctx context.Context) {
-	interval := n.config.proposeTimeout()
+	interval := n.engine.proposeTimeout()
 	for {
-		for _, s := range n.config.colleagues() {
-			if !n.Switch().Peers().Has(nodeID(s.ID)) {
+		for _, s := range n.engine.colleagues() {
+			if id := n.engine.nodeID(s.ID); id != "" && !n.Switch().Peers().Has(id) {
 				go n.dial(ctx, s)
 			}
 		}
@@ -154,21 +149,21 @@ func (n *running) keepConnected(ctx context.Context) {
 
 func (n *running) dial(ctx context.Context, s proof.Steward) {
 	// Two that dial each other at once may each keep the connection that the other drops.
-	if s.ID.Compare(n.config.Identity.Key()) < 0 && !sleep(ctx, n.config.proposeTimeout()/4) {
+	if s.ID.Compare(n.engine.Identity.Key()) < 0 && !sleep(ctx, n.engine.proposeTimeout()/4) {
 		return
 	}
-	addr, err := p2p.NewNetAddressString(p2p.IDAddressString(nodeID(s.ID), s.Consensus))
+	addr, err := p2p.NewNetAddressString(p2p.IDAddressString(n.engine.nodeID(s.ID), s.Consensus))
 	if err == nil {
 		err = n.Switch().DialPeerWithAddress(addr)
 	}
 	if err != nil {
-		n.config.Log.Debug("dial a steward", "steward", s.ID.Short(), "err", err)
+		n.engine.Log.Debug("dial a steward", "steward", s.ID.Short(), "err", err)
 	}
 }
 
 // hangUp drops the connection to a steward, if there is one.
 func (n *running) hangUp(steward proof.Key) {
-	if peer := n.Switch().Peers().Get(nodeID(steward)); peer != nil {
+	if peer := n.Switch().Peers().Get(n.engine.nodeID(steward)); peer != nil {
 		n.Switch().StopPeerGracefully(peer)
 	}
 }
@@ -187,7 +182,7 @@ func (l logger) With(kv ...any) cmtlog.Logger { return logger{l.log.With(kv...),
 
 func (l logger) Error(msg string, kv ...any) {
 	if strings.HasPrefix(msg, "CONSENSUS FAILURE") {
-		l.fail(fmt.Errorf("consensus halted: %v", kv))
+		l.fail(fmt.Errorf("%w: %v", errHalted, kv))
 	}
 	l.log.Debug(msg, kv...)
 }
@@ -197,8 +192,8 @@ func (l logger) Error(msg string, kv ...any) {
 // It returns, for the next call, the bytes received from each that missed this poll.
 func (n *running) dropSilent(answered []report, before map[proof.Key]int64) map[proof.Key]int64 {
 	silent := make(map[proof.Key]int64)
-	for _, s := range n.config.colleagues() {
-		peer := n.Switch().Peers().Get(nodeID(s.ID))
+	for _, s := range n.engine.colleagues() {
+		peer := n.Switch().Peers().Get(n.engine.nodeID(s.ID))
 		if peer == nil || slices.ContainsFunc(answered, func(r report) bool { return r.from.ID == s.ID }) {
 			continue
 		}

@@ -20,7 +20,7 @@ import (
 const pieceTimeout = 20 * time.Second
 
 // Handle answers another steward's request. It returns nil for one that is not about consensus.
-func (e *Engine[T]) Handle(from proof.Key, request wire.Message) wire.Message {
+func (e *Engine) Handle(from proof.Key, request wire.Message) wire.Message {
 	switch m := request.(type) {
 	case *wire.AskProgress:
 		return e.progress(from, m)
@@ -37,16 +37,17 @@ func (e *Engine[T]) Handle(from proof.Key, request wire.Message) wire.Message {
 	return nil
 }
 
-func (e *Engine[T]) progress(from proof.Key, m *wire.AskProgress) wire.Message {
+func (e *Engine) progress(from proof.Key, m *wire.AskProgress) wire.Message {
 	if e.Verifier.Council().Seat(from) < 0 {
 		return wire.Fail(fmt.Errorf("%w: not a steward, as far as this one knows", wire.ErrForbidden))
 	}
+	e.learnLink(from, m.Link)
 	e.mu.RLock()
 	defer e.mu.RUnlock()
 	if e.disk == nil {
 		return wire.Fail(fmt.Errorf("%w: starting", wire.ErrBusy))
 	}
-	reply := &wire.Progress{Successions: e.Verifier.Successions()}
+	reply := &wire.Progress{Link: e.linkKey(), Voting: e.node != nil, Successions: e.Verifier.Successions(), Witnessed: e.Verifier.Witnessed()}
 	kept := e.checkpoints.list()
 	reply.Checkpoints = kept[:min(len(kept), wire.MaxCheckpoints)]
 	if !m.Starting {
@@ -86,8 +87,8 @@ type report struct {
 
 // poll asks the other stewards how far they are. Once enough have answered to
 // make a quorum with us, it waits only a little for the rest.
-func (e *Engine[T]) poll(l rpc.Link, starting bool) (reports []report, enough bool) {
-	request, need := &wire.AskProgress{Starting: starting}, e.Verifier.Council().Quorum()-1
+func (e *Engine) poll(l rpc.Link, starting bool) (reports []report, enough bool) {
+	request, need := &wire.AskProgress{Link: e.linkKey(), Starting: starting}, e.Verifier.Council().Quorum()-1
 	timeout := 4 * e.proposeTimeout()
 	others := e.colleagues()
 	for _, s := range others {
@@ -103,6 +104,8 @@ func (e *Engine[T]) poll(l rpc.Link, starting bool) (reports []report, enough bo
 		}
 		left--
 		if p, err := rpc.As[*wire.Progress](a); err == nil && e.Verifier.Follow(p.Successions) == nil {
+			e.learnLink(a.From.ID, p.Link)
+			_ = e.Verifier.Witness(p.Witnessed...) // they prove themselves, or are ignored
 			reports = append(reports, report{a.From, p})
 			if len(reports) == need {
 				until = l.Now().Add(e.proposeTimeout())
@@ -114,36 +117,56 @@ func (e *Engine[T]) poll(l rpc.Link, starting bool) (reports []report, enough bo
 
 // rejoin makes it safe to start voting. A steward cannot tell by itself whether
 // its disk is old, so it first has the others show it what it may have forgotten.
-func (e *Engine[T]) rejoin(l rpc.Link, d *disk) error {
-	reports, enough := e.poll(l, true)
-	for tries := 1; !enough; tries++ {
-		if tries%100 == 0 {
+// It reports a cold start, in which no honest steward need have been running.
+func (e *Engine) rejoin(l rpc.Link, d *disk) (cold bool, err error) {
+	height := max(d.blocks().Height(), e.Height())
+	var reports []report
+	for tries := 1; ; tries++ {
+		var enough bool
+		reports, enough = e.poll(l, true)
+		lost := height == 0 && e.Found == nil && !slices.ContainsFunc(reports, e.showsBlock)
+		if enough && !lost {
+			break
+		}
+		if tries%100 == 10 && lost {
+			e.Log.Error("this steward has no ledger and its key is not new, so it waits for a steward that has the ledger; " +
+				"restore the newest backup, or start it with --found if this network has never run")
+		} else if tries%100 == 0 && !lost {
 			e.Log.Warn("waiting for a quorum of stewards", "answered", len(reports))
 		}
 		if err := rpc.Sleep(l, e.proposeTimeout()/4); err != nil {
-			return err
+			return false, err
 		}
-		reports, enough = e.poll(l, true)
 	}
-	last := &d.signer.LastSignState
+	last, voting := &d.signer.LastSignState, 0
+	if d.blocks().Height() == 0 && last.Height > 1 {
+		abstain(last, last.Height) // its data is gone, and with it any lock that it held on that block
+	}
 	for _, r := range reports {
 		if height := e.forgottenUpTo(last, r.Progress); height > 0 {
 			e.Log.Info("the others are ahead of this disk; not voting until past them", "block", height)
-			last.Height, last.Round, last.Step, last.Signature, last.SignBytes = height+1, 0, 0, nil, nil
-			last.Save()
+			abstain(last, height)
+		}
+		if r.Voting {
+			voting++
 		}
 	}
-	return e.fetchCheckpoint(l, reports, max(d.blocks().Height(), e.Height()))
+	return voting <= e.Verifier.Council().Faults(), e.fetchCheckpoint(l, reports, height)
+}
+
+// showsBlock reports whether a steward has shown that the ledger has begun.
+func (e *Engine) showsBlock(r report) bool {
+	commit, err := parseCommit(r.Commit)
+	return err == nil && decided(chainID(e.Verifier.Genesis()), e.Verifier, commit)
 }
 
 // forgottenUpTo returns the height up to which we may have signed more than
 // last records, or zero. Only signatures count, so a liar cannot silence us.
-func (e *Engine[T]) forgottenUpTo(last *privval.FilePVLastSignState, p *wire.Progress) int64 {
+func (e *Engine) forgottenUpTo(last *privval.FilePVLastSignState, p *wire.Progress) int64 {
 	chain := chainID(e.Verifier.Genesis())
 	var vote cmtproto.Vote
 	if vote.Unmarshal(p.Vote) == nil && types.IsVoteTypeValid(vote.Type) {
-		step := int8(vote.Type) + 1 // as the signer counts: proposal, prevote, precommit
-		later := cmp.Or(cmp.Compare(vote.Height, last.Height), cmp.Compare(vote.Round, last.Round), cmp.Compare(step, last.Step)) > 0
+		later := cmp.Or(cmp.Compare(vote.Height, last.Height), cmp.Compare(vote.Round, last.Round), cmp.Compare(stepOf(vote.Type), last.Step)) > 0
 		if v, err := types.VoteFromProto(&vote); later && err == nil && v.ValidateBasic() == nil && v.Verify(chain, publicKey(e.Identity.Key())) == nil {
 			return vote.Height
 		}
@@ -181,8 +204,10 @@ func countSigners(chain string, council proof.Council, commit *types.Commit) (si
 
 // watchForLag returns errLeftBehind once we are stuck behind a checkpoint of the
 // others', as after a long partition: the blocks that we need may be pruned.
-func (e *Engine[T]) watchForLag(l rpc.Link, node *running) error {
+// It returns errSetBack if the wall clock may be what we are stuck on.
+func (e *Engine) watchForLag(l rpc.Link, node *running) error {
 	var silent map[proof.Key]int64
+	began, beganWall := time.Now(), e.Now().Round(0)
 	for waiting := false; ; {
 		before := e.Height()
 		if err := rpc.Sleep(l, 20*e.proposeTimeout()); err != nil {
@@ -194,12 +219,16 @@ func (e *Engine[T]) watchForLag(l rpc.Link, node *running) error {
 			waiting = false
 			continue
 		}
+		// Between two blocks CometBFT sleeps until a time by the wall clock, and a step at that moment lengthens the sleep.
+		if setBack := time.Since(began) - e.Now().Round(0).Sub(beganWall); waiting && setBack > e.proposeTimeout() {
+			return errSetBack
+		}
 		if waiting {
 			// Not the round state: its lock is held during the disk writes that may be the trouble.
 			e.Log.Warn("no block is being agreed; a quorum of stewards must be connected, with working disks",
 				"block", before, "connected", node.Switch().Peers().Size(), "answering", len(reports))
 		}
-		waiting = e.outbox.awaiting()
+		waiting = e.Overdue() > 0
 		if err := e.fetchCheckpoint(l, reports, before); err != nil {
 			return err
 		}
@@ -208,7 +237,7 @@ func (e *Engine[T]) watchForLag(l rpc.Link, node *running) error {
 
 // fetchCheckpoint gets the newest checkpoint above height for which an honest
 // steward must be vouching. It returns errLeftBehind if it did.
-func (e *Engine[T]) fetchCheckpoint(l rpc.Link, reports []report, height int64) error {
+func (e *Engine) fetchCheckpoint(l rpc.Link, reports []report, height int64) error {
 	var best wire.Checkpoint
 	var sources []proof.Contact
 	for _, r := range reports {

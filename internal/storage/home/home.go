@@ -3,6 +3,8 @@
 //	identity.key    the lasting secret: a node's id, or the owner of a collection
 //	genesis.json    the network that the folder belongs to
 //	routes          cached routes, which may be deleted at any time
+//	witnessed       the highest signed epoch seen, and any two of one number
+//	unused          there while a new key may still found a network as its steward
 //	lock            held by the daemon that runs from the folder
 //
 // A client's home also has:
@@ -79,6 +81,16 @@ func Identity(dir string) (proof.Secret, error) {
 		return proof.Secret{}, damaged(path, err, "restore it from a backup")
 	}
 	return secret, nil
+}
+
+// StewardIdentity is Identity, except that a secret that it makes is marked as unused.
+func StewardIdentity(dir string) (proof.Secret, error) {
+	_, before := os.Stat(IdentityPath(dir))
+	secret, err := Identity(dir)
+	if err == nil && errors.Is(before, fs.ErrNotExist) {
+		err = MarkUnused(dir)
+	}
+	return secret, err
 }
 
 // SetIdentity gives a home that has no secret yet the given one.

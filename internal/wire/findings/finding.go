@@ -6,6 +6,7 @@ package findings
 
 import (
 	"cmp"
+	"fmt"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/proof"
@@ -24,12 +25,13 @@ const (
 	Unanchored                     // a proof was accepted with nothing to date it
 	Corruption                     // the reporter's own disk damaged or lost data
 	BadProof                       // Peer, or a stranger, sent a proof or bytes that failed
+	Equivocation                   // the stewards signed two different epochs of one number
 	Kinds                          // how many there are
 )
 
 func (k Kind) String() string {
 	return [Kinds]string{
-		"loss", "fork", "clash", "write-off", "incomplete-handover", "omission", "unanchored", "corruption", "bad-proof",
+		"loss", "fork", "clash", "write-off", "incomplete-handover", "omission", "unanchored", "corruption", "bad-proof", "equivocation",
 	}[k]
 }
 
@@ -116,4 +118,9 @@ func (f *Finding) About() proof.Ref {
 func Compare(a, b Finding) int {
 	return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.First, b.First), a.Peer.Compare(b.Peer),
 		a.Ref.Block.Compare(b.Ref.Block), a.Ref.Revision.Compare(b.Ref.Revision), a.Ref.Hash.Compare(b.Ref.Hash))
+}
+
+// TwoEpochs returns the finding for a verifier's [proof.Verifier.Equivocation].
+func TwoEpochs(pair []proof.SignedEpoch) Finding {
+	return Finding{Kind: Equivocation, Detail: fmt.Sprintf("the stewards signed two different epochs numbered %d, so the ledger has two histories", pair[0].Number)}
 }

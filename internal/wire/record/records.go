@@ -133,7 +133,7 @@ func (r *Report) Code(c *codec.Coder) {
 // Status is the ledger in a few numbers.
 type Status struct {
 	Epoch      proof.Term
-	Time       proof.Time
+	Time       proof.Time       // by the stewards' wall clocks, at the last block
 	Peers      [Evicted + 1]int // by presence, not counting those that asked to leave
 	Outage     bool             // over half of the peers are silent
 	Cohorts    int

@@ -60,6 +60,7 @@ var bodies = map[Kind]func() Body{
 	KindVote:     func() Body { return new(Vote) },
 	KindCancel:   func() Body { return new(Cancel) },
 	KindRetire:   func() Body { return new(Retire) },
+	KindClock:    func() Body { return new(Clock) },
 	KindShare:    func() Body { return new(Share) },
 }
 

@@ -1,0 +1,227 @@
+package comet
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// An entry is one caller's wait for a block.
+type entry struct {
+	tx   []byte // nil if any new block will do
+	done chan struct{}
+	err  error // once done
+}
+
+func (n *entry) cost() int {
+	if n.tx == nil {
+		return 0
+	}
+	return len(n.tx) + txFrameBytes
+}
+
+// A parcel is a bundle of this steward's on its way.
+type parcel struct {
+	bundle
+	entries []*entry
+	sealed  time.Time
+}
+
+// An outbox holds entries until they are applied.
+type outbox struct {
+	wake chan struct{}
+
+	mu      sync.Mutex
+	queue   []*entry
+	queued  int     // bytes
+	flying  *parcel // sent, and not yet in a block
+	ordered *parcel // in the last block, and so applied in the next
+}
+
+// A Receipt waits for a transaction to be applied, and returns the machine's
+// error for it. After wire.ErrBusy it may be applied all the same.
+type Receipt func(context.Context) error
+
+var errUnconfirmed = fmt.Errorf("%w: the ledger has not confirmed the transaction yet", wire.ErrBusy)
+
+// Submit queues an encoded transaction.
+func (e *Engine) Submit(tx []byte) (Receipt, error) {
+	if len(tx) > MaxTxBytes {
+		return nil, fmt.Errorf("%w: transaction of %d bytes, limit %d", wire.ErrInvalid, len(tx), MaxTxBytes)
+	}
+	o, n := &e.outbox, &entry{tx: tx, done: make(chan struct{})}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if tx != nil && o.queued+n.cost() > e.book.Load().LogBytes/2 {
+		return nil, fmt.Errorf("%w: too many transactions wait for the ledger", wire.ErrBusy)
+	}
+	o.queue, o.queued = append(o.queue, n), o.queued+n.cost()
+	o.rouse()
+	return func(ctx context.Context) error {
+		select {
+		case <-n.done:
+			return n.err
+		case <-ctx.Done():
+			return errUnconfirmed
+		}
+	}, nil
+}
+
+// Sync has a block applied that was agreed after the call began. So on success
+// the machine has seen all that any steward had applied by then, and a new time.
+func (e *Engine) Sync(ctx context.Context) error {
+	receipt, _ := e.Submit(nil) // only a transaction can be refused
+	return receipt(ctx)
+}
+
+// Overdue returns how long this steward's oldest bundle has waited to be applied.
+func (e *Engine) Overdue() time.Duration {
+	o := &e.outbox
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, p := range []*parcel{o.ordered, o.flying} {
+		if p != nil {
+			return time.Since(p.sealed)
+		}
+	}
+	return 0
+}
+
+func (o *outbox) rouse() {
+	select {
+	case o.wake <- struct{}{}:
+	default:
+	}
+}
+
+// send moves entries from the outbox to CometBFT, one bundle at a time, until ctx is done.
+func (e *Engine) send(ctx context.Context, node *running) {
+	defer e.outbox.giveUp()
+	// Until then the others, if they are starting too, would discard what we send.
+	for node.ConsensusReactor().WaitSync() && sleep(ctx, e.proposeTimeout()/5) {
+	}
+	var encoded []byte
+	overdue := time.NewTimer(e.proposeTimeout())
+	defer overdue.Stop()
+	for {
+		if p := e.seal(); p != nil {
+			p.Signature = e.Identity.Sign(p.digest(e.network()))
+			encoded = codec.Encode(&p.bundle)
+			node.offer(encoded)
+			overdue.Reset(e.proposeTimeout())
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-e.outbox.wake:
+		case <-overdue.C:
+			// CometBFT gossips a bundle once, and a steward that was starting up or
+			// far behind has discarded it. Without another copy it would wait for ever.
+			if e.outbox.inFlight() {
+				node.offer(encoded)
+				node.broadcast(encoded)
+				overdue.Reset(e.proposeTimeout())
+			}
+		}
+	}
+}
+
+// seal returns the next parcel to send, if there is need and room for one.
+func (e *Engine) seal() *parcel {
+	o := &e.outbox
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	book := e.book.Load()
+	mine := book.account(e.Identity.Key())
+	if mine == nil || o.flying != nil || len(o.queue) == 0 {
+		return nil
+	}
+	p := &parcel{sealed: time.Now()}
+	p.Author, p.After = mine.Steward, mine.Last
+	rand.Read(p.Nonce[:])
+	for room := book.allowance(mine); len(o.queue) > 0 && o.queue[0].cost() <= room && len(p.Txs) < maxBundleTxs; {
+		n := o.queue[0]
+		o.queue, o.queued, room = o.queue[1:], o.queued-n.cost(), room-n.cost()
+		p.entries = append(p.entries, n)
+		if n.tx != nil {
+			p.Txs = append(p.Txs, n.tx)
+		}
+	}
+	o.flying = p
+	return p
+}
+
+func (o *outbox) inFlight() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.flying != nil
+}
+
+// publish makes the book after a block current, given the bundles in that block.
+func (e *Engine) publish(k book, bundles []*bundle) {
+	o := &e.outbox
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	defer o.rouse()
+	e.book.Store(&k)
+	p := o.flying
+	if mine := k.account(e.Identity.Key()); p == nil || mine != nil && mine.Last == p.After {
+		return
+	}
+	o.flying = nil
+	if slices.ContainsFunc(bundles, p.is) {
+		o.ordered = p
+		return
+	}
+	// Its place went to a bundle from before this steward restarted.
+	o.queue, o.queued = append(p.entries, o.queue...), o.queued+p.cost()
+}
+
+func (p *parcel) is(b *bundle) bool { return b.Author == p.Author && b.Nonce == p.Nonce }
+
+// finish releases those who wait for a bundle that has been applied, if it is ours.
+func (o *outbox) finish(b *bundle, errs []error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.ordered == nil || !o.ordered.is(b) {
+		return
+	}
+	for _, n := range o.ordered.entries {
+		if n.tx != nil {
+			n.err, errs = errs[0], errs[1:]
+		}
+		close(n.done)
+	}
+	o.ordered = nil
+}
+
+// giveUp releases those who wait for bundles whose mempool is gone.
+func (o *outbox) giveUp() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, p := range []*parcel{o.ordered, o.flying} {
+		for i := 0; p != nil && i < len(p.entries); i++ {
+			p.entries[i].err = errUnconfirmed
+			close(p.entries[i].done)
+		}
+	}
+	o.ordered, o.flying = nil, nil
+}
+
+func (e *Engine) network() proof.Hash { return e.Verifier.Genesis().Network }
+
+// sleep waits for d, and reports whether ctx is still live.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}

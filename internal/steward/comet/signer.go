@@ -1,0 +1,137 @@
+package comet
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	cmtjson "github.com/cometbft/cometbft/libs/json"
+	"github.com/cometbft/cometbft/libs/protoio"
+	"github.com/cometbft/cometbft/privval"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A signer signs this steward's votes and proposals.
+type signer struct {
+	*privval.FilePV
+	engine *Engine
+	rounds *consensus.State // read without its lock, which CometBFT holds whenever it has something signed
+}
+
+// errDecided refuses a signature that nobody needs: an epoch exists that the
+// machine has yet to make, so the block in question was decided long ago.
+var errDecided = errors.New("this steward's ledger is behind a signed epoch")
+
+func (s *signer) SignProposal(chain string, p *cmtproto.Proposal) error {
+	if s.engine.machine.Behind() {
+		return errDecided
+	}
+	return s.FilePV.SignProposal(chain, p)
+}
+
+// SignVote puts the running time in place of the wall time in the votes from which block times are made.
+func (s *signer) SignVote(chain string, v *cmtproto.Vote) error {
+	if s.engine.machine.Behind() {
+		return errDecided
+	}
+	if v.Type == cmtproto.PrecommitType && len(v.BlockID.Hash) > 0 {
+		block := cmp.Or(s.rounds.LockedBlock, s.rounds.ProposalBlock)
+		v.Timestamp = s.engine.clock.vote(v.Height, block.Time, time.Now(), s.engine.Now())
+	}
+	return s.FilePV.SignVote(chain, v)
+}
+
+// loadSigner returns a signer that remembers its last vote on disk, but not its key.
+// A damaged record counts as a lost one, which the other stewards make up for.
+func loadSigner(c Config) (*privval.FilePV, error) {
+	path := filepath.Join(c.Dir, "signed.json")
+	signer := privval.NewFilePV(privateKey(c.Identity), "", path)
+	file, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return signer, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if last := signer.LastSignState; cmtjson.Unmarshal(file, &last) == nil && genuine(&last, c.Identity.Key()) {
+		signer.LastSignState = last
+	} else {
+		c.Log.Warn("the record of this steward's last vote is damaged; the other stewards will show it", "file", path)
+	}
+	return signer, nil
+}
+
+// genuine reports whether a record of a vote or proposal agrees with the signed bytes in it.
+func genuine(last *privval.FilePVLastSignState, key proof.Key) bool {
+	if !publicKey(key).VerifySignature(last.SignBytes, last.Signature) {
+		return false
+	}
+	var vote cmtproto.CanonicalVote
+	var proposal cmtproto.CanonicalProposal
+	if last.Step == proposalStep {
+		return protoio.UnmarshalDelimited(last.SignBytes, &proposal) == nil && proposal.Type == cmtproto.ProposalType &&
+			proposal.Height == last.Height && proposal.Round == int64(last.Round)
+	}
+	return protoio.UnmarshalDelimited(last.SignBytes, &vote) == nil && stepOf(vote.Type) == last.Step &&
+		vote.Height == last.Height && vote.Round == int64(last.Round)
+}
+
+// The signer counts a round's steps so: proposal, prevote, precommit.
+const proposalStep = 1
+
+func stepOf(vote cmtproto.SignedMsgType) int8 { return proposalStep + int8(vote) }
+
+// abstain makes a signer refuse everything up to and at a height.
+func abstain(last *privval.FilePVLastSignState, height int64) {
+	last.Height, last.Round, last.Step, last.Signature, last.SignBytes = height+1, 0, 0, nil, nil
+}
+
+// A runningClock is one steward's reading of the running time. That starts from
+// the founders' wall clocks, and from then on goes by monotonic clocks alone.
+// A block's time is the median of the readings in the votes on the block before,
+// and each steward keeps its own reading near that.
+type runningClock struct {
+	mu      sync.Mutex
+	reading time.Time // what it read
+	at      time.Time // at this instant; zero until the first vote
+	voted   int64     // the height of the last vote
+	votedAt time.Time
+}
+
+// maxLead is how far ahead of the median a steward lets its reading be. It is above the usual spread of one round's votes.
+const maxLead = time.Second
+
+func (c *runningClock) read(now time.Time) time.Time { return c.reading.Add(now.Sub(c.at)) }
+
+// vote returns the time for a vote on a block, which is always after the block's own.
+// It is set forward only to a time that has certainly passed, so no timer can end early.
+func (c *runningClock) vote(height int64, block, now, wall time.Time) time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.at.IsZero() && height == 1:
+		c.reading, c.at = wall.Round(0).UTC(), now
+	case c.at.IsZero():
+		c.reading, c.at = block, now
+	case c.voted == height-1 && c.read(c.votedAt).Sub(block) > maxLead:
+		c.reading, c.at = block, c.votedAt
+	}
+	if least := block.Add(time.Millisecond); c.read(now).Before(least) {
+		c.reading, c.at = least, now
+	}
+	c.voted, c.votedAt = height, now
+	return c.read(now)
+}
+
+// RunningTime returns this steward's reading of the time that blocks go by, or false if it has yet to vote.
+func (e *Engine) RunningTime() (proof.Time, bool) {
+	e.clock.mu.Lock()
+	defer e.clock.mu.Unlock()
+	return proof.At(e.clock.read(time.Now())), !e.clock.at.IsZero()
+}

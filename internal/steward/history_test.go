@@ -1,0 +1,265 @@
+package steward_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A transcript collects a steward's log.
+type transcript struct {
+	mu   sync.Mutex
+	text strings.Builder
+}
+
+func (tr *transcript) Write(p []byte) (int, error) {
+	tr.mu.Lock()
+	defer tr.mu.Unlock()
+	return tr.text.Write(p)
+}
+
+func (tr *transcript) has(words string) error {
+	tr.mu.Lock()
+	defer tr.mu.Unlock()
+	if !strings.Contains(tr.text.String(), words) {
+		return fmt.Errorf("the log lacks %q:\n%s", words, &tr.text)
+	}
+	return nil
+}
+
+func (d *daemon) transcribe() *transcript {
+	tr := new(transcript)
+	d.config.Log = slog.New(slog.NewTextHandler(tr, nil))
+	return tr
+}
+
+func (n *network) stopAll() {
+	var stops sync.WaitGroup
+	for _, d := range n.stewards {
+		stops.Go(d.stop)
+	}
+	stops.Wait()
+}
+
+// backUp returns a copy of a stopped steward's folder.
+func (n *network) backUp(d *daemon) string {
+	backup := filepath.Join(n.TempDir(), "backup")
+	n.must(os.CopyFS(backup, os.DirFS(d.config.Dir)))
+	return backup
+}
+
+func TestStewardsWhoAllForgetSignNoEpochAgain(t *testing.T) {
+	t.Parallel()
+	for disk, complaint := range map[string]string{"key alone": "has no ledger", "old backup": "older than an epoch that others hold"} {
+		t.Run(disk, func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t)
+			first := n.stewards[0]
+			n.start(n.stewards...)
+			p := n.join(first, 4)[0]
+			n.route(first)
+			n.stopAll()
+			var forgetful []string
+			for _, d := range n.stewards {
+				dir := n.backUp(d)
+				if disk == "key alone" {
+					dir = t.TempDir()
+					n.must(home.SetIdentity(dir, d.identity))
+				}
+				forgetful = append(forgetful, dir)
+			}
+			n.start(n.stewards...)
+			epoch := n.advance(p, first, 1) // so the backups lack a single epoch, which a single peer has seen
+			if disk == "old backup" {
+				p.witness.Store(n.verifier)
+			}
+			n.stopAll()
+
+			kept, log := first.config.Dir, first.transcribe()
+			for i, d := range n.stewards {
+				d.config.Dir = forgetful[i]
+			}
+			n.launch(n.stewards...)
+			token := record.Invite(n.genesis.Network, n.inviter, proof.NewSecret(), record.Offer{For: record.ForCollections, Uses: 1})
+			owner := proof.NewSecret()
+			n.eventually("say what is wrong", func() error {
+				for _, d := range n.stewards {
+					if err := n.submit(d, owner, &record.Register{Admission: token.Admit(owner.Key())}); err == nil {
+						t.Fatal("a second history has begun")
+					}
+				}
+				return log.has(complaint)
+			})
+
+			// One steward that has the ledger is enough to go on from.
+			first.stop()
+			first.config.Dir = kept
+			n.start(first)
+			if got := n.advance(p, n.stewards[1], 1); got <= epoch || n.verifier.Equivocation() != nil {
+				t.Errorf("the ledger went on from epoch %d to %d, and two epochs clash: %v", epoch, got, n.verifier.Equivocation())
+			}
+		})
+	}
+}
+
+func TestTwoEpochsOfOneNumberAreKeptAndShown(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	d := n.stewards[0]
+	n.start(n.stewards...)
+	p := n.join(d, 4)[0]
+	rival := proof.SignedEpoch{Epoch: n.route(d).Charter.Anchor.Epoch.Epoch}
+	rival.Root[0]++
+	for seat, signer := range n.stewards[:3] {
+		if shown := insist[*wire.Ledger](n, n.client, d, &wire.AskLedger{Equivocation: wire.Witnessed{rival}}).Equivocation; len(shown) > 0 {
+			t.Fatalf("an epoch with %d signatures was believed", seat)
+		}
+		rival.Stewards.Add(seat, signer.identity.Sign(rival.Hash()))
+	}
+	insist[*wire.Lease](n, p, d, &wire.Heartbeat{Witnessed: wire.Witnessed{rival}})
+
+	d.stop()
+	n.start(d)
+	reader := proof.NewVerifier(n.genesis, 1)
+	n.must(reader.Witness(insist[*wire.Ledger](n, n.client, d, new(wire.AskLedger)).Equivocation...))
+	if pair := reader.Equivocation(); len(pair) != 2 || pair[0].Number != rival.Number {
+		t.Errorf("after a restart the steward shows %v", pair)
+	}
+}
+
+func TestRotationGoesOnWhateverTheClocksShow(t *testing.T) {
+	t.Parallel()
+	const year = 365 * 24 * time.Hour
+	n := newNetwork(t)
+	var skews [4]atomic.Int64
+	for i, d := range n.stewards {
+		d.config.Now = func() time.Time { return time.Now().Add(time.Duration(skews[i].Load())) }
+	}
+	first := n.stewards[0]
+	n.start(n.stewards...)
+	peers := n.join(first, 4)
+	founding, began := n.route(first).Charter, time.Now()
+
+	for _, step := range []struct {
+		to      [4]time.Duration
+		restart bool
+	}{
+		{to: [4]time.Duration{-time.Hour, -time.Hour, -time.Hour, -time.Hour}},
+		{to: [4]time.Duration{5 * year, 5 * year, 5 * year, 5 * year}, restart: true},
+		{to: [4]time.Duration{-5 * year, 0, 0, 5 * year}},
+	} {
+		if step.restart {
+			n.stopAll()
+		}
+		for i, by := range step.to {
+			skews[i].Store(int64(by))
+		}
+		if step.restart {
+			n.start(n.stewards...)
+		}
+		wall := func() time.Time { return time.Now().Add(step.to[1]) }
+		n.eventually("agree on the wall time", func() error {
+			if off := n.status(first).Time.Std().Sub(wall()); off.Abs() > patience {
+				return fmt.Errorf("it is out by %v", off)
+			}
+			return nil
+		})
+
+		// A new voting key gets a term only once a timer has run out. The member's heartbeats stay as they were.
+		p, key := peers[1], proof.NewSecret().Key()
+		known := insist[*wire.Lease](n, p, first, p.heartbeat()).Peer
+		n.commit(first, p.identity, &record.Enrol{Previous: known.Enrolment, VotingKey: key, Addrs: known.Addrs})
+		n.eventually("give a restarted peer a term", func() error {
+			ch := n.route(first).Charter
+			if ch.Members[ch.Seat(p.id())].VotingKey != key || ch.Expires <= n.verifier.Now(proof.At(wall())) {
+				return fmt.Errorf("term %d lacks its key, or has expired", ch.Term)
+			}
+			return nil
+		})
+		for _, d := range n.stewards {
+			n.eventually("lease the term", func() error {
+				if !insist[*wire.Lease](n, p, d, &wire.Heartbeat{VotingKey: key}).Seats[0].Leased {
+					return errors.New("it is not leased")
+				}
+				return nil
+			})
+		}
+		date := n.stamp(peers[0], first, proof.Hash(key)).Anchor.Epoch.Time
+		if date >= founding.Expires || date < proof.At(began) {
+			t.Errorf("with the clocks at %v, a proof of the first term would be stamped %v", step.to, date.Std())
+		}
+	}
+	if status := n.status(first); status.Peers[record.Live] != len(peers) || status.Reports != [record.Events]uint64{} {
+		t.Errorf("the clocks cost more than time: %+v", status)
+	}
+}
+
+var flips = flag.Int("flips", 0, "how many bits to flip at random, one at a time, in a steward's files")
+
+func TestStewardWithAFlippedBitSaysSoAndCatchesUp(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.checkpointOften()
+	other, d := n.stewards[0], n.stewards[3]
+	n.start(n.stewards...)
+	p := n.join(other, 4)[0]
+	d.stop()
+	n.start(d) // LevelDB turns its journal into a table
+	dice := rand.New(rand.NewPCG(1, 2))
+
+	// flip damages one of the files that match a pattern, and has the steward restart.
+	flip := func(pattern string, at func(size int) int) *transcript {
+		epoch := n.advance(p, other, 1)
+		d.stop()
+		var files []string
+		n.must(filepath.WalkDir(d.config.Dir, func(path string, e fs.DirEntry, err error) error {
+			name, _ := filepath.Rel(d.config.Dir, path)
+			if info, _ := e.Info(); !e.IsDir() && info.Size() > 0 && strings.Contains(name, pattern) && name != "identity.key" && !strings.Contains(name, "damaged") {
+				files = append(files, path)
+			}
+			return err
+		}))
+		path := files[dice.IntN(len(files))]
+		file, err := os.ReadFile(path)
+		n.must(err)
+		offset := at(len(file))
+		t.Logf("flipping a bit at %d of %d in %s", offset, len(file), path)
+		file[offset] ^= 1
+		n.must(os.WriteFile(path, file, 0o600))
+		log := d.transcribe()
+		n.launch(d)
+		if got := n.status(d).Epoch; got < epoch {
+			t.Fatalf("its first answer is from epoch %d, want at least %d", got, epoch)
+		}
+		n.route(d)
+		return log
+	}
+	for _, pattern := range []string{".ldb", "signed.json"} {
+		n.must(flip(pattern, func(size int) int { return size / 3 }).has("damaged"))
+	}
+	for range *flips {
+		flip("", dice.IntN)
+	}
+	// It votes and signs again, or the ledger would stop now.
+	n.advance(p, other, 1)
+	n.stewards[1].stop()
+	n.advance(p, d, 1)
+	if pair := n.verifier.Equivocation(); pair != nil {
+		t.Errorf("two epochs are numbered %d", pair[0].Number)
+	}
+}

@@ -1,0 +1,84 @@
+package steward
+
+import (
+	"context"
+
+	"lanternpost.org/lanternpost/internal/protocol/ledger"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A steward cannot tell a restored backup from a crash, and if a quorum came back
+// from backups they would agree on a second history. So peers bear witness: each
+// heartbeat carries the highest signed epoch that its sender has seen, and a
+// steward whose ledger is short of that does not vote.
+
+// Behind implements comet.Machine.
+func (m machine) Behind() bool {
+	return query(m.steward, (*ledger.State).Status).Epoch < m.verifier.HighestEpoch()
+}
+
+// AwaitWitnesses implements comet.Machine. It waits for every peer that the ledger
+// expects to hear, but no longer than the running ones take to send two heartbeats.
+func (m machine) AwaitWitnesses(ctx context.Context) {
+	heartbeat := m.timing.Heartbeat.Std()
+	ctx, cancel := context.WithTimeout(ctx, 2*heartbeat)
+	defer cancel()
+	for ctx.Err() == nil && !m.allTestified() {
+		m.await(ctx.Done(), heartbeat/20)
+	}
+}
+
+func (s *steward) allTestified() bool {
+	return query(s, func(l *ledger.State) bool {
+		for peer, silent := range l.Watched(s.identity.Key()) {
+			if _, heard := s.testified.Get(peer); !heard && !silent {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// hearWitness takes the epochs in a heartbeat. They prove themselves, so anyone may send them.
+func (s *steward) hearWitness(from proof.Key, epochs wire.Witnessed) {
+	s.compare(epochs)
+	if !s.replica.caughtUp.Load() {
+		s.testified.Put(from, struct{}{})
+	}
+}
+
+// compare shows the verifier those of the epochs that this steward does not have, each beside its own of that number.
+func (s *steward) compare(epochs wire.Witnessed) {
+	for _, e := range epochs {
+		own, signed := s.notary.get(e.Number)
+		if signed && own.Epoch == e.Epoch && e.Number <= s.verifier.HighestEpoch() {
+			continue
+		}
+		if s.verifier.Witness(e) == nil && signed {
+			_ = s.verifier.Witness(own) // fails only if its signers have all retired
+		}
+	}
+}
+
+// keepWitness keeps what the verifier has witnessed on disk, and says when that shows trouble.
+func (s *steward) keepWitness() {
+	var stuckAt proof.Term
+	for running, stuck, reported := true, false, false; running; {
+		running = s.sleep(s.timing.Heartbeat.Std())
+		if _, err := s.witness.Save(); err != nil {
+			s.Log.Warn("the witnessed epochs are not saved", "err", err)
+		}
+		if pair := s.verifier.Equivocation(); pair != nil && !reported {
+			reported = true
+			s.Log.Error("the stewards have signed two different epochs of one number", "epoch", pair[0].Number)
+		}
+		epoch, highest := query(s, (*ledger.State).Status).Epoch, s.verifier.HighestEpoch()
+		wasStuck := stuck
+		stuck, stuckAt = epoch < highest && epoch == stuckAt && s.engine.Overdue() > s.timing.Lease.Std(), epoch
+		if stuck && !wasStuck {
+			s.Log.Error("this steward's ledger is older than an epoch that others hold, so it does not vote; start a steward that has the newer ledger",
+				"epoch", epoch, "held", highest)
+		}
+	}
+}

@@ -1,0 +1,72 @@
+package home
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/base/durable"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
+)
+
+var witnessFormat = codec.Format{Name: "file of witnessed epochs", Magic: "LPW", Version: 1}
+
+// A Witness keeps what a verifier has [proof.Verifier.Witnessed] across restarts.
+type Witness struct {
+	path     string
+	verifier *proof.Verifier
+	saved    []byte
+}
+
+// OpenWitness shows v the epochs that the home has kept. They prove
+// themselves, so whatever is damaged is passed over.
+func OpenWitness(dir string, v *proof.Verifier) *Witness {
+	w := &Witness{path: filepath.Join(dir, "witnessed"), verifier: v}
+	w.saved, _ = os.ReadFile(w.path)
+	var kept wire.Witnessed
+	if witnessFormat.Decode(w.saved, &kept) == nil {
+		_ = v.Witness(kept...)
+	}
+	return w
+}
+
+// Save makes what the verifier has witnessed durable, if it has changed.
+func (w *Witness) Save() (changed bool, err error) {
+	epochs := wire.Witnessed(w.verifier.Witnessed())
+	file := witnessFormat.Encode(&epochs)
+	if len(epochs) == 0 || bytes.Equal(file, w.saved) {
+		return false, nil
+	}
+	err = durable.WriteFile(w.path, file, 0o600)
+	if err == nil {
+		w.saved = file
+	}
+	return true, err
+}
+
+func unusedPath(dir string) string { return filepath.Join(dir, "unused") }
+
+// MarkUnused records that a home's key has never signed an epoch, which is what
+// lets it found a ledger. A key that comes back from a backup lacks the mark.
+func MarkUnused(dir string) error {
+	const note = "This key has signed no epoch, so it may found a network. A steward removes this file. Do not back it up.\n"
+	return durable.WriteFile(unusedPath(dir), []byte(note), 0o600)
+}
+
+// Unused reports whether a home has the mark of [MarkUnused].
+func Unused(dir string) bool {
+	_, err := os.Stat(unusedPath(dir))
+	return err == nil
+}
+
+// MarkUsed durably removes the mark of [MarkUnused].
+func MarkUsed(dir string) error {
+	if err := os.Remove(unusedPath(dir)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return durable.SyncDir(dir)
+}
