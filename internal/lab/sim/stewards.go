@@ -25,7 +25,8 @@ type steward struct {
 	marks   []byte // as last saved
 
 	up        bool
-	startedAt int // the length of the log when it started
+	appliedAt time.Time // when it applied the last block
+	startedAt int       // the length of the log when it started
 	desk      *stewardship.Desk
 	waiting   []func() // submissions that wait for a block
 
@@ -55,7 +56,8 @@ func (s *steward) start() {
 		Read:        func(f func(*ledger.State)) { f(cmp.Or(s.stale, s.state)) },
 		SignedEpoch: s.ledger.signedEpoch,
 		Spent:       func() *wire.Spent { return new(wire.Spent) },
-		Now:         s.clock, Date: s.clock,
+		Now:         s.clock,
+		LastBlock:   func() time.Time { return s.appliedAt },
 	})
 	timing := &s.genesis.Timing
 	s.spawn(0, func(t *task) {
@@ -124,6 +126,7 @@ func (s *steward) catchUp() {
 
 func (s *steward) apply(b *block) {
 	out := b.applyTo(s.state)
+	s.appliedAt = s.clock()
 	for _, tx := range b.txs {
 		if tx.Tx().Body.Kind() == record.KindEnrol {
 			s.desk.Hear(tx.Tx().Sender)

@@ -73,7 +73,7 @@ func (s Surveyor) gatherFindings(link rpc.Link, l *ledger, peers []proof.Contact
 		m.addLedger(l.reports)
 	}
 	if pair := s.Verifier.Equivocation(); pair != nil {
-		into := m.entry(subject{kind: findings.Equivocation})
+		into := m.entry(subject{Kind: findings.Equivocation})
 		into.Count, into.Ledger, into.Resolved = into.Count+1, true, false // the stewards' own signatures say so
 		into.describe(proof.Ref{}, findings.TwoEpochs(pair).Detail, max(pair[0].Time, pair[1].Time).Std())
 	}
