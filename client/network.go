@@ -52,6 +52,7 @@ type Network struct {
 	caller   rpc.Caller
 	quorum   *quorum.Client
 	memory   memory
+	probes   probes
 	gates    gates
 
 	// What calls leave running after they return.
@@ -64,7 +65,7 @@ type Network struct {
 // Dial prepares to use a network. It connects to nobody until a call needs it.
 // If it meets a node of another version, it warns through the default logger.
 func Dial(c Config) (*Network, error) {
-	node, err := transport.New(transport.Config{MaxConnections: maxPeers, Log: slog.Default()})
+	node, err := transport.New(transport.Config{Network: c.Genesis.Network, MaxConnections: maxPeers, Log: slog.Default()})
 	if err != nil {
 		return nil, fmt.Errorf("dial: %w", err)
 	}
@@ -74,6 +75,7 @@ func Dial(c Config) (*Network, error) {
 		node:      node,
 		caller:    node,
 		memory:    memory{limit: c.CacheBytes},
+		probes:    probes{recent: make(map[proof.Hash]*probe)},
 		gates:     newGates(),
 		lingering: make(chan struct{}, maxLingering),
 	}

@@ -109,6 +109,21 @@ func TestRevisionWithNoCopyLeftIsReportedLostAndNeverCountedHealthy(t *testing.T
 	n.awaitStatus("no backlog", func(s *client.Status) bool { return s.Backlog == 0 })
 }
 
+func TestFindingsOutliveEveryPeerThatMadeThem(t *testing.T) {
+	n := start(t, plan(7))
+	final, members := n.save("atlas", "final"), n.Peers()
+	n.rot("final", members...)
+	kept := func(f client.Finding) bool {
+		return about(final.Proof)(f) && f.Name == "atlas" && f.Ledger && !f.Resolved
+	}
+	n.awaitFinding("loss", kept)
+
+	n.kill(members...)
+	n.kill(n.Stewards()...)
+	n.each(n.Stewards(), (*testbed.Node).Start)
+	n.awaitFinding("loss", kept)
+}
+
 func TestLossOfEveryDiskIsReportedBeforeABlockIsCalledAbsent(t *testing.T) {
 	n := start(t, plan(7))
 	n.save("atlas", "final")
@@ -119,6 +134,9 @@ func TestLossOfEveryDiskIsReportedBeforeABlockIsCalledAbsent(t *testing.T) {
 		_, err := reader.Get(n.within(time.Second), "atlas", client.GetOptions{})
 		if !errors.Is(err, client.ErrAbsent) && !errors.Is(err, client.ErrRefused) {
 			t.Fatalf("read: %v", err)
+		}
+		if errors.Is(err, client.ErrAbsent) && !errors.Is(err, client.ErrGap) {
+			t.Fatalf("a total loss reads as a plain absence: %v", err)
 		}
 		return errors.Is(err, client.ErrAbsent)
 	})
@@ -166,7 +184,7 @@ func TestClientNeverGoesBelowWhatItHasSeenWhateverAllPeersSay(t *testing.T) {
 	n.each(members, func(m *testbed.Node) error { return m.Lie(t.Context()) })
 
 	rollBack()
-	n.read(draft.Proof, client.GetOptions{Strict: true}) // a new reader is taken in
+	n.readAfterLoss(draft.Proof) // which is all that a new reader can get
 	holdsItsFloor("all rolled back")
 	n.Eventually("a newer revision ends the refusals", sees(n.save("atlas", "sequel")))
 }

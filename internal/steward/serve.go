@@ -3,8 +3,8 @@ package steward
 import (
 	"context"
 	"fmt"
+	"time"
 
-	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
 	"lanternpost.org/lanternpost/internal/protocol/stewardship"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -31,8 +31,13 @@ func (s *steward) Handle(from proof.Key, request wire.Message) wire.Message {
 }
 
 func (s *steward) answer(from proof.Key, request wire.Message) (wire.Message, error) {
-	if m, ok := request.(*wire.Endorsements); ok {
+	switch m := request.(type) {
+	case *wire.Endorsements:
 		return s.notary.exchange(from, m)
+	case *wire.Heartbeat:
+		s.hearWitness(from, m.Witnessed)
+	case *wire.AskLedger:
+		s.compare(m.Equivocation)
 	}
 	if !s.replica.caughtUp.Load() {
 		return nil, stewardship.ErrCatchingUp
@@ -50,6 +55,12 @@ func (s *steward) answer(from proof.Key, request wire.Message) (wire.Message, er
 		return s.stamp(from, m)
 	case *wire.AskLedger:
 		return s.status(m), nil
+	case *wire.ListMotions:
+		return query(s, func(l *ledger.State) *wire.Motions {
+			return &wire.Motions{Open: l.Motions(), Serial: l.Serial(m.Voter, record.KindVote)}
+		}), nil
+	case *wire.ListInvitations:
+		return s.listInvitations(m), nil
 	case *wire.ListPeers:
 		return s.listPeers(m), nil
 	case *wire.Accuse:
@@ -67,10 +78,10 @@ func (s *steward) submit(m *wire.Submit) error {
 		return stewardship.Refusal(err)
 	}
 	// Charged to the signer, and only for what is new, so that nobody can use up another's rate.
-	if !s.submitters.allow(m.Tx.Sender, s.Now()) {
+	if !s.submitters.allow(m.Tx.Sender, time.Now()) {
 		return errTooOften
 	}
-	receipt, err := s.engine.Submit(codec.Encode(&m.Tx), checked)
+	receipt, err := s.enqueue(&m.Tx)
 	if err != nil || !m.Wait {
 		return err
 	}
@@ -80,7 +91,7 @@ func (s *steward) submit(m *wire.Submit) error {
 }
 
 func (s *steward) status(m *wire.AskLedger) *wire.Ledger {
-	reply := new(wire.Ledger)
+	reply := &wire.Ledger{Stalled: s.engine.Overdue(), Equivocation: s.verifier.Equivocation()}
 	s.read(func(l *ledger.State) {
 		reply.Status, reply.Successions = l.Status(), l.Successions()
 		reply.Reports, reply.More = stewardship.Page(l.Reports(m.AfterReport, wire.MaxReports+1), wire.MaxReports)
@@ -88,19 +99,40 @@ func (s *steward) status(m *wire.AskLedger) *wire.Ledger {
 	return reply
 }
 
+func (s *steward) listInvitations(m *wire.ListInvitations) *wire.Invitations {
+	reply := new(wire.Invitations)
+	s.read(func(l *ledger.State) {
+		reply.Inviters, reply.Invitations = l.Inviters(), l.Invitations(m.From, wire.MaxInvitations+1)
+	})
+	if all := reply.Invitations; len(all) > wire.MaxInvitations {
+		reply.Invitations, reply.Next = all[:wire.MaxInvitations], all[wire.MaxInvitations].ID
+	}
+	return reply
+}
+
 func (s *steward) listPeers(m *wire.ListPeers) *wire.Peers {
 	reply := new(wire.Peers)
 	s.read(func(l *ledger.State) {
-		reply.Peers, reply.More = stewardship.Page(l.Peers(m.After, wire.MaxPeers+1), wire.MaxPeers)
-		// The ledger stops watching a leaver with its last seat, and so would list it as live for ever.
-		for i, p := range reply.Peers {
-			if p.Leaving && p.Presence == record.Live && len(l.Seats(p.ID)) == 0 && !s.desk.IsHeard(p.ID) {
-				reply.Peers[i].Presence = record.Absent
+		var peers []record.Peer
+		peers, reply.More = stewardship.Page(l.Peers(m.After, wire.MaxPeers+1), wire.MaxPeers)
+		for _, p := range peers {
+			listed := wire.ListedPeer{Peer: p}
+			seats, _ := stewardship.Page(l.Seats(p.ID), wire.MaxSeats)
+			for _, ch := range seats {
+				listed.Seats = append(listed.Seats, ch.Prefix)
 			}
+			// The ledger stops watching a leaver with its last seat, and so would list it as live for ever.
+			if p.Leaving && p.Presence == record.Live && len(seats) == 0 && !s.desk.IsHeard(p.ID) {
+				listed.Presence = record.Absent
+			}
+			reply.Peers = append(reply.Peers, listed)
 		}
 	})
 	return reply
 }
+
+// knows reports whether id is a steward or an admitted peer.
+func (s *steward) knows(id proof.Key) bool { return s.verifier.Council().Seat(id) >= 0 || s.isPeer(id) }
 
 // isPeer reports whether id was admitted and has not been evicted.
 func (s *steward) isPeer(id proof.Key) bool {

@@ -7,12 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"lanternpost.org/lanternpost/internal/protocol/council"
 	"lanternpost.org/lanternpost/internal/steward"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -86,7 +86,7 @@ func TestAPeerThatHasLeftIsNotListedAsLive(t *testing.T) {
 	leaver := n.join(first, 5)[0]
 	listed := func() record.Peer {
 		peers := insist[*wire.Peers](n, n.client, first, new(wire.ListPeers)).Peers
-		return peers[slices.IndexFunc(peers, func(p record.Peer) bool { return p.ID == leaver.id() })]
+		return peers[slices.IndexFunc(peers, func(p wire.ListedPeer) bool { return p.ID == leaver.id() })].Peer
 	}
 	n.commit(first, leaver.identity, &record.Leave{Enrolment: listed().Enrolment})
 	n.eventually("unseat the leaver", func() error {
@@ -155,14 +155,15 @@ func TestStewardSaysWhenLeasesEndOnlyOnceItGrantsNoMore(t *testing.T) {
 
 func TestExpiredCharterIsNotLeased(t *testing.T) {
 	t.Parallel()
-	n := newNetwork(t)
-	var skew atomic.Int64
+	n := newNetwork(t, func(g *proof.Genesis) { g.Timing.Charter = 4 * g.Timing.Stamp })
 	d := n.stewards[0]
-	d.config.Now = func() time.Time { return time.Now().Add(time.Duration(skew.Load())) }
 	n.start(n.stewards...)
 	p := n.join(d, 4)[0]
 	n.route(d)
-	skew.Store(int64(2 * n.genesis.Timing.Charter))
+	for _, other := range n.stewards[1:] { // so that the charter is not renewed
+		other.stop()
+	}
+	time.Sleep(n.genesis.Timing.Charter.Std() + n.genesis.Timing.Heartbeat.Std())
 	if seats := insist[*wire.Lease](n, p, d, p.heartbeat()).Seats; len(seats) != 1 || seats[0].Leased {
 		t.Errorf("seats are %+v, want one not leased", seats)
 	}
@@ -195,7 +196,8 @@ func TestOneLyingStewardMovesNothing(t *testing.T) {
 	for i, body := range []record.Body{
 		&record.Convict{Peer: peers[0].id()},
 		&record.Observe{Silent: []proof.Key{peers[1].id()}},
-		&record.Nominate{Stewards: proof.Council{liar.Steward}},
+		&record.Vote{Motion: record.Motion{Action: record.Nominate, Stewards: proof.Council{liar.Steward}}},
+		&record.Vote{Motion: record.Motion{Action: record.Evict, Subject: proof.Hash(peers[2].id())}},
 	} {
 		tx := record.SignSerial(n.genesis.Network, liar.identity, uint64(1000+i), body)
 		insist[*wire.Done](n, n.client, honest, &wire.Submit{Tx: *tx, Wait: true})
@@ -344,11 +346,13 @@ func TestStewardIsReplacedWhileTheNetworkRuns(t *testing.T) {
 
 	link := rpc.NewLink(context.Background(), n.client)
 	next := proof.Council{founders[1].Steward, founders[2].Steward, founders[3].Steward, newcomer.Steward}
-	if steward.Nominate(link, n.verifier, founders[0].identity, next[1:]) == nil {
+	if steward.CheckNomination(link, n.verifier, next[1:]) == nil {
 		t.Error("two of four stewards could be dropped at once")
 	}
 	for _, voter := range founders[1:] {
-		n.must(steward.Nominate(link, n.verifier, voter.identity, next))
+		n.must(steward.CheckNomination(link, n.verifier, next))
+		_, err := council.Vote(link, n.verifier, voter.identity, &record.Vote{Motion: record.Motion{Action: record.Nominate, Stewards: next}})
+		n.must(err)
 	}
 	n.eventually("change the council", func() error {
 		if serving, err := steward.Serving(link, n.verifier); err != nil || serving.Seat(newcomer.ID) < 0 {

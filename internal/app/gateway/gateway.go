@@ -98,6 +98,10 @@ func (g *gateway) stored(serve func(http.ResponseWriter, *http.Request) error) h
 				g.Log.Warn("request failed", "method", r.Method, "path", r.URL.Path, "status", code, "error", err)
 			}
 			w.Header().Del("ETag")
+			markGap(w, errors.Is(err, client.ErrGap))
+			if cause := causeOf(err); cause != "" {
+				w.Header().Set("Lanternpost-Cause", cause)
+			}
 			http.Error(w, err.Error(), code)
 		}
 	})
@@ -133,6 +137,19 @@ func status(err error) int {
 		return http.StatusNotFound
 	}
 	return http.StatusInternalServerError
+}
+
+// causeOf says in a word why the network could not serve a request, if that is known.
+func causeOf(err error) string {
+	switch {
+	case errors.Is(err, client.ErrOffline):
+		return "offline"
+	case errors.Is(err, client.ErrStewards):
+		return "stewards"
+	case errors.Is(err, client.ErrCohort):
+		return "cohort"
+	}
+	return ""
 }
 
 func notAllowed(w http.ResponseWriter, allowed string) error {
@@ -173,4 +190,12 @@ func describe(w http.ResponseWriter, b *client.Block) {
 	h.Set("Lanternpost-Fresh", strconv.FormatBool(b.Fresh))
 	h.Set("Lanternpost-Anchored", strconv.FormatBool(b.Anchored))
 	h.Set("Lanternpost-Forked", strconv.FormatBool(b.Forked))
+	markGap(w, b.Gap)
+}
+
+// markGap says, if it is so, that lost terms may have held something newer than the answer.
+func markGap(w http.ResponseWriter, gap bool) {
+	if gap {
+		w.Header().Set("Lanternpost-Gap", "true")
+	}
 }

@@ -61,6 +61,12 @@ func (s *script) get(content rune, seq int) *history.Call {
 	return s.call(history.Get, 0, content, history.OK, seq)
 }
 
+func (s *script) delete(seq int) *history.Call { return s.call(history.Delete, 0, 0, history.OK, seq) }
+
+func (s *script) prune(keepFrom int, content rune, seq int) *history.Call {
+	return s.call(history.Prune, keepFrom, content, history.OK, seq)
+}
+
 func (s *script) absent() *history.Call { return s.call(history.Get, 0, 0, history.Absent, 0) }
 
 func (s *script) staleFreshRead() *history.Call {
@@ -154,6 +160,27 @@ var plantedBugs = []struct {
 		s.putIfFails(1, 'c', history.Conflict)
 		s.putIf(1, 'd', 2)
 	}},
+	{"fresh after a write-off", Gap, func(s *script) { s.fault(history.Pause, time.Hour, "a", "b", "c"); s.staleFreshRead() }},
+	{"total loss passed off as absent", Gap, func(s *script) {
+		s.lie("a", "b")
+		s.put('a', 1)
+		s.fault(history.Wipe, 0, members...)
+		s.absent()
+	}},
+	{"fresh in spite of a gap", Gap, func(s *script) { s.put('a', 1); s.get('a', 1).Gap = true }},
+	{"wiped peer evicted", NoFalseEviction, func(s *script) {
+		s.fault(history.Wipe, 0, "a")
+		s.Evictions = []history.Eviction{{At: time.Minute, Peer: "a"}}
+	}},
+	{"falsely accused peer evicted", NoFalseEviction, func(s *script) {
+		s.Accusations = []history.Accusation{{Peer: "a"}}
+		s.Evictions = []history.Eviction{{At: time.Minute, Peer: "a"}}
+	}},
+	{"deleted block read again", Fresh, func(s *script) { s.put('a', 1); s.delete(2); s.get('a', 1) }},
+	{"absent after it was written anew", Fresh, func(s *script) { s.delete(1); s.put('a', 2); s.absent() }},
+	{"absent before it was deleted", Fresh, func(s *script) { s.put('a', 1); s.absent(); s.delete(2) }},
+	{"refused delete shows", Fresh, func(s *script) { s.put('a', 1); s.call(history.Delete, 0, 0, history.Refused, 0); s.absent() }},
+	{"prune took what it was to keep", Survives, func(s *script) { s.lostRevision(); s.prune(1, 'a', 2) }},
 	{"paused peer evicted", NoFalseEviction, func(s *script) {
 		s.fault(history.Pause, time.Hour, "a")
 		s.Evictions = []history.Eviction{{At: time.Minute, Peer: "a"}}
@@ -180,7 +207,12 @@ func TestWhatTheDesignAllowsIsNoViolation(t *testing.T) {
 		"unconfirmed stale read": func(s *script) { s.staleFreshRead().Fresh = false },
 		"three liars":            func(s *script) { s.lie("a", "b", "c"); s.staleFreshRead() },
 		"two liars, an old disk": func(s *script) { s.lie("a", "b"); s.fault(history.OldDisk, 0, "c"); s.staleFreshRead() },
-		"written off":            func(s *script) { s.fault(history.Pause, time.Hour, "a", "b", "c"); s.staleFreshRead() },
+		"written off, and says so": func(s *script) {
+			s.fault(history.Pause, time.Hour, "a", "b", "c")
+			read := s.staleFreshRead()
+			read.Fresh, read.Gap = false, true
+		},
+		"all wiped, and says so": func(s *script) { s.put('a', 1); s.fault(history.Wipe, 0, members...); s.absent().Gap = true },
 		"within the skew":        func(s *script) { s.Skew = 2 * time.Second; s.staleFreshRead().Machine = 1 },
 		"no honest holder":       func(s *script) { s.lostRevision(); s.fault(history.Wipe, 0, members...) },
 		"all dead for good": func(s *script) {
@@ -211,6 +243,9 @@ func TestWhatTheDesignAllowsIsNoViolation(t *testing.T) {
 			s.putIfFails(1, 'c', history.Conflict)
 			s.get('a', 2)
 		},
+		"deleted":         func(s *script) { s.put('a', 1); s.delete(2); s.absent().Client = 0 },
+		"perhaps deleted": func(s *script) { s.put('a', 1); s.call(history.Delete, 0, 0, history.Unknown, 0); s.absent() },
+		"pruned":          func(s *script) { s.lostRevision(); s.put('b', 2); s.prune(2, 'b', 3); s.get('b', 3) },
 		"liar reported and evicted": func(s *script) {
 			s.lie("a")
 			s.Injections = []history.Injection{{Kind: history.Omission, Peer: "a", Block: atlas}}

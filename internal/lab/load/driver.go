@@ -192,6 +192,7 @@ func (d *Driver) read(ctx context.Context, u *user, r *Result, options client.Ge
 	b, err := u.Get(ctx, r.Name, options)
 	r.End = time.Since(d.Origin)
 	r.Outcome, r.Err = outcomeOf(err), err
+	r.Gap = errors.Is(err, client.ErrGap) || err == nil && b.Gap
 	if err == nil {
 		r.Size, r.Content = uint32(len(b.Data)), history.Digest(xxhash.Sum64(b.Data))
 		d.verify(r, b, b.Data)
@@ -247,7 +248,7 @@ func outcomeOf(err error) history.Outcome {
 		return history.Unknown
 	case errors.Is(err, client.ErrAbsent):
 		return history.Absent
-	case errors.Is(err, client.ErrRefused):
+	case errors.Is(err, client.ErrRefused), errors.Is(err, client.ErrForbidden):
 		return history.Refused
 	case errors.Is(err, client.ErrConflict):
 		return history.Conflict

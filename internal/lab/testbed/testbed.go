@@ -128,10 +128,6 @@ func (b *Bed) found() (err error) {
 			return err
 		}
 	}
-	if b.transport, err = transport.New(transport.Config{}); err != nil {
-		return err
-	}
-	b.Caller = b.transport
 	var founders []*localnet.Node
 	for number := range c.Stewards + c.Peers {
 		n, err := b.add(number)
@@ -148,6 +144,10 @@ func (b *Bed) found() (err error) {
 	if err := localnet.Seal(b.Genesis, founders); err != nil {
 		return err
 	}
+	if b.transport, err = transport.New(transport.Config{Network: b.Genesis.Network}); err != nil {
+		return err
+	}
+	b.Caller = b.transport
 	return home.SetGenesis(c.Dir, b.Genesis)
 }
 
@@ -290,6 +290,19 @@ func (b *Bed) AddPeer() (*Node, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.add(len(b.nodes))
+}
+
+// Listen returns a transport that the nodes can call, for something of the lab's own that poses as a peer.
+func (b *Bed) Listen(identity proof.Secret) (*transport.Node, error) {
+	host := "127.0.0.1"
+	if len(b.fleet.Hosts) > 0 || b.config.WAN != nil {
+		host = "0.0.0.0"
+	}
+	addrs, err := transport.Multiaddrs(net.JoinHostPort(host, "0"))
+	if err != nil {
+		return nil, err
+	}
+	return transport.New(transport.Config{Identity: identity, Listen: addrs})
 }
 
 // Dial returns a client's connections, which suffer the weather and close with b.

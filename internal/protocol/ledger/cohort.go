@@ -18,6 +18,7 @@ type cohort struct {
 	ready, whole uint16     // a bit for each member that has said so
 	readyAt      uptime     // when t had; zero until then
 	gapAt        uptime     // when the charter's gap last grew
+	writtenOffTo proof.Term // the end of the last gap that was written off, which a later gap covers while it is open
 	stall        stall      // since the last term that was ready
 	moved        bool       // a member is new since then
 	settles      proof.Time // when the newest member will have had time to copy the bytes
@@ -133,13 +134,14 @@ func (s *State) markReady(c *cohort, member int, whole bool) {
 func (s *State) successor(c *cohort, prefix proof.Prefix, seats []seat) *cohort {
 	old := c.charter
 	next := &cohort{
-		charter: s.draft(prefix, seats),
-		past:    append([]*Charter{old}, c.past...),
-		seats:   seats,
-		gapAt:   c.gapAt,
-		stall:   c.stall,
-		moved:   c.moved || slices.ContainsFunc(seats, func(st seat) bool { return !holds(c.seats, st.peer) }),
-		settles: c.settles,
+		charter:      s.draft(prefix, seats),
+		past:         append([]*Charter{old}, c.past...),
+		seats:        seats,
+		gapAt:        c.gapAt,
+		writtenOffTo: c.writtenOffTo,
+		stall:        c.stall,
+		moved:        c.moved || slices.ContainsFunc(seats, func(st seat) bool { return !holds(c.seats, st.peer) }),
+		settles:      c.settles,
 	}
 	next.stall.pause(s.clock.up)
 	next.charter.Previous, next.charter.Since, next.charter.Gap = old.Hash(), old.Since, old.Gap
@@ -157,7 +159,7 @@ func (s *State) draft(prefix proof.Prefix, seats []seat) *Charter {
 	}
 	return &Charter{Charter: proof.Charter{
 		Network: s.genesis.Network, Prefix: prefix, Term: s.nextTerm(), Since: s.nextTerm(),
-		Expires: s.clock.now.Add(s.timing.Charter), Members: members,
+		Expires: s.expiry(), Members: members,
 	}}
 }
 
@@ -173,10 +175,14 @@ func (s *State) supersede(c *cohort, successors ...*cohort) {
 		next.past = needed[:min(len(needed), record.MaxPast)]
 		s.issue(next)
 	}
-	for _, st := range c.seats {
-		if !holds(successors[0].seats, st.peer) {
-			s.bookTurn(st.peer)
+	for i, st := range c.seats {
+		if holds(successors[0].seats, st.peer) {
+			continue
 		}
+		if v := (vacated{c.prefix().Bits, i}); !st.seatable() && !slices.Contains(st.vacated, v) {
+			st.vacated, st.vacatedAt = append(st.vacated, v), s.clock.now
+		}
+		s.bookTurn(st.peer)
 	}
 }
 
@@ -220,6 +226,17 @@ func (s *State) tally(c *cohort, sign int) {
 	if c.charter.Incomplete() {
 		s.incomplete += sign
 	}
+	if mostOfOneOperator(c.seats) > max(s.genesis.Faults(), 1) {
+		s.concentrated += sign
+	}
+}
+
+// mostOfOneOperator returns the most seats that any one operator has.
+func mostOfOneOperator(seats []seat) (most int) {
+	for i, st := range seats {
+		most = max(most, 1+clashes(seats, i, st.peer))
+	}
+	return most
 }
 
 // place returns where c belongs among p's seats.

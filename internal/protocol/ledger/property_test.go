@@ -53,6 +53,8 @@ func (n *network) stir(dice *rand.Rand) {
 		n.now = n.now.Add(proof.Duration(dice.Int64N(int64(time.Hour))))
 	case roll == 38:
 		n.elect(3, append(slices.Clone(n.stewards[1:]), prooftest.Secret("steward after %d", n.serial))...)
+	case roll == 39:
+		n.move(record.Pardon+record.Action(dice.IntN(2)), p.id, n.stewards[dice.IntN(3):]...)
 	}
 	n.run(time.Duration(dice.Int64N(int64(6 * time.Second))))
 }
@@ -141,6 +143,7 @@ func (a *auditor) auditCharter(ch *Charter, out Outcome) {
 		}
 	}
 	require(told == (ch.Gap != old.Gap), "a gap opens or closes only with a report")
+	require(old.Incomplete() || ch.Gap.To >= old.Gap.To, "what was written off stays in every later charter")
 	if ch.Since == ch.Term {
 		require(ch.Gap.To == ch.Term && ch.Gap.From <= old.Since && (!old.Incomplete() || ch.Gap.From == old.Gap.From), "the gap covers what is skipped")
 	} else {

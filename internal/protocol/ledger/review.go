@@ -125,7 +125,7 @@ func (r *review) replaceLost() (replaced bool) {
 		if !lost {
 			continue
 		}
-		if p := r.draw(r.prefix(), r.seats, i); p != nil {
+		if p := r.heir(r.prefix(), r.seats, i); p != nil {
 			r.seats[i], replaced = r.seatFor(r.prefix(), p), true
 			r.seats[i].forced = true
 		}
@@ -200,7 +200,9 @@ func (r *review) writtenOff() bool {
 	return r.charter.Incomplete() && r.isReady() && r.elapsed(max(r.gapAt+span(r.timing.WriteOff), r.outage.until))
 }
 
-func (r *review) halfSpent() bool { return r.reached(r.charter.Expires.Add(-r.timing.Charter / 2)) }
+func (r *review) halfSpent() bool {
+	return r.reached(r.when(r.charter.Expires.Add(-r.timing.Charter / 2)))
+}
 
 // rekeyed reports whether a term should start for the sake of restarted members.
 func (r *review) rekeyed() bool {
@@ -243,7 +245,7 @@ func (r *review) rotate() bool {
 		if !due {
 			continue
 		}
-		p := r.draw(r.prefix(), r.seats, i)
+		p := r.heir(r.prefix(), r.seats, i)
 		if p != nil && (st.Leaving || clashes(r.seats, i, p) <= clashes(r.seats, i, st.peer)) {
 			r.seats[i] = r.seatFor(r.prefix(), p)
 			return true
@@ -297,8 +299,12 @@ func (r *review) openGap(next *cohort) {
 	r.report(record.Report{Event: record.OpenedIncomplete, Prefix: ch.Prefix, Term: ch.Term, Gap: ch.Gap})
 }
 
+// closeGap ends the search for missing terms. What was ever written off stays in the charter, so that readers are told.
 func (r *review) closeGap(next *cohort, how record.Event) {
 	ch := next.charter
 	r.report(record.Report{Event: how, Prefix: ch.Prefix, Term: ch.Term, Gap: ch.Gap})
-	ch.Gap = proof.Gap{}
+	if how == record.WrittenOff {
+		next.writtenOffTo = ch.Gap.To
+	}
+	ch.Gap = proof.Gap{To: next.writtenOffTo}
 }

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	snapshotVersion = 4
+	snapshotVersion = 5
 	unlimited       = math.MaxInt32 // a list is still no longer than its input
 )
 
@@ -26,10 +26,7 @@ var ErrSnapshot = errors.New("bad ledger snapshot")
 func (s *State) Snapshot() []byte {
 	im := image{
 		State: s, version: snapshotVersion, network: s.genesis.Network,
-		successions: s.Successions(), slots: len(s.pool.slots), kept: s.history.inUse(),
-	}
-	for _, hash := range slices.SortedFunc(maps.Keys(s.memory.uses), proof.Hash.Compare) {
-		im.spent = append(im.spent, spent{hash, s.memory.uses[hash]})
+		successions: s.Successions(), kept: s.history.inUse(),
 	}
 	im.banned = slices.SortedFunc(maps.Keys(s.memory.banned), proof.Key.Compare)
 	im.seated = slices.Collect(s.within(proof.Prefix{}))
@@ -62,15 +59,8 @@ type image struct {
 	network     proof.Hash
 	successions []proof.Succession
 	kept        []keptEpoch
-	spent       []spent
 	banned      []proof.Key
-	slots       int
 	seated      []*cohort
-}
-
-type spent struct {
-	invitation proof.Hash
-	usage
 }
 
 func (im *image) Code(c *codec.Coder) {
@@ -79,6 +69,7 @@ func (im *image) Code(c *codec.Coder) {
 	im.hash.Code(c)
 	codec.Uint(c, &im.clock.now)
 	codec.Uint(c, &im.clock.up)
+	im.calendar.Code(c)
 	codec.Uint(c, &im.history.epochs)
 	codec.List(c, &im.history.frontier, 64)
 	c.Require(len(im.history.frontier) == bits.OnesCount64(uint64(im.history.epochs)), "history of the wrong size")
@@ -93,29 +84,27 @@ func (im *image) Code(c *codec.Coder) {
 	codec.List(c, &im.successions, unlimited)
 	im.council.Code(c)
 	im.beacon.Code(c)
-	codec.ListFunc(c, &im.spent, unlimited, func(s *spent) {
-		s.invitation.Code(c)
-		codec.Uint(c, &s.count)
-		codec.Uint(c, &s.expires)
-	})
-	codec.Uint(c, &im.memory.sweptAt)
+	codec.List(c, &im.invitations.inviters, record.MaxInviters)
+	codePointers(c, &im.invitations.known, unlimited)
+	codec.Uint(c, &im.invitations.sweptAt)
+	codec.Uint(c, &im.invitations.swept)
 	codec.List(c, &im.banned, unlimited)
 	codec.Uint(c, &im.memory.horizon)
 	codePointers(c, &im.roll, unlimited)
-	codec.Uint(c, &im.slots)
-	codec.ListFunc(c, &im.pool.free, unlimited, func(slot *int) { codec.Uint(c, slot) })
 	codec.Uint(c, &im.outage.phase)
 	codec.Uint(c, &im.outage.until)
 	codec.Uint(c, &im.queues[ordinary].free)
 	codec.Uint(c, &im.queues[pressing].free)
 	codec.Uint(c, &im.depth)
 	c.Require(im.depth <= proof.MaxPrefixBits, "prefixes too long")
+	codec.Uint(c, &im.splitAt)
 	codePointers(c, &im.seated, unlimited)
 	codePointers(c, &im.registry.byVersion, unlimited)
 	for event := range record.Events {
 		codec.List(c, &im.reports.kept[event], maxReports)
 		codec.Uint(c, &im.reports.counts[event])
 	}
+	im.cases.Code(c)
 	im.silences.code(c, (*proof.Key).Code)
 	im.turns.code(c, (*proof.Key).Code)
 	im.waits.code(c, (*proof.Prefix).Code)
@@ -125,9 +114,6 @@ func (im *image) Code(c *codec.Coder) {
 // index rebuilds what a snapshot leaves out.
 func (im *image) index() error {
 	im.history.kept = im.kept
-	for _, s := range im.spent {
-		im.memory.uses[s.invitation] = s.usage
-	}
 	for _, id := range im.banned {
 		im.memory.banned[id] = struct{}{}
 	}
@@ -146,25 +132,19 @@ func (im *image) index() error {
 }
 
 func (im *image) indexPeers() error {
-	errPool := errors.New("the pool does not match the peers")
-	if im.slots > len(im.roll)+len(im.pool.free) {
-		return errPool
-	}
-	im.pool.slots = make([]*peer, im.slots)
 	for _, p := range im.roll {
+		if im.peers[p.ID] != nil {
+			return fmt.Errorf("peer %s is listed twice", p.ID.Short())
+		}
+		if slices.ContainsFunc(p.vacated, func(v vacated) bool { return v.i >= im.genesis.CohortSize || len(im.seated) == 0 }) {
+			return fmt.Errorf("peer %s has vacated a seat that does not exist", p.ID.Short())
+		}
 		im.peers[p.ID] = p
 		im.byID.add(p)
 		im.count(p, +1)
 		if p.seatable() {
-			if p.slot >= im.slots || im.pool.slots[p.slot] != nil {
-				return errPool
-			}
-			im.pool.slots[p.slot] = p
+			im.pool.add(p)
 		}
-	}
-	taken := func(slot int) bool { return slot >= im.slots || im.pool.slots[slot] != nil }
-	if im.pool.size() != im.census[record.Live] || slices.ContainsFunc(im.pool.free, taken) {
-		return errPool
 	}
 	return nil
 }
@@ -227,9 +207,7 @@ func (cl *council) Code(c *codec.Coder) {
 		codec.Uint(c, &s.kind)
 		codec.Uint(c, &s.last)
 	})
-	for i := range cl.nominations {
-		cl.nominations[i].Code(c)
-	}
+	codePointers(c, &cl.motions, unlimited)
 	codec.Optional(c, &cl.next)
 }
 
@@ -249,13 +227,22 @@ func (p *peer) Code(c *codec.Coder) {
 	codec.Uint(c, &p.silentTo)
 	codec.Uint(c, &p.silentAt)
 	codec.Uint(c, &p.rekeyAt)
-	codec.Uint(c, &p.slot)
+	p.sponsor.Code(c)
+	codec.Uint(c, &p.granted)
 	codec.Uint(c, &p.round)
+	p.lot.Code(c)
+	codec.ListFunc(c, &p.vacated, unlimited, func(v *vacated) {
+		codec.Uint(c, &v.at)
+		codec.Uint(c, &v.i)
+	})
+	codec.Uint(c, &p.vacatedAt)
+	codec.Uint(c, &p.restedAt)
 	codec.Uint(c, &p.changed)
 	codec.ListFunc(c, &p.convictions, proof.MaxSigners, func(cv *conviction) {
 		cv.steward.Code(c)
 		codec.Uint(c, &cv.at)
 	})
+	codec.Uint(c, &p.absolved)
 }
 
 func (co *cohort) Code(c *codec.Coder) {
@@ -273,6 +260,7 @@ func (co *cohort) Code(c *codec.Coder) {
 	codec.Uint(c, &co.whole)
 	codec.Uint(c, &co.readyAt)
 	codec.Uint(c, &co.gapAt)
+	codec.Uint(c, &co.writtenOffTo)
 	codec.Uint(c, &co.stall.since)
 	codec.Uint(c, &co.stall.before)
 	c.Bool(&co.stall.retried)

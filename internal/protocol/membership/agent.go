@@ -21,6 +21,7 @@ import (
 	"lanternpost.org/lanternpost/internal/protocol/cohort"
 	"lanternpost.org/lanternpost/internal/protocol/council"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -41,6 +42,8 @@ type Config struct {
 	SaveRoutes func([]wire.Route, *wire.Directory) error
 	// Moved is called when the peer has taken up a seat, or lost one.
 	Moved func(ch *proof.Charter)
+	// TookOver, if set, is called after each attempt at a handover that leaves the peer ready.
+	TookOver func(ch *proof.Charter, whole bool)
 }
 
 // An Agent acts for one peer. It is safe for concurrent use.
@@ -144,6 +147,7 @@ func (a *Agent) beat(link rpc.Link) *beat {
 	timeout := a.genesis.Timing.Lease.Std() / 2
 	// In this order, or we might claim to know of a later council than the one whose replies we count.
 	request := &wire.Heartbeat{VotingKey: a.Member.VotingKey.Key(), Successions: len(a.verifier.Successions()), StoreMark: a.mark()}
+	request.Witnessed = a.verifier.Witnessed()
 	b := &beat{sent: a.Member.Uptime(), council: a.verifier.Council()}
 	for _, s := range b.council {
 		link.Ask(s.Contact, request, timeout)
@@ -228,15 +232,17 @@ func (a *Agent) enrol(task rpc.Task, b *beat) bool {
 	known := lease.Peer
 	enrol := &record.Enrol{VotingKey: a.Member.VotingKey.Key(), Store: a.Member.Store.ID(), Addrs: a.Addrs(), CapacityBytes: a.Capacity}
 	var body record.Body = enrol
+	current := known != nil && known.VotingKey == enrol.VotingKey && known.Store == enrol.Store && slices.Equal(known.Addrs, enrol.Addrs)
 	switch leaving := a.leaving.Load(); {
-	case known == nil && leaving, known != nil && (known.Presence == record.Evicted || leaving && known.Leaving):
+	// A leaver that has restarted must enrol its new key while it has seats, for its cohorts may need it to hand them over.
+	case known == nil && leaving, known != nil && (known.Presence == record.Evicted || leaving && known.Leaving && (current || len(lease.Seats) == 0)):
 		a.left.Store(leaving && len(lease.Seats) == 0)
 		return true
 	case known == nil && a.Invitation != nil:
 		enrol.Admission = a.Invitation.Admit(a.Identity.Key())
 		enrol.Epoch = attested(b, func(l *wire.Lease) proof.Term { return l.Epoch })
 	case known == nil:
-	case known.VotingKey != enrol.VotingKey || known.Store != enrol.Store || !slices.Equal(known.Addrs, enrol.Addrs):
+	case !current:
 		enrol.Previous = known.Enrolment
 	case leaving:
 		body = &record.Leave{Enrolment: known.Enrolment}
@@ -287,6 +293,15 @@ func (a *Agent) Accuse(peer proof.Key, p *proof.Proof) {
 // ReportFork gives every steward the evidence that evicts double-signers. It does not block.
 func (a *Agent) ReportFork(x, y *proof.Proof) {
 	a.tell(&wire.Submit{Tx: *a.sign(&record.Fork{A: *x, B: *y})})
+}
+
+// FileFindings hands findings to the ledger, and reports whether it had them all already.
+func (a *Agent) FileFindings(link rpc.Link, list []findings.Finding) (known bool, err error) {
+	err = council.Submit(link, a.verifier, a.sign(record.NewFindings(list)), false)
+	if errors.Is(err, wire.ErrMissing) { // the stewards' word for a transaction that changes nothing
+		return true, nil
+	}
+	return false, err
 }
 
 func (a *Agent) tell(request wire.Message) {

@@ -23,8 +23,10 @@ import (
 type world struct {
 	*prooftest.Network
 	Surveyor
-	peers   []record.Peer
+	peers   []wire.ListedPeer
+	ledger  wire.Ledger // without its reports
 	reports []record.Report
+	filed   []record.Filed
 	books   map[proof.Key][]findings.Finding
 	backlog wire.Backlog                                  // of each member
 	lies    map[proof.Key]func(wire.Message) wire.Message // a nil reply is silence
@@ -37,8 +39,12 @@ func newWorld(peers int) *world {
 	v := w.Network.Verifier()
 	w.Surveyor = Surveyor{v, quorum.NewClient(v, 16, nil)}
 	for i := range peers {
-		w.peers = append(w.peers, record.Peer{Member: proof.Member{ID: proof.Key{1, byte(i >> 8), byte(i)}}, Addrs: []string{"true"}})
+		w.peers = append(w.peers, listed(proof.Key{1, byte(i >> 8), byte(i)}, "true"))
 	}
+	for i := range 7 {
+		w.peers[i].Seats = []proof.Prefix{{}}
+	}
+	w.ledger.Status = record.Status{Epoch: 40, Cohorts: 1, Peers: [4]int{peers}}
 	w.link = rpctest.NewLink(w.Now.Std(), 10*time.Second, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
 		w.busiest = max(w.busiest, w.link.Waiting()+1)
 		reply := w.truth(to.ID, request)
@@ -53,20 +59,35 @@ func newWorld(peers int) *world {
 	return w
 }
 
+func listed(id proof.Key, addrs ...string) wire.ListedPeer {
+	return wire.ListedPeer{Peer: record.Peer{Member: proof.Member{ID: id}, Addrs: addrs}}
+}
+
+// seated is what a member in good order says of itself.
+func seated(revisions uint64) *wire.Status {
+	return &wire.Status{Seats: []wire.SeatStatus{{Standing: wire.Standing{Open: true}, Revisions: revisions}}}
+}
+
 func (w *world) truth(id proof.Key, request wire.Message) wire.Message {
 	switch r := request.(type) {
 	case *wire.AskLedger:
-		return &wire.Ledger{Status: record.Status{Epoch: 40, Cohorts: 1, Peers: [4]int{len(w.peers)}}, Reports: w.reports}
+		w.ledger.Status.Filed = len(w.filed)
+		return &wire.Ledger{Status: w.ledger.Status, Stalled: w.ledger.Stalled, Equivocation: w.ledger.Equivocation, Reports: w.reports}
 	case *wire.ListPeers:
-		rest := slices.DeleteFunc(slices.Clone(w.peers), func(p record.Peer) bool { return p.ID.Compare(r.After) <= 0 })
+		rest := slices.DeleteFunc(slices.Clone(w.peers), func(p wire.ListedPeer) bool { return p.ID.Compare(r.After) <= 0 })
 		return &wire.Peers{Peers: rest[:min(len(rest), wire.MaxPeers)], More: len(rest) > wire.MaxPeers}
+	case *wire.ListFiled:
+		rest := w.filed[r.Skip:]
+		return &wire.Filed{Findings: rest[:min(len(rest), wire.MaxFiled)], More: len(rest) > wire.MaxFiled}
 	case *wire.ListFindings:
 		return &wire.Findings{Findings: w.books[id]}
 	case *wire.AskStatus:
 		if id.Compare(w.peers[6].ID) > 0 {
 			return new(wire.Status)
 		}
-		return &wire.Status{Backlog: w.backlog, Seats: []wire.SeatStatus{{Revisions: 100}}}
+		return &wire.Status{Backlog: w.backlog, Seats: seated(100).Seats}
+	case *wire.Query:
+		return &wire.Head{Standing: wire.Standing{Open: true}}
 	}
 	return nil
 }
@@ -86,14 +107,14 @@ func TestOneLyingStewardChangesNothing(t *testing.T) {
 		"silent": silence,
 		"inventive": func(request wire.Message) wire.Message {
 			if _, ok := request.(*wire.ListPeers); ok {
-				moved, made := record.Peer{Member: proof.Member{ID: proof.Key{1}}, Addrs: []string{"a trap"}}, record.Peer{Member: proof.Member{ID: proof.Key{9}}}
-				return &wire.Peers{Peers: []record.Peer{moved, made, made}}
+				moved, made := listed(proof.Key{1}, "a trap"), listed(proof.Key{9})
+				return &wire.Peers{Peers: []wire.ListedPeer{moved, made, made}}
 			}
 			return &wire.Ledger{Status: record.Status{Epoch: 1 << 40, Peers: [4]int{1 << 40}}, Reports: slices.Repeat(slander, 3)}
 		},
 		"endless": func(request wire.Message) wire.Message {
 			if _, ok := request.(*wire.ListPeers); ok {
-				return &wire.Peers{Peers: make([]record.Peer, 1), More: true}
+				return &wire.Peers{Peers: make([]wire.ListedPeer, 1), More: true}
 			}
 			return &wire.Ledger{Reports: slander, More: true}
 		},
@@ -162,6 +183,34 @@ func TestFindingsAreMergedAcrossManyPeersAskedAFewAtATime(t *testing.T) {
 	want := []row{{"loss", 6, 3, false}, {"write-off", 1, 0, false}, {"omission", 3, 3, false}, {"incomplete-handover", 4, 3, true}}
 	if !slices.Equal(got, want) {
 		t.Errorf("have %v, want %v", got, want)
+	}
+}
+
+func TestFindingsOutliveTheirPeersWhateverOneStewardAndOnePeerSay(t *testing.T) {
+	w := newWorld(7)
+	loss := func(seq int, resolved bool) findings.Finding {
+		return findings.Finding{Kind: findings.Loss, Ref: proof.Ref{Revision: proof.Revision{Term: 1, Seq: uint64(seq)}}, Resolved: resolved}
+	}
+	for seq := range wire.MaxFiled + 1 {
+		w.filed = append(w.filed, record.Filed{Finding: loss(seq+1, false), Confirmed: seq > 0})
+	}
+	w.books[w.peers[0].ID] = []findings.Finding{loss(2, true)}
+	liar := w.Stewards[0].Key()
+	w.lies[liar] = func(request wire.Message) wire.Message {
+		if _, ok := request.(*wire.ListFiled); !ok {
+			return w.truth(liar, request)
+		}
+		invented := record.Filed{Finding: loss(1<<20, false), Confirmed: true}
+		return &wire.Filed{Findings: []record.Filed{{Finding: loss(1, false), Confirmed: true}, {Finding: loss(3, true)}, invented, invented}}
+	}
+	list := must(w.Findings(w.link)).List
+	if len(list) != len(w.filed) {
+		t.Fatalf("%d findings, want %d", len(list), len(w.filed))
+	}
+	for _, f := range list {
+		if f.Resolved || f.Ledger == (f.Revision == "1.1") {
+			t.Errorf("%+v", f)
+		}
 	}
 }
 

@@ -18,7 +18,7 @@ const (
 	Live    Presence = iota // heard from
 	Silent                  // not heard lately, but its seats wait for it
 	Absent                  // silent for so long that its seats go to others
-	Evicted                 // convicted, and never seated again
+	Evicted                 // convicted, and never seated again unless it is pardoned
 )
 
 func (p Presence) String() string { return [...]string{"live", "silent", "absent", "evicted"}[p] }
@@ -94,14 +94,16 @@ const (
 	OpenedIncomplete              // a term began without all that came before it
 	Healed                        // the missing terms were found again
 	WrittenOff                    // the missing terms were given up
+	EvictedByMotion               // the stewards voted a peer out
+	Pardoned                      // the stewards voted to undo an eviction
 	Events                        // the number of kinds
 )
 
 func (e Event) String() string {
-	return [Events]string{"evicted for a fork", "evicted by audit", "incomplete", "healed", "written off"}[e]
+	return [Events]string{"evicted for a fork", "evicted by audit", "incomplete", "healed", "written off", "evicted by the stewards' vote", "pardoned"}[e]
 }
 
-// A Report records one event. Evictions name a peer and a block; the rest, a term and its gap.
+// A Report records one event. Evictions and pardons name a peer, and perhaps a block; the rest, a term and its gap.
 type Report struct {
 	Number uint64 // counts all reports, from 1
 	Event  Event
@@ -130,16 +132,19 @@ func (r *Report) Code(c *codec.Coder) {
 
 // Status is the ledger in a few numbers.
 type Status struct {
-	Epoch       proof.Term
-	Time        proof.Time
-	Peers       [Evicted + 1]int // by presence, not counting those that asked to leave
-	Outage      bool             // over half of the peers are silent
-	Cohorts     int
-	Unready     int // cohorts in handover
-	Incomplete  int // cohorts whose charter has a gap
-	Collections int
-	Registry    uint64         // the registry's version
-	Reports     [Events]uint64 // ever made, by event
+	Epoch      proof.Term
+	Time       proof.Time       // by the stewards' wall clocks, at the last block
+	Peers      [Evicted + 1]int // by presence, not counting those that asked to leave
+	Outage     bool             // over half of the peers are silent
+	Cohorts    int
+	Unready    int // cohorts in handover
+	Incomplete int // cohorts that are still looking for missing terms
+	// Concentrated counts the cohorts in which one operator has more than f seats.
+	Concentrated int
+	Filed        int // findings that it keeps
+	Collections  int
+	Registry     uint64         // the registry's version
+	Reports      [Events]uint64 // ever made, by event
 }
 
 func (s *Status) Code(c *codec.Coder) {
@@ -152,6 +157,8 @@ func (s *Status) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Cohorts)
 	codec.Uint(c, &s.Unready)
 	codec.Uint(c, &s.Incomplete)
+	codec.Uint(c, &s.Concentrated)
+	codec.Uint(c, &s.Filed)
 	codec.Uint(c, &s.Collections)
 	codec.Uint(c, &s.Registry)
 	for i := range s.Reports {

@@ -20,7 +20,7 @@ var ErrSignature = errors.New("transaction is not signed for this network")
 // A Kind tells the bodies of transactions apart.
 type Kind uint8
 
-// The kinds from KindObserve on are for stewards alone.
+// The kinds from KindObserve to KindShare, and KindVote, are for stewards alone.
 const (
 	KindEnrol Kind = iota + 1
 	KindLeave
@@ -30,10 +30,16 @@ const (
 	KindObserve
 	KindStamps
 	KindConvict
-	KindNominate
+	_ // once a nomination, which is now a vote
 	KindRetire
 	KindShare
+
+	KindVote   Kind = 30
+	KindCancel Kind = 31
 )
+
+// KindFindings is for peers.
+const KindFindings Kind = 20
 
 // A Body is what a transaction asks for.
 type Body interface {
@@ -47,11 +53,14 @@ var bodies = map[Kind]func() Body{
 	KindReady:    func() Body { return new(Ready) },
 	KindRegister: func() Body { return new(Register) },
 	KindFork:     func() Body { return new(Fork) },
+	KindFindings: func() Body { return new(Findings) },
 	KindObserve:  func() Body { return new(Observe) },
 	KindStamps:   func() Body { return new(Stamps) },
 	KindConvict:  func() Body { return new(Convict) },
-	KindNominate: func() Body { return new(Nominate) },
+	KindVote:     func() Body { return new(Vote) },
+	KindCancel:   func() Body { return new(Cancel) },
 	KindRetire:   func() Body { return new(Retire) },
+	KindClock:    func() Body { return new(Clock) },
 	KindShare:    func() Body { return new(Share) },
 }
 
