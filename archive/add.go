@@ -181,6 +181,9 @@ func (ad *adder) entry(listing io.Writer, path, name string, nesting int) error 
 	if err != nil {
 		return err
 	}
+	if e.Kind != File {
+		ad.manifest.FoldersAndLinks++
+	}
 	return writeFrame(listing, codec.Encode(&e))
 }
 

@@ -13,7 +13,8 @@
 // At depth 0 the hash names a chunk with the bytes; above, a chunk with a list
 // of up to 1,024 blobs that follow one another. An empty blob has no chunk.
 //
-//	manifest   "LPA", version 1, files, bytes, the blob of the top listing
+//	manifest   "LPA", version 2, files, bytes, the blob of the top listing, and the
+//	           number of folders and links, which version 1 lacks
 //	listing    entries in order of name, each after its length
 //	entry      name, kind, permissions, time, and a blob or a link's target
 //	chunk      the block ".lanternpost/chunk/" + its BLAKE3 hash in hex

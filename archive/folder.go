@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -12,16 +14,31 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-var manifestFormat = codec.Format{Name: "manifest", Magic: "LPA", Version: 1}
+var (
+	manifestFormat      = codec.Format{Name: "manifest", Magic: "LPA", Version: 2}
+	firstManifestFormat = codec.Format{Name: "manifest", Magic: "LPA", Version: 1}
+)
 
-// A Manifest is one version of a folder.
+// maxManifestBytes is more than a header, four numbers and a blob can take.
+const maxManifestBytes = 128
+
+// A Manifest is one version of a folder. No walk of the folder goes beyond its counts.
 type Manifest struct {
-	Files int64 // not counting folders and links
-	Bytes int64 // in those files
-	top   blob
+	Files           int64
+	Bytes           int64 // in those files
+	FoldersAndLinks int64 // math.MaxInt64 if the manifest is in the first format, which does not say
+	top             blob
 }
 
 func (m *Manifest) Code(c *codec.Coder) {
+	(*firstManifest)(m).Code(c)
+	codec.Uint(c, &m.FoldersAndLinks)
+}
+
+// A firstManifest is a manifest in version 1 of the format.
+type firstManifest Manifest
+
+func (m *firstManifest) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Files)
 	codec.Uint(c, &m.Bytes)
 	m.top.Code(c)
@@ -33,10 +50,22 @@ func (m *Manifest) Top() Entry { return Entry{Kind: Dir, content: m.top} }
 func (m *Manifest) encode() []byte { return manifestFormat.Encode(m) }
 
 func parseManifest(data []byte) (m Manifest, err error) {
-	if err := manifestFormat.Decode(data, &m); err != nil {
+	if bytes.HasPrefix(data, firstManifestFormat.Header()) {
+		err = firstManifestFormat.Decode(data, (*firstManifest)(&m))
+		m.FoldersAndLinks = uncounted
+	} else {
+		err = manifestFormat.Decode(data, &m)
+	}
+	if err != nil {
 		return m, fmt.Errorf("%w: %w", ErrFormat, err)
 	}
 	return m, nil
+}
+
+// IsManifest reports whether a block with these bytes is a folder.
+func IsManifest(data []byte) bool {
+	_, err := parseManifest(data)
+	return err == nil
 }
 
 // A Folder is a manifest as the network holds it.
@@ -62,6 +91,17 @@ func (a *Archive) Open(ctx context.Context, name string, o client.GetOptions) (*
 	return &Folder{m, name, block, a}, nil
 }
 
+// Occupant returns the newest revision under a name, without its bytes, and whether it is a folder.
+func (a *Archive) Occupant(ctx context.Context, name string) (b *client.Block, isFolder bool, err error) {
+	if b, err = a.get(ctx, name, client.GetOptions{NoBytes: true}); err != nil || b.Size > maxManifestBytes {
+		return b, false, err
+	}
+	if _, err = a.Open(ctx, name, client.GetOptions{Revision: b.Revision}); errors.Is(err, ErrFormat) {
+		return b, false, nil
+	}
+	return b, err == nil, err
+}
+
 func (f *Folder) source(ctx context.Context) source {
 	return func(hash proof.Hash) ([]byte, error) { return f.archive.chunk(ctx, hash) }
 }
@@ -73,7 +113,15 @@ func (f *Folder) List(ctx context.Context, dir Entry) iter.Seq2[Entry, error] {
 
 // Walk visits every entry with its slash-separated path, each folder before its contents.
 func (f *Folder) Walk(ctx context.Context, visit func(path string, e Entry) error) error {
-	return f.source(ctx).walk(f.Top(), visit)
+	return f.walk(ctx, walk{source: f.source(ctx), visit: visit})
+}
+
+func (f *Folder) walk(ctx context.Context, w walk) error {
+	m, err := f.bounded(f.source(ctx))
+	if err != nil {
+		return err
+	}
+	return w.run(m)
 }
 
 // Lookup returns the entry at a slash-separated path, or client.ErrAbsent.

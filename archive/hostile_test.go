@@ -2,8 +2,11 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"maps"
 	"os"
 	"slices"
@@ -149,5 +152,118 @@ func TestJunkInTheCatalogueHidesNoFolder(t *testing.T) {
 	c, err := a.catalogue(t.Context())
 	if !slices.Equal(c.names, []string{"real"}) {
 		t.Errorf("got %q, %v", c.names, err)
+	}
+}
+
+// plantDoubling stores listings that each name the next twice, under a manifest of no files.
+func (m *memory) plantDoubling(t *testing.T, a *Archive, levels int, encode func(*Manifest) []byte) *Folder {
+	top := m.plantListing(t, Entry{Name: "link", Kind: Link, Target: "x"})
+	for range levels {
+		top = m.plantListing(t, Entry{Name: "a", Kind: Dir, Perm: 0o755, content: top}, Entry{Name: "b", Kind: Dir, Perm: 0o755, content: top})
+	}
+	_, err := m.Put(t.Context(), "bomb", encode(&Manifest{FoldersAndLinks: 10, top: top}), client.PutOptions{})
+	check(t, err)
+	f, err := a.Open(t.Context(), "bomb", client.GetOptions{})
+	check(t, err)
+	return f
+}
+
+func inFirstFormat(m *Manifest) []byte { return firstManifestFormat.Encode((*firstManifest)(m)) }
+
+func TestNoWalkMeetsMoreFoldersAndLinksThanTheManifestAdmits(t *testing.T) {
+	for most, encode := range map[int]func(*Manifest) []byte{10: (*Manifest).encode, 0: inFirstFormat} {
+		for _, levels := range []int{14, 200} {
+			a, m := newArchive()
+			f, out, listed := m.plantDoubling(t, a, levels, encode), t.TempDir(), 0
+			_, whereErr := a.Where(t.Context(), locator{memory: m}, "bomb", &client.Whereabouts{Data: f.Block.Data})
+			for what, err := range map[string]error{
+				"restore": f.Restore(t.Context(), out, nil),
+				"walk":    f.Walk(t.Context(), func(string, Entry) error { listed++; return nil }),
+				"receipt": f.WriteReceipt(t.Context(), io.Discard),
+				"where":   whereErr,
+			} {
+				if !errors.Is(err, ErrFormat) {
+					t.Errorf("%s of %d levels: got %v, want ErrFormat", what, levels, err)
+				}
+			}
+			if made, _ := count(out); made > most || listed > most {
+				t.Errorf("made %d entries and listed %d, want at most %d", made, listed, most)
+			}
+		}
+	}
+}
+
+func TestFoldersInTheFirstFormatStayReadable(t *testing.T) {
+	a, m := newArchive()
+	entries := func(f *Folder) (n int) {
+		check(t, f.Walk(t.Context(), func(string, Entry) error { n++; return nil }))
+		return n
+	}
+	if n := entries(m.plantDoubling(t, a, 10, inFirstFormat)); n != 3<<10-2 {
+		t.Errorf("a tree that repeats itself in moderation has %d entries", n)
+	}
+	inflated := m.plantDoubling(t, a, 13, inFirstFormat)
+	if inflated.FoldersAndLinks = 1 << 20; entries(inflated) != 3<<13-2 {
+		t.Errorf("a tree that its reader trusts is cut short")
+	}
+
+	// The shortest entries that there are, and far more of them than come free.
+	var links []Entry
+	for i := range 5 * freeEntries {
+		links = append(links, Entry{Name: fmt.Sprintf("%05d", i), Kind: Link})
+	}
+	_, err := m.Put(t.Context(), "links", inFirstFormat(&Manifest{top: m.plantListing(t, links...)}), client.PutOptions{})
+	check(t, err)
+	f, err := a.Open(t.Context(), "links", client.GetOptions{})
+	check(t, err)
+	if n := entries(f); n != len(links) {
+		t.Errorf("listed %d of %d links", n, len(links))
+	}
+}
+
+// A locator has seven holders for each block in memory, except those that are named.
+type locator struct {
+	*memory
+	holders map[string]int
+}
+
+func (l locator) Where(ctx context.Context, name string, o client.WhereOptions) (*client.Whereabouts, error) {
+	w, holders := new(client.Whereabouts), 0
+	if b, err := l.Get(ctx, name, client.GetOptions{Revision: o.Revision}); err == nil {
+		w.Content, w.Data, holders = b.Proof.Proposal.Content, b.Data, cmp.Or(l.holders[name], 7)
+	}
+	w.Holders, w.Missing = make([]proof.Key, holders), make([]client.Missing, 7-holders)
+	return w, nil
+}
+
+func TestWhereNamesTheFilesThatAreLostOrShortOfCopies(t *testing.T) {
+	a, m := newArchive()
+	dir := t.TempDir()
+	for name, content := range map[string]string{"safe": "1", "hidden": "2", "short": "3", "lost": "4", "sub/twin": "4", "dark/file": "5"} {
+		write(t, dir+"/"+name, []byte(content))
+	}
+	f, _ := add(t, a, dir, "tree")
+	dark, err := f.Lookup(t.Context(), "dark")
+	check(t, err)
+	chunk := func(content string) string { return chunkName(proof.ContentRoot([]byte(content))) }
+	delete(m.revisions, chunkName(dark.content.hash))
+	delete(m.revisions, chunk("4"))
+	_, err = m.Put(t.Context(), chunk("2"), []byte("junk"), client.PutOptions{})
+	check(t, err)
+
+	l := locator{m, map[string]int{chunk("3"): 4}}
+	manifest, _ := l.Where(t.Context(), "tree", client.WhereOptions{})
+	h, err := a.Where(t.Context(), l, "tree", manifest)
+	check(t, err)
+	if !slices.Equal(h.Lost, []string{"tree/dark/", "tree/lost", "tree/sub/twin"}) || !slices.Equal(h.AtRisk, []string{"tree/short"}) || len(h.Weakest.Holders) != 0 {
+		t.Errorf("%+v", h)
+	}
+}
+
+func TestWhereCostsWhatTheDistinctChunksSuggest(t *testing.T) {
+	a, m := newArchive()
+	h, err := a.Where(t.Context(), locator{memory: m}, "bomb", &client.Whereabouts{Data: m.plantBomb(t, a, maxBlobDepth, 1<<50).Block.Data})
+	if check(t, err); h.Checked != maxBlobDepth+3 {
+		t.Errorf("checked %d blocks", h.Checked)
 	}
 }

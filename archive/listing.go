@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"iter"
-	"path"
 	"strings"
 	"time"
 
@@ -125,33 +124,4 @@ func readEntry(r *bufio.Reader, previous string) (Entry, error) {
 		return Entry{}, fmt.Errorf("%w: %q is repeated or out of order", ErrFormat, e.Name)
 	}
 	return e, nil
-}
-
-// A visitor is told of an entry and its slash-separated path.
-type visitor = func(path string, e Entry) error
-
-// walk visits everything below dir, each folder before its contents.
-func (s source) walk(dir Entry, visit visitor) error {
-	return s.walkAround(dir, ".", visit, func(_ string, err error) error { return err })
-}
-
-// walkAround is walk from the path at, and goes on past a listing that it cannot read if unlisted returns nil.
-func (s source) walkAround(dir Entry, at string, visit visitor, unlisted func(path string, err error) error) error {
-	if strings.Count(at, "/") >= maxNesting {
-		return fmt.Errorf("%w: folders nested over %d deep", ErrFormat, maxNesting)
-	}
-	for e, err := range s.list(dir) {
-		if err != nil {
-			return unlisted(at, err)
-		}
-		below := path.Join(at, e.Name)
-		err = visit(below, e)
-		if err == nil && e.Kind == Dir {
-			err = s.walkAround(e, below, visit, unlisted)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -35,7 +35,7 @@ func (f *Folder) WriteReceipt(ctx context.Context, w io.Writer) error {
 		}
 		return data, writeFrame(out, data)
 	})
-	if err := copying.walk(f.Top(), copying.skipContent); err != nil {
+	if err := f.walk(ctx, walk{source: copying, visit: copying.skipContent}); err != nil {
 		return err
 	}
 	return out.Flush()
@@ -65,7 +65,7 @@ func VerifyReceipt(receipt io.Reader, path string, v *proof.Verifier, now proof.
 	r := receiptReader{bufio.NewReader(receipt)}
 	verified, manifest, err := r.head(v, now)
 	if err == nil {
-		err = r.body(manifest.Top(), path)
+		err = r.body(manifest, path)
 	}
 	if errors.Is(err, ErrFormat) || errors.Is(err, proof.ErrContent) {
 		err = fmt.Errorf("%w: the receipt is damaged: %w", proof.ErrInvalid, err)
@@ -112,13 +112,14 @@ func (r receiptReader) head(v *proof.Verifier, now proof.Time) (verified proof.V
 	return verified, m, err
 }
 
-// body reads all that is below top and, unless path is empty, compares it with the tree there.
-func (r receiptReader) body(top Entry, path string) (err error) {
+// body reads all that is below a manifest and, unless path is empty, compares it with the tree there.
+// A receipt repeats a listing each time that it is named, so its own length bounds even an uncounted walk.
+func (r receiptReader) body(m Manifest, path string) (err error) {
 	chunks := source(r.chunk)
 	if path == "" {
-		err = chunks.walk(top, chunks.skipContent)
+		err = walk{source: chunks, visit: chunks.skipContent}.run(m)
 	} else {
-		err = compare(chunks, top, path)
+		err = compare(chunks, m, path)
 	}
 	if err != nil {
 		return err
@@ -138,8 +139,8 @@ func (r receiptReader) chunk(hash proof.Hash) ([]byte, error) {
 	return data, err
 }
 
-// compare checks the tree or lone file at path against top.
-func compare(s source, top Entry, path string) error {
+// compare checks the tree or lone file at path against a manifest.
+func compare(s source, m Manifest, path string) error {
 	path, err := filepath.EvalSymlinks(path)
 	if err != nil {
 		return err
@@ -149,13 +150,13 @@ func compare(s source, top Entry, path string) error {
 		return err
 	}
 	var named int
-	err = s.walk(top, func(name string, e Entry) error {
+	err = walk{source: s, visit: func(name string, e Entry) error {
 		named++
 		if info.IsDir() {
 			return compareEntry(s, e, filepath.Join(path, name))
 		}
 		return compareEntry(s, e, path)
-	})
+	}}.run(m)
 	if err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ import (
 // A file that is already right is not fetched, so to resume, call it again.
 // One that differs is replaced whole or not at all, and files that f does not
 // name are left alone. Whatever f holds and whatever links dir holds, nothing
-// is written outside dir, nor more files and bytes than f's manifest says.
+// is written outside dir, nor more files, bytes, folders and links than f's manifest says.
 //
 // What the network cannot serve does not stop the rest. The error then names
 // each such file or folder, and is [client.ErrRefused].
@@ -36,12 +36,12 @@ func (f *Folder) Restore(ctx context.Context, dir string, progress *Progress) er
 	}
 	defer root.Close()
 	r := &restorer{
-		folder: f, root: root, left: f.Manifest, progress: cmp.Or(progress, new(Progress)),
+		folder: f, root: root, progress: cmp.Or(progress, new(Progress)),
 		files: newTransfers(ctx, newWindow()), chunks: newWindow(),
 	}
 	r.progress.Total.Store(f.Bytes)
 	unlisted := func(path string, err error) error { return r.doWithout(fmt.Errorf("restore %q: %w", path, err)) }
-	if err := r.files.finish(f.source(r.files.ctx).walkAround(f.Top(), ".", r.entry, unlisted)); err != nil {
+	if err := r.files.finish(f.walk(r.files.ctx, walk{f.source(r.files.ctx), r.entry, unlisted})); err != nil {
 		return err
 	}
 	// Folders come last: writing in one changes its time, and it may be read-only.
@@ -59,7 +59,6 @@ func (f *Folder) Restore(ctx context.Context, dir string, progress *Progress) er
 type restorer struct {
 	folder   *Folder
 	root     *os.Root
-	left     Manifest // what the walk may yet meet
 	dirs     []madeDir
 	files    transfers
 	chunks   *semaphore.Weighted // the window that all files share
@@ -81,11 +80,6 @@ func (r *restorer) entry(path string, e Entry) error {
 		return r.dir(path)
 	case Link:
 		return r.replace(path, func(temp string) error { return r.root.Symlink(e.Target, temp) })
-	}
-	r.left.Files--
-	r.left.Bytes -= e.Size()
-	if r.left.Files < 0 || r.left.Bytes < 0 {
-		return fmt.Errorf("%w: it has more in it than its manifest says", ErrFormat)
 	}
 	return r.files.start(min(e.Size(), windowBytes/4), func(ctx context.Context) error { return r.doWithout(r.file(ctx, path, e)) })
 }

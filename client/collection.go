@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -15,18 +17,37 @@ import (
 )
 
 // Register enters the collection that owner owns in the ledger, which lets it be
-// written to. It does nothing if the collection is registered already.
+// written to. If it is registered already, an invitation with a larger quota raises its own.
+// One with the same quota is left unused, so that the call can be repeated, and one with
+// a smaller quota is ErrConflict.
 func (n *Network) Register(ctx context.Context, owner proof.Secret, invitation string) error {
+	_, err := n.Redeem(ctx, owner, invitation)
+	return err
+}
+
+// Redeem is Register, and also reports whether it has used the invitation.
+func (n *Network) Redeem(ctx context.Context, owner proof.Secret, invitation string) (used bool, err error) {
 	token, err := record.ParseToken(invitation)
 	if err != nil {
-		return fmt.Errorf("register: %w: %w", ErrBadInput, err)
+		return false, fmt.Errorf("register: %w: %w", ErrBadInput, err)
 	}
-	return n.amend(ctx, owner, func(known *record.Collection) *record.Register {
-		if known != nil {
+	admission := token.Admit(owner.Key())
+	offered := cmp.Or(admission.Invitation.QuotaBytes, math.MaxInt64) // zero is no limit
+	var smaller error
+	err = n.amend(ctx, owner, func(known *record.Collection) *record.Register {
+		if known == nil {
+			known = new(record.Collection)
+		} else if quota := cmp.Or(known.QuotaBytes, math.MaxInt64); offered <= quota {
+			if offered < quota {
+				smaller = fmt.Errorf("register: %w: the collection is registered already, with a larger quota than this invitation's", ErrConflict)
+			}
 			return nil
 		}
-		return &record.Register{Admission: token.Admit(owner.Key())}
+		used = true
+		return &record.Register{Previous: known.Version, Writers: known.Writers, Admission: admission}
 	})
+	err = cmp.Or(err, smaller)
+	return used && err == nil, err
 }
 
 // Grant lets writer write to owner's collection. The writer needs the returned

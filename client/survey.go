@@ -9,6 +9,8 @@ import (
 type (
 	// Whereabouts lists a block's Cohort, the Holders of its newest Revision, and who is Missing.
 	Whereabouts = survey.Whereabouts
+	// WhereOptions adjust a search for holders.
+	WhereOptions = survey.WhereOptions
 	// Missing is a Peer that has not shown a revision, and the Reason.
 	Missing = survey.Missing
 	// Findings is a List of what has gone wrong, and how many peers were Asked and left it Unanswered.
@@ -31,15 +33,33 @@ const (
 
 // Where has every member of a block's cohort send its copy, and says who showed
 // the newest revision and why the others did not. It leaves the floor as it is.
-func (c *Client) Where(ctx context.Context, name string) (_ *Whereabouts, err error) {
+func (c *Client) Where(ctx context.Context, name string) (*Whereabouts, error) {
+	return c.Locator().Where(ctx, name, WhereOptions{})
+}
+
+// A Locator is for one search through many blocks. It looks up each cohort once,
+// and does not ask a silent peer again. It is safe for concurrent use.
+type Locator struct {
+	client *Client
+	finder survey.Finder
+}
+
+// Locator returns a new one.
+func (c *Client) Locator() *Locator {
+	return &Locator{c, survey.Finder{Surveyor: c.network.surveyor()}}
+}
+
+// Where is [Client.Where] with options.
+func (l *Locator) Where(ctx context.Context, name string, o WhereOptions) (_ *Whereabouts, err error) {
 	defer annotate(&err, "where", name)
-	id, floor, err := c.resolve(name)
+	id, floor, err := l.client.resolve(name)
 	if err != nil {
 		return nil, err
 	}
-	link, cancel := c.network.link(ctx)
+	link, cancel := l.client.network.link(ctx)
 	defer cancel()
-	return c.network.surveyor().Where(link, id, floor)
+	defer l.client.network.diagnose(ctx, &id)(&err)
+	return l.finder.Where(link, id, floor, o)
 }
 
 // Findings gathers the reports of the ledger and of every peer that answers

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -39,10 +40,17 @@ func (u user) erase(name string) {
 func TestPeerKeepsToItsLimitOnDisk(t *testing.T) {
 	const limit = 20e6
 	f := found(t, 1)
-	f.join("first", "--max-disk", "20MB")
+	first := f.join("first", "--max-disk", "20MB")
 	f.register()
+
+	// It remembers the limit when it is started without it.
+	f.founder.eventually("", "put", "before", os.DevNull)
+	first.Stop(patience)
+	f.daemon("first", "peer", "--listen", f.seed)
+	f.founder.eventually("", "put", "after", os.DevNull)
 	saved, complaint := f.founder.fill("", 500_000, 2*limit/500_000)
 	expectAll(t, complaint, "disk full")
+	expectAll(t, f.founder.run("status"), "degraded", "cannot save writes")
 
 	var used int64
 	check(t, filepath.WalkDir(filepath.Join(f.dir, "first"), func(_ string, e fs.DirEntry, err error) error {

@@ -4,13 +4,40 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"os"
 
 	"lanternpost.org/lanternpost/internal/base/durable"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire/findings"
+	"lanternpost.org/lanternpost/proof"
 )
+
+// openStore opens a peer's store, unless it holds the blocks of another network. The peer would
+// serve proofs that nobody here accepts, and could be evicted for that.
+func openStore(c *Config) (*store.Store, error) {
+	s, err := store.Open(home.StorePath(c.Dir), store.Options{MaxBytes: c.MaxDiskBytes, Reached: readMark(c.Dir), Log: c.Log})
+	if err != nil {
+		return nil, err
+	}
+	if network, known := networkOf(s); known && network != c.Genesis.Network {
+		return nil, errors.Join(fmt.Errorf("%w: %s holds blocks of the network %.8s, not of %.8s; move it away, or start with that network's genesis",
+			home.ErrOtherNetwork, home.StorePath(c.Dir), network, c.Genesis.Network), s.Close())
+	}
+	return s, nil
+}
+
+// networkOf returns the network of the first proof that a store can read.
+func networkOf(s *store.Store) (network proof.Hash, known bool) {
+	entries, _ := s.Scan(proof.Prefix{}, proof.Ref{}, 16)
+	for _, e := range entries {
+		if p, err := s.Proposal(e.Ref); err == nil {
+			return p.Network, true
+		}
+	}
+	return network, false
+}
 
 // A diskWatch reports what the store has lost without any read failing. Repair
 // mends such a loss within seconds, and nobody would learn that the disk is bad.

@@ -61,3 +61,26 @@ func TestAPeerVouchesForNoTermUntilTheStewardsHaveCheckedItsStore(t *testing.T) 
 		}
 	}
 }
+
+func TestAPeerRefusesAnotherNetworksStore(t *testing.T) {
+	ours, theirs := prooftest.New(3, 4), prooftest.New(5, 7)
+	dir := t.TempDir()
+	s, err := openStore(&Config{Dir: dir, Genesis: theirs.Genesis})
+	if err != nil {
+		t.Fatal(err)
+	}
+	v, err := theirs.Verifier().Verify(theirs.Seat(proof.Prefix{}).Commit("atlas", 1, nil), theirs.Now)
+	if err == nil {
+		_, err = s.AddProof(v, nil)
+	}
+	if err := errors.Join(err, s.Close()); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Open(Config{Dir: dir, Genesis: ours.Genesis}); !errors.Is(err, home.ErrOtherNetwork) {
+		t.Fatalf("got %v, want a refusal", err)
+	}
+	if s, err = openStore(&Config{Dir: dir, Genesis: theirs.Genesis}); err != nil {
+		t.Fatalf("its own network: %v", err)
+	}
+	s.Close()
+}

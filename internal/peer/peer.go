@@ -101,8 +101,7 @@ func Open(c Config) (_ *Peer, err error) {
 		return nil, err
 	}
 	p.witness = home.OpenWitness(c.Dir, p.verifier)
-	options := store.Options{MaxBytes: c.MaxDiskBytes, Reached: readMark(c.Dir), Log: c.Log}
-	if p.store, err = store.Open(home.StorePath(c.Dir), options); err != nil {
+	if p.store, err = openStore(&c); err != nil {
 		return nil, err
 	}
 	assembled := make(chan struct{})

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -67,10 +68,12 @@ func (cmd *putCommand) Run(g *globals) error {
 		return fmt.Errorf(`%w; "lanternpost add" stores a file of any size`, client.ErrTooLarge)
 	}
 	return g.call(interruptible(), func(ctx context.Context, c *client.Client) error {
+		saved := g.watchForReplacement(ctx, archive.New(c, warningPatience), cmd.Name, false)
 		b, err := c.Put(ctx, cmd.Name, data, client.PutOptions{IfRevision: cmd.IfRevision.Revision, IfAbsent: cmd.IfAbsent})
 		if err != nil {
 			return err
 		}
+		saved()
 		if err := cmd.export(b); err != nil {
 			return err
 		}

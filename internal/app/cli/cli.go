@@ -47,11 +47,11 @@ type grammar struct {
 	Restore restoreCommand `cmd:"" group:"Files and folders" help:"Bring a folder back."`
 	Receipt receiptCommand `cmd:"" group:"Files and folders" help:"Export a folder's receipt, for verify."`
 
-	Where    whereCommand    `cmd:"" group:"Health" help:"Show who holds a block, and why any seat does not."`
+	Where    whereCommand    `cmd:"" group:"Health" help:"Show who holds a block or all of a folder, and why any seat does not."`
 	Findings findingsCommand `cmd:"" group:"Health" help:"List what has gone wrong, across the network."`
 	Status   statusCommand   `cmd:"" group:"Health" help:"Say whether the network is ok, degraded or damaged, and why."`
 
-	Register registerCommand `cmd:"" group:"Collections" help:"Register this home's collection, by invitation."`
+	Register registerCommand `cmd:"" group:"Collections" help:"Register this home's collection, or raise its quota, by invitation."`
 	Grant    grantCommand    `cmd:"" group:"Collections" help:"Let another key write to this home's collection."`
 	Accept   acceptCommand   `cmd:"" group:"Collections" help:"Keep a grant, to write to its collection with --collection."`
 	Revoke   revokeCommand   `cmd:"" group:"Collections" help:"Stop a writer. What it has written stays."`

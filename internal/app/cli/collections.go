@@ -32,10 +32,16 @@ func (cmd *registerCommand) Run(ctx context.Context, g *globals) error {
 		if err := checkInvitation(cmd.Invitation, n.Genesis(), record.ForCollections); err != nil {
 			return err
 		}
-		if err := n.Register(ctx, owner, cmd.Invitation); err != nil {
+		used, err := n.Redeem(ctx, owner, cmd.Invitation)
+		if err != nil {
 			return err
 		}
-		return g.print(map[string]proof.Key{"collection": owner.Key()}, "registered the collection %v", owner.Key())
+		result := map[string]any{"collection": owner.Key(), "invitation_used": used}
+		if !used {
+			warn("the collection is registered already, with the same quota; nothing has changed, and the invitation was not used")
+			return g.print(result, "the collection %v was registered already", owner.Key())
+		}
+		return g.print(result, "registered the collection %v, with the invitation's quota", owner.Key())
 	})
 }
 

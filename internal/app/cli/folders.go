@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -52,8 +53,26 @@ func warnOfChunks(ctx context.Context, c *client.Client, name string) {
 	}
 }
 
+// watchForReplacement returns a function to call once a folder, or else a block, has been saved
+// under a name. It warns if that has taken the place of the other kind, which is seldom meant.
+func (g *globals) watchForReplacement(ctx context.Context, a *archive.Archive, name string, folder bool) (saved func()) {
+	ctx, cancel := context.WithTimeout(ctx, min(warningPatience, g.Timeout/5))
+	defer cancel()
+	old, wasFolder, err := a.Occupant(ctx, name)
+	return func() {
+		switch {
+		case err != nil || wasFolder == folder:
+		case wasFolder:
+			warn(`%q was a folder, and this block has replaced it; "lanternpost restore --revision %v" still brings the folder back`, name, old.Revision)
+		default:
+			warn(`%q was a block, and this folder has replaced it; "lanternpost get --revision %v" still reads the block`, name, old.Revision)
+		}
+	}
+}
+
 type versionFlag struct {
-	Revision revision `placeholder:"R" help:"Use this revision of the folder instead of the newest; \"log\" lists them."`
+	Revision   revision `placeholder:"R" help:"Use this revision of the folder instead of the newest; \"log\" lists them."`
+	MaxFolders int64    `placeholder:"N" help:"Allow up to this many folders and links, in place of the number that the folder's manifest gives or implies."`
 }
 
 func (v versionFlag) open(ctx context.Context, g *globals, name string, f func(*archive.Folder) error) error {
@@ -63,7 +82,11 @@ func (v versionFlag) open(ctx context.Context, g *globals, name string, f func(*
 			return err
 		}
 		warnOfDoubts(folder.Block, v.Revision)
-		return f(folder)
+		folder.FoldersAndLinks = cmp.Or(v.MaxFolders, folder.FoldersAndLinks)
+		if err = f(folder); errors.Is(err, archive.ErrInflated) {
+			return fmt.Errorf("%w; if you trust it, say how many to allow with --max-folders", err)
+		}
+		return err
 	})
 }
 
@@ -83,6 +106,7 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 		return badInput("%s holds the secret key %s, and what is added is public for good", cmd.Path, key)
 	}
 	return g.withArchive(func(a *archive.Archive) error {
+		saved := g.watchForReplacement(ctx, a, cmd.Name, true)
 		progress, stop := showProgress()
 		folder, err := a.Add(ctx, cmd.Path, cmd.Name, archive.AddOptions{
 			Progress: progress, Resend: cmd.Resend,
@@ -92,6 +116,7 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 		if err != nil {
 			return resumable(ctx, err, progress)
 		}
+		saved()
 		if cmd.Receipt != "" {
 			if err := writeReceipt(ctx, folder, cmd.Receipt); err != nil {
 				return fmt.Errorf("revision %v is saved, but its receipt could not be written: %v", folder.Block.Revision, err)

@@ -6,30 +6,63 @@ import (
 	"fmt"
 	"time"
 
+	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/protocol/survey"
 )
 
 type whereCommand struct {
-	Name string `arg:"" help:"The block's name."`
+	Name string `arg:"" help:"The name of a block or a folder."`
 }
 
+// maxNamesShown bounds the list of files that are short of copies, since one dead peer puts most of a folder on it.
+const maxNamesShown = 20
+
 func (cmd *whereCommand) Run(ctx context.Context, g *globals) error {
-	return g.call(ctx, func(ctx context.Context, c *client.Client) error {
-		w, err := c.Where(ctx, cmd.Name)
+	return g.connect(func(c *client.Client) error {
+		locator := c.Locator()
+		first, cancel := context.WithTimeout(ctx, g.Timeout)
+		defer cancel()
+		w, err := locator.Where(first, cmd.Name, client.WhereOptions{})
 		if err != nil {
 			return err
 		}
-		var seats []string
-		for _, id := range w.Holders {
-			seats = append(seats, id.Short()+"\tholds it")
+		h, err := archive.New(c, g.Timeout).Where(ctx, locator, cmd.Name, w)
+		if err != nil {
+			return err
+		} else if h == nil {
+			return g.print(w, "revision %v of block %.12s is %s", w.Revision, w.Block, heldBy(w))
 		}
-		for _, m := range w.Missing {
-			seats = append(seats, m.Peer.Short()+"\t"+m.Reason)
-		}
-		return g.print(w, "revision %v of block %.12s is held by %d of the %d members of term %d\n%s",
-			w.Revision, w.Block, len(w.Holders), len(w.Cohort), w.Term, columns(seats))
+		// A folder is held no better than its weakest block, so the seats are that block's.
+		weakest := *h.Weakest
+		weakest.Revision = w.Revision
+		return g.print(struct {
+			client.Whereabouts
+			*archive.Holdings
+		}{weakest, h}, "revision %v is a folder of %d blocks; %d files or listings are lost or out of reach, and %d are short of copies\n%s%sits weakest block, part of %s, is %s",
+			w.Revision, h.Checked, len(h.Lost), len(h.AtRisk), someNames("lost", h.Lost, len(h.Lost)), someNames("short", h.AtRisk, maxNamesShown), printable(h.WeakestName), heldBy(&weakest))
 	})
+}
+
+func heldBy(w *client.Whereabouts) string {
+	var seats []string
+	for _, id := range w.Holders {
+		seats = append(seats, id.Short()+"\tholds it")
+	}
+	for _, m := range w.Missing {
+		seats = append(seats, m.Peer.Short()+"\t"+m.Reason)
+	}
+	return fmt.Sprintf("held by %d of the %d members of term %d\n%s", len(w.Holders), len(w.Cohort), w.Term, columns(seats))
+}
+
+func someNames(label string, names []string, most int) (lines string) {
+	for i, name := range names {
+		if i == most {
+			return lines + fmt.Sprintf("%-6s and %d more, which --json lists\n", label, len(names)-i)
+		}
+		lines += fmt.Sprintf("%-6s %s\n", label, printable(name))
+	}
+	return lines
 }
 
 type findingsCommand struct{}

@@ -25,15 +25,35 @@ const leaveSignal = syscall.SIGUSR1
 
 type peerFlags struct {
 	nodeFlags
-	MaxDisk      size `placeholder:"SIZE" help:"The most to store, such as 50GB. By default, whatever fits."`
-	MaxBandwidth size `placeholder:"SIZE" help:"The most to send in a second, such as 2MB."`
+	MaxDisk      *size `placeholder:"SIZE" help:"The most to store, such as 50GB, or 0 for whatever fits. The peer remembers it for later starts."`
+	MaxBandwidth *size `placeholder:"SIZE" help:"The most to send in a second, such as 2MB, or 0 for no limit. The peer remembers it too."`
+}
+
+// limits returns those of the peer's last start, as the flags change them, and keeps them for the next.
+func (f *peerFlags) limits(dir string) (home.Limits, error) {
+	kept, err := home.PeerLimits(dir)
+	if err != nil {
+		return kept, err
+	}
+	l := kept
+	if f.MaxDisk != nil {
+		l.DiskBytes = int64(*f.MaxDisk)
+	}
+	if f.MaxBandwidth != nil {
+		l.BytesPerSecond = int64(*f.MaxBandwidth)
+	}
+	if l == kept {
+		return l, nil
+	}
+	return l, home.SetPeerLimits(dir, l)
 }
 
 // Below these a peer could not keep up with its own seats.
 const minDisk, minBandwidth size = 16e6, 100e3
 
 func (f *peerFlags) Validate() error {
-	if f.MaxDisk != 0 && f.MaxDisk < minDisk || f.MaxBandwidth != 0 && f.MaxBandwidth < minBandwidth {
+	below := func(given *size, least size) bool { return given != nil && *given != 0 && *given < least }
+	if below(f.MaxDisk, minDisk) || below(f.MaxBandwidth, minBandwidth) {
 		return errors.New("a peer needs a --max-disk of at least 16MB, and a --max-bandwidth of at least 100kB")
 	}
 	return nil
@@ -70,6 +90,11 @@ func (f *peerFlags) serve(ctx context.Context, g *globals, invitation string) er
 		if err := os.Remove(home.LeftPath(n.dir)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
+		limits, err := f.limits(n.dir)
+		if err != nil {
+			return err
+		}
+		n.log.Info("limits, where 0 is none", "max_disk", size(limits.DiskBytes), "max_bandwidth", size(limits.BytesPerSecond))
 		var reader *client.Network // the dashboard looks at the network as any reader would
 		if n.web != nil {
 			if reader, err = client.Dial(client.Config{Genesis: n.genesis}); err != nil {
@@ -79,7 +104,7 @@ func (f *peerFlags) serve(ctx context.Context, g *globals, invitation string) er
 		}
 		p, err := peer.Open(peer.Config{
 			Dir: n.dir, Genesis: n.genesis, Listen: n.listen, Announce: n.announce, Invitation: invitation,
-			MaxDiskBytes: int64(f.MaxDisk), MaxBytesPerSecond: int64(f.MaxBandwidth), Log: n.log, Metrics: n.metrics,
+			MaxDiskBytes: limits.DiskBytes, MaxBytesPerSecond: limits.BytesPerSecond, Log: n.log, Metrics: n.metrics,
 		})
 		if err != nil {
 			return err

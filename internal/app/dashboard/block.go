@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -81,6 +82,10 @@ func (d *dashboard) lookUp(ctx context.Context, page *blockPage) (err error) {
 		page.Seats = append(page.Seats, seat{m.Peer, mending, m.Reason})
 	}
 	page.Verdict = diagnose(page.Where, d.genesis.Threshold)
+	if archive.IsManifest(page.Where.Data) {
+		page.Verdict.Mood, page.Verdict.Headline = unknown, "This folder's manifest: "+strings.ToLower(page.Verdict.Headline)
+		page.Reasons = []string{`Its files are in other blocks, which this page does not check. "lanternpost where" checks them all.`}
+	}
 
 	var log []*client.Block
 	log, page.NoHistory = c.Log(ctx, page.Name)

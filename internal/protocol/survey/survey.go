@@ -2,7 +2,7 @@
 // gone wrong, how much repair is left, and why a call has failed. [Judge] turns
 // the answers into one verdict.
 //
-// Only [Surveyor.Where] rests on proofs. The rest is the word of peers and
+// Only [Finder.Where] rests on proofs. The rest is the word of peers and
 // stewards, weighed so that no single liar decides the result. It informs
 // people, and nothing in the protocol depends on it.
 package survey

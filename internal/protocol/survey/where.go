@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -19,6 +20,9 @@ type Whereabouts struct {
 	Cohort   []proof.Key    `json:"cohort"`
 	Holders  []proof.Key    `json:"holders"` // members that have just sent the proof and matching bytes
 	Missing  []Missing      `json:"missing"` // the other members
+
+	Content proof.Hash `json:"-"` // of that revision, if any member has proved it
+	Data    []byte     `json:"-"` // if a holder has sent it
 }
 
 // Missing is a seat that has not shown a revision.
@@ -34,16 +38,50 @@ type showing struct {
 	proven proof.Verified // zero if it sent no valid proof
 }
 
-// Where has every member of a block's cohort send its copy, and checks them all.
-// If none reaches floor, that is the revision which they are found to lack.
-func (s Surveyor) Where(link rpc.Link, block proof.BlockID, floor proof.Revision) (*Whereabouts, error) {
+// WhereOptions adjust a search for holders. The zero value has every member send its newest copy.
+type WhereOptions struct {
+	Revision proof.Revision // look for this one and not the newest
+	// NoBytes takes members at their word that they have the bytes, unless all that say so could be lying.
+	NoBytes bool
+	// Expected says that the block is known to exist, so that finding no holder is an answer and not an error.
+	Expected bool
+}
+
+// A Finder finds the holders of blocks. It looks up each cohort once, and waits once for each peer
+// that is silent, so it is for one search through many blocks. It is safe for concurrent use.
+type Finder struct {
+	Surveyor
+	looked sync.Map // has each proof.Prefix whose cohort has been looked up
+	alive  sync.Map // of each proof.Key that has been asked, whether it has ever answered
+}
+
+func (s *Finder) route(link rpc.Link, block proof.BlockID) (*wire.Route, error) {
+	if known := s.Routes.Known(block); known != nil {
+		if _, fresh := s.looked.Load(known.Charter.Prefix); fresh {
+			return &known.Route, nil
+		}
+	}
 	route, err := s.Routes.Refresh(link, block, nil)
+	if err == nil {
+		s.looked.Store(route.Charter.Prefix, true)
+	}
+	return route, err
+}
+
+// Where has every member of a block's cohort show its copy, and checks them all.
+// If none reaches floor, that is the revision which they are found to lack.
+func (s *Finder) Where(link rpc.Link, block proof.BlockID, floor proof.Revision, o WhereOptions) (*Whereabouts, error) {
+	route, err := s.route(link, block)
 	if err != nil {
 		return nil, err
 	}
-	shown := s.inspect(link, route, block)
+	query := wire.Query{Block: block, Revision: o.Revision, WithProof: true}
+	if !o.NoBytes {
+		query.MaxBytes = proof.MaxBlockBytes
+	}
+	shown := s.inspect(link, route, query)
 	if newer := s.follow(link, route, block, shown); newer != nil {
-		route, shown = newer, s.inspect(link, newer, block)
+		route, shown = newer, s.inspect(link, newer, query)
 	}
 	var best proof.Verified
 	for _, sh := range shown {
@@ -52,34 +90,50 @@ func (s Surveyor) Where(link rpc.Link, block proof.BlockID, floor proof.Revision
 		}
 	}
 	newest := best.Ref()
-	if floor.After(newest.Revision) {
+	if floor.After(newest.Revision) && o.Revision.IsZero() {
 		newest = proof.Ref{Block: block, Revision: floor}
 	}
-	if newest.Revision.IsZero() {
+	if newest.Revision.IsZero() && !o.Expected {
 		return nil, s.nothingFound(route, shown)
 	}
 	w := &Whereabouts{Block: block, Revision: newest.Revision, Term: route.Charter.Term, Holders: []proof.Key{}, Missing: []Missing{}}
+	if !best.IsZero() && best.Ref() == newest {
+		w.Content = best.Proof().Proposal.Content
+	}
 	for i, m := range route.Charter.Members {
 		w.Cohort = append(w.Cohort, m.ID)
-		if reason := shown[i].lacks(newest); reason != "" {
+		if reason := shown[i].lacks(newest, o.NoBytes); reason != "" {
 			w.Missing = append(w.Missing, Missing{m.ID, reason})
 		} else {
-			w.Holders = append(w.Holders, m.ID)
+			w.Holders, w.Data = append(w.Holders, m.ID), shown[i].head.Copy.Bytes
 		}
+	}
+	if o.NoBytes && len(w.Holders) > 0 && len(w.Holders) <= s.Verifier.Genesis().Faults() {
+		o.NoBytes = false
+		return s.Where(link, block, floor, o)
 	}
 	return w, nil
 }
 
 // inspect returns what each seat shows.
-func (s Surveyor) inspect(link rpc.Link, route *wire.Route, block proof.BlockID) []showing {
+func (s *Finder) inspect(link rpc.Link, route *wire.Route, query wire.Query) []showing {
 	shown := slices.Repeat([]showing{{err: rpc.ErrUnreachable}}, len(route.Addrs))
-	poll(link, route.Contacts(), &wire.Query{Block: block, WithProof: true, MaxBytes: proof.MaxBlockBytes}, func(a rpc.Answer) {
+	members := slices.DeleteFunc(route.Contacts(), func(c proof.Contact) bool {
+		alive, asked := s.alive.Load(c.ID)
+		return asked && alive == false
+	})
+	poll(link, members, &query, func(a rpc.Answer) {
+		if errors.Is(a.Err, rpc.ErrUnreachable) {
+			s.alive.LoadOrStore(a.From.ID, false)
+		} else {
+			s.alive.Store(a.From.ID, true)
+		}
 		sh := &shown[route.Charter.Seat(a.From.ID)]
 		if sh.head, sh.err = rpc.As[*wire.Head](a); sh.err != nil || sh.head.Copy == nil {
 			return
 		}
-		if p := &sh.head.Copy.Proof; p.Proposal.Block() != block {
-			sh.err = fmt.Errorf("%w: it is for another block", proof.ErrInvalid)
+		if p := &sh.head.Copy.Proof; p.Proposal.Block() != query.Block || !query.Revision.IsZero() && p.Proposal.Revision != query.Revision {
+			sh.err = fmt.Errorf("%w: it is not the one that was asked for", proof.ErrInvalid)
 		} else {
 			sh.proven, sh.err = s.Verifier.Verify(p, proof.At(link.Now()))
 		}
@@ -124,7 +178,7 @@ func (s Surveyor) nothingFound(route *wire.Route, shown []showing) error {
 }
 
 // lacks says why sh does not show ref, or nothing if it does.
-func (sh showing) lacks(ref proof.Ref) string {
+func (sh showing) lacks(ref proof.Ref, noBytes bool) string {
 	switch {
 	case errors.Is(sh.err, rpc.ErrUnreachable):
 		return "does not answer"
@@ -140,6 +194,8 @@ func (sh showing) lacks(ref proof.Ref) string {
 		return fmt.Sprintf("shows only the older revision %v%s", sh.proven.Revision(), sh.excuse())
 	case sh.proven.Ref() != ref:
 		return "shows the other side of a fork"
+	case noBytes && sh.head.Held:
+		return ""
 	case !sh.head.Copy.HasBytes() && sh.head.Held:
 		return "says that it has the bytes, but does not send them"
 	case !sh.head.Copy.HasBytes():
