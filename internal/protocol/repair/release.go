@@ -63,6 +63,9 @@ func (r *Repairer) loadGraces() error {
 	if codec.Decode(note, &r.releaser.graces) != nil {
 		r.releaser.graces = nil // which only makes the grace longer
 	}
+	for i, g := range r.releaser.graces {
+		r.releaser.graces[i].since = r.cfg.Now().Add(-g.kept)
+	}
 	r.releaser.saved = codec.Encode(&r.releaser.graces)
 	return nil
 }
@@ -84,7 +87,7 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 	if route.Charter.Seat(r.cfg.Self) >= 0 {
 		return nil // news that our seats have yet to catch up with
 	}
-	g := state.graces.visit(prefix, r.cfg.Now())
+	g := state.graces.visit(prefix, r.cfg.Now(), r.genesis.Timing.Release.Std())
 	ripe := g.age >= r.genesis.Timing.Release.Std()
 	if !ripe && g.covered == route.Charter.Term {
 		return nil // members who lose their copies lose their term too

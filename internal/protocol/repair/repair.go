@@ -167,7 +167,8 @@ func (r *Repairer) Accept(p *proof.Proof, bytes []byte) (store.Entry, error) {
 }
 
 func (r *Repairer) accept(p *proof.Proof, bytes []byte) (store.Added, error) {
-	v, err := r.cfg.Verifier.Verify(p, proof.At(r.cfg.Date()))
+	// The store keeps the verdict, so it goes by the stewards' epochs and not by this peer's clock.
+	v, err := r.cfg.Verifier.Verify(p, 0)
 	if len(bytes) == 0 {
 		bytes = nil
 	} else if err == nil {

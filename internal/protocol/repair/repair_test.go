@@ -87,6 +87,11 @@ func TestAProofNeverStampedIsKeptAndReportedUntilAStampTurnsUp(t *testing.T) {
 	peers[6].step(stamp)
 	peers[6].dead, w.stewardsDown = true, true
 	w.now = w.now.Add(2 * w.Genesis.Timing.Charter.Std())
+	w.Network.Now = proof.At(w.now)
+	late := w.Network.Epoch(proof.Hash{})[0].Epoch // the stewards' word that the charter has expired
+	for _, p := range peers {
+		must(0, p.cfg.Verifier.Witness(late))
+	}
 	w.run(2*time.Minute, stamp, reconcile, fetch)
 	w.wantHeld(peers, saved)
 	for _, p := range peers[:6] {
@@ -100,6 +105,26 @@ func TestAProofNeverStampedIsKeptAndReportedUntilAStampTurnsUp(t *testing.T) {
 	for _, p := range peers[:6] {
 		if e := must(p.store.Entry(saved.ref())); !e.Stamped || !found(findings.Unanchored, p)[0].Resolved {
 			t.Fatalf("the stamp did not spread: %+v, with findings %v", e, p.book.List())
+		}
+	}
+}
+
+func TestPeersWhoseClocksAreAheadCostNoProofItsAnchor(t *testing.T) {
+	w, peers := newWorld(t)
+	saved := w.commit("atlas", 1, 100, peers[0])
+	for _, p := range peers {
+		p.cfg.Date = func() time.Time { return w.now.AddDate(5, 0, 0) }
+	}
+	w.stewardsDown = true
+	w.run(time.Minute, stamp, reconcile, fetch)
+	if reports := found(findings.Unanchored, peers...); len(reports) != len(peers) {
+		t.Fatalf("each peer should report what its clock tells it: %v", reports)
+	}
+	w.stewardsDown = false
+	w.run(time.Minute, stamp)
+	for _, p := range peers {
+		if e := must(p.store.Entry(saved.ref())); !e.Stamped || !found(findings.Unanchored, p)[0].Resolved {
+			t.Fatalf("%+v, with findings %v", e, p.book.List())
 		}
 	}
 }

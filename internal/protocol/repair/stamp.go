@@ -36,10 +36,12 @@ func (r *Repairer) Stamp(link rpc.Link) (time.Duration, error) {
 	tree := proof.NewTree(leaves)
 	upper, anchor, err := r.date(link, tree.Root())
 	if err != nil {
-		now := r.cfg.Verifier.Now(proof.At(r.cfg.Date()))
+		// This peer's clock may be wrong, so it is enough for a report, but only an epoch ends the attempts.
 		for _, u := range batch {
-			if u.expires <= now {
+			if u.expires <= r.cfg.Verifier.Now(0) {
 				err = errors.Join(err, r.markUnanchored(u.ref))
+			} else if u.expires <= proof.At(r.cfg.Date()) {
+				r.reportUnanchored(u.ref)
 			}
 		}
 		return min(wait, r.genesis.Timing.Heartbeat.Std()), err
@@ -48,6 +50,7 @@ func (r *Repairer) Stamp(link rpc.Link) (time.Duration, error) {
 		// The stewards' clock decides, so a fast one here costs no proof its anchor.
 		if anchor.Epoch.Time < u.expires {
 			err = r.cfg.Store.SetStamp(u.ref, &proof.Stamp{Path: tree.Path(i).Join(upper), Anchor: anchor})
+			r.cfg.Findings.Resolve(findings.Finding{Kind: findings.Unanchored, Ref: u.ref})
 		} else {
 			err = r.markUnanchored(u.ref)
 		}
@@ -100,6 +103,10 @@ func (r *Repairer) date(link rpc.Link, root proof.Hash) (proof.Path, proof.Ancho
 }
 
 func (r *Repairer) markUnanchored(ref proof.Ref) error {
-	r.report(findings.Finding{Kind: findings.Unanchored, Ref: ref, Detail: "its charter expired before it could be stamped"})
+	r.reportUnanchored(ref)
 	return r.cfg.Store.MarkUnanchored(ref)
+}
+
+func (r *Repairer) reportUnanchored(ref proof.Ref) {
+	r.report(findings.Finding{Kind: findings.Unanchored, Ref: ref, Detail: "its charter expired before it could be stamped"})
 }

@@ -59,17 +59,19 @@ func beyond(prefix proof.Prefix) proof.Ref {
 }
 
 const (
-	gracesNote = "repair/graces"
+	gracesNote = "repair/grace-ages"
 	maxGraces  = 1024
 )
 
-// graces says since when a peer has had strays in each cohort. It is kept in the
+// graces says how long a peer has had strays in each cohort, counting only the
+// time for which it has run, since the wall clock may step. It is kept in the
 // store, or a peer that restarts every day would never release anything.
 type graces []grace
 
 type grace struct {
 	prefix proof.Prefix
-	since  proof.Time
+	since  time.Time
+	kept   time.Duration // its age, rounded down so that it seldom needs saving
 	seen   bool          // in this sweep
 	age    time.Duration // when last seen
 
@@ -80,21 +82,22 @@ type grace struct {
 func (g *graces) Code(c *codec.Coder) {
 	codec.ListFunc(c, (*[]grace)(g), maxGraces, func(e *grace) {
 		e.prefix.Code(c)
-		codec.Uint(c, &e.since)
+		codec.Uint(c, &e.kept)
 	})
 }
 
 // visit returns the grace of the strays under prefix, which begins now if they are news.
-func (g *graces) visit(prefix proof.Prefix, now time.Time) *grace {
+func (g *graces) visit(prefix proof.Prefix, now time.Time, length time.Duration) *grace {
 	if i := slices.IndexFunc(*g, func(e grace) bool { return e.prefix == prefix }); i >= 0 {
 		e := &(*g)[i]
-		e.seen, e.age = true, now.Sub(e.since.Std())
+		e.seen, e.age = true, now.Sub(e.since)
+		e.kept = min(e.age.Truncate(length/8), length)
 		return e
 	}
 	if len(*g) == maxGraces {
 		return new(grace)
 	}
-	*g = append(*g, grace{prefix: prefix, since: proof.At(now), seen: true})
+	*g = append(*g, grace{prefix: prefix, since: now, seen: true})
 	return &(*g)[len(*g)-1]
 }
 
@@ -103,7 +106,7 @@ func (g graces) ripening(now time.Time, length time.Duration) time.Duration {
 	soonest := length
 	for _, e := range g {
 		if e.age < length {
-			soonest = min(soonest, length-now.Sub(e.since.Std()))
+			soonest = min(soonest, length-now.Sub(e.since))
 		}
 	}
 	return soonest

@@ -29,7 +29,6 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
 	"github.com/libp2p/go-libp2p/p2p/net/swarm"
 	"github.com/libp2p/go-libp2p/p2p/net/upgrader"
-	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
 	libp2pquic "github.com/libp2p/go-libp2p/p2p/transport/quic"
 	"github.com/libp2p/go-libp2p/p2p/transport/quicreuse"
 	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
@@ -165,7 +164,7 @@ func (h *Host) assemble() error {
 	}
 
 	muxers := []upgrader.StreamMuxer{{ID: yamux.ID, Muxer: newMuxer()}}
-	security, err := libp2ptls.New(libp2ptls.ID, key, muxers)
+	security, err := newTLSSecurity(key)
 	if err != nil {
 		return err
 	}
@@ -189,7 +188,7 @@ func (h *Host) addQUIC(key crypto.PrivKey, gate *gate) error {
 		return err
 	}
 	h.closers = slices.Insert(h.closers, 0, io.Closer(sockets)) // to outlast the swarm's connections
-	t, err := libp2pquic.NewTransport(key, sockets, nil, nil, gate)
+	t, err := libp2pquic.NewTransport(key, sockets, nil, nil, gate, libp2pquic.WithTLSIdentityOption(timeless()))
 	if err != nil {
 		return err
 	}
