@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"syscall"
+	"strings"
 	"testing"
 	"time"
 )
@@ -82,7 +83,11 @@ func TestATermThatOpensWithoutTheDeadHidesNothingTheySaved(t *testing.T) {
 			for _, w := range finals {
 				eventually(t, w.Block+" is confirmed", func() error {
 					read := reads([]*call{w}, true)[0]
-					if l.call(n.newBrowser(), read, 0); read.Revision.before(w.Revision) {
+					if l.call(n.newBrowser(), read, 0); strings.Contains(read.Said, "written off") {
+						read = reads([]*call{w}, false)[0] // the dead came too late, so it has a gap for good
+						l.call(n.newBrowser(), read, 0)
+					}
+					if read.Revision.before(w.Revision) {
 						return fmt.Errorf("%+v", read)
 					}
 					return nil

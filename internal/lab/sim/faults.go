@@ -54,6 +54,9 @@ func (w *world) plan() {
 	if w.granting {
 		w.after(w.upTo(turmoil*3/4), w.revoke)
 	}
+	if w.seed%20 == 11 {
+		w.after(turmoil*3/4, w.loseEverything)
+	}
 	w.sleepy, w.pruning = w.chance(0.3), w.chance(0.2)
 	if w.sleepy {
 		w.after(0, w.dormancy)
@@ -325,6 +328,16 @@ func (w *world) grow() {
 func (w *world) wipe() {
 	for range pick(w, 1, 1, w.genesis.CohortSize-1) {
 		w.swapDisk("wipe", w.honest(), w.newDisk())
+	}
+}
+
+// loseEverything wipes every honest disk, so late that some blocks are never written again.
+func (w *world) loseEverything() {
+	w.note("total loss")
+	for _, p := range w.peers {
+		if p.liar == nil {
+			w.swapDisk("wipe", p, w.newDisk())
+		}
 	}
 }
 

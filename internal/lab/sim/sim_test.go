@@ -34,7 +34,7 @@ func TestPromisesHoldUnderEverySeed(t *testing.T) {
 	}
 	for _, event := range []string{
 		"saved write", "conflict", "unknown write", "fresh read", "unconfirmed read", "equivocation", "smuggled proof", "abandoned proof",
-		"restart", "power cut", "old disk", "wipe", "slander", "ledger deaf", "split", "stamp", "incomplete", "healed", "written off", "read with a gap",
+		"restart", "power cut", "old disk", "wipe", "slander", "ledger deaf", "split", "stamp", "incomplete", "healed", "written off", "total loss", "read with a gap",
 		"steward crash", "stewards' power cut", "steward cut off", "lying steward", "revocation",
 		"release amid faults", "dropped proposal", "pruned", "forged order",
 	} {
@@ -82,6 +82,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"a copy is released on too few receipts", "repair/handoff.go", "given) >= t {", "given) >= t-1 {"},
 		{"two stewards of four can grant a lease", "membership/seats.go", "t.leased >= b.council.Quorum()", "t.leased > faults"},
 		{"a steward that restarts forgets its leases", "stewardship/leases.go", "min(now.Sub(b.opened), ", "min("},
+		{"a write-off is forgotten", "ledger/review.go", "proof.Gap{To: next.writtenOffTo}", "proof.Gap{}"},
 		{"a revoked writer is obeyed", "membership/registry.go", "case !c.Allows(bid.Writer()):", "case false:"},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
