@@ -1,0 +1,75 @@
+# Gaps: what to tell a reader after a cohort has lost its history
+
+**What ships.** A write-off stays in every later charter. A read that the lost terms may bear on has `gap`, is never fresh and is refused if strict,
+until the block is written again. "Absent" carries the same mark. A copy that returns and finds itself overwritten is reported as a clash.
+Findings of loss, fork, clash and unanchored acceptance are filed in the ledger. [The design](../docs/design.md#gaps) has the rules.
+
+## The problem
+
+At 753a175 a write-off cleared the charter's gap. Wipe all seven holders of a block and wait 40 s, and `get --strict` said "no such block".
+If only the newest revision was gone, the one before it was marked fresh. `--if-absent` then succeeded, and hid the original when an old disk returned, with no finding.
+
+Our own tests had not missed this. They required it: the simulator's judge excused everything that was written off, and five tests and the demo waited for a strict read to succeed after such a loss.
+
+## Where the memory of a loss lives
+
+| option | cost | why not |
+|---|---|---|
+| Members remember it, and say so in each head | a field in every head, and a step in every handover | It must survive the loss of those very members, and f+1 would have to agree before a reader believed it. |
+| Readers ask the stewards | a call to the stewards in every cold read | Reads must work without them, and the ledger keeps only 1,024 reports. |
+| A new field in the charter | a new proof format | Old proofs must verify for ever, and new ones should verify with old programs. |
+| **Keep the gap's end, and set its start to zero** | one number for each cohort in the ledger | chosen |
+
+Terms start at 1, so a gap that starts at zero was free to mean "written off". The charter is signed by the stewards, every reader has it already, and a split copies it.
+The program of 753a175 verifies a proof that was made after a write-off. A later gap covers the earlier one while it is open, so the ledger keeps the earlier end on the side, for when the later one heals.
+
+## Is such a read fresh?
+
+We could have kept `fresh`, as "the present members know of nothing newer", and put `gap` beside it. Strict reads would then work again after a write-off.
+But every script that trusts `fresh`, or exit code 0 from `--strict`, would take an old revision for the newest, which is the fault that we set out to mend.
+
+The price is high, because a gap covers a whole cohort and nobody knows which of its blocks were hurt. We wiped 7 of 14 peers under 320 calls a second
+([`lost-cohort.toml`](../docs/scenarios/lost-cohort.toml), one run, measured). 78 saved revisions were destroyed, and 200 reads answered below one of them after the write-off; every one had `gap`.
+But 31% of all 24,230 reads were unconfirmed, mostly of blocks that had lost nothing. Only the owner can end that, by writing each block again.
+
+Conditional writes are refused only until the write-off. Refusing them for good would mean that no name in that cohort could ever be created with `--if-absent`. They say that they were judged across a gap.
+
+## Telling a clash from a late copy
+
+A new member copies revisions in any order, so "an old revision arrived after a newer one" proves nothing. Two things do, and neither needs any state:
+
+- The later write was conditional on something older than the returning revision. Any member can see that.
+- This very store voted for the later write, after the write-off. It had finished its handover by then, so the cohort did not have the old revision.
+
+So an unconditional write goes unreported if all its voters have left by the time that the copy returns, or if it was made before the write-off. The revision is in the log all the same.
+
+## Findings that outlive their peers
+
+| option | why not |
+|---|---|
+| Members copy each other's findings | They are lost with the cohort, which is when they matter. |
+| The ledger keeps each peer's whole book | It grows with the network and holds each finding seven times, and a dead peer's findings are never resolved. |
+| The ledger takes only what f+1 members have signed together | It needs a new exchange among members, and a lone member's finding still dies with it. |
+| **Each member files by itself, and the ledger counts** | chosen |
+
+Allegations and confirmed findings are in separate lists, so up to f liars in a cohort cannot touch a confirmed one. A peer has 32 allegations of a kind, and can replace only its own.
+The ledger keeps at most 8,192 findings (calculated). It keeps no free text, and a block's name only if it hashes to the block's id.
+
+What is left open:
+
+- A filing only moves forward, from alleged to confirmed to resolved, so that old transactions cannot be replayed. A second loss of the same revision is shown only while its reporters live.
+- A confirmed loss stays unresolved if the bytes return after nearly all who reported it have gone, and before their successors have reported it too.
+- Once 32 liars have filled a list of allegations, an honest peer with as many there as they have can lose its oldest.
+
+## Wrong guesses
+
+- **That the simulator would catch a forgotten write-off once its judge stopped excusing them.** With that bug planted, 700 seeds passed: its write-offs never lost anything that was not soon written again.
+  One seed in twenty now wipes every honest disk late in the run, and seed 71 caught the bug (simulated).
+- **That a signed charter is enough against liars.** Two liars could show a cold reader one outdated charter after another, and the read looked for a newer one only once. It was unconfirmed, but had no gap, or one that had healed.
+  A read now looks until more than f members stand by a charter, or there is no newer one.
+
+## On a real network
+
+With `lanternpost up` and its 12 peers we killed and wiped all seven holders of a block (one run, measured). Reads were refused, with `gap` from 14 s on, and said "absent" with `gap` from 38 s.
+After a `put --if-absent` we brought one old disk back. The clash was listed 2 s later, and the original could be read by its revision.
+[`e2e/outside/gap_test.go`](../e2e/outside/gap_test.go) does the same with every command and the gateway.
