@@ -9,7 +9,7 @@ Findings of loss, fork, clash and unanchored acceptance are filed in the ledger.
 At 753a175 a write-off cleared the charter's gap. Wipe all seven holders of a block and wait 40 s, and `get --strict` said "no such block".
 If only the newest revision was gone, the one before it was marked fresh. `--if-absent` then succeeded, and hid the original when an old disk returned, with no finding.
 
-Our own tests had not missed this. They required it: the simulator's judge excused everything that was written off, and five tests and the demo waited for a strict read to succeed after such a loss.
+Our own tests had not missed this. They required it: the simulator's judge excused everything that was written off, and six tests and the demo waited for a strict read to succeed after such a loss.
 
 ## Where the memory of a loss lives
 

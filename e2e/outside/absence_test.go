@@ -3,8 +3,8 @@ package outside
 import (
 	"fmt"
 	"slices"
-	"syscall"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 )
