@@ -85,6 +85,19 @@ func TestNothingSavedIsLostWhenEveryProcessIsKilledAtOnce(t *testing.T) {
 	l.finish()
 }
 
+func TestAPeerThatReturnsGetsItsSeatBack(t *testing.T) {
+	n := start(t, patient(plan(8)))
+	saved, sleeper := n.save("atlas", "draft"), n.Members("atlas")[3]
+
+	sleeper.Kill()
+	n.awaitUnseated("atlas", sleeper)
+	missed := n.save("atlas", "final")
+	n.Must(sleeper.Start())
+	n.Eventually("it is in its own seat again", func() bool { return n.charter("atlas").Seat(sleeper.ID) == 3 })
+	n.awaitCopies(saved.Proof, missed.Proof)
+	n.read(missed.Proof, client.GetOptions{Strict: true})
+}
+
 func TestPrefixesSplitAsPeersJoin(t *testing.T) {
 	p := patient(plan(7))
 	p.SeatsPerPeer = 3

@@ -1,5 +1,8 @@
 # Quotas, when nobody sees a whole collection
 
+**What ships:** stewards go round the cohorts and add up what each collection holds, and members refuse writes once they say that it is spent.
+A member also refuses by itself when its own cohort has twice its even share of the quota, and 64 MiB more.
+
 ## The problem
 
 Invitations carried a quota, and nothing enforced it. Only members can refuse a write, stewards must stay off its path, and at 40,000 peers a member holds 1/5,700 of a collection.
@@ -47,10 +50,31 @@ A member keeps what it has voted for, since the writer may hold a proof. At firs
 Dropping old proposals would lose a revision that somebody has read. So they are counted: all of them by the member that holds them, and in the census those that no proof has superseded.
 The superseded are an honest writer's retries, and expire in ten minutes.
 
+## A whole quota in one cohort
+
+A block's id is a hash of its name, so an owner can try names until they all fall in one cohort, and put its whole quota on seven disks.
+Ids cannot be salted without changing every proof, and one name with many revisions would do the same harm. So the limit is on bytes in a cohort.
+
+| limit for one cohort (calculated) | 1 GB among 1,024 cohorts | 1 TB among 65,536 | why not |
+|---|---|---|---|
+| none, as before | 1 GB | 1 TB | a seat is planned at 2.3 GB |
+| twice the even share | 2 MB | 31 MB | three full blocks that meet by chance are refused |
+| count only each block's newest revision | 1 GB | 1 TB | the owner rewrites one name |
+| **twice the even share, and 64 MiB** | 69 MB | 98 MB | refuses one block's history beyond that |
+
+A test drops up to four million full blocks at random on 1 to 65,536 cohorts, and no cohort uses even half of the 64 MiB (simulated).
+On twelve real peers, a collection with a quota of 96 MiB that aimed its names was refused at 76 MiB, which is its limit, and could still write other names (measured).
+
+The background weighing alone would let a fast writer overshoot by a heartbeat's worth. Counting writes as they are allowed would not do either, since that
+check comes before the signature's, and a stranger could run the count up. So a member weighs the seat again when the collection
+has grown, anywhere in its store, by enough to have crossed the limit. An honest collection causes that about once in 64 MiB at most.
+
 ## What is left
 
+- A collection without a quota has no limit in a cohort either, and each collection of one owner has its own 64 MiB.
+- Superseded proposals, which are kept for ten minutes, count against the quota at each member but not against the cohort's limit.
 - A collection overshoots by what it can write before it is counted.
-- A writer who grinds names into the cohorts that are trimmed can store about 33 quotas at 40,000 peers, and one at under 64 cohorts (calculated).
+- A writer who aims at the cohorts that the census trims can hide their limits from it: 32 of them at 40,000 peers, which is about 2 GB and a thousandth of its quota (calculated).
 - A proposal that is sent to fewer than t members escapes the census, until a handover spreads it. Each of them still stops at one quota.
 - Proofs weigh nothing, so empty revisions are free.
 - A half-voted write at the edge can hold up a prune of that block, since a conditional write must finish it first. Deleting the block gets past it.

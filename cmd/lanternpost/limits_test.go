@@ -157,3 +157,34 @@ func testQuota(t *testing.T, n *network) {
 	u.erase("3")
 	u.eventually("", "put", "more", "founding_test.go")
 }
+
+func testQuotaInOneCohort(t *testing.T, n *network) {
+	home := t.TempDir()
+	u := userOf(t, home, "--genesis", n.Genesis)
+	u.run("register", n.owner(t).run("invite", "collection", "--quota", "96MiB"))
+	c, err := client.Open(home)
+	check(t, err)
+	defer c.Close()
+
+	// The network has 16 cohorts, so the limit is twice 6 MiB, and 64 more.
+	const limit = 76
+	names, target := 0, proof.Prefix{Len: 4}
+	put := func(aimed bool) error {
+		for names++; target.Contains(proof.NewBlockID(c.Collection(), fmt.Sprint(names))) != aimed; {
+			names++
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		_, err := c.Put(ctx, fmt.Sprint(names), make([]byte, proof.MaxBlockBytes), client.PutOptions{})
+		return err
+	}
+	saved := 0
+	for err = put(true); err == nil; err = put(true) {
+		saved++
+	}
+	if t.Logf("after %d MiB: %v", saved, err); saved < limit || saved > limit+4 {
+		t.Errorf("%d MiB were saved in one cohort, want about %d", saved, limit)
+	}
+	expectAll(t, err.Error(), "one cohort", "prune")
+	check(t, put(false))
+}

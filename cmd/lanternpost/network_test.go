@@ -42,6 +42,7 @@ func TestWithTheDefaults(t *testing.T) {
 		"gateway serves folders in a sandbox":        testGatewayFolders,
 		"dashboard in a browser":                     testDashboard,
 		"quota is enforced and can be freed":         testQuota,
+		"a quota cannot be spent in one cohort":      testQuotaInOneCohort,
 		"stored page in a browser":                   testStoredPageIsHarmless,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, n) })

@@ -3,7 +3,6 @@ package dispatch
 import (
 	"time"
 
-	"lanternpost.org/lanternpost/internal/protocol/quota"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -16,7 +15,11 @@ func (p *Peer) mayWrite(bid *proof.Bid, change *proof.Change) error {
 	if err != nil || change == nil || c.QuotaBytes == 0 {
 		return err
 	}
-	return quota.Check(p.config.Store, bid, change, c.QuotaBytes, p.Agent.Spent(c.Owner))
+	var seat proof.Prefix // without one, the term is not open and there will be no vote
+	if route := p.Member.Route(bid.Block()); route != nil {
+		seat = route.Charter.Prefix
+	}
+	return p.scales.Check(p.config.Store, seat, bid, change, c.QuotaBytes, p.Agent.Spent(c.Owner))
 }
 
 func (p *Peer) weigh(task rpc.Task) {

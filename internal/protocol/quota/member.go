@@ -2,9 +2,12 @@ package quota
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
-	"sync/atomic"
+	"sync"
 
 	"github.com/dustin/go-humanize"
 
@@ -14,73 +17,152 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// maxFreed bounds the revisions that are looked at to see what an order to prune frees.
-const maxFreed = 1024
+const (
+	// maxFreed bounds the revisions that are looked at to see what an order to prune frees.
+	maxFreed = 1024
 
-// Check says why a member may not vote for a change to a collection that has a
-// quota. Spent is the stewards' verdict. What the member holds itself is a part
-// of the collection, so it can refuse on that too, without waiting for them.
-func Check(s *store.Store, bid *proof.Bid, change *proof.Change, quota int64, spent bool) error {
-	size := int64(change.Size)
-	if size == 0 || !spent && s.CollectionBytes(bid.Collection)+size <= quota {
-		return nil
-	}
-	// An order to prune repeats the newest content. It may, if it frees as much.
-	if !change.KeepFrom.IsZero() {
-		dropped, err := s.Revisions(bid.Block(), change.KeepFrom, maxFreed)
-		for _, e := range dropped {
-			size -= int64(e.Size)
-		}
-		if err != nil || size <= 0 {
-			return err
-		}
-	}
-	return fmt.Errorf("%w: its %s, old revisions and unfinished writes included, leave no room for this; to free some, delete a block and then prune it",
-		wire.ErrQuota, humanize.Bytes(uint64(quota)))
+	// leeway is what a collection may have in one cohort beyond twice its even share. Names that fall by chance
+	// never come near it. It is there for the history of a single block, which lies in one cohort.
+	leeway = 64 * proof.MaxBlockBytes
+
+	// grain is how far a collection must grow before a writer can have a seat weighed
+	// again, and so how far it can overshoot. It keeps small writes from causing much reading.
+	grain = 4 * proof.MaxBlockBytes
+)
+
+// cohortLimit returns how much of a quota may lie under one prefix. An owner
+// chooses its names, and without this could put the whole quota on n disks.
+func cohortLimit(quota int64, prefix proof.Prefix) int64 {
+	return leeway + 2*min(quota>>prefix.Len, math.MaxInt64/4)
 }
 
-// Scales keep the weights of a peer's seats ready for the stewards. The zero value has none.
+// Scales keep the weights of a peer's seats, to judge writes by and to tell the stewards. The zero value has none.
 type Scales struct {
-	seats atomic.Pointer[map[proof.Prefix]weighing]
+	mu    sync.Mutex
+	seats map[proof.Prefix]weighing
+
+	reweighing sync.Mutex // so that writers who need the same weighing share it
 }
 
 type weighing struct {
 	of      fingerprint.Summary
 	proven  map[proof.Key]int64
 	weights map[proof.Key]int64 // with pending proposals, which a writer need never publish
+	held    map[proof.Key]int64 // in the whole store, just before
 }
 
-// Update weighs the seats. It reads the revisions only of those that have changed since it was last called.
-func (sc *Scales) Update(s *store.Store, seats []*wire.Route) error {
-	next := make(map[proof.Prefix]weighing)
-	for _, route := range seats {
-		prefix := route.Charter.Prefix
-		summary, err := s.Summary(prefix)
-		w := sc.last(prefix)
-		if err == nil && (w.weights == nil || w.of != summary) {
-			w.of = summary
-			w.proven, err = s.Weigh(prefix)
-		}
-		if err == nil {
-			w.weights, err = s.WeighPending(prefix)
-		}
-		if err != nil {
-			return fmt.Errorf("weigh %v: %w", prefix, err)
-		}
-		for collection, bytes := range w.proven {
-			w.weights[collection] += bytes
-		}
-		next[prefix] = w
+// Check says why a member, seated under a prefix, may not vote for a change to a collection
+// that has a quota. Spent is the stewards' verdict. What the member holds itself is a
+// part of the collection, so it can refuse on that too, without waiting for them.
+func (sc *Scales) Check(s *store.Store, seat proof.Prefix, bid *proof.Bid, change *proof.Change, quota int64, spent bool) error {
+	if change.Size == 0 {
+		return nil
 	}
-	sc.seats.Store(&next)
+	refusal := sc.room(s, seat, bid.Collection, int64(change.Size), quota, spent)
+	if errors.Is(refusal, wire.ErrQuota) {
+		if free, err := paysItsWay(s, bid, change); free || err != nil {
+			return err
+		}
+	}
+	return refusal
+}
+
+// room says why a collection has no room for so many more bytes in a seat.
+func (sc *Scales) room(s *store.Store, seat proof.Prefix, collection proof.Key, size, quota int64, spent bool) error {
+	held, limit := s.CollectionBytes(collection), cohortLimit(quota, seat)
+	if spent || held+size > quota {
+		return fmt.Errorf("%w: its %s, old revisions and unfinished writes included, leave no room for this; to free some, delete a block and then prune it",
+			wire.ErrQuota, humanize.Bytes(uint64(quota)))
+	}
+	if held+size <= limit {
+		return nil
+	}
+	if over, err := sc.outweighs(s, seat, collection, limit-size); err != nil || !over {
+		return err
+	}
+	return fmt.Errorf("%w: only %s of it may lie in one cohort, and this block's cohort has that much; prune old revisions, or use another name",
+		wire.ErrQuota, humanize.Bytes(uint64(limit)))
+}
+
+// paysItsWay reports whether a change is an order to prune that frees as much as it adds, since it repeats the newest content.
+func paysItsWay(s *store.Store, bid *proof.Bid, change *proof.Change) (bool, error) {
+	if change.KeepFrom.IsZero() {
+		return false, nil
+	}
+	dropped, err := s.Revisions(bid.Block(), change.KeepFrom, maxFreed)
+	size := int64(change.Size)
+	for _, e := range dropped {
+		size -= int64(e.Size)
+	}
+	return size <= 0, err
+}
+
+// outweighs reports whether a collection has over so many bytes in a seat. It weighs the
+// seat again only if the collection has grown, in the whole store, by enough to make it so.
+func (sc *Scales) outweighs(s *store.Store, seat proof.Prefix, collection proof.Key, bytes int64) (bool, error) {
+	judge := func() (over, sure bool) {
+		w := sc.last(seat)
+		weight, grown := w.weights[collection], s.CollectionBytes(collection)-w.held[collection]
+		return weight > bytes, weight > bytes || weight+grown <= bytes || grown < grain
+	}
+	if over, sure := judge(); sure {
+		return over, nil
+	}
+	sc.reweighing.Lock()
+	defer sc.reweighing.Unlock()
+	if over, sure := judge(); sure {
+		return over, nil
+	}
+	err := sc.weigh(s, seat, s.Usage().Collections)
+	return sc.last(seat).weights[collection] > bytes, err
+}
+
+// Update weighs the seats, and forgets all others.
+func (sc *Scales) Update(s *store.Store, seats []*wire.Route) error {
+	held, seated := s.Usage().Collections, make(map[proof.Prefix]bool)
+	for _, route := range seats {
+		seated[route.Charter.Prefix] = true
+		if err := sc.weigh(s, route.Charter.Prefix, held); err != nil {
+			return err
+		}
+	}
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	maps.DeleteFunc(sc.seats, func(prefix proof.Prefix, _ weighing) bool { return !seated[prefix] })
+	return nil
+}
+
+// weigh reads the revisions of a seat only if they have changed since it was last weighed.
+func (sc *Scales) weigh(s *store.Store, prefix proof.Prefix, held map[proof.Key]int64) error {
+	summary, err := s.Summary(prefix)
+	w := sc.last(prefix)
+	if err == nil && (w.weights == nil || w.of != summary) {
+		w.proven, err = s.Weigh(prefix)
+	}
+	if err == nil {
+		w.weights, err = s.WeighPending(prefix)
+	}
+	if err != nil {
+		return fmt.Errorf("weigh %v: %w", prefix, err)
+	}
+	for collection, bytes := range w.proven {
+		w.weights[collection] += bytes
+	}
+	w.of, w.held = summary, held
+
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	if sc.seats == nil {
+		sc.seats = make(map[proof.Prefix]weighing)
+	}
+	sc.seats[prefix] = w
 	return nil
 }
 
 func (sc *Scales) last(prefix proof.Prefix) weighing {
-	if seats := sc.seats.Load(); seats != nil {
-		return (*seats)[prefix]
-	}
-	return weighing{}
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	return sc.seats[prefix]
 }
 
 // Answer replies to a steward, about the collections that are limited.

@@ -91,7 +91,7 @@ func TestSpentCollectionTakesOnlyWhatMakesRoom(t *testing.T) {
 		"a prune":                  {proof.Change{Size: 100, KeepFrom: at(2)}, true, false},
 		"a write posing as one":    {proof.Change{Size: 101, KeepFrom: at(2)}, true, true},
 	} {
-		if err := Check(s, &last.Proposal.Bid, &c.change, 400, c.spent); errors.Is(err, wire.ErrQuota) != c.refused {
+		if err := scales.Check(s, proof.Prefix{}, &last.Proposal.Bid, &c.change, 400, c.spent); errors.Is(err, wire.ErrQuota) != c.refused {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -120,7 +120,7 @@ func TestVotesThatAreNeverPublishedCountAndPublishedOnesCountOnce(t *testing.T) 
 		}
 	}
 	weighs(blocks * size)
-	if err := Check(s, &proofs[0].Proposal.Bid, &proof.Change{Size: 1}, blocks*size, false); !errors.Is(err, wire.ErrQuota) {
+	if err := scales.Check(s, proof.Prefix{}, &proofs[0].Proposal.Bid, &proof.Change{Size: 1}, blocks*size, false); !errors.Is(err, wire.ErrQuota) {
 		t.Fatalf("one more vote: %v", err)
 	}
 
@@ -132,4 +132,48 @@ func TestVotesThatAreNeverPublishedCountAndPublishedOnesCountOnce(t *testing.T) 
 		t.Fatal(err)
 	}
 	weighs((blocks - 1) * size)
+}
+
+func TestNamesAimedAtOneCohortCannotPutAWholeQuotaThere(t *testing.T) {
+	const quota = 256 * mib
+	net, s := prooftest.New(5, 7), storetest.NewDisk(proof.StoreID{1}).Open()
+	cohort, target, data := net.Seat(proof.Prefix{}), proof.Prefix{Len: 6}, make([]byte, mib)
+	var scales Scales // never updated, as if the writer were quicker than the weighing
+	names, stored := 0, int64(0)
+	write := func(aimed bool) error {
+		for names++; target.Contains(proof.NewBlockID(net.Owner.Key(), fmt.Sprint(names))) != aimed; {
+			names++
+		}
+		p := &cohort.Commit(fmt.Sprint(names), 1, data).Proposal
+		if err := scales.Check(s, p.Block().Prefix(target.Len), &p.Bid, &p.Change, quota, false); err != nil {
+			return err
+		}
+		stored += mib
+		return s.AddPending(p, data)
+	}
+	var err error
+	for err == nil {
+		err = write(true)
+	}
+	if limit := cohortLimit(quota, target); !errors.Is(err, wire.ErrQuota) || stored < limit || stored > limit+grain {
+		t.Fatalf("%d MiB were stored where the limit is %d, and then: %v", stored/mib, limit/mib, err)
+	}
+	if err := write(false); err != nil {
+		t.Errorf("a name in another cohort: %v", err)
+	}
+}
+
+func TestNamesThatFallByChanceStayWithinTheLimitOfEveryCohort(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, bits := range []uint8{0, 4, 10, 16} {
+		for _, blocks := range []int{1, 100, 10_000, 4_000_000} {
+			weights := make([]int64, 1<<bits)
+			for range blocks {
+				weights[random.IntN(len(weights))] += mib
+			}
+			if most, limit := slices.Max(weights), cohortLimit(int64(blocks)*mib, proof.Prefix{Len: bits}); most > limit-leeway/2 {
+				t.Errorf("%d MiB in %d cohorts put %d in one, near the limit of %d", blocks, len(weights), most/mib, limit/mib)
+			}
+		}
+	}
 }
