@@ -31,13 +31,13 @@ type beacon struct {
 type (
 	vrfProof = [ecvrf.ProofSize]byte
 
-	// A lot is one steward's part in one round.
-	lot struct {
+	// A call is for one steward's share of one round.
+	call struct {
 		steward proof.Key
 		seed    proof.Hash
 	}
 	proven struct {
-		lot
+		call
 		proof vrfProof
 	}
 )
@@ -45,7 +45,7 @@ type (
 // A share is owed again after every block until one takes it, and is judged by both
 // Check and Apply. These remember the work, by its whole input and only if it held.
 var (
-	proofs  = recent.New[lot, vrfProof](1 << 13)
+	proofs  = recent.New[call, vrfProof](1 << 13)
 	outputs = recent.New[proven, proof.Hash](1 << 13)
 )
 
@@ -68,7 +68,7 @@ func (b *beacon) open(now proof.Time, t *proof.Timing) {
 func (b *beacon) wants(seat int) bool { return b.collecting && b.shares[seat] == proof.Hash{} }
 
 func (b *beacon) prove(steward proof.Secret) *record.Share {
-	return &record.Share{Proof: proofs.Memo(lot{steward.Key(), b.seed}, func() vrfProof {
+	return &record.Share{Proof: proofs.Memo(call{steward.Key(), b.seed}, func() vrfProof {
 		seed := steward.Seed()
 		// RFC 9381 makes its nonce as Ed25519 does, from the key and 32 bytes, and one nonce
 		// used in both would give the key away. This label is hashed into the proof's alone.
@@ -81,17 +81,17 @@ func (b *beacon) prove(steward proof.Secret) *record.Share {
 	})}
 }
 
-// output returns the randomness in a share, if the share is the one for l.
-func (l lot) output(p vrfProof) (proof.Hash, bool) {
-	if known, ok := outputs.Get(proven{l, p}); ok {
+// output returns the randomness in a share, if the share is the one for c.
+func (c call) output(p vrfProof) (proof.Hash, bool) {
+	if known, ok := outputs.Get(proven{c, p}); ok {
 		return known, true
 	}
-	ok, output := ecvrf.Verify(l.steward[:], p[:], l.seed[:])
+	ok, output := ecvrf.Verify(c.steward[:], p[:], c.seed[:])
 	if !ok {
 		return proof.Hash{}, false
 	}
 	hash := sha256.Sum256(output)
-	outputs.Put(proven{l, p}, hash)
+	outputs.Put(proven{c, p}, hash)
 	return hash, true
 }
 
@@ -99,7 +99,7 @@ func (s *State) share(seat int, b *record.Share) (change, error) {
 	if !s.beacon.wants(seat) {
 		return nil, ErrStale
 	}
-	output, ok := lot{s.Council()[seat].ID, s.beacon.seed}.output(b.Proof)
+	output, ok := call{s.Council()[seat].ID, s.beacon.seed}.output(b.Proof)
 	if !ok {
 		return nil, fmt.Errorf("%w: not a share of this round", ErrEvidence)
 	}
