@@ -104,6 +104,27 @@ func TestAnOwnerWhoPrunesDuringAHearingEvictsNobody(t *testing.T) {
 	n.awaitEvicted()
 }
 
+// A steward cannot tell these two from honest members under a flood, and so must leave them their seats.
+func TestMembersThatAreTooBusyToAnswerAreReportedAndKeepTheirSeats(t *testing.T) {
+	n := start(t, plan(9))
+	saved, swamped, steward := n.save("atlas", "final"), n.Members("atlas")[:2], n.Stewards()[0]
+	n.Must(swamped[0].Lie(t.Context(), liar.Busy), swamped[1].Lie(t.Context(), liar.Stall))
+	_, accuser := n.turn(n.spares("atlas")[0])
+	for _, member := range swamped {
+		n.Eventually("the steward has heard the case of "+member.Name, func() bool {
+			rpc.Call[*wire.Done](accuser, steward.Contact, &wire.Accuse{Peer: member.ID, Proof: *saved.Proof}, 5*time.Second)
+			return n.logged(steward, "msg=audited peer="+member.ID.Short())
+		})
+	}
+	n.awaitFinding("omission", naming(swamped[0]))
+
+	n.join(1) // any conviction would be in the ledger before this
+	n.awaitEvicted()
+	if members := n.Members("atlas"); !slices.Contains(members, swamped[0]) || !slices.Contains(members, swamped[1]) {
+		t.Errorf("the members are now %v", members)
+	}
+}
+
 func (n *network) logged(node *testbed.Node, text string) bool {
 	log, err := os.ReadFile(node.LogPath())
 	n.Must(err)
