@@ -5,7 +5,7 @@ Entries record what was known when they were written. For how things stand, read
 
 | about | entries |
 |---|---|
-| trust | [proof format](proof-format.md), [signatures](signatures.md), [anchoring](anchoring.md), [bridges](bridges.md), [floors](floors.md), [revocation](revocation.md), [cohort size](cohort-size.md) |
+| trust | [proof format](proof-format.md), [signatures](signatures.md), [anchoring](anchoring.md), [bridges](bridges.md), [floors](floors.md), [revocation](revocation.md), [eviction](eviction.md), [motions](motions.md), [cohort size](cohort-size.md) |
 | protocol | [its shape, and the simulator](protocol-shape.md), [breaking its rules](mutations.md), [ledger](ledger.md), [seating](seating.md), [churn](churn.md), [writes that wait for a term](stalls.md), [quotas](quota.md) |
 | repair | [reconcile](reconcile.md), [release](release.md), [gaps, and findings that last](gaps.md), [pacing](pacing.md) |
 | machinery | [store](store.md), [transport](transport.md), [versions](versions.md), [folders](archive.md), [volunteers](volunteers.md) |

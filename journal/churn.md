@@ -68,15 +68,7 @@ were evicted, and a tenth of the seats moved. The profile was flat, so there was
 
 Spacing the hearings themselves would have let false accusers fill the queue. The 90 liars above now take 90 s again, and 4,000 among 40,000 would take four minutes (both calculated).
 
-A peer that always says "busy" cannot be told from an honest one under load, so it must not be evicted. But neither is of any use in its seats.
-
-| option | verdict |
-|---|---|
-| Stewards report it as silent | Needs nothing new in the ledger. But any enrolment ends a silence, and nothing would be reported. Not built. |
-| **A verdict of "unfit", and suspension** | It leaves its seats in good order, is reported as an omission, and is let back after an `Outage` that doubles each time. |
-
-Unfit means that for a whole `Silence` it did not serve a revision that more than f of its fellows do, though handed it again and again. The excuse does not matter, so this also
-covers a peer that is always full, always just restarted, or never reachable. A flood can make an honest peer unfit, so at most one in eight is suspended at a time. With the lab's `busy` lie, it took 26 s in the local timing.
+Who is convicted, and why a peer that always says "busy" is no longer suspended, is in [eviction](eviction.md).
 
 ## Forgetting
 
@@ -115,7 +107,6 @@ The median write took 0.8 to 1.2 ms longer, on a machine too busy to say whether
 - **Three dead of seven still stop writes** until the stewards miss them, and still leave the cohort incomplete. That is the threshold at work.
 - **A seat can go to a peer that has just died.** Having newcomers accept a seat first would prevent it, at the cost of a round through the ledger for each move.
 - **Evictions, and invitations that never expire, are remembered for good**, at under 100 bytes each (estimated).
-- **Once one peer in eight is suspended**, further withholders who plead load keep their seats, and are only reported.
 
 ## Giving up on the dead in turn
 

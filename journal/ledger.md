@@ -144,23 +144,10 @@ steward checks each signature once, on all its cores.
 
 ## Audits
 
-Eviction is for good, so every doubt acquits. The steward hands the accused the copy three times and
-counts late answers. The plain rule, "it does not serve the bytes", goes wrong in three ways:
-
-- An accuser who keeps a pruned revision could evict anybody, since honest peers acknowledge it and
-  store nothing. The steward looks for the owner's order in the accused's log first.
-- A peer that can send heartbeats but cannot be reached looks like one that stalls. A request that
-  costs nothing tells them apart.
-- Fault runs showed that peers who lie only about which revision is *newest* were cleared every time,
-  because they serve what is asked for by name. The audit now asks that too. Asking it after the bytes
-  convicted the test's slow, honest peer, so both go at once.
+A steward convicts only a peer that contradicts itself. That has [an entry of its own](eviction.md).
 
 ## Known weaknesses
 
-- A peer that always says that it is busy or full is never convicted (it is [now suspended](churn.md)). Nor is one that recognises an
-  audit from the steward's network address; only the identity is new.
-- An honest peer whose reads hang for a whole hearing (14 heartbeats), while it still heartbeats and
-  answers cheap requests, is convicted. Nothing tells it from one that stalls on purpose.
 - A lying steward can fill blocks with junk, and a lying proposer can leave transactions out. That
   costs time and CPU only.
-- A council changes only in steps that keep a quorum of it. `Nominate` checks that; the ledger does not.
+- A council changes only in steps that keep a quorum of it. `nominate` checks that; the ledger does not.
