@@ -27,13 +27,15 @@ A new motion needs an action in [`record`](../internal/wire/record/motion.go), a
 | what could go wrong | what stops it |
 |---|---|
 | A counted vote is sent again | Each has a serial that must exceed the steward's last. The command asks a quorum for that number, so no clock is involved. |
-| A vote that was refused, say a fourth for a pardon, is kept and sent after the peer's next eviction | The command uses up the serial of a refused vote with one that does nothing. If that fails too, the steward's next vote does it. |
+| A vote that was refused, say a fourth for a pardon, is kept and sent after the peer's next eviction | The command uses up the serial of a vote that is refused or unconfirmed, with one that does nothing. If that fails too, the steward's next vote does it. |
 | Open votes outlive their occasion, as when an audit evicts the peer first | After each block the ledger drops the motions that would have no effect. A new council starts with none. |
 | The fork for which a peer was pardoned is reported again | A pardon covers every term up to its own time. |
 | One steward fills the ledger with votes | It may have 32 open, of which one may be a nomination. So all of them fit in one message. |
 | A steward takes a vote and drops it | The command gives it to all of them, and reports success only when a quorum shows it. |
 
 Votes do not expire. They are few, `motions` shows them, and an expiry would have been one more timer with nothing to derive it from.
+
+We first used up only the serials of votes that had been refused. A test with a lying steward showed that it can answer "done" to a vote that the others would refuse, and so keep it.
 
 ## Invitations
 

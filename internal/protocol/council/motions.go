@@ -70,10 +70,8 @@ func Vote(link rpc.Link, v *proof.Verifier, voter proof.Secret, vote *record.Vot
 	after, err := settle(link, v, tx, &wire.ListMotions{Voter: voter.Key()}, func(m *wire.Motions) bool { return m.Serial >= tx.Serial })
 	if err != nil {
 		// Whoever saw the vote could hand it in later, when it might count. Using up its serial prevents that.
-		if !errors.Is(err, ErrUnconfirmed) {
-			void := record.SignSerial(v.Genesis().Network, voter, tx.Serial, &record.Vote{Motion: vote.Motion, Withdraw: true})
-			_ = Submit(link, v, void, true) // or else the steward's next vote does it
-		}
+		// If this fails too, the steward's next vote does it.
+		broadcast(link, v, record.SignSerial(v.Genesis().Network, voter, tx.Serial, &record.Vote{Motion: vote.Motion, Withdraw: true}))
 		return nil, err
 	}
 	for _, m := range after.Open {
@@ -90,13 +88,28 @@ func settle[R wire.Message](link rpc.Link, v *proof.Verifier, tx *record.Tx, req
 	if err := Submit(link, v, tx, true); errors.Is(err, wire.ErrForbidden) || errors.Is(err, wire.ErrInvalid) || errors.Is(err, wire.ErrMissing) {
 		return reply, err
 	}
-	for _, s := range v.Council() {
-		link.Ask(s.Contact, &wire.Submit{Tx: *tx}, Timeout)
-	}
+	broadcast(link, v, tx)
 	if reply, err = agreed(link, v, request, applied); err != nil {
 		err = fmt.Errorf("%w: %w", ErrUnconfirmed, err)
 	}
 	return reply, err
+}
+
+// broadcast gives a transaction to every steward, and waits until an honest one has applied or refused it.
+func broadcast(link rpc.Link, v *proof.Verifier, tx *record.Tx) {
+	stewards, request := v.Council(), &wire.Submit{Tx: *tx, Wait: true}
+	for _, s := range stewards {
+		link.Ask(s.Contact, request, Timeout)
+	}
+	for answered, until := 0, link.Now().Add(Timeout); answered <= stewards.Faults(); {
+		a, ok := link.Next(until)
+		if !ok {
+			return
+		}
+		if a.Request == request && !errors.Is(a.Err, rpc.ErrUnreachable) {
+			answered++
+		}
+	}
 }
 
 // Inviters returns the keys that may invite now.

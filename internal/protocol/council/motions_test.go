@@ -1,0 +1,68 @@
+package council_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/protocol/ledger"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
+	"lanternpost.org/lanternpost/proof"
+	"lanternpost.org/lanternpost/proof/prooftest"
+)
+
+// The liar answers first. It takes every vote, keeps it to itself, and shows a ledger of its own making.
+func TestALyingStewardCanNeitherDropAVoteNorKeepOneForLater(t *testing.T) {
+	net := prooftest.New(3, 4)
+	state, liar, voter := ledger.New(net.Genesis), net.Stewards[3].Key(), net.Stewards[0]
+	apply := func(tx *record.Tx) error {
+		checked, err := tx.Check(net.Genesis)
+		if err != nil {
+			t.Fatal(err)
+		}
+		state.Begin(net.Now)
+		defer state.End()
+		return state.Apply(checked)
+	}
+	var seen []*record.Tx
+	link := rpctest.NewLink(net.Now.Std(), time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		submit, isSubmit := request.(*wire.Submit)
+		switch {
+		case isSubmit && to.ID == liar:
+			seen = append(seen, &submit.Tx)
+			return new(wire.Done), 0
+		case to.ID == liar:
+			return &wire.Motions{Serial: 1 << 62}, 0
+		case !isSubmit:
+			return &wire.Motions{Open: state.Motions(), Serial: state.Serial(voter.Key(), record.KindVote)}, time.Millisecond
+		}
+		seen = append(seen, &submit.Tx)
+		if apply(&submit.Tx) != nil {
+			return wire.Fail(wire.ErrMissing), time.Millisecond
+		}
+		return new(wire.Done), time.Millisecond
+	})
+
+	// Which steward is asked first is left to chance, so each vote is tried often enough to meet the liar.
+	for i := range byte(record.MaxOpenVotes - 1) {
+		heir := proof.Hash{i}
+		seen = nil
+		_, err := council.Vote(link, net.Verifier(), voter, &record.Vote{Motion: record.Motion{Action: record.RemoveInviter, Subject: heir}})
+		if err == nil {
+			t.Fatal("a vote to remove a key that is no inviter was confirmed")
+		}
+		if refused := seen[0]; refused.Serial > state.Serial(voter.Key(), record.KindVote) {
+			t.Fatalf("after %q the vote could still be handed in", err)
+		}
+		if !errors.Is(err, wire.ErrMissing) && !errors.Is(err, council.ErrUnconfirmed) {
+			t.Errorf("the voter is told neither why it was refused, nor that it is in doubt: %v", err)
+		}
+		voters, err := council.Vote(link, net.Verifier(), voter, &record.Vote{Motion: record.Motion{Action: record.AddInviter, Subject: heir}})
+		if err != nil || len(voters) != 1 || len(state.Motions()) != int(i)+1 {
+			t.Fatalf("voters %v, %d open motions: %v", voters, len(state.Motions()), err)
+		}
+	}
+}
