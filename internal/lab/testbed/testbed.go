@@ -302,7 +302,7 @@ func (b *Bed) Listen(identity proof.Secret) (*transport.Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return transport.New(transport.Config{Identity: identity, Listen: addrs})
+	return transport.New(transport.Config{Network: b.Genesis.Network, Identity: identity, Listen: addrs})
 }
 
 // Dial returns a client's connections, which suffer the weather and close with b.
