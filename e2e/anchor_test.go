@@ -45,7 +45,9 @@ func TestProofNeverStampedIsAcceptedServedAsUnanchoredAndReported(t *testing.T) 
 	// Findings are durable.
 	n.each(c.members, func(m *testbed.Node) error { m.Stop(); return nil })
 	n.each(c.members, (*testbed.Node).Start)
-	n.awaitFinding("unanchored", func(f client.Finding) bool { return about(&found.Proof)(f) && f.Reporters == 7 })
+	n.awaitFinding("unanchored", func(f client.Finding) bool { return about(&found.Proof)(f) && f.Reporters == 7 && f.Ledger })
+	n.kill(c.members...)
+	n.awaitFinding("unanchored", about(&found.Proof))
 }
 
 func TestRetiredKeysNeverPassAsAnchoredNorOutrankALaterTerm(t *testing.T) {
@@ -147,4 +149,8 @@ func TestForkIsKeptReportedAndItsDoubleSignersEvicted(t *testing.T) {
 	if n.read(n.save("atlas", "final").Proof, client.GetOptions{}).Forked {
 		t.Error("the next write did not end the fork")
 	}
+
+	n.awaitFinding("fork", byLedger)
+	n.kill(n.Peers()...)
+	n.awaitFinding("fork", byLedger)
 }

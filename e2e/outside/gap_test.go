@@ -90,6 +90,7 @@ func TestALossIsNeverPassedOffAsAbsentOrFresh(t *testing.T) {
 	if a := await(done, true, "get", "letter", "-o", output); a.Revision != draft {
 		t.Errorf("want the draft, have %v", a)
 	}
+	await(done, true, "where", "letter")
 	await(done, true, "restore", "album", filepath.Join(scratch, "restored"))
 	eventually(t, "the annex is missing", func() error {
 		if a := ask("restore", "annex", filepath.Join(scratch, "restored")); a.code != absent || !a.Gap {

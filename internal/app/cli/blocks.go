@@ -125,7 +125,7 @@ func (cmd *getCommand) Run(ctx context.Context, g *globals) error {
 // warnOfDoubts says what is not known about a proven revision.
 func warnOfDoubts(b *client.Block, asked revision) {
 	if b.Gap {
-		warnOfGap(b)
+		warnOfGap(b.Revision)
 	} else if !b.Fresh && asked.IsZero() {
 		warn("revision %v is unconfirmed: it is proven, but there may be a newer one", b.Revision)
 	}
@@ -137,8 +137,8 @@ func warnOfDoubts(b *client.Block, asked revision) {
 	}
 }
 
-func warnOfGap(b *client.Block) {
-	warn("%v: revisions after %v may have been saved and lost; see \"lanternpost findings\"", client.ErrGap, b.Revision)
+func warnOfGap(after proof.Revision) {
+	warn("%v: revisions after %v may have been saved and lost; see \"lanternpost findings\"", client.ErrGap, after)
 }
 
 type logCommand struct {
@@ -152,7 +152,7 @@ func (cmd *logCommand) Run(ctx context.Context, g *globals) error {
 			return err
 		}
 		if i := slices.IndexFunc(history, func(b *client.Block) bool { return b.Gap }); i >= 0 {
-			warnOfGap(history[i])
+			warnOfGap(history[i].Revision)
 		}
 		return g.printHistory(history)
 	})

@@ -27,6 +27,9 @@ func (cmd *whereCommand) Run(ctx context.Context, g *globals) error {
 		if err != nil {
 			return err
 		}
+		if w.Gap {
+			warnOfGap(w.Revision)
+		}
 		h, err := archive.New(c, g.Timeout).Where(ctx, locator, cmd.Name, w)
 		if err != nil {
 			return err
@@ -35,7 +38,7 @@ func (cmd *whereCommand) Run(ctx context.Context, g *globals) error {
 		}
 		// A folder is held no better than its weakest block, so the seats are that block's.
 		weakest := *h.Weakest
-		weakest.Revision = w.Revision
+		weakest.Revision, weakest.Gap = w.Revision, w.Gap
 		return g.print(struct {
 			client.Whereabouts
 			*archive.Holdings

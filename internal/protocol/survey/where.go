@@ -18,8 +18,9 @@ type Whereabouts struct {
 	Revision proof.Revision `json:"revision"`
 	Term     proof.Term     `json:"term"`
 	Cohort   []proof.Key    `json:"cohort"`
-	Holders  []proof.Key    `json:"holders"` // members that have just sent the proof and matching bytes
-	Missing  []Missing      `json:"missing"` // the other members
+	Holders  []proof.Key    `json:"holders"`       // members that have just sent the proof and matching bytes
+	Missing  []Missing      `json:"missing"`       // the other members
+	Gap      bool           `json:"gap,omitempty"` // lost terms may have held a newer revision
 
 	Content proof.Hash `json:"-"` // of that revision, if any member has proved it
 	Data    []byte     `json:"-"` // if a holder has sent it
@@ -97,6 +98,7 @@ func (s *Finder) Where(link rpc.Link, block proof.BlockID, floor proof.Revision,
 		return nil, s.nothingFound(route, shown)
 	}
 	w := &Whereabouts{Block: block, Revision: newest.Revision, Term: route.Charter.Term, Holders: []proof.Key{}, Missing: []Missing{}}
+	w.Gap = route.Charter.Gap.Hides(w.Revision)
 	if !best.IsZero() && best.Ref() == newest {
 		w.Content = best.Proof().Proposal.Content
 	}
