@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/survey"
@@ -38,8 +39,9 @@ type probes struct {
 }
 
 type probe struct {
-	done  chan struct{}
-	cause error
+	prefix proof.Prefix // of the cohort, if it asks one
+	done   chan struct{}
+	cause  error
 }
 
 // diagnose prepares to explain the failure of a call for a block, or for the stewards alone if that is nil.
@@ -48,50 +50,58 @@ type probe struct {
 // Finding the cause takes a probe, which is sent only once the call has failed or is about
 // to run out of time. The call never waits for it beyond the end of ctx.
 func (n *Network) diagnose(ctx context.Context, block *proof.BlockID) (explain func(*error)) {
-	var early *time.Timer
+	var timer *time.Timer
+	var early atomic.Pointer[probe]
 	if deadline, ok := ctx.Deadline(); ok {
-		// With less time than that left, silence would prove nothing.
-		if wait := time.Until(deadline) - probeTime*5/4; wait > 0 {
-			early = time.AfterFunc(wait, func() { n.probe(block, true) })
-		}
+		left := time.Until(deadline)
+		timer = time.AfterFunc(max(left-probeTime*5/4, left/2), func() { early.Store(n.probe(block)) })
 	}
 	return func(err *error) {
-		if early != nil {
-			early.Stop()
+		if timer != nil {
+			timer.Stop()
 		}
 		if !errors.Is(*err, ErrRefused) && !errors.Is(*err, ErrUnknown) {
 			return
 		}
-		if cause := n.probe(block, ctx.Err() == nil).wait(ctx); cause != nil {
+		p := early.Load()
+		if p == nil && ctx.Err() == nil {
+			p = n.probe(block)
+		}
+		if cause := p.wait(ctx); cause != nil && (!errors.Is(cause, ErrCohort) || block != nil && p.prefix.Contains(*block)) {
 			*err = &diagnosed{*err, cause}
 		}
 	}
 }
 
-// probe returns the recent probe of a block's cohort. If there is none, it starts one or returns nil.
-func (n *Network) probe(block *proof.BlockID, start bool) *probe {
-	var id proof.BlockID
+// probe returns the recent probe of a block's cohort, and starts one if there is none. When there are
+// too many it returns another cohort's, which can still show a cause that the whole network shares.
+func (n *Network) probe(block *proof.BlockID) *probe {
+	p := &probe{done: make(chan struct{})}
 	var charter proof.Hash
 	var members []proof.Contact
 	if block != nil {
 		if route := n.quorum.Known(*block); route != nil {
-			id, charter, members = *block, route.Charter.Hash(), route.Contacts()
+			p.prefix, charter, members = route.Charter.Prefix, route.Charter.Hash(), route.Contacts()
 		}
 	}
 	ps := &n.probes
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	if p := ps.recent[charter]; p != nil || !start || len(ps.recent) >= maxProbes {
-		return p
+	if known := ps.recent[charter]; known != nil {
+		return known
 	}
-	p := &probe{done: make(chan struct{})}
+	for _, other := range ps.recent {
+		if len(ps.recent) >= maxProbes {
+			return other
+		}
+	}
 	ps.recent[charter] = p
 	go func() {
 		ctx, cancel := context.WithTimeout(n.background, probeTime)
 		defer cancel()
-		p.cause = n.surveyor().Diagnose(rpc.NewLink(ctx, n.caller), id, members)
+		p.cause = n.surveyor().Diagnose(rpc.NewLink(ctx, n.caller), p.prefix.First(), members)
 		close(p.done)
-		time.AfterFunc(2*probeTime, func() {
+		time.AfterFunc(probeTime, func() {
 			ps.mu.Lock()
 			defer ps.mu.Unlock()
 			delete(ps.recent, charter)

@@ -64,16 +64,18 @@ func (l *Locator) Where(ctx context.Context, name string, o WhereOptions) (_ *Wh
 
 // Findings gathers the reports of the ledger and of every peer that answers
 // before ctx ends. A peer's report is only its word.
-func (n *Network) Findings(ctx context.Context) (*Findings, error) {
+func (n *Network) Findings(ctx context.Context) (_ *Findings, err error) {
 	link, cancel := n.link(ctx)
 	defer cancel()
+	defer n.diagnose(ctx, nil)(&err)
 	return n.surveyor().Findings(link)
 }
 
 // Status sums up what the stewards say, and every peer that answers before ctx ends.
-func (n *Network) Status(ctx context.Context) (*Status, error) {
+func (n *Network) Status(ctx context.Context) (_ *Status, err error) {
 	link, cancel := n.link(ctx)
 	defer cancel()
+	defer n.diagnose(ctx, nil)(&err)
 	return n.surveyor().Status(link)
 }
 

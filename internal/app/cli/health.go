@@ -110,7 +110,6 @@ func (*statusCommand) Run(ctx context.Context, g *globals) error {
 		return g.print(s, "%s", columns([]string{
 			state,
 			fmt.Sprintf("epoch\t%d", s.Epoch),
-			fmt.Sprintf("stewards\t%d of %d answer", s.Stewards, s.Council),
 			fmt.Sprintf("peers\t%d live%s%s%s", s.Peers, also(s.Silent, "silent"), also(s.Evicted, "evicted"), also(s.Unanswered, "did not answer just now")),
 			fmt.Sprintf("cohorts\t%d%s%s", s.Cohorts, also(s.InHandover, "in handover"), also(s.Incomplete, "incomplete")),
 			fmt.Sprintf("revisions\t%d", s.Revisions),

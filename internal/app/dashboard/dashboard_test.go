@@ -61,7 +61,7 @@ func TestPageAndMetricsShowTheSurveysVerdict(t *testing.T) {
 	}{
 		{client.OK, "&lt;img src=x&gt;", &client.Status{Verdict: survey.Verdict{State: client.OK}, Findings: []client.Finding{{Detail: "<img src=x>"}}}},
 		{client.Damaged, "All is lost.", &client.Status{Verdict: survey.Verdict{State: client.Damaged, Reasons: []string{"All is lost."}}}},
-		{client.Degraded, "Nobody answers", nil},
+		{client.Degraded, "state is unknown", nil},
 	} {
 		watch := func() *dashboard {
 			return &dashboard{Config: Config{Client: network.Client(prooftest.Secret("reader"), nil)}, genesis: genesis,

@@ -82,7 +82,7 @@ func (s Surveyor) gatherFindings(link rpc.Link, l *ledger, peers []proof.Contact
 
 func (c Coverage) check() error {
 	if !c.Ledger && c.Unanswered == c.Asked {
-		return fmt.Errorf("%w: %w", quorum.ErrRefused, ErrOffline)
+		return fmt.Errorf("%w: neither the stewards nor any of %d known peers answered", quorum.ErrRefused, c.Asked)
 	}
 	return nil
 }

@@ -22,7 +22,12 @@ func (s Surveyor) Glance(link rpc.Link) (*Status, error) {
 			return s.status(link, l, peers, seats, nil)
 		}
 	}
-	part := s.sample(link)
+	if l == nil { // the routes at hand may be old, so each peer speaks for its own seats
+		part := sample(s.knownRoutes())
+		part = part[:min(len(part), s.sampleSize())]
+		return s.status(link, nil, members(part, nil), nil, part)
+	}
+	part := s.sample(link, l)
 	return s.status(link, l, members(part, nil), part.seating(), part)
 }
 
@@ -36,16 +41,30 @@ func admitted(r *wire.Ledger) (n int) {
 // A sample is some cohorts that stand for all. An empty one stands for no sampling.
 type sample []*quorum.Route
 
+func (s Surveyor) sampleSize() int { return GlancePeers / s.Verifier.Genesis().CohortSize }
+
 // sample takes the same places each time, so that a change in the figures is a change in the network.
-func (s Surveyor) sample(link rpc.Link) (part sample) {
-	places := uint64(GlancePeers / s.Verifier.Genesis().CohortSize)
+// It asks enough stewards about each that one is honest, since a liar could show a cohort that has long gone.
+func (s Surveyor) sample(link rpc.Link, l *ledger) (part sample) {
+	places := make([]proof.BlockID, s.sampleSize())
 	for i := range places {
-		at := proof.Prefix{Bits: math.MaxUint64 / places * i, Len: 64}.First()
-		if part.covers(at) {
-			continue
+		places[i] = proof.Prefix{Bits: math.MaxUint64 / uint64(len(places)) * uint64(i), Len: 64}.First()
+		for k := range l.council.Faults() + 1 {
+			link.Ask(l.heard[(i+k)%len(l.heard)].Contact, &wire.Locate{Block: places[i]}, askTimeout)
 		}
-		if route, err := s.Routes.Refresh(link, at, nil); err == nil {
-			part = append(part, &quorum.Route{Route: *route})
+	}
+	for until := link.Now().Add(askTimeout); link.Waiting() > 0; {
+		a, ok := link.Next(until)
+		if !ok {
+			break
+		}
+		if located, err := rpc.As[*wire.Located](a); err == nil && located.Route != nil {
+			_, _ = s.Routes.Learn(located.Route) // which checks it, and keeps the newest
+		}
+	}
+	for _, at := range places {
+		if route := s.Routes.Known(at); route != nil && !part.covers(at) {
+			part = append(part, route)
 		}
 	}
 	return part

@@ -14,6 +14,7 @@ import (
 
 func TestGlanceAtFortyThousandPeersAsksAFewHundredAndEstimatesTheRest(t *testing.T) {
 	const cohorts, revisions, lacking = 1 << 16, 1000, 10
+	const roundTrip, settleTime = 20 * time.Millisecond, 500 * time.Millisecond
 	net := prooftest.New(5, 7)
 	routes, seats := make(map[proof.Prefix]*wire.Route), make(map[proof.Key]wire.SeatStatus)
 	calls := 0
@@ -42,7 +43,7 @@ func TestGlanceAtFortyThousandPeersAsksAFewHundredAndEstimatesTheRest(t *testing
 		default:
 			t.Fatalf("asked for %T", request)
 		}
-		return reply, 20 * time.Millisecond
+		return reply, roundTrip
 	})
 
 	v := net.Verifier()
@@ -52,6 +53,9 @@ func TestGlanceAtFortyThousandPeersAsksAFewHundredAndEstimatesTheRest(t *testing
 	}
 	if s.Asked > survey.GlancePeers || calls > 3*survey.GlancePeers {
 		t.Errorf("made %d calls, to %d peers", calls, s.Asked)
+	}
+	if took := link.Now().Sub(net.Now.Std()); took > settleTime+11*roundTrip { // the ledger, the sample, a second look, and two polls of four batches each
+		t.Errorf("took %v, as if it asked one cohort after another", took)
 	}
 	if s.Peers != 40_000 || s.Sampled != len(s.ByCohort) || s.Unanswered != 0 || s.Revisions/cohorts != revisions || s.Backlog/cohorts != lacking {
 		t.Errorf("%d peers; %d cohorts sampled, %d peers unheard; %d revisions, backlog %d", s.Peers, s.Sampled, s.Unanswered, s.Revisions, s.Backlog)

@@ -48,16 +48,17 @@ func Judge(g *proof.Genesis, s *Status) Verdict {
 	var r reasons
 	r.when(s.SignedTwice != 0, "The stewards have signed two different epochs numbered %d, so the ledger has two histories, and a read may miss what was saved under the other.", s.SignedTwice)
 	r.count(s.Lost, "revision is", "revisions are", "proven, but nobody serves the bytes.")
-	r.count(s.WrittenOff, "cohort has", "cohorts have", "given up on earlier terms, so whatever was saved only in those is lost.")
+	r.count(s.WrittenOff, "write-off has", "write-offs have", "given up on earlier terms of a cohort, so whatever was saved only in those may be lost.")
 	r.count(s.Incomplete, "cohort", "cohorts", "took over without enough of the earlier members, so saved revisions may be missing.")
 	r.count(unreachable, "cohort has", "cohorts have", fmt.Sprintf("%d or more members that do not answer, so saved revisions may have no holder within reach.", g.Threshold))
 	damaged := len(r) > 0
 
-	if s.Asked == s.Unanswered && s.Stewards == 0 {
-		return Verdict{Degraded, []string{"Nobody answers, so the network's state is unknown. Check this machine's connection."}}
+	if !damaged && s.check() != nil {
+		return Verdict{Degraded, []string{"No peer answers and the stewards are out of reach, so the network's state is unknown. Check this machine's connection."}}
 	}
 	r.when(s.CutShort, "The survey ran out of time, so the state of some cohorts is unknown.")
-	r.when(s.Stewards < s.Quorum, "Only %d of the %d stewards answer, and it takes %d to renew leases and replace peers, so writes stop.", s.Stewards, s.Council, s.Quorum)
+	r.when(!s.Ledger, "The stewards are out of reach, so writes stop, and what their ledger knows of losses cannot be read.")
+	r.when(s.Ledger && s.Stewards < s.Quorum, "Only %d of the %d stewards answer, and it takes %d to renew leases and replace peers, so writes stop.", s.Stewards, s.Council, s.Quorum)
 	r.when(s.stalled(g), "The stewards' ledger has been stuck for %v, so rotation has stopped: lost and restarted peers get no new term.", s.Stalled.Round(time.Second))
 	r.when(s.Ledger && s.Cohorts == 0, "No cohort is seated, so nothing can be saved until %d peers have joined.", g.FoundingPeers)
 	r.count(unwritable, "cohort cannot", "cohorts cannot", fmt.Sprintf("save writes: fewer than %d members answer, have an open term and have room on disk.", g.Threshold))

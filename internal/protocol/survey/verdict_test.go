@@ -72,6 +72,7 @@ var conditions = []struct {
 	{"a steward is dead", func(w *world) { w.killStewards(1) }, Degraded, "Only 3 of the 4 stewards"},
 	{"two stewards are dead", func(w *world) { w.killStewards(2) }, Degraded, "so writes stop"},
 	{"the stewards have signed one epoch twice", (*world).signTwice, Damaged, "two different epochs"},
+	{"three stewards are dead", func(w *world) { w.killStewards(3); w.Genesis.Seeds = []proof.Contact{w.peers[0].Contact()} }, Degraded, "stewards are out of reach"},
 	{"the ledger is stuck", func(w *world) { w.ledger.Stalled = time.Hour }, Degraded, "rotation has stopped"},
 	{"an operator has three seats", func(w *world) { w.ledger.Status.Concentrated = 1 }, Degraded, "one operator"},
 	{"a cohort is not listed", func(w *world) { w.ledger.Status.Cohorts = 2 }, Degraded, "not surveyed"},
