@@ -479,6 +479,23 @@ func TestSeatsFollowCapacityAndKeepOperatorsApart(t *testing.T) {
 	}
 }
 
+func TestStatusCountsTheCohortsInWhichOneOperatorHasOverFSeats(t *testing.T) {
+	for alices, want := range map[int]int{0: 0, 2: 0, 3: 1, 7: 1} {
+		n := newNetwork(t, 0, func(g *proof.Genesis) { g.FoundingPeers = 7 })
+		for i := range 7 {
+			if i < alices {
+				n.join("alice", 0)
+			} else {
+				n.join("", 0)
+			}
+		}
+		n.run(time.Minute)
+		if s := n.Status(); s.Cohorts != 1 || s.Concentrated != want {
+			t.Errorf("with %d of 7 seats: %d of %d cohorts, want %d", alices, s.Concentrated, s.Cohorts, want)
+		}
+	}
+}
+
 func TestALeaverDoesNotWaitForItsCohortsTurnToReplaceTheDead(t *testing.T) {
 	const peers, dead = 400, 56
 	n := newNetwork(t, peers, public)
