@@ -6,7 +6,10 @@ import "sync/atomic"
 type Cause uint8
 
 const (
-	NoMemory Cause = iota
+	QueueWait Cause = iota
+	QueueDelay
+	QueueFull
+	NoMemory
 	EvictedTransfer
 	NoConnection
 	EvictedConnection
@@ -15,12 +18,18 @@ const (
 	NoHandshake
 	NoKeyDerivation
 	Junk
+	FineWait
+	NoSignatureBudget
+	VoteHeld
 	Causes // how many there are
 )
 
 // String returns the label of the cause's counter.
 func (c Cause) String() string {
 	return [Causes]string{
+		QueueWait:         "queue_wait",
+		QueueDelay:        "queue_delay",
+		QueueFull:         "queue_full",
 		NoMemory:          "no_memory",
 		EvictedTransfer:   "evicted_transfer",
 		NoConnection:      "no_connection",
@@ -29,6 +38,9 @@ func (c Cause) String() string {
 		EvictedStream:     "evicted_stream",
 		NoHandshake:       "no_handshake",
 		NoKeyDerivation:   "no_key_derivation",
+		FineWait:          "fine_wait",
+		NoSignatureBudget: "no_signature_budget",
+		VoteHeld:          "vote_held",
 		Junk:              "junk",
 	}[c]
 }

@@ -23,19 +23,21 @@ func TestRepairTakesWhatLiveTrafficLeavesAndNeverNothing(t *testing.T) {
 		limit                  int64
 		liveEveryMs, liveBytes int
 		jobBytes               int
+		waited                 time.Duration
 		want                   float64 // jobs of a millisecond, each second
 	}{
-		{"idle", 0, 0, 0, 0, 1000 * idleShare},
-		{"a few reads", 0, 1000 / halvingRate, 0, 0, 1000 * idleShare / 2},
-		{"saturated", 0, 1, 0, 0, 1000 * minShare},
-		{"idle uplink", limit, 0, 0, 10_000, 10},
-		{"half the uplink", limit, 100, limit / 20, 10_000, 5},
-		{"all the uplink", limit, 100, limit, 10_000, 1},
+		{"idle", 0, 0, 0, 0, 0, 1000 * idleShare},
+		{"many reads that find a processor idle", 0, 1, 0, 0, lateWait / 10, 1000 * idleShare},
+		{"saturated", 0, 1, 0, 0, lateWait, 1000 * minShare},
+		{"idle uplink", limit, 0, 0, 10_000, 0, 10},
+		{"half the uplink", limit, 100, limit / 20, 10_000, 0, 5},
+		{"all the uplink", limit, 100, limit, 10_000, 0, 1},
 	} {
 		p, jobs := New(c.limit), 0.0
 		for i, now := range ticks {
 			if c.liveEveryMs > 0 && i%c.liveEveryMs == 0 {
-				p.Live(c.liveBytes)
+				p.Waited(c.waited)
+				p.Moved(c.liveBytes)
 			}
 			if p.Delay(Outbound, now) == 0 {
 				p.Spend(Outbound, now, now.Add(time.Millisecond), c.jobBytes)
@@ -66,9 +68,7 @@ func TestASenderThatNeverPausesCannotTakeEveryTurn(t *testing.T) {
 
 func TestASlowDiskDoesNotTakeAwayTheMinimum(t *testing.T) {
 	p, end := New(0), noon.Add(window)
-	for range 100_000 {
-		p.Live(0)
-	}
+	p.share, p.measured = minShare, end
 	if p.Spend(Inbound, end.Add(-window), end, 0); p.Delay(Inbound, end) > time.Second {
 		t.Errorf("one slow step costs a rest of %v", p.Delay(Inbound, end))
 	}

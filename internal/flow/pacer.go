@@ -1,13 +1,11 @@
-// Package flow decides which work gives way. It keeps repair, and the checking of
-// proofs that others choose, from starving live traffic; it shares out a limit on
-// bandwidth; it holds back writes that race; and it works out how many calls
-// a peer that cannot keep up should ask its callers to hold back.
+// Package flow is the one model of load: it decides which work waits, and which is refused.
+// "Load" in docs/design.md lists its mechanisms and where each is used.
 //
-// Nothing here sleeps or reads a clock. Work is paid for after it is done, when
-// its cost is known, and whoever is in debt waits or is refused.
+// Nothing here sleeps, reads a clock or starts a goroutine. Time is passed in, so that the simulator can run it.
 package flow
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,8 +29,10 @@ const (
 const (
 	idleShare = 0.5
 	minShare  = 0.05
-	// halvingRate is the number of live requests a second that halve the share.
-	halvingRate = 10
+	// A live request is late if it has waited lateWait for a processor, which is several times as long as it takes
+	// to serve. The share halves in each window in which over lateShare of them are, and otherwise grows by a quarter.
+	lateWait  = 2 * time.Millisecond
+	lateShare = 0.1
 
 	// minBandwidthShare is the part of a bandwidth limit that is repair's for sure.
 	minBandwidthShare = 0.1
@@ -48,7 +48,7 @@ const (
 	// stagger is stretched like work: to 2 s at a busy peer, and a tenth of that at an idle one.
 	stagger = 100 * time.Millisecond
 	// window is how often live traffic is measured.
-	window = 500 * time.Millisecond
+	window = 250 * time.Millisecond
 
 	maxWaiters = 1024
 )
@@ -56,8 +56,8 @@ const (
 // A Pacer gives repair what live traffic leaves, and never less than a minimum.
 // It is safe for concurrent use.
 type Pacer struct {
-	limit                   float64 // bytes a second each way; zero for none
-	liveRequests, liveBytes atomic.Int64
+	limit                                 float64 // bytes a second each way; zero for none
+	liveRequests, lateRequests, liveBytes atomic.Int64
 
 	mu        sync.Mutex
 	measured  time.Time
@@ -77,14 +77,18 @@ type wait struct{ first, last time.Time }
 
 // New returns a pacer for a peer that may move bytesPerSecond, or any amount if that is zero.
 func New(bytesPerSecond int64) *Pacer {
-	return &Pacer{limit: float64(bytesPerSecond), waiters: recent.New[waiter, wait](maxWaiters)}
+	return &Pacer{limit: float64(bytesPerSecond), share: idleShare, waiters: recent.New[waiter, wait](maxWaiters)}
 }
 
-// Live notes a live read or write that moved so many bytes. It takes no lock.
-func (p *Pacer) Live(bytes int) {
-	p.liveRequests.Add(1)
-	p.liveBytes.Add(int64(bytes))
+// Waited notes how long a live read or write waited for a processor. It takes no lock.
+func (p *Pacer) Waited(d time.Duration) {
+	if p.liveRequests.Add(1); d >= lateWait {
+		p.lateRequests.Add(1)
+	}
 }
+
+// Moved notes the bytes of a live read or write. It takes no lock.
+func (p *Pacer) Moved(bytes int) { p.liveBytes.Add(int64(bytes)) }
 
 // Spend charges a lane for work that ran from start to now and moved bytes over the network.
 func (p *Pacer) Spend(lane Lane, start, now time.Time, bytes int) {
@@ -124,7 +128,7 @@ func (p *Pacer) Admit(lane Lane, now time.Time, sender proof.Key) bool {
 	defer p.mu.Unlock()
 	key := waiter{lane, sender}
 	w, ok := p.waiters.Get(key)
-	if !ok || now.Sub(w.last) > 2*window {
+	if !ok || now.Sub(w.last) > time.Second {
 		w.first = now
 	}
 	if p.delay(lane, now) > now.Sub(w.first) {
@@ -148,10 +152,14 @@ func (p *Pacer) measure(now time.Time) {
 	if p.measured.IsZero() {
 		elapsed = window
 	}
-	requests := float64(p.liveRequests.Swap(0)) / elapsed.Seconds()
+	late, requests := float64(p.lateRequests.Swap(0)), float64(p.liveRequests.Swap(0))
 	bytes := float64(p.liveBytes.Swap(0)) / elapsed.Seconds()
 	p.measured = now
-	p.share = max(idleShare/(1+requests/halvingRate), minShare)
+	if late > lateShare*requests {
+		p.share = max(p.share/2, minShare)
+	} else {
+		p.share = min(p.share*math.Pow(1.25, float64(elapsed)/float64(window)), idleShare)
+	}
 	p.bandwidth = max(p.limit-bytes, p.limit*minBandwidthShare)
 }
 

@@ -23,8 +23,12 @@ func (p *Peer) propose(from proof.Key, r *wire.Propose) wire.Message {
 
 // holdVote delays the vote on a block that writers race for, so that lower proposals which are on their way can still get one.
 func (p *Peer) holdVote(r *wire.Propose) {
-	if r.Reserved == nil {
-		time.Sleep(p.contention.Hold(time.Now(), r.Proposal.Block()))
+	if r.Reserved != nil {
+		return
+	}
+	if hold := p.contention.Hold(time.Now(), r.Proposal.Block()); hold > 0 {
+		p.node.Counters().Count(flow.VoteHeld)
+		time.Sleep(hold)
 	}
 }
 
@@ -34,22 +38,19 @@ func (p *Peer) handle(from proof.Key, request wire.Message) (reply wire.Message)
 	switch r := request.(type) {
 	case *wire.Propose:
 		reply = p.propose(from, r)
-		p.pacer.Live(len(r.Bytes))
+		p.pacer.Moved(len(r.Bytes))
 	case *wire.Publish:
 		reply = p.budgeted(from, r, &r.Proof.Proposal.Bid)
-		p.pacer.Live(len(r.Bytes))
+		p.pacer.Moved(len(r.Bytes))
 	case *wire.Query:
 		reply = p.hot.Query(r, member)
-		if head, ok := reply.(*wire.Head); ok {
-			head.Strain = p.strain.At(time.Now())
-		}
-		p.pacer.Live(contentBytes(reply))
+		p.pacer.Moved(contentBytes(reply))
 	case *wire.Fetch:
 		reply = p.hot.Fetch(r, member)
-		p.pacer.Live(contentBytes(reply))
+		p.pacer.Moved(contentBytes(reply))
 	case *wire.FetchPiece:
 		reply = p.hot.FetchPiece(r)
-		p.pacer.Live(contentBytes(reply))
+		p.pacer.Moved(contentBytes(reply))
 	case *wire.Recruit:
 		reply = p.recruited(from, r)
 	case *wire.Reserve:
@@ -80,7 +81,7 @@ func contentBytes(reply wire.Message) int {
 var overBudget = &wire.Failure{Reason: wire.ErrBusy, Detail: "too many signatures to check"}
 
 // budgeted handles a request that makes us check signatures of the sender's
-// choosing, if the sender can afford that and the peer is not strained. Bid is what the request is about.
+// choosing, if the sender can afford that. Bid is what the request is about.
 func (p *Peer) budgeted(from proof.Key, request wire.Message, bid *proof.Bid) wire.Message {
 	claim := flow.Claim{Sender: from, Neighbour: p.repairer.Neighbour(from), Collection: from}
 	if bid != nil {
@@ -88,18 +89,13 @@ func (p *Peer) budgeted(from proof.Key, request wire.Message, bid *proof.Bid) wi
 	}
 	_, claim.Proof = request.(*wire.Publish)
 	now := time.Now()
-	if bid != nil && !claim.Proof && !p.strain.Admit(now, bid.Revision.Seq) {
-		return &wire.Failure{Reason: wire.ErrStrained, Strain: p.strain.At(now)}
-	}
 	if !p.budget.Admit(now, claim) {
+		p.node.Counters().Count(flow.NoSignatureBudget)
 		return overBudget
 	}
 	news := bid != nil && p.isNews(request, bid)
 	reply := p.protocol.Handle(from, request)
 	p.budget.Settle(now, claim, p.outcome(from, request, bid, reply, news))
-	if rpc.Is[*wire.Vote](reply) {
-		p.strain.Vote(time.Now(), time.Since(now)) // a hold alone is too short to count as slow
-	}
 	return reply
 }
 

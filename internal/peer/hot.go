@@ -37,6 +37,7 @@ func (p *Peer) recruited(from proof.Key, r *wire.Recruit) wire.Message {
 	}
 	now, claim := time.Now(), flow.Claim{Sender: from, Neighbour: p.repairer.Neighbour(from), Collection: from}
 	if !p.budget.Admit(now, claim) {
+		p.node.Counters().Count(flow.NoSignatureBudget)
 		return overBudget
 	}
 	reply, outcome := p.hot.Recruit(from, r), flow.Redundant

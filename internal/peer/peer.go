@@ -70,7 +70,6 @@ type Peer struct {
 	pacer      *flow.Pacer
 	budget     *flow.Budget
 	contention *flow.Contention
-	strain     flow.Strain
 	protocol   *dispatch.Peer
 	member     *cohort.Member // this and the next two are parts of protocol
 	repairer   *repair.Repairer
@@ -108,7 +107,7 @@ func Open(c Config) (_ *Peer, err error) {
 	defer close(assembled)
 	var limited *uplink
 	network := transport.Config{
-		Network: c.Genesis.Network, Identity: p.identity, Listen: c.Listen, Announce: c.Announce, Log: c.Log, Waited: p.strain.Read,
+		Network: c.Genesis.Network, Identity: p.identity, Listen: c.Listen, Announce: c.Announce, Log: c.Log, Waited: p.pacer.Waited,
 		Relays: func() []proof.Contact { <-assembled; return p.acquaintances() },
 		Knows:  func(id proof.Key) bool { <-assembled; return p.knows(id) },
 	}

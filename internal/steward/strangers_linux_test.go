@@ -13,12 +13,12 @@ func TestStrangersAtTheConsensusPortsDoNotKeepAStewardFromRejoining(t *testing.T
 	n.start(n.stewards...)
 	returning := n.stewards[0]
 	returning.stop()
+	returning.config.ConsensusListen = n.freeAddress() // so that it must be the one who calls
 	for i := range 1000 {
 		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 1, byte(i/250), byte(1+i%250))}}
-		for _, d := range n.stewards {
+		for _, d := range n.stewards[1:] {
 			go func() {
-				// Some knock so often that they are at a port as soon as it opens.
-for ; t.Context().Err() == nil; time.Sleep(time.Duration(1+i*i/200) * time.Millisecond * 10) {
+				for ; t.Context().Err() == nil; time.Sleep(time.Second) {
 					if c, err := dialer.DialContext(t.Context(), "tcp", d.Consensus); err == nil {
 						io.Copy(io.Discard, c)
 						c.Close()

@@ -93,6 +93,7 @@ func (s *session) payFine() error {
 	if owed == 0 {
 		return nil
 	}
+	s.node.counters.Count(flow.FineWait)
 	if owed > maxBusyFine {
 		defer s.docket.jailed.Add(-1)
 		if s.docket.jailed.Add(1) > maxJailed {

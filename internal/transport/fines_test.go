@@ -27,6 +27,7 @@ type victim struct {
 func newVictim(t *testing.T, reply func() wire.Message) victim {
 	v := victim{&Node{crew: new(crew), suspect: func(ma.Multiaddr) {}, closed: make(chan struct{}), log: slog.New(slog.DiscardHandler)}, make(chan proof.Key, 1000)}
 	v.memory[wire.Write], v.dockets[wire.Write] = flow.NewPool(limits[wire.Write].bytes), newDocket()
+	v.scheduler = newScheduler(v.Node)
 	v.streams, v.knows = flow.NewPool(100), func(proof.Key) bool { return false }
 	v.Serve(rpc.HandlerFunc(func(from proof.Key, _ wire.Message) wire.Message {
 		v.handled <- from

@@ -17,6 +17,8 @@ const (
 	// A slow query that follows luckyRun quick ones has only lost its processor. Handing
 	// the next ones over would add to the work just when the machine has too much.
 	luckyRun = 16
+	// A query that has waited inlineBacklog to be read has others behind it, so it goes through the fair queue.
+	inlineBacklog = 5 * time.Millisecond
 )
 
 // A shortcut is open to one kind of query, except for a while after a slow one.

@@ -15,7 +15,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -64,9 +63,8 @@ type Config struct {
 	// Its account is that of its address, or zero if that could be forged.
 	// A datagram is dropped. A stream waits until Toll says zero, and is then told "busy".
 	Toll func(from, account proof.Key) time.Duration
-	// Waited, if set, is told how long after its arrival each read by datagram was taken up,
-	// and from what site, if that is a public one. It hears of none whose site could be forged.
-	Waited func(now time.Time, waited time.Duration, site netip.Prefix)
+	// Waited, if set, is told how long each live read or write waited for a processor.
+	Waited func(time.Duration)
 }
 
 // A Node makes calls and, once given a handler, answers them.
@@ -85,12 +83,13 @@ type Node struct {
 	lastUsed  *recent.Map[laneKey, time.Time] // of lanes that were closed as idle
 	names     *names
 	toll      func(from, account proof.Key) time.Duration
-	waited    func(time.Time, time.Duration, netip.Prefix)
+	waited    func(time.Duration)
 	suspect   func(ma.Multiaddr) // makes handshakes scarce there
 	handler   atomic.Pointer[rpc.Handler]
 	knows     func(proof.Key) bool
 	memory    [wire.Classes]*flow.Pool
 	streams   *flow.Pool // that others have opened
+	scheduler *scheduler
 	counters  flow.Counters
 	dockets   [wire.Classes]*docket
 	in, out   [wire.Classes]atomic.Uint64
@@ -152,6 +151,7 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 
 		otherVersion: rate.Sometimes{Interval: time.Minute},
 	}
+	n.scheduler = newScheduler(n)
 	for class, limit := range limits {
 		n.memory[class], n.dockets[class] = flow.NewPool(limit.bytes), newDocket()
 	}

@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	pool "github.com/libp2p/go-buffer-pool"
@@ -34,7 +33,6 @@ const (
 )
 
 var (
-	busy          = &wire.Failure{Reason: wire.ErrBusy, Detail: "too many calls at once"}
 	starting      = &wire.Failure{Reason: wire.ErrBusy, Detail: "not serving yet"}
 	noMemory      = &wire.Failure{Reason: wire.ErrBusy, Detail: "no memory to spare for this call"}
 	errNotReading = errors.New("the caller does not read its replies")
@@ -52,7 +50,6 @@ type session struct {
 	outbox  outbox
 	docket  *docket
 	window  *window
-	working atomic.Int32 // workers that have yet to post their replies
 
 	place    flow.Hold // among the node's streams
 	replies  flow.Hold // the memory of the outbox
@@ -170,82 +167,73 @@ func (s *session) receive(r *bufio.Reader, h header) error {
 	if err != nil {
 		return err
 	}
-	j := &job{header: h, memory: flow.Hold{Account: s.account}}
-	if err = s.readBody(r, j); err != nil && err != noMemory {
+	j := &job{from: s.from, account: s.account, class: s.class, length: h.length, memory: flow.Hold{Account: s.account}}
+	body, err := s.readBody(r, h, &j.memory)
+	if err != nil && err != noMemory {
 		return err
 	}
 	if err != nil || waited {
 		s.memory.Release(&j.memory)
 		s.node.counters.Count(flow.NoMemory)
-		s.judge(h.length, busy)
-		s.reply(h.call, busy)
+		s.judge(h.length, noMemory)
+		s.reply(h.call, noMemory)
 		return nil
 	}
-	j.request, err = wire.Decode(j.body)
-	s.window.take(j.weight())
-	if err != nil || s.node.answersInline(j.request) {
-		if s.answer(j, err) {
-			s.node.crew.do(s.flush)
+	j.request, j.err = wire.Decode(body)
+	j.arrived = time.Now()
+	weight := j.weight()
+	j.finish = func(reply wire.Message) int {
+		s.judge(h.length, reply)
+		sent, attend := s.post(h.call, reply)
+		if attend {
+			j.after = s.flush
 		}
-		return nil
+		s.freeBody(body)
+		s.window.give(weight)
+		return sent
 	}
-	s.working.Add(1)
-	s.node.crew.do(func() {
-		attend := s.answer(j, nil)
-		// With no other reply to send them with, a worker need not wake anyone to write its own.
-		if last := s.working.Add(-1) == 0; attend && last {
-			s.flush()
-		} else if attend {
-			s.node.crew.do(s.flush)
-		}
-	})
+	s.window.take(weight)
+	s.node.scheduler.submit(j)
 	return nil
 }
 
-// A job is a request that has been admitted.
-type job struct {
-	header
-	memory  flow.Hold
-	body    []byte
-	request wire.Message
-}
-
-// readBody reads a job's request, taking memory only as the bytes come. However slowly that is,
-// only silence or an eviction ends it. If it returns noMemory, it has read and dropped the request.
-func (s *session) readBody(r *bufio.Reader, j *job) error {
-	if j.length <= r.Buffered() { // the usual case, in which nothing waits for the caller
-		if !s.memory.Take(time.Now(), &j.memory, callBytes(s.class)+j.length) {
-			r.Discard(j.length)
-			return noMemory
+// readBody reads a request, taking memory only as the bytes come. However slowly that is, only
+// silence or an eviction ends it. If it returns noMemory, it has read and dropped the request.
+func (s *session) readBody(r *bufio.Reader, h header, memory *flow.Hold) (body []byte, err error) {
+	if h.length <= r.Buffered() { // the usual case, in which nothing waits for the caller
+		if !s.memory.Take(time.Now(), memory, callBytes(s.class)+h.length) {
+			r.Discard(h.length)
+			return nil, noMemory
 		}
-		j.body = s.newBody(j.length)
-		_, err := io.ReadFull(r, j.body)
-		return err
+		body = s.newBody(h.length)
+		_, err = io.ReadFull(r, body)
+		return body, err
 	}
-	body := arrivingBody{r, s, &j.memory}
-	for extra := callBytes(s.class); len(j.body) < j.length; extra = 0 {
-		had := len(j.body)
-		size := min(max(bodyGrowth*had, firstBodyBytes), j.length)
-		if !s.memory.Take(time.Now(), &j.memory, extra+size-had) {
-			s.memory.Release(&j.memory)
-			j.body = nil
-			_, err := io.CopyN(io.Discard, body, int64(j.length-had))
-			return cmp.Or[error](err, noMemory)
+	arriving := arrivingBody{r, s, memory}
+	for extra := callBytes(s.class); len(body) < h.length; extra = 0 {
+		had := len(body)
+		size := min(max(bodyGrowth*had, firstBodyBytes), h.length)
+		if !s.memory.Take(time.Now(), memory, extra+size-had) {
+			s.memory.Release(memory)
+			s.freeBody(body)
+			_, err = io.CopyN(io.Discard, arriving, int64(h.length-had))
+			return nil, cmp.Or[error](err, noMemory)
 		}
-		s.memory.Await(time.Now(), &j.memory, s.evictTransfer)
+		s.memory.Await(time.Now(), memory, s.evictTransfer)
 		grown := s.newBody(size)
-		copy(grown, j.body)
-		s.freeBody(j.body)
-		j.body = grown
-		if _, err := io.ReadFull(body, j.body[had:]); err != nil {
-			s.memory.Abandon(time.Now(), &j.memory)
-			return err
+		copy(grown, body)
+		s.freeBody(body)
+		body = grown
+		if _, err = io.ReadFull(arriving, body[had:]); err != nil {
+			s.memory.Abandon(time.Now(), memory)
+			s.freeBody(body)
+			return nil, err
 		}
 	}
-	if !s.memory.Await(time.Now(), &j.memory, nil) {
-		return net.ErrClosed
+	if !s.memory.Await(time.Now(), memory, nil) {
+		return nil, net.ErrClosed
 	}
-	return nil
+	return body, nil
 }
 
 // newBody reuses the buffers of writes, whose bytes no handler keeps.
@@ -274,16 +262,6 @@ func (a arrivingBody) Read(b []byte) (int, error) {
 	n, err := a.r.Read(b)
 	a.s.memory.Moved(time.Now(), a.memory, n)
 	return n, err
-}
-
-// answer handles a job, which failed to decode if err is set. If it returns true, the caller must see that flush is called.
-func (s *session) answer(j *job, err error) (attend bool) {
-	defer s.freeBody(j.body)
-	defer s.window.give(j.weight())
-	reply := s.node.handle(s.from, s.class, j.request, err)
-	s.memory.Release(&j.memory)
-	s.judge(j.length, reply)
-	return s.post(j.call, reply)
 }
 
 // handle answers a request that arrived in class, or failed to decode with err.
@@ -315,28 +293,28 @@ func orUnsupported(reply, request wire.Message) wire.Message {
 }
 
 func (s *session) reply(call uint32, m wire.Message) {
-	if s.post(call, m) {
+	if _, attend := s.post(call, m); attend {
 		s.node.crew.do(s.flush)
 	}
 }
 
-// post queues m, or a refusal if there is no room for it. If it returns true, the caller must see that flush is called.
-func (s *session) post(call uint32, m wire.Message) (attend bool) {
+// post queues m, or a refusal if there is no room for it. If attend is set, the caller must see that flush is called.
+func (s *session) post(call uint32, m wire.Message) (length int, attend bool) {
 	frame, err := newFrame(m)
 	wire.Recycle(m)
 	switch {
 	case err != nil:
 		return s.post(call, &wire.Failure{Reason: wire.ErrInternal, Detail: err.Error()})
 	case s.queue(len(frame)):
-		return s.outbox.push(parcel{frame: frame}, call)
+		return len(frame), s.outbox.push(parcel{frame: frame}, call)
 	case m != noMemory:
 		pool.Put(frame)
 		s.node.counters.Count(flow.NoMemory)
 		return s.post(call, noMemory)
 	default:
 		s.node.log.Debug("dropping a stream", "from", s.from.Short(), "err", errNotReading)
-		s.stream.Close()
-		return false
+		go s.stream.Close()
+		return 0, false
 	}
 }
 

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"net/netip"
 	"time"
 
 	pool "github.com/libp2p/go-buffer-pool"
@@ -55,23 +54,14 @@ func (n *Node) answerDatagram(c *datagram.Call) {
 		c.Bulk = true
 	}
 	n.in[class].Add(uint64(headerBytes + len(c.Request)))
-	if err != nil || n.answersInline(request) {
-		n.noteWait(c, class)
-		n.replyByDatagram(c, class, n.handle(c.From, class, request, err))
-		return
+	j := &job{from: c.From, account: n.accountOf(c), class: class, request: request, err: err, length: len(c.Request), arrived: c.Arrived}
+	j.memory.Account = j.account
+	j.finish = func(reply wire.Message) int { return n.replyByDatagram(c, j, reply) }
+	if n.memory[class].Take(j.arrived, &j.memory, callBytes(class)+j.length) {
+		n.scheduler.submit(j)
+	} else {
+		n.scheduler.refuse(j, flow.NoMemory, noMemory)
 	}
-	hold := &flow.Hold{Account: n.accountOf(c)}
-	if !n.memory[class].Take(time.Now(), hold, callBytes(class)+len(c.Request)) {
-		n.counters.Count(flow.NoMemory)
-		n.replyByDatagram(c, class, noMemory)
-		return
-	}
-	n.crew.do(func() {
-		n.noteWait(c, class)
-		reply := n.handle(c.From, class, request, nil)
-		n.memory[class].Release(hold)
-		n.replyByDatagram(c, class, reply)
-	})
 }
 
 func (n *Node) paysToll(c *datagram.Call) bool {
@@ -84,23 +74,10 @@ func (n *Node) paysToll(c *datagram.Call) bool {
 	return n.toll(c.From, proof.Key{}) == 0
 }
 
-// noteWait reports to [Config.Waited].
-func (n *Node) noteWait(c *datagram.Call, class wire.Class) {
-	if n.waited == nil || class != wire.Read || c.Arrived.IsZero() {
-		return
-	}
-	now := time.Now()
-	if from, public := site.Of(c.Addr().Addr()); !public {
-		n.waited(now, now.Sub(c.Arrived), netip.Prefix{})
-	} else if c.Verified {
-		n.waited(now, now.Sub(c.Arrived), from)
-	}
-}
-
 // accountOf charges a site or a known node only for calls that cannot be forged or replayed.
 func (n *Node) accountOf(c *datagram.Call) flow.Account {
 	if !c.Verified {
-		return flow.Account{ID: c.From}
+		return site.ClaimedBy(c.From, c.Addr().Addr())
 	}
 	return site.AccountOf(c.From, n.knows(c.From), c.Addr().Addr())
 }
@@ -119,26 +96,24 @@ func isHarmless(request wire.Message) bool {
 	return false
 }
 
-func (n *Node) replyByDatagram(c *datagram.Call, class wire.Class, m wire.Message) {
+func (n *Node) replyByDatagram(c *datagram.Call, j *job, m wire.Message) (length int) {
 	frame, err := newFrame(m)
 	wire.Recycle(m)
 	if err != nil || len(frame) > datagram.MaxReplyBytes {
-		n.replyByDatagram(c, class, &wire.Failure{Reason: wire.ErrInternal, Detail: "the reply is too long"})
-		return
+		return n.replyByDatagram(c, j, &wire.Failure{Reason: wire.ErrInternal, Detail: "the reply is too long"})
 	}
 	if len(frame) <= readBufferBytes { // it is not kept, so it needs no room
-		n.out[class].Add(uint64(len(frame)))
+		n.out[j.class].Add(uint64(len(frame)))
 		c.Reply(frame[headerBytes:], func(bool) { pool.Put(frame) })
-		return
+		return len(frame)
 	}
-	memory, hold := n.memory[class], &flow.Hold{Account: n.accountOf(c)}
+	memory, hold := n.memory[j.class], &flow.Hold{Account: j.account}
 	if c.Crowded() || !memory.Take(time.Now(), hold, len(frame)) {
 		pool.Put(frame)
 		n.counters.Count(flow.NoMemory)
-		n.replyByDatagram(c, class, noMemory)
-		return
+		return len(frame) + n.replyByDatagram(c, j, noMemory) // the work was done all the same
 	}
-	n.out[class].Add(uint64(len(frame)))
+	n.out[j.class].Add(uint64(len(frame)))
 	c.Moved = func(bytes int) { memory.Moved(time.Now(), hold, bytes) }
 	c.Reply(frame[headerBytes:], func(collected bool) {
 		pool.Put(frame)
@@ -151,4 +126,5 @@ func (n *Node) replyByDatagram(c *datagram.Call, class wire.Class, m wire.Messag
 		n.counters.Count(flow.EvictedTransfer)
 		c.Evict()
 	})
+	return len(frame)
 }

@@ -169,7 +169,7 @@ func readUntil(ctx context.Context, w *world, revisions []revision) (latencies [
 		time.Sleep(time.Until(due))
 		reading.Go(func() {
 			for _, p := range w.peers {
-				p.cfg.Pacer.Live(0)
+				p.cfg.Pacer.Waited(time.Since(due))
 			}
 			c := w.peers[i%2].served(revisions[i%len(revisions)].ref(), proof.MaxBlockBytes)
 			must(verifier.Verify(&c.Proof, w.Network.Now))

@@ -64,7 +64,7 @@ type Call struct {
 	// Verified says that the request is recent and its sender's address true.
 	// Without that, handle only what is cheap and harmless to repeat.
 	Verified bool
-	// Arrived is when the system received the request, by the wall clock, or zero if it does not say.
+	// Arrived is when the system received the request, or else when the server read it.
 	Arrived time.Time
 	// Bulk, if the handler sets it, lets a long reply wait its turn on a crowded uplink.
 	Bulk bool
@@ -150,7 +150,7 @@ func (s *Server) receive(d delivery) {
 	c, known := s.calls[key]
 	if !known {
 		c = &Call{
-			From: from, Request: slices.Clone(a.request), Verified: verified, Arrived: d.arrived,
+			From: from, Request: slices.Clone(a.request), Verified: verified, Arrived: now.Add(-d.age(now)),
 			server: s, key: key, pair: pair, want: a.want, allowance: allowance,
 		}
 		if len(a.request) > 0 {

@@ -54,3 +54,12 @@ func openSocket(addr netip.AddrPort, client bool) (*socket, error) {
 	}
 	return s, nil
 }
+
+// age returns how long a delivery has waited to be read, as far as the system says.
+// The stamp is by the wall clock, so an age that only a step of that clock could explain counts for none.
+func (d delivery) age(now time.Time) time.Duration {
+	if age := now.Sub(d.arrived); age > 0 && age < cookieLife {
+		return age
+	}
+	return 0
+}

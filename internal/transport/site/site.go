@@ -32,3 +32,11 @@ func AccountOf(sender proof.Key, known bool, ip netip.Addr) flow.Account {
 	}
 	return flow.Account{ID: sender, Known: known}
 }
+
+// ClaimedBy returns the account for a packet whose address may be forged. It is apart from the
+// site's own, so that a forger cannot spoil that.
+func ClaimedBy(sender proof.Key, ip netip.Addr) flow.Account {
+	a := AccountOf(sender, false, ip)
+	a.ID[len(a.ID)-1] ^= 1
+	return a
+}

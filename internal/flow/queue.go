@@ -1,0 +1,273 @@
+package flow
+
+import (
+	"container/heap"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/recent"
+)
+
+// standingTime is CoDel's interval: a queue that has not been empty for so long is no
+// burst. It is longer than the longest round trip, in which callers could have reacted.
+const standingTime = 500 * time.Millisecond
+
+// sweepAccounts is how many accounts are looked at for an item to refuse, which bounds the time that it takes.
+const sweepAccounts = 8
+
+// A Class is one kind of work in a Queue. Its limits hold for strangers, and again for known accounts.
+type Class struct {
+	Weight     float64       // its share of the service while others want some too
+	Target     time.Duration // the longest that an item may wait in a standing queue
+	MaxQueued  int
+	MaxRunning int // zero for no limit
+}
+
+// An Item is some work in a Queue.
+type Item[T any] struct {
+	Work    T
+	Class   int // an index among the queue's classes
+	Account Account
+	Cost    int // as far as it is known beforehand
+	Arrived time.Time
+	// Rank shortens the item's target: to a quarter if it is zero, and not at all if it is 255. Servers that are
+	// asked for the same thing give it the same rank, so that they do not each refuse another part of the load.
+	Rank uint8
+}
+
+// A Queue decides what to serve next, and what to refuse, when there is more work than capacity.
+//
+// It is a fair queue at two levels. Each class has a band for strangers and one for known
+// accounts. Bands share the service by weight, and within a band the account that has had
+// least goes first. So a light user waits for hardly anybody, however many others are greedy.
+//
+// It sheds by delay, as CoDel does in servers. A burst is served however long it has waited. But once
+// a band has a standing queue, an item that has waited past its target is refused. An account whose
+// items are that late has its new ones refused at once. A Queue has no lock.
+type Queue[T any] struct {
+	bands  []band[T]
+	clock  float64 // what the band that was served last had had
+	queued int
+}
+
+type band[T any] struct {
+	Class
+	served          float64 // the cost so far, over the weight
+	queued, running int
+
+	clock, most float64 // what the account that was served last had had, and the most that any has
+	waiting     accountHeap[T]
+	cursor      int // in waiting
+	accounts    map[Account]*accountQueue[T]
+	idle        *recent.Map[Account, float64] // what each has had, if that is more than the clock
+
+	since     time.Time     // from when the band has not been empty, nor draining
+	waitThen  time.Duration // how long its items were waiting at that time
+	shedUntil time.Time
+}
+
+type accountQueue[T any] struct {
+	account Account
+	served  float64
+	items   []Item[T]
+	index   int // in the heap
+}
+
+// burden is about what the account will have had when its items have been served.
+func (a *accountQueue[T]) burden() float64 { return a.served + float64(len(a.items)*a.items[0].Cost) }
+
+// NewQueue returns an empty queue.
+func NewQueue[T any](classes ...Class) *Queue[T] {
+	q := &Queue[T]{bands: make([]band[T], 2*len(classes))}
+	for i := range q.bands {
+		q.bands[i] = band[T]{Class: classes[i/2], accounts: make(map[Account]*accountQueue[T]), idle: recent.New[Account, float64](maxAccounts)}
+	}
+	return q
+}
+
+func (q *Queue[T]) bandOf(it *Item[T]) *band[T] {
+	if it.Account.Known {
+		return &q.bands[2*it.Class]
+	}
+	return &q.bands[2*it.Class+1]
+}
+
+// Len returns how many items are waiting.
+func (q *Queue[T]) Len() int { return q.queued }
+
+// Push queues an item. It may return one that must be refused instead: the same, or a greedier account's.
+func (q *Queue[T]) Push(now time.Time, it Item[T]) (refuse Item[T], refused bool) {
+	b := q.bandOf(&it)
+	a := b.accounts[it.Account]
+	if a != nil && now.Before(b.shedUntil) && now.Sub(a.items[0].Arrived) > b.Target {
+		b.shedUntil = now.Add(standingTime)
+		b.raise(a, it.Cost)
+		return it, true
+	}
+	if b.queued == 0 {
+		b.served, b.since, b.waitThen = max(b.served, q.clock), now, now.Sub(it.Arrived)
+	}
+	if a == nil {
+		served, _ := b.idle.Get(it.Account)
+		a = &accountQueue[T]{account: it.Account, served: max(served, b.clock)}
+		b.accounts[it.Account] = a
+	}
+	if a.items = append(a.items, it); len(a.items) == 1 {
+		heap.Push(&b.waiting, a)
+	}
+	b.queued++
+	if b.queued <= b.MaxQueued {
+		q.queued++
+		return refuse, false
+	}
+	for range min(len(b.waiting), sweepAccounts) {
+		b.cursor = (b.cursor + 1) % len(b.waiting)
+		if other := b.waiting[b.cursor]; other.burden() > a.burden() {
+			a = other
+		}
+	}
+	b.raise(a, a.items[len(a.items)-1].Cost)
+	return b.remove(a, len(a.items)-1), true
+}
+
+// Ready reports whether Pop has something to return.
+func (q *Queue[T]) Ready(open func(class int) bool) bool { return q.next(open) != nil }
+
+// next returns the band whose turn it is, among the classes that are open, or all if that is nil.
+func (q *Queue[T]) next(open func(class int) bool) (best *band[T]) {
+	for i := 0; i < len(q.bands) && q.queued > 0; i++ {
+		b := &q.bands[i]
+		if b.queued > 0 && (b.MaxRunning == 0 || b.running < b.MaxRunning) && (best == nil || b.served < best.served) && (open == nil || open(i/2)) {
+			best = b
+		}
+	}
+	return best
+}
+
+// A Verdict says what to do with an item that leaves a queue.
+type Verdict uint8
+
+const (
+	Nothing Verdict = iota // there is no item
+	Serve                  // and then call Done
+	Shed
+)
+
+// Pop returns the next item of the classes that are open, or of any if open is nil.
+func (q *Queue[T]) Pop(now time.Time, open func(class int) bool) (it Item[T], v Verdict) {
+	b := q.next(open)
+	if b == nil {
+		return it, Nothing
+	}
+	q.queued--
+	// Items at the back are looked at too, so that their refusals are not kept waiting.
+	for i := range min(len(b.waiting), sweepAccounts) {
+		a := b.waiting[0]
+		if i > 0 {
+			b.cursor = (b.cursor + 1) % len(b.waiting)
+			a = b.waiting[b.cursor]
+		}
+		if b.sheds(now, &a.items[0]) {
+			b.raise(a, a.items[0].Cost)
+			return b.remove(a, 0), Shed
+		}
+	}
+	a := b.waiting[0]
+	q.clock, b.clock = max(q.clock, b.served), a.served
+	b.running++
+	b.charge(a, a.items[0].Cost)
+	return b.remove(a, 0), Serve
+}
+
+// Done ends the service of an item, which has turned out to cost so much more.
+func (q *Queue[T]) Done(it Item[T], extra int) {
+	b := q.bandOf(&it)
+	b.running--
+	if a := b.accounts[it.Account]; a != nil {
+		b.charge(a, extra)
+	} else if b.queued > 0 {
+		served, _ := b.idle.Get(it.Account)
+		b.served += float64(extra) / b.Weight
+		b.idle.Put(it.Account, max(served, b.clock)+float64(extra))
+	}
+}
+
+// sheds reports whether to refuse an item whose turn has come.
+func (b *band[T]) sheds(now time.Time, it *Item[T]) bool {
+	waited := now.Sub(it.Arrived)
+	switch {
+	case waited <= b.Target*time.Duration(85+int(it.Rank))/(85+255):
+		return false
+	case now.Before(b.shedUntil):
+	case now.Sub(b.since) < standingTime:
+		return false
+	case waited < b.waitThen: // the backlog of a stall, which is draining
+		b.since, b.waitThen = now, waited
+		return false
+	}
+	b.shedUntil = now.Add(standingTime)
+	return true
+}
+
+func (b *band[T]) charge(a *accountQueue[T], cost int) {
+	b.served += float64(cost) / b.Weight
+	b.raise(a, cost)
+}
+
+// raise moves an account back. What it is refused counts as well, which tells a flood from a light user.
+func (b *band[T]) raise(a *accountQueue[T], cost int) {
+	a.served += float64(cost)
+	b.most = max(b.most, a.served)
+	heap.Fix(&b.waiting, a.index)
+}
+
+// remove takes out the first or the last of an account's items.
+func (b *band[T]) remove(a *accountQueue[T], i int) Item[T] {
+	it := a.items[i]
+	a.items[i] = Item[T]{}
+	if i == 0 {
+		a.items = a.items[1:]
+	} else {
+		a.items = a.items[:i]
+	}
+	if b.queued--; b.queued == 0 {
+		b.clock = b.most // with nobody waiting, nobody has had too much
+	}
+	if len(a.items) == 0 {
+		heap.Remove(&b.waiting, a.index)
+		delete(b.accounts, a.account)
+		if a.served > b.clock {
+			b.idle.Put(a.account, a.served)
+		}
+	}
+	return it
+}
+
+// An accountHeap has the account that has had least at its top, and of equals the one that has waited longest.
+type accountHeap[T any] []*accountQueue[T]
+
+func (h accountHeap[T]) Len() int { return len(h) }
+
+func (h accountHeap[T]) Less(i, j int) bool {
+	a, b := h[i], h[j]
+	if a.served == b.served && len(a.items) > 0 && len(b.items) > 0 {
+		return a.items[0].Arrived.Before(b.items[0].Arrived)
+	}
+	return a.served < b.served
+}
+
+func (h accountHeap[T]) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].index, h[j].index = i, j
+}
+
+func (h *accountHeap[T]) Push(a any) {
+	a.(*accountQueue[T]).index = len(*h)
+	*h = append(*h, a.(*accountQueue[T]))
+}
+
+func (h *accountHeap[T]) Pop() any {
+	last := len(*h) - 1
+	a := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	return a
+}

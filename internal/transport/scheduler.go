@@ -1,0 +1,163 @@
+package transport
+
+import (
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
+)
+
+var overloaded = &wire.Failure{Reason: wire.ErrBusy, Detail: "more calls are waiting than can be served in time"}
+
+// A job is a request that has arrived, by stream or by datagram.
+type job struct {
+	from    proof.Key
+	account flow.Account
+	class   wire.Class
+	request wire.Message
+	err     error // of decoding the request
+	length  int   // of its encoding
+	arrived time.Time
+	memory  flow.Hold
+	// finish sends the reply, and returns its length. It does not block.
+	finish func(reply wire.Message) (length int)
+	// after, if set, follows finish once the job has given up its turn. It may block.
+	after func()
+}
+
+// queueClasses say how the processors are shared when they are too few. A read's target is half of
+// the 200 ms that we aim for. Whoever sends the other kinds is less impatient, and loses more by a refusal.
+var queueClasses = []flow.Class{
+	wire.Read:    {Weight: 4, Target: 100 * time.Millisecond, MaxQueued: limits[wire.Read].calls / 2},
+	wire.Write:   {Weight: 4, Target: 250 * time.Millisecond, MaxQueued: limits[wire.Write].calls / 2, MaxRunning: writesAtOnce},
+	wire.Control: {Weight: 4, Target: time.Second, MaxQueued: limits[wire.Control].calls / 2},
+	wire.Repair:  {Weight: 1, Target: time.Second, MaxQueued: limits[wire.Repair].calls / 2},
+}
+
+// writesAtOnce can share a sync of the disk. More would only wait for it out of the queue's sight.
+const writesAtOnce = 256
+
+// A job's cost is in bytes: those that it moves, and as many as could be moved in the time that
+// the rest takes. That is about 10 µs for a read, and ten times as much where signatures are checked.
+var baseCosts = [wire.Classes]int{wire.Read: 16 << 10, wire.Write: 160 << 10, wire.Control: 160 << 10, wire.Repair: 160 << 10}
+
+// A scheduler starts jobs in the order of a fair queue, as processors come free.
+//
+// It needs no count of workers. While jobs are waiting, exactly one goroutine is ready to take
+// the next, and it runs when Go has a processor for it: at once if one is idle, and otherwise when a
+// handler ends or blocks. So the backlog stays in the queue, where it can be reordered and refused.
+type scheduler struct {
+	node   *Node
+	queued atomic.Int32
+
+	mu     sync.Mutex
+	queue  *flow.Queue[*job]
+	called bool // a goroutine is on its way to take the next job
+}
+
+func newScheduler(n *Node) *scheduler {
+	return &scheduler{node: n, queue: flow.NewQueue[*job](queueClasses...)}
+}
+
+// submit sees that a job is answered. It never waits for the caller to read.
+func (s *scheduler) submit(j *job) {
+	now := time.Now()
+	if s.queued.Load() == 0 && (j.err != nil || s.node.answersInline(j.request)) && now.Sub(j.arrived) < inlineBacklog {
+		s.serve(j, now)
+		s.followUp(j)
+		return
+	}
+	s.mu.Lock()
+	loser, refused := s.queue.Push(now, flow.Item[*job]{
+		Work: j, Class: int(j.class), Account: j.account, Cost: baseCosts[j.class] + j.length, Arrived: j.arrived, Rank: rankOf(j.request),
+	})
+	s.callAndUnlock()
+	if refused {
+		s.refuse(loser.Work, flow.QueueFull, overloaded)
+	}
+}
+
+// callAndUnlock sees that a goroutine is on its way if there is a job for it.
+func (s *scheduler) callAndUnlock() {
+	call := !s.called && s.queue.Ready(nil)
+	s.called = s.called || call
+	s.queued.Store(int32(s.queue.Len()))
+	s.mu.Unlock()
+	if call {
+		s.node.crew.do(s.next)
+	}
+}
+
+// next refuses the jobs that have waited too long, and serves one.
+func (s *scheduler) next() {
+	s.mu.Lock()
+	now := time.Now()
+	it, verdict := s.queue.Pop(now, nil)
+	for ; verdict == flow.Shed; it, verdict = s.queue.Pop(now, nil) {
+		s.mu.Unlock()
+		s.refuse(it.Work, flow.QueueDelay, overloaded)
+		now = time.Now()
+		s.mu.Lock()
+	}
+	s.called = false
+	s.callAndUnlock()
+	if verdict != flow.Serve {
+		return
+	}
+	sent := s.serve(it.Work, now)
+	s.mu.Lock()
+	s.queue.Done(it, sent)
+	s.callAndUnlock()
+	if after := it.Work.after; after != nil {
+		after()
+	}
+}
+
+func (s *scheduler) serve(j *job, now time.Time) (sent int) {
+	n, waited := s.node, now.Sub(j.arrived)
+	if waited >= inlineBacklog {
+		n.counters.Count(flow.QueueWait)
+	}
+	if n.waited != nil && (j.class == wire.Read || j.class == wire.Write) {
+		n.waited(waited)
+	}
+	reply := n.handle(j.from, j.class, j.request, j.err)
+	n.memory[j.class].Release(&j.memory)
+	return j.finish(reply)
+}
+
+func (s *scheduler) refuse(j *job, cause flow.Cause, refusal *wire.Failure) {
+	s.node.counters.Count(cause)
+	s.node.memory[j.class].Release(&j.memory)
+	j.finish(refusal)
+	s.followUp(j)
+}
+
+// followUp leaves the rest of a job to another goroutine, since this one must not block.
+func (s *scheduler) followUp(j *job) {
+	if j.after != nil {
+		s.node.crew.do(j.after)
+	}
+}
+
+// rankOf returns a rank that every member of a cohort gives to its part of the same read or write.
+// The last step of a write has the highest, since to refuse it would waste the votes.
+func rankOf(request wire.Message) uint8 {
+	const scatter = 0x9e3779b97f4a7c15
+	var lot uint64
+	switch m := request.(type) {
+	case *wire.Propose:
+		lot = m.Proposal.Revision.Seq
+	case *wire.Reserve:
+		lot = m.Reservation.Revision.Seq
+	case *wire.Query: // with the second, so that no block is unlucky for long
+		lot = binary.BigEndian.Uint64(m.Block[len(m.Block)-8:]) + uint64(time.Now().Unix())
+	default:
+		return 255
+	}
+	return uint8(lot * scatter >> 56)
+}
