@@ -27,8 +27,8 @@ type Item[T any] struct {
 	Work    T
 	Class   int // an index among the queue's classes
 	Account Account
-	Cost    int // as far as it is known beforehand
-	Arrived time.Time
+	Cost    int       // as far as it is known beforehand
+	Arrived time.Time // set by Push
 	// Rank shortens the item's target: to a quarter if it is zero, and not at all if it is 255. Servers that are
 	// asked for the same thing give it the same rank, so that they do not each refuse another part of the load.
 	Rank uint8
@@ -60,8 +60,8 @@ type band[T any] struct {
 	accounts    map[Account]*accountQueue[T]
 	idle        *recent.Map[Account, float64] // what each has had, if that is more than the clock
 
-	since     time.Time     // from when the band has not been empty, nor draining
-	waitThen  time.Duration // how long its items were waiting at that time
+	since     time.Time // from when the band has not been empty, nor draining
+	longest   int       // that it has been since then
 	shedUntil time.Time
 }
 
@@ -98,13 +98,14 @@ func (q *Queue[T]) Len() int { return q.queued }
 func (q *Queue[T]) Push(now time.Time, it Item[T]) (refuse Item[T], refused bool) {
 	b := q.bandOf(&it)
 	a := b.accounts[it.Account]
+	it.Arrived = now
 	if a != nil && now.Before(b.shedUntil) && now.Sub(a.items[0].Arrived) > b.Target {
 		b.shedUntil = now.Add(standingTime)
 		b.raise(a, it.Cost)
 		return it, true
 	}
 	if b.queued == 0 {
-		b.served, b.since, b.waitThen = max(b.served, q.clock), now, now.Sub(it.Arrived)
+		b.served, b.since, b.longest = max(b.served, q.clock), now, 0
 	}
 	if a == nil {
 		served, _ := b.idle.Get(it.Account)
@@ -115,6 +116,7 @@ func (q *Queue[T]) Push(now time.Time, it Item[T]) (refuse Item[T], refused bool
 		heap.Push(&b.waiting, a)
 	}
 	b.queued++
+	b.longest = max(b.longest, b.queued)
 	if b.queued <= b.MaxQueued {
 		q.queued++
 		return refuse, false
@@ -200,8 +202,8 @@ func (b *band[T]) sheds(now time.Time, it *Item[T]) bool {
 	case now.Before(b.shedUntil):
 	case now.Sub(b.since) < standingTime:
 		return false
-	case waited < b.waitThen: // the backlog of a stall, which is draining
-		b.since, b.waitThen = now, waited
+	case b.queued < b.longest*9/10: // the backlog of a stall, which is draining
+		b.since, b.longest = now, b.queued
 		return false
 	}
 	b.shedUntil = now.Add(standingTime)

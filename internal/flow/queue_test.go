@@ -42,7 +42,7 @@ func serve(stall time.Duration, sources ...*source) {
 		for _, s := range sources {
 			for due := s.perSecond; due > 0; due -= capacity {
 				if random.IntN(capacity) < due {
-					unread = append(unread, Item[*source]{Work: s, Class: s.class, Account: s.account(random), Cost: 1, Arrived: now})
+					unread = append(unread, Item[*source]{Work: s, Class: s.class, Account: s.account(random), Cost: 1})
 				}
 			}
 		}
@@ -102,9 +102,9 @@ func TestTheBacklogOfAStallIsServed(t *testing.T) {
 func TestAFullQueueRefusesTheGreedyAndOnlySoManyRun(t *testing.T) {
 	q, now := NewQueue[int](Class{Weight: 1, Target: time.Second, MaxQueued: 4, MaxRunning: 2}), time.Unix(1e9, 0)
 	for i := range 10 {
-		q.Push(now, Item[int]{Work: i, Account: stranger(1), Cost: 1, Arrived: now})
+		q.Push(now, Item[int]{Work: i, Account: stranger(1), Cost: 1})
 	}
-	if it, refused := q.Push(now, Item[int]{Account: stranger(2), Cost: 1, Arrived: now}); !refused || it.Account != stranger(1) || q.Len() != 4 {
+	if it, refused := q.Push(now, Item[int]{Account: stranger(2), Cost: 1}); !refused || it.Account != stranger(1) || q.Len() != 4 {
 		t.Errorf("%d are queued, and %+v made way", q.Len(), it)
 	}
 	first, _ := q.Pop(now, nil)
@@ -134,7 +134,7 @@ func TestOverloadedMembersServeTheSameCalls(t *testing.T) {
 			for tick, calls := range arrivals {
 				now := start.Add(time.Duration(tick) * serviceTime)
 				for _, call := range calls {
-					q.Push(now, Item[int]{Work: call, Account: callers[call], Cost: 1, Arrived: now, Rank: uint8(call * 157)})
+					q.Push(now, Item[int]{Work: call, Account: callers[call], Cost: 1, Rank: uint8(call * 157)})
 				}
 				it, verdict := q.Pop(now, nil)
 				for verdict == Shed {

@@ -127,10 +127,12 @@ func TestOneAcceptedWriteEndsTheTrial(t *testing.T) {
 			return new(wire.Done)
 		})
 		v.offer(t, proof.Key{1}, bytes.Repeat(frameOf(t, 1, new(wire.Ack)), 500))
-		if time.Sleep(time.Second * 3 / 2); len(v.handled) != 500 {
+		if time.Sleep(time.Second * 3 / 2); len(v.handled) != trialCalls+writesAtOnce {
 			t.Errorf("%d are under way", len(v.handled))
 		}
-		time.Sleep(time.Second)
+		if time.Sleep(2 * time.Second); len(v.handled) != 500 {
+			t.Errorf("%d were handled in the end", len(v.handled))
+		}
 	})
 }
 

@@ -29,10 +29,10 @@ type job struct {
 	after func()
 }
 
-// queueClasses say how the processors are shared when they are too few. A read's target is half of
-// the 200 ms that we aim for. Whoever sends the other kinds is less impatient, and loses more by a refusal.
+// queueClasses say how the processors are shared when they are too few. Reads come first, and
+// their target is half of the 200 ms that we aim for. Whoever sends the other kinds is less impatient, and loses more by a refusal.
 var queueClasses = []flow.Class{
-	wire.Read:    {Weight: 4, Target: 100 * time.Millisecond, MaxQueued: limits[wire.Read].calls / 2},
+	wire.Read:    {Weight: 16, Target: 100 * time.Millisecond, MaxQueued: limits[wire.Read].calls / 2},
 	wire.Write:   {Weight: 4, Target: 250 * time.Millisecond, MaxQueued: limits[wire.Write].calls / 2, MaxRunning: writesAtOnce},
 	wire.Control: {Weight: 4, Target: time.Second, MaxQueued: limits[wire.Control].calls / 2},
 	wire.Repair:  {Weight: 1, Target: time.Second, MaxQueued: limits[wire.Repair].calls / 2},
@@ -42,8 +42,8 @@ var queueClasses = []flow.Class{
 const writesAtOnce = 256
 
 // A job's cost is in bytes: those that it moves, and as many as could be moved in the time that
-// the rest takes. That is about 10 µs for a read, and ten times as much where signatures are checked.
-var baseCosts = [wire.Classes]int{wire.Read: 16 << 10, wire.Write: 160 << 10, wire.Control: 160 << 10, wire.Repair: 160 << 10}
+// the rest takes. That is about 10 µs for a read, and 25 times as much where signatures are checked.
+var baseCosts = [wire.Classes]int{wire.Read: 16 << 10, wire.Write: 400 << 10, wire.Control: 400 << 10, wire.Repair: 400 << 10}
 
 // A scheduler starts jobs in the order of a fair queue, as processors come free.
 //
@@ -73,7 +73,7 @@ func (s *scheduler) submit(j *job) {
 	}
 	s.mu.Lock()
 	loser, refused := s.queue.Push(now, flow.Item[*job]{
-		Work: j, Class: int(j.class), Account: j.account, Cost: baseCosts[j.class] + j.length, Arrived: j.arrived, Rank: rankOf(j.request),
+		Work: j, Class: int(j.class), Account: j.account, Cost: baseCosts[j.class] + j.length, Rank: rankOf(j.request),
 	})
 	s.callAndUnlock()
 	if refused {
