@@ -9,6 +9,9 @@ const (
 	QueueWait Cause = iota
 	QueueDelay
 	QueueFull
+	UplinkWait
+	UplinkFull
+	OverLimit
 	NoMemory
 	EvictedTransfer
 	NoConnection
@@ -30,6 +33,9 @@ func (c Cause) String() string {
 		QueueWait:         "queue_wait",
 		QueueDelay:        "queue_delay",
 		QueueFull:         "queue_full",
+		UplinkWait:        "uplink_wait",
+		UplinkFull:        "uplink_full",
+		OverLimit:         "over_bandwidth_limit",
 		NoMemory:          "no_memory",
 		EvictedTransfer:   "evicted_transfer",
 		NoConnection:      "no_connection",

@@ -18,6 +18,9 @@ type FairBucket struct {
 	had    *recent.Map[Account, DecayingSum]
 }
 
+// spilledTokens leaves a twentieth of the rate to accounts whose every token earns a penalty.
+const spilledTokens = 19
+
 // NewFairBucket returns a full bucket.
 func NewFairBucket(rate, burst float64) *FairBucket {
 	return &FairBucket{bucket: Bucket{Rate: rate, Burst: burst}, had: recent.New[Account, DecayingSum](maxAccounts)}
@@ -26,14 +29,17 @@ func NewFairBucket(rate, burst float64) *FairBucket {
 // wholeRate is what an account is remembered to have had if it takes every token.
 func (f *FairBucket) wholeRate() float64 { return f.bucket.Rate * accountMemory.Seconds() }
 
+// mustLeave returns the tokens that an account must leave for others. The square root keeps small users well apart.
+func (f *FairBucket) mustLeave(now time.Time, had DecayingSum) float64 {
+	return (f.bucket.Burst - 1) * math.Sqrt(had.Value(now, accountMemory)/f.wholeRate())
+}
+
 // Take gives a token to an account, and reports false if there is none for it.
 func (f *FairBucket) Take(now time.Time, a Account) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	had, _ := f.had.Get(a)
-	// The square root keeps small users well apart from each other.
-	leave := (f.bucket.Burst - 1) * math.Sqrt(had.Value(now, accountMemory)/f.wholeRate())
-	if f.bucket.Level(now) < leave+1 {
+	if f.bucket.Level(now) < f.mustLeave(now, had)+1 {
 		return false
 	}
 	f.bucket.Charge(now, 1)
@@ -48,5 +54,8 @@ func (f *FairBucket) Penalize(now time.Time, a Account, d time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	had, _ := f.had.Get(a)
-	f.had.Put(a, had.Plus(now, accountMemory, f.bucket.Rate*d.Seconds(), f.wholeRate()+f.bucket.Rate))
+	had = had.Plus(now, accountMemory, f.bucket.Rate*d.Seconds(), f.wholeRate()+f.bucket.Rate)
+	f.had.Put(a, had)
+	// So that many such accounts do not get the whole rate between them, each penalty also spills some of the tokens that are within their reach.
+	f.bucket.Charge(now, max(min(spilledTokens, f.bucket.Level(now)-f.mustLeave(now, had)/2), 0))
 }

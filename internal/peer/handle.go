@@ -44,13 +44,13 @@ func (p *Peer) handle(from proof.Key, request wire.Message) (reply wire.Message)
 		p.pacer.Moved(len(r.Bytes))
 	case *wire.Query:
 		reply = p.hot.Query(r, member)
-		p.pacer.Moved(contentBytes(reply))
+		p.pacer.Moved(wire.ContentBytes(reply))
 	case *wire.Fetch:
 		reply = p.hot.Fetch(r, member)
-		p.pacer.Moved(contentBytes(reply))
+		p.pacer.Moved(wire.ContentBytes(reply))
 	case *wire.FetchPiece:
 		reply = p.hot.FetchPiece(r)
-		p.pacer.Moved(contentBytes(reply))
+		p.pacer.Moved(wire.ContentBytes(reply))
 	case *wire.Recruit:
 		reply = p.recruited(from, r)
 	case *wire.Reserve:
@@ -62,20 +62,6 @@ func (p *Peer) handle(from proof.Key, request wire.Message) (reply wire.Message)
 	}
 	p.metrics.count(request, reply)
 	return reply
-}
-
-func contentBytes(reply wire.Message) int {
-	switch r := reply.(type) {
-	case *wire.Head:
-		if r.Copy != nil {
-			return len(r.Copy.Bytes)
-		}
-	case *wire.Copy:
-		return len(r.Bytes)
-	case *wire.Piece:
-		return len(r.Bytes)
-	}
-	return 0
 }
 
 var overBudget = &wire.Failure{Reason: wire.ErrBusy, Detail: "too many signatures to check"}

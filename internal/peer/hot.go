@@ -17,7 +17,7 @@ func (p *Peer) newHot() *hot.Node {
 	}
 	return hot.New(hot.Config{
 		Self: p.ID(), Caller: p.caller, Verifier: p.verifier, Disabled: c.NoCaches,
-		Limit: limit, Unsent: p.node.Unsent, Load: p.load, Route: p.member.Route, Acquaintances: p.agent.Known,
+		Limit: limit, Measured: p.node.Uplink, Unsent: p.node.Unsent, Load: p.load, Route: p.member.Route, Acquaintances: p.agent.Known,
 	})
 }
 

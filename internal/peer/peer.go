@@ -75,7 +75,6 @@ type Peer struct {
 	repairer   *repair.Repairer
 	agent      *membership.Agent
 	hot        *hot.Node
-	handler    rpc.Handler
 	metrics    *metrics
 	witness    *home.Witness
 }
@@ -105,15 +104,11 @@ func Open(c Config) (_ *Peer, err error) {
 	}
 	assembled := make(chan struct{})
 	defer close(assembled)
-	var limited *uplink
 	network := transport.Config{
-		Network: c.Genesis.Network, Identity: p.identity, Listen: c.Listen, Announce: c.Announce, Log: c.Log, Waited: p.pacer.Waited,
+		Network: c.Genesis.Network, Identity: p.identity, Listen: c.Listen, Announce: c.Announce, Log: c.Log,
+		MaxBytesPerSecond: c.MaxBytesPerSecond, Waited: p.pacer.Waited,
 		Relays: func() []proof.Contact { <-assembled; return p.acquaintances() },
 		Knows:  func(id proof.Key) bool { <-assembled; return p.knows(id) },
-	}
-	if c.MaxBytesPerSecond > 0 {
-		limited = newUplink(c.MaxBytesPerSecond, network.Knows)
-		network.Toll, network.RelayToll = limited.admit, limited.relay
 	}
 	if p.findings, err = findingsfile.Open(home.FindingsPath(c.Dir)); err == nil {
 		p.node, err = transport.New(network)
@@ -121,11 +116,7 @@ func Open(c Config) (_ *Peer, err error) {
 	if err != nil {
 		return nil, errors.Join(err, p.store.Close())
 	}
-	p.handler, p.caller = rpc.HandlerFunc(p.handle), c.WrapCaller(p.node)
-	if limited != nil {
-		limited.handler, limited.caller = p.handler, p.caller
-		p.handler, p.caller = limited, limited
-	}
+	p.caller = c.WrapCaller(p.node)
 	p.assemble(invitation)
 	p.metrics = newMetrics(p)
 	return p, nil
@@ -181,7 +172,7 @@ func (p *Peer) Store() *store.Store { return p.store }
 // the ledger will not admit the peer.
 func (p *Peer) Run(ctx context.Context) error {
 	p.config.Log.Info("peer started", "id", p.ID(), "addrs", p.node.Addrs(), "revisions", p.store.Usage().Revisions)
-	p.node.Serve(p.config.WrapHandler(p.handler))
+	p.node.Serve(p.config.WrapHandler(rpc.HandlerFunc(p.handle)))
 
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup

@@ -132,6 +132,9 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, request wire.Message,
 		done(nil, err)
 		return
 	}
+	if n.uplink.shaper.Declared() { // the only long requests are repair's, which its pacer holds back
+		n.uplink.shaper.Spend(time.Now(), onTheWire(p.size()))
+	}
 	key := keyOf(to, wire.ClassOf(request))
 	// A write's first call may be short, but the next carries the block.
 	if !addr.IsValid() || n.datagrams == nil || to.ID == n.self || key.class == wire.Write || p.size()-headerBytes > datagram.MaxRequestBytes {

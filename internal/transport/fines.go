@@ -24,6 +24,9 @@ const (
 	// byteFine is added for each byte that was read in vain.
 	byteFine = 200 * time.Nanosecond
 
+	// tollWait is how often a stream asks again whether a limit on bandwidth leaves room to answer it.
+	tollWait = 100 * time.Millisecond
+
 	maxFined = 16384
 	// An unread stream fills its window. Beyond maxJailed that wait out a
 	// junkFine, it is cheaper to hang up.
@@ -63,6 +66,7 @@ func (s *session) judge(bytes int, reply wire.Message) {
 	f, failed := reply.(*wire.Failure)
 	if !failed {
 		s.window.refusals.Store(0)
+		s.judged.Store(true)
 		return
 	}
 	fine := time.Duration(bytes) * byteFine
@@ -78,6 +82,10 @@ func (s *session) judge(bytes int, reply wire.Message) {
 		return
 	}
 	s.docket.fine(time.Now(), s.from, fine, maxBusyFine)
+	// A new identity would shed the fine, so a handshake that has brought only refusals counts against its address.
+	if !s.judged.Swap(true) {
+		s.node.suspect(s.addr)
+	}
 }
 
 // punishJunk fines the sender of what no honest node sends. It could do better with a new identity, so those get scarce at its address.
@@ -107,12 +115,11 @@ func (s *session) payFine() error {
 // payToll waits until the node can afford to answer, and reports whether it had to.
 // The answer must then be "busy", or an auditor whose datagrams were dropped would take the node for a staller.
 func (s *session) payToll() (waited bool, err error) {
-	for s.node.toll != nil && err == nil {
-		d := s.node.toll(s.from, s.account.ID)
-		if d == 0 {
-			break
+	for err == nil && !s.node.uplink.shaper.MayReply(time.Now(), s.account) {
+		if !waited {
+			s.node.counters.Count(flow.OverLimit)
 		}
-		waited, err = true, s.wait(max(d, busyFine))
+		waited, err = true, s.wait(tollWait)
 	}
 	return waited, err
 }

@@ -27,7 +27,8 @@ type victim struct {
 func newVictim(t *testing.T, reply func() wire.Message) victim {
 	v := victim{&Node{crew: new(crew), suspect: func(ma.Multiaddr) {}, closed: make(chan struct{}), log: slog.New(slog.DiscardHandler)}, make(chan proof.Key, 1000)}
 	v.memory[wire.Write], v.dockets[wire.Write] = flow.NewPool(limits[wire.Write].bytes), newDocket()
-	v.scheduler = newScheduler(v.Node)
+	v.scheduler, v.uplink = newScheduler(v.Node), newUplink(v.Node, 0)
+	v.memory[wire.Read] = flow.NewPool(limits[wire.Read].bytes)
 	v.streams, v.knows = flow.NewPool(100), func(proof.Key) bool { return false }
 	v.Serve(rpc.HandlerFunc(func(from proof.Key, _ wire.Message) wire.Message {
 		v.handled <- from
@@ -138,14 +139,16 @@ func TestOneAcceptedWriteEndsTheTrial(t *testing.T) {
 
 func TestARequestThatWaitedForTheTollIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		v, opens := newVictim(t, func() wire.Message { return new(wire.Done) }), time.Now().Add(time.Second)
-		v.toll = func(_, _ proof.Key) time.Duration { return max(time.Until(opens), 0) }
+		v := newVictim(t, func() wire.Message { return new(wire.Done) })
+		v.uplink = newUplink(v.Node, 10_000)
+		for v.uplink.shaper.MayReply(time.Now(), flow.Account{ID: proof.Key{1}}) {
+		}
 		v.offer(t, proof.Key{1}, bytes.Repeat(frameOf(t, 1, new(wire.Ack)), 2))
 		if sent := v.out[wire.Write].Load(); sent > 0 {
 			t.Errorf("%d bytes were sent before the toll was paid", sent)
 		}
-		if time.Sleep(2 * time.Second); len(v.handled) != 1 {
-			t.Errorf("%d were handled, want the second alone", len(v.handled))
+		if time.Sleep(2 * time.Second); len(v.handled) > 1 || v.out[wire.Write].Load() == 0 {
+			t.Errorf("%d were handled, want the first refused", len(v.handled))
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/transport/wantest"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -27,11 +28,11 @@ type report struct {
 func playPeer(parent *talk) error {
 	var relays atomic.Pointer[[]proof.Contact]
 	relays.Store(new([]proof.Contact))
-	var wait atomic.Int64
+	const limit, debt = 1 << 30, 1 << 50
 	n, err := New(Config{
 		Network: network,
 		Listen:  []string{"/ip4/0.0.0.0/tcp/4001"}, Relays: func() []proof.Contact { return *relays.Load() },
-		RelayToll: func(int) time.Duration { return time.Duration(wait.Load()) },
+		MaxBytesPerSecond: limit,
 	})
 	if err != nil {
 		return err
@@ -43,8 +44,8 @@ func playPeer(parent *talk) error {
 		if err := parent.Decode(&o); err != nil {
 			return err
 		}
-		if wait.Store(0); o.Broke {
-			wait.Store(int64(10 * time.Millisecond))
+		if n.uplink.shaper.Charge(time.Now(), flow.Bulk, -debt); o.Broke {
+			n.uplink.shaper.Charge(time.Now(), flow.Bulk, debt)
 		}
 		if o.Relays != nil {
 			relays.Store(&o.Relays)

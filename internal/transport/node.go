@@ -42,27 +42,22 @@ var errClosed = errors.New("the transport is closed")
 
 // Config describes a node.
 type Config struct {
-	Network        proof.Hash   // the id in its genesis; required
-	Identity       proof.Secret // if zero, one is made up
-	Listen         []string     // multiaddrs; none for a client
-	Announce       []string     // where others reach the node, if not at Listen
-	MaxConnections int          // how many strangers may be connected, and how many others to remember; zero for 4,096
-	StreamsOnly    bool         // neither send nor answer datagrams
-	Log            *slog.Logger
+	Network           proof.Hash   // the id in its genesis; required
+	Identity          proof.Secret // if zero, one is made up
+	Listen            []string     // multiaddrs; none for a client
+	Announce          []string     // where others reach the node, if not at Listen
+	MaxConnections    int          // how many strangers may be connected, and how many others to remember; zero for 4,096
+	MaxBytesPerSecond int64        // that the node may send; zero for no limit
+	StreamsOnly       bool         // neither send nor answer datagrams
+	Log               *slog.Logger
 
 	// Relays, if set, makes the node a relay for others, and lists some nodes that
 	// do likewise, best in a random order. Unless Announce is set, the node asks them
 	// now and then where it can be reached. If nowhere, it has two of them relay for it.
 	Relays func() []proof.Contact
-	// RelayToll, if set, paces what the node relays: see [p2p.Config].
-	RelayToll func(bytes int) time.Duration
 	// Knows, if set, picks the admitted peers and stewards that this node works with. They have
 	// connections and memory of their own, which strangers cannot use up. It must not block.
 	Knows func(proof.Key) bool
-	// Toll, if set, says how long a sender's request must wait even to be refused.
-	// Its account is that of its address, or zero if that could be forged.
-	// A datagram is dropped. A stream waits until Toll says zero, and is then told "busy".
-	Toll func(from, account proof.Key) time.Duration
 	// Waited, if set, is told how long each live read or write waited for a processor.
 	Waited func(time.Duration)
 }
@@ -82,7 +77,6 @@ type Node struct {
 	bundlers  *recent.Map[laneKey, *bundler]
 	lastUsed  *recent.Map[laneKey, time.Time] // of lanes that were closed as idle
 	names     *names
-	toll      func(from, account proof.Key) time.Duration
 	waited    func(time.Duration)
 	suspect   func(ma.Multiaddr) // makes handshakes scarce there
 	handler   atomic.Pointer[rpc.Handler]
@@ -90,6 +84,7 @@ type Node struct {
 	memory    [wire.Classes]*flow.Pool
 	streams   *flow.Pool // that others have opened
 	scheduler *scheduler
+	uplink    *uplink
 	counters  flow.Counters
 	dockets   [wire.Classes]*docket
 	in, out   [wire.Classes]atomic.Uint64
@@ -135,7 +130,6 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 		self:     c.Identity.Key(),
 		announce: c.Announce,
 		knows:    c.Knows,
-		toll:     c.Toll,
 		waited:   c.Waited,
 		log:      cmp.Or(c.Log, slog.New(slog.DiscardHandler)),
 		demands:  recent.New[laneKey, *demand](maxDemands),
@@ -151,7 +145,7 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 
 		otherVersion: rate.Sometimes{Interval: time.Minute},
 	}
-	n.scheduler = newScheduler(n)
+	n.scheduler, n.uplink = newScheduler(n), newUplink(n, c.MaxBytesPerSecond)
 	for class, limit := range limits {
 		n.memory[class], n.dockets[class] = flow.NewPool(limit.bytes), newDocket()
 	}
@@ -159,7 +153,10 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 	n.streams = flow.NewPool(int(wire.Classes) + c.MaxConnections)
 	host := p2p.Config{
 		Identity: c.Identity, Listen: c.Listen, MaxConnections: c.MaxConnections, Log: n.log, Counters: &n.counters,
-		Accept: n.accept, Bypassed: n.retireLanes, Relay: c.Relays != nil, RelayToll: c.RelayToll, Knows: c.Knows,
+		Accept: n.accept, Bypassed: n.retireLanes, Relay: c.Relays != nil, Knows: c.Knows,
+	}
+	if c.MaxBytesPerSecond > 0 {
+		host.RelayToll = n.uplink.relay
 	}
 	if len(c.Announce) == 0 {
 		host.Relays = c.Relays

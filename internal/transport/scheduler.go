@@ -23,6 +23,11 @@ type job struct {
 	length  int   // of its encoding
 	arrived time.Time
 	memory  flow.Hold
+
+	priority flow.Priority
+	expected int    // bytes for which the uplink has been charged in advance
+	onHold   func() // tells a caller by datagram that its reply must wait; nil on a stream
+
 	// finish sends the reply, and returns its length. It does not block.
 	finish func(reply wire.Message) (length int)
 	// after, if set, follows finish once the job has given up its turn. It may block.
@@ -125,15 +130,19 @@ func (s *scheduler) serve(j *job, now time.Time) (sent int) {
 	if n.waited != nil && (j.class == wire.Read || j.class == wire.Write) {
 		n.waited(waited)
 	}
-	reply := n.handle(j.from, j.class, j.request, j.err)
-	n.memory[j.class].Release(&j.memory)
-	return j.finish(reply)
+	return s.finish(j, n.uplink.afford(j, n.handle(j.from, j.class, j.request, j.err)))
+}
+
+func (s *scheduler) finish(j *job, reply wire.Message) (sent int) {
+	s.node.memory[j.class].Release(&j.memory)
+	sent = j.finish(reply)
+	s.node.uplink.settle(j, sent)
+	return sent
 }
 
 func (s *scheduler) refuse(j *job, cause flow.Cause, refusal *wire.Failure) {
 	s.node.counters.Count(cause)
-	s.node.memory[j.class].Release(&j.memory)
-	j.finish(refusal)
+	s.finish(j, refusal)
 	s.followUp(j)
 }
 

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pool "github.com/libp2p/go-buffer-pool"
@@ -50,6 +51,7 @@ type session struct {
 	outbox  outbox
 	docket  *docket
 	window  *window
+	judged  atomic.Bool // a request has been accepted, or fined
 
 	place    flow.Hold // among the node's streams
 	replies  flow.Hold // the memory of the outbox
@@ -174,9 +176,14 @@ func (s *session) receive(r *bufio.Reader, h header) error {
 	}
 	if err != nil || waited {
 		s.memory.Release(&j.memory)
-		s.node.counters.Count(flow.NoMemory)
-		s.judge(h.length, noMemory)
-		s.reply(h.call, noMemory)
+		refusal := uplinkFull
+		if !waited {
+			s.node.counters.Count(flow.NoMemory)
+			refusal = noMemory
+		}
+		s.judge(h.length, refusal)
+		s.reply(h.call, refusal)
+		s.node.uplink.settle(j, len(refusal.Detail))
 		return nil
 	}
 	j.request, j.err = wire.Decode(body)
@@ -193,7 +200,7 @@ func (s *session) receive(r *bufio.Reader, h header) error {
 		return sent
 	}
 	s.window.take(weight)
-	s.node.scheduler.submit(j)
+	s.node.uplink.submit(j)
 	return nil
 }
 

@@ -9,7 +9,6 @@ import (
 	"lanternpost.org/lanternpost/internal/transport/datagram"
 	"lanternpost.org/lanternpost/internal/transport/site"
 	"lanternpost.org/lanternpost/internal/wire"
-	"lanternpost.org/lanternpost/proof"
 )
 
 // listenForDatagrams takes the UDP ports with the numbers of the node's TCP ports,
@@ -21,7 +20,7 @@ func (n *Node) listenForDatagrams(keys *datagram.Keyring) (all bool) {
 		if !ok {
 			continue
 		}
-		if s, err := datagram.Listen(keys, addr, datagram.Host{Handle: n.answerDatagram, Knows: n.knows, Counters: &n.counters}); err != nil {
+		if s, err := datagram.Listen(keys, addr, datagram.Host{Handle: n.answerDatagram, Observe: n.uplink.shaper.Observe, Knows: n.knows, Counters: &n.counters}); err != nil {
 			n.log.Warn("no datagrams at this address; first calls to it will be slow", "addr", addr, "err", err)
 			all = false
 		} else {
@@ -33,7 +32,12 @@ func (n *Node) listenForDatagrams(keys *datagram.Keyring) (all bool) {
 
 // answerDatagram admits or refuses a request, out of the same memory as on a stream.
 func (n *Node) answerDatagram(c *datagram.Call) {
-	if !n.paysToll(c) {
+	account, payer := n.accountOf(c), flow.Account{} // one for all whose addresses may be forged
+	if c.Verified {
+		payer = account
+	}
+	if !n.uplink.shaper.MayReply(time.Now(), payer) {
+		n.counters.Count(flow.OverLimit)
 		c.Ignore()
 		return
 	}
@@ -49,29 +53,15 @@ func (n *Node) answerDatagram(c *datagram.Call) {
 		c.Challenge()
 		return
 	}
-	switch request.(type) {
-	case *wire.FetchPiece, *wire.FetchBlocks: // a small block is one round trip from done, and goes first
-		c.Bulk = true
-	}
 	n.in[class].Add(uint64(headerBytes + len(c.Request)))
-	j := &job{from: c.From, account: n.accountOf(c), class: class, request: request, err: err, length: len(c.Request), arrived: c.Arrived}
-	j.memory.Account = j.account
+	j := &job{from: c.From, account: account, class: class, request: request, err: err, length: len(c.Request), arrived: c.Arrived}
+	j.memory.Account, j.onHold = account, c.Hold
 	j.finish = func(reply wire.Message) int { return n.replyByDatagram(c, j, reply) }
 	if n.memory[class].Take(j.arrived, &j.memory, callBytes(class)+j.length) {
-		n.scheduler.submit(j)
+		n.uplink.submit(j)
 	} else {
 		n.scheduler.refuse(j, flow.NoMemory, noMemory)
 	}
-}
-
-func (n *Node) paysToll(c *datagram.Call) bool {
-	switch {
-	case n.toll == nil:
-		return true
-	case c.Verified:
-		return n.toll(c.From, n.accountOf(c).ID) == 0
-	}
-	return n.toll(c.From, proof.Key{}) == 0
 }
 
 // accountOf charges a site or a known node only for calls that cannot be forged or replayed.
@@ -108,10 +98,10 @@ func (n *Node) replyByDatagram(c *datagram.Call, j *job, m wire.Message) (length
 		return len(frame)
 	}
 	memory, hold := n.memory[j.class], &flow.Hold{Account: j.account}
-	if c.Crowded() || !memory.Take(time.Now(), hold, len(frame)) {
+	if !memory.Take(time.Now(), hold, len(frame)) {
 		pool.Put(frame)
 		n.counters.Count(flow.NoMemory)
-		return len(frame) + n.replyByDatagram(c, j, noMemory) // the work was done all the same
+		return n.replyByDatagram(c, j, noMemory)
 	}
 	n.out[j.class].Add(uint64(len(frame)))
 	c.Moved = func(bytes int) { memory.Moved(time.Now(), hold, bytes) }

@@ -224,3 +224,20 @@ func (m *Located) Code(c *codec.Coder) {
 	codec.List(c, &m.Hints, proof.MaxSigners)
 	codec.List(c, &m.Successions, MaxSuccessions)
 }
+
+// ContentBytes returns how much of a block a reply to a read carries.
+func ContentBytes(reply Message) int {
+	switch r := reply.(type) {
+	case *Head:
+		if r.Copy != nil {
+			return len(r.Copy.Bytes)
+		}
+	case *Copy:
+		return len(r.Bytes)
+	case *Bytes:
+		return len(r.Bytes)
+	case *Piece:
+		return len(r.Bytes)
+	}
+	return 0
+}

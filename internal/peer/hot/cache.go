@@ -50,8 +50,11 @@ func (n *Node) Recruit(from proof.Key, r *wire.Recruit) wire.Message {
 	if e != nil && r.Charter == nil {
 		n.await(e.slots) // the member may be holding a vote until it hears
 	}
-	rate, _ := n.rate()
+	rate, declared := n.rate()
 	spare := min(rate*n.uplink.unused(time.Now()), math.MaxUint32)
+	if !declared && rate == leastUplink { // it has had no readers to measure by, and asks for some
+		spare = maxOffer
+	}
 	return &wire.Recruited{Complete: e != nil && e.complete(), Spare: uint32(spare)}
 }
 

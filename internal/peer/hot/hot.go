@@ -31,8 +31,8 @@ const (
 	maxCut      = 8  // the peer's own, kept while their pieces are being fetched
 )
 
-// homeUplink is the bytes a second that a home's uplink is likely to carry.
-const homeUplink = 50e6 / 8
+// leastUplink is the bytes a second of the slowest line that we serve, 1 Mbit/s. It stands in for a speed that is not yet known.
+const leastUplink = 1e6 / 8
 
 // Config connects a Node to its peer.
 type Config struct {
@@ -43,6 +43,8 @@ type Config struct {
 
 	// Limit returns the bytes a second that the peer may send, or zero if nobody has said.
 	Limit func() int64
+	// Measured, if set, returns the bytes a second that the uplink has been seen to carry, or zero, and the bytes that are waiting for it.
+	Measured func() (bytesPerSecond float64, waiting int)
 	// Unsent returns the bytes of the replies that readers have yet to get.
 	Unsent func() int
 	// Load returns a revision that the peer holds.
@@ -75,6 +77,9 @@ type Node struct {
 
 // New returns a node that does nothing until it is asked.
 func New(c Config) *Node {
+	if c.Measured == nil {
+		c.Measured = func() (float64, int) { return 0, 0 }
+	}
 	n := &Node{
 		Config: c, cut: shelf{limit: maxCut}, borrowed: shelf{limit: maxBorrowed, keep: idleAfter},
 		sponsors: recent.New[sponsor, proof.Time](1024),
@@ -98,10 +103,11 @@ func (n *Node) Close() {
 }
 
 // rate returns the bytes a second to plan for: a declared limit less room for
-// heads, votes and headers, or else a guess.
+// heads, votes and headers, or else what has been measured.
 func (n *Node) rate() (rate float64, declared bool) {
 	if limit := n.Limit(); limit > 0 {
 		return 0.85 * float64(limit), true
 	}
-	return homeUplink, false
+	measured, _ := n.Measured()
+	return max(measured, leastUplink), false
 }

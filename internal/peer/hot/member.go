@@ -105,15 +105,18 @@ func (n *Node) threshold(size uint32) float64 {
 // crowdBytes returns how much of one revision shows a crowd. A slow uplink cannot
 // wait for minCopies: its recruiting would queue behind them.
 func (n *Node) crowdBytes(size uint32) int {
-	rate, _ := n.rate()
-	return min(minCopies*int(size), int(maxBacklog.Seconds()*rate))
+	if rate, declared := n.rate(); declared {
+		return min(minCopies*int(size), int(maxBacklog.Seconds()*rate))
+	}
+	return minCopies * int(size)
 }
 
-// keepsUp reports whether an uplink of unknown speed is evidently carrying the
+// keepsUp reports whether an uplink with no declared limit is evidently carrying the
 // bytes a second that are asked of a block. Caches would then only be slower.
 func (n *Node) keepsUp(size uint32, asked float64) bool {
-	_, declared := n.rate()
-	return !declared && n.Unsent() < max(n.crowdBytes(size), int(asked/2))
+	rate, declared := n.rate()
+	_, waiting := n.Measured()
+	return !declared && float64(waiting) < rate*wholePatience.Seconds() && n.Unsent() < max(n.crowdBytes(size), int(asked/2))
 }
 
 // warm counts bytes asked of a block, and finds it caches if they are too many.

@@ -16,10 +16,10 @@ import (
 
 const (
 	// Caches are recruited until they have headroom times the demand to spare, and none
-	// counts for more than maxOffer, so a liar gains nothing by boasting. They run at a
-	// quarter of a home's uplink, which keeps queues short and drains a backlog quickly.
+	// counts for more than maxOffer, so a liar gains nothing by boasting. That is the most bytes a
+	// second that one crowd asks of one volunteer. The headroom keeps queues short and drains a backlog quickly.
 	headroom  = 2
-	maxOffer  = homeUplink / 2
+	maxOffer  = 3e6
 	minOffer  = maxOffer / 20
 	minCaches = 16
 	maxCaches = 1024

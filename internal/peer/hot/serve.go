@@ -110,7 +110,7 @@ func (n *Node) serve(e *entry, r *wire.FetchPiece, patience time.Duration) wire.
 	switch wait, ok := n.uplink.admit(time.Now(), len(s.piece.Bytes), rate, patience); {
 	case !ok && (declared || patience == readerPatience && n.Unsent() > pileBytes):
 		return busy
-	case declared: // a guess at the uplink is no reason to hold anything back
+	case declared: // otherwise the transport has done so already, if it knows the speed
 		time.Sleep(wait) // here, and not in the router, where heads would queue behind it
 	}
 	return s.piece

@@ -209,24 +209,6 @@ func TestDistantSourcesAreAskedForAPartAtATime(t *testing.T) {
 	}
 }
 
-func TestADistantSourceRestsAfterAPartHasQueued(t *testing.T) {
-	for trip, rests := range map[time.Duration]bool{time.Millisecond: false, 50 * time.Millisecond: true} {
-		w, peers := newWorld(t)
-		peers[0].give(withoutBytes(w.fill("block", 8, proof.MaxBlockBytes, peers[1])...)...)
-		const queue = 40 * time.Millisecond
-		var busy time.Duration
-		w.roundTrip = trip
-		peers[1].onFetch(func(*wire.FetchBlocks) wire.Message {
-			w.roundTrip = trip + queue
-			busy += w.roundTrip
-			return nil
-		})
-		if took := peers[0].drain(); (took > 2*busy) != rests {
-			t.Errorf("%v away: the source was busy for %v of %v", trip, busy, took)
-		}
-	}
-}
-
 func TestASourceThatDragsOutItsPartsBecomesALastResort(t *testing.T) {
 	w, peers := newWorld(t)
 	for _, p := range peers {

@@ -61,11 +61,7 @@ func (r *Repairer) paced(link rpc.Link) *pacedLink {
 func (l *pacedLink) Waiting() int { return len(l.calls) + len(l.arrived) }
 
 func (l *pacedLink) Ask(to proof.Contact, request wire.Message, timeout time.Duration) {
-	c := &call{to: to, request: request, timeout: timeout}
-	if _, bytes := request.(*wire.FetchBlocks); bytes {
-		c.retryAt = l.sources.path(to.ID).restUntil
-	}
-	l.calls = append(l.calls, c)
+	l.calls = append(l.calls, &call{to: to, request: request, timeout: timeout})
 }
 
 func (l *pacedLink) Next(until time.Time) (rpc.Answer, bool) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
-	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -18,12 +17,6 @@ const (
 
 	// shunFor is how long a source that failed us is only a last resort.
 	shunFor = 10 * time.Minute
-
-	// partTime is how long a home's uplink takes over a part. What one takes beyond
-	// that and the round trip, it has queued, and its source rests for restRatio times as long.
-	partTime  = 12 * time.Millisecond
-	restRatio = 4
-	maxRest   = 500 * time.Millisecond
 )
 
 // sources is what a peer remembers about where bytes may be had. None of it
@@ -45,13 +38,9 @@ func newSources() sources {
 	return sources{failed: recent.New[proof.Key, time.Time](maxShunned), paths: recent.New[proof.Key, path](maxPaths), mu: new(sync.Mutex)}
 }
 
-// A path is the way to a peer. A far one's uplink is narrow, and its readers wait
-// in the same queue as repair. So it is asked for a part at a time, and left alone
-// for a while when one has queued. Nobody needs to know how fast the uplink is.
-type path struct {
-	rpc.Distance
-	restUntil time.Time
-}
+// A path is the way to a peer. A far one's uplink is narrow, so it is asked for a part
+// at a time, and its shaper lets its readers go between the parts.
+type path struct{ rpc.Distance }
 
 func (s *sources) path(id proof.Key) path {
 	p, _ := s.paths.Get(id)
@@ -62,11 +51,8 @@ func (s *sources) path(id proof.Key) path {
 func (s *sources) answered(a rpc.Answer, asked, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	p, took := s.path(a.From.ID), now.Sub(asked)
-	p.Note(took)
-	if _, bytes := a.Reply.(*wire.Blocks); bytes && p.Far() {
-		p.restUntil = now.Add(min(restRatio*(took-p.Trip-partTime), maxRest))
-	}
+	p := s.path(a.From.ID)
+	p.Note(now.Sub(asked))
 	s.paths.Put(a.From.ID, p)
 }
 

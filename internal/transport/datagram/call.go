@@ -23,6 +23,7 @@ type call struct {
 	editions int  // of the reply, abandoned
 	window   int  // asked for with the request
 	reply    *assembly
+	flight   stopwatch
 }
 
 // effects is what is left to do once the client's lock is released.
@@ -61,6 +62,9 @@ func (c *Client) request(call *call, window int, now time.Time) effects {
 		// A retry asks for little, but the whole flight may yet come, and must not be asked for twice.
 		call.asked, call.window = now, window
 	}
+	if call.retries == 0 && call.reply == nil {
+		call.flight.asked = now
+	}
 	c.expect(call, now)
 	return c.ask(call, want, call.Body)
 }
@@ -69,7 +73,11 @@ func (c *Client) ask(call *call, want []span, body []byte) effects {
 	p := call.path
 	// Padding raises what may come back at once. In a probe it tests the path's MTU.
 	pad := call.Long && !p.hasCookie(call.started) || call.Body == nil
-	packet := c.keys.appendAsk(pool.Get(packetBytes)[:0], p.pair, ask{call.number, p.cookie, want, body}, pad)
+	a := ask{call: call.number, cookie: p.cookie, want: want, request: body}
+	if want == nil && body == nil {
+		a.report = call.flight.report(p.distance.Trip)
+	}
+	packet := c.keys.appendAsk(pool.Get(packetBytes)[:0], p.pair, a, pad)
 	return effects{to: p.Addr, packet: packet}
 }
 
@@ -161,6 +169,9 @@ func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects 
 	}
 	r := call.reply
 	if r.add(a.index, a.data) {
+		if a.index < call.window && !r.slots[a.index].repeated && call.editions == 0 {
+			call.flight.arrived(now)
+		}
 		call.repeated, call.retries = false, 0
 		c.window.count(r.losses)
 		r.losses = 0

@@ -48,7 +48,7 @@ func newKeys() *Keyring { return NewKeyring(proof.Hash{1}, proof.NewSecret(), 16
 func localAddr(c *net.UDPConn) netip.AddrPort { return c.LocalAddr().(*net.UDPAddr).AddrPort() }
 
 func listen(t testing.TB, keys *Keyring, addr netip.AddrPort, handle func(*Call)) (*Server, Target) {
-	s, err := Listen(keys, addr, Host{Handle: handle, Knows: func(proof.Key) bool { return false }, Counters: new(flow.Counters)})
+	s, err := Listen(keys, addr, Host{Handle: handle, Observe: func(time.Time, flow.Flight) {}, Knows: func(proof.Key) bool { return false }, Counters: new(flow.Counters)})
 	must(t, err)
 	t.Cleanup(func() { s.Close() })
 	return s, Target{keys.self, localAddr(s.socket.conn)}
@@ -231,6 +231,35 @@ func TestOnlyTheKeysHolderCanAnswer(t *testing.T) {
 		if _, err := get(newClient(t), to, 1, patience); !errors.Is(err, ErrNoPath) {
 			t.Errorf("%v: %v", to.ID, err)
 		}
+	}
+}
+
+func TestACallerReportsTheQueueOnTheWayAndNotTheTimeThatItWasHeld(t *testing.T) {
+	const held, queued = 3 * time.Second, 50 * time.Millisecond
+	keys, flights := newKeys(), make(chan flow.Flight, 1)
+	s, err := Listen(keys, loopback, Host{
+		Knows: func(proof.Key) bool { return false }, Counters: new(flow.Counters), Observe: func(_ time.Time, f flow.Flight) { flights <- f },
+		Handle: func(c *Call) {
+			if !c.Verified {
+				c.Challenge()
+				return
+			}
+			c.Hold()
+			time.AfterFunc(held, func() { sized(c) })
+		},
+	})
+	must(t, err)
+	defer s.Close()
+	var first sync.Once
+	t.Parallel()
+	mustGet(t, newClient(t), meddle(t, Target{keys.self, localAddr(s.socket.conn)}, func(packet []byte) [][]byte {
+		if packet[0] == answerByte && len(packet) == packetBytes {
+			first.Do(func() { time.Sleep(queued) })
+		}
+		return [][]byte{packet}
+	}), 64<<10)
+	if f := <-flights; !f.Held || f.ReplyBytes != 64<<10 || f.Queued <= 0 || f.Queued >= held {
+		t.Errorf("the report is %+v", f)
 	}
 }
 

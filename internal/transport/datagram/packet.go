@@ -13,7 +13,8 @@
 //
 //	ask     0x21, the caller's key (32), nonce (12), and sealed:
 //	        call (8), cookie (12), count (1), that many of first (2) and length (2),
-//	        the request's length (2), the request, padding
+//	        the request's length (2), the request, perhaps a report, padding
+//	report  fragments (2), and in microseconds how late the first came (4) and their spread (4)
 //	answer  0x22, call (8), nonce (12), and sealed:
 //	        kind (1), cookie (12), edition (4), the reply's length (4), index (2), data
 //
@@ -72,6 +73,7 @@ type ask struct {
 	cookie  cookie
 	want    []span
 	request []byte
+	report  report // in one that ends a call
 }
 
 type answerKind byte
@@ -106,6 +108,7 @@ func (k *Keyring) appendAsk(b []byte, pair cipher.AEAD, a ask, pad bool) []byte 
 		b = be.AppendUint16(be.AppendUint16(b, uint16(s.first)), uint16(s.count))
 	}
 	b = append(be.AppendUint16(b, uint16(len(a.request))), a.request...)
+	b = a.report.append(b)
 	if pad {
 		b = append(b, make([]byte, start+packetBytes-tagBytes-len(b))...)
 	}
@@ -132,7 +135,7 @@ func parseAsk(b []byte) (a ask, ok bool) {
 	if length > len(b)-2 || wanted > maxWindow {
 		return a, false
 	}
-	a.request = b[2 : 2+length]
+	a.request, a.report = b[2:2+length], parseReport(b[2+length:])
 	return a, true
 }
 

@@ -42,7 +42,6 @@ type Server struct {
 	editions         maphash.Seed
 	strangers, known *flow.FairBucket                // of key derivations
 	late             *recent.Map[callKey, time.Time] // when requests that had waited long were taken up
-	uplink           uplink
 	stopped          chan struct{}
 
 	mu       sync.Mutex
@@ -66,8 +65,6 @@ type Call struct {
 	Verified bool
 	// Arrived is when the system received the request, or else when the server read it.
 	Arrived time.Time
-	// Bulk, if the handler sets it, lets a long reply wait its turn on a crowded uplink.
-	Bulk bool
 	// Moved, if the handler sets it, is told of the bytes of the reply as they are sent.
 	Moved func(bytes int)
 
@@ -87,9 +84,8 @@ type Call struct {
 	expires   time.Time
 	latest    time.Time
 
-	// For the uplink's evidence.
-	behind    time.Duration // how long the replies before it were to take
-	oneFlight bool          // all of it has gone at once to a distant caller, who has not asked again
+	began time.Time // when the first flight left
+	held  bool
 }
 
 // Addr returns where the request came from, which is known to be true only if it is Verified.
@@ -97,7 +93,8 @@ func (c *Call) Addr() netip.AddrPort { return c.key.addr }
 
 // A Host is what a server needs of its node.
 type Host struct {
-	Handle   func(*Call) // is called for one request at a time, and must not block
+	Handle   func(*Call)                  // is called for one request at a time, and must not block
+	Observe  func(time.Time, flow.Flight) // is told how long replies have arrived
 	Knows    func(proof.Key) bool
 	Counters *flow.Counters
 }
@@ -243,18 +240,13 @@ func (c *Call) Challenge() {
 	c.signal(again)
 }
 
-// Crowded reports whether a long reply had better be refused. To send more than
-// the uplink can take would lose parts of every reply, and the short ones too.
-func (c *Call) Crowded() bool {
-	return c.Bulk && c.distant() && c.server.uplink.full(time.Now(), c.publicSite())
-}
-
-// publicSite returns the caller's, or zero.
-func (c *Call) publicSite() netip.Prefix {
-	if from, public := site.Of(c.key.addr.Addr()); public {
-		return from
+// Hold tells the caller that its reply has to wait for the uplink. It does not end the call.
+func (c *Call) Hold() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.held = true; c.Verified && c.began.IsZero() {
+		c.signal(wait)
 	}
-	return netip.Prefix{}
 }
 
 // Reply sends from one to MaxReplyBytes bytes, and calls release when it has no more use for them.
@@ -276,21 +268,13 @@ func (c *Call) Reply(reply []byte, release func(collected bool)) {
 		c.drop(true)
 		return
 	}
-	now, first, uplink := time.Now(), covered(c.want, count), &c.server.uplink
-	later := func(behind time.Duration) {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.begin(reply, release, behind)
-	}
-	if c.Bulk && c.distant() && uplink.hold(now, c.publicSite(), first, later) {
-		c.signal(wait)
-		return
-	}
-	c.begin(reply, release, uplink.pass(now, first))
+	// A long reply is kept for further asks.
+	now := time.Now()
+	c.reply, c.release, c.began = reply, release, now
+	c.credit, c.expires, c.latest = 3*count+firstWindow, now.Add(keepIdle), now.Add(keepAtMost)
+	c.server.sweepLater()
+	c.send(c.want)
 }
-
-// distant reports whether the caller has found its path to be long. Others may not be using the uplink at all.
-func (c *Call) distant() bool { return slices.Contains(c.want, paritySpan) }
 
 // covered returns how many of a reply's count fragments are wanted.
 func covered(want []span, count int) (n int) {
@@ -298,16 +282,6 @@ func covered(want []span, count int) (n int) {
 		n += max(min(w.count, count-w.first), 0)
 	}
 	return n
-}
-
-// begin sends the first flight of a long reply, and keeps it for further asks.
-func (c *Call) begin(reply []byte, release func(collected bool), behind time.Duration) {
-	now, count := time.Now(), fragments(len(reply))
-	c.reply, c.release, c.behind = reply, release, behind
-	c.credit, c.expires, c.latest = 3*count+firstWindow, now.Add(keepIdle), now.Add(keepAtMost)
-	c.oneFlight = c.distant() && hasParity(count) && covered(c.want, count) == count
-	c.server.sweepLater()
-	c.send(c.want)
 }
 
 // resume answers a further ask in a call.
@@ -323,17 +297,11 @@ func (c *Call) resume(a ask, verified bool, now time.Time) {
 	case !verified:
 		c.signal(again)
 	case len(a.want) == 0 && len(a.request) == 0:
-		if c.oneFlight {
-			c.server.uplink.deliver(now, fragments(len(c.reply)))
+		if a.report.fragments > 0 {
+			c.server.host.Observe(now, c.flight(a.report))
 		}
 		c.drop(c.sent >= fragments(len(c.reply)))
 	default:
-		more := min(covered(a.want, fragments(len(c.reply))), c.credit)
-		if c.oneFlight && more >= minWindow {
-			c.server.uplink.lost(now, c.behind)
-		}
-		c.server.uplink.pass(now, more)
-		c.oneFlight = false
 		c.expires = now.Add(min(keepIdle, c.latest.Sub(now)))
 		c.send(a.want)
 		if c.credit == 0 {

@@ -32,8 +32,8 @@ const (
 var errAtLimit = errors.New("at the node's limit")
 
 const (
-	// A handshake takes about a millisecond, so strangers can have a fifth of a core spent on them.
-	handshakesPerSecond = 200
+	// A handshake takes about a millisecond, so strangers can have a tenth of a core spent on them.
+	handshakesPerSecond = 100
 	handshakesAtOnce    = 1000
 	// A site whose connections bring only junk, or nothing at all, gets a new one in each junkPenalty.
 	junkPenalty = time.Second

@@ -1,0 +1,191 @@
+package flow
+
+import (
+	"math"
+	"sync"
+	"time"
+)
+
+// A Priority is a kind of reply that may have to wait for the uplink. Short replies never do.
+type Priority int
+
+const (
+	Small      Priority = iota // a read that one round trip will finish
+	Bulk                       // a piece of a large block
+	Background                 // repair
+	Priorities                 // how many there are
+)
+
+const (
+	// routerQueue is how much is left to wait in the router, so that the line is never idle
+	// for a late timer. A flight that queued for under half of that shows a line that is faster
+	// than we thought. One that queued for congestedQueue, more than jitter explains, shows a slower one.
+	routerQueue    = 10 * time.Millisecond
+	congestedQueue = 3 * routerQueue
+	// longestDebt is more than a router holds. It drops the rest, which then takes no time.
+	longestDebt = 250 * time.Millisecond
+	// timingError is added to the time of a flight before it counts as proof of a speed.
+	timingError = 10 * time.Millisecond
+	// provenMemory and measuredLife are how long a speed that was proven, and a limit that was seen, hold good.
+	provenMemory = 2 * time.Minute
+	measuredLife = 10 * time.Minute
+
+	// Each priority may have guaranteedShare of the rate whatever the others want.
+	guaranteedShare = 1.0 / 12
+	// Under a declared limit the short replies to strangers may have half of it, and those to known nodes
+	// a quarter. A head or a refusal takes shortReplyBytes on the wire.
+	shortReplyBytes = 256
+)
+
+// A Flight is what a caller says of some packets that were sent to it back to back. It may lie.
+type Flight struct {
+	Bytes      int
+	ReplyBytes int           // of the whole reply, which has arrived too
+	Queued     time.Duration // how much later than the path's least round trip the first came
+	Spread     time.Duration // from the first to the last
+	Held       bool          // the shaper had made the reply wait
+}
+
+// A Shaper holds what a node sends to the speed of its uplink, so that the queue is here,
+// where short replies can pass it, and not in a router that drops what it has no room for.
+//
+// The rate is the lower of a declared limit and a measured one. Nothing is held back until
+// flights have been seen to queue; the spacing of their packets then gives the line's speed. The rate
+// rises again while held flights find no queue. A caller's own slow line looks the same as ours, and
+// a caller can lie, so the rate never falls below one that any caller has lately been served at.
+//
+// It is a hierarchical token bucket: a priority may send if the whole has credit, or its own
+// guarantee has. A Shaper is safe for concurrent use.
+type Shaper struct {
+	declared         float64
+	strangers, known *FairBucket // of short replies, if a limit is declared
+
+	mu          sync.Mutex
+	measured    float64
+	congestedAt time.Time
+	proven      DecayingSum // the highest speed at which bytes have been seen to arrive
+	delivered   DecayingSum // the bytes that have lately arrived
+	whole       Bucket
+	guarantees  [Priorities]Bucket
+}
+
+// NewShaper returns a shaper for a node that may send so many bytes a second, or any amount if that is zero.
+func NewShaper(bytesPerSecond int64) *Shaper {
+	s := &Shaper{declared: float64(bytesPerSecond)}
+	if replies := s.declared / shortReplyBytes; replies > 0 {
+		s.strangers, s.known = NewFairBucket(replies/2, max(replies/4, 8)), NewFairBucket(replies/4, max(replies/4, 8))
+	}
+	return s
+}
+
+// Declared reports whether the node has been given a limit.
+func (s *Shaper) Declared() bool { return s.declared > 0 }
+
+// MayReply reports whether a declared limit leaves room to answer an account at all, if only with a refusal.
+func (s *Shaper) MayReply(now time.Time, a Account) bool {
+	switch {
+	case !s.Declared():
+		return true
+	case a.Known:
+		return s.known.Take(now, a)
+	}
+	return s.strangers.Take(now, a)
+}
+
+// Speed returns the bytes a second that the uplink is known to carry, or zero if nothing is known.
+func (s *Shaper) Speed(now time.Time) float64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if rate := s.rate(now); rate > 0 {
+		return rate
+	}
+	return s.proven.Value(now, provenMemory)
+}
+
+// rate returns zero if there is no limit. It brings the buckets up to date.
+func (s *Shaper) rate(now time.Time) float64 {
+	if s.measured > 0 && now.Sub(s.congestedAt) > measuredLife {
+		s.measured = 0
+	}
+	rate := s.declared
+	if s.measured > 0 && (rate == 0 || s.measured < rate) {
+		rate = s.measured
+	}
+	if rate != s.whole.Rate {
+		s.whole.Level(now)
+		s.whole.Rate, s.whole.Burst = rate, rate*routerQueue.Seconds()
+		for i := range s.guarantees {
+			s.guarantees[i].Rate = rate * guaranteedShare
+		}
+	}
+	return rate
+}
+
+// Wait returns how long a reply of some priority must wait.
+func (s *Shaper) Wait(now time.Time, p Priority) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.rate(now) == 0 {
+		return 0
+	}
+	return min(s.whole.Wait(now, 0), s.guarantees[p].Wait(now, 0))
+}
+
+// Charge notes bytes of some priority that are sent. If they are negative, it takes back a charge.
+func (s *Shaper) Charge(now time.Time, p Priority, bytes int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.charge(now, &s.whole, bytes)
+	// A guarantee owes for one reply at most, so what a priority has borrowed is not held against it later.
+	owed := -int(s.guarantees[p].Level(now))
+	s.charge(now, &s.guarantees[p], min(bytes, max(bytes-owed, 0)))
+}
+
+// Overdrawn reports whether more has been sent than a declared limit will cover soon.
+func (s *Shaper) Overdrawn(now time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.Declared() && s.whole.Wait(now, 0) > time.Second
+}
+
+// Spend notes bytes that were sent without asking.
+func (s *Shaper) Spend(now time.Time, bytes int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.charge(now, &s.whole, bytes)
+}
+
+func (s *Shaper) charge(now time.Time, b *Bucket, bytes int) {
+	rate := s.rate(now)
+	if rate == 0 {
+		return
+	}
+	b.Charge(now, float64(bytes))
+	if !s.Declared() {
+		b.Add(max(-b.Level(now)-rate*longestDebt.Seconds(), 0))
+	}
+	b.Add(0) // which forgets what was taken back beyond full
+}
+
+// Observe takes note of a flight that has arrived.
+func (s *Shaper) Observe(now time.Time, f Flight) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	bytes := float64(f.Bytes)
+	speed := max(bytes/(max(f.Queued, 0)+f.Spread+timingError).Seconds(), s.delivered.Value(now, time.Second))
+	s.delivered = s.delivered.Plus(now, time.Second, float64(f.ReplyBytes), math.Inf(1))
+	proven := max(s.proven.Value(now, provenMemory), speed)
+	s.proven = DecayingSum{proven, now}
+
+	switch line := bytes / max(f.Spread, time.Microsecond).Seconds(); {
+	case f.Queued >= congestedQueue && s.measured == 0:
+		s.measured, s.congestedAt = line, now
+	case f.Queued >= congestedQueue:
+		s.measured, s.congestedAt = min(s.measured, max(line, s.measured/2)), now
+	case f.Held && f.Queued < routerQueue/2:
+		s.measured = min(max(line, s.measured*1.05), s.measured*2)
+	}
+	if s.measured > 0 {
+		s.measured = max(s.measured, proven)
+	}
+}

@@ -1,0 +1,104 @@
+package transport
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A limited node has a declared limit on bandwidth and no sockets.
+type limited struct {
+	victim
+	sent, read atomic.Int64 // bytes on the wire, and from the disk
+}
+
+func newLimited(t *testing.T, bytesPerSecond int64) *limited {
+	l := &limited{victim: newVictim(t, nil)}
+	l.uplink = newUplink(l.Node, bytesPerSecond)
+	l.Serve(rpc.HandlerFunc(func(_ proof.Key, request wire.Message) wire.Message {
+		size := wire.PieceBytes
+		if q, ok := request.(*wire.Query); ok {
+			size = int(q.MaxBytes)
+		}
+		l.read.Add(int64(size))
+		return &wire.Bytes{Bytes: content[:size]}
+	}))
+	return l
+}
+
+// ask makes a call as a datagram would, and calls done unless it is dropped.
+func (l *limited) ask(account flow.Account, request wire.Message, done func(served bool)) {
+	if !l.uplink.shaper.MayReply(time.Now(), account) {
+		return
+	}
+	l.uplink.submit(&job{account: account, class: wire.ClassOf(request), request: request, arrived: time.Now(), finish: func(reply wire.Message) int {
+		length := headerBytes + len(wire.Append(nil, reply))
+		l.sent.Add(int64(onTheWire(length)))
+		done(rpc.Is[*wire.Bytes](reply))
+		return length
+	}})
+}
+
+func TestAFloodKeepsToTheLimitAndShutsOutNoReaderOrNeighbour(t *testing.T) {
+	const limit, seconds = 100_000, 30
+	for name, flood := range map[string]wire.Message{"heads": query(50), "small blocks": query(16 << 10), "large blocks": query(len(content)), "pieces": new(wire.FetchPiece)} {
+		synctest.Test(t, func(t *testing.T) {
+			l, asked := newLimited(t, limit), int64(0)
+			var served atomic.Int64
+			for tick := range 500 * seconds {
+				time.Sleep(2 * time.Millisecond)
+				l.ask(flow.Account{ID: proof.Key{2, byte(tick % 2)}}, flood, func(bool) {})
+				l.ask(flow.Account{}, flood, func(bool) {}) // from a forged address
+				for _, honest := range []flow.Account{{ID: proof.Key{1}}, {ID: proof.Key{3}, Known: true}} {
+					if tick > 1000 && tick%500 == 0 {
+						asked++
+						l.ask(honest, query(1000), func(ok bool) {
+							if ok {
+								served.Add(1)
+							}
+						})
+					}
+				}
+			}
+			if served.Load() < asked {
+				t.Errorf("in a flood of %s, %d honest reads of %d were served", name, served.Load(), asked)
+			}
+			if sent := l.sent.Load(); sent > limit*seconds+int64(len(content)) || sent < limit*seconds/4 {
+				t.Errorf("in a flood of %s, %d bytes were sent in %d seconds", name, sent, seconds)
+			}
+			time.Sleep(time.Minute)
+		})
+	}
+}
+
+func TestPiecesWaitForTheUplinkBeforeTheyAreReadAndHeadsPassThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, began := newLimited(t, 10*wire.PieceBytes), time.Now()
+		var calls sync.WaitGroup
+		ask := func(request wire.Message, within time.Duration) {
+			calls.Add(1)
+			l.ask(flow.Account{}, request, func(served bool) {
+				defer calls.Done()
+				if took := time.Since(began); !served || took > within {
+					t.Errorf("%T: served is %v after %v", request, served, took)
+				}
+			})
+		}
+		for range 8 {
+			ask(new(wire.FetchPiece), time.Second)
+		}
+		ask(query(50), 0)
+		ask(query(4000), 0)
+		if synctest.Wait(); l.read.Load() > 2*wire.PieceBytes {
+			t.Errorf("%d bytes were read before they could be sent", l.read.Load())
+		}
+		calls.Wait()
+	})
+}
