@@ -63,6 +63,7 @@ type Shaper struct {
 	mu          sync.Mutex
 	measured    float64
 	congestedAt time.Time
+	wasClear    bool        // the last flight was held and met no queue, which one alone may owe to a late timer
 	proven      DecayingSum // the highest speed at which bytes have been seen to arrive
 	delivered   DecayingSum // the bytes that have lately arrived
 	whole       Bucket
@@ -177,14 +178,16 @@ func (s *Shaper) Observe(now time.Time, f Flight) {
 	proven := max(s.proven.Value(now, provenMemory), speed)
 	s.proven = DecayingSum{proven, now}
 
+	clear := f.Held && f.Queued < routerQueue/2
 	switch line := bytes / max(f.Spread, time.Microsecond).Seconds(); {
 	case f.Queued >= congestedQueue && s.measured == 0:
 		s.measured, s.congestedAt = line, now
 	case f.Queued >= congestedQueue:
 		s.measured, s.congestedAt = min(s.measured, max(line, s.measured/2)), now
-	case f.Held && f.Queued < routerQueue/2:
+	case clear && s.wasClear:
 		s.measured = min(max(line, s.measured*1.05), s.measured*2)
 	}
+	s.wasClear = clear
 	if s.measured > 0 {
 		s.measured = max(s.measured, proven)
 	}

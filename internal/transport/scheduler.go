@@ -26,6 +26,7 @@ type job struct {
 
 	priority flow.Priority
 	expected int    // bytes for which the uplink has been charged in advance
+	metered  bool   // its reply is charged packet by packet
 	onHold   func() // tells a caller by datagram that its reply must wait; nil on a stream
 
 	// finish sends the reply, and returns its length. It does not block.

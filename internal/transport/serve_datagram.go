@@ -104,7 +104,13 @@ func (n *Node) replyByDatagram(c *datagram.Call, j *job, m wire.Message) (length
 		return n.replyByDatagram(c, j, noMemory)
 	}
 	n.out[j.class].Add(uint64(len(frame)))
-	c.Moved = func(bytes int) { memory.Moved(time.Now(), hold, bytes) }
+	// The uplink is charged as packets leave, since the caller may ask for them late, or twice.
+	c.Moved = func(bytes int) {
+		now := time.Now()
+		memory.Moved(now, hold, bytes)
+		n.uplink.shaper.Spend(now, onTheWire(bytes))
+	}
+	j.metered = true
 	c.Reply(frame[headerBytes:], func(collected bool) {
 		pool.Put(frame)
 		if !collected {

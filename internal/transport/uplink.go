@@ -159,13 +159,16 @@ func (u *uplink) afford(j *job, reply wire.Message) wire.Message {
 
 // settle charges for a reply's true length, in place of what was expected.
 func (u *uplink) settle(j *job, length int) {
-	now := time.Now()
-	if j.expected == 0 {
-		u.shaper.Spend(now, onTheWire(length))
-		return
+	now, length := time.Now(), onTheWire(length)
+	if j.expected > 0 {
+		u.shaper.Charge(now, j.priority, length-j.expected)
+	} else if !j.metered {
+		u.shaper.Spend(now, length)
 	}
-	u.shaper.Charge(now, j.priority, onTheWire(length)-j.expected)
-	if onTheWire(length) < j.expected {
+	if j.expected > 0 && j.metered {
+		u.shaper.Spend(now, -length)
+	}
+	if j.expected > length || j.expected > 0 && j.metered {
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		u.wake(now)

@@ -324,7 +324,7 @@ func (c *Call) send(want []span) {
 	s, count := c.server, fragments(len(c.reply))
 	a := answer{kind: fragment, cookie: c.cookie(), edition: c.edition, length: len(c.reply)}
 	if c.Moved != nil {
-		c.Moved(covered(want, count) * fragmentBytes)
+		c.Moved(min(covered(want, count), c.credit) * fragmentBytes)
 	}
 	batch := pool.Get(min(count, maxBatch) * packetBytes)[:0]
 	defer pool.Put(batch)
