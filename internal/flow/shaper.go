@@ -19,9 +19,13 @@ const (
 const (
 	// routerQueue is how much is left to wait in the router, so that the line is never idle
 	// for a late timer. A flight that queued for under half of that shows a line that is faster
-	// than we thought. One that queued for congestedQueue, more than jitter explains, shows a slower one.
+	// than we thought. One that queued for congestedQueue shows a slower one.
 	routerQueue    = 10 * time.Millisecond
-	congestedQueue = 3 * routerQueue
+	congestedQueue = 2 * routerQueue
+	// The rate is then set to lineShare of that flight's speed, so that the queue drains. It rises by probeStep
+	// for the first clear flight, and by twice that for the second: timidly near the line's speed, and then boldly.
+	lineShare = 0.93
+	probeStep = 0.002
 	// longestDebt is more than a router holds. It drops the rest, which then takes no time.
 	longestDebt = 250 * time.Millisecond
 	// timingError is added to the time of a flight before it counts as proof of a speed.
@@ -63,7 +67,7 @@ type Shaper struct {
 	mu          sync.Mutex
 	measured    float64
 	congestedAt time.Time
-	wasClear    bool        // the last flight was held and met no queue, which one alone may owe to a late timer
+	clearRun    int         // flights in a row that were held and met no queue
 	proven      DecayingSum // the highest speed at which bytes have been seen to arrive
 	delivered   DecayingSum // the bytes that have lately arrived
 	whole       Bucket
@@ -178,16 +182,20 @@ func (s *Shaper) Observe(now time.Time, f Flight) {
 	proven := max(s.proven.Value(now, provenMemory), speed)
 	s.proven = DecayingSum{proven, now}
 
-	clear := f.Held && f.Queued < routerQueue/2
-	switch line := bytes / max(f.Spread, time.Microsecond).Seconds(); {
+	line := lineShare * bytes / max(f.Spread, time.Microsecond).Seconds()
+	s.clearRun++
+	switch {
 	case f.Queued >= congestedQueue && s.measured == 0:
-		s.measured, s.congestedAt = line, now
+		s.measured, s.congestedAt, s.clearRun = line, now, 0
 	case f.Queued >= congestedQueue:
-		s.measured, s.congestedAt = min(s.measured, max(line, s.measured/2)), now
-	case clear && s.wasClear:
-		s.measured = min(max(line, s.measured*1.05), s.measured*2)
+		s.measured, s.congestedAt, s.clearRun = min(s.measured, max(line, s.measured/2)), now, 0
+	case !f.Held || f.Queued >= routerQueue/2:
+		s.clearRun = 0
+	case line > 2*s.measured:
+		s.measured *= 2
+	default:
+		s.measured *= 1 + probeStep*float64(min(s.clearRun, 100))
 	}
-	s.wasClear = clear
 	if s.measured > 0 {
 		s.measured = max(s.measured, proven)
 	}
