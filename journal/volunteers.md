@@ -48,7 +48,7 @@ Asking twice and timing the fall would have needed no rates at all, but doubles 
 ## The dashboard
 
 `status` asks every peer, and pages through the whole roster from each steward. A dashboard on each of 40,000 peers doing that would be 1.6 billion calls a round (calculated).
-So above 256 peers it asks the members of 36 evenly spaced cohorts and scales up, and it asks nobody unless a page has been loaded lately. The price is gaps in the chart of the backlog, and
+So above 256 peers it asks the members of 36 evenly spaced cohorts and scales up, and it asks nobody unless [somebody is looking](verdict.md#no-old-verdicts). The price is gaps in the chart of the backlog, and
 that trouble in a cohort outside the sample shows only in the ledger's own counts.
 
 Pages are made on the server. The gateway serves strangers' files from the same origin, so `script-src 'self'` would trust them: the policy names one script, by its hash.

@@ -1,0 +1,75 @@
+# One verdict, and true causes
+
+## What ships
+
+- `status`, the dashboard and a gateway's metrics show one verdict, `ok`, `degraded` or `damaged`, with reasons in sentences. [`survey.Judge`](../internal/protocol/survey/verdict.go) makes it from a survey's figures, and does nothing else.
+- A call that fails says whether the caller's own line, the stewards or the cohort is the cause.
+- `where` on a folder checks every chunk, and names the files that are lost or short of copies.
+- No walk of a folder goes beyond what its manifest admits to, folders and links included.
+
+## The problem
+
+At 753a175 the dashboard had a judgement of its own, `status` had none, and both counted only what the surviving peers knew of. We killed 17 of 24 peers under a folder of 533 files. After 45 s `status` said "repair backlog none".
+With two of four stewards killed, `status` was clean, and a write failed with "too few members of the cohort are working". `where` looked at a folder's manifest alone.
+
+All figures below are measured, on one machine with local timing, in one run each.
+
+## Who sits where
+
+| option | what happens |
+|---|---|
+| Peers say which seats they have, as before | A cohort whose members are all dead vanishes from the survey. One liar can claim any seat, and turn "out of reach" into "short". |
+| Wait for the ledger to notice | It takes 8 s locally and ten minutes with public timing, and longer if over half of the peers are silent. |
+| **Stewards list each peer's seats** | The survey knows whom it has not heard. With 17 of 24 peers paused, the very next `status` said `damaged`, in 3.0 s. |
+
+A cohort is out of reach once t members are silent, since those could be all that saved some write. With three or four silent it cannot write, which is `degraded`.
+
+## A busy network is not a sick one
+
+Members are asked at slightly different moments, so under writes their counts always differ. We ran `status` 65 times each way, alternately, while 32 writers saved about 800 blocks a second.
+
+| option | `ok` |
+|---|---|
+| Any shortfall is `degraded` | 15 of 65 |
+| Allow some shortfall | Not built: a small allowance hides a small loss, and no size is right for every load. |
+| **Ask those who seem behind again, half a second later** | 65 of 65 |
+
+The first option is the shipped code without its call to `lookAgain`.
+
+## No old verdicts
+
+The dashboard used to survey in the background, and show the last result: up to a minute old with public timing. Now each visit or scrape waits for a survey that began after it did, and all who wait together share one.
+The price is a slow page while peers are silent, and up to a survey a second for a crowd. The sample of a large network used to be looked up one cohort after another, which would not have fitted in a scrape, so the stewards are now asked for all of it at once.
+Peers do not export the verdict, because 40,000 scraped peers would each survey the network.
+
+## Naming the cause
+
+A failed call has seen only its cohort, and "no member has an open term" looks the same whether the members or the stewards are at fault.
+
+| option | why not |
+|---|---|
+| Members say that they have no lease | They cannot say whose fault that is, and it does not help when nobody answers. |
+| Probe after the failure | The call would outlast its deadline. |
+| Probe during every slow call | A slow network would send all its readers to the stewards. |
+| **Probe at the failure, or just before the deadline** | Chosen. Calls that fail on one cohort together share a probe. |
+
+## Folders
+
+Having all seven members send every chunk would cost seven times the folder. So they send proofs, and say whether they hold the bytes; if f or fewer say so, they must send them.
+`where` took 0.3 s for 1,502 blocks. After the kill above it named 42 lost files and listings, and `restore` then could not have 42. With the 17 peers paused instead, it took 23 s.
+
+Fifteen listings that each name the next twice made `restore` write 49,150 folders and links in 24 s, under a manifest of no files. Manifests now count those too, as version 2.
+An honest tree in version 1 can repeat a listing as well, if its times are all alike, and an attacker can still write version 1. So such a folder is counted first, reading each distinct listing once, and refused
+if it has over 10,000 more folders and links than its files and distinct listings account for. That refuses the fifteen listings in 0.05 s, with nothing written. `--max-folders` overrides it. The price is that an old folder's listings are read twice.
+
+## What is still weak
+
+- A write-off makes a network `damaged` for good, even once every block has been written again. Nobody can acknowledge it.
+- One silent member makes a network `degraded`, so a large one of volunteers will seldom be `ok`. One liar can do the same. There, alert on `damaged` and read the reasons.
+- Bytes that have rotted on every disk are not known until something reads them.
+- A ledger that is stuck while nothing is due shows only after up to two leases. For that, even an idle ledger now makes a block once in a lease.
+
+## Wrong guesses
+
+We meant to call the ledger stuck when its time fell behind the caller's clock. An idle ledger made no blocks, so its time was always behind, and the caller's clock may be the wrong one.
+We first counted a loss by how many peers had ever reported it. Then one liar could have reopened a loss that six honest peers had seen put right.
