@@ -26,7 +26,7 @@ const maxManifestBytes = 128
 type Manifest struct {
 	Files           int64
 	Bytes           int64 // in those files
-	FoldersAndLinks int64 // math.MaxInt64 if the manifest is in the first format, which does not say
+	FoldersAndLinks int64 // Uncounted if the manifest is in the first format, which does not say
 	top             blob
 }
 
@@ -52,7 +52,7 @@ func (m *Manifest) encode() []byte { return manifestFormat.Encode(m) }
 func parseManifest(data []byte) (m Manifest, err error) {
 	if bytes.HasPrefix(data, firstManifestFormat.Header()) {
 		err = firstManifestFormat.Decode(data, (*firstManifest)(&m))
-		m.FoldersAndLinks = uncounted
+		m.FoldersAndLinks = Uncounted
 	} else {
 		err = manifestFormat.Decode(data, &m)
 	}

@@ -61,8 +61,8 @@ func (w walk) below(dir Entry, at string, left *Manifest) error {
 	return nil
 }
 
-// uncounted is the FoldersAndLinks of a manifest in version 1, which did not record them.
-const uncounted = math.MaxInt64
+// Uncounted is the FoldersAndLinks of a manifest in version 1, which did not record them.
+const Uncounted = math.MaxInt64
 
 // ErrInflated reports a folder in the first format whose few listings stand for very many
 // folders and links. It is also ErrFormat. To read it anyway, set its FoldersAndLinks.
@@ -80,7 +80,7 @@ const (
 // bounded returns m with a count of folders and links. If m has none, it counts them by reading each
 // distinct listing once, so that an inflated folder is refused before anything is written or shown.
 func (m Manifest) bounded(s source) (Manifest, error) {
-	if m.FoldersAndLinks != uncounted {
+	if m.FoldersAndLinks != Uncounted {
 		return m, nil
 	}
 	c := census{allowed: freeEntries, files: m.Files, below: make(map[blob]tally)}

@@ -19,7 +19,7 @@ All figures below are measured, on one machine with local timing, in one run eac
 | option | what happens |
 |---|---|
 | Peers say which seats they have, as before | A cohort whose members are all dead vanishes from the survey. One liar can claim any seat, and turn "out of reach" into "short". |
-| Wait for the ledger to notice | It takes 8 s locally and ten minutes with public timing, and longer if over half of the peers are silent. |
+| Wait for the ledger to unseat the silent | That takes 8 s locally and ten minutes with public timing, and longer if over half of the peers are silent. |
 | **Stewards list each peer's seats** | The survey knows whom it has not heard. With 17 of 24 peers paused, the very next `status` said `damaged`, in 3.0 s. |
 
 A cohort is out of reach once t members are silent, since those could be all that saved some write. With three or four silent it cannot write, which is `degraded`.
@@ -66,10 +66,11 @@ if it has over 10,000 more folders and links than its files and distinct listing
 
 - A write-off makes a network `damaged` for good, even once every block has been written again. Nobody can acknowledge it.
 - One silent member makes a network `degraded`, so a large one of volunteers will seldom be `ok`. One liar can do the same. There, alert on `damaged` and read the reasons.
+- A manifest in version 2 may admit to any number of folders, as it always could to any number of files. `ls` shows both before anything is restored.
 - Bytes that have rotted on every disk are not known until something reads them.
 - A ledger that is stuck while nothing is due shows only after up to two leases. For that, even an idle ledger now makes a block once in a lease.
 
 ## Wrong guesses
 
 We meant to call the ledger stuck when its time fell behind the caller's clock. An idle ledger made no blocks, so its time was always behind, and the caller's clock may be the wrong one.
-We first counted a loss by how many peers had ever reported it. Then one liar could have reopened a loss that six honest peers had seen put right.
+We also meant to count a loss by how many peers had ever reported it. Then one liar could have reopened a loss that six honest peers had seen put right.

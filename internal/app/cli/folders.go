@@ -28,13 +28,18 @@ const transferHeapBytes = 128 << 20
 type folderResult struct {
 	Name     string         `json:"name"`
 	Revision proof.Revision `json:"revision"`
+	Others   int64          `json:"folders_and_links,omitempty"` // left out if the manifest does not say
 	Files    int64          `json:"files"`
 	Size     int64          `json:"size"`
 	Gap      bool           `json:"gap,omitempty"`
 }
 
 func describeFolder(f *archive.Folder) folderResult {
-	return folderResult{f.Name, f.Block.Revision, f.Files, f.Bytes, f.Block.Gap}
+	others := f.FoldersAndLinks
+	if others == archive.Uncounted {
+		others = 0
+	}
+	return folderResult{f.Name, f.Block.Revision, others, f.Files, f.Bytes, f.Block.Gap}
 }
 
 func (g *globals) withArchive(f func(*archive.Archive) error) error {
@@ -245,7 +250,7 @@ func (cmd *lsCommand) Run(ctx context.Context, g *globals) error {
 		}
 		table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 		for _, r := range results {
-			fmt.Fprintf(table, "%s\t%v\t%d files\t%v\n", r.Name, r.Revision, r.Files, size(r.Size))
+			fmt.Fprintf(table, "%s\t%v\t%d files%s\t%v\n", r.Name, r.Revision, r.Files, also(int(r.Others), "folders and links"), size(r.Size))
 		}
 		return table.Flush()
 	})
