@@ -68,7 +68,7 @@ func (n *Network) diagnose(ctx context.Context, block *proof.BlockID) (explain f
 			p = n.probe(block)
 		}
 		if cause := p.wait(ctx); cause != nil && (!errors.Is(cause, ErrCohort) || block != nil && p.prefix.Contains(*block)) {
-			*err = &diagnosed{*err, cause}
+			*err = fmt.Errorf("%w. The cause is that %w", *err, cause)
 		}
 	}
 }
@@ -125,21 +125,4 @@ func (p *probe) wait(ctx context.Context) error {
 	default:
 		return nil
 	}
-}
-
-// A diagnosed error is a failure together with its cause.
-type diagnosed struct{ failure, cause error }
-
-func (d *diagnosed) Unwrap() []error { return []error{d.failure, d.cause} }
-
-// Error leaves out the failure's own words unless the cohort has a part in it. They tell
-// only what the call saw of the cohort, and would send the reader to the wrong place.
-func (d *diagnosed) Error() string {
-	switch {
-	case errors.Is(d.cause, ErrCohort), errors.Is(d.failure, ErrGap):
-		return fmt.Sprintf("%v; %v", d.failure, d.cause)
-	case errors.Is(d.failure, ErrUnknown):
-		return fmt.Sprintf("%v: it may or may not take effect: %v", ErrUnknown, d.cause)
-	}
-	return fmt.Sprintf("%v: %v", ErrRefused, d.cause)
 }

@@ -78,7 +78,7 @@ type write struct {
 var (
 	errUnderWay = errors.New("another write is under way")
 	errOutbid   = errors.New("other writers kept getting ahead")
-	errNotOpen  = errors.New("too few members of the cohort are working")
+	errNotOpen  = errors.New("too few members could take part")
 )
 
 // persist makes attempts until one settles the matter, or the link ends.
