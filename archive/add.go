@@ -217,13 +217,14 @@ func (ad *adder) saver(progress *Progress) func([]byte, bool) (proof.Hash, error
 		ad.sent.Put(hash, true)
 		chunk = bytes.Clone(chunk)
 		return hash, ad.uploads.start(size, func(ctx context.Context) error {
+			share := share{progress, size}
 			if name := chunkName(hash); ad.Resend || ad.archive.find(ctx, name, hash) == nil {
-				if _, err := ad.archive.put(ctx, name, chunk, client.PutOptions{}); err != nil {
+				if _, err := ad.archive.put(ctx, name, chunk, client.PutOptions{Progress: share.advance}); err != nil {
 					return err
 				}
 				progress.Moved.Add(size)
 			}
-			progress.Done.Add(size)
+			share.finish()
 			return nil
 		})
 	}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +27,8 @@ const (
 	attempts       = 4 // at one call, so that a handover does not end a long transfer
 
 	// Transfers are bounded by their bytes, which bounds memory, and each counts
-	// for a least amount, which bounds their number.
+	// for a least amount, which bounds their number. How many of them are on the
+	// line at once is for the client to decide, which measures it.
 	windowBytes      = 12 << 20
 	minTransferBytes = 192 << 10
 )
@@ -44,8 +46,8 @@ type Archive struct {
 	timeout time.Duration
 }
 
-// New returns the archive in blocks. The timeout bounds each call for one block;
-// a whole transfer takes as long as its context allows.
+// New returns the archive in blocks. A timeout, unless it is zero, bounds each call for one block
+// even while its bytes are moving. A whole transfer takes as long as its context allows.
 func New(blocks Blocks, timeout time.Duration) *Archive { return &Archive{blocks, timeout} }
 
 // Progress counts a transfer's bytes, and may be read while it runs.
@@ -55,10 +57,25 @@ type Progress struct {
 	Moved atomic.Int64 // of those, sent or fetched: the rest were there already
 }
 
+// A share is one chunk's part in a Progress. On a slow line it is counted bit by bit.
+type share struct {
+	progress *Progress
+	left     int64
+}
+
+// advance counts bytes as done, as far as the chunk has any left.
+func (s *share) advance(bytes int) {
+	n := min(int64(bytes), s.left)
+	s.left -= n
+	s.progress.Done.Add(n)
+}
+
+func (s *share) finish() { s.advance(int(s.left)) }
+
 // persist runs f under a timeout, and again if the network could not answer.
 func persist[T any](ctx context.Context, timeout time.Duration, f func(context.Context) (T, error)) (T, error) {
 	for attempt := 1; ; attempt++ {
-		limited, cancel := context.WithTimeout(ctx, timeout)
+		limited, cancel := client.WithTimeout(ctx, timeout)
 		result, err := f(limited)
 		cancel()
 		if attempt == attempts || !errors.Is(err, client.ErrRefused) && !errors.Is(err, client.ErrUnknown) {
@@ -67,14 +84,14 @@ func persist[T any](ctx context.Context, timeout time.Duration, f func(context.C
 		select {
 		case <-ctx.Done():
 			return result, err
-		case <-time.After(time.Duration(attempt) * timeout / 50):
+		case <-time.After(time.Duration(attempt) * cmp.Or(timeout, client.DefaultTimeout) / 50):
 		}
 	}
 }
 
 // get makes one attempt, for callers that have no work which a refusal would waste.
 func (a *Archive) get(ctx context.Context, name string, o client.GetOptions) (*client.Block, error) {
-	ctx, cancel := context.WithTimeout(ctx, a.timeout)
+	ctx, cancel := client.WithTimeout(ctx, a.timeout)
 	defer cancel()
 	return a.blocks.Get(ctx, name, o)
 }
@@ -91,11 +108,11 @@ func holds(b *client.Block, content proof.Hash) bool {
 
 // chunk fetches the bytes that have a hash. A writer can put something else
 // under a chunk's name, but that only adds a revision: the chunk is still there.
-func (a *Archive) chunk(ctx context.Context, hash proof.Hash) ([]byte, error) {
+func (a *Archive) chunk(ctx context.Context, hash proof.Hash, progress func(bytes int)) ([]byte, error) {
 	name := chunkName(hash)
 	get := func(revision proof.Revision) (*client.Block, error) {
 		return persist(ctx, a.timeout, func(ctx context.Context) (*client.Block, error) {
-			return a.blocks.Get(ctx, name, client.GetOptions{Revision: revision})
+			return a.blocks.Get(ctx, name, client.GetOptions{Revision: revision, Progress: progress})
 		})
 	}
 	newest, err := get(proof.Revision{})

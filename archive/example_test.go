@@ -26,7 +26,7 @@ func Example() {
 	defer c.Close()
 
 	ctx := context.Background()
-	folder, err := archive.New(c, client.DefaultTimeout).Add(ctx, letters, "letters", archive.AddOptions{})
+	folder, err := archive.New(c, 0).Add(ctx, letters, "letters", archive.AddOptions{})
 	if err != nil {
 		log.Fatal(err)
 	}

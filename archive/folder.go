@@ -103,7 +103,7 @@ func (a *Archive) Occupant(ctx context.Context, name string) (b *client.Block, i
 }
 
 func (f *Folder) source(ctx context.Context) source {
-	return func(hash proof.Hash) ([]byte, error) { return f.archive.chunk(ctx, hash) }
+	return func(hash proof.Hash) ([]byte, error) { return f.archive.chunk(ctx, hash, nil) }
 }
 
 // List yields the entries of dir in order of name. An error is the last thing it yields.

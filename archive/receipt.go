@@ -29,7 +29,7 @@ func (f *Folder) WriteReceipt(ctx context.Context, w io.Writer) error {
 	writeFrame(out, file)
 	writeFrame(out, f.Block.Data)
 	copying := source(func(hash proof.Hash) ([]byte, error) {
-		data, err := f.archive.chunk(ctx, hash)
+		data, err := f.archive.chunk(ctx, hash, nil)
 		if err != nil {
 			return nil, err
 		}

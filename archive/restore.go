@@ -164,16 +164,16 @@ func (r *restorer) alreadyThere(ctx context.Context, path string, e Entry) bool 
 
 func (r *restorer) download(ctx context.Context, out *os.File, content blob) error {
 	chunks := newTransfers(ctx, r.chunks)
-	source := r.folder.source(chunks.ctx)
-	return chunks.finish(source.eachLeaf(content, func(leaf blob, start int64) error {
-		return chunks.start(leaf.size, func(context.Context) error {
-			data, err := source.fetch(leaf)
+	return chunks.finish(r.folder.source(chunks.ctx).eachLeaf(content, func(leaf blob, start int64) error {
+		return chunks.start(leaf.size, func(ctx context.Context) error {
+			share := share{r.progress, leaf.size}
+			data, err := source(func(hash proof.Hash) ([]byte, error) { return r.folder.archive.chunk(ctx, hash, share.advance) }).fetch(leaf)
 			if err != nil {
 				return err
 			}
 			_, err = out.WriteAt(data, start)
 			r.progress.Moved.Add(leaf.size)
-			r.progress.Done.Add(leaf.size)
+			share.finish()
 			return err
 		})
 	}))

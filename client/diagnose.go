@@ -99,7 +99,7 @@ func (n *Network) probe(block *proof.BlockID) *probe {
 	go func() {
 		ctx, cancel := context.WithTimeout(n.background, probeTime)
 		defer cancel()
-		p.cause = n.surveyor().Diagnose(rpc.NewLink(ctx, n.caller), p.prefix.First(), members)
+		p.cause = n.surveyor().Diagnose(rpc.NewLink(ctx, n.wrap(n.node)), p.prefix.First(), members)
 		close(p.done)
 		time.AfterFunc(probeTime, func() {
 			ps.mu.Lock()

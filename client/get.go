@@ -14,6 +14,9 @@ type GetOptions struct {
 	MinRevision proof.Revision // a floor from elsewhere, for this call only
 	Strict      bool           // refuse rather than return a revision that is not fresh
 	NoBytes     bool           // fetch the proof alone
+
+	// Progress, if set, is told about how many more bytes have come while a slow read runs. It must not block.
+	Progress func(bytes int)
 }
 
 // Get returns the newest revision of a block that any member can prove, having
@@ -35,18 +38,18 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 	if newest {
 		read.Have = c.network.memory.recall(id)
 	}
-	turn, err := c.network.gates.reads.enter(ctx)
-	if err != nil {
+	call, size := c.network.newCall(ctx), 0
+	defer func() { call.end(size, err) }()
+	if err := call.await(c.network.reads, 1, o.Progress); err != nil {
 		return nil, err
 	}
-	defer func() { turn.end(err) }()
-	link, cancel := c.network.link(ctx)
-	defer cancel()
+	link := call.link
 	defer c.network.diagnose(ctx, &id)(&err)
 	reading, err := c.network.quorum.Read(link, read)
 	if err != nil {
 		return nil, err
 	}
+	size = len(reading.Bytes)
 	block := newBlock(reading.Verified)
 	block.Data, block.Fresh, block.Forked, block.Kept = reading.Bytes, reading.Fresh, reading.Forked, reading.Kept
 	block.Gap = reading.Gap

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/storage/routefile"
 	"lanternpost.org/lanternpost/internal/transport"
@@ -14,9 +15,6 @@ import (
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
-
-// DefaultTimeout bounds a call whose context has no deadline. On a busy Network it may queue for nearly as long first.
-const DefaultTimeout = 10 * time.Second
 
 const (
 	maxRoutes      = 1 << 17 // every cohort of 40,000 peers, for a gateway that meets them all
@@ -39,7 +37,7 @@ type Config struct {
 	CacheBytes int
 	// RoutesOf, if set, is a Network whose routes this one shares, and nothing else.
 	RoutesOf *Network
-	// WrapCaller, if set, sees every request. It is for the lab.
+	// WrapCaller, if set, is applied anew for each call, and sees its requests. It is for the lab.
 	WrapCaller func(rpc.Caller) rpc.Caller
 }
 
@@ -49,11 +47,12 @@ type Network struct {
 	config   Config
 	verifier *proof.Verifier
 	node     *transport.Node
-	caller   rpc.Caller
 	quorum   *quorum.Client
 	memory   memory
 	probes   probes
-	gates    gates
+
+	reads, writes *flow.Limit
+	setbacks      *flow.Setbacks
 
 	// What calls leave running after they return.
 	background context.Context
@@ -73,14 +72,12 @@ func Dial(c Config) (*Network, error) {
 		config:    c,
 		verifier:  proof.NewVerifier(c.Genesis, provenMemory),
 		node:      node,
-		caller:    node,
 		memory:    memory{limit: c.CacheBytes},
 		probes:    probes{recent: make(map[proof.Hash]*probe)},
-		gates:     newGates(),
+		reads:     flow.NewLimit(readLimit),
+		writes:    flow.NewLimit(writeLimit),
+		setbacks:  new(flow.Setbacks),
 		lingering: make(chan struct{}, maxLingering),
-	}
-	if c.WrapCaller != nil {
-		n.caller = c.WrapCaller(node)
 	}
 	n.quorum = quorum.NewClient(n.verifier, maxRoutes, nil)
 	if c.RoutesOf != nil {
@@ -125,17 +122,6 @@ func (n *Network) Close() error {
 	n.stop()
 	n.saveRoutes()
 	return n.node.Close()
-}
-
-func (n *Network) link(ctx context.Context) (*rpc.Line, context.CancelFunc) {
-	var cancel context.CancelFunc
-	if _, ok := ctx.Deadline(); ok {
-		// Calls that waited on one shared context would queue for its lock at every answer.
-		ctx, cancel = context.WithCancel(ctx)
-	} else {
-		ctx, cancel = context.WithTimeout(ctx, DefaultTimeout)
-	}
-	return rpc.NewLink(ctx, n.caller), cancel
 }
 
 // linger runs the tail of a call after the caller has its answer. When too many

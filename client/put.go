@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
-	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -17,6 +16,10 @@ import (
 type PutOptions struct {
 	IfRevision proof.Revision // only if this is the newest revision
 	IfAbsent   bool           // only if the block has no revision, or is deleted
+
+	// Progress, if set, is told about how many more bytes of the data have reached
+	// the average member while a slow write runs. It must not block.
+	Progress func(bytes int)
 }
 
 // Put saves data as the newest revision of a block, and returns its proof.
@@ -77,11 +80,15 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 	default:
 		return nil, fmt.Errorf("%w: this key neither owns collection %s nor has its owner's grant", ErrForbidden, c.collection.Short())
 	}
-	turn, err := c.network.gates.writes.enter(ctx)
-	if err != nil {
+	call, copies := c.network.newCall(ctx), c.network.config.Genesis.CohortSize
+	defer func() { call.end(len(data), err) }()
+	var sent func(int)
+	if o.Progress != nil {
+		sent = func(bytes int) { o.Progress(bytes / copies) }
+	}
+	if err := call.await(c.network.writes, copies*(len(data)+writeOverheadBytes), sent); err != nil {
 		return nil, err
 	}
-	defer func() { turn.end(err) }()
 
 	// The slowest members are still being sent the bytes after we return.
 	w.Bytes = append([]byte(nil), data...)
@@ -93,8 +100,7 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 	}
 	w.Change = change
 
-	link, cancel := c.network.link(ctx)
-	defer cancel()
+	link := call.link
 	defer c.network.diagnose(ctx, &id)(&err)
 	saved, err := c.network.quorum.Write(link, w)
 	if err != nil {
@@ -118,7 +124,6 @@ const maxDrain = time.Second
 func drain(link rpc.Link) {
 	until := link.Now().Add(maxDrain)
 	for link.Waiting() > 0 {
-		rpc.Doze(link, link.Waiting()-1, func(wire.Message) bool { return true })
 		if _, ok := link.Next(until); !ok {
 			return
 		}

@@ -21,9 +21,10 @@ type network struct {
 	Genesis, Home, Collection, Gateway string
 	Nodes                              []*node
 
-	t   *testing.T
-	dir string
-	up  *os.Process
+	t      *testing.T
+	dir    string
+	up     *os.Process
+	within []string // a command to start it under, if any
 }
 
 type node struct {
@@ -47,7 +48,7 @@ func (n *network) launch(flags ...string) {
 	folder := filepath.Join(n.dir, "network")
 	file := filepath.Join(folder, "network.json")
 	os.Remove(file)
-	n.up = n.spawn("up", append([]string{filepath.Join(bin, "lanternpost"), "up", "--dir", folder, "--listen", "127.0.0.1:0"}, flags...))
+	n.up = n.spawn("up", slices.Concat(n.within, []string{filepath.Join(bin, "lanternpost"), "up", "--dir", folder, "--listen", "127.0.0.1:0"}, flags))
 	eventually(n.t, "the network is up", func() error {
 		text, err := os.ReadFile(file)
 		if err == nil {

@@ -29,18 +29,11 @@ type bundler struct {
 	addr    netip.AddrPort
 	flight  uint64    // counts the calls made
 	until   time.Time // when to stop waiting for the last of them; zero once it has ended
-	waiting []rider
+	waiting []outgoing
 	timer   *time.Timer
 }
 
-// A rider is one query of a bundle.
-type rider struct {
-	query   *wire.Query
-	timeout time.Duration
-	done    func(wire.Message, error)
-}
-
-func (b *bundler) ask(addr netip.AddrPort, r rider) {
+func (b *bundler) ask(addr netip.AddrPort, r outgoing) {
 	now := time.Now()
 	b.mu.Lock()
 	b.addr, b.waiting = addr, append(b.waiting, r)
@@ -90,27 +83,36 @@ func (b *bundler) sendAndUnlock(now time.Time) {
 	flight, addr := b.flight, b.addr
 	b.mu.Unlock()
 
-	request, timeout := pack(riders)
-	b.node.call(b.to, addr, request, timeout, func(reply wire.Message, err error) {
+	bundle := pack(riders)
+	bundle.done = func(reply wire.Message, err error) {
 		b.landed(flight)
 		unpack(riders, reply, err)
-	})
+	}
+	b.node.call(b.to, addr, bundle)
 }
 
-func pack(riders []rider) (request wire.Message, timeout time.Duration) {
-	timeout = riders[0].timeout
+// pack returns one call for the queries of all the riders.
+func pack(riders []outgoing) outgoing {
+	o := riders[0]
 	if len(riders) == 1 {
-		return riders[0].query, timeout
+		return o
 	}
 	bundle := &wire.Bundle{Queries: make([]wire.Query, len(riders))}
 	for i, r := range riders {
-		bundle.Queries[i], timeout = *r.query, min(timeout, r.timeout)
+		bundle.Queries[i], o.timeout = *r.request.(*wire.Query), min(o.timeout, r.timeout)
 	}
-	return bundle, timeout
+	o.request, o.watcher = bundle, func(since time.Time, _ int) {
+		for _, r := range riders {
+			if r.watcher != nil {
+				r.watcher(since, 0)
+			}
+		}
+	}
+	return o
 }
 
 // unpack gives each rider its reply. Anything but a whole Bundled is the outcome for all.
-func unpack(riders []rider, reply wire.Message, err error) {
+func unpack(riders []outgoing, reply wire.Message, err error) {
 	bundled, _ := reply.(*wire.Bundled)
 	for i, r := range riders {
 		if bundled != nil && len(bundled.Replies) == len(riders) {

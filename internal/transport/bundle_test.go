@@ -42,11 +42,11 @@ func TestQueriesThatWaitForCompanyGetTheirOwnReplies(t *testing.T) {
 
 func TestAShortReplyToABundleStillEndsEveryQuery(t *testing.T) {
 	var got []error
-	r := rider{done: func(reply wire.Message, err error) {
+	r := outgoing{done: func(reply wire.Message, err error) {
 		_, err = rpc.As[*wire.Head](rpc.Answer{Reply: reply, Err: err})
 		got = append(got, err)
 	}}
-	unpack([]rider{r, r}, &wire.Bundled{Replies: [][]byte{wire.Append(nil, new(wire.Head))}}, nil)
+	unpack([]outgoing{r, r}, &wire.Bundled{Replies: [][]byte{wire.Append(nil, new(wire.Head))}}, nil)
 	if len(got) != 2 || !errors.Is(got[0], wire.ErrInvalid) || !errors.Is(got[1], wire.ErrInvalid) {
 		t.Fatal(got)
 	}

@@ -85,35 +85,48 @@ func (d *demand) end(long bool, replyBytes int) {
 // A receiver takes the encoded reply to a call.
 type receiver func(reply []byte, err error)
 
+// An outgoing is a call that has yet to be given a way.
+type outgoing struct {
+	request wire.Message
+	timeout time.Duration
+	watcher Watcher // or nil
+	done    func(wire.Message, error)
+}
+
 // Go implements [rpc.Caller]. It may call done before it returns.
 func (n *Node) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+	n.resolve(to, outgoing{request, timeout, nil, done})
+}
+
+// resolve makes a call once it knows where datagrams would go.
+func (n *Node) resolve(to proof.Contact, o outgoing) {
 	addr, ok := datagramAddr(to.Addrs)
-	if ok || n.datagrams == nil || wire.ClassOf(request) == wire.Write {
-		n.start(to, addr, request, timeout, done)
+	if ok || n.datagrams == nil || wire.ClassOf(o.request) == wire.Write {
+		n.start(to, addr, o)
 		return
 	}
 	began := time.Now()
 	name, port := n.names.find(to.Addrs, began)
 	if name == nil {
-		n.call(to, netip.AddrPort{}, request, timeout, done)
+		n.call(to, netip.AddrPort{}, o)
 		return
 	}
 	select {
 	case <-name.tried:
-		n.start(to, name.at(port), request, timeout, done)
+		n.start(to, name.at(port), o)
 	default:
-		go func() {
+		go func(o outgoing) {
 			<-name.tried
-			n.start(to, name.at(port), request, timeout-time.Since(began), done)
-		}()
+			o.timeout -= time.Since(began)
+			n.start(to, name.at(port), o)
+		}(o)
 	}
 }
 
 // start makes a call, in a bundle if it can be part of one.
-func (n *Node) start(to proof.Contact, addr netip.AddrPort, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
-	query, ok := request.(*wire.Query)
-	if !ok || query.WithProof {
-		n.call(to, addr, request, timeout, done)
+func (n *Node) start(to proof.Contact, addr netip.AddrPort, o outgoing) {
+	if query, ok := o.request.(*wire.Query); !ok || query.WithProof {
+		n.call(to, addr, o)
 		return
 	}
 	key := keyOf(to, wire.Read)
@@ -122,20 +135,20 @@ func (n *Node) start(to proof.Contact, addr netip.AddrPort, request wire.Message
 		b = &bundler{node: n, to: to}
 		n.bundlers.Put(key, b)
 	}
-	b.ask(addr, rider{query, timeout, done})
+	b.ask(addr, o)
 }
 
 // call sends a request by datagram to addr, if that is valid and suits it, or else by stream.
-func (n *Node) call(to proof.Contact, addr netip.AddrPort, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
-	p, err := newParcel(request)
+func (n *Node) call(to proof.Contact, addr netip.AddrPort, o outgoing) {
+	p, err := newParcel(o.request)
 	if err != nil {
-		done(nil, err)
+		o.done(nil, err)
 		return
 	}
-	key := keyOf(to, wire.ClassOf(request))
+	key := keyOf(to, wire.ClassOf(o.request))
 	// A write's first call may be short, but the next carries the block.
 	if !addr.IsValid() || n.datagrams == nil || to.ID == n.self || key.class == wire.Write || p.size()-headerBytes > datagram.MaxRequestBytes {
-		n.sendFrame(to, key, p, timeout, func(reply []byte, err error) { done(decodeReply(reply, err)) })
+		n.sendFrame(to, key, p, o.timeout, o.watcher, func(reply []byte, err error) { o.done(decodeReply(reply, err)) })
 		return
 	}
 
@@ -144,13 +157,13 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, request wire.Message,
 		d = new(demand)
 		n.demands.Put(key, d)
 	}
-	now, long := time.Now(), !wantsHead(request)
+	now, long := time.Now(), !wantsHead(o.request)
 	receive := func(reply []byte, err error) {
 		d.end(long, len(reply))
 		if long {
 			n.longCalls.end(long, len(reply))
 		}
-		done(decodeReply(reply, err))
+		o.done(decodeReply(reply, err))
 	}
 	calls, heavy := d.begin(long, now)
 	if long {
@@ -158,15 +171,15 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, request wire.Message,
 		heavy = heavy || n.longCalls.swamps()
 	}
 	if heavy && (n.laneIsOpen(to, key) || calls > maxDatagramCalls) {
-		n.sendFrame(to, key, p, timeout, receive)
+		n.sendFrame(to, key, p, o.timeout, o.watcher, receive)
 		return
 	}
 	n.out[key.class].Add(uint64(p.size()))
 	n.datagrams.Go(datagram.Request{
-		To: datagram.Target{ID: to.ID, Addr: addr}, Body: p.frame[headerBytes:], Long: long, Timeout: timeout,
+		To: datagram.Target{ID: to.ID, Addr: addr}, Body: p.frame[headerBytes:], Long: long, Timeout: o.timeout, Moved: o.watcher,
 		Done: func(reply []byte, err error) {
 			if errors.Is(err, datagram.ErrNoPath) {
-				n.sendFrame(to, key, p, timeout-time.Since(now), func(reply []byte, err error) {
+				n.sendFrame(to, key, p, max(o.timeout-time.Since(now), o.timeout/2), o.watcher, func(reply []byte, err error) {
 					if err == nil {
 						n.datagrams.Bypassed()
 					}

@@ -104,7 +104,7 @@ func readHeader(r *bufio.Reader) (header, error) {
 }
 
 // readBody reads the message of a frame.
-func readBody(r *bufio.Reader, h header) ([]byte, error) {
+func readBody(r io.Reader, h header) ([]byte, error) {
 	body := make([]byte, h.length)
 	_, err := io.ReadFull(r, body)
 	return body, err

@@ -12,6 +12,7 @@ import (
 
 	pool "github.com/libp2p/go-buffer-pool"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/transport/p2p"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -67,26 +68,33 @@ type lane struct {
 	mu     sync.Mutex
 	stream p2p.Stream // nil while dialling
 	err    error      // why the lane has ended
-	calls  map[uint32]call
+	calls  map[uint32]*call
 	next   uint32
 	queued int // bytes in the outbox
 	used   time.Time
 	timer  *time.Timer // serves every call's deadline, and idleness
 	alarm  time.Time   // when it fires
+
+	movedAt    time.Time // when the calls were last told of progress
+	unreported int       // bytes that have crossed since
+
 }
 
 type call struct {
-	deadline time.Time
+	made     time.Time
+	deadline flow.Deadline
+	unsent   int // bytes of the request that the node has not said it has
+	watcher  Watcher
 	done     receiver
 }
 
 // sendFrame makes a call on a stream. It takes over p.
-func (n *Node) sendFrame(to proof.Contact, key laneKey, p parcel, timeout time.Duration, done receiver) {
+func (n *Node) sendFrame(to proof.Contact, key laneKey, p parcel, timeout time.Duration, w Watcher, done receiver) {
 	err := errIdle
 	for errors.Is(err, errIdle) {
 		var l *lane
 		if l, err = n.lane(to, key); err == nil {
-			err = l.send(p, timeout, done)
+			err = l.send(p, timeout, w, done)
 		}
 	}
 	if err != nil {
@@ -123,7 +131,7 @@ func (n *Node) lane(to proof.Contact, key laneKey) (*lane, error) {
 	if l := n.lanes[key]; l != nil {
 		return l, nil
 	}
-	l = &lane{node: n, key: key, calls: make(map[uint32]call), used: time.Now()}
+	l = &lane{node: n, key: key, calls: make(map[uint32]*call), used: time.Now()}
 	l.outbox.written, l.outbox.sent = l.unqueue, &n.out[key.class]
 	l.outbox.attended = true // by run, once it has a stream
 	last, _ := n.lastUsed.Get(key)
@@ -148,7 +156,7 @@ func unreachable(id proof.Key, err error) error {
 }
 
 // send takes over p and done, unless it fails.
-func (l *lane) send(p parcel, timeout time.Duration, done receiver) error {
+func (l *lane) send(p parcel, timeout time.Duration, w Watcher, done receiver) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.err != nil {
@@ -160,10 +168,10 @@ func (l *lane) send(p parcel, timeout time.Duration, done receiver) error {
 	l.next++
 	l.queued += p.size()
 	l.used = time.Now()
-	deadline := l.used.Add(timeout)
-	l.calls[l.next] = call{deadline, done}
-	if deadline.Before(l.alarm) {
-		l.alarm = deadline
+	c := &call{l.used, flow.NewDeadline(l.used, timeout), p.size(), w, done}
+	l.calls[l.next] = c
+	if c.deadline.At().Before(l.alarm) {
+		l.alarm = c.deadline.At()
 		l.timer.Reset(timeout)
 	}
 	if l.outbox.push(p, l.next) {
@@ -227,15 +235,13 @@ func (l *lane) receive(r *bufio.Reader) error {
 			return err
 		}
 		l.node.in[l.key.class].Add(uint64(headerBytes + h.length))
-		body, err := readBody(r, h)
+		body, err := readBody(gauged(r, h, func(bytes int) { l.moved(h.call, bytes) }), h)
 		if err != nil {
 			return err
 		}
-		l.mu.Lock()
-		c, ok := l.calls[h.call]
-		delete(l.calls, h.call)
-		l.mu.Unlock()
-		if ok {
+		if m := wire.AsReceiving(body); m != nil {
+			l.uploaded(h.call, int(m.Bytes))
+		} else if c := l.answered(h); c != nil {
 			c.done(body, nil)
 		}
 	}
@@ -243,16 +249,16 @@ func (l *lane) receive(r *bufio.Reader) error {
 
 // expire fails overdue calls, and ends the lane if it is idle.
 func (l *lane) expire() {
-	var overdue []call
+	var overdue []*call
 	l.mu.Lock()
 	now := time.Now()
 	l.alarm = now.Add(l.patience())
 	for number, c := range l.calls {
-		if !c.deadline.After(now) {
+		if !c.deadline.At().After(now) {
 			overdue = append(overdue, c)
 			delete(l.calls, number)
-		} else if c.deadline.Before(l.alarm) {
-			l.alarm = c.deadline
+		} else if c.deadline.At().Before(l.alarm) {
+			l.alarm = c.deadline.At()
 		}
 	}
 	if len(l.calls) == 0 {

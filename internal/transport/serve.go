@@ -222,7 +222,7 @@ func (s *session) readBody(r *bufio.Reader, j *job) error {
 		_, err := io.ReadFull(r, j.body)
 		return err
 	}
-	body := arrivingBody{r, s, &j.memory}
+	body := arrivingBody{s.reporting(r, j.header), s, &j.memory}
 	for extra := callBytes(s.class); len(j.body) < j.length; extra = 0 {
 		had := len(j.body)
 		size := min(max(bodyGrowth*had, firstBodyBytes), j.length)

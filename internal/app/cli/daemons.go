@@ -140,7 +140,7 @@ func (cmd *gatewayCommand) Run(ctx context.Context, g *globals) error {
 	}
 	log := g.logger(slog.LevelInfo)
 	log.Info("serving", "url", url, "collection", shown.Collection(), "token_file", home.TokenPath(dir))
-	return cmd.serveGateway(ctx, l, c, shown, dir, g.Timeout, log)
+	return cmd.serveGateway(ctx, l, c, shown, dir, g.timeout(), log)
 }
 
 func (cmd *gatewayCommand) openClient(dir string) (*client.Client, error) {

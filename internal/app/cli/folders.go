@@ -44,7 +44,7 @@ func describeFolder(f *archive.Folder) folderResult {
 
 func (g *globals) withArchive(f func(*archive.Archive) error) error {
 	debug.SetMemoryLimit(transferHeapBytes)
-	return g.connect(func(c *client.Client) error { return f(archive.New(c, g.Timeout)) })
+	return g.connect(func(c *client.Client) error { return f(archive.New(c, g.timeout())) })
 }
 
 // warningPatience is how long a warning is worth waiting for, from a cohort that the command did not need.

@@ -18,18 +18,31 @@ const maxGenesisBytes = 16 << 20
 
 // globals are the flags that every command takes.
 type globals struct {
-	Home       string        `env:"LANTERNPOST_HOME" placeholder:"DIR" help:"The folder with keys, floors and genesis. By default, that of the network that \"up\" started."`
-	Genesis    string        `placeholder:"FILE" help:"The network's genesis file. A home needs it only once."`
-	Collection *proof.Key    `placeholder:"ID" help:"Use another owner's collection."`
-	Timeout    time.Duration `default:"10s" help:"The longest that one call to the network may take."`
-	JSON       bool          `help:"Print the result, or a daemon's log, as JSON."`
+	Home       string         `env:"LANTERNPOST_HOME" placeholder:"DIR" help:"The folder with keys, floors and genesis. By default, that of the network that \"up\" started."`
+	Genesis    string         `placeholder:"FILE" help:"The network's genesis file. A home needs it only once."`
+	Collection *proof.Key     `placeholder:"ID" help:"Use another owner's collection."`
+	Timeout    *time.Duration `placeholder:"10s" help:"The longest that one call to the network may take. By default a call takes as long as its bytes keep moving, and fails after 10s without progress."`
+	JSON       bool           `help:"Print the result, or a daemon's log, as JSON."`
 }
 
 func (g *globals) Validate() error {
-	if g.Timeout <= 0 {
+	if g.Timeout != nil && *g.Timeout <= 0 {
 		return errors.New("--timeout must be positive")
 	}
 	return nil
+}
+
+// timeout returns the bound that --timeout sets on a whole call, or zero if there is none.
+func (g *globals) timeout() time.Duration {
+	if g.Timeout == nil {
+		return 0
+	}
+	return *g.Timeout
+}
+
+// bound returns the context for one call.
+func (g *globals) bound(ctx context.Context) (context.Context, context.CancelFunc) {
+	return client.WithTimeout(ctx, g.timeout())
 }
 
 // userDir returns a folder under ~/.lanternpost.
@@ -138,7 +151,7 @@ func visit(own *client.Client, dir string, collection proof.Key) (*client.Client
 // call is connect for work that --timeout bounds as a whole.
 func (g *globals) call(ctx context.Context, f func(context.Context, *client.Client) error) error {
 	return g.connect(func(c *client.Client) error {
-		ctx, cancel := context.WithTimeout(ctx, g.Timeout)
+		ctx, cancel := g.bound(ctx)
 		defer cancel()
 		return f(ctx, c)
 	})

@@ -112,7 +112,7 @@ func (f *peerFlags) serve(ctx context.Context, g *globals, invitation string) er
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
 		if reader != nil {
-			n.web.Handle("GET /", dashboard.New(ctx, dashboard.Config{Client: reader.Client(proof.Secret{}, nil), Peer: p.Usage, Timeout: g.Timeout}))
+			n.web.Handle("GET /", dashboard.New(ctx, dashboard.Config{Client: reader.Client(proof.Secret{}, nil), Peer: p.Usage, Timeout: g.timeout()}))
 		}
 		return runPeer(ctx, p, n.dir, leave)
 	})

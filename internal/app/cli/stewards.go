@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -54,7 +55,7 @@ func (g *globals) withCouncil(ctx context.Context, f func(rpc.Link, *proof.Verif
 		return err
 	}
 	defer node.Close()
-	ctx, cancel := context.WithTimeout(ctx, g.Timeout)
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(g.timeout(), client.DefaultTimeout))
 	defer cancel()
 	link, verifier := rpc.NewLink(ctx, node), proof.NewVerifier(genesis, 1)
 	if _, err := steward.Serving(link, verifier); err != nil {

@@ -88,7 +88,7 @@ func (cmd *upCommand) serve(ctx context.Context, g *globals, n *localnet.Network
 	if err := g.print(manifest, "%s", welcome(g, manifest)); err != nil {
 		return err
 	}
-	return cmd.serveGateway(ctx, l, c, c, n.Home(), g.Timeout, g.logger(slog.LevelInfo))
+	return cmd.serveGateway(ctx, l, c, c, n.Home(), g.timeout(), g.logger(slog.LevelInfo))
 }
 
 // watch reports each node of a role that ends, and calls giveUp once fewer than needed are left.

@@ -63,7 +63,7 @@ func (d *dashboard) lookUp(ctx context.Context, page *blockPage) (err error) {
 	if err := collection.UnmarshalText([]byte(page.Collection)); err != nil {
 		return fmt.Errorf("%w: collection: %w", client.ErrBadInput, err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, d.Timeout)
+	ctx, cancel := client.WithTimeout(ctx, d.Timeout)
 	defer cancel()
 	select {
 	case d.lookups <- struct{}{}:

@@ -58,7 +58,7 @@ func digest(source string) string {
 type Config struct {
 	Client  *client.Client
 	Peer    func() peer.Usage     // nil, unless this is a peer's own dashboard
-	Timeout time.Duration         // of one call to the network
+	Timeout time.Duration         // of one whole call to the network; zero bounds only its time without progress
 	Metrics prometheus.Registerer // if set, it is given the verdict too
 }
 

@@ -38,7 +38,7 @@ func (g *gateway) read(w http.ResponseWriter, r *http.Request, c *client.Client,
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), g.Timeout)
+	ctx, cancel := client.WithTimeout(r.Context(), g.Timeout)
 	defer cancel()
 	// HEAD and ?proof fetch the bytes too, so that they name the revision that GET would.
 	b, err := c.Get(ctx, name, o)
@@ -74,7 +74,7 @@ func (g *gateway) write(w http.ResponseWriter, r *http.Request, c *client.Client
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), g.Timeout)
+	ctx, cancel := client.WithTimeout(r.Context(), g.Timeout)
 	defer cancel()
 	o, err := condition(ctx, r.Header, c, name)
 	if err != nil {

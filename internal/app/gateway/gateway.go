@@ -38,7 +38,7 @@ type Config struct {
 	// Client returns the gateway's client for a collection.
 	Client    func(collection proof.Key) (*client.Client, error)
 	Token     string        // what a write must present
-	Timeout   time.Duration // of one call to the network
+	Timeout   time.Duration // of one whole call to the network; zero bounds only its time without progress
 	Dashboard http.Handler  // takes the paths that the gateway does not
 	Metrics   *prometheus.Registry
 	Log       *slog.Logger

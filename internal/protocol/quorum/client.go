@@ -39,6 +39,8 @@ var ErrNoRevision error = noRevision{}
 const (
 	// callTimeout is a last resort. No call waits it out while t members work.
 	callTimeout = 5 * time.Second
+	// uploadTimeout is longer, because of the connections that share a slow line, one can starve for a while.
+	uploadTimeout = 20 * time.Second
 	// minPatience keeps a busy machine's hiccup from being taken for silence.
 	minPatience = 30 * time.Millisecond
 	// maxLag is the longest that a read waits for a member known to be slow, only to be fresh.

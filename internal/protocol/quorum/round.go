@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -17,24 +18,21 @@ import (
 func (w *write) round(size uint32, request func(seat int) wire.Message, count func(seat int, reply wire.Message) int) error {
 	route, t, start := w.route, w.genesis.Threshold, w.link.Now()
 	awaited := make([]wire.Message, len(route.Addrs))
-	upload := transfer(size) * time.Duration(len(awaited))
+	timeout := callTimeout
+	if size > wire.PieceBytes {
+		timeout = uploadTimeout
+	}
 	ask := func(seat int) {
 		awaited[seat] = request(seat)
-		w.link.Ask(route.Contact(seat), awaited[seat], callTimeout+4*upload)
+		w.link.Ask(route.Contact(seat), awaited[seat], timeout)
 	}
 	for seat := range awaited {
 		ask(seat)
 	}
 
-	routine := func(reply wire.Message) bool {
-		_, voted := reply.(*wire.Vote)
-		ack, ok := reply.(*wire.Ack)
-		return voted || ok && ack.Standing == wire.Standing{Term: route.Charter.Term, Open: true}
-	}
 	var refusals refusals
-	favourable, waiting, until := 0, len(awaited), start.Add(callTimeout+4*upload)
+	favourable, waiting, until := 0, len(awaited), start.Add(flow.LongestExcuse) // requests time out by themselves
 	for favourable < t && (favourable+waiting >= t || refusals.unclear(w, waiting)) && w.route == route {
-		rpc.Doze(w.link, min(t-1-favourable-refusals.spoken, waiting-1), routine)
 		a, ok := w.nextOrNews(until, awaited)
 		if !ok {
 			if favourable+waiting >= t && len(refusals.outbid) == 0 {
@@ -62,10 +60,13 @@ func (w *write) round(size uint32, request func(seat int) wire.Message, count fu
 		// With t heard from and no decision, an attempt that waits for the silent
 		// would be slower than a new one.
 		w.trip = w.link.Now().Sub(start)
+		if size > wire.PieceBytes && a.Err == nil {
+			w.upload = max(w.upload, w.trip)
+		}
 		if favourable+refusals.spoken >= t || favourable+waiting < t {
 			until = w.link.Now().Add(max(2*w.trip, w.leastPatience()))
 			if len(refusals.outbid) == 0 {
-				until = until.Add(upload) // a new attempt would need the same members, and send them the same bytes
+				until = until.Add(w.upload) // a new attempt would need the same members, and send them the same bytes
 			}
 		}
 	}

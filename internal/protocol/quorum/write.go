@@ -68,6 +68,7 @@ type write struct {
 	sent      proof.Revision // of the first proposal that carried our change
 	lacking   []proof.Key    // members who refused the last proposal, and so have not kept its bytes
 	trip      time.Duration  // of the last round
+	upload    time.Duration  // the longest that a member has taken to receive a large block and answer
 	yielded   int            // how often it has stood back for another's pending proposal
 	revoked   []proof.Key    // writers of such proposals whom the members no longer allow
 	standoffs int            // how often their proposals have left too few other promises

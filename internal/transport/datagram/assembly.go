@@ -1,5 +1,7 @@
 package datagram
 
+import "time"
+
 // Windows, in fragments.
 const (
 	// A reply of at most minWindow is sent whole and then forgotten.
@@ -24,6 +26,7 @@ type assembly struct {
 	slots   []slot
 	missing int
 	parity  []byte // nil until it has come
+	began   time.Time
 
 	unasked int   // the first fragment not yet asked for
 	flight  []int // fragments in the order asked; some in the middle may have come
@@ -41,31 +44,35 @@ type assembly struct {
 }
 
 type slot struct {
-	order            int32 // the value of asked when it was last asked for
+	order            int32         // the value of asked when it was last asked for
+	at               time.Duration // and the time, since the assembly began
 	flying, repeated bool
 	have             bool
 }
 
 // newAssembly starts on a reply of whose fragments the first few have been asked for.
-func newAssembly(edition uint32, length, asked int) *assembly {
+func newAssembly(edition uint32, length, asked int, at time.Time) *assembly {
 	n := fragments(length)
 	a := &assembly{
-		edition: edition, data: make([]byte, length), slots: make([]slot, n), missing: n,
+		edition: edition, data: make([]byte, length), slots: make([]slot, n), missing: n, began: at,
 		window: float64(max(asked, minWindow)), threshold: maxWindow,
 	}
 	for ; a.unasked < min(asked, n); a.unasked++ {
-		a.launch(a.unasked)
+		a.launch(a.unasked, at)
 	}
 	return a
 }
 
-func (a *assembly) launch(i int) {
+func (a *assembly) launch(i int, now time.Time) {
 	a.asked++
 	s := &a.slots[i]
-	s.repeated, s.order, s.flying = s.order != 0, a.asked, true
+	s.repeated, s.order, s.flying, s.at = s.order != 0, a.asked, true, now.Sub(a.began)
 	a.flight = append(a.flight, i)
 	a.flying++
 }
+
+// askedAt returns when a fragment was last asked for.
+func (a *assembly) askedAt(index int) time.Time { return a.began.Add(a.slots[index].at) }
 
 // short reports whether the server keeps nothing of this reply.
 func (a *assembly) short() bool { return len(a.slots) <= minWindow }
@@ -129,7 +136,7 @@ func (a *assembly) stall() {
 }
 
 // next returns the fragments to ask for now, keeping at most limit in flight.
-func (a *assembly) next(limit int) (want []span) {
+func (a *assembly) next(limit int, now time.Time) (want []span) {
 	a.window = min(a.window, float64(limit))
 	room := int(a.window) - a.flying
 	if left := len(a.slots) - a.unasked; room < min(askBatch, int(a.window)/4, left) && len(a.lost) == 0 {
@@ -152,7 +159,7 @@ func (a *assembly) next(limit int) (want []span) {
 		if want == nil {
 			a.earlier, a.arriving = a.asked, false
 		}
-		a.launch(i)
+		a.launch(i, now)
 		room--
 		if last := len(want) - 1; last >= 0 && want[last].first+want[last].count == i {
 			want[last].count++

@@ -7,7 +7,7 @@ import (
 
 // flights plays a transfer one round trip at a time, and returns the size of each flight.
 func flights(count int, drop func(flight, place int) bool) (sizes []int) {
-	a := newAssembly(0, count*fragmentBytes, firstWindow)
+	a := newAssembly(0, count*fragmentBytes, firstWindow, epoch)
 	for asked := []span{{0, min(firstWindow, count)}}; a.missing > 0; {
 		var next []span
 		size := 0
@@ -15,13 +15,13 @@ func flights(count int, drop func(flight, place int) bool) (sizes []int) {
 			for i := s.first; i < s.first+s.count; i, size = i+1, size+1 {
 				if !drop(len(sizes), size) {
 					a.add(i, nil)
-					next = append(next, a.next(maxWindow)...)
+					next = append(next, a.next(maxWindow, epoch)...)
 				}
 			}
 		}
 		if asked, sizes = next, append(sizes, size); asked == nil {
 			a.stall()
-			asked = a.next(maxWindow)
+			asked = a.next(maxWindow, epoch)
 		}
 	}
 	return sizes
@@ -55,7 +55,7 @@ func TestWindowBacksOffToANarrowPath(t *testing.T) {
 func TestParityMendsAnyOneLoss(t *testing.T) {
 	reply := noise(20*fragmentBytes+7, 0)
 	for lost := range fragments(len(reply)) {
-		a := newAssembly(0, len(reply), firstWindow)
+		a := newAssembly(0, len(reply), firstWindow, epoch)
 		a.parity = make([]byte, fragmentBytes)
 		addParity(a.parity, reply)
 		for i, data := range slices.Collect(slices.Chunk(reply, fragmentBytes)) {
@@ -70,10 +70,10 @@ func TestParityMendsAnyOneLoss(t *testing.T) {
 }
 
 func TestOnlyHeavyLossClosesTheSharedWindow(t *testing.T) {
-	for every, want := range map[int]int{200: 2000, 50: 2000, 10: firstWindow} {
+	for every, want := range map[int]int{200: 2000, 50: 2000, 10: leastSharedWindow} {
 		w := newSharedWindow(2000)
 		for i := range 200_001 {
-			w.count(i % every / (every - 1))
+			w.count(i%every/(every-1), false)
 		}
 		if got := w.fragments(); got < want-1 || got > want {
 			t.Errorf("with one in %d lost the window is %d, want %d", every, got, want)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	pool "github.com/libp2p/go-buffer-pool"
+
+	"lanternpost.org/lanternpost/internal/flow"
 )
 
 // This file holds the steps of a client's call. They need the client's lock, and do no I/O.
@@ -14,14 +16,20 @@ type call struct {
 	Request
 	number   uint64
 	path     *path
-	deadline time.Time
-	started  time.Time
+	deadline flow.Deadline
+	started  time.Time // zero while it waits for a share of the window
+	sharing  bool      // it counts among those that have one
+	lastAsk  time.Time
+	movedAt  time.Time // when its progress was last reported
+	moved    int       // bytes since then
+	seen     int       // the downlink's count of bytes when it was last excused a wait
 	asked    time.Time // when the request was sent, retries aside; zero once it has been timed
 	retryAt  time.Time
-	retries  int  // since the last progress
-	repeated bool // at the server's demand, since the last progress
-	editions int  // of the reply, abandoned
-	window   int  // asked for with the request
+	patience time.Duration // how long an answer to its last ask may take on an empty line
+	retries  int           // since the last progress
+	repeated bool          // at the server's demand, since the last progress
+	editions int           // of the reply, abandoned
+	window   int           // asked for with the request
 	reply    *assembly
 }
 
@@ -36,12 +44,62 @@ type effects struct {
 
 func (c *Client) start(r Request, p *path, now time.Time) effects {
 	c.next++
-	call := &call{Request: r, number: c.next, path: p, started: now, deadline: now.Add(r.Timeout)}
+	call := &call{Request: r, number: c.next, path: p, movedAt: now, seen: c.downlink.bytes, deadline: flow.NewDeadline(now, r.Timeout)}
 	c.calls[call.number] = call
-	if r.Long {
+	if r.Long && (len(c.waiting) > 0 || !c.hasShare()) {
+		c.waiting = append(c.waiting, call)
+		c.lookAgain(call, now.Add(maxRetryDelay), now)
+		return effects{}
+	}
+	return c.begin(call, now)
+}
+
+func (c *Client) begin(call *call, now time.Time) effects {
+	call.started = now
+	c.setSharing(call, call.Long)
+	return c.request(call, min(call.path.window, c.share()), now)
+}
+
+// hasShare reports whether the window has room for another call.
+func (c *Client) hasShare() bool { return (c.long+1)*minWindow <= c.window.fragments() }
+
+func (c *Client) setSharing(call *call, sharing bool) {
+	if call.sharing {
+		c.long--
+	}
+	if call.sharing = sharing; sharing {
 		c.long++
 	}
-	return c.request(call, min(p.window, c.share()), now)
+}
+
+// admit begins the waiting calls for which there is room.
+func (c *Client) admit(now time.Time) (todo []effects) {
+	for len(c.waiting) > 0 && c.hasShare() {
+		call := c.waiting[0]
+		c.waiting[0], c.waiting = nil, c.waiting[1:]
+		if c.calls[call.number] == call {
+			c.excuseWait(call, now)
+			todo = append(todo, c.begin(call, now))
+		}
+	}
+	return todo
+}
+
+// excuse takes note that so many bytes have come since the call's last report, of which some were its own.
+func (c *Client) excuse(call *call, bytes, own int, now time.Time) {
+	since := flow.MovingSince(call.movedAt, now, bytes)
+	call.deadline.Excuse(since, now)
+	call.movedAt, call.moved, call.seen = now, 0, c.downlink.bytes
+	if call.Moved != nil {
+		call.Moved(since, own)
+	}
+}
+
+// excuseWait is for a call that has been behind others, as far as those have been moving.
+func (c *Client) excuseWait(call *call, now time.Time) {
+	if now.Sub(call.movedAt) >= ReportEvery {
+		c.excuse(call, c.downlink.bytes-call.seen, call.moved, now)
+	}
 }
 
 // share returns how many fragments one call may have in flight.
@@ -53,7 +111,7 @@ func (c *Client) share() int {
 func (c *Client) request(call *call, window int, now time.Time) effects {
 	want := []span{{0, window}}
 	if call.reply != nil {
-		want = call.reply.next(c.share())
+		want = call.reply.next(c.share(), now)
 	} else if call.Long && call.path.distance.Far() && window > minWindow {
 		want = append(want, paritySpan)
 	}
@@ -61,6 +119,7 @@ func (c *Client) request(call *call, window int, now time.Time) effects {
 		// A retry asks for little, but the whole flight may yet come, and must not be asked for twice.
 		call.asked, call.window = now, window
 	}
+	call.lastAsk = now
 	c.expect(call, now)
 	return c.ask(call, want, call.Body)
 }
@@ -80,7 +139,12 @@ func (c *Client) expect(call *call, now time.Time) {
 		// The handler has finished, so there is only the network to wait for.
 		delay = min(delay, call.path.lossDelay(call.reply.arriving))
 	}
-	call.retryAt = now.Add(min(delay, call.deadline.Sub(now)))
+	call.patience = delay
+	c.lookAgain(call, now.Add(delay), now)
+}
+
+func (c *Client) lookAgain(call *call, at, now time.Time) {
+	call.retryAt = now.Add(min(at.Sub(now), call.deadline.At().Sub(now)))
 	c.wakeAt(call.retryAt, now)
 }
 
@@ -106,6 +170,9 @@ func (c *Client) answered(packet []byte, more bool, now time.Time) effects {
 	c.heard = now
 	if !call.asked.IsZero() {
 		p.sample(now.Sub(call.asked), call.retries > 0)
+		if call.retries == 0 {
+			c.downlink.overtaken(now.Sub(call.asked) - p.distance.Trip)
+		}
 		c.silence.heard(p.roundTrip)
 		call.asked = time.Time{}
 	}
@@ -151,19 +218,24 @@ func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects 
 	case !call.Long && fragments(a.length) > minWindow:
 		return c.end(call, nil, ErrNoPath) // or one packet would cost us a megabyte
 	case r == nil:
-		call.reply = newAssembly(a.edition, a.length, call.window)
+		call.reply = newAssembly(a.edition, a.length, call.window, call.lastAsk)
 	case r.edition != a.edition || len(r.data) != a.length:
 		call.editions++
 		if call.editions > maxEditions {
 			return c.end(call, nil, ErrNoPath)
 		}
-		call.reply = newAssembly(a.edition, a.length, 0)
+		call.reply = newAssembly(a.edition, a.length, 0, now)
 	}
 	r := call.reply
 	if r.add(a.index, a.data) {
 		call.repeated, call.retries = false, 0
-		c.window.count(r.losses)
+		c.setSharing(call, call.Long)
+		c.downlink.arrived(now, len(a.data), now.Sub(r.askedAt(a.index))-call.path.distance.Trip)
+		c.window.count(r.losses, c.downlink.bloated())
 		r.losses = 0
+		if call.moved += len(a.data); now.Sub(call.movedAt) >= ReportEvery {
+			c.excuse(call, call.moved, call.moved, now)
+		}
 		c.expect(call, now)
 	}
 	r.mend()
@@ -173,7 +245,8 @@ func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects 
 	if more || r.short() {
 		return effects{}
 	}
-	if want := r.next(c.share()); want != nil {
+	if want := r.next(c.share(), now); want != nil {
+		call.lastAsk = now
 		c.expect(call, now)
 		return c.ask(call, want, nil)
 	}
@@ -196,8 +269,18 @@ func (c *Client) mend(call *call, a answer) effects {
 
 func (c *Client) overdue(call *call, now time.Time) effects {
 	p := call.path
+	queued := c.downlink.holds(call.lastAsk, call.patience)
+	if call.started.IsZero() {
+		queued = now.Add(maxRetryDelay)
+	}
+	if queued.After(now) && (call.started.IsZero() || now.Sub(call.lastAsk) > maxRetryDelay+call.patience) {
+		c.excuseWait(call, now)
+	}
 	switch {
-	case !now.Before(call.deadline):
+	case queued.After(now) && now.Before(call.deadline.At()):
+		c.lookAgain(call, queued, now)
+		return effects{}
+	case !now.Before(call.deadline.At()):
 		if c.blamesPath(call, now) {
 			p.giveUp(now)
 		}
@@ -212,6 +295,8 @@ func (c *Client) overdue(call *call, now time.Time) effects {
 	if call.reply != nil {
 		call.reply.stall()
 	}
+	// A call that brings nothing takes no room on the line, and calls to the dead must not keep others waiting.
+	c.setSharing(call, call.sharing && call.retries < 2)
 	return c.request(call, minWindow, now)
 }
 
@@ -237,9 +322,7 @@ func (c *Client) end(call *call, reply []byte, err error) (e effects) {
 		c.alarm = time.Time{}
 		c.timer.Stop()
 	}
-	if call.Long {
-		c.long--
-	}
+	c.setSharing(call, false)
 	if r := call.reply; r != nil && !r.short() {
 		call.path.window = min(int(r.window), firstWindow)
 		e = c.ask(call, nil, nil) // lets the server drop the reply

@@ -26,15 +26,20 @@ const (
 	maxEditions = 8
 	// Timers are served in batches, up to timerSlack late.
 	timerSlack = 5 * time.Millisecond
+	// ReportEvery is the least time between two reports of one call's progress.
+	ReportEvery = 100 * time.Millisecond
 )
 
 // A Request is what a client sends.
 type Request struct {
 	To      Target
-	Body    []byte // at most MaxRequestBytes
-	Long    bool   // the reply may be several times the size of Body
-	Timeout time.Duration
-	Done    func(reply []byte, err error) // called once; must not block
+	Body    []byte        // at most MaxRequestBytes
+	Long    bool          // the reply may be several times the size of Body
+	Timeout time.Duration // without progress: see [flow.Deadline]
+	// Moved, if set, is told that a slow call has been waiting for the line from since
+	// until now, and how many of its own bytes came in that time. It must not block.
+	Moved func(since time.Time, bytes int)
+	Done  func(reply []byte, err error) // called once; must not block
 }
 
 // A Client makes calls from a socket of its own. It is safe for concurrent use.
@@ -45,15 +50,17 @@ type Client struct {
 	paths   *recent.Map[Target, *path]
 	stopped chan struct{}
 
-	mu      sync.Mutex       // guards the paths' fields too
-	calls   map[uint64]*call // nil once closed
-	next    uint64
-	long    int // calls that share the window
-	window  sharedWindow
-	silence silence
-	heard   time.Time // when anybody last answered
-	timer   *time.Timer
-	alarm   time.Time // when it fires; zero if it is not set
+	mu       sync.Mutex       // guards the paths' fields too
+	calls    map[uint64]*call // nil once closed
+	next     uint64
+	long     int     // calls that share the window
+	waiting  []*call // for a share of it, oldest first
+	window   sharedWindow
+	downlink downlink
+	silence  silence
+	heard    time.Time // when anybody last answered
+	timer    *time.Timer
+	alarm    time.Time // when it fires; zero if it is not set
 }
 
 // NewClient opens a socket on any free port. It remembers as many targets as its keyring does.
@@ -79,7 +86,7 @@ func NewClient(keys *Keyring) (*Client, error) {
 func (c *Client) Close() error {
 	c.mu.Lock()
 	calls := c.calls
-	c.calls = nil
+	c.calls, c.waiting = nil, nil
 	c.timer.Stop()
 	c.mu.Unlock()
 	err := c.socket.conn.Close()
@@ -114,8 +121,7 @@ func (c *Client) Go(r Request) {
 		}
 	}
 	c.mu.Unlock()
-	c.apply(probe)
-	c.apply(todo)
+	c.apply(probe, todo)
 }
 
 // Bypassed says that a target was reached some other way after [ErrNoPath].
@@ -142,15 +148,17 @@ func (c *Client) path(to Target) (*path, error) {
 	return p, nil
 }
 
-func (c *Client) apply(e effects) {
-	if e.packet != nil {
-		if err := c.socket.send(e.to, e.packet); err != nil {
-			c.refused(e.to)
+func (c *Client) apply(todo ...effects) {
+	for _, e := range todo {
+		if e.packet != nil {
+			if err := c.socket.send(e.to, e.packet); err != nil {
+				c.refused(e.to)
+			}
+			pool.Put(e.packet)
 		}
-		pool.Put(e.packet)
-	}
-	if e.done != nil {
-		e.done(e.reply, e.err)
+		if e.done != nil {
+			e.done(e.reply, e.err)
+		}
 	}
 }
 
@@ -167,8 +175,10 @@ func (c *Client) receive(d delivery) {
 		more := len(packets) >= answerOverhead && be.Uint64(packets[1:]) == be.Uint64(packet[1:])
 		c.mu.Lock()
 		todo := c.answered(packet, more, now)
+		next := c.admit(now)
 		c.mu.Unlock()
 		c.apply(todo)
+		c.apply(next...)
 	}
 }
 
@@ -185,10 +195,9 @@ func (c *Client) tick() {
 			todo = append(todo, c.overdue(call, now))
 		}
 	}
+	todo = append(todo, c.admit(now)...)
 	c.mu.Unlock()
-	for _, e := range todo {
-		c.apply(e)
-	}
+	c.apply(todo...)
 }
 
 // refused ends the calls to an address at which, the network says, nothing listens.
@@ -203,8 +212,7 @@ func (c *Client) refused(addr netip.AddrPort) {
 			todo = append(todo, c.end(call, nil, ErrNoPath))
 		}
 	}
+	todo = append(todo, c.admit(now)...)
 	c.mu.Unlock()
-	for _, e := range todo {
-		c.apply(e)
-	}
+	c.apply(todo...)
 }

@@ -402,7 +402,7 @@ func FuzzPackets(f *testing.F) {
 			}
 		}
 		if a, ok := parseAnswer(body); ok && a.kind == fragment {
-			newAssembly(a.edition, a.length, firstWindow).add(a.index, a.data)
+			newAssembly(a.edition, a.length, firstWindow, epoch).add(a.index, a.data)
 		}
 	})
 }

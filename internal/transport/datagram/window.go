@@ -1,10 +1,19 @@
 package datagram
 
+import "time"
+
 const (
 	// firstSharedWindow lets a large block come from several members in one flight.
 	firstSharedWindow = 1024
 	// A shared window shrinks while more than one fragment in lossTolerance is lost.
 	lossTolerance = 32
+	// leastSharedWindow is 40 KB, which fits the queue of a line of 1 Mbit/s.
+	leastSharedWindow = 32
+
+	// A delay of usualQueue is no sign of a queue on our own line: a source's may be as long.
+	usualQueue = 100 * time.Millisecond
+	// A line with a deep queue loses nothing, so beyond bloatedQueue more, delay shrinks the window too.
+	bloatedQueue = 400 * time.Millisecond
 )
 
 // A sharedWindow bounds the fragments in flight to a client, from all targets.
@@ -24,6 +33,39 @@ func newSharedWindow(capacity int) sharedWindow {
 func (w *sharedWindow) fragments() int { return w.size / lossTolerance }
 
 // count takes note of a fragment that has come, and of some that have not.
-func (w *sharedWindow) count(lost int) {
-	w.size = min(max(w.size+1-lost*lossTolerance, firstWindow*lossTolerance), w.limit)
+// One that was late counts as lost.
+func (w *sharedWindow) count(lost int, late bool) {
+	if late {
+		lost++
+	}
+	w.size = min(max(w.size+1-lost*lossTolerance, leastSharedWindow*lossTolerance), w.limit)
+}
+
+// A downlink is what the latest arrivals show of the queue on the client's own line.
+// All answers share that queue, so one that is behind others is not lost, and must not be asked for again.
+type downlink struct {
+	bytes    int // of all long replies so far
+	lastAt   time.Time
+	queueing time.Duration // how much longer than usual the latest arrival took
+}
+
+// arrived takes note of a fragment that took so much longer than its path's least round trip.
+func (d *downlink) arrived(now time.Time, bytes int, delay time.Duration) {
+	d.bytes, d.lastAt, d.queueing = d.bytes+bytes, now, max(delay-usualQueue, 0)
+}
+
+// overtaken takes note of a first answer. It may have waited for its handler, so it can only show the queue to be shorter.
+func (d *downlink) overtaken(delay time.Duration) {
+	d.queueing = min(d.queueing, max(delay-usualQueue, 0))
+}
+
+func (d *downlink) bloated() bool { return d.queueing > bloatedQueue }
+
+// holds returns until when the answer to an ask may still be in the queue, if it takes patience on an empty line.
+// A queue delivers all the time, so it holds nothing once the line has been quiet for that long.
+func (d *downlink) holds(asked time.Time, patience time.Duration) time.Time {
+	if d.queueing == 0 {
+		return time.Time{}
+	}
+	return asked.Add(patience + min(d.queueing+usualQueue, d.lastAt.Sub(asked)))
 }

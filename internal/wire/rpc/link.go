@@ -38,7 +38,7 @@ func (l *Line) Outlive(ctx context.Context) { l.ctx = ctx }
 
 func (l *Line) Waiting() int   { return l.waiting }
 func (l *Line) Now() time.Time { return time.Now() }
-func (l *Line) Err() error     { return l.ctx.Err() }
+func (l *Line) Err() error     { return context.Cause(l.ctx) }
 
 func (l *Line) Ask(to proof.Contact, request wire.Message, timeout time.Duration) {
 	l.waiting++

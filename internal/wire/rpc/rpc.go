@@ -35,9 +35,10 @@ func (f HandlerFunc) Handle(from proof.Key, request wire.Message) wire.Message {
 
 // A Caller carries requests to other nodes.
 type Caller interface {
-	// Go sends request without blocking. It calls done exactly once, at about
-	// timeout at the latest, with a reply that the holder of to.ID gave after
-	// Go was called, or with an error. Done must not block.
+	// Go sends request without blocking. It calls done exactly once, with a reply
+	// that the holder of to.ID gave after Go was called, or with an error. It gives up
+	// after about timeout, not counting time in which the call's bytes are moving
+	// or are in line behind others that move. Done must not block.
 	// The request must not be changed afterwards. Unless it is a write, it may
 	// be handled more than once.
 	Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error))
@@ -61,7 +62,7 @@ func NewAnswer(from proof.Contact, request, reply wire.Message, err error) Answe
 
 // A Link is one task's view of the network and of time. Only that task may use it.
 type Link interface {
-	// Ask sends a request. Its one answer comes from Next within about timeout.
+	// Ask sends a request. Its one answer comes from Next, with the timeout of [Caller.Go].
 	Ask(to proof.Contact, request wire.Message, timeout time.Duration)
 	// Next waits for an answer. It reports false once until has passed, or Err is set.
 	Next(until time.Time) (Answer, bool)
@@ -91,12 +92,12 @@ func Is[R wire.Message](reply wire.Message) bool {
 // Call asks one node and waits for its reply. It discards answers to earlier requests.
 func Call[R wire.Message](l Link, to proof.Contact, request wire.Message, timeout time.Duration) (R, error) {
 	l.Ask(to, request, timeout)
-	for until := l.Now().Add(timeout); ; {
-		a, ok := l.Next(until)
-		if !ok {
+	for {
+		a, ok := l.Next(l.Now().Add(timeout))
+		if !ok && (l.Err() != nil || l.Waiting() == 0) {
 			return As[R](Answer{Err: errors.Join(ErrUnreachable, l.Err())})
 		}
-		if a.Request == request && a.From.ID == to.ID {
+		if ok && a.Request == request && a.From.ID == to.ID {
 			return As[R](a)
 		}
 	}

@@ -13,12 +13,16 @@ import (
 
 // late is a Caller that gives every request the same outcome, after a delay.
 type late struct {
-	delay time.Duration
-	reply wire.Message
-	err   error
+	delay  time.Duration
+	reply  wire.Message
+	err    error
+	moving bool // the reply is on its way all that time
 }
 
-func (c late) Go(_ proof.Contact, _ wire.Message, _ time.Duration, done func(wire.Message, error)) {
+func (c late) Go(_ proof.Contact, _ wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+	if c.delay > timeout && !c.moving {
+		c = late{delay: timeout, err: ErrUnreachable}
+	}
 	time.AfterFunc(c.delay, func() { done(c.reply, c.err) })
 }
 
@@ -29,11 +33,12 @@ func TestCall(t *testing.T) {
 		caller late
 		want   error
 	}{
-		"a reply":               {late{reply: &wire.Head{}}, nil},
-		"a failure":             {late{reply: failure}, failure},
-		"the wrong reply":       {late{reply: &wire.Query{}}, wire.ErrInvalid},
-		"no connection":         {late{err: ErrUnreachable}, ErrUnreachable},
-		"a reply that is tardy": {late{delay: 2 * timeout, reply: &wire.Head{}}, ErrUnreachable},
+		"a reply":                {late{reply: &wire.Head{}}, nil},
+		"a failure":              {late{reply: failure}, failure},
+		"the wrong reply":        {late{reply: &wire.Query{}}, wire.ErrInvalid},
+		"no connection":          {late{err: ErrUnreachable}, ErrUnreachable},
+		"a reply on a slow line": {late{delay: 5 * timeout, reply: &wire.Head{}, moving: true}, nil},
+		"a reply that is tardy":  {late{delay: 2 * timeout, reply: &wire.Head{}}, ErrUnreachable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

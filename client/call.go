@@ -1,0 +1,205 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// DefaultTimeout is how long a call may go without progress, if its context has no deadline.
+// Time in which its bytes are moving, or are in line behind others that move, does not count,
+// so a call may take as long as a slow line needs. A deadline bounds the whole call instead.
+const DefaultTimeout = 10 * time.Second
+
+// WithTimeout is [context.WithTimeout], except that a timeout of zero sets no deadline, and so leaves calls to DefaultTimeout.
+func WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if timeout == 0 {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, timeout)
+}
+
+var (
+	// A read costs one, since its size is not known beforehand. The transport's window paces its bytes.
+	readLimit = flow.LimitConfig{Least: 4, Light: 256, Most: 8192, Prompt: 50 * time.Millisecond}
+	// A write costs the bytes that it sends. Light is 64 small ones, or half a minute of the slowest line.
+	// Each waits twice for its members' disks, so it is prompt for longer than a read.
+	writeLimit = flow.LimitConfig{Least: 256 << 10, Light: 4 << 20, Most: 1 << 30, Prompt: 500 * time.Millisecond}
+)
+
+// writeOverheadBytes is about what a write sends to each member besides the block: a handshake, a proposal and a proof.
+const writeOverheadBytes = 5 << 10
+
+const (
+	// pollEvery is how often a call that queues looks whether those ahead of it have stalled.
+	pollEvery = 500 * time.Millisecond
+	// A report of progress that excuses less than leastProgress is of a trickle, which must not keep other calls waiting.
+	leastProgress = 50 * time.Millisecond
+)
+
+var (
+	errOverloaded = fmt.Errorf("%w: %w; nothing was sent", ErrRefused, flow.ErrOverloaded)
+	errStalled    = fmt.Errorf("%w: no progress for %v", context.DeadlineExceeded, DefaultTimeout)
+)
+
+// A call is one use of a Network. It is its link's caller, so that it sees how its requests fare.
+type call struct {
+	network *Network
+	link    *rpc.Line
+	caller  rpc.Caller
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+
+	limit *flow.Limit // nil if it needs no turn
+	turn  *flow.Turn
+
+	mu       sync.Mutex
+	deadline flow.Deadline
+	watchdog *time.Timer     // nil if the context has a deadline
+	moved    func(bytes int) // nil once the call has returned
+	busy     []proof.Key     // the nodes that have said so
+}
+
+// newCall returns a call, which must be ended.
+func (n *Network) newCall(ctx context.Context) *call {
+	c := &call{network: n, deadline: flow.NewDeadline(time.Now(), DefaultTimeout)}
+	c.ctx, c.cancel = context.WithCancelCause(ctx)
+	c.caller = n.wrap(n.node.Watched(c.progress))
+	c.link = rpc.NewLink(c.ctx, c)
+	if _, bounded := ctx.Deadline(); !bounded {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.watchdog = time.AfterFunc(DefaultTimeout, c.checkDeadline)
+	}
+	return c
+}
+
+func (n *Network) wrap(c rpc.Caller) rpc.Caller {
+	if n.config.WrapCaller == nil {
+		return c
+	}
+	return n.config.WrapCaller(c)
+}
+
+// link returns the link of a call that needs no turn, and the function that ends it.
+func (n *Network) link(ctx context.Context) (*rpc.Line, context.CancelFunc) {
+	c := n.newCall(ctx)
+	return c.link, func() { c.end(0, nil) }
+}
+
+// Go implements [rpc.Caller].
+func (c *call) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+	c.caller.Go(to, request, timeout, func(reply wire.Message, err error) {
+		if failure, ok := reply.(*wire.Failure); ok && failure.Reason == wire.ErrBusy || errors.Is(err, wire.ErrBusy) {
+			c.toldBusy(to.ID)
+		} else if err != nil {
+			c.network.setbacks.Count(flow.Unreachable)
+		}
+		done(reply, err)
+	})
+}
+
+func (c *call) toldBusy(by proof.Key) {
+	c.network.setbacks.Count(flow.ToldBusy)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !slices.Contains(c.busy, by) {
+		c.busy = append(c.busy, by)
+	}
+}
+
+// progress is the transport's word that the call has been waiting for the line since then.
+func (c *call) progress(since time.Time, bytes int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	c.deadline.Excuse(since, now)
+	if c.limit != nil && now.Sub(since) >= leastProgress {
+		c.limit.Moved(now)
+	}
+	if c.moved != nil && bytes > 0 {
+		c.moved(bytes)
+	}
+}
+
+func (c *call) checkDeadline() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch left := time.Until(c.deadline.At()); {
+	case c.ctx.Err() != nil:
+	case left > 0:
+		c.watchdog.Reset(left)
+	default:
+		c.network.setbacks.Count(flow.Stalled)
+		c.cancel(errStalled)
+	}
+}
+
+// await returns when the call may run under a limit. From then on moved, which may be nil, is told of its bytes.
+func (c *call) await(limit *flow.Limit, cost int, moved func(bytes int)) error {
+	admitted := make(chan struct{})
+	turn, queued, err := limit.Enter(time.Now(), cost, func() { close(admitted) })
+	if err != nil {
+		c.network.setbacks.Count(flow.Overloaded)
+		return errOverloaded
+	}
+	c.limit, c.turn, c.moved = limit, turn, moved
+	if queued {
+		c.network.setbacks.Count(flow.Queued)
+	}
+	for queued {
+		select {
+		case <-admitted:
+			queued = false
+		case <-c.ctx.Done():
+			return errOverloaded
+		case <-time.After(pollEvery):
+		}
+		// The wait is excused for as long as the calls ahead were getting on.
+		aliveAt := limit.Poll(time.Now())
+		c.mu.Lock()
+		c.deadline = flow.NewDeadline(later(aliveAt, c.deadline.At().Add(-DefaultTimeout)), DefaultTimeout)
+		c.mu.Unlock()
+	}
+	return nil
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// end finishes a call that carried size bytes, and tells its limit how it went.
+func (c *call) end(size int, err error) {
+	c.cancel(nil)
+	c.mu.Lock()
+	if c.moved = nil; c.watchdog != nil {
+		c.watchdog.Stop()
+	}
+	busy := len(c.busy) > c.network.config.Genesis.Faults() // fewer could all be lying
+	c.mu.Unlock()
+	if c.turn == nil {
+		return
+	}
+	now, ending := time.Now(), flow.Unanswered
+	switch {
+	case busy, c.limit == c.network.writes && c.network.reads.HeldUp(now): // writes give way to reads
+		ending = flow.Busy
+	case err == nil, errors.Is(err, ErrAbsent), errors.Is(err, ErrConflict):
+		ending = flow.Answered
+	}
+	c.limit.Leave(now, c.turn, size, ending)
+}
+
+// Setbacks returns how often the Network's calls have waited, asked again or given up, by cause.
+func (n *Network) Setbacks() map[string]uint64 { return n.setbacks.Counts() }

@@ -1,0 +1,265 @@
+package flow
+
+import (
+	"container/list"
+	"errors"
+	"math/bits"
+	"sync"
+	"time"
+)
+
+const (
+	// slowCall is the longest that a call should take while others share the line with it.
+	// It is well inside every timeout, and above what a mebibyte takes to cross the world.
+	slowCall = 4 * time.Second
+	// After stallAfter with no sign of life from any running call, they are taken to be waiting
+	// for a sick cohort, and to put no load on anything. It is several of the longest round trips.
+	stallAfter = time.Second
+
+	// A queue in which calls wait for backlogWait is a backlog. If it then grows for backlogGrace, it
+	// is an overload. After a stall the network is slow for a while, so it has stallGrace to recover.
+	backlogWait  = 250 * time.Millisecond
+	backlogGrace = time.Second
+	stallGrace   = 3 * time.Second
+	// In an overload a call may queue for shortWait, until none has been refused for backlogGrace.
+	shortWait = 20 * time.Millisecond
+	// A program that has no more than fewCalls in progress bounds them itself, and is never refused.
+	fewCalls = 128
+	// maxQueue bounds memory.
+	maxQueue = 8192
+)
+
+// ErrOverloaded is the refusal of a Limit.
+var ErrOverloaded = errors.New("too many calls are in progress")
+
+// LimitConfig says what a Limit limits. Each call has a cost, in units of the user's choice.
+type LimitConfig struct {
+	// The limit starts at Light, a load that no machine is slowed by, and stays between Least and Most.
+	Least, Light, Most int
+	// Prompt is how long a call can take without being late, however quick others have been.
+	Prompt time.Duration
+}
+
+// A Limit is an adaptive concurrency limit: it lets calls of so much cost run, and queues the rest.
+//
+// The limit grows for each call that ends early, and shrinks for each that is late or
+// was told "busy". Late means half as slow again as calls of that size are under a light load, so
+// distance is not taken for load. It also means slower than slowCall, which on a slow line
+// leaves about as much in flight as the line carries in that time, and at least one call.
+//
+// A stall and an overload both begin with a queue. Once calls succeed again, a stall's queue shrinks.
+// So a Limit refuses only when its queue has had time to shrink and has grown, and then it refuses at once.
+//
+// It is safe for concurrent use.
+type Limit struct {
+	config LimitConfig
+
+	mu             sync.Mutex
+	limit, load    float64   // the load is the cost of the running calls
+	queue, running list.List // of *Turn, oldest first
+	stalled        int       // calls that run, but no longer count
+	aliveAt        time.Time // when a call last succeeded or moved bytes
+	quietSince     time.Time // that, or when calls last started on an empty line
+
+	unloaded [bits.UintSize/2 + 1]time.Duration // the time that calls take under a light load, by sizeClass
+	usual    time.Duration                      // and that they take now
+
+	backlog      int // the calls in progress when the backlog was last judged; zero if there is none
+	judgeAt      time.Time
+	recoveredAt  time.Time // when the last stall's grace ends
+	overloadEnds time.Time
+}
+
+// NewLimit returns a limit that has seen no call yet.
+func NewLimit(c LimitConfig) *Limit { return &Limit{config: c, limit: float64(c.Light)} }
+
+// A Turn is one call's passage through a Limit.
+type Turn struct {
+	cost    float64
+	admit   func()
+	in      *list.List // the queue, the running calls, or nil if it is stalled or over
+	element *list.Element
+	since   time.Time // when it began to queue, and then to run
+	light   bool      // it began under a light load
+}
+
+// An Ending is what the end of a call says about the load.
+type Ending uint8
+
+const (
+	Unanswered Ending = iota // nothing
+	Answered                 // as much as its time does
+	Busy                     // that there is too much
+)
+
+// Enter gives a call its turn, which it must Leave. If the call has to queue, admit is called
+// when it may run. That must not block, nor use the limit.
+func (l *Limit) Enter(now time.Time, cost int, admit func()) (t *Turn, queued bool, _ error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.admit(now)
+	t = &Turn{cost: float64(cost), admit: admit, since: now}
+	switch {
+	case l.queue.Len() == 0 && l.hasRoom(now, t):
+		l.run(now, t)
+		return t, false, nil
+	case l.queue.Len() >= maxQueue:
+		return nil, false, ErrOverloaded
+	case now.Before(l.overloadEnds) && l.calls() > fewCalls &&
+		l.usual*time.Duration(l.queue.Len()) > shortWait*time.Duration(l.running.Len()):
+		l.overloadEnds = now.Add(backlogGrace)
+		return nil, false, ErrOverloaded
+	}
+	t.move(&l.queue)
+	return t, true, nil
+}
+
+// Moved takes note that a running call's bytes are moving.
+func (l *Limit) Moved(now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.aliveAt, l.quietSince = now, now
+}
+
+// Poll is for a call that queues, now and then. It admits calls in the place of those that
+// have stalled, and returns when a running call last succeeded or moved bytes.
+func (l *Limit) Poll(now time.Time) (aliveAt time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.admit(now)
+	return l.aliveAt
+}
+
+// Leave ends a turn, whether or not it has run. Size is the bytes that the call carried.
+func (l *Limit) Leave(now time.Time, t *Turn, size int, ending Ending) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch t.in {
+	case &l.running:
+		l.adapt(t, now.Sub(t.since), size, ending)
+		l.load -= t.cost
+	case nil:
+		l.stalled--
+	}
+	t.move(nil)
+	if ending != Unanswered {
+		l.aliveAt, l.quietSince = now, now
+		l.judgeBacklog(now)
+	}
+	l.admit(now)
+}
+
+// HeldUp reports whether calls are waiting long for their turns, or are being refused.
+func (l *Limit) HeldUp(now time.Time) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.wait(now) > shortWait || now.Before(l.overloadEnds)
+}
+
+func (l *Limit) adapt(t *Turn, took time.Duration, size int, ending Ending) {
+	if ending == Unanswered {
+		return
+	}
+	l.usual += (took - l.usual) / 16
+	unloaded := &l.unloaded[sizeClass(size)]
+	if *unloaded == 0 {
+		*unloaded = took
+	} else if t.light {
+		*unloaded += (took - *unloaded) / 8
+	}
+	c := l.config
+	onTime := max(*unloaded*3/2, c.Prompt)
+	early := min(float64(min(onTime, slowCall))/float64(max(took, 1))-1, 1) // negative if it was late
+	switch {
+	case ending == Busy:
+		l.shrink(t.cost/2, c.Least)
+	case took > slowCall:
+		l.shrink(-early*t.cost, c.Least)
+	case l.limit < float64(c.Light):
+		l.limit = min(l.limit+t.cost, float64(c.Light))
+	case early < 0:
+		l.shrink(-early*t.cost, c.Light)
+	case 2*l.load >= l.limit || l.queue.Len() > 0:
+		l.limit = min(l.limit+early*t.cost, float64(c.Most))
+	}
+}
+
+func (l *Limit) shrink(by float64, floor int) {
+	l.limit = max(l.limit-by, min(l.limit, float64(floor)))
+}
+
+// sizeClass is the same for sizes within a factor of four.
+func sizeClass(bytes int) int { return bits.Len(uint(bytes)) / 2 }
+
+// admit starts as many from the queue as there is room for.
+func (l *Limit) admit(now time.Time) {
+	for t := oldest(&l.queue); t != nil && l.hasRoom(now, t); t = oldest(&l.queue) {
+		l.run(now, t)
+		t.admit()
+	}
+}
+
+func (l *Limit) run(now time.Time, t *Turn) {
+	if l.running.Len() == 0 {
+		l.quietSince = now
+	}
+	t.move(&l.running)
+	t.since, t.light = now, l.load <= float64(l.config.Light)
+	l.load += t.cost
+}
+
+// hasRoom reports whether t may run, if need be in the place of calls that have stalled.
+// When all calls are slow, more would only be slower, so those have not stalled.
+func (l *Limit) hasRoom(now time.Time, t *Turn) bool {
+	if l.running.Len() == 0 || l.load+t.cost <= l.limit {
+		return true
+	}
+	if now.Sub(l.quietSince) < max(stallAfter, min(2*l.usual, slowCall)) || l.stalled >= maxQueue {
+		return false
+	}
+	for l.running.Len() > 0 {
+		oldest(&l.running).move(nil)
+		l.stalled++
+	}
+	l.load, l.recoveredAt = 0, now.Add(stallGrace)
+	return true
+}
+
+// judgeBacklog tells a backlog that is draining, or standing, from an overload.
+func (l *Limit) judgeBacklog(now time.Time) {
+	switch {
+	case l.wait(now) < backlogWait:
+		l.backlog = 0
+	case l.backlog > 0 && now.Before(l.judgeAt):
+	case l.backlog > 0 && l.calls() > max(l.backlog+l.backlog/16, fewCalls) && !now.Before(l.recoveredAt):
+		l.overloadEnds = now.Add(backlogGrace)
+	default:
+		l.backlog, l.judgeAt = l.calls(), now.Add(backlogGrace)
+	}
+}
+
+func (l *Limit) calls() int { return l.queue.Len() + l.running.Len() + l.stalled }
+
+// wait returns how long the first in the queue has been there.
+func (l *Limit) wait(now time.Time) time.Duration {
+	if t := oldest(&l.queue); t != nil {
+		return now.Sub(t.since)
+	}
+	return 0
+}
+
+func oldest(turns *list.List) *Turn {
+	if turns.Len() == 0 {
+		return nil
+	}
+	return turns.Front().Value.(*Turn)
+}
+
+func (t *Turn) move(to *list.List) {
+	if t.in != nil {
+		t.in.Remove(t.element)
+	}
+	if t.in = to; to != nil {
+		t.element = to.PushBack(t)
+	}
+}
