@@ -147,7 +147,7 @@ func (s *search) read(hash proof.Hash) ([]byte, error) {
 
 // locate finds the holders of a chunk, and notes it if they are too few.
 func (s *search) locate(hash proof.Hash, noBytes bool) (*client.Whereabouts, error) {
-	ctx, cancel := context.WithTimeout(s.checks.ctx, s.archive.timeout)
+	ctx, cancel := client.WithTimeout(s.checks.ctx, s.archive.timeout)
 	defer cancel()
 	name, o := chunkName(hash), client.WhereOptions{Expected: true, NoBytes: noBytes}
 	w, err := s.locator.Where(ctx, name, o)

@@ -97,7 +97,11 @@ func (n *Network) link(ctx context.Context) (*rpc.Line, context.CancelFunc) {
 
 // Go implements [rpc.Caller].
 func (c *call) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+	asked := time.Now()
 	c.caller.Go(to, request, timeout, func(reply wire.Message, err error) {
+		if err == nil {
+			c.network.line.Answered(asked, time.Now())
+		}
 		if failure, ok := reply.(*wire.Failure); ok && failure.Reason == wire.ErrBusy || errors.Is(err, wire.ErrBusy) {
 			c.toldBusy(to.ID)
 		} else if err != nil {
@@ -122,6 +126,7 @@ func (c *call) progress(since time.Time, bytes int) {
 	defer c.mu.Unlock()
 	now := time.Now()
 	c.deadline.Excuse(since, now)
+	c.network.line.Moved(since, now)
 	if c.limit != nil && now.Sub(since) >= leastProgress {
 		c.limit.Moved(now)
 	}
@@ -133,6 +138,7 @@ func (c *call) progress(since time.Time, bytes int) {
 func (c *call) checkDeadline() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.deadline.Excuse(c.network.line.Clogged())
 	switch left := time.Until(c.deadline.At()); {
 	case c.ctx.Err() != nil:
 	case left > 0:

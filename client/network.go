@@ -35,7 +35,8 @@ type Config struct {
 	// takes only the cohort's word that it is still the newest. It is for gateways.
 	// Readers then share a block's Data and Proof, and must not change them.
 	CacheBytes int
-	// RoutesOf, if set, is a Network whose routes this one shares, and nothing else.
+	// RoutesOf, if set, is a Network whose routes this one shares, with how far away peers
+	// are in general. That is what RouteCache keeps, and nothing else is shared.
 	RoutesOf *Network
 	// WrapCaller, if set, is applied anew for each call, and sees its requests. It is for the lab.
 	WrapCaller func(rpc.Caller) rpc.Caller
@@ -51,6 +52,7 @@ type Network struct {
 	memory   memory
 	probes   probes
 
+	line          flow.Line
 	reads, writes *flow.Limit
 	setbacks      *flow.Setbacks
 
@@ -76,10 +78,10 @@ func Dial(c Config) (*Network, error) {
 		probes:    probes{recent: make(map[proof.Hash]*probe)},
 		reads:     flow.NewLimit(readLimit),
 		writes:    flow.NewLimit(writeLimit),
-		setbacks:  new(flow.Setbacks),
 		lingering: make(chan struct{}, maxLingering),
 	}
 	n.quorum = quorum.NewClient(n.verifier, maxRoutes, nil)
+	n.setbacks = &n.quorum.Peers().Setbacks
 	if c.RoutesOf != nil {
 		n.quorum.ShareRoutes(c.RoutesOf.quorum)
 	}
@@ -139,7 +141,7 @@ func (n *Network) linger(link *rpc.Line, tail func()) {
 }
 
 func (n *Network) loadRoutes() {
-	routes, _ := routefile.Load(n.config.RouteCache, n.verifier, nil)
+	routes, _ := routefile.Load(n.config.RouteCache, n.verifier, n.quorum.Peers().Anyone)
 	for i := range routes {
 		_, _ = n.quorum.Learn(&routes[i])
 	}
@@ -153,5 +155,5 @@ func (n *Network) saveRoutes() {
 	for _, r := range n.quorum.Routes(maxSavedRoutes) {
 		routes = append(routes, r.Route)
 	}
-	_ = routefile.Save(n.config.RouteCache, n.verifier, routes, nil)
+	_ = routefile.Save(n.config.RouteCache, n.verifier, routes, n.quorum.Peers().Anyone)
 }

@@ -200,7 +200,7 @@ func (c *crowd) sending(kind wire.Message, atOnce, perSecond int) func(net.IP, *
 		c.withStreams(from, victim, wire.ClassOf(kind), func(s p2p.Stream) {
 			s.Write(frame(proof.MaxBlockBytes, wire.Append(nil, kind)[:1]))
 			_, err := s.Write(zeros[:atOnce-1])
-			for err == nil || os.IsTimeout(err) {
+			for c.ctx.Err() == nil && (err == nil || os.IsTimeout(err)) {
 				s.Write(zeros[:perSecond])
 				s.SetReadDeadline(time.Now().Add(time.Second))
 				_, err = s.Read(make([]byte, 64))

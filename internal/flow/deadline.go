@@ -1,6 +1,9 @@
 package flow
 
-import "time"
+import (
+	"sync"
+	"time"
+)
 
 const (
 	// SlowestRate, in bytes a second, is the least that counts as moving. It is a 64th
@@ -41,4 +44,45 @@ func (d *Deadline) Excuse(since, now time.Time) {
 // crossed in it, as the start of that part. A trickle accounts for next to none of it.
 func MovingSince(since, now time.Time, bytes int) time.Time {
 	return now.Add(-min(now.Sub(since), time.Duration(bytes)*time.Second/SlowestRate))
+}
+
+const (
+	// promptAnswer is longer than any round trip that has not met a deep queue.
+	promptAnswer = time.Second
+	// A line that has moved nothing for longer than lull has been idle.
+	lull = 100 * time.Millisecond
+)
+
+// A Line is what a caller sees of its own line, from all its calls together. When long transfers
+// have filled a deep queue there, even short requests take many seconds, through no fault of any peer.
+// It is safe for concurrent use.
+type Line struct {
+	mu             sync.Mutex
+	since, movedAt time.Time // bytes moved all that time, and no answer was prompt
+}
+
+// Moved takes note that some call's bytes were moving from since until now.
+func (l *Line) Moved(since, now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if since.Sub(l.movedAt) > lull {
+		l.since = since
+	}
+	l.movedAt = now
+}
+
+// Answered takes note of an answer. A prompt one shows that the line is not clogged.
+func (l *Line) Answered(asked, now time.Time) {
+	if now.Sub(asked) < promptAnswer {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.since = now
+	}
+}
+
+// Clogged returns the latest time in which the line was busy and nothing got past. Every call is excused that time.
+func (l *Line) Clogged() (since, until time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.since, l.movedAt
 }

@@ -31,3 +31,25 @@ func TestADeadlineBoundsTheTimeWithoutProgress(t *testing.T) {
 		}
 	}
 }
+
+func TestALineIsCloggedOnlyWhileItIsBusyAndNoAnswerIsPrompt(t *testing.T) {
+	at := func(seconds int) time.Time { return time.Unix(int64(seconds), 0) }
+	for name, c := range map[string]struct {
+		rate       int
+		answerTook time.Duration
+		want       time.Duration
+	}{
+		"a deep queue":    {125_000, 3 * time.Second, 10 * time.Second},
+		"a shallow queue": {125_000, time.Second / 5, 0},
+		"a trickle":       {SlowestRate / 4, 3 * time.Second, time.Second / 4},
+	} {
+		var l Line
+		for s := 1; s <= 10; s++ {
+			l.Moved(MovingSince(at(s-1), at(s), c.rate), at(s))
+			l.Answered(at(s).Add(-c.answerTook), at(s))
+		}
+		if since, until := l.Clogged(); until.Sub(since) != c.want {
+			t.Errorf("%s: clogged for %v, want %v", name, until.Sub(since), c.want)
+		}
+	}
+}

@@ -30,6 +30,9 @@ const (
 	// that has carried no more than one write goes after loneTimeout.
 	loneTimeout = 3 * time.Second
 	loneCalls   = 4
+	// On a slow line a write's second round comes long after its first, and a handshake
+	// would have to cross the queue that the other members' uploads are still filling.
+	slowIdleTimeout = 3 * idleTimeout
 	// Calls time out in batches, up to timeoutSlack late.
 	timeoutSlack = 10 * time.Millisecond
 )
@@ -75,8 +78,9 @@ type lane struct {
 	timer  *time.Timer // serves every call's deadline, and idleness
 	alarm  time.Time   // when it fires
 
-	movedAt    time.Time // when the calls were last told of progress
-	unreported int       // bytes that have crossed since
+	uploading  time.Duration // the longest that a request has been seen to take on its way
+	movedAt    time.Time     // when the calls were last told of progress
+	unreported int           // bytes that have crossed since
 
 }
 
@@ -145,7 +149,10 @@ func (n *Node) lane(to proof.Contact, key laneKey) (*lane, error) {
 
 // patience returns how long the lane stays open without a call.
 func (l *lane) patience() time.Duration {
-	if l.key.class == wire.Write && l.next <= loneCalls && !l.again {
+	switch {
+	case l.uploading >= loneTimeout:
+		return slowIdleTimeout
+	case l.key.class == wire.Write && l.next <= loneCalls && !l.again:
 		return loneTimeout
 	}
 	return idleTimeout

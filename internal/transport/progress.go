@@ -74,7 +74,7 @@ func (l *lane) uploaded(number uint32, bytes int) {
 		return
 	}
 	bytes = min(bytes, c.unsent)
-	c.unsent -= bytes
+	c.unsent, l.uploading = c.unsent-bytes, max(l.uploading, time.Since(c.made))
 	l.mu.Unlock()
 	if bytes > 0 {
 		l.stream.SetWriteDeadline(time.Now().Add(stallTimeout + time.Second))

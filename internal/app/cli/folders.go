@@ -61,7 +61,7 @@ func warnOfChunks(ctx context.Context, c *client.Client, name string) {
 // watchForReplacement returns a function to call once a folder, or else a block, has been saved
 // under a name. It warns if that has taken the place of the other kind, which is seldom meant.
 func (g *globals) watchForReplacement(ctx context.Context, a *archive.Archive, name string, folder bool) (saved func()) {
-	ctx, cancel := context.WithTimeout(ctx, min(warningPatience, g.Timeout/5))
+	ctx, cancel := context.WithTimeout(ctx, min(warningPatience, cmp.Or(g.timeout(), client.DefaultTimeout)/5))
 	defer cancel()
 	old, wasFolder, err := a.Occupant(ctx, name)
 	return func() {

@@ -21,7 +21,7 @@ const maxNamesShown = 20
 func (cmd *whereCommand) Run(ctx context.Context, g *globals) error {
 	return g.connect(func(c *client.Client) error {
 		locator := c.Locator()
-		first, cancel := context.WithTimeout(ctx, g.Timeout)
+		first, cancel := g.bound(ctx)
 		defer cancel()
 		w, err := locator.Where(first, cmd.Name, client.WhereOptions{})
 		if err != nil {
@@ -30,7 +30,7 @@ func (cmd *whereCommand) Run(ctx context.Context, g *globals) error {
 		if w.Gap {
 			warnOfGap(w.Revision)
 		}
-		h, err := archive.New(c, g.Timeout).Where(ctx, locator, cmd.Name, w)
+		h, err := archive.New(c, g.timeout()).Where(ctx, locator, cmd.Name, w)
 		if err != nil {
 			return err
 		} else if h == nil {

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -65,6 +66,7 @@ type Node struct {
 	spare          meter // the part of the uplink on which a crowded member serves readers pieces
 	cut, borrowed  shelf
 	waiters        atomic.Int32
+	peers          *flow.Peers                      // that it has filled from
 	sponsors       *recent.Map[sponsor, proof.Time] // until when each may recruit us
 	barred         *recent.Map[sponsor, time.Time]  // and until when each may start no fill
 
@@ -77,6 +79,7 @@ type Node struct {
 func New(c Config) *Node {
 	n := &Node{
 		Config: c, cut: shelf{limit: maxCut}, borrowed: shelf{limit: maxBorrowed, keep: idleAfter},
+		peers:    flow.NewPeers(256),
 		sponsors: recent.New[sponsor, proof.Time](1024),
 		barred:   recent.New[sponsor, time.Time](1024), heats: recent.New[proof.BlockID, *blockHeat](256),
 	}

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -165,14 +166,11 @@ func namesCaches(head *wire.Head) bool { return len(head.Caches) > 0 }
 // get reports whether the caches that a head names supply its revision.
 func (v *village) get(head *wire.Head) bool {
 	link := rpc.NewLink(v.t.Context(), caller{village: v})
-	haul := piece.NewHaul(link, piece.NewIntake(), head.Copy.Proof.Proposal.Ref(), head.Size)
-	haul.Add(piece.Cache, 2*oneWay, head.Caches...)
-	for until := haul.Pursue(); !until.IsZero(); until = haul.Pursue() {
-		if a, ok := link.Next(until); ok {
-			haul.Take(a)
-		}
-	}
-	return haul.Done()
+	peers := flow.NewPeers(16)
+	peers.Answered(proof.Key{}, link.Now().Add(-2*oneWay), link.Now())
+	set := piece.NewSet(link, peers, head.Copy.Proof.Proposal.Ref(), head.Size, nil)
+	set.AddCaches(head.Caches)
+	return set.Run(link.Now().Add(time.Hour))
 }
 
 func TestACrowdGetsEachRevisionFromCachesForTwoCopiesFromTheCohort(t *testing.T) {

@@ -2,10 +2,10 @@ package hot
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/protocol/fetch"
 	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -23,8 +23,8 @@ const (
 	// The first roots rows fetch from the cohort, and each row feeds fanOut others.
 	roots  = 2
 	fanOut = 3
-	// fillHedge is how long a parent may take before the next source is asked too.
-	fillHedge   = 500 * time.Millisecond
+	// fillTrip is how long a parent may take to begin, since it may be waiting for the piece itself.
+	fillTrip    = 300 * time.Millisecond
 	fillTimeout = 4 * time.Second
 )
 
@@ -58,30 +58,29 @@ func (n *Node) fill(e *entry, r *wire.Recruit) bool {
 	ctx, cancel := context.WithTimeout(n.ctx, fillTimeout)
 	defer cancel()
 	for _, own := range []bool{true, false} {
-		var fetches sync.WaitGroup
-		for index := range e.slots {
-			if own == (index%wire.Lanes == r.Lane) {
-				fetches.Go(func() { e.settle(index, fetch(rpc.NewLink(ctx, n.Caller), r, index)) })
+		var lanes sync.WaitGroup
+		for lane := range wire.Lanes {
+			if own == (lane == r.Lane) {
+				lanes.Go(func() { n.fillLane(rpc.NewLink(ctx, n.Caller), e, r, lane) })
 			}
 		}
-		fetches.Wait()
+		lanes.Wait()
 	}
 	return e.complete()
 }
 
-// fetch returns one piece, or nil. It turns to the next source when one fails or is
-// slow, and goes round twice, since a source may be busy or not have been told yet.
-func fetch(link rpc.Link, r *wire.Recruit, index int) *wire.Piece {
-	sources := slices.Concat(r.Parents[index%wire.Lanes:][:1], r.Reserve)
-	request := &wire.FetchPiece{Ref: r.Ref, Index: index, Relay: true}
-	for turn := 0; link.Err() == nil && (turn < 2*len(sources) || link.Waiting() > 0); turn++ {
-		if turn < 2*len(sources) {
-			link.Ask(sources[turn%len(sources)], request, fillTimeout)
-		}
-		a, _ := link.Next(link.Now().Add(fillHedge << turn))
-		if p, ok := a.Reply.(*wire.Piece); ok && p.Proposal.Size == r.Size && piece.Matches(p, r.Ref, index) {
-			return p
+// fillLane fetches the pieces of one lane from its parent, or else from the reserves, and settles them all.
+func (n *Node) fillLane(link rpc.Link, e *entry, r *wire.Recruit, lane int) {
+	set := piece.NewSet(link, n.peers, r.Ref, r.Size, func(index int) bool { return index%wire.Lanes == lane })
+	set.Relay, set.Arrived = true, e.settle
+	set.Add(fetch.Source{Contact: r.Parents[lane], Trip: fillTrip})
+	for i, reserve := range r.Reserve {
+		set.Add(fetch.Source{Contact: reserve, Role: fetch.Doubtful + fetch.Role(i), Trip: fillTrip})
+	}
+	set.Run(link.Now().Add(fillTimeout))
+	for index := lane; index < len(e.slots); index += wire.Lanes {
+		if !e.slots[index].isSettled() {
+			e.settle(index, nil)
 		}
 	}
-	return nil
 }

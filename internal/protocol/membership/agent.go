@@ -154,7 +154,6 @@ func (a *Agent) beat(link rpc.Link) *beat {
 	}
 	start := link.Now()
 	for until := start.Add(timeout); link.Waiting() > 0; {
-		rpc.Doze(link, min(b.council.Quorum()-len(b.leases), link.Waiting())-1, rpc.Is[*wire.Lease])
 		answer, ok := link.Next(until)
 		if !ok {
 			break

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/protocol/fetch"
 	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
@@ -59,8 +61,21 @@ const (
 	reserve
 )
 
-// haul returns whether it got the bytes, how long that took, and how often each kind was asked.
-func haul(intake *piece.Intake, role piece.Role, kinds ...byte) (ok bool, took time.Duration, asks map[byte]int) {
+// A kind of source is either a cache or a holder.
+type kind func(*piece.Set, proof.Contact)
+
+func cache(s *piece.Set, c proof.Contact)  { s.AddCaches([]proof.Contact{c}) }
+func holder(s *piece.Set, c proof.Contact) { s.Add(fetch.Source{Contact: c, Trip: trip}) }
+
+// newPeers returns the table of a reader who has had one head.
+func newPeers() *flow.Peers {
+	peers := flow.NewPeers(64)
+	peers.Answered(proof.Key{}, time.Unix(0, 0), time.Unix(0, 0).Add(trip))
+	return peers
+}
+
+// gather returns whether it got the bytes, how long that took, and how often each behaviour was asked.
+func gather(peers *flow.Peers, add kind, behaviours ...byte) (ok bool, took time.Duration, asks map[byte]int) {
 	p, content := propose(512 << 10)
 	pieces, asks := piece.Cut(p, content), make(map[byte]int)
 	link := rpctest.NewLink(time.Unix(1, 0), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
@@ -75,98 +90,69 @@ func haul(intake *piece.Intake, role piece.Role, kinds ...byte) (ok bool, took t
 		}
 		return &reply, trip
 	})
-	h := piece.NewHaul(link, intake, p.Ref(), p.Size)
-	for i, kind := range kinds {
-		role := role
-		if kind == reserve {
-			role = piece.Reserve
-		}
-		h.Add(role, trip, proof.Contact{ID: proof.Key{kind, byte(i)}})
-	}
-	for until := h.Pursue(); !until.IsZero(); until = h.Pursue() {
-		if a, ok := link.Next(until); ok {
-			h.Take(a)
+	set := piece.NewSet(link, peers, p.Ref(), p.Size, nil)
+	for i, behaviour := range behaviours {
+		if contact := (proof.Contact{ID: proof.Key{behaviour, byte(i)}}); behaviour == reserve {
+			set.Add(fetch.Source{Contact: contact, Role: fetch.Reserve, Trip: trip})
+		} else {
+			add(set, contact)
 		}
 	}
-	return h.Done() && bytes.Equal(h.Bytes(), content), link.Now().Sub(time.Unix(1, 0)), asks
+	return set.Run(link.Now().Add(time.Hour)) && bytes.Equal(set.Bytes(), content), link.Now().Sub(time.Unix(1, 0)), asks
 }
 
 func TestABadSourceCostsOnlyAHedge(t *testing.T) {
-	for kind, want := range map[byte]time.Duration{honest: trip, corrupt: 2 * trip, busy: 2 * trip, dead: 4 * trip} {
-		ok, took, asks := haul(piece.NewIntake(), piece.Cache, reserve, kind, honest, honest, honest)
-		if !ok || took > want || asks[reserve] > 0 {
-			t.Errorf("kind %d: got the bytes %v, after %v and asks %v; want them within %v, and none of the reserve", kind, ok, took, asks, want)
-		}
-	}
-}
-
-// Asks to holders are paced.
-func TestABadHolderCostsOnlyAHedge(t *testing.T) {
-	wide := func() *piece.Intake {
-		intake := piece.NewIntake()
-		for range 4 {
-			haul(intake, piece.Holder, honest, honest, honest, honest)
-		}
-		return intake
-	}
-	for pacing, intake := range map[time.Duration]func() *piece.Intake{12 * time.Millisecond: wide, 36 * time.Millisecond: piece.NewIntake} {
-		_, usual, _ := haul(intake(), piece.Holder, reserve, honest, honest, honest, honest)
-		if usual > trip+pacing {
-			t.Errorf("honest sources took %v, want a round trip and %v", usual, pacing)
-		}
-		for kind, hedge := range map[byte]time.Duration{honest: 0, corrupt: trip, busy: trip, dead: 3 * trip} {
-			ok, took, asks := haul(intake(), piece.Holder, reserve, kind, honest, honest, honest)
-			if want := usual + hedge; !ok || took > want || asks[reserve] > 0 {
-				t.Errorf("kind %d: got the bytes %v, after %v and asks %v; want them within %v, and none of the reserve", kind, ok, took, asks, want)
+	const pacing = trip / 5
+	for _, add := range []kind{cache, holder} {
+		for behaviour, want := range map[byte]time.Duration{honest: trip, corrupt: 2 * trip, busy: 2 * trip, dead: 4*trip - pacing} {
+			ok, took, asks := gather(newPeers(), add, reserve, behaviour, honest, honest, honest)
+			if !ok || took > want+pacing || asks[reserve] > 0 {
+				t.Errorf("behaviour %d: got the bytes %v, after %v and asks %v; want them within %v, and none of the reserve", behaviour, ok, took, asks, want+pacing)
 			}
 		}
 	}
 }
 
 func TestTheReserveServesWhenNobodyElseDoes(t *testing.T) {
-	if ok, _, _ := haul(piece.NewIntake(), piece.Cache, dead, corrupt, busy, reserve); !ok {
-		t.Error("the haul failed")
+	if ok, _, _ := gather(newPeers(), cache, dead, corrupt, busy, reserve); !ok {
+		t.Error("the fetch failed")
 	}
 }
 
-func TestAHaulWithNoGoodSourceEnds(t *testing.T) {
-	if ok, took, asks := haul(piece.NewIntake(), piece.Cache, dead, corrupt, busy); ok || took > 5*time.Second {
+func TestAFetchWithNoGoodSourceEnds(t *testing.T) {
+	if ok, took, asks := gather(newPeers(), cache, dead, corrupt, busy); ok || took > 5*time.Second {
 		t.Errorf("done %v after %v and asks %v", ok, took, asks)
 	}
 }
 
-func TestHaulsOnOneSlowLinkAskForLittleTwice(t *testing.T) {
-	const hauls, pieceTime = 12, 26 * time.Millisecond // at 20 Mbit/s
-	p, content := propose(proof.MaxBlockBytes)
-	pieces, asks := piece.Cut(p, content), 0
-	var link *rpctest.Link
-	var idleAt time.Time
-	link = rpctest.NewLink(time.Unix(1, 0), time.Hour, func(_ proof.Contact, request wire.Message) (wire.Message, time.Duration) {
-		delay := max(idleAt.Sub(link.Now()), trip) + pieceTime
-		asks, idleAt = asks+1, link.Now().Add(delay)
-		return pieces[request.(*wire.FetchPiece).Index], delay
-	})
-	intake, all := piece.NewIntake(), make([]*piece.Haul, hauls)
-	for i := range all {
-		all[i] = piece.NewHaul(link, intake, p.Ref(), p.Size)
-		for seat := range byte(7) {
-			all[i].Add(piece.Holder, trip, proof.Contact{ID: proof.Key{seat}})
-		}
-	}
-	for len(all) > 0 && link.Err() == nil {
-		for _, h := range all {
-			h.Pursue()
-		}
-		a, ok := link.Next(link.Now().Add(time.Millisecond))
-		all = slices.DeleteFunc(all, func(h *piece.Haul) bool {
-			if !ok || !h.Take(a) || !h.Done() {
-				return false
-			}
-			h.Rest()
-			return true
+func TestFetchesOnOneSlowLineAskForLittleTwice(t *testing.T) {
+	for _, c := range []struct{ fetches, mbit int }{{12, 20}, {1, 1}, {1, 5}, {4, 1}} {
+		p, content := propose(proof.MaxBlockBytes)
+		pieces, asks := piece.Cut(p, content), 0
+		var link *rpctest.Link
+		var idleAt time.Time
+		link = rpctest.NewLink(time.Unix(1, 0), time.Hour, func(_ proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			delay := max(idleAt.Sub(link.Now()), trip) + time.Duration(8*wire.PieceBytes/c.mbit)*time.Microsecond
+			asks, idleAt = asks+1, link.Now().Add(delay)
+			return pieces[request.(*wire.FetchPiece).Index], delay
 		})
-	}
-	if needed := hauls * len(pieces); len(all) > 0 || asks > needed*5/4 {
-		t.Errorf("%d asks for %d pieces, and %d hauls unfinished", asks, needed, len(all))
+		link.Moving = true
+		peers, all := newPeers(), make([]*piece.Set, c.fetches)
+		for i := range all {
+			all[i] = piece.NewSet(link, peers, p.Ref(), p.Size, nil)
+			for seat := range byte(7) {
+				holder(all[i], proof.Contact{ID: proof.Key{seat}})
+			}
+		}
+		for len(all) > 0 && link.Err() == nil {
+			for _, set := range all {
+				set.Pursue()
+			}
+			a, ok := link.Next(link.Now().Add(5 * time.Millisecond))
+			all = slices.DeleteFunc(all, func(set *piece.Set) bool { return ok && set.Take(a) && set.Done() })
+		}
+		if needed := c.fetches * len(pieces); len(all) > 0 || asks > needed*5/4 {
+			t.Errorf("%+v: %d asks for %d pieces, and %d fetches unfinished", c, asks, needed, len(all))
+		}
 	}
 }

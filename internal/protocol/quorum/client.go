@@ -7,12 +7,10 @@ package quorum
 
 import (
 	"errors"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
-	"lanternpost.org/lanternpost/internal/protocol/piece"
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -43,13 +41,11 @@ const (
 	uploadTimeout = 20 * time.Second
 	// minPatience keeps a busy machine's hiccup from being taken for silence.
 	minPatience = 30 * time.Millisecond
-	// maxLag is the longest that a read waits for a member known to be slow, only to be fresh.
-	maxLag = 150 * time.Millisecond
-	// slowLink is the rate, in bytes a second, that patience allows for.
-	slowLink = 5 << 20
+	// warmFor is how long after an answer a peer will send us bytes at the first asking.
+	warmFor = 7 * time.Second
 )
 
-// A Client holds what calls have in common: routes, and who has behaved badly.
+// A Client holds what calls have in common: routes, and what it has seen of peers.
 // It is safe for concurrent use.
 type Client struct {
 	verifier *proof.Verifier
@@ -57,64 +53,26 @@ type Client struct {
 	hints    func(proof.BlockID) []proof.Contact
 	routes   *routes
 	allowed  *recent.Map[author, struct{}] // given a permit, and not refused since
-
-	intake    *piece.Intake
-	coldReads atomic.Int32 // in progress
-	usualTrip atomic.Int64 // the time.Duration that t heads have lately taken from cohorts nearby
-	hedgers   atomic.Int32 // reads that are fetching a large block twice
-
-	mu    sync.Mutex
-	peers *recent.Map[proof.Key, conduct]
+	peers    *flow.Peers
 }
 
-// NewClient returns a client that keeps up to maxRoutes routes, and the conduct of about as many peers.
+// NewClient returns a client that keeps up to maxRoutes routes, and a table of about as many peers.
 // Hints, if not nil, names the peers to ask first for the way to a block.
 func NewClient(v *proof.Verifier, maxRoutes int, hints func(proof.BlockID) []proof.Contact) *Client {
-	c := &Client{verifier: v, genesis: v.Genesis(), hints: hints, intake: piece.NewIntake()}
-	c.peers = recent.New[proof.Key, conduct](max(maxRoutes, 4096))
+	c := &Client{verifier: v, genesis: v.Genesis(), hints: hints, peers: flow.NewPeers(max(maxRoutes, 4096))}
 	c.routes = &routes{byPrefix: recent.New[proof.Prefix, *Route](maxRoutes)}
 	c.allowed = recent.New[author, struct{}](1024)
 	return c
 }
 
-// ShareRoutes makes c use other's routes in place of its own. Call it before any other method.
-func (c *Client) ShareRoutes(other *Client) { c.routes = other.routes }
-
-// Conduct is how a peer has behaved lately. It decides whom a call waits for,
-// and never whom it believes.
-type conduct struct {
-	silent       bool          // we waited for it in vain, and have not heard from it since
-	lag          time.Duration // how long it took when last it answered too late
-	distance     rpc.Distance
-	heardAt      time.Time // when it last gave a head or showed the way, to within a second
-	shunnedUntil time.Time // it failed to back a claim, or to send bytes that it has
-	tendedAt     time.Time // when read-repair last pushed to it, or waited for it though silent
+// ShareRoutes makes c use other's routes in place of its own, and its sense of how far away
+// peers are in general. Those are what a client keeps between runs. Call it before any other method.
+func (c *Client) ShareRoutes(other *Client) {
+	c.routes, c.peers.Anyone = other.routes, other.peers.Anyone
 }
 
-const (
-	shunFor = 30 * time.Second
-	// warmFor is how long after an answer a peer will send us bytes at the first asking.
-	warmFor = 7 * time.Second
-)
-
-func (c *Client) conductOf(id proof.Key) conduct {
-	k, _ := c.peers.Get(id)
-	return k
-}
-
-func (c *Client) note(id proof.Key, change func(*conduct)) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	k := c.conductOf(id)
-	change(&k)
-	c.peers.Put(id, k)
-}
-
-// answered takes note of the answer to a short question.
-func (k *conduct) answered(askedAt time.Time, took time.Duration) {
-	k.distance.Note(took)
-	k.heardAt = askedAt
-}
+// Peers returns the client's table of peers.
+func (c *Client) Peers() *flow.Peers { return c.peers }
 
 // A call is one read or write. It follows its block's cohort from term to term.
 type call struct {
@@ -175,6 +133,3 @@ func spread(d time.Duration, salt byte) time.Duration { return d/2 + d*time.Dura
 func (c *call) leastPatience() time.Duration { return minPatience << min(c.setbacks, 7) }
 
 func (c *call) now() proof.Time { return proof.At(c.link.Now()) }
-
-// transfer returns how long size bytes may take on top of a round trip.
-func transfer(size uint32) time.Duration { return time.Duration(size) * time.Second / slowLink }

@@ -8,6 +8,7 @@ import (
 	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
@@ -161,4 +162,26 @@ func TestARememberedBlockCostsOnlyHeadsAndHidesNoWrite(t *testing.T) {
 	}
 	f.write(2, 64<<10)
 	f.read(t, have, 2)
+}
+
+func TestLiarsWhoTrickleTheirBytesCostAReaderOnlyAHedge(t *testing.T) {
+	for _, size := range []int{4 << 10, 64 << 10, proof.MaxBlockBytes} {
+		f := newFarCohort(size)
+		client, start := quorum.NewClient(f.net.Verifier(), 8, nil), f.net.Now.Std()
+		_, _ = client.Learn(routeTo(f.cohort))
+		link := rpctest.NewLink(start, time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			reply, delay := f.answer(to, request)
+			if liar := f.cohort.Charter.Seat(to.ID) < 2; liar && rpc.Is[*wire.Head](reply) {
+				delay -= hop // so as to be asked first
+			} else if liar {
+				delay = 5 * time.Minute
+			}
+			return reply, delay
+		})
+		link.Moving = true
+		got, err := client.Read(link, quorum.Read{Block: f.newest.Proof.Proposal.Block()})
+		if took := link.Now().Sub(start); err != nil || !got.Fresh || took > 6*farTrip {
+			t.Errorf("%d bytes took %v, and fresh is %v: %v", size, took, got.Fresh, err)
+		}
+	}
 }

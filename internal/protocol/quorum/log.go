@@ -46,7 +46,7 @@ func (c *Client) Log(link rpc.Link, block proof.BlockID, floor proof.Revision) (
 		}
 		until = link.Now().Add(callTimeout)
 		if finished >= c.genesis.Threshold {
-			until = link.Now().Add(4 * r.patience())
+			until = link.Now().Add(2 * r.patienceForAnyone())
 		}
 	}
 	if finished == 0 || link.Err() != nil && finished < c.genesis.Threshold {

@@ -4,60 +4,45 @@ import (
 	"slices"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/protocol/fetch"
 	"lanternpost.org/lanternpost/internal/wire"
-	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
-// This file decides whom a read asks next and how long it waits. A mistake here
-// costs time or freshness; what is returned, and as what, is decided by the tally.
+// This file decides whom a read asks and how long it waits, by what the table of peers has
+// measured. A mistake here costs time or freshness. What is returned, and as what, is up to the tally.
 
-const (
-	// minHedge is the least wait before a second holder is asked for the same bytes.
-	minHedge = 4 * time.Millisecond
-	// fewReads is how many can fetch a small block twice and not fill a home's link.
-	fewReads = 4
-	// Only maxHedgers reads at once may ask again for a large block that is on its way.
-	// The others look again after hedgeQueue, and go ahead regardless after longestHedge.
-	maxHedgers   = 4
-	hedgeQueue   = 20 * time.Millisecond
-	longestHedge = 2 * time.Second
-	// For dozeFor after it has asked, a read is woken only by heads that could end it.
-	dozeFor = 10 * time.Millisecond
-)
+// hearOut is the least wait for a member before a read says "absent", refuses, or goes by so few
+// that all of them could be lying. It covers the longest round trip on earth with one packet lost.
+const hearOut = 500 * time.Millisecond
 
-// pursue asks members to back the claims that could improve on what we have.
-// It returns when to look again, or zero if nothing is worth waiting for.
-func (r *read) pursue() time.Time {
+// pursue sends whatever requests are due. It returns when to look again, or zero if nothing is worth waiting for.
+func (r *read) pursue() (wake time.Time) {
 	now := r.link.Now()
-	var wake time.Time
 	wait := func(until time.Time) {
-		if until.After(now) && (wake.IsZero() || until.Before(wake)) {
-			wake = until
+		if until.After(now) {
+			wake = fetch.Sooner(wake, until)
 		}
 	}
-	pieces, meanwhile := r.pursuePieces()
-	wait(pieces)
-	wait(r.fetchClaims(now))
+	forClaims, meanwhile := r.pursueClaims()
+	wait(forClaims)
+	usable, confirmed := r.usable(), r.confirmed()
 	for i := range r.sources {
-		if s := &r.sources[i]; s.head != nil && s.head.Forked && !s.logged && s.fetch == nil && s.head.Revision == r.tally.Served().Revision() {
+		s := &r.sources[i]
+		if s.head != nil && s.head.Forked && s.logAt.IsZero() && s.head.Revision == r.tally.Served().Revision() {
 			above := proof.Revision{Term: s.head.Revision.Term, Seq: s.head.Revision.Seq + 1}
-			s.logged, s.fetch, s.fetchAt = true, &wire.Log{Block: r.block, Before: above}, now
-			r.link.Ask(s.Contact, s.fetch, callTimeout)
+			s.logging, s.logAt = true, now
+			r.link.Ask(s.Contact, &wire.Log{Block: r.block, Before: above}, callTimeout)
 		}
-	}
-
-	usable := !r.tally.Served().IsZero() && !r.Floor.After(r.tally.Served().Revision())
-	confirmed := r.confirmed()
-	for i := range r.sources {
-		if s := &r.sources[i]; s.waiting() {
-			wait(s.queryAt.Add(r.patienceForHead(s, usable, confirmed)))
-		} else if s.fetch != nil && (r.promising(s) || s.logged) {
-			wait(s.fetchAt.Add(r.patienceForProof(s, usable, confirmed)))
+		if s.waiting() {
+			wait(r.deadlineForHead(s, usable, confirmed))
+		} else if s.logging {
+			wait(s.logAt.Add(r.patience(s)))
 		}
 	}
 	if r.following > 0 && !confirmed {
-		wait(r.askedAt.Add(2 * r.patience()))
+		wait(r.askedAt.Add(r.trip + r.patienceForAnyone()))
 	}
 	if !wake.IsZero() {
 		wait(meanwhile)
@@ -65,207 +50,41 @@ func (r *read) pursue() time.Time {
 	return wake
 }
 
-// doze spares a read from waking for each head: it can do little before the t'th,
-// and then nothing before the last. It returns when to wake regardless.
-func (r *read) doze(until time.Time) time.Time {
-	end := r.askedAt.Add(dozeFor)
-	if r.cold || r.far || !r.link.Now().Before(end) {
-		return until
-	}
-	expected := 0
-	for i := range r.sources {
-		if s := &r.sources[i]; s.waiting() && !s.silent {
-			expected++
-		}
-	}
-	switch t := r.genesis.Threshold; {
-	case r.heard < t:
-		rpc.Doze(r.link, min(t-r.heard, expected)-1, rpc.Is[*wire.Head])
-	case !r.tally.Served().IsZero() && r.confirmed():
-		rpc.Doze(r.link, expected-1, rpc.Is[*wire.Head])
-	}
-	return sooner(until, end)
+// usable reports whether the read has something that it could return.
+func (r *read) usable() bool {
+	served := r.tally.Served()
+	return !served.IsZero() && !r.Floor.After(served.Revision())
 }
 
-// promising reports whether s claims something that would change the result.
-func (r *read) promising(s *source) bool {
-	h := s.head
-	switch {
-	case h == nil || h.Revision.IsZero() || r.tally.Served().Revision().After(h.Revision):
-		return false
-	case h.Revision == r.tally.Served().Revision() && h.Hash == r.tally.Served().Ref().Hash:
-		return r.tally.Served().Verdict() != proof.Anchored // it may have the stamp
-	case h.Revision == r.tally.Served().Revision():
-		return !r.isProven(h) // a fork
-	}
-	return h.Held && !r.inPieces(s) || !r.isProven(h)
+// patience is how long a working member may take. That is its own round trip with room to spare,
+// or longer if the others have been slow this time. It doubles with each round that was in vain.
+func (r *read) patience(s *source) time.Duration {
+	return max(r.peers.Patience(s.Peer), 2*r.trip) << min(r.setbacks, 7)
 }
 
-// expected returns how many bytes a fetch from s may bring with the proof.
-func (r *read) expected(s *source) uint32 {
-	if r.inPieces(s) {
-		return 0
-	}
-	return min(s.head.Size, r.maxBytes())
-}
+func (r *read) patienceForAnyone() time.Duration { return r.patience(new(source)) }
 
-func (r *read) isProven(h *wire.Head) bool {
-	for _, v := range r.tally.Proven() {
-		if v.Ref().Hash == h.Hash {
-			return true
-		}
-	}
-	return false
-}
-
-// fetchClaims asks one more holder of each promising revision, if those already
-// asked have had their time. It returns when the next one is due, or zero.
-func (r *read) fetchClaims(now time.Time) (next time.Time) {
-	for i := range r.sources {
-		s := &r.sources[i]
-		if s.fetched || !r.promising(s) || r.passedOver(i) {
-			continue
-		}
-		at := r.turnOf(s)
-		if !at.After(now) && !r.mayHedge(s, now) {
-			at = now.Add(hedgeQueue)
-		}
-		if !at.After(now) {
-			r.fetchFrom(s, now)
-			return r.fetchClaims(now)
-		} else if next.IsZero() || at.Before(next) {
-			next = at
-		}
-	}
-	return next
-}
-
-func (s *source) claimsSameAs(o *source) bool {
-	return o.head != nil && o.head.Revision == s.head.Revision && o.head.Hash == s.head.Hash
-}
-
-// passedOver reports whether a member not yet asked is a better source than the i'th for its claim.
-func (r *read) passedOver(i int) bool {
-	s := &r.sources[i]
-	for j := range r.sources {
-		if o := &r.sources[j]; !o.fetched && s.claimsSameAs(o) && r.promising(o) && r.merit(j) > r.merit(i) {
-			return true
-		}
-	}
-	return false
-}
-
-// merit ranks sources: those with the bytes, then the well-behaved, then by a
-// rotation that spreads the load.
-func (r *read) merit(i int) int {
-	s, n := &r.sources[i], len(r.sources)
-	merit := (i + r.rotation()) % n
-	if !r.shunned(s) {
-		merit += n
-	}
-	if s.head.Held {
-		merit += 2 * n
-	}
-	return merit
-}
-
-// turnOf returns when everyone who is being asked for the same as s has had a fair time to send it.
-func (r *read) turnOf(s *source) (at time.Time) {
-	hedge := max(r.fairTrip()*5/4, minHedge) + transfer(r.expected(s))
-	if r.distant() {
-		hedge = max(hedge, r.intake.Patience(r.link.Now()))
-	}
-	asked := 0
-	for i := range r.sources {
-		o := &r.sources[i]
-		if o.fetched && s.claimsSameAs(o) {
-			asked++
-		}
-		var yield time.Time
-		switch {
-		case o.fetch == nil:
-		case o.head == nil && !o.silent:
-			yield = o.fetchAt.Add(r.trip + hedge) // the first choice, whose head comes with its bytes
-		case s.claimsSameAs(o) && (o.head.Held || !s.head.Held):
-			yield = o.fetchAt.Add(hedge)
-		}
-		if yield.After(at) {
-			at = yield
-		}
-	}
-	// A cold read has spent a round trip already, and has no time to be let down,
-	// so it asks in pairs. Among many reads that would only halve the link.
-	if asked%2 == 1 && r.cold && r.distant() && r.coldReads.Load() <= fewReads {
-		return time.Time{}
-	}
-	return at
-}
-
-// mayHedge keeps a burst of large reads from collapsing. All of them are late,
-// for being so many, and would each go on to fetch seven copies.
-func (r *read) mayHedge(s *source, now time.Time) bool {
-	if r.hedging || r.expected(s) <= minStripedBytes {
-		return true
-	}
-	coming := slices.ContainsFunc(r.sources, func(o source) bool {
-		return o.fetch != nil && !o.silent && now.Sub(o.fetchAt) < longestHedge && (o.head == nil || s.claimsSameAs(&o))
-	})
-	if !coming {
-		return true
-	}
-	r.hedging = r.hedgers.Add(1) <= maxHedgers
-	if !r.hedging {
-		r.hedgers.Add(-1)
-	}
-	return r.hedging
-}
-
-func (r *read) fetchFrom(s *source, now time.Time) {
-	request := &wire.Fetch{Ref: proof.Ref{Block: r.block, Revision: s.head.Revision, Hash: s.head.Hash}}
-	if request.Ref != r.tally.Served().Ref() && !r.inPieces(s) {
-		request.MaxBytes, request.Detour = r.maxBytes(), true
-	}
-	s.fetched, s.fetch, s.fetchAt = true, request, now
-	r.link.Ask(s.Contact, request, callTimeout)
-}
-
-// fairTrip is what to measure a member's delay by. On a busy machine the first answers say little
-// of the rest, and to ask again for everything that is later than those would make it busier.
-func (r *read) fairTrip() time.Duration { return max(r.trip, time.Duration(r.usualTrip.Load())) }
-
-// patience is how long a working member may take, going by those who have answered.
-// Far away, the slowest of them has met a queue, and a queue does not grow with the path.
-func (r *read) patience() time.Duration {
-	trip := r.fairTrip()
-	if r.distant() {
-		trip = r.firstTrip
-	}
-	return max(r.trip+trip*3/2, r.leastPatience())
-}
-
-func (r *read) patienceForHead(s *source, usable, confirmed bool) time.Duration {
+// deadlineForHead returns when the read goes on without the head of s.
+func (r *read) deadlineForHead(s *source, usable, confirmed bool) time.Time {
+	few := r.heard <= r.genesis.Faults()
+	var wait time.Duration
 	switch {
 	case r.heard == 0:
-		return callTimeout
-	case r.heard <= r.genesis.Faults() && r.askedAt.Sub(s.heardAt) < warmFor:
-		// So few could all have missed a saved write, and the rest are more likely busy than dead.
-		return max(r.patience()*8, lateness)
-	case s.fetch != nil && !usable && !s.silent:
-		return r.patience() * 8 // its answer is slow for carrying the bytes
-	case !usable || r.Strict && !confirmed || r.heard <= r.genesis.Faults():
-		// Before saying "absent", refusing, or going by so few, hear everyone out.
-		if s.silent {
-			return r.patience()
+		return r.link.Now().Add(callTimeout) // the queries time out by themselves
+	case few || !usable || r.Strict && !confirmed:
+		if wait = r.patience(s); !s.Silent {
+			wait = max(2*wait, hearOut)
 		}
-		return r.patience() * 8
-	case s.silent:
-		return 0
-	case r.distant() && s.queryAt.After(r.sources[0].queryAt) && (confirmed || r.beyondConfirming()):
-		return 0 // a newcomer to a route that was out of date, who would cost a third round trip
+	case s.Silent:
+	case s.queryAt.After(r.sources[0].queryAt) && (confirmed || r.beyondConfirming()):
+		// It is a newcomer to a route that was out of date, and would cost a third round trip.
+		wait = min(r.trip*3/2, minPatience)
 	case confirmed:
-		return r.trip * 3 / 2 // a short grace, in case it is a lone holder
+		wait = r.trip * 3 / 2 // a short grace, in case it is a lone holder
+	default:
+		wait = r.patience(s)
 	}
-	return max(r.patience(), min(s.lag*5/4, maxLag))
+	return s.queryAt.Add(wait)
 }
 
 // beyondConfirming reports whether t members have answered, and the rest could not make the answer fresh.
@@ -279,45 +98,130 @@ func (r *read) beyondConfirming() bool {
 	return r.heard >= r.genesis.Threshold && possible < r.genesis.Threshold
 }
 
-func (r *read) patienceForProof(s *source, usable, confirmed bool) time.Duration {
+// whileWorthwhile returns wake, which is when a fetch for c wants to be looked at, for as long as the read
+// should wait for that fetch, and then zero. The likelier a claim is to be a lie, the shorter that is.
+func (r *read) whileWorthwhile(c *claim, f *fetch.Fetch, wake time.Time) time.Time {
+	usable, confirmed := r.usable(), r.confirmed()
+	doubted := confirmed && !c.proven() // t members know of nothing so new
+	var times int
 	switch {
-	case !usable && confirmed && r.shunned(s) && r.Floor.IsZero():
-		return r.patience()*8 + transfer(r.expected(s)) // t say "absent", against one that has let us down
-	case !usable:
-		return callTimeout
-	case confirmed && r.shunned(s):
-		return 0
-	case confirmed:
-		return r.patience() + transfer(r.expected(s))
-	case r.outdated(r.tally.Served().Revision()):
-		return callTimeout
+	case wake.IsZero() || f == nil:
+		return wake
+	case doubted && !usable && r.Floor.IsZero() && !c.trusted:
+		times = 8 // t say "absent", against one that has let us down
+	case doubted && !usable && r.Floor.IsZero():
+		times = int(callTimeout / minPatience)
+	case !usable || c.holders > r.genesis.Faults() && c.ref.Revision.After(r.tally.Served().Revision()):
+		return wake // for as long as its bytes are moving
+	case doubted && !c.trusted:
+		return time.Time{}
+	case doubted || c.ref == r.tally.Served().Ref():
+		times = 1
+	default:
+		times = 8 // what we have may be stale
 	}
-	// What we have may be stale, so a bad name is no reason not to wait: on a busy day everyone has one.
-	return r.patience()*4 + transfer(r.expected(s))
+	switch end := f.Overdue(times, minPatience); {
+	case end.IsZero() && doubted: // its sources have all said that they are busy
+		return time.Time{}
+	case end.IsZero():
+		return wake
+	case end.After(r.link.Now()):
+		return fetch.Sooner(wake, end)
+	}
+	return time.Time{}
 }
 
-// outdated reports whether more members than can be lying hold something newer than revision.
-func (r *read) outdated(revision proof.Revision) bool {
-	newer := 0
+// choose picks at random a well-behaved member that will send bytes at once, or returns -1.
+// In a large network there is often just one, such as the one that showed the way.
+func (r *read) choose() int {
+	var buffer [proof.MaxSigners]int
+	ready := buffer[:0]
 	for i := range r.sources {
-		if h := r.sources[i].head; h != nil && h.Held && h.Revision.After(revision) {
-			newer++
+		s := &r.sources[i]
+		if !s.Silent && (r.NoBytes || r.askedAt.Sub(s.HeardAt) <= warmFor) && r.roleOf(s) == fetch.Preferred && s.Smoothed <= r.slowTrip {
+			ready = append(ready, i)
 		}
 	}
-	return newer > r.genesis.Faults()
+	if len(ready) == 0 {
+		return -1
+	}
+	return ready[r.rotation()%len(ready)]
 }
+
+// gauge works out from the members' round trips how much to ask of one at a time, and which of them are slow.
+func (r *read) gauge() {
+	var buffers [2][proof.MaxSigners]time.Duration
+	least, smoothed := buffers[0][:0], buffers[1][:0]
+	for i := range r.sources {
+		if s := &r.sources[i]; s.Known() {
+			least, smoothed = append(least, s.Least), append(smoothed, s.Smoothed)
+		}
+	}
+	r.atOnce, r.slowTrip = uint32(r.peers.AtOnce(median(least))), 2*median(smoothed)+minPatience/4
+}
+
+// median returns zero if there is nothing. It sorts what there is.
+func median(times []time.Duration) time.Duration {
+	if len(times) == 0 {
+		return 0
+	}
+	slices.Sort(times)
+	return times[len(times)/2]
+}
+
+// fairTrip returns the round trip to allow s for bytes. A member cannot buy time for those by being slow with its heads.
+func (r *read) fairTrip(s *source) time.Duration {
+	return min(r.peers.Trip(s.Peer), max(r.slowTrip, 2*r.trip))
+}
+
+// roleOf returns how gladly s is asked for bytes. When more have let us down than can be bad,
+// it was the day's fault, and the rest must not carry all the load.
+func (r *read) roleOf(s *source) fetch.Role {
+	if !r.shunned(s) {
+		return fetch.Preferred
+	}
+	shunned := 0
+	for i := range r.sources {
+		if r.shunned(&r.sources[i]) {
+			shunned++
+		}
+	}
+	if shunned > r.genesis.Faults() {
+		return fetch.Preferred
+	}
+	return fetch.Doubtful
+}
+
+func (r *read) shunned(s *source) bool { return r.askedAt.Before(s.ShunnedUntil) }
+
+func (r *read) shun(s *source) { s.Peer = r.peers.Shun(s.ID, r.link.Now()) }
 
 // blameTheSlow marks the members that have kept us waiting beyond all patience.
 // One that was merely last is not marked, or on a busy day everyone would be.
 func (r *read) blameTheSlow() {
-	now := r.link.Now()
 	for i := range r.sources {
-		switch s := &r.sources[i]; {
-		case s.waiting() && s.fetch == nil && !s.silent && now.Sub(s.queryAt) >= r.patience():
-			s.silent = true
-			r.note(s.ID, func(k *conduct) { k.silent = true })
-		case s.fetch != nil && !r.shunned(s) && now.Sub(s.fetchAt) >= r.patience()+transfer(uint32(len(r.tally.Result(&r.route.Charter.Charter).Bytes))):
-			r.shun(s)
+		if s := &r.sources[i]; s.waiting() && !s.Silent && r.link.Now().Sub(s.queryAt) >= r.patience(s) {
+			r.peers.Setbacks.Count(flow.Unheard)
+			s.Peer = r.peers.Note(s.ID, func(p *flow.Peer) { p.Silent = true })
 		}
 	}
+	for f := range r.fetches {
+		f.BlameTheLate()
+	}
+}
+
+// inRotation yields the sources in an order that differs from read to read, or the first seat would always be asked first.
+func (r *read) inRotation(yield func(*source) bool) {
+	for i, start := 0, r.rotation(); i < len(r.sources) && yield(&r.sources[(start+i)%len(r.sources)]); i++ {
+	}
+}
+
+// rotation differs from read to read, even among those that begin together.
+// It takes the end of the block's id, since the start is the same throughout a cohort.
+func (r *read) rotation() int { return scatter(r.askedAt) + int(r.block[len(r.block)-1]) }
+
+// scatter stands in for randomness, which protocol code does without.
+func scatter(t time.Time) int {
+	const prime = 1009 // so that neither a coarse clock nor a cohort's size divides it
+	return int(t.UnixMicro() % prime)
 }

@@ -52,13 +52,15 @@ func TestAStrictReadSucceedsThoughANeededMemberIsFarAway(t *testing.T) {
 }
 
 func TestAReaderLearnsToWaitForAFarMember(t *testing.T) {
-	_, p, client, link := lopsided(100 * time.Millisecond)
-	for _, fresh := range []bool{false, true, true} {
-		reading, err := client.Read(link, quorum.Read{Block: p.Proposal.Block()})
-		if err != nil || reading.Fresh != fresh {
-			t.Fatalf("fresh is %v, want %v: %v", reading.Fresh, fresh, err)
+	for far, first := range map[time.Duration]bool{100 * time.Millisecond: true, 800 * time.Millisecond: false} {
+		_, p, client, link := lopsided(far)
+		for _, fresh := range []bool{first, true, true} {
+			reading, err := client.Read(link, quorum.Read{Block: p.Proposal.Block()})
+			if err != nil || reading.Fresh != fresh {
+				t.Fatalf("fresh is %v, want %v: %v", reading.Fresh, fresh, err)
+			}
+			reading.Repair()
 		}
-		reading.Repair()
 	}
 }
 
@@ -158,5 +160,91 @@ func TestAfterABusySpellCopiesComeAtOnceAndFromSeveralMembers(t *testing.T) {
 	}
 	if fetches > 0 || len(senders) < 2 {
 		t.Errorf("10 reads made %d fetches, and took copies from %d members", fetches, len(senders))
+	}
+}
+
+// scattered returns a reader of a cohort whose members are so many milliseconds away, or dead if that is zero.
+// Everyone else is near. Each call of read makes one, and says whether it was fresh and how long it took.
+func scattered(t *testing.T, ms ...time.Duration) (read func() (fresh bool, took time.Duration), client *quorum.Client) {
+	net := prooftest.New(5, 7)
+	cohort := net.Seat(proof.Prefix{})
+	p := cohort.Commit("atlas", 1, nil)
+	client = quorum.NewClient(net.Verifier(), 8, nil)
+	_, _ = client.Learn(routeTo(cohort))
+	link := rpctest.NewLink(net.Now.Std(), time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		switch seat := cohort.Charter.Seat(to.ID); {
+		case seat < 0:
+			return serving(cohort, p, request), hop
+		case ms[seat] == 0:
+			return nil, rpctest.Never
+		default:
+			return serving(cohort, p, request), ms[seat] * time.Millisecond
+		}
+	})
+	return func() (bool, time.Duration) {
+		began := link.Now()
+		reading, err := client.Read(link, quorum.Read{Block: p.Proposal.Block()})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer reading.Repair()
+		return reading.Fresh, link.Now().Sub(began)
+	}, client
+}
+
+func TestEveryReadOfAHealthyCohortIsConfirmedWhateverTheDistances(t *testing.T) {
+	for _, ms := range [][]time.Duration{{15, 15, 15, 15, 220, 220, 220}, {15, 70, 70, 150, 150, 220, 220}, {1, 220, 220, 220, 220, 0, 0}} {
+		read, _ := scattered(t, ms...)
+		for i := range 100 {
+			if fresh, took := read(); !fresh || took > 2*220*time.Millisecond {
+				t.Fatalf("read %d at %v ms took %v, and fresh is %v", i, ms, took, fresh)
+			}
+		}
+	}
+}
+
+func TestAReadOfACohortThatIsMostlyCutOffWaitsOnceAndBriefly(t *testing.T) {
+	read, _ := scattered(t, 1, 1, 0, 0, 0, 0, 0)
+	for i, want := range []time.Duration{750 * time.Millisecond, 400 * time.Millisecond} {
+		if fresh, took := read(); fresh || took > want {
+			t.Errorf("read %d took %v, and fresh is %v", i, took, fresh)
+		}
+	}
+}
+
+func TestAReaderWhoKnowsTheNetworkToBeSmallWaitsLessForStrangers(t *testing.T) {
+	read, client := scattered(t, 50, 50, 50, 50, 0, 0, 0)
+	for i := range 200 {
+		client.Peers().Answered(proof.Key{byte(i)}, time.Unix(0, 0), time.Unix(0, 0).Add(50*time.Millisecond))
+	}
+	if fresh, took := read(); fresh || took > 150*time.Millisecond {
+		t.Errorf("it took %v, and fresh is %v", took, fresh)
+	}
+}
+
+// The lone holder's head comes last, among others that arrive together.
+func TestAReadHearsEveryHeadThatCameInItsGrace(t *testing.T) {
+	net := prooftest.New(7, 10)
+	cohort := net.Seat(proof.Prefix{})
+	old, newest := cohort.Commit("atlas", 1, nil), cohort.Commit("atlas", 2, nil)
+	client := quorum.NewClient(net.Verifier(), 8, nil)
+	_, _ = client.Learn(routeTo(cohort))
+	written := false
+	link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		switch seat := cohort.Charter.Seat(to.ID); {
+		case written && seat == 7:
+			return serving(cohort, old, request), 1100 * time.Microsecond
+		case written && seat == 8:
+			return serving(cohort, newest, request), 1200 * time.Microsecond
+		case written && seat == 9:
+			return nil, rpctest.Never
+		}
+		return serving(cohort, old, request), time.Millisecond
+	})
+	for _, want := range []*proof.Proof{old, newest} {
+		if reading, err := client.Read(link, quorum.Read{Block: old.Proposal.Block()}); err != nil || reading.Revision() != want.Proposal.Revision {
+			t.Errorf("read %v, want %v: %v", reading.Revision(), want.Proposal.Revision, err)
+		}
+		written = true
 	}
 }

@@ -3,10 +3,9 @@ package quorum
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/protocol/piece"
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/quorum/tally"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -34,14 +33,6 @@ func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
 	if err := r.awaitTurn(); err != nil {
 		return Reading{}, err
 	}
-	defer func() {
-		if r.cold {
-			c.coldReads.Add(-1)
-		}
-		if r.hedging {
-			c.hedgers.Add(-1)
-		}
-	}()
 	for attempt := 0; ; attempt++ {
 		r.gather()
 		// Liars can show one outdated route after another, and an outdated route may hide a gap.
@@ -65,6 +56,7 @@ func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
 		if final || r.pause(attempt, 20*time.Millisecond, byte(r.rotation())) != nil {
 			return reading, err
 		}
+		r.peers.Setbacks.Count(flow.Retried)
 		if r.heard < len(r.sources) {
 			r.setbacks++
 		}
@@ -78,19 +70,20 @@ type read struct {
 	Read
 	tally *tally.Tally
 
-	asked     *Route // the route whose members have all been asked
-	askedAt   time.Time
-	trip      time.Duration // the slowest round trip so far that was not a straggler's
-	firstTrip time.Duration // that of the round's first head
-	heard     int
-	pushes    int // of read-repair, unanswered
-	sources   []source
-	cold      bool // we have not heard from the cohort lately
-	far       bool // we have, and know it to be far away
-	hedging   bool // it counts among the hedgers
-	hot       int  // how many heads have named caches
-	detoured  bool // a member that was asked for the bytes would not send them whole
-	hauls     []*piece.Haul
+	asked   *Route // the route whose members have all been asked
+	askedAt time.Time
+	sources []source
+	claims  []*claim // newest first
+	heard   int
+	trip    time.Duration // that of the last head, up to the t'th
+	pushes  int           // of read-repair, unanswered
+
+	atOnce   uint32        // the most bytes to ask of one member in one request
+	slowTrip time.Duration // a member whose round trip is longer is slow for this cohort
+	cold     bool          // no member would have sent bytes at the first asking
+	hedged   bool          // the member that was asked for them is late
+	hot      int           // how many heads have named caches
+	detoured bool          // a member that was asked for the bytes would not send them whole
 }
 
 func newRead(c call, q Read) *read { return &read{call: c, Read: q, tally: tally.New(c.genesis, q)} }
@@ -98,16 +91,15 @@ func newRead(c call, q Read) *read { return &read{call: c, Read: q, tally: tally
 // A source is a member and what it has said.
 type source struct {
 	proof.Contact
-	conduct
+	flow.Peer
 	query    *wire.Query
 	queryAt  time.Time
 	head     *wire.Head
-	err      error        // of the query
-	fetch    wire.Message // an unanswered request for its proof
-	fetchAt  time.Time
-	fetched  bool           // it has been asked to back its claim, and will not be again
-	logged   bool           // it has been asked for the other side of a fork
-	enlisted bool           // it is among the sources of a haul
+	err      error          // of the query
+	claim    *claim         // that its head makes, if any
+	sentCopy bool           // with its head
+	logAt    time.Time      // when it was asked for the other side of a fork
+	logging  bool           // and it has yet to answer
 	pushed   proof.Revision // the last that it was sent by read-repair
 }
 
@@ -116,9 +108,9 @@ func (s *source) waiting() bool { return s.head == nil && s.err == nil }
 // gather runs one round: it ends when nothing worth waiting for is left.
 func (r *read) gather() {
 	r.sources, r.asked, r.heard = make([]source, 0, len(r.route.Addrs)), nil, 0
-	r.hot = 0
+	r.hot, r.hedged = 0, false
 	r.tally.ForgetHeads()
-	defer r.restHauls()
+	r.forgetClaims()
 	for {
 		if r.asked != r.route {
 			r.askAll()
@@ -127,7 +119,7 @@ func (r *read) gather() {
 		if until.IsZero() {
 			break
 		}
-		a, ok := r.link.Next(r.doze(until))
+		a, ok := r.link.Next(until)
 		if !ok && r.link.Err() != nil {
 			return
 		}
@@ -148,85 +140,35 @@ func (r *read) askAll() {
 	first := len(r.sources)
 	for i := range r.route.Addrs {
 		if member := r.route.Contact(i); r.source(member.ID) == nil {
-			r.sources = append(r.sources, source{Contact: member, conduct: r.conductOf(member.ID)})
+			r.sources = append(r.sources, source{Contact: member, Peer: r.peers.Get(member.ID)})
+		}
+	}
+	var chosen *source
+	if first == 0 {
+		r.gauge()
+		i := r.choose()
+		if r.cold = i < 0; !r.cold && r.Have == nil && r.tally.Best().IsZero() {
+			chosen = &r.sources[i]
 		}
 	}
 	plain := &wire.Query{Block: r.block, Revision: r.Revision, Detour: !r.NoBytes}
-	chosen := -1
-	if first == 0 {
-		chosen, r.far = r.choose(), r.nearness() < 0
-		if !r.cold && !r.NoBytes && chosen < 0 {
-			r.cold = true
-			r.coldReads.Add(1)
+	for s := range r.inRotation {
+		if s.query != nil {
+			continue
 		}
-		if r.cold || r.Have != nil || !r.tally.Best().IsZero() {
-			chosen = -1
-		}
-	}
-	for n, start := len(r.sources)-first, r.rotation(); n > 0; n-- {
-		i := first + (start+n)%(len(r.sources)-first) // or the first seat would always answer first
-		s := &r.sources[i]
 		s.query, s.queryAt = plain, r.askedAt
-		if i == chosen {
-			s.query = &wire.Query{Block: r.block, Revision: r.Revision, WithProof: true, MaxBytes: r.maxBytes(), Detour: plain.Detour}
-			s.fetch, s.fetchAt = s.query, r.askedAt
+		if s == chosen {
+			s.query = &wire.Query{Block: r.block, Revision: r.Revision, WithProof: true, Detour: plain.Detour}
+			if !r.NoBytes {
+				s.query.MaxBytes = r.atOnce
+			}
 		}
 		timeout := callTimeout
-		if s.silent {
-			timeout = lateness // or calls to the dead pile up
+		if s.Silent {
+			timeout = max(lateness, r.patience(s)) // or calls to the dead pile up
 		}
 		r.link.Ask(s.Contact, s.query, timeout)
 	}
-}
-
-// choose picks at random a well-behaved member that will send bytes at once, or returns -1.
-// In a large network there is often just one, such as the one that showed the way.
-func (r *read) choose() int {
-	var buffer [proof.MaxSigners]int
-	ready, shunned := buffer[:0], 0
-	for i := range r.sources {
-		if s := &r.sources[i]; !s.silent && (r.NoBytes || r.askedAt.Sub(s.heardAt) <= warmFor) {
-			ready = append(ready, i)
-			if r.shunned(s) {
-				shunned++
-			}
-		}
-	}
-	// When more have let us down than can be bad it was the day's fault, and the rest must not carry all the load.
-	if shunned <= r.genesis.Faults() {
-		ready = slices.DeleteFunc(ready, func(i int) bool { return r.shunned(&r.sources[i]) })
-	}
-	if len(ready) == 0 {
-		return -1
-	}
-	return ready[r.rotation()%len(ready)]
-}
-
-// rotation differs from read to read, even among those that begin together.
-// It takes the end of the block's id, since the start is the same throughout a cohort.
-func (r *read) rotation() int { return scatter(r.askedAt) + int(r.block[len(r.block)-1]) }
-
-// scatter stands in for randomness, which protocol code does without.
-func scatter(t time.Time) int {
-	const prime = 1009 // so that neither a coarse clock nor a cohort's size divides it
-	return int(t.UnixMicro() % prime)
-}
-
-func (r *read) maxBytes() uint32 {
-	switch {
-	case r.NoBytes:
-		return 0
-	case r.far:
-		return minStripedBytes
-	}
-	return proof.MaxBlockBytes
-}
-
-func (r *read) shunned(s *source) bool { return r.askedAt.Before(s.shunnedUntil) }
-
-func (r *read) shun(s *source) {
-	s.shunnedUntil = r.link.Now().Add(shunFor)
-	r.note(s.ID, func(k *conduct) { k.shunnedUntil = s.shunnedUntil })
 }
 
 func (r *read) source(id proof.Key) *source {
@@ -239,108 +181,102 @@ func (r *read) source(id proof.Key) *source {
 }
 
 func (r *read) take(a rpc.Answer) {
+	for f := range r.fetches {
+		if f.Take(a) {
+			return
+		}
+	}
 	s := r.source(a.From.ID)
-	if r.followed(a) || r.tookPiece(a) || s == nil {
+	if r.followed(a) || s == nil {
 		return
 	}
-	if a.Request == s.fetch {
-		s.fetch = nil
-	}
-	switch request := a.Request.(type) {
+	switch a.Request.(type) {
 	case *wire.Query:
-		if request == s.query {
+		if a.Request == s.query {
 			r.takeHead(s, a)
-		}
-	case *wire.Fetch:
-		if c, err := rpc.As[*wire.Copy](a); err == nil {
-			r.takeCopy(s, c, request.MaxBytes)
-		} else if _, ok := a.Reply.(*wire.Detour); ok && request.MaxBytes > 0 {
-			r.detoured = true
-			if s.head != nil { // it has none yet if it was asked in an earlier round
-				s.fetched = !r.inPieces(s) // the proof is still to be had
-			}
-		} else if !errors.Is(err, wire.ErrBusy) {
-			r.shun(s)
 		}
 	case *wire.Publish:
 		r.pushes--
 	case *wire.Log:
+		s.logging = false
 		if page, err := rpc.As[*wire.Proofs](a); err == nil {
 			for i := range min(len(page.Proofs), 2) {
-				r.takeProof(s, &page.Proofs[i])
+				_, _ = r.takeProof(s, &page.Proofs[i])
 			}
 		}
 	}
 }
 
 func (r *read) takeHead(s *source, a rpc.Answer) {
+	now := r.link.Now()
 	s.head, s.err = rpc.As[*wire.Head](a)
-	if silent := errors.Is(s.err, rpc.ErrUnreachable); silent != s.silent {
-		s.silent = silent
-		r.note(s.ID, func(k *conduct) { k.silent = silent })
-	}
 	if s.err != nil {
+		s.Peer = r.peers.Note(s.ID, func(p *flow.Peer) { p.Silent = errors.Is(s.err, rpc.ErrUnreachable) })
 		return
 	}
+	served := s.head.Copy
+	if s.sentCopy = served != nil && s.query.WithProof; !s.sentCopy {
+		s.Peer = r.peers.Answered(s.ID, s.queryAt, now)
+	} else {
+		s.Peer = r.peers.Note(s.ID, func(p *flow.Peer) { p.HeardAt, p.Silent = s.queryAt, false })
+	}
 	r.tally.AddHead(s.ID, s.head)
-	took := max(r.link.Now().Sub(s.queryAt), 1)
-	if s.distance.Trip == 0 || took < s.distance.Trip*7/8 || r.askedAt.Sub(s.heardAt) > time.Second {
-		r.note(s.ID, func(k *conduct) { // another read may have done better meanwhile
-			k.answered(r.askedAt, took)
-			s.distance = k.distance
-		})
+	r.addClaim(s)
+	if r.heard++; r.heard <= r.genesis.Threshold {
+		r.trip = max(now.Sub(s.queryAt), 1)
 	}
-	if took > r.patience() && r.heard > 0 && !s.query.WithProof {
-		r.note(s.ID, func(k *conduct) { k.lag = took })
-	}
-	r.heard++
-	if r.heard == 1 {
-		r.firstTrip = took
-	}
-	if r.heard <= r.genesis.Threshold || r.trip == 0 {
-		r.trip = took
-	}
-	if r.heard == r.genesis.Threshold && !r.distant() {
-		usual := time.Duration(r.usualTrip.Load())
-		r.usualTrip.Store(int64(usual + (min(took, 2*usual+minPatience)-usual)/16))
+	if r.cold && r.heard == 1 {
+		r.gauge()
 	}
 	if len(s.head.Caches) > 0 {
 		r.hot++
 	}
-	r.detoured = r.detoured || s.head.Hot && s.query.MaxBytes > 0
 	r.follow(s.Contact, s.head.Term)
 	if r.Have != nil && s.head.Revision == r.Have.Proof.Proposal.Revision && s.head.Revision.After(r.tally.Served().Revision()) {
-		r.takeProof(s, &r.Have.Proof)
+		_, _ = r.takeProof(s, &r.Have.Proof)
 	}
-	if s.head.Copy != nil && s.query.WithProof {
-		s.fetched = true
-		r.takeCopy(s, s.head.Copy, s.query.MaxBytes)
+	if !s.sentCopy {
+		return
 	}
-}
-
-func (r *read) takeCopy(s *source, c *wire.Copy, maxBytes uint32) {
-	v, ok := r.takeProof(s, &c.Proof)
-	switch {
-	case !ok || !r.tally.Wants(v.Ref()):
-	case c.HasBytes() && r.tally.AddBytes(v.Ref(), c.Bytes):
-		if r.distant() {
-			r.intake.Time(s.fetchAt, r.link.Now())
-		}
-	case c.HasBytes() || s.head != nil && s.head.Held && !s.head.Hot && maxBytes > 0 && maxBytes >= c.Proof.Proposal.Size:
+	if r.takeCopy(s, served, s.query.MaxBytes) != nil {
 		r.shun(s)
+	} else {
+		r.peers.Delivered(len(served.Bytes), r.fairTrip(s), now.Sub(s.queryAt))
 	}
 }
 
-func (r *read) takeProof(s *source, p *proof.Proof) (proof.Verified, bool) {
+var errWithheld = errors.New("a member withholds what it says it has")
+
+// takeCopy gives the tally what s has sent, when asked for up to maxBytes. It returns an error if s is at fault.
+func (r *read) takeCopy(s *source, c *wire.Copy, maxBytes uint32) error {
+	v, err := r.takeProof(s, &c.Proof)
+	switch {
+	case v.IsZero() || !r.tally.Wants(v.Ref()):
+		return err
+	case c.HasBytes() && !r.tally.AddBytes(v.Ref(), c.Bytes):
+		return proof.ErrContent
+	case !c.HasBytes() && s.head.Held && !s.head.Hot && maxBytes >= c.Proof.Proposal.Size:
+		return errWithheld
+	}
+	return nil
+}
+
+// takeProof gives the tally a proof from s, and returns it if it bears on the read. It returns an error if s is at fault.
+func (r *read) takeProof(s *source, p *proof.Proof) (proof.Verified, error) {
 	v, err := r.verifier.Verify(p, r.now())
 	if errors.Is(err, proof.ErrUnknownCouncil) {
 		r.follow(s.Contact, r.route.Charter.Term+1)
 	}
-	if err != nil || v.Ref().Block != r.block {
-		r.shun(s)
-		return v, false
+	if err == nil && v.Ref().Block != r.block {
+		err = errOtherBlock
 	}
-	return v, r.tally.AddProof(v)
+	if err != nil {
+		r.shun(s)
+	}
+	if err != nil || !r.tally.AddProof(v) {
+		return proof.Verified{}, err
+	}
+	return v, nil
 }
 
 func (r *read) confirmations() int { return r.tally.Confirmations(&r.route.Charter.Charter) }

@@ -1,8 +1,10 @@
 package quorum
 
 import (
+	"slices"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/quorum/tally"
 	"lanternpost.org/lanternpost/internal/wire"
 )
@@ -18,11 +20,11 @@ const (
 // Unfinished reports whether Repair has anything to do.
 func (g Reading) Unfinished() bool {
 	for i := range g.read.sources {
-		if s := &g.read.sources[i]; s.waiting() && (!s.silent || g.read.due(s)) || s.fetch != nil || g.read.lags(s) {
+		if s := &g.read.sources[i]; s.waiting() && (!s.Silent || g.read.due(s)) || g.read.lags(s) {
 			return true
 		}
 	}
-	return false
+	return slices.ContainsFunc(g.read.claims, func(c *claim) bool { return c.copy != nil && c.copy.Waiting() && c.needsCopy() })
 }
 
 // Repair hears out the members that the read did not wait for, and pushes the
@@ -32,18 +34,22 @@ func (g Reading) Unfinished() bool {
 func (g Reading) Repair() {
 	r := g.read
 	proven := r.tally.Proven()
-	r.NoBytes = true
+	r.NoBytes, r.hedged = true, true
 	r.tally = tally.New(r.genesis, r.Read) // from here on only proofs are wanted
 	for _, v := range proven {
 		r.tally.AddProof(v)
 	}
 	for i := range r.sources {
-		if s := &r.sources[i]; s.waiting() && s.silent && r.due(s) {
-			r.note(s.ID, func(k *conduct) { k.tendedAt = r.askedAt })
+		if s := &r.sources[i]; s.waiting() && s.Silent && r.due(s) {
+			r.peers.Note(s.ID, func(p *flow.Peer) { p.TendedAt = r.askedAt })
 		}
 	}
 	for end := r.link.Now().Add(lateness); r.link.Err() == nil && r.link.Now().Before(end); {
-		r.fetchClaims(r.link.Now())
+		for _, c := range r.claims {
+			if !c.proven() && c.needsCopy() {
+				c.pursueCopy()
+			}
+		}
 		for i := range r.sources {
 			if s := &r.sources[i]; r.lags(s) {
 				r.push(s)
@@ -52,7 +58,7 @@ func (g Reading) Repair() {
 		if !g.Unfinished() && r.pushes == 0 {
 			return
 		}
-		if a, ok := r.link.Next(r.link.Now().Add(r.patience())); ok {
+		if a, ok := r.link.Next(r.link.Now().Add(minPatience)); ok {
 			r.take(a)
 		} else {
 			r.blameTheSlow()
@@ -61,7 +67,7 @@ func (g Reading) Repair() {
 }
 
 // due reports whether it is long enough since a read last went out of its way for s.
-func (r *read) due(s *source) bool { return r.askedAt.Sub(s.tendedAt) > repairGap }
+func (r *read) due(s *source) bool { return r.askedAt.Sub(s.TendedAt) > repairGap }
 
 // lags reports whether s is a member that lacks the best proof, and is due a push.
 // A strained one is most likely about to hear from the writer, and every reader would push to it.
@@ -73,6 +79,6 @@ func (r *read) lags(s *source) bool {
 func (r *read) push(s *source) {
 	s.pushed = r.tally.Best().Revision()
 	r.pushes++
-	r.note(s.ID, func(k *conduct) { k.tendedAt = r.link.Now() })
+	r.peers.Note(s.ID, func(p *flow.Peer) { p.TendedAt = r.link.Now() })
 	r.link.Ask(s.Contact, &wire.Publish{Copy: wire.Copy{Proof: *r.tally.Best().Proof()}}, callTimeout)
 }

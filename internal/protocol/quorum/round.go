@@ -18,7 +18,7 @@ import (
 func (w *write) round(size uint32, request func(seat int) wire.Message, count func(seat int, reply wire.Message) int) error {
 	route, t, start := w.route, w.genesis.Threshold, w.link.Now()
 	awaited := make([]wire.Message, len(route.Addrs))
-	timeout := callTimeout
+	timeout := callTimeout + min(w.upload, uploadTimeout) // the slowest members' bytes may still fill our line
 	if size > wire.PieceBytes {
 		timeout = uploadTimeout
 	}
@@ -72,6 +72,7 @@ func (w *write) round(size uint32, request func(seat int) wire.Message, count fu
 	}
 	if favourable >= t {
 		route.openAt.Store(int64(w.now()))
+		w.peers.Succeeded()
 		return nil
 	}
 	err := refusals.explain(w, favourable)

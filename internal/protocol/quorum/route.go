@@ -139,7 +139,14 @@ const (
 // It stops at a route that has not expired: one newer than known, which may be
 // nil, or known itself once f+1 nodes have vouched for it.
 func (c *Client) locate(link rpc.Link, block proof.BlockID, known *Route) (*Route, error) {
-	s := search{queue: c.startingPoints(block, known), lastResort: c.stewards(block)}
+	s := search{lastResort: c.stewards(block)}
+	for _, peer := range c.startingPoints(block, known) {
+		if c.peers.Get(peer.ID).Silent {
+			s.lastResort = append(s.lastResort, peer)
+		} else {
+			s.queue = append(s.queue, peer)
+		}
+	}
 	request, best, vouched := c.locateRequest(block), known, 0
 	askedAt := make(map[proof.Key]time.Time)
 	for waiting := 0; link.Err() == nil; {
@@ -172,8 +179,7 @@ func (c *Client) locate(link rpc.Link, block proof.BlockID, known *Route) (*Rout
 			continue
 		}
 		// It can now send bytes at the first asking, which saves a read a round trip.
-		at := askedAt[a.From.ID]
-		c.note(a.From.ID, func(k *conduct) { k.answered(at, link.Now().Sub(at)) })
+		c.peers.Answered(a.From.ID, askedAt[a.From.ID], link.Now())
 		if best == nil || r.Charter.Term >= best.Charter.Term {
 			best = r
 		}

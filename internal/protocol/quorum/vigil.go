@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 )
 
@@ -45,6 +46,7 @@ func look(n int) time.Duration { return min(firstLook<<min(n, 10), lastLook) }
 // awaitTurn returns when the write may ask its cohort again, by the newest route that any call has found.
 func (w *write) awaitTurn() error {
 	w.following = 0
+	w.peers.Setbacks.Count(flow.TermNotOpen)
 	for n := 0; ; n++ {
 		if err := rpc.Sleep(w.link, spread(min(look(n), lastLook/4), w.Change.ID[0])); err != nil {
 			return err

@@ -3,6 +3,7 @@ package quorum
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/wire"
@@ -227,7 +228,11 @@ func (w *write) publish(v proof.Verified, bytes []byte) (proof.Verified, error) 
 			}
 			return bare
 		}, func(seat int, reply wire.Message) int {
-			if ack, ok := reply.(*wire.Ack); ok && w.stands(seat, ack.Standing) {
+			ack, ok := reply.(*wire.Ack)
+			if ok { // it has the bytes now, so another attempt need not send them again
+				w.lacking = slices.DeleteFunc(w.lacking, func(id proof.Key) bool { return id == w.route.Charter.Members[seat].ID })
+			}
+			if ok && w.stands(seat, ack.Standing) {
 				acks++
 			}
 			return acks

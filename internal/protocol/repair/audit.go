@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/internal/protocol/fetch"
 	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -255,37 +256,32 @@ func (r *Repairer) read(link rpc.Link, member proof.Contact, e store.Entry) erro
 
 // atOnce returns how many of e's bytes to ask for in one call.
 func (r *Repairer) atOnce(member proof.Contact, e store.Entry) uint32 {
-	if r.sources.path(member.ID).Near() {
-		return e.Size
-	}
-	return min(e.Size, wire.PieceBytes)
+	return min(e.Size, uint32(r.sources.atOnce(member.ID)))
 }
 
-// fetchAsReader takes a large block from a far member in pieces, as its readers
-// do, but one at a time, so that they do not have to queue behind it.
+// fetchAsReader takes a large block in pieces, as the member's readers do, but
+// one at a time, so that they do not have to queue behind it.
 func (r *Repairer) fetchAsReader(link rpc.Link, member proof.Contact, e store.Entry) (*wire.Copy, error) {
-	fetch := &wire.Fetch{Ref: e.Ref, MaxBytes: r.atOnce(member, e)}
-	served, err := rpc.Call[*wire.Copy](link, member, fetch, timeoutFor(int(e.Size)))
-	if err != nil || fetch.MaxBytes == e.Size {
+	request := &wire.Fetch{Ref: e.Ref, MaxBytes: r.atOnce(member, e)}
+	served, err := rpc.Call[*wire.Copy](link, member, request, timeoutFor(int(e.Size)))
+	if err != nil || request.MaxBytes == e.Size {
 		return served, err
 	}
-	whole, until := &wire.Copy{Proof: served.Proof}, link.Now().Add(timeoutFor(int(e.Size)))
-	for i := range piece.Count(e.Size) {
-		request := &wire.FetchPiece{Ref: e.Ref, Index: i, Relay: true}
-		p, err := rpc.Call[*wire.Piece](link, member, request, max(until.Sub(link.Now()), time.Millisecond))
-		if err != nil {
-			return nil, err
-		}
-		if len(p.Bytes) == 0 {
-			return nil, fmt.Errorf("%w: it sends no bytes", errWithheld)
-		}
-		if !piece.Matches(p, e.Ref, i) {
-			r.Blame(member.ID, e.Ref, proof.ErrContent)
-			return nil, fmt.Errorf("%w: %w", errWithheld, proof.ErrContent)
-		}
-		whole.Bytes = append(whole.Bytes, p.Bytes...)
+	pieces := piece.NewSet(link, r.sources.peers, e.Ref, e.Size, nil)
+	pieces.Relay, pieces.Gentle = true, true
+	pieces.Add(fetch.Source{Contact: member, Trip: r.sources.peers.Get(member.ID).Least})
+	switch {
+	case pieces.Run(link.Now().Add(timeoutFor(int(e.Size)))):
+		return &wire.Copy{Proof: served.Proof, Bytes: pieces.Bytes()}, nil
+	case errors.Is(pieces.Err, proof.ErrContent):
+		r.Blame(member.ID, e.Ref, proof.ErrContent)
+		fallthrough
+	case errors.Is(pieces.Err, piece.ErrEmpty):
+		return nil, fmt.Errorf("%w: %w", errWithheld, pieces.Err)
+	case pieces.Err == nil || pieces.Waiting():
+		return nil, fmt.Errorf("%w in time", rpc.ErrUnreachable)
 	}
-	return whole, nil
+	return nil, pieces.Err
 }
 
 // checkServed applies the one rule to what an audit brought, and so keeps anything new.

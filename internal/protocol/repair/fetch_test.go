@@ -149,7 +149,7 @@ func TestARevisionWithNoCopyIsReportedLostUntilOneTurnsUp(t *testing.T) {
 		}
 	}
 	before := w.calls
-	if w.run(time.Minute, fetch); w.calls-before > 7*6*2*7 {
+	if w.run(time.Minute, fetchBytes); w.calls-before > 7*6*2*7 {
 		t.Errorf("%d calls in a minute for a hopeless revision", w.calls-before)
 	}
 

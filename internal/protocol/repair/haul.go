@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// batchBytes is the most content asked of a near supplier at once, unless one block is larger.
+	// batchBytes is the most content asked of a supplier at once, unless one block is larger.
 	batchBytes = 256 << 10
 	// maxBatches bounds the batches under way, and with them a haul's memory.
 	maxBatches = 6
@@ -159,11 +159,8 @@ func (h *haul) assign() {
 		if s.batch != nil || h.batches == maxBatches {
 			continue
 		}
-		m, bytes, most := new(wire.FetchBlocks), 0, batchBytes
-		far := h.r.sources.path(s.ID).Far()
-		if far {
-			most = wire.PieceBytes
-		}
+		atOnce := h.r.sources.atOnce(s.ID)
+		m, bytes, most := new(wire.FetchBlocks), 0, min(batchBytes, atOnce)
 		for _, w := range h.queue {
 			holders := cmp.Or(w.holders&h.sound, w.holders)
 			if w.asked || w.done || holders&s.bit == 0 || h.arrived(w) {
@@ -175,9 +172,9 @@ func (h *haul) assign() {
 			w.asked, bytes = true, bytes+int(w.Size)
 			s.batch, m.Refs = append(s.batch, w), append(m.Refs, w.Ref)
 		}
-		if far && bytes > most {
+		if bytes > atOnce {
 			s.due = h.link.Now().Add(timeoutFor(bytes))
-			m.Part, s.parts, bytes = 1, make([]byte, 0, bytes), most
+			m.Part, s.parts, bytes = 1, make([]byte, 0, bytes), wire.PieceBytes
 		}
 		if s.batch != nil {
 			h.batches++

@@ -63,7 +63,7 @@ func (l *pacedLink) Waiting() int { return len(l.calls) + len(l.arrived) }
 func (l *pacedLink) Ask(to proof.Contact, request wire.Message, timeout time.Duration) {
 	c := &call{to: to, request: request, timeout: timeout}
 	if _, bytes := request.(*wire.FetchBlocks); bytes {
-		c.retryAt = l.sources.path(to.ID).restUntil
+		c.retryAt, _ = l.sources.resting.Get(to.ID)
 	}
 	l.calls = append(l.calls, c)
 }

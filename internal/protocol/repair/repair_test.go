@@ -37,14 +37,14 @@ func TestLoneHolderBeatsStaleMajorityThoughNobodyReads(t *testing.T) {
 	w, peers := newWorld(t)
 	draft := w.commit("atlas", 1, 100, peers[:4]...)
 	final := w.commit("atlas", 2, 100, peers[6])
-	w.run(time.Minute, reconcile, fetch)
+	w.run(time.Minute, reconcile, fetchBytes)
 	w.wantHeld(peers, draft, final)
 }
 
 func TestBothSidesOfAForkAreKeptAndItsSignersNamed(t *testing.T) {
 	w, peers := newWorld(t)
 	a, b := w.commit("atlas", 1, 100, peers[:3]...), w.commit("atlas", 1, 100, peers[3:]...)
-	w.run(time.Minute, reconcile, fetch)
+	w.run(time.Minute, reconcile, fetchBytes)
 	w.wantHeld(peers, a, b)
 	named := found(findings.Fork, peers[6])
 	for _, f := range named {
@@ -92,7 +92,7 @@ func TestAProofNeverStampedIsKeptAndReportedUntilAStampTurnsUp(t *testing.T) {
 	for _, p := range peers {
 		must(0, p.cfg.Verifier.Witness(late))
 	}
-	w.run(2*time.Minute, stamp, reconcile, fetch)
+	w.run(2*time.Minute, stamp, reconcile, fetchBytes)
 	w.wantHeld(peers, saved)
 	for _, p := range peers[:6] {
 		if e := must(p.store.Entry(saved.ref())); !e.Unanchored || len(found(findings.Unanchored, p)) != 1 {
@@ -116,7 +116,7 @@ func TestPeersWhoseClocksAreAheadCostNoProofItsAnchor(t *testing.T) {
 		p.cfg.Date = func() time.Time { return w.now.AddDate(5, 0, 0) }
 	}
 	w.stewardsDown = true
-	w.run(time.Minute, stamp, reconcile, fetch)
+	w.run(time.Minute, stamp, reconcile, fetchBytes)
 	if reports := found(findings.Unanchored, peers...); len(reports) != len(peers) {
 		t.Fatalf("each peer should report what its clock tells it: %v", reports)
 	}
@@ -142,7 +142,7 @@ func TestFlippedBitsAreFoundHealedAndNeverSpread(t *testing.T) {
 	if list := found(findings.Corruption, peers...); len(list) != 3 {
 		t.Fatalf("scrubbing found %v, want 3", list)
 	}
-	w.run(30*time.Second, reconcile, fetch)
+	w.run(30*time.Second, reconcile, fetchBytes)
 	for _, p := range peers {
 		for _, r := range append(revisions, wrong) {
 			if bytes, err := p.store.Bytes(r.ref()); !slices.Equal(bytes, r.bytes) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -19,18 +20,18 @@ const (
 	// shunFor is how long a source that failed us is only a last resort.
 	shunFor = 10 * time.Minute
 
-	// partTime is how long a home's uplink takes over a part. What one takes beyond
-	// that and the round trip, it has queued, and its source rests for restRatio times as long.
-	partTime  = 12 * time.Millisecond
-	restRatio = 4
-	maxRest   = 500 * time.Millisecond
+	// A source whose reply has queued rests for restRatio times as long as that, so that its
+	// readers, who wait in the same queue, have most of its uplink. It rests for maxRestTrips at most.
+	restRatio    = 4
+	maxRestTrips = 10
 )
 
 // sources is what a peer remembers about where bytes may be had. None of it
 // need survive a restart, because former holders also offer what they have.
 type sources struct {
-	failed *recent.Map[proof.Key, time.Time]
-	paths  *recent.Map[proof.Key, path]
+	failed  *recent.Map[proof.Key, time.Time]
+	peers   *flow.Peers
+	resting *recent.Map[proof.Key, time.Time] // until when
 
 	mu     *sync.Mutex
 	former []formerHolder // oldest first
@@ -42,32 +43,23 @@ type formerHolder struct {
 }
 
 func newSources() sources {
-	return sources{failed: recent.New[proof.Key, time.Time](maxShunned), paths: recent.New[proof.Key, path](maxPaths), mu: new(sync.Mutex)}
+	return sources{failed: recent.New[proof.Key, time.Time](maxShunned), peers: flow.NewPeers(maxPaths), resting: recent.New[proof.Key, time.Time](maxPaths), mu: new(sync.Mutex)}
 }
 
-// A path is the way to a peer. A far one's uplink is narrow, and its readers wait
-// in the same queue as repair. So it is asked for a part at a time, and left alone
-// for a while when one has queued. Nobody needs to know how fast the uplink is.
-type path struct {
-	rpc.Distance
-	restUntil time.Time
-}
-
-func (s *sources) path(id proof.Key) path {
-	p, _ := s.paths.Get(id)
-	return p
+// atOnce returns the most bytes to ask of a peer in one request: as many whole pieces as a reader would.
+func (s *sources) atOnce(id proof.Key) int {
+	return s.peers.AtOnce(s.peers.Get(id).Least) / wire.PieceBytes * wire.PieceBytes
 }
 
 // answered takes note of how long a peer took over a request.
 func (s *sources) answered(a rpc.Answer, asked, now time.Time) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	p, took := s.path(a.From.ID), now.Sub(asked)
-	p.Note(took)
-	if _, bytes := a.Reply.(*wire.Blocks); bytes && p.Far() {
-		p.restUntil = now.Add(min(restRatio*(took-p.Trip-partTime), maxRest))
+	if _, bytes := a.Reply.(*wire.Blocks); !bytes {
+		s.peers.Answered(a.From.ID, asked, now)
+		return
 	}
-	s.paths.Put(a.From.ID, p)
+	trip, took := s.peers.Get(a.From.ID).Least, now.Sub(asked)
+	s.peers.Delivered(weight(a.Reply), trip, took)
+	s.resting.Put(a.From.ID, now.Add(min(restRatio*(took-trip*5/4), maxRestTrips*trip)))
 }
 
 // remember notes a member of an earlier term of prefix.

@@ -215,7 +215,7 @@ func (w *world) carry(m wire.Message) wire.Message {
 // The jobs, as run takes them.
 const (
 	reconcile = iota
-	fetch
+	fetchBytes
 	release
 	audit
 	scrub
@@ -226,7 +226,7 @@ const (
 func (w *world) run(d time.Duration, jobs ...int) {
 	w.Helper()
 	if jobs == nil {
-		jobs = []int{reconcile, fetch, release, audit, scrub, stamp}
+		jobs = []int{reconcile, fetchBytes, release, audit, scrub, stamp}
 	}
 	for end := w.now.Add(d); w.now.Before(end); w.now = w.now.Add(20 * time.Millisecond) {
 		for _, p := range w.peers {

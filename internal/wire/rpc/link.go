@@ -24,8 +24,6 @@ type Line struct {
 
 	mu      sync.Mutex
 	arrived []Answer
-	doze    int // how many more routine answers need not wake the task
-	routine func(wire.Message) bool
 }
 
 // NewLink returns a link that calls through c until ctx is done.
@@ -53,30 +51,14 @@ func (l *Line) deliver(a Answer) {
 		l.arrived = make([]Answer, 0, usualAnswers)
 	}
 	l.arrived = append(l.arrived, a)
-	l.doze--
-	dozing := l.doze >= 0 && l.routine(a.Reply)
 	l.mu.Unlock()
-	if dozing {
-		return
-	}
 	select {
 	case l.wake <- struct{}{}:
 	default:
 	}
 }
 
-// Doze is a hint that the task can do nothing with its next n answers, if they are all routine.
-// The next call of Next may then sleep on until there are more. Routine is called concurrently.
-func Doze(link Link, n int, routine func(reply wire.Message) bool) {
-	if l, ok := link.(*Line); ok {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.doze, l.routine = n-len(l.arrived), routine
-	}
-}
-
 func (l *Line) Next(until time.Time) (Answer, bool) {
-	defer Doze(l, 0, nil)
 	for l.Err() == nil {
 		if a, ok := l.pop(); ok {
 			return a, true

@@ -71,19 +71,3 @@ func TestALineCanOutliveItsContext(t *testing.T) {
 		}
 	})
 }
-
-func TestADozingTaskWakesForNewsOrTheAnswerThatCounts(t *testing.T) {
-	for reply, want := range map[wire.Message]time.Duration{&wire.Vote{}: 3 * time.Second, &wire.Outbid{}: time.Second} {
-		synctest.Test(t, func(t *testing.T) {
-			l, start := NewLink(t.Context(), nil), time.Now()
-			for i := range 3 {
-				l.caller = late{delay: time.Duration(i+1) * time.Second, reply: reply}
-				l.Ask(proof.Contact{}, &wire.Propose{}, time.Minute)
-			}
-			Doze(l, 2, func(m wire.Message) bool { _, voted := m.(*wire.Vote); return voted })
-			if _, ok := l.Next(start.Add(time.Minute)); !ok || time.Since(start) != want {
-				t.Errorf("woke for a %T after %v, want %v", reply, time.Since(start), want)
-			}
-		})
-	}
-}

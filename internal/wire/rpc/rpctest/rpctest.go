@@ -19,6 +19,9 @@ type Script func(to proof.Contact, request wire.Message) (wire.Message, time.Dur
 
 // A Link is an rpc.Link whose time passes only while it waits.
 type Link struct {
+	// Moving says that every reply is on its way for as long as it takes, so that only one that Never comes times out.
+	Moving bool
+
 	script   Script
 	now, end time.Time
 	arrivals []arrival
@@ -47,7 +50,7 @@ func (l *Link) Err() error {
 func (l *Link) Ask(to proof.Contact, request wire.Message, timeout time.Duration) {
 	reply, delay := l.script(to, request)
 	a := arrival{l.now.Add(delay), rpc.NewAnswer(to, request, reply, nil)}
-	if delay > timeout {
+	if delay > timeout && (!l.Moving || delay >= Never) {
 		a = arrival{l.now.Add(timeout), rpc.NewAnswer(to, request, nil, rpc.ErrUnreachable)}
 	}
 	l.arrivals = append(l.arrivals, a)

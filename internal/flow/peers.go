@@ -1,0 +1,225 @@
+package flow
+
+import (
+	"sync"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
+)
+
+const (
+	// RetransmitMargin is how much later than usual an answer must be before it is taken for lost.
+	// Anything less is often a busy machine's scheduler.
+	RetransmitMargin = 40 * time.Millisecond
+	// minHedge is the least wait before a second source is asked for the same bytes.
+	minHedge = 4 * time.Millisecond
+	// shunFor is how long a peer that has let us down is asked only for want of others.
+	shunFor = 30 * time.Second
+
+	// FlightBytes is what one flight of datagrams carries.
+	FlightBytes = 96 << 10
+	// Each further flight brings twice as much and costs a round trip. Those may add up to
+	// flightsTime, which is about what a block's members would spend on cutting it into pieces.
+	flightsTime = 30 * time.Millisecond
+	// slowPiece is the time for a piece from which a whole block would take longer than slowCall.
+	slowPiece = slowCall / wire.MaxPieces
+
+	// The retry budget gains a token for five answers, as gRPC's does for ten, and one a second regardless.
+	// A new caller has enough for two of its sources to fail it in the largest block.
+	tokensPerAnswer = 0.2
+	firstTokens     = 12
+	mostTokens      = 128
+)
+
+// A Peer is what a caller has seen of one node. It decides whom a call asks
+// and how long it waits, and never whom it believes.
+type Peer struct {
+	RTT                    // of short questions
+	HeardAt      time.Time // when the last of those that it answered was asked
+	Silent       bool      // we waited for it in vain, and have not heard from it since
+	ShunnedUntil time.Time // it failed to back a claim, or to send bytes that it has
+	TendedAt     time.Time // when read-repair last went out of its way for it
+}
+
+// Peers is a caller's one table of round trips and health, from which all its waits derive.
+// It also holds the caller's one budget for retries and hedges. It is safe for concurrent use.
+type Peers struct {
+	Setbacks Setbacks
+	// Anyone is what to expect of a peer that has never answered. It may be replaced before first use.
+	Anyone *Spread
+
+	mu        sync.Mutex
+	byID      *recent.Map[proof.Key, *Peer]
+	transfers [2]RTT // beyond the round trip: of a short reply, and of each piece's worth of a long one
+	budget    Bucket
+}
+
+// NewPeers returns a table that remembers up to limit peers.
+func NewPeers(limit int) *Peers {
+	p := &Peers{Anyone: new(Spread), byID: recent.New[proof.Key, *Peer](limit), budget: Bucket{Rate: 1, Burst: mostTokens}}
+	p.budget.missing = mostTokens - firstTokens
+	return p
+}
+
+// Get returns what is known of a peer.
+func (p *Peers) Get(id proof.Key) Peer {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if peer, ok := p.byID.Get(id); ok {
+		return *peer
+	}
+	return Peer{}
+}
+
+// Note changes what is known of a peer, and returns the result.
+func (p *Peers) Note(id proof.Key, change func(*Peer)) Peer {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	peer := p.byID.Memo(id, func() *Peer { return new(Peer) })
+	change(peer)
+	return *peer
+}
+
+// Answered takes note of the answer to a short question.
+func (p *Peers) Answered(id proof.Key, asked, now time.Time) Peer {
+	p.Anyone.sample(now.Sub(asked))
+	return p.Note(id, func(peer *Peer) {
+		peer.Sample(now.Sub(asked))
+		peer.HeardAt, peer.Silent = asked, false
+	})
+}
+
+// Shun makes a peer a last choice for a while.
+func (p *Peers) Shun(id proof.Key, now time.Time) Peer {
+	return p.Note(id, func(peer *Peer) { peer.ShunnedUntil = now.Add(shunFor) })
+}
+
+// Patience returns how long to wait for a peer's answer to a short question before
+// going on without it. That allows for one packet to be lost and sent again.
+func (p *Peers) Patience(peer Peer) time.Duration {
+	const margin = RetransmitMargin * 5 / 4
+	if peer.Known() {
+		return peer.Timeout(margin) + peer.Smoothed
+	}
+	anyone := p.Anyone.get()
+	return max(anyone.Timeout(0), 2*anyone.Smoothed+margin)
+}
+
+// Trip returns the round trip to expect of a peer.
+func (p *Peers) Trip(peer Peer) time.Duration {
+	if peer.Known() {
+		return peer.Smoothed
+	}
+	return p.Anyone.get().Smoothed
+}
+
+// transfer returns the estimate for replies of a size, and how many of its units they are.
+func (p *Peers) transfer(bytes int) (*RTT, time.Duration) {
+	if bytes <= wire.PieceBytes/4 {
+		return &p.transfers[0], 1
+	}
+	return &p.transfers[1], time.Duration((bytes + wire.PieceBytes - 1) / wire.PieceBytes)
+}
+
+// Delivered takes note of good bytes from a source a trip away. That earns a part of a retry.
+func (p *Peers) Delivered(bytes int, trip, took time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	estimate, units := p.transfer(bytes)
+	estimate.Sample(max(took-trip, minHedge/4) / units)
+	p.budget.Add(tokensPerAnswer)
+}
+
+// Succeeded takes note of a round that has. That earns a part of a retry.
+func (p *Peers) Succeeded() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.budget.Add(tokensPerAnswer)
+}
+
+// HedgeAfter returns how long bytes may take from a source a trip away, before another is asked too.
+// It goes by how long others have taken, so a queue on the caller's own line is not blamed on the source.
+func (p *Peers) HedgeAfter(bytes int, trip time.Duration) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	estimate, units := p.transfer(bytes)
+	transfer := estimate.Timeout(0) * units
+	if !estimate.Known() { // a line that carries less than a flight in a round trip is a narrow one
+		transfer = trip * time.Duration(bytes) / FlightBytes
+	}
+	return max(trip*5/4+transfer, minHedge)
+}
+
+// AtOnce returns the most bytes to ask of one source in one request, given the least round trip to it.
+// A larger block comes sooner in pieces from several, and on a slow line a hedge then wastes only a piece.
+func (p *Peers) AtOnce(least time.Duration) int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if long := p.transfers[1]; least == 0 || !long.Known() || long.Smoothed > slowPiece {
+		return FlightBytes
+	}
+	return min(FlightBytes<<min(flightsTime/least, 8), proof.MaxBlockBytes)
+}
+
+// Spend takes from the budget what it costs to ask again for so many bytes: a token for each piece's worth.
+// If the budget does not allow that, Spend returns how long it will be until it might, and otherwise zero.
+// Retries and hedges thus add a bounded share to the load, just when all calls are late and would want them.
+func (p *Peers) Spend(now time.Time, why Setback, bytes int) (wait time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if wait = p.budget.Wait(now, 1); wait > 0 {
+		p.Setbacks.Count(OverBudget)
+		return wait
+	}
+	_, units := p.transfer(bytes)
+	p.budget.Charge(now, float64(units))
+	p.Setbacks.Count(why)
+	return 0
+}
+
+// Spare reports whether the budget has enough to hedge even what is not late.
+func (p *Peers) Spare(now time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.budget.Level(now) > firstTokens*3/4
+}
+
+// firstVariation makes a caller that has seen nothing allow for a peer on the other side of the world.
+const firstVariation = 60 * time.Millisecond
+
+// A Spread is the round trips to all the peers that have answered, taken together. It says whether
+// the network spans a town or the world, so it is worth keeping between runs. It is safe for concurrent use.
+type Spread struct {
+	mu  sync.Mutex
+	rtt RTT
+}
+
+func (s *Spread) get() RTT {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.rtt.Known() {
+		return RTT{Variation: firstVariation}
+	}
+	return s.rtt
+}
+
+// sample gives each answer little weight, since those of one cohort come nearest first.
+func (s *Spread) sample(took time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.rtt.Known() {
+		s.rtt.Variation = firstVariation
+	}
+	s.rtt.Least = 0 // a nearer peer says nothing against the farther ones
+	s.rtt.sample(took, 64)
+}
+
+func (s *Spread) Code(c *codec.Coder) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	codec.Uint(c, &s.rtt.Smoothed)
+	codec.Uint(c, &s.rtt.Variation)
+}

@@ -1,0 +1,230 @@
+package quorum
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/protocol/fetch"
+	"lanternpost.org/lanternpost/internal/protocol/piece"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A claim is a revision that some heads name. A read fetches its copy from those who make it: the
+// proof, with the bytes if one request may bring them all. Otherwise those come in pieces, at the same time.
+type claim struct {
+	read *read
+	ref  proof.Ref
+	size uint32
+
+	holders int  // how many say that they have the bytes
+	hot     bool // one of them will not send them whole
+	trusted bool // not all who make the claim are shunned
+
+	copy   *fetch.Fetch // nil until it is needed
+	pieces *piece.Set   // likewise
+}
+
+// addClaim takes note of what a head claims.
+func (r *read) addClaim(s *source) {
+	h := s.head
+	if h.Revision.IsZero() {
+		return
+	}
+	ref := proof.Ref{Block: r.block, Revision: h.Revision, Hash: h.Hash}
+	i := slices.IndexFunc(r.claims, func(c *claim) bool { return c.ref == ref && c.size == h.Size })
+	if i < 0 { // keep them newest first
+		if i = slices.IndexFunc(r.claims, func(c *claim) bool { return h.Revision.After(c.ref.Revision) }); i < 0 {
+			i = len(r.claims)
+		}
+		r.claims = slices.Insert(r.claims, i, &claim{read: r, ref: ref, size: h.Size})
+	}
+	c := r.claims[i]
+	s.claim, c.hot, c.trusted = c, c.hot || h.Hot, c.trusted || !r.shunned(s)
+	if h.Held {
+		c.holders++
+	}
+}
+
+// pursueClaims drives the fetches that could change the result. It returns when to look again for
+// those that are worth waiting for, or zero, and when for those that are not.
+func (r *read) pursueClaims() (wake, meanwhile time.Time) {
+	for _, c := range r.claims {
+		var forCopy, forPieces time.Time
+		if c.needsPieces() {
+			forPieces = c.pursuePieces()
+		}
+		if c.needsCopy() {
+			forCopy = c.pursueCopy()
+		}
+		meanwhile = fetch.Sooner(meanwhile, fetch.Sooner(forCopy, forPieces))
+		next := r.whileWorthwhile(c, c.copy, forCopy)
+		if !forPieces.IsZero() && c.proven() { // until then the claim may be a liar's
+			next = fetch.Sooner(next, r.whileWorthwhile(c, c.pieces.Fetch, forPieces))
+		}
+		// An honest member holds this one. To fetch an older one too would double the load on a cohort that has fallen behind.
+		if wake = fetch.Sooner(wake, next); !next.IsZero() && c.holders > r.genesis.Faults() && c.ref.Revision.After(r.tally.Served().Revision()) {
+			break
+		}
+	}
+	return wake, meanwhile
+}
+
+func (c *claim) proven() bool {
+	return slices.ContainsFunc(c.read.tally.Proven(), func(v proof.Verified) bool { return v.Ref() == c.ref })
+}
+
+// inPieces reports whether the bytes are to be fetched in pieces.
+func (c *claim) inPieces() bool {
+	r := c.read
+	return !r.NoBytes && c.holders > 0 && c.size > 0 && c.size <= proof.MaxBlockBytes && (c.hot || r.detoured || c.size > r.atOnce)
+}
+
+// needsCopy reports whether another copy could change the result.
+func (c *claim) needsCopy() bool {
+	switch served := c.read.tally.Served(); {
+	case served.Revision().After(c.ref.Revision):
+		return false
+	case served.Ref() == c.ref:
+		return served.Verdict() != proof.Anchored // another member may have the stamp
+	case served.Revision() == c.ref.Revision:
+		return !c.proven() // a fork
+	}
+	return !c.proven() || c.holders > 0 && !c.inPieces()
+}
+
+// needsPieces reports whether the bytes are to come in pieces, and would be served in place of those at hand.
+func (c *claim) needsPieces() bool {
+	served := c.read.tally.Served()
+	outranks := func(v proof.Verified) bool { return v.Ref() == c.ref && v.Outranks(served) }
+	return c.inPieces() && c.read.tally.Wants(c.ref) &&
+		(c.ref.Revision.After(served.Revision()) || slices.ContainsFunc(c.read.tally.Proven(), outranks))
+}
+
+func (c *claim) pursueCopy() (wake time.Time) {
+	r := c.read
+	if until := r.awaitFirstChoice(c); !until.IsZero() {
+		return until
+	}
+	if c.copy == nil {
+		c.copy = fetch.New(r.link, r.peers, c, 0)
+		c.copy.Eager = r.cold // it has spent a round trip already
+	}
+	for s := range r.inRotation {
+		if s.claim == c && !s.sentCopy {
+			role := r.roleOf(s)
+			if !s.head.Held {
+				role = fetch.Reserve
+			}
+			c.copy.Add(fetch.Source{Contact: s.Contact, Role: role, Trip: r.fairTrip(s)})
+		}
+	}
+	return c.copy.Pursue()
+}
+
+// awaitFirstChoice returns until when to leave c to the member that was asked for its copy
+// along with its head, or zero. To ask another before it has answered is a hedge.
+func (r *read) awaitFirstChoice(c *claim) time.Time {
+	i := slices.IndexFunc(r.sources, func(s source) bool { return s.waiting() && s.query.WithProof })
+	if i < 0 || r.hedged {
+		return time.Time{}
+	}
+	s, now, bytes := &r.sources[i], r.link.Now(), c.copyBytes()
+	patience := r.peers.HedgeAfter(bytes, max(r.fairTrip(s), r.trip))
+	if due := s.queryAt.Add(patience); due.After(now) {
+		return due
+	}
+	if wait := r.peers.Spend(now, flow.Hedged, bytes); wait > 0 {
+		return now.Add(min(wait, patience))
+	}
+	r.hedged = true
+	r.shun(s)
+	return time.Time{}
+}
+
+// copyBytes returns how many bytes are to come with the proof.
+func (c *claim) copyBytes() int {
+	if c.read.NoBytes || c.inPieces() || !c.read.tally.Wants(c.ref) {
+		return 0
+	}
+	return int(min(c.size, c.read.atOnce))
+}
+
+// Request implements [fetch.Job], for the copy.
+func (c *claim) Request(int) (wire.Message, int) {
+	request := &wire.Fetch{Ref: c.ref}
+	if c.copyBytes() > 0 {
+		request.MaxBytes, request.Detour = c.read.atOnce, true
+	}
+	return request, c.copyBytes()
+}
+
+// Accept implements [fetch.Job].
+func (c *claim) Accept(_ int, a rpc.Answer) error {
+	r, maxBytes := c.read, a.Request.(*wire.Fetch).MaxBytes
+	if _, ok := a.Reply.(*wire.Detour); ok && maxBytes > 0 {
+		r.detoured = true
+		return fetch.ErrAgain // the proof is still to be had
+	}
+	served, err := rpc.As[*wire.Copy](a)
+	if errors.Is(err, wire.ErrMissing) {
+		return errWithheld // it has just said that it has the proof
+	} else if err != nil {
+		return err
+	}
+	if err := r.takeCopy(r.source(a.From.ID), served, maxBytes); err != nil {
+		return err
+	}
+	if r.tally.Served().Ref() != c.ref || c.needsCopy() {
+		return fetch.ErrSpent
+	}
+	return nil
+}
+
+func (c *claim) pursuePieces() (wake time.Time) {
+	r := c.read
+	if c.pieces == nil {
+		c.pieces = piece.NewSet(r.link, r.peers, c.ref, c.size, nil)
+	}
+	if c.pieces.Done() {
+		if c.proven() {
+			r.tally.AddBytes(c.ref, c.pieces.Bytes())
+		}
+		return time.Time{}
+	}
+	// If few claim what is proven, the read has crossed a write, which will have reached the others by now.
+	crossed := c.proven() && c.holders+len(r.sources)-r.heard <= r.genesis.Faults()
+	for s := range r.inRotation {
+		h := s.head
+		if h == nil || !h.Held || s.claim != c && !(crossed && !h.Hot && c.ref.Revision.After(h.Revision)) {
+			continue
+		}
+		role := r.roleOf(s)
+		if c.pieces.AddCaches(h.Caches); len(h.Caches) > 0 || r.hot > r.genesis.Faults() {
+			role = fetch.Reserve
+		}
+		c.pieces.Add(fetch.Source{Contact: s.Contact, Role: role, Trip: r.fairTrip(s)})
+	}
+	return c.pieces.Pursue()
+}
+
+// fetches yields those that the read has begun.
+func (r *read) fetches(yield func(*fetch.Fetch) bool) {
+	for _, c := range r.claims {
+		if c.copy != nil && !yield(c.copy) || c.pieces != nil && !yield(c.pieces.Fetch) {
+			return
+		}
+	}
+}
+
+// forgetClaims starts a round. It keeps only the pieces that a later round could finish.
+func (r *read) forgetClaims() {
+	r.claims = slices.DeleteFunc(r.claims, func(c *claim) bool { return c.pieces == nil || !c.proven() || !r.tally.Wants(c.ref) })
+	for _, c := range r.claims {
+		c.pieces.Restart()
+		c.copy, c.holders, c.trusted = nil, 0, false
+	}
+}
