@@ -73,10 +73,10 @@ func (w *town) addLine(rate, queue string) *line {
 	w.addNamespace(l.name)
 	w.addNamespace(l.name + "r")
 	w.sh(`C=%[1]s R=%[1]sr
-		ip link add wire netns $C type veth peer name down netns $R
+		ip link add wire netns $C type veth peer name back netns $R
 		ip link add out netns $R type veth peer name line%[2]d netns $N
 		ip -n $R link add br0 type bridge; ip -n $R link set br0 up
-		ip -n $R link set down master br0 up; ip -n $R link set out master br0 up; ip -n $N link set line%[2]d master br0 up
+		ip -n $R link set back master br0 up; ip -n $R link set out master br0 up; ip -n $N link set line%[2]d master br0 up
 		ip -n $C addr del 127.0.0.1/8 dev lo; ip -n $C addr add 127.0.0.2/32 dev lo
 		ip -n $C addr add 10.9.0.%[3]d/24 dev wire; ip -n $C link set wire up; ip -n $C route add 127.0.0.1 via 10.9.0.1`,
 		l.name, w.lines, w.lines+1)
@@ -85,7 +85,7 @@ func (w *town) addLine(rate, queue string) *line {
 }
 
 func (l *line) shape(rate, queue string) {
-	l.sh(`for d in out down; do tc -n %sr qdisc replace dev $d root tbf rate %s burst 64kb latency %s; done`, l.name, rate, queue)
+	l.sh(`for d in out back; do tc -n %sr qdisc replace dev $d root tbf rate %s burst 64kb latency %s; done`, l.name, rate, queue)
 }
 
 // run runs the product in a namespace, which is the line's for a slow call and the town's for a quick one.

@@ -27,6 +27,7 @@ type assembly struct {
 	missing int
 	parity  []byte // nil until it has come
 	began   time.Time
+	retried bool // the request was, before the first fragment came
 
 	unasked int   // the first fragment not yet asked for
 	flight  []int // fragments in the order asked; some in the middle may have come
@@ -71,8 +72,11 @@ func (a *assembly) launch(i int, now time.Time) {
 	a.flying++
 }
 
-// askedAt returns when a fragment was last asked for.
-func (a *assembly) askedAt(index int) time.Time { return a.began.Add(a.slots[index].at) }
+// askedAt returns when a fragment was last asked for, and whether that was the only time.
+func (a *assembly) askedAt(index int) (at time.Time, once bool) {
+	s := &a.slots[index]
+	return a.began.Add(s.at), s.order > 0 && !s.repeated && !(a.retried && s.at == 0)
+}
 
 // short reports whether the server keeps nothing of this reply.
 func (a *assembly) short() bool { return len(a.slots) <= minWindow }

@@ -19,6 +19,7 @@ type call struct {
 	deadline flow.Deadline
 	started  time.Time // zero while it waits for a share of the window
 	sharing  bool      // it counts among those that have one
+	firstAsk time.Time // of those that the reply may be an answer to
 	lastAsk  time.Time
 	movedAt  time.Time // when its progress was last reported
 	moved    int       // bytes since then
@@ -95,6 +96,14 @@ func (c *Client) excuse(call *call, bytes, own int, now time.Time) {
 	}
 }
 
+// queuedBytes returns the bytes that have come since the call's last report, if it can have been behind them.
+func (c *Client) queuedBytes(call *call) int {
+	if c.downlink.queueing == 0 {
+		return 0
+	}
+	return c.downlink.bytes - call.seen
+}
+
 // excuseWait is for a call that has been behind others, as far as those have been moving.
 func (c *Client) excuseWait(call *call, now time.Time) {
 	if now.Sub(call.movedAt) >= ReportEvery {
@@ -117,7 +126,7 @@ func (c *Client) request(call *call, window int, now time.Time) effects {
 	}
 	if call.retries == 0 {
 		// A retry asks for little, but the whole flight may yet come, and must not be asked for twice.
-		call.asked, call.window = now, window
+		call.asked, call.firstAsk, call.window = now, now, window
 	}
 	call.lastAsk = now
 	c.expect(call, now)
@@ -218,7 +227,8 @@ func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects 
 	case !call.Long && fragments(a.length) > minWindow:
 		return c.end(call, nil, ErrNoPath) // or one packet would cost us a megabyte
 	case r == nil:
-		call.reply = newAssembly(a.edition, a.length, call.window, call.lastAsk)
+		call.reply = newAssembly(a.edition, a.length, call.window, call.firstAsk)
+		call.reply.retried = call.retries > 0
 	case r.edition != a.edition || len(r.data) != a.length:
 		call.editions++
 		if call.editions > maxEditions {
@@ -227,14 +237,17 @@ func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects 
 		call.reply = newAssembly(a.edition, a.length, 0, now)
 	}
 	r := call.reply
+	c.downlink.arrived(now, len(a.data))
 	if r.add(a.index, a.data) {
 		call.repeated, call.retries = false, 0
 		c.setSharing(call, call.Long)
-		c.downlink.arrived(now, len(a.data), now.Sub(r.askedAt(a.index))-call.path.distance.Trip)
+		if asked, once := r.askedAt(a.index); once { // or there is no telling which ask it answers
+			c.downlink.measure(now.Sub(asked) - call.path.distance.Trip)
+		}
 		c.window.count(r.losses, c.downlink.bloated())
 		r.losses = 0
 		if call.moved += len(a.data); now.Sub(call.movedAt) >= ReportEvery {
-			c.excuse(call, call.moved, call.moved, now)
+			c.excuse(call, max(call.moved, c.queuedBytes(call)), call.moved, now)
 		}
 		c.expect(call, now)
 	}

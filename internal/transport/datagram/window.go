@@ -49,10 +49,10 @@ type downlink struct {
 	queueing time.Duration // how much longer than usual the latest arrival took
 }
 
-// arrived takes note of a fragment that took so much longer than its path's least round trip.
-func (d *downlink) arrived(now time.Time, bytes int, delay time.Duration) {
-	d.bytes, d.lastAt, d.queueing = d.bytes+bytes, now, max(delay-usualQueue, 0)
-}
+func (d *downlink) arrived(now time.Time, bytes int) { d.bytes, d.lastAt = d.bytes+bytes, now }
+
+// measure takes note of a fragment that took so much longer than its path's least round trip.
+func (d *downlink) measure(delay time.Duration) { d.queueing = max(delay-usualQueue, 0) }
 
 // overtaken takes note of a first answer. It may have waited for its handler, so it can only show the queue to be shorter.
 func (d *downlink) overtaken(delay time.Duration) {
