@@ -78,18 +78,20 @@ type lane struct {
 	timer  *time.Timer // serves every call's deadline, and idleness
 	alarm  time.Time   // when it fires
 
-	uploading  time.Duration // the longest that a request has been seen to take on its way
+	window     flow.SendWindow
+	opened     chan struct{} // wakes a writer that waits for it
+	pushed     int64         // the bytes of all its calls so far
+	slow       bool          // one of them has been on its way for long
 	movedAt    time.Time     // when the calls were last told of progress
-	unreported int           // bytes that have crossed since
-
+	unreported int           // bytes of replies since then
 }
 
 type call struct {
-	made     time.Time
-	deadline flow.Deadline
-	unsent   int // bytes of the request that the node has not said it has
-	watcher  Watcher
-	done     receiver
+	made, movedAt time.Time
+	deadline      flow.Deadline
+	start, end    int64 // of its request in the stream
+	watcher       Watcher
+	done          receiver
 }
 
 // sendFrame makes a call on a stream. It takes over p.
@@ -135,7 +137,7 @@ func (n *Node) lane(to proof.Contact, key laneKey) (*lane, error) {
 	if l := n.lanes[key]; l != nil {
 		return l, nil
 	}
-	l = &lane{node: n, key: key, calls: make(map[uint32]*call), used: time.Now()}
+	l = &lane{node: n, key: key, calls: make(map[uint32]*call), used: time.Now(), opened: make(chan struct{}, 1)}
 	l.outbox.written, l.outbox.sent = l.unqueue, &n.out[key.class]
 	l.outbox.attended = true // by run, once it has a stream
 	last, _ := n.lastUsed.Get(key)
@@ -150,7 +152,7 @@ func (n *Node) lane(to proof.Contact, key laneKey) (*lane, error) {
 // patience returns how long the lane stays open without a call.
 func (l *lane) patience() time.Duration {
 	switch {
-	case l.uploading >= loneTimeout:
+	case l.slow:
 		return slowIdleTimeout
 	case l.key.class == wire.Write && l.next <= loneCalls && !l.again:
 		return loneTimeout
@@ -175,8 +177,8 @@ func (l *lane) send(p parcel, timeout time.Duration, w Watcher, done receiver) e
 	l.next++
 	l.queued += p.size()
 	l.used = time.Now()
-	c := &call{l.used, flow.NewDeadline(l.used, timeout), p.size(), w, done}
-	l.calls[l.next] = c
+	c := &call{l.used, l.used, flow.NewDeadline(l.used, timeout), l.pushed, l.pushed + int64(p.size()), w, done}
+	l.calls[l.next], l.pushed = c, c.end
 	if c.deadline.At().Before(l.alarm) {
 		l.alarm = c.deadline.At()
 		l.timer.Reset(timeout)
@@ -187,7 +189,7 @@ func (l *lane) send(p parcel, timeout time.Duration, w Watcher, done receiver) e
 	return nil
 }
 
-func (l *lane) flush() { l.outbox.flush(l.stream) }
+func (l *lane) flush() { l.outbox.flush(windowedStream{l.stream, l}) }
 
 func (l *lane) unqueue(bytes int) {
 	l.mu.Lock()
@@ -242,12 +244,12 @@ func (l *lane) receive(r *bufio.Reader) error {
 			return err
 		}
 		l.node.in[l.key.class].Add(uint64(headerBytes + h.length))
-		body, err := readBody(gauged(r, h, func(bytes int) { l.moved(h.call, bytes) }), h)
+		body, err := readBody(l.gauged(r, h), h)
 		if err != nil {
 			return err
 		}
 		if m := wire.AsReceiving(body); m != nil {
-			l.uploaded(h.call, int(m.Bytes))
+			l.uploaded(m.Total)
 		} else if c := l.answered(h); c != nil {
 			c.done(body, nil)
 		}
@@ -297,6 +299,7 @@ func (l *lane) fail(cause error) {
 	}
 	calls, s, err := l.calls, l.stream, l.err
 	l.calls = nil
+	l.wakeWriter()
 	l.timer.Stop()
 	l.mu.Unlock()
 

@@ -2,10 +2,12 @@ package transport
 
 import (
 	"io"
+	"sync"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/transport/datagram"
+	"lanternpost.org/lanternpost/internal/transport/p2p"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -34,83 +36,129 @@ func (w watched) Go(to proof.Contact, request wire.Message, timeout time.Duratio
 	w.node.resolve(to, outgoing{request, timeout, w.watcher, done})
 }
 
-// A gauge is a reader that reports the bytes read now and then. A quick transfer is never reported.
-type gauge struct {
-	io.Reader
-	report func(bytes int)
-	since  time.Time
-	bytes  int
+// A receipts sends a session's wire.Receiving. While the stream is young that is as often as it
+// has grown by an eighth, so that the caller's window opens quickly, and later ten times a second.
+type receipts struct {
+	mu              sync.Mutex
+	total, reported int64
+	due             bool
 }
 
-func (g *gauge) Read(b []byte) (int, error) {
-	n, err := g.Reader.Read(b)
-	g.bytes += n
-	if now := time.Now(); n > 0 && now.Sub(g.since) >= datagram.ReportEvery {
-		g.report(g.bytes)
-		g.since, g.bytes = now, 0
+// received takes note of bytes read from the session's stream.
+func (s *session) received(bytes int) {
+	r := &s.receipts
+	r.mu.Lock()
+	r.total += int64(bytes)
+	owed := r.total - r.reported
+	now := owed >= max(flow.ReceiptBytes, r.total/8)
+	if !now && !r.due && owed >= flow.ReceiptBytes {
+		r.due = true
+		time.AfterFunc(datagram.ReportEvery, s.sendReceipt)
 	}
-	return n, err
-}
-
-// gauged returns r, from which a frame's message is about to be read, with a gauge if that may take long.
-func gauged(r io.Reader, h header, report func(bytes int)) io.Reader {
-	if h.length <= readBufferBytes {
-		return r
+	r.mu.Unlock()
+	if now {
+		s.sendReceipt()
 	}
-	return &gauge{Reader: r, report: report, since: time.Now()}
 }
 
-// reporting returns a reader of a request's message that tells the caller how it is coming in.
-func (s *session) reporting(r io.Reader, h header) io.Reader {
-	return gauged(r, h, func(bytes int) { s.reply(h.call, &wire.Receiving{Bytes: uint32(bytes)}) })
+func (s *session) sendReceipt() {
+	r := &s.receipts
+	r.mu.Lock()
+	total, owed := r.total, r.total > r.reported
+	r.reported, r.due = total, false
+	r.mu.Unlock()
+	if owed {
+		s.reply(0, &wire.Receiving{Total: total})
+	}
 }
 
-// uploaded takes the node's word that it has received more of a call's request, but for no more than there is.
-func (l *lane) uploaded(number uint32, bytes int) {
+// A windowedStream is a lane's stream, whose Write keeps to the lane's window.
+type windowedStream struct {
+	p2p.Stream
+	lane *lane
+}
+
+func (w windowedStream) Write(b []byte) (written int, err error) {
+	for l := w.lane; written < len(b) && err == nil; {
+		l.mu.Lock()
+		n, ended := l.window.Take(time.Now(), len(b)-written), l.err
+		l.mu.Unlock()
+		switch {
+		case ended != nil:
+			return written, ended
+		case n > 0:
+			n, err = w.Stream.Write(b[written : written+n])
+			written += n
+		default:
+			select {
+			case <-l.opened:
+			case <-time.After(stallTimeout):
+				err = errTimeout
+			}
+		}
+	}
+	return written, err
+}
+
+// wakeWriter is for when the lane's window has opened, or the lane has ended.
+func (l *lane) wakeWriter() {
+	select {
+	case l.opened <- struct{}{}:
+	default:
+	}
+}
+
+// uploaded takes note of how much of the stream the node has had. That is progress for the calls that it had not had whole.
+func (l *lane) uploaded(total int64) {
 	l.mu.Lock()
-	c := l.calls[number]
-	if c == nil {
+	now := time.Now()
+	from, to := l.window.Acknowledge(now, total)
+	l.wakeWriter()
+	if to == from {
 		l.mu.Unlock()
 		return
 	}
-	bytes = min(bytes, c.unsent)
-	c.unsent, l.uploading = c.unsent-bytes, max(l.uploading, time.Since(c.made))
-	l.mu.Unlock()
-	if bytes > 0 {
-		l.stream.SetWriteDeadline(time.Now().Add(stallTimeout + time.Second))
-		l.moved(number, bytes)
-	}
+	l.stream.SetWriteDeadline(now.Add(stallTimeout + time.Second))
+	l.excuseAndUnlock(now, int(to-from), func(_ uint32, c *call) (int, bool) {
+		l.slow = l.slow || c.end > from && now.Sub(c.made) >= loneTimeout
+		return int(max(min(c.end, to)-max(c.start, from), 0)), c.end > from
+	})
 }
 
-// moved takes note that bytes of a call have crossed. That excuses the wait of the calls behind it too.
-func (l *lane) moved(number uint32, bytes int) {
-	type report struct {
-		to    Watcher
-		bytes int
-	}
-	var reports []report
+// downloaded takes note of bytes of a call's reply, and of the replies before it. That is progress for the calls behind it too.
+func (l *lane) downloaded(number uint32, own int) {
 	l.mu.Lock()
-	now := time.Now()
-	since := flow.MovingSince(l.movedAt, now, l.unreported+bytes)
-	l.used, l.movedAt, l.unreported = now, now, 0
-	for other, c := range l.calls {
-		if int32(number-other) > overtaking {
-			continue
+	bytes := own + l.unreported
+	l.unreported = 0
+	l.excuseAndUnlock(time.Now(), bytes, func(other uint32, _ *call) (int, bool) {
+		if other == number {
+			return own, true
 		}
-		c.deadline.Excuse(since, now)
-		if c.watcher != nil && other == number {
-			reports = append(reports, report{c.watcher, bytes})
-		} else if c.watcher != nil {
-			reports = append(reports, report{c.watcher, 0})
+		return 0, int32(number-other) <= overtaking
+	})
+}
+
+// excuseAndUnlock excuses the time that so many bytes account for to the calls that were waiting for them.
+func (l *lane) excuseAndUnlock(now time.Time, bytes int, waited func(number uint32, c *call) (own int, ok bool)) {
+	var reports []func()
+	for number, c := range l.calls {
+		if own, ok := waited(number, c); ok && now.Sub(c.made) >= datagram.ReportEvery {
+			since := flow.MovingSince(c.movedAt, now, bytes)
+			c.deadline.Excuse(since, now)
+			c.movedAt, l.used = now, now
+			if c.watcher != nil {
+				reports = append(reports, func() { c.watcher(since, own) })
+			}
 		}
 	}
+	l.movedAt = now
 	l.mu.Unlock()
-	for _, r := range reports {
-		r.to(since, r.bytes)
+	for _, report := range reports {
+		report()
 	}
 }
 
-// answered takes a call out of the lane, and returns nil if it has timed out. Many short calls
+// answered takes a call out of the lane, and returns nil if it has timed out. Many short replies
 // take as long on a slow line as one long one, so the end of a slow call is progress for the rest.
 func (l *lane) answered(h header) *call {
 	l.mu.Lock()
@@ -118,12 +166,39 @@ func (l *lane) answered(h header) *call {
 	delete(l.calls, h.call)
 	slow := c != nil && now.Sub(c.made) >= datagram.ReportEvery
 	if slow {
-		l.unreported += c.unsent + min(h.length, readBufferBytes)
+		l.unreported += min(h.length, wire.PieceBytes)
 	}
 	due := slow && now.Sub(l.movedAt) >= datagram.ReportEvery
 	l.mu.Unlock()
 	if due {
-		l.moved(h.call, 0)
+		l.downloaded(h.call, 0)
 	}
 	return c
+}
+
+// A gauge reads a reply, and tells its lane now and then how far it has got. A quick one is never reported.
+type gauge struct {
+	io.Reader
+	lane  *lane
+	call  uint32
+	since time.Time
+	bytes int
+}
+
+func (g *gauge) Read(b []byte) (int, error) {
+	n, err := g.Reader.Read(b)
+	g.bytes += n
+	if now := time.Now(); n > 0 && now.Sub(g.since) >= datagram.ReportEvery {
+		g.lane.downloaded(g.call, g.bytes)
+		g.since, g.bytes = now, 0
+	}
+	return n, err
+}
+
+// gauged returns r, from which a reply is about to be read, with a gauge if that may take long.
+func (l *lane) gauged(r io.Reader, h header) io.Reader {
+	if h.length <= readBufferBytes {
+		return r
+	}
+	return &gauge{Reader: r, lane: l, call: h.call, since: time.Now()}
 }

@@ -42,17 +42,18 @@ var (
 
 // A session answers the requests that arrive on one stream.
 type session struct {
-	node    *Node
-	from    proof.Key
-	addr    ma.Multiaddr
-	account flow.Account
-	class   wire.Class
-	stream  p2p.Stream
-	memory  *flow.Pool
-	outbox  outbox
-	docket  *docket
-	window  *window
-	working atomic.Int32 // workers that have yet to post their replies
+	node     *Node
+	from     proof.Key
+	addr     ma.Multiaddr
+	account  flow.Account
+	class    wire.Class
+	stream   p2p.Stream
+	memory   *flow.Pool
+	outbox   outbox
+	receipts receipts
+	docket   *docket
+	window   *window
+	working  atomic.Int32 // workers that have yet to post their replies
 
 	place    flow.Hold // among the node's streams
 	replies  flow.Hold // the memory of the outbox
@@ -108,6 +109,7 @@ type watchedStream struct {
 
 func (w watchedStream) Read(b []byte) (int, error) {
 	n, err := w.Stream.Read(b)
+	w.s.received(n)
 	w.s.node.streams.Moved(time.Now(), &w.s.place, n)
 	return n, err
 }
@@ -222,7 +224,7 @@ func (s *session) readBody(r *bufio.Reader, j *job) error {
 		_, err := io.ReadFull(r, j.body)
 		return err
 	}
-	body := arrivingBody{s.reporting(r, j.header), s, &j.memory}
+	body := arrivingBody{r, s, &j.memory}
 	for extra := callBytes(s.class); len(j.body) < j.length; extra = 0 {
 		had := len(j.body)
 		size := min(max(bodyGrowth*had, firstBodyBytes), j.length)

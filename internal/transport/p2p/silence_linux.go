@@ -10,10 +10,10 @@ import (
 
 const (
 	// silenceTimeout is how long sent bytes may go unacknowledged. On a slow line
-	// with a deep queue, a round trip alone can take over ten seconds.
+	// a round trip alone can take five seconds, and of several connections one can starve.
 	silenceTimeout = 20 * time.Second
 	// longestRetransmit is the longest between two tries, and so how soon a connection resumes after a partition.
-	longestRetransmit = 3 * time.Second
+	longestRetransmit = 5 * time.Second
 	// tcpRTOMaxMS is the option TCP_RTO_MAX_MS, which Linux has had since 6.15.
 	tcpRTOMaxMS = 44
 )
