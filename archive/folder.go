@@ -26,7 +26,7 @@ const maxManifestBytes = 128
 type Manifest struct {
 	Files           int64
 	Bytes           int64 // in those files
-	FoldersAndLinks int64 // math.MaxInt64 if the manifest is in the first format, which does not say
+	FoldersAndLinks int64 // Uncounted if the manifest is in the first format, which does not say
 	top             blob
 }
 
@@ -52,7 +52,7 @@ func (m *Manifest) encode() []byte { return manifestFormat.Encode(m) }
 func parseManifest(data []byte) (m Manifest, err error) {
 	if bytes.HasPrefix(data, firstManifestFormat.Header()) {
 		err = firstManifestFormat.Decode(data, (*firstManifest)(&m))
-		m.FoldersAndLinks = uncounted
+		m.FoldersAndLinks = Uncounted
 	} else {
 		err = manifestFormat.Decode(data, &m)
 	}
@@ -103,7 +103,7 @@ func (a *Archive) Occupant(ctx context.Context, name string) (b *client.Block, i
 }
 
 func (f *Folder) source(ctx context.Context) source {
-	return func(hash proof.Hash) ([]byte, error) { return f.archive.chunk(ctx, hash) }
+	return func(hash proof.Hash) ([]byte, error) { return f.archive.chunk(ctx, hash, nil) }
 }
 
 // List yields the entries of dir in order of name. An error is the last thing it yields.

@@ -35,9 +35,9 @@ const (
 	measuredLife = 10 * time.Minute
 
 	// Each priority may have guaranteedShare of the rate whatever the others want.
-	guaranteedShare = 1.0 / 12
+	guaranteedShare = 1.0 / 8
 	// Under a declared limit the short replies to strangers may have half of it, and those to known nodes
-	// a quarter. A head or a refusal takes shortReplyBytes on the wire.
+	// an eighth. A head or a refusal takes shortReplyBytes on the wire.
 	shortReplyBytes = 256
 )
 
@@ -78,7 +78,7 @@ type Shaper struct {
 func NewShaper(bytesPerSecond int64) *Shaper {
 	s := &Shaper{declared: float64(bytesPerSecond)}
 	if replies := s.declared / shortReplyBytes; replies > 0 {
-		s.strangers, s.known = NewFairBucket(replies/2, max(replies/4, 8)), NewFairBucket(replies/4, max(replies/4, 8))
+		s.strangers, s.known = NewFairBucket(replies/2, max(replies/4, 8)), NewFairBucket(replies/8, max(replies/4, 8))
 	}
 	return s
 }

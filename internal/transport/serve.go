@@ -41,17 +41,18 @@ var (
 
 // A session answers the requests that arrive on one stream.
 type session struct {
-	node    *Node
-	from    proof.Key
-	addr    ma.Multiaddr
-	account flow.Account
-	class   wire.Class
-	stream  p2p.Stream
-	memory  *flow.Pool
-	outbox  outbox
-	docket  *docket
-	window  *window
-	judged  atomic.Bool // a request has been accepted, or fined
+	node     *Node
+	from     proof.Key
+	addr     ma.Multiaddr
+	account  flow.Account
+	class    wire.Class
+	stream   p2p.Stream
+	memory   *flow.Pool
+	outbox   outbox
+	receipts receipts
+	docket   *docket
+	window   *window
+	judged   atomic.Bool // a request has been accepted, or fined
 
 	place    flow.Hold // among the node's streams
 	replies  flow.Hold // the memory of the outbox
@@ -107,6 +108,7 @@ type watchedStream struct {
 
 func (w watchedStream) Read(b []byte) (int, error) {
 	n, err := w.Stream.Read(b)
+	w.s.received(n)
 	w.s.node.streams.Moved(time.Now(), &w.s.place, n)
 	return n, err
 }

@@ -3,6 +3,7 @@ package quorum
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/wire"
@@ -68,6 +69,7 @@ type write struct {
 	sent      proof.Revision // of the first proposal that carried our change
 	lacking   []proof.Key    // members who refused the last proposal, and so have not kept its bytes
 	trip      time.Duration  // of the last round
+	upload    time.Duration  // the longest that a member has taken to receive a large block and answer
 	yielded   int            // how often it has stood back for another's pending proposal
 	revoked   []proof.Key    // writers of such proposals whom the members no longer allow
 	standoffs int            // how often their proposals have left too few other promises
@@ -78,7 +80,7 @@ type write struct {
 var (
 	errUnderWay = errors.New("another write is under way")
 	errOutbid   = errors.New("other writers kept getting ahead")
-	errNotOpen  = errors.New("too few members of the cohort are working")
+	errNotOpen  = errors.New("too few members could take part")
 )
 
 // persist makes attempts until one settles the matter, or the link ends.
@@ -226,7 +228,11 @@ func (w *write) publish(v proof.Verified, bytes []byte) (proof.Verified, error) 
 			}
 			return bare
 		}, func(seat int, reply wire.Message) int {
-			if ack, ok := reply.(*wire.Ack); ok && w.stands(seat, ack.Standing) {
+			ack, ok := reply.(*wire.Ack)
+			if ok { // it has the bytes now, so another attempt need not send them again
+				w.lacking = slices.DeleteFunc(w.lacking, func(id proof.Key) bool { return id == w.route.Charter.Members[seat].ID })
+			}
+			if ok && w.stands(seat, ack.Standing) {
 				acks++
 			}
 			return acks

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -23,7 +25,7 @@ const (
 // need survive a restart, because former holders also offer what they have.
 type sources struct {
 	failed *recent.Map[proof.Key, time.Time]
-	paths  *recent.Map[proof.Key, path]
+	peers  *flow.Peers
 
 	mu     *sync.Mutex
 	former []formerHolder // oldest first
@@ -35,25 +37,22 @@ type formerHolder struct {
 }
 
 func newSources() sources {
-	return sources{failed: recent.New[proof.Key, time.Time](maxShunned), paths: recent.New[proof.Key, path](maxPaths), mu: new(sync.Mutex)}
+	return sources{failed: recent.New[proof.Key, time.Time](maxShunned), peers: flow.NewPeers(maxPaths), mu: new(sync.Mutex)}
 }
 
-// A path is the way to a peer. A far one's uplink is narrow, so it is asked for a part
-// at a time, and its shaper lets its readers go between the parts.
-type path struct{ rpc.Distance }
-
-func (s *sources) path(id proof.Key) path {
-	p, _ := s.paths.Get(id)
-	return p
+// atOnce returns the most bytes to ask of a peer in one request: as many whole pieces as a reader would.
+func (s *sources) atOnce(id proof.Key) int {
+	return s.peers.AtOnce(s.peers.Get(id).Least) / wire.PieceBytes * wire.PieceBytes
 }
 
 // answered takes note of how long a peer took over a request.
 func (s *sources) answered(a rpc.Answer, asked, now time.Time) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	p := s.path(a.From.ID)
-	p.Note(now.Sub(asked))
-	s.paths.Put(a.From.ID, p)
+	if _, bytes := a.Reply.(*wire.Blocks); !bytes {
+		s.peers.Answered(a.From.ID, asked, now)
+		return
+	}
+	trip, took := s.peers.Get(a.From.ID).Least, now.Sub(asked)
+	s.peers.Delivered(weight(a.Reply), trip, took)
 }
 
 // remember notes a member of an earlier term of prefix.
