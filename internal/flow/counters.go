@@ -24,6 +24,8 @@ const (
 	FineWait
 	NoSignatureBudget
 	VoteHeld
+	WindowWait
+	RepairPaced
 	Causes // how many there are
 )
 
@@ -47,6 +49,8 @@ func (c Cause) String() string {
 		FineWait:          "fine_wait",
 		NoSignatureBudget: "no_signature_budget",
 		VoteHeld:          "vote_held",
+		WindowWait:        "window_wait",
+		RepairPaced:       "repair_paced",
 		Junk:              "junk",
 	}[c]
 }

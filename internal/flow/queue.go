@@ -2,6 +2,7 @@ package flow
 
 import (
 	"container/heap"
+	"math"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
@@ -18,6 +19,7 @@ const sweepAccounts = 8
 type Class struct {
 	Weight     float64       // its share of the service while others want some too
 	Target     time.Duration // the longest that an item may wait in a standing queue
+	Quantum    int           // of cost, within which accounts are served in order of arrival, and not by turns
 	MaxQueued  int
 	MaxRunning int // zero for no limit
 }
@@ -68,6 +70,7 @@ type band[T any] struct {
 type accountQueue[T any] struct {
 	account Account
 	served  float64
+	round   float64 // that, rounded down to a quantum
 	items   []Item[T]
 	index   int // in the heap
 }
@@ -110,6 +113,7 @@ func (q *Queue[T]) Push(now time.Time, it Item[T]) (refuse Item[T], refused bool
 	if a == nil {
 		served, _ := b.idle.Get(it.Account)
 		a = &accountQueue[T]{account: it.Account, served: max(served, b.clock)}
+		a.round = b.roundDown(a.served)
 		b.accounts[it.Account] = a
 	}
 	if a.items = append(a.items, it); len(a.items) == 1 {
@@ -174,7 +178,7 @@ func (q *Queue[T]) Pop(now time.Time, open func(class int) bool) (it Item[T], v 
 		}
 	}
 	a := b.waiting[0]
-	q.clock, b.clock = max(q.clock, b.served), a.served
+	q.clock, b.clock = max(q.clock, b.served), a.round
 	b.running++
 	b.charge(a, a.items[0].Cost)
 	return b.remove(a, 0), Serve
@@ -215,10 +219,15 @@ func (b *band[T]) charge(a *accountQueue[T], cost int) {
 	b.raise(a, cost)
 }
 
+func (b *band[T]) roundDown(served float64) float64 {
+	quantum := float64(max(b.Quantum, 1))
+	return math.Floor(served/quantum) * quantum
+}
+
 // raise moves an account back. What it is refused counts as well, which tells a flood from a light user.
 func (b *band[T]) raise(a *accountQueue[T], cost int) {
 	a.served += float64(cost)
-	b.most = max(b.most, a.served)
+	a.round, b.most = b.roundDown(a.served), max(b.most, a.served)
 	heap.Fix(&b.waiting, a.index)
 }
 
@@ -232,7 +241,7 @@ func (b *band[T]) remove(a *accountQueue[T], i int) Item[T] {
 		a.items = a.items[:i]
 	}
 	if b.queued--; b.queued == 0 {
-		b.clock = b.most // with nobody waiting, nobody has had too much
+		b.clock = b.roundDown(b.most) + float64(b.Quantum) // with nobody waiting, nobody has had too much
 	}
 	if len(a.items) == 0 {
 		heap.Remove(&b.waiting, a.index)
@@ -251,10 +260,10 @@ func (h accountHeap[T]) Len() int { return len(h) }
 
 func (h accountHeap[T]) Less(i, j int) bool {
 	a, b := h[i], h[j]
-	if a.served == b.served && len(a.items) > 0 && len(b.items) > 0 {
+	if a.round == b.round && len(a.items) > 0 && len(b.items) > 0 {
 		return a.items[0].Arrived.Before(b.items[0].Arrived)
 	}
-	return a.served < b.served
+	return a.round < b.round
 }
 
 func (h accountHeap[T]) Swap(i, j int) {

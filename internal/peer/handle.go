@@ -59,6 +59,9 @@ func (p *Peer) handle(from proof.Key, request wire.Message) (reply wire.Message)
 		reply = p.budgeted(from, r, nil)
 	default:
 		reply = p.protocol.Handle(from, request)
+		if f, failed := reply.(*wire.Failure); failed && f.Reason == wire.ErrBusy && wire.ClassOf(request) == wire.Repair {
+			p.node.Counters().Count(flow.RepairPaced)
+		}
 	}
 	p.metrics.count(request, reply)
 	return reply

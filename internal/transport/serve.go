@@ -135,7 +135,10 @@ func (s *session) allowSilence(now time.Time, d time.Duration) {
 func (s *session) run() error {
 	r := bufio.NewReaderSize(s.stream, readBufferBytes)
 	for first := true; ; first = false {
-		s.window.await()
+		if s.window.full() {
+			s.node.counters.Count(flow.WindowWait)
+			s.window.await()
+		}
 		if err := s.payFine(); err != nil {
 			return err
 		}

@@ -6,15 +6,17 @@ import (
 
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
 )
 
 var uplinkFull = &wire.Failure{Reason: wire.ErrBusy, Detail: "this node's uplink is full"}
 
 // uplinkClasses say how a full uplink is shared. When readers queue at one member they queue at all,
-// and a refusal only costs them a round trip, so they may wait longer here than for a processor.
+// and a refusal only costs them a round trip, so they may wait longer here than for a processor. The pieces of
+// one read leave together: by turns, every reader would wait as long as the last.
 var uplinkClasses = []flow.Class{
 	flow.Small:      {Weight: 64, Target: time.Second, MaxQueued: 1024},
-	flow.Bulk:       {Weight: 16, Target: time.Second, MaxQueued: 1024},
+	flow.Bulk:       {Weight: 16, Quantum: proof.MaxBlockBytes / 2, Target: time.Second, MaxQueued: 1024},
 	flow.Background: {Weight: 1, Target: 2 * time.Second, MaxQueued: 256},
 }
 
