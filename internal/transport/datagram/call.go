@@ -350,7 +350,12 @@ func (c *Client) end(call *call, reply []byte, err error) (e effects) {
 	}
 	c.setSharing(call, false)
 	if r := call.reply; r != nil && !r.short() {
-		call.path.window = min(int(r.window), firstWindow)
+		// A line that loses a packet now and then has no less room for that, so only heavy loss is remembered.
+		window := int(r.window)
+		if askedTwice := int(r.asked) - len(r.slots); r.missing == 0 && askedTwice*lossTolerance <= 2*len(r.slots) {
+			window = max(window, call.path.window*3/2)
+		}
+		call.path.window = min(window, firstWindow)
 		e = c.ask(call, nil, nil) // lets the server drop the reply
 	}
 	e.done, e.reply, e.err = call.Done, reply, err
