@@ -190,7 +190,10 @@ func (s *Shaper) Observe(now time.Time, f Flight) {
 	case f.Queued >= congestedQueue:
 		s.measured, s.congestedAt, s.clearRun = min(s.measured, max(line, s.measured/2)), now, 0
 	case !f.Held || f.Queued >= routerQueue/2:
-		s.clearRun = 0
+		// A probe that has ended without leaving this flight's speed far behind has shown nothing.
+		if s.clearRun = 0; s.measured < 2*line {
+			s.measured = min(s.measured, max(line, s.measured*lineShare))
+		}
 	case line > 2*s.measured:
 		s.measured *= 2
 	default:
