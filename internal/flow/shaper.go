@@ -182,17 +182,17 @@ func (s *Shaper) Observe(now time.Time, f Flight) {
 	proven := max(s.proven.Value(now, provenMemory), speed)
 	s.proven = DecayingSum{proven, now}
 
-	line := lineShare * bytes / max(f.Spread, time.Microsecond).Seconds()
+	line := bytes / max(f.Spread, time.Microsecond).Seconds()
 	s.clearRun++
 	switch {
 	case f.Queued >= congestedQueue && s.measured == 0:
-		s.measured, s.congestedAt, s.clearRun = line, now, 0
+		s.measured, s.congestedAt, s.clearRun = lineShare*line, now, 0
 	case f.Queued >= congestedQueue:
-		s.measured, s.congestedAt, s.clearRun = min(s.measured, max(line, s.measured/2)), now, 0
+		s.measured, s.congestedAt, s.clearRun = min(s.measured, max(lineShare*line, s.measured/2)), now, 0
 	case !f.Held || f.Queued >= routerQueue/2:
-		// A probe that has ended without leaving this flight's speed far behind has shown nothing.
-		if s.clearRun = 0; s.measured < 2*line {
-			s.measured = min(s.measured, max(line, s.measured*lineShare))
+		// Between probes the rate follows the flights' speed, unless a probe has left that far behind.
+		if s.clearRun = 0; s.measured < 2*line && line < 2*s.measured {
+			s.measured += (line - s.measured) / 8
 		}
 	case line > 2*s.measured:
 		s.measured *= 2
