@@ -116,8 +116,8 @@ func blocks(s script) {
 	s.exits(conflict, "put", "letter", input, "--if-revision", first)
 	s.exits(conflict, "put", "nothing", input, "--if-revision", first)
 
-	answer := s.answers("revision size fresh anchored forked", "get", "letter", "-o", output, "--strict")
-	s.equal(fmt.Sprint(answer), "map[anchored:true forked:false fresh:true revision:"+second+" size:9]")
+	answer := s.answers("revision size fresh anchored forked gap", "get", "letter", "-o", output, "--strict")
+	s.equal(fmt.Sprint(answer), "map[anchored:true forked:false fresh:true gap:false revision:"+second+" size:9]")
 	s.equal(string(s.read(output)), "fair copy")
 	s.equal(s.exits(done, "get", "letter", "--revision", first).stdout, "draft")
 	s.equal(s.net.asStranger("get", "letter").stdout, "fair copy")
