@@ -1,6 +1,9 @@
 # Running the ledger on CometBFT
 
-What the ledger decides is in [seating.md](seating.md). This is about the daemon around it.
+**What ships.** Stewards run CometBFT in their own process. Each sends its transactions as one signed bundle at a time, within an allowance of bytes. A block's transactions are applied in the next block.
+Checkpoints bound the disk, and a steward comes back from an old, empty or damaged one by asking the others.
+
+What the ledger decides is in [seating.md](seating.md). [Clocks](clocks.md) and [never signing an epoch twice](one-history.md) have entries of their own.
 
 Figures are measured, with all four stewards in one process over loopback, on a 32-core machine
 that was busy with other work throughout (load averages from 12 to over 300). They come from
@@ -11,7 +14,7 @@ that was busy with other work throughout (load averages from 12 to over 300). Th
 Stewards need one order for their transactions and one time for each epoch, with one of four dead
 or lying. They are idle most of the time, and must come back from any disk. The design chose
 CometBFT so as to write no consensus, and no other library was tried. Reading its source showed
-four things that it leaves to us: time, catching up, old disks and pruning.
+what it leaves to us: time, catching up, old and damaged disks, fair shares and pruning.
 
 ## Time
 
@@ -49,15 +52,53 @@ Both are signed, so a liar cannot invent them. If either is beyond its file, it 
 that block. What is left: a vote that only a dead or lying steward saw can be contradicted, and the
 forgetful steward is then the one fault that four tolerate.
 
+## Damaged disks
+
+A steward with one flipped bit in LevelDB's files used to panic, because CometBFT panics on any read that fails, in whichever goroutine made it.
+LevelDB also takes a damaged record in its journal for a torn write, and drops it in silence. Its strict mode would notice, but would call every power cut damage, at all stewards at once.
+
+So a steward reads all of its data when it starts, and checks that every block and validator set above its checkpoint is there. If not, it moves the data aside, starts from its checkpoint, and sits out the last block that it voted on.
+The data is kept because the diagnosis could be wrong everywhere at once. The record of its last vote is checked against the signature in it. A halt of consensus is followed by one restart, which runs those checks.
+
+FLIPS
+
+## Fair shares
+
+One steward could keep the mempool full of validly signed, useless bundles. Three registrations in five then timed out, and an honest steward's folder grew by 370 MB in a minute (measured).
+
+| option | verdict |
+|---|---|
+| Refuse what the ledger would refuse | A steward can make any number of transactions that the ledger accepts. Not built. |
+| Limit each connection | Honest stewards pass the junk on, and a proposer needs no mempool. Not built. |
+| **Signed bundles, each naming the block of its author's last, within a token bucket that is part of the agreed state** | Chosen. One rule serves the mempool, the proposer and the voters. |
+
+Naming the last block stops replays, which would spend an honest steward's allowance, and limits each author to one bundle in a block. The mempool also takes a bundle that follows one of the next two blocks, since its author may have applied that block first.
+A steward may add a checkpoint's worth of log in a minute, and a quarter of that at once: 70 KB a second in a small network, and 680 KB at 40,000 peers (calculated).
+The mempool no longer checks the transactions inside a bundle, since junk costs only its author's allowance. That removed the cache of checked bundles, and the engine's type parameter.
+
+FLOOD
+
+## One key, several uses
+
+The genesis names one key for each steward, and old proofs depend on that. A derived key would have to be announced for each use, and one announced for the beacon could be chosen to suit the seed. So we looked at what each use signs.
+
+| use | what keeps it apart |
+|---|---|
+| epochs, transactions, successions, bundles | Each is a 32-byte digest under its own label. |
+| CometBFT's votes | They are longer than a digest, and begin with their length. |
+| libp2p and TLS handshakes | They are longer too, and begin with fixed text. |
+| the beacon | RFC 9381 hashes the same secret with 32 bytes for its nonce as Ed25519 does for a digest. A label is now hashed into the beacon's. |
+| CometBFT's handshake | It signs 32 bare bytes, so it now has a derived key. |
+
 ## Pruning
 
 CometBFT's state sync needs its RPC port and a trusted hash from an operator. We write checkpoints
-instead, at the same blocks and in the same bytes everywhere: one for each 32 MiB of log. A steward
+instead, at the same blocks and in the same bytes everywhere: one for each 4 MiB of log, or for 1 KiB a peer if that is more. A steward
 that is behind fetches one that more than a third of the council name. Two are kept, with the blocks
 since the older. With 1 MiB between checkpoints, 806 blocks left 103 on disk, in 264 KB.
 
-A change costs about 20 KB of disk, most of it CometBFT's write-ahead log, which it caps at 1 GiB.
-So a steward's disk is bounded by that, two checkpoints and about 64 MiB of blocks.
+A change costs about 20 KB of disk, most of it CometBFT's write-ahead log. So a steward's disk is bounded by
+three files of that log, two checkpoints, the blocks of two intervals, and what LevelDB has yet to compact.
 
 ### What fills the disk
 
@@ -72,7 +113,7 @@ At 40,000 peers, with ten evicted a second, a steward's folder grew by 766 KB a 
 
 The log has every vote and every part of a block, once for each steward that passed it on. Ten evictions are some 840 reports of readiness, or 100 KB, and four times that is the right order (calculated).
 CometBFT has no setting for a lower cap, though it reads back only what follows the last block decided.
-Each checkpoint now removes all but the newest two full files. After 48 MB of transactions, with a checkpoint every 8 MiB, it held 31 MB, having had six files removed, and all four stewards restarted from that (measured). The bytes are still written; they are no longer kept.
+Each block removes all but the newest two full files. When that was done once in 8 MiB, after 48 MB of transactions the log held 31 MB, having had six files removed, and all four stewards restarted from that (measured). The bytes are still written; they are no longer kept.
 
 ## Signatures on epochs
 
@@ -148,6 +189,6 @@ A steward convicts only a peer that contradicts itself. That has [an entry of it
 
 ## Known weaknesses
 
-- A lying steward can fill blocks with junk, and a lying proposer can leave transactions out. That
-  costs time and CPU only.
+- A lying proposer can leave transactions out, and a lying steward can have empty blocks made without pause, or send
+  junk that has to be read before it is dropped. That costs time and CPU only.
 - A council changes only in steps that keep a quorum of it. `nominate` checks that; the ledger does not.

@@ -55,7 +55,10 @@ func (s *steward) compare(epochs wire.Witnessed) {
 		if signed && own.Epoch == e.Epoch && e.Number <= s.verifier.HighestEpoch() {
 			continue
 		}
-		if s.verifier.Witness(e) == nil && signed {
+		if s.verifier.Witness(e) != nil {
+			return // so that junk costs one check
+		}
+		if signed {
 			_ = s.verifier.Witness(own) // fails only if its signers have all retired
 		}
 	}

@@ -128,7 +128,7 @@ func (s *State) report(r record.Report) {
 	for _, n := range s.reports.counts {
 		r.Number += n
 	}
-	r.Time = s.wall()
+	r.Time = s.Date()
 	kept := append(s.reports.kept[r.Event], r)
 	s.reports.kept[r.Event] = kept[max(len(kept)-maxReports, 0):]
 	s.outcome.Reports = append(s.outcome.Reports, r)

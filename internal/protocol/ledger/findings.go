@@ -81,7 +81,7 @@ func (s *State) fileOne(sender proof.Key, f findings.Finding) (change, error) {
 		return nil, errNoRoom
 	}
 	return func() {
-		f.Last = s.wall()
+		f.Last = s.Date()
 		fresh := &filing{Filed: record.Filed{Finding: f}, account: from, at: s.clock.up}
 		*alleged = append(without(*alleged, victim), fresh)
 		s.second(c, fresh, sender, f)

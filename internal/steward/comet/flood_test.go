@@ -100,13 +100,19 @@ func TestOneStewardCannotCrowdOutTheOthers(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	// The liar sends the largest bundle that it may, larger ones, and ones for later blocks, as fast as its connections take them.
+	// The liar sends the largest bundle that it may, and larger ones, as fast as its connections take them.
+	// Toward the end it sends bundles for later blocks instead.
 	var sent atomic.Int64
+	var early atomic.Bool
 	tasks.Go(func() {
 		for i := 0; ctx.Err() == nil; i++ {
 			book := liar.book.Load()
 			mine := book.account(liar.Identity.Key())
-			b := junk(net, liar.Identity, []int64{mine.Last, mine.Last, book.Height + 1}[i%3], []int{book.allowance(mine), maxBundleBytes, maxBundleBytes}[i%3])
+			after, bytes := mine.Last, []int{book.allowance(mine), maxBundleBytes}[i%2]
+			if early.Load() {
+				after = book.Height + 1
+			}
+			b := junk(net, liar.Identity, after, bytes)
 			liar.mu.RLock()
 			node := liar.node
 			liar.mu.RUnlock()
@@ -118,7 +124,8 @@ func TestOneStewardCannotCrowdOutTheOthers(t *testing.T) {
 		}
 	})
 	var waits []time.Duration
-	for began := time.Now(); len(waits) < 5 || time.Since(began) < *floodFor; {
+	for began := time.Now(); len(waits) < 6 || time.Since(began) < *floodFor; {
+		early.Store(len(waits) >= 4 && time.Since(began) >= *floodFor*3/4)
 		asked := time.Now()
 		receipt, err := honest.Submit([]byte("a registration"))
 		if err != nil || receipt(ctx) != nil {
