@@ -60,7 +60,7 @@ LevelDB also takes a damaged record in its journal for a torn write, and drops i
 So a steward reads all of its data when it starts, and checks that every block and validator set above its checkpoint is there. If not, it moves the data aside, starts from its checkpoint, and sits out the last block that it voted on.
 The data is kept because the diagnosis could be wrong everywhere at once. The record of its last vote is checked against the signature in it. A halt of consensus is followed by one restart, which runs those checks.
 
-FLIPS
+We flipped 60 bits at random in one steward's files, restarting it after each. It caught up every time, and voted at the end (measured, one run of `go test ./internal/steward -run Flipped -flips 60`).
 
 ## Fair shares
 
@@ -76,7 +76,9 @@ Naming the last block stops replays, which would spend an honest steward's allow
 A steward may add a checkpoint's worth of log in a minute, and a quarter of that at once: 70 KB a second in a small network, and 680 KB at 40,000 peers (calculated).
 The mempool no longer checks the transactions inside a bundle, since junk costs only its author's allowance. That removed the cache of checked bundles, and the engine's type parameter.
 
-FLOOD
+In four minutes of flooding, one steward made 34 GB of signed junk and got 13 MB of it into blocks. Another's 1,473 transactions took 149 ms at the median and 689 ms at worst, and its folder ended at 31 MB
+(measured, one run of `go test ./internal/steward/comet -run Crowd -flood 240s`, with real consensus and a machine that only counts bytes).
+Our first flooder got in only 1 MB, because its bundles for later blocks had locked out its own. The test now sends those last.
 
 ## One key, several uses
 
@@ -166,6 +168,7 @@ A later program must keep the old rules to serve an old network, or bring a tran
 
 ## Full size
 
+These runs were made before each steward had an allowance.
 `FullSize`: 40,000 peers call the handlers directly, so no handshake or encryption is counted.
 Four stewards and the peers' signing share 16 cores. Two runs, the second on a far busier machine:
 

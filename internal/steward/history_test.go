@@ -70,6 +70,9 @@ func TestStewardsWhoAllForgetSignNoEpochAgain(t *testing.T) {
 			t.Parallel()
 			n := newNetwork(t)
 			first := n.stewards[0]
+			if disk == "key alone" {
+				n.checkpointOften()
+			}
 			n.start(n.stewards...)
 			p := n.join(first, 4)[0]
 			n.route(first)
@@ -109,6 +112,16 @@ func TestStewardsWhoAllForgetSignNoEpochAgain(t *testing.T) {
 			// One steward that has the ledger is enough to go on from.
 			first.stop()
 			first.config.Dir = kept
+			if disk == "key alone" { // it has pruned the first blocks, so an operator hands out its files
+				n.stopAll()
+				for _, d := range n.stewards[1:] {
+					for _, part := range []string{"consensus/data", "consensus/checkpoints"} {
+						n.must(os.RemoveAll(filepath.Join(d.config.Dir, part)))
+						n.must(os.CopyFS(filepath.Join(d.config.Dir, part), os.DirFS(filepath.Join(kept, part))))
+					}
+				}
+				n.launch(n.stewards[1:]...)
+			}
 			n.start(first)
 			if got := n.advance(p, n.stewards[1], 1); got <= epoch || n.verifier.Equivocation() != nil {
 				t.Errorf("the ledger went on from epoch %d to %d, and two epochs clash: %v", epoch, got, n.verifier.Equivocation())

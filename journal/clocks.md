@@ -1,0 +1,74 @@
+# Clocks that step
+
+**What ships.** The ledger's timers go by a running time that stewards count on monotonic clocks. Wall clocks enter only as each steward's signed report, and decide only when a new charter expires and whether an invitation has.
+An epoch's date follows them with care: never back, and over a long leap only after half a charter's life. Peers judge no proof for good by their own clocks, and transport certificates are valid at any time.
+
+## The problem
+
+Setting all clocks back an hour stopped rotation in silence. Restarted peers got no term, and a third of writes were refused (measured).
+CometBFT never votes for a time before the last block's, so block time crept by a millisecond a block until the wall clock caught up, and every timer went by block time.
+
+A step forward was worse, by our reading of the code. Every charter expired at once, so each proof still waiting for its stamp lost its anchor for good. A step back after that would have stopped rotation for years.
+
+## Timers
+
+| option | verdict |
+|---|---|
+| Count each block's step, up to a limit | It handles a step forward. After one back, block time does not move at all. Not built. |
+| Count blocks | A steward can have blocks made as fast as it likes. Not built. |
+| Carry monotonic time in vote extensions | The proposer must copy them into the block, voters must check them, and checkpoints must keep them. Not built. |
+| Vote the last block's time plus the time since one's last vote | The median of four such intervals leans high in every block, so a busy ledger would run fast (reasoned). |
+| **Put a monotonic reading in the vote's own timestamp** | Chosen. CometBFT lets the signer set it, and already takes the median. |
+
+The reading starts from the founders' wall clocks. After a restart it goes on from the last block. It is set forward only to a block's time, which has certainly passed, and set back if it leads the median by over a second.
+
+## Dates
+
+Offline verifiers compare a charter's expiry with their own clocks, so dates cannot ignore wall clocks.
+
+| an epoch's date is | what goes wrong |
+|---|---|
+| the wall time | A step forward spoils the stamps that are due. A step back lets expired charters be stamped. |
+| the running time | It falls behind with every outage, and a wrong clock at the founding is never put right. |
+| **the wall time, but never back, and over a leap only after half a charter's life** | Chosen. Charters are renewed at the leap, so new proofs are anchored by either clock, and old ones get their stamps first. |
+
+## What else went by the wall clock
+
+| where | now |
+|---|---|
+| libp2p's certificates were valid from an hour before a node started, so a longer step back refused every new stream | They are valid from 1970 to 9999. |
+| A peer stored its own clock's verdict on a proof, and never asked for a stamp again | Only an epoch can make it give up. Its clock can raise a finding, which a stamp resolves. |
+| A steward with a fast clock granted no leases | It goes by the ledger's date. |
+| The grace before a copy is released | It counts the time for which the peer has run. |
+| CometBFT's rate limiter | It is switched off. |
+| CometBFT's sleep between blocks, if the step falls just then | A steward that is stuck after a step back restarts consensus. This is from the source; no run has hit it. |
+| A writer's seq | Unchanged. A clock that is behind costs a write one more round trip. |
+
+## Measured
+
+Four machines had a steward and three peers each, with local timing. A fifth ran three loops of `put` and `get --strict`. Clocks were set with `date -s`, and three peers were killed and restarted after each step. This is one run.
+
+| step | pairs of calls | failed | slowest pair |
+|---|---|---|---|
+| all back an hour | 97 | 0 | 2.7 s |
+| all forward five years | 119 | 0 | 1.8 s |
+| right again | 139 | 0 | 0.4 s |
+| all back five years | 139 | 0 | 1.0 s |
+| right again | 156 | 0 | 1.8 s |
+| two forward five years and one back; then right, with a restart of all stewards and of no peer | 496 | 0 | 3.3 s |
+| a power cut at all four, and back five years; no other restart | 164 | 0 | 4.1 s |
+
+Two reads were marked unanchored, just after the step forward. `status` said `ok` after every step, and there was no finding. [`clocks.toml`](../docs/scenarios/clocks.toml) does the like on one machine.
+
+## Wrong guesses
+
+We first dated the ledger's reports by the wall time. The lab then saw a liar evicted an hour before it had lied. They now carry the epoch's date.
+
+Shifting the clock inside the programs alone made nodes stop answering datagrams. They compare their clock with the kernel's time of arrival, and real steps, which move both, did not show it.
+
+## What is left
+
+- A reader whose own clock is ahead by more than a charter has left calls unstamped proofs unanchored, and searches for a route at every call.
+- Charters issued while the clocks were years ahead expire years ahead, so their retired members could backdate a proof for that long.
+- After a real outage of over an eighth of a charter's life, stamps are dated early by its length, for half a charter's life.
+- If three stewards of four set their clocks back, an invitation that has expired with uses left works again, until the ledger has forgotten it or a later one.
