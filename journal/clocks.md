@@ -46,7 +46,7 @@ Offline verifiers compare a charter's expiry with their own clocks, so dates can
 
 ## Measured
 
-Four machines had a steward and three peers each, with local timing. A fifth ran three loops of `put` and `get --strict`. Clocks were set with `date -s`, and three peers were killed and restarted after each step. This is one run.
+Four machines had a steward and three peers each, with local timing. A fifth ran three loops of `put` and `get --strict`. Clocks were set with `date -s`, and three peers were killed and restarted after each step but the last two. This is one run.
 
 | step | pairs of calls | failed | slowest pair |
 |---|---|---|---|
@@ -55,8 +55,8 @@ Four machines had a steward and three peers each, with local timing. A fifth ran
 | right again | 139 | 0 | 0.4 s |
 | all back five years | 139 | 0 | 1.0 s |
 | right again | 156 | 0 | 1.8 s |
-| two forward five years and one back; then right, with a restart of all stewards and of no peer | 496 | 0 | 3.3 s |
-| a power cut at all four, and back five years; no other restart | 164 | 0 | 4.1 s |
+| two forward five years and one back, with three peers restarted; then right, with all stewards restarted | 496 | 0 | 3.3 s |
+| a power cut at all four, and back five years | 164 | 0 | 4.1 s |
 
 Two reads were marked unanchored, just after the step forward. `status` said `ok` after every step, and there was no finding. [`clocks.toml`](../docs/scenarios/clocks.toml) does the like on one machine.
 
