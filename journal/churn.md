@@ -88,7 +88,7 @@ An eviction is kept as its key. An invitation's count is kept until it expires, 
 | admitted, millions | 0.5 | 1.5 | 5.8 | 11.6 | 17.6 |
 | memory, MB | 327 | 383 | 556 | 563 | 568 |
 
-That leaves out cohorts and signatures; with cohorts and few admissions the state was [190 MB](seating.md#at-full-size). The year's snapshot is 163 MB and takes 2.7 s. No real steward was run with such a state.
+That leaves out cohorts and signatures; with cohorts and few admissions the state was [about 200 MB](seating.md#at-full-size). The year's snapshot is 163 MB and takes 2.7 s. No real steward was run with such a state.
 
 ## Connections
 

@@ -20,7 +20,7 @@ It has 100 peers, of which 5 lie, 5 withhold and 10 are killed at 12 s; 2,400 re
 
 Cost is nearly a straight line: 0.4 ms for each seat. The rest is weak evidence. With Zipf keys, a run's stalls depend on whether
 a busy block's cohort was unlucky, which is probably why 5 of 7 stalled as many writes as 3 of 4, and 7 of 10 had more calls over f than 5 of 7.
-So here is the share of cohorts **calculated** for members drawn independently:
+So here is the share of cohorts **calculated** for members drawn independently ([bad peers that aim do better](../docs/design.md#threat-model)):
 
 | | 3 of 4 | 5 of 7 | 7 of 10 |
 |---|---|---|---|

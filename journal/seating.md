@@ -1,49 +1,78 @@
 # Seating: who sits where, and when a term starts
 
-`internal/protocol/ledger` is a state machine without I/O, so all of this was tried on the shipped code
-with simulated peers and real signatures. Figures are **simulated** unless marked, each from a
-single run on a shared, busy 32-core machine: counts repeat exactly, times are rough.
+**What ships.** Each identity draws one lot, from a seed made after its admission, and the lot fixes 16 points on a ring.
+A cohort's candidates are the first 14 present peers on the ring from its prefix on, which is twice its seats. A seat only ever goes to a candidate: the least loaded, of another operator if there is one.
+A peer that returns within a week takes back its own seats. Its weight is what its invitation vouches for, or less if it says so.
+The cohorts double when there have been peers enough for a whole week, counting at most 16 for one invitation or operator.
 
-    go test ./internal/protocol/ledger -run '^$' -bench FortyThousand -benchtime 1x
+`internal/protocol/ledger` is a state machine without I/O, so all of this was tried on the shipped code with simulated peers.
+Figures are **simulated** unless marked, on a shared, busy machine: counts repeat exactly, and times are rough. Weeks and minutes are those of the public timing.
+
+    go test ./internal/protocol/ledger -run OnePercent -v -siege-days 365 -siege-seeds 20 -timeout 0
+    go test ./internal/protocol/ledger -run '^$' -bench 'Rotation|FreshIdentities|FortyThousand' -benchtime 1x
     go test ./internal/protocol/ledger -run Invariants -seeds 400
+
+## The problem: a seat could be drawn again and again
+
+Until 753a175, a vacancy went to the least loaded of 32 peers drawn afresh, and a peer short of seats looked into 8 fresh cohorts every quarter of an hour.
+Each draw was fair, but a peer could have as many as it liked: it claimed a huge disk, left whenever it disliked its seats, and came back with no load.
+
+We wrote the attack first. Among 1,000 peers, of which 5% are replaced by new identities each hour, gangs of ten each aim at one of the 1,024 cohorts.
+All claim a terabyte. The test calls the ledger below its signature checks. The table gives how many of 20 seeds passed f = 2, and how many reached t = 5.
+
+| each identity, until it is seated in the target | before, in 30 days | now, in a year |
+|---|---|---|
+| never leaves | 5, 0 | @0 |
+| leaves and returns | 20, 19 | @1 |
+| goes silent, and returns with new keys, store and capacity | 20, 1 | @2 |
+| waits for each vacancy with no seats | 20, 18 | @3 |
+| does that where its lots happened to fall best | | @4 |
+
+Getting suspended from unwanted seats won at most two in the target before, and suspension no longer exists. A peer's operator is in its invitation, so it cannot change that.
+
+## Options
+
+A departing peer frees 7.2 seats here, which is the least that can move. "Within reach" is the calculated chance that, at some time in a year, enough of a gang of ten are candidates of one given cohort.
+It bounds every strategy, since nothing that a peer does moves its points. The rest is `BenchmarkRotation`, one run of ten days.
+
+| | f+1 within reach | t within reach | seats moved for each departure | seats of a peer: 10th percentile, most | ledger µs for each departure |
+|---|---|---|---|---|---|
+| fresh draws, as before | always | always | 9.4 | 7, 8 | 190 |
+| plain consistent hashing: the nearest 7 always sit | 0.06% | 0.00001% | 14.0 | 5, 14 | 260 |
+| the least loaded of 7 candidates | 0.06% | 0.00001% | 10.9 | 5, 10 | 230 |
+| **of 14** | **0.28%** | **0.0003%** | **9.9** | **7, 8** | **240** |
+| of 21 | 0.65% | 0.0017% | 9.1 | 7, 8 | 200 |
+| of 35 | 1.9% | 0.013% | 8.3 | 7, 8 | 270 |
+
+Plain consistent hashing would have let us delete all of the balancing. But it moves a seat when a peer comes and again when it goes, loads some peers with twice the mean, and can follow neither capacity nor operators.
+Seven candidates cannot either: three times the capacity drew exactly as many seats. Fourteen is the fewest tried that passed the tests of balance, capacity and operators, and each step beyond costs much more in safety than it saves in moves.
+All but the second row differ only in `candidatesPerSeat`; that one was a patch of a few lines, which we did not keep.
+
+Rendezvous hashing gives much the same chances, but scores all 40,000 peers for each vacancy, and all 65,536 cohorts for each hungry peer (reasoned, not built). A ring reads a few neighbours.
+Weighting the ring by capacity would let a larger disk, real or not, buy candidacies. So capacity decides only how many of its candidacies a peer takes up, and no peer carries much over twice the mean.
 
 ## Moving few seats
 
-Every seat that moves copies about 2.3 GB at full size. A departing peer frees 11.5 seats and a
-newcomer needs 11.5. If vacancies go to old peers, from whom newcomers then take seats, each
-rotated peer costs 23 moves where 11.5 would do. But handing every vacancy to the newest peer
-lets an attacker pick a cohort by joining at the right moment.
+Every seat that moves copies about 2.3 GB at full size. Vacancies must move anyway, so they should do the balancing. A peer a whole seat below its share takes one from a member only
+when it has had none for a quarter of an hour. Without that last condition, 14 candidates moved 10.8 seats for each departure. Peers over two seats above their share shed one as often.
+Operators are kept apart unless that would load a peer with over twice its share; otherwise six lone volunteers beside one large operator would each have to store the whole network.
 
-So a vacancy goes to the least loaded of *k* random peers, and a peer below its share takes a seat
-from another only once in a while. At 40,000 peers and 5% rotation an hour, half of it unannounced,
-over two hours after four of warming up:
+A peer that returns takes the very seats that it left, at once, wherever it is still a candidate. In a quiet network every cohort is then exactly as it was.
+It must rest a quarter of an hour for each seat before it can do so again.
 
-| k | a newcomer takes a seat every | terms for each rotated peer | seats: 10th percentile, most | transactions, GB a year (extrapolated) |
-|---|---|---|---|---|
-| 2 | 15 min (Handover) | 19.6 | 10, 14 | 269 |
-| 8 | 15 min | 16.9 | 11, 13 | 233 |
-| **32** | **15 min** | **14.1** | **11, 12** | **197** |
-| 32 | 20 s (Heartbeat) | 21.4 | 11, 12 | 293 |
+## Splitting only for growth that lasts
 
-Patience matters more than choice: a newcomer that is fed at once leaves nobody hungry for the
-vacancies. The price is up to three hours before it carries its share. We stopped at 32, where a
-given peer is a candidate for under one vacancy in a thousand. In a network of at most 32 peers
-everyone is a candidate, and the emptiest wins; randomness protects little at that size anyway.
+Prefixes cannot merge, because a charter names one predecessor and the proof format is fixed. They used to split as soon as enough peers were present, so one invitation with 2,000 uses took a network of 50 from 64 cohorts to 2,048 for good.
 
-Rendezvous hashing would be simpler to reason about, but scores every peer for every vacancy,
-and a ring moves seats at each join whether or not the cohort is in the middle of a handover.
-Neither was built.
+| split by | why not, alone |
+|---|---|
+| peers of long standing | at 5% an hour hardly anyone is a week old, and a patient visitor is |
+| data held | the ledger does not know it, and cohorts also spread the load of reads |
+| a count that has lasted a week | patient visitors again |
+| at most 16 peers for an invitation or operator | an inviter may sign 2,000 invitations for one weekend |
 
-Two guesses were wrong, and one test (growth from 7 peers to 60) showed both:
-
-- We thought a peer's hunger could begin only with something that happened to that peer. The
-  eighth peer's share was seven eighths of the only cohort, less than one seat, and it stayed
-  without any for good. A split now gives every peer a look.
-- We thought feeding the hungry would be enough. A share of 7.5 seats stops the hunger at 7, and all
-  the halves stayed with the founders, at 11 seats each. Peers over two seats above their share now shed.
-
-Operators are kept apart unless that would load a peer with over twice its share. Otherwise six
-lone volunteers beside one large operator would each have to store the whole network.
+The last two together ship, with one doubling a week. After 2,000 visitors on one invitation, or of one operator, have stayed a year, there are still 64 cohorts; so too after 2,000 with an invitation each have stayed six days.
+A network is founded with the cohorts that suit the `founding_peers` of its genesis, whoever invited them.
 
 ## Randomness
 
@@ -55,10 +84,7 @@ lone volunteers beside one large operator would each have to store the whole net
 | **a VRF share from each of a quorum** | pick which quorum: 4 seeds with 4 stewards, as a test counts |
 | threshold signature | nothing, but it needs a key ceremony at each change of stewards |
 
-Draws depend on the seed, the prefix and the seat, never on time or order, and peers keep their
-slots in the pool while others come and go. Replacement does not wait for a new seed, so the next
-heir of a seat can be known a heartbeat ahead. A newcomer takes seats from others only under a seed
-made after it joined, so grinding its identity buys nothing.
+The beacon now runs only for newcomers. A lot comes from a round that *opened* after the admission, since the shares of an open round may have been seen. So grinding an identity buys nothing, and a newcomer waits a heartbeat or two.
 
 ## Telling a lost peer from a lost ledger
 
@@ -97,35 +123,37 @@ the write-off comes after more than a minute.
 
 ## At full size
 
-40,000 peers, 65,536 cohorts, public timing, a block a second; consensus and networking not included.
+40,000 peers, 65,536 cohorts, public timing, real signatures, a block a second; consensus and networking are not included. One run each.
 
-| | |
-|---|---|
-| rotation, each hour | 205,000 transactions, 3,300 epochs; 4.4 s to apply, 9.7 s to check signatures |
-| losing 200 peers at once | 2,736 terms until all were replaced and ready; slowest block 45 ms |
-| state | 190 MB in memory; a snapshot is 121 MB, takes 1.2 s and restores in 0.5 s |
-| founding | one block of 2.8 s |
-| transactions in a year (extrapolated) | 197 GB, so stewards must prune blocks behind snapshots |
+| | fresh draws | now |
+|---|---|---|
+| terms for each rotated peer, where 11.5 is the least | 14.1 | 14.5 |
+| seats of a peer: 10th percentile, most | 11, 12 | 11, 13 |
+| an hour of rotation, which is 205,000 transactions: applying, checking signatures | 1.9 s, 6.7 s | 2.5 s, 6.4 s |
+| losing 200 peers at once: terms until all are replaced and ready, slowest block | 2,725, 21 ms | 3,758, 21 ms |
+| state in memory, and as a snapshot | 199 MB, 123 MB | 232 MB, 134 MB |
+| founding, in one block | 2.7 s | 1.0 s |
 
-After a year of hourly history on 13 peers (11,789 signed epochs), the first day's stamped proof was
-2,122 bytes with 12 signatures, and a day-old one 2,127 bytes with 12.
+A year's transactions come to 197 GB (extrapolated), so stewards must prune blocks behind snapshots.
 
-## How it was checked
+## What failed, and what we guessed wrong
 
-Random runs of joins, crashes, outages, convictions, successions and clock jumps check every charter,
-restore a twin from snapshots and compare it, require the network to recover, and replay every
-transaction. 400 seeds pass. Eight planted bugs (among them wall-clock timers, no outage rule and a
-field left out of the snapshot) were each caught. The first run of 400 seeds failed 19, all by faults of the
-test: it changed the keys of peers whose first enrolment was still on its way, took an eviction's
-report for a gap's, and looked for readiness in the very block that began a balancing move.
+- We thought that fair draws were enough. They are not even for a gang that does nothing: it stays while honest peers leave, and keeps whatever it wins.
+- We first turned a ring down because it moves seats at every join. It need not, if it only names the candidates.
+- Giving seats back at every return let twenty flapping peers cause several times the work of all honest rotation. Hence the rest between returns.
+- A newcomer could wait for its lot for ever on an idle ledger, because the beacon asked for no block of its own. It had never needed to.
+- We thought that a peer's hunger could begin only with something that happened to that peer. The eighth peer's share was less than the one seat there was, and it stayed without for good. A split now gives every peer a look.
+- We thought that feeding the hungry would be enough. A share of 7.5 seats stops the hunger at 7, and all the halves stayed with the founders. Hence the shedding.
+
+Random runs of joins, crashes, outages, convictions, successions and clock jumps check every charter, restore a twin from snapshots and compare it, require the network to recover, and replay every transaction. 400 seeds pass.
 
 ## What is not solved
 
-- **Admissions are never forgotten.** Each takes about 500 bytes of memory (measured). If all rotation
-  at full size were by new identities, that would be 9 GB a year (extrapolated), and a steward's pass over
-  silent peers grows likewise. Returning peers add nothing. (Bounded [since](churn.md).)
-- **Bridges cover only epochs in use**, those of current and past charters and of collections. An older
-  proof verifies as unanchored once nearly all the stewards who signed its epochs have retired.
-- **Prefixes never merge.** A network that shrinks keeps more seats for each peer.
+- **A gang can look for where it is lucky.** Ten identities have f+1 within reach of about three cohorts in 1,024, and as lots are for life, that lasts. They cannot choose which, so they cannot choose whose blocks.
+  The chance that any cohort has t within reach is 0.3% (calculated).
+- **Each use of an invitation is a lot.** A gang that gets ten *new* identities a day, which is about 1% of all admissions, and keeps the lucky ones, passed f after 16 to 52 days and reached t after 83 to 177 (five seeds).
+  So invitations with many uses should name an operator, whose peers are kept apart.
+- **A lying steward can choose among four seeds,** which gives an accomplice up to four lots for one invitation (reasoned).
+- **Operators are kept apart only among the candidates.** With only four or five operators in a large network, some cohorts will seat three peers of one (reasoned).
+- **A network that grows on one invitation stops splitting,** and one that shrinks keeps more seats for each peer. Visitors with an invitation for every 16 still double the cohorts for each week that they stay.
 - **A gap can outlive its charters.** Only 64 past charters are kept; beyond that it can only be written off.
-- **Capacity is a claim.** The largest counts for four times the default and sixteen times the smallest.
