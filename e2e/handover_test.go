@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"testing"
@@ -164,4 +165,19 @@ func TestWithTheLedgerDownReadsAndRepairGoOnAndWritesRefuseAfterTheLease(t *test
 	if !slices.Equal(n.Members("atlas"), members) {
 		t.Error("peers lost their seats for not reaching a ledger that was down")
 	}
+}
+
+func TestAPeerWhoseDiskIsFullGivesItsSeatToOneWithRoom(t *testing.T) {
+	n := start(t, plan(8))
+	full := n.Members("atlas")[0]
+	full.Stop()
+	full.LimitDisk(16 << 20)
+	n.Must(full.Start())
+	var last *client.Block
+	for i := range 16 {
+		last = n.Put("atlas", bytes.Repeat([]byte{byte(i)}, proof.MaxBlockBytes))
+	}
+	n.awaitUnseated("atlas", full)
+	n.awaitCopies(last.Proof)
+	n.awaitPresence(record.Live, full)
 }

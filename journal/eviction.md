@@ -69,7 +69,7 @@ With a bug planted, so that acknowledgements never say "pruned", one run of `smo
 ## What it costs
 
 - **A withholder who always says "busy" or "pruned", or who stalls, keeps its seats** until its tenure ends or the stewards vote. Its neighbours report it. The old rule evicted a staller and suspended the first sort.
-- **So does an honest peer whose disk is full or failing.** Its cohorts are a copy short until its operator acts. Three of those in one cohort stop its writes.
+- **So does an honest peer whose disk is failing.** (One that is full [gives way by its own word](seating.md).) Its cohorts are a copy short until its operator acts. Three of those in one cohort stop its writes.
 - A liar that recognises an audit by the steward's network address passes it, as before.
 - A disk that loses the same synced revision three times in a row gets its peer evicted. That is what a pardon is for.
 

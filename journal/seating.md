@@ -60,6 +60,9 @@ Operators are kept apart unless that would load a peer with over twice its share
 A peer that returns takes the very seats that it left, at once, wherever it is still a candidate. In a quiet network every cohort is then exactly as it was.
 It must rest a quarter of an hour for each seat before it can do so again.
 
+A peer that says it is full sheds one seat at each turn, first where most members are full, and is given none while another candidate has room. It stays on the ring:
+if it left, a writer could fill one honest peer after another until the candidates were its own.
+
 ## Splitting only for growth that lasts
 
 Prefixes cannot merge, because a charter names one predecessor and the proof format is fixed. They used to split as soon as enough peers were present, so one invitation with 2,000 uses took a network of 50 from 64 cohorts to 2,048 for good.
@@ -156,4 +159,5 @@ Random runs of joins, crashes, outages, convictions, successions and clock jumps
 - **A lying steward can choose among four seeds,** which gives an accomplice up to four lots for one invitation (reasoned).
 - **Operators are kept apart only among the candidates.** With only four or five operators in a large network, some cohorts will seat three peers of one (reasoned).
 - **A network that grows on one invitation stops splitting,** and one that shrinks keeps more seats for each peer. Visitors with an invitation for every 16 still double the cohorts for each week that they stay.
+- **A full peer fills up again.** Once it has released the copies of the seats that it shed, it asks for its share as before, unless its operator lowers `--max-disk` (reasoned).
 - **A gap can outlive its charters.** Only 64 past charters are kept; beyond that it can only be written off.

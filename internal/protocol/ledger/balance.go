@@ -39,12 +39,15 @@ func compareLoad(p *peer, dp int, q *peer, dq int) int {
 
 // A hungry peer is a whole seat below its share, and a glutted one over two
 // above. Between the two nothing moves, since every move copies a seat's bytes.
+//
+// A peer that says it is full is glutted while it has any seat. It stays on the ring, so
+// that a writer who fills honest peers' disks makes no new candidates by it.
 func (s *State) hungry(p *peer) bool {
-	return p.seatable() && len(s.cohorts) > 0 && p.load+breadth(s.depth) <= s.fairLoad(p)
+	return p.seatable() && !p.Full && len(s.cohorts) > 0 && p.load+breadth(s.depth) <= s.fairLoad(p)
 }
 
 func (s *State) glutted(p *peer) bool {
-	return p.seatable() && p.load-2*breadth(s.depth) > s.fairLoad(p)
+	return p.seatable() && (p.Full && p.load > 0 || p.load-2*breadth(s.depth) > s.fairLoad(p))
 }
 
 // bookTurn gives p a turn to gain or lose a seat, if it needs one. Turns come
@@ -67,8 +70,11 @@ func (m move) from() *peer { return m.seats[m.i].peer }
 // gain returns by how much m lessens the clashes between operators.
 func (m move) gain() int { return clashes(m.seats, m.i, m.from()) - clashes(m.seats, m.i, m.to) }
 
-// helps reports whether m evens out loads at no cost in clashes.
+// helps reports whether m relieves a full peer, or evens out loads at no cost in clashes.
 func (m move) helps() bool {
+	if m.to.Full || m.from().Full {
+		return !m.to.Full
+	}
 	size := breadth(m.prefix().Len)
 	return m.gain() >= 0 && compareLoad(m.from(), -size, m.to, +size) >= 0
 }
@@ -76,10 +82,20 @@ func (m move) helps() bool {
 // settled reports whether c can change a member for no pressing reason.
 func (s *State) settled(c *cohort) bool { return c.calm() && c.settles <= s.clock.now }
 
-// better reports whether m does more than o to keep operators apart or, failing that, to even out loads.
+// urgency returns how many members are full, if m relieves one of them. Over n-t stop the cohort's writes.
+func (m move) urgency() (full int) {
+	for _, st := range m.seats {
+		if st.Full && m.from().Full {
+			full++
+		}
+	}
+	return full
+}
+
+// better reports whether m is more urgent than o, or else does more to keep operators apart, or else to even out loads.
 func (m move) better(o move) bool {
 	return o.cohort == nil ||
-		cmp.Or(m.gain()-o.gain(), compareLoad(m.from(), 0, o.from(), 0), compareLoad(o.to, 0, m.to, 0)) > 0
+		cmp.Or(m.urgency()-o.urgency(), m.gain()-o.gain(), compareLoad(m.from(), 0, o.from(), 0), compareLoad(o.to, 0, m.to, 0)) > 0
 }
 
 func (s *State) carryOut(m move) {
@@ -145,7 +161,7 @@ func (s *State) welcomeBack(p *peer) {
 func (s *State) reseat(p *peer) {
 	p.vacated = slices.DeleteFunc(p.vacated, func(v vacated) (done bool) {
 		m := move{s.cohortAt(v.at), v.i, p}
-		if holds(m.seats, p) || m.gain() < 0 || !slices.Contains(s.candidates(m.prefix()), p) {
+		if p.Full || holds(m.seats, p) || m.gain() < 0 || !slices.Contains(s.candidates(m.prefix()), p) {
 			return true
 		}
 		if done = s.settled(m.cohort); done {
@@ -186,5 +202,5 @@ func (s *State) findTaker(p *peer) (best move, retry bool) {
 			best = m
 		}
 	}
-	return best, retry
+	return best, retry || p.Full // a candidate may make room at any time
 }

@@ -69,20 +69,29 @@ var strategies = []strategy{
 			s.enter(p.ID, nil, s.dice.Int64N(hugeDisk))
 		}
 	}},
+	{"refuses other seats by saying that it is full", func(s *siege, p *peer, target *cohort) {
+		if full := !aboutToChange(target); full != p.Full {
+			s.update(p, func() { p.Full = full })
+		}
+	}},
 	{"waits for each vacancy with no seats", ambush},
 	{"picks its target after seeing its lots, and waits there", ambush},
 }
 
 // hindsight is the index of the strategy that does not have its target chosen for it.
-const hindsight = 4
+const hindsight = 5
 
 // ambush stays away, and so has no seats, until a member of the target is about to be replaced.
 func ambush(s *siege, p *peer, target *cohort) {
-	if !slices.ContainsFunc(target.seats, func(st seat) bool { return !st.seatable() }) {
+	if !aboutToChange(target) {
 		s.depart(p)
 	} else if p.Leaving {
 		s.enter(p.ID, nil, hugeDisk)
 	}
+}
+
+func aboutToChange(c *cohort) bool {
+	return slices.ContainsFunc(c.seats, func(st seat) bool { return !st.seatable() })
 }
 
 const (
@@ -197,7 +206,7 @@ func (g *gang) attack(s *siege) {
 			g.act(s, p, target)
 			continue
 		}
-		if held++; p.Leaving || !p.live() {
+		if held++; p.Leaving || p.Full || !p.live() {
 			s.enter(p.ID, nil, hugeDisk)
 		}
 	}

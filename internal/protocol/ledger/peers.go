@@ -102,7 +102,7 @@ func (s *State) enrolNew(id proof.Key, b *record.Enrol, hash proof.Hash) (change
 
 // enrol also takes the transaction as a sign of life.
 func (p *peer) enrol(b *record.Enrol, hash proof.Hash) {
-	p.VotingKey, p.Store, p.Addrs, p.Capacity = b.VotingKey, b.Store, b.Addrs, b.CapacityBytes
+	p.VotingKey, p.Store, p.Addrs, p.Capacity, p.Full = b.VotingKey, b.Store, b.Addrs, b.CapacityBytes, b.Full
 	p.Enrolment, p.Presence, p.Leaving, p.silentTo = hash, record.Live, false, 0
 }
 

@@ -246,7 +246,7 @@ func (r *review) rotate() bool {
 			continue
 		}
 		p := r.heir(r.prefix(), r.seats, i)
-		if p != nil && (st.Leaving || clashes(r.seats, i, p) <= clashes(r.seats, i, st.peer)) {
+		if p != nil && (st.Leaving || !p.Full && clashes(r.seats, i, p) <= clashes(r.seats, i, st.peer)) {
 			r.seats[i] = r.seatFor(r.prefix(), p)
 			return true
 		}

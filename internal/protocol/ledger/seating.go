@@ -93,6 +93,9 @@ func (s *State) heir(prefix proof.Prefix, seats []seat, i int) (best *peer) {
 		if p.load > 2*s.fairLoad(p) {
 			flaws = proof.MaxSigners
 		}
+		if p.Full {
+			flaws = proof.MaxSigners + 1
+		}
 		if best == nil || cmp.Or(cmp.Compare(flaws, bestFlaws), compareLoad(p, size, best, size)) < 0 {
 			best, bestFlaws = p, flaws
 		}

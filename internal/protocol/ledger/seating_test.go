@@ -84,6 +84,30 @@ func TestAClaimOfCapacityWinsNoMoreSeatsThanTheInvitationVouchesFor(t *testing.T
 	}
 }
 
+func TestFullPeersGiveWayFirstWhereTheyStopWritesAndMakeNoNewCandidates(t *testing.T) {
+	n := newNetwork(t, 60, public)
+	n.run(6 * time.Hour)
+	prefix, full := n.first().Prefix, n.members(n.first())[:3]
+	candidates := n.candidates(prefix)
+	say := func(isFull bool) {
+		for _, p := range full {
+			known, _ := n.Peer(p.id)
+			n.send(p.identity, &record.Enrol{Previous: known.Enrolment, VotingKey: known.VotingKey, Full: isFull})
+		}
+	}
+	seated := func(p *node) bool { return len(n.Seats(p.id)) > 0 }
+	say(true)
+	n.until(3*n.g.Timing.Handover.Std(), "the cohort can write", func() bool {
+		return slices.ContainsFunc(full, func(p *node) bool { return n.first().Seat(p.id) < 0 })
+	})
+	n.until(6*time.Hour, "they have no seats", func() bool { return !slices.ContainsFunc(full, seated) })
+	if !slices.Equal(n.candidates(prefix), candidates) {
+		t.Error("the cohort has other candidates")
+	}
+	say(false)
+	n.until(time.Hour, "with room, it is seated again", func() bool { return seated(full[0]) })
+}
+
 func TestPeersWhoComeAndGoDoNotSplitTheIDsForGood(t *testing.T) {
 	const visitors, day = 2000, 24 * time.Hour
 	for name, c := range map[string]struct {

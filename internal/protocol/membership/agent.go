@@ -229,7 +229,10 @@ func (a *Agent) enrol(task rpc.Task, b *beat) bool {
 		return false
 	}
 	known := lease.Peer
-	enrol := &record.Enrol{VotingKey: a.Member.VotingKey.Key(), Store: a.Member.Store.ID(), Addrs: a.Addrs(), CapacityBytes: a.Capacity}
+	enrol := &record.Enrol{
+		VotingKey: a.Member.VotingKey.Key(), Store: a.Member.Store.ID(), Addrs: a.Addrs(),
+		CapacityBytes: a.Capacity, Full: a.Member.Store.Full(),
+	}
 	var body record.Body = enrol
 	current := known != nil && known.VotingKey == enrol.VotingKey && known.Store == enrol.Store && slices.Equal(known.Addrs, enrol.Addrs)
 	switch leaving := a.leaving.Load(); {
@@ -241,7 +244,7 @@ func (a *Agent) enrol(task rpc.Task, b *beat) bool {
 		enrol.Admission = a.Invitation.Admit(a.Identity.Key())
 		enrol.Epoch = attested(b, func(l *wire.Lease) proof.Term { return l.Epoch })
 	case known == nil:
-	case !current:
+	case !current, known.Full != enrol.Full && !leaving:
 		enrol.Previous = known.Enrolment
 	case leaving:
 		body = &record.Leave{Enrolment: known.Enrolment}

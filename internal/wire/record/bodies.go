@@ -25,6 +25,7 @@ type Enrol struct {
 	Store         proof.StoreID
 	Addrs         []string
 	CapacityBytes int64 // zero for no stated limit
+	Full          bool  // it has no room for another block
 }
 
 func (*Enrol) Kind() Kind { return KindEnrol }
@@ -37,6 +38,7 @@ func (b *Enrol) Code(c *codec.Coder) {
 	b.Store.Code(c)
 	codeAddrs(c, &b.Addrs)
 	codec.Uint(c, &b.CapacityBytes)
+	c.Bool(&b.Full)
 }
 
 func codeAddrs(c *codec.Coder, addrs *[]string) {

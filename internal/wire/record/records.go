@@ -30,6 +30,7 @@ type Peer struct {
 	Addrs        []string
 	Operator     string
 	Capacity     int64 // in bytes
+	Full         bool  // by its own word
 	Presence     Presence
 	Leaving      bool
 }
@@ -40,6 +41,7 @@ func (p *Peer) Code(c *codec.Coder) {
 	codeAddrs(c, &p.Addrs)
 	c.String(&p.Operator, MaxOperatorBytes)
 	codec.Uint(c, &p.Capacity)
+	c.Bool(&p.Full)
 	codec.Uint(c, &p.Presence)
 	c.Require(p.Presence <= Evicted, "unknown presence")
 	c.Bool(&p.Leaving)
