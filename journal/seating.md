@@ -22,12 +22,13 @@ All claim a terabyte. The test calls the ledger below its signature checks. The 
 
 | each identity, until it is seated in the target | before, in 30 days | now, in a year |
 |---|---|---|
-| never leaves | 5, 0 | @0 |
-| leaves and returns | 20, 19 | @1 |
-| goes silent, and returns with new keys, store and capacity | 20, 1 | @2 |
-| waits for each vacancy with no seats | 20, 18 | @3 |
-| does that where its lots happened to fall best | | @4 |
+| never leaves | 5, 0 | 0, 0 |
+| leaves and returns | 20, 19 | 0, 0 |
+| goes silent, and returns with new keys, store and capacity | 20, 1 | 0, 0 |
+| waits for each vacancy with no seats | 20, 18 | 0, 0 |
+| does that where its lots happened to fall best | | 15, 0 |
 
+The year was run at 291e54b, and takes about 70 CPU-minutes. No gang with a given target held over two seats there. The test has since gained a gang that refuses other seats by saying that it is full.
 Getting suspended from unwanted seats won at most two in the target before, and suspension no longer exists. A peer's operator is in its invitation, so it cannot change that.
 
 ## Options
