@@ -188,7 +188,12 @@ func (s *Shaper) Observe(now time.Time, f Flight) {
 	case f.Queued >= congestedQueue && s.measured == 0:
 		s.measured, s.congestedAt, s.clearRun = lineShare*line, now, 0
 	case f.Queued >= congestedQueue:
-		s.measured, s.congestedAt, s.clearRun = min(s.measured, max(lineShare*line, s.measured/2)), now, 0
+		// One slow flight may owe that to its caller's line, so the rate comes down by steps.
+		least := s.measured * lineShare
+		if s.measured > 2*line {
+			least = s.measured / 2
+		}
+		s.measured, s.congestedAt, s.clearRun = min(s.measured, max(lineShare*line, least)), now, 0
 	case !f.Held || f.Queued >= routerQueue/2:
 		// Between probes the rate follows the flights' speed, unless a probe has left that far behind.
 		if s.clearRun = 0; s.measured < 2*line && line < 2*s.measured {

@@ -17,7 +17,7 @@ var uplinkFull = &wire.Failure{Reason: wire.ErrBusy, Detail: "this node's uplink
 var uplinkClasses = []flow.Class{
 	flow.Small:      {Weight: 64, Target: time.Second, MaxQueued: 1024},
 	flow.Bulk:       {Weight: 16, Quantum: proof.MaxBlockBytes / 2, Target: time.Second, MaxQueued: 1024},
-	flow.Background: {Weight: 1, Target: 2 * time.Second, MaxQueued: 256},
+	flow.Background: {Weight: 4, Target: 2 * time.Second, MaxQueued: 256},
 }
 
 // An uplink makes requests with long replies wait until the shaper lets those be sent. They
