@@ -276,3 +276,24 @@ func TestStewardWithAFlippedBitSaysSoAndCatchesUp(t *testing.T) {
 		t.Errorf("two epochs are numbered %d", pair[0].Number)
 	}
 }
+
+func TestOneStewardCannotFillAnothersShareOfTheBlocks(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	liar, honest := n.stewards[0], n.stewards[1]
+	n.start(n.stewards...)
+	junk, from := &record.Observe{Heard: make([]proof.Key, record.MaxObserved)}, n.newNode(liar.identity)
+	var late record.Tx
+	for serial := range uint64(128) { // more than the honest steward may put in blocks in half a minute
+		tx := record.SignSerial(n.genesis.Network, liar.identity, 1000+serial, junk)
+		if _, err := call[*wire.Done](from, honest, &wire.Submit{Tx: *tx}); err == nil && serial < 80 {
+			late = *tx
+		}
+	}
+	token := record.Invite(n.genesis.Network, n.inviter, proof.NewSecret(), record.Offer{For: record.ForCollections, Uses: 1})
+	owner := proof.NewSecret()
+	n.commit(honest, owner, &record.Register{Admission: token.Admit(owner.Key())})
+	if _, err := call[*wire.Done](from, n.stewards[2], &wire.Submit{Tx: late}); errors.Is(err, wire.ErrMissing) {
+		t.Error("the registration waited behind the liar's transactions")
+	}
+}

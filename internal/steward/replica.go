@@ -244,7 +244,7 @@ func (s *steward) attest(body record.Body) error {
 }
 
 func (s *steward) enqueue(tx *record.Tx) (comet.Receipt, error) {
-	return s.engine.Submit(codec.Encode(tx))
+	return s.engine.Submit(tx.Sender, codec.Encode(tx))
 }
 
 // keepClock tells the ledger whenever this steward's wall clock has stepped or drifted.

@@ -106,7 +106,8 @@ type Engine struct {
 // New returns an engine, which does nothing until it is run.
 func New(c Config, m Machine) *Engine {
 	e := &Engine{
-		Config: c, machine: m, checkpoints: checkpointsIn(c.Dir), outbox: outbox{wake: make(chan struct{}, 1)},
+		Config: c, machine: m, checkpoints: checkpointsIn(c.Dir),
+		outbox:  outbox{wake: make(chan struct{}, 1), turns: make(map[proof.Key]int64)},
 		nodeIDs: recent.New[proof.Key, p2p.ID](4 * proof.MaxSigners),
 	}
 	e.book.Store(&book{LogBytes: minLogBytes})

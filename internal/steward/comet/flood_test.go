@@ -127,7 +127,7 @@ func TestOneStewardCannotCrowdOutTheOthers(t *testing.T) {
 	for began := time.Now(); len(waits) < 6 || time.Since(began) < *floodFor; {
 		early.Store(len(waits) >= 4 && time.Since(began) >= *floodFor*3/4)
 		asked := time.Now()
-		receipt, err := honest.Submit([]byte("a registration"))
+		receipt, err := honest.Submit(net.Owner.Key(), []byte("a registration"))
 		if err != nil || receipt(ctx) != nil {
 			t.Fatalf("an honest transaction was not applied: %v", err)
 		}

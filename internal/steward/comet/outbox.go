@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -15,9 +17,11 @@ import (
 
 // An entry is one caller's wait for a block.
 type entry struct {
-	tx   []byte // nil if any new block will do
-	done chan struct{}
-	err  error // once done
+	tx     []byte // nil if any new block will do
+	sender proof.Key
+	turn   int64 // see outbox
+	done   chan struct{}
+	err    error // once done
 }
 
 func (n *entry) cost() int {
@@ -34,36 +38,39 @@ type parcel struct {
 	sealed  time.Time
 }
 
-// An outbox holds entries until they are applied.
+// An outbox holds entries until they are applied. Its queue is a fair queue by bytes, since
+// anyone who is admitted can hand in transactions, and must not use up this steward's allowance.
+// An entry's turn is its cost after that of its sender's last, or of the last entry sent.
 type outbox struct {
 	wake chan struct{}
 
 	mu      sync.Mutex
-	queue   []*entry
-	queued  int     // bytes
-	flying  *parcel // sent, and not yet in a block
-	ordered *parcel // in the last block, and so applied in the next
+	queue   []*entry            // in order of turn
+	turn    int64               // of the last entry sent
+	turns   map[proof.Key]int64 // of each sender's last entry in the queue
+	queued  int                 // bytes
+	flying  *parcel             // sent, and not yet in a block
+	ordered *parcel             // in the last block, and so applied in the next
 }
 
 // A Receipt waits for a transaction to be applied, and returns the machine's
 // error for it. After wire.ErrBusy it may be applied all the same.
 type Receipt func(context.Context) error
 
-var errUnconfirmed = fmt.Errorf("%w: the ledger has not confirmed the transaction yet", wire.ErrBusy)
+var (
+	errUnconfirmed = fmt.Errorf("%w: the ledger has not confirmed the transaction yet", wire.ErrBusy)
+	errFull        = fmt.Errorf("%w: too many transactions wait for the ledger", wire.ErrBusy)
+)
 
-// Submit queues an encoded transaction.
-func (e *Engine) Submit(tx []byte) (Receipt, error) {
+// Submit queues an encoded transaction. If the queue is full, whoever has most in it is turned away.
+func (e *Engine) Submit(sender proof.Key, tx []byte) (Receipt, error) {
 	if len(tx) > MaxTxBytes {
 		return nil, fmt.Errorf("%w: transaction of %d bytes, limit %d", wire.ErrInvalid, len(tx), MaxTxBytes)
 	}
-	o, n := &e.outbox, &entry{tx: tx, done: make(chan struct{})}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if tx != nil && o.queued+n.cost() > e.book.Load().LogBytes/2 {
-		return nil, fmt.Errorf("%w: too many transactions wait for the ledger", wire.ErrBusy)
+	n := &entry{tx: tx, sender: sender, done: make(chan struct{})}
+	if !e.outbox.add(n, e.book.Load().LogBytes/2) {
+		return nil, errFull
 	}
-	o.queue, o.queued = append(o.queue, n), o.queued+n.cost()
-	o.rouse()
 	return func(ctx context.Context) error {
 		select {
 		case <-n.done:
@@ -74,10 +81,32 @@ func (e *Engine) Submit(tx []byte) (Receipt, error) {
 	}, nil
 }
 
+// add queues n, and then drops the last entries until the queue is within a limit. It reports whether n has stayed.
+func (o *outbox) add(n *entry, limitBytes int) (stayed bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	defer o.rouse()
+	n.turn = max(o.turn, o.turns[n.sender]) + int64(n.cost())
+	o.turns[n.sender] = n.turn
+	at := sort.Search(len(o.queue), func(i int) bool { return o.queue[i].turn > n.turn })
+	o.queue, o.queued = slices.Insert(o.queue, at, n), o.queued+n.cost()
+	for o.queued > limitBytes {
+		last := o.queue[len(o.queue)-1]
+		o.queue, o.queued = o.queue[:len(o.queue)-1], o.queued-last.cost()
+		o.turns[last.sender] = last.turn - int64(last.cost())
+		last.err = errFull
+		close(last.done)
+	}
+	return at < len(o.queue)
+}
+
 // Sync has a block applied that was agreed after the call began. So on success
 // the machine has seen all that any steward had applied by then, and a new time.
 func (e *Engine) Sync(ctx context.Context) error {
-	receipt, _ := e.Submit(nil) // only a transaction can be refused
+	receipt, err := e.Submit(proof.Key{}, nil)
+	if err != nil {
+		return err
+	}
 	return receipt(ctx)
 }
 
@@ -149,11 +178,12 @@ func (e *Engine) seal() *parcel {
 	for room := book.allowance(mine); len(o.queue) > 0 && o.queue[0].cost() <= room && len(p.Txs) < maxBundleTxs; {
 		n := o.queue[0]
 		o.queue, o.queued, room = o.queue[1:], o.queued-n.cost(), room-n.cost()
-		p.entries = append(p.entries, n)
+		p.entries, o.turn = append(p.entries, n), max(o.turn, n.turn)
 		if n.tx != nil {
 			p.Txs = append(p.Txs, n.tx)
 		}
 	}
+	maps.DeleteFunc(o.turns, func(_ proof.Key, turn int64) bool { return turn <= o.turn })
 	o.flying = p
 	return p
 }
