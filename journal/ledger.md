@@ -169,7 +169,7 @@ A later program must keep the old rules to serve an old network, or bring a tran
 
 ## Full size
 
-These runs were made before each steward had an allowance.
+The table is from before each steward had an allowance. With it, in one run on four cores, enrolling took 19 s, the restart of every peer 37 s, and a steward's disk 162 MiB.
 `FullSize`: 40,000 peers call the handlers directly, so no handshake or encryption is counted.
 Four stewards and the peers' signing share 16 cores. Two runs, the second on a far busier machine:
 
