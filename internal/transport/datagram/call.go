@@ -18,7 +18,7 @@ type call struct {
 	path     *path
 	deadline flow.Deadline
 	started  time.Time // zero while it waits for a share of the window
-	sharing  bool      // it counts among those that have one
+	flying   int       // the fragments that the shared window counts for it
 	firstAsk time.Time // of those that the reply may be an answer to
 	lastAsk  time.Time
 	movedAt  time.Time // when its progress was last reported
@@ -47,7 +47,7 @@ func (c *Client) start(r Request, p *path, now time.Time) effects {
 	c.next++
 	call := &call{Request: r, number: c.next, path: p, movedAt: now, seen: c.downlink.bytes, deadline: flow.NewDeadline(now, r.Timeout)}
 	c.calls[call.number] = call
-	if r.Long && (len(c.waiting) > 0 || !c.hasShare()) {
+	if r.Long && (len(c.waiting) > 0 || !c.window.admits()) {
 		c.waiting = append(c.waiting, call)
 		c.lookAgain(call, now.Add(maxRetryDelay), now)
 		return effects{}
@@ -57,25 +57,29 @@ func (c *Client) start(r Request, p *path, now time.Time) effects {
 
 func (c *Client) begin(call *call, now time.Time) effects {
 	call.started = now
-	c.setSharing(call, call.Long)
-	return c.request(call, min(call.path.window, c.share()), now)
+	return c.request(call, min(call.path.window, c.share(call)), now)
 }
 
-// hasShare reports whether the window has room for another call.
-func (c *Client) hasShare() bool { return (c.long+1)*minWindow <= c.window.fragments() }
-
-func (c *Client) setSharing(call *call, sharing bool) {
-	if call.sharing {
-		c.long--
+// reckon brings up to date what the window counts as on its way to a call. Until its reply has begun, that
+// is a guess. A call that has twice brought nothing counts for nothing, or calls to the dead would keep others waiting.
+func (c *Client) reckon(call *call) {
+	flying := 0
+	switch {
+	case !call.Long || call.started.IsZero() || c.calls[call.number] != call || call.retries >= 2:
+	case call.reply != nil:
+		flying = call.reply.flying
+	case call.retries > 0:
+		flying = minWindow
+	default:
+		flying = min(call.window, c.window.usualReply())
 	}
-	if call.sharing = sharing; sharing {
-		c.long++
-	}
+	c.window.flying += flying - call.flying
+	call.flying = flying
 }
 
 // admit begins the waiting calls for which there is room.
 func (c *Client) admit(now time.Time) (todo []effects) {
-	for len(c.waiting) > 0 && c.hasShare() {
+	for len(c.waiting) > 0 && c.window.admits() {
 		call := c.waiting[0]
 		c.waiting[0], c.waiting = nil, c.waiting[1:]
 		if c.calls[call.number] == call {
@@ -112,15 +116,15 @@ func (c *Client) excuseWait(call *call, now time.Time) {
 }
 
 // share returns how many fragments one call may have in flight.
-func (c *Client) share() int {
-	return min(max(c.window.fragments()/max(c.long, 1), minWindow), maxWindow)
+func (c *Client) share(call *call) int {
+	return min(max(call.flying+c.window.room(), minWindow), maxWindow)
 }
 
 // request sends the request, and asks for the start of the reply or for what it lacks.
 func (c *Client) request(call *call, window int, now time.Time) effects {
 	want := []span{{0, window}}
 	if call.reply != nil {
-		want = call.reply.next(c.share(), now)
+		want = call.reply.next(c.share(call), now)
 	} else if call.Long && call.path.distance.Far() && window > minWindow {
 		want = append(want, paritySpan)
 	}
@@ -149,6 +153,7 @@ func (c *Client) expect(call *call, now time.Time) {
 		delay = min(delay, call.path.lossDelay(call.reply.arriving))
 	}
 	call.patience = delay
+	c.reckon(call)
 	c.lookAgain(call, now.Add(delay), now)
 }
 
@@ -217,7 +222,7 @@ func (c *Client) repeat(call *call, now time.Time) effects {
 		call.reply.stall()
 	}
 	call.repeated, call.retries = true, 0
-	return c.request(call, min(call.path.window, c.share()), now)
+	return c.request(call, min(call.path.window, c.share(call)), now)
 }
 
 func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects {
@@ -228,6 +233,7 @@ func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects 
 		return c.end(call, nil, ErrNoPath) // or one packet would cost us a megabyte
 	case r == nil:
 		call.reply = newAssembly(a.edition, a.length, call.window, call.firstAsk)
+		c.window.noteReply(fragments(a.length))
 		call.reply.retried = call.retries > 0
 	case r.edition != a.edition || len(r.data) != a.length:
 		call.editions++
@@ -240,7 +246,6 @@ func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects 
 	c.downlink.arrived(now, len(a.data))
 	if r.add(a.index, a.data) {
 		call.repeated, call.retries = false, 0
-		c.setSharing(call, call.Long)
 		if asked, once := r.askedAt(a.index); once { // or there is no telling which ask it answers
 			c.downlink.measure(now.Sub(asked) - call.path.distance.Trip)
 		}
@@ -258,7 +263,7 @@ func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects 
 	if more || r.short() {
 		return effects{}
 	}
-	if want := r.next(c.share(), now); want != nil {
+	if want := r.next(c.share(call), now); want != nil {
 		call.lastAsk = now
 		c.expect(call, now)
 		return c.ask(call, want, nil)
@@ -307,9 +312,8 @@ func (c *Client) overdue(call *call, now time.Time) effects {
 	call.retries++
 	if call.reply != nil {
 		call.reply.stall()
+		c.reckon(call)
 	}
-	// A call that brings nothing takes no room on the line, and calls to the dead must not keep others waiting.
-	c.setSharing(call, call.sharing && call.retries < 2)
 	return c.request(call, minWindow, now)
 }
 
@@ -335,7 +339,7 @@ func (c *Client) end(call *call, reply []byte, err error) (e effects) {
 		c.alarm = time.Time{}
 		c.timer.Stop()
 	}
-	c.setSharing(call, false)
+	c.reckon(call)
 	if r := call.reply; r != nil && !r.short() {
 		call.path.window = min(int(r.window), firstWindow)
 		e = c.ask(call, nil, nil) // lets the server drop the reply

@@ -53,8 +53,7 @@ type Client struct {
 	mu       sync.Mutex       // guards the paths' fields too
 	calls    map[uint64]*call // nil once closed
 	next     uint64
-	long     int     // calls that share the window
-	waiting  []*call // for a share of it, oldest first
+	waiting  []*call // for room in the window, oldest first
 	window   sharedWindow
 	downlink downlink
 	silence  silence

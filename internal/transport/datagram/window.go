@@ -22,15 +22,28 @@ const (
 // starts afresh. Many at once would keep the client's own link overflowing. That
 // shows as heavy loss overall, which a few bad paths among many do not cause.
 type sharedWindow struct {
-	size, limit int // in lossTolerance'ths of a fragment
+	size, limit int     // in lossTolerance'ths of a fragment
+	flying      int     // fragments
+	usual       float64 // the fragments in a reply, on average
 }
 
 // newSharedWindow returns a window for a socket that holds so many packets.
 func newSharedWindow(capacity int) sharedWindow {
-	return sharedWindow{min(capacity, firstSharedWindow) * lossTolerance, capacity * lossTolerance}
+	return sharedWindow{size: min(capacity, firstSharedWindow) * lossTolerance, limit: capacity * lossTolerance, usual: float64(fragments(64 << 10))}
 }
 
 func (w *sharedWindow) fragments() int { return w.size / lossTolerance }
+
+func (w *sharedWindow) room() int { return w.fragments() - w.flying }
+
+// admits reports whether another call may begin. Calls that each had a few fragments in flight would all take long, so the rest wait.
+func (w *sharedWindow) admits() bool { return w.room() >= min(w.usualReply(), w.fragments()/2) }
+
+func (w *sharedWindow) usualReply() int { return int(w.usual) + 1 }
+
+func (w *sharedWindow) noteReply(fragments int) {
+	w.usual += (float64(min(fragments, firstWindow)) - w.usual) / 8
+}
 
 // count takes note of a fragment that has come, and of some that have not.
 // One that was late counts as lost.
