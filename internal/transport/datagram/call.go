@@ -26,11 +26,10 @@ type call struct {
 	seen     int       // the downlink's count of bytes when it was last excused a wait
 	asked    time.Time // when the request was sent, retries aside; zero once it has been timed
 	retryAt  time.Time
-	patience time.Duration // how long an answer to its last ask may take on an empty line
-	retries  int           // since the last progress
-	repeated bool          // at the server's demand, since the last progress
-	editions int           // of the reply, abandoned
-	window   int           // asked for with the request
+	retries  int  // since the last progress
+	repeated bool // at the server's demand, since the last progress
+	editions int  // of the reply, abandoned
+	window   int  // asked for with the request
 	reply    *assembly
 }
 
@@ -53,6 +52,15 @@ func (c *Client) start(r Request, p *path, now time.Time) effects {
 		return effects{}
 	}
 	return c.begin(call, now)
+}
+
+// probe asks a target for a sign of life, unless that is under way.
+func (c *Client) probe(p *path, now time.Time) effects {
+	if p.probing {
+		return effects{}
+	}
+	p.probing, p.probed = true, now
+	return c.start(Request{Timeout: probeInterval, Done: func([]byte, error) {}}, p, now)
 }
 
 func (c *Client) begin(call *call, now time.Time) effects {
@@ -152,7 +160,6 @@ func (c *Client) expect(call *call, now time.Time) {
 		// The handler has finished, so there is only the network to wait for.
 		delay = min(delay, call.path.lossDelay(call.reply.arriving))
 	}
-	call.patience = delay
 	c.reckon(call)
 	c.lookAgain(call, now.Add(delay), now)
 }
@@ -184,9 +191,7 @@ func (c *Client) answered(packet []byte, more bool, now time.Time) effects {
 	c.heard = now
 	if !call.asked.IsZero() {
 		p.sample(now.Sub(call.asked), call.retries > 0)
-		if call.retries == 0 {
-			c.downlink.overtaken(now.Sub(call.asked) - p.distance.Trip)
-		}
+		c.downlink.arrived(call.asked)
 		c.silence.heard(p.roundTrip)
 		call.asked = time.Time{}
 	}
@@ -243,10 +248,11 @@ func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects 
 		call.reply = newAssembly(a.edition, a.length, 0, now)
 	}
 	r := call.reply
-	c.downlink.arrived(now, len(a.data))
+	c.downlink.bytes += len(a.data)
 	if r.add(a.index, a.data) {
 		call.repeated, call.retries = false, 0
 		if asked, once := r.askedAt(a.index); once { // or there is no telling which ask it answers
+			c.downlink.arrived(asked)
 			c.downlink.measure(now.Sub(asked) - call.path.distance.Trip)
 		}
 		c.window.count(r.losses, c.downlink.bloated())
@@ -287,23 +293,24 @@ func (c *Client) mend(call *call, a answer) effects {
 
 func (c *Client) overdue(call *call, now time.Time) effects {
 	p := call.path
-	queued := c.downlink.holds(call.lastAsk, call.patience)
-	if call.started.IsZero() {
-		queued = now.Add(maxRetryDelay)
-	}
-	if queued.After(now) && (call.started.IsZero() || now.Sub(call.lastAsk) > maxRetryDelay+call.patience) {
+	queued := c.mayBeQueued(call)
+	if call.started.IsZero() || queued && now.Sub(call.firstAsk) > maxRetryDelay/2 {
 		c.excuseWait(call, now)
 	}
 	switch {
-	case queued.After(now) && now.Before(call.deadline.At()):
-		c.lookAgain(call, queued, now)
-		return effects{}
 	case !now.Before(call.deadline.At()):
 		if c.blamesPath(call, now) {
 			p.giveUp(now)
 		}
 		return c.end(call, nil, ErrTimeout)
-	case p.state != up && c.silence.blocks(call.started, now):
+	case call.started.IsZero():
+		c.lookAgain(call, now.Add(maxRetryDelay), now)
+		return effects{}
+	case queued && call.Body != nil:
+		// A probe goes through the same queue, and its answer shows whether this one is still there.
+		c.lookAgain(call, now.Add(max(retrySlack/2, min(now.Sub(call.lastAsk)/4, maxRetryDelay))), now)
+		return c.probe(p, now)
+	case !queued && p.state != up && c.silence.blocks(call.started, now):
 		// A path that has worked gets the whole timeout: a busy steward would
 		// be no better off if all its callers turned to dialling it.
 		p.giveUp(now)
@@ -320,7 +327,7 @@ func (c *Client) overdue(call *call, now time.Time) effects {
 // blamesPath reports whether a call that has timed out is a reason to turn to streams.
 func (c *Client) blamesPath(call *call, now time.Time) bool {
 	switch p := call.path; {
-	case call.retries == 0:
+	case call.retries == 0, call.Body == nil:
 		return false
 	case call.reply != nil || call.repeated:
 		return true // answers of one packet prove little if the reply itself does not come
@@ -335,6 +342,7 @@ func (c *Client) blamesPath(call *call, now time.Time) bool {
 
 func (c *Client) end(call *call, reply []byte, err error) (e effects) {
 	delete(c.calls, call.number)
+	call.path.probing = call.path.probing && call.Body != nil
 	if len(c.calls) == 0 { // or an idle peer would wake a second time for each heartbeat
 		c.alarm = time.Time{}
 		c.timer.Stop()

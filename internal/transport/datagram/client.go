@@ -115,8 +115,7 @@ func (c *Client) Go(r Request) {
 	default:
 		todo = effects{done: r.Done, err: ErrNoPath}
 		if now.Sub(p.probed) >= probeInterval {
-			p.probed = now
-			probe = c.start(Request{Timeout: probeInterval, Done: func([]byte, error) {}}, p, now)
+			probe = c.probe(p, now)
 		}
 	}
 	c.mu.Unlock()

@@ -43,6 +43,7 @@ type path struct {
 	state     pathState
 	heard     time.Time // when it last answered, and cookie came
 	probed    time.Time
+	probing   bool
 	failed    time.Time // when it was last given up
 	cookie    cookie
 	roundTrip time.Duration // smoothed; zero if unknown

@@ -67,7 +67,7 @@ func TestASilentTargetIsNotDialledWhileOthersAnswer(t *testing.T) {
 		"silent for too long": {start.Add(-trustFor), now, true},
 	} {
 		client := &Client{heard: c.anybody}
-		call := &call{path: &path{state: up, heard: c.target}, started: start, retries: 1}
+		call := &call{Request: Request{Body: []byte{1}}, path: &path{state: up, heard: c.target}, started: start, retries: 1}
 		if got := client.blamesPath(call, now); got != c.blamed {
 			t.Errorf("%s: blamed the path: %v, want %v", name, got, c.blamed)
 		}

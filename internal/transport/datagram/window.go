@@ -54,31 +54,31 @@ func (w *sharedWindow) count(lost int, late bool) {
 	w.size = min(max(w.size+1-lost*lossTolerance, leastSharedWindow*lossTolerance), w.limit)
 }
 
-// A downlink is what the latest arrivals show of the queue on the client's own line.
-// All answers share that queue, so one that is behind others is not lost, and must not be asked for again.
+// A downlink is what the latest arrivals show of the queue on the client's own line. All answers
+// pass through that queue in turn, so one that is behind others is not lost, and must not be asked for again.
 type downlink struct {
-	bytes    int // of all long replies so far
-	lastAt   time.Time
-	queueing time.Duration // how much longer than usual the latest arrival took
+	bytes    int           // of all long replies so far
+	queueing time.Duration // how much longer than usual the latest fragment took
+	frontier time.Time     // the latest at which anything was asked for that has come
 }
 
-func (d *downlink) arrived(now time.Time, bytes int) { d.bytes, d.lastAt = d.bytes+bytes, now }
+// arrived takes note of an answer to what was asked for then, or perhaps later.
+func (d *downlink) arrived(asked time.Time) {
+	if asked.After(d.frontier) {
+		d.frontier = asked
+	}
+}
 
 // measure takes note of a fragment that took so much longer than its path's least round trip.
 func (d *downlink) measure(delay time.Duration) { d.queueing = max(delay-usualQueue, 0) }
 
-// overtaken takes note of a first answer. It may have waited for its handler, so it can only show the queue to be shorter.
-func (d *downlink) overtaken(delay time.Duration) {
-	d.queueing = min(d.queueing, max(delay-usualQueue, 0))
-}
-
 func (d *downlink) bloated() bool { return d.queueing > bloatedQueue }
 
-// holds returns until when the answer to an ask may still be in the queue, if it takes patience on an empty line.
-// A queue delivers all the time, so it holds nothing once the line has been quiet for that long.
-func (d *downlink) holds(asked time.Time, patience time.Duration) time.Time {
-	if d.queueing == 0 {
-		return time.Time{}
-	}
-	return asked.Add(patience + min(d.queueing+usualQueue, d.lastAt.Sub(asked)))
+// mayBeQueued reports whether the answer to a call may be in that queue. It takes enough on its way
+// to make a queue, and it cannot be once something that was asked for well after it has come.
+func (c *Client) mayBeQueued(call *call) bool {
+	narrow := c.downlink.queueing > 0 || c.window.fragments() < firstWindow
+	lacksLittle := call.reply != nil && call.reply.arriving && call.reply.flying < minWindow
+	return (narrow && c.window.flying > 0 || c.window.flying > firstWindow && !lacksLittle) &&
+		c.downlink.frontier.Sub(call.lastAsk) < retrySlack/2
 }
