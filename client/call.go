@@ -29,10 +29,10 @@ func WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, c
 
 var (
 	// A read costs one, since its size is not known beforehand. The transport's window paces its bytes.
-	readLimit = flow.LimitConfig{Least: 4, Light: 256, Most: 8192, Prompt: 50 * time.Millisecond}
-	// A write costs the bytes that it sends. Light is 64 small ones, or half a minute of the slowest line.
+	readLimit = flow.LimitConfig{Least: 4, First: 256, Light: 256, Most: 8192, Prompt: 50 * time.Millisecond}
+	// A write costs the bytes that it sends. First is four seconds of the slowest line, and Light is 64 small writes.
 	// Each waits twice for its members' disks, so it is prompt for longer than a read.
-	writeLimit = flow.LimitConfig{Least: 256 << 10, Light: 4 << 20, Most: 1 << 30, Prompt: 500 * time.Millisecond}
+	writeLimit = flow.LimitConfig{Least: 256 << 10, First: 512 << 10, Light: 4 << 20, Most: 1 << 30, Prompt: 500 * time.Millisecond}
 )
 
 // writeOverheadBytes is about what a write sends to each member besides the block: a handshake, a proposal and a proof.
@@ -103,7 +103,7 @@ func (c *call) Go(to proof.Contact, request wire.Message, timeout time.Duration,
 			c.network.line.Answered(asked, time.Now())
 		}
 		if failure, ok := reply.(*wire.Failure); ok && failure.Reason == wire.ErrBusy || errors.Is(err, wire.ErrBusy) {
-			c.toldBusy(to.ID)
+			c.toldBusy(to.ID, request)
 		} else if err != nil {
 			c.network.setbacks.Count(flow.Unreachable)
 		}
@@ -111,11 +111,12 @@ func (c *call) Go(to proof.Contact, request wire.Message, timeout time.Duration,
 	})
 }
 
-func (c *call) toldBusy(by proof.Key) {
+func (c *call) toldBusy(by proof.Key, request wire.Message) {
 	c.network.setbacks.Count(flow.ToldBusy)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !slices.Contains(c.busy, by) {
+	// Pieces are refused for a full uplink, and fewer calls to other cohorts would not help that.
+	if !rpc.Is[*wire.FetchPiece](request) && !slices.Contains(c.busy, by) {
 		c.busy = append(c.busy, by)
 	}
 }

@@ -59,7 +59,7 @@ func (w *town) sh(format string, args ...any) {
 	}
 }
 
-// A line is one client's way to the town, with a home that owns the town's collection.
+// A line is one client's way to the town, with a home that owns the town's collection. Its TCP is CUBIC, which fills any queue.
 type line struct {
 	*town
 	name, home, dir string
@@ -78,7 +78,7 @@ func (w *town) addLine(rate, queue string) *line {
 		ip -n $R link add br0 type bridge; ip -n $R link set br0 up
 		ip -n $R link set back master br0 up; ip -n $R link set out master br0 up; ip -n $N link set line%[2]d master br0 up
 		ip -n $C addr del 127.0.0.1/8 dev lo; ip -n $C addr add 127.0.0.2/32 dev lo
-		ip -n $C addr add 10.9.0.%[3]d/24 dev wire; ip -n $C link set wire up; ip -n $C route add 127.0.0.1 via 10.9.0.1`,
+		ip -n $C addr add 10.9.0.%[3]d/24 dev wire; ip -n $C link set wire up; ip -n $C route add 127.0.0.1 via 10.9.0.1 congctl cubic`,
 		l.name, w.lines, w.lines+1)
 	l.shape(rate, queue)
 	return l
@@ -201,6 +201,11 @@ func (l *line) throughGateway(blocks, size int) {
 		})
 	}
 	calls.Wait()
+	if reply, err := web.Get(url + "/metrics"); err != nil {
+		l.t.Error(err)
+	} else if body, _ := io.ReadAll(reply.Body); !regexp.MustCompile(`client_setbacks_total\{cause="queued"\} [1-9]`).Match(body) {
+		l.t.Errorf("%s: the metrics show no call that waited for its turn", l.name)
+	}
 }
 
 // failingPut wants a put of a mebibyte to end by itself with an unknown outcome, long before it could have been sent.
@@ -227,6 +232,7 @@ func TestNoCallFailsWhileItsBytesAreMovingAndAllOthersDo(t *testing.T) {
 	on("1mbit", shallow, func(l *line) { l.putAndGet(300 * kib) })
 	on("1mbit", deep, func(l *line) { l.addAndRestore(l.name, 300*kib) })
 	on("1mbit", shallow, func(l *line) { l.addAndRestore(w.name, 2*mib) })
+	on("1mbit", deep, func(l *line) { l.addAndRestore(w.name, 2*mib) })
 	on("5mbit", shallow, func(l *line) { l.throughGateway(12, 128*kib) })
 	on("20mbit", shallow, func(l *line) { l.addAndRestore(l.name, 6*mib) })
 

@@ -34,8 +34,8 @@ var ErrOverloaded = errors.New("too many calls are in progress")
 
 // LimitConfig says what a Limit limits. Each call has a cost, in units of the user's choice.
 type LimitConfig struct {
-	// The limit starts at Light, a load that no machine is slowed by, and stays between Least and Most.
-	Least, Light, Most int
+	// The limit starts at First, and stays between Least and Most. Light is a load that no machine is slowed by.
+	Least, First, Light, Most int
 	// Prompt is how long a call can take without being late, however quick others have been.
 	Prompt time.Duration
 }
@@ -71,7 +71,7 @@ type Limit struct {
 }
 
 // NewLimit returns a limit that has seen no call yet.
-func NewLimit(c LimitConfig) *Limit { return &Limit{config: c, limit: float64(c.Light)} }
+func NewLimit(c LimitConfig) *Limit { return &Limit{config: c, limit: float64(c.First)} }
 
 // A Turn is one call's passage through a Limit.
 type Turn struct {

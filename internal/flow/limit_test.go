@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-var testLimit = LimitConfig{Least: 1, Light: 256, Most: 8192, Prompt: 50 * time.Millisecond}
+var testLimit = LimitConfig{Least: 1, First: 256, Light: 256, Most: 8192, Prompt: 50 * time.Millisecond}
 
 // A trial offers calls to a limit, a millisecond at a time.
 type trial struct {
@@ -162,7 +162,7 @@ func TestTheBytesInFlightFollowTheLineAndAProgramThatWaitsIsNeverRefused(t *test
 	const write = 3_500_000
 	for mbit, want := range map[int][2]int{1: {1, 1}, 20: {2, 4}, 1000: {16, 64}} {
 		line := oneAtATime(time.Duration(write*8/mbit) * time.Microsecond)
-		r := newTrial(LimitConfig{Least: 256 << 10, Light: 4 << 20, Most: 1 << 30, Prompt: time.Second / 2}, line)
+		r := newTrial(LimitConfig{Least: 256 << 10, First: 512 << 10, Light: 4 << 20, Most: 1 << 30, Prompt: time.Second / 2}, line)
 		r.cost, r.moving = write, true
 		for range 3000 {
 			for r.calls() < 64 {

@@ -170,6 +170,7 @@ func (cmd *gatewayCommand) serveGateway(ctx context.Context, l net.Listener, c, 
 		return err
 	}
 	metrics := newRegistry()
+	gateway.CountSetbacks(metrics, c.Network())
 	return cmd.serveHTTP(ctx, l, cmd.Listen, gateway.New(gateway.Config{
 		Client:    func(collection proof.Key) (*client.Client, error) { return visit(c, dir, collection) },
 		Dashboard: dashboard.New(ctx, dashboard.Config{Client: shown, Timeout: timeout, Metrics: metrics}),

@@ -69,6 +69,16 @@ func New(c Config) http.Handler {
 	})
 }
 
+// CountSetbacks adds a counter for each cause for which a network's calls wait, ask again or give up.
+func CountSetbacks(registry prometheus.Registerer, n *client.Network) {
+	for cause := range n.Setbacks() {
+		promauto.With(registry).NewCounterFunc(prometheus.CounterOpts{
+			Name: "lanternpost_client_setbacks_total", Help: "Times that a call to the network waited, asked again or gave up.",
+			ConstLabels: prometheus.Labels{"cause": cause},
+		}, func() float64 { return float64(n.Setbacks()[cause]) })
+	}
+}
+
 func newMeter(registry prometheus.Registerer) func(route string, h http.Handler) http.Handler {
 	seconds := promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{
 		Name: "lanternpost_gateway_request_seconds", Help: "Time to answer an HTTP request.",

@@ -293,7 +293,7 @@ func (c *Client) mend(call *call, a answer) effects {
 
 func (c *Client) overdue(call *call, now time.Time) effects {
 	p := call.path
-	queued := c.mayBeQueued(call)
+	queued := c.mayBeQueued(call, now)
 	if call.started.IsZero() || queued && now.Sub(call.firstAsk) > maxRetryDelay/2 {
 		c.excuseWait(call, now)
 	}

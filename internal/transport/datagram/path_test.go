@@ -88,3 +88,23 @@ func TestAPathThatWorkedLatelyIsTriedAgainByTheNextHeartbeat(t *testing.T) {
 		t.Errorf("one that worked is in state %d, and one that never did in %d", worked.state, never.state)
 	}
 }
+
+func TestAnAnswerIsNotTakenForLostWhileItMayBeQueuedOnOurOwnLine(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		flying          int
+		frontier, heard time.Duration // after the call's ask, which was two seconds ago
+		queued          bool
+	}{
+		"what was asked with it is still coming": {900, ms, 1500 * ms, true},
+		"a later ask has been answered":          {900, 100 * ms, 1500 * ms, false},
+		"too little is on its way":               {58, ms, 1500 * ms, false},
+		"nothing comes, as when UDP is blocked":  {900, -time.Hour, -time.Hour, false},
+	} {
+		client := &Client{window: newSharedWindow(2000), heard: epoch.Add(c.heard), downlink: downlink{frontier: epoch.Add(c.frontier)}}
+		client.window.flying = c.flying
+		if got := client.mayBeQueued(&call{lastAsk: epoch}, epoch.Add(2*time.Second)); got != c.queued {
+			t.Errorf("%s: queued is %v", name, got)
+		}
+	}
+}

@@ -74,11 +74,11 @@ func (d *downlink) measure(delay time.Duration) { d.queueing = max(delay-usualQu
 
 func (d *downlink) bloated() bool { return d.queueing > bloatedQueue }
 
-// mayBeQueued reports whether the answer to a call may be in that queue. It takes enough on its way
-// to make a queue, and it cannot be once something that was asked for well after it has come.
-func (c *Client) mayBeQueued(call *call) bool {
+// mayBeQueued reports whether the answer to a call may be in that queue. It takes enough on its way to make a queue,
+// and a line that is delivering. It cannot be once something that was asked for well after it has come.
+func (c *Client) mayBeQueued(call *call, now time.Time) bool {
 	narrow := c.downlink.queueing > 0 || c.window.fragments() < firstWindow
 	lacksLittle := call.reply != nil && call.reply.arriving && call.reply.flying < minWindow
 	return (narrow && c.window.flying > 0 || c.window.flying > firstWindow && !lacksLittle) &&
-		c.downlink.frontier.Sub(call.lastAsk) < retrySlack/2
+		now.Sub(c.heard) < maxRetryDelay && c.downlink.frontier.Sub(call.lastAsk) < retrySlack/2
 }
