@@ -36,7 +36,8 @@ func startTown(t *testing.T) *town {
 		t.Skip(err)
 	}
 	w.addNamespace(w.name)
-	w.sh(`ip -n $N link add br0 type bridge; ip -n $N addr add 10.9.0.1/24 dev br0; ip -n $N link set br0 up`)
+	// A bridge with no address of its own would change it as lines are added.
+	w.sh(`ip -n $N link add br0 address 02:00:00:00:00:01 type bridge; ip -n $N addr add 10.9.0.1/24 dev br0; ip -n $N link set br0 up`)
 	w.within = []string{"ip", "netns", "exec", w.name}
 	t.Cleanup(w.stop)
 	w.launch("--peers", "8")
@@ -150,22 +151,26 @@ func (l *line) addAndRestore(addFrom string, size int) {
 	l.wantFile(filepath.Join(path+".folder", "data"), data)
 }
 
-// dial connects from inside the line's namespace, on a thread that ends with its goroutine.
-func (l *line) dial(_ context.Context, network, addr string) (conn net.Conn, err error) {
-	var dialling sync.WaitGroup
-	dialling.Go(func() {
-		runtime.LockOSThread()
-		var namespace *os.File
-		if namespace, err = os.Open("/run/netns/" + l.name); err != nil {
-			return
-		}
-		defer namespace.Close()
-		if err = unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNET); err == nil {
-			conn, err = net.Dial(network, addr)
-		}
-	})
-	dialling.Wait()
-	return conn, err
+// dial connects from inside the line's namespace. The thread must come back from there
+// and not end, since the processes that it has ever started would be killed with it.
+func (l *line) dial(_ context.Context, network, addr string) (net.Conn, error) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	outside, err := os.Open("/proc/thread-self/ns/net")
+	if err != nil {
+		return nil, err
+	}
+	defer outside.Close()
+	inside, err := os.Open("/run/netns/" + l.name)
+	if err != nil {
+		return nil, err
+	}
+	defer inside.Close()
+	if err := unix.Setns(int(inside.Fd()), unix.CLONE_NEWNET); err != nil {
+		return nil, err
+	}
+	defer unix.Setns(int(outside.Fd()), unix.CLONE_NEWNET)
+	return net.Dial(network, addr)
 }
 
 // throughGateway has a gateway at the far end of the line write and read many blocks at once.
