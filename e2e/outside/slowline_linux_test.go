@@ -36,7 +36,8 @@ func startTown(t *testing.T) *town {
 		t.Skip(err)
 	}
 	w.addNamespace(w.name)
-	w.sh(`ip -n $N link add br0 type bridge; ip -n $N addr add 10.9.0.1/24 dev br0; ip -n $N link set br0 up`)
+	// A bridge with no address of its own would change it as lines are added.
+	w.sh(`ip -n $N link add br0 address 02:00:00:00:00:01 type bridge; ip -n $N addr add 10.9.0.1/24 dev br0; ip -n $N link set br0 up`)
 	w.within = []string{"ip", "netns", "exec", w.name}
 	t.Cleanup(w.stop)
 	w.launch("--peers", "8")
@@ -59,7 +60,7 @@ func (w *town) sh(format string, args ...any) {
 	}
 }
 
-// A line is one client's way to the town, with a home that owns the town's collection.
+// A line is one client's way to the town, with a home that owns the town's collection. Its TCP is CUBIC, which fills any queue.
 type line struct {
 	*town
 	name, home, dir string
@@ -78,7 +79,7 @@ func (w *town) addLine(rate, queue string) *line {
 		ip -n $R link add br0 type bridge; ip -n $R link set br0 up
 		ip -n $R link set back master br0 up; ip -n $R link set out master br0 up; ip -n $N link set line%[2]d master br0 up
 		ip -n $C addr del 127.0.0.1/8 dev lo; ip -n $C addr add 127.0.0.2/32 dev lo
-		ip -n $C addr add 10.9.0.%[3]d/24 dev wire; ip -n $C link set wire up; ip -n $C route add 127.0.0.1 via 10.9.0.1`,
+		ip -n $C addr add 10.9.0.%[3]d/24 dev wire; ip -n $C link set wire up; ip -n $C route add 127.0.0.1 via 10.9.0.1 congctl cubic`,
 		l.name, w.lines, w.lines+1)
 	l.shape(rate, queue)
 	return l
@@ -150,22 +151,26 @@ func (l *line) addAndRestore(addFrom string, size int) {
 	l.wantFile(filepath.Join(path+".folder", "data"), data)
 }
 
-// dial connects from inside the line's namespace, on a thread that ends with its goroutine.
-func (l *line) dial(_ context.Context, network, addr string) (conn net.Conn, err error) {
-	var dialling sync.WaitGroup
-	dialling.Go(func() {
-		runtime.LockOSThread()
-		var namespace *os.File
-		if namespace, err = os.Open("/run/netns/" + l.name); err != nil {
-			return
-		}
-		defer namespace.Close()
-		if err = unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNET); err == nil {
-			conn, err = net.Dial(network, addr)
-		}
-	})
-	dialling.Wait()
-	return conn, err
+// dial connects from inside the line's namespace. The thread must come back from there
+// and not end, since the processes that it has ever started would be killed with it.
+func (l *line) dial(_ context.Context, network, addr string) (net.Conn, error) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	outside, err := os.Open("/proc/thread-self/ns/net")
+	if err != nil {
+		return nil, err
+	}
+	defer outside.Close()
+	inside, err := os.Open("/run/netns/" + l.name)
+	if err != nil {
+		return nil, err
+	}
+	defer inside.Close()
+	if err := unix.Setns(int(inside.Fd()), unix.CLONE_NEWNET); err != nil {
+		return nil, err
+	}
+	defer unix.Setns(int(outside.Fd()), unix.CLONE_NEWNET)
+	return net.Dial(network, addr)
 }
 
 // throughGateway has a gateway at the far end of the line write and read many blocks at once.
@@ -201,6 +206,11 @@ func (l *line) throughGateway(blocks, size int) {
 		})
 	}
 	calls.Wait()
+	if reply, err := web.Get(url + "/metrics"); err != nil {
+		l.t.Error(err)
+	} else if body, _ := io.ReadAll(reply.Body); !regexp.MustCompile(`client_setbacks_total\{cause="queued"\} [1-9]`).Match(body) {
+		l.t.Errorf("%s: the metrics show no call that waited for its turn", l.name)
+	}
 }
 
 // failingPut wants a put of a mebibyte to end by itself with an unknown outcome, long before it could have been sent.
@@ -227,6 +237,7 @@ func TestNoCallFailsWhileItsBytesAreMovingAndAllOthersDo(t *testing.T) {
 	on("1mbit", shallow, func(l *line) { l.putAndGet(300 * kib) })
 	on("1mbit", deep, func(l *line) { l.addAndRestore(l.name, 300*kib) })
 	on("1mbit", shallow, func(l *line) { l.addAndRestore(w.name, 2*mib) })
+	on("1mbit", deep, func(l *line) { l.addAndRestore(w.name, 2*mib) })
 	on("5mbit", shallow, func(l *line) { l.throughGateway(12, 128*kib) })
 	on("20mbit", shallow, func(l *line) { l.addAndRestore(l.name, 6*mib) })
 

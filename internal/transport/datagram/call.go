@@ -18,7 +18,7 @@ type call struct {
 	path     *path
 	deadline flow.Deadline
 	started  time.Time // zero while it waits for a share of the window
-	sharing  bool      // it counts among those that have one
+	flying   int       // the fragments that the shared window counts for it
 	firstAsk time.Time // of those that the reply may be an answer to
 	lastAsk  time.Time
 	movedAt  time.Time // when its progress was last reported
@@ -26,12 +26,11 @@ type call struct {
 	seen     int       // the downlink's count of bytes when it was last excused a wait
 	asked    time.Time // when the request was sent, retries aside; zero once it has been timed
 	retryAt  time.Time
-	patience time.Duration // how long an answer to its last ask may take on an empty line
-	retries  int           // since the last progress
-	repeated bool          // at the server's demand, since the last progress
-	held     bool          // the server has said that it must wait
-	editions int           // of the reply, abandoned
-	window   int           // asked for with the request
+	retries  int  // since the last progress
+	repeated bool // at the server's demand, since the last progress
+	held     bool // the server has said that it must wait
+	editions int  // of the reply, abandoned
+	window   int  // asked for with the request
 	reply    *assembly
 	flight   stopwatch
 }
@@ -49,7 +48,7 @@ func (c *Client) start(r Request, p *path, now time.Time) effects {
 	c.next++
 	call := &call{Request: r, number: c.next, path: p, movedAt: now, seen: c.downlink.bytes, deadline: flow.NewDeadline(now, r.Timeout)}
 	c.calls[call.number] = call
-	if r.Long && (len(c.waiting) > 0 || !c.hasShare()) {
+	if r.Long && (len(c.waiting) > 0 || !c.window.admits()) {
 		c.waiting = append(c.waiting, call)
 		c.lookAgain(call, now.Add(maxRetryDelay), now)
 		return effects{}
@@ -57,27 +56,40 @@ func (c *Client) start(r Request, p *path, now time.Time) effects {
 	return c.begin(call, now)
 }
 
-func (c *Client) begin(call *call, now time.Time) effects {
-	call.started = now
-	c.setSharing(call, call.Long)
-	return c.request(call, min(call.path.window, c.share()), now)
+// probe asks a target for a sign of life, unless that is under way.
+func (c *Client) probe(p *path, now time.Time) effects {
+	if p.probing {
+		return effects{}
+	}
+	p.probing, p.probed = true, now
+	return c.start(Request{Timeout: probeInterval, Done: func([]byte, error) {}}, p, now)
 }
 
-// hasShare reports whether the window has room for another call.
-func (c *Client) hasShare() bool { return (c.long+1)*minWindow <= c.window.fragments() }
+func (c *Client) begin(call *call, now time.Time) effects {
+	call.started = now
+	return c.request(call, min(call.path.window, c.share(call)), now)
+}
 
-func (c *Client) setSharing(call *call, sharing bool) {
-	if call.sharing {
-		c.long--
+// reckon brings up to date what the window counts as on its way to a call. Until its reply has begun, that
+// is a guess. A call that has twice brought nothing counts for nothing, or calls to the dead would keep others waiting.
+func (c *Client) reckon(call *call) {
+	flying := 0
+	switch {
+	case !call.Long || call.started.IsZero() || c.calls[call.number] != call || call.retries >= 2:
+	case call.reply != nil:
+		flying = call.reply.flying
+	case call.retries > 0:
+		flying = minWindow
+	default:
+		flying = min(call.window, c.window.usualReply())
 	}
-	if call.sharing = sharing; sharing {
-		c.long++
-	}
+	c.window.flying += flying - call.flying
+	call.flying = flying
 }
 
 // admit begins the waiting calls for which there is room.
 func (c *Client) admit(now time.Time) (todo []effects) {
-	for len(c.waiting) > 0 && c.hasShare() {
+	for len(c.waiting) > 0 && c.window.admits() {
 		call := c.waiting[0]
 		c.waiting[0], c.waiting = nil, c.waiting[1:]
 		if c.calls[call.number] == call {
@@ -114,15 +126,15 @@ func (c *Client) excuseWait(call *call, now time.Time) {
 }
 
 // share returns how many fragments one call may have in flight.
-func (c *Client) share() int {
-	return min(max(c.window.fragments()/max(c.long, 1), minWindow), maxWindow)
+func (c *Client) share(call *call) int {
+	return min(max(call.flying+c.window.room(), minWindow), maxWindow)
 }
 
 // request sends the request, and asks for the start of the reply or for what it lacks.
 func (c *Client) request(call *call, window int, now time.Time) effects {
 	want := []span{{0, window}}
 	if call.reply != nil {
-		want = call.reply.next(c.share(), now)
+		want = call.reply.next(c.share(call), now)
 	} else if call.Long && call.path.distance.Far() && window > minWindow {
 		want = append(want, paritySpan)
 	}
@@ -157,7 +169,7 @@ func (c *Client) expect(call *call, now time.Time) {
 		// The handler has finished, so there is only the network to wait for.
 		delay = min(delay, call.path.lossDelay(call.reply.arriving))
 	}
-	call.patience = delay
+	c.reckon(call)
 	c.lookAgain(call, now.Add(delay), now)
 }
 
@@ -188,9 +200,7 @@ func (c *Client) answered(packet []byte, more bool, now time.Time) effects {
 	c.heard = now
 	if !call.asked.IsZero() {
 		p.sample(now.Sub(call.asked), call.retries > 0)
-		if call.retries == 0 {
-			c.downlink.overtaken(now.Sub(call.asked) - p.distance.Trip)
-		}
+		c.downlink.arrived(call.asked)
 		c.silence.heard(p.roundTrip)
 		call.asked = time.Time{}
 	}
@@ -226,7 +236,7 @@ func (c *Client) repeat(call *call, now time.Time) effects {
 		call.reply.stall()
 	}
 	call.repeated, call.retries = true, 0
-	return c.request(call, min(call.path.window, c.share()), now)
+	return c.request(call, min(call.path.window, c.share(call)), now)
 }
 
 func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects {
@@ -237,6 +247,7 @@ func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects 
 		return c.end(call, nil, ErrNoPath) // or one packet would cost us a megabyte
 	case r == nil:
 		call.reply = newAssembly(a.edition, a.length, call.window, call.firstAsk)
+		c.window.noteReply(fragments(a.length))
 		call.reply.retried = call.retries > 0
 	case r.edition != a.edition || len(r.data) != a.length:
 		call.editions++
@@ -246,15 +257,15 @@ func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects 
 		call.reply = newAssembly(a.edition, a.length, 0, now)
 	}
 	r := call.reply
-	c.downlink.arrived(now, len(a.data))
+	c.downlink.bytes += len(a.data)
 	if r.add(a.index, a.data) {
 		if a.index < call.window && !r.slots[a.index].repeated && call.editions == 0 {
 			call.flight.arrived(now)
 		}
 		call.repeated, call.retries = false, 0
-		c.setSharing(call, call.Long)
-		// It says nothing of our line if there is no telling which ask it answers, or if the server kept it waiting.
+		// Unless it was asked for once, and the server did not keep it waiting, its time says nothing of our own line.
 		if asked, once := r.askedAt(a.index); once && (!call.held || a.index >= call.window) {
+			c.downlink.arrived(asked)
 			c.downlink.measure(now.Sub(asked) - call.path.distance.Trip)
 		}
 		c.window.count(r.losses, c.downlink.bloated())
@@ -271,7 +282,7 @@ func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects 
 	if more || r.short() {
 		return effects{}
 	}
-	if want := r.next(c.share(), now); want != nil {
+	if want := r.next(c.share(call), now); want != nil {
 		call.lastAsk = now
 		c.expect(call, now)
 		return c.ask(call, want, nil)
@@ -295,23 +306,24 @@ func (c *Client) mend(call *call, a answer) effects {
 
 func (c *Client) overdue(call *call, now time.Time) effects {
 	p := call.path
-	queued := c.downlink.holds(call.lastAsk, call.patience)
-	if call.started.IsZero() {
-		queued = now.Add(maxRetryDelay)
-	}
-	if queued.After(now) && (call.started.IsZero() || now.Sub(call.lastAsk) > maxRetryDelay+call.patience) {
+	queued := c.mayBeQueued(call, now)
+	if call.started.IsZero() || queued && now.Sub(call.firstAsk) > maxRetryDelay/2 {
 		c.excuseWait(call, now)
 	}
 	switch {
-	case queued.After(now) && now.Before(call.deadline.At()):
-		c.lookAgain(call, queued, now)
-		return effects{}
 	case !now.Before(call.deadline.At()):
 		if c.blamesPath(call, now) {
 			p.giveUp(now)
 		}
 		return c.end(call, nil, ErrTimeout)
-	case p.state != up && c.silence.blocks(call.started, now):
+	case call.started.IsZero():
+		c.lookAgain(call, now.Add(maxRetryDelay), now)
+		return effects{}
+	case queued && call.Body != nil:
+		// A probe goes through the same queue, and its answer shows whether this one is still there.
+		c.lookAgain(call, now.Add(max(retrySlack/2, min(now.Sub(call.lastAsk)/4, maxRetryDelay))), now)
+		return c.probe(p, now)
+	case !queued && p.state != up && c.silence.blocks(call.started, now):
 		// A path that has worked gets the whole timeout: a busy steward would
 		// be no better off if all its callers turned to dialling it.
 		p.giveUp(now)
@@ -320,16 +332,15 @@ func (c *Client) overdue(call *call, now time.Time) effects {
 	call.retries++
 	if call.reply != nil {
 		call.reply.stall()
+		c.reckon(call)
 	}
-	// A call that brings nothing takes no room on the line, and calls to the dead must not keep others waiting.
-	c.setSharing(call, call.sharing && call.retries < 2)
 	return c.request(call, minWindow, now)
 }
 
 // blamesPath reports whether a call that has timed out is a reason to turn to streams.
 func (c *Client) blamesPath(call *call, now time.Time) bool {
 	switch p := call.path; {
-	case call.retries == 0:
+	case call.retries == 0, call.Body == nil:
 		return false
 	case call.reply != nil || call.repeated:
 		return true // answers of one packet prove little if the reply itself does not come
@@ -344,11 +355,12 @@ func (c *Client) blamesPath(call *call, now time.Time) bool {
 
 func (c *Client) end(call *call, reply []byte, err error) (e effects) {
 	delete(c.calls, call.number)
+	call.path.probing = call.path.probing && call.Body != nil
 	if len(c.calls) == 0 { // or an idle peer would wake a second time for each heartbeat
 		c.alarm = time.Time{}
 		c.timer.Stop()
 	}
-	c.setSharing(call, false)
+	c.reckon(call)
 	if r := call.reply; r != nil && !r.short() {
 		// A line that loses a packet now and then has no less room for that, so only heavy loss is remembered.
 		window := int(r.window)
