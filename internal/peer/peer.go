@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	mathrand "math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -75,6 +76,7 @@ type Peer struct {
 	repairer   *repair.Repairer
 	agent      *membership.Agent
 	hot        *hot.Node
+	known      atomic.Pointer[map[proof.Key]bool]
 	metrics    *metrics
 	witness    *home.Witness
 }
@@ -108,7 +110,7 @@ func Open(c Config) (_ *Peer, err error) {
 		Network: c.Genesis.Network, Identity: p.identity, Listen: c.Listen, Announce: c.Announce, Log: c.Log,
 		MaxBytesPerSecond: c.MaxBytesPerSecond, Waited: p.pacer.Waited,
 		Relays: func() []proof.Contact { <-assembled; return p.acquaintances() },
-		Knows:  func(id proof.Key) bool { <-assembled; return p.knows(id) },
+		Knows:  p.knows,
 	}
 	if p.findings, err = findingsfile.Open(home.FindingsPath(c.Dir)); err == nil {
 		p.node, err = transport.New(network)
@@ -209,6 +211,7 @@ func (p *Peer) maintain(ctx context.Context) {
 	defer p.keepWitness()
 	defer watch.look()
 	for failing := false; ; {
+		p.listKnown()
 		watch.look()
 		select {
 		case <-time.After(time.Second):
@@ -225,9 +228,23 @@ func (p *Peer) maintain(ctx context.Context) {
 	}
 }
 
-// knows reports whether id is a neighbour or a steward.
+// knows reports whether id was a neighbour or a steward a second ago. It is asked for every packet of a flood.
 func (p *Peer) knows(id proof.Key) bool {
-	return p.repairer.Neighbour(id) || p.verifier.Council().Seat(id) >= 0
+	known := p.known.Load()
+	return known != nil && (*known)[id]
+}
+
+func (p *Peer) listKnown() {
+	known := make(map[proof.Key]bool)
+	for _, steward := range p.verifier.Council() {
+		known[steward.ID] = true
+	}
+	for _, route := range p.member.Routes() {
+		for _, member := range route.Charter.Members {
+			known[member.ID] = true
+		}
+	}
+	p.known.Store(&known)
 }
 
 // acquaintances returns a few peers from all over the network.

@@ -98,16 +98,23 @@ func (s *scheduler) callAndUnlock() {
 	}
 }
 
-// next refuses the jobs that have waited too long, and serves one.
+// next refuses the jobs that have waited too long, answers quick queries, and then serves one job that may block.
 func (s *scheduler) next() {
 	s.mu.Lock()
 	now := time.Now()
 	it, verdict := s.queue.Pop(now, nil)
-	for ; verdict == flow.Shed; it, verdict = s.queue.Pop(now, nil) {
+	for ; verdict == flow.Shed || verdict == flow.Serve && s.node.answersInline(it.Work.request); it, verdict = s.queue.Pop(now, nil) {
 		s.mu.Unlock()
-		s.refuse(it.Work, flow.QueueDelay, overloaded)
+		if verdict == flow.Shed {
+			s.refuse(it.Work, flow.QueueDelay, overloaded)
+			s.mu.Lock()
+		} else {
+			sent := s.serve(it.Work, now)
+			s.followUp(it.Work)
+			s.mu.Lock()
+			s.queue.Done(it, sent)
+		}
 		now = time.Now()
-		s.mu.Lock()
 	}
 	s.called = false
 	s.callAndUnlock()
