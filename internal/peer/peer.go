@@ -37,6 +37,7 @@ type Config struct {
 	Dir              string // its identity is here, and its block data in Dir/store
 	Genesis          *proof.Genesis
 	Listen, Announce []string // multiaddrs
+	MapPort          bool     // if nobody can dial it, it asks its router to forward a port
 	Invitation       string   // needed only until it is admitted
 
 	MaxDiskBytes      int64 // zero for no limit
@@ -108,7 +109,7 @@ func Open(c Config) (_ *Peer, err error) {
 	defer close(assembled)
 	var limited *uplink
 	network := transport.Config{
-		Network: c.Genesis.Network, Identity: p.identity, Listen: c.Listen, Announce: c.Announce, Log: c.Log, Waited: p.strain.Read,
+		Network: c.Genesis.Network, Identity: p.identity, Listen: c.Listen, Announce: c.Announce, MapPort: c.MapPort, Log: c.Log, Waited: p.strain.Read,
 		Relays: func() []proof.Contact { <-assembled; return p.acquaintances() },
 		Knows:  func(id proof.Key) bool { <-assembled; return p.knows(id) },
 	}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net/netip"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -73,15 +74,20 @@ type village struct {
 	contact  proof.Contact // its own
 }
 
-func newVillage(t *testing.T) *village {
+func newVillage(t *testing.T) *village { return newVillageWith(t, nil, func(*wantest.Host) {}) }
+
+// newVillageWith also sets the paths between the hosts, and prepares the hidden peer's NAT.
+func newVillageWith(t *testing.T, path func(from, to netip.Addr) (time.Duration, bool), prepare func(home *wantest.Host)) *village {
 	t.Parallel()
 	v := &village{t: t, wan: newWAN(t)}
+	v.wan.Path = path
 	for _, addr := range []string{"192.0.2.1", "192.0.2.2", "192.0.2.3"} {
 		relay := cast(t, v.wan.AddHost(addr, homeUplink), "peer")
 		v.relays, v.contacts = append(v.relays, relay), append(v.contacts, ask[report](t, relay, order{}).Contact)
 	}
 	ask[report](t, v.relays[2], order{Relays: v.contacts})
 	v.home = v.wan.AddHostBehindNAT("10.0.0.2", "198.51.100.1", homeUplink)
+	prepare(v.home)
 	v.hidden = cast(t, v.home, "peer")
 	v.contact = v.until(v.hidden, order{Relays: v.contacts}, relayedBy("192.0.2.1", "192.0.2.2")).Contact
 	return v
@@ -159,4 +165,35 @@ func TestHiddenPeerServesAfterItsAddressChanges(t *testing.T) {
 	v := newVillage(t)
 	v.home.Renumber("198.51.100.9")
 	v.until(v.relays[2], order{Fetch: &v.contact}, succeeded)
+}
+
+// outlivesItsRelay checks that a caller gets a direct connection, and then needs the relay no more.
+func (v *village) outlivesItsRelay(caller *talk) {
+	v.t.Helper()
+	v.contact.Addrs = v.contact.Addrs[:1]
+	v.mustFetch(caller)
+	v.until(caller, order{}, func(r report) bool { return r.Connections == 3 })
+	v.relays[0].kill()
+	v.mustFetch(caller)
+}
+
+// The word to dial goes by the relay, and reaches the caller well after the hidden peer's first packet.
+func TestHoleIsPunchedWhenTheTwoEndsDialAtDifferentTimes(t *testing.T) {
+	slowToRelay := func(from, to netip.Addr) (time.Duration, bool) {
+		if from.String() == "198.51.100.1" && to.String() == "192.0.2.1" {
+			return 100 * time.Millisecond, false
+		}
+		return 0, false
+	}
+	v := newVillageWith(t, slowToRelay, func(*wantest.Host) {})
+	v.outlivesItsRelay(cast(t, v.wan.AddHost("198.51.100.3", homeUplink), "peer"))
+}
+
+func TestPeerWithAForwardedPortIsDialledDirectlyEvenFromBehindASymmetricNAT(t *testing.T) {
+	v := newVillageWith(t, nil, (*wantest.Host).MakeSymmetric)
+	home := v.wan.AddHostBehindNAT("10.0.0.2", "198.51.100.2", homeUplink)
+	home.Forward(4001)
+	caller := cast(t, home, "peer")
+	v.until(caller, order{Relays: v.contacts[:1]}, func(r report) bool { return r.Contact.Addrs[0] == "/ip4/198.51.100.2/tcp/4001" })
+	v.outlivesItsRelay(caller)
 }

@@ -55,6 +55,9 @@ type Config struct {
 	// do likewise, best in a random order. Unless Announce is set, the node asks them
 	// now and then where it can be reached. If nowhere, it has two of them relay for it.
 	Relays func() []proof.Contact
+	// MapPort lets such a node, if it cannot be reached, ask its router to forward a port.
+	// That sends UPnP and NAT-PMP packets to the local network.
+	MapPort bool
 	// RelayToll, if set, paces what the node relays: see [p2p.Config].
 	RelayToll func(bytes int) time.Duration
 	// Knows, if set, picks the admitted peers and stewards that this node works with. They have
@@ -162,7 +165,7 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 		Accept: n.accept, Bypassed: n.retireLanes, Relay: c.Relays != nil, RelayToll: c.RelayToll, Knows: c.Knows,
 	}
 	if len(c.Announce) == 0 {
-		host.Relays = c.Relays
+		host.Relays, host.MapPort = c.Relays, c.MapPort
 	}
 	var err error
 	if n.host, err = p2p.New(host); err != nil {

@@ -25,8 +25,9 @@ const leaveSignal = syscall.SIGUSR1
 
 type peerFlags struct {
 	nodeFlags
-	MaxDisk      *size `placeholder:"SIZE" help:"The most to store, such as 50GB, or 0 for whatever fits. The peer remembers it for later starts."`
-	MaxBandwidth *size `placeholder:"SIZE" help:"The most to send in a second, such as 2MB, or 0 for no limit. The peer remembers it too."`
+	MaxDisk       *size `placeholder:"SIZE" help:"The most to store, such as 50GB, or 0 for whatever fits. The peer remembers it for later starts."`
+	MaxBandwidth  *size `placeholder:"SIZE" help:"The most to send in a second, such as 2MB, or 0 for no limit. The peer remembers it too."`
+	NoPortMapping bool  `help:"If others cannot reach the peer, do not ask the router to forward a port to it (UPnP or NAT-PMP)."`
 }
 
 // limits returns those of the peer's last start, as the flags change them, and keeps them for the next.
@@ -103,7 +104,7 @@ func (f *peerFlags) serve(ctx context.Context, g *globals, invitation string) er
 			defer reader.Close()
 		}
 		p, err := peer.Open(peer.Config{
-			Dir: n.dir, Genesis: n.genesis, Listen: n.listen, Announce: n.announce, Invitation: invitation,
+			Dir: n.dir, Genesis: n.genesis, Listen: n.listen, Announce: n.announce, MapPort: !f.NoPortMapping, Invitation: invitation,
 			MaxDiskBytes: limits.DiskBytes, MaxBytesPerSecond: limits.BytesPerSecond, Log: n.log, Metrics: n.metrics,
 		})
 		if err != nil {

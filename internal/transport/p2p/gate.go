@@ -110,12 +110,6 @@ func (a *admission) identify(id proof.Key) {
 	}
 }
 
-// SetPeer is how libp2p says who has shaken hands.
-func (a *admission) SetPeer(id peer.ID) error {
-	a.identify(keyOfID(id))
-	return nil
-}
-
 func (a *admission) Done() {
 	a.gate.connections.Release(&a.stranger)
 	a.gate.connections.Release(&a.known)

@@ -20,20 +20,24 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/libp2p/go-libp2p/core/event"
 	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/libp2p/go-libp2p/core/sec"
+	"github.com/libp2p/go-libp2p/core/transport"
 	blankhost "github.com/libp2p/go-libp2p/p2p/host/blank"
 	"github.com/libp2p/go-libp2p/p2p/host/eventbus"
 	"github.com/libp2p/go-libp2p/p2p/host/peerstore/pstoremem"
 	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
 	"github.com/libp2p/go-libp2p/p2p/net/swarm"
 	"github.com/libp2p/go-libp2p/p2p/net/upgrader"
+	"github.com/libp2p/go-libp2p/p2p/protocol/autonatv2"
 	libp2pquic "github.com/libp2p/go-libp2p/p2p/transport/quic"
 	"github.com/libp2p/go-libp2p/p2p/transport/quicreuse"
-	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
 	ma "github.com/multiformats/go-multiaddr"
 	"github.com/quic-go/quic-go"
+	"golang.org/x/time/rate"
 
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/transport/direct"
@@ -77,6 +81,8 @@ type Config struct {
 	Knows func(proof.Key) bool
 	// Relays, if set, lists nodes to ask whether this one can be reached, and to relay for it if not.
 	Relays func() []proof.Contact
+	// MapPort lets a host that nobody can dial search the local network for its router, and ask it to forward a port.
+	MapPort bool
 }
 
 // A Host is one node's end of its connections. It is safe for concurrent use.
@@ -85,15 +91,16 @@ type Host struct {
 	gate    *gate
 	swarm   *swarm.Swarm
 	libp2p  bareHost
-	tcp     *tcp.TcpTransport
 	closers []io.Closer
 
 	identity *direct.Identity
 	directs  atomic.Int32 // connections that are open outside libp2p
 
 	found     atomic.Pointer[whereabouts]
-	punchFrom sync.Map      // the local address from which to dial a remote one, by its string
-	errands   chan struct{} // bounds the dials that others can ask of us
+	punches   sync.Map // for each address that DCUtR is dialling, as a string, the local one to dial from, or nil for any
+	autoNAT   *autonatv2.AutoNAT
+	introduce event.Emitter // tells autoNAT whom it may ask
+	noRelay   rate.Sometimes
 
 	ctx    context.Context // done once the host is closed
 	cancel context.CancelFunc
@@ -104,7 +111,7 @@ func protocolOf(class wire.Class) protocol.ID { return protocol.ID("/lanternpost
 
 // New starts a host.
 func New(c Config) (*Host, error) {
-	h := &Host{config: c, errands: make(chan struct{}, maxErrands)}
+	h := &Host{config: c, noRelay: rate.Sometimes{Interval: surveyInterval}}
 	h.found.Store(new(whereabouts))
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	if err := h.assemble(); err != nil {
@@ -114,44 +121,26 @@ func New(c Config) (*Host, error) {
 		return nil, errors.Join(err, h.Close())
 	}
 	h.loops.Go(h.closeIdle)
-	if port, ok := h.outwardPort(); ok && c.Relays != nil {
+	if port, ok := h.outwardPort(); ok && c.Relay && c.Relays != nil {
 		h.loops.Go(func() { h.stayReachable(port) })
 	}
 	return h, nil
 }
 
-func (h *Host) assemble() error {
-	seed, self := h.config.Identity.Seed(), peerID(h.config.Identity.Key())
-	key, err := crypto.UnmarshalEd25519PrivateKey(ed25519.NewKeyFromSeed(seed[:]))
-	if err != nil {
-		return err
-	}
+func (h *Host) assemble() (err error) {
 	if h.identity, err = direct.NewIdentity(h.config.Identity); err != nil {
 		return err
 	}
-	peers, err := pstoremem.NewPeerstore()
-	if err != nil {
-		return err
-	}
-	h.closers = append(h.closers, peers)
-	if err := peers.AddPrivKey(self, key); err != nil {
-		return err
-	}
 	h.gate = newGate(affordable(h.config.MaxConnections), h.config.Knows, h.config.Counters)
-	bus := eventbus.NewBus()
-	h.swarm, err = swarm.NewSwarm(self, peers, bus, swarm.WithResourceManager(h.gate), swarm.WithDialTimeout(dialTimeout),
-		// Dead peers are common, and no sign that UDP or IPv6 is blocked.
-		swarm.WithUDPBlackHoleSuccessCounter(nil), swarm.WithIPv6BlackHoleSuccessCounter(nil))
-	if err != nil {
+	var up transport.Upgrader
+	if h.libp2p, up, err = h.newSwarm(h.config.Identity, dialTimeout); err != nil {
 		return err
 	}
-	h.closers = append(h.closers, h.swarm)
-	h.libp2p = bareHost{blankhost.NewBlankHost(h.swarm, blankhost.WithEventBus(bus)), h.swarm}
+	h.swarm = h.libp2p.swarm
 	h.swarm.SetStreamHandler(h.negotiate)
 	h.swarm.Notify(&network.NotifyBundle{
-		ConnectedF: h.connected,
-		// Or every stranger's key would be kept for ever.
-		DisconnectedF: func(_ network.Network, c network.Conn) { peers.RemovePeer(c.RemotePeer()) },
+		ConnectedF:    h.connected,
+		DisconnectedF: func(_ network.Network, c network.Conn) { h.forgetIfGone(c.RemotePeer()) },
 	})
 	for class := range wire.Classes {
 		h.libp2p.SetStreamHandler(protocolOf(class), func(s network.Stream) {
@@ -162,17 +151,68 @@ func (h *Host) assemble() error {
 			}
 		})
 	}
+	key := h.swarm.Peerstore().PrivKey(h.swarm.LocalPeer())
+	err = errors.Join(h.addTCP(up, h.gate), h.addQUIC(key, h.gate), h.addRelaying(up), h.addPunching())
+	if err == nil && h.config.Relay {
+		err = h.addAutoNAT()
+	}
+	return err
+}
 
-	muxers := []upgrader.StreamMuxer{{ID: yamux.ID, Muxer: newMuxer()}}
+// newSwarm returns a swarm that has no transports yet, and what secures and multiplexes their connections.
+func (h *Host) newSwarm(identity proof.Secret, dialTimeout time.Duration) (none bareHost, _ transport.Upgrader, _ error) {
+	seed, self := identity.Seed(), peerID(identity.Key())
+	key, err := crypto.UnmarshalEd25519PrivateKey(ed25519.NewKeyFromSeed(seed[:]))
+	if err != nil {
+		return none, nil, err
+	}
+	peers, err := pstoremem.NewPeerstore()
+	if err != nil {
+		return none, nil, err
+	}
+	h.closers = append(h.closers, peers)
+	if err := peers.AddPrivKey(self, key); err != nil {
+		return none, nil, err
+	}
+	bus := eventbus.NewBus()
+	s, err := swarm.NewSwarm(self, peers, bus, swarm.WithResourceManager(h.gate), swarm.WithDialTimeout(dialTimeout),
+		// Dead peers are common, and no sign that UDP or IPv6 is blocked.
+		swarm.WithUDPBlackHoleSuccessCounter(nil), swarm.WithIPv6BlackHoleSuccessCounter(nil))
+	if err != nil {
+		return none, nil, err
+	}
+	h.closers = append(h.closers, s)
 	security, err := newTLSSecurity(key)
 	if err != nil {
-		return err
+		return none, nil, err
 	}
+	muxers := []upgrader.StreamMuxer{{ID: yamux.ID, Muxer: newMuxer()}}
 	up, err := upgrader.New([]sec.SecureTransport{security}, muxers, nil, h.gate, nil, upgrader.WithAcceptTimeout(dialTimeout))
-	if err != nil {
-		return err
+	return bareHost{blankhost.NewBlankHost(s, blankhost.WithEventBus(bus)), s}, up, err
+}
+
+func (h *Host) connected(_ network.Network, c network.Conn) {
+	if a, inbound := c.Scope().(*admission); inbound {
+		a.makesWay(c) // which the sorter has seen to already, if it came by TCP
+		a.identify(keyOfID(c.RemotePeer()))
 	}
-	return errors.Join(h.addTCP(up, h.gate), h.addQUIC(key, h.gate), h.addRelaying(up))
+	relayed := func(c network.Conn) bool { return isRelayed(c.RemoteMultiaddr()) }
+	if !relayed(c) && slices.ContainsFunc(h.swarm.ConnsToPeer(c.RemotePeer()), relayed) {
+		h.config.Bypassed(keyOfID(c.RemotePeer()))
+	}
+}
+
+// note keeps something about a node for as long as it is connected.
+func (h *Host) note(id peer.ID, key string, value any) {
+	h.swarm.Peerstore().Put(id, key, value)
+	h.forgetIfGone(id)
+}
+
+// forgetIfGone forgets a node that has no connection left, or every stranger's key would be kept for ever.
+func (h *Host) forgetIfGone(id peer.ID) {
+	if len(h.swarm.ConnsToPeer(id)) == 0 {
+		h.swarm.Peerstore().RemovePeer(id)
+	}
 }
 
 func (h *Host) addQUIC(key crypto.PrivKey, gate *gate) error {
@@ -216,22 +256,17 @@ func (h *Host) Open(to proof.Contact, class wire.Class) (Stream, error) {
 	if addrs := parseAddrs(to.Addrs); class == directClass && len(addrs) > 0 && !slices.ContainsFunc(addrs, needsLibp2p) {
 		return h.openDirect(to.ID, addrs)
 	}
-	s, err := h.open(to, protocolOf(class))
+	ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
+	defer cancel()
+	h.swarm.Peerstore().AddAddrs(peerID(to.ID), parseAddrs(to.Addrs), dialTimeout)
+	s, err := h.libp2p.NewStream(network.WithAllowLimitedConn(ctx, "relayed"), peerID(to.ID), protocolOf(class))
+	if dial := (*swarm.DialError)(nil); errors.As(err, &dial) && len(dial.DialErrors) > 0 {
+		err = dial.DialErrors[0].Cause // the whole takes several lines
+	}
 	if err != nil {
 		return nil, err
 	}
 	return abruptStream{s}, nil
-}
-
-func (h *Host) open(to proof.Contact, p protocol.ID) (network.Stream, error) {
-	ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
-	defer cancel()
-	h.swarm.Peerstore().AddAddrs(peerID(to.ID), parseAddrs(to.Addrs), dialTimeout)
-	s, err := h.libp2p.NewStream(network.WithAllowLimitedConn(ctx, "relayed"), peerID(to.ID), p)
-	if dial := (*swarm.DialError)(nil); errors.As(err, &dial) && len(dial.DialErrors) > 0 {
-		err = dial.DialErrors[0].Cause // the whole takes several lines
-	}
-	return s, err
 }
 
 // negotiate learns what a new stream is for, and hands it on.
@@ -250,7 +285,7 @@ func (h *Host) closeIdle() {
 	for h.sleep(sweepInterval) {
 		idle := make(map[network.Conn]bool)
 		for _, c := range h.swarm.Conns() {
-			if len(c.GetStreams()) > 0 {
+			if len(c.GetStreams()) > 0 || h.holdsPlace(c.RemotePeer()) {
 				continue
 			}
 			idle[c] = true

@@ -3,116 +3,136 @@ package p2p
 import (
 	"context"
 	"errors"
-	"time"
+	"io"
+	"net"
+	"slices"
+	"syscall"
 
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
-	"github.com/libp2p/go-libp2p/core/protocol"
+	"github.com/libp2p/go-libp2p/p2p/protocol/holepunch"
+	"github.com/libp2p/go-libp2p/p2p/protocol/identify"
 	ma "github.com/multiformats/go-multiaddr"
+	manet "github.com/multiformats/go-multiaddr/net"
 )
 
-// On a punch stream, which crosses a relay, a caller and a hidden node swap the
-// endpoints that the relay sees, and dial each other from the ports behind them.
-// The caller dials first. Its packet dies at the other's NAT but opens its own,
-// so the hidden node's packet gets through, and TCP joins the two attempts.
-const punchProtocol = "/lanternpost/punch"
+// maxPunches bounds the dials that others can cause, to a tenth of what the swarm makes at once.
+const maxPunches = 16
 
-// connected tries to replace each connection that we make through a relay.
-func (h *Host) connected(_ network.Network, c network.Conn) {
-	if a, inbound := c.Scope().(*admission); inbound {
-		a.makesWay(c) // which the sorter has seen to already, if it came by TCP
+// addPunching starts libp2p's DCUtR, which replaces a relayed connection with a direct one.
+// It does nothing until there is a relayed connection.
+func (h *Host) addPunching() error {
+	p := puncher{bareHost: h.libp2p, host: h, dials: make(chan struct{}, maxPunches)}
+	// The service waits until it has some address. FilterLocal supplies the real one.
+	placeholder := func() []ma.Multiaddr { return []ma.Multiaddr{manet.IP4Unspecified} }
+	service, err := holepunch.NewService(p, callBack{puncher: p}, placeholder, holepunch.WithAddrFilter(p), holepunch.DirectDialTimeout(dialTimeout))
+	if err == nil {
+		h.closers = slices.Insert(h.closers, 0, io.Closer(service)) // it waits for streams, which end with the swarm
 	}
-	if isRelayed(c.RemoteMultiaddr()) {
-		if c.Stat().Direction == network.DirOutbound {
-			go h.errand(func() { h.config.Log.Debug("hole punching", "to", c.RemotePeer(), "err", h.punch(c)) })
-		}
-		return
-	}
-	for _, other := range h.swarm.ConnsToPeer(c.RemotePeer()) {
-		if id, err := keyOfPeer(c.RemotePublicKey()); err == nil && isRelayed(other.RemoteMultiaddr()) {
-			h.config.Bypassed(id)
-		}
-	}
-}
-
-func (h *Host) punch(relayed network.Conn) error {
-	// A host that can be reached has only to be called back.
-	var inside, theirs endpoint
-	outside, err := endpointOf(h.found.Load().public)
-	reachable := err == nil
-	if !reachable {
-		if inside, outside, err = h.hole(relayed); err != nil {
-			return err
-		}
-	}
-	s, err := h.openExisting(relayed.RemotePeer(), punchProtocol)
-	if err != nil {
-		return err
-	}
-	defer s.Close()
-	s.SetDeadline(time.Now().Add(2 * dialTimeout))
-	if err := errors.Join(send(s, outside), receive(s, &theirs), send(s, true)); err != nil || reachable {
-		return err
-	}
-	return h.dialThrough(inside, relayed.RemotePeer(), theirs, false)
-}
-
-func (h *Host) servePunch(s network.Stream) {
-	defer s.Reset()
-	s.SetDeadline(time.Now().Add(2 * dialTimeout))
-	var theirs endpoint
-	if !isRelayed(s.Conn().RemoteMultiaddr()) || receive(s, &theirs) != nil {
-		return
-	}
-	h.errand(func() {
-		var dialling bool
-		inside, outside, err := h.hole(s.Conn())
-		if err == nil && send(s, outside) == nil && receive(s, &dialling) == nil {
-			err = h.dialThrough(inside, s.Conn().RemotePeer(), theirs, true)
-		}
-		h.config.Log.Debug("hole punching", "for", s.Conn().RemotePeer(), "err", err)
-	})
-}
-
-// hole returns our end of the connection to the relay that carries c, on each side of our NAT.
-func (h *Host) hole(c network.Conn) (inside, outside endpoint, err error) {
-	name, err := c.RemoteMultiaddr().ValueForProtocol(ma.P_P2P)
-	if err != nil {
-		return inside, outside, err
-	}
-	relay, err := peer.Decode(name)
-	if err != nil {
-		return inside, outside, err
-	}
-	s, err := h.openExisting(relay, mirrorProtocol)
-	if err != nil {
-		return inside, outside, err
-	}
-	defer s.Reset()
-	if inside, err = endpointOf(s.Conn().LocalMultiaddr()); err != nil {
-		return inside, outside, err
-	}
-	r, err := look(s, 0)
-	return inside, r.Seen, err
-}
-
-// openExisting opens a stream on a connection that is there already.
-func (h *Host) openExisting(to peer.ID, p protocol.ID) (network.Stream, error) {
-	ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
-	defer cancel()
-	return h.libp2p.NewStream(network.WithAllowLimitedConn(network.WithNoDial(ctx, "punch"), "punch"), to, p)
-}
-
-// dialThrough dials from a given port. Of the two ends, one must be the client in the handshake.
-func (h *Host) dialThrough(from endpoint, to peer.ID, at endpoint, asClient bool) error {
-	addr := at.multiaddr()
-	h.punchFrom.Store(addr.String(), from.tcp())
-	defer h.punchFrom.Delete(addr.String())
-	h.swarm.Peerstore().AddAddr(to, addr, dialTimeout)
-	ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
-	defer cancel()
-	ctx = network.WithSimultaneousConnect(network.WithForceDirectDial(ctx, "punch"), asClient, "punch")
-	_, err := h.swarm.DialPeer(ctx, to)
-	h.swarm.Peerstore().SetAddr(to, addr, 0) // it is of no use without a punch
 	return err
+}
+
+// A puncher is the host as DCUtR sees it. The library expects a host to dial everyone from the port on
+// which it listens, but a client listens on none. So each hole is punched from the port that talks to the relay.
+type puncher struct {
+	bareHost
+	host  *Host
+	dials chan struct{}
+}
+
+// hole asks the relay that carries our connection with a node how it sees us.
+func (p puncher) hole(to peer.ID) (identification, bool) {
+	for _, c := range p.swarm.ConnsToPeer(to) {
+		if name, err := c.RemoteMultiaddr().ValueForProtocol(ma.P_P2P); err == nil {
+			relay, _ := peer.Decode(name) // a multiaddr holds only valid ones
+			said, err := p.host.identify(relay)
+			return said, err == nil
+		}
+	}
+	return identification{}, false
+}
+
+// FilterLocal returns the address at which the other end should aim.
+func (p puncher) FilterLocal(to peer.ID, _ []ma.Multiaddr) []ma.Multiaddr {
+	said, ok := p.hole(to)
+	if !ok {
+		return nil
+	}
+	p.host.note(to, holeKey, said.inside)
+	return []ma.Multiaddr{said.outside}
+}
+
+// holeKey is where the peerstore keeps the local address from which to punch a hole to a node.
+const holeKey = "hole"
+
+// FilterRemote lets the other end name one address, so that it cannot have us scan many.
+func (p puncher) FilterRemote(_ peer.ID, addrs []ma.Multiaddr) []ma.Multiaddr {
+	return addrs[:min(len(addrs), 1)]
+}
+
+// Connect dials a node directly, and from the hole if the other end is dialling too.
+func (p puncher) Connect(ctx context.Context, to peer.AddrInfo) error {
+	select {
+	case p.dials <- struct{}{}:
+		defer func() { <-p.dials }()
+	default:
+		return errAtLimit
+	}
+	var from any
+	if simultaneous, _, _ := network.GetSimultaneousConnect(ctx); simultaneous {
+		from, _ = p.Peerstore().Get(to.ID, holeKey)
+	}
+	for _, addr := range to.Addrs {
+		p.host.punches.Store(addr.String(), from)
+		defer p.host.punches.Delete(addr.String())
+		p.Peerstore().AddAddr(to.ID, addr, dialTimeout)
+		defer p.Peerstore().SetAddr(to.ID, addr, 0) // a hole is of no use later
+	}
+	_, err := p.swarm.DialPeer(ctx, to.ID)
+	p.host.config.Log.Debug("hole punching", "to", to, "err", err)
+	return err
+}
+
+// A callBack dials a caller that says where it can be reached. That needs no hole, and
+// so works behind any NAT. DCUtR calls IdentifyWait first, and nothing else of this service.
+type callBack struct {
+	identify.IDService
+	puncher puncher
+}
+
+func (b callBack) IdentifyWait(c network.Conn) <-chan struct{} {
+	if said, _ := b.puncher.host.identify(c.RemotePeer()); said.public != nil {
+		b.puncher.Connect(network.WithForceDirectDial(b.puncher.host.ctx, "call back"), peer.AddrInfo{ID: c.RemotePeer(), Addrs: []ma.Multiaddr{said.public}})
+	}
+	done := make(chan struct{})
+	close(done)
+	return done
+}
+
+// A punchGate counts a connection that another node has asked for as one that it has made.
+type punchGate struct {
+	*gate
+	host *Host
+}
+
+func (g punchGate) OpenConnection(dir network.Direction, usesFile bool, addr ma.Multiaddr) (network.ConnManagementScope, error) {
+	if _, asked := g.host.punches.Load(addr.String()); asked {
+		dir = network.DirInbound
+	}
+	return g.gate.OpenConnection(dir, usesFile, addr)
+}
+
+// A knocker dials again at once when it is refused. A machine without a firewall refuses until its own dial has
+// begun, and DCUtR's three tries can all miss that moment. maxKnocks lets the ends be so many round trips apart.
+type knocker struct{ *net.Dialer }
+
+const maxKnocks = 20
+
+func (k knocker) DialContext(ctx context.Context, network, address string) (c net.Conn, err error) {
+	for range maxKnocks {
+		if c, err = k.Dialer.DialContext(ctx, network, address); !errors.Is(err, syscall.ECONNREFUSED) {
+			break
+		}
+	}
+	return c, err
 }

@@ -1,20 +1,15 @@
 package p2p
 
 import (
-	"context"
-	"os"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/host"
-	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/transport"
 	circuit "github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/client"
 	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/relay"
 	ma "github.com/multiformats/go-multiaddr"
-	manet "github.com/multiformats/go-multiaddr/net"
 
 	"lanternpost.org/lanternpost/proof"
 )
@@ -25,27 +20,16 @@ const (
 	maxCircuits  = 64
 	circuitBytes = 64 << 20
 	circuitLife  = 10 * time.Minute
-	placeLife    = 3 * surveyInterval
+	placeLife    = 15 * time.Minute
 
-	relaysWanted  = 2
-	maxCandidates = 6 // asked in one survey
-	// A node surveys its whereabouts every surveyInterval, or sooner while it does not know them.
-	surveyInterval = 5 * time.Minute
-	surveyRetry    = time.Second
-	// A hidden node speaks to its relays every holdInterval. That keeps its NAT
+	relaysWanted = 2
+	// A hidden node renews its places every renewInterval. That keeps its NAT
 	// open, and shows that a relay has gone or its own address has changed.
-	holdInterval = 10 * time.Second
+	renewInterval = 10 * time.Second
 )
-
-// whereabouts are where a survey found that the host can be reached.
-type whereabouts struct {
-	public   ma.Multiaddr   // if directly
-	circuits []ma.Multiaddr // if not
-}
 
 func (h *Host) addRelaying(up transport.Upgrader) error {
 	if h.config.Relay {
-		h.libp2p.SetStreamHandler(mirrorProtocol, h.serveMirror)
 		var carrier host.Host = h.libp2p
 		if h.config.RelayToll != nil {
 			carrier = tollHost{h.libp2p, h}
@@ -63,7 +47,6 @@ func (h *Host) addRelaying(up transport.Upgrader) error {
 		h.closers = append(h.closers, service)
 	}
 	if h.config.Relays != nil {
-		h.libp2p.SetStreamHandler(punchProtocol, h.servePunch)
 		return circuit.AddTransport(h.libp2p, up)
 	}
 	dialOnly, err := circuit.New(h.libp2p, up)
@@ -73,155 +56,53 @@ func (h *Host) addRelaying(up transport.Upgrader) error {
 	return h.swarm.AddTransport(dialOnly)
 }
 
-// outwardPort returns a TCP port at which other machines might reach the host.
-func (h *Host) outwardPort() (uint16, bool) {
-	for _, addr := range h.swarm.ListenAddresses() {
-		if e, err := endpointOf(addr); err == nil && !manet.IsIPLoopback(addr) {
-			return e.Port, true
-		}
-	}
-	return 0, false
-}
-
-// stayReachable keeps h.found true until the host is closed.
-func (h *Host) stayReachable(port uint16) {
-	var relays []proof.Contact // in use, and so tried first: others have learnt their addresses
-	for retry := surveyRetry; h.sleep(retry); retry = min(2*retry, surveyInterval/10) {
-		verdict, known := h.survey(h.candidates(relays), port)
-		if !known {
-			continue
-		}
-		ctx, cancel := context.WithTimeout(h.ctx, surveyInterval)
-		if verdict.Reached {
-			relays = nil
-			h.found.Store(&whereabouts{public: verdict.Seen.multiaddr()})
-			<-ctx.Done()
-		}
-		for ctx.Err() == nil {
-			relays = h.hide(ctx, h.candidates(relays))
-			if len(relays) == 0 {
-				break
-			}
-			h.sleep(surveyRetry)
-		}
-		if ctx.Err() != nil {
-			retry = surveyRetry / 2
-		}
-		cancel()
-	}
-}
-
-// candidates returns some nodes that claim to be directly reachable.
-func (h *Host) candidates(preferred []proof.Contact) (list []proof.Contact) {
-	for _, c := range slices.Concat(preferred, h.config.Relays()) {
-		listed := slices.ContainsFunc(list, func(l proof.Contact) bool { return l.ID == c.ID })
-		if len(list) < maxCandidates && !listed && c.ID != h.config.Identity.Key() && !slices.ContainsFunc(parseAddrs(c.Addrs), isRelayed) {
-			list = append(list, c)
-		}
-	}
-	return list
-}
-
-// survey asks whether the host can be reached at port. Since a node may lie,
-// it goes on until two agree, and takes one's word only if no other answers.
-func (h *Host) survey(candidates []proof.Contact, port uint16) (verdict reflection, known bool) {
-	var heard []reflection
-	for pair := range slices.Chunk(candidates, 2) {
-		verdicts := make(chan *reflection, len(pair))
-		for _, c := range pair {
-			go func() { verdicts <- h.consult(c, port) }()
-		}
-		for range pair {
-			if v := <-verdicts; v != nil && slices.Contains(heard, *v) {
-				return *v, true
-			} else if v != nil {
-				heard = append(heard, *v)
-			}
-		}
-	}
-	if len(heard) != 1 {
-		return verdict, false
-	}
-	return heard[0], true
-}
-
-// consult returns one node's verdict, or nil if it gives none.
-func (h *Host) consult(c proof.Contact, port uint16) *reflection {
-	s, err := h.open(c, mirrorProtocol)
-	if err != nil {
-		return nil
-	}
-	defer s.Reset()
-	verdict, err := look(s, port)
-	if err != nil {
-		return nil
-	}
-	verdict.Seen.Port = port
-	return &verdict
-}
-
-// hide announces relays in place of the host's own addresses. It returns them
-// once one has failed, or ctx is done.
-func (h *Host) hide(ctx context.Context, candidates []proof.Contact) (relays []proof.Contact) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+// reserve takes or renews places on the first candidates that grant them, announces them, and returns those
+// relays. The library's autorelay draws new ones whenever it loses its connections, which outdates every route.
+func (h *Host) reserve(candidates []proof.Contact) (relays []proof.Contact) {
 	var circuits []ma.Multiaddr
-	var holders sync.WaitGroup
 	for _, c := range candidates {
-		s, err := h.reserve(ctx, c)
+		err := h.reserveAt(c)
+		if err != nil && slices.ContainsFunc(h.found.Load().circuits, circuitVia(c).Equal) {
+			err = h.reserveAt(c) // it may be only the connection that is lost, with our former address
+		}
 		if err != nil {
 			h.config.Log.Debug("no place on a relay", "relay", c.ID.Short(), "err", err)
 			continue
 		}
-		via := ma.StringCast("/p2p/" + peerID(c.ID).String() + "/p2p-circuit")
-		if addrs := parseAddrs(c.Addrs); len(addrs) > 0 {
-			circuits = append(circuits, addrs[0].Encapsulate(via))
-		}
-		holders.Go(func() {
-			hold(ctx, s)
-			cancel()
-		})
-		relays = append(relays, c)
-		if len(relays) == relaysWanted {
+		if relays, circuits = append(relays, c), append(circuits, circuitVia(c)); len(relays) == relaysWanted {
 			break
 		}
 	}
-	if len(circuits) == 0 {
-		h.config.Log.Warn("others cannot reach this node, and no relay has room; forward its port to it")
-	} else if before := h.found.Swap(&whereabouts{circuits: circuits}); !slices.EqualFunc(before.circuits, circuits, ma.Multiaddr.Equal) {
-		h.config.Log.Info("others cannot reach this node directly, so it uses relays", "addrs", circuits)
+	if len(relays) == 0 {
+		h.noRelay.Do(func() {
+			h.config.Log.Warn("others cannot reach this node, and no relay has room; forward its port to it")
+		})
+		return candidates[:min(len(candidates), relaysWanted)] // so that the former relays are still tried first
 	}
-	holders.Wait()
+	h.announce(whereabouts{circuits: circuits})
 	return relays
 }
 
-// reserve takes a place on a relay, and returns a mirror stream with which to hold it.
-func (h *Host) reserve(ctx context.Context, relay proof.Contact) (network.Stream, error) {
-	s, err := h.open(relay, mirrorProtocol)
-	if err != nil {
-		return nil, err
+func (h *Host) reserveAt(relay proof.Contact) error {
+	err := h.dial(relay)
+	if err == nil {
+		_, err = circuit.Reserve(h.ctx, h.libp2p, peer.AddrInfo{ID: peerID(relay.ID)})
 	}
-	if _, err = look(s, 0); err == nil {
-		_, err = circuit.Reserve(ctx, h.libp2p, peer.AddrInfo{ID: peerID(relay.ID)})
+	if err == nil {
+		h.note(peerID(relay.ID), placeKey, time.Now())
 	}
-	if err != nil {
-		s.Reset()
-	}
-	return s, err
+	return err
 }
 
-// hold keeps a mirror stream alive until it breaks or ctx is done.
-func hold(ctx context.Context, s network.Stream) {
-	defer s.Reset()
-	defer context.AfterFunc(ctx, func() { s.Reset() })()
-	for {
-		// Nothing is due, but reading shows at once that the relay has gone.
-		s.SetDeadline(time.Now().Add(holdInterval))
-		if _, err := s.Read(make([]byte, 1)); !os.IsTimeout(err) {
-			return
-		}
-		if _, err := look(s, 0); err != nil {
-			return
-		}
-	}
+func circuitVia(relay proof.Contact) ma.Multiaddr {
+	return parseAddrs(relay.Addrs)[0].Encapsulate(ma.StringCast("/p2p/" + peerID(relay.ID).String() + "/p2p-circuit"))
+}
+
+// placeKey is where the peerstore keeps when a place was last renewed, whether ours on a node or its own on us.
+const placeKey = "place"
+
+// holdsPlace reports whether a place depends on the connection with a node, which is then not idle.
+func (h *Host) holdsPlace(id peer.ID) bool {
+	renewed, err := h.swarm.Peerstore().Get(id, placeKey)
+	return err == nil && time.Since(renewed.(time.Time)) < placeLife
 }

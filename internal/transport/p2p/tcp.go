@@ -12,13 +12,13 @@ import (
 	manet "github.com/multiformats/go-multiaddr/net"
 )
 
-func (h *Host) addTCP(up transport.Upgrader, gate *gate) (err error) {
+func (h *Host) addTCP(up transport.Upgrader, gate *gate) error {
 	// A listener that shared its port would let two nodes take it without a word.
-	h.tcp, err = tcp.NewTCPTransport(watchfulUpgrader{up, h}, gate, nil, tcp.DisableReuseport(), tcp.WithDialerForAddr(h.dialer))
+	t, err := tcp.NewTCPTransport(watchfulUpgrader{up, h}, punchGate{gate, h}, nil, tcp.DisableReuseport(), tcp.WithDialerForAddr(h.dialer))
 	if err != nil {
 		return err
 	}
-	return h.swarm.AddTransport(h.tcp)
+	return h.swarm.AddTransport(t)
 }
 
 // dialer makes connections whose local port can be used again to punch a hole.
@@ -26,8 +26,9 @@ func (h *Host) dialer(to ma.Multiaddr) (tcp.ContextDialer, error) {
 	d := &net.Dialer{Control: func(network, address string, c syscall.RawConn) error {
 		return errors.Join(reuseport.Control(network, address, c), limitSilence(c))
 	}}
-	if from, ok := h.punchFrom.Load(to.String()); ok {
-		d.LocalAddr = from.(net.Addr)
+	if from, _ := h.punches.Load(to.String()); from != nil {
+		d.LocalAddr, _ = manet.ToNetAddr(from.(ma.Multiaddr))
+		return knocker{d}, nil
 	}
 	return d, nil
 }

@@ -28,13 +28,12 @@ type guest struct {
 	id      peer.ID
 	account proof.Key // a stranger's is that of its address
 	known   bool
-	since   time.Time
 }
 
 func (u *usher) greet(id peer.ID, addr ma.Multiaddr) guest {
 	key := keyOfID(id)
 	account := site.AccountOf(key, u.config.Knows != nil && u.config.Knows(key), IP(addr))
-	return guest{id, account.ID, account.Known, time.Now()}
+	return guest{id, account.ID, account.Known}
 }
 
 // AllowReserve and AllowConnect are how the relay asks for a place, and for a circuit.
@@ -42,14 +41,16 @@ func (u *usher) AllowReserve(id peer.ID, addr ma.Multiaddr) bool {
 	g := u.greet(id, addr)
 	return u.admit(func() (ousted peer.ID, ok bool) {
 		u.places = slices.DeleteFunc(u.places, func(old guest) bool {
-			return old.id == id || time.Since(old.since) > placeLife || u.swarm.Connectedness(old.id) != network.Connected
+			return old.id == id || !u.holdsPlace(old.id) || u.swarm.Connectedness(old.id) != network.Connected
 		})
 		u.places, ousted, ok = seat(u.places, maxPlaces, g)
 		circuits := make(map[peer.ID][]guest)
 		for _, hidden := range u.places {
 			circuits[hidden.id] = u.circuits[hidden.id]
 		}
-		u.circuits = circuits
+		if u.circuits = circuits; ok {
+			u.note(id, placeKey, time.Now())
+		}
 		return ousted, ok
 	})
 }

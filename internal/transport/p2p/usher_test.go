@@ -57,11 +57,11 @@ func TestStrangersCannotTakeARelay(t *testing.T) {
 	contact := proof.Contact{ID: relay.config.Identity.Key(), Addrs: relay.Addrs()}
 
 	for i := range maxPlaces + 1 {
-		if _, err := start(Config{}).reserve(t.Context(), contact); (err == nil) != (i < maxPlaces) {
+		if err := start(Config{}).reserveAt(contact); (err == nil) != (i < maxPlaces) {
 			t.Fatalf("stranger %d asks for a place: %v", i, err)
 		}
 	}
-	if _, err := neighbour.reserve(t.Context(), contact); err != nil {
+	if err := neighbour.reserveAt(contact); err != nil {
 		t.Fatalf("a neighbour gets no place: %v", err)
 	}
 

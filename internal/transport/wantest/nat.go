@@ -18,6 +18,9 @@ type nat struct {
 	mu     sync.Mutex
 	public netip.Addr
 	opened map[flow]bool
+
+	symmetric bool   // the public port differs for each remote address, so no hole can be punched
+	forwarded uint16 // a port that is open to all, under its own number
 }
 
 type flow struct {
@@ -26,8 +29,16 @@ type flow struct {
 	remote   netip.AddrPort
 }
 
-// portMask turns a private port into a public one, and back.
-const portMask = 0x1555
+// translate turns a private port into a public one, and back.
+func (n *nat) translate(port uint16, remote netip.AddrPort) uint16 {
+	switch {
+	case port == n.forwarded:
+		return port
+	case n.symmetric:
+		port ^= uint16(remote.Addr().As4()[3])
+	}
+	return port ^ 0x1555
+}
 
 // renumber forgets every flow, and returns the former public address.
 func (n *nat) renumber(public netip.Addr) (former netip.Addr) {
@@ -40,7 +51,7 @@ func (n *nat) renumber(public netip.Addr) (former netip.Addr) {
 func (n *nat) out(p packet) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	port := p.end(source).Port() ^ portMask
+	port := n.translate(p.end(source).Port(), p.end(destination))
 	n.opened[flow{p.protocol(), port, p.end(destination)}] = true
 	p.setEnd(source, netip.AddrPortFrom(n.public, port))
 }
@@ -49,9 +60,23 @@ func (n *nat) in(p packet) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	port := p.end(destination).Port()
-	ok := n.opened[flow{p.protocol(), port, p.end(source)}]
-	p.setEnd(destination, netip.AddrPortFrom(n.private, port^portMask))
+	ok := port == n.forwarded || n.opened[flow{p.protocol(), port, p.end(source)}]
+	p.setEnd(destination, netip.AddrPortFrom(n.private, n.translate(port, p.end(source))))
 	return ok
+}
+
+// MakeSymmetric has the host's NAT use another public port for each remote address.
+func (h *Host) MakeSymmetric() {
+	h.nat.mu.Lock()
+	defer h.nat.mu.Unlock()
+	h.nat.symmetric = true
+}
+
+// Forward has the host's NAT pass on whatever comes to a port.
+func (h *Host) Forward(port uint16) {
+	h.nat.mu.Lock()
+	defer h.nat.mu.Unlock()
+	h.nat.forwarded = port
 }
 
 // A packet is an IPv4 packet without options.

@@ -1,0 +1,110 @@
+package p2p
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/p2p/protocol/autonatv2"
+	ma "github.com/multiformats/go-multiaddr"
+	manet "github.com/multiformats/go-multiaddr/net"
+
+	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/proof"
+)
+
+const testConnections = 200
+
+// startPeer starts a host that listens on loopback and relays for others.
+func startPeer(t *testing.T, identity proof.Secret, knows ...proof.Key) (*Host, proof.Contact) {
+	h, err := New(Config{
+		Identity: identity, Listen: []string{"/ip4/127.0.0.1/tcp/0"}, Relay: true, MaxConnections: testConnections,
+		Knows:    func(id proof.Key) bool { return len(knows) > 0 && id == knows[0] },
+		Bypassed: func(proof.Key) {}, Counters: new(flow.Counters), Log: slog.New(slog.DiscardHandler),
+	})
+	must(t, err)
+	t.Cleanup(func() { h.Close() })
+	return h, proof.Contact{ID: identity.Key(), Addrs: h.Addrs()}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(10 * time.Second); !holds(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("it is not true that", what)
+		}
+	}
+}
+
+func portOf(h *Host) int {
+	addr, _ := manet.ToNetAddr(ma.StringCast(h.Addrs()[0]))
+	return addr.(*net.TCPAddr).Port
+}
+
+func TestStrangersCannotTakeTheDialBacksOfKnownNodes(t *testing.T) {
+	friend, _ := startPeer(t, proof.NewSecret())
+	server, contact := startPeer(t, proof.NewSecret(), friend.config.Identity.Key())
+	// Each stranger leaves requests unfinished, more in all than the library would take in a minute.
+	for range maxDialBacks + 8 {
+		stranger, _ := startPeer(t, proof.NewSecret())
+		must(t, stranger.dial(contact))
+		s, err := stranger.libp2p.NewStream(t.Context(), peerID(contact.ID), autonatv2.DialProtocol)
+		must(t, err)
+		s.Write([]byte{100})
+	}
+	eventually(t, "strangers are refused", func() bool { return server.config.Counters[flow.NoHandshake].Load() > 0 })
+	if r, err := friend.probe(contact, portOf(friend)); err != nil || r.Reachability != network.ReachabilityPublic {
+		t.Fatalf("a known node is told %+v, %v", r, err)
+	}
+}
+
+func TestNobodyCanHaveAnothersAddressDialledBack(t *testing.T) {
+	victim, err := net.Listen("tcp", "127.0.0.2:0")
+	if err != nil {
+		t.Skip(err)
+	}
+	defer victim.Close()
+	at, _ := manet.FromNetAddr(victim.Addr())
+	_, contact := startPeer(t, proof.NewSecret())
+	asker, _ := startPeer(t, proof.NewSecret())
+	must(t, asker.dial(contact))
+	asker.nominate(peerID(contact.ID))
+	eventually(t, "the request is made", func() bool {
+		_, err = asker.autoNAT.GetReachability(t.Context(), []autonatv2.Request{{Addr: at, SendDialData: true}})
+		return err != autonatv2.ErrNoPeers
+	})
+	victim.(*net.TCPListener).SetDeadline(time.Now().Add(50 * time.Millisecond))
+	if _, undisturbed := victim.Accept(); err == nil || undisturbed == nil {
+		t.Fatalf("the asker was told %v, and the other address saw %v", err, undisturbed)
+	}
+}
+
+func TestConnectionThatAStrangerHasUsDialTakesAStrangersPlace(t *testing.T) {
+	hidden, _ := startPeer(t, proof.NewSecret())
+	_, stranger := startPeer(t, proof.NewSecret())
+	p := puncher{hidden.libp2p, hidden, make(chan struct{}, 1)}
+	must(t, p.Connect(context.Background(), peer.AddrInfo{ID: peerID(stranger.ID), Addrs: parseAddrs(stranger.Addrs)}))
+	if free := hidden.gate.connections.Free(); free != testConnections-1 {
+		t.Fatalf("%d of %d places are free", free, testConnections)
+	}
+}
+
+func TestKnownNodeThatComesByLibp2pTakesNoStrangersPlace(t *testing.T) {
+	friend, _ := startPeer(t, proof.NewSecret())
+	server, contact := startPeer(t, proof.NewSecret(), friend.config.Identity.Key())
+	must(t, friend.dial(contact))
+	eventually(t, "every stranger's place is free", func() bool {
+		return server.Connections() == 1 && server.gate.connections.Free() == testConnections
+	})
+}
