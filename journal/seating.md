@@ -25,10 +25,11 @@ All claim a terabyte. The test calls the ledger below its signature checks. The 
 | never leaves | 5, 0 | 0, 0 |
 | leaves and returns | 20, 19 | 0, 0 |
 | goes silent, and returns with new keys, store and capacity | 20, 1 | 0, 0 |
+| refuses other seats by saying that it is full | | 0, 0 |
 | waits for each vacancy with no seats | 20, 18 | 0, 0 |
-| does that where its lots happened to fall best | | 15, 0 |
+| does that where its lots happened to fall best | | 18, 0 |
 
-The year was run at 291e54b, and takes about 70 CPU-minutes. No gang with a given target held over two seats there. The test has since gained a gang that refuses other seats by saying that it is full.
+No gang with a given target held over two seats there. The twenty years take about 50 CPU-minutes. An earlier run, at 291e54b and with one gang fewer, differed only in that the last gang passed f in 15 seeds.
 Getting suspended from unwanted seats won at most two in the target before, and suspension no longer exists. A peer's operator is in its invitation, so it cannot change that.
 
 ## Options
