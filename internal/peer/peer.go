@@ -38,6 +38,7 @@ type Config struct {
 	Dir              string // its identity is here, and its block data in Dir/store
 	Genesis          *proof.Genesis
 	Listen, Announce []string // multiaddrs
+	MapPort          bool     // if nobody can dial it, it asks its router to forward a port
 	Invitation       string   // needed only until it is admitted
 
 	MaxDiskBytes      int64 // zero for no limit
@@ -107,7 +108,7 @@ func Open(c Config) (_ *Peer, err error) {
 	assembled := make(chan struct{})
 	defer close(assembled)
 	network := transport.Config{
-		Network: c.Genesis.Network, Identity: p.identity, Listen: c.Listen, Announce: c.Announce, Log: c.Log,
+		Network: c.Genesis.Network, Identity: p.identity, Listen: c.Listen, Announce: c.Announce, MapPort: c.MapPort, Log: c.Log,
 		MaxBytesPerSecond: c.MaxBytesPerSecond, Waited: p.pacer.Waited,
 		Relays: func() []proof.Contact { <-assembled; return p.acquaintances() },
 		Knows:  p.knows,
