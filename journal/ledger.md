@@ -75,6 +75,8 @@ One steward could keep the mempool full of validly signed, useless bundles. Thre
 Naming the last block stops replays, which would spend an honest steward's allowance, and limits each author to one bundle in a block. The mempool also takes a bundle that follows one of the next two blocks, since its author may have applied that block first.
 A steward may add a checkpoint's worth of log in a minute, and a quarter of that at once: 70 KB a second in a small network, and 680 KB at 40,000 peers (calculated).
 An allowance made a new way in: a liar could hand its junk to an honest steward, and spend that one's. So each steward queues what it is handed fairly by sender, and turns away whoever has most waiting.
+One seated peer was enough for that, since a steward judges a transaction by the last block and so takes any number that say the same. With local timing it made all of 8 registrations fail.
+With the fair queue none of 40 failed, and each took 225 ms (both measured, one run each of `go test ./internal/steward -run '^$' -bench RegisterWhile`).
 The mempool no longer checks the transactions inside a bundle, since junk costs only its author's allowance. That removed the cache of checked bundles, and the engine's type parameter.
 
 In four minutes of flooding, one steward made 34 GB of signed junk and got 13 MB of it into blocks. Another's 1,473 transactions took 149 ms at the median and 689 ms at worst, and its folder ended at 31 MB
