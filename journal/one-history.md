@@ -29,6 +29,8 @@ A backup has a ledger, and looks just like a crash.
 | **Do not vote while a higher signed epoch is known** | Chosen. |
 
 Refusing costs a healthy network nothing: if an epoch exists that a steward has yet to make, the block that it is asked about was decided long ago. The evidence carries a quorum's signatures, so no peer can stop a steward by lying.
+A quorum of *retired* stewards could. A steward that has just started hears witnesses before it has learned who has retired, and so took an invented epoch with a huge number, saved it, and would never have voted again.
+A verifier now judges what it has witnessed again whenever it learns of a change of stewards, which a steward does before it votes.
 
 A peer saves its highest epoch, so that it survives a power cut. When no more than a third of the stewards are already voting, each first listens for every live peer, for two heartbeats at most.
 That is what a start of the whole council costs if a peer is down: 40 s with public timing (calculated). The epoch adds about 330 bytes to a heartbeat (calculated), and a steward that already has it checks no signature.

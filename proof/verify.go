@@ -111,7 +111,9 @@ func (v *Verifier) Follow(successions []Succession) error {
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
-		v.lineage.CompareAndSwap(old, &next)
+		if v.lineage.CompareAndSwap(old, &next) {
+			v.reconsider()
+		}
 	}
 }
 
@@ -305,7 +307,7 @@ func (c *check) finish() error {
 		return fmt.Errorf("%w: %w", ErrInvalid, c.err)
 	}
 	for _, e := range c.epochs {
-		c.witness.note(e)
+		c.note(e)
 	}
 	for _, claim := range c.claims {
 		c.passed.Put(claim, struct{}{})

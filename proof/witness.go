@@ -23,22 +23,50 @@ type witness struct {
 	rivals   []SignedEpoch // the first two that had one number
 }
 
-func (w *witness) note(accepted *SignedEpoch) {
+// note remembers an epoch whose signatures hold.
+func (v *Verifier) note(accepted *SignedEpoch) {
 	e := *accepted
 	e.Stewards.Signatures, e.Bridge.Siblings = slices.Clone(e.Stewards.Signatures), slices.Clone(e.Bridge.Siblings)
+	v.witness.mu.Lock()
+	defer v.witness.mu.Unlock()
+	v.witness.add(v.lineage.Load(), &e) // the council may have changed since the check began
+}
+
+// reconsider judges the remembered epochs again, after a change of stewards. Retired stewards can sign
+// anything, and an invented epoch with a high number would otherwise keep a steward from ever voting again.
+func (v *Verifier) reconsider() {
+	w := &v.witness
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.highest == nil {
+		return
+	}
+	known := append(w.byNumber.Values(witnessMemory), w.highest)
+	for i := range w.rivals {
+		known = append(known, &w.rivals[i])
+	}
+	w.highest, w.rivals = nil, nil
+	for _, e := range known {
+		w.add(v.lineage.Load(), e)
+	}
+}
+
+// add remembers e unless retired stewards could have forged it. The caller holds w.mu.
+func (w *witness) add(l *lineage, e *SignedEpoch) {
+	if _, err := l.signersOf(&e.Epoch); err != nil || !l.vouchesFor(e) {
+		return
+	}
 	if w.highest == nil {
 		w.byNumber = recent.New[Term, *SignedEpoch](witnessMemory)
 	}
 	if w.highest == nil || e.Number > w.highest.Number {
-		w.highest = &e
+		w.highest = e
 	}
 	switch known, ok := w.byNumber.Get(e.Number); {
 	case !ok:
-		w.byNumber.Put(e.Number, &e)
+		w.byNumber.Put(e.Number, e)
 	case known.Epoch != e.Epoch && w.rivals == nil:
-		w.rivals = []SignedEpoch{*known, e}
+		w.rivals = []SignedEpoch{*known, *e}
 	}
 }
 
