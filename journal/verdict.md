@@ -76,3 +76,4 @@ if it has over 10,000 more folders and links than its files and distinct listing
 We meant to call the ledger stuck when its time fell behind the caller's clock. An idle ledger made no blocks, so its time was always behind, and the caller's clock may be the wrong one.
 At first the cause replaced the error's own words, so that nothing in it would blame the cohort. `TestStewardsAreNotOnThePath` caught that this also dropped what a read had found, such as a tombstone. The cause is now added to them.
 We also meant to count a loss by how many peers had ever reported it. Then one liar could have reopened a loss that six honest peers had seen put right.
+And at first any f + 1 peers could report a loss, though f bounds the liars in a cohort and not in the network. So three liars anywhere made it `damaged`. Only the members of the block's cohort count now.

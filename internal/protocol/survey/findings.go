@@ -46,7 +46,7 @@ type Finding struct {
 	Resolved  bool      `json:"resolved"`  // it has been put right
 	Last      time.Time `json:"last"`
 
-	open int // of the reporters, how many say that it has not been put right
+	open int // of the reporters, how many sit in the block's cohort and say that it has not been put right
 }
 
 // Findings is what has gone wrong in a network, the gravest first.
@@ -58,13 +58,13 @@ type Findings struct {
 // Findings gathers every peer's findings, and the ledger's. It fails only if nobody answers.
 func (s Surveyor) Findings(link rpc.Link) (*Findings, error) {
 	l := s.ledger(link, true)
-	peers, _ := s.everyone(link, l)
-	return s.gatherFindings(link, l, peers)
+	peers, seats := s.everyone(link, l)
+	return s.gatherFindings(link, l, peers, seats)
 }
 
-func (s Surveyor) gatherFindings(link rpc.Link, l *ledger, peers []proof.Contact) (*Findings, error) {
-	m := merger{merged: make(map[subject]*Finding), now: link.Now()}
-	coverage := pollPeers(link, l, peers, new(wire.ListFindings), func(_ proof.Key, reply *wire.Findings) { m.addPeer(reply.Findings) })
+func (s Surveyor) gatherFindings(link rpc.Link, l *ledger, peers []proof.Contact, seats seating) (*Findings, error) {
+	m := merger{merged: make(map[subject]*Finding), seats: seats, now: link.Now()}
+	coverage := pollPeers(link, l, peers, new(wire.ListFindings), func(id proof.Key, reply *wire.Findings) { m.addPeer(id, reply.Findings) })
 	if err := coverage.check(); err != nil {
 		return nil, err
 	}
@@ -87,7 +87,7 @@ func (c Coverage) check() error {
 	return nil
 }
 
-// lost counts the revisions that more peers than can be lying still report as lost, or have had the ledger keep as lost.
+// lost counts the revisions that more members of their cohort than can be lying still report as lost, or have had the ledger keep as lost.
 func (f *Findings) lost(g *proof.Genesis) (n int) {
 	for _, found := range f.List {
 		if found.Kind == findings.Loss.String() && (found.open > g.Faults() || found.Ledger && !found.Resolved) {
@@ -102,10 +102,11 @@ type subject = findings.Subject
 type merger struct {
 	merged map[subject]*Finding
 	sizes  [findings.Kinds]int
+	seats  seating
 	now    time.Time
 }
 
-func (m *merger) addPeer(book []findings.Finding) {
+func (m *merger) addPeer(peer proof.Key, book []findings.Finding) {
 	var taken [findings.Kinds]int
 	seen := make(map[subject]bool)
 	for _, f := range book {
@@ -121,7 +122,7 @@ func (m *merger) addPeer(book []findings.Finding) {
 		if !seen[s] {
 			seen[s] = true
 			into.Reporters++
-			if !f.Resolved {
+			if !f.Resolved && m.seats.has(peer, f.Ref.Block) {
 				into.open++
 			}
 		}

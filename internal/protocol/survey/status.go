@@ -74,6 +74,16 @@ func (c CohortStatus) Unreachable(g *proof.Genesis) bool { return c.Silent >= g.
 // A seating is the members of each cohort. It keeps a peer from speaking for a seat that it does not have.
 type seating map[proof.Prefix][]proof.Key
 
+// has reports whether a peer sits in a block's cohort.
+func (s seating) has(peer proof.Key, block proof.BlockID) bool {
+	for length := range uint8(proof.MaxPrefixBits + 1) {
+		if slices.Contains(s[block.Prefix(length)], peer) {
+			return true
+		}
+	}
+	return false
+}
+
 // Status asks the stewards and every peer. It fails only if nobody answers.
 func (s Surveyor) Status(link rpc.Link) (*Status, error) {
 	l := s.ledger(link, true)
@@ -102,7 +112,7 @@ func (s Surveyor) status(link rpc.Link, l *ledger, peers []proof.Contact, seats 
 	status.tallyCohorts(g, seats, sizes, said)
 	status.tallyRepair(sizes, said)
 	part.widen(status)
-	if found, err := s.gatherFindings(link, l, peers); err == nil {
+	if found, err := s.gatherFindings(link, l, peers, seats); err == nil {
 		status.Findings, status.Lost = found.List, found.lost(g)
 	}
 

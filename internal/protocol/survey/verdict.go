@@ -28,7 +28,7 @@ type Verdict struct {
 // Judge gives the one verdict that the status command, the dashboard and the metrics all show.
 // The zero Status, of a survey that learned nothing, is Degraded.
 //
-// Damage takes the word of more stewards or peers than can be lying, or the silence of
+// Damage takes the word of more stewards, or members of one cohort, than can be lying, or the silence of
 // t members. So one liar can make a healthy network Degraded, as it could by switching
 // itself off, but it cannot make one Damaged.
 func Judge(g *proof.Genesis, s *Status) Verdict {

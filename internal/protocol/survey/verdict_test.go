@@ -122,6 +122,17 @@ func TestOneLiarNeitherInventsDamageNorHidesTrouble(t *testing.T) {
 	}
 }
 
+// A large network always has more than f liars, though few cohorts do.
+func TestLiarsWhoDoNotShareACohortCannotInventALoss(t *testing.T) {
+	w := newWorld(20)
+	for _, liar := range w.peers[5:] { // two members, and all who are not
+		w.books[liar.ID] = []findings.Finding{{Kind: findings.Loss, Ref: proof.Ref{Block: proof.BlockID{7}}, Count: 1}}
+	}
+	if s := must(w.Status(w.link)); s.State != OK || len(s.Findings) != 1 {
+		t.Errorf("%+v, with %d findings", s.Verdict, len(s.Findings))
+	}
+}
+
 func TestSurveyThatRunsOutOfTimeIsNeitherOKNorDamaged(t *testing.T) {
 	for limit := 15 * time.Millisecond; limit < 30*time.Millisecond; limit += 10 * time.Millisecond {
 		w := newWorld(7)
