@@ -8,6 +8,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -35,13 +36,24 @@ type job struct {
 	after func()
 }
 
-// queueClasses say how the processors are shared when they are too few. Reads come first, and
-// their target is half of the 200 ms that we aim for. Whoever sends the other kinds is less impatient, and loses more by a refusal.
+// commitClass is for the last step of a write, to refuse which would waste the votes.
+const commitClass = int(wire.Classes)
+
+// queueClasses say how the processors are shared when they are too few. Reads come first. To refuse
+// one saves little, since a refusal costs nearly as much as a head, so they may wait longer than proposals.
 var queueClasses = []flow.Class{
-	wire.Read:    {Weight: 16, Target: 100 * time.Millisecond, MaxQueued: limits[wire.Read].calls / 2},
-	wire.Write:   {Weight: 4, Target: 250 * time.Millisecond, MaxQueued: limits[wire.Write].calls / 2, MaxRunning: writesAtOnce},
-	wire.Control: {Weight: 4, Target: time.Second, MaxQueued: limits[wire.Control].calls / 2},
+	wire.Read:    {Weight: 16, Target: 500 * time.Millisecond, MaxQueued: limits[wire.Read].calls / 2},
+	wire.Write:   {Weight: 2, Target: 200 * time.Millisecond, MaxQueued: limits[wire.Write].calls / 4, MaxRunning: writesAtOnce},
+	wire.Control: {Weight: 8, Target: time.Second, MaxQueued: limits[wire.Control].calls / 2},
 	wire.Repair:  {Weight: 1, Target: time.Second, MaxQueued: limits[wire.Repair].calls / 2},
+	commitClass:  {Weight: 8, Target: time.Second, MaxQueued: limits[wire.Write].calls / 4, MaxRunning: writesAtOnce},
+}
+
+func queueClassOf(j *job) int {
+	if rpc.Is[*wire.Publish](j.request) && j.class == wire.Write {
+		return commitClass
+	}
+	return int(j.class)
 }
 
 // writesAtOnce can share a sync of the disk. More would only wait for it out of the queue's sight.
@@ -79,7 +91,7 @@ func (s *scheduler) submit(j *job) {
 	}
 	s.mu.Lock()
 	loser, refused := s.queue.Push(now, flow.Item[*job]{
-		Work: j, Class: int(j.class), Account: j.account, Cost: baseCosts[j.class] + j.length, Rank: rankOf(j.request),
+		Work: j, Class: queueClassOf(j), Account: j.account, Cost: baseCosts[j.class] + j.length, Rank: rankOf(j.request),
 	})
 	s.callAndUnlock()
 	if refused {
@@ -162,7 +174,6 @@ func (s *scheduler) followUp(j *job) {
 }
 
 // rankOf returns a rank that every member of a cohort gives to its part of the same read or write.
-// The last step of a write has the highest, since to refuse it would waste the votes.
 func rankOf(request wire.Message) uint8 {
 	const scatter = 0x9e3779b97f4a7c15
 	var lot uint64
