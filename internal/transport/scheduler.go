@@ -2,6 +2,7 @@ package transport
 
 import (
 	"encoding/binary"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -112,6 +113,9 @@ func (s *scheduler) callAndUnlock() {
 
 // next refuses the jobs that have waited too long, answers quick queries, and then serves one job that may block.
 func (s *scheduler) next() {
+	if s.queued.Load() > 1 {
+		runtime.Gosched() // so that the sockets are read first, and more urgent jobs are in the queue
+	}
 	s.mu.Lock()
 	now := time.Now()
 	it, verdict := s.queue.Pop(now, nil)
