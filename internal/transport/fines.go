@@ -65,6 +65,7 @@ func (d *docket) owed(now time.Time, sender proof.Key) time.Duration {
 func (s *session) judge(bytes int, reply wire.Message) {
 	f, failed := reply.(*wire.Failure)
 	if !failed {
+		s.window.accepted.Add(1)
 		s.window.refusals.Store(0)
 		s.judged.Store(true)
 		return
@@ -72,9 +73,11 @@ func (s *session) judge(bytes int, reply wire.Message) {
 	fine := time.Duration(bytes) * byteFine
 	switch write := s.class == wire.Write; {
 	case write && f.Reason == wire.ErrInvalid:
+		s.window.accepted.Store(0)
 		s.punishJunk()
 		return
 	case write && f.Reason == wire.ErrBusy:
+		s.window.accepted.Store(0)
 		fine += busyFine * time.Duration(s.window.refusals.Add(1))
 	case f.Reason == wire.ErrFull, f.Reason == wire.ErrQuota: // an honest writer cannot know beforehand
 		return

@@ -115,23 +115,23 @@ func TestANewSenderGetsFewForgeriesChecked(t *testing.T) {
 			return wire.Fail(wire.ErrInvalid)
 		})
 		v.offer(t, proof.Key{1}, bytes.Repeat(frameOf(t, 1, new(wire.Ack)), 500))
-		if time.Sleep(junkFine / 2); len(v.handled) != trialCalls {
+		if time.Sleep(junkFine / 2); len(v.handled) != firstWrites {
 			t.Errorf("%d were checked", len(v.handled))
 		}
 	})
 }
 
-func TestOneAcceptedWriteEndsTheTrial(t *testing.T) {
+func TestAcceptedWritesDoubleHowManyAreReadAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := newVictim(t, func() wire.Message {
 			time.Sleep(time.Second)
 			return new(wire.Done)
 		})
 		v.offer(t, proof.Key{1}, bytes.Repeat(frameOf(t, 1, new(wire.Ack)), 500))
-		if time.Sleep(time.Second * 3 / 2); len(v.handled) != trialCalls+writesAtOnce {
+		if time.Sleep(time.Second * 3 / 2); len(v.handled) != firstWrites+2*firstWrites {
 			t.Errorf("%d are under way", len(v.handled))
 		}
-		if time.Sleep(2 * time.Second); len(v.handled) != 500 {
+		if time.Sleep(5 * time.Second); len(v.handled) != 500 {
 			t.Errorf("%d were handled in the end", len(v.handled))
 		}
 	})

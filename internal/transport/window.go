@@ -11,29 +11,25 @@ const (
 	// windowBytes keeps a disk and a link busy. Beyond that, taking in requests
 	// would only move their queue into our memory, a block for each.
 	windowBytes = 8 << 20
-	// A refusal comes too late for the requests that were read meanwhile. So only
-	// trialCalls writes are read at once, until one has been accepted.
-	trialCalls = 8
+	// A refusal comes too late for the requests that were read meanwhile. So, as in TCP's slow
+	// start, firstWrites are read at once, and one more for each that has been accepted since the last refusal.
+	firstWrites = 8
 )
 
 // A window bounds what one stream's calls hold: requests that are being handled,
 // and replies that have yet to leave. While it is full the stream goes unread.
 type window struct {
 	calls, bytes atomic.Int64
-	refusals     atomic.Int64 // of writes, in a row
+	accepted     atomic.Int64 // writes, in a row
+	refusals     atomic.Int64 // likewise
+	class        wire.Class
 	freed        chan struct{}
 }
 
-func newWindow(class wire.Class) *window {
-	w := &window{freed: make(chan struct{}, 1)}
-	if class == wire.Write {
-		w.refusals.Store(1) // so that a new stream is no better than one just refused
-	}
-	return w
-}
+func newWindow(class wire.Class) *window { return &window{class: class, freed: make(chan struct{}, 1)} }
 
 func (w *window) full() bool {
-	return w.bytes.Load() >= windowBytes || w.refusals.Load() > 0 && w.calls.Load() >= trialCalls
+	return w.bytes.Load() >= windowBytes || w.class == wire.Write && w.calls.Load() >= firstWrites+w.accepted.Load()
 }
 
 func (w *window) take(l load) {
