@@ -28,7 +28,7 @@ const (
 	derivationsPerSecond = 5000
 	derivationsAtOnce    = 500
 	// A site that sends only junk gets a derivation in each junkPenalty. That is short, since its address may be forged.
-	junkPenalty = 20 * time.Millisecond
+	junkPenalty = 100 * time.Millisecond
 	// maxLate is twice as many requests as a socket holds.
 	maxLate = 8192
 )
