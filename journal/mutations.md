@@ -1,33 +1,35 @@
 # Breaking each safety rule, to see who notices
 
+**What ships.** [The simulator's](protocol-shape.md) judge looks inside the members. It refuses any state from which a client *could* be told something wrong, and it watches every release of a copy, whether or not harm follows.
+Each rule that no seed can see has a test of its own. `TestPlantedBugsAreCaught` keeps a few bugs planted in the real source, by a compiler overlay, and insists that the simulator finds each.
+
+The survey below was made on commits up to `753a175`, when the simulator had a stand-in for membership and one steward. The same seeds play out differently now, and we have not repeated it.
+
 ## The problem
 
-A new rule lets an incomplete term open as soon as the missing members' leases have ended. With that rule replaced by `true`, the simulator still passed.
-So it did with seven other breakages of leases, 304 seeds each: even with leases that never end. A million seeds say nothing about a rule that no seed can see.
+We added a rule that lets an incomplete term open as soon as the missing members' leases have ended. With that rule replaced by `true`, the simulator still passed.
+So it did with seven other breakages of leases, in 304 seeds each, and even with leases that never end. A million seeds say nothing about a rule that no seed can see.
 
 ## Options
 
-- **More directed clients,** as with the schism. A stale read needs a write on one side and then a read on the other, in the moment when both have a quorum. Not tried.
-- **Let the judge look into the members.** Whenever a term opens at a member or a write is saved, it asks what the worst client could be told. We took this.
-- **A test with scripted members for each rule.** It finds only what its author thought of. We took it for whatever the seeds still missed.
+| option | why, or why not |
+|---|---|
+| Direct the clients better. | A stale read needs a write on one side and then a read on the other, in the moment when both have a quorum. We did not try this. |
+| **Let the judge look into the members.** | Whenever a term opens or a write is saved, it asks what the worst client could be told. No luck is needed. |
+| A test with scripted members for each rule. | It finds only what its author thought of. We took it for whatever the seeds still missed. |
 
-The judge now also refuses three states, whether or not any client meets them ([`oracle.go`](../internal/lab/sim/oracle.go)). Liars count as saying whatever is worst.
+So [the judge](../internal/lab/sim/oracle.go) refuses these three states, counting liars as saying whatever is worst.
 
 1. A term has a quorum while a later one is open at an honest member.
 2. A quorum of an open term lacks a saved revision, and no gap says so.
 3. A quorum of an open term shows nothing as high as a proposal that can be proven.
 
-It also refuses a store that takes a new id after a mere power cut. There are three new faults.
-
-- *Slander*: the ledger has members on record as silent, while they get leases.
-- *Apart*: old members turn other peers away, so that no handover can close their term.
-- *Deafness*: members' word that they are ready is lost, so that the ledger gives up terms that work.
-
-A seed costs what it did: 52, 50 and 48 CPU-ms, against 52, 51 and 52 before (measured, 400 seeds each, side by side).
+We also added three faults. The ledger may believe members silent while they still get leases. Old members may turn other peers away, so that no handover can close their term. And members' word that they are ready may be lost.
+A seed cost what it had: 52, 50 and 48 CPU-ms, against 52, 51 and 52 (measured).
 
 ## What catches what
 
-Each of 57 rules was broken by a compiler overlay, and run through seeds 1 to 304. The seed is the first that failed, as of that day's playouts.
+We broke each of 57 rules, and ran seeds 1 to 304. These 29 were caught. The last column has the first seed that failed, for each breakage in the row.
 
 | package | what was broken | seed |
 |---|---|---|
@@ -48,7 +50,7 @@ Each of 57 rules was broken by a compiler overlay, and run through seeds 1 to 30
 | | a conditional write ignores the gap | 266 |
 | ledger | a term that never got ready is the last to be merged | 3 |
 
-That is 29. The other 28 got through those seeds, and each fails a test of its own package. A star marks the 17 for which we wrote one.
+The other 28 got through those seeds. Each fails a test of its own package, and a star marks the tests that we had to write, for 17 of them.
 
 | package | what was broken | test |
 |---|---|---|
@@ -71,18 +73,15 @@ That is 29. The other 28 got through those seeds, and each fails a test of its o
 | ledger | ready on t − 1 members; a second gap forgets the first | `InvariantsHoldThroughChaos…` |
 | | healed on t − 1 | `GapHealsOnceT…` |
 
-The seeds saw none of repair's eight. The judge asks only that one honest copy be left, and we suppose that the cohort has nearly always copied a revision by the time that it is released.
-
 ## Letting the seeds see release
 
-A copy that is dropped too soon is hardly ever the last, so waiting for a loss does not work. The judge now watches each release ([`custody.go`](../internal/lab/sim/custody.go)).
+The seeds saw none of repair's eight rules. The judge asked only that one honest copy be left, and a copy that is dropped too soon is hardly ever the last. So it now [watches each release](../internal/lab/sim/custody.go).
 
-- When a holder's question reaches a member, the judge notes whether that member's term is really open, and what its store really has.
-- For each copy that then goes, t such members of the newest term that the holder was shown must have had one as good. For each proposal, t must have been open, liars included, in a complete and later term.
-- No peer may give a vote, an acknowledgement or a receipt, or say that it is ready, with anything unsynced. We first thought of opening a crashed copy of the disk each time; asking whether a sync has anything to do is simpler.
+- For each copy that is dropped, t members of one open term must really have had one as good when they were asked.
+- The grace period must have passed, by the holder's own clock.
+- No peer may give a vote, an acknowledgement or a receipt, or say that it is ready, with anything unsynced.
 
-Liars used to say that they had nothing. Now they also claim everything, and pass off another peer's receipts. The faults needed no change: 1,000 seeds make 11,212 releases, 1,310 of them before the faults end.
-A seed costs 56, 56 and 50 CPU-ms, against 54, 54 and 52 (measured on a busy machine, 400 seeds each, in turn).
+Liars now also claim to hold everything, and pass off another peer's receipts. In one seed of eight, the whole cohort tells a former member that its copy was pruned, and forges the order. A thousand seeds make 11,212 releases.
 
 | what was broken | first seed to fail |
 |---|---|
@@ -94,34 +93,21 @@ A seed costs 56, 56 and 50 CPU-ms, against 54, 54 and 52 (measured on a busy mac
 | no sync before a receipt; before a vote; before a term opens | 7; 1; 1 |
 | a pull does not sync a copy that it completes; a fetch syncs only at the end of its page | 55; 3,696 |
 | a pruned stray is never dropped; an order prunes all below itself | 2; 31 |
-| a copy is dropped though it has gained bytes or a stamp since the members were asked | none of 4,000 |
-
-The last row now has a test of its own, `ReceiptsForAProofAlone…`. The row above it came later: no simulated client had ever ordered a prune, and now those of one run in five do.
-The judge lets a revision go only if an order that covers it can be proven, and former holders must still be rid of it in time. That found no bug.
-
-Two rules were still out of sight. The judge now notes when each peer last had a seat, by its own clock, and times the grace period from that.
-Orders to prune were harder: a holder asks for one only when t members call its copy pruned, and at most f lie. But a copy must outlast any number of liars, so in one seed of eight the whole cohort bluffs each former member once, and forges the order.
-Our first bluff also went to members that were looking for bytes, and so never ended; two seeds failed for that fault of the test's. Neither check takes a random draw, so the other seeds play out as before. Seeds 1 to 12,000 passed, and so did 20,000 more with the bluff in every one.
-
-| what was broken | first seed to fail |
-|---|---|
 | no grace; half of it; none for proposals | 2; 2; 11 |
 | an order to prune is not verified; is not even asked for | 5; 5 |
-| a seat that comes back does not start the grace again | none of 1,000; it now has a test, `ASeatThatComesBack…` |
+| a copy is dropped though it has gained bytes or a stamp since the members were asked | none of 4,000; `ReceiptsForAProofAlone…` tests it |
+| a seat that comes back does not start the grace again | none of 1,000; `ASeatThatComesBack…` tests it |
 
-The sync of a copy that a handover completes had no test either, and now has `ACopyThatAHandoverCompletes…`.
+## Two holes that listing the rules showed
 
-## A hole, found by reading
+No seed had hit either of them.
 
-Listing the rules, we saw that a handover learned a source's store id once, when it closed, and trusted it for all the requests that followed.
-A member that came back with an empty disk between two of them was counted among the t, having handed over nothing. With f liars beside it, a new member could be ready without a saved revision.
-Newcomers who pull at the pace of repair leave long pauses between requests. No seed had hit it, but a test with real members did at once.
+**A source that lost its disk in the middle of a handover still counted.** A new member learned a source's store id once, and trusted it for all later requests. With f liars beside that source, it could be ready without a saved revision. A test with real members showed this at once.
+Asking for the id again at the end would add a round trip to every handover. Instead each request names the store that it is meant for, and any other store refuses.
 
-We could have asked each source for its id again at the end, which adds a round trip to every handover. Instead each request names the store that it is meant for, and any other refuses.
+**A lease could span a change of stewards.** A quorum of the old council could be one liar and two honest stewards who are cut off and have not seen the change. Members who heard only those three would go on in the old term.
+Now a steward grants no lease from just before it signs a succession, and afterwards none to a peer that does not know of it. The price is a heartbeat or two without renewal at each change. We found this by reasoning, and have not reproduced it.
 
-## A lease across a change of stewards
+## Our wrong guess
 
-A peer counts its lease by the council that it knows. Just after a change of stewards, a quorum of the old council could have been one liar and two honest stewards who are cut off and have not seen the change,
-while the new council issues a charter. Members who hear only from those three would go on in the old term. We found this by reasoning and have not reproduced it: the simulator's stewards are one machine.
-It is closed by `ledger.MayLease`: a steward grants no lease from before it signs a succession, and afterwards none to a peer that does not know of it. Any quorum of the old council has an honest signer in it.
-The price is a heartbeat or two without renewal at each change.
+We took a million green seeds for evidence about every rule that they ran. They were evidence only about the rules whose breaking the judge could see, which were about half.

@@ -1,0 +1,61 @@
+# Telling a restored backup from a crash
+
+**What ships.** A store has a **mark**, which says how far its log has been synced. The peer notes the mark outside the store, and sends it to the stewards with each heartbeat.
+After a start, a peer hands over no term until a quorum of stewards has told it what they remember. A store that falls short of either record takes a new id, and so counts as empty in a handover, though it keeps its copies.
+
+## The problem
+
+A member that crashed still has all that it acknowledged, so a handover may rely on it. A member that was restored from a backup looks the same, but has forgotten the end of its term.
+
+We restored four of seven members from copies of their whole folders, with the only other witness of the last write switched off. A new reader then got the earlier revision, marked fresh (measured, one run).
+With the check below, reads were unconfirmed until the gap had been reported and written off.
+
+## Who remembers?
+
+A mark beside the store gives away a restored store. But most people would restore the whole folder, so somebody else has to remember.
+
+| who | why, or why not |
+|---|---|
+| Fellow members | Those who could tell may be the ones who are down, and f liars could disown every honest store after a power cut. |
+| The ledger | It would survive anything, but 40,000 marks change with every write. |
+| **Each steward, from heartbeats** | Chosen. It costs under 30 bytes a heartbeat, and a restarted peer has to wait for the reply to its first heartbeat anyway. |
+
+The peer goes by the highest mark that an honest steward must have heard, so one liar cannot invent a backup. The price is that a peer that restarts out of the stewards' reach does not count toward a handover.
+
+## A new id, or only a finding?
+
+A peer that knows it has lost acknowledged writes should not count among the t who hand a term over. That costs nothing within f, and costs time beyond it.
+In the scenario `lone-holder`, four of a cohort's seven lose their disks.
+
+| one run each, one core, measured | read misses | write misses | violations |
+|---|---|---|---|
+| the old id | 0 of 3,349 | 0 of 557 | 0 |
+| a new id (chosen) | 0 of 3,349 | 39 of 557 | 0 |
+
+With the old id, the same fault with no honest holder left gives stale reads that are marked fresh.
+
+## What failed
+
+Our first version let a backup pass in four more ways.
+
+| a backup passed if | what closed that |
+|---|---|
+| the stewards had restarted meanwhile | They save the marks once in a lease, and when they stop. That is about 2 MB every two minutes at 40,000 peers (calculated). |
+| it grew past its old mark by repair, and was restarted before it reached them | The store keeps the mark at which it was first opened until the stewards have judged it. |
+| it was of an earlier store, as when one backup is restored twice | A store that the ledger does not name takes a new id. Remembering several stores for each peer would have let a liar flush out the rest. |
+| it was restored in the middle of a handover | Every request of a handover waits for the check, and not only the first. |
+
+Our wrong guess was the first row. We had thought that peers would simply say their marks again, but the peer that matters is the one that is down.
+
+## What is left
+
+A backup still passes if it lacks only what was written since the last heartbeat that the stewards remember. Byte for byte, it is the disk that a power cut at that moment would have left.
+It gives a wrong answer only if such members and the liars are over f in one cohort, and every other member who had the write is down.
+
+| a way to close it | why not |
+|---|---|
+| Tell the stewards before each acknowledgement | Every write would wait for them, and would stop when they did. |
+| Never count a member that crashed | A power cut everywhere would leave every cohort incomplete until it was written off, which takes a week. |
+| Note when the store's files were created | That sees `cp` and `tar`, but not a snapshot of the disk or `rsync`, and it takes a folder that was only moved for a backup. |
+
+A lying steward can also hide a backup, if only one honest steward among those who answer had heard the mark.
