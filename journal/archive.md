@@ -1,10 +1,17 @@
 # Folders: chunks named by their hashes
 
-**The problem.** Blocks hold 1 MiB, and archivists have trees of any size. Adding
+**What ships.** A file is cut into chunks by a rolling hash, and each chunk is a block that is named by its hash. Listings name the chunks, and one manifest names the whole tree, so one proof covers every byte.
+A receipt holds what is needed to check a folder offline. Chunks are never freed. The code is the public package [`archive`](../archive).
+
+## The problem
+
+Blocks hold 1 MiB, and archivists have trees of any size. Adding
 one must resume, upload only what changed and stay under 256 MiB, and a receipt
 must vouch for the whole tree offline.
 
-**Naming.** Chunks could be revisions of blocks named for their place (`path/17`),
+## Naming
+
+Chunks could be revisions of blocks named for their place (`path/17`),
 or blocks named for their hash. Places need a record of what has been sent, and
 upload a renamed file again. With hashes the network is that record: `add` asks
 for each chunk's proof and sends the chunk if there is none, so resuming has no
@@ -15,24 +22,30 @@ pruning a folder's old manifests frees only the manifests.
 A writer can put other bytes under a chunk's name. Readers check the hash and fall
 back on the block's log, so that spoils nothing unless the owner then prunes.
 
-**Cutting.** With fixed offsets, an insertion changes every later chunk: all of a
+## Cutting
+
+With fixed offsets, an insertion changes every later chunk: all of a
 1 GiB file, for an edit near its start (by arithmetic; it was not built). A rolling
 hash costs little, 4.4 to 4.8 GB/s on one core (`BenchmarkCut`, three runs), because
 it skips the first 384 KiB of each chunk. Inserting 9 bytes 1 MB into a 1 GiB file
 uploaded 437 KiB.
 
-**Small files** are a block each. Packing them would save writes, but one changed
+Small files are a block each. Packing them would save writes, but one changed
 file would then upload its neighbours again. It was not tried, since Go's source
 tree takes seconds as it is; over slow links it may be worth it.
 
-**Receipts** hold the listings and chunk lists in the order that a walk asks for
+## Receipts
+
+Receipts hold the listings and chunk lists in the order that a walk asks for
 them, so both writing and checking stream, and both are the same walk over a
 different source. Holding only the manifest would be smaller, but the checker would
 have to cut files exactly as the writer did, for ever, and could not say which file
 differs. A receipt shows that the manifest was committed and that the files are the
 ones it names. It does not show that the network still has them.
 
-**Measured**, one run each against `up`, on 32 cores shared with other work:
+## What it came to
+
+These were measured before `753a175`, one run each against `up`, on 32 cores shared with other work.
 
 | | time | peak RSS |
 |---|---|---|
@@ -46,7 +59,9 @@ ones it names. It does not show that the network still has them.
 The program takes 56 MiB to print its version. Transfers have
 12 MiB in flight, and the command sets Go's memory limit to 128 MiB.
 
-**Serving.** Stored pages get `Content-Security-Policy: sandbox`, without
+## Serving
+
+Stored pages get `Content-Security-Policy: sandbox`, without
 `allow-scripts`. Allowing scripts in their own origin would keep more old sites
 working, but would let a stranger's page send requests from the reader's machine.
 A folder's `index.html` does not replace its listing, or `wget -r` and `rclone`

@@ -1,5 +1,8 @@
 # Bridges: staying anchored after every steward has gone
 
+**What ships.** Stewards keep the hash of every epoch beside the ledger, in volumes of 1,024, and the ledger has each volume's root. After a change of stewards, each holder fetches a *bridge* for every epoch that its proofs rest on.
+A bridge is a path from that epoch to the history that the old council signed as it left.
+
 ## The problem
 
 An old epoch anchors a proof only while enough of its signers serve, or with a bridge: a path to the history that its council left in the succession. The ledger kept such paths

@@ -1,6 +1,11 @@
 # Checking conditional writes on hot blocks
 
-**The problem.** The usual way to use Porcupine is one operation for each call, on a register. Reading the design
+**What ships.** [The checker](../internal/lab/check) judges floors, freshness and order by comparing revisions. For conditional writes it gives Porcupine, a checker of linearizability, one operation for each *commit* that a client saw, in short windows.
+It counts apart the cases that it excused or could not decide.
+
+## The problem
+
+The usual way to use Porcupine is one operation for each call, on a register. Reading the design
 showed that this would raise false alarms in three ways, before any run did:
 
 1. A fresh read promises only to be as new as every *saved* write. It may return a proven, unsaved revision, and the
@@ -10,9 +15,9 @@ showed that this would raise false alarms in three ways, before any run did:
 
 Also, a write with an unknown outcome stays open for ever, and each open write can double the search.
 
-**Options.**
+## Options
 
-| | |
+| option | why, or why not |
 |---|---|
 | Calls as operations, with a nondeterministic model that may replay any write | Not built. A model that may replay any write at any time accepts nearly everything. |
 | Direct comparisons of revisions, no search | Used for floors, freshness and order, where one comparison says it all. |
@@ -22,11 +27,13 @@ Every revision that a client saw is one operation, open from the start of its wr
 that nobody saw are not operations at all; they only excuse conflicts. Revisions order the commits, so the history
 can be cut at any of them, and of the conflicts on one revision only the earliest needs explaining.
 
-**Measured** (`go test ./internal/lab/check -bench .`, one run on a busy machine): a million calls on one block, about 64 at
+We measured `go test ./internal/lab/check -bench .` once, on a busy machine. A million calls on one block, about 64 at
 a time and half of them conditional, take 3.5 s with no window undecided. A million calls on 100,000 blocks take 2.8 s.
 A call takes 67 bytes of history and 150 ns to record.
 
-**The price.** A conflict that an unknown write could explain is accepted without evidence that it did. And the
+## The price
+
+A conflict that an unknown write could explain is accepted without evidence that it did. And the
 checker knows cohorts only by sightings, so "within f" is judged with 30 s of margin, which can excuse a real bug in
 a block that was unlucky. Excused and undecided cases are counted in their own columns so that this is visible.
 

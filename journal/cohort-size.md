@@ -1,8 +1,14 @@
 # 3 of 4, 5 of 7 or 7 of 10
 
-**The problem.** A larger cohort survives more bad members, and costs more for every call. The design chose 5 of 7 without a measurement.
+**What ships.** By default a cohort has seven members, of which five must sign and two may be bad. A network can choose other numbers in its genesis.
 
-Measured, **one run each** with one seed, on a quiet 32-core machine: `lanternlab run docs/scenarios/cohort.toml`, changing `cohort` and `threshold`.
+## The problem
+
+A larger cohort survives more bad members, and costs more for every call. The design chose 5 of 7 without a measurement.
+
+## Options
+
+These were measured over loopback before `753a175`, **one run each** with one seed, on a quiet 32-core machine, by `lanternlab run docs/scenarios/cohort.toml`, changing `cohort` and `threshold`.
 It has 100 peers, of which 5 lie, 5 withhold and 10 are killed at 12 s; 2,400 reads and 320 writes a second for 35 s. No run broke a promise.
 
 | | 3 of 4 | 5 of 7 | 7 of 10 |
@@ -28,7 +34,9 @@ So here is the share of cohorts **calculated** for members drawn independently (
 | fewer than t working, if 10% do not work | 5.2% | 2.6% | 1.3% |
 | the same, if 20% do not | 18% | 15% | 12% |
 
-**Keep 5 of 7.** 3 of 4 saves 31% of the CPU and 43% of the disk, but two liars are then too many, and nearly four times as many cohorts
+## Why we chose
+
+We kept 5 of 7. 3 of 4 saves 31% of the CPU and 43% of the disk, but two liars are then too many, and nearly four times as many cohorts
 have too many. That is a loss of safety, which nothing repairs. 7 of 10 costs 29% more CPU and 43% more disk and upload, and by the calculation
-only halves the stalls, which end by themselves with the next charter. CPU for writes is already the [target that we miss most](../docs/performance.md).
+only halves the stalls, which end by themselves with the next charter. [Uploads](relay.md) are what a writer at home already waits for.
 A network that expects more liars, and writes little, should choose 7 of 10 in its genesis.

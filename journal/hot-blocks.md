@@ -57,7 +57,7 @@ We simulated these too, and dropped them.
     ./lanternlab run docs/scenarios/crowd-10.toml --seed 1
 
 This was measured on five cores of a busy machine, for 60 s with two writes. No read missed or was stale. The *arrival* lasts until nine reads in ten are within the bound.
-"Before" is without the stripes, the detours and the last three fixes in the list below.
+"Before" lacks the stripes, the detours and several of the fixes that are listed below.
 
 | cohort at | p99 from 5 s after the arrival, ms | the arrival, s | p99 of all reads, ms |
 |---|---|---|---|

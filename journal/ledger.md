@@ -3,7 +3,7 @@
 **What ships.** Stewards run CometBFT in their own process. Each sends its transactions as one signed bundle at a time, within an allowance of bytes. A block's transactions are applied in the next block.
 Checkpoints bound the disk, and a steward comes back from an old, empty or damaged one by asking the others.
 
-What the ledger decides is in [seating.md](seating.md). [Clocks](clocks.md) and [never signing an epoch twice](one-history.md) have entries of their own.
+What the ledger decides is in [seating.md](seating.md). [Clocks](clocks.md), [never signing an epoch twice](one-history.md), [partitions](partitions.md) and [what the ledger forgets](forgetting.md) have entries of their own.
 
 Figures are measured, with all four stewards in one process over loopback, on a 32-core machine
 that was busy with other work throughout (load averages from 12 to over 300). They come from

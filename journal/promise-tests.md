@@ -1,7 +1,12 @@
 # A test for each promise, on real processes
 
-The tests in `e2e/` were written from the promises and not from the code, after the network
-first ran end to end. This is what they found, and how they are kept from being timed tests.
+**What ships.** Each promise has a test in [`e2e`](../e2e) that runs real processes, and that was written from the promise and not from the code. The tests control the order of events, so that a slow machine makes them longer but does not fail them.
+[docs/promises.md](../docs/promises.md) lists them.
+
+## The problem
+
+When the network first ran end to end, every package had passed its own tests, and nothing had checked the promises as a user would meet them.
+The counts below are of the tests that we wrote then.
 
 ## What they found
 
@@ -18,7 +23,7 @@ revisions (`quorum/salvage.go`). The result is never fresh, and never below the 
 way was for a member to name two revisions in every head, which would tax every read for a rare case.
 
 **Tenure did not bound a seat.** One seat of a cohort rotates at a time, and the ledger took
-the first overdue seat in roster order. With a tenure shorter than seven such turns, the first
+the first overdue seat in the order of the charter. With a tenure shorter than seven such turns, the first
 seats were overdue again before the last had moved. In the test (tenure 8 s, a turn every 6 s)
 the cohort changed term all through two minutes and never shed its first members. Public timings
 are far from that, but the bound should not depend on them. The most overdue seat now goes
@@ -27,7 +32,7 @@ first, and the test ends in about 50 s.
 **The release test was wrong.** It reported that the last copy had been released.
 It had not: all seven members held it. They had been wiped before the ledger heard that their
 term was ready, so the gap reached back to the holder's term, and they fetched the copy from it
-as part of their handover, past the lie. My first guess, that the holder had offered it during
+as part of their handover, past the lie. Our first guess, that the holder had offered it during
 an audit, changed nothing. The test now waits for the write-off before the holder returns.
 
 **So was the test of retired keys**, which failed once in 8 later runs of the whole suite. It sent

@@ -1,5 +1,8 @@
 # The proof format
 
+**What ships.** A proof is a writer's proposal, exactly t Ed25519 votes named by a bitmap, the charter, and the charter's path to a signed epoch, in one canonical encoding of our own. With a stamp it has 12 signatures, whoever sends it.
+[The design](../docs/design.md#formats) gives the layout, which will not change.
+
 ## The problem
 
 Whoever sends a proof chooses what it costs to check. If a proof carries its own list of signers, a list of 50,000
@@ -18,7 +21,7 @@ with every first read of a 4 KB block, so their size matters and their format ca
 
 BLS would save about 700 bytes of 2,000 and cost thirteen times the CPU. We took Ed25519.
 
-**Who says how many signed.** Not the proof. The threshold and the cohort's size are in the genesis, the roster is in a charter that the
+**Who says how many signed.** Not the proof. The threshold and the cohort's size are in the genesis, the members are listed in a charter that the
 stewards signed, and votes are a bitmap with *exactly* t signatures. A repeated signer cannot be written down at all, and a sixth vote
 makes a proof invalid. So there is no cap to choose: a stamped proof has 12 signatures.
 

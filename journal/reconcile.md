@@ -1,5 +1,8 @@
 # Reconcile: finding what a neighbour has and we lack
 
+**What ships.** Two members compare Merkle tries of their proofs, at a cost that follows the difference, and the one that asked pulls the proofs that it lacks. Bytes follow in a separate job, scarcest first.
+A handover uses the same code against all the old members at once. The figures are from before `753a175`.
+
 ## The problem
 
 Two members must find the difference between their sets of proofs at a cost that
@@ -69,7 +72,7 @@ but not its proof.
 
 ## Proofs first, bytes later
 
-A pull moves no content. A proof without bytes is the store's durable queue, and
+A pull moves no content, except that [small blocks](storms.md#who-is-behind) now come with their proofs. A proof without bytes is the store's durable queue, and
 a separate job empties it. It surveys who holds a page of 512, which also shows
 who is alive and how scarce each revision is, then asks one holder at a time.
 

@@ -1,5 +1,8 @@
 # Release: when a former holder may delete
 
+**What ships.** A former holder drops a copy only after a grace period, and only when t members of one open term have each proved that they hold it on disk, or one has shown the owner's order to prune it.
+Until then it offers the copy to the cohort of the day.
+
 ## The problem
 
 Without release every disk fills with old seats. With it, repair has its one way
@@ -57,6 +60,5 @@ ends found all 601 copies still there fifteen seconds later.
 
 ## On real processes
 
-Twelve peers on one machine, 15,000 blocks of 4 KB, local timing (30 s of grace),
-one run. A peer came back after two minutes with 8,386 revisions and no seat. It
+We made one run before `753a175`, with twelve peers, 15,000 blocks of 4 KB and a grace period of 30 s. A peer came back after two minutes with 8,386 revisions and no seat. It
 still had them about 30 s later, and had released them within the next 6 s.

@@ -3,7 +3,7 @@
 **What ships.** Code is read by a reviewer who did not write it, in the part of a stranger, a seated peer, a writer, one steward and a failing disk. A finding is shown by a failing test before it is fixed.
 A fault test that fails is changed only if it is itself wrong, and another reader then checks that its replacement is as strict.
 
-This entry covers the reviews up to `753a175`. They read all of the product, but not the lab or the dashboard's templates. The record of each, change by change, is this file as of that commit.
+This entry covers the reviews up to `753a175`. They read nearly all of the product, but not the lab or the dashboard's templates. The record of each, change by change, is this file as of that commit.
 
 ## The problem
 
@@ -42,7 +42,7 @@ Nearly all of these were first shown by a test that failed, or on a running netw
 
 ### Strangers using up what others need
 
-Every review found one of these. A stranger could use up the signature checks for new writers (5,698 of 5,698 were refused, in simulation), hold all of a peer's connections or memory, take a capped peer's whole bandwidth, take every place on a relay, or make a peer turn away most writes.
+Most reviews found one of these. A stranger could use up the signature checks for new writers (5,698 of 5,698 were refused, in simulation), hold all of a peer's connections or memory, take a capped peer's whole bandwidth, take every place on a relay, or make a peer turn away most writes.
 We mended them one at a time, and more kept appearing. They now have common answers, which are in [the design](../docs/design.md), [floods](floods.md) and [volunteers](volunteers.md).
 
 ### The command line, folders and the gateway

@@ -1,9 +1,12 @@
 # What a revoked writer can still do
 
+**What ships.** Members refuse a revoked writer's new proposals. One that is already pending is finished, or carried into a new term, only if more than f members show the very same one.
+If t members cannot be had without it, fewer witnesses will do. So with a liar's help a revoked writer can still write once, in the cases that are given at the end.
+
 ## The problem
 
 Members refuse a revoked writer, but it can still sign, and a liar can show the result as pending. A conditional write must finish what it finds pending, and a handover must carry it over, since it may have been proven and read.
-Any t members will do for either, so [those who show a revoked writer's proposal are set aside](review.md#a-second-review) while that leaves t.
+Any t members will do for either, so those who show a revoked writer's proposal are set aside while that leaves t.
 
 The first rule believed them all as soon as more than f showed *anything* of that writer's. So one ordinary unfinished write, held by all the honest members, was cover for whatever a single liar showed above it.
 A test with scripted members shows that. We had left it, thinking that a stricter rule would only put the matter off until the next handover. But the handover already counted by proposal, and does without the liar in that case.

@@ -1,5 +1,7 @@
 # Programs of different versions
 
+**What ships.** Every frame and datagram begins with the version of its messages. A node answers a stream of another version with one byte, and both ends log the mismatch. A test pins the encoding of every message, so that none can change unnoticed.
+
 ## The problem
 
 Messages had changed many times under version 1, and the ledger's rules at least once. A program that met one of another day got replies that did not decode, or none.
@@ -15,7 +17,7 @@ Even a true change of version would have looked like a dead network: only the no
 | **one byte in reply to a stream's first frame** | Chosen. A datagram of another version is ignored, so its sender turns to a stream after half a second anyway. |
 
 Both ends log the two versions, once a minute at most. The call still fails as if the node were silent, since one liar must not be able to end it.
-We built a version 3 and ran `get`, `put`, `status` and `stewards` against a network of version 2: each warned, and was refused when its time was up. A node of version 1 only hangs up.
+When the version was 2, we built a program that claimed 3, and ran `get`, `put`, `status` and `stewards` against a network: each warned, and was refused when its time was up. A node of version 1 only hangs up.
 
 Our first attempt wrote the byte and closed the stream, and it never arrived: closing resets, which discards what is unread. The caller now hangs up first.
 
