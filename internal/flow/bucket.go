@@ -38,6 +38,9 @@ func (b *Bucket) Charge(now time.Time, n float64) {
 	b.missing += n
 }
 
+// Forgive cuts the bucket's debt down to most, if it is more.
+func (b *Bucket) Forgive(most float64) { b.missing = min(b.missing, b.Burst+most) }
+
 // Add puts in n tokens, as far as there is room for them.
 func (b *Bucket) Add(n float64) { b.missing = max(b.missing-n, 0) }
 

@@ -30,8 +30,7 @@ const (
 	Failed
 )
 
-// An account is the time at which its debt will be paid. It may run up to
-// credit ahead of the clock, and each check moves it on by a price.
+// Each sender, collection and pool has a token bucket of time, which holds credit. Each check takes a price from it.
 const (
 	credit = time.Second
 
@@ -66,15 +65,15 @@ const (
 type Budget struct {
 	mu                            sync.Mutex
 	running                       int
-	pool, newcomerPool, proofPool time.Time
+	pool, newcomerPool, proofPool Bucket
 	wasted                        *recent.Map[proof.Key, int] // since its last useful check, by sender; it outlasts more of them than can be connected
 	// Apart, so that strangers cannot make a budget forget anyone else.
-	collections, neighbours, regulars, strangers *recent.Map[proof.Key, time.Time]
+	collections, neighbours, regulars, strangers *recent.Map[proof.Key, Bucket]
 }
 
 // NewBudget returns a budget with nobody in debt.
 func NewBudget() *Budget {
-	accounts := func() *recent.Map[proof.Key, time.Time] { return recent.New[proof.Key, time.Time](maxAccounts) }
+	accounts := func() *recent.Map[proof.Key, Bucket] { return recent.New[proof.Key, Bucket](maxAccounts) }
 	return &Budget{
 		wasted:      recent.New[proof.Key, int](maxAccounts),
 		collections: accounts(), neighbours: accounts(), regulars: accounts(), strangers: accounts(),
@@ -85,15 +84,14 @@ func NewBudget() *Budget {
 func (b *Budget) Admit(now time.Time, c Claim) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	limit := now.Add(credit)
 	accounts := b.accountsOf(c)
-	if sender, _ := accounts.Get(c.Sender); sender.After(limit) {
+	if sender, _ := accounts.Get(c.Sender); inDebt(sender, now) {
 		return false
 	}
-	if pool, _ := b.poolOf(c); accounts == b.strangers && pool.After(limit) {
+	if pool, _ := b.poolOf(c); accounts == b.strangers && inDebt(*pool, now) {
 		return false
 	}
-	if collection, _ := b.collections.Get(c.Collection); b.running >= crowd && collection.After(limit) {
+	if collection, _ := b.collections.Get(c.Collection); b.running >= crowd && inDebt(collection, now) {
 		return false
 	}
 	b.running++
@@ -119,7 +117,7 @@ func (b *Budget) Settle(now time.Time, c Claim, outcome Outcome) {
 		b.wasted.Delete(c.Sender)
 		charge(b.collections, c.Collection, now, collectionPrice)
 		if accounts == b.strangers {
-			b.regulars.Put(c.Sender, now)
+			b.regulars.Put(c.Sender, Bucket{})
 		}
 	case Redundant:
 		price := senderPrice
@@ -133,7 +131,7 @@ func (b *Budget) Settle(now time.Time, c Claim, outcome Outcome) {
 	}
 }
 
-func (b *Budget) accountsOf(c Claim) *recent.Map[proof.Key, time.Time] {
+func (b *Budget) accountsOf(c Claim) *recent.Map[proof.Key, Bucket] {
 	if c.Neighbour {
 		return b.neighbours
 	}
@@ -143,7 +141,7 @@ func (b *Budget) accountsOf(c Claim) *recent.Map[proof.Key, time.Time] {
 	return b.strangers
 }
 
-func (b *Budget) poolOf(c Claim) (pool *time.Time, price time.Duration) {
+func (b *Budget) poolOf(c Claim) (pool *Bucket, price time.Duration) {
 	switch wasted, _ := b.wasted.Get(c.Sender); {
 	case wasted < trials:
 		return &b.newcomerPool, poolPrice
@@ -153,13 +151,17 @@ func (b *Budget) poolOf(c Claim) (pool *time.Time, price time.Duration) {
 	return &b.pool, poolPrice
 }
 
-func charge(accounts *recent.Map[proof.Key, time.Time], key proof.Key, now time.Time, price time.Duration) {
+func charge(accounts *recent.Map[proof.Key, Bucket], key proof.Key, now time.Time, price time.Duration) {
 	account, _ := accounts.Get(key)
 	accounts.Put(key, charged(account, now, price))
 }
 
 // charged caps a debt, so that what was run up in a quiet hour is soon forgiven.
-func charged(account, now time.Time, price time.Duration) time.Time {
-	debt := later(account, now).Sub(now) + price
-	return now.Add(min(debt, credit+max(price, credit)))
+func charged(b Bucket, now time.Time, price time.Duration) Bucket {
+	b.Rate, b.Burst = 1, credit.Seconds()
+	b.Charge(now, price.Seconds())
+	b.Forgive(max(price, credit).Seconds())
+	return b
 }
+
+func inDebt(b Bucket, now time.Time) bool { return b.Level(now) < 0 }

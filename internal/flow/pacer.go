@@ -63,7 +63,7 @@ type Pacer struct {
 	measured  time.Time
 	share     float64
 	bandwidth float64
-	paidAt    [lanes]time.Time
+	buckets   [lanes]Bucket // of seconds
 	waiters   *recent.Map[waiter, wait]
 }
 
@@ -77,7 +77,8 @@ type wait struct{ first, last time.Time }
 
 // New returns a pacer for a peer that may move bytesPerSecond, or any amount if that is zero.
 func New(bytesPerSecond int64) *Pacer {
-	return &Pacer{limit: float64(bytesPerSecond), share: idleShare, waiters: recent.New[waiter, wait](maxWaiters)}
+	full := Bucket{Rate: 1, Burst: burst.Seconds()}
+	return &Pacer{limit: float64(bytesPerSecond), share: idleShare, buckets: [lanes]Bucket{full, full}, waiters: recent.New[waiter, wait](maxWaiters)}
 }
 
 // Waited notes how long a live read or write waited for a processor. It takes no lock.
@@ -100,7 +101,7 @@ func (p *Pacer) Spend(lane Lane, start, now time.Time, bytes int) {
 	if p.limit > 0 {
 		cost = max(cost, float64(bytes)/p.bandwidth*float64(time.Second))
 	}
-	p.paidAt[lane] = later(p.paidAt[lane], start).Add(time.Duration(cost))
+	p.buckets[lane].Charge(start, time.Duration(cost).Seconds())
 }
 
 // Stagger returns the time over which to spread the start of work that many peers are given at once.
@@ -115,7 +116,7 @@ func (p *Pacer) Stagger(now time.Time) time.Duration {
 func (p *Pacer) Delay(lane Lane, now time.Time) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.delay(lane, now)
+	return p.buckets[lane].Wait(now, 0)
 }
 
 // Admit reports whether to do work in a lane for sender now. Strangers should
@@ -131,16 +132,12 @@ func (p *Pacer) Admit(lane Lane, now time.Time, sender proof.Key) bool {
 	if !ok || now.Sub(w.last) > time.Second {
 		w.first = now
 	}
-	if p.delay(lane, now) > now.Sub(w.first) {
+	if p.buckets[lane].Wait(now, 0) > now.Sub(w.first) {
 		p.waiters.Put(key, wait{w.first, now})
 		return false
 	}
 	p.waiters.Delete(key)
 	return true
-}
-
-func (p *Pacer) delay(lane Lane, now time.Time) time.Duration {
-	return max(later(p.paidAt[lane], now).Sub(now)-burst, 0)
 }
 
 // measure sets repair's shares from the live traffic since it was last called.

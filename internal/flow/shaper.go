@@ -167,7 +167,7 @@ func (s *Shaper) charge(now time.Time, b *Bucket, bytes int) {
 	}
 	b.Charge(now, float64(bytes))
 	if !s.Declared() {
-		b.Add(max(-b.Level(now)-rate*longestDebt.Seconds(), 0))
+		b.Forgive(rate * longestDebt.Seconds())
 	}
 	b.Add(0) // which forgets what was taken back beyond full
 }

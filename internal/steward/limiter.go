@@ -5,33 +5,33 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/proof"
 )
 
 // maxSenders is how many senders' rates are remembered.
 const maxSenders = 1 << 17
 
-// A limiter allows each sender one action an interval, after a burst.
+// A limiter gives each sender a token bucket: one action an interval, after a burst.
 type limiter struct {
-	interval time.Duration
-	burst    int
+	full flow.Bucket
 
-	mu     sync.Mutex
-	paidAt *recent.Map[proof.Key, time.Time] // when a sender will owe nothing
+	mu      sync.Mutex
+	buckets *recent.Map[proof.Key, flow.Bucket]
 }
 
 func newLimiter(interval time.Duration, burst int) *limiter {
-	return &limiter{interval: interval, burst: burst, paidAt: recent.New[proof.Key, time.Time](maxSenders)}
+	return &limiter{full: flow.Bucket{Rate: 1 / interval.Seconds(), Burst: float64(burst)}, buckets: recent.New[proof.Key, flow.Bucket](maxSenders)}
 }
 
 func (l *limiter) allow(sender proof.Key, now time.Time) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	paidAt, _ := l.paidAt.Get(sender)
-	debt := max(paidAt.Sub(now), 0) + l.interval
-	if debt > time.Duration(l.burst)*l.interval {
-		return false
+	bucket, known := l.buckets.Get(sender)
+	if !known {
+		bucket = l.full
 	}
-	l.paidAt.Put(sender, now.Add(debt))
-	return true
+	allowed := bucket.Take(now, 1)
+	l.buckets.Put(sender, bucket)
+	return allowed
 }

@@ -39,26 +39,27 @@ var errJailFull = errors.New("too many senders of junk")
 // stream escapes none, and nobody can bring one on a neighbour at the same address.
 type docket struct {
 	mu     sync.Mutex
-	paidAt *recent.Map[proof.Key, time.Time]
+	debts  *recent.Map[proof.Key, flow.Bucket] // in seconds
 	jailed atomic.Int32
 }
 
-func newDocket() *docket { return &docket{paidAt: recent.New[proof.Key, time.Time](maxFined)} }
+func newDocket() *docket { return &docket{debts: recent.New[proof.Key, flow.Bucket](maxFined)} }
 
 // fine adds to what sender owes, up to most.
 func (d *docket) fine(now time.Time, sender proof.Key, fine, most time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if owed := d.owed(now, sender); owed < most {
-		d.paidAt.Put(sender, now.Add(min(owed+fine, most)))
+	if debt, _ := d.debts.Get(sender); d.owed(now, sender) < most {
+		debt.Rate = 1
+		debt.Charge(now, fine.Seconds())
+		debt.Forgive(most.Seconds())
+		d.debts.Put(sender, debt)
 	}
 }
 
 func (d *docket) owed(now time.Time, sender proof.Key) time.Duration {
-	if paidAt, _ := d.paidAt.Get(sender); paidAt.After(now) {
-		return paidAt.Sub(now)
-	}
-	return 0
+	debt, _ := d.debts.Get(sender)
+	return debt.Wait(now, 0)
 }
 
 // judge fines the sender of a request of so many bytes, if reply calls for that.

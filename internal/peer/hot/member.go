@@ -149,7 +149,7 @@ func (n *Node) warm(ref proof.Ref, size uint32, bytes int) {
 		return
 	}
 	n.crowds.Store(new(append(slices.Clip(crowds), c)))
-	n.uplink.clear(now) // its readers are queueing there, and will not be served
+	n.uplink.clear() // its readers are queueing there, and will not be served
 	n.tasks.Go(func() {
 		c.run()
 		n.mu.Lock()

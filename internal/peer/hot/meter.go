@@ -5,14 +5,15 @@ import (
 	"sync"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/proof"
 )
 
 // A meter reckons the queue of a link from what is put into it.
 type meter struct {
-	mu     sync.Mutex
-	idleAt time.Time
-	use    heat // in seconds of the link's time
+	mu    sync.Mutex
+	queue flow.Bucket // whose debt is the seconds that the link has yet to spend
+	use   heat        // in seconds of the link's time
 }
 
 // admit queues bytes at a rate, unless they would wait longer than patience.
@@ -21,21 +22,23 @@ func (m *meter) admit(now time.Time, bytes int, rate float64, patience time.Dura
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	seconds := float64(bytes) / rate
-	wait = max(m.idleAt.Sub(now), 0)
+	m.queue.Rate = 1
+	wait = m.queue.Wait(now, 0)
 	if wait > patience {
 		return wait, false
 	}
 	m.use.add(now, seconds)
 	// Debt is capped, so that a burst which we could not refuse is not held against readers for long.
-	m.idleAt = now.Add(min(wait, 2*relayPatience) + time.Duration(seconds*float64(time.Second)))
+	m.queue.Forgive(2 * relayPatience.Seconds())
+	m.queue.Charge(now, seconds)
 	return wait, true
 }
 
 // clear forgets the queue.
-func (m *meter) clear(now time.Time) {
+func (m *meter) clear() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.idleAt = now
+	m.queue.Forgive(0)
 }
 
 // unused returns the share of the link that has lately been idle.
