@@ -1,0 +1,84 @@
+# Strangers: what they can hold, and what their junk costs
+
+**What ships.** Admitted peers and stewards have memory and connections that strangers cannot reach. Among strangers nothing is taken back by a timeout: anybody may hold anything while there is room,
+and when there is none the slowest holder is evicted. A request takes memory only as its bytes arrive. Handshakes and key derivations go first to the addresses that have had fewest.
+A sender of junk is fined by being left unread. [The design](../docs/design.md#at-a-server) has the table, and [load](load.md) the queues.
+
+## The problem
+
+A frame's announced length was charged when its header came, and held for 20 s. Each address could take half of what was left, so 21 addresses took everything, for 7 KB a second.
+Heartbeats shared that memory, so aimed at two stewards it ended every lease. Ten addresses did the same to reads, by asking for 1 MiB and collecting a fragment a second, and their victims were then reported for omission.
+
+`TestStrangersHoldNothingThatOthersNeed` does all that from 1,000 public addresses, with real processes and packets: they announce, trickle, send all but the last byte, and leave replies on streams and as datagrams.
+Its flag `-attack` makes all of them use one way. Measured, one run each:
+
+| in 9 s of attack | at `1cb0dfd` | at `d5fc91e`: the mixture, and each of the five alone |
+|---|---|---|
+| new clients that read and wrote 1 MiB, one after another | the test ended after the first | 13 to 18, with no failure |
+| a read and a write of 1 MiB at 1 Mbit/s | both refused | both done |
+| findings of omission | yes | none |
+
+## Who makes way
+
+An honest writer on a line of 1 Mbit/s takes a minute to send a block to seven members. That rules out the obvious answers.
+
+| option | |
+|---|---|
+| A shorter timeout | It cuts off that writer, and an attacker only has to come back sooner. |
+| A least speed | It would have to be about 8 KB a second. An attacker that keeps just above it fills the memory for reads with 4 Mbit/s (calculated). |
+| An equal share for each address | With 1,000 addresses that is 64 KB, so nobody could read a large block. |
+| Evict whoever would take longest to move all that it holds, if that is twice as long as the newcomer | **Our first attempt.** It passed the test on real processes, and failed in a model of 90 s. The slow writer holds most, so it was evicted 49 to 256 times and never finished, and a quick reader was refused 17 to 84% of the time. |
+| **Evict the slowest, with no margin, and count each eviction against its address** | In the same model the writer finishes, and under 1% of the quick reads are refused. |
+
+We had thought a margin necessary, so that equals would not evict each other. But it is their evicting each other that marks the attackers within a second or two, after which an honest newcomer outranks them all.
+Honest transfers that are too many for the pool still keep it over 80% busy (simulated). An evicted datagram reply costs its reader only a round trip, since it asks again and keeps what it has.
+
+Connections and streams come from pools of the same kind, so an idle one makes way for a newcomer.
+
+**The consensus port** had the same fault. CometBFT keeps 40 incoming connections, and waits seconds for each to speak. With silent strangers there, a restarted steward that had to call the others never rejoined.
+Calls from the stewards' own addresses now always get in, and two a second from elsewhere. Our first test of this passed without the fix, because the others reached the returning steward before the strangers did.
+
+## Junk
+
+| option | |
+|---|---|
+| Decode the first kilobytes, and refuse a bloated proof unread | Not built. A well-formed forgery with a megabyte of bytes costs the same. |
+| Ban an address | Not built. It lets an attacker shut out everyone behind the same NAT. |
+| A filter in the kernel | Not built. It could go only by address, which can be forged. |
+| **Fine the identity, and ration new identities** | A fine is time for which the sender's streams go unread, so it costs the victim nothing. |
+
+What no honest sender does costs 5 s. "Busy" costs 10 ms more each time in a row, and half a second at most. A full disk or a spent quota costs nothing: two large writes refused for those reasons used to mark an honest address.
+A new identity sheds its fines, but needs a handshake or a key derivation. The first ration had a reserve for modest addresses, which a hundred of them could drain. Now an address must leave more tokens the more it has had.
+
+With eight attackers on 32 idle cores (`flood.toml`), fines took read p99 from 48 ms to between 4.4 and 5.0, where the calm was 6 to 10. Of 1,040,000 proofs a second that they tried for, 59,000 had arrived, and then 16,000 to 19,000.
+**The peer that seemed to reach 213 MiB was an attacker**, which the lab had taken for an honest one.
+
+**Whose proofs are checked.** To charge the collection that a request names lets anyone drain it with forgeries. To charge only for checks that pass is no better, since old proofs can be replayed.
+So a check is paid for afterwards: by the collection if it brought something new, and otherwise by its sender and the strangers' pool. We expected fines to be enough, but replays draw none, and 26,000 a second still arrived; so strangers' proofs have a pool of 50 a second.
+A writer's first request looks like a flood's, and nearly always lost to it until newcomers were given a pool of their own.
+
+**Under `--max-bandwidth`,** short replies could once pass the limit without end: 321 kB/s against a limit of 100, and then 40 once they had a share of their own. The first version of that would have got an honest peer evicted,
+since an auditor whose datagrams were dropped while its stream got through would have seen a staller. A request that has had to wait is therefore answered "busy", which an audit excuses.
+
+## A siege
+
+In [`siege.toml`](../docs/scenarios/siege.toml) eleven victims share **one** core, and get about 290,000 junk datagrams a second besides full streams. That is 2.6 Gbit/s, so a volunteer's link would have been full long before.
+Measured on four cores of a busy machine, one run each, beside 500 reads and 60 writes a second:
+
+SIEGE
+
+**The target, 200 ms and 99% of writes, is missed.** A fifth of the core goes on taking junk from the kernel, and the honest load needs about two fifths since signatures were left to the library.
+The old code turned writes away when reads had waited in the socket. The queue does not see that wait, so it saves the writes, and reads are slow.
+
+Before there was any ration for datagrams, half of all reads and 2,260 writes of 3,019 were missed. With streams alone from one address, read p99 was 25 to 56 ms and no write was missed; from 256 addresses it was 385 and 639 ms, and a third or more were.
+
+## What is left
+
+- Strangers who really move their bytes faster than an honest slow writer, and fill the pool so, evict it. That takes about 30 Mbit/s at each victim (calculated), and cannot be told from a crowd.
+- A slow transfer that is under way when an attack begins may be evicted once, and so may a caller at an attacker's own address.
+- What has reached a stream's window or the kernel, and has not been read, is bounded only by the number of streams: 256 KB or more for each.
+- Handshakes from private addresses are not rationed. Nor are QUIC's, which is off unless a node is told to listen for it.
+- Forged addresses can use up the key derivations. Those who are known or have called lately are unharmed, and a newcomer must then use a stream.
+- Handshakes and TCP's acknowledgements are not counted against `--max-bandwidth`.
+
+The entry that had the earlier runs in full was `floods.md`, last in `265e570`. The budget by halves and the first ration were last in `1cb0dfd`.
