@@ -4,11 +4,10 @@ package peer
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
-	mathrand "math/rand/v2"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -248,13 +247,9 @@ func (p *Peer) listKnown() {
 	p.known.Store(&known)
 }
 
-// acquaintances returns a few peers from all over the network.
-func (p *Peer) acquaintances() (some []proof.Contact) {
-	for range 4 {
-		var anywhere proof.BlockID
-		rand.Read(anywhere[:])
-		some = append(some, p.agent.Hints(anywhere)...)
-	}
-	mathrand.Shuffle(len(some), func(i, j int) { some[i], some[j] = some[j], some[i] })
+// acquaintances returns the peers in this one's routes and directory, in a random order.
+func (p *Peer) acquaintances() []proof.Contact {
+	some := p.agent.Known()
+	rand.Shuffle(len(some), func(i, j int) { some[i], some[j] = some[j], some[i] })
 	return some
 }

@@ -31,6 +31,7 @@ type stage struct {
 	leases   [4]*wire.Lease // what each steward says; nil is silence
 	marks    []uint64       // in the heartbeats
 	enrolled []proof.StoreID
+	listed   wire.Directory
 }
 
 // replyTime is how long a steward takes.
@@ -80,6 +81,8 @@ func (s *stage) Go(to proof.Contact, request wire.Message, _ time.Duration, done
 		reply, s.marks = lease, append(s.marks, r.Mark)
 	case *wire.FetchSeat:
 		reply = &wire.Seat{Route: s.route}
+	case *wire.FetchDirectory:
+		reply = new(s.listed)
 	case *wire.Submit:
 		if enrol, ok := r.Tx.Body.(*record.Enrol); ok {
 			s.enrolled = append(s.enrolled, enrol.Store)
@@ -236,6 +239,23 @@ func TestOneStewardCannotHideARevocationOrSpendAQuota(t *testing.T) {
 			if s.Spent(owner) != (i == 1) {
 				t.Errorf("on the word of %d stewards, spent is %v", i+1, s.Spent(owner))
 			}
+		}
+	})
+}
+
+// A steward that has yet to see the network founded gives a directory that names nobody.
+func TestASeatedPeerAsksAgainForADirectoryThatNamesNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t)
+		yes := &wire.Lease{Seats: []wire.SeatLease{{Term: s.route.Charter.Term, Leased: true}}}
+		for _, hints := range [][]proof.Contact{nil, {{ID: proof.Key{1}}}} {
+			s.mu.Lock()
+			s.listed = wire.Directory{Top: record.Table{Rows: []record.Row{{Hints: hints}}}}
+			s.mu.Unlock()
+			s.say(3*s.genesis.Timing.Heartbeat.Std(), yes, yes, yes, yes)
+		}
+		if len(s.Hints(proof.BlockID{})) == 0 {
+			t.Fatal("the peer can show nobody the way")
 		}
 	})
 }

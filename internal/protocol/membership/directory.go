@@ -54,7 +54,7 @@ func (a *Agent) Locate(r *wire.Locate) *wire.Located {
 // keepHouse starts whatever slow upkeep falls on the n'th heartbeat.
 func (a *Agent) keepHouse(task rpc.Task, n int) {
 	routes := a.Member.Routes()
-	if n%beatsPerDirectory == 0 || len(routes) > 0 && len(a.directory.Load().Top.Rows) == 0 {
+	if n%beatsPerDirectory == 0 || len(routes) > 0 && len(a.Hints(proof.BlockID(a.Identity.Key()))) == 0 {
 		a.errand(task, "directory", func(link rpc.Link) {
 			request := &wire.FetchDirectory{Home: proof.BlockID(a.Identity.Key())}
 			d, err := council.Any[*wire.Directory](link, a.verifier, request, nil)

@@ -8,21 +8,9 @@
 //
 // The caller drives. It sends asks, each naming the fragments of the reply that
 // it wants next, and repeats them until it has all. The server only answers, so
-// a request may be handled more than once. On a long path the caller also asks
-// for a fragment of parity.
+// a request may be handled more than once.
 //
-//	ask     0x21, the caller's key (32), nonce (12), and sealed:
-//	        call (8), cookie (12), count (1), that many of first (2) and length (2),
-//	        the request's length (2), the request, perhaps a report, padding
-//	report  fragments (2), and in microseconds how late the first came (4) and their spread (4)
-//	answer  0x22, call (8), nonce (12), and sealed:
-//	        kind (1), cookie (12), edition (4), the reply's length (4), index (2), data
-//
-// Integers are big-endian, and what precedes a nonce is authenticated too.
-// A caller never reuses a call's number, so an answer cannot be older than its
-// request. Every answer brings a cookie, which shows for a few seconds that an
-// ask is recent and that its sender receives at its address. An ask without one
-// draws at most three times its own size.
+// docs/datagram.md is the specification, and must change with the packets.
 package datagram
 
 import (

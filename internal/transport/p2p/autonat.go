@@ -84,10 +84,10 @@ func (h rationedHost) SetStreamHandler(id protocol.ID, handle network.StreamHand
 
 // survey finds out whether the host can be reached at port, and at what address. Since a node
 // may lie, it goes on until two agree, and takes one's word only if no other answers.
-func (h *Host) survey(port int) (ma.Multiaddr, network.Reachability) {
+func (h *Host) survey(candidates []proof.Contact, port int) (ma.Multiaddr, network.Reachability) {
 	var mu sync.Mutex
 	var heard []autonatv2.Result
-	for pair := range slices.Chunk(h.candidates(nil), 2) {
+	for pair := range slices.Chunk(candidates, 2) {
 		var asking sync.WaitGroup
 		for _, c := range pair {
 			asking.Go(func() {

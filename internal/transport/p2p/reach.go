@@ -40,34 +40,34 @@ func (h *Host) outwardPort() (int, bool) {
 // stayReachable keeps h.found true until the host is closed. A host that nobody can
 // dial takes places on relays at once, and then asks its router to forward a port.
 func (h *Host) stayReachable(port int) {
-	var (
-		router  = portMapping{port: port}
-		relays  []proof.Contact
-		verdict network.Reachability // the last that was known
-		due     time.Time            // of the next survey
-	)
+	router := portMapping{port: port}
 	defer router.release()
-	for retry := surveyRetry; h.sleep(min(renewInterval, max(surveyRetry, time.Until(due)))); {
-		var fresh network.Reachability
-		if router.changed() || time.Now().After(due) {
-			var at ma.Multiaddr
-			if at, fresh = h.survey(router.outerPort()); fresh == network.ReachabilityUnknown {
-				due, retry = time.Now().Add(retry), min(2*retry, surveyInterval/10)
-			} else {
-				due, retry, verdict = time.Now().Add(surveyInterval), surveyRetry, fresh
-			}
-			if fresh == network.ReachabilityPublic {
-				h.announce(whereabouts{public: at})
-			}
+	var hidden bool
+	var relays []proof.Contact // in use, and so tried first: others have learnt their addresses
+	for retry := surveyRetry; h.sleep(retry); {
+		candidates := h.candidates(nil)
+		at, verdict := h.survey(candidates, router.outerPort())
+		if verdict != network.ReachabilityUnknown {
+			hidden, retry = verdict == network.ReachabilityPrivate, surveyRetry
+		} else if len(candidates) > 0 {
+			retry = min(2*retry, renewInterval)
 		}
-		if verdict == network.ReachabilityPrivate {
-			relays = h.reserve(h.candidates(relays))
+		if hidden {
+			relays = h.reserve(relays)
 		}
-		if fresh == network.ReachabilityPrivate && h.config.MapPort {
-			if router.nat != nil {
-				router.release() // it has not helped, as behind a second NAT
-			} else if err := router.request(h.ctx); err != nil {
-				h.config.Log.Debug("the router forwards no port", "err", err)
+		switch {
+		case verdict == network.ReachabilityUnknown:
+			continue
+		case !hidden:
+			h.announce(whereabouts{public: at})
+		case router.nat != nil:
+			router.release() // it has not helped, as behind a second NAT
+		case h.config.MapPort:
+			h.config.Log.Debug("asked the router to forward a port", "err", router.request(h.ctx))
+		}
+		for began := time.Now(); !router.changed() && time.Since(began) < surveyInterval && h.sleep(renewInterval); {
+			if hidden {
+				relays = h.reserve(relays)
 			}
 		}
 	}
@@ -88,9 +88,12 @@ func (h *Host) announce(found whereabouts) {
 // candidates returns some nodes that claim to be directly reachable.
 func (h *Host) candidates(preferred []proof.Contact) (list []proof.Contact) {
 	for _, c := range slices.Concat(preferred, h.config.Relays()) {
+		if len(list) == maxCandidates {
+			break
+		}
 		addrs := parseAddrs(c.Addrs)
 		listed := slices.ContainsFunc(list, func(l proof.Contact) bool { return l.ID == c.ID })
-		if len(list) < maxCandidates && !listed && c.ID != h.config.Identity.Key() && len(addrs) > 0 && !slices.ContainsFunc(addrs, isRelayed) {
+		if !listed && c.ID != h.config.Identity.Key() && len(addrs) > 0 && !slices.ContainsFunc(addrs, isRelayed) {
 			list = append(list, c)
 		}
 	}

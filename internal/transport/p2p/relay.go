@@ -56,11 +56,11 @@ func (h *Host) addRelaying(up transport.Upgrader) error {
 	return h.swarm.AddTransport(dialOnly)
 }
 
-// reserve takes or renews places on the first candidates that grant them, announces them, and returns those
-// relays. The library's autorelay draws new ones whenever it loses its connections, which outdates every route.
-func (h *Host) reserve(candidates []proof.Contact) (relays []proof.Contact) {
+// reserve renews the host's places on relays, replaces those that it has lost, and announces them. It returns
+// the relays to ask first next time. The library's autorelay would draw new ones after a change of address.
+func (h *Host) reserve(former []proof.Contact) (relays []proof.Contact) {
 	var circuits []ma.Multiaddr
-	for _, c := range candidates {
+	for _, c := range h.candidates(former) {
 		err := h.reserveAt(c)
 		if err != nil && slices.ContainsFunc(h.found.Load().circuits, circuitVia(c).Equal) {
 			err = h.reserveAt(c) // it may be only the connection that is lost, with our former address
@@ -77,7 +77,7 @@ func (h *Host) reserve(candidates []proof.Contact) (relays []proof.Contact) {
 		h.noRelay.Do(func() {
 			h.config.Log.Warn("others cannot reach this node, and no relay has room; forward its port to it")
 		})
-		return candidates[:min(len(candidates), relaysWanted)] // so that the former relays are still tried first
+		return former
 	}
 	h.announce(whereabouts{circuits: circuits})
 	return relays
