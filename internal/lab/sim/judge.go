@@ -134,6 +134,9 @@ func (w *world) judgeProposals() {
 		if w.truth.failed[p.ID] {
 			w.violate("%v can be proven, though its writer was told that it had failed", p.Revision)
 		}
+		if ch := &w.truth.charters[p.Charter].Charter; p.Conditional && ch.Incomplete() && ch.Gap.Hides(p.Parent) {
+			w.violate("%v is conditional on %v, though terms that may hold something newer were still being looked for", p.Revision, p.Parent)
+		}
 		for _, o := range w.truth.provable[:i] {
 			if o.Name == p.Name && o.Revision == p.Revision {
 				w.violate("two proposals can be proven at %v", p.Revision)
