@@ -83,25 +83,36 @@ func TestCallsThatQueueForADeadNetworkFailOnTime(t *testing.T) {
 
 func TestWritesGiveWayWhileReadsQueueButNeverStop(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		const small = 64 << 10
 		n := offline()
+		// settle makes many writes in turn, and then returns how many may run at once.
+		settle := func() (running int) {
+			for range 200 {
+				c := n.newCall(t.Context())
+				if err := c.await(n.writes, small, nil); err != nil {
+					t.Fatal(err)
+				}
+				c.end(4096, nil)
+			}
+			for ; ; running++ {
+				turn, queued, _ := n.writes.Enter(time.Now(), small, func() {})
+				defer n.writes.Leave(time.Now(), turn, 0, flow.Unanswered)
+				if queued {
+					return running
+				}
+			}
+		}
+		var last *flow.Turn
 		for range readLimit.Light + 1 {
-			n.reads.Enter(time.Now(), 1, func() {})
+			last, _, _ = n.reads.Enter(time.Now(), 1, func() {})
 		}
 		time.Sleep(50 * time.Millisecond)
-		const small = 64 << 10
-		for range 200 {
-			c := n.newCall(t.Context())
-			if err := c.await(n.writes, small, nil); err != nil {
-				t.Fatal(err)
-			}
-			c.end(4096, nil)
+		if running := settle(); running != writeLimit.Least/small {
+			t.Errorf("%d writes may run while a read queues", running)
 		}
-		running := 0
-		for queued := false; !queued; running++ {
-			_, queued, _ = n.writes.Enter(time.Now(), small, func() {})
-		}
-		if running-1 != writeLimit.Least/small {
-			t.Errorf("%d writes may run", running-1)
+		n.reads.Leave(time.Now(), last, 0, flow.Unanswered)
+		if running := settle(); running != writeLimit.Light/small {
+			t.Errorf("%d writes may run once no read queues", running)
 		}
 	})
 }

@@ -112,7 +112,8 @@ func (n *network) read(want *proof.Proof, o client.GetOptions) (got *client.Bloc
 }
 
 // readAfterLoss stands in for a strict read where more than f disks were lost or rolled back.
-// It waits until the one cohort has stopped looking for them. The read must then be fresh, or else say why not.
+// It waits until the one cohort has stopped looking for them. A strict read must then succeed,
+// unless the ledger has written the revision's term off. In that case every read must say so.
 func (n *network) readAfterLoss(want *proof.Proof) {
 	n.t.Helper()
 	reader := n.NewClient()
@@ -120,10 +121,17 @@ func (n *network) readAfterLoss(want *proof.Proof) {
 		_, err := reader.Get(n.within(time.Second), "unused", client.GetOptions{})
 		return errors.Is(err, client.ErrAbsent)
 	})
-	n.Eventually("the read is fresh or has a gap", func() bool {
-		got := n.read(want, client.GetOptions{})
-		return got.Fresh != got.Gap
-	})
+	if !n.charter(want.Proposal.Name).Gap.Hides(want.Proposal.Revision) {
+		n.read(want, client.GetOptions{Strict: true})
+		return
+	}
+	n.awaitFinding("write-off", byLedger)
+	if got := n.read(want, client.GetOptions{}); !got.Gap || got.Fresh {
+		n.t.Errorf("its term was written off, yet gap is %v and fresh is %v", got.Gap, got.Fresh)
+	}
+	if _, err := reader.Get(n.within(5*time.Second), want.Proposal.Name, client.GetOptions{Strict: true}); !errors.Is(err, client.ErrRefused) || !errors.Is(err, client.ErrGap) {
+		n.t.Errorf("its term was written off, yet a strict read gives %v", err)
+	}
 }
 
 func (n *network) expect(got *client.Block, want *proof.Proof) {

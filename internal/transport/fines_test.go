@@ -147,8 +147,8 @@ func TestARequestThatWaitedForTheTollIsRefused(t *testing.T) {
 		if sent := v.out[wire.Write].Load(); sent > 0 {
 			t.Errorf("%d bytes were sent before the toll was paid", sent)
 		}
-		if time.Sleep(2 * time.Second); len(v.handled) > 1 || v.out[wire.Write].Load() == 0 {
-			t.Errorf("%d were handled, want the first refused", len(v.handled))
+		if time.Sleep(2 * time.Second); len(v.handled) != 1 || v.out[wire.Write].Load() == 0 {
+			t.Errorf("%d were handled, want the second alone", len(v.handled))
 		}
 	})
 }

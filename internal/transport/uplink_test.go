@@ -70,7 +70,7 @@ func TestAFloodKeepsToTheLimitAndShutsOutNoReaderOrNeighbour(t *testing.T) {
 			if served.Load() < asked {
 				t.Errorf("in a flood of %s, %d honest reads of %d were served", name, served.Load(), asked)
 			}
-			if sent := l.sent.Load(); sent > limit*seconds+int64(len(content)) || sent < limit*seconds/4 {
+			if sent := l.sent.Load(); sent > limit*(seconds+2) || sent < limit*seconds/4 {
 				t.Errorf("in a flood of %s, %d bytes were sent in %d seconds", name, sent, seconds)
 			}
 			time.Sleep(time.Minute)

@@ -215,6 +215,12 @@ func TestAMemberVotesOnlyUnderItsOpenCharterAndAcknowledgesOnlyWithTheBytes(t *t
 	if _, ok := handle(m, &wire.Propose{Proposal: *old.Propose("atlas", 1, nil)}).(*wire.Vote); ok {
 		t.Error("it voted in an earlier term")
 	}
+	misfiled := c.Propose("atlas", 1, nil)
+	misfiled.Charter = old.Charter.Hash()
+	misfiled.Sign(net.Owner)
+	if _, ok := handle(m, &wire.Propose{Proposal: *misfiled}).(*wire.Vote); ok {
+		t.Error("it voted in its own term under another charter")
+	}
 	if _, ok := handle(m, &wire.Publish{Copy: wire.Copy{Proof: *c.Commit("atlas", 1, []byte("maps"))}}).(*wire.Ack); ok {
 		t.Error("it acknowledged a bare proof")
 	}

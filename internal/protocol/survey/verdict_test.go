@@ -62,6 +62,7 @@ var conditions = []struct {
 
 	{"a member is dead", func(w *world) { w.killPeers(1) }, Degraded, "100 copies are still to be made"},
 	{"a member is behind", func(w *world) { w.answer(1, func() wire.Message { return seated(99) }) }, Degraded, "1 copy is still"},
+	{"nobody serves what the members want", func(w *world) { w.backlog = wire.Backlog{Copies: 3, Stuck: 3} }, Degraded, "nobody served"},
 	{"three members are dead", func(w *world) { w.killPeers(3) }, Degraded, "cannot save writes"},
 	{"three members have no term", func(w *world) {
 		w.answer(3, func() wire.Message { return &wire.Status{Seats: []wire.SeatStatus{{Revisions: 100}}} })

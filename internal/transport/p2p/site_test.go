@@ -31,12 +31,12 @@ func TestOneHostCannotTakeEveryConnection(t *testing.T) {
 		}
 		return a != nil
 	}
-	for i := range 200 {
+	for i := range 1000 {
 		opens("/ip4/8.8.8.8/tcp/%d", 1+i)
 		opens("/ip6/2a00:1:2:%x::1/tcp/1", i)
 	}
-	if len(open) > 300 || !opens("/ip4/9.9.9.9/tcp/%d", 1) {
-		t.Fatalf("two hosts have %d connections of 400; want 300 at most, and room for a third", len(open))
+	if len(open) != 267 || !opens("/ip4/9.9.9.9/tcp/%d", 1) {
+		t.Fatalf("two hosts have %d connections of 400; want a third each, and room for a third", len(open))
 	}
 	for opens("/ip4/127.0.0.1/tcp/%d", 1) {
 	}
