@@ -43,7 +43,7 @@ Nearly all of these were first shown by a test that failed, or on a running netw
 ### Strangers using up what others need
 
 Most reviews found one of these. A stranger could use up the signature checks for new writers (5,698 of 5,698 were refused, in simulation), hold all of a peer's connections or memory, take a capped peer's whole bandwidth, take every place on a relay, or make a peer turn away most writes.
-We mended them one at a time, and more kept appearing. They now have common answers, which are in [the design](../docs/design.md), [floods](floods.md) and [volunteers](volunteers.md).
+We mended them one at a time, and more kept appearing. They now have common answers, which are in [the design](../docs/design.md), [floods](strangers.md) and [volunteers](volunteers.md).
 
 ### The command line, folders and the gateway
 

@@ -85,7 +85,7 @@ Part of what remains is the lab's own. Its one process stands in for 2,048 reade
 - **Repair stood still for 68 s** after a peer's clock was set back by 90 s, because the pacer's debt moved into the future with it. Pacing uses the monotonic clock.
 - **One seat starved for as long as the load lasted,** with about 1,780 copies missing for four minutes. A busy peer always wants a few copies in some other seat, and each new sweep outranked the running one. Every third round now goes to the sweep that has waited longest.
 
-What happens past saturation, and under a flood of bad proofs, is in [overload](overload.md) and [floods](floods.md).
+What happens past saturation, and under a flood of bad proofs, is in [overload](load.md) and [floods](strangers.md).
 
 ## Our wrong guesses
 
