@@ -43,9 +43,9 @@ func networkOf(s *store.Store) (network proof.Hash, known bool) {
 // mends such a loss within seconds, and nobody would learn that the disk is bad.
 type diskWatch struct {
 	*Peer
-	storeID []byte     // as last seen; it is kept outside the store, to outlive it
-	mark    store.Mark // likewise
-	mishaps uint64
+	storeID    []byte     // as last seen; it is kept outside the store, to outlive it
+	mark       store.Mark // likewise
+	recoveries uint64
 }
 
 func (p *Peer) watchDisk() *diskWatch {
@@ -56,8 +56,8 @@ func (p *Peer) watchDisk() *diskWatch {
 func (w *diskWatch) look() {
 	defer w.noteMark()
 	defer w.saveFindings()
-	if mishaps := w.store.Mishaps(); mishaps != w.mishaps {
-		w.mishaps = mishaps
+	if recoveries := w.store.Recoveries(); recoveries != w.recoveries {
+		w.recoveries = recoveries
 		w.report("its store had damaged contents, or a damaged index")
 	}
 	id := w.store.ID()

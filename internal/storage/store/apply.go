@@ -35,31 +35,31 @@ func (s *Store) setRow(collection proof.Key, ref proof.Ref, proven bool, old, ne
 }
 
 func (s *Store) setHead(block proof.BlockID, h *head) {
-	if key := headShelf.key(block[:]); h.newest.IsZero() && h.pendings == 0 {
+	if key := headSpace.key(block[:]); h.newest.IsZero() && h.pendings == 0 {
 		s.index.Delete(key)
 		h = noHead
 	} else {
 		s.index.Put(key, s.encode(h))
-		s.roster.add(block)
+		s.filter.add(block)
 	}
 	s.heads.Put(block, h)
 	s.tops.set(block, h.top())
 }
 
 // putRow stores a row, and returns by how much that changes the number of rows.
-func (s *Store) putRow(sh shelf, ref proof.Ref, old, next row) int64 {
+func (s *Store) putRow(ks keyspace, ref proof.Ref, old, next row) int64 {
 	s.moveRecord(old.record, next.record)
 	s.moveRecord(old.amendment, next.amendment)
 	s.moveLive(old.body, next.body, 0)
 	switch {
 	case !next.exists():
-		s.index.Delete(sh.refKey(ref))
+		s.index.Delete(ks.refKey(ref))
 		return -1
 	case !old.exists():
-		s.index.Insert(sh.refKey(ref), s.encode(&next))
+		s.index.Insert(ks.refKey(ref), s.encode(&next))
 		return 1
 	}
-	s.index.Put(sh.refKey(ref), s.encode(&next))
+	s.index.Put(ks.refKey(ref), s.encode(&next))
 	return 0
 }
 
@@ -79,7 +79,7 @@ func (s *Store) setPending(h *head, ref proof.Ref, old, next row) {
 	if old == next {
 		return
 	}
-	added := s.putRow(pendingShelf, ref, old, next)
+	added := s.putRow(pendingSpace, ref, old, next)
 	h.pendings += added
 	s.state.usage.Pendings += added
 	tally(s.state.usage.Collections, h.collection, int64(next.size)-int64(old.size))
@@ -97,7 +97,7 @@ func (s *Store) findPending(h *head, block proof.BlockID) {
 	if h.pendings == 0 {
 		return
 	}
-	for ref := range s.rows(reversed(pendingShelf.block(block))) {
+	for ref := range s.rows(reversed(pendingSpace.block(block))) {
 		if ref.Revision.After(h.newest.Revision) {
 			h.pending = ref
 		}
@@ -107,9 +107,9 @@ func (s *Store) findPending(h *head, block proof.BlockID) {
 
 func (s *Store) setRevision(h *head, ref proof.Ref, old, next row) {
 	u := &s.state.usage
-	u.Revisions += s.putRow(revisionShelf, ref, old, next)
-	u.Wanted += s.setQueued(wantedShelf, ref, old.wanted(), next.wanted())
-	u.Unstamped += s.setQueued(unstampedShelf, ref, old.unstamped(), next.unstamped())
+	u.Revisions += s.putRow(revisionSpace, ref, old, next)
+	u.Wanted += s.setQueued(wantedSpace, ref, old.wanted(), next.wanted())
+	u.Unstamped += s.setQueued(unstampedSpace, ref, old.unstamped(), next.unstamped())
 	tally(u.Collections, h.collection, int64(next.size)-int64(old.size))
 	s.moveShare(old.charter, next.charter)
 	s.moveShare(old.anchor, next.anchor)
@@ -129,7 +129,7 @@ func (s *Store) setRevision(h *head, ref proof.Ref, old, next row) {
 
 // findNewest picks the revision to serve, which is no newer than it was.
 func (s *Store) findNewest(h *head) {
-	keys := index.Range{From: revisionShelf.key(h.newest.Block[:]), To: revisionShelf.revision(h.newest).To, Reverse: true}
+	keys := index.Range{From: revisionSpace.key(h.newest.Block[:]), To: revisionSpace.revision(h.newest).To, Reverse: true}
 	h.newest, h.row, h.forked = proof.Ref{}, row{}, false
 	for ref, r := range s.rows(keys) {
 		if h.newest.Revision.After(ref.Revision) {
@@ -143,7 +143,7 @@ func (s *Store) findNewest(h *head) {
 }
 
 // setQueued returns by how much the queue grew.
-func (s *Store) setQueued(queue shelf, ref proof.Ref, was, is bool) int64 {
+func (s *Store) setQueued(queue keyspace, ref proof.Ref, was, is bool) int64 {
 	switch {
 	case is && !was:
 		s.index.Insert(queue.refKey(ref), []byte{})
@@ -175,10 +175,10 @@ func (s *Store) prune(h *head, order proof.Ref, keepFrom proof.Revision) {
 	block := order.Block
 	h.keepFrom, h.order = keepFrom, order
 	every := func(row) bool { return true }
-	for _, ref := range s.refs(revisionShelf.below(block, keepFrom), every) {
-		s.setRevision(h, ref, s.row(revisionShelf, ref), row{})
+	for _, ref := range s.refs(revisionSpace.below(block, keepFrom), every) {
+		s.setRevision(h, ref, s.row(revisionSpace, ref), row{})
 	}
-	for _, ref := range s.refs(pendingShelf.below(block, keepFrom), every) {
-		s.setPending(h, ref, s.row(pendingShelf, ref), row{})
+	for _, ref := range s.refs(pendingSpace.below(block, keepFrom), every) {
+		s.setPending(h, ref, s.row(pendingSpace, ref), row{})
 	}
 }

@@ -32,7 +32,7 @@ func (s *Store) addBridge(shared codec.Value) {
 // bridge set. One may come several times, and with a bridge that its proof brought.
 func (s *Store) Unbridged(each func(*proof.SignedEpoch)) error {
 	const page = 256
-	for keys := valueShelf.all(); keys.From != nil; {
+	for keys := valueSpace.all(); keys.From != nil; {
 		epochs, err := view(s, func() (epochs []*proof.SignedEpoch, _ error) {
 			seen := 0
 			for key, value := range s.index.Walk(keys) {

@@ -76,6 +76,6 @@ func (s *Store) batch() index.Batch {
 		}
 	}
 	s.state.through, s.state.layout.id = s.log.End(), s.ID()
-	s.index.Put(stateShelf.key(nil), s.encode(&s.state))
+	s.index.Put(stateSpace.key(nil), s.encode(&s.state))
 	return s.index.Batch()
 }

@@ -31,12 +31,12 @@ func (c *compaction) takes(e seglog.Extent) bool { return slices.Contains(c.vict
 
 // compact does one step of compaction, if any is worth doing.
 func (s *Store) compact() error {
-	if s.chores.compaction == nil {
-		if err := s.step(s.plan); err != nil || s.chores.compaction == nil {
+	if s.maintenance.compaction == nil {
+		if err := s.step(s.plan); err != nil || s.maintenance.compaction == nil {
 			return err
 		}
 	}
-	c := s.chores.compaction
+	c := s.maintenance.compaction
 	var err error
 	for seen, moved := 0, 0; err == nil && len(c.ahead) > 0; seen += pageKeys {
 		if seen >= stepKeys || moved >= stepBytes {
@@ -44,7 +44,7 @@ func (s *Store) compact() error {
 		}
 		err = s.sweep(c, &moved)
 	}
-	s.chores.compaction = nil // after an error, other victims may suit the room better
+	s.maintenance.compaction = nil // after an error, other victims may suit the room better
 	if err != nil {
 		return err
 	}
@@ -86,8 +86,8 @@ func (s *Store) plan() error {
 		}
 	}
 	// Pending proposals come first, or a proof could take over their bytes behind the pass.
-	c.ahead = []index.Range{pendingShelf.all(), revisionShelf.all(), shareShelf.all(), noteShelf.all()}
-	s.chores.compaction = c
+	c.ahead = []index.Range{pendingSpace.all(), revisionSpace.all(), shareSpace.all(), noteSpace.all()}
+	s.maintenance.compaction = c
 	return nil
 }
 
@@ -126,11 +126,11 @@ func (s *Store) sweep(c *compaction, moved *int) error {
 }
 
 func (s *Store) pointsInto(c *compaction, key, value []byte) bool {
-	switch shelf(key[0]) {
-	case shareShelf:
-		var sh share
-		return s.decode(value, &sh) && c.takes(sh.record)
-	case noteShelf:
+	switch keyspace(key[0]) {
+	case shareSpace:
+		var ks share
+		return s.decode(value, &ks) && c.takes(ks.record)
+	case noteSpace:
 		var n note
 		return s.decode(value, &n) && c.takes(n.record)
 	}
@@ -140,15 +140,15 @@ func (s *Store) pointsInto(c *compaction, key, value []byte) bool {
 
 // move writes again what a key points to.
 func (s *Store) move(c *compaction, key []byte) error {
-	switch shelf(key[0]) {
-	case shareShelf:
+	switch keyspace(key[0]) {
+	case shareSpace:
 		id := sharedID(binary.BigEndian.Uint64(key[1:]))
 		if s.share(id).users > 0 {
-			return s.commit(&sharedRecord{id, s.index.Get(valueShelf.sharedKey(id))}, nil, 0)
+			return s.commit(&sharedRecord{id, s.index.Get(valueSpace.sharedKey(id))}, nil, 0)
 		}
-		s.change(func() { s.editShare(id, func(sh *share) { *sh = share{} }) })
+		s.change(func() { s.editShare(id, func(ks *share) { *ks = share{} }) })
 		return nil
-	case noteShelf:
+	case noteSpace:
 		name := string(key[1:])
 		if n := s.note(name); len(n.value) > 0 || n.record.Segment != s.log.Segments()[0].Segment {
 			return s.commit(&noteRecord{name, n.value}, nil, 0)

@@ -21,7 +21,7 @@ func TestDamagedBytesBecomeWantedAndHeal(t *testing.T) {
 			equal(t, "what is wanted", must(r.Wanted(proof.Ref{}, 0))[0], store.Entry{Ref: c.Ref(), Size: 500})
 			r.rebuild()
 		}
-		equal(t, "a count of the damage", r.Mishaps() > 0, true)
+		equal(t, "a count of the damage", r.Recoveries() > 0, true)
 		equal(t, "the gain of bytes", must(r.AddProof(c.Verified, c.data)).GainedBytes, true)
 		r.rebuild()
 		r.mustHave(c)

@@ -14,19 +14,19 @@ import (
 // It mends nothing, and a suspect may only have been moved or removed meanwhile:
 // Proof and Bytes will tell. Unlike them, it leaves the caches to live traffic.
 func (s *Store) Examine(after proof.Ref, limit, limitBytes int) (suspects []Entry, next proof.Ref, err error) {
-	type specimen struct {
+	type listed struct {
 		source
 		ref proof.Ref
 	}
-	keys := from(revisionShelf.all(), successor(revisionShelf.refKey(after)))
-	page, err := view(s, func() ([]specimen, error) {
-		page, bytes := make([]specimen, 0, limit), 0
+	keys := from(revisionSpace.all(), successor(revisionSpace.refKey(after)))
+	page, err := view(s, func() ([]listed, error) {
+		page, bytes := make([]listed, 0, limit), 0
 		for ref, r := range s.rows(keys) {
 			if len(page) == limit || bytes >= limitBytes {
 				next = page[len(page)-1].ref
 				break
 			}
-			page, bytes = append(page, specimen{s.provenSource(r), ref}), bytes+int(r.size)
+			page, bytes = append(page, listed{s.provenSource(r), ref}), bytes+int(r.size)
 		}
 		return page, nil
 	})

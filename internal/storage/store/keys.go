@@ -10,36 +10,36 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// A shelf is the first byte of a key in the index. Integers in keys are
+// A keyspace is the first byte of a key in the index. Integers in keys are
 // big-endian and of fixed width, so that keys sort as what they name does.
-type shelf byte
+type keyspace byte
 
 const (
-	headShelf      shelf = 'h' // block: head
-	revisionShelf  shelf = 'r' // ref: row
-	pendingShelf   shelf = 'p' // ref: row
-	wantedShelf    shelf = 'w' // ref: nothing
-	unstampedShelf shelf = 'u' // ref: nothing
-	itemShelf      shelf = 't' // tag, ref: whether unanchored
-	digestShelf    shelf = 'd' // span: summary
-	shareShelf     shelf = 's' // shared id: share
-	valueShelf     shelf = 'v' // shared id: its encoding
-	noteShelf      shelf = 'n' // key: note
-	stateShelf     shelf = 'x' // nothing: state
+	headSpace      keyspace = 'h' // block: head
+	revisionSpace  keyspace = 'r' // ref: row
+	pendingSpace   keyspace = 'p' // ref: row
+	wantedSpace    keyspace = 'w' // ref: nothing
+	unstampedSpace keyspace = 'u' // ref: nothing
+	itemSpace      keyspace = 't' // tag, ref: whether unanchored
+	digestSpace    keyspace = 'd' // span: summary
+	shareSpace     keyspace = 's' // shared id: share
+	valueSpace     keyspace = 'v' // shared id: its encoding
+	noteSpace      keyspace = 'n' // key: note
+	stateSpace     keyspace = 'x' // nothing: state
 )
 
 const refBytes = 32 + 8 + 8 + 32
 
-func (sh shelf) key(rest []byte) []byte {
-	return append(append(make([]byte, 0, 1+len(rest)), byte(sh)), rest...)
+func (ks keyspace) key(rest []byte) []byte {
+	return append(append(make([]byte, 0, 1+len(rest)), byte(ks)), rest...)
 }
 
-func (sh shelf) numberKey(n uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 1+8), byte(sh)), n)
+func (ks keyspace) numberKey(n uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 1+8), byte(ks)), n)
 }
 
-func (sh shelf) refKey(r proof.Ref) []byte {
-	return appendRef(append(make([]byte, 0, 1+refBytes), byte(sh)), r)
+func (ks keyspace) refKey(r proof.Ref) []byte {
+	return appendRef(append(make([]byte, 0, 1+refBytes), byte(ks)), r)
 }
 
 func appendRef(b []byte, r proof.Ref) []byte {
@@ -55,19 +55,19 @@ func refOf(key []byte) proof.Ref {
 }
 
 func itemKey(r proof.Ref) []byte {
-	b := append(make([]byte, 0, 1+8+refBytes), byte(itemShelf))
+	b := append(make([]byte, 0, 1+8+refBytes), byte(itemSpace))
 	return appendRef(binary.BigEndian.AppendUint64(b, fingerprint.Tag(r)), r)
 }
 
 func digestKey(span proof.Prefix) []byte {
-	return append(digestShelf.numberKey(span.Bits), span.Len)
+	return append(digestSpace.numberKey(span.Bits), span.Len)
 }
 
 func spanOf(key []byte) proof.Prefix {
 	return proof.Prefix{Bits: binary.BigEndian.Uint64(key[1:]), Len: key[9]}
 }
 
-// startingWith returns the keys that start with prefix, whose first byte is a shelf.
+// startingWith returns the keys that start with prefix, whose first byte is a keyspace.
 func startingWith(prefix []byte) index.Range {
 	last := len(prefix) - 1
 	for prefix[last] == 0xff {
@@ -78,24 +78,24 @@ func startingWith(prefix []byte) index.Range {
 	return index.Range{From: prefix, To: to}
 }
 
-func (sh shelf) all() index.Range { return startingWith(sh.key(nil)) }
+func (ks keyspace) all() index.Range { return startingWith(ks.key(nil)) }
 
-func (sh shelf) block(id proof.BlockID) index.Range { return startingWith(sh.key(id[:])) }
+func (ks keyspace) block(id proof.BlockID) index.Range { return startingWith(ks.key(id[:])) }
 
 // revision returns the keys of every proposal at r's revision.
-func (sh shelf) revision(r proof.Ref) index.Range {
-	return startingWith(sh.refKey(r)[:1+refBytes-len(r.Hash)])
+func (ks keyspace) revision(r proof.Ref) index.Range {
+	return startingWith(ks.refKey(r)[:1+refBytes-len(r.Hash)])
 }
 
 // below returns the keys of a block's revisions that are older than limit.
-func (sh shelf) below(id proof.BlockID, limit proof.Revision) index.Range {
-	return index.Range{From: sh.key(id[:]), To: sh.refKey(proof.Ref{Block: id, Revision: limit})}
+func (ks keyspace) below(id proof.BlockID, limit proof.Revision) index.Range {
+	return index.Range{From: ks.key(id[:]), To: ks.refKey(proof.Ref{Block: id, Revision: limit})}
 }
 
-// within returns the keys whose bits after the shelf start with p.
-func (sh shelf) within(p proof.Prefix) index.Range {
-	r := startingWith(sh.numberKey(p.Bits | ^uint64(0)>>p.Len))
-	r.From = sh.numberKey(p.Bits)
+// within returns the keys whose bits after the keyspace start with p.
+func (ks keyspace) within(p proof.Prefix) index.Range {
+	r := startingWith(ks.numberKey(p.Bits | ^uint64(0)>>p.Len))
+	r.From = ks.numberKey(p.Bits)
 	return r
 }
 

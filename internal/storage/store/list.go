@@ -11,9 +11,9 @@ import (
 // Revisions lists a block's revisions that are older than before, or all if
 // that is zero, newest first. Of the sides of a fork, the one served comes first.
 func (s *Store) Revisions(block proof.BlockID, before proof.Revision, limit int) ([]Entry, error) {
-	keys := revisionShelf.block(block)
+	keys := revisionSpace.block(block)
 	if !before.IsZero() {
-		keys = revisionShelf.below(block, before)
+		keys = revisionSpace.below(block, before)
 	}
 	return view(s, func() (entries []Entry, _ error) {
 		for ref, r := range s.rows(reversed(keys)) {
@@ -37,7 +37,7 @@ func (s *Store) Revisions(block proof.BlockID, before proof.Revision, limit int)
 // Scan lists the revisions in prefix that come after a ref, in order of block,
 // revision and hash.
 func (s *Store) Scan(prefix proof.Prefix, after proof.Ref, limit int) ([]Entry, error) {
-	keys := from(revisionShelf.within(prefix), successor(revisionShelf.refKey(after)))
+	keys := from(revisionSpace.within(prefix), successor(revisionSpace.refKey(after)))
 	return view(s, func() (entries []Entry, _ error) {
 		for ref, r := range s.rows(keys) {
 			entries = append(entries, r.entry(ref))
@@ -51,22 +51,22 @@ func (s *Store) Scan(prefix proof.Prefix, after proof.Ref, limit int) ([]Entry, 
 
 // Wanted lists the revisions whose bytes are missing, in the order of Scan.
 func (s *Store) Wanted(after proof.Ref, limit int) ([]Entry, error) {
-	return s.queue(wantedShelf, &s.state.usage.Wanted, after, limit)
+	return s.queue(wantedSpace, &s.state.usage.Wanted, after, limit)
 }
 
 // Unstamped lists the revisions that are neither stamped nor unanchored, in the order of Scan.
 func (s *Store) Unstamped(after proof.Ref, limit int) ([]Entry, error) {
-	return s.queue(unstampedShelf, &s.state.usage.Unstamped, after, limit)
+	return s.queue(unstampedSpace, &s.state.usage.Unstamped, after, limit)
 }
 
-func (s *Store) queue(sh shelf, length *int64, after proof.Ref, limit int) ([]Entry, error) {
+func (s *Store) queue(ks keyspace, length *int64, after proof.Ref, limit int) ([]Entry, error) {
 	return view(s, func() (entries []Entry, _ error) {
 		if *length == 0 { // the usual case, in which a walk would meet only deleted keys
 			return nil, nil
 		}
-		for key := range s.index.Walk(from(sh.all(), successor(sh.refKey(after)))) {
+		for key := range s.index.Walk(from(ks.all(), successor(ks.refKey(after)))) {
 			ref := refOf(key)
-			entries = append(entries, s.row(revisionShelf, ref).entry(ref))
+			entries = append(entries, s.row(revisionSpace, ref).entry(ref))
 			if len(entries) == limit {
 				break
 			}
@@ -100,7 +100,7 @@ list:
 }
 
 func (s *Store) pendingRefs(prefix proof.Prefix, after proof.BlockID, before proof.Term, limit int) (refs []proof.Ref) {
-	for key := range s.index.Walk(from(pendingShelf.within(prefix), pendingShelf.block(after).To)) {
+	for key := range s.index.Walk(from(pendingSpace.within(prefix), pendingSpace.block(after).To)) {
 		ref, n := refOf(key), len(refs)
 		switch {
 		case ref.Revision.Term >= before || !ref.Revision.After(s.head(ref.Block).newest.Revision):
@@ -118,7 +118,7 @@ func (s *Store) pendingRefs(prefix proof.Prefix, after proof.BlockID, before pro
 // Items lists the first items of a span, in the order of [fingerprint.Compare].
 func (s *Store) Items(span proof.Prefix, limit int) ([]fingerprint.Item, error) {
 	return view(s, func() (items []fingerprint.Item, _ error) {
-		for key, value := range s.index.Walk(itemShelf.within(span)) {
+		for key, value := range s.index.Walk(itemSpace.within(span)) {
 			items = append(items, fingerprint.Item{Ref: refOf(key), Unanchored: len(value) > 0})
 			if len(items) == limit {
 				break

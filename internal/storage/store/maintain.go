@@ -32,8 +32,8 @@ const (
 	pageKeys  = 512 // looked at while writers wait
 )
 
-// chores is the progress of upkeep. None of it need survive a restart.
-type chores struct {
+// maintenance is the progress of upkeep. None of it need survive a restart.
+type maintenance struct {
 	inspected, expired, saved time.Time
 	expiring                  []byte // where the pass over pending proposals has got to
 	compaction                *compaction
@@ -62,7 +62,7 @@ func (s *Store) Maintain(now time.Time) error {
 func (s *Store) maintain(now time.Time) error {
 	s.upkeep.Lock()
 	defer s.upkeep.Unlock()
-	if due(&s.chores.inspected, now, inspectEvery) {
+	if due(&s.maintenance.inspected, now, inspectEvery) {
 		if err := s.inspect(); err != nil {
 			return err
 		}
@@ -70,7 +70,7 @@ func (s *Store) maintain(now time.Time) error {
 	if s.down != nil {
 		return s.down
 	}
-	if s.chores.expiring != nil || due(&s.chores.expired, now, expireEvery) {
+	if s.maintenance.expiring != nil || due(&s.maintenance.expired, now, expireEvery) {
 		if err := s.step(func() error { return s.expire(proof.At(now)) }); err != nil {
 			return err
 		}
@@ -85,7 +85,7 @@ func (s *Store) maintain(now time.Time) error {
 		}
 		return s.index.UnsavedBytes() > 0 || s.trie.Changed(), nil
 	})
-	if unsaved && due(&s.chores.saved, now, every) {
+	if unsaved && due(&s.maintenance.saved, now, every) {
 		return s.checkpoint()
 	}
 	return err
@@ -123,11 +123,11 @@ func (s *Store) page(keys index.Range, match func(key, value []byte) bool) (matc
 // any that a replay brings back will expire again.
 func (s *Store) expire(now proof.Time) error {
 	if s.state.usage.Pendings == 0 {
-		s.chores.expiring = nil
+		s.maintenance.expiring = nil
 		return nil
 	}
 	var keys [][]byte
-	keys, s.chores.expiring = s.page(from(pendingShelf.all(), s.chores.expiring), func(key, _ []byte) bool {
+	keys, s.maintenance.expiring = s.page(from(pendingSpace.all(), s.maintenance.expiring), func(key, _ []byte) bool {
 		ref := refOf(key)
 		return !ref.Revision.After(s.head(ref.Block).newest.Revision)
 	})

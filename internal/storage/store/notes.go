@@ -52,13 +52,13 @@ func (n *note) Code(c *codec.Coder) {
 }
 
 func (s *Store) note(key string) (n note) {
-	s.decode(s.index.Get(noteShelf.key([]byte(key))), &n)
+	s.decode(s.index.Get(noteSpace.key([]byte(key))), &n)
 	return n
 }
 
 func (s *Store) setNote(key string, next note) {
 	s.moveRecord(s.note(key).record, next.record)
-	if k := noteShelf.key([]byte(key)); next.record.IsZero() {
+	if k := noteSpace.key([]byte(key)); next.record.IsZero() {
 		s.index.Delete(k)
 	} else {
 		s.index.Put(k, s.encode(&next))

@@ -25,10 +25,10 @@ var (
 	errLoss     = errors.New("the log has less than it should")
 )
 
-// Mishaps counts the damage that the store has got over by itself since it was
+// Recoveries counts the damage that the store has got over by itself since it was
 // opened, and no call has told of: contents that it dropped while reading its
 // log, and indexes that it rebuilt. Lost records show as a new ID.
-func (s *Store) Mishaps() uint64 { return s.mishaps.Load() }
+func (s *Store) Recoveries() uint64 { return s.recoveries.Load() }
 
 // recoverFrom reopens the store if err calls for that, and reports whether the
 // store is then worth another try. The caller holds no lock.
@@ -89,7 +89,7 @@ func (s *Store) load(cause error, reached Mark) error {
 	if err != nil {
 		return err
 	}
-	s.log, s.writer, s.chores = log, writer{}, chores{}
+	s.log, s.writer, s.maintenance = log, writer{}, maintenance{}
 	if cause == nil {
 		cause = s.resume()
 	}
@@ -99,7 +99,7 @@ func (s *Store) load(cause error, reached Mark) error {
 			s.logger.Warn("store: rebuilding the index from the log", "cause", cause)
 		}
 		if errors.Is(cause, index.ErrDamaged) {
-			s.mishaps.Add(1)
+			s.recoveries.Add(1)
 		}
 		found, err := s.rebuild()
 		if err != nil {
@@ -117,10 +117,10 @@ func (s *Store) load(cause error, reached Mark) error {
 func (s *Store) use(table index.Table) {
 	s.index, s.state = index.New(table), newState()
 	s.heads = recent.New[proof.BlockID, *head](cachedHeads)
-	s.tops, s.roster = newTops(), s.readRoster()
+	s.tops, s.filter = newTops(), s.readFilter()
 	s.shared = recent.New[sharedID, *sharedValue](cachedShared)
 	var saved []fingerprint.Node
-	for key, value := range s.index.Walk(digestShelf.all()) {
+	for key, value := range s.index.Walk(digestSpace.all()) {
 		node := fingerprint.Node{Span: spanOf(key)}
 		s.decode(value, &node.Summary)
 		saved = append(saved, node)
@@ -140,7 +140,7 @@ func (s *Store) resume() (err error) {
 		}
 	}()
 	s.use(table)
-	found := s.decode(s.index.Get(stateShelf.key(nil)), &s.state)
+	found := s.decode(s.index.Get(stateSpace.key(nil)), &s.state)
 	switch {
 	case s.index.Err() != nil:
 		return s.index.Err()
@@ -190,7 +190,7 @@ func (s *Store) replay(afterEach func()) (lost bool, err error) {
 			return fmt.Errorf("segment %d at %d: %w", at.Meta.Segment, at.Meta.Offset, err)
 		}
 		if at.Rotten {
-			s.mishaps.Add(1)
+			s.recoveries.Add(1)
 		}
 		s.apply(r, at)
 		s.writer.unsaved += int64(at.Meta.Length + at.Body.Length)
@@ -208,17 +208,17 @@ func (s *Store) lacksSegments() bool {
 // either it is lost, or the row was removed long ago and has come back.
 func (s *Store) dropOrphans() {
 	missing := make(map[sharedID]bool)
-	for key, value := range s.index.Walk(shareShelf.all()) {
-		var sh share
-		s.decode(value, &sh)
-		if sh.record.IsZero() {
+	for key, value := range s.index.Walk(shareSpace.all()) {
+		var ks share
+		s.decode(value, &ks)
+		if ks.record.IsZero() {
 			missing[sharedID(binary.BigEndian.Uint64(key[1:]))] = true
 		}
 	}
 	if len(missing) == 0 {
 		return
 	}
-	for _, ref := range s.refs(revisionShelf.all(), func(r row) bool { return missing[r.charter] || missing[r.anchor] }) {
+	for _, ref := range s.refs(revisionSpace.all(), func(r row) bool { return missing[r.charter] || missing[r.anchor] }) {
 		old, next := s.revision(ref), row{}
 		if !missing[old.charter] {
 			next = old.withoutStamp()

@@ -156,7 +156,7 @@ var noHead = new(head)
 
 // head returns a block's head, which must not be changed.
 func (s *Store) head(block proof.BlockID) *head {
-	if s.roster.lacks(block) {
+	if s.filter.lacks(block) {
 		return noHead
 	}
 	h, ok := s.heads.Get(block)
@@ -164,7 +164,7 @@ func (s *Store) head(block proof.BlockID) *head {
 		return h
 	}
 	h = noHead
-	if value := s.index.Get(headShelf.key(block[:])); value != nil {
+	if value := s.index.Get(headSpace.key(block[:])); value != nil {
 		h = new(head)
 		s.decode(value, h)
 		for _, ref := range [...]*proof.Ref{&h.newest, &h.pending, &h.order} {
@@ -185,7 +185,7 @@ func (s *Store) revision(ref proof.Ref) row {
 	case ref.Revision.After(h.newest.Revision):
 		return row{}
 	}
-	return s.row(revisionShelf, ref)
+	return s.row(revisionSpace, ref)
 }
 
 // pending returns the row of an unproven proposal.
@@ -194,7 +194,7 @@ func (s *Store) pending(ref proof.Ref) row {
 	if h.pendings == 0 || ref.Revision.After(h.newest.Revision) && ref.Revision.After(h.pending.Revision) {
 		return row{}
 	}
-	return s.row(pendingShelf, ref)
+	return s.row(pendingSpace, ref)
 }
 
 // either returns the row of a proposal, and whether it is proven.
@@ -205,8 +205,8 @@ func (s *Store) either(ref proof.Ref) (r row, proven bool) {
 	return s.pending(ref), false
 }
 
-func (s *Store) row(sh shelf, ref proof.Ref) (r row) {
-	s.decode(s.index.Get(sh.refKey(ref)), &r)
+func (s *Store) row(ks keyspace, ref proof.Ref) (r row) {
+	s.decode(s.index.Get(ks.refKey(ref)), &r)
 	return r
 }
 

@@ -18,8 +18,8 @@ import (
 // A sharedID names a charter or an anchor by the start of its hash. Zero is none.
 type sharedID uint64
 
-func (sh shelf) sharedKey(id sharedID) []byte {
-	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), byte(sh)), uint64(id))
+func (ks keyspace) sharedKey(id sharedID) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), byte(ks)), uint64(id))
 }
 
 // A share counts the users of a shared value. In a replay they can come before
@@ -29,22 +29,22 @@ type share struct {
 	record seglog.Extent
 }
 
-func (sh *share) Code(c *codec.Coder) {
-	codec.Uint(c, &sh.users)
-	sh.record.Code(c)
+func (ks *share) Code(c *codec.Coder) {
+	codec.Uint(c, &ks.users)
+	ks.record.Code(c)
 }
 
-// live returns the part of the log that sh needs.
-func (sh share) live() seglog.Extent {
-	if sh.users == 0 {
+// live returns the part of the log that ks needs.
+func (ks share) live() seglog.Extent {
+	if ks.users == 0 {
 		return seglog.Extent{}
 	}
-	return sh.record
+	return ks.record
 }
 
-func (s *Store) share(id sharedID) (sh share) {
-	s.decode(s.index.Get(shareShelf.sharedKey(id)), &sh)
-	return sh
+func (s *Store) share(id sharedID) (ks share) {
+	s.decode(s.index.Get(shareSpace.sharedKey(id)), &ks)
+	return ks
 }
 
 func (s *Store) editShare(id sharedID, edit func(*share)) {
@@ -53,21 +53,21 @@ func (s *Store) editShare(id sharedID, edit func(*share)) {
 	edit(&next)
 	s.moveRecord(old.live(), next.live())
 	if next != (share{}) {
-		s.index.Put(shareShelf.sharedKey(id), s.encode(&next))
+		s.index.Put(shareSpace.sharedKey(id), s.encode(&next))
 		return
 	}
-	s.index.Delete(shareShelf.sharedKey(id))
-	s.index.Delete(valueShelf.sharedKey(id))
+	s.index.Delete(shareSpace.sharedKey(id))
+	s.index.Delete(valueSpace.sharedKey(id))
 	s.shared.Delete(id)
 }
 
 // moveShare notes that a row uses next in place of old.
 func (s *Store) moveShare(old, next sharedID) {
 	if old != 0 && old != next {
-		s.editShare(old, func(sh *share) { sh.users-- })
+		s.editShare(old, func(ks *share) { ks.users-- })
 	}
 	if next != 0 && old != next {
-		s.editShare(next, func(sh *share) { sh.users++ })
+		s.editShare(next, func(ks *share) { ks.users++ })
 	}
 }
 
@@ -85,8 +85,8 @@ func (r *sharedRecord) Code(c *codec.Coder) {
 }
 
 func (r *sharedRecord) apply(s *Store, at seglog.Place) {
-	s.editShare(r.id, func(sh *share) { sh.record = at.Meta })
-	s.index.Put(valueShelf.sharedKey(r.id), bytes.Clone(r.encoding))
+	s.editShare(r.id, func(ks *share) { ks.record = at.Meta })
+	s.index.Put(valueSpace.sharedKey(r.id), bytes.Clone(r.encoding))
 	s.shared.Delete(r.id)
 }
 
@@ -99,7 +99,7 @@ type sharedValue struct {
 func (s *Store) sharedValue(id sharedID) *sharedValue {
 	v, ok := s.shared.Get(id)
 	if !ok {
-		if encoding := s.index.Get(valueShelf.sharedKey(id)); encoding != nil {
+		if encoding := s.index.Get(valueSpace.sharedKey(id)); encoding != nil {
 			v = &sharedValue{encoding: encoding}
 			s.shared.Put(id, v)
 		}

@@ -115,12 +115,12 @@ type Usage struct {
 // A Store is safe for concurrent use. A change is visible at once, and durable
 // after [Store.Sync]. Where a method takes a limit, zero means none.
 type Store struct {
-	medium   Medium
-	logger   *slog.Logger
-	maxBytes int64
-	id       atomic.Pointer[proof.StoreID]
-	mishaps  atomic.Uint64
-	saving   atomic.Bool // a checkpoint has been started in the background
+	medium     Medium
+	logger     *slog.Logger
+	maxBytes   int64
+	id         atomic.Pointer[proof.StoreID]
+	recoveries atomic.Uint64
+	saving     atomic.Bool // a checkpoint has been started in the background
 
 	// Locks are taken in this order. What mu guards is changed only with writing
 	// held too, so either is enough for reading it, and readers never wait for
@@ -129,8 +129,8 @@ type Store struct {
 	writing sync.Mutex // one change at a time
 	mu      sync.RWMutex
 
-	chores chores // guarded by upkeep
-	writer writer // guarded by writing
+	maintenance maintenance // guarded by upkeep
+	writer      writer      // guarded by writing
 
 	// Guarded by mu.
 	down   error // why the store cannot be used, if it cannot
@@ -140,7 +140,7 @@ type Store struct {
 	trie   *fingerprint.Trie
 	heads  *recent.Map[proof.BlockID, *head]
 	tops   *tops
-	roster *roster
+	filter *bloomFilter
 	shared *recent.Map[sharedID, *sharedValue]
 }
 

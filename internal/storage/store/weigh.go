@@ -5,15 +5,15 @@ import "lanternpost.org/lanternpost/proof"
 // Weigh returns the total size of each collection's revisions under a prefix.
 // It reads them all, a page at a time, so that others can use the store meanwhile.
 func (s *Store) Weigh(prefix proof.Prefix) (map[proof.Key]int64, error) {
-	return s.weigh(revisionShelf, prefix)
+	return s.weigh(revisionSpace, prefix)
 }
 
 // WeighPending is Weigh for pending proposals, but for those that are superseded and will soon expire.
 func (s *Store) WeighPending(prefix proof.Prefix) (map[proof.Key]int64, error) {
-	return s.weigh(pendingShelf, prefix)
+	return s.weigh(pendingSpace, prefix)
 }
 
-func (s *Store) weigh(sh shelf, prefix proof.Prefix) (map[proof.Key]int64, error) {
+func (s *Store) weigh(ks keyspace, prefix proof.Prefix) (map[proof.Key]int64, error) {
 	const page = 64
 	type item struct {
 		ref        proof.Ref
@@ -21,12 +21,12 @@ func (s *Store) weigh(sh shelf, prefix proof.Prefix) (map[proof.Key]int64, error
 		size       uint32
 	}
 	weights := make(map[proof.Key]int64)
-	for keys := sh.within(prefix); ; {
+	for keys := ks.within(prefix); ; {
 		items, err := view(s, func() (items []item, _ error) {
 			for ref, r := range s.rows(keys) {
 				var h head
-				s.decode(s.index.Get(headShelf.key(ref.Block[:])), &h) // past the cache, which is for readers
-				if sh == pendingShelf && !ref.Revision.After(h.newest.Revision) {
+				s.decode(s.index.Get(headSpace.key(ref.Block[:])), &h) // past the cache, which is for readers
+				if ks == pendingSpace && !ref.Revision.After(h.newest.Revision) {
 					r.size = 0
 				}
 				items = append(items, item{ref, h.collection, r.size})
@@ -42,6 +42,6 @@ func (s *Store) weigh(sh shelf, prefix proof.Prefix) (map[proof.Key]int64, error
 		if len(items) < page {
 			return weights, err
 		}
-		keys = from(keys, successor(sh.refKey(items[page-1].ref)))
+		keys = from(keys, successor(ks.refKey(items[page-1].ref)))
 	}
 }

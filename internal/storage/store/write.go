@@ -91,7 +91,7 @@ func (s *Store) pruneAhead(block proof.BlockID, keepFrom proof.Revision) (err er
 				limit = newest
 			}
 			var keys [][]byte
-			keys, next = s.page(from(revisionShelf.below(block, limit), next), func(_, _ []byte) bool { return true })
+			keys, next = s.page(from(revisionSpace.below(block, limit), next), func(_, _ []byte) bool { return true })
 			if next == nil {
 				return nil
 			}
@@ -180,7 +180,7 @@ func (s *Store) twinBytes(block proof.BlockID, ch *proof.Change) []byte {
 	if ch.Size == 0 || s.head(block) == noHead {
 		return nil
 	}
-	for _, keys := range []index.Range{pendingShelf.block(block), revisionShelf.block(block)} {
+	for _, keys := range []index.Range{pendingSpace.block(block), revisionSpace.block(block)} {
 		seen := 0
 		for _, r := range s.rows(reversed(keys)) {
 			if r.held() && r.size == ch.Size && r.hint == contentHint(ch.Content[:]) {
@@ -198,7 +198,7 @@ func (s *Store) twinBytes(block proof.BlockID, ch *proof.Change) []byte {
 }
 
 func (s *Store) rival(of proof.Ref) *Entry {
-	for ref, r := range s.rows(revisionShelf.revision(of)) {
+	for ref, r := range s.rows(revisionSpace.revision(of)) {
 		if ref != of {
 			return new(r.entry(ref))
 		}
