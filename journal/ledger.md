@@ -114,7 +114,7 @@ At 40,000 peers, with ten evicted a second, a steward's folder grew by 766 KB a 
 | the transactions themselves | 8.1 |
 | CometBFT's log of messages | 22.2 |
 | its blocks; its state | 9.9; 2.1 |
-| epochs and annals | 0.5 |
+| signed epochs, and the epoch log | 0.5 |
 
 The log has every vote and every part of a block, once for each steward that passed it on. Ten evictions are some 840 reports of readiness, or 100 KB, and four times that is the right order (calculated).
 CometBFT has no setting for a lower cap, though it reads back only what follows the last block decided.

@@ -6,7 +6,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/protocol/council"
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
-	"lanternpost.org/lanternpost/internal/steward/annals"
+	"lanternpost.org/lanternpost/internal/steward/epochlog"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -20,38 +20,38 @@ func (s *steward) fetchBridges(from proof.Key, m *wire.FetchBridges) (*wire.Brid
 	if !s.bridgers.allow(from, time.Now()) {
 		return nil, errTooOften
 	}
-	var all record.Annals
+	var all record.EpochLog
 	var successions []proof.Succession
-	s.read(func(l *ledger.State) { all, successions = l.Annals(), l.Successions() })
-	paths, err := s.shelf.Bridges(all, successions, m.Epochs)
+	s.read(func(l *ledger.State) { all, successions = l.EpochLog(), l.Successions() })
+	paths, err := s.epochLog.Bridges(all, successions, m.Epochs)
 	return &wire.Bridges{Paths: paths}, err
 }
 
-// keepAnnals fetches the volumes that were filled while this steward was away, or before its time.
-func (s *steward) keepAnnals() {
+// keepEpochLog fetches the volumes that were filled while this steward was away, or before its time.
+func (s *steward) keepEpochLog() {
 	for wait := s.timing.Heartbeat; s.sleep(wait.Std()); {
 		if !s.replica.caughtUp.Load() {
 			continue
 		}
-		all := query(s, (*ledger.State).Annals)
-		missing := s.shelf.Missing(all)
+		all := query(s, (*ledger.State).EpochLog)
+		missing := s.epochLog.Missing(all)
 		left := len(missing)
 		for _, number := range missing {
 			v, err := council.Any(rpc.NewLink(s.ctx, s.caller), s.verifier, &wire.FetchVolume{Number: number}, func(v *wire.Volume) error {
-				if len(v.Epochs) != record.VolumeEpochs || annals.Root(v) != all.Volumes[number] {
+				if len(v.Epochs) != record.VolumeEpochs || epochlog.Root(v) != all.Volumes[number] {
 					return errors.New("not the volume that the ledger has")
 				}
 				return nil
 			})
-			if err == nil && s.shelf.Put(v) == nil {
+			if err == nil && s.epochLog.Put(v) == nil {
 				left--
 			}
 		}
 		wait = s.timing.Stamp
 		if left > 0 {
-			s.Log.Warn("the annals are incomplete: retire no steward until they are whole", "volumes_missing", left)
+			s.Log.Warn("the epoch log is incomplete: retire no steward until it is whole", "volumes_missing", left)
 		} else if len(missing) > 0 {
-			s.Log.Info("the annals are whole", "volumes_fetched", len(missing))
+			s.Log.Info("the epoch log is whole", "volumes_fetched", len(missing))
 		}
 	}
 }

@@ -121,8 +121,8 @@ func (m machine) Apply(b comet.Block) comet.Outcome {
 		m.notary.add(*outcome.Epoch)
 	}
 	if outcome.Volume != nil {
-		if err := m.shelf.Put(&wire.Volume{Epochs: outcome.Volume}); err != nil {
-			m.Log.Warn("a volume of the annals was not kept, and will be fetched again", "err", err)
+		if err := m.epochLog.Put(&wire.Volume{Epochs: outcome.Volume}); err != nil {
+			m.Log.Warn("a volume of the epoch log was not kept, and will be fetched again", "err", err)
 		}
 	}
 	if r.caughtUp.Load() {

@@ -50,7 +50,7 @@ func (s *steward) answer(from proof.Key, request wire.Message) (wire.Message, er
 	case *wire.FetchBridges:
 		return s.fetchBridges(from, m)
 	case *wire.FetchVolume:
-		return s.shelf.Get(query(s, (*ledger.State).Annals), m.Number)
+		return s.epochLog.Get(query(s, (*ledger.State).EpochLog), m.Number)
 	case *wire.Stamp:
 		return s.stamp(from, m)
 	case *wire.AskLedger:

@@ -5,7 +5,7 @@
 // gathers signatures on epochs, folds stamps, and audits the accused.
 //
 // Its folder holds the files identity.key, epochs, marks and witnessed, and the folders consensus
-// and annals. While the other stewards have the ledger, only the key is irreplaceable:
+// and epoch log. While the other stewards have the ledger, only the key is irreplaceable:
 // marks come again with the peers' heartbeats, and the rest from those stewards.
 package steward
 
@@ -23,8 +23,8 @@ import (
 	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
 	"lanternpost.org/lanternpost/internal/protocol/stewardship"
-	"lanternpost.org/lanternpost/internal/steward/annals"
 	"lanternpost.org/lanternpost/internal/steward/comet"
+	"lanternpost.org/lanternpost/internal/steward/epochlog"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/transport"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -86,7 +86,7 @@ type steward struct {
 	serials    serials
 	submitters *limiter
 	bridgers   *limiter
-	shelf      annals.Shelf
+	epochLog   epochlog.Dir
 	spent      atomic.Pointer[wire.Spent]
 	seated     chan seating // peers to nudge
 }
@@ -130,7 +130,7 @@ func Run(ctx context.Context, c Config) error {
 	c.Log.Info("steward started", "id", identity.Key().Short(), "addrs", node.Addrs(), "consensus", s.ConsensusListen)
 
 	var tasks sync.WaitGroup
-	for _, task := range []func(){s.keepLedger, s.endorse, s.keepPulse, s.observe, s.foldStamps, s.nudgeSeated, s.runAudits, s.watchQuotas, s.keepAnnals, s.keepMarks, s.keepWitness, s.keepClock} {
+	for _, task := range []func(){s.keepLedger, s.endorse, s.keepPulse, s.observe, s.foldStamps, s.nudgeSeated, s.runAudits, s.watchQuotas, s.keepEpochLog, s.keepMarks, s.keepWitness, s.keepClock} {
 		tasks.Go(task)
 	}
 	err = s.engine.Run(ctx)
@@ -150,7 +150,7 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 		audits:     newAuditDesk(timing),
 		submitters: newLimiter(timing.Heartbeat.Std()/16, 256),
 		bridgers:   newLimiter(timing.Stamp.Std()/2, 4),
-		shelf:      annals.Shelf(filepath.Join(c.Dir, "annals")),
+		epochLog:   epochlog.Dir(filepath.Join(c.Dir, "annals")),
 		seated:     make(chan seating, 64),
 	}
 	s.spent.Store(new(wire.Spent))

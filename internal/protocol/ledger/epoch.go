@@ -13,7 +13,7 @@ type Outcome struct {
 	Charters    []*Charter
 	Collections []*Collection
 	Stamps      []Stamp
-	Volume      []proof.Hash // if Epoch fills one of the annals; the ledger keeps only its root
+	Volume      []proof.Hash // if Epoch fills a volume of the epoch log; the ledger keeps only its root
 
 	Reports    []record.Report
 	Succession *proof.Succession // signed by the old council; Epoch is the new one's first

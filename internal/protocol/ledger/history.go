@@ -16,7 +16,7 @@ type history struct {
 	frontier []proof.Hash       // a root for each bit set in epochs, largest first
 	kept     []keptEpoch        // in order; some may have fallen out of use
 	users    map[proof.Term]int // charters and collections, by epoch
-	annals   record.Annals
+	epochLog record.EpochLog
 }
 
 type keptEpoch struct {
@@ -74,7 +74,7 @@ func (h *history) add(e *proof.Epoch) (volume []proof.Hash) {
 	}
 	h.frontier = append(h.frontier, right)
 
-	a := &h.annals
+	a := &h.epochLog
 	a.Latest = append(a.Latest, e.Hash())
 	if len(a.Latest) == record.VolumeEpochs {
 		volume, a.Latest, a.Volumes = a.Latest, nil, append(a.Volumes, proof.NewTree(a.Latest).Root())
@@ -125,8 +125,8 @@ func (s *State) Epochs() []proof.Epoch {
 	return epochs
 }
 
-// Annals returns what the ledger keeps of all epochs.
-func (s *State) Annals() record.Annals { return s.history.annals }
+// EpochLog returns what the ledger keeps of all epochs.
+func (s *State) EpochLog() record.EpochLog { return s.history.epochLog }
 
 // Bridge returns the [proof.SignedEpoch.Bridge] of one of the Epochs.
 // It is empty while the epoch's council serves.

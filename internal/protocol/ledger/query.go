@@ -22,8 +22,8 @@ func (s *State) Peer(id proof.Key) (record.Peer, bool) {
 
 // Peers returns up to limit of the admitted peers whose ids are above after, in order.
 func (s *State) Peers(after proof.Key, limit int) (peers []record.Peer) {
-	for _, shelf := range s.byID[after[0]:] {
-		rest := shelf[peersUpTo(shelf, after):]
+	for _, bucket := range s.byID[after[0]:] {
+		rest := bucket[peersUpTo(bucket, after):]
 		for _, p := range rest[:min(limit-len(peers), len(rest))] {
 			peers = append(peers, p.Peer)
 		}
@@ -31,17 +31,17 @@ func (s *State) Peers(after proof.Key, limit int) (peers []record.Peer) {
 	return peers
 }
 
-// An index is peers in order of id, shelved by its first byte so that adding one moves few.
+// An index is peers in order of id, kept in buckets by its first byte so that adding one moves few.
 type index [256][]*peer
 
 func (x *index) add(p *peer) {
-	shelf := &x[p.ID[0]]
-	*shelf = slices.Insert(*shelf, peersUpTo(*shelf, p.ID), p)
+	bucket := &x[p.ID[0]]
+	*bucket = slices.Insert(*bucket, peersUpTo(*bucket, p.ID), p)
 }
 
-// peersUpTo returns how many peers on a shelf have at most the given id.
-func peersUpTo(shelf []*peer, id proof.Key) int {
-	return sort.Search(len(shelf), func(i int) bool { return shelf[i].ID.Compare(id) > 0 })
+// peersUpTo returns how many peers in a bucket have at most the given id.
+func peersUpTo(bucket []*peer, id proof.Key) int {
+	return sort.Search(len(bucket), func(i int) bool { return bucket[i].ID.Compare(id) > 0 })
 }
 
 // Contact returns the last addresses of a peer, however long it has been gone.

@@ -27,7 +27,7 @@ func (p *peer) points() iter.Seq[point] {
 }
 
 // A ring holds peers in order of their points, as in consistent hashing.
-// It is shelved by a point's first byte, so that adding a peer moves few others.
+// It is kept in buckets by a point's first byte, so that adding a peer moves few others.
 type ring [256][]mark
 
 type mark struct {
@@ -44,23 +44,23 @@ func (m mark) compare(o mark) int {
 }
 
 // find returns where m belongs. Without a peer, that is before all others at its point.
-func (r *ring) find(m mark) (shelf uint8, i int) {
-	shelf = uint8(m.at >> 56)
-	i, _ = slices.BinarySearchFunc(r[shelf], m, mark.compare)
-	return shelf, i
+func (r *ring) find(m mark) (bucket uint8, i int) {
+	bucket = uint8(m.at >> 56)
+	i, _ = slices.BinarySearchFunc(r[bucket], m, mark.compare)
+	return bucket, i
 }
 
 func (r *ring) add(p *peer) {
 	for at := range p.points() {
-		shelf, i := r.find(mark{at, p})
-		r[shelf] = slices.Insert(r[shelf], i, mark{at, p})
+		bucket, i := r.find(mark{at, p})
+		r[bucket] = slices.Insert(r[bucket], i, mark{at, p})
 	}
 }
 
 func (r *ring) remove(p *peer) {
 	for at := range p.points() {
-		shelf, i := r.find(mark{at, p})
-		r[shelf] = slices.Delete(r[shelf], i, i+1)
+		bucket, i := r.find(mark{at, p})
+		r[bucket] = slices.Delete(r[bucket], i, i+1)
 	}
 }
 

@@ -73,10 +73,10 @@ func (im *image) Code(c *codec.Coder) {
 	codec.Uint(c, &im.history.epochs)
 	codec.List(c, &im.history.frontier, 64)
 	c.Require(len(im.history.frontier) == bits.OnesCount64(uint64(im.history.epochs)), "history of the wrong size")
-	annals := &im.history.annals
-	codec.List(c, &annals.Volumes, unlimited)
-	codec.List(c, &annals.Latest, record.VolumeEpochs-1)
-	c.Require(proof.Term(len(annals.Volumes)*record.VolumeEpochs+len(annals.Latest)) == im.history.epochs, "annals of the wrong size")
+	epochLog := &im.history.epochLog
+	codec.List(c, &epochLog.Volumes, unlimited)
+	codec.List(c, &epochLog.Latest, record.VolumeEpochs-1)
+	c.Require(proof.Term(len(epochLog.Volumes)*record.VolumeEpochs+len(epochLog.Latest)) == im.history.epochs, "an epoch log of the wrong size")
 	codec.ListFunc(c, &im.kept, unlimited, func(k *keptEpoch) {
 		k.Epoch.Code(c)
 		k.path.Code(c)

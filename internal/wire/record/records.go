@@ -172,9 +172,9 @@ func (s *Status) Code(c *codec.Coder) {
 // that each volume is a subtree of the history.
 const VolumeEpochs = 1024
 
-// Annals are what the ledger keeps of all its epochs: enough to check a volume
+// An EpochLog is what the ledger keeps of all its epochs: enough to check a volume
 // of their hashes that is kept elsewhere.
-type Annals struct {
+type EpochLog struct {
 	Volumes []proof.Hash // the root of each full one
 	Latest  []proof.Hash // of each epoch since
 }

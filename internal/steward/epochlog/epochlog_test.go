@@ -1,4 +1,4 @@
-package annals
+package epochlog
 
 import (
 	"errors"
@@ -18,10 +18,10 @@ func TestEveryEpochOfARetiredCouncilHasABridge(t *testing.T) {
 	for i := range 5*volume + 100 {
 		hashes = append(hashes, proof.ContentRoot(fmt.Append(nil, i)))
 	}
-	shelf, a := Shelf(t.TempDir()), record.Annals{Latest: hashes[5*volume:]}
+	dir, a := Dir(t.TempDir()), record.EpochLog{Latest: hashes[5*volume:]}
 	for epochs := range slices.Chunk(hashes[:5*volume], volume) {
 		v := &wire.Volume{Epochs: epochs}
-		if a.Volumes = append(a.Volumes, Root(v)); shelf.Put(v) != nil {
+		if a.Volumes = append(a.Volumes, Root(v)); dir.Put(v) != nil {
 			t.Fatal("not kept")
 		}
 	}
@@ -33,7 +33,7 @@ func TestEveryEpochOfARetiredCouncilHasABridge(t *testing.T) {
 	first := proof.Term(1)
 	for _, s := range successions {
 		epochs := []proof.Term{first, (first + s.From) / 2, s.From - 1}
-		paths, err := shelf.Bridges(a, successions, epochs)
+		paths, err := dir.Bridges(a, successions, epochs)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -45,13 +45,13 @@ func TestEveryEpochOfARetiredCouncilHasABridge(t *testing.T) {
 		first = s.From
 	}
 
-	os.WriteFile(shelf.path(a.Volumes[2]), []byte("rot"), 0o600)
+	os.WriteFile(dir.path(a.Volumes[2]), []byte("rot"), 0o600)
 	for _, epoch := range []proof.Term{0, 2*volume + 1, first, 1 << 63} {
-		if _, err := shelf.Bridges(a, successions, []proof.Term{epoch}); !errors.Is(err, wire.ErrMissing) {
+		if _, err := dir.Bridges(a, successions, []proof.Term{epoch}); !errors.Is(err, wire.ErrMissing) {
 			t.Errorf("epoch %d: %v", epoch, err)
 		}
 	}
-	if missing := shelf.Missing(a); !slices.Equal(missing, []int{2}) {
+	if missing := dir.Missing(a); !slices.Equal(missing, []int{2}) {
 		t.Errorf("volumes %v are missing", missing)
 	}
 }
