@@ -29,8 +29,8 @@ const (
 	minConvictionGap = 100 * time.Millisecond
 )
 
-// An auditDesk holds the accusations that this steward has yet to see for itself.
-type auditDesk struct {
+// An auditQueue holds the accusations that this steward has yet to see for itself.
+type auditQueue struct {
 	accusers *limiter
 	queue    chan *audit.Case
 
@@ -39,8 +39,8 @@ type auditDesk struct {
 	freeAt  time.Time          // when the next conviction may be made
 }
 
-func newAuditDesk(t *proof.Timing) auditDesk {
-	return auditDesk{
+func newAuditQueue(t *proof.Timing) auditQueue {
+	return auditQueue{
 		accusers: newLimiter(t.Audit.Std()/2, accusationBurst),
 		queue:    make(chan *audit.Case, maxQueued),
 		accused:  make(map[proof.Key]bool),
@@ -69,7 +69,7 @@ func (s *steward) frame(accuser, accused proof.Key, v proof.Verified) *audit.Cas
 	return query(s, func(l *ledger.State) *audit.Case {
 		peer, _ := l.Peer(accused)
 		cohort := l.Cohort(v.Ref().Block)
-		if cohort == nil || cohort.Seat(accused) < 0 || peer.Presence == record.Evicted || !s.desk.IsHeard(accused) {
+		if cohort == nil || cohort.Seat(accused) < 0 || peer.Presence == record.Evicted || !s.peerServer.IsHeard(accused) {
 			return nil
 		}
 		c := &audit.Case{Accused: peer.Contact(), Item: v, Holders: []proof.Contact{l.Contact(accuser)}, Verifier: s.verifier}
@@ -82,38 +82,38 @@ func (s *steward) frame(accuser, accused proof.Key, v proof.Verified) *audit.Cas
 	})
 }
 
-func (d *auditDesk) add(c *audit.Case) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.accused[c.Accused.ID] {
+func (q *auditQueue) add(c *audit.Case) error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.accused[c.Accused.ID] {
 		return nil
 	}
 	select {
-	case d.queue <- c:
-		d.accused[c.Accused.ID] = true
+	case q.queue <- c:
+		q.accused[c.Accused.ID] = true
 		return nil
 	default:
 		return fmt.Errorf("%w: too many audits", wire.ErrBusy)
 	}
 }
 
-func (d *auditDesk) remove(c *audit.Case) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	delete(d.accused, c.Accused.ID)
+func (q *auditQueue) remove(c *audit.Case) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	delete(q.accused, c.Accused.ID)
 }
 
 // book returns how long a conviction must wait for its turn, in a network of so many peers.
-func (d *auditDesk) book(now time.Time, peers int) time.Duration {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	wait := max(d.freeAt.Sub(now), 0)
-	d.freeAt = now.Add(wait + min(max(purgeTime/time.Duration(max(peers, 1)), minConvictionGap), time.Second))
+func (q *auditQueue) book(now time.Time, peers int) time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	wait := max(q.freeAt.Sub(now), 0)
+	q.freeAt = now.Add(wait + min(max(purgeTime/time.Duration(max(peers, 1)), minConvictionGap), time.Second))
 	return wait
 }
 
 // run has cases heard as they come, until ctx is done.
-func (d *auditDesk) run(ctx context.Context, hear func(*audit.Case)) {
+func (q *auditQueue) run(ctx context.Context, hear func(*audit.Case)) {
 	var hearings sync.WaitGroup
 	defer hearings.Wait()
 	rooms := make(chan struct{}, maxAudits)
@@ -121,11 +121,11 @@ func (d *auditDesk) run(ctx context.Context, hear func(*audit.Case)) {
 		select {
 		case <-ctx.Done():
 			return
-		case c := <-d.queue:
+		case c := <-q.queue:
 			rooms <- struct{}{}
 			hearings.Go(func() {
 				hear(c)
-				d.remove(c)
+				q.remove(c)
 				<-rooms
 			})
 		}

@@ -23,7 +23,7 @@ func saveMarks(dir string, m *stewardship.Marks) error {
 func (s *steward) keepMarks() {
 	for running := true; running; {
 		running = s.sleep(s.timing.Lease.Std())
-		if err := saveMarks(s.Dir, s.desk.Marks); err != nil {
+		if err := saveMarks(s.Dir, s.peerServer.Marks); err != nil {
 			s.Log.Warn("the peers' marks are not saved", "err", err)
 		}
 	}

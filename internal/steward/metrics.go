@@ -27,7 +27,7 @@ func newMetrics(s *steward) *metrics {
 	m.all = append(m.all, m.audits)
 
 	m.gauge("block", "The last block applied.", nil, func() int { return int(s.engine.Height()) })
-	m.gauge("unsigned_epochs", "Epochs that lack a quorum of signatures.", nil, s.notary.backlog)
+	m.gauge("unsigned_epochs", "Epochs that lack a quorum of signatures.", nil, s.endorser.backlog)
 	m.gauge("caught_up", "1 once the steward has caught up and answers peers.", nil, func() int {
 		if s.replica.caughtUp.Load() {
 			return 1

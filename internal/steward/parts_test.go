@@ -33,24 +33,24 @@ func TestOneSenderCannotUseUpAnothersRate(t *testing.T) {
 func TestHundredsOfAccusedAreHeardAtOnceAndThousandsWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		timing := proof.PublicTiming()
-		desk := newAuditDesk(&timing)
+		queue := newAuditQueue(&timing)
 		for i := range 4000 {
-			if err := desk.add(&audit.Case{Accused: proof.Contact{ID: proof.Key{byte(i), byte(i >> 8)}}}); err != nil {
+			if err := queue.add(&audit.Case{Accused: proof.Contact{ID: proof.Key{byte(i), byte(i >> 8)}}}); err != nil {
 				t.Fatal(err)
 			}
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute) // of made-up time
 		defer cancel()
-		if desk.run(ctx, func(*audit.Case) { time.Sleep(timing.Heartbeat.Std() * 3 / 2) }); len(desk.accused) > 0 {
-			t.Errorf("%d are still unheard", len(desk.accused))
+		if queue.run(ctx, func(*audit.Case) { time.Sleep(timing.Heartbeat.Std() * 3 / 2) }); len(queue.accused) > 0 {
+			t.Errorf("%d are still unheard", len(queue.accused))
 		}
 	})
 }
 
 func TestEpochIsServedWithExactlyAQuorumAndSurvivesATornFile(t *testing.T) {
 	net, path := prooftest.New(3, 4), filepath.Join(t.TempDir(), "epochs")
-	open := func() *notary {
-		n, err := openNotary(path, net.Stewards[0], net.Verifier(), slog.New(slog.DiscardHandler))
+	open := func() *endorser {
+		n, err := openEndorser(path, net.Stewards[0], net.Verifier(), slog.New(slog.DiscardHandler))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -101,13 +101,13 @@ func FuzzEpochFile(f *testing.F) {
 func TestConvictionsAreSpacedByTheSizeOfTheNetwork(t *testing.T) {
 	timing, now := proof.PublicTiming(), time.Now()
 	for peers, gap := range map[int]time.Duration{0: time.Second, 12: time.Second, 2000: 200 * time.Millisecond, 40_000: minConvictionGap} {
-		desk := newAuditDesk(&timing)
+		queue := newAuditQueue(&timing)
 		for i := range time.Duration(3) {
-			if wait := desk.book(now, peers); wait != i*gap {
+			if wait := queue.book(now, peers); wait != i*gap {
 				t.Errorf("among %d peers, conviction %d waits %v", peers, i, wait)
 			}
 		}
-		if wait := desk.book(now.Add(time.Minute), peers); wait != 0 {
+		if wait := queue.book(now.Add(time.Minute), peers); wait != 0 {
 			t.Errorf("among %d peers, a lone conviction waits %v", peers, wait)
 		}
 	}

@@ -61,9 +61,9 @@ func (m machine) Restore(snapshot []byte) (err error) {
 	r.mu.Lock()
 	r.caughtUp.Store(false)
 	r.state = state
-	m.desk.CouncilMayHaveChanged() // in the blocks that it skips
+	m.peerServer.CouncilMayHaveChanged() // in the blocks that it skips
 	r.mu.Unlock()
-	m.notary.add(state.Epochs()...)
+	m.endorser.add(state.Epochs()...)
 	r.changed.raise()
 	return nil
 }
@@ -97,12 +97,12 @@ func (m machine) Apply(b comet.Block) comet.Outcome {
 			errs[i] = r.state.Apply(tx)
 		}
 		if errs[i] == nil && tx.Tx().Body.Kind() == record.KindEnrol {
-			m.desk.Hear(tx.Tx().Sender)
+			m.peerServer.Hear(tx.Tx().Sender)
 		}
 	}
 	outcome := r.state.End()
 	if outcome.Succession != nil {
-		m.desk.CouncilMayHaveChanged()
+		m.peerServer.CouncilMayHaveChanged()
 	}
 	peers := r.state.Status().Peers
 	result.State, result.LogBytes = r.state.Hash(), logBytesPerPeer*(peers[record.Live]+peers[record.Silent])
@@ -118,7 +118,7 @@ func (m machine) Apply(b comet.Block) comet.Outcome {
 	// Only now, when no heartbeat can be granted a lease on what it supersedes,
 	// may the epoch be signed.
 	if outcome.Epoch != nil {
-		m.notary.add(*outcome.Epoch)
+		m.endorser.add(*outcome.Epoch)
 	}
 	if outcome.Volume != nil {
 		if err := m.epochLog.Put(&wire.Volume{Epochs: outcome.Volume}); err != nil {
@@ -185,7 +185,7 @@ func (s *steward) catchUp() error {
 	if err := s.showClock(); err != nil {
 		return err
 	}
-	s.desk.StartListening()
+	s.peerServer.StartListening()
 	s.pruneEpochs()
 	s.replica.caughtUp.Store(true)
 	s.Log.Info("caught up", "block", s.engine.Height(), "epoch", query(s, (*ledger.State).Status).Epoch)

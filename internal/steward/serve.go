@@ -33,7 +33,7 @@ func (s *steward) Handle(from proof.Key, request wire.Message) wire.Message {
 func (s *steward) answer(from proof.Key, request wire.Message) (wire.Message, error) {
 	switch m := request.(type) {
 	case *wire.Endorsements:
-		return s.notary.exchange(from, m)
+		return s.endorser.exchange(from, m)
 	case *wire.Heartbeat:
 		s.hearWitness(from, m.Witnessed)
 	case *wire.AskLedger:
@@ -66,7 +66,7 @@ func (s *steward) answer(from proof.Key, request wire.Message) (wire.Message, er
 	case *wire.Accuse:
 		return new(wire.Done), s.accuse(from, m)
 	}
-	return s.desk.Answer(from, request)
+	return s.peerServer.Answer(from, request)
 }
 
 func (s *steward) submit(m *wire.Submit) error {
@@ -122,7 +122,7 @@ func (s *steward) listPeers(m *wire.ListPeers) *wire.Peers {
 				listed.Seats = append(listed.Seats, ch.Prefix)
 			}
 			// The ledger stops watching a leaver with its last seat, and so would list it as live for ever.
-			if p.Leaving && p.Presence == record.Live && len(seats) == 0 && !s.desk.IsHeard(p.ID) {
+			if p.Leaving && p.Presence == record.Live && len(seats) == 0 && !s.peerServer.IsHeard(p.ID) {
 				listed.Presence = record.Absent
 			}
 			reply.Peers = append(reply.Peers, listed)

@@ -18,8 +18,8 @@ const (
 	maxFoldRoots  = 1 << 15 // so a fold adds at most 15 hashes to a stamp
 )
 
-// A stampDesk folds many peers' roots into one entry of the ledger.
-type stampDesk struct {
+// A stampBatcher folds many peers' roots into one entry of the ledger.
+type stampBatcher struct {
 	interval time.Duration
 	senders  *limiter
 	recorded *recent.Map[proof.Hash, leafInEpoch] // where the ledger put the roots of folds
@@ -52,8 +52,8 @@ type ticket struct {
 	index int
 }
 
-func newStampDesk(t *proof.Timing) stampDesk {
-	return stampDesk{
+func newStampBatcher(t *proof.Timing) stampBatcher {
+	return stampBatcher{
 		interval: t.Stamp.Std() / foldsPerRound,
 		senders:  newLimiter(t.Stamp.Std()/wire.StampsPerRound, wire.StampsPerRound),
 		recorded: recent.New[proof.Hash, leafInEpoch](1024),
@@ -65,67 +65,67 @@ func (s *steward) stamp(from proof.Key, m *wire.Stamp) (*wire.Stamped, error) {
 	if !s.isPeer(from) {
 		return nil, errNotAPeer
 	}
-	d := &s.stamps
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	t, ok := d.tickets.Get(m.Root)
+	b := &s.stamps
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	t, ok := b.tickets.Get(m.Root)
 	if !ok || t.fold.failed {
-		if !d.senders.allow(from, time.Now()) {
+		if !b.senders.allow(from, time.Now()) {
 			return nil, errTooOften
 		}
 		var err error
-		if t, err = d.take(m.Root); err != nil {
+		if t, err = b.take(m.Root); err != nil {
 			return nil, err
 		}
 	}
 	if f := t.fold; f.anchor != nil {
 		return &wire.Stamped{Stamp: &proof.Stamp{Path: f.tree.Path(t.index), Anchor: *f.anchor}}, nil
 	}
-	return &wire.Stamped{Wait: max(time.Until(t.fold.due), 0) + s.timing.Heartbeat.Std()/4 + d.stagger(m.Root)}, nil
+	return &wire.Stamped{Wait: max(time.Until(t.fold.due), 0) + s.timing.Heartbeat.Std()/4 + b.stagger(m.Root)}, nil
 }
 
 // stagger spreads a fold's peers over half the time until the next. Otherwise they would all
 // come back together, and most members of most cohorts would be busy storing stamps at once.
-func (d *stampDesk) stagger(root proof.Hash) time.Duration {
-	return d.interval / 2 * time.Duration(binary.BigEndian.Uint16(root[:])) >> 16
+func (b *stampBatcher) stagger(root proof.Hash) time.Duration {
+	return b.interval / 2 * time.Duration(binary.BigEndian.Uint16(root[:])) >> 16
 }
 
 // take adds root to the open fold. The caller holds d.mu.
-func (d *stampDesk) take(root proof.Hash) (ticket, error) {
-	if d.open == nil {
-		d.lastDue = time.Now().Add(max(time.Until(d.lastDue.Add(d.interval)), 0))
-		d.open = &fold{due: d.lastDue}
-		d.opened.raise()
+func (b *stampBatcher) take(root proof.Hash) (ticket, error) {
+	if b.open == nil {
+		b.lastDue = time.Now().Add(max(time.Until(b.lastDue.Add(b.interval)), 0))
+		b.open = &fold{due: b.lastDue}
+		b.opened.raise()
 	}
-	if len(d.open.roots) == maxFoldRoots {
+	if len(b.open.roots) == maxFoldRoots {
 		return ticket{}, fmt.Errorf("%w: too many roots wait for a stamp", wire.ErrBusy)
 	}
-	t := ticket{d.open, len(d.open.roots)}
-	d.open.roots = append(d.open.roots, root)
-	d.tickets.Put(root, t)
+	t := ticket{b.open, len(b.open.roots)}
+	b.open.roots = append(b.open.roots, root)
+	b.tickets.Put(root, t)
 	return t, nil
 }
 
 // takeDue returns the open fold if it is due, and otherwise how long to wait.
-func (d *stampDesk) takeDue() (*fold, time.Duration) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	f := d.open
+func (b *stampBatcher) takeDue() (*fold, time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	f := b.open
 	if f == nil {
 		return nil, forever
 	}
 	if wait := time.Until(f.due); wait > 0 {
 		return nil, wait
 	}
-	d.open = nil
+	b.open = nil
 	return f, 0
 }
 
 func (s *steward) foldStamps() {
-	d := &s.stamps
+	b := &s.stamps
 	for s.ctx.Err() == nil {
-		opened := d.opened.next()
-		f, wait := d.takeDue()
+		opened := b.opened.next()
+		f, wait := b.takeDue()
 		if f == nil {
 			s.await(opened, wait)
 			continue
@@ -137,9 +137,9 @@ func (s *steward) foldStamps() {
 		} else {
 			s.metrics.stamps.Add(float64(len(f.roots)))
 		}
-		d.mu.Lock()
+		b.mu.Lock()
 		f.tree, f.anchor, f.failed = tree, anchor, err != nil
-		d.mu.Unlock()
+		b.mu.Unlock()
 	}
 }
 

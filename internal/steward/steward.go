@@ -77,12 +77,12 @@ type steward struct {
 	metrics  *metrics
 
 	replica    replica
-	notary     *notary
-	desk       *stewardship.Desk
+	endorser   *endorser
+	peerServer *stewardship.Server
 	witness    *home.Witness
 	testified  *recent.Map[proof.Key, struct{}] // who sent a heartbeat while this steward was catching up
-	stamps     stampDesk
-	audits     auditDesk
+	stamps     stampBatcher
+	audits     auditQueue
 	serials    serials
 	submitters *limiter
 	bridgers   *limiter
@@ -117,7 +117,7 @@ func Run(ctx context.Context, c Config) error {
 	if err != nil {
 		return err
 	}
-	defer s.notary.close()
+	defer s.endorser.close()
 	serving.Store(s)
 	s.metrics.addShed(node.Counters())
 	if c.Metrics != nil {
@@ -146,15 +146,15 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 		replica:    replica{state: ledger.New(c.Genesis)},
 		verifier:   proof.NewVerifier(c.Genesis, 1024),
 		testified:  recent.New[proof.Key, struct{}](maxConnections),
-		stamps:     newStampDesk(timing),
-		audits:     newAuditDesk(timing),
+		stamps:     newStampBatcher(timing),
+		audits:     newAuditQueue(timing),
 		submitters: newLimiter(timing.Heartbeat.Std()/16, 256),
 		bridgers:   newLimiter(timing.Stamp.Std()/2, 4),
 		epochLog:   epochlog.Dir(filepath.Join(c.Dir, "annals")),
 		seated:     make(chan seating, 64),
 	}
 	s.spent.Store(new(wire.Spent))
-	s.desk = stewardship.New(stewardship.Config{
+	s.peerServer = stewardship.New(stewardship.Config{
 		ID: identity.Key(), Verifier: s.verifier, Marks: loadMarks(c.Dir), Read: s.read, CaughtUp: s.replica.caughtUp.Load,
 		SignedEpoch: s.signedEpoch, Spent: s.spent.Load, Now: time.Now, LastBlock: func() time.Time { return s.replica.appliedAt },
 	})
@@ -166,7 +166,7 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 		s.ConsensusListen = s.verifier.Council()[seat].Consensus
 	}
 	var err error
-	if s.notary, err = openNotary(filepath.Join(c.Dir, "epochs"), identity, s.verifier, c.Log); err != nil {
+	if s.endorser, err = openEndorser(filepath.Join(c.Dir, "epochs"), identity, s.verifier, c.Log); err != nil {
 		return nil, err
 	}
 	s.witness = home.OpenWitness(c.Dir, s.verifier)

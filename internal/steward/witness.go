@@ -51,7 +51,7 @@ func (s *steward) hearWitness(from proof.Key, epochs wire.Witnessed) {
 // compare shows the verifier those of the epochs that this steward does not have, each beside its own of that number.
 func (s *steward) compare(epochs wire.Witnessed) {
 	for _, e := range epochs {
-		own, signed := s.notary.get(e.Number)
+		own, signed := s.endorser.get(e.Number)
 		if signed && own.Epoch == e.Epoch && e.Number <= s.verifier.HighestEpoch() {
 			continue
 		}

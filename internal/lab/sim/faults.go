@@ -355,7 +355,7 @@ func (w *world) restoreOldDisk() {
 // forgetMark lets an old disk pass for one that only crashed, as it can if the stewards have crashed too.
 func (w *world) forgetMark(p *peer) {
 	for _, s := range w.stewards {
-		s.desk.Marks.Note(p.id, wire.StoreMark{})
+		s.peerServer.Marks.Note(p.id, wire.StoreMark{})
 		s.saveMarks()
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// A steward is the shipped desk in front of its own copy of the shipped ledger.
+// A steward is the shipped server in front of its own copy of the shipped ledger.
 type steward struct {
 	host
 	seat     int
@@ -24,11 +24,11 @@ type steward struct {
 	applied int    // how many blocks of the log
 	marks   []byte // as last saved
 
-	up        bool
-	appliedAt time.Time // when it applied the last block
-	startedAt int       // the length of the log when it started
-	desk      *stewardship.Desk
-	waiting   []func() // submissions that wait for a block
+	up         bool
+	appliedAt  time.Time // when it applied the last block
+	startedAt  int       // the length of the log when it started
+	peerServer *stewardship.Server
+	waiting    []func() // submissions that wait for a block
 
 	behindUntil time.Duration // it answers peers, but hears of no new block
 
@@ -51,7 +51,7 @@ func (s *steward) start() {
 		return
 	}
 	s.up, s.startedAt, s.ledger.wanted = true, len(s.ledger.log), true
-	s.desk = stewardship.New(stewardship.Config{
+	s.peerServer = stewardship.New(stewardship.Config{
 		ID: s.id, Verifier: s.verifier, Marks: stewardship.LoadMarks(s.marks), CaughtUp: s.caughtUp,
 		Read:        func(f func(*ledger.State)) { f(cmp.Or(s.stale, s.state)) },
 		SignedEpoch: s.ledger.signedEpoch,
@@ -62,7 +62,7 @@ func (s *steward) start() {
 	timing := &s.genesis.Timing
 	s.spawn(0, func(t *task) {
 		for t.sleep(timing.Heartbeat.Std() / 2) {
-			s.desk.Tick()
+			s.peerServer.Tick()
 			s.catchUp()
 			s.observe()
 		}
@@ -75,7 +75,7 @@ func (s *steward) start() {
 }
 
 func (s *steward) saveMarks() {
-	_ = s.desk.Marks.Save(func(file []byte) error {
+	_ = s.peerServer.Marks.Save(func(file []byte) error {
 		s.marks = file
 		return nil
 	})
@@ -110,7 +110,7 @@ func (s *steward) catchUp() {
 	}
 	for s.applied < len(s.ledger.log) {
 		if s.applied == s.startedAt {
-			s.desk.StartListening()
+			s.peerServer.StartListening()
 		}
 		s.apply(&s.ledger.log[s.applied])
 		s.applied++
@@ -129,7 +129,7 @@ func (s *steward) apply(b *block) {
 	s.appliedAt = s.clock()
 	for _, tx := range b.txs {
 		if tx.Tx().Body.Kind() == record.KindEnrol {
-			s.desk.Hear(tx.Tx().Sender)
+			s.peerServer.Hear(tx.Tx().Sender)
 		}
 	}
 	if out.Epoch != nil {
@@ -137,7 +137,7 @@ func (s *steward) apply(b *block) {
 	}
 	if len(out.Charters) > 0 && !s.lies() {
 		s.do(s.weather.delay, func() { // by when the others have usually signed
-			for _, member := range s.desk.ToNudge(out.Charters) {
+			for _, member := range s.peerServer.ToNudge(out.Charters) {
 				s.Go(member, new(wire.Nudge), time.Second, func(wire.Message, error) {})
 			}
 		})
@@ -152,7 +152,7 @@ func (s *steward) observe() {
 	slandered := func(id proof.Key) bool { return s.byID[id].unheardFrom <= s.now && s.now < s.byID[id].unheardUntil }
 	change := new(record.Observe)
 	if !s.lies() { // a liar joins in slander, and says nothing else
-		change = s.desk.ChangeInAttendance()
+		change = s.peerServer.ChangeInLiveness()
 	}
 	change.Heard = slices.DeleteFunc(change.Heard, slandered)
 	for id, onRecord := range s.state.Watched(s.id) {
@@ -194,7 +194,7 @@ func (s *steward) answer(from proof.Key, request wire.Message) (wire.Message, er
 			return &wire.Leases{Left: make([]time.Duration, len(m.VotingKeys))}, nil
 		}
 	}
-	return s.desk.Answer(from, request)
+	return s.peerServer.Answer(from, request)
 }
 
 func (s *steward) submit(tx *record.Tx) error {

@@ -19,7 +19,7 @@ import (
 // ErrCatchingUp is the answer of a steward whose copy of the ledger may be of any age.
 var ErrCatchingUp = fmt.Errorf("%w: this steward is catching up with the others", wire.ErrBusy)
 
-// Config is what a Desk needs from the steward around it.
+// Config is what a Server needs from the steward around it.
 type Config struct {
 	ID       proof.Key
 	Verifier *proof.Verifier
@@ -39,60 +39,60 @@ type Config struct {
 	LastBlock func() time.Time
 }
 
-// A Desk answers peers for one steward. It is safe for concurrent use.
-type Desk struct {
+// A Server answers peers for one steward. It is safe for concurrent use.
+type Server struct {
 	Config
-	genesis    *proof.Genesis
-	timing     *proof.Timing
-	attendance attendance
-	leases     *leaseBook
-	directory  topCache
+	genesis   *proof.Genesis
+	timing    *proof.Timing
+	liveness  liveness
+	leases    *leaseBook
+	directory topCache
 }
 
-// New returns a desk that has heard from nobody, and takes any lease to have been granted just now.
-func New(c Config) *Desk {
+// New returns a server that has heard from nobody, and takes any lease to have been granted just now.
+func New(c Config) *Server {
 	g := c.Verifier.Genesis()
-	return &Desk{Config: c, genesis: g, timing: &g.Timing, leases: newLeaseBook(&g.Timing, c.Now())}
+	return &Server{Config: c, genesis: g, timing: &g.Timing, leases: newLeaseBook(&g.Timing, c.Now())}
 }
 
 // Answer answers a request. The steward must have caught up.
-func (d *Desk) Answer(from proof.Key, request wire.Message) (wire.Message, error) {
+func (s *Server) Answer(from proof.Key, request wire.Message) (wire.Message, error) {
 	switch m := request.(type) {
 	case *wire.Heartbeat:
-		return d.heartbeat(from, m)
+		return s.heartbeat(from, m)
 	case *wire.AskLeases:
-		return d.leasesLeft(m)
+		return s.leasesLeft(m)
 	case *wire.FetchSeat:
-		return d.fetchSeat(m)
+		return s.fetchSeat(m)
 	case *wire.Locate:
-		return d.locate(m)
+		return s.locate(m)
 	case *wire.FetchDirectory:
-		return d.fetchDirectory(m), nil
+		return s.fetchDirectory(m), nil
 	case *wire.ListCollections:
-		return d.listCollections(m)
+		return s.listCollections(m)
 	case *wire.FetchCollection:
-		return d.fetchCollection(m)
+		return s.fetchCollection(m)
 	case *wire.ListFiled:
 		reply := new(wire.Filed)
-		d.Read(func(l *ledger.State) {
+		s.Read(func(l *ledger.State) {
 			reply.Findings, reply.More = Page(l.Filed(m.Skip, wire.MaxFiled+1), wire.MaxFiled)
 		})
 		return reply, nil
 	case *wire.ListSpent:
-		return d.Spent(), nil
+		return s.Spent(), nil
 	}
 	return nil, fmt.Errorf("%w: this is a steward", wire.ErrUnsupported)
 }
 
 // CouncilMayHaveChanged says that other stewards may have granted leases in this one's place.
-func (d *Desk) CouncilMayHaveChanged() { d.leases.Reopen(d.Now()) }
+func (s *Server) CouncilMayHaveChanged() { s.leases.Reopen(s.Now()) }
 
-func (d *Desk) heartbeat(from proof.Key, m *wire.Heartbeat) (*wire.Lease, error) {
-	reply := &wire.Lease{Spent: d.Spent().Edition, Successions: d.successionsBeyond(m.Successions)}
-	now := d.Now()
+func (s *Server) heartbeat(from proof.Key, m *wire.Heartbeat) (*wire.Lease, error) {
+	reply := &wire.Lease{Spent: s.Spent().Edition, Successions: s.successionsBeyond(m.Successions)}
+	now := s.Now()
 	var err error
-	d.Read(func(l *ledger.State) {
-		if !d.CaughtUp() { // a restore may have come between
+	s.Read(func(l *ledger.State) {
+		if !s.CaughtUp() { // a restore may have come between
 			err = ErrCatchingUp
 			return
 		}
@@ -102,10 +102,10 @@ func (d *Desk) heartbeat(from proof.Key, m *wire.Heartbeat) (*wire.Lease, error)
 		if !known {
 			return
 		}
-		d.attendance.hear(from, now)
-		reply.Peer, reply.Reached = &peer, d.Marks.Note(from, m.StoreMark)
-		leasing := l.MayLease(d.ID, m.Successions) && peer.Presence != record.Evicted
-		date := l.Date().Add(proof.Duration(now.Sub(d.LastBlock())))
+		s.liveness.hear(from, now)
+		reply.Peer, reply.Reached = &peer, s.Marks.Note(from, m.StoreMark)
+		leasing := l.MayLease(s.ID, m.Successions) && peer.Presence != record.Evicted
+		date := l.Date().Add(proof.Duration(now.Sub(s.LastBlock())))
 		seats, _ := Page(l.Seats(from), wire.MaxLeases)
 		for _, ch := range seats {
 			seat := wire.SeatLease{Prefix: ch.Prefix, Term: ch.Term}
@@ -114,20 +114,20 @@ func (d *Desk) heartbeat(from proof.Key, m *wire.Heartbeat) (*wire.Lease, error)
 			reply.Seats = append(reply.Seats, seat)
 		}
 		if slices.ContainsFunc(reply.Seats, func(seat wire.SeatLease) bool { return seat.Leased }) {
-			d.leases.Grant(m.VotingKey, d.Now()) // before any block can supersede them
+			s.leases.Grant(m.VotingKey, s.Now()) // before any block can supersede them
 		}
 	})
 	return reply, err
 }
 
-func (d *Desk) leasesLeft(m *wire.AskLeases) (*wire.Leases, error) {
-	final := query(d, func(l *ledger.State) bool {
-		return l.Status().Epoch >= m.Epoch && len(l.Successions()) == m.Successions && l.Council().Seat(d.ID) >= 0
+func (s *Server) leasesLeft(m *wire.AskLeases) (*wire.Leases, error) {
+	final := query(s, func(l *ledger.State) bool {
+		return l.Status().Epoch >= m.Epoch && len(l.Successions()) == m.Successions && l.Council().Seat(s.ID) >= 0
 	})
 	if !final {
 		return nil, fmt.Errorf("%w: this steward is at another epoch, or in another council", wire.ErrMissing)
 	}
-	return &wire.Leases{Left: d.leases.Left(m.VotingKeys, d.Now())}, nil
+	return &wire.Leases{Left: s.leases.Left(m.VotingKeys, s.Now())}, nil
 }
 
 // Refusal gives an error of the ledger's the reason that [wire.Submit] promises.
@@ -147,8 +147,8 @@ func Refusal(err error) error {
 }
 
 // query is [Config.Read] for a function with a result.
-func query[T any](d *Desk, f func(*ledger.State) T) (result T) {
-	d.Read(func(l *ledger.State) { result = f(l) })
+func query[T any](s *Server, f func(*ledger.State) T) (result T) {
+	s.Read(func(l *ledger.State) { result = f(l) })
 	return result
 }
 

@@ -6,7 +6,7 @@ import (
 )
 
 func TestStewardDoesNotCountItsOwnPauseAsSilence(t *testing.T) {
-	var a attendance
+	var a liveness
 	start := time.Now()
 	a.restart(start)
 	for _, step := range []struct{ at, want time.Duration }{{1, 1}, {3, 3}, {60, 0}, {61, 1}, {20, 0}} {

@@ -11,7 +11,7 @@ import (
 // keepPulse is apart from observe, which may wait long for the ledger.
 func (s *steward) keepPulse() {
 	for s.sleep(s.timing.Heartbeat.Std() / 2) {
-		s.desk.Tick()
+		s.peerServer.Tick()
 	}
 }
 
@@ -22,8 +22,8 @@ func (s *steward) observe() {
 		if !s.replica.caughtUp.Load() || s.seat() < 0 {
 			continue
 		}
-		if change := s.desk.ChangeInAttendance(); len(change.Silent)+len(change.Heard) > 0 {
-			s.Log.Debug("attendance changed", "silent", len(change.Silent), "heard", len(change.Heard))
+		if change := s.peerServer.ChangeInLiveness(); len(change.Silent)+len(change.Heard) > 0 {
+			s.Log.Debug("liveness changed", "silent", len(change.Silent), "heard", len(change.Heard))
 			full = s.attest(change) == nil && max(len(change.Silent), len(change.Heard)) == record.MaxObserved
 		}
 	}
@@ -52,7 +52,7 @@ func (s *steward) nudgeSeated() {
 				continue
 			}
 			until := link.Now().Add(heartbeat)
-			for _, member := range s.desk.ToNudge(next.charters) {
+			for _, member := range s.peerServer.ToNudge(next.charters) {
 				if link.Waiting() >= maxNudges {
 					if _, ok := link.Next(until); !ok {
 						break

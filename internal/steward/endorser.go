@@ -24,10 +24,10 @@ const (
 	endorseRetry    = 100 * time.Millisecond
 )
 
-// A notary signs the epochs that the ledger makes, and gathers a quorum on each.
+// An endorser signs the epochs that the ledger makes, and gathers a quorum on each.
 // It signs only what an agreed block has made. What keeps a forgetful quorum from
 // agreeing on a second history is in witness.go.
-type notary struct {
+type endorser struct {
 	identity proof.Secret
 	verifier *proof.Verifier
 	log      *slog.Logger
@@ -41,31 +41,31 @@ type notary struct {
 	file     *epochFile
 }
 
-func openNotary(path string, identity proof.Secret, v *proof.Verifier, log *slog.Logger) (*notary, error) {
+func openEndorser(path string, identity proof.Secret, v *proof.Verifier, log *slog.Logger) (*endorser, error) {
 	file, done, err := openEpochFile(path, log)
 	if err != nil {
 		return nil, err
 	}
-	return &notary{
+	return &endorser{
 		identity: identity, verifier: v, log: log, file: file,
 		done: done, pending: make(map[proof.Term]proof.SignedEpoch),
 	}, nil
 }
 
-func (n *notary) close() {
+func (n *endorser) close() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.complain(n.file.close())
 }
 
 // complain logs trouble with the file, whose contents the others can supply again.
-func (n *notary) complain(err error) {
+func (n *endorser) complain(err error) {
 	if err != nil {
 		n.log.Warn("keep signed epochs", "err", err)
 	}
 }
 
-func (n *notary) councilOf(e *proof.Epoch) proof.Council {
+func (n *endorser) councilOf(e *proof.Epoch) proof.Council {
 	if e.Council == 0 {
 		return n.verifier.Genesis().Stewards
 	}
@@ -73,7 +73,7 @@ func (n *notary) councilOf(e *proof.Epoch) proof.Council {
 }
 
 // add signs epochs of this steward's own ledger.
-func (n *notary) add(epochs ...proof.Epoch) {
+func (n *endorser) add(epochs ...proof.Epoch) {
 	defer n.added.raise()
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -90,7 +90,7 @@ func (n *notary) add(epochs ...proof.Epoch) {
 }
 
 // record adds a good signature to an epoch, unless it has its quorum. The caller holds n.mu.
-func (n *notary) record(number proof.Term, seat int, sig proof.Signature) {
+func (n *endorser) record(number proof.Term, seat int, sig proof.Signature) {
 	e, ok := n.pending[number]
 	if !ok {
 		return
@@ -108,7 +108,7 @@ func (n *notary) record(number proof.Term, seat int, sig proof.Signature) {
 }
 
 // merge takes the good signatures that m has on pending epochs.
-func (n *notary) merge(m *wire.Endorsements) {
+func (n *endorser) merge(m *wire.Endorsements) {
 	for _, offer := range m.Epochs {
 		n.mu.RLock()
 		e, wanted := n.pending[offer.Epoch]
@@ -133,7 +133,7 @@ func (n *notary) merge(m *wire.Endorsements) {
 
 // exchange answers another steward. Signatures that come before we have made
 // the epoch are dropped: we will ask for them when we have.
-func (n *notary) exchange(from proof.Key, m *wire.Endorsements) (*wire.Endorsements, error) {
+func (n *endorser) exchange(from proof.Key, m *wire.Endorsements) (*wire.Endorsements, error) {
 	if n.verifier.Council().Seat(from) < 0 {
 		return nil, fmt.Errorf("%w: not a steward, as far as this one knows", wire.ErrForbidden)
 	}
@@ -154,7 +154,7 @@ func (n *notary) exchange(from proof.Key, m *wire.Endorsements) (*wire.Endorseme
 }
 
 // wanted returns what we have on the newest epochs that lack a quorum.
-func (n *notary) wanted() *wire.Endorsements {
+func (n *endorser) wanted() *wire.Endorsements {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
 	numbers := slices.Sorted(maps.Keys(n.pending))
@@ -165,7 +165,7 @@ func (n *notary) wanted() *wire.Endorsements {
 	return m
 }
 
-func (n *notary) get(number proof.Term) (proof.SignedEpoch, bool) {
+func (n *endorser) get(number proof.Term) (proof.SignedEpoch, bool) {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
 	e, ok := n.done[number]
@@ -173,21 +173,21 @@ func (n *notary) get(number proof.Term) (proof.SignedEpoch, bool) {
 }
 
 // backlog returns the number of epochs that lack a quorum.
-func (n *notary) backlog() int {
+func (n *endorser) backlog() int {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
 	return len(n.pending)
 }
 
 // overgrown reports whether it is time to prune.
-func (n *notary) overgrown() bool {
+func (n *endorser) overgrown() bool {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
 	return len(n.done) > 2*(n.lastKept+recentEpochs)
 }
 
 // prune forgets all but the recent epochs and the needed ones, which are as of the ledger's epoch asOf.
-func (n *notary) prune(needed []proof.Epoch, asOf proof.Term) {
+func (n *endorser) prune(needed []proof.Epoch, asOf proof.Term) {
 	keep := make(map[proof.Term]bool, len(needed))
 	for _, e := range needed {
 		keep[e.Number] = true
@@ -205,17 +205,17 @@ func (s *steward) pruneEpochs() {
 	var needed []proof.Epoch
 	var asOf proof.Term
 	s.read(func(l *ledger.State) { needed, asOf = l.Epochs(), l.Status().Epoch })
-	s.notary.prune(needed, asOf)
+	s.endorser.prune(needed, asOf)
 }
 
 // endorse exchanges signatures with the other stewards while any epoch lacks its quorum.
 func (s *steward) endorse() {
 	for retry := endorseRetry; ; {
-		added := s.notary.added.next()
-		request := s.notary.wanted()
+		added := s.endorser.added.next()
+		request := s.endorser.wanted()
 		if len(request.Epochs) == 0 {
 			retry = endorseRetry
-			if s.notary.overgrown() {
+			if s.endorser.overgrown() {
 				s.pruneEpochs()
 			}
 			if !s.await(added, forever) {
@@ -228,17 +228,17 @@ func (s *steward) endorse() {
 			if other.ID != s.identity.Key() {
 				s.caller.Go(other.Contact, request, endorseTimeout, func(reply wire.Message, err error) {
 					if m, err := rpc.As[*wire.Endorsements](rpc.NewAnswer(other.Contact, request, reply, err)); err == nil {
-						go s.notary.merge(m)
+						go s.endorser.merge(m)
 					}
 				})
 			}
 		}
-		before := s.notary.backlog()
+		before := s.endorser.backlog()
 		if !s.await(added, retry) {
 			return
 		}
 		retry = min(2*retry, endorseTimeout)
-		if s.notary.backlog() != before {
+		if s.endorser.backlog() != before {
 			retry = endorseRetry
 		}
 	}
@@ -252,12 +252,12 @@ func (s *steward) signedEpoch(number proof.Term) (proof.SignedEpoch, error) {
 }
 
 func (s *steward) awaitQuorum(number proof.Term) (proof.SignedEpoch, error) {
-	if e, ok := s.notary.get(number); ok {
+	if e, ok := s.endorser.get(number); ok {
 		return e, nil
 	}
 	for until := time.Now().Add(signingPatience); ; {
-		signed := s.notary.signed.next()
-		if e, ok := s.notary.get(number); ok {
+		signed := s.endorser.signed.next()
+		if e, ok := s.endorser.get(number); ok {
 			return e, nil
 		}
 		if wait := time.Until(until); wait <= 0 || !s.await(signed, wait) {

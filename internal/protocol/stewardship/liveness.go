@@ -1,0 +1,124 @@
+package stewardship
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/protocol/ledger"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// liveness is when this steward last heard each admitted peer.
+type liveness struct {
+	mu        sync.Mutex
+	heard     map[proof.Key]time.Time
+	listening time.Time // since when this steward has run without a break
+	pulse     time.Time // when it last noticed that it was running
+}
+
+func (l *liveness) hear(peer proof.Key, now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.heard == nil {
+		l.heard = make(map[proof.Key]time.Time)
+	}
+	l.heard[peer] = now
+}
+
+func (l *liveness) lastHeard(peer proof.Key) time.Time {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.heard[peer]
+}
+
+// forget drops the peers that were last heard before a time.
+func (l *liveness) forget(before time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.heard, func(_ proof.Key, at time.Time) bool { return at.Before(before) })
+}
+
+// restart forgets everything, such as the enrolments in replayed blocks.
+func (l *liveness) restart(now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.heard, l.listening, l.pulse = nil, now, now
+}
+
+// listenedFor takes this steward's pulse, and returns how long it has been
+// listening. A longer gap than maxGap means that it was paused or starved, and
+// peers must not be blamed for what it did not hear then.
+func (l *liveness) listenedFor(now time.Time, maxGap time.Duration) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if now.Sub(l.pulse).Abs() > maxGap {
+		l.listening = now
+	}
+	l.pulse = now
+	return now.Sub(l.listening)
+}
+
+func (s *Server) listenedFor(now time.Time) time.Duration {
+	return s.liveness.listenedFor(now, 2*s.timing.Heartbeat.Std())
+}
+
+// StartListening forgets who has been heard. A steward calls it once it has caught up.
+func (s *Server) StartListening() { s.liveness.restart(s.Now()) }
+
+// Hear notes a sign of life other than a heartbeat, such as an enrolment.
+func (s *Server) Hear(peer proof.Key) { s.liveness.hear(peer, s.Now()) }
+
+// Tick tells the server that the steward is running. It must be called twice in a heartbeat.
+func (s *Server) Tick() {
+	now := s.Now()
+	s.listenedFor(now)
+	s.liveness.forget(now.Add(-s.timing.Silence.Std()))
+}
+
+// ChangeInLiveness returns how what this steward hears differs from what it has told the ledger.
+func (s *Server) ChangeInLiveness() *record.Observe {
+	change, patience := new(record.Observe), ledger.SilentAfter(s.timing)
+	s.Read(func(l *ledger.State) {
+		now := s.Now()
+		mayBlame := s.listenedFor(now) > patience
+		for peer, reportedSilent := range l.Watched(s.ID) {
+			switch heard := now.Sub(s.liveness.lastHeard(peer)) <= patience; {
+			case heard && reportedSilent && len(change.Heard) < record.MaxObserved:
+				change.Heard = append(change.Heard, peer)
+			case !heard && !reportedSilent && mayBlame && len(change.Silent) < record.MaxObserved:
+				change.Silent = append(change.Silent, peer)
+			}
+		}
+	})
+	return change
+}
+
+// ToNudge returns this steward's share of the members, new and old, who are there to be nudged.
+func (s *Server) ToNudge(charters []*ledger.Charter) []proof.Contact {
+	var members []proof.Contact
+	seen := make(map[proof.Key]bool)
+	council := s.Verifier.Council()
+	seat, stewards := council.Seat(s.ID), len(council)
+	for _, ch := range charters {
+		s.Read(func(l *ledger.State) {
+			concerned := ch.Members
+			if past := l.Past(ch.Prefix); len(past) > 0 {
+				concerned = slices.Concat(concerned, past[0].Members)
+			}
+			for _, m := range concerned {
+				if int(m.ID[0])%stewards == seat && !seen[m.ID] && s.IsHeard(m.ID) {
+					seen[m.ID], members = true, append(members, l.Contact(m.ID))
+				}
+			}
+		})
+	}
+	return members
+}
+
+// IsHeard reports whether a peer's heartbeats are arriving.
+func (s *Server) IsHeard(peer proof.Key) bool {
+	return s.Now().Sub(s.liveness.lastHeard(peer)) < 2*s.timing.Heartbeat.Std()
+}
