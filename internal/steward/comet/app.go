@@ -85,7 +85,7 @@ func (a *application) InitChain(context.Context, *abci.RequestInitChain) (*abci.
 // Query answers CometBFT's question whether to talk to a node. Only stewards
 // are let in, so strangers can fill neither the mempool nor the connections.
 func (a *application) Query(_ context.Context, q *abci.RequestQuery) (*abci.ResponseQuery, error) {
-	if addr, byAddr := strings.CutPrefix(q.Path, "/p2p/filter/addr/"); byAddr && !a.door.opens(time.Now(), addr) {
+	if addr, byAddr := strings.CutPrefix(q.Path, "/p2p/filter/addr/"); byAddr && !a.connFilter.admits(time.Now(), addr) {
 		return &abci.ResponseQuery{Code: 1, Log: "not at a steward's address"}, nil
 	}
 	id, byID := strings.CutPrefix(q.Path, "/p2p/filter/id/")

@@ -96,7 +96,7 @@ type Engine struct {
 	outbox      outbox
 	clock       runningClock
 	book        atomic.Pointer[book] // after the last block applied
-	door        door
+	connFilter  connFilter
 	nodeIDs     *recent.Map[proof.Key, p2p.ID]
 
 	mu   sync.RWMutex

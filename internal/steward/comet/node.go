@@ -154,7 +154,7 @@ func (n *running) dial(ctx context.Context, s proof.Steward) {
 	}
 	addr, err := p2p.NewNetAddressString(p2p.IDAddressString(n.engine.nodeID(s.ID), s.Consensus))
 	if err == nil {
-		n.engine.door.expect(s.ID, addr.IP)
+		n.engine.connFilter.expect(s.ID, addr.IP)
 		err = n.Switch().DialPeerWithAddress(addr)
 	}
 	if err != nil {

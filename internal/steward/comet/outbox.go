@@ -31,8 +31,8 @@ func (n *entry) cost() int {
 	return len(n.tx) + txFrameBytes
 }
 
-// A parcel is a bundle of this steward's on its way.
-type parcel struct {
+// A sentBundle is a bundle of this steward's on its way.
+type sentBundle struct {
 	bundle
 	entries []*entry
 	sealed  time.Time
@@ -49,8 +49,8 @@ type outbox struct {
 	turn    int64               // of the last entry sent
 	turns   map[proof.Key]int64 // of each sender's last entry in the queue
 	queued  int                 // bytes
-	flying  *parcel             // sent, and not yet in a block
-	ordered *parcel             // in the last block, and so applied in the next
+	flying  *sentBundle         // sent, and not yet in a block
+	ordered *sentBundle         // in the last block, and so applied in the next
 }
 
 // A Receipt waits for a transaction to be applied, and returns the machine's
@@ -115,7 +115,7 @@ func (e *Engine) Overdue() time.Duration {
 	o := &e.outbox
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for _, p := range []*parcel{o.ordered, o.flying} {
+	for _, p := range []*sentBundle{o.ordered, o.flying} {
 		if p != nil {
 			return time.Since(p.sealed)
 		}
@@ -162,8 +162,8 @@ func (e *Engine) send(ctx context.Context, node *running) {
 	}
 }
 
-// seal returns the next parcel to send, if there is need and room for one.
-func (e *Engine) seal() *parcel {
+// seal returns the next sentBundle to send, if there is need and room for one.
+func (e *Engine) seal() *sentBundle {
 	o := &e.outbox
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -172,7 +172,7 @@ func (e *Engine) seal() *parcel {
 	if mine == nil || o.flying != nil || len(o.queue) == 0 {
 		return nil
 	}
-	p := &parcel{sealed: time.Now()}
+	p := &sentBundle{sealed: time.Now()}
 	p.Author, p.After = mine.Steward, mine.Last
 	rand.Read(p.Nonce[:])
 	for room := book.allowance(mine); len(o.queue) > 0 && o.queue[0].cost() <= room && len(p.Txs) < maxBundleTxs; {
@@ -214,7 +214,7 @@ func (e *Engine) publish(k book, bundles []*bundle) {
 	o.queue, o.queued = append(p.entries, o.queue...), o.queued+p.cost()
 }
 
-func (p *parcel) is(b *bundle) bool { return b.Author == p.Author && b.Nonce == p.Nonce }
+func (p *sentBundle) is(b *bundle) bool { return b.Author == p.Author && b.Nonce == p.Nonce }
 
 // finish releases those who wait for a bundle that has been applied, if it is ours.
 func (o *outbox) finish(b *bundle, errs []error) {
@@ -236,7 +236,7 @@ func (o *outbox) finish(b *bundle, errs []error) {
 func (o *outbox) giveUp() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for _, p := range []*parcel{o.ordered, o.flying} {
+	for _, p := range []*sentBundle{o.ordered, o.flying} {
 		for i := 0; p != nil && i < len(p.entries); i++ {
 			p.entries[i].err = errUnconfirmed
 			close(p.entries[i].done)
