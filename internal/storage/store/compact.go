@@ -128,8 +128,8 @@ func (s *Store) sweep(c *compaction, moved *int) error {
 func (s *Store) pointsInto(c *compaction, key, value []byte) bool {
 	switch keyspace(key[0]) {
 	case shareSpace:
-		var ks share
-		return s.decode(value, &ks) && c.takes(ks.record)
+		var sh share
+		return s.decode(value, &sh) && c.takes(sh.record)
 	case noteSpace:
 		var n note
 		return s.decode(value, &n) && c.takes(n.record)
@@ -146,7 +146,7 @@ func (s *Store) move(c *compaction, key []byte) error {
 		if s.share(id).users > 0 {
 			return s.commit(&sharedRecord{id, s.index.Get(valueSpace.sharedKey(id))}, nil, 0)
 		}
-		s.change(func() { s.editShare(id, func(ks *share) { *ks = share{} }) })
+		s.change(func() { s.editShare(id, func(sh *share) { *sh = share{} }) })
 		return nil
 	case noteSpace:
 		name := string(key[1:])

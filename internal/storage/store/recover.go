@@ -209,9 +209,9 @@ func (s *Store) lacksSegments() bool {
 func (s *Store) dropOrphans() {
 	missing := make(map[sharedID]bool)
 	for key, value := range s.index.Walk(shareSpace.all()) {
-		var ks share
-		s.decode(value, &ks)
-		if ks.record.IsZero() {
+		var sh share
+		s.decode(value, &sh)
+		if sh.record.IsZero() {
 			missing[sharedID(binary.BigEndian.Uint64(key[1:]))] = true
 		}
 	}

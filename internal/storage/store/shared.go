@@ -29,22 +29,22 @@ type share struct {
 	record seglog.Extent
 }
 
-func (ks *share) Code(c *codec.Coder) {
-	codec.Uint(c, &ks.users)
-	ks.record.Code(c)
+func (sh *share) Code(c *codec.Coder) {
+	codec.Uint(c, &sh.users)
+	sh.record.Code(c)
 }
 
-// live returns the part of the log that ks needs.
-func (ks share) live() seglog.Extent {
-	if ks.users == 0 {
+// live returns the part of the log that sh needs.
+func (sh share) live() seglog.Extent {
+	if sh.users == 0 {
 		return seglog.Extent{}
 	}
-	return ks.record
+	return sh.record
 }
 
-func (s *Store) share(id sharedID) (ks share) {
-	s.decode(s.index.Get(shareSpace.sharedKey(id)), &ks)
-	return ks
+func (s *Store) share(id sharedID) (sh share) {
+	s.decode(s.index.Get(shareSpace.sharedKey(id)), &sh)
+	return sh
 }
 
 func (s *Store) editShare(id sharedID, edit func(*share)) {
@@ -64,10 +64,10 @@ func (s *Store) editShare(id sharedID, edit func(*share)) {
 // moveShare notes that a row uses next in place of old.
 func (s *Store) moveShare(old, next sharedID) {
 	if old != 0 && old != next {
-		s.editShare(old, func(ks *share) { ks.users-- })
+		s.editShare(old, func(sh *share) { sh.users-- })
 	}
 	if next != 0 && old != next {
-		s.editShare(next, func(ks *share) { ks.users++ })
+		s.editShare(next, func(sh *share) { sh.users++ })
 	}
 }
 
@@ -85,7 +85,7 @@ func (r *sharedRecord) Code(c *codec.Coder) {
 }
 
 func (r *sharedRecord) apply(s *Store, at seglog.Place) {
-	s.editShare(r.id, func(ks *share) { ks.record = at.Meta })
+	s.editShare(r.id, func(sh *share) { sh.record = at.Meta })
 	s.index.Put(valueSpace.sharedKey(r.id), bytes.Clone(r.encoding))
 	s.shared.Delete(r.id)
 }
