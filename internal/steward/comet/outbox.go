@@ -162,7 +162,7 @@ func (e *Engine) send(ctx context.Context, node *running) {
 	}
 }
 
-// seal returns the next sentBundle to send, if there is need and room for one.
+// seal returns the next bundle to send, if there is need and room for one.
 func (e *Engine) seal() *sentBundle {
 	o := &e.outbox
 	o.mu.Lock()
