@@ -9,8 +9,8 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/lab/liar"
+	"lanternpost.org/lanternpost/internal/lab/netem"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
-	"lanternpost.org/lanternpost/internal/lab/weather"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -95,7 +95,7 @@ func TestLoneHolderWinsIfInTimeAndElseTriggersReadRepair(t *testing.T) {
 	holder, others := c.members[0], c.members[1:]
 
 	// With the holder cut off from its peers, only a reader can bring them the news.
-	reconnect := n.Impair(t.Context(), weather.Condition{ID: 1, Nodes: []proof.Key{holder.ID}, LoseIn: true, LoseOut: true})
+	reconnect := n.Impair(t.Context(), netem.Condition{ID: 1, Nodes: []proof.Key{holder.ID}, LoseIn: true, LoseOut: true})
 	n.awaitPresence(record.Absent, holder)
 	final := c.prove("atlas", draft.Revision.Seq+1, "final", 0)
 	n.hand(holder, final)

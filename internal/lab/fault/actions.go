@@ -52,7 +52,7 @@ func (s *strike) hit(ctx context.Context, n *testbed.Node, begun func()) error {
 	}
 	err = finish()
 	if !s.lasting() {
-		record.Until = s.now() + time.Second // the weather may be lifted a moment later
+		record.Until = s.now() + time.Second // the condition may be lifted a moment later
 	}
 	s.Record(record)
 	if err != nil {
@@ -176,7 +176,7 @@ func (s *strike) apply(ctx context.Context, n *testbed.Node, on bool) (uint64, e
 		case scenario.Throttle:
 			script.UplinkMbit, count = f.Mbit, tally.Throttled
 		case scenario.Partition, scenario.Delay:
-			count = tally.Weathered[s.id] + s.Bed.PacketsAffected(s.id)
+			count = tally.Affected[s.id] + s.Bed.PacketsAffected(s.id)
 		}
 	})
 	return count, errors.Join(tallyErr, err)

@@ -13,9 +13,9 @@ import (
 	"lanternpost.org/lanternpost/internal/lab/census"
 	"lanternpost.org/lanternpost/internal/lab/history"
 	"lanternpost.org/lanternpost/internal/lab/load"
+	"lanternpost.org/lanternpost/internal/lab/netem"
 	"lanternpost.org/lanternpost/internal/lab/scenario"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
-	"lanternpost.org/lanternpost/internal/lab/weather"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -140,9 +140,9 @@ func (s *strike) run(ctx context.Context) {
 	}
 }
 
-// impair changes the weather, which every machine does whoever the victims are.
+// impair changes the network's conditions, which every machine does whoever the victims are.
 func (s *strike) impair(ctx context.Context) (lift func()) {
-	c := weather.Condition{ID: s.id, Nodes: ids(s.victims)}
+	c := netem.Condition{ID: s.id, Nodes: ids(s.victims)}
 	switch s.Do {
 	case scenario.Partition:
 		c.LoseIn, c.LoseOut = s.Lose != "out", s.Lose != "in"

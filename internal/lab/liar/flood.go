@@ -17,19 +17,19 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// Ammo is a kind of proof to flood with. Each is made from a true one.
-type Ammo string
+// A ProofKind is a kind of proof to flood with. Each is made from a true one.
+type ProofKind string
 
 const (
-	Oversized    Ammo = "oversized"     // 50,000 signers
-	Bloated      Ammo = "bloated"       // as many signers as fit in a message
-	BadSignature Ammo = "bad-signature" // sound but for its last vote, and never the same twice
-	Replay       Ammo = "replay"        // valid, and long since known
+	Oversized    ProofKind = "oversized"     // 50,000 signers
+	Bloated      ProofKind = "bloated"       // as many signers as fit in a message
+	BadSignature ProofKind = "bad-signature" // sound but for its last vote, and never the same twice
+	Replay       ProofKind = "replay"        // valid, and long since known
 )
 
-func (a *Ammo) UnmarshalText(text []byte) error {
-	all := []Ammo{Oversized, Bloated, BadSignature, Replay}
-	*a = Ammo(text)
+func (a *ProofKind) UnmarshalText(text []byte) error {
+	all := []ProofKind{Oversized, Bloated, BadSignature, Replay}
+	*a = ProofKind(text)
 	if !slices.Contains(all, *a) {
 		return fmt.Errorf("unknown proofs %q: want one of %v", text, all)
 	}
@@ -47,7 +47,7 @@ const (
 
 // A Flood says what to send.
 type Flood struct {
-	Proofs    Ammo
+	Proofs    ProofKind
 	Rate      int          // a second
 	Strangers bool         // under a new identity four times a second
 	From      netip.Prefix `json:",omitzero"` // if set, the flood is a siege from these addresses
@@ -116,9 +116,9 @@ func (f *Flooder) caller(flood Flood) (rpc.Caller, func(), error) {
 // padding takes no memory until it is read.
 var padding [oversizedSigners]proof.Signature
 
-func (f *Flooder) shoot(caller rpc.Caller, ammo Ammo, targets []Target, shot uint64) {
+func (f *Flooder) shoot(caller rpc.Caller, kind ProofKind, targets []Target, shot uint64) {
 	maxInFlight := int64(4096)
-	if ammo == Oversized || ammo == Bloated {
+	if kind == Oversized || kind == Bloated {
 		maxInFlight = 16
 	}
 	if len(targets) == 0 || f.inFlight.Load() >= maxInFlight {
@@ -127,16 +127,16 @@ func (f *Flooder) shoot(caller rpc.Caller, ammo Ammo, targets []Target, shot uin
 	target := targets[shot%uint64(len(targets))]
 	victim := target.Victims[shot/uint64(len(targets))%uint64(len(target.Victims))]
 	f.inFlight.Add(1)
-	caller.Go(victim, ammo.round(target.Proof, shot), shotTimeout, func(_ wire.Message, err error) {
+	caller.Go(victim, kind.forge(target.Proof, shot), shotTimeout, func(_ wire.Message, err error) {
 		f.inFlight.Add(-1)
-		if err == nil || ammo == Oversized && errors.Is(err, rpc.ErrUnreachable) {
+		if err == nil || kind == Oversized && errors.Is(err, rpc.ErrUnreachable) {
 			f.Delivered.Add(1)
 		}
 	})
 }
 
-// round returns the n'th request of a flood.
-func (a Ammo) round(sound *proof.Proof, n uint64) *wire.Publish {
+// forge returns the n'th request of a flood.
+func (a ProofKind) forge(sound *proof.Proof, n uint64) *wire.Publish {
 	p := *sound
 	switch a {
 	case Oversized:

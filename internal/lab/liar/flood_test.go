@@ -16,8 +16,8 @@ func TestEachFloodFailsWhereItShould(t *testing.T) {
 	net := prooftest.New(5, 7)
 	sound := net.Seat(proof.Prefix{}).Commit("atlas", 1, []byte("final"))
 	net.Stamp(sound)
-	receive := func(a Ammo, n uint64) error {
-		m, err := wire.Decode(wire.Append(nil, a.round(sound, n)))
+	receive := func(a ProofKind, n uint64) error {
+		m, err := wire.Decode(wire.Append(nil, a.forge(sound, n)))
 		if err == nil {
 			_, err = net.Verifier().Verify(&m.(*wire.Publish).Proof, net.Now)
 		}

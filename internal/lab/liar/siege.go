@@ -83,7 +83,7 @@ func (f *Flooder) besiege(ctx context.Context, flood Flood) error {
 // frames returns some rounds, as they go on a stream.
 func (s *siege) frames(sound *proof.Proof) (frames []byte, count int) {
 	for ; len(frames) < framesBytes; count++ {
-		round := wire.Append(nil, s.Proofs.round(sound, rand.Uint64N(1<<32)))
+		round := wire.Append(nil, s.Proofs.forge(sound, rand.Uint64N(1<<32)))
 		frames = binary.BigEndian.AppendUint32(frames, wire.Version<<24|uint32(len(round)))
 		frames = append(binary.BigEndian.AppendUint32(frames, uint32(count)), round...)
 	}

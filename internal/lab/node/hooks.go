@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"lanternpost.org/lanternpost/internal/lab/liar"
-	"lanternpost.org/lanternpost/internal/lab/weather"
+	"lanternpost.org/lanternpost/internal/lab/netem"
 	"lanternpost.org/lanternpost/internal/peer"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -24,7 +24,7 @@ type Script struct {
 	Version    int // a script never replaces a later one
 	Lies       []liar.Lie
 	Flood      liar.Flood `json:",omitzero"`
-	Weather    []weather.Condition
+	Conditions []netem.Condition
 	UplinkMbit float64
 	ClockError time.Duration
 }
@@ -33,7 +33,7 @@ type Script struct {
 type Tally struct {
 	Lies       map[liar.Lie]uint64
 	Flooded    uint64
-	Weathered  map[int]uint64 // by condition
+	Affected   map[int]uint64 // by condition
 	Throttled  uint64
 	WrongTimes uint64
 }
@@ -49,8 +49,8 @@ type hooks struct {
 	liar       liar.Liar
 	flooder    liar.Flooder
 	ownCaller  sync.Once
-	weather    weather.Weather
-	uplink     weather.Uplink
+	emulator   netem.Emulator
+	uplink     netem.Uplink
 	wrongTimes atomic.Uint64
 
 	mu        sync.Mutex // for changes of script
@@ -63,7 +63,7 @@ func newHooks(ctx context.Context, identity proof.Secret, log *slog.Logger) *hoo
 	h.liar.VotingKey = proof.NewSecret()
 	h.liar.Remove = func(ref proof.Ref) error { return h.inStore(func(s *store.Store) error { return s.Remove(ref) }) }
 	h.flooder.Identity, h.flooder.Log, h.flooder.Targets = identity, log, h.targets
-	h.weather.Self = identity.Key()
+	h.emulator.Self = identity.Key()
 	return h
 }
 
@@ -76,7 +76,7 @@ func (h *hooks) follow(s Script) {
 		return
 	}
 	h.script.Store(&s)
-	h.weather.Set(s.Weather)
+	h.emulator.Set(s.Conditions)
 	h.uplink.Cap(s.UplinkMbit)
 	if s.Flood == old.Flood {
 		return
@@ -94,7 +94,7 @@ func (h *hooks) follow(s Script) {
 }
 
 func (h *hooks) tally() Tally {
-	return Tally{h.liar.Told(), h.flooder.Delivered.Load(), h.weather.Affected(), h.uplink.Sent(), h.wrongTimes.Load()}
+	return Tally{h.liar.Told(), h.flooder.Delivered.Load(), h.emulator.Affected(), h.uplink.Sent(), h.wrongTimes.Load()}
 }
 
 // declaredUplink tells a throttled peer its cap, as its volunteer would.
@@ -119,7 +119,7 @@ func (h *hooks) wrapHandler(honest rpc.Handler) rpc.Handler {
 }
 
 func (h *hooks) wrapCaller(caller rpc.Caller) rpc.Caller {
-	caller = h.uplink.WrapCaller(h.weather.Wrap(caller))
+	caller = h.uplink.WrapCaller(h.emulator.Wrap(caller))
 	// The node's own caller comes first. A steward wraps another for each audit.
 	h.ownCaller.Do(func() { h.flooder.Caller = caller })
 	return caller
@@ -137,7 +137,7 @@ func (h *hooks) inStore(f func(*store.Store) error) error {
 // targets returns a few proofs from each of the peer's seats, with its fellow members.
 func (h *hooks) targets() (targets []liar.Target) {
 	const perSeat = 16
-	p, honest, self := h.peer.Load(), h.honest.Load(), h.weather.Self
+	p, honest, self := h.peer.Load(), h.honest.Load(), h.emulator.Self
 	if p == nil || honest == nil {
 		return nil
 	}

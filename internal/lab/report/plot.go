@@ -16,7 +16,7 @@ import (
 const (
 	plotWidth  = 820
 	plotHeight = 180
-	laneHeight = 22
+	rowHeight  = 22
 
 	maxSteps     = 240
 	maxTimeTicks = 12
@@ -150,20 +150,20 @@ func countPlot(title string, axis timeAxis, all ...series) plot {
 	return p
 }
 
-// faultPlot has a lane for each kind of fault, and a bar for each fault.
+// faultPlot has a row for each kind of fault, and a bar for each fault.
 func faultPlot(axis timeAxis, faults []history.Fault) plot {
 	const thinnest = 3
-	p := axis.plot("Faults (grey: never undone)", laneHeight)
+	p := axis.plot("Faults (grey: never undone)", rowHeight)
 	for _, f := range faults {
-		lane := slices.IndexFunc(p.YTicks, func(t tick) bool { return t.Label == string(f.Kind) })
-		if lane < 0 {
-			lane = len(p.YTicks)
-			p.YTicks = append(p.YTicks, tick{At: float64(lane)*laneHeight + laneHeight/2, Label: string(f.Kind)})
-			p.Height = float64(lane+1) * laneHeight
+		row := slices.IndexFunc(p.YTicks, func(t tick) bool { return t.Label == string(f.Kind) })
+		if row < 0 {
+			row = len(p.YTicks)
+			p.YTicks = append(p.YTicks, tick{At: float64(row)*rowHeight + rowHeight/2, Label: string(f.Kind)})
+			p.Height = float64(row+1) * rowHeight
 		}
 		width := axis.x(cmp.Or(f.Until, axis.length)) - axis.x(f.At)
 		p.Bars = append(p.Bars, bar{
-			X: axis.x(f.At), Y: p.YTicks[lane].At, Width: round(max(thinnest, width)), Lasting: f.Until == 0,
+			X: axis.x(f.At), Y: p.YTicks[row].At, Width: round(max(thinnest, width)), Lasting: f.Until == 0,
 			Tip: fmt.Sprintf("%s at %v; nodes: %d. %s", f.Kind, f.At.Round(time.Millisecond), len(f.Nodes), f.Detail),
 		})
 	}

@@ -20,7 +20,7 @@ func (r *runner) newReader(shared *client.Network) (*client.Network, error) {
 		}
 	}
 	config := client.Config{Genesis: r.bed.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller {
-		return tap{r.bed.Weathered(c), countRoutes}
+		return tap{r.bed.Impaired(c), countRoutes}
 	}}
 	if r.Scenario.Load.Readers == scenario.Cold {
 		config.RoutesOf = shared

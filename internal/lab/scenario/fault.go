@@ -44,16 +44,16 @@ type Fault struct {
 	Stewards int
 	Holding  *int // draws the peers from the cohort of the block with this number
 
-	Age       time.Duration // roll-back
-	Lose      string        // partition: "in" or "out" loses only those messages
-	RoundTrip time.Duration `toml:"round_trip"` // delay
-	Mbit      float64       // throttle
-	By        time.Duration // skew
-	Lies      []liar.Lie    // lie
-	Proofs    liar.Ammo     // flood
-	Rate      Amount        // flood: a second, from each attacker
-	Strangers bool          // flood: under ever-new identities
-	From      netip.Prefix  // flood: makes it a siege, from these addresses
+	Age       time.Duration  // roll-back
+	Lose      string         // partition: "in" or "out" loses only those messages
+	RoundTrip time.Duration  `toml:"round_trip"` // delay
+	Mbit      float64        // throttle
+	By        time.Duration  // skew
+	Lies      []liar.Lie     // lie
+	Proofs    liar.ProofKind // flood
+	Rate      Amount         // flood: a second, from each attacker
+	Strangers bool           // flood: under ever-new identities
+	From      netip.Prefix   // flood: makes it a siege, from these addresses
 }
 
 // Begins returns when the nodes must be drawn, which for a roll-back is when their disks are copied.

@@ -35,7 +35,7 @@ func (w *world) block(name string) proof.BlockID { return proof.NewBlockID(w.key
 // act has some client do something. A short limit is a client that crashes half way.
 func (w *world) act() {
 	c, name := pick(w, w.clients...), pick(w, w.names...)
-	limit := pick(w, 3*time.Second, 3*time.Second, 3*time.Second, time.Millisecond+w.upTo(8*w.weather.delay))
+	limit := pick(w, 3*time.Second, 3*time.Second, 3*time.Second, time.Millisecond+w.upTo(8*w.conditions.delay))
 	c.spawn(limit, func(t *task) {
 		t.hidden = w.blinkers(w.block(name))
 		switch dice := w.rand.IntN(20); {

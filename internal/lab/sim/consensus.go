@@ -72,7 +72,7 @@ func (c *consensus) round() {
 	c.mempool, c.wanted = nil, false
 	c.record(c.log[len(c.log)-1].applyTo(c.state))
 	for _, s := range present {
-		s.do(c.upTo(c.weather.delay), s.catchUp)
+		s.do(c.upTo(c.conditions.delay), s.catchUp)
 	}
 }
 

@@ -63,7 +63,7 @@ func (w *world) plan() {
 		return
 	}
 	for range 6 {
-		w.after(w.upTo(turmoil), func() { w.burst(4, 20*w.weather.delay) })
+		w.after(w.upTo(turmoil), func() { w.burst(4, 20*w.conditions.delay) })
 	}
 }
 

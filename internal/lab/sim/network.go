@@ -9,21 +9,21 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// weather is how the network treats messages until the faults are over.
-type weather struct {
+// conditions are how the network treats messages until the faults are over.
+type conditions struct {
 	delay      time.Duration // usual, at most
 	loss, late float64       // shares of all messages
 }
 
 // flight returns how long a message between two hosts takes, or false if it is lost.
 func (w *world) flight(a, b *host) (time.Duration, bool) {
-	d := w.upTo(w.weather.delay)
+	d := w.upTo(w.conditions.delay)
 	switch {
 	case w.calm:
 		return d, true
-	case a.cutUntil > w.now || b.cutUntil > w.now || a.shuns(b) || b.shuns(a) || w.chance(w.weather.loss/2):
+	case a.cutUntil > w.now || b.cutUntil > w.now || a.shuns(b) || b.shuns(a) || w.chance(w.conditions.loss/2):
 		return 0, false
-	case w.chance(w.weather.late):
+	case w.chance(w.conditions.late):
 		return d + w.upTo(pick(w, 200*time.Millisecond, time.Second, 6*time.Second)), true
 	}
 	return d, true

@@ -59,16 +59,16 @@ type world struct {
 	trace  io.Writer
 	result Result
 
-	keys     *prooftest.Network
-	genesis  *proof.Genesis
-	verifier *proof.Verifier // shared, which spares signature checks and changes no verdict
-	weather  weather
-	scratch  []byte // for encoding messages
-	sleepy   bool   // there are few calls, so that later ones do not cover up for earlier
-	pruning  bool   // some writes order older revisions dropped
-	bluffing bool   // cohorts tell former holders that their copies are pruned
-	granting bool   // one client writes by the owner's grant, which may be revoked
-	calm     bool   // the faults are over
+	keys       *prooftest.Network
+	genesis    *proof.Genesis
+	verifier   *proof.Verifier // shared, which spares signature checks and changes no verdict
+	conditions conditions
+	scratch    []byte // for encoding messages
+	sleepy     bool   // there are few calls, so that later ones do not cover up for earlier
+	pruning    bool   // some writes order older revisions dropped
+	bluffing   bool   // cohorts tell former holders that their copies are pruned
+	granting   bool   // one client writes by the owner's grant, which may be revoked
+	calm       bool   // the faults are over
 
 	ledger   *consensus
 	stewards []*steward
@@ -106,7 +106,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	for _, name := range w.names {
 		w.blocks = append(w.blocks, w.block(name))
 	}
-	w.weather = weather{
+	w.conditions = conditions{
 		delay: pick(w, time.Millisecond, 10*time.Millisecond, 40*time.Millisecond),
 		loss:  pick(w, 0, 0.01, 0.1), late: pick(w, 0, 0.02, 0.1),
 	}

@@ -136,7 +136,7 @@ func (s *steward) apply(b *block) {
 		s.ledger.endorse(s, &out)
 	}
 	if len(out.Charters) > 0 && !s.lies() {
-		s.do(s.weather.delay, func() { // by when the others have usually signed
+		s.do(s.conditions.delay, func() { // by when the others have usually signed
 			for _, member := range s.peerServer.ToNudge(out.Charters) {
 				s.Go(member, new(wire.Nudge), time.Second, func(wire.Message, error) {})
 			}

@@ -25,8 +25,8 @@ import (
 	"lanternpost.org/lanternpost/internal/app/localnet"
 	"lanternpost.org/lanternpost/internal/base/ports"
 	"lanternpost.org/lanternpost/internal/lab/fleet"
+	"lanternpost.org/lanternpost/internal/lab/netem"
 	"lanternpost.org/lanternpost/internal/lab/node"
-	"lanternpost.org/lanternpost/internal/lab/weather"
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/transport"
@@ -62,20 +62,20 @@ type Config struct {
 type Bed struct {
 	Genesis *proof.Genesis
 	Owner   proof.Secret // the inviter, and the owner of a registered collection
-	Caller  rpc.Caller   // reaches every node, whatever the weather unless there is a WAN
+	Caller  rpc.Caller   // reaches every node, whatever the conditions, unless there is a WAN
 
 	config    Config
 	fleet     fleet.Fleet // the machines that run the nodes
 	ports     ports.Pool
 	transport *transport.Node
-	weather   weather.Weather // of the packets if there is a WAN, and otherwise of the clients' calls
+	emulator  netem.Emulator // of the packets if there is a WAN, and otherwise of the clients' calls
 	wan       delayLine
 
 	mu         sync.Mutex
 	nodes      []*Node // stewards first
 	byID       map[proof.Key]*Node
 	networks   []*client.Network
-	conditions []weather.Condition
+	conditions []netem.Condition
 	crashes    []error
 
 	division atomic.Pointer[division] // nil unless the peers are confined
@@ -180,7 +180,7 @@ func (b *Bed) add(number int) (*Node, error) {
 		Dir: filepath.Join(c.Dir, place.Name), Local: b.fleet.Runs(number), bed: b, place: place, site: site,
 	}
 	if c.WAN == nil {
-		n.spec.Script.Weather = b.conditions
+		n.spec.Script.Conditions = b.conditions
 	}
 	b.nodes, b.byID[n.ID] = append(b.nodes, n), n
 	return n, nil
@@ -305,9 +305,9 @@ func (b *Bed) Listen(identity proof.Secret) (*transport.Node, error) {
 	return transport.New(transport.Config{Network: b.Genesis.Network, Identity: identity, Listen: addrs})
 }
 
-// Dial returns a client's connections, which suffer the weather and close with b.
+// Dial returns a client's connections, which are subject to the conditions and close with b.
 func (b *Bed) Dial() (*client.Network, error) {
-	network, err := client.Dial(client.Config{Genesis: b.Genesis, WrapCaller: b.Weathered})
+	network, err := client.Dial(client.Config{Genesis: b.Genesis, WrapCaller: b.Impaired})
 	if err != nil {
 		return nil, err
 	}
@@ -317,12 +317,12 @@ func (b *Bed) Dial() (*client.Network, error) {
 	return network, nil
 }
 
-// Weathered returns a caller that suffers the weather of this machine's clients.
-func (b *Bed) Weathered(c rpc.Caller) rpc.Caller {
+// Impaired returns a caller that is subject to the conditions of this machine's clients.
+func (b *Bed) Impaired(c rpc.Caller) rpc.Caller {
 	if b.config.WAN != nil {
 		return c // its packets suffer it
 	}
-	return b.weather.Wrap(c)
+	return b.emulator.Wrap(c)
 }
 
 // PacketsAffected returns how many of a WAN's packets a condition has dropped or delayed.
@@ -330,7 +330,7 @@ func (b *Bed) PacketsAffected(condition int) uint64 {
 	if b.config.WAN == nil {
 		return 0
 	}
-	return b.weather.Affected()[condition]
+	return b.emulator.Affected()[condition]
 }
 
 // ProbeWAN measures the delay that the WAN adds by being slow itself, until ctx
@@ -342,7 +342,7 @@ func (b *Bed) ProbeWAN(ctx context.Context, late func(time.Duration)) error {
 // Block returns the id of a name in the owner's collection.
 func (b *Bed) Block(name string) proof.BlockID { return proof.NewBlockID(b.Owner.Key(), name) }
 
-// Ask puts one question to a node, past any weather.
+// Ask puts one question to a node, past any bad link.
 func Ask[R wire.Message](ctx context.Context, b *Bed, to proof.Contact, request wire.Message) (R, error) {
 	return rpc.Call[R](rpc.NewLink(ctx, b.Caller), to, request, askTimeout)
 }
@@ -383,19 +383,19 @@ func (b *Bed) Cohort(ctx context.Context, name string) ([]*Node, error) {
 }
 
 // Impair puts a condition in force, for this machine's nodes and clients, until lift is called.
-func (b *Bed) Impair(ctx context.Context, c weather.Condition) (lift func()) {
-	b.changeWeather(ctx, func(all []weather.Condition) []weather.Condition { return append(all, c) })
+func (b *Bed) Impair(ctx context.Context, c netem.Condition) (lift func()) {
+	b.changeConditions(ctx, func(all []netem.Condition) []netem.Condition { return append(all, c) })
 	return func() {
-		b.changeWeather(ctx, func(all []weather.Condition) []weather.Condition {
-			return slices.DeleteFunc(all, func(o weather.Condition) bool { return o.ID == c.ID })
+		b.changeConditions(ctx, func(all []netem.Condition) []netem.Condition {
+			return slices.DeleteFunc(all, func(o netem.Condition) bool { return o.ID == c.ID })
 		})
 	}
 }
 
-func (b *Bed) changeWeather(ctx context.Context, change func([]weather.Condition) []weather.Condition) {
+func (b *Bed) changeConditions(ctx context.Context, change func([]netem.Condition) []netem.Condition) {
 	b.mu.Lock()
 	b.conditions = change(slices.Clone(b.conditions))
-	b.weather.Set(b.conditions)
+	b.emulator.Set(b.conditions)
 	b.mu.Unlock()
 	if b.config.WAN != nil {
 		return
@@ -408,7 +408,7 @@ func (b *Bed) changeWeather(ctx context.Context, change func([]weather.Condition
 		return n.Script(ctx, func(s *node.Script) {
 			b.mu.Lock()
 			defer b.mu.Unlock()
-			s.Weather = b.conditions
+			s.Conditions = b.conditions
 		})
 	})
 }

@@ -40,7 +40,7 @@ func (b *Bed) path(from, to *site) (delay time.Duration, lost bool) {
 	if from.dead.Load() || to.dead.Load() {
 		return 0, true
 	}
-	delay, lost = b.weather.OneWay(from.id, to.id)
+	delay, lost = b.emulator.OneWay(from.id, to.id)
 	delay += (w.RoundTrips[from.region][to.region] + rand.N(w.Jitter+1)) / 2
 	return delay, lost || rand.Float64() < w.Loss
 }

@@ -12,7 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/lab/weather"
+	"lanternpost.org/lanternpost/internal/lab/netem"
 	"lanternpost.org/lanternpost/internal/peer/hot"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -61,7 +61,7 @@ type town struct {
 
 type house struct {
 	*hot.Node
-	uplink     weather.Uplink
+	uplink     netem.Uplink
 	unsent     atomic.Int64
 	lies, dies bool
 	read       atomic.Bool // it has sent a reader a piece

@@ -1,4 +1,4 @@
-package weather
+package netem
 
 import (
 	"testing"
@@ -45,7 +45,7 @@ func TestConditionsActInTheirDirection(t *testing.T) {
 		"a client feels a node's delay": {Condition{RoundTrip: trip}, proof.Key{}, b, true, true, trip},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			w := &Weather{Self: c.from}
+			w := &Emulator{Self: c.from}
 			c.Nodes = []proof.Key{a, b}
 			w.Set([]Condition{c.Condition})
 			arrived, answered, took := call(w.Wrap, c.to, &wire.Done{})

@@ -1,8 +1,8 @@
-// Package weather makes a fast, sound network look slow or broken, with no need
+// Package netem is a network emulator. It makes a fast, sound network look slow or broken, with no need
 // for root. It works on calls, above the transport, so it leaves handshakes and
 // the stewards' consensus alone. A network with real packets applies the same
-// conditions to those, through [Weather.OneWay].
-package weather
+// conditions to those, through [Emulator.OneWay].
+package netem
 
 import (
 	"sync"
@@ -24,12 +24,12 @@ type Condition struct {
 	RoundTrip time.Duration
 }
 
-// Weather applies conditions to the calls that one node or client makes.
+// An Emulator applies conditions to the calls that one node or client makes.
 //
 // It is always the caller who does so, for both directions. Only the caller
 // knows both ends, since clients make up their keys; and a handler that slept
 // would hold up the requests behind it, which a slow link does not.
-type Weather struct {
+type Emulator struct {
 	Self proof.Key // zero for a client
 
 	conditions atomic.Pointer[[]condition]
@@ -43,31 +43,31 @@ type condition struct {
 }
 
 // Set replaces the conditions in force.
-func (w *Weather) Set(conditions []Condition) {
+func (e *Emulator) Set(conditions []Condition) {
 	var all []condition
 	for _, c := range conditions {
-		count, _ := w.affected.LoadOrStore(c.ID, new(atomic.Uint64))
+		count, _ := e.affected.LoadOrStore(c.ID, new(atomic.Uint64))
 		inside := make(map[proof.Key]bool)
 		for _, id := range c.Nodes {
 			inside[id] = true
 		}
 		all = append(all, condition{c, inside, count.(*atomic.Uint64)})
 	}
-	w.conditions.Store(&all)
+	e.conditions.Store(&all)
 }
 
 // Affected returns how many messages or packets each condition has cut or delayed.
-func (w *Weather) Affected() map[int]uint64 {
+func (e *Emulator) Affected() map[int]uint64 {
 	counts := make(map[int]uint64)
-	for id, count := range w.affected.Range {
+	for id, count := range e.affected.Range {
 		counts[id.(int)] = count.(*atomic.Uint64).Load()
 	}
 	return counts
 }
 
 // OneWay returns what the conditions do to a message or a packet. A client's key is zero.
-func (w *Weather) OneWay(from, to proof.Key) (delay time.Duration, lost bool) {
-	conditions := w.conditions.Load()
+func (e *Emulator) OneWay(from, to proof.Key) (delay time.Duration, lost bool) {
+	conditions := e.conditions.Load()
 	if conditions == nil {
 		return 0, false
 	}
@@ -82,30 +82,30 @@ func (w *Weather) OneWay(from, to proof.Key) (delay time.Duration, lost bool) {
 	return delay, lost
 }
 
-// Wrap returns a caller that suffers the weather.
-func (w *Weather) Wrap(c rpc.Caller) rpc.Caller { return weathered{w, c} }
+// Wrap returns a caller that is subject to the conditions.
+func (e *Emulator) Wrap(c rpc.Caller) rpc.Caller { return impairedCaller{e, c} }
 
-type weathered struct {
-	*Weather
+type impairedCaller struct {
+	*Emulator
 	caller rpc.Caller
 }
 
-func (w weathered) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
-	oneWay, loseRequest := w.OneWay(w.Self, to.ID)
-	_, loseReply := w.OneWay(to.ID, w.Self)
+func (e impairedCaller) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+	oneWay, loseRequest := e.OneWay(e.Self, to.ID)
+	_, loseReply := e.OneWay(to.ID, e.Self)
 	if oneWay == 0 && !loseRequest && !loseReply {
-		w.caller.Go(to, request, timeout, done)
+		e.caller.Go(to, request, timeout, done)
 		return
 	}
 	if loseRequest || loseReply || 2*oneWay >= timeout {
 		if !loseRequest {
-			time.AfterFunc(oneWay, func() { w.caller.Go(to, request, timeout, func(wire.Message, error) {}) })
+			time.AfterFunc(oneWay, func() { e.caller.Go(to, request, timeout, func(wire.Message, error) {}) })
 		}
 		time.AfterFunc(timeout, func() { done(nil, rpc.ErrUnreachable) })
 		return
 	}
 	time.AfterFunc(oneWay, func() {
-		w.caller.Go(to, request, timeout-2*oneWay, func(reply wire.Message, err error) {
+		e.caller.Go(to, request, timeout-2*oneWay, func(reply wire.Message, err error) {
 			time.AfterFunc(oneWay, func() { done(reply, err) })
 		})
 	})
