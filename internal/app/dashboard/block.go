@@ -25,9 +25,9 @@ type blockPage struct {
 }
 
 type seat struct {
-	Peer  proof.Key
-	Mood  mood
-	State string
+	Peer     proof.Key
+	Severity severity
+	State    string
 }
 
 type revision struct {
@@ -83,7 +83,7 @@ func (d *dashboard) lookUp(ctx context.Context, page *blockPage) (err error) {
 	}
 	page.Verdict = diagnose(page.Where, d.genesis.Threshold)
 	if archive.IsManifest(page.Where.Data) {
-		page.Verdict.Mood, page.Verdict.Headline = unknown, "This folder's manifest: "+strings.ToLower(page.Verdict.Headline)
+		page.Verdict.Severity, page.Verdict.Headline = unknown, "This folder's manifest: "+strings.ToLower(page.Verdict.Headline)
 		page.Reasons = []string{`Its files are in other blocks, which this page does not check. "lanternpost where" checks them all.`}
 	}
 

@@ -97,18 +97,18 @@ type frame struct {
 
 // A verdict is a page's headline.
 type verdict struct {
-	Mood           mood
+	Severity       severity
 	Headline, More string
 }
 
-// A mood is how worried to be, as a class in the style sheet.
-type mood string
+// A severity is how worried to be, as a class in the style sheet.
+type severity string
 
 const (
-	good    mood = "good"
-	mending mood = "mending"
-	bad     mood = "bad"
-	unknown mood = "unknown"
+	good    severity = "good"
+	mending severity = "mending"
+	bad     severity = "bad"
+	unknown severity = "unknown"
 )
 
 func (d *dashboard) frame(title string) frame {

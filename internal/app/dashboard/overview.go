@@ -38,17 +38,17 @@ type overview struct {
 
 // A tile is one cohort on the map.
 type tile struct {
-	Mood   mood
-	Copies string
-	Hint   string
-	Seats  []mood
+	Severity severity
+	Copies   string
+	Hint     string
+	Seats    []severity
 }
 
 func (d *dashboard) overview(w http.ResponseWriter, _ *http.Request) {
 	render(w, http.StatusOK, "overview", d.describe(d.watcher.look()))
 }
 
-func (d *dashboard) describe(seen sight) *overview {
+func (d *dashboard) describe(seen snapshot) *overview {
 	page := &overview{frame: d.frame("Network"), At: seen.at, Sending: seen.sending, CohortSize: d.genesis.CohortSize, Threshold: d.genesis.Threshold}
 	page.Refresh = 3 * d.genesis.Timing.Heartbeat.Std()
 	if d.Peer != nil {
@@ -75,19 +75,19 @@ func (d *dashboard) describe(seen sight) *overview {
 
 func tiles(g *proof.Genesis, s *client.Status) (tiles []tile) {
 	for _, c := range s.ByCohort {
-		t := tile{Mood: good, Copies: fmt.Sprint(c.Complete), Seats: slices.Concat(
-			slices.Repeat([]mood{good}, c.Complete-c.Fetching),
-			slices.Repeat([]mood{mending}, c.Answered-c.Complete+c.Fetching),
-			slices.Repeat([]mood{unknown}, g.CohortSize-c.Answered))}
+		t := tile{Severity: good, Copies: fmt.Sprint(c.Complete), Seats: slices.Concat(
+			slices.Repeat([]severity{good}, c.Complete-c.Fetching),
+			slices.Repeat([]severity{mending}, c.Answered-c.Complete+c.Fetching),
+			slices.Repeat([]severity{unknown}, g.CohortSize-c.Answered))}
 		t.Hint = fmt.Sprintf("Cohort %v has %s. Of %d members, %d answer, %d can save writes and %d have every proof; %d of those still fetch bytes.",
 			c.Prefix, counted(c.Revisions, "revision", "revisions"), g.CohortSize, c.Answered, c.Writable, c.Complete, c.Fetching)
 		switch {
 		case c.Answered <= g.Faults():
-			t.Mood, t.Copies, t.Hint = bad, "?", fmt.Sprintf("Only %d members of cohort %v answer, which is too few to say what it holds.", c.Answered, c.Prefix)
+			t.Severity, t.Copies, t.Hint = bad, "?", fmt.Sprintf("Only %d members of cohort %v answer, which is too few to say what it holds.", c.Answered, c.Prefix)
 		case c.Complete < g.Threshold || c.Writable < g.Threshold:
-			t.Mood = bad
+			t.Severity = bad
 		case c.Complete < g.CohortSize:
-			t.Mood = mending
+			t.Severity = mending
 		}
 		tiles = append(tiles, t)
 	}
@@ -95,7 +95,7 @@ func tiles(g *proof.Genesis, s *client.Status) (tiles []tile) {
 }
 
 // judge returns the verdict of a survey, which may have failed.
-func (d *dashboard) judge(seen sight) survey.Verdict {
+func (d *dashboard) judge(seen snapshot) survey.Verdict {
 	if seen.status == nil {
 		return survey.Judge(d.genesis, new(client.Status))
 	}
@@ -104,8 +104,8 @@ func (d *dashboard) judge(seen sight) survey.Verdict {
 
 var headlines = map[client.State]verdict{
 	client.OK:       {good, "The network is ok", "Every cohort that was asked has every copy, and can save writes."},
-	client.Degraded: {Mood: mending, Headline: "The network is degraded"},
-	client.Damaged:  {Mood: bad, Headline: "The network is damaged"},
+	client.Degraded: {Severity: mending, Headline: "The network is degraded"},
+	client.Damaged:  {Severity: bad, Headline: "The network is damaged"},
 }
 
 func outlook(s *client.Status) string {

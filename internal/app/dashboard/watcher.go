@@ -35,11 +35,11 @@ type watcher struct {
 type round struct {
 	began time.Time
 	done  chan struct{}
-	seen  sight
+	seen  snapshot
 }
 
-// A sight is what a watcher has seen.
-type sight struct {
+// A snapshot is what a watcher has seen.
+type snapshot struct {
 	at      time.Time
 	status  *client.Status // nil if the survey failed
 	history []point
@@ -53,7 +53,7 @@ type point struct {
 }
 
 // look returns the result of the next survey to begin.
-func (w *watcher) look() sight {
+func (w *watcher) look() snapshot {
 	w.mu.Lock()
 	if w.next == nil {
 		w.next = &round{done: make(chan struct{})}
@@ -66,7 +66,7 @@ func (w *watcher) look() sight {
 }
 
 func (w *watcher) run(r, previous *round) {
-	var last sight
+	var last snapshot
 	if previous != nil {
 		<-previous.done
 		time.Sleep(time.Until(previous.began.Add(surveySpacing)))
@@ -79,10 +79,10 @@ func (w *watcher) run(r, previous *round) {
 	close(r.done)
 }
 
-func (w *watcher) survey(last sight) sight {
+func (w *watcher) survey(last snapshot) snapshot {
 	ctx, cancel := context.WithTimeout(w.ctx, surveyTimeout)
 	defer cancel()
-	next := sight{history: last.history}
+	next := snapshot{history: last.history}
 	next.status, _ = w.glance(ctx) // it fails only if nobody answers, and the verdict says so
 	next.at = time.Now()
 	if w.peer != nil {

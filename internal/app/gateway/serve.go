@@ -23,13 +23,13 @@ const (
 // Serve runs a handler until ctx ends, and then lets requests finish for a moment.
 // It answers only requests for an IP address, for localhost, or for one of the given host names.
 func Serve(ctx context.Context, l net.Listener, h http.Handler, hosts ...string) error {
-	lobby := &lobby{idleSince: make(map[net.Conn]time.Time)}
+	conns := &connTracker{idleSince: make(map[net.Conn]time.Time)}
 	server := &http.Server{
-		Handler: lobby.dismiss(checkHost(h, hosts)), ConnState: lobby.track,
+		Handler: conns.limitKeepAlive(checkHost(h, hosts)), ConnState: conns.track,
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: stallLimit, IdleTimeout: time.Minute, MaxHeaderBytes: 64 << 10,
 	}
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(impatientListener{netutil.LimitListener(l, maxConnections)}) }()
+	go func() { failed <- server.Serve(writeDeadlineListener{netutil.LimitListener(l, maxConnections)}) }()
 	select {
 	case err := <-failed:
 		return err
@@ -41,33 +41,33 @@ func Serve(ctx context.Context, l net.Listener, h http.Handler, hosts ...string)
 	return server.Close()
 }
 
-// An impatientListener ends the connections of callers that have stopped reading, which would
+// A writeDeadlineListener ends the connections of callers that have stopped reading, which would
 // otherwise keep their places for ever. The server's own WriteTimeout would end long downloads too.
-type impatientListener struct{ net.Listener }
+type writeDeadlineListener struct{ net.Listener }
 
-func (l impatientListener) Accept() (net.Conn, error) {
+func (l writeDeadlineListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	return impatientConn{conn}, err
+	return writeDeadlineConn{conn}, err
 }
 
-type impatientConn struct{ net.Conn }
+type writeDeadlineConn struct{ net.Conn }
 
-func (c impatientConn) Write(b []byte) (int, error) {
+func (c writeDeadlineConn) Write(b []byte) (int, error) {
 	c.SetWriteDeadline(time.Now().Add(stallLimit))
 	return c.Conn.Write(b)
 }
 
-// A lobby makes room when the server has all the connections that it may,
+// A connTracker makes room when the server has all the connections that it may,
 // or those that are idle or never pause would shut newcomers out.
-type lobby struct {
+type connTracker struct {
 	mu        sync.Mutex
 	open      int
 	idleSince map[net.Conn]time.Time
 	clearing  bool
 }
 
-// dismiss has each reply end its connection while the server is full.
-func (l *lobby) dismiss(h http.Handler) http.Handler {
+// limitKeepAlive has each reply end its connection while the server is full.
+func (l *connTracker) limitKeepAlive(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		l.mu.Lock()
 		full := l.clearing
@@ -79,7 +79,7 @@ func (l *lobby) dismiss(h http.Handler) http.Handler {
 	})
 }
 
-func (l *lobby) track(conn net.Conn, state http.ConnState) {
+func (l *connTracker) track(conn net.Conn, state http.ConnState) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	delete(l.idleSince, conn)
@@ -98,7 +98,7 @@ func (l *lobby) track(conn net.Conn, state http.ConnState) {
 }
 
 // clear closes the connections that have lain idle all through the crowding.
-func (l *lobby) clear() {
+func (l *connTracker) clear() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.clearing = l.open >= maxConnections

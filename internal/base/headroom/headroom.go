@@ -46,8 +46,8 @@ type governor struct {
 
 // watch has collected called after the next collection.
 func (g *governor) watch() {
-	type bait struct{ _ *int } // with a pointer, so that it shares no memory with anything live
-	runtime.AddCleanup(new(bait), (*governor).collected, g)
+	type sentinel struct{ _ *int } // with a pointer, so that it shares no memory with anything live
+	runtime.AddCleanup(new(sentinel), (*governor).collected, g)
 }
 
 func (g *governor) collected() {
