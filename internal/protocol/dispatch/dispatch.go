@@ -72,9 +72,9 @@ type Peer struct {
 	Agent    *membership.Agent
 	Jobs     []repair.Job // that Run starts
 
-	config Config
-	finder *quorum.Client
-	scales quota.Scales
+	config  Config
+	finder  *quorum.Client
+	weights quota.Tracker
 }
 
 // New makes the three parts, each of which calls on the others.
@@ -131,7 +131,7 @@ func (p *Peer) Handle(from proof.Key, request wire.Message) wire.Message {
 		if !p.isSteward(from) {
 			return wire.Fail(wire.ErrForbidden)
 		}
-		return p.scales.Answer(r, p.Agent.Limited)
+		return p.weights.Answer(r, p.Agent.Limited)
 	case *wire.Nudge:
 		if p.isSteward(from) {
 			p.Agent.Nudge()

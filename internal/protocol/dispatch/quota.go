@@ -19,7 +19,7 @@ func (p *Peer) mayWrite(bid *proof.Bid, change *proof.Change) error {
 	if route := p.Member.Route(bid.Block()); route != nil {
 		seat = route.Charter.Prefix
 	}
-	return p.scales.Check(p.config.Store, seat, bid, change, c.QuotaBytes, p.Agent.Spent(c.Owner))
+	return p.weights.Check(p.config.Store, seat, bid, change, c.QuotaBytes, p.Agent.Spent(c.Owner))
 }
 
 func (p *Peer) weigh(task rpc.Task) {
@@ -33,7 +33,7 @@ func (p *Peer) weigh(task rpc.Task) {
 			continue
 		}
 		start := c.Now()
-		if err := p.scales.Update(c.Store, p.Member.Routes()); err != nil {
+		if err := p.weights.Update(c.Store, p.Member.Routes()); err != nil {
 			c.Log.Warn("seats were not weighed", "err", err)
 		}
 		// No weighing takes this long unless the process was paused, which should not put off the next.

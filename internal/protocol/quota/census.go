@@ -1,9 +1,9 @@
 // Package quota keeps each collection near its quota, without any write waiting for a steward.
 //
 // No peer of a large network sees enough of a collection to judge it. So members
-// weigh their seats in the background ([Scales]), each steward goes round the
+// weigh their seats in the background ([Tracker]), each steward goes round the
 // cohorts adding those weights up ([Census]), and heartbeats bring back which
-// collections have spent their quota. A member then refuses to vote for more ([Scales.Check]).
+// collections have spent their quota. A member then refuses to vote for more ([Tracker.Check]).
 // It also refuses by itself once its own cohort has far more than its share of a quota.
 package quota
 

@@ -36,8 +36,8 @@ func cohortLimit(quota int64, prefix proof.Prefix) int64 {
 	return leeway + 2*min(quota>>prefix.Len, math.MaxInt64/4)
 }
 
-// Scales keep the weights of a peer's seats, to judge writes by and to tell the stewards. The zero value has none.
-type Scales struct {
+// A Tracker keeps the weights of a peer's seats, to judge writes by and to tell the stewards. The zero value has none.
+type Tracker struct {
 	mu    sync.Mutex
 	seats map[proof.Prefix]weighing
 
@@ -54,11 +54,11 @@ type weighing struct {
 // Check says why a member, seated under a prefix, may not vote for a change to a collection
 // that has a quota. Spent is the stewards' verdict. What the member holds itself is a
 // part of the collection, so it can refuse on that too, without waiting for them.
-func (sc *Scales) Check(s *store.Store, seat proof.Prefix, bid *proof.Bid, change *proof.Change, quota int64, spent bool) error {
+func (tr *Tracker) Check(s *store.Store, seat proof.Prefix, bid *proof.Bid, change *proof.Change, quota int64, spent bool) error {
 	if change.Size == 0 {
 		return nil
 	}
-	refusal := sc.room(s, seat, bid.Collection, int64(change.Size), quota, spent)
+	refusal := tr.room(s, seat, bid.Collection, int64(change.Size), quota, spent)
 	if errors.Is(refusal, wire.ErrQuota) {
 		if free, err := paysItsWay(s, bid, change); free || err != nil {
 			return err
@@ -68,7 +68,7 @@ func (sc *Scales) Check(s *store.Store, seat proof.Prefix, bid *proof.Bid, chang
 }
 
 // room says why a collection has no room for so many more bytes in a seat.
-func (sc *Scales) room(s *store.Store, seat proof.Prefix, collection proof.Key, size, quota int64, spent bool) error {
+func (tr *Tracker) room(s *store.Store, seat proof.Prefix, collection proof.Key, size, quota int64, spent bool) error {
 	held, limit := s.CollectionBytes(collection), cohortLimit(quota, seat)
 	if spent || held+size > quota {
 		return fmt.Errorf("%w: its %s, old revisions and unfinished writes included, leave no room for this; to free some, delete a block and then prune it",
@@ -77,7 +77,7 @@ func (sc *Scales) room(s *store.Store, seat proof.Prefix, collection proof.Key, 
 	if held+size <= limit {
 		return nil
 	}
-	if over, err := sc.outweighs(s, seat, collection, limit-size); err != nil || !over {
+	if over, err := tr.outweighs(s, seat, collection, limit-size); err != nil || !over {
 		return err
 	}
 	return fmt.Errorf("%w: only %s of it may lie in one cohort, and this block's cohort has that much; prune old revisions, or use another name",
@@ -99,43 +99,43 @@ func paysItsWay(s *store.Store, bid *proof.Bid, change *proof.Change) (bool, err
 
 // outweighs reports whether a collection has over so many bytes in a seat. It weighs the
 // seat again only if the collection has grown, in the whole store, by enough to make it so.
-func (sc *Scales) outweighs(s *store.Store, seat proof.Prefix, collection proof.Key, bytes int64) (bool, error) {
+func (tr *Tracker) outweighs(s *store.Store, seat proof.Prefix, collection proof.Key, bytes int64) (bool, error) {
 	judge := func() (over, sure bool) {
-		w := sc.last(seat)
+		w := tr.last(seat)
 		weight, grown := w.weights[collection], s.CollectionBytes(collection)-w.held[collection]
 		return weight > bytes, weight > bytes || weight+grown <= bytes || grown < grain
 	}
 	if over, sure := judge(); sure {
 		return over, nil
 	}
-	sc.reweighing.Lock()
-	defer sc.reweighing.Unlock()
+	tr.reweighing.Lock()
+	defer tr.reweighing.Unlock()
 	if over, sure := judge(); sure {
 		return over, nil
 	}
-	err := sc.weigh(s, seat, s.Usage().Collections)
-	return sc.last(seat).weights[collection] > bytes, err
+	err := tr.weigh(s, seat, s.Usage().Collections)
+	return tr.last(seat).weights[collection] > bytes, err
 }
 
 // Update weighs the seats, and forgets all others.
-func (sc *Scales) Update(s *store.Store, seats []*wire.Route) error {
+func (tr *Tracker) Update(s *store.Store, seats []*wire.Route) error {
 	held, seated := s.Usage().Collections, make(map[proof.Prefix]bool)
 	for _, route := range seats {
 		seated[route.Charter.Prefix] = true
-		if err := sc.weigh(s, route.Charter.Prefix, held); err != nil {
+		if err := tr.weigh(s, route.Charter.Prefix, held); err != nil {
 			return err
 		}
 	}
-	sc.mu.Lock()
-	defer sc.mu.Unlock()
-	maps.DeleteFunc(sc.seats, func(prefix proof.Prefix, _ weighing) bool { return !seated[prefix] })
+	tr.mu.Lock()
+	defer tr.mu.Unlock()
+	maps.DeleteFunc(tr.seats, func(prefix proof.Prefix, _ weighing) bool { return !seated[prefix] })
 	return nil
 }
 
 // weigh reads the revisions of a seat only if they have changed since it was last weighed.
-func (sc *Scales) weigh(s *store.Store, prefix proof.Prefix, held map[proof.Key]int64) error {
+func (tr *Tracker) weigh(s *store.Store, prefix proof.Prefix, held map[proof.Key]int64) error {
 	summary, err := s.Summary(prefix)
-	w := sc.last(prefix)
+	w := tr.last(prefix)
 	if err == nil && (w.weights == nil || w.of != summary) {
 		w.proven, err = s.Weigh(prefix)
 	}
@@ -150,24 +150,24 @@ func (sc *Scales) weigh(s *store.Store, prefix proof.Prefix, held map[proof.Key]
 	}
 	w.of, w.held = summary, held
 
-	sc.mu.Lock()
-	defer sc.mu.Unlock()
-	if sc.seats == nil {
-		sc.seats = make(map[proof.Prefix]weighing)
+	tr.mu.Lock()
+	defer tr.mu.Unlock()
+	if tr.seats == nil {
+		tr.seats = make(map[proof.Prefix]weighing)
 	}
-	sc.seats[prefix] = w
+	tr.seats[prefix] = w
 	return nil
 }
 
-func (sc *Scales) last(prefix proof.Prefix) weighing {
-	sc.mu.Lock()
-	defer sc.mu.Unlock()
-	return sc.seats[prefix]
+func (tr *Tracker) last(prefix proof.Prefix) weighing {
+	tr.mu.Lock()
+	defer tr.mu.Unlock()
+	return tr.seats[prefix]
 }
 
 // Answer replies to a steward, about the collections that are limited.
-func (sc *Scales) Answer(r *wire.Weigh, limited func(proof.Key) bool) wire.Message {
-	w := sc.last(r.Prefix)
+func (tr *Tracker) Answer(r *wire.Weigh, limited func(proof.Key) bool) wire.Message {
+	w := tr.last(r.Prefix)
 	if w.weights == nil {
 		return wire.Fail(wire.ErrMissing)
 	}

@@ -70,11 +70,11 @@ func TestSpentCollectionTakesOnlyWhatMakesRoom(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	var scales Scales
-	if err := scales.Update(s, []*wire.Route{{Charter: cohort.Charter}}); err != nil {
+	var tracker Tracker
+	if err := tracker.Update(s, []*wire.Route{{Charter: cohort.Charter}}); err != nil {
 		t.Fatal(err)
 	}
-	weights := scales.Answer(new(wire.Weigh), func(proof.Key) bool { return true }).(*wire.Weights).Weights
+	weights := tracker.Answer(new(wire.Weigh), func(proof.Key) bool { return true }).(*wire.Weights).Weights
 	if !slices.Equal(weights, []wire.Weight{{Collection: net.Owner.Key(), Bytes: 300}}) {
 		t.Errorf("the seat weighs %v", weights)
 	}
@@ -91,7 +91,7 @@ func TestSpentCollectionTakesOnlyWhatMakesRoom(t *testing.T) {
 		"a prune":                  {proof.Change{Size: 100, KeepFrom: at(2)}, true, false},
 		"a write posing as one":    {proof.Change{Size: 101, KeepFrom: at(2)}, true, true},
 	} {
-		if err := scales.Check(s, proof.Prefix{}, &last.Proposal.Bid, &c.change, 400, c.spent); errors.Is(err, wire.ErrQuota) != c.refused {
+		if err := tracker.Check(s, proof.Prefix{}, &last.Proposal.Bid, &c.change, 400, c.spent); errors.Is(err, wire.ErrQuota) != c.refused {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -101,14 +101,14 @@ func TestVotesThatAreNeverPublishedCountAndPublishedOnesCountOnce(t *testing.T) 
 	const blocks, size = 150, 10
 	net := prooftest.New(5, 7)
 	cohort, s := net.Seat(proof.Prefix{}), storetest.NewDisk(proof.StoreID{1}).Open()
-	var scales Scales
+	var tracker Tracker
 	var proofs []*proof.Proof
 	weighs := func(want int64) {
 		t.Helper()
-		if err := scales.Update(s, []*wire.Route{{Charter: cohort.Charter}}); err != nil {
+		if err := tracker.Update(s, []*wire.Route{{Charter: cohort.Charter}}); err != nil {
 			t.Fatal(err)
 		}
-		if got := scales.last(proof.Prefix{}).weights[net.Owner.Key()]; got != want || s.CollectionBytes(net.Owner.Key()) != want {
+		if got := tracker.last(proof.Prefix{}).weights[net.Owner.Key()]; got != want || s.CollectionBytes(net.Owner.Key()) != want {
 			t.Fatalf("the seat weighs %d and the collection %d, want %d", got, s.CollectionBytes(net.Owner.Key()), want)
 		}
 	}
@@ -120,7 +120,7 @@ func TestVotesThatAreNeverPublishedCountAndPublishedOnesCountOnce(t *testing.T) 
 		}
 	}
 	weighs(blocks * size)
-	if err := scales.Check(s, proof.Prefix{}, &proofs[0].Proposal.Bid, &proof.Change{Size: 1}, blocks*size, false); !errors.Is(err, wire.ErrQuota) {
+	if err := tracker.Check(s, proof.Prefix{}, &proofs[0].Proposal.Bid, &proof.Change{Size: 1}, blocks*size, false); !errors.Is(err, wire.ErrQuota) {
 		t.Fatalf("one more vote: %v", err)
 	}
 
@@ -138,14 +138,14 @@ func TestNamesAimedAtOneCohortCannotPutAWholeQuotaThere(t *testing.T) {
 	const quota = 256 * mib
 	net, s := prooftest.New(5, 7), storetest.NewDisk(proof.StoreID{1}).Open()
 	cohort, target, data := net.Seat(proof.Prefix{}), proof.Prefix{Len: 6}, make([]byte, mib)
-	var scales Scales // never updated, as if the writer were quicker than the weighing
+	var tracker Tracker // never updated, as if the writer were quicker than the weighing
 	names, stored := 0, int64(0)
 	write := func(aimed bool) error {
 		for names++; target.Contains(proof.NewBlockID(net.Owner.Key(), fmt.Sprint(names))) != aimed; {
 			names++
 		}
 		p := &cohort.Commit(fmt.Sprint(names), 1, data).Proposal
-		if err := scales.Check(s, p.Block().Prefix(target.Len), &p.Bid, &p.Change, quota, false); err != nil {
+		if err := tracker.Check(s, p.Block().Prefix(target.Len), &p.Bid, &p.Change, quota, false); err != nil {
 			return err
 		}
 		stored += mib
