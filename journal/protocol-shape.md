@@ -19,7 +19,7 @@ The stand-in had bugs of its own, too: four of the first 27 failing seeds were i
 - **Goroutines under a fake clock.** That is ordinary code, but the scheduler's choices cannot be replayed from a seed.
 - **Sequential functions, run as coroutines.** A write reads from top to bottom, and a seed replays exactly. We built only this one.
 
-Membership had been left out because it needs more than a link: it starts errands, cancels handovers and is woken by news. Those three things are `rpc.Task`, which is 100 lines.
+Membership had been left out because it needs more than a link: it starts background work, cancels handovers and is woken by news. Those three things are `rpc.Task`, which is 100 lines.
 With it, membership and repair lost their channels and contexts and kept their logic.
 
 | measured | with the stand-in (`3cfcf82`) | whole (`ddfec05`) |

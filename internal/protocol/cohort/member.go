@@ -56,7 +56,7 @@ type Member struct {
 	Config
 	genesis *proof.Genesis
 
-	stripes [256]stripe
+	shards [256]shard
 
 	// superseded holds when each old charter was first known to have a successor.
 	superseded *recent.Map[proof.Hash, time.Time]

@@ -7,8 +7,8 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// A stripe orders the votes and promises of some blocks.
-type stripe struct {
+// A shard orders the votes and promises of some blocks.
+type shard struct {
 	sync.Mutex
 	unsent map[proof.BlockID]*unsent
 
@@ -27,25 +27,25 @@ type unsent struct {
 	refs  []proof.Ref
 }
 
-func (m *Member) stripe(block proof.BlockID) *stripe {
-	return &m.stripes[block[len(block)-1]] // a cohort's blocks share their first bytes
+func (m *Member) shard(block proof.BlockID) *shard {
+	return &m.shards[block[len(block)-1]] // a cohort's blocks share their first bytes
 }
 
 func (m *Member) lock(block proof.BlockID) (unlock func()) {
-	s := m.stripe(block)
+	s := m.shard(block)
 	s.Lock()
 	return s.Unlock
 }
 
 // fits reports whether ref is above every vote that has left, and rivals none that has not.
-func (s *stripe) fits(ref proof.Ref) bool {
+func (s *shard) fits(ref proof.Ref) bool {
 	u := s.unsent[ref.Block]
 	return u != nil && ref.Revision.After(u.above) &&
 		!slices.ContainsFunc(u.refs, func(o proof.Ref) bool { return o.Revision == ref.Revision && o != ref })
 }
 
 // begin notes a vote on ref. Highest is the block's highest vote before it.
-func (s *stripe) begin(ref proof.Ref, highest proof.Revision) {
+func (s *shard) begin(ref proof.Ref, highest proof.Revision) {
 	if s.unsent == nil {
 		s.unsent = make(map[proof.BlockID]*unsent)
 	}
@@ -57,7 +57,7 @@ func (s *stripe) begin(ref proof.Ref, highest proof.Revision) {
 }
 
 // end must come before the vote on ref leaves, or if it never will.
-func (s *stripe) end(ref proof.Ref) {
+func (s *shard) end(ref proof.Ref) {
 	s.Lock()
 	defer s.Unlock()
 	u := s.unsent[ref.Block]

@@ -10,7 +10,7 @@ func TestVotesMayBeOutOfTurnOnlyUntilAHigherOneLeaves(t *testing.T) {
 	at := func(seq uint64, content byte) proof.Ref {
 		return proof.Ref{Revision: proof.Revision{Term: 1, Seq: seq}, Hash: proof.Hash{content}}
 	}
-	var s stripe
+	var s shard
 	expect := func(ref proof.Ref, want bool) {
 		t.Helper()
 		if s.fits(ref) != want {

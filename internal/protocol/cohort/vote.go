@@ -23,7 +23,7 @@ func (m *Member) vote(r *wire.Propose) wire.Message {
 	case refusal != nil:
 		return reply(refusal, m.syncIfHeld(ref)) // its proof may have come first
 	}
-	defer m.stripe(ref.Block).end(ref)
+	defer m.shard(ref.Block).end(ref)
 	admitted := m.Store.Changes()
 	if m.HoldVote != nil {
 		m.HoldVote(r)
@@ -58,7 +58,7 @@ func (m *Member) permit(r *wire.MayWrite) (wire.Message, error) {
 
 // admit checks a proposal and its bytes, and records them.
 func (m *Member) admit(r *wire.Propose, ref proof.Ref) (wire.Message, error) {
-	p, arriving := &r.Proposal, &m.stripe(ref.Block).arriving
+	p, arriving := &r.Proposal, &m.shard(ref.Block).arriving
 	arriving.RLock()
 	defer arriving.RUnlock()
 	if err := m.MayWrite(&p.Bid, &p.Change); err != nil {
@@ -75,7 +75,7 @@ func (m *Member) admit(r *wire.Propose, ref proof.Ref) (wire.Message, error) {
 
 // awaitArrivals returns once the proposals that are being admitted for a block are in the store.
 func (m *Member) awaitArrivals(block proof.BlockID) {
-	arriving := &m.stripe(block).arriving
+	arriving := &m.shard(block).arriving
 	arriving.Lock()
 	defer arriving.Unlock()
 }
@@ -96,15 +96,15 @@ func (m *Member) record(r *wire.Propose, ref proof.Ref) (wire.Message, error) {
 	if held := m.reservation(&r.Proposal.Bid, ref.Block); held != nil && !honours(r, ref, held) {
 		return &wire.Outbid{Reservation: held}, nil
 	}
-	stripe := m.stripe(ref.Block)
+	shard := m.shard(ref.Block)
 	inTurn := top.Pending == ref || ref.Revision.After(highest(top).Revision)
-	if !inTurn && !(ref.Revision.After(top.Newest.Revision) && stripe.fits(ref)) {
+	if !inTurn && !(ref.Revision.After(top.Newest.Revision) && shard.fits(ref)) {
 		return m.outbid(top)
 	}
 	if err := m.Store.AddPending(&r.Proposal, r.Bytes); err != nil {
 		return nil, err
 	}
-	stripe.begin(ref, highest(top).Revision)
+	shard.begin(ref, highest(top).Revision)
 	return nil, nil
 }
 

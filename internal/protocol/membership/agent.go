@@ -67,7 +67,7 @@ type Agent struct {
 
 	mu    sync.Mutex
 	seats map[seatID]*seat
-	busy  map[string]bool // errands in progress, by name
+	busy  map[string]bool // background tasks in progress, by name
 }
 
 // New returns an agent.
@@ -208,10 +208,10 @@ func (a *Agent) heed(task rpc.Task, b *beat) (settled bool) {
 	for i, lease := range b.leases {
 		from := b.from[i]
 		if a.spent.edition(from.ID) != lease.Spent {
-			a.errand(task, "spent/"+from.ID.String(), func(link rpc.Link) { a.followSpent(link, from) })
+			a.background(task, "spent/"+from.ID.String(), func(link rpc.Link) { a.followSpent(link, from) })
 		}
 		if a.registry.behind(from.ID, lease.Registry) {
-			a.errand(task, "registry/"+from.ID.String(), func(link rpc.Link) { a.followRegistry(link, from) })
+			a.background(task, "registry/"+from.ID.String(), func(link rpc.Link) { a.followRegistry(link, from) })
 		}
 	}
 	a.checkStore(b)
@@ -251,7 +251,7 @@ func (a *Agent) enrol(task rpc.Task, b *beat) bool {
 	default:
 		return true
 	}
-	a.errand(task, "enrol", func(link rpc.Link) {
+	a.background(task, "enrol", func(link rpc.Link) {
 		err := council.Submit(link, a.verifier, a.sign(body), true)
 		switch {
 		case err == nil:
@@ -271,16 +271,16 @@ func (a *Agent) sign(body record.Body) *record.Tx {
 	return record.Sign(a.genesis.Network, a.Identity, body)
 }
 
-// errand runs f in the background, unless the last errand of that name is still running.
-func (a *Agent) errand(task rpc.Task, name string, f func(rpc.Link)) {
+// background runs f in the background, unless the last task of that name is still running.
+func (a *Agent) background(task rpc.Task, name string, f func(rpc.Link)) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.busy[name] {
 		return
 	}
 	a.busy[name] = true
-	task.Go(func(errand rpc.Task) {
-		f(errand.Link())
+	task.Go(func(child rpc.Task) {
+		f(child.Link())
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		delete(a.busy, name)

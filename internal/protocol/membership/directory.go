@@ -55,7 +55,7 @@ func (a *Agent) Locate(r *wire.Locate) *wire.Located {
 func (a *Agent) keepHouse(task rpc.Task, n int) {
 	routes := a.Member.Routes()
 	if n%beatsPerDirectory == 0 || len(routes) > 0 && len(a.Hints(proof.BlockID(a.Identity.Key()))) == 0 {
-		a.errand(task, "directory", func(link rpc.Link) {
+		a.background(task, "directory", func(link rpc.Link) {
 			request := &wire.FetchDirectory{Home: proof.BlockID(a.Identity.Key())}
 			d, err := council.Any[*wire.Directory](link, a.verifier, request, nil)
 			if err == nil && proof.Digest("directory", d) != proof.Digest("directory", a.directory.Load()) {
@@ -66,10 +66,10 @@ func (a *Agent) keepHouse(task rpc.Task, n int) {
 	}
 	if n%beatsPerAddresses == 0 && len(routes) > 0 {
 		prefix := routes[n/beatsPerAddresses%len(routes)].Charter.Prefix
-		a.errand(task, "addresses", func(link rpc.Link) { a.refresh(link, prefix) })
+		a.background(task, "addresses", func(link rpc.Link) { a.refresh(link, prefix) })
 	}
 	if n%beatsPerSave == 0 && a.dirty.Swap(false) {
-		a.errand(task, "save", func(rpc.Link) { a.save() })
+		a.background(task, "save", func(rpc.Link) { a.save() })
 	}
 }
 

@@ -102,7 +102,7 @@ func (a *Agent) heedSeats(task rpc.Task, b *beat) (settled bool) {
 
 	for _, route := range a.Member.Routes() {
 		if ch := &route.Charter; gone(seatID{ch.Prefix, ch.Term}) {
-			a.errand(task, "successors/"+ch.Prefix.String(), func(link rpc.Link) {
+			a.background(task, "successors/"+ch.Prefix.String(), func(link rpc.Link) {
 				a.refresh(link, ch.Prefix)
 				a.Moved(&ch.Charter)
 			})
