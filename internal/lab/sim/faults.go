@@ -63,7 +63,7 @@ func (w *world) plan() {
 		return
 	}
 	for range 6 {
-		w.after(w.upTo(turmoil), func() { w.burst(4, 20*w.weather.delay) })
+		w.after(w.upTo(turmoil), func() { w.burst(4, 20*w.conditions.delay) })
 	}
 }
 
@@ -355,7 +355,7 @@ func (w *world) restoreOldDisk() {
 // forgetMark lets an old disk pass for one that only crashed, as it can if the stewards have crashed too.
 func (w *world) forgetMark(p *peer) {
 	for _, s := range w.stewards {
-		s.desk.Marks.Note(p.id, wire.StoreMark{})
+		s.peerServer.Marks.Note(p.id, wire.StoreMark{})
 		s.saveMarks()
 	}
 }

@@ -18,8 +18,8 @@ import (
 // A sharedID names a charter or an anchor by the start of its hash. Zero is none.
 type sharedID uint64
 
-func (sh shelf) sharedKey(id sharedID) []byte {
-	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), byte(sh)), uint64(id))
+func (ks keyspace) sharedKey(id sharedID) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), byte(ks)), uint64(id))
 }
 
 // A share counts the users of a shared value. In a replay they can come before
@@ -43,7 +43,7 @@ func (sh share) live() seglog.Extent {
 }
 
 func (s *Store) share(id sharedID) (sh share) {
-	s.decode(s.index.Get(shareShelf.sharedKey(id)), &sh)
+	s.decode(s.index.Get(shareSpace.sharedKey(id)), &sh)
 	return sh
 }
 
@@ -53,11 +53,11 @@ func (s *Store) editShare(id sharedID, edit func(*share)) {
 	edit(&next)
 	s.moveRecord(old.live(), next.live())
 	if next != (share{}) {
-		s.index.Put(shareShelf.sharedKey(id), s.encode(&next))
+		s.index.Put(shareSpace.sharedKey(id), s.encode(&next))
 		return
 	}
-	s.index.Delete(shareShelf.sharedKey(id))
-	s.index.Delete(valueShelf.sharedKey(id))
+	s.index.Delete(shareSpace.sharedKey(id))
+	s.index.Delete(valueSpace.sharedKey(id))
 	s.shared.Delete(id)
 }
 
@@ -86,7 +86,7 @@ func (r *sharedRecord) Code(c *codec.Coder) {
 
 func (r *sharedRecord) apply(s *Store, at seglog.Place) {
 	s.editShare(r.id, func(sh *share) { sh.record = at.Meta })
-	s.index.Put(valueShelf.sharedKey(r.id), bytes.Clone(r.encoding))
+	s.index.Put(valueSpace.sharedKey(r.id), bytes.Clone(r.encoding))
 	s.shared.Delete(r.id)
 }
 
@@ -99,7 +99,7 @@ type sharedValue struct {
 func (s *Store) sharedValue(id sharedID) *sharedValue {
 	v, ok := s.shared.Get(id)
 	if !ok {
-		if encoding := s.index.Get(valueShelf.sharedKey(id)); encoding != nil {
+		if encoding := s.index.Get(valueSpace.sharedKey(id)); encoding != nil {
 			v = &sharedValue{encoding: encoding}
 			s.shared.Put(id, v)
 		}
