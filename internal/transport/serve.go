@@ -137,7 +137,9 @@ func (s *session) run() error {
 	for first := true; ; first = false {
 		if s.window.full() {
 			s.node.counters.Count(flow.WindowWait)
-			s.window.await()
+			if !s.window.await(s.node.closed) {
+				return errClosed
+			}
 		}
 		if err := s.payFine(); err != nil {
 			return err

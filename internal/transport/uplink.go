@@ -34,7 +34,7 @@ type uplink struct {
 
 func newUplink(n *Node, bytesPerSecond int64) *uplink {
 	u := &uplink{node: n, shaper: flow.NewShaper(bytesPerSecond), queue: flow.NewQueue[*job](uplinkClasses...)}
-	u.timer = time.AfterFunc(time.Hour, u.release)
+	u.timer = time.AfterFunc(time.Hour, func() { n.crew.do(u.release) }) // so that no handler runs once the node has closed
 	u.timer.Stop()
 	return u
 }

@@ -102,3 +102,14 @@ func TestPiecesWaitForTheUplinkBeforeTheyAreReadAndHeadsPassThem(t *testing.T) {
 		calls.Wait()
 	})
 }
+
+func TestANodeClosesThoughRequestsAreWaitingForItsUplink(t *testing.T) {
+	s, c := start(t, Config{Listen: []string{anyTCP}, MaxBytesPerSecond: 2 << 20}, library), start(t, Config{StreamsOnly: true}, nil)
+	for range 200 {
+		begin(c, contact(s), query(len(content)), patience)
+	}
+	for s.counters[flow.UplinkWait].Load() == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	must(t, s.Close())
+}

@@ -45,10 +45,16 @@ func (w *window) give(l load) {
 	}
 }
 
-func (w *window) await() {
+// await returns once there is room, or reports false if the node has closed and will serve no more.
+func (w *window) await(closed <-chan struct{}) bool {
 	for w.full() {
-		<-w.freed
+		select {
+		case <-w.freed:
+		case <-closed:
+			return false
+		}
 	}
+	return true
 }
 
 // weight returns the room that a job takes in the window until it has a reply.
