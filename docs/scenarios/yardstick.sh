@@ -72,11 +72,11 @@ for name in "${names[@]}"; do
 		[$name, "reads \(.reads | calls)", "p99.9 \(.reads.p999_ms | ms)", "writes \(.writes | calls)"]
 		+ if .wan_lateness and .repair.seconds > 0 and .writes.count > 0 then [
 			"small \(.small_reads | calls)", "large \(.large_reads | calls)", "calm \(.calm_reads.p99_ms | ms)",
-			"damaged \(.damaged_reads.p99_ms | ms)", "worst \(.worst_window.p99_ms | ms)", "repair \(.repair.seconds | round)s",
+			"damaged \(.damaged_reads.p99_ms | ms)", "worst \(.worst_window.p99_ms | ms)", "repair \(.repair.seconds | round)s", "left \(.repair.left)",
 			"line \(.wan_lateness | calls)"
 		] else ["by10s \([.windows[].p99_ms | ms | tostring] | join(","))"] end
 		+ ["unconfirmed \(100 * .unconfirmed_share | tenths)%", "cpu \(.cpu_ms_per_op | tenths)ms", "pss \(.peer_pss_max_mib | round)", "took \($took)s"]
-		+ if .violations > 0 or .failures != [] then ["FAILED: \(.violations) violations; \(.failures[0] // "" | .[:80])"] else [] end
+		+ if .violations > 0 or .failures != [] then ["FAILED: \(.violations) violations \([.check.promises[] | select(.violated > 0) | .promise]); \(.failures[0] // "" | .[:80])"] else [] end
 		| join(" ")' "$out/$name.json"
 	jq -e '.violations == 0 and .failures == []' "$out/$name.json" >/dev/null || status=1
 done

@@ -1,0 +1,36 @@
+# The yardstick
+
+**What ships.** Latency is judged on three built-in scenarios, `town`, `home` and `world`: a storm on real packets, with readers who know nothing but the genesis, and the timers of a public network.
+[lab.md](../docs/lab.md#three-networks) describes them, and [performance.md](../docs/performance.md#the-yardstick) has the figures of `ac73bdf`, which is the old control of load under the new lab.
+
+## The problem
+
+We had tuned on loopback, with warm readers and timers twenty to a hundred times as quick as those that ship. There a storm's read p99 was 8 ms.
+The lab's delay line had one round trip for everybody and no limit on what a peer received. A killed peer's kernel reset its connections, and partitions were imitated above the transport.
+
+The first runs showed how much that had hidden. The same product, measured, has a p99 of 614 ms in `town`. In `home` it misses 6% of reads and 28% of writes, and restores about half a copy a second among 15 peers.
+
+## Options
+
+| question | options | choice, and why |
+|---|---|---|
+| What delays the packets? | The kernel's netem; our own line through TUN devices; many machines | Our own. The kernels that we test on have no netem, and many machines cannot be had for every change. |
+| Does the line tell the truth? | Trust it; measure it | Every run probes it. In `town` it adds 0.5 ms to a round trip at the median and 4 to 19 ms at p99, where a plain timer in the same process is 3 to 5 ms late (measured). |
+| Which timers are cut? | All, in proportion; only the wait for the dead | Only that one, from ten minutes to 40 s. Leases, audits and reconciliation decide what a reader meets. |
+| When is a size drawn? | Once for each block; for each write | For each write. The busiest block takes a sixth of the calls (calculated), so its one draw would decide the run. |
+| Is the imitation of delay and partition on calls deleted? | Delete; keep | Kept, because tests that run without root need it. One set of conditions now serves both calls and packets. |
+| Is `cold` dropped? | Drop; keep | Kept. It demands that every liar be reported, which three minutes with one audit a minute cannot. |
+| Does unfinished repair fail a run? | Fail; only report it | It fails, as in every other scenario, although `ac73bdf` therefore fails `home` and `world`. |
+
+The line calculates every packet's times from when it was sent. So a late wake-up delays some packets, and never slows a link.
+
+**A check against real machines.** With cold readers, no liars and 30 peers, one run of `town` gave a p50 and p99 of 116 and 158 ms up to 64 KB, and 150 and 250 ms above.
+One run on 60 machines with a peer each had given 115 and 160, and 154 and 266. We have no such check of `home` or `world`.
+
+## What failed, and our wrong guesses
+
+- We expected the old product to be slow in `home` and `world`, but to pass. We first allowed repair five minutes, and it had not ended when we stopped those runs, two and four minutes after the storm. The runs now stop in about four minutes whatever repair does.
+- Founding took 38 s, most of it waiting for a heartbeat to tell the peers of the owner's collection. Registering before the peers start made it 5 s.
+- A missed read has no size, so every miss used to count among the small reads. It now counts under the size that it should have returned.
+- Sixty peers do not fit on four cores: the line's p99 was 340 ms. Half of the lab's own processor time goes on passing packets. A busy host does the same harm, and spoiled two rounds of our measurements.
+- One run of `world` reported 53 violations, and our summary had kept only their number. We could not reproduce them. The summary now names the promises.
