@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/survey"
+	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -60,7 +61,8 @@ func (n *Network) diagnose(ctx context.Context, block *proof.BlockID) (explain f
 		if timer != nil {
 			timer.Stop()
 		}
-		if !errors.Is(*err, ErrRefused) && !errors.Is(*err, ErrUnknown) {
+		// A cohort that says it is busy has named the cause, and a probe would add to its load.
+		if !errors.Is(*err, ErrRefused) && !errors.Is(*err, ErrUnknown) || errors.Is(*err, wire.ErrBusy) {
 			return
 		}
 		p := early.Load()

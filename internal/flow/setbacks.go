@@ -14,6 +14,7 @@ const (
 	Hedged                      // a second source was asked, because the first was late
 	Retried                     // a round was made again
 	OverBudget                  // a hedge or a retry was not made, because too many have been
+	Resting                     // a call was refused, because its cohort has just turned away more than the budget could retry
 	Unheard                     // a read went on without a member that was late
 	TermNotOpen                 // a write waited for its cohort's term to open
 	setbackKinds                // how many there are
@@ -23,7 +24,7 @@ const (
 func (s Setback) String() string {
 	return [setbackKinds]string{
 		Queued: "queued", Overloaded: "overloaded", Stalled: "stalled", ToldBusy: "told_busy", Unreachable: "unreachable",
-		Hedged: "hedged", Retried: "retried", OverBudget: "over_budget", Unheard: "unheard", TermNotOpen: "term_not_open",
+		Hedged: "hedged", Retried: "retried", OverBudget: "over_budget", Resting: "resting", Unheard: "unheard", TermNotOpen: "term_not_open",
 	}[s]
 }
 

@@ -33,9 +33,6 @@ const maxYields = 2
 // a revision, and must finish what it finds begun before it may speak of a conflict.
 func (w *write) conditional() (proof.Verified, error) {
 	reservation := &proof.Reservation{Bid: w.bid(), Nonce: w.Change.ID}
-	if w.strain().Writes.Picks(reservation.Revision.Seq) {
-		return proof.Verified{}, errHeldBack
-	}
 	reservation.Sign(w.Writer)
 	top, err := w.reserve(reservation)
 	if err != nil {

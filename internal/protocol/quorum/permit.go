@@ -47,7 +47,7 @@ func (w *write) awaitOpen() error {
 
 // canvass puts a question to the cohort until t members answer it in an open term.
 func (w *write) canvass(question func() wire.Message) error {
-	for {
+	for n := 0; ; n++ {
 		open, route, request := 0, w.route, question()
 		err := w.round(0, func(int) wire.Message { return request }, func(seat int, reply wire.Message) int {
 			var standing wire.Standing
@@ -65,7 +65,10 @@ func (w *write) canvass(question func() wire.Message) error {
 		if w.route != route {
 			continue
 		}
-		if !errors.Is(err, errNotOpen) && !errors.Is(err, wire.ErrBusy) || w.awaitTurn() != nil {
+		if errors.Is(err, wire.ErrBusy) && w.backOff(&route.writesRest, n, w.trip, w.Change.ID[0]) {
+			continue
+		}
+		if !errors.Is(err, errNotOpen) || w.awaitTurn() != nil {
 			return err
 		}
 	}

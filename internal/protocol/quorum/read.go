@@ -30,8 +30,8 @@ func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
 		return Reading{}, err
 	}
 	r := newRead(call{Client: c, link: link, block: q.Block, route: route}, q)
-	if err := r.awaitTurn(); err != nil {
-		return Reading{}, err
+	if err := r.heed(&route.readsRest); err != nil {
+		return Reading{}, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
 	for attempt := 0; ; attempt++ {
 		r.gather()
@@ -43,6 +43,12 @@ func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
 			r.gather()
 		}
 		reading, final, err := r.conclude()
+		if !final && r.overloaded() {
+			if !r.backOff(&r.route.readsRest, attempt, link.Now().Sub(r.askedAt), byte(r.rotation())) {
+				return reading, fmt.Errorf("%w: %w", err, wire.ErrBusy)
+			}
+			continue
+		}
 		if !final && r.hot > c.genesis.Faults() {
 			// The cohort is there, and is finding caches. Anything more that a crowd asked of it would hold that up.
 			if r.pause(attempt, 200*time.Millisecond, byte(r.rotation())) != nil {
@@ -128,7 +134,6 @@ func (r *read) gather() {
 		}
 	}
 	r.blameTheSlow()
-	r.heedHeads()
 }
 
 // askAll queries the members not yet asked, and one of them for its copy.
@@ -292,7 +297,7 @@ func (r *read) looksAbandoned() bool {
 			loyal++
 		}
 	}
-	return loyal <= r.genesis.Faults() && r.link.Err() == nil
+	return loyal <= r.genesis.Faults() && !r.overloaded() && r.link.Err() == nil
 }
 
 // conclude puts the tally's result into words, and says whether another round would be pointless.
@@ -312,7 +317,7 @@ func (r *read) conclude() (_ Reading, final bool, err error) {
 		final = result.Settled && r.heard == len(r.sources)
 		err = fmt.Errorf("%w: nobody serves revision %v, which this client has seen, or a newer one", ErrRefused, r.Floor)
 	default:
-		final, err = result.Settled || r.overloaded(), fmt.Errorf("%w: %s", ErrRefused, r.doubt())
+		final, err = result.Settled, fmt.Errorf("%w: %s", ErrRefused, r.doubt())
 	}
 	return Reading{}, final, r.withGap(err, result.Gap)
 }

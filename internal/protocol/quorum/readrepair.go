@@ -70,9 +70,9 @@ func (g Reading) Repair() {
 func (r *read) due(s *source) bool { return r.askedAt.Sub(s.TendedAt) > repairGap }
 
 // lags reports whether s is a member that lacks the best proof, and is due a push.
-// A strained one is most likely about to hear from the writer, and every reader would push to it.
+// In an overloaded cohort it is most likely about to hear from the writer, and every reader would push to it.
 func (r *read) lags(s *source) bool {
-	return s.head != nil && s.head.Strain.Writes.Share == 0 && r.tally.Best().Revision().After(s.head.Revision) &&
+	return s.head != nil && !r.route.writesRest.lasts(r.askedAt) && !r.overloaded() && r.tally.Best().Revision().After(s.head.Revision) &&
 		s.pushed != r.tally.Best().Revision() && r.due(s) && r.route.Charter.Seat(s.ID) >= 0
 }
 

@@ -76,9 +76,7 @@ func (w *write) round(size uint32, request func(seat int) wire.Message, count fu
 		return nil
 	}
 	err := refusals.explain(w, favourable)
-	if errors.Is(err, wire.ErrStrained) {
-		w.heedRefusals(refusals.failures)
-	} else if !errors.Is(err, errOutbid) {
+	if !errors.Is(err, errOutbid) && !errors.Is(err, wire.ErrBusy) {
 		route.openAt.Store(0)
 	}
 	return err

@@ -21,7 +21,8 @@ type Route struct {
 	changes int          // of stewards, known when it was verified
 	openAt  atomic.Int64 // the proof.Time at which t members last said that the term was open
 	vigil   *vigil
-	strain  atomic.Pointer[heededStrain]
+
+	readsRest, writesRest rest
 }
 
 // routes holds the newest route seen for each prefix.

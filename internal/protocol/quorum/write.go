@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -41,7 +42,10 @@ func (c *Client) Write(link rpc.Link, q Write) (proof.Verified, error) {
 		attempt, w.above = w.unconditional, q.Change.Parent
 	}
 	var saved proof.Verified
-	if err = w.askPermit(); err == nil {
+	if err = w.heed(&route.writesRest); err == nil {
+		err = w.askPermit()
+	}
+	if err == nil {
 		saved, err = w.persist(attempt)
 	}
 	if link.Err() == nil {
@@ -68,6 +72,7 @@ type write struct {
 	above     proof.Revision // the highest that a writer is known to have signed
 	sent      proof.Revision // of the first proposal that carried our change
 	lacking   []proof.Key    // members who refused the last proposal, and so have not kept its bytes
+	proven    bool           // it has a proof, which it is publishing
 	trip      time.Duration  // of the last round
 	upload    time.Duration  // the longest that a member has taken to receive a large block and answer
 	yielded   int            // how often it has stood back for another's pending proposal
@@ -98,15 +103,19 @@ func (w *write) persist(attempt func() (proof.Verified, error)) (proof.Verified,
 		case errors.Is(err, errNotOpen) && n == 0:
 		case errors.Is(err, errNotOpen):
 			stop = w.pause(n, 5*time.Millisecond, salt)
-		case errors.Is(err, wire.ErrBusy), errors.Is(err, errUnderWay):
+		case errors.Is(err, errUnderWay):
 			stop = w.pause(n, max(2*w.trip, minPatience), salt)
-		case errors.Is(err, wire.ErrStrained) && !w.strain().Writes.Lasting:
-			stop = w.pause(0, heedFor/2, salt)
+		case errors.Is(err, wire.ErrBusy) && w.proven: // to give up now would waste all that the cohort has done
+			stop = w.pause(n, max(2*w.trip, minPatience), salt)
+		case errors.Is(err, wire.ErrBusy) && w.backOff(&w.route.writesRest, n, w.trip, salt):
 		default:
 			return saved, err
 		}
 		if stop != nil || w.link.Err() != nil {
 			return saved, err
+		}
+		if !errors.Is(err, wire.ErrBusy) { // which the budget has counted
+			w.peers.Setbacks.Count(flow.Retried)
 		}
 	}
 }
@@ -118,11 +127,7 @@ func (w *write) stands(seat int, s wire.Standing) bool {
 }
 
 func (w *write) unconditional() (proof.Verified, error) {
-	bid := w.bid()
-	if w.strain().Writes.Picks(bid.Revision.Seq) {
-		return proof.Verified{}, errHeldBack
-	}
-	v, err := w.vote(bid, w.Change, w.Bytes, nil)
+	v, err := w.vote(w.bid(), w.Change, w.Bytes, nil)
 	if err != nil {
 		return v, err
 	}
@@ -218,6 +223,7 @@ func (b *ballot) add(seat int, signature proof.Signature) int {
 // publish saves a proven revision. If the term closes meanwhile it goes on to
 // the next: the proof is good for ever, and only the acknowledgements are not.
 func (w *write) publish(v proof.Verified, bytes []byte) (proof.Verified, error) {
+	w.proven = true
 	bare := &wire.Publish{Copy: wire.Copy{Proof: *v.Proof()}}
 	full := &wire.Publish{Copy: wire.Copy{Proof: *v.Proof(), Bytes: bytes}}
 	saved, err := w.persist(func() (proof.Verified, error) {
