@@ -170,7 +170,7 @@ func (p *Peers) AtOnce(least time.Duration) int {
 func (p *Peers) Spend(now time.Time, why Setback, bytes int) (wait time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if wait = p.budget.Wait(now, 1); wait > 0 {
+	if wait = p.tokens(now).Wait(now, 1); wait > 0 {
 		p.Setbacks.Count(OverBudget)
 		return wait
 	}
@@ -180,11 +180,19 @@ func (p *Peers) Spend(now time.Time, why Setback, bytes int) (wait time.Duration
 	return 0
 }
 
+// tokens returns the budget, which gains nothing for the time before its first use.
+func (p *Peers) tokens(now time.Time) *Bucket {
+	if p.budget.at.IsZero() {
+		p.budget.at = now
+	}
+	return &p.budget
+}
+
 // Spare reports whether the budget has enough to hedge even what is not late.
 func (p *Peers) Spare(now time.Time) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.budget.Level(now) > firstTokens*3/4
+	return p.tokens(now).Level(now) > firstTokens*3/4
 }
 
 // firstVariation makes a caller that has seen nothing allow for a peer on the other side of the world.
