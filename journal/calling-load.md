@@ -1,0 +1,89 @@
+# Load at a caller: one table, one limit, one budget, one fetcher
+
+**What ships.** A caller keeps one table of its peers' round trips and health, and every wait and hedge derives from it. One adaptive limit decides how many calls run, and refuses at once in an overload.
+One budget pays for hedges and retries. One fetcher gets bytes for readers, audits and caches. Nothing asks whether a peer is near or far. [The design](../docs/design.md#at-a-caller) has the table of mechanisms,
+and [slow lines](slow-lines.md) the timeouts.
+
+## The problem
+
+Each earlier collapse had been given a mechanism of its own, tuned on loopback: a gate with nine constants, seven estimators of delay, five fetchers, three rules against hedging too much, and a fork at a round trip of 20 ms. They failed off loopback.
+
+- A read's patience went by its nearest member. Where distances differ, 60% of small cold reads on a healthy network were unconfirmed.
+- With five members cut off a read took 1.6 s, most of it in asking the silent for a newer route.
+- A slow line with a short round trip looked near, and a reader fetched every block seven times.
+- The benchmark timed paths that no real reader takes.
+
+## What we chose
+
+**How long to wait for a member.** Twice its own smoothed round trip and a margin, which allows for one lost packet. The hard case is a member never met, and for most readers that is every member.
+
+| option | |
+|---|---|
+| By those who have answered | The old rule. Four members in one's own region say nothing of the other three. |
+| A second, as TCP does | With a tenth of the peers dead, 2.6% of cohorts cannot confirm (calculated), so p99 in a storm would be that second. |
+| **By all the peers that this client has met** | It is kept with the routes. In a town that is 150 ms. A client that has met nobody allows about 300. |
+
+Before it goes by f members or fewer, or says "absent", a read waits half a second, once. Those who stay silent are then asked last for the way.
+
+**How many calls at once.** We had turned down a limit that shrinks with latency, because sizes differ a thousandfold and distance is no load. This one compares each call with those of its size under a light load.
+If all calls get slower for good, the limit falls to that light load, learns their new time there, and grows again. Only a call over 4 s, or a "busy", takes it lower.
+It keeps the gate's rule for [telling a stall from an overload](overload.md), except that the queue must *grow*: `add` keeps a long queue on a slow line, and must never be refused.
+
+**After "busy".** Members used to tell callers what share of calls to hold back. Now they only refuse. A caller retries out of its budget, and when that is spent it leaves the cohort alone for about twice the time that the refusal took.
+
+**When to hedge.** When a request has taken longer than others of its size lately do, by their mean and four deviations, and the budget allows. If more than two sources are late together, the cause is one that they share, and the hedge waits 16 times as long.
+We had once rejected a budget, since false hedges would spend it and starve the reads that met a real staller. So it also gains a token a second.
+
+**Whole or in pieces.** We wanted pieces for everyone. But each member then loads and hashes the whole block to serve a part, which in a burst once cost 24 CPU-ms a read against 15 to 22.
+So one request may ask for 96 KB, doubled for each round trip that fits in 30 ms, and only once the line has been seen to be quick. That is one fetcher with one parameter, but a reader on loopback does still get whole blocks.
+
+## Before and after
+
+RESULTS
+
+## What was deleted
+
+| what | last in |
+|---|---|
+| the gate (`client/gate.go`) | `d72abd3` |
+| dozing; `piece/haul.go` and its window; the fetchers in `quorum/patience.go`, `quorum/pieces.go`, `repair/audit.go` and `hot/spread.go` | `3d72761` |
+| holding calls back at the members' request (`quorum/strain.go`, `wire.Strain`); `rpc.Distance` | LAST |
+
+Dozing had saved [up to a tenth of a read's CPU](read-cost.md) on idle cores. Repair still has a fetcher of its own, `repair/haul.go`, which asks for many revisions in one request. It takes its sizes from the same table.
+
+## What the earlier mechanisms taught us
+
+These were measured on earlier commits, mostly in single runs on a busy machine, at 50 ms and 50 Mbit/s unless they say otherwise. The entries that had them in full were `bursts.md`, `distant-tail.md` and the end of `cold-reads.md`, last in `66f0f59`.
+
+### Cold readers
+
+The transport alone met the bounds of 200 ms for 64 KB and 368 for 1 MiB, and the real reader met neither.
+
+| p50, p99, ms, with two liars and two dead of 20 | at first | with heads first, two sources, and pieces |
+|---|---|---|
+| 64 KB | 120, 250 | 118, 184 |
+| 1 MiB | 381, 1,008 | 219, 344 |
+| 64 KB, 0.5% loss | 121, 274 | 119, 213; later 191 at p99 |
+| 1 MiB, 0.5% loss | 623, 1,442 | 291, 422 |
+| 64 KB and 1 MiB, at 150 ms and 20 Mbit/s | | 340, 549; 1,425, 2,163 |
+
+- A cold first round trip brings only a cookie, so choosing a member for the bytes beforehand gained nothing, and often chose a dead one. There is time to be let down once, but not twice.
+- A corrupt mebibyte is found out only at its end, and a corrupt piece at once.
+- **We expected small replies to be queueing behind large ones. Mostly they were being dropped.** Two pieces are half of a 50 ms queue. Spacing the asks to a member, with a packet of parity, took the lossy p99 of 1 MiB from 307 ms over its transfer to 195.
+- Asking for all 16 pieces in one round trip is a trade-off, and narrow links pay. The median went from 203 ms to 156 behind 200 Mbit/s, but from 339 to 451 behind 50, and from 258 to 404 from uplinks of 20.
+  Pacing all of a read's asks gave 328 behind 50 Mbit/s, and cost a fast reader 10 ms. Asks 20 ms apart in place of 12 helped the narrow uplinks, but we kept neither. At 150 ms, spacing by a fifth of the round trip gave 629 where 12 ms gave 892.
+- Through a storm, p99 went from 242–266 ms to 162–182 for small blocks, and from 360–459 over their transfer to 188–328 for large ones. With every core busy all five runs missed, and one collapsed, because [readers who heard nothing dialled](uplinks.md).
+- Most of the slowest reads had waited for a member that was sending a mebibyte to repair or to an audit. With throttled uplinks, repair in parts took p99 from 216 and 361 ms to 161 and 213, and audits in pieces to 144 and 156. **We had thought audits too rare to matter.**
+- A member's queue for pieces leaked, lost the first burst, and overflowed on purpose to probe the link. Mending that cut drops at 90% load from 62,481 to 626, and p99 from 682 ms to 177. A cohort that was short of bandwidth still missed, at 189 to 430.
+- After ten seconds of starved processors, 30% of large reads were late. With every piece asked for at once it was 66%. We never told the causes apart.
+- "Near" had been 10, 15, 20 and 30 ms in four places before it became one constant.
+
+### Many reads at once
+
+Twice, a read blamed the network for a queue that its own process had made.
+
+- 60 reads of 1 MiB, 16 at a time, shared one downlink. After 148 s, 13 had come. Each took the queue for a fault of its sources and asked more of them. With a shared window and a shared time for a piece, all came in 15 s, where the link allows 11.
+- In bursts of 600 such reads on loopback, 425 of 1,800 missed, since every read hedged until it had asked all seven. Letting four hedge at once left 22. To allow for the bytes outstanding would have made a staller cost 50 s, and transfers that share a link finish together, so their times come too late to go by.
+  **We had expected that to be all.** But queued heads had also made the cohort look far, and so it was asked for pieces. Judging by the *least* round trip left no miss, and a peer's memory at 114 MiB in place of 347.
+- A storm of large blocks collapsed in three runs of three. **Our first guess was memory, and our second was the caches.** Bounding memory took peers from 376 MiB to 174, and did little for the collapse: 32,000 reads in 25 s became 40,000.
+  The replies were waiting at the members for the client's one window of datagrams. A swamped client now takes them by stream, which raised the first burst from 5,500 reads to 9,600 or 13,900.
