@@ -32,7 +32,6 @@ const (
 	ErrForbidden                  // a writer, peer or invitation without the right
 	ErrFull                       // no room on disk
 	ErrQuota                      // the collection has used its quota
-	ErrStrained                   // the member cannot keep up, and is turning away new writes
 	reasons
 )
 
@@ -40,7 +39,7 @@ func (r Reason) Error() string {
 	return [reasons]string{
 		"internal error", "busy", "invalid request", "unsupported request", "missing",
 		"not seated for this block", "collection is not registered", "not allowed",
-		"disk full", "collection is over its quota", "overloaded",
+		"disk full", "collection is over its quota",
 	}[r]
 }
 
@@ -50,7 +49,6 @@ const maxDetailBytes = 400
 type Failure struct {
 	Reason Reason
 	Detail string // for people; the sender may lie
-	Strain Strain // if the reason is ErrStrained
 }
 
 // Fail returns the reply that reports err, under the Reason that err wraps.
@@ -66,9 +64,6 @@ func (f *Failure) Code(c *codec.Coder) {
 	codec.Uint(c, &f.Reason)
 	c.Require(f.Reason < reasons, "unknown reason")
 	c.String(&f.Detail, maxDetailBytes)
-	if f.Reason == ErrStrained {
-		f.Strain.Code(c)
-	}
 }
 
 func (f *Failure) Unwrap() error { return f.Reason }

@@ -58,7 +58,6 @@ type Head struct {
 	Held     bool  // the peer has the bytes too
 	Forked   bool  // the peer has another proof at this revision
 	Copy     *Copy // if asked for
-	Strain   Strain
 
 	// Hot says that the peer will not send the bytes whole. Caches, if any, are where to get them.
 	Hot    bool
@@ -73,7 +72,6 @@ func (m *Head) Code(c *codec.Coder) {
 	c.Bool(&m.Held)
 	c.Bool(&m.Forked)
 	codec.Optional(c, &m.Copy)
-	m.Strain.Code(c)
 	c.Bool(&m.Hot)
 	if m.Hot {
 		codec.List(c, &m.Caches, MaxCaches)

@@ -31,7 +31,7 @@ const (
 	// fewSources is how many may be late through faults of their own. If more are late
 	// together, the cause is one that they share, such as our own line, and a hedge would add to it.
 	fewSources = 2
-	// sharedDelay is how many times longer a hedge then waits.
+	// sharedDelay is how many times longer each further hedge then waits.
 	sharedDelay = 16
 
 	// callTimeout is how long a request may go without progress.
@@ -81,13 +81,13 @@ type Fetch struct {
 	// Err is why the last request to fail did.
 	Err error
 
-	link    rpc.Link
-	peers   *flow.Peers
-	job     Job
-	missing []int // the parts, in the order to ask for them
-	sources []*source
-	asks    []ask // unanswered, oldest first
-	hedges  int   // since a part last came
+	link     rpc.Link
+	peers    *flow.Peers
+	job      Job
+	missing  []int // the parts, in the order to ask for them
+	sources  []*source
+	asks     []ask     // unanswered, oldest first
+	frontier time.Time // the latest at which a part was asked for that has come
 }
 
 type source struct {
@@ -103,6 +103,7 @@ type ask struct {
 	request wire.Message
 	bytes   int
 	at      time.Time
+	hedge   bool
 }
 
 // New returns a fetch of some parts of a job, with no sources yet.
@@ -182,9 +183,8 @@ func (f *Fetch) ask(part int, now time.Time) (again time.Time) {
 		if wait := f.peers.Spend(now, flow.Hedged, bytes); wait > 0 {
 			return now.Add(min(wait, f.peers.HedgeAfter(bytes, s.Trip))) // other calls may have earned it by then
 		}
-		f.hedges++
 	}
-	f.asks = append(f.asks, ask{s, part, request, bytes, now})
+	f.asks = append(f.asks, ask{s, part, request, bytes, now, f.isAsked(part)})
 	// Replies that left a source together would overflow a short queue, so the asks are paced over a round trip.
 	s.restUntil = now.Add((f.peers.Trip(flow.Peer{}) / (perSource + 1)).Truncate(time.Millisecond))
 	f.link.Ask(s.Contact, request, callTimeout)
@@ -261,13 +261,32 @@ func (f *Fetch) hedgeAt(part int, now time.Time) time.Time {
 			last, rivals = a, rivals+1
 		}
 	}
+	patience := f.patience(last)
 	switch {
 	case rivals == 1 && f.Eager && f.peers.Spare(now):
 		return now
-	case f.slowSources(now) > fewSources:
-		return last.at.Add(sharedDelay * f.patience(last) << min(2*f.hedges, 10))
+	case f.frontier.Sub(last.at) > patience/2 || f.slowSources(now) <= fewSources:
+		return last.at.Add(patience)
 	}
-	return f.due(last)
+	// The cause may be a shared one. One hedge tries that out, and shows otherwise if it overtakes the rest.
+	trials := f.hedges()
+	if f.frontier.IsZero() {
+		trials++ // with nothing to show that any source is quicker
+	}
+	for range min(trials, 3) {
+		patience *= sharedDelay
+	}
+	return last.at.Add(patience)
+}
+
+// hedges counts those that are unanswered.
+func (f *Fetch) hedges() (count int) {
+	for _, a := range f.asks {
+		if a.hedge {
+			count++
+		}
+	}
+	return count
 }
 
 // slowSources counts those that are late, or nearly so.
@@ -295,7 +314,10 @@ func (f *Fetch) Take(a rpc.Answer) bool {
 	case err == nil:
 		f.peers.Delivered(k.bytes, s.Trip, now.Sub(k.at))
 		f.missing = slices.DeleteFunc(f.missing, func(part int) bool { return part == k.part })
-		if s.delivered, f.hedges = true, 0; s.refusals < maxRefusals {
+		if k.at.After(f.frontier) {
+			f.frontier = k.at
+		}
+		if s.delivered = true; s.refusals < maxRefusals {
 			s.refusals = 0
 		}
 	case errors.Is(err, ErrAgain):
@@ -336,7 +358,7 @@ func (f *Fetch) BlameTheLate() {
 }
 
 // Restart forgets the sources and what they were asked, and keeps the parts that have come.
-func (f *Fetch) Restart() { f.sources, f.asks, f.hedges = nil, nil, 0 }
+func (f *Fetch) Restart() { f.sources, f.asks = nil, nil }
 
 // Sooner returns the earlier of two times, where zero means never.
 func Sooner(a, b time.Time) time.Time {

@@ -3,6 +3,7 @@ package datagram
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 // flights plays a transfer one round trip at a time, and returns the size of each flight.
@@ -77,6 +78,26 @@ func TestOnlyHeavyLossClosesTheSharedWindow(t *testing.T) {
 		}
 		if got := w.fragments(); got < want-1 || got > want {
 			t.Errorf("with one in %d lost the window is %d, want %d", every, got, want)
+		}
+	}
+}
+
+// A third of the fragments are lost at the senders, and each round trip of 100 ms brings what our own line can carry of the rest.
+func TestLossAtTheSendersLeavesTheSharedWindowAsWideAsOurOwnLine(t *testing.T) {
+	const trip = 100 * time.Millisecond
+	for carries, want := range map[int][2]int{10: {leastSharedWindow, 70}, 5000: {1500, 2000}} {
+		w, now := newSharedWindow(2000), epoch
+		for range 100 {
+			now = now.Add(trip)
+			came := min(w.fragments()*2/3, carries)
+			lost := w.fragments() - came
+			for i := range came {
+				w.count((i+1)*lost/came-i*lost/came, false)
+				w.crossed(now, trip)
+			}
+		}
+		if got := w.fragments(); got < want[0] || got > want[1] {
+			t.Errorf("on a line that carries %d in a round trip the window is %d", carries, got)
 		}
 	}
 }

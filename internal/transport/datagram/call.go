@@ -78,7 +78,7 @@ func (c *Client) reckon(call *call) {
 	case !call.Long || call.started.IsZero() || c.calls[call.number] != call || call.retries >= 2:
 	case call.reply != nil:
 		flying = call.reply.flying
-	case call.retries > 0:
+	case call.retries > 0 || call.held:
 		flying = minWindow
 	default:
 		flying = min(call.window, c.window.usualReply())
@@ -135,7 +135,7 @@ func (c *Client) request(call *call, window int, now time.Time) effects {
 	want := []span{{0, window}}
 	if call.reply != nil {
 		want = call.reply.next(c.share(call), now)
-	} else if call.Long && call.path.distance.Far() && window > minWindow {
+	} else if call.Long && window > minWindow {
 		want = append(want, paritySpan)
 	}
 	if call.retries == 0 {
@@ -156,7 +156,7 @@ func (c *Client) ask(call *call, want []span, body []byte) effects {
 	pad := call.Long && !p.hasCookie(call.started) || call.Body == nil
 	a := ask{call: call.number, cookie: p.cookie, want: want, request: body}
 	if want == nil && body == nil {
-		a.report = call.flight.report(p.distance.Trip)
+		a.report = call.flight.report(p.rtt.Least)
 	}
 	packet := c.keys.appendAsk(pool.Get(packetBytes)[:0], p.pair, a, pad)
 	return effects{to: p.Addr, packet: packet}
@@ -201,7 +201,7 @@ func (c *Client) answered(packet []byte, more bool, now time.Time) effects {
 	if !call.asked.IsZero() {
 		p.sample(now.Sub(call.asked), call.retries > 0)
 		c.downlink.arrived(call.asked)
-		c.silence.heard(p.roundTrip)
+		c.silence.heard(p.rtt.Smoothed)
 		call.asked = time.Time{}
 	}
 	switch {
@@ -266,9 +266,10 @@ func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects 
 		// Unless it was asked for once, and the server did not keep it waiting, its time says nothing of our own line.
 		if asked, once := r.askedAt(a.index); once && (!call.held || a.index >= call.window) {
 			c.downlink.arrived(asked)
-			c.downlink.measure(now.Sub(asked) - call.path.distance.Trip)
+			c.downlink.measure(now.Sub(asked) - call.path.rtt.Least)
 		}
 		c.window.count(r.losses, c.downlink.bloated())
+		c.window.crossed(now, call.path.rtt.Least)
 		r.losses = 0
 		if call.moved += len(a.data); now.Sub(call.movedAt) >= ReportEvery {
 			c.excuse(call, max(call.moved, c.queuedBytes(call)), call.moved, now)

@@ -5,13 +5,13 @@ import (
 	"net/netip"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/proof"
 )
 
 const (
 	firstRetryDelay = 200 * time.Millisecond // on a path whose round trip is unknown
-	retrySlack      = 40 * time.Millisecond
+	retrySlack      = flow.RetransmitMargin
 	maxRetryDelay   = time.Second
 	minLossDelay    = 10 * time.Millisecond
 	// A path that is down is probed at most once in probeInterval.
@@ -39,16 +39,15 @@ const (
 // A path is what a client has learnt about reaching one target.
 type path struct {
 	Target
-	pair      cipher.AEAD
-	state     pathState
-	heard     time.Time // when it last answered, and cookie came
-	probed    time.Time
-	probing   bool
-	failed    time.Time // when it was last given up
-	cookie    cookie
-	roundTrip time.Duration // smoothed; zero if unknown
-	distance  rpc.Distance
-	window    int // with which a call starts
+	pair    cipher.AEAD
+	state   pathState
+	heard   time.Time // when it last answered, and cookie came
+	probed  time.Time
+	probing bool
+	failed  time.Time // when it was last given up
+	cookie  cookie
+	rtt     flow.RTT
+	window  int // with which a call starts
 }
 
 func (p *path) giveUp(now time.Time) { p.state, p.failed = down, now }
@@ -67,33 +66,30 @@ func (p *path) forgive(now time.Time) {
 // that is only a bound. It counts all the same, or a path slower than the retries
 // would never be timed, and be asked several times for everything.
 func (p *path) sample(roundTrip time.Duration, retried bool) {
-	if p.roundTrip == 0 || roundTrip < p.distance.Trip/2 {
-		p.roundTrip = roundTrip
-	} else if retried {
-		roundTrip = min(roundTrip, 4*p.roundTrip)
+	if retried && p.rtt.Known() {
+		roundTrip = min(roundTrip, 4*p.rtt.Smoothed)
 	}
-	p.distance.Note(roundTrip)
-	p.roundTrip += (roundTrip - p.roundTrip) / 8
+	p.rtt.Sample(roundTrip)
 }
 
 // retryDelay returns how long to wait for an answer after that many retries in a row.
 // A call that can wait long asks seldom, or a swamped node would get each request dozens of times.
 func (p *path) retryDelay(retries int, timeout time.Duration) time.Duration {
 	delay := firstRetryDelay
-	if p.roundTrip > 0 {
-		delay = 2*p.roundTrip + retrySlack
+	if p.rtt.Known() {
+		delay = 2*p.rtt.Smoothed + retrySlack
 	}
 	return min(max(delay, timeout/100)<<min(retries, 8), max(maxRetryDelay, timeout/4))
 }
 
 // lossDelay returns how long to wait for fragments that the target has at hand.
 // Those of one ask leave together, so once some are arriving the rest need no
-// round trip. On a short path it would be the scheduler that we gave up on.
+// round trip. If the path is slower now than it has been, they may be held up by as much.
 func (p *path) lossDelay(arriving bool) time.Duration {
-	if arriving && p.distance.Far() {
-		return max(p.roundTrip/3, minLossDelay)
+	if arriving {
+		return max(p.rtt.Least/3, minLossDelay) + 2*(p.rtt.Smoothed-p.rtt.Least)
 	}
-	return max(p.roundTrip*5/4, retrySlack)
+	return max(p.rtt.Smoothed*5/4, retrySlack)
 }
 
 // hasCookie reports whether the target is likely to honour p.cookie.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/internal/flow"
 )
 
 var epoch = time.Unix(1, 0)
@@ -41,7 +41,7 @@ func TestASlowNetworkIsNotTakenForABlockedOne(t *testing.T) {
 func TestRetriesCatchUpWithASlowPath(t *testing.T) {
 	const trip = 700 * time.Millisecond
 	for _, was := range []time.Duration{0, 50 * time.Millisecond} {
-		p, retried := &path{roundTrip: was, distance: rpc.Distance{Trip: was}}, 0
+		p, retried := &path{rtt: flow.RTT{Smoothed: was, Least: was}}, 0
 		for range 100 {
 			late := p.retryDelay(0, 5*time.Second) < trip
 			if late {

@@ -1,6 +1,11 @@
 package datagram
 
-import "time"
+import (
+	"math"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/flow"
+)
 
 const (
 	// firstSharedWindow lets a large block come from several members in one flight.
@@ -9,6 +14,10 @@ const (
 	lossTolerance = 32
 	// leastSharedWindow is 40 KB, which fits the queue of a line of 1 Mbit/s.
 	leastSharedWindow = 32
+
+	// The window is never less than wireGain times what has lately been crossing the wire, averaged over wireMemory.
+	wireGain   = 3
+	wireMemory = 500 * time.Millisecond
 
 	// A delay of usualQueue is no sign of a queue on our own line: a source's may be as long.
 	usualQueue = 100 * time.Millisecond
@@ -21,10 +30,14 @@ const (
 // Each call backs off by itself, but most are over before they can, and the next
 // starts afresh. Many at once would keep the client's own link overflowing. That
 // shows as heavy loss overall, which a few bad paths among many do not cause.
+//
+// But narrow uplinks at most of the targets do. So, as in BBR, the window also stays at a multiple of the
+// rate of arrival times the round trip. That grows quickly, unless it is our own line that limits the rate.
 type sharedWindow struct {
-	size, limit int     // in lossTolerance'ths of a fragment
-	flying      int     // fragments
-	usual       float64 // the fragments in a reply, on average
+	size, limit int              // in lossTolerance'ths of a fragment
+	wire        flow.DecayingSum // the least round trips of the fragments that have come, in seconds
+	flying      int              // fragments
+	usual       float64          // the fragments in a reply, on average
 }
 
 // newSharedWindow returns a window for a socket that holds so many packets.
@@ -43,6 +56,13 @@ func (w *sharedWindow) usualReply() int { return int(w.usual) + 1 }
 
 func (w *sharedWindow) noteReply(fragments int) {
 	w.usual += (float64(min(fragments, firstWindow)) - w.usual) / 8
+}
+
+// crossed takes note of a fragment that has come over a path with so short a round trip.
+func (w *sharedWindow) crossed(now time.Time, trip time.Duration) {
+	w.wire = w.wire.Plus(now, wireMemory, trip.Seconds(), math.MaxFloat64)
+	onWire := w.wire.Value(now, wireMemory) / wireMemory.Seconds()
+	w.size = min(max(w.size, int((leastSharedWindow+wireGain*onWire)*lossTolerance)), w.limit)
 }
 
 // count takes note of a fragment that has come, and of some that have not.
