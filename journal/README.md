@@ -9,5 +9,5 @@ Entries record what was known when they were written. For how things stand, read
 | protocol | [its shape, and the simulator](protocol-shape.md), [breaking its rules](mutations.md), [ledger](ledger.md), [clocks](clocks.md), [never signing an epoch twice](one-history.md), [seating](seating.md), [churn](churn.md), [writes that wait for a term](stalls.md), [quotas](quota.md) |
 | repair | [reconcile](reconcile.md), [release](release.md), [gaps, and findings that last](gaps.md), [pacing](pacing.md) |
 | machinery | [store](store.md), [transport](transport.md), [peers behind NAT](nat.md), [versions](versions.md), [folders](archive.md), [volunteers](volunteers.md), [one verdict, and true causes](verdict.md) |
-| speed | [baseline](baseline.md), [storms](storms.md), [overload](overload.md), [floods](floods.md), [bursts](bursts.md), [cost of a read](read-cost.md), [cost of a write](write-cost.md), [relays](relay.md), [cold reads](cold-reads.md), [full uplinks](uplinks.md), [the slowest distant reads](distant-tail.md), [hot blocks](hot-blocks.md), [scale](scale.md) |
+| speed | [baseline](baseline.md), [storms](storms.md), [overload](overload.md), [floods](floods.md), [load at a caller](calling-load.md), [slow lines](slow-lines.md), [cost of a read](read-cost.md), [cost of a write](write-cost.md), [relays](relay.md), [cold reads](cold-reads.md), [full uplinks](uplinks.md), [hot blocks](hot-blocks.md), [scale](scale.md) |
 | checking | [lab](lab.md), [checker](checker.md), [benchmark](bench.md), [promise tests](promise-tests.md), [outside check](outside-check.md), [flaky tests](flaky-tests.md), [security reviews](review.md) |

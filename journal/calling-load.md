@@ -74,6 +74,7 @@ The transport alone met the bounds of 200 ms for 64 KB and 368 for 1 MiB, and th
   Pacing all of a read's asks gave 328 behind 50 Mbit/s, and cost a fast reader 10 ms. Asks 20 ms apart in place of 12 helped the narrow uplinks, but we kept neither. At 150 ms, spacing by a fifth of the round trip gave 629 where 12 ms gave 892.
 - Through a storm, p99 went from 242–266 ms to 162–182 for small blocks, and from 360–459 over their transfer to 188–328 for large ones. With every core busy all five runs missed, and one collapsed, because [readers who heard nothing dialled](uplinks.md).
 - Most of the slowest reads had waited for a member that was sending a mebibyte to repair or to an audit. With throttled uplinks, repair in parts took p99 from 216 and 361 ms to 161 and 213, and audits in pieces to 144 and 156. **We had thought audits too rare to matter.**
+- With all of that, five runs through a storm gave 128 to 191 ms for small blocks and 114 to 182 over their transfer for large ones; a sixth, whose router stalled, gave 257 and 328. With 0.5% loss it was 170 and 168.
 - A member's queue for pieces leaked, lost the first burst, and overflowed on purpose to probe the link. Mending that cut drops at 90% load from 62,481 to 626, and p99 from 682 ms to 177. A cohort that was short of bandwidth still missed, at 189 to 430.
 - After ten seconds of starved processors, 30% of large reads were late. With every piece asked for at once it was 66%. We never told the causes apart.
 - "Near" had been 10, 15, 20 and 30 ms in four places before it became one constant.

@@ -27,7 +27,7 @@ Its newcomers were slow to get the bytes, since repair yields to the very reader
 
 ## Repair yields
 
-[Parts](distant-tail.md#repair-in-parts) have since replaced this, in `7c09498`.
+[Parts](calling-load.md#cold-readers) have since replaced this, in `7c09498`.
 
 Repair and audits fetched whole mebibytes with a window that grew until packets were lost, which is when the supplier's queue is full.
 
@@ -55,7 +55,7 @@ Five readers of a mebibyte within 100 ms are enough. The link could serve them a
 | a call does not start again from a small window | 419, 767 | 43,876 |
 | **the member holds pieces back, to 50 Mbit/s** | 149, 368 | 814 |
 
-(The rules for holding have [since changed](distant-tail.md#the-members-queue).)
+(The rules for holding have [since changed](calling-load.md#cold-readers).)
 
 No reader can know of the others, so only the member can do it. It does not know its rate, and [a guess is not evidence](hot-blocks.md#a-guess-about-the-uplink-is-not-evidence).
 Readers could report how fast a piece came, but that measures their own links too, and they can lie. So the member only tests the guess: it holds pieces once a distant reader has lost one that
@@ -88,4 +88,4 @@ Four things kept it going.
 - **Caches.** The backlog looked like a crowd, and a crowd lasted while its whole demand was over three quarters of *one* uplink. See [hot blocks](hot-blocks.md#a-crowd-that-would-not-end).
 
 **Recovery is still not prompt.** Nothing is missed, but a third of the reads are late for 18 s. The load takes over half of the five cores, so ten seconds of it need as long again, and the storm's repair falls in the same time.
-We have not told that apart from a fault of ours. [A later look](distant-tail.md#the-collapse-again) traced it, and did not mend it.
+We have not told that apart from a fault of ours. [A later look](calling-load.md#cold-readers) traced it, and did not mend it.
