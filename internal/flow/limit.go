@@ -62,6 +62,7 @@ type Limit struct {
 	quietSince     time.Time // that, or when calls last started on an empty line
 
 	unloaded [bits.UintSize/2 + 1]time.Duration // the time that calls take under a light load, by sizeClass
+	heavyAt  time.Time                          // when a call last began under a load that was not light
 	usual    time.Duration                      // and that they take now
 
 	backlog      int // the calls in progress when the backlog was last judged; zero if there is none
@@ -80,7 +81,6 @@ type Turn struct {
 	in      *list.List // the queue, the running calls, or nil if it is stalled or over
 	element *list.Element
 	since   time.Time // when it began to queue, and then to run
-	light   bool      // it began under a light load
 }
 
 // An Ending is what the end of a call says about the load.
@@ -164,7 +164,7 @@ func (l *Limit) adapt(t *Turn, took time.Duration, size int, ending Ending) {
 	unloaded := &l.unloaded[sizeClass(size)]
 	if *unloaded == 0 {
 		*unloaded = took
-	} else if t.light {
+	} else if t.since.After(l.heavyAt) {
 		*unloaded += (took - *unloaded) / 8
 	}
 	c := l.config
@@ -204,7 +204,9 @@ func (l *Limit) run(now time.Time, t *Turn) {
 		l.quietSince = now
 	}
 	t.move(&l.running)
-	t.since, t.light = now, l.load <= float64(l.config.Light)
+	if t.since = now; l.load > 1.25*float64(l.config.Light) {
+		l.heavyAt = now
+	}
 	l.load += t.cost
 }
 

@@ -39,9 +39,12 @@ func (c *call) heed(r *rest) error {
 // It waits, longer each time, and reports whether to try again.
 func (c *call) backOff(r *rest, attempt int, took time.Duration, salt byte) (again bool) {
 	now, wait := c.link.Now(), min(max(restRatio*took, leastRest), mostRest)
-	if c.peers.Spend(now, flow.Retried, 0) > 0 {
-		r.until.Store(now.Add(spread(wait, salt)).UnixNano())
-		return false
+	if c.peers.Spend(now, flow.Retried, 0) == 0 {
+		return c.pause(attempt, wait, salt) == nil
 	}
-	return c.pause(attempt, wait, salt) == nil
+	r.until.Store(now.Add(spread(wait, salt)).UnixNano())
+	if r == &c.route.readsRest { // writes give way to reads
+		c.route.writesRest.until.Store(now.Add(spread(mostRest, salt)).UnixNano())
+	}
+	return false
 }

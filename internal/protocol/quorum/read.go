@@ -43,11 +43,13 @@ func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
 			r.gather()
 		}
 		reading, final, err := r.conclude()
-		if !final && r.overloaded() {
-			if !r.backOff(&r.route.readsRest, attempt, link.Now().Sub(r.askedAt), byte(r.rotation())) {
-				return reading, fmt.Errorf("%w: %w", err, wire.ErrBusy)
+		if r.overloaded() && !r.confirmed() {
+			if r.backOff(&r.route.readsRest, attempt, link.Now().Sub(r.askedAt), byte(r.rotation())) {
+				continue
+			} else if err != nil {
+				err = fmt.Errorf("%w: %w", err, wire.ErrBusy)
 			}
-			continue
+			return reading, err
 		}
 		if !final && r.hot > c.genesis.Faults() {
 			// The cohort is there, and is finding caches. Anything more that a crowd asked of it would hold that up.
