@@ -83,6 +83,11 @@ In four minutes of flooding, one steward made 34 GB of signed junk and got 13 MB
 (measured, one run of `go test ./internal/steward/comet -run Crowd -flood 240s`, with real consensus and a machine that only counts bytes).
 Our first flooder got in only 1 MB, because its bundles for later blocks had locked out its own. The test now sends those last.
 
+A steward could also crowd the others out of their consensus ports, which had 40 places each. Its address was let in without limit, so it could hold them all with idle connections;
+a steward that restarted had then not rejoined after a minute (measured). It could also have kept one connection under each of any number of keys (by reading the code).
+Each steward now has one key for its connections and a token bucket for its calls, and the port has a place for all that those allow.
+A steward whose calls come from another address than the one it listens at still competes with strangers. It gets through by being called.
+
 ## One key, several uses
 
 The genesis names one key for each steward, and old proofs depend on that. A derived key would have to be announced for each use, and one announced for the beacon could be chosen to suit the seed. So we looked at what each use signs.

@@ -3,23 +3,49 @@ package steward_test
 import (
 	"io"
 	"net"
+	"slices"
 	"testing"
 	"time"
+
+	"lanternpost.org/lanternpost/proof"
 )
 
 func TestStrangersAtTheConsensusPortsDoNotKeepAStewardFromRejoining(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
 	n.start(n.stewards...)
+	var strangers []net.IP
+	for i := range 1000 {
+		strangers = append(strangers, net.IPv4(127, 1, byte(i/250), byte(1+i%250)))
+	}
+	n.rejoinDespite(strangers)
+	n.stewards[1].stop() // so that nothing is agreed without the one that has returned
+	n.join(n.stewards[0], 1)
+}
+
+func TestOneStewardCannotHoldTheOthersConsensusPorts(t *testing.T) {
+	t.Parallel()
+	liar := net.IPv4(127, 2, 0, 1)
+	n := newNetwork(t, func(g *proof.Genesis) { g.Stewards[3].Consensus = liar.String() + ":1" })
+	n.start(n.stewards...)
+	n.stewards[3].stop() // the others know it now, and go on calling its address
+	time.Sleep(time.Second)
+	n.stewards = n.stewards[:3]
+	n.rejoinDespite(slices.Repeat([]net.IP{liar}, 1000))
+	n.join(n.stewards[0], 1)
+}
+
+// rejoinDespite restarts the first steward while idle connections from some addresses wait at the others' consensus ports.
+func (n *network) rejoinDespite(callers []net.IP) {
 	returning := n.stewards[0]
 	returning.stop()
 	returning.config.ConsensusListen = n.freeAddress() // so that it must be the one who calls
-	for i := range 1000 {
-		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 1, byte(i/250), byte(1+i%250))}}
+	for _, from := range callers {
+		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: from}}
 		for _, d := range n.stewards[1:] {
 			go func() {
-				for ; t.Context().Err() == nil; time.Sleep(time.Second) {
-					if c, err := dialer.DialContext(t.Context(), "tcp", d.Consensus); err == nil {
+				for ; n.Context().Err() == nil; time.Sleep(time.Second) {
+					if c, err := dialer.DialContext(n.Context(), "tcp", d.Consensus); err == nil {
 						io.Copy(io.Discard, c)
 						c.Close()
 					}
@@ -29,6 +55,4 @@ func TestStrangersAtTheConsensusPortsDoNotKeepAStewardFromRejoining(t *testing.T
 	}
 	time.Sleep(time.Second)
 	n.start(returning)
-	n.stewards[1].stop() // so that nothing is agreed without the one that has returned
-	n.join(returning, 1)
 }

@@ -1,7 +1,6 @@
 package comet
 
 import (
-	"net"
 	"net/netip"
 	"sync"
 	"time"
@@ -10,40 +9,57 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// CometBFT keeps 40 incoming connections at most, and waits up to 6 s for each to say who it
-// is. At this rate strangers hold under half of them.
-const strangersPerSecond, strangersAtOnce = 2, 4
+const (
+	// A steward calls about twice a second at most, and only while it has no connection.
+	callsPerSecond, callsAtOnce = 2, 4
+	// handshakeSeconds is how long CometBFT waits for a caller to say who it is.
+	handshakeSeconds = 6
+	// maxIncoming has room for all that the filter lets in: each steward's calls and its connection, and the strangers' calls.
+	maxIncoming = (proof.MaxSigners + 1) * (callsAtOnce + callsPerSecond*handshakeSeconds + 1)
+)
 
-// A connFilter keeps strangers from taking every place at the consensus port by connecting and saying
-// nothing. Calls from the addresses at which the stewards listen always get in. A few others
-// do too, since a steward's calls may come from another address. The zero value is ready.
+// A connFilter keeps anyone from taking every place at the consensus port by connecting and saying nothing.
+// The address at which each steward listens has a token bucket for its calls. All other addresses
+// share one, since a steward's calls may come from another address. The zero value is ready.
 type connFilter struct {
 	mu        sync.Mutex
-	stewards  map[proof.Key]netip.Addr
-	strangers flow.Bucket
+	stewards  map[proof.Key]*caller
+	strangers caller
 }
 
-// expect takes note of where a steward is.
-func (f *connFilter) expect(steward proof.Key, ip net.IP) {
+type caller struct {
+	listensAt netip.AddrPort
+	calls     flow.Bucket
+}
+
+func (c *caller) mayCall(now time.Time) bool {
+	c.calls.Rate, c.calls.Burst = callsPerSecond, callsAtOnce
+	return c.calls.Take(now, 1)
+}
+
+// expect takes note of where a steward listens.
+func (f *connFilter) expect(steward proof.Key, hostport string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.stewards == nil {
-		f.stewards = make(map[proof.Key]netip.Addr)
+		f.stewards = make(map[proof.Key]*caller)
 	}
-	addr, _ := netip.AddrFromSlice(ip)
-	f.stewards[steward] = addr.Unmap()
+	if f.stewards[steward] == nil {
+		f.stewards[steward] = new(caller)
+	}
+	f.stewards[steward].listensAt, _ = netip.ParseAddrPort(hostport)
 }
 
 // admits reports whether to shake hands with whoever is at hostport.
+// CometBFT also asks about the calls that this steward makes, and those are free.
 func (f *connFilter) admits(now time.Time, hostport string) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	caller, _ := netip.ParseAddrPort(hostport)
-	for _, addr := range f.stewards {
-		if addr == caller.Addr().Unmap() {
+	other, _ := netip.ParseAddrPort(hostport)
+	for _, s := range f.stewards {
+		if s.listensAt == other || s.listensAt.Addr() == other.Addr() && s.mayCall(now) {
 			return true
 		}
 	}
-	f.strangers.Rate, f.strangers.Burst = strangersPerSecond, strangersAtOnce
-	return f.strangers.Take(now, 1)
+	return f.strangers.mayCall(now)
 }

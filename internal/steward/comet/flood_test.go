@@ -14,6 +14,7 @@ import (
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/p2p"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/base/ports"
@@ -192,5 +193,25 @@ func TestNothingThatCometBFTSignsCanPassForADigest(t *testing.T) {
 	thief := net.Stewards[1].Key()
 	if e.learnLink(thief, e.linkKey()); e.nodeID(thief) != "" {
 		t.Error("one steward could claim another's connections")
+	}
+}
+
+// CometBFT asks about a connection only when it is made, so each new key would be one more place for good.
+func TestAStewardHasOneKeyForItsConnections(t *testing.T) {
+	net := prooftest.New(3, 4)
+	app, liar := &application{Engine: New(Config{Identity: net.Stewards[0], Verifier: net.Verifier()}, nil)}, net.Stewards[1].Key()
+	for n := range 64 {
+		other := prooftest.Secret("steward %d", n).Key()
+		if app.learnLink(other, wire.LinkKey{}); app.nodeID(other) != "" {
+			t.Fatal("a message without a key has used up a steward's only one")
+		}
+	}
+	for i := range 3 {
+		key := prooftest.Secret("link %d", i)
+		app.learnLink(liar, wire.LinkKey{Key: key.Key(), Signature: key.Sign(linkDigest(liar))})
+		reply, _ := app.Query(t.Context(), &abci.RequestQuery{Path: "/p2p/filter/id/" + string(p2p.PubKeyToID(publicKey(key.Key())))})
+		if reply.IsOK() != (i == 0) {
+			t.Errorf("key %d is let in: %v", i, reply.IsOK())
+		}
 	}
 }

@@ -37,9 +37,11 @@ func (c *Config) linkKey() wire.LinkKey {
 	return wire.LinkKey{Key: secret.Key(), Signature: secret.Sign(linkDigest(c.Identity.Key()))}
 }
 
-// learnLink notes a steward's word on its key, unless the key is another's.
+// learnLink notes a steward's word on its key, unless the key is another's. An honest steward's key never
+// changes, so only the first counts: a liar could keep a connection open under each one that it announced.
+// A message that leaves the key out does not count, although under ZIP 215 its zeros can pass for a signature.
 func (e *Engine) learnLink(steward proof.Key, link wire.LinkKey) {
-	if link.Key.Signed(linkDigest(steward), link.Signature) {
+	if e.nodeID(steward) == "" && link.Key != (proof.Key{}) && link.Key.Signed(linkDigest(steward), link.Signature) {
 		e.nodeIDs.Put(steward, p2p.PubKeyToID(publicKey(link.Key)))
 	}
 }

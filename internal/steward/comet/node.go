@@ -85,6 +85,7 @@ func (c *Config) settings() *config.Config {
 	s.P2P.ListenAddress = "tcp://" + c.Listen
 	s.P2P.AddrBook = "data/addresses.json"
 	s.P2P.PexReactor, s.P2P.AddrBookStrict, s.P2P.AllowDuplicateIP = false, false, true
+	s.P2P.MaxNumInboundPeers = maxIncoming
 	s.P2P.FlushThrottleTimeout = time.Millisecond
 	s.P2P.MaxPacketMsgPayloadSize = 16 << 10
 	s.P2P.SendRate, s.P2P.RecvRate = 0, 0 // CometBFT's limiter goes by the wall clock, and stalls if that is set back
@@ -154,7 +155,7 @@ func (n *running) dial(ctx context.Context, s proof.Steward) {
 	}
 	addr, err := p2p.NewNetAddressString(p2p.IDAddressString(n.engine.nodeID(s.ID), s.Consensus))
 	if err == nil {
-		n.engine.connFilter.expect(s.ID, addr.IP)
+		n.engine.connFilter.expect(s.ID, addr.DialString())
 		err = n.Switch().DialPeerWithAddress(addr)
 	}
 	if err != nil {
