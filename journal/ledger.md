@@ -83,6 +83,11 @@ In four minutes of flooding, one steward made 34 GB of signed junk and got 13 MB
 (measured, one run of `go test ./internal/steward/comet -run Crowd -flood 240s`, with real consensus and a machine that only counts bytes).
 Our first flooder got in only 1 MB, because its bundles for later blocks had locked out its own. The test now sends those last.
 
+A steward could also crowd the others out of their consensus ports, which had 40 places each. Its address was let in without limit, so it could hold them all with idle connections;
+a steward that restarted had then not rejoined after a minute (measured). It could also have kept one connection under each of any number of keys (by reading the code).
+Each steward now has one key for its connections and a token bucket for its calls, and the port has a place for all that those allow.
+A steward whose calls come from another address than the one it listens at still competes with strangers. It gets through by being called.
+
 ## One key, several uses
 
 The genesis names one key for each steward, and old proofs depend on that. A derived key would have to be announced for each use, and one announced for the beacon could be chosen to suit the seed. So we looked at what each use signs.
@@ -114,7 +119,7 @@ At 40,000 peers, with ten evicted a second, a steward's folder grew by 766 KB a 
 | the transactions themselves | 8.1 |
 | CometBFT's log of messages | 22.2 |
 | its blocks; its state | 9.9; 2.1 |
-| epochs and annals | 0.5 |
+| signed epochs, and the epoch log | 0.5 |
 
 The log has every vote and every part of a block, once for each steward that passed it on. Ten evictions are some 840 reports of readiness, or 100 KB, and four times that is the right order (calculated).
 CometBFT has no setting for a lower cap, though it reads back only what follows the last block decided.
