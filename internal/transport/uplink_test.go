@@ -105,8 +105,8 @@ func TestPiecesWaitForTheUplinkBeforeTheyAreReadAndHeadsPassThem(t *testing.T) {
 
 func TestANodeClosesThoughRequestsAreWaitingForItsUplink(t *testing.T) {
 	s, c := start(t, Config{Listen: []string{anyTCP}, MaxBytesPerSecond: 2 << 20}, library), start(t, Config{StreamsOnly: true}, nil)
-	for range 200 {
-		begin(c, contact(s), query(len(content)), patience)
+	for range 400 {
+		begin(c, contact(s), query(wire.PieceBytes), patience)
 	}
 	for s.counters[flow.UplinkWait].Load() == 0 {
 		time.Sleep(time.Millisecond)
