@@ -10,8 +10,8 @@ import (
 )
 
 // A stall times a handover. It runs only while t members are live and hold the
-// keys that the charter names: otherwise the term could not get ready, however
-// many old members there were to merge.
+// keys that the charter names, and are not kept from merging by full disks: otherwise
+// the term could not get ready, however many old members there were to merge.
 type stall struct {
 	since   uptime // when it last started to run; zero while it stands
 	before  uptime // how long it had run until then, over all terms
@@ -33,8 +33,9 @@ func (st *stall) pause(now uptime) {
 type review struct {
 	*State
 	*cohort
-	seats []seat // for the next term
-	able  bool   // t members could vote in this one
+	seats   []seat // for the next term
+	able    bool   // t members could vote in this one
+	cramped bool   // but it is not ready, and fewer than t have room for what they must take over
 }
 
 func (s *State) review(c *cohort) {
@@ -102,30 +103,40 @@ func (r *review) reached(at proof.Time) bool {
 func (c *cohort) current(i int) bool { return c.seats[i].Member == c.charter.Members[i] }
 
 func (r *review) timeStall() {
-	able := 0
+	able, full := 0, 0
 	for i, st := range r.seats {
 		if st.live() && r.current(i) {
 			able++
+			if r.lacksRoom(i) {
+				full++
+			}
 		}
 	}
 	r.able = able >= r.genesis.Threshold
-	if !r.able {
+	r.cramped = r.able && !r.isReady() && able-full < r.genesis.Threshold && !r.oldMembersMissed()
+	if r.cramped {
+		r.waits.set(r.prefix(), r.clock.up+span(r.timing.Handover)) // a candidate may make room at any time
+	}
+	if !r.able || r.cramped {
 		r.stall.pause(r.clock.up)
 	} else if !r.isReady() && r.stall.since == 0 {
 		r.stall.since = r.clock.up
 	}
 }
 
-// replaceLost gives away the seats of absent and evicted members. The merely
-// silent keep theirs, unless the cohort cannot spare another member.
+// lacksRoom reports whether a full disk may be why the i'th member is not ready.
+func (r *review) lacksRoom(i int) bool { return r.seats[i].Full && r.cohort.ready>>i&1 == 0 }
+
+// replaceLost gives away the seats of absent and evicted members. The merely silent keep theirs,
+// unless the cohort cannot spare another member, and so do the full, unless they keep its term from opening.
 func (r *review) replaceLost() (replaced bool) {
 	endangered := countLive(r.seats) <= r.genesis.Threshold && r.outage.phase != dark
 	for i, st := range r.seats {
 		lost := st.Presence == record.Absent || st.Presence == record.Evicted || endangered && r.missed(st.peer)
-		if !lost {
+		if !lost && !(r.cramped && r.lacksRoom(i)) {
 			continue
 		}
-		if p := r.heir(r.prefix(), r.seats, i); p != nil {
+		if p := r.heir(r.prefix(), r.seats, i); p != nil && (lost || !p.Full) {
 			r.seats[i], replaced = r.seatFor(r.prefix(), p), true
 			r.seats[i].forced = true
 		}
@@ -148,10 +159,14 @@ func (r *review) stalled() bool {
 	}
 	patience := span(r.timing.Handover)
 	limit := stallLimit * patience
-	if r.bereft(r.charter) || slices.ContainsFunc(r.past, r.bereft) {
+	if r.oldMembersMissed() {
 		limit = pulse(r.timing)
 	}
 	return r.elapsed(r.stall.since + min(patience, limit-r.stall.before))
+}
+
+func (r *review) oldMembersMissed() bool {
+	return r.bereft(r.charter) || slices.ContainsFunc(r.past, r.bereft)
 }
 
 // bereft reports whether the next term would need t members of ch, and too many are missed.
