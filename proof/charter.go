@@ -44,6 +44,11 @@ func (m *Member) Code(c *codec.Coder) {
 // Every later charter keeps To, since what was saved before it may be lost.
 type Gap struct{ From, To Term }
 
+func (g *Gap) Code(c *codec.Coder) {
+	codec.Uint(c, &g.From)
+	codec.Uint(c, &g.To)
+}
+
 // Hides reports whether a write newer than r may have been saved in g.
 func (g Gap) Hides(r Revision) bool { return r.Term < g.To }
 
@@ -72,8 +77,7 @@ func (ch *Charter) Code(c *codec.Coder) {
 	codec.List(c, &ch.Members, MaxSigners)
 	ch.Previous.Code(c)
 	codec.Uint(c, &ch.Since)
-	codec.Uint(c, &ch.Gap.From)
-	codec.Uint(c, &ch.Gap.To)
+	ch.Gap.Code(c)
 }
 
 // Hash identifies ch, and is its leaf in the epoch that issued it.

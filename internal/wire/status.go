@@ -95,11 +95,13 @@ func (b *Backlog) Code(c *codec.Coder) {
 type SeatStatus struct {
 	Prefix proof.Prefix
 	Standing
+	Gap       proof.Gap // of the newest charter that the peer knows
 	Revisions uint64
 }
 
 func (s *SeatStatus) Code(c *codec.Coder) {
 	s.Prefix.Code(c)
 	s.Standing.Code(c)
+	s.Gap.Code(c)
 	codec.Uint(c, &s.Revisions)
 }

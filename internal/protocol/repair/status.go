@@ -81,7 +81,7 @@ func (r *Repairer) Status() (*wire.Status, error) {
 			return nil, err
 		}
 		standing, _ := r.cfg.Seats.Standing(prefix.First())
-		s.Seats = append(s.Seats, wire.SeatStatus{Prefix: prefix, Standing: standing, Revisions: summary.Count})
+		s.Seats = append(s.Seats, wire.SeatStatus{Prefix: prefix, Standing: standing, Gap: route.Charter.Gap, Revisions: summary.Count})
 	}
 	return s, nil
 }

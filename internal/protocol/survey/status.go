@@ -1,6 +1,7 @@
 package survey
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -13,7 +14,7 @@ import (
 
 // Status is a verdict on a network, with the figures behind it. With the ledger
 // out of reach, Epoch is the newest term in sight, Peers counts those that
-// answered, and the ledger's other figures are zero.
+// answered, gaps are those that members show, and the ledger's other figures are zero.
 type Status struct {
 	Verdict
 
@@ -145,8 +146,9 @@ func (s *Status) readLedger(l *ledger) {
 	s.Evicted = count(func(r *record.Status) int { return r.Peers[record.Evicted] })
 	s.Cohorts = count(func(r *record.Status) int { return r.Cohorts })
 	s.InHandover = count(func(r *record.Status) int { return r.Unready })
-	s.Incomplete = count(func(r *record.Status) int { return r.Incomplete })
-	s.WrittenOff = count(func(r *record.Status) int { return int(r.Reports[record.WrittenOff]) })
+	// The members were asked later than the stewards, and may have shown a gap that is newer than these figures.
+	s.Incomplete = max(s.Incomplete, count(func(r *record.Status) int { return r.Incomplete }))
+	s.WrittenOff = cmp.Or(count(func(r *record.Status) int { return int(r.Reports[record.WrittenOff]) }), s.WrittenOff)
 	s.Concentrated = count(func(r *record.Status) int { return r.Concentrated })
 }
 
@@ -214,14 +216,16 @@ func lookAgain(link rpc.Link, peers []proof.Contact, sizes map[proof.Prefix]uint
 		for i, seat := range p.Seats {
 			later := seatIn(reply, seat.Prefix)
 			p.Seats[i].Revisions, p.Seats[i].Open = max(seat.Revisions, later.Revisions), seat.Open || later.Open
+			p.Seats[i].Gap = cmp.Or(later.Gap, seat.Gap)
 		}
 	})
 }
 
-// tallyCohorts describes each cohort, and counts the proofs that its seats lack.
+// tallyCohorts describes each cohort, and counts the gaps that its members show and the proofs that its seats lack.
 func (s *Status) tallyCohorts(g *proof.Genesis, seats seating, sizes map[proof.Prefix]uint64, said map[proof.Key]*wire.Status) {
 	for _, prefix := range slices.SortedFunc(maps.Keys(seats), proof.Prefix.Compare) {
 		c := CohortStatus{Prefix: prefix, Revisions: sizes[prefix]}
+		var incomplete, writtenOff int // members who say so
 		// Stewards that are a block apart can between them list more members than there are seats.
 		for _, id := range seats[prefix][:min(len(seats[prefix]), g.CohortSize)] {
 			p := said[id]
@@ -231,6 +235,11 @@ func (s *Status) tallyCohorts(g *proof.Genesis, seats seating, sizes map[proof.P
 			}
 			c.Answered++
 			seat := seatIn(p, prefix)
+			if seat.Gap.From != 0 {
+				incomplete++
+			} else if seat.Gap.To != 0 {
+				writtenOff++
+			}
 			if seat.Open && !p.Full {
 				c.Writable++
 			}
@@ -242,6 +251,11 @@ func (s *Status) tallyCohorts(g *proof.Genesis, seats seating, sizes map[proof.P
 			if p.Backlog.Copies > 0 {
 				c.Fetching++
 			}
+		}
+		if writtenOff > g.Faults() {
+			s.WrittenOff++
+		} else if incomplete+writtenOff > g.Faults() {
+			s.Incomplete++
 		}
 		s.Backlog += uint64(g.CohortSize-c.Answered) * c.Revisions
 		s.Revisions += c.Revisions

@@ -35,6 +35,14 @@ func (w *world) reportLoss(reporters int, resolved bool) {
 	}
 }
 
+func (w *world) showGap(gap proof.Gap) {
+	w.answer(7, func() wire.Message {
+		status := seated(100)
+		status.Seats[0].Gap = gap
+		return status
+	})
+}
+
 func (w *world) signTwice() {
 	for i := range 2 {
 		e := proof.SignedEpoch{Epoch: proof.Epoch{Network: w.Genesis.Network, Number: 99, Time: proof.Time(i)}}
@@ -60,6 +68,8 @@ var conditions = []struct {
 		w.answer(1, func() wire.Message { revisions += 5; return seated(revisions) })
 	}, OK, ""},
 
+	{"a term has opened with a gap since the stewards answered", func(w *world) { w.showGap(proof.Gap{From: 2, To: 41}) }, Damaged, "took over without"},
+	{"terms have been written off since the stewards answered", func(w *world) { w.showGap(proof.Gap{To: 41}) }, Damaged, "given up on"},
 	{"a member is dead", func(w *world) { w.killPeers(1) }, Degraded, "100 copies are still to be made"},
 	{"a member is behind", func(w *world) { w.answer(1, func() wire.Message { return seated(99) }) }, Degraded, "1 copy is still"},
 	{"nobody serves what the members want", func(w *world) { w.backlog = wire.Backlog{Copies: 3, Stuck: 3} }, Degraded, "nobody served"},
