@@ -110,7 +110,11 @@ func (n *Network) amend(ctx context.Context, owner proof.Secret, change func(*re
 		}
 	}
 	if submitted {
-		_ = rpc.Sleep(link, n.config.Genesis.Timing.Heartbeat.Std()*5/4) // it is done, whether or not we stay
+		// On a public network this is longer than a call may go without progress, so it waits outside the call.
+		select {
+		case <-time.After(n.config.Genesis.Timing.Heartbeat.Std() * 5 / 4):
+		case <-ctx.Done(): // it is done, whether or not we stay
+		}
 	}
 	return nil
 }
