@@ -2,11 +2,13 @@ package gateway
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,6 +32,23 @@ func TestIdleConnectionsShutNobodyOut(t *testing.T) {
 			t.Fatalf("connection %d: %v", i, err)
 		}
 	}
+}
+
+// To a process that has been paused, the deadline seems to have passed before the request came.
+func TestARequestThatIsWaitingWhenItsDeadlineIsNoticedIsRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		conn := &deadlineConn{Conn: far}
+		conn.SetReadDeadline(time.Now().Add(time.Second))
+		go fmt.Fprint(near, "GET")
+		time.Sleep(time.Minute)
+		if n, err := conn.Read(make([]byte, 8)); n != 3 {
+			t.Errorf("read %d bytes: %v", n, err)
+		}
+		if _, err := conn.Read(make([]byte, 8)); !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("a caller that sends no more: %v", err)
+		}
+	})
 }
 
 // pipes is a listener that works on synctest's clock.

@@ -2,9 +2,12 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
+	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -29,7 +32,7 @@ func Serve(ctx context.Context, l net.Listener, h http.Handler, hosts ...string)
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: stallLimit, IdleTimeout: time.Minute, MaxHeaderBytes: 64 << 10,
 	}
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(writeDeadlineListener{netutil.LimitListener(l, maxConnections)}) }()
+	go func() { failed <- server.Serve(deadlineListener{netutil.LimitListener(l, maxConnections)}) }()
 	select {
 	case err := <-failed:
 		return err
@@ -41,18 +44,40 @@ func Serve(ctx context.Context, l net.Listener, h http.Handler, hosts ...string)
 	return server.Close()
 }
 
-// A writeDeadlineListener ends the connections of callers that have stopped reading, which would
+// A deadlineListener ends the connections of callers that have stopped reading, which would
 // otherwise keep their places for ever. The server's own WriteTimeout would end long downloads too.
-type writeDeadlineListener struct{ net.Listener }
+type deadlineListener struct{ net.Listener }
 
-func (l writeDeadlineListener) Accept() (net.Conn, error) {
+func (l deadlineListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	return writeDeadlineConn{conn}, err
+	return &deadlineConn{Conn: conn}, err
 }
 
-type writeDeadlineConn struct{ net.Conn }
+type deadlineConn struct {
+	net.Conn
+	readBy atomic.Pointer[time.Time] // the read deadline, if it lay ahead when it was set
+}
 
-func (c writeDeadlineConn) Write(b []byte) (int, error) {
+func (c *deadlineConn) SetReadDeadline(t time.Time) error {
+	c.readBy.Store(nil)
+	if time.Until(t) > 0 {
+		c.readBy.Store(&t)
+	}
+	return c.Conn.SetReadDeadline(t)
+}
+
+// Read takes one more look when its deadline has passed. If this process was paused
+// meanwhile, the caller was not late, and its request has long been in the socket.
+func (c *deadlineConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if errors.Is(err, os.ErrDeadlineExceeded) && c.readBy.Swap(nil) != nil {
+		c.Conn.SetReadDeadline(time.Now().Add(idleGrace))
+		return c.Conn.Read(b)
+	}
+	return n, err
+}
+
+func (c *deadlineConn) Write(b []byte) (int, error) {
 	c.SetWriteDeadline(time.Now().Add(stallLimit))
 	return c.Conn.Write(b)
 }
