@@ -65,6 +65,10 @@ It must rest a quarter of an hour for each seat before it can do so again.
 A peer that says it is full sheds one seat at each turn, first where most members are full, and is given none while another candidate has room. It stays on the ring:
 if it left, a writer could fill one honest peer after another until the candidates were its own.
 
+A full member may also be unable to store the pending proposals of a handover. The ledger used to take a term that never got ready for one whose old members were gone. A check from outside showed the result: with three disks of seven full,
+the cohort's terms were written off every 38 s, and every block had a gap for good, though nothing was lost. Now that clock stands still while full disks explain the wait, and the full give their seats at once to candidates with room.
+If there are none, the term stays closed until somebody makes room: reads are unconfirmed, and even deletes are refused. Carrying a proposal without its bytes would avoid that, but later handovers could then not rely on that member. We did not build it.
+
 ## Splitting only for growth that lasts
 
 Prefixes cannot merge, because a charter names one predecessor and the proof format is fixed. They used to split as soon as enough peers were present, so one invitation with 2,000 uses took a network of 50 from 64 cohorts to 2,048 for good.

@@ -77,3 +77,4 @@ We meant to call the ledger stuck when its time fell behind the caller's clock. 
 At first the cause replaced the error's own words, so that nothing in it would blame the cohort. `TestStewardsAreNotOnThePath` caught that this also dropped what a read had found, such as a tombstone. The cause is now added to them.
 We also meant to count a loss by how many peers had ever reported it. Then one liar could have reopened a loss that six honest peers had seen put right.
 And at first any f + 1 peers could report a loss, though f bounds the liars in a cohort and not in the network. So three liars anywhere made it `damaged`. Only the members of the block's cohort count now.
+We took a survey for one moment, but it asks the stewards first and the peers later. A term that opened with a gap between the two looked healthy to both, and a total loss was `ok` for half a second. Members now show their gaps as well.

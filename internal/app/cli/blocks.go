@@ -206,7 +206,9 @@ func (cmd *pruneCommand) Run(ctx context.Context, g *globals) error {
 				kept = i + 1
 			}
 		}
-		if kept == 0 {
+		if kept == 0 && slices.ContainsFunc(history, func(b *client.Block) bool { return b.Gap }) {
+			return fmt.Errorf("revision %v of %q: %w; %w", cmd.KeepFrom, cmd.Name, client.ErrNoRevision, client.ErrGap)
+		} else if kept == 0 {
 			return fmt.Errorf("revision %v of %q: %w", cmd.KeepFrom, cmd.Name, client.ErrNoRevision)
 		}
 		if cmd.DryRun {

@@ -51,6 +51,9 @@ func (m *Member) permit(r *wire.MayWrite) (wire.Message, error) {
 	standing, _ := m.Standing(r.Bid.Block())
 	if !standing.Open {
 		m.noteWaiting(r.Bid.Block())
+		if r.Change != nil && r.Change.Size > 0 && m.Store.Full() {
+			return nil, store.ErrFull // which may be why it is not open, and makes waiting useless
+		}
 		return &wire.NotOpen{Standing: standing}, nil
 	}
 	return &wire.Permit{Standing: standing}, m.MayWrite(&r.Bid, r.Change)
