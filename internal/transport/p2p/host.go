@@ -1,9 +1,9 @@
 // Package p2p opens libp2p streams between nodes: over TCP or QUIC, and through
 // relays and punched holes to nodes behind NAT. Writes do without libp2p where they can.
 //
-// It puts together by hand the little of libp2p that a node needs. The stock
-// host runs services that would cost an idle peer memory and time, and sets
-// limits that a crowd behind one address would meet.
+// It puts together by hand the parts of libp2p that a node needs. Strangers could
+// use up the stock host's services, and a crowd behind one address would meet its
+// limits. journal/nat.md has the measurements.
 package p2p
 
 import (
