@@ -68,7 +68,7 @@ We tried it only inside network namespaces, against miniupnpd 2.3.1 and nftables
 - By UPnP, a peer was reachable directly 5 to 14 s after it had found itself hidden, on one outer port for both TCP and UDP. When the router's address changed, it had found the new one 17 to 19 s later.
 - With `--no-port-mapping` the router saw no packet of either protocol.
 - **NAT-PMP does not work on Linux.** go-libp2p 0.52 asks go-netroute 0.4 for the route to 0.0.0.0, which that refuses, so no request is ever sent. We have not tried other systems.
-- When the peer stops, the library removes only one of the two mappings. The other is left to its lease of a minute.
+- When the peer stops, the library removes only one of the two mappings. The other is left to its lease of a minute, or for good on a router that grants no leases.
 
 ## What failed, and our wrong guesses
 
