@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -40,13 +41,13 @@ func (h *Host) addAutoNAT() error {
 	if err != nil {
 		return err
 	}
-	if err := dialer.swarm.AddTransport(t); err != nil {
+	if err := dialer.swarm.AddTransport(hostTCP{t, h.ctx}); err != nil {
 		return err
 	}
 	// Five identities could use up the library's limits, so a rationedHost keeps
 	// them instead. Only the asker's own IP address is dialled, so nobody else is probed.
 	const unlimited, toOthers, atOnce = math.MaxInt, 0, 1
-	h.autoNAT, err = autonatv2.New(dialer, autonatv2.AllowPrivateAddrs, autonatv2.WithServerRateLimit(unlimited, unlimited, toOthers, atOnce))
+	h.autoNAT, err = autonatv2.New(dialBackHost{dialer, h}, autonatv2.AllowPrivateAddrs, autonatv2.WithServerRateLimit(unlimited, unlimited, toOthers, atOnce))
 	if err != nil {
 		return err
 	}
@@ -59,6 +60,20 @@ func (h *Host) addAutoNAT() error {
 		h.autoNAT.Close()
 	})
 	return h.autoNAT.Start(rationedHost{h.libp2p, h.gate, flow.NewPool(maxDialBacks)})
+}
+
+// A dialBackHost makes AutoNAT's dials through dialUnrelayed, so that closing the host is safe.
+type dialBackHost struct {
+	bareHost
+	owner *Host
+}
+
+func (d dialBackHost) Connect(ctx context.Context, to peer.AddrInfo) error {
+	return d.owner.dialUnrelayed(ctx, d.swarm, to.ID)
+}
+
+func (d dialBackHost) NewStream(ctx context.Context, to peer.ID, protocols ...protocol.ID) (network.Stream, error) {
+	return d.bareHost.NewStream(network.WithNoDial(ctx, "connected"), to, protocols...)
 }
 
 // A rationedHost is the host as AutoNAT sees it. It shares dial backs out fairly, and counts each as a handshake.

@@ -102,9 +102,10 @@ type Host struct {
 	introduce event.Emitter // tells autoNAT whom it may ask
 	noRelay   rate.Sometimes
 
-	ctx    context.Context // done once the host is closed
-	cancel context.CancelFunc
-	loops  sync.WaitGroup
+	ctx      context.Context // done once the host is closed
+	cancel   context.CancelFunc
+	loops    sync.WaitGroup
+	dialling sync.RWMutex // read-locked by dialUnrelayed
 }
 
 func protocolOf(class wire.Class) protocol.ID { return protocol.ID("/lanternpost/" + class.String()) }
@@ -238,6 +239,7 @@ func (h *Host) addQUIC(key crypto.PrivKey, gate *gate) error {
 // Close closes every connection. It must be called only once.
 func (h *Host) Close() (err error) {
 	h.cancel()
+	h.dialling.Lock() // for good
 	for _, c := range slices.Backward(h.closers) {
 		err = errors.Join(err, c.Close())
 	}

@@ -88,7 +88,7 @@ func (p puncher) Connect(ctx context.Context, to peer.AddrInfo) error {
 		p.Peerstore().AddAddr(to.ID, addr, dialTimeout)
 		defer p.Peerstore().SetAddr(to.ID, addr, 0) // a hole is of no use later
 	}
-	_, err := p.swarm.DialPeer(ctx, to.ID)
+	err := p.host.dialUnrelayed(ctx, p.swarm, to.ID)
 	p.host.config.Log.Debug("hole punching", "to", to, "err", err)
 	return err
 }
@@ -102,7 +102,7 @@ type callBack struct {
 
 func (b callBack) IdentifyWait(c network.Conn) <-chan struct{} {
 	if said, _ := b.puncher.host.identify(c.RemotePeer()); said.public != nil {
-		b.puncher.Connect(network.WithForceDirectDial(b.puncher.host.ctx, "call back"), peer.AddrInfo{ID: c.RemotePeer(), Addrs: []ma.Multiaddr{said.public}})
+		b.puncher.Connect(b.puncher.host.ctx, peer.AddrInfo{ID: c.RemotePeer(), Addrs: []ma.Multiaddr{said.public}})
 	}
 	done := make(chan struct{})
 	close(done)

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/p2p/net/swarm"
 	ma "github.com/multiformats/go-multiaddr"
 	manet "github.com/multiformats/go-multiaddr/net"
 
@@ -102,9 +104,18 @@ func (h *Host) candidates(preferred []proof.Contact) (list []proof.Contact) {
 
 // dial makes sure of a connection that crosses no relay.
 func (h *Host) dial(c proof.Contact) error {
-	ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
-	defer cancel()
 	h.swarm.Peerstore().AddAddrs(peerID(c.ID), parseAddrs(c.Addrs), dialTimeout)
-	_, err := h.swarm.DialPeer(network.WithForceDirectDial(ctx, "reachability"), peerID(c.ID))
+	return h.dialUnrelayed(h.ctx, h.swarm, peerID(c.ID))
+}
+
+// dialUnrelayed dials a node even if there is a relayed connection with it. The swarm panics if it is closed while it
+// chooses the addresses for such a dial. So the dial is never abandoned, and Close makes it fail and waits for that.
+func (h *Host) dialUnrelayed(ctx context.Context, from *swarm.Swarm, id peer.ID) error {
+	if !h.dialling.TryRLock() {
+		return net.ErrClosed
+	}
+	defer h.dialling.RUnlock()
+	ctx = network.WithDialPeerTimeout(network.WithForceDirectDial(context.WithoutCancel(ctx), "unrelayed"), dialTimeout)
+	_, err := from.DialPeer(ctx, id)
 	return err
 }

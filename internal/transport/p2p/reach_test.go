@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"sync"
 	"testing"
 	"time"
 
@@ -107,4 +108,26 @@ func TestKnownNodeThatComesByLibp2pTakesNoStrangersPlace(t *testing.T) {
 	eventually(t, "every stranger's place is free", func() bool {
 		return server.Connections() == 1 && server.gate.connections.Free() == testConnections
 	})
+}
+
+// A command that has its answer closes its host, often just as a hole is being punched.
+func TestHostClosesAtOnceAndSafelyWhileItDials(t *testing.T) {
+	mute, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer mute.Close()
+	at, _ := manet.FromNetAddr(mute.Addr())
+	for i := range 200 {
+		h, err := New(Config{Identity: proof.NewSecret(), Log: slog.New(slog.DiscardHandler)})
+		must(t, err)
+		var dials sync.WaitGroup
+		for range 8 {
+			dials.Go(func() { h.dial(proof.Contact{ID: proof.NewSecret().Key(), Addrs: []string{at.String()}}) })
+		}
+		time.Sleep(time.Duration(i) * time.Microsecond)
+		began := time.Now()
+		must(t, h.Close())
+		if dials.Wait(); time.Since(began) > dialTimeout/2 {
+			t.Fatal("the dials ran until they timed out")
+		}
+	}
 }

@@ -1,10 +1,12 @@
 package p2p
 
 import (
+	"context"
 	"errors"
 	"net"
 	"syscall"
 
+	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/transport"
 	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
 	"github.com/libp2p/go-reuseport"
@@ -18,7 +20,20 @@ func (h *Host) addTCP(up transport.Upgrader, gate *gate) error {
 	if err != nil {
 		return err
 	}
-	return h.swarm.AddTransport(t)
+	return h.swarm.AddTransport(hostTCP{t, h.ctx})
+}
+
+// A hostTCP's dials fail as soon as the host is closed.
+type hostTCP struct {
+	*tcp.TcpTransport
+	open context.Context
+}
+
+func (t hostTCP) DialWithUpdates(ctx context.Context, to ma.Multiaddr, id peer.ID, updates chan<- transport.DialUpdate) (transport.CapableConn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(t.open, cancel)()
+	return t.TcpTransport.DialWithUpdates(ctx, to, id, updates)
 }
 
 // dialer makes connections whose local port can be used again to punch a hole.
