@@ -31,47 +31,47 @@ A seed cost what it had: 52, 50 and 48 CPU-ms, against 52, 51 and 52 (measured).
 
 We broke each of 57 rules, and ran seeds 1 to 304. These 29 were caught. The last column has the first seed that failed, for each breakage in the row.
 
-| package | what was broken | seed |
+| package | what the broken code did | seed |
 |---|---|---|
-| cohort | a missing term is always powerless; is so with t − 1 out | 3; 21 |
-| | the time that the stewards name is not waited; the stewards forget their grants | 3; 3 |
-| | old leases are not waited out; are for only three quarters of a lease | 3; 14 |
-| | a lease never ends; a term is open before its handover | 2; 7 |
-| | a member says that it has closed when it has not | 1 |
-| | t − 1 sources will do; sources count unmerged; their proofs are not pulled | 1; 13; 31 |
-| | only the last term is merged; every handover is called whole | 260; 170 |
-| | no sync before an acknowledgement | 35 |
-| | two votes at one revision; a vote below an earlier one | 7; 5 |
-| | a promise hides the pending proposal | 6 |
-| quorum | fresh on t − 1 heads; on heads not open; on heads that claim more | 89; 14; 77 |
-| | the floor is not checked; nor are the bytes | 99; 2 |
-| | t − 1 acknowledgements; t − 1 promises | 2; 29 |
-| | a write that has left is called refused; an overtaken one a conflict | 1; 25 |
-| | a conditional write ignores the gap | 266 |
-| ledger | a term that never got ready is the last to be merged | 3 |
+| cohort | It took a missing term to be always powerless; or so with only t − 1 members out. | 3; 21 |
+| | It did not wait for the time that the stewards named; or the stewards forgot their leases. | 3; 3 |
+| | It did not wait out old leases; or only for three quarters of a lease. | 3; 14 |
+| | A lease never ended; or a term was open before its handover. | 2; 7 |
+| | A member said that it had closed a term when it had not. | 1 |
+| | A handover made do with t − 1 sources; or counted them before copying; or did not pull their proofs. | 1; 13; 31 |
+| | It merged only the last term; or called every handover whole. | 260; 170 |
+| | A member did not sync before an acknowledgement. | 35 |
+| | It voted twice at one revision; or below an earlier vote. | 7; 5 |
+| | Its promise hid a pending proposal. | 6 |
+| quorum | A read was fresh on t − 1 heads; or on heads of a term that was not open; or on heads that claimed more. | 89; 14; 77 |
+| | It did not check the floor; or the bytes. | 99; 2 |
+| | A write made do with t − 1 acknowledgements; or t − 1 promises. | 2; 29 |
+| | A write that had left was called refused; or an overtaken one a conflict. | 1; 25 |
+| | A conditional write ignored the gap. | 266 |
+| ledger | A term that never got ready was the last to be merged. | 3 |
 
 The other 28 got through those seeds. Each fails a test of its own package, and a star marks the tests that we had to write, for 17 of them.
 
-| package | what was broken | test |
+| package | what the broken code did | the test that fails |
 |---|---|---|
-| cohort | one steward's word ends a lease | `AnIncompleteTermOpensOnce…` |
-| | no sync before a vote; before a term opens | `WhatAMemberVouchesFor…` * |
-| | a restarted member takes up its old term | `ARestartedMember…` * |
-| | a source with a new disk counts | `AMemberThatLosesItsDisk…` * |
-| | crashed sources count at once; a term that is not shown is not waited out | `AHandoverWaitsOut…` * |
-| | the term is not checked again after a vote's sync | `ATermThatClosesMidRequest…` * |
-| | a vote under another charter; an acknowledgement without the bytes | `AMemberVotesOnlyUnder…` * |
-| | an unsigned vote at the reserved revision; a promise gives way to a lower one; any proof releases it | `APromiseHolds…` * |
-| quorum | heads of another term count; so do acknowledgements that are not open | `OnlyTheWordOfT…` * |
-| | a read is fresh in spite of the gap | `AnIncompleteTermVouches…` * |
-| | a block is absent in spite of the floor | `ABlockThatAClientHasSeen…` * |
-| repair | t − 1 receipts; receipts unchecked; of any standing | `NothingIsReleasedWithout…` |
-| | no sync before a receipt | `AReceiptSurvivesAPowerCut` |
-| | receipts outlive their term | `ReceiptsDieWithTheirTerm` |
-| | proposals are dropped with too few open; under an incomplete term * | `StrayProposalsWait…` |
-| | an order to prune is not verified | `AStrayIsNotDroppedFor…` |
-| ledger | ready on t − 1 members; a second gap forgets the first | `InvariantsHoldThroughChaos…` |
-| | healed on t − 1 | `GapHealsOnceT…` |
+| cohort | One steward's word ended a lease. | `AnIncompleteTermOpensOnce…` |
+| | A member did not sync before a vote; or before a term opened. | `WhatAMemberVouchesFor…` * |
+| | A restarted member took up its old term. | `ARestartedMember…` * |
+| | A source with a new disk counted toward a handover. | `AMemberThatLosesItsDisk…` * |
+| | Crashed sources counted at once; or a term that was not shown was not waited out. | `AHandoverWaitsOut…` * |
+| | The term was not checked again after a vote's sync. | `ATermThatClosesMidRequest…` * |
+| | A member voted under another charter; or acknowledged without the bytes. | `AMemberVotesOnlyUnder…` * |
+| | It gave an unsigned vote at a reserved revision; or let a promise give way to a lower one; or let any proof release it. | `APromiseHolds…` * |
+| quorum | Heads of another term counted; or acknowledgements from a term that was not open. | `OnlyTheWordOfT…` * |
+| | A read was fresh in spite of a gap. | `AnIncompleteTermVouches…` * |
+| | A block was absent in spite of the floor. | `ABlockThatAClientHasSeen…` * |
+| repair | A copy was released on t − 1 receipts; or on unchecked ones; or whatever their terms. | `NothingIsReleasedWithout…` |
+| | A member did not sync before a receipt. | `AReceiptSurvivesAPowerCut` |
+| | Receipts outlived their term. | `ReceiptsDieWithTheirTerm` |
+| | Proposals were dropped with too few members open; or under an incomplete term. * | `StrayProposalsWait…` |
+| | An order to prune was not verified. | `AStrayIsNotDroppedFor…` |
+| ledger | A term was ready on t − 1 members; or a second gap forgot the first. | `InvariantsHoldThroughChaos…` |
+| | A gap healed on t − 1 members. | `GapHealsOnceT…` |
 
 ## Letting the seeds see release
 
@@ -83,20 +83,20 @@ The seeds saw none of repair's eight rules. The judge asked only that one honest
 
 Liars now also claim to hold everything, and pass off another peer's receipts. In one seed of eight, the whole cohort tells a former member that its copy was pruned, and forges the order. A thousand seeds make 11,212 releases.
 
-| what was broken | first seed to fail |
+| what the broken code did | the first seed to fail |
 |---|---|
-| t − 1 receipts; receipts unchecked; of any standing | 20; 6; 6 |
-| a receipt does not name its member | 33 |
-| the members need not have the bytes; nor the stamp | 20; 880 |
-| receipts outlive their term | 8 |
-| proposals are dropped with t − 1 open; under an incomplete term | 3; 3 |
-| no sync before a receipt; before a vote; before a term opens | 7; 1; 1 |
-| a pull does not sync a copy that it completes; a fetch syncs only at the end of its page | 55; 3,696 |
-| a pruned stray is never dropped; an order prunes all below itself | 2; 31 |
-| no grace; half of it; none for proposals | 2; 2; 11 |
-| an order to prune is not verified; is not even asked for | 5; 5 |
-| a copy is dropped though it has gained bytes or a stamp since the members were asked | none of 4,000; `ReceiptsForAProofAlone…` tests it |
-| a seat that comes back does not start the grace again | none of 1,000; `ASeatThatComesBack…` tests it |
+| A copy was released on t − 1 receipts; or on unchecked ones; or whatever their terms. | 20; 6; 6 |
+| A receipt did not name its member. | 33 |
+| The members did not need to have the bytes; or the stamp. | 20; 880 |
+| Receipts outlived their term. | 8 |
+| Proposals were dropped with t − 1 members open; or under an incomplete term. | 3; 3 |
+| A member did not sync before a receipt; or before a vote; or before a term opened. | 7; 1; 1 |
+| A pull did not sync a copy that it completed; or a fetch synced only at the end of its page. | 55; 3,696 |
+| A pruned copy was never dropped; or an order pruned everything below itself. | 2; 31 |
+| There was no grace period; or half of it; or none for proposals. | 2; 2; 11 |
+| An order to prune was not verified; or not even asked for. | 5; 5 |
+| A copy was dropped though it had gained bytes or a stamp since the members were asked. | none of 4,000, so `ReceiptsForAProofAlone…` tests it |
+| A seat that came back did not start the grace period again. | none of 1,000, so `ASeatThatComesBack…` tests it |
 
 ## Two holes that listing the rules showed
 

@@ -4,8 +4,8 @@
 Queries for heads that follow closely on an unanswered one share a packet. A busy daemon lets some garbage gather before it collects.
 A read wakes for every answer. It once *dozed* through the first few, and we deleted that; its last commit is `3d72761`.
 
-All figures here are measured, on commits up to `753a175`, over loopback. Identical runs on our shared machine differed by 15% or more.
-They predate the deletion of [our own signature tables](signatures.md), which adds about 80 µs to a first read.
+The figures are measured over loopback, on commits up to `753a175`. Identical runs on our shared machine differed by 15% or more.
+[The result](#the-result) says what has changed since.
 
 ## The problem
 
@@ -60,6 +60,9 @@ This helps a gateway or a restore, where one client has many reads at one member
 
 At `82a2579`, on 32 cores, reads of 4 KB reached 2.03 times etcd's, first reads 1.30, and reads of 512 KB 1.19 (medians of three).
 In the wide test, the first three changes, with [datagrams](cold-reads.md) and the signature tables, took a read from 1.48 CPU-ms to 0.86.
+
+Since then we have deleted those tables and dozing, and added a fair queue at the server. On four busy cores, in three alternating runs, a read of 4 KB cost 0.169, 0.209 and 0.176 CPU-ms at `753a175`, and 0.205, 0.212 and 0.221 at `61b6760`.
+A first read cost 0.473, 0.472 and 0.466, and then 0.531, 0.580 and 0.483.
 
 A mixed load costs more than these figures suggest. The 12% of calls that are writes take about half of the time, and a call cost 1.99 CPU-ms among 40 peers against 0.97 among 21.
 No one part of the profile grew. We think that each message wakes a process whose code and data have left the processor's caches, but had no counters to confirm it.

@@ -12,13 +12,13 @@ We built four more things to make writes cheaper, and have deleted them all.
 | [Gathering writes into batches](#gathering-writes) | a tenth more writes where cores were short | `d341fea` |
 | [Our own record layer after TLS's handshake](write-connection.md) | little that we could resolve | `a5508b7` |
 
-All figures are measured, on commits up to `753a175`, unless they are marked. Identical runs on our shared machine differed by up to 60%, so we judged small changes by their share of a profile, or ran the rivals side by side.
+All figures are measured, on commits up to `753a175`, unless others are named. Identical runs on our shared machine differed by up to 60%, so we judged small changes by their share of a profile, or ran the rivals side by side.
 
 ## The problem
 
 We aimed at 0.8 times etcd's writes for each second of processor time at 4 KB, and at 4 times at 512 KB. [The baseline](baseline.md) reached 0.25 and 0.73.
 
-**Both aims were missed.** With everything on this page, `82a2579` reached 0.48 and 1.36 on 32 cores. The deletions give some of that back.
+**Both aims were missed.** With everything on this page, `82a2579` reached 0.48 and 1.36 on 32 cores. The deletions [give back](#what-the-deletions-cost) most or all of the gain at 4 KB.
 
 ## Why they cannot be met
 
@@ -77,6 +77,24 @@ It gave a tenth more writes where cores were short, and a tenth fewer where they
 Among 30 peers, where nothing batches, it saved nothing. At a round trip of 50 ms it raised the median write from 106 ms to 113, so we confined it to members within 15 ms.
 
 So it helped only a benchmark on loopback, and for that every handler of a write was split in two at its sync. `a5508b7` removed it, and handlers are plain functions again.
+
+## What the deletions cost
+
+On loopback, a write of 4 KB now costs over twice the processor time that it did. We alternated these commits on four cores of a very busy machine with AVX-512, by `lanternlab bench --ops put --sizes 4096 --duration 3s --put-mib 64`.
+
+| commit | what had just gone | CPU-ms a write, in three runs |
+|---|---|---|
+| `b211f1e` | nothing yet | 1.69, 1.48, 2.50 |
+| `623dfb6` | the signature tables | 2.54, 2.61, 2.67 |
+| `ac38866` | the signal handler | 2.62, 3.94, 3.19 |
+| `d341fea` | [`pulse`](idle-peer.md) | 2.45, 2.71, 3.46 |
+| `a5508b7` | gathering | 2.79, 2.84, 3.54 |
+| `94f9e86` | the record layer | 3.50, 2.93, 3.43 |
+| `61b6760` | dozing; it also has [new queues](../docs/design.md#load) and much else | 3.29, 3.77, 3.66 |
+
+Only the first step, of about 1 ms, stands clear of the noise. The others add about as much again between them. In an earlier set of three, `753a175` took 1.53, 1.47 and 1.89 ms, and `61b6760` took 3.56, 3.82 and 2.69.
+
+We accept that. The time is shared by seven members and the writer, so at about one vote a second a member spends under a thousandth of a core on writes (calculated). It does halve the writes that one saturated machine can take.
 
 ## What failed
 
