@@ -28,38 +28,38 @@ func (p *peer) points() iter.Seq[point] {
 
 // A ring holds peers in order of their points, as in consistent hashing.
 // It is kept in buckets by a point's first byte, so that adding a peer moves few others.
-type ring [256][]mark
+type ring [256][]virtualNode
 
-type mark struct {
+type virtualNode struct {
 	at   point
 	peer *peer
 }
 
 // compare orders peers that share a point by id, so that it does not matter who was added first.
-func (m mark) compare(o mark) int {
-	if m.at != o.at || o.peer == nil {
-		return cmp.Compare(m.at, o.at)
+func (n virtualNode) compare(o virtualNode) int {
+	if n.at != o.at || o.peer == nil {
+		return cmp.Compare(n.at, o.at)
 	}
-	return m.peer.ID.Compare(o.peer.ID)
+	return n.peer.ID.Compare(o.peer.ID)
 }
 
 // find returns where m belongs. Without a peer, that is before all others at its point.
-func (r *ring) find(m mark) (bucket uint8, i int) {
-	bucket = uint8(m.at >> 56)
-	i, _ = slices.BinarySearchFunc(r[bucket], m, mark.compare)
+func (r *ring) find(n virtualNode) (bucket uint8, i int) {
+	bucket = uint8(n.at >> 56)
+	i, _ = slices.BinarySearchFunc(r[bucket], n, virtualNode.compare)
 	return bucket, i
 }
 
 func (r *ring) add(p *peer) {
 	for at := range p.points() {
-		bucket, i := r.find(mark{at, p})
-		r[bucket] = slices.Insert(r[bucket], i, mark{at, p})
+		bucket, i := r.find(virtualNode{at, p})
+		r[bucket] = slices.Insert(r[bucket], i, virtualNode{at, p})
 	}
 }
 
 func (r *ring) remove(p *peer) {
 	for at := range p.points() {
-		bucket, i := r.find(mark{at, p})
+		bucket, i := r.find(virtualNode{at, p})
 		r[bucket] = slices.Delete(r[bucket], i, i+1)
 	}
 }
@@ -67,17 +67,17 @@ func (r *ring) remove(p *peer) {
 // from goes once round the ring from a point, and yields a peer at each of its points.
 func (r *ring) from(at point) iter.Seq[*peer] {
 	return func(yield func(*peer) bool) {
-		first, i := r.find(mark{at: at})
+		first, i := r.find(virtualNode{at: at})
 		for k := range len(r) + 1 {
-			marks := r[first+uint8(k)]
+			nodes := r[first+uint8(k)]
 			switch k {
 			case 0:
-				marks = marks[i:]
+				nodes = nodes[i:]
 			case len(r):
-				marks = marks[:i]
+				nodes = nodes[:i]
 			}
-			for _, m := range marks {
-				if !yield(m.peer) {
+			for _, n := range nodes {
+				if !yield(n.peer) {
 					return
 				}
 			}
