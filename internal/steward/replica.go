@@ -193,17 +193,17 @@ func (s *steward) catchUp() error {
 }
 
 func (s *steward) discharge(duties []*record.Tx) error {
-	var receipts []comet.Receipt
+	var futures []comet.Future
 	for _, tx := range duties {
-		receipt, err := s.enqueue(tx)
+		future, err := s.enqueue(tx)
 		if err != nil {
 			return err
 		}
-		receipts = append(receipts, receipt)
+		futures = append(futures, future)
 	}
 	var err error
-	for _, receipt := range receipts {
-		err = errors.Join(err, receipt(s.ctx))
+	for _, future := range futures {
+		err = errors.Join(err, future(s.ctx))
 	}
 	return err
 }
@@ -235,15 +235,15 @@ func (s *steward) attest(body record.Body) error {
 	s.serials.mu.Lock()
 	recorded := query(s, func(l *ledger.State) uint64 { return l.Serial(s.identity.Key(), body.Kind()) })
 	s.serials.last = max(s.serials.last, recorded) + 1
-	receipt, err := s.enqueue(record.SignSerial(s.Genesis.Network, s.identity, s.serials.last, body))
+	future, err := s.enqueue(record.SignSerial(s.Genesis.Network, s.identity, s.serials.last, body))
 	s.serials.mu.Unlock()
 	if err != nil {
 		return err
 	}
-	return receipt(s.ctx)
+	return future(s.ctx)
 }
 
-func (s *steward) enqueue(tx *record.Tx) (comet.Receipt, error) {
+func (s *steward) enqueue(tx *record.Tx) (comet.Future, error) {
 	return s.engine.Submit(tx.Sender, codec.Encode(tx))
 }
 

@@ -81,13 +81,13 @@ func (s *steward) submit(m *wire.Submit) error {
 	if !s.submitters.allow(m.Tx.Sender, time.Now()) {
 		return errTooOften
 	}
-	receipt, err := s.enqueue(&m.Tx)
+	future, err := s.enqueue(&m.Tx)
 	if err != nil || !m.Wait {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, wire.SubmitWait)
 	defer cancel()
-	return stewardship.Refusal(receipt(ctx))
+	return stewardship.Refusal(future(ctx))
 }
 
 func (s *steward) status(m *wire.AskLedger) *wire.Ledger {

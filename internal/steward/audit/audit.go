@@ -28,16 +28,16 @@ import (
 // an attacker, but a disk may really lose a sector between two requests.
 const rounds = 3
 
-// A Verdict is the end of a case.
-type Verdict uint8
+// An Outcome is the end of a case.
+type Outcome uint8
 
 const (
-	Inconclusive Verdict = iota
+	Inconclusive Outcome = iota
 	Innocent
 	Guilty
 )
 
-func (v Verdict) String() string { return [...]string{"inconclusive", "innocent", "guilty"}[v] }
+func (v Outcome) String() string { return [...]string{"inconclusive", "innocent", "guilty"}[v] }
 
 // A Case is an accusation that a peer does not serve one revision.
 type Case struct {
@@ -60,7 +60,7 @@ type hearing struct {
 }
 
 // Hear audits the accused, and returns the verdict with its reason.
-func (c *Case) Hear(l rpc.Link) (Verdict, string) {
+func (c *Case) Hear(l rpc.Link) (Outcome, string) {
 	timing := &c.Verifier.Genesis().Timing
 	// Patience decides no verdict. It only bounds how long a case can take up a steward's time.
 	h := &hearing{Case: c, link: l, patience: timing.Lease.Std()}
@@ -88,7 +88,7 @@ func (c *Case) Hear(l rpc.Link) (Verdict, string) {
 	return Guilty, fmt.Sprintf("it was given revision %v %d times, and in between it %v", c.Item.Revision(), rounds+1, failure)
 }
 
-func acquit(doubt error) (Verdict, string) {
+func acquit(doubt error) (Outcome, string) {
 	if doubt == nil {
 		return Innocent, "it served the bytes"
 	}

@@ -91,7 +91,7 @@ func TestOnlyAPeerThatContradictsItselfIsGuilty(t *testing.T) {
 		name    string
 		accused behaviour
 		holder  wire.Message // by default, good
-		want    audit.Verdict
+		want    audit.Outcome
 	}{
 		{name: "is falsely accused", accused: replies(good, ack), want: audit.Innocent},
 		{name: "is still repairing", accused: lacks(missing), want: audit.Innocent},

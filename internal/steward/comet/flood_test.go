@@ -128,8 +128,8 @@ func TestOneStewardCannotCrowdOutTheOthers(t *testing.T) {
 	for began := time.Now(); len(waits) < 6 || time.Since(began) < *floodFor; {
 		early.Store(len(waits) >= 4 && time.Since(began) >= *floodFor*3/4)
 		asked := time.Now()
-		receipt, err := honest.Submit(net.Owner.Key(), []byte("a registration"))
-		if err != nil || receipt(ctx) != nil {
+		future, err := honest.Submit(net.Owner.Key(), []byte("a registration"))
+		if err != nil || future(ctx) != nil {
 			t.Fatalf("an honest transaction was not applied: %v", err)
 		}
 		waits = append(waits, time.Since(asked))

@@ -53,9 +53,9 @@ type outbox struct {
 	ordered *sentBundle         // in the last block, and so applied in the next
 }
 
-// A Receipt waits for a transaction to be applied, and returns the machine's
+// A Future waits for a transaction to be applied, and returns the machine's
 // error for it. After wire.ErrBusy it may be applied all the same.
-type Receipt func(context.Context) error
+type Future func(context.Context) error
 
 var (
 	errUnconfirmed = fmt.Errorf("%w: the ledger has not confirmed the transaction yet", wire.ErrBusy)
@@ -63,7 +63,7 @@ var (
 )
 
 // Submit queues an encoded transaction. If the queue is full, whoever has most in it is turned away.
-func (e *Engine) Submit(sender proof.Key, tx []byte) (Receipt, error) {
+func (e *Engine) Submit(sender proof.Key, tx []byte) (Future, error) {
 	if len(tx) > MaxTxBytes {
 		return nil, fmt.Errorf("%w: transaction of %d bytes, limit %d", wire.ErrInvalid, len(tx), MaxTxBytes)
 	}
@@ -103,11 +103,11 @@ func (o *outbox) add(n *entry, limitBytes int) (stayed bool) {
 // Sync has a block applied that was agreed after the call began. So on success
 // the machine has seen all that any steward had applied by then, and a new time.
 func (e *Engine) Sync(ctx context.Context) error {
-	receipt, err := e.Submit(proof.Key{}, nil)
+	future, err := e.Submit(proof.Key{}, nil)
 	if err != nil {
 		return err
 	}
-	return receipt(ctx)
+	return future(ctx)
 }
 
 // Overdue returns how long this steward's oldest bundle has waited to be applied.
