@@ -43,7 +43,7 @@ func (n virtualNode) compare(o virtualNode) int {
 	return n.peer.ID.Compare(o.peer.ID)
 }
 
-// find returns where m belongs. Without a peer, that is before all others at its point.
+// find returns where n belongs. Without a peer, that is before all others at its point.
 func (r *ring) find(n virtualNode) (bucket uint8, i int) {
 	bucket = uint8(n.at >> 56)
 	i, _ = slices.BinarySearchFunc(r[bucket], n, virtualNode.compare)
