@@ -90,10 +90,15 @@ A network is founded with the cohorts that suit the `founding_peers` of its gene
 | hash of the block or epoch | as proposer, try any number of times and orders of transactions |
 | hash of stewards' signatures | the same: an Ed25519 signer can make many valid signatures |
 | commit and reveal | pick which reveals count; each steward must keep state through a wiped disk |
-| **a VRF share from each of a quorum** | pick which quorum: 4 seeds with 4 stewards, as a test counts |
+| a VRF share from each of the first quorum | as proposer, pick which quorum: 4 seeds with 4 stewards, 21 with 7, and 4,368 with 16 |
+| **a VRF share from each steward, or a heartbeat's wait for the rest** | keep its own share back: 2 seeds for one liar, as a test counts |
 | threshold signature | nothing, but it needs a key ceremony at each change of stewards |
 
 The beacon now runs only for newcomers. A lot comes from a round that *opened* after the admission, since the shares of an open round may have been seen. So grinding an identity buys nothing, and a newcomer waits a heartbeat or two.
+
+We first ended a round with the first quorum, having counted the seeds only for four stewards. But each seed to choose from is another lot for an accomplice, and a larger council has many more.
+With one liar among seven stewards, ten identities among 1,000 would have had f+1 candidates in a chosen cohort 49% of the time, and among sixteen stewards always. Now it is 0.2%, whatever the council's size (all calculated).
+The price is that, while a steward is down, each round takes a heartbeat longer.
 
 ## Telling a lost peer from a lost ledger
 
@@ -162,7 +167,7 @@ Random runs of joins, crashes, outages, convictions, successions and clock jumps
   The chance that any cohort has t within reach is 0.3% (calculated).
 - **Each use of an invitation is a lot.** A gang that gets ten *new* identities a day, which is about 1% of all admissions, and keeps the lucky ones, passed f after 16 to 52 days and reached t after 83 to 177 (five seeds).
   So invitations with many uses should name an operator, whose peers are kept apart.
-- **A lying steward can choose among four seeds,** which gives an accomplice up to four lots for one invitation (reasoned).
+- **Each lying steward doubles the seeds to choose from,** so one gives an accomplice two lots for one invitation, and five give it 32 (reasoned). The simulated years have no lying steward.
 - **Operators are kept apart only among the candidates.** With only four or five operators in a large network, some cohorts will seat three peers of one (reasoned).
 - **A network that grows on one invitation stops splitting,** and one that shrinks keeps more seats for each peer. Visitors with an invitation for every 16 still double the cohorts for each week that they stay.
 - **A full peer fills up again.** Once it has released the copies of the seats that it shed, it asks for its share as before, unless its operator lowers `--max-disk` (reasoned).

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 
@@ -17,14 +18,16 @@ import (
 // A beacon is the ledger's randomness.
 //
 // A hash of a block would not do: its proposer could try millions. Each seed
-// instead comes from a quorum's shares, of which every steward can make just
-// one. All that is left to a liar is to choose which quorum.
+// instead comes from the stewards' shares, of which each can make just one.
+// A round that ended with the first quorum would let a proposer choose which quorum,
+// so it waits a heartbeat for the rest. All that is left to a liar is to keep its own share back.
 type beacon struct {
 	seed       proof.Hash
 	round      uint64
 	renewed    proof.Time
 	spent      bool // a newcomer is waiting for a new seed
 	collecting bool
+	closesAt   proof.Time                   // zero until a quorum has given its shares
 	shares     [proof.MaxSigners]proof.Hash // by seat; zero if not given
 }
 
@@ -103,18 +106,22 @@ func (s *State) share(seat int, b *record.Share) (change, error) {
 	if !ok {
 		return nil, fmt.Errorf("%w: not a share of this round", ErrEvidence)
 	}
-	return func() { s.beacon.add(seat, output, s.Council().Quorum(), s.clock.now) }, nil
+	return func() { s.beacon.shares[seat] = output }, nil
 }
 
-func (b *beacon) add(seat int, share proof.Hash, quorum int, now proof.Time) {
-	b.shares[seat] = share
+// close makes the next seed once every steward has given its share, or a heartbeat after a quorum had.
+func (b *beacon) close(now proof.Time, t *proof.Timing, council proof.Council) {
 	var given []codec.Value
 	for i := range b.shares {
-		if !b.wants(i) {
+		if b.shares[i] != (proof.Hash{}) {
 			given = append(given, &b.shares[i])
 		}
 	}
-	if len(given) >= quorum {
+	if len(given) < council.Quorum() {
+		return
+	}
+	b.closesAt = cmp.Or(b.closesAt, now.Add(t.Heartbeat))
+	if len(given) == len(council) || b.closesAt <= now {
 		*b = beacon{seed: proof.Digest("lanternpost/seed", given...), round: b.round + 1, renewed: now}
 	}
 }

@@ -161,9 +161,10 @@ func (s *siege) depart(p *peer) {
 func (s *siege) step(act func()) {
 	s.now = s.now.Add(proof.Duration(siegeBlock))
 	s.Begin(s.now)
-	for seat := 0; s.beacon.collecting; seat++ {
-		s.beacon.add(seat, s.random(), s.Council().Quorum(), s.now)
+	for seat := 0; s.beacon.collecting && seat < s.Council().Quorum(); seat++ {
+		s.beacon.shares[seat], s.beacon.closesAt = s.random(), s.now // blocks here are far more than a heartbeat apart
 	}
+	s.beacon.close(s.now, s.timing, s.Council())
 	for _, ch := range s.issued {
 		c := s.cohorts[ch.Prefix]
 		for i, st := range c.seats {

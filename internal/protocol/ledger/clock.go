@@ -51,6 +51,7 @@ func (s *State) NextDeadline() (deadline proof.Time, ok bool) {
 	byDate(s.dates.next())
 	byDate(s.turns.next())
 	byDate(s.beacon.renewed.Add(s.timing.Heartbeat), s.beacon.spent && !s.beacon.collecting)
+	byDate(s.beacon.closesAt, s.beacon.closesAt != 0)
 	byUptime(s.waits.next())
 	byUptime(s.splitAt, s.splitAt != 0)
 	at, set := s.silences.next()

@@ -129,7 +129,7 @@ func (s *State) handOverCouncil() {
 	}
 	s.history.bridge(len(s.Successions()) - 1)
 	s.council = council{serials: s.council.serials}
-	s.beacon.shares = [proof.MaxSigners]proof.Hash{}
+	s.beacon.shares, s.beacon.closesAt = [proof.MaxSigners]proof.Hash{}, 0
 	s.calendar.reseat()
 	s.outcome.Succession = next
 

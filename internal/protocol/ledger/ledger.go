@@ -125,6 +125,7 @@ func (s *State) End() Outcome {
 	if !s.council.retiring() {
 		s.weighOutage()
 		s.giveUpOnSilent()
+		s.beacon.close(s.clock.now, s.timing, s.Council())
 		s.drawLots()
 		s.grow()
 		s.attend()

@@ -92,12 +92,19 @@ func TestOneStewardCannotChooseTheSeed(t *testing.T) {
 		forged.Proof[attempt]++
 		n.expect(ErrEvidence, "a share of the liar's choosing", n.stewards[0], &forged)
 		n.expect(nil, "padding", n.stewards[0], &record.Stamps{Root: proof.Hash{byte(attempt)}})
-		n.outbox = shares
+		// It may also leave one share to the next proposer, and keep its own back for good.
+		n.shirking = true
+		if attempt%2 == 0 {
+			shares = slices.DeleteFunc(shares, func(tx *record.Tx) bool { return tx.Sender == n.stewards[0].Key() })
+		}
+		n.outbox = slices.Clone(shares[1:])
 		n.block()
+		n.outbox = shares[:1]
+		n.until(2*n.g.Timing.Heartbeat.Std(), "the round is over", func() bool { return n.beacon.round > 0 })
 		seeds[n.beacon.seed] = true
 	}
-	if len(seeds) != 4 || seeds[prooftest.New(5, 7).Genesis.Network] {
-		t.Fatalf("a proposer could choose among %d seeds, want one for each quorum", len(seeds))
+	if len(seeds) != 2 || seeds[prooftest.New(5, 7).Genesis.Network] {
+		t.Fatalf("a proposer could choose among %d seeds, want one with its share and one without", len(seeds))
 	}
 }
 

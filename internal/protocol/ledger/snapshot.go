@@ -217,6 +217,7 @@ func (b *beacon) Code(c *codec.Coder) {
 	codec.Uint(c, &b.renewed)
 	c.Bool(&b.spent)
 	c.Bool(&b.collecting)
+	codec.Uint(c, &b.closesAt)
 	for i := range b.shares {
 		b.shares[i].Code(c)
 	}
