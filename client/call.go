@@ -153,7 +153,7 @@ func (c *call) checkDeadline() {
 // await returns when the call may run under a limit. From then on moved, which may be nil, is told of its bytes.
 func (c *call) await(limit *flow.Limit, cost int, moved func(bytes int)) error {
 	admitted := make(chan struct{})
-	turn, queued, err := limit.Enter(time.Now(), cost, func() { close(admitted) })
+	turn, queued, err := limit.Enter(time.Now(), cost, c.watchdog != nil, func() { close(admitted) })
 	if err != nil {
 		c.network.setbacks.Count(flow.Overloaded)
 		return errOverloaded

@@ -95,7 +95,7 @@ func TestWritesGiveWayWhileReadsQueueButNeverStop(t *testing.T) {
 				c.end(4096, nil)
 			}
 			for ; ; running++ {
-				turn, queued, _ := n.writes.Enter(time.Now(), small, func() {})
+				turn, queued, _ := n.writes.Enter(time.Now(), small, false, func() {})
 				defer n.writes.Leave(time.Now(), turn, 0, flow.Unanswered)
 				if queued {
 					return running
@@ -104,7 +104,7 @@ func TestWritesGiveWayWhileReadsQueueButNeverStop(t *testing.T) {
 		}
 		var last *flow.Turn
 		for range readLimit.Light + 1 {
-			last, _, _ = n.reads.Enter(time.Now(), 1, func() {})
+			last, _, _ = n.reads.Enter(time.Now(), 1, false, func() {})
 		}
 		time.Sleep(50 * time.Millisecond)
 		if running := settle(); running != writeLimit.Least/small {

@@ -24,7 +24,8 @@ const (
 	// In an overload a call may queue for shortWait, until none has been refused for backlogGrace.
 	shortWait = 20 * time.Millisecond
 	// A program that has no more than fewCalls in progress bounds them itself, and is never refused.
-	fewCalls = 128
+	// Nor is a call with no deadline among up to patientCalls, which is as many as a gateway has connections.
+	fewCalls, patientCalls = 128, 1024
 	// maxQueue bounds memory.
 	maxQueue = 8192
 )
@@ -93,8 +94,8 @@ const (
 )
 
 // Enter gives a call its turn, which it must Leave. If the call has to queue, admit is called
-// when it may run. That must not block, nor use the limit.
-func (l *Limit) Enter(now time.Time, cost int, admit func()) (t *Turn, queued bool, _ error) {
+// when it may run. That must not block, nor use the limit. A patient call is one that has no deadline.
+func (l *Limit) Enter(now time.Time, cost int, patient bool, admit func()) (t *Turn, queued bool, _ error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.admit(now)
@@ -105,6 +106,7 @@ func (l *Limit) Enter(now time.Time, cost int, admit func()) (t *Turn, queued bo
 		return t, false, nil
 	case l.queue.Len() >= maxQueue:
 		return nil, false, ErrOverloaded
+	case patient && l.calls() < patientCalls:
 	case now.Before(l.overloadEnds) && l.calls() > fewCalls &&
 		l.usual*time.Duration(l.queue.Len()) > shortWait*time.Duration(l.running.Len()):
 		l.overloadEnds = now.Add(backlogGrace)

@@ -15,6 +15,7 @@ type trial struct {
 	cost       int
 	// serve returns when a call that starts now ends, and how.
 	serve   func(now time.Time) (time.Time, Ending)
+	patient bool
 	moving  bool // running calls report progress
 	running []job
 
@@ -40,7 +41,7 @@ func (r *trial) call() {
 		r.running, r.lastWait = append(r.running, job{turn, end, ending}), r.now.Sub(asked)
 		r.mostRunning = max(r.mostRunning, len(r.running))
 	}
-	t, queued, err := r.Enter(r.now, r.cost, start)
+	t, queued, err := r.Enter(r.now, r.cost, r.patient, start)
 	if *turn = t; err != nil {
 		r.refused++
 	} else if !queued {
@@ -115,6 +116,17 @@ func TestAnOverloadIsRefusedAtOnceAndKeepsItsThroughput(t *testing.T) {
 		if r.done < 29*capacity || r.refused < 15*capacity || r.mostRunning > 3*testLimit.Light || r.lastWait > max(3*shortWait, 5*period) {
 			r.fail(t)
 		}
+	}
+}
+
+func TestCallsWithNoDeadlineAreRefusedOnlyInTheirThousands(t *testing.T) {
+	r := newTrial(testLimit, oneAtATime(100*time.Millisecond))
+	r.patient, r.moving = true, true
+	if r.offer(200, 5*time.Second); r.refused > 0 {
+		r.fail(t)
+	}
+	if r.offer(200, 5*time.Second); r.refused == 0 || r.calls() > patientCalls {
+		r.fail(t)
 	}
 }
 

@@ -8,6 +8,8 @@ const (
 	// leastSendWindow is two of TLS's records. Seven of these take under two seconds at 1 Mbit/s.
 	leastSendWindow = 32 << 10
 	mostSendWindow  = 64 << 20
+	// sendDelay is above the longest round trip with a receipt's delay, so a window that is this slow still fills its path.
+	sendDelay = 500 * time.Millisecond
 	// ReceiptBytes is how much a receiver may leave unacknowledged for good.
 	ReceiptBytes = 8 << 10
 )
@@ -16,7 +18,7 @@ const (
 //
 // TCP fills whatever queue a line has. On a slow line that can be ten seconds' worth, behind which
 // handshakes fail and some streams starve. So this window grows by what is acknowledged
-// while bytes take less than promptAnswer to cross, and shrinks by as much while they take longer.
+// while bytes take less than sendDelay to cross, and shrinks by half as much while they take longer.
 type SendWindow struct {
 	grown          int64 // beyond firstSendWindow
 	written, acked int64
@@ -39,11 +41,11 @@ func (w *SendWindow) Take(now time.Time, bytes int) int {
 func (w *SendWindow) Acknowledge(now time.Time, total int64) (from, to int64) {
 	from, to = w.acked, max(min(total, w.written), w.acked)
 	if w.probe > from {
-		late := now.Sub(w.probedAt) > promptAnswer
+		late := now.Sub(w.probedAt) > sendDelay
 		w.late = late || w.late && w.probe > to
 	}
 	if w.late {
-		w.grown = max(w.grown-(to-from), leastSendWindow-firstSendWindow)
+		w.grown = max(w.grown-(to-from)/2, leastSendWindow-firstSendWindow)
 	} else {
 		w.grown = min(w.grown+(to-from), mostSendWindow)
 	}

@@ -179,7 +179,7 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, o outgoing) {
 	}
 	n.out[key.class].Add(uint64(p.size()))
 	n.datagrams.Go(datagram.Request{
-		To: datagram.Target{ID: to.ID, Addr: addr}, Body: p.frame[headerBytes:], Long: long, Timeout: o.timeout, Moved: o.watcher,
+		To: datagram.Target{ID: to.ID, Addr: addr}, Body: p.frame[headerBytes:], Long: long, Bulk: wantsBytes(o.request), Timeout: o.timeout, Moved: o.watcher,
 		Done: func(reply []byte, err error) {
 			if errors.Is(err, datagram.ErrNoPath) {
 				n.sendFrame(to, key, p, max(o.timeout-time.Since(now), o.timeout/2), o.watcher, func(reply []byte, err error) {
@@ -199,6 +199,19 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, o outgoing) {
 			receive(reply, err)
 		},
 	})
+}
+
+// wantsBytes reports whether the reply to a request may bring a block's bytes.
+func wantsBytes(request wire.Message) bool {
+	switch m := request.(type) {
+	case *wire.Query:
+		return m.WithProof && m.MaxBytes > 0
+	case *wire.Fetch:
+		return m.MaxBytes > 0
+	case *wire.FetchPiece, *wire.FetchBytes, *wire.FetchBlocks:
+		return true
+	}
+	return false
 }
 
 func decodeReply(body []byte, err error) (wire.Message, error) {

@@ -172,7 +172,7 @@ func (r *read) askAll() {
 		}
 		timeout := callTimeout
 		if s.Silent {
-			timeout = max(lateness, r.patience(s)) // or calls to the dead pile up
+			timeout = min(max(lateness, r.patience(s), r.patienceForAnyone()), callTimeout) // or calls to the dead pile up
 		}
 		r.link.Ask(s.Contact, s.query, timeout)
 	}

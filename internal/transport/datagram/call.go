@@ -48,7 +48,7 @@ func (c *Client) start(r Request, p *path, now time.Time) effects {
 	c.next++
 	call := &call{Request: r, number: c.next, path: p, movedAt: now, seen: c.downlink.bytes, deadline: flow.NewDeadline(now, r.Timeout)}
 	c.calls[call.number] = call
-	if r.Long && (len(c.waiting) > 0 || !c.window.admits()) {
+	if r.Bulk && (len(c.waiting) > 0 || !c.window.admits()) {
 		c.waiting = append(c.waiting, call)
 		c.lookAgain(call, now.Add(maxRetryDelay), now)
 		return effects{}
@@ -62,7 +62,7 @@ func (c *Client) probe(p *path, now time.Time) effects {
 		return effects{}
 	}
 	p.probing, p.probed = true, now
-	return c.start(Request{Timeout: probeInterval, Done: func([]byte, error) {}}, p, now)
+	return c.start(Request{Timeout: probeTimeout, Done: func([]byte, error) {}}, p, now)
 }
 
 func (c *Client) begin(call *call, now time.Time) effects {
@@ -78,6 +78,7 @@ func (c *Client) reckon(call *call) {
 	case !call.Long || call.started.IsZero() || c.calls[call.number] != call || call.retries >= 2:
 	case call.reply != nil:
 		flying = call.reply.flying
+	case !call.Bulk:
 	case call.retries > 0 || call.held:
 		flying = minWindow
 	default:
@@ -120,7 +121,7 @@ func (c *Client) queuedBytes(call *call) int {
 
 // excuseWait is for a call that has been behind others, as far as those have been moving.
 func (c *Client) excuseWait(call *call, now time.Time) {
-	if now.Sub(call.movedAt) >= ReportEvery {
+	if now.Sub(call.movedAt) >= ReportEvery && c.downlink.bytes > call.seen {
 		c.excuse(call, c.downlink.bytes-call.seen, call.moved, now)
 	}
 }
@@ -247,7 +248,9 @@ func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects 
 		return c.end(call, nil, ErrNoPath) // or one packet would cost us a megabyte
 	case r == nil:
 		call.reply = newAssembly(a.edition, a.length, call.window, call.firstAsk)
-		c.window.noteReply(fragments(a.length))
+		if call.Bulk {
+			c.window.noteReply(fragments(a.length))
+		}
 		call.reply.retried = call.retries > 0
 	case r.edition != a.edition || len(r.data) != a.length:
 		call.editions++
@@ -268,7 +271,7 @@ func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects 
 			c.downlink.arrived(asked)
 			c.downlink.measure(now.Sub(asked) - call.path.rtt.Least)
 		}
-		c.window.count(r.losses, c.downlink.bloated())
+		c.window.count(r.losses, c.bloated())
 		c.window.crossed(now, call.path.rtt.Least)
 		r.losses = 0
 		if call.moved += len(a.data); now.Sub(call.movedAt) >= ReportEvery {
@@ -343,6 +346,8 @@ func (c *Client) blamesPath(call *call, now time.Time) bool {
 	switch p := call.path; {
 	case call.retries == 0, call.Body == nil:
 		return false
+	case call.Timeout < 2*c.silence.usual:
+		return false // nobody answers that quickly just now
 	case call.reply != nil || call.repeated:
 		return true // answers of one packet prove little if the reply itself does not come
 	case p.workedLately(now) && c.heard.After(call.started):

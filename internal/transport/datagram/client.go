@@ -35,6 +35,7 @@ type Request struct {
 	To      Target
 	Body    []byte        // at most MaxRequestBytes
 	Long    bool          // the reply may be several times the size of Body
+	Bulk    bool          // the reply may bring a block's bytes, so the call waits for room in the window
 	Timeout time.Duration // without progress: see [flow.Deadline]
 	// Moved, if set, is told that a slow call has been waiting for the line from since
 	// until now, and how many of its own bytes came in that time. It must not block.

@@ -66,7 +66,7 @@ func newClient(t testing.TB) *Client {
 
 func get(c *Client, to Target, length int, timeout time.Duration) (reply []byte, err error) {
 	done := make(chan struct{})
-	c.Go(Request{To: to, Body: be.AppendUint32(nil, uint32(length)), Long: length > 100, Timeout: timeout, Done: func(r []byte, e error) {
+	c.Go(Request{To: to, Body: be.AppendUint32(nil, uint32(length)), Long: length > 100, Bulk: length > 100, Timeout: timeout, Done: func(r []byte, e error) {
 		reply, err = r, e
 		close(done)
 	}})

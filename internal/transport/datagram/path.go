@@ -16,6 +16,8 @@ const (
 	minLossDelay    = 10 * time.Millisecond
 	// A path that is down is probed at most once in probeInterval.
 	probeInterval = time.Second
+	// A probe waits longer than that, or a path could not come up again while a queue delays every answer.
+	probeTimeout = 4 * maxRetryDelay
 	// For trustFor after an answer, silence is more likely the target's than the path's.
 	trustFor = 2 * time.Minute
 	// forgiveAfter is less than the time between heartbeats.

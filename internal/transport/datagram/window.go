@@ -23,6 +23,8 @@ const (
 	usualQueue = 100 * time.Millisecond
 	// A line with a deep queue loses nothing, so beyond bloatedQueue more, delay shrinks the window too.
 	bloatedQueue = 400 * time.Millisecond
+	// slowestFragment is the time for one at 1 Mbit/s, with half as much to spare.
+	slowestFragment = 15 * time.Millisecond
 )
 
 // A sharedWindow bounds the fragments in flight to a client, from all targets.
@@ -92,7 +94,11 @@ func (d *downlink) arrived(asked time.Time) {
 // measure takes note of a fragment that took so much longer than its path's least round trip.
 func (d *downlink) measure(delay time.Duration) { d.queueing = max(delay-usualQueue, 0) }
 
-func (d *downlink) bloated() bool { return d.queueing > bloatedQueue }
+// bloated reports whether the replies are making a deep queue. If even the slowest line would
+// carry all that is on its way in less than their delay, they have been held up somewhere else.
+func (c *Client) bloated() bool {
+	return c.downlink.queueing > bloatedQueue && c.downlink.queueing < time.Duration(c.window.fragments())*slowestFragment
+}
 
 // mayBeQueued reports whether the answer to a call may be in that queue. It takes enough on its way to make a queue,
 // and a line that is delivering. It cannot be once something that was asked for well after it has come.
