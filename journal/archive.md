@@ -72,9 +72,9 @@ could not find the other files. `wget` saves each listing under that very name, 
 
 People expect `delete` and `prune` of a folder to give its space back. A chunk may go only if no version of any folder names it, and that is a claim of absence, which no proof can carry.
 
-| | why not |
+| option | why, or why not |
 |---|---|
-| mark what the catalogue's folders name, and sweep the rest | An `add` under way relies on chunks that no manifest names yet. A lock with conditional deletes would mend that. But the catalogue and each folder's log are complete only while their cohorts are within f, and with a tenth of the peers bad, 2.6% are not (calculated). Three liars could hide a manifest, and the owner would destroy its files. |
-| count references in each chunk | A conditional write for every chunk of every version, and those too hold only within f. |
-| name chunks by folder as well as by hash | Deleting a whole folder would be safe. But old chunks would need another format, nothing would be shared between folders, and pruning still trusts the log. |
-| **keep them, and say so** | Chosen. Wasted space can be borne, and a saved folder that loses its bytes cannot. `delete` and `prune` warn when the name is a folder's. |
+| Mark what the catalogue's folders name, and sweep the rest. | An `add` under way relies on chunks that no manifest names yet. A lock with conditional deletes would mend that. But the catalogue and each folder's log are complete only while their cohorts are within f, and with a tenth of the peers bad, 2.6% are not (calculated). Three liars could hide a manifest, and the owner would destroy its files. |
+| Count references in each chunk. | That takes a conditional write for every chunk of every version, and those too hold only within f. |
+| Name chunks by folder as well as by hash. | Deleting a whole folder would be safe. But old chunks would need another format, nothing would be shared between folders, and pruning still trusts the log. |
+| **Keep them, and say so.** | Wasted space can be borne, and a saved folder that loses its bytes cannot. `delete` and `prune` warn when the name is a folder's. |

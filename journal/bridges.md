@@ -1,6 +1,6 @@
 # Bridges: staying anchored after every steward has gone
 
-**What ships.** Stewards keep the hash of every epoch beside the ledger, in volumes of 1,024, and the ledger has each volume's root. After a change of stewards, each holder fetches a *bridge* for every epoch that its proofs rest on.
+**What ships.** Stewards keep the hash of every epoch in an [epoch log](../internal/steward/epochlog/epochlog.go) beside the ledger, in volumes of 1,024, and the ledger has each volume's root. After a change of stewards, each holder fetches a *bridge* for every epoch that its proofs rest on.
 A bridge is a path from that epoch to the history that the old council signed as it left.
 
 ## The problem
@@ -10,12 +10,12 @@ only for epochs that a current charter or collection rests on, and no holder eve
 
 ## Options
 
-| | why not |
+| option | why, or why not |
 |---|---|
-| stamp old proofs again | A later stamp shows only that the proof existed by then. It would need a chain of stamps, one more for each council, and a rewrite of every proof. |
-| keep every epoch's hash in the ledger | At an epoch a second that is 1 GB a year in each snapshot (calculated). |
-| holders fetch paths while an epoch is young | It fails the holder who was offline, and that is the one we care about. |
-| **hashes beside the ledger, in volumes of 1,024; their roots in it** | 1 MB a year in the snapshot. A volume proves itself, so a new steward can take it from anyone. |
+| Stamp old proofs again. | A later stamp shows only that the proof existed by then. It would need a chain of stamps, one more for each council, and a rewrite of every proof. |
+| Keep every epoch's hash in the ledger. | At an epoch a second that is 1 GB a year in each snapshot (calculated). |
+| Holders fetch paths while an epoch is young. | It fails the holder who was offline, and that is the one we care about. |
+| **Keep the hashes beside the ledger, in volumes of 1,024, and their roots in it.** | That is 1 MB a year in the snapshot. A volume proves itself, so a new steward can take it from anyone. |
 
 A holder asks for 512 bridges at a time, once in each round of stamping, checks them against the succession, and keeps one note for each epoch. The store puts it into proofs as it reads them, so none is rewritten.
 

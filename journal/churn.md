@@ -29,7 +29,7 @@ The price is time. With heartbeats of 20 s, the last cohort is reseated about 75
 
 ## Convictions
 
-A steward's audit of an accused peer mostly waits, and at first only 32 ran at once. With 90 liars among 200 peers, evictions came in waves, and took 68 s from first to last. With 512 at once, 89 of them took 21 s.
+A steward's audit of an accused peer mostly waits, and at first only 32 ran at once. With 90 liars among 200 peers, evictions came in waves, and took 68 s from first to last. With 512 at once, 89 of them took 21 s, and the last came 23 s later.
 
 **That made another storm.** With 400 peers, the worst seconds for readers were now those in which all 40 liars were evicted together. A liar that has sat for weeks can sit for another minute, so we spaced the convictions.
 

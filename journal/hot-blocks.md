@@ -65,7 +65,7 @@ This was measured on five cores of a busy machine, for 60 s with two writes. No 
 | 10 Mbit/s | 244, 249, 254 | 1.25, 1.5, 1.75 | 636, 697, 708 |
 | 5 Mbit/s (`crowd`) | 215, 236 | 1.25, 1.5 | 533, 893 |
 
-**The arrival misses the bound, and must.** Nobody can be served until the crowd has been noticed, and a copy has left the cohort and spread. At 10 Mbit/s, in a network of 72, that cannot take less than about 1.4 s (calculated).
+**The arrival misses the bound, and must.** Nobody can be served until the crowd has been noticed, and a copy has left the cohort and spread. At 10 Mbit/s, in a network of 72, we calculate about 1.4 s for that and for serving those who came meanwhile.
 
 Faster cohorts saturated those five cores, so the rest is **simulated**, with `go test ./internal/peer/hot -run Town -v` and the flags shown. No packet is lost, and computing takes no time.
 A tenth of the caches lie, and a twentieth die at once. Each cell is the worst of three seeds.

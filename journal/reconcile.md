@@ -15,20 +15,20 @@ Only the last was built. The figures for the others are arithmetic.
 
 | method | a million equal items | against a liar |
 |---|---|---|
-| Send the list | about 70 MB | sound |
-| Bloom filter | about 1.2 MB at 1% error, and a scan | a false positive hides a revision, and a writer can aim for one |
-| Sums or XORs of hashes over ranges; invertible tables | tens of bytes | linear, so chosen items can be made to cancel |
-| Merkle trie over tags, cut four bits at a time | **45 bytes, measured** | needs a SHA-256 collision |
+| Send the list | about 70 MB | It is sound. |
+| Bloom filter | about 1.2 MB at 1% error, and a scan | A false positive hides a revision, and a writer can aim for one. |
+| Sums or XORs of hashes over ranges; invertible tables | tens of bytes | They are linear, so chosen items can be made to cancel. |
+| **A Merkle trie, cut four bits at a time** | **45 bytes, measured** | It would need a collision of SHA-256. |
 
-An item's tag starts with its block id and goes on with its proposal hash. So a
+The trie has an item for each proof. Its key starts with its block id and goes on with its proposal hash. So a
 cohort's prefix is a span of the trie, and one block with a million revisions
 still spreads over it.
 
 ## What it costs
 
-`go test ./internal/protocol/repair -run - -bench 'Million|CatchUp' -benchtime 3x`. Real
-stores in memory, real proofs and encodings, a simulated network. Bytes are
-both directions, without the transport's framing. Means of three.
+The benchmark `go test ./internal/protocol/repair -run - -bench 'Million|CatchUp' -benchtime 3x` uses real
+stores in memory, real proofs and encodings, and a simulated network. The bytes are
+of both directions, without the transport's framing. Each figure is the mean of three.
 
 | a million in common, and | bytes to find it | round trips, with the proofs | the same at 32 spans a request |
 |---|---|---|---|

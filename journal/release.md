@@ -14,15 +14,15 @@ A copy outside a peer's seats is dropped when all of these hold. Each clause was
 chosen by argument; the last column is the test that holds it in place. Those
 marked * were seen to fail with the clause taken out.
 
-| clause | without it | test |
+| the clause | what could happen without it | test |
 |---|---|---|
-| t members give a keyed hash of the bytes, under a fresh nonce | saying "I have it" is free | `NothingIsReleased…/no_bytes` |
-| the key includes the member's id | liars pass on one honest member's answer | `…/another's_receipt` * |
-| the member syncs first | one power cut takes every new copy | `AReceiptSurvivesAPowerCut` * |
-| all t are open in one term | they need not be one cohort at all | `…/another_term` *, `…/not_open` |
-| that term is still the newest known, after the receipts are in | generations release to each other | `ReceiptsDieWithTheirTerm` *, `TwoGenerations…` |
-| if our proof is stamped, so is theirs | the bytes survive, but the anchor is lost for good | `TheLastStampIsNotReleased` * |
-| the grace period is over | an old term's lease may still be running | `AHolderWithNoSeat…` |
+| t members have each given a *receipt*, which is a hash of the bytes under a fresh key. | Saying "I have it" would cost nothing. | `NothingIsReleased…/no_bytes` |
+| The key includes the member's id. | Liars could pass on one honest member's answer. | `…/another's_receipt` * |
+| The member has synced first. | One power cut could take every new copy. | `AReceiptSurvivesAPowerCut` * |
+| All t have the same term open. | They need not be one cohort at all. | `…/another_term` *, `…/not_open` |
+| That term is still the newest known once the receipts are in. | Two generations of holders could each drop the copy on the other's word. | `ReceiptsDieWithTheirTerm` *, `TwoGenerations…` |
+| If the holder's proof is stamped, so are theirs. | The bytes would survive, but their anchor would be lost for good. | `TheLastStampIsNotReleased` * |
+| The grace period is over. | An old term's lease might still be running. | `AHolderWithNoSeat…` |
 
 A receipt hashes the whole block. A random piece would cost less to read, but
 would show only that most of the block is there, and this is the last check before

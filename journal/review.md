@@ -71,7 +71,7 @@ Once a signed proposal has left the writer, no reply can show that it is dead. S
 ## What they missed
 
 - One review read the handover, and passed it. [Listing its rules](mutations.md#two-holes-that-listing-the-rules-showed) then showed that a member which lost its disk half way still counted (fixed in `d35e73e`).
-- They accepted that a flood could get an honest peer *suspended*, since that was not an eviction. Suspension has [since been deleted](eviction.md), for that very reason.
+- They accepted that a flood could get an honest peer *suspended*, since that was not an eviction. Suspension has [since been deleted](eviction.md), for that reason among others.
 - They found nothing wrong in our own curve arithmetic or record layer, and never asked whether we should have them. [Both](write-cost.md) are gone.
 
 ## What is left
@@ -89,7 +89,7 @@ These come from reading, and were not tried. [The threat model](../docs/design.m
 
 The author of a change wants its tests to pass. So the reviewer reads every existing test or judge that changed, and asks three things. Was the diagnosis true? Does the new test still fail when the bug is planted? What does it no longer check?
 
-Most changes were as strict as before, or stricter. These were not, though in each the diagnosis had been true.
+Most changes were as strict as before, or stricter. These were not.
 
 | the change | what it had let through | what we did |
 |---|---|---|
@@ -99,6 +99,6 @@ Most changes were as strict as before, or stricter. These were not, though in ea
 | The outside check accepted a refusal that names a tombstone. | It accepted any tombstone of the block. | [It was tightened.](outside-check.md) |
 | The test of retired keys sent its forged stamp first. | A late stamp never again arrived as an upgrade of a stored proof. | Members alternate between the two orders. |
 | The test that a bad source costs only a hedge had its limits raised by 36 ms. | Fetching had really become slower. | We undid the slowing for readers of hot blocks, and the limits went back. |
-| The test that writes give way to reads had its limits raised to 15 s and 4 s. | It no longer bounded what it was named for. | They went back to 2 s and 3 s. |
+| The test that writes give way to reads had its limits raised to 15 s and 4 s. | The product could have been slower to give way, unnoticed. | They went back to 2 s and 3 s. |
 
 One change made measurements easier, and stays. Since `6160d8c`, each client in the lab has a line of its own, so figures over a simulated distance cannot be compared across that commit.

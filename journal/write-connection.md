@@ -43,4 +43,4 @@ The price is one more handshake for a writer that does return. With 20 peers tak
 
 ## Our wrong guess
 
-We expected our records to matter more than the multiplexer. The table had told us otherwise from the start.
+We expected more of our records than they gave, and then kept them for a use that failed.

@@ -73,7 +73,7 @@ With cores to spare, every hand-over between goroutines wakes a thread, and ther
 | and gathering, which we shipped | 4.86, 4.51 | 3,631, 4,020 | 2.67, 2.73 | 2,093, 2,025 |
 | and one thread for all of a peer's batches | 4.22, 4.04 | 3,121, 3,258 | 3.04, 3.00 | 1,780, 1,811 |
 
-It gave a tenth more writes where cores were short, and a tenth fewer where they were idle. We took it because short cores are when reads suffer, but never saw reads gain.
+The first figures of the later rows are from a spell in which the host held our processors back. Gathering gave a tenth more writes where cores were short, and a tenth fewer where they were idle. We took it because short cores are when reads suffer, but never saw reads gain.
 Among 30 peers, where nothing batches, it saved nothing. At a round trip of 50 ms it raised the median write from 106 ms to 113, so we confined it to members within 15 ms.
 
 So it helped only a benchmark on loopback, and for that every handler of a write was split in two at its sync. `a5508b7` removed it, and handlers are plain functions again.
