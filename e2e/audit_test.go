@@ -3,6 +3,8 @@ package e2e
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -102,6 +104,59 @@ func TestAnOwnerWhoPrunesDuringAHearingEvictsNobody(t *testing.T) {
 
 	n.join(1) // any conviction would be in the ledger before this
 	n.awaitEvicted()
+}
+
+// The writer and t members can prove what no honest cohort would vote for, and can fill the victim's disk.
+func TestNoRevisionHoweverOddMakesAnHonestPeerContradictItself(t *testing.T) {
+	p := plan(8)
+	p.Timing.Reconcile, p.Timing.Handover = never, never // so that the victim lacks each revision, and stays seated when full
+	n := start(t, p)
+	victim, steward := n.Members("atlas")[0], n.Stewards()[0]
+	victim.Stop()
+	victim.LimitDisk(16 << 20)
+	n.Must(victim.Start())
+	n.save("atlas", "first")
+	c := n.conspire("atlas")
+	friend := c.members[1]
+	_, accuser := n.turn(n.spares("atlas")[0])
+	accuse := func(evidence *wire.Copy) {
+		t.Helper()
+		n.hand(friend, evidence)
+		heard := fmt.Sprintf("msg=audited peer=%s item=%v verdict=", victim.ID.Short(), evidence.Proof.Proposal.Ref())
+		n.Eventually("the steward has heard the case", func() bool {
+			rpc.Call[*wire.Done](accuser, steward.Contact, &wire.Accuse{Peer: victim.ID, Proof: evidence.Proof}, 5*time.Second)
+			return n.logged(steward, heard)
+		})
+		if n.logged(steward, heard+"guilty") {
+			t.Errorf("convicted over %v of %.20s", evidence.Proof.Proposal.Revision, evidence.Proof.Proposal.Name)
+		}
+	}
+
+	tombstone := c.propose(c.charter, "deleted", 1, nil)
+	tombstone.Deleted = true
+	accuse(c.commit(tombstone, nil, 1))
+	accuse(c.prove("the last seq", math.MaxUint64, "last", 1))
+	accuse(c.prove(strings.Repeat("x", proof.MaxNameBytes), 1, "long", 1))
+
+	// The newest revision has no bytes anywhere, or none that could match it.
+	bare, impossible := c.prove("bare", 2, "withheld", 1), c.propose(c.charter, "impossible", 2, nil)
+	bare.Bytes, impossible.Content = nil, proof.Hash{1}
+	for _, newest := range []*wire.Copy{bare, c.commit(impossible, nil, 1)} {
+		testbed.Ask[*wire.Ack](t.Context(), n.Bed, victim.Contact, &wire.Publish{Copy: *newest})
+		accuse(c.prove(newest.Proof.Proposal.Name, 1, "older", 1))
+	}
+
+	large := func(name string, seq uint64) *wire.Copy {
+		data := bytes.Repeat([]byte{byte(seq)}, proof.MaxBlockBytes)
+		return c.commit(c.propose(c.charter, name, seq, data), data, 1)
+	}
+	seq := uint64(0)
+	n.Eventually("the victim's disk is full", func() bool {
+		seq++
+		_, err := testbed.Ask[*wire.Ack](t.Context(), n.Bed, victim.Contact, &wire.Publish{Copy: *large("filler", seq)})
+		return errors.Is(err, wire.ErrFull)
+	})
+	accuse(large("too much", 1))
 }
 
 // A steward cannot tell these two from honest members under a flood, and so must leave them their seats.
