@@ -49,6 +49,9 @@ Nor does the steward's view of the ledger matter, so a steward that lags makes n
 Writing this argument down showed one place where it was false. A long prune drops revisions before its order is logged. If the order then found no room on the disk, the store took those revisions back, and could be made to drop them again.
 It now counts them as pruned from the moment that they are dropped.
 
+The writer and t members can prove revisions that no honest cohort would vote for, so a test on real processes accuses a peer over six of the oddest, the last while its disk is full. None convicts it.
+One of them guards a trap: since "missing" in reply to the bytes counts as an acknowledgement, a full peer must never give that answer. With that bug planted, the test convicts it (measured).
+
 Forks need no change. A voting key lives only in one process, which votes once at each revision. Proposals taken over in a handover must be of earlier terms, so a liar cannot plant a rival there.
 
 ## Numbers
@@ -70,6 +73,8 @@ With a bug planted, so that acknowledgements never say "pruned", one run of `smo
 
 - **A withholder who always says "busy" or "pruned", or who stalls, keeps its seats** until its tenure ends or the stewards vote. Its neighbours report it. The old rule evicted a staller and suspended the first sort.
 - **So does an honest peer whose disk is failing.** (One that is full [gives way by its own word](seating.md).) Its cohorts are a copy short until its operator acts. Three of those in one cohort stop its writes.
+- The argument assumes that peer and steward agree on which proofs are valid. A quorum of *retired* stewards could give a forged newest revision to a peer that has yet to hear of their retirement, and the peer would be convicted for serving it (reasoned).
+- A steward hears one case against a peer at a time, so a withholder's friend can keep true accusations out with a slow false one (reasoned). That gains it no more than saying "busy".
 - A liar that recognises an audit by the steward's network address passes it, as before.
 - A disk that loses the same synced revision three times in a row gets its peer evicted. That is what a pardon is for.
 

@@ -48,5 +48,5 @@ Removing an inviter stops all of its invitations, and leaves those whom it has a
 
 - A founder whose key has been removed is not told so by `invite`, which asks nobody for a key that the genesis names. Its guests are refused, and told why.
 - A pardoned peer that never lost its seat, for want of a spare, is not answerable for a fork in the term that was running at its pardon.
-- A cancelled invitation that was never used is remembered for good, since its expiry is unknown.
+- A cancelled invitation that was never used is remembered for good, since its expiry is unknown. So until it is removed, an inviter can grow the ledger by cancelling invitations that do not exist, as it can by inviting collections.
 - Peers admitted with a stolen key are evicted one motion at a time.
