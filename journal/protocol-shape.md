@@ -4,7 +4,7 @@
 The product runs them on goroutines and sockets. [The simulator](../internal/lab/sim) runs the same functions as coroutines in virtual time, so a seed replays exactly.
 [A test](../layout_test.go) forbids clocks, goroutines, files, sockets and global randomness in the protocol.
 
-A simulated peer is the real dispatch, membership, cohort, repair and store. There are four stewards, each with its own copy of the real ledger and the real code that grants leases. They crash, fall behind and lie, and in one run of five a writer is revoked.
+A simulated peer is the real dispatch, membership, cohort, repair and store. There are four stewards, each with its own copy of the real ledger and the real code that grants leases. They crash, fall behind and lie, and in one run of five a writer is revoked. In one of 23, peers have slow processors behind the real fair queue, and narrow uplinks, and a crowd overloads them.
 
 ## The problem
 
@@ -103,4 +103,4 @@ Faking signatures would have gained a quarter more, but the run would no longer 
 ## What it does not cover
 
 Handlers run atomically, so races inside one peer are left to the race detector and the lab. The stewards' consensus is one shared log, and their audits and changes of council are not simulated.
-Links and processors have no limit, so nothing queues, and the limits on load are not simulated. Neither are the transport and the caches for hot blocks.
+Of the limits on load, a peer's fair queue is simulated, with a reader's hedges and repair's pacer. The shaper and the client's concurrency limit are not, and neither are the transport and the caches for hot blocks.

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"encoding/binary"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -9,11 +8,8 @@ import (
 
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
-	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
-
-var overloaded = &wire.Failure{Reason: wire.ErrBusy, Detail: "more calls are waiting than can be served in time"}
 
 // A job is a request that has arrived, by stream or by datagram.
 type job struct {
@@ -37,33 +33,6 @@ type job struct {
 	after func()
 }
 
-// commitClass is for the last step of a write, to refuse which would waste the votes.
-const commitClass = int(wire.Classes)
-
-// queueClasses say how the processors are shared when they are too few. Reads come first. To refuse
-// one saves little, since a refusal costs nearly as much as a head, so they may wait longer than proposals.
-var queueClasses = []flow.Class{
-	wire.Read:    {Weight: 16, Target: 500 * time.Millisecond, MaxQueued: limits[wire.Read].calls / 2},
-	wire.Write:   {Weight: 2, Target: 200 * time.Millisecond, MaxQueued: limits[wire.Write].calls / 4, MaxRunning: writesAtOnce},
-	wire.Control: {Weight: 8, Target: time.Second, MaxQueued: limits[wire.Control].calls / 2},
-	wire.Repair:  {Weight: 1, Target: time.Second, MaxQueued: limits[wire.Repair].calls / 2},
-	commitClass:  {Weight: 8, Target: time.Second, MaxQueued: limits[wire.Write].calls / 4, MaxRunning: writesAtOnce},
-}
-
-func queueClassOf(j *job) int {
-	if rpc.Is[*wire.Publish](j.request) && j.class == wire.Write {
-		return commitClass
-	}
-	return int(j.class)
-}
-
-// writesAtOnce can share a sync of the disk. More would only wait for it out of the queue's sight.
-const writesAtOnce = 256
-
-// A job's cost is in bytes: those that it moves, and as many as could be moved in the time that
-// the rest takes. That is about 10 µs for a read, and 25 times as much where signatures are checked.
-var baseCosts = [wire.Classes]int{wire.Read: 16 << 10, wire.Write: 400 << 10, wire.Control: 400 << 10, wire.Repair: 400 << 10}
-
 // A scheduler starts jobs in the order of a fair queue, as processors come free.
 //
 // It needs no count of workers. While jobs are waiting, exactly one goroutine is ready to take
@@ -79,7 +48,7 @@ type scheduler struct {
 }
 
 func newScheduler(n *Node) *scheduler {
-	return &scheduler{node: n, queue: flow.NewQueue[*job](queueClasses...)}
+	return &scheduler{node: n, queue: flow.NewRequestQueue[*job]()}
 }
 
 // submit sees that a job is answered. It never waits for the caller to read.
@@ -91,12 +60,10 @@ func (s *scheduler) submit(j *job) {
 		return
 	}
 	s.mu.Lock()
-	loser, refused := s.queue.Push(now, flow.Item[*job]{
-		Work: j, Class: queueClassOf(j), Account: j.account, Cost: baseCosts[j.class] + j.length, Rank: rankOf(j.request),
-	})
+	loser, refused := s.queue.Push(now, flow.RequestItem(now, j, j.account, j.class, j.request, j.length))
 	s.callAndUnlock()
 	if refused {
-		s.refuse(loser.Work, flow.QueueFull, overloaded)
+		s.refuse(loser.Work, flow.QueueFull, flow.QueueRefusal)
 	}
 }
 
@@ -122,7 +89,7 @@ func (s *scheduler) next() {
 	for ; verdict == flow.Shed || verdict == flow.Serve && s.node.answersInline(it.Work.request); it, verdict = s.queue.Pop(now, nil) {
 		s.mu.Unlock()
 		if verdict == flow.Shed {
-			s.refuse(it.Work, flow.QueueDelay, overloaded)
+			s.refuse(it.Work, flow.QueueDelay, flow.QueueRefusal)
 			s.mu.Lock()
 		} else {
 			sent := s.serve(it.Work, now)
@@ -175,21 +142,4 @@ func (s *scheduler) followUp(j *job) {
 	if j.after != nil {
 		s.node.crew.do(j.after)
 	}
-}
-
-// rankOf returns a rank that every member of a cohort gives to its part of the same read or write.
-func rankOf(request wire.Message) uint8 {
-	const scatter = 0x9e3779b97f4a7c15
-	var lot uint64
-	switch m := request.(type) {
-	case *wire.Propose:
-		lot = m.Proposal.Revision.Seq
-	case *wire.Reserve:
-		lot = m.Reservation.Revision.Seq
-	case *wire.Query: // with the second, so that no block is unlucky for long
-		lot = binary.BigEndian.Uint64(m.Block[len(m.Block)-8:]) + uint64(time.Now().Unix())
-	default:
-		return 255
-	}
-	return uint8(lot * scatter >> 56)
 }

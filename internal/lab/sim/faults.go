@@ -54,6 +54,9 @@ func (w *world) plan() {
 	if w.granting {
 		w.after(w.upTo(turmoil*3/4), w.revoke)
 	}
+	if w.overloading {
+		w.after(w.upTo(turmoil*3/4), w.overload)
+	}
 	if w.seed%20 == 11 {
 		w.after(turmoil*3/4, w.loseEverything)
 	}

@@ -15,13 +15,14 @@ type conditions struct {
 	loss, late float64       // shares of all messages
 }
 
-// flight returns how long a message between two hosts takes, or false if it is lost.
-func (w *world) flight(a, b *host) (time.Duration, bool) {
-	d := w.upTo(w.conditions.delay)
+// flight returns how long a message from a to b takes, or false if it is lost.
+func (w *world) flight(a, b *host, m wire.Message) (time.Duration, bool) {
+	leaving, sent := a.transmit(m)
+	d := leaving + w.upTo(w.conditions.delay)
 	switch {
 	case w.calm:
 		return d, true
-	case a.cutUntil > w.now || b.cutUntil > w.now || a.shuns(b) || b.shuns(a) || w.chance(w.conditions.loss/2):
+	case !sent || a.cutUntil > w.now || b.cutUntil > w.now || a.shuns(b) || b.shuns(a) || w.chance(w.conditions.loss/2):
 		return 0, false
 	case w.chance(w.conditions.late):
 		return d + w.upTo(pick(w, 200*time.Millisecond, time.Second, 6*time.Second)), true
@@ -48,14 +49,14 @@ func (h *host) Go(to proof.Contact, request wire.Message, timeout time.Duration,
 	answer(timeout, nil, rpc.ErrUnreachable)
 
 	there, server := h.node(to.ID)
-	out, ok := h.flight(h, there)
+	out, ok := h.flight(h, there, request)
 	if !ok {
 		return
 	}
 	request = h.carried(request)
 	there.do(out, func() {
 		server.serve(h.id, request, func(reply wire.Message) {
-			if back, ok := h.flight(there, h); ok && reply == nil {
+			if back, ok := h.flight(there, h, reply); ok && reply == nil {
 				answer(back, nil, rpc.ErrUnreachable)
 			} else if ok {
 				answer(back, h.carried(reply), nil)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/dispatch"
 	"lanternpost.org/lanternpost/internal/protocol/repair"
 	"lanternpost.org/lanternpost/internal/storage/store"
@@ -37,6 +38,7 @@ type peer struct {
 
 	up, leaving bool
 	*dispatch.Peer
+	processor *processor           // in runs that have an overload
 	releasing *release             // the latest round
 	open      [maxNames]proof.Term // for each block, the term that was open when the judge last looked
 }
@@ -82,6 +84,9 @@ func (p *peer) start() {
 		Caller: &p.host, Log: slog.New(slog.DiscardHandler), Uptime: p.uptime, Now: p.clock, Date: p.clock,
 		Rand: rand.NewChaCha8(votingKey.Seed()), Watcher: p,
 	})
+	if p.overloading {
+		p.processor = &processor{peer: p, queue: flow.NewRequestQueue[call]()}
+	}
 	p.Agent.Restore(p.routes, new(wire.Directory))
 	p.Jobs[slices.IndexFunc(p.Jobs, func(j repair.Job) bool { return j.Name == "release" })].Round = p.release
 	if p.leaving {
@@ -124,7 +129,11 @@ func (p *peer) stop(clean bool) {
 }
 
 func (p *peer) serve(from proof.Key, request wire.Message, respond func(wire.Message)) {
-	respond(p.handle(from, request))
+	if p.up && p.overloading && !p.calm {
+		p.processor.submit(call{from, request, respond})
+	} else {
+		respond(p.handle(from, request))
+	}
 }
 
 func (p *peer) handle(from proof.Key, request wire.Message) (reply wire.Message) {

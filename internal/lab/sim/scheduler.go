@@ -59,10 +59,11 @@ type host struct {
 	offset time.Duration
 	rate   float64
 
-	life        int // how many times its process has died
-	pausedUntil time.Duration
-	cutUntil    time.Duration
-	aloofUntil  time.Duration // it is out of touch with every steward that would tell it the news
+	life         int // how many times its process has died
+	pausedUntil  time.Duration
+	cutUntil     time.Duration
+	aloofUntil   time.Duration // it is out of touch with every steward that would tell it the news
+	sendingUntil time.Duration // when its uplink will be idle
 
 	stepped func() // if set, is called whenever one of its tasks has run
 }

@@ -59,16 +59,17 @@ type world struct {
 	trace  io.Writer
 	result Result
 
-	keys       *prooftest.Network
-	genesis    *proof.Genesis
-	verifier   *proof.Verifier // shared, which spares signature checks and changes no verdict
-	conditions conditions
-	scratch    []byte // for encoding messages
-	sleepy     bool   // there are few calls, so that later ones do not cover up for earlier
-	pruning    bool   // some writes order older revisions dropped
-	bluffing   bool   // cohorts tell former holders that their copies are pruned
-	granting   bool   // one client writes by the owner's grant, which may be revoked
-	calm       bool   // the faults are over
+	keys        *prooftest.Network
+	genesis     *proof.Genesis
+	verifier    *proof.Verifier // shared, which spares signature checks and changes no verdict
+	conditions  conditions
+	scratch     []byte // for encoding messages
+	sleepy      bool   // there are few calls, so that later ones do not cover up for earlier
+	pruning     bool   // some writes order older revisions dropped
+	bluffing    bool   // cohorts tell former holders that their copies are pruned
+	granting    bool   // one client writes by the owner's grant, which may be revoked
+	overloading bool   // processors and uplinks have limits, and a crowd comes
+	calm        bool   // the faults are over
 
 	ledger   *consensus
 	stewards []*steward
@@ -90,6 +91,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 		w.keys = prooftest.New(5, 7)
 	}
 	w.bluffing, w.granting = seed%8 == 5, seed%5 == 2
+	w.overloading = seed%23 == 9
 	w.genesis, w.origin = w.keys.Genesis, w.keys.Now.Std()
 
 	// Short lives make charters expire, tenures end and copies be released within a run.

@@ -35,7 +35,7 @@ func TestPromisesHoldUnderEverySeed(t *testing.T) {
 	for _, event := range []string{
 		"saved write", "conflict", "unknown write", "fresh read", "unconfirmed read", "equivocation", "smuggled proof", "abandoned proof",
 		"restart", "power cut", "old disk", "wipe", "slander", "ledger deaf", "split", "stamp", "incomplete", "healed", "written off", "total loss", "read with a gap",
-		"steward crash", "stewards' power cut", "steward cut off", "lying steward", "revocation",
+		"steward crash", "stewards' power cut", "steward cut off", "lying steward", "revocation", "shed", "uplink overflow",
 		"release amid faults", "dropped proposal", "pruned", "forged order",
 	} {
 		if result.Events[event] == 0 {
@@ -59,7 +59,7 @@ func TestALongRunAccountsForItsSeedsInOrder(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(10) { // the last has an overload
 		var first, second bytes.Buffer
 		Replay(seed, &first)
 		Replay(seed, &second)

@@ -1,0 +1,63 @@
+package flow
+
+import (
+	"encoding/binary"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+)
+
+// QueueRefusal is the reply to a request that a node's queue has refused.
+var QueueRefusal = &wire.Failure{Reason: wire.ErrBusy, Detail: "more calls are waiting than can be served in time"}
+
+// MaxCalls bounds the calls of each class that a node holds at once: so many for strangers, and as many for the nodes that it knows.
+var MaxCalls = [wire.Classes]int{wire.Read: 8192, wire.Write: 4096, wire.Control: 16384, wire.Repair: 1024}
+
+// commitClass is for the last step of a write, to refuse which would waste the votes.
+const commitClass = int(wire.Classes)
+
+// writesAtOnce can share a sync of the disk. More would only wait for it out of the queue's sight.
+const writesAtOnce = 256
+
+// NewRequestQueue returns the queue that shares out a node's processors when they are too few. Reads come first.
+// To refuse one saves little, since a refusal costs nearly as much as a head, so they may wait longer than proposals.
+func NewRequestQueue[T any]() *Queue[T] {
+	return NewQueue[T]([]Class{
+		wire.Read:    {Weight: 16, Target: 500 * time.Millisecond, MaxQueued: MaxCalls[wire.Read] / 2},
+		wire.Write:   {Weight: 2, Target: 200 * time.Millisecond, MaxQueued: MaxCalls[wire.Write] / 4, MaxRunning: writesAtOnce},
+		wire.Control: {Weight: 8, Target: time.Second, MaxQueued: MaxCalls[wire.Control] / 2},
+		wire.Repair:  {Weight: 1, Target: time.Second, MaxQueued: MaxCalls[wire.Repair] / 2},
+		commitClass:  {Weight: 8, Target: time.Second, MaxQueued: MaxCalls[wire.Write] / 4, MaxRunning: writesAtOnce},
+	}...)
+}
+
+// A request's cost is in bytes: those that it moves, and as many as could be moved in the time that
+// the rest takes. That is about 10 µs for a read, and 25 times as much where signatures are checked.
+var baseCosts = [wire.Classes]int{wire.Read: 16 << 10, wire.Write: 400 << 10, wire.Control: 400 << 10, wire.Repair: 400 << 10}
+
+// RequestItem returns the item, for a request queue, of a request that arrived in a class and had an encoding of some length.
+func RequestItem[T any](now time.Time, work T, from Account, class wire.Class, request wire.Message, length int) Item[T] {
+	it := Item[T]{Work: work, Class: int(class), Account: from, Cost: baseCosts[class] + length, Rank: rankOf(now, request)}
+	if class == wire.Write && rpc.Is[*wire.Publish](request) {
+		it.Class = commitClass
+	}
+	return it
+}
+
+// rankOf returns a rank that every member of a cohort gives to its part of the same read or write.
+func rankOf(now time.Time, request wire.Message) uint8 {
+	const scatter = 0x9e3779b97f4a7c15
+	var call uint64
+	switch m := request.(type) {
+	case *wire.Propose:
+		call = m.Proposal.Revision.Seq
+	case *wire.Reserve:
+		call = m.Reservation.Revision.Seq
+	case *wire.Query: // with the second, so that no block is unlucky for long
+		call = binary.BigEndian.Uint64(m.Block[len(m.Block)-8:]) + uint64(now.Unix())
+	default:
+		return 255
+	}
+	return uint8(call * scatter >> 56)
+}
