@@ -41,9 +41,9 @@ func count(calls []*call, code int) int {
 // excuseWriteOffs lets a test hold the network to every rule, unless the machine
 // was so slow that an absence outlasted the write-off.
 func (l *load) excuseWriteOffs() {
-	l.overF = slices.ContainsFunc(l.net.findings(), func(f finding) bool { return f.Kind == "write-off" })
-	if l.overF {
-		l.net.t.Log("a gap was written off, so only the four promises are held to")
+	if slices.ContainsFunc(l.net.findings(), func(f finding) bool { return f.Kind == "write-off" }) {
+		l.faults = anyLosses
+		l.net.t.Log("a gap was written off, so only the four promises and that of gaps are held to")
 	}
 }
 

@@ -151,7 +151,7 @@ func testRestoredDoNotVouch(t *testing.T, backUp func(*network, ...*node) (resto
 	onlyIfLong(t)
 	n := startNetwork(t, 7)
 	l := n.startLoad()
-	l.overF = true
+	l.faults = anyFaults
 	peers := n.withRole("peer")
 	restored, witness, away := peers[:4], peers[4], peers[5:]
 	l.save("letter", 100)

@@ -3,6 +3,7 @@ package outside
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -77,15 +78,15 @@ func (s *shell) do(c *call, data []byte) {
 	r := lanternpost(s.home, data, args...)
 	c.Ended, c.Code, c.Said = now(), r.code, r.stderr
 	noteTombstone(c)
-	if c.Code != done {
+	var answer struct {
+		Revision   string
+		Size       int
+		Fresh, Gap bool
+	}
+	err := json.Unmarshal([]byte(r.stdout), &answer)
+	if c.Gap = answer.Gap; c.Code != done {
 		return
 	}
-	var answer struct {
-		Revision string
-		Size     int
-		Fresh    bool
-	}
-	err := r.decode(&answer)
 	c.Revision, c.Fresh = parseRevision(answer.Revision), answer.Fresh
 	if c.Op == get {
 		data, _ = os.ReadFile(output)
@@ -149,7 +150,7 @@ func (b *browser) do(c *call, data []byte) {
 
 	c.Began = now()
 	r := b.net.request(strings.ToUpper(c.Op), b.net.blocks()+c.Block+query, data, headers...)
-	c.Ended = now()
+	c.Ended, c.Gap, c.Cause = now(), r.header.Get("Lanternpost-Gap") == "true", r.header.Get("Lanternpost-Cause")
 	var documented bool
 	if c.Code, documented = exitCodes[r.status]; !documented {
 		c.Code = otherError

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -41,7 +40,7 @@ func TestOutagesCostOnlyTime(t *testing.T) {
 func TestOneHolderOfSevenIsEnough(t *testing.T) {
 	n := startNetwork(t, 9)
 	l := n.startLoad()
-	l.overF = true
+	l.faults = anyFaults
 	draft, _ := l.save("letter", 5000)
 	holders := n.whole("letter")
 	id := n.blockID("letter")
@@ -98,13 +97,7 @@ func TestStewardsAreNotOnThePath(t *testing.T) {
 	l.works("at first")
 
 	n.kill(stewards[0])
-	entries, err := os.ReadDir(stewards[0].Dir)
-	must(t, err)
-	for _, entry := range entries {
-		if entry.Name() != "identity.key" {
-			must(t, os.RemoveAll(filepath.Join(stewards[0].Dir, entry.Name())))
-		}
-	}
+	n.keepOnlyKeys(stewards[0])
 	l.works("with one steward dead")
 	letter, _ := l.save("letter", 4096)
 	l.save("memo", 100)
@@ -151,7 +144,7 @@ func TestFlippedBitsInEveryFileOfEveryPeerLoseNothing(t *testing.T) {
 	onlyIfLong(t)
 	n := startNetwork(t, 9)
 	l := n.startLoad()
-	l.overF = true
+	l.faults = anyFaults
 	peers := n.withRole("peer")
 	random := rand.New(rand.NewPCG(3, 0))
 	l.works("at first")
@@ -201,7 +194,7 @@ func TestTheLastCopyComesBackAfterItWasWrittenOff(t *testing.T) {
 	onlyIfLong(t)
 	n := startNetwork(t, 12)
 	l := n.startLoad()
-	l.overF = true
+	l.faults = anyLosses
 	draft, _ := l.save("letter", 5000)
 	lost := n.whole("letter")[0]
 	n.kill(lost)
@@ -241,7 +234,7 @@ func TestALostRevisionIsReportedAndNeverPassedOver(t *testing.T) {
 	onlyIfLong(t)
 	n := startNetwork(t, 7)
 	l := n.startLoad()
-	l.overF = true
+	l.faults = anyFaults
 	draft, _ := l.save("letter", 5000)
 	_, data := l.save("letter", 5000)
 	id := n.blockID("letter")
@@ -261,7 +254,7 @@ func TestTheFloorHoldsWhenEveryPeerIsRolledBack(t *testing.T) {
 	onlyIfLong(t)
 	n := startNetwork(t, 7)
 	l := n.startLoad()
-	l.overF = true
+	l.faults = anyFaults
 	peers := n.withRole("peer")
 	l.save("letter", 100)
 	restore := n.backUp(peers...)
@@ -284,7 +277,7 @@ func TestTheOnlyHolderMayBeDamagedElsewhere(t *testing.T) {
 	onlyIfLong(t)
 	n := startNetwork(t, 7)
 	l := n.startLoad()
-	l.overF = true
+	l.faults = anyLosses
 	final, data := l.save("letter", 5000)
 	peers := n.withRole("peer")
 	n.kill(peers...)

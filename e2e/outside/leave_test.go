@@ -10,13 +10,13 @@ import (
 	"time"
 )
 
-// join starts a new peer.
-func (n *network) join() *node {
+// joinAs starts a new peer of some operator's.
+func (n *network) joinAs(operator string) *node {
 	home, _ := n.newHome()
 	peer := &node{Role: "peer", Dir: home, ID: script{n.t, n, home}.answers("id", "key")["id"].(string)}
 	peer.Argv = []string{
 		filepath.Join(bin, "lanternpost"), "peer", "--home", home, "--genesis", n.Genesis, "--listen", "127.0.0.1:0",
-		"--invitation", n.asOwner("invite", "peer", "--operator", filepath.Base(home)),
+		"--invitation", n.asOwner("invite", "peer", "--operator", operator),
 	}
 	n.Nodes = append(n.Nodes, peer)
 	n.start(peer)
@@ -34,8 +34,8 @@ func TestAllTheFoundersLeaveAtOnceUnderLoad(t *testing.T) {
 		l.retry(put, fmt.Sprint("heirloom", i), 100+i*i*600)
 	}
 	var heirs []*node
-	for range 8 {
-		heirs = append(heirs, n.join())
+	for i := range 8 {
+		heirs = append(heirs, n.joinAs(fmt.Sprint("heir", i)))
 	}
 	n.kill(n.withRole("steward")[0])
 

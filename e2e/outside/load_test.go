@@ -20,12 +20,13 @@ var busy = []string{"atlas", "ballad", "census"}
 // A load is several clients that keep calling, and the record of all calls.
 type load struct {
 	net     *network
-	overF   bool // a fault has put cohorts beyond f
+	faults  reach // how far beyond f the test goes
 	stopped atomic.Bool
 	clients sync.WaitGroup
 
 	mu     sync.Mutex
 	record []*call
+	looks  []look
 }
 
 func (n *network) startLoad() *load {
@@ -41,6 +42,9 @@ func (n *network) startLoad() *load {
 			name, c, pause = fmt.Sprint("browser", i), n.newBrowser(), 80*time.Millisecond
 		}
 		l.clients.Go(func() { l.work(name, c, rand.New(rand.NewPCG(1, uint64(i))), pause) })
+	}
+	if *long {
+		l.watch()
 	}
 	return l
 }
@@ -224,6 +228,9 @@ func (l *load) finish(since time.Duration) {
 			l.call(l.net.newBrowser(), c, 0)
 		}
 	}
+	if *long {
+		l.endsWell()
+	}
 }
 
 // judge applies the rules to the record, however the test has ended.
@@ -243,10 +250,11 @@ func (l *load) judge() {
 	for _, rule := range rules {
 		switch calls := broken[rule.name]; {
 		case len(calls) == 0:
-		case rule.withinF && l.overF:
+		case rule.reach < l.faults:
 			t.Logf("beyond f, %d calls broke %q, first %+v", len(calls), rule.name, calls[0])
 		default:
 			t.Errorf("%d calls broke %q, first %+v", len(calls), rule.name, calls[0])
 		}
 	}
+	l.judgeLooks()
 }

@@ -33,6 +33,7 @@ type node struct {
 	Argv          []string
 
 	process *os.Process
+	outages []span // when it was certainly dead or paused
 }
 
 func (n *node) store() string { return filepath.Join(n.Dir, "store") }
@@ -97,8 +98,14 @@ func (n *network) withRole(role string) []*node {
 
 func (n *network) signal(signal syscall.Signal, nodes ...*node) {
 	for _, node := range nodes {
+		if signal == syscall.SIGCONT && node.process != nil {
+			node.comesBack()
+		}
 		if node.process != nil && node.process.Signal(signal) != nil {
 			n.t.Errorf("%s ended by itself", node.Dir)
+		}
+		if signal == syscall.SIGSTOP || signal == syscall.SIGKILL {
+			node.goesOut()
 		}
 	}
 }
@@ -113,6 +120,7 @@ func (n *network) kill(nodes ...*node) {
 
 func (n *network) start(nodes ...*node) {
 	for _, node := range nodes {
+		node.comesBack()
 		node.process = n.spawn(filepath.Base(node.Dir), node.Argv)
 	}
 }
@@ -147,23 +155,27 @@ func (n *network) flip(node *node, choose func(content []byte) []int) {
 		if err != nil || d.IsDir() {
 			return err
 		}
-		content, err := os.ReadFile(path)
-		if errors.Is(err, fs.ErrNotExist) || len(content) == 0 {
-			return nil
-		}
-		file, err := os.OpenFile(path, os.O_WRONLY, 0)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		for _, at := range choose(content) {
-			if _, err := file.WriteAt([]byte{content[at] ^ 1<<(at%8)}, int64(at)); err != nil {
-				return err
-			}
-		}
-		return nil
+		return flipFile(path, choose)
 	})
 	must(n.t, err)
+}
+
+func flipFile(path string, choose func(content []byte) []int) error {
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) || len(content) == 0 {
+		return nil
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for _, at := range choose(content) {
+		if _, err := file.WriteAt([]byte{content[at] ^ 1<<(at%8)}, int64(at)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // anywhere picks so many places, leaving out the zeros that a file may end in.
@@ -222,7 +234,9 @@ func (n *network) blockID(name string) string {
 
 type finding struct {
 	Kind, Peer, Block, Detail string
+	Name                      string
 	Count                     int
+	Ledger, Resolved          bool
 }
 
 // findings waits until every live peer has answered, and returns what they report.
@@ -257,9 +271,12 @@ func (n *network) reported(what string, match func(finding) bool) {
 }
 
 type status struct {
+	State        string
+	Reasons      []string
 	Epoch, Peers int
 	Backlog      int `json:"repair_backlog"`
 	Evicted      int `json:"evicted_peers"`
+	Stewards     int `json:"stewards_answering"`
 }
 
 func (n *network) awaitStatus(what string, good func(status) bool) {

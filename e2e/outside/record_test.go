@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -48,7 +49,8 @@ type call struct {
 	Code         int
 	Revision     revision `json:",omitzero"`
 	Content      string   `json:",omitzero"` // a digest; no two puts send the same bytes
-	Fresh        bool     `json:",omitzero"`
+	Fresh, Gap   bool     `json:",omitzero"`
+	Cause        string   `json:",omitzero"` // whom the gateway blames
 	BadProof     string   `json:",omitzero"`
 	Said         string   `json:",omitzero"`
 }
@@ -59,10 +61,19 @@ func (c *call) mayHaveHit() bool  { return c.saved() || c.isWrite() && c.Code ==
 func (c *call) readsNewest() bool { return c.Op == get && c.Want == none && c.answered() }
 func (c *call) answered() bool    { return c.Code == done || c.Code == absent }
 
+// A reach is how bad the faults are, and so how far a promise has to hold.
+type reach int
+
+const (
+	withinF   reach = iota // at most f members of a cohort are bad
+	anyLosses              // any number are wiped or gone, but at most f are rolled back or corrupted
+	anyFaults
+)
+
 // A rule judges one call against all the calls to its block.
 type rule struct {
 	name    string
-	withinF bool // promised only while at most f members of a cohort are bad
+	reach   reach
 	applies func(c *call) bool
 	broken  func(c *call, block []*call) bool
 }
@@ -82,8 +93,12 @@ func unless(explains func(c, other *call) bool) func(*call, []*call) bool {
 func sawRevision(c *call) bool { return c.Revision != none }
 func readBack(c *call) bool    { return c.Op == get && sawRevision(c) }
 
+func missesSaved(c, w *call) bool {
+	return w.saved() && w.Ended < c.Began && c.Revision.before(w.Revision)
+}
+
 var rules = []rule{
-	{"documented outcome", false, func(*call) bool { return true }, func(c *call, _ []*call) bool {
+	{"documented outcome", anyFaults, func(*call) bool { return true }, func(c *call, _ []*call) bool {
 		switch c.Code {
 		case done:
 			return !sawRevision(c) || c.Strict && !c.Fresh || c.Want != none && c.Revision != c.Want
@@ -98,31 +113,33 @@ var rules = []rule{
 		}
 		return c.Code != refused
 	}},
-	{"proof verifies", false, func(c *call) bool { return c.Code == done }, func(c *call, _ []*call) bool {
+	{"proof verifies", anyFaults, func(c *call) bool { return c.Code == done }, func(c *call, _ []*call) bool {
 		return c.BadProof != ""
 	}},
-	{"nothing invented", false, readBack, unless(func(c, w *call) bool {
+	{"nothing invented", anyFaults, readBack, unless(func(c, w *call) bool {
 		return w.isWrite() && w.Content == c.Content && w.Began < c.Ended
 	})},
-	{"floor", false, (*call).readsNewest, against(func(c, seen *call) bool {
+	{"floor", anyFaults, (*call).readsNewest, against(func(c, seen *call) bool {
 		return seen.Client == c.Client && seen.Ended < c.Began && c.Revision.before(seen.Revision)
 	})},
-	{"one proposal", true, sawRevision, against(func(c, other *call) bool {
+	{"one proposal", withinF, sawRevision, against(func(c, other *call) bool {
 		return other.Revision == c.Revision && other.Content != c.Content
 	})},
-	{"fresh", true, func(c *call) bool { return c.readsNewest() && (c.Fresh || c.Code == absent) }, against(func(c, w *call) bool {
-		return w.saved() && w.Ended < c.Began && c.Revision.before(w.Revision)
-	})},
-	{"saved is not absent", true, func(c *call) bool { return c.Want != none && c.answered() }, against(func(c, w *call) bool {
+	{"fresh", withinF, func(c *call) bool { return c.readsNewest() && (c.Fresh || c.Code == absent) }, against(missesSaved)},
+	{"a gap is told", anyFaults, func(c *call) bool { return c.Gap }, func(c *call, _ []*call) bool {
+		return c.Op == get && (c.Fresh || c.Strict && c.Code != refused) || c.Code != done && !strings.Contains(c.Said, "gap")
+	}},
+	{"a miss has a gap", anyLosses, func(c *call) bool { return c.readsNewest() && (c.Fresh || c.Code == absent && !c.Gap) }, against(missesSaved)},
+	{"saved is not absent", withinF, func(c *call) bool { return c.Want != none && c.answered() }, against(func(c, w *call) bool {
 		return !sawRevision(c) && w.saved() && w.Ended < c.Began && w.Revision == c.Want
 	})},
-	{"ordered", true, (*call).saved, against(func(c, seen *call) bool {
+	{"ordered", withinF, (*call).saved, against(func(c, seen *call) bool {
 		return seen.Ended < c.Began && !seen.Revision.before(c.Revision)
 	})},
-	{"no effect", true, readBack, unless(func(c, w *call) bool {
+	{"no effect", withinF, readBack, unless(func(c, w *call) bool {
 		return w.mayHaveHit() && w.Content == c.Content
 	})},
-	{"condition held", true, func(c *call) bool { return c.saved() && (c.If != none || c.IfAbsent) }, func(c *call, block []*call) bool {
+	{"condition held", withinF, func(c *call) bool { return c.saved() && (c.If != none || c.IfAbsent) }, func(c *call, block []*call) bool {
 		var under call // the revision that it replaced, other than its own earlier attempts
 		for _, other := range block {
 			if other.Content != c.Content && other.Revision.before(c.Revision) && under.Revision.before(other.Revision) {
@@ -135,7 +152,7 @@ var rules = []rule{
 		// Tombstones cannot be told apart, so a delete need only pass over no put.
 		return c.If.before(under.Revision) || c.Op == put && under.Revision != c.If
 	}},
-	{"conflict is real", true, func(c *call) bool { return c.Code == conflict }, func(c *call, block []*call) bool {
+	{"conflict is real", withinF, func(c *call) bool { return c.Code == conflict }, func(c *call, block []*call) bool {
 		return !committedAgain(c.If, block) && !slices.ContainsFunc(block, func(w *call) bool {
 			return w.mayHaveHit() && w.Began < c.Ended && (w.Code == unknown || c.If.before(w.Revision))
 		})

@@ -20,6 +20,8 @@ func TestEachRuleCatchesItsViolation(t *testing.T) {
 		"floor":               {Client: "a", Op: get, Content: "one", Revision: r1},
 		"one proposal":        {Op: get, Content: "one", Revision: r2},
 		"fresh":               {Op: get, Code: absent},
+		"a gap is told":       {Op: get, Content: "two", Revision: r2, Gap: true, Fresh: true},
+		"a miss has a gap":    {Op: get, Code: absent},
 		"saved is not absent": {Op: get, Want: r1, Code: absent},
 		"ordered":             {Op: put, Content: "three", Revision: revision{1, 1}},
 		"no effect":           {Op: get, Content: "late", Revision: r3},

@@ -167,7 +167,7 @@ func TestEveryCohortGetsItsTurnAfterAMassLoss(t *testing.T) {
 	onlyIfLong(t)
 	n := startNetwork(t, 19)
 	l := n.startLoad()
-	l.overF = true
+	l.faults = anyLosses
 	peers := n.withRole("peer")
 	l.works("at first")
 	shelf := puts("shelf", 120)

@@ -1,0 +1,289 @@
+package outside
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// Seventeen of 24 peers die, among them all that hold one file. The seven that hold the folder's manifest are spared if they can be.
+func TestAMassLossIsCalledDamagedAndWhereNamesTheLostFiles(t *testing.T) {
+	onlyIfLong(t)
+	n := startNetwork(t, 24)
+	l := n.startLoad()
+	l.faults = anyLosses
+	s, files := script{t, n, n.Home}, map[string][]byte{}
+	for i := range 120 {
+		name := fmt.Sprint("folder/file", i)
+		files[name] = noiseOf(300_000)
+		s.file(name, files[name])
+	}
+	n.asOwner("add", filepath.Join(n.dir, "folder"), "folder")
+	n.awaitVerdict(ok, "")
+
+	spared := n.whole("folder")
+	var dead []*node
+	for _, content := range files { // find a file that none of the spared has
+		dead = slices.DeleteFunc(n.withRole("peer"), func(peer *node) bool { return !n.stores(peer, content) })
+		if !slices.ContainsFunc(dead, func(peer *node) bool { return slices.Contains(spared, peer) }) {
+			break
+		}
+	}
+	for _, peer := range n.withRole("peer") {
+		if len(dead) < 17 && !slices.Contains(dead, peer) && !slices.Contains(spared, peer) {
+			dead = append(dead, peer)
+		}
+	}
+	var lost []string
+	for name, content := range files {
+		if !slices.ContainsFunc(n.withRole("peer"), func(peer *node) bool { return !slices.Contains(dead, peer) && n.stores(peer, content) }) {
+			lost = append(lost, name)
+		}
+	}
+	t.Logf("%d of %d files are lost", len(lost), len(files))
+	n.kill(dead...)
+
+	whereNames := func(lost []string) {
+		t.Helper()
+		eventually(t, "where names the lost files", func() error {
+			var where struct{ Lost []string }
+			r := n.asStranger("where", "folder", "--json")
+			json.Unmarshal([]byte(r.stdout), &where)
+			hidden := r.code != done || slices.Contains(where.Lost, "folder/") // the manifest or the listing went too
+			for _, name := range lost {
+				if !hidden && !slices.Contains(where.Lost, name) {
+					t.Fatalf("%s is lost, but where lists %v", name, where.Lost)
+				}
+			}
+			if len(where.Lost) != len(lost) && (!hidden || len(lost) == 0) || r.code != done && len(lost) == 0 {
+				return errors.New(r.String())
+			}
+			return nil
+		})
+	}
+	for _, through := range windows {
+		if k := n.look(through); k.State != damaged {
+			t.Errorf("just after the loss: %+v", k)
+		}
+	}
+	whereNames(lost)
+	n.awaitVerdict(damaged, "write-off")
+	n.awaitStatus("what is left is repaired", func(s status) bool { return s.Backlog == 0 && s.State == damaged })
+	whereNames(lost)
+	if r := n.asStranger("restore", "folder", filepath.Join(n.dir, "part")); r.code == done {
+		t.Errorf("files are lost, and yet %v", r)
+	}
+
+	n.start(dead...)
+	back := now()
+	whereNames(nil)
+	eventually(t, "the folder is restored", func() error {
+		return n.asStranger("restore", "folder", filepath.Join(n.dir, "whole", "folder"), "--json").decode(new(any))
+	})
+	for name, want := range files {
+		if !bytes.Equal(s.read(filepath.Join(n.dir, "whole", name)), want) {
+			t.Errorf("%s came back changed", name)
+		}
+	}
+	l.works("in the end")
+	l.finish(back)
+}
+
+// stores reports whether some bytes are in a peer's store.
+func (n *network) stores(peer *node, data []byte) (found bool) {
+	n.flip(peer, func(content []byte) []int {
+		found = found || bytes.Contains(content, data[len(data)/2:][:16])
+		return nil
+	})
+	return found
+}
+
+func TestThreeFullDisksAreNotOk(t *testing.T) {
+	onlyIfLong(t)
+	n := startNetwork(t, 7)
+	l := n.startLoad()
+	for range 20 {
+		l.retry(put, "letter", mib)
+	}
+	n.whole("letter")
+	full := n.withRole("peer")[:3]
+	restart := func(flags ...string) {
+		n.kill(full...)
+		n.startWith(full, flags...)
+	}
+	for _, flags := range [][]string{{"--max-disk", "16MB"}, nil} { // a peer remembers its limit
+		restart(flags...)
+		n.awaitStatus("all are back", func(s status) bool { return s.Peers == 7 && s.State == degraded })
+		l.await("writes fail", func(c *call) bool { return c.Op == put && (c.Code == refused || c.Code == unknown) })
+		l.await("fresh reads work", func(c *call) bool { return c.Fresh || c.Code == absent })
+		n.awaitVerdict(degraded, "cannot save writes")
+		l.blames("cohort")
+	}
+	restart("--max-disk", "0")
+	l.works("with room again")
+	l.finish(0)
+}
+
+func TestOneOperatorWithThreeSeatsIsNotOk(t *testing.T) {
+	onlyIfLong(t)
+	n := startNetwork(t, 7)
+	l := n.startLoad()
+	founders := n.withRole("peer")
+	for range 3 { // each by an invitation of its own
+		n.joinAs("mallory")
+	}
+	for _, peer := range founders[:2] {
+		n.kill(peer)
+		n.awaitVerdict(ok, "")
+	}
+	n.kill(founders[2])
+	n.awaitVerdict(degraded, "operator")
+	n.awaitStatus("that is the only reason", func(s status) bool { return s.State == degraded && len(s.Reasons) == 1 })
+	n.start(founders[:3]...) // the operator need not give the seats back, and is named while it has them
+	l.works("in the end")
+	n.kill(n.Nodes[len(n.Nodes)-1])
+	l.finish(0)
+}
+
+// Every peer that saw a loss then loses its whole folder, and so do the stewards, one at a time.
+func TestAFindingOfLossOutlivesThoseWhoMadeIt(t *testing.T) {
+	onlyIfLong(t)
+	n := startNetwork(t, 7)
+	l := n.startLoad()
+	l.faults = anyFaults
+	_, data := l.save("letter", 5000)
+	id, founders := n.blockID("letter"), n.withRole("peer")
+	for _, peer := range founders {
+		n.flip(peer, within(data))
+	}
+	n.asStranger("get", "letter", "--timeout", "3s")
+	loss := func(f finding) bool { return f.Kind == "loss" && f.Block == id && !f.Resolved }
+	n.reported("the loss", loss)
+	n.awaitVerdict(damaged, "")
+	n.reported("the loss, by the ledger", func(f finding) bool { return loss(f) && f.Ledger })
+
+	n.kill(founders...)
+	n.reported("the loss, with no peer running", loss)
+	n.keepOnlyKeys(founders...)
+	n.start(founders...)
+	for _, steward := range n.withRole("steward") {
+		n.kill(steward)
+		n.keepOnlyKeys(steward)
+		n.start(steward)
+		n.awaitStatus("the steward has caught up", func(s status) bool { return s.Stewards == 4 })
+	}
+	n.reported("the loss, after all have forgotten", func(f finding) bool { return loss(f) && f.Name == "letter" })
+	n.awaitVerdict(damaged, "")
+}
+
+// All disks are lost, the blocks are written again in three ways, and then one disk returns.
+func TestACopyThatReturnsFromALostTermIsReportedIfItClashes(t *testing.T) {
+	onlyIfLong(t)
+	n := startNetwork(t, 7)
+	l := n.startLoad()
+	l.faults = anyLosses
+	peers, originals := n.withRole("peer"), map[string]*call{}
+	for _, name := range []string{"created", "overwritten", "deleted", "untouched"} {
+		originals[name], _ = l.save(name, 100)
+	}
+	oldDisk := n.backUp(peers[6])
+	n.kill(peers...)
+	n.wipe(peers...)
+	n.start(peers...)
+	for name := range originals {
+		eventually(t, name+" is written off", func() error {
+			c := &call{Client: fmt.Sprint("reader", now()), Op: get, Block: name}
+			if l.call(n.newBrowser(), c, 0); c.Code != absent {
+				return fmt.Errorf("%+v", c)
+			}
+			return nil
+		})
+	}
+	n.awaitVerdict(damaged, "write-off")
+	creation := &call{Client: "creator", Op: put, Block: "created", IfAbsent: true}
+	if l.call(n.newShell(), creation, 100); !creation.saved() || !creation.Gap {
+		t.Fatalf("want it saved, with a gap: %+v", creation)
+	}
+	l.save("overwritten", 100)
+	l.erase("deleted")
+
+	n.kill(peers...) // what the members know of those writes has to be on their disks
+	oldDisk()
+	n.start(peers...)
+	back := now()
+	clashes := func(name string) func(finding) bool {
+		return func(f finding) bool {
+			return f.Kind == "clash" && f.Name == name && strings.Contains(f.Detail, originals[name].Revision.String())
+		}
+	}
+	for _, w := range originals {
+		l.survives(w)
+	}
+	for _, name := range []string{"created", "overwritten", "deleted"} {
+		n.reported("the clash at "+name, func(f finding) bool { return clashes(name)(f) && f.Ledger })
+	}
+	l.isNewest(originals["untouched"])
+	if slices.ContainsFunc(n.findings(), clashes("untouched")) {
+		t.Error("a block that was not written again is said to clash")
+	}
+	for _, block := range busy { // their writers have seen what was lost, and are rightly refused until these
+		l.save(block, 100)
+	}
+	l.works("in the end")
+	l.finish(back)
+	n.kill(peers...)
+	n.reported("a clash, with no peer running", clashes("created"))
+}
+
+func TestNothingIsReplacedOrIgnoredWithoutAWord(t *testing.T) {
+	onlyIfLong(t)
+	n, other := startNetwork(t, 7), &network{t: t, dir: t.TempDir()}
+	s := script{t, n, n.Home}
+	page := s.file("folder/page", []byte("text"))
+	warns := func(words string, args ...string) {
+		t.Helper()
+		if r := s.exits(done, args...); !strings.Contains(r.stderr, words) {
+			t.Errorf("%v: want %q, have %v", args, words, r)
+		}
+	}
+	warns("was a folder", "put", "name", page, "--if-revision", s.answers("revision", "add", filepath.Dir(page), "name")["revision"].(string))
+	warns("was a block", "add", filepath.Dir(page), "name")
+	warns("was a folder", "put", "name", page)
+
+	s.home, _ = n.newHome()
+	small, large := n.asOwner("invite", "collection", "--quota", "1MB"), n.asOwner("invite", "collection", "--quota", "1GB")
+	s.exits(done, "register", small, "--genesis", n.Genesis)
+	warns("nothing has changed", "register", small)
+	big := s.file("big", noiseOf(mib))
+	writes := func(code int) func() error {
+		return func() error {
+			if r := lanternpost(s.home, nil, "put", "big", big); r.code != code {
+				return errors.New(r.String())
+			}
+			return nil
+		}
+	}
+	eventually(t, "the quota is spent", writes(badInput))
+	s.exits(done, "register", large)
+	eventually(t, "the larger quota holds", writes(done))
+	s.exits(conflict, "register", n.asOwner("invite", "collection", "--quota", "2MB"))
+
+	t.Cleanup(other.stop)
+	other.launch("--peers", "7")
+	other.asOwner("put", "name", page)
+	other.whole("name")
+	stray, peer := other.withRole("peer")[0], n.withRole("peer")[0]
+	other.kill(stray)
+	n.kill(peer)
+	n.wipe(peer)
+	must(t, os.CopyFS(peer.store(), os.DirFS(stray.store())))
+	if r := lanternpost(peer.Dir, nil, peer.Argv[1:]...); r.code != badInput || !strings.Contains(r.stderr, "another network") {
+		t.Errorf("a peer must not start on another network's store: %v", r)
+	}
+}

@@ -1,0 +1,242 @@
+package outside
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+const (
+	ok       = "ok"
+	degraded = "degraded"
+	damaged  = "damaged"
+	noAnswer = "no answer" // `status` exited with 4
+)
+
+type span struct{ Began, Ended time.Duration }
+
+func (s span) covers(other span) bool { return s.Began <= other.Began && other.Ended <= s.Ended }
+
+const (
+	forever = time.Duration(math.MaxInt64)
+	landing = 200 * time.Millisecond // for a signal to take effect
+)
+
+func (n *node) isOut() bool { return n.wasOut(span{forever, forever}) }
+
+func (n *node) wasOut(throughout span) bool {
+	return slices.ContainsFunc(n.outages, func(s span) bool { return s.covers(throughout) })
+}
+
+func (n *node) goesOut() {
+	if !n.isOut() {
+		n.outages = append(n.outages, span{now() + landing, forever})
+	}
+}
+
+func (n *node) comesBack() {
+	if n.isOut() {
+		n.outages[len(n.outages)-1].Ended = now()
+	}
+}
+
+// A look is one asking for the verdict, and what was true of the nodes all that while.
+type look struct {
+	span
+	Through, State string
+	Reasons        []string `json:",omitzero"`
+	Said           string   `json:",omitzero"` // if no state could be made out
+
+	StewardsOut, PeersLeft int
+}
+
+func (k look) mentions(words string) bool {
+	return strings.Contains(strings.Join(k.Reasons, " "), words)
+}
+
+var (
+	windows = []string{"status", "metrics", "dashboard"}
+
+	stateInMetrics = regexp.MustCompile(`(?m)^lanternpost_network_state\{state="(\w+)"\} 1$`)
+	stateOnPage    = regexp.MustCompile(`<h1>The network is (\w+)</h1>`)
+)
+
+func (n *network) look(through string) (k look) {
+	k = look{span: span{Began: now()}, Through: through}
+	scrape := func(path string, state *regexp.Regexp) {
+		r := n.request("GET", path, nil)
+		if found := state.FindAllSubmatch(r.body, -1); len(found) == 1 {
+			k.State = string(found[0][1])
+		} else {
+			k.Said = r.String()
+		}
+	}
+	switch through {
+	case "metrics":
+		scrape("/metrics", stateInMetrics)
+	case "dashboard":
+		scrape("/", stateOnPage)
+	default:
+		var s status
+		if r := n.asStranger("status", "--json"); r.decode(&s) == nil {
+			k.State, k.Reasons = s.State, s.Reasons
+		} else if k.Said = r.String(); r.code == refused {
+			k.State = noAnswer
+		}
+	}
+	k.Ended = now()
+	return k
+}
+
+// awaitVerdict waits until `status` gives a state, with a reason that has these
+// words, and the metrics and the dashboard give the same.
+func (n *network) awaitVerdict(state, words string) {
+	n.t.Helper()
+	eventually(n.t, fmt.Sprintf("the network is %s %s", state, words), func() error {
+		for _, through := range windows {
+			k := n.look(through)
+			if k.State != state || through == "status" && !k.mentions(words) {
+				return fmt.Errorf("%+v", k)
+			}
+		}
+		return nil
+	})
+}
+
+// watch records the verdict, through each window in turn, until the load ends.
+func (l *load) watch() {
+	l.clients.Go(func() {
+		for i := 0; !l.stopped.Load(); i++ {
+			k := l.net.look(windows[i%len(windows)])
+			l.mu.Lock()
+			l.looks = append(l.looks, k)
+			l.mu.Unlock()
+			time.Sleep(500 * time.Millisecond)
+		}
+	})
+}
+
+// endsWell wants the verdict to be ok, unless the test has left a reason why it should not be.
+func (l *load) endsWell() {
+	n := l.net
+	n.t.Helper()
+	state := ok
+	running := slices.DeleteFunc(n.withRole("peer"), (*node).isOut)
+	if len(running) < 7 || slices.ContainsFunc(n.withRole("steward"), (*node).isOut) {
+		state = degraded
+	}
+	eventually(n.t, "the verdict is the true one", func() error {
+		k := n.look("status")
+		lost := k.State == damaged && k.mentions("write-off")
+		if k.State != state && (!lost || l.faults == withinF) {
+			return fmt.Errorf("want %s, have %+v", state, k)
+		}
+		return nil
+	})
+}
+
+// Each of these says whether a look broke a promise, given the calls that were made meanwhile.
+var lookRules = map[string]func(k look, record []*call) bool{
+	"a documented verdict": func(k look, _ []*call) bool {
+		if k.Through == "status" && k.State != noAnswer && (k.State == ok) != (len(k.Reasons) == 0) {
+			return true
+		}
+		return !slices.Contains([]string{ok, degraded, damaged, noAnswer}, k.State)
+	},
+	"not ok with a steward out": func(k look, _ []*call) bool { return k.State == ok && k.StewardsOut > 0 },
+	"not ok with a seat empty":  func(k look, _ []*call) bool { return k.State == ok && k.PeersLeft < 7 },
+	"not ok after a write-off": func(k look, record []*call) bool {
+		return k.State == ok && slices.ContainsFunc(record, func(c *call) bool { return c.Code == absent && c.Gap && c.Ended < k.Began })
+	},
+	"not ok amid a gap": func(k look, record []*call) bool {
+		return k.State == ok && amid(k, record, func(c *call) bool { return c.Op == get && c.Want == none }, func(c *call) bool { return c.Gap })
+	},
+	"not ok while writes are refused": func(k look, record []*call) bool {
+		return k.State == ok && amid(k, record, (*call).isWrite, func(c *call) bool { return c.Code == refused })
+	},
+}
+
+// amid reports whether, among one block's calls of some kind, a bad one ended before a
+// look, another began after it, and all that ran from the one to the other were bad too.
+func amid(k look, record []*call, kind, bad func(*call) bool) bool {
+	for _, block := range busy {
+		calls := slices.DeleteFunc(slices.Clone(record), func(c *call) bool { return c.Block != block || !kind(c) })
+		before, after := &call{Began: -1}, &call{Ended: forever}
+		for _, c := range calls {
+			if c.Ended < k.Began && before.Ended < c.Ended {
+				before = c
+			} else if k.Ended < c.Began && c.Ended < after.Ended {
+				after = c
+			}
+		}
+		spoils := func(c *call) bool { return before.Began <= c.Ended && c.Began <= after.Ended && !bad(c) }
+		if before.Began >= 0 && after.Ended != forever && !slices.ContainsFunc(calls, spoils) {
+			return true
+		}
+	}
+	return false
+}
+
+func (l *load) judgeLooks() {
+	if len(l.looks) == 0 {
+		return
+	}
+	t, states := l.net.t, map[string]int{}
+	for i := range l.looks {
+		k := &l.looks[i]
+		states[k.State]++
+		for _, node := range l.net.Nodes {
+			if out := node.wasOut(k.span); out && node.Role == "steward" {
+				k.StewardsOut++
+			} else if !out && node.Role == "peer" {
+				k.PeersLeft++
+			}
+		}
+	}
+	text, _ := json.MarshalIndent(l.looks, "", " ")
+	must(t, os.WriteFile(filepath.Join(l.net.dir, "looks.json"), text, 0o644))
+	t.Logf("%d looks; by state %v", len(l.looks), states)
+	for name, broken := range lookRules {
+		if bad := slices.DeleteFunc(slices.Clone(l.looks), func(k look) bool { return !broken(k, l.record) }); len(bad) > 0 {
+			t.Errorf("%d looks broke %q, first %+v", len(bad), name, bad[0])
+		}
+	}
+}
+
+func TestEachRuleOfTheVerdictCatchesItsViolation(t *testing.T) {
+	around := func(c call) []*call {
+		before, after := c, c
+		before.Block, before.Began, before.Ended = busy[0], 1, 2
+		after.Block, after.Began, after.Ended = busy[0], 5, 6
+		return []*call{&before, &after}
+	}
+	for name, tc := range map[string]struct {
+		change func(*look)
+		record []*call
+	}{
+		"a documented verdict":            {change: func(k *look) { k.State = degraded }},
+		"not ok with a steward out":       {change: func(k *look) { k.StewardsOut = 1 }},
+		"not ok with a seat empty":        {change: func(k *look) { k.PeersLeft = 6 }},
+		"not ok after a write-off":        {record: around(call{Op: get, Code: absent, Gap: true})},
+		"not ok amid a gap":               {record: around(call{Op: get, Gap: true})},
+		"not ok while writes are refused": {record: around(call{Op: put, Code: refused})},
+	} {
+		k := look{span: span{3, 4}, Through: "status", State: ok, PeersLeft: 7}
+		if lookRules[name](k, append(around(call{Op: put}), around(call{Op: get})...)) {
+			t.Errorf("a sound look breaks %q", name)
+		}
+		if tc.change != nil {
+			tc.change(&k)
+		}
+		if !lookRules[name](k, tc.record) {
+			t.Errorf("%q catches nothing", name)
+		}
+	}
+}
