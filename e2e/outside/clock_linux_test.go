@@ -1,0 +1,100 @@
+package outside
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// clockHook is added to Go's package time. It maps the file that $CLOCK names, which holds an offset in seconds.
+const clockHook = `package time
+
+import ("syscall"; "unsafe")
+
+var clockOffset = func() *int64 {
+	name, _ := syscall.Getenv("CLOCK")
+	fd, _ := syscall.Open(name, syscall.O_RDONLY, 0)
+	page, err := syscall.Mmap(fd, 0, 8, syscall.PROT_READ, syscall.MAP_SHARED)
+	if err != nil {
+		panic(err)
+	}
+	return (*int64)(unsafe.Pointer(&page[0]))
+}()
+`
+
+// buildWithSettableClock builds the unchanged product against a time.Now that adds an
+// offset to the wall clock and leaves the monotonic one alone, as setting a real clock does.
+func buildWithSettableClock(s script) (program string) {
+	root, err := exec.Command("go", "env", "GOROOT").Output()
+	must(s.T, err)
+	folder := filepath.Join(strings.TrimSpace(string(root)), "src", "time")
+	const reading = "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n"
+	source := s.read(filepath.Join(folder, "time.go"))
+	if !bytes.Contains(source, []byte(reading)) || strings.Contains(folder, "toolchain@") {
+		s.Skip("this Go's package time cannot be overlaid")
+	}
+	overlay, _ := json.Marshal(map[string]any{"Replace": map[string]string{
+		filepath.Join(folder, "time.go"): s.file("time.go", bytes.Replace(source, []byte(reading), []byte(reading+"sec += *clockOffset\n"), 1)),
+		filepath.Join(folder, "hook.go"): s.file("hook.go", []byte(clockHook)),
+	}})
+	program = filepath.Join(s.net.dir, "lanternpost")
+	if out, err := exec.Command("go", "build", "-overlay", s.file("overlay.json", overlay), "-o", program, "../../cmd/lanternpost").CombinedOutput(); err != nil {
+		s.Fatalf("%v: %s", err, out)
+	}
+	return program
+}
+
+// After each step three peers restart, so that nothing can be written until the ledger has issued new terms.
+func TestClocksThatStepCostOnlyTime(t *testing.T) {
+	onlyIfLong(t)
+	n := startNetwork(t, 7)
+	s := script{t, n, n.Home}
+	n.kill(n.Nodes...)
+	program := buildWithSettableClock(s)
+	for _, node := range n.Nodes {
+		clock := s.file(node.ID+".clock", make([]byte, 8))
+		node.Argv = slices.Concat([]string{"env", "CLOCK=" + clock, program}, node.Argv[1:])
+	}
+	n.start(n.Nodes...)
+	l := n.startLoad()
+	stewards, peers := n.withRole("steward"), n.withRole("peer")
+	const year = 365 * 24 * time.Hour
+	for _, step := range []struct {
+		what           string
+		offset         time.Duration
+		nodes, restart []*node
+	}{
+		{"all an hour behind", -time.Hour, n.Nodes, peers[:3]},
+		{"all two hours behind, and a power cut", -2 * time.Hour, n.Nodes, n.Nodes},
+		{"all right again", 0, n.Nodes, peers[:3]},
+		{"one steward a year ahead", year, stewards[:1], peers[4:]},
+		{"the peers a year behind", -year, peers, peers[:3]},
+		{"all an hour ahead", time.Hour, n.Nodes, peers[4:]},
+		{"all right in the end", 0, n.Nodes, slices.Concat(stewards, peers[:3])},
+	} {
+		for _, node := range step.nodes {
+			clock, err := os.OpenFile(filepath.Join(n.dir, node.ID+".clock"), os.O_WRONLY, 0)
+			must(t, err)
+			must(t, binary.Write(clock, binary.NativeEndian, int64(step.offset.Seconds())))
+			clock.Close()
+		}
+		l.works("with " + step.what)
+		n.kill(step.restart...)
+		n.start(step.restart...)
+		l.works("in new terms, with " + step.what)
+		n.awaitVerdict(ok, "")
+	}
+	l.finish(0)
+	for _, f := range n.findings() {
+		if f.Kind != "incomplete-handover" && f.Kind != "omission" {
+			t.Errorf("the clocks led to %+v", f)
+		}
+	}
+}
