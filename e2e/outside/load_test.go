@@ -20,7 +20,8 @@ var busy = []string{"atlas", "ballad", "census"}
 // A load is several clients that keep calling, and the record of all calls.
 type load struct {
 	net     *network
-	faults  reach // how far beyond f the test goes
+	faults  reach       // how far beyond f the test goes
+	cramped atomic.Bool // more than f disks of a cohort may be full
 	stopped atomic.Bool
 	clients sync.WaitGroup
 
@@ -99,6 +100,7 @@ func (l *load) call(client client, c *call, size int) (data []byte) {
 		c.Content = tombstone
 	}
 	client.do(c, data)
+	c.Metered = c.Metered || l.cramped.Load()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.record = append(l.record, c)

@@ -43,7 +43,7 @@ type call struct {
 	If, Want          revision `json:",omitzero"`
 	IfAbsent, Strict  bool     `json:",omitzero"`
 	Revoked           bool     `json:",omitzero"` // the writer's grant was being withdrawn, or had been
-	Metered           bool     `json:",omitzero"` // the collection has a quota
+	Metered           bool     `json:",omitzero"` // the collection has a quota, or the cohort may be full
 
 	Began, Ended time.Duration
 	Code         int

@@ -263,7 +263,7 @@ func TestACancelledInvitationAdmitsNobody(t *testing.T) {
 // blames wants writes to fail, by command line and by gateway, with an error that names one cause and no other.
 func (l *load) blames(cause string) {
 	l.net.t.Helper()
-	words := map[string]string{"stewards": "the stewards are not working", "cohort": "The cause is the cohort", "offline": "nobody"}
+	words := map[string]string{"stewards": "the stewards are not working", "cohort": "cohort is not working", "offline": "nobody answers"}
 	for _, client := range []client{l.net.newShell(), l.net.newBrowser()} {
 		var c *call
 		eventually(l.net.t, "a write fails", func() error {

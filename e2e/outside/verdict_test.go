@@ -6,10 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 )
 
 // Seventeen of 24 peers die, among them all that hold one file. The seven that hold the folder's manifest are spared if they can be.
@@ -104,30 +107,93 @@ func (n *network) stores(peer *node, data []byte) (found bool) {
 	return found
 }
 
-func TestThreeFullDisksAreNotOk(t *testing.T) {
-	onlyIfLong(t)
+// fillThree restarts three of seven peers with less room than they have used, and waits until that stops the writes.
+func fillThree(t *testing.T) (l *load, restart func(flags ...string)) {
 	n := startNetwork(t, 7)
-	l := n.startLoad()
+	l = n.startLoad()
 	for range 20 {
 		l.retry(put, "letter", mib)
 	}
 	n.whole("letter")
-	full := n.withRole("peer")[:3]
-	restart := func(flags ...string) {
-		n.kill(full...)
-		n.startWith(full, flags...)
+	restart = func(flags ...string) {
+		n.kill(n.withRole("peer")[:3]...)
+		n.startWith(n.withRole("peer")[:3], flags...)
 	}
-	for _, flags := range [][]string{{"--max-disk", "16MB"}, nil} { // a peer remembers its limit
-		restart(flags...)
-		n.awaitStatus("all are back", func(s status) bool { return s.Peers == 7 && s.State == degraded })
-		l.await("writes fail", func(c *call) bool { return c.Op == put && (c.Code == refused || c.Code == unknown) })
-		l.await("fresh reads work", func(c *call) bool { return c.Fresh || c.Code == absent })
-		n.awaitVerdict(degraded, "cannot save writes")
-		l.blames("cohort")
-	}
+	l.cramped.Store(true)
+	restart("--max-disk", "16MB")
+	l.awaitFull()
+	return l, restart
+}
+
+func (l *load) awaitFull() {
+	l.net.t.Helper()
+	l.await("writes fail for want of room", func(c *call) bool { return c.Op == put && strings.Contains(c.Said, "disk full") })
+	l.await("fresh reads work", func(c *call) bool { return c.Fresh || c.Code == absent })
+	l.net.awaitVerdict(degraded, "cannot save writes")
+}
+
+func TestThreeFullDisksAreNotOk(t *testing.T) {
+	onlyIfLong(t)
+	l, restart := fillThree(t)
 	restart("--max-disk", "0")
 	l.works("with room again")
 	l.finish(0)
+}
+
+// The full peers restart, and remember their limit. All seven still hold all that was saved, so nothing may be called lost.
+func TestThreeFullDisksLoseNothing(t *testing.T) {
+	onlyIfLong(t)
+	l, restart := fillThree(t)
+	restart()
+	time.Sleep(time.Minute) // longer than a write-off takes
+	if slices.ContainsFunc(l.net.findings(), func(f finding) bool { return f.Kind == "write-off" }) {
+		t.Fatalf("terms were written off, though all their members answer: %+v", l.net.look("status"))
+	}
+	l.net.awaitVerdict(degraded, "cannot save writes")
+	restart("--max-disk", "0")
+	l.works("with room again")
+	l.finish(0)
+}
+
+// Every disk is lost. Each `status` is then frozen at another point of its work,
+// until the cohort has opened a term without its data and looks well again.
+func TestASlowStatusIsNotOkAfterALoss(t *testing.T) {
+	onlyIfLong(t)
+	n := startNetwork(t, 7)
+	peers := n.withRole("peer")
+	n.asOwner("put", "letter", n.Genesis)
+	n.whole("letter")
+	n.kill(peers...)
+	n.wipe(peers...)
+	n.start(peers...)
+
+	var frozen []*exec.Cmd
+	for i := 0; !n.look("status").mentions("took over without"); i++ {
+		took := now()
+		n.look("status")
+		took = now() - took
+		for j := range 4 {
+			home, flags := n.newHome()
+			cmd := exec.Command(filepath.Join(bin, "lanternpost"), append(flags, "status", "--json", "--timeout", "1m", "--home", home)...)
+			cmd.Stdout, cmd.SysProcAttr = new(strings.Builder), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+			must(t, cmd.Start())
+			time.Sleep(took * time.Duration(50+(4*i+j)*7%50) / 100)
+			cmd.Process.Signal(syscall.SIGSTOP)
+			frozen = append(frozen, cmd)
+		}
+	}
+	n.awaitStatus("the new term is open", func(s status) bool { return len(s.Reasons) == 1 })
+	states := map[string]int{}
+	for _, cmd := range frozen {
+		cmd.Process.Signal(syscall.SIGCONT)
+		cmd.Wait()
+		var s status
+		json.Unmarshal([]byte(fmt.Sprint(cmd.Stdout)), &s)
+		states[s.State]++
+	}
+	if t.Logf("by state %v", states); states[ok] > 0 {
+		t.Errorf("%d said ok", states[ok])
+	}
 }
 
 func TestOneOperatorWithThreeSeatsIsNotOk(t *testing.T) {
@@ -224,6 +290,12 @@ func TestACopyThatReturnsFromALostTermIsReportedIfItClashes(t *testing.T) {
 	}
 	for _, w := range originals {
 		l.survives(w)
+		eventually(t, "the log has what came back", func() error {
+			if r := n.asStranger("log", w.Block); !strings.Contains(r.stdout, w.Revision.String()) {
+				return errors.New(r.String())
+			}
+			return nil
+		})
 	}
 	for _, name := range []string{"created", "overwritten", "deleted"} {
 		n.reported("the clash at "+name, func(f finding) bool { return clashes(name)(f) && f.Ledger })
@@ -238,7 +310,7 @@ func TestACopyThatReturnsFromALostTermIsReportedIfItClashes(t *testing.T) {
 	l.works("in the end")
 	l.finish(back)
 	n.kill(peers...)
-	n.reported("a clash, with no peer running", clashes("created"))
+	n.reported("a clash, with no peer running", func(f finding) bool { return f.Kind == "clash" && f.Name == "created" })
 }
 
 func TestNothingIsReplacedOrIgnoredWithoutAWord(t *testing.T) {
