@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,6 +12,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // clockHook is added to Go's package time. It maps the file that $CLOCK names, which holds an offset in seconds.
@@ -29,21 +32,25 @@ var clockOffset = func() *int64 {
 }()
 `
 
-// buildWithSettableClock builds the unchanged product against a time.Now that adds an
-// offset to the wall clock and leaves the monotonic one alone, as setting a real clock does.
+// buildWithSettableClock builds the unchanged product against a time.Now that adds an offset
+// to the wall clock and leaves the monotonic one alone, as setting a real clock does. The
+// kernel's timestamps on packets would not move with it, so they are never switched on.
 func buildWithSettableClock(s script) (program string) {
-	root, err := exec.Command("go", "env", "GOROOT").Output()
+	out, err := exec.Command("go", "env", "GOROOT").Output()
 	must(s.T, err)
-	folder := filepath.Join(strings.TrimSpace(string(root)), "src", "time")
-	const reading = "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n"
-	source := s.read(filepath.Join(folder, "time.go"))
-	if !bytes.Contains(source, []byte(reading)) || strings.Contains(folder, "toolchain@") {
-		s.Skip("this Go's package time cannot be overlaid")
+	root := filepath.Join(strings.TrimSpace(string(out)), "src")
+	files := map[string]string{filepath.Join(root, "time", "hook.go"): s.file("hook.go", []byte(clockHook))}
+	insert := func(file, after, line string) {
+		source := s.read(filepath.Join(root, file))
+		if !bytes.Contains(source, []byte(after)) || strings.Contains(root, "toolchain@") {
+			s.Skipf("this Go's %s cannot be overlaid", file)
+		}
+		files[filepath.Join(root, file)] = s.file(file, bytes.Replace(source, []byte(after), []byte(after+line+"\n"), 1))
 	}
-	overlay, _ := json.Marshal(map[string]any{"Replace": map[string]string{
-		filepath.Join(folder, "time.go"): s.file("time.go", bytes.Replace(source, []byte(reading), []byte(reading+"sec += *clockOffset\n"), 1)),
-		filepath.Join(folder, "hook.go"): s.file("hook.go", []byte(clockHook)),
-	}})
+	insert("time/time.go", "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n", "sec += *clockOffset")
+	insert("syscall/syscall_linux.go", "func RawSyscall6(trap, a1, a2, a3, a4, a5, a6 uintptr) (r1, r2 uintptr, err Errno) {\n",
+		fmt.Sprintf("if trap == %d && a2 == %d && a3 == %d { return }", unix.SYS_SETSOCKOPT, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW))
+	overlay, _ := json.Marshal(map[string]any{"Replace": files})
 	program = filepath.Join(s.net.dir, "lanternpost")
 	if out, err := exec.Command("go", "build", "-overlay", s.file("overlay.json", overlay), "-o", program, "../../cmd/lanternpost").CombinedOutput(); err != nil {
 		s.Fatalf("%v: %s", err, out)

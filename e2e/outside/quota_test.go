@@ -3,6 +3,7 @@ package outside
 import (
 	"fmt"
 	"os"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -44,17 +45,33 @@ func TestUnfinishedWritesSpendAQuotaUntilTheyArePruned(t *testing.T) {
 			return nil
 		})
 	}
-	for range 10 { // a writer who is new asks for a permit first, and so leaves nothing behind
-		saves("first", 16)
+	// A gateway sends large writes one at a time until it has measured its line, so each draft has its own.
+	// A writer who is new asks for a permit first, and so leaves nothing behind; so each writes before.
+	var gateways []*network
+	for range 7 {
+		gateway := tenant.net.through(tenant.net.newShell().home, "--timeout", callTimeout)
+		gateways = append(gateways, gateway)
+		for range 10 {
+			eventually(t, "a first block is saved", func() error {
+				c := &call{Client: gateway.Gateway, Op: put, Block: "first", Metered: true}
+				if tenant.call(gateway.newBrowser(), c, 16); !c.saved() {
+					return fmt.Errorf("%+v", c)
+				}
+				return nil
+			})
+		}
 	}
 
 	away := n.withRole("peer")[:3]
 	n.signal(syscall.SIGSTOP, away...)
 	var unfinished []*call
-	for i := range 7 {
-		unfinished = append(unfinished, &call{Client: "tenant", Op: put, Block: fmt.Sprint("draft", i), Metered: true})
+	var writing sync.WaitGroup
+	for i, gateway := range gateways {
+		c := &call{Client: "tenant", Op: put, Block: fmt.Sprint("draft", i), Metered: true}
+		unfinished = append(unfinished, c)
+		writing.Go(func() { tenant.call(gateway.newBrowser(), c, mib) })
 	}
-	tenant.volley(unfinished, func(int) int { return mib }, func() {})
+	writing.Wait()
 	for _, w := range unfinished {
 		if w.Code != unknown {
 			t.Fatalf("this was to be left unfinished: %+v", w)

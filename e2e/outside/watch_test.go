@@ -132,14 +132,30 @@ func (l *load) endsWell() {
 	if len(running) < 7 || slices.ContainsFunc(n.withRole("steward"), (*node).isOut) {
 		state = degraded
 	}
+	mayWriteOff := l.faults != withinF || n.hadLongAbsence()
 	eventually(n.t, "the verdict is the true one", func() error {
 		k := n.look("status")
 		lost := k.State == damaged && k.mentions("write-off")
-		if k.State != state && (!lost || l.faults == withinF) {
+		if k.State != state && !(lost && mayWriteOff) {
 			return fmt.Errorf("want %s, have %+v", state, k)
 		}
 		return nil
 	})
+}
+
+// hadLongAbsence reports whether more than f peers were ever out together for as long as `up` lets a term be incomplete.
+func (n *network) hadLongAbsence() bool {
+	const writeOff = 25 * time.Second
+	for _, first := range n.withRole("peer") {
+		for _, outage := range first.outages {
+			away := span{outage.Began + landing, outage.Began + writeOff}
+			others := slices.DeleteFunc(n.withRole("peer"), func(peer *node) bool { return !peer.wasOut(away) })
+			if away.Ended < now() && len(others) > 2 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // Each of these says whether a look broke a promise, given the calls that were made meanwhile.
