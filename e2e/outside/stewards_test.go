@@ -3,12 +3,15 @@ package outside
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -316,4 +319,55 @@ func TestAnErrorNamesItsTrueCause(t *testing.T) {
 	}
 	l.works("in the end")
 	l.finish(0)
+}
+
+// The stewards still answer peers and clients, but no longer hear one another.
+func TestAStuckLedgerIsNotOk(t *testing.T) {
+	onlyIfLong(t)
+	n := startNetwork(t, 7)
+	var cut atomic.Bool
+	for _, steward := range n.withRole("steward") {
+		n.kill(steward)
+		address := &steward.Argv[slices.Index(steward.Argv, "--consensus")+1]
+		*address = forward(t, *address, &cut)
+		n.start(steward)
+	}
+	l := n.startLoad()
+	l.advance()
+
+	cut.Store(true)
+	n.awaitVerdict(degraded, "rotation has stopped")
+	n.kill(n.withRole("peer")[:3]...)
+	n.start(n.withRole("peer")[:3]...)
+	l.blames("stewards")
+	cut.Store(false)
+	l.works("once the stewards hear one another")
+	l.finish(0)
+}
+
+// forward passes connections on to the same port at another loopback address, which it returns. Nothing passes during a cut.
+func forward(t *testing.T, from string, cut *atomic.Bool) (to string) {
+	listener, err := net.Listen("tcp", from)
+	must(t, err)
+	t.Cleanup(func() { listener.Close() })
+	to = strings.Replace(from, "127.0.0.1", "127.0.0.2", 1)
+	pass := func(dst, src net.Conn) {
+		defer dst.Close()
+		for !cut.Load() {
+			if _, err := io.CopyN(dst, src, 1024); err != nil {
+				return
+			}
+		}
+	}
+	go func() {
+		for in, err := listener.Accept(); err == nil; in, err = listener.Accept() {
+			if out, err := net.Dial("tcp", to); err != nil {
+				in.Close()
+			} else {
+				go pass(in, out)
+				go pass(out, in)
+			}
+		}
+	}()
+	return to
 }
