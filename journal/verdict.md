@@ -65,6 +65,9 @@ if it has over 10,000 more folders and links than its files and distinct listing
 ## What is still weak
 
 - A write-off makes a network `damaged` for good, even once every block has been written again. Nobody can acknowledge it.
+- **Any writer can make a network `damaged` for good.** It collects the votes for a revision, writes a later one, and publishes the first proof without its bytes once the members have dropped those, ten minutes on.
+  That is a proven revision that nobody serves, and nothing in a proof shows that it was never saved. The finding names the collection. Pruning the revision does not resolve it (both measured, with the ten minutes cut to 2 s).
+  Members could refuse such a proof from a writer, but would still have to take it from a seated friend, so we did not build that.
 - One silent member makes a network `degraded`, so a large one of volunteers will seldom be `ok`. One liar can do the same. There, alert on `damaged` and read the reasons.
 - A manifest in version 2 may admit to any number of folders, as it always could to any number of files. `ls` shows both before anything is restored.
 - Bytes that have rotted on every disk are not known until something reads them, and `where` does not read a folder's chunks. We flipped a byte in all seven copies of one: all looked well until a `restore`, and about 7 s after that the verdict was `damaged`.
@@ -77,3 +80,4 @@ We meant to call the ledger stuck when its time fell behind the caller's clock. 
 At first the cause replaced the error's own words, so that nothing in it would blame the cohort. `TestStewardsAreNotOnThePath` caught that this also dropped what a read had found, such as a tombstone. The cause is now added to them.
 We also meant to count a loss by how many peers had ever reported it. Then one liar could have reopened a loss that six honest peers had seen put right.
 And at first any f + 1 peers could report a loss, though f bounds the liars in a cohort and not in the network. So three liars anywhere made it `damaged`. Only the members of the block's cohort count now.
+We took a survey for one moment, but it asks the stewards first and the peers later. A term that opened with a gap between the two looked healthy to both, and a total loss was `ok` for half a second. Members now show their gaps as well.

@@ -1,9 +1,9 @@
 // Package p2p opens libp2p streams between nodes: over TCP or QUIC, and through
 // relays and punched holes to nodes behind NAT. Writes do without libp2p where they can.
 //
-// It puts together by hand the little of libp2p that a node needs. The stock
-// host runs services that would cost an idle peer memory and time, and sets
-// limits that a crowd behind one address would meet.
+// It puts together by hand the parts of libp2p that a node needs. Strangers could
+// use up the stock host's services, and a crowd behind one address would meet its
+// limits. journal/nat.md has the measurements.
 package p2p
 
 import (
@@ -102,9 +102,10 @@ type Host struct {
 	introduce event.Emitter // tells autoNAT whom it may ask
 	noRelay   rate.Sometimes
 
-	ctx    context.Context // done once the host is closed
-	cancel context.CancelFunc
-	loops  sync.WaitGroup
+	ctx      context.Context // done once the host is closed
+	cancel   context.CancelFunc
+	loops    sync.WaitGroup
+	dialling sync.RWMutex // read-locked by dialUnrelayed
 }
 
 func protocolOf(class wire.Class) protocol.ID { return protocol.ID("/lanternpost/" + class.String()) }
@@ -238,6 +239,7 @@ func (h *Host) addQUIC(key crypto.PrivKey, gate *gate) error {
 // Close closes every connection. It must be called only once.
 func (h *Host) Close() (err error) {
 	h.cancel()
+	h.dialling.Lock() // for good
 	for _, c := range slices.Backward(h.closers) {
 		err = errors.Join(err, c.Close())
 	}
