@@ -27,7 +27,7 @@ Before it goes by f members or fewer, or says "absent", a read waits half a seco
 
 **How many calls at once.** We had turned down a limit that shrinks with latency, because sizes differ a thousandfold and distance is no load. This one compares each call with those of its size under a light load.
 If all calls get slower for good, the limit falls to that light load, learns their new time there, and grows again. Only a call over 4 s, or a "busy", takes it lower.
-It keeps the gate's rule for [telling a stall from an overload](overload.md), except that the queue must *grow*: `add` keeps a long queue on a slow line, and must never be refused.
+It keeps the gate's rule for [telling a stall from an overload](load.md), except that the queue must *grow*: `add` keeps a long queue on a slow line, and must never be refused.
 
 **After "busy".** Members used to tell callers what share of calls to hold back. Now they only refuse. A caller retries out of its budget, and when that is spent it leaves the cohort alone for about twice the time that the refusal took.
 
@@ -72,7 +72,7 @@ The transport alone met the bounds of 200 ms for 64 KB and 368 for 1 MiB, and th
 - **We expected small replies to be queueing behind large ones. Mostly they were being dropped.** Two pieces are half of a 50 ms queue. Spacing the asks to a member, with a packet of parity, took the lossy p99 of 1 MiB from 307 ms over its transfer to 195.
 - Asking for all 16 pieces in one round trip is a trade-off, and narrow links pay. The median went from 203 ms to 156 behind 200 Mbit/s, but from 339 to 451 behind 50, and from 258 to 404 from uplinks of 20.
   Pacing all of a read's asks gave 328 behind 50 Mbit/s, and cost a fast reader 10 ms. Asks 20 ms apart in place of 12 helped the narrow uplinks, but we kept neither. At 150 ms, spacing by a fifth of the round trip gave 629 where 12 ms gave 892.
-- Through a storm, p99 went from 242–266 ms to 162–182 for small blocks, and from 360–459 over their transfer to 188–328 for large ones. With every core busy all five runs missed, and one collapsed, because [readers who heard nothing dialled](uplinks.md).
+- Through a storm, p99 went from 242–266 ms to 162–182 for small blocks, and from 360–459 over their transfer to 188–328 for large ones. With every core busy all five runs missed, and one collapsed, because [readers who heard nothing dialled](load.md).
 - Most of the slowest reads had waited for a member that was sending a mebibyte to repair or to an audit. With throttled uplinks, repair in parts took p99 from 216 and 361 ms to 161 and 213, and audits in pieces to 144 and 156. **We had thought audits too rare to matter.**
 - With all of that, five runs through a storm gave 128 to 191 ms for small blocks and 114 to 182 over their transfer for large ones; a sixth, whose router stalled, gave 257 and 328. With 0.5% loss it was 170 and 168.
 - A member's queue for pieces leaked, lost the first burst, and overflowed on purpose to probe the link. Mending that cut drops at 90% load from 62,481 to 626, and p99 from 682 ms to 177. A cohort that was short of bandwidth still missed, at 189 to 430.

@@ -70,7 +70,24 @@ Two earlier cures, a window that followed delay and those rests, had each been e
 
 Measured on four cores of a busy machine, one run each. "Before" is `ac73bdf`. "After" has all the other changes of the time too, among them dearer signatures and the caller's own.
 
-RESULTS
+| | before | after |
+|---|---|---|
+| `home`, 15 peers | repair did not end | it ended after 98 to 112 s, in three runs; at most 2 reads of 2,329 missed |
+| `world`, 15 peers | repair did not end | **nor does it now** |
+| `busy-cohort.toml`, read p99 | 381 ms | 360 ms |
+| `flood.toml` at an eighth of its rates, read p99; no misses | 27 ms | 49 ms, where the calm was 52 |
+| `many.toml` at 2,400 reads and 320 writes a second: read p50, p99; writes saved a second | 9, 393 ms; 162 | 116, 434 ms; 124 |
+| `many.toml` as it is: reads and writes missed | none; 80% | **46%**; 83% |
+| `overload.toml` at 10,200 calls a second: calls done a second; read p50 | 5,900; 223 ms | 5,300; **2,654 ms** |
+| `crowd`, read p99, with other runs on the same cores afterwards | 664 ms | **1,524 ms**, nearly all in its first 10 s |
+| `cold`, read p99, likewise | 131 ms | 170 ms |
+
+So it is better on real lines, and **worse where processors are far too few**, as in [a siege](strangers.md#a-siege) too. A read now costs a peer about a quarter more and a write a third more, so in `many.toml` the reads alone take four fifths of the core,
+and the whole is three times saturation. Strain kept most writes from being sent at all, whereas a refusal has to be read and answered. To refuse proposals while reads wait in the socket did not help (55% of reads missed),
+and to answer heads ahead of the queue as well only traded misses for delay (25%, and a median of 5.5 s). We kept neither.
+
+On `world` the members with 8 Mbit/s cannot keep up. Writers' uploads take 5.6 Mbit/s of a member's downlink on average (calculated), and a part of 64 KB took those members 1.5 to 2.4 s. They end the load some 60 copies behind,
+which is over 30 s of their line. A larger run of `home`, with 495 copies lost, did not end its repair either.
 
 ## What was deleted
 

@@ -12,7 +12,7 @@ Heartbeats shared that memory, so aimed at two stewards it ended every lease. Te
 `TestStrangersHoldNothingThatOthersNeed` does all that from 1,000 public addresses, with real processes and packets: they announce, trickle, send all but the last byte, and leave replies on streams and as datagrams.
 Its flag `-attack` makes all of them use one way. Measured, one run each:
 
-| in 9 s of attack | at `1cb0dfd` | at `d5fc91e`: the mixture, and each of the five alone |
+| in 9 s of attack | just before `d5fc91e` | at `d5fc91e`: the mixture, and each of the five alone |
 |---|---|---|
 | new clients that read and wrote 1 MiB, one after another | the test ended after the first | 13 to 18, with no failure |
 | a read and a write of 1 MiB at 1 Mbit/s | both refused | both done |
@@ -65,10 +65,16 @@ since an auditor whose datagrams were dropped while its stream got through would
 In [`siege.toml`](../docs/scenarios/siege.toml) eleven victims share **one** core, and get about 290,000 junk datagrams a second besides full streams. That is 2.6 Gbit/s, so a volunteer's link would have been full long before.
 Measured on four cores of a busy machine, one run each, beside 500 reads and 60 writes a second:
 
-SIEGE
+| | read p50, p99, ms | writes missed |
+|---|---|---|
+| from one address, at `ac73bdf` | 6, 315 | 26% |
+| the same, with the fair queue | 328, 5,243 | none |
+| from 1,024 addresses, at `ac73bdf` | 108, 3,146 | 66% |
+| the same, with an early version of the queue | 455, and 9% missed | 19% |
 
 **The target, 200 ms and 99% of writes, is missed.** A fifth of the core goes on taking junk from the kernel, and the honest load needs about two fifths since signatures were left to the library.
-The old code turned writes away when reads had waited in the socket. The queue does not see that wait, so it saves the writes, and reads are slow.
+More writes are saved than before, but **reads are much slower**. We took that for the price of no longer turning writes away while reads wait in the socket. But to do so again cost a quarter of the writes, and left the median read at 319 ms.
+To answer heads ahead of the queue as well gave 221 ms. We kept neither, and have not found the cause.
 
 Before there was any ration for datagrams, half of all reads and 2,260 writes of 3,019 were missed. With streams alone from one address, read p99 was 25 to 56 ms and no write was missed; from 256 addresses it was 385 and 639 ms, and a third or more were.
 
