@@ -238,6 +238,13 @@ func TestNoCallFailsWhileItsBytesAreMovingAndAllOthersDo(t *testing.T) {
 	on("1mbit", deep, func(l *line) { l.addAndRestore(l.name, 300*kib) })
 	on("1mbit", shallow, func(l *line) { l.addAndRestore(w.name, 2*mib) })
 	on("1mbit", deep, func(l *line) { l.addAndRestore(w.name, 2*mib) })
+	on("5mbit", shallow, func(l *line) {
+		path, _ := l.file(mib)
+		l.succeed(w.name, "put", l.name, path)
+		if r := l.succeed(l.name, "where", l.name); strings.Contains(r.stdout, "does not answer") {
+			t.Errorf("a healthy block: %v", r)
+		}
+	})
 	on("5mbit", shallow, func(l *line) { l.throughGateway(12, 128*kib) })
 	on("20mbit", shallow, func(l *line) { l.addAndRestore(l.name, 6*mib) })
 

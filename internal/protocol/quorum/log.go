@@ -27,8 +27,11 @@ func (c *Client) Log(link rpc.Link, block proof.BlockID, floor proof.Revision) (
 	finished, until := 0, link.Now().Add(callTimeout)
 	for waiting > 0 {
 		a, ok := link.Next(until)
-		if !ok {
+		if !ok && (finished >= c.genesis.Threshold || link.Err() != nil || link.Waiting() == 0) {
 			break
+		} else if !ok { // the pages are on a slow line, or else their requests will time out
+			until = link.Now().Add(callTimeout)
+			continue
 		}
 		request, ok := a.Request.(*wire.Log)
 		if !ok {

@@ -41,13 +41,18 @@ type Coverage struct {
 // poll puts one request to every node, and passes on the answers as they come.
 // It stops early if the link ends.
 func poll(link rpc.Link, nodes []proof.Contact, request wire.Message, take func(rpc.Answer)) {
+	pollWhile(link, nodes, request, take, func() bool { return false })
+}
+
+// pollWhile is poll, but goes on waiting for replies whose bytes are still moving for as long as patient says so.
+func pollWhile(link rpc.Link, nodes []proof.Contact, request wire.Message, take func(rpc.Answer), patient func() bool) {
 	for waiting := 0; waiting > 0 || len(nodes) > 0; {
 		for ; waiting < maxAsking && len(nodes) > 0; nodes = nodes[1:] {
 			link.Ask(nodes[0], request, askTimeout)
 			waiting++
 		}
 		a, ok := link.Next(link.Now().Add(2 * askTimeout))
-		if !ok {
+		if !ok && (link.Err() != nil || link.Waiting() == 0 || !patient()) {
 			return
 		}
 		if a.Request == request {

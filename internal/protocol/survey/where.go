@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -124,7 +125,12 @@ func (s *Finder) inspect(link rpc.Link, route *wire.Route, query wire.Query) []s
 		alive, asked := s.alive.Load(c.ID)
 		return asked && alive == false
 	})
-	poll(link, members, &query, func(a rpc.Answer) {
+	// Copies take long on a slow line. Once more have come than liars could send, the rest get a few times as long.
+	began, copies, took := link.Now(), 0, time.Duration(0)
+	patient := func() bool {
+		return query.MaxBytes > 0 && (copies <= s.Verifier.Genesis().Faults() || link.Now().Sub(began) < 4*took)
+	}
+	pollWhile(link, members, &query, func(a rpc.Answer) {
 		if errors.Is(a.Err, rpc.ErrUnreachable) {
 			s.alive.LoadOrStore(a.From.ID, false)
 		} else {
@@ -134,12 +140,15 @@ func (s *Finder) inspect(link rpc.Link, route *wire.Route, query wire.Query) []s
 		if sh.head, sh.err = rpc.As[*wire.Head](a); sh.err != nil || sh.head.Copy == nil {
 			return
 		}
+		if sh.head.Copy.HasBytes() {
+			copies, took = copies+1, link.Now().Sub(began)
+		}
 		if p := &sh.head.Copy.Proof; p.Proposal.Block() != query.Block || !query.Revision.IsZero() && p.Proposal.Revision != query.Revision {
 			sh.err = fmt.Errorf("%w: it is not the one that was asked for", proof.ErrInvalid)
 		} else {
 			sh.proven, sh.err = s.Verifier.Verify(p, proof.At(link.Now()))
 		}
-	})
+	}, patient)
 	return shown
 }
 

@@ -23,6 +23,7 @@ type call struct {
 	lastAsk  time.Time
 	movedAt  time.Time // when its progress was last reported
 	moved    int       // bytes since then
+	credit   int       // bytes that have yet to excuse any time
 	seen     int       // the downlink's count of bytes when it was last excused a wait
 	asked    time.Time // when the request was sent, retries aside; zero once it has been timed
 	retryAt  time.Time
@@ -103,7 +104,10 @@ func (c *Client) admit(now time.Time) (todo []effects) {
 
 // excuse takes note that so many bytes have come since the call's last report, of which some were its own.
 func (c *Client) excuse(call *call, bytes, own int, now time.Time) {
+	// Fragments come in bursts, so what one burst does not need goes toward the gap that follows it.
+	bytes += call.credit
 	since := flow.MovingSince(call.movedAt, now, bytes)
+	call.credit = min(bytes-int(now.Sub(since).Seconds()*flow.SlowestRate), minWindow*fragmentBytes)
 	call.deadline.Excuse(since, now)
 	call.movedAt, call.moved, call.seen = now, 0, c.downlink.bytes
 	if call.Moved != nil {
