@@ -315,7 +315,10 @@ func (c *Client) mend(call *call, a answer) effects {
 func (c *Client) overdue(call *call, now time.Time) effects {
 	p := call.path
 	queued := c.mayBeQueued(call, now)
-	if call.started.IsZero() || queued && now.Sub(call.firstAsk) > maxRetryDelay/2 {
+	// On a line that drops much, our other calls can starve one whose target is known to be sending.
+	sending := call.reply != nil || !call.held && p.heard.After(call.started)
+	starved := call.Bulk && sending && call.retries > 0 && call.retries < maxStarved
+	if call.started.IsZero() || starved || queued && now.Sub(call.firstAsk) > maxRetryDelay/2 {
 		c.excuseWait(call, now)
 	}
 	switch {

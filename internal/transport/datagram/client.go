@@ -24,6 +24,8 @@ var (
 const (
 	// maxEditions bounds how often a server can make a call start over.
 	maxEditions = 8
+	// maxStarved is how many retries in a row, about 15 s of them, may be put down to our own line.
+	maxStarved = 20
 	// Timers are served in batches, up to timerSlack late.
 	timerSlack = 5 * time.Millisecond
 	// ReportEvery is the least time between two reports of one call's progress.
