@@ -171,15 +171,31 @@ func (m *Proofs) Code(c *codec.Coder) {
 // A Route is a cohort and how to reach it. Only the charter can be verified.
 type Route struct {
 	Charter proof.SignedCharter
-	Addrs   [][]string // for each member
+	Addrs   MemberAddrs
 }
 
 func (r *Route) Code(c *codec.Coder) {
 	r.Charter.Code(c)
-	codec.ListFunc(c, &r.Addrs, proof.MaxSigners, func(addrs *[]string) {
+	r.Addrs.Code(c)
+	c.Require(len(r.Addrs) == len(r.Charter.Members), "addresses do not match members")
+}
+
+// MemberAddrs are the addresses of each member of a cohort, in the order of their seats.
+type MemberAddrs [][]string
+
+func (m *MemberAddrs) Code(c *codec.Coder) {
+	codec.ListFunc(c, (*[][]string)(m), proof.MaxSigners, func(addrs *[]string) {
 		codec.ListFunc(c, addrs, proof.MaxAddrs, func(a *string) { c.String(a, proof.MaxAddrBytes) })
 	})
-	c.Require(len(r.Addrs) == len(r.Charter.Members), "addresses do not match members")
+}
+
+// An AddrsDigest shows whether two nodes have the same addresses for a cohort.
+type AddrsDigest [8]byte
+
+// Digest returns the start of the addresses' hash.
+func (m MemberAddrs) Digest() AddrsDigest {
+	hash := proof.Digest("addresses", &m)
+	return AddrsDigest(hash[:])
 }
 
 // Contact returns the i'th member.

@@ -102,6 +102,9 @@ type SeatLease struct {
 	// Ready and Whole say what the ledger has recorded of the peer's own
 	// record.Readiness. A peer repeats its report until they show it.
 	Ready, Whole bool
+
+	// Addrs stands for the members' addresses. A member whose route has others fetches it again.
+	Addrs AddrsDigest
 }
 
 func (s *SeatLease) Code(c *codec.Coder) {
@@ -110,6 +113,7 @@ func (s *SeatLease) Code(c *codec.Coder) {
 	c.Bool(&s.Leased)
 	c.Bool(&s.Ready)
 	c.Bool(&s.Whole)
+	c.Fixed(s.Addrs[:])
 }
 
 // AskLeases asks a steward when the leases that it granted to some members on

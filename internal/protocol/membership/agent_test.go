@@ -259,3 +259,27 @@ func TestASeatedPeerAsksAgainForADirectoryThatNamesNobody(t *testing.T) {
 		}
 	})
 }
+
+func TestAMemberLearnsANeighboursNewAddressAtItsNextHeartbeat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t)
+		lease := func(addr string) *wire.Lease {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.route.Addrs = slices.Repeat(wire.MemberAddrs{{addr}}, len(s.route.Charter.Members))
+			return &wire.Lease{Seats: []wire.SeatLease{{Term: s.route.Charter.Term, Leased: true, Addrs: s.route.Addrs.Digest()}}}
+		}
+		expect := func(want string, beats time.Duration, leases ...*wire.Lease) {
+			t.Helper()
+			s.say(beats*s.genesis.Timing.Heartbeat.Std()+3*replyTime, leases...)
+			if got := s.Member.Route(proof.BlockID{}).Addrs[1][0]; got != want {
+				t.Fatalf("the member has the address %q, want %q", got, want)
+			}
+		}
+		old := lease("old")
+		expect("old", 3, old, old, old, old)
+		moved := lease("new")
+		expect("old", 10, moved, old, old, old) // one steward cannot have every member fetch every route
+		expect("new", 1, moved, moved, moved, moved)
+	})
+}

@@ -13,7 +13,6 @@ import (
 // of network, and so is the traffic that they cause.
 const (
 	beatsPerDirectory = 90
-	beatsPerAddresses = 5 // of one seat
 	beatsPerSave      = 3
 )
 
@@ -63,10 +62,6 @@ func (a *Agent) keepHouse(task rpc.Task, n int) {
 				a.dirty.Store(true)
 			}
 		})
-	}
-	if n%beatsPerAddresses == 0 && len(routes) > 0 {
-		prefix := routes[n/beatsPerAddresses%len(routes)].Charter.Prefix
-		a.background(task, "addresses", func(link rpc.Link) { a.refresh(link, prefix) })
 	}
 	if n%beatsPerSave == 0 && a.dirty.Swap(false) {
 		a.background(task, "save", func(rpc.Link) { a.save() })

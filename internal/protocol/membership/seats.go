@@ -54,6 +54,16 @@ func (b *beat) tallies() map[seatID]tally {
 	return tallies
 }
 
+// otherAddrs counts the stewards who have other addresses for a route's members.
+func (b *beat) otherAddrs(route *wire.Route) (stewards int) {
+	ours := route.Addrs.Digest()
+	for _, lease := range b.leases {
+		i, listed := slices.BinarySearchFunc(lease.Seats, route.Charter.Prefix, func(s wire.SeatLease, p proof.Prefix) int { return s.Prefix.Compare(p) })
+		stewards += count(listed && lease.Seats[i].Term == route.Charter.Term && lease.Seats[i].Addrs != ours)
+	}
+	return stewards
+}
+
 func count(yes bool) int {
 	if yes {
 		return 1
@@ -106,6 +116,8 @@ func (a *Agent) heedSeats(task rpc.Task, b *beat) (settled bool) {
 				a.refresh(link, ch.Prefix)
 				a.Moved(&ch.Charter)
 			})
+		} else if b.otherAddrs(route) > faults {
+			a.background(task, "addresses/"+ch.Prefix.String(), func(link rpc.Link) { a.refresh(link, ch.Prefix) })
 		}
 	}
 	return settled

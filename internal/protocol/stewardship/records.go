@@ -44,11 +44,15 @@ func (s *Server) routes(block proof.BlockID, withPast bool) ([]wire.Route, error
 }
 
 func unsignedRoute(l *ledger.State, ch *ledger.Charter) wire.Route {
-	route := wire.Route{Charter: proof.SignedCharter{Charter: ch.Charter, Anchor: proof.Anchor{Path: ch.Path}}}
-	for _, member := range ch.Members {
-		route.Addrs = append(route.Addrs, l.Contact(member.ID).Addrs)
+	return wire.Route{Charter: proof.SignedCharter{Charter: ch.Charter, Anchor: proof.Anchor{Path: ch.Path}}, Addrs: memberAddrs(l, ch)}
+}
+
+func memberAddrs(l *ledger.State, ch *ledger.Charter) wire.MemberAddrs {
+	addrs := make(wire.MemberAddrs, len(ch.Members))
+	for i, member := range ch.Members {
+		addrs[i] = l.Contact(member.ID).Addrs
 	}
-	return route
+	return addrs
 }
 
 func (s *Server) fetchSeat(m *wire.FetchSeat) (*wire.Seat, error) {

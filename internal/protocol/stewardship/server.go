@@ -108,7 +108,7 @@ func (s *Server) heartbeat(from proof.Key, m *wire.Heartbeat) (*wire.Lease, erro
 		date := l.Date().Add(proof.Duration(now.Sub(s.LastBlock())))
 		seats, _ := Page(l.Seats(from), wire.MaxLeases)
 		for _, ch := range seats {
-			seat := wire.SeatLease{Prefix: ch.Prefix, Term: ch.Term}
+			seat := wire.SeatLease{Prefix: ch.Prefix, Term: ch.Term, Addrs: memberAddrs(l, ch).Digest()}
 			seat.Leased = leasing && ch.Members[ch.Seat(from)].VotingKey == m.VotingKey && date < ch.Expires
 			seat.Ready, seat.Whole = l.Reported(ch.Prefix, from)
 			reply.Seats = append(reply.Seats, seat)
