@@ -14,6 +14,8 @@ A peer finds out whether it can be dialled, and becomes reachable if it cannot, 
 
 We do not use libp2p's stock host, its identify service or autorelay. A client sends nothing for any of this until it meets a hidden peer.
 
+A peer enrols each new address in the ledger. Every lease carries a digest of its cohort's addresses, so the other members fetch the route again at their next heartbeat.
+
 ## The problem
 
 Most volunteers are behind a home router. Our first answer was two small protocols of our own, one to be dialled back and one to punch holes; 66f0f59 is the last commit with them.
@@ -37,7 +39,7 @@ All figures are measured. The first table is from `wantest`: twelve public peers
 | the same, to a hidden peer | 925 ms | | 913 ms |
 | the transport's test program | 23.7 MB | 35.1 MB | 25.6 MB |
 | `lanternpost` | 76.9 MB | | 77.5 MB |
-| lines in `internal/transport/p2p`, without tests | 1,671 | | 1,845 |
+| lines in `internal/transport/p2p`, without tests | 1,671 | | 1,888 |
 
 Of the stock host's 17.3 s, 15 are the delay with which AutoNAT v1 starts, and autorelay waits for that. Of the 21.8 s, 20 are the time for which a connection may be [silent](transport.md#limits).
 
@@ -58,7 +60,7 @@ A peer can afford libp2p's protocols. It could afford the stock host's memory to
 - **Identify keeps what strangers say.** A connection held 140 KB, and 361 KB when the stranger described itself at length (both ends in one process, 100 connections).
 - **The relay's places go to whoever comes first**, and nobody ever makes way. We read that in its source and did not measure it.
 
-We hoped for a much shorter package, and **it is 174 lines longer**. Port mapping is about 60 of those, and limits on strangers that we lacked before are about 50. The rest is because
+We hoped for a much shorter package, and **it is 217 lines longer**. Port mapping is about 60 of those, limits on strangers that we lacked before about 50, and the way round a panic in the library about 45. The rest is because
 the protocols were the small part of our code, and the policy is still ours. We chose them all the same, for protocols that have met many real routers, and a dial back that must bring a nonce.
 
 ## Port mapping
@@ -70,6 +72,11 @@ We tried it only inside network namespaces, against miniupnpd 2.3.1 and nftables
 - **NAT-PMP does not work on Linux.** go-libp2p 0.52 asks go-netroute 0.4 for the route to 0.0.0.0, which that refuses, so no request is ever sent. We have not tried other systems.
 - When the peer stops, the library removes only one of the two mappings. The other is left to its lease of a minute, or for good on a router that grants no leases.
 
+## Under load
+
+In the network of the second table, four clients, two of them behind NAT, wrote and read back blocks of up to 512 KB for 100 s, each call in a new process. Meanwhile a relay was killed, and a hidden peer's router changed its address.
+The first two runs found a panic and stale addresses, both described below. In the two runs after those were mended, all 1,089 writes and as many reads succeeded, with the right bytes. The slowest took a second, on busy cores.
+
 ## What failed, and our wrong guesses
 
 - **We first turned DCUtR down**, believing that every client would have to run identify and know its public address from the start. Its address filter lets us find the address only when a hole is wanted.
@@ -77,6 +84,9 @@ We tried it only inside network namespaces, against miniupnpd 2.3.1 and nftables
   Each end now dials again at once, up to 20 times. `TestHoleIsPunchedWhenTheTwoEndsDialAtDifferentTimes` fails without that.
 - **A hidden peer stayed unreachable** in our first run of the real programs. It had fetched the directory just before the network was founded, and would have kept that empty one for up to half an hour, with nobody to ask.
   It now fetches it again, and asks its neighbours too. From `join` to relays then took 29 to 35 s, founding included, where it had taken 64 to 68.
+- **Announcing relays did not make a peer reachable.** Members fetched one seat's route every fifth heartbeat, which is 20 minutes for twelve seats (calculated), and until then they sent clients to the old address.
+  With three such members in a cohort, 5 writes of 1,317 failed. The digest in the lease replaced that regular fetch.
+- **Four `get` commands of 1,532 panicked** as they ended. libp2p's swarm dereferences nil if it is closed while it picks the addresses for a punch. Closing now makes those dials fail, and waits for them.
 - **A connection through a punched hole was not counted at the gate**, since it looks like one that we made. Strangers could have held any number open at a hidden peer.
 - **Known nodes that came by libp2p over TCP were counted as strangers.** The gate waited for a call of `SetPeer` that the library never made. It now learns the identity when the connection is announced.
 
@@ -85,4 +95,5 @@ We tried it only inside network namespaces, against miniupnpd 2.3.1 and nftables
 - No real router has been tried. Two ends that are both behind symmetric NAT keep the relay.
 - A reservation carries a date. A peer whose clock is over 15 minutes ahead of a relay's takes it as expired, and gets no place. That too is read from the source.
 - A public peer learns that it has become hidden, or has a new address, only at its next survey, up to five minutes later. One with a mapped port hears of a new address from its router.
+- A client keeps a member's old addresses beside its new ones until the term ends. If one of them is a relay's, it sends that member no datagrams.
 - A peer that stays hidden gets no datagrams, so cold reads of it are slow.
