@@ -201,6 +201,16 @@ func (w *world) powerCut() {
 	}
 }
 
+// interruptFetch cuts the power of a peer that has just been sent bytes for repair, in one seed of ten.
+// A power cut at a random time would hardly ever come before it has heard from its other suppliers.
+func (w *world) interruptFetch(p *peer) {
+	if w.seed%10 == 4 && !w.calm && p.up && p.liar == nil {
+		w.note("interrupted fetch", p)
+		p.stop(false)
+		w.after(w.upTo(time.Second), p.start)
+	}
+}
+
 func (w *world) pause() {
 	p := w.honest()
 	p.pausedUntil = w.now + w.outage()

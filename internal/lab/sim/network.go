@@ -60,6 +60,9 @@ func (h *host) Go(to proof.Contact, request wire.Message, timeout time.Duration,
 				answer(back, nil, rpc.ErrUnreachable)
 			} else if ok {
 				answer(back, h.carried(reply), nil)
+				if rpc.Is[*wire.Blocks](reply) {
+					h.after(back+time.Millisecond, func() { h.interruptFetch(h.byID[h.id]) })
+				}
 			}
 		})
 	})

@@ -36,7 +36,7 @@ func TestPromisesHoldUnderEverySeed(t *testing.T) {
 		"saved write", "conflict", "unknown write", "fresh read", "unconfirmed read", "equivocation", "smuggled proof", "abandoned proof",
 		"restart", "power cut", "old disk", "wipe", "slander", "ledger deaf", "split", "stamp", "incomplete", "healed", "written off", "total loss", "read with a gap",
 		"steward crash", "stewards' power cut", "steward cut off", "lying steward", "revocation", "shed", "uplink overflow",
-		"release amid faults", "dropped proposal", "pruned", "forged order",
+		"interrupted fetch", "release amid faults", "dropped proposal", "pruned", "forged order",
 	} {
 		if result.Events[event] == 0 {
 			t.Errorf("no seed led to any %s", event)
