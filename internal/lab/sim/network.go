@@ -50,7 +50,7 @@ func (h *host) Go(to proof.Contact, request wire.Message, timeout time.Duration,
 
 	there, server := h.node(to.ID)
 	out, ok := h.flight(h, there, request)
-	if !ok {
+	if !ok || h.starving && !h.calm && rpc.Is[*wire.FetchBlocks](request) {
 		return
 	}
 	request = h.carried(request)

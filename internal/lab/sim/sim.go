@@ -69,6 +69,7 @@ type world struct {
 	bluffing    bool   // cohorts tell former holders that their copies are pruned
 	granting    bool   // one client writes by the owner's grant, which may be revoked
 	overloading bool   // processors and uplinks have limits, and a crowd comes
+	starving    bool   // repair fetches no bytes until the faults are over, so new members have proofs alone
 	calm        bool   // the faults are over
 
 	ledger   *consensus
@@ -91,7 +92,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 		w.keys = prooftest.New(5, 7)
 	}
 	w.bluffing, w.granting = seed%8 == 5, seed%5 == 2
-	w.overloading = seed%23 == 9
+	w.overloading, w.starving = seed%23 == 9, seed%10 == 8
 	w.genesis, w.origin = w.keys.Genesis, w.keys.Now.Std()
 
 	// Short lives make charters expire, tenures end and copies be released within a run.
