@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"io/fs"
 	"os"
@@ -26,6 +27,8 @@ const patience = 3 * time.Minute
 func TestMain(m *testing.M) {
 	os.Unsetenv("LANTERNPOST_HOME")
 	os.Setenv("GORACE", "atexit_sleep_ms=0") // or each command takes a second more
+	// The tests mostly wait on timers, so the number of cores is no guide.
+	flag.Set("test.parallel", "4")
 	testscript.Main(m, map[string]func(){"lanternpost": main})
 }
 
@@ -73,6 +76,7 @@ func startNetwork(t *testing.T, dir string, args ...string) *network {
 // ownNetwork starts a network that a test may break.
 func ownNetwork(t *testing.T, args ...string) *network {
 	t.Helper()
+	t.Parallel()
 	dir := filepath.Join(t.TempDir(), "network")
 	return startNetwork(t, dir, append(args, "--dir", dir)...)
 }

@@ -5,6 +5,7 @@ package steward_test
 import (
 	"context"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"io"
 	"os"
@@ -31,6 +32,8 @@ type child struct {
 
 func TestMain(m *testing.M) {
 	if os.Getenv(childVariable) == "" {
+		// The tests mostly wait on timers, so the number of cores is no guide.
+		flag.Set("test.parallel", "4")
 		os.Exit(m.Run())
 	}
 	go func() { // do not outlive the test

@@ -111,6 +111,7 @@ func TestBadMessageFailsOnlyItsCall(t *testing.T) {
 }
 
 func TestCallerThatNeverReadsIsDropped(t *testing.T) {
+	t.Parallel()
 	s := server(t, library)
 	st, err := client(t).open(contact(s), wire.Read)
 	must(t, err)

@@ -3,6 +3,7 @@ package transport
 import (
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"os"
@@ -24,6 +25,8 @@ var roles = map[string]func(parent *talk) error{"cohort": playCohort, "coldReade
 func TestMain(m *testing.M) {
 	play, ok := roles[os.Getenv(roleVariable)]
 	if !ok {
+		// The tests mostly wait on timers, so the number of cores is no guide.
+		flag.Set("test.parallel", "6")
 		os.Exit(m.Run())
 	}
 	if err := play(&talk{json.NewEncoder(os.Stdout), json.NewDecoder(os.Stdin), nil}); err != nil && !errors.Is(err, io.EOF) {

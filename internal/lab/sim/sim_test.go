@@ -13,8 +13,9 @@ import (
 )
 
 var (
-	seeds = flag.Int("seeds", 200, "how many seeds to simulate")
-	hunt  = flag.Bool("hunt", false, "stop at the first few seeds that break a promise")
+	seeds   = flag.Int("seeds", 200, "how many seeds to simulate")
+	hunt    = flag.Bool("hunt", false, "stop at the first few seeds that break a promise")
+	planted = flag.Bool("planted", false, "compile the protocol once for each planted bug, and hunt for it")
 )
 
 func TestPromisesHoldUnderEverySeed(t *testing.T) {
@@ -71,9 +72,6 @@ func TestASeedReplaysExactly(t *testing.T) {
 
 // Each bug is planted in the shipped source, by an overlay that only the compiler sees.
 func TestPlantedBugsAreCaught(t *testing.T) {
-	if testing.Short() {
-		t.Skip("compiles the protocol once for each bug")
-	}
 	for _, bug := range []struct{ name, file, old, new string }{
 		{"a closed term stays open", "cohort/handover.go", "m.learn(&r.New, false)", "false, error(nil)"},
 		{"an incomplete term does not wait for leases", "cohort/lapse.go", "out >= h.genesis.Threshold", "true"},
@@ -87,6 +85,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	} {
 		t.Run(bug.name, func(t *testing.T) {
 			overlay := plant(t, bug.file, bug.old, bug.new)
+			if !*planted {
+				t.Skip("the bug still fits the source; give -planted to hunt for it, as .ci/run does")
+			}
 			out, _ := exec.Command("go", "test", "-overlay", overlay, "-run", "EverySeed", ".", "-hunt", "-seeds=2000").CombinedOutput()
 			if !bytes.Contains(out, []byte(": seed ")) {
 				t.Fatalf("2,000 seeds did not catch it:\n%s", out)
