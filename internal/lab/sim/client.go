@@ -97,7 +97,8 @@ func (c *client) floor(block proof.BlockID) proof.Revision {
 func (c *client) read(t *task, name string) (fresh bool) {
 	block := c.block(name)
 	q, before := quorum.Read{Block: block, Floor: c.floor(block)}, len(c.truth.saved)
-	reading, err := c.quorum.Read(t, q)
+	heads := &headCount{Link: t, open: make(map[proof.Term][]proof.Key)}
+	reading, err := c.quorum.Read(heads, q)
 	switch {
 	case err == nil && reading.Fresh:
 		c.note("fresh read", c, name, reading.Revision())
@@ -112,6 +113,9 @@ func (c *client) read(t *task, name string) (fresh bool) {
 	}
 	if reading.Gap {
 		c.note("read with a gap", c, name)
+	}
+	if (err != nil || reading.Fresh) && heads.most < c.genesis.Threshold {
+		c.violate("a read was settled at %v on the word of %d members", reading.Revision(), heads.most)
 	}
 	c.judgeRead(q, reading, err != nil, c.truth.saved[:before])
 	c.raise(block, reading.Revision())

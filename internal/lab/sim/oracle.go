@@ -2,8 +2,11 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/storage/store"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -85,4 +88,21 @@ func (w *world) overlooks(o *openTerm, block proof.BlockID, revision proof.Revis
 		}
 	}
 	return ignorant >= w.genesis.Threshold
+}
+
+// A headCount is the link of one read. It counts the peers that have told the read of an open term,
+// since a read that makes do with too few of them is nearly always right all the same.
+type headCount struct {
+	rpc.Link
+	open map[proof.Term][]proof.Key
+	most int // in any one term
+}
+
+func (h *headCount) Next(until time.Time) (rpc.Answer, bool) {
+	a, ok := h.Link.Next(until)
+	if head, isHead := a.Reply.(*wire.Head); isHead && head.Open && !slices.Contains(h.open[head.Term], a.From.ID) {
+		h.open[head.Term] = append(h.open[head.Term], a.From.ID)
+		h.most = max(h.most, len(h.open[head.Term]))
+	}
+	return a, ok
 }
