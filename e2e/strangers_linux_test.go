@@ -31,8 +31,9 @@ import (
 )
 
 var (
-	onlyAttack = flag.String("attack", "", "make all of the thousand strangers use this one attack, on every victim")
-	attackFor  = flag.Duration("attack-for", 12*time.Second, "how long the strangers attack")
+	withStrangers = flag.Bool("strangers", false, "run the test of a thousand strangers, which needs two cores to itself")
+	onlyAttack    = flag.String("attack", "", "make all of the thousand strangers use this one attack, on every victim")
+	attackFor     = flag.Duration("attack-for", 12*time.Second, "how long the strangers attack")
 )
 
 const (
@@ -43,7 +44,13 @@ const (
 
 // A thousand public addresses try to hold what a steward and half of a cohort need. The
 // honest come from public addresses too, and two of them are on a slow line.
+//
+// The strangers and the honest share this process. Beside other tests on a small machine it is so
+// starved that it holds up the honest by itself, so .ci/run runs this test alone.
 func TestStrangersHoldNothingThatOthersNeed(t *testing.T) {
+	if !*withStrangers {
+		t.Skip("give -strangers to run it")
+	}
 	if !inOwnNamespace(t, "route add local 198.18.0.0/15 dev lo", "route replace local 127.0.0.1 dev lo table local src 198.19.0.1") {
 		return
 	}
@@ -106,7 +113,7 @@ func inOwnNamespace(t *testing.T, commands ...string) bool {
 	}
 	t.Parallel()
 	var out bytes.Buffer
-	again := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$", "-attack="+*onlyAttack, "-attack-for="+attackFor.String())
+	again := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$", "-strangers", "-attack="+*onlyAttack, "-attack-for="+attackFor.String())
 	again.Env, again.Stdout, again.Stderr = append(os.Environ(), variable+"=1"), &out, &out
 	again.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
 	if err := again.Start(); err != nil {
