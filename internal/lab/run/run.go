@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -292,8 +293,7 @@ func (r *runner) settle(ctx context.Context) {
 	var whole bool
 	r.part.Repair, whole = r.census.Repair()
 	if !whole {
-		r.fail("repair had not finished %v after the faults", r.Scenario.Settle)
-		r.part.Failures = append(r.part.Failures, r.census.Explain(ctx, r.nameOf, 5)...)
+		r.fail("repair had not finished %v after the faults: %s", r.Scenario.Settle, strings.Join(r.census.Explain(ctx, r.nameOf, 5), "; "))
 	}
 }
 
