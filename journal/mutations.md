@@ -1,9 +1,10 @@
 # Breaking each safety rule, to see who notices
 
 **What ships.** [The simulator's](protocol-shape.md) judge looks inside the members. It refuses any state from which a client *could* be told something wrong, and it watches every release of a copy, whether or not harm follows.
-Each rule that no seed can see has a test of its own. `TestPlantedBugsAreCaught` keeps a few bugs planted in the real source, by a compiler overlay, and insists that the simulator finds each.
+Each rule that no seed can see has a test of its own. `TestPlantedBugsAreCaught` keeps a few bugs planted in the real source, by a compiler overlay, and insists that the simulator finds each. CI runs it, with `-planted`.
 
-The survey below was made on commits up to `753a175`, when the simulator had a stand-in for membership and one steward. The same seeds play out differently now, and we have not repeated it.
+We made the survey below twice: up to `753a175`, and again once the simulator ran the real membership and four stewards. It catches all 50 breakages that it caught the first time, four of them with the additions listed below.
+The seeds in the tables are from the second survey (simulated). Any change to the protocol makes them play out differently.
 
 ## The problem
 
@@ -29,33 +30,33 @@ A seed cost what it had: 52, 50 and 48 CPU-ms, against 52, 51 and 52 (measured).
 
 ## What catches what
 
-We broke each of 57 rules, and ran seeds 1 to 304. These 29 were caught. The last column has the first seed that failed, for each breakage in the row.
+We broke each of 57 rules, and the first time ran seeds 1 to 304. These 29 were caught. The last column has the first seed that failed, for each breakage in the row.
 
 | package | what the broken code did | seed |
 |---|---|---|
-| cohort | It took a missing term to be always powerless; or so with only t − 1 members out. | 3; 21 |
-| | It did not wait for the time that the stewards named; or the stewards forgot their leases. | 3; 3 |
-| | It did not wait out old leases; or only for three quarters of a lease. | 3; 14 |
-| | A lease never ended; or a term was open before its handover. | 2; 7 |
-| | A member said that it had closed a term when it had not. | 1 |
-| | A handover made do with t − 1 sources; or counted them before copying; or did not pull their proofs. | 1; 13; 31 |
-| | It merged only the last term; or called every handover whole. | 260; 170 |
-| | A member did not sync before an acknowledgement. | 35 |
-| | It voted twice at one revision; or below an earlier vote. | 7; 5 |
-| | Its promise hid a pending proposal. | 6 |
-| quorum | A read was fresh on t − 1 heads; or on heads of a term that was not open; or on heads that claimed more. | 89; 14; 77 |
-| | It did not check the floor; or the bytes. | 99; 2 |
-| | A write made do with t − 1 acknowledgements; or t − 1 promises. | 2; 29 |
-| | A write that had left was called refused; or an overtaken one a conflict. | 1; 25 |
-| | A conditional write ignored the gap. | 266 |
-| ledger | A term that never got ready was the last to be merged. | 3 |
+| cohort | It took a missing term to be always powerless; or so with only t − 1 members out. | 19; 19 |
+| | It did not wait for the time that the stewards named; or the stewards forgot their leases. | 19; 37 |
+| | It did not wait out old leases; or only for three quarters of a lease. | 12; 19 |
+| | A lease never ended; or a term was open before its handover. | 12; 1 |
+| | A member said that it had closed a term when it had not. | 3 |
+| | A handover made do with t − 1 sources; or counted them before copying; or did not pull their proofs. | 8; 8; 43 |
+| | It merged only the last term; or called every handover whole. | 51; 7 |
+| | A member did not sync before an acknowledgement. | 1 |
+| | It voted twice at one revision; or below an earlier vote. | 17; 5 |
+| | Its promise hid a pending proposal. | 2 |
+| quorum | A read was fresh on t − 1 heads; or on heads of a term that was not open; or on heads that claimed more. | 1; 1; 12 |
+| | It did not check the floor; or the bytes. | 13; 7 |
+| | A write made do with t − 1 acknowledgements; or t − 1 promises. | 17; 53 |
+| | A write that had left was called refused; or an overtaken one a conflict. | 1; 169 |
+| | A conditional write ignored the gap. | 5 |
+| ledger | A term that never got ready was the last to be merged. | 7 |
 
 The other 28 got through those seeds. Each fails a test of its own package, and a star marks the tests that we had to write, for 17 of them.
 
 | package | what the broken code did | the test that fails |
 |---|---|---|
 | cohort | One steward's word ended a lease. | `AnIncompleteTermOpensOnce…` |
-| | A member did not sync before a vote; or before a term opened. | `WhatAMemberVouchesFor…` * |
+| | A member did not sync before a vote; or before a term opened (but see below). | `WhatAMemberVouchesFor…` * |
 | | A restarted member took up its old term. | `ARestartedMember…` * |
 | | A source with a new disk counted toward a handover. | `AMemberThatLosesItsDisk…` * |
 | | Crashed sources counted at once; or a term that was not shown was not waited out. | `AHandoverWaitsOut…` * |
@@ -85,18 +86,31 @@ Liars now also claim to hold everything, and pass off another peer's receipts. I
 
 | what the broken code did | the first seed to fail |
 |---|---|
-| A copy was released on t − 1 receipts; or on unchecked ones; or whatever their terms. | 20; 6; 6 |
-| A receipt did not name its member. | 33 |
-| The members did not need to have the bytes; or the stamp. | 20; 880 |
-| Receipts outlived their term. | 8 |
-| Proposals were dropped with t − 1 members open; or under an incomplete term. | 3; 3 |
-| A member did not sync before a receipt; or before a vote; or before a term opened. | 7; 1; 1 |
-| A pull did not sync a copy that it completed; or a fetch synced only at the end of its page. | 55; 3,696 |
-| A pruned copy was never dropped; or an order pruned everything below itself. | 2; 31 |
-| There was no grace period; or half of it; or none for proposals. | 2; 2; 11 |
+| A copy was released on t − 1 receipts; or on unchecked ones; or whatever their terms. | 9; 9; 31 |
+| A receipt did not name its member. | 9 |
+| The members did not need to have the bytes; or the stamp. | 228; 6 |
+| Receipts outlived their term. | 19 |
+| Proposals were dropped with t − 1 members open; or under an incomplete term. | 3; 6 |
+| A member did not sync before a receipt; or before a vote; or before a term opened. | 9; 1; 2 |
+| A pull did not sync a copy that it completed; or a fetch synced only at the end of its page. | 68; 894 |
+| A pruned copy was never dropped; or an order pruned everything below itself. | 13; 13 |
+| There was no grace period; or half of it; or none for proposals. | 2; 2; 2 |
 | An order to prune was not verified; or not even asked for. | 5; 5 |
 | A copy was dropped though it had gained bytes or a stamp since the members were asked. | none of 4,000, so `ReceiptsForAProofAlone…` tests it |
 | A seat that came back did not start the grace period again. | none of 1,000, so `ASeatThatComesBack…` tests it |
+
+## What the second survey changed
+
+Four breakages were caught only by luck, or not at all. Each now has a check or a fault that is aimed at it.
+
+| what the broken code did | before | what we added |
+|---|---|---|
+| A conditional write ignored the gap. | none of 304 seeds | The judge refuses any such proposal that can be proven, whether or not the missing terms held something newer. |
+| A read was fresh on t − 1 heads. | seed 86 to 545, as other things changed | The judge counts the heads on which a read was settled. |
+| The members did not need to have the bytes. | seed 265, and then none of 608 | In one seed of ten, repair fetches no bytes until the faults end. |
+| A fetch synced only at the end of its page. | none of 4,000 | In one seed of ten, a peer loses power just after it is sent bytes. This still takes hundreds of seeds, so the rule keeps a test of its own. |
+
+We also broke most of the other rules again, against their packages' own tests, and two got through. One was a vote under another charter of the same term, for which the test has a new case. The other was a term that opened before a sync, which only the simulator sees now.
 
 ## Two holes that listing the rules showed
 

@@ -20,7 +20,7 @@ The first runs showed how much that had hidden. The same product, measured, has 
 | When is a size drawn? | Once for each block; for each write | For each write. The busiest block takes a sixth of the calls (calculated), so its one draw would decide the run. |
 | Is the imitation of delay and partition on calls deleted? | Delete; keep | Kept, because tests that run without root need it. One set of conditions now serves both calls and packets. |
 | Is `cold` dropped? | Drop; keep | Kept. It demands that every liar be reported, which three minutes with one audit a minute cannot. |
-| Does unfinished repair fail a run? | Fail; only report it | It fails, as in every other scenario, although `ac73bdf` therefore fails `home` and `world`. |
+| Does unfinished repair fail a run? | Fail; only report it | It fails, as in every other scenario, although `ac73bdf` therefore fails `home` and `world`. `world` still fails so. CI prints that one failure and lets it pass, but no violation or other failure. |
 
 The line calculates every packet's times from when it was sent. So a late wake-up delays some packets, and never slows a link.
 
