@@ -38,6 +38,10 @@ Connections and streams come from pools of the same kind, so an idle one makes w
 **The consensus port** had the same fault. CometBFT keeps 40 incoming connections, and waits seconds for each to speak. With silent strangers there, a restarted steward that had to call the others never rejoined.
 Calls from the stewards' own addresses now always get in, and two a second from elsewhere. Our first test of this passed without the fix, because the others reached the returning steward before the strangers did.
 
+**Well-formed requests** did no better. A thousand addresses sent them to two of four stewards, or to three of seven members, for 30 s: forged witnesses, transactions, proofs and challenges, and requests for long replies that they never read.
+In nine such attacks no honest read or write of 1 MiB failed, and the term stayed. Nor did any with uncollected replies at members limited to 2.5 MB/s. And 857,000 requests filled with extreme values, from a stranger, a member and a steward,
+crashed no node (all measured, one run each, with variants of the tests that are not kept).
+
 ## Junk
 
 | option | |
