@@ -83,7 +83,8 @@ Measured on four cores of a busy machine, one run each. "Before" is `ac73bdf`. "
 | `cold`, read p99, likewise | 131 ms | 170 ms |
 
 So it is better on real lines, and **worse where processors are far too few**, as in [a siege](strangers.md#a-siege) too. A read now costs a peer about a quarter more and a write a third more, so in `many.toml` the reads alone take four fifths of the core,
-and the whole is three times saturation. Strain kept most writes from being sent at all, whereas a refusal has to be read and answered. To refuse proposals while reads wait in the socket did not help (55% of reads missed),
+and the whole is three times saturation. **But that loss is owed to deleting strain:** at `0ccffe0`, with the same costs and strain still there, no read was missed and the median was 28 ms.
+Strain kept most writes from being sent at all, whereas a refusal has to be read and answered. To refuse proposals while reads wait in the socket did not help (55% of reads missed),
 and to answer heads ahead of the queue as well only traded misses for delay (25%, and a median of 5.5 s). We kept neither.
 
 On `world` the members with 8 Mbit/s cannot keep up. Writers' uploads take 5.6 Mbit/s of a member's downlink on average (calculated), and a part of 64 KB took those members 1.5 to 2.4 s. They end the load some 60 copies behind,

@@ -78,7 +78,9 @@ Measured on four cores of a busy machine, one run each, beside 500 reads and 60 
 
 **The target, 200 ms and 99% of writes, is missed.** A fifth of the core goes on taking junk from the kernel, and the honest load needs about two fifths since signatures were left to the library.
 More writes are saved than before, but **reads are much slower**. We took that for the price of no longer turning writes away while reads wait in the socket. But to do so again cost a quarter of the writes, and left the median read at 319 ms.
-To answer heads ahead of the queue as well gave 221 ms. We kept neither, and have not found the cause.
+To answer heads ahead of the queue as well gave 221 ms. We kept neither.
+The queue is not the cause. In the first two phases alone, `ac73bdf` gave 13 and 512 ms; `0ccffe0`, which still had strain, gave 262 and 3,736 ms and missed 75% of writes; and the queue gave 401 and 2,392 ms and missed two writes of 1,302.
+Between the first two, signatures got dearer, writes stopped sharing a worker, and the rations changed. We have not told those apart.
 
 Before there was any ration for datagrams, half of all reads and 2,260 writes of 3,019 were missed. With streams alone from one address, read p99 was 25 to 56 ms and no write was missed; from 256 addresses it was 385 and 639 ms, and a third or more were.
 
