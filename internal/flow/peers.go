@@ -24,8 +24,6 @@ const (
 	// Each further flight brings twice as much and costs a round trip. Those may add up to
 	// flightsTime, which is about what a block's members would spend on cutting it into pieces.
 	flightsTime = 30 * time.Millisecond
-	// slowPiece is the time for a piece from which a whole block would take longer than slowCall.
-	slowPiece = slowCall / wire.MaxPieces
 
 	// The retry budget gains a token for five answers, as gRPC's does for ten, and one a second regardless.
 	// A new caller has enough for two of its sources to fail it in the largest block.
@@ -154,11 +152,11 @@ func (p *Peers) HedgeAfter(bytes int, trip time.Duration) time.Duration {
 }
 
 // AtOnce returns the most bytes to ask of one source in one request, given the least round trip to it.
-// A larger block comes sooner in pieces from several, and on a slow line a hedge then wastes only a piece.
+// A larger block comes sooner in pieces from several. On a line that is unknown or very slow, a hedge then wastes only a piece.
 func (p *Peers) AtOnce(least time.Duration) int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if long := p.transfers[1]; least == 0 || !long.Known() || long.Smoothed > slowPiece {
+	if long := p.transfers[1]; least == 0 || !long.Known() || long.Smoothed > slowCall {
 		return FlightBytes
 	}
 	return min(FlightBytes<<min(flightsTime/least, 8), proof.MaxBlockBytes)

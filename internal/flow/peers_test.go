@@ -63,7 +63,7 @@ func TestHowMuchIsAskedAtOnceFollowsTheRoundTripAndTheLine(t *testing.T) {
 		trip, perPiece time.Duration
 		want           int
 	}{
-		{ms, 0, FlightBytes}, {ms, ms, proof.MaxBlockBytes}, {15 * ms, ms, 4 * FlightBytes}, {50 * ms, ms, FlightBytes}, {ms, 500 * ms, FlightBytes},
+		{ms, 0, FlightBytes}, {ms, ms, proof.MaxBlockBytes}, {15 * ms, ms, 4 * FlightBytes}, {50 * ms, ms, FlightBytes}, {ms, 5000 * ms, FlightBytes},
 	} {
 		p := NewPeers(16)
 		if c.perPiece > 0 {
