@@ -31,15 +31,45 @@ It keeps the gate's rule for [telling a stall from an overload](load.md), except
 
 **After "busy".** Members used to tell callers what share of calls to hold back. Now they only refuse. A caller retries out of its budget, and when that is spent it leaves the cohort alone for about twice the time that the refusal took.
 
-**When to hedge.** When a request has taken longer than others of its size lately do, by their mean and four deviations, and the budget allows. If more than two sources are late together, the cause is one that they share, and the hedge waits 16 times as long.
+**When to hedge.** When a request has taken longer than others of its size lately do, by their mean and four deviations, and the budget allows. If more than two sources are late together, the cause is one that they share, and only one hedge goes, to try that out; each further one waits 16 times as long.
 We had once rejected a budget, since false hedges would spend it and starve the reads that met a real staller. So it also gains a token a second.
 
 **Whole or in pieces.** We wanted pieces for everyone. But each member then loads and hashes the whole block to serve a part, which in a burst once cost 24 CPU-ms a read against 15 to 22.
-So one request may ask for 96 KB, doubled for each round trip that fits in 30 ms, and only once the line has been seen to be quick. That is one fetcher with one parameter, but a reader on loopback does still get whole blocks.
+So one request may ask for 96 KB, doubled for each round trip that fits in 30 ms, and only once bytes have been seen to come in good time. That is one fetcher with one parameter, but a reader on loopback does still get whole blocks.
 
 ## Before and after
 
-RESULTS
+All are measured, one run each, on two to four cores of a busy machine, with the old and the new side by side or in turn. "Before" is `ac73bdf`. "After" is various commits of the same day,
+and has the [servers' new queues](../docs/design.md#at-a-server) too, except in the rows marked \*. Times are p50 and p99, in ms.
+
+| scenario | before | after |
+|---|---|---|
+| `cold`, reads \* | 118, 180 | 118, 170 |
+| `lossy`, small reads; large \* | 119, 180; 213, 336 | 119, 180; 207, 365 |
+| `town`, routeless: small; large | 174, 348; 287, 524 | 135, 336; 266, 455 |
+| `world`, cold, 30 s with no deaths: small; large | 180, a miss; 655, 2,359 | 197, 336; 430, 1,737 |
+| the same, unconfirmed | 22% | none |
+| `world`, cold, the whole storm: small; large | 164, 504; 492, 2,081 | **231**, 541; 492, **2,851** |
+| the same, unconfirmed; writes missed | 34%; 26% | 5%; 19% |
+| `paused`, at 100 reads and 20 writes a second: reads; writes | 2.8, 82; 12, 125 | 3.4, 69; 18, 133 |
+| `slow`, likewise | 2.5, 26; 11, 71 | 3.2, **43**; 15, 90 |
+| `crowd`: p50; p99 in the first 10 s; the worst p99 of a later 10 s | 178; 1,212; 393 | 166; **1,491**; 258 |
+| 15,000 reads and 2,000 writes a second from two clients: reads served in the first 10 s | 85,000 | 113,000 |
+| `many`: reads served of 75,034; writes saved of 10,109 | all; 2,239 | **50,031**; 2,817 |
+
+**`many` is worse.** Members used to have writes held back before any read had waited long. A caller now learns of an overload only from a refusal, and by then reads are being refused too.
+Small reads in `world` are slower because they now wait to be confirmed. The slowest large reads of its storm, and a crowd's first seconds, are slower as well, and we have not found out why. Repair did not end in either storm.
+
+On loopback, just before and after the first of these changes, a get of 4 KB cost 250 and 255 CPU-µs, and one of 512 KB 1,573 and 1,496. That is within the noise.
+In the simulator, 2,000 seeds had no violation. In a unit test, a read with five members cut off takes under 0.75 s the first time, and under 0.4 s after that.
+
+What we got wrong:
+
+- **The limit ran away under overload,** to 5,000 reads at once, and the client collapsed. It took a call for lightly loaded if few were running when it *began*, which is true of the first in every batch. The load must now stay light until the call ends.
+- **A read that busy members left unconfirmed did not count as refused,** so nothing held such reads back, and in `many` they were 54% of all. Backing off for those too made it 15%.
+- **Waiting 16 times as long whenever three sources were late** suited a slow line, but in `world` three narrow uplinks are common. One hedge now goes at once, and if it overtakes the rest, they are hedged too.
+- The budget started full, by a slip, during the runs marked \*.
+- This is not less code. With the timeouts of slow lines, the calling side grew by about a thousand lines.
 
 ## What was deleted
 
@@ -47,7 +77,8 @@ RESULTS
 |---|---|
 | the gate (`client/gate.go`) | `d72abd3` |
 | dozing; `piece/haul.go` and its window; the fetchers in `quorum/patience.go`, `quorum/pieces.go`, `repair/audit.go` and `hot/spread.go` | `3d72761` |
-| holding calls back at the members' request (`quorum/strain.go`, `wire.Strain`); `rpc.Distance` | LAST |
+| holding calls back at the members' request (`quorum/strain.go`) | `61b6760` |
+| `wire.Strain`; the fork at 20 ms (`rpc.Distance`) | `314c2e9` |
 
 Dozing had saved [up to a tenth of a read's CPU](read-cost.md) on idle cores. Repair still has a fetcher of its own, `repair/haul.go`, which asks for many revisions in one request. It takes its sizes from the same table.
 

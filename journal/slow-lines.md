@@ -14,7 +14,18 @@ Each call had 10 s, each request 5 s and an allowance for 40 Mbit/s, and a membe
 and nearly everything failed, with an error that blamed the cohort. All figures here are measured, in seconds, one run each, on four cores of a busy machine, with 12 peers and no added delay.
 "The line allows" is calculated: five copies for a `put`, seven for an `add`, and 5% for headers.
 
-TABLE
+| Mbit/s | call | before | now | the line allows |
+|---|---|---|---|---|
+| 1 | `put`, 1 MiB | failed at 10 | 61 | 44 |
+| 1 | `get`, 1 MiB | failed at 10 | 9.6 | 8.8 |
+| 1 | `restore`, 4 MiB | failed at 45 | 40 | 35 |
+| 5 | `put`, 1 MiB | failed at 10 | 12 | 8.8 |
+| 5 | `get`, 1 MiB | failed at 10 | 2.6 | 1.8 |
+| 5 | `restore`, 16 MiB | failed at 42 | 32 | 28 |
+| 20 | `add`, 16 MiB | failed at 41 | 49 | 49 |
+| 20 | `restore`, 32 MiB | failed at 41 | 16 | 14 |
+| 50 | `add`, 32 MiB | failed at 41 | 40 | 40 |
+| 50 | `restore`, 64 MiB | failed at 42 | 13 | 11 |
 
 A write still sends seven copies, so a mebibyte takes a minute at 1 Mbit/s.
 
@@ -45,11 +56,18 @@ The window of datagrams had also only divided itself among the calls, so the fir
 
 **The first burst of small writes was too large.** A limit that started at 4 MiB let 45 of them go at once, and 50 files of 8 KB failed behind the deep queue. It starts at 512 KB and doubles, and they take 34 s where the line allows 24.
 
+**A strict window then went wrong three times.**
+
+- Narrow uplinks at the *members* closed it. In `world`, eight of the lab's final reads timed out. It now stays at three times the rate of arrival times the round trip, which only the reader's own line holds down.
+- A gateway's uploads delayed every answer, which also closed it, and short questions waited for it too. With 160 writes and reads at 20 Mbit/s behind the deep queue, a third failed. Only calls for a block's bytes wait now, and a delay that the window is too small to have caused does not count.
+- `where` has seven members send a block at once, and at 1 Mbit/s the others starved some of them for over 3 s, so that they seemed dead. A source that is known to be sending now gets about 15 s more while our other bytes move. It takes 90 s, and brings half as much again as it needs.
+
 ## What it costs, and what is left
 
 - TCP gives up on unacknowledged bytes after 20 s, where it took 5. To resume soon after a partition it retransmits at least every 5 s, but that needs Linux 6.15.
 - A new reader still asks for a whole mebibyte at once, since a fast reader needs that to finish in one round trip. At 1 Mbit/s most of that first flight is dropped, or queues for nine seconds.
 - A read's concurrency is counted in calls, since its size is not known beforehand. Over about 100 MB of reads begun together at 1 Mbit/s would outlast the 15 minutes (calculated).
+- A new client sends large writes one at a time until it has measured its line, or one a second while they are stuck on a sick cohort.
 - `put` and `get` show no progress. `add` and `restore` do, within a chunk too.
 
 `go test ./e2e/outside -run NoCallFails` keeps the test, with real packets and CUBIC, in about half a minute. With `-long` it covers 1, 5, 20 and 50 Mbit/s, with queues of 20 ms and 10 s. It needs root.
