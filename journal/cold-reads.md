@@ -1,5 +1,10 @@
 # Cold reads: calls without a connection
 
+**What ships.** Small requests go as encrypted datagrams, under a key that is derived from the two identities, so a call to a stranger needs no handshake and leaves no connection. Writes and sustained traffic use streams.
+[The specification](../docs/datagram.md) has today's packets and timers. The figures and limits below are from when datagrams were first built, before `753a175`.
+
+## The problem
+
 A real reader asks once in 33 s among 40,000 peers, so it has no connection to the cohort. The bound is a p99 of 200 ms up to 64 KB,
 and 368 ms for 1 MiB, at a round trip of 50 ms and 50 Mbit/s. Loopback cannot show that, so `internal/transport/wantest`
 joins network namespaces through TUN devices and a delay line, with a queue of 50 ms.
@@ -33,7 +38,7 @@ a datagram call does wait 200 ms before its first retry on an unknown path.
 
 ## How it works, and what it gives up
 
-The package comment of `internal/transport/datagram` has the format. The caller knows the peer's key from the charter, so X25519 gives
+The caller knows the peer's key from the charter, so X25519 gives
 them a secret before any packet is sent.
 
 - **One round trip for a head, two for bytes.** A forged source address must not draw a block, so the first answer carries only a cookie.
@@ -64,15 +69,15 @@ loopback, measured, one run:
 | datagrams only | 510 | 139 | 227 | 2,050 | 1,200 | 1,604 |
 
 Our first rule opened a stream for any node that sent 2 MiB a second. It made 64 separate readers of 512 KB cost 1,760 µs against 1,200, so it went.
-Now a call takes a stream when more than eight are in progress to that node, or more than two while it sends that much; and it never waits for the stream
+Our next took a stream when more than eight calls were in progress to that node, or more than two while it sent that much; and a call never waits for the stream
 to open. With that rule, the median of three later runs:
 
 | | 4 KB: one reader | 64, a node each | 64, sharing a node | 512 KB: one reader | 64, a node each | 64, sharing |
 |---|---|---|---|---|---|---|
 | streams only | 689 | 267 | 85 | 2,919 | 1,344 | 1,109 |
-| as shipped | 536 | 121 | 94 | 2,172 | 1,023 | 1,237 |
+| that rule | 536 | 121 | 94 | 2,172 | 1,023 | 1,237 |
 
-So a crowd that shares one node pays about a tenth more than it would on streams alone, and everybody else pays less. The two limits were [raised later](read-cost.md).
+So a crowd that shares one node pays about a tenth more than it would on streams alone, and everybody else pays less. The two limits were [raised later](read-cost.md#datagrams-or-a-stream).
 
 ## End to end
 
