@@ -150,10 +150,13 @@ func (c *call) checkDeadline() {
 	}
 }
 
+// patient reports whether the call has no deadline.
+func (c *call) patient() bool { return c.watchdog != nil }
+
 // await returns when the call may run under a limit. From then on moved, which may be nil, is told of its bytes.
 func (c *call) await(limit *flow.Limit, cost int, moved func(bytes int)) error {
 	admitted := make(chan struct{})
-	turn, queued, err := limit.Enter(time.Now(), cost, c.watchdog != nil, func() { close(admitted) })
+	turn, queued, err := limit.Enter(time.Now(), cost, c.patient(), func() { close(admitted) })
 	if err != nil {
 		c.network.setbacks.Count(flow.Overloaded)
 		return errOverloaded

@@ -98,7 +98,7 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 	if change.Conditional {
 		change.Parent = o.IfRevision
 	}
-	w.Change = change
+	w.Change, w.Patient = change, call.patient()
 
 	link := call.link
 	defer c.network.diagnose(ctx, &id)(&err)

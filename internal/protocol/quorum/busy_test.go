@@ -80,3 +80,42 @@ func TestAPassingBacklogCostsACallOnlyTime(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestWritesGiveWayToQueueingReadsOnlyWhereACohortHasBeenOverloaded(t *testing.T) {
+	for _, refuses := range []bool{false, true} {
+		net := prooftest.New(3, 4)
+		cohort, client := net.Seat(proof.Prefix{}), quorum.NewClient(net.Verifier(), 8, nil)
+		_, _ = client.Learn(routeTo(cohort))
+		delay, busy, sent := hop, false, 0
+		link := rpctest.NewLink(net.Now.Std(), time.Hour, func(_ proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			switch {
+			case !rpc.Is[*wire.Query](request):
+				sent++
+				return &wire.Failure{Reason: wire.ErrQuota}, delay
+			case busy:
+				return &wire.Failure{Reason: wire.ErrBusy}, delay
+			}
+			return serving(cohort, nil, request), delay
+		})
+		// after reads for a while, and then reports whether a write was held back at once.
+		after := func(d time.Duration) (held bool) {
+			for until := link.Now().Add(d); link.Now().Before(until); {
+				_, _ = client.Read(link, quorum.Read{})
+				_ = rpc.Sleep(link, hop)
+			}
+			before, began := sent, link.Now()
+			_, err := client.Write(link, quorum.Write{Collection: net.Owner.Key(), Name: "atlas", Writer: net.Owner})
+			return sent == before && link.Now() == began && errors.Is(err, quorum.ErrRefused)
+		}
+		after(time.Second)
+		busy = refuses
+		after(hop)
+		delay, busy = 80*time.Millisecond, false
+		if held := after(6 * time.Second); held != refuses {
+			t.Errorf("the cohort has refused a read: %v; a write was held back while reads queued: %v", refuses, held)
+		}
+		if delay = hop; after(time.Second) {
+			t.Error("a write was held back when reads were prompt again")
+		}
+	}
+}

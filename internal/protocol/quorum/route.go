@@ -23,6 +23,7 @@ type Route struct {
 	vigil   *vigil
 
 	readsRest, writesRest rest
+	overload              overload
 }
 
 // routes holds the newest route seen for each prefix.

@@ -23,6 +23,8 @@ type Write struct {
 	// a tombstone counts as no revision.
 	Change proof.Change
 	Bytes  []byte
+
+	Patient bool // it would rather wait for an overloaded cohort than be refused at once
 }
 
 // Write commits a change. It returns a proof only once t members of one term
@@ -42,7 +44,7 @@ func (c *Client) Write(link rpc.Link, q Write) (proof.Verified, error) {
 		attempt, w.above = w.unconditional, q.Change.Parent
 	}
 	var saved proof.Verified
-	if err = w.heed(&route.writesRest); err == nil {
+	if err = w.giveWay(); err == nil {
 		err = w.askPermit()
 	}
 	if err == nil {

@@ -89,7 +89,8 @@ func (p *path) retryDelay(retries int, timeout time.Duration) time.Duration {
 // round trip. If the path is slower now than it has been, they may be held up by as much.
 func (p *path) lossDelay(arriving bool) time.Duration {
 	if arriving {
-		return max(p.rtt.Least/3, minLossDelay) + 2*(p.rtt.Smoothed-p.rtt.Least)
+		// The shorter the path, the less an early guess can save, and the likelier it is the scheduler that we would give up on.
+		return max(p.rtt.Least/3, minLossDelay, retrySlack-p.rtt.Least) + 2*(p.rtt.Smoothed-p.rtt.Least)
 	}
 	return max(p.rtt.Smoothed*5/4, retrySlack)
 }
