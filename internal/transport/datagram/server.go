@@ -226,6 +226,9 @@ func (s *Server) rationOf(from proof.Key, ip netip.Addr) (*flow.FairBucket, flow
 func (c *Call) Disown() {
 	s := c.server
 	s.keys.pairs.Delete(c.From)
+	// Otherwise a copy of the junk would pass for an honest repetition, never reach the handler, and leave the key in place.
+	s.forget(c)
+	s.late.Delete(c.key)
 	s.host.Counters.Count(flow.Junk)
 	ration, account := s.rationOf(c.From, c.key.addr.Addr())
 	ration.Penalize(time.Now(), account, junkPenalty)
