@@ -67,6 +67,8 @@ What is left open:
   One seed in twenty now wipes every honest disk late in the run, and seed 71 caught the bug (simulated).
 - **That a signed charter is enough against liars.** Two liars could show a cold reader one outdated charter after another, and the read looked for a newer one only once. It was unconfirmed, but had no gap, or one that had healed.
   A read now looks until more than f members stand by a charter, or there is no newer one.
+- **That the wait for a write-off is time in which somebody looks.** When one half of a network woke just as the other fell asleep, the sleepers' terms were written off although all the missing were back.
+  The write-off now waits while fewer than t present members are live, and for one handover more.
 
 ## On a real network
 

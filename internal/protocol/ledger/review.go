@@ -43,6 +43,7 @@ func (s *State) review(c *cohort) {
 	s.dates.cancel(c.prefix())
 	r := review{State: s, cohort: c, seats: slices.Clone(c.seats)}
 	r.timeStall()
+	r.timeGap()
 	if c.charter.Term == s.nextTerm() { // one epoch has one charter for a prefix
 		r.bookFirstReview()
 		return
@@ -121,6 +122,16 @@ func (r *review) timeStall() {
 		r.stall.pause(r.clock.up)
 	} else if !r.isReady() && r.stall.since == 0 {
 		r.stall.since = r.clock.up
+	}
+}
+
+// timeGap puts off the write-off while too few members are there to look for the missing terms, who may
+// be back. Whoever returns, or takes their seats, then has at least the time of a handover to find them.
+func (r *review) timeGap() {
+	if r.charter.Incomplete() && countLive(r.seats) < r.genesis.Threshold {
+		next := r.clock.up + pulse(r.timing)
+		r.gapAt = max(r.gapAt, next+span(r.timing.Handover)-span(r.timing.WriteOff))
+		r.waits.set(r.prefix(), next)
 	}
 }
 

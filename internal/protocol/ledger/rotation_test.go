@@ -221,6 +221,26 @@ func TestGapHealsOnceTMembersAreWhole(t *testing.T) {
 	}
 }
 
+func TestAGapIsNotWrittenOffWhileNobodyIsThereToLookForIt(t *testing.T) {
+	n := newNetwork(t, 7)
+	n.loseOldMembers()
+	n.restart(n.nodes...)
+	n.until(time.Minute, "incomplete", func() bool { return n.first().Incomplete() && n.writable() })
+	sleepers := n.nodes[:3]
+	n.kill(sleepers...)
+	for end := n.now.Add(3 * n.g.Timing.WriteOff); n.now < end; n.run(time.Second) {
+		n.block() // as other cohorts would ask for, which keeps the ledger's clock running
+	}
+	for _, p := range sleepers {
+		p.down = false
+	}
+	n.observe(n.stewards, false, sleepers...)
+	if n.run(n.g.Timing.Handover.Std() / 2); n.count(record.WrittenOff) > 0 {
+		t.Fatal("written off before the members who woke had time to look")
+	}
+	n.until(2*n.g.Timing.Handover.Std(), "written off", func() bool { return n.count(record.WrittenOff) > 0 })
+}
+
 func TestFlappingCannotPutOffAnIncompleteTermForEver(t *testing.T) {
 	for _, flappers := range []int{1, 3, 7} {
 		t.Run(fmt.Sprint(flappers), func(t *testing.T) {
