@@ -94,3 +94,6 @@ Before there was any ration for datagrams, half of all reads and 2,260 writes of
 - Handshakes and TCP's acknowledgements are not counted against `--max-bandwidth`.
 
 The entry that had the earlier runs in full was `floods.md`, last in `265e570`. The budget by halves and the first ration were last in `1cb0dfd`.
+
+The slow reads began with `d5fc91e`, which gave known nodes a ration of key derivations of their own, and they come from the datagrams alone: with only the streams, p99 was 67 ms. The attacker here is a seated peer.
+One cause was that copies of its junk passed for repetitions, so they were decrypted and never held against it. Mending that took the median read of a 20 s run from 139 and 118 ms to 36 and 52 (two alternating pairs, on a very busy machine). It left p99 at 1.2 to 1.8 s, so it is not the whole cause.
