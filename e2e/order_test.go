@@ -37,7 +37,7 @@ func (n *network) readInOrder(name string, rule func(from proof.Key, reply wire.
 	n.t.Helper()
 	n.Eventually(name+" is read", func() bool {
 		released := make(chan struct{})
-		u := &usher{rule: rule, released: released, release: sync.OnceFunc(func() { close(released) })}
+		u := &reorderer{rule: rule, released: released, release: sync.OnceFunc(func() { close(released) })}
 		defer u.release()
 		network, err := client.Dial(client.Config{Genesis: n.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller { u.caller = c; return u }})
 		n.Must(err)
@@ -50,15 +50,15 @@ func (n *network) readInOrder(name string, rule func(from proof.Key, reply wire.
 	return got
 }
 
-// An usher is a caller that holds back some replies until they are released.
-type usher struct {
+// A reorderer is a caller that holds back some replies until they are released.
+type reorderer struct {
 	caller   rpc.Caller
 	rule     func(from proof.Key, reply wire.Message) (hold, release bool)
 	released <-chan struct{}
 	release  func()
 }
 
-func (u *usher) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+func (u *reorderer) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
 	u.caller.Go(to, request, timeout, func(reply wire.Message, err error) {
 		hold, release := u.rule(to.ID, reply)
 		if hold {

@@ -159,7 +159,7 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 		Accept: n.accept, Bypassed: n.retireLanes, Relay: c.Relays != nil, Knows: c.Knows,
 	}
 	if c.MaxBytesPerSecond > 0 {
-		host.RelayToll = n.uplink.relay
+		host.RelayDelay = n.uplink.relay
 	}
 	if len(c.Announce) == 0 {
 		host.Relays, host.MapPort = c.Relays, c.MapPort

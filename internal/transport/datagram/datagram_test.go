@@ -392,7 +392,7 @@ func TestParityComesOnlyWhenAskedForAndVerified(t *testing.T) {
 }
 
 func TestCookieIsGoodForOneCallerAndAddressAndNotForLong(t *testing.T) {
-	m, owner, at := newMint(), proof.Key{1}, netip.MustParseAddrPort("192.0.2.1:7")
+	m, owner, at := newCookieSigner(), proof.Key{1}, netip.MustParseAddrPort("192.0.2.1:7")
 	now := m.start.Add(time.Hour)
 	c := m.issue(owner, at, now)
 	if !m.valid(c, owner, at, now.Add(cookieLife-time.Second)) {
@@ -405,7 +405,7 @@ func TestCookieIsGoodForOneCallerAndAddressAndNotForLong(t *testing.T) {
 		"postdated":       m.valid(postdated, owner, at, now.Add(time.Second)),
 		"another caller":  m.valid(c, proof.Key{2}, at, now),
 		"another address": m.valid(c, owner, netip.MustParseAddrPort("192.0.2.2:7"), now),
-		"after a restart": (&mint{start: m.start}).valid(c, owner, at, now),
+		"after a restart": (&cookieSigner{start: m.start}).valid(c, owner, at, now),
 	} {
 		if valid {
 			t.Errorf("accepted: %s", name)

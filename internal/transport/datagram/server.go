@@ -38,7 +38,7 @@ type Server struct {
 	keys             *Keyring
 	socket           *socket
 	host             Host
-	mint             *mint
+	cookies          *cookieSigner
 	editions         maphash.Seed
 	strangers, known *flow.FairBucket                // of key derivations
 	late             *recent.Map[callKey, time.Time] // when requests that had waited long were taken up
@@ -106,7 +106,7 @@ func Listen(keys *Keyring, addr netip.AddrPort, host Host) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{
-		keys: keys, socket: socket, host: host, mint: newMint(), editions: maphash.MakeSeed(),
+		keys: keys, socket: socket, host: host, cookies: newCookieSigner(), editions: maphash.MakeSeed(),
 		strangers: flow.NewFairBucket(derivationsPerSecond, derivationsAtOnce),
 		known:     flow.NewFairBucket(derivationsPerSecond, derivationsAtOnce),
 		late:      recent.New[callKey, time.Time](maxLate),
@@ -133,7 +133,7 @@ func (s *Server) receive(d delivery) {
 		return
 	}
 	now := time.Now()
-	verified := s.mint.valid(a.cookie, from, addr, now)
+	verified := s.cookies.valid(a.cookie, from, addr, now)
 	allowance := 0
 	if !verified {
 		allowance = amplification * len(packet)
@@ -313,7 +313,7 @@ func (c *Call) resume(a ask, verified bool, now time.Time) {
 	}
 }
 
-func (c *Call) cookie() cookie { return c.server.mint.issue(c.From, c.key.addr, time.Now()) }
+func (c *Call) cookie() cookie { return c.server.cookies.issue(c.From, c.key.addr, time.Now()) }
 
 // signal sends an answer that is shorter than any ask.
 func (c *Call) signal(kind answerKind) {

@@ -61,8 +61,8 @@ func TestPacketsAreAsTheSpecificationShows(t *testing.T) {
 	must(t, err)
 
 	now := time.Now()
-	mint := mint{secret: [32]byte(example["cookie-secret"]), start: now.Add(-7 * time.Second)}
-	given := mint.issue(caller.self, netip.MustParseAddrPort("192.0.2.1:4001"), now)
+	cookies := cookieSigner{secret: [32]byte(example["cookie-secret"]), start: now.Add(-7 * time.Second)}
+	given := cookies.issue(caller.self, netip.MustParseAddrPort("192.0.2.1:4001"), now)
 	check("cookie", given[:])
 
 	const call = 0x0102030405060708

@@ -113,9 +113,9 @@ func (s directStream) Close() error {
 	return s.end()
 }
 
-// A sorter shares a port between libp2p and direct connections. It tells them
+// A portMux shares a port between libp2p and direct connections. It tells them
 // apart by their first byte, once the gate has let them in.
-type sorter struct {
+type portMux struct {
 	transport.GatedMaListener
 	host   *Host
 	others chan arrival // for libp2p
@@ -131,19 +131,19 @@ type arrival struct {
 	err   error
 }
 
-func (h *Host) newSorter(l transport.GatedMaListener) *sorter {
+func (h *Host) newPortMux(l transport.GatedMaListener) *portMux {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &sorter{l, h, make(chan arrival), ctx, cancel}
+	s := &portMux{l, h, make(chan arrival), ctx, cancel}
 	h.loops.Go(s.run)
 	return s
 }
 
-func (s *sorter) Close() error {
+func (s *portMux) Close() error {
 	defer s.cancel()
 	return s.GatedMaListener.Close()
 }
 
-func (s *sorter) run() {
+func (s *portMux) run() {
 	for s.ctx.Err() == nil {
 		var a arrival
 		if a.conn, a.scope, a.err = s.GatedMaListener.Accept(); a.err != nil {
@@ -160,7 +160,7 @@ func (s *sorter) run() {
 }
 
 // sort reports whether anyone has taken the connection over.
-func (s *sorter) sort(a arrival) bool {
+func (s *portMux) sort(a arrival) bool {
 	h, conn, place := s.host, a.conn, a.scope.(*admission)
 	place.makesWay(conn)
 	defer context.AfterFunc(h.ctx, func() { conn.Close() })()
@@ -186,7 +186,7 @@ func (s *sorter) sort(a arrival) bool {
 	return true
 }
 
-func (s *sorter) passOn(a arrival) bool {
+func (s *portMux) passOn(a arrival) bool {
 	select {
 	case s.others <- a:
 		return true
@@ -196,7 +196,7 @@ func (s *sorter) passOn(a arrival) bool {
 }
 
 // Accept returns the next connection that is for libp2p.
-func (s *sorter) Accept() (manet.Conn, network.ConnManagementScope, error) {
+func (s *portMux) Accept() (manet.Conn, network.ConnManagementScope, error) {
 	select {
 	case a := <-s.others:
 		return a.conn, a.scope, a.err
@@ -205,7 +205,7 @@ func (s *sorter) Accept() (manet.Conn, network.ConnManagementScope, error) {
 	}
 }
 
-// An admitted connection yields again what the sorter has read from it, and shows the gate that it is in use.
+// An admitted connection yields again what the portMux has read from it, and shows the gate that it is in use.
 type admitted struct {
 	manet.Conn
 	all   io.Reader

@@ -75,8 +75,8 @@ type Config struct {
 
 	// Relay makes the host carry streams for nodes behind NAT.
 	Relay bool
-	// RelayToll, if set, says how long so many bytes must wait to be carried; after that it is asked again.
-	RelayToll func(bytes int) time.Duration
+	// RelayDelay, if set, says how long so many bytes must wait to be carried; after that it is asked again.
+	RelayDelay func(bytes int) time.Duration
 	// Knows, if set, picks the nodes that need not compete with strangers for connections, or on the relay.
 	Knows func(proof.Key) bool
 	// Relays, if set, lists nodes to ask whether this one can be reached, and to relay for it if not.
@@ -194,7 +194,7 @@ func (h *Host) newSwarm(identity proof.Secret, dialTimeout time.Duration) (none 
 
 func (h *Host) connected(_ network.Network, c network.Conn) {
 	if a, inbound := c.Scope().(*admission); inbound {
-		a.makesWay(c) // which the sorter has seen to already, if it came by TCP
+		a.makesWay(c) // which the portMux has seen to already, if it came by TCP
 		a.identify(keyOfID(c.RemotePeer()))
 	}
 	relayed := func(c network.Conn) bool { return isRelayed(c.RemoteMultiaddr()) }

@@ -122,15 +122,15 @@ func (g punchGate) OpenConnection(dir network.Direction, usesFile bool, addr ma.
 	return g.gate.OpenConnection(dir, usesFile, addr)
 }
 
-// A knocker dials again at once when it is refused. A machine without a firewall refuses until its own dial has
+// A retryingDialer dials again at once when it is refused. A machine without a firewall refuses until its own dial has
 // begun, and DCUtR's three tries can all miss that moment. maxKnocks lets the ends be so many round trips apart.
-type knocker struct{ *net.Dialer }
+type retryingDialer struct{ *net.Dialer }
 
 const maxKnocks = 20
 
-func (k knocker) DialContext(ctx context.Context, network, address string) (c net.Conn, err error) {
+func (r retryingDialer) DialContext(ctx context.Context, network, address string) (c net.Conn, err error) {
 	for range maxKnocks {
-		if c, err = k.Dialer.DialContext(ctx, network, address); !errors.Is(err, syscall.ECONNREFUSED) {
+		if c, err = r.Dialer.DialContext(ctx, network, address); !errors.Is(err, syscall.ECONNREFUSED) {
 			break
 		}
 	}

@@ -31,11 +31,11 @@ const (
 func (h *Host) addRelaying(up transport.Upgrader) error {
 	if h.config.Relay {
 		var carrier host.Host = h.libp2p
-		if h.config.RelayToll != nil {
-			carrier = tollHost{h.libp2p, h}
+		if h.config.RelayDelay != nil {
+			carrier = throttledHost{h.libp2p, h}
 		}
-		// The usher keeps the limits. The library's have room for those whom it has yet to see leave.
-		service, err := relay.New(carrier, relay.WithACL(&usher{Host: h}), relay.WithResources(relay.Resources{
+		// The relayACL keeps the limits. The library's have room for those whom it has yet to see leave.
+		service, err := relay.New(carrier, relay.WithACL(&relayACL{Host: h}), relay.WithResources(relay.Resources{
 			Limit:           &relay.RelayLimit{Duration: circuitLife, Data: circuitBytes},
 			ReservationTTL:  placeLife,
 			MaxReservations: 2 * maxPlaces, MaxReservationsPerIP: 2 * maxPlaces, MaxReservationsPerASN: 2 * maxPlaces,

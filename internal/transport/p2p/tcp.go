@@ -43,7 +43,7 @@ func (h *Host) dialer(to ma.Multiaddr) (tcp.ContextDialer, error) {
 	}}
 	if from, _ := h.punches.Load(to.String()); from != nil {
 		d.LocalAddr, _ = manet.ToNetAddr(from.(ma.Multiaddr))
-		return knocker{d}, nil
+		return retryingDialer{d}, nil
 	}
 	return d, nil
 }
@@ -56,7 +56,7 @@ type watchfulUpgrader struct {
 }
 
 func (u watchfulUpgrader) UpgradeGatedMaListener(t transport.Transport, l transport.GatedMaListener) transport.Listener {
-	return u.Upgrader.UpgradeGatedMaListener(t, u.host.newSorter(l))
+	return u.Upgrader.UpgradeGatedMaListener(t, u.host.newPortMux(l))
 }
 
 func (u watchfulUpgrader) GateMaListener(l manet.Listener) transport.GatedMaListener {

@@ -26,12 +26,12 @@ func TestThoseWhoHaveMostMakeWay(t *testing.T) {
 		{"ABCD", "E", "ABCD"},
 		{"AAAA", "b", "AAAb"},
 	} {
-		var guests []guest
+		var occupants []occupant
 		for i, letter := range []byte(c.before + c.comes) {
-			guests, _, _ = seat(guests, 4, guest{id: peer.ID(fmt.Sprint(i)), account: proof.Key{letter}, known: letter < 'a'})
+			occupants, _, _ = place(occupants, 4, occupant{id: peer.ID(fmt.Sprint(i)), account: proof.Key{letter}, known: letter < 'a'})
 		}
 		var after []byte
-		for _, g := range guests {
+		for _, g := range occupants {
 			after = append(after, g.account[0])
 		}
 		if string(after) != c.after {
