@@ -21,7 +21,7 @@ const (
 	NoHandshake
 	NoKeyDerivation
 	Junk
-	FineWait
+	PenaltyWait
 	NoSignatureBudget
 	VoteHeld
 	WindowWait
@@ -46,7 +46,7 @@ func (c Cause) String() string {
 		EvictedStream:     "evicted_stream",
 		NoHandshake:       "no_handshake",
 		NoKeyDerivation:   "no_key_derivation",
-		FineWait:          "fine_wait",
+		PenaltyWait:       "penalty_wait",
 		NoSignatureBudget: "no_signature_budget",
 		VoteHeld:          "vote_held",
 		WindowWait:        "window_wait",

@@ -173,7 +173,7 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, o outgoing) {
 		n.longCalls.begin(long, now)
 		heavy = heavy || n.longCalls.swamps()
 	}
-	if heavy && (n.laneIsOpen(to, key) || calls > maxDatagramCalls) {
+	if heavy && (n.pipelineIsOpen(to, key) || calls > maxDatagramCalls) {
 		n.sendFrame(to, key, p, o.timeout, o.watcher, receive)
 		return
 	}

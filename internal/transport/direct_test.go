@@ -54,7 +54,7 @@ func TestALoneWriteLeavesNoConnectionUnlessItsWriterComesBack(t *testing.T) {
 	c, to := client(t), contact(server(t, library))
 	// outlasts reports whether a write's stream is still there after a few idle seconds.
 	outlasts := func() bool {
-		l, err := c.lane(to, keyOf(to, wire.Write))
+		l, err := c.pipeline(to, keyOf(to, wire.Write))
 		must(t, errors.Join(err, propose(c, to)))
 		l.mu.Lock()
 		l.used = time.Now().Add(-loneTimeout)

@@ -38,16 +38,16 @@ func newFrame(m wire.Message) ([]byte, error) {
 	return withLength(wire.AppendWith(growPooled, pool.Get(shortBytes)[:headerBytes], m), 0, m)
 }
 
-// A parcel is a frame, of which a block's bytes may be borrowed rather than copied in.
-type parcel struct {
+// An outFrame is a frame to be sent, of which a block's bytes may be borrowed rather than copied in.
+type outFrame struct {
 	frame    []byte
 	borrowed codec.Gap
 }
 
-func (p parcel) size() int { return len(p.frame) + len(p.borrowed.Bytes) }
+func (p outFrame) size() int { return len(p.frame) + len(p.borrowed.Bytes) }
 
 // newParcel is newFrame for a request, which never changes. A write's seven share one block.
-func newParcel(m wire.Message) (p parcel, err error) {
+func newParcel(m wire.Message) (p outFrame, err error) {
 	p.frame = wire.AppendAround(growPooled, pool.Get(shortBytes)[:headerBytes], m, &p.borrowed)
 	p.frame, err = withLength(p.frame, len(p.borrowed.Bytes), m)
 	return p, err

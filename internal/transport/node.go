@@ -72,13 +72,13 @@ type Node struct {
 	announce  []string
 	log       *slog.Logger
 	host      *p2p.Host
-	crew      *crew
+	workers   *workerPool
 	datagrams *datagram.Client // nil if streams are the only way
 	servers   []*datagram.Server
-	demands   *recent.Map[laneKey, *demand]
+	demands   *recent.Map[pipelineKey, *demand]
 	longCalls demand // to every node
-	bundlers  *recent.Map[laneKey, *bundler]
-	lastUsed  *recent.Map[laneKey, time.Time] // of lanes that were closed as idle
+	bundlers  *recent.Map[pipelineKey, *bundler]
+	lastUsed  *recent.Map[pipelineKey, time.Time] // of pipelines that were closed as idle
 	names     *names
 	waited    func(time.Duration)
 	suspect   func(ma.Multiaddr) // makes handshakes scarce there
@@ -89,15 +89,15 @@ type Node struct {
 	scheduler *scheduler
 	uplink    *uplink
 	counters  flow.Counters
-	dockets   [wire.Classes]*docket
+	penalties [wire.Classes]*penaltyBox
 	in, out   [wire.Classes]atomic.Uint64
 
 	started       time.Time
 	heads, copies shortcut
 
-	closed chan struct{}
-	mu     sync.RWMutex
-	lanes  map[laneKey]*lane // nil once closed
+	closed    chan struct{}
+	mu        sync.RWMutex
+	pipelines map[pipelineKey]*pipeline // nil once closed
 
 	otherVersion rate.Sometimes // anyone can cause this warning
 }
@@ -130,33 +130,33 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 		return nil, false, err
 	}
 	n := &Node{
-		self:     c.Identity.Key(),
-		announce: c.Announce,
-		knows:    c.Knows,
-		waited:   c.Waited,
-		log:      cmp.Or(c.Log, slog.New(slog.DiscardHandler)),
-		demands:  recent.New[laneKey, *demand](maxDemands),
-		bundlers: recent.New[laneKey, *bundler](maxDemands),
-		lastUsed: recent.New[laneKey, time.Time](maxDemands),
-		names:    newNames(),
-		started:  time.Now(),
-		heads:    shortcut{penalty: headPenalty},
-		copies:   shortcut{penalty: copyPenalty},
-		crew:     new(crew),
-		closed:   make(chan struct{}),
-		lanes:    make(map[laneKey]*lane),
+		self:      c.Identity.Key(),
+		announce:  c.Announce,
+		knows:     c.Knows,
+		waited:    c.Waited,
+		log:       cmp.Or(c.Log, slog.New(slog.DiscardHandler)),
+		demands:   recent.New[pipelineKey, *demand](maxDemands),
+		bundlers:  recent.New[pipelineKey, *bundler](maxDemands),
+		lastUsed:  recent.New[pipelineKey, time.Time](maxDemands),
+		names:     newNames(),
+		started:   time.Now(),
+		heads:     shortcut{penalty: headPenalty},
+		copies:    shortcut{penalty: copyPenalty},
+		workers:   new(workerPool),
+		closed:    make(chan struct{}),
+		pipelines: make(map[pipelineKey]*pipeline),
 
 		otherVersion: rate.Sometimes{Interval: time.Minute},
 	}
 	n.scheduler, n.uplink = newScheduler(n), newUplink(n, c.MaxBytesPerSecond)
 	for class, limit := range limits {
-		n.memory[class], n.dockets[class] = flow.NewPool(limit.bytes), newDocket()
+		n.memory[class], n.penalties[class] = flow.NewPool(limit.bytes), newPenaltyBox()
 	}
 	c.MaxConnections = cmp.Or(c.MaxConnections, defaultMaxConnections)
 	n.streams = flow.NewPool(int(wire.Classes) + c.MaxConnections)
 	host := p2p.Config{
 		Identity: c.Identity, Listen: c.Listen, MaxConnections: c.MaxConnections, Log: n.log, Counters: &n.counters,
-		Accept: n.accept, Bypassed: n.retireLanes, Relay: c.Relays != nil, Knows: c.Knows,
+		Accept: n.accept, Bypassed: n.retirePipelines, Relay: c.Relays != nil, Knows: c.Knows,
 	}
 	if c.MaxBytesPerSecond > 0 {
 		host.RelayDelay = n.uplink.relay
@@ -219,10 +219,10 @@ func (n *Node) Counters() *flow.Counters { return &n.counters }
 // Close fails the calls in progress and waits for running handlers to return.
 func (n *Node) Close() error {
 	n.mu.Lock()
-	lanes := n.lanes
-	n.lanes = nil
+	pipelines := n.pipelines
+	n.pipelines = nil
 	n.mu.Unlock()
-	if lanes == nil {
+	if pipelines == nil {
 		return nil
 	}
 
@@ -234,9 +234,9 @@ func (n *Node) Close() error {
 	for _, s := range n.servers {
 		err = errors.Join(err, s.Close())
 	}
-	for _, l := range lanes {
+	for _, l := range pipelines {
 		l.fail(errClosed)
 	}
-	n.crew.dismiss()
+	n.workers.stop()
 	return err
 }

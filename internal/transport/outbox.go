@@ -24,17 +24,17 @@ type outbox struct {
 	sent    *atomic.Uint64
 
 	mu       sync.Mutex
-	queue    []parcel
+	queue    []outFrame
 	attended bool
 
 	// Only the attendant uses these.
-	spare    []parcel
+	spare    []outFrame
 	deadline time.Time
 	err      error
 }
 
 // push takes over p, as part of a call. If it returns true, the caller must see that flush is called.
-func (o *outbox) push(p parcel, call uint32) (attend bool) {
+func (o *outbox) push(p outFrame, call uint32) (attend bool) {
 	p.frame = numbered(p.frame, call)
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -57,7 +57,7 @@ func (o *outbox) flush(s p2p.Stream) {
 		o.mu.Unlock()
 
 		for rest := frames; len(rest) > 0; {
-			var batch parcel
+			var batch outFrame
 			batch, rest = nextBatch(rest)
 			o.write(s, batch.frame[:batch.borrowed.At])
 			o.write(s, batch.borrowed.Bytes)
@@ -70,7 +70,7 @@ func (o *outbox) flush(s p2p.Stream) {
 }
 
 // nextBatch joins the first few of frames into one pooled buffer.
-func nextBatch(frames []parcel) (batch parcel, rest []parcel) {
+func nextBatch(frames []outFrame) (batch outFrame, rest []outFrame) {
 	count, size := 1, frames[0].size()
 	for ; count < len(frames) && size+frames[count].size() <= batchBytes; count++ {
 		size += frames[count].size()

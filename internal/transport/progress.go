@@ -72,14 +72,14 @@ func (s *session) sendReceipt() {
 	}
 }
 
-// A windowedStream is a lane's stream, whose Write keeps to the lane's window.
+// A windowedStream is a pipeline's stream, whose Write keeps to the pipeline's window.
 type windowedStream struct {
 	p2p.Stream
-	lane *lane
+	pipeline *pipeline
 }
 
 func (w windowedStream) Write(b []byte) (written int, err error) {
-	for l := w.lane; written < len(b) && err == nil; {
+	for l := w.pipeline; written < len(b) && err == nil; {
 		l.mu.Lock()
 		n, ended := l.window.Take(time.Now(), len(b)-written), l.err
 		l.mu.Unlock()
@@ -100,8 +100,8 @@ func (w windowedStream) Write(b []byte) (written int, err error) {
 	return written, err
 }
 
-// wakeWriter is for when the lane's window has opened, or the lane has ended.
-func (l *lane) wakeWriter() {
+// wakeWriter is for when the pipeline's window has opened, or the pipeline has ended.
+func (l *pipeline) wakeWriter() {
 	select {
 	case l.opened <- struct{}{}:
 	default:
@@ -109,7 +109,7 @@ func (l *lane) wakeWriter() {
 }
 
 // uploaded takes note of how much of the stream the node has had. That is progress for the calls that it had not had whole.
-func (l *lane) uploaded(total int64) {
+func (l *pipeline) uploaded(total int64) {
 	l.mu.Lock()
 	now := time.Now()
 	from, to := l.window.Acknowledge(now, total)
@@ -126,7 +126,7 @@ func (l *lane) uploaded(total int64) {
 }
 
 // downloaded takes note of bytes of a call's reply, and of the replies before it. That is progress for the calls behind it too.
-func (l *lane) downloaded(number uint32, own int) {
+func (l *pipeline) downloaded(number uint32, own int) {
 	l.mu.Lock()
 	bytes := own + l.unreported
 	l.unreported = 0
@@ -139,7 +139,7 @@ func (l *lane) downloaded(number uint32, own int) {
 }
 
 // excuseAndUnlock excuses the time that so many bytes account for to the calls that were waiting for them.
-func (l *lane) excuseAndUnlock(now time.Time, bytes int, waited func(number uint32, c *call) (own int, ok bool)) {
+func (l *pipeline) excuseAndUnlock(now time.Time, bytes int, waited func(number uint32, c *call) (own int, ok bool)) {
 	var reports []func()
 	for number, c := range l.calls {
 		if own, ok := waited(number, c); ok && now.Sub(c.made) >= datagram.ReportEvery {
@@ -158,9 +158,9 @@ func (l *lane) excuseAndUnlock(now time.Time, bytes int, waited func(number uint
 	}
 }
 
-// answered takes a call out of the lane, and returns nil if it has timed out. Many short replies
+// answered takes a call out of the pipeline, and returns nil if it has timed out. Many short replies
 // take as long on a slow line as one long one, so the end of a slow call is progress for the rest.
-func (l *lane) answered(h header) *call {
+func (l *pipeline) answered(h header) *call {
 	l.mu.Lock()
 	now, c := time.Now(), l.calls[h.call]
 	delete(l.calls, h.call)
@@ -176,29 +176,29 @@ func (l *lane) answered(h header) *call {
 	return c
 }
 
-// A gauge reads a reply, and tells its lane now and then how far it has got. A quick one is never reported.
+// A gauge reads a reply, and tells its pipeline now and then how far it has got. A quick one is never reported.
 type gauge struct {
 	io.Reader
-	lane  *lane
-	call  uint32
-	since time.Time
-	bytes int
+	pipeline *pipeline
+	call     uint32
+	since    time.Time
+	bytes    int
 }
 
 func (g *gauge) Read(b []byte) (int, error) {
 	n, err := g.Reader.Read(b)
 	g.bytes += n
 	if now := time.Now(); n > 0 && now.Sub(g.since) >= datagram.ReportEvery {
-		g.lane.downloaded(g.call, g.bytes)
+		g.pipeline.downloaded(g.call, g.bytes)
 		g.since, g.bytes = now, 0
 	}
 	return n, err
 }
 
 // gauged returns r, from which a reply is about to be read, with a gauge if that may take long.
-func (l *lane) gauged(r io.Reader, h header) io.Reader {
+func (l *pipeline) gauged(r io.Reader, h header) io.Reader {
 	if h.length <= readBufferBytes {
 		return r
 	}
-	return &gauge{Reader: r, lane: l, call: h.call, since: time.Now()}
+	return &gauge{Reader: r, pipeline: l, call: h.call, since: time.Now()}
 }

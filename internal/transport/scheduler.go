@@ -74,7 +74,7 @@ func (s *scheduler) callAndUnlock() {
 	s.queued.Store(int32(s.queue.Len()))
 	s.mu.Unlock()
 	if call {
-		s.node.crew.do(s.next)
+		s.node.workers.do(s.next)
 	}
 }
 
@@ -140,6 +140,6 @@ func (s *scheduler) refuse(j *job, cause flow.Cause, refusal *wire.Failure) {
 // followUp leaves the rest of a job to another goroutine, since this one must not block.
 func (s *scheduler) followUp(j *job) {
 	if j.after != nil {
-		s.node.crew.do(j.after)
+		s.node.workers.do(j.after)
 	}
 }

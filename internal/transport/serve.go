@@ -41,18 +41,18 @@ var (
 
 // A session answers the requests that arrive on one stream.
 type session struct {
-	node     *Node
-	from     proof.Key
-	addr     ma.Multiaddr
-	account  flow.Account
-	class    wire.Class
-	stream   p2p.Stream
-	memory   *flow.Pool
-	outbox   outbox
-	receipts receipts
-	docket   *docket
-	window   *window
-	judged   atomic.Bool // a request has been accepted, or fined
+	node      *Node
+	from      proof.Key
+	addr      ma.Multiaddr
+	account   flow.Account
+	class     wire.Class
+	stream    p2p.Stream
+	memory    *flow.Pool
+	outbox    outbox
+	receipts  receipts
+	penalties *penaltyBox
+	window    *window
+	judged    atomic.Bool // a request has been accepted, or penalised
 
 	place    flow.Hold // among the node's streams
 	replies  flow.Hold // the memory of the outbox
@@ -68,7 +68,7 @@ func (n *Node) accept(from proof.Key, addr ma.Multiaddr, class wire.Class, st p2
 	account := site.AccountOf(from, n.knows(from), p2p.IP(addr))
 	s := &session{
 		node: n, from: from, addr: addr, account: account, class: class, memory: n.memory[class],
-		docket: n.dockets[class], window: newWindow(class), place: flow.Hold{Account: account}, replies: flow.Hold{Account: account},
+		penalties: n.penalties[class], window: newWindow(class), place: flow.Hold{Account: account}, replies: flow.Hold{Account: account},
 	}
 	s.stream = watchedStream{st, s}
 	s.outbox.written, s.outbox.sent = s.unqueue, &n.out[class]
@@ -78,7 +78,7 @@ func (n *Node) accept(from proof.Key, addr ma.Multiaddr, class wire.Class, st p2
 		return
 	}
 	n.streams.Await(time.Now(), &s.place, func() { s.evict(flow.EvictedStream) })
-	started := n.crew.do(func() {
+	started := n.workers.do(func() {
 		defer n.streams.Release(&s.place)
 		err := s.run()
 		if errors.Is(err, codec.ErrOversized) {
@@ -141,7 +141,7 @@ func (s *session) run() error {
 				return errClosed
 			}
 		}
-		if err := s.payFine(); err != nil {
+		if err := s.waitOutPenalty(); err != nil {
 			return err
 		}
 		// Callers close idle streams; this deadline is for those that vanish.
@@ -172,7 +172,7 @@ func (s *session) tellVersion(r *bufio.Reader) {
 
 // receive admits or refuses one request. It never waits for the caller to read.
 func (s *session) receive(r *bufio.Reader, h header) error {
-	waited, err := s.payToll()
+	waited, err := s.waitForBandwidth()
 	if err != nil {
 		return err
 	}
@@ -308,7 +308,7 @@ func orUnsupported(reply, request wire.Message) wire.Message {
 
 func (s *session) reply(call uint32, m wire.Message) {
 	if _, attend := s.post(call, m); attend {
-		s.node.crew.do(s.flush)
+		s.node.workers.do(s.flush)
 	}
 }
 
@@ -320,7 +320,7 @@ func (s *session) post(call uint32, m wire.Message) (length int, attend bool) {
 	case err != nil:
 		return s.post(call, &wire.Failure{Reason: wire.ErrInternal, Detail: err.Error()})
 	case s.queue(len(frame)):
-		return len(frame), s.outbox.push(parcel{frame: frame}, call)
+		return len(frame), s.outbox.push(outFrame{frame: frame}, call)
 	case m != noMemory:
 		pool.Put(frame)
 		s.node.counters.Count(flow.NoMemory)

@@ -34,7 +34,7 @@ type uplink struct {
 
 func newUplink(n *Node, bytesPerSecond int64) *uplink {
 	u := &uplink{node: n, shaper: flow.NewShaper(bytesPerSecond), queue: flow.NewQueue[*job](uplinkClasses...)}
-	u.timer = time.AfterFunc(time.Hour, func() { n.crew.do(u.release) }) // so that no handler runs once the node has closed
+	u.timer = time.AfterFunc(time.Hour, func() { n.workers.do(u.release) }) // so that no handler runs once the node has closed
 	u.timer.Stop()
 	return u
 }
@@ -187,7 +187,7 @@ func (u *uplink) relay(bytes int) time.Duration {
 	if wait == 0 {
 		u.shaper.Charge(now, flow.Bulk, onTheWire(bytes))
 	}
-	return min(wait, tollWait) // since a charge may be taken back
+	return min(wait, bandwidthPoll) // since a charge may be taken back
 }
 
 // Uplink returns the bytes a second that the node is known to be able to send, or zero

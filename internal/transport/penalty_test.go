@@ -25,8 +25,8 @@ type victim struct {
 }
 
 func newVictim(t *testing.T, reply func() wire.Message) victim {
-	v := victim{&Node{crew: new(crew), suspect: func(ma.Multiaddr) {}, closed: make(chan struct{}), log: slog.New(slog.DiscardHandler)}, make(chan proof.Key, 1000)}
-	v.memory[wire.Write], v.dockets[wire.Write] = flow.NewPool(limits[wire.Write].bytes), newDocket()
+	v := victim{&Node{workers: new(workerPool), suspect: func(ma.Multiaddr) {}, closed: make(chan struct{}), log: slog.New(slog.DiscardHandler)}, make(chan proof.Key, 1000)}
+	v.memory[wire.Write], v.penalties[wire.Write] = flow.NewPool(limits[wire.Write].bytes), newPenaltyBox()
 	v.scheduler, v.uplink = newScheduler(v.Node), newUplink(v.Node, 0)
 	v.memory[wire.Read] = flow.NewPool(limits[wire.Read].bytes)
 	v.streams, v.knows = flow.NewPool(100), func(proof.Key) bool { return false }
@@ -36,7 +36,7 @@ func newVictim(t *testing.T, reply func() wire.Message) victim {
 	}))
 	t.Cleanup(func() {
 		close(v.closed)
-		v.crew.dismiss()
+		v.workers.stop()
 	})
 	return v
 }
@@ -62,14 +62,14 @@ func TestJunkLeavesItsSenderUnreadOnAnyStreamAndNobodyElse(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			v, flooder, other := newVictim(t, func() wire.Message { return new(wire.Done) }), proof.Key{1}, proof.Key{2}
 			if v.offer(t, flooder, junk)+v.offer(t, flooder, write) > 0 {
-				t.Errorf("%s: a new stream escaped the fine", name)
+				t.Errorf("%s: a new stream escaped the penalty", name)
 			}
 			if v.offer(t, other, write) != 1 {
 				t.Errorf("%s: another sender was kept waiting", name)
 			}
-			time.Sleep(junkFine)
+			time.Sleep(junkPenalty)
 			if synctest.Wait(); len(v.handled) != 2 {
-				t.Errorf("%s: the fine did not end", name)
+				t.Errorf("%s: the penalty did not end", name)
 			}
 		})
 	}
@@ -115,7 +115,7 @@ func TestANewSenderGetsFewForgeriesChecked(t *testing.T) {
 			return wire.Fail(wire.ErrInvalid)
 		})
 		v.offer(t, proof.Key{1}, bytes.Repeat(frameOf(t, 1, new(wire.Ack)), 500))
-		if time.Sleep(junkFine / 2); len(v.handled) != firstWrites {
+		if time.Sleep(junkPenalty / 2); len(v.handled) != firstWrites {
 			t.Errorf("%d were checked", len(v.handled))
 		}
 	})
@@ -137,7 +137,7 @@ func TestAcceptedWritesDoubleHowManyAreReadAtOnce(t *testing.T) {
 	})
 }
 
-func TestARequestThatWaitedForTheTollIsRefused(t *testing.T) {
+func TestARequestThatWaitedForBandwidthIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := newVictim(t, func() wire.Message { return new(wire.Done) })
 		v.uplink = newUplink(v.Node, 10_000)
@@ -145,7 +145,7 @@ func TestARequestThatWaitedForTheTollIsRefused(t *testing.T) {
 		}
 		v.offer(t, proof.Key{1}, bytes.Repeat(frameOf(t, 1, new(wire.Ack)), 2))
 		if sent := v.out[wire.Write].Load(); sent > 0 {
-			t.Errorf("%d bytes were sent before the toll was paid", sent)
+			t.Errorf("%d bytes were sent before the limit allowed it", sent)
 		}
 		if time.Sleep(2 * time.Second); len(v.handled) != 1 || v.out[wire.Write].Load() == 0 {
 			t.Errorf("%d were handled, want the second alone", len(v.handled))

@@ -43,9 +43,9 @@ var (
 	errQueueFull = fmt.Errorf("%w: too many calls are waiting for that node", wire.ErrBusy)
 )
 
-// A laneKey includes the addresses, so that a call to stale or false ones
+// A pipelineKey includes the addresses, so that a call to stale or false ones
 // cannot fail a call to the right ones.
-type laneKey struct {
+type pipelineKey struct {
 	id    proof.Key
 	addrs uint64
 	class wire.Class
@@ -53,24 +53,24 @@ type laneKey struct {
 
 var addrSeed = maphash.MakeSeed()
 
-func keyOf(to proof.Contact, class wire.Class) laneKey {
-	key := laneKey{id: to.ID, class: class}
+func keyOf(to proof.Contact, class wire.Class) pipelineKey {
+	key := pipelineKey{id: to.ID, class: class}
 	for _, addr := range to.Addrs {
 		key.addrs += maphash.String(addrSeed, addr)
 	}
 	return key
 }
 
-// A lane carries calls of one class to one node, for the life of one stream.
-type lane struct {
+// A pipeline carries calls of one class to one node, for the life of one stream.
+type pipeline struct {
 	node   *Node
-	key    laneKey
+	key    pipelineKey
 	outbox outbox
-	again  bool // the lane before it was closed too soon
+	again  bool // the pipeline before it was closed too soon
 
 	mu     sync.Mutex
 	stream p2p.Stream // nil while dialling
-	err    error      // why the lane has ended
+	err    error      // why the pipeline has ended
 	calls  map[uint32]*call
 	next   uint32
 	queued int // bytes in the outbox
@@ -95,11 +95,11 @@ type call struct {
 }
 
 // sendFrame makes a call on a stream. It takes over p.
-func (n *Node) sendFrame(to proof.Contact, key laneKey, p parcel, timeout time.Duration, w Watcher, done receiver) {
+func (n *Node) sendFrame(to proof.Contact, key pipelineKey, p outFrame, timeout time.Duration, w Watcher, done receiver) {
 	err := errIdle
 	for errors.Is(err, errIdle) {
-		var l *lane
-		if l, err = n.lane(to, key); err == nil {
+		var l *pipeline
+		if l, err = n.pipeline(to, key); err == nil {
 			err = l.send(p, timeout, w, done)
 		}
 	}
@@ -109,9 +109,9 @@ func (n *Node) sendFrame(to proof.Contact, key laneKey, p parcel, timeout time.D
 	}
 }
 
-// laneIsOpen reports whether a stream is ready. If there is none, it starts to open one.
-func (n *Node) laneIsOpen(to proof.Contact, key laneKey) bool {
-	l, err := n.lane(to, key)
+// pipelineIsOpen reports whether a stream is ready. If there is none, it starts to open one.
+func (n *Node) pipelineIsOpen(to proof.Contact, key pipelineKey) bool {
+	l, err := n.pipeline(to, key)
 	if err != nil {
 		return false
 	}
@@ -120,10 +120,10 @@ func (n *Node) laneIsOpen(to proof.Contact, key laneKey) bool {
 	return l.stream != nil
 }
 
-// lane returns the lane to a node, and starts one if there is none.
-func (n *Node) lane(to proof.Contact, key laneKey) (*lane, error) {
+// pipeline returns the pipeline to a node, and starts one if there is none.
+func (n *Node) pipeline(to proof.Contact, key pipelineKey) (*pipeline, error) {
 	n.mu.RLock()
-	l := n.lanes[key]
+	l := n.pipelines[key]
 	n.mu.RUnlock()
 	if l != nil {
 		return l, nil
@@ -131,26 +131,26 @@ func (n *Node) lane(to proof.Contact, key laneKey) (*lane, error) {
 
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.lanes == nil {
+	if n.pipelines == nil {
 		return nil, unreachable(to.ID, errClosed)
 	}
-	if l := n.lanes[key]; l != nil {
+	if l := n.pipelines[key]; l != nil {
 		return l, nil
 	}
-	l = &lane{node: n, key: key, calls: make(map[uint32]*call), used: time.Now(), opened: make(chan struct{}, 1)}
+	l = &pipeline{node: n, key: key, calls: make(map[uint32]*call), used: time.Now(), opened: make(chan struct{}, 1)}
 	l.outbox.written, l.outbox.sent = l.unqueue, &n.out[key.class]
 	l.outbox.attended = true // by run, once it has a stream
 	last, _ := n.lastUsed.Get(key)
 	l.again = l.used.Sub(last) < idleTimeout
 	l.alarm = l.used.Add(l.patience())
 	l.timer = time.AfterFunc(l.patience(), l.expire)
-	n.lanes[key] = l
-	n.crew.do(func() { l.run(to) })
+	n.pipelines[key] = l
+	n.workers.do(func() { l.run(to) })
 	return l, nil
 }
 
-// patience returns how long the lane stays open without a call.
-func (l *lane) patience() time.Duration {
+// patience returns how long the pipeline stays open without a call.
+func (l *pipeline) patience() time.Duration {
 	switch {
 	case l.slow:
 		return slowIdleTimeout
@@ -165,7 +165,7 @@ func unreachable(id proof.Key, err error) error {
 }
 
 // send takes over p and done, unless it fails.
-func (l *lane) send(p parcel, timeout time.Duration, w Watcher, done receiver) error {
+func (l *pipeline) send(p outFrame, timeout time.Duration, w Watcher, done receiver) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.err != nil {
@@ -184,21 +184,21 @@ func (l *lane) send(p parcel, timeout time.Duration, w Watcher, done receiver) e
 		l.timer.Reset(timeout)
 	}
 	if l.outbox.push(p, l.next) {
-		l.node.crew.do(l.flush)
+		l.node.workers.do(l.flush)
 	}
 	return nil
 }
 
-func (l *lane) flush() { l.outbox.flush(windowedStream{l.stream, l}) }
+func (l *pipeline) flush() { l.outbox.flush(windowedStream{l.stream, l}) }
 
-func (l *lane) unqueue(bytes int) {
+func (l *pipeline) unqueue(bytes int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.queued -= bytes
 }
 
-// run opens the lane's stream and delivers replies until it breaks.
-func (l *lane) run(to proof.Contact) {
+// run opens the pipeline's stream and delivers replies until it breaks.
+func (l *pipeline) run(to proof.Contact) {
 	s, err := l.node.open(to, l.key.class)
 	if err != nil {
 		l.fail(err)
@@ -210,7 +210,7 @@ func (l *lane) run(to proof.Contact) {
 	l.stream, err = s, l.err
 	l.mu.Unlock()
 	if err == nil {
-		l.node.crew.do(l.flush)
+		l.node.workers.do(l.flush)
 		err = l.receive(bufio.NewReaderSize(s, readBufferBytes))
 	}
 	if errors.Is(err, errVersion) {
@@ -230,14 +230,14 @@ func (n *Node) open(to proof.Contact, class wire.Class) (p2p.Stream, error) {
 	return n.host.Open(to, class)
 }
 
-// retireLanes makes later calls to a node open new streams. The old ones end when idle.
-func (n *Node) retireLanes(id proof.Key) {
+// retirePipelines makes later calls to a node open new streams. The old ones end when idle.
+func (n *Node) retirePipelines(id proof.Key) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	maps.DeleteFunc(n.lanes, func(key laneKey, _ *lane) bool { return key.id == id })
+	maps.DeleteFunc(n.pipelines, func(key pipelineKey, _ *pipeline) bool { return key.id == id })
 }
 
-func (l *lane) receive(r *bufio.Reader) error {
+func (l *pipeline) receive(r *bufio.Reader) error {
 	for {
 		h, err := readHeader(r)
 		if err != nil {
@@ -256,8 +256,8 @@ func (l *lane) receive(r *bufio.Reader) error {
 	}
 }
 
-// expire fails overdue calls, and ends the lane if it is idle.
-func (l *lane) expire() {
+// expire fails overdue calls, and ends the pipeline if it is idle.
+func (l *pipeline) expire() {
 	var overdue []*call
 	l.mu.Lock()
 	now := time.Now()
@@ -291,8 +291,8 @@ func (l *lane) expire() {
 	}
 }
 
-// fail ends the lane and every call in it.
-func (l *lane) fail(cause error) {
+// fail ends the pipeline and every call in it.
+func (l *pipeline) fail(cause error) {
 	l.mu.Lock()
 	if l.err == nil {
 		l.err = unreachable(l.key.id, cause)
@@ -311,11 +311,11 @@ func (l *lane) fail(cause error) {
 	}
 }
 
-// forget lets the next call start a new lane.
-func (l *lane) forget() {
+// forget lets the next call start a new pipeline.
+func (l *pipeline) forget() {
 	l.node.mu.Lock()
 	defer l.node.mu.Unlock()
-	if l.node.lanes[l.key] == l {
-		delete(l.node.lanes, l.key)
+	if l.node.pipelines[l.key] == l {
+		delete(l.node.pipelines, l.key)
 	}
 }
