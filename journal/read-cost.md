@@ -46,7 +46,7 @@ After that the profile was flat, and over half of it was the cost of sending fou
 |---|---|
 | Ask only t members | It saves two queries in seven, but a lone honest holder would go unasked two times in seven. |
 | Let two members answer only if they have something newer | A reader cannot tell that silence from slowness, so every read would wait out its grace. |
-| **Hold a query for a head while another to that member is unanswered, and send those held as one** | Chosen, in [`transport/bundle.go`](../internal/transport/bundle.go). A lone read never waits. |
+| **Hold a query for a head while another to that member is unanswered, and send those held as one** | Chosen, in [`transport/batch.go`](../internal/transport/batch.go). A lone read never waits. |
 
 The table gives CPU-ms for a read of 4 KB in the benchmark, by the longest that a query is held. We took 3 ms.
 

@@ -123,17 +123,17 @@ func (n *Node) resolve(to proof.Contact, o outgoing) {
 	}
 }
 
-// start makes a call, in a bundle if it can be part of one.
+// start makes a call, in a batch if it can be part of one.
 func (n *Node) start(to proof.Contact, addr netip.AddrPort, o outgoing) {
 	if query, ok := o.request.(*wire.Query); !ok || query.WithProof {
 		n.call(to, addr, o)
 		return
 	}
 	key := keyOf(to, wire.Read)
-	b, ok := n.bundlers.Get(key)
+	b, ok := n.batchers.Get(key)
 	if !ok {
-		b = &bundler{node: n, to: to}
-		n.bundlers.Put(key, b)
+		b = &batcher{node: n, to: to}
+		n.batchers.Put(key, b)
 	}
 	b.ask(addr, o)
 }

@@ -32,12 +32,12 @@ type shortcut struct {
 // A query for a head seldom reads the disk, and one for a copy always may.
 const headPenalty, copyPenalty = 4, 32
 
-// wantsHead reports whether request is a query with a short reply, or a bundle of those.
+// wantsHead reports whether request is a query with a short reply, or a batch of those.
 func wantsHead(request wire.Message) bool {
 	switch m := request.(type) {
 	case *wire.Query:
 		return !m.WithProof
-	case *wire.Bundle:
+	case *wire.Batch:
 		return true
 	}
 	return false

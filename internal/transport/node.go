@@ -77,7 +77,7 @@ type Node struct {
 	servers   []*datagram.Server
 	demands   *recent.Map[pipelineKey, *demand]
 	longCalls demand // to every node
-	bundlers  *recent.Map[pipelineKey, *bundler]
+	batchers  *recent.Map[pipelineKey, *batcher]
 	lastUsed  *recent.Map[pipelineKey, time.Time] // of pipelines that were closed as idle
 	names     *names
 	waited    func(time.Duration)
@@ -136,7 +136,7 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 		waited:    c.Waited,
 		log:       cmp.Or(c.Log, slog.New(slog.DiscardHandler)),
 		demands:   recent.New[pipelineKey, *demand](maxDemands),
-		bundlers:  recent.New[pipelineKey, *bundler](maxDemands),
+		batchers:  recent.New[pipelineKey, *batcher](maxDemands),
 		lastUsed:  recent.New[pipelineKey, time.Time](maxDemands),
 		names:     newNames(),
 		started:   time.Now(),

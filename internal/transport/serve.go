@@ -289,8 +289,8 @@ func (n *Node) handle(from proof.Key, class wire.Class, request wire.Message, er
 	case handler == nil:
 		return starting
 	}
-	if bundle, ok := request.(*wire.Bundle); ok {
-		return n.handleBundle(from, bundle)
+	if batch, ok := request.(*wire.Batch); ok {
+		return n.handleBatch(from, batch)
 	}
 	if s := n.shortcutFor(request); s != nil {
 		began := time.Since(n.started)

@@ -80,7 +80,7 @@ func isHarmless(request wire.Message) bool {
 		return !m.WithProof || m.MaxBytes == 0
 	case *wire.MayWrite:
 		return m.Change == nil || m.Change.KeepFrom.IsZero() // to weigh a prune, a member reads the block's history
-	case *wire.Bundle, *wire.Locate:
+	case *wire.Batch, *wire.Locate:
 		return true
 	}
 	return false

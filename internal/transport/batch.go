@@ -20,8 +20,8 @@ const (
 	headBytes = 64
 )
 
-// A bundler gathers the queries for heads that are bound for one node.
-type bundler struct {
+// A batcher gathers the queries for heads that are bound for one node.
+type batcher struct {
 	node *Node
 	to   proof.Contact
 
@@ -33,11 +33,11 @@ type bundler struct {
 	timer   *time.Timer
 }
 
-func (b *bundler) ask(addr netip.AddrPort, r outgoing) {
+func (b *batcher) ask(addr netip.AddrPort, r outgoing) {
 	now := time.Now()
 	b.mu.Lock()
 	b.addr, b.waiting = addr, append(b.waiting, r)
-	if wait := b.until.Sub(now); wait > 0 && len(b.waiting) < wire.MaxBundle {
+	if wait := b.until.Sub(now); wait > 0 && len(b.waiting) < wire.MaxBatch {
 		if len(b.waiting) == 1 {
 			b.wakeAfter(wait)
 		}
@@ -47,7 +47,7 @@ func (b *bundler) ask(addr netip.AddrPort, r outgoing) {
 	b.sendAndUnlock(now)
 }
 
-func (b *bundler) wakeAfter(wait time.Duration) {
+func (b *batcher) wakeAfter(wait time.Duration) {
 	if b.timer != nil {
 		b.timer.Reset(wait)
 		return
@@ -59,7 +59,7 @@ func (b *bundler) wakeAfter(wait time.Duration) {
 }
 
 // landed sends the queries that were waiting for a call, if it was the last.
-func (b *bundler) landed(flight uint64) {
+func (b *batcher) landed(flight uint64) {
 	b.mu.Lock()
 	if flight != b.flight {
 		b.mu.Unlock()
@@ -69,7 +69,7 @@ func (b *bundler) landed(flight uint64) {
 	b.sendAndUnlock(time.Now())
 }
 
-func (b *bundler) sendAndUnlock(now time.Time) {
+func (b *batcher) sendAndUnlock(now time.Time) {
 	riders := b.waiting
 	if len(riders) == 0 {
 		b.mu.Unlock()
@@ -83,12 +83,12 @@ func (b *bundler) sendAndUnlock(now time.Time) {
 	flight, addr := b.flight, b.addr
 	b.mu.Unlock()
 
-	bundle := pack(riders)
-	bundle.done = func(reply wire.Message, err error) {
+	batch := pack(riders)
+	batch.done = func(reply wire.Message, err error) {
 		b.landed(flight)
 		unpack(riders, reply, err)
 	}
-	b.node.call(b.to, addr, bundle)
+	b.node.call(b.to, addr, batch)
 }
 
 // pack returns one call for the queries of all the riders.
@@ -97,11 +97,11 @@ func pack(riders []outgoing) outgoing {
 	if len(riders) == 1 {
 		return o
 	}
-	bundle := &wire.Bundle{Queries: make([]wire.Query, len(riders))}
+	batch := &wire.Batch{Queries: make([]wire.Query, len(riders))}
 	for i, r := range riders {
-		bundle.Queries[i], o.timeout = *r.request.(*wire.Query), min(o.timeout, r.timeout)
+		batch.Queries[i], o.timeout = *r.request.(*wire.Query), min(o.timeout, r.timeout)
 	}
-	o.request, o.watcher = bundle, func(since time.Time, _ int) {
+	o.request, o.watcher = batch, func(since time.Time, _ int) {
 		for _, r := range riders {
 			if r.watcher != nil {
 				r.watcher(since, 0)
@@ -111,33 +111,33 @@ func pack(riders []outgoing) outgoing {
 	return o
 }
 
-// unpack gives each rider its reply. Anything but a whole Bundled is the outcome for all.
+// unpack gives each rider its reply. Anything but a whole BatchReply is the outcome for all.
 func unpack(riders []outgoing, reply wire.Message, err error) {
-	bundled, _ := reply.(*wire.Bundled)
+	batched, _ := reply.(*wire.BatchReply)
 	for i, r := range riders {
-		if bundled != nil && len(bundled.Replies) == len(riders) {
-			r.done(decodeReply(bundled.Replies[i], nil))
+		if batched != nil && len(batched.Replies) == len(riders) {
+			r.done(decodeReply(batched.Replies[i], nil))
 		} else {
 			r.done(reply, err)
 		}
 	}
 }
 
-// handleBundle answers each query as if it had come alone.
-func (n *Node) handleBundle(from proof.Key, bundle *wire.Bundle) wire.Message {
-	replies := make([][]byte, len(bundle.Queries))
+// handleBatch answers each query as if it had come alone.
+func (n *Node) handleBatch(from proof.Key, batch *wire.Batch) wire.Message {
+	replies := make([][]byte, len(batch.Queries))
 	answer := func(i int) {
-		replies[i] = wire.Append(make([]byte, 0, headBytes), n.handle(from, wire.Read, &bundle.Queries[i], nil))
+		replies[i] = wire.Append(make([]byte, 0, headBytes), n.handle(from, wire.Read, &batch.Queries[i], nil))
 	}
 	// Those that may wait for the disk do so side by side.
 	var slow sync.WaitGroup
 	for i := range replies {
-		if n.answersInline(bundle) {
+		if n.answersInline(batch) {
 			answer(i)
 			continue
 		}
 		slow.Go(func() { answer(i) })
 	}
 	slow.Wait()
-	return &wire.Bundled{Replies: replies}
+	return &wire.BatchReply{Replies: replies}
 }

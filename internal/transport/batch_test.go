@@ -25,7 +25,7 @@ func TestQueriesThatWaitForCompanyGetTheirOwnReplies(t *testing.T) {
 		s.heads.closedUntil.Store(1 << 62) // so that a handler may block
 		c := start(t, Config{StreamsOnly: streamsOnly}, nil)
 		var answers []<-chan rpc.Answer
-		for size := range 3*wire.MaxBundle + 2 {
+		for size := range 3*wire.MaxBatch + 2 {
 			answers = append(answers, begin(c, contact(s), query(size), patience))
 		}
 		for size := len(answers) - 1; size >= 0; size-- {
@@ -40,13 +40,13 @@ func TestQueriesThatWaitForCompanyGetTheirOwnReplies(t *testing.T) {
 	}
 }
 
-func TestAShortReplyToABundleStillEndsEveryQuery(t *testing.T) {
+func TestAShortReplyToABatchStillEndsEveryQuery(t *testing.T) {
 	var got []error
 	r := outgoing{done: func(reply wire.Message, err error) {
 		_, err = rpc.As[*wire.Head](rpc.Answer{Reply: reply, Err: err})
 		got = append(got, err)
 	}}
-	unpack([]outgoing{r, r}, &wire.Bundled{Replies: [][]byte{wire.Append(nil, new(wire.Head))}}, nil)
+	unpack([]outgoing{r, r}, &wire.BatchReply{Replies: [][]byte{wire.Append(nil, new(wire.Head))}}, nil)
 	if len(got) != 2 || !errors.Is(got[0], wire.ErrInvalid) || !errors.Is(got[1], wire.ErrInvalid) {
 		t.Fatal(got)
 	}
