@@ -45,7 +45,7 @@ func TestRepairTakesWhatLiveTrafficLeavesAndNeverNothing(t *testing.T) {
 			}
 		}
 		if got := jobs / 60; math.Abs(got/c.want-1) > 0.1 || p.Delay(Inbound, noon) > 0 {
-			t.Errorf("%s: %.1f jobs a second, want %.1f and the other lane free", c.name, got, c.want)
+			t.Errorf("%s: %.1f jobs a second, want %.1f and the other direction free", c.name, got, c.want)
 		}
 	}
 }

@@ -14,17 +14,17 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// A Lane is one direction of repair. Each has its own allowance, so that a
+// A Direction is one side of repair. Each has its own allowance, so that a
 // peer that is catching up still serves, and one that is serving still catches up.
-type Lane uint8
+type Direction uint8
 
 const (
-	Inbound  Lane = iota // fetching, checking and storing; scrubbing too
-	Outbound             // reading and sending
-	lanes
+	Inbound  Direction = iota // fetching, checking and storing; scrubbing too
+	Outbound                  // reading and sending
+	directions
 )
 
-// A lane's share of time. Time is what the clock says, so waiting for a busy
+// A direction's share of time. Time is what the clock says, so waiting for a busy
 // processor or disk counts, and repair slows down when its machine does.
 const (
 	idleShare = 0.5
@@ -43,7 +43,7 @@ const (
 	// was waiting: for a sync, or in a paused process. Charging for all of that
 	// would let a struggling machine take away the guaranteed minimum.
 	longestStep = 40 * time.Millisecond
-	// burst is how far a lane may run ahead, so that small jobs need not wait for each other.
+	// burst is how far a direction may run ahead, so that small jobs need not wait for each other.
 	burst = 100 * time.Millisecond
 	// stagger is stretched like work: to 2 s at a busy peer, and a tenth of that at an idle one.
 	stagger = 100 * time.Millisecond
@@ -63,12 +63,12 @@ type Pacer struct {
 	measured  time.Time
 	share     float64
 	bandwidth float64
-	buckets   [lanes]Bucket // of seconds
+	buckets   [directions]Bucket // of seconds
 	waiters   *recent.Map[waiter, wait]
 }
 
 type waiter struct {
-	lane   Lane
+	dir    Direction
 	sender proof.Key
 }
 
@@ -78,7 +78,7 @@ type wait struct{ first, last time.Time }
 // New returns a pacer for a peer that may move bytesPerSecond, or any amount if that is zero.
 func New(bytesPerSecond int64) *Pacer {
 	full := Bucket{Rate: 1, Burst: burst.Seconds()}
-	return &Pacer{limit: float64(bytesPerSecond), share: idleShare, buckets: [lanes]Bucket{full, full}, waiters: recent.New[waiter, wait](maxWaiters)}
+	return &Pacer{limit: float64(bytesPerSecond), share: idleShare, buckets: [directions]Bucket{full, full}, waiters: recent.New[waiter, wait](maxWaiters)}
 }
 
 // Waited notes how long a live read or write waited for a processor. It takes no lock.
@@ -91,8 +91,8 @@ func (p *Pacer) Waited(d time.Duration) {
 // Moved notes the bytes of a live read or write. It takes no lock.
 func (p *Pacer) Moved(bytes int) { p.liveBytes.Add(int64(bytes)) }
 
-// Spend charges a lane for work that ran from start to now and moved bytes over the network.
-func (p *Pacer) Spend(lane Lane, start, now time.Time, bytes int) {
+// Spend charges a direction for work that ran from start to now and moved bytes over the network.
+func (p *Pacer) Spend(dir Direction, start, now time.Time, bytes int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.measure(now)
@@ -101,7 +101,7 @@ func (p *Pacer) Spend(lane Lane, start, now time.Time, bytes int) {
 	if p.limit > 0 {
 		cost = max(cost, float64(bytes)/p.bandwidth*float64(time.Second))
 	}
-	p.buckets[lane].Charge(start, time.Duration(cost).Seconds())
+	p.buckets[dir].Charge(start, time.Duration(cost).Seconds())
 }
 
 // Stagger returns the time over which to spread the start of work that many peers are given at once.
@@ -112,27 +112,27 @@ func (p *Pacer) Stagger(now time.Time) time.Duration {
 	return time.Duration(float64(stagger) / p.share)
 }
 
-// Delay returns how long the peer's own work in a lane must wait.
-func (p *Pacer) Delay(lane Lane, now time.Time) time.Duration {
+// Delay returns how long the peer's own work in a direction must wait.
+func (p *Pacer) Delay(dir Direction, now time.Time) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.buckets[lane].Wait(now, 0)
+	return p.buckets[dir].Wait(now, 0)
 }
 
-// Admit reports whether to do work in a lane for sender now. Strangers should
+// Admit reports whether to do work in a direction for sender now. Strangers should
 // all go by one key.
 //
-// A sender gets in once it has kept asking for as long as the lane is in debt,
+// A sender gets in once it has kept asking for as long as the direction is in debt,
 // so one that asks without pause cannot take every turn.
-func (p *Pacer) Admit(lane Lane, now time.Time, sender proof.Key) bool {
+func (p *Pacer) Admit(dir Direction, now time.Time, sender proof.Key) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	key := waiter{lane, sender}
+	key := waiter{dir, sender}
 	w, ok := p.waiters.Get(key)
 	if !ok || now.Sub(w.last) > time.Second {
 		w.first = now
 	}
-	if p.buckets[lane].Wait(now, 0) > now.Sub(w.first) {
+	if p.buckets[dir].Wait(now, 0) > now.Sub(w.first) {
 		p.waiters.Put(key, wait{w.first, now})
 		return false
 	}

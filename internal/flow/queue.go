@@ -149,17 +149,17 @@ func (q *Queue[T]) next(open func(class int) bool) (best *band[T]) {
 	return best
 }
 
-// A Verdict says what to do with an item that leaves a queue.
-type Verdict uint8
+// A Decision says what to do with an item that leaves a queue.
+type Decision uint8
 
 const (
-	Nothing Verdict = iota // there is no item
-	Serve                  // and then call Done
+	Nothing Decision = iota // there is no item
+	Serve                   // and then call Done
 	Shed
 )
 
 // Pop returns the next item of the classes that are open, or of any if open is nil.
-func (q *Queue[T]) Pop(now time.Time, open func(class int) bool) (it Item[T], v Verdict) {
+func (q *Queue[T]) Pop(now time.Time, open func(class int) bool) (it Item[T], v Decision) {
 	b := q.next(open)
 	if b == nil {
 		return it, Nothing

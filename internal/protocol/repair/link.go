@@ -30,7 +30,7 @@ func timeoutFor(bytes int) time.Duration {
 }
 
 // A pacedLink makes a job keep to the pacer without the job's knowing. It holds
-// requests and answers back while their lane is in debt, asks a busy peer again,
+// requests and answers back while their direction is in debt, asks a busy peer again,
 // and charges for all the time that the job spends between its waits.
 type pacedLink struct {
 	rpc.Link

@@ -18,7 +18,7 @@ const maxServing = 16
 // Handle answers a request of repair, findings or status. To any other it returns nil.
 func (r *Repairer) Handle(from proof.Key, request wire.Message) wire.Message {
 	var serve func() (wire.Message, error)
-	lane := flow.Outbound
+	dir := flow.Outbound
 	switch m := request.(type) {
 	case *wire.Urgent:
 		return reply(r.serveUrgent(m))
@@ -39,21 +39,21 @@ func (r *Repairer) Handle(from proof.Key, request wire.Message) wire.Message {
 	case *wire.Challenge:
 		serve = func() (wire.Message, error) { return r.serveChallenge(m) }
 	case *wire.Offer:
-		lane, serve = flow.Inbound, func() (wire.Message, error) { return r.serveOffer(from, m) }
+		dir, serve = flow.Inbound, func() (wire.Message, error) { return r.serveOffer(from, m) }
 	default:
 		return nil
 	}
 
 	start := r.cfg.Now()
-	if !r.cfg.Pacer.Admit(lane, start, r.account(from)) {
+	if !r.cfg.Pacer.Admit(dir, start, r.account(from)) {
 		return wire.Fail(wire.ErrBusy)
 	}
 	answer := reply(serve())
 	bytes := weight(answer)
-	if lane == flow.Inbound {
+	if dir == flow.Inbound {
 		bytes = weight(request)
 	}
-	r.cfg.Pacer.Spend(lane, start, r.cfg.Now(), bytes)
+	r.cfg.Pacer.Spend(dir, start, r.cfg.Now(), bytes)
 	return answer
 }
 
