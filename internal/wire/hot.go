@@ -20,8 +20,8 @@ const (
 	MaxPieces  = proof.MaxBlockBytes / PieceBytes
 	// MaxCaches is the most caches that one reply names.
 	MaxCaches = 2
-	// Pieces travel between caches in Lanes: the i'th piece in lane i mod Lanes.
-	Lanes = 4
+	// Pieces travel between caches in Stripes: the i'th piece in stripe i mod Stripes.
+	Stripes = 4
 )
 
 // FetchPiece asks a holder or a cache for part of a revision. The reply is a Piece, or a Detour.
@@ -66,9 +66,9 @@ type Recruit struct {
 	Ref     proof.Ref
 	Size    uint32
 	Charter *proof.SignedCharter // which seats the sender; needed the first time
-	Parents []proof.Contact      // where to get each lane's pieces; none if the cache is thought to have them
+	Parents []proof.Contact      // where to get each stripe's pieces; none if the cache is thought to have them
 	Reserve []proof.Contact      // where to get them if that fails, in order
-	Lane    int                  // the one that other caches will want from this one
+	Stripe  int                  // the one that other caches will want from this one
 }
 
 func (m *Recruit) Code(c *codec.Coder) {
@@ -76,10 +76,10 @@ func (m *Recruit) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Size)
 	c.Require(m.Size > 0 && m.Size <= proof.MaxBlockBytes, "no such size")
 	codec.Optional(c, &m.Charter)
-	codec.List(c, &m.Parents, Lanes)
+	codec.List(c, &m.Parents, Stripes)
 	codec.List(c, &m.Reserve, 2)
-	codec.Uint(c, &m.Lane)
-	c.Require(m.Lane >= 0 && m.Lane < Lanes, "no such lane")
+	codec.Uint(c, &m.Stripe)
+	c.Require(m.Stripe >= 0 && m.Stripe < Stripes, "no such stripe")
 }
 
 // Recruited says how a cache is doing.

@@ -27,7 +27,7 @@ func (n *Node) Voted(r *wire.Propose) {
 	if c == nil || p.Size == 0 {
 		return
 	}
-	spread := c.runAhead(time.Now(), p.Ref(), p.Size, func() { n.shelve(&p, slices.Clone(r.Bytes)) })
+	spread := c.runAhead(time.Now(), p.Ref(), p.Size, func() { n.keepPieces(&p, slices.Clone(r.Bytes)) })
 	if spread == nil {
 		return
 	}
@@ -38,15 +38,15 @@ func (n *Node) Voted(r *wire.Propose) {
 	}
 }
 
-// runAhead calls shelve and has the caches fetch ref. It returns a channel that
+// runAhead calls keepPieces and has the caches fetch ref. It returns a channel that
 // is closed when most have, or nil if it is not worth waiting for.
-func (c *crowd) runAhead(now time.Time, ref proof.Ref, size uint32, shelve func()) <-chan struct{} {
+func (c *crowd) runAhead(now time.Time, ref proof.Ref, size uint32, keepPieces func()) <-chan struct{} {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !slices.ContainsFunc(c.tree, func(k *cache) bool { return k.agreed }) || now.Before(c.aheadUntil) || !ref.Revision.After(c.ref.Revision) {
 		return nil
 	}
-	shelve()
+	keepPieces()
 	c.aheadUntil, c.spread = now.Add(aheadFor), make(chan struct{})
 	c.revise(ref, size)
 	return c.spread

@@ -41,7 +41,7 @@ func (n *Node) Recruit(from proof.Key, r *wire.Recruit) wire.Message {
 		return wire.Fail(err)
 	}
 	e := n.borrowed.find(r.Ref, now, false)
-	if e == nil && len(r.Parents) == wire.Lanes {
+	if e == nil && len(r.Parents) == wire.Stripes {
 		e = n.borrow(s, r, now)
 		if e == nil {
 			return busy

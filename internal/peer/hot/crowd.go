@@ -32,23 +32,23 @@ type crowd struct {
 	block   proof.BlockID
 	changed chan struct{}
 
-	mu         sync.Mutex
-	ref        proof.Ref // the newest that a reader has been told of, or is about to be
-	revisedAt  time.Time
-	aheadUntil time.Time     // until when ref may be only a proposal
-	spread     chan struct{} // closed and cleared when most caches have that proposal
-	size       uint32
-	began      time.Time
-	demand     heat // the bytes that readers have been sent elsewhere for
-	churn      churn
-	route      *wire.Route
-	candidates []*cache // in the same order at every member
-	tree       []*cache // those that are recruited, row by row
-	planned    float64  // the demand that it is made for
+	mu          sync.Mutex
+	ref         proof.Ref // the newest that a reader has been told of, or is about to be
+	revisedAt   time.Time
+	aheadUntil  time.Time     // until when ref may be only a proposal
+	spread      chan struct{} // closed and cleared when most caches have that proposal
+	size        uint32
+	began       time.Time
+	demand      heat // the bytes that readers have been sent elsewhere for
+	rewriteRate rewriteRate
+	route       *wire.Route
+	candidates  []*cache // in the same order at every member
+	tree        []*cache // those that are recruited, row by row
+	planned     float64  // the demand that it is made for
 }
 
-func newCrowd(n *Node, ref proof.Ref, size uint32, seen churn) *crowd {
-	c := &crowd{node: n, block: ref.Block, churn: seen, changed: make(chan struct{}, 1), began: time.Now()}
+func newCrowd(n *Node, ref proof.Ref, size uint32, seen rewriteRate) *crowd {
+	c := &crowd{node: n, block: ref.Block, rewriteRate: seen, changed: make(chan struct{}, 1), began: time.Now()}
 	c.revise(ref, size)
 	return c
 }
@@ -58,13 +58,13 @@ func (c *crowd) direct(ref proof.Ref, size uint32) []proof.Contact {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
-	c.churn.see(now, ref.Revision)
+	c.rewriteRate.see(now, ref.Revision)
 	c.demand.add(now, float64(size))
 	if c.asked(now) > 1.25*c.planned {
 		c.planned = c.asked(now)
 		c.replan()
 	}
-	if ref != c.ref && (!c.ref.Revision.After(ref.Revision) || ref.Revision == c.churn.newest && now.After(c.aheadUntil)) {
+	if ref != c.ref && (!c.ref.Revision.After(ref.Revision) || ref.Revision == c.rewriteRate.newest && now.After(c.aheadUntil)) {
 		c.revise(ref, size)
 	}
 	return c.pick(now)
@@ -146,13 +146,13 @@ func (c *crowd) run() {
 func (c *crowd) restless(now time.Time) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.churn.restless(now)
+	return c.rewriteRate.restless(now)
 }
 
 func (c *crowd) rewrittenTwiceSince(t time.Time) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.churn.before.After(t)
+	return c.rewriteRate.before.After(t)
 }
 
 // stillHot reports whether the block still needs caches, and plans for fewer if the crowd has thinned.
@@ -160,5 +160,5 @@ func (c *crowd) stillHot(now time.Time) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.planned = min(c.planned, 1.5*c.asked(now))
-	return c.demand.add(now, 0) > max(coolMembers*c.node.threshold(c.size), 2*minCaches*c.churn.bytesPerSecond(now, c.size))
+	return c.demand.add(now, 0) > max(coolMembers*c.node.threshold(c.size), 2*minCaches*c.rewriteRate.bytesPerSecond(now, c.size))
 }

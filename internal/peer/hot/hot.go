@@ -66,7 +66,7 @@ type Node struct {
 
 	uplink, intake meter
 	spare          meter // the part of the uplink on which a crowded member serves readers pieces
-	cut, borrowed  shelf
+	cut, borrowed  lru
 	waiters        atomic.Int32
 	peers          *flow.Peers                      // that it has filled from
 	sponsors       *recent.Map[sponsor, proof.Time] // until when each may recruit us
@@ -83,7 +83,7 @@ func New(c Config) *Node {
 		c.Measured = func() (float64, int) { return 0, 0 }
 	}
 	n := &Node{
-		Config: c, cut: shelf{limit: maxCut}, borrowed: shelf{limit: maxBorrowed, keep: idleAfter},
+		Config: c, cut: lru{limit: maxCut}, borrowed: lru{limit: maxBorrowed, keep: idleAfter},
 		peers:    flow.NewPeers(256),
 		sponsors: recent.New[sponsor, proof.Time](1024),
 		barred:   recent.New[sponsor, time.Time](1024), heats: recent.New[proof.BlockID, *blockHeat](256),

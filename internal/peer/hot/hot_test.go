@@ -158,7 +158,7 @@ func (v *village) crowdFor(d time.Duration) (last *wire.Head) {
 
 // from returns the parents of a cache that is to get everything from one.
 func from(parent proof.Contact) []proof.Contact {
-	return slices.Repeat([]proof.Contact{parent}, wire.Lanes)
+	return slices.Repeat([]proof.Contact{parent}, wire.Stripes)
 }
 
 func namesCaches(head *wire.Head) bool { return len(head.Caches) > 0 }
@@ -479,12 +479,12 @@ func TestTheNumberOfCachesFollowsTheCrowd(t *testing.T) {
 func TestEveryCacheFillsThoughTheFirstRowLiesOrIsDead(t *testing.T) {
 	inVillage(t, minCaches, func(v *village) {
 		v.crowdFor(2 * time.Second)
-		for place, id := range v.tree()[:wire.Lanes] {
+		for place, id := range v.tree()[:wire.Stripes] {
 			[]*sync.Map{&v.liars, &v.dead}[place%2].Store(id, true)
 		}
 		v.write(2)
 		v.crowdFor(3 * time.Second)
-		if v.caching(v.newest.Load()) < minCaches-wire.Lanes {
+		if v.caching(v.newest.Load()) < minCaches-wire.Stripes {
 			t.Errorf("only %d caches have it", v.caching(v.newest.Load()))
 		}
 	})

@@ -31,8 +31,8 @@ const (
 // A blockHeat is what a member has sent of one block.
 type blockHeat struct {
 	heat
-	churn  churn
-	streak int // bytes of the newest revision, since the heat passed the threshold
+	rewriteRate rewriteRate
+	streak      int // bytes of the newest revision, since the heat passed the threshold
 }
 
 // Query answers q through member, but leaves out bytes that had better take a detour.
@@ -134,16 +134,16 @@ func (n *Node) warm(ref proof.Ref, size uint32, bytes int) {
 	}
 	now := time.Now()
 	asked := h.add(now, float64(bytes))
-	if asked <= n.threshold(size) || ref.Revision.After(h.churn.newest) {
+	if asked <= n.threshold(size) || ref.Revision.After(h.rewriteRate.newest) {
 		h.streak = 0
 	}
-	h.churn.see(now, ref.Revision)
+	h.rewriteRate.see(now, ref.Revision)
 	h.streak += bytes
-	if h.streak < n.crowdBytes(size) || h.churn.restless(now) || n.keepsUp(size, asked) ||
+	if h.streak < n.crowdBytes(size) || h.rewriteRate.restless(now) || n.keepsUp(size, asked) ||
 		h.at.After(now.Add(time.Second)) || n.crowd(ref.Block) != nil {
 		return
 	}
-	crowds, c := *n.crowds.Load(), newCrowd(n, ref, size, h.churn)
+	crowds, c := *n.crowds.Load(), newCrowd(n, ref, size, h.rewriteRate)
 	if len(crowds) == maxCrowds || !c.survey() {
 		h.at = now.Add(retryAfter)
 		return
@@ -156,7 +156,7 @@ func (n *Node) warm(ref proof.Ref, size uint32, bytes int) {
 		defer n.mu.Unlock()
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		h.churn = c.churn
+		h.rewriteRate = c.rewriteRate
 		n.crowds.Store(new(slices.DeleteFunc(slices.Clone(*n.crowds.Load()), func(o *crowd) bool { return o == c })))
 	})
 }

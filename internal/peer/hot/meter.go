@@ -65,16 +65,16 @@ func (h *heat) add(now time.Time, amount float64) float64 {
 // maxGap keeps a long calm from hiding the writes that follow it.
 const maxGap = 16 * time.Second
 
-// A churn is how often a block has lately been rewritten. Every cache fetches every
+// A rewriteRate is how often a block has lately been rewritten. Every cache fetches every
 // revision, so caches save nothing unless each revision has more readers than that.
-type churn struct {
+type rewriteRate struct {
 	newest proof.Revision
 	at     time.Time
 	before time.Time // when the revision before it was seen
 	gap    float64   // the smoothed seconds between revisions; zero until there have been two
 }
 
-func (c *churn) see(now time.Time, r proof.Revision) {
+func (c *rewriteRate) see(now time.Time, r proof.Revision) {
 	if !r.After(c.newest) {
 		return
 	}
@@ -87,7 +87,7 @@ func (c *churn) see(now time.Time, r proof.Revision) {
 }
 
 // bytesPerSecond returns what it takes to keep one copy of the block up to date.
-func (c *churn) bytesPerSecond(now time.Time, size uint32) float64 {
+func (c *rewriteRate) bytesPerSecond(now time.Time, size uint32) float64 {
 	if c.gap == 0 {
 		return 0
 	}
@@ -95,6 +95,6 @@ func (c *churn) bytesPerSecond(now time.Time, size uint32) float64 {
 }
 
 // restless reports whether revisions come faster than they could reach the caches.
-func (c *churn) restless(now time.Time) bool {
+func (c *rewriteRate) restless(now time.Time) bool {
 	return c.gap > 0 && max(c.gap, now.Sub(c.at).Seconds()/2) < spreadTime.Seconds()
 }

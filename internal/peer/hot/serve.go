@@ -79,11 +79,11 @@ func (n *Node) cutOwn(r *wire.FetchPiece) *entry {
 	if err != nil {
 		return nil
 	}
-	return n.shelve(proposal, content)
+	return n.keepPieces(proposal, content)
 }
 
-// shelve cuts up a revision, and keeps the pieces for a while, in place of the least recently read.
-func (n *Node) shelve(proposal *proof.Proposal, content []byte) *entry {
+// keepPieces cuts up a revision, and keeps the pieces for a while, in place of the least recently read.
+func (n *Node) keepPieces(proposal *proof.Proposal, content []byte) *entry {
 	e, isNew := n.cut.claim(proposal.Ref(), proposal.Size, time.Now())
 	if isNew {
 		for i, p := range piece.Cut(proposal, content) {

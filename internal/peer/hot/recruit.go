@@ -95,28 +95,28 @@ func (k *cache) weight(now time.Time) float64 {
 // will if keeping more up to date would cost more than they served.
 func (c *crowd) enough(now time.Time, count int, offered float64) bool {
 	return count == maxCaches || count >= minCaches && (offered >= headroom*c.planned ||
-		float64(count)*c.churn.bytesPerSecond(now, c.size) >= c.planned)
+		float64(count)*c.rewriteRate.bytesPerSecond(now, c.size) >= c.planned)
 }
 
 // choose fills the tree with the lowest ranks that are not resting. A cache's rank
-// also gives it a lane, so that members who know different peers agree on that.
-// Only in a small network does a lane run out, and borrow from the next.
+// also gives it a stripe, so that members who know different peers agree on that.
+// Only in a small network does a stripe run out, and borrow from the next.
 func (c *crowd) choose(now time.Time) {
-	var lanes [wire.Lanes][]*cache
+	var stripes [wire.Stripes][]*cache
 	left := 0
 	for _, k := range c.candidates {
-		if lane := k.rank[len(k.rank)-1] % wire.Lanes; !k.restUntil.After(now) {
-			lanes[lane], left = append(lanes[lane], k), left+1
+		if stripe := k.rank[len(k.rank)-1] % wire.Stripes; !k.restUntil.After(now) {
+			stripes[stripe], left = append(stripes[stripe], k), left+1
 		}
 	}
 	c.tree = c.tree[:0]
 	for offered := 0.0; len(c.tree) < left && !c.enough(now, len(c.tree), offered); {
-		lane := len(c.tree) % wire.Lanes
-		for len(lanes[lane]) == 0 {
-			lane = (lane + 1) % wire.Lanes
+		stripe := len(c.tree) % wire.Stripes
+		for len(stripes[stripe]) == 0 {
+			stripe = (stripe + 1) % wire.Stripes
 		}
-		k := lanes[lane][0]
-		c.tree, lanes[lane], offered = append(c.tree, k), lanes[lane][1:], offered+k.offer
+		k := stripes[stripe][0]
+		c.tree, stripes[stripe], offered = append(c.tree, k), stripes[stripe][1:], offered+k.offer
 	}
 }
 

@@ -18,8 +18,8 @@ const (
 	staleAfter = 3 * time.Second
 )
 
-// A shelf holds a bounded number of revisions in pieces.
-type shelf struct {
+// An lru holds a bounded number of revisions in pieces.
+type lru struct {
 	limit   int
 	keep    time.Duration // an entry read this lately gives way to no other
 	mu      sync.Mutex
@@ -30,7 +30,7 @@ type shelf struct {
 type entry struct {
 	size            uint32
 	slots           []slot
-	readAt, namedAt time.Time // guarded by the shelf
+	readAt, namedAt time.Time // guarded by the lru
 }
 
 type slot struct {
@@ -73,7 +73,7 @@ func (e *entry) complete() bool {
 }
 
 // find returns an entry or nil, and counts that as reading it or only as naming it.
-func (s *shelf) find(ref proof.Ref, now time.Time, reading bool) *entry {
+func (s *lru) find(ref proof.Ref, now time.Time, reading bool) *entry {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	e := s.entries[ref]
@@ -86,8 +86,8 @@ func (s *shelf) find(ref proof.Ref, now time.Time, reading bool) *entry {
 	return e
 }
 
-// hasEarlier reports whether the shelf has an older revision of the same block.
-func (s *shelf) hasEarlier(ref proof.Ref) bool {
+// hasEarlier reports whether the lru has an older revision of the same block.
+func (s *lru) hasEarlier(ref proof.Ref) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for held := range s.entries {
@@ -100,7 +100,7 @@ func (s *shelf) hasEarlier(ref proof.Ref) bool {
 
 // claim returns the entry for ref, and whether it is new and the caller must
 // fill it. It returns nil if there is no room.
-func (s *shelf) claim(ref proof.Ref, size uint32, now time.Time) (e *entry, isNew bool) {
+func (s *lru) claim(ref proof.Ref, size uint32, now time.Time) (e *entry, isNew bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if e := s.entries[ref]; e != nil {
@@ -123,7 +123,7 @@ func (s *shelf) claim(ref proof.Ref, size uint32, now time.Time) (e *entry, isNe
 }
 
 // abandon gives up on an entry, and wakes whoever waits for it.
-func (s *shelf) abandon(ref proof.Ref, e *entry) {
+func (s *lru) abandon(ref proof.Ref, e *entry) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.entries[ref] == e {
@@ -134,7 +134,7 @@ func (s *shelf) abandon(ref proof.Ref, e *entry) {
 	}
 }
 
-func (s *shelf) sweep(now time.Time) {
+func (s *lru) sweep(now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.entries, func(_ proof.Ref, e *entry) bool { return now.Sub(e.namedAt) > staleAfter })
