@@ -19,7 +19,7 @@ says that such a read is returned as unconfirmed. The reader did that only when 
 happened to lack the newer proof. It showed by accident, in the test of read-repair: that
 spreads proofs without bytes, so one late answer from a holder who then went away was enough.
 Now a read that has found no bytes after five rounds asks for the log and tries the next few
-revisions (`quorum/salvage.go`). The result is never fresh, and never below the floor. The other
+revisions (`quorum/fallback.go`). The result is never fresh, and never below the floor. The other
 way was for a member to name two revisions in every head, which would tax every read for a rare case.
 
 **Tenure did not bound a seat.** One seat of a cohort rotates at a time, and the ledger took

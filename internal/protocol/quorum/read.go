@@ -58,7 +58,7 @@ func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
 			}
 			continue
 		}
-		if !final && attempt == salvageAttempt && r.salvage() {
+		if !final && attempt == fallbackAttempt && r.fallBack() {
 			reading, final, err = r.conclude()
 		}
 		if final || r.pause(attempt, 20*time.Millisecond, byte(r.rotation())) != nil {

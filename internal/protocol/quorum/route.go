@@ -17,10 +17,10 @@ import (
 // A Route is a route whose charter has been verified. It may be out of date.
 type Route struct {
 	wire.Route
-	hash    proof.Hash
-	changes int          // of stewards, known when it was verified
-	openAt  atomic.Int64 // the proof.Time at which t members last said that the term was open
-	vigil   *vigil
+	hash     proof.Hash
+	changes  int          // of stewards, known when it was verified
+	openAt   atomic.Int64 // the proof.Time at which t members last said that the term was open
+	termWait *termWait
 
 	readsRest, writesRest rest
 	overload              overload
@@ -28,11 +28,11 @@ type Route struct {
 
 // routes holds the newest route seen for each prefix.
 type routes struct {
-	learning sync.Mutex
-	byPrefix *recent.Map[proof.Prefix, *Route]
-	lengths  atomic.Uint32 // bit n is set if a prefix of n bits was ever added
-	last     atomic.Pointer[Route]
-	guides   guides
+	learning    sync.Mutex
+	byPrefix    *recent.Map[proof.Prefix, *Route]
+	lengths     atomic.Uint32 // bit n is set if a prefix of n bits was ever added
+	last        atomic.Pointer[Route]
+	regionPeers regionPeers
 }
 
 func (rs *routes) get(block proof.BlockID) (newest *Route) {
@@ -59,17 +59,17 @@ func (c *Client) Learn(route *wire.Route) (*Route, error) {
 	if ok && known.Charter.Term > ch.Term {
 		return known, nil
 	}
-	r := &Route{Route: *route, hash: ch.Hash(), changes: changes, vigil: new(vigil)}
+	r := &Route{Route: *route, hash: ch.Hash(), changes: changes, termWait: new(termWait)}
 	if ok && known.hash == r.hash {
 		// Addresses prove nothing, so never let a liar's push out ones that work.
 		r.Addrs = mergeAddrs(route.Addrs, known.Addrs)
 		r.openAt.Store(known.openAt.Load())
-		r.vigil = known.vigil
+		r.termWait = known.termWait
 	}
 	c.routes.byPrefix.Put(ch.Prefix, r)
 	c.routes.lengths.Or(1 << ch.Prefix.Len)
 	c.routes.last.Store(r)
-	c.routes.guides.add(r)
+	c.routes.regionPeers.add(r)
 	return r, nil
 }
 
@@ -239,7 +239,7 @@ func (c *Client) startingPoints(block proof.BlockID, known *Route) []proof.Conta
 		peers = c.hints(block)
 	}
 	if len(peers) == 0 && known == nil {
-		peers = c.routes.guides.take(block, locateWidth)
+		peers = c.routes.regionPeers.take(block, locateWidth)
 	}
 	for _, r := range []*Route{c.routes.last.Load(), known} {
 		for i := 0; r != nil && i <= c.genesis.Faults(); i++ {

@@ -51,7 +51,7 @@ func (c *Client) Write(link rpc.Link, q Write) (proof.Verified, error) {
 		saved, err = w.persist(attempt)
 	}
 	if link.Err() == nil {
-		w.route.vigil.makeWay()
+		w.route.termWait.makeWay()
 	}
 	if forbidden(err) {
 		c.allowed.Delete(w.author())

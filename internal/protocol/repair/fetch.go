@@ -143,7 +143,7 @@ func (r *Repairer) fetchPage(link *pacedLink, s *sweep, page []store.Entry) erro
 	if s.wide {
 		contacts = all
 	}
-	h := r.newHaul(link, page, contacts)
+	h := r.newDownload(link, page, contacts)
 	err := cmp.Or(h.run(), link.Err())
 	s.copies = h.fewestCopies()
 	if err != nil || h.complete() {

@@ -220,11 +220,11 @@ func TestASourceThatDragsOutItsPartsBecomesALastResort(t *testing.T) {
 			return nil
 		}
 	}
-	for haul := range 2 {
-		revisions := w.fill(fmt.Sprint(haul), len(peers), 4*wire.PieceBytes, peers[1:]...)
+	for download := range 2 {
+		revisions := w.fill(fmt.Sprint(download), len(peers), 4*wire.PieceBytes, peers[1:]...)
 		peers[0].give(withoutBytes(revisions...)...)
-		if took := peers[0].drain(); (took > callTimeout) != (haul == 0) {
-			t.Errorf("haul %d took %v", haul, took)
+		if took := peers[0].drain(); (took > callTimeout) != (download == 0) {
+			t.Errorf("download %d took %v", download, took)
 		}
 		w.wantHeld(peers[:1], revisions...)
 	}

@@ -50,7 +50,7 @@ type Pull struct {
 	relaxed bool
 	startAt time.Time // if relaxed
 	sources []*source
-	asked   map[wire.Message]*errand
+	asked   map[wire.Message]*request
 	claims  map[proof.Ref]*source // who was asked for a proof that has yet to come
 
 	unsynced bool // it has completed a copy since it last synced
@@ -70,8 +70,8 @@ type source struct {
 	compared, delivered uint64
 }
 
-// An errand is one request: to compare spans, or to fetch items.
-type errand struct {
+// A request either compares spans or fetches items.
+type request struct {
 	source  *source
 	spans   []proof.Prefix
 	items   []fingerprint.Item
@@ -87,7 +87,7 @@ func (r *Repairer) Pull(link rpc.Link, prefix proof.Prefix) *Pull {
 
 func (r *Repairer) newPull(link rpc.Link, prefix proof.Prefix) *Pull {
 	return &Pull{r: r, link: link, prefix: prefix,
-		asked: make(map[wire.Message]*errand), claims: make(map[proof.Ref]*source)}
+		asked: make(map[wire.Message]*request), claims: make(map[proof.Ref]*source)}
 }
 
 // Relax makes the pull take turns with the rest of repair, a batch at a time, or go flat out again.
@@ -237,7 +237,7 @@ func (p *Pull) askDifferences(s *source) error {
 		return fmt.Errorf("%w: its fingerprints lead to nothing", wire.ErrInvalid)
 	}
 	rest := max(len(s.spans)-wire.MaxSpans, 0)
-	e, m := &errand{source: s, spans: slices.Clone(s.spans[rest:])}, new(wire.Compare)
+	e, m := &request{source: s, spans: slices.Clone(s.spans[rest:])}, new(wire.Compare)
 	for _, span := range e.spans {
 		summary, err := p.r.cfg.Store.Summary(span)
 		if err != nil {
@@ -266,7 +266,7 @@ func (p *Pull) askProofs(s *source) error {
 	}
 	var waiting []fingerprint.Item // on other sources
 	for p.mayFetch(s) && len(s.listed) > 0 {
-		e, m := &errand{source: s}, &wire.FetchProofs{WithBytes: !hurried}
+		e, m := &request{source: s}, &wire.FetchProofs{WithBytes: !hurried}
 		for ; len(s.listed) > 0 && len(e.items) < batch; s.listed = s.listed[1:] {
 			item := s.listed[0]
 			if p.claims[item.Ref] != nil {
@@ -297,7 +297,7 @@ func (p *Pull) askProofs(s *source) error {
 	return nil
 }
 
-func (p *Pull) ask(e *errand, m wire.Message, urgent *wire.Urgent, timeout time.Duration) {
+func (p *Pull) ask(e *request, m wire.Message, urgent *wire.Urgent, timeout time.Duration) {
 	if p.urgent {
 		m, urgent.Store = urgent, e.source.store
 	}
@@ -316,7 +316,7 @@ func (p *Pull) lacks(item fingerprint.Item) (bool, error) {
 	return e.Unanchored && !item.Unanchored, err
 }
 
-func (p *Pull) takeDifferences(e *errand, a rpc.Answer) error {
+func (p *Pull) takeDifferences(e *request, a rpc.Answer) error {
 	m, err := rpc.As[*wire.Compared](a)
 	if err != nil {
 		return err
@@ -368,7 +368,7 @@ func (p *Pull) takeParts(s *source, span proof.Prefix, theirs []fingerprint.Summ
 	return nil
 }
 
-func (p *Pull) takeProofs(e *errand, a rpc.Answer) error {
+func (p *Pull) takeProofs(e *request, a rpc.Answer) error {
 	s := e.source
 	for _, item := range e.items {
 		if p.claims[item.Ref] == s {

@@ -14,31 +14,31 @@ const (
 	lastLook  = 250 * time.Millisecond
 )
 
-// A vigil spaces out the writes that wait for one term to open. There may be hundreds, so they
+// A termWait spaces out the writes that wait for one term to open. There may be hundreds, so they
 // go in turn: the members are busy with their handover, and readers would feel a rush when it ends.
-type vigil struct {
+type termWait struct {
 	mu    sync.Mutex
 	turns int // since a write last ended
 	next  time.Time
 }
 
 // turn returns the number of the turn that it gives the caller, from 1, or 0 if it is too soon.
-func (v *vigil) turn(now time.Time) int {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if now.Before(v.next) {
+func (tw *termWait) turn(now time.Time) int {
+	tw.mu.Lock()
+	defer tw.mu.Unlock()
+	if now.Before(tw.next) {
 		return 0
 	}
-	v.turns++
-	v.next = now.Add(look(v.turns))
-	return v.turns
+	tw.turns++
+	tw.next = now.Add(look(tw.turns))
+	return tw.turns
 }
 
 // makeWay gives the place of a write that has had its answer to one that is waiting.
-func (v *vigil) makeWay() {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.turns, v.next = 0, time.Time{}
+func (tw *termWait) makeWay() {
+	tw.mu.Lock()
+	defer tw.mu.Unlock()
+	tw.turns, tw.next = 0, time.Time{}
 }
 
 func look(n int) time.Duration { return min(firstLook<<min(n, 10), lastLook) }
@@ -54,7 +54,7 @@ func (w *write) awaitTurn() error {
 		if known := w.routes.get(w.block); known != nil && known.Charter.Term >= w.route.Charter.Term {
 			w.route = known
 		}
-		turn := w.route.vigil.turn(w.link.Now())
+		turn := w.route.termWait.turn(w.link.Now())
 		if turn%8 == 5 {
 			w.relocate()
 		}

@@ -7,16 +7,16 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// guides holds, for each of the smallest regions that the directory can have, the peer
+// regionPeers holds, for each of the smallest regions that the directory can have, the peer
 // last seen in a route whose own id lies there. A peer knows the cohorts of its own region,
 // so asking one saves a search its first hop, and nothing has to be fetched to know of it.
-type guides [1 << record.MaxRegionBits]atomic.Pointer[proof.Contact]
+type regionPeers [1 << record.MaxRegionBits]atomic.Pointer[proof.Contact]
 
 func regionOf(id proof.BlockID) int {
 	return int(id.Prefix(record.MaxRegionBits).Bits >> (64 - record.MaxRegionBits))
 }
 
-func (g *guides) add(r *Route) {
+func (g *regionPeers) add(r *Route) {
 	for _, member := range r.Contacts() {
 		g[regionOf(proof.BlockID(member.ID))].Store(&member)
 	}
@@ -24,7 +24,7 @@ func (g *guides) add(r *Route) {
 
 // take returns up to n peers, those whose ids share the longest prefix with the block. It forgets
 // them, so that one who has gone is tried only once; the route that they lead to names others.
-func (g *guides) take(block proof.BlockID, n int) (peers []proof.Contact) {
+func (g *regionPeers) take(block proof.BlockID, n int) (peers []proof.Contact) {
 	region := regionOf(block)
 	for distance := 0; distance < len(g) && len(peers) < n; distance++ {
 		peer := g[region^distance].Swap(nil)

@@ -17,16 +17,16 @@ import (
 const (
 	// batchBytes is the most content asked of a supplier at once, unless one block is larger.
 	batchBytes = 256 << 10
-	// maxBatches bounds the batches under way, and with them a haul's memory.
+	// maxBatches bounds the batches under way, and with them a download's memory.
 	maxBatches = 6
-	// patience is how long a haul waits for the rest of a survey once it has a holder.
+	// patience is how long a download waits for the rest of a survey once it has a holder.
 	patience = 25 * time.Millisecond
 )
 
-// A haul fetches one page of wanted revisions. It surveys who has what, which
+// A download fetches one page of wanted revisions. It surveys who has what, which
 // also shows who is alive, then asks for each revision from one holder at a
 // time. Whoever answers soonest is asked for most.
-type haul struct {
+type download struct {
 	r         *Repairer
 	link      *pacedLink
 	wants     []*want // in the survey's order
@@ -52,118 +52,118 @@ type supplier struct {
 	due   time.Time // when all the parts should have
 }
 
-func (r *Repairer) newHaul(link *pacedLink, page []store.Entry, contacts []proof.Contact) *haul {
-	h := &haul{r: r, link: link}
+func (r *Repairer) newDownload(link *pacedLink, page []store.Entry, contacts []proof.Contact) *download {
+	d := &download{r: r, link: link}
 	for _, e := range page {
-		h.wants = append(h.wants, &want{Entry: e})
+		d.wants = append(d.wants, &want{Entry: e})
 	}
-	h.queue = slices.Clone(h.wants)
+	d.queue = slices.Clone(d.wants)
 	start := r.randomBelow(max(len(contacts), 1))
 	for i := range contacts {
 		s := &supplier{Contact: contacts[(start+i)%len(contacts)], bit: 1 << i}
-		h.suppliers = append(h.suppliers, s)
+		d.suppliers = append(d.suppliers, s)
 		if !r.sources.shunned(s.ID, r.cfg.Now()) {
-			h.sound |= s.bit
+			d.sound |= s.bit
 		}
 	}
-	return h
+	return d
 }
 
 // run returns once every revision is here, or nobody is left to ask for the rest.
 // What it has fetched is durable by then.
-func (h *haul) run() error {
-	defer h.link.forget()
-	h.survey()
-	slices.SortStableFunc(h.queue, func(a, b *want) int { return cmp.Compare(a.copies, b.copies) })
-	for h.assign(); !h.complete() && h.link.Waiting() > 0; h.assign() {
-		until := h.link.Now()
-		if !h.unsynced { // or a slow supplier would keep the others' bytes off the disk
+func (d *download) run() error {
+	defer d.link.forget()
+	d.survey()
+	slices.SortStableFunc(d.queue, func(a, b *want) int { return cmp.Compare(a.copies, b.copies) })
+	for d.assign(); !d.complete() && d.link.Waiting() > 0; d.assign() {
+		until := d.link.Now()
+		if !d.unsynced { // or a slow supplier would keep the others' bytes off the disk
 			until = until.Add(forever)
 		}
-		a, ok := h.link.Next(until)
+		a, ok := d.link.Next(until)
 		var err error
 		switch _, lateSurvey := a.Request.(*wire.Survey); {
 		case !ok:
-			err = cmp.Or(h.sync(), h.link.Err())
+			err = cmp.Or(d.sync(), d.link.Err())
 		case lateSurvey:
-			h.takeSurvey(a)
+			d.takeSurvey(a)
 		default:
-			err = h.takeBlocks(a)
+			err = d.takeBlocks(a)
 		}
 		if err != nil {
-			return errors.Join(err, h.sync())
+			return errors.Join(err, d.sync())
 		}
 	}
-	return h.sync()
+	return d.sync()
 }
 
 // sync makes what has been fetched durable.
-func (h *haul) sync() (err error) {
-	if h.unsynced {
-		h.unsynced = false
-		h.link.offTheClock(func() { err = h.r.cfg.Store.Sync() })
+func (d *download) sync() (err error) {
+	if d.unsynced {
+		d.unsynced = false
+		d.link.offTheClock(func() { err = d.r.cfg.Store.Sync() })
 	}
 	return err
 }
 
-func (h *haul) complete() bool {
-	return !slices.ContainsFunc(h.wants, func(w *want) bool { return !w.done })
+func (d *download) complete() bool {
+	return !slices.ContainsFunc(d.wants, func(w *want) bool { return !w.done })
 }
 
 // survey waits for answers until one is of use, and then a little longer.
 // The dead and the stalling cost no more than that.
-func (h *haul) survey() {
-	m := &wire.Survey{Block: h.wants[0].Block}
-	for _, w := range h.wants {
+func (d *download) survey() {
+	m := &wire.Survey{Block: d.wants[0].Block}
+	for _, w := range d.wants {
 		m.Holdings = append(m.Holdings, wire.Holding{Ref: w.Ref, Bytes: true})
 	}
-	for _, s := range h.suppliers {
-		h.link.Ask(s.Contact, m, callTimeout)
+	for _, s := range d.suppliers {
+		d.link.Ask(s.Contact, m, callTimeout)
 	}
-	until, found := h.link.Now().Add(forever), false
-	for h.link.Waiting() > 0 {
-		a, ok := h.link.Next(until)
+	until, found := d.link.Now().Add(forever), false
+	for d.link.Waiting() > 0 {
+		a, ok := d.link.Next(until)
 		if !ok {
 			return
 		}
-		if h.takeSurvey(a) && !found {
-			until, found = h.link.Now().Add(patience), true
+		if d.takeSurvey(a) && !found {
+			until, found = d.link.Now().Add(patience), true
 		}
 	}
 }
 
 // takeSurvey reports whether a sound supplier has claimed anything.
-func (h *haul) takeSurvey(a rpc.Answer) (useful bool) {
+func (d *download) takeSurvey(a rpc.Answer) (useful bool) {
 	m, err := rpc.As[*wire.Surveyed](a)
-	if err != nil || len(m.Custody) != len(h.wants) {
+	if err != nil || len(m.Custody) != len(d.wants) {
 		return false
 	}
-	s := h.supplier(a)
-	for i, w := range h.wants {
+	s := d.supplier(a)
+	for i, w := range d.wants {
 		if m.Custody[i] == wire.Has {
 			w.holders |= s.bit
 			w.copies = max(w.copies, bits.OnesCount32(w.holders))
-			useful = h.sound&s.bit != 0
+			useful = d.sound&s.bit != 0
 		}
 	}
 	return useful
 }
 
-func (h *haul) supplier(a rpc.Answer) *supplier {
-	return h.suppliers[slices.IndexFunc(h.suppliers, func(s *supplier) bool { return s.ID == a.From.ID })]
+func (d *download) supplier(a rpc.Answer) *supplier {
+	return d.suppliers[slices.IndexFunc(d.suppliers, func(s *supplier) bool { return s.ID == a.From.ID })]
 }
 
 // assign gives a batch to each supplier that has none.
-func (h *haul) assign() {
-	for _, s := range h.suppliers {
-		if s.batch != nil || h.batches == maxBatches {
+func (d *download) assign() {
+	for _, s := range d.suppliers {
+		if s.batch != nil || d.batches == maxBatches {
 			continue
 		}
-		atOnce := h.r.sources.atOnce(s.ID)
+		atOnce := d.r.sources.atOnce(s.ID)
 		m, bytes, most := new(wire.FetchBlocks), 0, min(batchBytes, atOnce)
-		for _, w := range h.queue {
-			holders := cmp.Or(w.holders&h.sound, w.holders)
-			if w.asked || w.done || holders&s.bit == 0 || h.arrived(w) {
+		for _, w := range d.queue {
+			holders := cmp.Or(w.holders&d.sound, w.holders)
+			if w.asked || w.done || holders&s.bit == 0 || d.arrived(w) {
 				continue
 			}
 			if len(s.batch) == wire.MaxBlocks || len(s.batch) > 0 && bytes+int(w.Size) > most {
@@ -173,25 +173,25 @@ func (h *haul) assign() {
 			s.batch, m.Refs = append(s.batch, w), append(m.Refs, w.Ref)
 		}
 		if bytes > atOnce {
-			s.due = h.link.Now().Add(timeoutFor(bytes))
+			s.due = d.link.Now().Add(timeoutFor(bytes))
 			m.Part, s.parts, bytes = 1, make([]byte, 0, bytes), wire.PieceBytes
 		}
 		if s.batch != nil {
-			h.batches++
-			h.link.Ask(s.Contact, m, timeoutFor(bytes))
+			d.batches++
+			d.link.Ask(s.Contact, m, timeoutFor(bytes))
 		}
 	}
 }
 
 // arrived notices a revision that has come some other way, or is wanted no more.
-func (h *haul) arrived(w *want) bool {
-	e, err := h.r.cfg.Store.Entry(w.Ref)
+func (d *download) arrived(w *want) bool {
+	e, err := d.r.cfg.Store.Entry(w.Ref)
 	w.done = e.Held || gone(err)
 	return w.done
 }
 
 // takePart asks for the next part of a revision, or else returns the answer that all of them amount to.
-func (h *haul) takePart(s *supplier, a rpc.Answer) (_ rpc.Answer, last bool) {
+func (d *download) takePart(s *supplier, a rpc.Answer) (_ rpc.Answer, last bool) {
 	asked := a.Request.(*wire.FetchBlocks)
 	m, err := rpc.As[*wire.Blocks](a)
 	if asked.Part == 0 || err != nil || len(m.Blocks) != 1 || len(m.Blocks[0].Bytes) == 0 {
@@ -199,7 +199,7 @@ func (h *haul) takePart(s *supplier, a rpc.Answer) (_ rpc.Answer, last bool) {
 	}
 	s.parts = append(s.parts, m.Blocks[0].Bytes...)
 	if len(s.parts) == asked.Part*wire.PieceBytes && len(s.parts) < int(s.batch[0].Size) {
-		h.link.Ask(s.Contact, &wire.FetchBlocks{Refs: asked.Refs, Part: asked.Part + 1}, timeoutFor(wire.PieceBytes))
+		d.link.Ask(s.Contact, &wire.FetchBlocks{Refs: asked.Refs, Part: asked.Part + 1}, timeoutFor(wire.PieceBytes))
 		return a, false
 	}
 	a.Reply = &wire.Blocks{Blocks: []wire.Bytes{{Bytes: s.parts}}}
@@ -207,21 +207,21 @@ func (h *haul) takePart(s *supplier, a rpc.Answer) (_ rpc.Answer, last bool) {
 }
 
 // takeBlocks returns an error only if our own store fails.
-func (h *haul) takeBlocks(a rpc.Answer) error {
-	s := h.supplier(a)
-	a, last := h.takePart(s, a)
+func (d *download) takeBlocks(a rpc.Answer) error {
+	s := d.supplier(a)
+	a, last := d.takePart(s, a)
 	if !last {
 		return nil
 	}
-	batch, dragged := s.batch, s.parts != nil && h.link.Now().After(s.due)
+	batch, dragged := s.batch, s.parts != nil && d.link.Now().After(s.due)
 	s.batch, s.parts = nil, nil
-	h.batches--
+	d.batches--
 	for _, w := range batch {
 		w.asked, w.holders = false, w.holders&^s.bit
 	}
 	m, err := rpc.As[*wire.Blocks](a)
 	if err != nil || len(m.Blocks) != len(batch) {
-		h.shun(s)
+		d.shun(s)
 		return nil
 	}
 	served := 0
@@ -230,42 +230,42 @@ func (h *haul) takeBlocks(a rpc.Answer) error {
 		if len(bytes) == 0 {
 			continue
 		}
-		h.r.progress.moved.Add(uint64(len(bytes)))
-		gained, err := h.r.cfg.Store.AddBytes(w.Ref, bytes)
+		d.r.progress.moved.Add(uint64(len(bytes)))
+		gained, err := d.r.cfg.Store.AddBytes(w.Ref, bytes)
 		if gained {
-			h.r.noteRestored(w.Ref)
+			d.r.noteRestored(w.Ref)
 		}
 		if errors.Is(err, proof.ErrContent) {
-			h.r.Blame(s.ID, w.Ref, err)
-			h.shun(s)
+			d.r.Blame(s.ID, w.Ref, err)
+			d.shun(s)
 			return nil
 		} else if err != nil && !gone(err) {
 			return fmt.Errorf("fetch %v: %w", w.Ref, err)
 		}
-		w.done, h.unsynced = true, true
+		w.done, d.unsynced = true, true
 		served++
 	}
 	if served < len(batch) || dragged {
-		h.sound &^= s.bit
-		h.r.sources.failed.Put(s.ID, h.r.cfg.Now())
+		d.sound &^= s.bit
+		d.r.sources.failed.Put(s.ID, d.r.cfg.Now())
 	} else {
-		h.r.sources.failed.Delete(s.ID)
+		d.r.sources.failed.Delete(s.ID)
 	}
 	return nil
 }
 
-// shun asks no more of s in this haul, and in later ones only as a last resort.
-func (h *haul) shun(s *supplier) {
-	h.r.sources.failed.Put(s.ID, h.r.cfg.Now())
-	for _, w := range h.wants {
+// shun asks no more of s in this download, and in later ones only as a last resort.
+func (d *download) shun(s *supplier) {
+	d.r.sources.failed.Put(s.ID, d.r.cfg.Now())
+	for _, w := range d.wants {
 		w.holders &^= s.bit
 	}
 }
 
 // fewestCopies returns the number of copies of the scarcest revision that has any.
-func (h *haul) fewestCopies() int {
-	fewest := len(h.suppliers) + 1
-	for _, w := range h.wants {
+func (d *download) fewestCopies() int {
+	fewest := len(d.suppliers) + 1
+	for _, w := range d.wants {
 		if w.copies > 0 {
 			fewest = min(fewest, w.copies)
 		}
