@@ -80,9 +80,12 @@ Measured on four cores of a busy machine, one run each, beside 500 reads and 60 
 More writes are saved than before, but **reads are much slower**. We took that for the price of no longer turning writes away while reads wait in the socket. But to do so again cost a quarter of the writes, and left the median read at 319 ms.
 To answer heads ahead of the queue as well gave 221 ms. We kept neither.
 The queue is not the cause. In the first two phases alone, `ac73bdf` gave 13 and 512 ms; `0ccffe0`, which still had strain, gave 262 and 3,736 ms and missed 75% of writes; and the queue gave 401 and 2,392 ms and missed two writes of 1,302.
-Between the first two, signatures got dearer, writes stopped sharing a worker, and the rations changed. We have not told those apart.
 
 Before there was any ration for datagrams, half of all reads and 2,260 writes of 3,019 were missed. With streams alone from one address, read p99 was 25 to 56 ms and no write was missed; from 256 addresses it was 385 and 639 ms, and a third or more were.
+
+The slow reads began with `d5fc91e`, which gave known nodes a ration of key derivations of their own, and they come from the datagrams alone: with only the streams, p99 was 67 ms. The attacker here is a seated peer.
+One cause was that copies of its junk passed for repetitions, so they were decrypted and never held against it. Mending that took the median read of a 20 s run from 139 and 118 ms to 36 and 52 (two alternating pairs, on a very busy machine). It left p99 at 1.2 to 1.8 s, so it is not the whole cause.
+In a profile after that, the goroutine that empties the socket had half the processor time that it once had, and the rest went mostly on writes, which are no longer turned away.
 
 ## What is left
 
@@ -94,6 +97,3 @@ Before there was any ration for datagrams, half of all reads and 2,260 writes of
 - Handshakes and TCP's acknowledgements are not counted against `--max-bandwidth`.
 
 The entry that had the earlier runs in full was `floods.md`, last in `265e570`. The budget by halves and the first ration were last in `1cb0dfd`.
-
-The slow reads began with `d5fc91e`, which gave known nodes a ration of key derivations of their own, and they come from the datagrams alone: with only the streams, p99 was 67 ms. The attacker here is a seated peer.
-One cause was that copies of its junk passed for repetitions, so they were decrypted and never held against it. Mending that took the median read of a 20 s run from 139 and 118 ms to 36 and 52 (two alternating pairs, on a very busy machine). It left p99 at 1.2 to 1.8 s, so it is not the whole cause.
