@@ -30,6 +30,7 @@ If all calls get slower for good, the limit falls to that light load, learns the
 It keeps the gate's rule for [telling a stall from an overload](load.md), except that the queue must *grow*: `add` keeps a long queue on a slow line, and must never be refused.
 
 **After "busy".** Members used to tell callers what share of calls to hold back. Now they only refuse. A caller retries out of its budget, and when that is spent it leaves the cohort alone for about twice the time that the refusal took.
+It then also holds new writes back for as long as its reads of that cohort take over twice their least round trip.
 
 **When to hedge.** When a request has taken longer than others of its size lately do, by their mean and four deviations, and the budget allows. If more than two sources are late together, the cause is one that they share, and only one hedge goes, to try that out; each further one waits 16 times as long.
 We had once rejected a budget, since false hedges would spend it and starve the reads that met a real staller. So it also gains a token a second.
@@ -55,9 +56,10 @@ and has the [servers' new queues](../docs/design.md#at-a-server) too, except in 
 | `slow`, likewise | 2.5, 26; 11, 71 | 3.2, **43**; 15, 90 |
 | `crowd`: p50; p99 in the first 10 s; the worst p99 of a later 10 s | 178; 1,212; 393 | 166; **1,491**; 258 |
 | 15,000 reads and 2,000 writes a second from two clients: reads served in the first 10 s | 85,000 | 113,000 |
-| `many`: reads served of 75,034; writes saved of 10,109 | all; 2,239 | **50,031**; 2,817 |
+| `many`, two runs each: reads missed in the first 10 s; in the next 10 s | none; none | **17 and 24%**; none |
+| the same: writes saved of 10,109 | 1,338 and 2,119 | 1,266 and 833 |
 
-**`many` is worse.** Members used to have writes held back before any read had waited long. A caller now learns of an overload only from a refusal, and by then reads are being refused too.
+**`many` is worse at its start.** Members used to have writes held back before any read had waited long. A caller now learns of an overload only from a refusal, and by then the members are seconds behind.
 Small reads in `world` are slower because they now wait to be confirmed. The slowest large reads of its storm, and a crowd's first seconds, are slower as well, and we have not found out why. Repair did not end in either storm.
 
 On loopback, just before and after the first of these changes, a get of 4 KB cost 250 and 255 CPU-µs, and one of 512 KB 1,573 and 1,496. That is within the noise.
@@ -67,6 +69,8 @@ What we got wrong:
 
 - **The limit ran away under overload,** to 5,000 reads at once, and the client collapsed. It took a call for lightly loaded if few were running when it *began*, which is true of the first in every batch. The load must now stay light until the call ends.
 - **A read that busy members left unconfirmed did not count as refused,** so nothing held such reads back, and in `many` they were 54% of all. Backing off for those too made it 15%.
+- **We thought that backing off would be enough for `many`.** It missed 33 to 69% of its reads, for as long as it ran, since writes came back after every rest. Holding them back by the reads' delay brought that to 6 to 12%.
+  Two attempts at the rest did worse, in one run each, and were dropped: letting reads wait out the first 5 s missed 25%, and a mark on heads that had queued for 100 ms missed 26%.
 - **Waiting 16 times as long whenever three sources were late** suited a slow line, but in `world` three narrow uplinks are common. One hedge now goes at once, and if it overtakes the rest, they are hedged too.
 - The budget started full, by a slip, during the runs marked \*.
 - This is not less code. With the timeouts of slow lines, the calling side grew by about a thousand lines.

@@ -66,7 +66,7 @@ type Limit struct {
 	heavyAt  time.Time                          // when a call last began under a load that was not light
 	usual    time.Duration                      // and that they take now
 
-	backlog      int // the calls in progress when the backlog was last judged; zero if there is none
+	backlog      int // the most calls that were in progress when the backlog was judged; zero if there is none
 	judgeAt      time.Time
 	recoveredAt  time.Time // when the last stall's grace ends
 	overloadEnds time.Time
@@ -136,6 +136,12 @@ func (l *Limit) Poll(now time.Time) (aliveAt time.Time) {
 func (l *Limit) Leave(now time.Time, t *Turn, size int, ending Ending) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if t.in != &l.queue && ending != Unanswered && now.Sub(later(l.aliveAt, t.since)) >= stallAfter {
+		l.recoveredAt = now.Add(stallGrace) // a stall ends here
+	}
+	if ending == Busy && now.Before(l.recoveredAt) {
+		ending = Answered // the members are working off the same backlog
+	}
 	switch t.in {
 	case &l.running:
 		l.adapt(t, now.Sub(t.since), size, ending)
@@ -238,7 +244,7 @@ func (l *Limit) judgeBacklog(now time.Time) {
 	case l.backlog > 0 && l.calls() > max(l.backlog+l.backlog/16, fewCalls) && !now.Before(l.recoveredAt):
 		l.overloadEnds = now.Add(backlogGrace)
 	default:
-		l.backlog, l.judgeAt = l.calls(), now.Add(backlogGrace)
+		l.backlog, l.judgeAt = max(l.backlog, l.calls()), now.Add(backlogGrace)
 	}
 }
 

@@ -109,6 +109,23 @@ func TestAStallAtHalfLoadCostsNoCall(t *testing.T) {
 	}
 }
 
+// The members say "busy" for two seconds after they wake, and only then work off what has queued.
+func TestAStallCostsNoCallThoughMembersAreBusyAfterIt(t *testing.T) {
+	from, until := time.Unix(2, 0), time.Unix(4, 0)
+	r := newTrial(testLimit, func(now time.Time) (time.Time, Ending) {
+		switch {
+		case now.Before(from) || now.After(until.Add(2*time.Second)):
+			return now.Add(20 * time.Millisecond), Answered
+		case now.Before(until):
+			return until, Busy
+		}
+		return now.Add(500 * time.Millisecond), Busy
+	}).offer(750, 10*time.Second)
+	if r.refused > 0 || r.lastWait > 0 {
+		r.fail(t)
+	}
+}
+
 func TestAnOverloadIsRefusedAtOnceAndKeepsItsThroughput(t *testing.T) {
 	for _, period := range []time.Duration{time.Millisecond / 4, 3 * time.Millisecond, 30 * time.Millisecond} {
 		capacity := int(time.Second / period)
