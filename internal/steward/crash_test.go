@@ -5,7 +5,6 @@ package steward_test
 import (
 	"context"
 	"encoding/json"
-	"flag"
 	"fmt"
 	"io"
 	"os"
@@ -32,8 +31,6 @@ type child struct {
 
 func TestMain(m *testing.M) {
 	if os.Getenv(childVariable) == "" {
-		// The tests mostly wait on timers, so the number of cores is no guide.
-		flag.Set("test.parallel", "4")
 		os.Exit(m.Run())
 	}
 	go func() { // do not outlive the test
