@@ -126,6 +126,23 @@ func TestAStallCostsNoCallThoughMembersAreBusyAfterIt(t *testing.T) {
 	}
 }
 
+// A read that had heard from a few members before they stopped ends without the rest.
+func TestAStallCostsNoCallThoughAFewEndDuringIt(t *testing.T) {
+	from, until, work, few := time.Unix(2, 0), time.Unix(4, 0), oneAtATime(time.Millisecond), 0
+	r := newTrial(testLimit, func(now time.Time) (time.Time, Ending) {
+		if now.After(from) && now.Before(until) {
+			if few++; few <= 2 {
+				return now.Add(time.Duration(few) * 700 * time.Millisecond), Answered
+			}
+			now = until
+		}
+		return work(now)
+	}).offer(750, 12*time.Second)
+	if r.refused > 0 || r.lastWait > 0 {
+		r.fail(t)
+	}
+}
+
 func TestAnOverloadIsRefusedAtOnceAndKeepsItsThroughput(t *testing.T) {
 	for _, period := range []time.Duration{time.Millisecond / 4, 3 * time.Millisecond, 30 * time.Millisecond} {
 		capacity := int(time.Second / period)
