@@ -140,6 +140,17 @@ func (l *line) putAndGet(size int) {
 	l.wantFile(path+".back", data)
 }
 
+// where wants every member to be seen to hold a block, however long their copies take to come.
+func (l *line) where(size int) {
+	path, _ := l.file(size)
+	l.succeed(l.town.name, "put", l.name, path)
+	time.Sleep(marked)
+	var where struct{ Holders []string }
+	if r := l.succeed(l.name, "where", l.name, "--json"); r.decode(&where) == nil && len(where.Holders) != 7 {
+		l.t.Errorf("%s: members are blamed for a slow line: %v", l.name, r)
+	}
+}
+
 // addAndRestore also wants the progress that is shown to move. A transfer of up to two chunks has no other steps.
 func (l *line) addAndRestore(addFrom string, size int) {
 	path, data := l.file(size)
@@ -252,6 +263,9 @@ func TestNoCallFailsWhileItsBytesAreMovingAndAllOthersDo(t *testing.T) {
 	on("1mbit", shallow, func(l *line) { l.failingPut(func() { l.sh("ip -n %sr link set br0 down", l.name) }) })
 	on("1mbit", shallow, func(l *line) { l.failingPut(func() { l.shape("4kbit", shallow) }) })
 
+	if *long {
+		on("1mbit", shallow, func(l *line) { l.where(mib) })
+	}
 	for _, mbit := range []int{1, 5, 20, 50} {
 		for _, queue := range []string{"20ms", deep} {
 			if rate := fmt.Sprint(mbit, "mbit"); *long {
