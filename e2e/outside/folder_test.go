@@ -36,6 +36,7 @@ func TestRestoreBringsBackWhatIsLeftAndNamesTheRest(t *testing.T) {
 	for _, peer := range peers {
 		n.flip(peer, within(files[lost]))
 	}
+	l.bereft = true
 	n.start(peers...)
 	l.works("beside the loss")
 	n.kill(peers[:2]...)

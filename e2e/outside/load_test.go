@@ -21,6 +21,7 @@ var busy = []string{"atlas", "ballad", "census"}
 type load struct {
 	net     *network
 	faults  reach       // how far beyond f the test goes
+	bereft  bool        // a saved revision has been destroyed everywhere
 	cramped atomic.Bool // more than f disks of a cohort may be full
 	stopped atomic.Bool
 	clients sync.WaitGroup

@@ -128,7 +128,7 @@ func fillThree(t *testing.T) (l *load, restart func(flags ...string)) {
 func (l *load) awaitFull() {
 	l.net.t.Helper()
 	l.await("writes fail for want of room", func(c *call) bool { return c.Op == put && strings.Contains(c.Said, "disk full") })
-	l.await("fresh reads work", func(c *call) bool { return c.Fresh || c.Code == absent })
+	l.await("reads go on", func(c *call) bool { return c.readsNewest() || l.foundTombstone(c) }) // unconfirmed, if the term waits for room
 	l.net.awaitVerdict(degraded, "cannot save writes")
 }
 
@@ -149,7 +149,10 @@ func TestThreeFullDisksLoseNothing(t *testing.T) {
 	if slices.ContainsFunc(l.net.findings(), func(f finding) bool { return f.Kind == "write-off" }) {
 		t.Fatalf("terms were written off, though all their members answer: %+v", l.net.look("status"))
 	}
-	l.net.awaitVerdict(degraded, "cannot save writes")
+	if i := slices.IndexFunc(l.calls(), func(c *call) bool { return c.Gap }); i >= 0 {
+		t.Errorf("nothing is missing, and yet %+v", l.calls()[i])
+	}
+	l.awaitFull()
 	restart("--max-disk", "0")
 	l.works("with room again")
 	l.finish(0)

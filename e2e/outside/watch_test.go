@@ -132,6 +132,9 @@ func (l *load) endsWell() {
 	if len(running) < 7 || slices.ContainsFunc(n.withRole("steward"), (*node).isOut) {
 		state = degraded
 	}
+	if l.bereft {
+		state = damaged
+	}
 	mayWriteOff := l.faults != withinF || n.hadLongAbsence()
 	eventually(n.t, "the verdict is the true one", func() error {
 		k := n.look("status")
