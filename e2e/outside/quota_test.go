@@ -46,12 +46,13 @@ func TestUnfinishedWritesSpendAQuotaUntilTheyArePruned(t *testing.T) {
 		})
 	}
 	// A gateway sends large writes one at a time until it has measured its line, so each draft has its own.
-	// A writer who is new asks for a permit first, and so leaves nothing behind; so each writes before.
+	// A writer who has not written lately asks for a permit first, and leaves nothing behind; so each has just written.
 	var gateways []*network
 	for range 7 {
-		gateway := tenant.net.through(tenant.net.newShell().home, "--timeout", callTimeout)
-		gateways = append(gateways, gateway)
-		for range 10 {
+		gateways = append(gateways, tenant.net.through(tenant.net.newShell().home, "--timeout", callTimeout))
+	}
+	for range 10 {
+		for _, gateway := range gateways {
 			eventually(t, "a first block is saved", func() error {
 				c := &call{Client: gateway.Gateway, Op: put, Block: "first", Metered: true}
 				if tenant.call(gateway.newBrowser(), c, 16); !c.saved() {
