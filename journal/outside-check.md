@@ -11,7 +11,13 @@ and the rules in `watch_test.go` judge each look against the calls and the fault
 
 That is the whole check. The slow lines need root, `ip` and `tc`. Without `-long` it is the short part that `go test ./...` runs, which takes no looks.
 
-RESULT
+**With the programs of 24294da, run once, 55 of 58 tests passed.** It took 587 s on 8 busy cores, and judged 98,988 calls and 2,572 looks. No call broke a promise where it applies.
+
+| test that failed | why |
+|---|---|
+| `SpoiledConnections` | **Open.** A gateway's metric said `ok` once while its own writes had been refused for 10 s, over connections that the test swallows. The members were well, and other clients' writes were saved 5 s before and 4 s after. The test had passed at a54bdfb. |
+| `UnfinishedWritesSpendAQuota` | Its setup left only four of seven writes unfinished. That is mended, and it then passed. |
+| `AnErrorNamesItsTrueCause` | Its paused nodes woke, in the second in which the shell that had started the run ended. Linux does that to an orphaned process group, so use `setsid` for a run in the background. It had passed at a54bdfb. |
 
 ## Each promise, and its test
 
@@ -69,6 +75,8 @@ It has been made five times. No call has ever returned unproven bytes or gone be
 | third | 10cb90c | 60,085 | all 33 passed, after one fault in a rehearsal |
 | fourth | 82a2579 | 76,096 | all 39 passed |
 | fifth | 077368d | 75,078 | 8 of 41 failed, six of them through a flaw in the suite; the new tests found more |
+| | a54bdfb | 97,154 | 4 of 58 failed: two for faults, two for wrong expectations |
+| | 24294da | 98,988 | 3 of 58 failed, as above |
 
 | check | what was wrong | what was done |
 |---|---|---|
@@ -81,7 +89,8 @@ It has been made five times. No call has ever returned unproven bytes or gone be
 | fifth | **The verdict was `ok` just after every disk had been wiped.** The survey read the ledger before the incomplete term was issued, and the seats after it had opened. Three tests caught it by chance, and 5 of 12 `status` commands that were frozen midway said it. | Mended, and `ASlowStatusIsNotOk` holds it. |
 | fifth | **Three full disks made a false loss.** They could not finish a handover, so the ledger wrote off terms whose members all answered, four times in three minutes. | The term now waits for room or a replacement. |
 | fifth | A gateway that was paused for over 10 s reset 36 connections whose requests had arrived. | Mended. |
-SLOW
+| fifth | **A write-off came 11 s after the missing members had returned,** because those who were to copy from them had fallen asleep. | Mended after 24294da. |
+| fifth | With a queue of 10 s on a line of 20 Mbit/s, 47 of a gateway's 160 writes were refused. `where` gave up on a healthy block of 1 MiB at 1 and 5 Mbit/s. | [Both go by progress now.](slow-lines.md) |
 | fifth | `prune` did not mention a gap, and four statements in the documents were wrong or missing. | Mended. |
 
 ### On real machines
@@ -104,9 +113,10 @@ The machines were 80 to 90% busy and the schedules differed, so the rows are no 
 
 - We expected exit code 6 from a put that has sent nothing, 7 for an edited genesis, and a read of a deleted block to succeed with no lease. The programs were right each time.
   The first repair of that last test accepted any of the block's tombstones; now no saved write may outrank the one that is named.
-- Twice the quota's test failed to leave its seven writes unfinished. A new writer asks for a permit first, and a new gateway sends large writes one at a time. Each write now has a gateway that has written before.
+- Three times the quota's test failed to leave its seven writes unfinished. A writer who has not written lately asks for a permit first, and a new gateway sends large writes one at a time. Each write now has a gateway that has just written.
 - We suspected that two short absences, end to end, would let stale reads pass for fresh. They do not. We then expected the verdict to be `ok` after them, and it is not:
   with the timings of `up` an incomplete term is written off after 25 s, not 40, and a write-off counts for good though everybody has returned.
+- We expected fresh reads from a cohort with three full disks. Its next term may have to wait for room, so the test now asks for reads, and for no gap.
 - The test of slow lines let threads end inside a namespace, and Linux then killed the nodes that those threads had started. Six tests failed of that at 077368d.
 - We took `status` for blind to nodes whose clocks are ahead. Our false clock had moved `time.Now` and not the kernel's timestamps on packets, so every datagram looked old.
 
