@@ -2,7 +2,7 @@
 
 **What ships.** Admitted peers and stewards have memory and connections that strangers cannot reach. Among strangers nothing is taken back by a timeout: anybody may hold anything while there is room,
 and when there is none the slowest holder is evicted. A request takes memory only as its bytes arrive. Handshakes and key derivations go first to the addresses that have had fewest.
-A sender of junk is fined by being left unread. [The design](../docs/design.md#at-a-server) has the table, and [load](load.md) the queues.
+A sender of junk is penalised by being left unread. [The design](../docs/design.md#at-a-server) has the table, and [load](load.md) the queues.
 
 ## The problem
 
@@ -49,16 +49,16 @@ crashed no node (all measured, one run each, with variants of the tests that are
 | Decode the first kilobytes, and refuse a bloated proof unread | Not built. A well-formed forgery with a megabyte of bytes costs the same. |
 | Ban an address | Not built. It lets an attacker shut out everyone behind the same NAT. |
 | A filter in the kernel | Not built. It could go only by address, which can be forged. |
-| **Fine the identity, and ration new identities** | A fine is time for which the sender's streams go unread, so it costs the victim nothing. |
+| **Penalise the identity, and ration new identities** | A penalty is time for which the sender's streams go unread, so it costs the victim nothing. |
 
 What no honest sender does costs 5 s. "Busy" costs 10 ms more each time in a row, and half a second at most. A full disk or a spent quota costs nothing: two large writes refused for those reasons used to mark an honest address.
-A new identity sheds its fines, but needs a handshake or a key derivation. The first ration had a reserve for modest addresses, which a hundred of them could drain. Now an address must leave more tokens the more it has had.
+A new identity sheds its penalties, but needs a handshake or a key derivation. The first ration had a reserve for modest addresses, which a hundred of them could drain. Now an address must leave more tokens the more it has had.
 
-With eight attackers on 32 idle cores (`flood.toml`), fines took read p99 from 48 ms to between 4.4 and 5.0, where the calm was 6 to 10. Of 1,040,000 proofs a second that they tried for, 59,000 had arrived, and then 16,000 to 19,000.
+With eight attackers on 32 idle cores (`flood.toml`), penalties took read p99 from 48 ms to between 4.4 and 5.0, where the calm was 6 to 10. Of 1,040,000 proofs a second that they tried for, 59,000 had arrived, and then 16,000 to 19,000.
 **The peer that seemed to reach 213 MiB was an attacker**, which the lab had taken for an honest one.
 
 **Whose proofs are checked.** To charge the collection that a request names lets anyone drain it with forgeries. To charge only for checks that pass is no better, since old proofs can be replayed.
-So a check is paid for afterwards: by the collection if it brought something new, and otherwise by its sender and the strangers' pool. We expected fines to be enough, but replays draw none, and 26,000 a second still arrived; so strangers' proofs have a pool of 50 a second.
+So a check is paid for afterwards: by the collection if it brought something new, and otherwise by its sender and the strangers' pool. We expected penalties to be enough, but replays draw none, and 26,000 a second still arrived; so strangers' proofs have a pool of 50 a second.
 A writer's first request looks like a flood's, and nearly always lost to it until newcomers were given a pool of their own.
 
 **Under `--max-bandwidth`,** short replies could once pass the limit without end: 321 kB/s against a limit of 100, and then 40 once they had a share of their own. The first version of that would have got an honest peer evicted,
