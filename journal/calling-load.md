@@ -55,7 +55,8 @@ and has the [servers' new queues](../docs/design.md#at-a-server) too, except in 
 | `paused`, at 100 reads and 20 writes a second: reads; writes | 2.8, 82; 12, 125 | 3.4, 69; 18, 133 |
 | `slow`, likewise | 2.5, 26; 11, 71 | 3.2, **43**; 15, 90 |
 | `crowd`: p50; p99 in the first 10 s; the worst p99 of a later 10 s | 178; 1,212; 393 | 166; **1,491**; 258 |
-| 15,000 reads and 2,000 writes a second from two clients: reads served in the first 10 s | 85,000 | 113,000 |
+| 15,000 reads and 2,000 writes a second from two clients: reads served in the first 10 s | 85,000; and 74,000 | 113,000 when run in turn; **61,000** side by side |
+| `stall`, cut to 14 s, four runs: reads missed | not run | none |
 | `many`, two runs each: reads missed in the first 10 s; in the next 10 s | none; none | **17 and 24%**; none |
 | the same: writes saved of 10,109 | 1,338 and 2,119 | 1,266 and 833 |
 
@@ -72,6 +73,7 @@ What we got wrong:
 - **We thought that backing off would be enough for `many`.** It missed 33 to 69% of its reads, for as long as it ran, since writes came back after every rest. Holding them back by the reads' delay brought that to 6 to 12%.
   Two attempts at the rest did worse, in one run each, and were dropped: letting reads wait out the first 5 s missed 25%, and a mark on heads that had queued for 100 ms missed 26%.
 - **Waiting 16 times as long whenever three sources were late** suited a slow line, but in `world` three narrow uplinks are common. One hedge now goes at once, and if it overtakes the rest, they are hedged too.
+- **A stall went unnoticed if a few reads ended during it,** unconfirmed. Its backlog then passed for an overload, and up to 800 reads were refused in about half of the runs. A quarter of a second in which no call ends now marks one.
 - The budget started full, by a slip, during the runs marked \*.
 - This is not less code. With the timeouts of slow lines, the calling side grew by about a thousand lines.
 

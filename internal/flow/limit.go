@@ -136,7 +136,7 @@ func (l *Limit) Poll(now time.Time) (aliveAt time.Time) {
 func (l *Limit) Leave(now time.Time, t *Turn, size int, ending Ending) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if t.in != &l.queue && ending != Unanswered && now.Sub(t.since) >= stallAfter && now.Sub(l.aliveAt) >= backlogWait {
+	if t.in != &l.queue && ending != Unanswered && now.Sub(later(l.aliveAt, t.since)) >= backlogWait {
 		l.recoveredAt = now.Add(stallGrace) // a stall ends here, though a few calls may have ended during it
 	}
 	if ending == Busy && now.Before(l.recoveredAt) {
