@@ -17,7 +17,7 @@ That is the whole check. The slow lines need root, `ip` and `tc`. Without `-long
 |---|---|
 | `SpoiledConnections` | **Open.** A gateway's metric said `ok` once while its own writes had been refused for 10 s, over connections that the test swallows. The members were well, and other clients' writes were saved 5 s before and 4 s after. The test had passed at a54bdfb. |
 | `UnfinishedWritesSpendAQuota` | Its setup left only four of seven writes unfinished. That is mended, and it then passed. |
-| `AnErrorNamesItsTrueCause` | Its paused nodes woke, in the second in which the shell that had started the run ended. Linux does that to an orphaned process group, so use `setsid` for a run in the background. It had passed at a54bdfb. |
+| `AnErrorNamesItsTrueCause` | Its paused nodes woke, in the second in which the shell that had started the run ended. Linux does that to an orphaned process group, so use `setsid` for a run in the background. It passed at 5573ffe. |
 
 ## Each promise, and its test
 
