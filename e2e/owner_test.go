@@ -29,7 +29,7 @@ func TestPrunedRevisionsDoNotComeBackFromOldDisks(t *testing.T) {
 		_, _ = testbed.Ask[*wire.Ack](t.Context(), n.Bed, m.Contact, &wire.Publish{Copy: wire.Copy{Proof: *draft.Proof, Bytes: content("draft")}})
 	}
 	time.Sleep(3 * n.Genesis.Timing.Reconcile.Std())
-	n.read(order.Proof, client.GetOptions{Strict: true})
+	n.readAfterLoss(order.Proof)
 	for _, m := range members {
 		if !n.entry(m, draft.Proof).IsZero() {
 			t.Errorf("%s has the pruned revision", m)
