@@ -3,7 +3,7 @@
 **What ships.** When a block is [hot](hot-threshold.md), each member recruits from 16 to 1,024 other peers as caches, and its heads name some of them in place of the bytes. Heads always come from the cohort, and each piece of a block proves itself, so a cache cannot make a read stale or wrong.
 The pieces spread through four trees of caches, one for each *stripe* of the block. A member holds its vote on a new revision until most of its caches have it. The code is [`peer/hot`](../internal/peer/hot).
 
-The figures are from commits up to `753a175`. Readers and caches have since been given one shared way to fetch pieces, and members now measure their uplinks.
+Except where a later one is named, the figures are from commits up to `753a175`. Readers and caches have since been given one shared way to fetch pieces, and members now measure their uplinks.
 
 ## The problem
 
@@ -78,6 +78,24 @@ A tenth of the caches lie, and a twentieth die at once. Each cell is the worst o
 | `-cohort 50 -times 35 -peers 8000 -known 1600`: 12 Gbit/s | 2,875 | 2 | 230 | 276 | 259 |
 
 Pieces have a price when nothing is hot. With 16 near peers capped at 50 Mbit/s, half as many reads took over 284 ms as with whole copies. But p99 was 695 and 896 ms against 609 and 721, and a call took a quarter more processor time.
+
+## Noticing a crowd that asks for pieces
+
+The shared fetcher made a crowd's arrival slower: p99 of `crowd` went from about 600 ms at `ac73bdf` to about 1,000. Traces of every slow read, and of every cache's fetches, showed why.
+
+- **Members noticed the crowd late.** Readers no longer ask for a distant block whole, so only their requests for pieces counted, and the first caches were recruited after 130 to 230 ms, not 60. A member with a declared limit now counts the whole block when a query asks for bytes that will not fit, and recruits after 70 to 85 ms.
+- **The first caches waited behind readers who were then sent away.** Those had queued for up to 400 ms in the meantime. On noticing a crowd the member forgot its queue, but let everyone in it sleep on. It now wakes them.
+- **A parent that denied having the pieces was asked four times,** over 600 ms, before the next source was. It now loses its preference at the first denial.
+- **Readers asked the first head's two caches for all eight pieces.** Until enough heads have come, they now ask each for one. Caches also wait 500 ms again, not 375, before they ask a second parent.
+
+| read p99, ms | `3cc1494` | with these changes |
+|---|---|---|
+| `crowd`, measured on four cores, alternately, seeds 1 and 2 | 999, 967 | 655, 606 |
+| its first 10 s | 1,507, 1,458 | 1,065, 1,065 |
+| runs of 10 s on a busier machine, five seeds, a few commits earlier | 1,393, 1,344, 1,344, 1,114, 1,163 | 1,344, 1,147, 1,114, 1,229, **1,688** |
+| the first quarter second, simulated (`-cohort 5`), the mean of 16 seeds | 1,528 | 1,413, and lower in 14 |
+
+The changes were measured together. One run is too noisy to tell them apart: the cohort, and so the liars in it, differ from run to run, and the short runs show no gain on average. A write took about 1,100 ms at worst, against 1,000.
 
 ## What failed
 

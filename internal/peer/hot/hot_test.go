@@ -550,3 +550,44 @@ func TestAWriteJustAfterACrowdArrivesDoesNotEndIt(t *testing.T) {
 		}
 	})
 }
+
+func TestReadersWhoWillAskForPiecesShowACrowdByTheirQueries(t *testing.T) {
+	inVillage(t, 20, func(v *village) {
+		c, member := v.newest.Load(), v.nodes[v.route.Contact(0).ID]
+		ref := c.Proof.Proposal.Ref()
+		for range 30 {
+			member.Query(&wire.Query{Block: ref.Block, WithProof: true, MaxBytes: flow.FlightBytes, Detour: true}, func(wire.Message) wire.Message {
+				return &wire.Head{Revision: ref.Revision, Hash: ref.Hash, Size: blockBytes, Held: true, Copy: &wire.Copy{Proof: c.Proof}}
+			})
+		}
+		if member.crowd(ref.Block) == nil {
+			t.Error("the member has not noticed the crowd")
+		}
+	})
+}
+
+func TestTheFirstCachesDoNotWaitBehindReadersWhoWillBeSentAway(t *testing.T) {
+	inVillage(t, 20, func(v *village) {
+		ref, member := v.newest.Load().Proof.Proposal.Ref(), v.nodes[v.route.Contact(0).ID]
+		start := time.Now()
+		var asks sync.WaitGroup
+		ask := func(relay bool) {
+			asks.Go(func() {
+				if reply := member.FetchPiece(&wire.FetchPiece{Ref: ref, Relay: relay}); relay && !rpc.Is[*wire.Piece](reply) {
+					t.Errorf("a cache got %v", reply)
+				}
+			})
+			synctest.Wait()
+		}
+		for range 30 {
+			ask(false)
+		}
+		ask(true)
+		for member.crowd(ref.Block) == nil {
+			ask(false)
+		}
+		if asks.Wait(); time.Since(start) > readerPatience {
+			t.Errorf("the queue took %v to empty after the crowd was noticed", time.Since(start))
+		}
+	})
+}

@@ -39,7 +39,11 @@ type blockHeat struct {
 func (n *Node) Query(q *wire.Query, member func(wire.Message) wire.Message) wire.Message {
 	if !q.Detour || n.crowd(q.Block) == nil {
 		reply := member(q)
-		if head, ok := reply.(*wire.Head); !ok || n.sends(head.Copy, q.Detour) {
+		head, ok := reply.(*wire.Head)
+		if ok {
+			n.foresee(q, head)
+		}
+		if !ok || n.sends(head.Copy, q.Detour) {
 			return reply
 		}
 	}
@@ -53,6 +57,14 @@ func (n *Node) Query(q *wire.Query, member func(wire.Message) wire.Message) wire
 		}
 	}
 	return reply
+}
+
+// foresee counts a block that is too large for the query that asked for it, and will be fetched in pieces.
+// A declared uplink cannot wait for those requests to show a crowd: its recruiting would queue behind them.
+func (n *Node) foresee(q *wire.Query, h *wire.Head) {
+	if _, declared := n.rate(); declared && q.Detour && h.Held && h.Copy != nil && 0 < q.MaxBytes && q.MaxBytes < h.Size {
+		n.warm(h.Copy.Proof.Proposal.Ref(), h.Size, int(h.Size))
+	}
 }
 
 // Fetch answers f through member, unless the bytes had better take a detour.
@@ -120,7 +132,7 @@ func (n *Node) keepsUp(size uint32, asked float64) bool {
 }
 
 // warm counts bytes asked of a block, and finds it caches if they are too many.
-// Queries do not count, since anyone can forge those by the thousand.
+// Queries for heads alone do not count, since anyone can forge those by the thousand.
 func (n *Node) warm(ref proof.Ref, size uint32, bytes int) {
 	if n.Disabled || size < minHotBytes {
 		return

@@ -11,9 +11,10 @@ import (
 
 // A meter reckons the queue of a link from what is put into it.
 type meter struct {
-	mu    sync.Mutex
-	queue flow.Bucket // whose debt is the seconds that the link has yet to spend
-	use   heat        // in seconds of the link's time
+	mu      sync.Mutex
+	queue   flow.Bucket   // whose debt is the seconds that the link has yet to spend
+	use     heat          // in seconds of the link's time
+	cleared chan struct{} // closed when the queue is next forgotten; nil until someone waits
 }
 
 // admit queues bytes at a rate, unless they would wait longer than patience.
@@ -34,11 +35,31 @@ func (m *meter) admit(now time.Time, bytes int, rate float64, patience time.Dura
 	return wait, true
 }
 
-// clear forgets the queue.
+// sleep waits for a turn that admit has given. It reports false, at once, if the queue is forgotten meanwhile.
+func (m *meter) sleep(wait time.Duration) bool {
+	m.mu.Lock()
+	if m.cleared == nil {
+		m.cleared = make(chan struct{})
+	}
+	cleared := m.cleared
+	m.mu.Unlock()
+	select {
+	case <-time.After(wait):
+		return true
+	case <-cleared:
+		return false
+	}
+}
+
+// clear forgets the queue, and wakes those who sleep in it.
 func (m *meter) clear() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.queue.Forgive(0)
+	if m.cleared != nil {
+		close(m.cleared)
+		m.cleared = nil
+	}
 }
 
 // unused returns the share of the link that has lately been idle.

@@ -47,13 +47,15 @@ func (n *Node) FetchPiece(r *wire.FetchPiece) wire.Message {
 			return missing
 		}
 	}
+	if n.crowd(r.Ref.Block) == nil {
+		n.warm(r.Ref, e.size, min(int(e.size), wire.PieceBytes)) // even if it is refused
+	}
 	if c := n.crowd(r.Ref.Block); c != nil {
 		if !r.Relay && !n.canSpare(c) {
 			return c.detour()
 		}
 		return n.serve(e, r, readerPatience)
 	}
-	n.warm(r.Ref, e.size, min(int(e.size), wire.PieceBytes)) // even if it is refused
 	reply := n.serve(e, r, memberPatience)
 	if c := n.crowd(r.Ref.Block); c != nil && !r.Relay {
 		return c.detour() // it has lost its place in the queue to the caches
@@ -110,8 +112,12 @@ func (n *Node) serve(e *entry, r *wire.FetchPiece, patience time.Duration) wire.
 	switch wait, ok := n.uplink.admit(time.Now(), len(s.piece.Bytes), rate, patience); {
 	case !ok && (declared || patience == readerPatience && n.Unsent() > pileBytes):
 		return busy
-	case declared: // otherwise the transport has done so already, if it knows the speed
-		time.Sleep(wait) // here, and not in the router, where heads would queue behind it
+	case !declared: // the transport has made it wait already, if it knows the speed
+	case n.uplink.sleep(wait): // here, and not in the router, where heads would queue behind it
+	case r.Relay: // a crowd has been noticed, and the readers that were ahead have left
+		return n.serve(e, r, patience)
+	default:
+		return busy
 	}
 	return s.piece
 }

@@ -24,7 +24,7 @@ const (
 	roots  = 2
 	fanOut = 3
 	// fillTrip is how long a parent may take to begin, since it may be waiting for the piece itself.
-	fillTrip    = 300 * time.Millisecond
+	fillTrip    = 400 * time.Millisecond
 	fillTimeout = 4 * time.Second
 )
 

@@ -323,6 +323,9 @@ func (f *Fetch) Take(a rpc.Answer) bool {
 	case errors.Is(err, ErrAgain):
 		s.refusals, s.restUntil = s.refusals+1, now
 	case errors.Is(err, wire.ErrBusy), errors.Is(err, wire.ErrMissing):
+		if errors.Is(err, wire.ErrMissing) { // it may be lying, and must not keep us from those of the next role
+			s.Role = max(s.Role, Doubtful)
+		}
 		s.refusals, s.restUntil = s.refusals+1, now.Add(firstRest<<min(s.refusals, maxRefusals))
 	case errors.Is(err, ErrSpent):
 		s.refusals = maxRefusals

@@ -156,3 +156,20 @@ func TestFetchesOnOneSlowLineAskForLittleTwice(t *testing.T) {
 		}
 	}
 }
+
+func TestASourceThatDeniesHavingThePiecesCostsOneRoundTrip(t *testing.T) {
+	p, content := propose(wire.PieceBytes)
+	denier, start := proof.Key{1}, time.Unix(1, 0)
+	link := rpctest.NewLink(start, time.Minute, func(to proof.Contact, _ wire.Message) (wire.Message, time.Duration) {
+		if to.ID == denier {
+			return &wire.Failure{Reason: wire.ErrMissing}, trip
+		}
+		return piece.Cut(p, content)[0], trip
+	})
+	set := piece.NewSet(link, newPeers(), p.Ref(), p.Size, nil)
+	set.Add(fetch.Source{Contact: proof.Contact{ID: denier}, Trip: trip})
+	set.Add(fetch.Source{Role: fetch.Doubtful, Trip: trip})
+	if !set.Run(start.Add(time.Minute)) || link.Now().Sub(start) > 2*trip {
+		t.Errorf("done %v after %v", set.Done(), link.Now().Sub(start))
+	}
+}

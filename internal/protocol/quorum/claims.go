@@ -195,6 +195,7 @@ func (c *claim) pursuePieces() (wake time.Time) {
 		}
 		return time.Time{}
 	}
+	c.pieces.Gentle = c.hot && r.heard < r.genesis.Threshold // the heads to come will name more caches
 	// If few claim what is proven, the read has crossed a write, which will have reached the others by now.
 	crossed := c.proven() && c.holders+len(r.sources)-r.heard <= r.genesis.Faults()
 	for s := range r.inRotation {
