@@ -235,11 +235,7 @@ func TestStewardWithAFlippedBitSaysSoAndCatchesUp(t *testing.T) {
 	n.start(d) // LevelDB turns its journal into a table
 	dice := rand.New(rand.NewPCG(1, 2))
 
-	// flip damages one of the files that match a pattern, and has the steward restart.
-	flip := func(pattern string, at func(size int) int) *transcript {
-		epoch := n.advance(p, other, 1)
-		d.stop()
-		var files []string
+	matching := func(pattern string) (files []string) {
 		n.must(filepath.WalkDir(d.config.Dir, func(path string, e fs.DirEntry, err error) error {
 			name, _ := filepath.Rel(d.config.Dir, path)
 			if info, _ := e.Info(); !e.IsDir() && info.Size() > 0 && strings.Contains(name, pattern) && name != "identity.key" && !strings.Contains(name, "damaged") {
@@ -247,6 +243,22 @@ func TestStewardWithAFlippedBitSaysSoAndCatchesUp(t *testing.T) {
 			}
 			return err
 		}))
+		return files
+	}
+	// flip damages one of the files that match a pattern, and has the steward restart.
+	flip := func(pattern string, at func(size int) int) *transcript {
+		epoch := n.advance(p, other, 1)
+		d.stop()
+		// A steward that has just begun again from a checkpoint has no table yet, and may not have voted.
+		for restarts := 0; len(matching(pattern)) == 0; restarts++ {
+			if restarts == 5 {
+				t.Fatalf("the steward keeps no file like %q", pattern)
+			}
+			n.start(d)
+			epoch = n.advance(p, d, 1)
+			d.stop()
+		}
+		files := matching(pattern)
 		path := files[dice.IntN(len(files))]
 		file, err := os.ReadFile(path)
 		n.must(err)
