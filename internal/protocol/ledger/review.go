@@ -247,6 +247,15 @@ func (r *review) rekeyed() bool {
 		return false
 	case !r.able:
 		return true
+	case r.cramped:
+		// Only if that helps, since every term that fails to get ready brings an incomplete one nearer.
+		withRoom := 0
+		for i, st := range r.seats {
+			if st.live() && !r.lacksRoom(i) {
+				withRoom++
+			}
+		}
+		return withRoom >= r.genesis.Threshold
 	case r.isReady():
 		// A working term is left open for a while, and a gap is not pushed out of the past.
 		return !r.crowded() && r.elapsed(r.readyAt+span(r.timing.Rekey))

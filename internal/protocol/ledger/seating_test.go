@@ -132,6 +132,31 @@ func TestFullDisksThatHoldUpAHandoverAreNotTakenForALoss(t *testing.T) {
 	}
 }
 
+func TestAFullMemberThatRestartsWithRoomGetsATermHoweverOftenItHasRestarted(t *testing.T) {
+	n := newNetwork(t, 7, public)
+	n.run(time.Hour)
+	members := n.members(n.first())
+	n.stuck = func(*Charter) bool { return true }
+	restartFull := func(nodes ...*node) {
+		for _, p := range nodes {
+			enrol := n.start(p)
+			enrol.Full = true
+			n.send(p.identity, enrol)
+		}
+		n.run(2 * n.g.Timing.Handover.Std())
+	}
+	restartFull(members[:3]...)
+	for range record.MaxPast {
+		restartFull(members[2])
+	}
+	n.stuck = func(*Charter) bool { return false }
+	n.restart(members[2])
+	n.until(n.g.Timing.Handover.Std(), "the cohort can write", n.writable)
+	if opened := n.count(record.OpenedIncomplete); opened > 0 {
+		t.Errorf("%d terms were incomplete", opened)
+	}
+}
+
 func TestPeersWhoComeAndGoDoNotSplitTheIDsForGood(t *testing.T) {
 	const visitors, day = 2000, 24 * time.Hour
 	for name, c := range map[string]struct {
