@@ -11,13 +11,16 @@ and the rules in `watch_test.go` judge each look against the calls and the fault
 
 That is the whole check. The slow lines need root, `ip` and `tc`. Without `-long` it is the short part that `go test ./...` runs, which takes no looks.
 
-**With the programs of 24294da, run once, 55 of 58 tests passed.** It took 587 s on 8 busy cores, and judged 98,988 calls and 2,572 looks. No call broke a promise where it applies.
+**With the programs of ec99847, run once, 57 of 58 tests passed.** It took 509 s on 14 busy cores, and judged 94,693 calls and 2,161 looks. No recorded call got a wrong answer.
+The two whole runs before it passed 55 (24294da) and 57 (b3b8264). These are all the failures of the three.
 
-| test that failed | why |
-|---|---|
-| `SpoiledConnections` | **Open.** A gateway's metric said `ok` once while its own writes had been refused for 10 s, over connections that the test swallows. The members were well, and other clients' writes were saved 5 s before and 4 s after. The test had passed at a54bdfb. |
-| `UnfinishedWritesSpendAQuota` | Its setup left only four of seven writes unfinished. That is mended, and it then passed. |
-| `AnErrorNamesItsTrueCause` | Its paused nodes woke, in the second in which the shell that had started the run ended. Linux does that to an orphaned process group, so use `setsid` for a run in the background. It passed at 5573ffe. |
+| test that failed | at | why |
+|---|---|---|
+| `NoCallFailsWhileItsBytesAreMoving` | ec99847 | **Open.** A gateway behind a line of 50 Mbit/s, with 400 writes and reads at once, refused one read after five members had answered. And `where`, at 1 Mbit/s, did not see every member's copy of 1 MiB. Every `put`, `get`, `add` and `restore` succeeded. The test passed in both earlier runs, and we have not found the causes. |
+| `SpoiledConnections` | 24294da | **Open.** A gateway's metric said `ok` once while its own writes had been refused for 10 s, over connections that the test swallows. The members were well, and other clients' writes were saved 5 s before and 4 s after. It passed in both later runs, though nothing was mended. |
+| `ThreeFullDisksLoseNothing` | b3b8264 | Writes were rightly refused, but did not say that disks were full: a full member said so only when asked for a permit. It now says so to a proposal too. |
+| `UnfinishedWritesSpendAQuota` | 24294da | Its setup left only four of seven writes unfinished. That is mended. |
+| `AnErrorNamesItsTrueCause` | 24294da | Its paused nodes woke, in the second in which the shell that had started the run ended. Linux does that to an orphaned process group, so use `setsid` for a run in the background. |
 
 ## Each promise, and its test
 

@@ -68,6 +68,7 @@ if it left, a writer could fill one honest peer after another until the candidat
 A full member may also be unable to store the pending proposals of a handover. The ledger used to take a term that never got ready for one whose old members were gone. A check from outside showed the result: with three disks of seven full,
 the cohort's terms were written off every 38 s, and every block had a gap for good, though nothing was lost. Now that clock stands still while full disks explain the wait, and the full give their seats at once to candidates with room.
 If there are none, the term stays closed until somebody makes room: reads are unconfirmed, and even deletes are refused. Carrying a proposal without its bytes would avoid that, but later handovers could then not rely on that member. We did not build it.
+Our first form of this left such a term waiting for days if a member had restarted once before it was given room. A new term now starts as soon as t members have room.
 
 ## Splitting only for growth that lasts
 
