@@ -55,14 +55,11 @@ func (l deadlineListener) Accept() (net.Conn, error) {
 
 type deadlineConn struct {
 	net.Conn
-	readBy atomic.Pointer[time.Time] // the read deadline, if it lay ahead when it was set
+	lookAgain atomic.Bool // the read deadline lay ahead when it was set, and has not been extended since
 }
 
 func (c *deadlineConn) SetReadDeadline(t time.Time) error {
-	c.readBy.Store(nil)
-	if time.Until(t) > 0 {
-		c.readBy.Store(&t)
-	}
+	c.lookAgain.Store(time.Until(t) > 0)
 	return c.Conn.SetReadDeadline(t)
 }
 
@@ -70,7 +67,7 @@ func (c *deadlineConn) SetReadDeadline(t time.Time) error {
 // meanwhile, the caller was not late, and its request has long been in the socket.
 func (c *deadlineConn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
-	if errors.Is(err, os.ErrDeadlineExceeded) && c.readBy.Swap(nil) != nil {
+	if errors.Is(err, os.ErrDeadlineExceeded) && c.lookAgain.Swap(false) {
 		c.Conn.SetReadDeadline(time.Now().Add(idleGrace))
 		return c.Conn.Read(b)
 	}
