@@ -176,17 +176,12 @@ func (c *call) await(limit *flow.Limit, cost int, moved func(bytes int)) error {
 		// The wait is excused for as long as the calls ahead were getting on.
 		aliveAt := limit.Poll(time.Now())
 		c.mu.Lock()
-		c.deadline = flow.NewDeadline(later(aliveAt, c.deadline.At().Add(-DefaultTimeout)), DefaultTimeout)
+		if renewed := flow.NewDeadline(aliveAt, DefaultTimeout); renewed.At().After(c.deadline.At()) {
+			c.deadline = renewed
+		}
 		c.mu.Unlock()
 	}
 	return nil
-}
-
-func later(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
 }
 
 // end finishes a call that carried size bytes, and tells its limit how it went.

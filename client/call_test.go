@@ -15,7 +15,7 @@ import (
 func offline() *Network {
 	return &Network{
 		config: Config{Genesis: &proof.Genesis{CohortSize: 7, Threshold: 5}},
-		reads:  flow.NewLimit(readLimit), writes: flow.NewLimit(writeLimit), setbacks: new(flow.Setbacks),
+		reads:  flow.NewLimit(readLimit), writes: flow.NewLimit(writeLimit), setbacks: new(flow.Counters),
 	}
 }
 

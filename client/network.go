@@ -54,7 +54,7 @@ type Network struct {
 
 	line          flow.Line
 	reads, writes *flow.Limit
-	setbacks      *flow.Setbacks
+	setbacks      *flow.Counters
 
 	// What calls leave running after they return.
 	background context.Context

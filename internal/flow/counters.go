@@ -2,64 +2,82 @@ package flow
 
 import "sync/atomic"
 
-// A Cause is why a server made a caller wait, refused it, or took something back from it.
+// A Cause is why some work waited, was tried again, or was refused.
 type Cause uint8
 
-const (
-	QueueWait Cause = iota
-	QueueDelay
-	QueueFull
-	UplinkWait
-	UplinkFull
-	OverLimit
-	NoMemory
-	EvictedTransfer
-	NoConnection
-	EvictedConnection
-	NoStream
-	EvictedStream
-	NoHandshake
-	NoKeyDerivation
-	Junk
-	PenaltyWait
-	NoSignatureBudget
-	VoteHeld
-	WindowWait
-	RepairPaced
-	Causes // how many there are
-)
+// labels has the name of each cause's counter.
+var labels []string
 
-// String returns the label of the cause's counter.
-func (c Cause) String() string {
-	return [Causes]string{
-		QueueWait:         "queue_wait",
-		QueueDelay:        "queue_delay",
-		QueueFull:         "queue_full",
-		UplinkWait:        "uplink_wait",
-		UplinkFull:        "uplink_full",
-		OverLimit:         "over_bandwidth_limit",
-		NoMemory:          "no_memory",
-		EvictedTransfer:   "evicted_transfer",
-		NoConnection:      "no_connection",
-		EvictedConnection: "evicted_connection",
-		NoStream:          "no_stream",
-		EvictedStream:     "evicted_stream",
-		NoHandshake:       "no_handshake",
-		NoKeyDerivation:   "no_key_derivation",
-		PenaltyWait:       "penalty_wait",
-		NoSignatureBudget: "no_signature_budget",
-		VoteHeld:          "vote_held",
-		WindowWait:        "window_wait",
-		RepairPaced:       "repair_paced",
-		Junk:              "junk",
-	}[c]
+func cause(label string) Cause {
+	labels = append(labels, label)
+	return Cause(len(labels) - 1)
 }
 
+// The causes for which a server makes a caller wait, refuses it, or takes something back from it.
+var (
+	QueueWait         = cause("queue_wait")           // a request waited for a processor
+	QueueDelay        = cause("queue_delay")          // it was refused, for having waited too long
+	QueueFull         = cause("queue_full")           // it was refused, because too many were waiting
+	WindowWait        = cause("window_wait")          // a stream went unread, because its calls hold too much
+	UplinkWait        = cause("uplink_wait")          // a reply waited for the uplink
+	UplinkFull        = cause("uplink_full")          // it was refused, because it would have waited too long
+	OverLimit         = cause("over_bandwidth_limit") // a declared limit left no room even for a refusal
+	NoMemory          = cause("no_memory")
+	EvictedTransfer   = cause("evicted_transfer")
+	NoConnection      = cause("no_connection")
+	EvictedConnection = cause("evicted_connection")
+	NoStream          = cause("no_stream")
+	EvictedStream     = cause("evicted_stream")
+	NoHandshake       = cause("no_handshake")
+	NoKeyDerivation   = cause("no_key_derivation")
+	Junk              = cause("junk") // somebody sent what no honest node sends
+	PenaltyWait       = cause("penalty_wait")
+	NoSignatureBudget = cause("no_signature_budget")
+	VoteHeld          = cause("vote_held")
+	RepairPaced       = cause("repair_paced")
+)
+
+// The causes for which a caller waits, asks again or gives up.
+var (
+	Queued      = cause("queued")        // a call waited for its turn under the concurrency limit
+	Overloaded  = cause("overloaded")    // a call was refused by that limit
+	Stalled     = cause("stalled")       // a call was given up for making no progress
+	ToldBusy    = cause("told_busy")     // a node answered "busy"
+	Unreachable = cause("unreachable")   // a request got no answer
+	Hedged      = cause("hedged")        // a second source was asked, because the first was late
+	Retried     = cause("retried")       // a round was made again
+	OverBudget  = cause("over_budget")   // a hedge or a retry was not made, because too many have been
+	Resting     = cause("resting")       // a call was held back, because its cohort has been turning calls away
+	Unheard     = cause("unheard")       // a read went on without a member that was late
+	TermNotOpen = cause("term_not_open") // a write waited for its cohort's term to open
+)
+
+// Causes returns them all.
+func Causes() []Cause {
+	all := make([]Cause, len(labels))
+	for i := range all {
+		all[i] = Cause(i)
+	}
+	return all
+}
+
+// String returns the label of the cause's counter.
+func (c Cause) String() string { return labels[c] }
+
 // CountersHelp describes the counters to an operator.
-const CountersHelp = "Callers who were made to wait, refused or cut off, by cause."
+const CountersHelp = "Work that waited, was tried again or was refused, by cause."
 
 // Counters say how often each cause has occurred.
-type Counters [Causes]atomic.Uint64
+type Counters [64]atomic.Uint64
 
 // Count notes one occurrence.
 func (c *Counters) Count(cause Cause) { c[cause].Add(1) }
+
+// Counts returns the counts by their labels.
+func (c *Counters) Counts() map[string]uint64 {
+	counts := make(map[string]uint64, len(labels))
+	for cause, label := range labels {
+		counts[label] = c[cause].Load()
+	}
+	return counts
+}

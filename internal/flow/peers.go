@@ -45,7 +45,7 @@ type Peer struct {
 // Peers is a caller's one table of round trips and health, from which all its waits derive.
 // It also holds the caller's one budget for retries and hedges. It is safe for concurrent use.
 type Peers struct {
-	Setbacks Setbacks
+	Setbacks Counters
 	// Anyone is what to expect of a peer that has never answered. It may be replaced before first use.
 	Anyone *Spread
 
@@ -165,7 +165,7 @@ func (p *Peers) AtOnce(least time.Duration) int {
 // Spend takes from the budget what it costs to ask again for so many bytes: a token for each piece's worth.
 // If the budget does not allow that, Spend returns how long it will be until it might, and otherwise zero.
 // Retries and hedges thus add a bounded share to the load, just when all calls are late and would want them.
-func (p *Peers) Spend(now time.Time, why Setback, bytes int) (wait time.Duration) {
+func (p *Peers) Spend(now time.Time, why Cause, bytes int) (wait time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if wait = p.tokens(now).Wait(now, 1); wait > 0 {

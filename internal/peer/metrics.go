@@ -27,7 +27,7 @@ func newMetrics(p *Peer) *metrics {
 	gauge("findings", "Distinct findings on record.", func() int { return len(p.findings.List()) })
 	gauge("connections", "Open connections.", func() int { return p.node.Traffic().Connections })
 
-	for cause := range flow.Causes {
+	for _, cause := range flow.Causes() {
 		options := prometheus.CounterOpts{Name: "shed_total", Help: flow.CountersHelp, ConstLabels: prometheus.Labels{"cause": cause.String()}}
 		f.NewCounterFunc(options, func() float64 { return float64(p.node.Counters()[cause].Load()) })
 	}

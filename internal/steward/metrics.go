@@ -50,7 +50,7 @@ func newMetrics(s *steward) *metrics {
 
 // addShed adds what the steward's transport counts.
 func (m *metrics) addShed(counters *flow.Counters) {
-	for cause := range flow.Causes {
+	for _, cause := range flow.Causes() {
 		options := prometheus.CounterOpts{Name: metricPrefix + "shed_total", Help: flow.CountersHelp, ConstLabels: prometheus.Labels{"cause": cause.String()}}
 		m.all = append(m.all, prometheus.NewCounterFunc(options, func() float64 { return float64(counters[cause].Load()) }))
 	}
