@@ -99,7 +99,7 @@ func TestAPeerThatReturnsGetsItsSeatBack(t *testing.T) {
 	n.read(missed.Proof, client.GetOptions{Strict: true})
 }
 
-func TestPrefixesSplitAsPeersJoin(t *testing.T) {
+func TestPrefixesSplitAsPeersJoinAndMergeAsTheyLeave(t *testing.T) {
 	p := patient(plan(7))
 	p.SeatsPerPeer = 3
 	n := start(t, p)
@@ -108,6 +108,11 @@ func TestPrefixesSplitAsPeersJoin(t *testing.T) {
 
 	n.join(3)
 	n.awaitStatus("four cohorts", func(s *client.Status) bool { return s.Cohorts == 4 && s.InHandover == 0 })
+	l.awaitCalls()
+
+	n.each(n.Peers()[7:], func(visitor *testbed.Node) error { return visitor.Leave(n.within(labtest.Patience)) })
+	n.awaitStatus("two cohorts", func(s *client.Status) bool { return s.Cohorts <= 2 })
+	n.awaitStatus("one cohort again", func(s *client.Status) bool { return s.Cohorts == 1 && s.InHandover == 0 })
 	l.finish()
 }
 

@@ -70,9 +70,9 @@ the cohort's terms were written off every 38 s, and every block had a gap for go
 If there are none, the term stays closed until somebody makes room: reads are unconfirmed, and even deletes are refused. Carrying a proposal without its bytes would avoid that, but later handovers could then not rely on that member. We did not build it.
 Our first form of this left such a term waiting for days if a member had restarted once before it was given room. A new term now starts as soon as t members have room.
 
-## Splitting only for growth that lasts
+## Splitting for growth that lasts, and merging again
 
-Prefixes cannot merge, because a charter names one predecessor and the proof format is fixed. They used to split as soon as enough peers were present, so one invitation with 2,000 uses took a network of 50 from 64 cohorts to 2,048 for good.
+Prefixes used to split as soon as enough peers were present, and never merged, so one invitation with 2,000 uses took a network of 50 from 64 cohorts to 2,048 for good.
 
 | split by | why not, alone |
 |---|---|
@@ -83,6 +83,17 @@ Prefixes cannot merge, because a charter names one predecessor and the proof for
 
 The last two together ship, with one doubling a week. After 2,000 visitors on one invitation, or of one operator, have stayed a year, there are still 64 cohorts; so too after 2,000 with an invitation each have stayed six days.
 A network is founded with the cohorts that suit the `founding_peers` of its genesis, whoever invited them.
+
+That still let visitors with one invitation for every 16 double the cohorts for good in each week that they stayed. We had believed that prefixes could not merge, because a charter names one predecessor and the proof format is fixed.
+That was wrong: the field is only a hash, no verifier of proofs follows it, and so it can be the hash of two. The cohorts now halve after a week with too few peers.
+
+| how to merge | what follows |
+|---|---|
+| at once, under the members of one half | all seven holders of the other half change together, and its reads fail until repair has caught up (reasoned) |
+| never, but seat both halves alike | the charters, leases and reconciliation of both remain |
+| **move one half's seats one at a time, and then join two cohorts that have the same members** | ordinary rotations, and one handover in which nothing is copied |
+
+In the ledger's model with public timers, 200 visitors take a network of 50 from 64 cohorts to 256, and it has 64 again 15 days after they have left. One seed of the simulator in 19 begins just before a merge.
 
 ## Randomness
 
@@ -170,6 +181,6 @@ Random runs of joins, crashes, outages, convictions, successions and clock jumps
   So invitations with many uses should name an operator, whose peers are kept apart.
 - **Each lying steward doubles the seeds to choose from,** so one gives an accomplice two lots for one invitation, and five give it 32 (reasoned). The simulated years have no lying steward.
 - **Operators are kept apart only among the candidates.** With only four or five operators in a large network, some cohorts will seat three peers of one (reasoned).
-- **A network that grows on one invitation stops splitting,** and one that shrinks keeps more seats for each peer. Visitors with an invitation for every 16 still double the cohorts for each week that they stay.
+- **A network that grows on one invitation stops splitting,** and two halves of which only one has lost terms never merge, since the other would then seem to have a gap.
 - **A full peer fills up again.** Once it has released the copies of the seats that it shed, it asks for its share as before, unless its operator lowers `--max-disk` (reasoned).
 - **A gap can outlive its charters.** Only 64 past charters are kept; beyond that it can only be written off.

@@ -121,6 +121,9 @@ func (p Prefix) Halves() (Prefix, Prefix) {
 	return Prefix{p.Bits, p.Len + 1}, Prefix{p.Bits | 1<<(63-p.Len), p.Len + 1}
 }
 
+// Sibling returns the other half of the prefix that p is one half of.
+func (p Prefix) Sibling() Prefix { return Prefix{p.Bits ^ 1<<(64-p.Len), p.Len} }
+
 // First returns the lowest id in p.
 func (p Prefix) First() (id BlockID) {
 	binary.BigEndian.PutUint64(id[:], p.Bits)

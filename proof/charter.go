@@ -63,6 +63,7 @@ type Charter struct {
 	// Previous is the hash of the charter that this one supersedes, if any.
 	// Following it leads through the terms that this one takes over from:
 	// those from Since on, and as much of Gap as can be found.
+	// Where two cohorts became one, it is [Merged] of their hashes, and leads no further than them.
 	// A charter that need take over from nothing has Since equal to Term.
 	Previous Hash
 	Since    Term
@@ -82,6 +83,9 @@ func (ch *Charter) Code(c *codec.Coder) {
 
 // Hash identifies ch, and is its leaf in the epoch that issued it.
 func (ch *Charter) Hash() Hash { return Digest("lanternpost/charter", ch) }
+
+// Merged returns the Previous of a charter that supersedes those of both halves of its prefix.
+func Merged(low, high Hash) Hash { return Digest("lanternpost/merge", &low, &high) }
 
 // Seat returns the index of the member with the given identity, or -1.
 func (ch *Charter) Seat(id Key) int {

@@ -101,11 +101,16 @@ func (c *Census) learn(ch *proof.Charter) {
 		low, high := co.prefix.Halves()
 		c.cohorts[low], c.cohorts[high] = co.half(low), co.half(high)
 	}
-	if co.prefix == ch.Prefix && ch.Term > co.term {
-		co.term, co.members = ch.Term, nil
-		for _, m := range ch.Members {
-			co.members = append(co.members, m.ID)
+	news := false
+	for at, more := ch.Prefix.First(), true; more && ch.Prefix.Contains(at); at, more = co.prefix.Next() {
+		if co = c.cohortOf(at); ch.Term > co.term { // halves that have merged are still counted apart
+			co.term, co.members, news = ch.Term, nil, true
+			for _, m := range ch.Members {
+				co.members = append(co.members, m.ID)
+			}
 		}
+	}
+	if news {
 		c.Seen(ch)
 	}
 }

@@ -29,6 +29,9 @@ func (w *world) found() {
 	for w.ledger.state.Cohort(w.blocks[0]) == nil {
 		w.runFor(time.Second)
 	}
+	if w.seed%19 == 16 {
+		w.ebb()
+	}
 	w.calm = false
 }
 
@@ -107,6 +110,10 @@ func (w *world) issued(route *wire.Route) {
 	old := w.truth.charters[ch.Previous]
 	if old != nil && old.Charter.Prefix != ch.Prefix {
 		w.note("split", ch.Prefix)
+	}
+	if old == nil && ch.Since < ch.Term {
+		w.note("merge", ch.Prefix)
+		old = w.truth.charters[pick(w, w.ledger.state.Past(ch.Prefix)...).Hash()]
 	}
 	if old != nil && !w.calm && (w.unseatsSlandered(old, route) || !w.sleepy && w.chance(0.4)) {
 		w.schism(old, route)
@@ -336,6 +343,20 @@ func (w *world) grow() {
 	for len(w.peers) < 3*w.genesis.CohortSize {
 		w.join()
 	}
+}
+
+// ebb has visitors stay until the prefixes have split, and then leave, so that the faults to come meet a merge.
+func (w *world) ebb() {
+	regulars := len(w.peers)
+	w.grow()
+	for w.ledger.state.Status().Cohorts == 1 {
+		w.runFor(time.Second)
+	}
+	for _, p := range w.peers[regulars:] {
+		p.leaving = true
+		p.Agent.Leave()
+	}
+	w.runFor(w.genesis.Timing.WriteOff.Std() - 5*time.Second)
 }
 
 func (w *world) wipe() {

@@ -27,7 +27,7 @@ const (
 func (m *Member) close(r *wire.Close) (wire.Message, error) {
 	old, next := &r.Old.Charter, &r.New.Charter.Charter
 	seat := old.Seat(m.ID)
-	if seat < 0 || next.Term <= old.Term || !old.Prefix.Covers(next.Prefix) {
+	if seat < 0 || next.Term <= old.Term || !old.Prefix.Overlaps(next.Prefix) {
 		return nil, fmt.Errorf("%w: not the successor to a seat of mine", wire.ErrInvalid)
 	}
 	if err := m.Verifier.CheckCharter(&r.Old); err != nil {
@@ -160,22 +160,42 @@ func (h *handover) trace(past []wire.Route) error {
 		oldest = ch.Gap.From
 	}
 	for next := ch; next.Term > oldest; {
-		i := slices.IndexFunc(past, func(r wire.Route) bool { return r.Charter.Hash() == next.Previous })
-		if i < 0 && next.Term <= ch.Since {
+		before := predecessors(next, past)
+		if before == nil && next.Term <= ch.Since {
 			h.truncated = true // the ledger keeps only so much of a gap
 			return nil
 		}
-		if i < 0 {
+		if before == nil {
 			return fmt.Errorf("the charter before term %d of %v is missing", next.Term, next.Prefix)
 		}
-		if err := h.Verifier.CheckCharter(&past[i].Charter); err != nil {
-			return err
+		for i := range before {
+			if err := h.Verifier.CheckCharter(&before[i].Charter); err != nil {
+				return err
+			}
+			next = &before[i].Charter.Charter
+			if inGap := ch.Incomplete() && next.Term < ch.Gap.To; inGap || next.Term >= ch.Since {
+				h.addTerm(&before[i], next.Hash(), inGap)
+			}
 		}
-		hash := next.Previous
-		next = &past[i].Charter.Charter
-		if inGap := ch.Incomplete() && next.Term < ch.Gap.To; inGap || next.Term >= ch.Since {
-			h.addTerm(&past[i], hash, inGap)
+		if len(before) > 1 {
+			break // only terms that were ready and complete are merged, so they have all that came before
 		}
+	}
+	return nil
+}
+
+// predecessors finds the route that ch supersedes, or the two if it merges them. It returns nil if past lacks them.
+func predecessors(ch *proof.Charter, past []wire.Route) []wire.Route {
+	var last proof.Hash
+	for i := range past {
+		hash := past[i].Charter.Hash()
+		switch {
+		case ch.Previous == hash:
+			return past[i : i+1]
+		case i > 0 && (ch.Previous == proof.Merged(last, hash) || ch.Previous == proof.Merged(hash, last)):
+			return past[i-1 : i+1]
+		}
+		last = hash
 	}
 	return nil
 }

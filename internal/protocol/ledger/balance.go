@@ -80,7 +80,10 @@ func (m move) helps() bool {
 }
 
 // settled reports whether c can change a member for no pressing reason.
-func (s *State) settled(c *cohort) bool { return c.calm() && c.settles <= s.clock.now }
+// One that is about to merge cannot, since its seats are on their way elsewhere.
+func (s *State) settled(c *cohort) bool {
+	return c.calm() && c.settles <= s.clock.now && s.partner(c) == nil
+}
 
 // urgency returns how many members are full, if m relieves one of them. Over n-t stop the cohort's writes.
 func (m move) urgency() (full int) {

@@ -59,8 +59,9 @@ func (c *cohort) crowded() bool { return c.charter.Incomplete() && len(c.past) >
 
 // cohortOf returns the cohort of a block, or nil before the first charters.
 func (s *State) cohortOf(block proof.BlockID) *cohort {
-	for n := int(s.depth); n >= 0; n-- {
-		if c := s.cohorts[block.Prefix(uint8(n))]; c != nil {
+	const lengths = proof.MaxPrefixBits + 1
+	for i := range uint8(lengths) { // the likeliest first
+		if c := s.cohorts[block.Prefix((s.depth+lengths-i)%lengths)]; c != nil {
 			return c
 		}
 	}

@@ -2,21 +2,22 @@ package ledger
 
 import (
 	"math/bits"
+	"slices"
 
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
 
-// Prefixes split as the network grows, and cannot merge again, since a charter
-// has one predecessor. So a split must follow growth that will last: peers that
-// inviters have vouched for in small numbers, and that have stayed for a long time.
+// Prefixes split as the network grows, and merge again when it shrinks. A merge
+// moves half of all bytes, so a split waits for growth that is likely to last: peers
+// that inviters have vouched for in small numbers, and that have stayed for a long time.
 
 const (
 	// maxSponsored is how many peers of one sponsor count towards a split. It is
 	// enough for one invitation to take a new network to a dozen cohorts and more.
 	maxSponsored = 16
 
-	splitsPerHeartbeat = 256
+	resizesPerHeartbeat = 256
 )
 
 // sponsorOf returns whom an invitation's peers are counted under: their operator, or else the invitation itself.
@@ -45,23 +46,34 @@ func (s *State) depthFor(peers int) uint8 {
 	return uint8(min(bits.Len(uint(cohorts))-1, proof.MaxPrefixBits))
 }
 
-// grow issues the first charters. Later it doubles the cohorts whenever there have been peers
-// enough for a whole WriteOff, which is how long the network waits before it calls a change lasting.
-func (s *State) grow() {
-	switch {
+// resize issues the first charters. Later it doubles or halves the cohorts whenever their number has
+// been wrong for a whole WriteOff, which is how long the network waits before it calls a change lasting.
+func (s *State) resize() {
+	switch wanted := s.wantedDepth(); {
 	case len(s.cohorts) == 0:
 		if s.pool.size() >= s.genesis.FoundingPeers {
 			s.found()
 		}
-	case s.depthFor(s.pool.vouched) <= s.depth:
-		s.splitAt = 0
-	case s.splitAt == 0:
-		s.splitAt = s.clock.up + span(s.timing.WriteOff)
-	case s.splitAt <= s.clock.up:
-		s.deepen()
-		s.splitAt = 0
-		s.grow()
+	case wanted == s.depth:
+		s.resizeAt = 0
+	case s.resizeAt == 0:
+		s.resizeAt = s.clock.up + span(s.timing.WriteOff)
+	case s.resizeAt <= s.clock.up:
+		s.setDepth(wanted)
+		s.resizeAt = 0
+		s.resize()
 	}
+}
+
+// wantedDepth returns the length that prefixes should have next. There are never fewer cohorts than at the founding.
+func (s *State) wantedDepth() uint8 {
+	switch {
+	case s.depthFor(s.pool.vouched) > s.depth:
+		return s.depth + 1
+	case s.depthFor(max(s.pool.size(), s.genesis.FoundingPeers)) < s.depth:
+		return s.depth - 1
+	}
+	return s.depth
 }
 
 func (s *State) found() {
@@ -78,12 +90,12 @@ func (s *State) found() {
 	s.bookTurns()
 }
 
-// deepen has every cohort split in two, a few in each heartbeat.
-func (s *State) deepen() {
-	s.depth++
+// setDepth has every cohort split, or start to merge, a few in each heartbeat.
+func (s *State) setDepth(depth uint8) {
+	s.depth = depth
 	var turn proof.Duration
 	for c := range s.within(proof.Prefix{}) {
-		s.dates.set(c.prefix(), s.clock.now.Add(turn/splitsPerHeartbeat*s.timing.Heartbeat))
+		s.dates.set(c.prefix(), s.clock.now.Add(turn/resizesPerHeartbeat*s.timing.Heartbeat))
 		turn++
 	}
 	s.bookTurns() // smaller seats fit where larger ones did not
@@ -93,4 +105,53 @@ func (s *State) bookTurns() {
 	for _, p := range s.roll {
 		s.bookTurn(p)
 	}
+}
+
+// Two siblings merge in two stages. First the high half takes on the members of the low half, whose
+// candidates are also those of the whole. It does so one seat at a time, as in any rotation, so no block is
+// ever short of holders. Once both have the same members, one charter follows the two, and nothing need be copied.
+
+// partner returns the cohort with which c is to merge, or nil.
+// Where only one half has lost terms they stay apart, or the other's blocks would seem to have a gap too.
+func (s *State) partner(c *cohort) *cohort {
+	if c.prefix().Len <= s.depth {
+		return nil
+	}
+	sibling := s.cohorts[c.prefix().Sibling()]
+	if sibling == nil || sibling.charter.Gap != c.charter.Gap {
+		return nil
+	}
+	return sibling
+}
+
+// converge takes the next step towards a merge, if one is due.
+func (r *review) converge() {
+	partner := r.partner(r.cohort)
+	if partner == nil || !r.calm() || !partner.calm() {
+		return
+	}
+	out := slices.IndexFunc(r.seats, func(st seat) bool { return !holds(partner.seats, st.peer) })
+	in := slices.IndexFunc(partner.seats, func(st seat) bool { return !holds(r.seats, st.peer) && st.seatable() && !st.Full })
+	switch {
+	case partner.prefix().Bits > r.prefix().Bits:
+		r.wake(partner) // it is the high half that acts
+	case out < 0:
+		r.merge(partner, r.cohort)
+	case in >= 0 && r.reached(r.settles):
+		r.carryOut(move{r.cohort, out, partner.seats[in].peer})
+	}
+}
+
+// merge issues one charter in place of two that are ready, and have the same members.
+func (s *State) merge(low, high *cohort) {
+	next := s.successor(low, low.prefix().Truncate(low.prefix().Len-1), low.seats)
+	next.past = []*Charter{low.charter, high.charter}
+	if low.charter.Term < high.charter.Term {
+		slices.Reverse(next.past)
+	}
+	next.charter.Previous = proof.Merged(low.charter.Hash(), high.charter.Hash())
+	next.charter.Since = min(low.charter.Term, high.charter.Term)
+	next.settles = max(low.settles, high.settles)
+	s.remove(high)
+	s.supersede(low, next)
 }

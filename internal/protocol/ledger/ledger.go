@@ -53,8 +53,8 @@ type State struct {
 	outage outage
 
 	cohorts      map[proof.Prefix]*cohort
-	depth        uint8  // the length to which prefixes are being split
-	splitAt      uptime // when that will grow by one; zero while there are too few peers
+	depth        uint8  // the length to which prefixes are being split or merged
+	resizeAt     uptime // when that will change by one; zero while it suits the number of peers
 	unready      int
 	incomplete   int
 	concentrated int // cohorts in which one operator has more than f seats
@@ -127,7 +127,7 @@ func (s *State) End() Outcome {
 		s.giveUpOnSilent()
 		s.beacon.close(s.clock.now, s.timing, s.Council())
 		s.drawLots()
-		s.grow()
+		s.resize()
 		s.attend()
 		s.seal()
 		s.beginSuccession()

@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"flag"
 	"fmt"
+	"maps"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -98,7 +100,7 @@ func (a *auditor) audit(txs []*record.Tx, out Outcome) {
 		a.auditCharter(ch, out)
 	}
 	for _, ch := range out.Charters {
-		delete(a.current, a.Past(ch.Prefix)[0].Prefix)
+		maps.DeleteFunc(a.current, func(p proof.Prefix, _ *Charter) bool { return p.Overlaps(ch.Prefix) })
 		a.current[ch.Prefix] = ch
 	}
 }
@@ -113,12 +115,22 @@ func (a *auditor) auditCharter(ch *Charter, out Outcome) {
 	require(a.Cohort(ch.Prefix.First()) == ch, "a prefix gets one charter an epoch")
 
 	old := a.current[ch.Prefix]
-	if old == nil {
+	var previous proof.Hash
+	if low, high := ch.Prefix.Halves(); a.current[low] != nil {
+		l, h := a.current[low], a.current[high]
+		for _, half := range []*Charter{l, h} {
+			require(bits.OnesCount16(a.reported[half.Hash()]) >= a.g.Threshold && !half.Incomplete(), "only halves that are ready and complete merge")
+			require(half.Gap == ch.Gap && !slices.ContainsFunc(ch.Members, func(m proof.Member) bool { return half.Seat(m.ID) < 0 }), "a merge changes no gap and no seat")
+		}
+		if old, previous = l, proof.Merged(l.Hash(), h.Hash()); h.Term < l.Term {
+			old = h
+		}
+	} else if old == nil {
 		old = a.current[ch.Prefix.Truncate(ch.Prefix.Len-1)]
 		low, high := old.Prefix.Halves()
 		require(a.Cohort(low.First()).Term == ch.Term && a.Cohort(high.First()).Term == ch.Term, "both halves come at once")
 	}
-	require(ch.Previous == old.Hash(), "it names its predecessor")
+	require(ch.Previous == cmp.Or(previous, old.Hash()), "it names its predecessor")
 
 	live := 0
 	for i, m := range ch.Members {
@@ -157,7 +169,16 @@ func (a *auditor) auditState() {
 	for c := range a.within(proof.Prefix{}) {
 		covered += breadth(c.prefix().Len)
 		last := c.charter
-		for _, ch := range c.past {
+		for i, ch := range c.past {
+			if ch.Prefix.Len > c.prefix().Len { // the two halves of a merge end the past
+				halves := slices.SortedFunc(slices.Values(c.past[i:]), func(x, y *Charter) int { return x.Prefix.Compare(y.Prefix) })
+				if len(halves) != 2 || proof.Merged(halves[0].Hash(), halves[1].Hash()) != last.Previous ||
+					!slices.Contains(kept, a.epochs[halves[0].Term-1].Epoch) || !slices.Contains(kept, a.epochs[halves[1].Term-1].Epoch) {
+					a.t.Fatalf("cohort %v: the past breaks off at a merge", c.prefix())
+				}
+				last = c.past[i+1]
+				break
+			}
 			if ch.Hash() != last.Previous || !slices.Contains(kept, a.epochs[ch.Term-1].Epoch) {
 				a.t.Fatalf("cohort %v: the past breaks off at term %d", c.prefix(), ch.Term)
 			}

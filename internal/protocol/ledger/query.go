@@ -72,7 +72,7 @@ func (s *State) Cohort(block proof.BlockID) *Charter {
 }
 
 // Past returns the charters that the current one of a prefix takes over from,
-// newest first, each the Previous of the one before. See [record.MaxPast].
+// newest first, each the Previous of the one before, or one of two that merged. See [record.MaxPast].
 func (s *State) Past(prefix proof.Prefix) []*Charter {
 	if c := s.cohorts[prefix]; c != nil {
 		return c.past

@@ -59,6 +59,7 @@ func (s *State) review(c *cohort) {
 		return
 	}
 	if !(replaced || stalled || healed || writtenOff || r.rotate() || r.rekeyed() || r.stranded() || r.halfSpent()) {
+		r.converge()
 		return
 	}
 	next := s.successor(c, c.prefix(), r.seats)

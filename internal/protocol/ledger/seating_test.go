@@ -184,10 +184,47 @@ func TestPeersWhoComeAndGoDoNotSplitTheIDsForGood(t *testing.T) {
 			for _, p := range n.nodes[50:] {
 				n.leave(p)
 			}
-			if n.run(30 * day); n.Status().Cohorts != 64 || n.splitAt != 0 {
+			if n.run(30 * day); n.Status().Cohorts != 64 || n.resizeAt != 0 {
 				t.Errorf("50 peers are left with %d cohorts", n.Status().Cohorts)
 			}
 		})
+	}
+}
+
+func TestCohortsMergeAgainOnceLongStayingVisitorsHaveLeft(t *testing.T) {
+	const day = 24 * time.Hour
+	n := newNetwork(t, 50, public)
+	for range 200 {
+		n.join("", 0)
+	}
+	if n.run(15 * day); n.Status().Cohorts != 256 {
+		t.Fatalf("250 peers have %d cohorts", n.Status().Cohorts)
+	}
+	for _, p := range n.nodes[50:] {
+		n.leave(p)
+	}
+	if n.run(6 * day); n.Status().Cohorts != 256 {
+		t.Fatalf("only %d cohorts are left, before the change has lasted a week", n.Status().Cohorts)
+	}
+	n.watch = func(_ []*record.Tx, out Outcome) {
+		for _, ch := range out.Charters {
+			for _, old := range n.Past(ch.Prefix) {
+				if old.Prefix == ch.Prefix || old.Term < ch.Since {
+					continue
+				}
+				for _, m := range ch.Members {
+					if old.Seat(m.ID) < 0 {
+						t.Fatalf("%v merges %v, in which one of its members had no seat", ch.Prefix, old.Prefix)
+					}
+				}
+			}
+		}
+	}
+	if n.run(9 * day); n.Status().Cohorts != 64 || !n.writable() || n.count(record.OpenedIncomplete) > 0 {
+		t.Errorf("50 peers are left with %+v", n.Status())
+	}
+	if restored, err := Restore(n.g, n.Snapshot()); err != nil || restored.Status() != n.Status() {
+		t.Errorf("a snapshot after the merges: %v", err)
 	}
 }
 

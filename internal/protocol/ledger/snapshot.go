@@ -97,7 +97,7 @@ func (im *image) Code(c *codec.Coder) {
 	codec.Uint(c, &im.queues[pressing].free)
 	codec.Uint(c, &im.depth)
 	c.Require(im.depth <= proof.MaxPrefixBits, "prefixes too long")
-	codec.Uint(c, &im.splitAt)
+	codec.Uint(c, &im.resizeAt)
 	codePointers(c, &im.seated, unlimited)
 	codePointers(c, &im.registry.byVersion, unlimited)
 	for event := range record.Events {
@@ -154,7 +154,7 @@ func (im *image) indexCohorts() error {
 	for k, c := range im.seated {
 		prefix := c.prefix()
 		end += 1 << (64 - prefix.Len)
-		if prefix.Len > im.depth || prefix.Bits+1<<(64-prefix.Len) != end || (end == 0) != (k == len(im.seated)-1) {
+		if prefix.Len > proof.MaxPrefixBits || prefix.Bits+1<<(64-prefix.Len) != end || (end == 0) != (k == len(im.seated)-1) {
 			return errors.New("the cohorts do not cover every id once")
 		}
 		if n := im.genesis.CohortSize; len(c.seats) != n || len(c.charter.Members) != n {
