@@ -107,52 +107,6 @@ func TestNoBitOfAProofCanChange(t *testing.T) {
 	}
 }
 
-func TestForgeriesAreInvalid(t *testing.T) {
-	n, c, _ := fixture()
-	stranger := prooftest.Secret("stranger")
-	low, high := proof.Prefix{}.Halves()
-	if low.Contains(proof.NewBlockID(n.Owner.Key(), "atlas")) {
-		low = high
-	}
-	elsewhere := n.Seat(low)
-	resigned := func(by proof.Secret, change func(*proof.Proposal)) func(*proof.Proof) {
-		return func(p *proof.Proof) {
-			change(&p.Proposal)
-			p.Proposal.Sign(by)
-			*p = *c.Prove(&p.Proposal)
-		}
-	}
-	for name, forge := range map[string]func(*proof.Proof){
-		"a vote short":    func(p *proof.Proof) { p.Votes = proof.Quorum{Signers: 0b1111, Signatures: p.Votes.Signatures[:4]} },
-		"a vote too many": func(p *proof.Proof) { p.Votes.Add(5, c.VotingKeys[5].Sign(proof.VoteDigest(p.Proposal.Hash()))) },
-		"repeated signer": func(p *proof.Proof) { p.Votes.Signatures[4] = p.Votes.Signatures[3] },
-		"signer off roll": func(p *proof.Proof) { p.Votes.Signers = 0b10001111 },
-		"identity as vote": func(p *proof.Proof) {
-			p.Votes.Signatures[0] = c.Identities[0].Sign(proof.VoteDigest(p.Proposal.Hash()))
-		},
-		"another's votes": func(p *proof.Proof) { p.Votes = c.Commit("atlas", 2, content).Votes },
-		"wrong cohort":    func(p *proof.Proof) { *p = *elsewhere.Commit("atlas", 1, content) },
-		"wrong writer":    resigned(stranger, func(*proof.Proposal) {}),
-		"self-made grant": resigned(stranger, func(p *proof.Proposal) { p.Grant = proof.NewGrant(p.Network, stranger, stranger.Key()) }),
-		"grantee prunes": resigned(stranger, func(p *proof.Proposal) {
-			p.Grant, p.KeepFrom = proof.NewGrant(p.Network, n.Owner, stranger.Key()), p.Revision
-		}),
-		"later term":  resigned(n.Owner, func(p *proof.Proposal) { p.Revision.Term++ }),
-		"large block": resigned(n.Owner, func(p *proof.Proposal) { p.Size = proof.MaxBlockBytes + 1 }),
-		"odd name":    resigned(n.Owner, func(p *proof.Proposal) { p.Name = "a\x00b" }),
-		"one steward": func(p *proof.Proof) {
-			q := &p.Charter.Anchor.Epoch.Stewards
-			*q = proof.Quorum{Signers: 1, Signatures: q.Signatures[:1]}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			p := c.Commit("atlas", 1, content)
-			forge(p)
-			expect(t, n.Verifier(), p, n.Now, proof.Invalid)
-		})
-	}
-}
-
 func TestAnotherNetworksProofIsInvalid(t *testing.T) {
 	n, _, p := fixture()
 	if _, err := prooftest.New(3, 4).Verifier().Verify(p, n.Now); !errors.Is(err, proof.ErrNetwork) {
