@@ -112,7 +112,11 @@ func (c *consensus) endorse(s *steward, out *ledger.Outcome) {
 	for _, ch := range out.Charters {
 		route := c.truth.charters[ch.Hash()]
 		route.Charter.Anchor.Epoch = *e
-		c.issued(route)
+		if c.model != nil {
+			c.model.issued(&route.Charter.Charter)
+		} else {
+			c.issued(route)
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/wire"
@@ -38,35 +39,41 @@ type server interface {
 // Go implements rpc.Caller. It carries a request and its reply, each through its encoding.
 func (h *host) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
 	answered, life := false, h.life
-	answer := func(after time.Duration, reply wire.Message, err error) {
-		h.schedule(after, event{host: h, life: life, run: func() {
+	var timer turn
+	answer := func(after time.Duration, reply wire.Message, err error) turn {
+		return h.schedule(after, event{host: h, life: life, run: func() {
 			if !answered {
 				answered = true
+				h.events.cancel(timer)
 				done(reply, err)
 			}
 		}})
 	}
-	answer(timeout, nil, rpc.ErrUnreachable)
+	timer = answer(timeout, nil, rpc.ErrUnreachable)
 
 	there, server := h.node(to.ID)
 	out, ok := h.flight(h, there, request)
-	if !ok || h.starving && !h.calm && rpc.Is[*wire.FetchBlocks](request) {
+	if !ok || !there.isAt(to.Addrs) || h.starving && !h.calm && rpc.Is[*wire.FetchBlocks](request) {
 		return
 	}
 	request = h.carried(request)
+	there.overheard(request)
 	there.do(out, func() {
 		server.serve(h.id, request, func(reply wire.Message) {
 			if back, ok := h.flight(there, h, reply); ok && reply == nil {
 				answer(back, nil, rpc.ErrUnreachable)
 			} else if ok {
 				answer(back, h.carried(reply), nil)
-				if rpc.Is[*wire.Blocks](reply) {
+				h.overheard(request)
+				if rpc.Is[*wire.Blocks](reply) && h.model == nil {
 					h.after(back+time.Millisecond, func() { h.interruptFetch(h.byID[h.id]) })
 				}
 			}
 		})
 	})
 }
+
+func (h *host) isAt(addrs []string) bool { return h.addrs == nil || slices.Contains(addrs, h.addrs[0]) }
 
 func (w *world) node(id proof.Key) (*host, server) {
 	if p := w.byID[id]; p != nil {
@@ -85,7 +92,12 @@ func (h *host) shuns(other *host) bool {
 	return seat >= 0 && !h.stewards[seat].lies() && h.stewards[seat].behindUntil <= h.now
 }
 
+// carried returns m as it arrives, and leaves its encoding in w.scratch.
 func (w *world) carried(m wire.Message) wire.Message {
+	if w.model != nil && (rpc.Is[*wire.Heartbeat](m) || rpc.Is[*wire.Lease](m)) { // most of a week's messages
+		w.scratch = w.scratch[:0]
+		return m
+	}
 	w.scratch = wire.Append(w.scratch[:0], m)
 	m, err := wire.Decode(bytes.Clone(w.scratch))
 	if err != nil {

@@ -37,6 +37,7 @@ type peer struct {
 	askedForOrders bool                       // to prune; see bluff
 
 	up, leaving bool
+	rotten      bool // a bit has flipped on its disk, which a restart may bring to light
 	*dispatch.Peer
 	processor *processor           // in runs that have an overload
 	releasing *release             // the latest round
@@ -46,12 +47,17 @@ type peer struct {
 func (p *peer) String() string { return p.name }
 
 func (w *world) join() *peer {
+	p := w.newPeer()
+	p.start()
+	return p
+}
+
+func (w *world) newPeer() *peer {
 	p := &peer{name: fmt.Sprint("peer", len(w.peers)), findings: new(findings.Book)}
 	p.identity = secret(p.name)
 	p.host = w.newHost(p.identity.Key())
 	p.mount(w.newDisk(), 0)
 	w.peers, w.byID[p.id] = append(w.peers, p), p
-	p.start()
 	return p
 }
 
@@ -76,19 +82,27 @@ func (p *peer) start() {
 	if p.up {
 		return
 	}
-	p.up, p.releasing, p.stepped = true, new(release), p.judgeOpenings
+	p.up = true
+	var judge dispatch.Watcher
+	if p.model == nil {
+		judge, p.releasing, p.stepped = p, new(release), p.judgeOpenings
+	}
 	votingKey := secret(fmt.Sprintf("%s, life %d", p.name, p.life))
 	p.Peer = dispatch.New(dispatch.Config{
 		Identity: p.identity, VotingKey: votingKey, Invitation: invitation(p.genesis.Network, p.keys.Inviter, p.name, record.ForPeers),
-		Addrs: func() []string { return nil }, Verifier: p.verifier, Store: p.store, Findings: p.findings, SaveRoutes: p.saveRoutes,
+		Addrs: func() []string { return p.addrs }, Verifier: p.verifier, Store: p.store, Findings: p.findings, SaveRoutes: p.saveRoutes,
 		Caller: &p.host, Log: slog.New(slog.DiscardHandler), Uptime: p.uptime, Now: p.clock, Date: p.clock,
-		Rand: rand.NewChaCha8(votingKey.Seed()), Watcher: p,
+		Rand: rand.NewChaCha8(votingKey.Seed()), Watcher: judge,
 	})
 	if p.overloading {
 		p.processor = &processor{peer: p, queue: flow.NewRequestQueue[call]()}
 	}
 	p.Agent.Restore(p.routes, new(wire.Directory))
-	p.Jobs[slices.IndexFunc(p.Jobs, func(j repair.Job) bool { return j.Name == "release" })].Round = p.release
+	if p.model == nil {
+		p.job("release").Round = p.release
+	} else {
+		scrubSlowly(p.job("scrub"))
+	}
 	if p.leaving {
 		p.Agent.Leave()
 	}
@@ -98,6 +112,10 @@ func (p *peer) start() {
 			p.violate("%v stopped: %v", p, err)
 		}
 	})
+}
+
+func (p *peer) job(name string) *repair.Job {
+	return &p.Jobs[slices.IndexFunc(p.Jobs, func(j repair.Job) bool { return j.Name == name })]
 }
 
 func (p *peer) saveRoutes(routes []wire.Route, _ *wire.Directory) error {
@@ -118,6 +136,9 @@ func (p *peer) stop(clean bool) {
 	id, mark, had := p.store.ID(), p.store.Mark(), p.entries()
 	p.disk.Tear(p.rand.IntN(600))
 	p.mount(p.disk, mark)
+	if p.rotten {
+		return
+	}
 	if p.store.ID() != id {
 		p.violate("%v took a power cut for a loss of records", p)
 	}
@@ -139,6 +160,9 @@ func (p *peer) serve(from proof.Key, request wire.Message, respond func(wire.Mes
 func (p *peer) handle(from proof.Key, request wire.Message) (reply wire.Message) {
 	if !p.up || p.apartUntil > p.now && p.byID[from] != nil {
 		return nil
+	}
+	if p.model != nil {
+		return p.model.volunteers[p.id].answer(from, request)
 	}
 	if p.liar != nil {
 		reply = p.liar.handle(from, request)

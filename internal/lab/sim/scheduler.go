@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"lanternpost.org/lanternpost/proof"
@@ -24,7 +25,7 @@ type event struct {
 
 func (s *scheduler) after(d time.Duration, run func()) { s.schedule(d, event{run: run}) }
 
-func (s *scheduler) schedule(d time.Duration, e event) { s.events.push(s.now+max(d, 0), e) }
+func (s *scheduler) schedule(d time.Duration, e event) turn { return s.events.push(s.now+max(d, 0), e) }
 
 func (s *scheduler) runFor(d time.Duration) {
 	end := s.now + d
@@ -52,10 +53,22 @@ func (s *scheduler) end() {
 	}
 }
 
+// reap unwinds the tasks of processes that have died, and forgets all that are over. A long run needs that.
+func (s *scheduler) reap() {
+	for i := 0; i < len(s.tasks); i++ {
+		if t := s.tasks[i]; t.life != t.host.life {
+			t.stop()
+			t.returned = true
+		}
+	}
+	s.tasks = slices.DeleteFunc(s.tasks, func(t *task) bool { return t.returned })
+}
+
 // A host is a machine, with a clock of its own that is neither right nor true to rate.
 type host struct {
 	*world
 	id     proof.Key
+	addrs  []string // if there are any, a request reaches it only at the first
 	offset time.Duration
 	rate   float64
 
@@ -76,4 +89,4 @@ func (h *host) uptime() time.Duration { return time.Duration(float64(h.now) * h.
 func (h *host) clock() time.Time      { return h.origin.Add(h.offset + h.uptime()) }
 
 // do runs f in the host's present process after d, or when a pause is over.
-func (h *host) do(d time.Duration, f func()) { h.schedule(d, event{f, h, h.life}) }
+func (h *host) do(d time.Duration, f func()) turn { return h.schedule(d, event{f, h, h.life}) }

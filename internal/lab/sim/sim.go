@@ -81,6 +81,8 @@ type world struct {
 	names    []string
 	blocks   []proof.BlockID // of the names
 	truth    truth
+
+	model *model // of volunteers' lives, which then takes the place of the faults and the judge
 }
 
 func newWorld(seed uint64, trace io.Writer) *world {

@@ -154,10 +154,12 @@ func (s *steward) observe() {
 	if !s.lies() { // a liar joins in slander, and says nothing else
 		change = s.peerServer.ChangeInLiveness()
 	}
-	change.Heard = slices.DeleteFunc(change.Heard, slandered)
-	for id, onRecord := range s.state.Watched(s.id) {
-		if !onRecord && slandered(id) && !slices.Contains(change.Silent, id) {
-			change.Silent = append(change.Silent, id)
+	if s.model == nil {
+		change.Heard = slices.DeleteFunc(change.Heard, slandered)
+		for id, onRecord := range s.state.Watched(s.id) {
+			if !onRecord && slandered(id) && !slices.Contains(change.Silent, id) {
+				change.Silent = append(change.Silent, id)
+			}
 		}
 	}
 	if len(change.Silent)+len(change.Heard) > 0 {
@@ -187,7 +189,14 @@ func (s *steward) answer(from proof.Key, request wire.Message) (wire.Message, er
 	switch m := request.(type) {
 	case *wire.Submit:
 		return new(wire.Done), s.submit(&m.Tx)
+	case *wire.Accuse:
+		if s.model != nil {
+			return new(wire.Done), s.hear(from, m)
+		}
 	case *wire.Stamp:
+		if s.model != nil {
+			return s.model.stamp(m.Root)
+		}
 		return s.stamp(m.Root)
 	case *wire.AskLeases:
 		if s.lies() {

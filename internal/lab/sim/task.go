@@ -20,9 +20,10 @@ type task struct {
 	host     *host
 	life     int
 	children []*task
-	deadline time.Duration // zero for none
-	naps     int           // tells a timer whether the task has been woken since
-	ended    bool
+	deadline time.Duration    // zero for none
+	naps     int              // tells a timer whether the task has been woken since
+	ended    bool             // it should give up
+	returned bool             // and has
 	hidden   func(*peer) bool // if set, the peers that its requests never reach
 
 	yield  func(struct{}) bool
@@ -41,6 +42,7 @@ func (h *host) spawn(limit time.Duration, f func(*task)) *task {
 		t.yield = yield
 		f(t)
 		t.cancel()
+		t.returned = true
 	})
 	h.tasks = append(h.tasks, t)
 	t.wakeSoon()
@@ -98,7 +100,7 @@ func (t *task) wait(until time.Time) bool {
 		wait = min(wait, t.deadline-t.host.now)
 	}
 	nap := t.naps
-	t.host.do(wait+time.Microsecond, func() {
+	timer := t.host.do(wait+time.Microsecond, func() {
 		if t.naps == nap {
 			t.wake()
 		}
@@ -107,6 +109,7 @@ func (t *task) wait(until time.Time) bool {
 		t.ended = true
 	}
 	t.naps++
+	t.host.events.cancel(timer)
 	return true
 }
 
