@@ -34,7 +34,8 @@ var (
 	PenaltyWait       = cause("penalty_wait")
 	NoSignatureBudget = cause("no_signature_budget")
 	VoteHeld          = cause("vote_held")
-	RepairPaced       = cause("repair_paced")
+	RepairPaced       = cause("repair_paced")  // repair rested, to leave the processors to live requests
+	RepairWindow      = cause("repair_window") // it waited, to leave the line to others
 )
 
 // The causes for which a caller waits, asks again or gives up.

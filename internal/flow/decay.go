@@ -24,3 +24,10 @@ func (d DecayingSum) Value(now time.Time, memory time.Duration) float64 {
 func (d DecayingSum) Plus(now time.Time, memory time.Duration, amount, most float64) DecayingSum {
 	return DecayingSum{min(d.Value(now, memory)+amount, most), later(now, d.at)}
 }
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

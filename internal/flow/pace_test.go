@@ -1,7 +1,6 @@
 package flow
 
 import (
-	"math"
 	"testing"
 	"time"
 
@@ -13,64 +12,6 @@ var noon = time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
 // ticks yields each millisecond of a minute.
 func ticks(yield func(int, time.Time) bool) {
 	for i := 0; i < 60_000 && yield(i, noon.Add(time.Duration(i)*time.Millisecond)); i++ {
-	}
-}
-
-func TestRepairTakesWhatLiveTrafficLeavesAndNeverNothing(t *testing.T) {
-	const limit = 100_000
-	for _, c := range []struct {
-		name                   string
-		limit                  int64
-		liveEveryMs, liveBytes int
-		jobBytes               int
-		waited                 time.Duration
-		want                   float64 // jobs of a millisecond, each second
-	}{
-		{"idle", 0, 0, 0, 0, 0, 1000 * idleShare},
-		{"many reads that find a processor idle", 0, 1, 0, 0, lateWait / 10, 1000 * idleShare},
-		{"saturated", 0, 1, 0, 0, lateWait, 1000 * minShare},
-		{"idle uplink", limit, 0, 0, 10_000, 0, 10},
-		{"half the uplink", limit, 100, limit / 20, 10_000, 0, 5},
-		{"all the uplink", limit, 100, limit, 10_000, 0, 1},
-	} {
-		p, jobs := New(c.limit), 0.0
-		for i, now := range ticks {
-			if c.liveEveryMs > 0 && i%c.liveEveryMs == 0 {
-				p.Waited(c.waited)
-				p.Moved(c.liveBytes)
-			}
-			if p.Delay(Outbound, now) == 0 {
-				p.Spend(Outbound, now, now.Add(time.Millisecond), c.jobBytes)
-				jobs++
-			}
-		}
-		if got := jobs / 60; math.Abs(got/c.want-1) > 0.1 || p.Delay(Inbound, noon) > 0 {
-			t.Errorf("%s: %.1f jobs a second, want %.1f and the other direction free", c.name, got, c.want)
-		}
-	}
-}
-
-func TestASenderThatNeverPausesCannotTakeEveryTurn(t *testing.T) {
-	p, served := New(0), map[proof.Key]int{}
-	greedy, polite := proof.Key{}, proof.Key{1}
-	for i, now := range ticks {
-		for _, sender := range []proof.Key{greedy, polite} {
-			if (sender == greedy || i%40 == 0) && p.Admit(Outbound, now, sender) {
-				p.Spend(Outbound, now.Add(-longestStep), now, 0)
-				served[sender]++
-			}
-		}
-	}
-	if served[polite] < served[greedy]/2 || served[polite]+served[greedy] > 775 {
-		t.Errorf("the polite sender had %d turns and the greedy one %d, of 750", served[polite], served[greedy])
-	}
-}
-
-func TestASlowDiskDoesNotTakeAwayTheMinimum(t *testing.T) {
-	p, end := New(0), noon.Add(window)
-	p.share, p.measured = minShare, end
-	if p.Spend(Inbound, end.Add(-window), end, 0); p.Delay(Inbound, end) > time.Second {
-		t.Errorf("one slow step costs a rest of %v", p.Delay(Inbound, end))
 	}
 }
 

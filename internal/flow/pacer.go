@@ -14,71 +14,82 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// A Direction is one side of repair. Each has its own allowance, so that a
-// peer that is catching up still serves, and one that is serving still catches up.
-type Direction uint8
-
-const (
-	Inbound  Direction = iota // fetching, checking and storing; scrubbing too
-	Outbound                  // reading and sending
-	directions
-)
-
-// A direction's share of time. Time is what the clock says, so waiting for a busy
-// processor or disk counts, and repair slows down when its machine does.
+// Repair's share of one processor. Its work is timed by the clock, so it also slows down when its machine does.
 const (
 	idleShare = 0.5
 	minShare  = 0.05
 	// A live request is late if it has waited lateWait for a processor, which is several times as long as it takes
-	// to serve. The share halves in each window in which over lateShare of them are, and otherwise grows by a quarter.
-	lateWait  = 2 * time.Millisecond
-	lateShare = 0.1
-
-	// minBandwidthShare is the part of a bandwidth limit that is repair's for sure.
-	minBandwidthShare = 0.1
-	// carriage stands for the encryption and copying that happen out of sight.
-	carriage = 2 * time.Nanosecond // for each byte
-
-	// longestStep is more than any one step of repair needs. One that took longer
-	// was waiting: for a sync, or in a paused process. Charging for all of that
-	// would let a struggling machine take away the guaranteed minimum.
+	// to serve. The share halves in each period in which over lateShare of them are, and otherwise grows by a quarter.
+	lateWait    = 2 * time.Millisecond
+	lateShare   = 0.1
+	sharePeriod = 250 * time.Millisecond
+	// longestStep is more than any one step of repair needs. One that took longer was waiting, perhaps
+	// in a paused process. To charge for all of that would let a struggling machine take away the minimum.
 	longestStep = 40 * time.Millisecond
-	// burst is how far a direction may run ahead, so that small jobs need not wait for each other.
-	burst = 100 * time.Millisecond
-	// stagger is stretched like work: to 2 s at a busy peer, and a tenth of that at an idle one.
-	stagger = 100 * time.Millisecond
-	// window is how often live traffic is measured.
-	window = 250 * time.Millisecond
-
-	maxWaiters = 1024
+	// timerError is how far repair may run ahead, since a timer cannot wait for less.
+	timerError = 2 * time.Millisecond
 )
 
-// A Pacer gives repair what live traffic leaves, and never less than a minimum.
-// It is safe for concurrent use.
+// Repair's share of the line.
+const (
+	// PartBytes is the most that repair asks for in one request. Its packets arrive together,
+	// and on a line of 20 Mbit/s they delay whatever follows by 28 ms.
+	PartBytes = 64 << 10
+	// targetQueue is how long a part may usually wait behind others. With the part
+	// itself, that keeps the delay which a household sees on such a line under 50 ms.
+	targetQueue = 10 * time.Millisecond
+	// windowStep is the most that one reply moves the window, in parts. That is a twentieth of it in a round trip.
+	// News of a queue is a round trip old, so larger steps overshoot.
+	windowStep = 1.0 / 20
+	// mostParts fill a line of 100 Mbit/s with a round trip of 160 ms.
+	mostParts = 32
+	// baseLife is how long the least time to a source holds good, since routes change. It is LEDBAT's.
+	baseLife = 10 * time.Minute
+	maxBases = 1024
+)
+
+// A Pacer gives the repair that a peer does for itself what live traffic leaves, and never less than a minimum.
+// What it does for others needs no pacer, since that is the lowest class of the fair queue and of the shaper.
+//
+// On the line it is a congestion window that goes by delay, as LEDBAT's does (RFC 6817), but kept by the
+// receiver. The time from a request to its reply shows every queue on the way, at either end and whoever
+// has made it. So repair gives way to this peer's readers and writers, to its sources', and to their households.
+// The window is never less than one part. A Pacer is safe for concurrent use.
 type Pacer struct {
-	limit                                 float64 // bytes a second each way; zero for none
-	liveRequests, lateRequests, liveBytes atomic.Int64
+	// Counters, if set before first use, are told of waits.
+	Counters *Counters
+
+	limit                      float64 // bytes a second that the peer may send; zero for no limit
+	liveRequests, lateRequests atomic.Int64
 
 	mu        sync.Mutex
 	measured  time.Time
 	share     float64
-	bandwidth float64
-	buckets   [directions]Bucket // of seconds
-	waiters   *recent.Map[waiter, wait]
+	processor Bucket // of seconds
+
+	window float64       // in parts
+	usual  time.Duration // from the request for a part to its reply
+	bases  *recent.Map[replyKind, base]
+	line   Bucket // of seconds
 }
 
-type waiter struct {
-	dir    Direction
-	sender proof.Key
+// A replyKind is a kind of reply whose times can be compared: from one source, and of about one length.
+type replyKind struct {
+	source   proof.Key
+	quarters int // of a part
 }
 
-// A wait is a run of refusals.
-type wait struct{ first, last time.Time }
+// A base is the least time that a kind of reply has taken, which is that of an empty line.
+type base struct {
+	took  time.Duration
+	since time.Time
+}
 
-// New returns a pacer for a peer that may move bytesPerSecond, or any amount if that is zero.
-func New(bytesPerSecond int64) *Pacer {
-	full := Bucket{Rate: 1, Burst: burst.Seconds()}
-	return &Pacer{limit: float64(bytesPerSecond), share: idleShare, buckets: [directions]Bucket{full, full}, waiters: recent.New[waiter, wait](maxWaiters)}
+// NewPacer returns a pacer for a peer that may send so many bytes a second, or any amount if that is zero.
+func NewPacer(bytesPerSecond int64) *Pacer {
+	seconds := Bucket{Rate: 1, Burst: timerError.Seconds()}
+	return &Pacer{Counters: new(Counters), limit: float64(bytesPerSecond), share: idleShare, window: 1,
+		processor: seconds, line: seconds, bases: recent.New[replyKind, base](maxBases)}
 }
 
 // Waited notes how long a live read or write waited for a processor. It takes no lock.
@@ -88,81 +99,93 @@ func (p *Pacer) Waited(d time.Duration) {
 	}
 }
 
-// Moved notes the bytes of a live read or write. It takes no lock.
-func (p *Pacer) Moved(bytes int) { p.liveBytes.Add(int64(bytes)) }
-
-// Spend charges a direction for work that ran from start to now and moved bytes over the network.
-func (p *Pacer) Spend(dir Direction, start, now time.Time, bytes int) {
+// Worked charges for work that ran from start until now. It returns how long the job must rest before it asks for more.
+// Each job waits only for the debt that there was when it was charged, so jobs take turns.
+func (p *Pacer) Worked(start, now time.Time) (rest time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.measure(now)
-	took := min(now.Sub(start), longestStep) + time.Duration(bytes)*carriage
-	cost := float64(took) / p.share
-	if p.limit > 0 {
-		cost = max(cost, float64(bytes)/p.bandwidth*float64(time.Second))
+	p.processor.Charge(start, min(now.Sub(start), longestStep).Seconds()/p.share)
+	return p.count(RepairPaced, p.processor.Wait(now, 0))
+}
+
+// Asked charges for a request that will bring so many bytes, and returns how long to wait before the next.
+// Requests are spread evenly over the time that one takes, so the window need not be a whole number.
+func (p *Pacer) Asked(now time.Time, bytes int) (rest time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.line.Charge(now, p.usual.Seconds()*float64(bytes)/PartBytes/p.window)
+	return p.count(RepairWindow, p.line.Wait(now, 0))
+}
+
+// Sent returns how long to wait after pushing so many bytes to another peer.
+// The shaper holds only replies, so this keeps requests to the share that it guarantees to repair.
+func (p *Pacer) Sent(bytes int) (rest time.Duration) {
+	if p.limit == 0 {
+		return 0
 	}
-	p.buckets[dir].Charge(start, time.Duration(cost).Seconds())
+	return p.count(RepairWindow, time.Duration(float64(bytes)/(p.limit*guaranteedShare)*float64(time.Second)))
+}
+
+func (p *Pacer) count(cause Cause, rest time.Duration) time.Duration {
+	if rest > 0 {
+		p.Counters.Count(cause)
+	}
+	return rest
+}
+
+// Arrived takes note of how long a reply took.
+//
+// No one reply moves the window by more than the next can move it back, so the median delay settles
+// at the target. A lost packet, or a minority of sources that are slow or lying, therefore changes little.
+func (p *Pacer) Arrived(now time.Time, source proof.Key, bytes int, took time.Duration) {
+	kind := replyKind{source, (4*bytes + PartBytes/2) / PartBytes}
+	if kind.quarters < 2 {
+		return // it is too short to show how long a part takes
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.usual == 0 {
+		p.usual = took
+	}
+	p.usual += (min(took, 2*p.usual) - p.usual) / 2
+	least, known := p.bases.Get(kind)
+	if known = known && now.Sub(least.since) < baseLife; !known || took < least.took {
+		p.bases.Put(kind, base{took, now})
+	}
+	if known {
+		offTarget := 1 - float64(took-least.took)/float64(targetQueue)
+		p.window = min(max(p.window+min(max(offTarget, -1), 1)*windowStep, 1), mostParts)
+	}
+}
+
+// MostInFlight returns how many parts may be on their way. As in BBR that is
+// twice the window, so that one late reply does not hold up the next request.
+func (p *Pacer) MostInFlight() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return min(int(2*p.window), mostParts)
 }
 
 // Stagger returns the time over which to spread the start of work that many peers are given at once.
+// It is stretched like work: to 2 s at a busy peer, and a tenth of that at an idle one.
 func (p *Pacer) Stagger(now time.Time) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.measure(now)
-	return time.Duration(float64(stagger) / p.share)
+	return time.Duration(float64(100*time.Millisecond) / p.share)
 }
 
-// Delay returns how long the peer's own work in a direction must wait.
-func (p *Pacer) Delay(dir Direction, now time.Time) time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.buckets[dir].Wait(now, 0)
-}
-
-// Admit reports whether to do work in a direction for sender now. Strangers should
-// all go by one key.
-//
-// A sender gets in once it has kept asking for as long as the direction is in debt,
-// so one that asks without pause cannot take every turn.
-func (p *Pacer) Admit(dir Direction, now time.Time, sender proof.Key) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	key := waiter{dir, sender}
-	w, ok := p.waiters.Get(key)
-	if !ok || now.Sub(w.last) > time.Second {
-		w.first = now
-	}
-	if p.buckets[dir].Wait(now, 0) > now.Sub(w.first) {
-		p.waiters.Put(key, wait{w.first, now})
-		return false
-	}
-	p.waiters.Delete(key)
-	return true
-}
-
-// measure sets repair's shares from the live traffic since it was last called.
+// measure sets repair's share of a processor from the live requests since it was last called.
 func (p *Pacer) measure(now time.Time) {
 	elapsed := now.Sub(p.measured)
-	if elapsed < window {
+	if elapsed < sharePeriod {
 		return
 	}
-	if p.measured.IsZero() {
-		elapsed = window
-	}
-	late, requests := float64(p.lateRequests.Swap(0)), float64(p.liveRequests.Swap(0))
-	bytes := float64(p.liveBytes.Swap(0)) / elapsed.Seconds()
 	p.measured = now
-	if late > lateShare*requests {
+	if late, requests := p.lateRequests.Swap(0), p.liveRequests.Swap(0); float64(late) > lateShare*float64(requests) {
 		p.share = max(p.share/2, minShare)
 	} else {
-		p.share = min(p.share*math.Pow(1.25, float64(elapsed)/float64(window)), idleShare)
+		p.share = min(p.share*math.Pow(1.25, float64(elapsed)/float64(sharePeriod)), idleShare)
 	}
-	p.bandwidth = max(p.limit-bytes, p.limit*minBandwidthShare)
-}
-
-func later(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
 }

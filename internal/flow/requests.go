@@ -20,6 +20,9 @@ const commitClass = int(wire.Classes)
 // writesAtOnce can share a sync of the disk. More would only wait for it out of the queue's sight.
 const writesAtOnce = 256
 
+// repairsAtOnce lets one request of repair work while another waits for the disk. More would compete with reads for processors.
+const repairsAtOnce = 2
+
 // NewRequestQueue returns the queue that shares out a node's processors when they are too few. Reads come first.
 // To refuse one saves little, since a refusal costs nearly as much as a head, so they may wait longer than proposals.
 func NewRequestQueue[T any]() *Queue[T] {
@@ -27,7 +30,7 @@ func NewRequestQueue[T any]() *Queue[T] {
 		wire.Read:    {Weight: 16, Target: 500 * time.Millisecond, MaxQueued: MaxCalls[wire.Read] / 2},
 		wire.Write:   {Weight: 2, Target: 200 * time.Millisecond, MaxQueued: MaxCalls[wire.Write] / 4, MaxRunning: writesAtOnce},
 		wire.Control: {Weight: 8, Target: time.Second, MaxQueued: MaxCalls[wire.Control] / 2},
-		wire.Repair:  {Weight: 1, Target: time.Second, MaxQueued: MaxCalls[wire.Repair] / 2},
+		wire.Repair:  {Weight: 1, Target: time.Second, MaxQueued: MaxCalls[wire.Repair] / 2, MaxRunning: repairsAtOnce},
 		commitClass:  {Weight: 8, Target: time.Second, MaxQueued: MaxCalls[wire.Write] / 4, MaxRunning: writesAtOnce},
 	}...)
 }

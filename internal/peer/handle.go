@@ -38,19 +38,14 @@ func (p *Peer) handle(from proof.Key, request wire.Message) (reply wire.Message)
 	switch r := request.(type) {
 	case *wire.Propose:
 		reply = p.propose(from, r)
-		p.pacer.Moved(len(r.Bytes))
 	case *wire.Publish:
 		reply = p.budgeted(from, r, &r.Proof.Proposal.Bid)
-		p.pacer.Moved(len(r.Bytes))
 	case *wire.Query:
 		reply = p.hot.Query(r, member)
-		p.pacer.Moved(wire.ContentBytes(reply))
 	case *wire.Fetch:
 		reply = p.hot.Fetch(r, member)
-		p.pacer.Moved(wire.ContentBytes(reply))
 	case *wire.FetchPiece:
 		reply = p.hot.FetchPiece(r)
-		p.pacer.Moved(wire.ContentBytes(reply))
 	case *wire.Recruit:
 		reply = p.recruited(from, r)
 	case *wire.Reserve:
@@ -59,9 +54,6 @@ func (p *Peer) handle(from proof.Key, request wire.Message) (reply wire.Message)
 		reply = p.budgeted(from, r, nil)
 	default:
 		reply = p.protocol.Handle(from, request)
-		if f, failed := reply.(*wire.Failure); failed && f.Reason == wire.ErrBusy && wire.ClassOf(request) == wire.Repair {
-			p.node.Counters().Count(flow.RepairPaced)
-		}
 	}
 	p.metrics.count(request, reply)
 	return reply

@@ -87,7 +87,7 @@ func Open(c Config) (_ *Peer, err error) {
 	p := &Peer{
 		config:     c,
 		verifier:   proof.NewVerifier(c.Genesis, provenMemory),
-		pacer:      flow.New(c.MaxBytesPerSecond),
+		pacer:      flow.NewPacer(c.MaxBytesPerSecond),
 		budget:     flow.NewBudget(),
 		contention: flow.NewContention(),
 	}
@@ -118,6 +118,7 @@ func Open(c Config) (_ *Peer, err error) {
 	if err != nil {
 		return nil, errors.Join(err, p.store.Close())
 	}
+	p.pacer.Counters = p.node.Counters()
 	p.caller = c.WrapCaller(p.node)
 	p.assemble(invitation)
 	p.metrics = newMetrics(p)

@@ -208,7 +208,7 @@ func wantsBytes(request wire.Message) bool {
 		return m.WithProof && m.MaxBytes > 0
 	case *wire.Fetch:
 		return m.MaxBytes > 0
-	case *wire.FetchPiece, *wire.FetchBytes, *wire.FetchBlocks:
+	case *wire.FetchPiece, *wire.FetchBytes, *wire.FetchBlocks, *wire.CopyPiece:
 		return true
 	}
 	return false

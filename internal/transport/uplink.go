@@ -53,7 +53,7 @@ func expectedReply(j *job) (_ flow.Priority, bytes int) {
 		return flow.Small, proofBytes
 	case *wire.FetchPiece:
 		return flow.Bulk, wire.PieceBytes
-	case *wire.FetchBlocks:
+	case *wire.FetchBlocks, *wire.CopyPiece:
 		return flow.Background, wire.PieceBytes
 	}
 	if j.err == nil && j.class == wire.Repair {

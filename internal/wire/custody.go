@@ -7,6 +7,7 @@ import (
 
 func init() {
 	define[Survey](70, Repair, 64*small)
+	define[CopyPiece](232, Repair, small)
 	define[Surveyed](71, Repair, 2*small)
 	define[FetchBlocks](72, Repair, 8*small)
 	define[Blocks](73, Repair, large)
@@ -71,17 +72,23 @@ func (m *Surveyed) Code(c *codec.Coder) {
 	})
 }
 
-// FetchBlocks asks for the bytes of several revisions. The reply is Blocks.
+// FetchBlocks asks for the bytes of several small revisions. The reply is Blocks.
 type FetchBlocks struct {
 	Refs []proof.Ref
-	// Part, if not zero, asks for one part of a single revision. They have PieceBytes each, and count from 1.
-	Part int
 }
 
-func (m *FetchBlocks) Code(c *codec.Coder) {
-	codec.List(c, &m.Refs, MaxBlocks)
-	codec.Uint(c, &m.Part)
-	c.Require(m.Part == 0 || m.Part > 0 && m.Part <= MaxPieces && len(m.Refs) == 1, "no such part")
+func (m *FetchBlocks) Code(c *codec.Coder) { codec.List(c, &m.Refs, MaxBlocks) }
+
+// CopyPiece asks for one piece of a large revision, behind all readers. The reply is a Piece.
+type CopyPiece struct {
+	Ref   proof.Ref
+	Index int
+}
+
+func (m *CopyPiece) Code(c *codec.Coder) {
+	m.Ref.Code(c)
+	codec.Uint(c, &m.Index)
+	c.Require(m.Index >= 0 && m.Index < MaxPieces, "no such piece")
 }
 
 // Blocks has the bytes of each revision in order, and none for one that the peer lacks.

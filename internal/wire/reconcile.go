@@ -60,14 +60,9 @@ func (d *Difference) Code(c *codec.Coder) {
 // FetchProofs asks for proofs. The reply is Copies, with all of them in order, or ErrMissing.
 type FetchProofs struct {
 	Refs []proof.Ref
-	// WithBytes invites the bytes of small blocks as well, which the peer may leave out.
-	WithBytes bool
 }
 
-func (m *FetchProofs) Code(c *codec.Coder) {
-	codec.List(c, &m.Refs, MaxProofs)
-	c.Bool(&m.WithBytes)
-}
+func (m *FetchProofs) Code(c *codec.Coder) { codec.List(c, &m.Refs, MaxProofs) }
 
 // Copies are proofs, each with or without its bytes.
 type Copies struct {

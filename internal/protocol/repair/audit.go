@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -102,9 +101,7 @@ func (r *Repairer) inTurn() (seats []seat) {
 			seats = append(seats, seat{route.Charter.Prefix, member})
 		}
 	}
-	r.randMu.Lock()
-	rand.New(r.cfg.Rand).Shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
-	r.randMu.Unlock()
+	r.shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
 	slices.SortStableFunc(seats, func(a, b seat) int {
 		return cmp.Compare(r.auditor.lastTurn(a.member.ID), r.auditor.lastTurn(b.member.ID))
 	})
@@ -181,12 +178,7 @@ func (r *Repairer) pursue(link rpc.Link, s *suspect) error {
 		return r.accuse(link, s, failure)
 	}
 	if errors.Is(failure, errWithheld) {
-		paced := r.paced(link)
-		r.offer(paced, s.member, []store.Entry{e})
-		for a := range paced.answers {
-			s.given = s.given || a.Err == nil
-		}
-		paced.settle()
+		s.given = r.offer(link, s.member, []store.Entry{e}) || s.given
 	}
 	r.auditor.suspects = append(r.auditor.suspects, s)
 	return nil
@@ -202,11 +194,9 @@ func (r *Repairer) stillSeated(s seat) bool {
 // That also tells a member that withholds from one that is out of reach: the
 // stewards hear of both, but silence alone is no omission.
 func (r *Repairer) accuse(link rpc.Link, s *suspect, failure error) error {
-	paced := r.paced(link)
-	pull := r.newPull(paced, s.prefix)
+	pull := r.newPull(link, s.prefix)
 	pull.Add(s.member)
-	drive(paced, pull)
-	paced.settle()
+	drive(link, pull)
 
 	p, err := r.cfg.Store.Proof(s.ref)
 	if gone(err) {
@@ -226,12 +216,11 @@ func (r *Repairer) accuse(link rpc.Link, s *suspect, failure error) error {
 // read returns nil if member serves e as it should to a client.
 func (r *Repairer) read(link rpc.Link, member proof.Contact, e store.Entry) error {
 	// First, what is the newest revision? A denier or a stale server fails here.
-	asked, query := link.Now(), &wire.Query{Block: e.Block, WithProof: true, MaxBytes: r.atOnce(member, e)}
-	head, err := rpc.Call[*wire.Head](link, member, query, timeoutFor(int(e.Size)))
+	query := &wire.Query{Block: e.Block, WithProof: true, MaxBytes: r.atOnce(member, e)}
+	head, err := rpc.Call[*wire.Head](link, member, query, callTimeout)
 	if err != nil {
 		return withheldIfMissing(err)
 	}
-	r.sources.answered(rpc.Answer{From: member, Reply: head}, asked, link.Now())
 	if e.Revision.After(head.Revision) {
 		return fmt.Errorf("%w: it says that the newest is %v", errWithheld, head.Revision)
 	}
@@ -256,22 +245,22 @@ func (r *Repairer) read(link rpc.Link, member proof.Contact, e store.Entry) erro
 
 // atOnce returns how many of e's bytes to ask for in one call.
 func (r *Repairer) atOnce(member proof.Contact, e store.Entry) uint32 {
-	return min(e.Size, uint32(r.sources.atOnce(member.ID)))
+	return min(e.Size, wire.PieceBytes)
 }
 
 // fetchAsReader takes a large block in pieces, as the member's readers do, but
 // one at a time, so that they do not have to queue behind it.
 func (r *Repairer) fetchAsReader(link rpc.Link, member proof.Contact, e store.Entry) (*wire.Copy, error) {
 	request := &wire.Fetch{Ref: e.Ref, MaxBytes: r.atOnce(member, e)}
-	served, err := rpc.Call[*wire.Copy](link, member, request, timeoutFor(int(e.Size)))
+	served, err := rpc.Call[*wire.Copy](link, member, request, callTimeout)
 	if err != nil || request.MaxBytes == e.Size {
 		return served, err
 	}
-	pieces := piece.NewSet(link, r.sources.peers, e.Ref, e.Size, nil)
+	pieces := piece.NewSet(link, r.health, e.Ref, e.Size, nil)
 	pieces.Relay, pieces.Gentle = true, true
-	pieces.Add(fetch.Source{Contact: member, Trip: r.sources.peers.Get(member.ID).Least})
+	pieces.Add(fetch.Source{Contact: member, Trip: r.health.Get(member.ID).Least})
 	switch {
-	case pieces.Run(link.Now().Add(timeoutFor(int(e.Size)))):
+	case pieces.Run(link.Now().Add(7 * callTimeout)):
 		return &wire.Copy{Proof: served.Proof, Bytes: pieces.Bytes()}, nil
 	case errors.Is(pieces.Err, proof.ErrContent):
 		r.Blame(member.ID, e.Ref, proof.ErrContent)

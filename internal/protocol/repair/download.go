@@ -4,271 +4,363 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math/bits"
 	"slices"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/protocol/fetch"
+	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
-const (
-	// batchBytes is the most content asked of a supplier at once, unless one block is larger.
-	batchBytes = 256 << 10
-	// maxBatches bounds the batches under way, and with them a download's memory.
-	maxBatches = 6
-	// patience is how long a download waits for the rest of a survey once it has a holder.
-	patience = 25 * time.Millisecond
-)
+// patience is how long a part is left to one holder before another is asked too.
+// Nobody is waiting for repair, and a hedge would take bytes from somebody who is.
+const patience = callTimeout / 2
 
-// A download fetches one page of wanted revisions. It surveys who has what, which
-// also shows who is alive, then asks for each revision from one holder at a
-// time. Whoever answers soonest is asked for most.
+// A download gets the bytes of one page of wanted revisions, scarcest first. It cuts them into parts, each of
+// which is a batch of small revisions or one piece of a large one. The pacer says when the next part
+// may start, and package fetch gets it from whichever holder will serve it.
 type download struct {
-	r         *Repairer
-	link      *pacedLink
-	wants     []*want // in the survey's order
-	queue     []*want // scarcest first
-	suppliers []*supplier
-	sound     uint32 // bit i is set unless supplier i is shunned
-	batches   int
-	unsynced  bool // it has stored bytes since it last synced
+	r       *Repairer
+	link    rpc.Link
+	holders []*holder
+	queue   []*want // those with parts that have yet to start
+	running []*part
+
+	restUntil time.Time
+	unsynced  bool // it has completed a copy since it last synced
+}
+
+// A holder is a peer that may have some of the page.
+type holder struct {
+	proof.Contact
+	custody []wire.Custody // what it said of the page; nil if it has not said
+	busy    time.Duration  // how long we have waited for it, in all
+	failed  bool           // it is asked no more
 }
 
 type want struct {
 	store.Entry
-	holders     uint32 // bit i is set if supplier i claims it and has not failed us
-	copies      int
-	asked, done bool
+	index  int // in the page
+	copies int // that members say they have
+
+	// These are for a revision that comes in pieces.
+	from    *holder // which keeps it in memory meanwhile, and so is asked for the next piece too
+	pieces  [][]byte
+	started int
 }
 
-type supplier struct {
-	proof.Contact
-	bit   uint32
-	batch []*want   // under way
-	parts []byte    // what has come of it, if it is one revision that comes in parts
-	due   time.Time // when all the parts should have
-}
-
-func (r *Repairer) newDownload(link *pacedLink, page []store.Entry, contacts []proof.Contact) *download {
+// download returns the fewest copies that any of the page has. What it has fetched is durable by then.
+func (r *Repairer) download(link rpc.Link, route *wire.Route, page []store.Entry) (fewestCopies int, err error) {
 	d := &download{r: r, link: link}
-	for _, e := range page {
-		d.wants = append(d.wants, &want{Entry: e})
+	d.survey(route, page)
+	fewestCopies = len(route.Charter.Members)
+	for _, w := range d.queue {
+		fewestCopies = min(fewestCopies, cmp.Or(w.copies, fewestCopies))
 	}
-	d.queue = slices.Clone(d.wants)
-	start := r.randomBelow(max(len(contacts), 1))
-	for i := range contacts {
-		s := &supplier{Contact: contacts[(start+i)%len(contacts)], bit: 1 << i}
-		d.suppliers = append(d.suppliers, s)
-		if !r.sources.shunned(s.ID, r.cfg.Now()) {
-			d.sound |= s.bit
-		}
-	}
-	return d
+	err = d.run()
+	return fewestCopies, errors.Join(err, d.sync())
 }
 
-// run returns once every revision is here, or nobody is left to ask for the rest.
-// What it has fetched is durable by then.
-func (d *download) run() error {
-	defer d.link.forget()
-	d.survey()
-	slices.SortStableFunc(d.queue, func(a, b *want) int { return cmp.Compare(a.copies, b.copies) })
-	for d.assign(); !d.complete() && d.link.Waiting() > 0; d.assign() {
-		until := d.link.Now()
-		if !d.unsynced { // or a slow supplier would keep the others' bytes off the disk
-			until = until.Add(forever)
-		}
-		a, ok := d.link.Next(until)
-		var err error
-		switch _, lateSurvey := a.Request.(*wire.Survey); {
-		case !ok:
-			err = cmp.Or(d.sync(), d.link.Err())
-		case lateSurvey:
-			d.takeSurvey(a)
-		default:
-			err = d.takeBlocks(a)
-		}
-		if err != nil {
-			return errors.Join(err, d.sync())
+// survey asks the members what they have, and queues the page by their answers.
+func (d *download) survey(route *wire.Route, page []store.Entry) {
+	members := d.r.others(route)
+	d.r.shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	m := &wire.Survey{Block: page[0].Block}
+	for i, e := range page {
+		m.Holdings = append(m.Holdings, wire.Holding{Ref: e.Ref, Bytes: true})
+		d.queue = append(d.queue, &want{Entry: e, index: i})
+	}
+	said := make(map[proof.Key][]wire.Custody)
+	for a := range poll(d.link, members, m, d.r.genesis.Faults()+1, callTimeout) {
+		if s, err := rpc.As[*wire.Surveyed](a); err == nil && len(s.Custody) == len(page) {
+			said[a.From.ID] = s.Custody
 		}
 	}
-	return d.sync()
-}
-
-// sync makes what has been fetched durable.
-func (d *download) sync() (err error) {
-	if d.unsynced {
-		d.unsynced = false
-		d.link.offTheClock(func() { err = d.r.cfg.Store.Sync() })
-	}
-	return err
-}
-
-func (d *download) complete() bool {
-	return !slices.ContainsFunc(d.wants, func(w *want) bool { return !w.done })
-}
-
-// survey waits for answers until one is of use, and then a little longer.
-// The dead and the stalling cost no more than that.
-func (d *download) survey() {
-	m := &wire.Survey{Block: d.wants[0].Block}
-	for _, w := range d.wants {
-		m.Holdings = append(m.Holdings, wire.Holding{Ref: w.Ref, Bytes: true})
-	}
-	for _, s := range d.suppliers {
-		d.link.Ask(s.Contact, m, callTimeout)
-	}
-	until, found := d.link.Now().Add(forever), false
-	for d.link.Waiting() > 0 {
-		a, ok := d.link.Next(until)
-		if !ok {
-			return
-		}
-		if d.takeSurvey(a) && !found {
-			until, found = d.link.Now().Add(patience), true
-		}
-	}
-}
-
-// takeSurvey reports whether a sound supplier has claimed anything.
-func (d *download) takeSurvey(a rpc.Answer) (useful bool) {
-	m, err := rpc.As[*wire.Surveyed](a)
-	if err != nil || len(m.Custody) != len(d.wants) {
-		return false
-	}
-	s := d.supplier(a)
-	for i, w := range d.wants {
-		if m.Custody[i] == wire.Has {
-			w.holders |= s.bit
-			w.copies = max(w.copies, bits.OnesCount32(w.holders))
-			useful = d.sound&s.bit != 0
-		}
-	}
-	return useful
-}
-
-func (d *download) supplier(a rpc.Answer) *supplier {
-	return d.suppliers[slices.IndexFunc(d.suppliers, func(s *supplier) bool { return s.ID == a.From.ID })]
-}
-
-// assign gives a batch to each supplier that has none.
-func (d *download) assign() {
-	for _, s := range d.suppliers {
-		if s.batch != nil || d.batches == maxBatches {
-			continue
-		}
-		atOnce := d.r.sources.atOnce(s.ID)
-		m, bytes, most := new(wire.FetchBlocks), 0, min(batchBytes, atOnce)
+	for _, c := range d.r.former.after(members, route.Charter.Prefix) {
+		h := &holder{Contact: c, custody: said[c.ID]}
+		d.holders = append(d.holders, h)
 		for _, w := range d.queue {
-			holders := cmp.Or(w.holders&d.sound, w.holders)
-			if w.asked || w.done || holders&s.bit == 0 || d.arrived(w) {
-				continue
+			if h.claims(w) {
+				w.copies++
 			}
-			if len(s.batch) == wire.MaxBlocks || len(s.batch) > 0 && bytes+int(w.Size) > most {
-				break
-			}
-			w.asked, bytes = true, bytes+int(w.Size)
-			s.batch, m.Refs = append(s.batch, w), append(m.Refs, w.Ref)
-		}
-		if bytes > atOnce {
-			s.due = d.link.Now().Add(timeoutFor(bytes))
-			m.Part, s.parts, bytes = 1, make([]byte, 0, bytes), wire.PieceBytes
-		}
-		if s.batch != nil {
-			d.batches++
-			d.link.Ask(s.Contact, m, timeoutFor(bytes))
 		}
 	}
+	// What nobody claims comes last, since the search for it may be long.
+	slices.SortStableFunc(d.queue, func(a, b *want) int { return cmp.Compare(uint(a.copies-1), uint(b.copies-1)) })
 }
 
-// arrived notices a revision that has come some other way, or is wanted no more.
-func (d *download) arrived(w *want) bool {
-	e, err := d.r.cfg.Store.Entry(w.Ref)
-	w.done = e.Held || gone(err)
-	return w.done
-}
+func (h *holder) claims(w *want) bool { return h.custody != nil && h.custody[w.index] == wire.Has }
 
-// takePart asks for the next part of a revision, or else returns the answer that all of them amount to.
-func (d *download) takePart(s *supplier, a rpc.Answer) (_ rpc.Answer, last bool) {
-	asked := a.Request.(*wire.FetchBlocks)
-	m, err := rpc.As[*wire.Blocks](a)
-	if asked.Part == 0 || err != nil || len(m.Blocks) != 1 || len(m.Blocks[0].Bytes) == 0 {
-		return a, true
-	}
-	s.parts = append(s.parts, m.Blocks[0].Bytes...)
-	if len(s.parts) == asked.Part*wire.PieceBytes && len(s.parts) < int(s.batch[0].Size) {
-		d.link.Ask(s.Contact, &wire.FetchBlocks{Refs: asked.Refs, Part: asked.Part + 1}, timeoutFor(wire.PieceBytes))
-		return a, false
-	}
-	a.Reply = &wire.Blocks{Blocks: []wire.Bytes{{Bytes: s.parts}}}
-	return a, true
-}
-
-// takeBlocks returns an error only if our own store fails.
-func (d *download) takeBlocks(a rpc.Answer) error {
-	s := d.supplier(a)
-	a, last := d.takePart(s, a)
-	if !last {
-		return nil
-	}
-	batch, dragged := s.batch, s.parts != nil && d.link.Now().After(s.due)
-	s.batch, s.parts = nil, nil
-	d.batches--
-	for _, w := range batch {
-		w.asked, w.holders = false, w.holders&^s.bit
-	}
-	m, err := rpc.As[*wire.Blocks](a)
-	if err != nil || len(m.Blocks) != len(batch) {
-		d.shun(s)
-		return nil
-	}
-	served := 0
-	for i, w := range batch {
-		bytes := m.Blocks[i].Bytes
-		if len(bytes) == 0 {
-			continue
-		}
-		d.r.progress.moved.Add(uint64(len(bytes)))
-		gained, err := d.r.cfg.Store.AddBytes(w.Ref, bytes)
-		if gained {
-			d.r.noteRestored(w.Ref)
-		}
-		if errors.Is(err, proof.ErrContent) {
-			d.r.Blame(s.ID, w.Ref, err)
-			d.shun(s)
+// run returns once every revision is here, or nobody is left to ask for the rest. It fails only if the store does.
+func (d *download) run() error {
+	for d.link.Err() == nil {
+		wake := d.advance()
+		if wake.IsZero() {
 			return nil
-		} else if err != nil && !gone(err) {
-			return fmt.Errorf("fetch %v: %w", w.Ref, err)
 		}
-		w.done, d.unsynced = true, true
-		served++
+		// An answer that is already here has been waiting for us, so its time says nothing about the line.
+		a, waiting := d.link.Next(d.link.Now())
+		if !waiting && d.unsynced {
+			if err := d.sync(); err != nil {
+				return err
+			}
+			a, waiting = d.link.Next(d.link.Now())
+		}
+		ok := waiting
+		if !waiting {
+			a, ok = d.link.Next(wake)
+		}
+		if ok {
+			if err := d.take(a, !waiting); err != nil {
+				return err
+			}
+		}
 	}
-	if served < len(batch) || dragged {
-		d.sound &^= s.bit
-		d.r.sources.failed.Put(s.ID, d.r.cfg.Now())
+	return d.link.Err()
+}
+
+// advance starts the parts that the pacer allows, and pursues those that are running.
+// It returns when to call it again if no answer comes, or zero if the download has ended.
+func (d *download) advance() (wake time.Time) {
+	d.running = slices.DeleteFunc(d.running, func(p *part) bool { return !p.pursue(&wake) })
+	for len(d.queue) > 0 && len(d.running) < d.r.cfg.Pacer.MostInFlight() {
+		if d.link.Now().Before(d.restUntil) {
+			return fetch.Sooner(wake, d.restUntil)
+		}
+		if p := d.nextPart(); p != nil && p.pursue(&wake) {
+			d.running = append(d.running, p)
+			d.rest(d.r.cfg.Pacer.Asked(d.r.cfg.Now(), p.bytes))
+		}
+	}
+	return wake
+}
+
+func (d *download) rest(length time.Duration) {
+	if until := d.link.Now().Add(length); until.After(d.restUntil) {
+		d.restUntil = until
+	}
+}
+
+// nextPart takes a part off the front of the queue. It returns nil if that has come some other way.
+func (d *download) nextPart() *part {
+	first := d.queue[0]
+	if !d.r.wants(first.Ref) {
+		d.queue = d.queue[1:]
+		return nil
+	}
+	p := &part{download: d, wants: []*want{first}, bytes: int(first.Size), piece: first.started, asked: d.link.Now()}
+	if p.bytes > wire.PieceBytes {
+		if first.started++; first.started == 1 {
+			first.pieces = make([][]byte, piece.Count(first.Size))
+		}
+		if first.started == len(first.pieces) {
+			d.queue = d.queue[1:]
+		}
+		p.bytes = min(p.bytes-p.piece*wire.PieceBytes, wire.PieceBytes)
 	} else {
-		d.r.sources.failed.Delete(s.ID)
+		for d.queue = d.queue[1:]; len(d.queue) > 0 && p.fits(d.queue[0]); d.queue = d.queue[1:] {
+			p.wants, p.bytes = append(p.wants, d.queue[0]), p.bytes+int(d.queue[0].Size)
+		}
+	}
+	p.fetch = fetch.New(d.link, d.r.health, p, 0)
+	p.addSources()
+	return p
+}
+
+// take gives an answer to its part, and charges for the work that follows.
+func (d *download) take(a rpc.Answer, timely bool) error {
+	start := d.r.cfg.Now()
+	defer func() { d.rest(d.r.cfg.Pacer.Worked(start, d.r.cfg.Now())) }()
+	for _, p := range d.running {
+		if p.timely = timely; p.fetch.Take(a) {
+			return p.storeErr
+		}
 	}
 	return nil
 }
 
-// shun asks no more of s in this download, and in later ones only as a last resort.
-func (d *download) shun(s *supplier) {
-	d.r.sources.failed.Put(s.ID, d.r.cfg.Now())
-	for _, w := range d.wants {
-		w.holders &^= s.bit
+func (d *download) sync() error {
+	if !d.unsynced {
+		return nil
+	}
+	d.unsynced = false
+	return d.r.cfg.Store.Sync()
+}
+
+// A part is what one request brings. It is a [fetch.Job].
+type part struct {
+	*download
+	fetch *fetch.Fetch
+	wants []*want // that it has yet to get; only one, if that comes in pieces
+	piece int
+	bytes int
+
+	first    *holder // who was asked first
+	asked    time.Time
+	timely   bool  // the answer in hand has only just arrived
+	storeErr error // which is no fault of any holder's
+}
+
+func (p *part) fits(w *want) bool {
+	return len(p.wants) < wire.MaxBlocks && w.Size <= wire.PieceBytes && p.bytes+int(w.Size) <= flow.PartBytes
+}
+
+// addSources puts first the holder that we have waited for least. So each gets the
+// same share of our time, and one with a slow or busy line is asked for less.
+func (p *part) addSources() {
+	w := p.wants[0]
+	role := func(h *holder) fetch.Role {
+		switch {
+		case !h.claims(w):
+			return fetch.Reserve
+		case p.r.health.Get(h.ID).ShunnedUntil.After(p.asked):
+			return fetch.Doubtful
+		}
+		return fetch.Preferred
+	}
+	waited := func(h *holder) time.Duration {
+		if h == w.from {
+			return h.busy - patience
+		}
+		return h.busy
+	}
+	holders := slices.DeleteFunc(slices.Clone(p.holders), func(h *holder) bool {
+		return h.failed || h.custody != nil && !slices.ContainsFunc(p.wants, h.claims)
+	})
+	slices.SortStableFunc(holders, func(a, b *holder) int {
+		return cmp.Or(cmp.Compare(role(a), role(b)), cmp.Compare(waited(a), waited(b)))
+	})
+	for _, h := range holders {
+		p.fetch.Add(fetch.Source{Contact: h.Contact, Role: role(h), Trip: patience})
+	}
+	if len(holders) > 0 {
+		p.first, w.from = holders[0], holders[0]
+		p.first.busy += patience / 16 // until it answers, so that parts which start together go to several
 	}
 }
 
-// fewestCopies returns the number of copies of the scarcest revision that has any.
-func (d *download) fewestCopies() int {
-	fewest := len(d.suppliers) + 1
-	for _, w := range d.wants {
-		if w.copies > 0 {
-			fewest = min(fewest, w.copies)
+// pursue reports whether the part is still under way, and brings wake forward to when it next needs attention.
+func (p *part) pursue(wake *time.Time) bool {
+	next := p.fetch.Pursue()
+	if next.IsZero() && !p.fetch.Done() && len(p.queue) > 0 && p.queue[0] == p.wants[0] {
+		p.queue = p.queue[1:] // its other pieces would be of no use
+	}
+	*wake = fetch.Sooner(*wake, next)
+	return !next.IsZero()
+}
+
+// Request implements [fetch.Job].
+func (p *part) Request(int) (wire.Message, int) {
+	if w := p.wants[0]; w.pieces != nil {
+		return &wire.CopyPiece{Ref: w.Ref, Index: p.piece}, p.bytes
+	}
+	m := new(wire.FetchBlocks)
+	for _, w := range p.wants {
+		m.Refs = append(m.Refs, w.Ref)
+	}
+	return m, p.bytes
+}
+
+// Accept implements [fetch.Job].
+func (p *part) Accept(_ int, a rpc.Answer) (err error) {
+	h := p.holders[slices.IndexFunc(p.holders, func(h *holder) bool { return h.ID == a.From.ID })]
+	claimed := slices.ContainsFunc(p.wants, h.claims)
+	if m, ok := a.Request.(*wire.FetchBlocks); ok {
+		err = p.takeBatch(m, a)
+	} else {
+		err = p.takePiece(a)
+	}
+	now := p.link.Now()
+	if h == p.first {
+		h.busy += now.Sub(p.asked) - patience/16
+		if err == nil && p.timely && now.Sub(p.asked) < callTimeout {
+			p.r.cfg.Pacer.Arrived(p.r.cfg.Now(), h.ID, p.bytes, now.Sub(p.asked))
+		}
+		p.first = nil
+	}
+	switch {
+	case err == nil && p.first != nil: // a hedge has overtaken it
+		p.first.busy += now.Sub(p.asked)
+		p.r.health.Shun(p.first.ID, now)
+	case errors.Is(err, wire.ErrMissing):
+		if claimed {
+			h.busy += patience
+		}
+		return fetch.ErrSpent
+	case err != nil && !errors.Is(err, wire.ErrBusy):
+		h.failed = true
+	}
+	return err
+}
+
+// takeBatch keeps whichever of the revisions have come, so that the next holder is asked only for the rest.
+func (p *part) takeBatch(asked *wire.FetchBlocks, a rpc.Answer) error {
+	m, err := rpc.As[*wire.Blocks](a)
+	if err != nil {
+		return err
+	} else if len(m.Blocks) != len(asked.Refs) {
+		return fmt.Errorf("%w: %d blocks for %d revisions", wire.ErrInvalid, len(m.Blocks), len(asked.Refs))
+	}
+	for i, ref := range asked.Refs {
+		if bytes := m.Blocks[i].Bytes; len(bytes) > 0 {
+			p.r.progress.moved.Add(uint64(len(bytes)))
+			if err := p.keep(ref, bytes); p.r.Blame(a.From.ID, ref, err) {
+				return err
+			}
+			p.wants = slices.DeleteFunc(p.wants, func(w *want) bool { return w.Ref == ref })
 		}
 	}
-	return fewest
+	if len(p.wants) > 0 {
+		return wire.ErrMissing
+	}
+	return nil
+}
+
+func (p *part) takePiece(a rpc.Answer) error {
+	w := p.wants[0]
+	m, err := rpc.As[*wire.Piece](a)
+	if err != nil {
+		return err
+	}
+	p.r.progress.moved.Add(uint64(len(m.Bytes)))
+	if err := checkPiece(m, w.Ref, p.piece); err != nil {
+		p.r.Blame(a.From.ID, w.Ref, err)
+		return err
+	}
+	w.pieces[p.piece] = m.Bytes
+	if !slices.ContainsFunc(w.pieces, func(bytes []byte) bool { return bytes == nil }) {
+		err = p.keep(w.Ref, slices.Concat(w.pieces...))
+		clear(w.pieces)
+	}
+	return err
+}
+
+// checkPiece returns nil if m is the index'th piece of a revision.
+func checkPiece(m *wire.Piece, ref proof.Ref, index int) error {
+	switch {
+	case len(m.Bytes) == 0:
+		return wire.ErrMissing
+	case !piece.Matches(m, ref, index):
+		return fmt.Errorf("piece %d: %w", index, proof.ErrContent)
+	}
+	return nil
+}
+
+// keep stores a revision's bytes. It returns an error only if they are the wrong ones.
+func (p *part) keep(ref proof.Ref, bytes []byte) error {
+	gained, err := p.r.cfg.Store.AddBytes(ref, bytes)
+	switch {
+	case gained:
+		p.unsynced = true
+		p.r.noteRestored(ref)
+	case errors.Is(err, proof.ErrContent):
+		return err
+	case err != nil && !gone(err):
+		p.storeErr = fmt.Errorf("fetch %v: %w", ref, err)
+	}
+	return nil
 }

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"cmp"
-	"fmt"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/storage/store"
@@ -37,7 +36,6 @@ type sweep struct {
 	route  *wire.Route
 	after  proof.Ref // zero between passes
 	older  bool      // this is the second pass
-	wide   bool      // the members have not sufficed, so former holders are asked too
 	copies int       // of the scarcest revision that the last round found
 
 	alarms  uint64 // how often the alarm had rung when the sweep began
@@ -58,14 +56,12 @@ func (r *Repairer) Fetch(link rpc.Link) (time.Duration, error) {
 	}
 	r.fetcher.rounds++
 	s.turn = r.fetcher.rounds
-	paced := r.paced(link)
-	defer paced.settle()
 	if !s.running {
 		s.running, s.alarms = true, r.fetchAlarm.rings.Load()
 	}
 	page, last, err := r.nextPage(s)
 	if err == nil && len(page) > 0 {
-		err = r.fetchPage(paced, s, page)
+		err = r.fetchPage(link, s, page)
 	}
 	if last {
 		r.endPass(s)
@@ -137,31 +133,13 @@ func (r *Repairer) nextPage(s *sweep) (page []store.Entry, last bool, err error)
 	return page, len(wanted) < wire.MaxHoldings, nil
 }
 
-func (r *Repairer) fetchPage(link *pacedLink, s *sweep, page []store.Entry) error {
-	contacts := r.others(s.route)
-	all := r.sources.widen(s.route.Charter.Prefix, contacts)
-	if s.wide {
-		contacts = all
-	}
-	h := r.newDownload(link, page, contacts)
-	err := cmp.Or(h.run(), link.Err())
-	s.copies = h.fewestCopies()
-	if err != nil || h.complete() {
+func (r *Repairer) fetchPage(link rpc.Link, s *sweep, page []store.Entry) (err error) {
+	if s.copies, err = r.download(link, s.route, page); err != nil || !s.older {
 		return err
 	}
-	var left []store.Entry
-	for _, w := range h.wants {
-		if !w.done {
-			left = append(left, w.Entry)
-		}
-	}
-	if len(contacts) < len(all) {
-		s.wide = true
-		return r.fetchPage(link, s, left)
-	}
-	if s.older {
-		for _, e := range left {
-			r.noteMissed(s, e.Ref, len(all))
+	for _, e := range page {
+		if r.wants(e.Ref) {
+			r.noteMissed(s, e.Ref)
 		}
 	}
 	return nil
@@ -169,7 +147,7 @@ func (r *Repairer) fetchPage(link *pacedLink, s *sweep, page []store.Entry) erro
 
 // noteMissed reports a revision as lost once nobody has served it for as long
 // as a handover waits for absent peers. It stays wanted all the same.
-func (r *Repairer) noteMissed(s *sweep, ref proof.Ref, asked int) {
+func (r *Repairer) noteMissed(s *sweep, ref proof.Ref) {
 	now := r.cfg.Now()
 	s.missed++
 	if s.stuckSince.IsZero() {
@@ -184,8 +162,7 @@ func (r *Repairer) noteMissed(s *sweep, ref proof.Ref, asked int) {
 		r.missed.Put(ref, since)
 	}
 	if now.Sub(since) >= r.genesis.Timing.Handover.Std() {
-		r.report(findings.Finding{Kind: findings.Loss, Ref: ref,
-			Detail: fmt.Sprintf("proven, but none of %d members and former holders serves its bytes", asked)})
+		r.report(findings.Finding{Kind: findings.Loss, Ref: ref, Detail: "proven, but no member or former holder serves its bytes"})
 	}
 }
 

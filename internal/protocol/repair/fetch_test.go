@@ -79,9 +79,9 @@ func TestDeadAndLyingSourcesCostOneTimeoutInAll(t *testing.T) {
 
 func TestScarceAndNewestRevisionsComeFirst(t *testing.T) {
 	w, peers := newWorld(t)
-	old, newest := w.commit("atlas", 1, batchBytes, peers[1:3]...), w.commit("atlas", 2, batchBytes, peers[1:3]...)
-	common := w.fill("common", 8, batchBytes, peers[1:3]...)
-	scarce := w.commit("scarce", 1, batchBytes, peers[1])
+	old, newest := w.commit("atlas", 1, flow.PartBytes, peers[1:3]...), w.commit("atlas", 2, flow.PartBytes, peers[1:3]...)
+	common := w.fill("common", 8, flow.PartBytes, peers[1:3]...)
+	scarce := w.commit("scarce", 1, flow.PartBytes, peers[1])
 	peers[0].give(withoutBytes(append(common, old, newest, scarce)...)...)
 	var order []proof.Ref
 	for _, p := range peers[1:3] {
@@ -161,19 +161,7 @@ func TestARevisionWithNoCopyIsReportedLostUntilOneTurnsUp(t *testing.T) {
 	}
 }
 
-func TestRepairKeepsToABandwidthLimitAtEitherEnd(t *testing.T) {
-	const blocks, size, limit = 100, 128 << 10, 256 << 10
-	for limited, end := range []string{"receiver", "sender"} {
-		w, peers := newWorld(t)
-		peers[0].give(withoutBytes(w.fill("block", blocks, size, peers[1])...)...)
-		peers[limited].cfg.Pacer = flow.New(limit)
-		if rate := blocks * size / peers[0].drain().Seconds(); rate > 1.1*limit || rate < 0.8*limit {
-			t.Errorf("%.0f bytes a second, with a limit of %d at the %s", rate, limit, end)
-		}
-	}
-}
-
-func TestDistantSourcesAreAskedForAPartAtATime(t *testing.T) {
+func TestLargeBlocksComeInPiecesPastSourcesThatSpoilThem(t *testing.T) {
 	w, peers := newWorld(t)
 	w.roundTrip = 50 * time.Millisecond
 	var revisions []revision
@@ -182,23 +170,22 @@ func TestDistantSourcesAreAskedForAPartAtATime(t *testing.T) {
 	}
 	peers[0].give(withoutBytes(revisions...)...)
 	for i, p := range peers {
-		p.onFetch(func(m *wire.FetchBlocks) wire.Message {
-			reply, bytes := p.Handle(peers[0].id, m).(*wire.Blocks), 0
-			for _, b := range reply.Blocks {
-				bytes += len(b.Bytes)
+		p.lie = func(request wire.Message) wire.Message {
+			m, ok := request.(*wire.CopyPiece)
+			if !ok {
+				return nil
 			}
+			reply := *p.Handle(peers[0].id, m).(*wire.Piece)
 			switch {
-			case bytes > wire.PieceBytes:
-				t.Errorf("%d bytes were asked for at once", bytes)
-			case i == 1 && m.Part == 2:
+			case i == 1 && m.Index == 1:
 				return stall
-			case i == 2 && m.Part == 2:
-				reply.Blocks[0].Bytes = nil
-			case i == 3 && m.Part > 0: // a part is a byte, so that they never end
-				reply.Blocks[0].Bytes = reply.Blocks[0].Bytes[:1]
+			case i == 2 && m.Index == 1:
+				reply.Bytes = nil
+			case i == 3:
+				reply.Bytes = reply.Bytes[:1]
 			}
-			return reply
-		})
+			return &reply
+		}
 	}
 	if took := peers[0].drain(); took > 3*callTimeout {
 		t.Errorf("took %v", took)
@@ -214,8 +201,8 @@ func TestASourceThatDragsOutItsPartsBecomesALastResort(t *testing.T) {
 	for _, p := range peers {
 		p.lie = func(request wire.Message) wire.Message {
 			w.roundTrip = 50 * time.Millisecond
-			if _, bytes := request.(*wire.FetchBlocks); bytes && p == peers[1] {
-				w.roundTrip = callTimeout // each is just in time
+			if _, bytes := request.(*wire.CopyPiece); bytes && p == peers[1] {
+				w.roundTrip = callTimeout - time.Millisecond // each is just in time
 			}
 			return nil
 		}

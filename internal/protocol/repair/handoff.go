@@ -2,9 +2,11 @@ package repair
 
 import (
 	"slices"
+	"time"
 
 	pool "github.com/libp2p/go-buffer-pool"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -14,12 +16,13 @@ import (
 // A handoff brings one page of strays to the cohort that should have them.
 type handoff struct {
 	r     *Repairer
-	link  *pacedLink
+	link  rpc.Link
 	route *wire.Route
 	page  []store.Entry
 	ripe  bool // the grace period is over
 
-	members []surveyed // those that answered under route's term
+	members []surveyed    // those that answered under route's term
+	rest    time.Duration // that the pacer wants after checking their receipts
 }
 
 type surveyed struct {
@@ -31,35 +34,13 @@ func holding(e store.Entry) wire.Holding {
 	return wire.Holding{Ref: e.Ref, Bytes: e.Held, Stamp: e.Stamped}
 }
 
-// answers yields answers until t members have given one and the rest have had as
-// long again, so that a dead member does not cost a timeout for every page.
-func (h *handoff) answers(yield func(rpc.Answer) bool) {
-	start, good := h.link.Now(), 0
-	for until := start.Add(forever); h.link.Waiting() > 0; {
-		a, ok := h.link.Next(until)
-		if !ok || !yield(a) {
-			break
-		}
-		if a.Err == nil {
-			good++
-			if good == h.r.genesis.Threshold {
-				until = h.link.Now().Add(max(h.link.Now().Sub(start), callTimeout/10))
-			}
-		}
-	}
-	h.link.forget()
-}
-
 func (h *handoff) survey() {
 	h.members = nil
 	m := &wire.Survey{Block: h.route.Charter.Prefix.First()}
 	for _, e := range h.page {
 		m.Holdings = append(m.Holdings, holding(e))
 	}
-	for _, member := range h.r.others(h.route) {
-		h.link.Ask(member, m, callTimeout)
-	}
-	for a := range h.answers {
+	for a := range poll(h.link, h.r.others(h.route), m, h.r.genesis.Threshold, callTimeout) {
 		s, err := rpc.As[*wire.Surveyed](a)
 		if err == nil && s.Term == h.route.Charter.Term && len(s.Custody) == len(h.page) {
 			h.members = append(h.members, surveyed{a.From, s})
@@ -81,38 +62,37 @@ func (h *handoff) open() (n int) {
 // is left to finish that, and so is one that expects to get the bytes or a stamp by itself,
 // unless a release is waiting for them. It reports whether anything was accepted.
 func (h *handoff) offer() (accepted bool) {
-	lacking := make(map[proof.Key][]store.Entry)
 	for _, m := range h.members {
+		var lacking []store.Entry
 		for i, e := range h.page {
 			overdue := h.ripe && h.count(i, wire.Has) < h.r.genesis.Threshold
 			if m.Custody[i] == wire.Lacks && (m.Open || overdue) || m.Custody[i] == wire.Expects && m.Open && overdue {
-				lacking[m.ID] = append(lacking[m.ID], e)
+				lacking = append(lacking, e)
 			}
 		}
-		lacking[m.ID] = h.r.offer(h.link, m.Contact, lacking[m.ID])
-	}
-	for a := range h.link.answers {
-		if a.Err == nil {
-			lacking[a.From.ID], accepted = h.r.offer(h.link, a.From, lacking[a.From.ID]), true
-		}
+		accepted = h.r.offer(h.link, m.Contact, lacking) || accepted
 	}
 	return accepted
 }
 
-// offer sends a member one batch of copies, and returns the entries that are left.
-func (r *Repairer) offer(link rpc.Link, to proof.Contact, entries []store.Entry) []store.Entry {
-	// So many proofs of the largest size still fit in a message beside a batch.
-	const maxCopies = 48
-	n, m := min(fitting(entries, batchBytes), maxCopies), new(wire.Offer)
-	for _, e := range entries[:n] {
-		if c, err := r.copyOf(e); err == nil {
-			m.Copies = append(m.Copies, c)
+// offer sends a member copies, one batch at a time, until it refuses one. It reports whether it took any.
+func (r *Repairer) offer(link rpc.Link, to proof.Contact, entries []store.Entry) (accepted bool) {
+	for len(entries) > 0 {
+		start, m, bytes := r.cfg.Now(), new(wire.Offer), 0
+		n := min(fitting(entries, flow.PartBytes), pacedBatch)
+		for _, e := range entries[:n] {
+			if c, err := r.copyOf(e); err == nil {
+				m.Copies, bytes = append(m.Copies, c), bytes+proofBytes+len(c.Bytes)
+			}
 		}
+		rest := max(r.cfg.Pacer.Worked(start, r.cfg.Now()), r.cfg.Pacer.Sent(bytes))
+		if _, err := rpc.Call[*wire.Done](link, to, m, callTimeout); err != nil {
+			break
+		}
+		accepted, entries = true, entries[n:]
+		_ = rpc.Sleep(link, rest) // if the link has ended, the next call fails
 	}
-	if n > 0 {
-		link.Ask(to, m, timeoutFor(weight(m)))
-	}
-	return entries[n:]
+	return accepted
 }
 
 // count returns how many open members gave an answer for the i'th entry.
@@ -157,21 +137,24 @@ func (h *handoff) challenge() (safe []proof.Ref) {
 	if len(m.Holdings) == 0 {
 		return safe
 	}
+	var members []proof.Contact
 	for _, member := range h.members {
-		h.link.Ask(member.Contact, m, 3*callTimeout)
+		members = append(members, member.Contact)
 	}
 	given := make(map[proof.Key][]proof.Hash)
-	for a := range h.answers {
+	for a := range poll(h.link, members, m, t, 3*callTimeout) {
 		reply, err := rpc.As[*wire.Receipts](a)
 		if err == nil && reply.Standing == (wire.Standing{Term: h.route.Charter.Term, Open: true}) && len(reply.Receipts) == len(m.Holdings) {
 			given[a.From.ID] = reply.Receipts
 		}
 	}
+	start := h.r.cfg.Now()
 	for i, asked := range m.Holdings {
 		if h.goodReceipts(m, i, given) >= t {
 			safe = append(safe, asked.Ref)
 		}
 	}
+	h.rest = h.r.cfg.Pacer.Worked(start, h.r.cfg.Now())
 	return safe
 }
 
@@ -194,7 +177,6 @@ func (h *handoff) ordered(refs []proof.Ref) (shown []proof.Ref) {
 
 // ordersAt returns, by block, the oldest revision to keep as far as a member can prove it.
 func (h *handoff) ordersAt(member proof.Contact, refs []proof.Ref) map[proof.BlockID]proof.Revision {
-	defer h.link.forget()
 	m := new(wire.FetchOrders)
 	for _, ref := range refs {
 		m.Blocks = append(m.Blocks, ref.Block)

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/fingerprint"
@@ -26,9 +25,8 @@ const (
 
 	// pacedBatch proofs are checked in a few milliseconds, which a read can wait.
 	pacedBatch = 24
-	// Up to smallBlock, finding and storing a block's bytes costs more than moving
-	// them. They come with the proof, which halves that, unless writes are waiting.
-	smallBlock = 8 << 10
+	// These are about the lengths of a proof and of a listed item.
+	proofBytes, itemBytes = 1500, 80
 
 	// spareSpans is how many spans a source may make us compare beyond two for
 	// each proof that turns out to exist. No honest set is that sparse.
@@ -36,22 +34,22 @@ const (
 )
 
 // A Pull copies the proofs under one prefix that its sources have and we lack.
-// Bytes that do not come with them become wanted. It asks through the link of the task that made it,
+// Their bytes become wanted. It asks through the link of the task that made it,
 // which passes it the answers.
 //
 // Each source is walked by itself, cutting spans wherever its fingerprints
 // differ from ours, so that no source's word can hide another's proofs. They
 // share only the fetching, to get each proof once.
 type Pull struct {
-	r       *Repairer
-	link    rpc.Link
-	prefix  proof.Prefix
-	urgent  bool
-	relaxed bool
-	startAt time.Time // if relaxed
-	sources []*source
-	asked   map[wire.Message]*request
-	claims  map[proof.Ref]*source // who was asked for a proof that has yet to come
+	r         *Repairer
+	link      rpc.Link
+	prefix    proof.Prefix
+	handover  bool
+	relaxed   bool      // it takes turns with the rest of repair, a batch at a time
+	restUntil time.Time // if relaxed
+	sources   []*source
+	asked     map[wire.Message]*request
+	claims    map[proof.Ref]*source // who was asked for a proof that has yet to come
 
 	unsynced bool // it has completed a copy since it last synced
 }
@@ -76,17 +74,18 @@ type request struct {
 	spans   []proof.Prefix
 	items   []fingerprint.Item
 	claimed bool
+	at      time.Time
 }
 
 // Pull starts a pull for a handover. Writes may be waiting, so it is not paced unless relaxed.
 func (r *Repairer) Pull(link rpc.Link, prefix proof.Prefix) *Pull {
 	p := r.newPull(link, prefix)
-	p.urgent = true
+	p.handover, p.relaxed = true, false
 	return p
 }
 
 func (r *Repairer) newPull(link rpc.Link, prefix proof.Prefix) *Pull {
-	return &Pull{r: r, link: link, prefix: prefix,
+	return &Pull{r: r, link: link, prefix: prefix, relaxed: true,
 		asked: make(map[wire.Message]*request), claims: make(map[proof.Ref]*source)}
 }
 
@@ -98,20 +97,17 @@ func (p *Pull) Relax(relaxed bool) {
 	switch {
 	case relaxed && !was:
 		p.r.takingOver.Put(p.prefix, p.r.cfg.Now())
-		p.startAt = p.link.Now().Add(p.r.cfg.Pacer.Stagger(p.r.cfg.Now()) / 100 * time.Duration(p.r.randomBelow(100)))
+		p.restUntil = p.link.Now().Add(p.r.cfg.Pacer.Stagger(p.r.cfg.Now()) / 100 * time.Duration(p.r.randomBelow(100)))
 	case was && !relaxed:
-		clear(p.claims) // they were given time for bytes, which writes cannot wait for
 		p.advance()
 	}
 }
 
 // Resume sends what a relaxed pull has held back, or returns how long it must still wait.
 func (p *Pull) Resume() time.Duration {
-	if !p.relaxed {
-		return 0
+	if p.relaxed {
+		p.advance()
 	}
-	defer p.charge(p.r.cfg.Now(), nil)
-	p.advance()
 	return p.delay()
 }
 
@@ -119,13 +115,24 @@ func (p *Pull) delay() time.Duration {
 	if !p.relaxed {
 		return 0
 	}
-	return max(p.r.cfg.Pacer.Delay(flow.Inbound, p.r.cfg.Now()), p.startAt.Sub(p.link.Now()))
+	return max(p.restUntil.Sub(p.link.Now()), 0)
 }
 
-func (p *Pull) charge(start time.Time, reply wire.Message) {
-	if p.relaxed {
-		p.r.cfg.Pacer.Spend(flow.Inbound, start, p.r.cfg.Now(), weight(reply))
+// charge makes a relaxed pull rest for an answer that arrived at start, and for the work that it has caused.
+func (p *Pull) charge(e *request, a rpc.Answer, start time.Time) {
+	if !p.relaxed {
+		return
 	}
+	pacer, now, bytes := p.r.cfg.Pacer, p.r.cfg.Now(), len(e.items)*proofBytes
+	if m, ok := a.Reply.(*wire.Compared); ok {
+		for _, d := range m.Differences {
+			bytes += (len(d.Items) + len(d.Parts)) * itemBytes
+		}
+	} else if a.Err == nil {
+		pacer.Arrived(now, a.From.ID, bytes, start.Sub(e.at))
+	}
+	rest := max(pacer.Worked(start, now), pacer.Asked(e.at, bytes)-now.Sub(e.at), p.delay())
+	p.restUntil = p.link.Now().Add(rest)
 }
 
 // Add starts on a source, or starts on it afresh.
@@ -134,7 +141,7 @@ func (p *Pull) Add(contact proof.Contact) { p.add(&source{Contact: contact}) }
 // Merge is Add for a handover, which must hear all of it from one store.
 func (p *Pull) Merge(contact proof.Contact, id proof.StoreID) {
 	if contact.ID != p.r.cfg.Self {
-		p.r.sources.remember(p.prefix, contact)
+		p.r.former.remember(seat{p.prefix, contact})
 	}
 	p.add(&source{Contact: contact, store: id})
 }
@@ -165,18 +172,12 @@ func (p *Pull) Done(id proof.Key) (done bool, err error) {
 
 // Handle takes an answer, and reports whether it was for this pull.
 func (p *Pull) Handle(a rpc.Answer) bool {
-	defer p.sync()
-	return p.take(a)
-}
-
-// take is Handle, but leaves it to its caller to sync.
-func (p *Pull) take(a rpc.Answer) bool {
 	e, ok := p.asked[a.Request]
 	if !ok {
 		return false
 	}
 	delete(p.asked, a.Request)
-	defer p.charge(p.r.cfg.Now(), a.Reply)
+	start := p.r.cfg.Now()
 	switch s := e.source; {
 	case s.err != nil:
 	case e.spans != nil:
@@ -186,6 +187,8 @@ func (p *Pull) take(a rpc.Answer) bool {
 		s.fetching--
 		p.fail(s, p.takeProofs(e, a))
 	}
+	p.charge(e, a, start)
+	p.sync()
 	p.advance()
 	return true
 }
@@ -260,13 +263,13 @@ func (p *Pull) mayFetch(s *source) bool {
 }
 
 func (p *Pull) askProofs(s *source) error {
-	batch, hurried := pacedBatch, p.urgent && !p.relaxed
-	if hurried {
+	batch := pacedBatch
+	if !p.relaxed {
 		batch = wire.MaxProofs
 	}
 	var waiting []fingerprint.Item // on other sources
 	for p.mayFetch(s) && len(s.listed) > 0 {
-		e, m := &request{source: s}, &wire.FetchProofs{WithBytes: !hurried}
+		e, m := &request{source: s}, new(wire.FetchProofs)
 		for ; len(s.listed) > 0 && len(e.items) < batch; s.listed = s.listed[1:] {
 			item := s.listed[0]
 			if p.claims[item.Ref] != nil {
@@ -281,11 +284,8 @@ func (p *Pull) askProofs(s *source) error {
 			break
 		}
 		timeout := slowTimeout
-		if p.urgent && !s.slow {
+		if p.handover && !s.slow {
 			timeout, e.claimed = claimTimeout, true
-			if m.WithBytes {
-				timeout = timeoutFor(len(m.Refs) * smallBlock)
-			}
 			for _, ref := range m.Refs {
 				p.claims[ref] = s
 			}
@@ -298,10 +298,10 @@ func (p *Pull) askProofs(s *source) error {
 }
 
 func (p *Pull) ask(e *request, m wire.Message, urgent *wire.Urgent, timeout time.Duration) {
-	if p.urgent {
+	if p.handover {
 		m, urgent.Store = urgent, e.source.store
 	}
-	p.asked[m] = e
+	p.asked[m], e.at = e, p.r.cfg.Now()
 	p.link.Ask(e.source.Contact, m, timeout)
 }
 
@@ -392,7 +392,7 @@ func (p *Pull) takeProofs(e *request, a rpc.Answer) error {
 		}
 		s.delivered++
 	}
-	if p.relaxed {
+	if p.handover && p.relaxed {
 		p.r.takingOver.Put(p.prefix, p.r.cfg.Now())
 	}
 	return nil

@@ -51,20 +51,6 @@ func TestPullFetchesEachProofOnceFromAllSources(t *testing.T) {
 	peers[0].wantProofs(1400)
 }
 
-func TestSmallBlocksComeWithTheirProofsUnlessWritesAreWaiting(t *testing.T) {
-	w, peers := newWorld(t)
-	small, large := w.fill("small", 50, smallBlock, peers[2:]...), w.fill("large", 5, smallBlock+1, peers[2:]...)
-	if err := peers[0].pull(peers[2:3]); err != nil || peers[0].holds(small...) > 0 {
-		t.Errorf("a handover waited for bytes: %v", err)
-	}
-	peers[0].dead = true
-	w.run(3*w.Genesis.Timing.Reconcile.Std(), reconcile)
-	peers[1].wantProofs(55)
-	if s, l := peers[1].holds(small...), peers[1].holds(large...); s != len(small) || l != 0 {
-		t.Errorf("the proofs brought %d small blocks and %d large", s, l)
-	}
-}
-
 func TestWrongBytesDoNotSpoilASourcesProofs(t *testing.T) {
 	w, peers := newWorld(t)
 	r := w.commit("atlas", 1, 100, peers[1])
@@ -98,7 +84,7 @@ func TestAStallingSourceHoldsUpAnHonestOneOnlyBriefly(t *testing.T) {
 	peers[0].wantProofs(600)
 }
 
-// A paced pull has one batch out at a time, and gives it time for bytes.
+// A paced pull has one batch out at a time.
 func TestAStallingSourceHoldsUpAPacedHandoverOnceAndNotWhenItIsNeeded(t *testing.T) {
 	for _, needed := range []bool{false, true} {
 		w, peers := newWorld(t)
@@ -124,10 +110,9 @@ func TestAStallingSourceHoldsUpAPacedHandoverOnceAndNotWhenItIsNeeded(t *testing
 		pull.Merge(peers[1].contact(), peers[1].store.ID())
 		until(func() bool { return !stalledAt.IsZero() })
 		pull.Merge(peers[2].contact(), peers[2].store.ID())
-		limit := timeoutFor(pacedBatch*smallBlock) + claimTimeout
+		const limit = 2 * claimTimeout
 		if needed {
 			pull.Relax(false)
-			limit = 2 * claimTimeout
 		}
 		until(func() bool { return peers[0].store.Usage().Revisions == 100 || w.now.Sub(stalledAt) > limit })
 		if got := peers[0].store.Usage().Revisions; got != 100 {

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/wire"
@@ -26,9 +27,6 @@ type turn struct {
 // turn, and pulls the proofs that we lack.
 func (r *Repairer) Reconcile(link rpc.Link) (time.Duration, error) {
 	period := r.genesis.Timing.Reconcile.Std()
-	paced := r.paced(link)
-	defer paced.settle()
-
 	turns := make(map[proof.Prefix]*turn)
 	var pulls []*Pull
 	for _, route := range r.cfg.Seats.Routes() {
@@ -39,14 +37,14 @@ func (r *Repairer) Reconcile(link rpc.Link) (time.Duration, error) {
 		}
 		turns[prefix] = t
 		if member, ok := r.partner(route, t, now); ok && !r.isTakingOver(prefix) {
-			pull := r.newPull(paced, prefix)
+			pull := r.newPull(link, prefix)
 			pull.Add(member)
 			pulls = append(pulls, pull)
 		}
 	}
 	r.reconciler.turns = turns
 
-	drive(paced, pulls...)
+	drive(link, pulls...)
 	return r.endReconcile(pulls)
 }
 
@@ -58,16 +56,23 @@ func (r *Repairer) isTakingOver(prefix proof.Prefix) bool {
 }
 
 // drive passes answers to pulls until they end, or have had a round's worth.
-func drive(link *pacedLink, pulls ...*Pull) {
-	left := maxReconcileAnswers + len(pulls)
-	for a := range link.answers {
+func drive(link rpc.Link, pulls ...*Pull) {
+	for left := maxReconcileAnswers + len(pulls); left > 0 && link.Err() == nil; {
+		wait, running := rpc.Forever, false
 		for _, p := range pulls {
-			p.take(a)
-			link.offTheClock(p.sync)
+			rest := p.Resume()
+			if done, _ := p.Done(p.sources[0].ID); !done {
+				wait, running = min(wait, cmp.Or(rest, wait)), true
+			}
 		}
-		left--
-		if left == 0 {
+		if !running {
 			return
+		}
+		if a, ok := link.Next(link.Now().Add(wait)); ok {
+			left--
+			for _, p := range pulls {
+				p.Handle(a)
+			}
 		}
 	}
 }

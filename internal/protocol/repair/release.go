@@ -105,7 +105,7 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 		state.after = page[len(page)-1].Ref
 	}
 
-	h := &handoff{r: r, link: r.paced(link), route: route, page: page, ripe: ripe}
+	h := &handoff{r: r, link: link, route: route, page: page, ripe: ripe}
 	h.survey()
 	if !h.covered() {
 		g.covering = 0
@@ -117,7 +117,7 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 		h.survey()
 	}
 	safe := h.challenge()
-	h.link.settle()
+	defer rpc.Sleep(link, h.rest)
 	if !h.ripe || h.open() < r.genesis.Threshold {
 		return nil
 	}

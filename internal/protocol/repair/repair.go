@@ -94,7 +94,7 @@ func (c *Config) fillDefaults() {
 		c.Findings = new(findings.Book)
 	}
 	if c.Pacer == nil {
-		c.Pacer = flow.New(0)
+		c.Pacer = flow.NewPacer(0)
 	}
 	if c.Budget == nil {
 		c.Budget = flow.NewBudget()
@@ -129,12 +129,13 @@ type Repairer struct {
 	// What the jobs and handlers tell each other.
 	progress   progress
 	custody    custody
-	sources    sources
-	missed     *recent.Map[proof.Ref, time.Time]    // since when nobody has served a wanted revision
-	ahead      *recent.Map[proof.Prefix, proof.Key] // a neighbour that claims to have more there
-	takingOver *recent.Map[proof.Prefix, time.Time] // when a relaxed handover last got on there
-	serving    *recent.Map[proof.Ref, []byte]       // what distant peers are fetching in parts
-	behind     atomic.Pointer[seat]                 // a neighbour that seemed to have less
+	former     formerHolders
+	health     *flow.Peers                           // who has let a download down lately
+	missed     *recent.Map[proof.Ref, time.Time]     // since when nobody has served a wanted revision
+	ahead      *recent.Map[proof.Prefix, proof.Key]  // a neighbour that claims to have more there
+	takingOver *recent.Map[proof.Prefix, time.Time]  // when a relaxed handover last got on there
+	serving    *recent.Map[proof.Ref, []*wire.Piece] // what other peers are fetching in pieces
+	behind     atomic.Pointer[seat]                  // a neighbour that seemed to have less
 
 	fetchAlarm, reconcileAlarm, releaseAlarm alarm
 
@@ -148,11 +149,11 @@ func New(c Config) *Repairer {
 		cfg:        c,
 		genesis:    c.Verifier.Genesis(),
 		auditor:    auditor{met: recent.New[proof.Key, uint64](maxMet)},
-		sources:    newSources(),
+		health:     flow.NewPeers(maxMet),
 		missed:     recent.New[proof.Ref, time.Time](2 * maxMissed),
 		ahead:      recent.New[proof.Prefix, proof.Key](wire.MaxSeats),
 		takingOver: recent.New[proof.Prefix, time.Time](wire.MaxSeats),
-		serving:    recent.New[proof.Ref, []byte](maxServing),
+		serving:    recent.New[proof.Ref, []*wire.Piece](maxServing),
 	}
 }
 
@@ -267,6 +268,12 @@ func (r *Repairer) noteRotten(ref proof.Ref) {
 	r.fetchAlarm.ring()
 }
 
+// wants reports whether the store has a revision's proof without its bytes.
+func (r *Repairer) wants(ref proof.Ref) bool {
+	e, err := r.cfg.Store.Entry(ref)
+	return !e.Held && !gone(err)
+}
+
 // copyOf returns the proof of e, with the bytes if they are held.
 func (r *Repairer) copyOf(e store.Entry) (wire.Copy, error) {
 	p, err := r.cfg.Store.Proof(e.Ref)
@@ -344,6 +351,12 @@ func (r *Repairer) randomBelow(n int) int {
 	r.randMu.Lock()
 	defer r.randMu.Unlock()
 	return int(r.cfg.Rand.Uint64() % uint64(n))
+}
+
+func (r *Repairer) shuffle(n int, swap func(i, j int)) {
+	r.randMu.Lock()
+	defer r.randMu.Unlock()
+	rand.New(r.cfg.Rand).Shuffle(n, swap)
 }
 
 // jitter spreads waits around d, so that peers started together drift apart.

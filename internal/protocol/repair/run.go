@@ -1,13 +1,18 @@
 package repair
 
 import (
+	"iter"
 	"sync/atomic"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
 )
 
 const (
+	// callTimeout is how long a call may go without progress.
+	callTimeout  = 3 * time.Second
 	afterFailure = 2 * time.Second // the least rest for a job that failed
 	// gather lets a job that has been woken wait for more of the same.
 	gather = 50 * time.Millisecond
@@ -69,5 +74,31 @@ func (r *Repairer) Start(parent rpc.Task, jobs []Job) {
 				}
 			}
 		})
+	}
+}
+
+// poll sends one request to several peers, and yields their answers until enough have given
+// a reply and the rest have had as long again. So the dead do not cost a timeout every time.
+func poll(link rpc.Link, peers []proof.Contact, request wire.Message, enough int, timeout time.Duration) iter.Seq[rpc.Answer] {
+	return func(yield func(rpc.Answer) bool) {
+		for _, peer := range peers {
+			link.Ask(peer, request, timeout)
+		}
+		start := link.Now()
+		for left, until := len(peers), start.Add(rpc.Forever); left > 0; {
+			a, ok := link.Next(until)
+			if ok && a.Request != request {
+				continue // it is left over from an earlier step
+			}
+			if left--; !ok || !yield(a) {
+				return
+			}
+			if a.Err != nil {
+				continue
+			}
+			if enough--; enough == 0 {
+				until = link.Now().Add(max(link.Now().Sub(start), gather))
+			}
+		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
-	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -34,11 +33,6 @@ type scrubber struct {
 // Its place is kept in the store.
 func (r *Repairer) Scrub(rpc.Link) (time.Duration, error) {
 	wait, start := r.jitter(r.genesis.Timing.Audit.Std()), r.cfg.Now()
-	if delay := r.cfg.Pacer.Delay(flow.Inbound, start); delay > 0 {
-		return max(delay, wait/8), nil
-	}
-	defer func() { r.cfg.Pacer.Spend(flow.Inbound, start, r.cfg.Now(), 0) }()
-
 	s := &r.scrubber
 	if s.noted.IsZero() {
 		note, err := r.cfg.Store.Note(scrubNote)
@@ -53,7 +47,7 @@ func (r *Repairer) Scrub(rpc.Link) (time.Duration, error) {
 		err = errors.Join(err, r.cfg.Store.SetNote(scrubNote, codec.Encode(&s.after)))
 		s.noted = start
 	}
-	return wait * time.Duration(pages), err
+	return wait*time.Duration(pages) + r.cfg.Pacer.Worked(start, r.cfg.Now()), err
 }
 
 // scrubOn scrubs a round's pages, or those up to the end of the store, and returns how many that was.

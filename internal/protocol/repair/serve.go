@@ -7,18 +7,17 @@ import (
 	"slices"
 
 	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
 
-// maxServing is how many revisions are kept in memory while they leave in parts.
+// maxServing is how many revisions are kept in memory while they leave in pieces.
 const maxServing = 16
 
 // Handle answers a request of repair, findings or status. To any other it returns nil.
 func (r *Repairer) Handle(from proof.Key, request wire.Message) wire.Message {
-	var serve func() (wire.Message, error)
-	dir := flow.Outbound
 	switch m := request.(type) {
 	case *wire.Urgent:
 		return reply(r.serveUrgent(m))
@@ -27,34 +26,23 @@ func (r *Repairer) Handle(from proof.Key, request wire.Message) wire.Message {
 	case *wire.ListFindings:
 		return &wire.Findings{Findings: r.cfg.Findings.List()}
 	case *wire.Compare:
-		serve = func() (wire.Message, error) { return r.serveCompare(from, m) }
+		return reply(r.serveCompare(from, m))
 	case *wire.FetchProofs:
-		serve = func() (wire.Message, error) { return r.serveProofs(m) }
+		return reply(r.serveProofs(m))
 	case *wire.FetchOrders:
-		serve = func() (wire.Message, error) { return r.serveOrders(m) }
+		return reply(r.serveOrders(m))
 	case *wire.Survey:
-		serve = func() (wire.Message, error) { return r.serveSurvey(m) }
+		return reply(r.serveSurvey(m))
 	case *wire.FetchBlocks:
-		serve = func() (wire.Message, error) { return r.serveBlocks(m) }
+		return reply(r.serveBlocks(m))
+	case *wire.CopyPiece:
+		return reply(r.servePiece(m))
 	case *wire.Challenge:
-		serve = func() (wire.Message, error) { return r.serveChallenge(m) }
+		return reply(r.serveChallenge(m))
 	case *wire.Offer:
-		dir, serve = flow.Inbound, func() (wire.Message, error) { return r.serveOffer(from, m) }
-	default:
-		return nil
+		return reply(r.serveOffer(from, m))
 	}
-
-	start := r.cfg.Now()
-	if !r.cfg.Pacer.Admit(dir, start, r.account(from)) {
-		return wire.Fail(wire.ErrBusy)
-	}
-	answer := reply(serve())
-	bytes := weight(answer)
-	if dir == flow.Inbound {
-		bytes = weight(request)
-	}
-	r.cfg.Pacer.Spend(dir, start, r.cfg.Now(), bytes)
-	return answer
+	return nil
 }
 
 func reply(m wire.Message, err error) wire.Message {
@@ -77,7 +65,7 @@ func (r *Repairer) serveUrgent(m *wire.Urgent) (answer wire.Message, err error) 
 	case m.Compare != nil:
 		answer, err = r.compare(m.Compare)
 	case m.FetchProofs != nil:
-		answer, err = r.serveHandover(m.FetchProofs)
+		answer, err = r.serveProofs(m.FetchProofs)
 	default:
 		return nil, wire.ErrInvalid
 	}
@@ -96,25 +84,9 @@ func (r *Repairer) serveProofs(m *wire.FetchProofs) (*wire.Copies, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		copies[i] = wire.Copy{Proof: *p, Disposable: true}
-		if m.WithBytes && p.Proposal.Size <= smallBlock && i < pacedBatch {
-			copies[i].Bytes, _ = r.Bytes(ref) // or else they will be fetched like large ones
-		}
+		copies[i].Proof = *p
 	}
 	return &wire.Copies{Copies: copies}, nil
-}
-
-// serveHandover never refuses proofs, but adds bytes only out of repair's share.
-func (r *Repairer) serveHandover(m *wire.FetchProofs) (*wire.Copies, error) {
-	start := r.cfg.Now()
-	if !m.WithBytes || r.cfg.Pacer.Delay(flow.Outbound, start) > 0 {
-		return r.serveProofs(&wire.FetchProofs{Refs: m.Refs})
-	}
-	copies, err := r.serveProofs(m)
-	if err == nil {
-		r.cfg.Pacer.Spend(flow.Outbound, start, r.cfg.Now(), weight(copies))
-	}
-	return copies, err
 }
 
 func (r *Repairer) serveOrders(m *wire.FetchOrders) (*wire.Proofs, error) {
@@ -132,12 +104,12 @@ func (r *Repairer) serveOrders(m *wire.FetchOrders) (*wire.Proofs, error) {
 func (r *Repairer) serveBlocks(m *wire.FetchBlocks) (*wire.Blocks, error) {
 	blocks, total := make([]wire.Bytes, len(m.Refs)), 0
 	for i, ref := range m.Refs {
-		bytes, err := r.part(ref, m.Part)
+		bytes, err := r.Bytes(ref)
 		if err != nil && !gone(err) {
 			return nil, err
 		}
 		total += len(bytes)
-		if total > proof.MaxBlockBytes {
+		if total > flow.PartBytes {
 			return nil, fmt.Errorf("%w: more bytes than one reply can carry", wire.ErrInvalid)
 		}
 		blocks[i].Bytes = bytes
@@ -145,23 +117,30 @@ func (r *Repairer) serveBlocks(m *wire.FetchBlocks) (*wire.Blocks, error) {
 	return &wire.Blocks{Blocks: blocks}, nil
 }
 
-// part returns a part of a revision, or all of it for part zero.
-// Between its parts a revision stays in memory, so as to be read and checked once.
-func (r *Repairer) part(ref proof.Ref, part int) (_ []byte, err error) {
-	if part == 0 {
-		return r.Bytes(ref)
+// servePiece keeps a revision in memory until its last piece has left, so as to read and check it once.
+func (r *Repairer) servePiece(m *wire.CopyPiece) (*wire.Piece, error) {
+	pieces, ok := r.serving.Get(m.Ref)
+	if !ok {
+		proposal, err := r.cfg.Store.Proposal(m.Ref)
+		var bytes []byte
+		if err == nil {
+			bytes, err = r.Bytes(m.Ref)
+		}
+		if gone(err) {
+			return nil, wire.ErrMissing
+		} else if err != nil {
+			return nil, err
+		}
+		pieces = piece.Cut(proposal, bytes)
+		r.serving.Put(m.Ref, pieces)
 	}
-	bytes, ok := r.serving.Get(ref)
-	if !ok || part == 1 {
-		bytes, err = r.Bytes(ref)
+	if m.Index >= len(pieces)-1 {
+		r.serving.Delete(m.Ref)
 	}
-	from, to := (part-1)*wire.PieceBytes, part*wire.PieceBytes
-	if to < len(bytes) {
-		r.serving.Put(ref, bytes)
-	} else {
-		r.serving.Delete(ref)
+	if m.Index >= len(pieces) {
+		return nil, fmt.Errorf("%w: no such piece", wire.ErrInvalid)
 	}
-	return bytes[min(from, len(bytes)):min(to, len(bytes))], err
+	return pieces[m.Index], nil
 }
 
 func (r *Repairer) serveSurvey(m *wire.Survey) (*wire.Surveyed, error) {
