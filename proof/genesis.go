@@ -166,10 +166,12 @@ func LocalTiming() Timing {
 }
 
 // PublicTiming suits volunteers' machines, which sleep, reboot and lose their links.
+// A cohort that loses too many members at once must wait out one of their leases, so the lease is the
+// longest that lets it write again within 30 s. It spans four heartbeats, so that a few may be lost.
 func PublicTiming() Timing {
 	const s, m, day = Duration(time.Second), Duration(time.Minute), Duration(24 * time.Hour)
 	return Timing{
-		Heartbeat: 20 * s, Lease: 2 * m, Silence: 10 * m, Outage: day, Rekey: m,
+		Heartbeat: 5 * s, Lease: 20 * s, Silence: 10 * m, Outage: day, Rekey: 20 * s,
 		Handover: 15 * m, WriteOff: 7 * day, Charter: 14 * day, Tenure: 90 * day,
 		Stamp: 10 * m, Reconcile: 10 * m, Audit: m, Release: day,
 	}

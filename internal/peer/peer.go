@@ -171,17 +171,25 @@ func (p *Peer) ID() proof.Key { return p.identity.Key() }
 // Store returns the peer's store.
 func (p *Peer) Store() *store.Store { return p.store }
 
-// Run serves until ctx is done, then stops cleanly. It returns sooner only if
+// Run serves until ctx is done, and its cohorts can do without the peer, then stops cleanly. It returns sooner only if
 // the ledger will not admit the peer.
 func (p *Peer) Run(ctx context.Context) error {
 	p.config.Log.Info("peer started", "id", p.ID(), "addrs", p.node.Addrs(), "revisions", p.store.Usage().Revisions)
 	p.node.Serve(p.config.WrapHandler(rpc.HandlerFunc(p.handle)))
 
-	ctx, cancel := context.WithCancel(ctx)
+	running, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	var tasks sync.WaitGroup
-	tasks.Go(func() { p.maintain(ctx) })
+	tasks.Go(func() { p.maintain(running) })
+	tasks.Go(func() {
+		select {
+		case <-ctx.Done():
+			rpc.Run(running, p.caller, p.agent.Depart)
+			cancel()
+		case <-running.Done():
+		}
+	})
 	var err error
-	rpc.Run(ctx, p.caller, func(task rpc.Task) { err = p.protocol.Run(task) })
+	rpc.Run(running, p.caller, func(task rpc.Task) { err = p.protocol.Run(task) })
 	cancel()
 	tasks.Wait()
 	defer p.hot.Close() // once no handler is running

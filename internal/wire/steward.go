@@ -75,6 +75,7 @@ type Lease struct {
 	Spent       uint64             // the edition of the steward's [Spent]
 	Reached     uint64             // the highest mark that the steward has heard of the sender's store
 	Peer        *record.Peer       // nil if the sender was never admitted, or is forgotten
+	Needed      bool               // the sender has departed, but a cohort cannot do without it yet
 	Seats       []SeatLease        // its seat in each newest charter, sorted by prefix
 	Successions []proof.Succession // all of them, if the sender lacks any
 }
@@ -85,6 +86,7 @@ func (m *Lease) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Spent)
 	codec.Uint(c, &m.Reached)
 	codec.Optional(c, &m.Peer)
+	c.Bool(&m.Needed)
 	codec.List(c, &m.Seats, MaxLeases)
 	codec.List(c, &m.Successions, MaxSuccessions)
 }
@@ -99,9 +101,9 @@ type SeatLease struct {
 	// stops leasing a charter before it signs the epoch that supersedes it.
 	Leased bool
 
-	// Ready and Whole say what the ledger has recorded of the peer's own
-	// record.Readiness. A peer repeats its report until they show it.
-	Ready, Whole bool
+	// Progress is what the ledger has recorded of the peer's own
+	// record.Readiness. A peer repeats its report until this shows it.
+	Progress record.Progress
 
 	// Addrs stands for the members' addresses. A member whose route has others fetches it again.
 	Addrs AddrsDigest
@@ -111,8 +113,7 @@ func (s *SeatLease) Code(c *codec.Coder) {
 	s.Prefix.Code(c)
 	codec.Uint(c, &s.Term)
 	c.Bool(&s.Leased)
-	c.Bool(&s.Ready)
-	c.Bool(&s.Whole)
+	s.Progress.Code(c)
 	c.Fixed(s.Addrs[:])
 }
 

@@ -194,8 +194,16 @@ func (w *world) outage() time.Duration {
 func (w *world) restart() {
 	p, clean := w.honest(), w.chance(0.3)
 	w.note("restart", p, "clean:", clean)
-	p.stop(clean)
-	w.after(w.outage(), p.start)
+	down := w.outage()
+	restart := func() {
+		p.stop(clean)
+		w.after(down, p.start)
+	}
+	if clean && p.up {
+		p.depart(restart)
+	} else {
+		restart()
+	}
 }
 
 func (w *world) powerCut() {

@@ -123,6 +123,16 @@ func (p *peer) saveRoutes(routes []wire.Route, _ *wire.Directory) error {
 	return nil
 }
 
+// depart calls then once the peer's cohorts can do without it, unless it is stopped first.
+func (p *peer) depart(then func()) {
+	agent := p.Agent
+	p.spawn(0, func(t *task) {
+		if agent.Depart(t); t.Err() == nil {
+			p.do(0, then)
+		}
+	})
+}
+
 // stop ends the peer's process, in good order or by cutting the power.
 func (p *peer) stop(clean bool) {
 	if !p.up {

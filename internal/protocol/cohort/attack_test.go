@@ -8,8 +8,10 @@ import (
 
 	"lanternpost.org/lanternpost/internal/protocol/cohort"
 	"lanternpost.org/lanternpost/internal/protocol/repair"
+	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
 	"lanternpost.org/lanternpost/proof"
@@ -27,8 +29,12 @@ func firstMember(net *prooftest.Network, c *prooftest.Cohort, disk *storetest.Di
 // memberAt returns the member in a seat of c. Only net.Owner's collection is registered,
 // and all its other writers are revoked.
 func memberAt(net *prooftest.Network, c *prooftest.Cohort, seat int, disk *storetest.Disk) *cohort.Member {
+	return memberOn(net, c, seat, disk.Open())
+}
+
+func memberOn(net *prooftest.Network, c *prooftest.Cohort, seat int, s *store.Store) *cohort.Member {
 	m := cohort.NewMember(cohort.Config{
-		ID: c.Identities[seat].Key(), VotingKey: c.VotingKeys[seat], Store: disk.Open(),
+		ID: c.Identities[seat].Key(), VotingKey: c.VotingKeys[seat], Store: s,
 		Verifier: net.Verifier(), Uptime: func() time.Duration { return 0 },
 		MayWrite: func(bid *proof.Bid, _ *proof.Change) error {
 			if bid.Collection != net.Owner.Key() {
@@ -204,7 +210,8 @@ func TestALiarCannotPassARevokedWritersProposalOnToTheNextTerm(t *testing.T) {
 			}
 			return new(wire.Bytes), time.Millisecond
 		})
-		whole, err := m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
+		progress, err := m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
+		whole := progress == record.Whole
 		top, _ := m.Store.Top(p.Block())
 		carried, took := !top.Pending.IsZero(), link.Now().Sub(net.Now.Std())
 		if !whole || carried != test.carried || took > net.Genesis.Timing.Handover.Std() {

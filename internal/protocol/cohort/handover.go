@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -84,29 +85,29 @@ func (m *Member) listPending(r *wire.ListPending) (wire.Message, error) {
 //
 // Past must hold the routes of those terms; it need not be trusted. An incomplete
 // term vouches for nothing in its gap, so it opens as soon as the missing terms can
-// do no more. TakeOver goes on until it has what it can reach, and whole reports
+// do no more. TakeOver goes on until it has what it can reach, and reports
 // whether that was everything. It may then be called again, to look for the rest.
-func (m *Member) TakeOver(link rpc.Link, route *wire.Route, past []wire.Route) (whole bool, err error) {
+func (m *Member) TakeOver(link rpc.Link, route *wire.Route, past []wire.Route) (record.Progress, error) {
 	ch := &route.Charter.Charter
 	if !m.Named(ch) {
-		return false, errors.New("the charter does not name this process")
+		return record.TakingOver, errors.New("the charter does not name this process")
 	}
 	if err := m.Learn(route); err != nil {
-		return false, err
+		return record.TakingOver, err
 	}
 	h := &handover{Member: m, link: link, route: route, hash: ch.Hash(), pull: m.Pull(link, ch.Prefix), began: link.Now()}
 	h.witnesses, h.revisions = make(map[proof.Ref][]*source), m.revisionsUnder(ch.Prefix)
 	if err := h.trace(past); err != nil {
-		return false, err
+		return record.TakingOver, err
 	}
 	h.again, _ = h.standing()
 	if err := h.run(); err != nil {
-		return false, err
+		return record.TakingOver, err
 	}
 	if err := h.open(); err != nil {
-		return false, err
+		return record.TakingOver, err
 	}
-	return h.isWhole(), nil
+	return h.progress(), nil
 }
 
 // open makes the member ready, with all that it has merged so far on disk.
@@ -263,8 +264,22 @@ func (h *handover) run() error {
 // done reports whether the ledger may be told that the member is ready, after which it could write off a gap.
 // A second handover goes on asking the missing, which costs far less than to merge all the others anew for each look.
 func (h *handover) done() bool {
-	allMerged := !slices.ContainsFunc(h.sources, func(s *source) bool { return s.state != merged })
-	return (h.again || h.mayOpen()) && (h.isWhole() || allMerged || h.triedAll() && !h.again || h.outOfTime())
+	return (h.again || h.mayOpen()) && (h.isWhole() || h.allMerged() || h.triedAll() && !h.again || h.outOfTime())
+}
+
+// progress returns what to tell the ledger of a handover that is done.
+func (h *handover) progress() record.Progress {
+	switch {
+	case h.isWhole():
+		return record.Whole
+	case h.allMerged() && !h.truncated:
+		return record.Exhausted
+	}
+	return record.Searching
+}
+
+func (h *handover) allMerged() bool {
+	return !slices.ContainsFunc(h.sources, func(s *source) bool { return s.state != merged })
 }
 
 func (h *handover) isWhole() bool {

@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
 	"lanternpost.org/lanternpost/proof"
@@ -68,7 +70,8 @@ func TestAnIncompleteTermOpensOnceTheMissingOneCanDoNothing(t *testing.T) {
 				return handOver(request, !c.crashed), time.Millisecond
 			})
 			m := firstMember(net, next, storetest.NewDisk(proof.StoreID{}))
-			whole, err := m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
+			progress, err := m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
+			whole := progress == record.Whole
 			if took := link.Now().Sub(net.Now.Std()); whole || err != nil || took < c.want || took > c.want+s/2 {
 				t.Errorf("ready after %v, want %v; whole: %v; %v", took, c.want, whole, err)
 			}
@@ -93,7 +96,8 @@ func TestCrashedMembersCountOnceTheOldTermCanDoNothing(t *testing.T) {
 				return handOver(request, seat > 3), time.Millisecond
 			}
 		})
-		whole, err := firstMember(net, next, storetest.NewDisk(proof.StoreID{})).TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
+		progress, err := firstMember(net, next, storetest.NewDisk(proof.StoreID{})).TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
+		whole := progress == record.Whole
 		if took := link.Now().Sub(net.Now.Std()); !whole || err != nil || took < twins || took > twins+time.Second/2 {
 			t.Errorf("ready after %v, want %v; whole: %v; %v", took, twins, whole, err)
 		}
@@ -144,15 +148,40 @@ func TestAnIncompleteTermWaitsForLeasesAndNotForTheSilent(t *testing.T) {
 		}
 	}}
 
-	whole, err := m.TakeOver(watched, routeTo(next), []wire.Route{*routeTo(old)})
+	progress, err := m.TakeOver(watched, routeTo(next), []wire.Route{*routeTo(old)})
+	whole := progress == record.Whole
 	if whole || err != nil || opened < left || opened > left+time.Second/2 {
 		t.Errorf("open after %v, want %v; whole: %v; %v", opened, left, whole, err)
 	}
 	if elapsed() < 3*time.Second {
 		t.Errorf("the ledger could write off the gap after %v, before every old member had had its chance", elapsed())
 	}
-	whole, err = m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
+	progress, err = m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
+	whole = progress == record.Whole
 	if !whole || err != nil || merges[6] != 2 {
 		t.Errorf("a second handover is whole: %v, with these merges by seat: %v; %v", whole, merges, err)
+	}
+}
+
+func TestAMemberWhoseDiskIsFullFinishesItsHandover(t *testing.T) {
+	net := prooftest.New(3, 4)
+	old := net.Seat(proof.Prefix{})
+	next, source := succeed(net, old, false), memberAt(net, old, 1, storetest.NewDisk(proof.StoreID{}))
+	open(t, net, old, source)
+	handle(source, &wire.Publish{Copy: wire.Copy{Proof: *old.Commit("atlas", 1, []byte("maps")), Bytes: []byte("maps")}})
+	handle(source, &wire.Propose{Proposal: *old.Propose("folio", 1, []byte("leaves")), Bytes: []byte("leaves")})
+	link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		if old.Charter.Seat(to.ID) == 1 {
+			return handle(source, request), time.Millisecond
+		}
+		return handOver(request, true), time.Second
+	})
+	full, err := storetest.NewDisk(proof.StoreID{}).OpenWith(store.Options{MaxBytes: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	progress, err := memberOn(net, next, 0, full).TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
+	if has := full.Usage(); progress != record.Whole || has.Revisions != 1 || has.Pendings != 1 || !full.Full() {
+		t.Errorf("progress %v with %+v; %v", progress, has, err)
 	}
 }

@@ -183,7 +183,7 @@ func (h *handover) take(s *source, a rpc.Answer) error {
 		if err := p.CheckContent(content.Bytes); err != nil {
 			return err
 		}
-		if err := h.Store.AddPending(p, content.Bytes); err != nil {
+		if err := h.Store.CarryPending(p, content.Bytes); err != nil {
 			return err
 		}
 		return h.syncIfHeld(p.Ref()) // its proof may have come meanwhile

@@ -14,7 +14,8 @@ import (
 func (m *Member) vote(r *wire.Propose) wire.Message {
 	p, ref := &r.Proposal, r.Proposal.Ref()
 	if refusal := m.notOpen(&p.Bid, ref.Block); refusal != nil {
-		return reply(m.turnAway(ref.Block, &p.Change, refusal))
+		m.noteWaiting(ref.Block)
+		return refusal
 	}
 	switch refusal, err := m.admit(r, ref); {
 	case err != nil:
@@ -49,19 +50,10 @@ func (m *Member) syncIfHeld(ref proof.Ref) error {
 func (m *Member) permit(r *wire.MayWrite) (wire.Message, error) {
 	standing, _ := m.Standing(r.Bid.Block())
 	if !standing.Open {
-		return m.turnAway(r.Bid.Block(), r.Change, &wire.NotOpen{Standing: standing})
+		m.noteWaiting(r.Bid.Block())
+		return &wire.NotOpen{Standing: standing}, nil
 	}
 	return &wire.Permit{Standing: standing}, m.MayWrite(&r.Bid, r.Change)
-}
-
-// turnAway tells a writer that its term is not open. A seated member with no room for the
-// change says that instead, since it may be why the term is not open, and makes waiting useless.
-func (m *Member) turnAway(block proof.BlockID, change *proof.Change, notOpen wire.Message) (wire.Message, error) {
-	m.noteWaiting(block)
-	if standing, seated := m.Standing(block); seated && !standing.Open && change != nil && change.Size > 0 && m.Store.Full() {
-		return nil, store.ErrFull
-	}
-	return notOpen, nil
 }
 
 // admit checks a proposal and its bytes, and records them.

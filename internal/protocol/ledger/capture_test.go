@@ -169,7 +169,7 @@ func (s *siege) step(act func()) {
 		c := s.cohorts[ch.Prefix]
 		for i, st := range c.seats {
 			if st.live() && c.current(i) {
-				s.markReady(c, i, true)
+				s.markReady(c, i, record.Whole)
 			}
 			if len(c.past) > 0 && c.past[0].Members[i].ID != st.ID {
 				s.moves++

@@ -15,11 +15,13 @@ type cohort struct {
 	past    []*Charter // newest first
 	seats   []seat     // in the charter's order
 
-	ready, whole uint16     // a bit for each member that has said so
-	readyAt      uptime     // when t had; zero until then
-	gapAt        uptime     // when the charter's gap last grew
+	ready, whole, exhausted uint16 // a bit for each member that has said so; see [record.Progress]
+
+	readyAt      uptime     // when t were ready; zero until then
+	stall        stopwatch  // since the last term that was ready
+	search       stopwatch  // since the charter's gap last grew
+	abandoned    bool       // the stewards have voted to write that gap off
 	writtenOffTo proof.Term // the end of the last gap that was written off, which a later gap covers while it is open
-	stall        stall      // since the last term that was ready
 	moved        bool       // a member is new since then
 	settles      proof.Time // when the newest member will have had time to copy the bytes
 
@@ -94,7 +96,7 @@ func (s *State) ready(id proof.Key, b *record.Ready) (change, error) {
 	return func() {
 		for _, r := range b.Seats {
 			if c := s.news(id, r); c != nil {
-				s.markReady(c, c.charter.Seat(id), r.Whole)
+				s.markReady(c, c.charter.Seat(id), r.Progress)
 			}
 		}
 	}, nil
@@ -103,26 +105,26 @@ func (s *State) ready(id proof.Key, b *record.Ready) (change, error) {
 // news returns the cohort that r is about, unless r tells the ledger nothing.
 func (s *State) news(id proof.Key, r record.Readiness) *cohort {
 	c := s.cohorts[r.Prefix]
-	if c == nil || c.charter.Term != r.Term || c.charter.Seat(id) < 0 {
-		return nil
-	}
-	if ready, whole := s.Reported(r.Prefix, id); ready && (whole || !r.Whole) {
+	if c == nil || c.charter.Term != r.Term || c.charter.Seat(id) < 0 || s.Reported(r.Prefix, id) >= r.Progress {
 		return nil
 	}
 	return c
 }
 
-func (s *State) markReady(c *cohort, member int, whole bool) {
+func (s *State) markReady(c *cohort, member int, progress record.Progress) {
 	c.ready |= 1 << member
-	if whole {
-		c.whole |= 1 << member
+	switch progress {
+	case record.Exhausted:
+		c.exhausted |= 1 << member
+	case record.Whole:
+		c.whole, c.exhausted = c.whole|1<<member, c.exhausted&^(1<<member)
 	}
 	if bits.OnesCount16(c.ready) < s.genesis.Threshold {
 		return
 	}
 	if !c.isReady() {
 		s.unready--
-		c.readyAt, c.stall = s.clock.up, stall{}
+		c.readyAt, c.stall = s.clock.up, stopwatch{}
 		if c.moved {
 			c.moved, c.settles = false, s.clock.now.Add(s.timing.Handover)
 		}
@@ -138,13 +140,14 @@ func (s *State) successor(c *cohort, prefix proof.Prefix, seats []seat) *cohort 
 		charter:      s.draft(prefix, seats),
 		past:         append([]*Charter{old}, c.past...),
 		seats:        seats,
-		gapAt:        c.gapAt,
+		search:       c.search,
+		abandoned:    c.abandoned,
 		writtenOffTo: c.writtenOffTo,
 		stall:        c.stall,
 		moved:        c.moved || slices.ContainsFunc(seats, func(st seat) bool { return !holds(c.seats, st.peer) }),
 		settles:      c.settles,
 	}
-	next.stall.pause(s.clock.up)
+	next.stall.set(false, s.clock.up)
 	next.charter.Previous, next.charter.Since, next.charter.Gap = old.Hash(), old.Since, old.Gap
 	if c.isReady() {
 		next.charter.Since = old.Term

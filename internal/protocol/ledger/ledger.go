@@ -170,6 +170,8 @@ func (s *State) prepare(checked record.Checked) (change, error) {
 		return s.enrol(tx.Sender, body, checked.Hash())
 	case *record.Leave:
 		return s.leave(tx.Sender, body)
+	case *record.Depart:
+		return s.depart(tx.Sender, body)
 	case *record.Ready:
 		return s.ready(tx.Sender, body)
 	case *record.Register:

@@ -269,14 +269,17 @@ func (n *network) note(out Outcome) {
 
 func (n *network) reportReady(whole bool, charters ...*Charter) {
 	var order []*node
-	seats := make(map[*node][]record.Readiness)
+	seats, progress := make(map[*node][]record.Readiness), record.Searching
+	if whole {
+		progress = record.Whole
+	}
 	for _, ch := range charters {
 		for _, m := range ch.Members {
 			if p := n.byID[m.ID]; !p.down && p.voting.Key() == m.VotingKey && !n.stuck(ch) {
 				if seats[p] == nil {
 					order = append(order, p)
 				}
-				seats[p] = append(seats[p], record.Readiness{Prefix: ch.Prefix, Term: ch.Term, Whole: whole})
+				seats[p] = append(seats[p], record.Readiness{Prefix: ch.Prefix, Term: ch.Term, Progress: progress})
 			}
 		}
 	}

@@ -15,10 +15,11 @@ import (
 // gone until the ledger needs the room.
 type peer struct {
 	record.Peer
-	silentTo    uint16     // a bit for each steward that does not hear it
-	silentAt    uptime     // when a quorum of them first did not
-	rekeyAt     uptime     // when its newest voting key may start terms
-	changed     proof.Term // the newest epoch when it last did
+	silentTo    uint16         // a bit for each steward that does not hear it
+	silentAt    uptime         // when a quorum of them first did not
+	rekeyAt     uptime         // when its newest voting key may start terms
+	changed     proof.Term     // the newest epoch when it last did
+	handing     []proof.Prefix // the seats that it had when it departed
 	convictions []conviction
 	absolved    proof.Term // it does not answer for forks up to this term, having been pardoned or admitted since
 
@@ -104,6 +105,7 @@ func (s *State) enrolNew(id proof.Key, b *record.Enrol, hash proof.Hash) (change
 func (p *peer) enrol(b *record.Enrol, hash proof.Hash) {
 	p.VotingKey, p.Store, p.Addrs, p.Capacity, p.Full = b.VotingKey, b.Store, b.Addrs, b.CapacityBytes, b.Full
 	p.Enrolment, p.Presence, p.Leaving, p.silentTo = hash, record.Live, false, 0
+	p.Departed, p.handing = false, nil
 }
 
 func (s *State) leave(id proof.Key, b *record.Leave) (change, error) {
@@ -115,6 +117,41 @@ func (s *State) leave(id proof.Key, b *record.Leave) (change, error) {
 		return nil, ErrStale
 	}
 	return func() { s.update(p, func() { p.Leaving = true }) }, nil
+}
+
+// depart takes a peer's word that it is stopping. It is silent from now until it enrols again, whatever the stewards hear.
+func (s *State) depart(id proof.Key, b *record.Depart) (change, error) {
+	p, err := s.admitted(id)
+	if err != nil {
+		return nil, err
+	}
+	if b.Enrolment != p.Enrolment || p.Departed {
+		return nil, ErrStale
+	}
+	return func() {
+		s.update(p, func() { p.Departed = true })
+		for _, c := range p.seats {
+			p.handing = append(p.handing, c.prefix())
+		}
+		s.listen(p, p.silentTo)
+	}, nil
+}
+
+// Needs reports whether a peer that has departed should keep running for now. That is so while a cohort in which
+// it then sat has too few other voters, and has the members for a term that would give it enough.
+func (s *State) Needs(id proof.Key) bool {
+	p := s.peers[id]
+	if p == nil {
+		return false
+	}
+	for _, prefix := range p.handing {
+		for c := range s.within(prefix) {
+			if c.voters() < s.genesis.Threshold && countLive(c.seats) >= s.genesis.Threshold {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // update runs edit on p, and brings up to date all that depends on p.
@@ -161,9 +198,9 @@ func (s *State) count(p *peer, sign int) {
 // SilentAfter returns how long a steward waits for a heartbeat before it
 // observes that a peer is silent. The ledger waits out the rest of the Silence
 // itself; learning early is what lets it tell a lost peer from an outage.
-// The peer is then missed just as its lease ends, unless leases are only a few heartbeats long.
+// The peer is then missed as its lease ends, unless leases are only a few heartbeats long.
 func SilentAfter(t *proof.Timing) time.Duration {
-	return min(t.Lease, t.Silence, max(t.Lease-2*t.Heartbeat, 3*t.Heartbeat)).Std()
+	return min(t.Silence, max(t.Lease-2*t.Heartbeat, 2*t.Heartbeat)).Std()
 }
 
 // Watched yields each peer that should be sending heartbeats, in order of
@@ -195,10 +232,10 @@ func (s *State) observe(seat int, b *record.Observe) {
 	}
 }
 
-// listen records which stewards do not hear p. It is silent if they are a quorum.
+// listen records which stewards do not hear p. It is silent if they are a quorum, or if it has departed.
 func (s *State) listen(p *peer, silentTo uint16) {
 	p.silentTo = silentTo
-	switch silent := bits.OnesCount16(silentTo) >= s.Council().Quorum(); {
+	switch silent := bits.OnesCount16(silentTo) >= s.Council().Quorum() || p.Departed; {
 	case silent && p.live():
 		s.update(p, func() { p.Presence, p.silentAt = record.Silent, s.clock.up })
 		s.silences.set(p.ID, s.clock.up+span(s.timing.Silence-proof.Duration(SilentAfter(s.timing))))

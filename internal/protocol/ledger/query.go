@@ -81,13 +81,20 @@ func (s *State) Past(prefix proof.Prefix) []*Charter {
 }
 
 // Reported returns what a member has said of the current term of a prefix.
-func (s *State) Reported(prefix proof.Prefix, id proof.Key) (ready, whole bool) {
-	if c := s.cohorts[prefix]; c != nil {
-		if i := c.charter.Seat(id); i >= 0 {
-			return c.ready>>i&1 == 1, c.whole>>i&1 == 1
-		}
+func (s *State) Reported(prefix proof.Prefix, id proof.Key) record.Progress {
+	c := s.cohorts[prefix]
+	if c == nil || c.charter.Seat(id) < 0 {
+		return record.TakingOver
 	}
-	return false, false
+	switch bit := uint16(1) << c.charter.Seat(id); {
+	case c.whole&bit != 0:
+		return record.Whole
+	case c.exhausted&bit != 0:
+		return record.Exhausted
+	case c.ready&bit != 0:
+		return record.Searching
+	}
+	return record.TakingOver
 }
 
 // Status returns the ledger in a few numbers.

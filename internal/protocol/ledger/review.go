@@ -9,41 +9,43 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// A stall times a handover. It runs only while t members are live and hold the
-// keys that the charter names, and are not kept from merging by full disks: otherwise
-// the term could not get ready, however many old members there were to merge.
-type stall struct {
-	since   uptime // when it last started to run; zero while it stands
-	before  uptime // how long it had run until then, over all terms
-	retried bool   // it has been interrupted for new voting keys
+// A stopwatch times the members' search for earlier terms. It runs only while t of them are live and hold the
+// keys that the charter names: otherwise they could not finish, however many old members there were to find.
+type stopwatch struct {
+	since  uptime // when it last started to run; zero while it stands
+	before uptime // how long it had run until then
 }
 
-// stallLimit is how many Handovers a stall may last in all, when each of its
-// terms is cut short by the next.
-const stallLimit = 3
-
-func (st *stall) pause(now uptime) {
-	if st.since != 0 {
-		st.before, st.since = st.before+now-st.since, 0
+// set starts or stops the stopwatch.
+func (w *stopwatch) set(running bool, now uptime) {
+	switch {
+	case running && w.since == 0:
+		w.since = now
+	case !running && w.since != 0:
+		w.before, w.since = w.before+now-w.since, 0
 	}
 }
+
+// stallLimit is how many Handovers a cohort may wait for old members in all, when each of its
+// terms is cut short by the next.
+const stallLimit = 3
 
 // A review decides whether one cohort needs a new term. Whenever it finds that
 // the time for something has not come, it books another review for that time.
 type review struct {
 	*State
 	*cohort
-	seats   []seat // for the next term
-	able    bool   // t members could vote in this one
-	cramped bool   // but it is not ready, and fewer than t have room for what they must take over
+	seats []seat // for the next term
+	able  bool   // t members could vote in this one
 }
 
 func (s *State) review(c *cohort) {
 	s.waits.cancel(c.prefix())
 	s.dates.cancel(c.prefix())
 	r := review{State: s, cohort: c, seats: slices.Clone(c.seats)}
-	r.timeStall()
-	r.timeGap()
+	r.able = bits.OnesCount16(c.present()) >= s.genesis.Threshold
+	c.stall.set(r.able && !c.isReady(), s.clock.up)
+	c.search.set(r.able && c.charter.Incomplete(), s.clock.up)
 	if c.charter.Term == s.nextTerm() { // one epoch has one charter for a prefix
 		r.bookFirstReview()
 		return
@@ -104,51 +106,29 @@ func (r *review) reached(at proof.Time) bool {
 // current reports whether the i'th member still has the key in its charter.
 func (c *cohort) current(i int) bool { return c.seats[i].Member == c.charter.Members[i] }
 
-func (r *review) timeStall() {
-	able, full := 0, 0
-	for i, st := range r.seats {
-		if st.live() && r.current(i) {
-			able++
-			if r.lacksRoom(i) {
-				full++
-			}
+// present returns a bit for each member that is live and current, and so can vote once it is ready.
+func (c *cohort) present() (members uint16) {
+	for i, st := range c.seats {
+		if st.live() && c.current(i) {
+			members |= 1 << i
 		}
 	}
-	r.able = able >= r.genesis.Threshold
-	r.cramped = r.able && !r.isReady() && able-full < r.genesis.Threshold && !r.oldMembersMissed()
-	if r.cramped {
-		r.waits.set(r.prefix(), r.clock.up+span(r.timing.Handover)) // a candidate may make room at any time
-	}
-	if !r.able || r.cramped {
-		r.stall.pause(r.clock.up)
-	} else if !r.isReady() && r.stall.since == 0 {
-		r.stall.since = r.clock.up
-	}
+	return members
 }
 
-// timeGap puts off the write-off while too few members are there to look for the missing terms, who may
-// be back. Whoever returns, or takes their seats, then has at least the time of a handover to find them.
-func (r *review) timeGap() {
-	if r.charter.Incomplete() && countLive(r.seats) < r.genesis.Threshold {
-		next := r.clock.up + pulse(r.timing)
-		r.gapAt = max(r.gapAt, next+span(r.timing.Handover)-span(r.timing.WriteOff))
-		r.waits.set(r.prefix(), next)
-	}
-}
-
-// lacksRoom reports whether a full disk may be why the i'th member is not ready.
-func (r *review) lacksRoom(i int) bool { return r.seats[i].Full && r.cohort.ready>>i&1 == 0 }
+// voters returns how many members can vote now.
+func (c *cohort) voters() int { return bits.OnesCount16(c.present() & c.ready) }
 
 // replaceLost gives away the seats of absent and evicted members. The merely silent keep theirs,
-// unless the cohort cannot spare another member, and so do the full, unless they keep its term from opening.
+// unless the cohort cannot spare another member.
 func (r *review) replaceLost() (replaced bool) {
 	endangered := countLive(r.seats) <= r.genesis.Threshold && r.outage.phase != dark
 	for i, st := range r.seats {
 		lost := st.Presence == record.Absent || st.Presence == record.Evicted || endangered && r.missed(st.peer)
-		if !lost && !(r.cramped && r.lacksRoom(i)) {
+		if !lost {
 			continue
 		}
-		if p := r.heir(r.prefix(), r.seats, i); p != nil && (lost || !p.Full) {
+		if p := r.heir(r.prefix(), r.seats, i); p != nil {
 			r.seats[i], replaced = r.seatFor(r.prefix(), p), true
 			r.seats[i].forced = true
 		}
@@ -156,11 +136,11 @@ func (r *review) replaceLost() (replaced bool) {
 	return replaced
 }
 
-// missed reports whether p is silent, and not as part of an outage.
-// Two heartbeats are enough for one to show itself.
+// missed reports whether p has said that it is stopping, or is silent and not as part of an outage.
+// One would show itself within a heartbeat and a half: peers beat at different moments, and stewards look twice in each.
 func (r *review) missed(p *peer) bool {
-	return p.Presence == record.Absent ||
-		p.Presence == record.Silent && r.elapsed(max(p.silentAt+2*span(r.timing.Heartbeat), r.outage.until))
+	return p.Presence == record.Absent || p.Departed ||
+		p.Presence == record.Silent && r.elapsed(max(p.silentAt+3*span(r.timing.Heartbeat)/2, r.outage.until))
 }
 
 // stalled reports whether the members have had long enough to find the old ones.
@@ -181,14 +161,15 @@ func (r *review) oldMembersMissed() bool {
 	return r.bereft(r.charter) || slices.ContainsFunc(r.past, r.bereft)
 }
 
-// bereft reports whether the next term would need t members of ch, and too many are missed.
+// bereft reports whether the next term would need t members of ch, and too many are
+// missed, or have lost the stores that it names.
 func (r *review) bereft(ch *Charter) bool {
 	if ch.Term < r.charter.Since {
 		return false
 	}
 	left := len(ch.Members)
 	for _, m := range ch.Members {
-		if p := r.peers[m.ID]; p == nil || r.missed(p) {
+		if p := r.peers[m.ID]; p == nil || p.Store != m.Store || r.missed(p) {
 			left--
 		}
 	}
@@ -202,15 +183,13 @@ func (r *review) stranded() bool {
 	if !r.isReady() || !r.able || len(r.past) == 0 || r.crowded() { // a first term has no handover
 		return false
 	}
-	ready, since := 0, r.readyAt
-	for i, st := range r.seats {
+	since := r.readyAt
+	for _, st := range r.seats {
 		if !st.live() {
 			since = max(since, st.silentAt)
-		} else if r.current(i) && r.cohort.ready>>i&1 == 1 {
-			ready++
 		}
 	}
-	return ready < r.genesis.Threshold && r.elapsed(since+span(r.timing.Handover))
+	return r.voters() < r.genesis.Threshold && r.elapsed(since+span(r.timing.Rekey))
 }
 
 // chainFull reports whether too many terms in a row have failed to get ready.
@@ -222,9 +201,11 @@ func (r *review) healed() bool {
 	return r.charter.Incomplete() && bits.OnesCount16(r.whole) >= r.genesis.Threshold
 }
 
-// writtenOff waits out an outage too, after which the missing may well return.
+// writtenOff reports whether the search for missing terms is over: t members have nobody left to ask, or the
+// stewards have voted to end it, or it has had its time and there is no outage, after which the missing may well return.
 func (r *review) writtenOff() bool {
-	return r.charter.Incomplete() && r.isReady() && r.elapsed(max(r.gapAt+span(r.timing.WriteOff), r.outage.until))
+	return r.charter.Incomplete() && r.isReady() && (bits.OnesCount16(r.exhausted) >= r.genesis.Threshold || r.abandoned ||
+		r.able && r.elapsed(max(r.search.since+span(r.timing.WriteOff)-r.search.before, r.outage.until)))
 }
 
 func (r *review) halfSpent() bool {
@@ -244,29 +225,18 @@ func (r *review) rekeyed() bool {
 		return false
 	case len(due) == len(r.seats):
 		return true // there is nobody left to wait for
+	case !r.able && r.isReady() && !r.crowded():
+		return true // writes have just stopped; those who restart next can share the term after this one
 	case !r.elapsed(slices.Min(due)):
 		return false
 	case !r.able:
 		return true
-	case r.cramped:
-		// Only if that helps, since every term that fails to get ready brings an incomplete one nearer.
-		withRoom := 0
-		for i, st := range r.seats {
-			if st.live() && !r.lacksRoom(i) {
-				withRoom++
-			}
-		}
-		return withRoom >= r.genesis.Threshold
 	case r.isReady():
 		// A working term is left open for a while, and a gap is not pushed out of the past.
 		return !r.crowded() && r.elapsed(r.readyAt+span(r.timing.Rekey))
 	}
-	// A handover is interrupted just once, in case it lacks these very members.
-	if r.stall.retried || !r.elapsed(r.stall.since+span(r.timing.Handover)/2) {
-		return false
-	}
-	r.stall.retried = true
-	return true
+	// A handover that has outlasted the old leases may lack these very members.
+	return r.elapsed(r.stall.since + span(proof.Duration(r.timing.LeaseWait())))
 }
 
 // rotate replaces one member that is leaving, or whose tenure has ended.
@@ -331,7 +301,7 @@ func (r *review) openGap(next *cohort) {
 		ch.Gap.From = ch.Since
 	}
 	ch.Since, ch.Gap.To = ch.Term, ch.Term
-	next.gapAt, next.stall = r.clock.up, stall{}
+	next.stall, next.search, next.abandoned = stopwatch{}, stopwatch{}, false
 	r.report(record.Report{Event: record.OpenedIncomplete, Prefix: ch.Prefix, Term: ch.Term, Gap: ch.Gap})
 }
 

@@ -400,8 +400,11 @@ func TestAMemberLeftHalfwayThroughAHandoverGetsANewTermWhenItIsNeeded(t *testing
 
 		term := n.first().Term
 		n.kill(members[1 : 1+dead]...)
-		if n.run(n.g.Timing.Handover.Std() / 2); n.first().Term != term {
+		if n.run(n.g.Timing.Rekey.Std() / 2); n.first().Term != term {
 			t.Errorf("with %d dead, the late member was given no time", dead)
+		}
+		if n.run(n.g.Timing.Rekey.Std()); n.first().Term > term != needed {
+			t.Errorf("with %d dead, want a new term by now: %v", dead, needed)
 		}
 		n.run(time.Hour)
 		if ch := n.first(); ch.Term > term != needed || ch.Incomplete() || n.Status().Unready > 0 {

@@ -108,55 +108,6 @@ func TestFullPeersGiveWayFirstWhereTheyStopWritesAndMakeNoNewCandidates(t *testi
 	n.until(time.Hour, "with room, it is seated again", func() bool { return seated(full[0]) })
 }
 
-// A full member cannot store the pending proposals of a handover. That is no sign that the old members are gone.
-func TestFullDisksThatHoldUpAHandoverAreNotTakenForALoss(t *testing.T) {
-	for _, spare := range []int{0, 3} {
-		n := newNetwork(t, 7+spare, public)
-		n.run(time.Hour)
-		full := n.members(n.first())[:3]
-		n.stuck = func(ch *Charter) bool {
-			return !slices.ContainsFunc(full, func(p *node) bool { return ch.Seat(p.id) < 0 })
-		}
-		for _, p := range full {
-			enrol := n.start(p)
-			enrol.Full = true
-			n.send(p.identity, enrol)
-		}
-		n.run(2 * n.g.Timing.WriteOff.Std())
-		if opened := n.count(record.OpenedIncomplete); opened > 0 || n.writable() != (spare > 0) {
-			t.Errorf("with %d spare peers, %d terms were incomplete, and writable is %t", spare, opened, n.writable())
-		}
-		n.stuck = func(*Charter) bool { return false }
-		n.restart(full...)
-		n.until(n.g.Timing.Handover.Std(), "with room, the cohort can write", n.writable)
-	}
-}
-
-func TestAFullMemberThatRestartsWithRoomGetsATermHoweverOftenItHasRestarted(t *testing.T) {
-	n := newNetwork(t, 7, public)
-	n.run(time.Hour)
-	members := n.members(n.first())
-	n.stuck = func(*Charter) bool { return true }
-	restartFull := func(nodes ...*node) {
-		for _, p := range nodes {
-			enrol := n.start(p)
-			enrol.Full = true
-			n.send(p.identity, enrol)
-		}
-		n.run(2 * n.g.Timing.Handover.Std())
-	}
-	restartFull(members[:3]...)
-	for range record.MaxPast {
-		restartFull(members[2])
-	}
-	n.stuck = func(*Charter) bool { return false }
-	n.restart(members[2])
-	n.until(n.g.Timing.Handover.Std(), "the cohort can write", n.writable)
-	if opened := n.count(record.OpenedIncomplete); opened > 0 {
-		t.Errorf("%d terms were incomplete", opened)
-	}
-}
-
 func TestPeersWhoComeAndGoDoNotSplitTheIDsForGood(t *testing.T) {
 	const visitors, day = 2000, 24 * time.Hour
 	for name, c := range map[string]struct {

@@ -228,6 +228,7 @@ func (p *peer) Code(c *codec.Coder) {
 	codec.Uint(c, &p.silentTo)
 	codec.Uint(c, &p.silentAt)
 	codec.Uint(c, &p.rekeyAt)
+	codec.List(c, &p.handing, unlimited)
 	p.sponsor.Code(c)
 	codec.Uint(c, &p.granted)
 	codec.Uint(c, &p.round)
@@ -260,15 +261,20 @@ func (co *cohort) Code(c *codec.Coder) {
 	codec.Uint(c, &co.ready)
 	codec.Uint(c, &co.whole)
 	codec.Uint(c, &co.readyAt)
-	codec.Uint(c, &co.gapAt)
+	codec.Uint(c, &co.exhausted)
+	co.search.Code(c)
+	c.Bool(&co.abandoned)
 	codec.Uint(c, &co.writtenOffTo)
-	codec.Uint(c, &co.stall.since)
-	codec.Uint(c, &co.stall.before)
-	c.Bool(&co.stall.retried)
+	co.stall.Code(c)
 	c.Bool(&co.moved)
 	codec.Uint(c, &co.settles)
 	codec.Uint(c, &co.need)
 	codec.Uint(c, &co.turn)
+}
+
+func (w *stopwatch) Code(c *codec.Coder) {
+	codec.Uint(c, &w.since)
+	codec.Uint(c, &w.before)
 }
 
 func (ch *Charter) Code(c *codec.Coder) {

@@ -57,11 +57,13 @@ type Agent struct {
 	rand     *rand.Rand // for the heartbeats alone, to keep peers out of step
 	nudged   rpc.Signal
 	readied  rpc.Signal
+	released rpc.Signal // the peer is departing, and nothing is gained by its staying
 
 	directory    atomic.Pointer[wire.Directory]
 	storeChecked atomic.Bool
 	leaving      atomic.Bool
 	left         atomic.Bool
+	departing    atomic.Bool
 	dirty        atomic.Bool           // the saved routes are out of date
 	refusal      atomic.Pointer[error] // set if the ledger will not admit the peer
 
@@ -98,6 +100,16 @@ func (a *Agent) Leave() {
 
 // Left reports whether, after Leave, the ledger has taken note and has no seat left for the peer.
 func (a *Agent) Left() bool { return a.left.Load() }
+
+// Depart tells the ledger that the peer is about to stop, and returns when its cohorts can do without it. Until
+// then it serves as usual, so that too many who stop together can still hand their terms over. Run must be running.
+//
+// It does not wait for stewards who do not answer, nor for longer than two heartbeats, by when they would have missed it anyway.
+func (a *Agent) Depart(task rpc.Task) {
+	a.departing.Store(true)
+	a.Nudge()
+	task.Sleep(2*a.genesis.Timing.Heartbeat.Std(), &a.released)
+}
 
 // minBeatGap limits the heartbeats that nudges can cause.
 const minBeatGap = 20 * time.Millisecond
@@ -166,8 +178,13 @@ func (a *Agent) beat(link rpc.Link) *beat {
 			a.dirty.Store(true)
 		}
 		b.from, b.leases = append(b.from, answer.From), append(b.leases, lease)
-		if len(b.leases) == b.council.Quorum() && b.unanimous() {
-			until = link.Now().Add(link.Now().Sub(start)) // the rest could add nothing but a longer registry
+		if len(b.leases) == b.council.Quorum() {
+			// The rest may have to outvote a steward that lags or lies. Otherwise they could add nothing but a longer registry.
+			wait := link.Now().Sub(start)
+			if !b.unanimous() {
+				wait = max(wait, a.genesis.Timing.Heartbeat.Std()/2)
+			}
+			until = link.Now().Add(wait)
 		}
 	}
 	return b
@@ -215,16 +232,39 @@ func (a *Agent) heed(task rpc.Task, b *beat) (settled bool) {
 		}
 	}
 	a.checkStore(b)
+	if a.departing.Load() {
+		a.depart(task, b)
+		a.heedSeats(task, b)
+		return false
+	}
 	enrolled := a.StoreChecked() && a.enrol(task, b)
 	return a.heedSeats(task, b) && enrolled
 }
 
+// depart has the ledger note that the peer is stopping, and then waits for an honest steward to let it go.
+func (a *Agent) depart(task rpc.Task, b *beat) {
+	switch lease := b.agreed(func(x, y *wire.Lease) bool { return samePeer(x, y) && x.Needed == y.Needed }); {
+	case len(b.leases) < b.council.Quorum():
+		a.released.Raise()
+	case lease == nil:
+	case lease.Peer != nil && !lease.Peer.Departed && len(lease.Seats) > 0:
+		a.background(task, "depart", func(link rpc.Link) {
+			if council.Submit(link, a.verifier, a.sign(&record.Depart{Enrolment: lease.Peer.Enrolment}), true) == nil {
+				a.Nudge()
+			}
+		})
+	case !lease.Needed:
+		a.released.Raise()
+	}
+}
+
+func samePeer(x, y *wire.Lease) bool {
+	return x.Peer == y.Peer || x.Peer != nil && y.Peer != nil && proof.Digest("peer", x.Peer) == proof.Digest("peer", y.Peer)
+}
+
 // enrol brings the ledger's record of the peer up to date, and reports whether it was.
 func (a *Agent) enrol(task rpc.Task, b *beat) bool {
-	lease := b.agreed(func(x, y *wire.Lease) bool {
-		return x.Peer == y.Peer || x.Peer != nil && y.Peer != nil &&
-			proof.Digest("peer", x.Peer) == proof.Digest("peer", y.Peer)
-	})
+	lease := b.agreed(samePeer)
 	if lease == nil {
 		return false
 	}

@@ -30,14 +30,17 @@ func inOrder[V any](m map[seatID]V) []seatID {
 // A seat is the peer's place in one term, from when the stewards first list it
 // until they stop. Agent.mu guards its fields.
 type seat struct {
-	cancel       func()
-	leaseEnd     time.Duration
-	ready, whole bool // as the member is
-	reported     bool // the ledger knows as much
+	cancel   func()
+	leaseEnd time.Duration
+	progress record.Progress // the member's
+	reported bool            // the ledger knows as much
 }
 
 // A tally counts the stewards who say each thing of a seat.
-type tally struct{ listed, leased, ready, whole int }
+type tally struct {
+	listed, leased int
+	reached        [record.Whole + 1]int // at least that progress
+}
 
 func (b *beat) tallies() map[seatID]tally {
 	tallies := make(map[seatID]tally)
@@ -48,7 +51,11 @@ func (b *beat) tallies() map[seatID]tally {
 			}
 			id := seatID{s.Prefix, s.Term}
 			t := tallies[id]
-			tallies[id] = tally{t.listed + 1, t.leased + count(s.Leased), t.ready + count(s.Ready), t.whole + count(s.Whole)}
+			t.listed, t.leased = t.listed+1, t.leased+count(s.Leased)
+			for progress := range s.Progress + 1 {
+				t.reached[progress]++
+			}
+			tallies[id] = t
 		}
 	}
 	return tallies
@@ -93,8 +100,7 @@ func (a *Agent) heedSeats(task rpc.Task, b *beat) (settled bool) {
 			s.leaseEnd = b.sent + a.genesis.Timing.Lease.Std()
 			a.Member.Lease(id.prefix, id.term, s.leaseEnd)
 		}
-		s.reported = t.ready > faults && (t.whole > faults || !s.whole)
-		if s.ready && !s.reported {
+		if s.reported = t.reached[s.progress] > faults; !s.reported {
 			a.readied.Raise()
 		}
 	}
@@ -125,7 +131,7 @@ func (a *Agent) heedSeats(task rpc.Task, b *beat) (settled bool) {
 
 // takeUp starts to get ready in a term. It needs a.mu.
 func (a *Agent) takeUp(heartbeats rpc.Task, id seatID) *seat {
-	s := new(seat)
+	s := &seat{reported: true}
 	a.seats[id] = s
 	s.cancel = heartbeats.Go(func(task rpc.Task) {
 		for attempt := 0; task.Err() == nil; attempt++ {
@@ -158,14 +164,14 @@ func (a *Agent) takeOver(link rpc.Link, id seatID, s *seat) (done bool, err erro
 	a.mu.Unlock()
 
 	start := link.Now()
-	whole, err := a.Member.TakeOver(link, &fetched.Route, fetched.Past)
+	progress, err := a.Member.TakeOver(link, &fetched.Route, fetched.Past)
 	if err != nil {
 		return errors.Is(err, cohort.ErrSuperseded), err
 	}
 	a.mu.Lock()
-	first := !s.ready
-	if first || whole {
-		s.ready, s.whole, s.reported = true, whole, false
+	first, whole := s.progress == record.TakingOver, progress == record.Whole
+	if progress > s.progress {
+		s.progress, s.reported = progress, false
 	}
 	a.mu.Unlock()
 	a.readied.Raise()
@@ -219,8 +225,8 @@ func (a *Agent) reportReadiness(task rpc.Task) {
 		var seats []record.Readiness
 		a.mu.Lock()
 		for _, id := range inOrder(a.seats) {
-			if s := a.seats[id]; s.ready && !s.reported {
-				seats = append(seats, record.Readiness{Prefix: id.prefix, Term: id.term, Whole: s.whole})
+			if s := a.seats[id]; !s.reported {
+				seats = append(seats, record.Readiness{Prefix: id.prefix, Term: id.term, Progress: s.progress})
 			}
 		}
 		a.mu.Unlock()

@@ -275,7 +275,7 @@ func (r *Repairer) fetchAsReader(link rpc.Link, member proof.Contact, e store.En
 
 // checkServed applies the one rule to what an audit brought, and so keeps anything new.
 func (r *Repairer) checkServed(member proof.Contact, c *wire.Copy) error {
-	added, err := r.accept(&c.Proof, c.Bytes)
+	added, err := r.accept(&c.Proof, c.Bytes, false)
 	if added.GainedBytes {
 		_ = r.cfg.Store.Sync() // our own disk is no fault of the member's
 	}

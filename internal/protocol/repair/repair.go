@@ -163,11 +163,11 @@ func New(c Config) *Repairer {
 //
 // A copy that fails the rule gets an error that wraps wire.ErrInvalid.
 func (r *Repairer) Accept(p *proof.Proof, bytes []byte) (store.Entry, error) {
-	added, err := r.accept(p, bytes)
+	added, err := r.accept(p, bytes, false)
 	return added.Entry, err
 }
 
-func (r *Repairer) accept(p *proof.Proof, bytes []byte) (store.Added, error) {
+func (r *Repairer) accept(p *proof.Proof, bytes []byte, handover bool) (store.Added, error) {
 	// The store keeps the verdict, so it goes by the stewards' epochs and not by this peer's clock.
 	v, err := r.cfg.Verifier.Verify(p, 0)
 	if len(bytes) == 0 {
@@ -178,7 +178,11 @@ func (r *Repairer) accept(p *proof.Proof, bytes []byte) (store.Added, error) {
 	if err != nil {
 		return store.Added{}, fmt.Errorf("%w: %w", wire.ErrInvalid, err)
 	}
-	added, err := r.cfg.Store.AddProof(v, bytes)
+	add := r.cfg.Store.AddProof
+	if handover {
+		add = r.cfg.Store.CarryProof
+	}
+	added, err := add(v, bytes)
 	if err != nil {
 		return added, fmt.Errorf("accept %v: %w", v.Ref(), err)
 	}
@@ -187,9 +191,9 @@ func (r *Repairer) accept(p *proof.Proof, bytes []byte) (store.Added, error) {
 }
 
 // restore is accept for a copy that repair has moved.
-func (r *Repairer) restore(c *wire.Copy) (store.Added, error) {
+func (r *Repairer) restore(c *wire.Copy, handover bool) (store.Added, error) {
 	r.progress.moved.Add(uint64(len(c.Bytes)))
-	added, err := r.accept(&c.Proof, c.Bytes)
+	added, err := r.accept(&c.Proof, c.Bytes, handover)
 	if added.New && added.Held && len(c.Bytes) > 0 {
 		r.progress.repaired(r.cfg.Now())
 	}

@@ -209,7 +209,7 @@ func (r *Repairer) takeOffer(from proof.Key, m *wire.Offer) error {
 		if !r.cfg.Budget.Admit(r.cfg.Now(), claim) {
 			return wire.ErrBusy
 		}
-		added, err := r.restore(c)
+		added, err := r.restore(c, false)
 		outcome := flow.Redundant
 		if added.New || added.GainedBytes {
 			outcome = flow.Useful

@@ -22,12 +22,19 @@ const (
 
 	// A block's bytes must leave room for this many segments.
 	bytesReserve = 3
+
+	// headroomBytes is how far handovers may take a store past the point at which it is full.
+	// It holds the proofs of a whole seat at the planned size, which has some 50,000 revisions.
+	headroomBytes = 64 << 20
 )
 
 // A writer is what only the holder of Store.writing uses.
 type writer struct {
 	segmentBytes int64
 	room         int64    // as last measured, less what was written since
+	free         int64    // on the disk as last measured, whatever MaxBytes allows
+	carrying     bool     // the change under way may use the headroom
+	carried      int64    // bytes of that which are used
 	unmeasured   int64    // bytes written since then
 	unsaved      int64    // bytes written since the last checkpoint began
 	backlog      int      // the index's unsaved bytes when a checkpoint last failed
@@ -55,12 +62,15 @@ func (s *Store) measure() error {
 	if err != nil {
 		return err
 	}
-	if s.maxBytes > 0 {
+	w := &s.writer
+	if w.free = free; s.maxBytes > 0 {
 		free, total = min(free, s.maxBytes-s.diskBytes()), min(total, s.maxBytes)
 	}
-	w := &s.writer
 	w.room, w.unmeasured = free-int64(s.index.UnsavedBytes()), 0
 	w.segmentBytes = min(max(total/32, minSegmentBytes), maxSegmentBytes)
+	if w.room > bytesReserve*w.segmentBytes+proof.MaxBlockBytes {
+		w.carried = 0
+	}
 	return nil
 }
 
@@ -69,6 +79,16 @@ func (s *Store) Full() bool {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	return s.down != nil || s.measure() != nil || s.writer.room < proof.MaxBlockBytes+bytesReserve*s.writer.segmentBytes
+}
+
+// carry is update for what a handover cannot do without. A full store would otherwise keep its cohort's next term from opening.
+func (s *Store) carry(f func() error) error {
+	return s.update(func() error {
+		w, before := &s.writer, s.writer.unsaved
+		w.carrying = true
+		defer func() { w.carrying, w.carried = false, w.carried+w.unsaved-before }()
+		return f()
+	})
 }
 
 // commit appends a record and applies it, if that leaves reserve bytes of room.
@@ -83,7 +103,8 @@ func (s *Store) commit(r record, body []byte, reserve int64) error {
 				return err
 			}
 		}
-		if w.room < need {
+		// The headroom ends a segment short of the disk's own limit, which leaves that for compaction.
+		if w.room < need && !(w.carrying && w.carried < headroomBytes && w.free >= int64(len(body))+w.segmentBytes) {
 			return ErrFull
 		}
 	}

@@ -25,11 +25,20 @@ type Added struct {
 // AddPending keeps a proposal and its bytes, which the caller has verified.
 // Adding it again does nothing, except to restore bytes that are missing.
 func (s *Store) AddPending(p *proof.Proposal, bytes []byte) error {
+	return s.addPending(s.update, p, bytes)
+}
+
+// CarryPending is AddPending for a handover. It succeeds in a full store, while the headroom lasts.
+func (s *Store) CarryPending(p *proof.Proposal, bytes []byte) error {
+	return s.addPending(s.carry, p, bytes)
+}
+
+func (s *Store) addPending(update func(func() error) error, p *proof.Proposal, bytes []byte) error {
 	if len(bytes) != int(p.Size) {
 		return proof.ErrContent
 	}
 	ref := p.Ref()
-	return s.update(func() error {
+	return update(func() error {
 		if s.pruned(ref) {
 			return ErrPruned
 		}
@@ -45,6 +54,18 @@ func (s *Store) AddPending(p *proof.Proposal, bytes []byte) error {
 // revision that is here already, it takes what is better: bytes, or a timely stamp.
 // It carries out the proposal's order to prune, if there is one.
 func (s *Store) AddProof(v proof.Verified, bytes []byte) (Added, error) {
+	return s.add(s.update, v, bytes)
+}
+
+// CarryProof is AddProof for a handover. A full store keeps the proof alone, while the headroom lasts.
+func (s *Store) CarryProof(v proof.Verified, bytes []byte) (Added, error) {
+	if added, err := s.AddProof(v, bytes); !errors.Is(err, ErrFull) {
+		return added, err
+	}
+	return s.add(s.carry, v, nil)
+}
+
+func (s *Store) add(update func(func() error) error, v proof.Verified, bytes []byte) (Added, error) {
 	if len(bytes) != 0 && len(bytes) != int(v.Proof().Proposal.Size) {
 		return Added{}, proof.ErrContent
 	}
@@ -53,7 +74,7 @@ func (s *Store) AddProof(v proof.Verified, bytes []byte) (Added, error) {
 		return Added{}, err
 	}
 	var added Added
-	err := s.update(func() error {
+	err := update(func() error {
 		if s.pruned(ref) {
 			return ErrPruned
 		}
@@ -115,7 +136,7 @@ func (s *Store) addProof(v proof.Verified, bytes []byte) (err error) {
 	old, proven := s.either(v.Ref())
 	if old.held() {
 		bytes = nil
-	} else if len(bytes) == 0 {
+	} else if len(bytes) == 0 && !s.writer.carrying {
 		bytes = s.twinBytes(v.Ref().Block, &p.Proposal.Change)
 	}
 	reserve := s.writer.reserveFor(bytes)

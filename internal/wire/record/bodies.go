@@ -53,6 +53,14 @@ type Leave struct {
 func (*Leave) Kind() Kind            { return KindLeave }
 func (b *Leave) Code(c *codec.Coder) { b.Enrolment.Code(c) }
 
+// Depart says that a peer is about to stop, and may well be back. Its next Enrol ends that.
+type Depart struct {
+	Enrolment proof.Hash // the peer's current one
+}
+
+func (*Depart) Kind() Kind            { return KindDepart }
+func (b *Depart) Code(c *codec.Coder) { b.Enrolment.Code(c) }
+
 // Ready reports the handovers that a member has finished.
 type Ready struct {
 	Seats []Readiness
@@ -61,17 +69,32 @@ type Ready struct {
 func (*Ready) Kind() Kind            { return KindReady }
 func (b *Ready) Code(c *codec.Coder) { codec.List(c, &b.Seats, MaxReady) }
 
+// Progress is how far a member has got with the handover to one term. It only rises.
+type Progress uint8
+
+const (
+	TakingOver Progress = iota // it is not ready
+	Searching                  // it is ready, and is looking for the members of the charter's Gap
+	Exhausted                  // it has merged every one of those, and too few of them had kept their stores
+	Whole                      // it is ready, and has merged the Gap too, if there is one
+)
+
+func (p *Progress) Code(c *codec.Coder) {
+	codec.Uint(c, p)
+	c.Require(*p <= Whole, "unknown progress")
+}
+
 // Readiness is a member's word that it is ready in one term.
 type Readiness struct {
-	Prefix proof.Prefix
-	Term   proof.Term
-	Whole  bool // it has merged the charter's Gap too
+	Prefix   proof.Prefix
+	Term     proof.Term
+	Progress Progress
 }
 
 func (r *Readiness) Code(c *codec.Coder) {
 	r.Prefix.Code(c)
 	codec.Uint(c, &r.Term)
-	c.Bool(&r.Whole)
+	r.Progress.Code(c)
 }
 
 // Register creates or changes the collection that its sender owns.

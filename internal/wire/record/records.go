@@ -33,6 +33,7 @@ type Peer struct {
 	Full         bool  // by its own word
 	Presence     Presence
 	Leaving      bool
+	Departed     bool // it has said that it is stopping
 }
 
 func (p *Peer) Code(c *codec.Coder) {
@@ -45,6 +46,7 @@ func (p *Peer) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Presence)
 	c.Require(p.Presence <= Evicted, "unknown presence")
 	c.Bool(&p.Leaving)
+	c.Bool(&p.Departed)
 }
 
 // Contact returns where p was last found.

@@ -38,8 +38,11 @@ const (
 	KindCancel Kind = 31
 )
 
-// KindFindings is for peers.
-const KindFindings Kind = 20
+// These are for peers.
+const (
+	KindFindings Kind = 20
+	KindDepart   Kind = 51
+)
 
 // A Body is what a transaction asks for.
 type Body interface {
@@ -50,6 +53,7 @@ type Body interface {
 var bodies = map[Kind]func() Body{
 	KindEnrol:    func() Body { return new(Enrol) },
 	KindLeave:    func() Body { return new(Leave) },
+	KindDepart:   func() Body { return new(Depart) },
 	KindReady:    func() Body { return new(Ready) },
 	KindRegister: func() Body { return new(Register) },
 	KindFork:     func() Body { return new(Fork) },

@@ -1,0 +1,92 @@
+package ledger
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/proof"
+)
+
+func (n *network) depart(nodes ...*node) {
+	for _, p := range nodes {
+		known, _ := n.Peer(p.id)
+		n.send(p.identity, &record.Depart{Enrolment: known.Enrolment})
+	}
+	n.run(0)
+}
+
+// reach has some members of the first cohort say how far they have got.
+func (n *network) reach(progress record.Progress, nodes ...*node) {
+	for _, p := range nodes {
+		n.send(p.identity, &record.Ready{Seats: []record.Readiness{{Prefix: n.first().Prefix, Term: n.first().Term, Progress: progress}}})
+	}
+	n.run(0)
+}
+
+// openGap makes every cohort incomplete.
+func (n *network) openGap() {
+	n.loseOldMembers()
+	n.restart(n.nodes...)
+	n.until(2*n.g.Timing.Handover.Std(), "incomplete", func() bool { return n.first().Incomplete() && n.writable() })
+}
+
+func TestPeersThatDepartTogetherAreNeededUntilOthersHaveTakenOver(t *testing.T) {
+	for peers, spare := range map[int]bool{7: false, 20: true} {
+		n := newNetwork(t, peers, public)
+		n.restart(n.nodes...) // the members of a first term need not say that they are ready
+		n.run(time.Minute)
+		members := n.members(n.first())
+		needed := func(p *node) bool { return n.Needs(p.id) }
+		if n.depart(members[0]); needed(members[0]) {
+			t.Errorf("of %d peers, the first to depart is needed", peers)
+		}
+		if n.depart(members[1:3]...); needed(members[2]) != spare {
+			t.Errorf("of %d peers, want the third to depart to be needed: %v", peers, spare)
+		}
+		n.observe(n.stewards, false, members[:3]...) // they send heartbeats while they wait
+		if n.run(time.Second); slices.ContainsFunc(members, needed) || n.Status().Peers[record.Silent] != 3 {
+			t.Errorf("of %d peers, some are still needed, or are taken for live: %+v", peers, n.Status())
+		}
+		n.restart(members[:3]...)
+		if n.run(time.Second); !n.writable() || n.Status().Peers[record.Live] != peers || len(n.reports) > 0 {
+			t.Errorf("of %d peers, those that came back are not at work: %+v", peers, n.Status())
+		}
+	}
+}
+
+func TestThreeMembersThatRestartGetATermAtOnceHoweverLatelyTheyDidSoBefore(t *testing.T) {
+	n := newNetwork(t, 7, public)
+	for range 5 {
+		n.restart(n.nodes[:3]...)
+		if n.run(time.Second); !n.writable() {
+			t.Fatal("the cohort cannot write")
+		}
+	}
+}
+
+func TestAHandoverDoesNotWaitForStoresThatAreGone(t *testing.T) {
+	n := newNetwork(t, 7, public)
+	n.loseOldMembers()
+	for _, p := range n.nodes[:3] {
+		enrol := n.start(p)
+		enrol.Store = proof.StoreID{1}
+		n.send(p.identity, enrol)
+	}
+	n.until(10*time.Second, "writable", func() bool { return n.first().Incomplete() && n.writable() })
+}
+
+func TestAGapIsWrittenOffOnceTMembersHaveNobodyLeftToAsk(t *testing.T) {
+	n := newNetwork(t, 7, public)
+	n.openGap()
+	members := n.members(n.first())
+	n.reach(record.Exhausted, members[:4]...)
+	n.reach(record.Whole, members[3:5]...) // one of the four has found more after all
+	if n.reach(record.Exhausted, members[5]); !n.first().Incomplete() {
+		t.Fatal("four members ended the search")
+	}
+	if n.reach(record.Exhausted, members[6]); n.first().Incomplete() || n.count(record.WrittenOff) != 1 {
+		t.Fatalf("after five had nobody left to ask: %+v", n.Status())
+	}
+}
