@@ -3,6 +3,7 @@ package outside
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -69,12 +70,13 @@ func TestALossIsNeverPassedOffAsAbsentOrFresh(t *testing.T) {
 	n.kill(peers...)
 	n.wipe(peers...)
 	earlyDisks()
-	n.start(peers...)
+	n.start(peers[:6]...) // until the last is back, it may have kept its disk
 
 	await(refused, true, "get", "deed", "-o", output)
 	await(refused, true, "put", "deed", file, "--if-absent")
 	await(done, true, "get", "letter", "-o", output)
 
+	n.start(peers[6])
 	eventually(t, "the lost terms are written off", func() error {
 		if a := ask("get", "deed", "-o", output); a.code != absent {
 			return errors.New(a.String())
@@ -127,4 +129,27 @@ func TestALossIsNeverPassedOffAsAbsentOrFresh(t *testing.T) {
 		t.Errorf("want the later revision, have %v", a)
 	}
 	await(done, true, "get", "letter", "-o", output) // a term later
+}
+
+// Three members burn. The stewards end the wait for them, and then accept the loss.
+func TestAQuorumOfStewardsWritesOffAGapAndAcknowledgesIt(t *testing.T) {
+	n := startNetwork(t, 10)
+	owner, file := script{t, n, n.Home}, filepath.Join(t.TempDir(), "letter")
+	must(t, os.WriteFile(file, []byte("final"), 0o644))
+	owner.exits(done, "put", "letter", file)
+	n.kill(n.whole("letter")[:3]...)
+	var now status
+	look := func(what string, good func(status) bool) {
+		n.awaitStatus(what, func(s status) bool { now = s; return good(s) })
+	}
+	look("a cohort is incomplete", func(s status) bool { return s.Incomplete > 0 && s.InHandover == 0 })
+	n.vote(func() {}, "write-off", fmt.Sprint(now.Epoch))
+	look("it is written off", func(s status) bool { return s.Incomplete == 0 && s.WriteOffs > 0 })
+	n.vote(func() { n.awaitVerdict("damaged", "write-off") }, "acknowledge", fmt.Sprint(now.Epoch))
+	look("all is well again", func(s status) bool { return s.State == "ok" })
+
+	n.reported("the write-off", func(f finding) bool { return f.Kind == "write-off" && f.Acknowledged && !f.Resolved })
+	if r := n.asStranger("get", "letter"); r.stdout != "final" || !strings.Contains(r.stderr, "gap in") {
+		t.Errorf("the read does not tell of the gap: %v", r)
+	}
 }

@@ -237,6 +237,7 @@ type finding struct {
 	Name                      string
 	Count                     int
 	Ledger, Resolved          bool
+	Acknowledged              bool
 }
 
 // findings waits until every live peer has answered, and returns what they report.
@@ -277,6 +278,9 @@ type status struct {
 	Backlog      int `json:"repair_backlog"`
 	Evicted      int `json:"evicted_peers"`
 	Stewards     int `json:"stewards_answering"`
+	Incomplete   int `json:"cohorts_incomplete"`
+	InHandover   int `json:"cohorts_in_handover"`
+	WriteOffs    int `json:"write_offs"`
 }
 
 func (n *network) awaitStatus(what string, good func(status) bool) {

@@ -137,8 +137,8 @@ func (c *crowd) owed(id proof.Key, lease *wire.Lease) record.Body {
 	}
 	var ready record.Ready
 	for _, seat := range lease.Seats {
-		if !seat.Ready && seat.Leased {
-			ready.Seats = append(ready.Seats, record.Readiness{Prefix: seat.Prefix, Term: seat.Term})
+		if seat.Progress == record.TakingOver && seat.Leased {
+			ready.Seats = append(ready.Seats, record.Readiness{Prefix: seat.Prefix, Term: seat.Term, Progress: record.Searching})
 		}
 	}
 	if c.reports.Add(int64(len(ready.Seats))); len(ready.Seats) == 0 {

@@ -252,8 +252,8 @@ func (n *network) keepSeats(l rpc.Link, p *peer, steward proof.Contact) {
 		}
 		var ready record.Ready
 		for _, seat := range lease.Seats {
-			if !seat.Ready {
-				ready.Seats = append(ready.Seats, record.Readiness{Prefix: seat.Prefix, Term: seat.Term})
+			if seat.Progress == record.TakingOver {
+				ready.Seats = append(ready.Seats, record.Readiness{Prefix: seat.Prefix, Term: seat.Term, Progress: record.Searching})
 			}
 		}
 		if len(ready.Seats) > 0 {

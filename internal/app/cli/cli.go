@@ -67,6 +67,8 @@ type grammar struct {
 	Nominate    nominateCommand    `cmd:"" group:"Governing a network" ignores:"collection" help:"As a steward, vote for another set of stewards."`
 	Evict       evictCommand       `cmd:"" group:"Governing a network" ignores:"collection" help:"As a steward, vote to evict a peer."`
 	Pardon      pardonCommand      `cmd:"" group:"Governing a network" ignores:"collection" help:"As a steward, vote to let an evicted peer hold seats again."`
+	WriteOff    writeOffCommand    `cmd:"" group:"Governing a network" ignores:"collection" help:"As a steward, vote to stop waiting for members that will not come back."`
+	Acknowledge acknowledgeCommand `cmd:"" group:"Governing a network" ignores:"collection" help:"As a steward, vote to accept the losses so far, so that status can show new ones."`
 	Inviters    invitersCommand    `cmd:"" group:"Governing a network" ignores:"collection" help:"List who may invite, or vote to change that."`
 	Invitations invitationsCommand `cmd:"" group:"Governing a network" ignores:"collection" help:"List invitations, or cancel one."`
 

@@ -88,6 +88,8 @@ func (*findingsCommand) Run(ctx context.Context, g *globals) error {
 			}
 			if f.Resolved {
 				f.Detail = "(resolved) " + f.Detail
+			} else if f.Acknowledged {
+				f.Detail = "(acknowledged) " + f.Detail
 			}
 			rows = append(rows, fmt.Sprintf("%s\t%.8s\t%.12s\t%d\t%s\t%s", f.Kind, cmp.Or(f.Peer, "-"), cmp.Or(f.Block, "-"), f.Count, who, f.Detail))
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"lanternpost.org/lanternpost/client"
@@ -88,6 +89,33 @@ func (cmd *evictCommand) Run(ctx context.Context, g *globals) error {
 	return cmd.voteTo(ctx, g, record.Evict)
 }
 
+// An epochBallot is a vote on a motion about all that had happened by some epoch.
+type epochBallot struct {
+	ballot
+	Epoch proof.Term `arg:"" help:"The epoch that \"lanternpost status\" showed when you looked. Nothing later is covered. All who vote must give the same."`
+}
+
+type writeOffCommand struct {
+	epochBallot
+	Cohort string `default:"*" placeholder:"PREFIX" help:"Only the cohorts under this prefix, as \"lanternpost findings\" writes it, such as 0110*."`
+}
+
+func (cmd *writeOffCommand) Run(ctx context.Context, g *globals) error {
+	digits := strings.TrimSuffix(cmd.Cohort, "*")
+	bits, err := strconv.ParseUint("0"+digits, 2, 64)
+	if err != nil || len(digits) > proof.MaxPrefixBits {
+		return badInput("%q is not a cohort's prefix, which is at most %d binary digits and a *", cmd.Cohort, proof.MaxPrefixBits)
+	}
+	prefix := proof.Prefix{Bits: bits << (64 - len(digits)), Len: uint8(len(digits))}
+	return cmd.vote(ctx, g, record.Motion{Action: record.WriteOff, Prefix: prefix, Through: cmd.Epoch}, nil)
+}
+
+type acknowledgeCommand struct{ epochBallot }
+
+func (cmd *acknowledgeCommand) Run(ctx context.Context, g *globals) error {
+	return cmd.vote(ctx, g, record.Motion{Action: record.Acknowledge, Through: cmd.Epoch}, nil)
+}
+
 type motionsCommand struct{}
 
 func (*motionsCommand) Run(ctx context.Context, g *globals) error {
@@ -95,6 +123,8 @@ func (*motionsCommand) Run(ctx context.Context, g *globals) error {
 		Action      string        `json:"action"`
 		Subject     proof.Hash    `json:"subject,omitzero"`
 		Stewards    proof.Council `json:"stewards,omitempty"`
+		Epoch       proof.Term    `json:"epoch,omitempty"`
+		Motion      string        `json:"motion"` // in words
 		Voters      []proof.Key   `json:"voters"`
 		VotesNeeded int           `json:"votes_needed"`
 	}
@@ -109,7 +139,7 @@ func (*motionsCommand) Run(ctx context.Context, g *globals) error {
 		}
 		rows := []string{"MOTION\tVOTES\tVOTERS"}
 		for _, m := range open {
-			list = append(list, shown{m.Action.String(), m.Subject, m.Stewards, m.Voters, needed})
+			list = append(list, shown{m.Action.String(), m.Subject, m.Stewards, m.Through, m.Motion.String(), m.Voters, needed})
 			var voters []string
 			for _, voter := range m.Voters {
 				voters = append(voters, voter.Short())

@@ -227,8 +227,8 @@ func (s *State) tally(c *cohort, sign int) {
 	if !c.isReady() {
 		s.unready += sign
 	}
-	if c.charter.Incomplete() {
-		s.incomplete += sign
+	if delete(s.incomplete, c.prefix()); c.charter.Incomplete() && sign > 0 {
+		s.incomplete[c.prefix()] = c
 	}
 	if mostOfOneOperator(c.seats) > max(s.genesis.Faults(), 1) {
 		s.concentrated += sign

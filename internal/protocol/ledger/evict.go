@@ -121,6 +121,9 @@ const maxReports = 1024
 type reports struct {
 	kept   [record.Events][]record.Report
 	counts [record.Events]uint64
+
+	acknowledged   proof.Term // the epoch up to which the stewards have acknowledged losses
+	unacknowledged int        // write-offs since then
 }
 
 func (s *State) report(r record.Report) {

@@ -26,10 +26,11 @@ type cases struct{ alleged, confirmed [findings.Kinds][]*filing }
 
 type filing struct {
 	record.Filed
-	account   account
-	at        uptime
-	reporters []proof.Key // members who have made the finding, until it is confirmed
-	resolvers []proof.Key // members who say that it has been put right
+	account     account
+	at          uptime
+	confirmedAt proof.Term  // the newest epoch at the time
+	reporters   []proof.Key // members who have made the finding, until it is confirmed
+	resolvers   []proof.Key // members who say that it has been put right
 }
 
 // An account is whose share of the room a filing takes: the peer that alleged it, or the cohort that confirmed it.
@@ -119,7 +120,7 @@ func (s *State) second(c *cohort, g *filing, sender proof.Key, f findings.Findin
 		g.reporters = with(g.reporters)
 	}
 	if enough(g.reporters) {
-		g.Confirmed, g.reporters, g.account = true, nil, account{prefix: c.prefix()}
+		g.Confirmed, g.confirmedAt, g.reporters, g.account = true, s.history.epochs, nil, account{prefix: c.prefix()}
 		alleged, confirmed := &s.cases.alleged[g.Kind], &s.cases.confirmed[g.Kind]
 		victim, _ := displaced(*confirmed, g.account, maxCases)
 		*alleged, *confirmed = without(*alleged, g), append(without(*confirmed, victim), g)
@@ -198,6 +199,7 @@ func (g *filing) Code(c *codec.Coder) {
 	g.account.peer.Code(c)
 	g.account.prefix.Code(c)
 	codec.Uint(c, &g.at)
+	codec.Uint(c, &g.confirmedAt)
 	codec.List(c, &g.reporters, proof.MaxSigners)
 	codec.List(c, &g.resolvers, proof.MaxSigners)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -90,5 +91,21 @@ func TestLiarsCanNeitherFloodTheFindingsNorPushOutAnothers(t *testing.T) {
 	n.expectFiled("after a flood by a whole cohort", loss(2), true, false)
 	if kept := len(n.cases.confirmed[findings.Loss]); kept != maxCases {
 		t.Errorf("%d confirmed losses are kept", kept)
+	}
+}
+
+func TestAQuorumAcknowledgesOnlyTheLossesThatWereConfirmedByThen(t *testing.T) {
+	n := newNetwork(t, 7)
+	n.tell(n.nodes[:3], loss(1))
+	n.tell(n.nodes[:2], loss(2))
+	seen := n.Status().Epoch
+	n.restart(n.nodes...)
+	n.run(time.Second)
+	n.tell(n.nodes[:3], loss(2))
+	if err := n.carry(record.Motion{Action: record.Acknowledge, Through: seen}); err != nil {
+		t.Fatal(err)
+	}
+	if filed := n.Filed(0, 10); len(filed) != 2 || !filed[0].Acknowledged || filed[0].Resolved || filed[1].Acknowledged {
+		t.Errorf("the ledger has %+v", filed)
 	}
 }

@@ -56,7 +56,7 @@ type State struct {
 	depth        uint8  // the length to which prefixes are being split or merged
 	resizeAt     uptime // when that will change by one; zero while it suits the number of peers
 	unready      int
-	incomplete   int
+	incomplete   map[proof.Prefix]*cohort
 	concentrated int // cohorts in which one operator has more than f seats
 	queues       [needs]queue
 
@@ -88,6 +88,7 @@ func New(g *proof.Genesis) *State {
 		memory:      newMemory(),
 		peers:       make(map[proof.Key]*peer),
 		pool:        pool{sponsors: make(map[proof.Hash]int)},
+		incomplete:  make(map[proof.Prefix]*cohort),
 		cohorts:     make(map[proof.Prefix]*cohort),
 		invitations: invitations{inviters: g.Inviters},
 		registry:    registry{byOwner: make(map[proof.Key]*Collection)},

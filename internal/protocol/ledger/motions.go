@@ -24,6 +24,10 @@ func (s *State) enact(m *record.Motion) (change, error) {
 		return s.removeInviter(subject)
 	case record.CancelInvitation:
 		return s.overrule(m.Subject)
+	case record.WriteOff:
+		return s.abandon(m.Prefix, m.Through)
+	case record.Acknowledge:
+		return s.acknowledge(m.Through)
 	}
 	return nil, fmt.Errorf("%w: unknown motion %d", ErrEvidence, m.Action)
 }

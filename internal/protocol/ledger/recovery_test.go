@@ -46,7 +46,7 @@ func TestPeersThatDepartTogetherAreNeededUntilOthersHaveTakenOver(t *testing.T) 
 			t.Errorf("of %d peers, want the third to depart to be needed: %v", peers, spare)
 		}
 		n.observe(n.stewards, false, members[:3]...) // they send heartbeats while they wait
-		if n.run(time.Second); slices.ContainsFunc(members, needed) || n.Status().Peers[record.Silent] != 3 {
+		if n.run(n.g.Timing.Heartbeat.Std()); slices.ContainsFunc(members, needed) || n.Status().Peers[record.Silent] != 3 {
 			t.Errorf("of %d peers, some are still needed, or are taken for live: %+v", peers, n.Status())
 		}
 		n.restart(members[:3]...)
@@ -88,5 +88,49 @@ func TestAGapIsWrittenOffOnceTMembersHaveNobodyLeftToAsk(t *testing.T) {
 	}
 	if n.reach(record.Exhausted, members[6]); n.first().Incomplete() || n.count(record.WrittenOff) != 1 {
 		t.Fatalf("after five had nobody left to ask: %+v", n.Status())
+	}
+}
+
+// carry has a quorum vote for a motion, and returns why the last vote was refused.
+func (n *network) carry(m record.Motion) (err error) {
+	for _, voter := range n.stewards[:3] {
+		err = n.try(n.sign(voter, &record.Vote{Motion: m}))
+	}
+	n.run(time.Second)
+	return err
+}
+
+func TestAQuorumEndsTheWaitForTheGapsThatItHasSeen(t *testing.T) {
+	n := newNetwork(t, 12, public)
+	before := n.Status().Epoch
+	n.openGap()
+	n.run(time.Minute)
+	all, now, one := n.Status().Incomplete, n.Status().Epoch, n.first().Prefix
+	for _, through := range []proof.Term{before, now + 1} {
+		if err := n.carry(record.Motion{Action: record.WriteOff, Through: through}); err == nil || n.Status().Incomplete != all {
+			t.Errorf("at epoch %d, a write-off up to %d gave %v", now, through, err)
+		}
+	}
+	if err := n.carry(record.Motion{Action: record.WriteOff, Prefix: one, Through: now}); err != nil || n.Status().Incomplete != all-1 {
+		t.Errorf("a write-off of one cohort in %d gave %v: %+v", all, err, n.Status())
+	}
+	first := n.Status().Epoch
+	if err := n.carry(record.Motion{Action: record.WriteOff, Through: now}); err != nil || n.Status().Unacknowledged != all {
+		t.Errorf("a write-off of the rest gave %v: %+v", err, n.Status())
+	}
+
+	if err := n.carry(record.Motion{Action: record.Acknowledge, Through: first}); err != nil || n.Status().Unacknowledged != all-1 {
+		t.Errorf("acknowledging the first gave %v: %+v", err, n.Status())
+	}
+	if err := n.carry(record.Motion{Action: record.Acknowledge, Through: first}); err == nil {
+		t.Error("it was acknowledged twice")
+	}
+	if n.carry(record.Motion{Action: record.Acknowledge, Through: n.Status().Epoch}); n.Status().Unacknowledged != 0 || n.first().Gap.To == 0 {
+		t.Errorf("after all were acknowledged, the first gap is %v: %+v", n.first().Gap, n.Status())
+	}
+
+	n.openGap()
+	if n.run(time.Hour); !n.first().Incomplete() {
+		t.Error("the vote wrote off a later gap too")
 	}
 }

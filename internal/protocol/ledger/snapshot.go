@@ -104,6 +104,8 @@ func (im *image) Code(c *codec.Coder) {
 		codec.List(c, &im.reports.kept[event], maxReports)
 		codec.Uint(c, &im.reports.counts[event])
 	}
+	codec.Uint(c, &im.reports.acknowledged)
+	codec.Uint(c, &im.reports.unacknowledged)
 	im.cases.Code(c)
 	im.silences.code(c, (*proof.Key).Code)
 	im.turns.code(c, (*proof.Key).Code)

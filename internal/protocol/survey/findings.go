@@ -45,6 +45,8 @@ type Finding struct {
 	Ledger    bool      `json:"ledger"`    // the ledger says so too
 	Resolved  bool      `json:"resolved"`  // it has been put right
 	Last      time.Time `json:"last"`
+	// Acknowledged marks a loss that the stewards have voted to accept. It no longer bears on the verdict.
+	Acknowledged bool `json:"acknowledged"`
 
 	open int // of the reporters, how many sit in the block's cohort and say that it has not been put right
 }
@@ -70,7 +72,7 @@ func (s Surveyor) gatherFindings(link rpc.Link, l *ledger, peers []proof.Contact
 	}
 	if l != nil {
 		m.addFiled(l.filed)
-		m.addLedger(l.reports)
+		m.addLedger(l.reports, l.acknowledged())
 	}
 	if pair := s.Verifier.Equivocation(); pair != nil {
 		into := m.entry(subject{Kind: findings.Equivocation})
@@ -90,7 +92,7 @@ func (c Coverage) check() error {
 // lost counts the revisions that more members of their cohort than can be lying still report as lost, or have had the ledger keep as lost.
 func (f *Findings) lost(g *proof.Genesis) (n int) {
 	for _, found := range f.List {
-		if found.Kind == findings.Loss.String() && (found.open > g.Faults() || found.Ledger && !found.Resolved) {
+		if found.Kind == findings.Loss.String() && !found.Acknowledged && (found.open > g.Faults() || found.Ledger && !found.Resolved) {
 			n++
 		}
 	}
@@ -155,13 +157,13 @@ func (m *merger) addFiled(filed []record.Filed) {
 		}
 		if f.Confirmed {
 			into.Resolved = into.Resolved && f.Resolved
-			into.Ledger = into.Resolved == f.Resolved
+			into.Ledger, into.Acknowledged = into.Resolved == f.Resolved, f.Acknowledged
 		}
 	}
 }
 
 // addLedger comes last, because the ledger has the final word on terms.
-func (m *merger) addLedger(reports []record.Report) {
+func (m *merger) addLedger(reports []record.Report, acknowledged proof.Term) {
 	for _, r := range reports {
 		s := subject{Kind: findings.IncompleteHandover, Peer: r.Peer, Ref: proof.Ref{Block: r.Prefix.First(), Revision: proof.Revision{Term: r.Gap.To}}}
 		terms := fmt.Sprintf("terms %d to %d", r.Gap.From, r.Gap.To-1)
@@ -184,6 +186,7 @@ func (m *merger) addLedger(reports []record.Report) {
 		}
 		into := m.entry(s)
 		into.Count, into.Ledger, into.Resolved = into.Count+1, true, false
+		into.Acknowledged = r.Event == record.WrittenOff && r.Term <= acknowledged
 		into.describe(s.Ref, detail, r.Time.Std())
 	}
 }

@@ -27,7 +27,7 @@ type Status struct {
 	Cohorts      int `json:"cohorts"`
 	InHandover   int `json:"cohorts_in_handover"`
 	Incomplete   int `json:"cohorts_incomplete"`
-	WrittenOff   int `json:"write_offs"`
+	WrittenOff   int `json:"write_offs"`           // that the stewards have not acknowledged
 	Concentrated int `json:"cohorts_concentrated"` // one operator has more than f seats
 	Unlisted     int `json:"cohorts_unlisted"`     // the survey did not learn who sits in them
 
@@ -110,7 +110,7 @@ func (s Surveyor) status(link rpc.Link, l *ledger, peers []proof.Contact, seats 
 	sizes := cohortSizes(g, seats, said)
 	peers = slices.DeleteFunc(peers, func(p proof.Contact) bool { return said[p.ID] == nil }) // so as not to wait for them again
 	lookAgain(link, peers, sizes, said, part)
-	status.tallyCohorts(g, seats, sizes, said)
+	status.tallyCohorts(g, seats, sizes, said, l.acknowledged())
 	status.tallyRepair(sizes, said)
 	part.widen(status)
 	if found, err := s.gatherFindings(link, l, peers, seats); err == nil {
@@ -148,7 +148,7 @@ func (s *Status) readLedger(l *ledger) {
 	s.InHandover = count(func(r *record.Status) int { return r.Unready })
 	// The members were asked later than the stewards, and may have shown a gap that is newer than these figures.
 	s.Incomplete = max(s.Incomplete, count(func(r *record.Status) int { return r.Incomplete }))
-	s.WrittenOff = cmp.Or(count(func(r *record.Status) int { return int(r.Reports[record.WrittenOff]) }), s.WrittenOff)
+	s.WrittenOff = cmp.Or(count(func(r *record.Status) int { return r.Unacknowledged }), s.WrittenOff)
 	s.Concentrated = count(func(r *record.Status) int { return r.Concentrated })
 }
 
@@ -222,7 +222,7 @@ func lookAgain(link rpc.Link, peers []proof.Contact, sizes map[proof.Prefix]uint
 }
 
 // tallyCohorts describes each cohort, and counts the gaps that its members show and the proofs that its seats lack.
-func (s *Status) tallyCohorts(g *proof.Genesis, seats seating, sizes map[proof.Prefix]uint64, said map[proof.Key]*wire.Status) {
+func (s *Status) tallyCohorts(g *proof.Genesis, seats seating, sizes map[proof.Prefix]uint64, said map[proof.Key]*wire.Status, acknowledged proof.Term) {
 	for _, prefix := range slices.SortedFunc(maps.Keys(seats), proof.Prefix.Compare) {
 		c := CohortStatus{Prefix: prefix, Revisions: sizes[prefix]}
 		var incomplete, writtenOff int // members who say so
@@ -237,7 +237,7 @@ func (s *Status) tallyCohorts(g *proof.Genesis, seats seating, sizes map[proof.P
 			seat := seatIn(p, prefix)
 			if seat.Gap.From != 0 {
 				incomplete++
-			} else if seat.Gap.To != 0 {
+			} else if seat.Gap.To > acknowledged {
 				writtenOff++
 			}
 			if seat.Open && !p.Full {

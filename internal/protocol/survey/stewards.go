@@ -86,6 +86,14 @@ func figure[T cmp.Ordered](l *ledger, of func(*wire.Ledger) T) T {
 	return attested(values, l.council.Faults())
 }
 
+// acknowledged returns the epoch up to which the stewards have voted to accept losses. It may be called on a nil ledger.
+func (l *ledger) acknowledged() proof.Term {
+	if l == nil {
+		return 0
+	}
+	return figure(l, func(r *wire.Ledger) proof.Term { return r.Status.Acknowledged })
+}
+
 // Stewardship says whether the stewards can do their work.
 type Stewardship struct {
 	Council  int           `json:"stewards"`
@@ -179,6 +187,7 @@ func (l *ledger) listFiled(link rpc.Link) (list []record.Filed) {
 		if f := copies[0]; len(copies) > l.council.Faults() {
 			f.Confirmed = honest(func(f record.Filed) bool { return f.Confirmed })
 			f.Resolved = honest(func(f record.Filed) bool { return f.Resolved })
+			f.Acknowledged = honest(func(f record.Filed) bool { return f.Acknowledged })
 			list = append(list, f)
 		}
 	}

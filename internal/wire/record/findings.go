@@ -33,10 +33,12 @@ func (b *Findings) Code(c *codec.Coder) { codec.List(c, &b.List, MaxFindings) }
 // Filed is a finding as the ledger keeps it. It has no detail, and Last is when it was filed.
 type Filed struct {
 	findings.Finding
-	Confirmed bool // more members of the block's cohort have made it than can be lying
+	Confirmed    bool // more members of the block's cohort have made it than can be lying
+	Acknowledged bool // it is a loss that the stewards have voted to accept
 }
 
 func (f *Filed) Code(c *codec.Coder) {
 	f.Finding.Code(c)
 	c.Bool(&f.Confirmed)
+	c.Bool(&f.Acknowledged)
 }

@@ -24,27 +24,37 @@ const (
 	AddInviter                     // the key Subject may invite
 	RemoveInviter                  // the key Subject may not, and its invitations admit nobody more
 	CancelInvitation               // the invitation whose hash is Subject admits nobody more
+	WriteOff                       // the gaps under Prefix that had opened by the epoch Through are to be written off now
+	Acknowledge                    // the losses up to the epoch Through are known, and no longer make the network damaged
 	actions
 )
 
 func (a Action) String() string {
-	return [actions]string{"nominate", "pardon", "evict", "add inviter", "remove inviter", "cancel invitation"}[a]
+	return [actions]string{"nominate", "pardon", "evict", "add inviter", "remove inviter", "cancel invitation", "write off", "acknowledge"}[a]
 }
 
 // A Motion is something that happens once a quorum of the stewards has voted for it.
 // Votes come from the people who run the stewards, and never from the daemons.
 type Motion struct {
 	Action   Action
-	Subject  proof.Hash    // of every action but Nominate
+	Subject  proof.Hash    // of the actions that name one
 	Stewards proof.Council // of Nominate
+	Through  proof.Term    // of WriteOff and Acknowledge
+	Prefix   proof.Prefix  // of WriteOff
 }
 
 func (m *Motion) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Action)
 	c.Require(m.Action < actions, "unknown motion")
-	if m.Action == Nominate {
+	switch m.Action {
+	case Nominate:
 		codec.List(c, (*[]proof.Steward)(&m.Stewards), proof.MaxSigners)
-	} else {
+	case WriteOff:
+		m.Prefix.Code(c)
+		fallthrough
+	case Acknowledge:
+		codec.Uint(c, &m.Through)
+	default:
 		m.Subject.Code(c)
 	}
 }
@@ -53,14 +63,19 @@ func (m *Motion) Code(c *codec.Coder) {
 func (m *Motion) ID() proof.Hash { return proof.Digest("lanternpost/motion", m) }
 
 func (m *Motion) String() string {
-	if m.Action != Nominate {
-		return fmt.Sprint(m.Action, " ", m.Subject)
+	switch m.Action {
+	case Nominate:
+		text := m.Action.String()
+		for _, s := range m.Stewards {
+			text += " " + s.ID.Short()
+		}
+		return text
+	case WriteOff:
+		return fmt.Sprintf("write off the gaps of %v up to epoch %d", m.Prefix, m.Through)
+	case Acknowledge:
+		return fmt.Sprintf("acknowledge the losses up to epoch %d", m.Through)
 	}
-	text := m.Action.String()
-	for _, s := range m.Stewards {
-		text += " " + s.ID.Short()
-	}
-	return text
+	return fmt.Sprint(m.Action, " ", m.Subject)
 }
 
 // Vote is one steward's vote for a motion, or takes that vote back.

@@ -149,6 +149,9 @@ type Status struct {
 	Collections  int
 	Registry     uint64         // the registry's version
 	Reports      [Events]uint64 // ever made, by event
+	// Acknowledged is the epoch up to which the stewards have voted to accept losses. Unacknowledged counts the write-offs since.
+	Acknowledged   proof.Term
+	Unacknowledged int
 }
 
 func (s *Status) Code(c *codec.Coder) {
@@ -165,6 +168,8 @@ func (s *Status) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Filed)
 	codec.Uint(c, &s.Collections)
 	codec.Uint(c, &s.Registry)
+	codec.Uint(c, &s.Acknowledged)
+	codec.Uint(c, &s.Unacknowledged)
 	for i := range s.Reports {
 		codec.Uint(c, &s.Reports[i])
 	}
