@@ -199,8 +199,8 @@ func (w *world) restart() {
 		p.stop(clean)
 		w.after(down, p.start)
 	}
-	if clean && p.up {
-		p.depart(restart)
+	if clean {
+		p.drain(restart)
 	} else {
 		restart()
 	}

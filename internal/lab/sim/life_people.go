@@ -133,7 +133,7 @@ func (v *volunteer) sleep(d time.Duration) {
 	v.kept, v.asleep = v.seats(), true
 	if v.dice.IntN(2) == 0 || !v.up || v.now+d > v.model.WarmUp+v.model.Length { // the end of the run could not wake a paused process
 		v.note("shut down for the night", v)
-		v.switchOff(true)
+		v.drain(func() { v.switchOff(true) })
 	} else {
 		v.note("suspended for the night", v)
 		v.pausedUntil, v.cutUntil = v.now+d, v.now+d
@@ -156,8 +156,16 @@ func (v *volunteer) restart() {
 	if v.up && !v.asleep {
 		clean := v.dice.IntN(4) > 0
 		v.note("restart", v, "clean:", clean)
-		v.switchOff(clean)
-		v.after(v.between(5*time.Second, 90*time.Second), v.switchOn)
+		down := v.between(5*time.Second, 90*time.Second)
+		reboot := func() {
+			v.switchOff(clean)
+			v.after(down, v.switchOn)
+		}
+		if clean {
+			v.drain(reboot)
+		} else {
+			reboot()
+		}
 	}
 }
 

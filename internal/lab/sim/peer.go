@@ -123,8 +123,12 @@ func (p *peer) saveRoutes(routes []wire.Route, _ *wire.Directory) error {
 	return nil
 }
 
-// depart calls then once the peer's cohorts can do without it, unless it is stopped first.
-func (p *peer) depart(then func()) {
+// drain calls then once the peer's cohorts can do without it, unless it is stopped first.
+func (p *peer) drain(then func()) {
+	if !p.up {
+		then()
+		return
+	}
 	agent := p.Agent
 	p.spawn(0, func(t *task) {
 		if agent.Depart(t); t.Err() == nil {
