@@ -122,8 +122,8 @@ type reports struct {
 	kept   [record.Events][]record.Report
 	counts [record.Events]uint64
 
-	acknowledged   proof.Term // the epoch up to which the stewards have acknowledged losses
-	unacknowledged int        // write-offs since then
+	acknowledged proof.Term // the epoch up to which the stewards have acknowledged losses
+	accepted     uint64     // how many write-offs there had been by then
 }
 
 func (s *State) report(r record.Report) {

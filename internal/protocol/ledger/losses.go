@@ -50,15 +50,17 @@ func (s *State) acknowledge(through proof.Term) (change, error) {
 	}
 	losses, writeOffs := s.cases.confirmed[findings.Loss], s.reports.kept[record.WrittenOff]
 	covered := func(g *filing) bool { return g.confirmedAt <= through && !g.Resolved && !g.Acknowledged }
-	later := len(slices.DeleteFunc(slices.Clone(writeOffs), func(r record.Report) bool { return r.Term <= through }))
-	if later == maxReports { // and there may be more that are no longer kept
-		later = s.reports.unacknowledged
+	accepted := s.reports.accepted
+	for i, r := range writeOffs { // the last of all that there have been
+		if r.Term <= through {
+			accepted = max(accepted, s.reports.counts[record.WrittenOff]-uint64(len(writeOffs)-1-i))
+		}
 	}
-	if later >= s.reports.unacknowledged && !slices.ContainsFunc(losses, covered) {
+	if accepted == s.reports.accepted && !slices.ContainsFunc(losses, covered) {
 		return nil, fmt.Errorf("%w: no loss up to epoch %d is waiting to be acknowledged", ErrStale, through)
 	}
 	return func() {
-		s.reports.acknowledged, s.reports.unacknowledged = max(s.reports.acknowledged, through), min(s.reports.unacknowledged, later)
+		s.reports.acknowledged, s.reports.accepted = max(s.reports.acknowledged, through), accepted
 		for _, g := range losses {
 			g.Acknowledged = g.Acknowledged || covered(g)
 		}

@@ -115,17 +115,17 @@ func TestAQuorumEndsTheWaitForTheGapsThatItHasSeen(t *testing.T) {
 		t.Errorf("a write-off of one cohort in %d gave %v: %+v", all, err, n.Status())
 	}
 	first := n.Status().Epoch
-	if err := n.carry(record.Motion{Action: record.WriteOff, Through: now}); err != nil || n.Status().Unacknowledged != all {
+	if err := n.carry(record.Motion{Action: record.WriteOff, Through: now}); err != nil || n.Status().Unacknowledged() != all {
 		t.Errorf("a write-off of the rest gave %v: %+v", err, n.Status())
 	}
 
-	if err := n.carry(record.Motion{Action: record.Acknowledge, Through: first}); err != nil || n.Status().Unacknowledged != all-1 {
+	if err := n.carry(record.Motion{Action: record.Acknowledge, Through: first}); err != nil || n.Status().Unacknowledged() != all-1 {
 		t.Errorf("acknowledging the first gave %v: %+v", err, n.Status())
 	}
 	if err := n.carry(record.Motion{Action: record.Acknowledge, Through: first}); err == nil {
 		t.Error("it was acknowledged twice")
 	}
-	if n.carry(record.Motion{Action: record.Acknowledge, Through: n.Status().Epoch}); n.Status().Unacknowledged != 0 || n.first().Gap.To == 0 {
+	if n.carry(record.Motion{Action: record.Acknowledge, Through: n.Status().Epoch}); n.Status().Unacknowledged() != 0 || n.first().Gap.To == 0 {
 		t.Errorf("after all were acknowledged, the first gap is %v: %+v", n.first().Gap, n.Status())
 	}
 

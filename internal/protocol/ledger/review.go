@@ -311,7 +311,6 @@ func (r *review) closeGap(next *cohort, how record.Event) {
 	r.report(record.Report{Event: how, Prefix: ch.Prefix, Term: ch.Term, Gap: ch.Gap})
 	if how == record.WrittenOff {
 		next.writtenOffTo = ch.Gap.To
-		r.reports.unacknowledged++
 	}
 	ch.Gap = proof.Gap{To: next.writtenOffTo}
 }

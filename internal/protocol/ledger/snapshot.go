@@ -105,7 +105,7 @@ func (im *image) Code(c *codec.Coder) {
 		codec.Uint(c, &im.reports.counts[event])
 	}
 	codec.Uint(c, &im.reports.acknowledged)
-	codec.Uint(c, &im.reports.unacknowledged)
+	codec.Uint(c, &im.reports.accepted)
 	im.cases.Code(c)
 	im.silences.code(c, (*proof.Key).Code)
 	im.turns.code(c, (*proof.Key).Code)

@@ -402,10 +402,10 @@ func (p *Pull) takeCopy(s *source, ref proof.Ref, c *wire.Copy) error {
 	if c.Proof.Proposal.Ref() != ref {
 		return fmt.Errorf("%w: not the proof of %v", wire.ErrInvalid, ref)
 	}
-	added, err := p.r.restore(c, p.urgent)
+	added, err := p.r.restore(c, p.handover)
 	if errors.Is(err, proof.ErrContent) { // a handover may need this source, and needs only its proofs
 		p.r.Blame(s.ID, ref, err)
-		added, err = p.r.accept(&c.Proof, nil, p.urgent)
+		added, err = p.r.accept(&c.Proof, nil, p.handover)
 	}
 	p.unsynced = p.unsynced || added.GainedBytes
 	if err != nil && !errors.Is(err, store.ErrPruned) {

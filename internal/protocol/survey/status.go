@@ -148,7 +148,7 @@ func (s *Status) readLedger(l *ledger) {
 	s.InHandover = count(func(r *record.Status) int { return r.Unready })
 	// The members were asked later than the stewards, and may have shown a gap that is newer than these figures.
 	s.Incomplete = max(s.Incomplete, count(func(r *record.Status) int { return r.Incomplete }))
-	s.WrittenOff = cmp.Or(count(func(r *record.Status) int { return r.Unacknowledged }), s.WrittenOff)
+	s.WrittenOff = cmp.Or(count(func(r *record.Status) int { return r.Unacknowledged() }), s.WrittenOff)
 	s.Concentrated = count(func(r *record.Status) int { return r.Concentrated })
 }
 

@@ -149,9 +149,14 @@ type Status struct {
 	Collections  int
 	Registry     uint64         // the registry's version
 	Reports      [Events]uint64 // ever made, by event
-	// Acknowledged is the epoch up to which the stewards have voted to accept losses. Unacknowledged counts the write-offs since.
-	Acknowledged   proof.Term
-	Unacknowledged int
+	// Acknowledged is the epoch up to which the stewards have voted to accept losses, and Accepted the write-offs until then.
+	Acknowledged proof.Term
+	Accepted     uint64
+}
+
+// Unacknowledged returns the number of write-offs that the stewards have not voted to accept.
+func (s Status) Unacknowledged() int {
+	return int(s.Reports[WrittenOff] - min(s.Accepted, s.Reports[WrittenOff]))
 }
 
 func (s *Status) Code(c *codec.Coder) {
@@ -169,7 +174,7 @@ func (s *Status) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Collections)
 	codec.Uint(c, &s.Registry)
 	codec.Uint(c, &s.Acknowledged)
-	codec.Uint(c, &s.Unacknowledged)
+	codec.Uint(c, &s.Accepted)
 	for i := range s.Reports {
 		codec.Uint(c, &s.Reports[i])
 	}
