@@ -38,7 +38,7 @@ func TestStormIsFullSizeOn32Cores(t *testing.T) {
 func TestTheThreeNetworksCutNoTimerButTheWaitForTheDead(t *testing.T) {
 	for _, name := range []string{"town", "home", "world"} {
 		s, want := open(t, name), proof.PublicTiming()
-		want.Silence = 2 * want.Heartbeat
+		want.Silence = proof.Duration(40 * time.Second)
 		if s.Network.Timing.Timing != want || s.Scale(32).Peers != 60 || s.Load.Readers != Routeless {
 			t.Errorf("%s has %d peers, %s readers and the timing %+v", name, s.Scale(32).Peers, s.Load.Readers, s.Network.Timing)
 		}
