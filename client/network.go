@@ -17,11 +17,10 @@ import (
 )
 
 const (
-	maxRoutes      = 1 << 17 // every cohort of 40,000 peers, for a gateway that meets them all
-	maxPeers       = 1 << 17 // and all of those peers
-	maxSavedRoutes = 512
-	provenMemory   = 1 << 15
-	maxLingering   = 1024
+	maxRoutes    = 1 << 17 // every cohort of 40,000 peers, for a gateway that meets them all
+	maxPeers     = 1 << 17 // and all of those peers
+	provenMemory = 1 << 15
+	maxLingering = 1024
 	// parting is how long Close lets the slower members finish. They are not needed.
 	parting = 150 * time.Millisecond
 )
@@ -29,15 +28,14 @@ const (
 // Config says how to reach a network.
 type Config struct {
 	Genesis *proof.Genesis
-	// RouteCache, if set, is a file that keeps routes between runs.
+	// RouteCache, if set, is a file that keeps the network's [Memory] between runs.
 	RouteCache string
 	// CacheBytes, if set, is memory for blocks read lately. Reading one again then
 	// takes only the cohort's word that it is still the newest. It is for gateways.
 	// Readers then share a block's Data and Proof, and must not change them.
 	CacheBytes int
-	// RoutesOf, if set, is a Network whose routes this one shares, with how far away peers
-	// are in general. That is what RouteCache keeps, and nothing else is shared.
-	RoutesOf *Network
+	// Memory, if set, is used in place of what RouteCache holds.
+	Memory *Memory
 	// WrapCaller, if set, is applied anew for each call, and sees its requests. It is for the lab.
 	WrapCaller func(rpc.Caller) rpc.Caller
 }
@@ -82,11 +80,12 @@ func Dial(c Config) (*Network, error) {
 	}
 	n.quorum = quorum.NewClient(n.verifier, maxRoutes, nil)
 	n.setbacks = &n.quorum.Peers().Setbacks
-	if c.RoutesOf != nil {
-		n.quorum.ShareRoutes(c.RoutesOf.quorum)
+	if c.Memory != nil {
+		n.quorum.Recall(c.Memory)
+	} else if m := new(Memory); routefile.Load(c.RouteCache, n.verifier, m) {
+		n.quorum.Recall(m)
 	}
 	n.background, n.stop = context.WithCancel(context.Background())
-	n.loadRoutes()
 	return n, nil
 }
 
@@ -101,6 +100,8 @@ func (n *Network) Genesis() *proof.Genesis {
 type Cohort struct {
 	Charter proof.Charter
 	Members []proof.Contact
+	// Route is the same as it goes into a [Memory].
+	Route wire.Route
 }
 
 // Route returns the cohort to which a call for the block would go first.
@@ -112,7 +113,7 @@ func (n *Network) Route(ctx context.Context, block proof.BlockID) (*Cohort, erro
 	if err != nil {
 		return nil, err
 	}
-	return &Cohort{Charter: route.Charter.Charter, Members: route.Contacts()}, nil
+	return &Cohort{Charter: route.Charter.Charter, Members: route.Contacts(), Route: route.Route}, nil
 }
 
 // Close gives read-repair a moment to finish, saves routes and drops all
@@ -122,7 +123,9 @@ func (n *Network) Close() error {
 	n.tasks.Wait()
 	timer.Stop()
 	n.stop()
-	n.saveRoutes()
+	if n.config.RouteCache != "" {
+		_ = routefile.Save(n.config.RouteCache, n.verifier, n.Memory())
+	}
 	return n.node.Close()
 }
 
@@ -140,20 +143,9 @@ func (n *Network) linger(link *rpc.Line, tail func()) {
 	}
 }
 
-func (n *Network) loadRoutes() {
-	routes, _ := routefile.Load(n.config.RouteCache, n.verifier, n.quorum.Peers().Anyone)
-	for i := range routes {
-		_, _ = n.quorum.Learn(&routes[i])
-	}
-}
+// A Memory is what a network keeps between visits, in at most 100 KB: some peers to ask the way,
+// with their round trips, and the routes that it used last. None of it is trusted.
+type Memory = quorum.Memory
 
-func (n *Network) saveRoutes() {
-	if n.config.RouteCache == "" {
-		return
-	}
-	var routes []wire.Route
-	for _, r := range n.quorum.Routes(maxSavedRoutes) {
-		routes = append(routes, r.Route)
-	}
-	_ = routefile.Save(n.config.RouteCache, n.verifier, routes, n.quorum.Peers().Anyone)
-}
+// Memory returns what [Config.RouteCache] would keep if the network were closed now.
+func (n *Network) Memory() *Memory { return n.quorum.Remember() }

@@ -50,6 +50,7 @@ var (
 	OverBudget  = cause("over_budget")   // a hedge or a retry was not made, because too many have been
 	Resting     = cause("resting")       // a call was held back, because its cohort has been turning calls away
 	Unheard     = cause("unheard")       // a read went on without a member that was late
+	NoGuide     = cause("no_guide")      // more peers were asked the way, because the first had not shown it in time
 	TermNotOpen = cause("term_not_open") // a write waited for its cohort's term to open
 )
 

@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -46,7 +45,7 @@ type Peer struct {
 // It also holds the caller's one budget for retries and hedges. It is safe for concurrent use.
 type Peers struct {
 	Setbacks Counters
-	// Anyone is what to expect of a peer that has never answered. It may be replaced before first use.
+	// Anyone is what to expect of a peer that has never answered.
 	Anyone *Spread
 
 	mu        sync.Mutex
@@ -102,7 +101,7 @@ func (p *Peers) Patience(peer Peer) time.Duration {
 	if peer.Known() {
 		return peer.Timeout(margin) + peer.Smoothed
 	}
-	anyone := p.Anyone.get()
+	anyone := p.Anyone.Get()
 	return max(anyone.Timeout(0), 2*anyone.Smoothed+margin)
 }
 
@@ -111,7 +110,7 @@ func (p *Peers) Trip(peer Peer) time.Duration {
 	if peer.Known() {
 		return peer.Smoothed
 	}
-	return p.Anyone.get().Smoothed
+	return p.Anyone.Get().Smoothed
 }
 
 // transfer returns the estimate for replies of a size, and how many of its units they are.
@@ -203,7 +202,8 @@ type Spread struct {
 	rtt RTT
 }
 
-func (s *Spread) get() RTT {
+// Get returns the round trip to expect.
+func (s *Spread) Get() RTT {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.rtt.Known() {
@@ -223,9 +223,9 @@ func (s *Spread) sample(took time.Duration) {
 	s.rtt.sample(took, 64)
 }
 
-func (s *Spread) Code(c *codec.Coder) {
+// Set takes up what Get returned in an earlier run.
+func (s *Spread) Set(rtt RTT) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	codec.Uint(c, &s.rtt.Smoothed)
-	codec.Uint(c, &s.rtt.Variation)
+	s.rtt = rtt
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -33,9 +32,7 @@ func TestHowFarAwayPeersAreIsKeptBetweenRuns(t *testing.T) {
 	before, after := NewPeers(16), NewPeers(16)
 	unknown := after.Patience(Peer{})
 	answer(before, 1, 300, 10*time.Millisecond)
-	if err := codec.Decode(codec.Encode(before.Anyone), after.Anyone); err != nil {
-		t.Fatal(err)
-	}
+	after.Anyone.Set(before.Anyone.Get())
 	if got := after.Patience(Peer{}); got != before.Patience(Peer{}) || got > unknown/2 || unknown < 220*time.Millisecond {
 		t.Errorf("patience for a stranger is %v, and was %v", got, unknown)
 	}

@@ -1,6 +1,10 @@
 package flow
 
-import "time"
+import (
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/codec"
+)
 
 // An RTT estimates how long something takes, as TCP estimates a round trip (RFC 6298).
 // The zero RTT has had no sample.
@@ -8,6 +12,12 @@ type RTT struct {
 	Smoothed  time.Duration
 	Variation time.Duration // the mean deviation from it
 	Least     time.Duration // load slows some samples but not all, so this shows the path alone
+}
+
+func (r *RTT) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Smoothed)
+	codec.Uint(c, &r.Variation)
+	codec.Uint(c, &r.Least)
 }
 
 // Known reports whether there has been a sample.

@@ -14,10 +14,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/base/uptime"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/peer/hot"
 	"lanternpost.org/lanternpost/internal/protocol/cohort"
+	"lanternpost.org/lanternpost/internal/protocol/directory"
 	"lanternpost.org/lanternpost/internal/protocol/dispatch"
 	"lanternpost.org/lanternpost/internal/protocol/membership"
 	"lanternpost.org/lanternpost/internal/protocol/repair"
@@ -67,6 +69,7 @@ type Peer struct {
 	store      *store.Store
 	findings   *findingsfile.File
 	node       *transport.Node
+	directory  *directory.Replica
 	caller     rpc.Caller
 	pacer      *flow.Pacer
 	budget     *flow.Budget
@@ -119,7 +122,8 @@ func Open(c Config) (_ *Peer, err error) {
 		return nil, errors.Join(err, p.store.Close())
 	}
 	p.pacer.Counters = p.node.Counters()
-	p.caller = c.WrapCaller(p.node)
+	p.directory = directory.NewReplica(p.verifier)
+	p.caller = p.directory.Caller(c.WrapCaller(p.node))
 	p.assemble(invitation)
 	p.metrics = newMetrics(p)
 	return p, nil
@@ -151,18 +155,28 @@ func (p *Peer) assemble(invitation *record.Token) {
 	c := &p.config
 	p.protocol = dispatch.New(dispatch.Config{
 		Identity: p.identity, VotingKey: c.VotingKey, Invitation: invitation, CapacityBytes: c.MaxDiskBytes, Addrs: p.node.Addrs,
-		Verifier: p.verifier, Store: p.store, Findings: p.findings.Book, Caller: p.caller, Log: c.Log,
+		Verifier: p.verifier, Store: p.store, Directory: p.directory, Findings: p.findings.Book, Caller: p.caller, Log: c.Log,
 		Uptime: uptime.Now, Now: time.Now, Date: c.Now, Pacer: p.pacer, Budget: p.budget, HoldVote: p.holdVote,
-		SaveRoutes: func(routes []wire.Route, directory *wire.Directory) error {
-			return routefile.Save(home.RoutesPath(c.Dir), p.verifier, routes, directory)
+		SaveRoutes: func(routes []wire.Route, saved *directory.Saved) error {
+			return routefile.Save(home.RoutesPath(c.Dir), p.verifier, &savedRoutes{routes, *saved})
 		},
 	})
 	p.member, p.repairer, p.agent = p.protocol.Member, p.protocol.Repairer, p.protocol.Agent
-	directory := new(wire.Directory)
-	if routes, ok := routefile.Load(home.RoutesPath(c.Dir), p.verifier, directory); ok {
-		p.agent.Restore(routes, directory)
+	if saved := new(savedRoutes); routefile.Load(home.RoutesPath(c.Dir), p.verifier, saved) {
+		p.agent.Restore(saved.routes, &saved.directory)
 	}
 	p.hot = p.newHot()
+}
+
+// savedRoutes is what lets a peer that restarts find the others, and show readers the way, with no steward.
+type savedRoutes struct {
+	routes    []wire.Route
+	directory directory.Saved
+}
+
+func (s *savedRoutes) Code(c *codec.Coder) {
+	codec.List(c, &s.routes, wire.MaxLeases)
+	s.directory.Code(c)
 }
 
 // ID returns the peer's lasting identity.

@@ -70,8 +70,8 @@ func TestStewardsAdmitSeatLeaseRegisterAndStamp(t *testing.T) {
 	if listed := insist[*wire.Peers](n, n.client, first, new(wire.ListPeers)); len(listed.Peers) != 4 || listed.More {
 		t.Errorf("listed %d peers, want 4", len(listed.Peers))
 	}
-	if d := insist[*wire.Directory](n, n.client, first, new(wire.FetchDirectory)); d.Top.Hints(proof.BlockID{}) == nil || d.Page.Hints(proof.BlockID{}) == nil {
-		t.Errorf("the directory has no hints: %+v", d)
+	if d := insist[*wire.Directory](n, n.client, first, new(wire.FetchDirectory)); d.Edition == nil || len(d.Cells) < 5 {
+		t.Errorf("the directory lacks its cohort or its four peers: %+v", d)
 	}
 	if families, err := registry.Gather(); err != nil || len(families) == 0 {
 		t.Errorf("gathered %d metrics: %v", len(families), err)

@@ -226,16 +226,18 @@ func (m *Locate) Code(c *codec.Coder) {
 // MaxSuccessions bounds the changes of stewards in one message.
 const MaxSuccessions = 256
 
-// Located is the newest route that a node has, and others who may know better.
+// Located is the newest route that a node has, and what its directory says of the cohort if that is newer.
 type Located struct {
 	Route       *Route
-	Hints       []proof.Contact
+	Hints       []proof.Contact    // the members, in the order of their seats,
+	Term        proof.Term         // in this term
 	Successions []proof.Succession // all of them, if the sender of Locate lacks any
 }
 
 func (m *Located) Code(c *codec.Coder) {
 	codec.Optional(c, &m.Route)
 	codec.List(c, &m.Hints, proof.MaxSigners)
+	codec.Uint(c, &m.Term)
 	codec.List(c, &m.Successions, MaxSuccessions)
 }
 

@@ -8,7 +8,7 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// This file has what peers and clients ask of stewards, who also answer [Locate].
+// This file has what peers and clients ask of stewards, who also answer [Locate] and [FetchDirectory].
 //
 // A steward replies ErrBusy until it has caught up after a start. After that it
 // may still lag, or lie, so only what is signed or anchored stands on one reply.
@@ -25,8 +25,6 @@ func init() {
 	define[FetchCollection](108, Control, small)
 	define[Stamp](109, Repair, small)
 	define[Stamped](110, Repair, 8*small)
-	define[FetchDirectory](111, Repair, small)
-	define[Directory](112, Repair, large)
 	define[AskLedger](113, Read, small+witnessedBytes)
 	define[Ledger](114, Read, 256*small)
 	define[ListPeers](115, Repair, small)
@@ -71,6 +69,7 @@ const MaxLeases = 4096
 // quorum of the council replied with that term Leased.
 type Lease struct {
 	Epoch       proof.Term         // the newest
+	Directory   proof.Term         // the newest edition
 	Registry    uint64             // the registry's version
 	Spent       uint64             // the edition of the steward's [Spent]
 	Reached     uint64             // the highest mark that the steward has heard of the sender's store
@@ -82,6 +81,7 @@ type Lease struct {
 
 func (m *Lease) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Epoch)
+	codec.Uint(c, &m.Directory)
 	codec.Uint(c, &m.Registry)
 	codec.Uint(c, &m.Spent)
 	codec.Uint(c, &m.Reached)
@@ -252,24 +252,6 @@ type Stamped struct {
 func (m *Stamped) Code(c *codec.Coder) {
 	codec.Optional(c, &m.Stamp)
 	codec.Uint(c, &m.Wait)
-}
-
-// FetchDirectory asks for the top table and the page of the region in which
-// Home lies. The reply is a Directory. A peer's home is its id.
-type FetchDirectory struct {
-	Home proof.BlockID
-}
-
-func (m *FetchDirectory) Code(c *codec.Coder) { m.Home.Code(c) }
-
-// A Directory suggests whom to ask the way. It is empty before the first charters.
-type Directory struct {
-	Top, Page record.Table
-}
-
-func (m *Directory) Code(c *codec.Coder) {
-	m.Top.Code(c)
-	m.Page.Code(c)
 }
 
 // AskLedger asks for the ledger's status, and for those of its kept reports that

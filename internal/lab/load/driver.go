@@ -54,7 +54,7 @@ type Driver struct {
 	Origin   time.Time // from which times count
 
 	// NewReader, if set, gives each read a network of its own in place of the client's shared one.
-	NewReader func(shared *client.Network) (*client.Network, error)
+	NewReader func(ctx context.Context, shared *client.Network, block proof.BlockID) (*client.Network, error)
 
 	Damaged func(proof.BlockID) bool
 	Report  func(*Result) // called concurrently
@@ -173,7 +173,7 @@ func (d *Driver) do(ctx context.Context, op Op) *Result {
 func (d *Driver) readNewest(ctx context.Context, u *user, r *Result, block proof.BlockID, saved proof.Revision) {
 	floor, _ := u.floors.Get(block) // in memory, so it cannot fail
 	if d.NewReader != nil {
-		network, err := d.NewReader(u.Network())
+		network, err := d.NewReader(ctx, u.Network(), block)
 		if err != nil {
 			d.refuse(r, err)
 			return

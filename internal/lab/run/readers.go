@@ -1,30 +1,40 @@
 package run
 
 import (
+	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/lab/scenario"
+	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
-// newReader returns the network for one read by a cold or routeless reader.
-func (r *runner) newReader(shared *client.Network) (*client.Network, error) {
+// newReader returns the network for one read by a cold or routeless reader. It keeps what a client's home
+// would from a visit before the run began, except whatever that says of the block's cohort. A cold reader has the route too.
+func (r *runner) newReader(ctx context.Context, shared *client.Network, block proof.BlockID) (*client.Network, error) {
+	cohort, err := shared.Route(ctx, block) // which is known, since the shared networks have been warmed
+	if err != nil {
+		return nil, err
+	}
+	memory := *r.visits[shared]
+	memory.Guides = slices.DeleteFunc(slices.Clone(memory.Guides), func(g quorum.Guide) bool { return cohort.Charter.Seat(g.ID) >= 0 })
+	if memory.Routes = nil; r.Scenario.Load.Readers == scenario.Cold {
+		memory.Routes = []wire.Route{cohort.Route}
+	}
 	var routeBytes atomic.Int64
 	countRoutes := func(reply wire.Message) {
 		if _, ok := reply.(*wire.Located); ok {
 			r.routeBytes.raise(routeBytes.Add(int64(len(wire.Append(nil, reply)))))
 		}
 	}
-	config := client.Config{Genesis: r.bed.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller {
+	config := client.Config{Genesis: r.bed.Genesis, Memory: &memory, WrapCaller: func(c rpc.Caller) rpc.Caller {
 		return tap{r.bed.Impaired(c), countRoutes}
 	}}
-	if r.Scenario.Load.Readers == scenario.Cold {
-		config.RoutesOf = shared
-	}
 	return client.Dial(config)
 }
 

@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/app/localnet"
 	"lanternpost.org/lanternpost/internal/lab/census"
 	"lanternpost.org/lanternpost/internal/lab/fault"
@@ -71,7 +72,8 @@ type runner struct {
 	recorder *recorder
 	part     *figures.Part
 
-	routeBytes highWater // the most that one cold or routeless reader has downloaded to find its way
+	visits     map[*client.Network]*client.Memory // what each had learned before the load began
+	routeBytes highWater                          // the most that one cold or routeless reader has downloaded to find its way
 }
 
 // Share plays this machine's share, and leaves its history and figures in o.Out.
@@ -210,7 +212,10 @@ func (r *runner) preload(ctx context.Context) error {
 	r.driver.Warm(ctx, slices.Values(r.census.Landmarks()), r.workers)
 	r.gaugeFirstReads(ctx)
 	if r.Scenario.Load.Readers != scenario.Warm {
-		r.driver.NewReader = r.newReader
+		r.driver.NewReader, r.visits = r.newReader, make(map[*client.Network]*client.Memory)
+		for _, network := range r.driver.Networks {
+			r.visits[network] = network.Memory()
+		}
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/protocol/directory"
 	"lanternpost.org/lanternpost/internal/protocol/dispatch"
 	"lanternpost.org/lanternpost/internal/protocol/repair"
 	"lanternpost.org/lanternpost/internal/storage/store"
@@ -27,8 +28,9 @@ type peer struct {
 	disk     *storetest.Disk
 	store    *store.Store // open even while the peer is down, for the judge to look at
 	findings *findings.Book
-	routes   []wire.Route // as last saved
-	liar     *liar        // nil if honest
+	routes   []wire.Route     // as last saved,
+	saved    *directory.Saved // with this
+	liar     *liar            // nil if honest
 
 	apartUntil                time.Duration // it turns peers away, but serves clients
 	unheardFrom, unheardUntil time.Duration // stewards renew its leases, but have it on record as silent
@@ -72,7 +74,7 @@ func (p *peer) mount(d *storetest.Disk, reached store.Mark) {
 		panic(err)
 	}
 	if d != p.disk {
-		p.routes = nil
+		p.routes, p.saved = nil, new(directory.Saved)
 		p.seatedAt = make(map[proof.Prefix]time.Time)
 	}
 	p.disk, p.store = d, s
@@ -90,14 +92,14 @@ func (p *peer) start() {
 	votingKey := secret(fmt.Sprintf("%s, life %d", p.name, p.life))
 	p.Peer = dispatch.New(dispatch.Config{
 		Identity: p.identity, VotingKey: votingKey, Invitation: invitation(p.genesis.Network, p.keys.Inviter, p.name, record.ForPeers),
-		Addrs: func() []string { return p.addrs }, Verifier: p.verifier, Store: p.store, Findings: p.findings, SaveRoutes: p.saveRoutes,
+		Addrs: func() []string { return p.addrs }, Verifier: p.verifier, Store: p.store, Directory: directory.NewReplica(p.verifier), Findings: p.findings, SaveRoutes: p.saveRoutes,
 		Caller: &p.host, Log: slog.New(slog.DiscardHandler), Uptime: p.uptime, Now: p.clock, Date: p.clock,
 		Rand: rand.NewChaCha8(votingKey.Seed()), Watcher: judge,
 	})
 	if p.overloading {
 		p.processor = &processor{peer: p, queue: flow.NewRequestQueue[call]()}
 	}
-	p.Agent.Restore(p.routes, new(wire.Directory))
+	p.Agent.Restore(p.routes, p.saved)
 	if p.model == nil {
 		p.job("release").Round = p.release
 	} else {
@@ -118,8 +120,8 @@ func (p *peer) job(name string) *repair.Job {
 	return &p.Jobs[slices.IndexFunc(p.Jobs, func(j repair.Job) bool { return j.Name == name })]
 }
 
-func (p *peer) saveRoutes(routes []wire.Route, _ *wire.Directory) error {
-	p.routes = routes
+func (p *peer) saveRoutes(routes []wire.Route, saved *directory.Saved) error {
+	p.routes, p.saved = routes, saved
 	return nil
 }
 

@@ -249,7 +249,7 @@ func (w *town) crowd(t *testing.T, random *rand.Rand, rate float64) (visits []*v
 	readers := make([]*quorum.Client, int(rate/10)+1) // each makes ten reads a second
 	for i := range readers {
 		readers[i] = quorum.NewClient(verifier, 1, hints)
-		readers[i].ShareRoutes(readers[0])
+		_, _ = readers[i].Learn(w.route)
 	}
 	if _, err := readers[0].Route(rpc.NewLink(t.Context(), &street{town: w}), block); err != nil {
 		t.Fatal(err)
@@ -258,7 +258,7 @@ func (w *town) crowd(t *testing.T, random *rand.Rand, rate float64) (visits []*v
 		v, reader, floor := &visit{at: time.Since(start)}, readers[random.IntN(len(readers))], w.newest.Load().Proof.Proposal.Revision
 		if *cold {
 			reader = quorum.NewClient(verifier, 1, hints)
-			reader.ShareRoutes(readers[0])
+			reader.Recall(readers[0].Remember())
 		}
 		visits = append(visits, v)
 		w.calls.Go(func() {

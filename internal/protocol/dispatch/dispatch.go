@@ -15,6 +15,7 @@ import (
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/cohort"
 	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/protocol/directory"
 	"lanternpost.org/lanternpost/internal/protocol/membership"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/protocol/quota"
@@ -37,8 +38,9 @@ type Config struct {
 
 	Verifier   *proof.Verifier
 	Store      *store.Store
+	Directory  *directory.Replica // by which Caller, and the task given to Run, should correct addresses
 	Findings   *findings.Book
-	SaveRoutes func([]wire.Route, *wire.Directory) error // see [membership.Config]
+	SaveRoutes func([]wire.Route, *directory.Saved) error // see [membership.Config]
 	Caller     rpc.Caller
 	Log        *slog.Logger
 
@@ -89,7 +91,7 @@ func New(c Config) *Peer {
 	})
 	p.Agent = membership.New(membership.Config{
 		Identity: c.Identity, Invitation: c.Invitation, Capacity: c.CapacityBytes, Addrs: c.Addrs,
-		Member: p.Member, Caller: c.Caller, Log: c.Log, SaveRoutes: c.SaveRoutes, Moved: p.moved,
+		Member: p.Member, Directory: c.Directory, Caller: c.Caller, Log: c.Log, SaveRoutes: c.SaveRoutes, Moved: p.moved,
 	})
 	if c.Watcher != nil {
 		p.Agent.TookOver = c.Watcher.TookOver
@@ -127,6 +129,13 @@ func (p *Peer) Handle(from proof.Key, request wire.Message) wire.Message {
 		}
 	case *wire.Locate:
 		return p.Agent.Locate(r)
+	case *wire.FetchDirectory:
+		return p.Agent.Directory.Answer(r)
+	case *wire.Announce:
+		if err := p.Agent.Directory.Hear(r.Address); err != nil {
+			return wire.Fail(err)
+		}
+		return new(wire.Done)
 	case *wire.Weigh:
 		if !p.isSteward(from) {
 			return wire.Fail(wire.ErrForbidden)

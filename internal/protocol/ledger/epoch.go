@@ -53,8 +53,13 @@ func (s *State) seal() {
 	out := &s.outcome
 	var leaves []proof.Hash
 	var paths []*proof.Path
+	var charters []*proof.Charter
 	for _, ch := range out.Charters {
-		leaves, paths = append(leaves, ch.Hash()), append(paths, &ch.Path)
+		leaves, paths, charters = append(leaves, ch.Hash()), append(paths, &ch.Path), append(charters, &ch.Charter)
+	}
+	if len(charters) > 0 { // they are current until the next edition, so this epoch is kept as long as that needs it
+		s.editor.Publish(charters, s)
+		leaves, paths = append(leaves, new(s.editor.Table().Edition()).Hash()), append(paths, &s.editionPath)
 	}
 	for _, cl := range out.Collections {
 		leaves, paths = append(leaves, cl.Hash()), append(paths, &cl.Path)

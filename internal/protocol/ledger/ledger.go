@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 
+	"lanternpost.org/lanternpost/internal/protocol/directory"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -60,6 +61,9 @@ type State struct {
 	concentrated int // cohorts in which one operator has more than f seats
 	queues       [needs]queue
 
+	editor      *directory.Editor
+	editionPath proof.Path
+
 	invitations invitations
 	registry    registry
 	reports     reports
@@ -90,6 +94,7 @@ func New(g *proof.Genesis) *State {
 		pool:        pool{sponsors: make(map[proof.Hash]int)},
 		incomplete:  make(map[proof.Prefix]*cohort),
 		cohorts:     make(map[proof.Prefix]*cohort),
+		editor:      directory.NewEditor(new(directory.Table)),
 		invitations: invitations{inviters: g.Inviters},
 		registry:    registry{byOwner: make(map[proof.Key]*Collection)},
 	}

@@ -260,17 +260,17 @@ func TestWhatWasIssuedOutlivesEverySteward(t *testing.T) {
 	}
 }
 
-func TestDirectoryLeadsToEveryCohortInTwoSteps(t *testing.T) {
-	n := newNetwork(t, 600)
-	top := n.Top(42)
-	if len(top.Rows) != 4 {
-		t.Fatalf("%d regions for %d cohorts", len(top.Rows), n.Status().Cohorts)
-	}
-	for c := range n.within(proof.Prefix{}) {
-		block := c.prefix().First()
-		page := n.Page(proof.BlockID(top.Hints(block)[0].ID))
-		if hints := page.Hints(block); len(page.Rows) != 256 || len(hints) == 0 || c.charter.Seat(hints[0].ID) < 0 {
-			t.Fatalf("cohort %v: a page of %d rows suggests %v", c.prefix(), len(page.Rows), hints)
+func checkDirectory(t *testing.T, s *State) {
+	t.Helper()
+	table, _ := s.Directory()
+	for c := range s.within(proof.Prefix{}) {
+		members, term := table.Cohort(c.prefix().First())
+		if term != c.charter.Term || !slices.EqualFunc(members, c.charter.Members, func(a proof.Contact, b proof.Member) bool { return a.ID == b.ID }) {
+			t.Fatalf("cohort %v in term %d: the directory has %v in term %d", c.prefix(), c.charter.Term, members, term)
 		}
 	}
+}
+
+func TestTheDirectoryNamesEveryMemberOfEveryCohort(t *testing.T) {
+	checkDirectory(t, newNetwork(t, 600).State)
 }

@@ -1,10 +1,10 @@
 package ledger
 
 import (
-	"math/bits"
 	"slices"
 	"sort"
 
+	"lanternpost.org/lanternpost/internal/protocol/directory"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -109,47 +109,8 @@ func (s *State) Status() record.Status {
 	}
 }
 
-func (s *State) regionBits() uint8 {
-	return min(max(s.depth, record.PageBits)-record.PageBits, record.MaxRegionBits)
-}
+// Seated reports whether a current charter names a peer.
+func (s *State) Seated(id proof.Key) bool { return s.peers[id] != nil && len(s.peers[id].seats) > 0 }
 
-// Top returns the directory's top table. It may look at every live peer.
-// Different salts give different hints, which spreads the questions.
-func (s *State) Top(salt uint64) record.Table {
-	n := s.regionBits()
-	rows := make([]record.Row, 1<<n)
-	for k := range rows {
-		rows[k].Prefix = proof.Prefix{Bits: uint64(k) << (64 - n), Len: n}
-	}
-	wanted := min(len(rows)*record.MaxHints, s.pool.size())
-	for p := range s.pool.from(bits.Reverse64(salt)) {
-		row := &rows[proof.BlockID(p.ID).Prefix(n).Bits>>(64-n)]
-		if len(row.Hints) < record.MaxHints && !slices.ContainsFunc(row.Hints, func(c proof.Contact) bool { return c.ID == p.ID }) {
-			row.Hints = append(row.Hints, p.Contact())
-			if wanted--; wanted == 0 {
-				break
-			}
-		}
-	}
-	return record.Table{Rows: rows}
-}
-
-// Page returns the directory's page for the region that holds id. Its hints are
-// the live members whose tenures have longest to run.
-func (s *State) Page(id proof.BlockID) (page record.Table) {
-	for c := range s.within(id.Prefix(s.regionBits())) {
-		seats := slices.Clone(c.seats)
-		slices.SortStableFunc(seats, func(a, b seat) int { return int(b.until - a.until) })
-		row := record.Row{Prefix: c.prefix()}
-		for _, st := range seats {
-			if st.live() && len(row.Hints) < record.MaxHints {
-				row.Hints = append(row.Hints, st.Contact())
-			}
-		}
-		page.Rows = append(page.Rows, row)
-		if len(page.Rows) == record.MaxPageRows {
-			break
-		}
-	}
-	return page
-}
+// Directory returns the newest edition of the directory, and its path to the root of the epoch that issued it.
+func (s *State) Directory() (*directory.Table, proof.Path) { return s.editor.Table(), s.editionPath }

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/protocol/directory"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -26,7 +27,7 @@ var ErrSnapshot = errors.New("bad ledger snapshot")
 func (s *State) Snapshot() []byte {
 	im := image{
 		State: s, version: snapshotVersion, network: s.genesis.Network,
-		successions: s.Successions(), kept: s.history.inUse(),
+		successions: s.Successions(), kept: s.history.inUse(), directory: *s.editor.Table(),
 	}
 	im.banned = slices.SortedFunc(maps.Keys(s.memory.banned), proof.Key.Compare)
 	im.seated = slices.Collect(s.within(proof.Prefix{}))
@@ -61,6 +62,7 @@ type image struct {
 	kept        []keptEpoch
 	banned      []proof.Key
 	seated      []*cohort
+	directory   directory.Table
 }
 
 func (im *image) Code(c *codec.Coder) {
@@ -99,6 +101,8 @@ func (im *image) Code(c *codec.Coder) {
 	c.Require(im.depth <= proof.MaxPrefixBits, "prefixes too long")
 	codec.Uint(c, &im.resizeAt)
 	codePointers(c, &im.seated, unlimited)
+	im.directory.Code(c)
+	im.editionPath.Code(c)
 	codePointers(c, &im.registry.byVersion, unlimited)
 	for event := range record.Events {
 		codec.List(c, &im.reports.kept[event], maxReports)
@@ -115,7 +119,7 @@ func (im *image) Code(c *codec.Coder) {
 
 // index rebuilds what a snapshot leaves out.
 func (im *image) index() error {
-	im.history.kept = im.kept
+	im.history.kept, im.editor = im.kept, directory.NewEditor(&im.directory)
 	for _, id := range im.banned {
 		im.memory.banned[id] = struct{}{}
 	}

@@ -20,6 +20,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/protocol/cohort"
 	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/protocol/directory"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -34,12 +35,13 @@ type Config struct {
 	Capacity   int64
 	Addrs      func() []string
 	Member     *cohort.Member
+	Directory  *directory.Replica
 	Caller     rpc.Caller
 	Log        *slog.Logger
 
 	// SaveRoutes keeps what [Agent.Restore] is given after a restart, so that the peer
 	// can show readers the way while the ledger is down. That may be lost at any time.
-	SaveRoutes func([]wire.Route, *wire.Directory) error
+	SaveRoutes func([]wire.Route, *directory.Saved) error
 	// Moved is called when the peer has taken up a seat, or lost one.
 	Moved func(ch *proof.Charter)
 	// TookOver, if set, is called after each attempt at a handover that leaves the peer ready.
@@ -58,8 +60,9 @@ type Agent struct {
 	nudged   rpc.Signal
 	readied  rpc.Signal
 	released rpc.Signal // the peer is departing, and nothing is gained by its staying
+	outdated rpc.Signal // the stewards have told of a newer directory
 
-	directory    atomic.Pointer[wire.Directory]
+	edition      atomic.Uint64 // of the directory, the newest that an honest steward has told of
 	storeChecked atomic.Bool
 	leaving      atomic.Bool
 	left         atomic.Bool
@@ -75,7 +78,7 @@ type Agent struct {
 // New returns an agent.
 func New(c Config) *Agent {
 	seed := c.Member.VotingKey.Key() // which is new at each start
-	a := &Agent{
+	return &Agent{
 		Config:   c,
 		verifier: c.Member.Verifier,
 		genesis:  c.Member.Verifier.Genesis(),
@@ -85,8 +88,6 @@ func New(c Config) *Agent {
 		seats:    make(map[seatID]*seat),
 		busy:     make(map[string]bool),
 	}
-	a.directory.Store(new(wire.Directory))
-	return a
 }
 
 // Nudge asks for a heartbeat soon, because the ledger may have news.
@@ -117,15 +118,16 @@ const minBeatGap = 20 * time.Millisecond
 // Run acts for the peer until the task should give up. It fails only if the ledger will not admit the peer.
 func (a *Agent) Run(task rpc.Task) error {
 	task.Go(a.reportReadiness)
+	task.Go(a.followDirectory)
+	task.Go(a.keepSaved)
 
 	every, eager := a.genesis.Timing.Heartbeat.Std(), minBeatGap
-	for n := a.rand.IntN(1000); task.Err() == nil; n++ {
+	for task.Err() == nil {
 		if err := a.refusal.Load(); err != nil {
 			return *err
 		}
 		b := a.beat(task.Link())
 		settled := a.heed(task, b)
-		a.keepHouse(task, n)
 
 		// After news, ask again soon and then less often until the stewards agree.
 		// But stewards who are slow or silent may be swamped, and every peer sees that at once.
@@ -229,6 +231,11 @@ func (a *Agent) heed(task rpc.Task, b *beat) (settled bool) {
 		}
 		if a.registry.behind(from.ID, lease.Registry) {
 			a.background(task, "registry/"+from.ID.String(), func(link rpc.Link) { a.followRegistry(link, from) })
+		}
+	}
+	if len(b.leases) > b.council.Faults() {
+		if a.edition.Store(uint64(attested(b, func(l *wire.Lease) proof.Term { return l.Directory }))); a.behind() {
+			a.outdated.Raise()
 		}
 	}
 	a.checkStore(b)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/cohort"
+	"lanternpost.org/lanternpost/internal/protocol/directory"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -31,7 +32,6 @@ type stage struct {
 	leases   [4]*wire.Lease // what each steward says; nil is silence
 	marks    []uint64       // in the heartbeats
 	enrolled []proof.StoreID
-	listed   wire.Directory
 }
 
 // replyTime is how long a steward takes.
@@ -47,8 +47,8 @@ func newStageOn(t *testing.T, disk *store.Store) *stage {
 	s.route.Charter = proof.SignedCharter{Charter: ch, Anchor: s.net.Epoch(ch.Hash())[0]}
 	s.Agent = New(Config{
 		Identity: seated.Identities[0], Caller: s, Log: slog.New(slog.DiscardHandler),
-		SaveRoutes: func([]wire.Route, *wire.Directory) error { return nil },
-		Addrs:      func() []string { return nil }, Moved: func(*proof.Charter) {},
+		SaveRoutes: func([]wire.Route, *directory.Saved) error { return nil }, Directory: directory.NewReplica(s.net.Verifier()),
+		Addrs: func() []string { return nil }, Moved: func(*proof.Charter) {},
 		Member: cohort.NewMember(cohort.Config{
 			ID: ch.Members[0].ID, VotingKey: seated.VotingKeys[0], Store: disk, Verifier: s.net.Verifier(),
 			Uptime: func() time.Duration { return time.Since(began) },
@@ -74,15 +74,16 @@ func (noPull) Resume() time.Duration { return 0 }
 func (s *stage) Go(to proof.Contact, request wire.Message, _ time.Duration, done func(wire.Message, error)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	lease := s.leases[s.net.Genesis.Stewards.Seat(to.ID)]
+	var lease *wire.Lease // neighbours are silent
+	if seat := s.net.Genesis.Stewards.Seat(to.ID); seat >= 0 {
+		lease = s.leases[seat]
+	}
 	var reply wire.Message
 	switch r := request.(type) {
 	case *wire.Heartbeat:
 		reply, s.marks = lease, append(s.marks, r.Mark)
 	case *wire.FetchSeat:
 		reply = &wire.Seat{Route: s.route}
-	case *wire.FetchDirectory:
-		reply = new(s.listed)
 	case *wire.Submit:
 		if enrol, ok := r.Tx.Body.(*record.Enrol); ok {
 			s.enrolled = append(s.enrolled, enrol.Store)
@@ -239,23 +240,6 @@ func TestOneStewardCannotHideARevocationOrSpendAQuota(t *testing.T) {
 			if s.Spent(owner) != (i == 1) {
 				t.Errorf("on the word of %d stewards, spent is %v", i+1, s.Spent(owner))
 			}
-		}
-	})
-}
-
-// A steward that has yet to see the network founded gives a directory that names nobody.
-func TestASeatedPeerAsksAgainForADirectoryThatNamesNobody(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newStage(t)
-		yes := &wire.Lease{Seats: []wire.SeatLease{{Term: s.route.Charter.Term, Leased: true}}}
-		for _, hints := range [][]proof.Contact{nil, {{ID: proof.Key{1}}}} {
-			s.mu.Lock()
-			s.listed = wire.Directory{Top: record.Table{Rows: []record.Row{{Hints: hints}}}}
-			s.mu.Unlock()
-			s.say(3*s.genesis.Timing.Heartbeat.Std(), yes, yes, yes, yes)
-		}
-		if len(s.Hints(proof.BlockID{})) == 0 {
-			t.Fatal("the peer can show nobody the way")
 		}
 	})
 }

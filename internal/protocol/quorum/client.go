@@ -7,6 +7,7 @@ package quorum
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
@@ -65,12 +66,6 @@ func NewClient(v *proof.Verifier, maxRoutes int, hints func(proof.BlockID) []pro
 	return c
 }
 
-// ShareRoutes makes c use other's routes in place of its own, and its sense of how far away
-// peers are in general. Those are what a client keeps between runs. Call it before any other method.
-func (c *Client) ShareRoutes(other *Client) {
-	c.routes, c.peers.Anyone = other.routes, other.peers.Anyone
-}
-
 // Peers returns the client's table of peers.
 func (c *Client) Peers() *flow.Peers { return c.peers }
 
@@ -81,34 +76,109 @@ type call struct {
 	block proof.BlockID
 	route *Route
 
-	setbacks  int        // rounds that ended with members unheard
-	following int        // members being asked for a newer charter
-	outgrown  proof.Term // than this
+	search *search      // for a newer route; nil until there is a reason to look for one
+	parked []rpc.Answer // from leads that no charter seats yet
+
+	setbacks  int // rounds that ended with members unheard
+	following int // members being asked for a newer charter
+}
+
+// approach begins a call without waiting. If it has no route, or one that has not been seen to
+// be current for a lease, it asks the way as well. So an old route costs no more than none.
+func (c *Client) approach(link rpc.Link, block proof.BlockID) call {
+	known := c.routes.get(block)
+	if known == nil || c.expired(link, known) {
+		return c.beginCall(link, block, noRoute)
+	}
+	return c.beginCall(link, block, known)
+}
+
+func (c *Client) beginCall(link rpc.Link, block proof.BlockID, route *Route) call {
+	k := call{Client: c, link: link, block: block, route: route}
+	if route == noRoute {
+		k.search = c.newSearch(link, block, route)
+		k.search.lineUp(nil)
+		k.search.wave()
+	} else if k.now() >= route.usedAt().Add(c.genesis.Timing.Lease) {
+		k.search = c.newSearch(link, block, route)
+		near := k.search.guides()
+		for _, guide := range near[:min(len(near), searchWidth)] {
+			k.search.askGuide(guide)
+		}
+	}
+	return k
 }
 
 // follow asks a member for the newer charter that it claims to know.
 // Asking f+1 at a time is enough to reach an honest one.
 func (c *call) follow(from proof.Contact, term proof.Term) {
-	if term > c.route.Charter.Term && c.following <= c.genesis.Faults() {
-		c.following, c.outgrown = c.following+1, c.route.Charter.Term
-		c.link.Ask(from, c.locateRequest(c.block), callTimeout)
+	if term <= c.route.Charter.Term || c.following > c.genesis.Faults() {
+		return
 	}
+	if c.search == nil {
+		c.search = c.newSearch(c.link, c.block, c.route)
+	}
+	c.following++
+	c.search.ask(c.search.place(from))
 }
 
-// followed reports whether a is an answer to follow, and takes the route in it if
-// that is newer. A liar can have itself asked at will, and must not get to change
-// the addresses of a route that works.
+// followed reports whether an answer is the search's business, and takes the route in it if that is newer.
+// It parks the head of a lead until a charter seats that peer, so that a liar's inventions never reach a read.
 func (c *call) followed(a rpc.Answer) bool {
-	if _, ok := a.Request.(*wire.Locate); !ok {
-		return false
-	}
-	c.following = max(c.following-1, 0)
-	if located, err := rpc.As[*wire.Located](a); err == nil {
-		if r := c.believe(located, c.block, c.outgrown); r != nil && r.Charter.Term > c.route.Charter.Term {
+	if c.search.take(a) {
+		c.following = max(c.following-1, 0)
+		if r := c.search.best; r.Charter.Term > c.route.Charter.Term && !c.expired(c.link, r) {
 			c.route = r
 		}
+		return true
 	}
-	return true
+	if _, query := a.Request.(*wire.Query); query && c.search != nil && !c.admits(a) {
+		c.parked = append(c.parked, a)
+		return true
+	}
+	_, late := a.Request.(*wire.Locate)
+	return late
+}
+
+// admits reports whether an answer is a member's. Silence counts only at the address that the member most likely has.
+func (c *call) admits(a rpc.Answer) bool {
+	for _, r := range []*Route{c.search.best, c.search.known} {
+		if i := r.Charter.Seat(a.From.ID); i >= 0 && c.route != noRoute {
+			return a.Err == nil || slices.Equal(a.From.Addrs, r.Addrs[i])
+		}
+	}
+	return c.route.Charter.Seat(a.From.ID) >= 0
+}
+
+// unparked returns the parked answers that may now be taken.
+func (c *call) unparked() (answers []rpc.Answer) {
+	c.parked = slices.DeleteFunc(c.parked, func(a rpc.Answer) bool {
+		admitted := c.admits(a)
+		if admitted {
+			answers = append(answers, a)
+		}
+		return admitted
+	})
+	return answers
+}
+
+// takeLeads returns the peers that the search has heard of since the last call, and that are worth a query.
+func (c *call) takeLeads() (leads []lead) {
+	if c.search != nil {
+		leads, c.search.leads = c.search.leads, nil
+	}
+	return leads
+}
+
+// settle finds a call a route when its search has shown none that is current. It takes one that has expired, if that is all there is.
+func (c *call) settle() (err error) {
+	known := c.routes.get(c.block)
+	if known == nil {
+		return c.search.failure()
+	}
+	c.route = known
+	c.relocate()
+	return nil
 }
 
 // relocate looks beyond the cohort for a newer route, or for new addresses.
@@ -116,7 +186,7 @@ func (c *call) relocate() {
 	if r, err := c.locate(c.link, c.block, c.route); err == nil && r.Charter.Term >= c.route.Charter.Term {
 		c.route = r
 	}
-	c.following = 0
+	c.search, c.parked, c.following = nil, nil, 0
 }
 
 // pause waits before another attempt, longer each time. Salt spreads out rivals.

@@ -41,8 +41,8 @@ func (r *read) pursue() (wake time.Time) {
 			wait(s.logAt.Add(r.patience(s)))
 		}
 	}
-	if r.following > 0 && !confirmed {
-		wait(r.askedAt.Add(r.trip + r.patienceForAnyone()))
+	if !confirmed {
+		wait(r.search.pursue())
 	}
 	if !wake.IsZero() {
 		wait(meanwhile)
@@ -75,7 +75,7 @@ func (r *read) deadlineForHead(s *source, usable, confirmed bool) time.Time {
 		if wait = r.patience(s); !s.Silent {
 			wait = max(2*wait, hearOut)
 		}
-	case s.Silent:
+	case s.Silent, confirmed && r.route.Charter.Seat(s.ID) < 0:
 	case s.queryAt.After(r.sources[0].queryAt) && (confirmed || r.beyondConfirming()):
 		// It is a newcomer to a route that was out of date, and would cost a third round trip.
 		wait = min(r.trip*3/2, minPatience)

@@ -3,6 +3,7 @@ package quorum
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/flow"
@@ -25,16 +26,17 @@ type Reading struct {
 // returns the highest that anyone can prove. It tries again until the link ends
 // if it finds nothing that it may return.
 func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
-	route, err := c.Route(link, q.Block)
-	if err != nil {
-		return Reading{}, err
-	}
-	r := newRead(call{Client: c, link: link, block: q.Block, route: route}, q)
-	if err := r.heed(&route.readsRest); err != nil {
+	r := newRead(c.approach(link, q.Block), q)
+	if err := r.heed(&r.route.readsRest); err != nil {
 		return Reading{}, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
 	for attempt := 0; ; attempt++ {
-		r.gather()
+		if r.gather(); r.route == noRoute {
+			if err := r.settle(); err != nil {
+				return Reading{}, err
+			}
+			r.gather()
+		}
 		// Liars can show one outdated route after another, and an outdated route may hide a gap.
 		for attempt == 0 && r.looksAbandoned() {
 			if r.relocate(); r.route.Charter.Term <= r.asked.Charter.Term {
@@ -65,7 +67,7 @@ func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
 			return reading, err
 		}
 		r.peers.Setbacks.Count(flow.Retried)
-		if r.heard < len(r.sources) {
+		if !r.heardAll() {
 			r.setbacks++
 		}
 		r.relocate()
@@ -100,6 +102,7 @@ func newRead(c call, q Read) *read { return &read{call: c, Read: q, tally: tally
 type source struct {
 	proof.Contact
 	flow.Peer
+	lead     bool // no charter has seated it
 	query    *wire.Query
 	queryAt  time.Time
 	head     *wire.Head
@@ -111,7 +114,7 @@ type source struct {
 	pushed   proof.Revision // the last that it was sent by read-repair
 }
 
-func (s *source) waiting() bool { return s.head == nil && s.err == nil }
+func (s *source) waiting() bool { return s.head == nil && s.err == nil && !s.lead }
 
 // gather runs one round: it ends when nothing worth waiting for is left.
 func (r *read) gather() {
@@ -122,6 +125,12 @@ func (r *read) gather() {
 	for {
 		if r.asked != r.route {
 			r.askAll()
+		}
+		for _, l := range r.takeLeads() {
+			r.askLead(l)
+		}
+		for _, a := range r.unparked() {
+			r.take(a)
 		}
 		until := r.pursue()
 		if until.IsZero() {
@@ -148,6 +157,9 @@ func (r *read) askAll() {
 	for i := range r.route.Addrs {
 		if member := r.route.Contact(i); r.source(member.ID) == nil {
 			r.sources = append(r.sources, source{Contact: member, Peer: r.peers.Get(member.ID)})
+		} else {
+			r.askLead(lead{member, i})
+			r.source(member.ID).lead = false
 		}
 	}
 	var chosen *source
@@ -178,6 +190,20 @@ func (r *read) askAll() {
 	}
 }
 
+// askLead queries a peer that may be a member, unless it has answered or has been asked at that address.
+func (r *read) askLead(l lead) {
+	s := r.source(l.ID)
+	switch {
+	case s == nil:
+		query := &wire.Query{Block: r.block, Revision: r.Revision, Detour: !r.NoBytes}
+		r.sources = append(r.sources, source{Contact: l.Contact, Peer: r.peers.Get(l.ID), lead: true, query: query, queryAt: r.link.Now()})
+		r.link.Ask(l.Contact, query, callTimeout)
+	case s.head == nil && s.query != nil && !slices.Equal(s.Addrs, l.Addrs):
+		s.Contact, s.err, s.Silent, s.queryAt = l.Contact, nil, false, r.link.Now()
+		r.link.Ask(l.Contact, s.query, callTimeout)
+	}
+}
+
 func (r *read) source(id proof.Key) *source {
 	for i := range r.sources {
 		if r.sources[i].ID == id {
@@ -199,7 +225,8 @@ func (r *read) take(a rpc.Answer) {
 	}
 	switch a.Request.(type) {
 	case *wire.Query:
-		if a.Request == s.query {
+		if a.Request == s.query && s.head == nil {
+			s.Contact = a.From
 			r.takeHead(s, a)
 		}
 	case *wire.Publish:
@@ -286,6 +313,10 @@ func (r *read) takeProof(s *source, p *proof.Proof) (proof.Verified, error) {
 	return v, nil
 }
 
+func (r *read) heardAll() bool {
+	return !slices.ContainsFunc(r.sources, func(s source) bool { return s.head == nil && !s.lead })
+}
+
 func (r *read) confirmations() int { return r.tally.Confirmations(&r.route.Charter.Charter) }
 func (r *read) confirmed() bool    { return r.confirmations() >= r.genesis.Threshold }
 
@@ -316,7 +347,7 @@ func (r *read) conclude() (_ Reading, final bool, err error) {
 	case result.Outcome == tally.Absent:
 		final, err = true, ErrNoRevision
 	case result.Outcome == tally.BelowFloor:
-		final = result.Settled && r.heard == len(r.sources)
+		final = result.Settled && r.heardAll()
 		err = fmt.Errorf("%w: nobody serves revision %v, which this client has seen, or a newer one", ErrRefused, r.Floor)
 	default:
 		final, err = result.Settled, fmt.Errorf("%w: %s", ErrRefused, r.doubt())

@@ -8,36 +8,7 @@ import (
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
 	"lanternpost.org/lanternpost/proof"
-	"lanternpost.org/lanternpost/proof/prooftest"
 )
-
-func TestASearchStartsAtAKnownPeerOfTheBlocksRegion(t *testing.T) {
-	net := prooftest.New(5, 7)
-	low, high := proof.Prefix{}.Halves()
-	cohorts := map[bool]*prooftest.Cohort{true: net.Seat(low), false: net.Seat(high)}
-	for _, known := range cohorts {
-		for _, guide := range known.Charter.Members {
-			block := proof.BlockID(guide.ID)
-			if known.Charter.Prefix.Contains(block) {
-				continue
-			}
-			client := quorum.NewClient(net.Verifier(), 8, nil)
-			if _, err := client.Learn(routeTo(known)); err != nil {
-				t.Fatal(err)
-			}
-			var first proof.BlockID
-			link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, _ wire.Message) (wire.Message, time.Duration) {
-				if first == (proof.BlockID{}) {
-					first = proof.BlockID(to.ID)
-				}
-				return &wire.Located{Route: routeTo(cohorts[low.Contains(block)])}, hop
-			})
-			if _, err := client.Route(link, block); err != nil || first.Prefix(8) != block.Prefix(8) {
-				t.Errorf("a search for %v began at %v: %v", block, first, err)
-			}
-		}
-	}
-}
 
 func TestTheMemberThatShowedTheWaySendsTheBytesWithItsHead(t *testing.T) {
 	f := newFarCohort(4096)

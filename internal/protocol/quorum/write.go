@@ -38,7 +38,7 @@ func (c *Client) Write(link rpc.Link, q Write) (proof.Verified, error) {
 	if err != nil {
 		return proof.Verified{}, err
 	}
-	w := &write{call: call{Client: c, link: link, block: block, route: route}, Write: q}
+	w := &write{call: c.beginCall(link, block, route), Write: q}
 	attempt := w.conditional
 	if !q.Change.Conditional {
 		attempt, w.above = w.unconditional, q.Change.Parent

@@ -2,9 +2,8 @@ package stewardship
 
 import (
 	"fmt"
-	"sync"
-	"time"
 
+	"lanternpost.org/lanternpost/internal/protocol/directory"
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -98,22 +97,12 @@ func (s *Server) signCollections(entries []*ledger.Collection, more bool) (*wire
 	return reply, nil
 }
 
-// A topCache holds the directory's top table, which takes a pass over all peers to make.
-type topCache struct {
-	mu    sync.Mutex
-	table record.Table
-	made  time.Time
-}
-
-func (s *Server) fetchDirectory(m *wire.FetchDirectory) *wire.Directory {
-	top := &s.directory
-	top.mu.Lock()
-	// Each table names other peers, which spreads the load of being asked the way.
-	if now := s.Now(); len(top.table.Rows) == 0 || now.Sub(top.made) > s.timing.Heartbeat.Std()/4 {
-		top.table, top.made = query(s, func(l *ledger.State) record.Table { return l.Top(uint64(now.UnixNano())) }), now
-	}
-	reply := &wire.Directory{Top: top.table}
-	top.mu.Unlock()
-	s.Read(func(l *ledger.State) { reply.Page = l.Page(m.Home) })
-	return reply
+func (s *Server) fetchDirectory(m *wire.FetchDirectory) (*wire.Directory, error) {
+	var table *directory.Table
+	var anchor proof.Anchor
+	s.Read(func(l *ledger.State) { table, anchor.Path = l.Directory() })
+	return table.Answer(m, func() (_ proof.Anchor, err error) {
+		anchor.Epoch, err = s.SignedEpoch(table.Edition().Term)
+		return anchor, err
+	})
 }

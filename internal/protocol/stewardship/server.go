@@ -42,11 +42,10 @@ type Config struct {
 // A Server answers peers for one steward. It is safe for concurrent use.
 type Server struct {
 	Config
-	genesis   *proof.Genesis
-	timing    *proof.Timing
-	liveness  liveness
-	leases    *leaseBook
-	directory topCache
+	genesis  *proof.Genesis
+	timing   *proof.Timing
+	liveness liveness
+	leases   *leaseBook
 }
 
 // New returns a server that has heard from nobody, and takes any lease to have been granted just now.
@@ -67,7 +66,7 @@ func (s *Server) Answer(from proof.Key, request wire.Message) (wire.Message, err
 	case *wire.Locate:
 		return s.locate(m)
 	case *wire.FetchDirectory:
-		return s.fetchDirectory(m), nil
+		return s.fetchDirectory(m)
 	case *wire.ListCollections:
 		return s.listCollections(m)
 	case *wire.FetchCollection:
@@ -97,7 +96,8 @@ func (s *Server) heartbeat(from proof.Key, m *wire.Heartbeat) (*wire.Lease, erro
 			return
 		}
 		status := l.Status()
-		reply.Epoch, reply.Registry = status.Epoch, status.Registry
+		table, _ := l.Directory()
+		reply.Epoch, reply.Directory, reply.Registry = status.Epoch, table.Edition().Term, status.Registry
 		peer, known := l.Peer(from)
 		if !known {
 			return

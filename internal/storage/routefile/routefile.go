@@ -13,30 +13,25 @@ import (
 
 type contents struct {
 	successions []proof.Succession
-	routes      []wire.Route
-	extra       codec.Value // may be nil
+	routes      codec.Value
 }
 
 func (f *contents) Code(c *codec.Coder) {
 	codec.List(c, &f.successions, wire.MaxSuccessions)
-	codec.List(c, &f.routes, wire.MaxLeases)
-	if f.extra != nil {
-		f.extra.Code(c)
-	}
+	f.routes.Code(c)
 }
 
-// Save writes the successions that v knows, the routes, and extra unless that is nil.
-func Save(path string, v *proof.Verifier, routes []wire.Route, extra codec.Value) error {
-	return durable.WriteFile(path, codec.Encode(&contents{v.Successions(), routes, extra}), 0o600)
+// Save writes the successions that v knows, and what the node knows of routes.
+func Save(path string, v *proof.Verifier, routes codec.Value) error {
+	return durable.WriteFile(path, codec.Encode(&contents{v.Successions(), routes}), 0o600)
 }
 
-// Load has v follow the saved successions, fills extra, and returns the routes,
-// which have yet to be verified. Unless ok, extra is not to be used.
-func Load(path string, v *proof.Verifier, extra codec.Value) (routes []wire.Route, ok bool) {
-	f := contents{extra: extra}
+// Load has v follow the saved successions, and fills routes, which have yet to be verified. Unless ok, they are not to be used.
+func Load(path string, v *proof.Verifier, routes codec.Value) (ok bool) {
+	f := contents{routes: routes}
 	if file, err := os.ReadFile(path); err != nil || codec.Decode(file, &f) != nil {
-		return nil, false
+		return false
 	}
 	_ = v.Follow(f.successions)
-	return f.routes, true
+	return true
 }

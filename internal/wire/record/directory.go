@@ -5,41 +5,76 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// The directory has two levels, and needs no trust: it only suggests whom to ask.
 const (
-	PageBits      = 8  // a region holds about 1<<PageBits prefixes
-	MaxRegionBits = 10 // beyond this, pages grow instead
-	MaxPageRows   = 4 << PageBits
-	MaxHints      = 3 // contacts in one row
+	// MaxCells bounds the directory: a cell for each cohort that there can be, and as many for peers.
+	MaxCells = 2 << proof.MaxPrefixBits
+	// maxCellBytes has room for a peer with the most and the longest addresses.
+	maxCellBytes = 64 + proof.MaxAddrs*(proof.MaxAddrBytes+2)
 )
 
-// A Row suggests whom to ask about the ids under a prefix.
-type Row struct {
-	Prefix proof.Prefix
-	Hints  []proof.Contact
+// A Cell is one entry of the directory, which is an array. Package directory gives its value a meaning.
+type Cell struct {
+	Index int
+	Term  proof.Term // the epoch that last wrote it
+	Value []byte
 }
 
-func (r *Row) Code(c *codec.Coder) {
-	r.Prefix.Code(c)
-	codec.List(c, &r.Hints, MaxHints)
+func (cl *Cell) Code(c *codec.Coder) {
+	codec.Uint(c, &cl.Index)
+	c.Require(cl.Index < MaxCells, "a cell beyond the directory")
+	codec.Uint(c, &cl.Term)
+	c.Bytes(&cl.Value, maxCellBytes)
 }
 
-// A Table is rows whose prefixes do not overlap, in order.
-//
-// The top table has a row for each region, naming peers whose own ids lie in
-// it. Such peers keep that region's page, which has a row for each cohort.
-type Table struct {
-	Rows []Row
+// An Edition names the directory as one epoch left it.
+type Edition struct {
+	Term  proof.Term
+	Cells int // no cell has so high an index
+	Bytes int
+	Root  proof.Hash
 }
 
-func (t *Table) Code(c *codec.Coder) { codec.List(c, &t.Rows, max(MaxPageRows, 1<<MaxRegionBits)) }
+func (e *Edition) Code(c *codec.Coder) {
+	codec.Uint(c, &e.Term)
+	codec.Uint(c, &e.Cells)
+	codec.Uint(c, &e.Bytes)
+	e.Root.Code(c)
+}
 
-// Hints returns whom t suggests asking about a block, if anyone.
-func (t *Table) Hints(block proof.BlockID) []proof.Contact {
-	for _, row := range t.Rows {
-		if row.Prefix.Contains(block) {
-			return row.Hints
-		}
-	}
-	return nil
+// Hash is e's leaf in the epoch numbered Term.
+func (e *Edition) Hash() proof.Hash { return proof.Digest("lanternpost/directory", e) }
+
+// A SignedEdition is an edition with the evidence that the stewards issued it.
+type SignedEdition struct {
+	Edition
+	Anchor proof.Anchor
+}
+
+func (s *SignedEdition) Code(c *codec.Coder) {
+	s.Edition.Code(c)
+	s.Anchor.Code(c)
+}
+
+// An Address is a peer's own word that it is no longer where the directory lists it.
+// It corrects one writing of one cell, and so lapses when the stewards next write that.
+type Address struct {
+	proof.Contact
+	Cell      int
+	Term      proof.Term // of the cell
+	Serial    uint64     // the highest wins
+	Signature proof.Signature
+}
+
+func (a *Address) Code(c *codec.Coder) {
+	a.Contact.Code(c)
+	codec.Uint(c, &a.Cell)
+	codec.Uint(c, &a.Term)
+	codec.Uint(c, &a.Serial)
+	a.Signature.Code(c)
+}
+
+// Digest is what the peer signs.
+func (a Address) Digest(network proof.Hash) proof.Hash {
+	a.Signature = proof.Signature{}
+	return proof.Digest("lanternpost/address", &network, &a)
 }

@@ -63,7 +63,7 @@ func TestDamagedTokenIsRefused(t *testing.T) {
 
 func FuzzDecodersAreCanonical(f *testing.F) {
 	values := func() []codec.Value {
-		return []codec.Value{new(Tx), new(Token), new(Peer), new(SignedCollection), new(Report), new(Status), new(Table)}
+		return []codec.Value{new(Tx), new(Token), new(Peer), new(SignedCollection), new(Report), new(Status), new(Cell), new(SignedEdition), new(Address)}
 	}
 	for _, newBody := range bodies {
 		f.Add(codec.Encode(Sign(net.Genesis.Network, sender, newBody())))

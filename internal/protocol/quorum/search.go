@@ -1,0 +1,304 @@
+package quorum
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+const (
+	// searchWidth is how many peers are asked the way at once. In a storm a fifth of all peers are
+	// dead or lying, and all of five are so for one search in 3,000, which is beyond even p99.9.
+	searchWidth = 5
+	// stewardsWave is the first wave that goes to the stewards too, unless there is nobody else to ask.
+	stewardsWave = 3
+)
+
+// A search finds the route to one block. It asks several guides at once, each of which has the whole
+// directory, and asks every member that any of them names for the charter. It believes only that.
+// If none of them answers in time it asks twice as many, and so on.
+//
+// It does no waiting of its own, so that a read can run beside it and share its round trips.
+type search struct {
+	*Client
+	link    rpc.Link
+	block   proof.BlockID
+	request *wire.Locate
+
+	known *Route // at the start, or noRoute
+	best  *Route
+	leads []lead // that the caller has yet to take
+
+	queue   []proof.Contact // the guides that have yet to be asked
+	silent  []proof.Contact // and those that have been passed over
+	waves   int
+	askedAt time.Time // of the latest request
+	waiting int
+	places  []*place
+	voters  []proof.Key
+
+	vouched  int        // how many have shown best who would know of a successor
+	disowned proof.Term // the last that was shown by one who says that there is a newer
+}
+
+// A place is one peer at one set of addresses.
+type place struct {
+	proof.Contact
+	votes    int // how many have said that it is there
+	guide    bool
+	askedAt  time.Time
+	answered bool
+}
+
+// A lead is a peer that somebody says is a member, or a member at another address than the route has.
+type lead struct {
+	proof.Contact
+	Seat int
+}
+
+func (c *Client) newSearch(link rpc.Link, block proof.BlockID, known *Route) *search {
+	s := &search{Client: c, link: link, block: block, known: known, best: known}
+	s.request = &wire.Locate{Block: block, Successions: len(c.verifier.Successions())}
+	for _, member := range known.Contacts() {
+		s.place(member).votes++
+	}
+	return s
+}
+
+func (s *search) place(peer proof.Contact) *place {
+	for _, p := range s.places {
+		if p.ID == peer.ID && slices.Equal(p.Addrs, peer.Addrs) {
+			return p
+		}
+	}
+	s.places = append(s.places, &place{Contact: peer})
+	return s.places[len(s.places)-1]
+}
+
+// guides returns the near peers that the client has met, the best first. The known route's members are not among them.
+func (s *search) guides() []proof.Contact {
+	return slices.DeleteFunc(s.routes.guides.nearest(s.peers), func(g proof.Contact) bool { return s.known.Charter.Seat(g.ID) >= 0 })
+}
+
+// lineUp sets the order in which to ask. Members go first, as many as must vouch for the known route.
+func (s *search) lineUp(members []proof.Contact) {
+	if s.hints != nil {
+		s.queue = s.hints(s.block)
+	}
+	near := s.guides()
+	m, n := min(len(members), s.genesis.Faults()+1), min(len(near), searchWidth)
+	s.queue = slices.Concat(s.queue, members[:m], near[:n], members[m:], rotate(s.genesis.Seeds, s.block), near[n:])
+}
+
+// wave asks more guides, and reports whether there were any left. The stewards and
+// those who have been silent come last, so that they are off the path of any call that others can serve.
+func (s *search) wave() bool {
+	before := s.waiting
+	for ; len(s.queue) > 0 && s.waiting < before+searchWidth<<min(s.waves, 4); s.queue = s.queue[1:] {
+		if s.peers.Get(s.queue[0].ID).Silent {
+			s.silent = append(s.silent, s.queue[0])
+		} else {
+			s.askGuide(s.queue[0])
+		}
+	}
+	if s.waves++; s.waves >= stewardsWave || s.waiting == before {
+		for _, steward := range s.verifier.Council() {
+			s.askGuide(steward.Contact)
+		}
+		for _, peer := range s.silent {
+			s.askGuide(peer)
+		}
+	}
+	if s.waves > 1 && s.waiting > before {
+		s.peers.Setbacks.Count(flow.NoGuide)
+	}
+	return s.waiting > before
+}
+
+func (s *search) askGuide(peer proof.Contact) {
+	p := s.place(peer)
+	if p.guide = true; p.askedAt.IsZero() {
+		s.routes.guides.asked(p.ID)
+		s.ask(p)
+	}
+}
+
+func (s *search) ask(p *place) {
+	s.waiting++
+	s.askedAt, p.askedAt = s.link.Now(), s.link.Now()
+	s.link.Ask(p.Contact, s.request, callTimeout)
+}
+
+// overdue returns when those who have been asked have had long enough.
+func (s *search) overdue() time.Time { return s.askedAt.Add(s.peers.Patience(flow.Peer{})) }
+
+// widen sends another wave if that is due. It returns when to call it again, or zero if
+// everybody has been asked and nobody is worth waiting for. With no route at all, anybody is.
+func (s *search) widen() (wake time.Time) {
+	switch now := s.link.Now(); {
+	case s.waiting > 0 && now.Before(s.overdue()), s.wave():
+		return s.overdue()
+	case s.waiting > 0 && s.best == noRoute:
+		return now.Add(callTimeout) // the requests time out by themselves
+	}
+	return time.Time{}
+}
+
+// pursue is widen for a call that has work of its own. Once there is a route, it asks nobody new.
+func (s *search) pursue() (wake time.Time) {
+	switch {
+	case s == nil:
+	case s.best == noRoute:
+		return s.widen()
+	case s.waiting > 0 && s.link.Now().Before(s.overdue()):
+		return s.overdue()
+	}
+	return time.Time{}
+}
+
+// settled reports whether the search has a route that has not expired, and that is either newer than
+// the one that it began with, or vouched for by so many that one of them is honest.
+func (s *search) settled() bool {
+	newer := s.best.Charter.Term > max(s.known.Charter.Term, s.disowned)
+	return (newer || s.vouched > s.genesis.Faults()) && !s.expired(s.link, s.best)
+}
+
+// run waits until the search is settled, or has nobody left to ask. It discards other answers.
+func (s *search) run() (*Route, error) {
+	for !s.settled() && s.link.Err() == nil {
+		wake := s.widen()
+		if wake.IsZero() {
+			break
+		}
+		if a, ok := s.link.Next(wake); ok {
+			s.take(a)
+		}
+	}
+	if s.best == noRoute {
+		return nil, s.failure()
+	}
+	return s.best, nil
+}
+
+func (s *search) failure() error {
+	return fmt.Errorf("%w: none of %d nodes showed the way to the block's cohort", ErrRefused, len(s.places))
+}
+
+// take reports whether an answer is for the search, and learns what it can from it.
+func (s *search) take(a rpc.Answer) bool {
+	if s == nil || a.Request != s.request {
+		return false
+	}
+	s.waiting--
+	located, err := rpc.As[*wire.Located](a)
+	if err != nil || s.verifier.Follow(located.Successions) != nil {
+		return true
+	}
+	from := s.place(a.From)
+	if !from.answered {
+		s.peers.Answered(from.ID, from.askedAt, s.link.Now())
+	}
+	from.answered = true
+
+	members, term := located.Hints, located.Term
+	if shown := located.Route; shown != nil && s.believe(shown) {
+		if term > shown.Charter.Term {
+			s.disowned = shown.Charter.Term
+		} else {
+			members, term = shown.Contacts(), shown.Charter.Term
+		}
+		if term == s.best.Charter.Term && !slices.Contains(s.voters, from.ID) && s.wouldKnow(from.ID) {
+			s.vouched++
+		}
+	}
+	if len(members) > 0 && term >= s.best.Charter.Term {
+		s.routes.guides.helped(from.ID)
+	}
+	// Identities are free, so only those that we chose or the stewards seated have a voice, and each has one.
+	if (from.guide || s.best.Charter.Seat(from.ID) >= 0) && !slices.Contains(s.voters, from.ID) && len(members) > 0 {
+		s.voters = append(s.voters, from.ID)
+		s.follow(members[:min(len(members), s.genesis.CohortSize)], term)
+	}
+	if s.best != noRoute {
+		s.best = s.readdress(s.best, s.likeliest())
+		if term == s.best.Charter.Term {
+			s.best.checkedAt.Store(int64(proof.At(s.link.Now())))
+		}
+	}
+	return true
+}
+
+// believe reports whether a route is for the block and as new as any seen, and takes it if it is newer and genuine.
+func (s *search) believe(shown *wire.Route) bool {
+	ch := &shown.Charter
+	if ch.Term < s.best.Charter.Term || !ch.Prefix.Contains(s.block) {
+		return false
+	}
+	if ch.Term == s.best.Charter.Term && s.best.changes == len(s.verifier.Successions()) {
+		return ch.Hash() == s.best.hash
+	}
+	r, err := s.Learn(shown)
+	if err != nil {
+		return false
+	}
+	if r.Charter.Term > s.best.Charter.Term {
+		s.vouched, s.voters = 0, nil
+	}
+	s.best = r
+	return true
+}
+
+// wouldKnow reports whether a node would know if the best route had a successor.
+// A former member would not: it goes on showing the charter that unseated it.
+func (s *search) wouldKnow(id proof.Key) bool {
+	return s.best.Charter.Seat(id) >= 0 || s.verifier.Council().Seat(id) >= 0
+}
+
+// follow takes somebody's word on who the members are in a term. It asks
+// those who could show a newer charter than we have, or be at a better address.
+func (s *search) follow(members []proof.Contact, term proof.Term) {
+	for seat, member := range members {
+		p := s.place(member)
+		p.votes++
+		i := s.best.Charter.Seat(member.ID)
+		moved := i >= 0 && !slices.Equal(member.Addrs, s.best.Addrs[i])
+		if moved || term > s.best.Charter.Term {
+			s.leads = append(s.leads, lead{member, seat})
+			if p.askedAt.IsZero() {
+				s.ask(p)
+			}
+		}
+	}
+}
+
+// likeliest returns the addresses of the best route's members. Addresses prove nothing, so for each
+// it takes those at which the member has answered, or else those that most have given, or else the first given.
+func (s *search) likeliest() wire.MemberAddrs {
+	weight := func(p *place) int {
+		if p.answered {
+			return len(s.places)
+		}
+		return p.votes
+	}
+	addrs := slices.Clone(s.best.Addrs)
+	for i, member := range s.best.Charter.Members {
+		most := 0
+		for _, p := range s.places {
+			if p.ID == member.ID && weight(p) > most {
+				addrs[i], most = p.Addrs, weight(p)
+			}
+		}
+	}
+	return addrs
+}
+
+// rotate starts a list at a point that depends on the block, which spreads searches over it.
+func rotate(contacts []proof.Contact, block proof.BlockID) []proof.Contact {
+	at := int(block[31]) % max(len(contacts), 1)
+	return slices.Concat(contacts[at:], contacts[:at])
+}

@@ -1,0 +1,136 @@
+package quorum_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
+	"lanternpost.org/lanternpost/proof"
+	"lanternpost.org/lanternpost/proof/prooftest"
+)
+
+// A wayfarer is a reader that has met some guides, none of them in the cohort of the block that it wants.
+// A member answers only at its true address, and every answer takes a round trip.
+type wayfarer struct {
+	net            *prooftest.Network
+	former, cohort *prooftest.Cohort
+	block          *proof.Proof
+	memory         quorum.Memory
+	guides         []func() *wire.Located // what the nearest say, and sooner than the rest; nil is silence
+	stewardsAsked  bool
+}
+
+func newWayfarer() *wayfarer {
+	w := &wayfarer{net: prooftest.New(5, 7)}
+	w.former, w.cohort = w.net.Seat(proof.Prefix{}), w.net.Seat(proof.Prefix{})
+	w.block = w.cohort.Commit("atlas", 1, nil)
+	w.memory.Anyone = flow.RTT{Smoothed: farTrip, Least: farTrip}
+	for i := range 20 {
+		w.memory.Guides = append(w.memory.Guides, quorum.Guide{Contact: proof.Contact{ID: proof.Key{byte(i), 1}}, RTT: w.memory.Anyone})
+	}
+	return w
+}
+
+func routeAt(c *prooftest.Cohort, addr string) *wire.Route {
+	return &wire.Route{Charter: c.Charter, Addrs: slices.Repeat(wire.MemberAddrs{{addr}}, len(c.Charter.Members))}
+}
+
+func hints(r *wire.Route) *wire.Located {
+	return &wire.Located{Hints: r.Contacts(), Term: r.Charter.Term}
+}
+
+func (w *wayfarer) answer(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+	_, locating := request.(*wire.Locate)
+	switch guide := to.ID == (proof.Key{to.ID[0], 1}); {
+	case guide && int(to.ID[0]) < len(w.guides):
+		if lie := w.guides[to.ID[0]]; lie != nil {
+			return lie(), farTrip - hop
+		}
+	case guide:
+		return hints(routeAt(w.cohort, "here")), farTrip
+	case slices.Equal(to.Addrs, []string{"invented"}) && !locating:
+		return &wire.Head{Standing: wire.Standing{Term: 99, Open: true}, Revision: proof.Revision{Term: 99, Seq: 1}, Held: true}, hop
+	case w.cohort.Charter.Seat(to.ID) < 0 || !slices.Equal(to.Addrs, []string{"here"}):
+		w.stewardsAsked = w.stewardsAsked || w.net.Genesis.Stewards.Seat(to.ID) >= 0
+	case locating:
+		return &wire.Located{Route: routeAt(w.cohort, "here")}, farTrip
+	default:
+		return serving(w.cohort, w.block, request), farTrip
+	}
+	return nil, rpctest.Never
+}
+
+// read fails unless the read is fresh, takes at most so many round trips, and leaves the right route behind.
+func (w *wayfarer) read(t *testing.T, trips time.Duration) *quorum.Client {
+	t.Helper()
+	client, start := quorum.NewClient(w.net.Verifier(), 8, nil), w.net.Now.Std()
+	client.Recall(&w.memory)
+	link, block := rpctest.NewLink(start, time.Minute, w.answer), w.block.Proposal.Block()
+	// The members of this script send their proof with the head, whether or not they are asked to.
+	got, err := client.Read(link, quorum.Read{Block: block, Have: &wire.Copy{Proof: *w.block}})
+	if took := link.Now().Sub(start); err != nil || !got.Fresh || took > trips*farTrip || w.stewardsAsked {
+		t.Fatalf("the read took %v, want %d round trips; fresh %v, stewards asked %v, error %v", took, trips, got.Fresh, w.stewardsAsked, err)
+	}
+	if route := client.Known(block); !slices.EqualFunc(route.Addrs, routeAt(w.cohort, "here").Addrs, slices.Equal) {
+		t.Errorf("it keeps the addresses %v", route.Addrs)
+	}
+	return client
+}
+
+func TestAReadWithNoRouteOrAnOldOneTakesTwoRoundTripsWhileOneGuideInFiveIsHonest(t *testing.T) {
+	w := newWayfarer()
+	invented := hints(routeAt(w.net.Seat(proof.Prefix{}), "invented"))
+	faults := map[string]func() *wire.Located{
+		"dead":                                nil,
+		"empty":                               func() *wire.Located { return new(wire.Located) },
+		"invented peers":                      func() *wire.Located { return invented },
+		"false addresses":                     func() *wire.Located { return hints(routeAt(w.cohort, "nowhere")) },
+		"a true charter with false addresses": func() *wire.Located { return &wire.Located{Route: routeAt(w.cohort, "nowhere")} },
+		"an old charter":                      func() *wire.Located { return &wire.Located{Route: routeAt(w.former, "gone")} },
+	}
+	routes := map[string][]wire.Route{
+		"no route": nil, "members replaced": {*routeAt(w.former, "gone")}, "members moved": {*routeAt(w.cohort, "gone")},
+	}
+	for route := range routes {
+		for fault := range faults {
+			for _, bad := range []int{1, 4} {
+				t.Run(fmt.Sprintf("%s, %d guides with %s", route, bad, fault), func(t *testing.T) {
+					w.memory.Routes, w.guides = routes[route], slices.Repeat([]func() *wire.Located{faults[fault]}, bad)
+					w.read(t, 2)
+				})
+			}
+		}
+	}
+}
+
+func TestAskingTheWayDoesNotHoldUpAReaderWhoseRouteIsGood(t *testing.T) {
+	w := newWayfarer()
+	w.memory.Routes, w.guides = []wire.Route{*routeAt(w.cohort, "here")}, make([]func() *wire.Located, 20)
+	w.read(t, 1)
+}
+
+func TestGuidesThatHaveGoneCostOnlyTheFirstVisit(t *testing.T) {
+	w := newWayfarer()
+	w.guides = make([]func() *wire.Located, 10)
+	w.memory = *w.read(t, 5).Remember()
+	w.memory.Routes = nil
+	w.read(t, 2)
+}
+
+func TestAClientKeepsAtMost100KB(t *testing.T) {
+	net := prooftest.New(5, 7)
+	client := quorum.NewClient(net.Verifier(), 1024, nil)
+	for i := range 128 {
+		_, _ = client.Learn(routeAt(net.Seat(proof.BlockID{byte(i)}.Prefix(8)), "/ip4/203.0.113.200/tcp/4001"))
+	}
+	file, kept := codec.Encode(client.Remember()), new(quorum.Memory)
+	if err := codec.Decode(file, kept); err != nil || len(file) > 100_000 || len(kept.Guides) < 50 || len(kept.Routes) < 50 {
+		t.Errorf("it keeps %d guides and %d routes in %d bytes: %v", len(kept.Guides), len(kept.Routes), len(file), err)
+	}
+}
