@@ -158,11 +158,11 @@ func (p *Peer) assemble(invitation *record.Token) {
 		Verifier: p.verifier, Store: p.store, Directory: p.directory, Findings: p.findings.Book, Caller: p.caller, Log: c.Log,
 		Uptime: uptime.Now, Now: time.Now, Date: c.Now, Pacer: p.pacer, Budget: p.budget, HoldVote: p.holdVote,
 		SaveRoutes: func(routes []wire.Route, saved *directory.Saved) error {
-			return routefile.Save(home.RoutesPath(c.Dir), p.verifier, &savedRoutes{routes, *saved})
+			return routefile.Save(home.DirectoryPath(c.Dir), p.verifier, &savedRoutes{routes, *saved})
 		},
 	})
 	p.member, p.repairer, p.agent = p.protocol.Member, p.protocol.Repairer, p.protocol.Agent
-	if saved := new(savedRoutes); routefile.Load(home.RoutesPath(c.Dir), p.verifier, saved) {
+	if saved := new(savedRoutes); routefile.Load(home.DirectoryPath(c.Dir), p.verifier, saved) {
 		p.agent.Restore(saved.routes, &saved.directory)
 	}
 	p.hot = p.newHot()

@@ -58,6 +58,7 @@ type grammar struct {
 
 	Key    keyCommand     `cmd:"" group:"Forming a network" ignores:"collection" help:"Show a home's id, making its key if it has none."`
 	Found  genesisCommand `cmd:"" group:"Forming a network" ignores:"genesis,collection" name:"genesis" help:"Write the genesis file of a new network."`
+	Reseed reseedCommand  `cmd:"" group:"Forming a network" ignores:"collection" help:"Write the genesis again, with peers that answer now as its seeds."`
 	Invite inviteCommand  `cmd:"" group:"Forming a network" ignores:"collection" help:"Make an invitation."`
 	Join   joinCommand    `cmd:"" group:"Forming a network" ignores:"collection" help:"Join a network by invitation, and run as its peer."`
 	Leave  leaveCommand   `cmd:"" group:"Forming a network" ignores:"genesis,collection" help:"Have a running peer hand its data over and stop."`

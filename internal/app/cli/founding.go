@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
-	"strings"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/durable"
@@ -43,9 +42,9 @@ func (*keyCommand) Run(g *globals) error {
 
 type genesisCommand struct {
 	councilFlag
+	seedsFlag
 	Output        string      `short:"o" default:"genesis.json" placeholder:"FILE" help:"The file to write, which must not exist."`
 	Name          string      `default:"lanternpost" help:"The network's name."`
-	Seeds         []string    `name:"seed" sep:"none" placeholder:"ID,HOST:PORT" help:"A peer that new readers may ask the way. May be repeated."`
 	Inviters      []proof.Key `name:"inviter" placeholder:"ID" help:"Who may invite peers and collections, until the stewards vote otherwise. By default, this home."`
 	CohortSize    int         `default:"7" help:"The peers that keep each block."`
 	Threshold     int         `default:"5" help:"How many of them must sign a write."`
@@ -94,15 +93,8 @@ func (cmd *genesisCommand) genesis() (*proof.Genesis, error) {
 	if cmd.Timing == "local" {
 		g.Timing = proof.LocalTiming()
 	}
-	for _, text := range cmd.Seeds {
-		id, addr, _ := strings.Cut(text, ",")
-		contact, err := parseContact(id, addr)
-		if err != nil {
-			return nil, badInput("--seed %q: %w", text, err)
-		}
-		g.Seeds = append(g.Seeds, contact)
-	}
-	return g, nil
+	g.Seeds, err = cmd.contacts()
+	return g, err
 }
 
 func parseContact(id, addr string) (c proof.Contact, err error) {

@@ -37,9 +37,10 @@ const (
 type Config struct {
 	// Client returns the gateway's client for a collection.
 	Client    func(collection proof.Key) (*client.Client, error)
-	Token     string        // what a write must present
-	Timeout   time.Duration // of one whole call to the network; zero bounds only its time without progress
-	Dashboard http.Handler  // takes the paths that the gateway does not
+	Genesis   func() *proof.Genesis // with seeds that answer, for new readers
+	Token     string                // what a write must present
+	Timeout   time.Duration         // of one whole call to the network; zero bounds only its time without progress
+	Dashboard http.Handler          // takes the paths that the gateway does not
 	Metrics   *prometheus.Registry
 	Log       *slog.Logger
 }
@@ -54,6 +55,10 @@ func New(c Config) http.Handler {
 	files := measure("files", g.stored(g.file))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /genesis.json", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		_, _ = w.Write(c.Genesis().File())
+	})
 	mux.Handle("GET /", c.Dashboard)
 
 	// These two go round the mux, which would tidy the slashes and dots in a name.

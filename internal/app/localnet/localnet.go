@@ -29,7 +29,7 @@ import (
 )
 
 const (
-	maxSeeds  = 8
+	maxSeeds  = 32
 	stopGrace = 5 * time.Second
 )
 

@@ -79,6 +79,21 @@ func (n *Node) Start() error {
 	return nil
 }
 
+// Move gives a peer that is not running another address on this machine, from its next start on.
+func (n *Node) Move() (err error) {
+	n.bed.mu.Lock()
+	listen, err := n.bed.ports.Take()
+	n.bed.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.Addrs, err = transport.Multiaddrs(listen)
+	n.place.Listen, n.spec.Listen = listen, n.Addrs
+	return err
+}
+
 // furnish makes the node's folder, and settles how it starts.
 func (n *Node) furnish() (err error) {
 	n.spec.Role, n.spec.Listen, n.spec.Consensus = n.Role, n.Addrs, n.place.Consensus

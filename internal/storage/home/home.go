@@ -54,16 +54,17 @@ const (
 	minTokenBytes = 16
 )
 
-func IdentityPath(dir string) string { return filepath.Join(dir, "identity.key") }
-func GenesisPath(dir string) string  { return filepath.Join(dir, "genesis.json") }
-func FloorsPath(dir string) string   { return filepath.Join(dir, "floors") }
-func RoutesPath(dir string) string   { return filepath.Join(dir, "routes") }
-func StorePath(dir string) string    { return filepath.Join(dir, "store") }
-func FindingsPath(dir string) string { return filepath.Join(dir, "findings") }
-func LeftPath(dir string) string     { return filepath.Join(dir, "left") }
-func StoreIDPath(dir string) string  { return filepath.Join(dir, "store.id") }
-func MarkPath(dir string) string     { return filepath.Join(dir, "store.mark") }
-func TokenPath(dir string) string    { return filepath.Join(dir, "gateway.token") }
+func IdentityPath(dir string) string  { return filepath.Join(dir, "identity.key") }
+func GenesisPath(dir string) string   { return filepath.Join(dir, "genesis.json") }
+func FloorsPath(dir string) string    { return filepath.Join(dir, "floors") }
+func DirectoryPath(dir string) string { return filepath.Join(dir, "directory") }
+func RoutesPath(dir string) string    { return filepath.Join(dir, "routes") }
+func StorePath(dir string) string     { return filepath.Join(dir, "store") }
+func FindingsPath(dir string) string  { return filepath.Join(dir, "findings") }
+func LeftPath(dir string) string      { return filepath.Join(dir, "left") }
+func StoreIDPath(dir string) string   { return filepath.Join(dir, "store.id") }
+func MarkPath(dir string) string      { return filepath.Join(dir, "store.mark") }
+func TokenPath(dir string) string     { return filepath.Join(dir, "gateway.token") }
 
 // Identity returns the secret of a home, making one if it has never had one.
 func Identity(dir string) (proof.Secret, error) {

@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/durable"
+	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/proof"
+)
+
+type seedsFlag struct {
+	Seeds []string `name:"seed" sep:"none" placeholder:"ID,HOST:PORT" help:"A peer that may be asked the way. May be repeated."`
+}
+
+func (f seedsFlag) contacts() (seeds []proof.Contact, err error) {
+	for _, text := range f.Seeds {
+		id, addr, _ := strings.Cut(text, ",")
+		contact, err := parseContact(id, addr)
+		if err != nil {
+			return nil, badInput("--seed %q: %w", text, err)
+		}
+		seeds = append(seeds, contact)
+	}
+	return seeds, nil
+}
+
+type reseedCommand struct {
+	Output string `short:"o" placeholder:"FILE" help:"Where to write the genesis. By default, it replaces the home's own."`
+	seedsFlag
+}
+
+func (cmd *reseedCommand) Run(ctx context.Context, g *globals) (err error) {
+	given, err := cmd.contacts()
+	if err != nil {
+		return err
+	}
+	dir, genesis, err := g.openHome()
+	if err != nil {
+		return err
+	}
+	genesis.Seeds = slices.Concat(given, genesis.Seeds)
+	network, err := client.Dial(client.Config{Genesis: genesis, RouteCache: home.RoutesPath(dir)})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, network.Close()) }()
+	ctx, cancel := g.bound(ctx)
+	defer cancel()
+	if err := network.Explore(ctx); err != nil {
+		return err
+	}
+	genesis, path := network.Reseeded(), cmd.Output
+	if path == "" {
+		path = home.GenesisPath(dir)
+	}
+	if err := durable.WriteFile(path, genesis.File(), 0o644); err != nil {
+		return err
+	}
+	return g.print(map[string]any{"genesis": path, "seeds": len(genesis.Seeds)}, "wrote %s with %d seeds", path, len(genesis.Seeds))
+}
