@@ -78,7 +78,8 @@ func (m *Status) Code(c *codec.Coder) {
 
 // A Backlog is the repair that a peer has before it, and how fast that goes.
 type Backlog struct {
-	Copies    uint64 // proven revisions whose bytes it lacks
+	Copies    uint64 // proven revisions whose bytes it lacks, in its seats
+	Deferred  uint64 // those of them in seats where it stands in for a member that is expected back
 	Stuck     uint64 // those of them that nobody served when last asked
 	PerMinute uint64 // copies repaired lately
 	Repaired  uint64 // copies repaired since the peer started
@@ -86,7 +87,7 @@ type Backlog struct {
 }
 
 func (b *Backlog) Code(c *codec.Coder) {
-	for _, n := range []*uint64{&b.Copies, &b.Stuck, &b.PerMinute, &b.Repaired, &b.Moved} {
+	for _, n := range []*uint64{&b.Copies, &b.Deferred, &b.Stuck, &b.PerMinute, &b.Repaired, &b.Moved} {
 		codec.Uint(c, n)
 	}
 }

@@ -105,6 +105,9 @@ type SeatLease struct {
 	// record.Readiness. A peer repeats its report until this shows it.
 	Progress record.Progress
 
+	// Bare has a bit for each member that stands in for one who is expected back, and so does not fetch the older bytes.
+	Bare uint16
+
 	// Addrs stands for the members' addresses. A member whose route has others fetches it again.
 	Addrs AddrsDigest
 }
@@ -114,6 +117,7 @@ func (s *SeatLease) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Term)
 	c.Bool(&s.Leased)
 	s.Progress.Code(c)
+	codec.Uint(c, &s.Bare)
 	c.Fixed(s.Addrs[:])
 }
 

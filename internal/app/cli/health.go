@@ -121,13 +121,14 @@ func (*statusCommand) Run(ctx context.Context, g *globals) error {
 }
 
 func outlook(s *client.Status) string {
-	backlog := fmt.Sprintf("%d copies%s", s.Backlog, also(int(s.Stuck), `that nobody serves (see "lanternpost findings")`))
+	backlog := fmt.Sprintf("%d copies%s%s", s.Backlog, also(int(s.Stuck), `that nobody serves (see "lanternpost findings")`),
+		also(int(s.Deferred), "that are with members who are expected back"))
 	switch {
 	case s.Backlog == 0 && s.State == client.Damaged:
 		return "none that is known; repair cannot count what no member knows of"
 	case s.Backlog == 0:
 		return "none"
-	case s.Backlog == s.Stuck:
+	case s.UnderWay() == 0:
 		return backlog
 	case s.Seconds == nil:
 		return backlog + "; too early to say how long: most have only just begun, or wait for a peer or a spare"

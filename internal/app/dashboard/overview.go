@@ -116,6 +116,8 @@ func outlook(s *client.Status) string {
 		return "nothing to repair"
 	case s.Backlog == s.Stuck:
 		return "nobody serves them"
+	case s.UnderWay() == 0:
+		return "waiting for members who are expected back"
 	case s.Seconds == nil:
 		return "just begun, or waiting for a peer or a spare"
 	}

@@ -100,9 +100,11 @@ func New(c Config) *Peer {
 	p.Repairer = repair.New(repair.Config{
 		Self: id, Store: c.Store, Verifier: c.Verifier, Seats: p.Member, Findings: c.Findings,
 		Pacer: c.Pacer, Budget: c.Budget, Now: c.Now, Date: c.Date, Rand: c.Rand, Log: c.Log,
+		Bare:   p.Agent.Bare,
 		Locate: p.locate, Stamp: p.stamp, Accuse: p.Agent.Accuse, ReportFork: p.Agent.ReportFork, File: p.Agent.FileFindings,
 	})
 	p.Member.Accept, p.Member.Bytes = p.Repairer.Accept, p.Repairer.Bytes
+	p.Agent.Filling = p.Repairer.WakeFetch
 	p.Jobs = p.Repairer.Jobs()
 	return p
 }

@@ -47,13 +47,13 @@ func (s *State) hungry(p *peer) bool {
 }
 
 func (s *State) glutted(p *peer) bool {
-	return p.seatable() && (p.Full && p.load > 0 || p.load-2*breadth(s.depth) > s.fairLoad(p))
+	return p.seatable() && (p.Full && len(p.seats) > 0 || p.load-2*breadth(s.depth) > s.fairLoad(p))
 }
 
 // bookTurn gives p a turn to gain or lose a seat, if it needs one. Turns come
 // slowly, so that vacancies, which must move anyway, do most of the balancing.
 func (s *State) bookTurn(p *peer) {
-	if s.hungry(p) || s.glutted(p) || p.returning() {
+	if s.hungry(p) || s.glutted(p) {
 		s.turns.set(p.ID, s.clock.now.Add(s.timing.Handover))
 	}
 }
@@ -76,7 +76,7 @@ func (m move) helps() bool {
 		return !m.to.Full
 	}
 	size := breadth(m.prefix().Len)
-	return m.gain() >= 0 && compareLoad(m.from(), -size, m.to, +size) >= 0
+	return !m.seats[m.i].bare && m.gain() >= 0 && compareLoad(m.from(), -size, m.to, +size) >= 0
 }
 
 // settled reports whether c can change a member for no pressing reason.
@@ -103,22 +103,19 @@ func (m move) better(o move) bool {
 
 func (s *State) carryOut(m move) {
 	seats := slices.Clone(m.seats)
-	seats[m.i] = s.seatFor(m.prefix(), m.to)
+	seats[m.i] = s.pass(m.prefix(), seats[m.i], m.to)
 	s.supersede(m.cohort, s.successor(m.cohort, m.prefix(), seats))
 }
 
-// takeTurn gives p back the seats that it has been away from, or else moves at most one seat to or from it.
+// takeTurn moves at most one seat to or from it.
 func (s *State) takeTurn(p *peer) {
 	var m move
 	var retry bool
 	switch {
-	case p.returning():
-		s.reseat(p)
-		retry = true
 	case s.glutted(p):
 		m, retry = s.findTaker(p)
-	case s.hungry(p) && s.justSeated(p):
-		retry = true // vacancies are feeding it, and they cost no extra move
+	case s.hungry(p) && s.amidVacancies(p):
+		retry = true
 	case s.hungry(p):
 		m, retry = s.findSeat(p)
 	default:
@@ -133,45 +130,10 @@ func (s *State) takeTurn(p *peer) {
 	s.bookTurn(p)
 }
 
-// justSeated reports whether p has been given a seat within the last Handover.
-func (s *State) justSeated(p *peer) bool {
-	return slices.ContainsFunc(p.seats, func(c *cohort) bool {
-		return c.seats[c.charter.Seat(p.ID)].since.Add(s.timing.Handover) > s.clock.now
-	})
-}
-
-// A vacated seat is one that a peer lost by being away: the i'th in the cohort at a point.
-type vacated struct {
-	at point
-	i  int
-}
-
-// welcomeBack gives a peer that has returned a turn at once, to take back its seats. After a
-// WriteOff they are no longer its own. It also forfeits them by returning again too soon, so
-// that by coming and going it moves no more seats on average than any peer may: one in a Handover.
-func (s *State) welcomeBack(p *peer) {
-	if p.vacatedAt.Add(s.timing.WriteOff) <= s.clock.now || p.restedAt > s.clock.now {
-		p.vacated = nil
-	}
-	if len(p.vacated) > 0 {
-		p.restedAt = s.clock.now.Add(s.timing.Handover * proof.Duration(len(p.vacated)))
-		s.turns.set(p.ID, s.clock.now)
-	}
-}
-
-// reseat gives a peer that has returned the seats that it vacated, whose bytes it is likely still
-// to have, wherever it is still a candidate. A cohort that has not settled waits for another turn.
-func (s *State) reseat(p *peer) {
-	p.vacated = slices.DeleteFunc(p.vacated, func(v vacated) (done bool) {
-		m := move{s.cohortAt(v.at), v.i, p}
-		if p.Full || holds(m.seats, p) || m.gain() < 0 || !slices.Contains(s.candidates(m.prefix()), p) {
-			return true
-		}
-		if done = s.settled(m.cohort); done {
-			s.carryOut(m)
-		}
-		return done
-	})
+// amidVacancies reports whether any cohort of which p is a candidate has had a vacancy within a Release.
+// More are then likely, and since each goes to the least loaded candidate, p gets its share at no cost in bytes.
+func (s *State) amidVacancies(p *peer) bool {
+	return slices.ContainsFunc(s.candidacies(p), func(c *cohort) bool { return c.vacancyAt.Add(s.timing.Release) > s.clock.now })
 }
 
 // findSeat returns the best move to p, if any, and whether another look soon could find more.

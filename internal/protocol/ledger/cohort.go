@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -24,6 +25,9 @@ type cohort struct {
 	writtenOffTo proof.Term // the end of the last gap that was written off, which a later gap covers while it is open
 	moved        bool       // a member is new since then
 	settles      proof.Time // when the newest member will have had time to copy the bytes
+	vacancyAt    proof.Time // when a seat last fell to a new holder for want of its old one
+
+	addrs wire.AddrsDigest // of its members, which every heartbeat asks for
 
 	need need   // for new members in place of lost ones, at its worst in this term
 	turn uptime // when it may have them
@@ -32,7 +36,9 @@ type cohort struct {
 type seat struct {
 	*peer
 	since, until proof.Time // its tenure; a founder's has no beginning
-	forced       bool       // its last holder was lost
+	forced       bool       // its last holder was lost, or has had it back
+	bare         bool       // its member is a stand-in, which fetches no bytes
+	line         []holder   // who has copied its bytes; never changed in place
 }
 
 func (c *cohort) prefix() proof.Prefix { return c.charter.Prefix }
@@ -139,13 +145,14 @@ func (s *State) successor(c *cohort, prefix proof.Prefix, seats []seat) *cohort 
 	next := &cohort{
 		charter:      s.draft(prefix, seats),
 		past:         append([]*Charter{old}, c.past...),
-		seats:        seats,
+		seats:        slices.Clone(seats),
 		search:       c.search,
 		abandoned:    c.abandoned,
 		writtenOffTo: c.writtenOffTo,
 		stall:        c.stall,
 		moved:        c.moved || slices.ContainsFunc(seats, func(st seat) bool { return !holds(c.seats, st.peer) }),
 		settles:      c.settles,
+		vacancyAt:    c.vacancyAt,
 	}
 	next.stall.set(false, s.clock.up)
 	next.charter.Previous, next.charter.Since, next.charter.Gap = old.Hash(), old.Since, old.Gap
@@ -179,12 +186,12 @@ func (s *State) supersede(c *cohort, successors ...*cohort) {
 		next.past = needed[:min(len(needed), record.MaxPast)]
 		s.issue(next)
 	}
-	for i, st := range c.seats {
+	for _, st := range c.seats {
 		if holds(successors[0].seats, st.peer) {
 			continue
 		}
-		if v := (vacated{c.prefix().Bits, i}); !st.seatable() && !slices.Contains(st.vacated, v) {
-			st.vacated, st.vacatedAt = append(st.vacated, v), s.clock.now
+		if !slices.Contains(st.vacated, c.prefix()) {
+			st.vacated = append(st.vacated, c.prefix())
 		}
 		s.bookTurn(st.peer)
 	}
@@ -192,6 +199,7 @@ func (s *State) supersede(c *cohort, successors ...*cohort) {
 
 func (s *State) issue(c *cohort) {
 	s.install(c)
+	s.fill(c)
 	s.outcome.Charters = append(s.outcome.Charters, c.charter)
 	s.wake(c)
 }
@@ -200,9 +208,18 @@ func (s *State) issue(c *cohort) {
 func (s *State) install(c *cohort) {
 	s.cohorts[c.prefix()] = c
 	s.tally(c, +1)
+	c.digestAddrs()
 	for _, st := range c.seats {
 		st.seats = slices.Insert(st.seats, st.place(c), c)
 	}
+}
+
+func (c *cohort) digestAddrs() {
+	addrs := make(wire.MemberAddrs, len(c.seats))
+	for i, st := range c.seats {
+		addrs[i] = st.Addrs
+	}
+	c.addrs = addrs.Digest()
 }
 
 func (s *State) remove(c *cohort) {
@@ -222,7 +239,9 @@ func (s *State) tally(c *cohort, sign int) {
 		s.history.use(ch.Term, sign)
 	}
 	for _, st := range c.seats {
-		st.load += sign * breadth(c.prefix().Len)
+		if !st.bare {
+			st.load += sign * breadth(c.prefix().Len)
+		}
 	}
 	if !c.isReady() {
 		s.unready += sign

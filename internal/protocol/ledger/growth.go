@@ -83,6 +83,7 @@ func (s *State) found() {
 		seats := make([]seat, s.genesis.CohortSize)
 		for i := range seats {
 			seats[i] = s.seatFor(prefix, s.heir(prefix, seats, i))
+			seats[i].line = []holder{{id: seats[i].ID, until: seats[i].until}}
 			seats[i].since = 0 // there is nothing to copy
 		}
 		s.issue(&cohort{charter: s.draft(prefix, seats), seats: seats, readyAt: s.clock.up})

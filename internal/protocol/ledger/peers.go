@@ -29,17 +29,18 @@ type peer struct {
 	round   uint64     // of the beacon, from whose seed its lot comes
 	lot     proof.Hash // which fixes its points on the ring; zero until that round
 
-	seats     []*cohort  // in order of prefix
-	load      int        // the sum of their breadths
-	vacated   []vacated  // until it has them back
-	vacatedAt proof.Time // when it lost the last of those
-	restedAt  proof.Time // before which it cannot return to its seats again
+	seats []*cohort // in order of prefix
+	load  int       // the sum of the breadths of those that are not bare
+
+	away        absences
+	vacated     []proof.Prefix // where it may have a place in a seat's line
+	forfeitedAt proof.Time     // it has no claim to seats that it had left by then
+	restedAt    proof.Time     // before which it cannot leave and have its seats back again
 }
 
-func (p *peer) live() bool      { return p.Presence == record.Live }
-func (p *peer) hasLot() bool    { return p.lot != proof.Hash{} }
-func (p *peer) seatable() bool  { return p.live() && !p.Leaving && p.hasLot() }
-func (p *peer) returning() bool { return p.seatable() && len(p.vacated) > 0 }
+func (p *peer) live() bool     { return p.Presence == record.Live }
+func (p *peer) hasLot() bool   { return p.lot != proof.Hash{} }
+func (p *peer) seatable() bool { return p.live() && !p.Leaving && p.hasLot() }
 
 // admitted returns the peer that sent a transaction.
 func (s *State) admitted(id proof.Key) (*peer, error) {
@@ -156,7 +157,7 @@ func (s *State) Needs(id proof.Key) bool {
 
 // update runs edit on p, and brings up to date all that depends on p.
 func (s *State) update(p *peer, edit func()) {
-	was := p.seatable()
+	was, before := p.seatable(), p.Peer
 	s.count(p, -1)
 	edit()
 	p.changed = s.history.epochs
@@ -170,15 +171,16 @@ func (s *State) update(p *peer, edit func()) {
 			}
 		}
 		s.pool.add(p)
-		s.welcomeBack(p)
 	case was && !is:
 		s.pool.remove(p)
 	}
 	if p.Presence != record.Silent {
 		s.silences.cancel(p.ID)
 	}
+	s.notePresence(p, before)
 	s.bookTurn(p)
 	for _, c := range p.seats {
+		c.digestAddrs()
 		s.wake(c)
 	}
 }

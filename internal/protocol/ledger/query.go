@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"lanternpost.org/lanternpost/internal/protocol/directory"
+	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -63,6 +64,33 @@ func (s *State) Seats(id proof.Key) []*Charter {
 	return charters
 }
 
+// Leases returns what a heartbeat tells a peer of its seats, in order of prefix.
+// Those are leased whose charters name its voting key and have not expired by a date.
+func (s *State) Leases(id, votingKey proof.Key, date proof.Time) []wire.SeatLease {
+	p := s.peers[id]
+	if p == nil {
+		return nil
+	}
+	leases := make([]wire.SeatLease, min(len(p.seats), wire.MaxLeases))
+	for k := range leases {
+		c, i, bare := p.seats[k], 0, uint16(0)
+		for j := range c.seats {
+			if c.seats[j].peer == p {
+				i = j
+			}
+			if c.seats[j].bare {
+				bare |= 1 << j
+			}
+		}
+		leases[k] = wire.SeatLease{
+			Prefix: c.prefix(), Term: c.charter.Term, Addrs: c.addrs, Bare: bare,
+			Leased:   c.charter.Members[i].VotingKey == votingKey && date < c.charter.Expires,
+			Progress: c.progress(i),
+		}
+	}
+	return leases
+}
+
 // Cohort returns the current charter for a block, or nil before the first.
 func (s *State) Cohort(block proof.BlockID) *Charter {
 	if c := s.cohortOf(block); c != nil {
@@ -86,7 +114,11 @@ func (s *State) Reported(prefix proof.Prefix, id proof.Key) record.Progress {
 	if c == nil || c.charter.Seat(id) < 0 {
 		return record.TakingOver
 	}
-	switch bit := uint16(1) << c.charter.Seat(id); {
+	return c.progress(c.charter.Seat(id))
+}
+
+func (c *cohort) progress(member int) record.Progress {
+	switch bit := uint16(1) << member; {
 	case c.whole&bit != 0:
 		return record.Whole
 	case c.exhausted&bit != 0:

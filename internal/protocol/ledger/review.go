@@ -42,6 +42,7 @@ type review struct {
 func (s *State) review(c *cohort) {
 	s.waits.cancel(c.prefix())
 	s.dates.cancel(c.prefix())
+	s.fill(c)
 	r := review{State: s, cohort: c, seats: slices.Clone(c.seats)}
 	r.able = bits.OnesCount16(c.present()) >= s.genesis.Threshold
 	c.stall.set(r.able && !c.isReady(), s.clock.up)
@@ -50,7 +51,8 @@ func (s *State) review(c *cohort) {
 		r.bookFirstReview()
 		return
 	}
-	replaced := r.replaceLost() && r.hasTurn()
+	returned := r.giveBack()
+	replaced := r.replaceLost() && r.hasTurn() || returned
 	if countLive(r.seats) < s.genesis.Threshold {
 		return // until a member returns or a peer joins
 	}
@@ -129,7 +131,7 @@ func (r *review) replaceLost() (replaced bool) {
 			continue
 		}
 		if p := r.heir(r.prefix(), r.seats, i); p != nil {
-			r.seats[i], replaced = r.seatFor(r.prefix(), p), true
+			r.seats[i], replaced = r.pass(r.prefix(), st, p), true
 			r.seats[i].forced = true
 		}
 	}
@@ -253,7 +255,7 @@ func (r *review) rotate() bool {
 		}
 		p := r.heir(r.prefix(), r.seats, i)
 		if p != nil && (st.Leaving || !p.Full && clashes(r.seats, i, p) <= clashes(r.seats, i, st.peer)) {
-			r.seats[i] = r.seatFor(r.prefix(), p)
+			r.seats[i] = r.pass(r.prefix(), st, p)
 			return true
 		}
 		if !st.Leaving { // nobody else is as fit, so it serves again
@@ -273,7 +275,7 @@ func (r *review) canSpare(i int) bool {
 	settled := 0
 	for j, st := range r.seats {
 		switch {
-		case j == i:
+		case j == i, st.bare:
 		case r.reached(st.since.Add(r.timing.Handover)):
 			settled++
 		case !st.forced:

@@ -80,8 +80,8 @@ func clashes(seats []seat, i int, p *peer) (n int) {
 	return n
 }
 
-// heir chooses a peer for the i'th seat: the least loaded candidate of another
-// operator. It returns nil only if every peer of the pool is a member already.
+// heir chooses a peer for the i'th seat: a candidate of another operator that still has the
+// cohort's bytes, or else the least loaded. It returns nil only if every peer of the pool is a member already.
 func (s *State) heir(prefix proof.Prefix, seats []seat, i int) (best *peer) {
 	size, bestFlaws := breadth(prefix.Len), 0
 	for _, p := range s.candidates(prefix) {
@@ -95,6 +95,9 @@ func (s *State) heir(prefix proof.Prefix, seats []seat, i int) (best *peer) {
 		}
 		if p.Full {
 			flaws = proof.MaxSigners + 1
+		}
+		if flaws *= 2; !s.keepsCopies(seats, p) {
+			flaws++
 		}
 		if best == nil || cmp.Or(cmp.Compare(flaws, bestFlaws), compareLoad(p, size, best, size)) < 0 {
 			best, bestFlaws = p, flaws

@@ -142,9 +142,6 @@ func (im *image) indexPeers() error {
 		if im.peers[p.ID] != nil {
 			return fmt.Errorf("peer %s is listed twice", p.ID.Short())
 		}
-		if slices.ContainsFunc(p.vacated, func(v vacated) bool { return v.i >= im.genesis.CohortSize || len(im.seated) == 0 }) {
-			return fmt.Errorf("peer %s has vacated a seat that does not exist", p.ID.Short())
-		}
 		im.peers[p.ID] = p
 		im.byID.add(p)
 		im.count(p, +1)
@@ -239,11 +236,11 @@ func (p *peer) Code(c *codec.Coder) {
 	codec.Uint(c, &p.granted)
 	codec.Uint(c, &p.round)
 	p.lot.Code(c)
-	codec.ListFunc(c, &p.vacated, unlimited, func(v *vacated) {
-		codec.Uint(c, &v.at)
-		codec.Uint(c, &v.i)
-	})
-	codec.Uint(c, &p.vacatedAt)
+	codec.Uint(c, &p.away.began)
+	codec.Uint(c, &p.away.longest)
+	codec.Uint(c, &p.away.longestAt)
+	codec.List(c, &p.vacated, unlimited)
+	codec.Uint(c, &p.forfeitedAt)
 	codec.Uint(c, &p.restedAt)
 	codec.Uint(c, &p.changed)
 	codec.ListFunc(c, &p.convictions, proof.MaxSigners, func(cv *conviction) {
@@ -263,6 +260,12 @@ func (co *cohort) Code(c *codec.Coder) {
 		codec.Uint(c, &st.since)
 		codec.Uint(c, &st.until)
 		c.Bool(&st.forced)
+		c.Bool(&st.bare)
+		codec.ListFunc(c, &st.line, maxLine, func(h *holder) {
+			h.id.Code(c)
+			codec.Uint(c, &h.until)
+			codec.Uint(c, &h.left)
+		})
 	})
 	codec.Uint(c, &co.ready)
 	codec.Uint(c, &co.whole)
@@ -274,6 +277,7 @@ func (co *cohort) Code(c *codec.Coder) {
 	co.stall.Code(c)
 	c.Bool(&co.moved)
 	codec.Uint(c, &co.settles)
+	codec.Uint(c, &co.vacancyAt)
 	codec.Uint(c, &co.need)
 	codec.Uint(c, &co.turn)
 }

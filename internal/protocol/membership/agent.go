@@ -44,6 +44,8 @@ type Config struct {
 	SaveRoutes func([]wire.Route, *directory.Saved) error
 	// Moved is called when the peer has taken up a seat, or lost one.
 	Moved func(ch *proof.Charter)
+	// Filling, if set, is called when [Agent.Bare] may have changed.
+	Filling func()
 	// TookOver, if set, is called after each attempt at a handover that leaves the peer ready.
 	TookOver func(ch *proof.Charter, whole bool)
 }
@@ -56,6 +58,7 @@ type Agent struct {
 	opened   wire.StoreMark // how far the store had got when the peer started; see openedAt
 	registry registry
 	spent    spentLists
+	bare     bareSeats
 	rand     *rand.Rand // for the heartbeats alone, to keep peers out of step
 	nudged   rpc.Signal
 	readied  rpc.Signal
@@ -239,6 +242,7 @@ func (a *Agent) heed(task rpc.Task, b *beat) (settled bool) {
 		}
 	}
 	a.checkStore(b)
+	a.heedBare(b)
 	if a.departing.Load() {
 		a.depart(task, b)
 		a.heedSeats(task, b)

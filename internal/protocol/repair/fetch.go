@@ -75,6 +75,9 @@ func (r *Repairer) mostUrgentSweep() (best *sweep, wait time.Duration, err error
 	sweeps, stuck := make(map[proof.Prefix]*sweep), 0
 	for _, route := range r.cfg.Seats.Routes() {
 		prefix := route.Charter.Prefix
+		if r.cfg.Bare(prefix, r.cfg.Self) {
+			continue
+		}
 		first, err := r.cfg.Store.Wanted(before(prefix), 1)
 		if err != nil {
 			return nil, 0, err

@@ -65,6 +65,8 @@ type Config struct {
 
 	// The rest is optional.
 
+	// Bare reports whether a member stands in for one that is expected back, and so fetches no bytes for a seat.
+	Bare func(prefix proof.Prefix, member proof.Key) bool
 	// Accuse asks the stewards to audit a peer for a revision. It must not block.
 	Accuse func(peer proof.Key, p *proof.Proof)
 	// ReportFork shows the stewards both sides of a fork. It must not block.
@@ -81,6 +83,9 @@ type Config struct {
 }
 
 func (c *Config) fillDefaults() {
+	if c.Bare == nil {
+		c.Bare = func(proof.Prefix, proof.Key) bool { return false }
+	}
 	if c.Accuse == nil {
 		c.Accuse = func(proof.Key, *proof.Proof) {}
 	}

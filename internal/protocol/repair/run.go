@@ -36,6 +36,9 @@ func (r *Repairer) Wake() {
 	r.releaseAlarm.ring()
 }
 
+// WakeFetch says that a seat may no longer be bare.
+func (r *Repairer) WakeFetch() { r.fetchAlarm.ring() }
+
 // A Job is one kind of background work, done in rounds.
 type Job struct {
 	Name string

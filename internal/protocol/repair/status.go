@@ -2,11 +2,13 @@ package repair
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
 )
 
 const (
@@ -24,6 +26,33 @@ type progress struct {
 	total     uint64
 	lately    float64   // copies, each fading with its age
 	began, at time.Time // the first and last copy of this run
+	idle      idleCount
+}
+
+// An idleCount is of the revisions that lack their bytes, and that the peer is not going to fetch.
+type idleCount struct {
+	strays, deferred uint64 // outside its seats, and in those that are bare
+	wanted, alarms   uint64 // how things stood when they were counted
+}
+
+// countIdle walks through the wanted revisions, and steps over each seat that is being filled.
+func (r *Repairer) countIdle(n *idleCount) {
+	routes := r.cfg.Seats.Routes()
+	for after, more := (proof.Ref{}), n.wanted > 0; more; {
+		page, _ := r.cfg.Store.Wanted(after, wire.MaxHoldings)
+		more = len(page) == wire.MaxHoldings
+		for _, e := range page {
+			after = e.Ref
+			if i := slices.IndexFunc(routes, func(route *wire.Route) bool { return route.Charter.Prefix.Contains(e.Block) }); i < 0 {
+				n.strays++
+			} else if prefix := routes[i].Charter.Prefix; r.cfg.Bare(prefix, r.cfg.Self) {
+				n.deferred++
+			} else {
+				after, more = beyond(prefix), true
+				break
+			}
+		}
+	}
 }
 
 func (p *progress) repaired(now time.Time) {
@@ -54,9 +83,16 @@ func (r *Repairer) Backlog() wire.Backlog {
 	p, wanted := &r.progress, uint64(r.cfg.Store.Usage().Wanted)
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if alarms := r.fetchAlarm.rings.Load(); p.idle.wanted != wanted || p.idle.alarms != alarms {
+		p.idle = idleCount{wanted: wanted, alarms: alarms}
+		r.countIdle(&p.idle)
+	}
+	wanted -= min(p.idle.strays, wanted)
+	deferred := min(p.idle.deferred, wanted)
 	return wire.Backlog{
 		Copies:    wanted,
-		Stuck:     min(p.stuck.Load(), wanted),
+		Deferred:  deferred,
+		Stuck:     min(p.stuck.Load(), wanted-deferred),
 		PerMinute: p.perMinute(r.cfg.Now()),
 		Repaired:  p.total,
 		Moved:     p.moved.Load(),

@@ -104,15 +104,11 @@ func (s *Server) heartbeat(from proof.Key, m *wire.Heartbeat) (*wire.Lease, erro
 		}
 		s.liveness.hear(from, now)
 		reply.Peer, reply.Needed, reply.Reached = &peer, l.Needs(from), s.Marks.Note(from, m.StoreMark)
-		leasing := l.MayLease(s.ID, m.Successions) && peer.Presence != record.Evicted
-		date := l.Date().Add(proof.Duration(now.Sub(s.LastBlock())))
-		seats, _ := Page(l.Seats(from), wire.MaxLeases)
-		for _, ch := range seats {
-			seat := wire.SeatLease{Prefix: ch.Prefix, Term: ch.Term, Addrs: memberAddrs(l, ch).Digest()}
-			seat.Leased = leasing && ch.Members[ch.Seat(from)].VotingKey == m.VotingKey && date < ch.Expires
-			seat.Progress = l.Reported(ch.Prefix, from)
-			reply.Seats = append(reply.Seats, seat)
+		var leasedTo proof.Key // no charter names the zero key
+		if l.MayLease(s.ID, m.Successions) && peer.Presence != record.Evicted {
+			leasedTo = m.VotingKey
 		}
+		reply.Seats = l.Leases(from, leasedTo, l.Date().Add(proof.Duration(now.Sub(s.LastBlock()))))
 		if slices.ContainsFunc(reply.Seats, func(seat wire.SeatLease) bool { return seat.Leased }) {
 			s.leases.Grant(m.VotingKey, s.Now()) // before any block can supersede them
 		}

@@ -93,7 +93,7 @@ func (part sample) narrow(p *wire.Status) *wire.Status {
 	p.Seats = slices.DeleteFunc(p.Seats, func(seat wire.SeatStatus) bool {
 		return !slices.ContainsFunc(part, func(r *quorum.Route) bool { return r.Charter.Prefix == seat.Prefix })
 	})
-	scale(float64(len(p.Seats))/float64(all), &p.Backlog.Copies, &p.Backlog.Stuck, &p.Backlog.PerMinute)
+	scale(float64(len(p.Seats))/float64(all), &p.Backlog.Copies, &p.Backlog.Stuck, &p.Backlog.Deferred, &p.Backlog.PerMinute)
 	return p
 }
 
@@ -107,7 +107,7 @@ func (part sample) widen(s *Status) {
 		share += route.Charter.Prefix.Share()
 	}
 	s.Sampled = len(part)
-	scale(1/share, &s.Revisions, &s.Backlog, &s.Stuck)
+	scale(1/share, &s.Revisions, &s.Backlog, &s.Stuck, &s.Deferred)
 }
 
 // scale rounds up, so that a little never turns into none.

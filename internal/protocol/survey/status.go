@@ -38,6 +38,8 @@ type Status struct {
 	Backlog uint64 `json:"repair_backlog"`
 	// Stuck counts those of them that nobody served when last asked.
 	Stuck uint64 `json:"repair_stuck"`
+	// Deferred counts those that stand-ins do not fetch, because the members who have them are expected back.
+	Deferred uint64 `json:"repair_deferred"`
 	// Seconds estimates when the others will be in place. It is nil until most of them are under way.
 	Seconds *float64 `json:"repair_seconds"`
 
@@ -50,6 +52,9 @@ type Status struct {
 	// Revisions and repair are then estimates.
 	Sampled int `json:"-"`
 }
+
+// UnderWay returns the part of the backlog that waits for nothing but its turn.
+func (s *Status) UnderWay() uint64 { return s.Backlog - min(s.Stuck+s.Deferred, s.Backlog) }
 
 // PeerStatus is one peer's word on itself.
 type PeerStatus struct {
@@ -275,13 +280,14 @@ func (s *Status) tallyRepair(sizes map[proof.Prefix]uint64, said map[proof.Key]*
 		}
 		wanted := min(p.Backlog.Copies, share)
 		stuck := min(p.Backlog.Stuck, wanted)
-		s.Backlog, s.Stuck = s.Backlog+wanted, s.Stuck+stuck
-		j := job{copies: lacking + wanted - stuck, perMinute: p.Backlog.PerMinute}
+		deferred := min(p.Backlog.Deferred, wanted-stuck)
+		s.Backlog, s.Stuck, s.Deferred = s.Backlog+wanted, s.Stuck+stuck, s.Deferred+deferred
+		j := job{copies: lacking + wanted - stuck - deferred, perMinute: p.Backlog.PerMinute}
 		if j.copies > 0 && j.perMinute > 0 {
 			jobs = append(jobs, j)
 		}
 	}
-	s.Seconds = estimate(jobs, s.Backlog-s.Stuck)
+	s.Seconds = estimate(jobs, s.UnderWay())
 }
 
 // A job is the repair that one peer is at work on.

@@ -66,7 +66,8 @@ func Judge(g *proof.Genesis, s *Status) Verdict {
 	r.count(s.Unlisted, "cohort was", "cohorts were", "not surveyed, because nobody showed who is seated there.")
 	r.count(short, "cohort has", "cohorts have", "a member that does not answer or lacks revisions.")
 	r.count(int(s.Stuck), "copy is", "copies are", "waiting for bytes that nobody served when last asked.")
-	r.count(int(s.Backlog-s.Stuck), "copy is", "copies are", "still to be made.")
+	r.count(int(s.UnderWay()), "copy is", "copies are", "still to be made.")
+	r.count(int(s.Deferred), "copy is", "copies are", "with members that are away and expected back. Their stand-ins vote, and will copy the bytes if they stay away.")
 	r.when(s.Quorum <= s.Stewards && s.Stewards < s.Council, "Only %d of the %d stewards answer. Writes stop if fewer than %d do.", s.Stewards, s.Council, s.Quorum)
 	switch {
 	case damaged:

@@ -1,0 +1,191 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A cohort needs n members who vote at all times, but it can wait for some of its n copies.
+//
+// So each seat has a line of the peers that have copied its bytes, in the order in which they came, and
+// the first of them that is present sits in it. Whoever sits there while an earlier one is expected back is a
+// stand-in. It takes over the proofs, and votes, but its seat is bare: it does not fetch the older bytes.
+
+// maxLine leaves room for a sleeper, its stand-in, and a stand-in for each of them that has gone for good.
+const maxLine = 4
+
+// A holder is a place in a seat's line.
+type holder struct {
+	id    proof.Key
+	until proof.Time // the end of its tenure
+	left  proof.Time // when it last gave up the seat
+}
+
+func (st *seat) rank(id proof.Key) int {
+	return slices.IndexFunc(st.line, func(h holder) bool { return h.id == id })
+}
+
+// seniors returns those who come before the seat's present member.
+func (st *seat) seniors() []holder {
+	if i := st.rank(st.ID); i >= 0 {
+		return st.line[:i]
+	}
+	return st.line
+}
+
+// claimant returns the peer of a place in a line, or nil if it can no longer be taken to have the bytes.
+func (s *State) claimant(h holder) *peer {
+	p := s.peers[h.id]
+	if p == nil || p.Presence == record.Evicted || p.Full || h.left <= p.forfeitedAt || h.left.Add(s.timing.WriteOff) <= s.clock.now {
+		return nil
+	}
+	return p
+}
+
+// keepsCopies reports whether p has sat in a cohort so lately that it cannot have released its copies.
+func (s *State) keepsCopies(seats []seat, p *peer) bool {
+	return slices.ContainsFunc(seats, func(st seat) bool {
+		i := st.rank(p.ID)
+		return i >= 0 && s.claimant(st.line[i]) != nil && st.line[i].left.Add(s.timing.Release) > s.clock.now
+	})
+}
+
+// pass returns a seat after it has been given to another peer. It is bare until [State.fill] says otherwise.
+// A member that is away keeps its place in the line. One that is merely relieved leaves that to the newcomer.
+func (s *State) pass(prefix proof.Prefix, old seat, to *peer) seat {
+	next := s.seatFor(prefix, to)
+	next.bare = true
+	back := slices.ContainsFunc(old.seniors(), func(h holder) bool { return h.id == to.ID })
+	relieved := old.seatable() && !back && old.rank(old.ID) >= 0
+	for _, h := range old.line {
+		switch {
+		case h.id == old.ID && relieved:
+			h = holder{id: to.ID, until: next.until}
+		case h.id == old.ID:
+			h.until, h.left = old.until, s.clock.now
+		case h.id == to.ID && !relieved:
+			next.until = h.until
+		case h.id == to.ID, s.claimant(h) == nil:
+			continue
+		}
+		next.line = append(next.line, h)
+	}
+	return next
+}
+
+// giveBack returns each seat to the first of its line that is present. That moves no bytes.
+func (r *review) giveBack() (given bool) {
+	for i, st := range r.seats {
+		for _, h := range st.seniors() {
+			if p := r.claimant(h); p != nil && r.mayReturn(r.seats, i, p) {
+				r.seats[i], given = r.pass(r.prefix(), st, p), true
+				r.seats[i].forced = true
+				break
+			}
+		}
+	}
+	return given && r.isReady() && !r.crowded()
+}
+
+func (s *State) mayReturn(seats []seat, i int, p *peer) bool {
+	return p.seatable() && !holds(seats, p) && clashes(seats, i, p) <= clashes(seats, i, seats[i].peer)
+}
+
+// fill has the stand-ins of a cohort fetch its bytes, once nobody is expected back in their seats. Whoever
+// is expected, t members must have the bytes or be fetching them, which leaves more than f honest ones.
+func (s *State) fill(c *cohort) {
+	holding := 0
+	for i := range c.seats {
+		if st := &c.seats[i]; st.bare && !s.awaits(c, i) {
+			s.fillSeat(c, st)
+		}
+		if st := &c.seats[i]; !st.bare && st.Presence != record.Absent && st.Presence != record.Evicted {
+			holding++
+		}
+	}
+	for _, hadBytes := range []bool{true, false} { // first those who have least to fetch
+		for i := range c.seats {
+			if st := &c.seats[i]; holding < s.genesis.Threshold && st.bare && st.live() && (!hadBytes || st.rank(st.ID) >= 0) {
+				s.fillSeat(c, st)
+				holding++
+			}
+		}
+	}
+}
+
+func (s *State) fillSeat(c *cohort, st *seat) {
+	st.bare, st.load = false, st.load+breadth(c.prefix().Len)
+	if st.rank(st.ID) >= 0 {
+		return
+	}
+	line := slices.Clone(st.line)
+	if len(line) == maxLine {
+		longestGone := slices.MinFunc(line, func(a, b holder) int { return cmp.Compare(a.left, b.left) })
+		line = slices.DeleteFunc(line, func(h holder) bool { return h == longestGone })
+	}
+	st.line = append(line, holder{id: st.ID, until: st.until})
+	st.since, c.vacancyAt = s.clock.now, s.clock.now // it only now begins to copy
+}
+
+// awaits reports whether anyone is expected back in the i'th seat, and books a review for when that ends.
+func (s *State) awaits(c *cohort, i int) bool {
+	for _, h := range c.seats[i].seniors() {
+		p := s.claimant(h)
+		switch {
+		case p == nil || p.Leaving:
+		case p.Presence == record.Silent, s.mayReturn(c.seats, i, p):
+			return true
+		case p.Presence == record.Absent && s.expected(p) > s.clock.now:
+			s.dates.set(c.prefix(), s.expected(p))
+			return true
+		}
+	}
+	return false
+}
+
+// absences is what the ledger has measured of one peer's time away.
+type absences struct {
+	began     proof.Time     // the last
+	longest   proof.Duration // of those that it came back from, lately
+	longestAt proof.Time     // when it last came back from one about as long
+}
+
+// expected returns when to stop waiting for a peer that is absent. One that has never come back is most likely
+// dead, and is not waited for at all. Any other gets twice as long as it has needed before. But it gets no
+// more than half a Release since it was last heard, which is twelve hours in the public timing.
+func (s *State) expected(p *peer) proof.Time {
+	if p.away.longestAt.Add(s.timing.WriteOff) <= p.away.began {
+		return p.away.began
+	}
+	return p.away.began.Add(min(2*p.away.longest, s.timing.Release/2-proof.Duration(SilentAfter(s.timing))))
+}
+
+// notePresence measures p's absences, and lets it forfeit its places. It was as before until just now.
+func (s *State) notePresence(p *peer, before record.Peer) {
+	now := s.clock.now
+	switch lasted := proof.Duration(now.Std().Sub(p.away.began.Std())); {
+	case before.Presence == record.Live && !p.live():
+		p.away.began = now
+	case before.Presence == record.Absent && p.live() && (2*lasted > p.away.longest || s.expected(p) == p.away.began):
+		p.away.longest, p.away.longestAt = max(lasted, p.away.longest/2), now
+	}
+	// A new store has none of the bytes. And a peer that keeps leaving and returning must rest
+	// between, so that it moves no more seats on average than any peer may: one in a Handover.
+	returned := before.Leaving && !p.Leaving
+	if before.Store != p.Store || returned && p.restedAt > now {
+		p.forfeitedAt = now
+	} else if returned {
+		p.restedAt = now.Add(s.timing.Handover * proof.Duration(len(p.vacated)))
+	}
+	p.vacated = slices.DeleteFunc(p.vacated, func(prefix proof.Prefix) bool {
+		inLine := false
+		for c := range s.within(prefix) {
+			s.wake(c)
+			inLine = inLine || slices.ContainsFunc(c.seats, func(st seat) bool { return st.rank(p.ID) >= 0 })
+		}
+		return !inLine
+	})
+}
