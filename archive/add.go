@@ -4,60 +4,109 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-	"os"
-	"path/filepath"
-	"slices"
 	"strings"
+	"time"
+	"unicode/utf8"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/proof"
 )
 
 // AddOptions are the choices of [Archive.Add]. The zero value will do.
 type AddOptions struct {
-	Progress *Progress
-	// Skipped is told of each socket, pipe or device, none of which can be stored.
-	Skipped func(path string)
+	Title string // of the folder; if it is empty, the folder keeps the one that it has
+	Note  string // on this version
+	// Exclude leaves out whatever matches one of these patterns, and all below it. They are those of [path.Match].
+	// One without a slash is matched against each name, and one with a slash against the path from the top.
+	Exclude []string
+	// DryRun writes nothing. The Progress says what would be uploaded, and the Folder has no Block.
+	DryRun bool
 	// Resend uploads even the chunks that members say they hold.
 	// It mends a folder whose bytes they have lost without knowing or admitting it.
 	Resend bool
+
+	Progress *Progress
+	// Added is told of each entry, once it has been read.
+	Added func(Entry)
+	// Skipped is told of each socket, pipe or device, none of which can be stored.
+	Skipped func(path string)
 }
 
 // Add stores the tree at path as the newest version of name. A lone file is
-// stored as a folder that holds it. Only chunks that the collection lacks are
+// stored as a folder that holds it. Only chunks that the folder lacks are
 // uploaded, so to resume an Add that was interrupted, call it again.
 //
 // The manifest is written last, once every chunk below it is saved, and only if
 // it differs from the newest.
 func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Folder, error) {
-	if err := checkName(name); err != nil {
+	if err := errors.Join(checkName(name), checkText("title", o.Title, maxTitleBytes), checkText("note", o.Note, maxNoteBytes)); err != nil {
 		return nil, fmt.Errorf("%w: %w", client.ErrBadInput, err)
 	}
 	o.Progress = cmp.Or(o.Progress, new(Progress))
-	ad := &adder{AddOptions: o, archive: a, uploads: newTransfers(ctx, newWindow()), sent: recent.New[proof.Hash, bool](sentMemory)}
-	ad.file.save = ad.saver(o.Progress)
-	if err := ad.uploads.finish(ad.top(path)); err != nil {
+	tree, err := openTree(path, o.Exclude)
+	if err != nil {
 		return nil, err
 	}
+	defer tree.root.Close()
+	last, err := a.last(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	o.Progress.Total.Store(tree.measure())
 
-	data := ad.manifest.encode()
-	block := a.find(ctx, name, proof.ContentRoot(data))
-	if block == nil || !block.Fresh || o.Resend {
-		var err error
-		if block, err = a.put(ctx, name, data, client.PutOptions{}); err != nil {
+	u := &uploader{AddOptions: o, archive: a, space: last.space, uploads: newTransfers(ctx), sent: recent.New[proof.Hash, bool](sentMemory)}
+	w := newTreeWriter(u.save)
+	m := Manifest{Date: last.Date, Title: cmp.Or(o.Title, last.Title), Note: cmp.Or(o.Note, last.Note), space: last.space}
+	if err = tree.copyTo(u.uploads.ctx, w, o); err == nil {
+		m.root, err = w.finish()
+	}
+	if err := u.uploads.finish(err); err != nil {
+		return nil, err
+	}
+	if m.Counts = w.Counts; o.DryRun {
+		return &Folder{Manifest: m, Name: name, archive: a}, nil
+	}
+
+	block := a.kept(ctx, a.blocks, name)
+	if block == nil || !block.Fresh || contentOf(block) != proof.ContentRoot(m.encode()) || o.Resend {
+		m.Date, m.Note = proof.At(time.Now()), o.Note
+		if block, err = a.commit(ctx, name, m.encode(), client.PutOptions{}); err != nil {
 			return nil, err
 		}
 	}
-	block.Data = data
+	block.Data = m.encode()
 	if err := a.enlist(ctx, name); err != nil {
 		return nil, fmt.Errorf("%q is saved as revision %v, but could not be listed: %w", name, block.Revision, err)
 	}
-	return &Folder{ad.manifest, name, block, a}, nil
+	return &Folder{m, name, block, a}, nil
+}
+
+// last returns the manifest that a new version of name follows. If the name has
+// none in the present format, the result has only the space in which to begin.
+func (a *Archive) last(ctx context.Context, name string) (m Manifest, err error) {
+	var b *client.Block
+	err = a.persist(ctx, func() (err error) {
+		if b, err = a.get(ctx, a.blocks, name, client.GetOptions{}); errors.Is(err, client.ErrGap) {
+			return client.ErrAbsent // what is lost can be written again
+		}
+		return err
+	})
+	if err == nil {
+		if m, err = ParseManifest(b.Data); err == nil && m.root != nil {
+			return m, nil
+		}
+		return Manifest{space: newSpace(name, b.Revision)}, nil
+	}
+	// The newest revision may be a tombstone, or have lost its bytes.
+	if history, _ := a.log(ctx, a.blocks, name); len(history) > 0 {
+		return Manifest{space: newSpace(name, history[0].Revision)}, nil
+	} else if errors.Is(err, client.ErrAbsent) {
+		return Manifest{space: newSpace(name, proof.Revision{})}, nil
+	}
+	return m, err
 }
 
 func checkName(name string) error {
@@ -67,179 +116,69 @@ func checkName(name string) error {
 	return proof.CheckName(name)
 }
 
-// sentMemory is how many chunks an adder remembers, so as not to ask about a repeated one.
+func checkText(what, text string, limit int) error {
+	if len(text) > limit || !utf8.ValidString(text) {
+		return fmt.Errorf("a %s is at most %d bytes of UTF-8", what, limit)
+	}
+	return nil
+}
+
+// sentMemory is how many chunks an uploader remembers, so as not to ask about a repeated one.
 const sentMemory = 1 << 16
 
-// An adder reads a tree in order. A chunk's hash is all that its parent needs,
-// so reading never waits for an upload, only for room to start one.
-type adder struct {
+// An uploader stores chunks in the background. A chunk's hash is all that its parent needs,
+// so reading never waits for compression or for an upload, only for room to start one.
+type uploader struct {
 	AddOptions
-	archive  *Archive
-	root     *os.Root // so that nobody can swap in a link, and have us publish what is outside
-	uploads  transfers
-	sent     *recent.Map[proof.Hash, bool]
-	file     blobWriter // used again for each file, for its buffer
-	buffer   [64 << 10]byte
-	manifest Manifest
+	archive *Archive
+	space   Space
+	uploads transfers
+	sent    *recent.Map[proof.Hash, bool]
 }
 
-func (ad *adder) top(path string) error {
-	info, err := os.Stat(path) // first, for EvalSymlinks would take an empty path for the working folder
-	if err != nil {
-		return err
+// save is a sink.
+func (u *uploader) save(chunk []byte, isContent bool) (blob, error) {
+	b := blob{size: int64(len(chunk)), ChunkID: ChunkID{u.space, proof.ContentRoot(chunk)}}
+	share := &share{progress: u.Progress}
+	if isContent {
+		share.size = b.size
 	}
-	target, err := filepath.EvalSymlinks(path)
-	if err != nil {
-		return err
+	if sent, _ := u.sent.Get(b.Hash); sent {
+		share.finish()
+		return b, context.Cause(u.uploads.ctx)
 	}
-	dir := target
-	if info.Mode().IsRegular() {
-		dir = filepath.Dir(target)
-	} else if !info.IsDir() {
-		return fmt.Errorf("%w: %s is neither a file nor a folder", client.ErrBadInput, path)
-	}
-	if ad.root, err = os.OpenRoot(dir); err != nil {
-		return err
-	}
-	defer ad.root.Close()
-	ad.Progress.Total.Store(measure(target))
-	if info.IsDir() {
-		ad.manifest.top, err = ad.dir(".", 0)
-		return err
-	}
-	listing := blobWriter{save: ad.saver(new(Progress))}
-	if err = ad.entry(&listing, filepath.Base(target), filepath.Base(path), 0); err == nil {
-		ad.manifest.top, err = listing.finish()
-	}
-	return err
+	u.sent.Put(b.Hash, true)
+	chunk = bytes.Clone(chunk)
+	return b, u.uploads.start(b.size, func(ctx context.Context) error { return u.upload(ctx, b, compress(chunk), share) })
 }
 
-// measure returns the bytes under path. It leaves errors to the reading proper.
-func measure(path string) (total int64) {
-	filepath.WalkDir(path, func(_ string, d fs.DirEntry, err error) error {
-		if err == nil && d.Type().IsRegular() {
-			if info, err := d.Info(); err == nil {
-				total += info.Size()
-			}
+// upload stores a chunk under the first of its names whose cohort takes it in good time.
+func (u *uploader) upload(ctx context.Context, b blob, stored []byte, share *share) error {
+	a := u.archive
+	moved, salt, err := hedge(ctx, &a.writes, b.names(), func(ctx context.Context, salt int, name string, alive func()) (bool, error) {
+		if !u.Resend && a.has(ctx, name, b.Hash, stored) {
+			return false, nil
+		} else if u.DryRun {
+			return true, nil
 		}
-		return nil
+		_, err := a.put(ctx, a.chunks, name, stored, client.PutOptions{Progress: func(bytes int) {
+			alive()
+			share.advance(int(int64(bytes) * b.size / int64(len(stored))))
+		}})
+		if passing(err) && salt+1 < salts {
+			a.pause(ctx, salt+1) // the cause may be our own line, and the next cohort no better
+		}
+		return true, err
 	})
-	return total
-}
-
-func (ad *adder) dir(path string, nesting int) (blob, error) {
-	if nesting > maxNesting {
-		return blob{}, fmt.Errorf("%w: %s is nested over %d deep", client.ErrBadInput, path, maxNesting)
-	}
-	children, err := ad.names(path)
-	if err != nil {
-		return blob{}, err
-	}
-	listing := blobWriter{save: ad.saver(new(Progress))}
-	for _, child := range children {
-		if err := ad.entry(&listing, filepath.Join(path, child), child, nesting); err != nil {
-			return blob{}, err
-		}
-	}
-	return listing.finish()
-}
-
-// names returns those in a folder, in order.
-func (ad *adder) names(path string) ([]string, error) {
-	dir, err := ad.root.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer dir.Close()
-	names, err := dir.Readdirnames(0)
-	slices.Sort(names)
-	return names, err
-}
-
-// entry stores what is at path, and writes its entry to listing.
-func (ad *adder) entry(listing io.Writer, path, name string, nesting int) error {
-	info, err := ad.root.Lstat(path)
 	if err != nil {
 		return err
 	}
-	e := Entry{Name: name, Perm: info.Mode().Perm(), modified: uint64(info.ModTime().UnixMilli())}
-	switch info.Mode().Type() {
-	case 0:
-		e.content, err = ad.content(path)
-	case fs.ModeDir:
-		e.Kind = Dir
-		e.content, err = ad.dir(path, nesting+1)
-	case fs.ModeSymlink:
-		e.Kind = Link
-		e.Target, err = ad.root.Readlink(path)
-	default:
-		if ad.Skipped != nil {
-			ad.Skipped(filepath.Join(ad.root.Name(), path))
-		}
-		return nil
+	if moved {
+		u.Progress.Moved.Add(share.size)
 	}
-	if err != nil {
-		return err
+	if salt > 0 {
+		u.Progress.Diverted.Add(1)
 	}
-	if e.Kind != File {
-		ad.manifest.FoldersAndLinks++
-	}
-	return writeFrame(listing, codec.Encode(&e))
-}
-
-func (ad *adder) content(path string) (blob, error) {
-	f, err := ad.root.Open(path)
-	if err != nil {
-		return blob{}, err
-	}
-	defer f.Close()
-	// Hiding the file's WriteTo makes the copy use our buffer.
-	n, err := io.CopyBuffer(&ad.file, struct{ io.Reader }{f}, ad.buffer[:])
-	if err != nil {
-		return blob{}, err
-	}
-	ad.manifest.Files++
-	ad.manifest.Bytes += n
-	return ad.file.finish()
-}
-
-// saver returns a function that uploads chunks, counting their content in progress.
-func (ad *adder) saver(progress *Progress) func([]byte, bool) (proof.Hash, error) {
-	return func(chunk []byte, isList bool) (proof.Hash, error) {
-		hash, size := proof.ContentRoot(chunk), int64(len(chunk))
-		if isList {
-			size = 0
-		}
-		if sent, _ := ad.sent.Get(hash); sent {
-			progress.Done.Add(size)
-			return hash, context.Cause(ad.uploads.ctx)
-		}
-		ad.sent.Put(hash, true)
-		chunk = bytes.Clone(chunk)
-		return hash, ad.uploads.start(size, func(ctx context.Context) error {
-			share := share{progress, size}
-			if name := chunkName(hash); ad.Resend || ad.archive.find(ctx, name, hash) == nil {
-				if _, err := ad.archive.put(ctx, name, chunk, client.PutOptions{Progress: share.advance}); err != nil {
-					return err
-				}
-				progress.Moved.Add(size)
-			}
-			share.finish()
-			return nil
-		})
-	}
-}
-
-// find returns the newest revision of name if it has the given content and is kept.
-// Any trouble counts as no, since writing the content again is always safe.
-func (a *Archive) find(ctx context.Context, name string, content proof.Hash) *client.Block {
-	block, err := a.get(ctx, name, client.GetOptions{NoBytes: true})
-	if err == nil && holds(block, content) && !block.Kept && !block.Fresh {
-		// Too few may have been heard, and waiting for them is cheaper than uploading.
-		block, err = a.get(ctx, name, client.GetOptions{NoBytes: true, Strict: true})
-	}
-	if err != nil || !holds(block, content) || !block.Kept {
-		return nil
-	}
-	return block
+	share.finish()
+	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -26,15 +25,16 @@ const (
 	reservedPrefix = ".lanternpost/"
 	attempts       = 4 // at one call, so that a handover does not end a long transfer
 
-	// Transfers are bounded by their bytes, which bounds memory, and each counts
+	// Transfers are bounded by their plain bytes, which bounds memory, and each counts
 	// for a least amount, which bounds their number. How many of them are on the
 	// line at once is for the client to decide, which measures it.
-	windowBytes      = 12 << 20
+	windowBytes      = 24 << 20
 	minTransferBytes = 192 << 10
 )
 
-// Blocks is one collection. A [*client.Client] is one.
-type Blocks interface {
+// A collection is where blocks are kept. A [*client.Client] is one.
+type collection interface {
+	Collection() proof.Key
 	Get(ctx context.Context, name string, o client.GetOptions) (*client.Block, error)
 	Put(ctx context.Context, name string, data []byte, o client.PutOptions) (*client.Block, error)
 	Log(ctx context.Context, name string) ([]*client.Block, error)
@@ -42,105 +42,95 @@ type Blocks interface {
 
 // An Archive is the folders in one collection. It is safe for concurrent use.
 type Archive struct {
-	blocks  Blocks
-	timeout time.Duration
+	// Cache, if it is set before the first call, keeps the chunks that are read.
+	Cache *Cache
+
+	blocks        collection // for manifests and the catalogue
+	chunks        collection // the same, but without floors
+	timeout       time.Duration
+	reads, writes pace
 }
 
-// New returns the archive in blocks. A timeout, unless it is zero, bounds each call for one block
-// even while its bytes are moving. A whole transfer takes as long as its context allows.
-func New(blocks Blocks, timeout time.Duration) *Archive { return &Archive{blocks, timeout} }
+// New returns the archive in a client's collection. A timeout, unless it is zero, bounds each call for one
+// block even while its bytes are moving. A whole transfer takes as long as its context allows.
+func New(c *client.Client, timeout time.Duration) *Archive {
+	return &Archive{blocks: c, chunks: c.WithoutFloors(), timeout: timeout}
+}
 
-// Progress counts a transfer's bytes, and may be read while it runs.
+// Progress counts a transfer's bytes before compression, and may be read while it runs.
 type Progress struct {
 	Total atomic.Int64 // in all the files
 	Done  atomic.Int64 // of those, dealt with
 	Moved atomic.Int64 // of those, sent or fetched: the rest were there already
+
+	Diverted atomic.Int64 // how many chunks were saved in another cohort, because the first was stalled
 }
 
 // A share is one chunk's part in a Progress. On a slow line it is counted bit by bit.
 type share struct {
 	progress *Progress
-	left     int64
+	size     int64
+	counted  atomic.Int64
 }
 
 // advance counts bytes as done, as far as the chunk has any left.
 func (s *share) advance(bytes int) {
-	n := min(int64(bytes), s.left)
-	s.left -= n
-	s.progress.Done.Add(n)
+	counted := s.counted.Add(int64(bytes))
+	s.progress.Done.Add(min(counted, s.size) - min(counted-int64(bytes), s.size))
 }
 
-func (s *share) finish() { s.advance(int(s.left)) }
+func (s *share) finish() { s.advance(int(s.size)) }
 
-// persist runs f under a timeout, and again if the network could not answer.
-func persist[T any](ctx context.Context, timeout time.Duration, f func(context.Context) (T, error)) (T, error) {
+// passing reports whether a call failed only because the network could not answer it just then.
+func passing(err error) bool {
+	return errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrUnknown)
+}
+
+// pause waits after the attempt'th failure of a call, and reports whether ctx still allows another.
+func (a *Archive) pause(ctx context.Context, attempt int) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(time.Duration(attempt) * cmp.Or(a.timeout, client.DefaultTimeout) / 50):
+		return true
+	}
+}
+
+// persist runs f, and again if the network could not answer.
+func (a *Archive) persist(ctx context.Context, f func() error) error {
 	for attempt := 1; ; attempt++ {
-		limited, cancel := client.WithTimeout(ctx, timeout)
-		result, err := f(limited)
-		cancel()
-		if attempt == attempts || !errors.Is(err, client.ErrRefused) && !errors.Is(err, client.ErrUnknown) {
-			return result, err
-		}
-		select {
-		case <-ctx.Done():
-			return result, err
-		case <-time.After(time.Duration(attempt) * cmp.Or(timeout, client.DefaultTimeout) / 50):
+		if err := f(); attempt == attempts || !passing(err) || !a.pause(ctx, attempt) {
+			return err
 		}
 	}
 }
 
-// get makes one attempt, for callers that have no work which a refusal would waste.
-func (a *Archive) get(ctx context.Context, name string, o client.GetOptions) (*client.Block, error) {
+// get, put and log each make one call, under the archive's timeout.
+func (a *Archive) get(ctx context.Context, in collection, name string, o client.GetOptions) (*client.Block, error) {
 	ctx, cancel := client.WithTimeout(ctx, a.timeout)
 	defer cancel()
-	return a.blocks.Get(ctx, name, o)
+	return in.Get(ctx, name, o)
 }
 
-func (a *Archive) put(ctx context.Context, name string, data []byte, o client.PutOptions) (*client.Block, error) {
-	return persist(ctx, a.timeout, func(ctx context.Context) (*client.Block, error) { return a.blocks.Put(ctx, name, data, o) })
+func (a *Archive) put(ctx context.Context, in collection, name string, data []byte, o client.PutOptions) (*client.Block, error) {
+	ctx, cancel := client.WithTimeout(ctx, a.timeout)
+	defer cancel()
+	return in.Put(ctx, name, data, o)
 }
 
-func chunkName(hash proof.Hash) string { return reservedPrefix + "chunk/" + hash.String() }
-
-func holds(b *client.Block, content proof.Hash) bool {
-	return !b.Deleted && b.Proof.Proposal.Content == content
+func (a *Archive) log(ctx context.Context, in collection, name string) ([]*client.Block, error) {
+	ctx, cancel := client.WithTimeout(ctx, a.timeout)
+	defer cancel()
+	return in.Log(ctx, name)
 }
 
-// chunk fetches the bytes that have a hash. A writer can put something else
-// under a chunk's name, but that only adds a revision: the chunk is still there.
-func (a *Archive) chunk(ctx context.Context, hash proof.Hash, progress func(bytes int)) ([]byte, error) {
-	name := chunkName(hash)
-	get := func(revision proof.Revision) (*client.Block, error) {
-		return persist(ctx, a.timeout, func(ctx context.Context) (*client.Block, error) {
-			return a.blocks.Get(ctx, name, client.GetOptions{Revision: revision, Progress: progress})
-		})
-	}
-	newest, err := get(proof.Revision{})
-	if err == nil && holds(newest, hash) {
-		return newest.Data, nil
-	} else if err != nil && !errors.Is(err, client.ErrAbsent) {
-		return nil, err
-	}
-	gap := errors.Is(err, client.ErrGap)
-	history, err := persist(ctx, a.timeout, func(ctx context.Context) ([]*client.Block, error) { return a.blocks.Log(ctx, name) })
-	if err != nil && !errors.Is(err, client.ErrAbsent) {
-		return nil, err
-	}
-	for _, b := range history {
-		if !holds(b, hash) {
-			continue
-		}
-		if b, err = get(b.Revision); err != nil {
-			return nil, err
-		} else if holds(b, hash) {
-			return b.Data, nil
-		}
-	}
-	// Not ErrAbsent: the folder is there, and a part of it cannot be had.
-	if gap {
-		return nil, fmt.Errorf("%w: chunk %v is missing; %w", client.ErrRefused, hash, client.ErrGap)
-	}
-	return nil, fmt.Errorf("%w: chunk %v is missing", client.ErrRefused, hash)
+// commit saves a manifest or the catalogue. Those have one place, so it can only try there again.
+func (a *Archive) commit(ctx context.Context, name string, data []byte, o client.PutOptions) (b *client.Block, err error) {
+	err = a.persist(ctx, func() (err error) {
+		b, err = a.put(ctx, a.blocks, name, data, o)
+		return err
+	})
+	return b, err
 }
 
 // transfers runs many transfers of chunks at once, until one fails.
@@ -150,11 +140,9 @@ type transfers struct {
 	window *semaphore.Weighted
 }
 
-func newWindow() *semaphore.Weighted { return semaphore.NewWeighted(windowBytes) }
-
-func newTransfers(ctx context.Context, window *semaphore.Weighted) transfers {
+func newTransfers(ctx context.Context) transfers {
 	group, ctx := errgroup.WithContext(ctx)
-	return transfers{group, ctx, window}
+	return transfers{group, ctx, semaphore.NewWeighted(windowBytes)}
 }
 
 // start waits for room for size bytes, then runs f in the background.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
@@ -17,7 +16,6 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -64,7 +62,7 @@ func snapshot(t *testing.T, dir string) map[string]string {
 		about, notLink := os.Readlink(path)
 		if notLink != nil {
 			data, _ := os.ReadFile(path)
-			about = fmt.Sprint(info.Mode(), info.ModTime().UnixMilli(), proof.ContentRoot(data))
+			about = fmt.Sprint(info.Mode(), info.ModTime().UnixNano(), proof.ContentRoot(data))
 		}
 		seen[strings.TrimPrefix(path, dir)] = about
 		return nil
@@ -84,10 +82,17 @@ func add(t testing.TB, a *Archive, path, name string) (*Folder, int64) {
 	return f, progress.Moved.Load()
 }
 
+// contentAt returns the pack or blob that holds a file.
+func contentAt(t *testing.T, f *Folder, path string) blob {
+	e, err := f.Lookup(t.Context(), path)
+	check(t, err)
+	return e.content
+}
+
 func expectRestores(t *testing.T, f *Folder, want map[string]string) {
 	t.Helper()
 	out := t.TempDir()
-	check(t, f.Restore(t.Context(), out, nil))
+	check(t, f.Restore(t.Context(), out, RestoreOptions{}))
 	if got := snapshot(t, out); !maps.Equal(got, want) {
 		t.Errorf("restored\n%q\nwant\n%q", got, want)
 	}
@@ -129,7 +134,7 @@ func TestInterruptedAddShowsNothingAndResumes(t *testing.T) {
 	dir := tree(t)
 	broken := errors.New("interrupted")
 	m.failPut = func(n int) error {
-		if n > 6 {
+		if n > 3 {
 			return broken
 		}
 		return nil
@@ -159,7 +164,7 @@ func TestRestoreFetchesOnlyWhatIsWrong(t *testing.T) {
 	a, _ := newArchive()
 	dir, out := tree(t), t.TempDir()
 	f, _ := add(t, a, dir, "tree")
-	check(t, f.Restore(t.Context(), out, nil))
+	check(t, f.Restore(t.Context(), out, RestoreOptions{}))
 	run := out + "/deep/er/run"
 	info, err := os.Stat(run)
 	check(t, err)
@@ -167,7 +172,7 @@ func TestRestoreFetchesOnlyWhatIsWrong(t *testing.T) {
 	check(t, os.Chtimes(run, time.Time{}, info.ModTime()))
 
 	var progress Progress
-	check(t, f.Restore(t.Context(), out, &progress))
+	check(t, f.Restore(t.Context(), out, RestoreOptions{Progress: &progress}))
 	if moved := progress.Moved.Load(); moved != info.Size() || !maps.Equal(snapshot(t, out), snapshot(t, dir)) {
 		t.Errorf("fetched %d bytes, want %d and the same tree", moved, info.Size())
 	}
@@ -177,7 +182,7 @@ func TestWritingOverAChunkSpoilsNothing(t *testing.T) {
 	a, m := newArchive()
 	dir := tree(t)
 	f, _ := add(t, a, dir, "tree")
-	_, err := m.Put(t.Context(), chunkName(proof.ContentRoot([]byte("odd"))), []byte("bad"), client.PutOptions{})
+	_, err := m.Put(t.Context(), contentAt(t, f, "deep/er/run").names()[0], []byte("bad"), client.PutOptions{})
 	check(t, err)
 	expectRestores(t, f, snapshot(t, dir))
 }
@@ -187,9 +192,9 @@ func TestMissingChunkLeavesNoPartOfAFile(t *testing.T) {
 	path, data := filepath.Join(t.TempDir(), "file"), noise(3<<20)
 	write(t, path, data)
 	f, _ := add(t, a, path, "file")
-	delete(m.revisions, chunkName(proof.ContentRoot(data[:cut(data)])))
+	m.lose(blob{ChunkID: ChunkID{f.space, proof.ContentRoot(data[:cut(data)])}})
 	out := t.TempDir()
-	if err := f.Restore(t.Context(), out, nil); !errors.Is(err, client.ErrRefused) || len(snapshot(t, out)) > 0 {
+	if err := f.Restore(t.Context(), out, RestoreOptions{}); !errors.Is(err, client.ErrRefused) || len(snapshot(t, out)) > 0 {
 		t.Fatalf("got %v and %v, want a refusal and no file", err, snapshot(t, out))
 	}
 }
@@ -203,7 +208,7 @@ func TestRestoreGoesThroughNoLinkInItsTarget(t *testing.T) {
 	check(t, os.Symlink(outside+"/precious", out+"/large"))
 	check(t, os.Link(outside+"/precious", out+"/empty"))
 	before := snapshot(t, outside)
-	check(t, f.Restore(t.Context(), out, nil))
+	check(t, f.Restore(t.Context(), out, RestoreOptions{}))
 	if !maps.Equal(snapshot(t, outside), before) || !maps.Equal(snapshot(t, out), snapshot(t, dir)) {
 		t.Errorf("outside: %q\ninside: %q", snapshot(t, outside), snapshot(t, out))
 	}
@@ -213,16 +218,16 @@ func TestHostileListingWritesNothingOutside(t *testing.T) {
 	a, m := newArchive()
 	listing := func(entries ...Entry) blob { return m.plantListing(t, entries...) }
 	parent := t.TempDir()
-	planted := listing(Entry{Name: "planted"})
+	planted := listing(Entry{Path: "planted"})
 	for name, top := range map[string]blob{
-		"dots":             listing(Entry{Name: "..", Kind: Dir, content: planted}),
-		"slash":            listing(Entry{Name: "../planted"}),
-		"absolute":         listing(Entry{Name: parent + "/planted"}),
-		"link then folder": listing(Entry{Name: "a", Kind: Link, Target: ".."}, Entry{Name: "a", Kind: Dir, content: planted}),
-		"setuid":           listing(Entry{Name: "a", Perm: fs.ModeSetuid | 0o755}),
+		"dots":             listing(Entry{Path: "..", Kind: Dir, content: planted}),
+		"slash":            listing(Entry{Path: "../planted"}),
+		"absolute":         listing(Entry{Path: parent + "/planted"}),
+		"link then folder": listing(Entry{Path: "a", Kind: Link, Target: ".."}, Entry{Path: "a", Kind: Dir, content: planted}),
+		"setuid":           listing(Entry{Path: "a", Perm: fs.ModeSetuid | 0o755}),
 	} {
-		f := &Folder{Manifest: Manifest{Files: 1, top: top}, archive: a}
-		if err := f.Restore(t.Context(), parent+"/out", nil); !errors.Is(err, ErrFormat) {
+		f := &Folder{Manifest: Manifest{Counts: Counts{Files: 1, FoldersAndLinks: 2}, top: top}, archive: a}
+		if err := f.Restore(t.Context(), parent+"/out", RestoreOptions{}); !errors.Is(err, ErrFormat) {
 			t.Errorf("%s: got %v, want ErrFormat", name, err)
 		}
 		if _, err := os.Lstat(parent + "/planted"); err == nil {
@@ -253,16 +258,11 @@ func TestFoldersListsEveryRacingAdd(t *testing.T) {
 // Chunks of one byte reach the depths that a terabyte would.
 func TestDeepBlobReadsFromAnyOffset(t *testing.T) {
 	for _, size := range []int{1, fanOut, fanOut + 1, fanOut*fanOut + 1} {
-		chunks := make(map[proof.Hash][]byte)
-		w := blobWriter{save: func(chunk []byte, _ bool) (proof.Hash, error) {
-			hash := proof.ContentRoot(chunk)
-			chunks[hash] = bytes.Clone(chunk)
-			return hash, nil
-		}}
+		chunks := make(chunkMap)
+		w := blobWriter{save: chunks.save}
 		var leaves [256]blob
 		for i := range leaves {
-			hash, _ := w.save([]byte{byte(i)}, false)
-			leaves[i] = blob{size: 1, hash: hash}
+			leaves[i], _ = w.save([]byte{byte(i)}, true)
 		}
 		data := noise(size)
 		for _, b := range data {
@@ -270,10 +270,8 @@ func TestDeepBlobReadsFromAnyOffset(t *testing.T) {
 		}
 		whole, err := w.finish()
 		check(t, err)
-		r := &blobReader{source: func(h proof.Hash) ([]byte, error) { return chunks[h], nil }, blob: whole}
 		for _, offset := range []int{max(size-1500, 0), 0, size / 2} {
-			r.Seek(int64(offset), io.SeekStart)
-			got, err := io.ReadAll(io.LimitReader(r, 2000))
+			got, err := collect(chunks.source().read(whole, int64(offset), int64(min(offset+2000, size))))
 			if want := data[offset:min(offset+2000, size)]; err != nil || !bytes.Equal(got, want) {
 				t.Errorf("size %d, offset %d: wrong bytes, %v", size, offset, err)
 			}
@@ -342,18 +340,28 @@ func FuzzReceipt(f *testing.F) {
 
 // A writer can sign anything, so these decoders face more than a receipt's fuzzer can reach.
 func FuzzChunk(f *testing.F) {
-	var listing bytes.Buffer
-	writeFrame(&listing, codec.Encode(&Entry{Name: "file"}))
-	f.Add(listing.Bytes())
-	f.Add(new(Manifest).encode())
-	f.Add(codec.Encode(&parts{{size: 4}, {size: 6}}))
+	for _, v := range vectors(f) {
+		f.Add(v.Manifest)
+		for _, chunk := range v.Chunks {
+			f.Add(chunk)
+		}
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		parseManifest(data)
-		parseParts(data, blob{size: 10, depth: 1})
-		s := source(func(proof.Hash) ([]byte, error) { return data, nil })
-		for e, err := range s.list(Entry{content: blob{size: int64(len(data))}}) {
-			if err == nil && (!filepath.IsLocal(e.Name) || filepath.Base(e.Name) != e.Name) {
-				t.Fatalf("accepted the name %q", e.Name)
+		parseList(data, blob{size: 10, depth: 1})
+		parseList(data, blob{size: 10, depth: 1, ChunkID: ChunkID{Space: testSpace}})
+		local := func(e Entry) error {
+			if !filepath.IsLocal(e.Path) || filepath.Clean(e.Path) != e.Path {
+				t.Fatalf("accepted the path %q", e.Path)
+			}
+			return nil
+		}
+		s := source{fetch: func(blob) ([]byte, error) { return data, nil }}
+		if m, err := ParseManifest(data); err == nil && m.root != nil {
+			walk{source: s, visit: local}.below(&m, m.Top())
+		}
+		for e, err := range s.listing(Entry{content: blob{size: int64(len(data))}}) {
+			if err == nil {
+				local(e)
 			}
 		}
 	})
@@ -374,8 +382,8 @@ func TestAChunkThatIsProvenButNotKeptIsSentAgain(t *testing.T) {
 	a, m := newArchive()
 	dir, data := t.TempDir(), noise(1000)
 	write(t, dir+"/file", data)
-	add(t, a, dir, "tree")
-	m.revisions[chunkName(proof.ContentRoot(data))][0].Kept = false
+	f, _ := add(t, a, dir, "tree")
+	m.revisions[contentAt(t, f, "file").names()[0]][0].Kept = false
 	if _, moved := add(t, a, dir, "tree"); moved != int64(len(data)) {
 		t.Errorf("uploaded %d bytes of %d", moved, len(data))
 	}

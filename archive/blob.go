@@ -1,10 +1,9 @@
 package archive
 
 import (
-	"errors"
 	"fmt"
-	"io"
-	"io/fs"
+	"iter"
+	"slices"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/proof"
@@ -15,35 +14,56 @@ const (
 	maxBlobDepth = 5 // enough for any size that an int64 holds
 )
 
-// A blob refers to a string of bytes.
+// A blob refers to a string of bytes of any length. At depth 0 its chunk is those bytes.
+// Above that, its chunk is a list of the blobs that make it up.
 type blob struct {
 	size  int64
 	depth uint8
-	hash  proof.Hash
+	ChunkID
 }
 
 func (b *blob) Code(c *codec.Coder) {
+	c.Fixed(b.Space[:])
+	(*firstBlob)(b).Code(c)
+	c.Require(b.Space != Space{} && b.size > 0, "a blob without a space or without bytes")
+}
+
+// A firstBlob is a blob in the first format, which has no space and may be empty.
+type firstBlob blob
+
+func (b *firstBlob) Code(c *codec.Coder) {
 	codec.Uint(c, &b.size)
 	codec.Uint(c, &b.depth)
-	b.hash.Code(c)
+	b.Hash.Code(c)
 	c.Require(b.depth <= maxBlobDepth, "blob too deep")
 	c.Require(b.depth > 0 || b.size <= proof.MaxBlockBytes, "chunk too large")
 }
 
-// parts is the blobs that make up a larger one.
-type parts []blob
+// A list is the blobs that make up a larger one.
+type list struct {
+	parts []blob
+	first bool // it is in the first format
+}
 
-func (p *parts) Code(c *codec.Coder) { codec.List(c, (*[]blob)(p), fanOut) }
+func (l *list) Code(c *codec.Coder) {
+	codec.ListFunc(c, &l.parts, fanOut, func(b *blob) {
+		if l.first {
+			(*firstBlob)(b).Code(c)
+		} else {
+			b.Code(c)
+		}
+	})
+}
 
-// parseParts insists that the parts are smaller than the whole and add up to
+// parseList insists that the parts are smaller than the whole and add up to
 // it, so that a reader always gets on.
-func parseParts(data []byte, whole blob) (parts, error) {
-	var p parts
-	if err := codec.Decode(data, &p); err != nil {
+func parseList(data []byte, whole blob) ([]blob, error) {
+	l := list{first: whole.Space == Space{}}
+	if err := codec.Decode(data, &l); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrFormat, err)
 	}
 	left := whole.size
-	for _, part := range p {
+	for _, part := range l.parts {
 		if part.depth >= whole.depth || part.size == 0 || part.size > left {
 			return nil, fmt.Errorf("%w: a part does not fit its blob", ErrFormat)
 		}
@@ -52,14 +72,18 @@ func parseParts(data []byte, whole blob) (parts, error) {
 	if left != 0 {
 		return nil, fmt.Errorf("%w: a blob lacks %d bytes", ErrFormat, left)
 	}
-	return p, nil
+	return l.parts, nil
 }
 
-// A blobWriter cuts what is written to it into chunks, and passes them to save.
+// A sink stores a chunk and returns its blob. It must not keep the bytes.
+// IsContent tells the bytes of files from lists and pages.
+type sink func(chunk []byte, isContent bool) (blob, error)
+
+// A blobWriter cuts a stream of any length into chunks, in about a MiB of memory.
 type blobWriter struct {
-	save    func(chunk []byte, isList bool) (proof.Hash, error) // must not keep chunk
+	save    sink
 	pending []byte
-	levels  [maxBlobDepth + 1]parts // finished blobs that have no parent yet
+	levels  [maxBlobDepth + 1][]blob // finished blobs that have no parent yet
 }
 
 func (w *blobWriter) Write(p []byte) (int, error) {
@@ -71,12 +95,12 @@ func (w *blobWriter) Write(p []byte) (int, error) {
 func (w *blobWriter) drain(atLeast int) error {
 	for len(w.pending) >= atLeast {
 		n := cut(w.pending)
-		hash, err := w.save(w.pending[:n], false)
+		b, err := w.save(w.pending[:n], true)
 		if err != nil {
 			return err
 		}
 		w.pending = w.pending[:copy(w.pending, w.pending[n:])]
-		if err := w.push(0, blob{size: int64(n), hash: hash}); err != nil {
+		if err := w.push(0, b); err != nil {
 			return err
 		}
 	}
@@ -92,21 +116,22 @@ func (w *blobWriter) push(level int, b blob) error {
 }
 
 // fold makes one blob of a level, and moves it up.
-func (w *blobWriter) fold(level int) (err error) {
-	list := w.levels[level]
+func (w *blobWriter) fold(level int) error {
+	parts := w.levels[level]
 	w.levels[level] = nil
-	switch len(list) {
+	switch len(parts) {
 	case 0:
 		return nil
 	case 1:
-		return w.push(level+1, list[0])
+		return w.push(level+1, parts[0])
 	}
-	whole := blob{depth: uint8(level + 1)}
-	for _, part := range list {
-		whole.size += part.size
-	}
-	if whole.hash, err = w.save(codec.Encode(&list), true); err != nil {
+	whole, err := w.save(codec.Encode(&list{parts: parts}), false)
+	if err != nil {
 		return err
+	}
+	whole.size, whole.depth = 0, uint8(level+1)
+	for _, part := range parts {
+		whole.size += part.size
 	}
 	return w.push(level+1, whole)
 }
@@ -125,47 +150,104 @@ func (w *blobWriter) finish() (blob, error) {
 	return top[0], nil
 }
 
-// A source returns the chunk that has a hash, having checked it.
-type source func(proof.Hash) ([]byte, error)
+// A source is where chunks come from: the network, or a receipt.
+type source struct {
+	// fetch returns the chunk of a blob, having checked it against its hash.
+	fetch func(blob) ([]byte, error)
+	// ahead is how many chunks may be fetched, concurrently, before they are needed.
+	ahead int
+	// cached says that fetch has a cache. Chunks then wait there, so that stalled readers hold no memory of their own.
+	cached bool
+	// used, if set, is given each chunk at the moment when a reader without ahead would have fetched it.
+	used func([]byte) error
+}
 
-// A blobReader reads a blob from any offset, with one chunk for each depth in memory.
-type blobReader struct {
+// start begins to fetch a chunk if s may, and returns a function that waits for it.
+func (s source) start(b blob) func() ([]byte, error) {
+	var data []byte
+	var err error
+	fetch := func() { data, err = s.fetch(b) }
+	wait := fetch
+	if s.ahead > 0 && s.cached {
+		go s.fetch(b)
+	} else if s.ahead > 0 {
+		done := make(chan struct{})
+		go func() { fetch(); close(done) }()
+		wait = func() { <-done }
+	}
+	return func() ([]byte, error) {
+		if wait(); err == nil && s.used != nil {
+			err = s.used(data)
+		}
+		if err == nil && b.depth == 0 && int64(len(data)) != b.size {
+			return nil, fmt.Errorf("%w: a chunk has %d bytes, not %d", ErrFormat, len(data), b.size)
+		}
+		return data, err
+	}
+}
+
+func (s source) get(b blob) ([]byte, error) {
+	s.ahead = 0
+	return s.start(b)()
+}
+
+// each yields the chunks of blobs in order, fetching ahead. An error takes its chunk's place.
+func (s source) each(blobs iter.Seq2[blob, error]) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		var queue []func() ([]byte, error)
+		for b, err := range blobs {
+			if err != nil {
+				queue = append(queue, func() ([]byte, error) { return nil, err })
+				break
+			}
+			if queue = append(queue, s.start(b)); len(queue) > s.ahead {
+				if !yield(queue[0]()) {
+					return
+				}
+				queue = slices.Delete(queue, 0, 1)
+			}
+		}
+		for _, wait := range queue {
+			if !yield(wait()) {
+				return
+			}
+		}
+	}
+}
+
+// lists fetches the lists of one blob, and remembers the last at each depth.
+type lists struct {
 	source source
-	blob   blob
-	offset int64
-
-	lists [maxBlobDepth + 1]struct {
+	last   [maxBlobDepth + 1]struct {
 		of    blob
-		parts parts
+		parts []blob
 	}
-	chunk      []byte
-	chunkStart int64
 }
 
-// list returns the parts of b, and whether it had to fetch them.
-func (r *blobReader) list(b blob) (p parts, fetched bool, err error) {
-	list := &r.lists[b.depth]
-	if list.of == b {
-		return list.parts, false, nil
+// parts returns the parts of b, and whether it had to fetch them.
+func (l *lists) parts(b blob) (parts []blob, fetched bool, err error) {
+	last := &l.last[b.depth]
+	if last.of == b {
+		return last.parts, false, nil
 	}
-	data, err := r.source(b.hash)
+	data, err := l.source.get(b)
 	if err == nil {
-		p, err = parseParts(data, b)
+		parts, err = parseList(data, b)
 	}
 	if err == nil {
-		list.of, list.parts = b, p
+		last.of, last.parts = b, parts
 	}
-	return p, true, err
+	return parts, true, err
 }
 
-// leaf returns the chunk that holds the byte at offset, and where that chunk starts.
-func (r *blobReader) leaf(offset int64) (b blob, start int64, err error) {
-	for b = r.blob; b.depth > 0; {
-		p, _, err := r.list(b)
+// leaf returns the chunk of b that holds the byte at offset, and where that chunk starts.
+func (l *lists) leaf(b blob, offset int64) (leaf blob, start int64, err error) {
+	for b.depth > 0 {
+		parts, _, err := l.parts(b)
 		if err != nil {
 			return b, 0, err
 		}
-		for _, b = range p {
+		for _, b = range parts {
 			if offset < start+b.size {
 				break
 			}
@@ -175,98 +257,59 @@ func (r *blobReader) leaf(offset int64) (b blob, start int64, err error) {
 	return b, start, nil
 }
 
+// leaves yields the chunks of b that hold the bytes from one offset up to another, without fetching them.
+func (l *lists) leaves(b blob, from, to int64) iter.Seq2[blob, error] {
+	return func(yield func(blob, error) bool) {
+		for from < to {
+			leaf, start, err := l.leaf(b, from)
+			if !yield(leaf, err) || err != nil {
+				return
+			}
+			from = start + leaf.size
+		}
+	}
+}
+
 // skim fetches the lists that reading b would, in the same order. A few lists can
 // name each other a trillion times, so it passes over those in skimmed, which have needed no fetch since the last.
-func (r *blobReader) skim(b blob, skimmed map[blob]bool) error {
+func (l *lists) skim(b blob, skimmed map[blob]bool) error {
 	if b.depth == 0 || skimmed[b] {
 		return nil
 	}
-	p, fetched, err := r.list(b)
+	parts, fetched, err := l.parts(b)
 	skimmed[b] = true
 	if fetched {
 		clear(skimmed)
 	}
-	for i := 0; i < len(p) && err == nil; i++ {
-		err = r.skim(p[i], skimmed)
+	for i := 0; i < len(parts) && err == nil; i++ {
+		err = l.skim(parts[i], skimmed)
 	}
 	return err
 }
 
-// eachLeaf calls f for every chunk of a blob in order, without fetching them.
-func (s source) eachLeaf(b blob, f func(leaf blob, start int64) error) error {
-	r := blobReader{source: s, blob: b}
-	for offset := int64(0); offset < b.size; {
-		leaf, _, err := r.leaf(offset)
-		if err == nil {
-			err = f(leaf, offset)
+// read yields the bytes of b from one offset up to another, and fetches no chunk outside them.
+// An error is the last thing that it yields.
+func (s source) read(b blob, from, to int64) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		if from >= to {
+			return
 		}
+		l := lists{source: s}
+		_, at, err := l.leaf(b, from)
 		if err != nil {
-			return err
+			yield(nil, err)
+			return
 		}
-		offset += leaf.size
-	}
-	return nil
-}
-
-func (s source) fetch(leaf blob) ([]byte, error) {
-	data, err := s(leaf.hash)
-	if err == nil && int64(len(data)) != leaf.size {
-		return nil, fmt.Errorf("%w: a chunk has %d bytes, not %d", ErrFormat, len(data), leaf.size)
-	}
-	return data, err
-}
-
-func (r *blobReader) Read(p []byte) (int, error) {
-	if r.offset >= r.blob.size {
-		return 0, io.EOF
-	}
-	if r.offset < r.chunkStart || r.offset-r.chunkStart >= int64(len(r.chunk)) {
-		leaf, start, err := r.leaf(r.offset)
-		if err != nil {
-			return 0, err
+		for data, err := range s.each(l.leaves(b, from, to)) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			size := int64(len(data))
+			if !yield(data[max(from-at, 0):min(to-at, size)], nil) {
+				return
+			}
+			at += size
 		}
-		if r.chunk, err = r.source.fetch(leaf); err != nil {
-			return 0, err
-		}
-		r.chunkStart = start
 	}
-	n := copy(p, r.chunk[r.offset-r.chunkStart:])
-	r.offset += int64(n)
-	return n, nil
-}
-
-func (r *blobReader) Seek(offset int64, whence int) (int64, error) {
-	switch whence {
-	case io.SeekCurrent:
-		offset += r.offset
-	case io.SeekEnd:
-		offset += r.blob.size
-	}
-	if offset < 0 {
-		return 0, fs.ErrInvalid
-	}
-	r.offset = offset
-	return offset, nil
-}
-
-// matches reports whether file holds exactly the bytes of b, by their hashes.
-func (s source) matches(b blob, file fs.File) (bool, error) {
-	if info, err := file.Stat(); err != nil || info.Size() != b.size {
-		return false, err
-	}
-	differs := errors.New("differs")
-	buf := make([]byte, min(b.size, proof.MaxBlockBytes))
-	err := s.eachLeaf(b, func(leaf blob, _ int64) error {
-		if _, err := io.ReadFull(file, buf[:leaf.size]); err != nil {
-			return err
-		}
-		if proof.ContentRoot(buf[:leaf.size]) != leaf.hash {
-			return differs
-		}
-		return nil
-	})
-	if err == differs {
-		return false, nil
-	}
-	return err == nil, err
 }

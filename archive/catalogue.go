@@ -28,7 +28,7 @@ func (a *Archive) Folders(ctx context.Context) (_ []*Folder, gap bool, _ error) 
 		return nil, false, err
 	}
 	folders, gaps := make([]*Folder, len(c.names)), make([]bool, len(c.names))
-	reads := newTransfers(ctx, newWindow())
+	reads := newTransfers(ctx)
 	for i := 0; i < len(c.names) && err == nil; i++ {
 		err = reads.start(0, func(ctx context.Context) (err error) {
 			folders[i], err = a.Open(ctx, c.names[i], client.GetOptions{})
@@ -46,7 +46,7 @@ func (a *Archive) Folders(ctx context.Context) (_ []*Folder, gap bool, _ error) 
 }
 
 // Added reports whether a folder was ever added under name. If so, its chunks
-// outlast any deletion or pruning of that block, since other folders may share them.
+// outlast any deletion or pruning of that block.
 func (a *Archive) Added(ctx context.Context, name string) (bool, error) {
 	c, err := a.catalogue(ctx)
 	return slices.Contains(c.names, name), err
@@ -60,7 +60,7 @@ type catalogue struct {
 }
 
 func (a *Archive) catalogue(ctx context.Context) (catalogue, error) {
-	block, err := a.get(ctx, catalogueName, client.GetOptions{})
+	block, err := a.get(ctx, a.blocks, catalogueName, client.GetOptions{})
 	if errors.Is(err, client.ErrAbsent) {
 		return catalogue{unchanged: client.PutOptions{IfAbsent: true}, gap: errors.Is(err, client.ErrGap)}, nil
 	} else if err != nil {
@@ -80,7 +80,7 @@ func (a *Archive) enlist(ctx context.Context, name string) error {
 		if err != nil || listed {
 			return err
 		}
-		_, err = a.put(ctx, catalogueName, []byte(strings.Join(slices.Insert(c.names, at, name), "\n")), c.unchanged)
+		_, err = a.commit(ctx, catalogueName, []byte(strings.Join(slices.Insert(c.names, at, name), "\n")), c.unchanged)
 		if !errors.Is(err, client.ErrConflict) || attempt == catalogueAttempts {
 			return err
 		}

@@ -2,24 +2,15 @@
 //
 // A folder is added under a name, and each revision of the block with that name
 // is a manifest: one version of the whole folder. Everything else is in chunks,
-// which are blocks named for the hash of their bytes. So a chunk is stored once
-// however many files and versions hold it, an interrupted upload has nothing to
-// remember, and the proof of a manifest vouches for every byte below it.
-// Chunks are never freed.
+// which are blocks named for the hash of their bytes. So the proof of a manifest
+// vouches for every byte below it, and only the manifest needs a quorum and a floor.
+// Versions of a folder share their chunks, and an interrupted upload has nothing to remember.
 //
-// # Format
+// The manifest is the root of an index, which is a B-tree of all the folder's paths.
+// Small files lie side by side in packs, and a large file is cut into chunks of its own.
+// Pages, packs and chunks all end where their content says, so a change to one file
+// leaves nearly all of them as they were. Hashes are of plain bytes: compression is
+// only how a chunk is stored.
 //
-// A blob is a string of bytes of any length, referred to as (size, depth, hash).
-// At depth 0 the hash names a chunk with the bytes; above, a chunk with a list
-// of up to 1,024 blobs that follow one another. An empty blob has no chunk.
-//
-//	manifest   "LPA", version 2, files, bytes, the blob of the top listing, and the
-//	           number of folders and links, which version 1 lacks
-//	listing    entries in order of name, each after its length
-//	entry      name, kind, permissions, time, and a blob or a link's target
-//	chunk      the block ".lanternpost/chunk/" + its BLAKE3 hash in hex
-//	catalogue  the block ".lanternpost/folders": names that were added, one a line
-//	receipt    "LPR", version 1, then, each after its length: the manifest's proof,
-//	           the manifest, and the chunks of listings and lists in the order
-//	           that a walk needs them
+// The format is specified in docs/spec/folders.md, with the first one, which is still read.
 package archive

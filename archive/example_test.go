@@ -30,7 +30,7 @@ func Example() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	if err := folder.Restore(ctx, restored, nil); err != nil {
+	if err := folder.Restore(ctx, restored, archive.RestoreOptions{}); err != nil {
 		log.Fatal(err)
 	}
 	text, _ := os.ReadFile(filepath.Join(restored, "1851", "may.txt"))

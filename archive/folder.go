@@ -5,67 +5,90 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"iter"
 	"strings"
+	"time"
+	"unicode/utf8"
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/proof"
 )
 
-var (
-	manifestFormat      = codec.Format{Name: "manifest", Magic: "LPA", Version: 2}
-	firstManifestFormat = codec.Format{Name: "manifest", Magic: "LPA", Version: 1}
+var manifestFormat = codec.Format{Name: "manifest", Magic: "LPA", Version: 3}
+
+const (
+	maxManifestBytes = maxPageBytes
+	maxTitleBytes    = 256
+	maxNoteBytes     = 4096
+
+	// chunksAhead keeps about 8 MiB of a large file on its way, which fills a line of 300 Mbit/s and 200 ms.
+	chunksAhead = 16
 )
 
-// maxManifestBytes is more than a header, four numbers and a blob can take.
-const maxManifestBytes = 128
-
-// A Manifest is one version of a folder. No walk of the folder goes beyond its counts.
-type Manifest struct {
+// Counts says how much is in a folder. No walk of the folder goes beyond them.
+type Counts struct {
 	Files           int64
 	Bytes           int64 // in those files
-	FoldersAndLinks int64 // Uncounted if the manifest is in the first format, which does not say
-	top             blob
+	FoldersAndLinks int64 // Uncounted in the first format, which does not say
+}
+
+func (c *Counts) add(e Entry, times int64) {
+	if e.Kind == File {
+		c.Files, c.Bytes = c.Files+times, c.Bytes+times*e.Size
+	} else {
+		c.FoldersAndLinks += times
+	}
+}
+
+// A Manifest is one version of a folder.
+type Manifest struct {
+	Counts
+	Date  proof.Time // by its writer's clock; zero in the first format
+	Title string     // of the folder
+	Note  string     // on this version
+
+	space Space // where the next version's chunks go
+	root  *page // nil in the first format
+	top   blob  // the top listing, in the first format
 }
 
 func (m *Manifest) Code(c *codec.Coder) {
-	(*firstManifest)(m).Code(c)
-	codec.Uint(c, &m.FoldersAndLinks)
-}
-
-// A firstManifest is a manifest in version 1 of the format.
-type firstManifest Manifest
-
-func (m *firstManifest) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Date)
+	c.String(&m.Title, maxTitleBytes)
+	c.String(&m.Note, maxNoteBytes)
+	c.Require(utf8.ValidString(m.Title) && utf8.ValidString(m.Note), "a title or note that is not UTF-8")
 	codec.Uint(c, &m.Files)
 	codec.Uint(c, &m.Bytes)
-	m.top.Code(c)
+	codec.Uint(c, &m.FoldersAndLinks)
+	c.Fixed(m.space[:])
+	c.Require(m.space != Space{}, "a manifest without a space")
+	m.root.Code(c)
 }
 
-// Top returns the entry of the folder itself, which has no name.
+// Top returns the entry of the folder itself.
 func (m *Manifest) Top() Entry { return Entry{Kind: Dir, content: m.top} }
 
 func (m *Manifest) encode() []byte { return manifestFormat.Encode(m) }
 
-func parseManifest(data []byte) (m Manifest, err error) {
-	if bytes.HasPrefix(data, firstManifestFormat.Header()) {
+// ParseManifest reads the bytes of a block as a manifest, or returns ErrFormat.
+func ParseManifest(data []byte) (m Manifest, err error) {
+	switch {
+	case len(data) > maxManifestBytes:
+		err = errors.New("too long for a manifest")
+	case bytes.HasPrefix(data, firstManifestFormat.Header()):
 		err = firstManifestFormat.Decode(data, (*firstManifest)(&m))
 		m.FoldersAndLinks = Uncounted
-	} else {
-		err = manifestFormat.Decode(data, &m)
+	default:
+		m.root = new(page)
+		if err = manifestFormat.Decode(data, &m); err == nil {
+			return m, m.root.check()
+		}
 	}
 	if err != nil {
 		return m, fmt.Errorf("%w: %w", ErrFormat, err)
 	}
 	return m, nil
-}
-
-// IsManifest reports whether a block with these bytes is a folder.
-func IsManifest(data []byte) bool {
-	_, err := parseManifest(data)
-	return err == nil
 }
 
 // A Folder is a manifest as the network holds it.
@@ -80,11 +103,13 @@ type Folder struct {
 // Open returns the folder that was added under name. The options say which
 // revision of its manifest will do.
 func (a *Archive) Open(ctx context.Context, name string, o client.GetOptions) (*Folder, error) {
-	block, err := a.get(ctx, name, o)
+	started := time.Now()
+	block, err := a.get(ctx, a.blocks, name, o)
 	if err != nil {
 		return nil, err
 	}
-	m, err := parseManifest(block.Data)
+	a.reads.note(started)
+	m, err := ParseManifest(block.Data)
 	if err != nil {
 		return nil, fmt.Errorf("%q: %w", name, err)
 	}
@@ -93,7 +118,7 @@ func (a *Archive) Open(ctx context.Context, name string, o client.GetOptions) (*
 
 // Occupant returns the newest revision under a name, without its bytes, and whether it is a folder.
 func (a *Archive) Occupant(ctx context.Context, name string) (b *client.Block, isFolder bool, err error) {
-	if b, err = a.get(ctx, name, client.GetOptions{NoBytes: true}); err != nil || b.Size > maxManifestBytes {
+	if b, err = a.get(ctx, a.blocks, name, client.GetOptions{NoBytes: true}); err != nil || b.Size > maxManifestBytes {
 		return b, false, err
 	}
 	if _, err = a.Open(ctx, name, client.GetOptions{Revision: b.Revision}); errors.Is(err, ErrFormat) {
@@ -102,53 +127,64 @@ func (a *Archive) Occupant(ctx context.Context, name string) (b *client.Block, i
 	return b, err == nil, err
 }
 
+// source returns the network as a source of chunks. What it has fetched ahead goes on until ctx ends.
 func (f *Folder) source(ctx context.Context) source {
-	return func(hash proof.Hash) ([]byte, error) { return f.archive.chunk(ctx, hash, nil) }
+	return source{
+		fetch: func(b blob) ([]byte, error) { return f.archive.Chunk(ctx, b.ChunkID) },
+		ahead: chunksAhead, cached: f.archive.Cache != nil,
+	}
 }
 
 // List yields the entries of dir in order of name. An error is the last thing it yields.
 func (f *Folder) List(ctx context.Context, dir Entry) iter.Seq2[Entry, error] {
-	return f.source(ctx).list(dir)
+	if f.root == nil {
+		return f.source(ctx).listing(dir)
+	}
+	return func(yield func(Entry, error) bool) {
+		w := walk{source: f.source(ctx), visit: func(e Entry) error {
+			if !yield(e, nil) {
+				return errEnough
+			}
+			return nil
+		}}
+		if err := w.scan(f.root, "", prefixed(keyPrefix(dir.Path)+"\x00")); err != nil && err != errEnough {
+			yield(Entry{}, err)
+		}
+	}
 }
 
-// Walk visits every entry with its slash-separated path, each folder before its contents.
-func (f *Folder) Walk(ctx context.Context, visit func(path string, e Entry) error) error {
-	return f.walk(ctx, walk{source: f.source(ctx), visit: visit})
+// Walk visits every entry, each folder before its contents.
+func (f *Folder) Walk(ctx context.Context, visit func(Entry) error) error {
+	return f.walk(ctx, walk{source: f.source(ctx), visit: visit}, f.Top())
 }
 
-func (f *Folder) walk(ctx context.Context, w walk) error {
+func (f *Folder) walk(ctx context.Context, w walk, dir Entry) error {
 	m, err := f.bounded(f.source(ctx))
 	if err != nil {
 		return err
 	}
-	return w.run(m)
+	return w.below(m, dir)
 }
 
 // Lookup returns the entry at a slash-separated path, or client.ErrAbsent.
-func (f *Folder) Lookup(ctx context.Context, path string) (Entry, error) {
-	at := f.Top()
-	for name := range strings.FieldsFuncSeq(path, func(r rune) bool { return r == '/' }) {
-		dir := at
-		at = Entry{}
-		if dir.Kind == Dir {
-			for e, err := range f.List(ctx, dir) {
-				if err != nil {
-					return Entry{}, err
-				}
-				at = e
-				if e.Name >= name {
-					break
-				}
-			}
-		}
-		if at.Name != name {
-			return Entry{}, fmt.Errorf("%q in %q: %w", path, f.Name, client.ErrAbsent)
-		}
+func (f *Folder) Lookup(ctx context.Context, path string) (found Entry, err error) {
+	path = strings.Join(strings.FieldsFunc(path, func(r rune) bool { return r == '/' }), "/")
+	switch key := sortKey(path); {
+	case path == "":
+		return f.Top(), nil
+	case f.root == nil:
+		found, err = f.source(ctx).lookupFirst(f.Top(), path)
+	default:
+		err = walk{source: f.source(ctx), visit: func(e Entry) error { found = e; return nil }}.scan(f.root, "", span{key, key + "\x00"})
 	}
-	return at, nil
+	if err == nil && found.Path != path {
+		err = fmt.Errorf("%q in %q: %w", path, f.Name, client.ErrAbsent)
+	}
+	return found, err
 }
 
-// Reader returns the bytes of a file. It fetches only the chunks that are read.
-func (f *Folder) Reader(ctx context.Context, file Entry) io.ReadSeeker {
-	return &blobReader{source: f.source(ctx), blob: file.content}
+// Read yields the bytes of a file from one offset up to another, a chunk at a time, and fetches
+// only the chunks that hold them. They must not be changed. An error is the last thing it yields.
+func (f *Folder) Read(ctx context.Context, file Entry, from, to int64) iter.Seq2[[]byte, error] {
+	return f.source(ctx).file(file, max(from, 0), min(to, file.Size))
 }

@@ -15,45 +15,48 @@ import (
 	"testing"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/proof"
 )
 
-// plant stores a chunk as any writer could.
+// plant stores a chunk of the first format, as any writer could.
 func (m *memory) plant(t *testing.T, data []byte) blob {
-	b := blob{size: int64(len(data)), hash: proof.ContentRoot(data)}
-	_, err := m.Put(t.Context(), chunkName(b.hash), data, client.PutOptions{})
+	b := blob{size: int64(len(data)), ChunkID: ChunkID{Hash: proof.ContentRoot(data)}}
+	_, err := m.Put(t.Context(), b.names()[0], data, client.PutOptions{})
 	check(t, err)
 	return b
 }
 
 func (m *memory) plantListing(t *testing.T, entries ...Entry) blob {
-	var data bytes.Buffer
-	for _, e := range entries {
-		writeFrame(&data, codec.Encode(&e))
-	}
-	return m.plant(t, data.Bytes())
+	return m.plant(t, listingOf(entries...))
 }
 
-// plantBomb stores a folder whose one file is a byte repeated 1,024 to the power depth times.
-func (m *memory) plantBomb(t *testing.T, a *Archive, depth int, admitted int64) *Folder {
-	b := m.plant(t, []byte{0})
-	for range depth {
-		list := slices.Repeat(parts{b}, fanOut)
-		b = blob{size: b.size * fanOut, depth: b.depth + 1, hash: m.plant(t, codec.Encode(&list)).hash}
+// plantFolder stores a manifest and its chunks, as any writer could.
+func (m *memory) plantFolder(t *testing.T, a *Archive, manifest []byte, chunks chunkMap) *Folder {
+	for id, data := range chunks {
+		_, err := m.Put(t.Context(), id.names()[0], data, client.PutOptions{})
+		check(t, err)
 	}
-	manifest := Manifest{Files: 1, Bytes: admitted, top: m.plantListing(t, Entry{Name: "bomb", content: b})}
-	_, err := m.Put(t.Context(), "bomb", manifest.encode(), client.PutOptions{})
+	_, err := m.Put(t.Context(), "bomb", manifest, client.PutOptions{})
 	check(t, err)
 	f, err := a.Open(t.Context(), "bomb", client.GetOptions{})
 	check(t, err)
 	return f
 }
 
+// plantBomb stores a folder whose one file is a byte repeated 1,024 to the power depth times.
+func (m *memory) plantBomb(t *testing.T, a *Archive, depth int, admitted int64) *Folder {
+	chunks := make(chunkMap)
+	b := chunks.put("0")
+	for range depth {
+		b = chunks.list(b.depth+1, slices.Repeat([]blob{b}, fanOut)...)
+	}
+	return m.plantFolder(t, a, manifestOf(Counts{Files: 1, Bytes: admitted}, leafOf(nil, Entry{Path: "bomb", content: b})), chunks)
+}
+
 func TestRestoreWritesNoMoreThanTheManifestAdmits(t *testing.T) {
 	a, m := newArchive()
 	out := t.TempDir()
-	if err := m.plantBomb(t, a, 1, 10).Restore(t.Context(), out, nil); !errors.Is(err, ErrFormat) || len(snapshot(t, out)) > 0 {
+	if err := m.plantBomb(t, a, 1, 10).Restore(t.Context(), out, RestoreOptions{}); !errors.Is(err, ErrFormat) || len(snapshot(t, out)) > 0 {
 		t.Errorf("got %v and %v, want ErrFormat and no file", err, snapshot(t, out))
 	}
 }
@@ -68,26 +71,20 @@ func TestCheckingAReceiptCostsWhatItsLengthSuggests(t *testing.T) {
 
 // Receipts are written by skimming and checked by reading, which must ask for the same lists.
 func TestSkimmingFetchesTheListsThatReadingDoes(t *testing.T) {
-	chunks := make(map[proof.Hash][]byte)
-	list := func(depth uint8, p ...blob) blob {
-		data := codec.Encode((*parts)(&p))
-		b := blob{depth: depth, hash: proof.ContentRoot(data)}
-		for _, part := range p {
-			b.size += part.size
-		}
-		chunks[b.hash] = data
-		return b
-	}
-	x, y := list(1, blob{size: 1}), list(1, blob{size: 2})
+	chunks := make(chunkMap)
+	list := chunks.list
+	x, y := list(1, chunks.put("1")), list(1, chunks.put("22"))
 	xx, xy := list(2, x, x), list(2, x, y)
-	top := Entry{content: list(3, xx, xx, xx, y, xx, x, xx, xy, xy, xy, xx, xx, y, xx)}
+	top := list(3, xx, xx, xx, y, xx, x, xx, xy, xy, xy, xx, xx, y, xx)
 
 	var asked [2][]proof.Hash
 	recording := func(i int) source {
-		return func(h proof.Hash) ([]byte, error) { asked[i] = append(asked[i], h); return chunks[h], nil }
+		return source{fetch: func(b blob) ([]byte, error) { asked[i] = append(asked[i], b.Hash); return chunks[b.ChunkID], nil }}
 	}
-	check(t, recording(0).skipContent("", top))
-	check(t, recording(1).eachLeaf(top.content, func(blob, int64) error { return nil }))
+	check(t, recording(0).skipContent(Entry{Size: top.size, content: top}))
+	for _, err := range (&lists{source: recording(1)}).leaves(top, 0, top.size) {
+		check(t, err)
+	}
 	if !slices.Equal(asked[0], asked[1]) {
 		t.Errorf("skimming fetched %.2x, and reading %.2x", asked[0], asked[1])
 	}
@@ -95,27 +92,38 @@ func TestSkimmingFetchesTheListsThatReadingDoes(t *testing.T) {
 
 func TestALostChunkCostsOnlyWhatIsBelowIt(t *testing.T) {
 	a, m := newArchive()
-	dir, out := tree(t), t.TempDir()
+	dir, out := wideTree(t), t.TempDir()
 	f, _ := add(t, a, dir, "tree")
-	er, err := f.Lookup(t.Context(), "deep/er")
+	want := snapshot(t, dir)
+	// The page that is lost has the folder "sub" in it, and a later page has the files in that.
+	lostPage, lostPack := f.root.children[0].page, contentAt(t, f, "sub/299")
+	data, err := a.Chunk(t.Context(), lostPage.ChunkID)
 	check(t, err)
-	delete(m.revisions, chunkName(er.content.hash))
-	delete(m.revisions, chunkName(proof.ContentRoot([]byte("odd"))))
+	p, err := parsePage(data, 0, span{from: f.root.keys[0]})
+	check(t, err)
+	check(t, f.Walk(t.Context(), func(e Entry) error {
+		if e.content == lostPack || slices.Contains(p.keys, sortKey(e.Path)) {
+			delete(want, "/"+e.Path)
+		}
+		return nil
+	}))
+	m.lose(lostPage)
+	m.lose(lostPack)
 
-	err = f.Restore(t.Context(), out, nil)
-	if !errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), `"deep/er"`) || !strings.Contains(err.Error(), "deep/odd") {
+	err = f.Restore(t.Context(), out, RestoreOptions{})
+	if !errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), `".": its list`) || !strings.Contains(err.Error(), "sub/299") {
 		t.Errorf("got %v, want a refusal that names both", err)
 	}
-	want := snapshot(t, dir)
-	delete(want, "/deep/er/run")
-	delete(want, "/deep/odd \xff\n..name")
+	if want["/sub"] = snapshot(t, out)["/sub"]; len(want) < 10 {
+		t.Fatalf("only %d files are left to restore", len(want))
+	}
 	if got := snapshot(t, out); !maps.Equal(got, want) {
 		t.Errorf("restored\n%q\nwant\n%q", got, want)
 	}
 }
 
 // An outage is a collection that has stopped answering.
-type outage struct{ Blocks }
+type outage struct{ collection }
 
 func (outage) Get(context.Context, string, client.GetOptions) (*client.Block, error) {
 	return nil, client.ErrRefused
@@ -124,8 +132,8 @@ func (outage) Get(context.Context, string, client.GetOptions) (*client.Block, er
 func TestRestoreGivesUpWithTheNetwork(t *testing.T) {
 	a, _ := newArchive()
 	f, _ := add(t, a, tree(t), "tree")
-	a.blocks, a.timeout = outage{a.blocks}, 1
-	if err := f.Restore(t.Context(), t.TempDir(), nil); !errors.Is(err, client.ErrRefused) || strings.Contains(err.Error(), "the rest") {
+	a.blocks, a.chunks, a.timeout = outage{a.blocks}, outage{a.chunks}, 1
+	if err := f.Restore(t.Context(), t.TempDir(), RestoreOptions{}); !errors.Is(err, client.ErrRefused) || strings.Contains(err.Error(), "the rest") {
 		t.Errorf("got %v, want a plain refusal", err)
 	}
 }
@@ -139,7 +147,7 @@ func TestAFolderSwappedForALinkPublishesNothingFromOutside(t *testing.T) {
 	_, err := a.Add(t.Context(), dir, "tree", AddOptions{Skipped: func(string) {
 		check(t, errors.Join(os.RemoveAll(dir+"/shared"), os.Symlink(outside, dir+"/shared")))
 	}})
-	if err == nil || m.revisions[chunkName(proof.ContentRoot([]byte("secret")))] != nil {
+	if err == nil || m.puts > 0 {
 		t.Errorf("it followed the link, and ended with %v", err)
 	}
 }
@@ -156,29 +164,41 @@ func TestJunkInTheCatalogueHidesNoFolder(t *testing.T) {
 }
 
 // plantDoubling stores listings that each name the next twice, under a manifest of no files.
-func (m *memory) plantDoubling(t *testing.T, a *Archive, levels int, encode func(*Manifest) []byte) *Folder {
-	top := m.plantListing(t, Entry{Name: "link", Kind: Link, Target: "x"})
+func (m *memory) plantDoubling(t *testing.T, a *Archive, levels int) *Folder {
+	top := m.plantListing(t, Entry{Path: "link", Kind: Link, Target: "x"})
 	for range levels {
-		top = m.plantListing(t, Entry{Name: "a", Kind: Dir, Perm: 0o755, content: top}, Entry{Name: "b", Kind: Dir, Perm: 0o755, content: top})
+		top = m.plantListing(t, Entry{Path: "a", Kind: Dir, Perm: 0o755, content: top}, Entry{Path: "b", Kind: Dir, Perm: 0o755, content: top})
 	}
-	_, err := m.Put(t.Context(), "bomb", encode(&Manifest{FoldersAndLinks: 10, top: top}), client.PutOptions{})
-	check(t, err)
-	f, err := a.Open(t.Context(), "bomb", client.GetOptions{})
-	check(t, err)
-	return f
+	return m.plantFolder(t, a, inFirstFormat(&Manifest{top: top}), nil)
 }
 
 func inFirstFormat(m *Manifest) []byte { return firstManifestFormat.Encode((*firstManifest)(m)) }
 
 func TestNoWalkMeetsMoreFoldersAndLinksThanTheManifestAdmits(t *testing.T) {
-	for most, encode := range map[int]func(*Manifest) []byte{10: (*Manifest).encode, 0: inFirstFormat} {
+	// In the present format a page can be named twice only against the order of the keys.
+	repeating := func(m *memory, t *testing.T, a *Archive, levels int) *Folder {
+		chunks, p := make(chunkMap), leafOf(nil, Entry{Path: "a", Kind: Dir})
+		for range min(levels, maxPageLevel) {
+			ch := chunks.child(p)
+			p = &page{level: p.level + 1, children: []child{ch, {fmt.Sprint("b", maxPageLevel+p.level+'0'), ch.page}}}
+		}
+		return m.plantFolder(t, a, manifestOf(Counts{FoldersAndLinks: 1 << 40}, p), chunks)
+	}
+	excess := func(m *memory, t *testing.T, a *Archive, entries int) *Folder {
+		p := new(page)
+		for i := range entries {
+			p.entries = append(p.entries, Entry{Path: fmt.Sprintf("%03d", i), Kind: Dir + Kind(i%2)*(Link-Dir), Target: "x"})
+		}
+		return m.plantFolder(t, a, manifestOf(Counts{FoldersAndLinks: 10}, p), nil)
+	}
+	for most, plant := range map[int]func(*memory, *testing.T, *Archive, int) *Folder{10: excess, 1: repeating, 0: (*memory).plantDoubling} {
 		for _, levels := range []int{14, 200} {
 			a, m := newArchive()
-			f, out, listed := m.plantDoubling(t, a, levels, encode), t.TempDir(), 0
+			f, out, listed := plant(m, t, a, levels), t.TempDir(), 0
 			_, whereErr := a.Where(t.Context(), locator{memory: m}, "bomb", &client.Whereabouts{Data: f.Block.Data})
 			for what, err := range map[string]error{
-				"restore": f.Restore(t.Context(), out, nil),
-				"walk":    f.Walk(t.Context(), func(string, Entry) error { listed++; return nil }),
+				"restore": f.Restore(t.Context(), out, RestoreOptions{}),
+				"walk":    f.Walk(t.Context(), func(Entry) error { listed++; return nil }),
 				"receipt": f.WriteReceipt(t.Context(), io.Discard),
 				"where":   whereErr,
 			} {
@@ -196,13 +216,13 @@ func TestNoWalkMeetsMoreFoldersAndLinksThanTheManifestAdmits(t *testing.T) {
 func TestFoldersInTheFirstFormatStayReadable(t *testing.T) {
 	a, m := newArchive()
 	entries := func(f *Folder) (n int) {
-		check(t, f.Walk(t.Context(), func(string, Entry) error { n++; return nil }))
+		check(t, f.Walk(t.Context(), func(Entry) error { n++; return nil }))
 		return n
 	}
-	if n := entries(m.plantDoubling(t, a, 10, inFirstFormat)); n != 3<<10-2 {
+	if n := entries(m.plantDoubling(t, a, 10)); n != 3<<10-2 {
 		t.Errorf("a tree that repeats itself in moderation has %d entries", n)
 	}
-	inflated := m.plantDoubling(t, a, 13, inFirstFormat)
+	inflated := m.plantDoubling(t, a, 13)
 	if inflated.FoldersAndLinks = 1 << 20; entries(inflated) != 3<<13-2 {
 		t.Errorf("a tree that its reader trusts is cut short")
 	}
@@ -210,7 +230,7 @@ func TestFoldersInTheFirstFormatStayReadable(t *testing.T) {
 	// The shortest entries that there are, and far more of them than come free.
 	var links []Entry
 	for i := range 5 * freeEntries {
-		links = append(links, Entry{Name: fmt.Sprintf("%05d", i), Kind: Link})
+		links = append(links, Entry{Path: fmt.Sprintf("%05d", i), Kind: Link})
 	}
 	_, err := m.Put(t.Context(), "links", inFirstFormat(&Manifest{top: m.plantListing(t, links...)}), client.PutOptions{})
 	check(t, err)
@@ -239,23 +259,26 @@ func (l locator) Where(ctx context.Context, name string, o client.WhereOptions) 
 func TestWhereNamesTheFilesThatAreLostOrShortOfCopies(t *testing.T) {
 	a, m := newArchive()
 	dir := t.TempDir()
-	for name, content := range map[string]string{"safe": "1", "hidden": "2", "short": "3", "lost": "4", "sub/twin": "4", "dark/file": "5"} {
-		write(t, dir+"/"+name, []byte(content))
+	content := func(text string) []byte { return bytes.Repeat([]byte(text), smallFileBytes+1) }
+	for name, text := range map[string]string{"safe": "1", "hidden": "2", "short": "3", "lost": "4", "sub/twin": "4", "moved": "5"} {
+		write(t, dir+"/"+name, content(text))
+	}
+	for i := range 400 {
+		write(t, fmt.Sprintf("%s/void/%03d", dir, i), nil)
 	}
 	f, _ := add(t, a, dir, "tree")
-	dark, err := f.Lookup(t.Context(), "dark")
-	check(t, err)
-	chunk := func(content string) string { return chunkName(proof.ContentRoot([]byte(content))) }
-	delete(m.revisions, chunkName(dark.content.hash))
-	delete(m.revisions, chunk("4"))
-	_, err = m.Put(t.Context(), chunk("2"), []byte("junk"), client.PutOptions{})
+	names := func(path string) []string { return contentAt(t, f, path).names() }
+	m.lose(f.root.children[len(f.root.children)-1].page)
+	m.lose(contentAt(t, f, "lost"))
+	m.revisions[names("moved")[2]], m.revisions[names("moved")[0]] = m.revisions[names("moved")[0]], nil
+	_, err := m.Put(t.Context(), names("hidden")[0], []byte("junk"), client.PutOptions{})
 	check(t, err)
 
-	l := locator{m, map[string]int{chunk("3"): 4}}
+	l := locator{m, map[string]int{names("short")[0]: 4}}
 	manifest, _ := l.Where(t.Context(), "tree", client.WhereOptions{})
 	h, err := a.Where(t.Context(), l, "tree", manifest)
 	check(t, err)
-	if !slices.Equal(h.Lost, []string{"tree/dark/", "tree/lost", "tree/sub/twin"}) || !slices.Equal(h.AtRisk, []string{"tree/short"}) || len(h.Weakest.Holders) != 0 {
+	if !slices.Equal(h.Lost, []string{"tree/lost", "tree/sub/twin", "tree/void/"}) || !slices.Equal(h.AtRisk, []string{"tree/short"}) || len(h.Weakest.Holders) != 0 {
 		t.Errorf("%+v", h)
 	}
 }
@@ -263,7 +286,7 @@ func TestWhereNamesTheFilesThatAreLostOrShortOfCopies(t *testing.T) {
 func TestWhereCostsWhatTheDistinctChunksSuggest(t *testing.T) {
 	a, m := newArchive()
 	h, err := a.Where(t.Context(), locator{memory: m}, "bomb", &client.Whereabouts{Data: m.plantBomb(t, a, maxBlobDepth, 1<<50).Block.Data})
-	if check(t, err); h.Checked != maxBlobDepth+3 {
+	if check(t, err); h.Checked != maxBlobDepth+2 {
 		t.Errorf("checked %d blocks", h.Checked)
 	}
 }

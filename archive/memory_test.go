@@ -16,16 +16,26 @@ type memory struct {
 	*prooftest.Network
 	cohort *prooftest.Cohort
 
-	mu        sync.Mutex
-	revisions map[string][]client.Block // newest first
-	puts      int
-	failPut   func(n int) error // asked before the n'th put, if set
+	mu              sync.Mutex
+	revisions       map[string][]client.Block // newest first
+	puts            int
+	stored, fetched int               // bytes
+	failPut         func(n int) error // asked before the n'th put, if set
 }
 
 func newArchive() (*Archive, *memory) {
 	m := &memory{Network: prooftest.New(1, 1), revisions: make(map[string][]client.Block)}
 	m.cohort = m.Seat(proof.Prefix{})
-	return New(m, time.Second), m
+	return &Archive{blocks: m, chunks: m, timeout: time.Second}, m
+}
+
+func (m *memory) Collection() proof.Key { return proof.Key{} }
+
+// lose removes a chunk under all of its names.
+func (m *memory) lose(b blob) {
+	for _, name := range b.names() {
+		delete(m.revisions, name)
+	}
 }
 
 func (m *memory) Get(_ context.Context, name string, o client.GetOptions) (*client.Block, error) {
@@ -33,6 +43,9 @@ func (m *memory) Get(_ context.Context, name string, o client.GetOptions) (*clie
 	defer m.mu.Unlock()
 	for _, b := range m.revisions[name] {
 		if o.Revision.IsZero() || o.Revision == b.Revision {
+			if !o.NoBytes {
+				m.fetched += b.Size
+			}
 			return &b, nil
 		}
 	}
@@ -66,6 +79,7 @@ func (m *memory) Put(_ context.Context, name string, data []byte, o client.PutOp
 	}
 	p := m.cohort.Commit(name, uint64(m.puts), data)
 	b := client.Block{Revision: p.Proposal.Revision, Size: len(data), Data: slices.Clone(data), Proof: p, Fresh: true, Kept: true}
+	m.stored += len(data)
 	m.revisions[name] = slices.Insert(history, 0, b)
 	return &b, nil
 }

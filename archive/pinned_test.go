@@ -1,10 +1,14 @@
 package archive
 
 import (
+	"archive/zip"
 	"bytes"
 	"errors"
+	"io/fs"
+	"lanternpost.org/lanternpost/client"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"lanternpost.org/lanternpost/proof"
@@ -27,5 +31,46 @@ func TestAReceiptMadeBy753a175StillVerifies(t *testing.T) {
 	}
 	if _, err := VerifyReceipt(bytes.NewReader(receipt), dir, proof.NewVerifier(g, 8), g.Created); err != nil {
 		t.Error(err)
+	}
+}
+
+// The zip file has the blocks of a folder as a running network of that commit's programs served them.
+// One of its files and one of its listings each take several chunks.
+func TestAFolderStoredBy753a175IsStillRead(t *testing.T) {
+	z, err := zip.OpenReader("testdata/753a175.zip")
+	check(t, err)
+	defer z.Close()
+	read := func(name string) []byte {
+		data, err := fs.ReadFile(z, name)
+		check(t, err)
+		return data
+	}
+	a, m := newArchive()
+	for _, file := range z.File {
+		if name, ok := strings.CutPrefix(file.Name, "blocks/"); ok {
+			_, err := m.Put(t.Context(), name, read(file.Name), client.PutOptions{})
+			check(t, err)
+		}
+	}
+	f, err := a.Open(t.Context(), "old", client.GetOptions{})
+	check(t, err)
+	out := t.TempDir()
+	check(t, f.Restore(t.Context(), out, RestoreOptions{}))
+	if long, _ := os.ReadFile(out + "/long"); string(long) != strings.Repeat("0123456789abcde\n", 160000) {
+		t.Errorf("the long file came back with %d other bytes", len(long))
+	}
+
+	g, err := proof.ParseGenesis(read("genesis.json"))
+	check(t, err)
+	_, err = VerifyReceipt(bytes.NewReader(read("receipt")), out, proof.NewVerifier(g, 8), g.Created)
+	check(t, err)
+	f.Block.Proof = new(proof.Proof)
+	check(t, f.Block.Proof.UnmarshalBinary(read("proof")))
+	if !bytes.HasSuffix(receipt(t, f), read("receipt")[proof.MaxProofBytes:]) {
+		t.Error("today's receipt has other chunks, or has them in another order")
+	}
+	for _, path := range []string{"letters/first.txt", "links/399"} {
+		_, err := f.Lookup(t.Context(), path)
+		check(t, err)
 	}
 }

@@ -3,6 +3,7 @@ package archive
 import (
 	"bufio"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -28,26 +29,44 @@ func (f *Folder) WriteReceipt(ctx context.Context, w io.Writer) error {
 	out.Write(receiptFormat.Header())
 	writeFrame(out, file)
 	writeFrame(out, f.Block.Data)
-	copying := source(func(hash proof.Hash) ([]byte, error) {
-		data, err := f.archive.chunk(ctx, hash, nil)
-		if err != nil {
-			return nil, err
-		}
-		return data, writeFrame(out, data)
-	})
-	if err := f.walk(ctx, walk{source: copying, visit: copying.skipContent}); err != nil {
+	copying := f.source(ctx)
+	copying.used = func(chunk []byte) error { return writeFrame(out, chunk) }
+	if err := f.walk(ctx, walk{source: copying, visit: copying.skipContent}, f.Top()); err != nil {
 		return err
 	}
 	return out.Flush()
 }
 
 // skipContent fetches what checking a file would, and checks nothing.
-func (s source) skipContent(_ string, e Entry) error {
-	if e.Size() == 0 {
+func (s source) skipContent(e Entry) error {
+	if e.Size == 0 || e.content.depth == 0 {
 		return nil
 	}
-	r := blobReader{source: s}
-	return r.skim(e.content, make(map[blob]bool))
+	l := lists{source: s}
+	return l.skim(e.content, make(map[blob]bool))
+}
+
+func writeFrame(w io.Writer, data []byte) error {
+	_, err := w.Write(append(binary.AppendUvarint(nil, uint64(len(data))), data...))
+	return err
+}
+
+// readFrame returns io.EOF only if the input ends before the frame begins.
+func readFrame(r *bufio.Reader, limit int) ([]byte, error) {
+	head, err := r.Peek(binary.MaxVarintLen32)
+	if len(head) == 0 || err != nil && err != io.EOF {
+		return nil, err
+	}
+	size, n := binary.Uvarint(head)
+	if n <= 0 || n > 1 && head[n-1] == 0 || size > uint64(limit) {
+		return nil, fmt.Errorf("%w: a length is cut short, padded or over %d", ErrFormat, limit)
+	}
+	r.Discard(n)
+	data := make([]byte, size)
+	if _, err = io.ReadFull(r, data); err == io.EOF || err == io.ErrUnexpectedEOF {
+		return nil, fmt.Errorf("%w: cut short", ErrFormat)
+	}
+	return data, err
 }
 
 // IsReceipt reports whether r holds a receipt, without consuming any of it.
@@ -65,7 +84,7 @@ func VerifyReceipt(receipt io.Reader, path string, v *proof.Verifier, now proof.
 	r := receiptReader{bufio.NewReader(receipt)}
 	verified, manifest, err := r.head(v, now)
 	if err == nil {
-		err = r.body(manifest, path)
+		err = r.body(&manifest, path)
 	}
 	if errors.Is(err, ErrFormat) || errors.Is(err, proof.ErrContent) {
 		err = fmt.Errorf("%w: the receipt is damaged: %w", proof.ErrInvalid, err)
@@ -108,16 +127,16 @@ func (r receiptReader) head(v *proof.Verifier, now proof.Time) (verified proof.V
 	if err != nil {
 		return verified, m, err
 	}
-	m, err = parseManifest(data)
+	m, err = ParseManifest(data)
 	return verified, m, err
 }
 
 // body reads all that is below a manifest and, unless path is empty, compares it with the tree there.
-// A receipt repeats a listing each time that it is named, so its own length bounds even an uncounted walk.
-func (r receiptReader) body(m Manifest, path string) (err error) {
-	chunks := source(r.chunk)
+// A receipt repeats a listing each time that it is named, so its own length bounds even a walk in the first format.
+func (r receiptReader) body(m *Manifest, path string) (err error) {
+	chunks := source{fetch: func(b blob) ([]byte, error) { return r.chunk(b.Hash) }}
 	if path == "" {
-		err = walk{source: chunks, visit: chunks.skipContent}.run(m)
+		err = walk{source: chunks, visit: chunks.skipContent}.below(m, m.Top())
 	} else {
 		err = compare(chunks, m, path)
 	}
@@ -130,7 +149,7 @@ func (r receiptReader) body(m Manifest, path string) (err error) {
 	return nil
 }
 
-// chunk is a source, for a walk in the order of the one that wrote the receipt.
+// chunk returns the next chunk, which must have a hash. So it serves a walk in the order of the one that wrote the receipt.
 func (r receiptReader) chunk(hash proof.Hash) ([]byte, error) {
 	data, err := r.frame(proof.MaxBlockBytes)
 	if err == nil && proof.ContentRoot(data) != hash {
@@ -140,7 +159,7 @@ func (r receiptReader) chunk(hash proof.Hash) ([]byte, error) {
 }
 
 // compare checks the tree or lone file at path against a manifest.
-func compare(s source, m Manifest, path string) error {
+func compare(s source, m *Manifest, path string) error {
 	path, err := filepath.EvalSymlinks(path)
 	if err != nil {
 		return err
@@ -150,13 +169,13 @@ func compare(s source, m Manifest, path string) error {
 		return err
 	}
 	var named int
-	err = walk{source: s, visit: func(name string, e Entry) error {
+	err = walk{source: s, visit: func(e Entry) error {
 		named++
 		if info.IsDir() {
-			return compareEntry(s, e, filepath.Join(path, name))
+			return compareEntry(s, e, filepath.Join(path, e.Path))
 		}
 		return compareEntry(s, e, path)
-	}}.run(m)
+	}}.below(m, m.Top())
 	if err != nil {
 		return err
 	}
@@ -191,7 +210,7 @@ func compareEntry(s source, e Entry, path string) error {
 		var file *os.File
 		if file, err = os.Open(path); err == nil {
 			defer file.Close()
-			same, err = s.matches(e.content, file)
+			same, err = s.matches(e, file)
 		}
 	}
 	if err == nil && !same {

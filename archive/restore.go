@@ -10,14 +10,20 @@ import (
 	"path"
 	"slices"
 	"sync"
-
-	"golang.org/x/sync/semaphore"
+	"time"
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/proof"
 )
 
-// Restore writes f into dir, which it makes if need be. Progress may be nil.
+// RestoreOptions are the choices of [Folder.Restore]. The zero value will do.
+type RestoreOptions struct {
+	// Path restores only this file, link or folder, in its usual place below the target.
+	Path     string
+	Progress *Progress
+}
+
+// Restore writes f into dir, which it makes if need be.
 //
 // A file that is already right is not fetched, so to resume, call it again.
 // One that differs is replaced whole or not at all, and files that f does not
@@ -26,7 +32,11 @@ import (
 //
 // What the network cannot serve does not stop the rest. The error then names
 // each such file or folder, and is [client.ErrRefused].
-func (f *Folder) Restore(ctx context.Context, dir string, progress *Progress) error {
+func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) error {
+	start, err := f.Lookup(ctx, path.Clean("/"+o.Path))
+	if err != nil {
+		return err
+	}
 	if err := os.MkdirAll(dir, 0o777); err != nil {
 		return err
 	}
@@ -35,18 +45,13 @@ func (f *Folder) Restore(ctx context.Context, dir string, progress *Progress) er
 		return err
 	}
 	defer root.Close()
-	r := &restorer{
-		folder: f, root: root, progress: cmp.Or(progress, new(Progress)),
-		files: newTransfers(ctx, newWindow()), chunks: newWindow(),
-	}
-	r.progress.Total.Store(f.Bytes)
-	unlisted := func(path string, err error) error { return r.doWithout(fmt.Errorf("restore %q: %w", path, err)) }
-	if err := r.files.finish(f.walk(r.files.ctx, walk{f.source(r.files.ctx), r.entry, unlisted})); err != nil {
+	r := &restorer{folder: f, root: root, progress: cmp.Or(o.Progress, new(Progress)), files: newTransfers(ctx)}
+	if err := r.files.finish(r.all(r.files.ctx, start)); err != nil {
 		return err
 	}
 	// Folders come last: writing in one changes its time, and it may be read-only.
 	for _, d := range slices.Backward(r.dirs) {
-		if err := r.attributes(d.path, d.Entry); err != nil {
+		if err := errors.Join(root.Chtimes(d.path, d.modified, d.modified), root.Chmod(d.path, d.perm)); err != nil {
 			return err
 		}
 	}
@@ -59,29 +64,131 @@ func (f *Folder) Restore(ctx context.Context, dir string, progress *Progress) er
 type restorer struct {
 	folder   *Folder
 	root     *os.Root
-	dirs     []madeDir
-	files    transfers
-	chunks   *semaphore.Weighted // the window that all files share
 	progress *Progress
+	files    transfers
+	dirs     []attributes
+	pack     []Entry // files of one pack, which will be fetched once for them all
+	unlisted bool    // a part of the index is missing, and with it perhaps the folders of later entries
 
 	mu     sync.Mutex
 	missed []error
 }
 
-type madeDir struct {
-	path string
-	Entry
+type attributes struct {
+	path     string
+	perm     fs.FileMode
+	modified time.Time
 }
 
-func (r *restorer) entry(path string, e Entry) error {
-	switch e.Kind {
-	case Dir:
-		r.dirs = append(r.dirs, madeDir{path, e})
-		return r.dir(path)
-	case Link:
-		return r.replace(path, func(temp string) error { return r.root.Symlink(e.Target, temp) })
+// all restores start, the folders that lead to it, and everything below it.
+func (r *restorer) all(ctx context.Context, start Entry) error {
+	visit := r.entry
+	if start.Path == "" {
+		r.progress.Total.Store(r.folder.Bytes)
+	} else {
+		visit = func(e Entry) error { r.progress.Total.Add(e.Size); return r.entry(e) }
+		if start.Size > r.folder.Bytes {
+			return errCounts
+		} else if err := r.leadTo(ctx, parent(start.Path)); err != nil {
+			return err
+		} else if err := visit(start); err != nil {
+			return err
+		}
 	}
-	return r.files.start(min(e.Size(), windowBytes/4), func(ctx context.Context) error { return r.doWithout(r.file(ctx, path, e)) })
+	unlisted := func(dir string, err error) error {
+		r.unlisted = true
+		return r.doWithout(fmt.Errorf("restore %q: its list of files: %w", path.Join(".", dir), err))
+	}
+	if start.Kind == Dir {
+		if err := r.folder.walk(ctx, walk{source: r.folder.source(ctx), visit: visit, unlisted: unlisted}, start); err != nil {
+			return err
+		}
+	}
+	return r.startPack()
+}
+
+// leadTo restores a folder and those above it, but nothing in them.
+func (r *restorer) leadTo(ctx context.Context, dir string) error {
+	if dir == "" {
+		return nil
+	}
+	e, err := r.folder.Lookup(ctx, dir)
+	if err == nil && e.Kind != Dir {
+		err = fmt.Errorf("%w: %q has entries but is not a folder", ErrFormat, dir)
+	}
+	if err == nil {
+		err = r.leadTo(ctx, parent(dir))
+	}
+	if err != nil {
+		return err
+	}
+	return r.entry(e)
+}
+
+func (r *restorer) entry(e Entry) error {
+	if r.unlisted {
+		if err := r.root.MkdirAll(path.Dir(e.Path), 0o777); err != nil {
+			return err
+		}
+	}
+	switch {
+	case e.Kind == Dir:
+		r.dirs = append(r.dirs, attributes{e.Path, e.Perm, e.Modified})
+		return r.dir(e.Path)
+	case e.Kind == Link:
+		return r.replace(e.Path, func(temp string) error { return r.root.Symlink(e.Target, temp) })
+	case !e.packed || e.Size == 0:
+		return r.files.start(min(e.Size, windowBytes/3), func(ctx context.Context) error {
+			if r.alreadyThere(ctx, e) {
+				r.progress.Done.Add(e.Size)
+				return nil
+			}
+			return r.doWithout(r.write(e, r.counting(ctx)))
+		})
+	case e.offset == 0:
+		if err := r.startPack(); err != nil {
+			return err
+		}
+	}
+	r.pack = append(r.pack, e)
+	return nil
+}
+
+// startPack restores the files that have gathered in r.pack. It fetches their pack only if one of them is not there already.
+func (r *restorer) startPack() error {
+	files := r.pack
+	if r.pack = nil; len(files) == 0 {
+		return nil
+	}
+	return r.files.start(files[0].content.size, func(ctx context.Context) error {
+		arriving := &share{progress: r.progress}
+		for _, e := range files {
+			arriving.size += e.Size
+		}
+		pack := sync.OnceValues(func() ([]byte, error) { return r.folder.archive.chunk(ctx, files[0].content.ChunkID, arriving.advance) })
+		defer arriving.finish()
+		for _, e := range files {
+			if r.alreadyThere(ctx, e) {
+				continue
+			}
+			if err := r.doWithout(r.write(e, source{fetch: func(blob) ([]byte, error) { return pack() }})); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// counting returns a source for a file that has chunks of its own, which shows their progress.
+func (r *restorer) counting(ctx context.Context) source {
+	return source{ahead: chunksAhead, fetch: func(b blob) ([]byte, error) {
+		share := &share{progress: r.progress}
+		if b.depth == 0 {
+			share.size = b.size
+		}
+		defer share.finish()
+		return r.folder.archive.chunk(ctx, b.ChunkID, share.advance)
+	}}
 }
 
 // doWithout notes a refusal for later, unless the manifest is refused too: then it is the network that has gone.
@@ -89,7 +196,7 @@ func (r *restorer) doWithout(err error) error {
 	if !errors.Is(err, client.ErrRefused) || r.files.ctx.Err() != nil {
 		return err
 	}
-	_, trouble := r.folder.archive.get(r.files.ctx, r.folder.Name, client.GetOptions{NoBytes: true})
+	_, trouble := r.folder.archive.get(r.files.ctx, r.folder.archive.blocks, r.folder.Name, client.GetOptions{NoBytes: true})
 	if trouble != nil {
 		return err
 	}
@@ -132,53 +239,38 @@ func (r *restorer) replace(name string, create func(temp string) error) error {
 	return nil
 }
 
-func (r *restorer) file(ctx context.Context, path string, e Entry) error {
-	if r.alreadyThere(ctx, path, e) {
-		r.progress.Done.Add(e.Size())
-		return nil
-	}
-	return r.replace(path, func(temp string) error {
+func (r *restorer) write(e Entry, from source) error {
+	return r.replace(e.Path, func(temp string) error {
 		out, err := r.root.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 		if err != nil {
 			return err
 		}
-		return errors.Join(r.download(ctx, out, e.content), out.Close(), r.attributes(temp, e))
+		defer out.Close()
+		for data, err := range from.file(e, 0, e.Size) {
+			if err == nil {
+				_, err = out.Write(data)
+			}
+			if err != nil {
+				return err
+			}
+			r.progress.Moved.Add(int64(len(data)))
+		}
+		return errors.Join(out.Chmod(e.Perm), out.Close(), r.root.Chtimes(temp, e.Modified, e.Modified))
 	})
 }
 
 // alreadyThere wants the attributes to be right too: the file may be a hard link
 // to one elsewhere, so they cannot be set in place.
-func (r *restorer) alreadyThere(ctx context.Context, path string, e Entry) bool {
-	info, err := r.root.Lstat(path)
-	if err != nil || info.Mode() != e.Perm || info.ModTime().Unix() != e.Modified().Unix() {
+func (r *restorer) alreadyThere(ctx context.Context, e Entry) bool {
+	info, err := r.root.Lstat(e.Path)
+	if err != nil || info.Mode() != e.Perm || info.ModTime().Unix() != e.Modified.Unix() {
 		return false
 	}
-	file, err := r.root.Open(path)
+	file, err := r.root.Open(e.Path)
 	if err != nil {
 		return false
 	}
 	defer file.Close()
-	same, _ := r.folder.source(ctx).matches(e.content, file)
+	same, _ := r.folder.source(ctx).matches(e, file)
 	return same
-}
-
-func (r *restorer) download(ctx context.Context, out *os.File, content blob) error {
-	chunks := newTransfers(ctx, r.chunks)
-	return chunks.finish(r.folder.source(chunks.ctx).eachLeaf(content, func(leaf blob, start int64) error {
-		return chunks.start(leaf.size, func(ctx context.Context) error {
-			share := share{r.progress, leaf.size}
-			data, err := source(func(hash proof.Hash) ([]byte, error) { return r.folder.archive.chunk(ctx, hash, share.advance) }).fetch(leaf)
-			if err != nil {
-				return err
-			}
-			_, err = out.WriteAt(data, start)
-			r.progress.Moved.Add(leaf.size)
-			share.finish()
-			return err
-		})
-	}))
-}
-
-func (r *restorer) attributes(path string, e Entry) error {
-	return errors.Join(r.root.Chtimes(path, e.Modified(), e.Modified()), r.root.Chmod(path, e.Perm))
 }

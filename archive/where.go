@@ -19,7 +19,7 @@ type Locator interface {
 }
 
 // Holdings says how well all the blocks of a folder are held. It names a file as
-// FOLDER/PATH. A name that ends in a slash is a listing, on which all below it depend.
+// FOLDER/PATH. A name that ends in a slash stands for a part of the index that begins in that folder.
 type Holdings struct {
 	Checked int      `json:"checked"` // distinct blocks, the manifest included
 	Lost    []string `json:"lost"`    // with a block that no member shows
@@ -35,33 +35,34 @@ type Holdings struct {
 // Members show the proof of each chunk, and say whether they have its bytes. Only if
 // all that say so could be lying are they asked to send them.
 func (a *Archive) Where(ctx context.Context, l Locator, name string, manifest *client.Whereabouts) (*Holdings, error) {
-	m, err := parseManifest(manifest.Data)
+	parsed, err := ParseManifest(manifest.Data)
 	if err != nil {
 		return nil, nil
 	}
 	s := &search{
-		archive: a, locator: l, checks: newTransfers(ctx, newWindow()),
-		users: make(map[proof.Hash][]string), short: make(map[proof.Hash]int),
+		archive: a, locator: l, checks: newTransfers(ctx),
+		users: make(map[ChunkID][]string), short: make(map[ChunkID]int),
 		weakest: manifest,
 	}
 	unreadable := make(map[string]bool)
-	unlisted := func(at string, err error) error {
+	w := walk{source: source{fetch: s.read, ahead: chunksAhead}}
+	w.visit = func(e Entry) error {
+		if e.Size == 0 {
+			return nil
+		}
+		return s.cover(e.content, path.Join(name, e.Path), make(map[blob]bool))
+	}
+	// The walk itself reads pages and listings, and reports what goes wrong with them.
+	w.met = func(dir string, b blob) { _ = s.cover(b, path.Join(name, dir)+"/", make(map[blob]bool)) }
+	w.unlisted = func(dir string, err error) error {
 		if errors.Is(err, errUnheld) {
-			unreadable[path.Join(name, at)+"/"], err = true, nil
+			unreadable[path.Join(name, dir)+"/"], err = true, nil
 		}
 		return err
 	}
-	visit := func(at string, e Entry) error {
-		if at = path.Join(name, at); e.Kind == Dir {
-			at += "/"
-		}
-		return s.cover(e.content, at, make(map[blob]bool))
-	}
-	if m, err = m.bounded(s.read); err == nil {
-		err = visit(".", m.Top())
-	}
+	m, err := parsed.bounded(w.source)
 	if err == nil {
-		err = walk{s.read, visit, unlisted}.run(m)
+		err = w.below(m, m.Top())
 	}
 	if err := errors.Join(s.checks.finish(err), ctx.Err()); err != nil {
 		return nil, fmt.Errorf("where %q: %w", name, err)
@@ -69,14 +70,14 @@ func (a *Archive) Where(ctx context.Context, l Locator, name string, manifest *c
 
 	h := &Holdings{Checked: len(s.users) + 1, Lost: []string{}, AtRisk: []string{}, Weakest: s.weakest, WeakestName: name}
 	if s.weakest != manifest {
-		h.WeakestName = s.users[s.weakestHash][0]
+		h.WeakestName = s.users[s.weakestID][0]
 	}
 	lost := unreadable // by name; false for one that is only short of copies
 	if len(manifest.Missing) > 0 {
 		lost[name] = false
 	}
-	for hash, holders := range s.short {
-		for _, user := range s.users[hash] {
+	for id, holders := range s.short {
+		for _, user := range s.users[id] {
 			lost[user] = lost[user] || holders == 0
 		}
 	}
@@ -97,12 +98,12 @@ type search struct {
 	archive *Archive
 	locator Locator
 	checks  transfers
-	users   map[proof.Hash][]string // the files and listings that need each chunk
+	users   map[ChunkID][]string // the files and listings that need each chunk
 
-	mu          sync.Mutex
-	short       map[proof.Hash]int // the holders of each chunk that some member lacks
-	weakest     *client.Whereabouts
-	weakestHash proof.Hash
+	mu        sync.Mutex
+	short     map[ChunkID]int // the holders of each chunk that some member lacks
+	weakest   *client.Whereabouts
+	weakestID ChunkID
 }
 
 // cover starts a check of every chunk of b, which is part of user. It passes
@@ -111,70 +112,88 @@ func (s *search) cover(b blob, user string, seen map[blob]bool) error {
 	if b.size == 0 || seen[b] {
 		return nil
 	}
-	seen[b], s.users[b.hash] = true, append(s.users[b.hash], user)
+	seen[b], s.users[b.ChunkID] = true, append(s.users[b.ChunkID], user)
 	if b.depth == 0 {
-		if len(s.users[b.hash]) > 1 {
+		if len(s.users[b.ChunkID]) > 1 {
 			return nil
 		}
 		return s.checks.start(0, func(context.Context) error {
-			_, err := s.locate(b.hash, true)
+			_, err := s.locate(b.ChunkID, true)
 			return err
 		})
 	}
-	data, err := s.read(b.hash)
+	data, err := s.read(b)
 	if errors.Is(err, errUnheld) {
 		return nil // it is noted as having no holder
 	} else if err != nil {
 		return err
 	}
-	list, err := parseParts(data, b)
+	list, err := parseList(data, b)
 	for i := 0; i < len(list) && err == nil; i++ {
 		err = s.cover(list[i], user, seen)
 	}
 	return err
 }
 
-// read is a source that does not wait for a chunk which nobody shows.
-func (s *search) read(hash proof.Hash) ([]byte, error) {
-	w, err := s.locate(hash, false)
+// read fetches a chunk, but does not wait for one that nobody shows.
+func (s *search) read(b blob) ([]byte, error) {
+	w, err := s.locate(b.ChunkID, false)
 	if err != nil {
 		return nil, err
-	} else if len(w.Holders) == 0 {
+	}
+	plain, ok := expand(w.Data, w.Content, b.Hash)
+	if !ok || len(w.Holders) == 0 {
 		return nil, errUnheld
 	}
-	return w.Data, nil
+	return plain, nil
 }
 
-// locate finds the holders of a chunk, and notes it if they are too few.
-func (s *search) locate(hash proof.Hash, noBytes bool) (*client.Whereabouts, error) {
+// holders finds those who hold a chunk under one of its names.
+func (s *search) holders(name string, hash proof.Hash, noBytes bool) (*client.Whereabouts, error) {
 	ctx, cancel := client.WithTimeout(s.checks.ctx, s.archive.timeout)
 	defer cancel()
-	name, o := chunkName(hash), client.WhereOptions{Expected: true, NoBytes: noBytes}
+	o := client.WhereOptions{Expected: true, NoBytes: noBytes}
 	w, err := s.locator.Where(ctx, name, o)
-	if err == nil && w.Content != hash && w.Content != (proof.Hash{}) {
-		// A writer has put something else under its name, but an older revision may still have it.
-		history, _ := s.archive.blocks.Log(ctx, name)
-		if i := slices.IndexFunc(history, func(b *client.Block) bool { return holds(b, hash) }); i >= 0 {
-			o.Revision = history[i].Revision
-			w, err = s.locator.Where(ctx, name, o)
-		}
+	if err != nil || w.Content == hash || w.Content == (proof.Hash{}) {
+		return w, err
 	}
-	if err != nil {
-		return nil, err
+	// The chunk is compressed, or a writer has put something else under its name. An upload checks
+	// what it finds there, so a revision that is alone, and has pruned no others, is the chunk.
+	if history, _ := s.archive.log(ctx, s.archive.chunks, name); len(history) == 1 && history[0].Proof.Proposal.KeepFrom.IsZero() && !history[0].Deleted {
+		return w, nil
 	}
-	if w.Content != hash {
-		for _, id := range w.Holders {
-			w.Missing = append(w.Missing, client.Missing{Peer: id, Reason: "has other bytes under the chunk's name"})
+	if b, _, err := s.archive.fetch(ctx, name, hash, nil); err == nil {
+		o.Revision = b.Revision
+		return s.locator.Where(ctx, name, o)
+	}
+	for _, id := range w.Holders {
+		w.Missing = append(w.Missing, client.Missing{Peer: id, Reason: "has other bytes under the chunk's name"})
+	}
+	w.Holders = []proof.Key{}
+	return w, nil
+}
+
+// locate finds the name under which a chunk has most holders, and notes it if they are too few.
+func (s *search) locate(id ChunkID, noBytes bool) (w *client.Whereabouts, err error) {
+	for _, name := range id.names() {
+		other, err := s.holders(name, id.Hash, noBytes)
+		if err != nil {
+			return nil, err
 		}
-		w.Holders = []proof.Key{}
+		if w == nil || len(other.Holders) > len(w.Holders) {
+			w = other
+		}
+		if len(w.Holders) > len(w.Missing) {
+			break
+		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if known, ok := s.short[hash]; len(w.Missing) > 0 && (!ok || len(w.Holders) < known) {
-		s.short[hash] = len(w.Holders)
+	if known, ok := s.short[id]; len(w.Missing) > 0 && (!ok || len(w.Holders) < known) {
+		s.short[id] = len(w.Holders)
 	}
 	if len(w.Holders) < len(s.weakest.Holders) {
-		s.weakest, s.weakestHash = w, hash
+		s.weakest, s.weakestID = w, id
 	}
 	return w, nil
 }

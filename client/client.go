@@ -141,6 +141,19 @@ func (c *Client) In(collection proof.Key) *Client {
 	return &other
 }
 
+// WithoutFloors returns a client like c that neither consults nor raises any floor, and has none of its
+// blocks cached. It is for blocks that never change, whose bytes the caller checks against a hash.
+func (c *Client) WithoutFloors() *Client {
+	other := *c
+	other.floors = noFloors{}
+	return &other
+}
+
+type noFloors struct{}
+
+func (noFloors) Get(proof.BlockID) (proof.Revision, error) { return proof.Revision{}, nil }
+func (noFloors) Raise(proof.BlockID, proof.Revision) error { return nil }
+
 // WithGrant returns a client like c that writes by permission of the collection's owner.
 func (c *Client) WithGrant(g *proof.Grant) *Client {
 	other := *c

@@ -34,7 +34,7 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 			read.Floor = o.MinRevision
 		}
 	}
-	newest := !o.NoBytes && o.Revision.IsZero()
+	newest := !o.NoBytes && o.Revision.IsZero() && c.floors != Floors(noFloors{})
 	if newest {
 		read.Have = c.network.memory.recall(id)
 	}

@@ -1,66 +1,36 @@
 package client
 
 import (
-	"container/list"
-	"sync"
-
+	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
 
 // A memory keeps the blocks that were read most lately. What it holds is only
-// ever a head start: the cohort is still asked.
+// ever a head start: the cohort is still asked. The zero memory keeps nothing.
 type memory struct {
-	limit int // zero keeps nothing
-
-	mu      sync.Mutex
-	byBlock map[proof.BlockID]*list.Element
-	byUse   list.List // of *wire.Copy, the latest first
-	bytes   int
+	copies *recent.Cache[proof.BlockID, *wire.Copy]
 }
 
-func cost(c *wire.Copy) int {
-	const proofBytes = 4 << 10 // with room to spare
-	return len(c.Bytes) + proofBytes
+func newMemory(bytes int) memory {
+	if bytes == 0 {
+		return memory{}
+	}
+	return memory{recent.NewCache[proof.BlockID, *wire.Copy](bytes)}
 }
 
 // recall returns a copy that must not be changed, or nil.
-func (m *memory) recall(block proof.BlockID) *wire.Copy {
-	if m.limit == 0 {
-		return nil
+func (m memory) recall(block proof.BlockID) (c *wire.Copy) {
+	if m.copies != nil {
+		c, _ = m.copies.Get(block)
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	e := m.byBlock[block]
-	if e == nil {
-		return nil
-	}
-	m.byUse.MoveToFront(e)
-	return e.Value.(*wire.Copy)
+	return c
 }
 
 // keep remembers a block that has been read and checked.
-func (m *memory) keep(block proof.BlockID, b *Block) {
-	if m.limit == 0 {
-		return
+func (m memory) keep(block proof.BlockID, b *Block) {
+	const proofBytes = 3 << 10 // with room to spare
+	if m.copies != nil {
+		m.copies.Put(block, &wire.Copy{Proof: *b.Proof, Bytes: b.Data}, len(b.Data)+proofBytes)
 	}
-	c := &wire.Copy{Proof: *b.Proof, Bytes: b.Data}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.byBlock == nil {
-		m.byBlock = make(map[proof.BlockID]*list.Element)
-	}
-	if e := m.byBlock[block]; e != nil {
-		m.forget(e)
-	}
-	m.byBlock[block] = m.byUse.PushFront(c)
-	for m.bytes += cost(c); m.bytes > m.limit; {
-		m.forget(m.byUse.Back())
-	}
-}
-
-func (m *memory) forget(e *list.Element) {
-	c := m.byUse.Remove(e).(*wire.Copy)
-	delete(m.byBlock, c.Proof.Proposal.Block())
-	m.bytes -= cost(c)
 }

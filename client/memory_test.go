@@ -10,7 +10,7 @@ import (
 
 func TestMemoryIsBoundedAndKeepsWhatIsRead(t *testing.T) {
 	const size, limit = 60 << 10, 1 << 20
-	m, cohort, data := &memory{limit: limit}, prooftest.New(3, 4).Seat(proof.Prefix{}), make([]byte, size)
+	m, cohort, data := newMemory(limit), prooftest.New(3, 4).Seat(proof.Prefix{}), make([]byte, size)
 	var busiest proof.BlockID
 	for i := range 100 {
 		p := cohort.Commit(fmt.Sprint("atlas", i/2), uint64(1+i), data)
@@ -21,7 +21,13 @@ func TestMemoryIsBoundedAndKeepsWhatIsRead(t *testing.T) {
 			t.Fatalf("after %d other reads, the busiest block is lost", i)
 		}
 	}
-	if len(m.byBlock) != 16 || m.byUse.Len() != 16 {
-		t.Errorf("%d blocks in the map and %d in the list, where 16 fit", len(m.byBlock), m.byUse.Len())
+	kept := 0
+	for i := range 50 {
+		if m.recall(cohort.Propose(fmt.Sprint("atlas", i), 1, nil).Block()) != nil {
+			kept++
+		}
+	}
+	if kept != 16 {
+		t.Errorf("%d blocks are kept, where 16 fit", kept)
 	}
 }

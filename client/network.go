@@ -72,7 +72,7 @@ func Dial(c Config) (*Network, error) {
 		config:    c,
 		verifier:  proof.NewVerifier(c.Genesis, provenMemory),
 		node:      node,
-		memory:    memory{limit: c.CacheBytes},
+		memory:    newMemory(c.CacheBytes),
 		probes:    probes{recent: make(map[proof.Hash]*probe)},
 		reads:     flow.NewLimit(readLimit),
 		writes:    flow.NewLimit(writeLimit),

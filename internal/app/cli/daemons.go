@@ -116,7 +116,7 @@ func (cmd *stewardCommand) Run(ctx context.Context, g *globals) error {
 
 type gatewayCommand struct {
 	Listen   string `default:"127.0.0.1:8640" placeholder:"HOST:PORT" help:"Where to serve HTTP (default: 127.0.0.1:8640)."`
-	CacheMiB int    `name:"cache-mib" default:"256" placeholder:"N" help:"Memory for blocks read lately, for which only freshness is asked again (default: 256)."`
+	CacheMiB int    `name:"cache-mib" default:"256" placeholder:"N" help:"Memory for blocks and files read lately, for which only freshness is asked again (default: 256)."`
 	hostFlag
 }
 
@@ -143,8 +143,11 @@ func (cmd *gatewayCommand) Run(ctx context.Context, g *globals) error {
 	return cmd.serveGateway(ctx, l, c, shown, dir, g.timeout(), log)
 }
 
+// cacheBytes is shared out: a quarter for blocks and manifests, and the rest for the files in folders.
+func (cmd *gatewayCommand) cacheBytes() int { return max(cmd.CacheMiB, 0) << 20 }
+
 func (cmd *gatewayCommand) openClient(dir string) (*client.Client, error) {
-	return client.OpenCached(dir, max(cmd.CacheMiB, 0)<<20)
+	return client.OpenCached(dir, cmd.cacheBytes()/4)
 }
 
 // listenHTTP also returns the URL at which this machine reaches the listener.
@@ -175,6 +178,6 @@ func (cmd *gatewayCommand) serveGateway(ctx context.Context, l net.Listener, c, 
 		Client:    func(collection proof.Key) (*client.Client, error) { return visit(c, dir, collection) },
 		Dashboard: dashboard.New(ctx, dashboard.Config{Client: shown, Timeout: timeout, Metrics: metrics}),
 		Genesis:   c.Network().Reseeded,
-		Token:     token, Timeout: timeout, Metrics: metrics, Log: log,
+		Token:     token, Timeout: timeout, CacheBytes: cmd.cacheBytes() / 4 * 3, Metrics: metrics, Log: log,
 	}))
 }

@@ -32,6 +32,9 @@ type folderResult struct {
 	Files    int64          `json:"files"`
 	Size     int64          `json:"size"`
 	Gap      bool           `json:"gap,omitempty"`
+	Time     time.Time      `json:"time,omitzero"`
+	Title    string         `json:"title,omitempty"`
+	Note     string         `json:"note,omitempty"`
 }
 
 func describeFolder(f *archive.Folder) folderResult {
@@ -39,7 +42,14 @@ func describeFolder(f *archive.Folder) folderResult {
 	if others == archive.Uncounted {
 		others = 0
 	}
-	return folderResult{f.Name, f.Block.Revision, others, f.Files, f.Bytes, f.Block.Gap}
+	r := folderResult{Name: f.Name, Others: others, Files: f.Files, Size: f.Bytes, Title: f.Title, Note: f.Note}
+	if f.Block != nil {
+		r.Revision, r.Gap = f.Block.Revision, f.Block.Gap
+	}
+	if f.Block != nil && f.Date != 0 {
+		r.Time = f.Date.Std().UTC()
+	}
+	return r
 }
 
 func (g *globals) withArchive(f func(*archive.Archive) error) error {
@@ -54,7 +64,7 @@ const warningPatience = 2 * time.Second
 func warnOfChunks(ctx context.Context, c *client.Client, name string) {
 	added, _ := archive.New(c, warningPatience).Added(ctx, name)
 	if added {
-		warn("%q is a folder, and only its manifests can be dropped: the files' bytes stay on the network, readable and counted in the quota, because other folders may share them", name)
+		warn("%q is a folder, and only its manifests can be dropped: the files' bytes stay on the network, readable and counted in the quota", name)
 	}
 }
 
@@ -96,10 +106,14 @@ func (v versionFlag) open(ctx context.Context, g *globals, name string, f func(*
 }
 
 type addCommand struct {
-	Path    string `arg:"" name:"dir" help:"The folder or file to store."`
-	Name    string `arg:"" help:"The name to keep it under. Each change becomes a new revision."`
-	Receipt string `placeholder:"OUT" help:"Also write the folder's receipt to this file."`
-	Resend  bool   `help:"Upload everything, even what the network says it has."`
+	Path    string   `arg:"" name:"dir" help:"The folder or file to store."`
+	Name    string   `arg:"" help:"The name to keep it under. Each change becomes a new revision."`
+	Receipt string   `placeholder:"OUT" help:"Also write the folder's receipt to this file."`
+	Title   string   `placeholder:"TEXT" help:"A title for the folder, which later revisions keep."`
+	Note    string   `placeholder:"TEXT" help:"A note on this revision."`
+	Exclude []string `placeholder:"PATTERN" sep:"none" help:"Leave out every file or folder whose name matches, such as '*.tmp'. A pattern with a slash is matched against the path from the top. May be repeated."`
+	DryRun  bool     `short:"n" help:"List what would be stored and say how much would be uploaded, but change nothing."`
+	Resend  bool     `help:"Upload everything, even what the network says it has."`
 }
 
 func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
@@ -113,13 +127,26 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 	return g.withArchive(func(a *archive.Archive) error {
 		saved := g.watchForReplacement(ctx, a, cmd.Name, true)
 		progress, stop := showProgress()
-		folder, err := a.Add(ctx, cmd.Path, cmd.Name, archive.AddOptions{
-			Progress: progress, Resend: cmd.Resend,
+		o := archive.AddOptions{
+			Title: cmd.Title, Note: cmd.Note, Exclude: cmd.Exclude, DryRun: cmd.DryRun, Resend: cmd.Resend, Progress: progress,
 			Skipped: func(path string) { warn("skipped %q: not a file, folder or link", path) },
-		})
+		}
+		if cmd.DryRun && !g.JSON {
+			o.Added = func(e archive.Entry) { fmt.Println(entryLine(e)) }
+		}
+		folder, err := a.Add(ctx, cmd.Path, cmd.Name, o)
 		stop()
 		if err != nil {
 			return resumable(ctx, err, progress)
+		}
+		moved := progress.Moved.Load()
+		result := struct {
+			folderResult
+			Uploaded int64 `json:"uploaded"` // bytes of files, before compression
+			Diverted int64 `json:"diverted_chunks,omitempty"`
+		}{describeFolder(folder), moved, progress.Diverted.Load()}
+		if cmd.DryRun {
+			return g.print(result, "would save %d files, %v, of which %v would have to be uploaded", folder.Files, size(folder.Bytes), size(moved))
 		}
 		saved()
 		if cmd.Receipt != "" {
@@ -127,12 +154,7 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 				return fmt.Errorf("revision %v is saved, but its receipt could not be written: %v", folder.Block.Revision, err)
 			}
 		}
-		moved := progress.Moved.Load()
-		return g.print(struct {
-			folderResult
-			Uploaded int64 `json:"uploaded"`
-		}{describeFolder(folder), moved},
-			"saved revision %v: %d files, %v, of which %v had to be uploaded", folder.Block.Revision, folder.Files, size(folder.Bytes), size(moved))
+		return g.print(result, "saved revision %v: %d files, %v, of which %v had to be uploaded", folder.Block.Revision, folder.Files, size(folder.Bytes), size(moved))
 	})
 }
 
@@ -168,22 +190,27 @@ func resumable(ctx context.Context, err error, progress *archive.Progress) error
 type restoreCommand struct {
 	Name string `arg:"" help:"The name that it was added under."`
 	Dir  string `arg:"" help:"The folder to write into. Files of the same names are replaced."`
+	Path string `placeholder:"P" help:"Restore only this file or folder, in its usual place below DIR."`
 	versionFlag
 }
 
 func (cmd *restoreCommand) Run(ctx context.Context, g *globals) error {
 	return cmd.open(ctx, g, cmd.Name, func(folder *archive.Folder) error {
 		progress, stop := showProgress()
-		err := folder.Restore(ctx, cmd.Dir, progress)
+		err := folder.Restore(ctx, cmd.Dir, archive.RestoreOptions{Path: cmd.Path, Progress: progress})
 		stop()
 		if err != nil {
 			return resumable(ctx, err, progress)
+		}
+		what := fmt.Sprintf("%d files, %v", folder.Files, size(folder.Bytes))
+		if cmd.Path != "" {
+			what = fmt.Sprintf("%q, %v", cmd.Path, size(progress.Total.Load()))
 		}
 		return g.print(struct {
 			folderResult
 			Downloaded int64 `json:"downloaded"`
 		}{describeFolder(folder), progress.Moved.Load()},
-			"restored revision %v to %s: %d files, %v", folder.Block.Revision, cmd.Dir, folder.Files, size(folder.Bytes))
+			"restored revision %v to %s: %s", folder.Block.Revision, cmd.Dir, what)
 	})
 }
 
@@ -257,11 +284,12 @@ func (cmd *lsCommand) Run(ctx context.Context, g *globals) error {
 }
 
 type entryResult struct {
-	Path     string       `json:"path"`
-	Kind     archive.Kind `json:"kind"`
-	Size     int64        `json:"size"`
-	Modified time.Time    `json:"modified"`
-	Target   string       `json:"target,omitempty"`
+	Path     string         `json:"path"`
+	Kind     archive.Kind   `json:"kind"`
+	Size     int64          `json:"size"`
+	Modified time.Time      `json:"modified"`
+	SHA256   archive.Digest `json:"sha256,omitzero"`
+	Target   string         `json:"target,omitempty"`
 }
 
 // listFiles prints as it goes, so that a tree of any size takes no memory.
@@ -269,18 +297,18 @@ func listFiles(ctx context.Context, g *globals, folder *archive.Folder) error {
 	out := bufio.NewWriter(os.Stdout)
 	defer out.Flush()
 	if !g.JSON {
-		err := folder.Walk(ctx, func(path string, e archive.Entry) error {
-			_, err := fmt.Fprintln(out, entryLine(path, e))
+		err := folder.Walk(ctx, func(e archive.Entry) error {
+			_, err := fmt.Fprintln(out, entryLine(e))
 			return err
 		})
 		return errors.Join(err, out.Flush())
 	}
 	out.WriteString("[")
 	separator := ""
-	err := folder.Walk(ctx, func(path string, e archive.Entry) error {
+	err := folder.Walk(ctx, func(e archive.Entry) error {
 		out.WriteString(separator)
 		separator = ","
-		return json.NewEncoder(out).Encode(entryResult{path, e.Kind, e.Size(), e.Modified().UTC(), e.Target})
+		return json.NewEncoder(out).Encode(entryResult{e.Path, e.Kind, e.Size, e.Modified.UTC(), e.SHA256, e.Target})
 	})
 	if err != nil {
 		return err
@@ -289,16 +317,16 @@ func listFiles(ctx context.Context, g *globals, folder *archive.Folder) error {
 	return out.Flush()
 }
 
-func entryLine(path string, e archive.Entry) string {
+func entryLine(e archive.Entry) string {
 	var length string
-	path = printable(path)
+	path := printable(e.Path)
 	switch e.Kind {
 	case archive.File:
-		length = size(e.Size()).String()
+		length = size(e.Size).String()
 	case archive.Dir:
 		path += "/"
 	case archive.Link:
 		path += " -> " + printable(e.Target)
 	}
-	return fmt.Sprintf("%9s  %s  %s", length, e.Modified().Format("2006-01-02 15:04"), path)
+	return fmt.Sprintf("%9s  %s  %s", length, e.Modified.Format("2006-01-02 15:04"), path)
 }

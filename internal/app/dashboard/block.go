@@ -82,7 +82,7 @@ func (d *dashboard) lookUp(ctx context.Context, page *blockPage) (err error) {
 		page.Seats = append(page.Seats, seat{m.Peer, mending, m.Reason})
 	}
 	page.Verdict = diagnose(page.Where, d.genesis.Threshold)
-	if archive.IsManifest(page.Where.Data) {
+	if _, err := archive.ParseManifest(page.Where.Data); err == nil {
 		page.Verdict.Severity, page.Verdict.Headline = unknown, "This folder's manifest: "+strings.ToLower(page.Verdict.Headline)
 		page.Reasons = []string{`Its files are in other blocks, which this page does not check. "lanternpost where" checks them all.`}
 	}

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/subtle"
 	"encoding/json"
@@ -34,14 +33,14 @@ func (g *gateway) block(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (g *gateway) read(w http.ResponseWriter, r *http.Request, c *client.Client, name string) error {
-	o, err := readOptions(r)
+	t, err := readTerms(r)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := client.WithTimeout(r.Context(), g.Timeout)
 	defer cancel()
 	// HEAD and ?proof fetch the bytes too, so that they name the revision that GET would.
-	b, err := c.Get(ctx, name, o)
+	b, err := c.Get(ctx, name, t.options())
 	if err != nil {
 		return err
 	}
@@ -50,19 +49,25 @@ func (g *gateway) read(w http.ResponseWriter, r *http.Request, c *client.Client,
 		if body, err = b.Proof.MarshalBinary(); err != nil {
 			return err
 		}
+	} else {
+		t.allowCaching(w, b) // but not of a proof, which may yet gain a stamp
 	}
 	describe(w, b)
-	w.Header().Set("ETag", etag(b.Revision))
+	sendBytes(w, r, etag(b.Revision), body)
+	return nil
+}
+
+func sendBytes(w http.ResponseWriter, r *http.Request, tag string, body []byte) {
+	w.Header().Set("ETag", tag)
 	w.Header().Set("Content-Type", "application/octet-stream")
-	if cmp.Or(r.Header.Get("Range"), r.Header.Get("If-Match"), r.Header.Get("If-None-Match")) != "" {
+	if isConditional(r) {
 		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(body))
-		return nil
+		return
 	}
 	// ServeContent would copy the bytes, and send them 32 KB at a time.
 	w.Header().Set("Accept-Ranges", "bytes")
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	w.Write(body)
-	return nil
 }
 
 func (g *gateway) write(w http.ResponseWriter, r *http.Request, c *client.Client, name string) error {

@@ -5,17 +5,26 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
+	"mime"
 	"net/http"
 	"net/url"
+	"path"
+	"strconv"
 	"strings"
-	"sync/atomic"
+	"time"
 
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/proof"
 )
 
-// maxNameSegments bounds the reads that one request can cause in looking for its folder.
-const maxNameSegments = 8
+const (
+	// maxNameSegments bounds the reads that one request can cause in looking for its folder.
+	maxNameSegments = 8
+	// A file of up to wholeFileBytes is kept ready to send. A larger one is put together from cached chunks.
+	wholeFileBytes = proof.MaxBlockBytes
+)
 
 func (g *gateway) file(w http.ResponseWriter, r *http.Request) error {
 	if r.Method != http.MethodGet && r.Method != http.MethodHead {
@@ -25,94 +34,243 @@ func (g *gateway) file(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	c, err := g.collection(segments[0])
+	a, err := g.archive(segments[0])
 	if err != nil {
 		return err
 	}
-	a := archive.New(c, g.Timeout)
 	if len(segments) == 1 {
 		return serveFolders(w, r, a)
 	}
-	folder, path, err := openFolder(w, r, a, segments[1:])
+	t, err := readTerms(r)
+	if err != nil {
+		return err
+	}
+	folder, at, err := g.openFolder(w, a, segments[1:], t)
 	if err != nil {
 		return err
 	}
 	describe(w, folder.Block) // a 404 for a path is only as good as the folder's revision
-	entry, err := folder.Lookup(r.Context(), path)
+	t.allowCaching(w, folder.Block)
+
+	key := fileKey{a, folder.Block.Proof.Proposal.Content, at}
+	f, _ := g.files.Get(key)
+	if f == nil {
+		entry, err := folder.Lookup(r.Context(), at)
+		switch {
+		case err != nil:
+			return err
+		case entry.Kind == archive.Dir:
+			return serveDir(w, r, folder, entry)
+		case entry.Kind == archive.Link:
+			return fmt.Errorf("%w: %q is a link to %q, and links are not followed", client.ErrAbsent, at, entry.Target)
+		}
+		f = newFile(entry)
+	}
+	if strings.HasSuffix(r.URL.Path, "/") {
+		return fmt.Errorf("%w: %q is not a folder", client.ErrAbsent, at)
+	}
+	return g.serveFile(w, r, folder, key, f)
+}
+
+// chunk serves the plain bytes of a chunk, to a caller that follows a folder's index and checks it for itself.
+func (g *gateway) chunk(w http.ResponseWriter, r *http.Request) error {
+	if r.Method != http.MethodGet && r.Method != http.MethodHead {
+		return notAllowed(w, "GET, HEAD")
+	}
+	collection, name, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, chunksPrefix), "/")
+	id, err := archive.ParseChunkID(name)
 	if err != nil {
 		return err
 	}
-	switch {
-	case entry.Kind == archive.Dir:
-		return serveDir(w, r, folder, path, entry)
-	case entry.Kind == archive.Link:
-		return fmt.Errorf("%w: %q is a link to %q, and links are not followed", client.ErrAbsent, path, entry.Target)
-	case strings.HasSuffix(r.URL.Path, "/"):
-		return fmt.Errorf("%w: %q is not a folder", client.ErrAbsent, path)
+	a, err := g.archive(collection)
+	if err != nil {
+		return err
 	}
-	return g.serveFile(w, r, folder, entry)
+	data, err := a.Chunk(r.Context(), id)
+	if err != nil {
+		return err
+	}
+	w.Header()["Cache-Control"] = cacheForGood
+	sendBytes(w, r, `"`+id.Hash.String()+`"`, data)
+	return nil
+}
+
+// archive returns the archive of the collection with that id.
+func (g *gateway) archive(id string) (*archive.Archive, error) {
+	if a, ok := g.archives.Get(id); ok {
+		return a, nil
+	}
+	c, err := g.collection(id)
+	if err != nil {
+		return nil, err
+	}
+	a := archive.New(c, g.Timeout)
+	a.Cache = g.chunks
+	g.archives.Put(strings.Clone(id), a)
+	return a, nil
 }
 
 // splitPath returns the segments after /files/, of which there is at least one.
 // An escaped slash stays within its segment.
 func splitPath(u *url.URL) (segments []string, err error) {
-	segments = strings.Split(strings.TrimSuffix(strings.TrimPrefix(u.EscapedPath(), filesPrefix), "/"), "/")
-	for i, escaped := range segments {
-		if segments[i], err = url.PathUnescape(escaped); err != nil {
+	segments = strings.Split(strings.TrimSuffix(strings.TrimPrefix(cmp.Or(u.RawPath, u.Path), filesPrefix), "/"), "/")
+	for i := 0; i < len(segments) && u.RawPath != ""; i++ {
+		if segments[i], err = url.PathUnescape(segments[i]); err != nil {
 			return nil, fmt.Errorf("%w: %w", client.ErrBadInput, err)
 		}
 	}
 	return segments, nil
 }
 
-// openFolder finds the folder whose name is the fewest of the segments, since a
-// name may have slashes in it, and returns the rest as a path.
-func openFolder(w http.ResponseWriter, r *http.Request, a *archive.Archive, segments []string) (*archive.Folder, string, error) {
-	o, err := readOptions(r)
-	if err != nil {
-		return nil, "", err
-	}
-	var first error
+// openFolder finds the folder whose name is the fewest of the segments, since a name may have slashes
+// in it, and returns the rest as a path. It asks at once for as many names as it needed the last time.
+func (g *gateway) openFolder(w http.ResponseWriter, a *archive.Archive, segments []string, t terms) (*archive.Folder, string, error) {
+	most, first := min(len(segments), maxNameSegments), headKey{archive: a, name: segments[0]}
+	needed, _ := g.nameSegments.Get(first)
+	reads := make([]*headRead, 0, maxNameSegments)
+	var notFound error
 	var gap bool
-	for n := 1; n <= min(len(segments), maxNameSegments); n++ {
-		folder, err := a.Open(r.Context(), strings.Join(segments[:n], "/"), o)
+	for n := 1; n <= most; n++ {
+		for len(reads) < min(max(n, needed), most) {
+			reads = append(reads, g.heads.join(headKey{a, strings.Join(segments[:len(reads)+1], "/"), t}))
+		}
+		folder, err := reads[n-1].wait()
+		if err == nil && n != max(needed, 1) {
+			first.name = strings.Clone(first.name)
+			g.nameSegments.Put(first, n)
+		}
 		if !errors.Is(err, client.ErrAbsent) && !errors.Is(err, archive.ErrFormat) {
 			return folder, strings.Join(segments[n:], "/"), err
 		}
-		first = cmp.Or(first, err)
+		notFound = cmp.Or(notFound, err)
 		gap = gap || errors.Is(err, client.ErrGap)
 	}
 	markGap(w, gap) // any of those names may have been the folder's
-	return nil, "", first
+	return nil, "", notFound
 }
 
-func (g *gateway) serveFile(w http.ResponseWriter, r *http.Request, folder *archive.Folder, file archive.Entry) error {
-	content := &watchedReader{ReadSeeker: folder.Reader(r.Context(), file)}
-	// While nothing has been sent, a failure can still have a status of its own.
-	if r.Method == http.MethodGet && r.Header.Get("Range") == "" && r.Header.Get("If-None-Match") == "" {
-		if _, err := content.Read(nil); err != nil && err != io.EOF {
-			return err
-		}
+// A fileKey names a file for good, since it has the hash of the manifest.
+type fileKey struct {
+	archive  *archive.Archive
+	manifest proof.Hash
+	path     string
+}
+
+// A file is an entry with its headers, and with its bytes if they are few and have been read. It never changes once it is cached.
+type file struct {
+	archive.Entry
+	tag, modified, length []string
+	kind                  []string // nil if it must be guessed from the bytes
+	body                  []byte
+}
+
+func newFile(e archive.Entry) *file {
+	f := &file{
+		Entry: e, tag: []string{`"` + e.Tag() + `"`}, length: []string{strconv.FormatInt(e.Size, 10)},
+		modified: []string{e.Modified.UTC().Format(http.TimeFormat)},
 	}
-	w.Header().Set("ETag", `"`+file.Digest()+`"`)
-	http.ServeContent(w, r, file.Name, file.Modified(), content)
-	if err := content.failure.Load(); err != nil && r.Context().Err() == nil {
-		g.Log.Warn("file cut short", "path", r.URL.Path, "error", *err)
+	if kind := mime.TypeByExtension(path.Ext(e.Path)); kind != "" {
+		f.kind = []string{kind}
+	}
+	return f
+}
+
+func (g *gateway) serveFile(w http.ResponseWriter, r *http.Request, folder *archive.Folder, key fileKey, f *file) error {
+	h := w.Header()
+	h["Etag"], h["Last-Modified"], h["Accept-Ranges"], h["Content-Length"], h["Content-Type"] = f.tag, f.modified, acceptBytes, f.length, f.kind
+	status, from, to := choosePart(w, r, f)
+	if status != http.StatusOK && status != http.StatusPartialContent || r.Method == http.MethodHead && f.kind != nil {
+		h.Del("Content-Length")
+		if status < http.StatusMultipleChoices {
+			h.Set("Content-Length", strconv.FormatInt(to-from, 10))
+		}
+		w.WriteHeader(status)
+		return nil
+	}
+	if f.body == nil && status == http.StatusOK && f.Size <= wholeFileBytes {
+		f = &file{f.Entry, f.tag, f.modified, f.length, f.kind, make([]byte, 0, f.Size)}
+		for data, err := range folder.Read(r.Context(), f.Entry, 0, f.Size) {
+			if err != nil {
+				return err
+			}
+			f.body = append(f.body, data...)
+		}
+		if f.kind == nil {
+			f.kind = []string{http.DetectContentType(f.body)}
+		}
+		key.path = strings.Clone(key.path)
+		g.files.Put(key, f, len(f.body)+len(key.path)+len(f.Path)+fileOverheadBytes)
+	}
+	if f.body != nil {
+		h["Content-Type"] = f.kind
+		w.WriteHeader(status)
+		w.Write(f.body[from:to])
+		return nil
+	}
+	return g.stream(w, r, status, from == 0, folder.Read(r.Context(), f.Entry, from, to))
+}
+
+// fileOverheadBytes is about what a cached file takes besides its bytes and its path.
+const fileOverheadBytes = 512
+
+// stream sends a body as its chunks come. The status waits for the first, so that a failure can still have its own.
+// After that, the caller learns of one from a body that is shorter than its Content-Length.
+func (g *gateway) stream(w http.ResponseWriter, r *http.Request, status int, atStart bool, body iter.Seq2[[]byte, error]) error {
+	begun := false
+	for data, err := range body {
+		if err != nil && !begun {
+			return err
+		} else if err != nil {
+			if r.Context().Err() == nil {
+				g.Log.Warn("file cut short", "path", r.URL.Path, "error", err)
+			}
+			break
+		}
+		if h := w.Header(); !begun {
+			if begun = true; h["Content-Type"] == nil && atStart {
+				h.Set("Content-Type", http.DetectContentType(data))
+			}
+			w.WriteHeader(status)
+		}
+		if _, err := w.Write(data); err != nil || r.Method == http.MethodHead {
+			break
+		}
 	}
 	return nil
 }
 
-// A watchedReader keeps the error that http.ServeContent would drop.
-// The caller learns of it from a body shorter than its Content-Length.
-type watchedReader struct {
-	io.ReadSeeker
-	failure atomic.Pointer[error]
+// choosePart applies a request's conditions and range. It sets the headers that follow from them, and returns the
+// status and the bytes to send. Several ranges get the whole file, as HTTP allows: they could make us fetch it many times over.
+func choosePart(w http.ResponseWriter, r *http.Request, f *file) (status int, from, to int64) {
+	if !isConditional(r) {
+		return http.StatusOK, 0, f.Size
+	}
+	// The standard library knows the rules, but would not tell the reader where the range ends. So it answers a HEAD.
+	head := r.Clone(r.Context())
+	if head.Method = http.MethodHead; strings.Contains(r.Header.Get("Range"), ",") {
+		head.Header.Del("Range")
+	}
+	// Two versions of a file can have the same time, and a later one an earlier time.
+	head.Header.Del("If-Modified-Since")
+	verdict := &verdict{header: w.Header()}
+	http.ServeContent(verdict, head, "", cmp.Or(f.Modified, time.Unix(0, 0)), io.NewSectionReader(nil, 0, f.Size))
+	if verdict.status != http.StatusPartialContent {
+		return verdict.status, 0, f.Size
+	}
+	fmt.Sscanf(w.Header().Get("Content-Range"), "bytes %d-%d", &from, &to)
+	return verdict.status, from, to + 1
 }
 
-func (r *watchedReader) Read(p []byte) (int, error) {
-	n, err := r.ReadSeeker.Read(p)
-	if err != nil && err != io.EOF {
-		r.failure.Store(&err)
-	}
-	return n, err
+func isConditional(r *http.Request) bool {
+	return r.Header["Range"] != nil || r.Header["If-None-Match"] != nil || r.Header["If-Match"] != nil || r.Header["If-Unmodified-Since"] != nil
 }
+
+// A verdict is an http.ResponseWriter that keeps the status and sends nothing.
+type verdict struct {
+	header http.Header
+	status int
+}
+
+func (v *verdict) Header() http.Header         { return v.header }
+func (v *verdict) WriteHeader(status int)      { v.status = status }
+func (v *verdict) Write(p []byte) (int, error) { return len(p), nil }

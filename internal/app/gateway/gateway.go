@@ -2,6 +2,7 @@
 //
 //	/                            the dashboard
 //	/v1/blocks/COLLECTION/NAME   one block: GET, HEAD, PUT and DELETE
+//	/v1/chunks/COLLECTION/ID     one chunk of a folder, for callers that check it themselves
 //	/files/COLLECTION/NAME/…     stored folders
 //	/metrics                     Prometheus metrics
 //
@@ -14,7 +15,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"strconv"
 	"strings"
 	"time"
 
@@ -24,34 +24,54 @@ import (
 
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
 
 const (
 	blocksPrefix = "/v1/blocks/"
+	chunksPrefix = "/v1/chunks/"
 	filesPrefix  = "/files/"
+
+	// maxCollections bounds what is remembered of the collections and folder names that strangers ask for.
+	maxCollections = 4096
+	// leastChunkCache holds what four readers of large files have fetched ahead.
+	leastChunkCache = 32 << 20
 )
 
 // Config says what a gateway serves.
 type Config struct {
 	// Client returns the gateway's client for a collection.
-	Client    func(collection proof.Key) (*client.Client, error)
-	Genesis   func() *proof.Genesis // with seeds that answer, for new readers
-	Token     string                // what a write must present
-	Timeout   time.Duration         // of one whole call to the network; zero bounds only its time without progress
-	Dashboard http.Handler          // takes the paths that the gateway does not
-	Metrics   *prometheus.Registry
-	Log       *slog.Logger
+	Genesis    func() *proof.Genesis // with seeds that answer, for new readers
+	Client     func(collection proof.Key) (*client.Client, error)
+	Token      string        // what a write must present
+	Timeout    time.Duration // of one whole call to the network; zero bounds only its time without progress
+	Dashboard  http.Handler  // takes the paths that the gateway does not
+	CacheBytes int           // of memory for folders' chunks and files
+	Metrics    *prometheus.Registry
+	Log        *slog.Logger
 }
 
-type gateway struct{ Config }
+type gateway struct {
+	Config
+	heads        heads
+	archives     *recent.Map[string, *archive.Archive]
+	nameSegments *recent.Map[headKey, int] // in the last folder found under a first segment, if more than one
+	chunks       *archive.Cache
+	files        *recent.Cache[fileKey, *file]
+}
 
 // New returns the handler of a gateway.
 func New(c Config) http.Handler {
-	g := &gateway{c}
+	g := &gateway{
+		Config: c, heads: heads{next: make(map[headKey]*headRead)},
+		archives: recent.New[string, *archive.Archive](maxCollections), nameSegments: recent.New[headKey, int](maxCollections),
+		chunks: archive.NewCache(max(c.CacheBytes/2, leastChunkCache)), files: recent.NewCache[fileKey, *file](c.CacheBytes / 2),
+	}
 	measure := newMeter(c.Metrics)
 	blocks := measure("blocks", g.stored(g.block))
+	chunks := measure("chunks", g.stored(g.chunk))
 	files := measure("files", g.stored(g.file))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{}))
@@ -61,13 +81,15 @@ func New(c Config) http.Handler {
 	})
 	mux.Handle("GET /", c.Dashboard)
 
-	// These two go round the mux, which would tidy the slashes and dots in a name.
+	// These go round the mux, which would tidy the slashes and dots in a name.
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case strings.HasPrefix(r.URL.Path, blocksPrefix):
 			blocks.ServeHTTP(w, r)
 		case strings.HasPrefix(r.URL.Path, filesPrefix):
 			files.ServeHTTP(w, r)
+		case strings.HasPrefix(r.URL.Path, chunksPrefix):
+			chunks.ServeHTTP(w, r)
 		default:
 			mux.ServeHTTP(w, r)
 		}
@@ -98,21 +120,43 @@ func newMeter(registry prometheus.Registerer) func(route string, h http.Handler)
 	}
 }
 
+// These values of headers are shared by all replies.
+var (
+	// In a sandbox a stored page runs no script, sends no form, and has an
+	// origin of its own instead of the one it shares with the dashboard.
+	sandbox, noSniff = []string{"sandbox"}, []string{"nosniff"}
+	// A cache may keep a copy of the newest revision, but must ask whether it still is that.
+	cacheAndAsk  = []string{"no-cache"}
+	cacheForGood = []string{"public, max-age=31536000, immutable"}
+	cacheNever   = []string{"no-store"}
+	everything   = []string{"*"}
+	acceptBytes  = []string{"bytes"}
+	truth        = map[bool][]string{false: {"false"}, true: {"true"}}
+)
+
 // stored wraps a handler that serves what strangers wrote.
 func (g *gateway) stored(serve func(http.ResponseWriter, *http.Request) error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		// In a sandbox a stored page runs no script, sends no form, and has an
-		// origin of its own instead of the one it shares with the dashboard.
-		w.Header().Set("Content-Security-Policy", "sandbox")
-		w.Header().Set("X-Content-Type-Options", "nosniff")
-		// A cache may keep a copy, but must ask whether it is still the newest.
-		w.Header().Set("Cache-Control", "no-cache")
+		h := w.Header()
+		h["Content-Security-Policy"], h["X-Content-Type-Options"], h["Cache-Control"] = sandbox, noSniff, cacheAndAsk
+		// All that is stored is public, so any page may read it. None may write, since the star leaves out Authorization.
+		h["Access-Control-Allow-Origin"], h["Access-Control-Expose-Headers"] = everything, everything
+		if r.Method == http.MethodOptions {
+			h["Access-Control-Allow-Headers"] = everything
+			h.Set("Access-Control-Allow-Methods", "GET, HEAD")
+			h.Set("Access-Control-Max-Age", "86400")
+			w.WriteHeader(http.StatusNoContent)
+			return
+		}
 		if err := serve(w, r); err != nil {
 			code := status(err)
 			if code >= http.StatusInternalServerError && r.Context().Err() == nil {
 				g.Log.Warn("request failed", "method", r.Method, "path", r.URL.Path, "status", code, "error", err)
 			}
-			w.Header().Del("ETag")
+			h.Del("ETag")
+			h.Del("Last-Modified")
+			h.Del("Content-Range")
+			h["Cache-Control"] = cacheNever
 			markGap(w, errors.Is(err, client.ErrGap))
 			if cause := causeOf(err); cause != "" {
 				w.Header().Set("Lanternpost-Cause", cause)
@@ -180,31 +224,46 @@ func (g *gateway) collection(id string) (*client.Client, error) {
 	return g.Client(key)
 }
 
-// readOptions returns what a request says about which revision will do.
-func readOptions(r *http.Request) (o client.GetOptions, err error) {
-	query := r.URL.Query()
-	o.Strict = query.Has("strict")
-	if query.Has("revision") {
-		if o.Revision, err = proof.ParseRevision(query.Get("revision")); err == nil && o.Revision.IsZero() {
-			err = errors.New("revisions start at 1.1")
+// terms are what a request says about which revision will do.
+type terms struct {
+	revision, floor proof.Revision
+	strict          bool
+}
+
+func readTerms(r *http.Request) (t terms, err error) {
+	if r.URL.RawQuery != "" {
+		query := r.URL.Query()
+		if t.strict = query.Has("strict"); query.Has("revision") {
+			if t.revision, err = proof.ParseRevision(query.Get("revision")); err == nil && t.revision.IsZero() {
+				err = errors.New("revisions start at 1.1")
+			}
 		}
 	}
 	if floor := r.Header.Get("Lanternpost-Min-Revision"); floor != "" && err == nil {
-		o.MinRevision, err = proof.ParseRevision(strings.Trim(floor, `"`))
+		t.floor, err = proof.ParseRevision(strings.Trim(floor, `"`))
 	}
 	if err != nil {
-		return o, fmt.Errorf("%w: %w", client.ErrBadInput, err)
+		return t, fmt.Errorf("%w: %w", client.ErrBadInput, err)
 	}
-	return o, nil
+	return t, nil
+}
+
+func (t terms) options() client.GetOptions {
+	return client.GetOptions{Revision: t.revision, MinRevision: t.floor, Strict: t.strict}
+}
+
+// allowCaching lets caches keep an answer for good if the request named its revision, and nothing casts doubt on that.
+func (t terms) allowCaching(w http.ResponseWriter, b *client.Block) {
+	if !t.revision.IsZero() && b.Anchored && !b.Forked {
+		w.Header()["Cache-Control"] = cacheForGood
+	}
 }
 
 // describe sets the headers that say how far a revision can be trusted.
 func describe(w http.ResponseWriter, b *client.Block) {
 	h := w.Header()
-	h.Set("Lanternpost-Revision", b.Revision.String())
-	h.Set("Lanternpost-Fresh", strconv.FormatBool(b.Fresh))
-	h.Set("Lanternpost-Anchored", strconv.FormatBool(b.Anchored))
-	h.Set("Lanternpost-Forked", strconv.FormatBool(b.Forked))
+	h["Lanternpost-Revision"] = []string{b.Revision.String()}
+	h["Lanternpost-Fresh"], h["Lanternpost-Anchored"], h["Lanternpost-Forked"] = truth[b.Fresh], truth[b.Anchored], truth[b.Forked]
 	markGap(w, b.Gap)
 }
 

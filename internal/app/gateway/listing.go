@@ -104,7 +104,7 @@ func serveFolders(w http.ResponseWriter, r *http.Request, a *archive.Archive) er
 	return page.finish(err)
 }
 
-func serveDir(w http.ResponseWriter, r *http.Request, folder *archive.Folder, at string, dir archive.Entry) error {
+func serveDir(w http.ResponseWriter, r *http.Request, folder *archive.Folder, dir archive.Entry) error {
 	if redirected(w, r) {
 		return nil
 	}
@@ -112,19 +112,19 @@ func serveDir(w http.ResponseWriter, r *http.Request, folder *archive.Folder, at
 	if r.URL.Query().Has("revision") {
 		query = "?revision=" + folder.Block.Revision.String()
 	}
-	page := listing{w: w, title: path.Join(folder.Name, at) + "/"}
+	page := listing{w: w, title: path.Join(folder.Name, dir.Path) + "/"}
 	for e, err := range folder.List(r.Context(), dir) {
 		if err != nil {
 			return page.finish(err)
 		}
-		modified := e.Modified().UTC().Format(time.DateTime)
+		modified := e.Modified.UTC().Format(time.DateTime)
 		switch e.Kind {
 		case archive.File:
-			page.add(row{e.Name, link(e.Name) + query, humanize.IBytes(uint64(e.Size())), modified})
+			page.add(row{e.Name(), link(e.Name()) + query, humanize.IBytes(uint64(e.Size)), modified})
 		case archive.Dir:
-			page.add(row{e.Name + "/", link(e.Name) + "/" + query, "", modified})
+			page.add(row{e.Name() + "/", link(e.Name()) + "/" + query, "", modified})
 		case archive.Link:
-			page.add(row{e.Name + " → " + e.Target, "", "", modified})
+			page.add(row{e.Name() + " → " + e.Target, "", "", modified})
 		}
 	}
 	return page.finish(nil)

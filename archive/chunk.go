@@ -1,0 +1,188 @@
+package archive
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/proof"
+)
+
+const (
+	// salts is how many names a chunk has, each of which falls in a cohort of its own.
+	// If a tenth of the cohorts are stalled, one chunk in 10,000 has nowhere to go.
+	salts = 4
+)
+
+// A Space is a part of a collection's names that holds the chunks of one folder and of no other,
+// so that they can be freed without knowing what the others need. The zero Space is the one
+// that all folders in the first format share.
+type Space [8]byte
+
+// newSpace returns the space for a folder that takes a name over from a revision, which is zero
+// if the name is new. It is not random, so that an interrupted upload finds its chunks again.
+func newSpace(name string, after proof.Revision) Space {
+	hash := sha256.Sum256(fmt.Appendf(nil, "lanternpost/space\x00%d.%d\x00%s", after.Term, after.Seq, name))
+	return Space(hash[:])
+}
+
+// A ChunkID names a chunk within a collection.
+type ChunkID struct {
+	Space Space
+	Hash  proof.Hash // of its plain bytes
+}
+
+func (id ChunkID) String() string {
+	if id.Space == (Space{}) {
+		return id.Hash.String()
+	}
+	return hex.EncodeToString(id.Space[:]) + "/" + id.Hash.String()
+}
+
+// ParseChunkID is the inverse of [ChunkID.String].
+func ParseChunkID(s string) (id ChunkID, err error) {
+	if n, _ := hex.Decode(id.Hash[:], []byte(s[max(len(s)-2*len(id.Hash), 0):])); n == len(id.Hash) && id.String() != s {
+		hex.Decode(id.Space[:], []byte(s[:2*len(id.Space)]))
+	}
+	if id.String() != s {
+		return id, fmt.Errorf("%w: %.100q is not a chunk's id", client.ErrBadInput, s)
+	}
+	return id, nil
+}
+
+// names returns the blocks that may hold the chunk, in the order in which to try them.
+func (id ChunkID) names() []string {
+	first := reservedPrefix + "chunk/" + id.String()
+	names := []string{first}
+	for salt := 1; salt < salts && id.Space != (Space{}); salt++ {
+		names = append(names, fmt.Sprint(first, "/", salt))
+	}
+	return names
+}
+
+// Each coder takes a few MiB, and four of them keep up with a line of several Gbit/s.
+const coders = 4
+
+var (
+	encoder = sync.OnceValue(func() *zstd.Encoder {
+		e, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(coders), zstd.WithWindowSize(proof.MaxBlockBytes), zstd.WithEncoderCRC(false))
+		return e
+	})
+	decoder = sync.OnceValue(func() *zstd.Decoder {
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(coders), zstd.WithDecoderMaxMemory(proof.MaxBlockBytes))
+		return d
+	})
+)
+
+// compress returns what to store for a chunk: its plain bytes, unless zstd saves a sixteenth of them.
+func compress(plain []byte) []byte {
+	if small := encoder().EncodeAll(plain, nil); len(small) < len(plain)-len(plain)/16 {
+		return small
+	}
+	return plain
+}
+
+// expand returns the chunk that has a hash, if that is what a block with these bytes and content root holds.
+func expand(stored []byte, root, hash proof.Hash) ([]byte, bool) {
+	if root == hash {
+		return stored, true
+	}
+	plain, err := decoder().DecodeAll(stored, nil)
+	return plain, err == nil && proof.ContentRoot(plain) == hash
+}
+
+func contentOf(b *client.Block) proof.Hash { return b.Proof.Proposal.Content }
+
+// Chunk returns the plain bytes of a chunk, which must not be changed, having checked them against its hash.
+// It is for callers that follow a folder's index themselves.
+func (a *Archive) Chunk(ctx context.Context, id ChunkID) ([]byte, error) {
+	return a.chunk(ctx, id, func(int) {})
+}
+
+func (a *Archive) chunk(ctx context.Context, id ChunkID, progress func(bytes int)) ([]byte, error) {
+	plain, err := a.Cache.load(ctx, cacheKey{a.chunks.Collection(), id}, func() (plain []byte, err error) {
+		err = a.persist(ctx, func() (err error) {
+			plain, _, err = hedge(ctx, &a.reads, id.names(), func(ctx context.Context, _ int, name string, alive func()) ([]byte, error) {
+				_, plain, err := a.fetch(ctx, name, id.Hash, func(bytes int) { alive(); progress(bytes) })
+				return plain, err
+			})
+			return err
+		})
+		return plain, err
+	})
+	// Not ErrAbsent: the folder is there, and a part of it cannot be had.
+	switch {
+	case !errors.Is(err, client.ErrAbsent):
+		return plain, err
+	case errors.Is(err, client.ErrGap):
+		return nil, fmt.Errorf("%w: chunk %v is missing; %w", client.ErrRefused, id, client.ErrGap)
+	}
+	return nil, fmt.Errorf("%w: chunk %v is missing", client.ErrRefused, id)
+}
+
+// fetch returns the revision of a block that holds the chunk with a hash, and the chunk, or else client.ErrAbsent.
+// A writer can put something else under a chunk's name, but that only adds a revision: the chunk is still there.
+func (a *Archive) fetch(ctx context.Context, name string, hash proof.Hash, progress func(bytes int)) (*client.Block, []byte, error) {
+	b, err := a.get(ctx, a.chunks, name, client.GetOptions{Progress: progress})
+	if err == nil {
+		if plain, ok := expand(b.Data, contentOf(b), hash); ok {
+			return b, plain, nil
+		}
+		err = client.ErrAbsent
+	}
+	if !errors.Is(err, client.ErrAbsent) {
+		return nil, nil, err
+	}
+	absent := err
+	history, err := a.log(ctx, a.chunks, name)
+	if err != nil && !errors.Is(err, client.ErrAbsent) {
+		return nil, nil, err
+	}
+	for _, old := range slices.Backward(history) {
+		if old.Deleted {
+			continue
+		}
+		if b, err = a.get(ctx, a.chunks, name, client.GetOptions{Revision: old.Revision, Progress: progress}); err != nil {
+			return nil, nil, err
+		} else if plain, ok := expand(b.Data, contentOf(b), hash); ok {
+			return b, plain, nil
+		}
+	}
+	return nil, nil, absent
+}
+
+// kept returns the proof of a block's newest revision, if enough members say that they hold it.
+// Any trouble counts as no, since writing the content again is always safe.
+func (a *Archive) kept(ctx context.Context, in collection, name string) *client.Block {
+	block, err := a.get(ctx, in, name, client.GetOptions{NoBytes: true})
+	if err == nil && !block.Kept && !block.Fresh {
+		// Too few may have been heard, and waiting for them is cheaper than uploading.
+		block, err = a.get(ctx, in, name, client.GetOptions{NoBytes: true, Strict: true})
+	}
+	if err != nil || !block.Kept {
+		return nil
+	}
+	return block
+}
+
+// has reports whether the network keeps a chunk under a name. Stored is what we would put there.
+func (a *Archive) has(ctx context.Context, name string, hash proof.Hash, stored []byte) bool {
+	b := a.kept(ctx, a.chunks, name)
+	if b == nil || contentOf(b) == proof.ContentRoot(stored) {
+		return b != nil
+	}
+	// Another version of the compressor may have written it.
+	b, err := a.get(ctx, a.chunks, name, client.GetOptions{Revision: b.Revision})
+	if err != nil {
+		return false
+	}
+	_, ok := expand(b.Data, contentOf(b), hash)
+	return ok
+}

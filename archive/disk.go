@@ -1,0 +1,161 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"lanternpost.org/lanternpost/client"
+)
+
+// A diskTree is the files that an Add reads.
+type diskTree struct {
+	root    *os.Root // so that nobody can swap in a link, and have us publish what is outside
+	exclude []string
+	// If the tree is a lone file, lone is its name in root, and alias the name that it is stored under.
+	lone, alias string
+}
+
+func openTree(at string, exclude []string) (*diskTree, error) {
+	t := new(diskTree)
+	for _, pattern := range exclude {
+		if _, err := path.Match(pattern, ""); err != nil {
+			return nil, fmt.Errorf("%w: exclude %q: %w", client.ErrBadInput, pattern, err)
+		}
+		t.exclude = append(t.exclude, strings.TrimSuffix(pattern, "/"))
+	}
+	info, err := os.Stat(at) // first, for EvalSymlinks would take an empty path for the working folder
+	if err != nil {
+		return nil, err
+	}
+	dir, err := filepath.EvalSymlinks(at)
+	if err != nil {
+		return nil, err
+	}
+	if info.Mode().IsRegular() {
+		dir, t.lone, t.alias = filepath.Dir(dir), filepath.Base(dir), filepath.Base(at)
+	} else if !info.IsDir() {
+		return nil, fmt.Errorf("%w: %s is neither a file nor a folder", client.ErrBadInput, at)
+	}
+	t.root, err = os.OpenRoot(dir)
+	return t, err
+}
+
+func (t *diskTree) excludes(at string) bool {
+	return slices.ContainsFunc(t.exclude, func(pattern string) bool {
+		subject := path.Base(at)
+		if strings.Contains(pattern, "/") {
+			pattern, subject = strings.TrimPrefix(path.Clean(pattern), "/"), at
+		}
+		matches, _ := path.Match(pattern, subject)
+		return matches
+	})
+}
+
+// A diskVisitor is told of one thing in the open folder in, which is to be stored at a path.
+type diskVisitor func(in *os.Root, info fs.FileInfo, at string) error
+
+// walk visits everything that is not excluded, in the order of the index.
+func (t *diskTree) walk(visit diskVisitor) error {
+	if t.lone == "" {
+		return t.walkDir(t.root, "", visit)
+	}
+	info, err := t.root.Lstat(t.lone)
+	if err != nil || t.excludes(t.alias) {
+		return err
+	}
+	return visit(t.root, info, t.alias)
+}
+
+func (t *diskTree) walkDir(in *os.Root, dir string, visit diskVisitor) error {
+	f, err := in.Open(".")
+	if err != nil {
+		return within(in, err)
+	}
+	names, err := f.Readdirnames(0)
+	if f.Close(); err != nil {
+		return err
+	}
+	slices.Sort(names)
+	var subfolders []string
+	for _, name := range names {
+		at := path.Join(dir, name)
+		if t.excludes(at) {
+			continue
+		} else if len(at) > maxPathBytes {
+			return fmt.Errorf("%w: the path %q is longer than %d bytes", client.ErrBadInput, at, maxPathBytes)
+		}
+		info, err := in.Lstat(name)
+		if err != nil {
+			return within(in, err)
+		}
+		if err := visit(in, info, at); err != nil {
+			return err
+		}
+		if info.IsDir() {
+			subfolders = append(subfolders, name)
+		}
+	}
+	for _, name := range subfolders {
+		below, err := in.OpenRoot(name)
+		if err != nil {
+			return within(in, err)
+		}
+		err = t.walkDir(below, path.Join(dir, name), visit)
+		if below.Close(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// within says in which folder an error arose, since it names only the file.
+func within(in *os.Root, err error) error { return fmt.Errorf("in %s: %w", in.Name(), err) }
+
+// measure returns the bytes in the tree. It leaves errors to the reading proper.
+func (t *diskTree) measure() (total int64) {
+	t.walk(func(_ *os.Root, info fs.FileInfo, _ string) error {
+		if info.Mode().IsRegular() {
+			total += info.Size()
+		}
+		return nil
+	})
+	return total
+}
+
+func (t *diskTree) copyTo(ctx context.Context, w *treeWriter, o AddOptions) error {
+	return t.walk(func(in *os.Root, info fs.FileInfo, at string) (err error) {
+		e := Entry{Path: at, Perm: info.Mode().Perm(), Modified: info.ModTime()}
+		var content *os.File
+		switch info.Mode().Type() {
+		case 0:
+			content, err = in.Open(info.Name())
+			defer content.Close()
+		case fs.ModeDir:
+			e.Kind = Dir
+		case fs.ModeSymlink:
+			e.Kind = Link
+			e.Target, err = in.Readlink(info.Name())
+		default:
+			if o.Skipped != nil {
+				o.Skipped(filepath.Join(t.root.Name(), at))
+			}
+			return nil
+		}
+		if err != nil {
+			return within(in, err)
+		}
+		if err := w.add(&e, content); err != nil {
+			return err
+		}
+		if o.Added != nil {
+			o.Added(e)
+		}
+		return context.Cause(ctx)
+	})
+}

@@ -1,0 +1,231 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"lanternpost.org/lanternpost/internal/base/codec"
+)
+
+const (
+	maxPageBytes = 128 << 10
+	maxPageItems = 4096
+	maxPageLevel = 7
+)
+
+// sortKey returns a string by whose bytes the index is sorted. The entries of one folder
+// lie together in order of name, and after them everything below each of its subfolders in turn.
+func sortKey(path string) string {
+	dir := parent(path)
+	return keyPrefix(dir) + "\x00" + strings.TrimPrefix(path[len(dir):], "/")
+}
+
+// keyPrefix returns what the keys of everything below a folder begin with.
+func keyPrefix(dir string) string {
+	if dir == "" {
+		return ""
+	}
+	return strings.ReplaceAll(dir, "/", "\x00") + "\x00"
+}
+
+// A span is the keys from one up to another. If to is empty, it has no end.
+type span struct{ from, to string }
+
+// prefixed returns the keys with a prefix, which is empty or ends in a zero byte.
+func prefixed(prefix string) span {
+	if prefix == "" {
+		return span{}
+	}
+	return span{prefix, prefix[:len(prefix)-1] + "\x01"}
+}
+
+func (s span) endsAfter(key string) bool { return s.to == "" || key < s.to }
+func (s span) has(key string) bool       { return key >= s.from && s.endsAfter(key) }
+func (s span) overlaps(o span) bool      { return s.endsAfter(o.from) && o.endsAfter(s.from) }
+
+// A page is a node of the index. At level 0 it has entries, and the packs that hold their small files.
+type page struct {
+	level    uint8
+	packs    []blob
+	entries  []Entry
+	children []child
+
+	keys []string // of the entries or children, once the page is checked
+}
+
+// A child is a page of the next level down, with the first path in it.
+type child struct {
+	first string
+	page  blob
+}
+
+func (ch *child) Code(c *codec.Coder) {
+	codePath(c, &ch.first)
+	ch.page.Code(c)
+	c.Require(ch.page.depth == 0 && ch.page.size <= maxPageBytes, "a page is too large")
+}
+
+func (p *page) Code(c *codec.Coder) {
+	codec.Uint(c, &p.level)
+	c.Require(p.level <= maxPageLevel, "index too deep")
+	if p.level > 0 {
+		codec.List(c, &p.children, maxPageItems)
+		c.Require(len(p.children) > 0, "a page without children")
+	} else {
+		codec.List(c, &p.packs, maxPageItems)
+		codec.List(c, &p.entries, maxPageItems)
+	}
+}
+
+// check finishes a page that has been decoded. Its keys must rise, and its packed files must fill
+// its packs exactly, so that no byte is fetched which the manifest's count does not admit to.
+func (p *page) check() error {
+	p.keys = make([]string, 0, len(p.children)+len(p.entries))
+	for _, ch := range p.children {
+		p.keys = append(p.keys, sortKey(ch.first))
+	}
+	packs, offset := p.packs, int64(0)
+	for i := range p.entries {
+		e := &p.entries[i]
+		p.keys = append(p.keys, sortKey(e.Path))
+		if !e.packed || e.Size == 0 {
+			continue
+		}
+		if len(packs) == 0 || packs[0].depth > 0 || offset+e.Size > packs[0].size {
+			return fmt.Errorf("%w: %q does not fit its pack", ErrFormat, e.Path)
+		}
+		e.content, e.offset = packs[0], offset
+		if offset += e.Size; offset == packs[0].size {
+			packs, offset = packs[1:], 0
+		}
+	}
+	if len(packs) > 0 {
+		return fmt.Errorf("%w: a pack has bytes that belong to no file", ErrFormat)
+	}
+	for i := 1; i < len(p.keys); i++ {
+		if p.keys[i] <= p.keys[i-1] {
+			return fmt.Errorf("%w: a path is repeated or out of order", ErrFormat)
+		}
+	}
+	return nil
+}
+
+// parsePage insists that a page keeps to the keys that its parent gives it. So a search finds
+// what a walk would, a path has one meaning, and no page can appear in an index twice.
+func parsePage(data []byte, level uint8, bounds span) (*page, error) {
+	p := new(page)
+	if err := codec.Decode(data, p); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrFormat, err)
+	}
+	if err := p.check(); err != nil {
+		return nil, err
+	}
+	if p.level != level || len(p.keys) == 0 || p.keys[0] != bounds.from || !bounds.has(p.keys[len(p.keys)-1]) {
+		return nil, fmt.Errorf("%w: a page does not fit its place in the index", ErrFormat)
+	}
+	return p, nil
+}
+
+// scan visits the entries at or below p whose keys are wanted. The page's own keys end before to.
+func (w walk) scan(p *page, to string, want span) error {
+	for i, e := range p.entries {
+		if want.has(p.keys[i]) {
+			if err := w.visit(e); err != nil {
+				return err
+			}
+		}
+	}
+	bounds := func(i int) span {
+		if i+1 < len(p.keys) {
+			return span{p.keys[i], p.keys[i+1]}
+		}
+		return span{p.keys[i], to}
+	}
+	var wanted []int
+	for i := range p.children {
+		if bounds(i).overlaps(want) {
+			wanted = append(wanted, i)
+		}
+	}
+	blobs := func(yield func(blob, error) bool) {
+		for _, i := range wanted {
+			if !yield(p.children[i].page, nil) {
+				return
+			}
+		}
+	}
+	n := 0
+	for data, err := range w.source.each(blobs) {
+		i := wanted[n]
+		n++
+		if w.met != nil {
+			w.met(parent(p.children[i].first), p.children[i].page)
+		}
+		var below *page
+		if err == nil {
+			below, err = parsePage(data, p.level-1, bounds(i))
+		}
+		if err == nil {
+			err = w.scan(below, bounds(i).to, want)
+		} else if w.unlisted != nil {
+			err = w.unlisted(parent(p.children[i].first), err)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A walk visits the entries of a folder in either format, each folder before its contents.
+type walk struct {
+	source source
+	visit  func(Entry) error
+	// met, if set, is told of each page or listing, with the folder whose entries it begins with.
+	met func(dir string, b blob)
+	// unlisted, if set, is told likewise of one that cannot be read. The walk goes on if it returns nil.
+	unlisted func(dir string, err error) error
+}
+
+var errCounts = fmt.Errorf("%w: it does not have what its manifest says", ErrFormat)
+
+// below visits everything below dir. It stops at the first file, byte, folder or link that is more than m admits to.
+func (w walk) below(m *Manifest, dir Entry) error {
+	left, visit, unlisted := m.Counts, w.visit, w.unlisted
+	// These are the folders whose entries are yet to come, and the one whose entries are coming.
+	awaited, current, whole := make(map[string]bool), dir.Path, true
+	w.visit = func(e Entry) error {
+		if left.add(e, -1); left.Files < 0 || left.Bytes < 0 || left.FoldersAndLinks < 0 {
+			return errCounts
+		}
+		if m.root == nil {
+			return visit(e)
+		}
+		if in := parent(e.Path); in != current {
+			if !awaited[in] && whole {
+				return fmt.Errorf("%w: %q is not in a folder", ErrFormat, e.Path)
+			}
+			delete(awaited, in)
+			current = in
+		}
+		if e.Kind == Dir {
+			awaited[e.Path] = true
+		}
+		return visit(e)
+	}
+	if unlisted != nil {
+		w.unlisted = func(dir string, err error) error { whole = false; return unlisted(dir, err) }
+	}
+	if m.root == nil {
+		return w.belowFirst(dir)
+	}
+	err := w.scan(m.root, "", prefixed(keyPrefix(dir.Path)))
+	if err == nil && whole && dir.Path == "" && left != (Counts{}) {
+		return errCounts
+	}
+	return err
+}
+
+// errEnough ends a walk whose caller has what it wanted.
+var errEnough = errors.New("enough")
