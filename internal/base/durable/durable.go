@@ -3,6 +3,7 @@ package durable
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -12,16 +13,28 @@ import (
 // the new contents are durable; a crash before that leaves the old or the new,
 // never a mixture.
 func WriteFile(path string, data []byte, perm fs.FileMode) error {
-	return install(path, data, perm, os.Rename)
+	return WriteWith(path, perm, writing(data))
+}
+
+// WriteWith is WriteFile for contents that are too large to hold in memory.
+func WriteWith(path string, perm fs.FileMode, write func(io.WriterAt) error) error {
+	return install(path, write, perm, os.Rename)
+}
+
+func writing(data []byte) func(io.WriterAt) error {
+	return func(f io.WriterAt) error {
+		_, err := f.WriteAt(data, 0)
+		return err
+	}
 }
 
 // CreateFile is WriteFile for a file that must not be replaced. Of several
 // processes that race, one wins and the others get fs.ErrExist.
 func CreateFile(path string, data []byte, perm fs.FileMode) error {
-	return install(path, data, perm, os.Link)
+	return install(path, writing(data), perm, os.Link)
 }
 
-func install(path string, data []byte, perm fs.FileMode, place func(from, to string) error) error {
+func install(path string, write func(io.WriterAt) error, perm fs.FileMode, place func(from, to string) error) error {
 	dir := filepath.Dir(path)
 	if err := MakeDir(dir); err != nil {
 		return err
@@ -31,8 +44,7 @@ func install(path string, data []byte, perm fs.FileMode, place func(from, to str
 		return err
 	}
 	defer os.Remove(f.Name())
-	_, err = f.Write(data)
-	if err := errors.Join(err, f.Chmod(perm), f.Sync(), f.Close()); err != nil {
+	if err := errors.Join(write(f), f.Chmod(perm), f.Sync(), f.Close()); err != nil {
 		return err
 	}
 	if err := place(f.Name(), path); err != nil {

@@ -1,8 +1,8 @@
 // Package floors remembers the newest revision of each block that a client has
 // returned or saved, so that it never goes back to an older one.
 //
-// Floors only rise, and none is ever evicted. They are kept in an append-only
-// log that several processes may share.
+// Floors only rise, and none is ever evicted. They are kept in a file that several
+// processes may share. It is searched where it lies, so opening it costs the same however many there are.
 package floors
 
 import (
@@ -21,7 +21,7 @@ type Floors struct {
 	log   *log       // nil if the floors live in memory
 
 	mu      sync.RWMutex
-	durable map[proof.BlockID]proof.Revision // changed only under both locks, if there is a log
+	durable map[proof.BlockID]proof.Revision // the log's tail, changed only under both locks; or all, if there is no log
 	next    *batch                           // raises that wait for the disk
 	read    log                              // a copy of log as of durable
 	writing bool                             // we hold the file's lock, so nobody else can raise
@@ -77,9 +77,19 @@ func (f *Floors) Get(block proof.BlockID) (proof.Revision, error) {
 			return proof.Revision{}, err
 		}
 	}
+	return f.known(block)
+}
+
+// known returns the floor of a block as of the last look at the log.
+func (f *Floors) known(block proof.BlockID) (proof.Revision, error) {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	return f.durable[block], nil
+	// Another process may have appended a lower floor, not knowing of the higher.
+	sorted, err := f.read.search(block)
+	if tail := f.durable[block]; err == nil && tail.After(sorted) {
+		return tail, nil
+	}
+	return sorted, err
 }
 
 // behind reports whether another process may have raised a floor.
@@ -93,20 +103,17 @@ func (f *Floors) behind() bool {
 }
 
 // Raise makes the floor of a block at least revision, durably. If it is that
-// high already, Raise does no I/O.
+// high already, Raise writes nothing.
 func (f *Floors) Raise(block proof.BlockID, revision proof.Revision) error {
-	f.mu.RLock()
-	rises := revision.After(f.durable[block])
-	f.mu.RUnlock()
-	if !rises {
-		return nil
+	if known, err := f.known(block); err != nil || !revision.After(known) {
+		return err
 	}
+	f.mu.Lock()
 	if f.log == nil {
 		f.merge(floor{block, revision})
+		f.mu.Unlock()
 		return nil
 	}
-
-	f.mu.Lock()
 	first := f.next == nil
 	if first {
 		f.next = &batch{done: make(chan struct{})}
@@ -129,9 +136,8 @@ func (f *Floors) Raise(block proof.BlockID, revision proof.Revision) error {
 	return b.err
 }
 
+// merge needs mu.
 func (f *Floors) merge(floors ...floor) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
 	for _, fl := range floors {
 		if fl.revision.After(f.durable[fl.block]) {
 			f.durable[fl.block] = fl.revision
@@ -146,28 +152,41 @@ func (f *Floors) commit(raises []floor) error {
 		return err
 	}
 	defer f.log.unlock()
-	if err := f.log.readNew(f.merge); err != nil {
+	theirs, err := f.log.readNew()
+	if err != nil {
 		return err
 	}
-	if len(raises) > 0 && f.log.wasteful(len(f.durable)) {
-		if err := f.log.rewrite(f.durable); err != nil {
-			return err
+	replaced := f.read.file != f.log.file
+	if f.log.overgrown() {
+		tail := theirs
+		if !replaced {
+			for block, revision := range f.durable {
+				tail = append(tail, floor{block, revision})
+			}
 		}
-		f.log.unlock()
-		return f.commit(raises) // to the new file, which has a lock of its own
+		if err := f.log.rewrite(tail); errors.Is(err, ErrDamaged) {
+			f.log.end = 0 // so that what has just been read is read again
+			return err
+		} else if err == nil {
+			f.log.unlock()
+			return f.commit(raises) // to the new file, which has a lock of its own
+		}
+		theirs = tail // A disk without room for a second copy costs only time.
 	}
 
 	f.mu.Lock()
-	f.writing = true
-	f.mu.Unlock()
-	err := f.log.append(raises)
-	if err == nil {
-		f.merge(raises...)
+	if replaced {
+		f.read.close()
+		clear(f.durable)
 	}
+	f.merge(theirs...)
+	f.read, f.writing = *f.log, true
+	f.mu.Unlock()
+	err = f.log.append(raises)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.writing = false
-	if err == nil {
+	if f.writing = false; err == nil {
+		f.merge(raises...)
 		f.read = *f.log
 	}
 	return err

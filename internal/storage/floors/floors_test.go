@@ -42,7 +42,7 @@ func expect(t *testing.T, f *Floors, b int, want proof.Revision) {
 
 // logOf returns a log in which each batch raises the given blocks to rev(1).
 func logOf(batches ...[]int) []byte {
-	data := slices.Clone(header)
+	data := headerOf(0)
 	for _, blocks := range batches {
 		offset := int64(len(data))
 		for _, b := range blocks {
@@ -52,7 +52,7 @@ func logOf(batches ...[]int) []byte {
 	return data
 }
 
-func fileOf(t *testing.T, data []byte) string {
+func fileOf(t testing.TB, data []byte) string {
 	path := newPath(t)
 	if err := os.WriteFile(path, data, 0o600); err != nil {
 		t.Fatal(err)
@@ -139,11 +139,85 @@ func TestDamageIsRefused(t *testing.T) {
 	}
 }
 
+// oldHome returns the path of a log in version 1 with a floor for each even block.
+func oldHome(t testing.TB, floors int) string {
+	blocks := make([]int, floors)
+	for i := range blocks {
+		blocks[i] = 2 * i
+	}
+	return fileOf(t, logOf(blocks))
+}
+
+func TestManyFloorsAreSearchedOnDiskAndNoneIsForgotten(t *testing.T) {
+	const floors = 3 * slackRecords
+	path := oldHome(t, floors)
+	raise(t, open(t, path), 2, 7)
+	f := open(t, path)
+	if len(f.durable) != 1 {
+		t.Errorf("opening read %d floors", len(f.durable))
+	}
+	var wg sync.WaitGroup
+	for b := range floors {
+		wg.Go(func() { raise(t, f, 3*b, 2) })
+	}
+	wg.Wait()
+	raise(t, f, 1, 3)
+	for b := range 3 * floors {
+		var want proof.Revision
+		switch {
+		case b == 1 || b == 2:
+			want = rev(4*b - 1)
+		case b%3 == 0:
+			want = rev(2)
+		case b%2 == 0 && b < 2*floors:
+			want = rev(1)
+		}
+		expect(t, f, b, want)
+	}
+}
+
+func TestDamageAmongTheSortedIsRefusedWhenItIsMet(t *testing.T) {
+	path := oldHome(t, slackRecords+1)
+	open(t, path)
+	whole, _ := os.ReadFile(path)
+	holed := slices.Clone(whole)
+	clear(holed[recordBytes:][:recordBytes])
+	cases := [][]byte{holed, whole[:len(whole)-recordBytes]}
+	for i := 0; i < 2*recordBytes; i += 3 {
+		flipped := slices.Clone(whole)
+		flipped[i] ^= 1
+		cases = append(cases, flipped)
+	}
+	for i, data := range cases {
+		f, err := Open(fileOf(t, data))
+		if err == nil {
+			_, err = f.Get(block(0))
+			f.Close()
+		}
+		if !errors.Is(err, ErrDamaged) {
+			t.Errorf("case %d: got %v, want ErrDamaged", i, err)
+		}
+	}
+}
+
+func BenchmarkOpenWithFiveMillion(b *testing.B) {
+	path := oldHome(b, 5_000_000)
+	open(b, path)
+	for b.Loop() {
+		f, err := Open(path)
+		if err != nil {
+			b.Fatal(err)
+		}
+		f.Get(block(1))
+		f.Close()
+	}
+}
+
 func FuzzParse(f *testing.F) {
-	f.Add(logOf([]int{1}, []int{2, 3}))
+	f.Add(logOf([]int{1}, []int{2, 3})[recordBytes:])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		floors, end, err := parse(data, 0)
-		if err == nil && (end > int64(len(data)) || end != int64(1+len(floors))*recordBytes) {
+		floors, end, err := parse(data, recordBytes)
+		if err == nil && (end > recordBytes+int64(len(data)) || end != int64(1+len(floors))*recordBytes) {
 			t.Fatalf("%d floors end at %d of %d", len(floors), end, len(data))
 		}
 	})

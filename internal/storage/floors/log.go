@@ -16,7 +16,8 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// The log is a header and then records, all of one size so that none straddles
+// The log is a header, some records in order of block, and a tail of records in the order in which they
+// were raised. Only the tail is read into memory. Records are all of one size, so that none straddles
 // two sectors. A crash can then leave a record short or all zeros, but not
 // garbled, which is how a torn write is told from damage. A record is
 //
@@ -25,32 +26,39 @@ import (
 // The file grows a page at a time, so it may end in zeros: a sync that does not
 // change its length costs little over half as much.
 const (
-	headerFormat, formatVersion = "lanternpost floors, version %d", 1
+	headerFormat, formatVersion = "lanternpost floors, version %d", 2
 
 	recordBytes  = 64
 	checkedBytes = recordBytes - 4
 	pageBytes    = 4096
-	slackRecords = 4096 // superseded records that are never worth a rewrite
 )
 
-var (
-	header     = fmt.Appendf(nil, "%-*s\n", recordBytes-1, fmt.Sprintf(headerFormat, formatVersion))
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-)
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// headerOf returns the header of a log with that many sorted records. One with none is the same as in version 1.
+func headerOf(sorted int64) []byte {
+	text := fmt.Sprintf(headerFormat, 1)
+	if sorted > 0 {
+		text = fmt.Sprintf(headerFormat+", %d sorted", formatVersion, sorted)
+		text += fmt.Sprintf(", %08x", crc32.Checksum([]byte(text), castagnoli))
+	}
+	return fmt.Appendf(nil, "%-*s\n", recordBytes-1, text)
+}
 
 // A log is one process's handle on the file. Only the holder of the file's
 // lock may read or write it.
 type log struct {
-	path string
-	file *os.File
-	end  int64       // of the records read or written so far
-	size int64       // of the file, while it is locked
-	info fs.FileInfo // tells the file from one that replaces it
+	path   string
+	file   *os.File
+	sorted int64       // how many records are in order
+	end    int64       // of the records read or written so far
+	size   int64       // of the file, while it is locked
+	info   fs.FileInfo // tells the file from one that replaces it
 }
 
 func openLog(path string) (*log, error) {
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		if err := durable.CreateFile(path, header, 0o600); err != nil && !errors.Is(err, fs.ErrExist) {
+		if err := durable.CreateFile(path, headerOf(0), 0o600); err != nil && !errors.Is(err, fs.ErrExist) {
 			return nil, err
 		}
 	}
@@ -81,6 +89,7 @@ func (l *log) changed() bool {
 func isZeros(b []byte) bool { return bytes.Count(b, []byte{0}) == len(b) }
 
 // lock waits for the file's lock, moving on to a new file if someone rewrote the log.
+// It leaves the old one open, for those who are still searching it.
 func (l *log) lock() error {
 	for {
 		if err := syscall.Flock(int(l.file.Fd()), syscall.LOCK_EX); err == syscall.EINTR {
@@ -102,42 +111,61 @@ func (l *log) lock() error {
 		if err != nil {
 			return err
 		}
-		l.file.Close()
 		l.file, l.end = file, 0
 	}
 }
 
 func (l *log) unlock() { syscall.Flock(int(l.file.Fd()), syscall.LOCK_UN) }
 
-// readNew passes on the records that others have added, and cuts off a torn write.
-func (l *log) readNew(merge func(...floor)) error {
-	if l.size < l.end {
-		return l.damaged(errors.New("it has shrunk"))
-	}
-	data := make([]byte, l.size-l.end)
-	if _, err := l.file.ReadAt(data, l.end); err != nil {
+// readHeader goes to the start of the tail.
+func (l *log) readHeader() error {
+	header := make([]byte, recordBytes)
+	if _, err := l.file.ReadAt(header, 0); err != nil && err != io.EOF {
 		return err
 	}
-	if l.end > 0 && isZeros(data) {
-		return nil
+	var version int
+	var sorted int64
+	fmt.Sscanf(string(header), headerFormat+", %d sorted", &version, &sorted)
+	if version > formatVersion {
+		return l.damaged(fmt.Errorf("it has format version %d, but this program reads version %d", version, formatVersion))
+	} else if !bytes.Equal(header, headerOf(sorted)) {
+		return l.damaged(errors.New("its header is wrong"))
+	}
+	if err := durable.SyncDir(filepath.Dir(l.path)); err != nil {
+		return err
+	}
+	l.sorted = sorted
+	l.end = l.tailStart()
+	return nil
+}
+
+// readNew returns the records that others have added, and cuts off a torn write.
+func (l *log) readNew() ([]floor, error) {
+	if l.end == 0 {
+		if err := l.readHeader(); err != nil {
+			return nil, err
+		}
+	}
+	if l.size < l.end {
+		return nil, l.damaged(errors.New("it has shrunk"))
+	}
+	data := make([]byte, l.size-l.end)
+	if _, err := l.file.ReadAt(data, l.end); err != nil || isZeros(data) {
+		return nil, err
 	}
 	floors, end, err := parse(data, l.end)
 	if err != nil {
-		return l.damaged(err)
+		return nil, l.damaged(err)
 	}
 	if !isZeros(data[end-l.end:]) {
 		err = l.truncate(end)
 	}
-	if l.end == 0 {
-		err = errors.Join(err, durable.SyncDir(filepath.Dir(l.path)))
-	}
 	// The writer may have died before its own sync, and we are about to rely on it.
 	if err := errors.Join(err, l.file.Sync()); err != nil {
-		return err
+		return nil, err
 	}
-	merge(floors...)
 	l.end = end
-	return nil
+	return floors, nil
 }
 
 func (l *log) truncate(size int64) error {
@@ -150,31 +178,20 @@ func (l *log) damaged(err error) error {
 		ErrDamaged, l.path, err)
 }
 
-// parse reads the part of a log from offset on, and returns where its whole records end.
+// parse reads the tail of a log from offset on, and returns where its whole records end.
 func parse(data []byte, offset int64) (floors []floor, end int64, err error) {
-	if offset == 0 {
-		var version int
-		fmt.Sscanf(string(data[:min(len(data), recordBytes)]), headerFormat, &version)
-		if version > formatVersion {
-			return nil, 0, fmt.Errorf("it has format version %d, but this program reads version %d", version, formatVersion)
-		}
-		if !bytes.HasPrefix(data, header) {
-			return nil, 0, fmt.Errorf("it does not start with %q", bytes.TrimSpace(header))
-		}
-		data, offset = data[recordBytes:], recordBytes
-	}
 	floors = make([]floor, 0, len(data)/recordBytes)
 	for end = offset; len(data) >= recordBytes; data, offset = data[recordBytes:], offset+recordBytes {
 		r := [recordBytes]byte(data)
 		if r == [recordBytes]byte{} {
 			continue
 		}
-		if crc32.Checksum(data[:checkedBytes], castagnoli) != binary.BigEndian.Uint32(r[checkedBytes:]) {
-			return nil, 0, fmt.Errorf("bad checksum at byte %d", offset)
+		fl, err := parseRecord(data, offset)
+		if err != nil {
+			return nil, 0, err
 		}
 		if end == offset {
-			term, seq := binary.BigEndian.Uint64(r[32:]), binary.BigEndian.Uint64(r[40:])
-			floors = append(floors, floor{proof.BlockID(r[:32]), proof.Revision{Term: proof.Term(term), Seq: seq}})
+			floors = append(floors, fl)
 			end += recordBytes
 		} else if binary.BigEndian.Uint64(r[48:]) > uint64(end) {
 			// A later batch was written, so the one with the hole had been synced.
@@ -182,6 +199,14 @@ func parse(data []byte, offset int64) (floors []floor, end int64, err error) {
 		}
 	}
 	return floors, end, nil
+}
+
+func parseRecord(r []byte, offset int64) (floor, error) {
+	if crc32.Checksum(r[:checkedBytes], castagnoli) != binary.BigEndian.Uint32(r[checkedBytes:]) {
+		return floor{}, fmt.Errorf("bad checksum at byte %d", offset)
+	}
+	term, seq := binary.BigEndian.Uint64(r[32:]), binary.BigEndian.Uint64(r[40:])
+	return floor{proof.BlockID(r[:32]), proof.Revision{Term: proof.Term(term), Seq: seq}}, nil
 }
 
 func appendRecord(dst []byte, fl floor, batchOffset int64) []byte {
@@ -218,17 +243,4 @@ func (l *log) append(floors []floor) error {
 	}
 	l.end = end
 	return nil
-}
-
-// wasteful reports whether the log is over twice the size that live floors need.
-func (l *log) wasteful(live int) bool { return l.end/recordBytes > int64(2*live+slackRecords) }
-
-// rewrite replaces the file with one that has a record for each floor.
-func (l *log) rewrite(floors map[proof.BlockID]proof.Revision) error {
-	data := append(make([]byte, 0, (1+len(floors))*recordBytes), header...)
-	for block, revision := range floors {
-		// This write cannot tear, so each record is its own batch and any hole is damage.
-		data = appendRecord(data, floor{block, revision}, int64(len(data)))
-	}
-	return durable.WriteFile(l.path, data, 0o600)
 }
