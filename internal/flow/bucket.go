@@ -2,7 +2,11 @@ package flow
 
 import (
 	"math"
+	"sync"
 	"time"
+
+	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/proof"
 )
 
 // A Bucket is a token bucket. It starts full, and Rate and Burst may be changed at any time.
@@ -52,4 +56,28 @@ func (b *Bucket) Wait(now time.Time, n float64) time.Duration {
 	}
 	const never = 1 << 62
 	return time.Duration(min(math.Ceil(short/b.Rate*float64(time.Second)), never))
+}
+
+// A RateLimit gives each sender a token bucket of its own: one action an interval, after a burst.
+// It suits senders that have been admitted, and so are few. It is safe for concurrent use.
+type RateLimit struct {
+	full Bucket
+
+	mu      sync.Mutex
+	buckets *recent.Map[proof.Key, Bucket]
+}
+
+// NewRateLimit returns a limit that remembers over three times as many senders as a network of 40,000 peers has.
+func NewRateLimit(interval time.Duration, burst int) *RateLimit {
+	return &RateLimit{full: Bucket{Rate: 1 / interval.Seconds(), Burst: float64(burst)}, buckets: recent.New[proof.Key, Bucket](1 << 17)}
+}
+
+// Take reports whether a sender may act now.
+func (l *RateLimit) Take(now time.Time, sender proof.Key) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	bucket := l.buckets.Memo(sender, func() Bucket { return l.full })
+	allowed := bucket.Take(now, 1)
+	l.buckets.Put(sender, bucket)
+	return allowed
 }

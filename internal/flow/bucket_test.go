@@ -41,3 +41,16 @@ func TestABucketWithoutARateIsFilledOnlyByHand(t *testing.T) {
 		t.Errorf("it holds %v tokens, want its burst", b.Level(now))
 	}
 }
+
+func TestOneSenderCannotUseUpAnothersRate(t *testing.T) {
+	l, now := NewRateLimit(time.Second, 3), time.Now()
+	allowed := 0
+	for range 10 {
+		if l.Take(now, stranger(1).ID) {
+			allowed++
+		}
+	}
+	if other, later := l.Take(now, stranger(2).ID), l.Take(now.Add(time.Second), stranger(1).ID); allowed != 3 || !other || !later {
+		t.Errorf("allowed a burst of %d, another sender: %v, a second later: %v", allowed, other, later)
+	}
+}

@@ -30,9 +30,9 @@ var (
 	EvictedStream     = cause("evicted_stream")
 	NoHandshake       = cause("no_handshake")
 	NoKeyDerivation   = cause("no_key_derivation")
-	Junk              = cause("junk") // somebody sent what no honest node sends
-	PenaltyWait       = cause("penalty_wait")
-	NoSignatureBudget = cause("no_signature_budget")
+	Junk              = cause("junk")      // somebody sent what no honest node sends
+	NoCredit          = cause("no_credit") // a stream went unread, because its sender has only been wasting our time
+	OverRate          = cause("over_rate") // a steward refused a sender that asks too often
 	VoteHeld          = cause("vote_held")
 	RepairPaced       = cause("repair_paced")  // repair rested, to leave the processors to live requests
 	RepairWindow      = cause("repair_window") // it waited, to leave the line to others
@@ -48,7 +48,7 @@ var (
 	Hedged      = cause("hedged")        // a second source was asked, because the first was late
 	Retried     = cause("retried")       // a round was made again
 	OverBudget  = cause("over_budget")   // a hedge or a retry was not made, because too many have been
-	Resting     = cause("resting")       // a call was held back, because its cohort has been turning calls away
+	Throttled   = cause("throttled")     // a call was held back, because its cohort has been turning calls away
 	Unheard     = cause("unheard")       // a read went on without a member that was late
 	NoGuide     = cause("no_guide")      // more peers were asked the way, because the first had not shown it in time
 	TermNotOpen = cause("term_not_open") // a write waited for its cohort's term to open

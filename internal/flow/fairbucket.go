@@ -18,8 +18,8 @@ type FairBucket struct {
 	had    *recent.Map[Account, DecayingSum]
 }
 
-// spilledTokens leaves a twentieth of the rate to accounts whose every token earns a penalty.
-const spilledTokens = 19
+// spilledTokens leaves about a fiftieth of the rate to accounts whose every token earns a penalty.
+const spilledTokens = 49
 
 // NewFairBucket returns a full bucket.
 func NewFairBucket(rate, burst float64) *FairBucket {
@@ -47,14 +47,14 @@ func (f *FairBucket) Take(now time.Time, a Account) bool {
 	return true
 }
 
-// Penalize treats an account as if it had taken the whole rate for d. If that follows every token
-// that it takes, it gets one in each d. A penalty can shut an account out for about a second at
-// most, since an attacker could otherwise spoil an address for all who share it.
-func (f *FairBucket) Penalize(now time.Time, a Account, d time.Duration) {
+// Penalize treats an account that has sent junk as if it had taken the whole rate for a second. If that
+// follows every token that it takes, it gets one a second. A penalty can shut an account out for about a
+// second at most, since an attacker could otherwise spoil an address for all who share it.
+func (f *FairBucket) Penalize(now time.Time, a Account) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	had, _ := f.had.Get(a)
-	had = had.Plus(now, accountMemory, f.bucket.Rate*d.Seconds(), f.wholeRate()+f.bucket.Rate)
+	had = had.Plus(now, accountMemory, f.bucket.Rate, f.wholeRate()+f.bucket.Rate)
 	f.had.Put(a, had)
 	// So that many such accounts do not get the whole rate between them, each penalty also spills some of the tokens that are within their reach.
 	f.bucket.Charge(now, max(min(spilledTokens, f.bucket.Level(now)-f.mustLeave(now, had)/2), 0))

@@ -9,7 +9,7 @@ func TestJunkMakesTokensScarceForItsAccountAndNoOther(t *testing.T) {
 	f, start, junk := NewFairBucket(100, 100), time.Unix(1e9, 0), 0
 	for now := start; now.Sub(start) < time.Minute; now = now.Add(50 * time.Millisecond) {
 		if f.Take(now, stranger(1)) {
-			f.Penalize(now, stranger(1), time.Second)
+			f.Penalize(now, stranger(1))
 			junk++
 		}
 		if !f.Take(now, stranger(2)) {

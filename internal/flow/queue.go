@@ -15,13 +15,23 @@ const standingTime = 500 * time.Millisecond
 // sweepAccounts is how many accounts are looked at for an item to refuse, which bounds the time that it takes.
 const sweepAccounts = 8
 
+// Work that gives way has a share of its MaxRunning, which halves whenever urgent work is late, down to one item at a
+// time. It rises by one item for every shareRun that end, which doubles it in about ten times as long as one takes.
+const (
+	leastShare = 1.0 / 256
+	shareRun   = 16
+)
+
 // A Class is one kind of work in a Queue. Its limits hold for strangers, and again for known accounts.
 type Class struct {
-	Weight     float64       // its share of the service while others want some too
-	Target     time.Duration // the longest that an item may wait in a standing queue
-	Quantum    int           // of cost, within which accounts are served in order of arrival, and not by turns
-	MaxQueued  int
-	MaxRunning int // zero for no limit
+	Weight    float64       // its share of the service while others want some too
+	Target    time.Duration // the longest that an item may wait in a standing queue
+	Quantum   int           // of cost, within which accounts are served in order of arrival, and not by turns
+	MaxQueued int
+	// MaxRunning, unless it is zero, makes the class give way: so many may run at once while urgent work is prompt, and fewer while it is late.
+	MaxRunning int
+	// Prompt, unless it is zero, makes the class urgent. An item that waits for longer is late.
+	Prompt time.Duration
 }
 
 // An Item is some work in a Queue.
@@ -30,7 +40,7 @@ type Item[T any] struct {
 	Class   int // an index among the queue's classes
 	Account Account
 	Cost    int       // as far as it is known beforehand
-	Arrived time.Time // set by Push
+	Arrived time.Time // by default, when it is pushed
 	// Rank shortens the item's target: to a quarter if it is zero, and not at all if it is 255. Servers that are
 	// asked for the same thing give it the same rank, so that they do not each refuse another part of the load.
 	Rank uint8
@@ -42,6 +52,9 @@ type Item[T any] struct {
 // accounts. Bands share the service by weight, and within a band the account that has had
 // least goes first. So a light user waits for hardly anybody, however many others are greedy.
 //
+// Work that has been started can wait for a disk or a lock, and then competes for the processor out of the queue's
+// sight. So the queue bounds how much of it runs, and lowers that bound for as long as urgent work is late.
+//
 // It sheds by delay, as CoDel does in servers. A burst is served however long it has waited. But once
 // a band has a standing queue, an item that has waited past its target is refused. An account whose
 // items are that late has its new ones refused at once. A Queue has no lock.
@@ -49,6 +62,9 @@ type Queue[T any] struct {
 	bands  []band[T]
 	clock  float64 // what the band that was served last had had
 	queued int
+
+	share float64   // of each MaxRunning that is allowed now
+	cutAt time.Time // what had arrived by then says nothing of the new share
 }
 
 type band[T any] struct {
@@ -80,7 +96,7 @@ func (a *accountQueue[T]) burden() float64 { return a.served + float64(len(a.ite
 
 // NewQueue returns an empty queue.
 func NewQueue[T any](classes ...Class) *Queue[T] {
-	q := &Queue[T]{bands: make([]band[T], 2*len(classes))}
+	q := &Queue[T]{bands: make([]band[T], 2*len(classes)), share: 1}
 	for i := range q.bands {
 		q.bands[i] = band[T]{Class: classes[i/2], accounts: make(map[Account]*accountQueue[T]), idle: recent.New[Account, float64](maxAccounts)}
 	}
@@ -101,7 +117,9 @@ func (q *Queue[T]) Len() int { return q.queued }
 func (q *Queue[T]) Push(now time.Time, it Item[T]) (refuse Item[T], refused bool) {
 	b := q.bandOf(&it)
 	a := b.accounts[it.Account]
-	it.Arrived = now
+	if it.Arrived.IsZero() {
+		it.Arrived = now
+	}
 	if a != nil && now.Before(b.shedUntil) && now.Sub(a.items[0].Arrived) > b.Target {
 		b.shedUntil = now.Add(standingTime)
 		b.raise(a, it.Cost)
@@ -142,7 +160,7 @@ func (q *Queue[T]) Ready(open func(class int) bool) bool { return q.next(open) !
 func (q *Queue[T]) next(open func(class int) bool) (best *band[T]) {
 	for i := 0; i < len(q.bands) && q.queued > 0; i++ {
 		b := &q.bands[i]
-		if b.queued > 0 && (b.MaxRunning == 0 || b.running < b.MaxRunning) && (best == nil || b.served < best.served) && (open == nil || open(i/2)) {
+		if b.queued > 0 && (b.MaxRunning == 0 || float64(b.running) < q.share*float64(b.MaxRunning)) && (best == nil || b.served < best.served) && (open == nil || open(i/2)) {
 			best = b
 		}
 	}
@@ -179,6 +197,9 @@ func (q *Queue[T]) Pop(now time.Time, open func(class int) bool) (it Item[T], v 
 	}
 	a := b.waiting[0]
 	q.clock, b.clock = max(q.clock, b.served), a.round
+	if arrived := a.items[0].Arrived; b.Prompt > 0 && now.Sub(arrived) > b.Prompt && arrived.After(q.cutAt) {
+		q.share, q.cutAt = max(q.share/2, leastShare), now
+	}
 	b.running++
 	b.charge(a, a.items[0].Cost)
 	return b.remove(a, 0), Serve
@@ -187,7 +208,9 @@ func (q *Queue[T]) Pop(now time.Time, open func(class int) bool) (it Item[T], v 
 // Done ends the service of an item, which has turned out to cost so much more.
 func (q *Queue[T]) Done(it Item[T], extra int) {
 	b := q.bandOf(&it)
-	b.running--
+	if b.running--; b.MaxRunning > 0 {
+		q.share = min(q.share+1/float64(shareRun*b.MaxRunning), 1)
+	}
 	if a := b.accounts[it.Account]; a != nil {
 		b.charge(a, extra)
 	} else if b.queued > 0 {

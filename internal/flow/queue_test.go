@@ -154,3 +154,43 @@ func TestOverloadedMembersServeTheSameCalls(t *testing.T) {
 		}
 	}
 }
+
+func TestFewerWritesRunAtOnceWhileReadsAreLate(t *testing.T) {
+	q, now := NewQueue[int](Class{Weight: 1, MaxQueued: 1, Prompt: time.Millisecond}, Class{Weight: 1, MaxQueued: 1000, MaxRunning: 64}), time.Unix(1e9, 0)
+	// round serves one read that has waited for so long, and then as many writes as may run together.
+	round := func(waited time.Duration) int {
+		now = now.Add(time.Second)
+		q.Push(now, Item[int]{Arrived: now.Add(-waited)})
+		var running []Item[int]
+		for {
+			it, verdict := q.Pop(now, nil)
+			if verdict == Nothing && q.Len() > 0 {
+				break
+			} else if verdict == Serve {
+				running = append(running, it)
+			}
+			if q.Len() == 0 {
+				q.Push(now, Item[int]{Class: 1})
+			}
+		}
+		for _, it := range running {
+			q.Done(it, 0)
+		}
+		q.Done(must(q.Pop(now, nil)), 0)
+		return len(running) - 1
+	}
+	for _, phase := range []struct {
+		waited       time.Duration
+		rounds, want int
+	}{{0, 1, 64}, {time.Second / 10, 10, 1}, {0, 100, 64}} {
+		got := 0
+		for range phase.rounds {
+			got = round(phase.waited)
+		}
+		if got != phase.want {
+			t.Errorf("after reads that waited for %v, %d writes ran at once, want %d", phase.waited, got, phase.want)
+		}
+	}
+}
+
+func must[T any](it Item[T], _ Decision) Item[T] { return it }

@@ -23,12 +23,19 @@ const writesAtOnce = 256
 // repairsAtOnce lets one request of repair work while another waits for the disk. More would compete with reads for processors.
 const repairsAtOnce = 2
 
+// Writers whose shares differ by less than writesInOrder, which is ten small writes, are served in order of
+// arrival. By turns, each member would pick other writes than the rest, and few would get enough votes.
+const writesInOrder = 4 << 20
+
+// promptRead is half of the delay after which a reader takes its request for lost, and adds to the load by sending it again.
+const promptRead = RetransmitMargin / 2
+
 // NewRequestQueue returns the queue that shares out a node's processors when they are too few. Reads come first.
 // To refuse one saves little, since a refusal costs nearly as much as a head, so they may wait longer than proposals.
 func NewRequestQueue[T any]() *Queue[T] {
 	return NewQueue[T]([]Class{
-		wire.Read:    {Weight: 16, Target: 500 * time.Millisecond, MaxQueued: MaxCalls[wire.Read] / 2},
-		wire.Write:   {Weight: 2, Target: 200 * time.Millisecond, MaxQueued: MaxCalls[wire.Write] / 4, MaxRunning: writesAtOnce},
+		wire.Read:    {Weight: 16, Target: 2 * time.Second, MaxQueued: MaxCalls[wire.Read] / 2, Prompt: promptRead},
+		wire.Write:   {Weight: 2, Target: 500 * time.Millisecond, Quantum: writesInOrder, MaxQueued: MaxCalls[wire.Write] / 4, MaxRunning: writesAtOnce},
 		wire.Control: {Weight: 8, Target: time.Second, MaxQueued: MaxCalls[wire.Control] / 2},
 		wire.Repair:  {Weight: 1, Target: time.Second, MaxQueued: MaxCalls[wire.Repair] / 2, MaxRunning: repairsAtOnce},
 		commitClass:  {Weight: 8, Target: time.Second, MaxQueued: MaxCalls[wire.Write] / 4, MaxRunning: writesAtOnce},
@@ -40,8 +47,8 @@ func NewRequestQueue[T any]() *Queue[T] {
 var baseCosts = [wire.Classes]int{wire.Read: 16 << 10, wire.Write: 400 << 10, wire.Control: 400 << 10, wire.Repair: 400 << 10}
 
 // RequestItem returns the item, for a request queue, of a request that arrived in a class and had an encoding of some length.
-func RequestItem[T any](now time.Time, work T, from Account, class wire.Class, request wire.Message, length int) Item[T] {
-	it := Item[T]{Work: work, Class: int(class), Account: from, Cost: baseCosts[class] + length, Rank: rankOf(now, request)}
+func RequestItem[T any](arrived time.Time, work T, from Account, class wire.Class, request wire.Message, length int) Item[T] {
+	it := Item[T]{Work: work, Class: int(class), Account: from, Cost: baseCosts[class] + length, Arrived: arrived, Rank: rankOf(arrived, request)}
 	if class == wire.Write && rpc.Is[*wire.Publish](request) {
 		it.Class = commitClass
 	}

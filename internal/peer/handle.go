@@ -14,7 +14,7 @@ import (
 
 // propose holds back the vote on a hot block until its caches have the bytes.
 func (p *Peer) propose(from proof.Key, r *wire.Propose) wire.Message {
-	reply := p.budgeted(from, r, &r.Proposal.Bid)
+	reply := p.checked(from, r, &r.Proposal.Bid)
 	if rpc.Is[*wire.Vote](reply) {
 		p.hot.Voted(r)
 	}
@@ -39,7 +39,7 @@ func (p *Peer) handle(from proof.Key, request wire.Message) (reply wire.Message)
 	case *wire.Propose:
 		reply = p.propose(from, r)
 	case *wire.Publish:
-		reply = p.budgeted(from, r, &r.Proof.Proposal.Bid)
+		reply = p.checked(from, r, &r.Proof.Proposal.Bid)
 	case *wire.Query:
 		reply = p.hot.Query(r, member)
 	case *wire.Fetch:
@@ -47,11 +47,9 @@ func (p *Peer) handle(from proof.Key, request wire.Message) (reply wire.Message)
 	case *wire.FetchPiece:
 		reply = p.hot.FetchPiece(r)
 	case *wire.Recruit:
-		reply = p.recruited(from, r)
+		reply = p.hot.Recruit(from, r)
 	case *wire.Reserve:
-		reply = p.budgeted(from, r, &r.Reservation.Bid)
-	case *wire.Close:
-		reply = p.budgeted(from, r, nil)
+		reply = p.checked(from, r, &r.Reservation.Bid)
 	default:
 		reply = p.protocol.Handle(from, request)
 	}
@@ -59,65 +57,33 @@ func (p *Peer) handle(from proof.Key, request wire.Message) (reply wire.Message)
 	return reply
 }
 
-var overBudget = &wire.Failure{Reason: wire.ErrBusy, Detail: "too many signatures to check"}
-
-// budgeted handles a request that makes us check signatures of the sender's
-// choosing, if the sender can afford that. Bid is what the request is about.
-func (p *Peer) budgeted(from proof.Key, request wire.Message, bid *proof.Bid) wire.Message {
-	claim := flow.Claim{Sender: from, Neighbour: p.repairer.Neighbour(from), Collection: from}
-	if bid != nil {
-		claim.Collection = bid.Collection // a Close has none, and goes on its sender's account
-	}
-	_, claim.Proof = request.(*wire.Publish)
-	now := time.Now()
-	if !p.budget.Admit(now, claim) {
-		p.node.Counters().Count(flow.NoSignatureBudget)
-		return overBudget
-	}
-	news := bid != nil && p.isNews(request, bid)
+// checked handles a write that is about a bid, and takes note of races and forgeries.
+func (p *Peer) checked(from proof.Key, request wire.Message, bid *proof.Bid) wire.Message {
 	reply := p.protocol.Handle(from, request)
-	p.budget.Settle(now, claim, p.outcome(from, request, bid, reply, news))
+	switch r := reply.(type) {
+	case *wire.Outbid:
+		// A proposal that its own proof has overtaken was in no race.
+		if rpc.Is[*wire.Propose](request) && r.Proposal != nil && r.Proposal.Revision != bid.Revision {
+			p.contention.Outbid(time.Now(), bid.Block())
+		}
+	case *wire.Failure:
+		if errors.Is(r, wire.ErrInvalid) { // the reply keeps only the text of the verifier's error, so the error is made again
+			detail := strings.TrimPrefix(r.Detail, proof.ErrInvalid.Error()+": ")
+			p.repairer.Blame(from, proof.Ref{Block: bid.Block(), Revision: bid.Revision}, fmt.Errorf("%w: %s", proof.ErrInvalid, detail))
+		}
+	}
 	return reply
 }
 
-// outcome says what checking a request was worth, and takes note of races and forgeries.
-func (p *Peer) outcome(from proof.Key, request wire.Message, bid *proof.Bid, reply wire.Message, news bool) flow.Outcome {
-	switch r := reply.(type) {
-	case *wire.Vote, *wire.Ack:
-		if news {
-			return flow.Useful
-		}
-	case *wire.Outbid:
-		// A proposal that its own proof has overtaken was in no race.
-		if _, proposed := request.(*wire.Propose); proposed && r.Proposal != nil && r.Proposal.Revision != bid.Revision {
-			p.contention.Outbid(time.Now(), bid.Block())
-		}
-	case *wire.Closed:
-		// Only a peer that the stewards have seated gets this far, and writes are waiting for it.
-		if request.(*wire.Close).New.Charter.Seat(from) >= 0 {
-			return flow.Useful
-		}
-	case *wire.Failure:
-		if errors.Is(r, wire.ErrInvalid) {
-			p.blame(from, bid, r)
-			return flow.Failed
-		}
+// redundant reports whether a write could be a replay. One for a newer revision than the store has seen cannot be.
+func (p *Peer) redundant(request wire.Message) bool {
+	switch r := request.(type) {
+	case *wire.Propose:
+		top, _ := p.store.Top(r.Proposal.Block())
+		return !r.Proposal.Revision.After(top.Newest.Revision) || !r.Proposal.Revision.After(top.Pending.Revision)
+	case *wire.Publish:
+		top, _ := p.store.Top(r.Proof.Proposal.Block())
+		return !r.Proof.Proposal.Revision.After(top.Newest.Revision)
 	}
-	return flow.Redundant
-}
-
-// isNews reports whether a request is for a revision beyond any that we have had one for.
-func (p *Peer) isNews(request wire.Message, bid *proof.Bid) bool {
-	top, err := p.store.Top(bid.Block())
-	_, proven := request.(*wire.Publish)
-	return err == nil && bid.Revision.After(top.Newest.Revision) && (proven || bid.Revision.After(top.Pending.Revision))
-}
-
-// blame reports a write that the member found invalid. Its reply keeps only the
-// text of the verifier's error, so the error is made again here.
-func (p *Peer) blame(from proof.Key, bid *proof.Bid, refusal *wire.Failure) {
-	if bid != nil {
-		detail := strings.TrimPrefix(refusal.Detail, proof.ErrInvalid.Error()+": ")
-		p.repairer.Blame(from, proof.Ref{Block: bid.Block(), Revision: bid.Revision}, fmt.Errorf("%w: %s", proof.ErrInvalid, detail))
-	}
+	return rpc.Is[*wire.Reserve](request) // which leaves no trace in the store
 }

@@ -72,7 +72,6 @@ type Peer struct {
 	directory  *directory.Replica
 	caller     rpc.Caller
 	pacer      *flow.Pacer
-	budget     *flow.Budget
 	contention *flow.Contention
 	protocol   *dispatch.Peer
 	member     *cohort.Member // this and the next two are parts of protocol
@@ -91,7 +90,6 @@ func Open(c Config) (_ *Peer, err error) {
 		config:     c,
 		verifier:   proof.NewVerifier(c.Genesis, provenMemory),
 		pacer:      flow.NewPacer(c.MaxBytesPerSecond),
-		budget:     flow.NewBudget(),
 		contention: flow.NewContention(),
 	}
 	var invitation *record.Token
@@ -113,7 +111,7 @@ func Open(c Config) (_ *Peer, err error) {
 		Network: c.Genesis.Network, Identity: p.identity, Listen: c.Listen, Announce: c.Announce, MapPort: c.MapPort, Log: c.Log,
 		MaxBytesPerSecond: c.MaxBytesPerSecond, Waited: p.pacer.Waited,
 		Relays: func() []proof.Contact { <-assembled; return p.acquaintances() },
-		Knows:  p.knows,
+		Knows:  p.knows, Redundant: p.redundant,
 	}
 	if p.findings, err = findingsfile.Open(home.FindingsPath(c.Dir)); err == nil {
 		p.node, err = transport.New(network)
@@ -156,7 +154,7 @@ func (p *Peer) assemble(invitation *record.Token) {
 	p.protocol = dispatch.New(dispatch.Config{
 		Identity: p.identity, VotingKey: c.VotingKey, Invitation: invitation, CapacityBytes: c.MaxDiskBytes, Addrs: p.node.Addrs,
 		Verifier: p.verifier, Store: p.store, Directory: p.directory, Findings: p.findings.Book, Caller: p.caller, Log: c.Log,
-		Uptime: uptime.Now, Now: time.Now, Date: c.Now, Pacer: p.pacer, Budget: p.budget, HoldVote: p.holdVote,
+		Uptime: uptime.Now, Now: time.Now, Date: c.Now, Pacer: p.pacer, HoldVote: p.holdVote,
 		SaveRoutes: func(routes []wire.Route, saved *directory.Saved) error {
 			return routefile.Save(home.DirectoryPath(c.Dir), p.verifier, &savedRoutes{routes, *saved})
 		},

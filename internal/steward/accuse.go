@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
 	"lanternpost.org/lanternpost/internal/steward/audit"
 	"lanternpost.org/lanternpost/internal/transport"
@@ -31,7 +32,7 @@ const (
 
 // An auditQueue holds the accusations that this steward has yet to see for itself.
 type auditQueue struct {
-	accusers *limiter
+	accusers *flow.RateLimit
 	queue    chan *audit.Case
 
 	mu      sync.Mutex
@@ -41,7 +42,7 @@ type auditQueue struct {
 
 func newAuditQueue(t *proof.Timing) auditQueue {
 	return auditQueue{
-		accusers: newLimiter(t.Audit.Std()/2, accusationBurst),
+		accusers: flow.NewRateLimit(t.Audit.Std()/2, accusationBurst),
 		queue:    make(chan *audit.Case, maxQueued),
 		accused:  make(map[proof.Key]bool),
 	}
@@ -51,7 +52,7 @@ func (s *steward) accuse(from proof.Key, m *wire.Accuse) error {
 	if !s.isPeer(from) {
 		return errNotAPeer
 	}
-	if !s.audits.accusers.allow(from, time.Now()) {
+	if !s.audits.accusers.Take(time.Now(), from) {
 		return errTooOften
 	}
 	verified, err := s.verifier.Verify(&m.Proof, proof.At(s.Now()))

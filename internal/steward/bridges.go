@@ -17,7 +17,7 @@ func (s *steward) fetchBridges(from proof.Key, m *wire.FetchBridges) (*wire.Brid
 	if !s.isPeer(from) {
 		return nil, errNotAPeer
 	}
-	if !s.bridgers.allow(from, time.Now()) {
+	if !s.bridgers.Take(time.Now(), from) {
 		return nil, errTooOften
 	}
 	var all record.EpochLog

@@ -17,19 +17,6 @@ import (
 	"lanternpost.org/lanternpost/proof/prooftest"
 )
 
-func TestOneSenderCannotUseUpAnothersRate(t *testing.T) {
-	l, now := newLimiter(time.Second, 3), time.Now()
-	allowed := 0
-	for range 10 {
-		if l.allow(proof.Key{1}, now) {
-			allowed++
-		}
-	}
-	if other, later := l.allow(proof.Key{2}, now), l.allow(proof.Key{1}, now.Add(time.Second)); allowed != 3 || !other || !later {
-		t.Errorf("allowed a burst of %d, another sender: %v, a second later: %v", allowed, other, later)
-	}
-}
-
 func TestHundredsOfAccusedAreHeardAtOnceAndThousandsWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		timing := proof.PublicTiming()

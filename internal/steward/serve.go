@@ -2,9 +2,11 @@ package steward
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
 	"lanternpost.org/lanternpost/internal/protocol/stewardship"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -25,6 +27,9 @@ func (s *steward) Handle(from proof.Key, request wire.Message) wire.Message {
 	reply, err := s.answer(from, request)
 	if err != nil {
 		s.metrics.refusals.Inc()
+		if errors.Is(err, errTooOften) {
+			s.counters.Count(flow.OverRate)
+		}
 		return wire.Fail(err)
 	}
 	return reply
@@ -78,7 +83,7 @@ func (s *steward) submit(m *wire.Submit) error {
 		return stewardship.Refusal(err)
 	}
 	// Charged to the signer, and only for what is new, so that nobody can use up another's rate.
-	if !s.submitters.allow(m.Tx.Sender, time.Now()) {
+	if !s.submitters.Take(time.Now(), m.Tx.Sender) {
 		return errTooOften
 	}
 	future, err := s.enqueue(&m.Tx)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
@@ -21,7 +22,7 @@ const (
 // A stampBatcher folds many peers' roots into one entry of the ledger.
 type stampBatcher struct {
 	interval time.Duration
-	senders  *limiter
+	senders  *flow.RateLimit
 	recorded *recent.Map[proof.Hash, leafInEpoch] // where the ledger put the roots of folds
 	opened   signal
 
@@ -55,7 +56,7 @@ type ticket struct {
 func newStampBatcher(t *proof.Timing) stampBatcher {
 	return stampBatcher{
 		interval: t.Stamp.Std() / foldsPerRound,
-		senders:  newLimiter(t.Stamp.Std()/wire.StampsPerRound, wire.StampsPerRound),
+		senders:  flow.NewRateLimit(t.Stamp.Std()/wire.StampsPerRound, wire.StampsPerRound),
 		recorded: recent.New[proof.Hash, leafInEpoch](1024),
 		tickets:  recent.New[proof.Hash, ticket](8 * maxFoldRoots),
 	}
@@ -70,7 +71,7 @@ func (s *steward) stamp(from proof.Key, m *wire.Stamp) (*wire.Stamped, error) {
 	defer b.mu.Unlock()
 	t, ok := b.tickets.Get(m.Root)
 	if !ok || t.fold.failed {
-		if !b.senders.allow(from, time.Now()) {
+		if !b.senders.Take(time.Now(), from) {
 			return nil, errTooOften
 		}
 		var err error

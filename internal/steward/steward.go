@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
 	"lanternpost.org/lanternpost/internal/protocol/stewardship"
 	"lanternpost.org/lanternpost/internal/steward/comet"
@@ -84,8 +85,9 @@ type steward struct {
 	stamps     stampBatcher
 	audits     auditQueue
 	serials    serials
-	submitters *limiter
-	bridgers   *limiter
+	counters   *flow.Counters
+	submitters *flow.RateLimit
+	bridgers   *flow.RateLimit
 	epochLog   epochlog.Dir
 	spent      atomic.Pointer[wire.Spent]
 	seated     chan seating // peers to nudge
@@ -118,8 +120,9 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	defer s.endorser.close()
+	s.counters = node.Counters()
 	serving.Store(s)
-	s.metrics.addShed(node.Counters())
+	s.metrics.addShed(s.counters)
 	if c.Metrics != nil {
 		if err := c.Metrics.Register(s.metrics); err != nil {
 			return err
@@ -148,8 +151,9 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 		testified:  recent.New[proof.Key, struct{}](maxConnections),
 		stamps:     newStampBatcher(timing),
 		audits:     newAuditQueue(timing),
-		submitters: newLimiter(timing.Heartbeat.Std()/16, 256),
-		bridgers:   newLimiter(timing.Stamp.Std()/2, 4),
+		counters:   new(flow.Counters),
+		submitters: flow.NewRateLimit(timing.Heartbeat.Std()/16, 256),
+		bridgers:   flow.NewRateLimit(timing.Stamp.Std()/2, 4),
 		epochLog:   epochlog.Dir(filepath.Join(c.Dir, "annals")),
 		seated:     make(chan seating, 64),
 	}

@@ -22,7 +22,7 @@ func TestQueriesThatWaitForCompanyGetTheirOwnReplies(t *testing.T) {
 			}
 			return wire.Fail(wire.ErrMissing)
 		}))
-		s.heads.closedUntil.Store(1 << 62) // so that a handler may block
+		s.inlineFrom.Store(1 << 62) // so that a handler may block
 		c := start(t, Config{StreamsOnly: streamsOnly}, nil)
 		var answers []<-chan rpc.Answer
 		for size := range 3*wire.MaxBatch + 2 {

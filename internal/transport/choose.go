@@ -201,6 +201,17 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, o outgoing) {
 	})
 }
 
+// wantsHead reports whether request is a query with a short reply, or a batch of those.
+func wantsHead(request wire.Message) bool {
+	switch m := request.(type) {
+	case *wire.Query:
+		return !m.WithProof
+	case *wire.Batch:
+		return true
+	}
+	return false
+}
+
 // wantsBytes reports whether the reply to a request may bring a block's bytes.
 func wantsBytes(request wire.Message) bool {
 	switch m := request.(type) {

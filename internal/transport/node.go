@@ -61,6 +61,8 @@ type Config struct {
 	// Knows, if set, picks the admitted peers and stewards that this node works with. They have
 	// connections and memory of their own, which strangers cannot use up. It must not block.
 	Knows func(proof.Key) bool
+	// Redundant, if set, reports whether a write can bring nothing new, as a replay cannot. It is handled all the same, but earns its sender no credit.
+	Redundant func(request wire.Message) bool
 	// Waited, if set, is told how long each live read or write waited for a processor.
 	Waited func(time.Duration)
 }
@@ -81,6 +83,7 @@ type Node struct {
 	lastUsed  *recent.Map[pipelineKey, time.Time] // of pipelines that were closed as idle
 	names     *names
 	waited    func(time.Duration)
+	redundant func(wire.Message) bool
 	suspect   func(ma.Multiaddr) // makes handshakes scarce there
 	handler   atomic.Pointer[rpc.Handler]
 	knows     func(proof.Key) bool
@@ -89,11 +92,11 @@ type Node struct {
 	scheduler *scheduler
 	uplink    *uplink
 	counters  flow.Counters
-	penalties [wire.Classes]*penaltyBox
+	credit    [wire.Classes]*flow.Credit
 	in, out   [wire.Classes]atomic.Uint64
 
-	started       time.Time
-	heads, copies shortcut
+	started    time.Time
+	inlineFrom atomic.Int64 // a time.Duration since then; see answersInline
 
 	closed    chan struct{}
 	mu        sync.RWMutex
@@ -134,14 +137,13 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 		announce:  c.Announce,
 		knows:     c.Knows,
 		waited:    c.Waited,
+		redundant: c.Redundant,
 		log:       cmp.Or(c.Log, slog.New(slog.DiscardHandler)),
 		demands:   recent.New[pipelineKey, *demand](maxDemands),
 		batchers:  recent.New[pipelineKey, *batcher](maxDemands),
 		lastUsed:  recent.New[pipelineKey, time.Time](maxDemands),
 		names:     newNames(),
 		started:   time.Now(),
-		heads:     shortcut{penalty: headPenalty},
-		copies:    shortcut{penalty: copyPenalty},
 		workers:   new(workerPool),
 		closed:    make(chan struct{}),
 		pipelines: make(map[pipelineKey]*pipeline),
@@ -150,7 +152,7 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 	}
 	n.scheduler, n.uplink = newScheduler(n), newUplink(n, c.MaxBytesPerSecond)
 	for class, limit := range limits {
-		n.memory[class], n.penalties[class] = flow.NewPool(limit.bytes), newPenaltyBox()
+		n.memory[class], n.credit[class] = flow.NewPool(limit.bytes), flow.NewCredit()
 	}
 	c.MaxConnections = cmp.Or(c.MaxConnections, defaultMaxConnections)
 	n.streams = flow.NewPool(int(wire.Classes) + c.MaxConnections)

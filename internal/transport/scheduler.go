@@ -8,6 +8,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -21,6 +22,8 @@ type job struct {
 	length  int   // of its encoding
 	arrived time.Time
 	memory  flow.Hold
+
+	redundant bool // see [Config.Redundant]
 
 	priority flow.Priority
 	expected int    // bytes for which the uplink has been charged in advance
@@ -60,7 +63,7 @@ func (s *scheduler) submit(j *job) {
 		return
 	}
 	s.mu.Lock()
-	loser, refused := s.queue.Push(now, flow.RequestItem(now, j, j.account, j.class, j.request, j.length))
+	loser, refused := s.queue.Push(now, flow.RequestItem(j.arrived, j, j.account, j.class, j.request, j.length))
 	s.callAndUnlock()
 	if refused {
 		s.refuse(loser.Work, flow.QueueFull, flow.QueueRefusal)
@@ -121,6 +124,7 @@ func (s *scheduler) serve(j *job, now time.Time) (sent int) {
 	if n.waited != nil && (j.class == wire.Read || j.class == wire.Write) {
 		n.waited(waited)
 	}
+	j.redundant = j.class == wire.Write && n.redundant != nil && n.redundant(j.request)
 	return s.finish(j, n.uplink.afford(j, n.handle(j.from, j.class, j.request, j.err)))
 }
 
@@ -141,5 +145,27 @@ func (s *scheduler) refuse(j *job, cause flow.Cause, refusal *wire.Failure) {
 func (s *scheduler) followUp(j *job) {
 	if j.after != nil {
 		s.node.workers.do(j.after)
+	}
+}
+
+const (
+	// slowQuery is longer than any query takes that waits for nothing.
+	slowQuery = time.Millisecond
+	// Slow queries may hold up the goroutines that read requests for one part in inlineRest of the time.
+	inlineRest = 8
+	// A query that has waited inlineBacklog to be read has others behind it, so it goes through the fair queue.
+	inlineBacklog = 5 * time.Millisecond
+)
+
+// answersInline reports whether a request needs no goroutine of its own. A query usually takes
+// less time to answer than to hand over, but not while the disk or the processor is slow.
+func (n *Node) answersInline(request wire.Message) bool {
+	return (wantsHead(request) || rpc.Is[*wire.Query](request)) && time.Since(n.started) > time.Duration(n.inlineFrom.Load())
+}
+
+// timeQuery takes note of a query that was handled from began until now.
+func (n *Node) timeQuery(began time.Duration) {
+	if now := time.Since(n.started); now-began > slowQuery {
+		n.inlineFrom.Store(int64(now + inlineRest*(now-began)))
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"lanternpost.org/lanternpost/internal/transport/p2p"
 	"lanternpost.org/lanternpost/internal/transport/site"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -41,18 +42,20 @@ var (
 
 // A session answers the requests that arrive on one stream.
 type session struct {
-	node      *Node
-	from      proof.Key
-	addr      ma.Multiaddr
-	account   flow.Account
-	class     wire.Class
-	stream    p2p.Stream
-	memory    *flow.Pool
-	outbox    outbox
-	receipts  receipts
-	penalties *penaltyBox
-	window    *window
-	judged    atomic.Bool // a request has been accepted, or penalised
+	node     *Node
+	from     proof.Key
+	addr     ma.Multiaddr
+	account  flow.Account
+	class    wire.Class
+	stream   p2p.Stream
+	memory   *flow.Pool
+	outbox   outbox
+	receipts receipts
+
+	credit    *flow.Credit
+	held      atomic.Int64  // the bytes of its requests that are being handled, and of replies that have yet to leave
+	freed     chan struct{} // rung when that has gone down
+	suspected atomic.Bool   // its address has been held to account
 
 	place    flow.Hold // among the node's streams
 	replies  flow.Hold // the memory of the outbox
@@ -68,7 +71,7 @@ func (n *Node) accept(from proof.Key, addr ma.Multiaddr, class wire.Class, st p2
 	account := site.AccountOf(from, n.knows(from), p2p.IP(addr))
 	s := &session{
 		node: n, from: from, addr: addr, account: account, class: class, memory: n.memory[class],
-		penalties: n.penalties[class], window: newWindow(class), place: flow.Hold{Account: account}, replies: flow.Hold{Account: account},
+		credit: n.credit[class], freed: make(chan struct{}, 1), place: flow.Hold{Account: account}, replies: flow.Hold{Account: account},
 	}
 	s.stream = watchedStream{st, s}
 	s.outbox.written, s.outbox.sent = s.unqueue, &n.out[class]
@@ -82,7 +85,7 @@ func (n *Node) accept(from proof.Key, addr ma.Multiaddr, class wire.Class, st p2
 		defer n.streams.Release(&s.place)
 		err := s.run()
 		if errors.Is(err, codec.ErrOversized) {
-			s.punishJunk()
+			s.settle(0, flow.Forged)
 		}
 		st.Close()
 		n.log.Debug("stream ended", "from", from.Short(), "class", class, "err", err)
@@ -135,15 +138,6 @@ func (s *session) allowSilence(now time.Time, d time.Duration) {
 func (s *session) run() error {
 	r := bufio.NewReaderSize(s.stream, readBufferBytes)
 	for first := true; ; first = false {
-		if s.window.full() {
-			s.node.counters.Count(flow.WindowWait)
-			if !s.window.await(s.node.closed) {
-				return errClosed
-			}
-		}
-		if err := s.waitOutPenalty(); err != nil {
-			return err
-		}
 		// Callers close idle streams; this deadline is for those that vanish.
 		s.allowSilence(time.Now(), abandonTimeout)
 		h, err := readHeader(r)
@@ -172,6 +166,10 @@ func (s *session) tellVersion(r *bufio.Reader) {
 
 // receive admits or refuses one request. It never waits for the caller to read.
 func (s *session) receive(r *bufio.Reader, h header) error {
+	weight := callBytes(s.class) + h.length
+	if err := s.awaitCredit(weight); err != nil {
+		return err
+	}
 	waited, err := s.waitForBandwidth()
 	if err != nil {
 		return err
@@ -188,25 +186,24 @@ func (s *session) receive(r *bufio.Reader, h header) error {
 			s.node.counters.Count(flow.NoMemory)
 			refusal = noMemory
 		}
-		s.judge(h.length, refusal)
 		s.reply(h.call, refusal)
 		s.node.uplink.settle(j, len(refusal.Detail))
 		return nil
 	}
 	j.request, j.err = wire.Decode(body)
 	j.arrived = time.Now()
-	weight := j.weight()
+	weight += replyRoom(j.request)
 	j.finish = func(reply wire.Message) int {
-		s.judge(h.length, reply)
+		s.settle(weight, j.outcome(reply))
 		sent, attend := s.post(h.call, reply)
 		if attend {
 			j.after = s.flush
 		}
 		s.freeBody(body)
-		s.window.give(weight)
+		s.hold(-weight)
 		return sent
 	}
-	s.window.take(weight)
+	s.hold(weight)
 	s.node.uplink.submit(j)
 	return nil
 }
@@ -292,9 +289,8 @@ func (n *Node) handle(from proof.Key, class wire.Class, request wire.Message, er
 	if batch, ok := request.(*wire.Batch); ok {
 		return n.handleBatch(from, batch)
 	}
-	if s := n.shortcutFor(request); s != nil {
-		began := time.Since(n.started)
-		defer n.timeQuery(s, began)
+	if rpc.Is[*wire.Query](request) {
+		defer n.timeQuery(time.Since(n.started))
 	}
 	return orUnsupported((*handler).Handle(from, request), request)
 }
@@ -347,7 +343,7 @@ func (s *session) queue(bytes int) bool {
 		s.charged += bytes
 	}
 	s.queued += bytes
-	s.window.take(load{bytes: bytes})
+	s.hold(bytes)
 	return true
 }
 
@@ -355,7 +351,7 @@ func (s *session) unqueue(bytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.queued -= bytes
-	s.window.give(load{bytes: bytes})
+	s.hold(-bytes)
 	if over := s.charged - s.queued; over > 0 {
 		s.charged -= over
 		s.memory.Give(&s.replies, over)

@@ -56,7 +56,12 @@ func (n *Node) answerDatagram(c *datagram.Call) {
 	n.in[class].Add(uint64(headerBytes + len(c.Request)))
 	j := &job{from: c.From, account: account, class: class, request: request, err: err, length: len(c.Request), arrived: c.Arrived}
 	j.memory.Account, j.onHold = account, c.Hold
-	j.finish = func(reply wire.Message) int { return n.replyByDatagram(c, j, reply) }
+	j.finish = func(reply wire.Message) int {
+		if j.err == nil && j.outcome(reply) == flow.Forged {
+			c.Disown()
+		}
+		return n.replyByDatagram(c, j, reply)
+	}
 	if n.memory[class].Take(j.arrived, &j.memory, callBytes(class)+j.length) {
 		n.uplink.submit(j)
 	} else {

@@ -1,71 +1,132 @@
 package transport
 
 import (
-	"sync/atomic"
+	"errors"
+	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
 
+// A stream is left unread while its calls hold more than its sender has credit for. See [flow.Credit].
+
 const (
-	// windowBytes keeps a disk and a link busy. Beyond that, taking in requests
-	// would only move their queue into our memory, a block for each.
-	windowBytes = 8 << 20
-	// A refusal comes too late for the requests that were read meanwhile. So, as in TCP's slow
-	// start, firstWrites are read at once, and one more for each that has been accepted since the last refusal.
-	firstWrites = 8
+	// An unread stream fills its buffers. A sender without credit that would have to wait for longer
+	// than longestTurn is hung up on, which keeps such streams few. Its calls would have timed out by then.
+	longestTurn = 5 * time.Second
+	// bandwidthPoll is how often a stream asks again whether a limit on bandwidth leaves room to answer it.
+	bandwidthPoll = 100 * time.Millisecond
 )
 
-// A window bounds what one stream's calls hold: requests that are being handled,
-// and replies that have yet to leave. While it is full the stream goes unread.
-type window struct {
-	calls, bytes atomic.Int64
-	accepted     atomic.Int64 // writes, in a row
-	refusals     atomic.Int64 // likewise
-	class        wire.Class
-	freed        chan struct{}
-}
+var errNoCredit = errors.New("too many senders without credit are waiting")
 
-func newWindow(class wire.Class) *window { return &window{class: class, freed: make(chan struct{}, 1)} }
-
-func (w *window) full() bool {
-	return w.bytes.Load() >= windowBytes || w.class == wire.Write && w.calls.Load() >= firstWrites+w.accepted.Load()
-}
-
-func (w *window) take(l load) {
-	w.calls.Add(int64(l.calls))
-	w.bytes.Add(int64(l.bytes))
-}
-
-func (w *window) give(l load) {
-	w.take(load{-l.calls, -l.bytes})
-	select {
-	case w.freed <- struct{}{}:
-	default:
-	}
-}
-
-// await returns once there is room, or reports false if the node has closed and will serve no more.
-func (w *window) await(closed <-chan struct{}) bool {
-	for w.full() {
+// awaitCredit returns when a request of some weight may be read.
+func (s *session) awaitCredit(weight int) error {
+	var turn <-chan time.Time
+	for {
+		held := int(s.held.Load())
+		if held < s.credit.Window(s.from) {
+			return nil
+		}
+		if held >= flow.FirstCredit {
+			s.node.counters.Count(flow.WindowWait)
+		} else if turn == nil {
+			wait, ok := s.credit.Borrow(time.Now(), s.from, weight, longestTurn)
+			if wait == 0 {
+				return nil
+			}
+			s.node.counters.Count(flow.NoCredit)
+			if s.suspect(); !ok {
+				s.node.host.Disconnect(s.from)
+				return errNoCredit
+			}
+			turn = time.After(wait)
+		}
 		select {
-		case <-w.freed:
-		case <-closed:
-			return false
+		case <-s.freed:
+		case <-turn:
+			return nil
+		case <-s.node.closed:
+			return errClosed
 		}
 	}
-	return true
 }
 
-// weight returns the room that a job takes in the window until it has a reply.
-// Most blocks are smaller than their readers allow for.
-func (j *job) weight() load {
+// hold adds bytes to what the stream's calls hold, or takes them away if they are negative.
+func (s *session) hold(bytes int) {
+	if s.held.Add(int64(bytes)); bytes < 0 {
+		select {
+		case s.freed <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// settle changes the sender's credit by the outcome of a request.
+func (s *session) settle(weight int, outcome flow.Outcome) {
+	s.credit.Settle(s.from, weight, outcome)
+	if outcome == flow.Forged {
+		s.node.counters.Count(flow.Junk)
+		s.suspect()
+	}
+}
+
+// suspect makes handshakes scarce at the sender's address, since a new identity would have new credit.
+func (s *session) suspect() {
+	if !s.suspected.Swap(true) {
+		s.node.suspect(s.addr)
+	}
+}
+
+// outcome returns what a job turned out to be worth, given its reply.
+func (j *job) outcome(reply wire.Message) flow.Outcome {
+	switch r := reply.(type) {
+	case *wire.Failure:
+		switch r.Reason {
+		case wire.ErrBusy:
+			return flow.Refused
+		case wire.ErrInvalid:
+			return flow.Forged
+		}
+	case *wire.Outbid, *wire.NotOpen:
+	default:
+		if !j.redundant {
+			return flow.Useful
+		}
+	}
+	return flow.Wasted
+}
+
+// replyRoom returns the room to keep for a request's reply. Most blocks are smaller than their readers allow for.
+func replyRoom(request wire.Message) int {
 	var most uint32
-	switch m := j.request.(type) {
+	switch m := request.(type) {
 	case *wire.Query:
 		most = m.MaxBytes
 	case *wire.Fetch:
 		most = m.MaxBytes
 	}
-	return load{calls: 1, bytes: j.length + int(min(most, proof.MaxBlockBytes)/2)}
+	return int(min(most, proof.MaxBlockBytes) / 2)
+}
+
+// waitForBandwidth waits until the node can afford to answer, and reports whether it had to.
+// The answer must then be "busy", or an auditor whose datagrams were dropped would take the node for a staller.
+func (s *session) waitForBandwidth() (waited bool, err error) {
+	for err == nil && !s.node.uplink.shaper.MayReply(time.Now(), s.account) {
+		if !waited {
+			s.node.counters.Count(flow.OverLimit)
+		}
+		waited, err = true, s.wait(bandwidthPoll)
+	}
+	return waited, err
+}
+
+func (s *session) wait(d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-s.node.closed:
+		return errClosed
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -20,7 +21,7 @@ func TestLargeRequestsWaitInTheirStreamAndAreAllAnswered(t *testing.T) {
 		time.Sleep(20 * time.Millisecond)
 		return new(wire.Done)
 	})))
-	const fit = windowBytes / proof.MaxBlockBytes
+	const fit = flow.MostCredit / proof.MaxBlockBytes
 	c, block := client(t), make([]byte, proof.MaxBlockBytes)
 	var answers []<-chan rpc.Answer
 	for range 3 * fit {

@@ -50,7 +50,6 @@ type Config struct {
 
 	// The rest is optional.
 	Pacer    *flow.Pacer
-	Budget   *flow.Budget
 	Rand     *rand.ChaCha8       // see [repair.Config]
 	HoldVote func(*wire.Propose) // see [cohort.Config]
 	Watcher  Watcher
@@ -99,7 +98,7 @@ func New(c Config) *Peer {
 	p.finder = quorum.NewClient(c.Verifier, maxRoutes, p.Agent.Hints)
 	p.Repairer = repair.New(repair.Config{
 		Self: id, Store: c.Store, Verifier: c.Verifier, Seats: p.Member, Findings: c.Findings,
-		Pacer: c.Pacer, Budget: c.Budget, Now: c.Now, Date: c.Date, Rand: c.Rand, Log: c.Log,
+		Pacer: c.Pacer, Now: c.Now, Date: c.Date, Rand: c.Rand, Log: c.Log,
 		Bare:   p.Agent.Bare,
 		Locate: p.locate, Stamp: p.stamp, Accuse: p.Agent.Accuse, ReportFork: p.Agent.ReportFork, File: p.Agent.FileFindings,
 	})

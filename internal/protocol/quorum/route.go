@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -22,8 +23,7 @@ type Route struct {
 	checkedAt atomic.Int64 // and that at which somebody who was asked the way last named it
 	termWait  *termWait
 
-	readsRest, writesRest rest
-	overload              overload
+	readsRest, writesRest flow.Throttle
 }
 
 // noRoute stands in for a route until there is one. It seats nobody, so nothing can be confirmed by it.

@@ -76,7 +76,6 @@ type Config struct {
 
 	Findings *findings.Book
 	Pacer    *flow.Pacer
-	Budget   *flow.Budget
 	Date     func() time.Time // for judging and reporting; by default, Now
 	Rand     *rand.ChaCha8    // for the Repairer alone; audits and receipts rely on its secrecy
 	Log      *slog.Logger
@@ -100,9 +99,6 @@ func (c *Config) fillDefaults() {
 	}
 	if c.Pacer == nil {
 		c.Pacer = flow.NewPacer(0)
-	}
-	if c.Budget == nil {
-		c.Budget = flow.NewBudget()
 	}
 	if c.Date == nil {
 		c.Date = c.Now

@@ -175,10 +175,8 @@ func TestAForgerBuysOneCheckAndIsReported(t *testing.T) {
 	w, peers := newWorld(t)
 	good := w.commit("atlas", 1, 10)
 	offer := &wire.Offer{Copies: []wire.Copy{{Proof: *good.proof, Bytes: make([]byte, 10)}, {Proof: *good.proof, Bytes: good.bytes}}}
-	for _, want := range []error{wire.ErrInvalid, wire.ErrBusy} {
-		if f, ok := peers[0].Handle(peers[1].id, offer).(*wire.Failure); !ok || !errors.Is(f, want) {
-			t.Fatalf("got %v, want %v", f, want)
-		}
+	if f, ok := peers[0].Handle(peers[1].id, offer).(*wire.Failure); !ok || !errors.Is(f, wire.ErrInvalid) { // which costs its sender all its credit
+		t.Fatalf("got %v", f)
 	}
 	if list := found(findings.BadProof, peers[0]); len(list) != 1 || list[0].Peer != peers[1].id {
 		t.Errorf("findings %v", list)

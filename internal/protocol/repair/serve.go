@@ -200,24 +200,13 @@ func (r *Repairer) serveOffer(from proof.Key, m *wire.Offer) (*wire.Done, error)
 
 // takeOffer stops at the first copy that fails, so a forger buys one check.
 func (r *Repairer) takeOffer(from proof.Key, m *wire.Offer) error {
-	claim := flow.Claim{Sender: from, Neighbour: r.Neighbour(from)}
 	for i := range m.Copies {
 		c := &m.Copies[i]
 		if _, seated := r.cfg.Seats.Standing(c.Proof.Proposal.Block()); !seated {
 			return wire.ErrNotSeated
 		}
-		if !r.cfg.Budget.Admit(r.cfg.Now(), claim) {
-			return wire.ErrBusy
-		}
-		added, err := r.restore(c, false)
-		outcome := flow.Redundant
-		if added.New || added.GainedBytes {
-			outcome = flow.Useful
-		} else if err != nil && r.Blame(from, c.Proof.Proposal.Ref(), err) {
-			outcome = flow.Failed
-		}
-		r.cfg.Budget.Settle(r.cfg.Now(), claim, outcome)
-		if err != nil && !errors.Is(err, store.ErrPruned) {
+		if _, err := r.restore(c, false); err != nil && !errors.Is(err, store.ErrPruned) {
+			r.Blame(from, c.Proof.Proposal.Ref(), err)
 			return err
 		}
 	}

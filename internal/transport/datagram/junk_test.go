@@ -27,7 +27,7 @@ func TestEachCopyOfJunkThatIsOpenedCostsItsSenderItsKey(t *testing.T) {
 	}
 	junk, longAgo := keys.appendAsk(nil, pair, ask{call: 1, request: []byte("junk")}, false), time.Now().Add(-time.Second)
 	for i := range 3 {
-		s.receive(delivery{from: netip.MustParseAddrPort("127.0.0.1:9"), packets: append([]byte(nil), junk...), arrived: longAgo})
+		s.receive(delivery{from: netip.MustParseAddrPort("127.0.0.1:9"), packets: append([]byte(nil), junk...), size: len(junk), arrived: longAgo})
 		if _, kept := s.keys.pairs.Get(attacker.Key()); kept {
 			t.Fatalf("after copy %d, the sender's key is still in use", i)
 		}

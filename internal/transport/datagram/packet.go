@@ -62,6 +62,7 @@ type ask struct {
 	want    []span
 	request []byte
 	report  report // in one that ends a call
+	bytes   int    // of the packet that brought it
 }
 
 type answerKind byte

@@ -27,8 +27,6 @@ const (
 	// Anybody can make a server derive a key, so that gets a part of one core.
 	derivationsPerSecond = 5000
 	derivationsAtOnce    = 500
-	// A site that sends only junk gets a derivation in each junkPenalty. That is short, since its address may be forged.
-	junkPenalty = 100 * time.Millisecond
 	// maxLate is twice as many requests as a socket holds.
 	maxLate = 8192
 )
@@ -126,17 +124,24 @@ func (s *Server) Close() error {
 	return err
 }
 
+// receive takes in packets from one address. After one that cannot be opened it drops the rest, so a flood costs little more than its delivery.
 func (s *Server) receive(d delivery) {
-	addr, packet := d.from, d.packets
-	from, pair, a, ok := s.open(addr.Addr(), packet)
-	if !ok {
-		return
+	for packet := range slices.Chunk(d.packets, max(d.size, 1)) {
+		from, pair, a, ok := s.open(d.from.Addr(), packet)
+		if !ok {
+			return
+		}
+		s.answer(d, from, pair, a)
 	}
+}
+
+func (s *Server) answer(d delivery, from proof.Key, pair cipher.AEAD, a ask) {
+	addr := d.from
 	now := time.Now()
 	verified := s.cookies.valid(a.cookie, from, addr, now)
 	allowance := 0
 	if !verified {
-		allowance = amplification * len(packet)
+		allowance = amplification * a.bytes
 	}
 
 	key := callKey{from, addr, a.call}
@@ -203,13 +208,14 @@ func (s *Server) open(ip netip.Addr, packet []byte) (from proof.Key, pair cipher
 	}
 	if !ok {
 		s.host.Counters.Count(flow.Junk)
-		s.strangers.Penalize(time.Now(), site.Account(ip), junkPenalty)
+		s.strangers.Penalize(time.Now(), site.Account(ip))
 		return from, nil, a, false
 	}
 	if !met {
 		s.keys.pairs.Put(from, pair) // only now, so that noise evicts nobody
 	}
 	a, ok = parseAsk(body)
+	a.bytes = len(packet)
 	return from, pair, a, ok
 }
 
@@ -231,7 +237,7 @@ func (c *Call) Disown() {
 	s.late.Delete(c.key)
 	s.host.Counters.Count(flow.Junk)
 	ration, account := s.rationOf(c.From, c.key.addr.Addr())
-	ration.Penalize(time.Now(), account, junkPenalty)
+	ration.Penalize(time.Now(), account)
 }
 
 // Ignore ends a call without a word.

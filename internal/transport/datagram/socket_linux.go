@@ -36,12 +36,12 @@ func (s *socket) tune(client bool) (err error) {
 		if bytes, err := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF); err == nil {
 			s.capacity = bytes / kernelPacketBytes
 		}
+		s.coalesces = unix.SetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_GRO, 1) == nil
 		if !client {
 			s.unbatched.Store(unix.SetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_SEGMENT, 0) != nil)
 			unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1)
 			return
 		}
-		s.coalesces = unix.SetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_GRO, 1) == nil
 		unix.SetsockoptInt(int(fd), unix.SOL_IP, unix.IP_RECVERR, 1)
 		unix.SetsockoptInt(int(fd), unix.SOL_IPV6, unix.IPV6_RECVERR, 1)
 	})
@@ -174,10 +174,10 @@ type mmsghdr struct {
 }
 
 type inboxSlot struct {
-	from    name
-	control control
-	vector  unix.Iovec
-	data    []byte
+	from     name
+	controls [2]control // the time of arrival comes first, and fills its place
+	vector   unix.Iovec
+	data     []byte
 }
 
 func newInbox(slots, bytes int) *inbox {
@@ -191,22 +191,24 @@ func newInbox(slots, bytes int) *inbox {
 
 func (in *inbox) reset(i int) {
 	slot, h := &in.slots[i], &in.headers[i]
-	slot.vector.Base, slot.control = &slot.data[0], control{}
+	slot.vector.Base, slot.controls = &slot.data[0], [2]control{}
 	slot.vector.SetLen(len(slot.data))
 	h.Msghdr = unix.Msghdr{
 		Name: &slot.from[0], Namelen: uint32(len(slot.from)), Iov: &slot.vector, Iovlen: 1,
-		Control: (*byte)(unsafe.Pointer(&slot.control)),
+		Control: (*byte)(unsafe.Pointer(&slot.controls)),
 	}
-	h.SetControllen(int(unsafe.Sizeof(slot.control)))
+	h.SetControllen(int(unsafe.Sizeof(slot.controls)))
 }
 
 func (slot *inboxSlot) delivery(length int) delivery {
 	d := delivery{from: slot.from.addr(), packets: slot.data[:length], size: length}
-	switch c := &slot.control; {
-	case c.Level == unix.SOL_UDP && c.Type == unix.UDP_GRO:
-		d.size = int(binary.NativeEndian.Uint32(c.value[:]))
-	case c.Level == unix.SOL_SOCKET && c.Type == unix.SO_TIMESTAMPNS_NEW:
-		d.arrived = time.Unix(int64(binary.NativeEndian.Uint64(c.value[:])), int64(binary.NativeEndian.Uint64(c.value[8:])))
+	for _, c := range &slot.controls {
+		switch {
+		case c.Level == unix.SOL_UDP && c.Type == unix.UDP_GRO:
+			d.size = int(binary.NativeEndian.Uint32(c.value[:]))
+		case c.Level == unix.SOL_SOCKET && c.Type == unix.SO_TIMESTAMPNS_NEW:
+			d.arrived = time.Unix(int64(binary.NativeEndian.Uint64(c.value[:])), int64(binary.NativeEndian.Uint64(c.value[8:])))
+		}
 	}
 	return d
 }
@@ -214,7 +216,7 @@ func (slot *inboxSlot) delivery(length int) delivery {
 func (s *socket) receive(handle func(delivery)) {
 	in := newInbox(16, packetBytes)
 	if s.coalesces {
-		in = newInbox(4, 64<<10)
+		in = newInbox(8, 64<<10)
 	}
 	// drain returns false to wait for more. A batch that is not full has emptied
 	// the socket, which saves the call that would say so.

@@ -35,8 +35,6 @@ const (
 	// A handshake takes about a millisecond, so strangers can have a tenth of a core spent on them.
 	handshakesPerSecond = 100
 	handshakesAtOnce    = 1000
-	// A site whose connections bring only junk, or nothing at all, gets a new one in each junkPenalty.
-	junkPenalty = time.Second
 )
 
 // A gate bounds the handshakes that others can cause, and the connections that they hold open.
@@ -79,7 +77,7 @@ func (g *gate) OpenConnection(dir network.Direction, _ bool, addr ma.Multiaddr) 
 // address shows only the relay's, by which all of a hidden node's callers may come.
 func (h *Host) Suspect(addr ma.Multiaddr) {
 	if !isRelayed(addr) {
-		h.gate.handshakes.Penalize(time.Now(), site.Account(IP(addr)), junkPenalty)
+		h.gate.handshakes.Penalize(time.Now(), site.Account(IP(addr)))
 	}
 }
 

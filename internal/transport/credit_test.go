@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,7 +27,7 @@ type victim struct {
 
 func newVictim(t *testing.T, reply func() wire.Message) victim {
 	v := victim{&Node{workers: new(workerPool), suspect: func(ma.Multiaddr) {}, closed: make(chan struct{}), log: slog.New(slog.DiscardHandler)}, make(chan proof.Key, 1000)}
-	v.memory[wire.Write], v.penalties[wire.Write] = flow.NewPool(limits[wire.Write].bytes), newPenaltyBox()
+	v.memory[wire.Write], v.credit[wire.Write] = flow.NewPool(limits[wire.Write].bytes), flow.NewCredit()
 	v.scheduler, v.uplink = newScheduler(v.Node), newUplink(v.Node, 0)
 	v.memory[wire.Read] = flow.NewPool(limits[wire.Read].bytes)
 	v.streams, v.knows = flow.NewPool(100), func(proof.Key) bool { return false }
@@ -53,23 +54,54 @@ func (v victim) offer(t *testing.T, from proof.Key, frames []byte) int {
 	return len(v.handled) - before
 }
 
-func TestJunkLeavesItsSenderUnreadOnAnyStreamAndNobodyElse(t *testing.T) {
+func TestAFloodIsLeftUnreadOnAnyStreamAndNobodyElseIs(t *testing.T) {
+	write := frameOf(t, 1, new(wire.Ack))
+	for name, c := range map[string]struct {
+		reply     wire.Message
+		redundant bool
+		most      int // in ten seconds
+	}{
+		"forgeries": {wire.Fail(wire.ErrInvalid), false, 150},
+		"replays":   {new(wire.Ack), true, 6000},
+		"late bids": {new(wire.Outbid), false, 6000},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var flooded atomic.Int64
+			v, honest := newVictim(t, nil), proof.Key{100}
+			v.redundant = func(request wire.Message) bool { return c.redundant && rpc.Is[*wire.Ack](request) }
+			v.Serve(rpc.HandlerFunc(func(from proof.Key, _ wire.Message) wire.Message {
+				if from == honest {
+					v.handled <- from
+					return new(wire.Vote)
+				}
+				flooded.Add(1)
+				return c.reply
+			}))
+			for i := range 6 {
+				v.offer(t, proof.Key{byte(i % 3)}, bytes.Repeat(write, 5000))
+			}
+			time.Sleep(10 * time.Second)
+			if n := flooded.Load(); n > int64(c.most) || n < int64(c.most)/2 {
+				t.Errorf("%s: %d were checked", name, n)
+			}
+			if n := v.offer(t, honest, bytes.Repeat(frameOf(t, 1, proposal("a", 100)), 500)); n != 500 {
+				t.Errorf("%s: a newcomer had only %d writes handled at once", name, n)
+			}
+		})
+	}
+}
+
+func TestWhatCannotBeDecodedCostsItsSenderItsCredit(t *testing.T) {
 	write := frameOf(t, 1, new(wire.Ack))
 	for name, junk := range map[string][]byte{
 		"oversized": claiming(maxLength, write),
 		"malformed": append(claiming(len(write)-headerBytes+1, write), 0),
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			v, flooder, other := newVictim(t, func() wire.Message { return new(wire.Done) }), proof.Key{1}, proof.Key{2}
-			if v.offer(t, flooder, junk)+v.offer(t, flooder, write) > 0 {
-				t.Errorf("%s: a new stream escaped the penalty", name)
-			}
-			if v.offer(t, other, write) != 1 {
-				t.Errorf("%s: another sender was kept waiting", name)
-			}
-			time.Sleep(junkPenalty)
-			if synctest.Wait(); len(v.handled) != 2 {
-				t.Errorf("%s: the penalty did not end", name)
+			v, suspected := newVictim(t, nil), false
+			v.suspect = func(ma.Multiaddr) { suspected = true }
+			if v.offer(t, proof.Key{1}, junk); !suspected || v.credit[wire.Write].Window(proof.Key{1}) >= 0 {
+				t.Errorf("%s: the sender kept its credit, or its address is not suspect", name)
 			}
 		})
 	}
@@ -108,27 +140,34 @@ func TestARequestMayTakeAnyTimeWhileItsBytesMove(t *testing.T) {
 	})
 }
 
+// firstWrites is how many small writes a newcomer has credit for.
+const firstWrites = 8
+
 func TestANewSenderGetsFewForgeriesChecked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := newVictim(t, func() wire.Message {
 			time.Sleep(time.Millisecond)
 			return wire.Fail(wire.ErrInvalid)
 		})
+		for range 20 { // others have used up what forgers share
+			v.credit[wire.Write].Settle(proof.Key{2}, 0, flow.Forged)
+			v.credit[wire.Write].Borrow(time.Now(), proof.Key{2}, 100<<10, time.Hour)
+		}
 		v.offer(t, proof.Key{1}, bytes.Repeat(frameOf(t, 1, new(wire.Ack)), 500))
-		if time.Sleep(junkPenalty / 2); len(v.handled) != firstWrites {
+		if time.Sleep(longestTurn / 2); len(v.handled) != firstWrites {
 			t.Errorf("%d were checked", len(v.handled))
 		}
 	})
 }
 
-func TestAcceptedWritesDoubleHowManyAreReadAtOnce(t *testing.T) {
+func TestUsefulWritesRaiseHowManyAreReadAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := newVictim(t, func() wire.Message {
 			time.Sleep(time.Second)
 			return new(wire.Done)
 		})
 		v.offer(t, proof.Key{1}, bytes.Repeat(frameOf(t, 1, new(wire.Ack)), 500))
-		if time.Sleep(time.Second * 3 / 2); len(v.handled) != firstWrites+2*firstWrites {
+		if time.Sleep(time.Second * 3 / 2); len(v.handled) != firstWrites+5*firstWrites {
 			t.Errorf("%d are under way", len(v.handled))
 		}
 		if time.Sleep(5 * time.Second); len(v.handled) != 500 {
