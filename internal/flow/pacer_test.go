@@ -75,3 +75,11 @@ func TestRepairTakesTheLineThatOthersLeaveAndKeepsItsQueueShort(t *testing.T) {
 		}
 	}
 }
+
+var noon = time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
+
+// ticks yields each millisecond of a minute.
+func ticks(yield func(int, time.Time) bool) {
+	for i := 0; i < 60_000 && yield(i, noon.Add(time.Duration(i)*time.Millisecond)); i++ {
+	}
+}

@@ -192,18 +192,18 @@ func (s *session) receive(r *bufio.Reader, h header) error {
 	}
 	j.request, j.err = wire.Decode(body)
 	j.arrived = time.Now()
-	weight += replyRoom(j.request)
+	room := j.room()
 	j.finish = func(reply wire.Message) int {
-		s.settle(weight, j.outcome(reply))
+		s.settle(max(weight, room), j.outcome(reply))
 		sent, attend := s.post(h.call, reply)
 		if attend {
 			j.after = s.flush
 		}
 		s.freeBody(body)
-		s.hold(-weight)
+		s.hold(-room)
 		return sent
 	}
-	s.hold(weight)
+	s.hold(room)
 	s.node.uplink.submit(j)
 	return nil
 }
@@ -290,7 +290,8 @@ func (n *Node) handle(from proof.Key, class wire.Class, request wire.Message, er
 		return n.handleBatch(from, batch)
 	}
 	if rpc.Is[*wire.Query](request) {
-		defer n.timeQuery(time.Since(n.started))
+		began := time.Since(n.started)
+		defer n.timeQuery(began)
 	}
 	return orUnsupported((*handler).Handle(from, request), request)
 }

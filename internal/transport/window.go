@@ -98,16 +98,20 @@ func (j *job) outcome(reply wire.Message) flow.Outcome {
 	return flow.Wasted
 }
 
-// replyRoom returns the room to keep for a request's reply. Most blocks are smaller than their readers allow for.
-func replyRoom(request wire.Message) int {
+// room returns how much of its sender's credit a job takes until it has a reply. Most blocks are smaller than their
+// readers allow for. Only writes count for more than their bytes, since a forged one is dear however short it is.
+func (j *job) room() int {
 	var most uint32
-	switch m := request.(type) {
+	switch m := j.request.(type) {
 	case *wire.Query:
 		most = m.MaxBytes
 	case *wire.Fetch:
 		most = m.MaxBytes
 	}
-	return int(min(most, proof.MaxBlockBytes) / 2)
+	if j.class == wire.Write {
+		return j.length + callBytes(wire.Write)
+	}
+	return j.length + int(min(most, proof.MaxBlockBytes)/2)
 }
 
 // waitForBandwidth waits until the node can afford to answer, and reports whether it had to.

@@ -26,24 +26,30 @@ func (c *call) heed(t *flow.Throttle) error {
 }
 
 // giveWay is heed for a write, which waits for its turn if it has no deadline.
-func (w *write) giveWay() error { return w.awaitThrottle(w.Patient) }
-
-func (w *write) awaitThrottle(patient bool) error {
+func (w *write) giveWay() error {
 	for n := 0; ; n++ {
-		if err := w.heed(&w.route.writesRest); err == nil || !patient || w.pause(n, leastRest, w.Change.ID[0]) != nil {
+		if err := w.heed(&w.route.writesRest); err == nil || !w.Patient || w.pause(n, leastRest, w.Change.ID[0]) != nil {
 			return err
 		}
 	}
 }
 
-// backOff for a write waits for the throttle too. Reads earn most of the budget, and a write costs members as much as many reads.
+// backOff for a write goes on until the throttle admits it too. Reads earn most of the budget, and a write costs members as much as many reads.
 func (w *write) backOff(t *flow.Throttle, attempt int, took time.Duration, salt byte) (again bool) {
-	return w.call.backOff(t, attempt, took, salt) && w.awaitThrottle(true) == nil
+	again = w.call.backOff(t, attempt, took, salt)
+	for ; again && w.giveWay() != nil; attempt++ {
+		again = w.awaitRetry(attempt, took, salt)
+	}
+	return again
 }
 
 // backOff is for a call that more members than can be lying have turned away, after so long.
 // It waits, longer each time, and reports whether to try again.
 func (c *call) backOff(t *flow.Throttle, attempt int, took time.Duration, salt byte) (again bool) {
 	t.Refused(c.link.Now())
+	return c.awaitRetry(attempt, took, salt)
+}
+
+func (c *call) awaitRetry(attempt int, took time.Duration, salt byte) bool {
 	return c.peers.Spend(c.link.Now(), flow.Retried, 0) == 0 && c.pause(attempt, max(2*took, leastRest), salt) == nil
 }
