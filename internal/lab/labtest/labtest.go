@@ -46,12 +46,18 @@ type Network struct {
 // Start returns a running network, which is killed when the test ends.
 func Start(t testing.TB, plan localnet.Plan) *Network {
 	t.Helper()
+	return StartOn(t, plan, nil)
+}
+
+// StartOn is Start with the nodes on a delay line.
+func StartOn(t testing.TB, plan localnet.Plan, wan *testbed.WAN) *Network {
+	t.Helper()
 	if testing.Short() {
 		t.Skip("starts real processes")
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), Patience)
 	defer cancel()
-	bed, err := testbed.Start(ctx, testbed.Config{Plan: plan, Dir: t.TempDir()})
+	bed, err := testbed.Start(ctx, testbed.Config{Plan: plan, Dir: t.TempDir(), WAN: wan})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -196,7 +196,7 @@ func (b *Bed) siteOf(number int, id proof.Key) (*site, error) {
 	if peer := number - b.config.Stewards; peer >= 0 {
 		mbit = w.Mbit[peer%len(w.Mbit)]
 	}
-	return s, b.wan.plugIn(s, nodeAddress(number), mbit)
+	return s, b.wan.plugIn(s, nodeAddress(number), mbit, w.Queue)
 }
 
 func (b *Bed) address(s *site, inFleet func(int) (string, error), number int) (string, error) {

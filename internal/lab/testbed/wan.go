@@ -20,6 +20,7 @@ type WAN struct {
 	Loss       float64           // the share of packets lost, each way
 	Mbit       []float64         // the speeds of the peers' links, each way, which are dealt in turn
 	DownMbit   float64           // the downlink of each client's socket; zero for a fast one
+	Queue      time.Duration     // how much a peer's link holds before it drops packets; zero for the usual
 }
 
 // fastMbit is the speed of a steward's link and a client's.
@@ -33,6 +34,9 @@ type site struct {
 	enter  func(func() error) error // runs a function there, and so any process that it starts
 	dead   atomic.Bool              // no packet leaves or reaches it
 }
+
+// Enter runs f where the node runs, so that the sockets which it opens share the node's link.
+func (n *Node) Enter(f func() error) error { return n.site.enter(f) }
 
 // path says what happens to one packet between two sites.
 func (b *Bed) path(from, to *site) (delay time.Duration, lost bool) {

@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"net"
@@ -66,9 +67,11 @@ func (d *delayLine) siteAt(addr netip.Addr) *site {
 	return &d.clients[int(addr.As4()[3]>>1)%len(d.clients)]
 }
 
-func (d *delayLine) plugIn(s *site, addr netip.Addr, mbit float64) error {
+func (d *delayLine) plugIn(s *site, addr netip.Addr, mbit float64, queue time.Duration) error {
 	d.sites.Store(addr, s)
-	host, err := d.AddHost(addr.String(), linkOf(mbit, mbit))
+	link := linkOf(mbit, mbit)
+	link.Queue = cmp.Or(queue, link.Queue)
+	host, err := d.AddHost(addr.String(), link)
 	s.ip, s.enter = addr.String(), host.Do
 	return err
 }
