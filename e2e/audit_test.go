@@ -255,3 +255,15 @@ func TestWhereSaysWhyEachSeatDoesNotHold(t *testing.T) {
 	})
 	n.awaitStatus("the dead member's copies", func(s *client.Status) bool { return s.Backlog == 2 && s.Unanswered == 1 })
 }
+
+// On loopback the second knows its auditors only by their ids.
+func TestMembersThatDropBytesOrServeOnlyThoseTheyKnowAreReported(t *testing.T) {
+	n := start(t, plan(7))
+	n.save("atlas", "draft")
+	n.save("atlas", "final")
+	cheats := n.Members("atlas")[:2]
+	n.Must(cheats[0].Lie(t.Context(), liar.Hollow), cheats[1].Lie(t.Context(), liar.TwoFaced))
+	for _, cheat := range cheats {
+		n.awaitFinding("omission", naming(cheat))
+	}
+}

@@ -81,6 +81,7 @@ type Peer struct {
 	known      atomic.Pointer[map[proof.Key]bool]
 	metrics    *metrics
 	witness    *home.Witness
+	running    context.Context // ends when Run is to return
 }
 
 // Open opens a peer's folder and sockets. Run must follow, and closes them.
@@ -155,6 +156,7 @@ func (p *Peer) assemble(invitation *record.Token) {
 		Identity: p.identity, VotingKey: c.VotingKey, Invitation: invitation, CapacityBytes: c.MaxDiskBytes, Addrs: p.node.Addrs,
 		Verifier: p.verifier, Store: p.store, Directory: p.directory, Findings: p.findings.Book, Caller: p.caller, Log: c.Log,
 		Uptime: uptime.Now, Now: time.Now, Date: c.Now, Pacer: p.pacer, HoldVote: p.holdVote,
+		AsStranger: p.asStranger,
 		SaveRoutes: func(routes []wire.Route, saved *directory.Saved) error {
 			return routefile.Save(home.DirectoryPath(c.Dir), p.verifier, &savedRoutes{routes, *saved})
 		},
@@ -177,6 +179,19 @@ func (s *savedRoutes) Code(c *codec.Coder) {
 	s.directory.Code(c)
 }
 
+// asStranger lets an audit call from a new socket and under a new identity, as a reader does.
+// If there is no socket to be had, the audit is made under the peer's own.
+func (p *Peer) asStranger(own rpc.Link, audit func(rpc.Link)) {
+	stranger, err := transport.New(transport.Config{Network: p.config.Genesis.Network})
+	if err != nil {
+		p.config.Log.Warn("an audit cannot pass for a reader", "err", err)
+		audit(own)
+		return
+	}
+	defer stranger.Close()
+	audit(rpc.NewLink(p.running, p.config.WrapCaller(stranger)))
+}
+
 // ID returns the peer's lasting identity.
 func (p *Peer) ID() proof.Key { return p.identity.Key() }
 
@@ -190,6 +205,7 @@ func (p *Peer) Run(ctx context.Context) error {
 	p.node.Serve(p.config.WrapHandler(rpc.HandlerFunc(p.handle)))
 
 	running, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	p.running = running
 	var tasks sync.WaitGroup
 	tasks.Go(func() { p.maintain(running) })
 	tasks.Go(func() {

@@ -32,6 +32,8 @@ const (
 	SignEverything Lie = "sign-everything" // promises, votes and acknowledges whatever it is asked
 	Stall          Lie = "stall"           // takes clients' requests and does not answer
 	Busy           Lie = "busy"            // tells every reader that it is too busy
+	Hollow         Lie = "hollow"          // keeps proofs, and only the bytes that an auditor has handed it; says that the rest are on their way
+	TwoFaced       Lie = "two-faced"       // withholds from all but its neighbours and the stewards, whom it knows by id and by address
 )
 
 // A script answers a request with a lie, or returns nil to leave it to the honest peer.
@@ -40,6 +42,7 @@ type script func(c *call) wire.Message
 var scripts = map[Lie]script{
 	Deny: deny, Stale: stale, Inflate: inflate, Forge: forge, Corrupt: corrupt,
 	Withhold: withhold, Drop: drop, Bluff: bluff, SignEverything: signEverything, Stall: stall, Busy: busy,
+	Hollow: hollow, TwoFaced: twoFaced,
 }
 
 // Lies returns every lie.
@@ -60,10 +63,12 @@ func (l Lie) Omits() bool { return l == Deny || l == Withhold || l == Drop }
 // A Liar holds what a peer needs in order to lie, and counts its lies.
 type Liar struct {
 	VotingKey proof.Secret
-	Remove    func(proof.Ref) error // deletes a copy from the peer's store
+	Remove    func(proof.Ref) error       // deletes a copy from the peer's store
+	Knows     func(caller proof.Key) bool // reports whether a caller is a neighbour or a steward, under any name
 
-	mu   sync.Mutex
-	told map[Lie]uint64
+	mu     sync.Mutex
+	told   map[Lie]uint64
+	handed sync.Map // the proof.Refs whose bytes a hollow peer has kept
 }
 
 // Told returns how many replies have been falsified by each lie.

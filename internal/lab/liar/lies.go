@@ -190,6 +190,56 @@ func drop(c *call) wire.Message {
 	return nil
 }
 
+func twoFaced(c *call) wire.Message {
+	if wire.ClassOf(c.request) != wire.Read || c.Knows(c.from) {
+		return nil
+	}
+	return withhold(c)
+}
+
+// hollow never contradicts itself, so no steward can convict it. It only pretends to have dropped the bytes.
+func hollow(c *call) wire.Message {
+	dropped := func(ref proof.Ref) bool {
+		_, kept := c.handed.Load(ref)
+		return !kept
+	}
+	switch request := c.request.(type) {
+	case *wire.Offer:
+		for i := range request.Copies {
+			c.handed.Store(request.Copies[i].Proof.Proposal.Ref(), true)
+		}
+	case *wire.Publish: // a writer sends the bytes with its proposal, and a steward with the proof
+		if len(request.Bytes) > 0 {
+			c.handed.Store(request.Proof.Proposal.Ref(), true)
+		}
+	case *wire.Survey:
+		if truth, ok := c.truth().(*wire.Surveyed); ok {
+			lie := &wire.Surveyed{Standing: truth.Standing, Custody: slices.Clone(truth.Custody)}
+			for i, h := range request.Holdings {
+				if h.Bytes && dropped(h.Ref) {
+					lie.Custody[i] = wire.Expects
+				}
+			}
+			return lie
+		}
+	case *wire.Query:
+		if head, ok := c.head(); ok && dropped(proof.Ref{Block: request.Block, Revision: head.Revision, Hash: head.Hash}) {
+			lie := *head
+			if lie.Held = false; head.Copy != nil {
+				lie.Copy = &wire.Copy{Proof: head.Copy.Proof}
+			}
+			return &lie
+		}
+	case *wire.Fetch:
+		if dropped(request.Ref) {
+			return withhold(c)
+		}
+	default:
+		return withhold(c)
+	}
+	return nil
+}
+
 func bluff(c *call) wire.Message {
 	switch c.request.(type) {
 	case *wire.Offer:

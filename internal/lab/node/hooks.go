@@ -47,6 +47,8 @@ type hooks struct {
 
 	metrics    *prometheus.Registry
 	liar       liar.Liar
+	stewards   proof.Council
+	callers    callerLog
 	flooder    liar.Flooder
 	ownCaller  sync.Once
 	emulator   netem.Emulator
@@ -62,6 +64,7 @@ func newHooks(ctx context.Context, identity proof.Secret, log *slog.Logger) *hoo
 	h.script.Store(new(Script))
 	h.liar.VotingKey = proof.NewSecret()
 	h.liar.Remove = func(ref proof.Ref) error { return h.inStore(func(s *store.Store) error { return s.Remove(ref) }) }
+	h.liar.Knows = h.knows
 	h.flooder.Identity, h.flooder.Log, h.flooder.Targets = identity, log, h.targets
 	h.emulator.Self = identity.Key()
 	return h
@@ -76,6 +79,9 @@ func (h *hooks) follow(s Script) {
 		return
 	}
 	h.script.Store(&s)
+	if slices.Contains(s.Lies, liar.TwoFaced) {
+		h.callers.listen(h.log)
+	}
 	h.emulator.Set(s.Conditions)
 	h.uplink.Cap(s.UplinkMbit)
 	if s.Flood == old.Flood {
@@ -137,21 +143,13 @@ func (h *hooks) inStore(f func(*store.Store) error) error {
 // targets returns a few proofs from each of the peer's seats, with its fellow members.
 func (h *hooks) targets() (targets []liar.Target) {
 	const perSeat = 16
-	p, honest, self := h.peer.Load(), h.honest.Load(), h.emulator.Self
-	if p == nil || honest == nil {
+	p, self := h.peer.Load(), h.emulator.Self
+	if p == nil {
 		return nil
 	}
-	status, ok := (*honest).Handle(self, &wire.AskStatus{}).(*wire.Status)
-	if !ok {
-		return nil
-	}
-	for _, seat := range status.Seats {
-		located, ok := (*honest).Handle(self, &wire.Locate{Block: seat.Prefix.First()}).(*wire.Located)
-		if !ok || located.Route == nil {
-			continue
-		}
-		victims := slices.DeleteFunc(located.Route.Contacts(), func(c proof.Contact) bool { return c.ID == self })
-		entries, _ := p.Store().Scan(seat.Prefix, proof.Ref{}, perSeat) // a flood that finds nothing does not fire
+	for _, route := range h.routes() {
+		victims := slices.DeleteFunc(route.Contacts(), func(c proof.Contact) bool { return c.ID == self })
+		entries, _ := p.Store().Scan(route.Charter.Prefix, proof.Ref{}, perSeat) // a flood that finds nothing does not fire
 		for _, e := range entries {
 			if found, err := p.Store().Proof(e.Ref); err == nil && len(victims) > 0 {
 				targets = append(targets, liar.Target{Proof: found, Victims: victims})

@@ -88,6 +88,7 @@ func run(ctx context.Context, dir string) error {
 	log := newLog()
 	h := newHooks(ctx, identity, log)
 	h.flooder.Network = genesis.Network
+	h.stewards = genesis.Stewards
 	h.follow(spec.Script)
 	if spec.Role == localnet.Steward {
 		go serveControl(h)

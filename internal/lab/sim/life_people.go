@@ -73,7 +73,7 @@ func (m *model) populate() {
 func (m *model) admit(r role) {
 	v := &volunteer{peer: m.newPeer(), role: r, dice: rand.New(rand.NewPCG(m.Seed, uint64(len(m.peers))<<8))}
 	m.volunteers[v.id], m.present = v, append(m.present, v)
-	v.rate = 1
+	v.rate, v.script.Knows = 1, v.knows
 	v.move()
 	v.start()
 	if v.dice.Float64() < m.Sleepers {
@@ -95,6 +95,11 @@ func (v *volunteer) answer(from proof.Key, request wire.Message) wire.Message {
 		return v.Handle(from, request)
 	}
 	return v.script.Handle(v.lies, rpc.HandlerFunc(v.Handle), from, request)
+}
+
+// knows reports whether a caller is a neighbour or a steward. No node can hide who it is here, as if its address were known.
+func (v *volunteer) knows(caller proof.Key) bool {
+	return v.Repairer.Neighbour(caller) || v.genesis.Stewards.Seat(caller) >= 0
 }
 
 func (v *volunteer) between(least, most time.Duration) time.Duration {

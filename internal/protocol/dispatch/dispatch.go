@@ -49,10 +49,11 @@ type Config struct {
 	Date   func() time.Time     // the wall clock
 
 	// The rest is optional.
-	Pacer    *flow.Pacer
-	Rand     *rand.ChaCha8       // see [repair.Config]
-	HoldVote func(*wire.Propose) // see [cohort.Config]
-	Watcher  Watcher
+	Pacer      *flow.Pacer
+	Rand       *rand.ChaCha8       // see [repair.Config]
+	HoldVote   func(*wire.Propose) // see [cohort.Config]
+	Watcher    Watcher
+	AsStranger func(rpc.Link, func(rpc.Link)) // see [repair.Config]
 }
 
 // A Watcher is told of steps that leave no trace in any message. The simulator's judge is one.
@@ -99,7 +100,8 @@ func New(c Config) *Peer {
 	p.Repairer = repair.New(repair.Config{
 		Self: id, Store: c.Store, Verifier: c.Verifier, Seats: p.Member, Findings: c.Findings,
 		Pacer: c.Pacer, Now: c.Now, Date: c.Date, Rand: c.Rand, Log: c.Log,
-		Bare:   p.Agent.Bare,
+		Bare:       p.Agent.Bare,
+		AsStranger: c.AsStranger, Acquaintances: p.Agent.Known,
 		Locate: p.locate, Stamp: p.stamp, Accuse: p.Agent.Accuse, ReportFork: p.Agent.ReportFork, File: p.Agent.FileFindings,
 	})
 	p.Member.Accept, p.Member.Bytes = p.Repairer.Accept, p.Repairer.Bytes

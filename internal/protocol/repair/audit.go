@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
-	"lanternpost.org/lanternpost/internal/protocol/fetch"
-	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
@@ -17,16 +15,25 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
+// An audit reads a random piece of a random revision from a neighbour, under a made-up identity. If that fails, it asks
+// under the peer's own whether the neighbour has the revision. How long a failure is excused depends on the answers:
+//
+//	it sends what is false, or withholds what it says it has   not at all
+//	it is silent or busy                                       until the stewards would have unseated the dead
+//	it says that it lacks the revision                         until it has had time to fill its seat
+//
+// A neighbour knows this peer's address, so some audits are left to a witness, whose address it does not know.
+
 const (
-	// maxStrikes is how many failures on one revision make an omission. Fewer may be
-	// a restart, or a disk that has just been found damaged.
-	maxStrikes  = 3
-	maxSuspects = 16
+	// maxStrikes is how many unexcused failures make an omission, and how many passes in a row
+	// clear a suspect. Fewer failures may be a restart, or a disk that has just been found damaged.
+	maxStrikes = 3
+	// A witness is asked in one audit of witnessEvery, since that takes a new connection.
+	witnessEvery = 4
+	// slowestFill, in bytes a second, is what a member must manage while it fills its seats. It is 8 Mbit/s.
+	slowestFill = 1e6
 	maxMet      = 1024
 )
-
-// errWithheld is a failure that a member has no excuse for, unlike silence.
-var errWithheld = errors.New("does not serve a revision")
 
 type auditor struct {
 	suspects []*suspect // in the order of their turns
@@ -37,56 +44,182 @@ type auditor struct {
 	met   *recent.Map[proof.Key, uint64] // the number of each one's last turn
 }
 
-// A suspect is a neighbour that has failed an audit and has yet to be cleared.
+// A suspect is a neighbour that has failed an audit in one of its seats, and has yet to be cleared.
 type suspect struct {
 	seat
-	ref     proof.Ref
-	since   time.Time // of its first failure in a row
-	strikes int
+	ref     proof.Ref // the revision to ask for again, before any other
 	given   bool      // it has accepted ref from us
-	parole  time.Time // it served ref after that, and must do so again at this time
+	due     time.Time // when to look again
+	failure error     // the latest
+
+	lackingSince, silentSince time.Time
+	strikes, passes           int
+	witnesses                 []proof.Key // who in a row have not been served
 }
 
-// Audit reads a random revision from the next neighbour, and follows up one suspect.
-// It uses the messages that clients do, so a member cannot pass by serving repair alone.
+// Audit follows up one suspect, and audits the neighbour whose turn it is.
 func (r *Repairer) Audit(link rpc.Link) (wait time.Duration, err error) {
 	a := &r.auditor
-	due := func(s *suspect) bool { return !s.parole.After(r.cfg.Now()) }
+	a.suspects = slices.DeleteFunc(a.suspects, func(s *suspect) bool { return r.routeOf(&s.seat) == nil })
+	due := func(s *suspect) bool { return !s.due.After(r.cfg.Now()) }
 	if i := slices.IndexFunc(a.suspects, due); i >= 0 {
-		s := a.suspects[i]
-		a.suspects = slices.Delete(a.suspects, i, i+1)
-		err = r.pursue(link, s)
+		err = r.followUp(link, a.suspects[i])
 	}
-	next, pickErr := r.pick(r.inTurn())
-	firstMeeting := next != nil && a.lastTurn(next.member.ID) == 0
-	err = errors.Join(err, pickErr)
-	if next != nil {
+	wait = r.jitter(r.genesis.Timing.Audit.Std())
+	firstMeeting := false
+	for _, next := range r.inTurn() {
+		e, found, pickErr := r.randomEntry(next.prefix)
+		if err = errors.Join(err, pickErr); !found {
+			continue
+		}
+		firstMeeting = a.lastTurn(next.member.ID) == 0
 		a.turns++
 		a.met.Put(next.member.ID, a.turns)
-		err = errors.Join(err, r.pursue(link, next))
+		if s := a.suspect(next); !r.examine(link, s, e) || r.randomBelow(witnessEvery) == 0 && !r.crossExamine(link, s) {
+			err = errors.Join(err, r.pursue(link, s))
+		}
+		break
 	}
-	err = errors.Join(err, r.auditBehind(link))
-	wait = r.jitter(r.genesis.Timing.Audit.Std())
 	if firstMeeting || slices.ContainsFunc(a.suspects, due) {
 		wait /= 4
 	}
 	return wait, err
 }
 
-// auditBehind sometimes audits, out of turn, a neighbour whose fingerprint fell short of ours.
-func (r *Repairer) auditBehind(link rpc.Link) error {
-	if r.randomBelow(2) == 0 {
-		return nil
+// followUp asks a suspect for what it failed on, and then for something new: it may have fetched only that one.
+func (r *Repairer) followUp(link rpc.Link, s *suspect) error {
+	fresh, found, err := r.randomEntry(s.prefix)
+	old, _ := r.cfg.Store.Entry(s.ref)
+	passed := (!old.Held || r.examine(link, s, old)) && (!found || r.examine(link, s, fresh)) &&
+		(len(s.witnesses) == 0 || r.crossExamine(link, s))
+	if passed {
+		s.passes++
 	}
-	behind := r.behind.Swap(nil)
-	if behind == nil {
-		return nil
+	return errors.Join(err, r.pursue(link, s))
+}
+
+// examine reports whether s serves a revision, and otherwise notes how it has failed.
+func (r *Repairer) examine(link rpc.Link, s *suspect, e store.Entry) (passed bool) {
+	failure := r.readAsStranger(link, s.member, e.Ref, e.Size, r.checkServed)
+	if failure == nil || link.Err() != nil {
+		s.silentSince = time.Time{}
+		return true
 	}
-	s, err := r.pick([]seat{*behind})
-	if s == nil {
+	now, excusedUntil := r.cfg.Now(), time.Time{}
+	switch {
+	case errors.Is(failure, wire.ErrMissing):
+		s.silentSince, excusedUntil = time.Time{}, r.excuseLack(link, s, e)
+	case !errors.Is(failure, errFalse):
+		s.silentSince = cmp.Or(s.silentSince, now)
+		excusedUntil = s.silentSince.Add(2 * r.genesis.Timing.Silence.Std())
+	}
+	s.passes, s.due, s.failure = 0, excusedUntil, failure
+	if excusedUntil.IsZero() || s.ref.IsZero() {
+		s.given, s.ref = s.given && s.ref == e.Ref, e.Ref
+	}
+	if !excusedUntil.After(now) {
+		s.strikes++
+	}
+	if s.given && s.ref == e.Ref {
+		s.due = now // it has no excuse for losing that one
+	}
+	return false
+}
+
+// excuseLack asks s whether it has a revision that it did not serve, and returns until when that is excused, if at all.
+// A new member, or one that stands in for a sleeper, openly lacks bytes for a while.
+func (r *Repairer) excuseLack(link rpc.Link, s *suspect, e store.Entry) time.Time {
+	survey := &wire.Survey{Block: e.Block, Holdings: []wire.Holding{{Ref: e.Ref, Bytes: true}}}
+	if m, err := rpc.Call[*wire.Surveyed](link, s.member, survey, callTimeout); err == nil && len(m.Custody) == 1 {
+		switch said := m.Custody[0]; {
+		case said == wire.Has, said != wire.Pruned && s.given && s.ref == e.Ref:
+			return time.Time{}
+		case said == wire.Lacks && m.Open && r.offer(link, s.member, []store.Entry{e}):
+			s.ref, s.given = e.Ref, true
+		}
+	}
+	s.lackingSince = cmp.Or(s.lackingSince, r.cfg.Now())
+	// Peers hold about as much as each other, and it may be filling all of its seats.
+	fill := time.Duration(float64(r.cfg.Store.Usage().Bytes) / slowestFill * float64(time.Second))
+	return s.lackingSince.Add(r.genesis.Timing.Release.Std() + r.genesis.Timing.Reconcile.Std() + fill)
+}
+
+// crossExamine has a witness ask s for a revision, and reports false if that counts against s.
+// A witness may lie, so it takes t of them in a row to make an omission.
+func (r *Repairer) crossExamine(link rpc.Link, s *suspect) (passed bool) {
+	e, found, _ := r.randomEntry(s.prefix)
+	route := r.routeOf(&s.seat)
+	if !found || route == nil {
+		return true
+	}
+	witness, served := r.sendErrand(link, &wire.Errand{Route: *route, Member: s.member.ID, Ref: e.Ref, Size: e.Size}, s.witnesses)
+	switch {
+	case witness == proof.Key{}:
+		return true
+	case served:
+		s.witnesses = nil
+		return true
+	case !r.examine(link, s, e): // then it does not matter who asks
+		return false
+	}
+	s.passes, s.due, s.ref, s.given, s.witnesses = 0, time.Time{}, e.Ref, false, append(s.witnesses, witness)
+	s.failure = errors.New("it serves this peer, but not those whose addresses it does not know")
+	return false
+}
+
+// pursue puts s at the back of the suspects, unless it has been cleared or there is enough to accuse it.
+func (r *Repairer) pursue(link rpc.Link, s *suspect) error {
+	a := &r.auditor
+	a.suspects = slices.DeleteFunc(a.suspects, func(other *suspect) bool { return other == s })
+	switch {
+	case s.strikes >= maxStrikes || len(s.witnesses) >= r.genesis.Threshold:
+		return r.accuse(link, s)
+	case s.passes < maxStrikes:
+		a.suspects = append(a.suspects, s)
+	}
+	return nil
+}
+
+// accuse first pulls from s, which may have an order to prune that we lack.
+// That also tells a member that withholds from one that is out of reach: the
+// stewards hear of both, but silence alone is no omission.
+func (r *Repairer) accuse(link rpc.Link, s *suspect) error {
+	pull := r.newPull(link, s.prefix)
+	pull.Add(s.member)
+	drive(link, pull)
+
+	p, err := r.cfg.Store.Proof(s.ref)
+	if gone(err) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	return r.pursue(link, s)
+	_, err = pull.Done(s.member.ID)
+	if silent := errors.Is(s.failure, rpc.ErrUnreachable) && errors.Is(err, rpc.ErrUnreachable); !silent {
+		r.report(findings.Finding{Kind: findings.Omission, Peer: s.member.ID, Ref: s.ref,
+			Detail: fmt.Sprintf("failed %d audits: %v", s.strikes+len(s.witnesses), s.failure)})
+	}
+	r.cfg.Accuse(s.member.ID, p)
+	return nil
+}
+
+// checkServed applies the one rule to what an audit brought, and so keeps anything new.
+func (r *Repairer) checkServed(c *wire.Copy) error {
+	added, err := r.accept(&c.Proof, c.Bytes, false)
+	if added.GainedBytes {
+		_ = r.cfg.Store.Sync() // our own disk is no fault of the member's
+	}
+	return err
+}
+
+// suspect returns what is held against a seat, which may be nothing yet.
+func (a *auditor) suspect(s seat) *suspect {
+	for _, known := range a.suspects {
+		if known.prefix == s.prefix && known.member.ID == s.member.ID {
+			return known
+		}
+	}
+	return &suspect{seat: s}
 }
 
 func (a *auditor) lastTurn(id proof.Key) uint64 {
@@ -108,23 +241,15 @@ func (r *Repairer) inTurn() (seats []seat) {
 	return seats
 }
 
-// pick returns an audit of the first of seats that is not yet a suspect's, and has anything to ask for.
-func (r *Repairer) pick(seats []seat) (*suspect, error) {
-	suspects := r.auditor.suspects
-	if len(suspects) >= maxSuspects {
-		return nil, nil
-	}
-	for _, s := range seats {
-		if slices.ContainsFunc(suspects, func(o *suspect) bool { return o.member.ID == s.member.ID }) {
-			continue
-		}
-		if e, found, err := r.randomEntry(s.prefix); err != nil {
-			return nil, err
-		} else if found {
-			return &suspect{seat: s, ref: e.Ref, since: r.cfg.Now()}, nil
+// routeOf returns the route in which a neighbour has its seat, or nil if it has lost it. It brings the seat's addresses up to date.
+func (r *Repairer) routeOf(s *seat) *wire.Route {
+	for _, route := range r.cfg.Seats.Routes() {
+		if i := route.Charter.Seat(s.member.ID); i >= 0 && route.Charter.Prefix == s.prefix {
+			s.member = route.Contact(i)
+			return route
 		}
 	}
-	return nil, nil
+	return nil
 }
 
 // randomEntry returns a held revision under prefix that nobody could have predicted.
@@ -143,151 +268,4 @@ func (r *Repairer) randomEntry(prefix proof.Prefix) (e store.Entry, found bool, 
 		return e, false, err
 	}
 	return entries[r.randomBelow(len(entries))], true, nil
-}
-
-// pursue audits s once, and queues it again unless it is cleared or accused.
-//
-// Lacking a copy is no fault: the member may be new. It is handed the copy, and
-// only failing after that counts against it.
-func (r *Repairer) pursue(link rpc.Link, s *suspect) error {
-	e, err := r.cfg.Store.Entry(s.ref)
-	if gone(err) || err == nil && (!e.Held || !r.stillSeated(s.seat)) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	failure := r.read(link, s.member, e)
-	if link.Err() != nil || failure == nil && (!s.given || !s.parole.IsZero()) {
-		return nil
-	}
-	if failure == nil {
-		// It may be keeping the copy only until it has been asked.
-		s.parole = r.cfg.Now().Add(r.genesis.Timing.Reconcile.Std())
-		r.auditor.suspects = append(r.auditor.suspects, s)
-		return nil
-	}
-	if !s.parole.IsZero() {
-		s.parole, s.since = time.Time{}, r.cfg.Now()
-	}
-	// The dead are silent too, and the stewards unseat those by themselves.
-	excused := !errors.Is(failure, errWithheld) || !s.given
-	if !excused || r.cfg.Now().Sub(s.since) > 2*r.genesis.Timing.Silence.Std() {
-		s.strikes++
-	}
-	if s.strikes >= maxStrikes {
-		return r.accuse(link, s, failure)
-	}
-	if errors.Is(failure, errWithheld) {
-		s.given = r.offer(link, s.member, []store.Entry{e}) || s.given
-	}
-	r.auditor.suspects = append(r.auditor.suspects, s)
-	return nil
-}
-
-func (r *Repairer) stillSeated(s seat) bool {
-	return slices.ContainsFunc(r.cfg.Seats.Routes(), func(route *wire.Route) bool {
-		return route.Charter.Prefix == s.prefix && route.Charter.Seat(s.member.ID) >= 0
-	})
-}
-
-// accuse first pulls from s, which may have an order to prune that we lack.
-// That also tells a member that withholds from one that is out of reach: the
-// stewards hear of both, but silence alone is no omission.
-func (r *Repairer) accuse(link rpc.Link, s *suspect, failure error) error {
-	pull := r.newPull(link, s.prefix)
-	pull.Add(s.member)
-	drive(link, pull)
-
-	p, err := r.cfg.Store.Proof(s.ref)
-	if gone(err) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	_, err = pull.Done(s.member.ID)
-	if silent := errors.Is(failure, rpc.ErrUnreachable) && errors.Is(err, rpc.ErrUnreachable); !silent {
-		r.report(findings.Finding{Kind: findings.Omission, Peer: s.member.ID, Ref: s.ref,
-			Detail: fmt.Sprintf("failed %d audits: %v", s.strikes, failure)})
-	}
-	r.cfg.Accuse(s.member.ID, p)
-	return nil
-}
-
-// read returns nil if member serves e as it should to a client.
-func (r *Repairer) read(link rpc.Link, member proof.Contact, e store.Entry) error {
-	// First, what is the newest revision? A denier or a stale server fails here.
-	query := &wire.Query{Block: e.Block, WithProof: true, MaxBytes: r.atOnce(member, e)}
-	head, err := rpc.Call[*wire.Head](link, member, query, callTimeout)
-	if err != nil {
-		return withheldIfMissing(err)
-	}
-	if e.Revision.After(head.Revision) {
-		return fmt.Errorf("%w: it says that the newest is %v", errWithheld, head.Revision)
-	}
-	if head.Copy == nil || head.Copy.Proof.Proposal.Ref() != (proof.Ref{Block: e.Block, Revision: head.Revision, Hash: head.Hash}) {
-		return fmt.Errorf("%w: it claims %v without its proof", errWithheld, head.Revision)
-	}
-	served := head.Copy
-	if head.Hash != e.Hash || !served.HasBytes() {
-		if err := r.checkServed(member, served); err != nil {
-			return err
-		}
-		served, err = r.fetchAsReader(link, member, e)
-		if err != nil {
-			return withheldIfMissing(err)
-		}
-	}
-	if served.Proof.Proposal.Ref() != e.Ref || !served.HasBytes() {
-		return fmt.Errorf("%w: it sends no bytes", errWithheld)
-	}
-	return r.checkServed(member, served)
-}
-
-// atOnce returns how many of e's bytes to ask for in one call.
-func (r *Repairer) atOnce(member proof.Contact, e store.Entry) uint32 {
-	return min(e.Size, wire.PieceBytes)
-}
-
-// fetchAsReader takes a large block in pieces, as the member's readers do, but
-// one at a time, so that they do not have to queue behind it.
-func (r *Repairer) fetchAsReader(link rpc.Link, member proof.Contact, e store.Entry) (*wire.Copy, error) {
-	request := &wire.Fetch{Ref: e.Ref, MaxBytes: r.atOnce(member, e)}
-	served, err := rpc.Call[*wire.Copy](link, member, request, callTimeout)
-	if err != nil || request.MaxBytes == e.Size {
-		return served, err
-	}
-	pieces := piece.NewSet(link, r.health, e.Ref, e.Size, nil)
-	pieces.Relay, pieces.Gentle = true, true
-	pieces.Add(fetch.Source{Contact: member, Trip: r.health.Get(member.ID).Least})
-	switch {
-	case pieces.Run(link.Now().Add(7 * callTimeout)):
-		return &wire.Copy{Proof: served.Proof, Bytes: pieces.Bytes()}, nil
-	case errors.Is(pieces.Err, proof.ErrContent):
-		r.Blame(member.ID, e.Ref, proof.ErrContent)
-		fallthrough
-	case errors.Is(pieces.Err, piece.ErrEmpty):
-		return nil, fmt.Errorf("%w: %w", errWithheld, pieces.Err)
-	case pieces.Err == nil || pieces.Waiting():
-		return nil, fmt.Errorf("%w in time", rpc.ErrUnreachable)
-	}
-	return nil, pieces.Err
-}
-
-// checkServed applies the one rule to what an audit brought, and so keeps anything new.
-func (r *Repairer) checkServed(member proof.Contact, c *wire.Copy) error {
-	added, err := r.accept(&c.Proof, c.Bytes, false)
-	if added.GainedBytes {
-		_ = r.cfg.Store.Sync() // our own disk is no fault of the member's
-	}
-	if err != nil && r.Blame(member.ID, c.Proof.Proposal.Ref(), err) {
-		return fmt.Errorf("%w: %w", errWithheld, err)
-	}
-	return nil
-}
-
-func withheldIfMissing(err error) error {
-	if errors.Is(err, wire.ErrMissing) {
-		return fmt.Errorf("%w: %w", errWithheld, err)
-	}
-	return err
 }

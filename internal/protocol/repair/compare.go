@@ -75,8 +75,6 @@ func (r *Repairer) serveCompare(from proof.Key, m *wire.Compare) (*wire.Compared
 		if ours.Count < m.Spans[0].Summary.Count {
 			r.ahead.Put(prefix, from)
 			r.reconcileAlarm.ring()
-		} else if ours.Count > m.Spans[0].Summary.Count {
-			r.behind.Store(&seat{prefix, route.Contact(route.Charter.Seat(from))})
 		}
 	}
 	return r.compare(m)

@@ -52,7 +52,7 @@ func TestAPulledProofThatCompletesACopyIsSyncedAtOnce(t *testing.T) {
 func TestACopyThatAnAuditBringsIsSyncedAtOnce(t *testing.T) {
 	w, peers := newWorld(t)
 	saved := w.commit("atlas", 1, 100)
-	must(0, peers[0].checkServed(peers[1].contact(), &wire.Copy{Proof: *saved.proof, Bytes: saved.bytes}))
+	must(0, peers[0].checkServed(&wire.Copy{Proof: *saved.proof, Bytes: saved.bytes}))
 	w.wantHeld(peers[:1], saved)
 	peers[0].wantDurable(saved)
 }

@@ -8,7 +8,8 @@
 //	Reconcile  compare a seat with a neighbour, and pull the proofs we lack
 //	Fetch      get the bytes of proofs that came without them
 //	Release    offer what lies outside our seats, and drop it against receipts
-//	Audit      read from a neighbour as a client would, and pursue its failures
+//	Audit      read from a neighbour as a stranger would, and pursue its failures
+//	Witness    do that for an auditor whose neighbour knows its address
 //	Scrub      check our own disk
 //	Stamp      have new proofs dated before their charters expire
 //	Bridge     keep proofs anchored when their stewards have retired
@@ -28,7 +29,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
@@ -67,6 +67,10 @@ type Config struct {
 
 	// Bare reports whether a member stands in for one that is expected back, and so fetches no bytes for a seat.
 	Bare func(prefix proof.Prefix, member proof.Key) bool
+	// AsStranger calls f with a link on which this peer has a new identity.
+	AsStranger func(link rpc.Link, f func(rpc.Link))
+	// Acquaintances returns, in a new slice, some peers that may be witnesses of audits.
+	Acquaintances func() []proof.Contact
 	// Accuse asks the stewards to audit a peer for a revision. It must not block.
 	Accuse func(peer proof.Key, p *proof.Proof)
 	// ReportFork shows the stewards both sides of a fork. It must not block.
@@ -84,6 +88,12 @@ type Config struct {
 func (c *Config) fillDefaults() {
 	if c.Bare == nil {
 		c.Bare = func(proof.Prefix, proof.Key) bool { return false }
+	}
+	if c.AsStranger == nil {
+		c.AsStranger = func(link rpc.Link, f func(rpc.Link)) { f(link) }
+	}
+	if c.Acquaintances == nil {
+		c.Acquaintances = func() []proof.Contact { return nil }
 	}
 	if c.Accuse == nil {
 		c.Accuse = func(proof.Key, *proof.Proof) {}
@@ -129,6 +139,7 @@ type Repairer struct {
 
 	// What the jobs and handlers tell each other.
 	progress   progress
+	errands    errands
 	custody    custody
 	former     formerHolders
 	health     *flow.Peers                           // who has let a download down lately
@@ -136,7 +147,6 @@ type Repairer struct {
 	ahead      *recent.Map[proof.Prefix, proof.Key]  // a neighbour that claims to have more there
 	takingOver *recent.Map[proof.Prefix, time.Time]  // when a relaxed handover last got on there
 	serving    *recent.Map[proof.Ref, []*wire.Piece] // what other peers are fetching in pieces
-	behind     atomic.Pointer[seat]                  // a neighbour that seemed to have less
 
 	fetchAlarm, reconcileAlarm, releaseAlarm alarm
 
@@ -168,16 +178,26 @@ func (r *Repairer) Accept(p *proof.Proof, bytes []byte) (store.Entry, error) {
 	return added.Entry, err
 }
 
-func (r *Repairer) accept(p *proof.Proof, bytes []byte, handover bool) (store.Added, error) {
+// verify is the rule itself.
+func (r *Repairer) verify(p *proof.Proof, bytes []byte) (proof.Verified, error) {
 	// The store keeps the verdict, so it goes by the stewards' epochs and not by this peer's clock.
 	v, err := r.cfg.Verifier.Verify(p, 0)
-	if len(bytes) == 0 {
-		bytes = nil
-	} else if err == nil {
+	if err == nil && len(bytes) > 0 {
 		err = p.Proposal.CheckContent(bytes)
 	}
 	if err != nil {
-		return store.Added{}, fmt.Errorf("%w: %w", wire.ErrInvalid, err)
+		return v, fmt.Errorf("%w: %w", wire.ErrInvalid, err)
+	}
+	return v, nil
+}
+
+func (r *Repairer) accept(p *proof.Proof, bytes []byte, handover bool) (store.Added, error) {
+	v, err := r.verify(p, bytes)
+	if err != nil {
+		return store.Added{}, err
+	}
+	if len(bytes) == 0 {
+		bytes = nil
 	}
 	add := r.cfg.Store.AddProof
 	if handover {
@@ -295,12 +315,15 @@ func (r *Repairer) copyOf(e store.Entry) (wire.Copy, error) {
 // Blame reports the sender of a copy, if err says that the copy was forged, and
 // reports whether it does. Only neighbours are named: other names cost nothing.
 func (r *Repairer) Blame(sender proof.Key, ref proof.Ref, err error) bool {
-	// An unknown council may mean only that this peer is behind.
-	forged := errors.Is(err, proof.ErrContent) || errors.Is(err, proof.ErrInvalid) && !errors.Is(err, proof.ErrUnknownCouncil)
-	if forged {
+	if forged(err) {
 		r.report(findings.Finding{Kind: findings.BadProof, Peer: r.account(sender), Ref: ref, Detail: err.Error()})
 	}
-	return forged
+	return forged(err)
+}
+
+// forged reports whether err rejects a copy as false. An unknown council may mean only that this peer is behind.
+func forged(err error) bool {
+	return errors.Is(err, proof.ErrContent) || errors.Is(err, proof.ErrInvalid) && !errors.Is(err, proof.ErrUnknownCouncil)
 }
 
 func (r *Repairer) report(f findings.Finding) {

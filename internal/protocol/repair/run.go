@@ -59,6 +59,7 @@ func (r *Repairer) Jobs() []Job {
 		{"stamp", r.Stamp, nil},
 		{"bridge", r.Bridge, nil},
 		{"file", r.File, &r.filer.bell},
+		{"witness", r.Witness, &r.errands.bell},
 	}
 }
 

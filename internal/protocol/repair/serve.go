@@ -39,6 +39,8 @@ func (r *Repairer) Handle(from proof.Key, request wire.Message) wire.Message {
 		return reply(r.servePiece(m))
 	case *wire.Challenge:
 		return reply(r.serveChallenge(m))
+	case *wire.Errand:
+		return reply(r.serveErrand(from, m))
 	case *wire.Offer:
 		return reply(r.serveOffer(from, m))
 	}

@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"flag"
+	"slices"
+	"testing"
+	"time"
+
+	scripts "lanternpost.org/lanternpost/internal/lab/liar"
+	"lanternpost.org/lanternpost/internal/wire/findings"
+	"lanternpost.org/lanternpost/proof"
+)
+
+var audits = flag.Bool("audits", false, "time how soon liars are reported, with the public timers; it takes a few minutes")
+
+func TestAuditsReportEveryKindOfWithholderAndNobodyElse(t *testing.T) {
+	if !*audits {
+		t.Skip("give -audits to run it")
+	}
+	for _, c := range []struct {
+		lie    scripts.Lie
+		peers  int
+		within time.Duration
+	}{
+		{scripts.Withhold, 100, 10 * time.Minute}, {scripts.TwoFaced, 100, time.Hour}, {scripts.Hollow, 20, 30 * time.Hour},
+	} {
+		t.Run(string(c.lie), func(t *testing.T) {
+			t.Parallel()
+			m := Life{Seed: 1, Peers: c.peers, Length: c.within}.found()
+			defer m.end()
+			m.live(time.Minute)
+			m.storeArchive()
+			began, liars := m.now, slices.Clone(m.present[:max(c.peers/20, 2)])
+			for _, v := range liars {
+				v.lies = []scripts.Lie{c.lie}
+			}
+			reported := make(map[proof.Key]time.Duration)
+			caught := func(v *volunteer) bool { return reported[v.id] > 0 }
+			for m.now < began+c.within && slices.ContainsFunc(liars, func(v *volunteer) bool { return !caught(v) }) {
+				m.live(10 * time.Second)
+				for _, v := range m.present {
+					for _, f := range v.findings.List() {
+						if f.Kind == findings.Omission && reported[f.Peer] == 0 {
+							reported[f.Peer] = m.now - began
+						}
+					}
+				}
+			}
+			for _, v := range liars {
+				if t.Logf("%v is reported after %v", v, reported[v.id]); !caught(v) {
+					t.Errorf("%v is not reported within %v", v, c.within)
+				}
+				delete(reported, v.id)
+			}
+			for id := range reported {
+				t.Errorf("%v is honest, and is reported", m.byID[id])
+			}
+		})
+	}
+}

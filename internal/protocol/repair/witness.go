@@ -1,0 +1,161 @@
+package repair
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/protocol/piece"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+const (
+	// An auditor tries up to maxTried peers for one that will be its witness.
+	maxTried = 4
+	// A witness keeps maxErrands, and rests for errandPause after each, which bounds what others can make it download.
+	maxErrands  = 8
+	errandPause = time.Second / 2
+)
+
+// errFalse is the failure of a member that sends what no honest one would.
+var errFalse = errors.New("it sends what is false")
+
+// readAsStranger returns nil if a member serves a revision to a reader whom it has never met.
+// The error is wire.ErrMissing if the member denies having it, and errFalse if check rejects a copy as forged.
+func (r *Repairer) readAsStranger(link rpc.Link, member proof.Contact, ref proof.Ref, size uint32, check func(*wire.Copy) error) (err error) {
+	r.cfg.AsStranger(link, func(link rpc.Link) {
+		err = r.read(link, member, ref, size, func(c *wire.Copy) error {
+			if err := check(c); forged(err) {
+				return err
+			}
+			return nil
+		})
+	})
+	if r.Blame(member.ID, ref, err) {
+		return fmt.Errorf("%w: %v", errFalse, err)
+	}
+	return err
+}
+
+// read asks what a reader would, but of a large revision it takes only one piece.
+func (r *Repairer) read(link rpc.Link, member proof.Contact, ref proof.Ref, size uint32, check func(*wire.Copy) error) error {
+	head, err := rpc.Call[*wire.Head](link, member, &wire.Query{Block: ref.Block, WithProof: true, MaxBytes: wire.PieceBytes}, callTimeout)
+	switch {
+	case err != nil:
+		return err
+	case ref.Revision.After(head.Revision):
+		return fmt.Errorf("%w: it says that the newest is %v", wire.ErrMissing, head.Revision)
+	case head.Copy == nil || head.Copy.Proof.Proposal.Ref() != proof.Ref{Block: ref.Block, Revision: head.Revision, Hash: head.Hash}:
+		return fmt.Errorf("%w: it claims %v without its proof", errFalse, head.Revision)
+	}
+	if err := check(head.Copy); err != nil || head.Hash == ref.Hash && head.Copy.HasBytes() {
+		return err
+	}
+	if size > wire.PieceBytes {
+		request := &wire.FetchPiece{Ref: ref, Index: r.randomBelow(piece.Count(size))}
+		p, err := rpc.Call[*wire.Piece](link, member, request, callTimeout)
+		if err != nil {
+			return err
+		}
+		return checkPiece(p, ref, request.Index)
+	}
+	c, err := rpc.Call[*wire.Copy](link, member, &wire.Fetch{Ref: ref, MaxBytes: wire.PieceBytes}, callTimeout)
+	if err != nil {
+		return err
+	} else if c.Proof.Proposal.Ref() != ref || !c.HasBytes() {
+		return fmt.Errorf("%w: it sends no bytes", wire.ErrMissing)
+	}
+	return check(c)
+}
+
+// sendErrand returns who has read from a member for us, and whether it was served. It returns no witness if none would.
+func (r *Repairer) sendErrand(link rpc.Link, m *wire.Errand, used []proof.Key) (witness proof.Key, served bool) {
+	others, tried := r.cfg.Acquaintances(), slices.Clone(used)
+	r.shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	for _, other := range others {
+		if m.Route.Charter.Seat(other.ID) >= 0 || slices.Contains(tried, other.ID) {
+			continue
+		}
+		// A handler cannot wait for the network, so the witness is asked again until it knows.
+		for until := link.Now().Add(3 * callTimeout); link.Now().Before(until); {
+			t, err := rpc.Call[*wire.Testimony](link, other, m, callTimeout)
+			if err == nil && t.Done {
+				return other.ID, t.Served
+			} else if err != nil || rpc.Sleep(link, errandPause) != nil {
+				break
+			}
+		}
+		if tried = append(tried, other.ID); len(tried) == len(used)+maxTried {
+			break
+		}
+	}
+	return proof.Key{}, false
+}
+
+// errands are the reads that other peers have asked this one to make, one for each of them.
+type errands struct {
+	mu   sync.Mutex
+	list []*errand // oldest first
+	bell rpc.Signal
+}
+
+type errand struct {
+	*wire.Errand
+	from    proof.Key
+	outcome wire.Testimony
+}
+
+// serveErrand takes an errand from one member of a cohort to another, or says how it has ended.
+func (r *Repairer) serveErrand(from proof.Key, m *wire.Errand) (*wire.Testimony, error) {
+	charter := &m.Route.Charter
+	if r.Neighbour(m.Member) || m.Member == r.cfg.Self {
+		return nil, fmt.Errorf("%w: that member knows this peer", wire.ErrForbidden)
+	} else if charter.Seat(from) < 0 || charter.Seat(m.Member) < 0 || !charter.Prefix.Contains(m.Ref.Block) {
+		return nil, fmt.Errorf("%w: the charter does not seat both for that block", wire.ErrInvalid)
+	} else if err := r.cfg.Verifier.CheckCharter(charter); err != nil {
+		return nil, fmt.Errorf("%w: %w", wire.ErrInvalid, err)
+	}
+	q := &r.errands
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if i := slices.IndexFunc(q.list, func(e *errand) bool { return e.from == from }); i >= 0 {
+		e := q.list[i]
+		if outcome := e.outcome; e.Member == m.Member && e.Ref == m.Ref {
+			if outcome.Done {
+				q.list = slices.Delete(q.list, i, i+1) // or the next audit of the same revision would get this answer
+			}
+			return &outcome, nil
+		}
+		q.list = slices.Delete(q.list, i, i+1)
+	}
+	q.list = append(q.list[max(len(q.list)-maxErrands+1, 0):], &errand{Errand: m, from: from})
+	q.bell.Raise()
+	return new(wire.Testimony), nil
+}
+
+// Witness runs one errand.
+func (r *Repairer) Witness(link rpc.Link) (time.Duration, error) {
+	q := &r.errands
+	q.mu.Lock()
+	var e *errand
+	if i := slices.IndexFunc(q.list, func(e *errand) bool { return !e.outcome.Done }); i >= 0 {
+		e = q.list[i]
+	}
+	q.mu.Unlock()
+	if e == nil {
+		return rpc.Forever, nil
+	}
+	err := r.readAsStranger(link, e.Route.Contact(e.Route.Charter.Seat(e.Member)), e.Ref, e.Size, func(c *wire.Copy) error {
+		_, err := r.verify(&c.Proof, c.Bytes)
+		return err
+	})
+	q.mu.Lock()
+	e.outcome = wire.Testimony{Done: true, Served: err == nil}
+	q.mu.Unlock()
+	_ = rpc.Sleep(link, errandPause) // which the bell cannot cut short
+	return 0, nil
+}
