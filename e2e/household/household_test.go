@@ -10,7 +10,9 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -57,7 +59,7 @@ func TestRepairLeavesTheLineFitToUse(t *testing.T) {
 	home.Stop()
 	store(n)
 	n.Must(home.Start())
-	h.measure("fetching", idle, home)
+	h.measure("fetching", idle, received)
 	n.Eventually("the peer has all the bytes", func() bool { return h.backlog(home).Copies == 0 })
 
 	for _, p := range others {
@@ -66,7 +68,7 @@ func TestRepairLeavesTheLineFitToUse(t *testing.T) {
 	for _, p := range others {
 		n.Must(p.Start())
 	}
-	h.measure("serving", idle, others...)
+	h.measure("serving", idle, sent)
 }
 
 func store(n *labtest.Network) {
@@ -172,21 +174,43 @@ func (h *household) backlog(p *testbed.Node) (b wire.Backlog) {
 	return b
 }
 
-// measure judges the line while some peers repair through it. They may copy from each other too, so it goes by the fastest.
-func (h *household) measure(what string, idle time.Duration, repairing ...*testbed.Node) {
-	moved := func() (most uint64) {
-		for _, p := range repairing {
-			most = max(most, h.backlog(p).Moved)
-		}
-		return most
+// repaired returns the bytes that repair has fetched, at all peers.
+func (h *household) repaired() (total uint64) {
+	for _, p := range h.Peers() {
+		total += h.backlog(p).Moved
 	}
+	return total
+}
+
+// These are columns of /proc/net/dev.
+const received, sent = 1, 9
+
+// carried returns the bytes that have crossed the line in one direction, with their headers.
+func (h *household) carried(column int) (total uint64) {
+	h.Must(h.home.Enter(func() error {
+		table, err := os.ReadFile("/proc/thread-self/net/dev")
+		for line := range strings.Lines(string(table)) {
+			if fields := strings.Fields(line); len(fields) > column && fields[0] != "lo:" {
+				bytes, _ := strconv.ParseUint(fields[column], 10, 64)
+				total += bytes
+			}
+		}
+		return err
+	}))
+	return total
+}
+
+// measure judges the line while repair uses one direction of it.
+func (h *household) measure(what string, idle time.Duration, direction int) {
+	atStart := h.carried(direction)
+	moved := func() uint64 { return h.carried(direction) - atStart }
 	h.Eventually("repair is under way", func() bool { return moved() > 2<<20 })
 	before, began := moved(), time.Now()
 	delay := h.ping(measureFor) - idle
 	alone := mbit(moved()-before, time.Since(began))
-	before, began = moved(), time.Now()
+	before = h.repaired()
 	upload := h.upload(measureFor)
-	beside := mbit(moved()-before, time.Since(began))
+	beside := mbit(h.repaired()-before, measureFor)
 
 	h.t.Logf("%s: repair alone has %.1f Mbit/s, and pings are %v slower at p95; an upload has %.1f Mbit/s, and repair beside it %.1f",
 		what, alone, delay.Round(time.Millisecond), upload, beside)

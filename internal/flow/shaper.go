@@ -36,6 +36,8 @@ const (
 
 	// Each priority may have guaranteedShare of the rate whatever the others want.
 	guaranteedShare = 1.0 / 8
+	// Repair's ceiling moves by ceilingStep with each flight, so eight flights that queue halve it.
+	ceilingStep = 1.09
 	// Under a declared limit the short replies to strangers may have half of it, and those to known nodes
 	// an eighth. A head or a refusal takes shortReplyBytes on the wire.
 	shortReplyBytes = 256
@@ -58,25 +60,28 @@ type Flight struct {
 // rises again while held flights find no queue. A caller's own slow line looks the same as ours, and
 // a caller can lie, so the rate never falls below one that any caller has lately been served at.
 //
-// It is a hierarchical token bucket: a priority may send if the whole has credit, or its own
-// guarantee has. A Shaper is safe for concurrent use.
+// It is a hierarchical token bucket: a priority may send if the whole has credit, or its own guarantee has.
+// Repair has a ceiling too. That falls while most flights queue, whoever has made the queue, as LEDBAT's window
+// does. So repair gives way to the household's own uploads, and readers do not. A Shaper is safe for concurrent use.
 type Shaper struct {
 	declared         float64
 	strangers, known *FairBucket // of short replies, if a limit is declared
 
-	mu          sync.Mutex
-	measured    float64
-	congestedAt time.Time
-	clearRun    int         // flights in a row that were held and met no queue
-	proven      DecayingSum // the highest speed at which bytes have been seen to arrive
-	delivered   DecayingSum // the bytes that have lately arrived
-	whole       Bucket
-	guarantees  [Priorities]Bucket
+	mu           sync.Mutex
+	measured     float64
+	congestedAt  time.Time
+	clearRun     int         // flights in a row that were held and met no queue
+	proven       DecayingSum // the highest speed at which bytes have been seen to arrive
+	delivered    DecayingSum // the bytes that have lately arrived
+	whole        Bucket
+	guarantees   [Priorities]Bucket
+	ceiling      Bucket  // on repair
+	ceilingShare float64 // of the rate
 }
 
 // NewShaper returns a shaper for a node that may send so many bytes a second, or any amount if that is zero.
 func NewShaper(bytesPerSecond int64) *Shaper {
-	s := &Shaper{declared: float64(bytesPerSecond)}
+	s := &Shaper{declared: float64(bytesPerSecond), ceilingShare: 1}
 	if replies := s.declared / shortReplyBytes; replies > 0 {
 		s.strangers, s.known = NewFairBucket(replies/2, max(replies/4, 8)), NewFairBucket(replies/8, max(replies/4, 8))
 	}
@@ -123,6 +128,7 @@ func (s *Shaper) rate(now time.Time) float64 {
 			s.guarantees[i].Rate = rate * guaranteedShare
 		}
 	}
+	s.ceiling.Rate, s.ceiling.Burst = rate*s.ceilingShare, s.whole.Burst
 	return rate
 }
 
@@ -133,7 +139,11 @@ func (s *Shaper) Wait(now time.Time, p Priority) time.Duration {
 	if s.rate(now) == 0 {
 		return 0
 	}
-	return min(s.whole.Wait(now, 0), s.guarantees[p].Wait(now, 0))
+	borrowing := s.whole.Wait(now, 0)
+	if p == Background {
+		borrowing = max(borrowing, s.ceiling.Wait(now, 0))
+	}
+	return min(borrowing, s.guarantees[p].Wait(now, 0))
 }
 
 // Charge notes bytes of some priority that are sent. If they are negative, it takes back a charge.
@@ -141,6 +151,9 @@ func (s *Shaper) Charge(now time.Time, p Priority, bytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.charge(now, &s.whole, bytes)
+	if p == Background {
+		s.charge(now, &s.ceiling, bytes)
+	}
 	// A guarantee owes for one reply at most, so what a priority has borrowed is not held against it later.
 	owed := -int(s.guarantees[p].Level(now))
 	s.charge(now, &s.guarantees[p], min(bytes, max(bytes-owed, 0)))
@@ -181,6 +194,12 @@ func (s *Shaper) Observe(now time.Time, f Flight) {
 	s.delivered = s.delivered.Plus(now, time.Second, float64(f.ReplyBytes), math.Inf(1))
 	proven := max(s.proven.Value(now, provenMemory), speed)
 	s.proven = DecayingSum{proven, now}
+
+	if f.Queued < congestedQueue {
+		s.ceilingShare = min(s.ceilingShare*ceilingStep, 1)
+	} else {
+		s.ceilingShare = max(s.ceilingShare/ceilingStep, guaranteedShare)
+	}
 
 	line := bytes / max(f.Spread, time.Microsecond).Seconds()
 	s.clearRun++
