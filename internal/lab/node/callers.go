@@ -51,7 +51,10 @@ func (h *hooks) knows(caller proof.Key) bool {
 	at := func(addr string) bool {
 		return seen && ip != "127.0.0.1" && strings.Contains(addr, "/"+ip.(string)+"/")
 	}
-	known := slices.Clone(h.stewards)
+	var known []proof.Contact
+	for _, steward := range h.stewards {
+		known = append(known, steward.Contact)
+	}
 	for _, route := range h.routes() {
 		known = append(known, route.Contacts()...)
 	}
