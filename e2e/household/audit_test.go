@@ -20,7 +20,7 @@ func TestAMemberThatServesOnlyTheAddressesItKnowsIsReported(t *testing.T) {
 	}
 	plan := localnet.DefaultPlan(13, 1)
 	plan.SeatsPerPeer = 1
-	n := labtest.StartOn(t, plan, &testbed.WAN{RoundTrips: [][]time.Duration{{*roundTrip}}})
+	n := labtest.StartOn(t, plan, &testbed.WAN{RoundTrips: [][]time.Duration{{*roundTrip}}, Mbit: []float64{lineMbit}})
 	n.Put("atlas", make([]byte, 200<<10))
 	members, began := n.Members("atlas"), time.Now()
 	n.Must(members[0].Lie(t.Context(), liar.TwoFaced))

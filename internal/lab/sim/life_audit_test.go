@@ -11,7 +11,7 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-var audits = flag.Bool("audits", false, "time how soon liars are reported, with the public timers; it takes a few minutes")
+var audits = flag.Bool("audits", false, "time how soon liars are reported, with the public timers")
 
 func TestAuditsReportEveryKindOfWithholderAndNobodyElse(t *testing.T) {
 	if !*audits {
@@ -19,18 +19,18 @@ func TestAuditsReportEveryKindOfWithholderAndNobodyElse(t *testing.T) {
 	}
 	for _, c := range []struct {
 		lie    scripts.Lie
-		peers  int
 		within time.Duration
 	}{
-		{scripts.Withhold, 100, 10 * time.Minute}, {scripts.TwoFaced, 100, time.Hour}, {scripts.Hollow, 20, 30 * time.Hour},
+		{scripts.Withhold, 10 * time.Minute}, {scripts.TwoFaced, time.Hour}, {scripts.Hollow, 2 * time.Hour},
 	} {
 		t.Run(string(c.lie), func(t *testing.T) {
 			t.Parallel()
-			m := Life{Seed: 1, Peers: c.peers, Length: c.within}.found()
+			m := Life{Seed: 1, Peers: 100, Length: c.within}.found()
 			defer m.end()
 			m.live(time.Minute)
 			m.storeArchive()
-			began, liars := m.now, slices.Clone(m.present[:max(c.peers/20, 2)])
+			m.live(30 * time.Minute) // by when all have met their neighbours, and audit at the usual pace
+			began, liars := m.now, slices.Clone(m.present[:10])
 			for _, v := range liars {
 				v.lies = []scripts.Lie{c.lie}
 			}

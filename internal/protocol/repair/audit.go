@@ -30,8 +30,8 @@ const (
 	maxStrikes = 3
 	// A witness is asked in one audit of witnessEvery, since that takes a new connection.
 	witnessEvery = 4
-	// slowestFill, in bytes a second, is what a member must manage while it fills its seats. It is 8 Mbit/s.
-	slowestFill = 1e6
+	// slowestFill, in bytes a second, is what a member must manage while it fills its seats. It is half of 8 Mbit/s.
+	slowestFill = 0.5e6
 	maxMet      = 1024
 )
 
@@ -60,7 +60,7 @@ type suspect struct {
 // Audit follows up one suspect, and audits the neighbour whose turn it is.
 func (r *Repairer) Audit(link rpc.Link) (wait time.Duration, err error) {
 	a := &r.auditor
-	a.suspects = slices.DeleteFunc(a.suspects, func(s *suspect) bool { return r.routeOf(&s.seat) == nil })
+	a.suspects = slices.DeleteFunc(a.suspects, func(s *suspect) bool { return r.routeOf(&s.seat) == nil || r.cfg.Bare(s.prefix, s.member.ID) })
 	due := func(s *suspect) bool { return !s.due.After(r.cfg.Now()) }
 	if i := slices.IndexFunc(a.suspects, due); i >= 0 {
 		err = r.followUp(link, a.suspects[i])
@@ -127,7 +127,6 @@ func (r *Repairer) examine(link rpc.Link, s *suspect, e store.Entry) (passed boo
 }
 
 // excuseLack asks s whether it has a revision that it did not serve, and returns until when that is excused, if at all.
-// A new member, or one that stands in for a sleeper, openly lacks bytes for a while.
 func (r *Repairer) excuseLack(link rpc.Link, s *suspect, e store.Entry) time.Time {
 	survey := &wire.Survey{Block: e.Block, Holdings: []wire.Holding{{Ref: e.Ref, Bytes: true}}}
 	if m, err := rpc.Call[*wire.Surveyed](link, s.member, survey, callTimeout); err == nil && len(m.Custody) == 1 {
@@ -141,7 +140,7 @@ func (r *Repairer) excuseLack(link rpc.Link, s *suspect, e store.Entry) time.Tim
 	s.lackingSince = cmp.Or(s.lackingSince, r.cfg.Now())
 	// Peers hold about as much as each other, and it may be filling all of its seats.
 	fill := time.Duration(float64(r.cfg.Store.Usage().Bytes) / slowestFill * float64(time.Second))
-	return s.lackingSince.Add(r.genesis.Timing.Release.Std() + r.genesis.Timing.Reconcile.Std() + fill)
+	return s.lackingSince.Add(r.genesis.Timing.Handover.Std() + r.genesis.Timing.Reconcile.Std() + fill)
 }
 
 // crossExamine has a witness ask s for a revision, and reports false if that counts against s.
@@ -228,10 +227,13 @@ func (a *auditor) lastTurn(id proof.Key) uint64 {
 }
 
 // inTurn returns the neighbours' seats, first those of whoever has gone unasked the longest.
+// It leaves out those that are bare, where a stand-in need not have the bytes.
 func (r *Repairer) inTurn() (seats []seat) {
 	for _, route := range r.cfg.Seats.Routes() {
 		for _, member := range r.others(route) {
-			seats = append(seats, seat{route.Charter.Prefix, member})
+			if !r.cfg.Bare(route.Charter.Prefix, member.ID) {
+				seats = append(seats, seat{route.Charter.Prefix, member})
+			}
 		}
 	}
 	r.shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })

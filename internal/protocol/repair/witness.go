@@ -77,7 +77,7 @@ func (r *Repairer) sendErrand(link rpc.Link, m *wire.Errand, used []proof.Key) (
 	others, tried := r.cfg.Acquaintances(), slices.Clone(used)
 	r.shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	for _, other := range others {
-		if m.Route.Charter.Seat(other.ID) >= 0 || slices.Contains(tried, other.ID) {
+		if other.ID == r.cfg.Self || r.Neighbour(other.ID) || slices.Contains(tried, other.ID) {
 			continue
 		}
 		// A handler cannot wait for the network, so the witness is asked again until it knows.
