@@ -36,7 +36,8 @@ const (
 )
 
 type auditor struct {
-	suspects []*suspect // in the order of their turns
+	suspects  []*suspect // in the order of their turns
+	lastRound time.Time
 
 	// Left to chance, a liar can go unasked for any length of time. So neighbours
 	// take turns, and those that have never had one come first, and sooner.
@@ -53,6 +54,7 @@ type suspect struct {
 	failure error     // the latest
 
 	lackingSince, silentSince time.Time
+	away                      time.Duration // for how long it has not had the seat, or has had it bare
 	strikes, passes           int
 	witnesses                 []proof.Key // who in a row have not been served
 }
@@ -60,8 +62,8 @@ type suspect struct {
 // Audit follows up one suspect, and audits the neighbour whose turn it is.
 func (r *Repairer) Audit(link rpc.Link) (wait time.Duration, err error) {
 	a := &r.auditor
-	a.suspects = slices.DeleteFunc(a.suspects, func(s *suspect) bool { return r.routeOf(&s.seat) == nil || r.cfg.Bare(s.prefix, s.member.ID) })
-	due := func(s *suspect) bool { return !s.due.After(r.cfg.Now()) }
+	r.stopClocks()
+	due := func(s *suspect) bool { return s.away == 0 && !s.due.After(r.cfg.Now()) }
 	if i := slices.IndexFunc(a.suspects, due); i >= 0 {
 		err = r.followUp(link, a.suspects[i])
 	}
@@ -84,6 +86,23 @@ func (r *Repairer) Audit(link rpc.Link) (wait time.Duration, err error) {
 		wait /= 4
 	}
 	return wait, err
+}
+
+// stopClocks gives a suspect back the time for which it is away from its seat. It is not
+// forgotten meanwhile, or a member that slept every night would never run out of time to fill.
+func (r *Repairer) stopClocks() {
+	a, now := &r.auditor, r.cfg.Now()
+	elapsed := max(now.Sub(a.lastRound), 1)
+	a.lastRound = now
+	a.suspects = slices.DeleteFunc(a.suspects, func(s *suspect) bool {
+		if r.routeOf(&s.seat) != nil && !r.cfg.Bare(s.prefix, s.member.ID) {
+			s.away = 0
+			return false
+		}
+		forget := s.lackingSince.IsZero() || s.away > r.genesis.Timing.Release.Std()
+		s.away, s.lackingSince, s.silentSince = s.away+elapsed, s.lackingSince.Add(elapsed), time.Time{}
+		return forget
+	})
 }
 
 // followUp asks a suspect for what it failed on, and then for something new: it may have fetched only that one.

@@ -8,6 +8,7 @@ import (
 	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
+	"lanternpost.org/lanternpost/proof"
 )
 
 func TestAuditFindsAMemberThatDoesNotServe(t *testing.T) {
@@ -142,5 +143,80 @@ func TestSilenceAloneIsNoOmission(t *testing.T) {
 	w.run(5*time.Minute, audit)
 	if list := found(findings.Omission, peers...); len(list) > 0 || !slices.Contains(w.accused, peers[0].id) {
 		t.Errorf("omissions %v, and %d accusations", list, len(w.accused))
+	}
+}
+
+// hollow makes p say that the bytes of all but some revisions are still on their way.
+func (p *peer) hollow(kept ...revision) {
+	p.lie = func(request wire.Message) wire.Message {
+		switch m := request.(type) {
+		case *wire.Survey:
+			return &wire.Surveyed{Custody: []wire.Custody{wire.Expects}}
+		case *wire.Query:
+			if top := must(p.store.Top(m.Block)).Newest; !slices.ContainsFunc(kept, func(r revision) bool { return r.ref() == top.Ref }) {
+				return &wire.Head{Revision: top.Revision, Hash: top.Hash, Copy: p.served(top.Ref, 0)}
+			}
+		case *wire.Fetch:
+			return wire.Fail(wire.ErrMissing)
+		}
+		return nil
+	}
+}
+
+func TestAMemberThatNeverFillsItsSeatIsReportedThoughItSleeps(t *testing.T) {
+	w, peers := newWorld(t)
+	revisions := w.fill("block", 20, 100, peers...)
+	liar, asleep := peers[3], false
+	liar.hollow(revisions[:10]...)
+	for _, p := range peers {
+		p.cfg.Bare = func(_ proof.Prefix, id proof.Key) bool { return asleep && id == liar.id }
+	}
+	timeToFill := (w.Genesis.Timing.Handover + w.Genesis.Timing.Reconcile).Std()
+	for day := range 12 {
+		asleep = day%2 == 1
+		w.run(timeToFill/2, audit)
+		if list := found(findings.Omission, peers...); day < 3 && len(list) > 0 {
+			t.Fatalf("reported before it had had its time: %v", list)
+		}
+	}
+	if list := found(findings.Omission, peers...); len(list) == 0 || slices.ContainsFunc(list, func(f findings.Finding) bool { return f.Peer != liar.id }) {
+		t.Errorf("omissions: %v", list)
+	}
+}
+
+func TestItTakesWitnessesToCatchAMemberThatKnowsItsAuditorsAndFalseOnesFrameNobody(t *testing.T) {
+	for _, c := range []struct {
+		twoFaced       bool
+		falseWitnesses int
+	}{{true, 0}, {true, 1}, {false, 4}} {
+		w, outsiders := newWorld(t)
+		members := w.rotate()
+		w.fill("block", 5, 100, members...)
+		for _, p := range members {
+			p.cfg.Acquaintances = func() (all []proof.Contact) {
+				for _, other := range w.peers {
+					all = append(all, other.contact())
+				}
+				return all
+			}
+		}
+		for i, p := range outsiders {
+			p.lie = func(request wire.Message) wire.Message {
+				if i < c.falseWitnesses {
+					return &wire.Testimony{Done: true, Served: c.twoFaced}
+				}
+				if c.twoFaced { // the witness runs the errand between two of the auditor's requests
+					members[0].lie = func(wire.Message) wire.Message { return wire.Fail(wire.ErrMissing) }
+				}
+				must(p.Witness(p.link()))
+				members[0].lie = nil
+				return nil
+			}
+		}
+		w.run(20*time.Minute, audit)
+		list := found(findings.Omission, w.peers...)
+		if (len(list) > 0) != c.twoFaced || slices.ContainsFunc(list, func(f findings.Finding) bool { return f.Peer != members[0].id }) {
+			t.Errorf("%+v: omissions %v", c, list)
+		}
 	}
 }
