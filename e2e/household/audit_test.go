@@ -18,7 +18,7 @@ func TestAMemberThatServesOnlyTheAddressesItKnowsIsReported(t *testing.T) {
 	if !*wanted {
 		t.Skip("give -household to run it")
 	}
-	plan := localnet.DefaultPlan(13, 1)
+	plan := localnet.DefaultPlan(28, 1) // four cohorts, so that most peers are not its neighbours
 	plan.SeatsPerPeer = 1
 	n := labtest.StartOn(t, plan, &testbed.WAN{RoundTrips: [][]time.Duration{{*roundTrip}}, Mbit: []float64{lineMbit}})
 	n.Put("atlas", make([]byte, 200<<10))
