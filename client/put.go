@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/protocol/upload"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -18,7 +19,7 @@ type PutOptions struct {
 	IfAbsent   bool           // only if the block has no revision, or is deleted
 
 	// Progress, if set, is told about how many more bytes of the data have reached
-	// the average member while a slow write runs. It must not block.
+	// the cohort while a slow write runs. It must not block.
 	Progress func(bytes int)
 }
 
@@ -82,11 +83,15 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 	}
 	call, copies := c.network.newCall(ctx), c.network.config.Genesis.CohortSize
 	defer func() { call.end(len(data), err) }()
+	cost := copies * writeOverheadBytes
+	if upload.InPieces(uint32(len(data))) {
+		copies = 1
+	}
 	var sent func(int)
 	if o.Progress != nil {
 		sent = func(bytes int) { o.Progress(bytes / copies) }
 	}
-	if err := call.await(c.network.writes, copies*(len(data)+writeOverheadBytes), sent); err != nil {
+	if err := call.await(c.network.writes, cost+copies*len(data), sent); err != nil {
 		return nil, err
 	}
 
@@ -99,15 +104,17 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 		change.Parent = o.IfRevision
 	}
 	w.Change, w.Patient = change, call.patient()
+	w.Moved = func(since time.Time) { call.progress(since, 0) }
 
-	link := call.link
+	link, finish := call.link, func() {}
+	w.Linger = func(work func()) { finish = work }
 	defer c.network.diagnose(ctx, &id)(&err)
 	saved, err := c.network.quorum.Write(link, w)
 	if err != nil {
 		return nil, err
 	}
 	if link.Waiting() > 0 {
-		c.network.linger(link, func() { drain(link) })
+		c.network.linger(link, func() { finish(); drain(link) })
 	}
 	if err := c.floors.Raise(id, saved.Revision()); err != nil {
 		return nil, fmt.Errorf("%w: revision %v is saved, but its floor is not: %w", ErrUnknown, saved.Revision(), err)

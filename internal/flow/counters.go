@@ -30,9 +30,10 @@ var (
 	EvictedStream     = cause("evicted_stream")
 	NoHandshake       = cause("no_handshake")
 	NoKeyDerivation   = cause("no_key_derivation")
-	Junk              = cause("junk")      // somebody sent what no honest node sends
-	NoCredit          = cause("no_credit") // a stream went unread, because its sender has only been wasting our time
-	OverRate          = cause("over_rate") // a steward refused a sender that asks too often
+	Junk              = cause("junk")       // somebody sent what no honest node sends
+	NoCredit          = cause("no_credit")  // a stream went unread, because its sender has only been wasting our time
+	OverRate          = cause("over_rate")  // a steward refused a sender that asks too often
+	StageFull         = cause("stage_full") // a large write was refused, because too many are under way
 	VoteHeld          = cause("vote_held")
 	RepairPaced       = cause("repair_paced")  // repair rested, to leave the processors to live requests
 	RepairWindow      = cause("repair_window") // it waited, to leave the line to others
@@ -51,6 +52,7 @@ var (
 	Throttled   = cause("throttled")     // a call was held back, because its cohort has been turning calls away
 	Unheard     = cause("unheard")       // a read went on without a member that was late
 	NoGuide     = cause("no_guide")      // more peers were asked the way, because the first had not shown it in time
+	Reuploaded  = cause("reuploaded")    // a writer sent a piece again, because the members had not passed it on
 	TermNotOpen = cause("term_not_open") // a write waited for its cohort's term to open
 )
 

@@ -46,6 +46,13 @@ func (p *Peer) handle(from proof.Key, request wire.Message) (reply wire.Message)
 		reply = p.hot.Fetch(r, member)
 	case *wire.FetchPiece:
 		reply = p.hot.FetchPiece(r)
+	case *wire.Draft:
+		reply = member(r)
+		if f, failed := reply.(*wire.Failure); failed && f.Reason == wire.ErrBusy {
+			p.node.Counters().Count(flow.StageFull)
+		}
+	case *wire.Gather:
+		reply = p.protocol.Gather(rpc.NewLink(p.running, p.caller), from, r)
 	case *wire.Recruit:
 		reply = p.hot.Recruit(from, r)
 	case *wire.Reserve:

@@ -155,7 +155,7 @@ func (p *Peer) assemble(invitation *record.Token) {
 	p.protocol = dispatch.New(dispatch.Config{
 		Identity: p.identity, VotingKey: c.VotingKey, Invitation: invitation, CapacityBytes: c.MaxDiskBytes, Addrs: p.node.Addrs,
 		Verifier: p.verifier, Store: p.store, Directory: p.directory, Findings: p.findings.Book, Caller: p.caller, Log: c.Log,
-		Uptime: uptime.Now, Now: time.Now, Date: c.Now, Pacer: p.pacer, HoldVote: p.holdVote,
+		Uptime: uptime.Now, Now: time.Now, Date: c.Now, Pacer: p.pacer, HoldVote: p.holdVote, Uplink: p.node.Uplink,
 		AsStranger: p.asStranger,
 		SaveRoutes: func(routes []wire.Route, saved *directory.Saved) error {
 			return routefile.Save(home.DirectoryPath(c.Dir), p.verifier, &savedRoutes{routes, *saved})
@@ -202,10 +202,10 @@ func (p *Peer) Store() *store.Store { return p.store }
 // the ledger will not admit the peer.
 func (p *Peer) Run(ctx context.Context) error {
 	p.config.Log.Info("peer started", "id", p.ID(), "addrs", p.node.Addrs(), "revisions", p.store.Usage().Revisions)
-	p.node.Serve(p.config.WrapHandler(rpc.HandlerFunc(p.handle)))
-
 	running, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	p.running = running
+	p.node.Serve(p.config.WrapHandler(rpc.HandlerFunc(p.handle)))
+
 	var tasks sync.WaitGroup
 	tasks.Go(func() { p.maintain(running) })
 	tasks.Go(func() {
@@ -256,6 +256,7 @@ func (p *Peer) maintain(ctx context.Context) {
 			return
 		}
 		p.hot.Sweep()
+		p.protocol.Stage.Sweep()
 		p.keepWitness()
 		err := p.store.Maintain(p.config.Now())
 		if err != nil && !failing {

@@ -6,6 +6,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -53,7 +54,7 @@ func expectedReply(j *job) (_ flow.Priority, bytes int) {
 		return flow.Small, proofBytes
 	case *wire.FetchPiece:
 		return flow.Bulk, wire.PieceBytes
-	case *wire.FetchBlocks, *wire.CopyPiece:
+	case *wire.FetchBlocks, *wire.CopyPiece, *wire.FetchStaged:
 		return flow.Background, wire.PieceBytes
 	}
 	if j.err == nil && j.class == wire.Repair {
@@ -63,9 +64,9 @@ func expectedReply(j *job) (_ flow.Priority, bytes int) {
 }
 
 // submit passes a job on to the scheduler, now or when there is room for its reply.
-// Only a declared limit holds a stream's replies, since TCP finds the line's speed by itself.
+// Only a declared limit holds a stream's replies to readers, since TCP finds the line's speed by itself.
 func (u *uplink) submit(j *job) {
-	if j.priority, j.expected = expectedReply(j); j.expected == 0 || j.onHold == nil && !u.shaper.Declared() {
+	if j.priority, j.expected = expectedReply(j); j.expected == 0 || j.onHold == nil && j.priority != flow.Background && !u.shaper.Declared() {
 		j.expected = 0
 		u.node.scheduler.submit(j)
 		return
@@ -80,7 +81,7 @@ func (u *uplink) submit(j *job) {
 		return
 	}
 	loser, refused := flow.Item[*job]{Work: j, Class: int(j.priority), Account: j.account, Cost: j.expected, Rank: 255}, true
-	if u.bytes += j.expected; wait <= uplinkClasses[j.priority].Target {
+	if u.bytes += j.expected; wait <= uplinkClasses[j.priority].Target && !u.tooFullFor(j, now) {
 		loser, refused = u.queue.Push(now, loser)
 		u.wake(now)
 	}
@@ -97,6 +98,13 @@ func (u *uplink) submit(j *job) {
 			j.onHold()
 		}
 	}
+}
+
+// tooFullFor reports whether j wants a piece of a write, and would wait for longer than the two or three
+// round trips in which the writer, once told, can have it sent from elsewhere. The caller holds u.mu.
+func (u *uplink) tooFullFor(j *job, now time.Time) bool {
+	const elsewhere = 400 * time.Millisecond
+	return rpc.Is[*wire.FetchStaged](j.request) && float64(u.bytes-j.expected) > u.shaper.Speed(now)*elsewhere.Seconds()
 }
 
 func (u *uplink) refuse(j *job) {

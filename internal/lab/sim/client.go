@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/protocol/upload"
 	"lanternpost.org/lanternpost/internal/storage/floors"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -130,6 +131,9 @@ func (w *world) newChange() (proof.Change, []byte) {
 	return proof.Change{ID: proof.WriteID(data), Size: uint32(len(data)), Content: proof.ContentRoot(data)}, data
 }
 
+// largeShare of the writes are just long enough to be uploaded in one piece, or in two. Each costs as much to simulate as many others.
+const largeShare = 0.05
+
 func (c *client) write(t *task, name string, conditional bool) (saved bool) {
 	block := c.block(name)
 	if conditional && c.chance(0.7) {
@@ -140,6 +144,10 @@ func (c *client) write(t *task, name string, conditional bool) (saved bool) {
 		q.Writer, q.Grant = grantee(), proof.NewGrant(c.genesis.Network, c.keys.Owner, grantee().Key())
 	}
 	q.Change, q.Bytes = c.newChange()
+	if c.chance(largeShare) {
+		q.Bytes = append(q.Bytes, make([]byte, pick(c.world, 8<<10, 8<<10, wire.PieceBytes))...)
+		q.Change.Size, q.Change.Content = uint32(len(q.Bytes)), proof.ContentRoot(q.Bytes)
+	}
 	q.Change.Conditional, q.Change.Parent = conditional, c.floor(block)
 	if c.pruning && !c.isGrantee() && c.chance(0.3) {
 		q.Change.KeepFrom = c.floor(block)
@@ -150,6 +158,9 @@ func (c *client) write(t *task, name string, conditional bool) (saved bool) {
 	switch {
 	case err == nil:
 		c.note("saved write", about...)
+		if upload.InPieces(q.Change.Size) {
+			c.note("saved in pieces", c, name)
+		}
 		c.judgeSaved(q, v, c.truth.saved[:before])
 		c.raise(block, v.Revision())
 	case errors.Is(err, quorum.ErrUnknown):

@@ -56,6 +56,17 @@ func (l *liar) handle(from proof.Key, request wire.Message) wire.Message {
 		return new(wire.Located)
 	case *wire.MayWrite:
 		return &wire.Permit{Standing: l.flatter(from, r.Bid.Block())}
+	case *wire.Draft:
+		staged := l.staged()
+		staged.Standing = l.flatter(from, r.Bid.Block())
+		return staged
+	case *wire.Supply:
+		return &wire.Staged{Pieces: l.staged().Pieces | 1<<r.Index}
+	case *wire.FetchStaged:
+		if p, ok := l.Handle(from, r).(*wire.Piece); ok {
+			return &wire.Piece{Proposal: p.Proposal, Hashes: p.Hashes, Bytes: make([]byte, len(p.Bytes))}
+		}
+		return pick(l.world, &wire.Failure{Reason: wire.ErrMissing}, &wire.Failure{Reason: wire.ErrBusy})
 	case *wire.Reserve:
 		return l.promise(r.Reservation.Block())
 	case *wire.Propose:
@@ -80,6 +91,11 @@ func (l *liar) handle(from proof.Key, request wire.Message) wire.Message {
 		return pick[wire.Message](l.world, &wire.Failure{Reason: wire.ErrMissing}, &wire.Bytes{Bytes: []byte("forged")})
 	}
 	return l.blank.Handle(from, request)
+}
+
+// staged claims all of a draft's pieces, or none.
+func (l *liar) staged() *wire.Staged {
+	return &wire.Staged{Pieces: pick(l.world, 0, wire.FirstPieces(wire.MaxPieces))}
 }
 
 // flatter vouches for whichever term the sender believes in.

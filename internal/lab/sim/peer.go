@@ -166,11 +166,28 @@ func (p *peer) stop(clean bool) {
 }
 
 func (p *peer) serve(from proof.Key, request wire.Message, respond func(wire.Message)) {
-	if p.up && p.overloading && !p.calm {
+	if gather, ok := request.(*wire.Gather); ok && p.up {
+		p.gather(from, gather, respond)
+	} else if p.up && p.overloading && !p.calm {
 		p.processor.submit(call{from, request, respond})
 	} else {
 		respond(p.handle(from, request))
 	}
+}
+
+// gather runs as a task, since it waits for other peers.
+func (p *peer) gather(from proof.Key, r *wire.Gather, respond func(wire.Message)) {
+	if p.liar != nil && p.chance(p.liar.nerve) {
+		respond(p.liar.staged())
+		return
+	}
+	core := p.Peer
+	p.spawn(0, func(t *task) {
+		reply := core.Gather(t, from, r)
+		if t.Err() == nil {
+			respond(reply)
+		}
+	})
 }
 
 func (p *peer) handle(from proof.Key, request wire.Message) (reply wire.Message) {

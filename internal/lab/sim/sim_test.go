@@ -34,7 +34,7 @@ func TestPromisesHoldUnderEverySeed(t *testing.T) {
 		return
 	}
 	for _, event := range []string{
-		"saved write", "conflict", "unknown write", "fresh read", "unconfirmed read", "equivocation", "smuggled proof", "abandoned proof",
+		"saved write", "saved in pieces", "conflict", "unknown write", "fresh read", "unconfirmed read", "equivocation", "smuggled proof", "abandoned proof",
 		"restart", "power cut", "old disk", "wipe", "slander", "ledger deaf", "split", "merge", "stamp", "incomplete", "healed", "written off", "total loss", "read with a gap",
 		"steward crash", "stewards' power cut", "steward cut off", "lying steward", "revocation", "shed", "uplink overflow",
 		"interrupted fetch", "release amid faults", "dropped proposal", "pruned", "forged order",

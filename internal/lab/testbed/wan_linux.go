@@ -76,6 +76,12 @@ func (d *delayLine) plugIn(s *site, addr netip.Addr, mbit float64, queue time.Du
 	return err
 }
 
+// AddHousehold adds an empty machine to the WAN, in its first region, with a line of some speed each way.
+func (b *Bed) AddHousehold(addr netip.Addr, mbit float64) (*wantest.Host, error) {
+	b.wan.sites.Store(addr, new(site))
+	return b.wan.AddHost(addr.String(), linkOf(mbit, mbit))
+}
+
 func (d *delayLine) startEcho() error {
 	host, err := d.AddHost(echoAddress.Addr().String(), linkOf(fastMbit, fastMbit))
 	if err != nil {

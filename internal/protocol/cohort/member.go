@@ -43,12 +43,22 @@ type Config struct {
 	Pull func(link rpc.Link, prefix proof.Prefix) Pull
 	// MayWrite says why a bid's writer may not make a change, or if that is nil, any.
 	MayWrite func(bid *proof.Bid, change *proof.Change) error
+	// Stage, if set, has the bytes of large writes, which come before their proposals.
+	Stage Stage
 	// Uptime times leases. It must go on counting while the machine sleeps.
 	Uptime func() time.Duration
 	// Superseded, if set, is called when a neighbour brings news of a charter.
 	Superseded func()
 	// HoldVote, if set, may delay the vote on a proposal that has been recorded. Lower proposals can still get one meanwhile.
 	HoldVote func(*wire.Propose)
+}
+
+// A Stage keeps bytes that have yet to be voted on.
+type Stage interface {
+	// Bytes returns the content that a proposal names, already checked against it, or nil.
+	Bytes(*proof.Proposal) []byte
+	// Proven is told of a stored proof. If its bytes are not held, the stage stores them as soon as it can.
+	Proven(p *proof.Proof, held bool)
 }
 
 // A Member is one process's part in all of its cohorts. It is safe for concurrent use.

@@ -56,7 +56,7 @@ func (m *Member) permit(r *wire.MayWrite) (wire.Message, error) {
 	return &wire.Permit{Standing: standing}, m.MayWrite(&r.Bid, r.Change)
 }
 
-// admit checks a proposal and its bytes, and records them.
+// admit checks a proposal and its bytes, and records them. If the bytes came ahead of it, it puts them in r.
 func (m *Member) admit(r *wire.Propose, ref proof.Ref) (wire.Message, error) {
 	p, arriving := &r.Proposal, &m.shard(ref.Block).arriving
 	arriving.RLock()
@@ -64,11 +64,19 @@ func (m *Member) admit(r *wire.Propose, ref proof.Ref) (wire.Message, error) {
 	if err := m.MayWrite(&p.Bid, &p.Change); err != nil {
 		return nil, err
 	}
+	staged := len(r.Bytes) == 0 && p.Size > 0 && m.Stage != nil
+	if staged {
+		if r.Bytes = m.Stage.Bytes(p); r.Bytes == nil {
+			return nil, wire.ErrMissing
+		}
+	}
 	if err := m.Verifier.CheckProposal(p); err != nil {
 		return nil, err
 	}
-	if err := p.CheckContent(r.Bytes); err != nil {
-		return nil, err
+	if !staged {
+		if err := p.CheckContent(r.Bytes); err != nil {
+			return nil, err
+		}
 	}
 	return m.record(r, ref)
 }
@@ -178,6 +186,9 @@ func (m *Member) acknowledge(r *wire.Publish) wire.Message {
 	e, err := m.Accept(&r.Proof, r.Bytes)
 	if err == nil && !standing.Open {
 		m.noteWorking(e.Ref)
+	}
+	if err == nil && m.Stage != nil {
+		m.Stage.Proven(&r.Proof, e.Held)
 	}
 	if err == nil && !e.Held {
 		m.awaitArrivals(block) // the two may have been started in the wrong order

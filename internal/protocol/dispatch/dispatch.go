@@ -20,6 +20,7 @@ import (
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/protocol/quota"
 	"lanternpost.org/lanternpost/internal/protocol/repair"
+	"lanternpost.org/lanternpost/internal/protocol/upload"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
@@ -53,6 +54,7 @@ type Config struct {
 	Rand       *rand.ChaCha8       // see [repair.Config]
 	HoldVote   func(*wire.Propose) // see [cohort.Config]
 	Watcher    Watcher
+	Uplink     func() (float64, int)          // see [upload.StageConfig]
 	AsStranger func(rpc.Link, func(rpc.Link)) // see [repair.Config]
 }
 
@@ -70,6 +72,7 @@ const maxRoutes = 256
 // A Peer is safe for concurrent use.
 type Peer struct {
 	Member   *cohort.Member
+	Stage    *upload.Stage
 	Repairer *repair.Repairer
 	Agent    *membership.Agent
 	Jobs     []repair.Job // that Run starts
@@ -79,7 +82,7 @@ type Peer struct {
 	weights quota.Tracker
 }
 
-// New makes the three parts, each of which calls on the others.
+// New makes the parts, each of which calls on the others.
 func New(c Config) *Peer {
 	p, id := &Peer{config: c}, c.Identity.Key()
 	p.Member = cohort.NewMember(cohort.Config{
@@ -89,6 +92,10 @@ func New(c Config) *Peer {
 		Pull:       func(link rpc.Link, prefix proof.Prefix) cohort.Pull { return p.Repairer.Pull(link, prefix) },
 		Superseded: func() { p.Agent.Nudge() },
 	})
+	p.Stage = upload.NewStage(upload.StageConfig{
+		Self: id, Network: c.Verifier.Genesis().Network, Now: c.Now, Route: p.Member.Route, Complete: p.complete, Uplink: c.Uplink,
+	})
+	p.Member.Stage = p.Stage
 	p.Agent = membership.New(membership.Config{
 		Identity: c.Identity, Invitation: c.Invitation, Capacity: c.CapacityBytes, Addrs: c.Addrs,
 		Member: p.Member, Directory: c.Directory, Caller: c.Caller, Log: c.Log, SaveRoutes: c.SaveRoutes, Moved: p.moved,
@@ -100,7 +107,7 @@ func New(c Config) *Peer {
 	p.Repairer = repair.New(repair.Config{
 		Self: id, Store: c.Store, Verifier: c.Verifier, Seats: p.Member, Findings: c.Findings,
 		Pacer: c.Pacer, Now: c.Now, Date: c.Date, Rand: c.Rand, Log: c.Log,
-		Bare:       p.Agent.Bare,
+		Bare: p.Agent.Bare, Arriving: p.Stage.Arriving,
 		AsStranger: c.AsStranger, Acquaintances: p.Agent.Known,
 		Locate: p.locate, Stamp: p.stamp, Accuse: p.Agent.Accuse, ReportFork: p.Agent.ReportFork, File: p.Agent.FileFindings,
 	})
@@ -139,6 +146,12 @@ func (p *Peer) Handle(from proof.Key, request wire.Message) wire.Message {
 			return wire.Fail(err)
 		}
 		return new(wire.Done)
+	case *wire.Draft:
+		return p.draft(from, r)
+	case *wire.Supply:
+		return orFailure(p.Stage.Supply(r))
+	case *wire.FetchStaged:
+		return orFailure(p.Stage.Piece(r))
 	case *wire.Weigh:
 		if !p.isSteward(from) {
 			return wire.Fail(wire.ErrForbidden)

@@ -32,6 +32,9 @@ const maxYields = 2
 // conditional makes one attempt at a conditional write. As in Paxos, it reserves
 // a revision, and must finish what it finds begun before it may speak of a conflict.
 func (w *write) conditional() (proof.Verified, error) {
+	if err := w.awaitOpen(); err != nil {
+		return proof.Verified{}, err
+	}
 	reservation := &proof.Reservation{Bid: w.bid(), Nonce: w.Change.ID}
 	reservation.Sign(w.Writer)
 	top, err := w.reserve(reservation)
@@ -79,7 +82,7 @@ func (w *write) mayFinish(p *proof.Proposal) error {
 		return nil // reserve has heard of it from more members than can be lying
 	}
 	route := w.route
-	err := w.canvass(func() wire.Message { return &wire.MayWrite{Bid: p.Bid} })
+	err := w.canvass(func(int) wire.Message { return &wire.MayWrite{Bid: p.Bid} })
 	if forbidden(err) {
 		w.revoked = append(w.revoked, p.Writer())
 	} else if err != nil || w.route == route {
@@ -113,6 +116,9 @@ func (w *write) finish(top item, under *proof.Reservation) (v proof.Verified, er
 		if w.Grant != nil {
 			change.KeepFrom = proof.Revision{} // not ours to order
 		}
+		if err := w.deliver(&change, top.bytes); err != nil {
+			return v, err
+		}
 		if v, err = w.vote(under.Bid, change, top.bytes, under); err != nil {
 			return v, err
 		}
@@ -136,7 +142,7 @@ func (w *write) finish(top item, under *proof.Reservation) (v proof.Verified, er
 func (w *write) reserve(r *proof.Reservation) (top item, err error) {
 	request := &wire.Reserve{Reservation: *r}
 	var shown, doubtful []item
-	err = w.round(0, func(int) wire.Message { return request }, func(_ int, reply wire.Message) int {
+	err = w.round(func(int) wire.Message { return request }, func(_ int, reply wire.Message) int {
 		if promise, ok := reply.(*wire.Promise); ok {
 			switch it, err := w.weigh(promise); {
 			case err != nil || !r.Revision.After(it.revision()):

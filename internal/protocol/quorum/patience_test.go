@@ -76,6 +76,8 @@ func TestALargeWriteThatIsOutbidDoesNotWaitForASilentMember(t *testing.T) {
 			return nil, rpctest.Never
 		}
 		switch r := request.(type) {
+		case *wire.Draft:
+			return &wire.Staged{Pieces: wire.FirstPieces(wire.MaxPieces), Standing: wire.Standing{Term: cohort.Charter.Term, Open: true}}, hop
 		case *wire.Propose:
 			if seat == 0 && !r.Proposal.Revision.After(rival.Proposal.Revision) {
 				return &wire.Outbid{Proposal: &rival.Proposal}, hop
@@ -87,7 +89,7 @@ func TestALargeWriteThatIsOutbidDoesNotWaitForASilentMember(t *testing.T) {
 		return serving(cohort, rival, request), hop
 	})
 	change := proof.Change{Size: proof.MaxBlockBytes}
-	_, err := client.Write(link, quorum.Write{Collection: rival.Proposal.Collection, Name: "atlas", Writer: net.Owner, Change: change})
+	_, err := client.Write(link, quorum.Write{Collection: rival.Proposal.Collection, Name: "atlas", Writer: net.Owner, Change: change, Bytes: make([]byte, change.Size)})
 	if took := link.Now().Sub(net.Now.Std()); err != nil || took > 4*hop+max(2*hop, 30*time.Millisecond) {
 		t.Errorf("after %v of simulated time: %v", took, err)
 	}

@@ -30,7 +30,7 @@ func (w *write) askPermit() error {
 	}
 	bid := proof.Bid{Collection: w.Collection, Name: w.Name, Grant: w.Grant}
 	change := w.Change
-	err := w.canvass(func() wire.Message { return &wire.MayWrite{Bid: bid, Change: &change} })
+	err := w.canvass(func(int) wire.Message { return &wire.MayWrite{Bid: bid, Change: &change} })
 	if err == nil {
 		w.allowed.Put(w.author(), struct{}{})
 	}
@@ -42,17 +42,19 @@ func (w *write) awaitOpen() error {
 	if w.wasOpenLately() {
 		return nil
 	}
-	return w.canvass(func() wire.Message { return &wire.Query{Block: w.block} })
+	return w.canvass(func(int) wire.Message { return &wire.Query{Block: w.block} })
 }
 
 // canvass puts a question to the cohort until t members answer it in an open term.
-func (w *write) canvass(question func() wire.Message) error {
+func (w *write) canvass(question func(seat int) wire.Message) error {
 	for n := 0; ; n++ {
-		open, route, request := 0, w.route, question()
-		err := w.round(0, func(int) wire.Message { return request }, func(seat int, reply wire.Message) int {
+		open, route := 0, w.route
+		err := w.round(question, func(seat int, reply wire.Message) int {
 			var standing wire.Standing
 			switch reply := reply.(type) {
 			case *wire.Head:
+				standing = reply.Standing
+			case *wire.Staged:
 				standing = reply.Standing
 			case *wire.Permit:
 				standing = reply.Standing

@@ -12,16 +12,13 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// round sends every member a request that moves size bytes, and passes each
+// round sends every member a request, and passes each
 // reply to count, which returns how many have been favourable so far. It
 // succeeds as soon as that is t, and fails as soon as it cannot be.
-func (w *write) round(size uint32, request func(seat int) wire.Message, count func(seat int, reply wire.Message) int) error {
+func (w *write) round(request func(seat int) wire.Message, count func(seat int, reply wire.Message) int) error {
 	route, t, start := w.route, w.genesis.Threshold, w.link.Now()
 	awaited := make([]wire.Message, len(route.Addrs))
-	timeout := callTimeout + min(w.upload, uploadTimeout) // the slowest members' bytes may still fill our line
-	if size > wire.PieceBytes {
-		timeout = uploadTimeout
-	}
+	timeout := callTimeout + min(w.delivery, uploadTimeout) // the slowest members' bytes may still fill our line
 	ask := func(seat int) {
 		awaited[seat] = request(seat)
 		w.link.Ask(route.Contact(seat), awaited[seat], timeout)
@@ -31,8 +28,16 @@ func (w *write) round(size uint32, request func(seat int) wire.Message, count fu
 	}
 
 	var refusals refusals
+	var lacked []int                                                             // the seats that have said that they lack the bytes; each is asked once more
+	var parked []int                                                             // those of them that are still gathering the bytes
 	favourable, waiting, until := 0, len(awaited), start.Add(flow.LongestExcuse) // requests time out by themselves
 	for favourable < t && (favourable+waiting >= t || refusals.unclear(w, waiting)) && w.route == route {
+		parked = slices.DeleteFunc(parked, func(seat int) bool {
+			if !w.isGathering(seat) {
+				ask(seat)
+			}
+			return !w.isGathering(seat)
+		})
 		a, ok := w.nextOrNews(until, awaited)
 		if !ok {
 			if favourable+waiting >= t && len(refusals.outbid) == 0 {
@@ -44,9 +49,8 @@ func (w *write) round(size uint32, request func(seat int) wire.Message, count fu
 		if w.followed(a) || seat < 0 || a.Request != awaited[seat] {
 			continue
 		}
-		if errors.Is(a.Err, wire.ErrMissing) && !w.lacks(seat) {
-			w.lacking = append(w.lacking, a.From.ID)
-			ask(seat)
+		if errors.Is(a.Err, wire.ErrMissing) && !slices.Contains(lacked, seat) {
+			w.lacking, lacked, parked = append(w.lacking, a.From.ID), append(lacked, seat), append(parked, seat)
 			continue
 		}
 		awaited[seat], waiting = nil, waiting-1
@@ -60,13 +64,10 @@ func (w *write) round(size uint32, request func(seat int) wire.Message, count fu
 		// With t heard from and no decision, an attempt that waits for the silent
 		// would be slower than a new one.
 		w.trip = w.link.Now().Sub(start)
-		if size > wire.PieceBytes && a.Err == nil {
-			w.upload = max(w.upload, w.trip)
-		}
 		if favourable+refusals.spoken >= t || favourable+waiting < t {
 			until = w.link.Now().Add(max(2*w.trip, w.leastPatience()))
 			if len(refusals.outbid) == 0 {
-				until = until.Add(w.upload) // a new attempt would need the same members, and send them the same bytes
+				until = until.Add(w.delivery) // a new attempt would need the same members, who may still be gathering
 			}
 		}
 	}
@@ -93,12 +94,17 @@ func (w *write) nextOrNews(until time.Time, awaited []wire.Message) (rpc.Answer,
 		if a, ok := w.link.Next(look); ok || w.link.Err() != nil {
 			return a, ok
 		}
-		for range awaited {
-			w.informant = (w.informant + 1) % len(awaited)
-			if awaited[w.informant] == nil {
-				w.follow(w.route.Contact(w.informant), w.route.Charter.Term+1)
-				break
-			}
+		w.askForNews(awaited)
+	}
+}
+
+// askForNews asks the next member in turn for a newer charter, passing over those that are awaited.
+func (w *write) askForNews(awaited []wire.Message) {
+	for range w.route.Addrs {
+		w.informant = (w.informant + 1) % len(w.route.Addrs)
+		if awaited == nil || awaited[w.informant] == nil {
+			w.follow(w.route.Contact(w.informant), w.route.Charter.Term+1)
+			return
 		}
 	}
 }

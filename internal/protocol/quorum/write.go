@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/protocol/upload"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -23,6 +24,12 @@ type Write struct {
 	// a tombstone counts as no revision.
 	Change proof.Change
 	Bytes  []byte
+
+	// Moved, if set, is told that members have been passing the bytes on since some time, which the transport cannot see.
+	Moved func(since time.Time)
+
+	// Linger, if set, may be given work to do on the link once the write has been saved. It helps the slower members.
+	Linger func(work func())
 
 	Patient bool // it would rather wait for an overloaded cohort than be refused at once
 }
@@ -44,7 +51,8 @@ func (c *Client) Write(link rpc.Link, q Write) (proof.Verified, error) {
 		attempt, w.above = w.unconditional, q.Change.Parent
 	}
 	var saved proof.Verified
-	if err = w.giveWay(); err == nil {
+	// The draft of a large write serves as its request for a permit, but a condition is tried before any bytes are sent.
+	if err = w.giveWay(); err == nil && (q.Change.Conditional || !upload.InPieces(q.Change.Size)) {
 		err = w.askPermit()
 	}
 	if err == nil {
@@ -52,6 +60,9 @@ func (c *Client) Write(link rpc.Link, q Write) (proof.Verified, error) {
 	}
 	if link.Err() == nil {
 		w.route.termWait.makeWay()
+	}
+	if err == nil && w.upload != nil && q.Linger != nil {
+		q.Linger(w.upload.Finish)
 	}
 	if forbidden(err) {
 		c.allowed.Delete(w.author())
@@ -76,11 +87,14 @@ type write struct {
 	lacking   []proof.Key    // members who refused the last proposal, and so have not kept its bytes
 	proven    bool           // it has a proof, which it is publishing
 	trip      time.Duration  // of the last round
-	upload    time.Duration  // the longest that a member has taken to receive a large block and answer
 	yielded   int            // how often it has stood back for another's pending proposal
 	revoked   []proof.Key    // writers of such proposals whom the members no longer allow
 	standoffs int            // how often their proposals have left too few other promises
 	informant int            // the seat that was last asked for news
+
+	upload      *upload.Upload // of a large block; it is also the link
+	deliveredTo *Route         // whose members last said that they had its bytes
+	delivery    time.Duration  // how long that took
 }
 
 // Rounds fail in these ways when another attempt may succeed.
@@ -93,10 +107,10 @@ var (
 // persist makes attempts until one settles the matter, or the link ends.
 func (w *write) persist(attempt func() (proof.Verified, error)) (proof.Verified, error) {
 	for n := 0; ; n++ {
-		if err := w.awaitOpen(); err != nil {
-			return proof.Verified{}, err
-		}
 		saved, err := attempt()
+		if errors.Is(err, errNotOpen) {
+			w.deliveredTo = nil // members may have lost the bytes, or lied about having them
+		}
 		var stop error
 		switch salt := w.Change.ID[n%len(w.Change.ID)]; {
 		case errors.Is(err, errOutbid) && n == 0:
@@ -129,6 +143,12 @@ func (w *write) stands(seat int, s wire.Standing) bool {
 }
 
 func (w *write) unconditional() (proof.Verified, error) {
+	if err := w.deliver(&w.Change, w.Bytes); err != nil {
+		return proof.Verified{}, err
+	}
+	if err := w.awaitOpen(); err != nil {
+		return proof.Verified{}, err
+	}
 	v, err := w.vote(w.bid(), w.Change, w.Bytes, nil)
 	if err != nil {
 		return v, err
@@ -167,7 +187,10 @@ func (w *write) vote(bid proof.Bid, change proof.Change, bytes []byte, under *pr
 		w.relocate()
 		return proof.Verified{}, errNotOpen
 	}
-	request := &wire.Propose{Proposal: proof.Proposal{Bid: bid, Change: change}, Bytes: bytes}
+	request := &wire.Propose{Proposal: proof.Proposal{Bid: bid, Change: change}}
+	if !w.uploads(&change) {
+		request.Bytes = bytes
+	}
 	request.Proposal.Sign(w.Writer)
 	hash := request.Proposal.Hash()
 	if under != nil {
@@ -180,7 +203,7 @@ func (w *write) vote(bid proof.Bid, change proof.Change, bytes []byte, under *pr
 
 	ballot := ballot{call: &w.call, proof: &proof.Proof{Proposal: request.Proposal, Charter: w.route.Charter}}
 	w.lacking = nil
-	err := w.round(change.Size, func(int) wire.Message { return request }, func(seat int, reply wire.Message) int {
+	err := w.round(func(int) wire.Message { return request }, func(seat int, reply wire.Message) int {
 		if vote, ok := reply.(*wire.Vote); ok {
 			return ballot.add(seat, vote.Signature)
 		}
@@ -228,10 +251,16 @@ func (w *write) publish(v proof.Verified, bytes []byte) (proof.Verified, error) 
 	w.proven = true
 	bare := &wire.Publish{Copy: wire.Copy{Proof: *v.Proof()}}
 	full := &wire.Publish{Copy: wire.Copy{Proof: *v.Proof(), Bytes: bytes}}
+	attempts := 0
 	saved, err := w.persist(func() (proof.Verified, error) {
-		acks := 0
-		return v, w.round(uint32(len(bytes)), func(seat int) wire.Message {
-			if w.lacks(seat) {
+		if err := w.awaitOpen(); err != nil {
+			return v, err
+		}
+		// A member that has missed an upload gets a whole copy only once the write has failed without it.
+		attempts++
+		acks, whole := 0, attempts > 1 || !w.uploads(&v.Proof().Proposal.Change)
+		return v, w.round(func(seat int) wire.Message {
+			if whole && w.lacks(seat) && !w.isGathering(seat) {
 				return full
 			}
 			return bare

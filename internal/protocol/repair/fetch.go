@@ -124,6 +124,9 @@ func (r *Repairer) nextPage(s *sweep) (page []store.Entry, last bool, err error)
 			return page, false, nil
 		}
 		s.after = e.Ref
+		if r.cfg.Arriving != nil && r.cfg.Arriving(e.Ref) {
+			continue
+		}
 		if !s.older {
 			if top, err := r.cfg.Store.Top(e.Block); err != nil {
 				return nil, false, err

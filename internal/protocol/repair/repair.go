@@ -83,6 +83,9 @@ type Config struct {
 	Date     func() time.Time // for judging and reporting; by default, Now
 	Rand     *rand.ChaCha8    // for the Repairer alone; audits and receipts rely on its secrecy
 	Log      *slog.Logger
+
+	// Arriving, if set, reports whether a revision's bytes are still on their way from its write.
+	Arriving func(proof.Ref) bool
 }
 
 func (c *Config) fillDefaults() {

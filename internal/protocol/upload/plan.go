@@ -1,0 +1,126 @@
+package upload
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/wire"
+)
+
+// This file decides where each member gets each piece: from a fellow that has it, and from the writer only as a last resort.
+
+// plan sends the orders and the pieces that are called for now.
+func (u *Upload) plan() {
+	members := slices.DeleteFunc(slices.Clone(u.members), func(m *member) bool { return m.state != taking })
+	if len(members) == 0 {
+		return
+	}
+	// Among equals the earlier is chosen, so each block starts from another seat.
+	first := int(u.ref.Hash[0]) % len(members)
+	members = slices.Concat(members[first:], members[:first])
+	p := planner{Upload: u, members: members, load: make(map[*member]int), orders: make(map[*member]*wire.Gather)}
+	p.usualPace = slices.SortedFunc(slices.Values(members), func(a, b *member) int { return cmp.Compare(a.pace, b.pace) })[len(members)/2].pace
+	for index := range u.pieces {
+		p.place(index)
+	}
+	for _, m := range members {
+		if order := p.orders[m]; order != nil {
+			u.send(m, order, gatherTimeout)
+		}
+	}
+}
+
+type planner struct {
+	*Upload
+	members   []*member
+	usualPace time.Duration   // the median
+	load      map[*member]int // the pieces that this plan has each member send
+	orders    map[*member]*wire.Gather
+}
+
+// place sees that one piece is on its way to every member that lacks it, or soon can be.
+func (p *planner) place(index int) {
+	holders := p.those(func(m *member) bool { return m.has.Has(index) })
+	var stranded []*member // those who cannot get it from a fellow
+	for _, m := range p.those(func(m *member) bool { return !(m.has | m.gathering).Has(index) && !m.awaits(index) }) {
+		var source *member
+		if untried := slices.DeleteFunc(slices.Clone(holders), func(o *member) bool { return m.failed[o].Has(index) }); len(untried) > 0 {
+			source = p.best(untried)
+		}
+		switch letDown := len(m.failed) > 0 && len(holders) > 0; {
+		case letDown && (source == nil || source.letDown > 0) && !m.supplying.Has(index) && p.canAfford():
+			p.supply(m, index)
+		case source != nil:
+			p.order(m, source, index)
+		case !m.supplying.Has(index):
+			stranded = append(stranded, m)
+		}
+	}
+	// One copy serves all the stranded, who can pass it on. They may be lying, so it is sent only if the write needs one of them.
+	needed := len(p.members)-len(stranded) < p.genesis.Threshold
+	if needed && len(stranded) > 0 && len(p.those(func(m *member) bool { return m.awaits(index) })) == 0 {
+		m := p.best(stranded)
+		p.supply(m, index)
+		p.load[m] += len(stranded) - 1
+	}
+}
+
+// awaits reports whether a piece from the writer can be expected to reach m soon.
+func (m *member) awaits(index int) bool { return m.awaited() && m.supplying.Has(index) }
+
+// canAfford reports whether the writer should make up for the members' uplinks with its own.
+// That is so once it has waited for them as long as it has been sending, so the first copy shows what each further one costs.
+// A writer on a slow line therefore waits for the members, and one on a fast line does not wait for long.
+func (p *planner) canAfford() bool {
+	return p.copyTime > 0 && p.Now().Sub(p.startedAt) >= 2*p.copyTime*time.Duration(p.sent)/time.Duration(len(p.pieces))
+}
+
+func (p *planner) those(which func(*member) bool) []*member {
+	return slices.DeleteFunc(slices.Clone(p.members), func(m *member) bool { return !which(m) })
+}
+
+// best returns the member that should be the soonest to pass on one more piece. It takes
+// none for faster than the median, so a liar cannot draw more than its share by boasting.
+func (p *planner) best(among []*member) *member {
+	soonest := func(m *member) time.Duration {
+		return m.queue + time.Duration(p.load[m]+len(p.members)-1)*max(m.pace, p.usualPace, time.Millisecond)
+	}
+	return slices.MinFunc(among, func(a, b *member) int {
+		return cmp.Or(cmp.Compare(p.doubts(a), p.doubts(b)), cmp.Compare(soonest(a), soonest(b)))
+	})
+}
+
+// doubts counts the reasons not to rely on a member.
+func (p *planner) doubts(m *member) int {
+	doubts := m.letDown
+	if m.late || p.peers.Get(m.ID).ShunnedUntil.After(p.Now()) {
+		doubts++
+	}
+	return doubts
+}
+
+func (p *planner) order(m, source *member, index int) {
+	if p.orders[m] == nil {
+		p.orders[m] = &wire.Gather{Ref: p.ref}
+	}
+	order := p.orders[m]
+	i := slices.IndexFunc(order.Stripes, func(s wire.Stripe) bool { return s.Member == source.ID })
+	if i < 0 {
+		i, order.Stripes = len(order.Stripes), append(order.Stripes, wire.Stripe{Member: source.ID})
+	}
+	order.Stripes[i].Pieces |= 1 << index
+	m.gathering |= 1 << index
+	p.load[source]++
+}
+
+func (p *planner) supply(m *member, index int) {
+	if p.supplied.Has(index) {
+		p.peers.Setbacks.Count(flow.Reuploaded)
+	}
+	p.sent++
+	m.late = m.late && m.supplying != 0
+	m.supplying, p.supplied = m.supplying|1<<index, p.supplied|1<<index
+	p.send(m, &wire.Supply{Index: index, Piece: *p.pieces[index]}, p.supplyTimeout)
+}

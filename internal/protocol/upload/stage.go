@@ -1,0 +1,261 @@
+package upload
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/protocol/piece"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
+)
+
+const (
+	// stageBytes is what a line of 100 Mbit/s brings in five seconds, which is longer than a write should take.
+	stageBytes = 64 << 20
+	// A draft that nobody has mentioned for abandonedAfter makes way for any other. That is how long a client
+	// waits for progress. It is dropped in any case after forgottenAfter, which is longer than any request waits.
+	abandonedAfter = 10 * time.Second
+	forgottenAfter = time.Minute
+	// A draft that has been saved is kept for the slower members, until none has asked for a piece in savedFor.
+	savedFor = 3 * time.Second
+)
+
+var (
+	errNoRoom  = fmt.Errorf("%w: too many large writes are under way", wire.ErrBusy)
+	errUnknown = fmt.Errorf("%w: no such draft", wire.ErrMissing)
+)
+
+// StageConfig is what a Stage needs from the peer around it.
+type StageConfig struct {
+	Self    proof.Key
+	Network proof.Hash
+	Now     func() time.Time
+	// Route returns the newest route that the peer has for a block, or nil.
+	Route func(proof.BlockID) *wire.Route
+	// Complete stores the bytes of a proof that came before them.
+	Complete func(p *proof.Proof, bytes []byte)
+	// Uplink, if set, returns the bytes a second that the peer can send, or zero, and the bytes that are waiting to be sent.
+	Uplink func() (bytesPerSecond float64, waiting int)
+}
+
+// A Stage is a member's side of uploads. It keeps the pieces of drafts in memory until they are voted on,
+// and so promises nothing: a vote still needs the proposal and the bytes on disk. It is safe for concurrent use.
+type Stage struct {
+	StageConfig
+
+	mu         sync.Mutex
+	drafts     []*draft // least recently mentioned first
+	bytes      int      // that they have announced
+	gatherings []*gathering
+}
+
+// A draft is the bytes of one write, as far as they have come.
+type draft struct {
+	blank   *proof.Proposal
+	ref     proof.Ref
+	writers []proof.Key // the senders of its Draft, who alone may order it gathered
+	usedAt  time.Time
+
+	has    wire.PieceSet
+	hashes []proof.Hash
+	bytes  []byte // a piece does not change once it is in has
+
+	proofs []*proof.Proof // that are stored without these bytes
+	saved  bool
+}
+
+func (d *draft) whole() bool { return d.has == wire.FirstPieces(piece.Count(d.blank.Size)) }
+
+// isFor reports whether a proof of some revision is waiting for the draft's bytes.
+func (d *draft) isFor(r proof.Revision) bool {
+	return slices.ContainsFunc(d.proofs, func(p *proof.Proof) bool { return p.Proposal.Revision == r })
+}
+
+// NewStage returns an empty stage.
+func NewStage(c StageConfig) *Stage {
+	return &Stage{StageConfig: c}
+}
+
+// Open makes room for a draft, whose writer the caller has found to be allowed.
+func (s *Stage) Open(from proof.Key, r *wire.Draft) (*wire.Staged, error) {
+	bid := &r.Bid
+	switch {
+	case r.Change.Size > proof.MaxBlockBytes || !InPieces(r.Change.Size):
+		return nil, fmt.Errorf("%w: a draft of %d bytes", wire.ErrInvalid, r.Change.Size)
+	case bid.Network != s.Network || bid.Grant != nil && !bid.Grant.IsFrom(s.Network, bid.Collection) || !bid.Writer().Signed(r.Digest(s.Self), r.Signature):
+		return nil, fmt.Errorf("%w: the draft is not signed by a writer of its collection", wire.ErrInvalid)
+	}
+	reply := new(wire.Staged)
+	if s.Uplink != nil {
+		if rate, waiting := s.Uplink(); rate > 0 {
+			reply.Pace, reply.Queue = timeToSend(wire.PieceBytes, rate), timeToSend(waiting, rate)
+		}
+	}
+	blank := wire.Blank(bid, &r.Change)
+	ref := blank.Ref()
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	d := s.find(ref)
+	if d == nil {
+		if !s.makeRoom(blank) {
+			return nil, errNoRoom
+		}
+		d = &draft{blank: blank, ref: ref, usedAt: s.Now()}
+		s.drafts, s.bytes = append(s.drafts, d), s.bytes+int(blank.Size)
+	}
+	if !slices.Contains(d.writers, from) {
+		d.writers = append(d.writers[max(len(d.writers)-proof.MaxSigners, 0):], from)
+	}
+	d.saved, reply.Pieces = false, d.has
+	return reply, nil
+}
+
+func timeToSend(bytes int, rate float64) time.Duration {
+	return min(time.Duration(float64(bytes)/rate*float64(time.Second)), time.Hour)
+}
+
+// Supply takes a piece from a writer.
+func (s *Stage) Supply(r *wire.Supply) (*wire.Staged, error) {
+	d := s.lookUp(r.Piece.Proposal.Ref())
+	switch {
+	case d == nil:
+		return nil, errUnknown
+	case !piece.Matches(&r.Piece, d.ref, r.Index):
+		return nil, fmt.Errorf("%w: piece %d: %w", wire.ErrInvalid, r.Index, proof.ErrContent)
+	}
+	return &wire.Staged{Pieces: s.keep(d, r.Index, &r.Piece)}, nil
+}
+
+// keep copies a piece that has been checked, and returns all that the draft now has.
+func (s *Stage) keep(d *draft, index int, p *wire.Piece) wire.PieceSet {
+	s.mu.Lock()
+	if d.bytes == nil {
+		d.bytes, d.hashes = make([]byte, d.blank.Size), slices.Clone(p.Hashes)
+	}
+	if !d.has.Has(index) {
+		copy(d.bytes[index*wire.PieceBytes:], p.Bytes)
+		d.has |= 1 << index
+	}
+	has, waiting := d.has, []*proof.Proof(nil)
+	if d.usedAt = s.Now(); d.whole() && len(d.proofs) > 0 {
+		waiting, d.proofs, d.saved = d.proofs, nil, true
+	}
+	s.mu.Unlock()
+	for _, p := range waiting {
+		s.Complete(p, d.bytes)
+	}
+	return has
+}
+
+// Piece serves a piece of a draft to a member that is gathering it.
+func (s *Stage) Piece(r *wire.FetchStaged) (*wire.Piece, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	d := s.find(r.Ref)
+	if d == nil || !d.has.Has(r.Index) {
+		return nil, errUnknown
+	}
+	start := r.Index * wire.PieceBytes
+	return &wire.Piece{Proposal: *d.blank, Hashes: d.hashes, Bytes: d.bytes[start:min(start+wire.PieceBytes, len(d.bytes))]}, nil
+}
+
+// Bytes returns the content that a proposal names, or nil unless all of it is here.
+// It has been checked against the proposal, and must not be changed.
+func (s *Stage) Bytes(p *proof.Proposal) []byte {
+	if !InPieces(p.Size) {
+		return nil
+	}
+	ref := wire.Blank(&p.Bid, &p.Change).Ref()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if d := s.find(ref); d != nil && d.whole() {
+		return d.bytes
+	}
+	return nil
+}
+
+// Proven is told of a proof that has been verified and stored. If its bytes were not,
+// and are here or on their way, they are given to Complete now or when they have come.
+func (s *Stage) Proven(p *proof.Proof, held bool) {
+	if !InPieces(p.Proposal.Size) {
+		return
+	}
+	ref := wire.Blank(&p.Proposal.Bid, &p.Proposal.Change).Ref()
+	s.mu.Lock()
+	d := s.find(ref)
+	whole := d != nil && d.whole()
+	switch {
+	case d == nil:
+	case whole || held:
+		d.saved = true
+	case !d.isFor(p.Proposal.Revision):
+		d.proofs = append(d.proofs, p)
+	}
+	s.mu.Unlock()
+	if whole && !held {
+		s.Complete(p, d.bytes)
+	}
+}
+
+// Sweep frees the drafts that are of no more use. Call it about once a second.
+func (s *Stage) Sweep() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, d := range slices.Clone(s.drafts) {
+		if idle := s.Now().Sub(d.usedAt); idle > forgottenAfter || d.saved && idle > savedFor {
+			s.drop(d)
+		}
+	}
+}
+
+func (s *Stage) lookUp(ref proof.Ref) *draft {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.find(ref)
+}
+
+// The methods below need s.mu.
+
+// find returns a draft or nil, and counts that as a mention of it.
+func (s *Stage) find(ref proof.Ref) *draft {
+	for i, d := range slices.Backward(s.drafts) {
+		if d.ref == ref {
+			s.drafts, d.usedAt = append(slices.Delete(s.drafts, i, i+1), d), s.Now()
+			return d
+		}
+	}
+	return nil
+}
+
+// makeRoom drops drafts until another fits: first those that are saved or abandoned, and then those of
+// the collection that holds most. So no writer can keep others out by announcing writes that it never makes.
+func (s *Stage) makeRoom(blank *proof.Proposal) bool {
+	for s.bytes+int(blank.Size) > stageBytes {
+		i := slices.IndexFunc(s.drafts, func(d *draft) bool { return d.saved || s.Now().Sub(d.usedAt) > abandonedAfter })
+		if i < 0 {
+			held := make(map[proof.Key]uint32)
+			for _, d := range s.drafts {
+				held[d.blank.Collection] += d.blank.Size
+			}
+			most := held[blank.Collection] + blank.Size
+			for j, d := range s.drafts {
+				if held[d.blank.Collection] > most {
+					i, most = j, held[d.blank.Collection]
+				}
+			}
+		}
+		if i < 0 {
+			return false
+		}
+		s.drop(s.drafts[i])
+	}
+	return true
+}
+
+func (s *Stage) drop(d *draft) {
+	s.drafts = slices.DeleteFunc(s.drafts, func(o *draft) bool { return o == d })
+	s.bytes -= int(d.blank.Size)
+}

@@ -1,0 +1,320 @@
+// Package upload gets the bytes of a large write to a cohort, while the writer sends each of them once.
+//
+// The writer announces the write with a draft, and deals its pieces among the members that answer. Then it tells
+// each member to gather the other pieces from its fellows. Only when t members say that they have them all does it
+// sign a proposal, which carries no bytes. So a writer that loses a race, or whose term ends, uploads nothing again.
+//
+// Nothing here is trusted, or bears on what is saved. Every piece proves itself against the draft, and a member votes
+// only once it has the proposal and all of its bytes on disk. A member that withholds its pieces, or lies about what
+// it has, costs the time that it takes to notice, and at most one more upload of the pieces that it was dealt.
+//
+// An [Upload] is the writer's side, and a [Stage] is a member's.
+package upload
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/protocol/fetch"
+	"lanternpost.org/lanternpost/internal/protocol/piece"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+const (
+	// patience is how long pieces may fail to come before they are sought elsewhere. It is TCP's least
+	// retransmission timeout (RFC 6298), for the same reason: to ask twice on a line that is only full makes it fuller.
+	patience = time.Second
+	// gatherTimeout is for an order, during which nothing moves on the writer's own line. A member
+	// on the slowest line, 1 Mbit/s, gathers two of the largest blocks in that time.
+	gatherTimeout = 20 * time.Second
+	// wholeBytes is the most that a writer sends to every member itself, which saves three round trips.
+	// Seven such proposals fit in the queue of a slow line, so they can leave together with no congestion control.
+	wholeBytes = 8 << 10
+)
+
+// InPieces reports whether a block of some size is uploaded in pieces.
+func InPieces(size uint32) bool { return size > wholeBytes }
+
+// ErrTooFew says that fewer than t members are left who could get the bytes.
+var ErrTooFew = errors.New("too few members are taking the bytes")
+
+// An Upload is the writer's side. It is a link that wraps the write's own, and sees every answer
+// pass. So the slower members go on getting their pieces, whatever the write is waiting for.
+type Upload struct {
+	rpc.Link
+	// Moved, if set, is told that members have been gathering pieces since some time.
+	Moved func(since time.Time)
+
+	peers     *flow.Peers
+	genesis   *proof.Genesis
+	ref       proof.Ref
+	pieces    []*wire.Piece
+	all       wire.PieceSet
+	supplied  wire.PieceSet // to anyone
+	members   []*member
+	requests  map[wire.Message]*member // ours that are unanswered
+	lastError error
+
+	beganAt, suppliedAt time.Time // when the drafts were sent, and when a piece was last received from us
+	planAt, lookAt      time.Time // zero if there is nothing to plan, or to look into
+	movedAt             time.Time
+	startedAt           time.Time
+	copyTime            time.Duration // from then until each piece had reached some member; zero until it has
+	sent                int           // pieces, counting repeats
+	received            wire.PieceSet // by anyone
+	supplyTimeout       time.Duration // without progress
+}
+
+// A member is what the writer has been told by one member, and has asked of it.
+type member struct {
+	proof.Contact
+	state       state
+	pace, queue time.Duration // of its uplink
+
+	has       wire.PieceSet
+	supplying wire.PieceSet // on their way from us
+	gathering wire.PieceSet // on their way from its fellows
+	late      bool          // it is taking far longer than the others to receive ours
+	polled    bool          // a question about its progress is unanswered
+
+	failed  map[*member]wire.PieceSet // what it could not get from each fellow
+	served  bool                      // some order has brought a piece from it
+	letDown int                       // how many orders have failed that named it as a source
+}
+
+type state uint8
+
+const (
+	out     state = iota // it has refused or failed, or has no seat any more
+	drafted              // it has yet to answer the draft
+	taking
+)
+
+// New returns an upload of the bytes that a change names.
+func New(link rpc.Link, peers *flow.Peers, genesis *proof.Genesis, bid *proof.Bid, change *proof.Change, bytes []byte) *Upload {
+	blank := wire.Blank(bid, change)
+	pieces := piece.Cut(blank, bytes)
+	return &Upload{
+		Link: link, peers: peers, genesis: genesis, ref: blank.Ref(), pieces: pieces, all: wire.FirstPieces(len(pieces)),
+		requests: make(map[wire.Message]*member),
+	}
+}
+
+// Of reports whether the upload is of the bytes that a change names.
+func (u *Upload) Of(change *proof.Change) bool { return u.pieces[0].Proposal.Content == change.Content }
+
+// Restart is called before drafts are sent through the upload. Only the members that answer those take part from then on.
+func (u *Upload) Restart() {
+	for _, m := range u.members {
+		m.state = out
+	}
+	u.beganAt, u.movedAt, u.planAt, u.lookAt = u.Now(), u.Now(), time.Time{}, time.Time{}
+}
+
+// Start is called once t members have taken the draft. The pieces move while Next is waiting.
+func (u *Upload) Start() {
+	u.lookAt, u.supplyTimeout = u.Now().Add(patience), 2*patience+4*u.Now().Sub(u.beganAt)
+	if u.startedAt.IsZero() {
+		u.startedAt = u.Now()
+	}
+	u.planSoon()
+}
+
+// Finish goes on until every member has the bytes, for as long again as the write has taken and a little more.
+// Whatever a member lacks then, it fetches whole by repair.
+func (u *Upload) Finish() {
+	until := u.Now().Add(u.Now().Sub(u.beganAt) + 2*patience)
+	for u.count(func(m *member) bool { return u.Expects(m.ID) }) > 0 {
+		if _, ok := u.Next(until); !ok {
+			return
+		}
+	}
+}
+
+// Done reports whether t members say that they have all the bytes. It fails if that can no longer happen.
+func (u *Upload) Done() (bool, error) {
+	if u.count(func(m *member) bool { return m.state != out }) < u.genesis.Threshold {
+		return false, errors.Join(ErrTooFew, u.lastError)
+	}
+	return u.count(func(m *member) bool { return m.state == taking && m.has == u.all }) >= u.genesis.Threshold, nil
+}
+
+// Expects reports whether a member is still getting the bytes.
+func (u *Upload) Expects(id proof.Key) bool {
+	m := u.member(id)
+	return m != nil && m.state != out && m.has != u.all
+}
+
+// Ask implements [rpc.Link].
+func (u *Upload) Ask(to proof.Contact, request wire.Message, timeout time.Duration) {
+	if rpc.Is[*wire.Draft](request) {
+		m := u.member(to.ID)
+		if m == nil {
+			m = new(member)
+			u.members = append(u.members, m)
+		}
+		m.Contact, m.state, u.requests[request] = to, drafted, m
+	}
+	u.Link.Ask(to, request, timeout)
+}
+
+// Next implements [rpc.Link]. It returns the answers to the upload's own requests too.
+func (u *Upload) Next(until time.Time) (rpc.Answer, bool) {
+	for {
+		u.pursue()
+		wake := fetch.Sooner(u.planAt, u.lookAt)
+		if wake.IsZero() || until.Before(wake) {
+			wake = until
+		}
+		a, ok := u.Link.Next(wake)
+		if ok {
+			u.take(a)
+			u.pursue()
+		}
+		if ok || u.Err() != nil || !u.Now().Before(until) {
+			return a, ok
+		}
+	}
+}
+
+func (u *Upload) pursue() {
+	now := u.Now()
+	if !u.lookAt.IsZero() && !now.Before(u.lookAt) {
+		u.look()
+		u.lookAt, u.planAt = now.Add(patience), now
+	}
+	if !u.planAt.IsZero() && !now.Before(u.planAt) {
+		u.planAt = time.Time{}
+		u.plan()
+	}
+}
+
+// planSoon lets the news that is about to come join this news, so that one order to each member covers it all.
+// That adds at most a quarter to the time taken so far.
+func (u *Upload) planSoon() {
+	switch now := u.Now(); {
+	case u.lookAt.IsZero():
+	case u.count(func(m *member) bool { return m.state == drafted && u.suppliedAt.IsZero() || m.awaited() }) == 0:
+		u.planAt = now
+	default:
+		u.planAt = fetch.Sooner(u.planAt, now.Add(now.Sub(u.beganAt)/4))
+	}
+}
+
+// awaited reports whether pieces that we have sent to m can be expected to arrive soon.
+func (m *member) awaited() bool { return m.state == taking && m.supplying != 0 && !m.late }
+
+// look finds the members that are late in receiving our pieces, and asks those that are gathering how far they have got.
+// If more are late than a quorum can do without, the cause is our own line.
+func (u *Upload) look() {
+	late := u.Now().Sub(u.suppliedAt) > max(2*u.suppliedAt.Sub(u.beganAt), patience) && u.count((*member).awaited) <= u.spare()
+	for _, m := range u.members {
+		if late && m.awaited() && !u.suppliedAt.IsZero() {
+			m.late = true
+		}
+		if m.state == taking && m.gathering != 0 && !m.polled {
+			m.polled = true
+			u.send(m, &wire.Gather{Ref: u.ref}, gatherTimeout)
+		}
+	}
+}
+
+func (u *Upload) send(m *member, request wire.Message, timeout time.Duration) {
+	u.requests[request] = m
+	u.Link.Ask(m.Contact, request, timeout)
+}
+
+// take notes what an answer says, if it is to one of the upload's requests.
+func (u *Upload) take(a rpc.Answer) {
+	m := u.requests[a.Request]
+	if m == nil {
+		return
+	}
+	delete(u.requests, a.Request)
+	if r, ok := a.Request.(*wire.Supply); ok && errors.Is(a.Err, rpc.ErrUnreachable) {
+		// Of the connections that share a slow line, one can starve for a while. Its member may still gather.
+		m.supplying, m.late = m.supplying&^(1<<r.Index), true
+		m.letDown++
+		u.planSoon()
+		return
+	}
+	staged, err := rpc.As[*wire.Staged](a)
+	if err != nil {
+		m.state, u.lastError, staged = out, a.Err, new(wire.Staged)
+	}
+	gained := staged.Pieces & u.all &^ m.has
+	m.has |= gained
+	if u.received |= gained; u.received == u.all && u.copyTime == 0 && !u.startedAt.IsZero() {
+		u.copyTime = max(u.Now().Sub(u.startedAt), 1)
+	}
+	switch r := a.Request.(type) {
+	case *wire.Draft:
+		if err == nil {
+			m.state, m.has, m.pace, m.queue, m.failed = taking, staged.Pieces&u.all, staged.Pace, staged.Queue, nil
+		}
+	case *wire.Supply:
+		if m.supplying &^= 1 << r.Index; !m.has.Has(r.Index) {
+			m.state = out
+		} else if u.suppliedAt = u.Now(); m.supplying != 0 {
+			return // the rest of its stripe is close behind
+		}
+		m.late = false
+	case *wire.Gather:
+		m.polled = m.polled && len(r.Stripes) > 0
+		u.gathered(m, r.Stripes)
+		if gained != 0 && u.Moved != nil {
+			u.Moved(u.movedAt)
+			u.movedAt = u.Now()
+		}
+	}
+	u.planSoon()
+}
+
+// gathered notes the end of an order, and who is to blame for what it did not bring.
+func (u *Upload) gathered(m *member, order []wire.Stripe) {
+	for _, stripe := range order {
+		m.gathering &^= stripe.Pieces
+		lacking, source := stripe.Pieces&^m.has, u.member(stripe.Member)
+		source.served = source.served || lacking != stripe.Pieces
+		if lacking == 0 || m.state == out {
+			continue
+		}
+		if m.failed == nil {
+			m.failed = make(map[*member]wire.PieceSet)
+		}
+		m.failed[source] |= lacking
+		source.letDown++
+	}
+}
+
+// Blame has later calls shun the members that have given no piece to anyone, though more have asked than can be lying.
+func (u *Upload) Blame() {
+	for _, source := range u.members {
+		if !source.served && u.count(func(m *member) bool { return m.failed[source] != 0 }) > u.genesis.Faults() {
+			u.peers.Shun(source.ID, u.Now())
+		}
+	}
+}
+
+// spare returns how many members a quorum can do without.
+func (u *Upload) spare() int { return u.genesis.CohortSize - u.genesis.Threshold }
+
+func (u *Upload) member(id proof.Key) *member {
+	if i := slices.IndexFunc(u.members, func(m *member) bool { return m.ID == id }); i >= 0 {
+		return u.members[i]
+	}
+	return nil
+}
+
+func (u *Upload) count(which func(*member) bool) (n int) {
+	for _, m := range u.members {
+		if which(m) {
+			n++
+		}
+	}
+	return n
+}
