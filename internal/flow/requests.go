@@ -14,8 +14,11 @@ var QueueRefusal = &wire.Failure{Reason: wire.ErrBusy, Detail: "more calls are w
 // MaxCalls bounds the calls of each class that a node holds at once: so many for strangers, and as many for the nodes that it knows.
 var MaxCalls = [wire.Classes]int{wire.Read: 8192, wire.Write: 4096, wire.Control: 16384, wire.Repair: 1024}
 
-// commitClass is for the last step of a write, to refuse which would waste the votes.
-const commitClass = int(wire.Classes)
+// Two kinds of request have classes of their own in the queue.
+const (
+	commitClass = int(wire.Classes) + iota // the last step of a write, to refuse which would waste the votes
+	leaseClass                             // a heartbeat of an admitted peer, without which its cohorts stop
+)
 
 // writesAtOnce can share a sync of the disk. More would only wait for it out of the queue's sight.
 const writesAtOnce = 256
@@ -38,6 +41,7 @@ func NewRequestQueue[T any]() *Queue[T] {
 		wire.Write:   {Weight: 2, Target: 500 * time.Millisecond, Quantum: writesInOrder, MaxQueued: MaxCalls[wire.Write] / 4, MaxRunning: writesAtOnce},
 		wire.Control: {Weight: 8, Target: time.Second, MaxQueued: MaxCalls[wire.Control] / 2},
 		wire.Repair:  {Weight: 1, Target: time.Second, MaxQueued: MaxCalls[wire.Repair] / 2, MaxRunning: repairsAtOnce},
+		leaseClass:   {Weight: 1024, Target: time.Second, MaxQueued: MaxCalls[wire.Control] / 2},
 		commitClass:  {Weight: 8, Target: time.Second, MaxQueued: MaxCalls[wire.Write] / 4, MaxRunning: writesAtOnce},
 	}...)
 }
@@ -51,6 +55,8 @@ func RequestItem[T any](arrived time.Time, work T, from Account, class wire.Clas
 	it := Item[T]{Work: work, Class: int(class), Account: from, Cost: baseCosts[class] + length, Arrived: arrived, Rank: rankOf(arrived, request)}
 	if class == wire.Write && rpc.Is[*wire.Publish](request) {
 		it.Class = commitClass
+	} else if from.Known && rpc.Is[*wire.Heartbeat](request) {
+		it.Class, it.Cost = leaseClass, baseCosts[wire.Read]+length
 	}
 	return it
 }

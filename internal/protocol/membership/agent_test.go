@@ -267,3 +267,33 @@ func TestAMemberLearnsANeighboursNewAddressAtItsNextHeartbeat(t *testing.T) {
 		expect("new", 1, moved, moved, moved, moved)
 	})
 }
+
+// This runs on the real clock, since a goroutine that waits for a lock would stop synctest's.
+func TestLeasesAreRenewedWhileTheDiskIsStalled(t *testing.T) {
+	t.Parallel()
+	disk := storetest.NewDisk(proof.StoreID{1})
+	s := newStageOn(t, disk.Open())
+	lease := &wire.Lease{Peer: enrolledWith(s.Member.Store.ID()), Seats: []wire.SeatLease{{Term: s.route.Charter.Term, Leased: true}}}
+	s.mu.Lock()
+	s.leases = [4]*wire.Lease{lease, lease, lease, lease}
+	s.mu.Unlock()
+	await := func(what string, done func() bool) {
+		for began := time.Now(); !done(); time.Sleep(10 * time.Millisecond) {
+			if s.Nudge(); time.Since(began) > 20*time.Second {
+				t.Fatal(what)
+			}
+		}
+	}
+	await("the term did not open", s.isOpen)
+	beats := func() int {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return len(s.marks) / len(s.leases)
+	}
+	stalled, resume := disk.Stall()
+	defer resume()
+	go s.Member.Store.SetNote("any", []byte{1})
+	<-stalled
+	before := beats()
+	await("heartbeats wait for the disk", func() bool { return beats() > before+3 })
+}

@@ -75,10 +75,13 @@ func (s *Store) measure() error {
 }
 
 // Full reports whether a block of the largest size would be refused now.
+// Heartbeats ask, so it does not wait for a change that is under way, but then answers as it last did.
 func (s *Store) Full() bool {
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	return s.down != nil || s.measure() != nil || s.writer.room < proof.MaxBlockBytes+bytesReserve*s.writer.segmentBytes
+	if s.writing.TryLock() {
+		s.full.Store(s.down != nil || s.measure() != nil || s.writer.room < proof.MaxBlockBytes+bytesReserve*s.writer.segmentBytes)
+		s.writing.Unlock()
+	}
+	return s.full.Load()
 }
 
 // carry is update for what a handover cannot do without. A full store would otherwise keep its cohort's next term from opening.

@@ -90,6 +90,7 @@ func (s *Store) load(cause error, reached Mark) error {
 		return err
 	}
 	s.log, s.writer, s.maintenance = log, writer{}, maintenance{}
+	s.marked.Store(log)
 	if cause == nil {
 		cause = s.resume()
 	}

@@ -120,7 +120,9 @@ type Store struct {
 	maxBytes   int64
 	id         atomic.Pointer[proof.StoreID]
 	recoveries atomic.Uint64
-	saving     atomic.Bool // a checkpoint has been started in the background
+	saving     atomic.Bool                // a checkpoint has been started in the background
+	marked     atomic.Pointer[seglog.Log] // the log, for those who cannot wait for a lock
+	full       atomic.Bool                // as Full last found it
 
 	// Locks are taken in this order. What mu guards is changed only with writing
 	// held too, so either is enough for reading it, and readers never wait for
@@ -166,12 +168,8 @@ func OpenOn(medium Medium, o Options) (*Store, error) {
 // damage has made the store forget something.
 func (s *Store) ID() proof.StoreID { return *s.id.Load() }
 
-// Mark returns how far the store has got.
-func (s *Store) Mark() Mark {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return markOf(s.log)
-}
+// Mark returns how far the store has got. Heartbeats carry it, so it never waits for the disk.
+func (s *Store) Mark() Mark { return markOf(s.marked.Load()) }
 
 // Disown gives the store a new id, for a caller who knows that it has lost something.
 func (s *Store) Disown() error {

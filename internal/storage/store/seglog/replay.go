@@ -41,7 +41,8 @@ func (l *Log) Replay(from Position, visit Visitor) (losses int, err error) {
 	if err := s.flush(s.end()); err != nil {
 		return 0, err
 	}
-	l.written, l.synced = s.end(), s.end()
+	l.written = s.end()
+	l.synced.Store(new(l.written))
 	return losses, nil
 }
 

@@ -86,12 +86,12 @@ func (s *segment) end() Position             { return s.at(s.size.Load()) }
 type Log struct {
 	folder   Folder
 	segments atomic.Pointer[[]*segment] // oldest first; replaced, never changed
+	synced   atomic.Pointer[Position]   // changed only under mu
 
 	mu      sync.Mutex
 	idle    sync.Cond // signalled when syncing ends
 	syncing bool
 	written Position // leaves out trailing seals, which need no sync of their own
-	synced  Position
 	failure error
 	buf     []byte
 }
@@ -105,6 +105,7 @@ func Open(folder Folder) (*Log, error) {
 	}
 	l := &Log{folder: folder}
 	l.idle.L = &l.mu
+	l.synced.Store(new(Position))
 	l.segments.Store(new([]*segment))
 	for _, name := range names {
 		s := &segment{name: name}
@@ -208,12 +209,8 @@ func (l *Log) End() Position {
 	return l.written
 }
 
-// Synced returns the position up to which the log is durable.
-func (l *Log) Synced() Position {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.synced
-}
+// Synced returns the position up to which the log is durable. It never waits for the disk.
+func (l *Log) Synced() Position { return *l.synced.Load() }
 
 // Read returns the bytes at e, in buf if they fit. Its errors wrap [ErrCorrupt].
 func (l *Log) Read(e Extent, buf []byte) ([]byte, error) {
@@ -278,10 +275,10 @@ func (l *Log) Sync() error { return l.SyncTo(l.End()) }
 func (l *Log) SyncTo(target Position) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for l.syncing && l.synced.before(target) {
+	for l.syncing && l.Synced().before(target) {
 		l.idle.Wait()
 	}
-	if !l.synced.before(target) {
+	if !l.Synced().before(target) {
 		return nil
 	}
 	if l.failure != nil {
@@ -298,7 +295,7 @@ func (l *Log) SyncTo(target Position) error {
 	if err != nil {
 		return l.fail(err)
 	}
-	l.synced = end
+	l.synced.Store(&end)
 	seal := binary.BigEndian.AppendUint32(nil, end.Offset)
 	// The records are safe without their seal, so a full disk need not fail the sync.
 	_, _ = l.write(header{kind: kindSeal, metaBytes: uint32(len(seal)), metaCRC: checksum(seal)}, seal, nil)
@@ -326,8 +323,8 @@ func (s *segment) flush(end Position) error {
 // fail stops the log for good. It also cuts off what a failed sync left in
 // doubt, which a restart would otherwise find in the system's cache and trust.
 func (l *Log) fail(err error) error {
-	if s := l.last(); errors.Is(err, ErrSync) && s.number == l.synced.Segment {
-		err = errors.Join(err, s.Truncate(int64(l.synced.Offset)))
+	if s := l.last(); errors.Is(err, ErrSync) && s.number == l.Synced().Segment {
+		err = errors.Join(err, s.Truncate(int64(l.Synced().Offset)))
 	}
 	l.failure = err
 	return err
@@ -360,13 +357,15 @@ func (l *Log) Roll() error {
 		if err := s.flush(s.end()); err != nil {
 			return l.fail(err)
 		}
-		l.synced, next.number = s.end(), s.number+1
+		l.synced.Store(new(s.end()))
+		next.number = s.number + 1
 	}
 	next.name = segmentName(next.number, next.marker)
 	if err := l.add(next); err != nil {
 		return err
 	}
-	l.written, l.synced = next.end(), next.end()
+	l.written = next.end()
+	l.synced.Store(new(l.written))
 	return nil
 }
 

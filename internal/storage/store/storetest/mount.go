@@ -26,6 +26,9 @@ func (m *mount) read(f func(*Disk) error) error {
 
 func (m *mount) write(f func(*Disk) error) error {
 	d := m.disk
+	if stall := d.stall.Load(); stall != nil {
+		(*stall)()
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.mounted != m || d.fuse == 1 {

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/proof"
@@ -26,6 +27,7 @@ type Disk struct {
 	mounted   *mount // the one user that has not crashed or closed
 	fuse      int    // if positive, the writes left before power fails, plus one
 	syncError error
+	stall     atomic.Pointer[func()] // is called before each write
 }
 
 // contents is what a snapshot copies. Bytes and rows are never changed in
@@ -89,6 +91,16 @@ func (d *Disk) FailAfter(n int) { d.edit(func() { d.fuse = n + 1 }) }
 
 // FailSyncs makes every sync return err, or work again if err is nil.
 func (d *Disk) FailSyncs(err error) { d.edit(func() { d.syncError = err }) }
+
+// Stall makes writes wait until resume is called. The channel is closed once one does.
+func (d *Disk) Stall() (stalled <-chan struct{}, resume func()) {
+	waiting, resumed := make(chan struct{}), make(chan struct{})
+	d.stall.Store(new(sync.OnceFunc(func() {
+		close(waiting)
+		<-resumed
+	})))
+	return waiting, func() { close(resumed) }
+}
 
 // SetCapacity sets the size of the disk, which may be less than is in use.
 func (d *Disk) SetCapacity(n int64) { d.edit(func() { d.capacity = n }) }
