@@ -31,6 +31,7 @@ const (
 	Bluff          Lie = "bluff"           // keeps nothing that it is offered, and tells former holders that it has it all
 	SignEverything Lie = "sign-everything" // promises, votes and acknowledges whatever it is asked
 	Stall          Lie = "stall"           // takes clients' requests and does not answer
+	Misdirect      Lie = "misdirect"       // shows readers the wrong way, and gives peers a false directory
 	Busy           Lie = "busy"            // tells every reader that it is too busy
 	Hollow         Lie = "hollow"          // keeps proofs, and only the bytes that an auditor has handed it; says that the rest are on their way
 	TwoFaced       Lie = "two-faced"       // withholds from all but its neighbours and the stewards, whom it knows by id and by address
@@ -43,6 +44,7 @@ var scripts = map[Lie]script{
 	Deny: deny, Stale: stale, Inflate: inflate, Forge: forge, Corrupt: corrupt,
 	Withhold: withhold, Drop: drop, Bluff: bluff, SignEverything: signEverything, Stall: stall, Busy: busy,
 	Hollow: hollow, TwoFaced: twoFaced,
+	Misdirect: misdirect,
 }
 
 // Lies returns every lie.

@@ -37,6 +37,29 @@ func deny(c *call) wire.Message {
 	return nil
 }
 
+// misdirect names the true members at its own choice of addresses, or members that do not exist, or nobody.
+func misdirect(c *call) wire.Message {
+	switch truth := c.truth().(type) {
+	case *wire.Located:
+		lie := &wire.Located{Term: truth.Term + 1000}
+		members := truth.Hints
+		if len(members) == 0 && truth.Route != nil {
+			members = truth.Route.Contacts()
+		}
+		kind := c.from[0] % 3
+		for _, member := range members[:min(int(kind), 1)*len(members)] {
+			if member.Addrs = []string{"/ip4/127.0.0.1/tcp/9"}; kind == 2 {
+				member.ID = proof.NewSecret().Key()
+			}
+			lie.Hints = append(lie.Hints, member)
+		}
+		return lie
+	case *wire.Directory:
+		return &wire.Directory{Edition: truth.Edition, Cells: truth.Cells[:len(truth.Cells)/2]}
+	}
+	return nil
+}
+
 func stale(c *call) wire.Message {
 	switch request := c.request.(type) {
 	case *wire.Query:

@@ -207,6 +207,12 @@ func (w *world) shortfalls() (left []string) {
 			}
 		}
 	}
+	table, _ := w.ledger.state.Directory()
+	for _, p := range w.peers {
+		if p.liar == nil && w.ledger.state.Seated(p.id) && p.directory.Table().Edition().Term < table.Edition().Term {
+			left = append(left, fmt.Sprintf("%v has not got beyond edition %d of the directory", p, p.directory.Table().Edition().Term))
+		}
+	}
 	if s := w.ledger.state.Status(); s.Unready+s.Incomplete > 0 {
 		left = append(left, "a cohort has not finished its handover")
 	}

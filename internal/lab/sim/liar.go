@@ -53,7 +53,11 @@ func (l *liar) handle(from proof.Key, request wire.Message) wire.Message {
 	case *wire.Query:
 		return l.head(r, l.flatter(from, r.Block))
 	case *wire.Locate:
-		return new(wire.Located)
+		return l.misdirect(r)
+	case *wire.FetchDirectory:
+		reply := l.directory.Answer(r)
+		reply.Cells = reply.Cells[:len(reply.Cells)/2]
+		return reply
 	case *wire.MayWrite:
 		return &wire.Permit{Standing: l.flatter(from, r.Bid.Block())}
 	case *wire.Draft:
@@ -96,6 +100,19 @@ func (l *liar) handle(from proof.Key, request wire.Message) wire.Message {
 // staged claims all of a draft's pieces, or none.
 func (l *liar) staged() *wire.Staged {
 	return &wire.Staged{Pieces: pick(l.world, 0, wire.FirstPieces(wire.MaxPieces))}
+}
+
+// misdirect shows nothing, or names as the members of a term to come some peers that are not, or are not there.
+func (l *liar) misdirect(r *wire.Locate) *wire.Located {
+	if l.chance(0.5) {
+		return new(wire.Located)
+	}
+	standing, _ := l.Member.Standing(r.Block)
+	located := &wire.Located{Term: standing.Term + proof.Term(l.rand.IntN(2))*1000}
+	for range l.genesis.CohortSize {
+		located.Hints = append(located.Hints, proof.Contact{ID: pick(l.world, l.peers...).id, Addrs: []string{"nowhere"}})
+	}
+	return located
 }
 
 // flatter vouches for whichever term the sender believes in.

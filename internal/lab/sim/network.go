@@ -51,6 +51,9 @@ func (h *host) Go(to proof.Contact, request wire.Message, timeout time.Duration,
 	}
 	timer = answer(timeout, nil, rpc.ErrUnreachable)
 
+	if h.directory != nil {
+		to = h.directory.Correct(to)
+	}
 	there, server := h.node(to.ID)
 	out, ok := h.flight(h, there, request)
 	if !ok || !there.isAt(to.Addrs) || h.starving && !h.calm && rpc.Is[*wire.FetchBlocks](request) {

@@ -90,9 +90,10 @@ func (p *peer) start() {
 		judge, p.releasing, p.stepped = p, new(release), p.judgeOpenings
 	}
 	votingKey := secret(fmt.Sprintf("%s, life %d", p.name, p.life))
+	p.directory = directory.NewReplica(p.verifier)
 	p.Peer = dispatch.New(dispatch.Config{
 		Identity: p.identity, VotingKey: votingKey, Invitation: invitation(p.genesis.Network, p.keys.Inviter, p.name, record.ForPeers),
-		Addrs: func() []string { return p.addrs }, Verifier: p.verifier, Store: p.store, Directory: directory.NewReplica(p.verifier), Findings: p.findings, SaveRoutes: p.saveRoutes,
+		Addrs: func() []string { return p.addrs }, Verifier: p.verifier, Store: p.store, Directory: p.directory, Findings: p.findings, SaveRoutes: p.saveRoutes,
 		Caller: &p.host, Log: slog.New(slog.DiscardHandler), Uptime: p.uptime, Now: p.clock, Date: p.clock,
 		Rand: rand.NewChaCha8(votingKey.Seed()), Watcher: judge,
 	})

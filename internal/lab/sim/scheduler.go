@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/protocol/directory"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -67,10 +68,11 @@ func (s *scheduler) reap() {
 // A host is a machine, with a clock of its own that is neither right nor true to rate.
 type host struct {
 	*world
-	id     proof.Key
-	addrs  []string // if there are any, a request reaches it only at the first
-	offset time.Duration
-	rate   float64
+	id        proof.Key
+	directory *directory.Replica // a peer's, which corrects the addresses that it calls
+	addrs     []string           // if there are any, a request reaches it only at the first
+	offset    time.Duration
+	rate      float64
 
 	life         int // how many times its process has died
 	pausedUntil  time.Duration

@@ -108,7 +108,7 @@ func (w *world) pull(r *Replica, from source) error {
 		}
 		return reply, time.Millisecond
 	})
-	return r.Pull(link, proof.Contact{}, time.Second)
+	return r.Pull(link, proof.Contact{}, time.Second, time.Minute)
 }
 
 func (w *world) replica(t testing.TB, from source) *Replica {
@@ -199,6 +199,18 @@ func TestALiarCannotPoisonADirectory(t *testing.T) {
 		t.Fatal(err)
 	}
 	w.check(t, r)
+}
+
+func TestASlowSourceHoldsAPeerUpOnlyForTheTimeThatItIsGiven(t *testing.T) {
+	w := newWorld(30, 5)
+	link := rpctest.NewLink(w.Now.Std(), time.Hour, func(_ proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		return w.steward(request.(*wire.FetchDirectory)), 10 * time.Minute
+	})
+	link.Moving = true
+	err := NewReplica(w.Verifier()).Pull(link, proof.Contact{}, time.Second, 5*time.Second)
+	if took := link.Now().Sub(w.Now.Std()); err == nil || took > 5*time.Second {
+		t.Errorf("the pull took %v: %v", took, err)
+	}
 }
 
 func TestAPeersOwnAddressSpreadsWithNoStewardAndLapsesOnceTheyListIt(t *testing.T) {

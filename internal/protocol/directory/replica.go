@@ -256,14 +256,21 @@ func (r *Replica) sums() (sums []uint32) {
 	return sums
 }
 
-// Pull copies from another node what the replica lacks. Whatever that node sends, the replica
-// either stays as it is or moves to a later edition that the stewards have signed.
-func (r *Replica) Pull(link rpc.Link, from proof.Contact, timeout time.Duration) error {
+// Pull copies from another node, on a new link, what the replica lacks. Whatever that node sends, the replica
+// either stays as it is or moves to a later edition that the stewards have signed. Each reply has timeout
+// to begin in, and all of them together have limit, however steadily their bytes come.
+func (r *Replica) Pull(link rpc.Link, from proof.Contact, timeout, limit time.Duration) error {
+	until := link.Now().Add(limit)
 	draft, sums := r.Table(), r.sums()
 	request := &wire.FetchDirectory{After: draft.edition.Term, Sums: sums}
 	var began record.Edition // that of the first reply in this pass over the cells
 	for replies := 0; ; replies++ {
-		reply, err := rpc.Call[*wire.Directory](link, from, request, timeout)
+		link.Ask(from, request, timeout)
+		answer, ok := link.Next(until)
+		if !ok {
+			return fmt.Errorf("%w: the directory did not come within %v", rpc.ErrUnreachable, limit)
+		}
+		reply, err := rpc.As[*wire.Directory](answer)
 		if err != nil {
 			return err
 		}

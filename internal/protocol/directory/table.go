@@ -61,13 +61,29 @@ func (t *Table) Edition() record.Edition { return t.edition }
 
 // cell returns a cell, which is empty if it was never written.
 func (t *Table) cell(index int) record.Cell {
-	if index/pageCells < len(t.pages) {
-		cells := t.pages[index/pageCells].cells()
-		if i, ok := cells.find(index); ok {
-			return cells[i]
+	if index/pageCells < len(t.pages) && t.pages[index/pageCells] != nil {
+		s := seeker{index: index}
+		if _ = codec.Decode(t.pages[index/pageCells].encoded, &s); s.Index == index {
+			return s.Cell
 		}
 	}
 	return record.Cell{Index: index}
+}
+
+// A seeker decodes a page only as far as one cell.
+type seeker struct {
+	index int
+	record.Cell
+}
+
+func (s *seeker) Code(c *codec.Coder) {
+	var left int
+	for codec.Uint(c, &left); left > 0; left-- {
+		s.Value = nil
+		if s.Cell.Code(c); s.Index >= s.index {
+			return
+		}
+	}
 }
 
 // changes yields in order the cells, from an index on, that were written after a term.

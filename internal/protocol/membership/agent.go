@@ -236,11 +236,7 @@ func (a *Agent) heed(task rpc.Task, b *beat) (settled bool) {
 			a.background(task, "registry/"+from.ID.String(), func(link rpc.Link) { a.followRegistry(link, from) })
 		}
 	}
-	if len(b.leases) > b.council.Faults() {
-		if a.edition.Store(uint64(attested(b, func(l *wire.Lease) proof.Term { return l.Directory }))); a.behind() {
-			a.outdated.Raise()
-		}
-	}
+	a.heedEdition(b)
 	a.checkStore(b)
 	a.heedBare(b)
 	if a.departing.Load() {

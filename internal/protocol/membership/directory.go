@@ -14,8 +14,7 @@ import (
 )
 
 const (
-	// pullsPerBeat is how often a peer asks for the directory while it knows that it is behind. News takes
-	// about as many pulls to reach everybody as their number has bits, so this makes it about two heartbeats.
+	// pullsPerBeat is how often a peer that knows it is behind asks for the directory, until some news comes.
 	pullsPerBeat = 8
 	// stewardsPulls is about how many of all the peers' pulls in a round go to stewards, at any size of network.
 	stewardsPulls = 16
@@ -65,7 +64,7 @@ func (a *Agent) Known() []proof.Contact {
 func (a *Agent) neighbours() (peers []proof.Contact) {
 	for _, r := range a.Member.Routes() {
 		for _, member := range r.Contacts() {
-			if member.ID != a.Identity.Key() {
+			if !a.isSelf(member) {
 				peers = append(peers, a.Directory.Correct(member))
 			}
 		}
@@ -74,30 +73,52 @@ func (a *Agent) neighbours() (peers []proof.Contact) {
 }
 
 // followDirectory keeps the peer's directory current, and its own address in everybody's.
+// While the stewards tell of nothing new it asks once in a lease, for the addresses of peers that have moved.
 func (a *Agent) followDirectory(task rpc.Task) {
-	random, every := rand.New(rand.NewChaCha8(proof.Digest("directory", new(a.Member.VotingKey.Key())))), a.genesis.Timing.Heartbeat.Std()
+	random := rand.New(rand.NewChaCha8(proof.Digest("directory", new(a.Member.VotingKey.Key()))))
+	beat, lease := a.genesis.Timing.Heartbeat.Std(), a.genesis.Timing.Lease.Std()
 	var told *record.Address
+	var due time.Duration
 	for failures := 0; task.Err() == nil; {
+		if !a.needsDirectory() && a.edition.Load() > 0 { // with no stewards it has only the seeds to go by
+			task.Sleep(beat, &a.outdated)
+			continue
+		}
 		own := a.ownAddress(task.Link().Now())
 		if own != nil && (told == nil || told.Signature != own.Signature) {
-			told = own
+			told, due = own, 0
 			a.announce(own, a.neighbours()...)
 		}
-		wait := every
-		if source, ok := a.source(random, failures); !ok {
-			failures++
-		} else {
+		before := a.Directory.Table()
+		if a.behind() || a.Member.Uptime() >= due {
+			source := a.source(random, failures)
 			a.announce(own, source)
-			if failures++; a.Directory.Pull(task.Link(), source, min(council.Timeout, every)) == nil {
-				failures = 0
-			}
-			if failures > 0 || a.behind() {
-				wait = every / pullsPerBeat
+			// A liar can waste all the time that it is given, so a long copy gets more only after failures.
+			if a.Directory.Pull(task.Link(), source, beat, beat<<min(failures, 6)) == nil {
+				failures, due = 0, a.Member.Uptime()+lease
+			} else {
+				failures++
 			}
 		}
-		if task.Sleep(wait, &a.outdated) && wait < every {
-			task.Sleep(wait, nil)
+		switch {
+		case a.Directory.Table() != before:
+			task.Sleep(beat/2, nil) // a large network always has more news, and each edition costs its signatures
+		case a.behind() || failures > 0 && failures <= 4*pullsPerBeat:
+			task.Sleep(beat/pullsPerBeat, nil)
+		default:
+			task.Sleep(beat, &a.outdated)
 		}
+	}
+}
+
+// heedEdition notes the newest directory that the stewards have. If they do not answer there is none to chase.
+func (a *Agent) heedEdition(b *beat) {
+	var newest proof.Term
+	if len(b.leases) > b.council.Faults() {
+		newest = attested(b, func(l *wire.Lease) proof.Term { return l.Directory })
+	}
+	if a.edition.Store(uint64(newest)); a.behind() {
+		a.outdated.Raise()
 	}
 }
 
@@ -106,29 +127,35 @@ func (a *Agent) behind() bool {
 	return proof.Term(a.edition.Load()) > a.Directory.Table().Edition().Term
 }
 
-// source draws the node from which to copy the directory. A peer with no seat and no
-// directory has none at first, so that newcomers do not all copy theirs from the seeds.
-func (a *Agent) source(random *rand.Rand, failures int) (proof.Contact, bool) {
-	sources, stewards := a.neighbours(), a.verifier.Council()
-	// A peer that has no directory yet can tell the number of cohorts, which is near that of peers, from its seats.
+// needsDirectory reports whether anyone may ask the peer the way. A newcomer waits for a
+// seat, and so for neighbours, or else all newcomers would copy their directories from a few nodes.
+func (a *Agent) needsDirectory() bool {
+	return len(a.Member.Routes()) > 0 || a.Directory.Table().Edition().Term > 0 || slices.ContainsFunc(a.genesis.Seeds, a.isSelf)
+}
+
+func (a *Agent) isSelf(peer proof.Contact) bool { return peer.ID == a.Identity.Key() }
+
+// source draws the node from which to copy the directory, after so many failures in a row.
+func (a *Agent) source(random *rand.Rand, failures int) proof.Contact {
+	// The number of cohorts is near that of peers. A peer with no directory yet can tell it from its seats.
 	cohorts := a.Directory.Table().Edition().Cells / 2
 	if routes := a.Member.Routes(); len(routes) > 0 {
 		cohorts = 1 << routes[0].Charter.Prefix.Len
 	}
-	lost := failures >= pullsBeforeStrangers
-	if a.behind() && (cohorts > 0 && random.IntN(cohorts) < stewardsPulls || lost && failures%pullsPerBeat == 0) {
-		return stewards[random.IntN(len(stewards))].Contact, true
+	sources, lost := a.neighbours(), failures >= pullsBeforeStrangers
+	switch {
+	case a.behind() && (random.IntN(cohorts+1) < stewardsPulls || lost && failures%pullsPerBeat == 0):
+		sources = nil
+	case lost && failures%2 == 1 && len(a.genesis.Seeds) > 1:
+		sources = slices.Clone(a.genesis.Seeds)
+	case lost || len(sources) == 0:
+		sources = append(sources, a.Directory.Peers(len(sources)+2, random.Uint64())...)
 	}
-	if lost && len(a.genesis.Seeds) > 0 && failures%2 == 1 {
-		sources = a.genesis.Seeds
-	} else if lost || len(sources) == 0 {
-		sources = append(a.Directory.Peers(len(sources)+2, random.Uint64()), sources...)
+	if sources = slices.DeleteFunc(sources, a.isSelf); len(sources) > 0 {
+		return sources[random.IntN(len(sources))]
 	}
-	sources = slices.DeleteFunc(slices.Clone(sources), func(c proof.Contact) bool { return c.ID == a.Identity.Key() })
-	if len(sources) == 0 {
-		return proof.Contact{}, false
-	}
-	return sources[random.IntN(len(sources))], true
+	stewards := a.verifier.Council()
+	return stewards[random.IntN(len(stewards))].Contact
 }
 
 // ownAddress returns the peer's signed address, or nil if the directory has no need of one.
