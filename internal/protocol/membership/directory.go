@@ -146,7 +146,7 @@ func (a *Agent) source(random *rand.Rand, failures int) proof.Contact {
 	switch {
 	case a.behind() && (random.IntN(cohorts+1) < stewardsPulls || lost && failures%pullsPerBeat == 0):
 		sources = nil
-	case lost && failures%2 == 1 && len(a.genesis.Seeds) > 1:
+	case lost && failures%2 == 1 && len(a.genesis.Seeds) > 0:
 		sources = slices.Clone(a.genesis.Seeds)
 	case lost || len(sources) == 0:
 		sources = append(sources, a.Directory.Peers(len(sources)+2, random.Uint64())...)

@@ -119,7 +119,9 @@ func (c *call) follow(from proof.Contact, term proof.Term) {
 		c.search = c.newSearch(c.link, c.block, c.route)
 	}
 	c.following++
-	c.search.ask(c.search.place(from))
+	member := c.search.place(from)
+	member.promised = term
+	c.search.ask(member)
 }
 
 // followed reports whether an answer is the search's business, and takes the route in it if that is newer.

@@ -53,8 +53,15 @@ func (g *guides) meet(peers []proof.Contact, table *flow.Peers) {
 	}
 }
 
-func (g *guides) asked(id proof.Key)  { g.note(id, func(k *guide) { k.unanswered++ }) }
-func (g *guides) helped(id proof.Key) { g.note(id, func(k *guide) { k.unanswered = 0 }) }
+func (g *guides) asked(id proof.Key) { g.note(id, func(k *guide) { k.unanswered++ }) }
+
+func (g *guides) rate(id proof.Key, helped bool) {
+	g.note(id, func(k *guide) {
+		if k.unanswered = max(k.unanswered, 1); helped {
+			k.unanswered = 0
+		}
+	})
+}
 
 func (g *guides) note(id proof.Key, change func(*guide)) {
 	g.mu.Lock()

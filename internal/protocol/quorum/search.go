@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/protocol/fetch"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -53,6 +54,8 @@ type place struct {
 	guide    bool
 	askedAt  time.Time
 	answered bool
+	promised proof.Term      // the term whose charter it is being asked for, if any
+	named    []proof.Contact // whom it has said the members are
 }
 
 // A lead is a peer that somebody says is a member, or a member at another address than the route has.
@@ -72,7 +75,7 @@ func (c *Client) newSearch(link rpc.Link, block proof.BlockID, known *Route) *se
 
 func (s *search) place(peer proof.Contact) *place {
 	for _, p := range s.places {
-		if p.ID == peer.ID && slices.Equal(p.Addrs, peer.Addrs) {
+		if same(p.Contact, peer) {
 			return p
 		}
 	}
@@ -149,16 +152,21 @@ func (s *search) widen() (wake time.Time) {
 	return time.Time{}
 }
 
-// pursue is widen for a call that has work of its own. Once there is a route, it asks nobody new.
+// pursue is widen for a call that has work of its own. Once there is a route it asks
+// nobody new, and waits only for those who are said to have a newer charter.
 func (s *search) pursue() (wake time.Time) {
-	switch {
-	case s == nil:
-	case s.best == noRoute:
-		return s.widen()
-	case s.waiting > 0 && s.link.Now().Before(s.overdue()):
-		return s.overdue()
+	if s == nil {
+		return wake
 	}
-	return time.Time{}
+	if s.best == noRoute {
+		return s.widen()
+	}
+	for _, p := range s.places {
+		if until := p.askedAt.Add(s.peers.Patience(flow.Peer{})); p.promised > s.best.Charter.Term && until.After(s.link.Now()) {
+			wake = fetch.Sooner(wake, until)
+		}
+	}
+	return wake
 }
 
 // settled reports whether the search has a route that has not expired, and that is either newer than
@@ -194,12 +202,12 @@ func (s *search) take(a rpc.Answer) bool {
 	if s == nil || a.Request != s.request {
 		return false
 	}
-	s.waiting--
+	from := s.place(a.From)
+	s.waiting, from.promised = s.waiting-1, 0
 	located, err := rpc.As[*wire.Located](a)
 	if err != nil || s.verifier.Follow(located.Successions) != nil {
 		return true
 	}
-	from := s.place(a.From)
 	if !from.answered {
 		s.peers.Answered(from.ID, from.askedAt, s.link.Now())
 	}
@@ -216,16 +224,14 @@ func (s *search) take(a rpc.Answer) bool {
 			s.vouched++
 		}
 	}
-	if len(members) > 0 && term >= s.best.Charter.Term {
-		s.routes.guides.helped(from.ID)
-	}
 	// Identities are free, so only those that we chose or the stewards seated have a voice, and each has one.
 	if (from.guide || s.best.Charter.Seat(from.ID) >= 0) && !slices.Contains(s.voters, from.ID) && len(members) > 0 {
-		s.voters = append(s.voters, from.ID)
-		s.follow(members[:min(len(members), s.genesis.CohortSize)], term)
+		s.voters, from.named = append(s.voters, from.ID), members[:min(len(members), s.genesis.CohortSize)]
+		s.follow(from.named, term)
 	}
 	if s.best != noRoute {
 		s.best = s.readdress(s.best, s.likeliest())
+		s.rateGuides()
 		if term == s.best.Charter.Term {
 			s.best.checkedAt.Store(int64(proof.At(s.link.Now())))
 		}
@@ -270,11 +276,29 @@ func (s *search) follow(members []proof.Contact, term proof.Term) {
 		if moved || term > s.best.Charter.Term {
 			s.leads = append(s.leads, lead{member, seat})
 			if p.askedAt.IsZero() {
+				p.promised = term
 				s.ask(p)
 			}
 		}
 	}
 }
+
+// rateGuides gives credit to those whose word would have led to t members, and takes it from the others.
+func (s *search) rateGuides() {
+	for _, p := range s.places {
+		right := 0
+		for i := range s.best.Addrs {
+			if member := s.best.Contact(i); slices.ContainsFunc(p.named, func(c proof.Contact) bool { return same(c, member) }) {
+				right++
+			}
+		}
+		if p.named != nil {
+			s.routes.guides.rate(p.ID, right >= s.genesis.Threshold)
+		}
+	}
+}
+
+func same(a, b proof.Contact) bool { return a.ID == b.ID && slices.Equal(a.Addrs, b.Addrs) }
 
 // likeliest returns the addresses of the best route's members. Addresses prove nothing, so for each
 // it takes those at which the member has answered, or else those that most have given, or else the first given.

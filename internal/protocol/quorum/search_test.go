@@ -72,7 +72,7 @@ func (w *wayfarer) read(t *testing.T, trips time.Duration) *quorum.Client {
 	client, start := quorum.NewClient(w.net.Verifier(), 8, nil), w.net.Now.Std()
 	client.Recall(&w.memory)
 	link, block := rpctest.NewLink(start, time.Minute, w.answer), w.block.Proposal.Block()
-	// The members of this script send their proof with the head, whether or not they are asked to.
+	// The reader has the bytes already, so what is timed is the route and the heads.
 	got, err := client.Read(link, quorum.Read{Block: block, Have: &wire.Copy{Proof: *w.block}})
 	if took := link.Now().Sub(start); err != nil || !got.Fresh || took > trips*farTrip || w.stewardsAsked {
 		t.Fatalf("the read took %v, want %d round trips; fresh %v, stewards asked %v, error %v", took, trips, got.Fresh, w.stewardsAsked, err)
@@ -115,11 +115,41 @@ func TestAskingTheWayDoesNotHoldUpAReaderWhoseRouteIsGood(t *testing.T) {
 	w.read(t, 1)
 }
 
-func TestGuidesThatHaveGoneCostOnlyTheFirstVisit(t *testing.T) {
+func TestGuidesThatHaveGoneOrLieCostOnlyTheFirstVisit(t *testing.T) {
 	w := newWayfarer()
-	w.guides = make([]func() *wire.Located, 10)
-	w.memory = *w.read(t, 5).Remember()
-	w.memory.Routes = nil
+	invented := hints(routeAt(w.net.Seat(proof.Prefix{}), "invented"))
+	for _, fault := range []func() *wire.Located{nil, func() *wire.Located { return invented }} {
+		w.memory, w.guides = newWayfarer().memory, slices.Repeat([]func() *wire.Located{fault}, 10)
+		w.memory = *w.read(t, 6).Remember()
+		w.memory.Routes = nil
+		w.read(t, 2)
+	}
+}
+
+func TestAReadThatCannotBeConfirmedDoesNotWaitForDeadGuides(t *testing.T) {
+	w := newWayfarer()
+	w.guides = make([]func() *wire.Located, 4)
+	client, start := quorum.NewClient(w.net.Verifier(), 8, nil), w.net.Now.Std()
+	client.Recall(&w.memory)
+	link := rpctest.NewLink(start, time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		reply, delay := w.answer(to, request)
+		if head, ok := reply.(*wire.Head); ok {
+			head.Open = false
+		}
+		return reply, delay
+	})
+	got, err := client.Read(link, quorum.Read{Block: w.block.Proposal.Block(), Have: &wire.Copy{Proof: *w.block}})
+	if took := link.Now().Sub(start); err != nil || got.Fresh || took > 2*farTrip {
+		t.Errorf("the read took %v, fresh %v: %v", took, got.Fresh, err)
+	}
+}
+
+func TestAReaderWithOnlyTheGenesisTakesTwoRoundTripsThoughMostSeedsHaveGone(t *testing.T) {
+	w := newWayfarer()
+	for _, guide := range w.memory.Guides[:5] {
+		w.net.Genesis.Seeds = append(w.net.Genesis.Seeds, guide.Contact)
+	}
+	w.memory, w.guides = quorum.Memory{}, make([]func() *wire.Located, 4)
 	w.read(t, 2)
 }
 
