@@ -270,7 +270,7 @@ func heap() float64 {
 }
 
 // BenchmarkFortyThousandPeers measures one peer's directory among 40,000 peers in 65,536 cohorts, through an hour
-// in which 5% of them are replaced. The ledger issues an epoch a second, and the peer pulls as often as it ever does, or once a heartbeat.
+// in which 5% of them are replaced. The ledger issues an epoch a second, and the peer pulls about as often as news reaches it, or seldom.
 func BenchmarkFortyThousandPeers(b *testing.B) {
 	w := newWorld(40_000, 16)
 	before := heap()

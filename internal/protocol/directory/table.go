@@ -42,7 +42,16 @@ type page struct {
 
 type cellList []record.Cell
 
-func (l *cellList) Code(c *codec.Coder) { codec.List(c, (*[]record.Cell)(l), math.MaxInt32) }
+func (l *cellList) Code(c *codec.Coder) { codec.List(c, (*[]record.Cell)(l), pageCells) }
+
+func newPage(cells cellList) *page {
+	p := &page{encoded: slices.Clone(codec.Encode(&cells))} // with no room to spare
+	p.hash = sha256.Sum256(p.encoded)
+	for _, c := range cells {
+		p.newest = max(p.newest, c.Term)
+	}
+	return p
+}
 
 // cells returns the page's cells in order.
 func (p *page) cells() (cells cellList) {
@@ -117,29 +126,39 @@ func (t *Table) with(written []record.Cell) *Table {
 				cells = slices.Insert(cells, i, written[0])
 			}
 		}
-		p := &page{encoded: slices.Clone(codec.Encode(&cells))} // with no room to spare
-		p.hash = sha256.Sum256(p.encoded)
-		for _, c := range cells {
-			p.newest = max(p.newest, c.Term)
-		}
-		next.pages[n] = p
+		next.pages[n] = newPage(cells)
 	}
-	e, root := &next.edition, sha256.New()
-	for _, p := range next.pages {
+	next.name()
+	return next
+}
+
+// name works out the edition from the pages.
+func (t *Table) name() {
+	e, root := &t.edition, sha256.New()
+	for _, p := range t.pages {
 		if p != nil {
 			root.Write(p.hash[:])
 			e.Term, e.Bytes = max(e.Term, p.newest), e.Bytes+len(p.encoded)
 		}
 	}
-	e.Cells, e.Root = len(next.pages)*pageCells, proof.Hash(root.Sum(nil))
-	return next
+	e.Cells, e.Root = len(t.pages)*pageCells, proof.Hash(root.Sum(nil))
 }
 
-// Code lists all of the table's cells.
+// Code lists the pages as they are encoded already.
 func (t *Table) Code(c *codec.Coder) {
-	cells := cellList(slices.Collect(t.changes(0, 0)))
-	if cells.Code(c); t.pages == nil && len(cells) > 0 { // it has been decoded
-		*t = *t.with(cells)
+	codec.ListFunc(c, &t.pages, record.MaxCells/pageCells, func(p **page) {
+		var encoded []byte
+		if *p != nil {
+			encoded = (*p).encoded
+		}
+		if c.Bytes(&encoded, math.MaxInt32); *p == nil && encoded != nil {
+			var cells cellList
+			c.Require(codec.Decode(encoded, &cells) == nil, "a damaged page of the directory")
+			*p = newPage(cells)
+		}
+	})
+	if len(t.pages) > 0 && t.edition.Cells == 0 { // it has just been decoded
+		t.name()
 	}
 }
 
