@@ -2,3 +2,86 @@
 
 **What ships.** Every peer holds the whole directory, checked against a hash that the stewards sign. A reader asks five near peers the way at once, and then asks the members for the charter and the block together.
 Peers sign their own new addresses, and pass them on with no steward. [The design](../docs/design.md#finding-a-cohort) has the rules.
+
+## The problem
+
+Among 65,536 cohorts that change every few hours, a reader almost never has the route that it needs. The directory used to have two levels, a table of regions and a page for each, so a route took two or three round trips before the read could begin.
+That was the main reason why [reads were 2.4 times slower](scale.md) among 40,000 peers than among 4,000. A search asked two peers at a time and a third after 150 ms, so with a fifth of the peers dead or lying, one search in 25 waited that long (calculated).
+A reader with an old route tried it first, and searched only when it had failed. Every peer fetched its tables from the stewards.
+
+Addresses came from the stewards too. With those down, a peer that moved was lost to everybody, and once the seeds had moved a new reader got nothing from twelve running peers.
+
+## What every peer holds
+
+| option | held by each peer | an hour's change | verdict |
+|---|---|---|---|
+| Signed charters with addresses, so that a guide's answer proves itself | 80 MB (calculated) | 20 MB (calculated) | Too much for a volunteer. |
+| Hints on the word of a neighbour | 4 MB | under 1 MB | One liar's rows would spread to everybody. |
+| Hints on the word of f+1 stewards | the same | the same | Stewards are seldom at the same block, and a neighbour cannot show a state that it has passed. |
+| **Hints whose hash is in an epoch** | 4.4 MB | 1.3 MB | Any copy can be checked, whoever brings it, and nobody keeps a log. |
+| A guide passes the query on | nothing more | nothing more | It would save half a round trip. But members would send bytes to an address that a stranger names, and the reader would have to know that their answers are new. We did not build it. |
+
+The directory is an array of cells, each marked with the epoch that last wrote it. So "what has changed" is "the cells after my epoch", and a newcomer's whole copy is the same request with an epoch of zero.
+A cohort names its members by their cells, in three bytes each.
+
+These are **measured** with the shipped tables and messages in one process, without a network, for 40,000 peers in 65,536 cohorts, of whom 5% are replaced in an hour. It is one run, on a busy machine.
+
+    go test ./internal/protocol/directory -run - -bench FortyThousand
+
+| | |
+|---|---|
+| a whole copy | 4.4 MB received, and 50 ms of a processor for both ends |
+| heap | 4.5 MiB |
+| answering a reader | 30 to 50 µs |
+| an hour's changes, pulled every 3 s | 1.33 MB of replies, and 0.7 s of a processor |
+| the same, pulled every 20 s | 0.86 MB and 0.3 s; the difference is the signatures on each edition |
+| a steward's work to write them | 3 to 5 s an hour |
+
+A real idle peer that had loaded that directory had 16.1 MiB of private memory, and one without it 9.9 (measured). [A full peer](../docs/performance.md#an-idle-peer) had 31 to 35 MiB before, so among 40,000 it would have 37 to 41 (calculated), where the aim is 40.
+Addresses are kept as text; packing them would save a fifth of the directory. Peers that restart make new terms too, and if each does so daily, the hour's change nearly doubles (calculated).
+
+How fast news spreads is **simulated**, by a throw-away model of the peers' waits alone, with an edition every 1.8 s and 70 neighbours each:
+
+| peers | age of a peer's directory: median, p99 | pulls a second at all the stewards |
+|---|---|---|
+| 400 | 6 s, 10 s | 7.5 |
+| 4,000 | 10 s, 14 s | 4.9 |
+| 40,000 | 14 s, 17 s | 6.2 |
+| 40,000, a fifth of them silent | 24 s, 41 s | 3.4 |
+
+A directory that is half a minute old lacks one member of about one cohort in 300 (calculated). That costs a read a third round trip only if fewer than t of the other six confirm it.
+
+## How a reader uses it
+
+A hint cannot be checked, and waiting for two guides to agree would need more guides and still fall to two liars. So the reader acts on every hint as it comes, and sets the answers aside until a charter says who the members are.
+A liar can make it send at most a cohort's worth of useless requests, and its invented members never reach the read's tally.
+
+With a fifth of the peers bad, all of four guides are so once in 600 searches, and all of five once in 3,000 (calculated). We took five, to keep them out of p99.9.
+A guide loses a point when it is asked, and gets its points back when its word is borne out. So the dead sink with no timeout, and a busy gateway spreads its questions over all 64.
+
+In virtual time, a read takes exactly two round trips with no route, with a route whose members have all been replaced, and with one whose members have all moved. That holds while four guides of the five are dead,
+name nobody, invent members, give false addresses or show an old charter, and answer before the honest one. With a good route it takes one, whatever the guides do.
+
+## Addresses
+
+| option | verdict |
+|---|---|
+| Every address is a record that its peer signs, and all are passed around | 2.6 MB more of signatures and 40,000 to check (calculated), and sets that must be compared all the time. |
+| **The stewards' directory has the addresses, and a peer signs only a correction** | Normally there are few. Each names the cell and epoch that it corrects, so no clock decides between a peer's word and the stewards'. |
+
+Corrections are compared in 128 groups, by a sum, and a group that differs is sent whole. That is crude, but it has no state. If 15,000 of 40,000 peers moved in a day without stewards, it would cost each peer a few KB a second by the end (calculated).
+
+Nothing can help a reader who knows no address that works. Seeds and stewards' addresses were always outside the genesis's hash, so the cure is a fresher file: `lanternpost reseed` writes one, and gateways serve one.
+On real processes with the steward dead, ten peers moved in two halves. New readers got every block at the first attempt, after the first half with the original genesis and after the second with a reseeded one, and a rotten copy was repaired.
+
+## What failed, and our wrong guesses
+
+- **That a timeout bounds a pull.** Time does not count while bytes are moving, so a neighbour that dripped its reply could have frozen a peer's directory for hours. A pull now has a deadline, which grows only after failures.
+- **That any answer makes a good guide.** Liars answer quickest and never miss, so they would have gathered at the top of the list.
+- **That members could serve as guides to their own cohort.** The near ones were then timed twice, the reader came to think that everybody was near, and it gave up on the far ones.
+- **That 4.5 MiB of heap costs 4.5 MiB.** Pages that were decoded among garbage of their own size kept 9 MiB resident. They are now read in place.
+
+## What is left
+
+A writer with no route still needs two round trips before it can begin, since it signs the charter's hash. If every peer that one knows of moves while it is away and the stewards are down, it needs `reseed` too.
+No network of more than a few dozen real peers has run this.

@@ -1,6 +1,6 @@
 # What grew with the network
 
-**What ships.** A client remembers as many peers as it does routes, and begins a search at a peer of the block's region. Peers back off from a slow steward, and come for their stamps spread out in time. Host names work for datagrams as numbers do.
+**What ships.** A client remembers as many peers as it does routes, and [any peer can show it the way](routes.md). Peers back off from a slow steward, and come for their stamps spread out in time. Host names work for datagrams as numbers do.
 Each of these mends something that only a run on many machines showed. [docs/scale.md](../docs/scale.md) has the results.
 
 The figures are measured, one run each, in two sets of runs: the first before `77db251`, and the second after it. Both predate `753a175`, and have not been repeated since.
@@ -17,14 +17,13 @@ We first had each of 1,144 peers hear from each client as seldom as it would amo
 | at that size | what we changed |
 |---|---|
 | A client kept paths, keys and conduct for 4,096 peers, and a busy one went through those in about three seconds (calculated). It forgot cookies that were still good, and who was dead. | It remembers as many peers as routes. Memory is taken only as they are met. |
-| A search began at any peer, and took three round trips. | It begins at a peer of the block's region, known from an earlier route, and takes two. |
+| A search began at any peer, and took three round trips. | It then began at a peer of the block's region, and took two. Regions have since given way to [a directory that every peer holds](routes.md). |
 | A read drew one member at random for the bytes, and took two round trips if it had not met that one lately. | It draws among those it has met, such as the member that showed it the route. |
 
-So a read of an unknown cohort takes three round trips, and not five. We did not measure these changes one by one. A fourth gave clients more room for [signature tables](signatures.md), which are gone.
+So in the second runs a read of an unknown cohort took three round trips, and not five. We did not measure these changes one by one. A fourth gave clients more room for [signature tables](signatures.md), which are gone.
 
 | other options | why not |
 |---|---|
-| The peers of a region keep its routes, and not only hints. | It saves one more hop, for 300 KB more in each refresh of each peer (calculated). |
 | Cookies last for minutes. | That lengthens the time in which a recorded request can be replayed. |
 | Small writes go by datagram. | It would end most handshakes at 4 KB, but not at the real mix of sizes, and a server would have to put strangers' fragments together. |
 
@@ -82,4 +81,5 @@ Much else changed between the two sets of runs, so none of this measures one cha
 
 ## What is left
 
-Latency still grows with size, and the throughput of each machine still falls. Readers among 40,000 peers start with few routes, and no run was long enough to tell how much of the growth is that.
+In these runs latency still grew with size, and the throughput of each machine fell. Readers among 40,000 peers start with few routes, and no run was long enough to tell how much of the growth was that.
+A route now costs one round trip at any size, but that has not been run on many machines.

@@ -40,26 +40,39 @@ type page struct {
 	newest  proof.Term
 }
 
-type cellList []record.Cell
-
-func (l *cellList) Code(c *codec.Coder) { codec.List(c, (*[]record.Cell)(l), pageCells) }
-
-func newPage(cells cellList) *page {
-	p := &page{encoded: slices.Clone(codec.Encode(&cells))} // with no room to spare
-	p.hash = sha256.Sum256(p.encoded)
-	for _, c := range cells {
+// newPage copies the encoding of some cells.
+func newPage(encoded []byte) *page {
+	p := &page{encoded: slices.Clone(encoded), hash: sha256.Sum256(encoded)}
+	for c := range p.cells {
 		p.newest = max(p.newest, c.Term)
 	}
 	return p
 }
 
-// cells returns the page's cells in order.
-func (p *page) cells() (cells cellList) {
+// cells yields the page's cells in order. It makes no list of them, since garbage
+// that is mixed with the pages would keep twice their size resident.
+func (p *page) cells(yield func(record.Cell) bool) {
 	if p != nil {
-		_ = codec.Decode(p.encoded, &cells) // we encoded it
+		_ = codec.Decode(p.encoded, scan(yield)) // a damaged page has the wrong hash
 	}
-	return cells
 }
+
+type scan func(record.Cell) bool
+
+func (yield scan) Code(c *codec.Coder) {
+	var count int
+	codec.Uint(c, &count)
+	for range min(count, pageCells) {
+		var cell record.Cell
+		if cell.Code(c); !yield(cell) {
+			return
+		}
+	}
+}
+
+type cellList []record.Cell
+
+func (l *cellList) Code(c *codec.Coder) { codec.List(c, (*[]record.Cell)(l), pageCells) }
 
 func (l cellList) find(index int) (int, bool) {
 	return slices.BinarySearchFunc(l, index, func(c record.Cell, index int) int { return c.Index - index })
@@ -70,29 +83,16 @@ func (t *Table) Edition() record.Edition { return t.edition }
 
 // cell returns a cell, which is empty if it was never written.
 func (t *Table) cell(index int) record.Cell {
-	if index/pageCells < len(t.pages) && t.pages[index/pageCells] != nil {
-		s := seeker{index: index}
-		if _ = codec.Decode(t.pages[index/pageCells].encoded, &s); s.Index == index {
-			return s.Cell
+	if index/pageCells < len(t.pages) {
+		for c := range t.pages[index/pageCells].cells {
+			if c.Index == index {
+				return c
+			} else if c.Index > index {
+				break
+			}
 		}
 	}
 	return record.Cell{Index: index}
-}
-
-// A seeker decodes a page only as far as one cell.
-type seeker struct {
-	index int
-	record.Cell
-}
-
-func (s *seeker) Code(c *codec.Coder) {
-	var left int
-	for codec.Uint(c, &left); left > 0; left-- {
-		s.Value = nil
-		if s.Cell.Code(c); s.Index >= s.index {
-			return
-		}
-	}
 }
 
 // changes yields in order the cells, from an index on, that were written after a term.
@@ -102,7 +102,7 @@ func (t *Table) changes(after proof.Term, from int) iter.Seq[record.Cell] {
 			if p == nil || p.newest <= after {
 				continue
 			}
-			for _, c := range p.cells() {
+			for c := range p.cells {
 				if c.Index >= from && c.Term > after && !yield(c) {
 					return
 				}
@@ -115,10 +115,12 @@ func (t *Table) changes(after proof.Term, from int) iter.Seq[record.Cell] {
 func (t *Table) with(written []record.Cell) *Table {
 	next := &Table{pages: slices.Clone(t.pages)}
 	slices.SortStableFunc(written, func(a, b record.Cell) int { return a.Index - b.Index })
+	var cells cellList
+	var encoded []byte
 	for len(written) > 0 {
 		n := written[0].Index / pageCells
 		next.pages = append(next.pages, make([]*page, max(n+1-len(next.pages), 0))...)
-		cells := next.pages[n].cells()
+		cells = slices.AppendSeq(cells[:0], next.pages[n].cells)
 		for ; len(written) > 0 && written[0].Index/pageCells == n; written = written[1:] {
 			if i, ok := cells.find(written[0].Index); ok {
 				cells[i] = written[0]
@@ -126,7 +128,8 @@ func (t *Table) with(written []record.Cell) *Table {
 				cells = slices.Insert(cells, i, written[0])
 			}
 		}
-		next.pages[n] = newPage(cells)
+		encoded = codec.Append(encoded[:0], &cells)
+		next.pages[n] = newPage(encoded)
 	}
 	next.name()
 	return next
@@ -152,9 +155,7 @@ func (t *Table) Code(c *codec.Coder) {
 			encoded = (*p).encoded
 		}
 		if c.Bytes(&encoded, math.MaxInt32); *p == nil && encoded != nil {
-			var cells cellList
-			c.Require(codec.Decode(encoded, &cells) == nil, "a damaged page of the directory")
-			*p = newPage(cells)
+			*p = newPage(encoded)
 		}
 	})
 	if len(t.pages) > 0 && t.edition.Cells == 0 { // it has just been decoded
