@@ -189,7 +189,7 @@ func (p *Peer) asStranger(own rpc.Link, audit func(rpc.Link)) {
 		return
 	}
 	defer stranger.Close()
-	audit(rpc.NewLink(p.running, p.config.WrapCaller(stranger)))
+	audit(rpc.NewLink(p.running, p.directory.Caller(p.config.WrapCaller(stranger))))
 }
 
 // ID returns the peer's lasting identity.
