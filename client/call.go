@@ -72,7 +72,7 @@ type call struct {
 func (n *Network) newCall(ctx context.Context) *call {
 	c := &call{network: n, deadline: flow.NewDeadline(time.Now(), DefaultTimeout)}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
-	c.caller = n.wrap(n.node.Watched(c.progress))
+	c.caller = n.wrap(n.node.Watched(c.ctx, c.progress))
 	c.link = rpc.NewLink(c.ctx, c)
 	if _, bounded := ctx.Deadline(); !bounded {
 		c.mu.Lock()
@@ -104,7 +104,7 @@ func (c *call) Go(to proof.Contact, request wire.Message, timeout time.Duration,
 		}
 		if failure, ok := reply.(*wire.Failure); ok && failure.Reason == wire.ErrBusy || errors.Is(err, wire.ErrBusy) {
 			c.toldBusy(to.ID, request)
-		} else if err != nil {
+		} else if errors.Is(err, rpc.ErrUnreachable) {
 			c.network.setbacks.Count(flow.Unreachable)
 		}
 		done(reply, err)
@@ -116,7 +116,7 @@ func (c *call) toldBusy(by proof.Key, request wire.Message) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// Pieces are refused for a full uplink, and fewer calls to other cohorts would not help that.
-	if !rpc.Is[*wire.FetchPiece](request) && !slices.Contains(c.busy, by) {
+	if !rpc.Is[*wire.FetchPiece](request) && !rpc.Is[*wire.Guess](request) && !slices.Contains(c.busy, by) {
 		c.busy = append(c.busy, by)
 	}
 }

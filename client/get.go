@@ -14,6 +14,9 @@ type GetOptions struct {
 	MinRevision proof.Revision // a floor from elsewhere, for this call only
 	Strict      bool           // refuse rather than return a revision that is not fresh
 	NoBytes     bool           // fetch the proof alone
+	// AnyHolder is for a block that never changes. It returns the first proven copy, without
+	// hearing whether there is a newer one, so the result is seldom Fresh. Strict overrides it.
+	AnyHolder bool
 
 	// Progress, if set, is told about how many more bytes have come while a slow read runs. It must not block.
 	Progress func(bytes int)
@@ -27,7 +30,7 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 	if err != nil {
 		return nil, err
 	}
-	read := quorum.Read{Block: id, Revision: o.Revision, Strict: o.Strict, NoBytes: o.NoBytes}
+	read := quorum.Read{Block: id, Revision: o.Revision, Strict: o.Strict, NoBytes: o.NoBytes, AnyHolder: o.AnyHolder && !o.Strict}
 	if o.Revision.IsZero() {
 		read.Floor = floor
 		if o.MinRevision.After(floor) {
@@ -37,6 +40,9 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 	newest := !o.NoBytes && o.Revision.IsZero() && c.floors != Floors(noFloors{})
 	if newest {
 		read.Have = c.network.memory.recall(id)
+	}
+	if !o.NoBytes {
+		c.network.renewPass()
 	}
 	call, size := c.network.newCall(ctx), 0
 	defer func() { call.end(size, err) }()

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/storage/routefile"
@@ -29,13 +30,12 @@ const (
 type Config struct {
 	Genesis *proof.Genesis
 	// RouteCache, if set, is a file that keeps the network's [Memory] between runs.
+	// Another beside it keeps the pass; see [Network.Introduce].
 	RouteCache string
 	// CacheBytes, if set, is memory for blocks read lately. Reading one again then
 	// takes only the cohort's word that it is still the newest. It is for gateways.
 	// Readers then share a block's Data and Proof, and must not change them.
 	CacheBytes int
-	// Memory, if set, is used in place of what RouteCache holds.
-	Memory *Memory
 	// WrapCaller, if set, is applied anew for each call, and sees its requests. It is for the lab.
 	WrapCaller func(rpc.Caller) rpc.Caller
 }
@@ -47,6 +47,7 @@ type Network struct {
 	verifier *proof.Verifier
 	node     *transport.Node
 	quorum   *quorum.Client
+	bearer   *bearer
 	memory   memory
 	probes   probes
 
@@ -59,19 +60,16 @@ type Network struct {
 	stop       context.CancelFunc
 	lingering  chan struct{}
 	tasks      sync.WaitGroup
+	renewing   sync.WaitGroup
 }
 
 // Dial prepares to use a network. It connects to nobody until a call needs it.
 // If it meets a node of another version, it warns through the default logger.
 func Dial(c Config) (*Network, error) {
-	node, err := transport.New(transport.Config{Network: c.Genesis.Network, MaxConnections: maxPeers, Log: slog.Default()})
-	if err != nil {
-		return nil, fmt.Errorf("dial: %w", err)
-	}
 	n := &Network{
 		config:    c,
 		verifier:  proof.NewVerifier(c.Genesis, provenMemory),
-		node:      node,
+		bearer:    loadBearer(c.RouteCache),
 		memory:    newMemory(c.CacheBytes),
 		probes:    probes{recent: make(map[proof.Hash]*probe)},
 		reads:     flow.NewLimit(readLimit),
@@ -80,10 +78,18 @@ func Dial(c Config) (*Network, error) {
 	}
 	n.quorum = quorum.NewClient(n.verifier, maxRoutes, nil)
 	n.setbacks = &n.quorum.Peers().Setbacks
-	if c.Memory != nil {
-		n.quorum.Recall(c.Memory)
-	} else if m := new(Memory); routefile.Load(c.RouteCache, n.verifier, m) {
+	if m := new(Memory); routefile.Load(c.RouteCache, n.verifier, m) {
 		n.quorum.Recall(m)
+	}
+	var err error
+	n.node, err = transport.New(transport.Config{
+		Network: c.Genesis.Network, Identity: n.bearer.identity, Peers: n.quorum.Peers(), MaxConnections: maxPeers, Log: slog.Default(),
+	})
+	if err != nil {
+		return nil, fmt.Errorf("dial: %w", err)
+	}
+	if n.bearer.pass != nil {
+		n.node.Present(codec.Encode(&n.bearer.pass))
 	}
 	n.background, n.stop = context.WithCancel(context.Background())
 	return n, nil
@@ -123,6 +129,8 @@ func (n *Network) Close() error {
 	n.tasks.Wait()
 	timer.Stop()
 	n.stop()
+	n.renewing.Wait()
+	n.bearer.save()
 	if n.config.RouteCache != "" {
 		_ = routefile.Save(n.config.RouteCache, n.verifier, n.Memory())
 	}
@@ -149,3 +157,6 @@ type Memory = quorum.Memory
 
 // Memory returns what [Config.RouteCache] would keep if the network were closed now.
 func (n *Network) Memory() *Memory { return n.quorum.Remember() }
+
+// Recall takes up what another Network remembered. Call it before the first read or write.
+func (n *Network) Recall(m *Memory) { n.quorum.Recall(m) }

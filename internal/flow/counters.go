@@ -30,10 +30,12 @@ var (
 	EvictedStream     = cause("evicted_stream")
 	NoHandshake       = cause("no_handshake")
 	NoKeyDerivation   = cause("no_key_derivation")
-	Junk              = cause("junk")       // somebody sent what no honest node sends
-	NoCredit          = cause("no_credit")  // a stream went unread, because its sender has only been wasting our time
-	OverRate          = cause("over_rate")  // a steward refused a sender that asks too often
-	StageFull         = cause("stage_full") // a large write was refused, because too many are under way
+	Junk              = cause("junk")           // somebody sent what no honest node sends
+	NoCredit          = cause("no_credit")      // a stream went unread, because its sender has only been wasting our time
+	OverRate          = cause("over_rate")      // a steward refused a sender that asks too often
+	StageFull         = cause("stage_full")     // a large write was refused, because too many are under way
+	GuessDeclined     = cause("guess_declined") // a piece was not sent on a guess, because it would have waited too long
+	PassRefused       = cause("pass_refused")   // a pass was bad, or too much has gone to its address unacknowledged
 	VoteHeld          = cause("vote_held")
 	RepairPaced       = cause("repair_paced")  // repair rested, to leave the processors to live requests
 	RepairWindow      = cause("repair_window") // it waited, to leave the line to others
@@ -54,6 +56,10 @@ var (
 	NoGuide     = cause("no_guide")      // more peers were asked the way, because the first had not shown it in time
 	Reuploaded  = cause("reuploaded")    // a writer sent a piece again, because the members had not passed it on
 	TermNotOpen = cause("term_not_open") // a write waited for its cohort's term to open
+
+	WindowFull    = cause("window_full")   // a request for bytes waited for room in the congestion window
+	Retransmitted = cause("retransmitted") // a datagram was sent again, because nothing came in time
+	Challenged    = cause("challenged")    // a request was sent again, because the server wanted proof of the caller's address
 )
 
 // Causes returns them all.

@@ -105,6 +105,23 @@ func (p *Peers) Patience(peer Peer) time.Duration {
 	return max(anyone.Timeout(0), 2*anyone.Smoothed+margin)
 }
 
+// RoundTrip returns what is known of the round trip to a peer, or else of those to peers in general.
+func (p *Peers) RoundTrip(id proof.Key) RTT {
+	if peer := p.Get(id); peer.Known() {
+		return peer.RTT
+	}
+	return p.Anyone.Get()
+}
+
+// Reach returns the time within which a peer has most likely answered a short question, unless a packet was lost.
+func (p *Peers) Reach(peer Peer) time.Duration {
+	rtt := peer.RTT
+	if !rtt.Known() {
+		rtt = p.Anyone.Get()
+	}
+	return rtt.Smoothed + 2*rtt.Variation
+}
+
 // Trip returns the round trip to expect of a peer.
 func (p *Peers) Trip(peer Peer) time.Duration {
 	if peer.Known() {

@@ -42,6 +42,9 @@ func (p *Peer) handle(from proof.Key, request wire.Message) (reply wire.Message)
 		reply = p.checked(from, r, &r.Proof.Proposal.Bid)
 	case *wire.Query:
 		reply = p.hot.Query(r, member)
+		if head, ok := reply.(*wire.Head); ok && head.Size > wire.PieceBytes {
+			head.Uplink = p.uplink()
+		}
 	case *wire.Fetch:
 		reply = p.hot.Fetch(r, member)
 	case *wire.FetchPiece:

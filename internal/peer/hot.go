@@ -18,10 +18,10 @@ func (p *Peer) newHot() *hot.Node {
 }
 
 func (p *Peer) load(ref proof.Ref) (*proof.Proposal, []byte, error) {
-	found, err := p.store.Proof(ref)
+	proposal, err := p.store.Proposal(ref) // which may be pending here, though the reader has its proof
 	if err != nil {
 		return nil, nil, err
 	}
 	content, err := p.repairer.Bytes(ref)
-	return &found.Proposal, content, err
+	return proposal, content, err
 }

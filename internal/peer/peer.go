@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,7 @@ import (
 	"lanternpost.org/lanternpost/internal/protocol/directory"
 	"lanternpost.org/lanternpost/internal/protocol/dispatch"
 	"lanternpost.org/lanternpost/internal/protocol/membership"
+	"lanternpost.org/lanternpost/internal/protocol/pass"
 	"lanternpost.org/lanternpost/internal/protocol/repair"
 	"lanternpost.org/lanternpost/internal/storage/findingsfile"
 	"lanternpost.org/lanternpost/internal/storage/home"
@@ -113,6 +115,10 @@ func Open(c Config) (_ *Peer, err error) {
 		MaxBytesPerSecond: c.MaxBytesPerSecond, Waited: p.pacer.Waited,
 		Relays: func() []proof.Contact { <-assembled; return p.acquaintances() },
 		Knows:  p.knows, Redundant: p.redundant,
+		Aim: p.aim,
+		Honours: func(from proof.Key, at netip.Addr, encoded []byte) time.Time {
+			return pass.Check(p.verifier, from, at, encoded)
+		},
 	}
 	if p.findings, err = findingsfile.Open(home.FindingsPath(c.Dir)); err == nil {
 		p.node, err = transport.New(network)

@@ -8,6 +8,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
+	"lanternpost.org/lanternpost/internal/protocol/pass"
 	"lanternpost.org/lanternpost/internal/protocol/stewardship"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -39,6 +40,8 @@ func (s *steward) answer(from proof.Key, request wire.Message) (wire.Message, er
 	switch m := request.(type) {
 	case *wire.Endorsements:
 		return s.endorser.exchange(from, m)
+	case *wire.Vouch:
+		return pass.Vouch(s.verifier, s.identity, from, m, s.Now())
 	case *wire.Heartbeat:
 		s.hearWitness(from, m.Witnessed)
 	case *wire.AskLedger:

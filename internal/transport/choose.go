@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -89,13 +90,14 @@ type receiver func(reply []byte, err error)
 type outgoing struct {
 	request wire.Message
 	timeout time.Duration
-	watcher Watcher // or nil
+	watcher Watcher         // or nil
+	wanted  context.Context // or nil
 	done    func(wire.Message, error)
 }
 
 // Go implements [rpc.Caller]. It may call done before it returns.
 func (n *Node) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
-	n.resolve(to, outgoing{request, timeout, nil, done})
+	n.resolve(to, outgoing{request, timeout, nil, nil, done})
 }
 
 // resolve makes a call once it knows where datagrams would go.
@@ -178,8 +180,12 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, o outgoing) {
 		return
 	}
 	n.out[key.class].Add(uint64(p.size()))
+	bulk := wantsBytes(o.request)
+	if !bulk { // read-repair wants the heads that a read did not wait for
+		o.wanted = nil
+	}
 	n.datagrams.Go(datagram.Request{
-		To: datagram.Target{ID: to.ID, Addr: addr}, Body: p.frame[headerBytes:], Long: long, Bulk: wantsBytes(o.request), Timeout: o.timeout, Moved: o.watcher,
+		To: datagram.Target{ID: to.ID, Addr: addr}, Body: p.frame[headerBytes:], Long: long, Bulk: bulk, Wanted: o.wanted, Timeout: o.timeout, Moved: o.watcher,
 		Done: func(reply []byte, err error) {
 			if errors.Is(err, datagram.ErrNoPath) {
 				n.sendFrame(to, key, p, max(o.timeout-time.Since(now), o.timeout/2), o.watcher, func(reply []byte, err error) {
@@ -191,10 +197,10 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, o outgoing) {
 				return
 			}
 			pool.Put(p.frame)
-			if err != nil {
-				err = unreachable(to.ID, err)
-			} else {
+			if err == nil {
 				n.in[key.class].Add(uint64(headerBytes + len(reply)))
+			} else if !errors.Is(err, context.Canceled) {
+				err = unreachable(to.ID, err)
 			}
 			receive(reply, err)
 		},
@@ -219,7 +225,7 @@ func wantsBytes(request wire.Message) bool {
 		return m.WithProof && m.MaxBytes > 0
 	case *wire.Fetch:
 		return m.MaxBytes > 0
-	case *wire.FetchPiece, *wire.FetchBytes, *wire.FetchBlocks, *wire.CopyPiece:
+	case *wire.Guess, *wire.FetchPiece, *wire.FetchBytes, *wire.FetchBlocks, *wire.CopyPiece:
 		return true
 	}
 	return false

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -63,6 +64,13 @@ type Config struct {
 	Knows func(proof.Key) bool
 	// Redundant, if set, reports whether a write can bring nothing new, as a replay cannot. It is handled all the same, but earns its sender no credit.
 	Redundant func(request wire.Message) bool
+	// Honours, if set, checks the pass with which a stranger may have a long reply at the first asking. See [datagram.Host].
+	Honours func(caller proof.Key, at netip.Addr, pass []byte) time.Time
+	// Aim, if set, is shown each guess as it arrives, once the node has a handler. It returns the request to
+	// serve in its place, or nil. It must be as quick as the answer to a query.
+	Aim func(*wire.Guess) *wire.FetchPiece
+	// Peers, if set, is the table of round trips that the node's user keeps too.
+	Peers *flow.Peers
 	// Waited, if set, is told how long each live read or write waited for a processor.
 	Waited func(time.Duration)
 }
@@ -86,6 +94,7 @@ type Node struct {
 	redundant func(wire.Message) bool
 	suspect   func(ma.Multiaddr) // makes handshakes scarce there
 	handler   atomic.Pointer[rpc.Handler]
+	aim       func(*wire.Guess) *wire.FetchPiece
 	knows     func(proof.Key) bool
 	memory    [wire.Classes]*flow.Pool
 	streams   *flow.Pool // that others have opened
@@ -136,6 +145,7 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 		self:      c.Identity.Key(),
 		announce:  c.Announce,
 		knows:     c.Knows,
+		aim:       c.Aim,
 		waited:    c.Waited,
 		redundant: c.Redundant,
 		log:       cmp.Or(c.Log, slog.New(slog.DiscardHandler)),
@@ -176,7 +186,8 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 		if n.datagrams, err = datagram.NewClient(keys); err != nil {
 			return nil, false, errors.Join(fmt.Errorf("open a UDP socket: %w", err), n.Close())
 		}
-		return n, n.listenForDatagrams(keys), nil
+		n.datagrams.Peers = cmp.Or(c.Peers, n.datagrams.Peers)
+		return n, n.listenForDatagrams(keys, c.Honours), nil
 	}
 	return n, true, nil
 }
@@ -188,6 +199,16 @@ func (n *Node) noteVersion(id proof.Key, err error) {
 
 // Serve makes h answer the node's requests.
 func (n *Node) Serve(h rpc.Handler) { n.handler.Store(&h) }
+
+// Present has the node show a pass to those who have given it no cookie.
+func (n *Node) Present(pass []byte) {
+	if n.datagrams != nil {
+		n.datagrams.Present(pass)
+	}
+}
+
+// PassRefused reports whether any of them has not honoured it.
+func (n *Node) PassRefused() bool { return n.datagrams != nil && n.datagrams.PassRefused() }
 
 // Addrs returns the multiaddrs at which others can reach the node now.
 func (n *Node) Addrs() []string {

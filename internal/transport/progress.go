@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"io"
 	"sync"
 	"time"
@@ -25,15 +26,17 @@ const overtaking = 16
 type Watcher = func(since time.Time, bytes int)
 
 // Watched returns a caller like n that tells w how its calls are getting on.
-func (n *Node) Watched(w Watcher) rpc.Caller { return watched{n, w} }
+// Once ctx is done, those that are for a block's bytes may end with [context.Canceled].
+func (n *Node) Watched(ctx context.Context, w Watcher) rpc.Caller { return &watched{n, ctx, w} }
 
 type watched struct {
 	node    *Node
+	ctx     context.Context
 	watcher Watcher
 }
 
-func (w watched) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
-	w.node.resolve(to, outgoing{request, timeout, w.watcher, done})
+func (w *watched) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+	w.node.resolve(to, outgoing{request, timeout, w.watcher, w.ctx, done})
 }
 
 // A receipts sends a session's wire.Receiving. While the stream is young that is as often as it

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net/netip"
 	"time"
 
 	pool "github.com/libp2p/go-buffer-pool"
@@ -9,18 +10,19 @@ import (
 	"lanternpost.org/lanternpost/internal/transport/datagram"
 	"lanternpost.org/lanternpost/internal/transport/site"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
 )
 
 // listenForDatagrams takes the UDP ports with the numbers of the node's TCP ports,
 // and reports whether they were all free.
-func (n *Node) listenForDatagrams(keys *datagram.Keyring) (all bool) {
+func (n *Node) listenForDatagrams(keys *datagram.Keyring, honours func(proof.Key, netip.Addr, []byte) time.Time) (all bool) {
 	all = true
 	for _, listening := range n.host.Listening() {
 		addr, ok := tcpAddr(listening)
 		if !ok {
 			continue
 		}
-		if s, err := datagram.Listen(keys, addr, datagram.Host{Handle: n.answerDatagram, Observe: n.uplink.shaper.Observe, Knows: n.knows, Counters: &n.counters}); err != nil {
+		if s, err := datagram.Listen(keys, addr, datagram.Host{Handle: n.answerDatagram, Observe: n.uplink.shaper.Observe, Knows: n.knows, Counters: &n.counters, Honours: honours}); err != nil {
 			n.log.Warn("no datagrams at this address; first calls to it will be slow", "addr", addr, "err", err)
 			all = false
 		} else {
@@ -49,9 +51,12 @@ func (n *Node) answerDatagram(c *datagram.Call) {
 	if err != nil || class == wire.Write { // no honest caller sends either
 		c.Disown()
 	}
-	if err == nil && !c.Verified && !isHarmless(request) {
+	if err == nil && !c.Verified && !isHarmless(request) && !(c.Vouched && isRead(request)) {
 		c.Challenge()
 		return
+	}
+	if vouch, ok := request.(*wire.Vouch); ok {
+		vouch.Addr = c.Addr().Addr()
 	}
 	n.in[class].Add(uint64(headerBytes + len(c.Request)))
 	j := &job{from: c.From, account: account, class: class, request: request, err: err, length: len(c.Request), arrived: c.Arrived}
@@ -85,7 +90,16 @@ func isHarmless(request wire.Message) bool {
 		return !m.WithProof || m.MaxBytes == 0
 	case *wire.MayWrite:
 		return m.Change == nil || m.Change.KeepFrom.IsZero() // to weigh a prune, a member reads the block's history
-	case *wire.Batch, *wire.Locate:
+	case *wire.Batch, *wire.Locate, *wire.Vouch:
+		return true
+	}
+	return false
+}
+
+// isRead reports whether request only reads a block, so that a replay of it changes nothing.
+func isRead(request wire.Message) bool {
+	switch request.(type) {
+	case *wire.Query, *wire.Fetch, *wire.FetchPiece, *wire.Guess, *wire.Log:
 		return true
 	}
 	return false

@@ -29,7 +29,7 @@ type uplink struct {
 
 	mu    sync.Mutex
 	queue *flow.Queue[*job]
-	bytes int // that the queued replies are expected to have
+	bytes [flow.Priorities]int // that the queued replies are expected to have
 	timer *time.Timer
 }
 
@@ -66,6 +66,11 @@ func expectedReply(j *job) (_ flow.Priority, bytes int) {
 // submit passes a job on to the scheduler, now or when there is room for its reply.
 // Only a declared limit holds a stream's replies to readers, since TCP finds the line's speed by itself.
 func (u *uplink) submit(j *job) {
+	if guess, ok := j.request.(*wire.Guess); ok && u.node.aim != nil && u.node.handler.Load() != nil {
+		if request := u.node.aim(guess); request != nil {
+			j.request = request
+		}
+	}
 	if j.priority, j.expected = expectedReply(j); j.expected == 0 || j.onHold == nil && j.priority != flow.Background && !u.shaper.Declared() {
 		j.expected = 0
 		u.node.scheduler.submit(j)
@@ -81,12 +86,12 @@ func (u *uplink) submit(j *job) {
 		return
 	}
 	loser, refused := flow.Item[*job]{Work: j, Class: int(j.priority), Account: j.account, Cost: j.expected, Rank: 255}, true
-	if u.bytes += j.expected; wait <= uplinkClasses[j.priority].Target && !u.tooFullFor(j, now) {
+	if u.bytes[j.priority] += j.expected; wait <= uplinkClasses[j.priority].Target && !u.tooFullFor(j, now) {
 		loser, refused = u.queue.Push(now, loser)
 		u.wake(now)
 	}
 	if refused {
-		u.bytes -= loser.Cost
+		u.bytes[loser.Class] -= loser.Cost
 	}
 	u.mu.Unlock()
 	if refused {
@@ -104,7 +109,7 @@ func (u *uplink) submit(j *job) {
 // round trips in which the writer, once told, can have it sent from elsewhere. The caller holds u.mu.
 func (u *uplink) tooFullFor(j *job, now time.Time) bool {
 	const elsewhere = 400 * time.Millisecond
-	return rpc.Is[*wire.FetchStaged](j.request) && float64(u.bytes-j.expected) > u.shaper.Speed(now)*elsewhere.Seconds()
+	return rpc.Is[*wire.FetchStaged](j.request) && float64(u.forReaders()+u.bytes[flow.Background]-j.expected) > u.shaper.Speed(now)*elsewhere.Seconds()
 }
 
 func (u *uplink) refuse(j *job) {
@@ -127,7 +132,7 @@ func (u *uplink) release() {
 			u.shaper.Charge(now, it.Work.priority, it.Cost)
 			u.queue.Done(it, 0)
 		}
-		u.bytes -= it.Cost
+		u.bytes[it.Class] -= it.Cost
 		u.mu.Unlock()
 		if verdict == flow.Shed {
 			u.refuse(it.Work)
@@ -199,10 +204,12 @@ func (u *uplink) relay(bytes int) time.Duration {
 }
 
 // Uplink returns the bytes a second that the node is known to be able to send, or zero
-// if nothing is known, and the bytes of the replies that are waiting for their turns.
+// if nothing is known, and the bytes of the replies to readers that are waiting for their turns.
 func (n *Node) Uplink() (bytesPerSecond float64, waiting int) {
 	u := n.uplink
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return u.shaper.Speed(time.Now()), u.bytes
+	return u.shaper.Speed(time.Now()), u.forReaders()
 }
+
+func (u *uplink) forReaders() int { return u.bytes[flow.Small] + u.bytes[flow.Bulk] }

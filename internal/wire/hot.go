@@ -11,6 +11,7 @@ func init() {
 	define[Recruit](22, Read, 64*small)
 	define[Recruited](23, Read, small)
 	define[Detour](24, Read, 16*small)
+	define[Guess](215, Read, small)
 }
 
 const (
@@ -36,6 +37,24 @@ func (m *FetchPiece) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Index)
 	c.Require(m.Index >= 0 && m.Index < MaxPieces, "no such piece")
 	c.Bool(&m.Relay)
+}
+
+// A Guess asks a member for a piece before the sender knows the block's newest revision, or how long it is.
+// The reply is as to a FetchPiece for the revision that a Query would name. It is ErrMissing at once if there is
+// no such piece, or if the member would rather not send it unasked because its uplink is busy.
+type Guess struct {
+	Block    proof.BlockID
+	Revision proof.Revision // as in a Query
+	Index    int
+	Above    uint32 // send nothing unless the block is longer than this
+}
+
+func (m *Guess) Code(c *codec.Coder) {
+	m.Block.Code(c)
+	m.Revision.Code(c)
+	codec.Uint(c, &m.Index)
+	c.Require(m.Index >= 0 && m.Index < MaxPieces, "no such piece")
+	codec.Uint(c, &m.Above)
 }
 
 // A Piece can be checked against a Ref with nothing else at hand: the Ref names

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	pool "github.com/libp2p/go-buffer-pool"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
@@ -62,6 +64,23 @@ type Head struct {
 	// Hot says that the peer will not send the bytes whole. Caches, if any, are where to get them.
 	Hot    bool
 	Caches []proof.Contact
+
+	// Uplink helps a reader to choose whom to ask for pieces. It is zero for a block that has only one.
+	Uplink Uplink
+}
+
+// An Uplink is what a peer knows of its own line.
+type Uplink struct {
+	BytesPerSecond uint32 // zero if nothing is known
+	Waiting        uint32 // the bytes of the replies that are queued for it
+}
+
+// Time returns how long the line takes for so many bytes, or zero if that is not known.
+func (u Uplink) Time(bytes uint32) time.Duration {
+	if u.BytesPerSecond == 0 {
+		return 0
+	}
+	return time.Duration(bytes) * time.Second / time.Duration(u.BytesPerSecond)
 }
 
 func (m *Head) Code(c *codec.Coder) {
@@ -76,6 +95,8 @@ func (m *Head) Code(c *codec.Coder) {
 	if m.Hot {
 		codec.List(c, &m.Caches, MaxCaches)
 	}
+	codec.Uint(c, &m.Uplink.BytesPerSecond)
+	codec.Uint(c, &m.Uplink.Waiting)
 }
 
 // Fetch asks for one revision. The reply is a Copy, with the bytes if they are held.

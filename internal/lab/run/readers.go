@@ -3,6 +3,7 @@ package run
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,16 +27,62 @@ func (r *runner) newReader(ctx context.Context, shared *client.Network, block pr
 	if memory.Routes = nil; r.Scenario.Load.Readers == scenario.Cold {
 		memory.Routes = []wire.Route{cohort.Route}
 	}
+	var reader *client.Network
+	select {
+	case reader = <-r.introduced:
+	default: // the load has outrun the stewards, so this one has no pass
+		if reader, err = r.dialReader(); err != nil {
+			return nil, err
+		}
+	}
+	reader.Recall(&memory)
+	return reader, nil
+}
+
+func (r *runner) dialReader() (*client.Network, error) {
 	var routeBytes atomic.Int64
 	countRoutes := func(reply wire.Message) {
 		if _, ok := reply.(*wire.Located); ok {
 			r.routeBytes.raise(routeBytes.Add(int64(len(wire.Append(nil, reply)))))
 		}
 	}
-	config := client.Config{Genesis: r.bed.Genesis, Memory: &memory, WrapCaller: func(c rpc.Caller) rpc.Caller {
+	return client.Dial(client.Config{Genesis: r.bed.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller {
 		return tap{r.bed.Impaired(c), countRoutes}
-	}}
-	return client.Dial(config)
+	}})
+}
+
+// readersAhead is how many readers are made ready at a time. Each takes a round trip to the stewards.
+const readersAhead = 64
+
+// introduceReaders keeps readers ready that have the stewards' pass, as a home has from an earlier visit. They
+// cannot be given a kept one, since a pass is for one address, and each socket here has an address of its own.
+func (r *runner) introduceReaders(ctx context.Context) (stop func()) {
+	if r.Scenario.Load.Readers == scenario.Warm {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var makers sync.WaitGroup
+	r.introduced = make(chan *client.Network)
+	for range readersAhead {
+		makers.Go(func() {
+			for ctx.Err() == nil {
+				reader, err := r.dialReader()
+				if err != nil {
+					return
+				}
+				_ = reader.Introduce(ctx)
+				select {
+				case r.introduced <- reader:
+				case <-ctx.Done():
+					reader.Close()
+				}
+			}
+		})
+	}
+	return func() {
+		cancel()
+		makers.Wait()
+	}
 }
 
 // A tap is a caller that shows each reply to a function before passing it on.

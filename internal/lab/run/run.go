@@ -73,6 +73,7 @@ type runner struct {
 	part     *figures.Part
 
 	visits     map[*client.Network]*client.Memory // what each had learned before the load began
+	introduced chan *client.Network               // readers that are ready for one read each
 	routeBytes highWater                          // the most that one cold or routeless reader has downloaded to find its way
 }
 
@@ -233,6 +234,7 @@ func (r *runner) play(ctx context.Context) {
 		Bed: r.bed, Scale: r.scale, Seed: r.Seed, Origin: r.Start, Record: r.recorder.add, Lost: r.census.Lose, Log: r.Log,
 		AwaitAudits: r.Scenario.Network.AwaitAudits,
 	})
+	defer r.introduceReaders(ctx)()
 	r.Log.Info("the load starts", "in", time.Until(r.Start).Round(time.Second))
 	sleep(ctx, time.Until(r.Start)-time.Second/2)
 	stopCensus := every(ctx, r.censusInterval(), func() { r.countCopies(ctx) })

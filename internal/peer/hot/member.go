@@ -99,6 +99,9 @@ func (n *Node) sends(c *wire.Copy, detour bool) bool {
 	return ok
 }
 
+// Crowded reports whether the readers of a block are being sent to caches.
+func (n *Node) Crowded(block proof.BlockID) bool { return n.crowd(block) != nil }
+
 func (n *Node) crowd(block proof.BlockID) *crowd {
 	for _, c := range *n.crowds.Load() {
 		if c.block == block {

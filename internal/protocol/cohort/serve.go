@@ -33,6 +33,15 @@ func (m *Member) query(q *wire.Query) (wire.Message, error) {
 	return head, nil
 }
 
+// Aim returns the request for the piece that a guess is after, or nil if this peer has no such piece.
+func (m *Member) Aim(g *wire.Guess) *wire.FetchPiece {
+	e, _, err := m.served(g.Block, g.Revision)
+	if err != nil || !e.Held || e.Size <= max(g.Above, uint32(g.Index*wire.PieceBytes)) {
+		return nil
+	}
+	return &wire.FetchPiece{Ref: e.Ref, Index: g.Index}
+}
+
 // served returns the entry to serve for a revision, or for the newest if that
 // is zero. The entry is zero if there is none.
 func (m *Member) served(block proof.BlockID, revision proof.Revision) (e store.Entry, forked bool, err error) {

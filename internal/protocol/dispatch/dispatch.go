@@ -128,6 +128,8 @@ func (p *Peer) Run(task rpc.Task) error {
 // StoreUnchecked is the refusal to hand over a term before the stewards have judged the store.
 var StoreUnchecked = &wire.Failure{Reason: wire.ErrBusy, Detail: "the stewards have yet to say whether this disk is an old one"}
 
+var noSuchPiece = &wire.Failure{Reason: wire.ErrMissing}
+
 // Handle implements [rpc.Handler]. It returns nil for a request that no part takes.
 func (p *Peer) Handle(from proof.Key, request wire.Message) wire.Message {
 	switch r := request.(type) {
@@ -137,6 +139,8 @@ func (p *Peer) Handle(from proof.Key, request wire.Message) wire.Message {
 		if !p.Agent.StoreChecked() {
 			return StoreUnchecked
 		}
+	case *wire.Guess: // one that is to be served has been aimed on arrival, and comes as a FetchPiece
+		return noSuchPiece
 	case *wire.Locate:
 		return p.Agent.Locate(r)
 	case *wire.FetchDirectory:

@@ -1,9 +1,10 @@
 // Package fetch gets the parts of something from several sources, any of which may be slow, dead or lying.
 //
-// Each part is asked of one source. If that fails, the part is asked of another at once. If it is
-// late, it is asked of another as well, which is a hedge and comes out of the caller's budget. What is
-// late follows from what the caller's table of peers has measured. A request that stays unanswered
-// is never given up here: the transport ends it once its bytes have stopped moving.
+// Each part is asked of the source that should deliver it soonest. If that fails, it is asked of another at
+// once. If it is late, it is asked of another as well, which is a hedge and comes out of the caller's budget.
+// Only a source that is keeping up gets a hedge. So when all are late through a cause that they share, such
+// as the caller's own line, nothing is added to it. What is late follows from what the caller's table of peers
+// has measured. A request is never given up here: the transport ends it once its bytes have stopped moving.
 //
 // A Fetch does no I/O but through its link. Its user calls Pursue, waits for an answer or for the
 // time that Pursue named, gives any answer to Take, and repeats. Run is that loop.
@@ -11,6 +12,7 @@ package fetch
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -22,18 +24,12 @@ import (
 )
 
 const (
-	// perSource lets four sources send the largest block in one round trip.
-	perSource = wire.MaxPieces / 4
+	// perSource lets three sources send the largest block in one round trip.
+	perSource = (wire.MaxPieces + 2) / 3
 	// maxRefusals is how often in a row a source may be busy, or not have the part yet.
 	maxRefusals = 4
 	// firstRest is how long it is left alone after the first time. That doubles.
 	firstRest = 50 * time.Millisecond
-	// fewSources is how many may be late through faults of their own. If more are late
-	// together, the cause is one that they share, such as our own line, and a hedge would add to it.
-	fewSources = 2
-	// sharedDelay is how many times longer each further hedge then waits.
-	sharedDelay = 16
-
 	// callTimeout is how long a request may go without progress.
 	callTimeout = 4 * time.Second
 )
@@ -43,15 +39,16 @@ type Job interface {
 	// Request returns a new request for a part, and about how many bytes it will bring.
 	Request(part int) (request wire.Message, bytes int)
 	// Accept takes the answer to such a request, and returns nil if that was the part.
-	// After wire.ErrBusy or wire.ErrMissing the source is asked again later, and after ErrAgain at once.
+	// After wire.ErrBusy or wire.ErrMissing the source is asked again later, and after ErrAgain or ErrWrongGuess at once.
 	// After any other error it is not asked again, and unless that is ErrSpent it is shunned.
 	Accept(part int, a rpc.Answer) error
 }
 
 // These say that an answer was not the part, through no fault of its source.
 var (
-	ErrAgain = errors.New("the source wants another request")
-	ErrSpent = errors.New("the source has given what it has")
+	ErrAgain      = errors.New("the source wants another request")
+	ErrWrongGuess = errors.New("the request was sent on a guess, which has turned out wrong")
+	ErrSpent      = errors.New("the source has given what it has")
 )
 
 // A Role says how gladly a source is asked. One of a later role is asked only
@@ -69,32 +66,33 @@ type Source struct {
 	proof.Contact
 	Role Role
 	Trip time.Duration // how long it takes to begin answering a request
+	// Backlog and PerPart, if known, are how long its uplink is busy already, and how long that takes for
+	// each part. They may be the source's own word, so they decide whom to ask, and never how long to wait.
+	Backlog, PerPart time.Duration
 }
 
 // A Fetch gathers the parts of one job.
 type Fetch struct {
-	// Eager has a part asked of two sources at once, if the budget can spare that.
-	// It is for a caller that knows nothing of its sources and has no time to be let down.
-	Eager bool
 	// Gentle has each source asked for one part at a time, so that others' requests do not queue behind ours.
 	Gentle bool
 	// Err is why the last request to fail did.
 	Err error
 
-	link     rpc.Link
-	peers    *flow.Peers
-	job      Job
-	missing  []int // the parts, in the order to ask for them
-	sources  []*source
-	asks     []ask     // unanswered, oldest first
-	frontier time.Time // the latest at which a part was asked for that has come
+	link    rpc.Link
+	peers   *flow.Peers
+	job     Job
+	missing []int // the parts, in the order to ask for them
+	sources []*source
+	asks    []ask // unanswered, oldest first
+	written []ask // unanswered, and written off
 }
 
 type source struct {
 	Source
-	delivered bool
-	refusals  int // in a row; at maxRefusals it is given up
-	restUntil time.Time
+	added                bool // otherwise it has only been asked on a guess, and is asked nothing more
+	delivered            bool
+	refusals             int // in a row; at maxRefusals it is given up
+	refusedAt, restUntil time.Time
 }
 
 type ask struct {
@@ -103,7 +101,6 @@ type ask struct {
 	request wire.Message
 	bytes   int
 	at      time.Time
-	hedge   bool
 }
 
 // New returns a fetch of some parts of a job, with no sources yet.
@@ -113,10 +110,42 @@ func New(link rpc.Link, peers *flow.Peers, job Job, parts ...int) *Fetch {
 
 // Add adds a source, unless it is known. Among equals, earlier ones are preferred.
 func (f *Fetch) Add(s Source) {
-	// The addresses count, or a liar could rule out a source by naming it first with false ones.
-	if !slices.ContainsFunc(f.sources, func(o *source) bool { return o.ID == s.ID && slices.Equal(o.Addrs, s.Addrs) }) {
-		f.sources = append(f.sources, &source{Source: s})
+	if known := f.source(s); !known.added {
+		known.Source, known.added = s, true
 	}
+}
+
+func (f *Fetch) source(s Source) *source {
+	// The addresses count, or a liar could rule out a source by naming it first with false ones.
+	i := slices.IndexFunc(f.sources, func(o *source) bool { return o.ID == s.ID && slices.Equal(o.Addrs, s.Addrs) })
+	if i < 0 {
+		i, f.sources = len(f.sources), append(f.sources, &source{Source: s})
+	}
+	return f.sources[i]
+}
+
+// Adopt counts as the fetch's own a request that was sent on a guess, before the fetch began. Its job must accept the answer.
+func (f *Fetch) Adopt(s Source, part int, request wire.Message, at time.Time) {
+	if slices.Contains(f.missing, part) {
+		_, bytes := f.job.Request(part)
+		f.asks = append(f.asks, ask{f.source(s), part, request, bytes, at})
+	}
+}
+
+// WriteOff stops counting on an adopted request, so that its part is asked of another at once. Its answer is still taken.
+func (f *Fetch) WriteOff(request wire.Message) {
+	if a, ok := remove(&f.asks, request); ok {
+		f.written = append(f.written, a)
+	}
+}
+
+func remove(asks *[]ask, request wire.Message) (a ask, ok bool) {
+	i := slices.IndexFunc(*asks, func(a ask) bool { return a.request == request })
+	if i >= 0 {
+		a = (*asks)[i]
+		*asks = slices.Delete(*asks, i, i+1)
+	}
+	return a, i >= 0
 }
 
 // Demote makes a source a reserve.
@@ -157,11 +186,11 @@ func (f *Fetch) Pursue() (wake time.Time) {
 		}
 	}
 	for _, part := range f.missing {
-		if f.isAsked(part) && !f.hedgeAt(part, now).After(now) {
+		if f.isAsked(part) && !f.hedgeAt(part).After(now) {
 			wakeAt(f.ask(part, now))
 		}
 		if f.isAsked(part) {
-			wakeAt(f.hedgeAt(part, now))
+			wakeAt(f.hedgeAt(part))
 			wakeAt(now.Add(callTimeout))
 		}
 	}
@@ -184,30 +213,32 @@ func (f *Fetch) ask(part int, now time.Time) (again time.Time) {
 			return now.Add(min(wait, f.peers.HedgeAfter(bytes, s.Trip))) // other calls may have earned it by then
 		}
 	}
-	f.asks = append(f.asks, ask{s, part, request, bytes, now, f.isAsked(part)})
-	// Replies that left a source together would overflow a short queue, so the asks are paced over a round trip.
-	s.restUntil = now.Add((f.peers.Trip(flow.Peer{}) / (perSource + 1)).Truncate(time.Millisecond))
+	f.asks = append(f.asks, ask{s, part, request, bytes, now})
 	f.link.Ask(s.Contact, request, callTimeout)
 	return time.Time{}
 }
 
-// choose returns the source to ask for a part. Failing that, it returns when one will have rested, if any.
+// late is the role of a source while it is late with anything. It comes after all others.
+const late = ^Role(0)
+
+// choose returns the source to ask for a part. Failing that, it returns when one may be free, if ever.
 func (f *Fetch) choose(part int, now time.Time) (best *source, again time.Time) {
-	role := Reserve
-	for _, s := range f.sources {
-		if s.Role < role && f.mayAsk(s, part, now) {
-			role = s.Role
-		}
-	}
-	most := perSource
+	role, hedge, most := late, f.isAsked(part), perSource
 	if f.Gentle {
 		most = 1
 	}
 	for _, s := range f.sources {
+		if f.mayAsk(s, part) {
+			role = min(role, f.roleOf(s, now))
+		}
+	}
+	for _, s := range f.sources {
 		switch load := f.load(s); {
-		case s.Role != role || !f.mayAsk(s, part, now):
-		case load >= most, load > 0 && !s.delivered && f.isAsked(part): // it is no quicker than the one that is late
-			again = Sooner(again, f.lateAt(s))
+		case !f.mayAsk(s, part) || f.roleOf(s, now) != role || hedge && role == late:
+		case load >= most, hedge && load > 0 && !s.delivered: // nothing shows it to be quicker than the one that is late
+			if again = Sooner(again, f.lateAt(s)); role == late {
+				again = now.Add(callTimeout)
+			}
 		case s.restUntil.After(now):
 			again = Sooner(again, s.restUntil)
 		case best == nil || f.prefers(s, best):
@@ -218,14 +249,25 @@ func (f *Fetch) choose(part int, now time.Time) (best *source, again time.Time) 
 }
 
 // mayAsk reports whether s is still hopeful for a part.
-func (f *Fetch) mayAsk(s *source, part int, now time.Time) bool {
-	return s.refusals < maxRefusals &&
-		!slices.ContainsFunc(f.asks, func(a ask) bool { return a.to == s && (a.part == part || !f.due(a).After(now)) })
+func (f *Fetch) mayAsk(s *source, part int) bool {
+	return s.added && s.refusals < maxRefusals && !slices.ContainsFunc(f.asks, func(a ask) bool { return a.to == s && a.part == part })
 }
 
-// prefers puts first a source that has delivered, since it is surely honest and alive, and then one that has less to do.
+func (f *Fetch) roleOf(s *source, now time.Time) Role {
+	if at := f.lateAt(s); !at.IsZero() && !at.After(now) {
+		return late
+	}
+	return s.Role
+}
+
+// prefers puts first the source that should be done sooner. Where their speeds are unknown, that is one
+// that has delivered, since it is surely honest and alive, and then one that has less to do.
 func (f *Fetch) prefers(s, other *source) bool {
-	if s.delivered != other.delivered {
+	done := func(s *source) time.Duration { return s.Trip + s.Backlog + time.Duration(f.load(s)+1)*s.PerPart }
+	switch {
+	case s.PerPart > 0 && other.PerPart > 0:
+		return done(s) < done(other)
+	case s.delivered != other.delivered:
 		return s.delivered
 	}
 	return f.load(s) < f.load(other)
@@ -243,17 +285,17 @@ func (f *Fetch) load(s *source) (asks int) {
 // lateAt returns when s will be late with its oldest ask, or zero if it has none.
 func (f *Fetch) lateAt(s *source) time.Time {
 	if i := slices.IndexFunc(f.asks, func(a ask) bool { return a.to == s }); i >= 0 {
-		return f.due(f.asks[i])
+		return f.asks[i].at.Add(f.patience(f.asks[i]))
 	}
 	return time.Time{}
 }
 
-func (f *Fetch) due(a ask) time.Time { return a.at.Add(f.patience(a)) }
-
 func (f *Fetch) patience(a ask) time.Duration { return f.peers.HedgeAfter(a.bytes, a.to.Trip) }
 
-// hedgeAt returns when a part that has been asked for is to be asked of one more source.
-func (f *Fetch) hedgeAt(part int, now time.Time) time.Time {
+// hedgeAt returns when a part that has been asked for is to be asked of one more source. The more
+// sources have failed to bring it, the likelier it is that the fault is not theirs, so beyond the
+// two that may be lying, each waits four times longer than the last.
+func (f *Fetch) hedgeAt(part int) time.Time {
 	var last ask
 	rivals := 0
 	for _, a := range f.asks {
@@ -261,72 +303,36 @@ func (f *Fetch) hedgeAt(part int, now time.Time) time.Time {
 			last, rivals = a, rivals+1
 		}
 	}
-	patience := f.patience(last)
-	switch {
-	case rivals == 1 && f.Eager && f.peers.Spare(now):
-		return now
-	case f.frontier.Sub(last.at) > patience/2 || f.slowSources(now) <= fewSources:
-		return last.at.Add(patience)
-	}
-	// The cause may be a shared one. One hedge tries that out, and shows otherwise if it overtakes the rest.
-	trials := f.hedges()
-	if f.frontier.IsZero() {
-		trials++ // with nothing to show that any source is quicker
-	}
-	for range min(trials, 3) {
-		patience *= sharedDelay
-	}
-	return last.at.Add(patience)
-}
-
-// hedges counts those that are unanswered.
-func (f *Fetch) hedges() (count int) {
-	for _, a := range f.asks {
-		if a.hedge {
-			count++
-		}
-	}
-	return count
-}
-
-// slowSources counts those that are late, or nearly so.
-func (f *Fetch) slowSources(now time.Time) (count int) {
-	for _, s := range f.sources {
-		i := slices.IndexFunc(f.asks, func(a ask) bool { return a.to == s })
-		if i >= 0 && now.Sub(f.asks[i].at) >= f.patience(f.asks[i])*3/4 {
-			count++
-		}
-	}
-	return count
+	return last.at.Add(f.patience(last) << (2 * min(max(rivals-2, 0), 4)))
 }
 
 // Take reports whether a answers one of the fetch's requests, and takes it if so.
 func (f *Fetch) Take(a rpc.Answer) bool {
-	i := slices.IndexFunc(f.asks, func(k ask) bool { return k.request == a.Request })
-	if i < 0 {
-		return false
+	k, ok := remove(&f.asks, a.Request)
+	if !ok {
+		if k, ok = remove(&f.written, a.Request); !ok {
+			return false
+		}
 	}
-	k, s, now := f.asks[i], f.asks[i].to, f.link.Now()
-	f.asks = slices.Delete(f.asks, i, i+1)
+	s, now := k.to, f.link.Now()
 	err := f.job.Accept(k.part, a)
 	f.Err = cmp.Or(err, f.Err)
 	switch {
 	case err == nil:
+		f.shunTheOvertaken(k, now)
 		f.peers.Delivered(k.bytes, s.Trip, now.Sub(k.at))
 		f.missing = slices.DeleteFunc(f.missing, func(part int) bool { return part == k.part })
-		if k.at.After(f.frontier) {
-			f.frontier = k.at
-		}
 		if s.delivered = true; s.refusals < maxRefusals {
 			s.refusals = 0
 		}
+	case errors.Is(err, ErrWrongGuess), errors.Is(err, context.Canceled):
 	case errors.Is(err, ErrAgain):
-		s.refusals, s.restUntil = s.refusals+1, now
+		s.refuse(k, now, 0)
 	case errors.Is(err, wire.ErrBusy), errors.Is(err, wire.ErrMissing):
 		if errors.Is(err, wire.ErrMissing) { // it may be lying, and must not keep us from those of the next role
 			s.Role = max(s.Role, Doubtful)
 		}
-		s.refusals, s.restUntil = s.refusals+1, now.Add(firstRest<<min(s.refusals, maxRefusals))
+		s.refuse(k, now, firstRest<<min(s.refusals, maxRefusals))
 	case errors.Is(err, ErrSpent):
 		s.refusals = maxRefusals
 	default:
@@ -334,6 +340,22 @@ func (f *Fetch) Take(a rpc.Answer) bool {
 		f.peers.Shun(s.ID, now)
 	}
 	return true
+}
+
+// refuse has a source rest. Requests that were on their way together count as one refusal.
+func (s *source) refuse(a ask, now time.Time, rest time.Duration) {
+	if !a.at.Before(s.refusedAt) {
+		s.refusals, s.refusedAt, s.restUntil = s.refusals+1, now, now.Add(rest)
+	}
+}
+
+// shunTheOvertaken shuns the sources that were asked for a part before a hedge that has now brought it, and have delivered nothing.
+func (f *Fetch) shunTheOvertaken(hedge ask, now time.Time) {
+	for _, a := range f.asks {
+		if a.part == hedge.part && a.at.Before(hedge.at) && !a.to.delivered {
+			f.peers.Shun(a.to.ID, now)
+		}
+	}
 }
 
 // Overdue returns when every request for a missing part will have taken so many times as long as
@@ -350,18 +372,8 @@ func (f *Fetch) Overdue(times int, floor time.Duration) (at time.Time) {
 // Waiting reports whether any request is unanswered.
 func (f *Fetch) Waiting() bool { return len(f.asks) > 0 }
 
-// BlameTheLate shuns the sources that are late and have delivered nothing, unless the cause is one that they share.
-func (f *Fetch) BlameTheLate() {
-	now := f.link.Now()
-	for _, a := range f.asks {
-		if !a.to.delivered && !f.due(a).After(now) && f.slowSources(now) <= fewSources {
-			f.peers.Shun(a.to.ID, now)
-		}
-	}
-}
-
 // Restart forgets the sources and what they were asked, and keeps the parts that have come.
-func (f *Fetch) Restart() { f.sources, f.asks = nil, nil }
+func (f *Fetch) Restart() { f.sources, f.asks, f.written = nil, nil, nil }
 
 // Sooner returns the earlier of two times, where zero means never.
 func Sooner(a, b time.Time) time.Time {

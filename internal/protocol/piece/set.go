@@ -68,6 +68,8 @@ func (s *Set) Accept(index int, a rpc.Answer) error {
 	}
 	p, err := rpc.As[*wire.Piece](a)
 	switch {
+	case rpc.Is[*wire.Guess](a.Request) && (err != nil || p.Proposal.Ref() != s.ref):
+		return fetch.ErrWrongGuess
 	case err != nil:
 		return err
 	case len(p.Bytes) == 0:

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/fetch"
 	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -106,12 +105,9 @@ func (c *claim) needsPieces() bool {
 
 func (c *claim) pursueCopy() (wake time.Time) {
 	r := c.read
-	if until := r.awaitFirstChoice(c); !until.IsZero() {
-		return until
-	}
 	if c.copy == nil {
 		c.copy = fetch.New(r.link, r.peers, c, 0)
-		c.copy.Eager = r.cold // it has spent a round trip already
+		r.adopt(c.copy, false)
 	}
 	for s := range r.inRotation {
 		if s.claim == c && !s.sentCopy {
@@ -122,26 +118,14 @@ func (c *claim) pursueCopy() (wake time.Time) {
 			c.copy.Add(fetch.Source{Contact: s.Contact, Role: role, Trip: r.fairTrip(s)})
 		}
 	}
-	return c.copy.Pursue()
+	return c.pursue(c.copy)
 }
 
-// awaitFirstChoice returns until when to leave c to the member that was asked for its copy
-// along with its head, or zero. To ask another before it has answered is a hedge.
-func (r *read) awaitFirstChoice(c *claim) time.Time {
-	i := slices.IndexFunc(r.sources, func(s source) bool { return s.waiting() && s.query.WithProof })
-	if i < 0 || r.hedged {
-		return time.Time{}
+func (c *claim) pursue(f *fetch.Fetch) time.Time {
+	silentAt := c.read.review(c, f)
+	if wake := f.Pursue(); !wake.IsZero() {
+		return fetch.Sooner(wake, silentAt)
 	}
-	s, now, bytes := &r.sources[i], r.link.Now(), c.copyBytes()
-	patience := r.peers.HedgeAfter(bytes, max(r.fairTrip(s), r.trip))
-	if due := s.queryAt.Add(patience); due.After(now) {
-		return due
-	}
-	if wait := r.peers.Spend(now, flow.Hedged, bytes); wait > 0 {
-		return now.Add(min(wait, patience))
-	}
-	r.hedged = true
-	r.shun(s)
 	return time.Time{}
 }
 
@@ -164,6 +148,9 @@ func (c *claim) Request(int) (wire.Message, int) {
 
 // Accept implements [fetch.Job].
 func (c *claim) Accept(_ int, a rpc.Answer) error {
+	if rpc.Is[*wire.Query](a.Request) { // the read has taken whatever that guess brought
+		return fetch.ErrWrongGuess
+	}
 	r, maxBytes := c.read, a.Request.(*wire.Fetch).MaxBytes
 	if _, ok := a.Reply.(*wire.Detour); ok && maxBytes > 0 {
 		r.detoured = true
@@ -175,7 +162,8 @@ func (c *claim) Accept(_ int, a rpc.Answer) error {
 	} else if err != nil {
 		return err
 	}
-	if err := r.takeCopy(r.source(a.From.ID), served, maxBytes); err != nil {
+	s := r.source(a.From.ID)
+	if err := r.takeCopy(s, s.head, served, maxBytes); err != nil {
 		return err
 	}
 	if r.tally.Served().Ref() != c.ref || c.needsCopy() {
@@ -188,6 +176,7 @@ func (c *claim) pursuePieces() (wake time.Time) {
 	r := c.read
 	if c.pieces == nil {
 		c.pieces = piece.NewSet(r.link, r.peers, c.ref, c.size, nil)
+		r.adopt(c.pieces.Fetch, true)
 	}
 	if c.pieces.Done() {
 		if c.proven() {
@@ -199,17 +188,23 @@ func (c *claim) pursuePieces() (wake time.Time) {
 	// If few claim what is proven, the read has crossed a write, which will have reached the others by now.
 	crossed := c.proven() && c.holders+len(r.sources)-r.heard <= r.genesis.Faults()
 	for s := range r.inRotation {
-		h := s.head
-		if h == nil || !h.Held || s.claim != c && !(crossed && !h.Hot && c.ref.Revision.After(h.Revision)) {
+		h, role := s.head, r.roleOf(s)
+		switch {
+		case h == nil, !(s.claim == c && h.Held) && (!c.proven() || r.heard < r.genesis.Threshold):
 			continue
+		case s.claim == c && h.Held:
+			if c.pieces.AddCaches(h.Caches); len(h.Caches) > 0 || r.hot > r.genesis.Faults() {
+				role = fetch.Reserve
+			}
+		case !crossed || !h.Held || h.Hot:
+			role = fetch.Reserve // it may have the bytes by now, or have them as the proposal that it voted for
 		}
-		role := r.roleOf(s)
-		if c.pieces.AddCaches(h.Caches); len(h.Caches) > 0 || r.hot > r.genesis.Faults() {
-			role = fetch.Reserve
-		}
-		c.pieces.Add(fetch.Source{Contact: s.Contact, Role: role, Trip: r.fairTrip(s)})
+		c.pieces.Add(fetch.Source{
+			Contact: s.Contact, Role: role, Trip: r.fairTrip(s),
+			Backlog: h.Uplink.Time(h.Uplink.Waiting), PerPart: h.Uplink.Time(wire.PieceBytes),
+		})
 	}
-	return c.pieces.Pursue()
+	return c.pursue(c.pieces.Fetch)
 }
 
 // fetches yields those that the read has begun.

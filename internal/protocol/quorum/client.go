@@ -42,7 +42,7 @@ const (
 	uploadTimeout = 20 * time.Second
 	// minPatience keeps a busy machine's hiccup from being taken for silence.
 	minPatience = 30 * time.Millisecond
-	// warmFor is how long after an answer a peer will send us bytes at the first asking.
+	// warmFor is how long after an answer a peer will send us bytes at the first asking, even without a pass.
 	warmFor = 7 * time.Second
 )
 
@@ -55,6 +55,7 @@ type Client struct {
 	routes   *routes
 	allowed  *recent.Map[author, struct{}] // given a permit, and not refused since
 	peers    *flow.Peers
+	sizes    recentSizes
 }
 
 // NewClient returns a client that keeps up to maxRoutes routes, and a table of about as many peers.

@@ -19,11 +19,17 @@ const hearOut = 500 * time.Millisecond
 
 // pursue sends whatever requests are due. It returns when to look again, or zero if nothing is worth waiting for.
 func (r *read) pursue() (wake time.Time) {
+	if r.satisfied() {
+		return time.Time{}
+	}
 	now := r.link.Now()
 	wait := func(until time.Time) {
 		if until.After(now) {
 			wake = fetch.Sooner(wake, until)
 		}
+	}
+	if !r.headsAt.IsZero() && slices.ContainsFunc(r.sources, func(s source) bool { return s.query == nil }) {
+		wake = r.headsAt
 	}
 	forClaims, meanwhile := r.pursueClaims()
 	wait(forClaims)
@@ -56,6 +62,13 @@ func (r *read) usable() bool {
 	return !served.IsZero() && !r.Floor.After(served.Revision())
 }
 
+// satisfied reports whether the read has a copy, and needs no word on whether that is the newest.
+func (r *read) satisfied() bool { return r.AnyHolder && r.usable() }
+
+// grace is how long after it was asked a member is waited for once t others have answered, in case
+// it is a lone holder. A quarter more than they took covers the jitter of members that are as near as they are.
+func (r *read) grace() time.Duration { return r.trip * 5 / 4 }
+
 // patience is how long a working member may take. That is its own round trip with room to spare,
 // or longer if the others have been slow this time. It doubles with each round that was in vain.
 func (r *read) patience(s *source) time.Duration {
@@ -76,11 +89,11 @@ func (r *read) deadlineForHead(s *source, usable, confirmed bool) time.Time {
 			wait = max(2*wait, hearOut)
 		}
 	case s.Silent, confirmed && r.route.Charter.Seat(s.ID) < 0:
-	case s.queryAt.After(r.sources[0].queryAt) && (confirmed || r.beyondConfirming()):
+	case s.queryAt.Sub(r.sources[0].queryAt) > r.trip/2 && (confirmed || r.beyondConfirming()):
 		// It is a newcomer to a route that was out of date, and would cost a third round trip.
-		wait = min(r.trip*3/2, minPatience)
+		wait = min(r.grace(), minPatience)
 	case confirmed:
-		wait = r.trip * 3 / 2 // a short grace, in case it is a lone holder
+		wait = r.grace()
 	default:
 		wait = r.patience(s)
 	}
@@ -131,23 +144,6 @@ func (r *read) whileWorthwhile(c *claim, f *fetch.Fetch, wake time.Time) time.Ti
 	return time.Time{}
 }
 
-// choose picks at random a well-behaved member that will send bytes at once, or returns -1.
-// In a large network there is often just one, such as the one that showed the way.
-func (r *read) choose() int {
-	var buffer [proof.MaxSigners]int
-	ready := buffer[:0]
-	for i := range r.sources {
-		s := &r.sources[i]
-		if !s.Silent && (r.NoBytes || r.askedAt.Sub(s.HeardAt) <= warmFor) && r.roleOf(s) == fetch.Preferred && s.Smoothed <= r.slowTrip {
-			ready = append(ready, i)
-		}
-	}
-	if len(ready) == 0 {
-		return -1
-	}
-	return ready[r.rotation()%len(ready)]
-}
-
 // gauge works out from the members' round trips how much to ask of one at a time, and which of them are slow.
 func (r *read) gauge() {
 	var buffers [2][proof.MaxSigners]time.Duration
@@ -171,7 +167,7 @@ func median(times []time.Duration) time.Duration {
 
 // fairTrip returns the round trip to allow s for bytes. A member cannot buy time for those by being slow with its heads.
 func (r *read) fairTrip(s *source) time.Duration {
-	return min(r.peers.Trip(s.Peer), max(r.slowTrip, 2*r.trip))
+	return min(max(r.peers.Trip(s.Peer), r.trip/2), max(r.slowTrip, 2*r.trip))
 }
 
 // roleOf returns how gladly s is asked for bytes. When more have let us down than can be bad,
@@ -205,8 +201,11 @@ func (r *read) blameTheSlow() {
 			s.Peer = r.peers.Note(s.ID, func(p *flow.Peer) { p.Silent = true })
 		}
 	}
-	for f := range r.fetches {
-		f.BlameTheLate()
+	// Or a liar could hold up every read with a claim that it never backs.
+	for i := range r.sources {
+		if c := r.sources[i].claim; c != nil && c.copy != nil && c.copy.Waiting() && !c.proven() && r.confirmed() && c.needsCopy() {
+			r.shun(&r.sources[i])
+		}
 	}
 }
 

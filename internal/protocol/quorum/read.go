@@ -22,7 +22,7 @@ type Reading struct {
 	read *read
 }
 
-// Read asks every member for its newest revision and one for the bytes, and
+// Read asks every member for its newest revision and some for the bytes, and
 // returns the highest that anyone can prove. It tries again until the link ends
 // if it finds nothing that it may return.
 func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
@@ -83,15 +83,17 @@ type read struct {
 	asked   *Route // the route whose members have all been asked
 	askedAt time.Time
 	sources []source
-	claims  []*claim // newest first
+	queries []wire.Message // for heads alone, of this round
+	guesses []guess
+	headsAt time.Time // if set, a read that any holder will satisfy asks for the other heads only then
+	rounds  int       // that have ended
+	claims  []*claim  // newest first
 	heard   int
 	trip    time.Duration // that of the last head, up to the t'th
 	pushes  int           // of read-repair, unanswered
 
 	atOnce   uint32        // the most bytes to ask of one member in one request
 	slowTrip time.Duration // a member whose round trip is longer is slow for this cohort
-	cold     bool          // no member would have sent bytes at the first asking
-	hedged   bool          // the member that was asked for them is late
 	hot      int           // how many heads have named caches
 	detoured bool          // a member that was asked for the bytes would not send them whole
 }
@@ -108,27 +110,28 @@ type source struct {
 	head     *wire.Head
 	err      error          // of the query
 	claim    *claim         // that its head makes, if any
-	sentCopy bool           // with its head
+	sentCopy bool           // in the first flight
 	logAt    time.Time      // when it was asked for the other side of a fork
 	logging  bool           // and it has yet to answer
 	pushed   proof.Revision // the last that it was sent by read-repair
 }
 
-func (s *source) waiting() bool { return s.head == nil && s.err == nil && !s.lead }
+func (s *source) waiting() bool { return s.query != nil && s.head == nil && s.err == nil && !s.lead }
 
 // gather runs one round: it ends when nothing worth waiting for is left.
 func (r *read) gather() {
 	r.sources, r.asked, r.heard = make([]source, 0, len(r.route.Addrs)), nil, 0
-	r.hot, r.hedged = 0, false
+	r.hot, r.queries, r.guesses, r.headsAt = 0, nil, nil, time.Time{}
 	r.tally.ForgetHeads()
 	r.forgetClaims()
 	for {
 		if r.asked != r.route {
-			r.askAll()
+			r.enlist()
 		}
 		for _, l := range r.takeLeads() {
-			r.askLead(l)
+			r.addSource(l.Contact)
 		}
+		r.open()
 		for _, a := range r.unparked() {
 			r.take(a)
 		}
@@ -145,63 +148,28 @@ func (r *read) gather() {
 		}
 	}
 	r.blameTheSlow()
+	r.rounds++
 }
 
-// askAll queries the members not yet asked, and one of them for its copy.
-//
-// A cold reader's first round trip can bring no bytes, so it asks for heads
-// alone, and then turns to a member that has shown itself alive.
-func (r *read) askAll() {
+// enlist makes the route's members sources, if they are not yet.
+func (r *read) enlist() {
 	r.asked, r.askedAt = r.route, r.link.Now()
-	first := len(r.sources)
 	for i := range r.route.Addrs {
-		if member := r.route.Contact(i); r.source(member.ID) == nil {
-			r.sources = append(r.sources, source{Contact: member, Peer: r.peers.Get(member.ID)})
-		} else {
-			r.askLead(lead{member, i})
-			r.source(member.ID).lead = false
-		}
-	}
-	var chosen *source
-	if first == 0 {
-		r.gauge()
-		i := r.choose()
-		if r.cold = i < 0; !r.cold && r.Have == nil && r.tally.Best().IsZero() {
-			chosen = &r.sources[i]
-		}
-	}
-	plain := &wire.Query{Block: r.block, Revision: r.Revision, Detour: !r.NoBytes}
-	for s := range r.inRotation {
-		if s.query != nil {
-			continue
-		}
-		s.query, s.queryAt = plain, r.askedAt
-		if s == chosen {
-			s.query = &wire.Query{Block: r.block, Revision: r.Revision, WithProof: true, Detour: plain.Detour}
-			if !r.NoBytes {
-				s.query.MaxBytes = r.atOnce
-			}
-		}
-		timeout := callTimeout
-		if s.Silent {
-			timeout = min(max(lateness, r.patience(s), r.patienceForAnyone()), callTimeout) // or calls to the dead pile up
-		}
-		r.link.Ask(s.Contact, s.query, timeout)
+		r.addSource(r.route.Contact(i)).lead = false
 	}
 }
 
-// askLead queries a peer that may be a member, unless it has answered or has been asked at that address.
-func (r *read) askLead(l lead) {
-	s := r.source(l.ID)
+// addSource returns the source for a peer that may be a member. If it has been asked in vain at another address, it is asked at this one.
+func (r *read) addSource(peer proof.Contact) *source {
+	s := r.source(peer.ID)
 	switch {
 	case s == nil:
-		query := &wire.Query{Block: r.block, Revision: r.Revision, Detour: !r.NoBytes}
-		r.sources = append(r.sources, source{Contact: l.Contact, Peer: r.peers.Get(l.ID), lead: true, query: query, queryAt: r.link.Now()})
-		r.link.Ask(l.Contact, query, callTimeout)
-	case s.head == nil && s.query != nil && !slices.Equal(s.Addrs, l.Addrs):
-		s.Contact, s.err, s.Silent, s.queryAt = l.Contact, nil, false, r.link.Now()
-		r.link.Ask(l.Contact, s.query, callTimeout)
+		r.sources = append(r.sources, source{Contact: peer, Peer: r.peers.Get(peer.ID), lead: true})
+		return &r.sources[len(r.sources)-1]
+	case s.head == nil && !slices.Equal(s.Addrs, peer.Addrs):
+		s.Contact, s.err, s.Silent, s.query = peer, nil, false, nil
 	}
+	return s
 }
 
 func (r *read) source(id proof.Key) *source {
@@ -214,19 +182,21 @@ func (r *read) source(id proof.Key) *source {
 }
 
 func (r *read) take(a rpc.Answer) {
+	if r.followed(a) || r.takeGuess(a) {
+		return
+	}
 	for f := range r.fetches {
 		if f.Take(a) {
 			return
 		}
 	}
 	s := r.source(a.From.ID)
-	if r.followed(a) || s == nil {
+	if s == nil {
 		return
 	}
 	switch a.Request.(type) {
 	case *wire.Query:
-		if a.Request == s.query && s.head == nil {
-			s.Contact = a.From
+		if s.head == nil && slices.Contains(r.queries, a.Request) {
 			r.takeHead(s, a)
 		}
 	case *wire.Publish:
@@ -248,8 +218,7 @@ func (r *read) takeHead(s *source, a rpc.Answer) {
 		s.Peer = r.peers.Note(s.ID, func(p *flow.Peer) { p.Silent = errors.Is(s.err, rpc.ErrUnreachable) })
 		return
 	}
-	served := s.head.Copy
-	if s.sentCopy = served != nil && s.query.WithProof; !s.sentCopy {
+	if s.Contact = a.From; !a.Request.(*wire.Query).WithProof || s.head.Copy == nil {
 		s.Peer = r.peers.Answered(s.ID, s.queryAt, now)
 	} else {
 		s.Peer = r.peers.Note(s.ID, func(p *flow.Peer) { p.HeardAt, p.Silent = s.queryAt, false })
@@ -259,9 +228,6 @@ func (r *read) takeHead(s *source, a rpc.Answer) {
 	if r.heard++; r.heard <= r.genesis.Threshold {
 		r.trip = max(now.Sub(s.queryAt), 1)
 	}
-	if r.cold && r.heard == 1 {
-		r.gauge()
-	}
 	if len(s.head.Caches) > 0 {
 		r.hot++
 	}
@@ -269,27 +235,19 @@ func (r *read) takeHead(s *source, a rpc.Answer) {
 	if r.Have != nil && s.head.Revision == r.Have.Proof.Proposal.Revision && s.head.Revision.After(r.tally.Served().Revision()) {
 		_, _ = r.takeProof(s, &r.Have.Proof)
 	}
-	if !s.sentCopy {
-		return
-	}
-	if r.takeCopy(s, served, s.query.MaxBytes) != nil {
-		r.shun(s)
-	} else {
-		r.peers.Delivered(len(served.Bytes), r.fairTrip(s), now.Sub(s.queryAt))
-	}
 }
 
 var errWithheld = errors.New("a member withholds what it says it has")
 
-// takeCopy gives the tally what s has sent, when asked for up to maxBytes. It returns an error if s is at fault.
-func (r *read) takeCopy(s *source, c *wire.Copy, maxBytes uint32) error {
+// takeCopy gives the tally what s has sent, with such a head, when asked for up to maxBytes. It returns an error if s is at fault.
+func (r *read) takeCopy(s *source, head *wire.Head, c *wire.Copy, maxBytes uint32) error {
 	v, err := r.takeProof(s, &c.Proof)
 	switch {
 	case v.IsZero() || !r.tally.Wants(v.Ref()):
 		return err
 	case c.HasBytes() && !r.tally.AddBytes(v.Ref(), c.Bytes):
 		return proof.ErrContent
-	case !c.HasBytes() && s.head.Held && !s.head.Hot && maxBytes >= c.Proof.Proposal.Size:
+	case !c.HasBytes() && head.Held && !head.Hot && maxBytes >= c.Proof.Proposal.Size:
 		return errWithheld
 	}
 	return nil
@@ -330,7 +288,7 @@ func (r *read) looksAbandoned() bool {
 			loyal++
 		}
 	}
-	return loyal <= r.genesis.Faults() && !r.overloaded() && r.link.Err() == nil
+	return loyal <= r.genesis.Faults() && !r.satisfied() && !r.overloaded() && r.link.Err() == nil
 }
 
 // conclude puts the tally's result into words, and says whether another round would be pointless.
@@ -341,6 +299,9 @@ func (r *read) conclude() (_ Reading, final bool, err error) {
 	result := r.tally.Result(&r.route.Charter.Charter)
 	switch {
 	case result.Outcome == tally.Found:
+		if !r.NoBytes {
+			r.sizes.note(len(result.Bytes))
+		}
 		return Reading{result, r}, true, nil
 	case result.Outcome == tally.Absent && r.Revision.IsZero():
 		final, err = true, ErrAbsent

@@ -34,7 +34,7 @@ func (g Reading) Unfinished() bool {
 func (g Reading) Repair() {
 	r := g.read
 	proven := r.tally.Proven()
-	r.NoBytes, r.hedged = true, true
+	r.NoBytes = true
 	r.tally = tally.New(r.genesis, r.Read) // from here on only proofs are wanted
 	for _, v := range proven {
 		r.tally.AddProof(v)

@@ -1,25 +1,34 @@
 package datagram
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Windows, in fragments.
 const (
 	// A reply of at most minWindow is sent whole and then forgotten.
 	minWindow = 8
-	// firstWindow takes a 64 KB block in one flight. On a path that has lost
-	// packets, calls start with less.
+	// firstWindow takes a piece of 64 KB, or a block of that size with its proof, in one flight.
 	firstWindow = 96
 	maxWindow   = 512
 
-	// A fragment is lost once one asked for this many places after it has come.
+	// A fragment is lost once one that was asked for this many places after it has come.
 	reorderSlack = 3
+	// tailFragments is how many a probe asks for: the last of a flight, and those whose loss that one cannot reveal.
+	tailFragments = reorderSlack + 1
 	// Asks wait until this much of the window is free, to keep them few.
 	askBatch = 16
+	// A reply's window shrinks only while more than one fragment in heavyLoss is lost. A noisy line loses
+	// fewer, and a target's uplink that is too narrow for the flight loses far more.
+	heavyLoss = 8
 )
 
 // An assembly gathers one edition of a reply, and decides what to ask for next.
-// Its window doubles each round trip until a loss, then grows by one and shrinks
-// by 30% for each round trip with a loss.
+//
+// It finds losses as TCP does with RACK and a tail loss probe (RFC 8985). A server sends what it is
+// asked for in order, so a fragment is lost once a later one has come. When nothing comes, only the last few
+// are asked for again, and their arrival shows what else is lost. A wait that was too short therefore costs little.
 type assembly struct {
 	edition uint32
 	data    []byte
@@ -27,21 +36,20 @@ type assembly struct {
 	missing int
 	parity  []byte // nil until it has come
 	began   time.Time
-	retried bool // the request was, before the first fragment came
 
 	unasked int   // the first fragment not yet asked for
 	flight  []int // fragments in the order asked; some in the middle may have come
 	flying  int   // how many of them have not
 	lost    []int // to be asked for again
 
-	asked     int32 // counts fragments asked for
-	confirmed int32 // the latest of them known to have come
-	recovered int32 // losses up to this one have already shrunk the window
-	earlier   int32 // how many were asked for before the latest ask
-	arriving  bool  // some of the answer to the latest ask has come
-	losses    int   // fragments given up on, which the client has yet to hear of
+	asked    int32 // counts fragments asked for
+	first    int32 // how many of them the request named
+	earlier  int32 // how many were asked for before the latest ask
+	arriving bool  // some of the answer to the latest ask has come
 
-	window, threshold float64
+	// The window doubles in each round trip until the first loss, and then follows heavyLoss.
+	window float64
+	lossy  bool
 }
 
 type slot struct {
@@ -54,13 +62,11 @@ type slot struct {
 // newAssembly starts on a reply of whose fragments the first few have been asked for.
 func newAssembly(edition uint32, length, asked int, at time.Time) *assembly {
 	n := fragments(length)
-	a := &assembly{
-		edition: edition, data: make([]byte, length), slots: make([]slot, n), missing: n, began: at,
-		window: float64(max(asked, minWindow)), threshold: maxWindow,
-	}
+	a := &assembly{edition: edition, data: make([]byte, length), slots: make([]slot, n), missing: n, began: at, window: float64(max(asked, minWindow))}
 	for ; a.unasked < min(asked, n); a.unasked++ {
 		a.launch(a.unasked, at)
 	}
+	a.first = a.asked
 	return a
 }
 
@@ -72,71 +78,71 @@ func (a *assembly) launch(i int, now time.Time) {
 	a.flying++
 }
 
-// askedAt returns when a fragment was last asked for, and whether that was the only time.
-func (a *assembly) askedAt(index int) (at time.Time, once bool) {
-	s := &a.slots[index]
-	return a.began.Add(s.at), s.order > 0 && !s.repeated && !(a.retried && s.at == 0)
+// age returns how long ago a fragment was last asked for.
+func (a *assembly) age(index int, now time.Time) time.Duration {
+	return now.Sub(a.began) - a.slots[index].at
 }
 
 // short reports whether the server keeps nothing of this reply.
 func (a *assembly) short() bool { return len(a.slots) <= minWindow }
 
-// add takes in a fragment, and reports whether it is news.
-func (a *assembly) add(index int, data []byte) bool {
-	s := &a.slots[index]
-	if s.have {
-		return false
-	}
-	copy(a.data[index*fragmentBytes:], data)
-	s.have = true
-	a.missing--
-	if s.flying {
-		s.flying = false
-		a.flying--
-		a.arriving = a.arriving || s.order > a.earlier
-	}
-	if !s.repeated { // or there is no telling which ask it answers
-		a.confirmed = max(a.confirmed, s.order)
-	}
-	if a.window < a.threshold {
-		a.window++
+// add takes in a fragment that is news, from a server whose least round trip is trip. It returns how many others that shows to be lost.
+func (a *assembly) add(index int, data []byte, now time.Time, trip time.Duration) (lost int) {
+	a.fill(index, data)
+	if a.lossy {
+		a.window += 1.0 / heavyLoss
 	} else {
-		a.window = min(a.window+1/a.window, maxWindow)
+		a.window++
 	}
-	a.giveUp(a.confirmed - reorderSlack)
-	return true
+	s := &a.slots[index]
+	if s.repeated && a.age(index, now) < trip { // it answers an earlier ask
+		return 0
+	}
+	a.arriving = a.arriving || s.order > a.earlier
+	return a.giveUp(s.order - reorderSlack)
 }
 
-// giveUp counts as lost whatever is still to come of the fragments asked for up to order.
-func (a *assembly) giveUp(order int32) {
-	for ; len(a.flight) > 0; a.flight = a.flight[1:] {
-		s := &a.slots[a.flight[0]]
-		if s.have {
-			continue
-		}
-		if s.order > order {
-			return
-		}
-		s.flying = false
+func (a *assembly) fill(index int, data []byte) {
+	s := &a.slots[index]
+	copy(a.data[index*fragmentBytes:], data)
+	if s.flying {
 		a.flying--
-		a.lost = append(a.lost, a.flight[0])
-		a.losses++
-		if s.order > a.recovered {
-			a.threshold = max(0.7*a.window, minWindow)
-			a.window, a.recovered = a.threshold, a.asked
-		}
 	}
+	s.have, s.flying = true, false
+	a.missing--
 }
 
-// stall gives up on everything in flight. If that was only a tail, it is a loss
-// like any other, which no later fragment could reveal. Otherwise a queue has
-// overflowed, and the window starts again from what got through.
-func (a *assembly) stall() {
-	tail, through := a.flying < minWindow, int(a.asked-a.earlier)-a.flying
-	a.giveUp(a.asked)
-	if !tail {
-		a.window = min(max(float64(through), minWindow), a.threshold)
+// giveUp counts as lost whatever is still to come of the fragments asked for up to order, and returns how many those are.
+func (a *assembly) giveUp(order int32) (lost int) {
+	for ; len(a.flight) > 0 && (a.slots[a.flight[0]].have || a.slots[a.flight[0]].order <= order); a.flight = a.flight[1:] {
+		if s := &a.slots[a.flight[0]]; !s.have {
+			s.flying = false
+			a.flying--
+			a.lost = append(a.lost, a.flight[0])
+			lost++
+		}
 	}
+	if lost > 0 {
+		if !a.lossy {
+			a.window /= 2 // what it had grown by since this flight was asked for
+		}
+		a.window, a.lossy = max(a.window-float64(lost), minWindow), true
+	}
+	return lost
+}
+
+// tail returns the last fragments that are on their way, or the next few if none is.
+func (a *assembly) tail(now time.Time) (want []span) {
+	if a.flying == 0 {
+		return a.next(minWindow, now)
+	}
+	for _, i := range slices.Backward(a.flight) {
+		if !a.slots[i].have && len(want) < tailFragments {
+			want = append(want, span{i, 1})
+		}
+	}
+	slices.Reverse(want)
+	return want
 }
 
 // next returns the fragments to ask for now, keeping at most limit in flight.

@@ -15,14 +15,13 @@ func flights(count int, drop func(flight, place int) bool) (sizes []int) {
 		for _, s := range asked {
 			for i := s.first; i < s.first+s.count; i, size = i+1, size+1 {
 				if !drop(len(sizes), size) {
-					a.add(i, nil)
+					a.add(i, nil, epoch, 0)
 					next = append(next, a.next(maxWindow, epoch)...)
 				}
 			}
 		}
 		if asked, sizes = next, append(sizes, size); asked == nil {
-			a.stall()
-			asked = a.next(maxWindow, epoch)
+			asked = a.tail(epoch)
 		}
 	}
 	return sizes
@@ -37,11 +36,19 @@ func TestWindowFollowsThePath(t *testing.T) {
 		"64 KB takes one flight":      {58, func(int, int) bool { return false }, []int{58}},
 		"a clear path doubles":        {900, func(int, int) bool { return false }, []int{96, 192, 384, 228}},
 		"only what is lost is resent": {58, func(f, p int) bool { return f == 0 && p == 9 }, []int{58, 1}},
-		"silence starts over slowly":  {58, func(f, _ int) bool { return f == 0 }, []int{58, 8, 16, 32, 2}},
+		"silence draws only a probe":  {58, func(f, _ int) bool { return f == 0 }, []int{58, 4, 8, 9, 10, 11, 12, 4}},
 	} {
 		if got := flights(c.count, c.drop); !slices.Equal(got, c.want) {
 			t.Errorf("%s: flights of %v, want %v", name, got, c.want)
 		}
+	}
+}
+
+func TestRandomLossIsNotTakenForCongestion(t *testing.T) {
+	sent := 0
+	sizes := flights(1000, func(int, int) bool { sent++; return sent%100 == 0 })
+	if steady := sizes[1 : len(sizes)-2]; slices.Min(steady) < 3*firstWindow/4 {
+		t.Fatalf("flights of %v on a path that loses one packet in a hundred", sizes)
 	}
 }
 
@@ -61,7 +68,7 @@ func TestParityMendsAnyOneLoss(t *testing.T) {
 		addParity(a.parity, reply)
 		for i, data := range slices.Collect(slices.Chunk(reply, fragmentBytes)) {
 			if i != lost {
-				a.add(i, data)
+				a.add(i, data, epoch, 0)
 			}
 		}
 		if a.mend(); a.missing > 0 || !slices.Equal(a.data, reply) {
@@ -74,7 +81,7 @@ func TestOnlyHeavyLossClosesTheSharedWindow(t *testing.T) {
 	for every, want := range map[int]int{200: 2000, 50: 2000, 10: leastSharedWindow} {
 		w := newSharedWindow(2000)
 		for i := range 200_001 {
-			w.count(i%every/(every-1), false)
+			w.arrived(epoch, 0, i%every/(every-1))
 		}
 		if got := w.fragments(); got < want-1 || got > want {
 			t.Errorf("with one in %d lost the window is %d, want %d", every, got, want)
@@ -92,8 +99,7 @@ func TestLossAtTheSendersLeavesTheSharedWindowAsWideAsOurOwnLine(t *testing.T) {
 			came := min(w.fragments()*2/3, carries)
 			lost := w.fragments() - came
 			for i := range came {
-				w.count((i+1)*lost/came-i*lost/came, false)
-				w.crossed(now, trip)
+				w.arrived(now, trip, (i+1)*lost/came-i*lost/came)
 			}
 		}
 		if got := w.fragments(); got < want[0] || got > want[1] {

@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"context"
 	"net/netip"
 	"slices"
 	"time"
@@ -14,32 +15,37 @@ import (
 
 type call struct {
 	Request
-	number   uint64
-	path     *path
+	number  uint64
+	path    *path
+	started time.Time // zero while it waits for room in the window
+	window  int       // the fragments that the request asks for
+	flying  int       // the fragments that the shared window counts for it
+	reply   *assembly
+	flight  stopwatch
+
+	trip     flow.RTT  // to the target, as far as it is known
+	asked    time.Time // when the request was sent, retries aside
+	answered bool      // something has come since then
+	since    time.Time // when it last asked for anything, or made progress
+	lookAt   time.Time // when the timer is to look at it
+	retries  int       // since the last progress
+	repeated bool      // at the server's demand, since the last progress
+	held     bool      // the server has said that it must wait
+	passed   bool      // the request carried the client's pass
+	editions int       // of the reply, abandoned
+
 	deadline flow.Deadline
-	started  time.Time // zero while it waits for a share of the window
-	flying   int       // the fragments that the shared window counts for it
-	firstAsk time.Time // of those that the reply may be an answer to
-	lastAsk  time.Time
 	movedAt  time.Time // when its progress was last reported
 	moved    int       // bytes since then
 	credit   int       // bytes that have yet to excuse any time
-	seen     int       // the downlink's count of bytes when it was last excused a wait
-	asked    time.Time // when the request was sent, retries aside; zero once it has been timed
-	retryAt  time.Time
-	retries  int  // since the last progress
-	repeated bool // at the server's demand, since the last progress
-	held     bool // the server has said that it must wait
-	editions int  // of the reply, abandoned
-	window   int  // asked for with the request
-	reply    *assembly
-	flight   stopwatch
+	seen     int       // the window's count of bytes at that time
 }
 
 // effects is what is left to do once the client's lock is released.
 type effects struct {
 	to     netip.AddrPort
 	packet []byte // pooled
+	twice  bool   // send it twice
 	done   func([]byte, error)
 	reply  []byte
 	err    error
@@ -47,14 +53,16 @@ type effects struct {
 
 func (c *Client) start(r Request, p *path, now time.Time) effects {
 	c.next++
-	call := &call{Request: r, number: c.next, path: p, movedAt: now, seen: c.downlink.bytes, deadline: flow.NewDeadline(now, r.Timeout)}
+	call := &call{Request: r, number: c.next, path: p, movedAt: now, seen: c.window.bytes, deadline: flow.NewDeadline(now, r.Timeout)}
 	c.calls[call.number] = call
 	if r.Bulk && (len(c.waiting) > 0 || !c.window.admits()) {
-		c.waiting = append(c.waiting, call)
-		c.lookAgain(call, now.Add(maxRetryDelay), now)
+		c.Peers.Setbacks.Count(flow.WindowFull)
+		c.waiting, call.since = append(c.waiting, call), now
+		c.expect(call, now)
 		return effects{}
 	}
-	return c.begin(call, now)
+	call.started = now
+	return c.request(call, now)
 }
 
 // probe asks a target for a sign of life, unless that is under way.
@@ -66,23 +74,17 @@ func (c *Client) probe(p *path, now time.Time) effects {
 	return c.start(Request{Timeout: probeTimeout, Done: func([]byte, error) {}}, p, now)
 }
 
-func (c *Client) begin(call *call, now time.Time) effects {
-	call.started = now
-	return c.request(call, min(call.path.window, c.share(call)), now)
-}
-
 // reckon brings up to date what the window counts as on its way to a call. Until its reply has begun, that
 // is a guess. A call that has twice brought nothing counts for nothing, or calls to the dead would keep others waiting.
 func (c *Client) reckon(call *call) {
 	flying := 0
 	switch {
-	case !call.Long || call.started.IsZero() || c.calls[call.number] != call || call.retries >= 2:
+	case !call.Long || call.started.IsZero() || call.retries >= 2:
 	case call.reply != nil:
 		flying = call.reply.flying
-	case !call.Bulk:
-	case call.retries > 0 || call.held:
+	case call.Bulk && call.held:
 		flying = minWindow
-	default:
+	case call.Bulk:
 		flying = min(call.window, c.window.usualReply())
 	}
 	c.window.flying += flying - call.flying
@@ -94,93 +96,96 @@ func (c *Client) admit(now time.Time) (todo []effects) {
 	for len(c.waiting) > 0 && c.window.admits() {
 		call := c.waiting[0]
 		c.waiting[0], c.waiting = nil, c.waiting[1:]
-		if c.calls[call.number] == call {
+		switch {
+		case c.calls[call.number] != call:
+		case call.abandoned():
+			todo = append(todo, c.end(call, nil, context.Canceled))
+		default:
 			c.excuseWait(call, now)
-			todo = append(todo, c.begin(call, now))
+			call.started = now
+			todo = append(todo, c.request(call, now))
 		}
 	}
 	return todo
 }
 
-// excuse takes note that so many bytes have come since the call's last report, of which some were its own.
-func (c *Client) excuse(call *call, bytes, own int, now time.Time) {
+func (call *call) abandoned() bool { return call.Wanted != nil && call.Wanted.Err() != nil }
+
+// excuse takes note that so many bytes have come since the call's last report, for it or ahead of it.
+func (c *Client) excuse(call *call, bytes int, now time.Time) {
 	// Fragments come in bursts, so what one burst does not need goes toward the gap that follows it.
 	bytes += call.credit
 	since := flow.MovingSince(call.movedAt, now, bytes)
 	call.credit = min(bytes-int(now.Sub(since).Seconds()*flow.SlowestRate), minWindow*fragmentBytes)
 	call.deadline.Excuse(since, now)
-	call.movedAt, call.moved, call.seen = now, 0, c.downlink.bytes
 	if call.Moved != nil {
-		call.Moved(since, own)
+		call.Moved(since, call.moved)
 	}
-}
-
-// queuedBytes returns the bytes that have come since the call's last report, if it can have been behind them.
-func (c *Client) queuedBytes(call *call) int {
-	if c.downlink.queueing == 0 {
-		return 0
-	}
-	return c.downlink.bytes - call.seen
+	call.movedAt, call.moved, call.seen = now, 0, c.window.bytes
 }
 
 // excuseWait is for a call that has been behind others, as far as those have been moving.
 func (c *Client) excuseWait(call *call, now time.Time) {
-	if now.Sub(call.movedAt) >= ReportEvery && c.downlink.bytes > call.seen {
-		c.excuse(call, c.downlink.bytes-call.seen, call.moved, now)
+	if now.Sub(call.movedAt) >= ReportEvery && c.window.bytes > call.seen {
+		c.excuse(call, c.window.bytes-call.seen, now)
 	}
 }
 
 // share returns how many fragments one call may have in flight.
 func (c *Client) share(call *call) int {
-	return min(max(call.flying+c.window.room(), minWindow), maxWindow)
+	return max(min(call.flying+c.window.room(), maxWindow, c.socket.capacity), minWindow)
 }
 
-// request sends the request, and asks for the start of the reply or for what it lacks.
-func (c *Client) request(call *call, window int, now time.Time) effects {
-	want := []span{{0, window}}
+// request sends the request, and asks for the start of the reply or for the tail of what is on its way.
+func (c *Client) request(call *call, now time.Time) effects {
+	if call.retries == 0 && call.reply == nil {
+		call.window, call.asked, call.answered = min(firstWindow, c.share(call)), now, false
+		call.trip = c.Peers.RoundTrip(call.path.ID)
+	}
+	want := []span{{0, call.window}}
 	if call.reply != nil {
-		want = call.reply.next(c.share(call), now)
-	} else if call.Long && window > minWindow {
+		want = call.reply.tail(now)
+	} else if call.Long && call.window > minWindow {
 		want = append(want, paritySpan)
 	}
-	if call.retries == 0 {
-		// A retry asks for little, but the whole flight may yet come, and must not be asked for twice.
-		call.asked, call.firstAsk, call.window = now, now, window
-	}
-	if call.retries == 0 && call.reply == nil {
-		call.flight.asked = now
-	}
-	call.lastAsk = now
+	call.since = now
 	c.expect(call, now)
 	return c.ask(call, want, call.Body)
 }
 
 func (c *Client) ask(call *call, want []span, body []byte) effects {
 	p := call.path
-	// Padding raises what may come back at once. In a probe it tests the path's MTU.
-	pad := call.Long && !p.hasCookie(call.started) || call.Body == nil
 	a := ask{call: call.number, cookie: p.cookie, want: want, request: body}
+	stranger := call.Long && body != nil && !p.hasCookie(call.started)
+	if call.passed = stranger && len(c.pass) > 0 && len(body)+len(c.pass)+2 <= MaxRequestBytes; call.passed {
+		a.pass = c.pass
+	}
 	if want == nil && body == nil {
-		a.report = call.flight.report(p.rtt.Least)
+		a.report = call.flight.report(call.asked, call.trip.Least)
 	}
-	packet := c.keys.appendAsk(pool.Get(packetBytes)[:0], p.pair, a, pad)
-	return effects{to: p.Addr, packet: packet}
+	// Padding raises what may come back at once. In a probe it tests the path's MTU.
+	pad := stranger && !call.passed || call.Body == nil
+	return effects{to: p.Addr, packet: c.keys.appendAsk(pool.Get(packetBytes)[:0], p.pair, a, pad)}
 }
 
-// expect sets the time by which the call should have made progress.
+// due returns the time by which a call should have made progress.
+func (c *Client) due(call *call) time.Time {
+	switch {
+	case call.started.IsZero():
+		return call.since.Add(maxRetryDelay)
+	case call.reply != nil && call.retries == 0:
+		return call.since.Add(lossDelay(call.trip, call.reply.arriving) + 2*c.window.queueing)
+	}
+	return call.since.Add(retryDelay(call.trip, call.retries, call.Timeout) + min(2*c.window.queueing, call.Timeout/4))
+}
+
+// expect has the timer look at a call when it is due.
 func (c *Client) expect(call *call, now time.Time) {
-	delay := call.path.retryDelay(call.retries, call.Timeout)
-	if call.reply != nil && call.retries == 0 {
-		// The handler has finished, so there is only the network to wait for.
-		delay = min(delay, call.path.lossDelay(call.reply.arriving))
-	}
 	c.reckon(call)
-	c.lookAgain(call, now.Add(delay), now)
-}
-
-func (c *Client) lookAgain(call *call, at, now time.Time) {
-	call.retryAt = now.Add(min(at.Sub(now), call.deadline.At().Sub(now)))
-	c.wakeAt(call.retryAt, now)
+	if call.lookAt = c.due(call); call.deadline.At().Before(call.lookAt) {
+		call.lookAt = call.deadline.At()
+	}
+	c.wakeAt(call.lookAt, now)
 }
 
 func (c *Client) wakeAt(t, now time.Time) {
@@ -203,11 +208,8 @@ func (c *Client) answered(packet []byte, more bool, now time.Time) effects {
 	}
 	p.state, p.heard, p.cookie = up, now, a.cookie
 	c.heard = now
-	if !call.asked.IsZero() {
-		p.sample(now.Sub(call.asked), call.retries > 0)
-		c.downlink.arrived(call.asked)
-		c.silence.heard(p.rtt.Smoothed)
-		call.asked = time.Time{}
+	if !call.answered {
+		c.time(call, now)
 	}
 	switch {
 	case call.Body == nil: // a probe
@@ -215,20 +217,26 @@ func (c *Client) answered(packet []byte, more bool, now time.Time) effects {
 	case a.kind == fragment:
 		return c.gather(call, a, more, now)
 	case a.kind == parity:
-		return c.mend(call, a)
+		return c.mend(call, a, now)
 	case a.kind == wait:
-		c.wait(call, now)
+		call.repeated, call.held = false, true
+		c.reckon(call)
 		return effects{}
 	}
 	return c.repeat(call, now)
 }
 
-// wait takes note that the handler is running, or that its reply is queued.
-func (c *Client) wait(call *call, now time.Time) {
-	call.repeated, call.held = false, true
-	if call.reply == nil {
-		c.expect(call, now)
+// time takes note of how long a request took to be answered. If it was retried, that is only a bound.
+// It counts all the same, or a path slower than the retries would never be timed.
+//
+// A client's reads keep its table of peers up to date, so a sample goes there only for want of a recent one.
+func (c *Client) time(call *call, now time.Time) {
+	call.answered = true
+	if p := call.path; now.Sub(p.timed) >= timeEvery {
+		p.timed = now
+		call.trip = c.Peers.Answered(p.ID, call.asked, now).RTT
 	}
+	call.trip.Least = min(call.trip.Least, now.Sub(call.asked))
 }
 
 // repeat sends the request again as the server demands, but only once until
@@ -237,11 +245,10 @@ func (c *Client) repeat(call *call, now time.Time) effects {
 	if call.repeated {
 		return effects{}
 	}
-	if call.reply != nil {
-		call.reply.stall()
-	}
+	c.Peers.Setbacks.Count(flow.Challenged)
+	c.passRefused = c.passRefused || call.passed
 	call.repeated, call.retries = true, 0
-	return c.request(call, min(call.path.window, c.share(call)), now)
+	return c.request(call, now)
 }
 
 func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects {
@@ -251,11 +258,11 @@ func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects 
 	case !call.Long && fragments(a.length) > minWindow:
 		return c.end(call, nil, ErrNoPath) // or one packet would cost us a megabyte
 	case r == nil:
-		call.reply = newAssembly(a.edition, a.length, call.window, call.firstAsk)
+		call.reply = newAssembly(a.edition, a.length, call.window, call.asked)
+		call.held = call.held || call.retries > 0 // either way, its time says nothing of our own line
 		if call.Bulk {
 			c.window.noteReply(fragments(a.length))
 		}
-		call.reply.retried = call.retries > 0
 	case r.edition != a.edition || len(r.data) != a.length:
 		call.editions++
 		if call.editions > maxEditions {
@@ -264,88 +271,91 @@ func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects 
 		call.reply = newAssembly(a.edition, a.length, 0, now)
 	}
 	r := call.reply
-	c.downlink.bytes += len(a.data)
-	if r.add(a.index, a.data) {
-		if a.index < call.window && !r.slots[a.index].repeated && call.editions == 0 {
+	c.window.bytes += len(a.data)
+	if s := &r.slots[a.index]; !s.have {
+		inFirstFlight := s.order > 0 && s.order <= r.first
+		if inFirstFlight && call.retries == 0 {
 			call.flight.arrived(now)
 		}
-		call.repeated, call.retries = false, 0
-		// Unless it was asked for once, and the server did not keep it waiting, its time says nothing of our own line.
-		if asked, once := r.askedAt(a.index); once && (!call.held || a.index >= call.window) {
-			c.downlink.arrived(asked)
-			c.downlink.measure(now.Sub(asked) - call.path.rtt.Least)
+		if s.order > 0 && !s.repeated && call.retries == 0 && !(inFirstFlight && call.held) {
+			c.window.measure(r.age(a.index, now) - call.trip.Least)
 		}
-		c.window.count(r.losses, c.bloated())
-		c.window.crossed(now, call.path.rtt.Least)
-		r.losses = 0
-		if call.moved += len(a.data); now.Sub(call.movedAt) >= ReportEvery {
-			c.excuse(call, max(call.moved, c.queuedBytes(call)), call.moved, now)
+		c.window.arrived(now, call.trip.Least, r.add(a.index, a.data, now, call.trip.Least))
+		call.repeated, call.retries, call.since = false, 0, now
+		if call.moved += len(a.data); now.Sub(call.movedAt) >= ReportEvery && c.window.queueing > 0 {
+			c.excuseWait(call, now)
+		} else if now.Sub(call.movedAt) >= ReportEvery {
+			c.excuse(call, call.moved, now)
 		}
-		c.expect(call, now)
 	}
-	r.mend()
-	if r.missing == 0 {
-		return c.end(call, r.data, nil)
-	}
-	if more || r.short() {
-		return effects{}
-	}
-	if want := r.next(c.share(call), now); want != nil {
-		call.lastAsk = now
-		c.expect(call, now)
-		return c.ask(call, want, nil)
-	}
-	return effects{}
+	return c.proceed(call, more, now)
 }
 
-// mend takes the parity of a reply that has begun to come.
-func (c *Client) mend(call *call, a answer) effects {
+// mend takes the parity of a reply that has begun to come. It is the last of its flight.
+func (c *Client) mend(call *call, a answer, now time.Time) effects {
 	r := call.reply
 	if r == nil || r.edition != a.edition || len(r.data) != a.length {
 		return effects{}
 	}
 	r.parity = slices.Clone(a.data)
-	r.mend()
-	if r.missing > 0 {
-		return effects{}
-	}
-	return c.end(call, r.data, nil)
+	r.giveUp(r.first)
+	return c.proceed(call, false, now)
 }
 
-func (c *Client) overdue(call *call, now time.Time) effects {
+// proceed ends a call whose reply is whole, or asks for more of it unless more is at hand.
+func (c *Client) proceed(call *call, more bool, now time.Time) (e effects) {
+	r := call.reply
+	r.mend()
+	switch {
+	case r.missing == 0:
+		return c.end(call, r.data, nil)
+	case more:
+		return e
+	case call.abandoned():
+		return c.end(call, nil, context.Canceled)
+	case !r.short():
+		losses := len(r.lost)
+		if want := r.next(c.share(call), now); want != nil {
+			// To lose one of a few stragglers again would cost another round trip, and a second copy costs next to nothing.
+			e, call.since = c.ask(call, want, nil), now
+			e.twice = losses > 0 && covered(want, len(r.slots)) <= tailFragments
+		}
+	}
+	c.expect(call, now)
+	return e
+}
+
+// look is what the timer does with a call. It asks again for what is overdue, or gives up.
+func (c *Client) look(call *call, now time.Time) effects {
 	p := call.path
-	queued := c.mayBeQueued(call, now)
-	// On a line that drops much, our other calls can starve one whose target is known to be sending.
+	// On a narrow line our other calls can hold up, or starve, one whose target is known to be sending.
 	sending := call.reply != nil || !call.held && p.heard.After(call.started)
-	starved := call.Bulk && sending && call.retries > 0 && call.retries < maxStarved
-	if call.started.IsZero() || starved || queued && now.Sub(call.firstAsk) > maxRetryDelay/2 {
+	if call.started.IsZero() || call.retries < maxStarved && (call.Bulk && sending && call.retries > 0 || c.window.queueing > 0) {
 		c.excuseWait(call, now)
 	}
 	switch {
+	case call.abandoned():
+		return c.end(call, nil, context.Canceled)
 	case !now.Before(call.deadline.At()):
 		if c.blamesPath(call, now) {
 			p.giveUp(now)
 		}
 		return c.end(call, nil, ErrTimeout)
 	case call.started.IsZero():
-		c.lookAgain(call, now.Add(maxRetryDelay), now)
+		call.since = now
+		fallthrough
+	case now.Before(c.due(call)): // the queue on our line has grown
+		c.expect(call, now)
 		return effects{}
-	case queued && call.Body != nil:
-		// A probe goes through the same queue, and its answer shows whether this one is still there.
-		c.lookAgain(call, now.Add(max(retrySlack/2, min(now.Sub(call.lastAsk)/4, maxRetryDelay))), now)
-		return c.probe(p, now)
-	case !queued && p.state != up && c.silence.blocks(call.started, now):
+	case p.state != up && c.silence.blocks(call.started.Add(c.window.queueing), now, c.Peers.Trip(flow.Peer{}), !c.heard.IsZero()):
 		// A path that has worked gets the whole timeout: a busy steward would
 		// be no better off if all its callers turned to dialling it.
 		p.giveUp(now)
 		return c.end(call, nil, ErrNoPath)
 	}
+	c.Peers.Setbacks.Count(flow.Retransmitted)
 	call.retries++
-	if call.reply != nil {
-		call.reply.stall()
-		c.reckon(call)
-	}
-	return c.request(call, minWindow, now)
+	return c.request(call, now)
 }
 
 // blamesPath reports whether a call that has timed out is a reason to turn to streams.
@@ -353,7 +363,7 @@ func (c *Client) blamesPath(call *call, now time.Time) bool {
 	switch p := call.path; {
 	case call.retries == 0, call.Body == nil:
 		return false
-	case call.Timeout < 2*c.silence.usual:
+	case call.Timeout < 2*c.Peers.Trip(flow.Peer{}):
 		return false // nobody answers that quickly just now
 	case call.reply != nil || call.repeated:
 		return true // answers of one packet prove little if the reply itself does not come
@@ -373,15 +383,9 @@ func (c *Client) end(call *call, reply []byte, err error) (e effects) {
 		c.alarm = time.Time{}
 		c.timer.Stop()
 	}
-	c.reckon(call)
-	if r := call.reply; r != nil && !r.short() {
-		// A line that loses a packet now and then has no less room for that, so only heavy loss is remembered.
-		window := int(r.window)
-		if askedTwice := int(r.asked) - len(r.slots); r.missing == 0 && askedTwice*lossTolerance <= 2*len(r.slots) {
-			window = max(window, call.path.window*3/2)
-		}
-		call.path.window = min(window, firstWindow)
-		e = c.ask(call, nil, nil) // lets the server drop the reply
+	c.window.flying -= call.flying
+	if r := call.reply; r != nil && !r.short() || r == nil && call.held && reply == nil {
+		e = c.ask(call, nil, nil) // lets the server drop the reply, or not send it
 	}
 	e.done, e.reply, e.err = call.Done, reply, err
 	return e

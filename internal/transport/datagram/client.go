@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -11,6 +12,7 @@ import (
 	pool "github.com/libp2p/go-buffer-pool"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/internal/flow"
 )
 
 var (
@@ -39,6 +41,8 @@ type Request struct {
 	Long    bool          // the reply may be several times the size of Body
 	Bulk    bool          // the reply may bring a block's bytes, so the call waits for room in the window
 	Timeout time.Duration // without progress: see [flow.Deadline]
+	// Wanted, if set, ends when the reply is no longer wanted. The call then soon ends with [context.Canceled].
+	Wanted context.Context
 	// Moved, if set, is told that a slow call has been waiting for the line from since
 	// until now, and how many of its own bytes came in that time. It must not block.
 	Moved func(since time.Time, bytes int)
@@ -48,21 +52,26 @@ type Request struct {
 // A Client makes calls from a socket of its own. It is safe for concurrent use.
 // Its user must bound the number of calls in progress.
 type Client struct {
+	// Peers holds the round trips by which calls are timed. It may be replaced before the first call.
+	Peers *flow.Peers
+
 	keys    *Keyring
 	socket  *socket
 	paths   *recent.Map[Target, *path]
 	stopped chan struct{}
 
-	mu       sync.Mutex       // guards the paths' fields too
-	calls    map[uint64]*call // nil once closed
-	next     uint64
-	waiting  []*call // for room in the window, oldest first
-	window   sharedWindow
-	downlink downlink
-	silence  silence
-	heard    time.Time // when anybody last answered
-	timer    *time.Timer
-	alarm    time.Time // when it fires; zero if it is not set
+	mu      sync.Mutex       // guards the paths' fields too
+	calls   map[uint64]*call // nil once closed
+	next    uint64
+	waiting []*call // for room in the window, oldest first
+	window  sharedWindow
+	silence silence
+	heard   time.Time // when anybody last answered
+	timer   *time.Timer
+	alarm   time.Time // when it fires; zero if it is not set
+
+	pass        []byte
+	passRefused bool
 }
 
 // NewClient opens a socket on any free port. It remembers as many targets as its keyring does.
@@ -72,7 +81,7 @@ func NewClient(keys *Keyring) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{
-		keys: keys, socket: s, paths: recent.New[Target, *path](keys.limit), stopped: make(chan struct{}),
+		Peers: flow.NewPeers(keys.limit), keys: keys, socket: s, paths: recent.New[Target, *path](keys.limit), stopped: make(chan struct{}),
 		calls: make(map[uint64]*call), next: randomUint64(), window: newSharedWindow(s.capacity),
 	}
 	c.timer = time.AfterFunc(maxRetryDelay, c.tick)
@@ -132,6 +141,20 @@ func (c *Client) Bypassed() {
 	c.silence.bypassed = true
 }
 
+// Present has the client show a pass to the servers for which it has no cookie. See [Host.Honours].
+func (c *Client) Present(pass []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.pass, c.passRefused = pass, false
+}
+
+// PassRefused reports whether a server has demanded a cookie in spite of the pass.
+func (c *Client) PassRefused() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.passRefused
+}
+
 func (c *Client) path(to Target) (*path, error) {
 	if p, ok := c.paths.Get(to); ok {
 		return p, nil
@@ -144,7 +167,7 @@ func (c *Client) path(to Target) (*path, error) {
 		}
 		c.keys.pairs.Put(to.ID, pair)
 	}
-	p := &path{Target: to, pair: pair, window: firstWindow}
+	p := &path{Target: to, pair: pair}
 	c.paths.Put(to, p)
 	return p, nil
 }
@@ -154,6 +177,9 @@ func (c *Client) apply(todo ...effects) {
 		if e.packet != nil {
 			if err := c.socket.send(e.to, e.packet); err != nil {
 				c.refused(e.to)
+			}
+			if e.twice {
+				c.socket.send(e.to, e.packet)
 			}
 			pool.Put(e.packet)
 		}
@@ -190,10 +216,10 @@ func (c *Client) tick() {
 	now := time.Now()
 	c.alarm = time.Time{}
 	for _, call := range c.calls {
-		if now.Before(call.retryAt) {
-			c.wakeAt(call.retryAt, now)
+		if now.Before(call.lookAt) {
+			c.wakeAt(call.lookAt, now)
 		} else {
-			todo = append(todo, c.overdue(call, now))
+			todo = append(todo, c.look(call, now))
 		}
 	}
 	todo = append(todo, c.admit(now)...)

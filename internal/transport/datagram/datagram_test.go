@@ -385,7 +385,7 @@ func TestParityComesOnlyWhenAskedForAndVerified(t *testing.T) {
 	if answers, _ = s.exchange(a, false); len(answers) != 21 || answers[20].kind != parity || !bytes.Equal(answers[20].data, sum) {
 		t.Fatalf("%d answers, want 20 and their parity", len(answers))
 	}
-	a.want = a.want[:1]
+	a.want, a.request = a.want[:1], nil
 	if answers, _ = s.exchange(a, false); len(answers) != 20 {
 		t.Fatalf("%d answers, want 20", len(answers))
 	}
@@ -431,7 +431,7 @@ func FuzzPackets(f *testing.F) {
 			}
 		}
 		if a, ok := parseAnswer(body); ok && a.kind == fragment {
-			newAssembly(a.edition, a.length, firstWindow, epoch).add(a.index, a.data)
+			newAssembly(a.edition, a.length, firstWindow, epoch).add(a.index, a.data, epoch, 0)
 		}
 	})
 }

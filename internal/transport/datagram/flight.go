@@ -41,8 +41,8 @@ func parseReport(b []byte) (r report) {
 
 // A stopwatch times a call's first flight.
 type stopwatch struct {
-	asked, first, last time.Time
-	fragments          int
+	first, last time.Time
+	fragments   int
 }
 
 func (s *stopwatch) arrived(now time.Time) {
@@ -52,11 +52,11 @@ func (s *stopwatch) arrived(now time.Time) {
 	s.last = now
 }
 
-func (s *stopwatch) report(trip time.Duration) report {
+func (s *stopwatch) report(asked time.Time, trip time.Duration) report {
 	if s.fragments < leastFlight {
 		return report{}
 	}
-	return report{s.fragments, max(s.first.Sub(s.asked)-trip, 0), s.last.Sub(s.first)}
+	return report{s.fragments, max(s.first.Sub(asked)-trip, 0), s.last.Sub(s.first)}
 }
 
 // flight returns what a caller's report says of the uplink. The time for which the server kept it waiting is no part of that.

@@ -61,6 +61,7 @@ type ask struct {
 	cookie  cookie
 	want    []span
 	request []byte
+	pass    []byte // in one with a request
 	report  report // in one that ends a call
 	bytes   int    // of the packet that brought it
 }
@@ -97,6 +98,9 @@ func (k *Keyring) appendAsk(b []byte, pair cipher.AEAD, a ask, pad bool) []byte 
 		b = be.AppendUint16(be.AppendUint16(b, uint16(s.first)), uint16(s.count))
 	}
 	b = append(be.AppendUint16(b, uint16(len(a.request))), a.request...)
+	if len(a.pass) > 0 {
+		b = append(be.AppendUint16(b, uint16(len(a.pass))), a.pass...)
+	}
 	b = a.report.append(b)
 	if pad {
 		b = append(b, make([]byte, start+packetBytes-tagBytes-len(b))...)
@@ -124,7 +128,11 @@ func parseAsk(b []byte) (a ask, ok bool) {
 	if length > len(b)-2 || wanted > maxWindow {
 		return a, false
 	}
-	a.request, a.report = b[2:2+length], parseReport(b[2+length:])
+	if a.request, b = b[2:2+length], b[2+length:]; length == 0 {
+		a.report = parseReport(b)
+	} else if len(b) >= 2 && int(be.Uint16(b)) <= len(b)-2 {
+		a.pass = b[2 : 2+be.Uint16(b)]
+	}
 	return a, true
 }
 

@@ -27,7 +27,7 @@ func (a *assembly) mend() {
 	addParity(a.parity, a.data) // in which the gap is still zeros
 	for i := range a.slots {
 		if !a.slots[i].have {
-			a.add(i, a.parity)
+			a.fill(i, a.parity)
 		}
 	}
 }

@@ -10,14 +10,15 @@ import (
 )
 
 const (
-	firstRetryDelay = 200 * time.Millisecond // on a path whose round trip is unknown
-	retrySlack      = flow.RetransmitMargin
-	maxRetryDelay   = time.Second
-	minLossDelay    = 10 * time.Millisecond
+	retrySlack    = flow.RetransmitMargin
+	maxRetryDelay = time.Second
+	minLossDelay  = 10 * time.Millisecond
 	// A path that is down is probed at most once in probeInterval.
 	probeInterval = time.Second
 	// A probe waits longer than that, or a path could not come up again while a queue delays every answer.
 	probeTimeout = 4 * maxRetryDelay
+	// timeEvery is how often a path's round trip is entered in the table of peers.
+	timeEvery = time.Second
 	// For trustFor after an answer, silence is more likely the target's than the path's.
 	trustFor = 2 * time.Minute
 	// forgiveAfter is less than the time between heartbeats.
@@ -48,8 +49,7 @@ type path struct {
 	probing bool
 	failed  time.Time // when it was last given up
 	cookie  cookie
-	rtt     flow.RTT
-	window  int // with which a call starts
+	timed   time.Time // when its round trip was last entered in the table of peers
 }
 
 func (p *path) giveUp(now time.Time) { p.state, p.failed = down, now }
@@ -64,35 +64,21 @@ func (p *path) forgive(now time.Time) {
 	}
 }
 
-// sample takes note of how long a request took to be answered. If it was retried,
-// that is only a bound. It counts all the same, or a path slower than the retries
-// would never be timed, and be asked several times for everything.
-func (p *path) sample(roundTrip time.Duration, retried bool) {
-	if retried && p.rtt.Known() {
-		roundTrip = min(roundTrip, 4*p.rtt.Smoothed)
-	}
-	p.rtt.Sample(roundTrip)
-}
-
 // retryDelay returns how long to wait for an answer after that many retries in a row.
 // A call that can wait long asks seldom, or a swamped node would get each request dozens of times.
-func (p *path) retryDelay(retries int, timeout time.Duration) time.Duration {
-	delay := firstRetryDelay
-	if p.rtt.Known() {
-		delay = 2*p.rtt.Smoothed + retrySlack
-	}
-	return min(max(delay, timeout/100)<<min(retries, 8), max(maxRetryDelay, timeout/4))
+func retryDelay(trip flow.RTT, retries int, timeout time.Duration) time.Duration {
+	return min(max(trip.Timeout(retrySlack), timeout/100)<<min(retries, 8), max(maxRetryDelay, timeout/4))
 }
 
 // lossDelay returns how long to wait for fragments that the target has at hand.
 // Those of one ask leave together, so once some are arriving the rest need no
 // round trip. If the path is slower now than it has been, they may be held up by as much.
-func (p *path) lossDelay(arriving bool) time.Duration {
+func lossDelay(trip flow.RTT, arriving bool) time.Duration {
 	if arriving {
 		// The shorter the path, the less an early guess can save, and the likelier it is the scheduler that we would give up on.
-		return max(p.rtt.Least/3, minLossDelay, retrySlack-p.rtt.Least) + 2*(p.rtt.Smoothed-p.rtt.Least)
+		return max(trip.Least/3, minLossDelay, retrySlack-trip.Least) + 2*max(trip.Smoothed-trip.Least, 0)
 	}
-	return max(p.rtt.Smoothed*5/4, retrySlack)
+	return max(trip.Smoothed*5/4, retrySlack)
 }
 
 // hasCookie reports whether the target is likely to honour p.cookie.

@@ -11,9 +11,9 @@ import (
 var epoch = time.Unix(1, 0)
 
 // givenUp returns when each of seven paths, all silent since the epoch, is given up within 5 s.
-func givenUp(s *silence) (after []time.Duration) {
+func givenUp(s *silence, usual time.Duration) (after []time.Duration) {
 	for d := time.Duration(0); d <= 5*time.Second; d += 100 * time.Millisecond {
-		for len(after) < 7 && s.blocks(epoch, epoch.Add(d)) {
+		for len(after) < 7 && s.blocks(epoch, epoch.Add(d), usual, usual > 0) {
 			after = append(after, d)
 		}
 	}
@@ -25,14 +25,15 @@ func TestASlowNetworkIsNotTakenForABlockedOne(t *testing.T) {
 	all := func(d time.Duration) []time.Duration { return slices.Repeat([]time.Duration{d}, 7) }
 	for name, c := range map[string]struct {
 		silence
-		want []time.Duration
+		usual time.Duration
+		want  []time.Duration
 	}{
-		"nothing answers":       {silence{}, []time.Duration{500 * ms, 1000 * ms, 2000 * ms, 4000 * ms}},
-		"dialling works":        {silence{bypassed: true}, all(blockedAfter)},
-		"others answer quickly": {silence{usual: 50 * ms}, all(blockedAfter)},
-		"others answer slowly":  {silence{usual: 900 * ms}, all(2700 * ms)},
+		"nothing answers":       {silence{}, 0, []time.Duration{500 * ms, 1000 * ms, 2000 * ms, 4000 * ms}},
+		"dialling works":        {silence{bypassed: true}, 0, all(blockedAfter)},
+		"others answer quickly": {silence{}, 50 * ms, all(blockedAfter)},
+		"others answer slowly":  {silence{}, 900 * ms, all(2700 * ms)},
 	} {
-		if got := givenUp(&c.silence); !slices.Equal(got, c.want) {
+		if got := givenUp(&c.silence, c.usual); !slices.Equal(got, c.want) {
 			t.Errorf("%s: paths are given up after %v, want %v", name, got, c.want)
 		}
 	}
@@ -41,13 +42,13 @@ func TestASlowNetworkIsNotTakenForABlockedOne(t *testing.T) {
 func TestRetriesCatchUpWithASlowPath(t *testing.T) {
 	const trip = 700 * time.Millisecond
 	for _, was := range []time.Duration{0, 50 * time.Millisecond} {
-		p, retried := &path{rtt: flow.RTT{Smoothed: was, Least: was}}, 0
+		rtt, retried := flow.RTT{Smoothed: was, Least: was}, 0
 		for range 100 {
-			late := p.retryDelay(0, 5*time.Second) < trip
+			late := retryDelay(rtt, 0, 5*time.Second) < trip
 			if late {
 				retried++
 			}
-			p.sample(trip, late)
+			rtt.Sample(trip)
 		}
 		if retried > 8 {
 			t.Errorf("%d calls were retried on a path that used to take %v", retried, was)
@@ -66,7 +67,7 @@ func TestASilentTargetIsNotDialledWhileOthersAnswer(t *testing.T) {
 		"nobody answers":      {start.Add(-time.Second), start.Add(-time.Second), true},
 		"silent for too long": {start.Add(-trustFor), now, true},
 	} {
-		client := &Client{heard: c.anybody}
+		client := &Client{Peers: flow.NewPeers(1), heard: c.anybody}
 		call := &call{Request: Request{Body: []byte{1}}, path: &path{state: up, heard: c.target}, started: start, retries: 1}
 		if got := client.blamesPath(call, now); got != c.blamed {
 			t.Errorf("%s: blamed the path: %v, want %v", name, got, c.blamed)
@@ -90,21 +91,14 @@ func TestAPathThatWorkedLatelyIsTriedAgainByTheNextHeartbeat(t *testing.T) {
 }
 
 func TestAnAnswerIsNotTakenForLostWhileItMayBeQueuedOnOurOwnLine(t *testing.T) {
-	const ms = time.Millisecond
-	for name, c := range map[string]struct {
-		flying          int
-		frontier, heard time.Duration // after the call's ask, which was two seconds ago
-		queued          bool
-	}{
-		"what was asked with it is still coming": {900, ms, 1500 * ms, true},
-		"a later ask has been answered":          {900, 100 * ms, 1500 * ms, false},
-		"too little is on its way":               {58, ms, 1500 * ms, false},
-		"nothing comes, as when UDP is blocked":  {900, -time.Hour, -time.Hour, false},
-	} {
-		client := &Client{window: newSharedWindow(2000), heard: epoch.Add(c.heard), downlink: downlink{frontier: epoch.Add(c.frontier)}}
-		client.window.flying = c.flying
-		if got := client.mayBeQueued(&call{lastAsk: epoch}, epoch.Add(2*time.Second)); got != c.queued {
-			t.Errorf("%s: queued is %v", name, got)
+	const queue = 900 * time.Millisecond
+	client := &Client{window: newSharedWindow(2000)}
+	for _, reply := range []*assembly{nil, newAssembly(0, 64<<10, firstWindow, epoch)} {
+		call := &call{Request: Request{Timeout: 5 * time.Second}, started: epoch, since: epoch, reply: reply, trip: flow.RTT{Smoothed: usualQueue / 2}}
+		for _, delay := range []time.Duration{0, queue} {
+			if client.window.measure(delay); client.due(call).After(epoch.Add(queue)) != (delay > 0) {
+				t.Errorf("with a queue of %v, the call is due after %v", delay, client.due(call).Sub(epoch))
+			}
 		}
 	}
 }

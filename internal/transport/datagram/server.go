@@ -40,6 +40,7 @@ type Server struct {
 	editions         maphash.Seed
 	strangers, known *flow.FairBucket                // of key derivations
 	late             *recent.Map[callKey, time.Time] // when requests that had waited long were taken up
+	passes           *passOffice
 	stopped          chan struct{}
 
 	mu       sync.Mutex
@@ -61,6 +62,9 @@ type Call struct {
 	// Verified says that the request is recent and its sender's address true.
 	// Without that, handle only what is cheap and harmless to repeat.
 	Verified bool
+	// Vouched says that an unverified request came with a good pass, so its reply may be long.
+	// It could still be a replay.
+	Vouched bool
 	// Arrived is when the system received the request, or else when the server read it.
 	Arrived time.Time
 	// Moved, if the handler sets it, is told of the bytes of the reply as they are sent.
@@ -95,6 +99,9 @@ type Host struct {
 	Observe  func(time.Time, flow.Flight) // is told how long replies have arrived
 	Knows    func(proof.Key) bool
 	Counters *flow.Counters
+	// Honours, if set, checks a pass: the word of others that a caller receives what is sent to an address.
+	// It returns until when that holds, or the zero time.
+	Honours func(caller proof.Key, at netip.Addr, pass []byte) time.Time
 }
 
 // Listen starts a server.
@@ -107,6 +114,7 @@ func Listen(keys *Keyring, addr netip.AddrPort, host Host) (*Server, error) {
 		keys: keys, socket: socket, host: host, cookies: newCookieSigner(), editions: maphash.MakeSeed(),
 		strangers: flow.NewFairBucket(derivationsPerSecond, derivationsAtOnce),
 		known:     flow.NewFairBucket(derivationsPerSecond, derivationsAtOnce),
+		passes:    newPassOffice(),
 		late:      recent.New[callKey, time.Time](maxLate),
 		stopped:   make(chan struct{}), calls: make(map[callKey]*Call),
 	}
@@ -142,7 +150,10 @@ func (s *Server) answer(d delivery, from proof.Key, pair cipher.AEAD, a ask) {
 	allowance := 0
 	if !verified {
 		allowance = amplification * a.bytes
+	} else {
+		s.passes.acknowledge(addr.Addr())
 	}
+	vouched := !verified && s.honours(from, addr.Addr(), a.pass, now)
 
 	key := callKey{from, addr, a.call}
 	if len(a.request) > 0 && s.overtaken(key, d.arrived, now) {
@@ -152,7 +163,7 @@ func (s *Server) answer(d delivery, from proof.Key, pair cipher.AEAD, a ask) {
 	c, known := s.calls[key]
 	if !known {
 		c = &Call{
-			From: from, Request: slices.Clone(a.request), Verified: verified, Arrived: now.Add(-d.age(now)),
+			From: from, Request: slices.Clone(a.request), Verified: verified, Vouched: vouched, Arrived: now.Add(-d.age(now)),
 			server: s, key: key, pair: pair, want: a.want, allowance: allowance,
 		}
 		if len(a.request) > 0 {
@@ -253,7 +264,7 @@ func (c *Call) Challenge() {
 func (c *Call) Hold() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.held = true; c.Verified && c.began.IsZero() {
+	if c.held = true; (c.Verified || c.Vouched) && c.began.IsZero() {
 		c.signal(wait)
 	}
 }
@@ -264,7 +275,7 @@ func (c *Call) Reply(reply []byte, release func(collected bool)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	count := fragments(len(reply))
-	if c.allowance > 0 && len(reply)+count*answerOverhead > c.allowance {
+	if c.allowance > 0 && len(reply)+count*answerOverhead > c.allowance && !(c.Vouched && c.server.passes.lend(c.key.addr.Addr(), c.firstFlight(count))) {
 		release(true)
 		c.Challenge()
 		return
@@ -282,7 +293,29 @@ func (c *Call) Reply(reply []byte, release func(collected bool)) {
 	c.reply, c.release, c.began = reply, release, now
 	c.credit, c.expires, c.latest = 3*count+firstWindow, now.Add(keepIdle), now.Add(keepAtMost)
 	c.server.sweepLater()
-	c.send(c.want)
+	if c.send(c.want); len(c.want) == 0 { // the caller has given up
+		c.drop(true)
+	}
+}
+
+// firstFlight returns how many packets leave at once for a reply of count fragments.
+func (c *Call) firstFlight(count int) int {
+	if count <= minWindow {
+		return count
+	}
+	return covered(c.want, count) + 1
+}
+
+// lastOf returns the last few of the fragments that are wanted of a reply of count.
+func lastOf(want []span, count int) (tail []span) {
+	left := tailFragments
+	for _, w := range slices.Backward(want) {
+		if n := min(covered([]span{w}, count), left); n > 0 {
+			tail, left = append(tail, span{min(w.first+w.count, count) - n, n}), left-n
+		}
+	}
+	slices.Reverse(tail)
+	return tail
 }
 
 // covered returns how many of a reply's count fragments are wanted.
@@ -298,6 +331,8 @@ func (c *Call) resume(a ask, verified bool, now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
+	case c.reply == nil && verified && len(a.want) == 0 && len(a.request) == 0:
+		c.want = nil
 	case c.reply == nil:
 		if verified {
 			c.allowance = 0
@@ -312,6 +347,9 @@ func (c *Call) resume(a ask, verified bool, now time.Time) {
 		c.drop(c.sent >= fragments(len(c.reply)))
 	default:
 		c.expires = now.Add(min(keepIdle, c.latest.Sub(now)))
+		if len(a.request) > 0 { // the caller has heard nothing for a while, and the rest may only be queued on its line
+			a.want = lastOf(a.want, fragments(len(c.reply)))
+		}
 		c.send(a.want)
 		if c.credit == 0 {
 			c.drop(false)

@@ -12,8 +12,7 @@ const blockedAfter = 500 * time.Millisecond
 // So a path is judged by the others. While none has answered, they are given up
 // one at a time and ever more seldom, until one is reached by dialling.
 type silence struct {
-	usual    time.Duration // the round trip of the paths that answer; zero if none has
-	bypassed bool          // a target has been reached by dialling
+	bypassed bool // a target has been reached by dialling
 
 	trials    int // paths given up with nothing to go by
 	nextTrial time.Time
@@ -22,18 +21,12 @@ type silence struct {
 // maxTrialShift bounds the time between trials, so that a client which starts offline finds its way later.
 const maxTrialShift = 2
 
-func (s *silence) heard(roundTrip time.Duration) {
-	if s.usual == 0 {
-		s.usual = roundTrip
-	}
-	s.usual += (roundTrip - s.usual) / 4
-}
-
 // blocks reports whether to give up on a path that has been silent since then.
-func (s *silence) blocks(since, now time.Time) bool {
+// Usual is the round trip of the other paths, and anyHeard says whether any of them has answered this client.
+func (s *silence) blocks(since, now time.Time, usual time.Duration, anyHeard bool) bool {
 	switch waited := now.Sub(since); {
-	case s.usual > 0 || s.bypassed:
-		return waited >= max(blockedAfter, 3*s.usual)
+	case anyHeard || s.bypassed:
+		return waited >= max(blockedAfter, 3*usual)
 	case waited < blockedAfter || now.Before(s.nextTrial):
 		return false
 	}

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// firstSharedWindow lets a large block come from several members in one flight.
-	firstSharedWindow = 1024
-	// A shared window shrinks while more than one fragment in lossTolerance is lost.
+	// firstSharedWindow lets the sixteen pieces of the largest block come in one flight, with three copies of a small one.
+	firstSharedWindow = 20 * 64
+	// A shared window shrinks while more than one fragment in lossTolerance is lost, which is three times what a bad home line loses.
 	lossTolerance = 32
 	// leastSharedWindow is 40 KB, which fits the queue of a line of 1 Mbit/s.
 	leastSharedWindow = 32
@@ -27,24 +27,25 @@ const (
 	slowestFragment = 15 * time.Millisecond
 )
 
-// A sharedWindow bounds the fragments in flight to a client, from all targets.
+// A sharedWindow is a client's congestion window. It bounds the fragments in flight from all targets, so that
+// they do not swamp the client's own line. Each target's uplink is looked after by that target's shaper.
 //
-// Each call backs off by itself, but most are over before they can, and the next
-// starts afresh. Many at once would keep the client's own link overflowing. That
-// shows as heavy loss overall, which a few bad paths among many do not cause.
-//
-// But narrow uplinks at most of the targets do. So, as in BBR, the window also stays at a multiple of the
-// rate of arrival times the round trip. That grows quickly, unless it is our own line that limits the rate.
+// It shrinks when fragments are very late, or when more are lost than a noisy line would lose. Narrow uplinks
+// at the targets look the same. So, as in BBR, it also stays at a multiple of the rate of arrival times
+// the round trip. That grows quickly, unless it is our own line that limits the rate.
 type sharedWindow struct {
 	size, limit int              // in lossTolerance'ths of a fragment
 	wire        flow.DecayingSum // the least round trips of the fragments that have come, in seconds
 	flying      int              // fragments
 	usual       float64          // the fragments in a reply, on average
+
+	bytes    int           // of all long replies so far
+	queueing time.Duration // how much longer than usual the latest fragment took
 }
 
 // newSharedWindow returns a window for a socket that holds so many packets.
 func newSharedWindow(capacity int) sharedWindow {
-	return sharedWindow{size: min(capacity, firstSharedWindow) * lossTolerance, limit: capacity * lossTolerance, usual: float64(fragments(64 << 10))}
+	return sharedWindow{size: firstSharedWindow * lossTolerance, limit: max(capacity, firstSharedWindow) * lossTolerance, usual: float64(fragments(64 << 10))}
 }
 
 func (w *sharedWindow) fragments() int { return w.size / lossTolerance }
@@ -60,51 +61,16 @@ func (w *sharedWindow) noteReply(fragments int) {
 	w.usual += (float64(min(fragments, firstWindow)) - w.usual) / 8
 }
 
-// crossed takes note of a fragment that has come over a path with so short a round trip.
-func (w *sharedWindow) crossed(now time.Time, trip time.Duration) {
-	w.wire = w.wire.Plus(now, wireMemory, trip.Seconds(), math.MaxFloat64)
-	onWire := w.wire.Value(now, wireMemory) / wireMemory.Seconds()
-	w.size = min(max(w.size, int((leastSharedWindow+wireGain*onWire)*lossTolerance)), w.limit)
-}
+// measure takes note of a fragment that took so much longer than its path's least round trip.
+func (w *sharedWindow) measure(delay time.Duration) { w.queueing = max(delay-usualQueue, 0) }
 
-// count takes note of a fragment that has come, and of some that have not.
-// One that was late counts as lost.
-func (w *sharedWindow) count(lost int, late bool) {
-	if late {
+// arrived takes note of a fragment that has come over a path with so short a round trip, and of some that have not.
+func (w *sharedWindow) arrived(now time.Time, trip time.Duration, lost int) {
+	// If even the slowest line would carry the whole window in less than the delay, the queue is somewhere else.
+	if w.queueing > bloatedQueue && w.queueing < time.Duration(w.fragments())*slowestFragment {
 		lost++
 	}
-	w.size = min(max(w.size+1-lost*lossTolerance, leastSharedWindow*lossTolerance), w.limit)
-}
-
-// A downlink is what the latest arrivals show of the queue on the client's own line. All answers
-// pass through that queue in turn, so one that is behind others is not lost, and must not be asked for again.
-type downlink struct {
-	bytes    int           // of all long replies so far
-	queueing time.Duration // how much longer than usual the latest fragment took
-	frontier time.Time     // the latest at which anything was asked for that has come
-}
-
-// arrived takes note of an answer to what was asked for then, or perhaps later.
-func (d *downlink) arrived(asked time.Time) {
-	if asked.After(d.frontier) {
-		d.frontier = asked
-	}
-}
-
-// measure takes note of a fragment that took so much longer than its path's least round trip.
-func (d *downlink) measure(delay time.Duration) { d.queueing = max(delay-usualQueue, 0) }
-
-// bloated reports whether the replies are making a deep queue. If even the slowest line would
-// carry all that is on its way in less than their delay, they have been held up somewhere else.
-func (c *Client) bloated() bool {
-	return c.downlink.queueing > bloatedQueue && c.downlink.queueing < time.Duration(c.window.fragments())*slowestFragment
-}
-
-// mayBeQueued reports whether the answer to a call may be in that queue. It takes enough on its way to make a queue,
-// and a line that is delivering. It cannot be once something that was asked for well after it has come.
-func (c *Client) mayBeQueued(call *call, now time.Time) bool {
-	narrow := c.downlink.queueing > 0 || c.window.fragments() < firstWindow
-	lacksLittle := call.reply != nil && call.reply.arriving && call.reply.flying < minWindow
-	return (narrow && c.window.flying > 0 || c.window.flying > firstWindow && !lacksLittle) &&
-		now.Sub(c.heard) < maxRetryDelay && c.downlink.frontier.Sub(call.lastAsk) < retrySlack/2
+	w.wire = w.wire.Plus(now, wireMemory, trip.Seconds(), math.MaxFloat64)
+	least := leastSharedWindow + wireGain*w.wire.Value(now, wireMemory)/wireMemory.Seconds()
+	w.size = min(max(w.size+1-lost*lossTolerance, int(least*lossTolerance)), w.limit)
 }

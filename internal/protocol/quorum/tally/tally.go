@@ -16,12 +16,13 @@ import (
 
 // A Question says what to read.
 type Question struct {
-	Block    proof.BlockID
-	Revision proof.Revision // if set, this one and not the newest
-	Floor    proof.Revision // refuse rather than return anything older
-	Strict   bool           // refuse rather than return an unconfirmed revision
-	NoBytes  bool           // the proof is enough
-	Have     *wire.Copy     // what an earlier read returned; it saves fetching and hashing those bytes again
+	Block     proof.BlockID
+	Revision  proof.Revision // if set, this one and not the newest
+	Floor     proof.Revision // refuse rather than return anything older
+	Strict    bool           // refuse rather than return an unconfirmed revision
+	NoBytes   bool           // the proof is enough
+	AnyHolder bool           // the block never changes, so the first proven copy will do, though it cannot be called fresh
+	Have      *wire.Copy     // what an earlier read returned; it saves fetching and hashing those bytes again
 }
 
 // An Outcome is the kind of answer that the evidence allows.

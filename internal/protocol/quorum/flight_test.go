@@ -1,0 +1,125 @@
+package quorum_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/protocol/piece"
+	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
+	"lanternpost.org/lanternpost/proof"
+)
+
+var missing = &wire.Failure{Reason: wire.ErrMissing}
+
+// firstFlight is answer for members who send bytes at the first asking.
+func (f *farCohort) firstFlight(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+	served := f.served(to, request)
+	switch r := request.(type) {
+	case *wire.Guess:
+		if size := served.Proof.Proposal.Size; size <= r.Above || r.Index >= piece.Count(size) {
+			return missing, farTrip
+		}
+		return f.answer(to, &wire.FetchPiece{Ref: served.Proof.Proposal.Ref(), Index: r.Index})
+	case *wire.Query:
+		head, delay := f.answer(to, r)
+		if fetch := (&wire.Fetch{Ref: served.Proof.Proposal.Ref()}); r.WithProof {
+			if served.Proof.Proposal.Size <= r.MaxBytes {
+				fetch.MaxBytes = r.MaxBytes
+			}
+			sent, _ := f.answer(to, fetch)
+			head.(*wire.Head).Copy = sent.(*wire.Copy)
+		}
+		return head, delay
+	}
+	return f.answer(to, request)
+}
+
+// timeRead returns how long a reader takes who knows only the route and how far away peers are in general.
+func (f *farCohort) timeRead(t *testing.T, start time.Duration, q quorum.Read, script rpctest.Script) (quorum.Reading, time.Duration) {
+	t.Helper()
+	client, began := quorum.NewClient(f.net.Verifier(), 8, nil), f.net.Now.Std().Add(start)
+	_, _ = client.Learn(routeTo(f.cohort))
+	for i := range 200 {
+		client.Peers().Answered(proof.Key{byte(i)}, began, began.Add(farTrip))
+	}
+	link := rpctest.NewLink(began, time.Minute, script)
+	q.Block, f.sent = f.newest.Proof.Proposal.Block(), 0
+	got, err := client.Read(link, q)
+	if err != nil || !got.Fresh && !q.AnyHolder || !bytes.Equal(got.Bytes, f.newest.Bytes) {
+		t.Fatalf("read %v, fresh %v: %v", got.Revision(), got.Fresh, err)
+	}
+	return got, link.Now().Sub(began)
+}
+
+func TestAColdReaderGetsABlockOfAnySizeInOneRoundTrip(t *testing.T) {
+	for _, size := range []int{0, 4 << 10, 64 << 10, 100 << 10, 896 << 10, proof.MaxBlockBytes} {
+		f := newFarCohort(size)
+		if _, took := f.timeRead(t, 0, quorum.Read{}, f.firstFlight); took != farTrip || f.sent > size+wire.PieceBytes {
+			t.Errorf("%d bytes took %v, and members sent %d", size, took, f.sent)
+		}
+	}
+}
+
+func TestOneBadMemberCostsASmallReadNoRoundTripAndALargeOneOnlyItsShare(t *testing.T) {
+	faults := map[string]func(f *farCohort, to proof.Contact, request wire.Message) (wire.Message, time.Duration){
+		"dead": func(*farCohort, proof.Contact, wire.Message) (wire.Message, time.Duration) { return nil, rpctest.Never },
+		"corrupt": func(f *farCohort, to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			f.bad = func(id proof.Key) bool { return id == to.ID }
+			return f.firstFlight(to, request)
+		},
+		"behind": func(f *farCohort, to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			f.lags = func(seat int) bool { return seat == f.cohort.Charter.Seat(to.ID) }
+			return f.firstFlight(to, request)
+		},
+		"declining": func(f *farCohort, to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			if rpc.Is[*wire.Guess](request) {
+				return missing, farTrip
+			}
+			return f.firstFlight(to, request)
+		},
+	}
+	for size, most := range map[int]time.Duration{64 << 10: farTrip * 5 / 4, 512 << 10: farTrip * 9 / 4} {
+		f := newFarCohort(size)
+		f.write(2, size)
+		for name, fault := range faults {
+			for start := range time.Duration(7) { // which turns the members' shares
+				f.bad, f.lags = func(proof.Key) bool { return false }, nil
+				_, took := f.timeRead(t, start*time.Microsecond, quorum.Read{}, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+					if f.cohort.Charter.Seat(to.ID) == 3 {
+						return fault(f, to, request)
+					}
+					return f.firstFlight(to, request)
+				})
+				if took > most || f.sent > size+2*wire.PieceBytes {
+					t.Errorf("with a member that is %s, %d bytes took %v, and members sent %d", name, size, took, f.sent)
+				}
+			}
+		}
+	}
+}
+
+func TestAReadThatAnyHolderSatisfiesGoesOnIfTheFirstHasNothing(t *testing.T) {
+	f := newFarCohort(4 << 10)
+	for _, first := range []string{"holds it", "denies it", "is dead"} {
+		var asked proof.Key
+		_, took := f.timeRead(t, 0, quorum.Read{AnyHolder: true}, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			if q, ok := request.(*wire.Query); ok && q.WithProof {
+				asked = to.ID
+			}
+			switch {
+			case to.ID == asked && first == "denies it":
+				return new(wire.Head), farTrip
+			case to.ID == asked && first == "is dead":
+				return nil, rpctest.Never
+			}
+			return f.firstFlight(to, request)
+		})
+		if first == "holds it" && took != farTrip || took > 4*farTrip {
+			t.Errorf("if the first member %s, the read takes %v", first, took)
+		}
+	}
+}
