@@ -168,3 +168,26 @@ func TestThreeMembersThatAreRolledBackTogetherHoldUpNoWriteForLong(t *testing.T)
 	w.recovery("the write-off")
 	w.finish()
 }
+
+func TestADamagedProofCostsThatProofAndNoOtherBlock(t *testing.T) {
+	n := start(t, plan(7))
+	damaged, other := n.save("atlas", "final"), n.save("folio", "leaves")
+	before, members := n.charter("atlas"), n.Members("atlas")
+	flip := func(p *testbed.Node) error { return p.FlipBit(damaged.Proof.Votes.Signatures[0][:]) }
+
+	// Two find the damage as they run. Two find it in the part of the log that they replay after a crash.
+	n.each(members[:2], (*testbed.Node).Pause)
+	n.kill(members[2:4]...)
+	n.each(members[:4], flip)
+	n.each(members[:2], (*testbed.Node).Resume)
+	n.each(members[2:4], (*testbed.Node).Start)
+	n.awaitFinding("corruption", func(f client.Finding) bool { return about(damaged.Proof)(f) && f.Reporters == 4 && f.Resolved })
+
+	n.awaitNewKeys("atlas", members...)
+	n.read(damaged.Proof, client.GetOptions{Strict: true})
+	n.read(other.Proof, client.GetOptions{Strict: true})
+	after := n.charter("atlas")
+	if !slices.EqualFunc(before.Members, after.Members, func(a, b proof.Member) bool { return a.Store == b.Store }) || after.Gap != (proof.Gap{}) {
+		t.Errorf("the charter was %+v, and is %+v", before.Charter, after.Charter)
+	}
+}

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
+	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -62,6 +64,11 @@ func (w *world) plan() {
 	}
 	if w.seed%20 == 11 {
 		w.after(turmoil*3/4, w.loseEverything)
+	}
+	if w.rotting {
+		for range 4 {
+			w.after(w.upTo(turmoil*3/4), w.rot)
+		}
 	}
 	w.sleepy, w.pruning = w.chance(0.3), w.chance(0.2)
 	if w.sleepy {
@@ -380,6 +387,31 @@ func (w *world) loseEverything() {
 		if p.liar == nil {
 			w.swapDisk("wipe", p, w.newDisk())
 		}
+	}
+}
+
+// rot damages the record of a block's highest proposal at many members at once, often just as they begin a handover.
+func (w *world) rot() {
+	block := pick(w, w.blocks...)
+	w.judgeSurvival()
+	w.excuseDestroyed(func() {
+		for _, p := range w.peers {
+			top, _ := p.store.Top(block)
+			ref := pick(w, top.Newest.Ref, cmp.Or(top.Pending, top.Newest.Ref))
+			if proposal, err := p.store.Proposal(ref); err == nil && p.liar == nil && w.chance(0.75) {
+				w.note("damaged record", p, ref.Revision)
+				p.disk.Corrupt(proposal.Signature[:])
+				p.findDamage()
+				r := p.releasing // a round that is under way has not dropped it
+				r.entries = slices.DeleteFunc(r.entries, func(e store.Entry) bool { return e.Ref == ref })
+				r.pendings = slices.DeleteFunc(r.pendings, func(o proof.Proposal) bool { return o.Ref() == ref })
+			}
+		}
+	})
+	w.judgeQuorums()
+	w.burst(4, w.conditions.delay)
+	if w.chance(0.5) {
+		w.replace()
 	}
 }
 

@@ -83,7 +83,7 @@ func (w *world) overlooks(o *openTerm, block proof.BlockID, revision proof.Revis
 	}
 	ignorant := o.liars
 	for _, p := range o.honest {
-		if top, _ := p.store.Top(block); revision.After(shown(top)) {
+		if top, _ := p.store.Top(block); revision.After(shown(top)) && top.Lost.IsZero() {
 			ignorant++
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -77,7 +78,17 @@ func (p *peer) mount(d *storetest.Disk, reached store.Mark) {
 		p.routes, p.saved = nil, new(directory.Saved)
 		p.seatedAt = make(map[proof.Prefix]time.Time)
 	}
-	p.disk, p.store = d, s
+	if p.disk, p.store = d, s; p.rotting {
+		p.findDamage()
+	}
+}
+
+// findDamage reads every record, so that the judge takes none that is damaged for a copy.
+func (p *peer) findDamage() {
+	for _, e := range p.entries() {
+		_, _ = p.store.Proof(e.Ref)
+	}
+	_, _ = p.store.Pendings(proof.Prefix{}, proof.BlockID{}, math.MaxUint64, 0)
 }
 
 func (p *peer) start() {

@@ -70,6 +70,7 @@ type world struct {
 	granting    bool   // one client writes by the owner's grant, which may be revoked
 	overloading bool   // processors and uplinks have limits, and a crowd comes
 	starving    bool   // repair fetches no bytes until the faults are over, so new members have proofs alone
+	rotting     bool   // proofs and votes are damaged on disk
 	calm        bool   // the faults are over
 
 	ledger   *consensus
@@ -94,7 +95,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 		w.keys = prooftest.New(5, 7)
 	}
 	w.bluffing, w.granting = seed%8 == 5, seed%5 == 2
-	w.overloading, w.starving = seed%23 == 9, seed%10 == 8
+	w.overloading, w.starving, w.rotting = seed%23 == 9, seed%10 == 8, seed%7 == 3
 	w.genesis, w.origin = w.keys.Genesis, w.keys.Now.Std()
 
 	// Short lives make charters expire, tenures end and copies be released within a run.

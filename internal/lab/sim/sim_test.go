@@ -37,7 +37,7 @@ func TestPromisesHoldUnderEverySeed(t *testing.T) {
 		"saved write", "saved in pieces", "conflict", "unknown write", "fresh read", "unconfirmed read", "equivocation", "smuggled proof", "abandoned proof",
 		"restart", "power cut", "old disk", "wipe", "slander", "ledger deaf", "split", "merge", "stamp", "incomplete", "healed", "written off", "total loss", "read with a gap",
 		"steward crash", "stewards' power cut", "steward cut off", "lying steward", "revocation", "shed", "uplink overflow",
-		"interrupted fetch", "release amid faults", "dropped proposal", "pruned", "forged order",
+		"interrupted fetch", "release amid faults", "dropped proposal", "pruned", "forged order", "damaged record",
 	} {
 		if result.Events[event] == 0 {
 			t.Errorf("no seed led to any %s", event)
@@ -81,6 +81,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"two stewards of four can grant a lease", "membership/seats.go", "t.leased >= b.council.Quorum()", "t.leased > faults"},
 		{"a steward that restarts forgets its leases", "stewardship/leases.go", "min(now.Sub(b.opened), ", "min("},
 		{"a write-off is forgotten", "ledger/review.go", "proof.Gap{To: next.writtenOffTo}", "proof.Gap{}"},
+		{"n-t+1 members who have closed a term are taken to fence it", "cohort/lapse.go", "out >= h.genesis.Threshold", "out > h.genesis.CohortSize-h.genesis.Threshold"},
+		{"a member that has lost a record still vouches for its block", "cohort/serve.go", " && top.Lost.IsZero()", ""},
+		{"a member that has lost a record still hands its term over", "../storage/store/lost.go", "len(s.Lost(p)) > 0", "false"},
 		{"a revoked writer is obeyed", "membership/registry.go", "case !c.Allows(bid.Writer()):", "case false:"},
 	} {
 		t.Run(bug.name, func(t *testing.T) {

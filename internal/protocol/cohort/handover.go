@@ -71,9 +71,11 @@ func (m *Member) revisionsUnder(prefix proof.Prefix) uint64 {
 }
 
 func (m *Member) listPending(r *wire.ListPending) (wire.Message, error) {
-	proposals, err := m.Store.Pendings(r.Prefix, r.After, r.Before, wire.MaxPending)
-	if m.Store.ID() != r.Store { // asked last, as a store that finds it has lost records changes its id
-		return nil, fmt.Errorf("%w: this is another store", wire.ErrMissing)
+	var proposals []proof.Proposal
+	var err error
+	list := func() { proposals, err = m.Store.Pendings(r.Prefix, r.After, r.Before, wire.MaxPending) }
+	if err := m.Store.Vouch(r.Store, []proof.Prefix{r.Prefix}, list); err != nil {
+		return nil, err
 	}
 	return &wire.Pending{Proposals: proposals, More: len(proposals) == wire.MaxPending}, err
 }
@@ -101,13 +103,31 @@ func (m *Member) TakeOver(link rpc.Link, route *wire.Route, past []wire.Route) (
 		return record.TakingOver, err
 	}
 	h.again, _ = h.standing()
-	if err := h.run(); err != nil {
+	h.lost = slices.DeleteFunc(m.Store.Lost(ch.Prefix), func(ref proof.Ref) bool { return ref.Revision.Term >= ch.Term })
+	if err := h.settleLosses(h.run()); err != nil {
 		return record.TakingOver, err
 	}
 	if err := h.open(); err != nil {
 		return record.TakingOver, err
 	}
 	return h.progress(), nil
+}
+
+// settleLosses deals with the damaged records that the store had lost when the handover began, and passes on how that ended.
+// If t others have handed over and none had them, they never counted. If too few could, that may be because they too
+// are waiting for records that nobody has. The store then takes a new id, which tells the ledger not to wait for it.
+func (h *handover) settleLosses(ended error) error {
+	switch {
+	case ended == nil && h.isWhole():
+		return h.Store.Excuse(h.lost)
+	case (ended == nil || errors.Is(ended, ErrTooFew)) && h.stillLost():
+		return errors.Join(ended, h.Store.Disown())
+	}
+	return ended
+}
+
+func (h *handover) stillLost() bool {
+	return len(h.lost) > 0 && slices.ContainsFunc(h.Store.Lost(h.route.Charter.Prefix), func(ref proof.Ref) bool { return slices.Contains(h.lost, ref) })
 }
 
 // open makes the member ready, with all that it has merged so far on disk.
@@ -137,10 +157,11 @@ type handover struct {
 	witnesses map[proof.Ref][]*source // who has shown each proposal of a revoked writer
 
 	began     time.Time
-	revisions uint64 // that the store had then
-	again     bool   // the member was ready before
-	lacked    bool   // the cohort has been seen to have fewer than t able members
-	truncated bool   // past does not reach the start of the gap
+	revisions uint64      // that the store had then
+	lost      []proof.Ref // what it had lost then, of earlier terms
+	again     bool        // the member was ready before
+	lacked    bool        // the cohort has been seen to have fewer than t able members
+	truncated bool        // past does not reach the start of the gap
 }
 
 // A pastTerm is one that the new term takes over from.
@@ -314,6 +335,7 @@ func (h *handover) handedOver(p *pastTerm) bool {
 		heard++
 		switch {
 		case p.sources[seat].store != p.request.Old.Members[seat].Store: // a new disk knows nothing of p
+		case p.sources[seat].ID == h.ID && h.stillLost(): // others refuse to be merged in that state
 		case closed.Clean:
 			clean++
 		default:

@@ -9,6 +9,7 @@ import (
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
@@ -223,5 +224,33 @@ func TestAMemberVotesOnlyUnderItsOpenCharterAndAcknowledgesOnlyWithTheBytes(t *t
 	}
 	if _, ok := handle(m, &wire.Publish{Copy: wire.Copy{Proof: *c.Commit("atlas", 1, []byte("maps"))}}).(*wire.Ack); ok {
 		t.Error("it acknowledged a bare proof")
+	}
+}
+
+func TestAMemberThatHasLostAVoteVouchesForEveryBlockButThatOne(t *testing.T) {
+	net := prooftest.New(3, 4)
+	c, disk := net.Seat(proof.Prefix{}), storetest.NewDisk(proof.StoreID{})
+	m := firstMember(net, c, disk)
+	open(t, net, c, m)
+	voted := c.Propose("atlas", 5, nil)
+	handle(m, &wire.Propose{Proposal: *voted})
+	disk.Corrupt(voted.Signature[:])
+	m.Store.Proposal(voted.Ref())
+
+	vouches := func(p *proof.Proposal) bool { return handle(m, &wire.Query{Block: p.Block()}).(*wire.Head).Open }
+	votes := func(p *proof.Proposal) bool { return rpc.Is[*wire.Vote](handle(m, &wire.Propose{Proposal: *p})) }
+	handsOver := func() bool {
+		return rpc.Is[*wire.Pending](handle(m, &wire.ListPending{Before: 9, Store: m.Store.ID()}))
+	}
+	r := proof.Reservation{Bid: c.Propose("atlas", 6, nil).Bid}
+	r.Sign(net.Owner)
+	if vouches(voted) || handsOver() || votes(c.Propose("atlas", 5, []byte{})) || rpc.Is[*wire.Promise](handle(m, &wire.Reserve{Reservation: r})) {
+		t.Error("it acts as if it had never voted")
+	}
+	if other := c.Propose("folio", 1, nil); !vouches(other) || !votes(other) || !votes(c.Propose("atlas", 7, nil)) {
+		t.Error("it refuses what the lost vote has no bearing on")
+	}
+	if handle(m, &wire.Publish{Copy: wire.Copy{Proof: *c.Commit("atlas", 7, nil)}}); !vouches(voted) || !handsOver() {
+		t.Error("a later proof has not made up for the lost vote")
 	}
 }

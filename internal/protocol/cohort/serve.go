@@ -18,12 +18,13 @@ func (m *Member) query(q *wire.Query) (wire.Message, error) {
 	// would vouch for a head from before its handover.
 	storeID := m.Store.ID()
 	standing, _ := m.Standing(q.Block)
-	e, forked, err := m.served(q.Block, q.Revision)
+	top, err := m.served(q.Block, q.Revision)
 	if err != nil {
 		return nil, err
 	}
-	standing.Open = standing.Open && m.Store.ID() == storeID // or it has just lost records
-	head := &wire.Head{Standing: standing, Revision: e.Revision, Hash: e.Hash, Size: e.Size, Held: e.Held, Forked: forked}
+	e := top.Newest
+	standing.Open = standing.Open && top.Lost.IsZero() && m.Store.ID() == storeID // or it may have had something newer
+	head := &wire.Head{Standing: standing, Revision: e.Revision, Hash: e.Hash, Size: e.Size, Held: e.Held, Forked: top.Forked}
 	if q.WithProof && !e.IsZero() {
 		if head.Copy, err = m.copyOf(e, q.MaxBytes); err != nil {
 			return nil, err
@@ -35,19 +36,18 @@ func (m *Member) query(q *wire.Query) (wire.Message, error) {
 
 // Aim returns the request for the piece that a guess is after, or nil if this peer has no such piece.
 func (m *Member) Aim(g *wire.Guess) *wire.FetchPiece {
-	e, _, err := m.served(g.Block, g.Revision)
+	top, err := m.served(g.Block, g.Revision)
+	e := top.Newest
 	if err != nil || !e.Held || e.Size <= max(g.Above, uint32(g.Index*wire.PieceBytes)) {
 		return nil
 	}
 	return &wire.FetchPiece{Ref: e.Ref, Index: g.Index}
 }
 
-// served returns the entry to serve for a revision, or for the newest if that
-// is zero. The entry is zero if there is none.
-func (m *Member) served(block proof.BlockID, revision proof.Revision) (e store.Entry, forked bool, err error) {
+// served returns the top of a block or, if revision is not zero, a top with just that revision as its newest.
+func (m *Member) served(block proof.BlockID, revision proof.Revision) (store.Top, error) {
 	if revision.IsZero() {
-		top, err := m.Store.Top(block)
-		return top.Newest, top.Forked, err
+		return m.Store.Top(block)
 	}
 	next := proof.Revision{Term: revision.Term, Seq: revision.Seq + 1}
 	if revision.Seq == math.MaxUint64 {
@@ -55,9 +55,9 @@ func (m *Member) served(block proof.BlockID, revision proof.Revision) (e store.E
 	}
 	entries, err := m.Store.Revisions(block, next, 2)
 	if len(entries) == 0 || entries[0].Revision != revision {
-		return e, false, err
+		return store.Top{}, err
 	}
-	return entries[0], len(entries) > 1 && entries[1].Revision == revision, err
+	return store.Top{Newest: entries[0], Forked: len(entries) > 1 && entries[1].Revision == revision}, err
 }
 
 // copyOf leaves out bytes that turn out to be corrupt; the store has queued them for repair.
@@ -74,17 +74,17 @@ func (m *Member) copyOf(e store.Entry, maxBytes uint32) (*wire.Copy, error) {
 }
 
 func (m *Member) fetch(f *wire.Fetch) (wire.Message, error) {
-	var e store.Entry
+	var top store.Top
 	var err error
 	if f.Ref.Hash == (proof.Hash{}) {
-		e, _, err = m.served(f.Ref.Block, f.Ref.Revision)
+		top, err = m.served(f.Ref.Block, f.Ref.Revision)
 	} else {
-		e, err = m.Store.Entry(f.Ref)
+		top.Newest, err = m.Store.Entry(f.Ref)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return m.copyOf(e, f.MaxBytes)
+	return m.copyOf(top.Newest, f.MaxBytes)
 }
 
 func (m *Member) fetchBytes(f *wire.FetchBytes) (wire.Message, error) {
@@ -116,7 +116,7 @@ func reply(m wire.Message, err error) wire.Message {
 		return wire.Fail(err)
 	case errors.Is(err, proof.ErrInvalid), errors.Is(err, proof.ErrContent):
 		reason = wire.ErrInvalid
-	case errors.Is(err, store.ErrNotFound), errors.Is(err, store.ErrCorrupt):
+	case errors.Is(err, store.ErrNotFound), errors.Is(err, store.ErrCorrupt), errors.Is(err, store.ErrLost):
 		reason = wire.ErrMissing
 	case errors.Is(err, store.ErrFull):
 		reason = wire.ErrFull

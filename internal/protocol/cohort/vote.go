@@ -95,6 +95,9 @@ func (m *Member) record(r *wire.Propose, ref proof.Ref) (wire.Message, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !ref.Revision.After(top.Lost) { // it may have voted there, and has nothing to show for that
+		return nil, store.ErrLost
+	}
 	if top.Newest.Ref == ref && !top.Newest.Held {
 		// The proof overtook its proposal. Keep the bytes rather than fetch them again.
 		if p, err := m.Store.Proof(ref); err == nil {
@@ -142,6 +145,9 @@ func (m *Member) reserve(r *proof.Reservation) (wire.Message, error) {
 	top, err := m.Store.Top(block)
 	if err != nil {
 		return nil, err
+	}
+	if !top.Lost.IsZero() { // so it cannot show what is below r
+		return nil, store.ErrLost
 	}
 	held := m.reservation(&r.Bid, block)
 	if held != nil && !r.Revision.After(held.Revision) && r.Hash() != held.Hash() {

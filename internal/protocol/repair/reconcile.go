@@ -2,6 +2,7 @@ package repair
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/wire"
@@ -29,6 +30,10 @@ func (r *Repairer) Reconcile(link rpc.Link) (time.Duration, error) {
 	period := r.genesis.Timing.Reconcile.Std()
 	turns := make(map[proof.Prefix]*turn)
 	var pulls []*Pull
+	damaged := r.damaged.Values(wire.MaxSeats)
+	for _, block := range damaged {
+		r.damaged.Delete(block)
+	}
 	for _, route := range r.cfg.Seats.Routes() {
 		prefix, now := route.Charter.Prefix, r.cfg.Now()
 		t := r.reconciler.turns[prefix]
@@ -36,7 +41,13 @@ func (r *Repairer) Reconcile(link rpc.Link) (time.Duration, error) {
 			t = &turn{due: now.Add(r.jitter(min(period, time.Minute) / 4)), next: r.randomBelow(proof.MaxSigners)}
 		}
 		turns[prefix] = t
-		if member, ok := r.partner(route, t, now); ok && !r.isTakingOver(prefix) {
+		var partners []proof.Contact
+		if slices.ContainsFunc(damaged, prefix.Contains) {
+			partners = r.others(route) // any of which may have lost the same
+		} else if member, ok := r.partner(route, t, now); ok && !r.isTakingOver(prefix) {
+			partners = append(partners, member)
+		}
+		for _, member := range partners {
 			pull := r.newPull(link, prefix)
 			pull.Add(member)
 			pulls = append(pulls, pull)

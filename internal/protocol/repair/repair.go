@@ -145,11 +145,12 @@ type Repairer struct {
 	errands    errands
 	custody    custody
 	former     formerHolders
-	health     *flow.Peers                           // who has let a download down lately
-	missed     *recent.Map[proof.Ref, time.Time]     // since when nobody has served a wanted revision
-	ahead      *recent.Map[proof.Prefix, proof.Key]  // a neighbour that claims to have more there
-	takingOver *recent.Map[proof.Prefix, time.Time]  // when a relaxed handover last got on there
-	serving    *recent.Map[proof.Ref, []*wire.Piece] // what other peers are fetching in pieces
+	health     *flow.Peers                               // who has let a download down lately
+	missed     *recent.Map[proof.Ref, time.Time]         // since when nobody has served a wanted revision
+	ahead      *recent.Map[proof.Prefix, proof.Key]      // a neighbour that claims to have more there
+	takingOver *recent.Map[proof.Prefix, time.Time]      // when a relaxed handover last got on there
+	serving    *recent.Map[proof.Ref, []*wire.Piece]     // what other peers are fetching in pieces
+	damaged    *recent.Map[proof.BlockID, proof.BlockID] // blocks that have lost a record since reconcile last looked
 
 	fetchAlarm, reconcileAlarm, releaseAlarm alarm
 
@@ -159,7 +160,7 @@ type Repairer struct {
 // New returns a Repairer that does nothing until it is called on.
 func New(c Config) *Repairer {
 	c.fillDefaults()
-	return &Repairer{
+	r := &Repairer{
 		cfg:        c,
 		genesis:    c.Verifier.Genesis(),
 		auditor:    auditor{met: recent.New[proof.Key, uint64](maxMet)},
@@ -168,7 +169,10 @@ func New(c Config) *Repairer {
 		ahead:      recent.New[proof.Prefix, proof.Key](wire.MaxSeats),
 		takingOver: recent.New[proof.Prefix, time.Time](wire.MaxSeats),
 		serving:    recent.New[proof.Ref, []*wire.Piece](maxServing),
+		damaged:    recent.New[proof.BlockID, proof.BlockID](wire.MaxSeats),
 	}
+	c.Store.OnLoss(r.noteLost)
+	return r
 }
 
 // Accept is the one rule of repair. It stores p if it verifies, along with

@@ -72,9 +72,6 @@ func (r *Repairer) scrubOn() (pages int, err error) {
 // index, so that reconcile or fetch brings it again.
 func (r *Repairer) scrub(e store.Entry) error {
 	p, err := r.cfg.Store.Proof(e.Ref)
-	if errors.Is(err, store.ErrCorrupt) {
-		r.report(findings.Finding{Kind: findings.Corruption, Ref: e.Ref, Detail: "the proof on disk is damaged"})
-	}
 	if err == nil && e.Held {
 		var bytes []byte
 		if bytes, err = r.Bytes(e.Ref); err == nil && p.Proposal.CheckContent(bytes) != nil {
@@ -86,4 +83,11 @@ func (r *Repairer) scrub(e store.Entry) error {
 		return fmt.Errorf("scrub %v: %w", e.Ref, err)
 	}
 	return nil
+}
+
+// noteLost reports a proof or proposal that the store has found damaged, and has its seat reconciled at once.
+func (r *Repairer) noteLost(ref proof.Ref) {
+	r.report(findings.Finding{Kind: findings.Corruption, Ref: ref, Detail: "its proof or proposal on disk is damaged"})
+	r.damaged.Put(ref.Block, ref.Block)
+	r.reconcileAlarm.ring()
 }

@@ -63,16 +63,19 @@ func gone(err error) bool {
 }
 
 func (r *Repairer) serveUrgent(m *wire.Urgent) (answer wire.Message, err error) {
+	var spans []proof.Prefix
+	serve := func() { answer, err = r.serveProofs(m.FetchProofs) }
 	switch {
 	case m.Compare != nil:
-		answer, err = r.compare(m.Compare)
-	case m.FetchProofs != nil:
-		answer, err = r.serveProofs(m.FetchProofs)
-	default:
+		serve = func() { answer, err = r.compare(m.Compare) }
+		for _, s := range m.Compare.Spans {
+			spans = append(spans, s.Prefix)
+		}
+	case m.FetchProofs == nil:
 		return nil, wire.ErrInvalid
 	}
-	if r.cfg.Store.ID() != m.Store { // asked last, as a store that finds it has lost records changes its id
-		return nil, fmt.Errorf("%w: this is another store", wire.ErrMissing)
+	if lost := r.cfg.Store.Vouch(m.Store, spans, serve); lost != nil {
+		return nil, fmt.Errorf("%w: %w", wire.ErrMissing, lost)
 	}
 	return answer, err
 }

@@ -44,22 +44,29 @@ func TestVoteIsRememberedWhenItsBytesRot(t *testing.T) {
 	})
 }
 
-func TestDamagedProofLeavesTheFingerprintAndChangesTheID(t *testing.T) {
+func TestDamagedProofLeavesTheFingerprintAndIsLostUntilItIsBack(t *testing.T) {
 	onBoth(t, store.Options{}, func(t *testing.T, w *world, r *rig) {
-		old, c, id := w.commit("atlas", 1, 50), w.commit("atlas", 2, 50), r.ID()
+		old, c, other, id := w.commit("atlas", 1, 50), w.commit("atlas", 2, 50), w.commit("folio", 1, 50), r.ID()
 		check(r.write(old))
+		check(r.write(other))
 		without := must(r.Summary(proof.Prefix{}))
 		check(r.write(c))
 		r.corrupt(c.Proof().Votes.Signatures[0][:])
-		wantError(t, errorOf(r.Proof(c.Ref())), store.ErrCorrupt)
-		equal(t, "the summary", must(r.Summary(proof.Prefix{})), without)
-		equal(t, "the newest", must(r.Top(c.Ref().Block)).Newest.Ref, old.Ref())
-		renewed := r.ID()
-		equal(t, "the id's survival", renewed == id, false)
+		vouch := func(c commit) error { return r.Vouch(id, []proof.Prefix{c.Ref().Block.Prefix(20)}, func() {}) }
+		for _, restart := range []func(){r.reopen, r.rebuild, r.reopen} {
+			r.Proof(c.Ref())
+			equal(t, "the summary", must(r.Summary(proof.Prefix{})), without)
+			equal(t, "the newest", must(r.Top(c.Ref().Block)).Newest.Ref, old.Ref())
+			equal(t, "what is lost", must(r.Top(c.Ref().Block)).Lost, c.Revision())
+			wantError(t, vouch(c), store.ErrLost)
+			check(vouch(other))
+			restart()
+		}
 		equal(t, "being new", must(r.AddProof(c.Verified, c.data)).New, true)
 		r.reopen()
 		r.mustHave(old, c)
-		equal(t, "the id", r.ID(), renewed)
+		check(vouch(c))
+		equal(t, "the id", r.ID(), id)
 	})
 }
 
@@ -171,7 +178,7 @@ func TestLossFromTheLogChangesTheID(t *testing.T) {
 	for name, harm := range map[string]func(segments []string){
 		"first segment deleted":   func(s []string) { check(os.Remove(s[0])) },
 		"first segment cut short": func(s []string) { check(os.Truncate(s[0], 30_000)) },
-		"header flipped":          func(s []string) { flip(s[0], 3) },
+		"header flipped twice":    func(s []string) { flip(s[0], 3); flip(s[0], 5) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := copyOf(t, original)

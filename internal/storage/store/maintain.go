@@ -75,6 +75,9 @@ func (s *Store) maintain(now time.Time) error {
 			return err
 		}
 	}
+	if err := s.step(s.tidyLost); err != nil {
+		return err
+	}
 	if err := s.compact(); err != nil {
 		return err
 	}

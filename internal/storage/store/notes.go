@@ -77,4 +77,8 @@ func (r *noteRecord) Code(c *codec.Coder) {
 	c.Bytes(&r.value, maxNoteBytes)
 }
 
-func (r *noteRecord) apply(s *Store, at seglog.Place) { s.setNote(r.key, note{at.Meta, r.value}) }
+func (r *noteRecord) apply(s *Store, at seglog.Place) {
+	if s.setNote(r.key, note{at.Meta, r.value}); r.key == lostNote {
+		s.readLost(r.value)
+	}
+}

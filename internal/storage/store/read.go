@@ -21,6 +21,7 @@ func (s *Store) Top(block proof.BlockID) (Top, error) {
 			top = s.head(block).top()
 			s.tops.set(block, top)
 		}
+		top.Lost = s.highestLost(block)
 		return top, nil
 	})
 }
@@ -156,8 +157,8 @@ type damage struct {
 func (d *damage) Error() string { return d.err.Error() }
 func (d *damage) Unwrap() error { return d.err }
 
-// mend stops a row from pointing at damage. That needs no record, and so no
-// room: a replay would find the same damage.
+// mend stops a row from pointing at damage. That is not logged:
+// a replay would find the same damage.
 func (s *Store) mend(ref proof.Ref, src source, at seglog.Extent) {
 	next := src.row
 	switch at {
@@ -167,9 +168,17 @@ func (s *Store) mend(ref proof.Ref, src source, at seglog.Extent) {
 		next = next.withoutStamp()
 	default:
 		next = row{}
-		s.renewID() // first, so that nobody sees the gap under the old id
+		s.lose(ref)
 	}
-	s.change(func() { s.editRow(ref, src.proven, src.row, next) })
+	s.change(func() {
+		s.editRow(ref, src.proven, src.row, next)
+		if !next.exists() {
+			s.losses.Add(1)
+		}
+	})
+	if tell := s.onLoss.Load(); tell != nil && !next.exists() {
+		(*tell)(ref)
+	}
 }
 
 func (r row) withoutStamp() row {

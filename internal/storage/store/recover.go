@@ -26,7 +26,7 @@ var (
 )
 
 // Recoveries counts the damage that the store has got over by itself since it was
-// opened, and no call has told of: contents that it dropped while reading its
+// opened, and no call has told of: contents that it dropped or put right while reading its
 // log, and indexes that it rebuilt. Lost records show as a new ID.
 func (s *Store) Recoveries() uint64 { return s.recoveries.Load() }
 
@@ -117,6 +117,7 @@ func (s *Store) load(cause error, reached Mark) error {
 // use starts afresh on a table.
 func (s *Store) use(table index.Table) {
 	s.index, s.state = index.New(table), newState()
+	s.readLost(s.note(lostNote).value)
 	s.heads = recent.New[proof.BlockID, *head](cachedHeads)
 	s.tops, s.filter = newTops(), s.readFilter()
 	s.shared = recent.New[sharedID, *sharedValue](cachedShared)

@@ -8,8 +8,8 @@
 // The store verifies nothing that it is given: that is the caller's part. It
 // does check everything that it reads back. A revision whose bytes are damaged
 // becomes wanted, and one whose proof is damaged is forgotten, so that ordinary
-// repair brings either back. Whenever the store may have forgotten something
-// that it had synced, it takes a new id.
+// repair brings either back. Until then the store says which one it has lost.
+// If it has forgotten something that it had synced, and cannot say what, it takes a new id.
 package store
 
 import (
@@ -99,6 +99,8 @@ type Top struct {
 	Newest  Entry     // the proven revision to serve; zero if there is none
 	Forked  bool      // another proposal is proven at Newest's revision
 	Pending proof.Ref // the highest unproven proposal above Newest, if any
+	// Lost is the highest revision above Newest whose proof or proposal was found damaged, if any.
+	Lost proof.Revision
 }
 
 // Usage says what a store holds.
@@ -123,6 +125,8 @@ type Store struct {
 	saving     atomic.Bool                // a checkpoint has been started in the background
 	marked     atomic.Pointer[seglog.Log] // the log, for those who cannot wait for a lock
 	full       atomic.Bool                // as Full last found it
+	losses     atomic.Uint64              // records found damaged since it was opened
+	onLoss     atomic.Pointer[func(proof.Ref)]
 
 	// Locks are taken in this order. What mu guards is changed only with writing
 	// held too, so either is enough for reading it, and readers never wait for
@@ -139,6 +143,7 @@ type Store struct {
 	log    *seglog.Log
 	index  *index.Index
 	state  state
+	lost   lossList
 	trie   *fingerprint.Trie
 	heads  *recent.Map[proof.BlockID, *head]
 	tops   *tops
@@ -165,7 +170,7 @@ func OpenOn(medium Medium, o Options) (*Store, error) {
 }
 
 // ID returns the store's id. It changes, even while the store is open, when
-// damage has made the store forget something.
+// damage has made the store forget something, and it cannot say what.
 func (s *Store) ID() proof.StoreID { return *s.id.Load() }
 
 // Mark returns how far the store has got. Heartbeats carry it, so it never waits for the disk.

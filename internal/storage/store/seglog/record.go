@@ -1,8 +1,10 @@
 package seglog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"hash/crc32"
+	"math/bits"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
 )
@@ -43,7 +45,7 @@ func (e Extent) IsZero() bool { return e.Segment == 0 }
 // A Place is where a record's parts are. Body is zero if it is empty or damaged.
 type Place struct {
 	Meta, Body Extent
-	Rotten     bool // Replay found the body damaged
+	Rotten     bool // Replay found some part of the record damaged
 }
 
 // A Position is the end of a record. The zero Position is the start of the log.
@@ -66,6 +68,27 @@ func (p Position) before(o Position) bool {
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
+
+// maxMended bounds what [mend] is tried on, which keeps the chance that it takes worse damage for one byte under 1 in 4,000.
+const maxMended = 4 << 10
+
+// mend puts b right if one damaged byte explains why its checksum, begun from seed, is not sum.
+//
+// A CRC is linear: what a changed byte does to it depends only on the change, and on how many bytes follow.
+func mend(b []byte, seed, sum uint32) bool {
+	difference := crc32.Update(seed, castagnoli, b) ^ sum
+	for change := 1; change < 256 && len(b) <= maxMended; change++ {
+		effect := castagnoli[change]
+		for i := len(b) - 1; i >= 0; i-- {
+			if effect == difference {
+				b[i] ^= byte(change)
+				return true
+			}
+			effect = castagnoli[byte(effect)] ^ effect>>8
+		}
+	}
+	return false
+}
 
 // A header starts a record. It has a fixed width, so that one damaged field
 // cannot shift the others.
@@ -95,6 +118,22 @@ func parseHeader(b []byte, at Position) (h header, ok bool) {
 	h = header{Kind(b[markerBytes]), field(0), field(1), field(2), field(3)}
 	return h, field(4) == crc32.Update(at.Offset, castagnoli, b[:HeaderBytes-4]) &&
 		h.metaBytes <= MaxPartBytes && h.bodyBytes <= MaxPartBytes
+}
+
+// mendHeader is parseHeader for one that has a damaged byte.
+func mendHeader(damaged []byte, at Position) (header, bool) {
+	if len(damaged) < HeaderBytes {
+		return header{}, false
+	}
+	b := bytes.Clone(damaged)
+	fields, sum := b[:HeaderBytes-4], binary.BigEndian.Uint32(b[HeaderBytes-4:])
+	actual := crc32.Update(at.Offset, castagnoli, fields)
+	if difference := actual ^ sum; difference>>(bits.TrailingZeros32(difference)&^7) <= 0xff { // it is in the checksum itself
+		binary.BigEndian.PutUint32(b[HeaderBytes-4:], actual)
+	} else {
+		mend(fields, at.Offset, sum)
+	}
+	return parseHeader(b, at)
 }
 
 func (h header) place(at Position) Place {

@@ -18,6 +18,9 @@ type Visitor func(kind Kind, meta []byte, at Place) error
 // Replay visits the records after from, cuts off a torn tail and syncs the
 // rest. It returns the number of places at which records that had been synced
 // are lost. A record that has lost only its body is visited without it.
+//
+// Without its header and metadata nobody could tell what a record was, and so what is lost. So one damaged byte in
+// each is put right for the visitor. It stays damaged on disk, where [Log.Read] will refuse it.
 func (l *Log) Replay(from Position, visit Visitor) (losses int, err error) {
 	all := l.all()
 	for i, s := range all {
@@ -64,6 +67,7 @@ type damage uint8
 
 const (
 	sound damage = iota
+	mended
 	badBody
 	badRecord
 )
@@ -72,7 +76,7 @@ func (r *reader) replay(visit Visitor) error {
 	for r.offset < r.size.Load() {
 		at := r.at(r.offset)
 		h, meta, state := r.next()
-		if state != sound && r.last && !r.wasSynced(at.Offset) {
+		if state > mended && r.last && !r.wasSynced(at.Offset) {
 			r.size.Store(at.Offset)
 			if err := r.Truncate(int64(at.Offset)); err != nil {
 				return fmt.Errorf("cut off a torn write: %w", err)
@@ -83,8 +87,8 @@ func (r *reader) replay(visit Visitor) error {
 			r.losses++
 		} else if h.kind != kindSeal {
 			place := h.place(at)
-			if state == badBody {
-				place.Body, place.Rotten = Extent{}, true
+			if place.Rotten = state != sound; state == badBody {
+				place.Body = Extent{}
 			}
 			if err := visit(h.kind, meta, place); err != nil {
 				return err
@@ -98,6 +102,10 @@ func (r *reader) replay(visit Visitor) error {
 func (r *reader) next() (h header, meta []byte, state damage) {
 	h, ok := parseHeader(r.peek(r.offset, HeaderBytes), r.at(r.offset))
 	if !ok {
+		h, ok = mendHeader(r.peek(r.offset, HeaderBytes), r.at(r.offset))
+		state = mended
+	}
+	if !ok {
 		r.seekMarker()
 		return h, nil, badRecord
 	}
@@ -107,13 +115,15 @@ func (r *reader) next() (h header, meta []byte, state damage) {
 		return h, nil, badRecord
 	}
 	meta, body := record[HeaderBytes:][:h.metaBytes], record[HeaderBytes+h.metaBytes:]
-	switch {
-	case checksum(meta) != h.metaCRC:
-		return h, nil, badRecord
-	case checksum(body) != h.bodyCRC:
-		return h, meta, badBody
+	if checksum(meta) != h.metaCRC {
+		if meta, state = bytes.Clone(meta), mended; !mend(meta, 0, h.metaCRC) {
+			return h, nil, badRecord
+		}
 	}
-	return h, meta, sound
+	if checksum(body) != h.bodyCRC {
+		state = badBody
+	}
+	return h, meta, state
 }
 
 func (r *reader) seekMarker() {
@@ -136,7 +146,7 @@ func (r *reader) seekMarker() {
 func (r *reader) wasSynced(offset uint32) bool {
 	ahead := reader{segment: r.segment, offset: r.offset}
 	for r.sealed <= offset && !r.unreadable && ahead.offset < r.size.Load() {
-		if h, meta, state := ahead.next(); state == sound && h.kind == kindSeal && len(meta) == 4 {
+		if h, meta, state := ahead.next(); state <= mended && h.kind == kindSeal && len(meta) == 4 {
 			r.sealed = binary.BigEndian.Uint32(meta)
 		}
 	}

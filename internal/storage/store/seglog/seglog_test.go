@@ -79,21 +79,31 @@ func flush(t testing.TB, l *Log) {
 	}
 }
 
-func TestFlipAtAnyOffsetCostsOneRecordAndIsReported(t *testing.T) {
+func TestOneDamagedByteCostsAtMostABodyAndMoreCostOneRecord(t *testing.T) {
 	var original tape
 	l, _, _ := play(t, &original)
-	add(t, l, "a", []byte("first"))
-	add(t, l, "b", slices.Clone(original.data)) // a block that holds a genuine record
-	last := add(t, l, "c", make([]byte, 2*sectorBytes)).Body
+	a := add(t, l, "a", []byte("first"))
+	b := add(t, l, "b", slices.Clone(original.data)) // a block that holds a genuine record
+	c := add(t, l, "c", make([]byte, 2*sectorBytes))
+	last, starts := c.Body, []uint32{a.Meta.Offset - HeaderBytes, b.Meta.Offset - HeaderBytes, c.Meta.Offset - HeaderBytes}
 	flush(t, l)
 	for offset := range int(last.Offset + last.Length) {
 		damaged := tape{data: slices.Clone(original.data)}
 		damaged.data[offset] ^= 1 << (offset % 8)
 		_, records, losses := play(t, &damaged)
 		lostBody := slices.Contains([]string{"aBC", "AbC", "ABc"}, records) && losses == 0
-		lostRecord := slices.Contains([]string{"BC", "AC", "AB"}, records) && losses > 0
-		if !lostBody && !lostRecord {
+		if !lostBody && (records != "ABC" || losses > 0) {
 			t.Fatalf("after a flip at %d: records %q, %d losses", offset, records, losses)
+		}
+	}
+	for i, start := range starts {
+		for offset := range uint32(HeaderBytes - 1) {
+			damaged := tape{data: slices.Clone(original.data)}
+			damaged.data[start+offset] ^= 0x55
+			damaged.data[start+offset+1] ^= 0xff
+			if _, records, losses := play(t, &damaged); records != []string{"BC", "AC", "AB"}[i] || losses == 0 {
+				t.Fatalf("after two bytes were damaged at %d: records %q, %d losses", start+offset, records, losses)
+			}
 		}
 	}
 }
