@@ -83,11 +83,16 @@ func (w *world) overlooks(o *openTerm, block proof.BlockID, revision proof.Revis
 	}
 	ignorant := o.liars
 	for _, p := range o.honest {
-		if top, _ := p.store.Top(block); revision.After(shown(top)) && top.Lost.IsZero() {
+		if top, _ := p.store.Top(block); revision.After(shown(top)) && (top.Lost.IsZero() || p.vouchesFor(block)) {
 			ignorant++
 		}
 	}
 	return ignorant >= w.genesis.Threshold
+}
+
+func (p *peer) vouchesFor(block proof.BlockID) bool {
+	head, ok := p.Member.Handle(proof.Key{}, &wire.Query{Block: block}).(*wire.Head)
+	return ok && head.Open
 }
 
 // A headCount is the link of one read. It counts the peers that have told the read of an open term,

@@ -25,7 +25,8 @@ func (a *Agent) Bare(prefix proof.Prefix, member proof.Key) bool {
 	route, b := a.Member.Route(prefix.First()), &a.bare
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.stale || route == nil || route.Charter.Seat(member) < 0 {
+	// The stewards speak only of this peer's own cohorts. Were it to take a former one for bare, it would never hand its copies over.
+	if b.stale || route == nil || route.Charter.Seat(member) < 0 || route.Charter.Seat(a.Member.ID) < 0 {
 		return false
 	}
 	i := slices.IndexFunc(b.seats, func(s wire.SeatLease) bool { return s.Prefix == prefix && s.Term == route.Charter.Term })
