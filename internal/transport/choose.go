@@ -12,6 +12,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/transport/datagram"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -32,6 +33,8 @@ const (
 	swampReply = 64 << 10
 	// maxDatagramCalls bounds the calls to one node while its stream is opening.
 	maxDatagramCalls = 128
+	// maxRoundBytes is a small write's proposals to seven members, and the proofs that follow five of them.
+	maxRoundBytes = int64(7 * datagram.MaxLongRequestBytes)
 )
 
 // A demand is some recent traffic: of one class to one node, or all that may have long replies.
@@ -103,7 +106,7 @@ func (n *Node) Go(to proof.Contact, request wire.Message, timeout time.Duration,
 // resolve makes a call once it knows where datagrams would go.
 func (n *Node) resolve(to proof.Contact, o outgoing) {
 	addr, ok := datagramAddr(to.Addrs)
-	if ok || n.datagrams == nil || wire.ClassOf(o.request) == wire.Write {
+	if ok || n.datagrams == nil {
 		n.start(to, addr, o)
 		return
 	}
@@ -151,8 +154,7 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, o outgoing) {
 		n.uplink.shaper.Spend(time.Now(), onTheWire(p.size()))
 	}
 	key := keyOf(to, wire.ClassOf(o.request))
-	// A write's first call may be short, but the next carries the block.
-	if !addr.IsValid() || n.datagrams == nil || to.ID == n.self || key.class == wire.Write || p.size()-headerBytes > datagram.MaxRequestBytes {
+	if !addr.IsValid() || n.datagrams == nil || to.ID == n.self || !n.fitsDatagram(&o, p.size()-headerBytes) {
 		n.sendFrame(to, key, p, o.timeout, o.watcher, func(reply []byte, err error) { o.done(decodeReply(reply, err)) })
 		return
 	}
@@ -216,6 +218,31 @@ func wantsHead(request wire.Message) bool {
 		return true
 	}
 	return false
+}
+
+// fitsDatagram reports whether a request of some length may go by datagram. The rounds of a write may, though they
+// take several packets. Nothing controls those packets' congestion, so a node sends only about one write's worth at once.
+func (n *Node) fitsDatagram(o *outgoing, length int) bool {
+	switch {
+	case wire.ClassOf(o.request) != wire.Write:
+		return length <= datagram.MaxRequestBytes
+	case !isRound(o.request) || length > datagram.MaxLongRequestBytes:
+		return false
+	case n.roundBytes.Add(int64(length)) > maxRoundBytes:
+		n.roundBytes.Add(-int64(length))
+		return false
+	}
+	done := o.done
+	o.done = func(reply wire.Message, err error) {
+		n.roundBytes.Add(-int64(length))
+		done(reply, err)
+	}
+	return true
+}
+
+// isRound reports whether request is one of a write's rounds, each of which is safe to repeat.
+func isRound(request wire.Message) bool {
+	return rpc.Is[*wire.Reserve](request) || rpc.Is[*wire.Propose](request) || rpc.Is[*wire.Publish](request)
 }
 
 // wantsBytes reports whether the reply to a request may bring a block's bytes.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -108,5 +109,17 @@ func TestDatagramAddr(t *testing.T) {
 		if got, ok := datagramAddr(addrs); ok != (want != "") || ok && got.String() != want {
 			t.Errorf("%v: got %v, %v; want %q", addrs, got, ok, want)
 		}
+	}
+}
+
+// A cold writer's permit brings the cookie, so its vote and its publication take one round trip each.
+func TestASmallWriteNeedsNoConnectionAndNoRoundTripOfItsOwn(t *testing.T) {
+	s := server(t, rpc.HandlerFunc(func(proof.Key, wire.Message) wire.Message { return new(wire.Done) }))
+	c := client(t)
+	for _, request := range []wire.Message{new(wire.MayWrite), &wire.Propose{Bytes: content[:8<<10]}, &wire.Reserve{}} {
+		must(t, (<-begin(c, contact(s), request, patience)).Err)
+	}
+	if streams, challenges := len(c.pipelines), c.datagrams.Peers.Setbacks[flow.Challenged].Load(); streams > 0 || challenges > 0 {
+		t.Errorf("it opened %d streams, and was challenged %d times", streams, challenges)
 	}
 }

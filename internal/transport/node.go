@@ -1,6 +1,6 @@
 // Package transport carries calls between nodes.
 //
-// A short request goes by package datagram, which needs no connection. Writes,
+// A short request goes by package datagram, which needs no connection. Uploads,
 // long requests, heavy traffic and whatever datagrams cannot reach are pipelined
 // as frames on streams, one for each destination and [wire.Class]. Package p2p
 // opens those: through libp2p or, for writes, by package direct where it can.
@@ -78,31 +78,32 @@ type Config struct {
 // A Node makes calls and, once given a handler, answers them.
 // It is safe for concurrent use.
 type Node struct {
-	self      proof.Key
-	announce  []string
-	log       *slog.Logger
-	host      *p2p.Host
-	workers   *workerPool
-	datagrams *datagram.Client // nil if streams are the only way
-	servers   []*datagram.Server
-	demands   *recent.Map[pipelineKey, *demand]
-	longCalls demand // to every node
-	batchers  *recent.Map[pipelineKey, *batcher]
-	lastUsed  *recent.Map[pipelineKey, time.Time] // of pipelines that were closed as idle
-	names     *names
-	waited    func(time.Duration)
-	redundant func(wire.Message) bool
-	suspect   func(ma.Multiaddr) // makes handshakes scarce there
-	handler   atomic.Pointer[rpc.Handler]
-	aim       func(*wire.Guess) *wire.FetchPiece
-	knows     func(proof.Key) bool
-	memory    [wire.Classes]*flow.Pool
-	streams   *flow.Pool // that others have opened
-	scheduler *scheduler
-	uplink    *uplink
-	counters  flow.Counters
-	credit    [wire.Classes]*flow.Credit
-	in, out   [wire.Classes]atomic.Uint64
+	self       proof.Key
+	announce   []string
+	log        *slog.Logger
+	host       *p2p.Host
+	workers    *workerPool
+	datagrams  *datagram.Client // nil if streams are the only way
+	servers    []*datagram.Server
+	demands    *recent.Map[pipelineKey, *demand]
+	roundBytes atomic.Int64 // of the writes that are on their way by datagram
+	longCalls  demand       // to every node
+	batchers   *recent.Map[pipelineKey, *batcher]
+	lastUsed   *recent.Map[pipelineKey, time.Time] // of pipelines that were closed as idle
+	names      *names
+	waited     func(time.Duration)
+	redundant  func(wire.Message) bool
+	suspect    func(ma.Multiaddr) // makes handshakes scarce there
+	handler    atomic.Pointer[rpc.Handler]
+	aim        func(*wire.Guess) *wire.FetchPiece
+	knows      func(proof.Key) bool
+	memory     [wire.Classes]*flow.Pool
+	streams    *flow.Pool // that others have opened
+	scheduler  *scheduler
+	uplink     *uplink
+	counters   flow.Counters
+	credit     [wire.Classes]*flow.Credit
+	in, out    [wire.Classes]atomic.Uint64
 
 	started    time.Time
 	inlineFrom atomic.Int64 // a time.Duration since then; see answersInline

@@ -48,7 +48,7 @@ func (n *Node) answerDatagram(c *datagram.Call) {
 	if err == nil {
 		class = wire.ClassOf(request)
 	}
-	if err != nil || class == wire.Write { // no honest caller sends either
+	if err != nil || class == wire.Write && !isRound(request) { // no honest caller sends either
 		c.Disown()
 	}
 	if err == nil && !c.Verified && !isHarmless(request) && !(c.Vouched && isRead(request)) {
@@ -61,7 +61,19 @@ func (n *Node) answerDatagram(c *datagram.Call) {
 	n.in[class].Add(uint64(headerBytes + len(c.Request)))
 	j := &job{from: c.From, account: account, class: class, request: request, err: err, length: len(c.Request), arrived: c.Arrived}
 	j.memory.Account, j.onHold = account, c.Hold
+	// A datagram cannot be left unread, so a writer without credit is ignored until it has a turn.
+	credit := n.credit[class]
+	if class == wire.Write && credit.Window(c.From) <= 0 {
+		if _, ok := credit.Borrow(j.arrived, c.From, j.room(), 0); !ok {
+			n.counters.Count(flow.NoCredit)
+			c.Ignore()
+			return
+		}
+	}
 	j.finish = func(reply wire.Message) int {
+		if class == wire.Write {
+			credit.Settle(c.From, j.room(), j.outcome(reply))
+		}
 		if j.err == nil && j.outcome(reply) == flow.Forged {
 			c.Disown()
 		}

@@ -165,7 +165,8 @@ func (c *Client) ask(call *call, want []span, body []byte) effects {
 	}
 	// Padding raises what may come back at once. In a probe it tests the path's MTU.
 	pad := stranger && !call.passed || call.Body == nil
-	return effects{to: p.Addr, packet: c.keys.appendAsk(pool.Get(packetBytes)[:0], p.pair, a, pad)}
+	whole := call.retries == 0 && !stranger
+	return effects{to: p.Addr, packet: c.keys.appendAsks(pool.Get(packetBytes * (1 + len(body)/MaxRequestBytes))[:0], p, a, pad, whole)}
 }
 
 // due returns the time by which a call should have made progress.
@@ -355,6 +356,7 @@ func (c *Client) look(call *call, now time.Time) effects {
 	}
 	c.Peers.Setbacks.Count(flow.Retransmitted)
 	call.retries++
+	call.repeated = call.repeated && len(call.Body) <= MaxRequestBytes // or parts that were lost twice would never be sent again
 	return c.request(call, now)
 }
 

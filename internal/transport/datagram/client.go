@@ -37,7 +37,7 @@ const (
 // A Request is what a client sends.
 type Request struct {
 	To      Target
-	Body    []byte        // at most MaxRequestBytes
+	Body    []byte        // at most MaxLongRequestBytes
 	Long    bool          // the reply may be several times the size of Body
 	Bulk    bool          // the reply may bring a block's bytes, so the call waits for room in the window
 	Timeout time.Duration // without progress: see [flow.Deadline]

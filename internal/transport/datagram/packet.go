@@ -43,7 +43,7 @@ const (
 
 	maxSpans = 24
 
-	// MaxRequestBytes is the longest request, which always travels in one packet.
+	// MaxRequestBytes is the longest request that travels in one packet, and the length of each part of a longer one.
 	MaxRequestBytes = packetBytes - askClearBytes - askFixedBytes - 4*maxSpans - 2 - tagBytes
 	// MaxReplyBytes is the longest reply.
 	MaxReplyBytes = 1024 * fragmentBytes
@@ -61,6 +61,8 @@ type ask struct {
 	cookie  cookie
 	want    []span
 	request []byte
+	part    int    // of a request that has several
+	more    bool   // this part is not the last
 	pass    []byte // in one with a request
 	report  report // in one that ends a call
 	bytes   int    // of the packet that brought it
@@ -97,7 +99,11 @@ func (k *Keyring) appendAsk(b []byte, pair cipher.AEAD, a ask, pad bool) []byte 
 	for _, s := range a.want {
 		b = be.AppendUint16(be.AppendUint16(b, uint16(s.first)), uint16(s.count))
 	}
-	b = append(be.AppendUint16(b, uint16(len(a.request))), a.request...)
+	length := uint16(a.part<<partShift | len(a.request))
+	if a.more {
+		length |= moreParts
+	}
+	b = append(be.AppendUint16(b, length), a.request...)
 	if len(a.pass) > 0 {
 		b = append(be.AppendUint16(b, uint16(len(a.pass))), a.pass...)
 	}
@@ -124,8 +130,10 @@ func parseAsk(b []byte) (a ask, ok bool) {
 		s := span{int(be.Uint16(b)), int(be.Uint16(b[2:]))}
 		a.want, wanted = append(a.want, s), wanted+s.count
 	}
-	length := int(be.Uint16(b))
-	if length > len(b)-2 || wanted > maxWindow {
+	field := int(be.Uint16(b))
+	length := field % (1 << partShift)
+	a.part, a.more = field&^moreParts>>partShift, field&moreParts != 0
+	if length > len(b)-2 || a.part >= maxParts || length == 0 && field != 0 || wanted > maxWindow {
 		return a, false
 	}
 	if a.request, b = b[2:2+length], b[2+length:]; length == 0 {

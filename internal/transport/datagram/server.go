@@ -41,6 +41,7 @@ type Server struct {
 	strangers, known *flow.FairBucket                // of key derivations
 	late             *recent.Map[callKey, time.Time] // when requests that had waited long were taken up
 	passes           *passOffice
+	partials         partials
 	stopped          chan struct{}
 
 	mu       sync.Mutex
@@ -116,6 +117,7 @@ func Listen(keys *Keyring, addr netip.AddrPort, host Host) (*Server, error) {
 		known:     flow.NewFairBucket(derivationsPerSecond, derivationsAtOnce),
 		passes:    newPassOffice(),
 		late:      recent.New[callKey, time.Time](maxLate),
+		partials:  partials{recent.New[callKey, *[maxParts][]byte](maxPartial)},
 		stopped:   make(chan struct{}), calls: make(map[callKey]*Call),
 	}
 	go func() {
@@ -156,14 +158,31 @@ func (s *Server) answer(d delivery, from proof.Key, pair cipher.AEAD, a ask) {
 	vouched := !verified && s.honours(from, addr.Addr(), a.pass, now)
 
 	key := callKey{from, addr, a.call}
+	if a.more {
+		if verified {
+			s.partials.join(key, a)
+		}
+		return
+	}
 	if len(a.request) > 0 && s.overtaken(key, d.arrived, now) {
 		return
 	}
 	s.mu.Lock()
 	c, known := s.calls[key]
 	if !known {
+		switch {
+		case a.part == 0:
+			a.request = slices.Clone(a.request)
+		case verified:
+			a.request = s.partials.join(key, a)
+		default:
+			a.request = nil
+		}
+		if a.part > 0 && a.request == nil {
+			s.late.Delete(key) // the next copy is no needless repetition
+		}
 		c = &Call{
-			From: from, Request: slices.Clone(a.request), Verified: verified, Vouched: vouched, Arrived: now.Add(-d.age(now)),
+			From: from, Request: a.request, Verified: verified, Vouched: vouched, Arrived: now.Add(-d.age(now)),
 			server: s, key: key, pair: pair, want: a.want, allowance: allowance,
 		}
 		if len(a.request) > 0 {

@@ -39,8 +39,7 @@ type Caller interface {
 	// that the holder of to.ID gave after Go was called, or with an error. It gives up
 	// after about timeout, not counting time in which the call's bytes are moving
 	// or are in line behind others that move. Done must not block.
-	// The request must not be changed afterwards. Unless it is a write, it may
-	// be handled more than once.
+	// The request must not be changed afterwards. It may be handled more than once.
 	Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error))
 }
 
