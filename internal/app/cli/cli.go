@@ -54,6 +54,7 @@ type grammar struct {
 	Register registerCommand `cmd:"" group:"Collections" help:"Register this home's collection, or raise its quota, by invitation."`
 	Grant    grantCommand    `cmd:"" group:"Collections" help:"Let another key write to this home's collection."`
 	Accept   acceptCommand   `cmd:"" group:"Collections" help:"Keep a grant, to write to its collection with --collection."`
+	Move     moveCommand     `cmd:"" group:"Collections" help:"Bring a collection over from a network that has lost its stewards."`
 	Revoke   revokeCommand   `cmd:"" group:"Collections" help:"Stop a writer. What it has written stays."`
 
 	Key    keyCommand     `cmd:"" group:"Forming a network" ignores:"collection" help:"Show a home's id, making its key if it has none."`

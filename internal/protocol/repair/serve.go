@@ -29,6 +29,8 @@ func (r *Repairer) Handle(from proof.Key, request wire.Message) wire.Message {
 		return reply(r.serveCompare(from, m))
 	case *wire.FetchProofs:
 		return reply(r.serveProofs(m))
+	case *wire.Salvage:
+		return reply(r.serveSalvage(m))
 	case *wire.FetchOrders:
 		return reply(r.serveOrders(m))
 	case *wire.Survey:
@@ -92,6 +94,19 @@ func (r *Repairer) serveProofs(m *wire.FetchProofs) (*wire.Copies, error) {
 		copies[i].Proof = *p
 	}
 	return &wire.Copies{Copies: copies}, nil
+}
+
+func (r *Repairer) serveSalvage(m *wire.Salvage) (*wire.Salvaged, error) {
+	refs, next, err := r.cfg.Store.ScanCollection(m.Collection, m.After, wire.MaxProofs)
+	page := &wire.Salvaged{Next: next}
+	for _, ref := range refs {
+		if p, err := r.cfg.Store.Proof(ref); err == nil {
+			page.Proofs = append(page.Proofs, *p)
+		} else if !gone(err) {
+			return nil, err
+		}
+	}
+	return page, err
 }
 
 func (r *Repairer) serveOrders(m *wire.FetchOrders) (*wire.Proofs, error) {

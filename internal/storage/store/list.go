@@ -49,6 +49,26 @@ func (s *Store) Scan(prefix proof.Prefix, after proof.Ref, limit int) ([]Entry, 
 	})
 }
 
+// ScanCollection is Scan for the revisions of one collection. It passes over only so many others, so as not to
+// hold up writers, and returns where to go on from, which is zero at the end.
+func (s *Store) ScanCollection(collection proof.Key, after proof.Ref, limit int) (refs []proof.Ref, next proof.Ref, err error) {
+	const mostSeen = 8 * pageKeys
+	refs, err = view(s, func() (refs []proof.Ref, _ error) {
+		seen := 0
+		for ref := range s.rows(from(revisionSpace.all(), successor(revisionSpace.refKey(after)))) {
+			if s.head(ref.Block).collection == collection {
+				refs = append(refs, ref)
+			}
+			if seen++; seen == mostSeen || len(refs) == limit {
+				next = ref
+				break
+			}
+		}
+		return refs, nil
+	})
+	return refs, next, err
+}
+
 // Wanted lists the revisions whose bytes are missing, in the order of Scan.
 func (s *Store) Wanted(after proof.Ref, limit int) ([]Entry, error) {
 	return s.queue(wantedSpace, &s.state.usage.Wanted, after, limit)

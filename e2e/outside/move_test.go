@@ -1,0 +1,77 @@
+package outside
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+// The stewards lose everything, their keys included. This follows "Losing the stewards" in docs/operating.md.
+func TestACollectionOutlivesItsStewardsAndTheirKeys(t *testing.T) {
+	old := startNetwork(t, 8)
+	next := &network{t: t, dir: t.TempDir()}
+	t.Cleanup(next.stop)
+	next.launch("--peers", "4", "--stewards", "1")
+
+	scratch, owner := t.TempDir(), script{t, old, old.Home}
+	folder, proofs, exported := filepath.Join(scratch, "album"), filepath.Join(scratch, "proofs"), filepath.Join(scratch, "draft.proof")
+	page := filepath.Join(folder, "page")
+	must(t, os.Mkdir(folder, 0o755))
+	save := func(s script, name, text string, flags ...string) {
+		must(t, os.WriteFile(page, []byte(text), 0o644))
+		s.exits(done, append([]string{"put", name, page}, flags...)...)
+	}
+	save(owner, "letter", "draft", "--proof", exported)
+	save(owner, "letter", "final")
+	save(owner, "withdrawn", "a mistake")
+	owner.exits(done, "delete", "withdrawn")
+	save(owner, "deed", "original")
+	must(t, os.WriteFile(page, make([]byte, 3<<20), 0o644))
+	owner.exits(done, "add", folder, "album")
+
+	old.kill(old.withRole("steward")...)
+	for _, steward := range old.withRole("steward") {
+		must(t, os.RemoveAll(steward.Dir))
+	}
+	old.kill(old.withRole("peer")...)
+	old.start(old.withRole("peer")[2:]...) // and two of the peers are gone as well
+
+	moved := script{t, next, filepath.Join(scratch, "home")}
+	key, err := os.ReadFile(filepath.Join(old.Home, "identity.key"))
+	must(t, err)
+	must(t, os.Mkdir(moved.home, 0o700))
+	must(t, os.WriteFile(filepath.Join(moved.home, "identity.key"), key, 0o600))
+	moved.exits(done, "register", next.asOwner("invite", "collection"), "--genesis", next.Genesis)
+	move := []string{"move", "--from", old.Genesis, "--proofs", proofs}
+	owner.exits(badInput, move...)
+
+	// What has been written in the new network is not buried under what is old.
+	save(moved, "deed", "amended")
+	moved.exits(refused, move...)
+	if r := moved.exits(done, "get", "deed", "--strict"); r.stdout != "amended" {
+		t.Errorf("the deed reads %q", r.stdout)
+	}
+	save(moved, "deed", "original")
+	if again := moved.answers("blocks revisions_written", move...); again["revisions_written"] != 0.0 {
+		t.Errorf("a second run gives %v", again)
+	}
+
+	old.stop()
+	var log []struct{ Revision string }
+	must(t, moved.exits(done, "log", "letter", "--json").decode(&log))
+	if len(log) != 2 || moved.exits(done, "get", "letter", "--revision", log[1].Revision).stdout != "draft" || moved.exits(done, "get", "letter", "--strict").stdout != "final" {
+		t.Errorf("the letter's history is %+v", log)
+	}
+	moved.exits(absent, "get", "withdrawn")
+	moved.exits(done, "restore", "album", filepath.Join(scratch, "restored"))
+	if info, err := os.Stat(filepath.Join(scratch, "restored", "page")); err != nil || info.Size() != 3<<20 {
+		t.Errorf("the restored page: %v, %v", info, err)
+	}
+	kept, _ := filepath.Glob(filepath.Join(proofs, "*.proof"))
+	if len(kept) < 7 {
+		t.Errorf("only these proofs were kept: %v", kept)
+	}
+	for _, file := range append(kept, exported) {
+		moved.exits(done, "verify", "--genesis", filepath.Join(proofs, "genesis.json"), file)
+	}
+}
