@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"testing"
@@ -16,7 +17,10 @@ import (
 )
 
 // These tests go by the timers of a public network, and by the clock. So they need a machine that is not busy.
-var timed = flag.Bool("timed", false, "run the tests of how soon a network with public timers recovers")
+var (
+	timed = flag.Bool("timed", false, "run the tests of how soon a network with public timers recovers")
+	lease = flag.Duration("lease", proof.PublicTiming().Lease.Std(), "give those tests another lease, with four heartbeats in it")
+)
 
 const recoveryTarget = 30 * time.Second
 
@@ -39,6 +43,7 @@ func startPublic(t *testing.T, peers int) *writers {
 	}
 	p := localnet.DefaultPlan(peers, 4)
 	p.Timing, p.SeatsPerPeer = proof.PublicTiming(), 6
+	p.Timing.Lease, p.Timing.Heartbeat = proof.Duration(*lease), proof.Duration(*lease/4)
 	w := &writers{network: start(t, p), saved: make(map[string]*proof.Proof), began: make(map[string]time.Time)}
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
@@ -154,6 +159,23 @@ func TestWritesAreBackWithin30SecondsOfThreeMembersGoingSilent(t *testing.T) {
 	w := startPublic(t, 12)
 	w.each(w.Members(w.names[0])[:3], (*testbed.Node).Pause)
 	w.expectRecovery("three members were paused")
+	w.finish()
+}
+
+// This is the other side of a short lease.
+func TestWritesOutlastTheStewardsByMostOfALeaseAndReturnWithThem(t *testing.T) {
+	w := startPublic(t, 12)
+	together(w.Stewards(), (*testbed.Node).Kill)
+	killed := time.Now()
+	time.Sleep(*lease + time.Second)
+	w.mu.Lock()
+	lasted := slices.MinFunc(slices.Collect(maps.Values(w.began)), time.Time.Compare).Sub(killed)
+	w.mu.Unlock()
+	if t.Logf("all writes worked for %.1f s without the stewards", lasted.Seconds()); lasted < *lease*2/3 {
+		t.Errorf("want most of a lease of %v", *lease)
+	}
+	w.each(w.Stewards(), (*testbed.Node).Start)
+	w.expectRecovery("the stewards' return")
 	w.finish()
 }
 

@@ -67,7 +67,7 @@ func (s *steward) accuse(from proof.Key, m *wire.Accuse) error {
 
 // frame returns the case against a peer, or nil if it has nothing to answer for.
 func (s *steward) frame(accuser, accused proof.Key, v proof.Verified) *audit.Case {
-	return query(s, func(l *ledger.State) *audit.Case {
+	return ledger.Query(s.read, func(l *ledger.State) *audit.Case {
 		peer, _ := l.Peer(accused)
 		cohort := l.Cohort(v.Ref().Block)
 		if cohort == nil || cohort.Seat(accused) < 0 || peer.Presence == record.Evicted || !s.peerServer.IsHeard(accused) {
@@ -154,7 +154,7 @@ func (s *steward) audit(c *audit.Case) error {
 	if verdict != audit.Guilty {
 		return nil
 	}
-	peers := query(s, func(l *ledger.State) int { return l.Status().Peers[record.Live] })
+	peers := ledger.Query(s.read, func(l *ledger.State) int { return l.Status().Peers[record.Live] })
 	if !s.sleep(s.audits.book(time.Now(), peers)) {
 		return nil
 	}

@@ -33,7 +33,7 @@ func (s *steward) keepEpochLog() {
 		if !s.replica.caughtUp.Load() {
 			continue
 		}
-		all := query(s, (*ledger.State).EpochLog)
+		all := ledger.Query(s.read, (*ledger.State).EpochLog)
 		missing := s.epochLog.Missing(all)
 		left := len(missing)
 		for _, number := range missing {

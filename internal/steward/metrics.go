@@ -35,7 +35,7 @@ func newMetrics(s *steward) *metrics {
 		return 0
 	})
 	status := func(name, help string, labels prometheus.Labels, field func(record.Status) int) {
-		m.gauge(name, help, labels, func() int { return field(query(s, (*ledger.State).Status)) })
+		m.gauge(name, help, labels, func() int { return field(ledger.Query(s.read, (*ledger.State).Status)) })
 	}
 	status("epoch", "The newest epoch.", nil, func(st record.Status) int { return int(st.Epoch) })
 	status("cohorts", "Cohorts seated.", nil, func(st record.Status) int { return st.Cohorts })

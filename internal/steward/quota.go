@@ -24,7 +24,7 @@ func (s *steward) watchQuotas() {
 		if !s.replica.caughtUp.Load() || s.seat() < 0 {
 			continue
 		}
-		for _, c := range query(s, func(l *ledger.State) []*ledger.Collection { return l.Collections(version, math.MaxInt) }) {
+		for _, c := range ledger.Query(s.read, func(l *ledger.State) []*ledger.Collection { return l.Collections(version, math.MaxInt) }) {
 			version = c.Version
 			if c.QuotaBytes > 0 {
 				quotas[c.Owner] = c.QuotaBytes
@@ -39,7 +39,7 @@ func (s *steward) watchQuotas() {
 // takeCensus stops a collection as soon as a part of the round shows it to be
 // spent, and lets one go on only when the whole round does not.
 func (s *steward) takeCensus(quotas map[proof.Key]int64) {
-	census := quota.NewCensus(s.Genesis.Threshold, query(s, (*ledger.State).Status).Cohorts, quotas)
+	census := quota.NewCensus(s.Genesis.Threshold, ledger.Query(s.read, (*ledger.State).Status).Cohorts, quotas)
 	var from proof.BlockID
 	for {
 		var cohorts []quota.Cohort

@@ -36,16 +36,10 @@ func (s *steward) read(f func(*ledger.State)) {
 	f(s.replica.state)
 }
 
-// query is read for a function with a result.
-func query[T any](s *steward, f func(*ledger.State) T) (result T) {
-	s.read(func(l *ledger.State) { result = f(l) })
-	return result
-}
-
 // A machine is the steward as consensus sees it.
 type machine struct{ *steward }
 
-func (m machine) Snapshot() []byte { return query(m.steward, (*ledger.State).Snapshot) }
+func (m machine) Snapshot() []byte { return ledger.Query(m.read, (*ledger.State).Snapshot) }
 
 func (m machine) Restore(snapshot []byte) (err error) {
 	state := ledger.New(m.Genesis)
@@ -110,7 +104,7 @@ func (m machine) Apply(b comet.Block) comet.Outcome {
 	r.mu.Unlock()
 
 	if outcome.Succession != nil {
-		if err := m.verifier.Follow(query(m.steward, (*ledger.State).Successions)); err != nil {
+		if err := m.verifier.Follow(ledger.Query(m.read, (*ledger.State).Successions)); err != nil {
 			panic(fmt.Sprintf("steward: the ledger made a bad succession: %v", err))
 		}
 		result.Council = outcome.Succession.Stewards
@@ -165,7 +159,7 @@ func (s *steward) keepLedger() {
 		var err error
 		if !s.replica.caughtUp.Load() {
 			err = s.catchUp()
-		} else if duties := query(s, func(l *ledger.State) []*record.Tx { return l.Duties(s.identity) }); len(duties) > 0 {
+		} else if duties := ledger.Query(s.read, func(l *ledger.State) []*record.Tx { return l.Duties(s.identity) }); len(duties) > 0 {
 			err = s.discharge(duties)
 		} else if wait := s.untilDeadline(); wait <= 0 {
 			err = s.engine.Sync(s.ctx)
@@ -188,7 +182,7 @@ func (s *steward) catchUp() error {
 	s.peerServer.StartListening()
 	s.pruneEpochs()
 	s.replica.caughtUp.Store(true)
-	s.Log.Info("caught up", "block", s.engine.Height(), "epoch", query(s, (*ledger.State).Status).Epoch)
+	s.Log.Info("caught up", "block", s.engine.Height(), "epoch", ledger.Query(s.read, (*ledger.State).Status).Epoch)
 	return nil
 }
 
@@ -233,7 +227,7 @@ type serials struct {
 // attest puts this steward's own word in the ledger, and waits until it is there.
 func (s *steward) attest(body record.Body) error {
 	s.serials.mu.Lock()
-	recorded := query(s, func(l *ledger.State) uint64 { return l.Serial(s.identity.Key(), body.Kind()) })
+	recorded := ledger.Query(s.read, func(l *ledger.State) uint64 { return l.Serial(s.identity.Key(), body.Kind()) })
 	s.serials.last = max(s.serials.last, recorded) + 1
 	future, err := s.enqueue(record.SignSerial(s.Genesis.Network, s.identity, s.serials.last, body))
 	s.serials.mu.Unlock()
@@ -262,7 +256,7 @@ func (s *steward) keepClock() {
 func (s *steward) showClock() error {
 	running, ok := s.engine.RunningTime()
 	shows := s.Now()
-	due := query(s, func(l *ledger.State) *record.Clock { return l.ClockDue(s.identity.Key(), proof.At(shows), running) })
+	due := ledger.Query(s.read, func(l *ledger.State) *record.Clock { return l.ClockDue(s.identity.Key(), proof.At(shows), running) })
 	if !ok || due == nil {
 		return nil
 	}

@@ -58,13 +58,13 @@ func (s *steward) answer(from proof.Key, request wire.Message) (wire.Message, er
 	case *wire.FetchBridges:
 		return s.fetchBridges(from, m)
 	case *wire.FetchVolume:
-		return s.epochLog.Get(query(s, (*ledger.State).EpochLog), m.Number)
+		return s.epochLog.Get(ledger.Query(s.read, (*ledger.State).EpochLog), m.Number)
 	case *wire.Stamp:
 		return s.stamp(from, m)
 	case *wire.AskLedger:
 		return s.status(m), nil
 	case *wire.ListMotions:
-		return query(s, func(l *ledger.State) *wire.Motions {
+		return ledger.Query(s.read, func(l *ledger.State) *wire.Motions {
 			return &wire.Motions{Open: l.Motions(), Serial: l.Serial(m.Voter, record.KindVote)}
 		}), nil
 	case *wire.ListInvitations:
@@ -80,7 +80,7 @@ func (s *steward) answer(from proof.Key, request wire.Message) (wire.Message, er
 func (s *steward) submit(m *wire.Submit) error {
 	checked, err := m.Tx.Check(s.Genesis)
 	if err == nil {
-		err = query(s, func(l *ledger.State) error { return l.Check(checked) })
+		err = ledger.Query(s.read, func(l *ledger.State) error { return l.Check(checked) })
 	}
 	if err != nil {
 		return stewardship.Refusal(err)
@@ -144,7 +144,7 @@ func (s *steward) knows(id proof.Key) bool { return s.verifier.Council().Seat(id
 
 // isPeer reports whether id was admitted and has not been evicted.
 func (s *steward) isPeer(id proof.Key) bool {
-	return query(s, func(l *ledger.State) bool {
+	return ledger.Query(s.read, func(l *ledger.State) bool {
 		peer, known := l.Peer(id)
 		return known && peer.Presence != record.Evicted
 	})

@@ -15,7 +15,7 @@ import (
 
 // Behind implements comet.Machine.
 func (m machine) Behind() bool {
-	return query(m.steward, (*ledger.State).Status).Epoch < m.verifier.HighestEpoch()
+	return ledger.Query(m.read, (*ledger.State).Status).Epoch < m.verifier.HighestEpoch()
 }
 
 // AwaitWitnesses implements comet.Machine. It waits for every peer that the ledger
@@ -30,7 +30,7 @@ func (m machine) AwaitWitnesses(ctx context.Context) {
 }
 
 func (s *steward) allTestified() bool {
-	return query(s, func(l *ledger.State) bool {
+	return ledger.Query(s.read, func(l *ledger.State) bool {
 		for peer, silent := range l.Watched(s.identity.Key()) {
 			if _, heard := s.testified.Get(peer); !heard && !silent {
 				return false
@@ -76,7 +76,7 @@ func (s *steward) keepWitness() {
 			reported = true
 			s.Log.Error("the stewards have signed two different epochs of one number", "epoch", pair[0].Number)
 		}
-		epoch, highest := query(s, (*ledger.State).Status).Epoch, s.verifier.HighestEpoch()
+		epoch, highest := ledger.Query(s.read, (*ledger.State).Status).Epoch, s.verifier.HighestEpoch()
 		wasStuck := stuck
 		stuck, stuckAt = epoch < highest && epoch == stuckAt && s.engine.Overdue() > s.timing.Lease.Std(), epoch
 		if stuck && !wasStuck {

@@ -10,6 +10,12 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
+// Query returns what f finds in a ledger that others may be changing. Read must lend it the ledger, and keep it from changing meanwhile.
+func Query[T any](read func(func(*State)), f func(*State) T) (result T) {
+	read(func(s *State) { result = f(s) })
+	return result
+}
+
 // Peer returns what is known of an admitted peer.
 func (s *State) Peer(id proof.Key) (record.Peer, bool) {
 	if p := s.peers[id]; p != nil {

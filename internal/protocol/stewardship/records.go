@@ -71,13 +71,13 @@ func (s *Server) locate(m *wire.Locate) (*wire.Located, error) {
 }
 
 func (s *Server) listCollections(m *wire.ListCollections) (*wire.Collections, error) {
-	return s.signCollections(Page(query(s, func(l *ledger.State) []*ledger.Collection {
+	return s.signCollections(Page(ledger.Query(s.Read, func(l *ledger.State) []*ledger.Collection {
 		return l.Collections(m.After, wire.MaxCollections+1)
 	}), wire.MaxCollections))
 }
 
 func (s *Server) fetchCollection(m *wire.FetchCollection) (*wire.Collections, error) {
-	entry := query(s, func(l *ledger.State) *ledger.Collection { return l.Collection(m.Owner) })
+	entry := ledger.Query(s.Read, func(l *ledger.State) *ledger.Collection { return l.Collection(m.Owner) })
 	if entry == nil {
 		return nil, wire.ErrUnregistered
 	}

@@ -117,7 +117,7 @@ func (s *Server) heartbeat(from proof.Key, m *wire.Heartbeat) (*wire.Lease, erro
 }
 
 func (s *Server) leasesLeft(m *wire.AskLeases) (*wire.Leases, error) {
-	final := query(s, func(l *ledger.State) bool {
+	final := ledger.Query(s.Read, func(l *ledger.State) bool {
 		return l.Status().Epoch >= m.Epoch && len(l.Successions()) == m.Successions && l.Council().Seat(s.ID) >= 0
 	})
 	if !final {
@@ -140,12 +140,6 @@ func Refusal(err error) error {
 		reason = wire.ErrForbidden
 	}
 	return fmt.Errorf("%w: %w", reason, err)
-}
-
-// query is [Config.Read] for a function with a result.
-func query[T any](s *Server, f func(*ledger.State) T) (result T) {
-	s.Read(func(l *ledger.State) { result = f(l) })
-	return result
 }
 
 // Page returns the first limit items, and whether there are more.
