@@ -79,11 +79,13 @@ func (h *host) Go(to proof.Contact, request wire.Message, timeout time.Duration,
 func (h *host) isAt(addrs []string) bool { return h.addrs == nil || slices.Contains(addrs, h.addrs[0]) }
 
 func (w *world) node(id proof.Key) (*host, server) {
-	if p := w.byID[id]; p != nil {
-		return &p.host, p
+	for _, s := range w.stewards {
+		if s.id == id {
+			return &s.host, s
+		}
 	}
-	s := w.stewards[w.genesis.Stewards.Seat(id)]
-	return &s.host, s
+	p := w.byID[id]
+	return &p.host, p
 }
 
 // shuns reports whether h is being kept from the news, and the other host is a steward that would tell it.

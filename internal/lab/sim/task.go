@@ -161,7 +161,7 @@ func (l *link) Ask(to proof.Contact, request wire.Message, timeout time.Duration
 		l.inbox = append(l.inbox, rpc.NewAnswer(to, request, reply, err))
 		t.wake()
 	}
-	if p := t.host.byID[to.ID]; p != nil && t.hidden != nil && t.hidden(p) {
+	if t.hidden != nil && t.host.byID[to.ID] != nil && t.hidden(t.host.byID[to.ID]) {
 		t.host.do(timeout, func() { done(nil, rpc.ErrUnreachable) })
 		return
 	}

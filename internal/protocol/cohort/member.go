@@ -215,6 +215,7 @@ func (m *Member) Lease(prefix proof.Prefix, number proof.Term, end time.Duration
 	for _, t := range m.terms {
 		if ch := &t.route.Charter; ch.Prefix == prefix && ch.Term == number {
 			t.leaseEnd = max(t.leaseEnd, end)
+			return
 		}
 	}
 }

@@ -25,12 +25,10 @@ func (p *Peer) mayWrite(bid *proof.Bid, change *proof.Change) error {
 func (p *Peer) weigh(task rpc.Task) {
 	c := &p.config
 	for took := time.Duration(0); ; {
+		p.Agent.AwaitLimited(task)
 		task.Sleep(max(c.Verifier.Genesis().Timing.Heartbeat.Std(), weighingRest*took), nil)
 		if task.Err() != nil {
 			return
-		}
-		if !p.Agent.AnyLimited() {
-			continue
 		}
 		start := c.Now()
 		if err := p.weights.Update(c.Store, p.Member.Routes()); err != nil {

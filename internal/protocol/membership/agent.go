@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -63,19 +64,21 @@ type Agent struct {
 	nudged   rpc.Signal
 	readied  rpc.Signal
 	released rpc.Signal // the peer is departing, and nothing is gained by its staying
-	outdated rpc.Signal // the stewards have told of a newer directory
+	outdated rpc.Signal // the stewards have told of a newer directory, or cannot make one
 
 	edition      atomic.Uint64 // of the directory, the newest that an honest steward has told of
 	storeChecked atomic.Bool
 	leaving      atomic.Bool
 	left         atomic.Bool
 	departing    atomic.Bool
+	stirred      atomic.Bool           // the peer has had news, or made progress, since its seats were last gone through
 	dirty        atomic.Bool           // the saved routes are out of date
 	refusal      atomic.Pointer[error] // set if the ledger will not admit the peer
 
-	mu    sync.Mutex
-	seats map[seatID]*seat
-	busy  map[string]bool // background tasks in progress, by name
+	mu     sync.Mutex
+	seats  map[seatID]*seat
+	steady []wire.SeatLease // as the stewards last gave them, if that left nothing to do
+	busy   map[string]bool  // background tasks in progress, by name
 }
 
 // New returns an agent.
@@ -94,7 +97,10 @@ func New(c Config) *Agent {
 }
 
 // Nudge asks for a heartbeat soon, because the ledger may have news.
-func (a *Agent) Nudge() { a.nudged.Raise() }
+func (a *Agent) Nudge() {
+	a.stirred.Store(true)
+	a.nudged.Raise()
+}
 
 // Leave asks the ledger to give the peer's seats to others.
 func (a *Agent) Leave() {
@@ -166,6 +172,7 @@ func (a *Agent) beat(link rpc.Link) *beat {
 	request := &wire.Heartbeat{VotingKey: a.Member.VotingKey.Key(), Successions: len(a.verifier.Successions()), StoreMark: a.mark()}
 	request.Witnessed = a.verifier.Witnessed()
 	b := &beat{sent: a.Member.Uptime(), council: a.verifier.Council()}
+	b.from, b.leases = make([]proof.Contact, 0, len(b.council)), make([]*wire.Lease, 0, len(b.council))
 	for _, s := range b.council {
 		link.Ask(s.Contact, request, timeout)
 	}
@@ -204,12 +211,12 @@ func (b *beat) agreed(same func(x, y *wire.Lease) bool) *wire.Lease {
 	for _, x := range b.leases {
 		count := 0
 		for _, y := range b.leases {
-			if same(x, y) {
+			if x == y || same(x, y) {
 				count++
 			}
-		}
-		if count > b.council.Faults() {
-			return x
+			if count > b.council.Faults() {
+				return x
+			}
 		}
 	}
 	return nil
@@ -217,7 +224,7 @@ func (b *beat) agreed(same func(x, y *wire.Lease) bool) *wire.Lease {
 
 // attested returns the highest figure that an honest steward has reached. More must have replied than can lie.
 func attested[T cmp.Ordered](b *beat, figure func(*wire.Lease) T) T {
-	var figures []T
+	figures := make([]T, 0, proof.MaxSigners)
 	for _, lease := range b.leases {
 		figures = append(figures, figure(lease))
 	}
@@ -245,6 +252,9 @@ func (a *Agent) heed(task rpc.Task, b *beat) (settled bool) {
 		return false
 	}
 	enrolled := a.StoreChecked() && a.enrol(task, b)
+	if !enrolled || len(b.leases) < b.council.Quorum() { // addresses may then have to spread without the ledger
+		a.outdated.Raise()
+	}
 	return a.heedSeats(task, b) && enrolled
 }
 
@@ -266,7 +276,7 @@ func (a *Agent) depart(task rpc.Task, b *beat) {
 }
 
 func samePeer(x, y *wire.Lease) bool {
-	return x.Peer == y.Peer || x.Peer != nil && y.Peer != nil && proof.Digest("peer", x.Peer) == proof.Digest("peer", y.Peer)
+	return x.Peer == y.Peer || x.Peer != nil && y.Peer != nil && reflect.DeepEqual(x.Peer, y.Peer)
 }
 
 // enrol brings the ledger's record of the peer up to date, and reports whether it was.

@@ -106,7 +106,7 @@ func (a *Agent) followDirectory(task rpc.Task) {
 		case a.behind() || failures > 0 && failures <= 4*pullsPerBeat:
 			task.Sleep(beat/pullsPerBeat, nil)
 		default:
-			task.Sleep(beat, &a.outdated)
+			task.Sleep(max(due-a.Member.Uptime(), beat), &a.outdated) // which a heartbeat also raises if the peer has moved
 		}
 	}
 }
@@ -139,10 +139,11 @@ func (a *Agent) isSelf(peer proof.Contact) bool { return peer.ID == a.Identity.K
 func (a *Agent) source(random *rand.Rand, failures int) proof.Contact {
 	// The number of cohorts is near that of peers. A peer with no directory yet can tell it from its seats.
 	cohorts := a.Directory.Table().Edition().Cells / 2
+	var sources []proof.Contact
 	if routes := a.Member.Routes(); len(routes) > 0 {
-		cohorts = 1 << routes[0].Charter.Prefix.Len
+		cohorts, sources = 1<<routes[0].Charter.Prefix.Len, routes[random.IntN(len(routes))].Contacts()
 	}
-	sources, lost := a.neighbours(), failures >= pullsBeforeStrangers
+	lost := failures >= pullsBeforeStrangers
 	switch {
 	case a.behind() && (random.IntN(cohorts+1) < stewardsPulls || lost && failures%pullsPerBeat == 0):
 		sources = nil
@@ -152,7 +153,7 @@ func (a *Agent) source(random *rand.Rand, failures int) proof.Contact {
 		sources = append(sources, a.Directory.Peers(len(sources)+2, random.Uint64())...)
 	}
 	if sources = slices.DeleteFunc(sources, a.isSelf); len(sources) > 0 {
-		return sources[random.IntN(len(sources))]
+		return a.Directory.Correct(sources[random.IntN(len(sources))])
 	}
 	stewards := a.verifier.Council()
 	return stewards[random.IntN(len(stewards))].Contact

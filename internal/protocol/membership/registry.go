@@ -3,7 +3,6 @@ package membership
 import (
 	"fmt"
 	"sync"
-	"sync/atomic"
 
 	"lanternpost.org/lanternpost/internal/protocol/council"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -15,7 +14,7 @@ import (
 // A registry is the peer's copy of the ledger's collections. Each steward is
 // followed separately, so one that leaves out a revocation hides nothing.
 type registry struct {
-	limited atomic.Bool // some collection has a quota
+	limited rpc.Signal // some collection has a quota
 
 	mu          sync.RWMutex
 	collections map[proof.Key]*record.Collection
@@ -56,7 +55,7 @@ func (r *registry) add(c record.Collection) {
 		r.collections[c.Owner] = &c
 	}
 	if c.QuotaBytes > 0 {
-		r.limited.Store(true)
+		r.limited.Raise()
 	}
 }
 

@@ -81,12 +81,19 @@ func count(yes bool) int {
 // heedSeats renews leases, takes up new seats and gives up old ones.
 // It reports whether the stewards were of one mind.
 func (a *Agent) heedSeats(task rpc.Task, b *beat) (settled bool) {
-	tallies, faults := b.tallies(), b.council.Faults()
+	faults := b.council.Faults()
 	// Until then we could refuse a registered collection, or obey a revoked writer.
 	informed := a.registry.current(b) > faults
 	settled = informed && b.unanimous()
+	quorate := settled && len(b.leases) >= b.council.Quorum()
+	if quorate && a.renew(b) {
+		return true
+	}
 
+	tallies, done := b.tallies(), quorate
 	a.mu.Lock()
+	a.steady = nil
+	a.stirred.Store(false)
 	for _, id := range inOrder(tallies) {
 		t := tallies[id]
 		if t.listed <= faults {
@@ -102,6 +109,7 @@ func (a *Agent) heedSeats(task rpc.Task, b *beat) (settled bool) {
 		}
 		if s.reported = t.reached[s.progress] > faults; !s.reported {
 			a.readied.Raise()
+			done = false
 		}
 	}
 	gone := func(id seatID) bool {
@@ -122,11 +130,36 @@ func (a *Agent) heedSeats(task rpc.Task, b *beat) (settled bool) {
 				a.refresh(link, ch.Prefix)
 				a.Moved(&ch.Charter)
 			})
+			done = false
 		} else if b.otherAddrs(route) > faults {
 			a.background(task, "addresses/"+ch.Prefix.String(), func(link rpc.Link) { a.refresh(link, ch.Prefix) })
+			done = false
 		}
 	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if done {
+		a.steady = b.leases[0].Seats
+	}
 	return settled
+}
+
+// renew does all that a beat calls for if a quorum says just what it said last time, when nothing was left to do.
+// Nearly every beat is like that.
+func (a *Agent) renew(b *beat) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.steady == nil || a.stirred.Load() || !slices.Equal(a.steady, b.leases[0].Seats) {
+		return false
+	}
+	end := b.sent + a.genesis.Timing.Lease.Std()
+	for _, lease := range a.steady {
+		if s := a.seats[seatID{lease.Prefix, lease.Term}]; s != nil && lease.Leased {
+			s.leaseEnd = end
+			a.Member.Lease(lease.Prefix, lease.Term, end)
+		}
+	}
+	return true
 }
 
 // takeUp starts to get ready in a term. It needs a.mu.
@@ -172,6 +205,7 @@ func (a *Agent) takeOver(link rpc.Link, id seatID, s *seat) (done bool, err erro
 	first, whole := s.progress == record.TakingOver, progress == record.Whole
 	if progress > s.progress {
 		s.progress, s.reported = progress, false
+		a.stirred.Store(true)
 	}
 	a.mu.Unlock()
 	a.readied.Raise()
@@ -195,6 +229,7 @@ func (a *Agent) fetch(link rpc.Link, request *wire.FetchSeat, term proof.Term) (
 		if known == nil || known.Charter.Term == term || gist(*known) != gist(s.Route) {
 			a.dirty.Store(true)
 		}
+		defer a.stirred.Store(true)
 		return a.Member.Learn(&s.Route)
 	})
 }

@@ -55,5 +55,9 @@ func (a *Agent) Limited(collection proof.Key) bool {
 	return c != nil && c.QuotaBytes > 0
 }
 
-// AnyLimited reports whether any collection has a quota.
-func (a *Agent) AnyLimited() bool { return a.registry.limited.Load() }
+// AwaitLimited returns once any collection has a quota, or the task should give up.
+func (a *Agent) AwaitLimited(task rpc.Task) {
+	if task.Sleep(rpc.Forever, &a.registry.limited) {
+		a.registry.limited.Raise() // it stays so
+	}
+}
