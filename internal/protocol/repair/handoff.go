@@ -63,9 +63,6 @@ func (h *handoff) open() (n int) {
 // unless a release is waiting for them. It reports whether anything was accepted.
 func (h *handoff) offer() (accepted bool) {
 	for _, m := range h.members {
-		if h.r.cfg.Bare(h.route.Charter.Prefix, m.ID) {
-			continue // a stand-in gets its proofs from the other members, and wants no bytes
-		}
 		var lacking []store.Entry
 		for i, e := range h.page {
 			overdue := h.ripe && h.count(i, wire.Has) < h.r.genesis.Threshold
