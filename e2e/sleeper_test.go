@@ -33,7 +33,6 @@ func TestAStandInVotesWithoutTheOldBytesUntilItsSleeperStaysAway(t *testing.T) {
 	time.Sleep(10 * time.Second)
 	wake()
 	old := n.save("atlas", "old")
-	n.awaitCopies(old.Proof)
 
 	fallAsleep()
 	n.awaitStatus("the copy that is with the sleeper", func(s *client.Status) bool {
@@ -45,7 +44,7 @@ func TestAStandInVotesWithoutTheOldBytesUntilItsSleeperStaysAway(t *testing.T) {
 	// With two more members stopped, nothing is saved or confirmed without the stand-in.
 	others := slices.DeleteFunc(n.Members("atlas"), func(m *testbed.Node) bool { return m == standIn })[:2]
 	n.each(others, (*testbed.Node).Pause)
-	missed := n.save("folio", "missed")
+	missed := n.Put("folio", content("missed"))
 	n.read(old.Proof, client.GetOptions{Strict: true})
 	n.each(others, (*testbed.Node).Resume)
 	if e := n.entry(standIn, old.Proof); e.IsZero() || e.Held {

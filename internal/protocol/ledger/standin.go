@@ -149,18 +149,27 @@ func (s *State) awaits(c *cohort, i int) bool {
 // absences is what the ledger has measured of one peer's time away.
 type absences struct {
 	began     proof.Time     // the last
-	longest   proof.Duration // of those that it came back from, lately
-	longestAt proof.Time     // when it last came back from one about as long
+	longest   proof.Duration // that it came back from; a later one counts in its place if it is over half as long
+	longestAt proof.Time     // when it came back from that
 }
 
-// expected returns when to stop waiting for a peer that is absent. One that has never come back is most likely
-// dead, and is not waited for at all. Any other gets twice as long as it has needed before. But it gets no
-// more than half a Release since it was last heard, which is twelve hours in the public timing.
-func (s *State) expected(p *peer) proof.Time {
-	if p.away.longestAt.Add(s.timing.WriteOff) <= p.away.began {
-		return p.away.began
+// lately returns the longest absence, unless that was over a WriteOff before the last one began.
+func (a *absences) lately(t *proof.Timing) proof.Duration {
+	if a.longestAt.Add(t.WriteOff) <= a.began {
+		return 0
 	}
-	return p.away.began.Add(min(2*p.away.longest, s.timing.Release/2-proof.Duration(SilentAfter(s.timing))))
+	return a.longest
+}
+
+// expected returns when to stop waiting for a peer that is absent. The longest wait is half a Release since it was
+// last heard, which is twelve hours in the public timing. That is for one that stopped in good order, and did not say that
+// it was leaving. One that just fell silent gets twice as long as it has lately needed to come back, if it ever has.
+func (s *State) expected(p *peer) proof.Time {
+	wait := s.timing.Release/2 - proof.Duration(SilentAfter(s.timing))
+	if !p.Departed {
+		wait = min(wait, 2*p.away.lately(s.timing))
+	}
+	return p.away.began.Add(wait)
 }
 
 // notePresence measures p's absences, and lets it forfeit its places. It was as before until just now.
@@ -169,8 +178,8 @@ func (s *State) notePresence(p *peer, before record.Peer) {
 	switch lasted := proof.Duration(now.Std().Sub(p.away.began.Std())); {
 	case before.Presence == record.Live && !p.live():
 		p.away.began = now
-	case before.Presence == record.Absent && p.live() && (2*lasted > p.away.longest || s.expected(p) == p.away.began):
-		p.away.longest, p.away.longestAt = max(lasted, p.away.longest/2), now
+	case before.Presence == record.Absent && p.live() && 2*lasted > p.away.lately(s.timing):
+		p.away.longest, p.away.longestAt = lasted, now
 	}
 	// A new store has none of the bytes. And a peer that keeps leaving and returning must rest
 	// between, so that it moves no more seats on average than any peer may: one in a Handover.

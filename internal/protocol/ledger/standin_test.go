@@ -69,6 +69,17 @@ func TestASleeperCostsOneCopyOfItsSeatsHoweverOftenItSleepsAndEvenIfItDies(t *te
 	}
 }
 
+func TestAPeerThatStopsInGoodOrderIsWaitedForFromItsFirstNight(t *testing.T) {
+	n := newNetwork(t, 20, public)
+	n.run(6 * time.Hour)
+	p, before, made := n.nodes[0], n.seating(), n.copiesMade()
+	known, _ := n.Peer(p.id)
+	n.send(p.identity, &record.Depart{Enrolment: known.Enrolment})
+	if n.spendNight(p); *made > 0 || !slices.Equal(n.seating(), before) {
+		t.Errorf("%d copies were made, or the cohorts are not as they were", *made)
+	}
+}
+
 func TestNobodyWaitsForAPeerThatHasNeverComeBackOrCannot(t *testing.T) {
 	for name, lose := range map[string]func(*network, *node){
 		"it has never been away": func(n *network, p *node) {

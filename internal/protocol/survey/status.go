@@ -217,7 +217,9 @@ func lookAgain(link rpc.Link, peers []proof.Contact, sizes map[proof.Prefix]uint
 	}
 	pollPeers(link, nil, behind, new(wire.AskStatus), func(id proof.Key, reply *wire.Status) {
 		p := said[id]
-		p.Backlog.Copies = min(p.Backlog.Copies, part.narrow(reply).Backlog.Copies)
+		later := part.narrow(reply).Backlog
+		// What a stand-in does not fetch is no write in flight, though its proofs may have come only just now.
+		p.Backlog.Copies, p.Backlog.Deferred = max(min(p.Backlog.Copies, later.Copies), later.Deferred), later.Deferred
 		for i, seat := range p.Seats {
 			later := seatIn(reply, seat.Prefix)
 			p.Seats[i].Revisions, p.Seats[i].Open = max(seat.Revisions, later.Revisions), seat.Open || later.Open
