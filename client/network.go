@@ -50,6 +50,7 @@ type Network struct {
 	bearer   *bearer
 	memory   memory
 	probes   probes
+	seeds    seeds
 
 	line          flow.Line
 	reads, writes *flow.Limit

@@ -72,8 +72,8 @@ func TestWithTheStewardsDownNewReadersFindEveryBlockWhileAllPeersMove(t *testing
 	peers := n.Peers()
 	move(peers[:5])
 	visitor := readAll(n.Genesis)
-	n.Must(visitor.Explore(n.within(time.Minute)))
-	reseeded := visitor.Reseeded()
+	reseeded, err := visitor.Reseed(n.within(time.Minute))
+	n.Must(err)
 	move(peers[5:]) // after which no address in the first genesis is right
 	readAll(reseeded)
 

@@ -177,7 +177,7 @@ func (cmd *gatewayCommand) serveGateway(ctx context.Context, l net.Listener, c, 
 	return cmd.serveHTTP(ctx, l, cmd.Listen, gateway.New(gateway.Config{
 		Client:    func(collection proof.Key) (*client.Client, error) { return visit(c, dir, collection) },
 		Dashboard: dashboard.New(ctx, dashboard.Config{Client: shown, Timeout: timeout, Metrics: metrics}),
-		Genesis:   c.Network().Reseeded,
+		Genesis:   c.Network().Reseed,
 		Token:     token, Timeout: timeout, CacheBytes: cmd.cacheBytes() / 4 * 3, Metrics: metrics, Log: log,
 	}))
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -50,13 +51,10 @@ func (cmd *reseedCommand) Run(ctx context.Context, g *globals) (err error) {
 	defer func() { err = errors.Join(err, network.Close()) }()
 	ctx, cancel := g.bound(ctx)
 	defer cancel()
-	if err := network.Explore(ctx); err != nil {
+	if genesis, err = network.Reseed(ctx); err != nil {
 		return err
 	}
-	genesis, path := network.Reseeded(), cmd.Output
-	if path == "" {
-		path = home.GenesisPath(dir)
-	}
+	path := cmp.Or(cmd.Output, home.GenesisPath(dir))
 	if err := durable.WriteFile(path, genesis.File(), 0o644); err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -43,7 +44,7 @@ const (
 // Config says what a gateway serves.
 type Config struct {
 	// Client returns the gateway's client for a collection.
-	Genesis    func() *proof.Genesis // with seeds that answer, for new readers
+	Genesis    func(context.Context) (*proof.Genesis, error) // with seeds that answer, for new readers
 	Client     func(collection proof.Key) (*client.Client, error)
 	Token      string        // what a write must present
 	Timeout    time.Duration // of one whole call to the network; zero bounds only its time without progress
@@ -75,10 +76,14 @@ func New(c Config) http.Handler {
 	files := measure("files", g.stored(g.file))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{}))
-	mux.HandleFunc("GET /genesis.json", func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Type", "application/json")
-		_, _ = w.Write(c.Genesis().File())
-	})
+	mux.Handle("GET /genesis.json", g.stored(func(w http.ResponseWriter, r *http.Request) error {
+		genesis, err := c.Genesis(r.Context())
+		if err == nil {
+			w.Header().Set("Content-Type", "application/json")
+			_, _ = w.Write(genesis.File())
+		}
+		return err
+	}))
 	mux.Handle("GET /", c.Dashboard)
 
 	// These go round the mux, which would tidy the slashes and dots in a name.

@@ -82,12 +82,9 @@ func (g *guides) sort(table *flow.Peers) {
 	g.list = g.list[:min(len(g.list), maxGuides)]
 }
 
-// Heard returns the guides that have answered since the client began and have not been silent since, the best first.
-func (c *Client) Heard() []proof.Contact {
-	return slices.DeleteFunc(c.routes.guides.nearest(c.peers), func(g proof.Contact) bool {
-		peer := c.peers.Get(g.ID)
-		return peer.HeardAt.IsZero() || peer.Silent
-	})
+// HeardSince returns the guides that have answered a request made since some time, the best first.
+func (c *Client) HeardSince(since time.Time) []proof.Contact {
+	return slices.DeleteFunc(c.routes.guides.nearest(c.peers), func(g proof.Contact) bool { return c.peers.Get(g.ID).HeardAt.Before(since) })
 }
 
 // nearest returns the guides in the order in which to ask them.

@@ -11,7 +11,7 @@ import (
 
 // The causes for which a call can fail.
 var (
-	ErrOffline  = errors.New("nobody answers, not even the stewards; check this machine's connection")
+	ErrOffline  = errors.New("nobody answers, not even the stewards; check this machine's connection, and that its genesis file is a recent one")
 	ErrStewards = errors.New("the stewards are not working")
 	ErrCohort   = errors.New("the block's cohort is not working")
 )

@@ -86,17 +86,19 @@ func pollPeers[R wire.Message](link rpc.Link, l *ledger, peers []proof.Contact, 
 }
 
 // seated returns the members of as many cohorts as peers show the way to in a
-// short while, and of those known already.
+// short while, and of those known already. It asks even about those, since their members may have moved.
 func (s Surveyor) seated(link rpc.Link) []proof.Contact {
 	until := link.Now().Add(askTimeout / 2)
+	var peers []proof.Contact
 	for at, more := (proof.BlockID{}), true; more && link.Now().Before(until); {
-		route, err := s.Routes.Route(link, at)
+		route, err := s.Routes.Refresh(link, at, nil)
 		if err != nil {
 			break
 		}
+		peers = append(peers, route.Contacts()...)
 		at, more = route.Charter.Prefix.Next()
 	}
-	return members(s.knownRoutes(), s.Verifier.Genesis().Seeds)
+	return members(nil, append(peers, members(s.knownRoutes(), s.Verifier.Genesis().Seeds)...))
 }
 
 // members returns those who sit in any of routes, and others, each once.
