@@ -12,7 +12,8 @@ import (
 var outage = flag.Duration("outage", time.Hour, "how long the stewards stay down while peers move")
 
 // In each twelfth of the outage, a third of the peers sleep and wake at new addresses. One seed of the genesis
-// keeps its own, as one with a host name would. After each, every block is read by a reader who has only that genesis.
+// keeps its own, as one with a host name would, but loses its disk half way.
+// After each twelfth, every block is read by a reader who has only that genesis.
 func TestWithTheStewardsDownNewReadersFindEveryBlockWhilePeersSleepAndMove(t *testing.T) {
 	m := Life{Seed: 1, Peers: 18, Length: 2 * *outage}.found()
 	defer m.end()
@@ -25,12 +26,21 @@ func TestWithTheStewardsDownNewReadersFindEveryBlockWhilePeersSleepAndMove(t *te
 		s.crash()
 	}
 	for round := range 12 {
+		if seed := m.present[0]; round == 6 {
+			seed.switchOff(false)
+			seed.mount(seed.newDisk(), 0)
+			seed.switchOn()
+		}
 		for i, v := range m.present {
 			if i > 0 && i%3 == round%3 {
 				v.sleep(*outage / 24)
 			}
 		}
 		m.live(*outage / 12)
+		for !m.present[0].up { // no design could help a reader for whom no address works
+			m.live(5 * time.Minute)
+		}
+		m.live(time.Minute)
 		found := 0
 		for _, saved := range m.saved {
 			c := m.newClient()

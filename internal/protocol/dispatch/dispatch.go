@@ -146,7 +146,7 @@ func (p *Peer) Handle(from proof.Key, request wire.Message) wire.Message {
 	case *wire.FetchDirectory:
 		return p.Agent.Directory.Answer(r)
 	case *wire.Announce:
-		if err := p.Agent.Directory.Hear(r.Address); err != nil {
+		if err := p.Agent.Announced(from, r.Address); err != nil {
 			return wire.Fail(err)
 		}
 		return new(wire.Done)

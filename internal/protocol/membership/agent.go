@@ -66,7 +66,8 @@ type Agent struct {
 	released rpc.Signal // the peer is departing, and nothing is gained by its staying
 	outdated rpc.Signal // the stewards have told of a newer directory, or cannot make one
 
-	edition      atomic.Uint64 // of the directory, the newest that an honest steward has told of
+	edition      atomic.Uint64                 // of the directory, the newest that an honest steward has told of
+	visitor      atomic.Pointer[proof.Contact] // see Announced
 	storeChecked atomic.Bool
 	leaving      atomic.Bool
 	left         atomic.Bool

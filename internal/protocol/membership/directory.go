@@ -49,6 +49,14 @@ func (a *Agent) Locate(r *wire.Locate) *wire.Located {
 	return located
 }
 
+// Announced takes in a peer's address. To one that has lost its directory, such a visitor may be the only way back to the network.
+func (a *Agent) Announced(from proof.Key, address record.Address) error {
+	if from == address.ID && a.Directory.Table().Edition().Term == 0 {
+		a.visitor.Store(&address.Contact)
+	}
+	return a.Directory.Hear(address)
+}
+
 // Hints returns the members of a block's cohort, as far as the directory knows.
 func (a *Agent) Hints(block proof.BlockID) []proof.Contact {
 	members, _ := a.Directory.Cohort(block)
@@ -144,7 +152,9 @@ func (a *Agent) source(random *rand.Rand, failures int) proof.Contact {
 		cohorts, sources = 1<<routes[0].Charter.Prefix.Len, routes[random.IntN(len(routes))].Contacts()
 	}
 	lost := failures >= pullsBeforeStrangers
-	switch {
+	switch visitor := a.visitor.Load(); {
+	case lost && failures%2 == 0 && visitor != nil && a.visitor.CompareAndSwap(visitor, nil):
+		return *visitor
 	case a.behind() && (random.IntN(cohorts+1) < stewardsPulls || lost && failures%pullsPerBeat == 0):
 		sources = nil
 	case lost && failures%2 == 1 && len(a.genesis.Seeds) > 0:
