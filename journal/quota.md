@@ -78,4 +78,4 @@ has grown, anywhere in its store, by enough to have crossed the limit. An honest
 - A proposal that is sent to fewer than t members escapes the census, until a handover spreads it. Each of them still stops at one quota.
 - Proofs weigh nothing, so empty revisions are free.
 - A half-voted write at the edge can hold up a prune of that block, since a conditional write must finish it first. Deleting the block gets past it.
-- Folders count, but [nothing frees their chunks](archive.md#why-chunks-are-never-freed).
+- Folders count, but [nothing frees their chunks](archive.md#freeing-space).

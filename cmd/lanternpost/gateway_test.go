@@ -1,13 +1,21 @@
 package main
 
 import (
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"lanternpost.org/lanternpost/internal/app/localnet"
+	"lanternpost.org/lanternpost/internal/base/ports"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -171,6 +179,30 @@ func testGatewayFolders(t *testing.T, n *network) {
 	b.get(206, "site/sub/large", "Range: bytes=1048570-1048580").is(large[1048570:1048581])
 	b.get(200, "site/%3Cimg%20src=x%3E").is("")
 
+	b.get(206, "site/index.html", "Range: bytes=-9").is("</script>")
+	b.get(200, "site/index.html", "Range: bytes=0-1,0-1").is(page)
+	b.get(200, "site/index.html", "Range: bytes=0-1", `If-Range: "other"`).is(page)
+	b.get(416, "site/index.html", "Range: bytes=999-")
+
+	// A cached file is never stale, and only one whose revision is named may be kept without asking.
+	old := b.get(200, "site/index.html").has("Cache-Control: no-cache", "Access-Control-Allow-Origin: *").Get("Lanternpost-Revision")
+	check(t, os.WriteFile(filepath.Join(dir, "index.html"), []byte("new"), 0o644))
+	n.owner(t).run("add", dir, "site")
+	b.get(200, "site/index.html", "If-None-Match: "+tag).is("new").has("Lanternpost-Fresh: true")
+	b.get(200, "site/index.html?revision="+old).is(page).has("Cache-Control: public, max-age=31536000, immutable")
+	b.get(404, "site/nothing?revision="+old).has("Cache-Control: no-store")
+
+	// A browser that checks for itself finds the pack of "index.html" from the manifest.
+	chunks := browser{t, n.Gateway + "/v1/chunks/" + n.Collection.String() + "/"}
+	space := sha256.Sum256([]byte("lanternpost/space\x000.0\x00site"))
+	chunks.get(200, fmt.Sprintf("%x/%v", space[:8], proof.ContentRoot([]byte("new")))).is("new")
+	chunks.get(400, "junk")
+
+	n.owner(t).run("add", dir, "sites/of/old")
+	for range 2 {
+		b.get(200, "sites/of/old/index.html").is("new")
+	}
+
 	b.get(302, "site/sub").has("Location: " + path + "site/sub/")
 	b.get(200, "site/").mentions("&lt;img src=x&gt;")
 	b.get(200, "").mentions(`href="./site/"`)
@@ -179,4 +211,35 @@ func testGatewayFolders(t *testing.T, n *network) {
 	}
 	_, token := blocks(t, n)
 	b.put(405, "site/index.html", "no", token)
+}
+
+func testGatewayTLS(t *testing.T, n *network) {
+	n.owner(t).put("secure", "over TLS")
+	issuer := httptest.NewTLSServer(nil) // for its certificate, and a client that trusts it
+	issuer.Close()
+	key, err := x509.MarshalPKCS8PrivateKey(issuer.TLS.Certificates[0].PrivateKey)
+	check(t, err)
+	file := filepath.Join(t.TempDir(), "both.pem")
+	check(t, os.WriteFile(file, append(
+		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: issuer.Certificate().Raw}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600))
+	listen := address(t, new(ports.Pool))
+	gateway, err := localnet.Start(n.stranger(t).command("gateway", "--listen", listen, "--tls-cert", file, "--tls-key", file), file+".log")
+	check(t, err)
+	defer gateway.Stop(patience)
+
+	request, err := http.NewRequest("GET", "https://"+listen+"/v1/blocks/"+n.Collection.String()+"/secure", nil)
+	check(t, err)
+	request.Host = issuer.Certificate().DNSNames[0]
+	reply, err := issuer.Client().Do(request)
+	for deadline := time.Now().Add(patience); err != nil && time.Now().Before(deadline); reply, err = issuer.Client().Do(request) {
+		time.Sleep(20 * time.Millisecond)
+	}
+	check(t, err)
+	defer reply.Body.Close()
+	if body, _ := io.ReadAll(reply.Body); string(body) != "over TLS" {
+		t.Errorf("%s: %q", reply.Status, body)
+	}
+	b, _ := blocks(t, n)
+	b.expect(204, "OPTIONS", "secure", nil, "Origin: https://example.org").has("Access-Control-Allow-Methods: GET, HEAD")
 }

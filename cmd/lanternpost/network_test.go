@@ -43,6 +43,7 @@ func TestWithTheDefaults(t *testing.T) {
 		"gateway writes only if the condition holds": testGatewayConditions,
 		"gateway refuses bad requests":               testGatewayRefusals,
 		"gateway serves folders in a sandbox":        testGatewayFolders,
+		"gateway serves HTTPS, and pages elsewhere":  testGatewayTLS,
 		"dashboard in a browser":                     testDashboard,
 		"quota is enforced and can be freed":         testQuota,
 		"a quota cannot be spent in one cohort":      testQuotaInOneCohort,

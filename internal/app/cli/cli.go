@@ -74,9 +74,9 @@ type grammar struct {
 	Inviters    invitersCommand    `cmd:"" group:"Governing a network" ignores:"collection" help:"List who may invite, or vote to change that."`
 	Invitations invitationsCommand `cmd:"" group:"Governing a network" ignores:"collection" help:"List invitations, or cancel one."`
 
-	Peer    peerCommand    `cmd:"" group:"Daemons" ignores:"collection" help:"Hold blocks."`
-	Steward stewardCommand `cmd:"" group:"Daemons" ignores:"collection" help:"Keep the ledger of membership."`
-	Gateway gatewayCommand `cmd:"" group:"Daemons" help:"Serve blocks and folders over HTTP."`
+	Peer    peerCommand          `cmd:"" group:"Daemons" ignores:"collection" help:"Hold blocks."`
+	Steward stewardCommand       `cmd:"" group:"Daemons" ignores:"collection" help:"Keep the ledger of membership."`
+	Gateway publicGatewayCommand `cmd:"" group:"Daemons" help:"Serve blocks and folders over HTTP."`
 
 	Completion completionCommand `cmd:"" group:"Shell" ignores:"home,genesis,collection" help:"Print a script that completes commands and flags."`
 	Complete   completeCommand   `cmd:"" hidden:""`

@@ -2,11 +2,13 @@ package cli
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -33,9 +35,9 @@ type hostFlag struct {
 	AllowHost []string `placeholder:"NAME" help:"Also answer HTTP requests for this host name. IP addresses, localhost and the name that is listened on always work."`
 }
 
-// serveHTTP serves h on l, which listens at addr.
-func (f hostFlag) serveHTTP(ctx context.Context, l net.Listener, addr string, h http.Handler) error {
-	return gateway.Serve(ctx, l, h, append([]string{addr}, f.AllowHost...)...)
+// server returns one that listens at addr.
+func (f hostFlag) server(addr string) gateway.Server {
+	return gateway.Server{Hosts: append([]string{addr}, f.AllowHost...)}
 }
 
 // nodeFlags are what peers and stewards have in common.
@@ -86,7 +88,7 @@ func (f *nodeFlags) run(ctx context.Context, g *globals, daemon func(node) error
 		n.web = http.NewServeMux()
 		n.web.Handle("GET /metrics", promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}))
 		n.log.Info("serving metrics", "url", "http://"+l.Addr().String()+"/metrics")
-		go f.serveHTTP(ctx, l, f.Metrics, n.web)
+		go f.server(f.Metrics).Serve(ctx, l, n.web)
 	}
 	if err = daemon(n); ctx.Err() != nil && errors.Is(err, context.Canceled) {
 		return nil
@@ -115,12 +117,30 @@ func (cmd *stewardCommand) Run(ctx context.Context, g *globals) error {
 }
 
 type gatewayCommand struct {
-	Listen   string `default:"127.0.0.1:8640" placeholder:"HOST:PORT" help:"Where to serve HTTP (default: 127.0.0.1:8640)."`
-	CacheMiB int    `name:"cache-mib" default:"256" placeholder:"N" help:"Memory for blocks and files read lately, for which only freshness is asked again (default: 256)."`
+	Listen     string `default:"127.0.0.1:8640" placeholder:"HOST:PORT" help:"Where to serve HTTP (default: 127.0.0.1:8640)."`
+	CacheMiB   int    `name:"cache-mib" default:"256" placeholder:"N" help:"Memory for blocks and files read lately, for which only freshness is asked again (default: 256)."`
+	PerAddress int    `default:"64" placeholder:"N" help:"The most connections from one public address; 0 lifts the limit, for a CDN (default: 64)."`
 	hostFlag
+
+	tls *tls.Config
 }
 
-func (cmd *gatewayCommand) Run(ctx context.Context, g *globals) error {
+// publicGatewayCommand has the flags that make no sense for a network on one machine.
+type publicGatewayCommand struct {
+	gatewayCommand
+	TLSCert string `name:"tls-cert" and:"tls" placeholder:"FILE" help:"Serve HTTPS with the certificate chain in this PEM file. It is read again every minute."`
+	TLSKey  string `name:"tls-key" and:"tls" placeholder:"FILE" help:"The certificate's key."`
+}
+
+func (cmd *publicGatewayCommand) Run(ctx context.Context, g *globals) (err error) {
+	if cmd.TLSCert != "" {
+		if cmd.tls, err = gateway.LoadTLS(cmd.TLSCert, cmd.TLSKey); err != nil {
+			return badInput("--tls-cert and --tls-key: %w", err)
+		}
+		if cert, _ := cmd.tls.GetCertificate(nil); cert.Leaf != nil {
+			cmd.AllowHost = append(cmd.AllowHost, cert.Leaf.DNSNames...)
+		}
+	}
 	dir, _, err := g.openHome()
 	if err != nil {
 		return err
@@ -137,6 +157,9 @@ func (cmd *gatewayCommand) Run(ctx context.Context, g *globals) error {
 	l, url, err := listenHTTP(cmd.Listen)
 	if err != nil {
 		return err
+	}
+	if cmd.tls != nil {
+		url = strings.Replace(url, "http", "https", 1)
 	}
 	log := g.logger(slog.LevelInfo)
 	log.Info("serving", "url", url, "collection", shown.Collection(), "token_file", home.TokenPath(dir))
@@ -174,7 +197,9 @@ func (cmd *gatewayCommand) serveGateway(ctx context.Context, l net.Listener, c, 
 	}
 	metrics := newRegistry()
 	gateway.CountSetbacks(metrics, c.Network())
-	return cmd.serveHTTP(ctx, l, cmd.Listen, gateway.New(gateway.Config{
+	server := cmd.server(cmd.Listen)
+	server.TLS, server.PerAddress, server.Metrics = cmd.tls, cmd.PerAddress, metrics
+	return server.Serve(ctx, l, gateway.New(gateway.Config{
 		Client:    func(collection proof.Key) (*client.Client, error) { return visit(c, dir, collection) },
 		Dashboard: dashboard.New(ctx, dashboard.Config{Client: shown, Timeout: timeout, Metrics: metrics}),
 		Genesis:   c.Network().Reseed,

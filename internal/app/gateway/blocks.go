@@ -75,10 +75,12 @@ func (g *gateway) write(w http.ResponseWriter, r *http.Request, c *client.Client
 		w.Header().Set("WWW-Authenticate", "Bearer")
 		return errToken
 	}
+	http.NewResponseController(w).SetReadDeadline(time.Now().Add(stallLimit))
 	data, err := readBody(r)
 	if err != nil {
 		return err
 	}
+	http.NewResponseController(w).SetReadDeadline(time.Time{}) // or it would cancel a write that is under way
 	ctx, cancel := client.WithTimeout(r.Context(), g.Timeout)
 	defer cancel()
 	o, err := condition(ctx, r.Header, c, name)

@@ -8,10 +8,17 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"os"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"lanternpost.org/lanternpost/archive"
+	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/proof"
 )
 
 func TestIdleConnectionsShutNobodyOut(t *testing.T) {
@@ -19,7 +26,7 @@ func TestIdleConnectionsShutNobodyOut(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	go Serve(t.Context(), l, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	go Server{}.Serve(t.Context(), l, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	for i := range maxConnections + 10 {
 		conn, err := net.Dial("tcp", l.Addr().String())
 		if err != nil {
@@ -38,7 +45,7 @@ func TestIdleConnectionsShutNobodyOut(t *testing.T) {
 func TestARequestThatIsWaitingWhenItsDeadlineIsNoticedIsRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		near, far := net.Pipe()
-		conn := &deadlineConn{Conn: far}
+		conn := &conn{Conn: far}
 		conn.SetReadDeadline(time.Now().Add(time.Second))
 		go fmt.Fprint(near, "GET")
 		time.Sleep(time.Minute)
@@ -76,7 +83,7 @@ func TestACallerThatStallsLosesItsPlaceAndASlowOneDoesNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := make(pipes)
 		t.Cleanup(func() { time.Sleep(2 * shutdownGrace) })
-		go Serve(t.Context(), l, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		go Server{}.Serve(t.Context(), l, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			for i := 0; i < parts && r.Context().Err() == nil; i++ {
 				w.Write(make([]byte, partBytes))
 			}
@@ -95,6 +102,72 @@ func TestACallerThatStallsLosesItsPlaceAndASlowOneDoesNot(t *testing.T) {
 			if err := conn.SetDeadline(time.Time{}); err == nil { // which fails once either end is closed
 				t.Errorf("a caller that %s is still connected", name)
 			}
+		}
+	})
+}
+
+type from struct {
+	net.Conn
+	address string
+}
+
+func (c from) RemoteAddr() net.Addr {
+	return net.TCPAddrFromAddrPort(netip.AddrPortFrom(netip.MustParseAddr(c.address), 1))
+}
+
+// ask sends a request from an address, and reads none of the reply.
+func (p pipes) ask(address string) (net.Conn, error) {
+	near, far := net.Pipe()
+	p <- from{far, address}
+	_, err := fmt.Fprint(near, "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	return near, err
+}
+
+func TestStrangersWhoNeverReadCannotKeepOthersOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const perAddress = 64
+		l := make(pipes)
+		t.Cleanup(func() { time.Sleep(2 * shutdownGrace) })
+		go Server{PerAddress: perAddress}.Serve(t.Context(), l, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+		for i := range maxConnections {
+			if _, err := l.ask(fmt.Sprintf("2001:db8:%d::%d", i/perAddress, i)); err != nil {
+				t.Fatalf("connection %d: %v", i, err)
+			}
+			if i == perAddress {
+				if _, err := l.ask("2001:db8:0:1::1"); err == nil {
+					t.Error("one site got more than its share")
+				}
+			}
+		}
+		start := time.Now()
+		reader, _ := l.ask("192.0.2.1")
+		if _, err := http.ReadResponse(bufio.NewReader(reader), nil); err != nil || time.Since(start) > strangerLimit+idleGrace {
+			t.Errorf("a newcomer waited %v: %v", time.Since(start), err)
+		}
+	})
+}
+
+func TestAReaderJoinsOnlyAReadThatHasYetToBegin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var reads atomic.Uint64
+		h := newHeads(func(headKey) (*archive.Folder, error) {
+			seq := reads.Add(1)
+			time.Sleep(50 * time.Millisecond)
+			return &archive.Folder{Block: &client.Block{Revision: proof.Revision{Seq: seq}}}, nil
+		})
+		var readers sync.WaitGroup
+		for range 1000 {
+			synctest.Wait()
+			before, start, read := reads.Load(), time.Now(), h.join(headKey{name: "maps"})
+			readers.Go(func() {
+				if f, _ := read.wait(); f.Block.Revision.Seq <= before || time.Since(start) > 50*time.Millisecond+querySpacing {
+					t.Errorf("after %d reads, a reader got read %d in %v", before, f.Block.Revision.Seq, time.Since(start))
+				}
+			})
+			time.Sleep(querySpacing / 20)
+		}
+		if readers.Wait(); reads.Load() > 51 || len(h.next) > 0 {
+			t.Errorf("it took %d reads, and %d keys are left", reads.Load(), len(h.next))
 		}
 	})
 }

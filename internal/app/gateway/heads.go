@@ -15,6 +15,8 @@ const querySpacing = 2 * time.Millisecond
 // heads lets readers of one folder share a read of its manifest. A reader only ever joins
 // a read that has yet to begin, so its answer is as fresh as one of its own would be.
 type heads struct {
+	open func(headKey) (*archive.Folder, error)
+
 	mu sync.Mutex
 	// next has a key while a read for it began under querySpacing ago. Its value is the read that will follow, if any.
 	next map[headKey]*headRead
@@ -24,6 +26,14 @@ type headKey struct {
 	archive *archive.Archive
 	name    string
 	terms
+}
+
+func (key headKey) open() (*archive.Folder, error) {
+	return key.archive.Open(context.Background(), key.name, key.options())
+}
+
+func newHeads(open func(headKey) (*archive.Folder, error)) *heads {
+	return &heads{open: open, next: make(map[headKey]*headRead)}
 }
 
 // A headRead is one read of a manifest.
@@ -57,7 +67,7 @@ func (h *heads) begin(key headKey) {
 	h.next[key] = nil
 	go func() {
 		defer close(read.done)
-		read.folder, read.err = key.archive.Open(context.Background(), key.name, key.options())
+		read.folder, read.err = h.open(key)
 	}()
 	time.AfterFunc(querySpacing, func() {
 		h.mu.Lock()

@@ -2,15 +2,23 @@ package gateway
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"io"
+	"log"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/net/netutil"
+
+	"lanternpost.org/lanternpost/internal/transport/site"
 )
 
 const (
@@ -19,20 +27,39 @@ const (
 	// To close an idle connection may lose a request that is just being sent on it,
 	// and in a burst most are about to be used.
 	idleGrace = time.Second
-	// stallLimit is how long a caller may take over one block, in either direction.
+	// strangerLimit is how long a caller without the token may take to send a request, or to take
+	// one block while others wait for a connection. In that time a line of 1 Mbit/s carries a block.
+	strangerLimit = 10 * time.Second
+	// stallLimit is how long any caller may take over one block, in either direction.
 	stallLimit = 2 * time.Minute
 )
 
+// A Server serves HTTP within limits that strangers cannot cheaply use up. The zero Server will do.
+type Server struct {
+	Hosts      []string              // the names that it answers to, besides IP addresses and localhost
+	TLS        *tls.Config           // nil for plain HTTP
+	PerAddress int                   // the most connections from one public address, or a /48 of IPv6; zero for no limit
+	Metrics    prometheus.Registerer // if set, it counts the connections that are turned away
+}
+
 // Serve runs a handler until ctx ends, and then lets requests finish for a moment.
-// It answers only requests for an IP address, for localhost, or for one of the given host names.
-func Serve(ctx context.Context, l net.Listener, h http.Handler, hosts ...string) error {
-	conns := &connTracker{idleSince: make(map[net.Conn]time.Time)}
+func (s Server) Serve(ctx context.Context, l net.Listener, h http.Handler) error {
+	conns := &listener{
+		Listener: netutil.LimitListener(l, maxConnections), perAddress: s.PerAddress,
+		open: make(map[*conn]struct{}), bySite: make(map[netip.Prefix]int),
+		shed: promauto.With(s.Metrics).NewCounterVec(prometheus.CounterOpts{
+			Name: "lanternpost_gateway_shed_total", Help: "Connections that were closed to leave room for others.",
+		}, []string{"cause"}),
+	}
 	server := &http.Server{
-		Handler: conns.limitKeepAlive(checkHost(h, hosts)), ConnState: conns.track,
-		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: stallLimit, IdleTimeout: time.Minute, MaxHeaderBytes: 64 << 10,
+		Handler: conns.limitKeepAlive(checkHost(h, s.Hosts)), ConnState: conns.track,
+		ReadTimeout: strangerLimit, IdleTimeout: time.Minute, MaxHeaderBytes: 64 << 10,
+	}
+	if l = conns; s.TLS != nil {
+		l, server.ErrorLog = tls.NewListener(conns, s.TLS), log.New(io.Discard, "", 0) // or any stranger could fill the log with failed handshakes
 	}
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(deadlineListener{netutil.LimitListener(l, maxConnections)}) }()
+	go func() { failed <- server.Serve(l) }()
 	select {
 	case err := <-failed:
 		return err
@@ -44,28 +71,24 @@ func Serve(ctx context.Context, l net.Listener, h http.Handler, hosts ...string)
 	return server.Close()
 }
 
-// A deadlineListener ends the connections of callers that have stopped reading, which would
-// otherwise keep their places for ever. The server's own WriteTimeout would end long downloads too.
-type deadlineListener struct{ net.Listener }
-
-func (l deadlineListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	return &deadlineConn{Conn: conn}, err
-}
-
-type deadlineConn struct {
+// A conn ends itself if its caller has stopped reading, which would otherwise keep its
+// place for ever. The server's own WriteTimeout would end long downloads too.
+type conn struct {
 	net.Conn
-	lookAgain atomic.Bool // the read deadline lay ahead when it was set, and has not been extended since
+	site      netip.Prefix // zero unless it is public
+	lookAgain atomic.Bool  // the read deadline lay ahead when it was set, and has not been extended since
+	// These say since when it has been idle, or in one write, in Unix nanoseconds; or they are zero.
+	idleSince, writingSince atomic.Int64
 }
 
-func (c *deadlineConn) SetReadDeadline(t time.Time) error {
-	c.lookAgain.Store(time.Until(t) > 0)
+func (c *conn) SetReadDeadline(t time.Time) error {
+	c.lookAgain.Store(!t.IsZero() && time.Until(t) > 0)
 	return c.Conn.SetReadDeadline(t)
 }
 
 // Read takes one more look when its deadline has passed. If this process was paused
 // meanwhile, the caller was not late, and its request has long been in the socket.
-func (c *deadlineConn) Read(b []byte) (int, error) {
+func (c *conn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
 	if errors.Is(err, os.ErrDeadlineExceeded) && c.lookAgain.Swap(false) {
 		c.Conn.SetReadDeadline(time.Now().Add(idleGrace))
@@ -74,63 +97,107 @@ func (c *deadlineConn) Read(b []byte) (int, error) {
 	return n, err
 }
 
-func (c *deadlineConn) Write(b []byte) (int, error) {
-	c.SetWriteDeadline(time.Now().Add(stallLimit))
+func (c *conn) Write(b []byte) (int, error) {
+	now := time.Now()
+	c.SetWriteDeadline(now.Add(stallLimit))
+	c.writingSince.Store(now.UnixNano())
+	defer c.writingSince.Store(0)
 	return c.Conn.Write(b)
 }
 
-// A connTracker makes room when the server has all the connections that it may,
-// or those that are idle or never pause would shut newcomers out.
-type connTracker struct {
-	mu        sync.Mutex
-	open      int
-	idleSince map[net.Conn]time.Time
-	clearing  bool
+// A listener keeps one address from taking all the connections. When they are all
+// taken it makes room, or callers that are idle, slow or never pause would shut newcomers out.
+type listener struct {
+	net.Listener
+	perAddress int
+	shed       *prometheus.CounterVec
+	crowded    atomic.Bool
+
+	mu     sync.Mutex
+	open   map[*conn]struct{}
+	bySite map[netip.Prefix]int
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	for {
+		accepted, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if c := (&conn{Conn: accepted}); l.admit(c) {
+			return c, nil
+		}
+		l.shed.WithLabelValues("address_full").Inc()
+		accepted.Close()
+	}
+}
+
+func (l *listener) admit(c *conn) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	from, _ := netip.ParseAddrPort(c.RemoteAddr().String())
+	if prefix, public := site.Of(from.Addr()); public && l.perAddress > 0 {
+		if l.bySite[prefix] >= l.perAddress {
+			return false
+		}
+		c.site = prefix
+		l.bySite[prefix]++
+	}
+	if l.open[c] = struct{}{}; len(l.open) >= maxConnections && !l.crowded.Swap(true) {
+		time.AfterFunc(idleGrace, l.makeRoom)
+	}
+	return true
+}
+
+func (l *listener) track(served net.Conn, state http.ConnState) {
+	if secure, ok := served.(*tls.Conn); ok {
+		served = secure.NetConn()
+	}
+	switch c := served.(*conn); state {
+	case http.StateIdle:
+		c.idleSince.Store(time.Now().UnixNano())
+	case http.StateActive:
+		c.idleSince.Store(0)
+	case http.StateClosed:
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		delete(l.open, c)
+		if l.bySite[c.site]--; l.bySite[c.site] <= 0 {
+			delete(l.bySite, c.site)
+		}
+	}
 }
 
 // limitKeepAlive has each reply end its connection while the server is full.
-func (l *connTracker) limitKeepAlive(h http.Handler) http.Handler {
+func (l *listener) limitKeepAlive(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		l.mu.Lock()
-		full := l.clearing
-		l.mu.Unlock()
-		if full {
+		if l.crowded.Load() {
 			w.Header().Set("Connection", "close")
 		}
 		h.ServeHTTP(w, r)
 	})
 }
 
-func (l *connTracker) track(conn net.Conn, state http.ConnState) {
+// makeRoom closes the connections that are idle or stalled, for as long as the server is full.
+func (l *listener) makeRoom() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	delete(l.idleSince, conn)
-	switch state {
-	case http.StateNew:
-		l.open++
-	case http.StateClosed:
-		l.open--
-	case http.StateIdle:
-		l.idleSince[conn] = time.Now()
-	}
-	if l.open >= maxConnections && !l.clearing {
-		l.clearing = true
-		time.AfterFunc(idleGrace, l.clear)
-	}
-}
-
-// clear closes the connections that have lain idle all through the crowding.
-func (l *connTracker) clear() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.clearing = l.open >= maxConnections
-	if !l.clearing {
+	if len(l.open) < maxConnections {
+		l.crowded.Store(false)
 		return
 	}
-	for conn, since := range l.idleSince {
-		if time.Since(since) >= idleGrace {
-			conn.Close()
+	over := func(since *atomic.Int64, limit time.Duration) bool {
+		at := since.Load()
+		return at != 0 && time.Since(time.Unix(0, at)) >= limit
+	}
+	for c := range l.open {
+		if over(&c.idleSince, idleGrace) {
+			l.shed.WithLabelValues("idle").Inc()
+			c.Close()
+		} else if over(&c.writingSince, strangerLimit) {
+			l.shed.WithLabelValues("stalled").Inc()
+			c.Close()
 		}
 	}
-	time.AfterFunc(idleGrace, l.clear)
+	time.AfterFunc(idleGrace, l.makeRoom)
 }
