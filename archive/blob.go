@@ -192,19 +192,21 @@ func (s source) get(b blob) ([]byte, error) {
 }
 
 // each yields the chunks of blobs in order, fetching ahead. An error takes its chunk's place.
+// It begins with one chunk ahead and adds one for each that it yields, so that the first need not share the line.
 func (s source) each(blobs iter.Seq2[blob, error]) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		var queue []func() ([]byte, error)
+		ahead := min(s.ahead, 1)
 		for b, err := range blobs {
 			if err != nil {
 				queue = append(queue, func() ([]byte, error) { return nil, err })
 				break
 			}
-			if queue = append(queue, s.start(b)); len(queue) > s.ahead {
+			if queue = append(queue, s.start(b)); len(queue) > ahead {
 				if !yield(queue[0]()) {
 					return
 				}
-				queue = slices.Delete(queue, 0, 1)
+				queue, ahead = slices.Delete(queue, 0, 1), min(ahead+1, s.ahead)
 			}
 		}
 		for _, wait := range queue {

@@ -195,6 +195,7 @@ func (cmd *gatewayCommand) serveGateway(ctx context.Context, l net.Listener, c, 
 	if err != nil {
 		return err
 	}
+	headroom.Keep()
 	metrics := newRegistry()
 	gateway.CountSetbacks(metrics, c.Network())
 	server := cmd.server(cmd.Listen)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -53,6 +54,9 @@ func (s Server) Serve(ctx context.Context, l net.Listener, h http.Handler) error
 	}
 	server := &http.Server{
 		Handler: conns.limitKeepAlive(checkHost(h, s.Hosts)), ConnState: conns.track,
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, beneath(c))
+		},
 		ReadTimeout: strangerLimit, IdleTimeout: time.Minute, MaxHeaderBytes: 64 << 10,
 	}
 	if l = conns; s.TLS != nil {
@@ -79,6 +83,41 @@ type conn struct {
 	lookAgain atomic.Bool  // the read deadline lay ahead when it was set, and has not been extended since
 	// These say since when it has been idle, or in one write, in Unix nanoseconds; or they are zero.
 	idleSince, writingSince atomic.Int64
+	gathered                atomic.Pointer[bytes.Buffer] // if set, it takes what is written
+}
+
+type connKey struct{}
+
+func beneath(c net.Conn) *conn {
+	if secure, ok := c.(*tls.Conn); ok {
+		c = secure.NetConn()
+	}
+	return c.(*conn)
+}
+
+// A body of up to gatherBytes is cheaper to copy than to send in a system call of its own.
+const gatherBytes = 32 << 10
+
+var gatherBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// writeBody sends the whole body of a reply that has a Content-Length. Left alone, net/http
+// would send the first 4 KiB apart from the rest, which doubles what a small file costs the kernel.
+func writeBody(w http.ResponseWriter, r *http.Request, body []byte) {
+	c, ok := r.Context().Value(connKey{}).(*conn)
+	if !ok || len(body) > gatherBytes {
+		w.Write(body)
+		return
+	}
+	buffer := gatherBuffers.Get().(*bytes.Buffer)
+	defer gatherBuffers.Put(buffer)
+	buffer.Reset()
+	c.gathered.Store(buffer)
+	w.Write(body)
+	http.NewResponseController(w).Flush()
+	c.gathered.Store(nil)
+	if _, err := c.Write(buffer.Bytes()); err != nil {
+		c.Close()
+	}
 }
 
 func (c *conn) SetReadDeadline(t time.Time) error {
@@ -98,6 +137,9 @@ func (c *conn) Read(b []byte) (int, error) {
 }
 
 func (c *conn) Write(b []byte) (int, error) {
+	if buffer := c.gathered.Load(); buffer != nil {
+		return buffer.Write(b)
+	}
 	now := time.Now()
 	c.SetWriteDeadline(now.Add(stallLimit))
 	c.writingSince.Store(now.UnixNano())
@@ -150,10 +192,7 @@ func (l *listener) admit(c *conn) bool {
 }
 
 func (l *listener) track(served net.Conn, state http.ConnState) {
-	if secure, ok := served.(*tls.Conn); ok {
-		served = secure.NetConn()
-	}
-	switch c := served.(*conn); state {
+	switch c := beneath(served); state {
 	case http.StateIdle:
 		c.idleSince.Store(time.Now().UnixNano())
 	case http.StateActive:
