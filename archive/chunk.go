@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -19,6 +20,8 @@ const (
 	// salts is how many names a chunk has, each of which falls in a cohort of its own.
 	// If a tenth of the cohorts are stalled, one chunk in 10,000 has nowhere to go.
 	salts = 4
+	// One read of a chunk in sampleEvery asks the whole cohort, so that members who lack it are still noticed and mended.
+	sampleEvery = 32
 )
 
 // A Space is a part of a collection's names that holds the chunks of one folder and of no other,
@@ -130,7 +133,7 @@ func (a *Archive) chunk(ctx context.Context, id ChunkID, progress func(bytes int
 // fetch returns the revision of a block that holds the chunk with a hash, and the chunk, or else client.ErrAbsent.
 // A writer can put something else under a chunk's name, but that only adds a revision: the chunk is still there.
 func (a *Archive) fetch(ctx context.Context, name string, hash proof.Hash, progress func(bytes int)) (*client.Block, []byte, error) {
-	b, err := a.get(ctx, a.chunks, name, client.GetOptions{Progress: progress})
+	b, err := a.get(ctx, a.chunks, name, client.GetOptions{AnyHolder: rand.N(sampleEvery) != 0, Progress: progress})
 	if err == nil {
 		if plain, ok := expand(b.Data, contentOf(b), hash); ok {
 			return b, plain, nil

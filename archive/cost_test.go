@@ -95,18 +95,33 @@ func TestAFileAmongManyTakesOnePageOfEachLevel(t *testing.T) {
 // A counter serves chunks to one reader at a time, and counts its requests.
 type counter struct {
 	outage
-	chunks chunkMap
-	gets   int
+	chunks         chunkMap
+	gets, ofCohort int
 }
 
 func (c *counter) Collection() proof.Key { return proof.Key{} }
 
-func (c *counter) Get(_ context.Context, name string, _ client.GetOptions) (*client.Block, error) {
+func (c *counter) Get(_ context.Context, name string, o client.GetOptions) (*client.Block, error) {
 	id, err := ParseChunkID(strings.TrimPrefix(name, reservedPrefix+"chunk/"))
 	b := &client.Block{Data: c.chunks[id], Proof: new(proof.Proof)}
 	b.Proof.Proposal.Content = id.Hash
-	c.gets++
+	if c.gets++; !o.AnyHolder {
+		c.ofCohort++
+	}
 	return b, err
+}
+
+func TestChunksAreReadFromOneHolderAndASampleFromAll(t *testing.T) {
+	a, _ := newArchive()
+	c := &counter{chunks: make(chunkMap)}
+	a.chunks = c
+	for range 100 * sampleEvery {
+		_, err := a.Chunk(t.Context(), c.chunks.put("chunk").ChunkID)
+		check(t, err)
+	}
+	if c.ofCohort < 30 || c.ofCohort > 200 {
+		t.Errorf("%d of %d reads asked the whole cohort", c.ofCohort, c.gets)
+	}
 }
 
 func TestListShowsOneFolderAndPathRestoresOne(t *testing.T) {
