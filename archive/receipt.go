@@ -221,11 +221,16 @@ func compareEntry(s source, e Entry, path string) error {
 
 // count returns how many things below dir an archive would store.
 func count(dir string) (n int, err error) {
-	err = filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
-		if err == nil && path != dir && d.Type()&^(fs.ModeDir|fs.ModeSymlink) == 0 {
+	tree, err := openTree(dir, nil)
+	if err != nil {
+		return 0, err
+	}
+	defer tree.root.Close()
+	err = tree.walk(func(_ *os.Root, info fs.FileInfo, _ string) error {
+		if info.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink) == 0 {
 			n++
 		}
-		return err
+		return nil
 	})
 	return n, err
 }

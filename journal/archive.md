@@ -1,80 +1,101 @@
-# Folders: chunks named by their hashes
+# Folders: one index of paths, packs, and hashes of plain bytes
 
-**What ships.** A file is cut into chunks by a rolling hash, and each chunk is a block that is named by its hash. Listings name the chunks, and one manifest names the whole tree, so one proof covers every byte.
-A receipt holds what is needed to check a folder offline. Chunks are never freed. The code is the public package [`archive`](../archive).
+**What ships.** A manifest is the root of a B-tree of all the folder's paths. Small files lie together in packs, large ones are cut by a rolling hash, and each chunk is stored with zstd if that helps.
+Every hash is of plain bytes. Only the manifest has a quorum and a floor. Chunks are named by folder, and one whose cohort stalls goes to another.
+Nothing frees chunks yet, but [the format is made for it](#freeing-space). [The specification](../docs/spec/folders.md) has the details, and the code is the public package [`archive`](../archive).
 
 ## The problem
 
-Blocks hold 1 MiB, and archivists have trees of any size. Adding
-one must resume, upload only what changed and stay under 256 MiB, and a receipt
-must vouch for the whole tree offline.
+In the first format every file and every listing was a block, read with a quorum, and listings were fetched one after another.
+At a round trip of 50 ms, Go's source tree took 77 s to restore and 999 MiB of disk in all. A file five folders deep took a read for each folder.
+All folders shared their chunks, so that none could ever be freed. Listings could name each other, so that 15 of them made 49,151 entries.
 
-## Naming
+## The index
 
-Chunks could be revisions of blocks named for their place (`path/17`),
-or blocks named for their hash. Places need a record of what has been sent, and
-upload a renamed file again. With hashes the network is that record: `add` asks
-for each chunk's proof and sends the chunk if there is none, so resuming has no
-state to lose or to trust. One proof, the manifest's, then covers every byte.
-The costs are a read before each write, and that nothing collects unused chunks:
-pruning a folder's old manifests frees only the manifests.
+| option | for and against |
+|---|---|
+| A listing for each folder, fetched ahead | Five times faster in a prototype. But a path still costs a read for each level, and a repeated listing is still a bomb. |
+| One stream of all files, with offsets in the index | The fewest blocks. But one file that grows moves every later offset, and so changes the whole index. |
+| **A B-tree of whole paths, whose pages own their packs** | A path costs one page, or two among a million files, however deep it is. A change stays within its pack and the pages above it. |
 
-A writer can put other bytes under a chunk's name. Readers check the hash and fall
-back on the block's log, so that spoils nothing unless the owner then prunes.
+Only the last was built. Its keys keep a folder's entries together, and also everything below it, so listing a folder and `restore --path` each read one run of pages.
+A parent bounds the keys of its children, so no page can be met twice: the bomb cannot be written down, and a lookup cannot disagree with a walk.
+Packs and pages end after a path whose hash says so. A pack has no least size, so that a change cannot move the cuts that follow it.
+Packs average about 220 KiB, and files over 128 KiB have their own chunks, so that moving one uploads nothing.
 
-## Cutting
+The price is that equal small files are stored twice, and that changing one uploads its neighbours again.
 
-With fixed offsets, an insertion changes every later chunk: all of a
-1 GiB file, for an edit near its start (by arithmetic; it was not built). A rolling
-hash costs little, 4.4 to 4.8 GB/s on one core (`BenchmarkCut`, three runs), because
-it skips the first 384 KiB of each chunk. Inserting 9 bytes 1 MB into a 1 GiB file
-uploaded 437 KiB.
+## Compression, and what is hashed
 
-Small files are a block each. Packing them would save writes, but one changed
-file would then upload its neighbours again. It was not tried, since Go's source
-tree takes seconds as it is; over slow links it may be worth it.
+The obvious way is to name a chunk by the hash of what is stored. Then a browser needs a decompressor. That means either deflate, which it has, or about a fifth of its 50 KB for zstd.
+Worse, a folder could be mended from the original files only by the very compressor that first stored it, and a new version of the library would upload everything again.
 
-## Receipts
+So chunks are named by their plain bytes, and compression is a matter between the writer and the peers. A gateway hands out plain chunks, and a browser needs only hashes.
+It checks a small file by its SHA-256 without fetching the pack. The codec was then free to choose, and is zstd, which the program already had. Its output is cut off at 1 MiB.
 
-Receipts hold the listings and chunk lists in the order that a walk asks for
-them, so both writing and checking stream, and both are the same walk over a
-different source. Holding only the manifest would be smaller, but the checker would
-have to cut files exactly as the writer did, for ever, and could not say which file
-differs. A receipt shows that the manifest was committed and that the files are the
-ones it names. It does not show that the network still has them.
+The price is that a compressed block's proof does not show which chunk it holds. `add` compresses the chunk and compares, and reads the block only if that differs.
+`where` takes a block with a single revision to be what `add` wrote, and reads any other.
+
+A large file has both chunk hashes and a SHA-256, which a dishonest writer could make disagree. The chunks decide, and whoever reads the whole file checks both.
+
+## A stalled cohort
+
+A chunk has four names, which fall in four cohorts. A writer or reader goes on to the next when one fails or is late.
+Late means a second, and three times the age of the oldest transfer that has lately shown life. That age includes the queue on the caller's own line, so a slow line diverts nothing.
+
+We could have recorded the name in the chunk's parent. But then a page could not be hashed until its uploads had ended, and a lost chunk could not be mended elsewhere without a new manifest.
+The price is that a diverted chunk costs its readers two more round trips, and that the next `add` uploads it again under its first name.
+The manifest has only one place, and so has the list of folders, which a new name must enter. A stall there still stops an `add`, at its very end.
 
 ## What it came to
 
-These were measured before `753a175`, one run each against `up`, on 32 cores shared with other work.
+Go's source tree has 11,478 files and 122 MiB. It crossed a line of 50 Mbit/s and 50 ms, with real packets, to `lanternpost up`. All ran on three cores of a busy machine. These are measured, one run each.
 
-| | time | peak RSS |
-|---|---|---|
-| `add`, Go's source tree (11,478 files, 122 MiB) | 8.5 s | 150 MiB |
-| the same again, nothing uploaded | 1.2 s | 94 MiB |
-| `restore` of it | 3.4 s | 93 MiB |
-| its receipt (784 KB): export, verify | 1.1 s, 0.3 s | 66 MiB, 64 MiB |
-| `add`, a file of 1 GiB | 6.0 s | 170 MiB |
-| `restore` of it | 2.9 s | 106 MiB |
+| | to store | to restore | after one small change | disk |
+|---|---|---|---|---|
+| plain tar, over one TCP connection | 23.6 s | 23.6 s | | 131 MiB |
+| Lanternpost | 11.0 s, 60 MiB sent | 9.3 s, 40 MiB received | 1.8 s, 0.8 MiB sent | 217 MiB for seven copies |
+| restic 0.14.0, to `rclone serve restic` | 9.3 s, 41 MiB sent | 147 s, 39 MiB received | 2.4 s, 0.03 MiB sent | 37 MiB for one |
 
-The program takes 56 MiB to print its version. Transfers have
-12 MiB in flight, and the command sets Go's memory limit to 128 MiB.
+The target was 0.6 of tar's time. This restic is Debian's, and an old one; we did not look into its slow restore, or try a newer one.
+A file of 57 MiB of random bytes took 15.1 s to store and 12.1 s to restore, where the line alone needs 9.6.
 
-## Serving
+A million files in one folder, a tenth of them with a few bytes and the rest empty, took 171 MiB of memory to add, 80 to restore, and 78 to list.
+Most of that is the folder's sorted names, so it grows with the largest folder and not with the tree.
 
-Stored pages get `Content-Security-Policy: sandbox`, without
-`allow-scripts`. Allowing scripts in their own origin would keep more old sites
-working, but would let a stranger's page send requests from the reader's machine.
-A folder's `index.html` does not replace its listing, or `wget -r` and `rclone`
-could not find the other files. `wget` saves each listing under that very name, so
-`rclone` is the better of the two for a tree that has one.
+## Freeing space
 
-## Why chunks are never freed
+This is a design, of which the format's part is built: every blob names a **space**, and every manifest names the space that is **open** for new chunks.
+A space belongs to one folder name. The first is a hash of the name and of the revision that the folder replaced, if any. So an interrupted `add` finds its chunks again, and a folder that is deleted and added again does not.
 
-People expect `delete` and `prune` of a folder to give its space back. A chunk may go only if no version of any folder names it, and that is a claim of absence, which no proof can carry.
+To free a chunk is to claim that nothing needs it. With chunks shared by a whole collection, that rests on every list being complete, and three liars in any one cohort could hide a manifest.
+Counting references takes a conditional write for each chunk. Naming chunks by upload is safe, but two writers who race must then upload everything twice. Spaces are uploads that last until the next `gc`.
 
-| option | why, or why not |
-|---|---|
-| Mark what the catalogue's folders name, and sweep the rest. | An `add` under way relies on chunks that no manifest names yet. A lock with conditional deletes would mend that. But the catalogue and each folder's log are complete only while their cohorts are within f, and with a tenth of the peers bad, 2.6% are not (calculated). Three liars could hide a manifest, and the owner would destroy its files. |
-| Count references in each chunk. | That takes a conditional write for every chunk of every version, and those too hold only within f. |
-| Name chunks by folder as well as by hash. | Deleting a whole folder would be safe. But old chunks would need another format, nothing would be shared between folders, and pruning still trusts the log. |
-| **Keep them, and say so.** | Wasted space can be borne, and a saved folder that loses its bytes cannot. `delete` and `prune` warn when the name is a folder's. |
+`add` must first come to keep two rules.
+
+1. It uploads only to the open space of the manifest that it began from, its **parent**. It may name a chunk in another space only if the parent does. Today it never does, which is safe, but would upload the whole folder again after each `gc`.
+2. It commits only if the parent is still the newest. After a conflict it takes the new parent and walks again, which uploads nothing if the space is the same. Today its write has no condition.
+
+`gc` then does this for one folder.
+
+1. **Close the space.** Commit the same tree with a new open space, on condition of its parent. A tombstone does as well. By the two rules, no later manifest can name a chunk of a closed space unless this one does.
+   An `add` that is under way conflicts, and one that was abandoned can never commit.
+2. **Mark.** Follow the parents from there, back to the oldest revision that is kept, and note every chunk that they name. Each signed proposal names its parent, so a liar cannot leave one out unnoticed.
+   If a revision or a page cannot be had, or a revision had no condition, or there is a gap or a fork, free nothing.
+3. **Sweep.** Delete and prune the other chunks of closed spaces, under all four names. They are found by walking the revisions that are to be pruned, and, for an abandoned `add`, by listing the space's prefix in the catalogue.
+   A list that is incomplete only leaves garbage behind.
+
+A crash at any point leaves garbage and nothing worse. What remains is a manifest's cohort with more than f liars, which can let a stale `add` commit after the space has closed.
+Time covers that: orders to prune wait out the collection's retention, and `gc` cancels them if it finds such a revision. An `add` that has run for longer than the retention asks about its chunks again before it commits.
+
+An S3 object can be a manifest with one entry and a space of its own. Its parts are blobs, which one list joins without copying, and to abort an upload is to sweep its space. A copy must copy the chunks.
+Chunks in the first format are shared by the whole collection, and can never be freed safely.
+
+## Receipts
+
+A receipt holds the pages and lists in the order that a walk needs them, so writing and checking both stream, and are the same walk over another source.
+With only the manifest it would be smaller, but the checker would have to cut files exactly as the writer did, for ever, and could not say which file differs.
+
+## Our wrong guesses
+
+We first left small files unpacked because Go's tree took seconds on loopback. We also thought that sharing chunks among all folders was free, and it cost us the ability to delete.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime/debug"
 	"time"
 
 	"lanternpost.org/lanternpost/archive"
@@ -68,6 +69,7 @@ func (cmd *verifyCommand) verify(against string, v *proof.Verifier, now proof.Ti
 	defer input.Close()
 	r := bufio.NewReader(input)
 	if archive.IsReceipt(r) {
+		debug.SetMemoryLimit(transferHeapBytes)
 		return archive.VerifyReceipt(r, against, v, now)
 	}
 

@@ -1,0 +1,53 @@
+# The gateway: one question for each file, shared among readers
+
+**What ships.** For a file in a folder, a gateway asks the manifest's cohort for its heads, and nobody anything else that it has asked before. Readers of one folder share that question, but only if it began after they came.
+Chunks and small files are cached by hash. It serves HTTPS, answers pages on other sites, tells caches what they may keep, and limits what one address can hold. The code is [`app/gateway`](../internal/app/gateway).
+
+## The problem
+
+The gateway asked seven members about every listing and chunk on the way to a file, one after another, even when it had them all. A cached file took 310 ms at a round trip of 50 ms.
+It had no TLS, and one stranger could hold all its connections.
+
+## Staying fresh
+
+Chunks never change, so only the manifest is in question.
+
+| option | against it |
+|---|---|
+| Trust the manifest for a second | A reader could miss a revision that was saved before it asked. |
+| A query for each request | Seven datagrams cost several times what the HTTP request does. |
+| Join the query that is under way | It may have begun before a write that the reader knows of. |
+| Start the next query when the last one ends | Under load a reader waits for up to two round trips. |
+| **Start one at most every few milliseconds, for all who have come since** | A reader of a busy folder waits that much longer. |
+
+Only the last was built. A folder's name may have slashes, so the gateway has to rule out each shorter name. It remembers how many it needed, and asks about them together.
+
+These are measured through a line of 50 Mbit/s and 50 ms between the gateway and twelve peers, in one run.
+
+| | time |
+|---|---|
+| a cached file | 53 ms |
+| an uncached file five folders deep: manifest, page and pack | 161 to 178 ms as a rule |
+| the same in a new gateway, which has yet to meet the cohorts | 347 ms for its very first request, and 212 to 275 for the next few |
+| 1 KB from the middle of a 200 MB file | 208 and 293 ms, and 516 the first time; one chunk is fetched, of half a MiB on average |
+
+A reader of a large file has up to 16 chunks fetched ahead, never beyond its range. It starts with one, because with all 16 on the line the first took 1.5 s.
+
+## Cost
+
+A reply of up to 32 KiB leaves in one write, where net/http would use two.
+
+## On a public address
+
+Chunks that are fetched ahead wait in the cache, so a reader who stops reading holds one chunk and no more. The limits count connections, so it speaks only HTTP/1.1.
+A request for several ranges gets the whole file, since it could otherwise make the gateway fetch a file many times over.
+
+One public address may have 64 of the 1,024 connections. Private addresses have no limit, since they may be a proxy's. Sixteen addresses can still take them all, so a full gateway closes those that are idle or stalled,
+and a newcomer waits about 10 s at worst. A flood of new connections from many addresses needs a CDN in front. A stranger can also make it keep a floor, 64 bytes of disk, for every block that exists.
+
+A file's time says nothing about which revision is newer, so `If-Modified-Since` is ignored, and caches go by the `ETag`.
+
+## Stored pages
+
+Stored pages get `Content-Security-Policy: sandbox`, without `allow-scripts`. Allowing scripts in their own origin would keep more old sites working, but would let a stranger's page send requests from the reader's machine.
+A folder's `index.html` does not replace its listing, or `wget -r` and `rclone` could not find the other files. `wget` saves each listing under that very name, so `rclone` is the better of the two for a tree that has one.
