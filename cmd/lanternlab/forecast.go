@@ -10,7 +10,9 @@ import (
 type forecastCommand struct{}
 
 type lossForecast struct {
-	Bad    float64 `json:"bad_share"`
+	Bad    float64 `json:"bad_share"` // of newcomers
+	Liar   string  `json:"liar,omitempty"`
+	Hours  float64 `json:"caught_after_hours,omitempty"`
 	Sudden float64 `json:"sudden_share"`
 	Chance float64 `json:"yearly_chance"`
 }
@@ -23,10 +25,15 @@ func (forecastCommand) Run(out *output) error {
 		LossRepair   float64            `json:"mass_loss_repair_minutes"`
 		LosingABlock []lossForecast     `json:"losing_a_block"`
 	}{Volunteer: n.Volunteer(c), SeatRepair: n.Repair(c, 1).Minutes(), LossRepair: n.Repair(c, n.MostSeats()).Minutes()}
-	for _, bad := range []float64{0, 0.01, 0.1} {
+	add := func(l forecast.Liar, bad float64) {
 		for _, sudden := range []float64{0.1, 1} {
-			result.LosingABlock = append(result.LosingABlock, lossForecast{bad, sudden, n.Loss(c, bad, sudden)})
+			result.LosingABlock = append(result.LosingABlock, lossForecast{bad, l.Name, l.Lasts.Hours(), sudden, n.Loss(c, n.Share(l, bad), sudden)})
 		}
+	}
+	add(forecast.Liar{}, 0)
+	for _, l := range n.Liars(c) {
+		add(l, 0.01)
+		add(l, 0.1)
 	}
 	return out.print(result, func(w io.Writer) {
 		v := result.Volunteer
@@ -35,8 +42,13 @@ func (forecastCommand) Run(out *output) error {
 		fmt.Fprintf(w, "network  %.1f Mbit/s up, %.1f down, %.1f handshakes a second\n", v.UpMbit, v.DownMbit, v.Handshakes)
 		fmt.Fprintf(w, "cpu      %.3f cores\n", v.Cores)
 		fmt.Fprintf(w, "repair   %.0f minutes for one seat, %.0f after losing %.0f peers\n\n", result.SeatRepair, result.LossRepair, n.MassLoss)
+		fmt.Fprintln(w, "The chance that one block is lost in a year, if some newcomers keep no bytes:\n\n chance  sudden departures  liars  evicted after  each")
 		for _, l := range result.LosingABlock {
-			fmt.Fprintf(w, "%3.0f%% of peers bad, %3.0f%% of departures sudden: a block is lost with a chance of %.0e a year\n", 100*l.Bad, 100*l.Sudden, l.Chance)
+			caught := "never"
+			if l.Hours > 0 {
+				caught = fmt.Sprintf("%.2f hours", l.Hours)
+			}
+			fmt.Fprintf(w, "%7.0e  %16.0f%%  %4.0f%%  %13s  %s\n", l.Chance, 100*l.Sudden, 100*l.Bad, caught, l.Liar)
 		}
 	})
 }

@@ -5,6 +5,8 @@ package forecast
 import (
 	"math"
 	"time"
+
+	"lanternpost.org/lanternpost/internal/protocol/repair"
 )
 
 const year = 365 * 24 * time.Hour
@@ -18,13 +20,14 @@ type Network struct {
 	MassLoss                   float64 // peers that die at once
 	MassLosses                 float64 // how often in a year
 	Silence                    time.Duration
-	RepairBytesPerSecond       float64 // that one peer can take in
+	RepairBytesPerSecond       float64       // that one peer can take in
+	Vote                       time.Duration // that the stewards' operators take to evict a peer that has been reported
 }
 
 // Target is the network that Lanternpost is designed for.
 var Target = Network{
 	Peers: 40_000, Cohorts: 65_536, CohortSize: 7, Blocks: 300e6, Bytes: 150e12, Reads: 60_000, Writes: 8_000,
-	Rotation: 0.05, MassLoss: 200, MassLosses: 12, Silence: 10 * time.Minute, RepairBytesPerSecond: 25e6 / 8,
+	Rotation: 0.05, MassLoss: 200, MassLosses: 12, Silence: 10 * time.Minute, RepairBytesPerSecond: 25e6 / 8, Vote: 4 * time.Hour,
 }
 
 // Costs are what runs have shown, or what follows from the formats.
@@ -86,8 +89,35 @@ func (n Network) MostSeats() int {
 	return seats
 }
 
+// A Liar is a way to keep no bytes, and how long one lasts that way.
+type Liar struct {
+	Name  string
+	Lasts time.Duration // zero if it is never caught
+}
+
+// Liars returns the kinds that journal/audits.md describes. The minutes are the longest that the simulator has seen.
+func (n Network) Liars(c Costs) []Liar {
+	timeToFill := time.Duration(n.Volunteer(c).DiskGB * 1e9 / repair.SlowestFill * float64(time.Second))
+	return []Liar{
+		{"claims to have the bytes", 3 * time.Minute},
+		{"fetches them for the addresses that it knows", 12*time.Minute + n.Vote},
+		{"says that it has yet to fetch them", 31*time.Minute + timeToFill + n.Vote},
+		{"fetches them for every reader", 0},
+	}
+}
+
+// Share returns the share of the peers that are liars of one kind, if a share joining of all newcomers are.
+// Until they are caught, they leave as readily as the others.
+func (n Network) Share(l Liar, joining float64) float64 {
+	stay := 1.0 // over an honest peer's
+	if l.Lasts > 0 {
+		stay = -math.Expm1(-n.Rotation * l.Lasts.Hours())
+	}
+	return joining * stay / (joining*stay + 1 - joining)
+}
+
 // Loss returns the chance that one block loses its last honest holder within a
-// year. A share bad of the peers keep nothing and are never caught, and a share
+// year. A share bad of the peers keep nothing, and a share
 // sudden of those who leave take their disks without warning. But for mass
 // losses, peers fail independently.
 func (n Network) Loss(c Costs, bad, sudden float64) float64 {

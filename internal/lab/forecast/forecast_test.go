@@ -27,3 +27,11 @@ func TestChanceOfLossMatchesASimulation(t *testing.T) {
 		t.Errorf("forecast %.4g a year, simulated %.4g", got, want)
 	}
 }
+
+func TestLiarsThatAreCaughtSoonerHoldFewerSeats(t *testing.T) {
+	n := Network{Rotation: 0.05}
+	never, soon := n.Share(Liar{}, 0.1), n.Share(Liar{Lasts: 12 * time.Minute}, 0.1)
+	if want := 0.1 * 0.01 / 0.9; math.Abs(never-0.1) > 1e-9 || math.Abs(soon/want-1) > 0.01 { // it stays a hundredth as long
+		t.Errorf("shares of %.4g and %.4g, want 0.1 and %.4g", never, soon, want)
+	}
+}

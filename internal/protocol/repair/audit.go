@@ -30,8 +30,8 @@ const (
 	maxStrikes = 3
 	// A witness is asked in one audit of witnessEvery, since that takes a new connection.
 	witnessEvery = 4
-	// slowestFill, in bytes a second, is what a member must manage while it fills its seats. It is half of 8 Mbit/s.
-	slowestFill = 0.5e6
+	// SlowestFill, in bytes a second, is what a member must manage while it fills its seats. It is half of 8 Mbit/s.
+	SlowestFill = 0.5e6
 	maxMet      = 1024
 )
 
@@ -158,7 +158,7 @@ func (r *Repairer) excuseLack(link rpc.Link, s *suspect, e store.Entry) time.Tim
 	}
 	s.lackingSince = cmp.Or(s.lackingSince, r.cfg.Now())
 	// Peers hold about as much as each other, and it may be filling all of its seats.
-	fill := time.Duration(float64(r.cfg.Store.Usage().Bytes) / slowestFill * float64(time.Second))
+	fill := time.Duration(float64(r.cfg.Store.Usage().Bytes) / SlowestFill * float64(time.Second))
 	return s.lackingSince.Add(r.genesis.Timing.Handover.Std() + r.genesis.Timing.Reconcile.Std() + fill)
 }
 
