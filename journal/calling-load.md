@@ -86,7 +86,7 @@ What we got wrong:
 | holding calls back at the members' request (`quorum/strain.go`) | `61b6760` |
 | `wire.Strain`; the fork at 20 ms (`rpc.Distance`) | `314c2e9` |
 
-Dozing had saved [up to a tenth of a read's CPU](read-cost.md) on idle cores. Repair still has a fetcher of its own, `repair/download.go`, which asks for many revisions in one request. It takes its sizes from the same table.
+Dozing had saved [up to a tenth of a read's CPU](read-cost.md) on idle cores. [Repair](storms.md) uses the same fetcher.
 
 ## What the earlier mechanisms taught us
 

@@ -75,7 +75,7 @@ With a bug planted, so that acknowledgements never say "pruned", one run of `smo
 - **So does an honest peer whose disk is failing.** (One that is full [gives way by its own word](seating.md).) Its cohorts are a copy short until its operator acts. Three of those in one cohort stop its writes.
 - The argument assumes that peer and steward agree on which proofs are valid. A quorum of *retired* stewards could give a forged newest revision to a peer that has yet to hear of their retirement, and the peer would be convicted for serving it (reasoned).
 - A steward hears one case against a peer at a time, so a withholder's friend can keep true accusations out with a slow false one (reasoned). That gains it no more than saying "busy".
-- A liar that recognises an audit by the steward's network address passes it, as before.
+- A liar that recognises an audit by the steward's network address passes it. [Witnesses report it](audits.md), and it takes a vote to evict it.
 - A disk that loses the same synced revision three times in a row gets its peer evicted. That is what a pardon is for.
 
 ## Wrong guesses

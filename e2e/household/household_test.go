@@ -1,7 +1,9 @@
 // Package household checks that a peer which repairs flat out leaves its volunteer's line fit to use.
 // It sends real packets, and needs root and a few cores to itself:
 //
-//	unshare --net go test ./e2e/household -v -household
+//	unshare --net go test ./e2e/household -v -household -run FitToUse
+//
+// Each of its tests needs a new namespace.
 package household
 
 import (
@@ -27,7 +29,7 @@ import (
 )
 
 var (
-	wanted     = flag.Bool("household", false, "run the test, which takes two minutes")
+	wanted     = flag.Bool("household", false, "run the tests, which take two minutes")
 	roundTrip  = flag.Duration("round-trip", 50*time.Millisecond, "between any two machines")
 	blockBytes = flag.Int("block-bytes", proof.MaxBlockBytes, "the size of each block")
 )
