@@ -123,19 +123,19 @@ func (h *handoff) challenge() (safe []proof.Ref) {
 	}
 	t := h.r.genesis.Threshold
 	m := &wire.Challenge{Nonce: h.r.randomHash()}
-	var pruned []proof.Ref
+	var pruned []store.Entry
 	for i, e := range h.page {
 		if h.count(i, wire.Has) >= t {
 			m.Holdings = append(m.Holdings, holding(e))
 		} else if h.count(i, wire.Pruned) >= t {
-			pruned = append(pruned, e.Ref)
+			pruned = append(pruned, e)
 		}
 	}
-	for refs := range slices.Chunk(pruned, wire.MaxProofs) {
-		safe = append(safe, h.ordered(refs)...)
+	for entries := range slices.Chunk(pruned, wire.MaxProofs) {
+		h.fetchOrders(entries)
 	}
 	if len(m.Holdings) == 0 {
-		return safe
+		return nil
 	}
 	var members []proof.Contact
 	for _, member := range h.members {
@@ -158,45 +158,29 @@ func (h *handoff) challenge() (safe []proof.Ref) {
 	return safe
 }
 
-// ordered returns those of refs for which some member shows the owner's order to prune.
-func (h *handoff) ordered(refs []proof.Ref) (shown []proof.Ref) {
-	for i := 0; i < len(h.members) && len(refs) > 0; i++ {
-		keepFrom := h.ordersAt(h.members[i].Contact, refs)
-		var left []proof.Ref
-		for _, ref := range refs {
-			if keepFrom[ref.Block].After(ref.Revision) {
-				shown = append(shown, ref)
-			} else {
-				left = append(left, ref)
+// fetchOrders asks each member in turn for the orders to prune some entries. An order
+// is a revision, and so is judged by the one rule. The store then drops what it prunes.
+func (h *handoff) fetchOrders(entries []store.Entry) {
+	for _, member := range h.members {
+		m := new(wire.FetchOrders)
+		for _, e := range entries {
+			if _, err := h.r.cfg.Store.Entry(e.Ref); err == nil && !slices.Contains(m.Blocks, e.Block) {
+				m.Blocks = append(m.Blocks, e.Block)
 			}
 		}
-		refs = left
+		if len(m.Blocks) == 0 {
+			return
+		}
+		orders, err := rpc.Call[*wire.Proofs](h.link, member.Contact, m, callTimeout)
+		for i := 0; err == nil && i < len(orders.Proofs); i++ {
+			if p := &orders.Proofs[i]; slices.Contains(m.Blocks, p.Proposal.Block()) {
+				_, err = h.r.Accept(p, nil)
+				h.r.Blame(member.ID, p.Proposal.Ref(), err)
+			}
+		}
 	}
-	return shown
 }
 
-// ordersAt returns, by block, the oldest revision to keep as far as a member can prove it.
-func (h *handoff) ordersAt(member proof.Contact, refs []proof.Ref) map[proof.BlockID]proof.Revision {
-	m := new(wire.FetchOrders)
-	for _, ref := range refs {
-		m.Blocks = append(m.Blocks, ref.Block)
-	}
-	m.Blocks = slices.Compact(m.Blocks)
-	orders, err := rpc.Call[*wire.Proofs](h.link, member, m, 3*callTimeout)
-	if err != nil {
-		return nil
-	}
-	keepFrom := make(map[proof.BlockID]proof.Revision)
-	for i := range orders.Proofs {
-		p := &orders.Proofs[i]
-		if _, err := h.r.cfg.Verifier.Verify(p, proof.At(h.r.cfg.Date())); err != nil {
-			h.r.Blame(member.ID, p.Proposal.Ref(), err)
-			break
-		}
-		keepFrom[p.Proposal.Block()] = p.Proposal.KeepFrom
-	}
-	return keepFrom
-}
 
 // goodReceipts counts the members that proved the i'th holding of a challenge.
 func (h *handoff) goodReceipts(m *wire.Challenge, i int, given map[proof.Key][]proof.Hash) (n int) {
