@@ -1,6 +1,6 @@
 # Audits: catching a member that knows when it is watched
 
-**What ships.** Once a minute a peer reads one random piece from a neighbour, from a new socket and under a made-up identity. One audit in four is repeated by a **witness**, a peer that is not that neighbour's neighbour.
+**What ships.** Once a minute a peer reads one random piece from a neighbour, from a new socket and under a made-up identity, with the requests that a reader sends. One audit in four is repeated by a **witness**, a peer that is not that neighbour's neighbour, and that shows a reader's pass.
 After a failure the auditor asks, under its own name, whether the neighbour has the revision. Three unexcused failures, or t witnesses in a row, are reported as an omission, and the stewards are asked to look.
 The code is [`repair/audit.go`](../internal/protocol/repair/audit.go) and [`witness.go`](../internal/protocol/repair/witness.go). [Eviction](eviction.md) still takes a self-contradiction or a vote.
 
@@ -42,7 +42,8 @@ Only a suspension of the whole peer would help, and then peers could suspend an 
 ## What is not caught
 
 - **A member that fetches the bytes from another whenever anyone asks.** It serves everyone, so no read can tell. Only a copy that is encoded differently for each holder would, and then one holder could not simply restore the others.
-- **A member that serves the address of every peer, and no other.** The directory lists them all. It keeps its bytes and takes part in repair, so it costs readers time and nothing else.
+- **A member that serves the address of every peer, and no other.** The directory lists them all. If it keeps its bytes for repair, it costs readers time and nothing else.
+- **A member that times its callers.** An auditor waits for each answer, where a reader sends several requests at once.
 - **A member that is everybody's neighbour,** as in a network of a few dozen peers, has no witnesses. It can hide behind addresses there, but not behind identities.
 - **A member that openly lacks a small share of its bytes** is mostly cleared by three passes in a row.
 - An auditor forgets its suspects when it restarts. At 15 hours, only the neighbours that stay up for so long can report a member that never fills.

@@ -69,6 +69,8 @@ type Pacer struct {
 
 	window float64       // in parts
 	usual  time.Duration // from the request for a part to its reply
+	queued time.Duration // of that, how long the last part waited behind others
+	jitter time.Duration // how much that usually differs from one part to the next
 	bases  *recent.Map[replyKind, base]
 	line   Bucket // of seconds
 }
@@ -138,6 +140,8 @@ func (p *Pacer) count(cause Cause, rest time.Duration) time.Duration {
 //
 // No one reply moves the window by more than the next can move it back, so the median delay settles
 // at the target. A lost packet, or a minority of sources that are slow or lying, therefore changes little.
+// Only a queue that stands shows a full line. Bursts of live traffic make queues that come and go,
+// and leave gaps to be used, so the target is never less than the jitter.
 func (p *Pacer) Arrived(now time.Time, source proof.Key, bytes int, took time.Duration) {
 	kind := replyKind{source, (4*bytes + PartBytes/2) / PartBytes}
 	if kind.quarters < 2 {
@@ -154,7 +158,10 @@ func (p *Pacer) Arrived(now time.Time, source proof.Key, bytes int, took time.Du
 		p.bases.Put(kind, base{took, now})
 	}
 	if known {
-		offTarget := 1 - float64(took-least.took)/float64(targetQueue)
+		queued := max(took-least.took, 0)
+		p.jitter += ((queued - p.queued).Abs() - p.jitter) / 16
+		p.queued = queued
+		offTarget := 1 - float64(queued)/float64(max(targetQueue, p.jitter))
 		p.window = min(max(p.window+min(max(offTarget, -1), 1)*windowStep, 1), mostParts)
 	}
 }

@@ -12,6 +12,7 @@ type Priority int
 const (
 	Small      Priority = iota // a read that one round trip will finish
 	Bulk                       // a piece of a large block
+	Exchange                   // a piece of a write, which one member passes to another
 	Background                 // repair
 	Priorities                 // how many there are
 )
@@ -36,7 +37,8 @@ const (
 
 	// Each priority may have guaranteedShare of the rate whatever the others want.
 	guaranteedShare = 1.0 / 8
-	// Repair's ceiling moves by ceilingStep with each flight, so eight flights that queue halve it.
+	// Repair's ceiling falls by ceilingStep for each flight that queues, so eight halve it. One that does not queue
+	// undoes three such steps: the bursts of readers leave gaps, and only a queue that stands shows a full line.
 	ceilingStep = 1.09
 	// Under a declared limit the short replies to strangers may have half of it, and those to known nodes
 	// an eighth. A head or a refusal takes shortReplyBytes on the wire.
@@ -61,7 +63,7 @@ type Flight struct {
 // a caller can lie, so the rate never falls below one that any caller has lately been served at.
 //
 // It is a hierarchical token bucket: a priority may send if the whole has credit, or its own guarantee has.
-// Repair has a ceiling too. That falls while most flights queue, whoever has made the queue, as LEDBAT's window
+// Repair has a ceiling too. That falls while nearly all flights queue, whoever has made the queue, as LEDBAT's window
 // does. So repair gives way to the household's own uploads, and readers do not. A Shaper is safe for concurrent use.
 type Shaper struct {
 	declared         float64
@@ -196,7 +198,7 @@ func (s *Shaper) Observe(now time.Time, f Flight) {
 	s.proven = DecayingSum{proven, now}
 
 	if f.Queued < congestedQueue {
-		s.ceilingShare = min(s.ceilingShare*ceilingStep, 1)
+		s.ceilingShare = min(s.ceilingShare*math.Pow(ceilingStep, 3), 1)
 	} else {
 		s.ceilingShare = max(s.ceilingShare/ceilingStep, guaranteedShare)
 	}

@@ -187,15 +187,22 @@ func (s *savedRoutes) Code(c *codec.Coder) {
 
 // asStranger lets an audit call from a new socket and under a new identity, as a reader does.
 // If there is no socket to be had, the audit is made under the peer's own.
-func (p *Peer) asStranger(own rpc.Link, audit func(rpc.Link)) {
-	stranger, err := transport.New(transport.Config{Network: p.config.Genesis.Network})
+func (p *Peer) asStranger(own rpc.Link, withPass bool, audit func(rpc.Link)) {
+	identity := proof.NewSecret()
+	stranger, err := transport.New(transport.Config{Network: p.config.Genesis.Network, Identity: identity})
 	if err != nil {
 		p.config.Log.Warn("an audit cannot pass for a reader", "err", err)
 		audit(own)
 		return
 	}
 	defer stranger.Close()
-	audit(rpc.NewLink(p.running, p.directory.Caller(p.config.WrapCaller(stranger))))
+	link := rpc.NewLink(p.running, p.directory.Caller(p.config.WrapCaller(stranger)))
+	if withPass {
+		if vouchers, err := pass.Obtain(link, p.verifier, identity.Key()); err == nil {
+			stranger.Present(codec.Encode(&vouchers))
+		}
+	}
+	audit(link)
 }
 
 // ID returns the peer's lasting identity.

@@ -18,7 +18,8 @@ var uplinkFull = &wire.Failure{Reason: wire.ErrBusy, Detail: "this node's uplink
 var uplinkClasses = []flow.Class{
 	flow.Small:      {Weight: 64, Target: time.Second, MaxQueued: 1024},
 	flow.Bulk:       {Weight: 16, Quantum: proof.MaxBlockBytes / 2, Target: time.Second, MaxQueued: 1024},
-	flow.Background: {Weight: 4, Target: 2 * time.Second, MaxQueued: 256},
+	flow.Exchange:   {Weight: 4, Target: 2 * time.Second, MaxQueued: 256},
+	flow.Background: {Weight: 1, Target: 2 * time.Second, MaxQueued: 256},
 }
 
 // An uplink makes requests with long replies wait until the shaper lets those be sent. They
@@ -54,7 +55,9 @@ func expectedReply(j *job) (_ flow.Priority, bytes int) {
 		return flow.Small, proofBytes
 	case *wire.FetchPiece:
 		return flow.Bulk, wire.PieceBytes
-	case *wire.FetchBlocks, *wire.CopyPiece, *wire.FetchStaged:
+	case *wire.FetchStaged:
+		return flow.Exchange, wire.PieceBytes
+	case *wire.FetchBlocks, *wire.CopyPiece:
 		return flow.Background, wire.PieceBytes
 	}
 	if j.err == nil && j.class == wire.Repair {
@@ -71,7 +74,7 @@ func (u *uplink) submit(j *job) {
 			j.request = request
 		}
 	}
-	if j.priority, j.expected = expectedReply(j); j.expected == 0 || j.onHold == nil && j.priority != flow.Background && !u.shaper.Declared() {
+	if j.priority, j.expected = expectedReply(j); j.expected == 0 || j.onHold == nil && j.priority <= flow.Bulk && !u.shaper.Declared() {
 		j.expected = 0
 		u.node.scheduler.submit(j)
 		return
@@ -109,7 +112,7 @@ func (u *uplink) submit(j *job) {
 // round trips in which the writer, once told, can have it sent from elsewhere. The caller holds u.mu.
 func (u *uplink) tooFullFor(j *job, now time.Time) bool {
 	const elsewhere = 400 * time.Millisecond
-	return rpc.Is[*wire.FetchStaged](j.request) && float64(u.forReaders()+u.bytes[flow.Background]-j.expected) > u.shaper.Speed(now)*elsewhere.Seconds()
+	return rpc.Is[*wire.FetchStaged](j.request) && float64(u.forReaders()+u.bytes[flow.Exchange]-j.expected) > u.shaper.Speed(now)*elsewhere.Seconds()
 }
 
 func (u *uplink) refuse(j *job) {

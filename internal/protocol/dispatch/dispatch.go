@@ -54,8 +54,8 @@ type Config struct {
 	Rand       *rand.ChaCha8       // see [repair.Config]
 	HoldVote   func(*wire.Propose) // see [cohort.Config]
 	Watcher    Watcher
-	Uplink     func() (float64, int)          // see [upload.StageConfig]
-	AsStranger func(rpc.Link, func(rpc.Link)) // see [repair.Config]
+	Uplink     func() (float64, int)                // see [upload.StageConfig]
+	AsStranger func(rpc.Link, bool, func(rpc.Link)) // see [repair.Config]
 }
 
 // A Watcher is told of steps that leave no trace in any message. The simulator's judge is one.

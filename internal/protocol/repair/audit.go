@@ -119,7 +119,7 @@ func (r *Repairer) followUp(link rpc.Link, s *suspect) error {
 
 // examine reports whether s serves a revision, and otherwise notes how it has failed.
 func (r *Repairer) examine(link rpc.Link, s *suspect, e store.Entry) (passed bool) {
-	failure := r.readAsStranger(link, s.member, e.Ref, e.Size, r.checkServed)
+	failure := r.readAsStranger(link, s.member, e.Ref, e.Size, false, r.checkServed)
 	if failure == nil || link.Err() != nil {
 		s.silentSince = time.Time{}
 		return true

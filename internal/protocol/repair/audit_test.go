@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
@@ -87,7 +88,7 @@ func TestADistantMemberIsAuditedInPieces(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w, peers := newWorld(t)
 			w.roundTrip = 50 * time.Millisecond
-			block := w.commit("block", 1, wire.PieceBytes+100, peers...)
+			block := w.commit("block", 1, flow.FlightBytes+100, peers...)
 			member := peers[3]
 			member.lie = func(request wire.Message) wire.Message {
 				m, ok := request.(*wire.FetchPiece)

@@ -285,7 +285,6 @@ func (p *part) Accept(_ int, a rpc.Answer) (err error) {
 	switch {
 	case err == nil && p.first != nil: // a hedge has overtaken it
 		p.first.busy += now.Sub(p.asked)
-		p.r.health.Shun(p.first.ID, now)
 	case errors.Is(err, wire.ErrMissing):
 		if claimed {
 			h.busy += patience

@@ -181,7 +181,6 @@ func (h *handoff) fetchOrders(entries []store.Entry) {
 	}
 }
 
-
 // goodReceipts counts the members that proved the i'th holding of a challenge.
 func (h *handoff) goodReceipts(m *wire.Challenge, i int, given map[proof.Key][]proof.Hash) (n int) {
 	asked := m.Holdings[i]

@@ -67,8 +67,8 @@ type Config struct {
 
 	// Bare reports whether a member stands in for one that is expected back, and so fetches no bytes for a seat.
 	Bare func(prefix proof.Prefix, member proof.Key) bool
-	// AsStranger calls f with a link on which this peer has a new identity.
-	AsStranger func(link rpc.Link, f func(rpc.Link))
+	// AsStranger calls f with a link on which this peer has a new identity, and perhaps a reader's pass.
+	AsStranger func(link rpc.Link, withPass bool, f func(rpc.Link))
 	// Acquaintances returns, in a new slice, some peers that may be witnesses of audits.
 	Acquaintances func() []proof.Contact
 	// Accuse asks the stewards to audit a peer for a revision. It must not block.
@@ -93,7 +93,7 @@ func (c *Config) fillDefaults() {
 		c.Bare = func(proof.Prefix, proof.Key) bool { return false }
 	}
 	if c.AsStranger == nil {
-		c.AsStranger = func(link rpc.Link, f func(rpc.Link)) { f(link) }
+		c.AsStranger = func(link rpc.Link, _ bool, f func(rpc.Link)) { f(link) }
 	}
 	if c.Acquaintances == nil {
 		c.Acquaintances = func() []proof.Contact { return nil }

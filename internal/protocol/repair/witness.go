@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -26,8 +27,8 @@ var errFalse = errors.New("it sends what is false")
 
 // readAsStranger returns nil if a member serves a revision to a reader whom it has never met.
 // The error is wire.ErrMissing if the member denies having it, and errFalse if check rejects a copy as forged.
-func (r *Repairer) readAsStranger(link rpc.Link, member proof.Contact, ref proof.Ref, size uint32, check func(*wire.Copy) error) (err error) {
-	r.cfg.AsStranger(link, func(link rpc.Link) {
+func (r *Repairer) readAsStranger(link rpc.Link, member proof.Contact, ref proof.Ref, size uint32, withPass bool, check func(*wire.Copy) error) (err error) {
+	r.cfg.AsStranger(link, withPass, func(link rpc.Link) {
 		err = r.read(link, member, ref, size, func(c *wire.Copy) error {
 			if err := check(c); forged(err) {
 				return err
@@ -43,7 +44,7 @@ func (r *Repairer) readAsStranger(link rpc.Link, member proof.Contact, ref proof
 
 // read asks what a reader would, but of a large revision it takes only one piece.
 func (r *Repairer) read(link rpc.Link, member proof.Contact, ref proof.Ref, size uint32, check func(*wire.Copy) error) error {
-	head, err := rpc.Call[*wire.Head](link, member, &wire.Query{Block: ref.Block, WithProof: true, MaxBytes: wire.PieceBytes}, callTimeout)
+	head, err := rpc.Call[*wire.Head](link, member, &wire.Query{Block: ref.Block, WithProof: true, MaxBytes: flow.FlightBytes, Detour: true}, callTimeout)
 	switch {
 	case err != nil:
 		return err
@@ -55,15 +56,18 @@ func (r *Repairer) read(link rpc.Link, member proof.Contact, ref proof.Ref, size
 	if err := check(head.Copy); err != nil || head.Hash == ref.Hash && head.Copy.HasBytes() {
 		return err
 	}
-	if size > wire.PieceBytes {
-		request := &wire.FetchPiece{Ref: ref, Index: r.randomBelow(piece.Count(size))}
-		p, err := rpc.Call[*wire.Piece](link, member, request, callTimeout)
-		if err != nil {
-			return err
+	if size > flow.FlightBytes {
+		// Readers begin with a guess, which a member may decline.
+		index := r.randomBelow(piece.Count(size))
+		p, err := rpc.Call[*wire.Piece](link, member, &wire.Guess{Block: ref.Block, Index: index, Above: flow.FlightBytes}, callTimeout)
+		if err != nil || p.Proposal.Ref() != ref {
+			if p, err = rpc.Call[*wire.Piece](link, member, &wire.FetchPiece{Ref: ref, Index: index}, callTimeout); err != nil {
+				return err
+			}
 		}
-		return checkPiece(p, ref, request.Index)
+		return checkPiece(p, ref, index)
 	}
-	c, err := rpc.Call[*wire.Copy](link, member, &wire.Fetch{Ref: ref, MaxBytes: wire.PieceBytes}, callTimeout)
+	c, err := rpc.Call[*wire.Copy](link, member, &wire.Fetch{Ref: ref, MaxBytes: flow.FlightBytes, Detour: true}, callTimeout)
 	if err != nil {
 		return err
 	} else if c.Proof.Proposal.Ref() != ref || !c.HasBytes() {
@@ -149,7 +153,8 @@ func (r *Repairer) Witness(link rpc.Link) (time.Duration, error) {
 	if e == nil {
 		return rpc.Forever, nil
 	}
-	err := r.readAsStranger(link, e.Route.Contact(e.Route.Charter.Seat(e.Member)), e.Ref, e.Size, func(c *wire.Copy) error {
+	// Most readers have a pass. To get one for every audit would be four times the work for the stewards.
+	err := r.readAsStranger(link, e.Route.Contact(e.Route.Charter.Seat(e.Member)), e.Ref, e.Size, true, func(c *wire.Copy) error {
 		_, err := r.verify(&c.Proof, c.Bytes)
 		return err
 	})

@@ -141,6 +141,8 @@ func (p *peer) serve(from proof.Key, request wire.Message) wire.Message {
 			return c
 		}
 		return wire.Fail(wire.ErrMissing)
+	case *wire.Guess:
+		return wire.Fail(wire.ErrMissing)
 	case *wire.FetchPiece:
 		if c := p.served(m.Ref, proof.MaxBlockBytes); c != nil && c.HasBytes() {
 			return piece.Cut(&c.Proof.Proposal, c.Bytes)[m.Index]
