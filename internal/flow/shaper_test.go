@@ -94,7 +94,7 @@ func TestADeclaredLimitIsKeptAndEveryPriorityGetsSomeOfIt(t *testing.T) {
 			}
 		}
 	}
-	if all := sent[Small] + sent[Bulk] + sent[Background]; all > limit*(seconds+1) || all < limit*seconds*95/100 || sent[Background] < all/15 {
+	if all := sent[Small] + sent[Bulk] + sent[Exchange] + sent[Background]; all > limit*(seconds+1) || all < limit*seconds*95/100 || sent[Background] < all/15 {
 		t.Errorf("sent %v bytes in %d s", sent, seconds)
 	}
 }
