@@ -203,8 +203,7 @@ func (g *gateway) serveFile(w http.ResponseWriter, r *http.Request, folder *arch
 	}
 	if f.body != nil {
 		h["Content-Type"] = f.kind
-		w.WriteHeader(status)
-		writeBody(w, r, f.body[from:to])
+		writeBody(w, r, status, f.body[from:to])
 		return nil
 	}
 	return g.stream(w, r, status, from == 0, folder.Read(r.Context(), f.Entry, from, to))
