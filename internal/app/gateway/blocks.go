@@ -67,7 +67,7 @@ func sendBytes(w http.ResponseWriter, r *http.Request, tag string, body []byte) 
 	// ServeContent would copy the bytes, and send them 32 KB at a time.
 	w.Header().Set("Accept-Ranges", "bytes")
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	writeBody(w, r, http.StatusOK, body)
+	writeBody(w, r, body)
 }
 
 func (g *gateway) write(w http.ResponseWriter, r *http.Request, c *client.Client, name string) error {

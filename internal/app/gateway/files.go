@@ -203,7 +203,8 @@ func (g *gateway) serveFile(w http.ResponseWriter, r *http.Request, folder *arch
 	}
 	if f.body != nil {
 		h["Content-Type"] = f.kind
-		writeBody(w, r, status, f.body[from:to])
+		w.WriteHeader(status)
+		writeBody(w, r, f.body[from:to])
 		return nil
 	}
 	return g.stream(w, r, status, from == 0, folder.Read(r.Context(), f.Entry, from, to))

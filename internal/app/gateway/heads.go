@@ -10,7 +10,7 @@ import (
 
 // querySpacing is the least time between two reads of one manifest. A read takes about a tenth of that
 // in processor time, which bounds what a popular folder costs us and its cohort, and no reader notices the wait.
-const querySpacing = 4 * time.Millisecond
+const querySpacing = 2 * time.Millisecond
 
 // heads lets readers of one folder share a read of its manifest. A reader only ever joins
 // a read that has yet to begin, so its answer is as fresh as one of its own would be.

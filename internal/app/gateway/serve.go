@@ -83,7 +83,6 @@ type conn struct {
 	lookAgain atomic.Bool  // the read deadline lay ahead when it was set, and has not been extended since
 	// These say since when it has been idle, or in one write, in Unix nanoseconds; or they are zero.
 	idleSince, writingSince atomic.Int64
-	skip                    int
 	gathered                atomic.Pointer[bytes.Buffer] // if set, it takes what is written
 }
 
@@ -103,31 +102,16 @@ var gatherBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // writeBody sends the whole body of a reply that has a Content-Length. Left alone, net/http
 // would send the first 4 KiB apart from the rest, which doubles what a small file costs the kernel.
-func writeBody(w http.ResponseWriter, r *http.Request, status int, body []byte) {
+func writeBody(w http.ResponseWriter, r *http.Request, body []byte) {
 	c, ok := r.Context().Value(connKey{}).(*conn)
 	if !ok || len(body) > gatherBytes {
-		w.WriteHeader(status)
 		w.Write(body)
 		return
 	}
 	buffer := gatherBuffers.Get().(*bytes.Buffer)
 	defer gatherBuffers.Put(buffer)
 	buffer.Reset()
-	if h := w.Header(); r.TLS == nil && r.ProtoAtLeast(1, 1) && status == http.StatusOK {
-		buffer.WriteString("HTTP/1.1 200 OK\r\n")
-		for name, values := range h {
-			if name != "Content-Length" && name != "Content-Type" && name != "Connection" {
-				buffer.WriteString(name)
-				buffer.WriteString(": ")
-				buffer.WriteString(values[0])
-				buffer.WriteString("\r\n")
-				delete(h, name)
-			}
-		}
-		c.skip = len("HTTP/1.1 200 OK\r\n")
-	}
 	c.gathered.Store(buffer)
-	w.WriteHeader(status)
 	w.Write(body)
 	http.NewResponseController(w).Flush()
 	c.gathered.Store(nil)
@@ -154,9 +138,7 @@ func (c *conn) Read(b []byte) (int, error) {
 
 func (c *conn) Write(b []byte) (int, error) {
 	if buffer := c.gathered.Load(); buffer != nil {
-		buffer.Write(b[c.skip:])
-		c.skip = 0
-		return len(b), nil
+		return buffer.Write(b)
 	}
 	now := time.Now()
 	c.SetWriteDeadline(now.Add(stallLimit))
