@@ -96,15 +96,11 @@ func (c *Client) approach(link rpc.Link, block proof.BlockID) call {
 
 func (c *Client) beginCall(link rpc.Link, block proof.BlockID, route *Route) call {
 	k := call{Client: c, link: link, block: block, route: route}
-	if route == noRoute {
+	if route == noRoute || k.now() >= route.usedAt().Add(c.genesis.Timing.Lease) {
 		k.search = c.newSearch(link, block, route)
-		k.search.lineUp(nil)
-		k.search.wave()
-	} else if k.now() >= route.usedAt().Add(c.genesis.Timing.Lease) {
-		k.search = c.newSearch(link, block, route)
-		near := k.search.guides()
-		for _, guide := range near[:min(len(near), searchWidth)] {
-			k.search.askGuide(guide)
+		// The stewards are no part of a mere check on a route.
+		if k.search.lineUp(nil); route == noRoute || len(k.search.queue) > 0 {
+			k.search.wave()
 		}
 	}
 	return k

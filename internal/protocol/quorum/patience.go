@@ -48,7 +48,7 @@ func (r *read) pursue() (wake time.Time) {
 		}
 	}
 	if !confirmed {
-		wait(r.search.pursue())
+		wait(r.search.pursue(r.heard <= r.genesis.Faults()))
 	}
 	if !wake.IsZero() {
 		wait(meanwhile)

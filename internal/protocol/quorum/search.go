@@ -35,15 +35,17 @@ type search struct {
 	best  *Route
 	leads []lead // that the caller has yet to take
 
-	queue   []proof.Contact // the guides that have yet to be asked
-	silent  []proof.Contact // and those that have been passed over
-	waves   int
-	askedAt time.Time // of the latest request
-	waiting int
-	places  []*place
-	voters  []proof.Key
+	queue     []proof.Contact // the guides that have yet to be asked
+	silent    []proof.Contact // and those that have been passed over
+	waves     int
+	exhausted bool      // the last wave found nobody to ask
+	askedAt   time.Time // of the latest request
+	waiting   int
+	places    []*place
+	voters    []proof.Key
 
 	vouched  int        // how many have shown best who would know of a successor
+	borneOut bool       // more than one has named its members as it does
 	disowned proof.Term // the last that was shown by one who says that there is a newer
 }
 
@@ -117,9 +119,6 @@ func (s *search) wave() bool {
 			s.askGuide(peer)
 		}
 	}
-	if s.waves > 1 && s.waiting > before {
-		s.peers.Setbacks.Count(flow.NoGuide)
-	}
 	return s.waiting > before
 }
 
@@ -143,22 +142,32 @@ func (s *search) overdue() time.Time { return s.askedAt.Add(s.peers.Patience(flo
 // widen sends another wave if that is due. It returns when to call it again, or zero if
 // everybody has been asked and nobody is worth waiting for. With no route at all, anybody is.
 func (s *search) widen() (wake time.Time) {
-	switch now := s.link.Now(); {
-	case s.waiting > 0 && now.Before(s.overdue()), s.wave():
+	now := s.link.Now()
+	if s.waiting > 0 && now.Before(s.overdue()) {
 		return s.overdue()
-	case s.waiting > 0 && s.best == noRoute:
+	}
+	// It may be the client's own line that is slow, so to ask more while some are still to answer is a retry like any other.
+	if s.waiting > 0 && !s.exhausted {
+		if wait := s.peers.Spend(now, flow.NoGuide, 1); wait > 0 {
+			return now.Add(wait)
+		}
+	}
+	if s.exhausted = !s.wave(); !s.exhausted {
+		return s.overdue()
+	}
+	if s.waiting > 0 && s.best == noRoute {
 		return now.Add(callTimeout) // the requests time out by themselves
 	}
 	return time.Time{}
 }
 
-// pursue is widen for a call that has work of its own. Once there is a route it asks
-// nobody new, and waits only for those who are said to have a newer charter.
-func (s *search) pursue() (wake time.Time) {
+// pursue is widen for a call that has work of its own, and says whether that has yet to hear from any honest member.
+// Once a route is borne out it asks nobody new, and waits only for those who are said to have a newer charter.
+func (s *search) pursue(unheard bool) (wake time.Time) {
 	if s == nil {
 		return wake
 	}
-	if s.best == noRoute {
+	if s.best == noRoute || unheard && s.waves > 0 && !s.borneOut {
 		return s.widen()
 	}
 	for _, p := range s.places {
@@ -285,6 +294,7 @@ func (s *search) follow(members []proof.Contact, term proof.Term) {
 
 // rateGuides gives credit to those whose word would have led to t members, and takes it from the others.
 func (s *search) rateGuides() {
+	agreed := 0
 	for _, p := range s.places {
 		right := 0
 		for i := range s.best.Addrs {
@@ -294,8 +304,12 @@ func (s *search) rateGuides() {
 		}
 		if p.named != nil {
 			s.routes.guides.rate(p.ID, right >= s.genesis.Threshold)
+			if right >= s.genesis.Threshold {
+				agreed++
+			}
 		}
 	}
+	s.borneOut = agreed > 1
 }
 
 func same(a, b proof.Contact) bool { return a.ID == b.ID && slices.Equal(a.Addrs, b.Addrs) }

@@ -18,18 +18,18 @@ import (
 // A wayfarer is a reader that has met some guides, none of them in the cohort of the block that it wants.
 // A member answers only at its true address, and every answer takes a round trip.
 type wayfarer struct {
-	net            *prooftest.Network
-	former, cohort *prooftest.Cohort
-	block          *proof.Proof
-	memory         quorum.Memory
-	guides         []func() *wire.Located // what the nearest say, and sooner than the rest; nil is silence
-	stewardsAsked  bool
+	*farCohort
+	former        *prooftest.Cohort
+	memory        quorum.Memory
+	guides        []func() *wire.Located // what the nearest say; nil is silence
+	liarsLag      time.Duration          // how much later than the rest
+	stewardsAsked bool
 }
 
 func newWayfarer() *wayfarer {
-	w := &wayfarer{net: prooftest.New(5, 7)}
-	w.former, w.cohort = w.net.Seat(proof.Prefix{}), w.net.Seat(proof.Prefix{})
-	w.block = w.cohort.Commit("atlas", 1, nil)
+	w := &wayfarer{farCohort: newFarCohort(0), liarsLag: -hop}
+	w.former, w.cohort = w.cohort, w.net.Seat(proof.Prefix{})
+	w.write(1, 4<<10)
 	w.memory.Anyone = flow.RTT{Smoothed: farTrip, Least: farTrip}
 	for i := range 20 {
 		w.memory.Guides = append(w.memory.Guides, quorum.Guide{Contact: proof.Contact{ID: proof.Key{byte(i), 1}}, RTT: w.memory.Anyone})
@@ -50,7 +50,7 @@ func (w *wayfarer) answer(to proof.Contact, request wire.Message) (wire.Message,
 	switch guide := to.ID == (proof.Key{to.ID[0], 1}); {
 	case guide && int(to.ID[0]) < len(w.guides):
 		if lie := w.guides[to.ID[0]]; lie != nil {
-			return lie(), farTrip - hop
+			return lie(), farTrip + w.liarsLag
 		}
 	case guide:
 		return hints(routeAt(w.cohort, "here")), farTrip
@@ -61,7 +61,7 @@ func (w *wayfarer) answer(to proof.Contact, request wire.Message) (wire.Message,
 	case locating:
 		return &wire.Located{Route: routeAt(w.cohort, "here")}, farTrip
 	default:
-		return serving(w.cohort, w.block, request), farTrip
+		return w.firstFlight(to, request)
 	}
 	return nil, rpctest.Never
 }
@@ -71,11 +71,14 @@ func (w *wayfarer) read(t *testing.T, trips time.Duration) *quorum.Client {
 	t.Helper()
 	client, start := quorum.NewClient(w.net.Verifier(), 8, nil), w.net.Now.Std()
 	client.Recall(&w.memory)
-	link, block := rpctest.NewLink(start, time.Minute, w.answer), w.block.Proposal.Block()
-	// The reader has the bytes already, so what is timed is the route and the heads.
-	got, err := client.Read(link, quorum.Read{Block: block, Have: &wire.Copy{Proof: *w.block}})
+	link, block := rpctest.NewLink(start, time.Minute, w.answer), w.newest.Proof.Proposal.Block()
+	w.sent = 0
+	got, err := client.Read(link, quorum.Read{Block: block})
 	if took := link.Now().Sub(start); err != nil || !got.Fresh || took > trips*farTrip || w.stewardsAsked {
 		t.Fatalf("the read took %v, want %d round trips; fresh %v, stewards asked %v, error %v", took, trips, got.Fresh, w.stewardsAsked, err)
+	}
+	if size := len(w.newest.Bytes); w.sent > size+2*wire.PieceBytes {
+		t.Errorf("the members sent %d bytes for a block of %d", w.sent, size)
 	}
 	if route := client.Known(block); !slices.EqualFunc(route.Addrs, routeAt(w.cohort, "here").Addrs, slices.Equal) {
 		t.Errorf("it keeps the addresses %v", route.Addrs)
@@ -97,14 +100,33 @@ func TestAReadWithNoRouteOrAnOldOneTakesTwoRoundTripsWhileOneGuideInFiveIsHonest
 	routes := map[string][]wire.Route{
 		"no route": nil, "members replaced": {*routeAt(w.former, "gone")}, "members moved": {*routeAt(w.cohort, "gone")},
 	}
-	for route := range routes {
-		for fault := range faults {
-			for _, bad := range []int{1, 4} {
-				t.Run(fmt.Sprintf("%s, %d guides with %s", route, bad, fault), func(t *testing.T) {
-					w.memory.Routes, w.guides = routes[route], slices.Repeat([]func() *wire.Located{faults[fault]}, bad)
-					w.read(t, 2)
-				})
+	for _, size := range []int{4 << 10, proof.MaxBlockBytes} {
+		w.write(2, size)
+		for route := range routes {
+			for fault := range faults {
+				for _, bad := range []int{1, 4} {
+					t.Run(fmt.Sprintf("%d bytes, %s, %d guides with %s", size, route, bad, fault), func(t *testing.T) {
+						w.memory.Routes, w.guides = routes[route], slices.Repeat([]func() *wire.Located{faults[fault]}, bad)
+						for _, w.liarsLag = range []time.Duration{-hop, hop} {
+							w.read(t, 2)
+						}
+					})
+				}
 			}
+		}
+	}
+}
+
+func TestAnOldRouteCostsNoMoreThanNoneWhenTheGuidesHaveGoneToo(t *testing.T) {
+	for _, guides := range []int{0, 20} {
+		for _, old := range []bool{false, true} {
+			w := newWayfarer()
+			seed := proof.Contact{ID: proof.Key{99, 1}}
+			w.net.Genesis.Seeds, w.memory.Guides, w.guides = []proof.Contact{seed}, w.memory.Guides[:guides], make([]func() *wire.Located, guides)
+			if old {
+				w.memory.Routes = []wire.Route{*routeAt(w.former, "gone")}
+			}
+			w.read(t, time.Duration(2+3*min(guides, 1)))
 		}
 	}
 }
@@ -138,7 +160,7 @@ func TestAReadThatCannotBeConfirmedDoesNotWaitForDeadGuides(t *testing.T) {
 		}
 		return reply, delay
 	})
-	got, err := client.Read(link, quorum.Read{Block: w.block.Proposal.Block(), Have: &wire.Copy{Proof: *w.block}})
+	got, err := client.Read(link, quorum.Read{Block: w.newest.Proof.Proposal.Block()})
 	if took := link.Now().Sub(start); err != nil || got.Fresh || took > 2*farTrip {
 		t.Errorf("the read took %v, fresh %v: %v", took, got.Fresh, err)
 	}
