@@ -139,14 +139,9 @@ func (c *call) followed(a rpc.Answer) bool {
 	return late
 }
 
-// admits reports whether an answer is a member's. Silence counts only at the address that the member most likely has.
+// admits reports whether an answer is from a peer that some verified charter seats.
 func (c *call) admits(a rpc.Answer) bool {
-	for _, r := range []*Route{c.search.best, c.search.known} {
-		if i := r.Charter.Seat(a.From.ID); i >= 0 && c.route != noRoute {
-			return a.Err == nil || slices.Equal(a.From.Addrs, r.Addrs[i])
-		}
-	}
-	return c.route.Charter.Seat(a.From.ID) >= 0
+	return c.route != noRoute && slices.ContainsFunc(c.search.seated, func(r *Route) bool { return r.Charter.Seat(a.From.ID) >= 0 })
 }
 
 // unparked returns the parked answers that may now be taken.
@@ -161,8 +156,8 @@ func (c *call) unparked() (answers []rpc.Answer) {
 	return answers
 }
 
-// takeLeads returns the peers that the search has heard of since the last call, and that are worth a query.
-func (c *call) takeLeads() (leads []lead) {
+// takeLeads returns the peers that the search has heard of since the last call, and that are worth a query, as each guide named them.
+func (c *call) takeLeads() (leads [][]proof.Contact) {
 	if c.search != nil {
 		leads, c.search.leads = c.search.leads, nil
 	}

@@ -82,7 +82,7 @@ func (r *read) deadlineForHead(s *source, usable, confirmed bool) time.Time {
 	few := r.heard <= r.genesis.Faults()
 	var wait time.Duration
 	switch {
-	case r.heard == 0:
+	case r.heard == 0 && r.link.Waiting() > 0:
 		return r.link.Now().Add(callTimeout) // the queries time out by themselves
 	case few || !usable || r.Strict && !confirmed:
 		if wait = r.patience(s); !s.Silent {

@@ -104,16 +104,18 @@ func newRead(c call, q Read) *read { return &read{call: c, Read: q, tally: tally
 type source struct {
 	proof.Contact
 	flow.Peer
-	lead     bool // no charter has seated it
-	query    *wire.Query
-	queryAt  time.Time
-	head     *wire.Head
-	err      error          // of the query
-	claim    *claim         // that its head makes, if any
-	sentCopy bool           // in the first flight
-	logAt    time.Time      // when it was asked for the other side of a fork
-	logging  bool           // and it has yet to answer
-	pushed   proof.Revision // the last that it was sent by read-repair
+	lead      bool       // no charter has seated it
+	addresses [][]string // at which it has been asked,
+	failures  int        // and how many of those have failed
+	query     *wire.Query
+	queryAt   time.Time
+	head      *wire.Head
+	err       error          // of the query
+	claim     *claim         // that its head makes, if any
+	sentCopy  bool           // in the first flight
+	logAt     time.Time      // when it was asked for the other side of a fork
+	logging   bool           // and it has yet to answer
+	pushed    proof.Revision // the last that it was sent by read-repair
 }
 
 func (s *source) waiting() bool { return s.query != nil && s.head == nil && s.err == nil && !s.lead }
@@ -128,10 +130,13 @@ func (r *read) gather() {
 		if r.asked != r.route {
 			r.enlist()
 		}
-		for _, l := range r.takeLeads() {
-			r.addSource(l.Contact)
-		}
 		r.open()
+		for _, named := range r.takeLeads() {
+			for _, peer := range named {
+				r.addSource(peer)
+			}
+			r.open()
+		}
 		for _, a := range r.unparked() {
 			r.take(a)
 		}
@@ -159,15 +164,19 @@ func (r *read) enlist() {
 	}
 }
 
-// addSource returns the source for a peer that may be a member. If it has been asked in vain at another address, it is asked at this one.
+// addSource returns the source for a peer that may be a member. Until it answers, it is asked at every address that it is given.
 func (r *read) addSource(peer proof.Contact) *source {
 	s := r.source(peer.ID)
 	switch {
 	case s == nil:
-		r.sources = append(r.sources, source{Contact: peer, Peer: r.peers.Get(peer.ID), lead: true})
+		r.sources = append(r.sources, source{Contact: peer, Peer: r.peers.Get(peer.ID), lead: true, addresses: [][]string{peer.Addrs}})
 		return &r.sources[len(r.sources)-1]
-	case s.head == nil && !slices.Equal(s.Addrs, peer.Addrs):
-		s.Contact, s.err, s.Silent, s.query = peer, nil, false, nil
+	case s.head == nil && !slices.ContainsFunc(s.addresses, func(addrs []string) bool { return slices.Equal(addrs, peer.Addrs) }):
+		if r.link.Now().Before(r.headsAt) { // the one holder that was asked may not be there either
+			r.headsAt = r.link.Now()
+			r.open()
+		}
+		s.Contact, s.err, s.Silent, s.query, s.addresses = peer, nil, false, nil, append(s.addresses, peer.Addrs)
 	}
 	return s
 }
@@ -213,6 +222,11 @@ func (r *read) take(a rpc.Answer) {
 
 func (r *read) takeHead(s *source, a rpc.Answer) {
 	now := r.link.Now()
+	if errors.Is(a.Err, rpc.ErrUnreachable) {
+		if s.failures++; s.failures < len(s.addresses) {
+			return // it may be at another
+		}
+	}
 	s.head, s.err = rpc.As[*wire.Head](a)
 	if s.err != nil {
 		s.Peer = r.peers.Note(s.ID, func(p *flow.Peer) { p.Silent = errors.Is(s.err, rpc.ErrUnreachable) })

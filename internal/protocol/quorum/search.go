@@ -31,9 +31,10 @@ type search struct {
 	block   proof.BlockID
 	request *wire.Locate
 
-	known *Route // at the start, or noRoute
-	best  *Route
-	leads []lead // that the caller has yet to take
+	known  *Route // at the start, or noRoute
+	best   *Route
+	seated []*Route          // all that have been best
+	leads  [][]proof.Contact // who each guide says the members are, for the caller to take
 
 	queue     []proof.Contact // the guides that have yet to be asked
 	silent    []proof.Contact // and those that have been passed over
@@ -60,14 +61,8 @@ type place struct {
 	named    []proof.Contact // whom it has said the members are
 }
 
-// A lead is a peer that somebody says is a member, or a member at another address than the route has.
-type lead struct {
-	proof.Contact
-	Seat int
-}
-
 func (c *Client) newSearch(link rpc.Link, block proof.BlockID, known *Route) *search {
-	s := &search{Client: c, link: link, block: block, known: known, best: known}
+	s := &search{Client: c, link: link, block: block, known: known, best: known, seated: []*Route{known}}
 	s.request = &wire.Locate{Block: block, Successions: len(c.verifier.Successions())}
 	for _, member := range known.Contacts() {
 		s.place(member).votes++
@@ -264,7 +259,7 @@ func (s *search) believe(shown *wire.Route) bool {
 	if r.Charter.Term > s.best.Charter.Term {
 		s.vouched, s.voters = 0, nil
 	}
-	s.best = r
+	s.best, s.seated = r, append(s.seated, r)
 	return true
 }
 
@@ -277,18 +272,32 @@ func (s *search) wouldKnow(id proof.Key) bool {
 // follow takes somebody's word on who the members are in a term. It asks
 // those who could show a newer charter than we have, or be at a better address.
 func (s *search) follow(members []proof.Contact, term proof.Term) {
-	for seat, member := range members {
+	var leads []proof.Contact
+	for _, member := range members {
 		p := s.place(member)
-		p.votes++
-		i := s.best.Charter.Seat(member.ID)
-		moved := i >= 0 && !slices.Equal(member.Addrs, s.best.Addrs[i])
-		if moved || term > s.best.Charter.Term {
-			s.leads = append(s.leads, lead{member, seat})
+		if p.votes++; term > s.best.Charter.Term {
+			leads = append(leads, member)
 			if p.askedAt.IsZero() {
 				p.promised = term
-				s.ask(p)
+			}
+			s.askOnce(p)
+		} else if s.best.Charter.Seat(member.ID) >= 0 {
+			leads = append(leads, member)
+		}
+		// A member that is said to be in two places settles the matter by answering at one.
+		for _, other := range s.places {
+			if other != p && other.ID == p.ID {
+				s.askOnce(other)
+				s.askOnce(p)
 			}
 		}
+	}
+	s.leads = append(s.leads, leads)
+}
+
+func (s *search) askOnce(p *place) {
+	if p.askedAt.IsZero() {
+		s.ask(p)
 	}
 }
 

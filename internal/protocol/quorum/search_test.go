@@ -23,6 +23,7 @@ type wayfarer struct {
 	memory        quorum.Memory
 	guides        []func() *wire.Located // what the nearest say; nil is silence
 	liarsLag      time.Duration          // how much later than the rest
+	anyHolder     bool
 	stewardsAsked bool
 }
 
@@ -73,8 +74,8 @@ func (w *wayfarer) read(t *testing.T, trips time.Duration) *quorum.Client {
 	client.Recall(&w.memory)
 	link, block := rpctest.NewLink(start, time.Minute, w.answer), w.newest.Proof.Proposal.Block()
 	w.sent = 0
-	got, err := client.Read(link, quorum.Read{Block: block})
-	if took := link.Now().Sub(start); err != nil || !got.Fresh || took > trips*farTrip || w.stewardsAsked {
+	got, err := client.Read(link, quorum.Read{Block: block, AnyHolder: w.anyHolder})
+	if took := link.Now().Sub(start); err != nil || !got.Fresh && !w.anyHolder || took > trips*farTrip || w.stewardsAsked {
 		t.Fatalf("the read took %v, want %d round trips; fresh %v, stewards asked %v, error %v", took, trips, got.Fresh, w.stewardsAsked, err)
 	}
 	if size := len(w.newest.Bytes); w.sent > size+2*wire.PieceBytes {
@@ -114,6 +115,19 @@ func TestAReadWithNoRouteOrAnOldOneTakesTwoRoundTripsWhileOneGuideInFiveIsHonest
 				}
 			}
 		}
+	}
+}
+
+// All three answers arrive together, so the reader hears the lies before it has acted on the truth.
+func TestTwoLiarsCannotOutvoteTheAddressesAtWhichMembersAnswer(t *testing.T) {
+	w := newWayfarer()
+	truth := func() *wire.Located { return &wire.Located{Route: routeAt(w.cohort, "here")} }
+	lie := func() *wire.Located { return hints(routeAt(w.cohort, "nowhere")) }
+	for _, w.guides = range [][]func() *wire.Located{{truth, lie, lie, nil, nil}, {lie, truth, lie, nil, nil}, {lie, lie, truth, nil, nil}} {
+		w.anyHolder = false
+		w.read(t, 2)
+		w.anyHolder = true
+		w.read(t, 3)
 	}
 }
 
