@@ -5,6 +5,7 @@
 package flow
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -38,9 +39,12 @@ const (
 	// targetQueue is how long a part may usually wait behind others. With the part
 	// itself, that keeps the delay which a household sees on such a line under 50 ms.
 	targetQueue = 10 * time.Millisecond
-	// windowStep is the most that one reply moves the window, in parts. That is a twentieth of it in a round trip.
-	// News of a queue is a round trip old, so larger steps overshoot.
-	windowStep = 1.0 / 20
+	// One reply moves the window by at most a part for each rampTime of the target, and never by over mostStep.
+	// News of a queue is a round trip old, so larger steps would overshoot the target.
+	rampTime = 200 * time.Millisecond
+	mostStep = 0.5
+	// firstPartTime is about the longest round trip, and is what a part is taken to need until one has come.
+	firstPartTime = 250 * time.Millisecond
 	// mostParts fill a line of 100 Mbit/s with a round trip of 160 ms.
 	mostParts = 32
 	// baseLife is how long the least time to a source holds good, since routes change. It is LEDBAT's.
@@ -67,12 +71,14 @@ type Pacer struct {
 	share     float64
 	processor Bucket // of seconds
 
-	window float64       // in parts
-	usual  time.Duration // from the request for a part to its reply
-	queued time.Duration // of that, how long the last part waited behind others
-	jitter time.Duration // how much that usually differs from one part to the next
-	bases  *recent.Map[replyKind, base]
-	line   Bucket // of seconds
+	window   float64       // in parts
+	usual    time.Duration // from the request for a part to its reply
+	queued   time.Duration // of that, how long the last part waited behind others
+	jitter   time.Duration // how much that usually differs from one part to the next
+	settled  bool          // a reply has been late, which ends the slow start
+	frontier time.Time     // the latest at which anything was asked for that has come
+	bases    *recent.Map[replyKind, base]
+	line     Bucket // of seconds
 }
 
 // A replyKind is a kind of reply whose times can be compared: from one source, and of about one length.
@@ -149,29 +155,43 @@ func (p *Pacer) Arrived(now time.Time, source proof.Key, bytes int, took time.Du
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.usual == 0 {
-		p.usual = took
-	}
-	p.usual += (min(took, 2*p.usual) - p.usual) / 2
 	least, known := p.bases.Get(kind)
 	if known = known && now.Sub(least.since) < baseLife; !known || took < least.took {
 		p.bases.Put(kind, base{took, now})
 	}
+	asked := now.Add(-took)
+	if p.frontier.Sub(asked) > p.usual {
+		return // it has been overtaken, so it waited at its source, and that is no reason to ask the others for less
+	}
+	p.frontier, p.usual = later(p.frontier, asked), cmp.Or(p.usual, took)
+	p.usual += (min(took, 2*p.usual) - p.usual) / 2
 	if known {
-		queued := max(took-least.took, 0)
-		p.jitter += ((queued - p.queued).Abs() - p.jitter) / 16
-		p.queued = queued
-		offTarget := 1 - float64(queued)/float64(max(targetQueue, p.jitter))
-		p.window = min(max(p.window+min(max(offTarget, -1), 1)*windowStep, 1), mostParts)
+		p.steer(max(took-least.took, 0))
 	}
 }
 
-// MostInFlight returns how many parts may be on their way. As in BBR that is
-// twice the window, so that one late reply does not hold up the next request.
-func (p *Pacer) MostInFlight() int {
+// steer moves the window toward the size at which a part waits for as long as the target.
+func (p *Pacer) steer(queued time.Duration) {
+	p.jitter += ((queued - p.queued).Abs() - p.jitter) / 8
+	p.queued = queued
+	target := max(targetQueue, p.jitter)
+	switch offTarget := max(1-float64(queued)/float64(target), -1); {
+	case p.settled:
+		p.window += offTarget * min(float64(target)/float64(rampTime), mostStep)
+	case offTarget > 0:
+		p.window += mostStep
+	default:
+		p.window, p.settled = p.window/(1+mostStep), true
+	}
+	p.window = min(max(p.window, 1), mostParts)
+}
+
+// Window returns how many parts may be on their way, and after how long one is overdue and no longer counts.
+// As in BBR both are twice what is usual, so that jitter does not hold up the next request.
+func (p *Pacer) Window() (parts int, overdue time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return min(int(2*p.window), mostParts)
+	return min(int(2*p.window), mostParts), max(2*cmp.Or(p.usual, firstPartTime), RetransmitMargin)
 }
 
 // Stagger returns the time over which to spread the start of work that many peers are given at once.

@@ -62,7 +62,7 @@ func TestRepairTakesTheLineThatOthersLeaveAndKeepsItsQueueShort(t *testing.T) {
 				p.Arrived(now, proof.Key{byte(i % 6)}, PartBytes, now.Sub(flying[0].asked))
 				parts++
 			}
-			if !now.Before(next) && len(flying) < p.MostInFlight() {
+			if most, _ := p.Window(); !now.Before(next) && len(flying) < most {
 				idleAt, next = idleAt.Add(partTime), now.Add(p.Asked(now, PartBytes))
 				flying = append(flying, request{now, idleAt.Add(c.trip)})
 			}

@@ -39,6 +39,7 @@ type holder struct {
 	proof.Contact
 	custody []wire.Custody // what it said of the page; nil if it has not said
 	busy    time.Duration  // how long we have waited for it, in all
+	overdue bool           // with a part, and so it is given no other
 	failed  bool           // it is asked no more
 }
 
@@ -123,11 +124,11 @@ func (d *download) run() error {
 	return d.link.Err()
 }
 
-// advance starts the parts that the pacer allows, and pursues those that are running.
+// advance pursues the parts that are running, and starts those that the pacer allows.
 // It returns when to call it again if no answer comes, or zero if the download has ended.
 func (d *download) advance() (wake time.Time) {
 	d.running = slices.DeleteFunc(d.running, func(p *part) bool { return !p.pursue(&wake) })
-	for len(d.queue) > 0 && len(d.running) < d.r.cfg.Pacer.MostInFlight() {
+	for len(d.queue) > 0 && d.hasRoom(&wake) {
 		if d.link.Now().Before(d.restUntil) {
 			return fetch.Sooner(wake, d.restUntil)
 		}
@@ -137,6 +138,24 @@ func (d *download) advance() (wake time.Time) {
 		}
 	}
 	return wake
+}
+
+// hasRoom reports whether the next part may start. One that is overdue holds up
+// its own holder and not the window, so a holder with a full uplink does not keep us from the others.
+func (d *download) hasRoom(wake *time.Time) bool {
+	room, overdue := d.r.cfg.Pacer.Window()
+	for _, h := range d.holders {
+		h.overdue = false
+	}
+	for _, p := range d.running {
+		if due := p.asked.Add(overdue); due.After(d.link.Now()) {
+			room, *wake = room-1, fetch.Sooner(*wake, due)
+		} else {
+			p.from.overdue = true
+		}
+	}
+	free := func(h *holder) bool { return h.claims(d.queue[0]) && !h.failed && !h.overdue }
+	return room > 0 && (slices.ContainsFunc(d.holders, free) || len(d.running) < room)
 }
 
 func (d *download) rest(length time.Duration) {
@@ -199,7 +218,8 @@ type part struct {
 	piece int
 	bytes int
 
-	first    *holder // who was asked first
+	from     *holder // who was asked first
+	answered bool    // by anyone
 	asked    time.Time
 	timely   bool  // the answer in hand has only just arrived
 	storeErr error // which is no fault of any holder's
@@ -217,7 +237,7 @@ func (p *part) addSources() {
 		switch {
 		case !h.claims(w):
 			return fetch.Reserve
-		case p.r.health.Get(h.ID).ShunnedUntil.After(p.asked):
+		case h.overdue, p.r.health.Get(h.ID).ShunnedUntil.After(p.asked):
 			return fetch.Doubtful
 		}
 		return fetch.Preferred
@@ -238,8 +258,8 @@ func (p *part) addSources() {
 		p.fetch.Add(fetch.Source{Contact: h.Contact, Role: role(h), Trip: patience})
 	}
 	if len(holders) > 0 {
-		p.first, w.from = holders[0], holders[0]
-		p.first.busy += patience / 16 // until it answers, so that parts which start together go to several
+		p.from, w.from = holders[0], holders[0]
+		p.from.busy += patience / 16 // so that parts which start together go to several
 	}
 }
 
@@ -275,19 +295,17 @@ func (p *part) Accept(_ int, a rpc.Answer) (err error) {
 		err = p.takePiece(a)
 	}
 	now := p.link.Now()
-	if h == p.first {
-		h.busy += now.Sub(p.asked) - patience/16
-		if err == nil && p.timely && now.Sub(p.asked) < callTimeout {
+	if !p.answered {
+		p.from.busy += now.Sub(p.asked)
+		if h == p.from && err == nil && p.timely {
 			p.r.cfg.Pacer.Arrived(p.r.cfg.Now(), h.ID, p.bytes, now.Sub(p.asked))
 		}
-		p.first = nil
+		p.answered = true
 	}
 	switch {
-	case err == nil && p.first != nil: // a hedge has overtaken it
-		p.first.busy += now.Sub(p.asked)
 	case errors.Is(err, wire.ErrMissing):
 		if claimed {
-			h.busy += patience
+			p.r.health.Shun(h.ID, now)
 		}
 		return fetch.ErrSpent
 	case err != nil && !errors.Is(err, wire.ErrBusy):

@@ -210,7 +210,7 @@ func TestASourceThatDragsOutItsPartsBecomesALastResort(t *testing.T) {
 	for download := range 2 {
 		revisions := w.fill(fmt.Sprint(download), len(peers), 4*wire.PieceBytes, peers[1:]...)
 		peers[0].give(withoutBytes(revisions...)...)
-		if took := peers[0].drain(); (took > callTimeout) != (download == 0) {
+		if took := peers[0].drain(); (took > patience) != (download == 0) {
 			t.Errorf("download %d took %v", download, took)
 		}
 		w.wantHeld(peers[:1], revisions...)
