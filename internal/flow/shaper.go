@@ -2,6 +2,7 @@ package flow
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"time"
 )
@@ -74,6 +75,7 @@ type Shaper struct {
 	congestedAt  time.Time
 	clearRun     int         // flights in a row that were held and met no queue
 	proven       DecayingSum // the highest speed at which bytes have been seen to arrive
+	latest       [9]float64  // the speeds of the last flights
 	delivered    DecayingSum // the bytes that have lately arrived
 	whole        Bucket
 	guarantees   [Priorities]Bucket
@@ -192,6 +194,12 @@ func (s *Shaper) Observe(now time.Time, f Flight) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	bytes := float64(f.Bytes)
+	// A caller that is short of a processor reads a flight all at once. So one that seems far quicker than the latest is taken to be like them.
+	copy(s.latest[1:], s.latest[:])
+	s.latest[0] = bytes / max(f.Spread, time.Microsecond).Seconds()
+	if usual := slices.Sorted(slices.Values(s.latest[:]))[len(s.latest)/2]; s.latest[0] > 2*usual && f.Queued < congestedQueue {
+		f.Spread = time.Duration(bytes / max(usual, slowLine) * float64(time.Second))
+	}
 	speed := max(bytes/(max(f.Queued, 0)+f.Spread+timingError).Seconds(), s.delivered.Value(now, time.Second))
 	s.delivered = s.delivered.Plus(now, time.Second, float64(f.ReplyBytes), math.Inf(1))
 	proven := max(s.proven.Value(now, provenMemory), speed)

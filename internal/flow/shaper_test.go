@@ -11,6 +11,7 @@ type line struct {
 	bytesPerSecond, readersLine float64
 	load                        float64 // what readers ask for, as a share of the line
 	liars                       float64 // the share of reports that claim a full line of 1 Mbit/s
+	bunched                     float64 // the share that say, of a caller that read them late, that all packets came at once
 
 	sent, overflowed int // pieces, after the first five seconds
 }
@@ -48,6 +49,9 @@ func (l *line) run(seconds int) {
 			if random.Float64() < l.liars {
 				f.Queued, f.Spread = time.Second, takes(slowLine)
 			}
+			if l.bunched > 0 && random.Float64() < l.bunched {
+				f.Queued, f.Spread = 0, 0
+			}
 			reports[back] = append(reports[back], f)
 		}
 		held = waiting > 0
@@ -67,6 +71,13 @@ func TestAShaperFindsTheSpeedOfAnyUplinkAndKeepsItsQueueShort(t *testing.T) {
 				t.Errorf("%v Mbit/s, asked for %v of it: %.2f was used, and %d pieces of %d met a full router", mbit, load, l.used(60), l.overflowed, l.sent)
 			}
 		}
+	}
+}
+
+func TestAFewFlightsThatSeemFastDoNotLiftTheLimit(t *testing.T) {
+	l := line{bytesPerSecond: 20e6 / 8, readersLine: 1e9, load: 2, bunched: 0.05}
+	if l.run(60); l.overflowed > l.sent/10 || l.used(60) < 0.85 {
+		t.Errorf("%.2f was used, and %d pieces of %d met a full router", l.used(60), l.overflowed, l.sent)
 	}
 }
 
