@@ -122,6 +122,8 @@ func (p *Pacer) Worked(start, now time.Time) (rest time.Duration) {
 func (p *Pacer) Asked(now time.Time, bytes int) (rest time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.line.Level(now)
+	p.line.Forgive(p.usual.Seconds()) // since by then all that was asked for should have come
 	p.line.Charge(now, p.usual.Seconds()*float64(bytes)/PartBytes/p.window)
 	return p.count(RepairWindow, p.line.Wait(now, 0))
 }

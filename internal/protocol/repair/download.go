@@ -30,8 +30,9 @@ type download struct {
 	queue   []*want // those with parts that have yet to start
 	running []*part
 
-	restUntil time.Time
-	unsynced  bool // it has completed a copy since it last synced
+	restUntil time.Time // for the processor's sake
+	askAt     time.Time // for the line's
+	unsynced  bool      // it has completed a copy since it last synced
 }
 
 // A holder is a peer that may have some of the page.
@@ -129,12 +130,14 @@ func (d *download) run() error {
 func (d *download) advance() (wake time.Time) {
 	d.running = slices.DeleteFunc(d.running, func(p *part) bool { return !p.pursue(&wake) })
 	for len(d.queue) > 0 && d.hasRoom(&wake) {
-		if d.link.Now().Before(d.restUntil) {
+		if now := d.link.Now(); now.Before(d.restUntil) {
 			return fetch.Sooner(wake, d.restUntil)
+		} else if now.Before(d.askAt) && len(d.running) > 0 {
+			return fetch.Sooner(wake, d.askAt)
 		}
 		if p := d.nextPart(); p != nil && p.pursue(&wake) {
 			d.running = append(d.running, p)
-			d.rest(d.r.cfg.Pacer.Asked(d.r.cfg.Now(), p.bytes))
+			d.askAt = p.asked.Add(d.r.cfg.Pacer.Asked(d.r.cfg.Now(), p.bytes))
 		}
 	}
 	return wake
@@ -150,18 +153,14 @@ func (d *download) hasRoom(wake *time.Time) bool {
 	for _, p := range d.running {
 		if due := p.asked.Add(overdue); due.After(d.link.Now()) {
 			room, *wake = room-1, fetch.Sooner(*wake, due)
+		} else if p.from.overdue {
+			room-- // only one is excused for each holder, since the cause may be our own line
 		} else {
 			p.from.overdue = true
 		}
 	}
 	free := func(h *holder) bool { return h.claims(d.queue[0]) && !h.failed && !h.overdue }
 	return room > 0 && (slices.ContainsFunc(d.holders, free) || len(d.running) < room)
-}
-
-func (d *download) rest(length time.Duration) {
-	if until := d.link.Now().Add(length); until.After(d.restUntil) {
-		d.restUntil = until
-	}
 }
 
 // nextPart takes a part off the front of the queue. It returns nil if that has come some other way.
@@ -193,7 +192,7 @@ func (d *download) nextPart() *part {
 // take gives an answer to its part, and charges for the work that follows.
 func (d *download) take(a rpc.Answer, timely bool) error {
 	start := d.r.cfg.Now()
-	defer func() { d.rest(d.r.cfg.Pacer.Worked(start, d.r.cfg.Now())) }()
+	defer func() { d.restUntil = d.link.Now().Add(d.r.cfg.Pacer.Worked(start, d.r.cfg.Now())) }()
 	for _, p := range d.running {
 		if p.timely = timely; p.fetch.Take(a) {
 			return p.storeErr

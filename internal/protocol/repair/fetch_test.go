@@ -216,3 +216,33 @@ func TestASourceThatDragsOutItsPartsBecomesALastResort(t *testing.T) {
 		w.wantHeld(peers[:1], revisions...)
 	}
 }
+
+// A countingLink notes the most requests that have been unanswered at once.
+type countingLink struct {
+	*link
+	most *int
+}
+
+func (l countingLink) Ask(to proof.Contact, request wire.Message, timeout time.Duration) {
+	l.link.Ask(to, request, timeout)
+	*l.most = max(*l.most, l.Waiting())
+}
+
+func TestHoweverLongTheBacklogAndLateTheRepliesLittleIsAskedForAtOnce(t *testing.T) {
+	w, peers := newWorld(t)
+	p, most := peers[0], 0
+	revisions := w.fill("block", 12, proof.MaxBlockBytes, peers[1:3]...)
+	p.give(withoutBytes(revisions...)...)
+	peers[1].lie = func(wire.Message) wire.Message {
+		if p.Backlog().Repaired > 6 { // by when the window is wide open
+			w.roundTrip = time.Second
+		}
+		return nil
+	}
+	for p.Backlog().Copies > 0 {
+		must(p.Fetch(countingLink{p.link(), &most}))
+	}
+	if limit := 32 + len(peers); most > limit {
+		t.Errorf("%d requests were unanswered at once, and the limit is %d", most, limit)
+	}
+}
