@@ -2,6 +2,7 @@
 
 **What ships.** A store has a **mark**, which says how far its log has been synced. The peer notes the mark outside the store, and sends it to the stewards with each heartbeat.
 After a start, a peer hands over no term until a quorum of stewards has told it what they remember. A store that falls short of either record takes a new id, and so counts as empty in a handover, though it keeps its copies.
+The ledger sees the new id, so a cohort with too many such members [waits neither for a handover nor for a write-off](recovery.md#stores-that-are-gone).
 
 ## The problem
 
@@ -40,7 +41,7 @@ Our first version let a backup pass in four more ways.
 
 | a backup passed if | what closed that |
 |---|---|
-| the stewards had restarted meanwhile | They save the marks once in a lease, and when they stop. That is about 2 MB every two minutes at 40,000 peers (calculated). |
+| the stewards had restarted meanwhile | They save the marks once in a lease, and when they stop. That is about 2 MB every 20 s at 40,000 peers (calculated). |
 | it grew past its old mark by repair, and was restarted before it reached them | The store keeps the mark at which it was first opened until the stewards have judged it. |
 | it was of an earlier store, as when one backup is restored twice | A store that the ledger does not name takes a new id. Remembering several stores for each peer would have let a liar flush out the rest. |
 | it was restored in the middle of a handover | Every request of a handover waits for the check, and not only the first. |
@@ -55,7 +56,7 @@ It gives a wrong answer only if such members and the liars are over f in one coh
 | a way to close it | why not |
 |---|---|
 | Tell the stewards before each acknowledgement | Every write would wait for them, and would stop when they did. |
-| Never count a member that crashed | A power cut everywhere would leave every cohort incomplete until it was written off, which takes a week. |
+| Never count a member that crashed | A power cut everywhere would leave every cohort with a gap for good. |
 | Note when the store's files were created | That sees `cp` and `tar`, but not a snapshot of the disk or `rsync`, and it takes a folder that was only moved for a backup. |
 
 A lying steward can also hide a backup, if only one honest steward among those who answer had heard the mark.

@@ -25,7 +25,7 @@ This is [`width-400.toml`](../docs/scale/width-400.toml) with 1,000 peers, of wh
 What costs is a cohort's new term, and not a peer's going. Spacing the peers left out the cohorts that had lost two members, and did nothing below 17 deaths; `b650793` removed it.
 The queue needs no tuning for the network's size, and a cohort that loses a second member while it waits replaces both in one term.
 
-The price is time. With heartbeats of 20 s, the last cohort is reseated about 75 s later (calculated), on top of the ten minutes for which its member had to be silent.
+The price is time. With heartbeats of 5 s, the last cohort is reseated about 19 s later (calculated), on top of the ten minutes for which its member had to be silent.
 
 ## Convictions
 

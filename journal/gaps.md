@@ -2,6 +2,7 @@
 
 **What ships.** A write-off stays in every later charter. A read that the lost terms may bear on has `gap`, is never fresh and is refused if strict,
 until the block is written again. "Absent" carries the same mark. A copy that returns and finds itself overwritten is reported as a clash.
+A gap is written off as soon as nobody is left to ask, or when the stewards vote for that, and otherwise after a week of looking. They can also vote to acknowledge a loss, which takes it out of the verdict.
 Findings of loss, fork, clash and unanchored acceptance are filed in the ledger. [The design](../docs/design.md#gaps) has the rules.
 
 ## The problem
@@ -33,6 +34,21 @@ The price is high, because a gap covers a whole cohort and nobody knows which of
 But 31% of all 24,230 reads were unconfirmed, mostly of blocks that had lost nothing. Only the owner can end that, by writing each block again.
 
 Conditional writes are refused only until the write-off. Refusing them for good would mean that no name in that cohort could ever be created with `--if-absent`. They say that they were judged across a gap.
+
+## When to stop looking
+
+Until a gap is written off, its blocks refuse conditional writes and nobody can call a name absent. With the public timings that used to last a week, even when every missing member was back with an empty disk.
+
+| who says that nothing can come back | why, or why not |
+|---|---|
+| The ledger, when it sees that the old members have new stores | One that has kept its store may only just have returned, and the ledger cannot see whether anyone has copied from it yet. |
+| **The members, once they have merged every old member and are still short** | Chosen. It takes t of them, and it is one more value in the report that they already send. |
+| **A quorum of stewards, by a motion** | Chosen too, because only people can know that a machine has burned. |
+
+Liars gain nothing by the early end. Two that pretend to have new stores, beside one that really has, get a write-off at once. They could have had the same by staying silent for a week.
+
+A write-off made the network `damaged` for good, so the next loss would have changed nothing that an operator sees. The motion `acknowledge` takes write-offs and lost revisions out of the verdict. It changes no charter, so reads still say `gap`.
+Both motions name an epoch that has passed, and cover nothing later. One vote thus does for the hundreds of cohorts that a disaster can hit, and cannot take in a gap that opened while it was being collected.
 
 ## Telling a clash from a late copy
 
@@ -68,10 +84,10 @@ What is left open:
 - **That a signed charter is enough against liars.** Two liars could show a cold reader one outdated charter after another, and the read looked for a newer one only once. It was unconfirmed, but had no gap, or one that had healed.
   A read now looks until more than f members stand by a charter, or there is no newer one.
 - **That the wait for a write-off is time in which somebody looks.** When one half of a network woke just as the other fell asleep, the sleepers' terms were written off although all the missing were back.
-  The write-off now waits while fewer than t present members are live, and for one handover more.
+  We first added a rule that pushed the deadline back. Now the wait is simply measured on the stopwatch that times a handover, which runs only while t members are there.
 
 ## On a real network
 
-With `lanternpost up` and its 12 peers we killed and wiped all seven holders of a block (one run, measured). Reads were refused, with `gap` from 14 s on, and said "absent" with `gap` from 38 s.
+With `lanternpost up` and its 12 peers we killed and wiped all seven holders of a block (one run, measured, when a write-off always took its full time). Reads were refused, with `gap` from 14 s on, and said "absent" with `gap` from 38 s.
 After a `put --if-absent` we brought one old disk back. The clash was listed 2 s later, and the original could be read by its revision.
 [`e2e/outside/gap_test.go`](../e2e/outside/gap_test.go) does the same with every command and the gateway.

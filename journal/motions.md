@@ -1,7 +1,7 @@
 # Motions: what the stewards' operators decide
 
-**What ships.** One kind of transaction, a vote, by which a steward's operator supports a motion or takes that back. Over two thirds carry it. There are six motions:
-nominate a council, evict a peer, pardon one, add an inviter, remove one, and cancel an invitation. The ledger keeps the inviters, and the genesis names only the first.
+**What ships.** One kind of transaction, a vote, by which a steward's operator supports a motion or takes that back. Over two thirds carry it. There are eight motions:
+nominate a council, evict a peer, pardon one, add an inviter, remove one, cancel an invitation, [write off a gap, and acknowledge a loss](gaps.md#when-to-stop-looking). The ledger keeps the inviters, and the genesis names only the first.
 An inviter can cancel its own invitations alone. [The commands](../docs/operating.md#votes-of-the-stewards) are in the operator's guide.
 
 ## The problem

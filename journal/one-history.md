@@ -33,7 +33,7 @@ A quorum of *retired* stewards could. A steward that has just started hears witn
 A verifier now judges what it has witnessed again whenever it learns of a change of stewards, which a steward does before it votes.
 
 A peer saves its highest epoch, so that it survives a power cut. When no more than a third of the stewards are already voting, each first listens for every live peer, for two heartbeats at most.
-That is what a start of the whole council costs if a peer is down: 40 s with public timing (calculated). The epoch adds about 330 bytes to a heartbeat (calculated), and a steward that already has it checks no signature.
+That is what a start of the whole council costs if a peer is down: 10 s with public timing (calculated). The epoch adds about 330 bytes to a heartbeat (calculated), and a steward that already has it checks no signature.
 
 ## Two epochs of one number
 
@@ -50,3 +50,5 @@ We expected one steward with its folder to bring the other three back. It does o
 
 If all stewards come back from backups while every peer that knows better is down, they cannot tell. Without peers the ledger seats nobody, but a registration would reuse a number. The same holds in the first heartbeat after a start from a backup that still has the mark.
 The stewards stop when such a peer returns, if it has a higher epoch, and the clash is reported by whoever then sees both.
+
+Stewards who have no current ledger never go on. The way back is then [a new network](recovery.md#losing-the-stewards), whose epochs cannot clash with the old ones because its id is in each.

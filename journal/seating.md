@@ -131,9 +131,9 @@ one liar and one steward with a bad link together unseat nobody.
 A rate limit for each peer is not enough: if a handover takes longer than `Rekey`, one flapping
 peer keeps its cohorts closed for ever. The rules look at the cohort:
 
-- While fewer than t members hold the charter's keys, nothing is lost by a new term. It comes after a heartbeat, or at once if all n have restarted.
+- While fewer than t members hold the charter's keys, nothing is lost by a new term. It comes at once if the present one was ready or all n have restarted, and otherwise after a heartbeat.
 - A ready term stays open for at least `Rekey`.
-- A handover that could finish is interrupted for new keys once, half way to `Handover`.
+- A handover that could finish is interrupted for new keys only when it has outlasted the old leases.
 - Each term gets a whole `Handover`, counted only while t members could vote in it, but a run of terms gets three in all.
 
 With 12 peers, local timing and handovers that take 0.1 s:

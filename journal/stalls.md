@@ -59,7 +59,7 @@ An incomplete term vouches for nothing in its gap, whatever its members have cop
 
 - **Our first draft also told the ledger at once that the member was ready.** But the ledger may write off a gap as soon as the term is ready, and would have cut short the copying from members within reach. So the ledger is told as late as before.
 - **The simulator could not see the rule at first.** It passed with the wait for leases taken out altogether. That led us to [break every safety rule in turn](mutations.md).
-- **We shortened a peer's wait for stewards who disagree,** and a new test showed that a quick liar could then cost it its lease. We had not seen that wait in any trace, so we dropped the change.
+- **We shortened a peer's wait for stewards who disagree,** and a new test showed that a quick liar could then cost it its lease. The wait now starts short, and doubles for as long as they go on disagreeing.
 
 ## What is left
 

@@ -1,7 +1,7 @@
 # The store: one log, and an index that can be thrown away
 
 **What ships.** A peer writes everything, proofs and bytes alike, to one log of checksummed records. An index says where each record is. Its changes gather in a B-tree in memory, and are handed to Pebble only after the log is synced.
-Any damage to the index means a rebuild from the log. A store that finds it has lost synced records takes a new id. [Restored backups](backups.md) have an entry of their own.
+Any damage to the index means a rebuild from the log. A store that finds it has lost synced records takes a new id, unless [it can tell which](recovery.md#a-damaged-record). [Restored backups](backups.md) have an entry of their own.
 
 All figures are measured, on ext4 in a shared virtual machine of 32 cores, when the store was first written. Trust the comparisons more than the absolute values. All but the last table come from trial variants that we did not keep.
 
@@ -26,9 +26,9 @@ The B-tree is cheapest. A pending proposal comes and goes in it without reaching
 
 ## Was a record torn, or lost?
 
-A store that has forgotten something that it acknowledged must take a new id. One that merely lost an unfinished write must not, or a power cut everywhere would not mend itself. A bad checksum looks the same in both cases.
+A store that has forgotten something that it acknowledged, and cannot say what, must take a new id. One that merely lost an unfinished write must not, or a power cut everywhere would not mend itself. A bad checksum looks the same in both cases.
 
-So each sync is followed by a **seal**, which is a record of how far the sync reached. Damage before a seal is a loss. The seal is not itself synced, so we miss one case: a power cut that takes the seal, together with a flipped bit in that very last group of records.
+So each sync is followed by a **seal**, which is a record of how far the sync reached. Damage before a seal is a loss. The seal is not itself synced, so we miss one case: a power cut that takes the seal, together with damage to a body, or to more than one byte, in that very last group of records.
 
 | one write and sync, median of nine runs of 400 | CPU | wall |
 |---|---|---|

@@ -60,7 +60,8 @@ type Agent struct {
 	registry registry
 	spent    spentLists
 	bare     bareSeats
-	rand     *rand.Rand // for the heartbeats alone, to keep peers out of step
+	rand     *rand.Rand    // for the heartbeats alone, to keep peers out of step
+	patience time.Duration // for the last stewards of a beat, when the first disagree
 	nudged   rpc.Signal
 	readied  rpc.Signal
 	released rpc.Signal // the peer is departing, and nothing is gained by its staying
@@ -92,6 +93,7 @@ func New(c Config) *Agent {
 		opened:   openedAt(c.Member.Store),
 		spent:    spentLists{bySteward: make(map[proof.Key]wire.Spent)},
 		rand:     rand.New(rand.NewChaCha8(seed)),
+		patience: c.Member.Verifier.Genesis().Timing.Lease.Std() / 2,
 		seats:    make(map[seatID]*seat),
 		busy:     make(map[string]bool),
 	}
@@ -192,13 +194,17 @@ func (a *Agent) beat(link rpc.Link) *beat {
 		}
 		b.from, b.leases = append(b.from, answer.From), append(b.leases, lease)
 		if len(b.leases) == b.council.Quorum() {
-			// The rest may have to outvote a steward that lags or lies. Otherwise they could add nothing but a longer registry.
-			wait := link.Now().Sub(start)
+			wait := link.Now().Sub(start) // the rest could add nothing but a longer registry
 			if !b.unanimous() {
-				wait = max(wait, a.genesis.Timing.Heartbeat.Std()/2)
+				wait = max(wait, a.patience)
 			}
 			until = link.Now().Add(wait)
 		}
+	}
+	// Stewards who disagree are mostly a block apart, and to ask again is quicker than to wait for
+	// a dead one. But if they go on disagreeing, it may take a slow one to outvote a quick liar.
+	if a.patience = min(2*a.patience, timeout); b.unanimous() {
+		a.patience = timeout / 32
 	}
 	return b
 }
