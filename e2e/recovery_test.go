@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -212,4 +213,29 @@ func TestADamagedProofCostsThatProofAndNoOtherBlock(t *testing.T) {
 	if !slices.EqualFunc(before.Members, after.Members, func(a, b proof.Member) bool { return a.Store == b.Store }) || after.Gap != (proof.Gap{}) {
 		t.Errorf("the charter was %+v, and is %+v", before.Charter, after.Charter)
 	}
+}
+
+func TestConditionalWritesStopWaitingForOneMissingMemberAndTheGapStillHeals(t *testing.T) {
+	p := plan(10)
+	p.Timing.Handover, p.Timing.WriteOff = 4*second, never
+	n := start(t, p)
+	saved, other, sleepers := n.save("atlas", "draft"), n.save("folio", "leaves"), n.Members("atlas")[:3]
+	n.each(sleepers, (*testbed.Node).Pause)
+	writer, refused := n.NewClient(), false
+	var amended *client.Block
+	n.Eventually("a conditional write is saved", func() bool {
+		var err error
+		amended, err = writer.Put(n.within(5*time.Second), "atlas", content("final"), client.PutOptions{IfRevision: saved.Revision})
+		refused = refused || errors.Is(err, client.ErrRefused) && errors.Is(err, client.ErrGap)
+		return err == nil
+	})
+	if !refused || !amended.Gap || !amended.Proof.Charter.Incomplete() {
+		t.Errorf("refused at first: %v; then saved as %+v", refused, amended)
+	}
+	if _, err := writer.Put(n.within(5*time.Second), "folio", nil, client.PutOptions{IfAbsent: true}); !errors.Is(err, client.ErrConflict) {
+		t.Errorf("creating a block from before the gap gives %v", err)
+	}
+	n.each(sleepers, (*testbed.Node).Resume)
+	n.read(other.Proof, client.GetOptions{Strict: true})
+	n.expectNoFinding("write-off", "clash")
 }

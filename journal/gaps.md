@@ -2,6 +2,7 @@
 
 **What ships.** A write-off stays in every later charter. A read that the lost terms may bear on has `gap`, is never fresh and is refused if strict,
 until the block is written again. "Absent" carries the same mark. A copy that returns and finds itself overwritten is reported as a clash.
+Conditional writes wait half an hour for a gap that is one member short, and otherwise until it is closed.
 A gap is written off as soon as nobody is left to ask, or when the stewards vote for that, and otherwise after a week of looking. They can also vote to acknowledge a loss, which takes it out of the verdict.
 Findings of loss, fork, clash and unanchored acceptance are filed in the ledger. [The design](../docs/design.md#gaps) has the rules.
 
@@ -33,7 +34,21 @@ The price is high, because a gap covers a whole cohort and nobody knows which of
 ([`lost-cohort.toml`](../docs/scenarios/lost-cohort.toml), one run, measured). 78 saved revisions were destroyed, and 200 reads answered below one of them after the write-off; every one had `gap`.
 But 31% of all 24,230 reads were unconfirmed, mostly of blocks that had lost nothing. Only the owner can end that, by writing each block again.
 
-Conditional writes are refused only until the write-off. Refusing them for good would mean that no name in that cohort could ever be created with `--if-absent`. They say that they were judged across a gap.
+## Conditional writes
+
+Refusing them for good would mean that no name in that cohort could ever be created with `--if-absent`. So after a write-off they are judged by what is left, and say that they were judged across a gap.
+
+Until then they were refused, for a week. When a tenth of the peers vanish, about 3% of the cohorts lose three members, and in `lanternlab life` those refusals were 29 of the 30 writes that missed (simulated, three days, at `17b25b8`).
+
+| option | why, or why not |
+|---|---|
+| Count four old members as enough | A saved write may be with the three who are gone and with two liars. Reads would be called fresh on less than they are now. |
+| Write a gap off after a few hours | A long power cut in one region would then leave a gap for good, where now it heals. |
+| Write it off early, and reopen it if the missing return | Former members drop their pending proposals once a gap is closed, so a later healing would not be whole. |
+| **Stop refusing when the gap is one member short and half an hour old, and go on looking** | Chosen. Such a gap is called overdue. |
+
+An overdue gap hides a write only if both of the survivors who had it were lying, in a cohort that has also lost three members. The writer is told of the gap, and a write that comes back later is reported as a clash.
+A gap that is wider can hide a write with no liar at all, so there the refusal lasts until the write-off.
 
 ## When to stop looking
 

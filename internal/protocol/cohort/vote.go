@@ -160,14 +160,15 @@ func (m *Member) reserve(r *proof.Reservation) (wire.Message, error) {
 	if refusal := m.notOpen(&r.Bid, block); refusal != nil {
 		return refusal, nil
 	}
-	if err := m.hold(r, block); err != nil {
+	overdue, err := m.hold(r, block)
+	if err != nil {
 		return nil, err
 	}
-	return m.promise(top)
+	return m.promise(top, overdue)
 }
 
-func (m *Member) promise(top store.Top) (promise *wire.Promise, err error) {
-	promise = new(wire.Promise)
+func (m *Member) promise(top store.Top, overdue bool) (promise *wire.Promise, err error) {
+	promise = &wire.Promise{Overdue: overdue}
 	if !top.Newest.IsZero() {
 		promise.Newest, err = m.Store.Proof(top.Newest.Ref)
 	}
@@ -260,15 +261,16 @@ func (m *Member) reservation(bid *proof.Bid, block proof.BlockID) *proof.Reserva
 	return nil
 }
 
-func (m *Member) hold(r *proof.Reservation, block proof.BlockID) error {
+// hold records a promise, and reports whether the gap of its term is overdue.
+func (m *Member) hold(r *proof.Reservation, block proof.BlockID) (overdue bool, err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	t := m.find(r.Charter)
 	if t == nil || t.closed {
-		return fmt.Errorf("%w: the term has just closed", wire.ErrBusy)
+		return false, fmt.Errorf("%w: the term has just closed", wire.ErrBusy)
 	}
 	t.reserved.add(r, block)
-	return nil
+	return t.overdue, nil
 }
 
 // release drops the promise that a proven revision has made redundant.

@@ -91,10 +91,15 @@ func (s *State) Leases(id, votingKey proof.Key, date proof.Time) []wire.SeatLeas
 		leases[k] = wire.SeatLease{
 			Prefix: c.prefix(), Term: c.charter.Term, Addrs: c.addrs, Bare: bare,
 			Leased:   c.charter.Members[i].VotingKey == votingKey && date < c.charter.Expires,
-			Progress: c.progress(i),
+			Progress: c.progress(i), Overdue: c.search.overdue,
 		}
 	}
 	return leases
+}
+
+// Overdue returns [wire.SeatLease.Overdue] for the current term of a prefix.
+func (s *State) Overdue(prefix proof.Prefix) bool {
+	return s.cohorts[prefix] != nil && s.cohorts[prefix].search.overdue
 }
 
 // Cohort returns the current charter for a block, or nil before the first.
@@ -129,6 +134,8 @@ func (c *cohort) progress(member int) record.Progress {
 		return record.Whole
 	case c.exhausted&bit != 0:
 		return record.Exhausted
+	case c.oneShort&bit != 0:
+		return record.OneShort
 	case c.ready&bit != 0:
 		return record.Searching
 	}
