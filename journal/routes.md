@@ -60,7 +60,16 @@ With a fifth of the peers bad, all of four guides are so once in 600 searches, a
 A guide loses a point when it is asked, and gets its points back when its word is borne out. So the dead sink with no timeout, and a busy gateway spreads its questions over all 64.
 
 In virtual time, a read takes exactly two round trips with no route, with a route whose members have all been replaced, and with one whose members have all moved. That holds while four guides of the five are dead,
-name nobody, invent members, give false addresses or show an old charter, and answer before the honest one. With a good route it takes one, whatever the guides do.
+name nobody, invent members, give false addresses or show an old charter, and answer just before the honest one or just after it. It holds for 4 KB and for 1 MiB. With a good route it takes one, whatever the guides do.
+
+On real packets at 50 ms, 40 s of [`misdirect.toml`](../docs/scenarios/misdirect.toml) had a tenth of 20 peers dead and a tenth showing the wrong way. It is **one run** on three cores of a very busy machine, **measured** with timers that we put in for it.
+
+| from the start of 1,269 reads with no route, ms | p50 | p99 | p99.9 |
+|---|---|---|---|
+| the first honest guide has answered | 52 | 57 | 61 |
+| the charter is verified | 104 | 109 | 113 |
+
+No search needed a second wave. The 1,185 reads of the load, of up to 64 KB, had a median of 119 ms and a p99 of 246, and none missed. That tail comes after the charter.
 
 ## Addresses
 
@@ -73,11 +82,16 @@ Corrections are compared in 128 groups, by a sum, and a group that differs is se
 
 Nothing can help a reader who knows no address that works. Seeds and stewards' addresses were always outside the genesis's hash, so the cure is a fresher file: `lanternpost reseed` writes one, and gateways serve one.
 On real processes with the steward dead, ten peers moved in two halves. New readers got every block at the first attempt, after the first half with the original genesis and after the second with a reseeded one, and a rotten copy was repaired.
+With the programs of `up`, all four stewards killed and 11 of 12 peers killed and started on other ports at once, 20 new readers of 20 got their blocks.
+In the simulator the stewards stay down for a day, while a third of 18 peers sleep and move every two hours and the one seed that stays loses its disk. New readers find all 144 blocks each time.
 
 ## What failed, and our wrong guesses
 
 - **That a timeout bounds a pull.** Time does not count while bytes are moving, so a neighbour that dripped its reply could have frozen a peer's directory for hours. A pull now has a deadline, which grows only after failures.
 - **That any answer makes a good guide.** Liars answer quickest and never miss, so they would have gathered at the top of the list.
+- **That the address with most votes was enough.** On real packets 10 reads of 2,141 hung: two liars had outvoted the truth before the reader had acted on it. A member is now asked at every address that it is given, and settles the matter by answering.
+- **That an old route needed only one wave of guides.** When they had gone too, the read waited 5 s for the old members, where one with no route turned to the seeds. Both now search alike.
+- **That a peer can always find somebody.** In the simulated day a seed came back with an empty disk, and every address that it knew was old. Movers were calling on it all the time, so it now asks one of them.
 - **That members could serve as guides to their own cohort.** The near ones were then timed twice, the reader came to think that everybody was near, and it gave up on the far ones.
 - **That 4.5 MiB of heap costs 4.5 MiB.** Pages that were decoded among garbage of their own size kept 9 MiB resident. They are now read in place.
 
