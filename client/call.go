@@ -27,20 +27,10 @@ func WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, c
 	return context.WithTimeout(ctx, timeout)
 }
 
-var (
-	// A read costs one, since its size is not known beforehand. The transport's window paces its bytes.
-	readLimit = flow.LimitConfig{Least: 4, First: 256, Light: 256, Most: 8192, Prompt: 50 * time.Millisecond}
-	// A write costs the bytes that it sends. First is four seconds of the slowest line, and Light is 64 small writes.
-	// Each waits twice for its members' disks, so it is prompt for longer than a read.
-	writeLimit = flow.LimitConfig{Least: 256 << 10, First: 512 << 10, Light: 4 << 20, Most: 1 << 30, Prompt: 500 * time.Millisecond}
-)
-
 // writeOverheadBytes is about what a write sends to each member besides the block: a handshake, a proposal and a proof.
 const writeOverheadBytes = 5 << 10
 
 const (
-	// pollEvery is how often a call that queues looks whether those ahead of it have stalled.
-	pollEvery = 500 * time.Millisecond
 	// A report of progress that excuses less than leastProgress is of a trickle, which must not keep other calls waiting.
 	leastProgress = 50 * time.Millisecond
 )
@@ -171,7 +161,7 @@ func (c *call) await(limit *flow.Limit, cost int, moved func(bytes int)) error {
 			queued = false
 		case <-c.ctx.Done():
 			return errOverloaded
-		case <-time.After(pollEvery):
+		case <-time.After(flow.PollEvery):
 		}
 		// The wait is excused for as long as the calls ahead were getting on.
 		aliveAt := limit.Poll(time.Now())

@@ -15,7 +15,7 @@ import (
 func offline() *Network {
 	return &Network{
 		config: Config{Genesis: &proof.Genesis{CohortSize: 7, Threshold: 5}},
-		reads:  flow.NewLimit(readLimit), writes: flow.NewLimit(writeLimit), setbacks: new(flow.Counters),
+		reads:  flow.NewLimit(flow.ReadLimit), writes: flow.NewLimit(flow.WriteLimit), setbacks: new(flow.Counters),
 	}
 }
 
@@ -103,15 +103,15 @@ func TestWritesGiveWayWhileReadsQueueButNeverStop(t *testing.T) {
 			}
 		}
 		var last *flow.Turn
-		for range readLimit.Light + 1 {
+		for range flow.ReadLimit.Light + 1 {
 			last, _, _ = n.reads.Enter(time.Now(), 1, false, func() {})
 		}
 		time.Sleep(50 * time.Millisecond)
-		if running := settle(); running != writeLimit.Least/small {
+		if running := settle(); running != flow.WriteLimit.Least/small {
 			t.Errorf("%d writes may run while a read queues", running)
 		}
 		n.reads.Leave(time.Now(), last, 0, flow.Unanswered)
-		if running := settle(); running != writeLimit.Light/small {
+		if running := settle(); running != flow.WriteLimit.Light/small {
 			t.Errorf("%d writes may run once no read queues", running)
 		}
 	})

@@ -50,6 +50,7 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 		return nil, err
 	}
 	link := call.link
+	read.Patient = call.patient()
 	defer c.network.diagnose(ctx, &id)(&err)
 	reading, err := c.network.quorum.Read(link, read)
 	if err != nil {

@@ -73,8 +73,8 @@ func Dial(c Config) (*Network, error) {
 		bearer:    loadBearer(c.RouteCache),
 		memory:    newMemory(c.CacheBytes),
 		probes:    probes{recent: make(map[proof.Hash]*probe)},
-		reads:     flow.NewLimit(readLimit),
-		writes:    flow.NewLimit(writeLimit),
+		reads:     flow.NewLimit(flow.ReadLimit),
+		writes:    flow.NewLimit(flow.WriteLimit),
 		lingering: make(chan struct{}, maxLingering),
 	}
 	n.quorum = quorum.NewClient(n.verifier, maxRoutes, nil)

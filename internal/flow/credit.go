@@ -25,10 +25,9 @@ const (
 type Outcome uint8
 
 const (
-	Refused Outcome = iota // we were too busy to find out
-	Useful
-	Wasted // it was a replay, came too late, or failed in a way that an honest request can
-	Forged // no honest node sends it
+	Useful Outcome = iota
+	Wasted         // it was a replay, came too late, or was refused as an honest request can be
+	Forged         // no honest node sends it
 )
 
 // Credit is flow control by merit: it says how much of a sender's requests a node takes in at once.

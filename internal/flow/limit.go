@@ -15,6 +15,8 @@ const (
 	// After stallAfter with no sign of life from any running call, they are taken to be waiting
 	// for a sick cohort, and to put no load on anything. It is several of the longest round trips.
 	stallAfter = time.Second
+	// PollEvery is how often a call that queues should look whether that has happened.
+	PollEvery = stallAfter / 2
 
 	// A queue in which calls wait for backlogWait is a backlog. If it then grows for backlogGrace, it
 	// is an overload. After a stall the network is slow for a while, so it has stallGrace to recover.
@@ -40,6 +42,15 @@ type LimitConfig struct {
 	// Prompt is how long a call can take without being late, however quick others have been.
 	Prompt time.Duration
 }
+
+// A client has these two limits.
+var (
+	// A read costs one, since its size is not known beforehand. The transport's window paces its bytes.
+	ReadLimit = LimitConfig{Least: 4, First: 256, Light: 256, Most: 8192, Prompt: 50 * time.Millisecond}
+	// A write costs the bytes that it sends. First is four seconds of the slowest line, and Light is 64 small writes.
+	// Each waits twice for its members' disks, so it is prompt for longer than a read.
+	WriteLimit = LimitConfig{Least: 256 << 10, First: 512 << 10, Light: 4 << 20, Most: 1 << 30, Prompt: 500 * time.Millisecond}
+)
 
 // A Limit is an adaptive concurrency limit: it lets calls of so much cost run, and queues the rest.
 //

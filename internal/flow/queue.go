@@ -44,6 +44,8 @@ type Item[T any] struct {
 	// Rank shortens the item's target: to a quarter if it is zero, and not at all if it is 255. Servers that are
 	// asked for the same thing give it the same rank, so that they do not each refuse another part of the load.
 	Rank uint8
+	// Warned is set by Pop on urgent work that is late in a standing queue. It is served, but its caller should be told to send less.
+	Warned bool
 }
 
 // A Queue decides what to serve next, and what to refuse, when there is more work than capacity.
@@ -80,6 +82,7 @@ type band[T any] struct {
 
 	since     time.Time // from when the band has not been empty, nor draining
 	longest   int       // that it has been since then
+	standing  bool      // until it is next empty
 	shedUntil time.Time
 }
 
@@ -126,7 +129,7 @@ func (q *Queue[T]) Push(now time.Time, it Item[T]) (refuse Item[T], refused bool
 		return it, true
 	}
 	if b.queued == 0 {
-		b.served, b.since, b.longest = max(b.served, q.clock), now, 0
+		b.served, b.since, b.longest, b.standing = max(b.served, q.clock), now, 0, false
 	}
 	if a == nil {
 		served, _ := b.idle.Get(it.Account)
@@ -197,8 +200,10 @@ func (q *Queue[T]) Pop(now time.Time, open func(class int) bool) (it Item[T], v 
 	}
 	a := b.waiting[0]
 	q.clock, b.clock = max(q.clock, b.served), a.round
-	if arrived := a.items[0].Arrived; b.Prompt > 0 && now.Sub(arrived) > b.Prompt && arrived.After(q.cutAt) {
-		q.share, q.cutAt = max(q.share/2, leastShare), now
+	if next := &a.items[0]; b.Prompt > 0 && now.Sub(next.Arrived) > b.Prompt {
+		if next.Warned = b.stands(now); next.Arrived.After(q.cutAt) {
+			q.share, q.cutAt = max(q.share/2, leastShare), now
+		}
 	}
 	b.running++
 	b.charge(a, a.items[0].Cost)
@@ -222,19 +227,21 @@ func (q *Queue[T]) Done(it Item[T], extra int) {
 
 // sheds reports whether to refuse an item whose turn has come.
 func (b *band[T]) sheds(now time.Time, it *Item[T]) bool {
-	waited := now.Sub(it.Arrived)
-	switch {
-	case waited <= b.Target*time.Duration(85+int(it.Rank))/(85+255):
-		return false
-	case now.Before(b.shedUntil):
-	case now.Sub(b.since) < standingTime:
-		return false
-	case b.queued < b.longest*9/10: // the backlog of a stall, which is draining
-		b.since, b.longest = now, b.queued
-		return false
+	overdue := now.Sub(it.Arrived) > b.Target*time.Duration(85+int(it.Rank))/(85+255)
+	if overdue && (now.Before(b.shedUntil) || b.stands(now)) {
+		b.shedUntil = now.Add(standingTime)
+		return true
 	}
-	b.shedUntil = now.Add(standingTime)
-	return true
+	return false
+}
+
+// stands reports whether an item that is late shows an overload, and not a burst or a stall.
+func (b *band[T]) stands(now time.Time) bool {
+	if !b.standing && now.Sub(b.since) >= standingTime {
+		b.standing = b.queued >= b.longest*9/10 // or else it is draining
+		b.since, b.longest = now, b.queued
+	}
+	return b.standing
 }
 
 func (b *band[T]) charge(a *accountQueue[T], cost int) {

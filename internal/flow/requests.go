@@ -37,7 +37,7 @@ const promptRead = RetransmitMargin / 2
 // To refuse one saves little, since a refusal costs nearly as much as a head, so they may wait longer than proposals.
 func NewRequestQueue[T any]() *Queue[T] {
 	return NewQueue[T]([]Class{
-		wire.Read:    {Weight: 16, Target: 2 * time.Second, MaxQueued: MaxCalls[wire.Read] / 2, Prompt: promptRead},
+		wire.Read:    {Weight: 16, Target: 2500 * time.Millisecond, MaxQueued: MaxCalls[wire.Read] / 2, Prompt: promptRead},
 		wire.Write:   {Weight: 2, Target: 500 * time.Millisecond, Quantum: writesInOrder, MaxQueued: MaxCalls[wire.Write] / 4, MaxRunning: writesAtOnce},
 		wire.Control: {Weight: 8, Target: time.Second, MaxQueued: MaxCalls[wire.Control] / 2},
 		wire.Repair:  {Weight: 1, Target: time.Second, MaxQueued: MaxCalls[wire.Repair] / 2, MaxRunning: repairsAtOnce},
@@ -76,4 +76,15 @@ func rankOf(now time.Time, request wire.Message) uint8 {
 		return 255
 	}
 	return uint8(call * scatter >> 56)
+}
+
+// WithWarning returns the reply to an item, which tells a reader if the item was warned.
+func WithWarning(reply wire.Message, warned bool) wire.Message {
+	head, ok := reply.(*wire.Head)
+	if !ok || !warned {
+		return reply
+	}
+	marked := *head // which a handler may share between replies
+	marked.Overloaded = true
+	return &marked
 }

@@ -4,48 +4,69 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"lanternpost.org/lanternpost/internal/wire"
 )
 
+// Each unit of a throttle's pressure halves the share of calls that it sends.
 const (
-	// Each call that is sent undoes sentRelief of a refusal, so a busy caller settles where one call in five is refused.
-	sentRelief = 0.2
-	// Refusals fade with refusalMemory, so that even a caller that seldom calls is back to normal within ten seconds.
-	refusalMemory = 5 * time.Second
-	// At least one call in 2^mostRefusals is sent, to find out whether the overload has ended.
-	mostRefusals = 6
+	// Pressure rises by pressureGain if all the calls of the last pressureMemory are signalled, which is a unit in about half a
+	// second. In the simulator, half as much lets queues grow until calls time out, and twice as much leaves servers idle.
+	pressureGain = 5
+	// A caller that seldom calls hears few signals, so each may count for this much.
+	mostPerSignal = 2
+	// So much pressure is ignored. Reads are not held back until five writes in six are.
+	freeForReads, freeForWrites = 1.5, 0.5
+	// One call in 64 is always sent, to find out whether the overload has ended.
+	mostHalvings = 6
+	mostPressure = freeForReads + mostHalvings
+	// The most pressure that there can be fades to what is ignored in ten seconds.
+	pressureMemory = 3 * time.Second
 )
 
-// A Throttle holds back a share of a caller's calls to servers that have been refusing them. To refuse a short
-// request costs a server nearly as much as to answer it, so an overload ends only if callers send less.
-// Each recent refusal halves the share that is sent. The zero value holds nothing back, and is safe for concurrent use.
+// A Throttle holds back a share of a caller's reads and writes to servers that have signalled an overload, by a
+// warning or a refusal. To refuse a short request costs a server nearly as much as to answer it, so an overload ends
+// only if callers send less. Writes give way to reads. The zero value holds nothing back, and is safe for concurrent use.
 type Throttle struct {
-	mu       sync.Mutex
-	refusals DecayingSum
-	held     float64 // the shares of the calls that were held back since one was sent
+	mu    sync.Mutex
+	calls [wire.Write + 1]struct {
+		pressure, sent DecayingSum
+		turn           float64 // the shares of the calls that were held back since one was sent
+	}
 }
 
-// Refused takes note that a call was turned away.
-func (t *Throttle) Refused(now time.Time) {
+// Signal takes note of a read or a write that met an overload.
+func (t *Throttle) Signal(now time.Time, class wire.Class) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.refusals = t.refusals.Plus(now, refusalMemory, 1, mostRefusals)
+	c := &t.calls[class]
+	c.pressure = c.pressure.Plus(now, pressureMemory, min(pressureGain/c.sent.Value(now, pressureMemory), mostPerSignal), mostPressure)
 }
 
-// Admits reports whether to send a call.
-func (t *Throttle) Admits(now time.Time) bool {
+// Admits reports whether to send a read or a write.
+func (t *Throttle) Admits(now time.Time, class wire.Class) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	refusals := t.refusals.Value(now, refusalMemory)
-	if t.held += math.Exp2(-refusals); t.held < 0.5 {
+	c := &t.calls[class]
+	if c.turn += t.share(now, class); c.turn < 1 {
 		return false
 	}
-	t.held, t.refusals = t.held-1, DecayingSum{max(refusals-sentRelief, 0), now}
+	c.turn, c.sent = c.turn-1, c.sent.Plus(now, pressureMemory, 1, math.Inf(1))
 	return true
 }
 
-// Holding reports whether the refusals are recent enough to hold back one call in three or more.
+// Holding reports whether any calls are being held back.
 func (t *Throttle) Holding(now time.Time) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.refusals.Value(now, refusalMemory) > 0.6
+	return t.share(now, wire.Write) < 1
+}
+
+func (t *Throttle) share(now time.Time, class wire.Class) float64 {
+	ofReads := t.calls[wire.Read].pressure.Value(now, pressureMemory)
+	pressure := ofReads - freeForReads
+	if class == wire.Write {
+		pressure = max(2*ofReads, t.calls[wire.Write].pressure.Value(now, pressureMemory)) - freeForWrites
+	}
+	return math.Exp2(-min(max(pressure, 0), mostHalvings))
 }

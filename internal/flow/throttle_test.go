@@ -3,6 +3,8 @@ package flow
 import (
 	"testing"
 	"time"
+
+	"lanternpost.org/lanternpost/internal/wire"
 )
 
 func TestThrottledCallersSendLittleMoreThanIsServedAndSoonRecover(t *testing.T) {
@@ -13,13 +15,13 @@ func TestThrottledCallersSendLittleMoreThanIsServedAndSoonRecover(t *testing.T) 
 		var sent, done [40]int // in each second
 		for i := range len(sent) * offered {
 			second, now, caller := i/offered, start.Add(time.Duration(i)*time.Second/offered), &throttles[i%callers]
-			if !caller.Admits(now) {
+			if !caller.Admits(now, wire.Write) {
 				continue
 			}
 			if sent[second]++; second >= 20 || server.Take(now, 1) {
 				done[second]++
 			} else {
-				caller.Refused(now)
+				caller.Signal(now, wire.Write)
 			}
 		}
 		if sent[19] > served*3/2 || done[19] < served*8/10 {

@@ -124,10 +124,10 @@ func unpack(riders []outgoing, reply wire.Message, err error) {
 }
 
 // handleBatch answers each query as if it had come alone.
-func (n *Node) handleBatch(from proof.Key, batch *wire.Batch) wire.Message {
+func (n *Node) handleBatch(from proof.Key, batch *wire.Batch, warned bool) wire.Message {
 	replies := make([][]byte, len(batch.Queries))
 	answer := func(i int) {
-		replies[i] = wire.Append(make([]byte, 0, headBytes), n.handle(from, wire.Read, &batch.Queries[i], nil))
+		replies[i] = wire.Append(make([]byte, 0, headBytes), n.handle(from, wire.Read, &batch.Queries[i], nil, warned))
 	}
 	// Those that may wait for the disk do so side by side.
 	var slow sync.WaitGroup

@@ -58,7 +58,7 @@ func newScheduler(n *Node) *scheduler {
 func (s *scheduler) submit(j *job) {
 	now := time.Now()
 	if s.queued.Load() == 0 && (j.err != nil || s.node.answersInline(j.request)) && now.Sub(j.arrived) < inlineBacklog {
-		s.serve(j, now)
+		s.serve(j, false, now)
 		s.followUp(j)
 		return
 	}
@@ -95,7 +95,7 @@ func (s *scheduler) next() {
 			s.refuse(it.Work, flow.QueueDelay, flow.QueueRefusal)
 			s.mu.Lock()
 		} else {
-			sent := s.serve(it.Work, now)
+			sent := s.serve(it.Work, it.Warned, now)
 			s.followUp(it.Work)
 			s.mu.Lock()
 			s.queue.Done(it, sent)
@@ -107,7 +107,7 @@ func (s *scheduler) next() {
 	if verdict != flow.Serve {
 		return
 	}
-	sent := s.serve(it.Work, now)
+	sent := s.serve(it.Work, it.Warned, now)
 	s.mu.Lock()
 	s.queue.Done(it, sent)
 	s.callAndUnlock()
@@ -116,7 +116,7 @@ func (s *scheduler) next() {
 	}
 }
 
-func (s *scheduler) serve(j *job, now time.Time) (sent int) {
+func (s *scheduler) serve(j *job, warned bool, now time.Time) (sent int) {
 	n, waited := s.node, now.Sub(j.arrived)
 	if waited >= inlineBacklog {
 		n.counters.Count(flow.QueueWait)
@@ -125,7 +125,7 @@ func (s *scheduler) serve(j *job, now time.Time) (sent int) {
 		n.waited(waited)
 	}
 	j.redundant = j.class == wire.Write && n.redundant != nil && n.redundant(j.request)
-	return s.finish(j, n.uplink.afford(j, n.handle(j.from, j.class, j.request, j.err)))
+	return s.finish(j, n.uplink.afford(j, n.handle(j.from, j.class, j.request, j.err, warned)))
 }
 
 func (s *scheduler) finish(j *job, reply wire.Message) (sent int) {

@@ -186,6 +186,7 @@ func (s *session) receive(r *bufio.Reader, h header) error {
 			s.node.counters.Count(flow.NoMemory)
 			refusal = noMemory
 		}
+		s.settle(weight, flow.Wasted)
 		s.reply(h.call, refusal)
 		s.node.uplink.settle(j, len(refusal.Detail))
 		return nil
@@ -275,8 +276,8 @@ func (a arrivingBody) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// handle answers a request that arrived in class, or failed to decode with err.
-func (n *Node) handle(from proof.Key, class wire.Class, request wire.Message, err error) wire.Message {
+// handle answers a request that arrived in class, or failed to decode with err. See [flow.Item] for warned.
+func (n *Node) handle(from proof.Key, class wire.Class, request wire.Message, err error, warned bool) wire.Message {
 	handler := n.handler.Load()
 	switch {
 	case err != nil:
@@ -287,13 +288,13 @@ func (n *Node) handle(from proof.Key, class wire.Class, request wire.Message, er
 		return starting
 	}
 	if batch, ok := request.(*wire.Batch); ok {
-		return n.handleBatch(from, batch)
+		return n.handleBatch(from, batch, warned)
 	}
 	if rpc.Is[*wire.Query](request) {
 		began := time.Since(n.started)
 		defer n.timeQuery(began)
 	}
-	return orUnsupported((*handler).Handle(from, request), request)
+	return flow.WithWarning(orUnsupported((*handler).Handle(from, request), request), warned)
 }
 
 func orUnsupported(reply, request wire.Message) wire.Message {

@@ -61,25 +61,23 @@ func (n *Node) answerDatagram(c *datagram.Call) {
 	n.in[class].Add(uint64(headerBytes + len(c.Request)))
 	j := &job{from: c.From, account: account, class: class, request: request, err: err, length: len(c.Request), arrived: c.Arrived}
 	j.memory.Account, j.onHold = account, c.Hold
-	// A datagram cannot be left unread, so a writer without credit is ignored until it has a turn.
-	credit := n.credit[class]
-	if class == wire.Write && credit.Window(c.From) <= 0 {
-		if _, ok := credit.Borrow(j.arrived, c.From, j.room(), 0); !ok {
+	// A datagram cannot be left unread, so a sender without credit is ignored until it has a turn.
+	credit, weight := n.credit[class], callBytes(class)+j.length
+	if credit.Window(c.From) <= 0 {
+		if _, ok := credit.Borrow(j.arrived, c.From, weight, 0); !ok {
 			n.counters.Count(flow.NoCredit)
 			c.Ignore()
 			return
 		}
 	}
 	j.finish = func(reply wire.Message) int {
-		if class == wire.Write {
-			credit.Settle(c.From, j.room(), j.outcome(reply))
-		}
-		if j.err == nil && j.outcome(reply) == flow.Forged {
+		outcome := j.outcome(reply)
+		if credit.Settle(c.From, weight, outcome); outcome == flow.Forged && j.err == nil {
 			c.Disown()
 		}
 		return n.replyByDatagram(c, j, reply)
 	}
-	if n.memory[class].Take(j.arrived, &j.memory, callBytes(class)+j.length) {
+	if n.memory[class].Take(j.arrived, &j.memory, weight) {
 		n.uplink.submit(j)
 	} else {
 		n.scheduler.refuse(j, flow.NoMemory, noMemory)

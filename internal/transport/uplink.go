@@ -6,64 +6,26 @@ import (
 
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
-	"lanternpost.org/lanternpost/internal/wire/rpc"
-	"lanternpost.org/lanternpost/proof"
 )
 
 var uplinkFull = &wire.Failure{Reason: wire.ErrBusy, Detail: "this node's uplink is full"}
 
-// uplinkClasses say how a full uplink is shared. When readers queue at one member they queue at all,
-// and a refusal only costs them a round trip, so they may wait longer here than for a processor. The pieces of
-// one read leave together: by turns, every reader would wait as long as the last.
-var uplinkClasses = []flow.Class{
-	flow.Small:      {Weight: 64, Target: time.Second, MaxQueued: 1024},
-	flow.Bulk:       {Weight: 16, Quantum: proof.MaxBlockBytes / 2, Target: time.Second, MaxQueued: 1024},
-	flow.Exchange:   {Weight: 4, Target: 2 * time.Second, MaxQueued: 256},
-	flow.Background: {Weight: 1, Target: 2 * time.Second, MaxQueued: 256},
-}
-
-// An uplink makes requests with long replies wait until the shaper lets those be sent. They
-// wait before their handler runs, so they hold no block in memory, and a refusal wastes no work.
+// An uplink runs a [flow.Uplink] by the clock.
 type uplink struct {
 	node   *Node
 	shaper *flow.Shaper
 
 	mu    sync.Mutex
-	queue *flow.Queue[*job]
-	bytes [flow.Priorities]int // that the queued replies are expected to have
+	queue *flow.Uplink[*job]
 	timer *time.Timer
 }
 
 func newUplink(n *Node, bytesPerSecond int64) *uplink {
-	u := &uplink{node: n, shaper: flow.NewShaper(bytesPerSecond), queue: flow.NewQueue[*job](uplinkClasses...)}
+	u := &uplink{node: n, shaper: flow.NewShaper(bytesPerSecond)}
+	u.queue = flow.NewUplink[*job](u.shaper)
 	u.timer = time.AfterFunc(time.Hour, func() { n.workers.do(u.release) }) // so that no handler runs once the node has closed
 	u.timer.Stop()
 	return u
-}
-
-// expectedReply returns the priority of a request's reply and about how long it is, or zero if it
-// is to pass the others. Most blocks are smaller than their readers allow for, so a piece is the most expected.
-func expectedReply(j *job) (_ flow.Priority, bytes int) {
-	switch m := j.request.(type) {
-	case *wire.Query:
-		if m.WithProof {
-			return flow.Small, proofBytes + min(int(m.MaxBytes), wire.PieceBytes)
-		}
-	case *wire.Fetch:
-		return flow.Small, proofBytes + min(int(m.MaxBytes), wire.PieceBytes)
-	case *wire.FetchBytes, *wire.Log, *wire.Locate:
-		return flow.Small, proofBytes
-	case *wire.FetchPiece:
-		return flow.Bulk, wire.PieceBytes
-	case *wire.FetchStaged:
-		return flow.Exchange, wire.PieceBytes
-	case *wire.FetchBlocks, *wire.CopyPiece:
-		return flow.Background, wire.PieceBytes
-	}
-	if j.err == nil && j.class == wire.Repair {
-		return flow.Background, proofBytes
-	}
-	return flow.Small, 0
 }
 
 // submit passes a job on to the scheduler, now or when there is room for its reply.
@@ -74,33 +36,28 @@ func (u *uplink) submit(j *job) {
 			j.request = request
 		}
 	}
-	if j.priority, j.expected = expectedReply(j); j.expected == 0 || j.onHold == nil && j.priority <= flow.Bulk && !u.shaper.Declared() {
+	if j.priority, j.expected = flow.ExpectedReply(j.request); j.expected == 0 || j.onHold == nil && j.priority < flow.Exchange && !u.shaper.Declared() {
 		j.expected = 0
 		u.node.scheduler.submit(j)
 		return
 	}
 	now := time.Now()
 	u.mu.Lock()
-	wait := u.shaper.Wait(now, j.priority)
-	if wait == 0 && (u.queue.Len() == 0 || !u.queue.Ready(func(class int) bool { return class == int(j.priority) })) {
-		u.shaper.Charge(now, j.priority, j.expected)
+	if u.queue.Pass(now, j.priority, j.expected) {
 		u.mu.Unlock()
 		u.node.scheduler.submit(j)
 		return
 	}
-	loser, refused := flow.Item[*job]{Work: j, Class: int(j.priority), Account: j.account, Cost: j.expected, Rank: 255}, true
-	if u.bytes[j.priority] += j.expected; wait <= uplinkClasses[j.priority].Target && !u.tooFullFor(j, now) {
-		loser, refused = u.queue.Push(now, loser)
+	loser, refused := j, true
+	if !u.tooFullFor(j, now) {
+		loser, refused = u.queue.Push(now, j, j.account, j.priority, j.expected)
 		u.wake(now)
-	}
-	if refused {
-		u.bytes[loser.Class] -= loser.Cost
 	}
 	u.mu.Unlock()
 	if refused {
-		u.refuse(loser.Work)
+		u.refuse(loser)
 	}
-	if !refused || loser.Work != j {
+	if !refused || loser != j {
 		u.node.counters.Count(flow.UplinkWait)
 		if j.onHold != nil {
 			j.onHold()
@@ -112,7 +69,7 @@ func (u *uplink) submit(j *job) {
 // round trips in which the writer, once told, can have it sent from elsewhere. The caller holds u.mu.
 func (u *uplink) tooFullFor(j *job, now time.Time) bool {
 	const elsewhere = 400 * time.Millisecond
-	return rpc.Is[*wire.FetchStaged](j.request) && float64(u.forReaders()+u.bytes[flow.Exchange]-j.expected) > u.shaper.Speed(now)*elsewhere.Seconds()
+	return j.priority == flow.Exchange && float64(u.queue.Waiting(flow.Exchange)) > u.shaper.Speed(now)*elsewhere.Seconds()
 }
 
 func (u *uplink) refuse(j *job) {
@@ -125,39 +82,27 @@ func (u *uplink) release() {
 	for {
 		u.mu.Lock()
 		now := time.Now()
-		it, verdict := u.queue.Pop(now, func(class int) bool { return u.shaper.Wait(now, flow.Priority(class)) == 0 })
+		j, verdict := u.queue.Pop(now)
+		if verdict == flow.Nothing {
+			u.wake(now)
+		}
+		u.mu.Unlock()
 		switch verdict {
 		case flow.Nothing:
-			u.wake(now)
-			u.mu.Unlock()
 			return
+		case flow.Shed:
+			u.refuse(j)
 		case flow.Serve:
-			u.shaper.Charge(now, it.Work.priority, it.Cost)
-			u.queue.Done(it, 0)
-		}
-		u.bytes[it.Class] -= it.Cost
-		u.mu.Unlock()
-		if verdict == flow.Shed {
-			u.refuse(it.Work)
-		} else {
-			it.Work.arrived = now
-			u.node.scheduler.submit(it.Work)
+			j.arrived = now
+			u.node.scheduler.submit(j)
 		}
 	}
 }
 
 // wake sets the timer for when the first of the queued jobs may go. The caller holds u.mu.
 func (u *uplink) wake(now time.Time) {
-	soonest := time.Duration(-1)
-	for p := range flow.Priorities {
-		if u.queue.Ready(func(class int) bool { return class == int(p) }) {
-			if wait := u.shaper.Wait(now, p); soonest < 0 || wait < soonest {
-				soonest = wait
-			}
-		}
-	}
-	if soonest >= 0 {
-		u.timer.Reset(soonest)
+	if wait, waiting := u.queue.Due(now); waiting {
+		u.timer.Reset(wait)
 	}
 }
 
@@ -212,7 +157,5 @@ func (n *Node) Uplink() (bytesPerSecond float64, waiting int) {
 	u := n.uplink
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return u.shaper.Speed(time.Now()), u.forReaders()
+	return u.shaper.Speed(time.Now()), u.queue.Waiting(flow.Bulk)
 }
-
-func (u *uplink) forReaders() int { return u.bytes[flow.Small] + u.bytes[flow.Bulk] }

@@ -83,10 +83,7 @@ func (s *session) suspect() {
 func (j *job) outcome(reply wire.Message) flow.Outcome {
 	switch r := reply.(type) {
 	case *wire.Failure:
-		switch r.Reason {
-		case wire.ErrBusy:
-			return flow.Refused
-		case wire.ErrInvalid:
+		if r.Reason == wire.ErrInvalid {
 			return flow.Forged
 		}
 	case *wire.Outbid, *wire.NotOpen:

@@ -67,6 +67,9 @@ type Head struct {
 
 	// Uplink helps a reader to choose whom to ask for pieces. It is zero for a block that has only one.
 	Uplink Uplink
+
+	// Overloaded says that the query waited long in a standing queue, and that the reader should send fewer.
+	Overloaded bool
 }
 
 // An Uplink is what a peer knows of its own line.
@@ -97,6 +100,7 @@ func (m *Head) Code(c *codec.Coder) {
 	}
 	codec.Uint(c, &m.Uplink.BytesPerSecond)
 	codec.Uint(c, &m.Uplink.Waiting)
+	c.Bool(&m.Overloaded)
 }
 
 // Fetch asks for one revision. The reply is a Copy, with the bytes if they are held.

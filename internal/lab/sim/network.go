@@ -21,9 +21,9 @@ func (w *world) flight(a, b *host, m wire.Message) (time.Duration, bool) {
 	leaving, sent := a.transmit(m)
 	d := leaving + w.upTo(w.conditions.delay)
 	switch {
-	case w.calm:
-		return d, true
-	case !sent || a.cutUntil > w.now || b.cutUntil > w.now || a.shuns(b) || b.shuns(a) || w.chance(w.conditions.loss/2):
+	case w.calm || !sent:
+		return d, sent
+	case a.cutUntil > w.now || b.cutUntil > w.now || a.shuns(b) || b.shuns(a) || w.chance(w.conditions.loss/2):
 		return 0, false
 	case w.chance(w.conditions.late):
 		return d + w.upTo(pick(w, 200*time.Millisecond, time.Second, 6*time.Second)), true

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/directory"
 	"lanternpost.org/lanternpost/internal/protocol/dispatch"
 	"lanternpost.org/lanternpost/internal/protocol/repair"
@@ -42,7 +41,7 @@ type peer struct {
 	up, leaving bool
 	rotten      bool // a bit has flipped on its disk, which a restart may bring to light
 	*dispatch.Peer
-	processor *processor           // in runs that have an overload
+	machine   *machine             // in runs that have an overload
 	releasing *release             // the latest round
 	open      [maxNames]proof.Term // for each block, the term that was open when the judge last looked
 }
@@ -109,7 +108,7 @@ func (p *peer) start() {
 		Rand: rand.NewChaCha8(votingKey.Seed()), Watcher: judge,
 	})
 	if p.overloading {
-		p.processor = &processor{peer: p, queue: flow.NewRequestQueue[call]()}
+		p.machine = p.newMachine()
 	}
 	p.Agent.Restore(p.routes, p.saved)
 	if p.model == nil {
@@ -180,8 +179,8 @@ func (p *peer) stop(clean bool) {
 func (p *peer) serve(from proof.Key, request wire.Message, respond func(wire.Message)) {
 	if gather, ok := request.(*wire.Gather); ok && p.up {
 		p.gather(from, gather, respond)
-	} else if p.up && p.overloading && !p.calm {
-		p.processor.submit(call{from, request, respond})
+	} else if p.up && p.finite() {
+		p.machine.submit(&call{from: from, request: request, respond: respond})
 	} else {
 		respond(p.handle(from, request))
 	}

@@ -69,6 +69,7 @@ type world struct {
 	bluffing    bool   // cohorts tell former holders that their copies are pruned
 	granting    bool   // one client writes by the owner's grant, which may be revoked
 	overloading bool   // processors and uplinks have limits, and a crowd comes
+	quiet       bool   // they have those limits even in the calm
 	starving    bool   // repair fetches no bytes until the faults are over, so new members have proofs alone
 	rotting     bool   // proofs and votes are damaged on disk
 	calm        bool   // the faults are over

@@ -122,7 +122,7 @@ func (r *read) plan(members []*source) (copies, pieces []*source) {
 	if len(sound) > 1 && rank(sound[1]) > 0 && !r.AnyHolder && r.peers.Spare(now) && r.peers.Spend(now, flow.Hedged, wire.PieceBytes) == 0 {
 		copies = sound[:2]
 	}
-	if largest := r.sizes.largest(); !r.NoBytes && largest > r.atOnce && r.rounds == 0 && !r.route.readsRest.Holding(now) {
+	if largest := r.sizes.largest(); !r.NoBytes && largest > r.atOnce && r.rounds == 0 && !r.route.throttle.Holding(now) {
 		for index := range piece.Count(largest) {
 			pieces = append(pieces, sound[index%len(sound)])
 		}
@@ -211,7 +211,7 @@ const sizeMemory = 24
 // beyond that, so a client that reads only small blocks soon makes none. It is safe for concurrent use.
 type recentSizes struct {
 	mu           sync.Mutex
-	reads        int
+	begun, reads int    // the second counts those that have ended
 	young, older uint32 // the largest in this run of sizeMemory reads, and in the one before
 }
 
@@ -227,7 +227,8 @@ func (s *recentSizes) note(size int) {
 func (s *recentSizes) largest() uint32 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.reads < sizeMemory/3 { // too few to go by
+	// Too few to go by. But many reads that begin at once must not all guess, which would treble the load of a slow cohort.
+	if s.begun++; s.reads < sizeMemory/3 && s.begun <= sizeMemory/3 {
 		return proof.MaxBlockBytes
 	}
 	return max(s.young, s.older)

@@ -67,7 +67,7 @@ func (w *write) canvass(question func(seat int) wire.Message) error {
 		if w.route != route {
 			continue
 		}
-		if errors.Is(err, wire.ErrBusy) && w.backOff(&route.writesRest, n, w.trip, w.Change.ID[0]) {
+		if errors.Is(err, wire.ErrBusy) && w.backOff(wire.Write, n, w.trip, w.Change.ID[0]) {
 			continue
 		}
 		if !errors.Is(err, errNotOpen) || w.awaitTurn() != nil {

@@ -27,7 +27,8 @@ type Reading struct {
 // if it finds nothing that it may return.
 func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
 	r := newRead(c.approach(link, q.Block), q)
-	if err := r.heed(&r.route.readsRest); err != nil {
+	r.patient = q.Patient
+	if err := r.heed(wire.Read); err != nil {
 		return Reading{}, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
 	for attempt := 0; ; attempt++ {
@@ -45,8 +46,9 @@ func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
 			r.gather()
 		}
 		reading, final, err := r.conclude()
+		r.heedWarnings()
 		if r.overloaded() && !r.confirmed() {
-			if r.backOff(&r.route.readsRest, attempt, link.Now().Sub(r.askedAt), byte(r.rotation())) {
+			if r.backOff(wire.Read, attempt, link.Now().Sub(r.askedAt), byte(r.rotation())) {
 				continue
 			} else if err != nil {
 				err = fmt.Errorf("%w: %w", err, wire.ErrBusy)

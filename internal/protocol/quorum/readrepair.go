@@ -72,7 +72,7 @@ func (r *read) due(s *source) bool { return r.askedAt.Sub(s.TendedAt) > repairGa
 // lags reports whether s is a member that lacks the best proof, and is due a push.
 // In an overloaded cohort it is most likely about to hear from the writer, and every reader would push to it.
 func (r *read) lags(s *source) bool {
-	return s.head != nil && !r.route.writesRest.Holding(r.askedAt) && r.tally.Best().Revision().After(s.head.Revision) &&
+	return s.head != nil && !r.route.throttle.Holding(r.askedAt) && r.tally.Best().Revision().After(s.head.Revision) &&
 		s.pushed != r.tally.Best().Revision() && r.due(s) && r.route.Charter.Seat(s.ID) >= 0
 }
 

@@ -23,7 +23,7 @@ type Route struct {
 	checkedAt atomic.Int64 // and that at which somebody who was asked the way last named it
 	termWait  *termWait
 
-	readsRest, writesRest flow.Throttle
+	throttle flow.Throttle
 }
 
 // noRoute stands in for a route until there is one. It seats nobody, so nothing can be confirmed by it.

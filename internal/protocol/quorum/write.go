@@ -52,7 +52,8 @@ func (c *Client) Write(link rpc.Link, q Write) (proof.Verified, error) {
 	}
 	var saved proof.Verified
 	// The draft of a large write serves as its request for a permit, but a condition is tried before any bytes are sent.
-	if err = w.giveWay(); err == nil && (q.Change.Conditional || !upload.InPieces(q.Change.Size)) {
+	w.patient = q.Patient
+	if err = w.heed(wire.Write); err == nil && (q.Change.Conditional || !upload.InPieces(q.Change.Size)) {
 		err = w.askPermit()
 	}
 	if err == nil {
@@ -123,7 +124,7 @@ func (w *write) persist(attempt func() (proof.Verified, error)) (proof.Verified,
 			stop = w.pause(n, max(2*w.trip, minPatience), salt)
 		case errors.Is(err, wire.ErrBusy) && w.proven: // to give up now would waste all that the cohort has done
 			stop = w.pause(n, max(2*w.trip, minPatience), salt)
-		case errors.Is(err, wire.ErrBusy) && w.backOff(&w.route.writesRest, n, w.trip, salt):
+		case errors.Is(err, wire.ErrBusy) && w.backOff(wire.Write, n, w.trip, salt):
 		default:
 			return saved, err
 		}
