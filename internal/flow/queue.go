@@ -12,6 +12,9 @@ import (
 // burst. It is longer than the longest round trip, in which callers could have reacted.
 const standingTime = 500 * time.Millisecond
 
+// warningTime is the read latency that we promise. Callers who wait for longer in a standing queue are told to send less.
+const warningTime = 200 * time.Millisecond
+
 // sweepAccounts is how many accounts are looked at for an item to refuse, which bounds the time that it takes.
 const sweepAccounts = 8
 
@@ -44,7 +47,7 @@ type Item[T any] struct {
 	// Rank shortens the item's target: to a quarter if it is zero, and not at all if it is 255. Servers that are
 	// asked for the same thing give it the same rank, so that they do not each refuse another part of the load.
 	Rank uint8
-	// Warned is set by Pop on urgent work that is late in a standing queue. It is served, but its caller should be told to send less.
+	// Warned is set by Pop on urgent work that has waited long in a standing queue. It is served, but its caller should be told to send less.
 	Warned bool
 }
 
@@ -200,8 +203,8 @@ func (q *Queue[T]) Pop(now time.Time, open func(class int) bool) (it Item[T], v 
 	}
 	a := b.waiting[0]
 	q.clock, b.clock = max(q.clock, b.served), a.round
-	if next := &a.items[0]; b.Prompt > 0 && now.Sub(next.Arrived) > b.Prompt {
-		if next.Warned = b.stands(now); next.Arrived.After(q.cutAt) {
+	if next := &a.items[0]; b.Prompt > 0 {
+		if next.Warned = b.warns(now, a); now.Sub(next.Arrived) > b.Prompt && next.Arrived.After(q.cutAt) {
 			q.share, q.cutAt = max(q.share/2, leastShare), now
 		}
 	}
@@ -233,6 +236,18 @@ func (b *band[T]) sheds(now time.Time, it *Item[T]) bool {
 		return true
 	}
 	return false
+}
+
+// Warns reports whether an account should be told to send less, going by its items of some class.
+func (q *Queue[T]) Warns(now time.Time, class int, account Account) bool {
+	b := q.bandOf(&Item[T]{Class: class, Account: account})
+	a := b.accounts[account]
+	return a != nil && b.warns(now, a)
+}
+
+// warns goes by the account's own wait, so a flood cannot have light users told to hold back.
+func (b *band[T]) warns(now time.Time, a *accountQueue[T]) bool {
+	return now.Sub(a.items[0].Arrived) > warningTime && b.stands(now)
 }
 
 // stands reports whether an item that is late shows an overload, and not a burst or a stall.

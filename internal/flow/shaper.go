@@ -174,18 +174,18 @@ func (s *Shaper) Overdrawn(now time.Time) bool {
 func (s *Shaper) Spend(now time.Time, bytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.charge(now, &s.whole, bytes)
+	// What has been charged in advance is never forgiven, or to take some of it back would leave the rest unpaid.
+	most := max(s.rate(now)*longestDebt.Seconds(), -s.whole.Level(now))
+	if s.charge(now, &s.whole, bytes); !s.Declared() {
+		s.whole.Forgive(most)
+	}
 }
 
 func (s *Shaper) charge(now time.Time, b *Bucket, bytes int) {
-	rate := s.rate(now)
-	if rate == 0 {
+	if s.rate(now) == 0 {
 		return
 	}
 	b.Charge(now, float64(bytes))
-	if !s.Declared() {
-		b.Forgive(rate * longestDebt.Seconds())
-	}
 	b.Add(0) // which forgets what was taken back beyond full
 }
 

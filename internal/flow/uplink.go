@@ -66,6 +66,9 @@ func (u *Uplink[T]) Waiting(lowest Priority) (bytes int) {
 	return bytes
 }
 
+// Warns reports whether an account should be told to read fewer small blocks. Those who want large ones are given caches instead.
+func (u *Uplink[T]) Warns(now time.Time, a Account) bool { return u.queue.Warns(now, int(Small), a) }
+
 // Pass reports whether a reply of so many bytes may be sent at once. If so, it charges the shaper for them.
 func (u *Uplink[T]) Pass(now time.Time, p Priority, bytes int) bool {
 	open := u.shaper.Wait(now, p) == 0 && !u.holds(p)

@@ -124,6 +124,7 @@ func (s *scheduler) serve(j *job, warned bool, now time.Time) (sent int) {
 	if n.waited != nil && (j.class == wire.Read || j.class == wire.Write) {
 		n.waited(waited)
 	}
+	warned = warned || n.uplink.warns(now, j.account)
 	j.redundant = j.class == wire.Write && n.redundant != nil && n.redundant(j.request)
 	return s.finish(j, n.uplink.afford(j, n.handle(j.from, j.class, j.request, j.err, warned)))
 }

@@ -72,6 +72,12 @@ func (u *uplink) tooFullFor(j *job, now time.Time) bool {
 	return j.priority == flow.Exchange && float64(u.queue.Waiting(flow.Exchange)) > u.shaper.Speed(now)*elsewhere.Seconds()
 }
 
+func (u *uplink) warns(now time.Time, a flow.Account) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.queue.Warns(now, a)
+}
+
 func (u *uplink) refuse(j *job) {
 	j.expected = 0
 	u.node.scheduler.refuse(j, flow.UplinkFull, uplinkFull)

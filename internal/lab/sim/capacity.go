@@ -103,7 +103,8 @@ func (m *machine) next() {
 			took := m.owed + time.Duration(item.Cost)*time.Second/costPerSecond
 			m.busy, m.owed = true, 0
 			m.do(took, func() {
-				m.reply(item.Work, flow.WithWarning(m.handle(item.Work.from, item.Work.request), item.Warned))
+				warned := item.Warned || m.uplink.Warns(m.clock(), item.Account)
+				m.reply(item.Work, flow.WithWarning(m.handle(item.Work.from, item.Work.request), warned))
 				m.queue.Done(item, 0)
 				m.busy = false
 				m.next()

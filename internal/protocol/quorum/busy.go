@@ -6,6 +6,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 )
 
 // A call that a cohort has turned away is made again only out of the retry budget, and it
@@ -40,15 +41,24 @@ func (c *call) backOff(class wire.Class, attempt int, took time.Duration, salt b
 	return true
 }
 
-// heedWarnings signals an overload if more members than can be lying have served the read late, and asked for fewer.
-func (r *read) heedWarnings() {
+// heedWarning signals an overload as soon as more members than can be lying have asked for fewer reads.
+// One that names caches is not counted, since those are about to take the load.
+func (r *read) heedWarning(a rpc.Answer) {
+	if head, ok := a.Reply.(*wire.Head); !ok || !head.Overloaded || head.Hot {
+		return
+	}
+	s := r.source(a.From.ID)
+	if s == nil || s.warned || r.route.Charter.Seat(s.ID) < 0 {
+		return
+	}
+	s.warned = true
 	warnings := 0
 	for i := range r.sources {
-		if head := r.sources[i].head; head != nil && head.Overloaded {
+		if r.sources[i].warned {
 			warnings++
 		}
 	}
-	if warnings > r.genesis.Faults() {
+	if warnings == r.genesis.Faults()+1 {
 		r.route.throttle.Signal(r.link.Now(), wire.Read)
 	}
 }

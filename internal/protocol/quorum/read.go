@@ -46,7 +46,6 @@ func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
 			r.gather()
 		}
 		reading, final, err := r.conclude()
-		r.heedWarnings()
 		if r.overloaded() && !r.confirmed() {
 			if r.backOff(wire.Read, attempt, link.Now().Sub(r.askedAt), byte(r.rotation())) {
 				continue
@@ -106,6 +105,7 @@ func newRead(c call, q Read) *read { return &read{call: c, Read: q, tally: tally
 type source struct {
 	proof.Contact
 	flow.Peer
+	warned    bool       // that it is overloaded
 	lead      bool       // no charter has seated it
 	addresses [][]string // at which it has been asked,
 	failures  int        // and how many of those have failed
@@ -193,6 +193,7 @@ func (r *read) source(id proof.Key) *source {
 }
 
 func (r *read) take(a rpc.Answer) {
+	r.heedWarning(a)
 	if r.followed(a) || r.takeGuess(a) {
 		return
 	}
