@@ -57,6 +57,14 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 	}
 	o.Progress.Total.Store(tree.measure())
 
+	// A name that has no folder is passed over in the list, so it can be entered while the chunks are uploaded.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	listed := make(chan error, 1)
+	if !o.DryRun {
+		go func() { listed <- a.enlist(ctx, name) }()
+	}
+
 	u := &uploader{AddOptions: o, archive: a, space: last.space, uploads: newTransfers(ctx), sent: recent.New[proof.Hash, bool](sentMemory)}
 	w := newTreeWriter(u.save)
 	m := Manifest{Date: last.Date, Title: cmp.Or(o.Title, last.Title), Note: cmp.Or(o.Note, last.Note), space: last.space}
@@ -78,7 +86,10 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 		}
 	}
 	block.Data = m.encode()
-	if err := a.enlist(ctx, name); err != nil {
+	if err = <-listed; passing(err) {
+		err = a.enlist(ctx, name) // it may have been crowded out by our own uploads
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%q is saved as revision %v, but could not be listed: %w", name, block.Revision, err)
 	}
 	return &Folder{m, name, block, a}, nil

@@ -14,7 +14,7 @@ type Cache struct {
 	chunks *recent.Cache[cacheKey, []byte]
 
 	mu      sync.Mutex
-	loading map[cacheKey]chan struct{}
+	loading map[cacheKey]*loading
 }
 
 type cacheKey struct {
@@ -24,7 +24,15 @@ type cacheKey struct {
 
 // NewCache returns a cache that takes about that many bytes of memory.
 func NewCache(bytes int) *Cache {
-	return &Cache{chunks: recent.NewCache[cacheKey, []byte](bytes), loading: make(map[cacheKey]chan struct{})}
+	return &Cache{chunks: recent.NewCache[cacheKey, []byte](bytes), loading: make(map[cacheKey]*loading)}
+}
+
+// A loading is a fetch that is under way.
+type loading struct {
+	done      chan struct{}
+	plain     []byte
+	err       error
+	abandoned bool // its own reader left, which says nothing about the chunk
 }
 
 // load returns a chunk, and calls fetch for it unless it is kept or on its way. A nil Cache keeps nothing.
@@ -32,34 +40,40 @@ func (c *Cache) load(ctx context.Context, key cacheKey, fetch func() ([]byte, er
 	if c == nil {
 		return fetch()
 	}
-	c.mu.Lock()
-	plain, kept := c.chunks.Get(key)
-	loaded, wait := c.loading[key]
-	if !kept && !wait {
-		loaded = make(chan struct{})
-		c.loading[key] = loaded
-		defer func() {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			delete(c.loading, key)
-			close(loaded)
-		}()
-	}
-	c.mu.Unlock()
-	if !kept && wait {
-		// If that fetch fails, perhaps only because its own reader has left, each of us tries for itself.
+	for {
+		c.mu.Lock()
+		plain, kept := c.chunks.Get(key)
+		l, underWay := c.loading[key]
+		if !kept && !underWay {
+			l = &loading{done: make(chan struct{})}
+			c.loading[key] = l
+		}
+		c.mu.Unlock()
+		if kept {
+			return plain, nil
+		} else if !underWay {
+			return c.lead(ctx, key, l, fetch)
+		}
 		select {
-		case <-loaded:
-			plain, kept = c.chunks.Get(key)
 		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-l.done:
+			if !l.abandoned {
+				return l.plain, l.err
+			}
 		}
 	}
-	if kept {
-		return plain, nil
+}
+
+func (c *Cache) lead(ctx context.Context, key cacheKey, l *loading, fetch func() ([]byte, error)) ([]byte, error) {
+	l.plain, l.err = fetch()
+	l.abandoned = l.err != nil && ctx.Err() != nil
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if l.err == nil {
+		c.chunks.Put(key, l.plain, cap(l.plain))
 	}
-	plain, err := fetch()
-	if err == nil {
-		c.chunks.Put(key, plain, cap(plain))
-	}
-	return plain, err
+	delete(c.loading, key)
+	close(l.done)
+	return l.plain, l.err
 }

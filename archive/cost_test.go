@@ -8,6 +8,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -275,6 +277,37 @@ func TestATransferThatWaitsBehindMovingOnesIsNotLate(t *testing.T) {
 			if <-hedged > 0 {
 				t.Error("a transfer was sent elsewhere")
 			}
+		}
+	})
+}
+
+func TestReadersShareAFetchAndOutliveTheOneWhoBeganIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache := NewCache(1 << 20)
+		var fetches atomic.Int64
+		read := func(ctx context.Context) ([]byte, error) {
+			return cache.load(ctx, cacheKey{}, func() ([]byte, error) {
+				fetches.Add(1)
+				time.Sleep(time.Second)
+				return []byte("chunk"), ctx.Err()
+			})
+		}
+		leaving, leave := context.WithCancel(t.Context())
+		go read(leaving)
+		synctest.Wait()
+		var readers sync.WaitGroup
+		for range 10 {
+			readers.Go(func() {
+				if got, err := read(t.Context()); err != nil || string(got) != "chunk" {
+					t.Errorf("got %q, %v", got, err)
+				}
+			})
+		}
+		synctest.Wait()
+		leave()
+		readers.Wait()
+		if read(t.Context()); fetches.Load() != 2 {
+			t.Errorf("it was fetched %d times", fetches.Load())
 		}
 	})
 }

@@ -115,7 +115,7 @@ func parent(path string) string { return path[:max(strings.LastIndexByte(path, '
 func (e Entry) hasDigest() bool { return e.packed || e.content.Space != Space{} }
 
 func (e Entry) errDigest() error {
-	return fmt.Errorf("%w: the bytes of %q do not have its SHA-256", ErrFormat, e.Path)
+	return fmt.Errorf("%w: %w: %q does not have its SHA-256", ErrFormat, proof.ErrContent, e.Path)
 }
 
 // file yields the bytes of e from one offset up to another. A packed file is always checked against

@@ -139,15 +139,16 @@ func TestRestoreGivesUpWithTheNetwork(t *testing.T) {
 }
 
 func TestAFolderSwappedForALinkPublishesNothingFromOutside(t *testing.T) {
-	a, m := newArchive()
+	a, _ := newArchive()
 	dir, outside := t.TempDir(), t.TempDir()
 	write(t, dir+"/shared/key", []byte("decoy"))
 	write(t, outside+"/key", []byte("secret"))
 	check(t, syscall.Mkfifo(dir+"/shared/a pipe", 0o600))
-	_, err := a.Add(t.Context(), dir, "tree", AddOptions{Skipped: func(string) {
+	var read int64
+	_, err := a.Add(t.Context(), dir, "tree", AddOptions{Added: func(e Entry) { read += e.Size }, Skipped: func(string) {
 		check(t, errors.Join(os.RemoveAll(dir+"/shared"), os.Symlink(outside, dir+"/shared")))
 	}})
-	if err == nil || m.puts > 0 {
+	if err == nil || read > 0 {
 		t.Errorf("it followed the link, and ended with %v", err)
 	}
 }

@@ -45,7 +45,7 @@ Late means a second, and three times the age of the oldest transfer that has lat
 
 We could have recorded the name in the chunk's parent. But then a page could not be hashed until its uploads had ended, and a lost chunk could not be mended elsewhere without a new manifest.
 The price is that a diverted chunk costs its readers two more round trips, and that the next `add` uploads it again under its first name.
-The manifest has only one place, and so has the list of folders, which a new name must enter. A stall there still stops an `add`, at its very end.
+The manifest has only one place, and so has the list of folders, which a new name must enter. A stall in either still makes an `add` fail, though its chunks are saved.
 
 ## What it came to
 

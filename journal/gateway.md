@@ -18,7 +18,7 @@ Chunks never change, so only the manifest is in question.
 | A query for each request | Seven datagrams cost several times what the HTTP request does. |
 | Join the query that is under way | It may have begun before a write that the reader knows of. |
 | Start the next query when the last one ends | Under load a reader waits for up to two round trips. |
-| **Start one at most every few milliseconds, for all who have come since** | A reader of a busy folder waits that much longer. |
+| **Start one at most every 2 ms, for all who have come since** | A reader of a busy folder waits that much longer. |
 
 Only the last was built. A folder's name may have slashes, so the gateway has to rule out each shorter name. It remembers how many it needed, and asks about them together.
 
@@ -35,7 +35,20 @@ A reader of a large file has up to 16 chunks fetched ahead, never beyond its ran
 
 ## Cost
 
-A reply of up to 32 KiB leaves in one write, where net/http would use two.
+The target was half of nginx's requests for each CPU-second. **It is met for 512 KB and missed for 4 KB.** We ran `wrk` against nginx 1.22 (one worker, `sendfile`, no log) and the gateway in turn, each on one core,
+with 64 and with 256 connections. The machine was busy with other work, so each figure is a ratio to the nginx run just before it, and we give the whole range.
+
+| | 4 KB | 512 KB |
+|---|---|---|
+| nginx, in thousands of requests for each CPU-second | 59 to 87 | 4.0 to 6.7 |
+| net/http alone, with two headers and 3,800 bytes | 0.9 to 1.1 | |
+| a cache of whole files, and shared queries | 0.22 to 0.24 | 1.1 to 1.7 |
+| **and a small reply in one write, where net/http would use two** | **0.26 to 0.40** | **0.8 to 0.9**, with `wrk` on the same core |
+| and queries 4 ms apart, with headers written by hand (`e2f69c4`) | 0.34 to 0.51 | |
+
+Counting the peers' processors too takes about a sixth off ours. In a profile, the write is 22% of a request, the fourteen headers about as much, and the shared queries over 10%.
+A request that waits also makes net/http watch its connection. Writing headers behind its back did not reach the target reliably, so we took that out. What is left to try is an HTTP server of our own,
+which we do not want on a public address for the sake of this figure.
 
 ## On a public address
 
