@@ -110,15 +110,26 @@ func (a *Archive) Chunk(ctx context.Context, id ChunkID) ([]byte, error) {
 }
 
 func (a *Archive) chunk(ctx context.Context, id ChunkID, progress func(bytes int)) ([]byte, error) {
-	plain, err := a.Cache.load(ctx, cacheKey{a.chunks.Collection(), id}, func() (plain []byte, err error) {
+	search := func(look func(context.Context, string, proof.Hash, func(int)) (*client.Block, []byte, error)) (plain []byte, err error) {
 		err = a.persist(ctx, func() (err error) {
 			plain, _, err = hedge(ctx, &a.reads, id.names(), func(ctx context.Context, _ int, name string, alive func()) ([]byte, error) {
-				_, plain, err := a.fetch(ctx, name, id.Hash, func(bytes int) { alive(); progress(bytes) })
+				_, plain, err := look(ctx, name, id.Hash, func(bytes int) { alive(); progress(bytes) })
 				return plain, err
 			})
 			return err
 		})
 		return plain, err
+	}
+	plain, err := a.Cache.load(ctx, cacheKey{a.chunks.Collection(), id}, func() ([]byte, error) {
+		plain, err := search(a.inNewest)
+		if !errors.Is(err, client.ErrAbsent) {
+			return plain, err
+		}
+		plain, older := search(a.inHistory)
+		if errors.Is(older, client.ErrAbsent) {
+			return nil, err // which says whether there is a gap
+		}
+		return plain, older
 	})
 	// Not ErrAbsent: the folder is there, and a part of it cannot be had.
 	switch {
@@ -130,35 +141,36 @@ func (a *Archive) chunk(ctx context.Context, id ChunkID, progress func(bytes int
 	return nil, fmt.Errorf("%w: chunk %v is missing", client.ErrRefused, id)
 }
 
-// fetch returns the revision of a block that holds the chunk with a hash, and the chunk, or else client.ErrAbsent.
-// A writer can put something else under a chunk's name, but that only adds a revision: the chunk is still there.
-func (a *Archive) fetch(ctx context.Context, name string, hash proof.Hash, progress func(bytes int)) (*client.Block, []byte, error) {
-	b, err := a.get(ctx, a.chunks, name, client.GetOptions{AnyHolder: rand.N(sampleEvery) != 0, Progress: progress})
-	if err == nil {
-		if plain, ok := expand(b.Data, contentOf(b), hash); ok {
-			return b, plain, nil
-		}
-		err = client.ErrAbsent
-	}
-	if !errors.Is(err, client.ErrAbsent) {
+// inNewest returns a block's newest revision and the chunk with a hash, if that is what it holds, or else client.ErrAbsent.
+func (a *Archive) inNewest(ctx context.Context, name string, hash proof.Hash, progress func(bytes int)) (*client.Block, []byte, error) {
+	return a.inRevision(ctx, name, hash, client.GetOptions{AnyHolder: rand.N(sampleEvery) != 0, Progress: progress})
+}
+
+func (a *Archive) inRevision(ctx context.Context, name string, hash proof.Hash, o client.GetOptions) (*client.Block, []byte, error) {
+	b, err := a.get(ctx, a.chunks, name, o)
+	if err != nil {
 		return nil, nil, err
 	}
-	absent := err
+	if plain, ok := expand(b.Data, contentOf(b), hash); ok {
+		return b, plain, nil
+	}
+	return nil, nil, client.ErrAbsent
+}
+
+// inHistory is inNewest for any revision. A writer can put something else under
+// a chunk's name, but that only adds a revision: the chunk is still there.
+func (a *Archive) inHistory(ctx context.Context, name string, hash proof.Hash, progress func(bytes int)) (*client.Block, []byte, error) {
 	history, err := a.log(ctx, a.chunks, name)
-	if err != nil && !errors.Is(err, client.ErrAbsent) {
+	if err != nil {
 		return nil, nil, err
 	}
 	for _, old := range slices.Backward(history) {
-		if old.Deleted {
-			continue
-		}
-		if b, err = a.get(ctx, a.chunks, name, client.GetOptions{Revision: old.Revision, Progress: progress}); err != nil {
-			return nil, nil, err
-		} else if plain, ok := expand(b.Data, contentOf(b), hash); ok {
-			return b, plain, nil
+		b, plain, err := a.inRevision(ctx, name, hash, client.GetOptions{Revision: old.Revision, Progress: progress})
+		if !errors.Is(err, client.ErrAbsent) {
+			return b, plain, err
 		}
 	}
-	return nil, nil, absent
+	return nil, nil, client.ErrAbsent
 }
 
 // kept returns the proof of a block's newest revision, if enough members say that they hold it.
@@ -182,10 +194,6 @@ func (a *Archive) has(ctx context.Context, name string, hash proof.Hash, stored 
 		return b != nil
 	}
 	// Another version of the compressor may have written it.
-	b, err := a.get(ctx, a.chunks, name, client.GetOptions{Revision: b.Revision})
-	if err != nil {
-		return false
-	}
-	_, ok := expand(b.Data, contentOf(b), hash)
-	return ok
+	_, _, err := a.inRevision(ctx, name, hash, client.GetOptions{Revision: b.Revision})
+	return err == nil
 }

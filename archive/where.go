@@ -162,7 +162,7 @@ func (s *search) holders(name string, hash proof.Hash, noBytes bool) (*client.Wh
 	if history, _ := s.archive.log(ctx, s.archive.chunks, name); len(history) == 1 && history[0].Proof.Proposal.KeepFrom.IsZero() && !history[0].Deleted {
 		return w, nil
 	}
-	if b, _, err := s.archive.fetch(ctx, name, hash, nil); err == nil {
+	if b, _, err := s.archive.inHistory(ctx, name, hash, nil); err == nil {
 		o.Revision = b.Revision
 		return s.locator.Where(ctx, name, o)
 	}
