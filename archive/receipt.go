@@ -123,7 +123,10 @@ func (r receiptReader) head(v *proof.Verifier, now proof.Time) (verified proof.V
 	if verified, err = v.Verify(p, now); err != nil {
 		return verified, m, err
 	}
-	data, err := r.chunk(p.Proposal.Content)
+	data, err := r.frame(proof.MaxBlockBytes)
+	if err == nil {
+		err = p.Proposal.CheckContent(data)
+	}
 	if err != nil {
 		return verified, m, err
 	}

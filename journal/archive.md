@@ -52,12 +52,12 @@ Through 2 Mbit/s, 4 MB took 19 s and diverted none. Both are single runs.
 
 ## What it came to
 
-Go's source tree has 11,478 files and 122 MiB. It crossed a line of 50 Mbit/s and 50 ms, with real packets, to `lanternpost up`. All ran on three cores of a busy machine. These are measured, one run each.
+Go's source tree has 11,478 files and 122 MiB. It crossed a line of 50 Mbit/s and 50 ms, with real packets, to `lanternpost up`. All ran on three cores of a busy machine. These are measured: ours are the medians of four runs, whose worst were 11.0 and 9.6 s, and the others are single runs.
 
 | | to store | to restore | after one small change | disk |
 |---|---|---|---|---|
 | plain tar, over one TCP connection | 23.6 s | 23.6 s | | 131 MiB |
-| Lanternpost | 11.0 s, 60 MiB sent | 9.3 s, 40 MiB received | 1.8 s, 0.8 MiB sent | 217 MiB for seven copies |
+| Lanternpost | 10.8 s, 60 MiB sent | 9.2 s, 40 MiB received | 1.8 s, 0.8 MiB sent | 216 MiB for seven copies |
 | restic 0.14.0, to `rclone serve restic` | 9.3 s, 41 MiB sent | 147 s, 39 MiB received | 2.4 s, 0.03 MiB sent | 37 MiB for one |
 
 The target was 0.6 of tar's time. This restic is Debian's, and an old one; we did not look into its slow restore, or try a newer one.
