@@ -9,6 +9,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/lab/history"
 	"lanternpost.org/lanternpost/internal/lab/liar"
+	"lanternpost.org/lanternpost/internal/lab/load"
 	"lanternpost.org/lanternpost/internal/lab/node"
 	"lanternpost.org/lanternpost/internal/lab/scenario"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
@@ -23,8 +24,8 @@ var errNoEffect = errors.New("it had no effect")
 
 var kinds = map[scenario.Action]history.FaultKind{
 	scenario.Kill: history.Kill, scenario.Replace: history.Kill, scenario.Rotate: history.Leave,
-	scenario.Pause: history.Pause, scenario.Restart: history.Restart, scenario.Wipe: history.Wipe,
-	scenario.RollBack: history.OldDisk, scenario.FillDisk: history.FullDisk, scenario.Skew: history.Clock,
+	scenario.Pause: history.Pause, scenario.Restart: history.Restart, scenario.Sleep: history.Restart, scenario.Wipe: history.Wipe,
+	scenario.RollBack: history.OldDisk, scenario.Rot: history.Corrupt, scenario.FillDisk: history.FullDisk, scenario.Skew: history.Clock,
 	scenario.Partition: history.Partition, scenario.Delay: history.Delay, scenario.Throttle: history.Delay,
 	scenario.Lie: "lie", scenario.Flood: "flood",
 }
@@ -99,6 +100,11 @@ func (s *strike) begin(ctx context.Context, n *testbed.Node, backup testbed.Back
 	case scenario.Restart:
 		n.Stop()
 		return n.Start, nil
+	case scenario.Sleep:
+		n.Stop()
+		return n.Start, n.Move()
+	case scenario.Rot:
+		return func() error { return nil }, rot(n)
 	case scenario.Wipe:
 		return n.Start, n.Wipe()
 	case scenario.RollBack:
@@ -107,6 +113,17 @@ func (s *strike) begin(ctx context.Context, n *testbed.Node, backup testbed.Back
 		return func() error { return restart(0) }, restart(1)
 	}
 	return s.beginScript(ctx, n)
+}
+
+// rot damages the first of the load's blocks that a peer has on its disk.
+func rot(n *testbed.Node) (err error) {
+	for block := range 100 {
+		name := load.Name(block)
+		if err = n.FlipBit(append([]byte{byte(len(name))}, name...)); err == nil { // as a proposal has it
+			break
+		}
+	}
+	return err
 }
 
 // beginScript begins a fault that the node carries out itself. It has fired

@@ -41,8 +41,8 @@ func (s *strike) lasting() bool {
 
 // ends returns when the fault is due to be undone.
 func (s *strike) ends() time.Duration {
-	restarts := s.Do == scenario.Restart || s.Do == scenario.Wipe || s.Do == scenario.RollBack
-	if s.lasting() || s.For == 0 && !restarts {
+	brief := s.Do == scenario.Restart || s.Do == scenario.Wipe || s.Do == scenario.RollBack || s.Do == scenario.Rot
+	if s.lasting() || s.For == 0 && !brief {
 		return never
 	}
 	return s.At + s.For
@@ -53,6 +53,9 @@ func (s *strike) draw(ctx context.Context) error {
 	s.drawing.Lock()
 	defer s.drawing.Unlock()
 	peers := s.Bed.Peers()
+	if !s.Among.IsZero() {
+		peers = peers[:min(s.Scale.Of(s.Among), len(peers))]
+	}
 	if s.Holding != nil {
 		var err error
 		if peers, err = s.Bed.Cohort(ctx, load.Name(*s.Holding)); err != nil {

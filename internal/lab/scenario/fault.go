@@ -18,7 +18,9 @@ const (
 	Kill      Action = "kill"      // SIGKILL; started again after For, if that is set
 	Pause     Action = "pause"     // SIGSTOP
 	Restart   Action = "restart"   // a clean stop, and a start after For
+	Sleep     Action = "sleep"     // a clean stop, and a start after For at a new address
 	Wipe      Action = "wipe"      // killed, and started after For with an empty disk
+	Rot       Action = "rot"       // a bit flips in its records of one block, while it runs
 	RollBack  Action = "roll-back" // killed, and started after For with the disk that it had Age ago
 	FillDisk  Action = "fill-disk" // restarted with no room left
 	Rotate    Action = "rotate"    // leaves in good order, as a newcomer joins
@@ -42,7 +44,8 @@ type Fault struct {
 
 	Peers    Amount
 	Stewards int
-	Holding  *int // draws the peers from the cohort of the block with this number
+	Among    Amount // draws the peers from so many of the founders, so that the same ones are hit again
+	Holding  *int   // draws the peers from the cohort of the block with this number
 
 	Age       time.Duration  // roll-back
 	Lose      string         // partition: "in" or "out" loses only those messages
@@ -84,7 +87,9 @@ func (f *Fault) check(duration time.Duration) error {
 	switch f.Do {
 	case Kill, Pause, Restart:
 		return nil
-	case Wipe, FillDisk, Rotate, Replace:
+	case Sleep:
+		return cmp.Or(peersOnly, need(f.For > 0, "a time to sleep for"))
+	case Wipe, Rot, FillDisk, Rotate, Replace:
 		return peersOnly
 	case RollBack:
 		return cmp.Or(peersOnly, need(f.Age > 0, "an age"))
