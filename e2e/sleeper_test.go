@@ -28,11 +28,12 @@ func TestAStandInVotesWithoutTheOldBytesUntilItsSleeperStaysAway(t *testing.T) {
 		n.Eventually("the sleeper has its seat back", seated(sleeper))
 	}
 
-	// After one night, the ledger waits twice as long for it.
+	// After one night and one day, the ledger waits twice as long for it.
 	fallAsleep()
 	time.Sleep(10 * time.Second)
 	wake()
 	old := n.save("atlas", "old")
+	time.Sleep(10 * time.Second)
 
 	fallAsleep()
 	n.awaitStatus("the copy that is with the sleeper", func(s *client.Status) bool {

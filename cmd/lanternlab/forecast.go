@@ -15,6 +15,8 @@ type lossForecast struct {
 	Hours  float64 `json:"caught_after_hours,omitempty"`
 	Sudden float64 `json:"sudden_share"`
 	Chance float64 `json:"yearly_chance"`
+	// Unawaited is what the chance would be if no stand-in ever waited for a sleeper.
+	Unawaited float64 `json:"yearly_chance_without_waiting"`
 }
 
 func (forecastCommand) Run(out *output) error {
@@ -25,9 +27,13 @@ func (forecastCommand) Run(out *output) error {
 		LossRepair   float64            `json:"mass_loss_repair_minutes"`
 		LosingABlock []lossForecast     `json:"losing_a_block"`
 	}{Volunteer: n.Volunteer(c), SeatRepair: n.Repair(c, 1).Minutes(), LossRepair: n.Repair(c, n.MostSeats()).Minutes()}
+	impatient := n
+	impatient.MostBare = 0
 	add := func(l forecast.Liar, bad float64) {
 		for _, sudden := range []float64{0.1, 1} {
-			result.LosingABlock = append(result.LosingABlock, lossForecast{bad, l.Name, l.Lasts.Hours(), sudden, n.Loss(c, n.Share(l, bad), sudden)})
+			share := n.Share(l, bad)
+			result.LosingABlock = append(result.LosingABlock,
+				lossForecast{bad, l.Name, l.Lasts.Hours(), sudden, n.Loss(c, share, sudden), impatient.Loss(c, share, sudden)})
 		}
 	}
 	add(forecast.Liar{}, 0)
@@ -42,13 +48,13 @@ func (forecastCommand) Run(out *output) error {
 		fmt.Fprintf(w, "network  %.1f Mbit/s up, %.1f down, %.1f handshakes a second\n", v.UpMbit, v.DownMbit, v.Handshakes)
 		fmt.Fprintf(w, "cpu      %.3f cores\n", v.Cores)
 		fmt.Fprintf(w, "repair   %.0f minutes for one seat, %.0f after losing %.0f peers\n\n", result.SeatRepair, result.LossRepair, n.MassLoss)
-		fmt.Fprintln(w, "The chance that one block is lost in a year, if some newcomers keep no bytes:\n\n chance  sudden departures  liars  evicted after  each")
+		fmt.Fprintln(w, "The chance that one block is lost in a year, if some newcomers keep no bytes:\n\n chance  if nobody waited for sleepers  sudden departures  liars  evicted after  each")
 		for _, l := range result.LosingABlock {
 			caught := "never"
 			if l.Hours > 0 {
 				caught = fmt.Sprintf("%.2f hours", l.Hours)
 			}
-			fmt.Fprintf(w, "%7.0e  %16.0f%%  %4.0f%%  %13s  %s\n", l.Chance, 100*l.Sudden, 100*l.Bad, caught, l.Liar)
+			fmt.Fprintf(w, "%7.0e  %29.0e  %16.0f%%  %4.0f%%  %13s  %s\n", l.Chance, l.Unawaited, 100*l.Sudden, 100*l.Bad, caught, l.Liar)
 		}
 	})
 }

@@ -22,7 +22,13 @@ func newMetrics(p *Peer) *metrics {
 	gauge("open_seats", "Seats whose term is open.", p.openSeats)
 	gauge("stored_bytes", "Size of the store.", func() int { return int(p.store.Usage().Bytes) })
 	gauge("revisions", "Proven revisions in the store.", func() int { return int(p.store.Usage().Revisions) })
-	gauge("repair_backlog", "Revisions whose bytes are still to fetch.", func() int { return int(p.store.Usage().Wanted) })
+	gauge("repair_backlog", "Revisions whose bytes are still to fetch.", func() int {
+		backlog := p.repairer.Backlog()
+		return int(backlog.Copies - backlog.Deferred)
+	})
+	gauge("repair_deferred", "Revisions whose bytes are left to a member that is away and expected back.", func() int {
+		return int(p.repairer.Backlog().Deferred)
+	})
 	gauge("unstamped_revisions", "Revisions whose proofs are still to stamp.", func() int { return int(p.store.Usage().Unstamped) })
 	gauge("findings", "Distinct findings on record.", func() int { return len(p.findings.List()) })
 	gauge("connections", "Open connections.", func() int { return p.node.Traffic().Connections })

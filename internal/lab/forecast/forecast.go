@@ -22,12 +22,17 @@ type Network struct {
 	Silence                    time.Duration
 	RepairBytesPerSecond       float64       // that one peer can take in
 	Vote                       time.Duration // that the stewards' operators take to evict a peer that has been reported
+
+	Sleepers float64       // the share of peers that the ledger waits for when they are away
+	Wait     time.Duration // for how long, at most
+	MostBare float64       // how many seats of a cohort may wait at once
 }
 
 // Target is the network that Lanternpost is designed for.
 var Target = Network{
 	Peers: 40_000, Cohorts: 65_536, CohortSize: 7, Blocks: 300e6, Bytes: 150e12, Reads: 60_000, Writes: 8_000,
 	Rotation: 0.05, MassLoss: 200, MassLosses: 12, Silence: 10 * time.Minute, RepairBytesPerSecond: 25e6 / 8, Vote: 4 * time.Hour,
+	Sleepers: 0.25, Wait: 12 * time.Hour, MostBare: 2,
 }
 
 // Costs are what runs have shown, or what follows from the formats.
@@ -120,16 +125,34 @@ func (n Network) Share(l Liar, joining float64) float64 {
 // year. A share bad of the peers keep nothing, and a share
 // sudden of those who leave take their disks without warning. But for mass
 // losses, peers fail independently.
+//
+// A seat whose sleeper has died has no copy while it is waited for. That leaves out
+// the copy that its stand-in may have from another night, and so errs on the side of loss.
 func (n Network) Loss(c Costs, bad, sudden float64) float64 {
 	deaths := n.Rotation * sudden // of one peer, an hour
+	vain := n.Sleepers * -math.Expm1(-deaths*n.Wait.Hours())
+	losses, rest := 0.0, 1.0
+	for bare := 0.0; bare < n.MostBare; bare++ {
+		share := binomial(n.CohortSize, bare, vain)
+		losses, rest = losses+share*n.lossesAYear(c, n.CohortSize-bare, bad, deaths), rest-share
+	}
+	return -math.Expm1(-losses - rest*n.lossesAYear(c, n.CohortSize-n.MostBare, bad, deaths))
+}
+
+// binomial returns the chance that exactly k of n trials succeed.
+func binomial(n, k, p float64) float64 {
+	ways := math.Gamma(n+1) / math.Gamma(k+1) / math.Gamma(n-k+1)
+	return ways * math.Pow(p, k) * math.Pow(1-p, n-k)
+}
+
+// lossesAYear returns how often a block with so many holders loses the last honest one.
+func (n Network) lossesAYear(c Costs, holders, bad, deaths float64) (losses float64) {
 	dieTooSoon := deaths * n.Repair(c, 1).Hours()
-	losses, ways := 0.0, 1.0
-	for honest := 1.0; honest <= n.CohortSize; honest++ {
-		ways *= (n.CohortSize - honest + 1) / honest
-		share := ways * math.Pow(1-bad, honest) * math.Pow(bad, n.CohortSize-honest)
+	for honest := 1.0; honest <= holders; honest++ {
+		share := binomial(holders, honest, 1-bad)
 		oneByOne := honest * deaths * year.Hours() * math.Pow(dieTooSoon, honest-1)
 		atOnce := n.MassLosses * math.Pow(n.MassLoss/n.Peers, honest)
 		losses += share * (oneByOne + atOnce)
 	}
-	return -math.Expm1(-losses)
+	return losses
 }

@@ -35,3 +35,12 @@ func TestLiarsThatAreCaughtSoonerHoldFewerSeats(t *testing.T) {
 		t.Errorf("shares of %.4g and %.4g, want 0.1 and %.4g", never, soon, want)
 	}
 }
+
+func TestWaitingForSleepersIsNoWorseThanDoingWithoutTheirSeats(t *testing.T) {
+	never, smaller := Target, Target
+	never.MostBare = 0
+	smaller.CohortSize, smaller.MostBare = Target.CohortSize-Target.MostBare, 0
+	if least, got, most := never.Loss(Measured, 0.01, 1), Target.Loss(Measured, 0.01, 1), smaller.Loss(Measured, 0.01, 1); got <= least || got >= most {
+		t.Errorf("the chance of loss is %.2g, and should lie between %.2g and %.2g", got, least, most)
+	}
+}

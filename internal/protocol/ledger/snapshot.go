@@ -237,6 +237,7 @@ func (p *peer) Code(c *codec.Coder) {
 	codec.Uint(c, &p.round)
 	p.lot.Code(c)
 	codec.Uint(c, &p.away.began)
+	codec.Uint(c, &p.away.ended)
 	codec.Uint(c, &p.away.longest)
 	codec.Uint(c, &p.away.longestAt)
 	codec.List(c, &p.vacated, unlimited)

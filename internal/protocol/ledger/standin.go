@@ -45,11 +45,13 @@ func (s *State) claimant(h holder) *peer {
 	return p
 }
 
+func (s *State) mayHaveReleased(h holder) bool { return h.left.Add(s.timing.Release) <= s.clock.now }
+
 // keepsCopies reports whether p has sat in a cohort so lately that it cannot have released its copies.
 func (s *State) keepsCopies(seats []seat, p *peer) bool {
 	return slices.ContainsFunc(seats, func(st seat) bool {
 		i := st.rank(p.ID)
-		return i >= 0 && s.claimant(st.line[i]) != nil && st.line[i].left.Add(s.timing.Release) > s.clock.now
+		return i >= 0 && s.claimant(st.line[i]) != nil && !s.mayHaveReleased(st.line[i])
 	})
 }
 
@@ -135,7 +137,7 @@ func (s *State) awaits(c *cohort, i int) bool {
 	for _, h := range c.seats[i].seniors() {
 		p := s.claimant(h)
 		switch {
-		case p == nil || p.Leaving:
+		case p == nil || p.Leaving || s.mayHaveReleased(h):
 		case p.Presence == record.Silent, s.mayReturn(c.seats, i, p):
 			return true
 		case p.Presence == record.Absent && s.expected(p) > s.clock.now:
@@ -149,6 +151,7 @@ func (s *State) awaits(c *cohort, i int) bool {
 // absences is what the ledger has measured of one peer's time away.
 type absences struct {
 	began     proof.Time     // the last
+	ended     proof.Time     // the last for which it was absent, and not merely silent
 	longest   proof.Duration // that it came back from; a later one counts in its place if it is over half as long
 	longestAt proof.Time     // when it came back from that
 }
@@ -169,17 +172,26 @@ func (s *State) expected(p *peer) proof.Time {
 	if !p.Departed {
 		wait = min(wait, 2*p.away.lately(s.timing))
 	}
+	// Nor does it get over twice as long as it has been back, or it could keep nothing and never be there for an audit.
+	if present := between(p.away.ended, p.away.began); present < wait/2 {
+		wait = 2 * present
+	}
 	return p.away.began.Add(wait)
 }
+
+func between(from, to proof.Time) proof.Duration { return proof.Duration(to.Std().Sub(from.Std())) }
 
 // notePresence measures p's absences, and lets it forfeit its places. It was as before until just now.
 func (s *State) notePresence(p *peer, before record.Peer) {
 	now := s.clock.now
-	switch lasted := proof.Duration(now.Std().Sub(p.away.began.Std())); {
+	switch {
 	case before.Presence == record.Live && !p.live():
 		p.away.began = now
-	case before.Presence == record.Absent && p.live() && 2*lasted > p.away.lately(s.timing):
-		p.away.longest, p.away.longestAt = lasted, now
+	case before.Presence == record.Absent && p.live():
+		p.away.ended = now
+		if lasted := between(p.away.began, now); lasted > p.away.lately(s.timing)/2 {
+			p.away.longest, p.away.longestAt = lasted, now
+		}
 	}
 	// A new store has none of the bytes. And a peer that keeps leaving and returning must rest
 	// between, so that it moves no more seats on average than any peer may: one in a Handover.

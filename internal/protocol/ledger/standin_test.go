@@ -92,6 +92,15 @@ func TestNobodyWaitsForAPeerThatHasNeverComeBackOrCannot(t *testing.T) {
 			n.kill(p)
 			n.run(n.g.Timing.Silence.Std())
 		},
+		"it comes back only for long enough to be waited for again": func(n *network, p *node) {
+			n.spendNight(p)
+			n.kill(p)
+			n.run(8 * time.Hour)
+			n.restart(p)
+			n.run(time.Minute)
+			n.kill(p)
+			n.run(n.g.Timing.Silence.Std())
+		},
 		"it is back with an empty disk": func(n *network, p *node) {
 			n.spendNight(p)
 			n.kill(p)
