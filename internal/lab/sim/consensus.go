@@ -29,8 +29,9 @@ type consensus struct {
 }
 
 type block struct {
-	time proof.Time
-	txs  []record.Checked
+	time    proof.Time
+	txs     []record.Checked
+	outcome ledger.Outcome // as the judge's copy of the ledger had it
 }
 
 func (b *block) applyTo(l *ledger.State) ledger.Outcome {
@@ -68,9 +69,11 @@ func (c *consensus) round() {
 	if len(present) < c.genesis.Stewards.Quorum() || len(c.mempool) == 0 && !c.wanted && !(ok && due <= now) {
 		return
 	}
-	c.log = append(c.log, block{now, c.mempool})
+	c.log = append(c.log, block{time: now, txs: c.mempool})
 	c.mempool, c.wanted = nil, false
-	c.record(c.log[len(c.log)-1].applyTo(c.state))
+	last := &c.log[len(c.log)-1]
+	last.outcome = last.applyTo(c.state)
+	c.record(last.outcome)
 	for _, s := range present {
 		s.do(c.upTo(c.conditions.delay), s.catchUp)
 	}

@@ -74,7 +74,7 @@ type model struct {
 
 // Run lives it.
 func (l Life) Run() *LifeResult {
-	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	defer debug.SetGCPercent(debug.SetGCPercent(200))
 	m := l.found()
 	defer m.end()
 	m.live(max(l.WarmUp, time.Minute))

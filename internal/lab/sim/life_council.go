@@ -33,7 +33,7 @@ type fold struct {
 func (m *model) openCouncil() {
 	m.hearings, m.folds = make(map[hearing]bool), make(map[proof.Hash]*fold)
 	for _, s := range m.stewards {
-		s.rate = 1
+		s.rate, s.state = 1, m.ledger.state // none of them fails, so they can share one copy
 	}
 	m.after(time.Minute, m.replaceEvicted)
 }

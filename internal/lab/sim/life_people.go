@@ -199,7 +199,7 @@ func (v *volunteer) depart(announced bool, replacedAfter time.Duration) {
 func (v *volunteer) discard() {
 	v.up, v.cutUntil = false, rpc.Forever
 	v.life++
-	v.Peer, v.disk, v.store, v.routes = nil, nil, nil, nil
+	v.Peer, v.disk, v.store, v.routes, v.saved, v.directory = nil, nil, nil, nil, nil, nil
 }
 
 // storm has a tenth of the volunteers vanish together. Others take their places over the next hour.

@@ -125,7 +125,10 @@ func (s *steward) catchUp() {
 }
 
 func (s *steward) apply(b *block) {
-	out := b.applyTo(s.state)
+	out := b.outcome
+	if s.state != s.ledger.state {
+		out = b.applyTo(s.state)
+	}
 	s.appliedAt = s.clock()
 	for _, tx := range b.txs {
 		if tx.Tx().Body.Kind() == record.KindEnrol {
