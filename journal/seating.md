@@ -1,8 +1,8 @@
 # Seating: who sits where, and when a term starts
 
 **What ships.** Each identity draws one lot, from a seed made after its admission, and the lot fixes 16 points on a ring.
-A cohort's candidates are the first 14 present peers on the ring from its prefix on, which is twice its seats. A seat only ever goes to a candidate: the least loaded, of another operator if there is one.
-A peer that returns within a week takes back its own seats. Its weight is what its invitation vouches for, or less if it says so.
+A cohort's candidates are the first 14 present peers on the ring from its prefix on, which is twice its seats. A seat only ever goes to a candidate, or back to a peer that has had it. Of the candidates, one that still has the bytes comes first, and then the least loaded, of another operator if there is one.
+A peer that returns within a week takes back its own seats, as [sleepers](sleepers.md) describes. Its weight is what its invitation vouches for, or less if it says so.
 The cohorts double when there have been peers enough for a whole week, counting at most 16 for one invitation or operator.
 
 `internal/protocol/ledger` is a state machine without I/O, so all of this was tried on the shipped code with simulated peers.
@@ -56,11 +56,11 @@ Weighting the ring by capacity would let a larger disk, real or not, buy candida
 ## Moving few seats
 
 Every seat that moves copies about 2.3 GB at full size. Vacancies must move anyway, so they should do the balancing. A peer a whole seat below its share takes one from a member only
-when it has had none for a quarter of an hour. Without that last condition, 14 candidates moved 10.8 seats for each departure. Peers over two seats above their share shed one as often.
+when none of its candidacies has had a vacancy for a day; [sleepers](sleepers.md) has the figures. The table above is from when that wait was a quarter of an hour. Peers over two seats above their share shed one as often.
 Operators are kept apart unless that would load a peer with over twice its share; otherwise six lone volunteers beside one large operator would each have to store the whole network.
 
-A peer that returns takes the very seats that it left, at once, wherever it is still a candidate. In a quiet network every cohort is then exactly as it was.
-It must rest a quarter of an hour for each seat before it can do so again.
+A peer that returns takes the very seats that it left, at once. It need not still be a candidate, since it could have kept them by staying. In a quiet network every cohort is then exactly as it was.
+One that had left by choice must rest a quarter of an hour for each seat before it can do so again.
 
 A peer that says it is full sheds one seat at each turn, first where most members are full, and is given none while another candidate has room. It stays on the ring:
 if it left, a writer could fill one honest peer after another until the candidates were its own.

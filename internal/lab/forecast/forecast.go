@@ -131,12 +131,15 @@ func (n Network) Share(l Liar, joining float64) float64 {
 func (n Network) Loss(c Costs, bad, sudden float64) float64 {
 	deaths := n.Rotation * sudden // of one peer, an hour
 	vain := n.Sleepers * -math.Expm1(-deaths*n.Wait.Hours())
-	losses, rest := 0.0, 1.0
-	for bare := 0.0; bare < n.MostBare; bare++ {
-		share := binomial(n.CohortSize, bare, vain)
-		losses, rest = losses+share*n.lossesAYear(c, n.CohortSize-bare, bad, deaths), rest-share
+	renewed := -math.Expm1(-n.Rotation * n.Wait.Hours()) // each such seat means that one fewer may wait
+	losses := 0.0
+	for newcomers := 0.0; newcomers <= n.CohortSize; newcomers++ {
+		for waiting := 0.0; waiting <= n.CohortSize; waiting++ {
+			share, bare := binomial(n.CohortSize, newcomers, renewed)*binomial(n.CohortSize, waiting, vain), min(waiting, max(n.MostBare-newcomers, 0))
+			losses += share * n.lossesAYear(c, n.CohortSize-bare, bad, deaths)
+		}
 	}
-	return -math.Expm1(-losses - rest*n.lossesAYear(c, n.CohortSize-n.MostBare, bad, deaths))
+	return -math.Expm1(-losses)
 }
 
 // binomial returns the chance that exactly k of n trials succeed.

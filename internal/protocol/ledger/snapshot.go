@@ -264,6 +264,7 @@ func (co *cohort) Code(c *codec.Coder) {
 		c.Bool(&st.bare)
 		codec.ListFunc(c, &st.line, maxLine, func(h *holder) {
 			h.id.Code(c)
+			codec.Uint(c, &h.came)
 			codec.Uint(c, &h.until)
 			codec.Uint(c, &h.left)
 		})

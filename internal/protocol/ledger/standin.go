@@ -20,6 +20,7 @@ const maxLine = 4
 // A holder is a place in a seat's line.
 type holder struct {
 	id    proof.Key
+	came  proof.Time // when it filled a vacancy; zero if those before it were still there, or expected back
 	until proof.Time // the end of its tenure
 	left  proof.Time // when it last gave up the seat
 }
@@ -97,28 +98,34 @@ func (s *State) mayReturn(seats []seat, i int, p *peer) bool {
 }
 
 // fill has the stand-ins of a cohort fetch its bytes, once nobody is expected back in their seats. Whoever
-// is expected, t members must have the bytes or be fetching them, which leaves more than f honest ones.
+// is expected, t members must have the bytes, which leaves more than f honest ones. Those that filled a vacancy
+// within the longest wait do not count: a cohort that is losing members may well lose more, and should not wait.
 func (s *State) fill(c *cohort) {
 	holding := 0
 	for i := range c.seats {
 		if st := &c.seats[i]; st.bare && !s.awaits(c, i) {
-			s.fillSeat(c, st)
+			s.fillSeat(c, st, s.clock.now)
 		}
-		if st := &c.seats[i]; !st.bare && st.Presence != record.Absent && st.Presence != record.Evicted {
+		if s.dependable(&c.seats[i]) {
 			holding++
 		}
 	}
 	for _, hadBytes := range []bool{true, false} { // first those who have least to fetch
 		for i := range c.seats {
 			if st := &c.seats[i]; holding < s.genesis.Threshold && st.bare && st.live() && (!hadBytes || st.rank(st.ID) >= 0) {
-				s.fillSeat(c, st)
+				s.fillSeat(c, st, 0)
 				holding++
 			}
 		}
 	}
 }
 
-func (s *State) fillSeat(c *cohort, st *seat) {
+func (s *State) dependable(st *seat) bool {
+	i := st.rank(st.ID)
+	return !st.bare && st.Presence != record.Absent && st.Presence != record.Evicted && i >= 0 && st.line[i].came.Add(s.timing.Release/2) <= s.clock.now
+}
+
+func (s *State) fillSeat(c *cohort, st *seat, came proof.Time) {
 	st.bare, st.load = false, st.load+breadth(c.prefix().Len)
 	if st.rank(st.ID) >= 0 {
 		return
@@ -128,7 +135,7 @@ func (s *State) fillSeat(c *cohort, st *seat) {
 		longestGone := slices.MinFunc(line, func(a, b holder) int { return cmp.Compare(a.left, b.left) })
 		line = slices.DeleteFunc(line, func(h holder) bool { return h == longestGone })
 	}
-	st.line = append(line, holder{id: st.ID, until: st.until})
+	st.line = append(line, holder{id: st.ID, came: came, until: st.until})
 	st.since, c.vacancyAt = s.clock.now, s.clock.now // it only now begins to copy
 }
 

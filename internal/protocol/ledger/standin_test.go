@@ -139,9 +139,22 @@ func TestHoweverManySleepTMembersHoldTheBytes(t *testing.T) {
 	for i, p := range sleepers {
 		n.kill(p)
 		n.run(time.Hour)
-		if bare, spare := bareIn(n.cohortAt(0)), n.g.CohortSize-n.g.Threshold; bare != min(i+1, spare) {
+		if bare, spare := bareIn(n.cohortAt(0)), n.g.CohortSize-n.g.Threshold; bare > spare || i < spare && bare != i+1 {
 			t.Errorf("with %d asleep, %d seats are bare", i+1, bare)
 		}
+	}
+}
+
+func TestACohortThatHasJustLostTwoMembersWaitsForNobody(t *testing.T) {
+	n := newNetwork(t, 40, public)
+	n.run(6 * time.Hour)
+	members := n.members(n.first())
+	n.spendNight(members[0])
+	n.kill(members[1:3]...)
+	n.run(time.Hour)
+	n.kill(members[0])
+	if n.run(time.Hour); bareIn(n.cohortAt(0)) > 0 {
+		t.Error("a seat is bare")
 	}
 }
 

@@ -1,0 +1,1 @@
+# A volunteer's week, in virtual time
