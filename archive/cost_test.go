@@ -311,3 +311,28 @@ func TestReadersShareAFetchAndOutliveTheOneWhoBeganIt(t *testing.T) {
 		}
 	})
 }
+
+// far is a collection whose reads take a round trip of 50 ms.
+type far struct{ collection }
+
+func (f far) Get(ctx context.Context, name string, o client.GetOptions) (*client.Block, error) {
+	time.Sleep(50 * time.Millisecond)
+	return f.collection.Get(ctx, name, o)
+}
+
+func TestListingsInTheFirstFormatAreFetchedSideBySideAndOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, m := newArchive()
+		var dirs []Entry
+		for i := range 50 {
+			name := fmt.Sprintf("%02d", i)
+			dirs = append(dirs, Entry{Path: name, Kind: Dir, content: m.plantListing(t, Entry{Path: name, Kind: Link})})
+		}
+		f, start := m.plantFolder(t, a, inFirstFormat(&Manifest{top: m.plantListing(t, dirs...)}), nil), time.Now()
+		a.chunks = far{m}
+		check(t, f.Walk(t.Context(), func(Entry) error { return nil }))
+		if took := time.Since(start); took != 100*time.Millisecond {
+			t.Errorf("two levels of listings took %v", took)
+		}
+	})
+}

@@ -14,6 +14,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -170,7 +172,7 @@ func (m Manifest) bounded(s source) (*Manifest, error) {
 	if m.root != nil || m.FoldersAndLinks != Uncounted {
 		return &m, nil
 	}
-	c := census{allowed: freeEntries, files: m.Files, below: make(map[blob]tally)}
+	c := census{allowed: freeEntries, files: m.Files, below: make(map[blob]tally), cache: s}
 	seen := make(map[proof.Hash]bool)
 	c.source.fetch = func(b blob) ([]byte, error) {
 		data, err := s.fetch(b)
@@ -186,7 +188,7 @@ func (m Manifest) bounded(s source) (*Manifest, error) {
 
 // A census counts the entries of a folder, without reading any listing twice.
 type census struct {
-	source         source
+	source, cache  source // the second is the first without its counting
 	allowed, files int64
 	met            tally
 	below          map[blob]tally // each listing that has been read
@@ -201,6 +203,7 @@ func (c *census) count(dir Entry, nesting int) error {
 	if known, ok := c.below[dir.content]; ok {
 		return c.add(known)
 	}
+	c.fetchAhead(dir)
 	before := c.met
 	for e, err := range c.source.listing(dir) {
 		switch {
@@ -220,6 +223,21 @@ func (c *census) count(dir Entry, nesting int) error {
 	}
 	c.below[dir.content] = tally{c.met.files - before.files, c.met.others - before.others}
 	return nil
+}
+
+// fetchAhead brings the listings of dir's subfolders into the cache, if there is one, many at a time.
+func (c *census) fetchAhead(dir Entry) {
+	if !c.cache.cached {
+		return
+	}
+	var fetches errgroup.Group
+	fetches.SetLimit(windowBytes / minTransferBytes)
+	for e, err := range c.source.listing(dir) {
+		if err == nil && e.Kind == Dir && e.content.size > 0 {
+			fetches.Go(func() error { _, err := c.cache.fetch(e.content); return err })
+		}
+	}
+	_ = fetches.Wait() // whoever needs a listing will meet its error
 }
 
 func (c *census) add(t tally) error {

@@ -159,7 +159,14 @@ func (f *Folder) Walk(ctx context.Context, visit func(Entry) error) error {
 }
 
 func (f *Folder) walk(ctx context.Context, w walk, dir Entry) error {
-	m, err := f.bounded(f.source(ctx))
+	if f.root == nil {
+		// Its listings are read once to count them, and then again.
+		cache, fetch := NewCache(windowBytes), w.source.fetch
+		w.source.cached, w.source.fetch = true, func(b blob) ([]byte, error) {
+			return cache.load(ctx, cacheKey{ChunkID: b.ChunkID}, func() ([]byte, error) { return fetch(b) })
+		}
+	}
+	m, err := f.bounded(w.source)
 	if err != nil {
 		return err
 	}

@@ -18,7 +18,7 @@ All folders shared their chunks, so that none could ever be freed. Listings coul
 | One stream of all files, with offsets in the index | The fewest blocks. But one file that grows moves every later offset, and so changes the whole index. |
 | **A B-tree of whole paths, whose pages own their packs** | A path costs one page, or two among a million files, however deep it is. A change stays within its pack and the pages above it. |
 
-Only the last was built. Its keys keep a folder's entries together, and also everything below it, so listing a folder and `restore --path` each read one run of pages.
+Only the last was built; for folders in the first format, the listings of one folder's subfolders are fetched side by side. The tree's keys keep a folder's entries together, and also everything below it, so listing a folder and `restore --path` each read one run of pages.
 A parent bounds the keys of its children, so no page can be met twice: the bomb cannot be written down, and a lookup cannot disagree with a walk.
 Packs and pages end after a path whose hash says so. A pack has no least size, so that a change cannot move the cuts that follow it.
 Packs average about 220 KiB, and files over 128 KiB have their own chunks, so that moving one uploads nothing.
