@@ -1,7 +1,7 @@
 # Load at a server: one queue, one shaper, one bucket
 
 **What ships.** One fair queue decides who is served, by class and account, and refuses by delay. One shaper holds long replies to the uplink's speed, which is declared or measured, and requests wait for it
-in a second instance of the same queue before the disk is read. Repair's pacer backs off only when live requests wait. Every rate limit is the same token bucket.
+in a second instance of the same queue before the disk is read. Repair's pacer goes by delay. Every rate limit is the same token bucket.
 [The design](../docs/design.md#at-a-server) has the table, with the older mechanisms that remain. See also [strangers](strangers.md), and [load at a caller](calling-load.md).
 
 ## The problem
@@ -52,19 +52,7 @@ Small blocks pass pieces: in the same queue their p99 had been 196 ms, against 1
 
 ## Repair's pacer
 
-| option | |
-|---|---|
-| A fixed number of copies a second | Right for one machine and one size of block. |
-| Wait until nothing live is running | A trickle of reads stops repair for ever. |
-| A share of time that falls with the number of live requests | What we had. A backlog that cleared in 10 s when idle took 120 s under a light load. |
-| **A share that halves while a tenth of live requests wait 2 ms for a processor** | The kernel's stamp shows other programs' load too. It stays between a twentieth and a half. |
-
-Work is followed by a rest in proportion. In one process, that took read p99 from 71 ms to 19, and the repair from 1.9 s to 7.9. **We had taken all waiting for contention:** one step that waited half a second for a sync bought ten seconds of rest,
-and a storm's repair took 147 s. No step is now charged over 40 ms, which made it 33 s.
-
-On `home` we blamed the pacer again, and it was never in debt. Parts were slow because repair rested each source for four times its delay, and because a caller's window remembered every stray loss.
-Both are gone, and the source's shaper puts readers first. What is left is the busiest cohort, whose uplinks are full, and whose newcomers get an eighth to a fifth of them.
-Two earlier cures, a window that followed delay and those rests, had each been expected to end the slow reads, and had not.
+It has [an entry of its own](storms.md).
 
 ## Before and after
 
