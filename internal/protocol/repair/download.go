@@ -39,7 +39,8 @@ type download struct {
 type holder struct {
 	proof.Contact
 	custody []wire.Custody // what it said of the page; nil if it has not said
-	busy    time.Duration  // how long we have waited for it, in all
+	busy    time.Duration  // how long we have waited for it, and expect to for the parts that it owes
+	took    time.Duration  // over its last part
 	overdue bool           // with a part, and so it is given no other
 	failed  bool           // it is asked no more
 }
@@ -50,7 +51,7 @@ type want struct {
 	copies int // that members say they have
 
 	// These are for a revision that comes in pieces.
-	from    *holder // which keeps it in memory meanwhile, and so is asked for the next piece too
+	from    *holder // who was asked for the last one
 	pieces  [][]byte
 	started int
 }
@@ -83,7 +84,7 @@ func (d *download) survey(route *wire.Route, page []store.Entry) {
 		}
 	}
 	for _, c := range d.r.former.after(members, route.Charter.Prefix) {
-		h := &holder{Contact: c, custody: said[c.ID]}
+		h := &holder{Contact: c, custody: said[c.ID], took: patience / wire.MaxPieces}
 		d.holders = append(d.holders, h)
 		for _, w := range d.queue {
 			if h.claims(w) {
@@ -217,8 +218,9 @@ type part struct {
 	piece int
 	bytes int
 
-	from     *holder // who was asked first
-	answered bool    // by anyone
+	from     *holder       // who was asked first
+	expected time.Duration // of that holder
+	answered bool          // by anyone
 	asked    time.Time
 	timely   bool  // the answer in hand has only just arrived
 	storeErr error // which is no fault of any holder's
@@ -229,7 +231,8 @@ func (p *part) fits(w *want) bool {
 }
 
 // addSources puts first the holder that we have waited for least. So each gets the
-// same share of our time, and one with a slow or busy line is asked for less.
+// same share of our time, and one with a slow or busy line is asked for less. But a
+// revision stays with one holder while that is quick, since each must read all of it to serve a piece.
 func (p *part) addSources() {
 	w := p.wants[0]
 	role := func(h *holder) fetch.Role {
@@ -257,8 +260,8 @@ func (p *part) addSources() {
 		p.fetch.Add(fetch.Source{Contact: h.Contact, Role: role(h), Trip: patience})
 	}
 	if len(holders) > 0 {
-		p.from, w.from = holders[0], holders[0]
-		p.from.busy += patience / 16 // so that parts which start together go to several
+		p.from, w.from, p.expected = holders[0], holders[0], holders[0].took
+		p.from.busy += p.expected
 	}
 }
 
@@ -295,7 +298,8 @@ func (p *part) Accept(_ int, a rpc.Answer) (err error) {
 	}
 	now := p.link.Now()
 	if !p.answered {
-		p.from.busy += now.Sub(p.asked)
+		p.from.took = now.Sub(p.asked)
+		p.from.busy += p.from.took - p.expected
 		if h == p.from && err == nil && p.timely {
 			p.r.cfg.Pacer.Arrived(p.r.cfg.Now(), h.ID, p.bytes, now.Sub(p.asked))
 		}
