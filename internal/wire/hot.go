@@ -29,7 +29,7 @@ const (
 type FetchPiece struct {
 	Ref   proof.Ref
 	Index int
-	Relay bool // the sender is a cache or an auditor, for whom no other source will do
+	Relay bool // the sender is a cache, for whom no other source will do
 }
 
 func (m *FetchPiece) Code(c *codec.Coder) {

@@ -137,10 +137,6 @@ func Recycle(reply Message) {
 		m.recycle()
 	case *Head:
 		m.Copy.recycle()
-	case *Copies:
-		for i := range m.Copies {
-			m.Copies[i].recycle()
-		}
 	}
 }
 

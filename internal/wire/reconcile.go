@@ -11,7 +11,6 @@ func init() {
 	define[Compared](61, Repair, large)
 	define[FetchProofs](62, Repair, 8*small)
 	define[Urgent](63, Control, 8*small)
-	define[Copies](64, Repair, large)
 }
 
 // Limits on a comparison.
@@ -57,19 +56,12 @@ func (d *Difference) Code(c *codec.Coder) {
 	codec.List(c, &d.Parts, fingerprint.MaxChildren)
 }
 
-// FetchProofs asks for proofs. The reply is Copies, with all of them in order, or ErrMissing.
+// FetchProofs asks for proofs. The reply is Proofs, with all of them in order, or ErrMissing.
 type FetchProofs struct {
 	Refs []proof.Ref
 }
 
 func (m *FetchProofs) Code(c *codec.Coder) { codec.List(c, &m.Refs, MaxProofs) }
-
-// Copies are proofs, each with or without its bytes.
-type Copies struct {
-	Copies []Copy
-}
-
-func (m *Copies) Code(c *codec.Coder) { codec.List(c, &m.Copies, MaxProofs) }
 
 // Urgent carries a request for which a handover is waiting, and with it a
 // cohort's writes. It has one of the two, and the reply is that request's.

@@ -21,8 +21,6 @@ func deny(c *call) wire.Message {
 		}
 	case *wire.Copy, *wire.Bytes, *wire.Piece:
 		return missing()
-	case *wire.Copies:
-		return &wire.Copies{}
 	case *wire.Proofs:
 		return &wire.Proofs{}
 	case *wire.Promise:
@@ -180,12 +178,6 @@ func tamper(reply wire.Message, change func([]byte) []byte) wire.Message {
 		}
 	case *wire.Piece:
 		return &wire.Piece{Proposal: reply.Proposal, Hashes: reply.Hashes, Bytes: change(reply.Bytes)}
-	case *wire.Copies:
-		lie := &wire.Copies{Copies: make([]wire.Copy, len(reply.Copies))}
-		for i, c := range reply.Copies {
-			lie.Copies[i] = wire.Copy{Proof: c.Proof, Bytes: change(c.Bytes)}
-		}
-		return lie
 	case *wire.Blocks:
 		lie := &wire.Blocks{Blocks: make([]wire.Bytes, len(reply.Blocks))}
 		for i, b := range reply.Blocks {

@@ -11,7 +11,6 @@
 package fetch
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -75,8 +74,6 @@ type Source struct {
 type Fetch struct {
 	// Gentle has each source asked for one part at a time, so that others' requests do not queue behind ours.
 	Gentle bool
-	// Err is why the last request to fail did.
-	Err error
 
 	link    rpc.Link
 	peers   *flow.Peers
@@ -316,7 +313,6 @@ func (f *Fetch) Take(a rpc.Answer) bool {
 	}
 	s, now := k.to, f.link.Now()
 	err := f.job.Accept(k.part, a)
-	f.Err = cmp.Or(err, f.Err)
 	switch {
 	case err == nil:
 		f.shunTheOvertaken(k, now)

@@ -20,7 +20,7 @@ const maxDetours = 7 * wire.MaxPieces
 // A Set is the pieces of one revision, and the fetch that gathers them.
 type Set struct {
 	*fetch.Fetch
-	// Relay asks as a cache or an auditor does, for whom no other source will do.
+	// Relay asks as a cache does, for whom no other source will do.
 	Relay bool
 	// Arrived, if set, is given each piece as soon as it has passed.
 	Arrived func(index int, p *wire.Piece)

@@ -53,8 +53,8 @@ func BenchmarkReconcileAMillion(b *testing.B) {
 				must(0, a.pull([]*peer{source}))
 			}
 			n := float64(b.N)
-			b.ReportMetric(float64(w.bytes-w.traffic["*wire.Copies"])/n, "B-to-find")
-			b.ReportMetric(float64(w.traffic["*wire.Copies"])/n, "B-of-proofs")
+			b.ReportMetric(float64(w.bytes-w.traffic["*wire.Proofs"])/n, "B-to-find")
+			b.ReportMetric(float64(w.traffic["*wire.Proofs"])/n, "B-of-proofs")
 			b.ReportMetric(float64(w.now.Sub(start)/w.roundTrip)/n, "round-trips")
 		})
 	}

@@ -375,7 +375,7 @@ func (p *Pull) takeProofs(e *request, a rpc.Answer) error {
 			delete(p.claims, item.Ref)
 		}
 	}
-	m, err := rpc.As[*wire.Copies](a)
+	m, err := rpc.As[*wire.Proofs](a)
 	if errors.Is(err, rpc.ErrUnreachable) && e.claimed {
 		s.slow, s.listed = true, append(s.listed, e.items...)
 		p.unclaim(s)
@@ -383,11 +383,11 @@ func (p *Pull) takeProofs(e *request, a rpc.Answer) error {
 	} else if err != nil {
 		return err
 	}
-	if len(m.Copies) != len(e.items) {
-		return fmt.Errorf("%w: %d proofs for %d items", wire.ErrInvalid, len(m.Copies), len(e.items))
+	if len(m.Proofs) != len(e.items) {
+		return fmt.Errorf("%w: %d proofs for %d items", wire.ErrInvalid, len(m.Proofs), len(e.items))
 	}
 	for i, item := range e.items {
-		if err := p.takeCopy(s, item.Ref, &m.Copies[i]); err != nil {
+		if err := p.takeProof(s, item.Ref, &m.Proofs[i]); err != nil {
 			return err
 		}
 		s.delivered++
@@ -398,21 +398,17 @@ func (p *Pull) takeProofs(e *request, a rpc.Answer) error {
 	return nil
 }
 
-func (p *Pull) takeCopy(s *source, ref proof.Ref, c *wire.Copy) error {
-	if c.Proof.Proposal.Ref() != ref {
+func (p *Pull) takeProof(s *source, ref proof.Ref, given *proof.Proof) error {
+	if given.Proposal.Ref() != ref {
 		return fmt.Errorf("%w: not the proof of %v", wire.ErrInvalid, ref)
 	}
-	added, err := p.r.restore(c, p.handover)
-	if errors.Is(err, proof.ErrContent) { // a handover may need this source, and needs only its proofs
-		p.r.Blame(s.ID, ref, err)
-		added, err = p.r.accept(&c.Proof, nil, p.handover)
+	added, err := p.r.accept(given, nil, p.handover)
+	p.unsynced = p.unsynced || added.GainedBytes // which were here with the proposal
+	if errors.Is(err, store.ErrPruned) {
+		return nil
 	}
-	p.unsynced = p.unsynced || added.GainedBytes
-	if err != nil && !errors.Is(err, store.ErrPruned) {
-		p.r.Blame(s.ID, ref, err)
-		return err
-	}
-	return nil
+	p.r.Blame(s.ID, ref, err)
+	return err
 }
 
 // sync makes the copies that the pull has completed durable.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/wire"
-	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/fingerprint"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -49,21 +48,6 @@ func TestPullFetchesEachProofOnceFromAllSources(t *testing.T) {
 		t.Errorf("asked for %d proofs, want 1300: %v", asked, err)
 	}
 	peers[0].wantProofs(1400)
-}
-
-func TestWrongBytesDoNotSpoilASourcesProofs(t *testing.T) {
-	w, peers := newWorld(t)
-	r := w.commit("atlas", 1, 100, peers[1])
-	peers[1].lie = func(request wire.Message) wire.Message {
-		if request.(*wire.Urgent).FetchProofs == nil {
-			return nil
-		}
-		return &wire.Copies{Copies: []wire.Copy{{Proof: *r.proof, Bytes: make([]byte, 100)}}}
-	}
-	if err := peers[0].pull(peers[1:2]); err != nil || peers[0].holds(r) > 0 || len(found(findings.BadProof, peers[0])) != 1 {
-		t.Errorf("holds %d, with findings %v: %v", peers[0].holds(r), peers[0].book.List(), err)
-	}
-	peers[0].wantProofs(1)
 }
 
 func TestAStallingSourceHoldsUpAnHonestOneOnlyBriefly(t *testing.T) {
@@ -171,7 +155,7 @@ func TestALiarCannotMakeAPullEndless(t *testing.T) {
 				}
 				forged := *real.proof
 				forged.Votes.Signatures = make([]proof.Signature, 5)
-				return &wire.Copies{Copies: []wire.Copy{{Proof: forged}}}
+				return &wire.Proofs{Proofs: []proof.Proof{forged}}
 			}
 		},
 	} {

@@ -218,16 +218,6 @@ func (r *Repairer) accept(p *proof.Proof, bytes []byte, handover bool) (store.Ad
 	return added, nil
 }
 
-// restore is accept for a copy that repair has moved.
-func (r *Repairer) restore(c *wire.Copy, handover bool) (store.Added, error) {
-	r.progress.moved.Add(uint64(len(c.Bytes)))
-	added, err := r.accept(&c.Proof, c.Bytes, handover)
-	if added.New && added.Held && len(c.Bytes) > 0 {
-		r.progress.repaired(r.cfg.Now())
-	}
-	return added, err
-}
-
 // noteAdded makes the reports that a newly stored proof calls for.
 func (r *Repairer) noteAdded(v proof.Verified, added store.Added) {
 	if added.New {

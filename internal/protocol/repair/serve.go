@@ -82,8 +82,8 @@ func (r *Repairer) serveUrgent(m *wire.Urgent) (answer wire.Message, err error) 
 	return answer, err
 }
 
-func (r *Repairer) serveProofs(m *wire.FetchProofs) (*wire.Copies, error) {
-	copies := make([]wire.Copy, len(m.Refs))
+func (r *Repairer) serveProofs(m *wire.FetchProofs) (*wire.Proofs, error) {
+	proofs := make([]proof.Proof, len(m.Refs))
 	for i, ref := range m.Refs {
 		p, err := r.cfg.Store.Proof(ref)
 		if gone(err) {
@@ -91,9 +91,9 @@ func (r *Repairer) serveProofs(m *wire.FetchProofs) (*wire.Copies, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		copies[i].Proof = *p
+		proofs[i] = *p
 	}
-	return &wire.Copies{Copies: copies}, nil
+	return &wire.Proofs{Proofs: proofs}, nil
 }
 
 func (r *Repairer) serveSalvage(m *wire.Salvage) (*wire.Salvaged, error) {
@@ -225,7 +225,12 @@ func (r *Repairer) takeOffer(from proof.Key, m *wire.Offer) error {
 		if _, seated := r.cfg.Seats.Standing(c.Proof.Proposal.Block()); !seated {
 			return wire.ErrNotSeated
 		}
-		if _, err := r.restore(c, false); err != nil && !errors.Is(err, store.ErrPruned) {
+		r.progress.moved.Add(uint64(len(c.Bytes)))
+		added, err := r.accept(&c.Proof, c.Bytes, false)
+		if added.New && added.Held && len(c.Bytes) > 0 {
+			r.progress.repaired(r.cfg.Now())
+		}
+		if err != nil && !errors.Is(err, store.ErrPruned) {
 			r.Blame(from, c.Proof.Proposal.Ref(), err)
 			return err
 		}
