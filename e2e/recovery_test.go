@@ -157,10 +157,14 @@ func TestWritesAreBackWithin30SecondsOfAPowerCutEverywhere(t *testing.T) {
 }
 
 func TestWritesAreBackWithin30SecondsOfThreeMembersGoingSilent(t *testing.T) {
-	w := startPublic(t, 12)
-	w.each(w.Members(w.names[0])[:3], (*testbed.Node).Pause)
-	w.expectRecovery("three members were paused")
-	w.finish()
+	for _, stewards := range []int{0, 1} {
+		t.Run(fmt.Sprint("with ", stewards, " of the stewards"), func(t *testing.T) {
+			w := startPublic(t, 12)
+			w.each(slices.Concat(w.Members(w.names[0])[:3], w.Stewards()[:stewards]), (*testbed.Node).Pause)
+			w.expectRecovery("three members were paused")
+			w.finish()
+		})
+	}
 }
 
 // This is the other side of a short lease.
@@ -231,6 +235,10 @@ func TestConditionalWritesStopWaitingForOneMissingMemberAndTheGapStillHeals(t *t
 	})
 	if !refused || !amended.Gap || !amended.Proof.Charter.Incomplete() {
 		t.Errorf("refused at first: %v; then saved as %+v", refused, amended)
+	}
+	patient := n.within(time.Minute)
+	if _, err := writer.Get(patient, "unused", client.GetOptions{}); !errors.Is(err, client.ErrGap) || patient.Err() != nil {
+		t.Errorf("reading an unused name gives %v, and its time is up: %v", err, patient.Err())
 	}
 	if _, err := writer.Put(n.within(5*time.Second), "folio", nil, client.PutOptions{IfAbsent: true}); !errors.Is(err, client.ErrConflict) {
 		t.Errorf("creating a block from before the gap gives %v", err)

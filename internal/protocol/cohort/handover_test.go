@@ -185,3 +185,22 @@ func TestAMemberWhoseDiskIsFullFinishesItsHandover(t *testing.T) {
 		t.Errorf("progress %v with %+v; %v", progress, has, err)
 	}
 }
+
+func TestStewardsWhoCannotYetSayWhenTheLeasesEndAreAskedAgain(t *testing.T) {
+	net := prooftest.New(5, 7)
+	old := net.Seat(proof.Prefix{})
+	next, asked := succeed(net, old, true), make(map[proof.Key]int)
+	link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		switch asked[to.ID]++; {
+		case old.Charter.Seat(to.ID) >= 3:
+			return handOver(request, true), time.Millisecond
+		case old.Charter.Seat(to.ID) >= 0, asked[to.ID] == 1:
+			return wire.Fail(wire.ErrBusy), time.Millisecond
+		}
+		return &wire.Leases{Left: make([]time.Duration, 7)}, time.Millisecond
+	})
+	_, err := firstMember(net, next, storetest.NewDisk(proof.StoreID{})).TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
+	if took := link.Now().Sub(net.Now.Std()); err != nil || took > time.Second {
+		t.Errorf("ready after %v; %v", took, err)
+	}
+}

@@ -13,29 +13,45 @@ import (
 type lapse struct {
 	request *wire.AskLeases
 	quorum  int
+	unheard []proof.Contact // stewards to ask, or to ask again
+	askAt   time.Time
 	ends    [proof.MaxSigners][]time.Time // by seat, one from each steward that has answered
 }
 
-// askStewards starts to find out when the leases end on each term that is missing, or looks as if it will need
+// askStewards finds out when the leases end on each term that is missing, or looks as if it will need
 // its crashed members. That is much sooner than a whole lease from now, if their holders fell silent long ago.
 func (h *handover) askStewards() {
 	for _, p := range h.past {
 		crashed := slices.ContainsFunc(p.closed, func(c *wire.Closed) bool { return c != nil && !c.Clean })
-		if p.lapse.request != nil || h.again || h.powerless(p) || !p.inGap && !(crashed && h.triedAll()) {
+		if h.again || h.powerless(p) || !p.inGap && !(crashed && h.triedAll()) {
 			continue
 		}
-		successions, council := h.Verifier.Successions(), h.genesis.Stewards
-		for _, s := range successions {
-			council = s.Stewards
+		l := &p.lapse
+		if l.request == nil {
+			*l = h.newLapse(p)
 		}
-		p.lapse = lapse{request: &wire.AskLeases{Epoch: h.route.Charter.Term, Successions: len(successions)}, quorum: council.Quorum()}
-		for _, m := range p.request.Old.Members {
-			p.lapse.request.VotingKeys = append(p.lapse.request.VotingKeys, m.VotingKey)
-		}
-		for _, steward := range council {
-			h.link.Ask(steward.Contact, p.lapse.request, callTimeout)
+		if now := h.link.Now(); len(l.unheard) > 0 && !now.Before(l.askAt) {
+			for _, steward := range l.unheard {
+				h.link.Ask(steward, l.request, callTimeout)
+			}
+			l.unheard, l.askAt = nil, now.Add(h.genesis.Timing.Heartbeat.Std()/4)
 		}
 	}
+}
+
+func (h *handover) newLapse(p *pastTerm) lapse {
+	successions, council := h.Verifier.Successions(), h.genesis.Stewards
+	for _, s := range successions {
+		council = s.Stewards
+	}
+	l := lapse{request: &wire.AskLeases{Epoch: h.route.Charter.Term, Successions: len(successions)}, quorum: council.Quorum()}
+	for _, m := range p.request.Old.Members {
+		l.request.VotingKeys = append(l.request.VotingKeys, m.VotingKey)
+	}
+	for _, steward := range council {
+		l.unheard = append(l.unheard, steward.Contact)
+	}
+	return l
 }
 
 // take reports whether a is a steward's answer about this term.
@@ -47,6 +63,8 @@ func (l *lapse) take(a rpc.Answer, now time.Time) bool {
 		for seat, left := range reply.Left {
 			l.ends[seat] = append(l.ends[seat], now.Add(left))
 		}
+	} else {
+		l.unheard = append(l.unheard, a.From)
 	}
 	return true
 }

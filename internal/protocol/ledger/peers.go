@@ -249,6 +249,7 @@ func (s *State) listen(p *peer, silentTo uint16) {
 // An outage is the ledger's doubt that silence is the peers' fault.
 type outage struct {
 	phase phase
+	since uptime // when that began
 	until uptime // before which silence costs nobody a seat
 }
 
@@ -270,7 +271,7 @@ func (s *State) weighOutage() {
 		}
 	}
 	if now != s.outage.phase {
-		s.outage = outage{now, s.clock.up + span(grace)}
+		s.outage = outage{now, s.clock.up, s.clock.up + span(grace)}
 	}
 }
 

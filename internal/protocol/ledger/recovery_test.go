@@ -159,3 +159,14 @@ func TestOnlyAGapThatIsOneMemberShortFallsOverdueAndItCanStillHeal(t *testing.T)
 		t.Errorf("it has healed as %v", n.first().Gap)
 	}
 }
+
+func TestMembersWhoGoSilentSoonAfterAnOutageAreNotTakenForItsStragglers(t *testing.T) {
+	n := newNetwork(t, 20, public)
+	n.kill(n.nodes...)
+	n.run(time.Minute)
+	n.restart(n.nodes...)
+	n.until(10*time.Second, "writable", n.writable)
+	n.loseOldMembers()
+	n.kill(n.members(n.first())[:3]...)
+	n.until(n.g.Timing.LeaseWait()-SilentAfter(&n.g.Timing), "writable without them", n.writable)
+}

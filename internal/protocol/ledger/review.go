@@ -146,8 +146,11 @@ func (r *review) replaceLost() (replaced bool) {
 // missed reports whether p has said that it is stopping, or is silent and not as part of an outage.
 // One would show itself within a heartbeat and a half: peers beat at different moments, and stewards look twice in each.
 func (r *review) missed(p *peer) bool {
-	return p.Presence == record.Absent || p.Departed ||
-		p.Presence == record.Silent && r.elapsed(max(p.silentAt+3*span(r.timing.Heartbeat)/2, r.outage.until))
+	due := p.silentAt + 3*span(r.timing.Heartbeat)/2
+	if r.outage.phase != normal || p.silentAt < r.outage.since { // once an outage is over, only its stragglers are waited for
+		due = max(due, r.outage.until)
+	}
+	return p.Presence == record.Absent || p.Departed || p.Presence == record.Silent && r.elapsed(due)
 }
 
 // stalled reports whether the members have had long enough to find the old ones.

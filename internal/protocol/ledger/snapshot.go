@@ -94,6 +94,7 @@ func (im *image) Code(c *codec.Coder) {
 	codec.Uint(c, &im.memory.horizon)
 	codePointers(c, &im.roll, unlimited)
 	codec.Uint(c, &im.outage.phase)
+	codec.Uint(c, &im.outage.since)
 	codec.Uint(c, &im.outage.until)
 	codec.Uint(c, &im.queues[ordinary].free)
 	codec.Uint(c, &im.queues[pressing].free)
