@@ -328,7 +328,9 @@ func (r *read) conclude() (_ Reading, final bool, err error) {
 		final = result.Settled && r.heardAll()
 		err = fmt.Errorf("%w: nobody serves revision %v, which this client has seen, or a newer one", ErrRefused, r.Floor)
 	default:
-		final, err = result.Settled, fmt.Errorf("%w: %s", ErrRefused, r.doubt())
+		// The search for a gap's missing members takes far longer than a read may.
+		searching := result.Gap && r.confirmed() && r.tally.Best().Revision() == result.Revision()
+		final, err = result.Settled || searching, fmt.Errorf("%w: %s", ErrRefused, r.doubt())
 	}
 	return Reading{}, final, r.withGap(err, result.Gap)
 }
