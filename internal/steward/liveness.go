@@ -17,7 +17,7 @@ func (s *steward) keepPulse() {
 
 // observe tells the ledger of peers that have fallen silent or come back.
 func (s *steward) observe() {
-	for full := false; full && s.ctx.Err() == nil || s.sleep(s.timing.Heartbeat.Std()/2); {
+	for full := false; full && s.ctx.Err() == nil || s.sleep(ledger.LookEvery(s.timing)); {
 		full = false
 		if !s.replica.caughtUp.Load() || s.seat() < 0 {
 			continue

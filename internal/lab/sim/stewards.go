@@ -61,7 +61,7 @@ func (s *steward) start() {
 	})
 	timing := &s.genesis.Timing
 	s.spawn(0, func(t *task) {
-		for t.sleep(timing.Heartbeat.Std() / 2) {
+		for t.sleep(ledger.LookEvery(timing)) {
 			s.peerServer.Tick()
 			s.catchUp()
 			s.observe()

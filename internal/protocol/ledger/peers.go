@@ -205,6 +205,9 @@ func SilentAfter(t *proof.Timing) time.Duration {
 	return min(t.Silence, max(t.Lease-2*t.Heartbeat, 2*t.Heartbeat)).Std()
 }
 
+// LookEvery returns how often a steward looks for peers that have fallen silent.
+func LookEvery(t *proof.Timing) time.Duration { return t.Heartbeat.Std() / 4 }
+
 // Watched yields each peer that should be sending heartbeats, in order of
 // admission, and whether the steward has it on record as silent.
 func (s *State) Watched(steward proof.Key) iter.Seq2[proof.Key, bool] {

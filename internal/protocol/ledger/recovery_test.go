@@ -168,5 +168,5 @@ func TestMembersWhoGoSilentSoonAfterAnOutageAreNotTakenForItsStragglers(t *testi
 	n.until(10*time.Second, "writable", n.writable)
 	n.loseOldMembers()
 	n.kill(n.members(n.first())[:3]...)
-	n.until(n.g.Timing.LeaseWait()-SilentAfter(&n.g.Timing), "writable without them", n.writable)
+	n.until(n.g.Timing.LeaseWait()-SilentAfter(&n.g.Timing), "going on without them", func() bool { return n.first().Incomplete() })
 }

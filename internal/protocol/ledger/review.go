@@ -144,9 +144,9 @@ func (r *review) replaceLost() (replaced bool) {
 }
 
 // missed reports whether p has said that it is stopping, or is silent and not as part of an outage.
-// One would show itself within a heartbeat and a half: peers beat at different moments, and stewards look twice in each.
+// One would show itself within a heartbeat, since peers beat at different moments, and the time until the stewards next look.
 func (r *review) missed(p *peer) bool {
-	due := p.silentAt + 3*span(r.timing.Heartbeat)/2
+	due := p.silentAt + span(r.timing.Heartbeat+proof.Duration(LookEvery(r.timing)))
 	if r.outage.phase != normal || p.silentAt < r.outage.since { // once an outage is over, only its stragglers are waited for
 		due = max(due, r.outage.until)
 	}

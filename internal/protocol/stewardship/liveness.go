@@ -71,7 +71,7 @@ func (s *Server) StartListening() { s.liveness.restart(s.Now()) }
 // Hear notes a sign of life other than a heartbeat, such as an enrolment.
 func (s *Server) Hear(peer proof.Key) { s.liveness.hear(peer, s.Now()) }
 
-// Tick tells the server that the steward is running. It must be called twice in a heartbeat.
+// Tick tells the server that the steward is running. It must be called at least twice in a heartbeat.
 func (s *Server) Tick() {
 	now := s.Now()
 	s.listenedFor(now)
