@@ -34,7 +34,9 @@ No rule avoids a trade. Three members who are cut off with two liars see just wh
 | 40 s, 10 s | 50.0 s | 24.6 s | 50.3 s | 39 s | 4,300 | 0.5 |
 | 80 s, 20 s | 100.0 s | 31.5 s | 100.7 s | 79 s | 2,100 | 0.2 |
 
-Each is one run, made with `-timed -lease`. The cores are from 107 µs for a heartbeat, sockets and encryption included, which we measured at 800 a second on one steward.
+With the lease that ships, three more runs took 24.7 to 24.9 s after the pause, and three with one steward paused as well took 24.7 to 27.8 s.
+
+Each row is one run, made with `-timed -lease`. The cores are from 107 µs for a heartbeat, sockets and encryption included, which we measured at 800 a second on one steward.
 The busiest steward of our run with 40,000 peers used 1.7 cores with heartbeats of 20 s, so we expect about 2.4 of the 4 that it may have. That has not been run.
 
 Until `75ff442` the lease was two minutes, with heartbeats of 20 s. That was no real protection against an outage of two stewards, which would last until somebody woke up. It did cover restarting them all at once, which now costs about 10 s of writes.
@@ -103,3 +105,5 @@ So stewards should still keep their keys safe, and their disks apart.
 - **We hoped that four members could fence a term.** They can against one liar, and the design allows for two.
 - **A note of a lost record outlived the write-off of its gap.** Members who had all lost the same proof refused to hand over, term after term. The simulator found that within 50 seeds of being given damaged records.
 - **A mended record at the very end of the log was cut off as a torn write,** after a power cut had taken its seal. The store then fell short of its mark. One seed in a thousand showed it.
+- **An order to prune outlived its damaged record,** so members refused the last copy of an older revision, and could not show why. The order now goes with its record, until repair brings it back.
+- **We first left the ledger's waits as they were,** and with a steward silent as well, writes came back after 29.7 s. Stewards now look for silence four times in a heartbeat instead of twice.

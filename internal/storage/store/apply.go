@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"slices"
 
 	"lanternpost.org/lanternpost/internal/storage/store/index"
 	"lanternpost.org/lanternpost/internal/storage/store/seglog"
@@ -114,6 +115,9 @@ func (s *Store) setRevision(h *head, ref proof.Ref, old, next row) {
 	s.moveShare(old.charter, next.charter)
 	s.moveShare(old.anchor, next.anchor)
 	s.setItem(ref, old, next)
+	if ref == h.order && !next.exists() && slices.Contains(s.lost.refs, ref) {
+		h.keepFrom, h.order = proof.Revision{}, proof.Ref{} // an order that cannot be shown must not keep out what may be the last copy
+	}
 
 	switch order := ref.Revision.Compare(h.newest.Revision); {
 	case order > 0, ref == h.newest && next.exists() && !h.forked:

@@ -250,3 +250,18 @@ func TestFolderDeletedWhileOpenIsNeverAcknowledgedInto(t *testing.T) {
 	check(r.Maintain(w.Now.Std()))
 	equal(t, "revisions", r.Usage().Revisions, 0)
 }
+
+func TestAnOrderToPruneIsLostWithItsRecord(t *testing.T) {
+	onBoth(t, store.Options{}, func(t *testing.T, w *world, r *rig) {
+		old, order := w.commit("atlas", 1, 50), w.commit("atlas", 2, 50, keepFrom(2))
+		check(r.write(order))
+		check(r.write(w.commit("atlas", 3, 50)))
+		r.corrupt(order.Proof().Votes.Signatures[0][:])
+		wantError(t, errorOf(r.Proof(order.Ref())), store.ErrCorrupt)
+		check(r.write(old))
+		r.rebuild()
+		r.mustHave(old)
+		check(r.write(order))
+		wantError(t, errorOf(r.Entry(old.Ref())), store.ErrNotFound)
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/storage/store/seglog"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -70,10 +71,16 @@ func (s *Store) Excuse(refs []proof.Ref) error {
 	})
 }
 
-// lose must come before a damaged record leaves the index, so that nobody sees the store without either.
+// lose takes a damaged record out of the store. It notes the loss first, so that nobody sees the store without either.
 func (s *Store) lose(ref proof.Ref) {
 	if refs := append(s.lostUnder(proof.Prefix{}), ref); len(refs) > maxLost || s.keepLost(refs) != nil {
 		s.renewID()
+	}
+	if removal := (&removeRecord{ref}); s.commit(removal, nil, 0) != nil {
+		s.change(func() { removal.apply(s, seglog.Place{}) })
+	}
+	if tell := s.onLoss.Load(); tell != nil {
+		(*tell)(ref)
 	}
 }
 

@@ -157,8 +157,8 @@ type damage struct {
 func (d *damage) Error() string { return d.err.Error() }
 func (d *damage) Unwrap() error { return d.err }
 
-// mend stops a row from pointing at damage. That is not logged:
-// a replay would find the same damage.
+// mend stops a row from pointing at damage. For a body or a stamp that needs
+// no record, and so no room: a replay would find the same damage.
 func (s *Store) mend(ref proof.Ref, src source, at seglog.Extent) {
 	next := src.row
 	switch at {
@@ -167,18 +167,10 @@ func (s *Store) mend(ref proof.Ref, src source, at seglog.Extent) {
 	case src.amendment:
 		next = next.withoutStamp()
 	default:
-		next = row{}
 		s.lose(ref)
+		return
 	}
-	s.change(func() {
-		s.editRow(ref, src.proven, src.row, next)
-		if !next.exists() {
-			s.losses.Add(1)
-		}
-	})
-	if tell := s.onLoss.Load(); tell != nil && !next.exists() {
-		(*tell)(ref)
-	}
+	s.change(func() { s.editRow(ref, src.proven, src.row, next) })
 }
 
 func (r row) withoutStamp() row {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/storage/store/seglog"
@@ -198,5 +199,8 @@ func (r *removeRecord) Code(c *codec.Coder) { r.ref.Code(c) }
 func (r *removeRecord) apply(s *Store, _ seglog.Place) {
 	if old, proven := s.either(r.ref); old.exists() {
 		s.editRow(r.ref, proven, old, row{})
+	}
+	if slices.Contains(s.lost.refs, r.ref) {
+		s.losses.Add(1) // under the same lock as the removal, so that Vouch sees one or the other
 	}
 }
