@@ -116,6 +116,13 @@ func (s *Shaper) Speed(now time.Time) float64 {
 	return s.proven.Value(now, provenMemory)
 }
 
+// Rate returns the bytes a second to which the uplink is held, or zero if it is not.
+func (s *Shaper) Rate(now time.Time) float64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.rate(now)
+}
+
 // rate returns zero if there is no limit. It brings the buckets up to date.
 func (s *Shaper) rate(now time.Time) float64 {
 	if s.measured > 0 && now.Sub(s.congestedAt) > measuredLife {

@@ -22,7 +22,7 @@ func (n *Node) listenForDatagrams(keys *datagram.Keyring, honours func(proof.Key
 		if !ok {
 			continue
 		}
-		if s, err := datagram.Listen(keys, addr, datagram.Host{Handle: n.answerDatagram, Observe: n.uplink.shaper.Observe, Knows: n.knows, Counters: &n.counters, Honours: honours}); err != nil {
+		if s, err := datagram.Listen(keys, addr, datagram.Host{Handle: n.answerDatagram, Observe: n.uplink.shaper.Observe, Knows: n.knows, Counters: &n.counters, Honours: honours, Rate: n.uplink.shaper.Rate}); err != nil {
 			n.log.Warn("no datagrams at this address; first calls to it will be slow", "addr", addr, "err", err)
 			all = false
 		} else {

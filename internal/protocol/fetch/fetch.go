@@ -66,7 +66,7 @@ type Source struct {
 	Role Role
 	Trip time.Duration // how long it takes to begin answering a request
 	// Backlog and PerPart, if known, are how long its uplink is busy already, and how long that takes for
-	// each part. They may be the source's own word, so they decide whom to ask, and never how long to wait.
+	// each part. They may be the source's own word, so they decide whom to ask, but cannot buy it time.
 	Backlog, PerPart time.Duration
 }
 
@@ -80,17 +80,20 @@ type Fetch struct {
 	job     Job
 	missing []int // the parts, in the order to ask for them
 	sources []*source
-	asks    []ask // unanswered, oldest first
-	written []ask // unanswered, and written off
+	asks    []ask         // unanswered, oldest first
+	written []ask         // unanswered, and written off
+	backlog time.Duration // the median of the sources', which a hedge would meet too
 }
 
 type source struct {
 	Source
-	added                bool // otherwise it has only been asked on a guess, and is asked nothing more
-	delivered            bool
-	refusals             int // in a row; at maxRefusals it is given up
+	added                bool      // otherwise it has only been asked on a guess, and is asked nothing more
+	deliveredAt          time.Time // zero if it has delivered nothing
+	refusals             int       // in a row; at maxRefusals it is given up
 	refusedAt, restUntil time.Time
 }
+
+func (s *source) delivered() bool { return !s.deliveredAt.IsZero() }
 
 type ask struct {
 	to      *source
@@ -107,8 +110,19 @@ func New(link rpc.Link, peers *flow.Peers, job Job, parts ...int) *Fetch {
 
 // Add adds a source, unless it is known. Among equals, earlier ones are preferred.
 func (f *Fetch) Add(s Source) {
-	if known := f.source(s); !known.added {
-		known.Source, known.added = s, true
+	known := f.source(s)
+	if known.added {
+		return
+	}
+	known.Source, known.added = s, true
+	var backlogs []time.Duration
+	for _, o := range f.sources {
+		if o.PerPart > 0 {
+			backlogs = append(backlogs, o.Backlog)
+		}
+	}
+	if slices.Sort(backlogs); len(backlogs) > 2 {
+		f.backlog = backlogs[len(backlogs)/2]
 	}
 }
 
@@ -232,7 +246,7 @@ func (f *Fetch) choose(part int, now time.Time) (best *source, again time.Time) 
 	for _, s := range f.sources {
 		switch load := f.load(s); {
 		case !f.mayAsk(s, part) || f.roleOf(s, now) != role || hedge && role == late:
-		case load >= most, hedge && load > 0 && !s.delivered: // nothing shows it to be quicker than the one that is late
+		case load >= most, hedge && load > 0 && !s.delivered(): // nothing shows it to be quicker than the one that is late
 			if again = Sooner(again, f.lateAt(s)); role == late {
 				again = now.Add(callTimeout)
 			}
@@ -264,8 +278,8 @@ func (f *Fetch) prefers(s, other *source) bool {
 	switch {
 	case s.PerPart > 0 && other.PerPart > 0:
 		return done(s) < done(other)
-	case s.delivered != other.delivered:
-		return s.delivered
+	case s.delivered() != other.delivered():
+		return s.delivered()
 	}
 	return f.load(s) < f.load(other)
 }
@@ -282,12 +296,24 @@ func (f *Fetch) load(s *source) (asks int) {
 // lateAt returns when s will be late with its oldest ask, or zero if it has none.
 func (f *Fetch) lateAt(s *source) time.Time {
 	if i := slices.IndexFunc(f.asks, func(a ask) bool { return a.to == s }); i >= 0 {
-		return f.asks[i].at.Add(f.patience(f.asks[i]))
+		return f.due(f.asks[i], 1)
 	}
 	return time.Time{}
 }
 
-func (f *Fetch) patience(a ask) time.Duration { return f.peers.HedgeAfter(a.bytes, a.to.Trip) }
+func (f *Fetch) patience(a ask) time.Duration {
+	return f.peers.HedgeAfter(a.bytes, a.to.Trip) + f.backlog
+}
+
+// due returns when a request has taken so many times as long as it should. A source sends
+// parts one after another, so the time for one starts again when the one before has come.
+func (f *Fetch) due(a ask, times time.Duration) time.Time {
+	due := a.at.Add(times * f.patience(a))
+	if next := a.to.deliveredAt.Add(f.peers.HedgeAfter(a.bytes, 0)); next.After(due) {
+		return next
+	}
+	return due
+}
 
 // hedgeAt returns when a part that has been asked for is to be asked of one more source. The more
 // sources have failed to bring it, the likelier it is that the fault is not theirs, so beyond the
@@ -300,7 +326,7 @@ func (f *Fetch) hedgeAt(part int) time.Time {
 			last, rivals = a, rivals+1
 		}
 	}
-	return last.at.Add(f.patience(last) << (2 * min(max(rivals-2, 0), 4)))
+	return f.due(last, 1<<(2*min(max(rivals-2, 0), 4)))
 }
 
 // Take reports whether a answers one of the fetch's requests, and takes it if so.
@@ -318,7 +344,7 @@ func (f *Fetch) Take(a rpc.Answer) bool {
 		f.shunTheOvertaken(k, now)
 		f.peers.Delivered(k.bytes, s.Trip, now.Sub(k.at))
 		f.missing = slices.DeleteFunc(f.missing, func(part int) bool { return part == k.part })
-		if s.delivered = true; s.refusals < maxRefusals {
+		if s.deliveredAt = now; s.refusals < maxRefusals {
 			s.refusals = 0
 		}
 	case errors.Is(err, ErrWrongGuess), errors.Is(err, context.Canceled):
@@ -348,7 +374,7 @@ func (s *source) refuse(a ask, now time.Time, rest time.Duration) {
 // shunTheOvertaken shuns the sources that were asked for a part before a hedge that has now brought it, and have delivered nothing.
 func (f *Fetch) shunTheOvertaken(hedge ask, now time.Time) {
 	for _, a := range f.asks {
-		if a.part == hedge.part && a.at.Before(hedge.at) && !a.to.delivered {
+		if a.part == hedge.part && a.at.Before(hedge.at) && !a.to.delivered() {
 			f.peers.Shun(a.to.ID, now)
 		}
 	}

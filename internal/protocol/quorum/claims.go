@@ -187,11 +187,14 @@ func (c *claim) pursuePieces() (wake time.Time) {
 	c.pieces.Gentle = c.hot && r.heard < r.genesis.Threshold // the heads to come will name more caches
 	// If few claim what is proven, the read has crossed a write, which will have reached the others by now.
 	crossed := c.proven() && c.holders+len(r.sources)-r.heard <= r.genesis.Faults()
+	early := r.heard < r.genesis.Threshold && r.link.Now().Before(r.silentAt(new(source), r.askedAt))
 	for s := range r.inRotation {
 		h, role := s.head, r.roleOf(s)
 		switch {
-		case h == nil, !(s.claim == c && h.Held) && (!c.proven() || r.heard < r.genesis.Threshold):
+		case h == nil, s.claim != c && !c.proven():
 			continue
+		case early && (s.claim != c || !h.Held || h.Uplink.Time(h.Uplink.Waiting) > r.trip/2):
+			continue // a better source is likely to turn up sooner than this one would deliver
 		case s.claim == c && h.Held:
 			if c.pieces.AddCaches(h.Caches); len(h.Caches) > 0 || r.hot > r.genesis.Faults() {
 				role = fetch.Reserve

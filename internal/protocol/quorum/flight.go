@@ -152,7 +152,7 @@ func (r *read) review(c *claim, f *fetch.Fetch) (wake time.Time) {
 	now := r.link.Now()
 	for _, g := range r.guesses {
 		s := r.source(g.to.ID)
-		switch silentAt := g.at.Add(max(r.peers.Reach(s.Peer), r.grace())); {
+		switch silentAt := r.silentAt(s, g.at); {
 		case g.answer != nil, s.claim == c && s.head.Held:
 		case s.head == nil && g.request == s.query: // it may be sending a long copy, so to ask another is a hedge
 		case s.head == nil && s.err == nil && now.Before(silentAt):
@@ -162,6 +162,11 @@ func (r *read) review(c *claim, f *fetch.Fetch) (wake time.Time) {
 		}
 	}
 	return wake
+}
+
+// silentAt returns when a member that was asked at some time seems to be dead, if it has yet to answer.
+func (r *read) silentAt(s *source, asked time.Time) time.Time {
+	return asked.Add(max(r.peers.Reach(s.Peer), r.grace()))
 }
 
 // takeGuess takes an answer if it is to a guess, and reports whether it was.

@@ -80,6 +80,7 @@ type Call struct {
 	want      []span
 	allowance int    // bytes that may be sent, until an ask is verified; then zero
 	reply     []byte // nil until there is one, and once it is dropped
+	queue     []span // what has been asked for and has yet to leave
 	edition   uint32
 	release   func(collected bool)
 	credit    int // fragments that may still be sent
@@ -100,6 +101,8 @@ type Host struct {
 	Observe  func(time.Time, flow.Flight) // is told how long replies have arrived
 	Knows    func(proof.Key) bool
 	Counters *flow.Counters
+	// Rate, if set, returns the bytes a second to which the uplink is held, or zero.
+	Rate func(time.Time) float64
 	// Honours, if set, checks a pass: the word of others that a caller receives what is sent to an address.
 	// It returns until when that holds, or the zero time.
 	Honours func(caller proof.Key, at netip.Addr, pass []byte) time.Time
@@ -366,11 +369,13 @@ func (c *Call) resume(a ask, verified bool, now time.Time) {
 		c.drop(c.sent >= fragments(len(c.reply)))
 	default:
 		c.expires = now.Add(min(keepIdle, c.latest.Sub(now)))
-		if len(a.request) > 0 { // the caller has heard nothing for a while, and the rest may only be queued on its line
+		if len(a.request) > 0 && len(c.queue) > 0 {
+			return
+		} else if len(a.request) > 0 { // the caller has heard nothing for a while, and the rest may only be queued on its line
 			a.want = lastOf(a.want, fragments(len(c.reply)))
 		}
 		c.send(a.want)
-		if c.credit == 0 {
+		if c.credit == 0 && len(c.queue) == 0 {
 			c.drop(false)
 		}
 	}
@@ -385,38 +390,6 @@ func (c *Call) signal(kind answerKind) {
 	c.server.socket.send(c.key.addr, c.server.keys.appendAnswer(packet, c.pair, c.key.number, answer{kind: kind, cookie: c.cookie()}))
 }
 
-// send sends fragments. Any that the socket drops will be asked for again.
-func (c *Call) send(want []span) {
-	s, count := c.server, fragments(len(c.reply))
-	a := answer{kind: fragment, cookie: c.cookie(), edition: c.edition, length: len(c.reply)}
-	if c.Moved != nil {
-		c.Moved(min(covered(want, count), c.credit) * fragmentBytes)
-	}
-	batch := pool.Get(min(count, maxBatch) * packetBytes)[:0]
-	defer pool.Put(batch)
-	for _, w := range want {
-		for a.index = w.first; a.index < min(w.first+w.count, count) && c.credit > 0; a.index++ {
-			c.credit--
-			c.sent++
-			a.data = c.reply[a.index*fragmentBytes : min((a.index+1)*fragmentBytes, a.length)]
-			batch = s.keys.appendAnswer(batch, c.pair, c.key.number, a)
-			if len(batch) == min(count, maxBatch)*packetBytes || len(a.data) < fragmentBytes {
-				s.socket.send(c.key.addr, batch)
-				batch = batch[:0]
-			}
-		}
-	}
-	if len(batch) > 0 {
-		s.socket.send(c.key.addr, batch)
-	}
-	if slices.Contains(want, paritySpan) && hasParity(count) && c.credit > 0 {
-		c.credit--
-		a.kind, a.index, a.data = parity, 0, make([]byte, fragmentBytes)
-		addParity(a.data, c.reply)
-		s.socket.send(c.key.addr, s.keys.appendAnswer(batch[:0], c.pair, c.key.number, a))
-	}
-}
-
 // Evict drops a long reply that is being kept. Its caller can ask again.
 func (c *Call) Evict() {
 	c.mu.Lock()
@@ -429,7 +402,7 @@ func (c *Call) Evict() {
 func (c *Call) drop(collected bool) {
 	c.server.forget(c)
 	c.release(collected)
-	c.reply, c.release = nil, nil
+	c.reply, c.release, c.queue = nil, nil, nil
 }
 
 func (s *Server) forget(c *Call) {
