@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -82,11 +83,12 @@ func (p *Peers) Note(id proof.Key, change func(*Peer)) Peer {
 
 // Answered takes note of the answer to a short question.
 func (p *Peers) Answered(id proof.Key, asked, now time.Time) Peer {
-	p.Anyone.sample(now.Sub(asked))
-	return p.Note(id, func(peer *Peer) {
+	peer := p.Note(id, func(peer *Peer) {
 		peer.Sample(now.Sub(asked))
 		peer.HeardAt, peer.Silent = asked, false
 	})
+	p.Anyone.sample(peer.Least, now.Sub(asked))
+	return peer
 }
 
 // Shun makes a peer a last choice for a while.
@@ -215,8 +217,9 @@ const firstVariation = 60 * time.Millisecond
 // A Spread is the round trips to all the peers that have answered, taken together. It says whether
 // the network spans a town or the world, so it is worth keeping between runs. It is safe for concurrent use.
 type Spread struct {
-	mu  sync.Mutex
-	rtt RTT
+	mu     sync.Mutex
+	rtt    RTT           // of the least to each, since one slow reply or lost packet says nothing of a stranger
+	lately time.Duration // what the last few answers took
 }
 
 // Get returns the round trip to expect.
@@ -230,14 +233,23 @@ func (s *Spread) Get() RTT {
 }
 
 // sample gives each answer little weight, since those of one cohort come nearest first.
-func (s *Spread) sample(took time.Duration) {
+func (s *Spread) sample(least, took time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.lately += (took - cmp.Or(s.lately, took)) / 4
+	s.lately = cmp.Or(s.lately, took)
 	if !s.rtt.Known() {
 		s.rtt.Variation = firstVariation
 	}
 	s.rtt.Least = 0 // a nearer peer says nothing against the farther ones
-	s.rtt.sample(took, 64)
+	s.rtt.sample(least, 64)
+}
+
+// Lately returns how long answers have been taking in this run, or zero if none has come.
+func (s *Spread) Lately() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.lately
 }
 
 // Set takes up what Get returned in an earlier run.

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -28,6 +29,8 @@ const (
 	// for the first clear flight, and by twice that for the second: timidly near the line's speed, and then boldly.
 	lineShare = 0.93
 	probeStep = 0.002
+	// typicalStep lets the estimate of a flight's usual speed halve in some twenty flights.
+	typicalStep = 1.0 / 32
 	// longestDebt is more than a router holds. It drops the rest, which then takes no time.
 	longestDebt = 250 * time.Millisecond
 	// timingError is added to the time of a flight before it counts as proof of a speed.
@@ -72,6 +75,7 @@ type Shaper struct {
 
 	mu           sync.Mutex
 	measured     float64
+	typical      float64 // the speed that a third of the flights exceed
 	congestedAt  time.Time
 	clearRun     int         // flights in a row that were held and met no queue
 	proven       DecayingSum // the highest speed at which bytes have been seen to arrive
@@ -219,6 +223,15 @@ func (s *Shaper) Observe(now time.Time, f Flight) {
 	}
 
 	line := bytes / max(f.Spread, time.Microsecond).Seconds()
+	// Jitter and other traffic spread a flight out, so the slowest flights say least about the line.
+	if s.typical = cmp.Or(s.typical, line); line > s.typical {
+		s.typical *= 1 + 2*typicalStep
+	} else {
+		s.typical *= 1 - typicalStep
+	}
+	if line < s.typical && s.typical < 4*line {
+		line = s.typical
+	}
 	s.clearRun++
 	switch {
 	case f.Queued >= congestedQueue && s.measured == 0:
@@ -233,7 +246,7 @@ func (s *Shaper) Observe(now time.Time, f Flight) {
 	case !f.Held || f.Queued >= routerQueue/2:
 		// Between probes the rate follows the flights' speed, unless a probe has left that far behind.
 		if s.clearRun = 0; s.measured < 2*line && line < 2*s.measured {
-			s.measured += (line - s.measured) / 8
+			s.measured += (lineShare*line - s.measured) / 8
 		}
 	case line > 2*s.measured:
 		s.measured *= 2

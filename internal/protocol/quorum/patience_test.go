@@ -1,6 +1,7 @@
 package quorum_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -248,5 +249,49 @@ func TestAReadHearsEveryHeadThatCameInItsGrace(t *testing.T) {
 			t.Errorf("read %v, want %v: %v", reading.Revision(), want.Proposal.Revision, err)
 		}
 		written = true
+	}
+}
+
+func TestAReadThatCannotBeConfirmedDoesNotWaitOutItsTimeout(t *testing.T) {
+	c := newCommittee()
+	p := c.Commit("atlas", 1, nil)
+	block := p.Proposal.Block()
+	for name, k := range map[string]struct {
+		quorum.Read
+		newest *proof.Proof
+		silent int
+	}{
+		"strict, with three silent":      {quorum.Read{Block: block, Strict: true}, p, 3},
+		"strict, with five silent":       {quorum.Read{Block: block, Strict: true}, p, 5},
+		"of nothing, with three silent":  {quorum.Read{Block: block}, nil, 3},
+		"below a floor, with one silent": {quorum.Read{Block: block, Floor: proof.Revision{Term: 99}}, p, 1},
+	} {
+		client, began := quorum.NewClient(c.net.Verifier(), 8, nil), c.net.Now.Std()
+		_, _ = client.Learn(routeTo(c.Cohort))
+		link := rpctest.NewLink(began, time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			if seat := c.Charter.Seat(to.ID); seat >= 0 && seat < k.silent {
+				return nil, rpctest.Never
+			}
+			return serving(c.Cohort, k.newest, request), farTrip
+		})
+		if _, err := client.Read(link, k.Read); !errors.Is(err, quorum.ErrRefused) || link.Now().Sub(began) > 2500*time.Millisecond {
+			t.Errorf("%s: after %v: %v", name, link.Now().Sub(began), err)
+		}
+	}
+}
+
+func TestAReadOfNothingInACohortThatLooksForLostTermsIsRefusedAtOnce(t *testing.T) {
+	c := newCommittee()
+	ch := c.Charter.Charter
+	ch.Term = c.net.NextTerm()
+	ch.Since, ch.Gap = ch.Term, proof.Gap{From: c.Charter.Term, To: ch.Term}
+	c.Charter = proof.SignedCharter{Charter: ch, Anchor: c.net.Epoch(ch.Hash())[0]}
+	client, began := quorum.NewClient(c.net.Verifier(), 8, nil), c.net.Now.Std()
+	_, _ = client.Learn(routeTo(c.Cohort))
+	link := rpctest.NewLink(began, time.Minute, func(_ proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		return serving(c.Cohort, nil, request), farTrip
+	})
+	if _, err := client.Read(link, quorum.Read{}); !errors.Is(err, quorum.ErrGap) || link.Now().Sub(began) > farTrip {
+		t.Errorf("after %v: %v", link.Now().Sub(began), err)
 	}
 }

@@ -23,8 +23,8 @@ type Reading struct {
 }
 
 // Read asks every member for its newest revision and some for the bytes, and
-// returns the highest that anyone can prove. It tries again until the link ends
-// if it finds nothing that it may return.
+// returns the highest that anyone can prove. If it finds nothing that it may
+// return, it tries again for as long as there is reason to expect a change.
 func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
 	r := newRead(c.approach(link, q.Block), q)
 	r.patient = q.Patient
@@ -64,7 +64,7 @@ func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
 		if !final && attempt == fallbackAttempt && r.fallBack() {
 			reading, final, err = r.conclude()
 		}
-		if final || r.pause(attempt, 20*time.Millisecond, byte(r.rotation())) != nil {
+		if final || r.hopeless() || r.pause(attempt, 20*time.Millisecond, byte(r.rotation())) != nil {
 			return reading, err
 		}
 		r.peers.Setbacks.Count(flow.Retried)
@@ -81,17 +81,19 @@ type read struct {
 	Read
 	tally *tally.Tally
 
-	asked   *Route // the route whose members have all been asked
-	askedAt time.Time
-	sources []source
-	queries []wire.Message // for heads alone, of this round
-	guesses []guess
-	headsAt time.Time // if set, a read that any holder will satisfy asks for the other heads only then
-	rounds  int       // that have ended
-	claims  []*claim  // newest first
-	heard   int
-	trip    time.Duration // that of the last head, up to the t'th
-	pushes  int           // of read-repair, unanswered
+	asked      *Route // the route whose members have all been asked
+	askedAt    time.Time
+	sources    []source
+	queries    []wire.Message // for heads alone, of this round
+	guesses    []guess
+	headsAt    time.Time // if set, a read that any holder will satisfy asks for the other heads only then
+	rounds     int       // that have ended
+	stoodAt    standstill
+	stoodSince int      // the first of those that came to that
+	claims     []*claim // newest first
+	heard      int
+	trip       time.Duration // that of the last head, up to the t'th
+	pushes     int           // of read-repair, unanswered
 
 	atOnce   uint32        // the most bytes to ask of one member in one request
 	slowTrip time.Duration // a member whose round trip is longer is slow for this cohort
@@ -314,6 +316,8 @@ func (r *read) conclude() (_ Reading, final bool, err error) {
 		r.route.openAt.Store(int64(r.now()))
 	}
 	result := r.tally.Result(&r.route.Charter.Charter)
+	// A cohort that looks for lost terms has said all that it can, and may go on looking for days.
+	complete := result.Settled || result.Gap && r.confirmed() && r.tally.Best().Revision() == result.Revision()
 	switch {
 	case result.Outcome == tally.Found:
 		if !r.NoBytes {
@@ -325,14 +329,43 @@ func (r *read) conclude() (_ Reading, final bool, err error) {
 	case result.Outcome == tally.Absent:
 		final, err = true, ErrNoRevision
 	case result.Outcome == tally.BelowFloor:
-		final = result.Settled && r.heardAll()
+		final = complete && r.heardAll()
 		err = fmt.Errorf("%w: nobody serves revision %v, which this client has seen, or a newer one", ErrRefused, r.Floor)
 	default:
-		// The search for a gap's missing members takes far longer than a read may.
-		searching := result.Gap && r.confirmed() && r.tally.Best().Revision() == result.Revision()
-		final, err = result.Settled || searching, fmt.Errorf("%w: %s", ErrRefused, r.doubt())
+		final, err = complete, fmt.Errorf("%w: %s", ErrRefused, r.doubt())
 	}
 	return Reading{}, final, r.withGap(err, result.Gap)
+}
+
+// hopeless reports whether further rounds would most likely go as the last ones have. That is
+// so once the same members have said the same several times, with no term about to open and no bytes on their way.
+func (r *read) hopeless() bool {
+	now := standstill{r.route.Charter.Term, r.heard, r.tally.Best().Ref(), r.tally.Served().Ref()}
+	if now != r.stoodAt {
+		r.stoodAt, r.stoodSince = now, r.rounds
+	}
+	lacksBytes := now.best != now.served
+	for i := range r.sources {
+		s := &r.sources[i]
+		if s.head != nil && (s.head.Standing != wire.Standing{Term: now.term, Open: true} && r.route.Charter.Seat(s.ID) >= 0 ||
+			lacksBytes && s.head.Held && s.claim != nil && s.claim.ref == now.best && !r.shunned(s)) || errors.Is(s.err, wire.ErrBusy) {
+			return false
+		}
+	}
+	if lacksBytes {
+		return r.rounds-r.stoodSince > fallbackAttempt
+	}
+	return r.heard > 0 && r.rounds-r.stoodSince >= standstillRounds
+}
+
+// standstillRounds is how many rounds must repeat the one before them. Each waits twice as long for the silent, so together they outlast a second's stall.
+const standstillRounds = 2
+
+// A standstill is what a round has come to.
+type standstill struct {
+	term         proof.Term
+	heard        int
+	best, served proof.Ref
 }
 
 // overloaded reports whether the cohort has asked to be left alone.

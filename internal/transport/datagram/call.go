@@ -141,6 +141,9 @@ func (c *Client) request(call *call, now time.Time) effects {
 	if call.retries == 0 && call.reply == nil {
 		call.window, call.asked, call.answered = min(firstWindow, c.share(call)), now, false
 		call.trip = c.Peers.RoundTrip(call.path.ID)
+		if p := call.path; p.timed.IsZero() && len(p.untimed) < maxUntimed {
+			p.untimed = append(p.untimed, call)
+		}
 	}
 	want := []span{{0, call.window}}
 	if call.reply != nil {
@@ -234,8 +237,16 @@ func (c *Client) answered(packet []byte, more bool, now time.Time) effects {
 func (c *Client) time(call *call, now time.Time) {
 	call.answered = true
 	if p := call.path; now.Sub(p.timed) >= timeEvery {
-		p.timed = now
 		call.trip = c.Peers.Answered(p.ID, call.asked, now).RTT
+		if p.timed.IsZero() { // the calls that left with this one were timed by a guess
+			for _, other := range p.untimed {
+				if !other.answered && c.calls[other.number] == other {
+					other.trip = call.trip
+					c.expect(other, now)
+				}
+			}
+		}
+		p.timed, p.untimed = now, nil
 	}
 	call.trip.Least = min(call.trip.Least, now.Sub(call.asked))
 }
@@ -348,7 +359,7 @@ func (c *Client) look(call *call, now time.Time) effects {
 	case now.Before(c.due(call)): // the queue on our line has grown
 		c.expect(call, now)
 		return effects{}
-	case p.state != up && c.silence.blocks(call.started.Add(c.window.queueing), now, c.Peers.Trip(flow.Peer{}), !c.heard.IsZero()):
+	case p.state != up && c.silence.blocks(call.started.Add(c.window.queueing), now, c.Peers.Anyone.Lately(), !c.heard.IsZero()):
 		// A path that has worked gets the whole timeout: a busy steward would
 		// be no better off if all its callers turned to dialling it.
 		p.giveUp(now)
@@ -365,7 +376,7 @@ func (c *Client) blamesPath(call *call, now time.Time) bool {
 	switch p := call.path; {
 	case call.retries == 0, call.Body == nil:
 		return false
-	case call.Timeout < 2*c.Peers.Trip(flow.Peer{}):
+	case call.Timeout < 2*c.Peers.Anyone.Lately():
 		return false // nobody answers that quickly just now
 	case call.reply != nil || call.repeated:
 		return true // answers of one packet prove little if the reply itself does not come

@@ -19,6 +19,8 @@ const (
 	probeTimeout = 4 * maxRetryDelay
 	// timeEvery is how often a path's round trip is entered in the table of peers.
 	timeEvery = time.Second
+	// maxUntimed is more calls than a read makes to one member at once.
+	maxUntimed = 8
 	// For trustFor after an answer, silence is more likely the target's than the path's.
 	trustFor = 2 * time.Minute
 	// forgiveAfter is less than the time between heartbeats.
@@ -49,6 +51,7 @@ type path struct {
 	probing bool
 	failed  time.Time // when it was last given up
 	cookie  cookie
+	untimed []*call   // the first calls, until one has been answered
 	timed   time.Time // when its round trip was last entered in the table of peers
 }
 
