@@ -1,7 +1,6 @@
 package flow
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -29,8 +28,8 @@ const (
 	// for the first clear flight, and by twice that for the second: timidly near the line's speed, and then boldly.
 	lineShare = 0.93
 	probeStep = 0.002
-	// typicalStep lets the estimate of a flight's usual speed halve in some twenty flights.
-	typicalStep = 1.0 / 32
+	// flightMemory is how many flights the line's speed is judged by. They take a second or two on a busy peer.
+	flightMemory = 15
 	// longestDebt is more than a router holds. It drops the rest, which then takes no time.
 	longestDebt = 250 * time.Millisecond
 	// timingError is added to the time of a flight before it counts as proof of a speed.
@@ -75,11 +74,10 @@ type Shaper struct {
 
 	mu           sync.Mutex
 	measured     float64
-	typical      float64 // the speed that a third of the flights exceed
 	congestedAt  time.Time
 	clearRun     int         // flights in a row that were held and met no queue
 	proven       DecayingSum // the highest speed at which bytes have been seen to arrive
-	latest       [9]float64  // the speeds of the last flights
+	latest       []float64   // the speeds of the last flights
 	delivered    DecayingSum // the bytes that have lately arrived
 	whole        Bucket
 	guarantees   [Priorities]Bucket
@@ -205,13 +203,11 @@ func (s *Shaper) Observe(now time.Time, f Flight) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	bytes := float64(f.Bytes)
-	// A caller that is short of a processor reads a flight all at once. So one that seems far quicker than the latest is taken to be like them.
-	copy(s.latest[1:], s.latest[:])
-	s.latest[0] = bytes / max(f.Spread, time.Microsecond).Seconds()
-	if usual := slices.Sorted(slices.Values(s.latest[:]))[len(s.latest)/2]; s.latest[0] > 2*usual && f.Queued < congestedQueue {
-		f.Spread = time.Duration(bytes / max(usual, slowLine) * float64(time.Second))
-	}
-	speed := max(bytes/(max(f.Queued, 0)+f.Spread+timingError).Seconds(), s.delivered.Value(now, time.Second))
+	// Jitter and other traffic spread a flight out, and a caller that is short of a processor reads one all
+	// at once. So the line's speed is not taken from any one flight, but from a little above the middle of the latest.
+	s.latest = append(s.latest[max(len(s.latest)-flightMemory+1, 0):], bytes/max(f.Spread, time.Microsecond).Seconds())
+	line := slices.Sorted(slices.Values(s.latest))[len(s.latest)*3/5]
+	speed := max(min(bytes/(max(f.Queued, 0)+f.Spread+timingError).Seconds(), line), s.delivered.Value(now, time.Second))
 	s.delivered = s.delivered.Plus(now, time.Second, float64(f.ReplyBytes), math.Inf(1))
 	proven := max(s.proven.Value(now, provenMemory), speed)
 	s.proven = DecayingSum{proven, now}
@@ -222,16 +218,6 @@ func (s *Shaper) Observe(now time.Time, f Flight) {
 		s.ceilingShare = max(s.ceilingShare/ceilingStep, guaranteedShare)
 	}
 
-	line := bytes / max(f.Spread, time.Microsecond).Seconds()
-	// Jitter and other traffic spread a flight out, so the slowest flights say least about the line.
-	if s.typical = cmp.Or(s.typical, line); line > s.typical {
-		s.typical *= 1 + 2*typicalStep
-	} else {
-		s.typical *= 1 - typicalStep
-	}
-	if line < s.typical && s.typical < 4*line {
-		line = s.typical
-	}
 	s.clearRun++
 	switch {
 	case f.Queued >= congestedQueue && s.measured == 0:

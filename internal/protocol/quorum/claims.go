@@ -110,7 +110,7 @@ func (c *claim) pursueCopy() (wake time.Time) {
 		r.adopt(c.copy, false)
 	}
 	for s := range r.inRotation {
-		if s.claim == c && !s.sentCopy {
+		if s.claim == c {
 			role := r.roleOf(s)
 			if !s.head.Held {
 				role = fetch.Reserve
@@ -148,7 +148,9 @@ func (c *claim) Request(int) (wire.Message, int) {
 
 // Accept implements [fetch.Job].
 func (c *claim) Accept(_ int, a rpc.Answer) error {
-	if rpc.Is[*wire.Query](a.Request) { // the read has taken whatever that guess brought
+	if guessed := rpc.Is[*wire.Query](a.Request); guessed && c.read.source(a.From.ID).sentCopy {
+		return fetch.ErrSpent // the read has taken whatever it brought
+	} else if guessed {
 		return fetch.ErrWrongGuess
 	}
 	r, maxBytes := c.read, a.Request.(*wire.Fetch).MaxBytes

@@ -165,8 +165,9 @@ func (r *read) review(c *claim, f *fetch.Fetch) (wake time.Time) {
 }
 
 // silentAt returns when a member that was asked at some time seems to be dead, if it has yet to answer.
+// The more the others' heads were spread out, by distance or by queues, the longer that takes.
 func (r *read) silentAt(s *source, asked time.Time) time.Time {
-	return asked.Add(max(r.peers.Reach(s.Peer), r.grace()))
+	return asked.Add(max(r.peers.Reach(s.Peer), r.grace(), r.trip+min(2*(r.trip-r.quickest), r.trip)))
 }
 
 // takeGuess takes an answer if it is to a guess, and reports whether it was.

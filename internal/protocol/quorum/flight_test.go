@@ -102,6 +102,22 @@ func TestOneBadMemberCostsASmallReadNoRoundTripAndALargeOneOnlyItsShare(t *testi
 	}
 }
 
+func TestMembersWhoseFirstCopiesWereFalseAreNotAskedAgain(t *testing.T) {
+	f, liars := newFarCohort(64<<10), make(map[proof.Key]bool)
+	f.bad = func(id proof.Key) bool { return liars[id] }
+	_, took := f.timeRead(t, 0, quorum.Read{}, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		if q, ok := request.(*wire.Query); ok && q.WithProof {
+			liars[to.ID] = true
+			reply, _ := f.firstFlight(to, request)
+			return reply, farTrip + hop
+		}
+		return f.firstFlight(to, request)
+	})
+	if took > 2*farTrip+hop {
+		t.Errorf("the read took %v", took)
+	}
+}
+
 func TestAReadThatAnyHolderSatisfiesGoesOnIfTheFirstHasNothing(t *testing.T) {
 	f := newFarCohort(4 << 10)
 	for _, first := range []string{"holds it", "denies it", "is dead"} {

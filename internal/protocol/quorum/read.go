@@ -93,6 +93,7 @@ type read struct {
 	claims     []*claim // newest first
 	heard      int
 	trip       time.Duration // that of the last head, up to the t'th
+	quickest   time.Duration // that of the first
 	pushes     int           // of read-repair, unanswered
 
 	atOnce   uint32        // the most bytes to ask of one member in one request
@@ -246,6 +247,9 @@ func (r *read) takeHead(s *source, a rpc.Answer) {
 	r.addClaim(s)
 	if r.heard++; r.heard <= r.genesis.Threshold {
 		r.trip = max(now.Sub(s.queryAt), 1)
+	}
+	if r.heard == 1 {
+		r.quickest = r.trip
 	}
 	if len(s.head.Caches) > 0 {
 		r.hot++
