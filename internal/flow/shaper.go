@@ -206,6 +206,9 @@ func (s *Shaper) Observe(now time.Time, f Flight) {
 	// Jitter and other traffic spread a flight out, and a caller that is short of a processor reads one all
 	// at once. So the line's speed is not taken from any one flight, but from a little above the middle of the latest.
 	s.latest = append(s.latest[max(len(s.latest)-flightMemory+1, 0):], bytes/max(f.Spread, time.Microsecond).Seconds())
+	if len(s.latest) < flightMemory/3 {
+		return
+	}
 	line := slices.Sorted(slices.Values(s.latest))[len(s.latest)*3/5]
 	speed := max(min(bytes/(max(f.Queued, 0)+f.Spread+timingError).Seconds(), line), s.delivered.Value(now, time.Second))
 	s.delivered = s.delivered.Plus(now, time.Second, float64(f.ReplyBytes), math.Inf(1))
