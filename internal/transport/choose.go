@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"sync"
 	"time"
 
 	pool "github.com/libp2p/go-buffer-pool"
@@ -17,74 +16,9 @@ import (
 )
 
 const (
-	// A datagram is the cheapest way to make one call. A stream pays once it can
-	// batch more than crowdCalls, or when more than bulkCalls long replies would
-	// compete for a link that has lately brought bulkBytes a second.
-	crowdCalls = 24
-	// With under crowdRate calls a second, that many only show that the node is
-	// slow to answer, and it would be slower if all its callers dialled it.
-	crowdRate = 240
-	bulkCalls = 4
-	bulkBytes = 2 << 20
-	// All datagrams come through one socket. It is swamped with over swampCalls replies
-	// to come, while it brings swampBytes a second in replies that average swampReply.
-	swampCalls = 32
-	swampBytes = 32 << 20
-	swampReply = 64 << 10
-	// maxDatagramCalls bounds the calls to one node while its stream is opening.
-	maxDatagramCalls = 128
 	// maxRoundBytes is a small write's proposals to seven members, and the proofs that follow five of them.
 	maxRoundBytes = int64(7 * datagram.MaxLongRequestBytes)
 )
-
-// A demand is some recent traffic: of one class to one node, or all that may have long replies.
-type demand struct {
-	mu             sync.Mutex
-	calls          int // in progress
-	long           int // of those, the ones that may have long replies
-	since          time.Time
-	lately, before tally // since then, and in the second before
-}
-
-// A tally is the calls begun in a second, and the bytes of replies.
-type tally struct{ calls, bytes int }
-
-// begin counts a call, and says whether a stream would be better for it.
-func (d *demand) begin(long bool, now time.Time) (calls int, heavy bool) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if age := now.Sub(d.since); age > 2*time.Second {
-		d.since, d.lately, d.before = now, tally{}, tally{}
-	} else if age > time.Second {
-		d.since, d.lately, d.before = now, tally{}, d.lately
-	}
-	d.calls++
-	d.lately.calls++
-	if long {
-		d.long++
-	}
-	crowd := d.calls > crowdCalls && max(d.lately.calls, d.before.calls) > crowdRate
-	bulk := long && d.long > bulkCalls && max(d.lately.bytes, d.before.bytes) > bulkBytes
-	return d.calls, crowd || bulk || d.calls > maxDatagramCalls
-}
-
-// swamps reports whether this traffic is more than one socket can take.
-func (d *demand) swamps() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	bytes := d.lately.bytes + d.before.bytes
-	return d.calls > swampCalls && bytes > max(swampBytes, swampReply*(d.lately.calls+d.before.calls))
-}
-
-func (d *demand) end(long bool, replyBytes int) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.calls--
-	if long {
-		d.long--
-	}
-	d.lately.bytes += replyBytes
-}
 
 // A receiver takes the encoded reply to a call.
 type receiver func(reply []byte, err error)
@@ -159,35 +93,14 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, o outgoing) {
 		return
 	}
 
-	d, ok := n.demands.Get(key)
-	if !ok {
-		d = new(demand)
-		n.demands.Put(key, d)
-	}
-	now, long := time.Now(), !wantsHead(o.request)
-	receive := func(reply []byte, err error) {
-		d.end(long, len(reply))
-		if long {
-			n.longCalls.end(long, len(reply))
-		}
-		o.done(decodeReply(reply, err))
-	}
-	calls, heavy := d.begin(long, now)
-	if long {
-		n.longCalls.begin(long, now)
-		heavy = heavy || n.longCalls.swamps()
-	}
-	if heavy && (n.pipelineIsOpen(to, key) || calls > maxDatagramCalls) {
-		n.sendFrame(to, key, p, o.timeout, o.watcher, receive)
-		return
-	}
+	now, receive := time.Now(), func(reply []byte, err error) { o.done(decodeReply(reply, err)) }
 	n.out[key.class].Add(uint64(p.size()))
 	bulk := wantsBytes(o.request)
 	if !bulk { // read-repair wants the heads that a read did not wait for
 		o.wanted = nil
 	}
 	n.datagrams.Go(datagram.Request{
-		To: datagram.Target{ID: to.ID, Addr: addr}, Body: p.frame[headerBytes:], Long: long, Bulk: bulk, Wanted: o.wanted, Timeout: o.timeout, Moved: o.watcher,
+		To: datagram.Target{ID: to.ID, Addr: addr}, Body: p.frame[headerBytes:], Long: !wantsHead(o.request), Bulk: bulk, Wanted: o.wanted, Timeout: o.timeout, Moved: o.watcher,
 		Done: func(reply []byte, err error) {
 			if errors.Is(err, datagram.ErrNoPath) {
 				n.sendFrame(to, key, p, max(o.timeout-time.Since(now), o.timeout/2), o.watcher, func(reply []byte, err error) {

@@ -1,7 +1,7 @@
 // Package transport carries calls between nodes.
 //
 // A short request goes by package datagram, which needs no connection. Uploads,
-// long requests, heavy traffic and whatever datagrams cannot reach are pipelined
+// long requests and whatever datagrams cannot reach are pipelined
 // as frames on streams, one for each destination and [wire.Class]. Package p2p
 // opens those: through libp2p or, for writes, by package direct where it can.
 // Every way, a node's identity is its Ed25519 key, so each end knows who the other is.
@@ -36,7 +36,7 @@ import (
 
 const (
 	defaultMaxConnections = 4096
-	maxDemands            = 4096
+	maxRemembered         = 4096
 )
 
 var errClosed = errors.New("the transport is closed")
@@ -85,9 +85,7 @@ type Node struct {
 	workers    *workerPool
 	datagrams  *datagram.Client // nil if streams are the only way
 	servers    []*datagram.Server
-	demands    *recent.Map[pipelineKey, *demand]
 	roundBytes atomic.Int64 // of the writes that are on their way by datagram
-	longCalls  demand       // to every node
 	batchers   *recent.Map[pipelineKey, *batcher]
 	lastUsed   *recent.Map[pipelineKey, time.Time] // of pipelines that were closed as idle
 	names      *names
@@ -150,9 +148,8 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 		waited:    c.Waited,
 		redundant: c.Redundant,
 		log:       cmp.Or(c.Log, slog.New(slog.DiscardHandler)),
-		demands:   recent.New[pipelineKey, *demand](maxDemands),
-		batchers:  recent.New[pipelineKey, *batcher](maxDemands),
-		lastUsed:  recent.New[pipelineKey, time.Time](maxDemands),
+		batchers:  recent.New[pipelineKey, *batcher](maxRemembered),
+		lastUsed:  recent.New[pipelineKey, time.Time](maxRemembered),
 		names:     newNames(),
 		started:   time.Now(),
 		workers:   new(workerPool),

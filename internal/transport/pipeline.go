@@ -109,17 +109,6 @@ func (n *Node) sendFrame(to proof.Contact, key pipelineKey, p outFrame, timeout 
 	}
 }
 
-// pipelineIsOpen reports whether a stream is ready. If there is none, it starts to open one.
-func (n *Node) pipelineIsOpen(to proof.Contact, key pipelineKey) bool {
-	l, err := n.pipeline(to, key)
-	if err != nil {
-		return false
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.stream != nil
-}
-
 // pipeline returns the pipeline to a node, and starts one if there is none.
 func (n *Node) pipeline(to proof.Contact, key pipelineKey) (*pipeline, error) {
 	n.mu.RLock()

@@ -34,26 +34,3 @@ func TestLargeRequestsWaitInTheirStreamAndAreAllAnswered(t *testing.T) {
 		t.Errorf("%d blocks were held at once", most.Load())
 	}
 }
-
-func TestOnlyManyLargeRepliesSwampDatagrams(t *testing.T) {
-	for _, c := range []struct {
-		replies, bytes, waiting int
-		swamps                  bool
-	}{
-		{100, 1 << 20, 100, true},
-		{100, 1 << 20, 4, false},
-		{4, 1 << 20, 100, false},
-		{30_000, 4 << 10, 100, false},
-	} {
-		d, now := new(demand), time.Now()
-		for range c.replies + c.waiting {
-			d.begin(true, now)
-		}
-		for range c.replies {
-			d.end(true, c.bytes)
-		}
-		if d.swamps() != c.swamps {
-			t.Errorf("%+v: got the opposite", c)
-		}
-	}
-}

@@ -54,7 +54,9 @@ type effects struct {
 func (c *Client) start(r Request, p *path, now time.Time) effects {
 	c.next++
 	call := &call{Request: r, number: c.next, path: p, movedAt: now, seen: c.window.bytes, deadline: flow.NewDeadline(now, r.Timeout)}
-	c.calls[call.number] = call
+	if c.calls[call.number] = call; !r.Bulk {
+		p.calls++
+	}
 	if r.Bulk && (len(c.waiting) > 0 || !c.window.admits()) {
 		c.Peers.Setbacks.Count(flow.WindowFull)
 		c.waiting, call.since = append(c.waiting, call), now
@@ -390,7 +392,9 @@ func (c *Client) blamesPath(call *call, now time.Time) bool {
 }
 
 func (c *Client) end(call *call, reply []byte, err error) (e effects) {
-	delete(c.calls, call.number)
+	if delete(c.calls, call.number); !call.Bulk {
+		call.path.calls--
+	}
 	call.path.probing = call.path.probing && call.Body != nil
 	if len(c.calls) == 0 { // or an idle peer would wake a second time for each heartbeat
 		c.alarm = time.Time{}

@@ -24,6 +24,9 @@ var (
 )
 
 const (
+	// maxCalls bounds the calls to one target that no window holds back. It is more than a busy gateway
+	// has, so the target is not keeping up, and further calls are better off on a stream, which can push back.
+	maxCalls = 128
 	// maxEditions bounds how often a server can make a call start over.
 	maxEditions = 8
 	// maxStarved is how many retries in a row, about 15 s of them, may be put down to our own line.
@@ -50,7 +53,7 @@ type Request struct {
 }
 
 // A Client makes calls from a socket of its own. It is safe for concurrent use.
-// Its user must bound the number of calls in progress.
+// Its user must bound the number of its calls for bytes.
 type Client struct {
 	// Peers holds the round trips by which calls are timed. It may be replaced before the first call.
 	Peers *flow.Peers
@@ -122,6 +125,8 @@ func (c *Client) Go(r Request) {
 	switch {
 	case c.calls == nil:
 		todo = effects{done: r.Done, err: net.ErrClosed}
+	case !r.Bulk && p.calls >= maxCalls:
+		todo = effects{done: r.Done, err: ErrNoPath}
 	case p.state != down:
 		todo = c.start(r, p, now)
 	default:

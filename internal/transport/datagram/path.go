@@ -51,6 +51,7 @@ type path struct {
 	probing bool
 	failed  time.Time // when it was last given up
 	cookie  cookie
+	calls   int       // in progress, but for those that are for bytes
 	untimed []*call   // the first calls, until one has been answered
 	timed   time.Time // when its round trip was last entered in the table of peers
 }
