@@ -246,7 +246,7 @@ func (f *Fetch) choose(part int, now time.Time) (best *source, again time.Time) 
 	for _, s := range f.sources {
 		switch load := f.load(s); {
 		case !f.mayAsk(s, part) || f.roleOf(s, now) != role || hedge && role == late:
-		case load >= most, hedge && load > 0 && !s.delivered(): // nothing shows it to be quicker than the one that is late
+		case load >= most, hedge && load > 0 && !f.hasOvertaken(s, part):
 			if again = Sooner(again, f.lateAt(s)); role == late {
 				again = now.Add(callTimeout)
 			}
@@ -257,6 +257,13 @@ func (f *Fetch) choose(part int, now time.Time) (best *source, again time.Time) 
 		}
 	}
 	return best, again
+}
+
+// hasOvertaken reports whether s has shown itself quicker than those who were asked for a part, by
+// delivering all that it was asked for as early as they were.
+func (f *Fetch) hasOvertaken(s *source, part int) bool {
+	first := f.asks[slices.IndexFunc(f.asks, func(a ask) bool { return a.part == part })]
+	return s.delivered() && !slices.ContainsFunc(f.asks, func(a ask) bool { return a.to == s && !a.at.After(first.at) })
 }
 
 // mayAsk reports whether s is still hopeful for a part.
