@@ -171,11 +171,7 @@ func (c *Client) ask(call *call, want []span, body []byte) effects {
 	// Padding raises what may come back at once. In a probe it tests the path's MTU.
 	pad := stranger && !call.passed || call.Body == nil
 	whole := call.retries == 0 && !stranger
-	packet := c.keys.appendAsks(pool.Get(packetBytes * (1 + len(body)/MaxRequestBytes))[:0], p, a, pad, whole)
-	if pad && call.Bulk && call.retries == 0 {
-		packet = c.prepay(p, packet)
-	}
-	return effects{to: p.Addr, packet: packet}
+	return effects{to: p.Addr, packet: c.keys.appendAsks(pool.Get(packetBytes * (1 + len(body)/MaxRequestBytes))[:0], p, a, pad, whole)}
 }
 
 // due returns the time by which a call should have made progress.

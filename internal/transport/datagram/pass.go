@@ -25,7 +25,6 @@ const (
 // A passOffice remembers the passes that a server has checked, and what it has sent on their strength.
 type passOffice struct {
 	checked *recent.Map[bearer, time.Time] // until when each pass holds
-	prepaid *recent.Map[flow.Account, *loan]
 	lent    *recent.Map[flow.Account, *loan]
 }
 
@@ -38,7 +37,7 @@ type bearer struct {
 type loan struct{ packets atomic.Int64 }
 
 func newPassOffice() *passOffice {
-	return &passOffice{checked: recent.New[bearer, time.Time](maxBearers), prepaid: recent.New[flow.Account, *loan](maxBearers), lent: recent.New[flow.Account, *loan](maxBearers)}
+	return &passOffice{checked: recent.New[bearer, time.Time](maxBearers), lent: recent.New[flow.Account, *loan](maxBearers)}
 }
 
 // honours reports whether a pass is good, and its address may be sent more.

@@ -71,10 +71,9 @@ type Call struct {
 	// Moved, if the handler sets it, is told of the bytes of the reply as they are sent.
 	Moved func(bytes int)
 
-	prepaid bool
-	server  *Server
-	key     callKey
-	pair    cipher.AEAD
+	server *Server
+	key    callKey
+	pair   cipher.AEAD
 
 	// mu is held while sending, so that fragments leave in the order asked.
 	mu        sync.Mutex
@@ -159,12 +158,7 @@ func (s *Server) answer(d delivery, from proof.Key, pair cipher.AEAD, a ask) {
 	} else {
 		s.passes.acknowledge(addr.Addr())
 	}
-	if !verified && a.bytes == packetBytes && len(a.want) == 0 && len(a.request) == 0 {
-		s.passes.paid(addr.Addr()).Add(amplification)
-		return
-	}
-	prepaid := !verified && len(a.pass) == 0 && s.passes.paid(addr.Addr()).Load() > 0
-	vouched := prepaid || !verified && s.honours(from, addr.Addr(), a.pass, now)
+	vouched := !verified && s.honours(from, addr.Addr(), a.pass, now)
 
 	key := callKey{from, addr, a.call}
 	if a.more {
@@ -191,7 +185,7 @@ func (s *Server) answer(d delivery, from proof.Key, pair cipher.AEAD, a ask) {
 			s.late.Delete(key) // the next copy is no needless repetition
 		}
 		c = &Call{
-			From: from, Request: a.request, Verified: verified, Vouched: vouched, prepaid: prepaid, Arrived: now.Add(-d.age(now)),
+			From: from, Request: a.request, Verified: verified, Vouched: vouched, Arrived: now.Add(-d.age(now)),
 			server: s, key: key, pair: pair, want: a.want, allowance: allowance,
 		}
 		if len(a.request) > 0 {
@@ -303,7 +297,7 @@ func (c *Call) Reply(reply []byte, release func(collected bool)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	count := fragments(len(reply))
-	if c.allowance > 0 && len(reply)+count*answerOverhead > c.allowance && !c.covers(c.firstFlight(count)) {
+	if c.allowance > 0 && len(reply)+count*answerOverhead > c.allowance && !(c.Vouched && c.server.passes.lend(c.key.addr.Addr(), c.firstFlight(count))) {
 		release(true)
 		c.Challenge()
 		return
@@ -324,14 +318,6 @@ func (c *Call) Reply(reply []byte, release func(collected bool)) {
 	if c.send(c.want); len(c.want) == 0 { // the caller has given up
 		c.drop(true)
 	}
-}
-
-// covers reports whether a pass or padding lets so many packets go to an address that is not verified.
-func (c *Call) covers(packets int) bool {
-	if c.prepaid {
-		return c.server.passes.draw(c.key.addr.Addr(), packets)
-	}
-	return c.Vouched && c.server.passes.lend(c.key.addr.Addr(), packets)
 }
 
 // firstFlight returns how many packets leave at once for a reply of count fragments.
