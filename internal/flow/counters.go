@@ -16,6 +16,7 @@ func cause(label string) Cause {
 // The causes for which a server makes a caller wait, refuses it, or takes something back from it.
 var (
 	QueueWait         = cause("queue_wait")           // a request waited for a processor
+	QueueWarning      = cause("queue_warning")        // it was served, but its sender was asked for fewer
 	QueueDelay        = cause("queue_delay")          // it was refused, for having waited too long
 	QueueFull         = cause("queue_full")           // it was refused, because too many were waiting
 	WindowWait        = cause("window_wait")          // a stream went unread, because its calls hold too much
@@ -31,7 +32,7 @@ var (
 	NoHandshake       = cause("no_handshake")
 	NoKeyDerivation   = cause("no_key_derivation")
 	Junk              = cause("junk")           // somebody sent what no honest node sends
-	NoCredit          = cause("no_credit")      // a stream went unread, because its sender has only been wasting our time
+	NoCredit          = cause("no_credit")      // a request went unread, because its sender has only been wasting our time
 	OverRate          = cause("over_rate")      // a steward refused a sender that asks too often
 	StageFull         = cause("stage_full")     // a large write was refused, because too many are under way
 	GuessDeclined     = cause("guess_declined") // a piece was not sent on a guess, because it would have waited too long
@@ -51,7 +52,7 @@ var (
 	Hedged      = cause("hedged")        // a second source was asked, because the first was late
 	Retried     = cause("retried")       // a round was made again
 	OverBudget  = cause("over_budget")   // a hedge or a retry was not made, because too many have been
-	Throttled   = cause("throttled")     // a call was held back, because its cohort has been turning calls away
+	Throttled   = cause("throttled")     // a call was held back, because its cohort has signalled an overload
 	Unheard     = cause("unheard")       // a read went on without a member that was late
 	NoGuide     = cause("no_guide")      // more peers were asked the way, because the first had not shown it in time
 	Reuploaded  = cause("reuploaded")    // a writer sent a piece again, because the members had not passed it on
@@ -59,6 +60,7 @@ var (
 
 	WindowFull    = cause("window_full")   // a request for bytes waited for room in the congestion window
 	Retransmitted = cause("retransmitted") // a datagram was sent again, because nothing came in time
+	Streamed      = cause("streamed")      // a request that would have fitted a datagram went by stream
 	Challenged    = cause("challenged")    // a request was sent again, because the server wanted proof of the caller's address
 )
 

@@ -68,8 +68,9 @@ type Queue[T any] struct {
 	clock  float64 // what the band that was served last had had
 	queued int
 
-	share float64   // of each MaxRunning that is allowed now
-	cutAt time.Time // what had arrived by then says nothing of the new share
+	share  float64   // of each MaxRunning that is allowed now
+	asleep int       // items that run, but only wait
+	cutAt  time.Time // what had arrived by then says nothing of the new share
 }
 
 type band[T any] struct {
@@ -166,7 +167,7 @@ func (q *Queue[T]) Ready(open func(class int) bool) bool { return q.next(open) !
 func (q *Queue[T]) next(open func(class int) bool) (best *band[T]) {
 	for i := 0; i < len(q.bands) && q.queued > 0; i++ {
 		b := &q.bands[i]
-		if b.queued > 0 && (b.MaxRunning == 0 || float64(b.running) < q.share*float64(b.MaxRunning)) && (best == nil || b.served < best.served) && (open == nil || open(i/2)) {
+		if b.queued > 0 && (b.MaxRunning == 0 || float64(b.running) < min(q.share*float64(b.MaxRunning)+float64(q.asleep), float64(b.MaxRunning))) && (best == nil || b.served < best.served) && (open == nil || open(i/2)) {
 			best = b
 		}
 	}
@@ -212,6 +213,9 @@ func (q *Queue[T]) Pop(now time.Time, open func(class int) bool) (it Item[T], v 
 	b.charge(a, a.items[0].Cost)
 	return b.remove(a, 0), Serve
 }
+
+// Sleeping says that n more of the running items have begun a wait of their own choosing, or ended it if n is negative. Others may run meanwhile.
+func (q *Queue[T]) Sleeping(n int) { q.asleep += n }
 
 // Done ends the service of an item, which has turned out to cost so much more.
 func (q *Queue[T]) Done(it Item[T], extra int) {

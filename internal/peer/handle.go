@@ -16,7 +16,7 @@ import (
 func (p *Peer) propose(from proof.Key, r *wire.Propose) wire.Message {
 	reply := p.checked(from, r, &r.Proposal.Bid)
 	if rpc.Is[*wire.Vote](reply) {
-		p.hot.Voted(r)
+		p.node.Aside(func() { p.hot.Voted(r) })
 	}
 	return reply
 }
@@ -28,7 +28,7 @@ func (p *Peer) holdVote(r *wire.Propose) {
 	}
 	if hold := p.contention.Hold(time.Now(), r.Proposal.Block()); hold > 0 {
 		p.node.Counters().Count(flow.VoteHeld)
-		time.Sleep(hold)
+		p.node.Aside(func() { time.Sleep(hold) })
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	pool "github.com/libp2p/go-buffer-pool"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/transport/datagram"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -103,6 +104,7 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, o outgoing) {
 		To: datagram.Target{ID: to.ID, Addr: addr}, Body: p.frame[headerBytes:], Long: !wantsHead(o.request), Bulk: bulk, Wanted: o.wanted, Timeout: o.timeout, Moved: o.watcher,
 		Done: func(reply []byte, err error) {
 			if errors.Is(err, datagram.ErrNoPath) {
+				n.datagrams.Peers.Setbacks.Count(flow.Streamed)
 				n.sendFrame(to, key, p, max(o.timeout-time.Since(now), o.timeout/2), o.watcher, func(reply []byte, err error) {
 					if err == nil {
 						n.datagrams.Bypassed()

@@ -81,6 +81,18 @@ func (s *scheduler) callAndUnlock() {
 	}
 }
 
+// Aside is for a handler that must wait for something other than the disk. It lets another request run until wait returns.
+func (n *Node) Aside(wait func()) {
+	sleeping := func(change int) {
+		n.scheduler.mu.Lock()
+		n.scheduler.queue.Sleeping(change)
+		n.scheduler.callAndUnlock()
+	}
+	sleeping(1)
+	defer sleeping(-1)
+	wait()
+}
+
 // next refuses the jobs that have waited too long, answers quick queries, and then serves one job that may block.
 func (s *scheduler) next() {
 	if s.queued.Load() > 1 {
@@ -124,7 +136,9 @@ func (s *scheduler) serve(j *job, warned bool, now time.Time) (sent int) {
 	if n.waited != nil && (j.class == wire.Read || j.class == wire.Write) {
 		n.waited(waited)
 	}
-	warned = warned || n.uplink.warns(now, j.account)
+	if warned = warned || n.uplink.warns(now, j.account); warned {
+		n.counters.Count(flow.QueueWarning)
+	}
 	j.redundant = j.class == wire.Write && n.redundant != nil && n.redundant(j.request)
 	return s.finish(j, n.uplink.afford(j, n.handle(j.from, j.class, j.request, j.err, warned)))
 }

@@ -184,10 +184,13 @@ func (c *call) relocate() {
 	c.search, c.parked, c.following = nil, nil, 0
 }
 
-// pause waits before another attempt, longer each time. Salt spreads out rivals.
+// longestPause is the longest round trip with one packet lost. To wait for longer would save the members little.
+const longestPause = 500 * time.Millisecond
+
+// pause is exponential backoff, from a unit that the last round has measured. Salt spreads out rivals.
 func (c *call) pause(attempt int, unit time.Duration, salt byte) error {
 	c.following = 0
-	return rpc.Sleep(c.link, spread(min(unit<<min(attempt, 10), 500*time.Millisecond), salt))
+	return rpc.Sleep(c.link, spread(min(max(unit, time.Millisecond)<<min(attempt, 10), longestPause), salt))
 }
 
 // spread returns from a half to one and a half times d.

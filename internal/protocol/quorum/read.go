@@ -64,7 +64,7 @@ func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
 		if !final && attempt == fallbackAttempt && r.fallBack() {
 			reading, final, err = r.conclude()
 		}
-		if final || r.hopeless() || r.pause(attempt, 20*time.Millisecond, byte(r.rotation())) != nil {
+		if final || r.hopeless() || r.pause(attempt, max(r.trip, minPatience), byte(r.rotation())) != nil {
 			return reading, err
 		}
 		r.peers.Setbacks.Count(flow.Retried)

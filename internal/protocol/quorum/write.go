@@ -119,7 +119,7 @@ func (w *write) persist(attempt func() (proof.Verified, error)) (proof.Verified,
 			stop = w.pause(min(n-1, 4), w.trip/2, salt)
 		case errors.Is(err, errNotOpen) && n == 0:
 		case errors.Is(err, errNotOpen):
-			stop = w.pause(n, 5*time.Millisecond, salt)
+			stop = w.pause(n, w.trip/2, salt)
 		case errors.Is(err, errUnderWay):
 			stop = w.pause(n, max(2*w.trip, minPatience), salt)
 		case errors.Is(err, wire.ErrBusy) && w.proven: // to give up now would waste all that the cohort has done
