@@ -1,7 +1,7 @@
 # Load at a caller: one table, one limit, one budget, one fetcher
 
 **What ships.** A caller keeps one table of its peers' round trips and health, and every wait and hedge derives from it. One adaptive limit decides how many calls run, and refuses at once in an overload.
-One budget pays for hedges and retries. One fetcher gets bytes for readers, audits and caches. Nothing asks whether a peer is near or far. [The design](../docs/design.md#at-a-caller) has the table of mechanisms,
+One budget pays for hedges and retries. One fetcher gets bytes for readers, audits and caches. Nothing asks whether a peer is near or far. [The design](../docs/design.md#load) has the table of mechanisms,
 and [slow lines](slow-lines.md) the timeouts.
 
 ## The problem
@@ -41,7 +41,7 @@ So one request may ask for 96 KB, doubled for each round trip that fits in 30 ms
 ## Before and after
 
 All are measured, one run each, on two to four cores of a busy machine, with the old and the new side by side or in turn. "Before" is `ac73bdf`. "After" is various commits of the same day,
-and has the [servers' new queues](../docs/design.md#at-a-server) too, except in the rows marked \*. Times are p50 and p99, in ms.
+and has the [servers' new queues](../docs/design.md#load) too, except in the rows marked \*. Times are p50 and p99, in ms.
 
 | scenario | before | after |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 **What ships.** One fair queue decides who is served, by class and account, and refuses by delay. One shaper holds long replies to the uplink's speed, which is declared or measured, and requests wait for it
 in a second instance of the same queue before the disk is read. Repair's pacer goes by delay. Every rate limit is the same token bucket.
-[The design](../docs/design.md#at-a-server) has the table, with the older mechanisms that remain. See also [strangers](strangers.md), and [load at a caller](calling-load.md).
+[The design](../docs/design.md#load) has the table, with the older mechanisms that remain. See also [strangers](strangers.md), and [load at a caller](calling-load.md).
 
 ## The problem
 

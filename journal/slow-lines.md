@@ -3,7 +3,7 @@
 **What ships.** `add`, `restore`, `put`, `get`, the gateway and the Go API do not fail while their bytes are moving, on any line from 1 Mbit/s up.
 Every timeout is a clock that stands still while the call's bytes move, or wait behind others that do. A call fails after 10 s of any other time.
 `--timeout`, or a deadline on a context, bounds the whole call instead. Three windows keep the bytes in flight near what the line carries: one of writes, one for each stream, and one of datagrams.
-[The design](../docs/design.md#at-a-caller) lists them.
+[The design](../docs/design.md#load) lists them.
 
 ## The problem
 

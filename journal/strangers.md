@@ -2,7 +2,7 @@
 
 **What ships.** Admitted peers and stewards have memory and connections that strangers cannot reach. Among strangers nothing is taken back by a timeout: anybody may hold anything while there is room,
 and when there is none the slowest holder is evicted. A request takes memory only as its bytes arrive. Handshakes and key derivations go first to the addresses that have had fewest.
-A sender of junk is penalised by being left unread. [The design](../docs/design.md#at-a-server) has the table, and [load](load.md) the queues.
+A sender of junk is penalised by being left unread. [The design](../docs/design.md#load) has the table, and [load](load.md) the queues.
 
 ## The problem
 
