@@ -122,8 +122,8 @@ func (r *read) plan(members []*source) (copies, pieces []*source) {
 	if len(sound) > 1 && rank(sound[1]) > 0 && !r.AnyHolder && r.peers.Spare(now) && r.peers.Spend(now, flow.Hedged, wire.PieceBytes) == 0 {
 		copies = sound[:2]
 	}
-	if largest := r.sizes.largest(); !r.NoBytes && largest > r.atOnce && r.rounds == 0 && !r.route.throttle.Holding(now) {
-		for index := range piece.Count(largest) {
+	if !r.NoBytes && r.largest > r.atOnce && r.rounds == 0 && !r.route.throttle.Holding(now) {
+		for index := range piece.Count(r.largest) {
 			pieces = append(pieces, sound[index%len(sound)])
 		}
 	}
@@ -230,11 +230,12 @@ func (s *recentSizes) note(size int) {
 	}
 }
 
-func (s *recentSizes) largest() uint32 {
+// begin returns the largest size that a new read should guess at.
+func (s *recentSizes) begin() uint32 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	// Too few to go by. But many reads that begin at once must not all guess, which would treble the load of a slow cohort.
-	if s.begun++; s.reads < sizeMemory/3 && s.begun <= sizeMemory/3 {
+	// Too few to go by. But only one read at a time guesses blindly, or a new client would treble the load of a slow cohort.
+	if s.begun++; s.reads < sizeMemory/3 && s.begun <= s.reads+1 {
 		return proof.MaxBlockBytes
 	}
 	return max(s.young, s.older)

@@ -27,7 +27,7 @@ type Reading struct {
 // return, it tries again for as long as there is reason to expect a change.
 func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
 	r := newRead(c.approach(link, q.Block), q)
-	r.patient = q.Patient
+	r.patient, r.largest = q.Patient, c.sizes.begin()
 	if err := r.heed(wire.Read); err != nil {
 		return Reading{}, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
@@ -86,6 +86,7 @@ type read struct {
 	sources    []source
 	queries    []wire.Message // for heads alone, of this round
 	guesses    []guess
+	largest    uint32    // the size up to which it guesses at pieces
 	headsAt    time.Time // if set, a read that any holder will satisfy asks for the other heads only then
 	rounds     int       // that have ended
 	stoodAt    standstill
