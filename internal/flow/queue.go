@@ -12,8 +12,8 @@ import (
 // burst. It is longer than the longest round trip, in which callers could have reacted.
 const standingTime = 500 * time.Millisecond
 
-// warningTime is the read latency that we promise. Callers who wait for longer in a standing queue are told to send less.
-const warningTime = 200 * time.Millisecond
+// warningTime is half of the read latency that we promise. Callers who wait for longer in a standing queue are told to send less.
+const warningTime = 100 * time.Millisecond
 
 // sweepAccounts is how many accounts are looked at for an item to refuse, which bounds the time that it takes.
 const sweepAccounts = 8

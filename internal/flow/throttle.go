@@ -10,18 +10,17 @@ import (
 
 // Each unit of a throttle's pressure halves the share of calls that it sends.
 const (
-	// Pressure rises by pressureGain if all the calls of the last pressureMemory are signalled, which is a unit in about half a
-	// second. In the simulator, half as much lets queues grow until calls time out, and twice as much leaves servers idle.
-	pressureGain = 5
+	// Pressure rises by pressureGain if all the calls of the last pressureMemory are signalled, which is one and a half units
+	// a second. In the simulator, two thirds of that lets queues grow until calls time out, and more leaves servers idle at first.
+	pressureGain = 6
+	// In ten seconds the pressure of an overload fades to what is ignored. With less memory the load swings.
+	pressureMemory = 4 * time.Second
 	// A caller that seldom calls hears few signals, so each may count for this much.
 	mostPerSignal = 2
-	// So much pressure is ignored. Reads are not held back until five writes in six are.
-	freeForReads, freeForWrites = 1.5, 0.5
+	// So much pressure is ignored, or a passing backlog would hold calls back.
+	freePressure = 0.5
 	// One call in 64 is always sent, to find out whether the overload has ended.
-	mostHalvings = 6
-	mostPressure = freeForReads + mostHalvings
-	// The most pressure that there can be fades to what is ignored in ten seconds.
-	pressureMemory = 3 * time.Second
+	mostPressure = freePressure + 6
 )
 
 // A Throttle holds back a share of a caller's reads and writes to servers that have signalled an overload, by a
@@ -64,9 +63,11 @@ func (t *Throttle) Holding(now time.Time) bool {
 
 func (t *Throttle) share(now time.Time, class wire.Class) float64 {
 	ofReads := t.calls[wire.Read].pressure.Value(now, pressureMemory)
-	pressure := ofReads - freeForReads
+	pressure, writes := ofReads, &t.calls[wire.Write]
 	if class == wire.Write {
-		pressure = max(2*ofReads, t.calls[wire.Write].pressure.Value(now, pressureMemory)) - freeForWrites
+		pressure = min(max(2*ofReads, writes.pressure.Value(now, pressureMemory)), mostPressure)
+	} else if writes.sent.Value(now, pressureMemory) > 0.5 {
+		pressure-- // no read is held back until five writes in six are
 	}
-	return math.Exp2(-min(max(pressure, 0), mostHalvings))
+	return math.Exp2(-max(pressure-freePressure, 0))
 }

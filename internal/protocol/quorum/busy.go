@@ -31,9 +31,14 @@ func (c *call) heed(class wire.Class) error {
 // backOff is for a call that more members than can be lying have turned away, after so long. It waits
 // until the throttle admits the call again, and reports false if the budget or the link ends first.
 func (c *call) backOff(class wire.Class, attempt int, took time.Duration, salt byte) (again bool) {
-	c.route.throttle.Signal(c.link.Now(), class)
+	// A call signals when it is first turned away and when it gives up, so its own retries do not keep it from outlasting a backlog.
+	if !c.turnedAway {
+		c.turnedAway = true
+		c.route.throttle.Signal(c.link.Now(), class)
+	}
 	for ; !again; attempt++ {
 		if c.peers.Spend(c.link.Now(), flow.Retried, 0) > 0 && !c.patient || c.pause(attempt, max(2*took, leastBackoff), salt) != nil {
+			c.route.throttle.Signal(c.link.Now(), class)
 			return false
 		}
 		again = c.heed(class) == nil
