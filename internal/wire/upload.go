@@ -98,8 +98,9 @@ type Staged struct {
 
 	// The rest is set only in reply to a Draft.
 	Standing
-	Pace  time.Duration // how long its uplink takes to send one piece; zero if it does not know
-	Queue time.Duration // how long a reply must now wait for that uplink
+	Pace    time.Duration // how long its uplink takes to send one piece; zero if it does not know
+	Queue   time.Duration // how long a reply must now wait for that uplink
+	Backlog uint32        // how many pieces of other writes it is waiting for
 }
 
 func (m *Staged) Code(c *codec.Coder) {
@@ -107,6 +108,7 @@ func (m *Staged) Code(c *codec.Coder) {
 	m.Standing.Code(c)
 	codec.Uint(c, &m.Pace)
 	codec.Uint(c, &m.Queue)
+	codec.Uint(c, &m.Backlog)
 	c.Require(m.Pace >= 0 && m.Pace <= time.Hour && m.Queue >= 0 && m.Queue <= time.Hour, "no uplink is that slow")
 }
 

@@ -14,7 +14,8 @@ import (
 // A gathering is one Gather that is being carried out.
 type gathering struct {
 	draft   *draft
-	movedAt time.Time // when a piece last came for it, or for one that it is in line behind
+	wanted  wire.PieceSet // asked for, and unanswered
+	movedAt time.Time     // when a piece last came for it, or for one that it is in line behind
 }
 
 // Gather fetches pieces from the fellow members that the writer names, and from nobody else. It gives up
@@ -26,16 +27,16 @@ func (s *Stage) Gather(link rpc.Link, from proof.Key, r *wire.Gather) (*wire.Sta
 		return nil, err
 	}
 	defer s.end(g)
-	has, _ := s.progress(g)
+	has, _ := s.progress(g, 0)
 	wanted := s.ask(link, r, wire.FirstPieces(piece.Count(g.draft.blank.Size))&^has)
 	for {
-		has, movedAt := s.progress(g)
+		has, movedAt := s.progress(g, wanted)
 		if wanted&^has == 0 {
 			return &wire.Staged{Pieces: has}, nil
 		}
 		a, ok := link.Next(movedAt.Add(patience))
 		if !ok {
-			if _, lately := s.progress(g); lately.Equal(movedAt) || link.Err() != nil {
+			if _, lately := s.progress(g, wanted); lately.Equal(movedAt) || link.Err() != nil {
 				wanted = 0
 			}
 			continue
@@ -84,7 +85,7 @@ func (s *Stage) begin(from proof.Key, ref proof.Ref) (*gathering, error) {
 	case running > piece.Count(d.blank.Size): // an honest writer orders no piece twice at once
 		return nil, fmt.Errorf("%w: the draft is being gathered already", wire.ErrBusy)
 	}
-	g := &gathering{d, s.Now()}
+	g := &gathering{draft: d, movedAt: s.Now()}
 	s.gatherings = append(s.gatherings, g)
 	return g, nil
 }
@@ -105,8 +106,10 @@ func (s *Stage) moved(g *gathering) {
 	}
 }
 
-func (s *Stage) progress(g *gathering) (has wire.PieceSet, movedAt time.Time) {
+// progress notes what g is waiting for, and returns how far it has got.
+func (s *Stage) progress(g *gathering, wanted wire.PieceSet) (has wire.PieceSet, movedAt time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	g.wanted = wanted
 	return g.draft.has, g.movedAt
 }

@@ -13,6 +13,7 @@ import (
 
 // plan sends the orders and the pieces that are called for now.
 func (u *Upload) plan() {
+	u.countIn()
 	members := slices.DeleteFunc(slices.Clone(u.members), func(m *member) bool { return m.state != taking })
 	if len(members) == 0 {
 		return
@@ -28,6 +29,23 @@ func (u *Upload) plan() {
 	for _, m := range members {
 		if order := p.orders[m]; order != nil {
 			u.send(m, order, gatherTimeout)
+		}
+	}
+}
+
+// countIn chooses who takes part. A member whose line cannot keep up with its cohorts' writes is left out of those that can
+// do without it, so that it stays quick for those that cannot. It fetches the rest later, by repair.
+func (u *Upload) countIn() {
+	able := slices.DeleteFunc(slices.Clone(u.members), func(m *member) bool { return m.state < willing })
+	slices.SortStableFunc(able, func(a, b *member) int { return cmp.Compare(a.backlog, b.backlog) })
+	// Those who take part may be lying, so a write that is taking long needs more of them.
+	needed := u.genesis.Threshold
+	if !u.saved {
+		needed += u.looks / 3
+	}
+	for _, m := range able {
+		if m.backlog <= 2*able[len(able)/2].backlog+wire.MaxPieces || u.count(func(m *member) bool { return m.state == taking }) < needed {
+			m.state = taking
 		}
 	}
 }

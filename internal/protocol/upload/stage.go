@@ -18,8 +18,8 @@ const (
 	// waits for progress. It is dropped in any case after forgottenAfter, which is longer than any request waits.
 	abandonedAfter = 10 * time.Second
 	forgottenAfter = time.Minute
-	// A draft that has been saved is kept for the slower members, until none has asked for a piece in savedFor.
-	savedFor = 3 * time.Second
+	// A draft that has been proven is kept for the slower members, until none has asked for a piece in provenFor.
+	provenFor = 5 * time.Second
 )
 
 var (
@@ -63,7 +63,7 @@ type draft struct {
 	bytes  []byte // a piece does not change once it is in has
 
 	proofs []*proof.Proof // that are stored without these bytes
-	saved  bool
+	proven bool
 }
 
 func (d *draft) whole() bool { return d.has == wire.FirstPieces(piece.Count(d.blank.Size)) }
@@ -109,7 +109,10 @@ func (s *Stage) Open(from proof.Key, r *wire.Draft) (*wire.Staged, error) {
 	if !slices.Contains(d.writers, from) {
 		d.writers = append(d.writers[max(len(d.writers)-proof.MaxSigners, 0):], from)
 	}
-	d.saved, reply.Pieces = false, d.has
+	for _, g := range s.gatherings {
+		reply.Backlog += uint32(g.wanted.Len())
+	}
+	d.proven, reply.Pieces = false, d.has
 	return reply, nil
 }
 
@@ -141,7 +144,7 @@ func (s *Stage) keep(d *draft, index int, p *wire.Piece) wire.PieceSet {
 	}
 	has, waiting := d.has, []*proof.Proof(nil)
 	if d.usedAt = s.Now(); d.whole() && len(d.proofs) > 0 {
-		waiting, d.proofs, d.saved = d.proofs, nil, true
+		waiting, d.proofs = d.proofs, nil
 	}
 	s.mu.Unlock()
 	for _, p := range waiting {
@@ -187,12 +190,10 @@ func (s *Stage) Proven(p *proof.Proof, held bool) {
 	s.mu.Lock()
 	d := s.find(ref)
 	whole := d != nil && d.whole()
-	switch {
-	case d == nil:
-	case whole || held:
-		d.saved = true
-	case !d.isFor(p.Proposal.Revision):
-		d.proofs = append(d.proofs, p)
+	if d != nil {
+		if d.proven = true; !whole && !held && !d.isFor(p.Proposal.Revision) {
+			d.proofs = append(d.proofs, p)
+		}
 	}
 	s.mu.Unlock()
 	if whole && !held {
@@ -205,7 +206,7 @@ func (s *Stage) Sweep() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, d := range slices.Clone(s.drafts) {
-		if idle := s.Now().Sub(d.usedAt); idle > forgottenAfter || d.saved && idle > savedFor {
+		if idle := s.Now().Sub(d.usedAt); idle > forgottenAfter || d.proven && idle > provenFor {
 			s.drop(d)
 		}
 	}
@@ -230,11 +231,11 @@ func (s *Stage) find(ref proof.Ref) *draft {
 	return nil
 }
 
-// makeRoom drops drafts until another fits: first those that are saved or abandoned, and then those of
+// makeRoom drops drafts until another fits: first those that are proven or abandoned, and then those of
 // the collection that holds most. So no writer can keep others out by announcing writes that it never makes.
 func (s *Stage) makeRoom(blank *proof.Proposal) bool {
 	for s.bytes+int(blank.Size) > stageBytes {
-		i := slices.IndexFunc(s.drafts, func(d *draft) bool { return d.saved || s.Now().Sub(d.usedAt) > abandonedAfter })
+		i := slices.IndexFunc(s.drafts, func(d *draft) bool { return d.proven || s.Now().Sub(d.usedAt) > abandonedAfter })
 		if i < 0 {
 			held := make(map[proof.Key]uint32)
 			for _, d := range s.drafts {

@@ -66,6 +66,8 @@ type Upload struct {
 	copyTime            time.Duration // from then until each piece had reached some member; zero until it has
 	sent                int           // pieces, counting repeats
 	received            wire.PieceSet // by anyone
+	looks               int
+	saved               bool
 	supplyTimeout       time.Duration // without progress
 }
 
@@ -74,6 +76,7 @@ type member struct {
 	proof.Contact
 	state       state
 	pace, queue time.Duration // of its uplink
+	backlog     int           // the pieces of other writes that it was waiting for
 
 	has       wire.PieceSet
 	supplying wire.PieceSet // on their way from us
@@ -91,6 +94,7 @@ type state uint8
 const (
 	out     state = iota // it has refused or failed, or has no seat any more
 	drafted              // it has yet to answer the draft
+	willing              // it has answered, but has not been counted in, because it is behind with other writes
 	taking
 )
 
@@ -112,6 +116,7 @@ func (u *Upload) Restart() {
 	for _, m := range u.members {
 		m.state = out
 	}
+	u.looks = 0
 	u.beganAt, u.movedAt, u.planAt, u.lookAt = u.Now(), u.Now(), time.Time{}, time.Time{}
 }
 
@@ -127,8 +132,9 @@ func (u *Upload) Start() {
 // Finish goes on until every member has the bytes, for as long again as the write has taken and a little more.
 // Whatever a member lacks then, it fetches whole by repair.
 func (u *Upload) Finish() {
+	u.saved = true
 	until := u.Now().Add(u.Now().Sub(u.beganAt) + 2*patience)
-	for u.count(func(m *member) bool { return u.Expects(m.ID) }) > 0 {
+	for u.count(func(m *member) bool { return m.state != willing && u.Expects(m.ID) }) > 0 {
 		if _, ok := u.Next(until); !ok {
 			return
 		}
@@ -140,7 +146,7 @@ func (u *Upload) Done() (bool, error) {
 	if u.count(func(m *member) bool { return m.state != out }) < u.genesis.Threshold {
 		return false, errors.Join(ErrTooFew, u.lastError)
 	}
-	return u.count(func(m *member) bool { return m.state == taking && m.has == u.all }) >= u.genesis.Threshold, nil
+	return u.count(func(m *member) bool { return m.state >= willing && m.has == u.all }) >= u.genesis.Threshold, nil
 }
 
 // Expects reports whether a member is still getting the bytes.
@@ -184,6 +190,7 @@ func (u *Upload) Next(until time.Time) (rpc.Answer, bool) {
 func (u *Upload) pursue() {
 	now := u.Now()
 	if !u.lookAt.IsZero() && !now.Before(u.lookAt) {
+		u.looks++
 		u.look()
 		u.lookAt, u.planAt = now.Add(patience), now
 	}
@@ -254,7 +261,8 @@ func (u *Upload) take(a rpc.Answer) {
 	switch r := a.Request.(type) {
 	case *wire.Draft:
 		if err == nil {
-			m.state, m.has, m.pace, m.queue, m.failed = taking, staged.Pieces&u.all, staged.Pace, staged.Queue, nil
+			m.state, m.has, m.failed = willing, staged.Pieces&u.all, nil
+			m.pace, m.queue, m.backlog = staged.Pace, staged.Queue, int(staged.Backlog)
 		}
 	case *wire.Supply:
 		if m.supplying &^= 1 << r.Index; !m.has.Has(r.Index) {
