@@ -95,5 +95,5 @@ func (p *Peer) redundant(request wire.Message) bool {
 		top, _ := p.store.Top(r.Proof.Proposal.Block())
 		return !r.Proof.Proposal.Revision.After(top.Newest.Revision)
 	}
-	return rpc.Is[*wire.Reserve](request) // which leaves no trace in the store
+	return p.protocol.Stage.Has(request) || rpc.Is[*wire.Reserve](request) // which leaves no trace in the store
 }

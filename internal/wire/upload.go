@@ -94,7 +94,8 @@ func (m *FetchStaged) Code(c *codec.Coder) {
 
 // Staged says which pieces of a draft a member has in memory.
 type Staged struct {
-	Pieces PieceSet
+	Pieces  PieceSet
+	Refused PieceSet // in reply to a Gather: those whose sources said that they were busy
 
 	// The rest is set only in reply to a Draft.
 	Standing
@@ -105,6 +106,7 @@ type Staged struct {
 
 func (m *Staged) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Pieces)
+	codec.Uint(c, &m.Refused)
 	m.Standing.Code(c)
 	codec.Uint(c, &m.Pace)
 	codec.Uint(c, &m.Queue)

@@ -37,7 +37,6 @@ func (w *write) deliver(change *proof.Change, bytes []byte) error {
 	for w.route == route && w.link.Err() == nil {
 		switch done, err := w.upload.Done(); {
 		case done:
-			w.upload.Blame()
 			w.deliveredTo, w.delivery = route, w.link.Now().Sub(began)
 			return nil
 		case errors.Is(err, wire.ErrBusy):

@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -29,10 +30,11 @@ func (s *Stage) Gather(link rpc.Link, from proof.Key, r *wire.Gather) (*wire.Sta
 	defer s.end(g)
 	has, _ := s.progress(g, 0)
 	wanted := s.ask(link, r, wire.FirstPieces(piece.Count(g.draft.blank.Size))&^has)
+	var refused wire.PieceSet
 	for {
 		has, movedAt := s.progress(g, wanted)
 		if wanted&^has == 0 {
-			return &wire.Staged{Pieces: has}, nil
+			return &wire.Staged{Pieces: has, Refused: refused}, nil
 		}
 		a, ok := link.Next(movedAt.Add(patience))
 		if !ok {
@@ -46,6 +48,8 @@ func (s *Stage) Gather(link rpc.Link, from proof.Key, r *wire.Gather) (*wire.Sta
 		if p, ok := a.Reply.(*wire.Piece); ok && piece.Matches(p, g.draft.ref, index) {
 			s.keep(g.draft, index, p)
 			s.moved(g)
+		} else if errors.Is(a.Err, wire.ErrBusy) {
+			refused |= 1 << index
 		}
 	}
 }

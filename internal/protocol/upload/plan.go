@@ -60,7 +60,7 @@ type planner struct {
 
 // place sees that one piece is on its way to every member that lacks it, or soon can be.
 func (p *planner) place(index int) {
-	holders := p.those(func(m *member) bool { return m.has.Has(index) })
+	holders := p.those(func(m *member) bool { return m.has.Has(index) && !p.discredited(m) })
 	var stranded []*member // those who cannot get it from a fellow
 	for _, m := range p.those(func(m *member) bool { return !(m.has | m.gathering).Has(index) && !m.awaits(index) }) {
 		var source *member
@@ -89,10 +89,11 @@ func (p *planner) place(index int) {
 func (m *member) awaits(index int) bool { return m.awaited() && m.supplying.Has(index) }
 
 // canAfford reports whether the writer should make up for the members' uplinks with its own.
-// That is so once it has waited for them as long as it has been sending, so the first copy shows what each further one costs.
-// A writer on a slow line therefore waits for the members, and one on a fast line does not wait for long.
+// That is so once it has waited for them for as long as its first copy took.
+// A writer on a slow line therefore gives them long, and one on a fast line does not.
 func (p *planner) canAfford() bool {
-	return p.copyTime > 0 && p.Now().Sub(p.startedAt) >= 2*p.copyTime*time.Duration(p.sent)/time.Duration(len(p.pieces))
+	l := &p.line
+	return l.received > 0 && p.Now().Sub(l.firstAt) >= 2*l.perPiece*time.Duration(len(p.pieces)) || l.once == 0 && p.looks > 0
 }
 
 func (p *planner) those(which func(*member) bool) []*member {
@@ -112,9 +113,9 @@ func (p *planner) best(among []*member) *member {
 
 // doubts counts the reasons not to rely on a member.
 func (p *planner) doubts(m *member) int {
-	doubts := m.letDown
+	doubts := m.letDown + len(m.accusers)*wire.MaxPieces
 	if m.late || p.peers.Get(m.ID).ShunnedUntil.After(p.Now()) {
-		doubts++
+		doubts += wire.MaxPieces
 	}
 	return doubts
 }
@@ -134,11 +135,12 @@ func (p *planner) order(m, source *member, index int) {
 }
 
 func (p *planner) supply(m *member, index int) {
-	if p.supplied.Has(index) {
+	l := &p.line
+	if l.once.Has(index) {
 		p.peers.Setbacks.Count(flow.Reuploaded)
 	}
-	p.sent++
+	l.once, l.firstAt = l.once|1<<index, cmp.Or(l.firstAt, p.Now())
 	m.late = m.late && m.supplying != 0
-	m.supplying, p.supplied = m.supplying|1<<index, p.supplied|1<<index
+	m.supplying |= 1 << index
 	p.send(m, &wire.Supply{Index: index, Piece: *p.pieces[index]}, p.supplyTimeout)
 }

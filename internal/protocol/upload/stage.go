@@ -201,6 +201,18 @@ func (s *Stage) Proven(p *proof.Proof, held bool) {
 	}
 }
 
+// Has reports whether request is a draft or a piece that the stage has already.
+func (s *Stage) Has(request wire.Message) bool {
+	switch r := request.(type) {
+	case *wire.Draft:
+		return s.lookUp(wire.Blank(&r.Bid, &r.Change).Ref()) != nil
+	case *wire.Supply:
+		_, err := s.Piece(&wire.FetchStaged{Ref: r.Piece.Proposal.Ref(), Index: r.Index})
+		return err == nil
+	}
+	return false
+}
+
 // Sweep frees the drafts that are of no more use. Call it about once a second.
 func (s *Stage) Sweep() {
 	s.mu.Lock()

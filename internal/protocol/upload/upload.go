@@ -49,26 +49,37 @@ type Upload struct {
 	// Moved, if set, is told that members have been gathering pieces since some time.
 	Moved func(since time.Time)
 
-	peers     *flow.Peers
-	genesis   *proof.Genesis
-	ref       proof.Ref
-	pieces    []*wire.Piece
-	all       wire.PieceSet
-	supplied  wire.PieceSet // to anyone
-	members   []*member
-	requests  map[wire.Message]*member // ours that are unanswered
-	lastError error
+	peers    *flow.Peers
+	genesis  *proof.Genesis
+	ref      proof.Ref
+	pieces   []*wire.Piece
+	all      wire.PieceSet
+	members  []*member
+	requests map[wire.Message]*member // ours that are unanswered
+	line     line
+	refusal  error // the latest
+	saved    bool
 
-	beganAt, suppliedAt time.Time // when the drafts were sent, and when a piece was last received from us
-	planAt, lookAt      time.Time // zero if there is nothing to plan, or to look into
-	movedAt             time.Time
-	startedAt           time.Time
-	copyTime            time.Duration // from then until each piece had reached some member; zero until it has
-	sent                int           // pieces, counting repeats
-	received            wire.PieceSet // by anyone
-	looks               int
-	saved               bool
-	supplyTimeout       time.Duration // without progress
+	// These are set anew for each round of drafts.
+	beganAt        time.Time
+	planAt, lookAt time.Time // zero if there is nothing to plan, and until Start
+	looks          int
+	supplyTimeout  time.Duration // without progress
+	movedAt        time.Time     // when Moved was last told
+}
+
+// A line is what an upload has seen of the writer's own.
+type line struct {
+	received        int           // pieces, counting repeats
+	once            wire.PieceSet // those that have been sent
+	firstAt, lastAt time.Time     // when a piece was first sent, and last received
+	perPiece        time.Duration // that the first copy took
+}
+
+func (l *line) receive(now time.Time, firstCopy int) {
+	if l.received, l.lastAt = l.received+1, now; l.received <= firstCopy {
+		l.perPiece = now.Sub(l.firstAt) / time.Duration(l.received)
+	}
 }
 
 // A member is what the writer has been told by one member, and has asked of it.
@@ -84,9 +95,9 @@ type member struct {
 	late      bool          // it is taking far longer than the others to receive ours
 	polled    bool          // a question about its progress is unanswered
 
-	failed  map[*member]wire.PieceSet // what it could not get from each fellow
-	served  bool                      // some order has brought a piece from it
-	letDown int                       // how many orders have failed that named it as a source
+	failed   map[*member]wire.PieceSet // what it could not get from each fellow
+	accusers []*member                 // those whom it failed without saying that it was busy
+	letDown  int                       // how many orders have failed that named it as a source
 }
 
 type state uint8
@@ -123,9 +134,6 @@ func (u *Upload) Restart() {
 // Start is called once t members have taken the draft. The pieces move while Next is waiting.
 func (u *Upload) Start() {
 	u.lookAt, u.supplyTimeout = u.Now().Add(patience), 2*patience+4*u.Now().Sub(u.beganAt)
-	if u.startedAt.IsZero() {
-		u.startedAt = u.Now()
-	}
 	u.planSoon()
 }
 
@@ -144,7 +152,7 @@ func (u *Upload) Finish() {
 // Done reports whether t members say that they have all the bytes. It fails if that can no longer happen.
 func (u *Upload) Done() (bool, error) {
 	if u.count(func(m *member) bool { return m.state != out }) < u.genesis.Threshold {
-		return false, errors.Join(ErrTooFew, u.lastError)
+		return false, errors.Join(ErrTooFew, u.refusal)
 	}
 	return u.count(func(m *member) bool { return m.state >= willing && m.has == u.all }) >= u.genesis.Threshold, nil
 }
@@ -201,14 +209,14 @@ func (u *Upload) pursue() {
 }
 
 // planSoon lets the news that is about to come join this news, so that one order to each member covers it all.
-// That adds at most a quarter to the time taken so far.
+// That adds at most a quarter to the time taken so far, and never much.
 func (u *Upload) planSoon() {
 	switch now := u.Now(); {
 	case u.lookAt.IsZero():
-	case u.count(func(m *member) bool { return m.state == drafted && u.suppliedAt.IsZero() || m.awaited() }) == 0:
+	case u.count(func(m *member) bool { return m.state == drafted && u.line.lastAt.IsZero() || m.awaited() }) == 0:
 		u.planAt = now
 	default:
-		u.planAt = fetch.Sooner(u.planAt, now.Add(now.Sub(u.beganAt)/4))
+		u.planAt = fetch.Sooner(u.planAt, now.Add(min(now.Sub(u.beganAt)/4, patience/10)))
 	}
 }
 
@@ -218,9 +226,9 @@ func (m *member) awaited() bool { return m.state == taking && m.supplying != 0 &
 // look finds the members that are late in receiving our pieces, and asks those that are gathering how far they have got.
 // If more are late than a quorum can do without, the cause is our own line.
 func (u *Upload) look() {
-	late := u.Now().Sub(u.suppliedAt) > max(2*u.suppliedAt.Sub(u.beganAt), patience) && u.count((*member).awaited) <= u.spare()
+	late := u.Now().Sub(u.line.lastAt) > max(2*u.line.lastAt.Sub(u.beganAt), patience) && u.count((*member).awaited) <= u.spare()
 	for _, m := range u.members {
-		if late && m.awaited() && !u.suppliedAt.IsZero() {
+		if late && m.awaited() && !u.line.lastAt.IsZero() {
 			m.late = true
 		}
 		if m.state == taking && m.gathering != 0 && !m.polled {
@@ -251,13 +259,10 @@ func (u *Upload) take(a rpc.Answer) {
 	}
 	staged, err := rpc.As[*wire.Staged](a)
 	if err != nil {
-		m.state, u.lastError, staged = out, a.Err, new(wire.Staged)
+		m.state, u.refusal, staged = out, a.Err, new(wire.Staged)
 	}
 	gained := staged.Pieces & u.all &^ m.has
 	m.has |= gained
-	if u.received |= gained; u.received == u.all && u.copyTime == 0 && !u.startedAt.IsZero() {
-		u.copyTime = max(u.Now().Sub(u.startedAt), 1)
-	}
 	switch r := a.Request.(type) {
 	case *wire.Draft:
 		if err == nil {
@@ -267,13 +272,13 @@ func (u *Upload) take(a rpc.Answer) {
 	case *wire.Supply:
 		if m.supplying &^= 1 << r.Index; !m.has.Has(r.Index) {
 			m.state = out
-		} else if u.suppliedAt = u.Now(); m.supplying != 0 {
+		} else if u.line.receive(u.Now(), len(u.pieces)); m.supplying != 0 {
 			return // the rest of its stripe is close behind
 		}
 		m.late = false
 	case *wire.Gather:
 		m.polled = m.polled && len(r.Stripes) > 0
-		u.gathered(m, r.Stripes)
+		u.gathered(m, r.Stripes, staged.Refused)
 		if gained != 0 && u.Moved != nil {
 			u.Moved(u.movedAt)
 			u.movedAt = u.Now()
@@ -283,11 +288,10 @@ func (u *Upload) take(a rpc.Answer) {
 }
 
 // gathered notes the end of an order, and who is to blame for what it did not bring.
-func (u *Upload) gathered(m *member, order []wire.Stripe) {
+func (u *Upload) gathered(m *member, order []wire.Stripe, refused wire.PieceSet) {
 	for _, stripe := range order {
 		m.gathering &^= stripe.Pieces
 		lacking, source := stripe.Pieces&^m.has, u.member(stripe.Member)
-		source.served = source.served || lacking != stripe.Pieces
 		if lacking == 0 || m.state == out {
 			continue
 		}
@@ -296,17 +300,16 @@ func (u *Upload) gathered(m *member, order []wire.Stripe) {
 		}
 		m.failed[source] |= lacking
 		source.letDown++
-	}
-}
-
-// Blame has later calls shun the members that have given no piece to anyone, though more have asked than can be lying.
-func (u *Upload) Blame() {
-	for _, source := range u.members {
-		if !source.served && u.count(func(m *member) bool { return m.failed[source] != 0 }) > u.genesis.Faults() {
-			u.peers.Shun(source.ID, u.Now())
+		if lacking&^refused != 0 && !slices.Contains(source.accusers, m) {
+			if source.accusers = append(source.accusers, m); u.discredited(source) {
+				u.peers.Shun(source.ID, u.Now())
+			}
 		}
 	}
 }
+
+// discredited reports whether a member has had no excuse for failing more of its fellows than can be lying.
+func (u *Upload) discredited(m *member) bool { return len(m.accusers) > u.genesis.Faults() }
 
 // spare returns how many members a quorum can do without.
 func (u *Upload) spare() int { return u.genesis.CohortSize - u.genesis.Threshold }

@@ -1,0 +1,93 @@
+package upload_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/protocol/piece"
+	"lanternpost.org/lanternpost/internal/protocol/upload"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
+	"lanternpost.org/lanternpost/proof"
+)
+
+var (
+	self, sender = proof.Key{1}, proof.Key{2}
+	content      = bytes.Repeat([]byte("atlas"), wire.PieceBytes/2)
+)
+
+func newStage(complete func(*proof.Proof, []byte)) *upload.Stage {
+	return upload.NewStage(upload.StageConfig{
+		Self: self, Now: func() time.Time { return time.Unix(1e9, 0) }, Complete: complete,
+		Route: func(proof.BlockID) *wire.Route { return nil },
+	})
+}
+
+func draftFor(member proof.Key, owner proof.Secret, name string, size int) *wire.Draft {
+	d := &wire.Draft{Bid: proof.Bid{Collection: owner.Key(), Name: name}, Change: proof.Change{Size: uint32(size), Content: proof.ContentRoot(content)}}
+	d.Signature = owner.Sign(d.Digest(member))
+	return d
+}
+
+func TestOnlyAWriterCanMakeAMemberKeepOrGatherAnything(t *testing.T) {
+	s, owner, thief := newStage(nil), proof.NewSecret(), proof.NewSecret()
+	replayed, selfGranted := draftFor(proof.Key{3}, owner, "atlas", len(content)), draftFor(self, owner, "atlas", len(content))
+	selfGranted.Bid.Grant = proof.NewGrant(proof.Hash{}, thief, thief.Key())
+	selfGranted.Signature = thief.Sign(selfGranted.Digest(self))
+	for _, d := range []*wire.Draft{replayed, selfGranted} {
+		if _, err := s.Open(sender, d); !errors.Is(err, wire.ErrInvalid) {
+			t.Errorf("a false draft: %v", err)
+		}
+	}
+
+	d := draftFor(self, owner, "atlas", len(content))
+	blank := wire.Blank(&d.Bid, &d.Change)
+	pieces := piece.Cut(blank, content)
+	if _, err := s.Supply(&wire.Supply{Piece: *pieces[0]}); !errors.Is(err, wire.ErrMissing) {
+		t.Errorf("a piece with no draft: %v", err)
+	}
+	if _, err := s.Open(sender, d); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := s.Supply(&wire.Supply{Index: 1, Piece: *pieces[0]}); !errors.Is(err, wire.ErrInvalid) {
+		t.Errorf("a piece out of place: %v", err)
+	}
+	if _, err := s.Gather(rpctest.NewLink(time.Time{}, 0, nil), proof.Key{3}, &wire.Gather{Ref: blank.Ref()}); err == nil {
+		t.Error("a fellow member's order was obeyed")
+	}
+}
+
+func TestBytesThatComeAfterTheirProofAreStoredAndNoPartOfThemBefore(t *testing.T) {
+	var stored []byte
+	s := newStage(func(_ *proof.Proof, bytes []byte) { stored = bytes })
+	d := draftFor(self, proof.NewSecret(), "atlas", len(content))
+	_, _ = s.Open(sender, d)
+	proven := &proof.Proof{Proposal: proof.Proposal{Bid: d.Bid, Change: d.Change}}
+	s.Proven(proven, false)
+	for i, p := range piece.Cut(wire.Blank(&d.Bid, &d.Change), content) {
+		if stored != nil || s.Bytes(&proven.Proposal) != nil {
+			t.Fatalf("%d pieces passed for the whole", i)
+		}
+		_, _ = s.Supply(&wire.Supply{Index: i, Piece: *p})
+	}
+	if !bytes.Equal(stored, content) || !bytes.Equal(s.Bytes(&proven.Proposal), content) {
+		t.Error("the bytes were not stored")
+	}
+}
+
+func TestAWriterWhoAnnouncesMuchKeepsNoOtherOut(t *testing.T) {
+	s, greedy := newStage(nil), proof.NewSecret()
+	var err error
+	for i := 0; err == nil && i < 1000; i++ {
+		_, err = s.Open(sender, draftFor(self, greedy, fmt.Sprint(i), proof.MaxBlockBytes))
+	}
+	if !errors.Is(err, wire.ErrBusy) {
+		t.Errorf("after a thousand drafts: %v", err)
+	}
+	if _, err := s.Open(sender, draftFor(self, proof.NewSecret(), "atlas", proof.MaxBlockBytes)); err != nil {
+		t.Errorf("another collection's: %v", err)
+	}
+}

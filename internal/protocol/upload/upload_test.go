@@ -1,0 +1,131 @@
+package upload_test
+
+import (
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/protocol/upload"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
+	"lanternpost.org/lanternpost/proof"
+)
+
+const hop = 50 * time.Millisecond
+
+// A puppet stands for a member. The zero puppet is honest and idle.
+type puppet struct {
+	dead      bool // it answers nothing
+	deaf      bool // it answers the draft, and then nothing
+	withholds bool // it gives its fellows nothing
+	boasts    bool // it says that it has everything, and gives its fellows nothing
+	pleads    bool // it says that its fellows give it nothing
+	pace      time.Duration
+	backlog   uint32
+
+	has      wire.PieceSet
+	supplied int
+}
+
+// play uploads the largest block to seven puppets, over a line that takes perPiece for each piece.
+// It returns how many pieces the writer sent, and how long it took, until five said that they had them.
+func play(t *testing.T, perPiece time.Duration, cohort *[7]puppet) (int, time.Duration) {
+	t.Helper()
+	sent := 0
+	var link *rpctest.Link
+	var idleAt time.Time
+	link = rpctest.NewLink(time.Unix(1e9, 0), 5*time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		p, delay := &cohort[to.ID[0]], hop
+		switch r := request.(type) {
+		case *wire.Supply:
+			if idleAt.Before(link.Now()) {
+				idleAt = link.Now()
+			}
+			idleAt, sent, p.supplied = idleAt.Add(perPiece), sent+1, p.supplied+1
+			p.has, delay = p.has|1<<r.Index, delay+idleAt.Sub(link.Now())
+		case *wire.Gather:
+			for _, stripe := range r.Stripes {
+				if source := &cohort[stripe.Member[0]]; !source.withholds && !source.boasts && !source.deaf && !p.pleads {
+					p.has |= source.has & stripe.Pieces
+				}
+				delay = 2 * hop
+			}
+		}
+		reply := &wire.Staged{Pieces: p.has, Pace: p.pace, Backlog: p.backlog}
+		if r, ok := request.(*wire.Supply); ok {
+			reply.Pieces &= wire.FirstPieces(r.Index + 1) // the later ones are still on the line
+		}
+		if _, draft := request.(*wire.Draft); p.dead || p.deaf && !draft {
+			return nil, rpctest.Never
+		} else if p.boasts {
+			reply.Pieces = wire.FirstPieces(wire.MaxPieces)
+		}
+		return reply, delay
+	})
+	link.Moving = true
+	began, bytes := link.Now(), make([]byte, proof.MaxBlockBytes)
+	change := &proof.Change{Size: proof.MaxBlockBytes, Content: proof.ContentRoot(bytes)}
+	u := upload.New(link, flow.NewPeers(8), &proof.Genesis{CohortSize: 7, Threshold: 5}, new(proof.Bid), change, bytes)
+	u.Restart()
+	for seat := range cohort {
+		u.Ask(proof.Contact{ID: proof.Key{byte(seat)}}, new(wire.Draft), 5*time.Second)
+	}
+	for range 5 {
+		u.Next(link.Now().Add(time.Second))
+	}
+	u.Start()
+	// A boaster's word ends the upload, but not the write, which goes on waiting for five who really have the bytes.
+	for whole := 0; whole < 5; {
+		if _, err := u.Done(); err != nil || link.Err() != nil {
+			t.Fatalf("after %v: %v", link.Now().Sub(began), err)
+		}
+		u.Next(link.Now().Add(hop))
+		whole = 0
+		for _, p := range cohort {
+			if done, _ := u.Done(); done && p.has.Len() == wire.MaxPieces && !p.pleads && !p.deaf {
+				whole++
+			}
+		}
+	}
+	defer u.Finish()
+	return sent, link.Now().Sub(began)
+}
+
+func TestASlowWriterSendsEachPieceOnceAndLiarsCostAtMostTheirShare(t *testing.T) {
+	const perPiece = 100 * time.Millisecond // about 5 Mbit/s
+	for name, c := range map[string]struct {
+		liar puppet
+		most int
+	}{
+		"honest":    {puppet{}, 16},
+		"dead":      {puppet{dead: true}, 16},
+		"deaf":      {puppet{deaf: true}, 22},
+		"withholds": {puppet{withholds: true}, 22},
+		"boasts":    {puppet{boasts: true}, 16},
+		"pleads":    {puppet{pleads: true}, 16},
+	} {
+		cohort := [7]puppet{1: c.liar, 4: c.liar}
+		if sent, took := play(t, perPiece, &cohort); sent > c.most || took > 8*time.Second {
+			t.Errorf("two are %s: %d pieces were sent, in %v", name, sent, took)
+		}
+	}
+}
+
+func TestAFastWriterMakesUpForMembersWithNoUplinkToSpare(t *testing.T) {
+	var cohort [7]puppet
+	for i := range cohort {
+		cohort[i].withholds = true
+	}
+	if _, took := play(t, time.Millisecond, &cohort); took > 3*time.Second {
+		t.Errorf("it took %v", took)
+	}
+}
+
+func TestASlowMemberIsNoSourceAndOneThatIsBehindTakesPartOnlyIfItIsNeeded(t *testing.T) {
+	cohort := [7]puppet{0: {pace: time.Second}, 1: {backlog: 100}}
+	if play(t, time.Millisecond, &cohort); cohort[0].supplied > 0 || cohort[0].has.Len() < wire.MaxPieces || cohort[1].has != 0 {
+		t.Errorf("the slow member and the one that is behind: %+v", cohort[:2])
+	}
+	cohort = [7]puppet{1: {backlog: 100}, 2: {dead: true}, 3: {boasts: true}}
+	play(t, time.Millisecond, &cohort) // which ends only if it has taken part
+}
