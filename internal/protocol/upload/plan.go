@@ -76,9 +76,9 @@ func (p *planner) place(index int) {
 			stranded = append(stranded, m)
 		}
 	}
-	// One copy serves all the stranded, who can pass it on. They may be lying, so it is sent only if the write needs one of them.
+	// The stranded may be lying. So they are sent the piece at once only if the write needs one of them. One copy serves them all.
 	needed := len(p.members)-len(stranded) < p.genesis.Threshold
-	if needed && len(stranded) > 0 && len(p.those(func(m *member) bool { return m.awaits(index) })) == 0 {
+	if len(stranded) > 0 && (needed || p.canAfford()) && !slices.ContainsFunc(p.members, func(m *member) bool { return m.awaits(index) }) {
 		m := p.best(stranded)
 		p.supply(m, index)
 		p.load[m] += len(stranded) - 1

@@ -18,6 +18,7 @@ type puppet struct {
 	dead      bool // it answers nothing
 	deaf      bool // it answers the draft, and then nothing
 	withholds bool // it gives its fellows nothing
+	busy      bool // it says that it has no uplink to spare for them
 	boasts    bool // it says that it has everything, and gives its fellows nothing
 	pleads    bool // it says that its fellows give it nothing
 	pace      time.Duration
@@ -36,6 +37,7 @@ func play(t *testing.T, perPiece time.Duration, cohort *[7]puppet) (int, time.Du
 	var idleAt time.Time
 	link = rpctest.NewLink(time.Unix(1e9, 0), 5*time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
 		p, delay := &cohort[to.ID[0]], hop
+		var refused wire.PieceSet
 		switch r := request.(type) {
 		case *wire.Supply:
 			if idleAt.Before(link.Now()) {
@@ -45,13 +47,15 @@ func play(t *testing.T, perPiece time.Duration, cohort *[7]puppet) (int, time.Du
 			p.has, delay = p.has|1<<r.Index, delay+idleAt.Sub(link.Now())
 		case *wire.Gather:
 			for _, stripe := range r.Stripes {
-				if source := &cohort[stripe.Member[0]]; !source.withholds && !source.boasts && !source.deaf && !p.pleads {
+				if source := &cohort[stripe.Member[0]]; source.busy {
+					refused |= stripe.Pieces
+				} else if !source.withholds && !source.boasts && !source.deaf && !p.pleads {
 					p.has |= source.has & stripe.Pieces
 				}
 				delay = 2 * hop
 			}
 		}
-		reply := &wire.Staged{Pieces: p.has, Pace: p.pace, Backlog: p.backlog}
+		reply := &wire.Staged{Pieces: p.has, Refused: refused, Pace: p.pace, Backlog: p.backlog}
 		if r, ok := request.(*wire.Supply); ok {
 			reply.Pieces &= wire.FirstPieces(r.Index + 1) // the later ones are still on the line
 		}
@@ -101,6 +105,7 @@ func TestASlowWriterSendsEachPieceOnceAndLiarsCostAtMostTheirShare(t *testing.T)
 		"dead":      {puppet{dead: true}, 16},
 		"deaf":      {puppet{deaf: true}, 22},
 		"withholds": {puppet{withholds: true}, 22},
+		"busy":      {puppet{busy: true}, 22},
 		"boasts":    {puppet{boasts: true}, 16},
 		"pleads":    {puppet{pleads: true}, 16},
 	} {
@@ -112,12 +117,10 @@ func TestASlowWriterSendsEachPieceOnceAndLiarsCostAtMostTheirShare(t *testing.T)
 }
 
 func TestAFastWriterMakesUpForMembersWithNoUplinkToSpare(t *testing.T) {
-	var cohort [7]puppet
-	for i := range cohort {
-		cohort[i].withholds = true
-	}
-	if _, took := play(t, time.Millisecond, &cohort); took > 3*time.Second {
-		t.Errorf("it took %v", took)
+	for _, p := range []puppet{{busy: true}, {withholds: true}} {
+		if _, took := play(t, time.Millisecond, &[7]puppet{p, p, p, p, p, p, p}); took > 3*time.Second {
+			t.Errorf("with seven of %+v it took %v", p, took)
+		}
 	}
 }
 
