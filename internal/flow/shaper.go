@@ -125,6 +125,14 @@ func (s *Shaper) Rate(now time.Time) float64 {
 	return s.rate(now)
 }
 
+// Measured returns the speed at which the line has been seen to be full, or zero if it has not been lately.
+func (s *Shaper) Measured(now time.Time) float64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.rate(now)
+	return s.measured
+}
+
 // rate returns zero if there is no limit. It brings the buckets up to date.
 func (s *Shaper) rate(now time.Time) float64 {
 	if s.measured > 0 && now.Sub(s.congestedAt) > measuredLife {

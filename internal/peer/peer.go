@@ -83,6 +83,7 @@ type Peer struct {
 	known      atomic.Pointer[map[proof.Key]bool]
 	metrics    *metrics
 	witness    *home.Witness
+	line       lineMeter
 	running    context.Context // ends when Run is to return
 }
 
@@ -159,7 +160,7 @@ func (c *Config) fillDefaults() {
 func (p *Peer) assemble(invitation *record.Token) {
 	c := &p.config
 	p.protocol = dispatch.New(dispatch.Config{
-		Identity: p.identity, VotingKey: c.VotingKey, Invitation: invitation, CapacityBytes: c.MaxDiskBytes, Addrs: p.node.Addrs,
+		Identity: p.identity, VotingKey: c.VotingKey, Invitation: invitation, CapacityBytes: p.capacity, Addrs: p.node.Addrs,
 		Verifier: p.verifier, Store: p.store, Directory: p.directory, Findings: p.findings.Book, Caller: p.caller, Log: c.Log,
 		Uptime: uptime.Now, Now: time.Now, Date: c.Now, Pacer: p.pacer, HoldVote: p.holdVote, Uplink: p.node.Uplink,
 		AsStranger: p.asStranger,
@@ -269,6 +270,7 @@ func (p *Peer) maintain(ctx context.Context) {
 			return
 		}
 		p.hot.Sweep()
+		p.line.sample(p.node.LineSpeed())
 		p.protocol.Stage.Sweep()
 		p.keepWitness()
 		err := p.store.Maintain(p.config.Now())

@@ -157,6 +157,9 @@ func (u *uplink) relay(bytes int) time.Duration {
 	return min(wait, bandwidthPoll) // since a charge may be taken back
 }
 
+// LineSpeed returns the bytes a second at which the node's uplink has lately been seen to be full, or zero.
+func (n *Node) LineSpeed() float64 { return n.uplink.shaper.Measured(time.Now()) }
+
 // Uplink returns the bytes a second that the node is known to be able to send, or zero
 // if nothing is known, and the bytes of the replies to readers that are waiting for their turns.
 func (n *Node) Uplink() (bytesPerSecond float64, waiting int) {

@@ -34,7 +34,7 @@ type Config struct {
 	Identity      proof.Secret
 	VotingKey     proof.Secret  // new at each start
 	Invitation    *record.Token // needed only until the peer is admitted
-	CapacityBytes int64
+	CapacityBytes func() int64  // see [membership.Config]
 	Addrs         func() []string
 
 	Verifier   *proof.Verifier

@@ -33,7 +33,7 @@ import (
 type Config struct {
 	Identity   proof.Secret
 	Invitation *record.Token // needed only until the peer is admitted
-	Capacity   int64
+	Capacity   func() int64  // in bytes; nil or zero for no stated limit
 	Addrs      func() []string
 	Member     *cohort.Member
 	Directory  *directory.Replica
@@ -286,6 +286,9 @@ func samePeer(x, y *wire.Lease) bool {
 	return x.Peer == y.Peer || x.Peer != nil && y.Peer != nil && reflect.DeepEqual(x.Peer, y.Peer)
 }
 
+// roughlyEqual lets a capacity that follows a measurement drift by a third before the ledger is told.
+func roughlyEqual(a, b int64) bool { return max(a, b)-min(a, b) <= min(a, b)/3 }
+
 // enrol brings the ledger's record of the peer up to date, and reports whether it was.
 func (a *Agent) enrol(task rpc.Task, b *beat) bool {
 	lease := b.agreed(samePeer)
@@ -295,7 +298,10 @@ func (a *Agent) enrol(task rpc.Task, b *beat) bool {
 	known := lease.Peer
 	enrol := &record.Enrol{
 		VotingKey: a.Member.VotingKey.Key(), Store: a.Member.Store.ID(), Addrs: a.Addrs(),
-		CapacityBytes: a.Capacity, Full: a.Member.Store.Full(),
+		Full: a.Member.Store.Full(),
+	}
+	if a.Capacity != nil {
+		enrol.CapacityBytes = a.Capacity()
 	}
 	var body record.Body = enrol
 	current := known != nil && known.VotingKey == enrol.VotingKey && known.Store == enrol.Store && slices.Equal(known.Addrs, enrol.Addrs)
@@ -308,7 +314,7 @@ func (a *Agent) enrol(task rpc.Task, b *beat) bool {
 		enrol.Admission = a.Invitation.Admit(a.Identity.Key())
 		enrol.Epoch = attested(b, func(l *wire.Lease) proof.Term { return l.Epoch })
 	case known == nil:
-	case !current, known.Full != enrol.Full && !leaving:
+	case !current, !leaving && (known.Full != enrol.Full || !roughlyEqual(known.Capacity, enrol.CapacityBytes)):
 		enrol.Previous = known.Enrolment
 	case leaving:
 		body = &record.Leave{Enrolment: known.Enrolment}
