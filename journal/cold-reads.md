@@ -1,6 +1,6 @@
 # Cold reads: calls without a connection
 
-**What ships.** Small requests go as encrypted datagrams, under a key that is derived from the two identities, so a call to a stranger needs no handshake and leaves no connection. Writes and sustained traffic use streams.
+**What ships.** Small requests go as encrypted datagrams, under a key that is derived from the two identities, so a call to a stranger needs no handshake and leaves no connection. The pieces of large writes and sustained traffic use streams.
 [The specification](../docs/datagram.md) has today's packets and timers. The figures and limits below are from when datagrams were first built, before `753a175`.
 
 ## The problem

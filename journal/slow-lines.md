@@ -27,7 +27,7 @@ and nearly everything failed, with an error that blamed the cohort. All figures 
 | 50 | `add`, 32 MiB | failed at 41 | 40 | 40 |
 | 50 | `restore`, 64 MiB | failed at 42 | 13 | 11 |
 
-A write still sends seven copies, so a mebibyte takes a minute at 1 Mbit/s.
+A write then sent seven copies, so a mebibyte took a minute at 1 Mbit/s. It is now [uploaded once](upload-once.md).
 
 ## Options
 

@@ -1,6 +1,6 @@
 # What a write costs
 
-**What ships.** The writer sends one shared copy of the block to all seven members, [over connections of its own](write-connection.md). Each member takes it into a reused buffer, checks every signature with [a library](signatures.md), and shares its syncs among concurrent writes.
+**What ships.** The writer sends a small block to all seven members, and [a larger one once](upload-once.md). Each member checks every signature with [a library](signatures.md), and shares its syncs among concurrent writes.
 A Bloom filter tells the store that a block is new. No write waits for another in order to save processor time.
 
 We built four more things to make writes cheaper, and have deleted them all.
@@ -112,4 +112,4 @@ We did not build asking only t members to vote. We estimated 5 to 7% for it, and
 - **That direct I/O would pay.** The first profiles spent a quarter of all time finding pages for the system's cache, and writing past it took the log's share from 21% to 10%. Half an hour later the baseline's share was 8% too.
   The first runs had probably paid for the virtual machine's first touch of its memory. Measured again, a write cost 18.4, 17.3 and 17.7 ms without it, and 18.7, 21.0 and 18.9 with it.
 - **That a Bloom filter was too dangerous,** since a bug in it would let a member vote twice. It is filled at each start and has one other writer, and leaving out the filling fails five of the store's tests.
-- **That this was the cost to beat.** We tuned seven saturated peers on loopback, which is a network that no user has. A real writer waits for [its uplink](relay.md), two round trips and two syncs.
+- **That this was the cost to beat.** We tuned seven saturated peers on loopback, which is a network that no user has. A real writer waits for [its uplink](upload-once.md), two round trips and two syncs.
