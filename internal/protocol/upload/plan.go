@@ -101,7 +101,7 @@ func (p *planner) those(which func(*member) bool) []*member {
 }
 
 // best returns the member that should be the soonest to pass on one more piece. It takes
-// none for faster than the median, so a liar cannot draw more than its share by boasting.
+// none for faster than the median, so a liar gains little by boasting.
 func (p *planner) best(among []*member) *member {
 	soonest := func(m *member) time.Duration {
 		return m.queue + time.Duration(p.load[m]+len(p.members)-1)*max(m.pace, p.usualPace, time.Millisecond)
@@ -140,7 +140,9 @@ func (p *planner) supply(m *member, index int) {
 		p.peers.Setbacks.Count(flow.Reuploaded)
 	}
 	l.once, l.firstAt = l.once|1<<index, cmp.Or(l.firstAt, p.Now())
-	m.late = m.late && m.supplying != 0
+	if m.supplying == 0 {
+		m.late, m.movedAt = false, p.Now()
+	}
 	m.supplying |= 1 << index
 	p.send(m, &wire.Supply{Index: index, Piece: *p.pieces[index]}, p.supplyTimeout)
 }

@@ -28,6 +28,9 @@ const (
 	// patience is how long pieces may fail to come before they are sought elsewhere. It is TCP's least
 	// retransmission timeout (RFC 6298), for the same reason: to ask twice on a line that is only full makes it fuller.
 	patience = time.Second
+	// firstPieceWithin is for an upload that has nothing to compare a member with. A client
+	// keeps about four seconds of writes on its line, so a piece that takes longer is held up by its member.
+	firstPieceWithin = 5 * time.Second
 	// gatherTimeout is for an order, during which nothing moves on the writer's own line. A member
 	// on the slowest line, 1 Mbit/s, gathers two of the largest blocks in that time.
 	gatherTimeout = 20 * time.Second
@@ -70,14 +73,14 @@ type Upload struct {
 
 // A line is what an upload has seen of the writer's own.
 type line struct {
-	received        int           // pieces, counting repeats
-	once            wire.PieceSet // those that have been sent
-	firstAt, lastAt time.Time     // when a piece was first sent, and last received
-	perPiece        time.Duration // that the first copy took
+	received int           // pieces, counting repeats
+	once     wire.PieceSet // those that have been sent
+	firstAt  time.Time     // when a piece was first sent
+	perPiece time.Duration // that the first copy took
 }
 
 func (l *line) receive(now time.Time, firstCopy int) {
-	if l.received, l.lastAt = l.received+1, now; l.received <= firstCopy {
+	if l.received++; l.received <= firstCopy {
 		l.perPiece = now.Sub(l.firstAt) / time.Duration(l.received)
 	}
 }
@@ -92,6 +95,7 @@ type member struct {
 	has       wire.PieceSet
 	supplying wire.PieceSet // on their way from us
 	gathering wire.PieceSet // on their way from its fellows
+	movedAt   time.Time     // when it last received one of ours, or else was first sent one
 	late      bool          // it is taking far longer than the others to receive ours
 	polled    bool          // a question about its progress is unanswered
 
@@ -213,7 +217,7 @@ func (u *Upload) pursue() {
 func (u *Upload) planSoon() {
 	switch now := u.Now(); {
 	case u.lookAt.IsZero():
-	case u.count(func(m *member) bool { return m.state == drafted && u.line.lastAt.IsZero() || m.awaited() }) == 0:
+	case u.count(func(m *member) bool { return m.state == drafted && u.line.received == 0 || m.awaited() }) == 0:
 		u.planAt = now
 	default:
 		u.planAt = fetch.Sooner(u.planAt, now.Add(min(now.Sub(u.beganAt)/4, patience/10)))
@@ -224,12 +228,16 @@ func (u *Upload) planSoon() {
 func (m *member) awaited() bool { return m.state == taking && m.supplying != 0 && !m.late }
 
 // look finds the members that are late in receiving our pieces, and asks those that are gathering how far they have got.
-// If more are late than a quorum can do without, the cause is our own line.
+// A member is late once it has taken three times as long as the others. If more would be than a quorum can do without, the cause is our own line.
 func (u *Upload) look() {
-	late := u.Now().Sub(u.line.lastAt) > max(2*u.line.lastAt.Sub(u.beganAt), patience) && u.count((*member).awaited) <= u.spare()
+	few, allowed := u.count((*member).awaited) <= u.spare(), firstPieceWithin
+	if u.line.received > 0 {
+		allowed = max(3*u.line.perPiece*time.Duration(min(u.line.received, len(u.pieces))), 2*patience)
+	}
 	for _, m := range u.members {
-		if late && m.awaited() && !u.line.lastAt.IsZero() {
+		if few && m.awaited() && u.Now().Sub(m.movedAt) > allowed {
 			m.late = true
+			u.peers.Shun(m.ID, u.Now())
 		}
 		if m.state == taking && m.gathering != 0 && !m.polled {
 			m.polled = true
@@ -270,6 +278,7 @@ func (u *Upload) take(a rpc.Answer) {
 			m.pace, m.queue, m.backlog = staged.Pace, staged.Queue, int(staged.Backlog)
 		}
 	case *wire.Supply:
+		m.movedAt = u.Now()
 		if m.supplying &^= 1 << r.Index; !m.has.Has(r.Index) {
 			m.state = out
 		} else if u.line.receive(u.Now(), len(u.pieces)); m.supplying != 0 {

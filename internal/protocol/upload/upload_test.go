@@ -17,6 +17,7 @@ const hop = 50 * time.Millisecond
 type puppet struct {
 	dead      bool // it answers nothing
 	deaf      bool // it answers the draft, and then nothing
+	trickles  bool // it takes a minute to receive a piece
 	withholds bool // it gives its fellows nothing
 	busy      bool // it says that it has no uplink to spare for them
 	boasts    bool // it says that it has everything, and gives its fellows nothing
@@ -45,6 +46,9 @@ func play(t *testing.T, perPiece time.Duration, cohort *[7]puppet) (int, time.Du
 			}
 			idleAt, sent, p.supplied = idleAt.Add(perPiece), sent+1, p.supplied+1
 			p.has, delay = p.has|1<<r.Index, delay+idleAt.Sub(link.Now())
+			if p.trickles {
+				delay = time.Minute
+			}
 		case *wire.Gather:
 			for _, stripe := range r.Stripes {
 				if source := &cohort[stripe.Member[0]]; source.busy {
@@ -86,7 +90,7 @@ func play(t *testing.T, perPiece time.Duration, cohort *[7]puppet) (int, time.Du
 		u.Next(link.Now().Add(hop))
 		whole = 0
 		for _, p := range cohort {
-			if done, _ := u.Done(); done && p.has.Len() == wire.MaxPieces && !p.pleads && !p.deaf {
+			if done, _ := u.Done(); done && p.has.Len() == wire.MaxPieces && !p.pleads && !p.deaf && !p.trickles {
 				whole++
 			}
 		}
@@ -106,6 +110,7 @@ func TestASlowWriterSendsEachPieceOnceAndLiarsCostAtMostTheirShare(t *testing.T)
 		"deaf":      {puppet{deaf: true}, 22},
 		"withholds": {puppet{withholds: true}, 22},
 		"busy":      {puppet{busy: true}, 22},
+		"trickles":  {puppet{trickles: true}, 22},
 		"boasts":    {puppet{boasts: true}, 16},
 		"pleads":    {puppet{pleads: true}, 16},
 	} {
