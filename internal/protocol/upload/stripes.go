@@ -1,0 +1,5 @@
+//go:build !relay
+
+package upload
+
+const viaRelay = false
