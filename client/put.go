@@ -104,7 +104,8 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 		change.Parent = o.IfRevision
 	}
 	w.Change, w.Patient = change, call.patient()
-	w.Moved = func(since time.Time) { call.progress(since, 0) }
+	w.Progress.Sent = func() { call.limit.Sent(time.Now(), call.turn) }
+	w.Progress.Moved = func(since time.Time) { call.progress(since, 0) }
 
 	link, finish := call.link, func() {}
 	w.Linger = func(work func()) { finish = work }

@@ -10,7 +10,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -24,7 +23,7 @@ import (
 )
 
 // BenchmarkHousehold runs the real program behind lines of three speeds, 50 ms from 14 peers that have 50 Mbit/s each.
-// It counts every byte that the household's machine sends, with headers and with packets that its line drops. As root:
+// It counts the bytes that cross the household's uplink, with their headers. As root:
 //
 //	unshare --net go test ./e2e -run - -bench Household -benchtime 1x
 func BenchmarkHousehold(b *testing.B) {
@@ -117,28 +116,17 @@ func (h *household) file(size int) string {
 	return path
 }
 
-// run returns how long a command took, and how many bytes the machine sent meanwhile.
+// run returns how long a command took, and how many bytes crossed the uplink meanwhile.
 func (h *household) run(args ...string) (time.Duration, int) {
 	var out strings.Builder
 	cmd := exec.Command(h.program, append([]string{"--home", h.dir}, args...)...)
 	cmd.Stderr = &out
-	before, began := h.sent(), time.Now()
+	before, began := int(h.host.Carried.Load()), time.Now()
 	h.must(h.host.Start(cmd))
 	if err := cmd.Wait(); err != nil {
 		h.Fatalf("%v: %v: %s", args, err, &out)
 	}
-	return time.Since(began), h.sent() - before
-}
-
-func (h *household) sent() (bytes int) {
-	h.must(h.host.Do(func() error {
-		table, err := os.ReadFile("/proc/thread-self/net/dev")
-		if _, counters, ok := strings.Cut(string(table), "wan:"); ok {
-			bytes, err = strconv.Atoi(strings.Fields(counters)[8])
-		}
-		return err
-	}))
-	return bytes
+	return time.Since(began), int(h.host.Carried.Load()) - before
 }
 
 // copyTo returns how long one plain TCP connection takes to carry so many bytes to another household.

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"container/list"
 	"errors"
 	"math/bits"
@@ -92,7 +93,8 @@ type Turn struct {
 	admit   func()
 	in      *list.List // the queue, the running calls, or nil if it is stalled or over
 	element *list.Element
-	since   time.Time // when it began to queue, and then to run
+	since   time.Time     // when it began to queue, and then to run
+	sending time.Duration // how long it used the caller's line, if that is known to be less than its whole time
 }
 
 // An Ending is what the end of a call says about the load.
@@ -132,6 +134,14 @@ func (l *Limit) Moved(now time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.aliveAt, l.quietSince = now, now
+}
+
+// Sent takes note that a running call's bytes have all left. The rest of its time is spent among others,
+// and says nothing about the caller's line.
+func (l *Limit) Sent(now time.Time, t *Turn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	t.sending = cmp.Or(t.sending, now.Sub(t.since))
 }
 
 // Poll is for a call that queues, now and then. It admits calls in the place of those that
@@ -180,6 +190,8 @@ func (l *Limit) adapt(t *Turn, took time.Duration, size int, ending Ending) {
 		return
 	}
 	l.usual += (took - l.usual) / 16
+	whole := took
+	took = cmp.Or(t.sending, took)
 	unloaded := &l.unloaded[sizeClass(size)]
 	if *unloaded == 0 {
 		*unloaded = took
@@ -196,6 +208,8 @@ func (l *Limit) adapt(t *Turn, took time.Duration, size int, ending Ending) {
 		l.shrink(-early*t.cost, c.Least)
 	case l.limit < float64(c.Light):
 		l.limit = min(l.limit+t.cost, float64(c.Light))
+	case whole > slowCall: // the cohorts are slow, but perhaps only some of them
+		l.shrink(t.cost/2, c.Light)
 	case early < 0:
 		l.shrink(-early*t.cost, c.Light)
 	case 2*l.load >= l.limit || l.queue.Len() > 0:

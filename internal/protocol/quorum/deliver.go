@@ -18,7 +18,7 @@ func (w *write) deliver(change *proof.Change, bytes []byte) error {
 	draft := wire.Draft{Bid: proof.Bid{Network: w.genesis.Network, Collection: w.Collection, Name: w.Name, Grant: w.Grant}, Change: *change}
 	if !w.uploads(change) {
 		w.upload = upload.New(w.link, w.peers, w.genesis, &draft.Bid, change, bytes)
-		w.link, w.upload.Moved = w.upload, w.Moved
+		w.link, w.upload.Progress = w.upload, w.Progress
 	}
 	// A member answers a draft as it would a request for a permit.
 	err := w.canvass(func(seat int) wire.Message {

@@ -25,8 +25,7 @@ type Write struct {
 	Change proof.Change
 	Bytes  []byte
 
-	// Moved, if set, is told that members have been passing the bytes on since some time, which the transport cannot see.
-	Moved func(since time.Time)
+	Progress upload.Progress // of a large write
 
 	// Linger, if set, may be given work to do on the link once the write has been saved. It helps the slower members.
 	Linger func(work func())

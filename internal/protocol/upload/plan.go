@@ -41,10 +41,10 @@ func (u *Upload) countIn() {
 	// Those who take part may be lying, so a write that is taking long needs more of them.
 	needed := u.genesis.Threshold
 	if !u.saved {
-		needed += u.looks / 3
+		needed += u.looks / 4
 	}
 	for _, m := range able {
-		if m.backlog <= 2*able[len(able)/2].backlog+wire.MaxPieces || u.count(func(m *member) bool { return m.state == taking }) < needed {
+		if m.backlog <= 2*able[len(able)/2].backlog+wire.MaxPieces/2 || u.count(func(m *member) bool { return m.state == taking }) < needed {
 			m.state = taking
 		}
 	}

@@ -45,12 +45,17 @@ func InPieces(size uint32) bool { return size > wholeBytes }
 // ErrTooFew says that fewer than t members are left who could get the bytes.
 var ErrTooFew = errors.New("too few members are taking the bytes")
 
+// Progress tells a write's caller what its transport cannot see. Either function may be nil.
+type Progress struct {
+	Sent  func()                // the first copy has left
+	Moved func(since time.Time) // members have been gathering pieces since then
+}
+
 // An Upload is the writer's side. It is a link that wraps the write's own, and sees every answer
 // pass. So the slower members go on getting their pieces, whatever the write is waiting for.
 type Upload struct {
 	rpc.Link
-	// Moved, if set, is told that members have been gathering pieces since some time.
-	Moved func(since time.Time)
+	Progress
 
 	peers    *flow.Peers
 	genesis  *proof.Genesis
@@ -77,12 +82,6 @@ type line struct {
 	once     wire.PieceSet // those that have been sent
 	firstAt  time.Time     // when a piece was first sent
 	perPiece time.Duration // that the first copy took
-}
-
-func (l *line) receive(now time.Time, firstCopy int) {
-	if l.received++; l.received <= firstCopy {
-		l.perPiece = now.Sub(l.firstAt) / time.Duration(l.received)
-	}
 }
 
 // A member is what the writer has been told by one member, and has asked of it.
@@ -281,19 +280,31 @@ func (u *Upload) take(a rpc.Answer) {
 		m.movedAt = u.Now()
 		if m.supplying &^= 1 << r.Index; !m.has.Has(r.Index) {
 			m.state = out
-		} else if u.line.receive(u.Now(), len(u.pieces)); m.supplying != 0 {
+		} else if u.received(); m.supplying != 0 {
 			return // the rest of its stripe is close behind
 		}
 		m.late = false
 	case *wire.Gather:
 		m.polled = m.polled && len(r.Stripes) > 0
 		u.gathered(m, r.Stripes, staged.Refused)
-		if gained != 0 && u.Moved != nil {
+		// A member gives up on an order that does not move, so those who are still at it are in line behind other writes.
+		if u.Moved != nil && (gained != 0 || u.count(func(m *member) bool { return m.state == taking && m.gathering != 0 && !m.polled }) > u.genesis.Faults()) {
 			u.Moved(u.movedAt)
 			u.movedAt = u.Now()
 		}
 	}
 	u.planSoon()
+}
+
+// received notes that one of our pieces has reached a member.
+func (u *Upload) received() {
+	l := &u.line
+	if l.received++; l.received <= len(u.pieces) {
+		l.perPiece = u.Now().Sub(l.firstAt) / time.Duration(l.received)
+	}
+	if l.received == len(u.pieces) && u.Sent != nil {
+		u.Sent()
+	}
 }
 
 // gathered notes the end of an order, and who is to blame for what it did not bring.

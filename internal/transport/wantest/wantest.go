@@ -52,6 +52,8 @@ func (n *Network) Close() {
 
 // A Host is a network namespace with one link.
 type Host struct {
+	Carried atomic.Int64 // the bytes that have crossed its uplink
+
 	network *Network
 	tun     *os.File
 	inside  chan func() // run by the one thread that is in the namespace
@@ -186,6 +188,7 @@ func (h *Host) transmit(random *rand.Rand) {
 		if !ok || random.Float64() < h.link.Loss {
 			continue
 		}
+		h.Carried.Add(int64(len(p)))
 		if h.nat != nil {
 			h.nat.out(p)
 		} else if h.crowd {
