@@ -143,7 +143,8 @@ func (c *call) followed(a rpc.Answer) bool {
 
 // admits reports whether an answer is from a peer that some verified charter seats.
 func (c *call) admits(a rpc.Answer) bool {
-	return c.route != noRoute && slices.ContainsFunc(c.search.seated, func(r *Route) bool { return r.Charter.Seat(a.From.ID) >= 0 })
+	seats := func(r *Route) bool { return r.Charter.Seat(a.From.ID) >= 0 }
+	return c.route != noRoute && (seats(c.route) || slices.ContainsFunc(c.search.seated, seats)) // another call may have found the route
 }
 
 // unparked returns the parked answers that may now be taken.

@@ -110,3 +110,35 @@ func TestWritesThatWaitForOneTermTakeTurnsToAsk(t *testing.T) {
 		t.Errorf("the writes asked this often: %v", rounds)
 	}
 }
+
+// The write has looked for a newer charter in vain, and then gets one that another call has found.
+func TestAWriteHearsTheNewMembersOfARouteThatItDidNotFindItself(t *testing.T) {
+	net := prooftest.New(3, 4)
+	old, next := net.Seat(proof.Prefix{}), net.Seat(proof.Prefix{})
+	client := quorum.NewClient(net.Verifier(), 8, nil)
+	_, _ = client.Learn(routeTo(old))
+	link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		seat, standing := next.Charter.Seat(to.ID), wire.Standing{Term: next.Charter.Term, Open: true}
+		switch r := request.(type) {
+		case *wire.MayWrite:
+			return &wire.Permit{Standing: wire.Standing{Term: old.Charter.Term, Open: true}}, hop
+		case *wire.Locate:
+			return new(wire.Located), hop
+		case *wire.Query:
+			if seat < 0 {
+				_, _ = client.Learn(routeTo(next))
+			}
+			return &wire.Head{Standing: standing}, hop
+		case *wire.Propose:
+			if seat < 0 {
+				return &wire.NotOpen{Standing: standing}, hop
+			}
+			return &wire.Vote{Signature: next.VotingKeys[seat].Sign(proof.VoteDigest(r.Proposal.Hash()))}, hop
+		}
+		return &wire.Ack{Standing: standing}, hop
+	})
+	_, err := client.Write(link, quorum.Write{Collection: net.Owner.Key(), Name: "atlas", Writer: net.Owner, Change: proof.Change{Content: proof.ContentRoot(nil)}})
+	if took := link.Now().Sub(net.Now.Std()); err != nil || took > time.Second {
+		t.Errorf("took %v: %v", took, err)
+	}
+}
