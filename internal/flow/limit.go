@@ -142,6 +142,7 @@ func (l *Limit) Sent(now time.Time, t *Turn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	t.sending = cmp.Or(t.sending, now.Sub(t.since))
+	l.admit(now)
 }
 
 // Poll is for a call that queues, now and then. It admits calls in the place of those that
@@ -246,7 +247,7 @@ func (l *Limit) run(now time.Time, t *Turn) {
 // hasRoom reports whether t may run, if need be in the place of calls that have stalled.
 // When all calls are slow, more would only be slower, so those have not stalled.
 func (l *Limit) hasRoom(now time.Time, t *Turn) bool {
-	if l.running.Len() == 0 || l.load+t.cost <= l.limit {
+	if l.running.Len() == 0 || l.load+t.cost <= l.limit || l.load < float64(l.config.Light) && l.lineIsIdle() {
 		return true
 	}
 	if now.Sub(l.quietSince) < max(stallAfter, min(2*l.usual, slowCall)) || l.stalled >= maxQueue {
@@ -257,6 +258,16 @@ func (l *Limit) hasRoom(now time.Time, t *Turn) bool {
 		l.stalled++
 	}
 	l.load, l.recoveredAt = 0, now.Add(stallGrace)
+	return true
+}
+
+// lineIsIdle reports whether every running call has sent its bytes.
+func (l *Limit) lineIsIdle() bool {
+	for e := l.running.Back(); e != nil; e = e.Prev() {
+		if e.Value.(*Turn).sending == 0 {
+			return false
+		}
+	}
 	return true
 }
 
