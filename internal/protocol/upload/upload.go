@@ -240,7 +240,7 @@ func (u *Upload) look() {
 		}
 		if m.state == taking && m.gathering != 0 && !m.polled {
 			m.polled = true
-			u.send(m, &wire.Gather{Ref: u.ref}, gatherTimeout)
+			u.send(m, &wire.Gather{Ref: u.ref}, 2*patience)
 		}
 	}
 }
@@ -262,6 +262,10 @@ func (u *Upload) take(a rpc.Answer) {
 		m.supplying, m.late = m.supplying&^(1<<r.Index), true
 		m.letDown++
 		u.planSoon()
+		return
+	}
+	if r, ok := a.Request.(*wire.Gather); ok && len(r.Stripes) == 0 && errors.Is(a.Err, rpc.ErrUnreachable) {
+		m.polled = false // a full line loses many packets
 		return
 	}
 	staged, err := rpc.As[*wire.Staged](a)
