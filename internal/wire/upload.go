@@ -97,11 +97,12 @@ type Staged struct {
 	Pieces  PieceSet
 	Refused PieceSet // in reply to a Gather: those whose sources said that they were busy
 
+	Backlog uint32 // how many pieces it is waiting for, of all writes
+
 	// The rest is set only in reply to a Draft.
 	Standing
-	Pace    time.Duration // how long its uplink takes to send one piece; zero if it does not know
-	Queue   time.Duration // how long a reply must now wait for that uplink
-	Backlog uint32        // how many pieces of other writes it is waiting for
+	Pace  time.Duration // how long its uplink takes to send one piece; zero if it does not know
+	Queue time.Duration // how long a reply must now wait for that uplink
 }
 
 func (m *Staged) Code(c *codec.Coder) {

@@ -34,7 +34,9 @@ func (s *Stage) Gather(link rpc.Link, from proof.Key, r *wire.Gather) (*wire.Sta
 	for {
 		has, movedAt := s.progress(g, wanted)
 		if wanted&^has == 0 {
-			return &wire.Staged{Pieces: has, Refused: refused}, nil
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			return &wire.Staged{Pieces: has, Refused: refused, Backlog: s.backlog()}, nil
 		}
 		a, ok := link.Next(movedAt.Add(patience))
 		if !ok {

@@ -33,18 +33,25 @@ func (u *Upload) plan() {
 	}
 }
 
+const (
+	// A member that is behind is counted in only while it is waiting for at most deepBacklog pieces. With the new
+	// ones, that is about five seconds of 5 Mbit/s. Behind more, it would be working for writers who have given up.
+	deepBacklog = 2 * wire.MaxPieces
+	// A backlog can be another writer's mischief, so after longestLooks it counts for nothing.
+	longestLooks = 8
+)
+
 // countIn chooses who takes part. A member whose line cannot keep up with its cohorts' writes is left out of those that can
 // do without it, so that it stays quick for those that cannot. It fetches the rest later, by repair.
 func (u *Upload) countIn() {
 	able := slices.DeleteFunc(slices.Clone(u.members), func(m *member) bool { return m.state < willing })
 	slices.SortStableFunc(able, func(a, b *member) int { return cmp.Compare(a.backlog, b.backlog) })
 	// Those who take part may be lying, so a write that is taking long needs more of them.
-	needed := u.genesis.Threshold
-	if !u.saved {
-		needed += u.looks / 4
-	}
+	wanted := u.genesis.Threshold + u.looks/(longestLooks/2)
 	for _, m := range able {
-		if m.backlog <= 2*able[len(able)/2].backlog+wire.MaxPieces/2 || u.count(func(m *member) bool { return m.state == taking }) < needed {
+		keepsUp := m.backlog <= 2*able[(len(able)-1)/2].backlog+wire.MaxPieces/2
+		needed := !u.saved && u.count(func(m *member) bool { return m.state == taking }) < wanted
+		if keepsUp || needed && (m.backlog <= deepBacklog || u.looks >= longestLooks) {
 			m.state = taking
 		}
 	}

@@ -109,10 +109,7 @@ func (s *Stage) Open(from proof.Key, r *wire.Draft) (*wire.Staged, error) {
 	if !slices.Contains(d.writers, from) {
 		d.writers = append(d.writers[max(len(d.writers)-proof.MaxSigners, 0):], from)
 	}
-	for _, g := range s.gatherings {
-		reply.Backlog += uint32(g.wanted.Len())
-	}
-	d.proven, reply.Pieces = false, d.has
+	d.proven, reply.Pieces, reply.Backlog = false, d.has, s.backlog()
 	return reply, nil
 }
 
@@ -241,6 +238,13 @@ func (s *Stage) find(ref proof.Ref) *draft {
 		}
 	}
 	return nil
+}
+
+func (s *Stage) backlog() (pieces uint32) {
+	for _, g := range s.gatherings {
+		pieces += uint32(g.wanted.Len())
+	}
+	return pieces
 }
 
 // makeRoom drops drafts until another fits: first those that are proven or abandoned, and then those of

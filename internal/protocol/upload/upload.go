@@ -226,7 +226,7 @@ func (u *Upload) planSoon() {
 // awaited reports whether pieces that we have sent to m can be expected to arrive soon.
 func (m *member) awaited() bool { return m.state == taking && m.supplying != 0 && !m.late }
 
-// look finds the members that are late in receiving our pieces, and asks those that are gathering how far they have got.
+// look finds the members that are late in receiving our pieces, and asks those that are gathering or behind how far they have got.
 // A member is late once it has taken three times as long as the others. If more would be than a quorum can do without, the cause is our own line.
 func (u *Upload) look() {
 	few, allowed := u.count((*member).awaited) <= u.spare(), firstPieceWithin
@@ -238,7 +238,7 @@ func (u *Upload) look() {
 			m.late = true
 			u.peers.Shun(m.ID, u.Now())
 		}
-		if m.state == taking && m.gathering != 0 && !m.polled {
+		if (m.state == willing && !u.saved || m.state == taking && m.gathering != 0) && !m.polled {
 			m.polled = true
 			u.send(m, &wire.Gather{Ref: u.ref}, 2*patience)
 		}
@@ -289,7 +289,12 @@ func (u *Upload) take(a rpc.Answer) {
 		}
 		m.late = false
 	case *wire.Gather:
-		m.polled = m.polled && len(r.Stripes) > 0
+		if len(r.Stripes) == 0 {
+			m.polled = false
+			if m.state == willing {
+				m.backlog = int(staged.Backlog)
+			}
+		}
 		u.gathered(m, r.Stripes, staged.Refused)
 		// A member gives up on an order that does not move, so those who are still at it are in line behind other writes.
 		if u.Moved != nil && (gained != 0 || u.count(func(m *member) bool { return m.state == taking && m.gathering != 0 && !m.polled }) > u.genesis.Faults()) {

@@ -331,8 +331,9 @@ func (c *Client) proceed(call *call, more bool, now time.Time) (e effects) {
 		losses := len(r.lost)
 		if want := r.next(c.share(call), now); want != nil {
 			// To lose one of a few stragglers again would cost another round trip, and a second copy costs next to nothing.
+			// That is not so on a full line, where every reply loses some.
 			e, call.since = c.ask(call, want, nil), now
-			e.twice = losses > 0 && covered(want, len(r.slots)) <= tailFragments
+			e.twice = losses > 0 && len(c.waiting) == 0 && covered(want, len(r.slots)) <= tailFragments
 		}
 	}
 	c.expect(call, now)
