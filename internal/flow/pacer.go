@@ -38,10 +38,10 @@ const (
 	PartBytes = 64 << 10
 	// targetQueue is how long a part may usually wait behind others. With the part
 	// itself, that keeps the delay which a household sees on such a line under 50 ms.
-	targetQueue = 10 * time.Millisecond
+	targetQueue = 7 * time.Millisecond
 	// One reply moves the window by at most a part for each rampTime of the target, and never by over mostStep.
 	// News of a queue is a round trip old, so larger steps would overshoot the target.
-	rampTime = 200 * time.Millisecond
+	rampTime = 150 * time.Millisecond
 	mostStep = 0.5
 	// firstPartTime is about the longest round trip, and is what a part is taken to need until one has come.
 	firstPartTime = 250 * time.Millisecond

@@ -30,9 +30,10 @@ type download struct {
 	queue   []*want // those with parts that have yet to start
 	running []*part
 
-	restUntil time.Time // for the processor's sake
-	askAt     time.Time // for the line's
-	unsynced  bool      // it has completed a copy since it last synced
+	restUntil time.Time     // for the processor's sake
+	rest      time.Duration // that the last part's work earned
+	askAt     time.Time     // for the line's
+	unsynced  bool          // it has completed a copy since it last synced
 }
 
 // A holder is a peer that may have some of the page.
@@ -139,6 +140,7 @@ func (d *download) advance() (wake time.Time) {
 		if p := d.nextPart(); p != nil && p.pursue(&wake) {
 			d.running = append(d.running, p)
 			d.askAt = p.asked.Add(d.r.cfg.Pacer.Asked(d.r.cfg.Now(), p.bytes))
+			d.restUntil = p.asked.Add(d.rest) // or a window's replies would all be worked on at one stretch
 		}
 	}
 	return wake
@@ -193,7 +195,10 @@ func (d *download) nextPart() *part {
 // take gives an answer to its part, and charges for the work that follows.
 func (d *download) take(a rpc.Answer, timely bool) error {
 	start := d.r.cfg.Now()
-	defer func() { d.restUntil = d.link.Now().Add(d.r.cfg.Pacer.Worked(start, d.r.cfg.Now())) }()
+	defer func() {
+		d.rest = d.r.cfg.Pacer.Worked(start, d.r.cfg.Now())
+		d.restUntil = d.link.Now().Add(d.rest)
+	}()
 	for _, p := range d.running {
 		if p.timely = timely; p.fetch.Take(a) {
 			return p.storeErr
