@@ -17,16 +17,20 @@ It kept six requests in flight, whatever the line could carry. On `home` and `wo
 ## Sharing a line
 
 The household test has a peer on a line of 20 Mbit/s with a second's queue, 50 ms from six others. First it fetches 100 MB from them, and then they are wiped and all fetch from it.
-Pings may be 50 ms slower at p95, and a TCP upload must keep half of the line. These are measured on real packets, one run each, on a busy machine whose TCP is BBR.
+Pings may be 50 ms slower at p95, and a TCP upload must keep half of the line. These are measured on real packets, one run each, on a busy machine whose TCP is BBR. The blocks have 1 MiB.
 
 | | repair alone, Mbit/s | pings slower by, ms | an upload beside it, Mbit/s |
 |---|---|---|---|
-@HOUSEHOLD@
+| fetching | 19.0 | 40 | 18.4 |
+| fetching, with a round trip of 2 ms | 19.3 | 38 | 18.5 |
+| serving | 20.0 | 47 | 13.5 |
+| serving, with a round trip of 2 ms | 20.0 | 46 | 12.0 |
+| serving, before the shaper had a ceiling | | 45 | 4.2 |
 
 A window at the receiver is enough for its own downlink, but not for a source's uplink: six receivers that each keep one part in flight fill it. Hence the ceiling in the shaper.
-A part of 64 KB takes 28 ms on such a line, which leaves little of the 50. So the target is 10 ms, the window may be a fraction, and requests are spread evenly over a round trip.
+A part of 64 KB takes 28 ms on such a line, which leaves little of the 50. So the target is 7 ms, the window may be a fraction, and requests are spread evenly over a round trip.
 
-| a model of that line, simulated | share of it used | p95 of the queue, ms |
+| a model of that line, with a target of 10 ms, simulated | share of it used | p95 of the queue, ms |
 |---|---|---|
 | steps of a quarter of a part for each reply | 0.72 | 87 |
 | a twelfth | 0.95 | 48 |
@@ -40,7 +44,14 @@ Plain LEDBAT starved. On `world` the window stayed at one part, and members with
 - **One source with a full uplink shrank the window for all.** A part that others have overtaken waited at its source, so it does not move the window. One that is overdue holds up only its own holder.
 - **Most seats in those runs were done before the window had opened.** It now has a slow start.
 
-@NETWORKS@
+| measured, seed 1, one run each | peers | repair had ended, s after the storm | read p50 and p99, ms | p99 of damaged blocks |
+|---|---|---|---|---|
+| `home`, `75ff442` | 30 | not in 130 | 447; 3,506 | 4,522 |
+| `home`, `746e78e` | 27 | 117 | 447; 5,833 | 2,621 |
+| `world`, `746e78e` | 27 | not in 131; a member with 8 Mbit/s was behind | 414; 3,539 | 1,802 |
+
+Each run had four cores and kept over three busy, and reads and writes changed between those commits too. So they do not show what repair costs a reader; the worst window of both later runs fell during repair.
+In both, the load had stopped before the last copies were made. Under that load a member of `home` repaired at 200 to 750 KB a second in an earlier run, because its sources' uplinks kept it waiting.
 
 **`world` asks for more than its slow lines can carry** (calculated). With 60 peers, the busiest block takes 0.99 MB a second of writes, and a member's other seats 0.60. A line of 8 Mbit/s carries 0.93.
 So a slow member of that cohort is 67 MB behind when the load ends, which takes 73 s, and the scenario allows 30. With 30 peers it is 22 MB behind, before any share of the storm.
@@ -56,7 +67,14 @@ So a slow member of that cohort is 67 MB behind when the load ends, which takes 
 
 No step is charged over 40 ms. When all waiting counted, one slow sync bought ten seconds of rest, and a storm's repair took 147 s in place of 33.
 
-@LOOPBACK@
+| measured over loopback on four cores: 12 peers, of which 2 die | copies | back after, s, of which 8 are waiting for the dead | read p99 before and after the deaths, ms |
+|---|---|---|---|
+| 2 reads a second | 11,269 | 11.4 | |
+| 300 reads and 38 writes a second, `75ff442` | 11,407 | 12.2 | 5.3; 12.8 |
+| the same, with a window's parts all started at once (`746e78e`) | 11,422 | 12.4 | 3.2; 22.8 |
+| the same, with parts spread out by the work that they cause; two runs | 12,038 and 11,337 | 12.3 and 12.9 | 3.6; 16.6 and 4.7; 13.4 |
+
+So a light load now costs repair about a second. The built-in `storm` with 30 peers saturated those four cores, and still had 44,205 copies back in 52 s (`746e78e`, one run). We have not run it at its full size of 250,000.
 
 **Repair's queues are bounded.** What is wanted stays in the store. In memory there is one page of at most 512 revisions, at most 32 parts in flight and one more for each holder, and 16 revisions that others are fetching in pieces.
 A server runs two requests of repair at once for its neighbours and two for strangers, and its fair queue refuses those that it has no room for.
