@@ -48,7 +48,8 @@ Until then they were refused, for a week. When a tenth of the peers vanish, abou
 | **Stop refusing when the gap is one member short and half an hour old, and go on looking** | Chosen. Such a gap is called overdue. |
 
 An overdue gap hides a write only if both of the survivors who had it were lying, in a cohort that has also lost three members. The writer is told of the gap, and a write that comes back later is reported as a clash.
-A gap that is wider can hide a write with no liar at all, so there the refusal lasts until the write-off.
+A gap that is wider needs fewer liars, or none, to hide a write, so there the refusal lasts until the write-off.
+With this rule, `lanternlab life --days 1.5 --warm-up 0s` saved 99.93% of 4,306 writes within 10 s, and 0.66% of its reads were unconfirmed (simulated, one seed, at `4b31f44`). The three writes that missed were conditional.
 
 ## When to stop looking
 

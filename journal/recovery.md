@@ -54,7 +54,7 @@ A restarted peer has a new voting key, and cannot vote until its cohort has a ne
 
 A cohort that has just become unable to write also gets its new term at once. Up to f peers cannot bring that about, so they cannot use it to keep a cohort closed.
 
-We restarted each of 12 peers twice, one straight after another, then stopped three members of one cohort together, and then two more. No write failed, no term had a gap, and the slowest write took 0.7 s.
+We restarted each of 12 peers twice, one straight after another, then stopped three members of one cohort together, and then two more. No write failed, no term had a gap, and the slowest write took 0.7 s. At `75ff442` the same test found writes still failing two minutes after the three had stopped.
 If there is nobody to replace them, three who stop together do stop their cohort's writes. They do not wait for that, nor for stewards who are down.
 
 ## Stores that are gone
@@ -100,6 +100,11 @@ The old peers go on serving with no stewards, and the new network has another id
 The price is high. Every byte is copied, volunteers need room for both networks meanwhile, revisions get new numbers, and a collection whose owner has gone can only be read from the old peers.
 So stewards should still keep their keys safe, and their disks apart.
 
+## All of it, under load
+
+[`recovery.toml`](../docs/scenarios/recovery.toml) has 14 peers, of which one lies, under 60 reads and 20 writes a second. Three members restart together five times, three are cut off, the power fails at every honest node, and three come back from backups.
+In one run at `bfd3b50`, none of 4,024 writes or 11,834 reads missed, the slowest thousandth of the writes took 23 s, and the checker found no broken promise. The backups left gaps, and 15% of the reads were unconfirmed.
+
 ## What failed, and our wrong guesses
 
 - **We hoped that four members could fence a term.** They can against one liar, and the design allows for two.
@@ -107,3 +112,4 @@ So stewards should still keep their keys safe, and their disks apart.
 - **A mended record at the very end of the log was cut off as a torn write,** after a power cut had taken its seal. The store then fell short of its mark. One seed in a thousand showed it.
 - **An order to prune outlived its damaged record,** so members refused the last copy of an older revision, and could not show why. The order now goes with its record, until repair brings it back.
 - **We first left the ledger's waits as they were,** and with a steward silent as well, writes came back after 29.7 s. Stewards now look for silence four times in a heartbeat instead of twice.
+- **A cohort that could write again did not mean that every writer could.** In our first run under load, 11 writes that had waited for the new term never heard its newcomers, because another call had found the route. Our tests had looked only at writes that began later.
