@@ -155,6 +155,7 @@ func (r *read) review(c *claim, f *fetch.Fetch) (wake time.Time) {
 		switch silentAt := r.silentAt(s, g.at); {
 		case g.answer != nil, s.claim == c && s.head.Held:
 		case s.head == nil && g.request == s.query: // it may be sending a long copy, so to ask another is a hedge
+		case s.head == nil && s.err == nil && !s.Silent && now.Sub(s.HeardAt) < warmFor: // its head is more likely lost than it is dead
 		case s.head == nil && s.err == nil && now.Before(silentAt):
 			wake = fetch.Sooner(wake, silentAt)
 		default:

@@ -180,9 +180,15 @@ func (c *Client) due(call *call) time.Time {
 	case call.started.IsZero():
 		return call.since.Add(maxRetryDelay)
 	case call.reply != nil && call.retries == 0:
-		return call.since.Add(lossDelay(call.trip, call.reply.arriving) + 2*c.window.queueing)
+		return c.behindQueue(call, lossDelay(call.trip, call.reply.arriving), 2*c.window.queueing)
 	}
-	return call.since.Add(retryDelay(call.trip, call.retries, call.Timeout) + min(2*c.window.queueing, call.Timeout/4))
+	return c.behindQueue(call, retryDelay(call.trip, call.retries, call.Timeout), min(2*c.window.queueing, call.Timeout/4))
+}
+
+// behindQueue returns when a call has waited for delay, and for the queue on our own line.
+// That was measured a while ago, and has ended if nothing at all has come for the same delay.
+func (c *Client) behindQueue(call *call, delay, queue time.Duration) time.Time {
+	return call.since.Add(delay + min(queue, max(c.heard.Sub(call.since), 0)))
 }
 
 // expect has the timer look at a call when it is due.

@@ -16,7 +16,7 @@ const (
 	leastSharedWindow = 32
 
 	// The window is never less than wireGain times what has lately been crossing the wire, averaged over wireMemory.
-	wireGain   = 2.5
+	wireGain   = 3
 	wireMemory = 500 * time.Millisecond
 
 	// A delay of usualQueue is no sign of a queue on our own line: a source's may be as long.
