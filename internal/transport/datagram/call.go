@@ -365,7 +365,7 @@ func (c *Client) look(call *call, now time.Time) effects {
 	case call.started.IsZero():
 		call.since = now
 		fallthrough
-	case now.Before(c.due(call)): // the queue on our line has grown
+	case now.Before(c.due(call)): // the queue on our line has grown, or is still delivering
 		c.expect(call, now)
 		return effects{}
 	case p.state != up && c.silence.blocks(call.started.Add(c.window.queueing), now, c.Peers.Anyone.Lately(), !c.heard.IsZero()):

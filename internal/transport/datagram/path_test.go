@@ -95,10 +95,14 @@ func TestAnAnswerIsNotTakenForLostWhileItMayBeQueuedOnOurOwnLine(t *testing.T) {
 	client := &Client{window: newSharedWindow(2000)}
 	for _, reply := range []*assembly{nil, newAssembly(0, 64<<10, firstWindow, epoch)} {
 		call := &call{Request: Request{Timeout: 5 * time.Second}, started: epoch, since: epoch, reply: reply, trip: flow.RTT{Smoothed: usualQueue / 2}}
+		client.heard = epoch.Add(queue) // what is ahead in the queue keeps arriving
 		for _, delay := range []time.Duration{0, queue} {
 			if client.window.measure(delay); client.due(call).After(epoch.Add(queue)) != (delay > 0) {
 				t.Errorf("with a queue of %v, the call is due after %v", delay, client.due(call).Sub(epoch))
 			}
+		}
+		if client.heard = epoch; client.due(call).After(epoch.Add(queue)) {
+			t.Error("the call waits for a queue from which nothing comes")
 		}
 	}
 }
