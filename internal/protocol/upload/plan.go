@@ -111,9 +111,6 @@ func (p *planner) those(which func(*member) bool) []*member {
 // none for faster than the median, so a liar gains little by boasting.
 func (p *planner) best(among []*member) *member {
 	soonest := func(m *member) time.Duration {
-		if viaRelay {
-			return m.queue + wire.MaxPieces*time.Duration(len(p.members)-1)*cmp.Or(m.pace, p.usualPace)
-		}
 		return m.queue + time.Duration(p.load[m]+len(p.members)-1)*max(m.pace, p.usualPace, time.Millisecond)
 	}
 	return slices.MinFunc(among, func(a, b *member) int {

@@ -1,5 +1,0 @@
-//go:build !relay
-
-package upload
-
-const viaRelay = false
