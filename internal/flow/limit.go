@@ -247,7 +247,7 @@ func (l *Limit) run(now time.Time, t *Turn) {
 // hasRoom reports whether t may run, if need be in the place of calls that have stalled.
 // When all calls are slow, more would only be slower, so those have not stalled.
 func (l *Limit) hasRoom(now time.Time, t *Turn) bool {
-	if l.running.Len() == 0 || l.load+t.cost <= l.limit || l.load < float64(l.config.Light) && l.lineIsIdle() {
+	if l.running.Len() == 0 || l.load+t.cost <= l.limit || l.fillsIdleLine() {
 		return true
 	}
 	if now.Sub(l.quietSince) < max(stallAfter, min(2*l.usual, slowCall)) || l.stalled >= maxQueue {
@@ -261,8 +261,16 @@ func (l *Limit) hasRoom(now time.Time, t *Turn) bool {
 	return true
 }
 
-// lineIsIdle reports whether every running call has sent its bytes.
-func (l *Limit) lineIsIdle() bool {
+// fillsIdleLine reports whether one more call may run because every running one has sent its bytes. Those
+// are being passed on among others, so the load may grow to what is light, or to twice the limit while calls end in good time.
+func (l *Limit) fillsIdleLine() bool {
+	most := float64(l.config.Light)
+	if l.usual > 0 && l.usual <= slowCall {
+		most = 2 * max(most, l.limit)
+	}
+	if l.load >= most {
+		return false
+	}
 	for e := l.running.Back(); e != nil; e = e.Prev() {
 		if e.Value.(*Turn).sending == 0 {
 			return false

@@ -240,3 +240,22 @@ func TestAQueueIsBounded(t *testing.T) {
 		r.fail(t)
 	}
 }
+
+func TestTheNextWriteStartsWhenTheLineIsIdleAndASlowCohortDoesNotPassForASlowLine(t *testing.T) {
+	const block = 1 << 20
+	now, l, admitted := time.Unix(1e9, 0), NewLimit(WriteLimit), false
+	first, _, _ := l.Enter(now, block, true, nil)
+	second, queued, _ := l.Enter(now, block, true, func() { admitted = true })
+	now = now.Add(100 * time.Millisecond)
+	if l.Sent(now, first); !queued || !admitted {
+		t.Errorf("the second write queued: %v, and was then admitted: %v", queued, admitted)
+	}
+	l.Sent(now.Add(time.Millisecond), second)
+	now = now.Add(2 * slowCall)
+	l.Leave(now, first, block, Answered)
+	l.Leave(now, second, block, Answered)
+	l.Enter(now, block, true, nil)
+	if _, queued, _ := l.Enter(now, block, true, func() {}); queued {
+		t.Error("the limit did not grow")
+	}
+}
