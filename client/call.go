@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -55,7 +54,6 @@ type call struct {
 	deadline flow.Deadline
 	watchdog *time.Timer     // nil if the context has a deadline
 	moved    func(bytes int) // nil once the call has returned
-	busy     []proof.Key     // the nodes that have said so
 }
 
 // newCall returns a call, which must be ended.
@@ -93,22 +91,12 @@ func (c *call) Go(to proof.Contact, request wire.Message, timeout time.Duration,
 			c.network.line.Answered(asked, time.Now())
 		}
 		if failure, ok := reply.(*wire.Failure); ok && failure.Reason == wire.ErrBusy || errors.Is(err, wire.ErrBusy) {
-			c.toldBusy(to.ID, request)
+			c.network.setbacks.Count(flow.ToldBusy)
 		} else if errors.Is(err, rpc.ErrUnreachable) {
 			c.network.setbacks.Count(flow.Unreachable)
 		}
 		done(reply, err)
 	})
-}
-
-func (c *call) toldBusy(by proof.Key, request wire.Message) {
-	c.network.setbacks.Count(flow.ToldBusy)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	// Pieces are refused for a full uplink, and fewer calls to other cohorts would not help that.
-	if !rpc.Is[*wire.FetchPiece](request) && !rpc.Is[*wire.Guess](request) && !slices.Contains(c.busy, by) {
-		c.busy = append(c.busy, by)
-	}
 }
 
 // progress is the transport's word that the call has been waiting for the line since then.
@@ -181,14 +169,13 @@ func (c *call) end(size int, err error) {
 	if c.moved = nil; c.watchdog != nil {
 		c.watchdog.Stop()
 	}
-	busy := len(c.busy) > c.network.config.Genesis.Faults() // fewer could all be lying
 	c.mu.Unlock()
 	if c.turn == nil {
 		return
 	}
 	now, ending := time.Now(), flow.Unanswered
 	switch {
-	case busy, c.limit == c.network.writes && c.network.reads.HeldUp(now): // writes give way to reads
+	case c.limit == c.network.writes && c.network.reads.HeldUp(now): // writes give way to reads
 		ending = flow.Busy
 	case err == nil, errors.Is(err, ErrAbsent), errors.Is(err, ErrConflict):
 		ending = flow.Answered

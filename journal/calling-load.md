@@ -1,7 +1,7 @@
-# Load at a caller: one table, one limit, one budget, one fetcher
+# Load at a caller: one table, one limit, one throttle, one budget, one fetcher
 
 **What ships.** A caller keeps one table of its peers' round trips and health, and every wait and hedge derives from it. One adaptive limit decides how many calls run, and refuses at once in an overload.
-One budget pays for hedges and retries. One fetcher gets bytes for readers, audits and caches. Nothing asks whether a peer is near or far. [The design](../docs/design.md#load) has the table of mechanisms,
+A throttle holds back a share of the calls to a cohort that has warned of an overload, writes first. One budget pays for hedges and retries. One fetcher gets bytes for readers, audits and caches. Nothing asks whether a peer is near or far. [The design](../docs/design.md#load) has the table of mechanisms,
 and [slow lines](slow-lines.md) the timeouts.
 
 ## The problem
@@ -26,11 +26,23 @@ Each earlier collapse had been given a mechanism of its own, tuned on loopback: 
 Before it goes by f members or fewer, or says "absent", a read waits half a second, once. Those who stay silent are then asked last for the way.
 
 **How many calls at once.** We had turned down a limit that shrinks with latency, because sizes differ a thousandfold and distance is no load. This one compares each call with those of its size under a light load.
-If all calls get slower for good, the limit falls to that light load, learns their new time there, and grows again. Only a call over 4 s, or a "busy", takes it lower.
+If all calls get slower for good, the limit falls to that light load, learns their new time there, and grows again. Only a call over 4 s takes it lower, or reads that queue behind writes.
 It keeps the gate's rule for [telling a stall from an overload](load.md), except that the queue must *grow*: `add` keeps a long queue on a slow line, and must never be refused.
 
-**After "busy".** Members used to tell callers what share of calls to hold back. Now they only refuse. A caller retries out of its budget, and when that is spent it leaves the cohort alone for about twice the time that the refusal took.
-It then also holds new writes back for as long as its reads of that cohort take over twice their least round trip.
+**When a cohort is overloaded.** A limit on concurrency does nothing for thousands of callers who each have one call in progress. So each also keeps a pressure for the cohort, which rises with the share of its calls that
+[members warn or refuse](load.md#the-queue), and each unit of which halves the share that it sends. The rest are refused at once, or wait if they have no deadline. Figures are the share of the peak that is kept at twice capacity, simulated, for one busy caller and for a hundred small ones.
+
+| option | kept | |
+|---|---|---|
+| Retry out of the budget, then leave the cohort alone for a moment, and hold writes while reads look slow | not simulated | What we had, with eight constants. Reads earned so many retries that refused writes came straight back. |
+| Each refusal halves the share, and each call that is sent undoes a little of that | 60%, 24% | A busy caller has hundreds of calls refused together, falls to its floor, and is back a moment later. |
+| Each refusal counts by the share of calls that it stands for | up to 80%, but not for both | The members spend too much on refusing. |
+| **The same, with warnings that come before any refusal** | 85%, 93% | |
+
+Pressure rises by at most one and a half units a second, and fades with a memory of 4 s. With two thirds of that gain and a memory of 3 s, a hundred callers collapsed the cohort. With a memory of 6 s it was idle for too long after the first warnings.
+The load still swings on real processes, with a period of about seven seconds, since a warning comes a second after its cause.
+
+A new client does not know how large its blocks are, and guesses at sixteen pieces. When all of its first reads did, a hundred new clients trebled their own load just when it was slow, and half of their reads were missed. Now one read at a time does.
 
 **When to hedge.** When a request has taken longer than others of its size lately do, by their mean and four deviations, and the budget allows. If more than two sources are late together, the cause is one that they share, and only one hedge goes, to try that out; each further one waits 16 times as long.
 We had once rejected a budget, since false hedges would spend it and starve the reads that met a real staller. So it also gains a token a second.
@@ -60,7 +72,7 @@ and has the [servers' new queues](../docs/design.md#load) too, except in the row
 | `many`, two runs each: reads missed in the first 10 s; in the next 10 s | none; none | **17 and 24%**; none |
 | the same: writes saved of 10,109 | 1,338 and 2,119 | 1,266 and 833 |
 
-**`many` is worse at its start.** Members used to have writes held back before any read had waited long. A caller now learns of an overload only from a refusal, and by then the members are seconds behind.
+`many` was worse at its start, because a caller then learned of an overload only from a refusal. [Load at a server](load.md#before-and-after) has its figures with warnings.
 Small reads in `world` are slower because they now wait to be confirmed. The slowest large reads of its storm are slower as well, and we have not found out why. A crowd's first seconds have [since been mended](hot-blocks.md#noticing-a-crowd-that-asks-for-pieces). Repair did not end in either storm.
 
 On loopback, just before and after the first of these changes, a get of 4 KB cost 250 and 255 CPU-µs, and one of 512 KB 1,573 and 1,496. That is within the noise.
@@ -84,6 +96,7 @@ What we got wrong:
 | the gate (`client/gate.go`) | `d72abd3` |
 | dozing; `piece/haul.go` and its window; the fetchers in `quorum/patience.go`, `quorum/pieces.go`, `repair/audit.go` and `hot/spread.go` | `3d72761` |
 | holding calls back at the members' request (`quorum/strain.go`) | `61b6760` |
+| resting a cohort, and holding writes by the delay of reads | `ec05af4` |
 | `wire.Strain`; the fork at 20 ms (`rpc.Distance`) | `314c2e9` |
 
 Dozing had saved [up to a tenth of a read's CPU](read-cost.md) on idle cores. [Repair](storms.md) uses the same fetcher.

@@ -1,29 +1,70 @@
-# Load at a server: one queue, one shaper, one bucket
+# Load at a server: one queue, one credit, one shaper
 
-**What ships.** One fair queue decides who is served, by class and account, and refuses by delay. One shaper holds long replies to the uplink's speed, which is declared or measured, and requests wait for it
-in a second instance of the same queue before the disk is read. Repair's pacer goes by delay. Every rate limit is the same token bucket.
-[The design](../docs/design.md#load) has the table, with the older mechanisms that remain. See also [strangers](strangers.md), and [load at a caller](calling-load.md).
+**What ships.** A request is read only if its sender has credit, which useful work earns. One fair queue then decides who is served, and times each request from when it reached the machine.
+While reads are late it lets fewer writes run at once. If its queue stands, it serves reads with a warning, on which [callers send less](calling-load.md), and it refuses by delay only what is far later.
+One shaper holds long replies to the uplink's speed. Heartbeats pass everything. [The design](../docs/design.md#load) has the table. See also [strangers](strangers.md).
 
 ## The problem
 
-A peer's limits counted thousands of calls, so it never said "busy" in time. We had answered that with *strain*: a peer worked out a share of calls for its callers to hold back. The share swung every few seconds, and twenty addresses could drive it.
-Three shapers shared one uplink, and guessed 50 Mbit/s. Repair took a twentieth of the time as soon as there were 90 requests a second, however idle the cores, and rested its sources as if they had 50 Mbit/s too. On `home` it did not end.
+The first fair queue had replaced *strain*, by which a peer told all its callers what share of calls to hold back, and which twenty addresses could drive. The queue was better on real lines, and worse where processors were short.
+In `many.toml` it missed 34 to 57% of reads, and in `siege.toml` read p99 was 7 s. Beside it stood five older mechanisms, each with its own constants.
+
+We had blamed the sockets, where the queue could not see what waited. So we timed each stage at one of seven peers that shared a core. Reads waited about 20 ms in the socket, and **100 ms in the queue, while proposals waited 30**.
+Whenever no read happened to be queued, the queue started up to 256 writes. Each soon blocked on a lock or a sync, which made room for the next, and they all did their work later, in Go's run queue, ahead of the goroutine that served the reads.
 
 ## The queue
 
 | question | what we chose | what else we tried |
 |---|---|---|
-| How many workers? | None is counted. One goroutine is always ready to take the next job, and Go runs it when a processor is free or a handler blocks. | A fixed pool was not built: handlers wait for disks and for other nodes. |
-| Which delay? | The time in the queue itself. | From the kernel's stamp, which includes other processes' turns on the core. Reads were then refused while the queue kept draining. |
-| A stall or an overload? | It sheds only when it has not been empty for half a second, and has not shrunk by a tenth. | |
+| How many writes run at once? | Up to 256. That halves whenever a read has waited 20 ms, down to one, and grows by one for every 16 that end. A handler that sleeps gives its place to another. | Always 256. With callers not holding back, `many` then missed 51% of its reads, against 9%. |
+| How many workers? | None is counted. One goroutine is always ready to take the next job, and yields first so that sockets are read. | A fixed pool was not built, since handlers wait for disks and for other nodes. |
+| A stall or an overload? | A queue *stands* once it has not been empty for half a second and has not shrunk by a tenth. It then stands until it is empty. | Ending that when it had shrunk by a quarter kept 68% of the peak in the simulator, against 89%. |
+| What happens to late reads? | They are served with a warning after 100 ms, and refused after 0.6 to 2.5 s. | Refusing alone. See below. |
+| Who is warned? | Only an account whose own request has waited, for a processor or for the uplink. A light user is served first, so a flood cannot have it warned. | Warning at 20 ms, for half a second after the last late read. On a shared core that never ended, and a fifth of the reads in `many` were held back. |
+| Which requests are refused, so that members agree? | A rank drawn from the request shortens its patience. At twice capacity, over 80% of what each of seven members can do goes to calls that five of them serve (simulated). | With no rank, three busy callers got 70%. |
 | Does a refusal count against its account? | Yes. | Without that, 1,000 flooders all looked like newcomers, and a light user lost 15 requests (simulated). |
-| Which requests, so that members agree? | A rank drawn from the request shortens its patience. At twice capacity, over 80% of what each of seven members can do then goes to calls that five of them serve (simulated). | With no rank, or with one that acts only on arrival, three busy callers got 70%. |
-| What gives way? | Proposals. A proof that completes a write has a class of its own, and reads wait up to half a second. | A target of 100 ms for reads. |
 
-**Our wrong guess was that a server can shed reads.** We had written down that a refusal costs nearly as much as a head, and tried all the same: refusing took 19% of the core, and serving 26%.
-Each refused read also asked for a new route, at the members and at the stewards. In `many.toml` 71 and 77% of reads were missed, where strain had missed none. It took the later target, and callers that back off after "busy", to end that.
+**A server cannot shed reads.** A refusal costs about two thirds of an answer, and a read that three members refuse wastes the answers of the other four. We had known that, and tried twice all the same.
+In the simulator, at twice capacity and with reads alone, refusals kept 20 to 60% of the peak, and none of 36 settings of the caller's response kept 80% for one, 20 and 100 callers alike. A warning wastes nothing, and keeps 85 to 93%.
+It is the idea of ECN, and we had once rejected it. That trial had no bound on the writes that ran, so it asked readers to make up for the writers.
 
-Go also ran a chain of queued jobs ahead of the goroutine that reads the socket. Yielding before each job of a backlog took the median read from 213 ms to 116.
+## Credit
+
+A stream's window, penalties for junk and a budget for signatures were three answers to one question: how much work to do for a sender before knowing that it is worth doing. Credit is one.
+
+| option | |
+|---|---|
+| The fair queue alone | Not built. With a thousand flooders an honest writer would get a thousandth of the processor, and the victim's spare time would all go on junk. |
+| The fair token bucket that rations handshakes | Not built. Each new identity could have had hundreds of forgeries checked before the first was found. |
+| Hang up on junk | Not built. It makes the victim pay for another handshake, and an honest proof can look invalid to a peer that is behind. |
+| **A window that useful work opens and waste closes, and a small shared rate for those with none** | A newcomer gets eight writes checked. A flood then backs up at its source, whatever its number of senders. |
+
+We first let a refusal cost no credit, since an honest caller cannot help it. But a stream whose requests are refused on arrival is then read at full speed, and one peer refused 26,000 requests in two seconds and served five.
+The old budget also held each collection to a rate in a crowd. That has gone: the queue shares by account alone.
+
+Junk datagrams cost a key derivation each time that their sender is let try again, so one now costs its address a second of its ration, where it had cost a tenth. A server also lets the kernel join the packets of one sender (GRO),
+and drops the rest of them after one that it cannot open. The lab's attacker sends in such batches; one that did not would cost its victims more, and we have not measured that.
+
+## Heartbeats
+
+On a busy machine a gateway once had a read refused, with no member in an open term. We did not see it again, but found that **every heartbeat waited for the disk**. It asked the store whether it was full and how far it had got,
+and both answers took the lock under which blocks are written. Peers that share a disk would thus lose their leases together, after a stall of four seconds. `TestLeasesAreRenewedWhileTheDiskIsStalled` failed before the change.
+At a steward a heartbeat had been priced like a transaction, and shared their class. An admitted peer's now has a class of its own, ahead of all others.
+
+## Where the constants come from
+
+| constant | value | source |
+|---|---|---|
+| a read is late | 20 ms | Half of the delay after which a reader sends its request again. |
+| a read is warned | 100 ms | Half of the latency that we promise. In the simulator 200 ms kept as much of the peak, with a longer tail. |
+| a queue stands | 0.5 s | Longer than any round trip, as CoDel's interval must be. |
+| a proposal is refused | 0.5 s | At 0.2 s the onset of each attack in `siege` cost writes, 7% in all. That trial also had the smaller penalty for junk. |
+| a read is refused | 2.5 s | Half of a request's timeout. At 4 s, small callers heard too late and the simulated cohort collapsed; at 1.5 s refusals took too much of the processor. |
+| first and most credit | 384 KB, 8 MiB | Eight small writes cost as much to check as a handshake. Eight large ones keep a disk busy. |
+| rates without credit | 500 and 10 small writes a second | About a tenth of a core for replays, and next to nothing for forgeries (calculated). These two are reasoned, and were not varied. |
+| weights of the classes | 16 for reads, down to 1 | Only their order was reasoned. They were not varied. |
+
+These made no difference in the simulator, and are gone or were never kept: a threshold for warnings that varies with rank, as in RED; a memory of the last overload; and a separate time for which a queue went on refusing.
 
 ## The shaper
 
@@ -50,33 +91,16 @@ The rate never falls below one at which somebody has lately been served, and it 
 A few percent too fast fills a router within a second, and a few too slow doubles the wait in a burst. Serving the pieces of one read together, and not by turns, made no difference that we could measure.
 Small blocks pass pieces: in the same queue their p99 had been 196 ms, against 157.
 
+**The simulator found that narrow lines were not shaped at all.** A reply is charged in advance at its expected length, and the rest is given back. Debt beyond a quarter of a second was forgiven in between, so below about 2 Mbit/s
+the refund exceeded what had been paid. Only bytes that are sent without asking are now forgiven.
+
 ## Repair's pacer
 
 It has [an entry of its own](storms.md).
 
 ## Before and after
 
-Measured on four cores of a busy machine, one run each. "Before" is `ac73bdf`. "After" has all the other changes of the time too, among them dearer signatures and the caller's own.
-
-| | before | after |
-|---|---|---|
-| `home`, 15 peers | repair did not end | it ended after 98 to 112 s, in three runs; at most 2 reads of 2,329 missed |
-| `world`, 15 peers | repair did not end | **nor does it now** |
-| `busy-cohort.toml`, read p99 | 381 ms | 360 ms |
-| `flood.toml` at an eighth of its rates, read p99; no misses | 27 ms | 49 ms, where the calm was 52 |
-| `many.toml` at 2,400 reads and 320 writes a second: read p50, p99; writes saved a second | 9, 393 ms; 162 | 116, 434 ms; 124 |
-| `many.toml` as it is: reads and writes missed | none; 80% | **46%**; 83% |
-| `overload.toml` at 10,200 calls a second: calls done a second; read p50 | 5,900; 223 ms | 5,300; **2,654 ms** |
-| `crowd`, read p99, with other runs on the same cores afterwards | 664 ms | **1,524 ms**, nearly all in its first 10 s |
-| `cold`, read p99, likewise | 131 ms | 170 ms |
-
-So it is better on real lines, and **worse where processors are far too few**, as in [a siege](strangers.md#a-siege) too. A read now costs a peer about a quarter more and a write a third more, so in `many.toml` the reads alone take four fifths of the core,
-and the whole is three times saturation. **But that loss is owed to deleting strain:** at `0ccffe0`, with the same costs and strain still there, no read was missed and the median was 28 ms.
-Strain kept most writes from being sent at all, whereas a refusal has to be read and answered. To refuse proposals while reads wait in the socket did not help (55% of reads missed),
-and to answer heads ahead of the queue as well only traded misses for delay (25%, and a median of 5.5 s). We kept neither.
-
-On `world` the members with 8 Mbit/s cannot keep up. Writers' uploads take 5.6 Mbit/s of a member's downlink on average (calculated), and a part of 64 KB took those members 1.5 to 2.4 s. They end the load some 60 copies behind,
-which is over 30 s of their line. A larger run of `home`, with 495 copies lost, did not end its repair either.
+FIGURES
 
 ## What was deleted
 
@@ -86,6 +110,7 @@ which is over 30 s of their line. A larger run of `home`, with 495 copies lost, 
 | [our own records after TLS](write-connection.md) | `a5508b7` |
 | strain, at the server | `b940a1c` |
 | the allowance, `peer/uplink.go`, `datagram/uplink.go`, and repair's rests | `14186e2` |
+| penalties, the signature budget, the stream window's slow start, and the two timers of inline queries | `ec05af4` |
 
 ## What the earlier mechanisms taught us
 

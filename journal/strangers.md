@@ -2,7 +2,7 @@
 
 **What ships.** Admitted peers and stewards have memory and connections that strangers cannot reach. Among strangers nothing is taken back by a timeout: anybody may hold anything while there is room,
 and when there is none the slowest holder is evicted. A request takes memory only as its bytes arrive. Handshakes and key derivations go first to the addresses that have had fewest.
-A sender of junk is penalised by being left unread. [The design](../docs/design.md#load) has the table, and [load](load.md) the queues.
+A sender of junk loses its [credit](load.md#credit), and is left unread. [The design](../docs/design.md#load) has the table, and [load](load.md) the queues.
 
 ## The problem
 
@@ -49,17 +49,15 @@ crashed no node (all measured, one run each, with variants of the tests that are
 | Decode the first kilobytes, and refuse a bloated proof unread | Not built. A well-formed forgery with a megabyte of bytes costs the same. |
 | Ban an address | Not built. It lets an attacker shut out everyone behind the same NAT. |
 | A filter in the kernel | Not built. It could go only by address, which can be forged. |
-| **Penalise the identity, and ration new identities** | A penalty is time for which the sender's streams go unread, so it costs the victim nothing. |
+| **Leave the identity unread, and ration new identities** | That costs the victim nothing. It began as a penalty of 5 s, and is now the loss of [credit](load.md#credit). |
 
-What no honest sender does costs 5 s. "Busy" costs 10 ms more each time in a row, and half a second at most. A full disk or a spent quota costs nothing: two large writes refused for those reasons used to mark an honest address.
-A new identity sheds its penalties, but needs a handshake or a key derivation. The first ration had a reserve for modest addresses, which a hundred of them could drain. Now an address must leave more tokens the more it has had.
+A new identity has new credit, but needs a handshake or a key derivation. The first ration had a reserve for modest addresses, which a hundred of them could drain. Now an address must leave more tokens the more it has had.
 
 With eight attackers on 32 idle cores (`flood.toml`), penalties took read p99 from 48 ms to between 4.4 and 5.0, where the calm was 6 to 10. Of 1,040,000 proofs a second that they tried for, 59,000 had arrived, and then 16,000 to 19,000.
 **The peer that seemed to reach 213 MiB was an attacker**, which the lab had taken for an honest one.
 
 **Whose proofs are checked.** To charge the collection that a request names lets anyone drain it with forgeries. To charge only for checks that pass is no better, since old proofs can be replayed.
-So a check is paid for afterwards: by the collection if it brought something new, and otherwise by its sender and the strangers' pool. We expected penalties to be enough, but replays draw none, and 26,000 a second still arrived; so strangers' proofs have a pool of 50 a second.
-A writer's first request looks like a flood's, and nearly always lost to it until newcomers were given a pool of their own.
+So a check is judged afterwards, and costs its sender credit unless it brought something new. We expected penalties for forgeries to be enough, but replays drew none, and 26,000 a second still arrived.
 
 **Under `--max-bandwidth`,** short replies could once pass the limit without end: 321 kB/s against a limit of 100, and then 40 once they had a share of their own. The first version of that would have got an honest peer evicted,
 since an auditor whose datagrams were dropped while its stream got through would have seen a staller. A request that has had to wait is therefore answered "busy", which an audit excuses.
@@ -67,25 +65,9 @@ since an auditor whose datagrams were dropped while its stream got through would
 ## A siege
 
 In [`siege.toml`](../docs/scenarios/siege.toml) eleven victims share **one** core, and get about 290,000 junk datagrams a second besides full streams. That is 2.6 Gbit/s, so a volunteer's link would have been full long before.
-Measured on four cores of a busy machine, one run each, beside 500 reads and 60 writes a second:
+Measured on five cores of a busy machine, one run each, beside 500 reads and 60 writes a second:
 
-| | read p50, p99, ms | writes missed |
-|---|---|---|
-| from one address, at `ac73bdf` | 6, 315 | 26% |
-| the same, with the fair queue | 328, 5,243 | none |
-| from 1,024 addresses, at `ac73bdf` | 108, 3,146 | 66% |
-| the same, with an early version of the queue | 455, and 9% missed | 19% |
-
-**The target, 200 ms and 99% of writes, is missed.** A fifth of the core goes on taking junk from the kernel, and the honest load needs about two fifths since signatures were left to the library.
-More writes are saved than before, but **reads are much slower**. We took that for the price of no longer turning writes away while reads wait in the socket. But to do so again cost a quarter of the writes, and left the median read at 319 ms.
-To answer heads ahead of the queue as well gave 221 ms. We kept neither.
-The queue is not the cause. In the first two phases alone, `ac73bdf` gave 13 and 512 ms; `0ccffe0`, which still had strain, gave 262 and 3,736 ms and missed 75% of writes; and the queue gave 401 and 2,392 ms and missed two writes of 1,302.
-
-Before there was any ration for datagrams, half of all reads and 2,260 writes of 3,019 were missed. With streams alone from one address, read p99 was 25 to 56 ms and no write was missed; from 256 addresses it was 385 and 639 ms, and a third or more were.
-
-The slow reads began with `d5fc91e`, which gave known nodes a ration of key derivations of their own, and they come from the datagrams alone: with only the streams, p99 was 67 ms. The attacker here is a seated peer.
-One cause was that copies of its junk passed for repetitions, so they were decrypted and never held against it. Mending that took the median read of a 20 s run from 139 and 118 ms to 36 and 52 (two alternating pairs, on a very busy machine). It left p99 at 1.2 to 1.8 s, so it is not the whole cause.
-In a profile after that, the goroutine that empties the socket had half the processor time that it once had, and the rest went mostly on writes, which are no longer turned away.
+SIEGE
 
 ## What is left
 

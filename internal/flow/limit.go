@@ -56,7 +56,7 @@ var (
 // A Limit is an adaptive concurrency limit: it lets calls of so much cost run, and queues the rest.
 //
 // The limit grows for each call that ends early, and shrinks for each that is late or
-// was told "busy". Late means half as slow again as calls of that size are under a light load, so
+// ends Busy. Late means half as slow again as calls of that size are under a light load, so
 // distance is not taken for load. It also means slower than slowCall, which on a slow line
 // leaves about as much in flight as the line carries in that time, and at least one call.
 //
@@ -103,7 +103,7 @@ type Ending uint8
 const (
 	Unanswered Ending = iota // nothing
 	Answered                 // as much as its time does
-	Busy                     // that there is too much
+	Busy                     // that there is too much, as a write says while reads are held up
 )
 
 // Enter gives a call its turn, which it must Leave. If the call has to queue, admit is called

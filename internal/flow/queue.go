@@ -84,10 +84,9 @@ type band[T any] struct {
 	accounts    map[Account]*accountQueue[T]
 	idle        *recent.Map[Account, float64] // what each has had, if that is more than the clock
 
-	since     time.Time // from when the band has not been empty, nor draining
-	longest   int       // that it has been since then
-	standing  bool      // until it is next empty
-	shedUntil time.Time
+	since    time.Time // from when the band has not been empty, nor draining
+	longest  int       // that it has been since then
+	standing bool      // until it is next empty
 }
 
 type accountQueue[T any] struct {
@@ -127,8 +126,7 @@ func (q *Queue[T]) Push(now time.Time, it Item[T]) (refuse Item[T], refused bool
 	if it.Arrived.IsZero() {
 		it.Arrived = now
 	}
-	if a != nil && now.Before(b.shedUntil) && now.Sub(a.items[0].Arrived) > b.Target {
-		b.shedUntil = now.Add(standingTime)
+	if a != nil && b.standing && now.Sub(a.items[0].Arrived) > b.Target {
 		b.raise(a, it.Cost)
 		return it, true
 	}
@@ -234,12 +232,7 @@ func (q *Queue[T]) Done(it Item[T], extra int) {
 
 // sheds reports whether to refuse an item whose turn has come.
 func (b *band[T]) sheds(now time.Time, it *Item[T]) bool {
-	overdue := now.Sub(it.Arrived) > b.Target*time.Duration(85+int(it.Rank))/(85+255)
-	if overdue && (now.Before(b.shedUntil) || b.stands(now)) {
-		b.shedUntil = now.Add(standingTime)
-		return true
-	}
-	return false
+	return now.Sub(it.Arrived) > b.Target*time.Duration(85+int(it.Rank))/(85+255) && b.stands(now)
 }
 
 // Warns reports whether an account should be told to send less, going by its items of some class.

@@ -26,19 +26,16 @@ const writesAtOnce = 256
 // repairsAtOnce lets one request of repair work while another waits for the disk. More would compete with reads for processors.
 const repairsAtOnce = 2
 
-// Writers whose shares differ by less than writesInOrder, which is ten small writes, are served in order of
-// arrival. By turns, each member would pick other writes than the rest, and few would get enough votes.
-const writesInOrder = 4 << 20
-
 // promptRead is half of the delay after which a reader takes its request for lost, and adds to the load by sending it again.
 const promptRead = RetransmitMargin / 2
 
 // NewRequestQueue returns the queue that shares out a node's processors when they are too few. Reads come first.
-// To refuse one saves little, since a refusal costs nearly as much as a head, so they may wait longer than proposals.
+// To refuse one saves little, since a refusal costs nearly as much as a head, so their readers are warned instead, and refused
+// only halfway to the time at which they give up. A proposal may wait for as long as a passing backlog lasts, and the rest for twice that.
 func NewRequestQueue[T any]() *Queue[T] {
 	return NewQueue[T]([]Class{
 		wire.Read:    {Weight: 16, Target: 2500 * time.Millisecond, MaxQueued: MaxCalls[wire.Read] / 2, Prompt: promptRead},
-		wire.Write:   {Weight: 2, Target: 500 * time.Millisecond, Quantum: writesInOrder, MaxQueued: MaxCalls[wire.Write] / 4, MaxRunning: writesAtOnce},
+		wire.Write:   {Weight: 2, Target: 500 * time.Millisecond, MaxQueued: MaxCalls[wire.Write] / 4, MaxRunning: writesAtOnce},
 		wire.Control: {Weight: 8, Target: time.Second, MaxQueued: MaxCalls[wire.Control] / 2},
 		wire.Repair:  {Weight: 1, Target: time.Second, MaxQueued: MaxCalls[wire.Repair] / 2, MaxRunning: repairsAtOnce},
 		leaseClass:   {Weight: 1024, Target: time.Second, MaxQueued: MaxCalls[wire.Control] / 2},

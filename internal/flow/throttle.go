@@ -13,7 +13,7 @@ const (
 	// Pressure rises by pressureGain if all the calls of the last pressureMemory are signalled, which is one and a half units
 	// a second. In the simulator, two thirds of that lets queues grow until calls time out, and more leaves servers idle at first.
 	pressureGain = 6
-	// In ten seconds the pressure of an overload fades to what is ignored. With less memory the load swings.
+	// In about ten seconds the most pressure that there can be fades to what is ignored. With less memory the load swings.
 	pressureMemory = 4 * time.Second
 	// A caller that seldom calls hears few signals, so each may count for this much.
 	mostPerSignal = 2
@@ -38,8 +38,13 @@ type Throttle struct {
 func (t *Throttle) Signal(now time.Time, class wire.Class) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	c := &t.calls[class]
-	c.pressure = c.pressure.Plus(now, pressureMemory, min(pressureGain/c.sent.Value(now, pressureMemory), mostPerSignal), mostPressure)
+	step := min(pressureGain/t.calls[class].sent.Value(now, pressureMemory), mostPerSignal)
+	raise := func(pressure *DecayingSum, by float64) {
+		*pressure = pressure.Plus(now, pressureMemory, by, mostPressure)
+	}
+	if raise(&t.calls[class].pressure, step); class == wire.Read {
+		raise(&t.calls[wire.Write].pressure, step*mostPressure)
+	}
 }
 
 // Admits reports whether to send a read or a write.
@@ -62,12 +67,9 @@ func (t *Throttle) Holding(now time.Time) bool {
 }
 
 func (t *Throttle) share(now time.Time, class wire.Class) float64 {
-	ofReads := t.calls[wire.Read].pressure.Value(now, pressureMemory)
-	pressure, writes := ofReads, &t.calls[wire.Write]
-	if class == wire.Write {
-		pressure = min(max(2*ofReads, writes.pressure.Value(now, pressureMemory)), mostPressure)
-	} else if writes.sent.Value(now, pressureMemory) > 0.5 {
-		pressure-- // no read is held back until five writes in six are
+	pressure := t.calls[class].pressure.Value(now, pressureMemory)
+	if class == wire.Read && t.calls[wire.Write].sent.Value(now, pressureMemory) > 0.5 {
+		pressure-- // the first unit is spent on holding back all the writes
 	}
 	return math.Exp2(-max(pressure-freePressure, 0))
 }

@@ -23,6 +23,7 @@ type job struct {
 	arrived time.Time
 	memory  flow.Hold
 
+	trusted   bool // it is a write that was read before its sender had forged anything
 	redundant bool // see [Config.Redundant]
 
 	priority flow.Priority
@@ -135,6 +136,10 @@ func (s *scheduler) serve(j *job, warned bool, now time.Time) (sent int) {
 	}
 	if n.waited != nil && (j.class == wire.Read || j.class == wire.Write) {
 		n.waited(waited)
+	}
+	if j.trusted && n.credit[j.class].Window(j.from) < 0 { // one forgery is enough to check
+		n.counters.Count(flow.NoCredit)
+		return s.finish(j, noCredit)
 	}
 	if warned = warned || n.uplink.warns(now, j.account); warned {
 		n.counters.Count(flow.QueueWarning)

@@ -19,7 +19,10 @@ const (
 	bandwidthPoll = 100 * time.Millisecond
 )
 
-var errNoCredit = errors.New("too many senders without credit are waiting")
+var (
+	errNoCredit = errors.New("too many senders without credit are waiting")
+	noCredit    = &wire.Failure{Reason: wire.ErrBusy, Detail: "an earlier request of this sender's was invalid"}
+)
 
 // awaitCredit returns when a request of some weight may be read.
 func (s *session) awaitCredit(weight int) error {
