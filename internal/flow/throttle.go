@@ -19,6 +19,8 @@ const (
 	mostPerSignal = 2
 	// So much pressure is ignored, or a passing backlog would hold calls back.
 	freePressure = 0.5
+	// A caller that writes ignores so much more for its reads. That is two seconds of signals, in which its writes stop and the backlog drains.
+	writesFirst = 3
 	// One call in 64 is always sent, to find out whether the overload has ended.
 	mostPressure = freePressure + 6
 )
@@ -69,7 +71,7 @@ func (t *Throttle) Holding(now time.Time) bool {
 func (t *Throttle) share(now time.Time, class wire.Class) float64 {
 	pressure := t.calls[class].pressure.Value(now, pressureMemory)
 	if class == wire.Read && t.calls[wire.Write].sent.Value(now, pressureMemory) > 0.5 {
-		pressure-- // the first unit is spent on holding back all the writes
+		pressure -= writesFirst
 	}
 	return math.Exp2(-max(pressure-freePressure, 0))
 }

@@ -20,6 +20,7 @@ type platform struct {
 	raw       syscall.RawConn
 	ipv6      bool
 	coalesces bool        // the kernel may join the packets that it receives (GRO)
+	slots     int         // for how many deliveries of 64 KB there is room, if so
 	unbatched atomic.Bool // the kernel cannot split the batches that we send (GSO)
 }
 
@@ -37,7 +38,8 @@ func (s *socket) tune(client bool) (err error) {
 			s.capacity = bytes / kernelPacketBytes
 		}
 		s.coalesces = unix.SetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_GRO, 1) == nil
-		if !client {
+		if s.slots = 4; !client {
+			s.slots = 16 // its callers are many, so few of their packets are joined
 			s.unbatched.Store(unix.SetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_SEGMENT, 0) != nil)
 			unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1)
 			return
@@ -216,7 +218,7 @@ func (slot *inboxSlot) delivery(length int) delivery {
 func (s *socket) receive(handle func(delivery)) {
 	in := newInbox(16, packetBytes)
 	if s.coalesces {
-		in = newInbox(8, 64<<10)
+		in = newInbox(s.slots, 64<<10)
 	}
 	// drain returns false to wait for more. A batch that is not full has emptied
 	// the socket, which saves the call that would say so.
