@@ -13,6 +13,8 @@ const (
 	// Pressure rises by pressureGain a second while all calls are signalled. In the simulator, two
 	// thirds of that lets queues grow until calls time out, and more leaves servers idle at first.
 	pressureGain = 1.5
+	// The rate of calls is averaged over sentMemory. Any longer, and a new client would take its first signals for more than they are.
+	sentMemory = 1500 * time.Millisecond
 	// In about ten seconds the most pressure that there can be fades to what is ignored. With less memory the load swings.
 	pressureMemory = 4 * time.Second
 	// A caller that seldom calls hears few signals, so each may count for this much.
@@ -21,8 +23,8 @@ const (
 	freePressure = 0.5
 	// A caller that writes ignores so much more for its reads. That is two seconds of signals, in which its writes stop and the backlog drains.
 	writesFirst = 3
-	// One call in 128 is always sent, to find out whether the overload has ended.
-	mostPressure = freePressure + 7
+	// One call in 64 is always sent, to find out whether the overload has ended.
+	mostPressure = freePressure + 6
 )
 
 // A Throttle holds back a share of a caller's reads and writes to servers that have signalled an overload, by a
@@ -41,7 +43,7 @@ type Throttle struct {
 func (t *Throttle) Signal(now time.Time, class wire.Class) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	step := min(pressureGain/t.calls[class].sent.Value(now, time.Second), mostPerSignal)
+	step := min(pressureGain*sentMemory.Seconds()/t.calls[class].sent.Value(now, sentMemory), mostPerSignal)
 	raise := func(pressure *DecayingSum, by float64) {
 		*pressure = pressure.Plus(now, pressureMemory, by, mostPressure)
 	}
@@ -61,7 +63,7 @@ func (t *Throttle) Admits(now time.Time, class wire.Class) bool {
 	if c.turn += t.share(now, class); c.turn < 1 {
 		return false
 	}
-	c.turn, c.sent = c.turn-1, c.sent.Plus(now, time.Second, 1, math.Inf(1))
+	c.turn, c.sent = c.turn-1, c.sent.Plus(now, sentMemory, 1, math.Inf(1))
 	return true
 }
 
