@@ -37,9 +37,11 @@ It keeps the gate's rule for [telling a stall from an overload](load.md), except
 | Retry out of the budget, then leave the cohort alone for a moment, and hold writes while reads look slow | not simulated | What we had, with eight constants. Reads earned so many retries that refused writes came straight back. |
 | Each refusal halves the share, and each call that is sent undoes a little of that | 60%, 24% | A busy caller has hundreds of calls refused together, falls to its floor, and is back a moment later. |
 | Each refusal counts by the share of calls that it stands for | up to 80%, but not for both | The members spend too much on refusing. |
-| **The same, with warnings that come before any refusal** | 85%, 93% | |
+| **The same, with warnings that come before any refusal** | 87%, 91% | |
 
 Pressure rises by at most one and a half units a second, and fades with a memory of 4 s. With two thirds of that gain and a memory of 3 s, a hundred callers collapsed the cohort. With a memory of 6 s it was idle for too long after the first warnings.
+A warned read also stops the caller's writes, and a caller that writes holds its reads back only after two seconds of warnings. **We first averaged the rate of calls over those same 4 s**, so a new client took each of its first warnings
+for several, and `many` missed 8 to 27% of its reads in its first seconds. Over a second and a half it misses 0.4%.
 The load still swings on real processes, with a period of about seven seconds, since a warning comes a second after its cause.
 
 A new client does not know how large its blocks are, and guesses at sixteen pieces. When all of its first reads did, a hundred new clients trebled their own load just when it was slow, and half of their reads were missed. Now one read at a time does.

@@ -25,7 +25,7 @@ Whenever no read happened to be queued, the queue started up to 256 writes. Each
 | Does a refusal count against its account? | Yes. | Without that, 1,000 flooders all looked like newcomers, and a light user lost 15 requests (simulated). |
 
 **A server cannot shed reads.** A refusal costs about two thirds of an answer, and a read that three members refuse wastes the answers of the other four. We had known that, and tried twice all the same.
-In the simulator, at twice capacity and with reads alone, refusals kept 20 to 60% of the peak, and none of 36 settings of the caller's response kept 80% for one, 20 and 100 callers alike. A warning wastes nothing, and keeps 85 to 93%.
+In the simulator, at twice capacity and with reads alone, refusals kept 20 to 60% of the peak, and none of 36 settings of the caller's response kept 80% for one, 20 and 100 callers alike. A warning wastes nothing, and keeps 87 to 91%.
 It is the idea of ECN, and we had once rejected it. That trial had no bound on the writes that ran, so it asked readers to make up for the writers.
 
 ## Credit
@@ -65,6 +65,7 @@ At a steward a heartbeat had been priced like a transaction, and shared their cl
 | weights of the classes | 16 for reads, down to 1 | Only their order was reasoned. They were not varied. |
 
 These made no difference in the simulator, and are gone or were never kept: a threshold for warnings that varies with rank, as in RED; a memory of the last overload; and a separate time for which a queue went on refusing.
+The constants of the pool and of the concurrency limit were not tried again.
 
 ## The shaper
 
@@ -100,7 +101,20 @@ It has [an entry of its own](storms.md).
 
 ## Before and after
 
-FIGURES
+All are measured, on five cores of a very busy machine. "Old" is `ac73bdf`, which had strain, and "first queue" is `75ff442`. "Now" has all the other changes of the time too, among them the first flight of a read.
+Times are p50 and p99, in ms. The old commit's figures for `many` are the range of five runs, which shows how much the machine varied; the rest are single runs.
+
+| | old | first queue | now |
+|---|---|---|---|
+| `many`: reads | 9 to 42, 360 to 664 | 69, a miss; and 70, 827 | **158, 999** |
+| `many`: reads missed; writes missed | none; 68 to 84% | 12% and none; 80 to 82% | 0.4%; **94%** |
+| `siege`: reads; writes missed | 4.4, 487; 31% | 38, 1,098; 10% | 8.4, 260; 1.4% |
+| `stall`: read p50; p99 of the second window after the stall; calls missed | 0.8; 2.1; none | 1.5; 8.1; none | 1.5; 17; none |
+LATER
+
+**`many` is still worse than under strain.** Reads alone take most of the core there, and members find out only from late reads that writes must stop, where strain stopped them at a delay of milliseconds. Its figures moved a great deal with the throttle's settings:
+between none and 27% of reads were missed in the last dozen runs, as those changed. The median in `stall` has not come back either. Signatures have become dearer since the old commit, which may explain it, but we have not shown that.
+The `stall` run was of `f472011`, just before the last changes to the throttle. [Strangers](strangers.md#a-siege) has more on floods.
 
 ## What was deleted
 

@@ -67,7 +67,19 @@ since an auditor whose datagrams were dropped while its stream got through would
 In [`siege.toml`](../docs/scenarios/siege.toml) eleven victims share **one** core, and get about 290,000 junk datagrams a second besides full streams. That is 2.6 Gbit/s, so a volunteer's link would have been full long before.
 Measured on five cores of a busy machine, one run each, beside 500 reads and 60 writes a second:
 
-SIEGE
+| | read p50, p99, ms | writes missed |
+|---|---|---|
+| from one address, at `ac73bdf` | 4.4, 487 | 31% |
+| the same, with the first fair queue (`75ff442`) | 38, 1,098 | 10% |
+| the same, with credit: at `320f35a`, and in two later runs | 6.8, 203; 12, 324; 8.4, 260 | none; 2.7%; 1.4% |
+| from 1,024 addresses, at `ac73bdf`, on an earlier day | 108, 3,146 | 66% |
+| the same, with credit, in two runs | 57, 430; 65, 942 | 13%; 20% |
+
+**The target, 200 ms and 99% of writes, is narrowly missed from one address, and clearly from a thousand.** The honest load alone takes about half of the core. In the one run that we timed stage by stage, the delays came in the first second or two of each attack.
+A fresh address cannot be told from an honest newcomer, so each gets a handshake and a key derivation before it is found out. A thousand addresses get that from eleven victims who share one core, and a profile put it at over a tenth of that core, before any forgery is checked.
+Refusing a forger's other writes unchecked, which the second of those runs had, made no difference that the machine's noise let us see.
+
+Before there was any ration for datagrams, half of all reads and 2,260 writes of 3,019 were missed. For a while copies of a junk packet passed for repetitions, so they were decrypted and never held against their sender.
 
 ## What is left
 
