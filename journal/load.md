@@ -110,11 +110,25 @@ Times are p50 and p99, in ms. The old commit's figures for `many` are the range 
 | `many`: reads missed; writes missed | none; 68 to 84% | 12% and none; 80 to 82% | 0.4%; **94%** |
 | `siege`: reads; writes missed | 4.4, 487; 31% | 38, 1,098; 10% | 8.4, 260; 1.4% |
 | `stall`: read p50; p99 of the second window after the stall; calls missed | 0.8; 2.1; none | 1.5; 8.1; none | 1.5; 17; none |
-LATER
+| `many` from two busy clients: reads; reads missed; writes missed | not run | not run | 77, 287; none; 82% |
 
 **`many` is still worse than under strain.** Reads alone take most of the core there, and members find out only from late reads that writes must stop, where strain stopped them at a delay of milliseconds. Its figures moved a great deal with the throttle's settings:
 between none and 27% of reads were missed in the last dozen runs, as those changed. The median in `stall` has not come back either. Signatures have become dearer since the old commit, which may explain it, but we have not shown that.
 The `stall` run was of `f472011`, just before the last changes to the throttle. [Strangers](strangers.md#a-siege) has more on floods.
+
+**Twice saturation.** `twice.toml` offers 9,000 reads a second from 200 clients to a core that serves 4,500 with a p99 of 26 ms. In two runs it served 3,200 and 2,300 a second in the first ten seconds, and 4,650 and 4,100 after that.
+Peers stayed under 50 MiB, and in runs like these about nine refusals in ten were made at once, by the client. That is 92% or more of 4,500. But the core has at times served over 6,000, and **against that it is 70 to 77%**, which misses the target of 80%.
+With a thousand clients that were all new, at 10,000 a second and before a new client's guesses were limited, 94% of reads were missed and the lab itself fell 27 s behind. We have not repeated that.
+
+**Recovery.** In each of these, 14 peers had 1,500 reads and 200 writes a second. No call that was due after the fault had ended was missed, as far as windows of 5 and 10 s can show.
+
+| fault | read p99: before, and from 10 s after its end | write p99, from about 5 s after its end |
+|---|---|---|
+| every peer stopped for 2 s (`stall.toml`) | 8 ms, 10 to 17 ms | 21 ms |
+| 200 busy loops on the same cores for 10 s, started by hand | not measured, 24 to 31 ms | 40 ms |
+| 60% of the peers cut off for 20 s (`aftermath.toml`) | 10 ms, 15 ms | 38 ms |
+
+The last of these runs also had brief pauses of every peer, 20 s earlier, which the lab could not repeat as often as we had asked. They have since been taken out of the scenario.
 
 ## What was deleted
 
