@@ -20,7 +20,7 @@ Two things must be settled before a new term may open, and they are not the same
 
 | a way to fence the old term | verdict |
 |---|---|
-| The four who answer close it, so that only three are left | It is unsafe. Two of the four may lie and go on voting, and with three who are only cut off, that makes five. It takes n − t + f + 1 members, which is t. We keep this rule as a planted bug, and the simulator catches it within its first 16 seeds. |
+| The four who answer close it, so that only three are left | It is unsafe. Two of the four may lie and go on voting, and with three who are only cut off, that makes five. It takes n − t + f + 1 members, which is t. We keep this rule as a planted bug, and the simulator catches it within a few dozen seeds. |
 | Members tell the stewards whom they cannot hear | That finds the silent sooner, but their leases end no sooner, and the lease is the longer wait. |
 | A long lease that is good only while a member hears six of the seven | It is safe, and most writes would outlast the stewards. But each peer would have to ping its 70 neighbours, under a second kind of lease. We did not build it. |
 | **A shorter lease** | Chosen. It adds no mechanism. |
