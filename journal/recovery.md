@@ -54,7 +54,7 @@ A restarted peer has a new voting key, and cannot vote until its cohort has a ne
 
 A cohort that has just become unable to write also gets its new term at once. Up to f peers cannot bring that about, so they cannot use it to keep a cohort closed.
 
-We restarted each of 12 peers twice, one straight after another, then stopped three members of one cohort together, and then two more. No write failed, no term had a gap, and the slowest write took 0.7 s. At `75ff442` the same test found writes still failing two minutes after the three had stopped.
+We restarted each of 12 peers twice, one straight after another, then stopped three members of one cohort together, and then two more. No write failed, no term had a gap, and the slowest write took 0.7 s in one run and 2.7 s in another. At `75ff442` the same test found writes still failing two minutes after the three had stopped.
 If there is nobody to replace them, three who stop together do stop their cohort's writes. They do not wait for that, nor for stewards who are down.
 
 ## Stores that are gone
