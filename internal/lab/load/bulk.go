@@ -66,7 +66,7 @@ func (d *Driver) ReadBack(ctx context.Context, network *client.Network, number u
 	parallel(ctx, jobs, workers, func(j job) {
 		for {
 			r, _ := d.begin(Op{Due: time.Since(d.Origin), Client: number, Name: j.name})
-			r.Op, r.Want = history.Final, revisionOf(j.revision)
+			r.Op, r.Want = history.Final, RevisionOf(j.revision)
 			call, cancel := context.WithTimeout(ctx, d.Timeout)
 			d.read(call, reader, r, client.GetOptions{Revision: j.revision})
 			cancel()

@@ -163,7 +163,7 @@ func (d *Driver) do(ctx context.Context, op Op) *Result {
 		if op.Client%4 == 1 {
 			want, _ = u.floors.Get(block)
 		}
-		options, r.Want = client.PutOptions{IfRevision: want, IfAbsent: want.IsZero()}, revisionOf(want)
+		options, r.Want = client.PutOptions{IfRevision: want, IfAbsent: want.IsZero()}, RevisionOf(want)
 	}
 	d.write(ctx, u, r, randomBytes(op.Size), options)
 	return r
@@ -183,15 +183,15 @@ func (d *Driver) readNewest(ctx context.Context, u *user, r *Result, block proof
 	}
 	d.read(ctx, u, r, client.GetOptions{})
 	answered := r.Outcome == history.OK || r.Outcome == history.Absent
-	r.Stale = answered && r.Revision.Before(revisionOf(saved))
-	r.BelowFloor = answered && r.Revision.Before(revisionOf(floor))
+	r.Stale = answered && r.Revision.Before(RevisionOf(saved))
+	r.BelowFloor = answered && r.Revision.Before(RevisionOf(floor))
 }
 
 func (d *Driver) read(ctx context.Context, u *user, r *Result, options client.GetOptions) {
 	r.Start = time.Since(d.Origin)
 	b, err := u.Get(ctx, r.Name, options)
 	r.End = time.Since(d.Origin)
-	r.Outcome, r.Err = outcomeOf(err), err
+	r.Outcome, r.Err = OutcomeOf(err), err
 	r.Gap = errors.Is(err, client.ErrGap) || err == nil && b.Gap
 	if err == nil {
 		r.Size, r.Content = uint32(len(b.Data)), history.Digest(xxhash.Sum64(b.Data))
@@ -204,7 +204,7 @@ func (d *Driver) write(ctx context.Context, u *user, r *Result, data []byte, opt
 	b, err := u.Put(ctx, r.Name, data, options)
 	r.End = time.Since(d.Origin)
 	r.Size, r.Content = uint32(len(data)), history.Digest(xxhash.Sum64(data))
-	r.Outcome, r.Err = outcomeOf(err), err
+	r.Outcome, r.Err = OutcomeOf(err), err
 	if err != nil {
 		return
 	}
@@ -221,13 +221,13 @@ func (d *Driver) write(ctx context.Context, u *user, r *Result, data []byte, opt
 
 // verify records an answer, and checks it again without taking the client's word.
 func (d *Driver) verify(r *Result, b *client.Block, data []byte) {
-	r.Revision, r.Fresh, r.Anchored, r.Forked = revisionOf(b.Revision), b.Fresh, b.Anchored, b.Forked
+	r.Revision, r.Fresh, r.Anchored, r.Forked = RevisionOf(b.Revision), b.Fresh, b.Anchored, b.Forked
 	if b.Proof == nil {
 		return
 	}
 	p := &b.Proof.Proposal
 	hash := p.Hash()
-	r.Parent, r.Proposal, r.WriteID = revisionOf(p.Parent), history.DigestOf(hash[:]), history.DigestOf(p.ID[:])
+	r.Parent, r.Proposal, r.WriteID = RevisionOf(p.Parent), history.DigestOf(hash[:]), history.DigestOf(p.ID[:])
 	_, err := d.Verifier.Verify(b.Proof, proof.At(time.Now()))
 	r.Verified = err == nil && p.CheckContent(data) == nil &&
 		p.Collection == d.Owner.Key() && p.Name == r.Name && p.Revision == b.Revision
@@ -236,11 +236,13 @@ func (d *Driver) verify(r *Result, b *client.Block, data []byte) {
 	}
 }
 
-func revisionOf(r proof.Revision) history.Revision {
+// RevisionOf returns a revision as a history has it.
+func RevisionOf(r proof.Revision) history.Revision {
 	return history.Revision{Term: uint64(r.Term), Seq: r.Seq}
 }
 
-func outcomeOf(err error) history.Outcome {
+// OutcomeOf returns how a call ended, given its error.
+func OutcomeOf(err error) history.Outcome {
 	switch {
 	case err == nil:
 		return history.OK

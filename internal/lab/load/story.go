@@ -88,7 +88,7 @@ func (s *Story) Prune(ctx context.Context, keep *wire.Copy) *wire.Copy {
 		s.saved = s.saved[1:]
 	}
 	return s.copyOf(s.call(ctx, s.number, history.Prune, func(ctx context.Context, u *user, r *Result) {
-		r.Want = revisionOf(keepFrom)
+		r.Want = RevisionOf(keepFrom)
 		s.order(r, func() (*client.Block, error) { return u.Prune(ctx, s.Name, keepFrom) })
 	}))
 }
@@ -98,7 +98,7 @@ func (s *Story) order(r *Result, write func() (*client.Block, error)) {
 	r.Start = time.Since(s.driver.Origin)
 	b, err := write()
 	r.End = time.Since(s.driver.Origin)
-	if r.Outcome, r.Err = outcomeOf(err), err; err == nil {
+	if r.Outcome, r.Err = OutcomeOf(err), err; err == nil {
 		data := s.sent[b.Proof.Proposal.Content]
 		r.Size, r.Content = uint32(len(data)), history.Digest(xxhash.Sum64(data))
 		s.driver.verify(r, b, data)

@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"lanternpost.org/lanternpost/internal/lab/history"
+	"lanternpost.org/lanternpost/internal/lab/load"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -121,7 +122,7 @@ func (m *model) readEverything() {
 }
 
 func (m *model) get(t *task, c *client, op history.Op, q quorum.Read) {
-	call := history.Call{Op: op, Want: revisionOf(q.Revision), Start: m.now}
+	call := history.Call{Op: op, Want: load.RevisionOf(q.Revision), Start: m.now}
 	if op == history.Get {
 		q.Floor = c.floor(q.Block)
 	}
@@ -147,7 +148,7 @@ func (m *model) put(t *task, c *client, call history.Call, name string, size int
 	}}
 	binary.BigEndian.PutUint64(q.Change.ID[:], uint64(len(m.written)))
 	if call.Start = m.now; q.Change.Conditional {
-		call.Want = revisionOf(parent)
+		call.Want = load.RevisionOf(parent)
 	}
 	v, err := c.quorum.Write(t, q)
 	m.record(c, call, block, v, data, err)
@@ -163,7 +164,7 @@ func (m *model) put(t *task, c *client, call history.Call, name string, size int
 // record adds a call that has just ended to the history. It checks the proof again, without taking the client's word.
 func (m *model) record(c *client, call history.Call, block proof.BlockID, v proof.Verified, data []byte, err error) {
 	call.Due, call.End, call.Client, call.Block = call.Start, m.now, binary.BigEndian.Uint32(c.id[:]), history.BlockOf(block[:])
-	if call.Outcome = outcomeOf(err); err == nil || call.Op.IsWrite() {
+	if call.Outcome = load.OutcomeOf(err); err == nil || call.Op.IsWrite() {
 		call.Size, call.Content = uint32(len(data)), history.Digest(xxhash.Sum64(data))
 	}
 	if err == nil {
@@ -171,29 +172,9 @@ func (m *model) record(c *client, call history.Call, block proof.BlockID, v proo
 		again, err := m.verifier.Verify(v.Proof(), proof.At(c.clock()))
 		call.Verified = err == nil && p.CheckContent(data) == nil && p.Block() == block
 		call.Anchored = again.Verdict() == proof.Anchored
-		call.Revision, call.Parent = revisionOf(p.Revision), revisionOf(p.Parent)
+		call.Revision, call.Parent = load.RevisionOf(p.Revision), load.RevisionOf(p.Parent)
 		call.Proposal, call.WriteID = history.DigestOf(hash[:]), history.DigestOf(p.ID[:])
 		c.raise(block, p.Revision)
 	}
 	m.history.Calls = append(m.history.Calls, call)
-}
-
-func revisionOf(r proof.Revision) history.Revision {
-	return history.Revision{Term: uint64(r.Term), Seq: r.Seq}
-}
-
-func outcomeOf(err error) history.Outcome {
-	switch {
-	case err == nil:
-		return history.OK
-	case errors.Is(err, quorum.ErrUnknown):
-		return history.Unknown
-	case errors.Is(err, quorum.ErrAbsent):
-		return history.Absent
-	case errors.Is(err, quorum.ErrRefused), errors.Is(err, quorum.ErrForbidden):
-		return history.Refused
-	case errors.Is(err, quorum.ErrConflict):
-		return history.Conflict
-	}
-	return history.Unknown
 }
