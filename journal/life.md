@@ -1,1 +1,70 @@
 # A volunteer's week, in virtual time
+
+**What ships.** `lanternlab life` runs the shipped peers, clients, stewards' leases and ledger for a week of virtual time, with the public timers, while volunteers come and go.
+It is [the simulator](protocol-shape.md) with another population, and [the checker](checker.md) judges what its clients saw. [The lab's manual](../docs/lab.md#a-volunteers-week) defines its figures.
+It skips no heartbeat, and so a week of 200 peers takes 40 to 50 minutes of one core, and over 2 GB. We had aimed at ten minutes.
+
+## The problem
+
+Every scenario had used timers up to 24,000 times shorter than those that ship. A night's sleep, a day's grace and a week's write-off had never met each other, and real processes cannot be hurried through them.
+
+## The population
+
+There are 200 peers, in 256 cohorts. One seed draws the same comings and goings, whatever the protocol does, until an eviction comes at another moment.
+
+| | |
+|---|---|
+| rotation | 5% an hour, or a day, at random moments, and a newcomer joins for each. Half announce it and wait up to an hour; the others vanish, and so does anyone whose turn comes in its sleep. |
+| sleepers | A quarter, for about eight hours from about 23:00 in their time zones, which are mostly Europe's and America's. On half of the nights they shut down, and on the others their processes are suspended. They wake at new addresses. |
+| restarts | About daily, for 5 to 90 s. One in four is a crash. |
+| disks | Each day a bit flips on 1% of them, and 0.5% die. |
+| liars | 5% tell one of the lab's five lies, and 5% withhold. A newcomer of the same kind replaces each that goes. Half of them tell audits the truth, and are never evicted; the others last for minutes. So a tenth of the peers misbehave at all times. |
+| a storm | Once, in the middle half of the run, a tenth vanish for good. Others join over the next hour. |
+| load | An archive of 1,000 blocks of 4 or 9 KB, and 600 blocks of 64 bytes. Those are rewritten twice a minute in all, which adds about 2% a day to what is stored. Half of the writes are conditional, and a fifth of those make new blocks. Half of the six reads a minute are of the archive. |
+
+The run starts with the network's founding, and counts from there. The checker is told who lied, but not who died or lost a disk, so those excuse nothing.
+
+## What came of it
+
+All of these are **simulated**, with seed 1, and each is one run. The runs of `17b25b8` let the volunteers live for a day before anything was stored.
+
+RESULTS
+
+## Options
+
+| | why not |
+|---|---|
+| A model of its own, with seats and bytes but no messages | It would run in seconds, and we used the ledger that way to [compare designs](sleepers.md#options). But it cannot miss a write, or break a promise. |
+| Longer heartbeats, or skipping those that change nothing | The time for which a cohort cannot write is made of heartbeats and leases. |
+| One steward for four | It would save about a third of the time (reasoned from a profile), with a council that nobody runs. |
+| Stand-in signatures | The nodes share one memory of the signatures that have passed, and after that, signatures are a few percent of the time. |
+| Several cores | A message takes 25 ms, in which about ten things happen in the whole network. There is too little to share out. |
+
+A week has 24 million heartbeats, to four stewards each. They take about a third of the time, and the rest is spread over audits, handovers, reconciling and the directory. No single function takes a tenth.
+
+The profile did show work that a real peer did for nothing. Now a heartbeat that says just what the last one said only renews the leases. Stewards keep the digest of each cohort's addresses, where they used to hash it for every seat of every heartbeat.
+A peer weighs its seats only once some collection has a quota, and its directory's task sleeps until a heartbeat brings news.
+
+## What it leaves out
+
+- **Bytes take no time.** A seat is copied in seconds, where 2.3 GB take a quarter of an hour or more, and a handover moves dozens of proofs, not thousands. No packet is lost, and a message takes up to 50 ms.
+- **Proofs are not counted among the bytes moved.** A stand-in copies them each night. At full size they are about 0.3% of a seat, so at 5% a day they would add about 0.02 to the figure (calculated).
+- **No steward fails,** so the four share one copy of the ledger, and their consensus is simulated.
+- **A peer scrubs once a day,** and at each start. At the shipped pace it would read its little store every few minutes.
+- **Clients are the protocol's,** without the limits and caches of package `client`.
+
+[`life.toml`](../docs/scenarios/life.toml) plays the same kinds of events on real processes, for ninety minutes.
+
+## What is left
+
+**The reads that stay unconfirmed are those of cohorts that lost three members for good.** A storm of a tenth does that to about one cohort in forty. A block there has [a gap](gaps.md) until it is written again, which for an archive is never.
+So the share depends on how much of the run comes after the storm, and each further storm would add to it.
+
+Without a storm, it happened once in four days at 5% an hour: one member had been silent for two minutes when two more went within eight seconds.
+A lone silent member keeps its seat for ten minutes, which made sense when replacing it meant copying the seat. With stand-ins that wait could be much shorter. We have not tried it.
+
+## Our wrong guesses
+
+- **That evicted liars could simply be replaced by their like.** They are caught in minutes, so twenty of them would have been forty times the rotation (calculated), and the week one long storm.
+- **That the founding would have to be left out.** Every sleeper's first night then falls into the run. That still shows, as over four bytes moved for each lost on the first day at 5% a day, but the week absorbs it. So we deleted the warm-up.
+- **That the scrubber was cheap.** It was a sixth of our first profile.

@@ -16,12 +16,11 @@ type lifeCommand struct {
 	Peers int     `default:"200" help:"How many volunteers there are at a time." placeholder:"N"`
 	Seed  uint64  `default:"1" help:"The same seed gives the same run." placeholder:"S"`
 
-	Rotation float64       `default:"5" help:"The percentage of peers that go for good in each period." placeholder:"PERCENT"`
-	Per      string        `default:"hour" enum:"hour,day" help:"That period: hour or day."`
-	Sleepers float64       `default:"25" help:"The percentage of peers that sleep eight hours a night." placeholder:"PERCENT"`
-	Liars    float64       `default:"5" help:"The percentage of peers that lie. As many again withhold." placeholder:"PERCENT"`
-	Writes   float64       `default:"120" help:"Writes an hour. There are about three reads for each." placeholder:"N"`
-	WarmUp   time.Duration `default:"24h" help:"How long volunteers come and go before anything is stored or counted."`
+	Rotation float64 `default:"5" help:"The percentage of peers that go for good in each period." placeholder:"PERCENT"`
+	Per      string  `default:"hour" enum:"hour,day" help:"That period: hour or day."`
+	Sleepers float64 `default:"25" help:"The percentage of peers that sleep eight hours a night." placeholder:"PERCENT"`
+	Liars    float64 `default:"5" help:"The percentage of peers that lie. As many again withhold." placeholder:"PERCENT"`
+	Writes   float64 `default:"120" help:"Writes an hour. There are about three reads for each." placeholder:"N"`
 
 	Story   bool   `help:"Tell every event on stderr."`
 	Profile string `help:"Write a CPU profile to this file." placeholder:"FILE"`
@@ -32,7 +31,7 @@ func (c *lifeCommand) Run(out *output) error {
 		return usageError{errors.New("want some days, at least 10 peers, no negative rate, and at most 50% of liars")}
 	}
 	life := sim.Life{
-		Seed: c.Seed, Peers: c.Peers, Length: time.Duration(c.Days * 24 * float64(time.Hour)), WarmUp: c.WarmUp,
+		Seed: c.Seed, Peers: c.Peers, Length: time.Duration(c.Days * 24 * float64(time.Hour)),
 		Rotation: c.Rotation / 100, Sleepers: c.Sleepers / 100, Liars: c.Liars / 100, WritesAnHour: c.Writes, Progress: os.Stderr,
 	}
 	if c.Per == "day" {

@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -91,9 +92,12 @@ func (s *strike) begin(ctx context.Context, n *testbed.Node, backup testbed.Back
 		return n.Start, nil
 	case scenario.Rotate:
 		return func() error {
-			ctx, cancel := context.WithTimeout(ctx, leaveTimeout)
+			ctx, cancel := context.WithTimeout(ctx, cmp.Or(s.For, leaveTimeout))
 			defer cancel()
-			return n.Leave(ctx)
+			if err := n.Leave(ctx); s.For == 0 || ctx.Err() == nil {
+				return err
+			}
+			return nil // it was to be switched off by now, finished or not
 		}, nil
 	case scenario.Pause:
 		return n.Resume, n.Pause()

@@ -27,8 +27,6 @@ type Life struct {
 	Seed   uint64
 	Peers  int
 	Length time.Duration
-	// WarmUp is how long the volunteers come and go before anything is stored or counted.
-	WarmUp time.Duration
 
 	Rotation     float64 // the share of the peers that go for good in an hour
 	Sleepers     float64 // the share that sleep at night
@@ -77,7 +75,7 @@ func (l Life) Run() *LifeResult {
 	defer debug.SetGCPercent(debug.SetGCPercent(200))
 	m := l.found()
 	defer m.end()
-	m.live(max(l.WarmUp, time.Minute))
+	m.live(time.Minute) // in which the first cohorts are seated
 	m.storeArchive()
 
 	start := m.now

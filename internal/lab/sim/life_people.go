@@ -136,7 +136,7 @@ func (v *volunteer) keepHours(bedtime time.Duration) {
 // sleep either shuts the machine down or closes its lid, which tells nobody and leaves the process as it was.
 func (v *volunteer) sleep(d time.Duration) {
 	v.kept, v.asleep = v.seats(), true
-	if v.dice.IntN(2) == 0 || !v.up || v.now+d > v.model.WarmUp+v.model.Length { // the end of the run could not wake a paused process
+	if v.dice.IntN(2) == 0 || !v.up || v.now+d > v.model.Length { // the end of the run could not wake a paused process
 		v.note("shut down for the night", v)
 		v.drain(func() { v.switchOff(true) })
 	} else {
