@@ -2,7 +2,7 @@
 
 **What ships.** `lanternlab life` runs the shipped peers, clients, stewards' leases and ledger for a week of virtual time, with the public timers, while volunteers come and go.
 It is [the simulator](protocol-shape.md) with another population, and [the checker](checker.md) judges what its clients saw. [The lab's manual](../docs/lab.md#a-volunteers-week) defines its figures.
-It skips no heartbeat, and so a week of 200 peers takes 40 to 50 minutes of one core, and over 2 GB. We had aimed at ten minutes.
+It skips no heartbeat, and so a week of 200 peers takes about an hour of one core on a busy machine, and over 2 GB. A day took 6 to 10 minutes. We had aimed at ten minutes.
 
 ## The problem
 
@@ -28,7 +28,18 @@ The run starts with the network's founding, and counts from there. The checker i
 
 All of these are **simulated**, with seed 1, and each is one run. The runs of `17b25b8` let the volunteers live for a day before anything was stored.
 
-RESULTS
+| | days | writes saved in 10 s | reads unconfirmed or missed | bytes moved for each lost | cohorts left with a gap |
+|---|---|---|---|---|---|
+| the aim | 7 | 99.9% | 1% | 1.4 | |
+| 5% an hour, at `17b25b8` | 3 | 99.65% of 8,680 | 1.59% | 1.39 | 10 |
+| **5% an hour, now** | 4 | **99.99%** of 11,595 | **0.53%** | **1.07** | 4 |
+| 5% a day, at `17b25b8` | 3 | 99.97% of 8,680 | 0.13% | 4.30 | 1 |
+| **5% a day, now** | the first 5 of 7 | **99.99%** of 14,459 | | **1.44**, and falling | 8 |
+
+No run that ended broke a promise, and every saved revision was read back. At 5% an hour, sleepers were sent 273 KB for their own seats in the hour after they woke, and had missed 672 KB.
+We have yet to run a whole week at 5% an hour, or a second seed. The share of unconfirmed reads will vary most, as [explained below](#what-is-left).
+
+Of the 30 writes missed before, 29 were conditional. Writes gained from shorter leases, and from letting conditional ones go on in [a gap](gaps.md) that is one member short. The bytes are the work of [stand-ins](sleepers.md).
 
 ## Options
 
@@ -54,6 +65,9 @@ A peer weighs its seats only once some collection has a quota, and its directory
 - **Clients are the protocol's,** without the limits and caches of package `client`.
 
 [`life.toml`](../docs/scenarios/life.toml) plays the same kinds of events on real processes, for ninety minutes.
+We rehearsed it with 30 peers and nearly all of its faults in 16 minutes (**measured**, once). No promise was broken, no read missed, and all 1,631 lost copies were made again.
+Its storm met peers that were already silent, and left four of the 32 cohorts with a gap. So 47 of 1,880 writes were refused, all conditional, and 3.9% of reads were unconfirmed.
+The run also failed, because its leaver had not finished in the lab's three minutes. With the public timers that takes a day, so the scenario now switches leavers off after twenty minutes.
 
 ## What is left
 
