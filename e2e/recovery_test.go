@@ -219,31 +219,30 @@ func TestADamagedProofCostsThatProofAndNoOtherBlock(t *testing.T) {
 	}
 }
 
-func TestConditionalWritesStopWaitingForOneMissingMemberAndTheGapStillHeals(t *testing.T) {
+func TestConditionalWritesAreRefusedAcrossAGapUntilItHeals(t *testing.T) {
 	p := plan(10)
 	p.Timing.Handover, p.Timing.WriteOff = 4*second, never
 	n := start(t, p)
 	saved, other, sleepers := n.save("atlas", "draft"), n.save("folio", "leaves"), n.Members("atlas")[:3]
 	n.each(sleepers, (*testbed.Node).Pause)
-	writer, refused := n.NewClient(), false
-	var amended *client.Block
-	n.Eventually("a conditional write is saved", func() bool {
-		var err error
-		amended, err = writer.Put(n.within(5*time.Second), "atlas", content("final"), client.PutOptions{IfRevision: saved.Revision})
-		refused = refused || errors.Is(err, client.ErrRefused) && errors.Is(err, client.ErrGap)
-		return err == nil
-	})
-	if !refused || !amended.Gap || !amended.Proof.Charter.Incomplete() {
-		t.Errorf("refused at first: %v; then saved as %+v", refused, amended)
+	writer := n.NewClient()
+	amend := func() error {
+		_, err := writer.Put(n.within(5*time.Second), "atlas", content("final"), client.PutOptions{IfRevision: saved.Revision})
+		return err
 	}
+	n.Eventually("a conditional write is refused for the gap", func() bool {
+		err := amend()
+		if err == nil {
+			t.Fatal("a conditional write was saved across the gap")
+		}
+		return errors.Is(err, client.ErrRefused) && errors.Is(err, client.ErrGap)
+	})
 	patient := n.within(time.Minute)
 	if _, err := writer.Get(patient, "unused", client.GetOptions{}); !errors.Is(err, client.ErrGap) || patient.Err() != nil {
 		t.Errorf("reading an unused name gives %v, and its time is up: %v", err, patient.Err())
 	}
-	if _, err := writer.Put(n.within(5*time.Second), "folio", nil, client.PutOptions{IfAbsent: true}); !errors.Is(err, client.ErrConflict) {
-		t.Errorf("creating a block from before the gap gives %v", err)
-	}
 	n.each(sleepers, (*testbed.Node).Resume)
 	n.read(other.Proof, client.GetOptions{Strict: true})
+	n.Eventually("the conditional write is saved", func() bool { return amend() == nil })
 	n.expectNoFinding("write-off", "clash")
 }

@@ -38,18 +38,19 @@ But 31% of all 24,230 reads were unconfirmed, mostly of blocks that had lost not
 
 Refusing them for good would mean that no name in that cohort could ever be created with `--if-absent`. So after a write-off they are judged by what is left, and say that they were judged across a gap.
 
-Until then they were refused, for a week. When a tenth of the peers vanish, about 3% of the cohorts lose three members, and in `lanternlab life` those refusals were 29 of the 30 writes that missed (simulated, three days, at `17b25b8`).
+Until then they are refused, which can be for a week unless the stewards vote to end the wait. When a tenth of the peers vanish, about 3% of the cohorts lose three members, and in `lanternlab life` those refusals were 29 of the 30 writes that missed (simulated, three days, at `17b25b8`).
 
 | option | why, or why not |
 |---|---|
 | Count four old members as enough | A saved write may be with the three who are gone and with two liars. Reads would be called fresh on less than they are now. |
 | Write a gap off after a few hours | A long power cut in one region would then leave a gap for good, where now it heals. |
 | Write it off early, and reopen it if the missing return | Former members drop their pending proposals once a gap is closed, so a later healing would not be whole. |
-| **Stop refusing when the gap is one member short and half an hour old, and go on looking** | Chosen. Such a gap is called overdue. |
+| Stop refusing when the gap is one member short and half an hour old, and go on looking | Built, in `e457aa6`, and removed. See below. |
+| **Refuse until the gap heals or is written off** | Chosen. It costs only time. |
 
-An overdue gap hides a write only if both of the survivors who had it were lying, in a cohort that has also lost three members. The writer is told of the gap, and a write that comes back later is reported as a clash.
-A gap that is wider needs fewer liars, or none, to hide a write, so there the refusal lasts until the write-off.
-With this rule, `lanternlab life --days 1.5 --warm-up 0s` saved 99.93% of 4,306 writes within 10 s, and 0.66% of its reads were unconfirmed (simulated, one seed, at `4b31f44`). The three writes that missed were conditional.
+With the half-hour rule, `lanternlab life --days 1.5 --warm-up 0s` saved 99.93% of 4,306 writes within 10 s (simulated, one seed, at `4b31f44`), which meets our aim of 99.9%. [Without it we miss that aim](life.md).
+We took it out all the same. If both of the survivors who had a saved write were lying, which is within f, then three members falling asleep were enough to let a conditional write overwrite it.
+The writer was told of the gap, but an absence had cost a right answer, and the simulator's judge had to be taught to excuse that. It was also a rule, a timer and two fields in messages, all for one scenario.
 
 ## When to stop looking
 

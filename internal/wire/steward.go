@@ -105,9 +105,6 @@ type SeatLease struct {
 	// record.Readiness. A peer repeats its report until this shows it.
 	Progress record.Progress
 
-	// Overdue says that the charter's gap lacks just one member, for whom conditional writes have waited long enough.
-	Overdue bool
-
 	// Bare has a bit for each member that stands in for one who is expected back, and so does not fetch the older bytes.
 	Bare uint16
 
@@ -120,7 +117,6 @@ func (s *SeatLease) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Term)
 	c.Bool(&s.Leased)
 	s.Progress.Code(c)
-	c.Bool(&s.Overdue)
 	codec.Uint(c, &s.Bare)
 	c.Fixed(s.Addrs[:])
 }

@@ -49,14 +49,12 @@ type Promise struct {
 	Newest  *proof.Proof
 	Pending *proof.Proposal // the highest that it voted for or took over, if above Newest
 	Bytes   []byte          // of Pending
-	Overdue bool            // as the stewards say in the member's [SeatLease]
 }
 
 func (m *Promise) Code(c *codec.Coder) {
 	codec.Optional(c, &m.Newest)
 	codec.Optional(c, &m.Pending)
 	c.Bytes(&m.Bytes, proof.MaxBlockBytes)
-	c.Bool(&m.Overdue)
 }
 
 // Propose asks for a vote. The reply is a Vote, Outbid or NotOpen.

@@ -90,12 +90,6 @@ func (c *consensus) record(out ledger.Outcome) {
 	for _, report := range out.Reports {
 		c.reported(report)
 	}
-	for _, block := range c.blocks {
-		if ch := c.state.Cohort(block); ch != nil && ch.Incomplete() && c.state.Overdue(ch.Prefix) && !c.truth.overdue[ch.Hash()] {
-			c.truth.overdue[ch.Hash()] = true
-			c.note("overdue", ch.Prefix, ch.Term)
-		}
-	}
 	for _, ch := range out.Charters {
 		c.truth.charters[ch.Hash()] = &wire.Route{
 			Charter: proof.SignedCharter{Charter: ch.Charter, Anchor: proof.Anchor{Path: ch.Path}},

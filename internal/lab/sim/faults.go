@@ -428,7 +428,6 @@ func (w *world) restoreOldDisk() {
 
 // forgetMark lets an old disk pass for one that only crashed, as it can if the stewards have crashed too.
 func (w *world) forgetMark(p *peer) {
-	w.truth.oldDisks++
 	for _, s := range w.stewards {
 		s.peerServer.Marks.Note(p.id, wire.StoreMark{})
 		s.saveMarks()

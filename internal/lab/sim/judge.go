@@ -18,20 +18,18 @@ type truth struct {
 	charters  map[proof.Hash]*wire.Route
 	terms     []*proof.Charter
 	writeOffs []record.Report
-	overdue   map[proof.Hash]bool // charters whose gap the ledger has called so
 
 	voters    map[proof.Hash][]proof.Key // the honest ones, by proposal
 	provable  []*proof.Proposal          // whether or not anyone has put the proof together
 	saved     []proof.Ref
 	destroyed map[proof.Ref]bool     // a fault took the last honest copy
-	oldDisks  int                    // that have passed for crashed ones
 	failed    map[proof.WriteID]bool // the writer was told that it did not take effect
 }
 
 func newTruth() truth {
 	return truth{
 		charters: make(map[proof.Hash]*wire.Route), voters: make(map[proof.Hash][]proof.Key),
-		overdue: make(map[proof.Hash]bool), destroyed: make(map[proof.Ref]bool), failed: make(map[proof.WriteID]bool),
+		destroyed: make(map[proof.Ref]bool), failed: make(map[proof.WriteID]bool),
 	}
 }
 
@@ -136,8 +134,7 @@ func (w *world) judgeProposals() {
 		if w.truth.failed[p.ID] {
 			w.violate("%v can be proven, though its writer was told that it had failed", p.Revision)
 		}
-		ch, overdue := &w.truth.charters[p.Charter].Charter, w.truth.overdue[p.Charter]
-		if p.Conditional && ch.Incomplete() && ch.Gap.Hides(p.Parent) && !overdue {
+		if ch := &w.truth.charters[p.Charter].Charter; p.Conditional && ch.Incomplete() && ch.Gap.Hides(p.Parent) {
 			w.violate("%v is conditional on %v, though terms that may hold something newer were still being looked for", p.Revision, p.Parent)
 		}
 		for _, o := range w.truth.provable[:i] {
@@ -147,9 +144,7 @@ func (w *world) judgeProposals() {
 		}
 		for _, o := range w.truth.provable {
 			between := o.Name == p.Name && o.Revision.After(p.Parent) && p.Revision.After(o.Revision)
-			// An overdue gap is one member short, so it can hide only what no honest voter was left to hand over.
-			hidable := overdue && ch.Gap.Hides(o.Revision) && len(w.truth.voters[o.Hash()]) <= w.genesis.CohortSize-w.genesis.Threshold+1+w.truth.oldDisks
-			if p.Conditional && between && o.ID != p.ID && !hidable && !w.truth.writtenOff(o.Block(), o.Revision) {
+			if p.Conditional && between && o.ID != p.ID && !w.truth.writtenOff(o.Block(), o.Revision) {
 				w.violate("%v is conditional on %v, but %v can be proven between them", p.Revision, p.Parent, o.Revision)
 			}
 		}

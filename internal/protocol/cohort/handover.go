@@ -295,8 +295,6 @@ func (h *handover) progress() record.Progress {
 		return record.Whole
 	case h.allMerged() && !h.truncated:
 		return record.Exhausted
-	case h.hasOfEach(h.genesis.Threshold - 1):
-		return record.OneShort
 	}
 	return record.Searching
 }
@@ -305,11 +303,8 @@ func (h *handover) allMerged() bool {
 	return !slices.ContainsFunc(h.sources, func(s *source) bool { return s.state != merged })
 }
 
-func (h *handover) isWhole() bool { return h.hasOfEach(h.genesis.Threshold) }
-
-// hasOfEach reports whether so many members of every earlier term have handed over.
-func (h *handover) hasOfEach(members int) bool {
-	return !h.truncated && !slices.ContainsFunc(h.past, func(p *pastTerm) bool { return h.handedOver(p) < members })
+func (h *handover) isWhole() bool {
+	return !h.truncated && !slices.ContainsFunc(h.past, func(p *pastTerm) bool { return !h.handedOver(p) })
 }
 
 func (h *handover) mayOpen() bool {
@@ -319,19 +314,19 @@ func (h *handover) mayOpen() bool {
 	for _, p := range h.past {
 		// A missing term must at least be unable to save any more writes.
 		excused := p.inGap && h.powerless(p)
-		if !excused && h.handedOver(p) < h.genesis.Threshold {
+		if !excused && !h.handedOver(p) {
 			return false
 		}
 	}
 	return true
 }
 
-// handedOver returns how many members of p have closed it and been merged.
+// handedOver reports whether t members of p have closed it and been merged.
 //
 // A member that crashed cannot know whether its disk is current, or whether a
 // twin of itself still runs. It counts only as a last resort: when there is
 // nobody else to hear from, or too few leases left for a twin to be part of a quorum.
-func (h *handover) handedOver(p *pastTerm) int {
+func (h *handover) handedOver(p *pastTerm) bool {
 	var heard, clean, crashed int
 	for seat, closed := range p.closed {
 		if closed == nil || p.sources[seat].state != merged {
@@ -350,7 +345,7 @@ func (h *handover) handedOver(p *pastTerm) int {
 	if heard == len(p.closed) || h.waitedOut(p) {
 		clean += crashed
 	}
-	return clean
+	return clean >= h.genesis.Threshold
 }
 
 // waitedOut reports whether p can do no more, and every old member has had its chance.

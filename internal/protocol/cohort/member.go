@@ -85,7 +85,6 @@ type term struct {
 
 	ready    bool
 	closed   bool
-	overdue  bool
 	leaseEnd time.Duration
 	reserved promises
 
@@ -211,21 +210,12 @@ func (m *Member) forget() {
 // Lease lets the named term stay open until Uptime reaches end. The caller has
 // heard from a quorum of stewards, in reply to a heartbeat sent a lease before end.
 func (m *Member) Lease(prefix proof.Prefix, number proof.Term, end time.Duration) {
-	m.edit(prefix, number, func(t *term) { t.leaseEnd = max(t.leaseEnd, end) })
-}
-
-// SetOverdue has the member tell conditional writers that they need wait no longer for the named term's gap.
-// The caller has that from an honest steward.
-func (m *Member) SetOverdue(prefix proof.Prefix, number proof.Term) {
-	m.edit(prefix, number, func(t *term) { t.overdue = true })
-}
-
-func (m *Member) edit(prefix proof.Prefix, number proof.Term, change func(*term)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, t := range m.terms {
 		if ch := &t.route.Charter; ch.Prefix == prefix && ch.Term == number {
-			change(t)
+			t.leaseEnd = max(t.leaseEnd, end)
+			return
 		}
 	}
 }

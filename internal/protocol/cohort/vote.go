@@ -160,15 +160,14 @@ func (m *Member) reserve(r *proof.Reservation) (wire.Message, error) {
 	if refusal := m.notOpen(&r.Bid, block); refusal != nil {
 		return refusal, nil
 	}
-	overdue, err := m.hold(r, block)
-	if err != nil {
+	if err := m.hold(r, block); err != nil {
 		return nil, err
 	}
-	return m.promise(top, overdue)
+	return m.promise(top)
 }
 
-func (m *Member) promise(top store.Top, overdue bool) (promise *wire.Promise, err error) {
-	promise = &wire.Promise{Overdue: overdue}
+func (m *Member) promise(top store.Top) (promise *wire.Promise, err error) {
+	promise = new(wire.Promise)
 	if !top.Newest.IsZero() {
 		promise.Newest, err = m.Store.Proof(top.Newest.Ref)
 	}
@@ -261,16 +260,15 @@ func (m *Member) reservation(bid *proof.Bid, block proof.BlockID) *proof.Reserva
 	return nil
 }
 
-// hold records a promise, and reports whether the gap of its term is overdue.
-func (m *Member) hold(r *proof.Reservation, block proof.BlockID) (overdue bool, err error) {
+func (m *Member) hold(r *proof.Reservation, block proof.BlockID) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	t := m.find(r.Charter)
 	if t == nil || t.closed {
-		return false, fmt.Errorf("%w: the term has just closed", wire.ErrBusy)
+		return fmt.Errorf("%w: the term has just closed", wire.ErrBusy)
 	}
 	t.reserved.add(r, block)
-	return t.overdue, nil
+	return nil
 }
 
 // release drops the promise that a proven revision has made redundant.

@@ -16,11 +16,12 @@ type cohort struct {
 	past    []*Charter // newest first
 	seats   []seat     // in the charter's order
 
-	ready, oneShort, exhausted, whole uint16 // a bit for each member that has said so; see [record.Progress]
+	ready, whole, exhausted uint16 // a bit for each member that has said so; see [record.Progress]
 
 	readyAt      uptime     // when t were ready; zero until then
 	stall        stopwatch  // since the last term that was ready
-	search       search     // for the terms in the gap, since that last grew
+	search       stopwatch  // since the charter's gap last grew
+	abandoned    bool       // the stewards have voted to write that gap off
 	writtenOffTo proof.Term // the end of the last gap that was written off, which a later gap covers while it is open
 	moved        bool       // a member is new since then
 	settles      proof.Time // when the newest member will have had time to copy the bytes
@@ -30,14 +31,6 @@ type cohort struct {
 
 	need need   // for new members in place of lost ones, at its worst in this term
 	turn uptime // when it may have them
-}
-
-// A search is how the members' looking for the terms in a gap is going.
-type search struct {
-	stopwatch
-	narrow    bool // t members have found all but one of the old members that they need
-	overdue   bool // that one has had its time, so conditional writes wait for it no longer
-	abandoned bool // the stewards have voted to write the gap off
 }
 
 type seat struct {
@@ -127,8 +120,6 @@ func (s *State) news(id proof.Key, r record.Readiness) *cohort {
 func (s *State) markReady(c *cohort, member int, progress record.Progress) {
 	c.ready |= 1 << member
 	switch progress {
-	case record.OneShort:
-		c.oneShort |= 1 << member
 	case record.Exhausted:
 		c.exhausted |= 1 << member
 	case record.Whole:
@@ -137,7 +128,6 @@ func (s *State) markReady(c *cohort, member int, progress record.Progress) {
 	if bits.OnesCount16(c.ready) < s.genesis.Threshold {
 		return
 	}
-	c.search.narrow = c.search.narrow || bits.OnesCount16(c.oneShort) >= s.genesis.Threshold
 	if !c.isReady() {
 		s.unready--
 		c.readyAt, c.stall = s.clock.up, stopwatch{}
@@ -157,6 +147,7 @@ func (s *State) successor(c *cohort, prefix proof.Prefix, seats []seat) *cohort 
 		past:         append([]*Charter{old}, c.past...),
 		seats:        slices.Clone(seats),
 		search:       c.search,
+		abandoned:    c.abandoned,
 		writtenOffTo: c.writtenOffTo,
 		stall:        c.stall,
 		moved:        c.moved || slices.ContainsFunc(seats, func(st seat) bool { return !holds(c.seats, st.peer) }),

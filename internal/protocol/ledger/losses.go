@@ -25,14 +25,14 @@ func (s *State) abandon(prefix proof.Prefix, through proof.Term) (change, error)
 		return nil, err
 	}
 	searching := func(c *cohort) bool {
-		return prefix.Covers(c.prefix()) && !c.search.abandoned && c.charter.Gap.To <= through && c.charter.Incomplete()
+		return prefix.Covers(c.prefix()) && !c.abandoned && c.charter.Gap.To <= through && c.charter.Incomplete()
 	}
 	for _, c := range s.incomplete {
 		if searching(c) {
 			return func() {
 				for c := range s.within(prefix) {
 					if searching(c) {
-						c.search.abandoned = true
+						c.abandoned = true
 						s.wake(c)
 					}
 				}

@@ -91,15 +91,10 @@ func (s *State) Leases(id, votingKey proof.Key, date proof.Time) []wire.SeatLeas
 		leases[k] = wire.SeatLease{
 			Prefix: c.prefix(), Term: c.charter.Term, Addrs: c.addrs, Bare: bare,
 			Leased:   c.charter.Members[i].VotingKey == votingKey && date < c.charter.Expires,
-			Progress: c.progress(i), Overdue: c.search.overdue,
+			Progress: c.progress(i),
 		}
 	}
 	return leases
-}
-
-// Overdue returns [wire.SeatLease.Overdue] for the current term of a prefix.
-func (s *State) Overdue(prefix proof.Prefix) bool {
-	return s.cohorts[prefix] != nil && s.cohorts[prefix].search.overdue
 }
 
 // Cohort returns the current charter for a block, or nil before the first.
@@ -134,8 +129,6 @@ func (c *cohort) progress(member int) record.Progress {
 		return record.Whole
 	case c.exhausted&bit != 0:
 		return record.Exhausted
-	case c.oneShort&bit != 0:
-		return record.OneShort
 	case c.ready&bit != 0:
 		return record.Searching
 	}

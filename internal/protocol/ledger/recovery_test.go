@@ -135,31 +135,6 @@ func TestAQuorumEndsTheWaitForTheGapsThatItHasSeen(t *testing.T) {
 	}
 }
 
-func TestOnlyAGapThatIsOneMemberShortFallsOverdueAndItCanStillHeal(t *testing.T) {
-	n := newNetwork(t, 7, public)
-	n.openGap()
-	wait, overdue := overdueAfter*n.g.Timing.Handover.Std(), func() bool { return n.Overdue(n.first().Prefix) }
-	members := n.members(n.first())
-	if n.reach(record.OneShort, members[:5]...); overdue() {
-		t.Error("it was overdue at once")
-	}
-	n.restart(n.nodes...) // the next term need not find the old members again
-	n.until(wait+time.Minute, "overdue", overdue)
-
-	n.openGap()
-	n.until(wait, "the gap has grown", func() bool { return n.first().Gap.To == n.first().Term && n.writable() })
-	n.reach(record.OneShort, members[:4]...)
-	if n.run(2 * wait); overdue() {
-		t.Error("a wider gap is overdue on the word of four")
-	}
-	if n.reach(record.OneShort, members[4]); !overdue() {
-		t.Error("it is not overdue on the word of five")
-	}
-	if n.reach(record.Whole, members[:5]...); n.first().Gap != (proof.Gap{}) || overdue() {
-		t.Errorf("it has healed as %v", n.first().Gap)
-	}
-}
-
 func TestMembersWhoGoSilentSoonAfterAnOutageAreNotTakenForItsStragglers(t *testing.T) {
 	n := newNetwork(t, 20, public)
 	n.kill(n.nodes...)

@@ -30,10 +30,6 @@ func (w *stopwatch) set(running bool, now uptime) {
 // terms is cut short by the next.
 const stallLimit = 3
 
-// overdueAfter is how many Handovers conditional writes wait for the one member that a gap lacks. Half an hour,
-// with the public timing, outlasts a reboot or a dropped line. Whoever is still away then is asleep or dead.
-const overdueAfter = 2
-
 // A review decides whether one cohort needs a new term. Whenever it finds that
 // the time for something has not come, it books another review for that time.
 type review struct {
@@ -51,7 +47,6 @@ func (s *State) review(c *cohort) {
 	r.able = bits.OnesCount16(c.present()) >= s.genesis.Threshold
 	c.stall.set(r.able && !c.isReady(), s.clock.up)
 	c.search.set(r.able && c.charter.Incomplete(), s.clock.up)
-	c.search.overdue = c.search.overdue || c.search.narrow && r.searchedFor(overdueAfter*s.timing.Handover)
 	if c.charter.Term == s.nextTerm() { // one epoch has one charter for a prefix
 		r.bookFirstReview()
 		return
@@ -212,15 +207,10 @@ func (r *review) healed() bool {
 }
 
 // writtenOff reports whether the search for missing terms is over: t members have nobody left to ask, or the
-// stewards have voted to end it, or it has had its time.
+// stewards have voted to end it, or it has had its time and there is no outage, after which the missing may well return.
 func (r *review) writtenOff() bool {
-	return r.charter.Incomplete() && r.isReady() && (bits.OnesCount16(r.exhausted) >= r.genesis.Threshold || r.search.abandoned ||
-		r.searchedFor(r.timing.WriteOff))
-}
-
-// searchedFor reports whether the members have looked for the missing terms for so long. It waits out an outage too, after which those may well return.
-func (r *review) searchedFor(d proof.Duration) bool {
-	return r.search.since != 0 && r.elapsed(max(r.search.since+span(d)-r.search.before, r.outage.until))
+	return r.charter.Incomplete() && r.isReady() && (bits.OnesCount16(r.exhausted) >= r.genesis.Threshold || r.abandoned ||
+		r.able && r.elapsed(max(r.search.since+span(r.timing.WriteOff)-r.search.before, r.outage.until)))
 }
 
 func (r *review) halfSpent() bool {
@@ -316,7 +306,7 @@ func (r *review) openGap(next *cohort) {
 		ch.Gap.From = ch.Since
 	}
 	ch.Since, ch.Gap.To = ch.Term, ch.Term
-	next.stall, next.search = stopwatch{}, search{}
+	next.stall, next.search, next.abandoned = stopwatch{}, stopwatch{}, false
 	r.report(record.Report{Event: record.OpenedIncomplete, Prefix: ch.Prefix, Term: ch.Term, Gap: ch.Gap})
 }
 
@@ -327,5 +317,5 @@ func (r *review) closeGap(next *cohort, how record.Event) {
 	if how == record.WrittenOff {
 		next.writtenOffTo = ch.Gap.To
 	}
-	ch.Gap, next.search = proof.Gap{To: next.writtenOffTo}, search{}
+	ch.Gap = proof.Gap{To: next.writtenOffTo}
 }

@@ -38,8 +38,8 @@ type seat struct {
 
 // A tally counts the stewards who say each thing of a seat.
 type tally struct {
-	listed, leased, overdue int
-	reached                 [record.Whole + 1]int // at least that progress
+	listed, leased int
+	reached        [record.Whole + 1]int // at least that progress
 }
 
 func (b *beat) tallies() map[seatID]tally {
@@ -51,7 +51,7 @@ func (b *beat) tallies() map[seatID]tally {
 			}
 			id := seatID{s.Prefix, s.Term}
 			t := tallies[id]
-			t.listed, t.leased, t.overdue = t.listed+1, t.leased+count(s.Leased), t.overdue+count(s.Overdue)
+			t.listed, t.leased = t.listed+1, t.leased+count(s.Leased)
 			for progress := range s.Progress + 1 {
 				t.reached[progress]++
 			}
@@ -106,9 +106,6 @@ func (a *Agent) heedSeats(task rpc.Task, b *beat) (settled bool) {
 		if t.leased >= b.council.Quorum() && informed {
 			s.leaseEnd = b.sent + a.genesis.Timing.Lease.Std()
 			a.Member.Lease(id.prefix, id.term, s.leaseEnd)
-		}
-		if t.overdue > faults {
-			a.Member.SetOverdue(id.prefix, id.term)
 		}
 		if s.reported = t.reached[s.progress] > faults; !s.reported {
 			a.readied.Raise()

@@ -37,14 +37,13 @@ func (w *write) conditional() (proof.Verified, error) {
 	}
 	reservation := &proof.Reservation{Bid: w.bid(), Nonce: w.Change.ID}
 	reservation.Sign(w.Writer)
-	top, overdue, err := w.reserve(reservation)
+	top, err := w.reserve(reservation)
 	if err != nil {
 		return proof.Verified{}, err
 	}
-	// After a write-off the condition is judged by what is left, or no new name could ever be created. So it is
-	// when a gap is overdue. Something can then be missing only if f of the old members who handed over were lying.
+	// After a write-off the condition is judged by what is left, or no new name could ever be created.
 	gap := w.route.Charter.Gap.Hides(top.revision())
-	if gap && w.route.Charter.Incomplete() && !overdue {
+	if gap && w.route.Charter.Incomplete() {
 		return proof.Verified{}, w.withGap(errors.New("the block's newest revision is in doubt"), gap)
 	}
 
@@ -140,15 +139,11 @@ func (w *write) finish(top item, under *proof.Reservation) (v proof.Verified, er
 
 // reserve collects t promises, and returns the highest item in them. Any t will do,
 // so those that show a revoked writer's proposal count only as far as they must.
-func (w *write) reserve(r *proof.Reservation) (top item, overdue bool, err error) {
+func (w *write) reserve(r *proof.Reservation) (top item, err error) {
 	request := &wire.Reserve{Reservation: *r}
 	var shown, doubtful []item
-	saidOverdue := 0
 	err = w.round(func(int) wire.Message { return request }, func(_ int, reply wire.Message) int {
 		if promise, ok := reply.(*wire.Promise); ok {
-			if promise.Overdue {
-				saidOverdue++
-			}
 			switch it, err := w.weigh(promise); {
 			case err != nil || !r.Revision.After(it.revision()):
 			case it.proposal != nil && it.proven.IsZero() && slices.Contains(w.revoked, it.proposal.Writer()):
@@ -168,7 +163,7 @@ func (w *write) reserve(r *proof.Reservation) (top item, overdue bool, err error
 			top = it
 		}
 	}
-	return top, saidOverdue > w.genesis.Faults(), err
+	return top, err
 }
 
 // counted adds to shown each doubtful item that so many have shown that one must be honest.

@@ -75,7 +75,6 @@ type Progress uint8
 const (
 	TakingOver Progress = iota // it is not ready
 	Searching                  // it is ready, and is looking for the members of the charter's Gap
-	OneShort                   // it has merged t-1 members of each term in the Gap, and is looking for one more
 	Exhausted                  // it has merged every one of those, and too few of them had kept their stores
 	Whole                      // it is ready, and has merged the Gap too, if there is one
 )
