@@ -1,0 +1,143 @@
+// Proof files, as docs/spec/proofs.md has them.
+
+import { type Bytes, type Quorum, Invalid, Reader, blake3, concat, digest, equal, holds, must, sha256, signed, signersOf, text } from "./codec.ts";
+import { type Genesis, mostBadOf, quorumOf } from "./genesis.ts";
+
+export const maxProofBytes = 14_336;
+export const maxBlockBytes = 1_048_576;
+
+export interface Revision {
+  term: bigint;
+  seq: bigint;
+}
+
+export const below = (a: Revision, b: Revision) => a.term < b.term || (a.term === b.term && a.seq < b.seq);
+export const formatRevision = (r: Revision) => `${r.term}.${r.seq}`;
+
+export function parseRevision(written: string): Revision | undefined {
+  const match = /^(\d{1,20})\.(\d{1,20})$/.exec(written);
+  return match ? { term: BigInt(match[1]), seq: BigInt(match[2]) } : undefined;
+}
+
+/** UnknownCouncil says that a proof may be good, and the genesis file too old to tell. */
+export class UnknownCouncil extends Invalid {}
+
+// Each reader below follows one line of the grammar. A structure that is hashed keeps its bytes in `encoded`.
+
+const encoded = <T>(read: (r: Reader) => T) => (r: Reader) => {
+  const start = r.at;
+  return { ...read(r), encoded: r.since(start) };
+};
+
+const revision = (r: Reader): Revision => ({ term: r.u64(), seq: r.u64() });
+const grant = (r: Reader) => ({ writer: r.key(), signature: r.signature() });
+const bid = encoded((r) => ({ network: r.hash(), collection: r.key(), name: r.string(512), revision: revision(r), charter: r.hash(), grant: r.optional(grant) }));
+const change = encoded((r) => ({ id: r.bytes(16), size: r.u32(), content: r.hash(), deleted: r.bool(), conditional: r.bool(), parent: revision(r), keepFrom: revision(r) }));
+const proposal = encoded((r) => ({ bid: bid(r), change: change(r), signature: r.signature() }));
+const quorum = encoded((r): Quorum => ({ signers: r.u16(), signatures: r.list(16, r.signature) }));
+
+function prefix(r: Reader) {
+  const p = { length: BigInt(r.u8()), bits: r.u64() };
+  must(p.length <= 64n && p.bits >> p.length === 0n, "a prefix is malformed");
+  return p;
+}
+
+function path(r: Reader) {
+  const p = { siblings: r.list(40, r.hash), left: r.u64() };
+  must(p.left >> BigInt(p.siblings.length) === 0n, "a path is malformed");
+  return p;
+}
+
+const member = (r: Reader) => ({ id: r.key(), votingKey: r.key(), store: r.bytes(8) });
+const charter = encoded((r) => ({
+  network: r.hash(), prefix: prefix(r), term: r.u64(), expires: r.u63(), members: r.list(16, member),
+  previous: r.hash(), since: r.u64(), gapFrom: r.u64(), gapTo: r.u64(),
+}));
+const epoch = encoded((r) => ({ network: r.hash(), number: r.u64(), council: r.u32(), time: r.u63(), root: r.hash(), history: r.hash() }));
+const anchor = (r: Reader) => ({ path: path(r), epoch: epoch(r), stewards: quorum(r), bridge: path(r) });
+const stamp = (r: Reader) => ({ path: path(r), anchor: anchor(r) });
+
+function proof(r: Reader) {
+  must(r.magic("LPP", "a proof file") === 1, "the proof is of an unknown version");
+  return { proposal: proposal(r), votes: quorum(r), charter: charter(r), anchor: anchor(r), stamp: r.optional(stamp) };
+}
+
+const rootOf = (p: ReturnType<typeof path>, leaf: Bytes) =>
+  p.siblings.reduce((h, sibling, i) => sha256((p.left >> BigInt(i)) & 1n ? concat(Uint8Array.of(1), sibling, h) : concat(Uint8Array.of(1), h, sibling)), leaf);
+
+/** checkAnchor throws unless the anchor holds for the leaf. It returns the epoch's time if the anchor is also vouched for. */
+function checkAnchor(g: Genesis, a: ReturnType<typeof anchor>, leaf: Bytes): bigint | undefined {
+  must(equal(a.epoch.network, g.network), "an epoch is of another network");
+  must(equal(rootOf(a.path, leaf), a.epoch.root), "an anchor's path does not lead to its epoch");
+  const council = g.councils[a.epoch.council];
+  if (!council) throw new UnknownCouncil("the proof names stewards who are newer than the genesis file");
+  const next = g.councils.at(a.epoch.council + 1);
+  must(a.epoch.number >= council.from && (!next || a.epoch.number < next.from), "an epoch is not from its council's time");
+  const hash = digest("epoch", a.epoch.encoded);
+  must(holds(a.stewards, council.keys, quorumOf(council), hash), "the stewards' signatures are wrong");
+
+  const newest = g.councils.at(-1)!;
+  const stillSitting = signersOf(a.stewards, council.keys).filter((key) => newest.keys.some((k) => equal(k, key)));
+  const vouched = !next || equal(rootOf(a.bridge, hash), next.history!) || stillSitting.length > mostBadOf(newest);
+  return vouched ? a.epoch.time : undefined;
+}
+
+/** Proven is what a valid proof says. Only verifyProof makes one. Times are in milliseconds since 1970. */
+export interface Proven {
+  verdict: "anchored" | "unanchored";
+  collection: Bytes;
+  name: string;
+  block: Bytes;
+  revision: Revision;
+  proposalHash: Bytes;
+  size: number;
+  content: Bytes;
+  deleted: boolean;
+  /** Whether the writer was not the collection's owner, but had the owner's grant. */
+  granted: boolean;
+  /** The earliest time at which the revision can have been committed, if the stewards vouch for one. */
+  notBefore?: bigint;
+  /** The latest such time, if the stewards vouch for one. */
+  notAfter?: bigint;
+}
+
+/** verifyProof checks a proof file at the time `now`. It throws Invalid if the file proves nothing. */
+export function verifyProof(g: Genesis, file: Bytes, now: bigint): Proven {
+  must(file.length <= maxProofBytes, "the proof is too long");
+  const { proposal, votes, charter, anchor, stamp } = Reader.whole(file, proof);
+  const { bid, change } = proposal;
+  const block = digest("block", bid.collection, bid.name);
+  const proposalHash = digest("proposal", bid.encoded, change.encoded);
+  const charterHash = digest("charter", charter.encoded);
+
+  must(equal(bid.network, g.network) && equal(charter.network, g.network), "the proof is of another network");
+  const name = text(bid.name, "the block's name");
+  must(/^[^\0-\x1f\x7f-\x9f]+$/.test(name), "the block's name is empty or has a control character");
+  must(bid.revision.term >= 1n && bid.revision.seq >= 1n, "the revision has a zero in it");
+  must(below(change.parent, bid.revision) && !below(bid.revision, change.keepFrom), "the revision refers to a later one");
+  must(change.size <= (change.deleted ? 0 : maxBlockBytes), "the size is too large");
+  if (bid.grant) {
+    must(signed(bid.collection, digest("grant", bid.network, bid.grant.writer), bid.grant.signature), "the collection did not grant this writer anything");
+    must(change.keepFrom.term === 0n && change.keepFrom.seq === 0n, "only the owner may drop revisions");
+  }
+  must(signed(bid.grant?.writer ?? bid.collection, proposalHash, proposal.signature), "the writer's signature is wrong");
+  must(equal(bid.charter, charterHash), "the proposal names another charter");
+  must(charter.term === bid.revision.term && charter.term === anchor.epoch.number, "the charter is of another term");
+  must(charter.members.length === g.cohortSize, "the cohort has the wrong size");
+  const firstBits = BigInt((block[0] << 16) | (block[1] << 8) | block[2]);
+  must(charter.prefix.length <= 24n && firstBits >> (24n - charter.prefix.length) === charter.prefix.bits, "the block is not this cohort's");
+  must(holds(votes, charter.members.map((m) => m.votingKey), g.threshold, digest("vote", proposalHash)), "the cohort's votes are wrong");
+  const notBefore = checkAnchor(g, anchor, charterHash);
+  const notAfter = stamp && checkAnchor(g, stamp.anchor, digest("stamps", rootOf(stamp.path, digest("commit", proposal.encoded, votes.encoded))));
+
+  const inOffice = (time?: bigint) => time !== undefined && time < charter.expires;
+  const stillInOffice = [now, notBefore, notAfter ?? now].every(inOffice);
+  return {
+    verdict: notBefore !== undefined && (stillInOffice || inOffice(notAfter)) ? "anchored" : "unanchored",
+    collection: bid.collection, name, block, revision: bid.revision, proposalHash,
+    size: change.size, content: change.content, deleted: change.deleted, granted: !!bid.grant,
+    notBefore, notAfter,
+  };
+}
+
+export const isContent = (p: Proven, bytes: Bytes) => bytes.length === p.size && equal(blake3(bytes), p.content);
