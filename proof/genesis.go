@@ -103,9 +103,11 @@ func (g *Genesis) check() error {
 	switch n, t := g.CohortSize, g.Threshold; {
 	case g.Version != genesisVersion:
 		err = fmt.Errorf("format version %d, but this program reads version %d", g.Version, genesisVersion)
+	case g.Created < 0 || g.Rules < 0:
+		err = errors.New("its date or the version of its rules is negative")
 	case g.Network != g.hash():
 		err = errors.New("its contents do not match its network id; fetch a fresh copy")
-	case n > MaxSigners || t > n || 2*t <= n:
+	case n > MaxSigners || t > n || t < 1 || 2*t <= n:
 		err = fmt.Errorf("threshold %d of %d: want a majority of at most %d", t, n, MaxSigners)
 	case g.FoundingPeers < n || g.SeatsPerPeer < 1:
 		err = fmt.Errorf("want at least %d founding peers and one seat a peer", n)
@@ -192,11 +194,11 @@ func (t *Timing) check() error {
 	switch {
 	case slices.ContainsFunc(t.all(), func(d *Duration) bool { return *d <= 0 }):
 		return errors.New("every duration must be positive")
-	case t.Lease < 2*t.Heartbeat || t.Silence < 2*t.Heartbeat:
+	case t.Lease/2 < t.Heartbeat || t.Silence/2 < t.Heartbeat: // to multiply could overflow
 		return errors.New("lease and silence must each span two heartbeats")
-	case t.Handover.Std() <= t.LeaseWait() || t.Release.Std() <= t.LeaseWait():
+	case min(t.Handover, t.Release)-t.Lease <= t.Lease/4:
 		return errors.New("handover and release must each outlast a lease by over a quarter")
-	case t.Charter < 4*t.Stamp:
+	case t.Charter/4 < t.Stamp:
 		return errors.New("a charter must last four rounds of stamps")
 	}
 	return nil

@@ -108,6 +108,9 @@ func (v *vectors) addGeneses() {
 		{"no steward", func(g *proof.Genesis) { g.Stewards = nil }, false},
 		{"a steward twice", func(g *proof.Genesis) { g.Stewards[3] = g.Stewards[0] }, false},
 		{"a lease of one heartbeat", func(g *proof.Genesis) { g.Timing.Lease = g.Timing.Heartbeat }, false},
+		{"a heartbeat too long to double in 64 bits", func(g *proof.Genesis) { g.Timing.Heartbeat = 1 << 62 }, false},
+		{"a date before 1970", func(g *proof.Genesis) { g.Created = -1 }, false},
+		{"a name of 513 bytes", func(g *proof.Genesis) { g.Name = string(bytes.Repeat([]byte("z"), 513)) }, true},
 	} {
 		g := prooftest.New(5, 7).Genesis
 		c.change(g)
