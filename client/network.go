@@ -71,7 +71,7 @@ func Dial(c Config) (*Network, error) {
 		config:    c,
 		verifier:  proof.NewVerifier(c.Genesis, provenMemory),
 		bearer:    loadBearer(c.RouteCache),
-		memory:    newMemory(c.CacheBytes),
+		memory:    newMemory(c.CacheBytes, c.Genesis.Timing.Stamp.Std()),
 		probes:    probes{recent: make(map[proof.Hash]*probe)},
 		reads:     flow.NewLimit(flow.ReadLimit),
 		writes:    flow.NewLimit(flow.WriteLimit),
