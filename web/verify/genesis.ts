@@ -26,8 +26,7 @@ export const mostBadOf = (c: Council) => Math.floor((c.keys.length - 1) / 3);
 type Fields = Record<string, unknown>;
 
 // JSON.parse rounds large integers, so each number is first wrapped in an object that keeps its digits.
-// The wrapper's key is a lone surrogate, which no text decoded from UTF-8 can hold unescaped.
-const digits = "\ud800";
+const digits = "the digits of a number";
 
 function parseJSON(file: string): unknown {
   const token = /"(?:[^"\\]|\\.)*"|-?\d[\d.eE+-]*/g;
@@ -40,8 +39,8 @@ function parseJSON(file: string): unknown {
 }
 
 function object(v: unknown, what: string): Fields {
-  must(v && typeof v === "object" && !Array.isArray(v) && !(digits in v), `${what} is not an object`);
-  return v as Fields;
+  must(v == null || (typeof v === "object" && !Array.isArray(v) && !(digits in v)), `${what} is not an object`);
+  return (v ?? {}) as Fields;
 }
 
 function list(v: unknown, what: string): unknown[] {
@@ -50,13 +49,14 @@ function list(v: unknown, what: string): unknown[] {
 }
 
 function integer(v: unknown, bits: bigint, what: string): bigint {
-  const written = (v as Fields | undefined)?.[digits];
+  const written = v == null ? "0" : (v as Fields)[digits];
   must(typeof written === "string" && /^\d+$/.test(written), `${what} is not a whole number`);
   must(BigInt(written) >> bits === 0n, `${what} is too large`);
   return BigInt(written);
 }
 
 function bytes(v: unknown, n: number, what: string): Bytes {
+  if (v == null) return new Uint8Array(n);
   must(typeof v === "string" && v.length === 2 * n && /^[0-9a-f]*$/i.test(v), `${what} is not ${n} bytes in hexadecimal`);
   return unhex(v);
 }
@@ -112,23 +112,21 @@ function succession(v: unknown, network: Bytes, before: Council): Council {
 /** parseGenesis checks the text of a genesis file. It throws Invalid if the file must be refused. */
 export function parseGenesis(file: string): Genesis {
   const g = object(parseJSON(file), "the genesis file");
-  const [version, created, n, t, peers, seats] = ["version", "created_unix_ms", "cohort_size", "threshold", "founding_peers", "seats_per_peer"].map(
+  const [version, created, n, t, peers, seats, rules] = ["version", "created_unix_ms", "cohort_size", "threshold", "founding_peers", "seats_per_peer", "rules"].map(
     (field) => integer(g[field], 63n, field),
   );
-  const rules = g.rules === undefined ? 0n : integer(g.rules, 63n, "rules");
   must(version === 1n, "the genesis file is not of version 1");
   must(n <= 16n && 2n * t > n && t <= n, "the threshold is not a majority of a cohort of at most 16");
   must(peers >= n && seats >= 1n, "there are too few founding peers or seats");
-  must(typeof g.name === "string", "the name is not a string");
-  const name = utf8(g.name);
-  must(name.length <= 512, "the name is too long");
+  const name = g.name ?? "";
+  must(typeof name === "string", "the name is not a string");
   const inviters = list(g.inviters, "inviters").map((key) => bytes(key, 32, "an inviter"));
   must(inviters.length >= 1 && inviters.length <= 64, "there are not from 1 to 64 inviters");
   const councils: Council[] = [{ keys: stewards(g.stewards), from: 0n }];
 
   const network = digest(
     "genesis",
-    leb128(version), leb128(name.length), name,
+    leb128(version), leb128(utf8(name).length), utf8(name),
     ...[created, n, t, peers, seats, ...timing(g.timing)].map(leb128),
     roster(inviters), roster(councils[0].keys),
     ...(rules ? [leb128(rules)] : []),
@@ -136,5 +134,5 @@ export function parseGenesis(file: string): Genesis {
   must(equal(network, bytes(g.network, 32, "network")), "the genesis file was changed after its network was named");
 
   for (const s of list(g.successions, "successions")) councils.push(succession(s, network, councils.at(-1)!));
-  return { network, name: g.name, cohortSize: Number(n), threshold: Number(t), councils };
+  return { network, name, cohortSize: Number(n), threshold: Number(t), councils };
 }
