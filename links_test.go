@@ -36,6 +36,9 @@ func anchors(text string) (names []string) {
 
 func TestEveryLinkInTheDocumentsResolves(t *testing.T) {
 	err := filepath.WalkDir(".", func(name string, _ fs.DirEntry, err error) error {
+		if filepath.Base(name) == "node_modules" {
+			return fs.SkipDir
+		}
 		if err != nil || filepath.Ext(name) != ".md" {
 			return err
 		}

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -77,6 +78,29 @@ func testDashboard(t *testing.T, n *network) {
 	expectAll(t, dom, "<title>Block · Lanternpost", "of its 7 members", "sent the proof and matching bytes", first, second, "&lt;script&gt;")
 	if console != "" {
 		t.Error(console)
+	}
+}
+
+// The tests in web/ go much further, but need Node.
+func testReadingRoom(t *testing.T, n *network) {
+	dir, owner := t.TempDir(), n.owner(t)
+	check(t, os.WriteFile(filepath.Join(dir, "letter.txt"), []byte("Dear Ada"), 0o644))
+	owner.run("add", dir, "reading room")
+	letter := "#/" + n.Collection.String() + "/reading%20room/letter.txt"
+	dom, _ := browse(t, n.Gateway+"/read/"+letter)
+	expectAll(t, dom, ">Dear Ada</pre>", ">Every byte checked.<")
+
+	liar := through(t, n, func(r *http.Response) {
+		if strings.HasPrefix(r.Request.URL.Path, "/v1/chunks/") {
+			r.Body = io.NopCloser(strings.NewReader("Dear Eve"))
+		}
+	})
+	page := filepath.Join(t.TempDir(), "room.html")
+	owner.expect(2, "", "reading-room", "-o", page, "--gateway", "library.example")
+	owner.run("reading-room", "-o", page, "--gateway", liar)
+	dom, _ = browse(t, "file://"+page+letter)
+	if expectAll(t, dom, ">Warning. This is not what was saved<"); strings.Contains(dom, "Dear Eve") {
+		t.Error("the altered letter was shown")
 	}
 }
 

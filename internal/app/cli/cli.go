@@ -42,10 +42,11 @@ type grammar struct {
 	Delete deleteCommand `cmd:"" group:"Blocks" help:"Mark a block as deleted. Its history stays until pruned."`
 	Prune  pruneCommand  `cmd:"" group:"Blocks" help:"Drop a block's older revisions for good."`
 
-	Add     addCommand     `cmd:"" group:"Files and folders" help:"Store a folder or a file of any size."`
-	Ls      lsCommand      `cmd:"" group:"Files and folders" help:"List what was added, or what is in one folder."`
-	Restore restoreCommand `cmd:"" group:"Files and folders" help:"Bring a folder back."`
-	Receipt receiptCommand `cmd:"" group:"Files and folders" help:"Export a folder's receipt, for verify."`
+	Add     addCommand         `cmd:"" group:"Files and folders" help:"Store a folder or a file of any size."`
+	Ls      lsCommand          `cmd:"" group:"Files and folders" help:"List what was added, or what is in one folder."`
+	Restore restoreCommand     `cmd:"" group:"Files and folders" help:"Bring a folder back."`
+	Receipt receiptCommand     `cmd:"" group:"Files and folders" help:"Export a folder's receipt, for verify."`
+	Room    readingRoomCommand `cmd:"" group:"Files and folders" name:"reading-room" help:"Write one HTML file that checks any gateway, or a receipt, in a browser."`
 
 	Where    whereCommand    `cmd:"" group:"Health" help:"Show who holds a block or all of a folder, and why any seat does not."`
 	Findings findingsCommand `cmd:"" group:"Health" help:"List what has gone wrong, across the network."`

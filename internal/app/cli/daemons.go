@@ -18,6 +18,7 @@ import (
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/app/dashboard"
 	"lanternpost.org/lanternpost/internal/app/gateway"
+	"lanternpost.org/lanternpost/internal/app/room"
 	"lanternpost.org/lanternpost/internal/base/headroom"
 	"lanternpost.org/lanternpost/internal/steward"
 	"lanternpost.org/lanternpost/internal/storage/home"
@@ -121,6 +122,7 @@ type gatewayCommand struct {
 	CacheMiB   int    `name:"cache-mib" default:"256" placeholder:"N" help:"Memory for blocks and files read lately, for which only freshness is asked again (default: 256)."`
 	PerAddress int    `default:"64" placeholder:"N" help:"The most connections from one public address; 0 lifts the limit, for a CDN (default: 64)."`
 	hostFlag
+	shelfFlag
 
 	tls *tls.Config
 }
@@ -200,10 +202,13 @@ func (cmd *gatewayCommand) serveGateway(ctx context.Context, l net.Listener, c, 
 	gateway.CountSetbacks(metrics, c.Network())
 	server := cmd.server(cmd.Listen)
 	server.TLS, server.PerAddress, server.Metrics = cmd.tls, cmd.PerAddress, metrics
+	shelf, pages := cmd.shelf(new(shown.Collection())), http.NewServeMux()
+	pages.Handle(room.Path, room.Handler(c.Network().Genesis, shelf))
+	pages.Handle("/", dashboard.New(ctx, dashboard.Config{Client: shown, Shelf: shelf, Timeout: timeout, Metrics: metrics}))
 	return server.Serve(ctx, l, gateway.New(gateway.Config{
-		Client:    func(collection proof.Key) (*client.Client, error) { return visit(c, dir, collection) },
-		Dashboard: dashboard.New(ctx, dashboard.Config{Client: shown, Timeout: timeout, Metrics: metrics}),
-		Genesis:   c.Network().Reseed,
-		Token:     token, Timeout: timeout, CacheBytes: cmd.cacheBytes() / 4 * 3, Metrics: metrics, Log: log,
+		Client:  func(collection proof.Key) (*client.Client, error) { return visit(c, dir, collection) },
+		Pages:   pages,
+		Genesis: c.Network().Reseed,
+		Token:   token, Timeout: timeout, CacheBytes: cmd.cacheBytes() / 4 * 3, Metrics: metrics, Log: log,
 	}))
 }

@@ -130,6 +130,6 @@ func welcome(g *globals, m *localnet.Manifest) string {
   %[2]s verify hello.proof
   curl -i %[3]s/v1/blocks/%[4]v/hello
 
-The dashboard is at %[3]s/
+The dashboard is at %[3]s/ and the reading room at %[3]s/read/
 Ctrl-C stops the network, and the same command resumes it.`, setup, program, m.Gateway, m.Collection)
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/app/room"
 	"lanternpost.org/lanternpost/internal/peer"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -57,6 +58,7 @@ func digest(source string) string {
 // Config says what a dashboard shows.
 type Config struct {
 	Client  *client.Client
+	Shelf   []room.Collection     // what a gateway's reading room offers
 	Peer    func() peer.Usage     // nil, unless this is a peer's own dashboard
 	Timeout time.Duration         // of one whole call to the network; zero bounds only its time without progress
 	Metrics prometheus.Registerer // if set, it is given the verdict too
@@ -91,6 +93,7 @@ type frame struct {
 	Title, Network   string
 	Collection, Name string        // in the search form
 	Refresh          time.Duration // how often the page renews itself, if it does
+	Shelf            []room.Collection
 	Verdict          verdict
 	Reasons          []string
 }

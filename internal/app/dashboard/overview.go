@@ -50,7 +50,7 @@ func (d *dashboard) overview(w http.ResponseWriter, _ *http.Request) {
 
 func (d *dashboard) describe(seen snapshot) *overview {
 	page := &overview{frame: d.frame("Network"), At: seen.at, Sending: seen.sending, CohortSize: d.genesis.CohortSize, Threshold: d.genesis.Threshold}
-	page.Refresh = 3 * d.genesis.Timing.Heartbeat.Std()
+	page.Refresh, page.Shelf = 3*d.genesis.Timing.Heartbeat.Std(), d.Shelf
 	if d.Peer != nil {
 		page.Own = new(d.Peer())
 	}

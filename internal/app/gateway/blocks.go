@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/subtle"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -39,6 +38,9 @@ func (g *gateway) read(w http.ResponseWriter, r *http.Request, c *client.Client,
 	}
 	ctx, cancel := client.WithTimeout(r.Context(), g.Timeout)
 	defer cancel()
+	if r.URL.Query().Has("log") {
+		return serveLog(ctx, w, c, name, t.floor)
+	}
 	// HEAD and ?proof fetch the bytes too, so that they name the revision that GET would.
 	b, err := c.Get(ctx, name, t.options())
 	if err != nil {
@@ -108,8 +110,7 @@ func (g *gateway) write(w http.ResponseWriter, r *http.Request, c *client.Client
 		w.Write(file)
 		return nil
 	}
-	w.Header().Set("Content-Type", "application/json")
-	json.NewEncoder(w).Encode(map[string]any{"revision": b.Revision, "size": b.Size})
+	sendJSON(w, map[string]any{"revision": b.Revision, "size": b.Size})
 	return nil
 }
 

@@ -1,8 +1,10 @@
 // Package gateway serves a client's view of the network over HTTP.
 //
 //	/                            the dashboard
+//	/read/                       the reading room
 //	/v1/blocks/COLLECTION/NAME   one block: GET, HEAD, PUT and DELETE
 //	/v1/chunks/COLLECTION/ID     one chunk of a folder, for callers that check it themselves
+//	/v1/folders/COLLECTION       the names of its folders
 //	/files/COLLECTION/NAME/…     stored folders
 //	/metrics                     Prometheus metrics
 //
@@ -31,9 +33,10 @@ import (
 )
 
 const (
-	blocksPrefix = "/v1/blocks/"
-	chunksPrefix = "/v1/chunks/"
-	filesPrefix  = "/files/"
+	blocksPrefix  = "/v1/blocks/"
+	chunksPrefix  = "/v1/chunks/"
+	foldersPrefix = "/v1/folders/"
+	filesPrefix   = "/files/"
 
 	// maxCollections bounds what is remembered of the collections and folder names that strangers ask for.
 	maxCollections = 4096
@@ -48,7 +51,7 @@ type Config struct {
 	Client     func(collection proof.Key) (*client.Client, error)
 	Token      string        // what a write must present
 	Timeout    time.Duration // of one whole call to the network; zero bounds only its time without progress
-	Dashboard  http.Handler  // takes the paths that the gateway does not
+	Pages      http.Handler  // the dashboard and the reading room, which take all other paths
 	CacheBytes int           // of memory for folders' chunks and files
 	Metrics    *prometheus.Registry
 	Log        *slog.Logger
@@ -74,6 +77,7 @@ func New(c Config) http.Handler {
 	blocks := measure("blocks", g.stored(g.block))
 	chunks := measure("chunks", g.stored(g.chunk))
 	files := measure("files", g.stored(g.file))
+	folders := measure("folders", g.stored(g.folders))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{}))
 	mux.Handle("GET /genesis.json", g.stored(func(w http.ResponseWriter, r *http.Request) error {
@@ -84,7 +88,7 @@ func New(c Config) http.Handler {
 		}
 		return err
 	}))
-	mux.Handle("GET /", c.Dashboard)
+	mux.Handle("GET /", c.Pages)
 
 	// These go round the mux, which would tidy the slashes and dots in a name.
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -95,6 +99,8 @@ func New(c Config) http.Handler {
 			files.ServeHTTP(w, r)
 		case strings.HasPrefix(r.URL.Path, chunksPrefix):
 			chunks.ServeHTTP(w, r)
+		case strings.HasPrefix(r.URL.Path, foldersPrefix):
+			folders.ServeHTTP(w, r)
 		default:
 			mux.ServeHTTP(w, r)
 		}

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"net/url"
+	"slices"
+	"strings"
+
+	"lanternpost.org/lanternpost/internal/app/room"
+	"lanternpost.org/lanternpost/internal/base/durable"
+	"lanternpost.org/lanternpost/proof"
+)
+
+type shelfFlag struct {
+	Shelve []shelved `sep:"none" placeholder:"ID[,TITLE]" help:"A collection for the reading room to offer on its first page. May be repeated."`
+}
+
+// shelved is a collection as --shelve names it.
+type shelved room.Collection
+
+func (s *shelved) UnmarshalText(text []byte) error {
+	id, title, _ := strings.Cut(string(text), ",")
+	s.Title = title
+	return s.ID.UnmarshalText([]byte(id))
+}
+
+// shelf returns the collections that were named or, if none was, the usual one.
+func (f shelfFlag) shelf(usual *proof.Key) (shelf []room.Collection) {
+	for _, c := range f.Shelve {
+		shelf = append(shelf, room.Collection(c))
+	}
+	if shelf == nil && usual != nil {
+		return []room.Collection{{ID: *usual}}
+	}
+	return shelf
+}
+
+type readingRoomCommand struct {
+	Output  string `short:"o" default:"reading-room.html" placeholder:"FILE" help:"Where to write the page (default: reading-room.html)."`
+	Gateway string `placeholder:"URL" help:"The gateway that it reads through, until its reader chooses another."`
+	shelfFlag
+}
+
+func (cmd *readingRoomCommand) Run(g *globals) error {
+	if u, err := url.Parse(cmd.Gateway); cmd.Gateway != "" && (err != nil || u.Host == "" || !slices.Contains([]string{"http", "https"}, u.Scheme)) {
+		return badInput("--gateway %q: want an address that begins with http:// or https://", cmd.Gateway)
+	}
+	genesis, err := g.genesis()
+	if err != nil {
+		return err
+	}
+	if err := durable.WriteFile(cmd.Output, room.Standalone(genesis, cmd.shelf(g.Collection), cmd.Gateway), 0o644); err != nil {
+		return err
+	}
+	return g.print(map[string]any{"page": cmd.Output, "network": genesis.Network}, "wrote %s, which trusts only the network %v; open it in a browser", cmd.Output, genesis.Network)
+}

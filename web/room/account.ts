@@ -1,0 +1,95 @@
+// The account that the reader is given: what this browser checked, when the revision was saved, and what is only hearsay.
+
+import { type Path, type Proven, below, formatRevision, hex } from "../verify/index.ts";
+import { type Child, day, field, h, link, moment, p, save, soft } from "./dom.ts";
+import type { Edition } from "./gateway.ts";
+import { gapNotice, section } from "./page.ts";
+import { type Place, linkTo, pinned } from "./place.ts";
+import { gatewayURL, genesis, memory, settings } from "./settings.ts";
+
+const caution = (headline: string, text: string) => h("p.caution", {}, h("b", {}, headline + " "), text);
+export const tick = (...children: Child[]) => h("li", {}, ...children);
+
+/** savedOn gives the day that the stewards vouch for. */
+export const savedOn = ({ notBefore, notAfter }: Proven) =>
+  notAfter !== undefined ? `saved ${notBefore !== undefined && day(notBefore) === day(notAfter) ? "on" : "by"} ${day(notAfter)}`
+  : notBefore !== undefined ? `saved on or after ${day(notBefore)}`
+  : "of unproven date";
+
+export function whenSaved({ notBefore, notAfter }: Proven, writersDate?: bigint): HTMLElement {
+  const from = notBefore !== undefined && `after ${moment(notBefore)}`;
+  const to = notAfter !== undefined && `before ${moment(notAfter)}`;
+  return section("When it was saved",
+    p(from || to ? `The network’s stewards vouch that it was saved ${[from, to].filter(Boolean).join(", and ")}.` : "Nobody whom this page trusts vouches for a date.", !to && " The proof does not yet have their stamp, which will narrow that down."),
+    writersDate !== undefined && soft(`Its writer’s own clock said ${moment(writersDate)}.`),
+  );
+}
+
+export const signatures = (proven: Proven) =>
+  tick(`${proven.granted ? "A writer appointed by the collection’s owner" : "The collection’s owner"} signed revision ${formatRevision(proven.revision)}, and so did ${genesis.threshold} of the ${genesis.cohortSize} peers that the network chose to keep it.`);
+
+export const unanchored = (proven: Proven) =>
+  proven.verdict === "unanchored" &&
+  caution("The proof is unanchored.", "Its signatures are right, but nothing shows that they were made while the signers held office. The writer and former keepers could have made it up since.");
+
+/** doubts are what the reader should know before relying on a revision, though it has passed the checks. */
+export function doubts({ proven, floor, hearsay }: Edition, cited: boolean): HTMLElement[] {
+  const seenOtherwise = floor && formatRevision(floor.revision) === formatRevision(proven.revision) && floor.proposalHash !== hex(proven.proposalHash);
+  return [
+    unanchored(proven),
+    (seenOtherwise || hearsay.forked) &&
+      caution("There are two revisions with this number.", `${seenOtherwise ? "This browser has seen" : "The gateway reports"} another that is also signed, so some of the peers have broken the rules.`),
+    hearsay.gap ? gapNotice("a newer revision may have been lost")
+    : !cited && !hearsay.fresh && caution("There may be a newer revision.", "The gateway could not confirm with the network that this is the newest."),
+  ].filter((doubt) => !!doubt);
+}
+
+/** seal is the line below a title. */
+export function seal(edition: Edition, place: Place, checked: Child): Child[] {
+  const { proven, floor } = edition;
+  const cautions = doubts(edition, !!place.revision);
+  const superseded = floor && below(proven.revision, floor.revision);
+  return [
+    h(cautions.length ? "p.seal.doubtful" : "p.seal", {}, h("b", { role: "status" }, checked), ` Revision ${formatRevision(proven.revision)}, ${savedOn(proven)}. `, link(linkTo({ ...place, history: true }), "All revisions")),
+    ...cautions,
+    place.revision && h("p.notice", {},
+      superseded ? `This is an earlier revision. This browser has also seen ${formatRevision(floor.revision)}. ` : "This address always shows this revision, whatever is saved later. ",
+      link(linkTo({ ...place, revision: undefined }), "Go to the newest"),
+    ),
+  ];
+}
+
+function citation(proven: Proven, path?: Path): HTMLElement {
+  const address = `${gatewayURL()}/read/${linkTo(pinned(proven, path))}`;
+  const input: HTMLInputElement = h("input", { readonly: "", value: address, focus: () => input.select() });
+  const done = h("span.soft", { role: "status" });
+  const copy = async () => {
+    input.select();
+    await navigator.clipboard?.writeText(address).then(() => (done.textContent = "Copied."), () => {});
+  };
+  return section("Cite this revision", field("A permanent link", input), h("p.actions", {}, h("button", { click: copy }, "Copy the link"), done));
+}
+
+/** account is the column beside a folder or a file. */
+export function account(edition: Edition, place: Place, writersDate: bigint | undefined, bytes: HTMLElement): Child[] {
+  const { proven, floor, hearsay } = edition;
+  return [
+    section("What this browser checked", h("ul.ticks", {},
+      signatures(proven),
+      bytes,
+      place.revision ? tick("It is the revision that the link names.") : floor && tick("It is no older than any revision that this browser has seen."),
+    )),
+    whenSaved(proven, writersDate),
+    section("What it cannot check",
+      !place.revision && soft(
+        hearsay.fresh ? "That this is the newest revision is the gateway’s word. " : "Even the gateway does not say that this is the newest revision. ",
+        memory.lasting ? "This browser remembers it, and will warn you if it is offered an older one." : "This browser will not let the page remember it beyond this visit.",
+      ),
+      settings.standalone
+        ? soft("The checks are only as good as this page, so keep a copy that came from someone you trust.")
+        : soft("This page itself came from the gateway, which could have altered it. To rule that out, use ", link("#/", "a copy of your own"), "."),
+    ),
+    citation(proven, place.path),
+    h("p.actions", {}, h("button.quiet", { click: () => save(`${proven.name} ${formatRevision(proven.revision)}.proof`, edition.proof) }, "Download the proof")),
+  ];
+}

@@ -1,0 +1,170 @@
+// Everything that comes from a gateway comes through here, and leaves either checked or marked as the gateway's word.
+
+import * as v from "../verify/index.ts";
+import { type Floor, floorOf, raiseFloor } from "./floors.ts";
+import { gatewayURL, genesis } from "./settings.ts";
+
+/** A Problem is put to the reader in place of the page. Its message says what happened. */
+export class Problem extends Error {
+  constructor(readonly headline: string, message: string) {
+    super(message);
+  }
+}
+
+/** A Lie is an answer that no honest gateway gives. */
+export class Lie extends Problem {}
+
+/** Withdrawn is a folder whose newest revision is proven to be a tombstone. */
+export class Withdrawn extends Problem {}
+
+const altered = (how: string) => new Lie("This is not what was saved", `The gateway sent something that fails this browser’s check: ${how}.`);
+
+const older = (floor: Floor, shown: string) =>
+  new Lie("The gateway is showing the past", `This browser has seen proof of revision ${v.formatRevision(floor.revision)}, but the gateway ${shown}.`);
+
+/** An Edition is one revision of a block, whose proof and bytes have been checked. */
+export interface Edition {
+  proven: v.Proven;
+  proof: v.Bytes;
+  bytes: v.Bytes;
+  /** The floor as it was before this revision was asked for. */
+  floor?: Floor;
+  /** What the gateway says and nobody can check. */
+  hearsay: { fresh: boolean; gap: boolean; forked: boolean };
+}
+
+/** maxListBytes bounds a list of folders or of proofs. It has room for some ten thousand proofs. */
+const maxListBytes = 32 << 20;
+/** keptChunks is enough for the lists above a film's chunks and for those that are fetched ahead. */
+const keptChunks = 24;
+
+/** Once a gateway has lied, the browser's cache may hold the lie, so it is passed over from then on. */
+let cache: RequestCache = "default";
+export const distrustCache = () => void (cache = "reload");
+
+let trusted = genesis;
+
+/** A Gateway reads one collection, until its signal aborts. */
+export class Gateway {
+  private kept = new Map<string, Promise<v.Bytes>>();
+
+  constructor(private collection: string, private signal: AbortSignal) {}
+
+  /** get passes a floor on, so that an honest gateway refuses rather than give something older. */
+  private async get(path: string, limit: number, floor?: Floor) {
+    const headers = floor && { "Lanternpost-Min-Revision": v.formatRevision(floor.revision) };
+    if (!gatewayURL()) throw new Problem("Choose a gateway first", "This page reads through a gateway, and has not been told of one. Give its address on the first page.");
+    const parts = [];
+    let reply: Response;
+    try {
+      reply = await fetch(gatewayURL() + path, { signal: this.signal, headers, cache, credentials: "omit" });
+      const body = reply.body!.getReader();
+      for (let part, room = reply.ok ? limit : Infinity; (part = (await body.read()).value); ) {
+        if ((room -= part.length) < 0) throw altered("it is longer than it can be");
+        parts.push(part);
+        if (!reply.ok) break;
+      }
+    } catch (error) {
+      throw error instanceof Lie ? error : new Problem("The gateway does not answer", `This browser could not get an answer from ${gatewayURL()}.`);
+    }
+    const says = (header: string) => reply.headers.get(`Lanternpost-${header}`) === "true";
+    const bytes = v.concat(...parts);
+    if (reply.ok || reply.status === 404) return { found: reply.ok, bytes, hearsay: { fresh: says("Fresh"), gap: says("Gap"), forked: says("Forked") } };
+    const atLeast = headers ? " that is as new as the one this browser has seen" : "";
+    throw new Problem("This cannot be had just now", `The gateway could not get an answer from the network${atLeast}. It says: “${new TextDecoder().decode(bytes).slice(0, 300).trim()}”`);
+  }
+
+  private block = (name: string) => `/v1/blocks/${this.collection}/${encodeURIComponent(name)}`;
+
+  private async list<T>(path: string, read: (item: any) => T, floor?: Floor): Promise<{ items: T[]; gap: boolean }> {
+    const { found, bytes, hearsay } = await this.get(path, maxListBytes, floor);
+    try {
+      return { items: found ? JSON.parse(new TextDecoder().decode(bytes)).map(read) : [], gap: hearsay.gap };
+    } catch {
+      throw altered("a list cannot be read");
+    }
+  }
+
+  /** learnOfStewards takes later councils from the gateway's genesis file. They prove themselves, but must follow on from ours. */
+  private async learnOfStewards() {
+    const offered = v.parseGenesis(new TextDecoder().decode((await this.get("/genesis.json", maxListBytes)).bytes));
+    const describe = (g: v.Genesis) => g.councils.slice(0, trusted.councils.length).map((c) => [c.from, ...[g.network, c.history ?? g.network, ...c.keys].map(v.hex)]).join(";");
+    v.must(describe(offered) === describe(trusted), "its genesis file is not a later form of the one in this page");
+    trusted = offered;
+  }
+
+  /** verify checks that a proof is valid and is for the named block, and raises that block's floor. */
+  async verify(name: string, proof: v.Bytes): Promise<v.Proven> {
+    const check = async () => v.verifyProof(trusted, proof, BigInt(Date.now()));
+    try {
+      const proven = await check().catch((error) => (error instanceof v.UnknownCouncil ? this.learnOfStewards().then(check) : Promise.reject(error)));
+      v.must(v.hex(proven.collection) === this.collection && proven.name === name, "the proof is for something else");
+      raiseFloor(proven);
+      return proven;
+    } catch (error) {
+      throw error instanceof v.Invalid ? altered(error.message) : error;
+    }
+  }
+
+  /** folders returns the names of the collection's folders, on the gateway's word. */
+  folders = () => this.list(`/v1/folders/${this.collection}`, (folder) => ({ name: String(folder.name), title: String(folder.title) }));
+
+  /** history returns a block's proofs, which the gateway says are newest first. It has verified the first, and held it against the floor. */
+  async history(name: string) {
+    const floor = floorOf(this.collection, name);
+    const { items, gap } = await this.list(this.block(name) + "?log", (entry) => v.pathBytes(atob(entry.proof)), floor);
+    const newest = items.length ? await this.verify(name, items[0]) : undefined;
+    if (floor && !newest) throw older(floor, "says that there is no such folder");
+    if (floor && v.below(newest!.revision, floor.revision)) throw older(floor, `lists nothing after ${v.formatRevision(newest!.revision)}`);
+    return { proofs: items, newest, gap };
+  }
+
+  async content(p: v.Proven): Promise<v.Bytes> {
+    const { found, bytes } = await this.get(`${this.block(p.name)}?revision=${v.formatRevision(p.revision)}`, v.maxBlockBytes);
+    if (!found) throw new Problem("This revision cannot be had", "The gateway has its proof, but says that it cannot find its contents.");
+    if (!v.isContent(p, bytes)) throw altered("the contents are not those that the proof is for");
+    return bytes;
+  }
+
+  /** open returns the given revision of a block, or else the newest. */
+  async open(name: string, revision?: v.Revision, manifest = ""): Promise<Edition> {
+    const floor = floorOf(this.collection, name);
+    const query = revision ? `?revision=${v.formatRevision(revision)}&proof` : "?proof";
+    const { found, bytes: proof, hearsay } = await this.get(this.block(name) + query, v.maxProofBytes, revision ? undefined : floor);
+    const proven = found ? await this.verify(name, proof) : revision ? undefined : await this.tombstone(name, floor);
+
+    if (!proven) {
+      const what = revision ? `revision ${v.formatRevision(revision)} of “${name}”, which its owner may have dropped` : `folder called “${name}”`;
+      const gap = hearsay.gap ? " It also reports a gap: the network has lost some of its records, and this may have been among them." : "";
+      throw new Problem("Not found", `The gateway says that there is no ${what}. That is only its word.${gap}`);
+    }
+    if (revision && (v.formatRevision(revision) !== v.formatRevision(proven.revision) || !v.hex(proven.content).startsWith(manifest))) {
+      throw altered("it is not the revision that this link cites");
+    }
+    if (!revision && floor && v.below(proven.revision, floor.revision)) throw older(floor, `offers ${v.formatRevision(proven.revision)} as the newest`);
+    if (proven.deleted) throw new Withdrawn("This folder was withdrawn", `A writer of the collection deleted “${name}” in revision ${v.formatRevision(proven.revision)}, and this browser has checked the proof of that.`);
+    return { proven, proof, bytes: await this.content(proven), floor, hearsay };
+  }
+
+  /** tombstone asks for proof that a block is absent, which there is only if it was deleted. */
+  private async tombstone(name: string, floor?: Floor): Promise<v.Proven | undefined> {
+    const { newest } = await this.history(name);
+    if (floor && !newest?.deleted) throw older(floor, "says that there is no such folder");
+    return newest?.deleted ? newest : undefined;
+  }
+
+  private fetchChunk = v.checked(async (blob) => {
+    const { found, bytes } = await this.get(`/v1/chunks/${this.collection}/${v.chunkID(blob)}`, v.maxChunkBytes);
+    if (!found) throw new Problem("A part of this is missing", "It was saved, but the gateway says that it cannot find it.");
+    return bytes;
+  });
+
+  chunks: v.Chunks = (blob) => {
+    const id = v.chunkID(blob);
+    const chunk = this.kept.get(id) ?? this.fetchChunk(blob).catch((error) => Promise.reject(error instanceof v.Invalid ? altered(error.message) : error));
+    this.kept.delete(id);
+    this.kept.set(id, chunk);
+    if (this.kept.size > keptChunks) this.kept.delete(this.kept.keys().next().value!);
+    return chunk;
+  };
+}

@@ -1,0 +1,92 @@
+// Checking a receipt, and a copy of its files, with no network.
+
+import * as v from "../verify/index.ts";
+import { savedOn, signatures, tick, unanchored, whenSaved } from "./account.ts";
+import { counted, facts, field, fill, h, legible, readable, soft } from "./dom.ts";
+import { extent } from "./folder.ts";
+import { Catalogue, type Page, hearsay, section } from "./page.ts";
+import { genesis } from "./settings.ts";
+
+const bytesOf = async (blob: Blob) => new Uint8Array(await blob.arrayBuffer());
+const alarm = (headline: string, text: string) => h("p.caution.alarm", { role: "alert" }, h("b", {}, headline + " "), text);
+
+const within = (path: v.Path, places: Set<v.Path>): boolean => path !== "" && (places.has(path) || within(v.parentOf(path), places));
+
+function destination(link: v.Entry): v.Path {
+  const names = [];
+  for (const name of `${v.parentOf(link.path)}/${link.target}`.split("/")) {
+    if (name === "..") names.pop();
+    else if (v.isName(name)) names.push(name);
+  }
+  return names.join("/");
+}
+
+/**
+ * compare holds the files that the reader chose against a receipt's. A browser shows no links. It may follow one, and
+ * Chromium may leave out the very folder that one leads to. So a file that is absent from such a folder is only unseen.
+ */
+async function compare(receipt: v.Receipt, chosen: File[], progress: (done: number) => void) {
+  const copies = new Map(chosen.map((file) => [v.toPath(v.utf8(file.webkitRelativePath.replace(/^[^/]*\//, ""))), file]));
+  const links = receipt.entries.filter((e) => e.kind === "link");
+  const [linkPaths, linkedTo] = [new Set(links.map((e) => e.path)), new Set(links.map(destination))];
+  const differences = [];
+  let unseen = 0;
+  for (const [i, entry] of receipt.entries.filter((e) => e.kind === "file").entries()) {
+    const copy = copies.get(entry.path);
+    copies.delete(entry.path);
+    if (!copy && within(v.parentOf(entry.path), linkedTo)) unseen++;
+    else if (!copy) differences.push(`${readable(entry.path)} is missing`);
+    else if (!(await v.matches(receipt.chunks, entry, { size: copy.size, read: (from, to) => bytesOf(copy.slice(from, to)) }))) differences.push(`${readable(entry.path)} differs`);
+    progress(i + 1);
+  }
+  for (const path of copies.keys()) if (!within(path, linkPaths)) differences.push(`${readable(path)} is not in the receipt`);
+  return { differences, unseen };
+}
+
+function comparison(page: Page, receipt: v.Receipt): HTMLElement {
+  const result = h("div", { role: "status" });
+  const report = async () => {
+    const progress = h<HTMLProgressElement>("progress", { max: `${receipt.folder.files}`, "aria-label": "Files compared" });
+    fill(result, progress);
+    const { differences: found, unseen } = await compare(receipt, [...input.files!], (done) => (progress.value = done));
+    if (!progress.isConnected) return; // The reader has chosen another folder since.
+    const partly = unseen > 0 && h("p.caution", {}, h("b", {}, `${counted(unseen, "file")} could not be compared. `),
+      "They are missing, or this browser hides their folder because a link leads to it. The command ", h("code", {}, "lanternpost verify"), " can tell.");
+    if (!found.length && partly) return fill(result, partly, soft("All the others match."));
+    if (!found.length) return fill(result, h("p.seal", {}, h("b", {}, "The files match."), ` That folder has exactly the receipt’s ${counted(receipt.folder.files, "file")}, byte for byte.`));
+    const list = new Catalogue("difference", 500, h("ul.differences"));
+    for (const text of found) list.add(text, () => h("li", {}, text));
+    list.draw();
+    fill(result, alarm("The files do not match.", "That folder is not the one that was saved."), partly, list.element);
+  };
+  const input = h<HTMLInputElement>("input", { type: "file", webkitdirectory: "", change: () => report().catch(page.fail) });
+  return h("div.step", {}, field("A folder on this device to compare with it", input), result);
+}
+
+export function showReceipt(page: Page) {
+  const [result, account] = [h("div"), h("div")];
+  const check = async () => {
+    const file = input.files![0];
+    fill(account);
+    fill(result, file && h("p.waiting", { role: "status" }, "Checking…"));
+    if (!file) return;
+    const outcome = await v.verifyReceipt(genesis, await bytesOf(file), BigInt(Date.now())).catch((error) => (error instanceof v.Invalid ? error : Promise.reject(error)));
+    if (file !== input.files![0]) return;
+    if (outcome instanceof v.UnknownCouncil) return fill(result, h("p.caution", { role: "alert" }, h("b", {}, "This page is too old to tell. "), "The receipt names stewards who are newer than it knows. Check it with a newer copy."));
+    if (outcome instanceof v.Invalid) return fill(result, alarm("This receipt proves nothing.", `It fails the check: ${outcome.message}.`));
+    const { proven, folder } = outcome;
+    fill(result,
+      h(proven.verdict === "anchored" ? "p.seal" : "p.seal.doubtful", { role: "status" }, h("b", {}, "The receipt is valid."), ` Revision ${v.formatRevision(proven.revision)}, ${savedOn(proven)}.`),
+      unanchored(proven),
+      facts({ Title: legible(folder.label?.title ?? ""), Note: folder.label?.note, Folder: legible(proven.name), Collection: h("code", {}, v.hex(proven.collection)), Contents: extent(folder) }),
+      comparison(page, outcome),
+    );
+    fill(account, section("What this browser checked", h("ul.ticks", {}, signatures(proven), tick("Every name and hash in the receipt is part of that revision."))), whenSaved(proven, folder.label?.date));
+  };
+  const input: HTMLInputElement = h("input", { type: "file", change: () => check().catch(page.fail) });
+  page.show("Check a receipt", {
+    lead: [h("p.note", {}, "A receipt proves that certain files were saved, and when. It is checked on this device, with no network, and nothing that you choose leaves it.")],
+    body: [h("div.step", {}, field("The receipt", input), soft("The command ", h("code", {}, "lanternpost receipt"), " writes one."), result)],
+    aside: [account, hearsay("A receipt does not show that the network still has the files, or that there is no newer revision. A browser cannot see links or empty folders, so it compares only files.")],
+  });
+}

@@ -1,0 +1,492 @@
+// The reading room in Chromium, against a real network. With SHOTS=FOLDER it also leaves a picture of each kind of page there.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { cpSync, readFileSync, rmSync } from "node:fs";
+import { type TestContext, after, test } from "node:test";
+import axe from "axe-core";
+import { type BrowserContextOptions, chromium } from "playwright-core";
+import { Reader, hex, utf8 } from "../verify/codec.ts";
+import { parseGenesis, verifyProof } from "../verify/index.ts";
+import { Forger } from "./forge.ts";
+import { type Conduct, type Reply, honestly, hostileName, letter, openLibrary, openProxy } from "./library.ts";
+
+const library = await openLibrary();
+const browser = await chromium.launch({
+  executablePath: execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
+  args: ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"],
+});
+after(() => browser.close().then(library.close));
+
+const papers = `#/${library.collection}/skerry%2Fpapers`;
+const toAda = `${papers}/Letters/1911%20to%20Ada.txt`;
+const film = readFileSync(library.at("papers/Relief.mp4"));
+
+/** A reader has a new browser profile, and a gateway of their own that is honest until told otherwise. */
+async function reader(t: TestContext, options: BrowserContextOptions = {}) {
+  const gateway = await openProxy(library.gateway);
+  const context = await browser.newContext({ viewport: { width: 1280, height: 860 }, timezoneId: "Europe/London", ...options });
+  const page = await context.newPage();
+  const complaints: string[] = [];
+  page.on("pageerror", (error) => complaints.push(error.message));
+  page.on("console", (message) => void (/Content Security Policy/.test(message.text()) && complaints.push(message.text())));
+  t.after(async () => {
+    await context.close();
+    gateway.close();
+    assert.deepEqual(complaints, []);
+  });
+  const r = {
+    page, gateway, context,
+    address: `${gateway.url}/read/`,
+    go: (fragment: string) => page.goto("about:blank").then(() => page.goto(r.address + fragment)),
+    follow: (name: string) => page.getByRole("link", { name }).first().click(),
+    async sees(...texts: (string | RegExp)[]) {
+      for (const text of texts) await page.getByText(text).first().waitFor().catch(async () => assert.fail(`no "${text}" in:\n${await page.innerText("body")}`));
+    },
+    async isWarned(text: string | RegExp) {
+      await r.sees(/^Warning\./, text);
+      assert.equal(await page.locator("[role=alert].alarm").count(), 1);
+      assert.equal(await page.locator("pre, img, video, audio, table, .seal").count(), 0);
+    },
+    async downloads(): Promise<Buffer> {
+      const [download] = await Promise.all([page.waitForEvent("download"), page.getByRole("button", { name: /^Download \(/ }).click()]);
+      return readFileSync(await download.path());
+    },
+    /** keepsACopy moves to a page that `lanternpost` has written. */
+    keepsACopy(...flags: string[]) {
+      r.address = "file://" + library.at(library.run("reading-room", "--gateway", gateway.url, ...flags).page);
+    },
+    async playsFrom(seconds: number) {
+      await page.waitForFunction(() => (document.querySelector("video")?.readyState ?? 0) > 0);
+      await page.locator("video").evaluate((video: HTMLVideoElement, seconds) => void Object.assign(video, { muted: true, currentTime: seconds }).play().catch(() => {}), seconds);
+    },
+    reaches: (seconds: number) => page.waitForFunction((seconds) => document.querySelector("video")!.currentTime > seconds, seconds),
+  };
+  return r;
+}
+
+const changing = (paths: RegExp, change: (reply: Reply) => unknown): Conduct => async (path, honest) => {
+  const reply = await honest(path);
+  if (paths.test(path)) change(reply);
+  return reply;
+};
+const flipByte = (reply: Reply) => (reply.body[reply.body.length >> 1] ^= 1);
+const ok = (body: Uint8Array | string): Reply => ({ status: 200, headers: {}, body: Buffer.from(body) });
+const notFound: Reply = { ...ok("no"), status: 404 };
+const showingFirst: Conduct = (path, honest) => honest(path.replace(/papers\?proof/, `papers?revision=${library.first}&proof`));
+
+test("the front page leads to a file, which the browser checks", async (t) => {
+  const r = await reader(t);
+  await r.page.goto(library.gateway);
+  await r.sees("The network is");
+  for (const name of ["Collection " + library.collection.slice(0, 8), "The Skerry Point Lighthouse Papers", "Letters", "1911 to Ada.txt"]) await r.follow(name);
+  await r.sees("Every byte checked.", `signed revision ${library.second}`, "5 of the 7 peers", /stewards vouch that it was saved after \d+ \w+ 20/, "the newest revision is the gateway’s word");
+  assert.equal(await r.page.textContent("pre"), letter);
+  assert.deepEqual(await r.page.locator(".trail a").allTextContents(), ["Collections", "Collection " + library.collection.slice(0, 8), "The Skerry Point Lighthouse Papers", "Letters"]);
+  assert.equal((await r.downloads()).toString(), letter);
+});
+
+test("a gateway that cached a revision before it was stamped comes to say when it was saved", async (t) => {
+  const r = await reader(t);
+  library.run("add", "minutes", "just now");
+  for (let tries = 0; ; tries++) {
+    await r.go(`#/${library.collection}/just%20now`);
+    await r.sees("stewards vouch");
+    if (await r.page.getByText(/saved after .*, and before /).count()) break;
+    assert(tries < 60, "it never got its stamp");
+    await r.page.waitForTimeout(1000);
+  }
+});
+
+test("an honest gateway refuses, and is not blamed, if it cannot reach this browser's floor", async (t) => {
+  const r = await reader(t);
+  await r.page.goto(`${library.gateway}/read/${papers}`);
+  await r.sees("Relief.mp4");
+  await r.page.evaluate(() => Object.keys(localStorage).forEach((key) => localStorage.setItem(key, "99999.1 00")));
+  for (const place of [toAda, `${papers}?history`]) {
+    await r.page.goto("about:blank").then(() => r.page.goto(`${library.gateway}/read/${place}`));
+    await r.sees("This cannot be had just now", "as new as the one this browser has seen");
+  }
+});
+
+test("a long folder can be filtered, and names are only ever text", async (t) => {
+  const r = await reader(t);
+  await r.go(`${papers}/Logbook`);
+  await r.sees(/^2,500 items$/);
+  await r.page.getByRole("button", { name: "Show more" }).click();
+  assert.equal(await r.page.locator("tbody tr").count(), 1000);
+  await r.page.getByLabel("Filter by name").fill("DAY 249");
+  await r.sees("10 of 2,500 items", "day 2499.txt");
+  await r.go(`${papers}/Letters`);
+  await r.page.getByLabel("Filter by name").fill("emile");
+  await r.sees("1 of 3 items");
+  await r.page.getByLabel("Filter by name").fill("");
+  await r.follow(hostileName);
+  await r.sees("<b>not bold</b>");
+  await r.go(`${papers}/Letters/absent`);
+  await r.sees("this browser has checked that");
+});
+
+test("a cited link shows its revision for good, to a browser that has seen a newer one", async (t) => {
+  const r = await reader(t);
+  await r.go(toAda);
+  await r.follow("All revisions");
+  await r.sees("As received from the family.", "now transcribed in full");
+  await r.follow(`Revision ${library.first}`);
+  await r.sees("A first draft.", "This is an earlier revision");
+  const cited = await r.page.getByLabel("A permanent link").inputValue();
+  assert.equal(cited, r.page.url());
+  await r.follow("Go to the newest");
+  await r.sees("My dear Ada");
+
+  await r.page.goto(cited.replace(/manifest=./, "manifest=x"));
+  await r.isWarned("not the revision that this link cites");
+  r.gateway.conduct = (path, honest) => honest(path.replace(`revision=${library.first}`, `revision=${library.second}`));
+  await r.go(`${toAda}?revision=${library.first}`);
+  await r.isWarned("not the revision that this link cites");
+});
+
+test("pictures and sound are previewed, and stored pages run no script", async (t) => {
+  const r = await reader(t);
+  for (const [name, width] of [["Lens.png", 1200], ["Plan of the tower.svg", 200]] as const) {
+    await r.go(`${papers}/${name}`);
+    await r.page.waitForFunction((width) => document.querySelector("img")?.naturalWidth === width, width);
+  }
+  assert.match((await r.page.getAttribute("img", "src"))!, /^data:/);
+  await r.go(`${papers}/Foghorn.wav`);
+  await r.page.waitForFunction(() => document.querySelector("audio")?.duration === 5);
+  await r.go(`${papers}/Exhibit.html`);
+  await r.sees("<h1>An exhibit</h1>");
+  await r.follow("Open at the gateway, unchecked");
+  await r.page.getByRole("heading", { name: "An exhibit" }).waitFor();
+  await r.go("");
+  assert.equal(await r.page.evaluate(() => localStorage.getItem("owned")), null);
+});
+
+test("a long film seeks without being fetched, and its download is exact", async (t) => {
+  const r = await reader(t);
+  r.gateway.conduct = async (path, honest) => (path.startsWith("/files/") ? notFound : honest(path));
+  await r.go(`${papers}/Relief.mp4`);
+  await r.playsFrom(480);
+  await r.reaches(481);
+  t.diagnostic(`${r.gateway.sentBytes} bytes were fetched of ${film.length}`);
+  assert(r.gateway.sentBytes < film.length / 2);
+  await r.sees("Checked as it plays.");
+  assert((await r.downloads()).equals(film));
+});
+
+test("a byte that is altered in the middle of a film stops it", async (t) => {
+  const r = await reader(t);
+  await r.go(`${papers}/Relief.mp4`);
+  await r.playsFrom(0);
+  await r.reaches(0.2);
+  r.gateway.conduct = changing(/chunks/, flipByte);
+  await r.playsFrom(400).catch(() => {}); // The player may have read ahead, and be gone already.
+  await r.isWarned("do not have the hash");
+});
+
+test("a byte that is altered in a download stops it", async (t) => {
+  const r = await reader(t);
+  r.keepsACopy();
+  r.page.on("download", () => assert.fail("it was downloaded"));
+  await r.go(`${papers}/Relief.mp4`);
+  await r.sees("Fetch and check");
+  let chunks = 0;
+  r.gateway.conduct = changing(/chunks/, (reply) => ++chunks === 20 && flipByte(reply));
+  await r.page.getByRole("button", { name: /^Download \(/ }).click();
+  await r.isWarned("do not have the hash");
+});
+
+const lies: Record<string, [Conduct, string | RegExp]> = {
+  "a byte of the file": [changing(/chunks/, (reply) => reply.body.includes("My dear Ada") && reply.body.write("Eve", reply.body.indexOf("Ada"))), "do not have the hash"],
+  "a byte of the index": [changing(/chunks/, (reply) => reply.body.includes("Ada.txt") && flipByte(reply)), "do not have the hash"],
+  "a byte of the manifest": [changing(/\?revision=[\d.]+$/, flipByte), "not those that the proof is for"],
+  "a byte of the proof": [changing(/proof$/, (reply) => (reply.body[300] ^= 1)), /signature is wrong|votes are wrong/],
+  "another folder, with its true proof": [(path, honest) => honest(path.replace("skerry%2Fpapers", "minutes")), "the proof is for something else"],
+  "far too many bytes": [changing(/chunks/, (reply) => (reply.body = Buffer.alloc(5 << 20))), "longer than it can be"],
+};
+for (const [lie, [conduct, warning]] of Object.entries(lies)) {
+  test(`a gateway that lies gets a warning: ${lie}`, async (t) => {
+    for (const standalone of [false, true]) {
+      const r = await reader(t);
+      if (standalone) r.keepsACopy();
+      r.gateway.conduct = conduct;
+      await r.go(toAda);
+      await r.isWarned(warning);
+      r.gateway.conduct = honestly; // The browser has been told to cache the lie for a year.
+      await r.page.getByRole("button", { name: "Try again" }).click();
+      await r.sees("Every byte checked.", "My dear Ada");
+    }
+  });
+}
+
+test("a gateway that shows the past, or hides what this browser has seen, gets a warning", async (t) => {
+  const r = await reader(t);
+  r.gateway.conduct = showingFirst;
+  await r.go(toAda);
+  await r.sees("A first draft.", "is the gateway’s word"); // A new browser cannot know better.
+  r.gateway.conduct = honestly;
+  await r.go(toAda);
+  await r.sees("My dear Ada");
+
+  r.gateway.conduct = showingFirst;
+  await r.go(toAda);
+  await r.isWarned(`has seen proof of revision ${library.second}, but the gateway offers ${library.first}`);
+  r.gateway.conduct = changing(/\?log/, (reply) => (reply.body = Buffer.from(JSON.stringify(JSON.parse(`${reply.body}`).slice(1)))));
+  await r.go(`${papers}?history`);
+  await r.isWarned(`lists nothing after ${library.first}`);
+  r.gateway.conduct = async (path, honest) => (path.startsWith("/v1/folders/") ? ok("[]") : /papers\?/.test(path) ? notFound : honest(path));
+  for (const place of [papers, `#/${library.collection}`]) {
+    await r.go(place);
+    await r.isWarned("says that there is no such folder");
+  }
+});
+
+test("a copy keeps one floor for all gateways", async (t) => {
+  const r = await reader(t);
+  r.keepsACopy("--shelve", `${library.collection},Maritime history`);
+  await r.go("");
+  await r.page.getByLabel("The gateway to read through").fill(library.gateway);
+  await r.page.keyboard.press("Enter");
+  for (const name of ["Maritime history", "The Skerry Point", "Letters", "1911 to Ada"]) await r.follow(name);
+  await r.sees("Every byte checked.");
+  await r.go(toAda); // Now it has a floor to send, so the browser first asks the real gateway whether it may.
+  await r.sees("Every byte checked.", "no older than any");
+  assert.equal(r.gateway.sentBytes, 0);
+
+  r.gateway.conduct = showingFirst;
+  await r.go("");
+  await r.page.getByLabel("The gateway to read through").fill(r.gateway.url);
+  await r.page.keyboard.press("Enter");
+  await r.page.getByLabel("Open a cited link").fill(`https://library.example/read/${toAda}`);
+  await r.page.keyboard.press("Enter");
+  await r.isWarned("showing the past");
+});
+
+test("a copy that was saved from the gateway plays a film once it has checked all of it", async (t) => {
+  const r = await reader(t);
+  await r.page.goto(`${library.gateway}/read/`);
+  const [download] = await Promise.all([r.page.waitForEvent("download"), r.follow("Save a copy")]);
+  await download.saveAs(library.at("saved.html"));
+  r.address = "file://" + library.at("saved.html");
+  await r.go(`${papers}/Relief.mp4`);
+  await r.page.getByRole("button", { name: "Fetch and check" }).click();
+  await r.playsFrom(480);
+  await r.reaches(480.5);
+  await r.sees("Every byte checked.");
+});
+
+test("a folder that was really deleted, or a gateway that is down, is no lie", async (t) => {
+  const r = await reader(t);
+  library.run("add", "minutes", "mistake");
+  await r.go(`#/${library.collection}/mistake`);
+  await r.sees("1920.txt");
+  library.run("delete", "mistake");
+  await r.page.reload();
+  await r.sees("This folder was withdrawn");
+  await r.follow("See all revisions");
+  await r.sees("The folder was withdrawn.", "1 file, 18 bytes");
+  library.run("put", "note", "minutes/1920.txt");
+  await r.go(`#/${library.collection}/note`);
+  await r.sees("The trustees met.");
+  await r.go(`#/${library.collection}/never`);
+  await r.sees("That is only its word.");
+  r.gateway.conduct = (path, honest) => (path.startsWith("/v1/") ? Promise.reject() : honest(path));
+  await r.go(papers);
+  await r.sees("The gateway does not answer");
+  assert.equal(await r.page.locator(".alarm").count(), 0);
+});
+
+/** doubtful has a reader meet a proof that is unanchored, since it has no stamp and its charter has expired, along with a gap. */
+async function doubtful(r: Awaited<ReturnType<typeof reader>>) {
+  const unstamped = new Reader(readFileSync(library.at("papers.receipt")).subarray(4)).string(14336);
+  await r.page.clock.setFixedTime(Date.now() + 86_400_000);
+  r.gateway.conduct = changing(/papers\?proof$/, (reply) => {
+    reply.body = Buffer.from(unstamped);
+    Object.assign(reply.headers, { "lanternpost-gap": "true", "lanternpost-fresh": "false", "lanternpost-anchored": "true" });
+  });
+  await r.go(toAda);
+  await r.sees("The proof is unanchored.", "There is a gap.", "My dear Ada");
+}
+
+test("a gap, an unanchored proof and an unconfirmed revision are each told", async (t) => {
+  const r = await reader(t);
+  await doubtful(r);
+  r.gateway.conduct = changing(/proof$/, (reply) => (reply.headers["lanternpost-fresh"] = "false"));
+  await r.go(papers);
+  await r.sees("There may be a newer revision.");
+});
+
+test("a copy checks a receipt and a folder with no network", async (t) => {
+  const r = await reader(t, { offline: true });
+  r.keepsACopy();
+  await r.go("#/receipt");
+  await r.page.getByLabel("The receipt").setInputFiles(library.at("papers.receipt"));
+  await r.sees("The receipt is valid.", "The Skerry Point Lighthouse Papers");
+  cpSync(library.at("papers"), library.at("changed"), { recursive: true, filter: (path) => !path.endsWith("Correspondence") });
+  await r.page.getByLabel("A folder on this device").setInputFiles(library.at("changed"));
+  await r.sees("The files match.");
+  // A link leads to this folder, so Chromium may hide it. Its absence is then neither a match nor a difference.
+  cpSync(library.at("changed"), library.at("hidden"), { recursive: true, filter: (path) => !path.endsWith("Letters") });
+  await r.page.getByLabel("A folder on this device").setInputFiles(library.at("hidden"));
+  await r.sees("3 files could not be compared.", "All the others match.");
+
+  library.write("changed/Relief.mp4", film.map((byte, i) => (i === 9_000_000 ? byte ^ 1 : byte)));
+  library.write("changed/Letters/1911 to Ada.txt", letter.replace("Ada", "Eve"));
+  library.write("changed/extra", "");
+  rmSync(library.at("changed/Lens.png"));
+  await r.page.getByLabel("A folder on this device").setInputFiles(library.at("changed"));
+  await r.sees("The files do not match.", "4 differences", "Relief.mp4 differs", "Letters/1911 to Ada.txt differs", "Lens.png is missing", "extra is not in the receipt");
+
+  const forged = readFileSync(library.at("papers.receipt"));
+  forged[forged.length - 9] ^= 1;
+  await r.page.getByLabel("The receipt").setInputFiles({ name: "forged", mimeType: "application/octet-stream", buffer: forged });
+  await r.sees("This receipt proves nothing.");
+  assert.equal(r.gateway.sentBytes, 0);
+});
+
+test("a copy reads a folder of 753a175, and no other network's", async (t) => {
+  const r = await reader(t);
+  const unzip = (name: string) => execFileSync("unzip", ["-p", "../archive/testdata/753a175.zip", name], { maxBuffer: 1 << 24 });
+  library.write("old.json", unzip("genesis.json"));
+  r.keepsACopy("--genesis", "old.json");
+  await r.go(papers);
+  await r.isWarned("the proof is of another network");
+  r.gateway.conduct = async (path) => ok(unzip(path.endsWith("proof") ? "proof" : path.includes("/chunks/") ? `blocks/.lanternpost/chunk/${path.slice(-64)}` : "blocks/old"));
+  await r.go(`#/${hex(verifyProof(parseGenesis(`${unzip("genesis.json")}`), unzip("proof"), 0n).collection)}/old`);
+  await r.page.locator("a.entry.dir").first().click();
+  await r.page.locator(".trail a", { hasText: "old" }).click();
+  await r.page.locator("a.entry.file").first().click();
+  await r.downloads();
+  await r.sees("Every byte checked.");
+});
+
+test("an old copy learns of new stewards, but only from those whom it knows", async (t) => {
+  const forger = new Forger(1);
+  let genesis, proof, proven;
+  for (;;) {
+    forger.genesis(0);
+    [proof, genesis] = [forger.proof(0, utf8("From the future.")), JSON.parse(forger.genesisFile())];
+    proven = verifyProof(parseGenesis(JSON.stringify(genesis)), proof, 0n);
+    if (proven.revision.term > 100n) break;
+  }
+  library.write("founding.json", JSON.stringify({ ...genesis, successions: [] }));
+  const r = await reader(t);
+  r.keepsACopy("--genesis", "founding.json");
+  const offering = (file: string): Conduct => async (path) => ok(path === "/genesis.json" ? file : path.endsWith("proof") ? proof : "From the future.");
+  r.gateway.conduct = offering(readFileSync(library.genesis, "utf8"));
+  await r.go(`#/${hex(proven.collection)}/atlas`);
+  await r.isWarned("not a later form");
+  r.gateway.conduct = offering(JSON.stringify(genesis));
+  await r.page.reload();
+  await r.sees("From the future.");
+});
+
+test("the keyboard alone reaches a file, its download and its revisions", async (t) => {
+  const r = await reader(t);
+  const tabTo = async (text: string) => {
+    for (let presses = 0; presses < 40; presses++) {
+      await r.page.keyboard.press("Tab");
+      const [name, outline] = await r.page.evaluate(() => ((e) => [(e.closest("label") ?? e).textContent!, getComputedStyle(e).outlineStyle])(document.activeElement!));
+      if (name.startsWith(text)) return assert.notEqual(outline, "none");
+    }
+    assert.fail(`the keyboard does not reach "${text}"`);
+  };
+  const enter = async (text: string) => {
+    await r.sees(text);
+    await tabTo(text);
+    await r.page.keyboard.press("Enter");
+  };
+  await r.page.goto(r.gateway.url);
+  for (const text of ["The reading room", "Collection " + library.collection.slice(0, 8), "The Skerry Point", "Logbook"]) await enter(text);
+  await r.sees(/^2,500 items$/);
+  assert.equal(await r.page.evaluate(() => document.activeElement!.outerHTML), await r.page.locator("h1").evaluate((h1) => h1.outerHTML));
+  await tabTo("Filter by name");
+  await r.page.keyboard.type("1234");
+  await enter("day 1234.txt");
+  await Promise.all([r.page.waitForEvent("download"), enter("Download (")]);
+  await enter("All revisions");
+  await enter(`Revision ${library.first}`);
+  await r.sees("This is an earlier revision", "Wind 10.");
+});
+
+const screens: Record<string, BrowserContextOptions> = {
+  desk: {},
+  "desk-dark": { colorScheme: "dark" },
+  phone: { viewport: { width: 320, height: 640 }, isMobile: true, deviceScaleFactor: 2 },
+  "phone-dark": { viewport: { width: 390, height: 800 }, isMobile: true, deviceScaleFactor: 2, colorScheme: "dark" },
+};
+for (const [screen, options] of Object.entries(screens)) {
+  test(`every kind of page fits the screen and passes axe's rules of accessibility: ${screen}`, async (t) => {
+    const r = await reader(t, options);
+    const fits = async (name: string) => {
+      if (process.env.SHOTS) await r.page.screenshot({ path: `${process.env.SHOTS}/${screen}-${name}.png`, fullPage: true, caret: "initial" });
+      assert(await r.page.evaluate((width) => document.documentElement.scrollWidth <= width, r.page.viewportSize()!.width), `${name} is too wide`);
+    };
+    const inspect = async (name: string) => {
+      await fits(name);
+      await r.page.evaluate(axe.source);
+      const { violations } = await r.page.evaluate<axe.AxeResults>("axe.run({ preload: false })");
+      assert.deepEqual(violations.map((v) => `${name}: ${v.id}: ${v.nodes[0].html}`), []);
+    };
+    await r.page.goto(r.gateway.url);
+    await fits("front");
+    for (const [name, place, text] of [
+      ["home", "", "A copy of your own"], ["collection", `#/${library.collection}`, "2,50"], ["folder", papers, "Relief.mp4"], ["names", `${papers}/Letters`, "Émile"],
+      ["text", toAda, "My dear Ada"], ["image", `${papers}/Lens.png`, "Every byte checked"], ["film", `${papers}/Relief.mp4`, "Checked as it plays"], ["history", `${papers}?history`, "As received"],
+    ]) {
+      await r.go(place);
+      await r.sees(text);
+      if (name === "film") await r.page.waitForFunction(() => document.querySelector("video")!.readyState > 1);
+      await inspect(name);
+    }
+    assert.equal(await r.page.evaluate(() => parseInt(getComputedStyle(document.body).backgroundColor.slice(4)) < 128), options.colorScheme === "dark");
+    await r.go("#/receipt");
+    await r.page.getByLabel("The receipt").setInputFiles(library.at("papers.receipt"));
+    await r.sees("The receipt is valid.");
+    await inspect("receipt");
+    r.gateway.conduct = showingFirst;
+    await r.go(toAda);
+    await r.isWarned("showing the past");
+    await inspect("warning");
+    await doubtful(r);
+    await inspect("doubts");
+  });
+}
+
+// This comes last, since it leaves the network two peers short.
+test("an honest gateway is never blamed, and no reader goes back, while a writer races four tabs and peers die", async (t) => {
+  const r = await reader(t);
+  const save = (n: number) => {
+    library.write("tides/today.txt", `Tide ${n}.`);
+    return library.start("add", "tides", "tides").then(() => (saved = n), () => {});
+  };
+  let [saved, newestSeen, reads, writing] = [-1, 0, 0, true];
+  await save(0);
+  const tabs = Array.from({ length: 4 }, async (_, i) => {
+    const tab = await r.context.newPage();
+    while (writing) {
+      const least = Math.max(saved, newestSeen);
+      await tab.goto("about:blank").then(() => tab.goto(`${library.gateway}/read/#/${library.collection}/tides/today.txt${i ? "" : "?history"}`));
+      await tab.locator("pre, .problem, .shelf a").first().waitFor();
+      const text = await tab.innerText("main");
+      assert.doesNotMatch(text, /Warning/);
+      const shown = /Tide (\d+)/.exec(text);
+      if (!shown || text.includes("There may be a newer revision")) continue;
+      assert(+shown[1] >= least, `it showed tide ${shown[1]} after ${least}`);
+      newestSeen = Math.max(newestSeen, +shown[1]);
+      reads++;
+    }
+  });
+  const peers = library.nodes.filter((node) => node.role === "peer");
+  const writer = async () => {
+    for (let n = 1; n <= 30 && writing; n++) {
+      if (n === 10 || n === 20) process.kill(peers.pop()!.pid, "SIGKILL");
+      await save(n);
+      await r.page.waitForTimeout(300);
+    }
+  };
+  await Promise.all([...tabs, writer()].map((task) => task.finally(() => (writing = false))));
+  t.diagnostic(`${reads} reads, up to tide ${newestSeen}`);
+  assert(newestSeen >= 20, "no reader saw what was saved after the peers had died");
+});
