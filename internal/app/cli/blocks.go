@@ -68,8 +68,11 @@ func (cmd *putCommand) Run(g *globals) error {
 		return fmt.Errorf(`%w; "lanternpost add" stores a file of any size`, client.ErrTooLarge)
 	}
 	return g.call(interruptible(), func(ctx context.Context, c *client.Client) error {
-		saved := g.watchForReplacement(ctx, archive.New(c, warningPatience), cmd.Name, false)
+		// The look at the name goes beside the write's first round, two ahead of the one that makes it visible.
+		watched := make(chan func(), 1)
+		go func() { watched <- g.watchForReplacement(ctx, archive.New(c, warningPatience), cmd.Name, false) }()
 		b, err := c.Put(ctx, cmd.Name, data, client.PutOptions{IfRevision: cmd.IfRevision.Revision, IfAbsent: cmd.IfAbsent})
+		saved := <-watched
 		if err != nil {
 			return err
 		}
