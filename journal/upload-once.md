@@ -1,66 +1,91 @@
-# Seven uploads, or members who pass a write on?
+# Uploading a block once
 
-**What ships.** The writer uploads every copy itself. We also built *relaying*, in which some members pass the bytes on to the others. It made a write of 1 MiB a third faster, but it made small writes slower and
-doubled the slowest reads, and reads are the main job. This has nothing to do with the relays that serve peers behind NAT.
+**What ships.** A writer sends each byte of a block over 8 KB once. It deals the block's pieces among the members, tells each whom to fetch the rest from, and proposes only when t of them have it all.
+The code is [`protocol/upload`](../internal/protocol/upload), and [the design](../docs/design.md#uploading-once) has the steps. A smaller block goes whole to every member, [by datagram](write-connection.md).
 
-Relaying and its benchmark are in `1d9dd74`, and were removed in `b5ebb97`. All figures are from that commit, except where another is named. To repeat them, check it out and run this as root:
-
-    go test ./internal/lab/uplink -run - -bench Put -benchtime 12x -timeout 1h
+All figures are measured, on a busy shared machine, in **one run each** unless more are listed. They come from the commits between `ea68a0f` and `6d835dd`, and those just after.
 
 ## The problem
 
-Seven copies of 1 MiB take three seconds through 20 Mbit/s, so an archivist at home stores under 3 Mbit/s.
+A writer used to send seven copies, so a mebibyte took three seconds through 20 Mbit/s. It sent them again after every lost race, and to every member that the proof had overtaken.
+On `home` and `world` with 60 peers, 27% of writes were missed.
 
-## Options
+## Stripes, or a relay
 
-The writer uploads to k members. As each of them votes, the writer tells some of the others to fetch the bytes from that one. Every member still checks the bytes and answers the writer itself, so a relay can only withhold.
-If a fetch fails or is slow, the writer uploads after all. With k = 3, one upload is sure to reach an honest member. With k = 5, a healthy write waits for no relay.
+We built both. With **stripes**, each member gets a share of the pieces from the writer. With a **relay**, the member with the fastest uplink gets them all, and the others fetch from it. Neither is trusted.
+The relay is in `c6a50be`, behind `-tags relay`, and was removed in `6d835dd`.
 
-We measured seven real peers, a steward, a writer and a reader, each in its own network namespace, 50 ms apart, with uplinks of 20 Mbit/s. Each figure is from twelve writes, made one at a time.
-*Silent* means that two members were stopped, and *lying* that two voted but never relayed. This is the median write in ms, with the slowest in brackets.
+This is the real program behind a line of 20 Mbit/s, 50 ms from 14 peers that have 50 Mbit/s each. A `put` is a new process with no connection, and its figure is the median of nine.
+Bytes are those that crossed the writer's line, with headers and handshakes. [`BenchmarkHousehold`](../e2e/household_linux_test.go) repeats it.
 
-| block | fault | 7 uploads | 5 | 3 |
-|---|---|---|---|---|
-| 4 KB | none | 119 (120) | 118 (121) | 219 (270) |
-| | silent | 122 (123) | 225 (276) | 327 (380) |
-| | lying | as with none | 118 (119) | 220 (272) |
-| 64 KB | none | 296 (298) | 263 (429) | 325 (579) |
-| | silent | 247 (326) | 334 (483) | 550 (699) |
-| | lying | as with none | 294 (402) | 330 (634) |
-| 1 MiB | none | 3,212 (3,723) | 2,562 (2,737) | 2,087 (2,263) |
-| | silent | 2,774 (4,179) | 2,364 (2,640) | 2,168 (2,945) |
-| | lying | as with none | 2,526 (2,987) | 2,176 (4,306) |
+| | members | stripes: ms | bytes sent for each | relay: ms | bytes sent for each |
+|---|---|---|---|---|---|
+| `put` 256 KB | honest | 828 | 1.17 | 1,308 | 2.09 |
+| | two stall | 972 | 1.20 | 1,330 | 1.20 |
+| | two withhold | 1,037 | 1.55 | 1,204 | 2.09 |
+| `put` 1 MiB | honest | 1,506 | 1.10 | 2,564 | 2.85 |
+| | two stall | 1,685 | 1.10 | 2,471 | 2.21 |
+| | two withhold | 1,971 | 1.44 | 2,765 | 3.68 |
+| `add` 40 MiB, as a share of one TCP copy's speed | honest | 0.81 | 1.11 | 0.73 | 1.11 |
 
-This is what a healthy write costs. The bytes include packets that the line dropped. The processor time includes the members' upkeep, so only its differences mean much.
+A relay must send six copies through one volunteer's uplink. That takes longer than the writer's own copy did, so the writer loses patience and sends more itself.
+A lying relay costs the whole block again, where a lying member costs its stripe. A relay would win only if it had a far better line than the members, and a network of volunteers has no such peer to count on.
 
-| block | | 7 uploads | 5 | 3 |
-|---|---|---|---|---|
-| 4 KB | kB from the writer / the members | 43 / 3 | 35 / 13 | 27 / 23 |
-| | CPU, ms | 24 | 27 | 29 |
-| 64 KB | kB | 489 / 12 | 361 / 153 | 218 / 301 |
-| | CPU, ms | 55 | 51 | 52 |
-| 1 MiB | kB | 9,574 / 264 | 6,262 / 3,096 | 3,734 / 5,869 |
-| | CPU, ms | 288 | 286 | 302 |
-| | p99 of 64 KB reads meanwhile, ms | 109 | 209 | 305 |
-| | the same with two silent / lying | 82 / as with none | 124 / 210 | 247 / 213 |
+An earlier attempt (`1d9dd74`, removed in `b5ebb97`) sent whole copies to three members, who passed them on. It doubled the slowest reads, because the copies did not yield to readers. They do now.
 
-With the members at 50 Mbit/s and the writer still at 20, a healthy write of 1 MiB took 3,140, 2,376 and 1,855 ms, and the reads' p99 was 65, 79 and 94 ms.
+## Large files
 
-## Why we chose
+These are shares of the speed of one plain TCP copy through the same line. The file takes that copy 17 s, so the second or two that a command takes to begin and end weighs about a tenth.
 
-Relaying only large blocks would have kept the gain, and lost nothing on small ones. But it is just the large blocks that hurt reads: one writer at home was enough to take its cohort's reads past 200 ms.
-A volunteer's uplink is a gift, and readers wait for it. The writer's uplink is spent by the one who wants the write. At the planned 8,000 writes to 60,000 reads, four relayed copies of each write would add half to all that members send (calculated, for equal sizes).
+| line | `add` | its bytes for each | `restore` |
+|---|---|---|---|
+| 5 Mbit/s | 0.80 | 1.13 | 0.71 |
+| 20 Mbit/s | 0.81 | 1.11 | 0.80 |
+| 50 Mbit/s | 0.78 | 1.10 | 0.81 |
 
-The price is that a slow writer is 1.5 to 1.7 times slower than it could be. Relays that yield to reads, as repair does, might change the answer. We did not build those, nor an erasure code.
+`add` meets its aim of 0.75, narrowly: other runs, beside other work, gave as little as 0.59. **`restore` misses its aim of 0.85.** It reached 0.90 to 0.93 with the reads and folders of `75ff442`, which asked for nothing on a guess.
+Its window keeps a short queue overflowing, and some pieces then come twice. A smaller window (1.5 times the path's capacity, for 3) wasted less but left the line idle, and gave 0.70 at 20 Mbit/s.
 
-## What it turned up
+The line also drops some of what the writer's machine sends, since several TCP flows share a queue of 50 ms. Counting those packets too, `add` sent 1.5 bytes for each at 5 Mbit/s, and 1.3 at 20.
 
-With seven uploads, members sent 740 to 810 kB for each write of 1 MiB, where acknowledgements explain about 200. At the two slowest members the proof arrived while the bytes were still being hashed, so they fetched the bytes again from a neighbour.
-A proof now waits for proposals that are being admitted, and the figure is 264 kB.
+## In a busy network
 
-The slowest write of all took 5.8 s, with seven uploads and two members silent. We later repeated that case 200 times, with a median of 2.7 s and a slowest of 5.4. Each write of over 4 s was a single round of votes, with no retry.
-With two members silent a write needs all five other uploads, so it waits for the unluckiest TCP flow.
+| | peers | writes missed, before | after | write p50, ms, before | after | repair ended, before | after |
+|---|---|---|---|---|---|---|---|
+| `home` | 30 | 10.3% | 0.5% | 1,868 | 2,654 | yes | yes |
+| `world`, seed 1 | 15 | not run | 0.6% | not run | 2,523 | not run | yes |
+| `world`, seed 2 | 15 | not run | 4.2% | not run | 3,047 | not run | no |
 
-## Our wrong guess
+*Before* is `75ff442`. With 30 peers it missed 31% of `world`'s writes; we did not run the final design at that size, nor anything with 60 peers.
 
-The writer sent 9.6 MB for 7.6 MB of copies, and we blamed second uploads. A trace showed none. We take the rest to be what seven TCP flows lose in one short queue.
+**The lab's writers are on fast lines, and there they do not keep to one copy.** The busiest cohorts' uplinks are full of readers' replies, so their members refuse to pass pieces on, and the writers make up for it.
+They sent 3.3 copies on `home`, and 1.4 on `world`. That is the intended order: readers first, then the exchange, and the writer's uplink last.
+
+**`world` passes only when its slow peers are lucky in their seats.** A line of 8 Mbit/s carries 0.93 MB/s. An average member takes in 0.7 MB/s of writes, and one in the busiest cohort from 0.9 MB/s with 15 peers to 1.6 with 60 (calculated).
+Such a member must fall behind, and can catch up only when the load ends. It now does so without holding others up, and it [claims less capacity](../internal/peer/capacity.go), so that it inherits no seats from the dead.
+But it gives up the seats that it has only at the ledger's pace, one in a quarter of an hour, which is longer than a run.
+
+## What it costs
+
+On loopback with five cores, in two alternating runs, a write of 512 KB took 16.7 and 16.4 CPU-ms at `75ff442`, and takes 30.8 and 25.6 now. **That is far under the guard of 1.0 times etcd.**
+The same bytes move, but in some 80 calls where there were 14, and every member copies them once more. A write of 4 KB is unchanged, at 3.7.
+A writer with a fast line could send seven whole copies as before. We did not build that, since it would be a second path that only benchmarks and data centres take.
+
+A large write also takes three more round trips than it did, and a member holds its pieces in memory for five seconds. The median peer of `home` went from 50 MiB to 68.
+
+## What failed
+
+| we tried | what happened |
+|---|---|
+| Members fetch pieces by datagram, as readers do | Six sources at once overflowed a member's downlink, and its one window shrank until pieces took seconds. In a short run of `home`, 10% of writes were missed, against none by stream. That was with the datagram client of `75ff442`; the present one did no better on a cohort with three slow members. |
+| The exchange waits its turn, however long | Pieces took 3 s at the 90th centile, and 11% of writes were missed. At the readers' own priority it also doubled their p99. A busy source now refuses at once. |
+| The writer sends one more copy for each time its first copy took | A fast writer's first copy is timed by the members' lines and not by its own, so it held back for seconds. It now waits once. |
+| A source that says "busy" is shunned like one that withholds | In a busy cohort nearly all were shunned, and two members were dealt the whole block. |
+| Every write that needs a slow member queues at it | Its backlog reached ten seconds, so it worked for writers who had given up: 17% of `world`'s writes were missed. Writers now wait until its backlog is short, and a write that can do without it does. |
+| A member limits how many pieces it fetches at once | It missed as many writes, 26 of 87 against 27. |
+
+## Our wrong guesses
+
+- **That members should decide for themselves whom to ask,** with the readers' fetcher. Only the writer knows who has which piece, and only it can supply one that nobody has. A member that obeys and reports is simpler, and keeps no table of peers.
+- **That the client's limit should go by how long writes take.** One slow cohort then shrank it to a single write, and writes to healthy cohorts timed out in its queue. It now goes by their time on the writer's own line.
+- **That a member's word could time the first copy.** A liar who claimed to have every piece made the writer think its line fast, and send five copies. Only acknowledgements of what was really sent count now.

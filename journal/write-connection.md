@@ -1,15 +1,30 @@
-# A writer's own connection
+# How a write's messages travel
 
-**What ships.** Where plain TCP reaches a member, a writer sends to it over [a TLS 1.3 connection](../internal/transport/direct) with no multiplexer, on the same port as libp2p. Relays and other traffic stay with libp2p.
-A connection that has carried one write closes after 3 s. We once followed TLS's handshake with a record layer of our own, and deleted it; its last commit is `a5508b7`.
+**What ships.** The rounds of a write go by datagram, in [up to twelve packets](../docs/datagram.md#long-requests) each, so a small write by a cold writer takes three round trips and leaves no connection.
+The pieces of [a large one](upload-once.md) go over [a TLS 1.3 connection](../internal/transport/direct) with no multiplexer, on the same port as libp2p, wherever plain TCP reaches the member. So do the rounds, when more than one write's worth are on their way.
+A connection that has carried little closes after 3 s. We once followed TLS's handshake with a record layer of our own, and deleted it; its last commit is `a5508b7`.
 
-The figures are measured, on six cores of a busy machine, between `9809491` and `88d878b`, except for the last table.
+## Three round trips
 
-## The problem
+A cold writer needed TCP's handshake and TLS's between its permit and its vote, which made five round trips (calculated). A proposal with 4 KB takes five packets and a proof two, where a datagram request had only one.
+
+| option | why, or why not |
+|---|---|
+| Open the connection while the permit is asked for | Four round trips. |
+| TCP Fast Open and TLS's early data | Both need an earlier visit to that member, which a cold writer has not made. |
+| The member fetches the bytes from the writer | A round trip more, and every client would need a server. |
+| **Requests of several packets** | The permit brings the cookie, so the vote and the publication take one round trip each. All three rounds were safe to repeat already. |
+
+Nothing controls the congestion of those packets. So a node has at most 88 KB of them on its way, and anything more goes by TCP, which does. For the same reason the pieces of large writes stay on TCP, and this connection stays with them.
+
+Measured with real packets and a round trip of 400 ms, `lanternpost put` of 4 KB takes 1,269 ms from a new process that knows the route (the median of three).
+It took 2,067 until we found that the command first read the name, to warn if it was a folder. It now does that beside the write. On loopback a write of 4 KB costs what it did, 3.7 CPU-ms.
+
+## A connection of their own
+
+The figures from here on are measured, on six cores of a busy machine, between `9809491` and `88d878b`, except for the last table.
 
 A writer needs one stream to each member. For that, libp2p's multiplexer, yamux, gave it only two more goroutines and two more copies. The 28 messages of a write of 4 KB were 17% of its profile.
-
-## Options
 
 The figures are CPU-ms for a write, in three runs each.
 
