@@ -56,7 +56,7 @@ The line also drops some of what the writer's machine sends, since several TCP f
 | `world`, seed 1 | 15 | not run | 0.6% | not run | 2,523 | not run | yes |
 | `world`, seed 2 | 15 | not run | 4.2% | not run | 3,047 | not run | no |
 
-*Before* is `75ff442`. With 30 peers it missed 31% of `world`'s writes; we did not run the final design at that size, nor anything with 60 peers.
+*Before* is `75ff442`. With 30 peers it missed 31% of `world`'s writes; we did not run the final design at that size, nor anything with 60 peers. Seats are dealt anew in each run, and matter much.
 
 **The lab's writers are on fast lines, and there they do not keep to one copy.** The busiest cohorts' uplinks are full of readers' replies, so their members refuse to pass pieces on, and the writers make up for it.
 They sent 3.3 copies on `home`, and 1.4 on `world`. That is the intended order: readers first, then the exchange, and the writer's uplink last.
