@@ -143,6 +143,8 @@ type Setup struct {
 	Cores    int    `json:"cores"`
 	Peers    int    `json:"peers"`
 	Readers  string `json:"readers"`
+	// CrowdSettled is two seconds after a crowd came, or zero if none does.
+	CrowdSettled time.Duration `json:"crowd_settled_ns,omitempty"`
 }
 
 // CPU is the processor time used while the load ran, in seconds.

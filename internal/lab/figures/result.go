@@ -32,6 +32,7 @@ type Result struct {
 	DamagedReads  latency.Summary  `json:"damaged_reads"`
 	SmallReads    latency.Summary  `json:"small_reads"`
 	LargeReads    latency.Summary  `json:"large_reads"`
+	CrowdReads    latency.Summary  `json:"crowd_reads,omitzero"`
 	WorstWindow   Span             `json:"worst_window"`
 	Windows       []Span           `json:"windows"`
 	SampledReads  *latency.Summary `json:"sampled_reads,omitempty"`
@@ -96,6 +97,13 @@ func (r *Result) setCalls(cs *Calls) {
 	r.Reads, r.CalmReads, r.TroubledReads = cs.reads(), cs.CalmReads.Summary(), cs.TroubledReads.Summary()
 	r.DamagedReads, r.WorstWindow, r.Windows = cs.DamagedReads.Summary(), cs.worstWindow(), cs.windows()
 	r.SmallReads, r.LargeReads = cs.SmallReads.Summary(), cs.LargeReads.Summary()
+	if first := int((r.CrowdSettled + cs.Slot - 1) / cs.Slot); first > 0 {
+		var settled latency.Histogram
+		for _, slot := range cs.Slots[min(first, len(cs.Slots)):] {
+			settled.Merge(slot)
+		}
+		r.CrowdReads = settled.Summary()
+	}
 	r.Writes, r.Lateness, r.Conflicts = cs.Writes.Summary(), cs.Lateness.Summary(), cs.Conflicts
 	r.Unconfirmed = float64(cs.Unconfirmed) / float64(max(r.Reads.Count, 1))
 	r.CPUPerOp = 1000 * r.CPU.Total() / float64(max(r.Reads.Count+r.Writes.Count, 1))
@@ -160,6 +168,7 @@ func (r *Result) printLatencies(w io.Writer) {
 	row("reads", &r.Reads)
 	row("  calm", &r.CalmReads)
 	row("  from the first fault", &r.TroubledReads)
+	row("  from 2 s into the crowd", &r.CrowdReads)
 	row("  of damaged blocks", &r.DamagedReads)
 	row(fmt.Sprintf("  worst, %.0f to %.0f s", r.WorstWindow.From, r.WorstWindow.To), &r.WorstWindow.Summary)
 	if r.SmallReads.Count > 0 && r.LargeReads.Count > 0 {

@@ -140,6 +140,9 @@ func (r *runner) newPart() *figures.Part {
 		Machine: r.Fleet.I, Clients: r.work.clients, Networks: max(r.scale.Of(r.Scenario.Load.Networks)/r.Fleet.N, 1),
 		Calls: figures.Calls{Calm: r.Scenario.Calm(), Slot: figures.Window},
 	}
+	if crowd := r.Scenario.Load.Crowd; crowd.Size > 0 {
+		p.CrowdSettled = crowd.From + 2*time.Second
+	}
 	if p.Calls.Calm == r.Scenario.Duration {
 		p.Calls.Calm = r.work.longest
 	}
@@ -202,6 +205,15 @@ func (r *runner) preload(ctx context.Context) error {
 	}
 	if err := r.startMischief(ctx); err != nil {
 		return err
+	}
+	if mbit := r.Scenario.Load.Crowd.CohortMbit; mbit > 0 { // before the members have measured their lines
+		members, err := r.bed.Cohort(ctx, load.Name(0))
+		if err != nil {
+			return err
+		}
+		for _, member := range members {
+			member.CapUplink(mbit)
+		}
 	}
 	r.Log.Info("storing the first blocks")
 	defer every(ctx, progressInterval, r.progress)()

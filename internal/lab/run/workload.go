@@ -39,8 +39,8 @@ func (r *runner) workload() workload {
 		Conditional: s.Load.Conditional, Zipf: s.Load.Zipf, Sizes: s.Load.Sizes, Resize: s.Load.Resize,
 	}
 	w := workload{mix, mix.Preload(share), mix.Ops(share), max(mix.Clients/share.N, 1), s.Duration, s.Duration}
-	if s.Load.Crowd.Size > 0 {
-		crowd := load.Crowd(s.Load.Crowd)
+	if c := s.Load.Crowd; c.Size > 0 {
+		crowd := load.Crowd{Size: c.Size, From: c.From, Ramp: c.Ramp, RewriteEvery: c.RewriteEvery}
 		w.preload, w.ops = crowd.Resize(w.preload), crowd.Ops(mix, share)
 	}
 	if share.I < 0 {

@@ -88,6 +88,8 @@ type Crowd struct {
 	From         time.Duration // until when it is not there
 	Ramp         time.Duration // over which it then grows to the load's rate of reads
 	RewriteEvery time.Duration `toml:"rewrite_every"`
+	// CohortMbit, if set, is the uplink of the block's members on a WAN, so that a few cores can be a crowd for them.
+	CohortMbit float64 `toml:"cohort_mbit"`
 }
 
 // Readers says what a reader has when its read begins. It always has its client's floors.
@@ -218,6 +220,8 @@ func (s *Scenario) check() error {
 		return errors.New("liars need lies")
 	case load.Blocks.IsZero() || load.Clients.IsZero() || load.Networks.IsZero():
 		return errors.New("the load needs blocks, clients and networks")
+	case load.Crowd.CohortMbit != 0 && (s.Network.WAN == nil || !(load.Crowd.CohortMbit > 0)):
+		return errors.New("a crowd's cohort_mbit needs a wan, and must be positive")
 	case load.Crowd != Crowd{} && (badSize(load.Crowd.Size) || load.Reads.IsZero()):
 		return errors.New("a crowd needs reads, and a size that a block can have")
 	case len(load.Sizes) == 0 || slices.ContainsFunc(load.Sizes, badSize):

@@ -30,13 +30,17 @@ const fastMbit = 1000
 type site struct {
 	id     proof.Key
 	region int
-	ip     string                   // empty without a WAN
-	enter  func(func() error) error // runs a function there, and so any process that it starts
-	dead   atomic.Bool              // no packet leaves or reaches it
+	ip     string                      // empty without a WAN
+	enter  func(func() error) error    // runs a function there, and so any process that it starts
+	cap    func(bitsPerSecond float64) // nil without a WAN
+	dead   atomic.Bool                 // no packet leaves or reaches it
 }
 
 // Enter runs f where the node runs, so that the sockets which it opens share the node's link.
 func (n *Node) Enter(f func() error) error { return n.site.enter(f) }
+
+// CapUplink changes the speed of the node's uplink, without telling it. It needs a WAN.
+func (n *Node) CapUplink(mbit float64) { n.site.cap(mbit * 1e6) }
 
 // path says what happens to one packet between two sites.
 func (b *Bed) path(from, to *site) (delay time.Duration, lost bool) {

@@ -8,6 +8,7 @@
 package wantest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -59,7 +60,8 @@ type Host struct {
 	inside  chan func() // run by the one thread that is in the namespace
 	nat     *nat        // nil if the host's address is public
 	link    Link
-	addr    netip.Addr // as the host itself knows it
+	capBits atomic.Int64 // in place of the link's BitsPerSecond, unless it is zero
+	addr    netip.Addr   // as the host itself knows it
 
 	crowd    bool     // each port stands for a machine
 	stations sync.Map // by port in a crowd; otherwise there is one, under zero
@@ -170,6 +172,9 @@ func (h *Host) plugIn() error {
 	return nil
 }
 
+// Cap changes the speed of the host's uplink.
+func (h *Host) Cap(bitsPerSecond float64) { h.capBits.Store(int64(bitsPerSecond)) }
+
 // transmit sends the host's packets through its uplink. Only TCP and UDP pass,
 // so nobody is told by ICMP that a port is closed.
 func (h *Host) transmit(random *rand.Rand) {
@@ -184,7 +189,7 @@ func (h *Host) transmit(random *rand.Rand) {
 		}
 		port := p.end(source).Port()
 		from := h.station(port)
-		left, ok := from.up.admit(p, time.Now(), h.link.BitsPerSecond, h.link.Queue)
+		left, ok := from.up.admit(p, time.Now(), cmp.Or(float64(h.capBits.Load()), h.link.BitsPerSecond), h.link.Queue)
 		if !ok || random.Float64() < h.link.Loss {
 			continue
 		}
