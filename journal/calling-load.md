@@ -75,7 +75,7 @@ and has the [servers' new queues](../docs/design.md#load) too, except in the row
 | the same: writes saved of 10,109 | 1,338 and 2,119 | 1,266 and 833 |
 
 `many` was worse at its start, because a caller then learned of an overload only from a refusal. [Load at a server](load.md#before-and-after) has its figures with warnings.
-Small reads in `world` are slower because they now wait to be confirmed. The slowest large reads of its storm are slower as well, and we have not found out why. A crowd's first seconds have [since been mended](hot-blocks.md#noticing-a-crowd-that-asks-for-pieces). Repair did not end in either storm.
+Small reads in `world` are slower because they now wait to be confirmed. The slowest large reads of its storm are slower as well, and we have not found out why. A crowd's first seconds have [since been mended](hot-blocks.md). Repair did not end in either storm.
 
 On loopback, just before and after the first of these changes, a get of 4 KB cost 250 and 255 CPU-µs, and one of 512 KB 1,573 and 1,496. That is within the noise.
 In the simulator, 2,000 seeds had no violation. In a unit test, a read with five members cut off takes under 0.75 s the first time, and under 0.4 s after that.

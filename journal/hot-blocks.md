@@ -1,6 +1,6 @@
 # Hot blocks: caches that need no trust
 
-**What ships.** When a block is [hot](hot-threshold.md), each member recruits from 16 to 1,024 other peers as caches, and its heads name some of them in place of the bytes. Heads always come from the cohort, and each piece of a block proves itself, so a cache cannot make a read stale or wrong.
+**What ships.** When a block is hot, each member recruits from 16 to 1,024 other peers as caches, and its heads name some of them in place of the bytes. Heads always come from the cohort, and each piece of a block proves itself, so a cache cannot make a read stale or wrong.
 The pieces spread through four trees of caches, one for each *stripe* of the block. A member holds its vote on a new revision until most of its caches have it. The code is [`peer/hot`](../internal/peer/hot).
 
 Except where a later one is named, the figures are from commits up to `753a175`. Readers and caches have since been given one shared way to fetch pieces, and members now measure their uplinks.

@@ -70,7 +70,7 @@ Two of 140 client processes spun for minutes, and their calls were all of that r
 
 In the first runs, the last seat to be repaired came in at about 75 copies a second, and a peer among 40,000 spent about 400 bytes a second each way on upkeep. The forecast uses both figures.
 
-Much else changed between the two sets of runs, so none of this measures one change. The same runs led to [holding votes on a busy block](racing-writers.md), to [a stricter test of what is hot](hot-threshold.md), and to [quicker leaving](leavers.md).
+Much else changed between the two sets of runs, so none of this measures one change. The same runs led to [holding votes on a busy block](racing-writers.md), to [a stricter test of what is hot](hot-blocks.md), and to [quicker leaving](leavers.md).
 
 ## Our wrong guesses
 

@@ -33,9 +33,12 @@ var (
 	NoKeyDerivation   = cause("no_key_derivation")
 	Junk              = cause("junk")           // somebody sent what no honest node sends
 	NoCredit          = cause("no_credit")      // a request went unread, because its sender has only been wasting our time
-	OverRate          = cause("over_rate")      // a steward refused a sender that asks too often
+	OverRate          = cause("over_rate")      // a steward or a cache refused a sender that asks too often
 	StageFull         = cause("stage_full")     // a large write was refused, because too many are under way
 	GuessDeclined     = cause("guess_declined") // a piece was not sent on a guess, because it would have waited too long
+	SentToCaches      = cause("sent_to_caches") // a reply named caches, because its block is hot
+	CachesFirst       = cause("caches_first")   // a vote on a hot block waited, to give its caches a start
+	CacheFilling      = cause("cache_filling")  // a request waited for a piece that this cache was fetching
 	PassRefused       = cause("pass_refused")   // a pass was bad, or too much has gone to its address unacknowledged
 	VoteHeld          = cause("vote_held")
 	RepairPaced       = cause("repair_paced")  // repair rested, to leave the processors to live requests

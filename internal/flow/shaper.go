@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -69,8 +70,7 @@ type Flight struct {
 // Repair has a ceiling too. That falls while nearly all flights queue, whoever has made the queue, as LEDBAT's window
 // does. So repair gives way to the household's own uploads, and readers do not. A Shaper is safe for concurrent use.
 type Shaper struct {
-	declared         float64
-	strangers, known *FairBucket // of short replies, if a limit is declared
+	declared atomic.Pointer[declaration]
 
 	mu           sync.Mutex
 	measured     float64
@@ -85,27 +85,41 @@ type Shaper struct {
 	ceilingShare float64 // of the rate
 }
 
+// A declaration is a limit that a volunteer has set.
+type declaration struct {
+	bytesPerSecond   float64     // zero for none
+	strangers, known *FairBucket // of short replies
+}
+
 // NewShaper returns a shaper for a node that may send so many bytes a second, or any amount if that is zero.
 func NewShaper(bytesPerSecond int64) *Shaper {
-	s := &Shaper{declared: float64(bytesPerSecond), ceilingShare: 1}
-	if replies := s.declared / shortReplyBytes; replies > 0 {
-		s.strangers, s.known = NewFairBucket(replies/2, max(replies/4, 8)), NewFairBucket(replies/8, max(replies/4, 8))
-	}
+	s := &Shaper{ceilingShare: 1}
+	s.Declare(bytesPerSecond)
 	return s
 }
 
+// Declare changes the limit.
+func (s *Shaper) Declare(bytesPerSecond int64) {
+	d := &declaration{bytesPerSecond: float64(bytesPerSecond)}
+	if replies := d.bytesPerSecond / shortReplyBytes; replies > 0 {
+		d.strangers, d.known = NewFairBucket(replies/2, max(replies/4, 8)), NewFairBucket(replies/8, max(replies/4, 8))
+	}
+	s.declared.Store(d)
+}
+
 // Declared reports whether the node has been given a limit.
-func (s *Shaper) Declared() bool { return s.declared > 0 }
+func (s *Shaper) Declared() bool { return s.declared.Load().bytesPerSecond > 0 }
 
 // MayReply reports whether a declared limit leaves room to answer an account at all, if only with a refusal.
 func (s *Shaper) MayReply(now time.Time, a Account) bool {
-	switch {
-	case !s.Declared():
+	switch d := s.declared.Load(); {
+	case d.bytesPerSecond == 0:
 		return true
 	case a.Known:
-		return s.known.Take(now, a)
+		return d.known.Take(now, a)
+	default:
+		return d.strangers.Take(now, a)
 	}
-	return s.strangers.Take(now, a)
 }
 
 // Speed returns the bytes a second that the uplink is known to carry, or zero if nothing is known.
@@ -138,7 +152,7 @@ func (s *Shaper) rate(now time.Time) float64 {
 	if s.measured > 0 && now.Sub(s.congestedAt) > measuredLife {
 		s.measured = 0
 	}
-	rate := s.declared
+	rate := s.declared.Load().bytesPerSecond
 	if s.measured > 0 && (rate == 0 || s.measured < rate) {
 		rate = s.measured
 	}

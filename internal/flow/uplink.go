@@ -33,6 +33,9 @@ func ExpectedReply(request wire.Message) (_ Priority, bytes int) {
 	case *wire.FetchBytes, *wire.Log, *wire.Locate:
 		return Small, proofBytes
 	case *wire.FetchPiece:
+		if m.ForCache {
+			return Small, wire.PieceBytes
+		}
 		return Bulk, wire.PieceBytes
 	case *wire.FetchStaged:
 		return Exchange, wire.PieceBytes

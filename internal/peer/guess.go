@@ -19,7 +19,7 @@ func (p *Peer) aim(g *wire.Guess) *wire.FetchPiece {
 	if request == nil {
 		return nil
 	}
-	if u := p.uplink(); u.Waiting > 0 && u.Time(u.Waiting+wire.PieceBytes) > guessPatience || p.hot.Crowded(g.Block) {
+	if u := p.uplink(); u.Waiting > 0 && u.Time(u.Waiting+wire.PieceBytes) > guessPatience || p.hot.Crowded(g.Block, g.Revision) {
 		p.node.Counters().Count(flow.GuessDeclined)
 		return nil
 	}

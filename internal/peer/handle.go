@@ -12,11 +12,14 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// propose holds back the vote on a hot block until its caches have the bytes.
+// propose holds back the vote on a hot block while its first caches fetch the bytes.
 func (p *Peer) propose(from proof.Key, r *wire.Propose) wire.Message {
 	reply := p.checked(from, r, &r.Proposal.Bid)
 	if rpc.Is[*wire.Vote](reply) {
-		p.node.Aside(func() { p.hot.Voted(r) })
+		if hold := p.hot.Voted(&r.Proposal); hold > 0 {
+			p.node.Counters().Count(flow.CachesFirst)
+			p.node.Aside(func() { time.Sleep(hold) })
+		}
 	}
 	return reply
 }
@@ -45,8 +48,6 @@ func (p *Peer) handle(from proof.Key, request wire.Message) (reply wire.Message)
 		if head, ok := reply.(*wire.Head); ok && head.Size > wire.PieceBytes {
 			head.Uplink = p.uplink()
 		}
-	case *wire.Fetch:
-		reply = p.hot.Fetch(r, member)
 	case *wire.FetchPiece:
 		reply = p.hot.FetchPiece(r)
 	case *wire.Draft:

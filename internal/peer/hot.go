@@ -6,14 +6,9 @@ import (
 )
 
 func (p *Peer) newHot() *hot.Node {
-	c := &p.config
-	limit := c.Uplink
-	if limit == nil {
-		limit = func() int64 { return c.MaxBytesPerSecond }
-	}
 	return hot.New(hot.Config{
-		Self: p.ID(), Caller: p.caller, Verifier: p.verifier, Disabled: c.NoCaches,
-		Limit: limit, Measured: p.node.Uplink, Unsent: p.node.Unsent, Load: p.load, Route: p.member.Route, Acquaintances: p.agent.Known,
+		Self: p.ID(), CohortSize: p.config.Genesis.CohortSize, Caller: p.caller, Directory: p.directory, Counters: p.node.Counters(), Disabled: p.config.NoCaches,
+		Uplink: p.uplink, Load: p.load,
 	})
 }
 

@@ -53,7 +53,6 @@ type Config struct {
 	// The rest lets the lab turn the shipped peer into a liar, or put it behind a bad link.
 	VotingKey   proof.Secret
 	Now         func() time.Time
-	Uplink      func() int64 // in place of MaxBytesPerSecond, for hot blocks
 	NoCaches    bool
 	WrapHandler func(rpc.Handler) rpc.Handler
 	WrapCaller  func(rpc.Caller) rpc.Caller
@@ -116,7 +115,8 @@ func Open(c Config) (_ *Peer, err error) {
 		MaxBytesPerSecond: c.MaxBytesPerSecond, Waited: p.pacer.Waited,
 		Relays: func() []proof.Contact { <-assembled; return p.acquaintances() },
 		Knows:  p.knows, Redundant: p.redundant,
-		Aim: p.aim,
+		Aim: p.aim, Await: func(r *wire.FetchPiece, resume func()) bool { return p.hot.Await(r, resume) },
+		Crowded: func(m wire.Message) bool { return p.hot.NamesCaches(m) },
 		Honours: func(from proof.Key, at netip.Addr, encoded []byte) time.Time {
 			return pass.Check(p.verifier, from, at, encoded)
 		},
@@ -208,6 +208,9 @@ func (p *Peer) asStranger(own rpc.Link, withPass bool, audit func(rpc.Link)) {
 
 // ID returns the peer's lasting identity.
 func (p *Peer) ID() proof.Key { return p.identity.Key() }
+
+// LimitUplink changes the bytes a second that the peer may send. Zero lifts the limit.
+func (p *Peer) LimitUplink(bytesPerSecond int64) { p.node.LimitUplink(bytesPerSecond) }
 
 // Store returns the peer's store.
 func (p *Peer) Store() *store.Store { return p.store }

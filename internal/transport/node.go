@@ -69,6 +69,11 @@ type Config struct {
 	// Aim, if set, is shown each guess as it arrives, once the node has a handler. It returns the request to
 	// serve in its place, or nil. It must be as quick as the answer to a query.
 	Aim func(*wire.Guess) *wire.FetchPiece
+	// Await, if set, is likewise shown each request for a piece. If it reports that the piece has yet to come, the request joins the
+	// uplink's queue only when resume is called, or else all who had waited would be sent it at the same moment. It must not block.
+	Await func(r *wire.FetchPiece, resume func()) (waits bool)
+	// Crowded, if set, reports whether a request will be answered with caches, so that the uplink need keep no room for bytes.
+	Crowded func(wire.Message) bool
 	// Peers, if set, is the table of round trips that the node's user keeps too.
 	Peers *flow.Peers
 	// Waited, if set, is told how long each live read or write waited for a processor.
@@ -94,6 +99,8 @@ type Node struct {
 	suspect    func(ma.Multiaddr) // makes handshakes scarce there
 	handler    atomic.Pointer[rpc.Handler]
 	aim        func(*wire.Guess) *wire.FetchPiece
+	await      func(*wire.FetchPiece, func()) bool
+	crowded    func(wire.Message) bool
 	knows      func(proof.Key) bool
 	memory     [wire.Classes]*flow.Pool
 	streams    *flow.Pool // that others have opened
@@ -145,6 +152,8 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 		announce:  c.Announce,
 		knows:     c.Knows,
 		aim:       c.Aim,
+		await:     c.Await,
+		crowded:   c.Crowded,
 		waited:    c.Waited,
 		redundant: c.Redundant,
 		log:       cmp.Or(c.Log, slog.New(slog.DiscardHandler)),
@@ -230,9 +239,6 @@ func (n *Node) Traffic() Traffic {
 	}
 	return t
 }
-
-// Unsent returns the bytes of the long replies to reads that have yet to reach their callers.
-func (n *Node) Unsent() int { return limits[wire.Read].bytes - n.memory[wire.Read].Free() }
 
 // Counters returns how often the node has made its callers wait, or refused them.
 func (n *Node) Counters() *flow.Counters { return &n.counters }

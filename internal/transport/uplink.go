@@ -29,14 +29,35 @@ func newUplink(n *Node, bytesPerSecond int64) *uplink {
 }
 
 // submit passes a job on to the scheduler, now or when there is room for its reply.
-// Only a declared limit holds a stream's replies to readers, since TCP finds the line's speed by itself.
 func (u *uplink) submit(j *job) {
 	if guess, ok := j.request.(*wire.Guess); ok && u.node.aim != nil && u.node.handler.Load() != nil {
 		if request := u.node.aim(guess); request != nil {
 			j.request = request
 		}
 	}
-	if j.priority, j.expected = flow.ExpectedReply(j.request); j.expected == 0 || j.onHold == nil && j.priority < flow.Exchange && !u.shaper.Declared() {
+	if r, ok := j.request.(*wire.FetchPiece); ok && u.node.await != nil && u.node.handler.Load() != nil {
+		hold, resume := j.onHold, func() {
+			j.arrived = time.Now()
+			u.node.workers.do(func() { u.admit(j) })
+		}
+		if u.node.await(r, resume) {
+			if hold != nil {
+				hold()
+			}
+			return
+		}
+	}
+	u.admit(j)
+}
+
+// admit queues a job whose reply is ready to be made.
+// Only a declared limit holds a stream's replies to readers, since TCP finds the line's speed by itself.
+func (u *uplink) admit(j *job) {
+	j.priority, j.expected = flow.ExpectedReply(j.request)
+	if j.expected >= wire.PieceBytes && u.node.crowded != nil && u.node.handler.Load() != nil && u.node.crowded(j.request) {
+		j.expected = 0
+	}
+	if j.expected == 0 || j.onHold == nil && j.priority < flow.Exchange && !u.shaper.Declared() {
 		j.expected = 0
 		u.node.scheduler.submit(j)
 		return
@@ -159,6 +180,9 @@ func (u *uplink) relay(bytes int) time.Duration {
 
 // LineSpeed returns the bytes a second at which the node's uplink has lately been seen to be full, or zero.
 func (n *Node) LineSpeed() float64 { return n.uplink.shaper.Measured(time.Now()) }
+
+// LimitUplink changes the bytes a second that the node may send. Zero lifts the limit.
+func (n *Node) LimitUplink(bytesPerSecond int64) { n.uplink.shaper.Declare(bytesPerSecond) }
 
 // Uplink returns the bytes a second that the node is known to be able to send, or zero
 // if nothing is known, and the bytes of the replies to readers that are waiting for their turns.

@@ -8,9 +8,9 @@ import (
 func init() {
 	define[FetchPiece](20, Read, small)
 	define[Piece](21, Read, PieceBytes+oneProof)
-	define[Recruit](22, Read, 64*small)
+	define[Recruit](22, Read, small)
 	define[Recruited](23, Read, small)
-	define[Detour](24, Read, 16*small)
+	define[Cache](24, Read, 4*small)
 	define[Guess](215, Read, small)
 }
 
@@ -19,24 +19,21 @@ const (
 	// One flight of datagrams carries it.
 	PieceBytes = 64 << 10
 	MaxPieces  = proof.MaxBlockBytes / PieceBytes
-	// MaxCaches is the most caches that one reply names.
-	MaxCaches = 2
-	// Pieces travel between caches in Stripes: the i'th piece in stripe i mod Stripes.
-	Stripes = 4
+	// MaxCaches is the most caches that one head names.
+	MaxCaches = MaxPieces / 2
 )
 
-// FetchPiece asks a holder or a cache for part of a revision. The reply is a Piece, or a Detour.
+// FetchPiece asks a holder or a cache for part of a revision. The reply is a Piece, or from a busy member a Cache.
 type FetchPiece struct {
-	Ref   proof.Ref
-	Index int
-	Relay bool // the sender is a cache, for whom no other source will do
+	Ref      proof.Ref
+	Index    int
+	ForCache bool // the sender has readers of its own waiting, so the reply should pass those to other readers
 }
 
 func (m *FetchPiece) Code(c *codec.Coder) {
 	m.Ref.Code(c)
-	codec.Uint(c, &m.Index)
-	c.Require(m.Index >= 0 && m.Index < MaxPieces, "no such piece")
-	c.Bool(&m.Relay)
+	codeIndex(c, &m.Index)
+	c.Bool(&m.ForCache)
 }
 
 // A Guess asks a member for a piece before the sender knows the block's newest revision, or how long it is.
@@ -52,8 +49,7 @@ type Guess struct {
 func (m *Guess) Code(c *codec.Coder) {
 	m.Block.Code(c)
 	m.Revision.Code(c)
-	codec.Uint(c, &m.Index)
-	c.Require(m.Index >= 0 && m.Index < MaxPieces, "no such piece")
+	codeIndex(c, &m.Index)
 	codec.Uint(c, &m.Above)
 }
 
@@ -71,43 +67,37 @@ func (m *Piece) Code(c *codec.Coder) {
 	c.Bytes(&m.Bytes, PieceBytes)
 }
 
-// A Detour is a member's reply when its uplink has no room for the bytes. They are
-// to be fetched in pieces, from caches if it names any.
-type Detour struct {
-	Caches []proof.Contact
+func codeIndex(c *codec.Coder, index *int) {
+	codec.Uint(c, index)
+	c.Require(*index >= 0 && *index < MaxPieces, "no such piece")
 }
 
-func (m *Detour) Code(c *codec.Coder) { codec.List(c, &m.Caches, MaxCaches) }
+// A Cache is a peer that has one piece of a hot block, or will fetch it when asked.
+type Cache struct {
+	proof.Contact
+	Index int
+}
 
-// Recruit asks a peer to cache a revision of a hot block, or to go on doing so.
+func (m *Cache) Code(c *codec.Coder) {
+	m.Contact.Code(c)
+	codeIndex(c, &m.Index)
+}
+
+// Recruit asks a peer to cache one piece of a hot block, or to go on doing so.
 // The sender must be a member of the block's cohort. The reply is Recruited.
 type Recruit struct {
-	Ref     proof.Ref
-	Size    uint32
-	Charter *proof.SignedCharter // which seats the sender; needed the first time
-	Parents []proof.Contact      // where to get each stripe's pieces; none if the cache is thought to have them
-	Reserve []proof.Contact      // where to get them if that fails, in order
-	Stripe  int                  // the one that other caches will want from this one
+	Ref   proof.Ref
+	Index int
 }
 
 func (m *Recruit) Code(c *codec.Coder) {
 	m.Ref.Code(c)
-	codec.Uint(c, &m.Size)
-	c.Require(m.Size > 0 && m.Size <= proof.MaxBlockBytes, "no such size")
-	codec.Optional(c, &m.Charter)
-	codec.List(c, &m.Parents, Stripes)
-	codec.List(c, &m.Reserve, 2)
-	codec.Uint(c, &m.Stripe)
-	c.Require(m.Stripe >= 0 && m.Stripe < Stripes, "no such stripe")
+	codeIndex(c, &m.Index)
 }
 
 // Recruited says how a cache is doing.
 type Recruited struct {
-	Complete bool   // it has every piece
-	Spare    uint32 // the bytes a second of its uplink that it has lately left unused
+	Uplink Uplink
 }
 
-func (m *Recruited) Code(c *codec.Coder) {
-	c.Bool(&m.Complete)
-	codec.Uint(c, &m.Spare)
-}
+func (m *Recruited) Code(c *codec.Coder) { m.Uplink.Code(c) }

@@ -35,11 +35,11 @@ func (s *Standing) Code(c *codec.Coder) {
 
 // Query asks for a block's newest revision. The reply is a Head.
 type Query struct {
-	Block     proof.BlockID
-	Revision  proof.Revision // if set, ask for this one and not the newest
-	WithProof bool
-	MaxBytes  uint32 // with the proof, send the bytes too if they are no longer than this
-	Detour    bool   // the sender will take a hot block's bytes in pieces, from caches
+	Block       proof.BlockID
+	Revision    proof.Revision // if set, ask for this one and not the newest
+	WithProof   bool
+	MaxBytes    uint32 // with the proof, send the bytes too if they are no longer than this
+	TakesCaches bool   // the sender will take a hot block's bytes in pieces, from caches
 }
 
 func (m *Query) Code(c *codec.Coder) {
@@ -47,7 +47,7 @@ func (m *Query) Code(c *codec.Coder) {
 	m.Revision.Code(c)
 	c.Bool(&m.WithProof)
 	codec.Uint(c, &m.MaxBytes)
-	c.Bool(&m.Detour)
+	c.Bool(&m.TakesCaches)
 }
 
 // A Head names the newest revision of which a peer has a proof, if any.
@@ -61,9 +61,8 @@ type Head struct {
 	Forked   bool  // the peer has another proof at this revision
 	Copy     *Copy // if asked for
 
-	// Hot says that the peer will not send the bytes whole. Caches, if any, are where to get them.
-	Hot    bool
-	Caches []proof.Contact
+	// Caches are where to get some of the pieces, if the block is hot. The peer then leaves its bytes out of Copy.
+	Caches []Cache
 
 	// Uplink helps a reader to choose whom to ask for pieces. It is zero for a block that has only one.
 	Uplink Uplink
@@ -86,6 +85,14 @@ func (u Uplink) Time(bytes uint32) time.Duration {
 	return time.Duration(bytes) * time.Second / time.Duration(u.BytesPerSecond)
 }
 
+func (u *Uplink) Code(c *codec.Coder) {
+	codec.Uint(c, &u.BytesPerSecond)
+	codec.Uint(c, &u.Waiting)
+}
+
+// Hot reports whether the peer would rather have its readers go to caches.
+func (m *Head) Hot() bool { return len(m.Caches) > 0 }
+
 func (m *Head) Code(c *codec.Coder) {
 	m.Standing.Code(c)
 	m.Revision.Code(c)
@@ -94,12 +101,8 @@ func (m *Head) Code(c *codec.Coder) {
 	c.Bool(&m.Held)
 	c.Bool(&m.Forked)
 	codec.Optional(c, &m.Copy)
-	c.Bool(&m.Hot)
-	if m.Hot {
-		codec.List(c, &m.Caches, MaxCaches)
-	}
-	codec.Uint(c, &m.Uplink.BytesPerSecond)
-	codec.Uint(c, &m.Uplink.Waiting)
+	codec.List(c, &m.Caches, MaxCaches)
+	m.Uplink.Code(c)
 	c.Bool(&m.Overloaded)
 }
 
@@ -107,13 +110,11 @@ func (m *Head) Code(c *codec.Coder) {
 type Fetch struct {
 	Ref      proof.Ref // a zero Hash stands for the proof that the peer would serve
 	MaxBytes uint32
-	Detour   bool // as in a Query; the reply may then be a Detour
 }
 
 func (m *Fetch) Code(c *codec.Coder) {
 	m.Ref.Code(c)
 	codec.Uint(c, &m.MaxBytes)
-	c.Bool(&m.Detour)
 }
 
 // A Copy is a proof, with or without the bytes that it proves.

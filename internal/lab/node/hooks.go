@@ -84,6 +84,9 @@ func (h *hooks) follow(s Script) {
 	}
 	h.emulator.Set(s.Conditions)
 	h.uplink.Cap(s.UplinkMbit)
+	if s.UplinkMbit != old.UplinkMbit {
+		h.declareUplink()
+	}
 	if s.Flood == old.Flood {
 		return
 	}
@@ -103,8 +106,12 @@ func (h *hooks) tally() Tally {
 	return Tally{h.liar.Told(), h.flooder.Delivered.Load(), h.emulator.Affected(), h.uplink.Sent(), h.wrongTimes.Load()}
 }
 
-// declaredUplink tells a throttled peer its cap, as its volunteer would.
-func (h *hooks) declaredUplink() int64 { return int64(h.script.Load().UplinkMbit * 1e6 / 8) }
+// declareUplink tells a throttled peer its cap, as its volunteer would. Its shaper could not measure one that is above the sockets.
+func (h *hooks) declareUplink() {
+	if p := h.peer.Load(); p != nil {
+		p.LimitUplink(int64(h.script.Load().UplinkMbit * 1e6 / 8))
+	}
+}
 
 func (h *hooks) now() time.Time {
 	if wrong := h.script.Load().ClockError; wrong != 0 {

@@ -104,13 +104,14 @@ func runPeer(ctx context.Context, h *hooks, dir string, genesis *proof.Genesis, 
 	p, err := peer.Open(peer.Config{
 		Dir: dir, Genesis: genesis, Listen: spec.Listen, Announce: spec.Announce,
 		Invitation: spec.Invitation, MaxDiskBytes: spec.MaxDiskBytes, Log: h.log, Metrics: h.metrics,
-		Uplink: h.declaredUplink, NoCaches: spec.NoCaches,
+		NoCaches:  spec.NoCaches,
 		VotingKey: h.liar.VotingKey, Now: h.now, WrapHandler: h.wrapHandler, WrapCaller: h.wrapCaller,
 	})
 	if err != nil {
 		return err
 	}
 	h.peer.Store(p)
+	h.declareUplink()
 	go serveControl(h)
 	return p.Run(ctx)
 }

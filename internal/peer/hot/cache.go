@@ -1,96 +1,171 @@
 package hot
 
 import (
+	"context"
 	"fmt"
-	"math"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/protocol/fetch"
+	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
-// This file is a cache's side of recruiting.
+// This file is a cache's side.
 
 const (
-	// intakeShare is the part of the peer's limit that fetching for caches may use.
-	intakeShare = 0.5
-	// The first member to name a revision says where to get it. If that fails it
-	// may start no other fill for barFor, or it could keep the cache from all the rest.
-	barFor = 5 * time.Minute
+	// A member may name a new piece every recruitInterval, after a burst. That is enough for half of the largest block
+	// four times a second, and so few that a piece which is read once in two seconds cannot be pushed out.
+	recruitInterval = time.Second / (4 * wire.MaxCaches)
+	recruitBurst    = maxCached / 4
+	// memberPatience is how long a line of 5 Mbit/s takes for a member's part of three copies of half the largest block.
+	memberPatience = 400 * time.Millisecond
+	// fillTimeout is as long as a reader waits for a source that sends nothing.
+	fillTimeout = 4 * time.Second
 )
 
-// A sponsor is a member that has shown its seat for a block.
-type sponsor struct {
-	member proof.Key
-	block  proof.BlockID
+type pieceID struct {
+	ref   proof.Ref
+	index int
 }
 
-// Recruit starts to cache a revision, if a member of its cohort asks and there is room.
-// It checks signatures if r has a charter, and otherwise may wait for the pieces.
+type lineID struct {
+	block proof.BlockID
+	index int
+}
+
+// An entry is a piece that a member has allowed the peer to fetch.
+type entry struct {
+	filling bool
+	waiting []func()    // the requests that came meanwhile
+	piece   *wire.Piece // nil until it has come
+}
+
+// Recruit allows a piece to be cached, if a member of its cohort asks.
 func (n *Node) Recruit(from proof.Key, r *wire.Recruit) wire.Message {
 	if n.Disabled {
-		return &wire.Failure{Reason: wire.ErrUnsupported}
+		return wire.Fail(wire.ErrUnsupported)
 	}
-	// What is borrowed hides the peer's own copy, so one member could silence all the others.
-	if route := n.Route(r.Ref.Block); route != nil && route.Charter.Seat(n.Self) >= 0 {
-		return wire.Fail(fmt.Errorf("%w: a member is no cache for its own cohort", wire.ErrUnsupported))
-	}
-	now := time.Now()
-	s := sponsor{from, r.Ref.Block}
-	if err := n.checkSponsor(s, r.Charter, proof.At(now)); err != nil {
-		return wire.Fail(err)
-	}
-	e := n.borrowed.find(r.Ref, now, false)
-	if e == nil && len(r.Parents) == wire.Stripes {
-		e = n.borrow(s, r, now)
-		if e == nil {
-			return busy
+	id := pieceID{r.Ref, r.Index}
+	if _, allowed := n.cached.Get(id); !allowed {
+		if members, _ := n.Directory.Cohort(r.Ref.Block); indexOf(members, from) < 0 || indexOf(members, n.Self) >= 0 {
+			return wire.Fail(fmt.Errorf("%w: only a block's cohort may have it cached, and only by others", wire.ErrForbidden))
 		}
+		if !n.recruiters.Take(time.Now(), from) {
+			n.Counters.Count(flow.OverRate)
+			return wire.Fail(wire.ErrBusy)
+		}
+		n.allow(id)
 	}
-	if e != nil && r.Charter == nil {
-		n.await(e.slots) // the member may be holding a vote until it hears
-	}
-	rate, declared := n.rate()
-	spare := min(rate*n.uplink.unused(time.Now()), math.MaxUint32)
-	if !declared && rate == leastUplink { // it has had no readers to measure by, and asks for some
-		spare = maxOffer
-	}
-	return &wire.Recruited{Complete: e != nil && e.complete(), Spare: uint32(spare)}
+	return &wire.Recruited{Uplink: n.Uplink()}
 }
 
-func (n *Node) checkSponsor(s sponsor, ch *proof.SignedCharter, now proof.Time) error {
-	if ch != nil && ch.Prefix.Contains(s.block) && ch.Seat(s.member) >= 0 {
-		if err := n.Verifier.CheckCharter(ch); err != nil {
-			return fmt.Errorf("%w: %w", wire.ErrInvalid, err)
-		}
-		n.sponsors.Put(s, ch.Expires)
+// allow fetches a piece ahead of its readers if the one before it had any. So every fetch follows a request
+// for a piece, and whoever inflates a crowd with queries alone makes nobody fetch anything.
+func (n *Node) allow(id pieceID) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	e, line := n.cached.Memo(id, func() *entry { return new(entry) }), lineID{id.ref.Block, id.index}
+	if wanted, _ := n.wanted.Get(line); wanted {
+		n.wanted.Delete(line)
+		n.startFill(id, e)
 	}
-	if until, _ := n.sponsors.Get(s); now >= until {
-		return fmt.Errorf("%w: only a block's cohort may have it cached", wire.ErrForbidden)
+}
+
+// Await reports whether r is for a piece that has yet to come. If so, it calls resume once that has come or failed to.
+func (n *Node) Await(r *wire.FetchPiece, resume func()) (waits bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	id := pieceID{r.Ref, r.Index}
+	e, allowed := n.cached.Get(id)
+	if !allowed {
+		return false
+	}
+	if n.wanted.Put(lineID{r.Ref.Block, r.Index}, true); e.piece != nil {
+		return false
+	}
+	n.Counters.Count(flow.CacheFilling)
+	n.startFill(id, e)
+	e.waiting = append(e.waiting, resume)
+	return true
+}
+
+func (n *Node) cachedPiece(r *wire.FetchPiece) *wire.Piece {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if e, ok := n.cached.Get(pieceID{r.Ref, r.Index}); ok {
+		return e.piece
 	}
 	return nil
 }
 
-// borrow returns an entry that is being filled, or nil if the peer cannot afford one or s is barred.
-func (n *Node) borrow(s sponsor, r *wire.Recruit, now time.Time) *entry {
-	if until, _ := n.barred.Get(s); now.Before(until) {
-		return nil
+// startFill does nothing if the entry is being filled or has been. The caller holds n.mu.
+func (n *Node) startFill(id pieceID, e *entry) {
+	if e.filling {
+		return
 	}
-	e, isNew := n.borrowed.claim(r.Ref, r.Size, now)
-	if !isNew {
-		return e
-	}
-	// Charging a piece at least bounds the number of fills, as well as their bytes.
-	rate, _ := n.rate()
-	if _, ok := n.intake.admit(now, max(int(r.Size), wire.PieceBytes), intakeShare*rate, relayPatience); !ok {
-		n.borrowed.abandon(r.Ref, e)
-		return nil
-	}
-	n.tasks.Go(func() {
-		if !n.fill(e, r) {
-			n.barred.Put(s, time.Now().Add(barFor))
-			n.borrowed.abandon(r.Ref, e)
+	e.filling = true
+	n.usedAt.Store(new(time.Now()))
+	n.fills.Go(func() {
+		p := n.fill(id)
+		n.mu.Lock()
+		waiting := e.waiting
+		if e.piece, e.waiting = p, nil; p == nil {
+			n.cached.Delete(id) // until a member allows another try
+		}
+		n.mu.Unlock()
+		for _, resume := range waiting {
+			resume()
 		}
 	})
-	return e
+}
+
+// fill returns a piece from further up its line, or else from the cohort, or else nil.
+func (n *Node) fill(id pieceID) *wire.Piece {
+	ctx, cancel := context.WithTimeout(n.ctx, fillTimeout)
+	defer cancel()
+	job := &fillJob{pieceID: id}
+	f, now := fetch.New(rpc.NewLink(ctx, n.Caller), n.peers, job, id.index), time.Now()
+	caches, members := n.ring(id.ref.Block).sources(n.Self, id.index)
+	add := func(source proof.Contact, trip time.Duration) {
+		role := fetch.Preferred
+		if now.Before(n.peers.Get(source.ID).ShunnedUntil) {
+			role = fetch.Doubtful
+		}
+		f.Add(fetch.Source{Contact: source, Role: role, Trip: trip})
+	}
+	for _, cache := range caches {
+		add(cache, n.peers.Reach(n.peers.Get(cache.ID)))
+	}
+	// The members' uplinks are what is scarce, so they are asked last, and a second only when the first is very late.
+	if !f.Run(now.Add(2 * memberPatience)) {
+		for _, member := range members {
+			add(member, memberPatience)
+		}
+		f.Run(now.Add(fillTimeout))
+	}
+	return job.piece
+}
+
+// A fillJob is a [fetch.Job] for one piece.
+type fillJob struct {
+	pieceID
+	piece *wire.Piece
+}
+
+func (j *fillJob) Request(int) (wire.Message, int) {
+	return &wire.FetchPiece{Ref: j.ref, Index: j.index, ForCache: true}, wire.PieceBytes
+}
+
+func (j *fillJob) Accept(_ int, a rpc.Answer) error {
+	p, err := rpc.As[*wire.Piece](a)
+	if err != nil {
+		return err
+	} else if !piece.Matches(p, j.ref, j.index) {
+		return proof.ErrContent
+	}
+	j.piece = p
+	return nil
 }

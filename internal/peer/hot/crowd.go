@@ -2,163 +2,287 @@ package hot
 
 import (
 	"math"
+	"math/rand/v2"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/wire"
-	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
+// This file is a member's side.
+
 const (
-	// youngest is the least time over which demand is judged.
-	youngest = 50 * time.Millisecond
-
-	// spreadTime is about how long a revision takes to reach them all.
-	spreadTime = time.Second
-
-	renewEvery     = 500 * time.Millisecond
-	recruitTimeout = 4 * time.Second
-
-	// A crowd is over when coolMembers could serve it: after coolAfter, or two more revisions.
-	coolMembers = 3
-	coolAfter   = 10 * time.Second
-	surveyEvery = time.Minute
+	// minHotBytes is the size below which a proof and the names of caches cost about as much as the bytes.
+	minHotBytes = 12 << 10
+	// memory is how long a reader counts towards the demand, and how often the caches are asked
+	// how they are. With it the demand is nearly known within a second of a crowd's arrival.
+	memory = 500 * time.Millisecond
+	// longQueue is about the round trip that a reader loses by going to a cache.
+	longQueue = 60 * time.Millisecond
+	// A block is to blame for a queue if it would take busyShare of the uplink. Each
+	// cache is given as much, which leaves it room for the readers who wait while it fills.
+	busyShare = 0.25
+	// maxHold leaves a writer three quarters of the time that it waits for a vote.
+	maxHold = time.Second
+	// recruitTimeout ends a call to a cache that has long been taken for dead.
+	recruitTimeout = time.Second
 )
 
-// A crowd is the demand that one member sees for a block, and the caches that it keeps for it.
+// A target is what readers ask for: the newest revision of a block, or a certain one.
+type target struct {
+	block    proof.BlockID
+	revision proof.Revision
+}
+
+// A crowd is the readers of one target, and the caches that a member has recruited for them.
 type crowd struct {
-	node    *Node
-	block   proof.BlockID
-	changed chan struct{}
+	mu        sync.Mutex
+	readers   flow.DecayingSum
+	hotAt     time.Time // when a reader was last sent to the caches
+	restUntil time.Time // when the member may next send one a piece
 
-	mu          sync.Mutex
-	ref         proof.Ref // the newest that a reader has been told of, or is about to be
-	revisedAt   time.Time
-	aheadUntil  time.Time     // until when ref may be only a proposal
-	spread      chan struct{} // closed and cleared when most caches have that proposal
-	size        uint32
-	began       time.Time
-	demand      heat // the bytes that readers have been sent elsewhere for
-	rewriteRate rewriteRate
-	route       *wire.Route
-	candidates  []*cache // in the same order at every member
-	tree        []*cache // those that are recruited, row by row
-	planned     float64  // the demand that it is made for
+	ring     *ring
+	told     proof.Ref // the newest that they were told of, which may be only a proposal,
+	toldSize uint32
+	toldAt   time.Time // and when
+	length   int       // how much of each line is in use
+	speed    float64   // the bytes a second that a typical cache can send
+	caches   map[proof.Key]*cache
 }
 
-func newCrowd(n *Node, ref proof.Ref, size uint32, seen rewriteRate) *crowd {
-	c := &crowd{node: n, block: ref.Block, rewriteRate: seen, changed: make(chan struct{}, 1), began: time.Now()}
-	c.revise(ref, size)
-	return c
+// A cache is what a member knows of one. It has no lock, since an answer may come before its call has returned.
+type cache struct {
+	dueAt  atomic.Pointer[time.Time] // of the answer that it owes, if any
+	failed atomic.Bool               // its last call did
+	uplink atomic.Pointer[wire.Uplink]
 }
 
-// direct returns caches for a reader who has been told of ref.
-func (c *crowd) direct(ref proof.Ref, size uint32) []proof.Contact {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	now := time.Now()
-	c.rewriteRate.see(now, ref.Revision)
-	c.demand.add(now, float64(size))
-	if c.asked(now) > 1.25*c.planned {
-		c.planned = c.asked(now)
-		c.replan()
+// A health says how gladly a cache is named, best first.
+type health int
+
+const (
+	sound   health = iota
+	queued         // its uplink had a queue
+	unheard        // it has been asked for the first time
+	late           // if all are, the fault may be in the member's own line
+	failed
+)
+
+func (k *cache) health(now time.Time) health {
+	switch dueAt := k.dueAt.Load(); {
+	case k.failed.Load():
+		return failed
+	case dueAt != nil && now.After(*dueAt):
+		return late
+	case k.uplink.Load() == nil:
+		return unheard
+	case hasQueue(*k.uplink.Load()):
+		return queued
 	}
-	if ref != c.ref && (!c.ref.Revision.After(ref.Revision) || ref.Revision == c.rewriteRate.newest && now.After(c.aheadUntil)) {
-		c.revise(ref, size)
-	}
-	return c.pick(now)
+	return sound
 }
 
-// detour names caches for a reader who has asked the member for bytes. C may be nil.
-func (c *crowd) detour() *wire.Detour {
+// Query answers q through member. If the block is hot, the head names caches in place of the bytes.
+func (n *Node) Query(q *wire.Query, member func(wire.Message) wire.Message) wire.Message {
+	if !q.TakesCaches || n.Disabled {
+		return member(q)
+	}
+	t, asked := target{q.Block, q.Revision}, q
+	if q.MaxBytes > 0 && n.Crowded(q.Block, q.Revision) {
+		asked = &wire.Query{Block: q.Block, Revision: q.Revision, WithProof: q.WithProof}
+	}
+	reply := member(asked)
+	if head, ok := reply.(*wire.Head); ok && head.Held && head.Size >= minHotBytes {
+		c := n.crowds.Memo(t, func() *crowd { return &crowd{caches: make(map[proof.Key]*cache)} })
+		head.Caches = n.direct(c, proof.Ref{Block: q.Block, Revision: head.Revision, Hash: head.Hash}, head.Size)
+	}
+	if head, ok := reply.(*wire.Head); ok && asked != q && !head.Hot() {
+		return member(q)
+	}
+	return reply
+}
+
+// hot returns the crowd of a block's newest revision or of a certain one, locked, if it is being sent to caches. Otherwise it returns nil.
+func (n *Node) hot(t target) *crowd {
+	c, ok := n.crowds.Get(t)
+	if !ok {
+		return nil
+	}
+	if c.mu.Lock(); time.Since(c.hotAt) < memory {
+		return c
+	}
+	c.mu.Unlock()
+	return nil
+}
+
+// Crowded reports whether the readers of a block's newest revision, or of a certain one, are being sent to caches.
+func (n *Node) Crowded(block proof.BlockID, revision proof.Revision) bool {
+	c := n.hot(target{block, revision})
+	if c != nil {
+		c.mu.Unlock()
+	}
+	return c != nil
+}
+
+// NamesCaches reports whether the reply to a request would just now name caches in place of bytes.
+func (n *Node) NamesCaches(request wire.Message) bool {
+	switch r := request.(type) {
+	case *wire.Query:
+		return r.TakesCaches && n.Crowded(r.Block, r.Revision)
+	case *wire.FetchPiece:
+		return n.redirect(r, false) != nil
+	}
+	return false
+}
+
+// redirect returns another cache for a reader who has turned to the member, or nil if the member is to send the piece itself.
+// A whole line may be lying, so it does that with busyShare of its uplink, and whenever no cache has answered it.
+func (n *Node) redirect(r *wire.FetchPiece, sending bool) *wire.Cache {
+	if r.ForCache {
+		return nil
+	}
+	c := n.hot(target{block: r.Ref.Block})
 	if c == nil {
-		return new(wire.Detour)
+		return nil
 	}
+	defer c.mu.Unlock()
+	now, uplink := time.Now(), n.Uplink()
+	if contact, health := c.pick(now, r.Index); health < unheard && (now.Before(c.restUntil) || hasQueue(uplink)) {
+		return &wire.Cache{Contact: contact, Index: r.Index}
+	}
+	if sending {
+		c.restUntil = now.Add(uplink.Time(wire.PieceBytes / busyShare))
+	}
+	return nil
+}
+
+// Voted is told of a proposal that the member has voted for. If the block is hot, its caches start on the bytes, and Voted
+// returns about how long they will take: the cohort's time to send them, and a round trip for each step down the lines.
+// If the vote waits as long, then one writer waits in place of the crowd.
+func (n *Node) Voted(p *proof.Proposal) (hold time.Duration) {
+	c := n.hot(target{block: p.Block()})
+	if c == nil {
+		return 0
+	}
+	defer c.mu.Unlock()
+	if p.Size < minHotBytes {
+		return 0
+	}
+	c.told, c.toldSize, c.toldAt = p.Ref(), p.Size, time.Now()
+	for place := range c.length {
+		n.recruit(c, c.told, c.toldSize, place)
+	}
+	hold = 2 * n.Uplink().Time(fanOut*p.Size/uint32(n.CohortSize)) // since the write itself is using the uplinks too
+	for place := parent(c.length - 1); place >= 0; place = parent(place) {
+		hold += n.peers.Trip(flow.Peer{})
+	}
+	return min(hold, maxHold)
+}
+
+// direct counts a reader who has been told of a revision, and returns caches for it if the block is hot.
+func (n *Node) direct(c *crowd, ref proof.Ref, size uint32) (named []wire.Cache) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return &wire.Detour{Caches: c.pick(time.Now())}
-}
-
-// seeding reports whether the first caches may be needing the member's uplink.
-func (c *crowd) seeding(now time.Time) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return now.Sub(c.revisedAt) < spreadTime
-}
-
-// asked returns the bytes a second that the crowd is asking for. It allows for a
-// young crowd's heat not having settled, since that is when caches are needed most.
-func (c *crowd) asked(now time.Time) float64 {
-	age := max(now.Sub(c.began), youngest)
-	return c.demand.add(now, 0) / -math.Expm1(-age.Seconds())
-}
-
-// revise has the caches told of ref.
-func (c *crowd) revise(ref proof.Ref, size uint32) {
-	c.ref, c.size, c.revisedAt = ref, size, time.Now()
-	c.replan()
-}
-
-// replan wakes run before its next tick.
-func (c *crowd) replan() {
-	select {
-	case c.changed <- struct{}{}:
-	default:
+	now, uplink := time.Now(), n.Uplink()
+	c.readers = c.readers.Plus(now, memory, 1, math.Inf(1))
+	readers := c.readers.Value(now, memory)
+	demand := readers * float64(size) / memory.Seconds()
+	// Fewer readers than there are caches for the cohort to fill would be cheaper to serve.
+	if readers < fanOut || !isHot(demand/float64(n.CohortSize), uplink, now.Sub(c.hotAt) < memory) {
+		return nil
 	}
-}
-
-// run keeps the caches up to date until the crowd has gone, or they cannot be.
-func (c *crowd) run() {
-	tick := time.NewTicker(renewEvery)
-	defer tick.Stop()
-	for hotAt, surveyed := time.Now(), time.Now(); time.Since(hotAt) < coolAfter; {
-		renew := false
-		select {
-		case <-c.changed:
-		case now := <-tick.C:
-			renew = true
-			if c.restless(now) {
-				return
+	r := n.ring(ref.Block)
+	if len(r.caches) < n.CohortSize {
+		return nil
+	}
+	if c.ring != r || ref.Revision.After(c.told.Revision) || now.Sub(c.toldAt) > memory {
+		c.ring, c.told, c.toldSize, c.toldAt, c.length = r, ref, size, now, 0
+	}
+	perLine := demand / float64(piece.Count(size))
+	if c.length == 0 || c.needs(perLine) > c.length {
+		for c.speed = c.typicalSpeed(uplink); c.length < c.needs(perLine); c.length++ {
+			if n.recruit(c, ref, size, c.length); c.told != ref {
+				n.recruit(c, c.told, c.toldSize, c.length)
 			}
-			if c.stillHot(now) {
-				hotAt = now
-			} else if c.rewrittenTwiceSince(hotAt) {
-				return // the cohort can serve what is left sooner than the caches can be refilled
-			}
-		case <-c.node.ctx.Done():
-			return
-		}
-		if time.Since(surveyed) > surveyEvery {
-			surveyed = time.Now()
-			if !c.survey() {
-				return
-			}
-		}
-		for _, call := range c.plan(time.Now(), renew) {
-			c.node.Caller.Go(call.to.Contact, call.request, recruitTimeout, func(reply wire.Message, err error) {
-				c.answered(call, rpc.NewAnswer(call.to.Contact, call.request, reply, err))
-			})
 		}
 	}
+	for index := range r.share(n.Self, size).All() {
+		if contact, health := c.pick(now, index); health != failed {
+			named = append(named, wire.Cache{Contact: contact, Index: index})
+		}
+	}
+	if len(named) > 0 {
+		c.hotAt = now
+		n.Counters.Count(flow.SentToCaches)
+	}
+	return named
 }
 
-func (c *crowd) restless(now time.Time) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.rewriteRate.restless(now)
+// isHot reports whether a block that would take so many bytes a second of an uplink needs caches. It does if that is more
+// than the line has been seen to carry, or if it is a good part and there is a queue, or would be but for the caches.
+func isHot(demand float64, u wire.Uplink, wasHot bool) bool {
+	speed := float64(u.BytesPerSecond)
+	return demand > speed || demand > busyShare*speed && (wasHot || hasQueue(u))
 }
 
-func (c *crowd) rewrittenTwiceSince(t time.Time) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.rewriteRate.before.After(t)
+func hasQueue(u wire.Uplink) bool { return u.Time(u.Waiting) > longQueue }
+
+// needs returns how long a line must be to send so many bytes a second.
+func (c *crowd) needs(bytesPerSecond float64) int {
+	return min(max(int(math.Ceil(bytesPerSecond/(busyShare*c.speed))), fanOut), len(c.ring.caches))
 }
 
-// stillHot reports whether the block still needs caches, and plans for fewer if the crowd has thinned.
-func (c *crowd) stillHot(now time.Time) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.planned = min(c.planned, 1.5*c.asked(now))
-	return c.demand.add(now, 0) > max(coolMembers*c.node.threshold(c.size), 2*minCaches*c.rewriteRate.bytesPerSecond(now, c.size))
+// typicalSpeed returns the median of what the caches know of their uplinks and the member
+// of its own, which a few liars cannot move far. If nobody knows, each line is kept at its shortest.
+func (c *crowd) typicalSpeed(own wire.Uplink) float64 {
+	speeds := []uint32{own.BytesPerSecond}
+	for _, k := range c.caches {
+		if u := k.uplink.Load(); u != nil {
+			speeds = append(speeds, u.BytesPerSecond)
+		}
+	}
+	speeds = slices.DeleteFunc(speeds, func(speed uint32) bool { return speed == 0 })
+	if slices.Sort(speeds); len(speeds) == 0 {
+		return math.Inf(1)
+	}
+	return float64(speeds[len(speeds)/2])
+}
+
+// pick draws one of the soundest caches from a piece's line.
+func (c *crowd) pick(now time.Time, index int) (best proof.Contact, soundest health) {
+	first, soundest := rand.IntN(c.length), failed
+	for i := 0; i < c.length && soundest != sound; i++ {
+		candidate := c.ring.at(index, (first+i)%c.length)
+		if k := c.caches[candidate.ID]; k != nil && k.health(now) < soundest {
+			best, soundest = candidate, k.health(now)
+		}
+	}
+	return best, soundest
+}
+
+// recruit tells the caches at one place in each line to cache a revision.
+// The caller holds c.mu.
+func (n *Node) recruit(c *crowd, ref proof.Ref, size uint32, place int) {
+	for index := range piece.Count(size) {
+		to, asked := c.ring.at(index, place), time.Now()
+		k := c.caches[to.ID]
+		if k == nil {
+			k = new(cache)
+			c.caches[to.ID] = k
+		}
+		k.dueAt.CompareAndSwap(nil, new(asked.Add(n.peers.Patience(n.peers.Get(to.ID)))))
+		n.Caller.Go(to, &wire.Recruit{Ref: ref, Index: index}, recruitTimeout, func(reply wire.Message, _ error) {
+			recruited, ok := reply.(*wire.Recruited)
+			if k.failed.Store(!ok); ok {
+				n.peers.Answered(to.ID, asked, time.Now())
+				k.uplink.Store(&recruited.Uplink)
+				k.dueAt.Store(nil)
+			}
+		})
+	}
 }

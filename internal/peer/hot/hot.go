@@ -1,16 +1,12 @@
-// Package hot lets a crowd read one block without all of it going through the
-// cohort's uplinks.
+// Package hot lets a crowd read one block without all of it going through the cohort's uplinks.
 //
-// Heads always come from the cohort, so nothing here bears on freshness; and
-// pieces prove themselves, so nothing here is trusted. A member that is sending
-// too much of one block recruits other peers as caches, and from then on names
-// some of them in each head in place of the bytes. It tells them of each new
-// revision, and they fetch it from each other, piece by piece, while it holds
-// back its vote. A member that knows its uplink to be thin sends large blocks only
-// in pieces, so that a crowd's first readers do not block the way to the caches.
+// Each piece of the block has its own line of caches, which every peer can work out from the directory.
+// A member whose uplink has a queue because of the block recruits as much of each line as the demand
+// needs, and its heads name those caches in place of the bytes. A cache holds just its one piece, and gets
+// that from a cache further up the line. So a new revision costs the cohort three copies, however large the crowd.
 //
-// Only a member of a block's cohort can make a cache fetch or keep anything.
-// A reader gets what is there, or waits for what is coming.
+// Heads always come from the cohort, so nothing here bears on freshness. Pieces prove themselves, so nothing
+// here is trusted. A cache fetches a piece only if a member has allowed that and somebody has asked for one.
 package hot
 
 import (
@@ -21,39 +17,41 @@ import (
 
 	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
-// Bounds on memory, in revisions of at most 1 MiB.
 const (
-	maxBorrowed = 32 // cached for other cohorts
-	maxCut      = 8  // the peer's own, kept while their pieces are being fetched
+	// These bound memory: 8 MiB of the peer's own revisions in pieces, 16 MiB of pieces that it caches, and 4 MiB of rings.
+	maxCut    = 8
+	maxCached = 256
+	maxRings  = 32
+	maxCrowds = 256
+	// Once no piece has been asked for in idleAfter, which is longer than any read should take, that memory is freed.
+	idleAfter = 3 * time.Second
 )
 
-// leastUplink is the bytes a second of the slowest line that we serve, 1 Mbit/s. It stands in for a speed that is not yet known.
-const leastUplink = 1e6 / 8
+// A Directory lists the network's cohorts and peers. All peers have the same one, but for a short lag.
+type Directory interface {
+	Cohort(proof.BlockID) ([]proof.Contact, proof.Term)
+	Peers(n int, salt uint64) []proof.Contact
+}
 
 // Config connects a Node to its peer.
 type Config struct {
-	Self     proof.Key
-	Caller   rpc.Caller
-	Verifier *proof.Verifier
-	Disabled bool // serve pieces of the peer's own blocks, but neither recruit nor cache
+	Self       proof.Key
+	CohortSize int
+	Caller     rpc.Caller
+	Directory  Directory
+	Counters   *flow.Counters
+	Disabled   bool // serve pieces of the peer's own blocks, but neither recruit nor cache
 
-	// Limit returns the bytes a second that the peer may send, or zero if nobody has said.
-	Limit func() int64
-	// Measured, if set, returns the bytes a second that the uplink has been seen to carry, or zero, and the bytes that are waiting for it.
-	Measured func() (bytesPerSecond float64, waiting int)
-	// Unsent returns the bytes of the replies that readers have yet to get.
-	Unsent func() int
+	// Uplink returns what the peer's shaper knows of its line.
+	Uplink func() wire.Uplink
 	// Load returns a revision that the peer holds.
 	Load func(proof.Ref) (*proof.Proposal, []byte, error)
-	// Route returns the newest route that the peer has for a block, or nil.
-	Route func(proof.BlockID) *wire.Route
-	// Acquaintances returns the peers that this one knows how to reach, with any repeats.
-	Acquaintances func() []proof.Contact
 }
 
 // A Node is one peer's part in serving pieces: as a holder, as the member of a
@@ -62,55 +60,75 @@ type Node struct {
 	Config
 	ctx   context.Context
 	stop  context.CancelFunc
-	tasks sync.WaitGroup
+	fills sync.WaitGroup
+	peers *flow.Peers // the caches that it has recruited or filled from
 
-	uplink, intake meter
-	spare          meter // the part of the uplink on which a crowded member serves readers pieces
-	cut, borrowed  lru
-	waiters        atomic.Int32
-	peers          *flow.Peers                      // that it has filled from
-	sponsors       *recent.Map[sponsor, proof.Time] // until when each may recruit us
-	barred         *recent.Map[sponsor, time.Time]  // and until when each may start no fill
+	usedAt atomic.Pointer[time.Time]
+	cut    *recent.Map[proof.Ref, func() []*wire.Piece]
+	rings  *recent.Map[proof.BlockID, *ring]
+	crowds *recent.Map[target, *crowd]
 
-	mu     sync.Mutex // guards each heat, and changes to crowds
-	heats  *recent.Map[proof.BlockID, *blockHeat]
-	crowds atomic.Pointer[[]*crowd]
+	mu         sync.Mutex // guards the entries
+	cached     *recent.Map[pieceID, *entry]
+	wanted     *recent.Map[lineID, bool] // a piece has been asked for since one was last fetched ahead
+	recruiters *flow.RateLimit
 }
 
 // New returns a node that does nothing until it is asked.
 func New(c Config) *Node {
-	if c.Measured == nil {
-		c.Measured = func() (float64, int) { return 0, 0 }
-	}
 	n := &Node{
-		Config: c, cut: lru{limit: maxCut}, borrowed: lru{limit: maxBorrowed, keep: idleAfter},
-		peers:    flow.NewPeers(256),
-		sponsors: recent.New[sponsor, proof.Time](1024),
-		barred:   recent.New[sponsor, time.Time](1024), heats: recent.New[proof.BlockID, *blockHeat](256),
+		Config: c, peers: flow.NewPeers(2 * maxCaches),
+		cut:        recent.New[proof.Ref, func() []*wire.Piece](maxCut),
+		rings:      recent.New[proof.BlockID, *ring](maxRings),
+		crowds:     recent.New[target, *crowd](maxCrowds),
+		cached:     recent.New[pieceID, *entry](maxCached),
+		wanted:     recent.New[lineID, bool](maxCached),
+		recruiters: flow.NewRateLimit(recruitInterval, recruitBurst),
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
-	n.crowds.Store(new([]*crowd))
 	return n
 }
 
-// Sweep frees what has not been used lately. Call it about once a second.
+var missing = &wire.Failure{Reason: wire.ErrMissing}
+
+// FetchPiece serves a piece that the peer caches or holds.
+func (n *Node) FetchPiece(r *wire.FetchPiece) wire.Message {
+	n.usedAt.Store(new(time.Now()))
+	if p := n.cachedPiece(r); p != nil {
+		return p
+	}
+	if cache := n.redirect(r, true); cache != nil { // which also clears the queue of those who came before the block was hot
+		n.Counters.Count(flow.SentToCaches)
+		return cache
+	}
+	pieces := n.cut.Memo(r.Ref, func() func() []*wire.Piece {
+		return sync.OnceValue(func() []*wire.Piece { // since a read asks for several pieces together
+			proposal, content, err := n.Load(r.Ref)
+			if err != nil {
+				n.cut.Delete(r.Ref)
+				return nil
+			}
+			return piece.Cut(proposal, content)
+		})
+	})()
+	if r.Index >= len(pieces) {
+		return missing
+	}
+	return pieces[r.Index]
+}
+
+// Sweep frees the pieces if none is being read. Call it about once a second.
 func (n *Node) Sweep() {
-	n.cut.sweep(time.Now())
-	n.borrowed.sweep(time.Now())
+	if at := n.usedAt.Load(); at != nil && time.Since(*at) > idleAfter {
+		n.usedAt.Store(nil)
+		n.cut.Clear()
+		n.cached.Clear()
+		n.rings.Clear()
+	}
 }
 
 // Close ends the node's work. No other method may be running.
 func (n *Node) Close() {
 	n.stop()
-	n.tasks.Wait()
-}
-
-// rate returns the bytes a second to plan for: a declared limit less room for
-// heads, votes and headers, or else what has been measured.
-func (n *Node) rate() (rate float64, declared bool) {
-	if limit := n.Limit(); limit > 0 {
-		return 0.85 * float64(limit), true
-	}
-	measured, _ := n.Measured()
-	return max(measured, leastUplink), false
+	n.fills.Wait()
 }

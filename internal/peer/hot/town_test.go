@@ -1,9 +1,9 @@
 package hot_test
 
 import (
+	"bytes"
 	"context"
 	"flag"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -12,8 +12,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/lab/netem"
 	"lanternpost.org/lanternpost/internal/peer/hot"
+	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -21,93 +23,108 @@ import (
 	"lanternpost.org/lanternpost/proof/prooftest"
 )
 
-// This file measures crowds too large for one machine's processors, in made-up time:
+// This file is a town in virtual time, which can hold crowds too large for one machine's processors:
 //
-//	go test ./internal/peer/hot -run Town -v -cohort 50 -peers 1000
+//	go test ./internal/peer/hot -run Town -v -times 20 -peers 600
 //
-// The readers and the hot nodes are the shipped ones. Each peer has one queue for
-// all that it sends; no packet is lost, and nothing takes any time to compute.
+// The readers, the hot nodes and the uplinks' queues are the shipped ones. Each peer knows the speed
+// of its line, no packet is lost, and nothing takes any time to compute. Every reader is new.
 
 var (
-	cohortMbit = flag.Float64("cohort", 0, "the uplink of each member in Mbit/s; zero skips the measurement")
-	times      = flag.Float64("times", 20, "the demand, as a multiple of the cohort's uplinks")
-	peers      = flag.Int("peers", 65, "how many peers there are outside the cohort, each with 50 Mbit/s")
-	known      = flag.Int("known", 0, "how many of them a member knows, half of these in common (default all)")
-	cold       = flag.Bool("cold", false, "every reader is new, and spends a round trip on a cookie at each peer")
-	unsure     = flag.Bool("unsure", false, "the peers outside the cohort have not been told their uplinks' speed")
+	times      = flag.Float64("times", 0, "the demand, as a multiple of the cohort's uplinks; zero skips the measurement")
+	cohortMbit = flag.Float64("cohort", 50, "the uplink of each member in Mbit/s")
+	peers      = flag.Int("peers", 600, "how many peers there are outside the cohort, each with 50 Mbit/s")
+	blockKiB   = flag.Int("size", 512, "of the block, in KiB")
+	rewrite    = flag.Duration("rewrite", 500*time.Millisecond, "how often the block is rewritten")
+	routeless  = flag.Bool("routeless", true, "readers must first ask the way")
 	seed       = flag.Uint64("seed", 1, "decides when reads come and which peers are bad")
 )
 
 const (
-	townBlock = 512 << 10
-	townTrip  = 50 * time.Millisecond
-	bound     = 284 * time.Millisecond
-	// A tenth of the peers send wrong bytes throughout, and a twentieth die at deathsAt.
-	writeAt, deathsAt, endAt = 5 * time.Second, 8 * time.Second, 12 * time.Second
+	townTrip = 50 * time.Millisecond
+	bound    = 400 * time.Millisecond
+	settled  = 2 * time.Second
 )
 
+// A plan describes a town.
+type plan struct {
+	cohortMbit float64
+	peers      int // outside the cohort
+	size       int
+	routeless  bool
+	seed       uint64
+}
+
 type town struct {
+	plan
+	t       *testing.T
 	net     *prooftest.Network
 	cohort  *prooftest.Cohort
 	route   *wire.Route
+	members []proof.Contact
+	others  []proof.Contact
 	houses  map[proof.Key]*house
-	first   *wire.Copy
-	newest  atomic.Pointer[wire.Copy]
-	began   time.Time
+	random  *rand.Rand
 	calls   sync.WaitGroup
-	relayed atomic.Int64 // pieces sent to caches
-	served  atomic.Int64 // and to readers
+	over    atomic.Bool
+
+	seq       atomic.Uint64
+	revisions sync.Map // of *wire.Copy, by proof.Ref
+	newest    atomic.Pointer[wire.Copy]
+
+	fills, seeds, fromMembers atomic.Int64 // pieces sent to caches, by members to caches, and by members to readers
 }
 
+// A house is one peer.
 type house struct {
 	*hot.Node
-	uplink     netem.Uplink
-	unsent     atomic.Int64
-	lies, dies bool
-	read       atomic.Bool // it has sent a reader a piece
+	line       netem.Uplink
+	lies, dead atomic.Bool
+	read       atomic.Int64 // pieces that it has sent to readers
+	speed      float64
+	shaper     *flow.Shaper
+	mu         sync.Mutex
+	queue      *flow.Uplink[func(refused bool)]
+	timerIsSet bool
+	isAMember  bool
 }
 
-func newTown(random *rand.Rand) *town {
-	w := &town{net: prooftest.New(5, 7), houses: make(map[proof.Key]*house)}
-	time.Sleep(time.Until(w.net.Now.Std()))
-	w.began, w.cohort = time.Now(), w.net.Seat(proof.Prefix{})
-	addrs := []string{"/ip4/203.113.100.100/tcp/8640"}
-	w.route = &wire.Route{Charter: w.cohort.Charter, Addrs: slices.Repeat([][]string{addrs}, 7)}
-	w.first = w.revision(1)
-	w.newest.Store(w.first)
-	others := make([]proof.Contact, *peers)
-	for i := range others {
-		others[i] = proof.Contact{ID: proof.Key{byte(i), byte(i >> 8), byte(*seed)}, Addrs: addrs}
-		h := w.build(others[i].ID, 50, nil)
-		h.Load = func(proof.Ref) (*proof.Proposal, []byte, error) { return nil, nil, wire.ErrMissing }
-		if *unsure {
-			h.Limit, h.Unsent = func() int64 { return 0 }, func() int { return int(h.unsent.Load()) }
+func inTown(t *testing.T, p plan, f func(*town)) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &town{plan: p, t: t, net: prooftest.New(5, 7), houses: make(map[proof.Key]*house), random: rand.New(rand.NewPCG(p.seed, 0))}
+		time.Sleep(time.Until(w.net.Now.Std()))
+		w.cohort = w.net.Seat(proof.Prefix{})
+		addrs := []string{"/ip4/203.113.100.100/tcp/8640"}
+		w.route = &wire.Route{Charter: w.cohort.Charter, Addrs: slices.Repeat([][]string{addrs}, 7)}
+		w.members = w.route.Contacts()
+		for _, member := range w.members {
+			w.build(member.ID, p.cohortMbit).isAMember = true
 		}
-		h.lies, h.dies = i%10 == 0, i%20 == 1
-	}
-	for _, member := range w.route.Contacts() {
-		knows := others
-		if *known > 0 {
-			knows = slices.Clone(others)
-			rest := knows[*known/2:]
-			random.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
-			knows = knows[:*known]
+		for i := range p.peers {
+			w.others = append(w.others, proof.Contact{ID: proof.Key{byte(i), byte(i >> 8), byte(p.seed)}, Addrs: addrs})
+			w.build(w.others[i].ID, 50)
 		}
-		w.build(member.ID, *cohortMbit, knows)
-	}
-	return w
+		w.newest.Store(w.propose())
+		f(w)
+		w.over.Store(true)
+		time.Sleep(time.Minute)
+		w.calls.Wait()
+		for _, h := range w.houses {
+			h.Close()
+		}
+	})
 }
 
-func (w *town) build(id proof.Key, mbit float64, knows []proof.Contact) *house {
-	h := new(house)
-	h.uplink.Cap(mbit)
+func (w *town) build(id proof.Key, mbit float64) *house {
+	h := &house{speed: mbit * 1e6 / 8 * 0.93} // the rest goes on the packets' headers
+	h.line.Cap(mbit * 0.93)
+	h.shaper = flow.NewShaper(int64(h.speed))
+	h.queue = flow.NewUplink[func(bool)](h.shaper)
 	h.Node = hot.New(hot.Config{
-		Self: id, Caller: h.uplink.WrapCaller(&street{town: w, self: id}), Verifier: w.net.Verifier(),
-		Limit: func() int64 { return int64(mbit * 1e6 / 8) }, Route: func(proof.BlockID) *wire.Route { return w.route },
-		Acquaintances: func() []proof.Contact { return knows },
+		Self: id, CohortSize: 7, Caller: h.line.WrapCaller(street{w, id}), Directory: w, Counters: new(flow.Counters), Uplink: h.uplink,
 		Load: func(ref proof.Ref) (*proof.Proposal, []byte, error) {
-			if c := w.find(ref); c != nil {
-				return &c.Proof.Proposal, c.Bytes, nil
+			if c, ok := w.revisions.Load(ref); ok && h.isAMember {
+				return &c.(*wire.Copy).Proof.Proposal, c.(*wire.Copy).Bytes, nil
 			}
 			return nil, nil, wire.ErrMissing
 		},
@@ -116,203 +133,283 @@ func (w *town) build(id proof.Key, mbit float64, knows []proof.Contact) *house {
 	return h
 }
 
-func (w *town) revision(seq uint64) *wire.Copy {
-	content := slices.Repeat([]byte{byte(seq)}, townBlock)
-	return &wire.Copy{Proof: *w.cohort.Commit("atlas", seq, content), Bytes: content}
+func (w *town) Cohort(proof.BlockID) ([]proof.Contact, proof.Term) {
+	return w.members, w.route.Charter.Term
 }
 
-func (w *town) find(ref proof.Ref) *wire.Copy {
-	for _, c := range []*wire.Copy{w.first, w.newest.Load()} {
-		if c.Proof.Proposal.Ref() == ref {
-			return c
-		}
-	}
-	return nil
+func (w *town) Peers(n int, _ uint64) []proof.Contact {
+	all := slices.Concat(w.members, w.others)
+	return all[:min(n, len(all))]
 }
 
-// member stands in for the part of a peer that keeps the block.
-func (w *town) member(request wire.Message) wire.Message {
-	c := w.newest.Load()
-	copyOf := func(maxBytes uint32) *wire.Copy {
-		if maxBytes < townBlock {
-			return &wire.Copy{Proof: c.Proof}
+func (h *house) uplink() wire.Uplink {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return wire.Uplink{BytesPerSecond: uint32(h.speed), Waiting: uint32(h.queue.Waiting(flow.Bulk))}
+}
+
+// awaitTurn waits in the uplink's queue, and reports whether the request may be served.
+func (h *house) awaitTurn(from proof.Key, p flow.Priority, bytes int) bool {
+	refused := make(chan bool, 1)
+	h.mu.Lock()
+	if h.queue.Pass(time.Now(), p, bytes) {
+		refused <- false
+	} else if loser, ok := h.queue.Push(time.Now(), func(r bool) { refused <- r }, flow.Account{ID: from}, p, bytes); ok {
+		loser(true)
+	}
+	h.mu.Unlock()
+	h.release()
+	return !<-refused
+}
+
+func (h *house) release() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for work, verdict := h.queue.Pop(time.Now()); verdict != flow.Nothing; work, verdict = h.queue.Pop(time.Now()) {
+		work(verdict == flow.Shed)
+	}
+	if wait, waiting := h.queue.Due(time.Now()); waiting && !h.timerIsSet {
+		h.timerIsSet = true
+		time.AfterFunc(wait, func() {
+			h.mu.Lock()
+			h.timerIsSet = false
+			h.mu.Unlock()
+			h.release()
+		})
+	}
+}
+
+// serve does what a peer's transport does around its handler.
+func (w *town) serve(h *house, from proof.Key, request wire.Message) wire.Message {
+	if g, ok := request.(*wire.Guess); ok {
+		u, p := h.uplink(), &w.newest.Load().Proof.Proposal
+		if !h.isAMember || p.Size <= g.Above || g.Index >= piece.Count(p.Size) || u.Time(u.Waiting) > 100*time.Millisecond || h.Crowded(g.Block, g.Revision) {
+			return &wire.Failure{Reason: wire.ErrMissing}
 		}
-		return c
+		request = &wire.FetchPiece{Ref: p.Ref(), Index: g.Index}
 	}
-	q, ok := request.(*wire.Query)
-	if !ok {
-		f := request.(*wire.Fetch)
-		c = w.find(f.Ref)
-		return copyOf(f.MaxBytes)
+	if r, ok := request.(*wire.FetchPiece); ok {
+		if come := make(chan struct{}); h.Await(r, func() { close(come) }) {
+			<-come
+		}
 	}
-	ref := c.Proof.Proposal.Ref()
-	head := &wire.Head{Standing: wire.Standing{Term: w.route.Charter.Term, Open: true}, Revision: ref.Revision, Hash: ref.Hash, Size: townBlock, Held: true}
-	if q.WithProof {
-		head.Copy = copyOf(q.MaxBytes)
+	priority, expected := flow.ExpectedReply(request)
+	if expected >= wire.PieceBytes && h.NamesCaches(request) {
+		expected = 0
 	}
-	return head
+	if expected > 0 && !h.awaitTurn(from, priority, expected) {
+		return &wire.Failure{Reason: wire.ErrBusy}
+	}
+	reply := w.handle(h, from, request)
+	if length := len(wire.Append(nil, reply)); expected > 0 {
+		h.shaper.Charge(time.Now(), priority, length-expected)
+		h.release()
+	} else {
+		h.shaper.Spend(time.Now(), length)
+	}
+	return reply
 }
 
 func (w *town) handle(h *house, from proof.Key, request wire.Message) wire.Message {
 	switch r := request.(type) {
 	case *wire.Query:
-		return h.Query(r, w.member)
+		head := h.Query(r, w.member).(*wire.Head)
+		head.Uplink = h.uplink()
+		return head
 	case *wire.Fetch:
-		return h.Fetch(r, w.member)
+		c, _ := w.revisions.Load(r.Ref)
+		return copyOf(c.(*wire.Copy), r.MaxBytes)
 	case *wire.Recruit:
 		return h.Recruit(from, r)
 	case *wire.FetchPiece:
 		reply := h.FetchPiece(r)
-		if p, sent := reply.(*wire.Piece); sent && h.lies {
-			return &wire.Piece{Proposal: p.Proposal, Hashes: p.Hashes}
-		} else if sent && r.Relay {
-			w.relayed.Add(1)
-		} else if sent {
-			w.served.Add(1)
-			h.read.Store(true)
+		if p, sent := reply.(*wire.Piece); sent {
+			w.count(h, r)
+			if h.lies.Load() {
+				return &wire.Piece{Proposal: p.Proposal, Hashes: p.Hashes, Bytes: make([]byte, len(p.Bytes))}
+			}
 		}
 		return reply
+	case *wire.Locate:
+		if h.isAMember {
+			return &wire.Located{Route: w.route}
+		}
 	}
-	return &wire.Located{Route: w.route}
+	return &wire.Located{Hints: w.members, Term: w.route.Charter.Term}
+}
+
+func (w *town) count(h *house, r *wire.FetchPiece) {
+	switch {
+	case r.ForCache && h.isAMember:
+		w.seeds.Add(1)
+		fallthrough
+	case r.ForCache:
+		w.fills.Add(1)
+	case h.isAMember:
+		w.fromMembers.Add(1)
+	default:
+		h.read.Add(1)
+	}
+}
+
+// member stands in for the part of a peer that keeps the block.
+func (w *town) member(request wire.Message) wire.Message {
+	c, q := w.newest.Load(), request.(*wire.Query)
+	p := &c.Proof.Proposal
+	head := &wire.Head{Standing: wire.Standing{Term: w.route.Charter.Term, Open: true}, Revision: p.Revision, Hash: p.Hash(), Size: p.Size, Held: true}
+	if q.WithProof {
+		head.Copy = copyOf(c, q.MaxBytes)
+	}
+	return head
+}
+
+func copyOf(c *wire.Copy, maxBytes uint32) *wire.Copy {
+	if maxBytes < c.Proof.Proposal.Size {
+		return &wire.Copy{Proof: c.Proof}
+	}
+	return c
 }
 
 // A street carries the calls of one peer or reader.
 type street struct {
 	*town
-	self    proof.Key
-	cookies sync.Map
+	self proof.Key
 }
 
-func (s *street) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+func (s street) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
 	var once sync.Once
 	timer := time.AfterFunc(timeout, func() { once.Do(func() { done(nil, rpc.ErrUnreachable) }) })
 	s.calls.Go(func() {
+		time.Sleep(townTrip / 2)
 		h := s.houses[to.ID]
-		if _, has := s.cookies.Load(to.ID); !has && *cold && !isHead(request) {
-			time.Sleep(townTrip)
-		}
-		if r, ok := request.(*wire.Recruit); ok && r.Charter != nil && *cold {
-			time.Sleep(3 * townTrip) // too long for a datagram, so it waits for a connection
-		}
-		if h.dies && time.Since(s.began) > deathsAt {
+		if h == nil || h.dead.Load() {
 			return
 		}
-		s.cookies.Store(to.ID, true)
-		time.Sleep(townTrip / 2)
-		reply := s.handle(h, s.self, request)
-		if p, ok := reply.(*wire.Piece); ok {
-			h.unsent.Add(int64(len(p.Bytes)))
-			defer h.unsent.Add(-int64(len(p.Bytes)))
-		}
-		h.uplink.WrapHandler(rpc.HandlerFunc(func(proof.Key, wire.Message) wire.Message { return reply })).Handle(s.self, request)
+		reply := s.serve(h, s.self, request)
+		h.line.WrapHandler(rpc.HandlerFunc(func(proof.Key, wire.Message) wire.Message { return reply })).Handle(s.self, request)
 		time.Sleep(townTrip / 2)
 		timer.Stop()
 		once.Do(func() { done(reply, nil) })
 	})
 }
 
-func isHead(request wire.Message) bool {
-	switch r := request.(type) {
-	case *wire.Query:
-		return !r.WithProof
-	case *wire.Locate:
-		return true
-	}
-	return false
+// propose gives the members the bytes of a new revision.
+func (w *town) propose() *wire.Copy {
+	seq := w.seq.Add(1)
+	content := bytes.Repeat([]byte{byte(seq)}, w.size)
+	c := &wire.Copy{Proof: *w.cohort.Commit("atlas", seq, content), Bytes: content}
+	w.revisions.Store(c.Proof.Proposal.Ref(), c)
+	return c
 }
 
-// write returns how long the fifth vote on a new revision was held.
-func (w *town) write() time.Duration {
-	c, start, votes := w.revision(2), time.Now(), make(chan struct{}, 7)
-	for _, member := range w.route.Contacts() {
-		w.calls.Go(func() {
-			w.houses[member.ID].Voted(&wire.Propose{Proposal: c.Proof.Proposal, Bytes: c.Bytes})
-			votes <- struct{}{}
-		})
+// write saves a new revision, and returns how long the votes were held.
+func (w *town) write() (held time.Duration) {
+	c := w.propose()
+	for _, member := range w.members {
+		if h := w.houses[member.ID]; !h.dead.Load() {
+			held = max(held, h.Voted(&c.Proof.Proposal))
+		}
 	}
-	for range 5 {
-		<-votes
-	}
-	held := time.Since(start)
-	time.Sleep(townTrip)
+	time.Sleep(held + townTrip)
 	w.newest.Store(c)
 	return held
 }
 
-// A visit is one read.
-type visit struct{ at, took time.Duration }
-
-// crowd makes reads at random, at a rate, until endAt.
-func (w *town) crowd(t *testing.T, random *rand.Rand, rate float64) (visits []*visit) {
-	verifier, block := w.net.Verifier(), w.newest.Load().Proof.Proposal.Block()
-	hints := func(proof.BlockID) []proof.Contact { return w.route.Contacts() }
-	readers := make([]*quorum.Client, int(rate/10)+1) // each makes ten reads a second
-	for i := range readers {
-		readers[i] = quorum.NewClient(verifier, 1, hints)
-		_, _ = readers[i].Learn(w.route)
-	}
-	if _, err := readers[0].Route(rpc.NewLink(t.Context(), &street{town: w}), block); err != nil {
-		t.Fatal(err)
-	}
-	for start := time.Now(); time.Since(w.began) < endAt; time.Sleep(time.Duration(random.ExpFloat64() / rate * 1e9)) {
-		v, reader, floor := &visit{at: time.Since(start)}, readers[random.IntN(len(readers))], w.newest.Load().Proof.Proposal.Revision
-		if *cold {
-			reader = quorum.NewClient(verifier, 1, hints)
-			reader.Recall(readers[0].Remember())
-		}
-		visits = append(visits, v)
-		w.calls.Go(func() {
-			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-			defer cancel()
-			got, err := reader.Read(rpc.NewLink(ctx, &street{town: w}), quorum.Read{Block: block})
-			v.took = time.Since(start) - v.at
-			if err != nil || floor.After(got.Revision()) {
-				v.took = time.Hour
-			}
-		})
-	}
-	return visits
-}
-
-func TestTown(t *testing.T) {
-	if *cohortMbit == 0 {
-		t.Skip("a measurement: see -cohort")
-	}
-	synctest.Test(t, func(t *testing.T) {
-		random := rand.New(rand.NewPCG(*seed, 0))
-		w, rate := newTown(random), *times*7**cohortMbit*1e6/8/townBlock
-		var held time.Duration
-		w.calls.Go(func() {
-			time.Sleep(writeAt)
-			held = w.write()
-		})
-		visits := w.crowd(t, random, rate)
-		time.Sleep(time.Minute)
-		w.calls.Wait()
-		caches := 0
-		for _, h := range w.houses {
-			if h.Close(); h.read.Load() {
-				caches++
-			}
-		}
-		t.Logf("%.0f reads a second from %d peers; a vote was held %v; %d copies went to caches, and %.2f to each reader",
-			rate, caches, held.Round(time.Millisecond), w.relayed.Load()/8, float64(w.served.Load())/8/float64(len(visits)))
-		edges := []time.Duration{0, 250e6, 500e6, 750e6, 1e9, 1500e6, 2e9, 3e9, writeAt, deathsAt, endAt}
-		for i, from := range edges[:len(edges)-1] {
-			t.Log(summary(visits, from, edges[i+1]))
+func (w *town) keepWriting(every time.Duration) {
+	w.calls.Go(func() {
+		for tick := time.Tick(every); !w.over.Load(); w.write() {
+			<-tick
 		}
 	})
 }
 
-func summary(visits []*visit, from, to time.Duration) string {
-	var took []time.Duration
+// spoil has a tenth of the peers outside the cohort send wrong bytes, and another tenth fall silent after a while.
+func (w *town) spoil(deathsAfter time.Duration) {
+	for i, peer := range w.others {
+		h := w.houses[peer.ID]
+		if h.lies.Store(i%10 == 0); i%10 == 1 {
+			time.AfterFunc(deathsAfter, func() { h.dead.Store(true) })
+		}
+	}
+}
+
+// A visit is one read. One that failed or was stale has taken an hour.
+type visit struct{ at, took time.Duration }
+
+// crowd has new readers come at random and ask for so many times the cohort's uplinks. It returns when all have finished.
+func (w *town) crowd(times float64, lasts time.Duration) (visits []*visit) {
+	verifier, block := w.net.Verifier(), w.newest.Load().Proof.Proposal.Block()
+	rate := times * 7 * w.cohortMbit * 1e6 / 8 / float64(w.size)
+	veteran := quorum.NewClient(verifier, 1, nil)
+	_, _ = veteran.Learn(w.route)
+	for range 20 { // to learn how far away peers are
+		_, _ = veteran.Read(rpc.NewLink(w.t.Context(), street{town: w}), quorum.Read{Block: block, NoBytes: true})
+	}
+	memory := veteran.Remember()
+	if w.routeless {
+		memory.Routes, memory.Guides = nil, nil
+	}
+	var reads sync.WaitGroup
+	for start := time.Now(); time.Since(start) < lasts; time.Sleep(time.Duration(w.random.ExpFloat64() / rate * 1e9)) {
+		v, floor := &visit{at: time.Since(start)}, w.newest.Load().Proof.Proposal.Revision
+		first, id := w.random.IntN(max(len(w.others), 1)), proof.Key{byte(len(visits)), byte(len(visits) >> 8), 31: 1}
+		guides := func(proof.BlockID) []proof.Contact {
+			return slices.Concat(w.others[first:], w.others[:first])[:min(len(w.others), 10)]
+		}
+		visits = append(visits, v)
+		reads.Go(func() {
+			ctx, cancel := context.WithTimeout(w.t.Context(), 10*time.Second)
+			defer cancel()
+			reader := quorum.NewClient(verifier, 1, guides)
+			reader.Recall(memory)
+			got, err := reader.Read(rpc.NewLink(ctx, street{w, id}), quorum.Read{Block: block})
+			if v.took = time.Since(start) - v.at; err != nil || floor.After(got.Revision()) {
+				v.took = time.Hour
+			}
+		})
+	}
+	reads.Wait()
+	return visits
+}
+
+// caches returns how many peers outside the cohort have served readers.
+func (w *town) caches() (count int) {
+	for _, h := range w.houses {
+		if h.read.Load() > 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// latencies returns in order how long the reads took that began in some span.
+func latencies(visits []*visit, from, to time.Duration) (took []time.Duration) {
 	for _, v := range visits {
 		if from <= v.at && v.at < to {
 			took = append(took, v.took)
 		}
 	}
 	slices.Sort(took)
-	within, _ := slices.BinarySearch(took, bound)
-	return fmt.Sprintf("from %5.2f s: p50 %4d ms, p99 %4d ms, %d of %d over the bound",
-		from.Seconds(), took[len(took)/2].Milliseconds(), took[len(took)*99/100].Milliseconds(), len(took)-within, len(took))
+	return took
+}
+
+func p99(took []time.Duration) time.Duration { return took[len(took)*99/100] }
+
+func TestTown(t *testing.T) {
+	if *times == 0 {
+		t.Skip("a measurement: see -times")
+	}
+	const deathsAt, endAt = 4 * time.Second, 7 * time.Second
+	inTown(t, plan{*cohortMbit, *peers, *blockKiB << 10, *routeless, *seed}, func(w *town) {
+		w.spoil(deathsAt + time.Second) // the first reader takes a second to learn the town
+		w.keepWriting(*rewrite)
+		visits := w.crowd(*times, endAt)
+		pieces := float64(piece.Count(uint32(w.size)))
+		t.Logf("%d reads, %d caches; the cohort sent %.1f copies of each revision to caches, and %.1f%% of the readers' pieces", len(visits), w.caches(),
+			float64(w.seeds.Load())/pieces/float64(w.seq.Load()), 100*float64(w.fromMembers.Load())/pieces/float64(len(visits)))
+		for _, span := range [][2]time.Duration{{0, time.Second}, {time.Second, settled}, {settled, deathsAt}, {deathsAt, deathsAt + time.Second}, {settled, endAt}} {
+			took := latencies(visits, span[0], span[1])
+			t.Logf("from %v to %v: p50 %d ms, p99 %d ms", span[0], span[1], took[len(took)/2].Milliseconds(), p99(took).Milliseconds())
+		}
+	})
 }

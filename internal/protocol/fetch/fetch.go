@@ -31,6 +31,8 @@ const (
 	firstRest = 50 * time.Millisecond
 	// callTimeout is how long a request may go without progress.
 	callTimeout = 4 * time.Second
+	// A cache is given up after cachePatience times as long as it should take. Dead ones could otherwise use up the budget for hedges.
+	cachePatience = 4
 )
 
 // A Job says what the parts are.
@@ -38,14 +40,13 @@ type Job interface {
 	// Request returns a new request for a part, and about how many bytes it will bring.
 	Request(part int) (request wire.Message, bytes int)
 	// Accept takes the answer to such a request, and returns nil if that was the part.
-	// After wire.ErrBusy or wire.ErrMissing the source is asked again later, and after ErrAgain or ErrWrongGuess at once.
+	// After wire.ErrBusy or wire.ErrMissing the source is asked again later, and after ErrWrongGuess at once.
 	// After any other error it is not asked again, and unless that is ErrSpent it is shunned.
 	Accept(part int, a rpc.Answer) error
 }
 
 // These say that an answer was not the part, through no fault of its source.
 var (
-	ErrAgain      = errors.New("the source wants another request")
 	ErrWrongGuess = errors.New("the request was sent on a guess, which has turned out wrong")
 	ErrSpent      = errors.New("the source has given what it has")
 )
@@ -64,6 +65,7 @@ const (
 type Source struct {
 	proof.Contact
 	Role Role
+	Only wire.PieceSet // if it is a cache, the parts that it has
 	Trip time.Duration // how long it takes to begin answering a request
 	// Backlog and PerPart, if known, are how long its uplink is busy already, and how long that takes for
 	// each part. They may be the source's own word, so they decide whom to ask, but cannot buy it time.
@@ -72,9 +74,6 @@ type Source struct {
 
 // A Fetch gathers the parts of one job.
 type Fetch struct {
-	// Gentle has each source asked for one part at a time, so that others' requests do not queue behind ours.
-	Gentle bool
-
 	link    rpc.Link
 	peers   *flow.Peers
 	job     Job
@@ -108,10 +107,13 @@ func New(link rpc.Link, peers *flow.Peers, job Job, parts ...int) *Fetch {
 	return &Fetch{link: link, peers: peers, job: job, missing: parts}
 }
 
-// Add adds a source, unless it is known. Among equals, earlier ones are preferred.
+// Add adds a source, or more parts of one that is known. Among equals, earlier ones are preferred.
 func (f *Fetch) Add(s Source) {
 	known := f.source(s)
 	if known.added {
+		if known.Only != 0 {
+			known.Only |= s.Only
+		}
 		return
 	}
 	known.Source, known.added = s, true
@@ -157,15 +159,6 @@ func remove(asks *[]ask, request wire.Message) (a ask, ok bool) {
 		*asks = slices.Delete(*asks, i, i+1)
 	}
 	return a, i >= 0
-}
-
-// Demote makes a source a reserve.
-func (f *Fetch) Demote(id proof.Key) {
-	for _, s := range f.sources {
-		if s.ID == id {
-			s.Role = Reserve
-		}
-	}
 }
 
 // Done reports whether every part has come.
@@ -225,7 +218,11 @@ func (f *Fetch) ask(part int, now time.Time) (again time.Time) {
 		}
 	}
 	f.asks = append(f.asks, ask{s, part, request, bytes, now})
-	f.link.Ask(s.Contact, request, callTimeout)
+	timeout := callTimeout
+	if s.Only != 0 {
+		timeout = min(cachePatience*f.peers.HedgeAfter(bytes, s.Trip), timeout)
+	}
+	f.link.Ask(s.Contact, request, timeout)
 	return time.Time{}
 }
 
@@ -234,10 +231,7 @@ const late = ^Role(0)
 
 // choose returns the source to ask for a part. Failing that, it returns when one may be free, if ever.
 func (f *Fetch) choose(part int, now time.Time) (best *source, again time.Time) {
-	role, hedge, most := late, f.isAsked(part), perSource
-	if f.Gentle {
-		most = 1
-	}
+	role, hedge := late, f.isAsked(part)
 	for _, s := range f.sources {
 		if f.mayAsk(s, part) {
 			role = min(role, f.roleOf(s, now))
@@ -246,7 +240,7 @@ func (f *Fetch) choose(part int, now time.Time) (best *source, again time.Time) 
 	for _, s := range f.sources {
 		switch load := f.load(s); {
 		case !f.mayAsk(s, part) || f.roleOf(s, now) != role || hedge && role == late:
-		case load >= most, hedge && load > 0 && !f.hasOvertaken(s, part):
+		case load >= perSource, hedge && load > 0 && !f.hasOvertaken(s, part):
 			if again = Sooner(again, f.lateAt(s)); role == late {
 				again = now.Add(callTimeout)
 			}
@@ -268,7 +262,8 @@ func (f *Fetch) hasOvertaken(s *source, part int) bool {
 
 // mayAsk reports whether s is still hopeful for a part.
 func (f *Fetch) mayAsk(s *source, part int) bool {
-	return s.added && s.refusals < maxRefusals && !slices.ContainsFunc(f.asks, func(a ask) bool { return a.to == s && a.part == part })
+	return s.added && s.refusals < maxRefusals && (s.Only == 0 || s.Only.Has(part)) &&
+		!slices.ContainsFunc(f.asks, func(a ask) bool { return a.to == s && a.part == part })
 }
 
 func (f *Fetch) roleOf(s *source, now time.Time) Role {
@@ -355,11 +350,11 @@ func (f *Fetch) Take(a rpc.Answer) bool {
 			s.refusals = 0
 		}
 	case errors.Is(err, ErrWrongGuess), errors.Is(err, context.Canceled):
-	case errors.Is(err, ErrAgain):
-		s.refuse(k, now, 0)
 	case errors.Is(err, wire.ErrBusy), errors.Is(err, wire.ErrMissing):
 		if errors.Is(err, wire.ErrMissing) { // it may be lying, and must not keep us from those of the next role
-			s.Role = max(s.Role, Doubtful)
+			if s.Role = max(s.Role, Doubtful); s.Only != 0 { // nor does a cache get a piece later
+				s.Role = Reserve
+			}
 		}
 		s.refuse(k, now, firstRest<<min(s.refusals, maxRefusals))
 	case errors.Is(err, ErrSpent):

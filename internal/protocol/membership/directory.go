@@ -21,7 +21,7 @@ const (
 	// A peer whose neighbours have failed it this many times in a row asks anyone that it has heard of.
 	pullsBeforeStrangers = 3
 
-	// maxAcquaintances is as many as one hot block can use for caches.
+	// maxAcquaintances is plenty from which to draw a few relays and witnesses.
 	maxAcquaintances = 1024
 
 	beatsPerSave = 3

@@ -64,7 +64,7 @@ const (
 // A kind of source is either a cache or a holder.
 type kind func(*piece.Set, proof.Contact)
 
-func cache(s *piece.Set, c proof.Contact)  { s.AddCaches([]proof.Contact{c}) }
+func cache(s *piece.Set, c proof.Contact)  { s.Add(fetch.Source{Contact: c, Trip: 2 * trip}) }
 func holder(s *piece.Set, c proof.Contact) { s.Add(fetch.Source{Contact: c, Trip: trip}) }
 
 // newPeers returns the table of a reader who has had one head.
@@ -90,7 +90,7 @@ func gather(peers *flow.Peers, add kind, behaviours ...byte) (ok bool, took time
 		}
 		return &reply, trip
 	})
-	set := piece.NewSet(link, peers, p.Ref(), p.Size, nil)
+	set := piece.NewSet(link, peers, p.Ref(), p.Size)
 	for i, behaviour := range behaviours {
 		if contact := (proof.Contact{ID: proof.Key{behaviour, byte(i)}}); behaviour == reserve {
 			set.Add(fetch.Source{Contact: contact, Role: fetch.Reserve, Trip: trip})
@@ -139,7 +139,7 @@ func TestFetchesOnOneSlowLineAskForLittleTwice(t *testing.T) {
 		link.Moving = true
 		peers, all := newPeers(), make([]*piece.Set, c.fetches)
 		for i := range all {
-			all[i] = piece.NewSet(link, peers, p.Ref(), p.Size, nil)
+			all[i] = piece.NewSet(link, peers, p.Ref(), p.Size)
 			for seat := range byte(7) {
 				holder(all[i], proof.Contact{ID: proof.Key{seat}})
 			}
@@ -166,7 +166,7 @@ func TestASourceThatDeniesHavingThePiecesCostsOneRoundTrip(t *testing.T) {
 		}
 		return piece.Cut(p, content)[0], trip
 	})
-	set := piece.NewSet(link, newPeers(), p.Ref(), p.Size, nil)
+	set := piece.NewSet(link, newPeers(), p.Ref(), p.Size)
 	set.Add(fetch.Source{Contact: proof.Contact{ID: denier}, Trip: trip})
 	set.Add(fetch.Source{Role: fetch.Doubtful, Trip: trip})
 	if !set.Run(start.Add(time.Minute)) || link.Now().Sub(start) > 2*trip {

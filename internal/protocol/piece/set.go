@@ -3,6 +3,7 @@ package piece
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/fetch"
@@ -14,56 +15,33 @@ import (
 // ErrEmpty is the failure of a source that sends a piece with no bytes. One that sends wrong bytes fails with proof.ErrContent.
 var ErrEmpty = errors.New("it sends no bytes")
 
-// maxDetours is one from each member for each piece. Caches that named further caches could otherwise go on for ever.
-const maxDetours = 7 * wire.MaxPieces
-
 // A Set is the pieces of one revision, and the fetch that gathers them.
 type Set struct {
 	*fetch.Fetch
-	// Relay asks as a cache does, for whom no other source will do.
-	Relay bool
-	// Arrived, if set, is given each piece as soon as it has passed.
-	Arrived func(index int, p *wire.Piece)
+	// Redirected, if set, is told when a source names a cache in place of a piece.
+	Redirected func(by proof.Key, to wire.Cache)
 
-	peers   *flow.Peers
-	ref     proof.Ref
-	size    uint32
-	pieces  []*wire.Piece
-	detours int
+	ref    proof.Ref
+	size   uint32
+	pieces []*wire.Piece
 }
 
 // NewSet returns an empty set with no sources. Size is at most proof.MaxBlockBytes.
-// If only is not nil, it picks the pieces to fetch.
-func NewSet(link rpc.Link, peers *flow.Peers, ref proof.Ref, size uint32, only func(index int) bool) *Set {
-	s := &Set{peers: peers, ref: ref, size: size, pieces: make([]*wire.Piece, Count(size))}
-	var parts []int
-	for i := range s.pieces {
-		if only == nil || only(i) {
-			parts = append(parts, i)
-		}
-	}
-	s.Fetch = fetch.New(link, peers, s, parts...)
+func NewSet(link rpc.Link, peers *flow.Peers, ref proof.Ref, size uint32) *Set {
+	s := &Set{ref: ref, size: size, pieces: make([]*wire.Piece, Count(size))}
+	s.Fetch = fetch.New(link, peers, s, slices.Collect(wire.FirstPieces(len(s.pieces)).All())...)
 	return s
-}
-
-// AddCaches adds sources that the caller has not met. Their first answers take two round trips.
-func (s *Set) AddCaches(caches []proof.Contact) {
-	for _, c := range caches {
-		s.Add(fetch.Source{Contact: c, Trip: 2 * s.peers.Trip(flow.Peer{})})
-	}
 }
 
 // Request implements [fetch.Job].
 func (s *Set) Request(index int) (wire.Message, int) {
-	return &wire.FetchPiece{Ref: s.ref, Index: index, Relay: s.Relay}, min(int(s.size)-index*wire.PieceBytes, wire.PieceBytes)
+	return &wire.FetchPiece{Ref: s.ref, Index: index}, min(int(s.size)-index*wire.PieceBytes, wire.PieceBytes)
 }
 
 // Accept implements [fetch.Job].
 func (s *Set) Accept(index int, a rpc.Answer) error {
-	if detour, ok := a.Reply.(*wire.Detour); ok && !s.Relay && s.detours < maxDetours {
-		s.detours++
-		s.Demote(a.From.ID)
-		s.AddCaches(detour.Caches)
+	if cache, ok := a.Reply.(*wire.Cache); ok && s.Redirected != nil {
+		s.Redirected(a.From.ID, *cache)
 		return wire.ErrBusy
 	}
 	p, err := rpc.As[*wire.Piece](a)
@@ -76,11 +54,8 @@ func (s *Set) Accept(index int, a rpc.Answer) error {
 		return ErrEmpty
 	case p.Proposal.Size != s.size || !Matches(p, s.ref, index):
 		return fmt.Errorf("piece %d: %w", index, proof.ErrContent)
-	case s.pieces[index] == nil:
-		if s.pieces[index] = p; s.Arrived != nil {
-			s.Arrived(index, p)
-		}
 	}
+	s.pieces[index] = p
 	return nil
 }
 

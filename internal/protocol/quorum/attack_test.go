@@ -194,7 +194,7 @@ func TestLiarsAloneCannotVouchThatARevisionIsKept(t *testing.T) {
 }
 
 // The cohort is in a handover, so a strict read takes several rounds. The liar gives a head only in the first.
-func TestALiarsDetourFromAnEarlierRoundCannotCrashTheReader(t *testing.T) {
+func TestALiarsCopyFromAnEarlierRoundCannotCrashTheReader(t *testing.T) {
 	net := prooftest.New(3, 4)
 	cohort := net.Seat(proof.Prefix{})
 	p := cohort.Commit("atlas", 1, nil)
@@ -210,7 +210,7 @@ func TestALiarsDetourFromAnEarlierRoundCannotCrashTheReader(t *testing.T) {
 				return &wire.Head{Revision: proof.Revision{Term: cohort.Charter.Term, Seq: 2}, Size: 1, Held: true}, hop
 			case liar:
 				fetched = true
-				return new(wire.Detour), delay
+				return &wire.Copy{Proof: *p}, delay
 			case isHead:
 				head.Open = false
 			}

@@ -42,7 +42,7 @@ func (r *read) addClaim(s *source) {
 		r.claims = slices.Insert(r.claims, i, &claim{read: r, ref: ref, size: h.Size})
 	}
 	c := r.claims[i]
-	s.claim, c.hot, c.trusted = c, c.hot || h.Hot, c.trusted || !r.shunned(s)
+	s.claim, c.hot, c.trusted = c, c.hot || h.Hot(), c.trusted || !r.shunned(s)
 	if h.Held {
 		c.holders++
 	}
@@ -79,7 +79,7 @@ func (c *claim) proven() bool {
 // inPieces reports whether the bytes are to be fetched in pieces.
 func (c *claim) inPieces() bool {
 	r := c.read
-	return !r.NoBytes && c.holders > 0 && c.size > 0 && c.size <= proof.MaxBlockBytes && (c.hot || r.detoured || c.size > r.atOnce)
+	return !r.NoBytes && c.holders > 0 && c.size > 0 && c.size <= proof.MaxBlockBytes && (c.hot || c.size > r.atOnce)
 }
 
 // needsCopy reports whether another copy could change the result.
@@ -141,7 +141,7 @@ func (c *claim) copyBytes() int {
 func (c *claim) Request(int) (wire.Message, int) {
 	request := &wire.Fetch{Ref: c.ref}
 	if c.copyBytes() > 0 {
-		request.MaxBytes, request.Detour = c.read.atOnce, true
+		request.MaxBytes = c.read.atOnce
 	}
 	return request, c.copyBytes()
 }
@@ -154,10 +154,6 @@ func (c *claim) Accept(_ int, a rpc.Answer) error {
 		return fetch.ErrWrongGuess
 	}
 	r, maxBytes := c.read, a.Request.(*wire.Fetch).MaxBytes
-	if _, ok := a.Reply.(*wire.Detour); ok && maxBytes > 0 {
-		r.detoured = true
-		return fetch.ErrAgain // the proof is still to be had
-	}
 	served, err := rpc.As[*wire.Copy](a)
 	if errors.Is(err, wire.ErrMissing) {
 		return errWithheld // it has just said that it has the proof
@@ -177,7 +173,12 @@ func (c *claim) Accept(_ int, a rpc.Answer) error {
 func (c *claim) pursuePieces() (wake time.Time) {
 	r := c.read
 	if c.pieces == nil {
-		c.pieces = piece.NewSet(r.link, r.peers, c.ref, c.size, nil)
+		c.pieces = piece.NewSet(r.link, r.peers, c.ref, c.size)
+		c.pieces.Redirected = func(by proof.Key, to wire.Cache) {
+			if s := r.source(by); s != nil { // caches that named further caches could go on for ever
+				c.addCache(s, to)
+			}
+		}
 		r.adopt(c.pieces.Fetch, true)
 	}
 	if c.pieces.Done() {
@@ -186,7 +187,13 @@ func (c *claim) pursuePieces() (wake time.Time) {
 		}
 		return time.Time{}
 	}
-	c.pieces.Gentle = c.hot && r.heard < r.genesis.Threshold // the heads to come will name more caches
+	for s := range r.inRotation {
+		if s.head != nil && (s.claim == c || c.proven()) { // caches keep to their pieces from one revision to the next
+			for _, cache := range s.head.Caches {
+				c.addCache(s, cache)
+			}
+		}
+	}
 	// If few claim what is proven, the read has crossed a write, which will have reached the others by now.
 	crossed := c.proven() && c.holders+len(r.sources)-r.heard <= r.genesis.Faults()
 	early := r.heard < r.genesis.Threshold && r.link.Now().Before(r.silentAt(new(source), r.askedAt))
@@ -197,11 +204,13 @@ func (c *claim) pursuePieces() (wake time.Time) {
 			continue
 		case early && (s.claim != c || !h.Held || h.Uplink.Time(h.Uplink.Waiting) > r.trip/2):
 			continue // a better source is likely to turn up sooner than this one would deliver
+		case h.Hot() && r.heard < r.genesis.Threshold && r.link.Now().Before(r.askedAt.Add(hearOut)):
+			continue // the heads to come will name caches for the other pieces
 		case s.claim == c && h.Held:
-			if c.pieces.AddCaches(h.Caches); len(h.Caches) > 0 || r.hot > r.genesis.Faults() {
+			if h.Hot() || r.hot > r.genesis.Faults() {
 				role = fetch.Reserve
 			}
-		case !crossed || !h.Held || h.Hot:
+		case !crossed || !h.Held || h.Hot():
 			role = fetch.Reserve // it may have the bytes by now, or have them as the proposal that it voted for
 		}
 		c.pieces.Add(fetch.Source{
@@ -210,6 +219,16 @@ func (c *claim) pursuePieces() (wake time.Time) {
 		})
 	}
 	return c.pursue(c.pieces.Fetch)
+}
+
+// addCache adds a cache that a member has named. It may take longer than a member, since it may be fetching its piece.
+func (c *claim) addCache(by *source, cache wire.Cache) {
+	r := c.read
+	peer, role := r.peers.Get(cache.ID), r.roleOf(by)
+	if r.askedAt.Before(peer.ShunnedUntil) {
+		role = fetch.Doubtful
+	}
+	c.pieces.Add(fetch.Source{Contact: cache.Contact, Role: role, Only: 1 << cache.Index, Trip: max(r.peers.Reach(peer), r.trip) * 3 / 2})
 }
 
 // fetches yields those that the read has begun.

@@ -21,7 +21,7 @@ type farCohort struct {
 	net    *prooftest.Network
 	cohort *prooftest.Cohort
 	newest *wire.Copy
-	caches []proof.Contact // if any, the block is hot
+	caches []wire.Cache // if any, the block is hot
 	bad    func(proof.Key) bool
 	older  *wire.Copy          // the revision before
 	lags   func(seat int) bool // whether a member's head is still of that
@@ -78,7 +78,7 @@ func (f *farCohort) answer(to proof.Contact, request wire.Message) (wire.Message
 	}
 	return &wire.Head{
 		Standing: wire.Standing{Term: f.cohort.Charter.Term, Open: true},
-		Revision: p.Revision, Hash: p.Hash(), Size: p.Size, Held: true, Hot: f.caches != nil, Caches: f.caches,
+		Revision: p.Revision, Hash: p.Hash(), Size: p.Size, Held: true, Caches: f.caches,
 	}, delay
 }
 
@@ -125,25 +125,51 @@ func TestMembersThatLagCostAReaderLittle(t *testing.T) {
 
 func TestAHotBlockComesFromItsCachesThoughOneLies(t *testing.T) {
 	f := newFarCohort(128 << 10)
-	f.caches = []proof.Contact{{ID: proof.Key{1}}, {ID: proof.Key{2}}}
+	f.caches = cachesOf(2, 1, 2)
 	f.bad = func(id proof.Key) bool { return id == proof.Key{1} }
 	if f.read(t, nil, 3); f.sent > 0 {
 		t.Errorf("members sent %d bytes", f.sent)
 	}
 }
 
-func TestAReaderFollowsDetoursFromAWholeCopyToPiecesAndFromMembersToCaches(t *testing.T) {
+// cachesOf names each of some peers as a cache for every piece.
+func cachesOf(pieces int, ids ...byte) (caches []wire.Cache) {
+	for _, id := range ids {
+		for index := range pieces {
+			caches = append(caches, wire.Cache{Contact: proof.Contact{ID: proof.Key{id}}, Index: index})
+		}
+	}
+	return caches
+}
+
+func TestTheMembersServeWhatTheCachesOfAHotBlockDoNot(t *testing.T) {
+	f := newFarCohort(256 << 10)
+	f.caches = append(cachesOf(3, 1), cachesOf(2, 2)...) // only the liar has the third piece, and nobody the fourth
+	f.bad = func(id proof.Key) bool { return id == proof.Key{1} }
+	if f.read(t, nil, 4); f.sent != 2*wire.PieceBytes {
+		t.Errorf("members sent %d bytes", f.sent)
+	}
+}
+
+func TestAReaderGoesToTheCachesThatBusyMembersNameButNotToThoseThatCachesDo(t *testing.T) {
 	f := newFarCohort(512 << 10)
 	client := quorum.NewClient(f.net.Verifier(), 8, nil)
 	if _, err := client.Learn(routeTo(f.cohort)); err != nil {
 		t.Fatal(err)
 	}
+	honest, liar, decoy := proof.Key{1}, proof.Key{2}, proof.Key{3}
 	link := rpctest.NewLink(f.net.Now.Std(), time.Second, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
-		if fetch, ok := request.(*wire.Fetch); ok && fetch.MaxBytes > 0 {
-			return new(wire.Detour), hop
+		if to.ID == decoy {
+			t.Error("the reader followed a cache's word")
 		}
-		if _, ok := request.(*wire.FetchPiece); ok && f.cohort.Charter.Seat(to.ID) >= 0 {
-			return &wire.Detour{Caches: []proof.Contact{{ID: proof.Key{1}}}}, hop
+		if r, ok := request.(*wire.FetchPiece); ok && to.ID != honest {
+			named := honest
+			if to.ID == liar {
+				named = decoy
+			} else if f.cohort.Charter.Seat(to.ID) < 2 {
+				named = liar
+			}
+			return &wire.Cache{Contact: proof.Contact{ID: named}, Index: r.Index}, hop
 		}
 		reply, _ := f.answer(to, request)
 		return reply, hop

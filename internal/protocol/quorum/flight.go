@@ -45,7 +45,7 @@ func (r *read) open() {
 		copies, pieces = r.plan(unasked)
 	}
 
-	now, plain := r.link.Now(), &wire.Query{Block: r.block, Revision: r.Revision, Detour: !r.NoBytes}
+	now, plain := r.link.Now(), &wire.Query{Block: r.block, Revision: r.Revision, TakesCaches: !r.NoBytes}
 	if len(copies) == 1 { // its head comes with its copy, which saves a busy client a call in eight
 		copies[0].query, copies[0].queryAt = r.copyQuery(), now
 		if r.AnyHolder && len(pieces) == 0 {
@@ -75,7 +75,7 @@ func (r *read) open() {
 func (r *read) copyQuery() *wire.Query {
 	q := &wire.Query{Block: r.block, Revision: r.Revision, WithProof: true}
 	if !r.NoBytes {
-		q.MaxBytes, q.Detour = r.atOnce, true
+		q.MaxBytes, q.TakesCaches = r.atOnce, true
 	}
 	return q
 }

@@ -54,13 +54,6 @@ func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
 			}
 			return reading, err
 		}
-		if !final && r.hot > c.genesis.Faults() {
-			// The cohort is there, and is finding caches. Anything more that a crowd asked of it would hold that up.
-			if r.pause(attempt, 200*time.Millisecond, byte(r.rotation())) != nil {
-				return reading, err
-			}
-			continue
-		}
 		if !final && attempt == fallbackAttempt && r.fallBack() {
 			reading, final, err = r.conclude()
 		}
@@ -100,7 +93,6 @@ type read struct {
 	atOnce   uint32        // the most bytes to ask of one member in one request
 	slowTrip time.Duration // a member whose round trip is longer is slow for this cohort
 	hot      int           // how many heads have named caches
-	detoured bool          // a member that was asked for the bytes would not send them whole
 }
 
 func newRead(c call, q Read) *read { return &read{call: c, Read: q, tally: tally.New(c.genesis, q)} }
@@ -252,7 +244,7 @@ func (r *read) takeHead(s *source, a rpc.Answer) {
 	if r.heard == 1 {
 		r.quickest = r.trip
 	}
-	if len(s.head.Caches) > 0 {
+	if s.head.Hot() {
 		r.hot++
 	}
 	r.follow(s.Contact, s.head.Term)
@@ -271,7 +263,7 @@ func (r *read) takeCopy(s *source, head *wire.Head, c *wire.Copy, maxBytes uint3
 		return err
 	case c.HasBytes() && !r.tally.AddBytes(v.Ref(), c.Bytes):
 		return proof.ErrContent
-	case !c.HasBytes() && head.Held && !head.Hot && maxBytes >= c.Proof.Proposal.Size:
+	case !c.HasBytes() && head.Held && !head.Hot() && maxBytes >= c.Proof.Proposal.Size:
 		return errWithheld
 	}
 	return nil

@@ -1,0 +1,92 @@
+package hot
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/protocol/piece"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
+)
+
+const (
+	// maxCaches can carry over a hundred times a cohort's uplinks.
+	maxCaches = 1024
+	// fanOut is how many caches get a piece from the cohort, and then from each cache.
+	// Three pieces take about as long to leave a peer as one takes to cross a town.
+	fanOut = 3
+	// A ring is made anew at each multiple of ringLife, so that all peers take up a new directory together.
+	ringLife = 10 * time.Second
+)
+
+// A ring is the peers that may cache a block, in an order that differs from block to block.
+// Each piece's line starts at its own point on the ring, and goes on round it. A ring is never changed.
+type ring struct {
+	members []proof.Contact // of the block's cohort, which are not on the ring
+	caches  []proof.Contact
+	period  time.Time
+}
+
+func (n *Node) ring(block proof.BlockID) *ring {
+	period := time.Now().Truncate(ringLife)
+	if r, ok := n.rings.Get(block); ok && r.period.Equal(period) {
+		return r
+	}
+	r := &ring{period: period}
+	r.members, _ = n.Directory.Cohort(block)
+	ranks := make(map[proof.Key]proof.Hash)
+	for _, peer := range n.Directory.Peers(maxCaches, binary.BigEndian.Uint64(block[len(block)-8:])) {
+		if indexOf(r.members, peer.ID) < 0 {
+			r.caches, ranks[peer.ID] = append(r.caches, peer), proof.Digest("lanternpost/cache", &block, &peer.ID)
+		}
+	}
+	slices.SortFunc(r.caches, func(a, b proof.Contact) int { return bytes.Compare(new(ranks[a.ID])[:], new(ranks[b.ID])[:]) })
+	n.rings.Put(block, r)
+	return r
+}
+
+func indexOf(peers []proof.Contact, id proof.Key) int {
+	return slices.IndexFunc(peers, func(c proof.Contact) bool { return c.ID == id })
+}
+
+// start returns where a piece's line starts. Reading the index backwards
+// spreads the lines around the ring, however many pieces the block has.
+func (r *ring) start(index int) int { return int(bits.Reverse8(uint8(index))) * len(r.caches) >> 8 }
+
+// at returns the cache at some place in a piece's line.
+func (r *ring) at(index, place int) proof.Contact {
+	return r.caches[(r.start(index)+place)%len(r.caches)]
+}
+
+// parent returns the place that feeds another, or -1 if the cohort does.
+func parent(place int) int { return place/fanOut - 1 }
+
+// sources returns the caches from which one gets a piece, best first, and then the members. The caches
+// are its parent, the parent's siblings and so on up the line, so no two ever wait for each other.
+func (r *ring) sources(id proof.Key, index int) (caches, members []proof.Contact) {
+	place := 0
+	if i := indexOf(r.caches, id); i >= 0 {
+		place = (i - r.start(index) + len(r.caches)) % len(r.caches)
+	}
+	for above := parent(place); above >= 0; above = parent(above) {
+		for i := range fanOut {
+			caches = append(caches, r.at(index, above-above%fanOut+(above+i)%fanOut))
+		}
+	}
+	first := (index*fanOut + place) % max(len(r.members), 1)
+	return caches, slices.Concat(r.members[first:], r.members[:first])
+}
+
+// share returns the pieces for which a member names caches. It is every other one, so that
+// three members name caches for each, and the first head to reach a reader does not name them all.
+func (r *ring) share(member proof.Key, size uint32) wire.PieceSet {
+	const even = 0x5555
+	all := wire.FirstPieces(piece.Count(size))
+	if all == 1 {
+		return all
+	}
+	return all & (even << (indexOf(r.members, member) & 1))
+}
