@@ -3,10 +3,14 @@ package outside
 import (
 	"bytes"
 	"crypto/rand"
+	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 )
 
 // One file of a folder is destroyed at every peer, and two peers are down besides.
@@ -53,4 +57,111 @@ func TestRestoreBringsBackWhatIsLeftAndNamesTheRest(t *testing.T) {
 	}
 	n.start(peers[:2]...)
 	l.finish(0)
+}
+
+// An album is one folder as a client: a put adds it with a new page, and a get restores it.
+// Its other files follow from the page, so a mixture of two revisions shows as bytes that nobody sent.
+type album struct{ *shell }
+
+func albumFiles(page []byte) map[string][]byte {
+	return map[string][]byte{"deep/down/page": page, "index": []byte(digest(page)), "copies": bytes.Repeat(page, 3), "title": []byte("never changes")}
+}
+
+func (a album) do(c *call, page []byte) {
+	folder := a.home + ".folder"
+	os.RemoveAll(folder)
+	args := []string{"restore", c.Block, folder}
+	if c.Op == put {
+		args = []string{"add", folder, c.Block}
+		os.MkdirAll(filepath.Join(folder, "deep/down"), 0o755)
+		for name, data := range albumFiles(page) {
+			os.WriteFile(filepath.Join(folder, name), data, 0o644)
+		}
+	} else if c.Want != none {
+		args = append(args, "--revision", c.Want.String())
+	}
+	c.Began = now()
+	r := lanternpost(a.home, nil, append(append(args, "--json"), a.flags...)...)
+	c.Ended, c.Code, c.Said = now(), r.code, r.stderr
+	var answer struct {
+		Revision   string
+		Fresh, Gap bool
+	}
+	json.Unmarshal([]byte(r.stdout), &answer)
+	if c.Gap = answer.Gap; c.Code != done {
+		return
+	}
+	if c.Revision = parseRevision(answer.Revision); c.Op == get {
+		page, _ = os.ReadFile(filepath.Join(folder, "deep/down/page"))
+		c.Content, c.Fresh = digest(page), answer.Fresh
+		for name, want := range albumFiles(page) {
+			if have, _ := os.ReadFile(filepath.Join(folder, name)); !bytes.Equal(have, want) {
+				c.Content = "a wrong " + name
+			}
+		}
+	}
+}
+
+// A visitor reads an album's page through a gateway, and keeps no floor.
+type visitor struct{ net *network }
+
+func (v visitor) do(c *call, _ []byte) {
+	c.Began = now()
+	r := v.net.request("GET", "/files/"+v.net.Collection+"/"+c.Block+"/deep/down/page", nil)
+	c.Client, c.Ended, c.Gap = fmt.Sprint("visitor", now()), now(), r.header.Get("Lanternpost-Gap") == "true"
+	var documented bool
+	if c.Code, documented = exitCodes[r.status]; !documented {
+		c.Code = otherError
+	}
+	if c.Code != done {
+		c.Said = r.String()
+		return
+	}
+	c.Revision, c.Content, c.Fresh = parseRevision(r.header.Get("Lanternpost-Revision")), digest(r.body), r.header.Get("Lanternpost-Fresh") == "true"
+}
+
+// A folder is added again and again while peers die and pause, and is read meanwhile through the cache of a gateway.
+func TestAFolderThatKeepsChangingIsNeverStaleOrMixed(t *testing.T) {
+	onlyIfLong(t)
+	n := startNetwork(t, 9)
+	l, folder := n.startLoad(), n.newRecord()
+	const name = "family/album"
+	folder.also(album{n.newShell()}, call{Client: "archivist", Op: put, Block: name}, 150_000, 300*time.Millisecond)
+	folder.also(album{n.newShell()}, call{Client: "restorer", Op: get, Block: name}, 0, 500*time.Millisecond)
+	for range 4 {
+		folder.also(visitor{n}, call{Op: get, Block: name}, 0, 60*time.Millisecond)
+	}
+	peers := n.withRole("peer")
+	for i := range peers {
+		dead, paused := peers[i], peers[(i+4)%len(peers)]
+		time.Sleep(2 * time.Second)
+		n.kill(dead)
+		n.signal(syscall.SIGSTOP, paused)
+		time.Sleep(2 * time.Second)
+		n.start(dead)
+		n.signal(syscall.SIGCONT, paused)
+	}
+	folder.stopped.Store(true)
+	folder.clients.Wait()
+	l.works("after the outages")
+	l.finish(0)
+
+	n.kill(peers[:2]...)
+	reader, saved := album{n.newShell()}, 0
+	for _, w := range folder.calls() {
+		if !w.saved() {
+			continue
+		}
+		saved++
+		eventually(t, "an old revision is restored", func() error {
+			c := &call{Client: "historian", Op: get, Block: name, Want: w.Revision}
+			if folder.call(reader, c, 0); c.Content != w.Content {
+				return fmt.Errorf("%+v", c)
+			}
+			return nil
+		})
+	}
+	if saved < 2 {
+		t.Errorf("only %d revisions of the folder were saved", saved)
+	}
 }

@@ -32,8 +32,7 @@ type load struct {
 }
 
 func (n *network) startLoad() *load {
-	l := &load{net: n}
-	n.t.Cleanup(l.judge)
+	l := n.newRecord()
 	for i := range 6 {
 		var name string
 		var c client

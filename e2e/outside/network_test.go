@@ -275,6 +275,8 @@ type status struct {
 	State        string
 	Reasons      []string
 	Epoch, Peers int
+	Cohorts      int
+	Deferred     int `json:"repair_deferred"`
 	Backlog      int `json:"repair_backlog"`
 	Evicted      int `json:"evicted_peers"`
 	Stewards     int `json:"stewards_answering"`
