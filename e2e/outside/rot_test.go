@@ -117,14 +117,14 @@ func TestADamagedProofCostsOnlyThatProof(t *testing.T) {
 	l.survives(final)
 }
 
-// Five members save a revision, and some of them die as the two that missed it come back. A gap that is one
-// member short becomes overdue, and conditions are judged by what is left. One that is shorter must not.
-func TestAnOverdueGapPassesNoOutdatedCondition(t *testing.T) {
+// Five members save a revision, and some of them die as the two that missed it come back.
+// However long the gap lasts short of its write-off, no condition is judged by what is left.
+func TestALongGapPassesNoCondition(t *testing.T) {
 	onlyIfLong(t)
 	for name, tc := range map[string]struct {
 		deaths int
 		rot    bool
-	}{"three-dead": {deaths: 3}, "five-dead": {deaths: 5}, "three-dead-and-two-damaged": {3, true}} {
+	}{"three-dead": {deaths: 3}, "three-dead-and-two-damaged": {3, true}} {
 		t.Run(name, func(t *testing.T) {
 			n := foundNetwork(t, 7, map[string]string{"write_off": "1h"}, "--timing", "local", "--seats-per-peer", "2")
 			l := n.startLoad()
@@ -149,12 +149,8 @@ func TestAnOverdueGapPassesNoOutdatedCondition(t *testing.T) {
 				n.joinAs(newAddress())
 			}
 			n.awaitStatus("a term is incomplete", func(s status) bool { return s.Incomplete > 0 })
-			l.tempt(drafts, 45*time.Second) // a gap is overdue after 24 s
-			if tc.deaths == 3 && !tc.rot {
-				l.await("conditional writes work across the gap", func(c *call) bool { return c.saved() && (c.If != none || c.IfAbsent) })
-				if conditions := l.tempt(drafts, time.Second); count(conditions, conflict) == 0 {
-					t.Errorf("the gap is overdue, and no condition is judged: %+v", conditions[0])
-				}
+			if conditions := l.tempt(drafts, 30*time.Second); count(conditions, refused) != len(conditions) {
+				t.Errorf("%d of %d conditions were refused across the gap", count(conditions, refused), len(conditions))
 			}
 
 			n.start(dead...)

@@ -85,14 +85,20 @@ func Vote(link rpc.Link, v *proof.Verifier, voter proof.Secret, vote *record.Vot
 // settle submits a transaction, and returns the reply to request in which a quorum shows its effect.
 // A lying steward may take the transaction and drop it, so all the others are given it too.
 func settle[R wire.Message](link rpc.Link, v *proof.Verifier, tx *record.Tx, request wire.Message, applied func(R) bool) (reply R, err error) {
-	if err := Submit(link, v, tx, true); errors.Is(err, wire.ErrForbidden) || errors.Is(err, wire.ErrInvalid) || errors.Is(err, wire.ErrMissing) {
-		return reply, err
+	refusal := Submit(link, v, tx, true)
+	if errors.Is(refusal, wire.ErrForbidden) || errors.Is(refusal, wire.ErrInvalid) {
+		return reply, refusal
 	}
 	broadcast(link, v, tx)
-	if reply, err = agreed(link, v, request, applied); err != nil {
-		err = fmt.Errorf("%w: %w", ErrUnconfirmed, err)
+	// A steward calls a transaction out of date also when another has just had it applied, so only the ledger can tell.
+	stale := errors.Is(refusal, wire.ErrMissing)
+	if reply, err = agreed(link, v, request, func(r R) bool { return stale || applied(r) }); err != nil {
+		return reply, fmt.Errorf("%w: %w", ErrUnconfirmed, err)
 	}
-	return reply, err
+	if !applied(reply) {
+		return reply, refusal
+	}
+	return reply, nil
 }
 
 // broadcast gives a transaction to every steward, and waits until an honest one has applied or refused it.

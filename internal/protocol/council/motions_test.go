@@ -66,3 +66,23 @@ func TestALyingStewardCanNeitherDropAVoteNorKeepOneForLater(t *testing.T) {
 		}
 	}
 }
+
+// The steward that is asked first has the vote applied, and is slow to say so. The next then refuses it as a repeat.
+func TestAVoteThatHasCountedIsNotReportedAsRefused(t *testing.T) {
+	net := prooftest.New(3, 4)
+	motion, voter := record.Motion{Action: record.AddInviter}, net.Stewards[0]
+	shown := new(wire.Motions)
+	link := rpctest.NewLink(net.Now.Std(), time.Hour, func(_ proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		if _, isSubmit := request.(*wire.Submit); !isSubmit {
+			return shown, time.Millisecond
+		}
+		if shown.Serial > 0 {
+			return wire.Fail(wire.ErrMissing), time.Millisecond
+		}
+		shown = &wire.Motions{Open: []record.OpenMotion{{Motion: motion, Voters: []proof.Key{voter.Key()}}}, Serial: 1}
+		return nil, rpctest.Never
+	})
+	if voters, err := council.Vote(link, net.Verifier(), voter, &record.Vote{Motion: motion}); err != nil || len(voters) != 1 {
+		t.Errorf("voters %v: %v", voters, err)
+	}
+}
