@@ -63,6 +63,7 @@ type Config struct {
 	// connections and memory of their own, which strangers cannot use up. It must not block.
 	Knows func(proof.Key) bool
 	// Redundant, if set, reports whether a write can bring nothing new, as a replay cannot. It is handled all the same, but earns its sender no credit.
+	// It is not called until the node has a handler.
 	Redundant func(request wire.Message) bool
 	// Honours, if set, checks the pass with which a stranger may have a long reply at the first asking. See [datagram.Host].
 	Honours func(caller proof.Key, at netip.Addr, pass []byte) time.Time

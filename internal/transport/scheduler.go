@@ -144,7 +144,7 @@ func (s *scheduler) serve(j *job, warned bool, now time.Time) (sent int) {
 	if warned = warned || n.uplink.warns(now, j.account); warned {
 		n.counters.Count(flow.QueueWarning)
 	}
-	j.redundant = j.class == wire.Write && n.redundant != nil && n.redundant(j.request)
+	j.redundant = j.class == wire.Write && n.redundant != nil && n.handler.Load() != nil && n.redundant(j.request)
 	return s.finish(j, n.uplink.afford(j, n.handle(j.from, j.class, j.request, j.err, warned)))
 }
 

@@ -1,10 +1,12 @@
 package transport
 
 import (
+	"errors"
 	"net"
 	"strconv"
 	"sync"
 	"testing"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -57,4 +59,15 @@ func TestAWriteIsAnsweredWhileTheNextIsStillOnItsWay(t *testing.T) {
 	must(t, err)
 	_, err = near.Read(make([]byte, headerBytes))
 	must(t, err)
+}
+
+// A node listens before its owner has been put together, and writers do not wait for that.
+func TestAWriteThatComesBeforeTheHandlerIsShownToNobody(t *testing.T) {
+	s := start(t, Config{Listen: []string{anyTCP}, Redundant: func(wire.Message) bool {
+		t.Error("the owner was asked about a write before it served")
+		return false
+	}}, nil)
+	if a := <-begin(client(t), contact(s), proposal("early", 10), time.Minute); !errors.Is(a.Err, starting.Reason) {
+		t.Errorf("got %v", a.Err)
+	}
 }
