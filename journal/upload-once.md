@@ -52,14 +52,16 @@ The line also drops some of what the writer's machine sends, since several TCP f
 
 | | peers | writes missed, before | after | write p50, ms, before | after | repair ended, before | after |
 |---|---|---|---|---|---|---|---|
-| `home` | 30 | 10.3% | 0.5% | 1,868 | 2,654 | yes | yes |
+| `home` | 30 | 10.3% | 0.5%, 0.9% | 1,868 | 2,654, 2,982 | yes | in one run of two |
 | `world`, seed 1 | 15 | not run | 0.6% | not run | 2,523 | not run | yes |
 | `world`, seed 2 | 15 | not run | 4.2% | not run | 3,047 | not run | no |
 
 *Before* is `75ff442`. With 30 peers it missed 31% of `world`'s writes; we did not run the final design at that size, nor anything with 60 peers. Seats are dealt anew in each run, and matter much.
 
+The p99 of `home`'s reads was 5.6 s before, and 4.3 and 4.8 s after, though reading changed as well. That is far from its aim.
+
 **The lab's writers are on fast lines, and there they do not keep to one copy.** The busiest cohorts' uplinks are full of readers' replies, so their members refuse to pass pieces on, and the writers make up for it.
-They sent 3.3 copies on `home`, and 1.4 on `world`. That is the intended order: readers first, then the exchange, and the writer's uplink last.
+They sent 3.1 and 3.3 copies on `home`, and 1.4 on `world`. That is the intended order: readers first, then the exchange, and the writer's uplink last.
 
 **`world` passes only when its slow peers are lucky in their seats.** A line of 8 Mbit/s carries 0.93 MB/s. An average member takes in 0.7 MB/s of writes, and one in the busiest cohort from 0.9 MB/s with 15 peers to 1.6 with 60 (calculated).
 Such a member must fall behind, and can catch up only when the load ends. It now does so without holding others up, and it [claims less capacity](../internal/peer/capacity.go), so that it inherits no seats from the dead.
