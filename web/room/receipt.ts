@@ -7,6 +7,9 @@ import { extent } from "./folder.ts";
 import { Catalogue, type Page, hearsay, section } from "./page.ts";
 import { genesis } from "./settings.ts";
 
+/** A browser takes milliseconds to open a file, so several are read at once. Each holds at most one chunk in memory. */
+const filesAtOnce = 32;
+
 const bytesOf = async (blob: Blob) => new Uint8Array(await blob.arrayBuffer());
 const alarm = (headline: string, text: string) => h("p.caution.alarm", { role: "alert" }, h("b", {}, headline + " "), text);
 
@@ -29,18 +32,19 @@ async function compare(receipt: v.Receipt, chosen: File[], progress: (done: numb
   const copies = new Map(chosen.map((file) => [v.toPath(v.utf8(file.webkitRelativePath.replace(/^[^/]*\//, ""))), file]));
   const links = receipt.entries.filter((e) => e.kind === "link");
   const [linkPaths, linkedTo] = [new Set(links.map((e) => e.path)), new Set(links.map(destination))];
-  const differences = [];
+  const files = receipt.entries.filter((e) => e.kind === "file");
+  const differences: string[] = [];
   let unseen = 0;
-  for (const [i, entry] of receipt.entries.filter((e) => e.kind === "file").entries()) {
+  async function check(entry: v.Entry) {
     const copy = copies.get(entry.path);
     copies.delete(entry.path);
     if (!copy && within(v.parentOf(entry.path), linkedTo)) unseen++;
     else if (!copy) differences.push(`${readable(entry.path)} is missing`);
     else if (!(await v.matches(receipt.chunks, entry, { size: copy.size, read: (from, to) => bytesOf(copy.slice(from, to)) }))) differences.push(`${readable(entry.path)} differs`);
-    progress(i + 1);
   }
+  for (let done = 0; done < files.length; progress((done += filesAtOnce))) await Promise.all(files.slice(done, done + filesAtOnce).map(check));
   for (const path of copies.keys()) if (!within(path, linkPaths)) differences.push(`${readable(path)} is not in the receipt`);
-  return { differences, unseen };
+  return { differences: differences.sort(), unseen };
 }
 
 function comparison(page: Page, receipt: v.Receipt): HTMLElement {

@@ -4,7 +4,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { type TestContext, test } from "node:test";
-import { Reader } from "../verify/codec.ts";
+import { Reader, blake3, leb128 } from "../verify/codec.ts";
 import * as v from "../verify/index.ts";
 import { Forger } from "./forge.ts";
 import { base64, folderVectors, proofVectors } from "./vectors.ts";
@@ -93,3 +93,22 @@ for (const first of [false, true]) {
       return { receipt: f.receipt(f.pick([0, 0, 0, 0.01]), f.folder(f.pick([0.003, 0.02]), first)), genesis: f.genesisFile(), now: f.now };
     }), "anchored", "invalid"));
 }
+
+test("they agree at the limits that chance does not reach", (t) => {
+  const string = (bytes: v.Bytes) => v.concat(leb128(bytes.length), bytes);
+  const blob1 = (chunk: v.Bytes) => v.concat(leb128(chunk.length), leb128(0), blake3(chunk));
+  const nested = (depth: number) => {
+    const listings: v.Bytes[] = [new Uint8Array()];
+    while (listings.length <= depth) listings.unshift(string(v.concat(string(v.utf8("d")), Uint8Array.of(1, 0, 0), blob1(listings[0]))));
+    return [v.concat(v.utf8("LPA\x01\0\0"), blob1(listings[0])), ...listings.slice(0, -1)];
+  };
+  const manifestOf = (length: number) => {
+    const links = Array.from({ length: 31 }, (_, i) => v.concat(string(v.utf8(`${100 + i}`)), Uint8Array.of(2, 0, 0, 0), string(new Uint8Array(4096))));
+    const withNote = (n: number) => v.concat(v.utf8("LPA\x03\0\0"), string(new Uint8Array(n)), Uint8Array.of(0, 0, 31), v.utf8("a space!\0\0"), leb128(31), ...links);
+    return [withNote(1000 + length - withNote(1000).length)];
+  };
+  const f = new Forger(seed);
+  f.genesis(0);
+  const trials = [nested(512), nested(513), manifestOf(131_072), manifestOf(131_073)].map((folder) => ({ receipt: f.receipt(0, folder), genesis: f.genesisFile(), now: f.now }));
+  return compare(t, [...trials, { genesis: f.genesisFile().slice(0, -1) }, { genesis: f.genesisFile() + "{}" }], "invalid", "refused");
+});
