@@ -175,6 +175,15 @@ test("a long film seeks without being fetched, and its download is exact", async
   assert((await r.downloads()).equals(film));
 });
 
+test("a film still plays and seeks where the browser allows no service worker", async (t) => {
+  const r = await reader(t);
+  await r.page.addInitScript("delete Navigator.prototype.serviceWorker");
+  await r.go(`${papers}/Relief.mp4`);
+  await r.page.getByRole("button", { name: "Fetch and check" }).click();
+  await r.playsFrom(480);
+  await r.reaches(480.5);
+});
+
 test("a byte that is altered in the middle of a film stops it", async (t) => {
   const r = await reader(t);
   await r.go(`${papers}/Relief.mp4`);
@@ -309,12 +318,15 @@ async function doubtful(r: Awaited<ReturnType<typeof reader>>) {
   await r.sees("The proof is unanchored.", "There is a gap.", "My dear Ada");
 }
 
-test("a gap, an unanchored proof and an unconfirmed revision are each told", async (t) => {
+test("a gap, an unanchored proof, an unconfirmed revision and a fork are each told", async (t) => {
   const r = await reader(t);
   await doubtful(r);
   r.gateway.conduct = changing(/proof$/, (reply) => (reply.headers["lanternpost-fresh"] = "false"));
   await r.go(papers);
   await r.sees("There may be a newer revision.");
+  await r.page.evaluate(() => Object.entries(localStorage).forEach(([key, floor]) => localStorage.setItem(key, floor.replace(/ .*/, " another-hash"))));
+  await r.go(papers);
+  await r.sees("There are two revisions with this number.", "This browser has seen another");
 });
 
 test("a copy checks a receipt and a folder with no network", async (t) => {
