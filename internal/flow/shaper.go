@@ -249,11 +249,12 @@ func (s *Shaper) Observe(now time.Time, f Flight) {
 		s.measured, s.congestedAt, s.clearRun = lineShare*line, now, 0
 	case f.Queued >= congestedQueue:
 		// One slow flight may owe that to its caller's line, so the rate comes down by steps.
+		// It may come to rest a step below its usual share, since the line also carries what we do not count.
 		least := s.measured * lineShare
 		if s.measured > 2*line {
 			least = s.measured / 2
 		}
-		s.measured, s.congestedAt, s.clearRun = min(s.measured, max(lineShare*line, least)), now, 0
+		s.measured, s.congestedAt, s.clearRun = min(s.measured, max(lineShare*lineShare*line, least)), now, 0
 	case !f.Held || f.Queued >= routerQueue/2:
 		// Between probes the rate follows the flights' speed, unless a probe has left that far behind.
 		if s.clearRun = 0; s.measured < 2*line && line < 2*s.measured {

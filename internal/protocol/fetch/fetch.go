@@ -145,7 +145,7 @@ func (f *Fetch) Adopt(s Source, part int, request wire.Message, at time.Time) {
 	}
 }
 
-// WriteOff stops counting on an adopted request, so that its part is asked of another at once. Its answer is still taken.
+// WriteOff stops counting on a request, so that its part is asked of another at once. Its answer is still taken.
 func (f *Fetch) WriteOff(request wire.Message) {
 	if a, ok := remove(&f.asks, request); ok {
 		f.written = append(f.written, a)
@@ -303,8 +303,14 @@ func (f *Fetch) lateAt(s *source) time.Time {
 	return time.Time{}
 }
 
+// patience is how long a request may take. A source that has just told us of its uplink is
+// alive, so it is allowed another round trip, in which the transport mends a loss more cheaply than a hedge would.
 func (f *Fetch) patience(a ask) time.Duration {
-	return f.peers.HedgeAfter(a.bytes, a.to.Trip) + f.backlog
+	patience := f.peers.HedgeAfter(a.bytes, a.to.Trip) + f.backlog
+	if a.to.PerPart > 0 {
+		patience += a.to.Trip
+	}
+	return patience
 }
 
 // due returns when a request has taken so many times as long as it should. A source sends
@@ -362,6 +368,11 @@ func (f *Fetch) Take(a rpc.Answer) bool {
 	default:
 		s.refusals = maxRefusals
 		f.peers.Shun(s.ID, now)
+		for _, other := range slices.Clone(f.asks) { // its other parts will be no better
+			if other.to == s {
+				f.WriteOff(other.request)
+			}
+		}
 	}
 	return true
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/fetch"
 	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -196,7 +197,7 @@ func (c *claim) pursuePieces() (wake time.Time) {
 	}
 	// If few claim what is proven, the read has crossed a write, which will have reached the others by now.
 	crossed := c.proven() && c.holders+len(r.sources)-r.heard <= r.genesis.Faults()
-	early := r.heard < r.genesis.Threshold && r.link.Now().Before(r.silentAt(new(source), r.askedAt))
+	early := r.heard < r.genesis.Threshold && r.link.Now().Before(r.askedAt.Add(r.peers.Reach(flow.Peer{})))
 	for s := range r.inRotation {
 		h, role := s.head, r.roleOf(s)
 		switch {

@@ -40,8 +40,10 @@ func (r *read) open() {
 		return
 	}
 	var copies, pieces []*source
-	if len(unasked) > r.genesis.Faults() && r.heard == 0 && r.tally.Best().IsZero() && r.headsAt.IsZero() {
+	if r.heard == 0 {
 		r.gauge()
+	}
+	if len(unasked) > r.genesis.Faults() && r.heard == 0 && r.tally.Best().IsZero() && r.headsAt.IsZero() {
 		copies, pieces = r.plan(unasked)
 	}
 
@@ -88,7 +90,7 @@ func (r *read) guess(s *source, request wire.Message) {
 // timeoutFor is short for a member that has been silent, or calls to the dead would pile up.
 func (r *read) timeoutFor(s *source) time.Duration {
 	if s.Silent {
-		return min(max(lateness, r.patience(s), r.patienceForAnyone()), callTimeout)
+		return min(max(lateness, r.patience(s), r.patience(new(source))), callTimeout)
 	}
 	return callTimeout
 }
@@ -166,8 +168,11 @@ func (r *read) review(c *claim, f *fetch.Fetch) (wake time.Time) {
 }
 
 // silentAt returns when a member that was asked at some time seems to be dead, if it has yet to answer.
-// The more the others' heads were spread out, by distance or by queues, the longer that takes.
+// The more the first t heads were spread out, by distance or by queues, the longer that takes.
 func (r *read) silentAt(s *source, asked time.Time) time.Time {
+	if r.heard < r.genesis.Threshold {
+		return asked.Add(r.patience(s))
+	}
 	return asked.Add(max(r.peers.Reach(s.Peer), r.grace(), r.trip+min(2*(r.trip-r.quickest), r.trip)))
 }
 

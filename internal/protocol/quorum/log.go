@@ -49,7 +49,7 @@ func (c *Client) Log(link rpc.Link, block proof.BlockID, floor proof.Revision) (
 		}
 		until = link.Now().Add(callTimeout)
 		if finished >= c.genesis.Threshold {
-			until = link.Now().Add(2 * r.patienceForAnyone())
+			until = link.Now().Add(2 * r.patience(new(source)))
 		}
 	}
 	if finished == 0 || link.Err() != nil && finished < c.genesis.Threshold {

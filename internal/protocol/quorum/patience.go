@@ -75,8 +75,6 @@ func (r *read) patience(s *source) time.Duration {
 	return max(r.peers.Patience(s.Peer), 2*r.trip) << min(r.setbacks, 7)
 }
 
-func (r *read) patienceForAnyone() time.Duration { return r.patience(new(source)) }
-
 // deadlineForHead returns when the read goes on without the head of s.
 func (r *read) deadlineForHead(s *source, usable, confirmed bool) time.Time {
 	few := r.heard <= r.genesis.Faults()
@@ -167,7 +165,10 @@ func median(times []time.Duration) time.Duration {
 
 // fairTrip returns the round trip to allow s for bytes. A member cannot buy time for those by being slow with its heads.
 func (r *read) fairTrip(s *source) time.Duration {
-	return min(max(r.peers.Trip(s.Peer), r.trip/2), max(r.slowTrip, 2*r.trip))
+	if !s.Known() {
+		return max(r.peers.Reach(s.Peer), r.trip)
+	}
+	return min(s.Smoothed, max(r.slowTrip, 2*r.trip))
 }
 
 // roleOf returns how gladly s is asked for bytes. When more have let us down than can be bad,

@@ -114,19 +114,23 @@ func (a *assembly) fill(index int, data []byte) {
 
 // giveUp counts as lost whatever is still to come of the fragments asked for up to order, and returns how many those are.
 func (a *assembly) giveUp(order int32) (lost int) {
+	// The first flight may be lost to a passing overflow, and a reader is waiting. Only a later loss shows a narrow path.
+	least := min(a.window, firstWindow/2)
 	for ; len(a.flight) > 0 && (a.slots[a.flight[0]].have || a.slots[a.flight[0]].order <= order); a.flight = a.flight[1:] {
 		if s := &a.slots[a.flight[0]]; !s.have {
 			s.flying = false
 			a.flying--
 			a.lost = append(a.lost, a.flight[0])
-			lost++
+			if lost++; s.order > a.first {
+				least = minWindow
+			}
 		}
 	}
 	if lost > 0 {
 		if !a.lossy {
 			a.window /= 2 // what it had grown by since this flight was asked for
 		}
-		a.window, a.lossy = max(a.window-float64(lost), minWindow), true
+		a.window, a.lossy = max(a.window-float64(lost), least), true
 	}
 	return lost
 }

@@ -36,7 +36,7 @@ func TestWindowFollowsThePath(t *testing.T) {
 		"64 KB takes one flight":      {58, func(int, int) bool { return false }, []int{58}},
 		"a clear path doubles":        {900, func(int, int) bool { return false }, []int{96, 192, 384, 228}},
 		"only what is lost is resent": {58, func(f, p int) bool { return f == 0 && p == 9 }, []int{58, 1}},
-		"silence draws only a probe":  {58, func(f, _ int) bool { return f == 0 }, []int{58, 4, 8, 9, 10, 11, 12, 4}},
+		"silence draws only a probe":  {58, func(f, _ int) bool { return f == 0 }, []int{58, 4, 48, 6}},
 	} {
 		if got := flights(c.count, c.drop); !slices.Equal(got, c.want) {
 			t.Errorf("%s: flights of %v, want %v", name, got, c.want)

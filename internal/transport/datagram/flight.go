@@ -60,9 +60,10 @@ func (s *stopwatch) report(asked time.Time, trip time.Duration) report {
 }
 
 // flight returns what a caller's report says of the uplink. The time for which the server kept it waiting is no part of that.
+// A caller that has only just met the server takes a standing queue for distance, so its flight is no reason to try a higher rate.
 func (c *Call) flight(r report) flow.Flight {
 	return flow.Flight{
 		Bytes: min(r.fragments, c.sent) * wireBytes, ReplyBytes: len(c.reply),
-		Queued: r.late - c.began.Sub(c.Arrived), Spread: r.spread, Held: c.held,
+		Queued: r.late - c.began.Sub(c.Arrived), Spread: r.spread, Held: c.held && !c.Vouched,
 	}
 }
