@@ -99,38 +99,29 @@ func (p *Peers) Shun(id proof.Key, now time.Time) Peer {
 // Patience returns how long to wait for a peer's answer to a short question before
 // going on without it. That allows for one packet to be lost and sent again.
 func (p *Peers) Patience(peer Peer) time.Duration {
-	const margin = RetransmitMargin * 5 / 4
-	if peer.Known() {
-		return peer.Timeout(margin) + peer.Smoothed
-	}
-	anyone := p.Anyone.Get()
-	return max(anyone.Timeout(0), 2*anyone.Smoothed+margin)
+	rtt := p.rttOf(peer)
+	return rtt.Timeout(RetransmitMargin*5/4) + rtt.Smoothed
 }
 
-// RoundTrip returns what is known of the round trip to a peer, or else of those to peers in general.
-func (p *Peers) RoundTrip(id proof.Key) RTT {
-	if peer := p.Get(id); peer.Known() {
+// rttOf returns what is known of the round trip to a peer, or else of those to peers in general.
+func (p *Peers) rttOf(peer Peer) RTT {
+	if peer.Known() {
 		return peer.RTT
 	}
 	return p.Anyone.Get()
 }
 
+// RoundTrip returns the round trip to expect of a peer, with its variation.
+func (p *Peers) RoundTrip(id proof.Key) RTT { return p.rttOf(p.Get(id)) }
+
 // Reach returns the time within which a peer has most likely answered a short question, unless a packet was lost.
 func (p *Peers) Reach(peer Peer) time.Duration {
-	rtt := peer.RTT
-	if !rtt.Known() {
-		rtt = p.Anyone.Get()
-	}
+	rtt := p.rttOf(peer)
 	return rtt.Smoothed + 2*rtt.Variation
 }
 
 // Trip returns the round trip to expect of a peer.
-func (p *Peers) Trip(peer Peer) time.Duration {
-	if peer.Known() {
-		return peer.Smoothed
-	}
-	return p.Anyone.Get().Smoothed
-}
+func (p *Peers) Trip(peer Peer) time.Duration { return p.rttOf(peer).Smoothed }
 
 // transfer returns the estimate for replies of a size, and how many of its units they are.
 func (p *Peers) transfer(bytes int) (*RTT, time.Duration) {
