@@ -13,7 +13,7 @@ If you are new here, begin with [anchoring](anchoring.md), [release](release.md)
 | the ledger | [running it on CometBFT](ledger.md), [clocks](clocks.md), [never signing an epoch twice](one-history.md), [partitions](partitions.md), [motions](motions.md), [what it forgets](forgetting.md) |
 | membership | [seating](seating.md), [eviction](eviction.md), [replacing the dead in turn](churn.md), [leaving](leavers.md), [sleepers](sleepers.md), [recovering within 30 s](recovery.md) |
 | repair | [reconcile](reconcile.md), [release](release.md), [repair in a storm](storms.md), [audits](audits.md), [the store](store.md), [restored backups](backups.md) |
-| the network | [finding a cohort](routes.md), [streams](transport.md), [calls without a connection](cold-reads.md), [how a write travels](write-connection.md), [uploading once](upload-once.md), [slow lines](slow-lines.md), [peers behind NAT](nat.md), [versions](versions.md) |
+| the network | [finding a cohort](routes.md), [streams](transport.md), [a read in one round trip](cold-reads.md), [how a write travels](write-connection.md), [uploading once](upload-once.md), [slow lines](slow-lines.md), [peers behind NAT](nat.md), [versions](versions.md) |
 | load | [at a server](load.md), [at a caller](calling-load.md), [strangers](strangers.md), [caches for hot blocks](hot-blocks.md), [what grew with the network](scale.md) |
 | cost | [the baseline](baseline.md), [a read](read-cost.md), [a write](write-cost.md), [an idle peer](idle-peer.md) |
 | operators | [one verdict, and true causes](verdict.md), [the dashboard](dashboard.md), [what a volunteer gives](volunteers.md) |

@@ -46,7 +46,7 @@ The load still swings on real processes, with a period of about seven seconds, s
 
 A new client does not know how large its blocks are, and guesses at sixteen pieces. When all of its first reads did, a hundred new clients trebled their own load just when it was slow, and half of their reads were missed. Now one read at a time does.
 
-**When to hedge.** When a request has taken longer than others of its size lately do, by their mean and four deviations, and the budget allows. If more than two sources are late together, the cause is one that they share, and only one hedge goes, to try that out; each further one waits 16 times as long.
+**When to hedge.** When a request has taken longer than others of its size lately do, by their mean and four deviations, and the budget allows. Only a source that has overtaken the late one is asked, so a cause that all share draws no hedge.
 We had once rejected a budget, since false hedges would spend it and starve the reads that met a real staller. So it also gains a token a second.
 
 **Whole or in pieces.** We wanted pieces for everyone. But each member then loads and hashes the whole block to serve a part, which in a burst once cost 24 CPU-ms a read against 15 to 22.
@@ -109,6 +109,7 @@ These were measured on earlier commits, mostly in single runs on a busy machine,
 
 ### Cold readers
 
+These figures are from before reads had [a first flight](cold-reads.md), when heads came first and bytes second.
 The transport alone met the bounds of 200 ms for 64 KB and 368 for 1 MiB, and the real reader met neither.
 
 | p50, p99, ms, with two liars and two dead of 20 | at first | with heads first, two sources, and pieces |

@@ -1,6 +1,6 @@
 # What a read costs
 
-**What ships.** A read asks all seven members, by datagram unless the client is busy enough for a stream to be cheaper. A member answers on the goroutine that received the query, and from memory if it is asked only for a head.
+**What ships.** A read asks all seven members, by datagram. A member answers on the goroutine that received the query, and from memory if it is asked only for a head.
 Queries for heads that follow closely on an unanswered one share a packet. A busy daemon lets some garbage gather before it collects.
 A read wakes for every answer. It once *dozed* through the first few, and we deleted that; its last commit is `3d72761`.
 
@@ -36,7 +36,7 @@ These are CPU-ms for a read, with eight clients sharing their connections, in tw
 | always a stream | 0.319, 0.282 | 2.12, 2.00 |
 | never | 0.242, 0.241 | 1.98, 1.87 |
 
-With 64 clients it was the other way about: 0.235 with streams, and 0.409 without, in one noisy run each. So a client turns to a stream above 24 calls to one member, or 4 long replies.
+With 64 clients it was the other way about: 0.235 with streams, and 0.409 without, in one noisy run each. So a client used to turn to a stream above 24 calls to one member, or 4 long replies. [That has gone](cold-reads.md#what-was-deleted).
 
 ### Fewer packets
 

@@ -8,7 +8,7 @@ A call takes one of three ways, and on each a node is known by its Ed25519 key.
 |---|---|---|
 | datagrams | short requests | [Why](cold-reads.md), and [the specification](../docs/datagram.md). |
 | a connection of plain TLS 1.3 | writes, where plain TCP reaches the member | [Why](write-cost.md). |
-| libp2p streams: TCP, TLS and yamux | long requests, heavy traffic, and whatever the others cannot reach | This entry. [Peers behind NAT](nat.md) have their own. |
+| libp2p streams: TCP, TLS and yamux | long requests, and whatever the others cannot reach | This entry. [Peers behind NAT](nat.md) have their own. |
 
 Frames are pipelined on one stream for each destination and class. We assemble the libp2p host by hand, and keep our own limits on connections, handshakes and memory.
 

@@ -83,8 +83,8 @@ type read struct {
 	headsAt    time.Time // if set, a read that any holder will satisfy asks for the other heads only then
 	rounds     int       // that have ended
 	stoodAt    standstill
-	stoodSince int      // the first of those that came to that
-	claims     []*claim // newest first
+	stoodSince time.Time // when the first round began that came to that
+	claims     []*claim  // newest first
 	heard      int
 	trip       time.Duration // that of the last head, up to the t'th
 	quickest   time.Duration // that of the first
@@ -335,11 +335,12 @@ func (r *read) conclude() (_ Reading, final bool, err error) {
 }
 
 // hopeless reports whether further rounds would most likely go as the last ones have. That is
-// so once the same members have said the same several times, with no term about to open and no bytes on their way.
+// so once the same members have said the same for a while, with no term about to open and no bytes on their way.
 func (r *read) hopeless() bool {
 	now := standstill{r.route.Charter.Term, r.heard, r.tally.Best().Ref(), r.tally.Served().Ref()}
 	if now != r.stoodAt {
-		r.stoodAt, r.stoodSince = now, r.rounds
+		r.stoodAt, r.stoodSince = now, r.askedAt
+		return false
 	}
 	lacksBytes := now.best != now.served
 	for i := range r.sources {
@@ -349,14 +350,11 @@ func (r *read) hopeless() bool {
 			return false
 		}
 	}
-	if lacksBytes {
-		return r.rounds-r.stoodSince > fallbackAttempt
-	}
-	return r.heard > 0 && r.rounds-r.stoodSince >= standstillRounds
+	return r.heard > 0 && r.link.Now().Sub(r.stoodSince) >= longestStall && (!lacksBytes || r.rounds > fallbackAttempt)
 }
 
-// standstillRounds is how many rounds must repeat the one before them. Each waits twice as long for the silent, so together they outlast a second's stall.
-const standstillRounds = 2
+// longestStall is how long members may all be silent through a mishap that passes, such as a restart or three lost packets in a row.
+const longestStall = 2 * hearOut
 
 // A standstill is what a round has come to.
 type standstill struct {
