@@ -1,84 +1,99 @@
-# Cold reads: calls without a connection
+# A read in one round trip
 
-**What ships.** Small requests go as encrypted datagrams, under a key that is derived from the two identities, so a call to a stranger needs no handshake and leaves no connection. The pieces of large writes and sustained traffic use streams.
-[The specification](../docs/datagram.md) has today's packets and timers. The figures and limits below are from when datagrams were first built, before `753a175`.
+**What ships.** A read goes as encrypted datagrams, under a key that is derived from the two identities, so it needs no handshake and leaves no connection.
+Its first flight asks every member for its head, one or two for the whole block in case it is small, and each for a share of the pieces in case it is large.
+Members answer a stranger at once because it shows a pass, in which the stewards vouch for its address. A second round fetches only what the dead, the liars and the busy have left out.
+[The design](../docs/design.md#reading) has the rules, and [the specification](../docs/datagram.md) the packets.
+
+Small blocks now take one round trip, and their p99 is about at its bound in `town` and a quarter over it in `home`. **Large blocks miss theirs in `town` and `home`**, because they queue for the members' uplinks.
 
 ## The problem
 
-A real reader asks once in 33 s among 40,000 peers, so it has no connection to the cohort. The bound is a p99 of 200 ms up to 64 KB,
-and 368 ms for 1 MiB, at a round trip of 50 ms and 50 Mbit/s. Loopback cannot show that, so `internal/transport/wantest`
-joins network namespaces through TUN devices and a delay line, with a queue of 50 ms.
+A real reader asks once in 33 s among 40,000 peers, so it has nothing in common with the cohort. A peer must not send a block to an address that may be forged, so the first round trip
+brought only heads and cookies, and the bytes came in a second. On lines that lose packets it was far worse. Each lost packet shrank a congestion window, a member that refused four pieces at once was given up,
+and reads failed with "proven, but nobody serves its bytes".
 
-    sudo go test ./internal/transport -run - -bench ColdRead -benchtime 100x
+## The result
 
-Each read comes from a new node with a new identity. It makes the seven calls of a read and waits for all seven; the handlers do nothing, and no proof is
-checked. The seven members share one process and one uplink. CPU is that of both ends, without making the reader's node.
+Measured on real packets, **one run each**, on five cores of a busy machine. These are the built-in scenarios cut to 30 peers and 30 s, with a tenth of the peers silent from the tenth second; the runs end before repair begins.
+Two peers lie and two withhold, which is 13%. Each run has about 1,360 reads, so a p99 rests on a dozen. *Before* is `75ff442`. *After* also has [routes in one round trip](routes.md) and writes that upload once, whose pieces share the members' uplinks with reads.
 
-## Three ways
+| ms | up to 64 KB: p50 / p99 | larger: p50 / p99 | calm p99 | storm p99 | damaged p99 | worst window p99 | missed | unconfirmed, % |
+|---|---|---|---|---|---|---|---|---|
+| after | 120 / 182 | 186 / 307 | 295 | 287 | 287 | 287 | 0 | 0.4 |
+| `town`, cold, seed 3: after | 69 / 188 | 137 / 256 | 205 | 244 | 256 | 248 | 0 | 0.4 |
+| after | 100 / 246 | 401 / 1,311 | 1,311 | 1,196 | 1,262 | 1,311 | 0 | 0.4 |
+| `home`, cold, seed 3: after | 104 / 246 | 397 / 3,342 | 1,130 | 3,211 | 3,408 | 3,113 | 0 | 1.2 |
+| after | 197 / 459 | 385 / 1,163 | 1,327 | 909 | 926 | 1,040 | 0 | 0.3 |
+| `world`, cold, seed 3: after | 205 / 549 | 459 / 1,229 | 1,229 | 1,065 | 1,130 | 1,196 | 0 | 0.4 |
 
-Measured: the median of three runs of 100 reads, with the worst run in brackets. The machine was heavily loaded by other work.
+The bounds at p99 are 200 ms for a routeless reader in `town`, and 200 and 500 for a cold one in `home`. In `world`, one read of the calm's 470 was unconfirmed with seed 2,
+and the median small read had its bytes as the fifth head came. It then waits up to a quarter as long again for the other two, so it is within the bound of 1.3 times that round trip.
 
-| | | p50 ms | p99 ms | CPU ms | with 0.5% loss: p50, p99 (one run) |
-|---|---|---|---|---|---|
-| 4 KB | TCP | 213 | 223 (238) | 21 | 268, 1,261 |
-| | QUIC | 110 | 120 (133) | 28 | 122, 329 |
-| | **datagrams** | 104 | 110 (114) | 2.8 | 106, 260 |
-| 64 KB | TCP | 324 | 336 (345) | 24 | 333, 1,281 |
-| | QUIC | 167 | 184 (191) | 39 | 181, 341 |
-| | **datagrams** | 115 | 123 (125) | 3.7 | 117, 337 |
-| 1 MiB | TCP | 654 | 760 (1,007) | 47 | 751, 1,626 |
-| | QUIC | 391 | 407 (414) | 116 | 713, 2,251 |
-| | **datagrams** | 332 | 342 (345) | 15 | 516, 1,428 |
+## Why datagrams
 
-Datagrams meet both bounds, at a tenth of QUIC's CPU for small blocks. QUIC did better than we expected: once a stream names its
-protocol along with its first request, a cold call takes two round trips, not three. It meets the first bound with little to spare, and misses the second.
+This was decided before `753a175`. Measured, for the transport alone, at 50 ms and 50 Mbit/s: the median of three runs of 100 reads from new identities, with a cookie's round trip included.
 
-With loss, no way meets the bound at p99. These reads wait for all seven and never turn to another source, so they are the worst case; but
-a datagram call does wait 200 ms before its first retry on an unknown path.
+| p50, p99 in ms; CPU ms | 4 KB | 64 KB | 1 MiB |
+|---|---|---|---|
+| TCP | 213, 223; 21 | 324, 336; 24 | 654, 760; 47 |
+| QUIC | 110, 120; 28 | 167, 184; 39 | 391, 407; 116 |
+| **datagrams** | 104, 110; 2.8 | 115, 123; 3.7 | 332, 342; 15 |
 
-## How it works, and what it gives up
+An answer is sealed together with the number of its call, which is never used again, so no recording can make a read look fresh. The price is that there is no forward secrecy, and that a request may be handled twice.
 
-The caller knows the peer's key from the charter, so X25519 gives
-them a secret before any packet is sent.
+## Proving the reader's address
 
-- **One round trip for a head, two for bytes.** A forged source address must not draw a block, so the first answer carries only a cookie.
-  Padding the request cannot avoid that: three times a full packet is less than a 4 KB block.
-- **Fresh stays true.** An answer is sealed together with the number of its call, which is never used again, so no recording answers a later call.
-- **Replay.** Without a cookie, only a query for no bytes and `Locate` are handled. Anything else can be replayed for the ten seconds that its cookie lasts, from
-  its own address. Remembering requests would close that gap, but not across a restart, and would be state that strangers can grow.
-- **A request may be handled twice**, since the server forgets a short reply at once. Fragments carry a hash of their reply, so two replies are never
-  mixed. Writes always use streams.
-- **No forward secrecy.** A stolen identity key opens recorded datagrams. Blocks are public, but an invitation may be among them.
-- **The first flight is 96 packets**, against TCP's ten. That is where the gain at 64 KB comes from, and it is unkind to a link with a short queue. The window then
-  doubles, shrinks by 30% on loss, and starts lower next time on that path. We have not measured its fairness beside TCP.
-- **A stranger can ask for a megabyte and take one packet of it.** The peer reads it and holds it for two seconds, within the same budget as on a stream.
-- **Dead or blocked.** ICMP ends a call at once, and 600 ms of silence ends it on a path that has never answered. The call then goes by stream, as do later ones until a probe
-  is answered. A path that has worked gets its whole timeout, or a steward's pause would have every peer dial it.
+| option | what a read sends | |
+|---|---|---|
+| A cookie from each member | 7 packets, twice | It costs a round trip. It stays, for a reader with no pass. |
+| A token from any one peer | | Not built. One peer in twenty lies, and would make tokens for its victims. |
+| Padding, of which a server may return three times as much (`21b6d02`, removed in `55d755b`) | 465 KB (calculated) | It needs no trust, and no stewards. |
+| **A pass from more stewards than can be lying** | 25 packets, 7 KB (calculated) | Chosen. |
 
-The test of a server's restart in mid-transfer found a real fault. Every ask in flight drew its own "send the request again", and
-together they used up the call's allowance of setbacks. A call now obeys one such demand until it has made progress.
+Measured in `town` with few writes, one run each, for cold readers: with padding, p50 and p99 were 70 and 121 ms up to 64 KB and 143 and 238 above. With a pass they were 66 and 121, and 141 and 234.
+So on the lab's readers, whose links are fast, the two are level. But a reader does not know a block's size, so it must pay for a mebibyte to read 4 KB. On a home's uplink of 20 Mbit/s that takes 190 ms (calculated), which is
+more than the round trip that it saves, and it fills the members' downlinks too.
 
-## Warm calls
+A pass is older evidence than a cookie, so it has two limits. It names the reader's identity as well as its address: every member sees it, and a liar could otherwise aim the whole network at each of its readers.
+And a peer sends at most 630 KB to an address on passes, until a cookie comes back from there. So whoever has had an address in the last six hours can draw that much from each peer, once. We accept that; QUIC's tokens have the same weakness.
 
-We expected datagrams to be for cold calls only. They are cheaper warm too, unless a stream has a queue to batch. CPU µs for a read's seven calls on
-loopback, measured, one run:
+## What to ask for before the size is known
 
-| | 4 KB: one reader | 64, a node each | 64, sharing a node | 512 KB: one reader | 64, a node each | 64, sharing |
-|---|---|---|---|---|---|---|
-| streams only | 937 | 379 | 132 | 3,512 | 1,923 | 1,325 |
-| datagrams only | 510 | 139 | 227 | 2,050 | 1,200 | 1,604 |
+| option | |
+|---|---|
+| Each member's share inside the reply with its head | A head would wait for the uplink, and for 130 packets to arrive. At 1% loss, seven heads in ten would need a retransmission (calculated). |
+| **Heads, copies and pieces as separate calls** | Chosen. Heads pass all bytes, and a slow member loses only the pieces that it has yet to send. A small block wastes sixteen short calls, until the client has seen that its blocks are small. |
+| Reed-Solomon across the members, so that any five shares do | Not built; see below. |
 
-Our first rule opened a stream for any node that sent 2 MiB a second. It made 64 separate readers of 512 KB cost 1,760 µs against 1,200, so it went.
-Our next took a stream when more than eight calls were in progress to that node, or more than two while it sent that much; and a call never waits for the stream
-to open. With that rule, the median of three later runs:
+A member aims a guess at its newest revision when the guess arrives, and not when its turn at the uplink comes. A block that is rewritten twice a second would otherwise come in pieces of two revisions.
 
-| | 4 KB: one reader | 64, a node each | 64, sharing a node | 512 KB: one reader | 64, a node each | 64, sharing |
-|---|---|---|---|---|---|---|
-| streams only | 689 | 267 | 85 | 2,919 | 1,344 | 1,109 |
-| that rule | 536 | 121 | 94 | 2,172 | 1,023 | 1,237 |
+With liars and the dead, only one large read in ten is complete after its first flight, so a code that needs no second round is tempting. We timed what it could gain, from a record of every call in `town`.
+The fifth member's share had arrived after 138 ms at the median and **205 ms at p99**, for routeless readers, against 183 and 305 for the whole read. Coded shares are two fifths longer, and wait behind others that are two fifths longer.
+So a code would gain up to 45 ms at the median, but could not meet the bound of 200, and in `home` it would overload uplinks that are already full.
 
-So a crowd that shares one node pays about a tenth more than it would on streams alone, and everybody else pays less. The two limits were [raised later](read-cost.md#datagrams-or-a-stream).
+## Loss is not congestion
 
-## End to end
+- A reply's window used to shrink by 30% in every round trip with a loss, and the next call started from there. It now shrinks only while more than one fragment in eight is lost.
+- A timeout used to ask for everything again, so it needed a web of rules to tell a lost answer from a queued one. It now asks for the last four fragments, as TCP's tail loss probe does, and their arrival shows what else is lost.
+- The server paces a flight, since one piece is more than the router of an 8 Mbit/s line holds.
 
-The figures above are of the transport alone. [Load at a caller](calling-load.md#cold-readers) has those of the whole reader, among liars and dead members, and what it took to meet the same bounds there.
+## What was deleted
+
+- The switch from datagrams to streams under load, with its seven constants (in `9ffb3a7`). Streams suffer on lossy lines, and passed the shaper by. With eight readers to a client, 512 KB cost 1.5 to 1.8 CPU-ms without the switch, and 1.8 to 2.0 with it.
+  With 64 on one client, its one socket halves the rate, to 650 MB a second (measured on loopback, one run).
+- A path's own round trip and its own window, and the probes for a queue on the caller's own line. Datagrams are timed by the one table of peers.
+- The fetcher's pacing, and its count of late sources. A hedge goes only to a source that has overtaken the late one.
+
+## What failed
+
+- **Sharing packets more eagerly.** Holding queries for heads a fixed 2 ms saved no processor time, and made a read among eight take 2.9 ms for 0.7.
+- **Giving up on a silent member early.** In `world`, a fifth of all pieces were fetched twice, because far members were taken for dead. They are now given up only after t others have answered, and later if those were spread out.
+- **The shaper's estimate of its line.** It took the least of noisy samples, and left a fifth of a home's uplink unused. Mended, it climbed to 80 Mbit/s on a line of 50, because a reader that has just met a peer
+  takes a standing queue for distance and reports none. Such reports no longer raise the rate.
+
+## Our wrong guesses
+
+- **That loss was what ailed `home`.** Once it was mended, most of the tail was still there. The hottest cohort is asked for more than its honest, live members can send, and queues for a second. Only caches could help that, and none was recruited.
+- **That the round trips of all peers together say how far a stranger is.** They included slow replies and lost packets, so a cold reader waited over half a second to repeat a lost request. Only each peer's least round trip counts now.
+- **That four refusals meant that a source had nothing.** They were one refusal, of four requests that had left together.
