@@ -20,10 +20,13 @@ Two peers lie and two withhold, which is 13%. Each run has about 1,360 reads, so
 
 | ms | up to 64 KB: p50 / p99 | larger: p50 / p99 | calm p99 | storm p99 | damaged p99 | worst window p99 | missed | unconfirmed, % |
 |---|---|---|---|---|---|---|---|---|
+| `town`, routeless, seed 2: before | 184 / 336 | 295 / 467 | 471 | 385 | 393 | 463 | 0 | 0.0 |
 | after | 120 / 182 | 186 / 307 | 295 | 287 | 287 | 287 | 0 | 0.4 |
 | `town`, cold, seed 3: after | 69 / 188 | 137 / 256 | 205 | 244 | 256 | 248 | 0 | 0.4 |
+| `home`, cold, seed 2: before | 145 / 729 | 516 / 3,146 | 2,851 | 3,047 | 3,178 | 3,015 | 0 | 2.4 |
 | after | 100 / 246 | 401 / 1,311 | 1,311 | 1,196 | 1,262 | 1,311 | 0 | 0.4 |
 | `home`, cold, seed 3: after | 104 / 246 | 397 / 3,342 | 1,130 | 3,211 | 3,408 | 3,113 | 0 | 1.2 |
+| `world`, cold, seed 2: before | 225 / 541 | 483 / 2,294 | 1,933 | 2,163 | 1,114 | 2,163 | 0 | 0.4 |
 | after | 197 / 459 | 385 / 1,163 | 1,327 | 909 | 926 | 1,040 | 0 | 0.3 |
 | `world`, cold, seed 3: after | 205 / 549 | 459 / 1,229 | 1,229 | 1,065 | 1,130 | 1,196 | 0 | 0.4 |
 
