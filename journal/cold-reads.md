@@ -16,7 +16,7 @@ and reads failed with "proven, but nobody serves its bytes".
 ## The result
 
 Measured on real packets, **one run each**, on five cores of a busy machine. These are the built-in scenarios cut to 30 peers and 30 s, with a tenth of the peers silent from the tenth second; the runs end before repair begins.
-Two peers lie and two withhold, which is 13%. Each run has about 1,360 reads, so a p99 rests on a dozen. *Before* is `75ff442`. *After* also has [routes in one round trip](routes.md) and writes that upload once, whose pieces share the members' uplinks with reads.
+Two peers lie and two withhold, which is 13%. Each run has about 1,360 reads, so a p99 rests on a dozen. *Before* is `75ff442`. *After* also has [routes in one round trip](routes.md) and writes that upload once, whose pieces share the members' uplinks with reads. Both are from before [the caches](hot-blocks.md) were rewritten.
 
 | ms | up to 64 KB: p50 / p99 | larger: p50 / p99 | calm p99 | storm p99 | damaged p99 | worst window p99 | missed | unconfirmed, % |
 |---|---|---|---|---|---|---|---|---|
@@ -91,7 +91,8 @@ So a code would gain up to 45 ms at the median, but could not meet the bound of 
 ## What failed
 
 - **Sharing packets more eagerly.** Holding queries for heads a fixed 2 ms saved no processor time, and made a read among eight take 2.9 ms for 0.7.
-- **Giving up on a silent member early.** In `world`, a fifth of all pieces were fetched twice, because far members were taken for dead. They are now given up only after t others have answered, and later if those were spread out.
+- **Giving up on a silent member early.** In `world`, a fifth of all pieces were fetched twice, because far members were taken for dead. A stranger is now allowed the round trip of peers in general, and longer if the heads so far were spread out.
+  We also tried waiting for t heads first. The runs above had that rule, but with it a simulated crowd missed its bound in one run of three, so it does not ship.
 - **The shaper's estimate of its line.** It took the least of noisy samples, and left a fifth of a home's uplink unused. Mended, it climbed to 80 Mbit/s on a line of 50, because a reader that has just met a peer
   takes a standing queue for distance and reports none. Such reports no longer raise the rate.
 

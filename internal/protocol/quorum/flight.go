@@ -40,10 +40,8 @@ func (r *read) open() {
 		return
 	}
 	var copies, pieces []*source
-	if r.heard == 0 {
-		r.gauge()
-	}
 	if len(unasked) > r.genesis.Faults() && r.heard == 0 && r.tally.Best().IsZero() && r.headsAt.IsZero() {
+		r.gauge()
 		copies, pieces = r.plan(unasked)
 	}
 
@@ -168,11 +166,8 @@ func (r *read) review(c *claim, f *fetch.Fetch) (wake time.Time) {
 }
 
 // silentAt returns when a member that was asked at some time seems to be dead, if it has yet to answer.
-// The more the first t heads were spread out, by distance or by queues, the longer that takes.
+// The more the others' heads were spread out, by distance or by queues, the longer that takes.
 func (r *read) silentAt(s *source, asked time.Time) time.Time {
-	if r.heard < r.genesis.Threshold {
-		return asked.Add(r.patience(s))
-	}
 	return asked.Add(max(r.peers.Reach(s.Peer), r.grace(), r.trip+min(2*(r.trip-r.quickest), r.trip)))
 }
 
