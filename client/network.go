@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
@@ -55,6 +56,7 @@ type Network struct {
 	line          flow.Line
 	reads, writes *flow.Limit
 	setbacks      *flow.Counters
+	unsavedAt     atomic.Pointer[time.Time] // when the last write failed, if it did
 
 	// What calls leave running after they return.
 	background context.Context

@@ -111,7 +111,7 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 	w.Linger = func(work func()) { finish = work }
 	defer c.network.diagnose(ctx, &id)(&err)
 	saved, err := c.network.quorum.Write(link, w)
-	if err != nil {
+	if c.network.noteWrite(ctx, err); err != nil {
 		return nil, err
 	}
 	if link.Waiting() > 0 {

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/survey"
 )
@@ -88,5 +90,18 @@ func (n *Network) Glance(ctx context.Context) (*Status, error) {
 }
 
 func (n *Network) surveyor() survey.Surveyor {
-	return survey.Surveyor{Verifier: n.verifier, Routes: n.quorum}
+	at := n.unsavedAt.Load()
+	unsaved := at != nil && time.Since(*at) < n.config.Genesis.Timing.Lease.Std()
+	return survey.Surveyor{Verifier: n.verifier, Routes: n.quorum, Unsaved: unsaved}
+}
+
+// noteWrite keeps the verdict from being OK just after a write has failed for want of the network.
+func (n *Network) noteWrite(ctx context.Context, err error) {
+	switch {
+	case err == nil:
+		n.unsavedAt.Store(nil)
+	case errors.Is(ctx.Err(), context.Canceled):
+	case errors.Is(err, ErrRefused), errors.Is(err, ErrUnknown):
+		n.unsavedAt.Store(new(time.Now()))
+	}
 }

@@ -45,6 +45,7 @@ type Status struct {
 
 	Coverage
 	CutShort bool           `json:"cut_short"` // the time ran out before every peer had had its chance to answer
+	Unsaved  bool           `json:"-"`         // see [Surveyor]
 	ByCohort []CohortStatus `json:"-"`         // sorted by prefix
 	ByPeer   []PeerStatus   `json:"-"`         // those that answered, sorted by id
 	Findings []Finding      `json:"-"`         // the gravest first
@@ -137,6 +138,7 @@ func (s Surveyor) status(link rpc.Link, l *ledger, peers []proof.Contact, seats 
 			status.Unlisted = max(status.Cohorts-len(seats), 0)
 		}
 	}
+	status.Unsaved = s.Unsaved
 	status.Verdict = Judge(g, status)
 	return status, nil
 }

@@ -29,6 +29,8 @@ const (
 type Surveyor struct {
 	Verifier *proof.Verifier
 	Routes   *quorum.Client
+	// Unsaved says that the last write by this program has just failed. Members that answer a survey may still be of no use to it.
+	Unsaved bool
 }
 
 // Coverage says how much of the network a survey has heard.

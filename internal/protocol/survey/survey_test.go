@@ -37,7 +37,7 @@ type world struct {
 func newWorld(peers int) *world {
 	w := &world{Network: prooftest.New(5, 7), books: map[proof.Key][]findings.Finding{}, lies: map[proof.Key]func(wire.Message) wire.Message{}}
 	v := w.Network.Verifier()
-	w.Surveyor = Surveyor{v, quorum.NewClient(v, 16, nil)}
+	w.Surveyor = Surveyor{Verifier: v, Routes: quorum.NewClient(v, 16, nil)}
 	for i := range peers {
 		w.peers = append(w.peers, listed(proof.Key{1, byte(i >> 8), byte(i)}, "true"))
 	}

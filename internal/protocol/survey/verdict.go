@@ -62,6 +62,7 @@ func Judge(g *proof.Genesis, s *Status) Verdict {
 	r.when(s.stalled(g), "The stewards' ledger has been stuck for %v, so rotation has stopped: lost and restarted peers get no new term.", s.Stalled.Round(time.Second))
 	r.when(s.Ledger && s.Cohorts == 0, "No cohort is seated, so nothing can be saved until %d peers have joined.", g.FoundingPeers)
 	r.count(unwritable, "cohort cannot", "cohorts cannot", fmt.Sprintf("save writes: fewer than %d members answer, have an open term and have room on disk.", g.Threshold))
+	r.when(s.Unsaved, "The last write from this machine was not saved.")
 	r.count(s.Concentrated, "cohort has", "cohorts have", fmt.Sprintf("more than %d seats with one operator, who could stop writes or pass off an old revision as the newest.", g.Faults()))
 	r.count(s.Unlisted, "cohort was", "cohorts were", "not surveyed, because nobody showed who is seated there.")
 	r.count(short, "cohort has", "cohorts have", "a member that does not answer or lacks revisions.")
