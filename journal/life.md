@@ -2,7 +2,7 @@
 
 **What ships.** `lanternlab life` runs the shipped peers, clients, stewards' leases and ledger for a week of virtual time, with the public timers, while volunteers come and go.
 It is [the simulator](protocol-shape.md) with another population, and [the checker](checker.md) judges what its clients saw. [The lab's manual](../docs/lab.md#a-volunteers-week) defines its figures.
-It skips no heartbeat, and so a week of 200 peers takes about an hour of one core on a busy machine, and over 2 GB. A day took 6 to 10 minutes. We had aimed at ten minutes.
+It skips no heartbeat, and so a week of 200 peers takes about an hour of one core on a busy machine, and over 2 GB. At 5% a day it took 51 minutes. We had aimed at ten minutes.
 
 ## The problem
 
@@ -34,12 +34,12 @@ All of these are **simulated**, with seed 1, and each is one run. The runs of `1
 | 5% an hour, at `17b25b8` | 3 | 99.65% of 8,680 | 1.59% | 1.39 | 10 |
 | **5% an hour, now** | 4 | **99.99%** of 11,595 | **0.53%** | **1.07** | 4 |
 | 5% a day, at `17b25b8` | 3 | 99.97% of 8,680 | 0.13% | 4.30 | 1 |
-| **5% a day, now** | the first 6 of 7 | **99.99%** of 17,371 | about 0.3% | **1.47** | 8 |
+| **5% a day, now** | 7 | **99.99%** of 20,289 | **0.43%** | **1.45** | 8 |
 
-No run that ended broke a promise, and every saved revision was read back. At 5% an hour, sleepers were sent 273 KB for their own seats in the hour after they woke, and had missed 672 KB.
+No run broke a promise, and every saved revision was read back. At 5% an hour, sleepers were sent 273 KB for their own seats in the hour after they woke, and had missed 672 KB.
 We have yet to run a whole week at 5% an hour, or a second seed. The share of unconfirmed reads will vary most, as [explained below](#what-is-left).
 
-**At 5% a day the bytes miss their aim.** After each day the figure stood at 4.73, 2.75, 2.16, 1.79, 1.44 and 1.47. The first day is the founding's: no sleeper has a past yet, so each that falls silent is copied once.
+**At 5% a day the bytes miss their aim.** After each day the figure stood at 4.73, 2.75, 2.16, 1.79, 1.44, 1.47 and 1.45. The first day is the founding's: no sleeper has a past yet, so each that falls silent is copied once.
 The sixth had only five departures, and followed the storm. We suspect that its survivors then shed seats to the newcomers, but have not traced that. The ledger alone, whose newcomers join at once and which has no liars, gives 1.25.
 
 Of the 30 writes missed before, 29 were conditional. Writes gained from shorter leases, and from letting conditional ones go on in [a gap](gaps.md) that is one member short. The bytes are the work of [stand-ins](sleepers.md).
@@ -83,5 +83,5 @@ A lone silent member keeps its seat for ten minutes, which made sense when repla
 ## Our wrong guesses
 
 - **That evicted liars could simply be replaced by their like.** They are caught in minutes, so twenty of them would have been forty times the rotation (calculated), and the week one long storm.
-- **That a week would absorb the founding.** We had a day of warm-up, in which nothing was stored, and deleted it because a figure from the founding flatters least. At 5% a day the first day still weighs on the figure after six.
+- **That a week would absorb the founding.** We had a day of warm-up, in which nothing was stored, and deleted it because a figure from the founding flatters least. At 5% a day the first day still weighs on the figure after seven.
 - **That the scrubber was cheap.** It was a sixth of our first profile.

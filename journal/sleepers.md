@@ -5,7 +5,7 @@ Whoever sits there while an earlier one is expected back is a stand-in. It takes
 A peer that stopped in good order is expected for twelve hours. One that fell silent is expected for twice as long as it has lately needed to come back, and for ten minutes if it never has.
 At most two seats of a cohort are bare, empty, or newly filled in place of a member that is gone. A newcomer waits for vacancies, and takes seats from others only where there has been none for a day.
 
-In [the model of a week](life.md#what-came-of-it) that moves 1.07 bytes for each that is lost at 5% rotation an hour. At 5% a day it moves 1.47 in the first six days of a new network, where we had aimed at 1.4.
+In [the model of a week](life.md#what-came-of-it) that moves 1.07 bytes for each that is lost at 5% rotation an hour. At 5% a day it moves 1.45 in the first week of a new network, where we had aimed at 1.4.
 Weeks, hours and minutes are those of the public timing.
 
 ## The problem
