@@ -34,6 +34,7 @@ type runCommand struct {
 	Hosts         []string      `group:"Many machines" help:"The machine of each share, in order."`
 	Outside       []string      `group:"Many machines" help:"Leave the nodes to lanternlab host on these machines, where real faults can reach them."`
 	StewardsApart bool          `group:"Many machines" help:"Give each steward one of the first machines to itself."`
+	Callers       int           `group:"Many machines" placeholder:"N" help:"Make all the calls from the last N machines, and run no node on them."`
 	Start         int64         `group:"Many machines" placeholder:"UNIXTIME" help:"The load starts once every machine has stored its blocks, and no sooner than this."`
 	Port          int           `group:"Many machines" default:"4000" help:"The first port to use on each machine."`
 	Skew          time.Duration `group:"Many machines" default:"100ms" help:"How far apart the machines' clocks may be."`
@@ -84,7 +85,7 @@ func keepLogs(o run.Options) {
 func (c *runCommand) options() (o run.Options, err error) {
 	o = run.Options{
 		Seed: c.Seed, Cores: cmp.Or(c.Cores, runtime.GOMAXPROCS(0)), Dir: c.Dir, Out: c.Out, Profiles: c.Profiles,
-		Fleet: fleet.Fleet{Share: c.Share, Hosts: c.Hosts, FirstPort: c.Port}, Outside: c.Outside,
+		Fleet: fleet.Fleet{Share: c.Share, Hosts: c.Hosts, FirstPort: c.Port, Callers: c.Callers}, Outside: c.Outside,
 		HistoryBytes: int64(c.HistoryMiB * (1 << 20)), Log: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	}
 	if c.Start != 0 {
@@ -112,6 +113,9 @@ func (c *runCommand) options() (o run.Options, err error) {
 		if o.Fleet.Apart >= c.Share.N || len(c.Outside) > 0 || c.Trace != "" {
 			return o, errors.New("--stewards-apart needs more machines than stewards, and neither --outside nor --trace")
 		}
+	}
+	if c.Callers < 0 || c.Callers > 0 && (c.Callers >= c.Share.N-o.Fleet.Apart || len(c.Outside) > 0 || c.Trace != "") {
+		return o, errors.New("--callers must leave a machine for the peers, and goes with neither --outside nor --trace")
 	}
 	if c.Trace == "" {
 		return o, nil

@@ -6,6 +6,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"strconv"
@@ -42,10 +43,14 @@ type Fleet struct {
 	Hosts     []string // one for each share; a host may be named more than once
 	FirstPort int
 	Apart     int // the first so many machines run one steward each, and no peer or client
+	Callers   int // if not zero, the last so many machines make all the calls, and run no node
 }
 
-// Workers returns this machine's share among those that run peers and clients. Its I is negative if it runs none.
-func (f Fleet) Workers() Share { return Share{f.I - f.Apart, f.N - f.Apart} }
+// Workers returns this machine's share among those that make the calls. Its I is negative if it makes none.
+func (f Fleet) Workers() Share {
+	workers := cmp.Or(f.Callers, f.N-f.Apart)
+	return Share{f.I - (f.N - workers), workers}
+}
 
 // place returns the machine of the node with the given number, and its rank there.
 func (f Fleet) place(number int) (share, rank int) {
@@ -53,7 +58,8 @@ func (f Fleet) place(number int) (share, rank int) {
 		return number, 0
 	}
 	number -= f.Apart
-	return f.Apart + number%f.Workers().N, number / f.Workers().N
+	machines := f.N - f.Apart - f.Callers
+	return f.Apart + number%machines, number / machines
 }
 
 // Runs reports whether the node with the given number is this machine's.

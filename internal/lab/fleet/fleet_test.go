@@ -43,6 +43,20 @@ func TestAStewardApartHasItsMachineToItself(t *testing.T) {
 	}
 }
 
+func TestAMachineThatMakesTheCallsRunsNoNode(t *testing.T) {
+	for i, want := range []int{-4, -3, -2, -1, 0, 1} {
+		f := Fleet{Share: Share{i, 6}, Apart: 2, Callers: 2}
+		if got := f.Workers(); got != (Share{want, 2}) {
+			t.Errorf("machine %d has share %v of the calls", i, got)
+		}
+		for number := range 100 {
+			if want >= 0 && f.Runs(number) {
+				t.Fatalf("machine %d makes calls and runs node %d", i, number)
+			}
+		}
+	}
+}
+
 func TestBadSharesAreRefused(t *testing.T) {
 	for _, text := range []string{"", "1", "2/2", "-1/2", "0/0", "0/2x"} {
 		if new(Share).UnmarshalText([]byte(text)) == nil {

@@ -15,10 +15,27 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
+// ownReaders reports whether this machine makes reads that each have a network of their own.
+func (r *runner) ownReaders() bool {
+	return r.Scenario.Load.Readers != scenario.Warm && r.Fleet.Workers().I >= 0
+}
+
+// learnRoutes has a network find every cohort, including those in which only other machines have stored blocks.
+func learnRoutes(ctx context.Context, network *client.Network) error {
+	for at, more := (proof.BlockID{}), true; more; {
+		cohort, err := network.Route(ctx, at)
+		if err != nil {
+			return err
+		}
+		at, more = cohort.Charter.Prefix.Next()
+	}
+	return nil
+}
+
 // newReader returns the network for one read by a cold or routeless reader. It keeps what a client's home
 // would from a visit before the run began, except whatever that says of the block's cohort. A cold reader has the route too.
 func (r *runner) newReader(ctx context.Context, shared *client.Network, block proof.BlockID) (*client.Network, error) {
-	cohort, err := shared.Route(ctx, block) // which is known, since the shared networks have been warmed
+	cohort, err := shared.Route(ctx, block) // which is known, since the shared networks have learned every route
 	if err != nil {
 		return nil, err
 	}
@@ -57,7 +74,7 @@ const readersAhead = 64
 // introduceReaders keeps readers ready that have the stewards' pass, as a home has from an earlier visit. They
 // cannot be given a kept one, since a pass is for one address, and each socket here has an address of its own.
 func (r *runner) introduceReaders(ctx context.Context) (stop func()) {
-	if r.Scenario.Load.Readers == scenario.Warm {
+	if !r.ownReaders() {
 		return func() {}
 	}
 	ctx, cancel := context.WithCancel(ctx)

@@ -137,7 +137,7 @@ func Share(ctx context.Context, o Options) error {
 func (r *runner) newPart() *figures.Part {
 	p := &figures.Part{
 		Setup:   figures.Setup{Scenario: r.Scenario.Name, Seed: r.Seed, Machines: r.Fleet.N, Cores: r.scale.Cores, Peers: r.scale.Peers, Readers: string(r.Scenario.Load.Readers)},
-		Machine: r.Fleet.I, Clients: r.work.clients, Networks: max(r.scale.Of(r.Scenario.Load.Networks)/r.Fleet.N, 1),
+		Machine: r.Fleet.I, Clients: r.work.clients, Networks: max(r.scale.Of(r.Scenario.Load.Networks)/r.Fleet.Workers().N, 1),
 		Calls: figures.Calls{Calm: r.Scenario.Calm(), Slot: figures.Window},
 	}
 	if crowd := r.Scenario.Load.Crowd; crowd.Size > 0 {
@@ -224,9 +224,12 @@ func (r *runner) preload(ctx context.Context) error {
 	stored()
 	r.driver.Warm(ctx, slices.Values(r.census.Landmarks()), r.workers)
 	r.gaugeFirstReads(ctx)
-	if r.Scenario.Load.Readers != scenario.Warm {
+	if r.ownReaders() {
 		r.driver.NewReader, r.visits = r.newReader, make(map[*client.Network]*client.Memory)
 		for _, network := range r.driver.Networks {
+			if err := learnRoutes(ctx, network); err != nil {
+				return err
+			}
 			r.visits[network] = network.Memory()
 		}
 	}
