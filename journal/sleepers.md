@@ -8,6 +8,8 @@ At most two seats of a cohort are bare, empty, or newly filled in place of a mem
 In [the model of a week](life.md#what-came-of-it) that moves 1.07 bytes for each that is lost at 5% rotation an hour. At 5% a day it moves 1.45 in the first week of a new network, where we had aimed at 1.4.
 Weeks, hours and minutes are those of the public timing.
 
+A stand-in stays for at least a Rekey, which is 20 s. At first a seat went back at once. Two liars who departed and returned in turn then got a new term every second, and in the ledger's tests their cohort was open at 2 moments of 300.
+
 ## The problem
 
 A peer that was silent for ten minutes lost its seats, and their new members copied everything. In the morning it took the seats back, and in the evening it all happened again.

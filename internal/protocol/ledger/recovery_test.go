@@ -145,3 +145,24 @@ func TestMembersWhoGoSilentSoonAfterAnOutageAreNotTakenForItsStragglers(t *testi
 	n.kill(n.members(n.first())[:3]...)
 	n.until(n.g.Timing.LeaseWait()-SilentAfter(&n.g.Timing), "going on without them", func() bool { return n.first().Incomplete() })
 }
+
+func TestTwoMembersThatKeepDepartingAndReturningCannotKeepTheirCohortClosed(t *testing.T) {
+	n := newNetwork(t, 20, public)
+	n.run(time.Hour)
+	n.lag = time.Second
+	liars, open := n.members(n.first())[:2], 0
+	for i := range 300 {
+		if i%2 == 0 {
+			n.depart(liars...)
+		} else {
+			n.restart(liars...)
+		}
+		if n.run(n.lag * 9 / 10); n.writable() {
+			open++
+		}
+		n.run(n.lag / 5)
+	}
+	if open < 240 || n.count(record.OpenedIncomplete) > 0 {
+		t.Fatalf("open at %d of 300 moments; %+v", open, n.Status())
+	}
+}

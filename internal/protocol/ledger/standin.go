@@ -79,11 +79,12 @@ func (s *State) pass(prefix proof.Prefix, old seat, to *peer) seat {
 	return next
 }
 
-// giveBack returns each seat to the first of its line that is present. That moves no bytes.
+// giveBack returns each seat to the first of its line that is present. That moves no bytes, but it starts a term.
+// So a stand-in stays for a Rekey, or two liars could keep their cohort in handovers by departing and returning.
 func (r *review) giveBack() (given bool) {
 	for i, st := range r.seats {
 		for _, h := range st.seniors() {
-			if p := r.claimant(h); p != nil && r.mayReturn(r.seats, i, p) {
+			if p := r.claimant(h); p != nil && r.mayReturn(r.seats, i, p) && (!r.able || r.reached(h.left.Add(r.timing.Rekey))) {
 				r.seats[i], given = r.pass(r.prefix(), st, p), true
 				r.seats[i].forced = true
 				break
