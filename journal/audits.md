@@ -39,6 +39,8 @@ Reading the code showed three ways past the old audit.
 We also weighed taking the seat from a member that t others have reported. Seats go to the least loaded candidate, which it would then be, so it would soon have another.
 Only a suspension of the whole peer would help, and then peers could suspend an honest one, which [we have ruled out](eviction.md). So its cohorts stay a copy short until the stewards' operators vote.
 
+At first an errand carried its own route. The addresses in a route are not signed, and an old charter still verifies, so anyone who had ever had a seat could send every witness to any address. A witness now looks both members up in its own directory.
+
 ## What is not caught
 
 - **A member that fetches the bytes from another whenever anyone asks.** It serves everyone, so no read can tell. Only a copy that is encoded differently for each holder would, and then one holder could not simply restore the others.

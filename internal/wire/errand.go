@@ -6,21 +6,19 @@ import (
 )
 
 func init() {
-	define[Errand](233, Repair, 64*small)
+	define[Errand](233, Repair, small)
 	define[Testimony](234, Repair, small)
 }
 
 // Errand asks a peer to read a revision from one of the sender's neighbours, who does not know that peer's address.
 // The reply is a Testimony. The sender repeats the request until that is done.
 type Errand struct {
-	Route  Route // which seats both the sender and the member
 	Member proof.Key
 	Ref    proof.Ref
 	Size   uint32
 }
 
 func (m *Errand) Code(c *codec.Coder) {
-	m.Route.Code(c)
 	m.Member.Code(c)
 	m.Ref.Code(c)
 	codec.Uint(c, &m.Size)

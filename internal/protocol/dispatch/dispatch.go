@@ -108,7 +108,7 @@ func New(c Config) *Peer {
 		Self: id, Store: c.Store, Verifier: c.Verifier, Seats: p.Member, Findings: c.Findings,
 		Pacer: c.Pacer, Now: c.Now, Date: c.Date, Rand: c.Rand, Log: c.Log,
 		Bare: p.Agent.Bare, Arriving: p.Stage.Arriving,
-		AsStranger: c.AsStranger, Acquaintances: p.Agent.Known,
+		AsStranger: c.AsStranger, Acquaintances: p.Agent.Known, Listed: p.Agent.Hints,
 		Locate: p.locate, Stamp: p.stamp, Accuse: p.Agent.Accuse, ReportFork: p.Agent.ReportFork, File: p.Agent.FileFindings,
 	})
 	p.Member.Accept, p.Member.Bytes = p.Repairer.Accept, p.Repairer.Bytes

@@ -166,11 +166,10 @@ func (r *Repairer) excuseLack(link rpc.Link, s *suspect, e store.Entry) time.Tim
 // A witness may lie, so it takes t of them in a row to make an omission.
 func (r *Repairer) crossExamine(link rpc.Link, s *suspect) (passed bool) {
 	e, found, _ := r.randomEntry(s.prefix)
-	route := r.routeOf(&s.seat)
-	if !found || route == nil {
+	if !found || r.routeOf(&s.seat) == nil {
 		return true
 	}
-	witness, served := r.sendErrand(link, &wire.Errand{Route: *route, Member: s.member.ID, Ref: e.Ref, Size: e.Size}, s.witnesses)
+	witness, served := r.sendErrand(link, &wire.Errand{Member: s.member.ID, Ref: e.Ref, Size: e.Size}, s.witnesses)
 	switch {
 	case witness == proof.Key{}:
 		return true

@@ -221,3 +221,18 @@ func TestItTakesWitnessesToCatchAMemberThatKnowsItsAuditorsAndFalseOnesFrameNobo
 		}
 	}
 }
+
+func TestOnlyAPresentMemberCanSendAWitnessAndOnlyToAnother(t *testing.T) {
+	w, former := newWorld(t)
+	members := w.rotate()
+	ref := w.commit("atlas", 1, 100, members...).proof.Proposal.Ref()
+	for _, c := range []struct {
+		from, to *peer
+		taken    bool
+	}{{former[1], former[2], false}, {former[1], members[0], false}, {members[0], former[1], false}, {members[0], members[1], true}} {
+		reply, calls := former[0].Handle(c.from.id, &wire.Errand{Member: c.to.id, Ref: ref}), w.calls
+		if must(former[0].Witness(former[0].link())); (w.calls > calls) != c.taken {
+			t.Errorf("the witness said %v, and made %d calls", reply, w.calls-calls)
+		}
+	}
+}

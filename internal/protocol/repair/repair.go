@@ -71,6 +71,8 @@ type Config struct {
 	AsStranger func(link rpc.Link, withPass bool, f func(rpc.Link))
 	// Acquaintances returns, in a new slice, some peers that may be witnesses of audits.
 	Acquaintances func() []proof.Contact
+	// Listed returns the members of a block's cohort, as the directory has them.
+	Listed func(proof.BlockID) []proof.Contact
 	// Accuse asks the stewards to audit a peer for a revision. It must not block.
 	Accuse func(peer proof.Key, p *proof.Proof)
 	// ReportFork shows the stewards both sides of a fork. It must not block.
@@ -97,6 +99,9 @@ func (c *Config) fillDefaults() {
 	}
 	if c.Acquaintances == nil {
 		c.Acquaintances = func() []proof.Contact { return nil }
+	}
+	if c.Listed == nil {
+		c.Listed = func(proof.BlockID) []proof.Contact { return nil }
 	}
 	if c.Accuse == nil {
 		c.Accuse = func(proof.Key, *proof.Proof) {}

@@ -222,3 +222,21 @@ func TestRunHandsEverythingToANewCohort(t *testing.T) {
 		}
 	})
 }
+
+// The copies that are offered here have no votes, so any check of them would fail.
+func TestAnOfferOfWhatIsHeldAlreadyIsNotChecked(t *testing.T) {
+	w, peers := newWorld(t)
+	held, wanted := w.commit("atlas", 1, 10, peers[0]), w.commit("folio", 1, 10)
+	peers[0].give(withoutBytes(wanted)...)
+	offer := func(r revision, bytes []byte) wire.Message {
+		c := wire.Copy{Proof: *r.proof, Bytes: bytes}
+		c.Proof.Votes = proof.Quorum{}
+		return peers[0].Handle(proof.Key{1}, &wire.Offer{Copies: []wire.Copy{c}})
+	}
+	if !rpc.Is[*wire.Done](offer(held, held.bytes)) || !rpc.Is[*wire.Done](offer(wanted, nil)) {
+		t.Error("a replay was checked")
+	}
+	if rpc.Is[*wire.Done](offer(wanted, wanted.bytes)) {
+		t.Error("bytes that were wanted were not checked")
+	}
+}

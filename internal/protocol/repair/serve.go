@@ -225,6 +225,9 @@ func (r *Repairer) takeOffer(from proof.Key, m *wire.Offer) error {
 		if _, seated := r.cfg.Seats.Standing(c.Proof.Proposal.Block()); !seated {
 			return wire.ErrNotSeated
 		}
+		if r.hasAllOf(c) {
+			continue
+		}
 		r.progress.moved.Add(uint64(len(c.Bytes)))
 		added, err := r.accept(&c.Proof, c.Bytes, false)
 		if added.New && added.Held && len(c.Bytes) > 0 {
@@ -236,4 +239,10 @@ func (r *Repairer) takeOffer(from proof.Key, m *wire.Offer) error {
 		}
 	}
 	return nil
+}
+
+// hasAllOf reports whether a copy would add nothing even if it is true. Anyone can replay those, so they are not checked.
+func (r *Repairer) hasAllOf(c *wire.Copy) bool {
+	custody, _ := r.custodyOf(wire.Holding{Ref: c.Proof.Proposal.Ref(), Bytes: len(c.Bytes) > 0, Stamp: c.Proof.Stamp != nil})
+	return custody == wire.Has || custody == wire.Pruned
 }

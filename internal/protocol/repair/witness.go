@@ -110,18 +110,21 @@ type errands struct {
 type errand struct {
 	*wire.Errand
 	from    proof.Key
+	to      proof.Contact
 	outcome wire.Testimony
 }
 
 // serveErrand takes an errand from one member of a cohort to another, or says how it has ended.
+// Who sits there, and at what address, comes from the directory. So a sender cannot aim a witness at anybody else.
 func (r *Repairer) serveErrand(from proof.Key, m *wire.Errand) (*wire.Testimony, error) {
-	charter := &m.Route.Charter
+	cohort := r.cfg.Listed(m.Ref.Block)
+	seat := func(id proof.Key) int {
+		return slices.IndexFunc(cohort, func(c proof.Contact) bool { return c.ID == id })
+	}
 	if r.Neighbour(m.Member) || m.Member == r.cfg.Self {
 		return nil, fmt.Errorf("%w: that member knows this peer", wire.ErrForbidden)
-	} else if charter.Seat(from) < 0 || charter.Seat(m.Member) < 0 || !charter.Prefix.Contains(m.Ref.Block) {
-		return nil, fmt.Errorf("%w: the charter does not seat both for that block", wire.ErrInvalid)
-	} else if err := r.cfg.Verifier.CheckCharter(charter); err != nil {
-		return nil, fmt.Errorf("%w: %w", wire.ErrInvalid, err)
+	} else if seat(from) < 0 || seat(m.Member) < 0 {
+		return nil, fmt.Errorf("%w: the directory does not seat both for that block", wire.ErrForbidden)
 	}
 	q := &r.errands
 	q.mu.Lock()
@@ -136,7 +139,7 @@ func (r *Repairer) serveErrand(from proof.Key, m *wire.Errand) (*wire.Testimony,
 		}
 		q.list = slices.Delete(q.list, i, i+1)
 	}
-	q.list = append(q.list[max(len(q.list)-maxErrands+1, 0):], &errand{Errand: m, from: from})
+	q.list = append(q.list[max(len(q.list)-maxErrands+1, 0):], &errand{Errand: m, from: from, to: cohort[seat(m.Member)]})
 	q.bell.Raise()
 	return new(wire.Testimony), nil
 }
@@ -154,7 +157,7 @@ func (r *Repairer) Witness(link rpc.Link) (time.Duration, error) {
 		return rpc.Forever, nil
 	}
 	// Most readers have a pass. To get one for every audit would be four times the work for the stewards.
-	err := r.readAsStranger(link, e.Route.Contact(e.Route.Charter.Seat(e.Member)), e.Ref, e.Size, true, func(c *wire.Copy) error {
+	err := r.readAsStranger(link, e.to, e.Ref, e.Size, true, func(c *wire.Copy) error {
 		_, err := r.verify(&c.Proof, c.Bytes)
 		return err
 	})

@@ -92,6 +92,7 @@ func (p *peer) start() {
 		Self: p.id, Store: p.store, Verifier: p.Verifier(), Seats: p, Findings: p.book,
 		Now: func() time.Time { return p.now }, Rand: rand.NewChaCha8(seed),
 		Locate:     func(rpc.Link, proof.BlockID) (*wire.Route, error) { return cmp.Or(p.knows, p.route), nil },
+		Listed:     func(proof.BlockID) []proof.Contact { return p.route.Contacts() },
 		Stamp:      p.stampBatch,
 		Accuse:     func(id proof.Key, _ *proof.Proof) { p.accused = append(p.accused, id) },
 		ReportFork: func(_, _ *proof.Proof) { p.forks++ },
