@@ -155,7 +155,7 @@ func (p *Peer) Handle(from proof.Key, request wire.Message) wire.Message {
 	case *wire.Supply:
 		return orFailure(p.Stage.Supply(r))
 	case *wire.FetchStaged:
-		return orFailure(p.Stage.Piece(r))
+		return orFailure(p.Stage.Piece(from, r))
 	case *wire.Weigh:
 		if !p.isSteward(from) {
 			return wire.Fail(wire.ErrForbidden)

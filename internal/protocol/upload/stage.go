@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// stageBytes is what a line of 100 Mbit/s brings in five seconds, which is longer than a write should take.
-	stageBytes = 64 << 20
+	// stagePieces is what a line of 100 Mbit/s brings in five seconds, which is longer than a write should take.
+	// A short piece counts as a whole one, since a member may have to keep a call waiting for each.
+	stagePieces = 64 << 20 / wire.PieceBytes
 	// A draft that nobody has mentioned for abandonedAfter makes way for any other. That is how long a client
 	// waits for progress. It is dropped in any case after forgottenAfter, which is longer than any request waits.
 	abandonedAfter = 10 * time.Second
@@ -47,7 +48,7 @@ type Stage struct {
 
 	mu         sync.Mutex
 	drafts     []*draft // least recently mentioned first
-	bytes      int      // that they have announced
+	pieces     int      // that they have announced
 	gatherings []*gathering
 }
 
@@ -104,7 +105,7 @@ func (s *Stage) Open(from proof.Key, r *wire.Draft) (*wire.Staged, error) {
 			return nil, errNoRoom
 		}
 		d = &draft{blank: blank, ref: ref, usedAt: s.Now()}
-		s.drafts, s.bytes = append(s.drafts, d), s.bytes+int(blank.Size)
+		s.drafts, s.pieces = append(s.drafts, d), s.pieces+piece.Count(blank.Size)
 	}
 	if !slices.Contains(d.writers, from) {
 		d.writers = append(d.writers[max(len(d.writers)-proof.MaxSigners, 0):], from)
@@ -150,8 +151,16 @@ func (s *Stage) keep(d *draft, index int, p *wire.Piece) wire.PieceSet {
 	return has
 }
 
-// Piece serves a piece of a draft to a member that is gathering it.
-func (s *Stage) Piece(r *wire.FetchStaged) (*wire.Piece, error) {
+// Piece serves a piece of a draft to a member that is gathering it. To serve anybody else
+// would let a writer publish bytes that count against no quota, ahead of the pieces of real writes.
+func (s *Stage) Piece(from proof.Key, r *wire.FetchStaged) (*wire.Piece, error) {
+	if route := s.Route(r.Ref.Block); route == nil || route.Charter.Seat(from) < 0 {
+		return nil, errUnknown
+	}
+	return s.piece(r)
+}
+
+func (s *Stage) piece(r *wire.FetchStaged) (*wire.Piece, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	d := s.find(r.Ref)
@@ -204,7 +213,7 @@ func (s *Stage) Has(request wire.Message) bool {
 	case *wire.Draft:
 		return s.lookUp(wire.Blank(&r.Bid, &r.Change).Ref()) != nil
 	case *wire.Supply:
-		_, err := s.Piece(&wire.FetchStaged{Ref: r.Piece.Proposal.Ref(), Index: r.Index})
+		_, err := s.piece(&wire.FetchStaged{Ref: r.Piece.Proposal.Ref(), Index: r.Index})
 		return err == nil
 	}
 	return false
@@ -250,14 +259,14 @@ func (s *Stage) backlog() (pieces uint32) {
 // makeRoom drops drafts until another fits: first those that are proven or abandoned, and then those of
 // the collection that holds most. So no writer can keep others out by announcing writes that it never makes.
 func (s *Stage) makeRoom(blank *proof.Proposal) bool {
-	for s.bytes+int(blank.Size) > stageBytes {
+	for s.pieces+piece.Count(blank.Size) > stagePieces {
 		i := slices.IndexFunc(s.drafts, func(d *draft) bool { return d.proven || s.Now().Sub(d.usedAt) > abandonedAfter })
 		if i < 0 {
-			held := make(map[proof.Key]uint32)
+			held := make(map[proof.Key]int)
 			for _, d := range s.drafts {
-				held[d.blank.Collection] += d.blank.Size
+				held[d.blank.Collection] += piece.Count(d.blank.Size)
 			}
-			most := held[blank.Collection] + blank.Size
+			most := held[blank.Collection] + piece.Count(blank.Size)
 			for j, d := range s.drafts {
 				if held[d.blank.Collection] > most {
 					i, most = j, held[d.blank.Collection]
@@ -274,5 +283,5 @@ func (s *Stage) makeRoom(blank *proof.Proposal) bool {
 
 func (s *Stage) drop(d *draft) {
 	s.drafts = slices.DeleteFunc(s.drafts, func(o *draft) bool { return o == d })
-	s.bytes -= int(d.blank.Size)
+	s.pieces -= piece.Count(d.blank.Size)
 }

@@ -7,11 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/protocol/upload"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
 	"lanternpost.org/lanternpost/proof"
+	"lanternpost.org/lanternpost/proof/prooftest"
 )
 
 var (
@@ -89,5 +91,30 @@ func TestAWriterWhoAnnouncesMuchKeepsNoOtherOut(t *testing.T) {
 	}
 	if _, err := s.Open(sender, draftFor(self, proof.NewSecret(), "atlas", proof.MaxBlockBytes)); err != nil {
 		t.Errorf("another collection's: %v", err)
+	}
+}
+
+// Each draft allows two orders at once, and an order holds the place of a read for as long as its source is silent.
+func TestManySmallDraftsCannotTakeThePlacesOfReads(t *testing.T) {
+	s, greedy := newStage(nil), proof.NewSecret()
+	for i := range flow.MaxCalls[wire.Read]/8 + 1 {
+		if _, err := s.Open(sender, draftFor(self, greedy, fmt.Sprint(i), 9000)); errors.Is(err, wire.ErrBusy) {
+			return
+		}
+	}
+	t.Error("a writer can hold over a quarter of the places")
+}
+
+func TestOnlyFellowMembersAreServedThePiecesOfADraft(t *testing.T) {
+	s, route := newStage(nil), &wire.Route{Charter: prooftest.New(3, 4).Seat(proof.Prefix{}).Charter}
+	s.Route = func(proof.BlockID) *wire.Route { return route }
+	d := draftFor(self, proof.NewSecret(), "atlas", len(content))
+	blank := wire.Blank(&d.Bid, &d.Change)
+	_, _ = s.Open(sender, d)
+	_, _ = s.Supply(&wire.Supply{Piece: *piece.Cut(blank, content)[0]})
+	for from, want := range map[proof.Key]error{route.Charter.Members[1].ID: nil, sender: wire.ErrMissing} {
+		if _, err := s.Piece(from, &wire.FetchStaged{Ref: blank.Ref()}); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
 	}
 }
