@@ -160,6 +160,25 @@ func TestANewSenderGetsFewForgeriesChecked(t *testing.T) {
 	})
 }
 
+func TestAnIdentityThatOffersForgeriesGetsNoMoreCheckedThanHaveBegun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := newVictim(t, func() wire.Message {
+			time.Sleep(time.Millisecond)
+			return wire.Fail(wire.ErrInvalid)
+		})
+		v.memory[wire.Repair], v.credit[wire.Repair] = flow.NewPool(limits[wire.Repair].bytes), flow.NewCredit()
+		near, far := net.Pipe()
+		defer near.Close()
+		v.accept(proof.Key{1}, nil, wire.Repair, far)
+		go near.Write(bytes.Repeat(frameOf(t, 1, new(wire.Offer)), 500))
+		go io.Copy(io.Discard, near)
+		const shared = 32 // that all forgers together may have in a second
+		if time.Sleep(time.Second); len(v.handled) > 2+shared {
+			t.Errorf("%d were checked", len(v.handled))
+		}
+	})
+}
+
 func TestUsefulWritesRaiseHowManyAreReadAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := newVictim(t, func() wire.Message {

@@ -23,7 +23,7 @@ type job struct {
 	arrived time.Time
 	memory  flow.Hold
 
-	trusted   bool // it is a write that was read before its sender had forged anything
+	trusted   bool // it is a write or an offer that was read before its sender had forged anything
 	redundant bool // see [Config.Redundant]
 
 	priority flow.Priority

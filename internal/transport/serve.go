@@ -193,7 +193,7 @@ func (s *session) receive(r *bufio.Reader, h header) error {
 	}
 	j.request, j.err = wire.Decode(body)
 	j.arrived = time.Now()
-	j.trusted = s.class == wire.Write && s.credit.Window(s.from) > 0
+	j.trusted = (s.class == wire.Write || rpc.Is[*wire.Offer](j.request)) && s.credit.Window(s.from) > 0
 	room := j.room()
 	j.finish = func(reply wire.Message) int {
 		s.settle(max(weight, room), j.outcome(reply))
