@@ -224,6 +224,7 @@ func TestHostileListingWritesNothingOutside(t *testing.T) {
 		"slash":            listing(Entry{Path: "../planted"}),
 		"absolute":         listing(Entry{Path: parent + "/planted"}),
 		"link then folder": listing(Entry{Path: "a", Kind: Link, Target: ".."}, Entry{Path: "a", Kind: Dir, content: planted}),
+		"through a link":   listing(Entry{Path: "a", Kind: Link, Target: ".."}, Entry{Path: "a/planted"}),
 		"setuid":           listing(Entry{Path: "a", Perm: fs.ModeSetuid | 0o755}),
 	} {
 		f := &Folder{Manifest: Manifest{Counts: Counts{Files: 1, FoldersAndLinks: 2}, top: top}, archive: a}

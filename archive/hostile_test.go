@@ -53,6 +53,31 @@ func (m *memory) plantBomb(t *testing.T, a *Archive, depth int, admitted int64) 
 	return m.plantFolder(t, a, manifestOf(Counts{Files: 1, Bytes: admitted}, leafOf(nil, Entry{Path: "bomb", content: b})), chunks)
 }
 
+// plantFirstBomb is plantBomb in the first format.
+func (m *memory) plantFirstBomb(t *testing.T, a *Archive, depth int, admitted int64) *Folder {
+	chunks := make(chunkMap)
+	b := chunks.putIn(Space{}, []byte{0})
+	for range depth {
+		b = chunks.list(b.depth+1, slices.Repeat([]blob{b}, fanOut)...)
+	}
+	top := m.plantListing(t, Entry{Path: "bomb", Size: b.size, content: b})
+	return m.plantFolder(t, a, inFirstFormat(&Manifest{Counts: Counts{Files: 1, Bytes: admitted}, top: top}), chunks)
+}
+
+func TestBombsInTheFirstFormatCostNoMoreThanInThePresentOne(t *testing.T) {
+	a, m := newArchive()
+	out := t.TempDir()
+	if err := m.plantFirstBomb(t, a, 1, 10).Restore(t.Context(), out, RestoreOptions{}); !errors.Is(err, ErrFormat) || len(snapshot(t, out)) > 0 {
+		t.Errorf("got %v and %v, want ErrFormat and no file", err, snapshot(t, out))
+	}
+	f := m.plantFirstBomb(t, a, maxBlobDepth, 1<<50)
+	h, err := a.Where(t.Context(), locator{memory: m}, "bomb", &client.Whereabouts{Data: f.Block.Data})
+	if check(t, err); h.Checked != maxBlobDepth+3 {
+		t.Errorf("checked %d blocks", h.Checked)
+	}
+	check(t, f.WriteReceipt(t.Context(), io.Discard))
+}
+
 func TestRestoreWritesNoMoreThanTheManifestAdmits(t *testing.T) {
 	a, m := newArchive()
 	out := t.TempDir()

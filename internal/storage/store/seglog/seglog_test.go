@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -104,6 +105,22 @@ func TestOneDamagedByteCostsAtMostABodyAndMoreCostOneRecord(t *testing.T) {
 			if _, records, losses := play(t, &damaged); records != []string{"BC", "AC", "AB"}[i] || losses == 0 {
 				t.Fatalf("after two bytes were damaged at %d: records %q, %d losses", start+offset, records, losses)
 			}
+		}
+	}
+}
+
+func TestTwoDamagedBytesInTheMetadataCostTheRecordAndAreReported(t *testing.T) {
+	var original tape
+	l, _, _ := play(t, &original)
+	meta := add(t, l, strings.Repeat("a", 200), nil).Meta
+	add(t, l, "b", nil)
+	flush(t, l)
+	for offset := range meta.Length - 1 {
+		damaged := tape{data: slices.Clone(original.data)}
+		damaged.data[meta.Offset] ^= 0x55
+		damaged.data[meta.Offset+1+offset] ^= 0xff
+		if _, records, losses := play(t, &damaged); !strings.EqualFold(records, "b") || losses == 0 {
+			t.Fatalf("after damage at 0 and %d: records %q, %d losses", 1+offset, records, losses)
 		}
 	}
 }
