@@ -10,6 +10,7 @@ import (
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
@@ -198,5 +199,47 @@ func TestAClientKeepsAtMost100KB(t *testing.T) {
 	file, kept := codec.Encode(client.Remember()), new(quorum.Memory)
 	if err := codec.Decode(file, kept); err != nil || len(file) > 100_000 || len(kept.Guides) < 50 || len(kept.Routes) < 50 {
 		t.Errorf("it keeps %d guides and %d routes in %d bytes: %v", len(kept.Guides), len(kept.Routes), len(file), err)
+	}
+}
+
+// Identities are free, so one lying guide can name a whole cohort of its own, nearer than the true one.
+func TestPeersThatAGuideHasInventedCountForNothing(t *testing.T) {
+	for name, say := range map[string]func(*wayfarer, wire.Message) wire.Message{
+		"they claim a newer revision, and never send it": func(_ *wayfarer, request wire.Message) wire.Message {
+			if rpc.Is[*wire.Query](request) {
+				return &wire.Head{Revision: proof.Revision{Term: 99, Seq: 1}, Size: 1, Held: true}
+			}
+			return nil
+		},
+		"they are busy": func(*wayfarer, wire.Message) wire.Message { return wire.Fail(wire.ErrBusy) },
+		"they serve an old revision": func(w *wayfarer, _ wire.Message) wire.Message {
+			old := w.cohort.Commit("atlas", 1, nil)
+			return &wire.Head{Revision: old.Proposal.Revision, Hash: old.Proposal.Hash(), Held: true, Copy: &wire.Copy{Proof: *old}}
+		},
+	} {
+		for _, lag := range []time.Duration{0, 3 * farTrip} { // of the true members' heads
+			w := newWayfarer()
+			w.write(2, 4<<10)
+			invented := hints(routeAt(w.net.Seat(proof.Prefix{}), "invented"))
+			w.guides = []func() *wire.Located{func() *wire.Located { return invented }}
+			client, start := quorum.NewClient(w.net.Verifier(), 8, nil), w.net.Now.Std()
+			client.Recall(&w.memory)
+			link := rpctest.NewLink(start, time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+				if !slices.Equal(to.Addrs, []string{"invented"}) {
+					reply, delay := w.answer(to, request)
+					if rpc.Is[*wire.Query](request) {
+						delay += lag
+					}
+					return reply, delay
+				} else if reply := say(w, request); reply != nil {
+					return reply, hop
+				}
+				return nil, rpctest.Never
+			})
+			got, err := client.Read(link, quorum.Read{Block: w.newest.Proof.Proposal.Block()})
+			if took := link.Now().Sub(start); err != nil || !got.Fresh || took > lag+5*farTrip {
+				t.Errorf("%s, and members lag by %v: the read took %v; fresh %v, error %v", name, lag, took, got.Fresh, err)
+			}
+		}
 	}
 }
