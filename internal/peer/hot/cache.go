@@ -24,6 +24,8 @@ const (
 	memberPatience = 400 * time.Millisecond
 	// fillTimeout is as long as a reader waits for a source that sends nothing.
 	fillTimeout = 4 * time.Second
+	// maxWaiting requests may wait for pieces. That is more than 100 Mbit/s can serve in a fillTimeout, and an eighth of a peer's places for reads.
+	maxWaiting = 1024
 )
 
 type pieceID struct {
@@ -83,12 +85,12 @@ func (n *Node) Await(r *wire.FetchPiece, resume func()) (waits bool) {
 	if !allowed {
 		return false
 	}
-	if n.wanted.Put(lineID{r.Ref.Block, r.Index}, true); e.piece != nil {
+	if n.wanted.Put(lineID{r.Ref.Block, r.Index}, true); e.piece != nil || n.waiting == maxWaiting {
 		return false
 	}
 	n.Counters.Count(flow.CacheFilling)
 	n.startFill(id, e)
-	e.waiting = append(e.waiting, resume)
+	e.waiting, n.waiting = append(e.waiting, resume), n.waiting+1
 	return true
 }
 
@@ -112,6 +114,7 @@ func (n *Node) startFill(id pieceID, e *entry) {
 		p := n.fill(id)
 		n.mu.Lock()
 		waiting := e.waiting
+		n.waiting -= len(waiting)
 		if e.piece, e.waiting = p, nil; p == nil {
 			n.cached.Delete(id) // until a member allows another try
 		}

@@ -70,6 +70,7 @@ type Node struct {
 
 	mu         sync.Mutex // guards the entries
 	cached     *recent.Map[pieceID, *entry]
+	waiting    int                       // requests, in all entries
 	wanted     *recent.Map[lineID, bool] // a piece has been asked for since one was last fetched ahead
 	recruiters *flow.RateLimit
 }

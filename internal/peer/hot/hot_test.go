@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -117,6 +118,30 @@ func TestOnlyAMemberCanMakeACacheFetch(t *testing.T) {
 		}
 		if err := errors.Join(w.ask(w.members[0], cache, &wire.Recruit{Ref: w.ref()}), w.ask(stranger, cache, fetch)); err != nil {
 			t.Errorf("a recruited cache does not serve, although nobody further up its line was recruited: %v", err)
+		}
+	})
+}
+
+// A request that waits for a piece holds the place of a read, and a lying member can name a piece that never comes.
+func TestAPieceThatNeverComesCannotTakeThePlacesOfReads(t *testing.T) {
+	inTown(t, village, func(w *town) {
+		cache, liar, waiting := w.houses[w.others[0].ID], w.members[0], 0
+		w.houses[liar.ID].dead.Store(true)
+		for seq := range uint64(8) {
+			ref := proof.Ref{Block: w.ref().Block, Revision: proof.Revision{Seq: seq}}
+			cache.Recruit(liar.ID, &wire.Recruit{Ref: ref})
+			for range flow.MaxCalls[wire.Read] / 8 {
+				if cache.Await(&wire.FetchPiece{Ref: ref}, func() {}) {
+					waiting++
+				}
+			}
+		}
+		if waiting > flow.MaxCalls[wire.Read]/4 {
+			t.Errorf("%d requests are waiting", waiting)
+		}
+		time.Sleep(time.Minute)
+		if cache.Recruit(liar.ID, &wire.Recruit{Ref: w.ref()}); !cache.Await(&wire.FetchPiece{Ref: w.ref()}, func() {}) {
+			t.Error("nobody may wait any more")
 		}
 	})
 }
