@@ -55,8 +55,9 @@ type Config struct {
 
 // A Stage keeps bytes that have yet to be voted on.
 type Stage interface {
-	// Bytes returns the content that a proposal names, already checked against it, or nil.
-	Bytes(*proof.Proposal) []byte
+	// Lend passes the content that a proposal names, already checked against it, to use, which must not keep it.
+	// It reports false if it does not have all of that content.
+	Lend(p *proof.Proposal, use func(content []byte)) bool
 	// Proven is told of a stored proof. If its bytes are not held, the stage stores them as soon as it can.
 	Proven(p *proof.Proof, held bool)
 }

@@ -56,29 +56,27 @@ func (m *Member) permit(r *wire.MayWrite) (wire.Message, error) {
 	return &wire.Permit{Standing: standing}, m.MayWrite(&r.Bid, r.Change)
 }
 
-// admit checks a proposal and its bytes, and records them. If the bytes came ahead of it, it puts them in r.
-func (m *Member) admit(r *wire.Propose, ref proof.Ref) (wire.Message, error) {
+// admit checks a proposal and its bytes, and records them. The bytes may have come ahead of it.
+func (m *Member) admit(r *wire.Propose, ref proof.Ref) (refusal wire.Message, err error) {
 	p, arriving := &r.Proposal, &m.shard(ref.Block).arriving
 	arriving.RLock()
 	defer arriving.RUnlock()
 	if err := m.MayWrite(&p.Bid, &p.Change); err != nil {
 		return nil, err
 	}
-	staged := len(r.Bytes) == 0 && p.Size > 0 && m.Stage != nil
-	if staged {
-		if r.Bytes = m.Stage.Bytes(p); r.Bytes == nil {
-			return nil, wire.ErrMissing
-		}
-	}
 	if err := m.Verifier.CheckProposal(p); err != nil {
 		return nil, err
 	}
-	if !staged {
-		if err := p.CheckContent(r.Bytes); err != nil {
-			return nil, err
+	if len(r.Bytes) == 0 && p.Size > 0 && m.Stage != nil {
+		if !m.Stage.Lend(p, func(content []byte) { refusal, err = m.record(r, ref, content) }) {
+			return nil, wire.ErrMissing
 		}
+		return refusal, err
 	}
-	return m.record(r, ref)
+	if err := p.CheckContent(r.Bytes); err != nil {
+		return nil, err
+	}
+	return m.record(r, ref, r.Bytes)
 }
 
 // awaitArrivals returns once the proposals that are being admitted for a block are in the store.
@@ -89,7 +87,7 @@ func (m *Member) awaitArrivals(block proof.BlockID) {
 }
 
 // record makes a proposal pending and begins the vote on it, or says what outbids it.
-func (m *Member) record(r *wire.Propose, ref proof.Ref) (wire.Message, error) {
+func (m *Member) record(r *wire.Propose, ref proof.Ref, content []byte) (wire.Message, error) {
 	defer m.lock(ref.Block)()
 	top, err := m.Store.Top(ref.Block)
 	if err != nil {
@@ -101,7 +99,7 @@ func (m *Member) record(r *wire.Propose, ref proof.Ref) (wire.Message, error) {
 	if top.Newest.Ref == ref && !top.Newest.Held {
 		// The proof overtook its proposal. Keep the bytes rather than fetch them again.
 		if p, err := m.Store.Proof(ref); err == nil {
-			_, _ = m.Accept(p, r.Bytes) // on failure, repair will
+			_, _ = m.Accept(p, content) // on failure, repair will
 		}
 	}
 	if held := m.reservation(&r.Proposal.Bid, ref.Block); held != nil && !honours(r, ref, held) {
@@ -112,7 +110,7 @@ func (m *Member) record(r *wire.Propose, ref proof.Ref) (wire.Message, error) {
 	if !inTurn && !(ref.Revision.After(top.Newest.Revision) && shard.fits(ref)) {
 		return m.outbid(top)
 	}
-	if err := m.Store.AddPending(&r.Proposal, r.Bytes); err != nil {
+	if err := m.Store.AddPending(&r.Proposal, content); err != nil {
 		return nil, err
 	}
 	shard.begin(ref, highest(top).Revision)

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	pool "github.com/libp2p/go-buffer-pool"
+
 	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -35,7 +37,7 @@ type StageConfig struct {
 	Now     func() time.Time
 	// Route returns the newest route that the peer has for a block, or nil.
 	Route func(proof.BlockID) *wire.Route
-	// Complete stores the bytes of a proof that came before them.
+	// Complete stores the bytes of a proof that came before them. It must not keep them.
 	Complete func(p *proof.Proof, bytes []byte)
 	// Uplink, if set, returns the bytes a second that the peer can send, or zero, and the bytes that are waiting to be sent.
 	Uplink func() (bytesPerSecond float64, waiting int)
@@ -61,13 +63,23 @@ type draft struct {
 
 	has    wire.PieceSet
 	hashes []proof.Hash
-	bytes  []byte // a piece does not change once it is in has
+	pieces [wire.MaxPieces][]byte // a piece does not change once it is in has
 
 	proofs []*proof.Proof // that are stored without these bytes
 	proven bool
 }
 
 func (d *draft) whole() bool { return d.has == wire.FirstPieces(piece.Count(d.blank.Size)) }
+
+// lend passes the content of a whole draft to use, in memory that is reused afterwards.
+func (d *draft) lend(use func(content []byte)) {
+	content := pool.Get(int(d.blank.Size))[:0]
+	defer pool.Put(content)
+	for _, piece := range d.pieces {
+		content = append(content, piece...)
+	}
+	use(content)
+}
 
 // isFor reports whether a proof of some revision is waiting for the draft's bytes.
 func (d *draft) isFor(r proof.Revision) bool {
@@ -127,17 +139,16 @@ func (s *Stage) Supply(r *wire.Supply) (*wire.Staged, error) {
 	case !piece.Matches(&r.Piece, d.ref, r.Index):
 		return nil, fmt.Errorf("%w: piece %d: %w", wire.ErrInvalid, r.Index, proof.ErrContent)
 	}
-	return &wire.Staged{Pieces: s.keep(d, r.Index, &r.Piece)}, nil
+	own := r.Piece
+	own.Bytes = slices.Clone(own.Bytes) // the request's memory will be reused
+	return &wire.Staged{Pieces: s.keep(d, r.Index, &own)}, nil
 }
 
-// keep copies a piece that has been checked, and returns all that the draft now has.
+// keep takes over a piece that has been checked, and returns all that the draft now has.
 func (s *Stage) keep(d *draft, index int, p *wire.Piece) wire.PieceSet {
 	s.mu.Lock()
-	if d.bytes == nil {
-		d.bytes, d.hashes = make([]byte, d.blank.Size), slices.Clone(p.Hashes)
-	}
 	if !d.has.Has(index) {
-		copy(d.bytes[index*wire.PieceBytes:], p.Bytes)
+		d.pieces[index], d.hashes = p.Bytes, p.Hashes
 		d.has |= 1 << index
 	}
 	has, waiting := d.has, []*proof.Proof(nil)
@@ -146,7 +157,7 @@ func (s *Stage) keep(d *draft, index int, p *wire.Piece) wire.PieceSet {
 	}
 	s.mu.Unlock()
 	for _, p := range waiting {
-		s.Complete(p, d.bytes)
+		d.lend(func(content []byte) { s.Complete(p, content) })
 	}
 	return has
 }
@@ -167,23 +178,24 @@ func (s *Stage) piece(r *wire.FetchStaged) (*wire.Piece, error) {
 	if d == nil || !d.has.Has(r.Index) {
 		return nil, errUnknown
 	}
-	start := r.Index * wire.PieceBytes
-	return &wire.Piece{Proposal: *d.blank, Hashes: d.hashes, Bytes: d.bytes[start:min(start+wire.PieceBytes, len(d.bytes))]}, nil
+	return &wire.Piece{Proposal: *d.blank, Hashes: d.hashes, Bytes: d.pieces[r.Index]}, nil
 }
 
-// Bytes returns the content that a proposal names, or nil unless all of it is here.
-// It has been checked against the proposal, and must not be changed.
-func (s *Stage) Bytes(p *proof.Proposal) []byte {
+// Lend passes the content that a proposal names to use, which must not keep it. It has been checked
+// against the proposal. Lend reports false, and does not call use, unless all of the content is here.
+func (s *Stage) Lend(p *proof.Proposal, use func(content []byte)) bool {
 	if !InPieces(p.Size) {
-		return nil
+		return false
 	}
 	ref := wire.Blank(&p.Bid, &p.Change).Ref()
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	if d := s.find(ref); d != nil && d.whole() {
-		return d.bytes
+	d := s.find(ref)
+	whole := d != nil && d.whole()
+	s.mu.Unlock()
+	if whole {
+		d.lend(use)
 	}
-	return nil
+	return whole
 }
 
 // Proven is told of a proof that has been verified and stored. If its bytes were not,
@@ -203,7 +215,7 @@ func (s *Stage) Proven(p *proof.Proof, held bool) {
 	}
 	s.mu.Unlock()
 	if whole && !held {
-		s.Complete(p, d.bytes)
+		d.lend(func(content []byte) { s.Complete(p, content) })
 	}
 }
 

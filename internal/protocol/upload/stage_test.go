@@ -63,19 +63,22 @@ func TestOnlyAWriterCanMakeAMemberKeepOrGatherAnything(t *testing.T) {
 }
 
 func TestBytesThatComeAfterTheirProofAreStoredAndNoPartOfThemBefore(t *testing.T) {
-	var stored []byte
-	s := newStage(func(_ *proof.Proof, bytes []byte) { stored = bytes })
+	var stored, staged []byte
+	s := newStage(func(_ *proof.Proof, lent []byte) { stored = bytes.Clone(lent) })
 	d := draftFor(self, proof.NewSecret(), "atlas", len(content))
 	_, _ = s.Open(sender, d)
 	proven := &proof.Proof{Proposal: proof.Proposal{Bid: d.Bid, Change: d.Change}}
 	s.Proven(proven, false)
 	for i, p := range piece.Cut(wire.Blank(&d.Bid, &d.Change), content) {
-		if stored != nil || s.Bytes(&proven.Proposal) != nil {
+		if stored != nil || s.Lend(&proven.Proposal, func([]byte) {}) {
 			t.Fatalf("%d pieces passed for the whole", i)
 		}
+		p.Bytes = bytes.Clone(p.Bytes)
 		_, _ = s.Supply(&wire.Supply{Index: i, Piece: *p})
+		clear(p.Bytes) // as when the transport reuses a request's memory
 	}
-	if !bytes.Equal(stored, content) || !bytes.Equal(s.Bytes(&proven.Proposal), content) {
+	s.Lend(&proven.Proposal, func(lent []byte) { staged = bytes.Clone(lent) })
+	if !bytes.Equal(stored, content) || !bytes.Equal(staged, content) {
 		t.Error("the bytes were not stored")
 	}
 }
