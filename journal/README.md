@@ -32,4 +32,4 @@ These had shipped to save processor time. Each entry says what the thing had gai
 | [Our own records after TLS's handshake](write-connection.md#why-the-records-came-and-went) | `a5508b7` |
 | [Reads that dozed](read-cost.md#dozing-and-why-it-went) | `3d72761` |
 
-The entries on [load at a server](load.md), [load at a caller](calling-load.md), [eviction](eviction.md) and [peers behind NAT](nat.md) name the mechanisms that they replaced.
+The entries on [load at a server](load.md), [load at a caller](calling-load.md), [calls without a connection](cold-reads.md), [finding a cohort](routes.md), [repair in a storm](storms.md), [caches](hot-blocks.md), [eviction](eviction.md) and [peers behind NAT](nat.md) name the mechanisms that they replaced.

@@ -2,7 +2,7 @@
 
 **What ships.** A write-off stays in every later charter. A read that the lost terms may bear on has `gap`, is never fresh and is refused if strict,
 until the block is written again. "Absent" carries the same mark. A copy that returns and finds itself overwritten is reported as a clash.
-Conditional writes wait half an hour for a gap that is one member short, and otherwise until it is closed.
+Conditional writes are refused until the gap has healed or is written off.
 A gap is written off as soon as nobody is left to ask, or when the stewards vote for that, and otherwise after a week of looking. They can also vote to acknowledge a loss, which takes it out of the verdict.
 Findings of loss, fork, clash and unanchored acceptance are filed in the ledger. [The design](../docs/design.md#gaps) has the rules.
 

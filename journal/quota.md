@@ -1,6 +1,6 @@
 # Quotas, when nobody sees a whole collection
 
-**What ships:** stewards go round the cohorts and add up what each collection holds, and members refuse writes once they say that it is spent.
+**What ships.** Stewards go round the cohorts and add up what each collection holds, and members refuse writes once they say that it is spent.
 A member also refuses by itself when its own cohort has twice its even share of the quota, and 64 MiB more.
 
 ## The problem

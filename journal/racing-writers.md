@@ -28,7 +28,7 @@ This is one block, with 560 writes and 2,000 reads a second from 99 machines.
 | votes in any order while the disk syncs | 6.6 ms | 2,228 ms | 7 | 11 ms | 6.0 ms |
 | held as well | 45 ms | 156 ms | 0 | 6 ms | 3.4 ms |
 
-In the next storm, 3 writes failed in that way. The price is that anyone who replays an old proposal can slow that block's writes by up to 200 ms, within their budget of signature checks.
+In the next storm, 3 writes failed in that way. The price is that anyone who replays an old proposal can slow that block's writes by up to 200 ms, for as long as their [credit](load.md#credit) lasts.
 
 ## Rivals and silent members
 

@@ -72,9 +72,9 @@ but not its proof.
 
 ## Proofs first, bytes later
 
-A pull moves no content, except that [small blocks](storms.md#who-is-behind) now come with their proofs. A proof without bytes is the store's durable queue, and
+A pull moves no content. A proof without bytes is the store's durable queue, and
 a separate job empties it. It surveys who holds a page of 512, which also shows
-who is alive and how scarce each revision is, then asks one holder at a time.
+who is alive and how scarce each revision is, and then [fetches from those holders](storms.md).
 
 Order is approximate, so that memory stays at one page: the seat whose last page
 was scarcest goes next, each block's newest revision goes in a first pass, and

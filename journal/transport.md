@@ -6,8 +6,8 @@ A call takes one of three ways, and on each a node is known by its Ed25519 key.
 
 | way | for | |
 |---|---|---|
-| datagrams | short requests | [Why](cold-reads.md), and [the specification](../docs/datagram.md). |
-| a connection of plain TLS 1.3 | writes, where plain TCP reaches the member | [Why](write-cost.md). |
+| datagrams | short requests, and the rounds of a write | [Why](cold-reads.md), and [the specification](../docs/datagram.md). |
+| a connection of plain TLS 1.3 | the pieces of large writes, where plain TCP reaches the member | [Why](write-connection.md). |
 | libp2p streams: TCP, TLS and yamux | long requests, and whatever the others cannot reach | This entry. [Peers behind NAT](nat.md) have their own. |
 
 Frames are pipelined on one stream for each destination and class. We assemble the libp2p host by hand, and keep our own limits on connections, handshakes and memory.
@@ -43,8 +43,8 @@ a query take over a millisecond hands them to others for a while. The first slow
 
 ## Limits
 
-libp2p's own limits refuse by address, and honest crowds share addresses. Ours share out what there is: a sender may hold no more of a
-budget than it leaves free. One gets half, the next a quarter, and when nothing is left the slowest holder makes way. Known nodes have budgets of their own, and
+libp2p's own limits refuse by address, and honest crowds share addresses. Ours [let anybody hold what is free](strangers.md),
+and when nothing is left the slowest holder makes way. Known nodes have pools of their own, and
 strangers are counted by address. [The design](../docs/design.md#load) lists each mechanism.
 
 libp2p's backoff after a failed dial starts at five seconds; we clear it and wait 200 ms. On Linux, a connection whose bytes go unacknowledged for 20 s is dropped.
@@ -57,7 +57,7 @@ A connection with no stream is closed after 15 to 30 s.
 | 40,000 callers by datagram | 0.9 KB and 0.2 ms each, no failure and no connection |
 | an idle connection | closed 75 s after its last call |
 
-One thing is not well bounded. yamux and the kernel buffer for each connection, outside our budgets: 256 KiB for each stream that is not being read, and up to 4 MiB on the way out.
+One thing is not well bounded. yamux and the kernel buffer for each connection, outside our pools: 256 KiB for each stream that is not being read, and up to 4 MiB on the way out.
 Only the number of connections limits that, which is far too loose against thousands of hostile ones.
 
 ## What failed, and our wrong guesses
