@@ -22,11 +22,13 @@ func TestLastHonestCopyIsNotReleasedToACohortThatOnlyClaimsIt(t *testing.T) {
 	holder := n.Members("atlas")[0]
 	holder.Stop()
 	n.awaitUnseated("atlas", holder)
+	claimLapses := time.After(n.Genesis.Timing.WriteOff.Std())
 	members := n.Members("atlas")
 	n.each(members, func(m *testbed.Node) error { return m.Lie(t.Context(), liar.Bluff) })
 	n.wipe(members...)
 	n.awaitFinding("write-off", byLedger) // until then, the members would fetch the copy as part of their handover
 	n.save("almanac", "the new term is open")
+	<-claimLapses // a holder that returned any sooner would get its seat back, and have nothing to release
 
 	// Each round of release is bluffed. Wait out the grace period, and three more rounds.
 	n.Must(holder.Start())
