@@ -1,7 +1,7 @@
 # Load at a caller: one table, one limit, one throttle, one budget, one fetcher
 
 **What ships.** A caller keeps one table of its peers' round trips and health, and every wait and hedge derives from it. One adaptive limit decides how many calls run, and refuses at once in an overload.
-A throttle holds back a share of the calls to a cohort that has warned of an overload, writes first. One budget pays for hedges and retries. One fetcher gets bytes for readers, audits and caches. Nothing asks whether a peer is near or far. [The design](../docs/design.md#load) has the table of mechanisms,
+A throttle holds back a share of the calls to a cohort that has warned of an overload, writes first. One budget pays for hedges and retries. One fetcher gets bytes for readers, repair, audits and caches. Nothing asks whether a peer is near or far. [The design](../docs/design.md#load) has the table of mechanisms,
 and [slow lines](slow-lines.md) the timeouts.
 
 ## The problem
@@ -140,4 +140,4 @@ Twice, a read blamed the network for a queue that its own process had made.
 - In bursts of 600 such reads on loopback, 425 of 1,800 missed, since every read hedged until it had asked all seven. Letting four hedge at once left 22. To allow for the bytes outstanding would have made a staller cost 50 s, and transfers that share a link finish together, so their times come too late to go by.
   **We had expected that to be all.** But queued heads had also made the cohort look far, and so it was asked for pieces. Judging by the *least* round trip left no miss, and a peer's memory at 114 MiB in place of 347.
 - A storm of large blocks collapsed in three runs of three. **Our first guess was memory, and our second was the caches.** Bounding memory took peers from 376 MiB to 174, and did little for the collapse: 32,000 reads in 25 s became 40,000.
-  The replies were waiting at the members for the client's one window of datagrams. A swamped client now takes them by stream, which raised the first burst from 5,500 reads to 9,600 or 13,900.
+  The replies were waiting at the members for the client's one window of datagrams. For a time a swamped client took them by stream, which raised the first burst from 5,500 reads to 9,600 or 13,900. [That has gone](cold-reads.md#what-was-deleted).

@@ -37,6 +37,6 @@ So here is the share of cohorts **calculated** for members drawn independently (
 ## Why we chose
 
 We kept 5 of 7. 3 of 4 saves 31% of the CPU and 43% of the disk, but two liars are then too many, and nearly four times as many cohorts
-have too many. That is a loss of safety, which nothing repairs. 7 of 10 costs 29% more CPU and 43% more disk and upload, and by the calculation
+have too many. That is a loss of safety, which nothing repairs. 7 of 10 costs 29% more CPU and 43% more disk and traffic among the members, and by the calculation
 only halves the stalls, which end by themselves with the next charter.
 A network that expects more liars, and writes little, should choose 7 of 10 in its genesis.

@@ -10,7 +10,7 @@ The figures are measured, on seven real peers, at commits up to `753a175`. They 
 A volunteer's peer is idle for most of its life. With 52,500 blocks, it was to use under 0.3% of a core and 40 MiB.
 
 With the timers of a public network it did so at the first measurement: the worst of seven peers used 0.14% and 30 MiB. With the local timers of `up` it used 0.43% and 36 MiB.
-Those beat twenty times as often, and scrub and audit thirty times as often. All of the work below was on that second figure.
+Those then beat twenty times as often, and scrub and audit thirty times as often. The public heartbeat has [since gone from 20 s to 5](recovery.md). All of the work below was on that second figure.
 
 ## What we tried
 

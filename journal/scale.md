@@ -18,14 +18,14 @@ We first had each of 1,144 peers hear from each client as seldom as it would amo
 |---|---|
 | A client kept paths, keys and conduct for 4,096 peers, and a busy one went through those in about three seconds (calculated). It forgot cookies that were still good, and who was dead. | It remembers as many peers as routes. Memory is taken only as they are met. |
 | A search began at any peer, and took three round trips. | It then began at a peer of the block's region, and took two. Regions have since given way to [a directory that every peer holds](routes.md). |
-| A read drew one member at random for the bytes, and took two round trips if it had not met that one lately. | It draws among those it has met, such as the member that showed it the route. |
+| A read drew one member at random for the bytes, and took two round trips if it had not met that one lately. | It then drew among those it had met. Now any member answers [the first flight](cold-reads.md) of a reader that shows a pass. |
 
 So in the second runs a read of an unknown cohort took three round trips, and not five. We did not measure these changes one by one. A fourth gave clients more room for [signature tables](signatures.md), which are gone.
 
 | other options | why not |
 |---|---|
 | Cookies last for minutes. | That lengthens the time in which a recorded request can be replayed. |
-| Small writes go by datagram. | It would end most handshakes at 4 KB, but not at the real mix of sizes, and a server would have to put strangers' fragments together. |
+| Small writes go by datagram. | It would end most handshakes at 4 KB, but not at the real mix of sizes, and a server would have to put strangers' fragments together. We have [since built it](write-connection.md), to save round trips. |
 
 ## Peers crowded the stewards
 
@@ -70,7 +70,7 @@ Two of 140 client processes spun for minutes, and their calls were all of that r
 
 In the first runs, the last seat to be repaired came in at about 75 copies a second, and a peer among 40,000 spent about 400 bytes a second each way on upkeep. The forecast uses both figures.
 
-Much else changed between the two sets of runs, so none of this measures one change. The same runs led to [holding votes on a busy block](racing-writers.md), to [a stricter test of what is hot](hot-blocks.md), and to [quicker leaving](leavers.md).
+Much else changed between the two sets of runs, so none of this measures one change. The same runs led to [holding votes on a busy block](racing-writers.md), to a stricter test of what is [hot](hot-blocks.md), and to [quicker leaving](leavers.md).
 
 ## Our wrong guesses
 

@@ -65,7 +65,7 @@ One that had left by choice must rest a quarter of an hour for each seat before 
 A peer that says it is full sheds one seat at each turn, first where most members are full, and is given none while another candidate has room. It stays on the ring:
 if it left, a writer could fill one honest peer after another until the candidates were its own.
 
-A full member may also be unable to store the pending proposals of a handover. The ledger used to take a term that never got ready for one whose old members were gone. A check from outside showed the result: with three disks of seven full,
+A full member has [64 MiB of headroom](recovery.md#a-full-disk) for a handover. Beyond that, it may be unable to store the pending proposals. The ledger used to take a term that never got ready for one whose old members were gone. A check from outside showed the result: with three disks of seven full,
 the cohort's terms were written off every 38 s, and every block had a gap for good, though nothing was lost. Now that clock stands still while full disks explain the wait, and the full give their seats at once to candidates with room.
 If there are none, the term stays closed until somebody makes room: reads are unconfirmed, and even deletes are refused. Carrying a proposal without its bytes would avoid that, but later handovers could then not rely on that member. We did not build it.
 Our first form of this left such a term waiting for days if a member had restarted once before it was given room. A new term now starts as soon as t members have room.
@@ -120,7 +120,7 @@ only that nothing happened. So waits for peers run on *uptime*: while one is pen
 asks for a block every quarter of a lease, and no gap counts for more than half a lease. An idle
 ledger asks for nothing until a charter is due for renewal.
 
-Stewards report silence after one lease, not after `Silence`, and the ledger waits out the rest.
+Stewards report silence within one lease, not after `Silence`, and the ledger waits out the rest.
 Reports of a mass outage trickle in; had the first of them unseated at once, peers would be gone
 before the ledger saw that over half were silent. It also lets a cohort with only t live members
 replace a sleeper early. Silence takes over two thirds of the stewards, not just over a third, so that

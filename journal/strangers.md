@@ -20,7 +20,7 @@ Its flag `-attack` makes all of them use one way. Measured, one run each:
 
 ## Who makes way
 
-An honest writer on a line of 1 Mbit/s takes a minute to send a block to seven members. That rules out the obvious answers.
+An honest writer on a line of 1 Mbit/s needs nine seconds to send a block once (calculated), and took a minute when it sent seven copies, as it did in the trials below. That rules out the obvious answers.
 
 | option | |
 |---|---|

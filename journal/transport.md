@@ -43,8 +43,8 @@ a query take over a millisecond hands them to others for a while. The first slow
 
 ## Limits
 
-libp2p's own limits refuse by address, and honest crowds share addresses. Ours [let anybody hold what is free](strangers.md),
-and when nothing is left the slowest holder makes way. Known nodes have pools of their own, and
+libp2p's own limits refuse by address, and honest crowds share addresses. Ours share out what there is: a sender may hold no more of a
+pool than it leaves free, and [when nothing is left](strangers.md) the slowest holder makes way. Known nodes have pools of their own, and
 strangers are counted by address. [The design](../docs/design.md#load) lists each mechanism.
 
 libp2p's backoff after a failed dial starts at five seconds; we clear it and wait 200 ms. On Linux, a connection whose bytes go unacknowledged for 20 s is dropped.

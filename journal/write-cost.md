@@ -112,4 +112,4 @@ We did not build asking only t members to vote. We estimated 5 to 7% for it, and
 - **That direct I/O would pay.** The first profiles spent a quarter of all time finding pages for the system's cache, and writing past it took the log's share from 21% to 10%. Half an hour later the baseline's share was 8% too.
   The first runs had probably paid for the virtual machine's first touch of its memory. Measured again, a write cost 18.4, 17.3 and 17.7 ms without it, and 18.7, 21.0 and 18.9 with it.
 - **That a Bloom filter was too dangerous,** since a bug in it would let a member vote twice. It is filled at each start and has one other writer, and leaving out the filling fails five of the store's tests.
-- **That this was the cost to beat.** We tuned seven saturated peers on loopback, which is a network that no user has. A real writer waits for [its uplink](upload-once.md), two round trips and two syncs.
+- **That this was the cost to beat.** We tuned seven saturated peers on loopback, which is a network that no user has. A real writer waits for [its uplink](upload-once.md), three round trips and two syncs.
