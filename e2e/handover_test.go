@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"errors"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -100,6 +101,9 @@ func TestAPeerThatReturnsGetsItsSeatBack(t *testing.T) {
 }
 
 func TestPrefixesSplitAsPeersJoinAndMergeAsTheyLeave(t *testing.T) {
+	if os.Getenv("SLOW_TESTS") == "" {
+		t.Skip("waits for four write-off times; set SLOW_TESTS=1 to run it, as .ci/run does")
+	}
 	p := patient(plan(7))
 	p.SeatsPerPeer = 3
 	n := start(t, p)

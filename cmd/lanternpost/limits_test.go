@@ -75,6 +75,7 @@ func TestPeerKeepsToItsLimitOnDisk(t *testing.T) {
 
 // A slow machine only sends less, so the bounds here do not depend on speed.
 func TestPeerKeepsToItsLimitOnBandwidthForReadersAndForRepair(t *testing.T) {
+	slow(t)
 	const limit, blockBytes, blocks = 500_000, 200_000, 30
 	const burst = 2*limit + 2*blockBytes
 	f := found(t, 1)

@@ -32,6 +32,13 @@ func TestMain(m *testing.M) {
 	testscript.Main(m, map[string]func(){"lanternpost": main})
 }
 
+// slow skips a test that would take "go test ./..." past ten minutes on two cores. CI runs them all.
+func slow(t *testing.T) {
+	if os.Getenv("SLOW_TESTS") == "" {
+		t.Skip("set SLOW_TESTS=1 to run it, as .ci/run does")
+	}
+}
+
 // TestWithTheDefaults shares one network between the tests that do it no harm.
 func TestWithTheDefaults(t *testing.T) {
 	t.Setenv("HOME", t.TempDir())

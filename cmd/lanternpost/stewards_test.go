@@ -14,6 +14,7 @@ import (
 )
 
 func TestProofsStayAnchoredAfterEveryStewardIsReplacedAndTheRetiredCannotForge(t *testing.T) {
+	slow(t)
 	if testing.Short() {
 		t.Skip("changes the council five times")
 	}

@@ -5,10 +5,13 @@ package steward_test
 import (
 	"context"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
+	"runtime"
+	"strconv"
 	"sync"
 	"syscall"
 	"testing"
@@ -31,6 +34,8 @@ type child struct {
 
 func TestMain(m *testing.M) {
 	if os.Getenv(childVariable) == "" {
+		// The tests mostly wait on timers, so the number of cores is no guide to how few may run at once.
+		flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0), 4)))
 		os.Exit(m.Run())
 	}
 	go func() { // do not outlive the test
