@@ -108,8 +108,7 @@ func (n *Network) Genesis() *proof.Genesis {
 // A Cohort is the peers seated for a block.
 type Cohort struct {
 	Charter proof.Charter
-	Members []proof.Contact
-	// Route is the same as it goes into a [Memory].
+	// Route has the members' addresses too, and is in the form that goes into a [Memory].
 	Route wire.Route
 }
 
@@ -122,7 +121,7 @@ func (n *Network) Route(ctx context.Context, block proof.BlockID) (*Cohort, erro
 	if err != nil {
 		return nil, err
 	}
-	return &Cohort{Charter: route.Charter.Charter, Members: route.Contacts(), Route: route.Route}, nil
+	return &Cohort{Charter: route.Charter.Charter, Route: route.Route}, nil
 }
 
 // Close gives read-repair a moment to finish, saves routes and drops all

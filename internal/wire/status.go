@@ -62,8 +62,7 @@ type Status struct {
 	Backlog   Backlog
 	Revisions uint64 // proven ones in its store
 	Bytes     uint64 // that its store takes up
-	Unstamped uint64
-	Full      bool // it has no room for a block of the largest size
+	Full      bool   // it has no room for a block of the largest size
 	Seats     []SeatStatus
 }
 
@@ -71,7 +70,6 @@ func (m *Status) Code(c *codec.Coder) {
 	m.Backlog.Code(c)
 	codec.Uint(c, &m.Revisions)
 	codec.Uint(c, &m.Bytes)
-	codec.Uint(c, &m.Unstamped)
 	c.Bool(&m.Full)
 	codec.List(c, &m.Seats, MaxSeats)
 }

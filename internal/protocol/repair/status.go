@@ -106,7 +106,6 @@ func (r *Repairer) Status() (*wire.Status, error) {
 		Backlog:   r.Backlog(),
 		Revisions: uint64(usage.Revisions),
 		Bytes:     uint64(usage.Bytes),
-		Unstamped: uint64(usage.Unstamped),
 		Full:      r.cfg.Store.Full(),
 	}
 	routes := r.cfg.Seats.Routes()
