@@ -34,6 +34,7 @@ It had not: all seven members held it. They had been wiped before the ledger hea
 term was ready, so the gap reached back to the holder's term, and they fetched the copy from it
 as part of their handover, past the lie. Our first guess, that the holder had offered it during
 an audit, changed nothing. The test now waits for the write-off before the holder returns.
+When write-offs became quicker it failed again, because the holder was back soon enough to [regain its seat](sleepers.md), and so never tried to release. It now waits for that claim to lapse as well.
 
 **So was the test of retired keys**, which failed once in 8 later runs of the whole suite. It sent
 three versions of one proof in map order and ignored the replies, and no member ended up with any.
@@ -52,7 +53,7 @@ that it wrapped in a plain field, and a steward wraps one for every audit. That 
 - "Also when nobody reads it" looks at disks through the lab's pipe, which no liar can touch.
 - Forks and backdated proofs are made with the members' real voting keys, handed over the same pipe.
 - Peers that are to fail together are all paused first, so that none heals from another in between.
-- The two sleeps wait out a lease and a grace period. A slow machine only makes them longer.
+- The few sleeps wait out a lease, a grace period or a write-off time. A slow machine only makes them longer.
 
 ## What they do not show
 

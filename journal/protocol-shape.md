@@ -69,7 +69,7 @@ But a former member shows for ever the charter that unseated it, and two such pe
 
 ## Rules that changed while we wrote them down
 
-- **Seq comes from the clock.** With "last known plus one", any block written by someone else in this term costs a refusal, and a second upload of up to 7 MiB. Safety does not depend on the clock.
+- **Seq comes from the clock.** With "last known plus one", any block written by someone else in this term costs a refusal and a second proposal, which then meant sending up to 7 MiB again. Safety does not depend on the clock.
 - **Answers carry a head, not a proof.** Seven proofs are 14 KB for a 4 KB block. A higher claim costs one more round trip, and a liar who makes one is not waited for again.
 - **A retry compares with its first attempt, not its last.** Attempt one may be proven where nobody can see; attempt two may then lose its revision to another writer. Judged against the last attempt, that was a "conflict" for a write that had taken effect.
 - **A reserved vote is signed again.** If naming the reservation were enough, a liar could get someone else's proposal voted in at the reserved revision, and a third writer could then finish the conditional one on top of it.
@@ -103,4 +103,4 @@ Faking signatures would have gained a quarter more, but the run would no longer 
 ## What it does not cover
 
 Handlers run atomically, so races inside one peer are left to the race detector and the lab. The stewards' consensus is one shared log, and their audits and changes of council are not simulated.
-Of the limits on load, a peer's fair queue is simulated, with a reader's hedges and repair's pacer. The shaper and the client's concurrency limit are not, and neither are the transport and the caches for hot blocks.
+Of the limits on load, a peer's fair queue and shaper are simulated, with a reader's hedges, throttle and concurrency limit, and repair's pacer. The transport is not, and neither are the caches for hot blocks.

@@ -3,6 +3,7 @@
 ## What ships
 
 - `status`, the dashboard and a gateway's metrics show one verdict, `ok`, `degraded` or `damaged`, with reasons in sentences. [`survey.Judge`](../internal/protocol/survey/verdict.go) makes it from a survey's figures, and does nothing else.
+- A gateway whose own last write has just failed does not call the network `ok`.
 - A call that fails says whether the caller's own line, the stewards or the cohort is the cause.
 - `where` on a folder checks every chunk, and names the files that are lost or short of copies.
 - No walk of a folder goes beyond what its manifest admits to, folders and links included.
@@ -58,18 +59,18 @@ A failed call has seen only its cohort, and "no member has an open term" looks t
 Having all seven members send every chunk would cost seven times the folder. So they send proofs, and say whether they hold the bytes; if f or fewer say so, they must send them.
 `where` took 0.3 s for 1,502 blocks. After the kill above it named 42 lost files and listings, and `restore` then could not have 42. With the 17 peers paused instead, it took 23 s.
 
-Fifteen listings that each name the next twice made `restore` write 49,150 folders and links in 24 s, under a manifest of no files. Manifests now count those too, as version 2.
+Fifteen listings that each name the next twice made `restore` write 49,150 folders and links in 24 s, under a manifest of no files. Manifests [now](../docs/spec/folders.md) count those too.
 An honest tree in version 1 can repeat a listing as well, if its times are all alike, and an attacker can still write version 1. So such a folder is counted first, reading each distinct listing once, and refused
 if it has over 10,000 more folders and links than its files and distinct listings account for. That refuses the fifteen listings in 0.05 s, with nothing written. `--max-folders` overrides it. The price is that an old folder's listings are read twice.
 
 ## What is still weak
 
-- A write-off makes a network `damaged` for good, even once every block has been written again. Nobody can acknowledge it.
-- **Any writer can make a network `damaged` for good.** It collects the votes for a revision, writes a later one, and publishes the first proof without its bytes once the members have dropped those, ten minutes on.
+- A write-off keeps a network `damaged`, even once every block has been written again, until the stewards vote to [acknowledge it](gaps.md#when-to-stop-looking).
+- **Any writer can make a network `damaged`, until the stewards acknowledge the loss.** It collects the votes for a revision, writes a later one, and publishes the first proof without its bytes once the members have dropped those, ten minutes on.
   That is a proven revision that nobody serves, and nothing in a proof shows that it was never saved. The finding names the collection. Pruning the revision does not resolve it (both measured, with the ten minutes cut to 2 s).
   Members could refuse such a proof from a writer, but would still have to take it from a seated friend, so we did not build that.
 - One silent member makes a network `degraded`, so a large one of volunteers will seldom be `ok`. One liar can do the same. There, alert on `damaged` and read the reasons.
-- A manifest in version 2 may admit to any number of folders, as it always could to any number of files. `ls` shows both before anything is restored.
+- A manifest in the present format may admit to any number of folders, as it always could to any number of files. `ls` shows both before anything is restored.
 - Bytes that have rotted on every disk are not known until something reads them, and `where` does not read a folder's chunks. We flipped a byte in all seven copies of one: all looked well until a `restore`, and about 7 s after that the verdict was `damaged`.
   It stayed so after `add --resend`, which saves the same bytes as a new revision and leaves the old one lost.
 - A ledger that is stuck while nothing is due shows only after up to two leases. For that, even an idle ledger now makes a block once in a lease.
