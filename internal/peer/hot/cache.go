@@ -3,6 +3,7 @@ package hot
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/flow"
@@ -20,8 +21,9 @@ const (
 	// four times a second, and so few that a piece which is read once in two seconds cannot be pushed out.
 	recruitInterval = time.Second / (4 * wire.MaxCaches)
 	recruitBurst    = maxCached / 4
-	// memberPatience is how long a line of 5 Mbit/s takes for a member's part of three copies of half the largest block.
-	memberPatience = 400 * time.Millisecond
+	// memberPatience is about how long a member with 5 Mbit/s takes for its part of three copies of the largest block.
+	// A cache waits as long for each cache above it, before it asks a member.
+	memberPatience = 700 * time.Millisecond
 	// fillTimeout is as long as a reader waits for a source that sends nothing.
 	fillTimeout = 4 * time.Second
 	// maxWaiting requests may wait for pieces. That is more than 100 Mbit/s can serve in a fillTimeout, and an eighth of a peer's places for reads.
@@ -132,20 +134,19 @@ func (n *Node) fill(id pieceID) *wire.Piece {
 	job := &fillJob{pieceID: id}
 	f, now := fetch.New(rpc.NewLink(ctx, n.Caller), n.peers, job, id.index), time.Now()
 	caches, members := n.ring(id.ref.Block).sources(n.Self, id.index)
-	add := func(source proof.Contact, trip time.Duration) {
-		role := fetch.Preferred
-		if now.Before(n.peers.Get(source.ID).ShunnedUntil) {
-			role = fetch.Doubtful
-		}
-		f.Add(fetch.Source{Contact: source, Role: role, Trip: trip})
-	}
+	shunned := func(c proof.Contact) bool { return now.Before(n.peers.Get(c.ID).ShunnedUntil) }
+	caches = slices.DeleteFunc(caches, shunned)
 	for _, cache := range caches {
-		add(cache, n.peers.Reach(n.peers.Get(cache.ID)))
+		f.Add(fetch.Source{Contact: cache, Trip: n.peers.Reach(n.peers.Get(cache.ID))})
 	}
-	// The members' uplinks are what is scarce, so they are asked last, and a second only when the first is very late.
-	if !f.Run(now.Add(2 * memberPatience)) {
+	// The members' uplinks are what is scarce. If every cache turned to them when they were slow, they would only get slower.
+	if !f.Run(now.Add(time.Duration(len(caches)) * memberPatience)) {
 		for _, member := range members {
-			add(member, memberPatience)
+			role := fetch.Preferred
+			if shunned(member) {
+				role = fetch.Doubtful
+			}
+			f.Add(fetch.Source{Contact: member, Role: role, Trip: memberPatience})
 		}
 		f.Run(now.Add(fillTimeout))
 	}
