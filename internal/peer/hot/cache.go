@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/flow"
@@ -43,8 +44,8 @@ type lineID struct {
 // An entry is a piece that a member has allowed the peer to fetch.
 type entry struct {
 	filling bool
-	waiting []func()    // the requests that came meanwhile
-	piece   *wire.Piece // nil until it has come
+	waiting []func()                   // the requests that came meanwhile
+	piece   atomic.Pointer[wire.Piece] // nil until it has come
 }
 
 // Recruit allows a piece to be cached, if a member of its cohort asks.
@@ -87,22 +88,13 @@ func (n *Node) Await(r *wire.FetchPiece, resume func()) (waits bool) {
 	if !allowed {
 		return false
 	}
-	if n.wanted.Put(lineID{r.Ref.Block, r.Index}, true); e.piece != nil || n.waiting == maxWaiting {
+	if n.wanted.Put(lineID{r.Ref.Block, r.Index}, true); e.piece.Load() != nil || n.waiting == maxWaiting {
 		return false
 	}
 	n.Counters.Count(flow.CacheFilling)
 	n.startFill(id, e)
 	e.waiting, n.waiting = append(e.waiting, resume), n.waiting+1
 	return true
-}
-
-func (n *Node) cachedPiece(r *wire.FetchPiece) *wire.Piece {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if e, ok := n.cached.Get(pieceID{r.Ref, r.Index}); ok {
-		return e.piece
-	}
-	return nil
 }
 
 // startFill does nothing if the entry is being filled or has been. The caller holds n.mu.
@@ -117,7 +109,8 @@ func (n *Node) startFill(id pieceID, e *entry) {
 		n.mu.Lock()
 		waiting := e.waiting
 		n.waiting -= len(waiting)
-		if e.piece, e.waiting = p, nil; p == nil {
+		e.piece.Store(p)
+		if e.waiting = nil; p == nil {
 			n.cached.Delete(id) // until a member allows another try
 		}
 		n.mu.Unlock()

@@ -27,10 +27,8 @@ const (
 	// A block is to blame for a queue if it would take busyShare of the uplink. Each
 	// cache is given as much, which leaves it room for the readers who wait while it fills.
 	busyShare = 0.25
-	// maxHold leaves a writer three quarters of the time that it waits for a vote.
-	maxHold = time.Second
-	// recruitTimeout ends a call to a cache that has long been taken for dead.
-	recruitTimeout = time.Second
+	// maxWait bounds how long a vote is held, and how long a cache may take to answer. It is four of the longest round trips.
+	maxWait = time.Second
 )
 
 // A target is what readers ask for: the newest revision of a block, or a certain one.
@@ -41,18 +39,18 @@ type target struct {
 
 // A crowd is the readers of one target, and the caches that a member has recruited for them.
 type crowd struct {
+	hotAt atomic.Int64 // the Unix nanosecond at which a reader was last sent to the caches
+
 	mu        sync.Mutex
 	readers   flow.DecayingSum
-	hotAt     time.Time // when a reader was last sent to the caches
-	restUntil time.Time // when the member may next send one a piece
-
-	ring     *ring
-	told     proof.Ref // the newest that they were told of, which may be only a proposal,
-	toldSize uint32
-	toldAt   time.Time // and when
-	length   int       // how much of each line is in use
-	speed    float64   // the bytes a second that a typical cache can send
-	caches   map[proof.Key]*cache
+	restUntil time.Time // when the member may next send one of them a piece
+	ring      *ring
+	told      proof.Ref // the newest revision that the caches were told of, which may be only a proposal
+	toldSize  uint32
+	toldAt    time.Time
+	length    int     // how much of each line is in use
+	speed     float64 // the bytes a second that a typical cache can send
+	caches    map[proof.Key]*cache
 }
 
 // A cache is what a member knows of one. It has no lock, since an answer may come before its call has returned.
@@ -92,42 +90,29 @@ func (n *Node) Query(q *wire.Query, member func(wire.Message) wire.Message) wire
 	if !q.TakesCaches || n.Disabled {
 		return member(q)
 	}
-	t, asked := target{q.Block, q.Revision}, q
+	asked := q
 	if q.MaxBytes > 0 && n.Crowded(q.Block, q.Revision) {
 		asked = &wire.Query{Block: q.Block, Revision: q.Revision, WithProof: q.WithProof}
 	}
 	reply := member(asked)
-	if head, ok := reply.(*wire.Head); ok && head.Held && head.Size >= minHotBytes {
-		c := n.crowds.Memo(t, func() *crowd { return &crowd{caches: make(map[proof.Key]*cache)} })
+	head, ok := reply.(*wire.Head)
+	if ok && head.Held && head.Size >= minHotBytes {
+		c := n.crowds.Memo(target{q.Block, q.Revision}, func() *crowd { return &crowd{caches: make(map[proof.Key]*cache)} })
 		head.Caches = n.direct(c, proof.Ref{Block: q.Block, Revision: head.Revision, Hash: head.Hash}, head.Size)
 	}
-	if head, ok := reply.(*wire.Head); ok && asked != q && !head.Hot() {
+	if ok && asked != q && !head.Hot() { // it has just cooled
 		return member(q)
 	}
 	return reply
 }
 
-// hot returns the crowd of a block's newest revision or of a certain one, locked, if it is being sent to caches. Otherwise it returns nil.
-func (n *Node) hot(t target) *crowd {
-	c, ok := n.crowds.Get(t)
-	if !ok {
-		return nil
-	}
-	if c.mu.Lock(); time.Since(c.hotAt) < memory {
-		return c
-	}
-	c.mu.Unlock()
-	return nil
-}
-
 // Crowded reports whether the readers of a block's newest revision, or of a certain one, are being sent to caches.
 func (n *Node) Crowded(block proof.BlockID, revision proof.Revision) bool {
-	c := n.hot(target{block, revision})
-	if c != nil {
-		c.mu.Unlock()
-	}
-	return c != nil
+	c, _ := n.crowds.Get(target{block, revision})
+	return c.isHot()
 }
+
+func (c *crowd) isHot() bool { return c != nil && time.Since(time.Unix(0, c.hotAt.Load())) < memory }
 
 // NamesCaches reports whether the reply to a request would just now name caches in place of bytes.
 func (n *Node) NamesCaches(request wire.Message) bool {
@@ -143,13 +128,11 @@ func (n *Node) NamesCaches(request wire.Message) bool {
 // redirect returns another cache for a reader who has turned to the member, or nil if the member is to send the piece itself.
 // A whole line may be lying, so it does that with busyShare of its uplink, and whenever no cache has answered it.
 func (n *Node) redirect(r *wire.FetchPiece, sending bool) *wire.Cache {
-	if r.ForCache {
+	c, _ := n.crowds.Get(target{block: r.Ref.Block})
+	if r.ForCache || !c.isHot() {
 		return nil
 	}
-	c := n.hot(target{block: r.Ref.Block})
-	if c == nil {
-		return nil
-	}
+	c.mu.Lock()
 	defer c.mu.Unlock()
 	now, uplink := time.Now(), n.Uplink()
 	if contact, health := c.pick(now, r.Index); health < unheard && (now.Before(c.restUntil) || hasQueue(uplink)) {
@@ -165,12 +148,13 @@ func (n *Node) redirect(r *wire.FetchPiece, sending bool) *wire.Cache {
 // returns about how long they will take: the cohort's time to send them, and a round trip for each step down the lines.
 // If the vote waits as long, then one writer waits in place of the crowd.
 func (n *Node) Voted(p *proof.Proposal) (hold time.Duration) {
-	c := n.hot(target{block: p.Block()})
-	if c == nil {
+	c, _ := n.crowds.Get(target{block: p.Block()})
+	if !c.isHot() || p.Size < minHotBytes {
 		return 0
 	}
+	c.mu.Lock()
 	defer c.mu.Unlock()
-	if p.Size < minHotBytes {
+	if !p.Revision.After(c.told.Revision) { // anybody can send a proposal again
 		return 0
 	}
 	c.told, c.toldSize, c.toldAt = p.Ref(), p.Size, time.Now()
@@ -181,7 +165,7 @@ func (n *Node) Voted(p *proof.Proposal) (hold time.Duration) {
 	for place := parent(c.length - 1); place >= 0; place = parent(place) {
 		hold += n.peers.Trip(flow.Peer{})
 	}
-	return min(hold, maxHold)
+	return min(hold, maxWait)
 }
 
 // direct counts a reader who has been told of a revision, and returns caches for it if the block is hot.
@@ -193,7 +177,7 @@ func (n *Node) direct(c *crowd, ref proof.Ref, size uint32) (named []wire.Cache)
 	readers := c.readers.Value(now, memory)
 	demand := readers * float64(size) / memory.Seconds()
 	// Fewer readers than there are caches for the cohort to fill would be cheaper to serve.
-	if readers < fanOut || !isHot(demand/float64(n.CohortSize), uplink, now.Sub(c.hotAt) < memory) {
+	if readers < fanOut || !needsCaches(demand/float64(n.CohortSize), uplink, c.isHot()) {
 		return nil
 	}
 	r := n.ring(ref.Block)
@@ -203,9 +187,8 @@ func (n *Node) direct(c *crowd, ref proof.Ref, size uint32) (named []wire.Cache)
 	if c.ring != r || ref.Revision.After(c.told.Revision) || now.Sub(c.toldAt) > memory {
 		c.ring, c.told, c.toldSize, c.toldAt, c.length = r, ref, size, now, 0
 	}
-	perLine := demand / float64(piece.Count(size))
-	if c.length == 0 || c.needs(perLine) > c.length {
-		for c.speed = c.typicalSpeed(uplink); c.length < c.needs(perLine); c.length++ {
+	if c.length == 0 || c.needs(demand, size) > c.length {
+		for c.speed = c.typicalSpeed(uplink); c.length < c.needs(demand, size); c.length++ {
 			if n.recruit(c, ref, size, c.length); c.told != ref {
 				n.recruit(c, c.told, c.toldSize, c.length)
 			}
@@ -217,24 +200,25 @@ func (n *Node) direct(c *crowd, ref proof.Ref, size uint32) (named []wire.Cache)
 		}
 	}
 	if len(named) > 0 {
-		c.hotAt = now
+		c.hotAt.Store(now.UnixNano())
 		n.Counters.Count(flow.SentToCaches)
 	}
 	return named
 }
 
-// isHot reports whether a block that would take so many bytes a second of an uplink needs caches. It does if that is more
+// needsCaches reports whether a block that would take so many bytes a second of an uplink is hot. It is if that is more
 // than the line has been seen to carry, or if it is a good part and there is a queue, or would be but for the caches.
-func isHot(demand float64, u wire.Uplink, wasHot bool) bool {
+func needsCaches(demand float64, u wire.Uplink, wasHot bool) bool {
 	speed := float64(u.BytesPerSecond)
 	return demand > speed || demand > busyShare*speed && (wasHot || hasQueue(u))
 }
 
 func hasQueue(u wire.Uplink) bool { return u.Time(u.Waiting) > longQueue }
 
-// needs returns how long a line must be to send so many bytes a second.
-func (c *crowd) needs(bytesPerSecond float64) int {
-	return min(max(int(math.Ceil(bytesPerSecond/(busyShare*c.speed))), fanOut), len(c.ring.caches))
+// needs returns how long the lines must be for a block of some size, to send so many bytes a second between them.
+func (c *crowd) needs(demand float64, size uint32) int {
+	lines := piece.Count(size)
+	return min(max(int(math.Ceil(demand/float64(lines)/(busyShare*c.speed))), fanOut), len(c.ring.caches), maxCaches/lines)
 }
 
 // typicalSpeed returns the median of what the caches know of their uplinks and the member
@@ -265,8 +249,7 @@ func (c *crowd) pick(now time.Time, index int) (best proof.Contact, soundest hea
 	return best, soundest
 }
 
-// recruit tells the caches at one place in each line to cache a revision.
-// The caller holds c.mu.
+// recruit tells the caches at one place in each line to cache a revision. The caller holds c.mu.
 func (n *Node) recruit(c *crowd, ref proof.Ref, size uint32, place int) {
 	for index := range piece.Count(size) {
 		to, asked := c.ring.at(index, place), time.Now()
@@ -276,7 +259,7 @@ func (n *Node) recruit(c *crowd, ref proof.Ref, size uint32, place int) {
 			c.caches[to.ID] = k
 		}
 		k.dueAt.CompareAndSwap(nil, new(asked.Add(n.peers.Patience(n.peers.Get(to.ID)))))
-		n.Caller.Go(to, &wire.Recruit{Ref: ref, Index: index}, recruitTimeout, func(reply wire.Message, _ error) {
+		n.Caller.Go(to, &wire.Recruit{Ref: ref, Index: index}, maxWait, func(reply wire.Message, _ error) {
 			recruited, ok := reply.(*wire.Recruited)
 			if k.failed.Store(!ok); ok {
 				n.peers.Answered(to.ID, asked, time.Now())

@@ -24,11 +24,11 @@ import (
 )
 
 const (
-	// These bound memory: 8 MiB of the peer's own revisions in pieces, 16 MiB of pieces that it caches, and 4 MiB of rings.
+	// These bound memory: 8 MiB of the peer's own revisions in pieces, 16 MiB of pieces that it caches, and about 150 KB for each ring and crowd.
 	maxCut    = 8
 	maxCached = 256
 	maxRings  = 32
-	maxCrowds = 256
+	maxCrowds = 64
 	// Once no piece has been asked for in idleAfter, which is longer than any read should take, that memory is freed.
 	idleAfter = 3 * time.Second
 )
@@ -90,13 +90,11 @@ func New(c Config) *Node {
 	return n
 }
 
-var missing = &wire.Failure{Reason: wire.ErrMissing}
-
 // FetchPiece serves a piece that the peer caches or holds.
 func (n *Node) FetchPiece(r *wire.FetchPiece) wire.Message {
 	n.usedAt.Store(new(time.Now()))
-	if p := n.cachedPiece(r); p != nil {
-		return p
+	if e, ok := n.cached.Get(pieceID{r.Ref, r.Index}); ok && e.piece.Load() != nil {
+		return e.piece.Load()
 	}
 	if cache := n.redirect(r, true); cache != nil { // which also clears the queue of those who came before the block was hot
 		n.Counters.Count(flow.SentToCaches)
@@ -113,7 +111,7 @@ func (n *Node) FetchPiece(r *wire.FetchPiece) wire.Message {
 		})
 	})()
 	if r.Index >= len(pieces) {
-		return missing
+		return wire.Fail(wire.ErrMissing)
 	}
 	return pieces[r.Index]
 }

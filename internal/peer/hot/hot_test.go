@@ -84,6 +84,9 @@ func TestABlockGoesBackToItsCohortWhenTheCrowdHasGone(t *testing.T) {
 		if w.crowd(2, time.Second); !w.isHot() || w.write() == 0 {
 			t.Fatal("the block is not hot, or a vote on it did not wait")
 		}
+		if w.houses[w.members[0].ID].Voted(&w.newest.Load().Proof.Proposal) > 0 {
+			t.Error("a proposal that was sent again was held again")
+		}
 		w.crowd(0.05, 5*time.Second)
 		if fills := w.fills.Load(); w.isHot() || w.write() > 0 || w.fills.Load() > fills {
 			t.Error("the block is still hot")

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxCaches can carry over a hundred times a cohort's uplinks.
+	// maxCaches can carry over thirty times a cohort's uplinks, and be only a quarter busy.
 	maxCaches = 1024
 	// fanOut is how many caches get a piece from the cohort, and then from each cache.
 	// Three pieces take about as long to leave a peer as one takes to cross a town.
