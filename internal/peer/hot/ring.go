@@ -80,12 +80,12 @@ func (r *ring) sources(id proof.Key, index int) (caches, members []proof.Contact
 	return caches, slices.Concat(r.members[first:], r.members[:first])
 }
 
-// share returns the pieces for which a member names caches. It is every other one, so that
-// three members name caches for each, and the first head to reach a reader does not name them all.
+// share returns the pieces for which a member names caches: all, or of a large block every other one.
+// A reader could not afford the hedges if the first head to reach it named sixteen silent ones.
 func (r *ring) share(member proof.Key, size uint32) wire.PieceSet {
 	const even = 0x5555
 	all := wire.FirstPieces(piece.Count(size))
-	if all == 1 {
+	if all.Len() <= wire.MaxCaches {
 		return all
 	}
 	return all & (even << (indexOf(r.members, member) & 1))
