@@ -1,122 +1,111 @@
-# Hot blocks: caches that need no trust
+# Hot blocks: a line of caches for each piece
 
-**What ships.** When a block is hot, each member recruits from 16 to 1,024 other peers as caches, and its heads name some of them in place of the bytes. Heads always come from the cohort, and each piece of a block proves itself, so a cache cannot make a read stale or wrong.
-The pieces spread through four trees of caches, one for each *stripe* of the block. A member holds its vote on a new revision until most of its caches have it. The code is [`peer/hot`](../internal/peer/hot).
+**What ships.** Each piece of a block has a *line* of caches, which every peer can work out from the directory. When readers ask a member for more of one block than its uplink easily carries,
+it recruits as much of each line as the demand needs, and its heads name those caches in place of the bytes. A cache holds one piece and passes it to three more, so a revision costs the cohort three copies, however large the crowd.
+A vote on a hot block waits for about as long as the caches need. Heads always come from the cohort and pieces prove themselves, so a cache cannot make a read stale or wrong.
 
-Except where a later one is named, the figures are from commits up to `753a175`. Readers and caches have since been given one shared way to fetch pieces, and members now measure their uplinks.
+The code is [`peer/hot`](../internal/peer/hot), and [the design](../docs/design.md#hot-blocks) has the rules. The target is met in simulation, and only in part on real packets: see [the result](#the-result).
 
 ## The problem
 
-At full size the busiest block would need about 12 Gbit/s from seven volunteers. We aimed at a block of 512 KB that draws twenty times what its cohort's uplinks can carry.
-Reads were to take at most 284 ms, which is 200 ms and the transfer at 50 Mbit/s, and to see a new revision at once.
+At full size the busiest block would need about 12 Gbit/s from seven volunteers. A crowd of anywhere from half of its cohort's uplinks to twenty times should have a p99 within 400 ms on `town`
+from two seconds after it arrives, while the block is rewritten and with nobody told the speed of a line.
 
-Four cores cannot run hundreds of caches, so the scenario `crowd` caps the cohort at 5 Mbit/s and 65 other peers at 50. It makes 167 reads a second at a round trip of 50 ms, among peers that lie, withhold and die.
-Without caches, 1,687 of 1,692 reads missed. With them, none of about 9,700 did.
+Our first caches, which were last in `098fed6`, held whole blocks in four trees. They did well under a declared limit, with a p99 of 225 to 254 ms once a crowd had settled. But on real packets with no limit,
+a crowd that just filled the cohort's uplinks **missed 931 of 1,504 reads** (measured, one run). They also gave up on a block that was rewritten more than once a second, and took 1,315 lines, with a model of the uplink of their own.
 
-## Who decides what a cache holds?
+## What should a cache hold?
 
-We built only the last of these.
+| option | what a revision costs | why, or why not |
+|---|---|---|
+| The whole block, in one tree or in four | a block for each cache | It took about a second to spread, and the caches saved nothing unless a revision had more readers than there were caches. |
+| **One piece** | 64 KB for each cache | A step down a line takes half a round trip and three pieces' time. Rewriting twice a second needs no special case. A reader must talk to more peers. |
+
+## Who decides?
+
+We built the last two of these.
 
 | option | why, or why not |
 |---|---|
-| A cache fetches whatever a reader names. | A request of 100 bytes would draw a megabyte from a member, and strangers would choose what fills the memory. |
-| A member appoints a cache for a block, and readers name the revision. | Made-up revisions would travel up the tree, and any limit on them would also shut out the real one. |
-| Readers work out the caches from the block's id. | They would need a list of peers, which nobody has, and nobody would know which are dead. |
-| **A member names the revision, and where to get it.** | A reader can only take or wait. The same call, repeated twice a second, shows who is alive and how busy. |
+| A cache fetches whatever a reader names. | Strangers would choose what fills the memory. |
+| A head carries a signed ticket, which the reader shows to the cache. | Nobody would know which caches are dead, so with a tenth dead over half of all reads would wait for a hedge (calculated). |
+| A member tells each cache what to fetch, and from whom. | This was the first design. It needed charters, lists of parents, and a ban on members whose parents failed. |
+| **A member names only the revision and the piece.** | The cache finds the cohort and its own parent in the directory, so a bad member cannot misdirect it. The same call, twice a second, shows who is alive and how fast. |
 
-Each member recruits for itself, so there is nothing to agree on. All of them rank peers by a hash of the block and the peer, and a cache fetches only from lower ranks. Trees that overlap then share their copies, and cannot wait for each other in a circle.
+Demand is counted in queries, which cost a stranger little. So recruiting only *allows* a fetch: a cache fetches a piece when somebody asks for it, or ahead of time if somebody asked for the one before.
+Queries alone make nobody fetch anything. They can still make a block hot, which costs its readers a round trip, its writers up to a second, and each member up to 1,024 short calls twice a second.
+
+## When is a block hot?
+
+We first waited for a queue in the shaper. But a shaper holds nothing back until it has seen flights queue, and for a crowd of new readers that took 0.7 s. The backlog then lasted up to five seconds.
+So a block is also hot as soon as it asks for more than the line has been seen to carry. A member on a fast line may thus send readers to caches without need. That costs them a round trip, where a whole copy in every cache used to make such a mistake dear.
+
+| `crowd-town`, with slightly different liars; measured, one run each | p99 from 2 s on, ms |
+|---|---|
+| only once there is a queue | 1,589 |
+| **also by demand** | 573 |
 
 ## Who waits for a new revision?
 
-A new revision takes about a second to reach all the caches. At first the whole crowd waited for it. But until a write is saved, the old revision is the right answer, so a member now holds its vote while the caches fetch the proposal. One writer waits in place of the crowd.
-
-| `crowd`, measured, one run each | the crowd waits | **the writer waits** |
-|---|---|---|
-| reads over the bound at each of two writes | 139, 90 | 18, 8 |
-| a write, ms | 120 | 980 |
-
-## How the pieces spread
-
-In our first tree, each cache passed whole copies down. Now each passes on a quarter of the pieces, and gets the rest from three neighbours.
-With about 540 caches, the first readers took 1,518 ms by one tree and 1,217 by four (simulated). With 65 caches the gain is under a tenth.
-
-A cache's rank decides its stripe. Dealing stripes by place in a member's list failed when members knew different peers: p99 around a write was 322 to 411 ms, against 264 to 276 by rank.
-
-We simulated these too, and dropped them.
-
-| option | why not |
-|---|---|
-| Readers remember the caches that lied. | The median falls from 171 ms to 122, but p99 stays, and a liar need only keep silent. |
-| Caches' requests go before readers'. | It gained about 3% of the time that a crowd's arrival takes. |
-| Readers wait until a cache has every piece. | The arrival was a tenth longer. |
-| Eight stripes. | They are better with many caches, but the longer requests hurt a cohort at 5 Mbit/s. |
-| Each cache shares out its uplink among the members that use it. | It used a quarter fewer caches, but a liar who offers everything would draw seven times its share of readers. |
+Until a write is saved the old revision is the right answer, so it is better for one writer to wait than for the crowd. The first design held each vote until the caches had reported back.
+Now the wait is calculated, from the member's speed and the length of the lines: about a quarter of a second at twenty times on `town`. With no wait for the steps down the lines, p99 at five times was 425 ms; with it, 352 (simulated, with a change to the readers' patience as well).
 
 ## The result
 
-    ./lanternlab run docs/scenarios/crowd-10.toml --seed 1
+Blocks are of 512 KB. Figures are p99 in ms, from two seconds after the crowd came.
 
-This was measured on five cores of a busy machine, for 60 s with two writes. No read missed or was stale. The *arrival* lasts until nine reads in ten are within the bound.
-"Before" lacks the stripes, the detours and several of the fixes that are listed below.
+**Simulated,** with `go test ./internal/peer/hot -run Town -v -times N`; one seed. Every line has 50 Mbit/s and every reader is new and routeless. No packet is lost, computing takes no time, and each peer knows its speed.
+A tenth of the other peers send wrong bytes, and another tenth fall silent at 4 s.
 
-| cohort at | p99 from 5 s after the arrival, ms | the arrival, s | p99 of all reads, ms |
-|---|---|---|---|
-| 10 Mbit/s, before (one run) | 285 | 5.0 | 3,063 |
-| 10 Mbit/s | 244, 249, 254 | 1.25, 1.5, 1.75 | 636, 697, 708 |
-| 5 Mbit/s (`crowd`) | 215, 236 | 1.25, 1.5 | 533, 893 |
-
-**The arrival misses the bound, and must.** Nobody can be served until the crowd has been noticed, and a copy has left the cohort and spread. At 10 Mbit/s, in a network of 72, we calculate about 1.4 s for that and for serving those who came meanwhile.
-
-Faster cohorts saturated those five cores, so the rest is **simulated**, with `go test ./internal/peer/hot -run Town -v` and the flags shown. No packet is lost, and computing takes no time.
-A tenth of the caches lie, and a twentieth die at once. Each cell is the worst of three seeds.
-
-| | peers that served | the arrival, s | p99, ms: calm | the 3 s from a write | the 4 s from the deaths |
+| times the cohort's uplinks | other peers | rewritten every | caches | until the deaths | to the end, at 7 s |
 |---|---|---|---|---|---|
-| `-cohort 20 -peers 400`: 2.8 Gbit/s | 294 | 1 | 211 | 259 | 263 |
-| `-cohort 50 -peers 1000`: 7 Gbit/s | 555 | 1 | 209 | 259 | 263 |
-| the same with `-cold -unsure`: new readers, and caches with no declared limit | 528 | 1.5 | 251 | **285** | 284 |
-| `-cohort 50 -times 35 -peers 8000 -known 1600`: 12 Gbit/s | 2,875 | 2 | 230 | 276 | 259 |
+| 0.5 | 600 | 0.5 s | 32 | 275 | 268 |
+| 1 | 600 | 0.5 s | 56 | 396 | 322 |
+| 5 | 600 | 0.5 s | 231 | 357 | 349 |
+| 20 | 1,000 | 2 s | 823 | 359 | 371 |
+| 20 | 600 | 0.5 s | all | **414** | **584** |
 
-Pieces have a price when nothing is hot. With 16 near peers capped at 50 Mbit/s, half as many reads took over 284 ms as with whole copies. But p99 was 695 and 896 ms against 609 and 721, and a call took a quarter more processor time.
+**Measured,** on four cores of a busy machine; one run each. At 83 reads a second those cores are over three quarters busy, so the larger multiples have a slower cohort.
 
-## Noticing a crowd that asks for pieces
+| | times | cohort, Mbit/s | p99 | missed | with the first caches |
+|---|---|---|---|---|---|
+| `crowd-town`: real packets, routeless readers, no limit declared, 15% bad peers, a write every 2 s | 0.5 | 50 | 311 | 0 | 348, of all reads |
+| the same | 1 | 50 | **492** | 0 | 62% missed |
+| the same, with 40 peers in place of 30, and another seed | 1 | 50 | 393 | 0 | |
+| the same, with 36 peers and a write every 4 s | 5 | 5 | **7,471**; the median was 336 | 0 | |
+| the same, with 44 peers and no writes | 20 | 2 | **it collapses** | all | |
+| `crowd`: loopback, warm readers, a declared limit, a write every 20 s | 20 | 5 | 373 | 0 | 215 to 236, from 5 s on |
 
-The shared fetcher made a crowd's arrival slower: p99 of `crowd` went from about 600 ms at `ac73bdf` to about 1,000. Traces of every slow read, and of every cache's fetches, showed why.
+The first caches were quicker in `crowd`, where a reader could get any piece from any cache. A write there now takes 2 to 2.7 s, where it took about one, though part of that is the members' exchange of its pieces.
+At 2 Mbit/s the lab itself was overloaded, with its delay line 0.3 s late. In both such runs the block could not be read back within 10 s afterwards, which the checker counts as a broken promise.
 
-- **Members noticed the crowd late.** Readers no longer ask for a distant block whole, so only their requests for pieces counted, and the first caches were recruited after 130 to 230 ms, not 60. A member with a declared limit now counts the whole block when a query asks for bytes that will not fit, and recruits after 70 to 85 ms.
-- **The first caches waited behind readers who were then sent away.** Those had queued for up to 400 ms in the meantime. On noticing a crowd the member forgot its queue, but let everyone in it sleep on. It now wakes them.
-- **A parent that denied having the pieces was asked four times,** over 600 ms, before the next source was. It now loses its preference at the first denial.
-- **Readers asked the first head's two caches for all eight pieces.** Until enough heads have come, they now ask each for one. Caches also wait 500 ms again, not 375, before they ask a second parent.
+**Five and twenty times were never run on real packets with a cohort at 50 Mbit/s.** They need about 20 and 80 cores.
 
-| read p99, ms | `3cc1494` | with these changes |
-|---|---|---|
-| `crowd`, measured on four cores, alternately, seeds 1 and 2 | 999, 967 | 655, 606 |
-| its first 10 s | 1,507, 1,458 | 1,065, 1,065 |
-| runs of 10 s on a busier machine, five seeds, a few commits earlier | 1,393, 1,344, 1,344, 1,114, 1,163 | 1,344, 1,147, 1,114, 1,229, **1,688** |
-| the first quarter second, simulated (`-cohort 5`), the mean of 16 seeds | 1,528 | 1,413, and lower in 14 |
+A cohort on narrow lines that it has not been told about misses the target, and the cause is below the caches. A flight of 64 KB overflows the router of a 5 Mbit/s line, and new readers cannot see the queue, so the shaper
+is slow to start and then settles at half of the line's speed. The first three copies took up to 3.7 s to leave the cohort, where the lines allow 0.4 s. Counting lost packets as a sign of a queue took that only to 2.8 s, so we did not keep it.
 
-The changes were measured together. One run is too noisy to tell them apart: the cohort, and so the liars in it, differ from run to run, and the short runs show no gain on average. A write took about 1,100 ms at worst, against 1,000.
+`home` ran on too few cores to judge by: with caches and without, the median large read took 549 and 827 ms, but the delay line was itself 28 and 93 ms late. `world` was not run.
 
 ## What failed
 
-- **Whole copies blocked the way to the caches,** for 0.4 to 0.8 s each. A member with a declared limit now sends one only if it will have left in 200 ms. Otherwise it answers with a *detour*, which tells the reader to take pieces.
-- **A new revision took 3 to 5 s to spread.** Every waiting reader asked three caches for each piece, and caches that were refused went to the cohort, whose heads then queued behind pieces.
-- **One run drowned for 35 s, with 361 misses.** Readers with no caches filled the members' uplinks, so recruiting timed out, so there were no caches. With readers of a hot block kept to a quarter of the uplink, the same seed recovered in 7 s.
-- **A reader outran the news.** One test failed 10 times in 400, when a reader reached a cache before the member's word of a new revision did. A cache now waits briefly for that word, and the unchanged test passed 500 times of 500.
-- **There were at most 64 caches.** With the cohort at 20 Mbit/s, reads took 6 s or failed (simulated). The number now follows from the demand.
-- **A dead cache was named for four seconds,** until a call to it timed out. One whose answer is 300 ms late is now named only for want of others.
-- **A cache with no declared limit refused nobody,** and so queued seconds of readers ahead of the caches that it had to feed. Refusing took the arrival from 2,488 ms to 1,579 (simulated).
+- **Members that served whoever turned to them drowned.** With a cohort at 5 Mbit/s, 7,157 of 9,671 reads missed: late heads left readers without caches, which made the heads later.
+  A member now spends a quarter of its uplink on such readers, and names another cache to the rest.
+- **Caches that turned to the members when their parents were slow** only made the parents slower. A cache now waits longer the further down its line it is.
+- **Naming caches for only every other piece** kept heads short, but left three for some pieces, and too often all three were bad. Naming one for each piece took `crowd` from 442 ms to 373.
+- **Dead caches used up a reader's budget for hedges,** and it then waited four seconds. A call to a cache now ends much sooner.
+- **Readers outran the news** in the first design, whose caches waited for a member's word. Now a cache that has not been told says so, and the reader asks the next.
 
 ## Our wrong guesses
 
-We blamed the second after a write on the caps of 5 Mbit/s, but a cohort at 50 also took 0.8 to 1.2 s. It was the tree.
+We expected a queue to be the natural sign of a crowd. It is, but it comes too late.
 
-We blamed a miss at 10 Mbit/s on the lab's five cores, but reads were over the bound even in seconds when the lab was only 2 ms late. The simulation, which has no processors, missed in the same way, and showed why in seconds.
+We thought that a reader's patience could protect the members, and built that first. It made every unlucky read slow, and protected nobody when the heads themselves were late.
+
+For the first design we blamed needless caching on rewrites. The larger cause was chance: two reads of 1 MiB within a second bought sixteen copies, and peers moved seven times the bytes that they needed to.
 
 ## What is left
 
-- The full rate has never run on real processes. A thousand caches would mean a thousand connections at each member.
-- A member cannot tell that a cache lies to readers, and goes on naming it. Each reader who is sent there pays a round trip.
-- A bad member can make any peer fetch junk with half of its bandwidth. It cannot push out what is being read.
-- Where members know different peers, there are three times as many caches as are needed.
-- Blocks under 12 KB are never cached, and a member has at most eight hot blocks.
+- A member cannot tell that a cache lies to readers, and goes on naming it. With a tenth lying, most new readers pay one more round trip.
+- Every routeless reader gets the charter from all seven members. At twenty times that alone is a third of their uplinks (calculated).
+- A line that becomes slower is not noticed for minutes, since the shaper never goes below a speed that it has seen.
+- Blocks under 12 KB are never cached.
