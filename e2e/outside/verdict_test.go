@@ -171,7 +171,11 @@ func TestASlowStatusIsNotOkAfterALoss(t *testing.T) {
 	n.start(peers...)
 
 	var frozen []*exec.Cmd
-	for i := 0; !n.look("status").mentions("took over without"); i++ {
+	opened := func(k look) bool { return k.mentions("took over without") || k.mentions("write-off") } // the first may last only a moment
+	for i, began := 0, now(); !opened(n.look("status")); i++ {
+		if now()-began > patience {
+			t.Fatal("no term opens without the lost data")
+		}
 		took := now()
 		n.look("status")
 		took = now() - took
