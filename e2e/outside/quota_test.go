@@ -3,6 +3,7 @@ package outside
 import (
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -27,10 +28,11 @@ func (n *network) withQuota(quota string) *network {
 // afterwards is far below the quota, so only those can be why the next is refused.
 func TestUnfinishedWritesSpendAQuotaUntilTheyArePruned(t *testing.T) {
 	onlyIfLong(t)
-	const crumb, crumbs = 20_000, 300 // 6 MB
+	const crumb, crumbs = 20_000, 75 // 1.5 MB
+	const draft, drafts = 8000, 196 // a larger write is not proposed until five members have its bytes
 	n := startNetwork(t, 7)
 	l := n.startLoad()
-	tenant := &load{net: n.withQuota("8MB")}
+	tenant := &load{net: n.withQuota("2MB")}
 	t.Cleanup(tenant.judge)
 	write := func(block string, size int) *call {
 		c := &call{Client: "tenant", Op: put, Block: block, Metered: true}
@@ -45,7 +47,7 @@ func TestUnfinishedWritesSpendAQuotaUntilTheyArePruned(t *testing.T) {
 			return nil
 		})
 	}
-	// A gateway sends large writes one at a time until it has measured its line, so each draft has its own.
+	// A new gateway sends only so much at once, so the drafts are shared among several.
 	// A writer who has not written lately asks for a permit first, and leaves nothing behind; so each has just written.
 	var gateways []*network
 	for range 7 {
@@ -67,16 +69,16 @@ func TestUnfinishedWritesSpendAQuotaUntilTheyArePruned(t *testing.T) {
 	n.signal(syscall.SIGSTOP, away...)
 	var unfinished []*call
 	var writing sync.WaitGroup
-	for i, gateway := range gateways {
+	for i := range drafts {
 		c := &call{Client: "tenant", Op: put, Block: fmt.Sprint("draft", i), Metered: true}
 		unfinished = append(unfinished, c)
-		writing.Go(func() { tenant.call(gateway.newBrowser(), c, mib) })
+		writing.Go(func() { tenant.call(gateways[i%len(gateways)].newBrowser(), c, draft) })
 	}
 	writing.Wait()
-	for _, w := range unfinished {
-		if w.Code != unknown {
-			t.Fatalf("this was to be left unfinished: %+v", w)
-		}
+	// A few are refused before they are sent. That leaves more of the quota, and so makes the test no easier.
+	unfinished = slices.DeleteFunc(unfinished, func(w *call) bool { return w.Code == refused })
+	if count(unfinished, unknown) != len(unfinished) || len(unfinished) < drafts*3/4 {
+		t.Fatalf("only %d of %d writes were left unfinished", count(unfinished, unknown), drafts)
 	}
 	n.kill(away...)
 	n.start(away...)
@@ -104,12 +106,12 @@ func TestUnfinishedWritesSpendAQuotaUntilTheyArePruned(t *testing.T) {
 		tombstone, _ := tenant.retry(remove, w.Block, 0)
 		tenant.net.asOwner("prune", w.Block, "--keep-from", tombstone.Revision.String())
 	}
-	saves("last", mib)
+	saves("last", mib/4)
 	for _, w := range tenant.calls() {
 		switch {
 		case w.Op == put && w.saved():
 			tenant.survives(w)
-		case w.Code == badInput: // the rule "no effect" judges this read
+		case w.Code == badInput || w.Code == refused: // the rule "no effect" judges this read
 			tenant.call(tenant.net.newBrowser(), &call{Client: "reader", Op: get, Block: w.Block}, 0)
 		}
 	}
