@@ -45,6 +45,7 @@ func (l *load) tempt(drafts []*call, period time.Duration) (conditions []*call) 
 // just as the two that missed it come back. So five answer, and none of them can show that revision.
 func TestADamagedProofIsNeverForgotten(t *testing.T) {
 	onlyIfLong(t)
+	t.Parallel()
 	for _, variant := range []string{"running", "stopped", "without-index"} {
 		t.Run(variant, func(t *testing.T) {
 			n := startNetwork(t, 7)
@@ -121,6 +122,7 @@ func TestADamagedProofCostsOnlyThatProof(t *testing.T) {
 // However long the gap lasts short of its write-off, no condition is judged by what is left.
 func TestALongGapPassesNoCondition(t *testing.T) {
 	onlyIfLong(t)
+	t.Parallel()
 	for name, tc := range map[string]struct {
 		deaths int
 		rot    bool
