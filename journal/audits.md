@@ -9,6 +9,7 @@ The code is [`repair/audit.go`](../internal/protocol/repair/audit.go) and [`witn
 | sends what is false, or withholds what it says it has | never | 1 to 3 minutes; the stewards then convict it |
 | does that to all but its neighbours and the stewards, whose ids and addresses it knows | never | 2 to 12 minutes |
 | says that it has yet to fetch the bytes | for 25 minutes, and for as long as a whole peer's bytes take at 4 Mbit/s | 26 to 31 minutes with a small store; 15 hours with 26 GB (calculated) |
+| lacks the bytes, and says that its disk is full | never | like the first; it is not convicted |
 | is silent or busy | for twice the time after which the dead are unseated | a little over 20 minutes (calculated) |
 
 The simulated figures are for ten such liars among 100 peers with the public timers, in one seed. No honest peer was reported. A stand-in's bare seat is not audited.

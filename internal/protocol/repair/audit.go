@@ -20,7 +20,7 @@ import (
 //
 //	it sends what is false, or withholds what it says it has   not at all
 //	it is silent or busy                                       until the stewards would have unseated the dead
-//	it says that it lacks the revision                         until it has had time to fill its seat
+//	it says that it lacks the revision                         until it has had time to fill its seat, unless it is full
 //
 // A neighbour knows this peer's address, so some audits are left to a witness, whose address it does not know.
 
@@ -155,6 +155,9 @@ func (r *Repairer) excuseLack(link rpc.Link, s *suspect, e store.Entry) time.Tim
 		case said == wire.Lacks && m.Open && r.offer(link, s.member, []store.Entry{e}):
 			s.ref, s.given = e.Ref, true
 		}
+	}
+	if status, err := rpc.Call[*wire.Status](link, s.member, new(wire.AskStatus), callTimeout); err == nil && status.Full {
+		return time.Time{} // it is not filling its seat
 	}
 	s.lackingSince = cmp.Or(s.lackingSince, r.cfg.Now())
 	// Peers hold about as much as each other, and it may be filling all of its seats.

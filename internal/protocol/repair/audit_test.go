@@ -48,6 +48,19 @@ func TestAuditFindsAMemberThatDoesNotServe(t *testing.T) {
 		"is always busy": {2 * time.Minute, func(*peer) func(wire.Message) wire.Message {
 			return func(wire.Message) wire.Message { return wire.Fail(wire.ErrBusy) }
 		}},
+		"is full, and so will never fetch what it expects": {15 * time.Second, func(*peer) func(wire.Message) wire.Message {
+			return func(request wire.Message) wire.Message {
+				switch request.(type) {
+				case *wire.Query:
+					return new(wire.Head)
+				case *wire.Survey:
+					return &wire.Surveyed{Custody: []wire.Custody{wire.Expects}}
+				case *wire.AskStatus:
+					return &wire.Status{Full: true}
+				}
+				return nil
+			}
+		}},
 		"drops all that it has now and then": {time.Minute, func(p *peer) func(wire.Message) wire.Message {
 			var next time.Time
 			return func(wire.Message) wire.Message {
