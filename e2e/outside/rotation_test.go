@@ -108,6 +108,29 @@ func TestCohortsSplitAndMergeAmidCrashesAndChangeNoAnswer(t *testing.T) {
 	l.excuseWriteOffs()
 }
 
+// A network grows, and then loses one whole cohort for good. It is now too small for its cohorts, and those that
+// may merge do. The lost blocks must still be read with a gap, whichever half they were in.
+func TestAMergeHidesNoLoss(t *testing.T) {
+	onlyIfLong(t)
+	n := foundNetwork(t, 7, nil, "--timing", "local", "--seats-per-peer", "3")
+	l := n.startLoad()
+	l.faults = anyLosses
+	for i := range 7 {
+		n.joinAs(fmt.Sprint("visitor", i))
+	}
+	n.awaitStatus("the cohorts have split", func(s status) bool { return s.Cohorts >= 4 && s.InHandover == 0 })
+	shelf := l.stock("shelf", 30)
+	n.kill(n.whole(shelf[0].Block)...)
+	destroyed := now()
+	n.reported("a write-off", func(f finding) bool { return f.Kind == "write-off" })
+	for range 20 { // for longer than a merge takes
+		l.volley(slices.Concat(reads(shelf, true), reads(shelf, false)), small, func() { time.Sleep(4 * time.Second) })
+	}
+	n.awaitStatus("the cohorts are counted", func(s status) bool { t.Logf("%d cohorts are left", s.Cohorts); return true })
+	l.works("in what is left")
+	l.finish(destroyed)
+}
+
 // With no steward running, all the peers but one move to new addresses, two at a time.
 // A new reader, whose genesis has the old addresses, must still find every seat.
 func TestPeersThatMoveAreFoundWithoutTheStewards(t *testing.T) {
