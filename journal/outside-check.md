@@ -2,8 +2,8 @@
 
 ## What ships
 
-[`e2e/outside`](../e2e/outside) judges the built programs by the documents alone. It imports nothing of the project. It runs `up`, and then kills, pauses, wipes,
-rolls back and damages the peers and stewards that `network.json` lists. Meanwhile three command lines and three HTTP clients fight over three blocks, with plain and conditional puts, deletes and gets.
+[`e2e/outside`](../e2e/outside) judges the built programs by the documents alone. It imports nothing of the project. It runs `up`, or founds a network as the README says when it needs other timers, and then kills, stops, pauses, wipes,
+rolls back and damages the peers and stewards. Meanwhile three command lines and three HTTP clients fight over three blocks, with plain and conditional puts, deletes and gets.
 Every call is recorded, and judged by the rules in `record_test.go`. A seventh client **looks** at the verdict through `status`, the metrics and the dashboard in turn,
 and the rules in `watch_test.go` judge each look against the calls and the faults around it. Each rule has a test which shows that it can fail.
 
@@ -44,6 +44,15 @@ The tests supply the faults. Their names are shortened here, and begin with `Tes
 |---|---|
 | Outages cost only time, and evict nobody. | `OutagesCostOnlyTime`, `RandomOutages`, `SleepersWake`, `WritesReturnAfterEachHalf`, `TwoShortAbsences`, `ATermThatOpensWithoutTheDead` |
 | One honest holder is enough, for older revisions too. | `OneHolderOfSeven`, `TheOnlyHolderMayBeDamaged`, `TheLastCopyComesBack`, `EveryCohortGetsItsTurn` |
+| A cohort loses nothing by waiting for sleepers. What only the sleepers or only their stand-ins have survives. | `ACohortThatDiesAroundItsStandIns`, `SleepersAndStandIns` |
+| With the public timers an orderly stop costs no write, and writes come back without three silent members. The time is logged, and not judged. | `WithThePublicTimers` |
+| A damaged proof costs only that proof. A member that has lost one never vouches for the revision before it. | `ADamagedProofCostsOnly`, `ADamagedProofIsNeverForgotten` |
+| No condition is judged across a gap before its write-off. | `ALongGap` |
+| A saved upload is on five disks. Members and writers who die or lie in mid-upload change no answer. | `ASavedUpload`, `UploadsThatAreCutShort`, and `couriers` among the `Scenarios` |
+| Splits and merges change no answer, and a merge keeps the gap of either half. | `CohortsSplitAndMerge`, `AMergeHidesNoLoss` |
+| Peers that move are found with no steward. | `PeersThatMove` |
+| A folder is never restored as a mixture of revisions, and a gateway's cache never passes off an old file as fresh. | `AFolderThatKeepsChanging` |
+| Reads that are replayed from another address, pass and all, bring it at most three times their size. | `OverheardReads` |
 | Bad disks change no answer. They are reported, and crashes are not. | `TwoBadDisks`, `FlippedBitsInEveryFile`, `StoresDeletedUnderRunningPeers`, `TheFloorHolds`, and the five with `Restored` in their names |
 | A loss shows as a gap in the JSON, the header and the message, for "absent" too, before and after the write-off. | `ALossIsNeverPassedOff` |
 | A copy that returns is a clash that names its block, whether that was created, overwritten or deleted meanwhile. | `ACopyThatReturns` |
@@ -66,7 +75,7 @@ The tests supply the faults. Their names are shortened here, and begin with `Tes
 
 ## What each check found
 
-It has been made five times. No call has ever returned unproven bytes or gone below a floor, and nothing that an honest peer still had was lost. All figures are measured.
+It has been made six times. No call has ever returned unproven bytes or gone below a floor, and nothing that an honest peer still had was lost. All figures are measured.
 
 | check | at | calls judged | result |
 |---|---|---|---|
@@ -79,7 +88,8 @@ It has been made five times. No call has ever returned unproven bytes or gone be
 | fourth | 82a2579 | 76,096 | all 39 passed |
 | fifth | 077368d | 75,078 | 8 of 41 failed, six of them through a flaw in the suite; the new tests found more |
 | | a54bdfb | 97,154 | 4 of 58 failed: two for faults, two for wrong expectations |
-| | 24294da | 98,988 | 3 of 58 failed, as above |
+| | 24294da | 98,988 | 3 of 58 failed |
+| | ec99847 | 94,693 | 1 of 58 failed |
 
 | check | what was wrong | what was done |
 |---|---|---|
@@ -95,6 +105,10 @@ It has been made five times. No call has ever returned unproven bytes or gone be
 | fifth | **A write-off came 11 s after the missing members had returned,** because those who were to copy from them had fallen asleep. | Mended after 24294da. |
 | fifth | With a queue of 10 s on a line of 20 Mbit/s, 47 of a gateway's 160 writes were refused. `where` gave up on a healthy block of 1 MiB at 1 and 5 Mbit/s. | [Both go by progress now.](slow-lines.md) |
 | fifth | `prune` did not mention a gap, and four statements in the documents were wrong or missing. | Mended. |
+| sixth | **A peer crashed at its start** if a piece of a large write arrived before it was ready to serve. | Mended in 8c93cf5. |
+| sixth | **A full member's omissions were never reported.** Audits gave it time to fill its seat, and it had handed the seat over before that ran out. | A member that says that it is full gets no such time. |
+| sixth | `pardon` exited with 2 for a vote that had counted. The first steward was slow to answer, and the second called the vote a repeat. | After such a refusal, the command looks in the ledger. |
+| sixth | With six networks and more on four cores, three of seven leavers needed over three minutes, and gateways on slow lines lost dozens of writes to timeouts. | Nothing. No answer was wrong, and both tests passed with more processor time. |
 
 ### On real machines
 
@@ -120,13 +134,16 @@ The machines were 80 to 90% busy and the schedules differed, so the rows are no 
 - We suspected that two short absences, end to end, would let stale reads pass for fresh. They do not. We then expected the verdict to be `ok` after them, and it is not:
   with the timings of `up` an incomplete term is written off after 25 s, not 40, and a write-off counts for good though everybody has returned.
 - We expected fresh reads from a cohort with three full disks. Its next term may have to wait for room, so the test now asks for reads, and for no gap.
+- That test then left 1 MiB writes unfinished, which can no longer be done: a large write is not proposed until five members have its bytes. It now leaves 196 small ones, against a quarter of the quota.
+- The test of a slow `status` waited to see an incomplete term, which may now be written off within three seconds. It missed that, and never ended. It now takes the write-off as well.
+- With the public timers, we expected members that had been paused to have every copy within three minutes. Nine copies were still missing, as the verdict said, and peers reconcile only every ten minutes. That test now shortens this one timer.
 - The test of slow lines let threads end inside a namespace, and Linux then killed the nodes that those threads had started. Six tests failed of that at 077368d.
 - We took `status` for blind to nodes whose clocks are ahead. Our false clock had moved `time.Now` and not the kernel's timestamps on packets, so every datagram looked old.
 
 ## What is not covered
 
-- **What takes a member's keys or the wire protocol:** forks, unanchored proofs, lying stewards, false accusations, floods from strangers, aiming at a cohort, and the edge cases of Ed25519. `e2e/`, `proof` and the lab cover those.
-- **What takes long:** a year of rotation, the public timings, and every figure about speed or scale.
+- **What takes a member's keys or the wire protocol:** forks, unanchored proofs, lying stewards, false accusations, floods from strangers, lying guides, the bound on what a pass brings to its own address, aiming at a cohort, and the edge cases of Ed25519. `e2e/`, `proof` and the lab cover those.
+- **What takes long:** a year of rotation, the hours for which sleepers are awaited, and every figure about speed or scale.
 - Changes of stewards, relays, and `bench --against etcd`. The tests of crowds judge only the answers, and do not show that caches were recruited.
 - The slow lines have narrow links and queues, but no distance. The stepping clock is one built into the program, not the kernel's.
 - With more than f stores rolled back and not caught, old revisions can be served as fresh. That is beyond f, and is logged but not failed.

@@ -29,7 +29,7 @@ func (n *network) withQuota(quota string) *network {
 func TestUnfinishedWritesSpendAQuotaUntilTheyArePruned(t *testing.T) {
 	onlyIfLong(t)
 	const crumb, crumbs = 20_000, 75 // 1.5 MB
-	const draft, drafts = 8000, 196 // a larger write is not proposed until five members have its bytes
+	const draft, drafts = 8000, 196  // a larger write is not proposed until five members have its bytes
 	n := startNetwork(t, 7)
 	l := n.startLoad()
 	tenant := &load{net: n.withQuota("2MB")}
