@@ -52,7 +52,7 @@ Now the wait is calculated, from the member's speed and the length of the lines:
 
 ## The result
 
-Blocks are of 512 KB. Figures are p99 in ms, from two seconds after the crowd came.
+Blocks are of 512 KB. Figures are p99 in ms, from two seconds after the crowd came. They were taken at `9384be4`, since when fewer of the caches that have yet to answer are named.
 
 **Simulated,** with `go test ./internal/peer/hot -run Town -v -times N`; one seed. Every line has 50 Mbit/s and every reader is new and routeless. No packet is lost, computing takes no time, and each peer knows its speed.
 A tenth of the other peers send wrong bytes, and another tenth fall silent at 4 s.
@@ -77,7 +77,7 @@ A tenth of the other peers send wrong bytes, and another tenth fall silent at 4 
 | `crowd`: loopback, warm readers, a declared limit, a write every 20 s | 20 | 5 | 373 | 0 | 215 to 236, from 5 s on |
 
 The first caches were quicker in `crowd`, where a reader could get any piece from any cache. A write there now takes 2 to 2.7 s, where it took about one, though part of that is the members' exchange of its pieces.
-At 2 Mbit/s the lab itself was overloaded, with its delay line 0.3 s late. In both such runs the block could not be read back within 10 s afterwards, which the checker counts as a broken promise.
+At 2 Mbit/s the lab itself was overloaded, with its delay line 0.3 s late. In both such runs the block could not be read back within 10 s afterwards, which the checker counts as a broken promise. With `no_caches` every read missed too, but the block was read back. We have not found the cause.
 
 **Five and twenty times were never run on real packets with a cohort at 50 Mbit/s.** They need about 20 and 80 cores.
 

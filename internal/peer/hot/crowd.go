@@ -194,12 +194,15 @@ func (n *Node) direct(c *crowd, ref proof.Ref, size uint32) (named []wire.Cache)
 			}
 		}
 	}
-	for index := range r.share(n.Self, size).All() {
-		if contact, health := c.pick(now, index); health != failed {
+	// A reader can afford only so many hedges. So a member names half of a large block's caches, and a third of those that may be dead.
+	for index := range piece.Count(size) {
+		contact, health := c.pick(now, index)
+		turn := indexOf(r.members, n.Self) + index
+		if health < unheard && (turn%2 == 0 || piece.Count(size) <= wire.MaxCaches) || health != failed && health >= unheard && turn%3 == 0 {
 			named = append(named, wire.Cache{Contact: contact, Index: index})
 		}
 	}
-	if len(named) > 0 {
+	if named = named[:min(len(named), wire.MaxCaches)]; len(named) > 0 {
 		c.hotAt.Store(now.UnixNano())
 		n.Counters.Count(flow.SentToCaches)
 	}

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/protocol/piece"
-	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -78,15 +76,4 @@ func (r *ring) sources(id proof.Key, index int) (caches, members []proof.Contact
 	}
 	first := (index*fanOut + place) % max(len(r.members), 1)
 	return caches, slices.Concat(r.members[first:], r.members[:first])
-}
-
-// share returns the pieces for which a member names caches: all, or of a large block every other one.
-// A reader could not afford the hedges if the first head to reach it named sixteen silent ones.
-func (r *ring) share(member proof.Key, size uint32) wire.PieceSet {
-	const even = 0x5555
-	all := wire.FirstPieces(piece.Count(size))
-	if all.Len() <= wire.MaxCaches {
-		return all
-	}
-	return all & (even << (indexOf(r.members, member) & 1))
 }
