@@ -71,7 +71,7 @@ A tenth of the other peers send wrong bytes, and another tenth fall silent at 4 
 |---|---|---|---|---|---|
 | `crowd-town`: real packets, routeless readers, no limit declared, 15% bad peers, a write every 2 s | 0.5 | 50 | 311 | 0 | 348, of all reads |
 | the same | 1 | 50 | **492** | 0 | 62% missed |
-| the same, with 40 peers in place of 30, and another seed | 1 | 50 | 393 | 0 | |
+| the same, with 40 peers in place of 30, and another seed | 1 | 50 | 393, and **401** at `7def9ad` | 0 | |
 | the same, with 36 peers and a write every 4 s | 5 | 5 | **7,471**; the median was 336 | 0 | |
 | the same, with 44 peers and no writes | 20 | 2 | **it collapses** | all | |
 | `crowd`: loopback, warm readers, a declared limit, a write every 20 s | 20 | 5 | 373 | 0 | 215 to 236, from 5 s on |
