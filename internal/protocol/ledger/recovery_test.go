@@ -166,3 +166,17 @@ func TestTwoMembersThatKeepDepartingAndReturningCannotKeepTheirCohortClosed(t *t
 		t.Fatalf("open at %d of 300 moments; %+v", open, n.Status())
 	}
 }
+
+// Those who depart are let go once t are ready, so the other members of the new term may have nobody to take over from.
+func TestADepartureDoesNotWaitForMembersWhoCanNoLongerGetReady(t *testing.T) {
+	n := newNetwork(t, 20, public)
+	n.run(time.Hour)
+	members := n.members(n.first())
+	late, canVote := members[5:], func() bool { return n.cohortAt(0).voters() >= n.g.Threshold }
+	late[0].down, late[1].down = true, true
+	n.depart(members[:3]...)
+	n.until(5*time.Second, "five are ready", canVote)
+	late[0].down, late[1].down = false, false
+	n.depart(members[3])
+	n.until(time.Second, "five are ready again", canVote)
+}

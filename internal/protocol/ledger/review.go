@@ -184,6 +184,7 @@ func (r *review) bereft(ch *Charter) bool {
 // stranded reports whether a term has lost too many of its ready members, and has
 // waited long enough for the late ones. They may need the lost to hand over the
 // term before, whereas for a new term they need only each other.
+// There is no point in waiting if the stewards miss too many of that term as well.
 func (r *review) stranded() bool {
 	if !r.isReady() || !r.able || len(r.past) == 0 || r.crowded() { // a first term has no handover
 		return false
@@ -194,7 +195,7 @@ func (r *review) stranded() bool {
 			since = max(since, st.silentAt)
 		}
 	}
-	return r.voters() < r.genesis.Threshold && r.elapsed(since+span(r.timing.Rekey))
+	return r.voters() < r.genesis.Threshold && (r.oldMembersMissed() || r.elapsed(since+span(r.timing.Rekey)))
 }
 
 // chainFull reports whether too many terms in a row have failed to get ready.
