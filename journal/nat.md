@@ -14,7 +14,7 @@ A peer finds out whether it can be dialled, and becomes reachable if it cannot, 
 
 We do not use libp2p's stock host, its identify service or autorelay. A client sends nothing for any of this until it meets a hidden peer.
 
-A peer enrols each new address in the ledger. Every lease carries a digest of its cohort's addresses, so the other members fetch the route again at their next heartbeat.
+A peer enrols each new address in the ledger. Every lease carries a digest of its cohort's addresses, so the other members fetch the route again at their next heartbeat. The peer also [tells its neighbours itself](routes.md).
 
 ## The problem
 
