@@ -64,6 +64,7 @@ func expectAll(t *testing.T, text string, wanted ...string) {
 }
 
 func testDashboard(t *testing.T, n *network) {
+	slow(t)
 	var loads atomic.Int32
 	gateway := through(t, n, func(*http.Response) { loads.Add(1) })
 	dom, console := browse(t, gateway)
@@ -83,6 +84,7 @@ func testDashboard(t *testing.T, n *network) {
 
 // The tests in web/ go much further, but need Node.
 func testReadingRoom(t *testing.T, n *network) {
+	slow(t)
 	dir, owner := t.TempDir(), n.owner(t)
 	check(t, os.WriteFile(filepath.Join(dir, "letter.txt"), []byte("Dear Ada"), 0o644))
 	owner.run("add", dir, "reading room")
@@ -106,6 +108,7 @@ func testReadingRoom(t *testing.T, n *network) {
 
 // The page is even given the token. Served without the gateway's policy, it must succeed, or the test shows nothing.
 func testStoredPageIsHarmless(t *testing.T, n *network) {
+	slow(t)
 	token, err := os.ReadFile(filepath.Join(n.Home, "gateway.token"))
 	check(t, err)
 	attack := fmt.Sprintf(`
