@@ -4,8 +4,8 @@
 Queries for heads that follow closely on an unanswered one share a packet. A busy daemon lets some garbage gather before it collects.
 A read wakes for every answer. It once *dozed* through the first few, and we deleted that; its last commit is `3d72761`.
 
-The figures are measured over loopback, on commits up to `753a175`. Identical runs on our shared machine differed by 15% or more.
-[The result](#the-result) says what has changed since.
+Large reads stay above [their guard](../docs/performance.md#the-guards-on-cost). Small reads and first reads miss theirs, and [the result](#the-result) says why.
+The figures are measured over loopback, on commits up to `753a175` unless others are named. Identical runs on our shared machine differed by 15% or more.
 
 ## The problem
 
@@ -61,11 +61,33 @@ This helps a gateway or a restore, where one client has many reads at one member
 At `82a2579`, on 32 cores, reads of 4 KB reached 2.03 times etcd's, first reads 1.30, and reads of 512 KB 1.19 (medians of three).
 In the wide test, the first three changes, with [datagrams](cold-reads.md) and the signature tables, took a read from 1.48 CPU-ms to 0.86.
 
-Since then we have deleted those tables and dozing, and added a fair queue at the server. On four busy cores, in three alternating runs, a read of 4 KB cost 0.169, 0.209 and 0.176 CPU-ms at `753a175`, and 0.205, 0.212 and 0.221 at `61b6760`.
-A first read cost 0.473, 0.472 and 0.466, and then 0.531, 0.580 and 0.483.
+Since then we have deleted those tables, dozing and the turn to streams, and added a fair queue at the server and the first flight.
+At `d167b8e` the same three figures are 1.40, 0.84 and 1.14, against guards of 1.6, 1.0 and 1.0. The first two were already missed at `75ff442`, before the first flight, which made neither measurably dearer.
+
+We profiled `ea92c8b` on 32 cores in search of waste, and found none worth the risk of a change. The client takes about three quarters of a small read's time.
+
+| share of the client's time | get 4 KB | get-first 4 KB | what would reduce it |
+|---|---|---|---|
+| sending packets, which on loopback includes waking the peers | 30% | 24% | holding queries for longer, which readers would wait for |
+| allocating and collecting | 20% | 18% | pools for a read's state |
+| checking the proof | 3% | 18% | [the tables](signatures.md) that we deleted |
+| reading and syncing the floor | 3% | 21% | giving up the sync, on which a floor's promise rests |
+
+A read of 4 KB allocates about 25 KB, of which 9 are the reply and its proof. No other one place has over a tenth. We estimated that pools would save 5% of a read, which meets no guard, and each would be a way to use freed memory.
+The benchmark's client has Go's default collector, unlike a daemon. With `GOGC=800` in every process, a read cost 0.67 ms against 0.94 and 1.12, and a first read 1.52 against 1.88 and 2.05 (one run against two, on a contended host).
+We left the benchmark as it is, since etcd's client has the default too, and the guards were set with it.
 
 A mixed load costs more than these figures suggest. The 12% of calls that are writes take about half of the time, and a call cost 1.99 CPU-ms among 40 peers against 0.97 among 21.
 No one part of the profile grew. We think that each message wakes a process whose code and data have left the processor's caches, but had no counters to confirm it.
+
+## Reads in a storm
+
+In [the loopback storm](../docs/performance.md#the-guards-on-cost), read p99 was 53 ms at `75ff442` and 215 ms at `4f5e1b2`, in one run each. A call cost the same in both, 3.7 CPU-ms with repair included, and both kept 26 of the 32 cores busy on average.
+But repair ended in 93 s where it had taken 115, and the load's own timers were five times as late. So the machine as a whole ran out of processors for a time. The worst window began 20 to 30 s after the deaths, about when their seats were being taken over.
+A profile of the peers shows no one cause: checking proofs took 14%, taking over seats 8%, answering audits 4% and fetching bytes 3%, with some overlap.
+
+Our guess, which we have not tested, is [the pacer](storms.md). A peer that serves repair used to ration its processor time too, and now only ranks that work last in its own queue. That protects its own readers, but not those of 99 other peers on the same cores.
+If so, a volunteer's peer, which shares its machine with no other, would not suffer from it. The guard is missed all the same.
 
 ## Dozing, and why it went
 

@@ -2,6 +2,7 @@
 
 **What ships.** The writer sends a small block to all seven members, and [a larger one once](upload-once.md). Each member checks every signature with [a library](signatures.md), and shares its syncs among concurrent writes.
 A Bloom filter tells the store that a block is new. No write waits for another in order to save processor time.
+Both [guards on the cost of writes](../docs/performance.md#the-guards-on-cost) are missed: that for small ones because of [what we deleted](#what-the-deletions-cost), and that for large ones because they are [uploaded once](#what-uploading-once-costs).
 
 We built four more things to make writes cheaper, and have deleted them all.
 
@@ -95,6 +96,23 @@ On loopback, a write of 4 KB now costs over twice the processor time that it did
 Only the first step, of about 1 ms, stands clear of the noise. The others add about as much again between them. In an earlier set of three, `753a175` took 1.53, 1.47 and 1.89 ms, and `61b6760` took 3.56, 3.82 and 2.69.
 
 We accept that. The time is shared by seven members and the writer, so at about one vote a second a member spends under a thousandth of a core on writes (calculated). It does halve the writes that one saturated machine can take.
+
+At `d167b8e` a write of 4 KB reaches 0.34 times etcd's, against a guard of 0.4, just as at `75ff442`. So sending its rounds by datagram cost nothing that we can see.
+In a profile on 32 cores, signatures were a third of the peers' time, the scheduler and its monitor thread 15%, sending replies 15%, and the store with its syncs 17%. We found no work there that is done twice.
+
+## What uploading once costs
+
+A write of 512 KB took 47 CPU-ms at `75ff442` and takes 71 at `d167b8e` (medians of three on 32 cores of a contended host). That is 0.70 times etcd's, against a guard of 1.0. On three cores it was 17 against 28, in one run each, before the change below.
+
+The same seven copies cross the network as before, but they used to be seven messages, all encrypted from one buffer by one process. They are now 56 pieces, of which 48 must be asked for, beside seven signed drafts and the orders to gather.
+Each piece is queued, copied into a frame, written as five TLS records and checked by itself. A member also keeps the pieces in memory for five seconds, for slower fellows, so it cannot reuse a few warm buffers.
+Sending pieces and replies is a fifth of the peers' time, receiving them a seventh, and the store an eighth.
+
+We removed the one plain waste. A member allocated each gathered piece twice, as a reply and again as part of the draft, and those two were three quarters of all that it allocated.
+Since `d167b8e` it keeps the replies, and joins them in a reused buffer when it votes. In alternating runs on seven busy cores, a write took 27.1, 28.4 and 23.4 ms before, and 25.4, 23.6 and 24.2 after, so the gain is within the noise.
+
+We did not build a buffer under TLS that would send a piece's five records in one system call. We estimated 8% for it, where the guard needs 30%.
+Nor does a near writer send whole copies, which would be a second path for the sake of a benchmark. We accept the cost, because [a real writer's uplink](upload-once.md) carries a seventh as much.
 
 ## What failed
 
