@@ -31,7 +31,8 @@ func (f *raisedFloors) Raise(block proof.BlockID, revision proof.Revision) error
 func TestAFolderIsSavedAroundAStalledCohortAndLeavesOneFloor(t *testing.T) {
 	p := plan(14)
 	p.SeatsPerPeer = 8
-	p.Timing.Silence, p.Timing.Outage, p.Timing.Handover = never, never, never
+	p.Timing.Silence, p.Timing.Outage = never, never
+	p.Timing.Lease, p.Timing.Handover, p.Timing.Release = never, 2*never, 2*never // or the cohort would go on without the three
 	n := start(t, p)
 	raised := &raisedFloors{Floors: floors.InMemory()}
 	a, dir := archive.New(n.NewClient().Network().Client(n.Owner, raised), 0), t.TempDir()

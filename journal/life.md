@@ -26,23 +26,26 @@ The run starts with the network's founding, and counts from there. The checker i
 
 ## What came of it
 
-All of these are **simulated**, with seed 1, and each is one run. The runs of `17b25b8` let the volunteers live for a day before anything was stored.
+All of these are **simulated**, and each is one run, with seed 1 unless it says otherwise. The runs of `17b25b8` let the volunteers live for a day before anything was stored.
+Two rows had a rule that let conditional writes go on in [a gap](gaps.md) that is one member short. We have removed it, since it could give a wrong answer.
 
 | | days | writes saved in 10 s | reads unconfirmed or missed | bytes moved for each lost | cohorts left with a gap |
 |---|---|---|---|---|---|
 | the aim | 7 | 99.9% | 1% | 1.4 | |
 | 5% an hour, at `17b25b8` | 3 | 99.65% of 8,680 | 1.59% | 1.39 | 10 |
-| **5% an hour, now** | 4 | **99.99%** of 11,595 | **0.53%** | **1.07** | 4 |
+| 5% an hour, with that rule | 4 | 99.99% of 11,595 | 0.53% | 1.07 | 4 |
+| **5% an hour, as it ships** (`97ce96e`) | 4 | **99.88%** of 11,595 | **0.44%** | **1.08** | at most 5 |
+| **the same, seed 3** | 3 | **99.54%** of 8,647 | **0.99%** | **1.10** | at most 11 |
 | 5% a day, at `17b25b8` | 3 | 99.97% of 8,680 | 0.13% | 4.30 | 1 |
-| **5% a day, now** | 7 | **99.99%** of 20,289 | **0.43%** | **1.45** | 8 |
+| 5% a day, with that rule | 7 | 99.99% of 20,289 | 0.43% | **1.45** | 8 |
 
 No run broke a promise, and every saved revision was read back. At 5% an hour, sleepers were sent 273 KB for their own seats in the hour after they woke, and had missed 672 KB.
-We have yet to run a whole week at 5% an hour, or a second seed. The share of unconfirmed reads will vary most, as [explained below](#what-is-left).
+We have yet to run a whole week at 5% an hour. The share of unconfirmed reads will vary most, as [explained below](#what-is-left).
 
 **At 5% a day the bytes miss their aim.** After each day the figure stood at 4.73, 2.75, 2.16, 1.79, 1.44, 1.47 and 1.45. The first day is the founding's: no sleeper has a past yet, so each that falls silent is copied once.
 The sixth had only five departures, and followed the storm. We suspect that its survivors then shed seats to the newcomers, but have not traced that. The ledger alone, whose newcomers join at once and which has no liars, gives 1.25.
 
-Of the 30 writes missed before, 29 were conditional. Writes gained from shorter leases, and from letting conditional ones go on in [a gap](gaps.md) that is one member short. The bytes are the work of [stand-ins](sleepers.md).
+**At 5% an hour the writes miss their aim.** Every one that missed was conditional. Such writes are refused in a cohort that has lost three members for good, until its gap is written off, and the model's stewards never vote to do that early. The bytes are the work of [stand-ins](sleepers.md).
 
 ## Options
 
