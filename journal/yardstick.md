@@ -1,7 +1,7 @@
 # The yardstick
 
 **What ships.** Latency is judged on three built-in scenarios, `town`, `home` and `world`: a storm on real packets, with readers who know the genesis and a few guides but not the block's cohort, and the timers of a public network.
-[lab.md](../docs/lab.md#three-networks) describes them, and [performance.md](../docs/performance.md#the-yardstick) has today's figures beside those of `ac73bdf`, which is the old control of load under the new lab.
+[lab.md](../docs/lab.md#three-networks) describes them, and [performance.md](../docs/performance.md#on-sixty-machines) has today's figures, from sixty machines.
 
 ## The problem
 
