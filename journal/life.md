@@ -35,6 +35,7 @@ Two rows had a rule that let conditional writes go on in [a gap](gaps.md) that i
 | 5% an hour, at `17b25b8` | 3 | 99.65% of 8,680 | 1.59% | 1.39 | 10 |
 | 5% an hour, with that rule | 4 | 99.99% of 11,595 | 0.53% | 1.07 | 4 |
 | **5% an hour, as it ships** (`97ce96e`) | 4 | **99.88%** of 11,595 | **0.44%** | **1.08** | at most 5 |
+| **the same, seed 2** | 4 | **99.58%** of 11,497 | **1.16%** | **1.06** | at most 11 |
 | **the same, seed 3** | 3 | **99.54%** of 8,647 | **0.99%** | **1.10** | at most 11 |
 | 5% a day, at `17b25b8` | 3 | 99.97% of 8,680 | 0.13% | 4.30 | 1 |
 | 5% a day, with that rule | 7 | 99.99% of 20,289 | 0.43% | **1.45** | 8 |
