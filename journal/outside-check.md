@@ -11,16 +11,15 @@ and the rules in `watch_test.go` judge each look against the calls and the fault
 
 That is the whole check. The slow lines need root, `ip` and `tc`. Without `-long` it is the short part that `go test ./...` runs, which takes no looks.
 
-**With the programs of ec99847, run once, 57 of 58 tests passed.** It took 509 s on 14 busy cores, and judged 94,693 calls and 2,161 looks. No recorded call got a wrong answer.
-The two whole runs before it passed 55 (24294da) and 57 (b3b8264). These are all the failures of the three.
+**With the programs of e445288, run once, all 73 tests passed.** It took 397 s on 15 cores, and judged 131,169 calls and 2,702 looks. No recorded call broke a promise.
+In three tests that destroy or roll back more than f disks, the rules that hold only within f were broken 15 times, which is logged and allowed. With the public timers, no write failed through orderly stops, and writes were back 21 s after three members fell silent.
 
-| test that failed | at | why |
+Two tests each failed once in the fifth check, and **we never found the causes**. Much of the code that they exercise has been rewritten since, but passing does not show that those faults are gone.
+
+| test | how it failed | since then |
 |---|---|---|
-| `NoCallFailsWhileItsBytesAreMoving` | ec99847 | **Open.** A gateway behind a line of 50 Mbit/s, with 400 writes and reads at once, refused one read after five members had answered. And `where`, at 1 Mbit/s, did not see every member's copy of 1 MiB. Every `put`, `get`, `add` and `restore` succeeded. The test passed in both earlier runs, and we have not found the causes. |
-| `SpoiledConnections` | 24294da | **Open.** A gateway's metric said `ok` once while its own writes had been refused for 10 s, over connections that the test swallows. The members were well, and other clients' writes were saved 5 s before and 4 s after. It passed in both later runs, though nothing was mended. |
-| `ThreeFullDisksLoseNothing` | b3b8264 | Writes were rightly refused, but did not say that disks were full: a full member said so only when asked for a permit. It now says so to a proposal too. |
-| `UnfinishedWritesSpendAQuota` | 24294da | Its setup left only four of seven writes unfinished. That is mended. |
-| `AnErrorNamesItsTrueCause` | 24294da | Its paused nodes woke, in the second in which the shell that had started the run ended. Linux does that to an orphaned process group, so use `setsid` for a run in the background. |
+| `NoCallFailsWhileItsBytesAreMoving` | At ec99847, a gateway with 400 calls at once refused one read after five members had answered, and `where` at 1 Mbit/s missed a member's copy. | It has passed three times. It failed once more, with other symptoms, when it shared four cores with about eight other networks. |
+| `SpoiledConnections` | At 24294da, a gateway's metric said `ok` once while its own writes had been refused for 10 s, over connections that the test swallows. | It passed all nine runs of the sixth check. |
 
 ## Each promise, and its test
 
@@ -90,6 +89,8 @@ It has been made six times. No call has ever returned unproven bytes or gone bel
 | | a54bdfb | 97,154 | 4 of 58 failed: two for faults, two for wrong expectations |
 | | 24294da | 98,988 | 3 of 58 failed |
 | | ec99847 | 94,693 | 1 of 58 failed |
+| sixth | 504e954 and later, in parts | not counted | three faults, three wrong tests, and two failures for want of processor time |
+| | e445288 | 131,169 | all 73 passed |
 
 | check | what was wrong | what was done |
 |---|---|---|
@@ -108,13 +109,13 @@ It has been made six times. No call has ever returned unproven bytes or gone bel
 | sixth | **A peer crashed at its start** if a piece of a large write arrived before it was ready to serve. | Mended in 8c93cf5. |
 | sixth | **A full member's omissions were never reported.** Audits gave it time to fill its seat, and it had handed the seat over before that ran out. | A member that says that it is full gets no such time. |
 | sixth | `pardon` exited with 2 for a vote that had counted. The first steward was slow to answer, and the second called the vote a repeat. | After such a refusal, the command looks in the ledger. |
-| sixth | With six networks and more on four cores, three of seven leavers needed over three minutes, and gateways on slow lines lost dozens of writes to timeouts. | Nothing. No answer was wrong, and both tests passed with more processor time. |
+| sixth | With up to ten networks on four cores, three of seven leavers needed over three minutes, and gateways on slow lines lost dozens of writes to timeouts. | Nothing. No answer was wrong, and both tests passed with more processor time. |
 
 ### On real machines
 
 Three times, six machines of one core held two networks at once, of 12 and 18 peers, each with a liar or two. A seventh made 120 reads and 40 writes a second to each, for 440 to 500 s.
 They went through eight power cuts that lost unsynced writes, two-way and one-way partitions, 8% loss of packets, and the destruction of a machine.
-The lab's checker was told of no fault, so it excused nothing. It found no violation, and nobody was evicted. The fifth check did not repeat this.
+The lab's checker was told of no fault, so it excused nothing. It found no violation, and nobody was evicted. The fifth and sixth checks did not repeat this.
 
 | at | revisions saved, all read back | reads that missed | reads unconfirmed | writes that missed |
 |---|---|---|---|---|
