@@ -25,7 +25,11 @@ Pings may be 50 ms slower at p95, and a TCP upload must keep half of the line. T
 | fetching, with a round trip of 2 ms | 19.3 | 38 | 18.5 |
 | serving | 20.0 | 47 | 13.5 |
 | serving, with a round trip of 2 ms | 20.0 | 46 | 12.0 |
+| fetching, at `e445288`, beside the other jobs of CI | 18.2 | **50, just over the limit** | 18.4 |
+| serving, in that run | 18.7 | 40 | 13.3 |
 | serving, before the shaper had a ceiling | | 45 | 4.2 |
+
+So the aim for pings is met with no slack, and one run missed it. The test measures speed, so it is run by hand and not in CI: `sudo unshare --net go test ./e2e/household -run FitToUse -household`.
 
 A window at the receiver is enough for its own downlink, but not for a source's uplink: six receivers that each keep one part in flight fill it. Hence the ceiling in the shaper.
 A part of 64 KB takes 28 ms on such a line, which leaves little of the 50. So the target is 7 ms, the window may be a fraction, and requests are spread evenly over a round trip.
