@@ -241,6 +241,9 @@ func TestConditionalWritesAreRefusedAcrossAGapUntilItHeals(t *testing.T) {
 	if _, err := writer.Get(patient, "unused", client.GetOptions{}); !errors.Is(err, client.ErrGap) || patient.Err() != nil {
 		t.Errorf("reading an unused name gives %v, and its time is up: %v", err, patient.Err())
 	}
+	if _, err := writer.Put(n.within(5*time.Second), "folio", nil, client.PutOptions{IfAbsent: true}); !errors.Is(err, client.ErrRefused) || !errors.Is(err, client.ErrGap) {
+		t.Errorf("creating a block from before the gap gives %v", err)
+	}
 	n.each(sleepers, (*testbed.Node).Resume)
 	n.read(other.Proof, client.GetOptions{Strict: true})
 	n.Eventually("the conditional write is saved", func() bool { return amend() == nil })

@@ -14,7 +14,7 @@ import (
 // Then three members fall silent, and writes come back without them. With -v this shows how soon.
 func TestWithThePublicTimersStopsCostNoWriteAndSilenceCostsLittle(t *testing.T) {
 	onlyIfLong(t)
-	n := foundNetwork(t, 12, map[string]string{"reconcile": "10s"}, "--seats-per-peer", "4") // or the last copies could wait ten minutes
+	n := foundNetwork(t, 12, nil, "--seats-per-peer", "4")
 	l := n.startLoad()
 	l.works("at first")
 	steady := n.newRecord()

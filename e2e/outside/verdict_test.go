@@ -189,6 +189,9 @@ func TestASlowStatusIsNotOkAfterALoss(t *testing.T) {
 			frozen = append(frozen, cmd)
 		}
 	}
+	if len(frozen) == 0 {
+		t.Fatal("the term opened before any survey could be frozen")
+	}
 	n.awaitStatus("the new term is open", func(s status) bool { return len(s.Reasons) == 1 })
 	states := map[string]int{}
 	for _, cmd := range frozen {
