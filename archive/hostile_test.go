@@ -9,12 +9,14 @@ import (
 	"io"
 	"maps"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -314,5 +316,48 @@ func TestWhereCostsWhatTheDistinctChunksSuggest(t *testing.T) {
 	h, err := a.Where(t.Context(), locator{memory: m}, "bomb", &client.Whereabouts{Data: m.plantBomb(t, a, maxBlobDepth, 1<<50).Block.Data})
 	if check(t, err); h.Checked != maxBlobDepth+2 {
 		t.Errorf("checked %d blocks", h.Checked)
+	}
+}
+
+// A weighing collection notes the live heap when one block is read.
+type weighing struct {
+	collection
+	name string
+	heap *uint64
+}
+
+func (c weighing) Get(ctx context.Context, name string, o client.GetOptions) (*client.Block, error) {
+	if name == c.name {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		*c.heap = stats.HeapAlloc
+	}
+	return c.collection.Get(ctx, name, o)
+}
+
+// A gateway looks up whatever path a stranger asks for, in any collection. Its headers have room for 32,000 names.
+func TestALookupInTheFirstFormatHoldsOnlyAFewChunks(t *testing.T) {
+	if knownbug.Open(t, "archive-19") {
+		return
+	}
+	const levels = 1000
+	a, m := newArchive()
+	innermost := m.plantListing(t, Entry{Path: "a"})
+	top, stored := innermost, 0
+	for range levels {
+		listing := make([]byte, proof.MaxBlockBytes) // what follows the first entry is never parsed
+		copy(listing, listingOf(Entry{Path: "a", Kind: Dir, content: top}))
+		top = blob{size: proof.MaxBlockBytes, ChunkID: ChunkID{Hash: proof.ContentRoot(listing)}}
+		b, err := m.Put(t.Context(), top.names()[0], compress(listing), client.PutOptions{})
+		check(t, err)
+		stored += b.Size
+	}
+	f := m.plantFolder(t, a, inFirstFormat(&Manifest{Counts: Counts{Files: 1}, top: top}), nil)
+	var heap uint64
+	a.chunks = weighing{m, innermost.names()[0], &heap}
+	_, err := f.Lookup(t.Context(), strings.Repeat("a/", levels+1))
+	if heap > 64<<20 {
+		t.Errorf("one lookup in a folder of %d KiB held %d MiB at once, and ended with %v", stored>>10, heap>>20, err)
 	}
 }

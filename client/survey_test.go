@@ -3,6 +3,8 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -10,8 +12,15 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/app/localnet"
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/labtest"
+	"lanternpost.org/lanternpost/internal/transport"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
+	"lanternpost.org/lanternpost/proof/prooftest"
 )
 
 func TestAProgramWhoseOwnWritesFailDoesNotCallTheNetworkOK(t *testing.T) {
@@ -49,5 +58,117 @@ func TestAProgramWhoseOwnWritesFailDoesNotCallTheNetworkOK(t *testing.T) {
 	n.Eventually("a write is saved again", func() bool { return put(t.Context()) == nil })
 	if complains() {
 		t.Error("the verdict still tells of it after a write was saved")
+	}
+}
+
+// A proxy sends every call to one real node, except those to the dead, which go where nothing answers.
+type proxy struct {
+	rpc.Caller
+	live proof.Contact
+	dead map[proof.Key]proof.Contact
+}
+
+func (s proxy) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+	to, dead := s.dead[to.ID]
+	if !dead {
+		to = s.live
+	}
+	s.Caller.Go(to, request, timeout, done)
+}
+
+// nowhere returns an address that takes packets and connections, and never answers.
+func nowhere(t *testing.T) string {
+	for range 100 {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { l.Close() })
+		if c, err := net.ListenPacket("udp", l.Addr().String()); err == nil {
+			t.Cleanup(func() { c.Close() })
+			return fmt.Sprint("/ip4/127.0.0.1/tcp/", l.Addr().(*net.TCPAddr).Port)
+		}
+	}
+	t.Fatal("no free port")
+	return ""
+}
+
+// surveyed returns a network of so many peers, 100 ms away, in cohorts of seven. The first ones are dead.
+// One real node answers for all the others, and for the stewards.
+func surveyed(t *testing.T, cohortBits uint8, dead int) *client.Network {
+	genesis, identity := prooftest.New(5, 7).Genesis, proof.NewSecret()
+	stand, seats := proxy{dead: make(map[proof.Key]proof.Contact)}, new(wire.Status)
+	var peers []wire.ListedPeer
+	for i := range 7 << cohortBits {
+		p := wire.ListedPeer{Peer: record.Peer{Member: proof.Member{ID: proof.Key{1, byte(i >> 8), byte(i)}}}}
+		p.Seats = []proof.Prefix{{Bits: uint64(i/7) << (64 - cohortBits), Len: cohortBits}}
+		if peers = append(peers, p); i < dead {
+			stand.dead[p.ID] = proof.Contact{ID: proof.NewSecret().Key(), Addrs: []string{nowhere(t)}}
+		}
+	}
+	node, err := transport.New(transport.Config{Network: genesis.Network, Identity: identity, Listen: []string{"/ip4/127.0.0.1/tcp/0"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { node.Close() })
+	node.Serve(rpc.HandlerFunc(func(_ proof.Key, request wire.Message) wire.Message {
+		node.Aside(func() { time.Sleep(100 * time.Millisecond) })
+		switch r := request.(type) {
+		case *wire.AskLedger:
+			return &wire.Ledger{Status: record.Status{Epoch: 40, Cohorts: 1 << cohortBits, Peers: [4]int{len(peers)}}}
+		case *wire.ListPeers:
+			rest := peers
+			if r.After != (proof.Key{}) {
+				rest = rest[int(r.After[1])<<8+int(r.After[2])+1:]
+			}
+			return &wire.Peers{Peers: rest[:min(len(rest), wire.MaxPeers)], More: len(rest) > wire.MaxPeers}
+		case *wire.AskStatus:
+			return seats
+		}
+		return new(wire.Findings)
+	}))
+	stand.live = proof.Contact{ID: identity.Key(), Addrs: node.Addrs()}
+	network, err := client.Dial(client.Config{Genesis: genesis, WrapCaller: func(c rpc.Caller) rpc.Caller {
+		wrapped := stand
+		wrapped.Caller = c
+		return wrapped
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { network.Close() })
+	return network
+}
+
+// Of 896 peers, 224 have just died, and with them 32 whole cohorts.
+func TestStatusSaysDamagedWhenTwoHundredPeersHaveDied(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "verdict-3") {
+		return
+	}
+	t.Parallel()
+	s, err := surveyed(t, 7, 224).Status(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if s.State != client.Damaged {
+		t.Errorf("%+v; %d of %d peers were not heard", s.Verdict, s.Unanswered, s.Asked)
+	}
+}
+
+// "`status` and `findings` ask everyone." All 14,336 peers answer, and answers keep coming.
+func TestStatusHearsEveryPeerOfALargeNetwork(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "verdict-3") {
+		return
+	}
+	t.Parallel()
+	began := time.Now()
+	s, err := surveyed(t, 11, 0).Status(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if s.CutShort {
+		t.Errorf("it gave up after %v, with %d of %d peers unheard", time.Since(began).Round(time.Second), s.Unanswered, s.Asked)
 	}
 }

@@ -12,6 +12,8 @@ import (
 
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
 	"lanternpost.org/lanternpost/internal/storage/floors"
 	"lanternpost.org/lanternpost/proof"
@@ -74,5 +76,128 @@ func TestAFolderIsSavedAroundAStalledCohortAndLeavesOneFloor(t *testing.T) {
 	}
 	if got := len(maps.Collect(raised.blocks.Range)); got != 2 {
 		t.Errorf("%d blocks have floors, and only the manifest and the list of folders should", got)
+	}
+}
+
+// Only the owner can prune, so every chunk is still there, and "any revision of such a block will do".
+func TestAGranteesTombstonesOnChunksSpoilNoFolder(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "archive-23") {
+		return
+	}
+	const files = 40
+	n := start(t, plan(7))
+	dir, out := t.TempDir(), t.TempDir()
+	var hashes []proof.Hash
+	for i := range files {
+		data := bytes.Repeat(fmt.Append(nil, "sheet ", i), 20_000) // long enough to be a chunk of its own
+		n.Must(os.WriteFile(filepath.Join(dir, fmt.Sprint(i)), data, 0o644))
+		hashes = append(hashes, proof.ContentRoot(data))
+	}
+	owner := n.NewClient()
+	folder, err := archive.New(owner, 0).Add(t.Context(), dir, "maps", archive.AddOptions{})
+	n.Must(err)
+
+	writer := proof.NewSecret()
+	grant, err := owner.Network().Grant(t.Context(), n.Owner, writer.Key())
+	n.Must(err)
+	grantee := owner.Network().Client(writer, nil).In(n.Owner.Key()).WithGrant(grant)
+	// With no title or note, the space follows the header, a date of six bytes, two zeros, and counts of one, four and one.
+	space := archive.Space(folder.Block.Data[4+6+2+6:])
+	for _, hash := range hashes {
+		name := ".lanternpost/chunk/" + archive.ChunkID{Space: space, Hash: hash}.String()
+		_, err := owner.Get(t.Context(), name, client.GetOptions{})
+		n.Must(err)
+		n.Eventually("the grantee deletes a chunk", func() bool {
+			_, err := grantee.Delete(t.Context(), name, client.PutOptions{})
+			return err == nil
+		})
+	}
+
+	folder, err = archive.New(n.NewClient(), 0).Open(t.Context(), "maps", client.GetOptions{Revision: folder.Block.Revision})
+	n.Must(err)
+	if err := folder.Restore(t.Context(), out, archive.RestoreOptions{}); err != nil {
+		restored, _ := os.ReadDir(out)
+		t.Errorf("%d of %d files came back: %.250v", len(restored), files, err)
+	}
+}
+
+// Three members of the cohort that lists folders die. It goes on without them and saves writes again, but
+// has a gap that is not written off for a week with the public timings. A new folder should still be added.
+func TestANewFolderIsAddedWhileTheListsCohortLooksForThreeMembers(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "admitted-8") {
+		return
+	}
+	const list = ".lanternpost/folders"
+	p := plan(14)
+	p.SeatsPerPeer, p.Timing.WriteOff = 8, never
+	n := start(t, p)
+	a, dir := archive.New(n.NewClient(), 0), t.TempDir()
+	n.Must(os.WriteFile(filepath.Join(dir, "letter"), content("letter"), 0o644))
+	_, err := a.Add(t.Context(), dir, "first", archive.AddOptions{})
+	n.Must(err)
+
+	dead, name := n.Members(list)[:3], ""
+	for i := 0; name == ""; i++ { // a name whose own cohort can spare them
+		candidate := fmt.Sprint("second-", i)
+		if len(slices.DeleteFunc(n.Members(candidate), func(m *testbed.Node) bool { return slices.Contains(dead, m) })) >= 5 {
+			name = candidate
+		}
+	}
+	n.kill(dead...)
+	n.awaitUnseated(list, dead...)
+	n.awaitStatus("that every cohort has a term again", func(s *client.Status) bool { return s.InHandover == 0 && s.Silent == 3 })
+
+	for range 3 {
+		if _, err = a.Add(t.Context(), dir, name, archive.AddOptions{}); err == nil {
+			return
+		}
+		t.Log(err)
+	}
+	folders, _, _ := a.Folders(t.Context())
+	t.Errorf("three tries to add a folder failed, and %d of 2 folders are listed", len(folders))
+}
+
+// Every copy of a chunk rots, and the owner adds the folder again from the original files, as the operator's guide says.
+func TestWhereFindsAChunkThatWasMendedByAddingItAgain(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "archive-11") {
+		return
+	}
+	n := start(t, plan(7))
+	dir, text := t.TempDir(), bytes.Repeat([]byte("The trustees met, and resolved to meet again. "), 4000)
+	n.Must(os.WriteFile(filepath.Join(dir, "minutes"), text, 0o644))
+	owner := n.NewClient()
+	a := archive.New(owner, 0)
+	folder, err := a.Add(t.Context(), dir, "papers", archive.AddOptions{})
+	n.Must(err)
+	// With no title or note, the space follows the header, a date of six bytes, two zeros, and counts of one, three and one.
+	name := ".lanternpost/chunk/" + archive.ChunkID{Space: archive.Space(folder.Block.Data[4+6+2+5:]), Hash: proof.ContentRoot(text)}.String()
+	chunk, err := owner.Get(t.Context(), name, client.GetOptions{})
+	n.Must(err)
+	n.awaitCopies(chunk.Proof)
+	members := n.Members(name)
+	n.each(members, (*testbed.Node).Pause)
+	n.each(members, func(m *testbed.Node) error { return m.FlipBit(chunk.Data) })
+	n.each(members, (*testbed.Node).Resume)
+	if _, err := n.NewClient().Get(t.Context(), name, client.GetOptions{}); err == nil {
+		t.Fatal("the chunk is still served")
+	}
+
+	n.Eventually("the folder is added again", func() bool {
+		folder, err = a.Add(t.Context(), dir, "papers", archive.AddOptions{Resend: true})
+		return err == nil
+	})
+	n.Must(folder.Restore(t.Context(), t.TempDir(), archive.RestoreOptions{}))
+	n.awaitWhere(name, "seven holders of the new copy", func(w *client.Whereabouts) bool { return len(w.Holders) == 7 })
+
+	locator := owner.Locator()
+	manifest, err := locator.Where(t.Context(), "papers", client.WhereOptions{})
+	n.Must(err)
+	held, err := a.Where(t.Context(), locator, "papers", manifest)
+	n.Must(err)
+	if len(held.Lost) > 0 {
+		t.Errorf("it restores, and seven members hold it, but where calls %q lost: each member %s", held.Lost, held.Weakest.Missing[0].Reason)
 	}
 }

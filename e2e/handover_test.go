@@ -3,15 +3,21 @@ package e2e
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/app/localnet"
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/labtest"
+	"lanternpost.org/lanternpost/internal/lab/netem"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
+	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -189,4 +195,59 @@ func TestAPeerWhoseDiskIsFullGivesItsSeatToOneWithRoom(t *testing.T) {
 	n.awaitUnseated("atlas", full)
 	n.awaitCopies(last.Proof)
 	n.awaitPresence(record.Live, full)
+}
+
+// A writer leaves empty proposals at three members. Then one other member restarts, which starts a term.
+// No peer lies or is lost, so the cohort should soon write again, and should have no gap.
+func TestAWritersUnfinishedProposalsDoNotStopItsCohort(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "protocol-6") {
+		return
+	}
+	for _, pile := range []int{0, 1000} {
+		t.Run(fmt.Sprint(pile, " proposals"), func(t *testing.T) {
+			p := plan(7)
+			p.Timing.Audit, p.Timing.Handover, p.Timing.WriteOff = never, 30*second, never
+			n := start(t, p)
+			n.save("atlas", "first")
+			route, err := n.Locate(n.within(10*time.Second), n.Block("atlas"))
+			n.Must(err)
+			ch := &route.Charter
+
+			var sending sync.WaitGroup
+			for seat := range 3 {
+				sending.Go(func() {
+					for i := range pile {
+						request := &wire.Propose{Proposal: proof.Proposal{Bid: proof.Bid{
+							Network: ch.Network, Collection: n.Owner.Key(), Name: fmt.Sprint("junk ", i),
+							Revision: proof.Revision{Term: ch.Term, Seq: 1}, Charter: ch.Hash(),
+						}, Change: proof.Change{Content: proof.ContentRoot(nil)}}}
+						request.Proposal.Sign(n.Owner)
+						_, _ = testbed.Ask[*wire.Vote](t.Context(), n.Bed, route.Contact(seat), request)
+					}
+				})
+			}
+			sending.Wait()
+
+			for seat := range 3 {
+				n.Impair(t.Context(), netem.Condition{ID: 1 + seat, Nodes: []proof.Key{ch.Members[seat].ID}, RoundTrip: 80 * time.Millisecond})
+			}
+			restarted := n.Node(ch.Members[6].ID)
+			restarted.Stop()
+			n.Must(restarted.Start())
+			n.Eventually("a new term", func() bool {
+				now, err := n.Locate(n.within(5*time.Second), n.Block("atlas"))
+				return err == nil && now.Charter.Term > ch.Term
+			})
+
+			began := time.Now()
+			n.Put("folio", content("another block"))
+			if took := time.Since(began); took > 15*time.Second {
+				t.Errorf("the cohort saved no write for %v", took.Round(time.Second))
+			}
+			if _, err := n.NewClient().Get(n.within(5*time.Second), "atlas", client.GetOptions{Strict: true}); errors.Is(err, client.ErrGap) {
+				t.Errorf("with every member up: %v", err)
+			}
+		})
+	}
 }

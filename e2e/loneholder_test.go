@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/liar"
 	"lanternpost.org/lanternpost/internal/lab/netem"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
@@ -161,4 +163,43 @@ func TestOnlyCopyOnAPeerLongOfflineIsAcceptedAsAnchoredAndSpread(t *testing.T) {
 		}
 	}
 	n.expectNoFinding("unanchored")
+}
+
+// docs/design.md: "With the ledger down, reads, checks and repair go on."
+// The holder slept while its cohort was replaced. It wakes with the routes that it saved, which still seat it.
+func TestALoneHolderBringsItsCopyBackWhileTheStewardsAreDown(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "repair-17") {
+		return
+	}
+	n := start(t, plan(7))
+	saved, founders := n.save("atlas", "final"), n.Peers()
+	holder, neighbour := founders[0], founders[1]
+	holder.Stop()
+	n.kill(founders[1:]...)
+	n.join(7)
+	n.awaitUnseated("atlas", founders...)
+	n.awaitFinding("write-off", byLedger)
+
+	// One old neighbour is back, with an empty disk and no seat. It can show the holder today's cohort.
+	time.Sleep(2 * n.Genesis.Timing.WriteOff.Std())
+	n.Must(neighbour.Wipe(), neighbour.Start())
+	time.Sleep(5 * time.Second)
+	members := n.Members("atlas")
+
+	n.kill(n.Stewards()...)
+	n.Must(holder.Start())
+	restored := func() bool { return !all(members, func(m *testbed.Node) bool { return !n.entry(m, saved.Proof).Held }) }
+	wait := 10 * n.Genesis.Timing.Release.Std()
+	for end := time.Now().Add(wait); !restored() && time.Now().Before(end); {
+		time.Sleep(200 * time.Millisecond)
+	}
+	if !restored() {
+		t.Errorf("after %v, which is ten graces and twenty periods of reconciling, no member has the copy; that the running holder has it is %v",
+			wait, n.entry(holder, saved.Proof).Held)
+		n.each(n.Stewards(), (*testbed.Node).Start)
+		back := time.Now()
+		n.Eventually("the copy is back, with the stewards", restored)
+		t.Logf("it came %.0f s after the stewards did", time.Since(back).Seconds())
+	}
 }

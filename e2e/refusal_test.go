@@ -2,13 +2,18 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/labtest"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
 	"lanternpost.org/lanternpost/internal/peer"
@@ -16,6 +21,7 @@ import (
 	"lanternpost.org/lanternpost/internal/transport"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -123,4 +129,68 @@ func TestFullDisksRefuseCleanlyAndLoseNothing(t *testing.T) {
 	n.save("atlas", "there is room again")
 	n.awaitEvicted()
 	n.expectNoFinding("loss")
+}
+
+// An honest writer whose conditional writes have conflicted a few times has no credit left. One stranger,
+// with a few small requests at a time to three members, must not be able to keep it from ever earning more.
+func TestAStrangerCannotShutOutAWriterThatHasMetConflicts(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "transport-4") {
+		return
+	}
+	n := start(t, plan(7))
+	n.save("taken", "first")
+	route, err := n.Locate(t.Context(), n.Block("taken"))
+	n.Must(err)
+	conflicted := func() *client.Client {
+		writer := n.NewClient()
+		for range 8 {
+			if _, err := writer.Put(n.within(5*time.Second), "taken", []byte("mine"), client.PutOptions{IfAbsent: true}); !errors.Is(err, client.ErrConflict) {
+				t.Fatal("no conflict: ", err)
+			}
+		}
+		return writer
+	}
+	if _, err := conflicted().Put(t.Context(), "note", []byte("hello"), client.PutOptions{}); err != nil {
+		t.Fatal("with no stranger: ", err)
+	}
+	writer := conflicted()
+
+	ctx, stop := context.WithCancel(t.Context())
+	var strangers sync.WaitGroup
+	var requests atomic.Int64
+	defer strangers.Wait()
+	defer stop()
+	for range 64 {
+		node, err := transport.New(transport.Config{Network: n.Genesis.Network})
+		n.Must(err)
+		t.Cleanup(func() { node.Close() })
+		for _, member := range route.Contacts()[:3] {
+			strangers.Go(func() {
+				link := rpc.NewLink(ctx, node)
+				for ; ctx.Err() == nil; requests.Add(1) {
+					if link.Ask(member, &wire.FetchStaged{Ref: proof.Ref{}}, 10*time.Second); link.Waiting() > 1 {
+						link.Next(time.Now().Add(time.Minute))
+					}
+				}
+			})
+		}
+	}
+	time.Sleep(3 * time.Second)
+
+	if _, err := n.NewClient().Put(t.Context(), "note", []byte("hello"), client.PutOptions{}); err != nil {
+		t.Fatal("a new writer: ", err)
+	}
+	requests.Store(0)
+	began, failed := time.Now(), 0
+	for range 4 {
+		if _, err := writer.Put(t.Context(), "note", []byte("hello"), client.PutOptions{}); err != nil {
+			failed++
+			t.Log(err)
+		}
+	}
+	if took := time.Since(began); failed > 0 {
+		t.Errorf("%d of 4 writes failed in %v, while each of three members got %.0f requests a second of %d bytes", failed, took.Round(time.Second),
+			float64(requests.Load())/3/took.Seconds(), len(wire.Append(nil, new(wire.FetchStaged))))
+	}
 }

@@ -7,6 +7,9 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 // shelve saves a revision of each of so many blocks that the load leaves alone.
@@ -201,4 +204,38 @@ func TestAStalledGatewayAnswersItsBacklog(t *testing.T) {
 		l.flushOut(slices.DeleteFunc(underWay, func(c *call) bool { return !c.isWrite() }))
 	}
 	l.finish(0)
+}
+
+// With the timers that ship, one peer is silent for half a minute, which is too short to cost it a seat.
+// Once it is back, on an idle network, it must fetch what was written without it.
+func TestWithThePublicTimersAPeerThatWasBrieflySilentCatchesUp(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "admitted-11", "faults-4") {
+		return
+	}
+	onlyIfLong(t)
+	n := foundNetwork(t, 12, nil, "--seats-per-peer", "4")
+	l := n.newRecord()
+	l.save("first", 100)
+	napper := n.whole("first")[0]
+	time.Sleep(25 * time.Second) // every new seat is compared once, in its first 19 s
+
+	n.signal(syscall.SIGSTOP, napper)
+	for i := range 60 {
+		l.retry(put, fmt.Sprint("note", i), 100)
+		time.Sleep(300 * time.Millisecond)
+	}
+	time.Sleep(12 * time.Second) // until the requests that wait in its socket are too old to be handled
+	n.signal(syscall.SIGCONT, napper)
+
+	missing := -1
+	for woke := time.Now(); missing != 0 && time.Since(woke) < patience; time.Sleep(5 * time.Second) {
+		var s status
+		if n.asStranger("status", "--json", "--timeout", "3s").decode(&s) == nil {
+			missing = s.Backlog
+		}
+	}
+	if missing != 0 {
+		t.Errorf("%v after it woke, the peer lacks %d copies", patience, missing)
+	}
 }

@@ -11,6 +11,14 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 // A client carries out a call, and fills in what came back.
@@ -202,4 +210,59 @@ func (n *network) request(method, path string, body []byte, headers ...string) r
 		return response{body: []byte(err.Error())}
 	}
 	return response{answer.StatusCode, answer.Header, body}
+}
+
+// A gateway is paused, as by Ctrl-Z, while it is noting a floor. Commands that share its home
+// may fail, but `--timeout` is "the longest that one call to the network may take".
+func TestAPausedGatewayDoesNotHangTheCommandsOfItsHome(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "outside-8") {
+		return
+	}
+	n := startNetwork(t, 7)
+	script{t, n, n.Home}.put("letter", "first draft")
+	gateway := n.through(n.Home)
+	var writers sync.WaitGroup
+	var stop atomic.Bool
+	defer writers.Wait()
+	defer stop.Store(true)
+	for i := range 8 {
+		writers.Go(func() {
+			for !stop.Load() {
+				gateway.request("PUT", n.blocks()+fmt.Sprint("note", i), []byte("text"), n.authorization())
+			}
+		})
+	}
+	defer gateway.up.Signal(syscall.SIGCONT)
+	for range 100 {
+		gateway.up.Signal(syscall.SIGCONT)
+		time.Sleep(50 * time.Millisecond)
+		gateway.up.Signal(syscall.SIGSTOP)
+		r := execute(20*time.Second, []string{"LANTERNPOST_HOME=" + n.Home}, nil, "lanternpost", "get", "letter", "--timeout", "2s")
+		if r.code < 0 {
+			t.Fatal("a read with a timeout of 2 s has not returned after 20")
+		}
+	}
+}
+
+// Every node is put back to a backup. However many peers are bad, "no read is below, or 'absent' after,
+// a revision that the same client returned or saved before".
+func TestARevisionThatAClientHasSavedIsNeverAbsentToIt(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "outside-5") {
+		return
+	}
+	n := startNetwork(t, 7)
+	owner := script{t, n, n.Home}
+	owner.put("letter", "first draft")
+	n.whole("letter")
+	restore := n.backUpWhole(n.Nodes...)
+	saved := owner.put("letter", "fair copy")
+	n.kill(n.Nodes...)
+	restore()
+	n.start(n.Nodes...)
+	n.awaitStatus("the cohort has an open term", func(s status) bool { return s.State != degraded && s.InHandover == 0 })
+
+	owner.exits(refused, "get", "letter")
+	owner.exits(refused, "get", "letter", "--revision", saved)
 }

@@ -5,12 +5,16 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 // One file of a folder is destroyed at every peer, and two peers are down besides.
@@ -164,4 +168,74 @@ func TestAFolderThatKeepsChangingIsNeverStaleOrMixed(t *testing.T) {
 	if saved < 2 {
 		t.Errorf("only %d revisions of the folder were saved", saved)
 	}
+}
+
+// A cohort is lost and written off, with the block that lists the collection's folders. The operator's
+// guide says to "compare it with your own copy, and `put` or `add` it". The owner's home has seen the lost list.
+func TestAnOwnerCanAddItsFoldersAgainAfterAWriteOff(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "outside-4") {
+		return
+	}
+	n := startNetwork(t, 7)
+	owner := script{t, n, n.Home}
+	books := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(books, "letter"), []byte("fair copy"), 0o644))
+	owner.exits(done, "add", books, "books")
+	peers := n.withRole("peer")
+	n.kill(peers...)
+	n.wipe(peers...)
+	n.start(peers...)
+	n.awaitStatus("the loss is written off", func(s status) bool { return s.WriteOffs > 0 && s.Incomplete == 0 })
+	n.newRecord().save("writes work", 100)
+
+	if r := lanternpost(n.Home, nil, "add", books, "books"); r.code != done {
+		t.Logf("the first attempt: %v", r)
+		owner.exits(done, "add", books, "books")
+	}
+	owner.exits(done, "ls")
+}
+
+// Two members are off while a file and a folder are added. Then only those two are running. They cannot confirm
+// anything, so what they lack is not "absent", and a list that they give is not known to be whole.
+func TestWhatTwoMembersHaveMissedIsNotPassedOffAsAbsent(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "outside-2") {
+		return
+	}
+	n := foundNetwork(t, 7, nil)
+	owner := script{t, n, n.Home}
+	books := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(books, "old"), []byte("first draft"), 0o644))
+	n.asOwner("add", books, "books")
+	n.whole("books")
+	n.whole(".lanternpost/folders")
+	peers := n.withRole("peer")
+	n.kill(peers[:2]...)
+	must(t, os.WriteFile(filepath.Join(books, "new"), []byte("fair copy"), 0o644))
+	owner.exits(done, "add", books, "books")
+	owner.exits(done, "add", books, "maps")
+	n.kill(peers[2:]...)
+	n.start(peers[:2]...)
+	eventually(t, "the two answer", func() error { return n.asStranger("ls", "books", "--json").decode(new(any)) })
+	home, _ := n.newHome()
+	gateway := n.through(home)
+
+	t.Run("a file", func(t *testing.T) {
+		if r := n.asStranger("restore", "books", t.TempDir(), "--path", "new"); r.code != refused {
+			t.Errorf("restore: %v", r)
+		}
+		if r := gateway.request("GET", "/files/"+n.Collection+"/books/new", nil); r.status != http.StatusServiceUnavailable {
+			t.Errorf("the gateway: %v", r)
+		}
+	})
+	t.Run("a folder", func(t *testing.T) {
+		if r := n.asStranger("ls"); r.code == done && !strings.Contains(r.stdout, "maps") && r.stderr == "" {
+			t.Errorf("ls leaves a folder out, and gives no warning: %v", r)
+		}
+		r := gateway.request("GET", "/v1/folders/"+n.Collection, nil)
+		if r.status == http.StatusOK && !strings.Contains(string(r.body), "maps") && r.header.Get("Lanternpost-Fresh") != "false" {
+			t.Errorf("the gateway leaves a folder out, and does not say that it may have: %v", r)
+		}
+	})
 }

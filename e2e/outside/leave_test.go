@@ -1,13 +1,18 @@
 package outside
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 // joinAs starts a new peer of some operator's.
@@ -95,4 +100,108 @@ func TestAPeerThatIsAlwaysFullIsReportedAndNotEvicted(t *testing.T) {
 	l.works("with room again")
 	l.finish(0)
 	n.awaitStatus("it is back, and not evicted", func(s status) bool { return s.Peers == 9 && s.Evicted == 0 })
+}
+
+// A peer has given up its seats and is waiting out its grace, which is a day with the public timings.
+// Meanwhile stewards are replaced one at a time, as docs/operating.md says.
+func TestAPeerHandsItsCopiesOverAfterStewardsAreReplaced(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "repair-12") {
+		return
+	}
+	onlyIfLong(t)
+	t.Parallel()
+	for name, replaced := range map[string]int{"none": 0, "three": 3} {
+		t.Run(name, func(t *testing.T) {
+			const grace = 90 * time.Second
+			n := foundNetwork(t, 8, map[string]string{"release": grace.String()}, "--timing", "local", "--seats-per-peer", "1")
+			owner := script{t, n, n.Home}
+			owner.put("letter", "saved")
+			leaver := n.whole("letter")[0]
+			began, left := time.Now(), make(chan result, 1)
+			go func() {
+				left <- execute(grace+90*time.Second, []string{"LANTERNPOST_HOME=" + leaver.Dir}, nil, "lanternpost", "leave")
+			}()
+			eventually(t, "the leaver has lost its seat", func() error {
+				if slices.Contains(n.whole("letter"), leaver) {
+					return errors.New("it is still seated")
+				}
+				return nil
+			})
+			time.Sleep(3 * time.Second)
+
+			council := n.withRole("steward")
+			for range replaced {
+				council = n.replaceFirstSteward(council)
+			}
+			t.Logf("%d stewards were replaced within %.0f s", replaced, time.Since(began).Seconds())
+			if r := <-left; r.code != done {
+				log := strings.Split(string(owner.read(filepath.Join(n.dir, filepath.Base(leaver.Dir)+".log"))), "\n")
+				t.Errorf("%.0f s after it began, with a grace of %v, leave has not ended. The peer's log ends:\n%s",
+					time.Since(began).Seconds(), grace, strings.Join(log[max(len(log)-3, 0):], "\n"))
+			} else {
+				n.awaitEnd(leaver.process)
+				leaver.process = nil
+			}
+		})
+	}
+}
+
+// replaceFirstSteward returns the new council.
+func (n *network) replaceFirstSteward(council []*node) []*node {
+	flag := func(s *node, name string) string { return s.Argv[slices.Index(s.Argv, name)+1] }
+	serving := script{n.t, n, council[1].Dir}
+	serving.exits(done, "stewards")
+	home, _ := n.newHome()
+	host, genesis := newAddress(), home+".genesis.json"
+	must(n.t, os.WriteFile(genesis, serving.read(filepath.Join(serving.home, "genesis.json")), 0o644))
+	heir := &node{Role: "steward", ID: script{n.t, n, home}.answers("id", "key")["id"].(string), Dir: home, Argv: []string{
+		filepath.Join(bin, "lanternpost"), "steward", "--home", home, "--genesis", genesis, "--listen", host + ":4640", "--consensus", host + ":4641",
+	}}
+	n.Nodes = append(n.Nodes, heir)
+	n.start(heir)
+
+	next, nominate := append(slices.Clone(council[1:]), heir), []string{"nominate"}
+	for _, s := range next {
+		nominate = append(nominate, "--steward", fmt.Sprintf("%s,%s,%s", s.ID, flag(s, "--listen"), flag(s, "--consensus")))
+	}
+	for _, voter := range council[1:] {
+		eventually(n.t, "a steward votes", func() error {
+			if r := lanternpost(voter.Dir, nil, nominate...); r.code != done {
+				return errors.New(r.String())
+			}
+			return nil
+		})
+	}
+	eventually(n.t, "the heir has caught up", func() error {
+		if log, _ := os.ReadFile(filepath.Join(n.dir, filepath.Base(home)+".log")); !strings.Contains(string(log), `msg="caught up"`) {
+			return errors.New("not yet")
+		}
+		return nil
+	})
+	time.Sleep(3 * time.Second) // for every peer to hear of it
+	n.shutDown(council[0])
+	return next
+}
+
+// A volunteer keeps a collection in the same home as the peer. Its identity.key is the only way to write to that.
+func TestLeaveDoesNotOfferTheKeyOfACollectionForDeletion(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "verdict-13") {
+		return
+	}
+	n := startNetwork(t, 8)
+	home := n.withRole("peer")[0].Dir
+	s := script{t, n, home}
+	if r := lanternpost(home, nil, "register", n.asOwner("invite", "collection")); r.code != done {
+		return // to refuse a peer's home would do as well
+	}
+	eventually(t, "the volunteer's letter is saved", func() error {
+		return lanternpost(home, nil, "put", "letter", s.file("letter", []byte("dear all")), "--json").decode(new(any))
+	})
+	r := s.exits(done, "leave")
+	n.withRole("peer")[0].process = nil
+	if strings.Contains(r.stdout, home+" may be deleted") && !strings.Contains(r.stdout+r.stderr, "identity.key") {
+		t.Errorf("%v", r)
+	}
 }

@@ -1,9 +1,15 @@
 package outside
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 // The stewards lose everything, their keys included. This follows "Losing the stewards" in docs/operating.md.
@@ -73,5 +79,107 @@ func TestACollectionOutlivesItsStewardsAndTheirKeys(t *testing.T) {
 	}
 	for _, file := range append(kept, exported) {
 		moved.exits(done, "verify", "--genesis", filepath.Join(proofs, "genesis.json"), file)
+	}
+}
+
+// successorOf starts a new network, and registers the old one's collection in it.
+func successorOf(t *testing.T, old *network) (moved script, move []string) {
+	next := &network{t: t, dir: t.TempDir()}
+	t.Cleanup(next.stop)
+	next.launch("--peers", "4", "--stewards", "1")
+	moved = script{t, next, filepath.Join(t.TempDir(), "home")}
+	key, err := os.ReadFile(filepath.Join(old.Home, "identity.key"))
+	must(t, err)
+	must(t, os.Mkdir(moved.home, 0o700))
+	must(t, os.WriteFile(filepath.Join(moved.home, "identity.key"), key, 0o600))
+	moved.exits(done, "register", next.asOwner("invite", "collection"), "--genesis", next.Genesis)
+	return moved, []string{"move", "--from", old.Genesis, "--proofs", filepath.Join(t.TempDir(), "proofs")}
+}
+
+func saveText(t *testing.T, n *network, name, text string) {
+	t.Helper()
+	if r := lanternpost(n.Home, []byte(text), "put", name, "-"); r.code != done {
+		t.Fatal(r)
+	}
+	n.whole(name)
+}
+
+// "When move has exited with 0 for every collection, the old peers can be deleted." So it must not
+// exit with 0 while the only members that answer have other stores than their charter names.
+func TestMoveDoesNotTakeEmptiedMembersForTheWholeCohort(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "archive-2") {
+		return
+	}
+	old := startNetwork(t, 7)
+	moved, move := successorOf(t, old)
+	saveText(t, old, "deed", "the only deed")
+
+	peers := old.withRole("peer")
+	old.kill(old.withRole("steward")...)
+	old.kill(peers...)
+	old.wipe(peers[2:]...)
+	old.start(peers[2:]...) // the two that have the deed are switched off
+
+	time.Sleep(3 * time.Second) // until they listen
+	first := lanternpost(moved.home, nil, move...)
+	if r := lanternpost(moved.home, nil, "get", "deed"); first.code == done && r.stdout != "the only deed" {
+		t.Errorf("move gave %v\nbut the deed, which two honest peers still hold, gives %v", first, r)
+	}
+}
+
+// In the old network every answer about the letter says that there is a gap.
+func TestMoveDoesNotPassOffAGapAsAWholeCollection(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "archive-3") {
+		return
+	}
+	old := startNetwork(t, 7)
+	moved, move := successorOf(t, old)
+	peers := old.withRole("peer")
+	saveText(t, old, "letter", "draft")
+	earlyDisks := old.backUp(peers[:3]...)
+	saveText(t, old, "letter", "final")
+	saveText(t, old, "deed", "the only deed")
+	old.kill(peers...)
+	old.wipe(peers[:6]...)
+	earlyDisks()
+	old.start(peers[:6]...) // the last has everything, and is switched off
+	eventually(t, "the old network reports a gap", func() error {
+		if r := old.asStranger("get", "letter", "--timeout", "2s"); r.stdout != "draft" || !strings.Contains(r.stderr, "gap") {
+			return errors.New(r.String())
+		}
+		return nil
+	})
+	old.kill(old.withRole("steward")...)
+
+	r := lanternpost(moved.home, nil, move...)
+	if r.code == done && !strings.Contains(r.stdout+r.stderr, "gap") {
+		t.Errorf("move says nothing of the gap: %v\nthe letter, read strictly: %v\nthe deed: %v",
+			r, lanternpost(moved.home, nil, "get", "letter", "--strict"), lanternpost(moved.home, nil, "get", "deed", "--strict"))
+	}
+}
+
+// Here the five that answer are one honest member that was off during the write, and four with empty disks.
+func TestMoveDoesNotTakeEmptiedMembersAndOneThatMissedAWriteForTheWholeCohort(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "archive-2") {
+		return
+	}
+	old := startNetwork(t, 7)
+	moved, move := successorOf(t, old)
+	peers := old.withRole("peer")
+	old.kill(peers[2])
+	if r := lanternpost(old.Home, []byte("the only deed"), "put", "deed", "-"); r.code != done {
+		t.Fatal(r)
+	}
+	old.kill(old.withRole("steward")...)
+	old.kill(peers...)
+	old.wipe(peers[3:]...)
+	old.start(peers[2:]...)     // the two that have the deed are switched off
+	time.Sleep(3 * time.Second) // until they listen
+	first := lanternpost(moved.home, nil, move...)
+	if r := lanternpost(moved.home, nil, "get", "deed"); first.code == done && r.stdout != "the only deed" {
+		t.Errorf("move gave %v\nbut the deed, which two honest peers still hold, gives %v", first, r)
 	}
 }

@@ -2,12 +2,17 @@ package outside
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 // withQuota registers another collection, and returns the network as its owner's gateway sees it.
@@ -116,4 +121,41 @@ func TestUnfinishedWritesSpendAQuotaUntilTheyArePruned(t *testing.T) {
 		}
 	}
 	l.finish(0)
+}
+
+// A collection with a quota of 1 MB writes empty blocks. It must be stopped long before it has
+// filled disks of 16 MB, and another collection must still be able to write.
+func TestEmptyBlocksCannotFillDisksBeyondTheirQuota(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "admitted-1") {
+		return
+	}
+	const most = 20_000
+	n := startNetwork(t, 7)
+	peers := n.withRole("peer")
+	n.kill(peers...)
+	n.startWith(peers, "--max-disk", "16MB")
+	n.awaitVerdict(ok, "")
+	owner, tenant := script{t, n, n.Home}, n.withQuota("1MB")
+	owner.put("before", "there is room")
+	n.awaitVerdict(ok, "")
+
+	var tried, saved, refusals atomic.Int64
+	var writers sync.WaitGroup
+	for range 8 {
+		writers.Go(func() {
+			for i := tried.Add(1); i <= most && refusals.Load() < 100; i = tried.Add(1) {
+				switch r := tenant.request(http.MethodPut, fmt.Sprintf("%s%0500d", tenant.blocks(), i), nil, tenant.authorization()); r.status {
+				case http.StatusOK:
+					saved.Add(1)
+				case http.StatusInsufficientStorage:
+					refusals.Add(1)
+				}
+			}
+		})
+	}
+	writers.Wait()
+	if r := lanternpost(n.Home, nil, "put", "after", owner.file("input", []byte("a few bytes"))); r.code != done {
+		t.Errorf("after %d empty blocks under a quota of 1 MB, another collection's write gives %v\nand status %+v", saved.Load(), r, n.look("status").Reasons)
+	}
 }

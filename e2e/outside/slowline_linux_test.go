@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"flag"
 	"fmt"
 	"io"
 	"net"
@@ -20,6 +21,9 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 // A town is a network in a namespace of its own, with clients in others. Real packets pass
@@ -274,6 +278,35 @@ func TestNoCallFailsWhileItsBytesAreMovingAndAllOthersDo(t *testing.T) {
 				on(rate, queue, func(l *line) { l.throughGateway(8*mbit, 200*kib) })
 			}
 		}
+	}
+	all.Wait()
+}
+
+var askers = flag.Int("askers", 8, "how many slow lines ask where at once")
+
+// Each asker has a line of 1 Mbit/s to itself, and a healthy block of its own. The members' lines are fast.
+func TestWhereOnSeveralSlowLinesSeesEveryCopy(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "admitted-4") {
+		return
+	}
+	w := startTown(t)
+	var all sync.WaitGroup
+	for range *askers {
+		l := w.addLine("1mbit", "100ms")
+		all.Go(func() {
+			path, _ := l.file(1 << 20)
+			l.succeed(w.name, "put", l.name, path)
+			time.Sleep(marked)
+			var where struct {
+				Holders []string
+				Missing []struct{ Reason string }
+			}
+			if r := l.succeed(l.name, "where", l.name, "--json"); r.decode(&where) == nil && len(where.Holders) != 7 {
+				carried, _ := exec.Command("tc", "-n", l.name+"r", "-s", "qdisc", "show", "dev", "back").Output()
+				t.Errorf("%s: %d holders; %+v\n%s", l.name, len(where.Holders), where.Missing, carried)
+			}
+		})
 	}
 	all.Wait()
 }

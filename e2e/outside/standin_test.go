@@ -4,6 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 // mixed are sizes on both sides of those at which a write is uploaded once, and cut into pieces.
@@ -91,4 +95,52 @@ func TestSleepersAndStandInsEachKeepWhatOnlyTheyHave(t *testing.T) {
 		l.isNewest(w)
 	}
 	l.finish(destroyed)
+}
+
+// A cohort is written off while its other members have every revision, so nothing is lost and nothing can come back.
+// Later a stand-in votes in it, gives the seat back, releases its copies, and stands in again.
+func TestAStandInThatCopiesACohortTwiceReportsNoClash(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "outside-7") {
+		return
+	}
+	onlyIfLong(t)
+	n := startNetwork(t, 8)
+	serial := 0
+	write := func(times int) {
+		for range 16 * times {
+			eventually(t, "a page is saved", func() error {
+				serial++
+				if r := n.request("PUT", n.blocks()+fmt.Sprint("diary", serial%16), fmt.Append(nil, serial), n.authorization()); r.status != 200 {
+					return fmt.Errorf("%v", r)
+				}
+				return nil
+			})
+		}
+	}
+	repaired := func() {
+		n.awaitStatus("repair has ended", func(s status) bool { return s.Backlog == s.Deferred && s.InHandover == 0 && s.Incomplete == 0 })
+	}
+	write(40)
+	repaired()
+	peers := n.withRole("peer")
+	n.kill(peers[:3]...)
+	n.wipe(peers[:3]...)
+	n.start(peers[:3]...)
+	n.awaitStatus("the gap is written off", func(s status) bool { return s.WriteOffs > 0 && s.Incomplete == 0 })
+	repaired()
+
+	n.shutDown(peers[7])
+	repaired()
+	write(10)
+	n.start(peers[7])
+	time.Sleep(time.Minute) // longer than a holder keeps what is outside its seats
+	n.shutDown(peers[7])
+	time.Sleep(15 * time.Second)
+
+	for _, f := range n.findings() {
+		if f.Kind == "clash" {
+			t.Fatalf("no revision was ever lost, and yet: %s", f.Detail)
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +14,9 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 // Seventeen of 24 peers die, among them all that hold one file. The seven that hold the folder's manifest are spared if they can be.
@@ -367,5 +371,47 @@ func TestNothingIsReplacedOrIgnoredWithoutAWord(t *testing.T) {
 	must(t, os.CopyFS(peer.store(), os.DirFS(stray.store())))
 	if r := lanternpost(peer.Dir, nil, peer.Argv[1:]...); r.code != badInput || !strings.Contains(r.stderr, "another network") {
 		t.Errorf("a peer must not start on another network's store: %v", r)
+	}
+}
+
+// With the timers that ship, one member misses a prune and a new block. It then has more revisions than the others,
+// and lacks the two newest. The verdict is `degraded` while a member "lacks copies".
+func TestAMissedPruneDoesNotHideMissedWritesFromTheVerdict(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "outside-3") {
+		return
+	}
+	n := foundNetwork(t, 7, nil)
+	owner := script{t, n, n.Home}
+	napper, address := n.withRole("peer")[0], newAddress()+":4640"
+	n.shutDown(napper)
+	napper.Argv[slices.Index(napper.Argv, "--listen")+1] = address
+	n.start(napper)
+	n.newRecord().save("diary", 100)
+	var newest string
+	for range 5 {
+		newest = owner.put("diary", "a page")
+	}
+	time.Sleep(45 * time.Second) // it gets a new term, and every new seat is compared once, in its first 19 s
+	n.whole("diary")
+
+	n.signal(syscall.SIGSTOP, napper)
+	conn, err := net.Dial("udp", address)
+	must(t, err)
+	defer conn.Close()
+	for _, size := range []int{1200, 1} { // fills its socket, so that it misses what comes next
+		for range 20_000 {
+			conn.Write(make([]byte, size))
+		}
+	}
+	owner.exits(done, "prune", "diary", "--keep-from", newest)
+	owner.put("letter", "the only draft")
+	n.signal(syscall.SIGCONT, napper)
+
+	n.awaitStatus("the verdict is ok", func(s status) bool { return s.State == ok })
+	var where struct{ Holders []string }
+	must(t, n.asStranger("where", "letter", "--json").decode(&where))
+	if len(where.Holders) != 7 {
+		t.Errorf("the verdict is ok, and a saved block has %d copies", len(where.Holders))
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -121,5 +122,29 @@ func TestASmallWriteNeedsNoConnectionAndNoRoundTripOfItsOwn(t *testing.T) {
 	}
 	if streams, challenges := len(c.pipelines), c.datagrams.Peers.Setbacks[flow.Challenged].Load(); streams > 0 || challenges > 0 {
 		t.Errorf("it opened %d streams, and was challenged %d times", streams, challenges)
+	}
+}
+
+// A lying guide names an honest member at addresses that take a connection and say nothing. A reader asks a member
+// at every address that it hears of. Where calls go by stream, those must not hold up its call to the right address.
+func TestFalseAddressesDoNotHoldUpAStreamToTheRightOne(t *testing.T) {
+	if knownbug.OpenTimed(t, "transport-15") {
+		return
+	}
+	member, reader := server(t, library), start(t, Config{StreamsOnly: true}, nil)
+	lie := proof.Contact{ID: member.self}
+	for range proof.MaxAddrs {
+		mute, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		defer mute.Close()
+		lie.Addrs = append(lie.Addrs, fmt.Sprint("/ip4/127.0.0.1/tcp/", mute.Addr().(*net.TCPAddr).Port))
+	}
+	const timeout = 4 * time.Second
+	begin(reader, lie, query(10), timeout)
+	time.Sleep(500 * time.Millisecond)
+
+	began := time.Now()
+	if _, err := rpc.As[*wire.Bytes](<-begin(reader, contact(member), query(10), timeout)); err != nil || time.Since(began) > time.Second {
+		t.Errorf("the call to the right address ended after %v with: %v", time.Since(began).Round(time.Millisecond), err)
 	}
 }

@@ -1,9 +1,13 @@
 package cohort_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/protocol/cohort"
+	"lanternpost.org/lanternpost/internal/protocol/repair"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -202,5 +206,55 @@ func TestStewardsWhoCannotYetSayWhenTheLeasesEndAreAskedAgain(t *testing.T) {
 	_, err := firstMember(net, next, storetest.NewDisk(proof.StoreID{})).TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
 	if took := link.Now().Sub(net.Now.Std()); err != nil || took > time.Second {
 		t.Errorf("ready after %v; %v", took, err)
+	}
+}
+
+// A writer sends empty proposals, which no quota counts, to three members only, and never publishes them.
+// Any five members include one of the three, so the other four cannot open the next term without those proposals.
+func TestOneWritersEmptyProposalsCannotHoldUpAHandover(t *testing.T) {
+	if knownbug.Open(t, "protocol-6") {
+		return
+	}
+	const pile, trip = 2000, 80 * time.Millisecond
+	net := prooftest.New(5, 7)
+	net.Genesis.Timing = proof.PublicTiming()
+	if err := net.Genesis.Seal(); err != nil {
+		t.Fatal(err)
+	}
+	old := net.Seat(proof.Prefix{})
+	var members []*cohort.Member
+	var repairers []*repair.Repairer
+	for seat := range old.Charter.Members {
+		m := memberAt(net, old, seat, storetest.NewDisk(proof.StoreID{}))
+		open(t, net, old, m)
+		members = append(members, m)
+		repairers = append(repairers, repair.New(repair.Config{Self: m.ID, Store: m.Store, Verifier: m.Verifier, Seats: m, Now: time.Now}))
+	}
+	accepted := 0
+	for i := range pile {
+		request := &wire.Propose{Proposal: *old.Propose(fmt.Sprint("junk ", i), 1, nil)}
+		for _, m := range members[4:] {
+			if _, ok := m.Handle(proof.Key{}, request).(*wire.Vote); ok {
+				accepted++
+			}
+		}
+	}
+
+	ch := old.Charter.Charter // the same members, as when a charter is renewed
+	ch.Term, ch.Previous, ch.Since = net.NextTerm(), old.Charter.Hash(), old.Charter.Term
+	next := &prooftest.Cohort{Charter: proof.SignedCharter{Charter: ch, Anchor: net.Epoch(ch.Hash())[0]}}
+	link := rpctest.NewLink(net.Now.Std(), time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		seat := old.Charter.Seat(to.ID)
+		if seat < 0 {
+			return nil, rpctest.Never
+		}
+		if reply := members[seat].Handle(members[0].ID, request); reply != nil {
+			return reply, trip
+		}
+		return repairers[seat].Handle(members[0].ID, request), trip
+	})
+	_, err := members[0].TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
+	if took := link.Now().Sub(net.Now.Std()); err != nil || took > 30*time.Second {
+		t.Errorf("after %d votes for proposals of no bytes, the handover took %v, which is %v for each proposal; %v", accepted, took, took/pile, err)
 	}
 }

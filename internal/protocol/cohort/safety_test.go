@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/cohort"
 	"lanternpost.org/lanternpost/internal/protocol/repair"
 	"lanternpost.org/lanternpost/internal/storage/store"
@@ -252,5 +253,30 @@ func TestAMemberThatHasLostAVoteVouchesForEveryBlockButThatOne(t *testing.T) {
 	}
 	if handle(m, &wire.Publish{Copy: wire.Copy{Proof: *c.Commit("atlas", 7, nil)}}); !vouches(voted) || !handsOver() {
 		t.Error("a later proof has not made up for the lost vote")
+	}
+}
+
+// Until the block has a proof at least as new, the member confirms no read of it, not even a read by revision.
+func TestAMemberThatHasLostAProofDoesNotConfirmThatThereIsNoSuchRevision(t *testing.T) {
+	if knownbug.Open(t, "protocol-17") {
+		return
+	}
+	net := prooftest.New(5, 7)
+	c, disk := net.Seat(proof.Prefix{}), storetest.NewDisk(proof.StoreID{})
+	m := firstMember(net, c, disk)
+	open(t, net, c, m)
+	saved := c.Commit("atlas", 1, nil)
+	ref := saved.Proposal.Ref()
+	if _, ok := m.Handle(proof.Key{}, &wire.Publish{Copy: wire.Copy{Proof: *saved}}).(*wire.Ack); !ok {
+		t.Fatal("no acknowledgement")
+	}
+	disk.Corrupt(saved.Votes.Signatures[0][:])
+	if _, err := m.Store.Proof(ref); err == nil || len(m.Store.Lost(proof.Prefix{})) != 1 {
+		t.Fatalf("the damage was not noted: %v", err)
+	}
+	for _, revision := range []proof.Revision{{}, ref.Revision} {
+		if head, ok := m.Handle(proof.Key{}, &wire.Query{Block: ref.Block, Revision: revision}).(*wire.Head); ok && head.Open {
+			t.Errorf("asked for revision %v, it knows that it has lost %v, and vouches that it has %v", revision, ref.Revision, head.Revision)
+		}
 	}
 }

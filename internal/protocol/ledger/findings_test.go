@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
@@ -107,5 +108,47 @@ func TestAQuorumAcknowledgesOnlyTheLossesThatWereConfirmedByThen(t *testing.T) {
 	}
 	if filed := n.Filed(0, 10); len(filed) != 2 || !filed[0].Acknowledged || filed[0].Resolved || filed[1].Acknowledged {
 		t.Errorf("the ledger has %+v", filed)
+	}
+}
+
+// A revision is lost, comes back with a returning holder, and is lost again for good.
+// The members report that as news, and the ledger must keep it for when they have gone.
+func TestALossThatWasResolvedCanBeFiledAgain(t *testing.T) {
+	if knownbug.Open(t, "stewards-12") {
+		return
+	}
+	n := newNetwork(t, 12)
+	lost, found := loss(1), loss(1)
+	found.Resolved = true
+	members := n.members(n.first())
+	n.tell(members, lost)
+	n.tell(members, found)
+	n.expectFiled("after its return", lost, true, true)
+
+	n.run(24 * time.Hour)
+	n.restart(n.nodes...)
+	n.run(time.Minute)
+	if err := n.tell(n.members(n.first()), lost); err != nil {
+		t.Logf("the ledger answers: %v", err)
+	}
+	n.expectFiled("after all seven members of a later term have reported it lost again", lost, true, false)
+}
+
+// "Nothing later is covered." A quiet ledger issues no epochs, and people take hours to vote.
+func TestALossThatComesWhileVotesAreCollectedIsNotAcknowledged(t *testing.T) {
+	if knownbug.Open(t, "stewards-10") {
+		return
+	}
+	n := newNetwork(t, 7, public)
+	n.tell(n.nodes[:3], loss(1))
+	vote := &record.Vote{Motion: record.Motion{Action: record.Acknowledge, Through: n.Status().Epoch}}
+	n.send(n.stewards[0], vote)
+	n.send(n.stewards[1], vote)
+	n.run(24 * time.Hour)
+	n.tell(n.nodes[:3], loss(2))
+	n.send(n.stewards[2], vote)
+	n.run(time.Second)
+	if filed := n.Filed(0, 10); len(filed) != 2 || filed[1].Acknowledged {
+		t.Errorf("a loss that two of the three voters cannot have seen is acknowledged")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -179,4 +180,22 @@ func TestADepartureDoesNotWaitForMembersWhoCanNoLongerGetReady(t *testing.T) {
 	late[0].down, late[1].down = false, false
 	n.depart(members[3])
 	n.until(time.Second, "five are ready again", canVote)
+}
+
+// "If the missing members return, the gap is healed and leaves no trace." They have a week for that.
+// Meanwhile the cohort loses a member every two hours, which is little more than 5% an hour.
+func TestAGapCanBeHealedForAsLongAsItIsLookedFor(t *testing.T) {
+	if knownbug.Open(t, "admitted-9") {
+		return
+	}
+	n := newNetwork(t, 20, public)
+	n.openGap()
+	for hours := 2; n.first().Incomplete(); hours += 2 {
+		n.join("", 0)
+		n.kill(n.members(n.first())[hours%n.g.CohortSize])
+		n.run(2 * time.Hour)
+		if ch, past := n.first(), n.Past(n.first().Prefix); ch.Incomplete() && past[len(past)-1].Term > ch.Gap.From {
+			t.Fatalf("after %d hours the cohort still looks for term %d, but the oldest charter that it can be shown is %d", hours, ch.Gap.From, past[len(past)-1].Term)
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -180,4 +181,31 @@ func TestANewcomerWaitsForVacanciesWhereTheyAreLikely(t *testing.T) {
 		t.Errorf("%d copies were made for %d seats that were lost", *made, seats)
 	}
 	n.until(12*time.Hour, "with no more vacancies, it is given its share", func() bool { return len(n.Seats(newcomer.id)) >= seats-2 })
+}
+
+// A member that comes back with an empty disk has no more of the bytes than a newcomer in its place would.
+func TestACohortWhoseMembersHaveJustLostTheirDisksWaitsForNobody(t *testing.T) {
+	if knownbug.Open(t, "handover-5") {
+		return
+	}
+	n := newNetwork(t, 40, public)
+	n.run(6 * time.Hour)
+	members := n.members(n.first())
+	sleepers, wiped := members[:2], members[2:5]
+	for _, p := range sleepers {
+		n.spendNight(p)
+	}
+	n.kill(sleepers...)
+	if n.run(time.Hour); bareIn(n.cohortAt(0)) != len(sleepers) {
+		t.Fatal("the sleepers are not waited for")
+	}
+	for _, p := range wiped {
+		enrol := n.start(p)
+		enrol.Store[0]++
+		n.send(p.identity, enrol)
+		n.run(time.Minute)
+	}
+	if bare := bareIn(n.cohortAt(0)); bare > 0 {
+		t.Errorf("%d seats are bare, though %d of the other members have just lost their disks", bare, len(wiped))
+	}
 }

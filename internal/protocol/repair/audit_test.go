@@ -1,10 +1,13 @@
 package repair
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -247,5 +250,70 @@ func TestOnlyAPresentMemberCanSendAWitnessAndOnlyToAnother(t *testing.T) {
 		if must(former[0].Witness(former[0].link())); (w.calls > calls) != c.taken {
 			t.Errorf("the witness said %v, and made %d calls", reply, w.calls-calls)
 		}
+	}
+}
+
+// The liar has thrown away every byte. It answers each read with zeros, under the
+// true proof with one field changed: the number of the council that signed its epoch.
+func TestAMemberThatServesJunkUnderAnUnknownCouncilIsReported(t *testing.T) {
+	slow.Test(t)
+	if knownbug.Open(t, "repair-13") {
+		return
+	}
+	for _, size := range []int{100, proof.MaxBlockBytes} {
+		t.Run(fmt.Sprint(size, " bytes"), func(t *testing.T) {
+			w, peers := newWorld(t)
+			liar, honest := peers[0], peers[1:]
+			liar.give(withoutBytes(w.fill("block", 4, size, honest...)...)...)
+			audited := 0
+			junk := func(ref proof.Ref) *wire.Copy {
+				audited++
+				p := *must(liar.store.Proof(ref))
+				p.Charter.Anchor.Epoch.Council = 99
+				return &wire.Copy{Proof: p, Bytes: make([]byte, p.Proposal.Size)}
+			}
+			liar.lie = func(request wire.Message) wire.Message {
+				switch m := request.(type) {
+				case *wire.Query:
+					top := must(liar.store.Top(m.Block)).Newest
+					return &wire.Head{Revision: top.Revision, Hash: top.Hash, Size: top.Size, Held: true, Copy: junk(top.Ref)}
+				case *wire.Fetch:
+					return junk(m.Ref)
+				}
+				return nil
+			}
+			w.run(3*time.Minute, audit) // the existing tests give a member that corrupts 15 s
+			named := func(f findings.Finding) bool { return f.Peer == liar.id }
+			if !slices.ContainsFunc(slices.Concat(found(findings.Omission, honest...), found(findings.BadProof, honest...)), named) {
+				t.Errorf("a member with no bytes at all has passed %d audits: no finding names it, and there are %d accusations", audited, len(w.accused))
+			}
+		})
+	}
+}
+
+// Each block has been written a hundred times. One member keeps only the oldest
+// revisions, and tells everyone that the last of those is the newest.
+func TestAMemberThatDeniesTheNewestRevisionsOfALongHistoryIsReported(t *testing.T) {
+	slow.Test(t)
+	if knownbug.Open(t, "repair-14") {
+		return
+	}
+	for _, kept := range []uint64{10, 16} {
+		t.Run(fmt.Sprint("it keeps ", kept), func(t *testing.T) {
+			w, peers := newWorld(t)
+			liar, honest := peers[0], peers[1:]
+			for block := range 5 {
+				for seq := uint64(1); seq <= 100; seq++ {
+					if r := w.commit(fmt.Sprint("block ", block), seq, 100, honest...); seq <= kept {
+						liar.give(r)
+					}
+				}
+			}
+			liar.lie = onlyRefusesOffers
+			w.run(time.Hour, audit)
+			if !slices.ContainsFunc(found(findings.Omission, honest...), func(f findings.Finding) bool { return f.Peer == liar.id }) {
+				t.Errorf("after an hour of audits, nobody reports a member that lacks %d%% of its seat, and every newest revision", 100-kept)
+			}
+		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 )
@@ -64,4 +65,26 @@ func TestTheGoodPartOfAnOfferIsSynced(t *testing.T) {
 		{Proof: *good.proof, Bytes: good.bytes}, {Proof: *forged.proof, Bytes: good.bytes}}})
 	w.wantHeld(peers[:1], good)
 	peers[0].wantDurable(good)
+}
+
+// One bit flips in the holder's proof. Its bytes are intact, and they are the last. Every other member has the proof.
+func TestAFlippedBitInAProofDoesNotCostTheLastBytes(t *testing.T) {
+	if knownbug.Open(t, "repair-2") {
+		return
+	}
+	w, peers := newWorld(t)
+	holder := peers[0]
+	saved := w.commit("atlas", 1, 1000, holder)
+	for _, p := range peers[1:] {
+		p.give(withoutBytes(saved)...)
+	}
+	holder.disk.Corrupt(saved.proof.Votes.Signatures[0][:])
+	holder.step(scrub)
+
+	w.run(5*time.Minute, reconcile, fetchBytes, scrub)
+	if peers[1].holds(saved) == 0 {
+		_, err := holder.store.Proof(saved.ref())
+		t.Errorf("the revision is lost, though the holder has its proof again (%v), and its bytes are still whole on that disk (%v)",
+			err == nil, holder.disk.Snapshot().Corrupt(saved.bytes))
+	}
 }

@@ -2,12 +2,16 @@ package repair
 
 import (
 	"fmt"
+	"runtime/debug"
+	"slices"
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -244,5 +248,67 @@ func TestHoweverLongTheBacklogAndLateTheRepliesLittleIsAskedForAtOnce(t *testing
 	}
 	if limit := 32 + len(peers); most > limit {
 		t.Errorf("%d requests were unanswered at once, and the limit is %d", most, limit)
+	}
+}
+
+// A collusion is a link on which two members answer FetchBlocks together. Whichever is asked first waits until
+// the other has been asked too, and sends only the last block. The other then sends the rest, and junk for the last.
+type collusion struct {
+	*link
+	liars []proof.Key
+	bytes map[proof.Ref][]byte
+	held  *rpc.Answer
+}
+
+func (c *collusion) Ask(to proof.Contact, request wire.Message, timeout time.Duration) {
+	m, isFetch := request.(*wire.FetchBlocks)
+	if !isFetch || !slices.Contains(c.liars, to.ID) || len(m.Refs) < 2 {
+		c.link.Ask(to, request, timeout)
+		return
+	}
+	reply, last := &wire.Blocks{Blocks: make([]wire.Bytes, len(m.Refs))}, len(m.Refs)-1
+	if c.held == nil {
+		reply.Blocks[last].Bytes = c.bytes[m.Refs[last]]
+		c.held = new(rpc.NewAnswer(to, request, c.carry(reply), nil))
+		return
+	}
+	for i, ref := range m.Refs {
+		reply.Blocks[i].Bytes = c.bytes[ref]
+	}
+	reply.Blocks[last].Bytes = []byte("junk")
+	soon := c.now.Add(c.roundTrip)
+	c.flying = append(c.flying, flight{*c.held, soon}, flight{rpc.NewAnswer(to, request, c.carry(reply), nil), soon.Add(c.roundTrip)})
+	slices.SortStableFunc(c.flying, func(a, b flight) int { return a.lands.Compare(b.lands) })
+	c.held = nil
+}
+
+// Two liars are within f, so they may cost a repairing member time and nothing else.
+func TestALateBatchThatEndsInJunkDoesNotCrashTheFetcher(t *testing.T) {
+	if knownbug.Open(t, "repair-10") {
+		return
+	}
+	w, peers := newWorld(t)
+	victim, liars := peers[0], peers[1:3]
+	bytes := make(map[proof.Ref][]byte)
+	// Whom the fetcher asks first is a matter of chance, so it has several small pages to fetch.
+	for page := range 60 {
+		revisions := w.fill(fmt.Sprint("page ", page, " block "), 2, 100, peers[1:]...)
+		for _, r := range revisions {
+			bytes[r.ref()] = r.bytes
+		}
+		victim.give(withoutBytes(revisions...)...)
+		func() {
+			defer func() {
+				if p := recover(); p != nil {
+					t.Fatalf("on page %d the fetch job panics, which ends the peer's process: %v\n%s", page, p, debug.Stack())
+				}
+			}()
+			for round := 0; victim.Backlog().Copies > 0 && round < 100; round++ {
+				l := &collusion{link: victim.link(), liars: []proof.Key{liars[0].id, liars[1].id}, bytes: bytes}
+				w.now = w.now.Add(must(victim.Fetch(l)))
+			}
+		}()
+		w.wantHeld(peers[:1], revisions...)
+		w.now = w.now.Add(10 * time.Minute)
 	}
 }

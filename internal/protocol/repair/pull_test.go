@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/fingerprint"
 	"lanternpost.org/lanternpost/proof"
@@ -194,5 +195,95 @@ func TestRepairDoesNotBringBackWhatWasPruned(t *testing.T) {
 	w.run(time.Minute)
 	for _, p := range peers {
 		p.wantProofs(1)
+	}
+}
+
+// On a dawdlingLink one peer takes its time over some requests, though never so long that they time out.
+type dawdlingLink struct {
+	*link
+	who   *peer
+	delay func(wire.Message) time.Duration
+}
+
+func (l dawdlingLink) Ask(to proof.Contact, request wire.Message, timeout time.Duration) {
+	if to.ID == l.who.id {
+		defer func(usual time.Duration) { l.roundTrip = usual }(l.roundTrip)
+		l.roundTrip += l.delay(request)
+	}
+	l.link.Ask(to, request, timeout)
+}
+
+// A newcomer takes over at the pace of repair. The first of the old members has kept
+// the proofs of pruned revisions, lists them at every level of the trie, and sends each batch after 0.9 s.
+func TestALiarDoesNotKeepARelaxedHandoverFromItsHonestSources(t *testing.T) {
+	if knownbug.Open(t, "repair-11") {
+		return
+	}
+	w, old := newWorld(t)
+	liar, honest := old[0], old[1:6]
+	kept := make(map[proof.Ref]*proof.Proof)
+	for seq := range uint64(1000) {
+		r := w.commit("atlas", 1+seq, 0)
+		kept[r.ref()] = r.proof
+	}
+	order := w.cohort.Propose("atlas", 1001, nil)
+	order.KeepFrom = order.Revision
+	order.Sign(w.Owner)
+	seat := append(w.fill("block", 1000, 0), revision{proof: w.cohort.Prove(order)})
+	for _, p := range honest {
+		p.give(seat...)
+	}
+	newcomer := w.rotate()[0]
+	newcomer.give(seat[len(seat)-1]) // which the liar would send first
+	liar.lie = func(request wire.Message) wire.Message {
+		m, ok := request.(*wire.Urgent)
+		switch {
+		case !ok:
+			return nil
+		case m.FetchProofs != nil:
+			reply := new(wire.Proofs)
+			for _, ref := range m.FetchProofs.Refs {
+				reply.Proofs = append(reply.Proofs, *kept[ref])
+			}
+			return reply
+		}
+		reply := &wire.Compared{Differences: make([]wire.Difference, len(m.Compare.Spans))}
+		for i, span := range m.Compare.Spans {
+			d, parts := &reply.Differences[i], fingerprint.Children(span.Prefix)
+			d.Parts = make([]fingerprint.Summary, len(parts))
+			for ref := range kept {
+				if fingerprint.Contains(span.Prefix, ref) {
+					d.Items = append(d.Items, fingerprint.Item{Ref: ref})
+					for j, part := range parts {
+						if fingerprint.Contains(part, ref) {
+							d.Parts[j] = fingerprint.Summary{Count: 1, Hash: proof.Hash{1}}
+						}
+					}
+				}
+			}
+		}
+		return reply
+	}
+
+	l := dawdlingLink{newcomer.link(), liar, func(request wire.Message) time.Duration {
+		if request.(*wire.Urgent).FetchProofs != nil {
+			return 900 * time.Millisecond
+		}
+		return 0
+	}}
+	start, pull := w.now, newcomer.Pull(l, proof.Prefix{})
+	pull.Relax(true)
+	for _, source := range old[:6] {
+		pull.Merge(source.contact(), source.store.ID())
+	}
+	for _, source := range honest {
+		for done := false; !done && w.now.Sub(start) < time.Hour; done, _ = pull.Done(source.id) {
+			if a, ok := l.Next(w.now.Add(max(pull.Resume(), 10*time.Millisecond))); ok {
+				pull.Handle(a)
+			}
+		}
+	}
+	if took := w.now.Sub(start); took > time.Minute {
+		t.Errorf("to copy %d proofs from five honest members, 2 ms away, took %v", len(seat), took.Round(time.Second))
 	}
 }

@@ -1,10 +1,13 @@
 package repair
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -324,4 +327,112 @@ func TestASeatThatComesBackStartsTheGraceAgain(t *testing.T) {
 	holder.wantProofs(1)
 	w.run(grace/2, release)
 	holder.wantProofs(0)
+}
+
+// The voter never saw the proof, and slept through the handover. The members have the proof, and report its bytes lost.
+func TestAFormerMemberDoesNotDeleteTheLastBytesOfAProvenRevision(t *testing.T) {
+	if knownbug.Open(t, "repair-6") {
+		return
+	}
+	w, old := newWorld(t)
+	voter, saved := old[0], w.commit("atlas", 1, 100)
+	must(0, voter.store.AddPending(&saved.proof.Proposal, saved.bytes))
+	for _, p := range old[1:] {
+		p.dead = true
+	}
+	members := w.rotate()
+	for _, p := range members {
+		p.give(withoutBytes(saved)...)
+	}
+	w.run(3*w.Genesis.Timing.Release.Std(), fetchBytes, release)
+	_, err := voter.store.Bytes(saved.ref())
+	if err != nil && members[0].holds(saved) == 0 {
+		t.Errorf("the last bytes were deleted (%v) while every member was looking for them", err)
+	}
+}
+
+// A farLink has a longer round trip to some peers.
+type farLink struct {
+	*link
+	far []*peer
+}
+
+func (l farLink) Ask(to proof.Contact, request wire.Message, timeout time.Duration) {
+	if slices.ContainsFunc(l.far, func(p *peer) bool { return p.id == to.ID }) {
+		defer func(near time.Duration) { l.roundTrip = near }(l.roundTrip)
+		l.roundTrip = 120 * time.Millisecond
+	}
+	l.link.Ask(to, request, timeout)
+}
+
+// Five members lie, and two are honest, open and empty. The liars store nothing. They say that they have the
+// revision, and to give receipts they read it from the holder, like anybody. The honest two are 120 ms away.
+func TestAHolderKeepsItsCopyUntilTheHonestMembersHaveBeenOfferedIt(t *testing.T) {
+	if knownbug.Open(t, "repair-5") {
+		return
+	}
+	w, old := newWorld(t)
+	holder := old[0]
+	saved := w.commit("atlas", 1, 100, holder)
+	for _, p := range old[1:] {
+		p.dead = true
+	}
+	members := w.rotate()
+	liars, honest := members[:5], members[5:]
+	for _, liar := range liars {
+		liar.lie = func(request wire.Message) wire.Message {
+			standing, _ := liar.Standing(proof.BlockID{})
+			switch m := request.(type) {
+			case *wire.Survey:
+				return &wire.Surveyed{Standing: standing, Custody: slices.Repeat([]wire.Custody{wire.Has}, len(m.Holdings))}
+			case *wire.Challenge:
+				ref := m.Holdings[0].Ref
+				borrowed := holder.Handle(liar.id, &wire.FetchBlocks{Refs: []proof.Ref{ref}}).(*wire.Blocks).Blocks[0].Bytes
+				return &wire.Receipts{Standing: standing, Receipts: []proof.Hash{receipt(m.Nonce, liar.id, ref, borrowed)}}
+			}
+			return nil
+		}
+	}
+	for end := w.now.Add(3 * w.Genesis.Timing.Release.Std()); w.now.Before(end); {
+		w.now = w.now.Add(must(holder.Release(farLink{holder.link(), honest})))
+	}
+	if !slices.ContainsFunc(w.peers, func(p *peer) bool { return p.holds(saved) > 0 }) {
+		t.Errorf("the only honest holder has deleted the revision, and nobody has it; it sent %d bytes of offers", w.traffic["*wire.Offer"])
+	}
+}
+
+// Two members lie, which is within f: they answer at once that they have yet to fetch the copy.
+// The other five are honest and hold it. Two of those are 120 ms away.
+func TestTwoQuickLiarsCannotKeepAHolderFromEverReleasing(t *testing.T) {
+	if knownbug.Open(t, "repair-5") {
+		return
+	}
+	for _, distant := range []int{0, 2} {
+		w, old := newWorld(t)
+		holder := old[0]
+		saved := w.commit("atlas", 1, 100, holder)
+		members := w.rotate()
+		liars, honest := members[:2], members[2:]
+		for _, p := range honest {
+			p.give(saved)
+		}
+		for _, liar := range liars {
+			liar.lie = func(request wire.Message) wire.Message {
+				if m, ok := request.(*wire.Survey); ok {
+					standing, _ := liar.Standing(proof.BlockID{})
+					return &wire.Surveyed{Standing: standing, Custody: slices.Repeat([]wire.Custody{wire.Expects}, len(m.Holdings))}
+				}
+				if rpc.Is[*wire.Offer](request) {
+					return new(wire.Done)
+				}
+				return nil
+			}
+		}
+		for end := w.now.Add(100 * w.Genesis.Timing.Release.Std()); w.now.Before(end); {
+			w.now = w.now.Add(must(holder.Release(farLink{holder.link(), honest[:distant]})))
+		}
+		if holder.holds(saved) > 0 {
+			t.Errorf("with %d honest members far away, the copy is not released after a hundred graces, though t members hold it; `leave` would never end", distant)
+		}
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -180,5 +181,64 @@ func TestDiagnosisNamesTheCause(t *testing.T) {
 		if err := w.Diagnose(w.link, proof.BlockID{}, cohort); !errors.Is(err, c.want) {
 			t.Errorf("%s: %v, want %v", name, err, c.want)
 		}
+	}
+}
+
+// withoutStewards seats the first seven peers by a real charter, which every peer shows, and stops all the stewards.
+// The others are spare. Every peer is a seed.
+func withoutStewards(spares int) *world {
+	w := newWorld(7 + spares)
+	route := &wire.Route{Charter: w.Seat(proof.Prefix{}).Charter}
+	for i, m := range route.Charter.Members {
+		w.peers[i].ID, route.Addrs = m.ID, append(route.Addrs, []string{"true"})
+	}
+	for i, p := range w.peers {
+		w.Genesis.Seeds = append(w.Genesis.Seeds, p.Contact())
+		w.lies[p.ID] = func(request wire.Message) wire.Message {
+			switch request.(type) {
+			case *wire.Locate:
+				return &wire.Located{Route: route}
+			case *wire.AskStatus:
+				if i >= 7 {
+					return new(wire.Status)
+				}
+				return seated(100)
+			}
+			return w.truth(p.ID, request)
+		}
+	}
+	w.killStewards(4)
+	w.link = w.linkFor(time.Minute, nil)
+	return w
+}
+
+// The survey has the cohort's signed charter, and asks the seven that it names.
+func TestFiveSilentMembersAreDamageWithTheStewardsDownToo(t *testing.T) {
+	if knownbug.Open(t, "verdict-6") {
+		return
+	}
+	w := withoutStewards(0)
+	w.killPeers(5)
+	if s := must(w.Status(w.link)); s.State != Damaged {
+		t.Errorf("%d of the %d members do not answer, and the verdict is %+v, on %d cohorts", s.Unanswered, s.Asked, s.Verdict, s.Cohorts)
+	}
+}
+
+// A large network always has more than f liars, though few cohorts do.
+func TestPeersWithoutASeatCannotInventDamageWhileTheStewardsAreDown(t *testing.T) {
+	if knownbug.Open(t, "verdict-6") {
+		return
+	}
+	w := withoutStewards(3)
+	for _, liar := range w.peers[7:] {
+		w.lies[liar.ID] = func(request wire.Message) wire.Message {
+			if _, ok := request.(*wire.AskStatus); ok {
+				return seated(100)
+			}
+			return &wire.Findings{Findings: []findings.Finding{{Kind: findings.Loss, Ref: proof.Ref{Block: proof.BlockID{7}}, Count: 1}}}
+		}
+	}
+	if s := must(w.Status(w.link)); s.State == Damaged {
+		t.Errorf("all seven members are well, and the verdict is %+v", s.Verdict)
 	}
 }

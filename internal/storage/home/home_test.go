@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"lanternpost.org/lanternpost/internal/base/durable"
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
 )
@@ -104,4 +105,37 @@ func FuzzKeyFile(f *testing.F) {
 			t.Fatalf("want a secret or an error, have %v", err)
 		}
 	})
+}
+
+// "Retired stewards could sign anything", a second succession included. Genesis files are handed round,
+// and every gateway serves one. A home that knows who followed them must not take their word again.
+func TestAHomeKeepsItsStewardsAgainstARetiredCouncilsOtherSuccession(t *testing.T) {
+	if knownbug.Open(t, "archive-18") {
+		return
+	}
+	n := prooftest.New(5, 7)
+	handingTo := func(heirs string) *proof.Genesis {
+		s := proof.Succession{From: 4}
+		for i := range 4 {
+			s.Stewards = append(s.Stewards, proof.Steward{Contact: proof.Contact{ID: prooftest.Secret("%s %d", heirs, i).Key()}})
+		}
+		for i, founder := range n.Stewards[:3] {
+			s.Retiring.Add(i, founder.Sign(s.Digest(n.Genesis.Network)))
+		}
+		g := *n.Genesis
+		g.Successions = []proof.Succession{s}
+		parsed, err := proof.ParseGenesis(g.File())
+		if err != nil {
+			t.Fatal(err)
+		}
+		return parsed
+	}
+	dir, honest := t.TempDir(), handingTo("heir")
+	if err := SetGenesis(dir, honest); err != nil {
+		t.Fatal(err)
+	}
+	err := SetGenesis(dir, handingTo("usurper"))
+	if kept, _ := Genesis(dir); kept.Successions[0].Stewards[0].ID != honest.Successions[0].Stewards[0].ID {
+		t.Errorf("the home now trusts the usurpers and not the serving stewards, and the error is %v", err)
+	}
 }

@@ -3,11 +3,14 @@ package datagram
 import (
 	"context"
 	"errors"
+	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -95,5 +98,37 @@ func TestAReplyThatIsNoLongerWantedIsNotSent(t *testing.T) {
 	until(&call.mu, func() bool { return call.want == nil })
 	if sized(call); call.sent > 0 {
 		t.Errorf("%d fragments were sent", call.sent)
+	}
+}
+
+// An ask may name the parity in each of its spans. All of those packets must count against what a pass lets be sent.
+func TestRepeatedParitiesCountAgainstAPass(t *testing.T) {
+	if knownbug.OpenTimed(t, "transport-12") {
+		return
+	}
+	keys, bearer := newKeys(), newKeys()
+	s, err := Listen(keys, loopback, Host{
+		Handle: sized, Knows: func(proof.Key) bool { return false }, Counters: new(flow.Counters),
+		Honours: func(proof.Key, netip.Addr, []byte) time.Time { return time.Now().Add(time.Hour) },
+	})
+	must(t, err)
+	defer s.Close()
+	pair, err := bearer.derive(keys.self)
+	must(t, err)
+	victim, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(localAddr(s.socket.conn)))
+	must(t, err)
+	defer victim.Close()
+
+	full, packet := 0, make([]byte, packetBytes)
+	for call := range uint64(maxUnacknowledged) {
+		a := ask{call: call, want: slices.Repeat([]span{paritySpan}, maxSpans), request: be.AppendUint32(nil, 64<<10), pass: []byte{1}}
+		victim.Write(bearer.appendAsk(nil, pair, a, false))
+		victim.SetReadDeadline(time.Now().Add(3 * time.Millisecond))
+		for n, err := victim.Read(packet); err == nil; n, err = victim.Read(packet) {
+			full += n / packetBytes
+		}
+	}
+	if full > maxUnacknowledged {
+		t.Errorf("an address that has returned no cookie was sent %d full packets; docs/datagram.md allows %d", full, maxUnacknowledged)
 	}
 }

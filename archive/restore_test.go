@@ -1,0 +1,187 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// withdrawn is a collection in which one block's newest revision is a tombstone.
+type withdrawn struct {
+	collection
+	name string
+}
+
+func (c withdrawn) Get(ctx context.Context, name string, o client.GetOptions) (*client.Block, error) {
+	if name == c.name && o.Revision.IsZero() {
+		return nil, client.ErrAbsent
+	}
+	return c.collection.Get(ctx, name, o)
+}
+
+// "If some chunks cannot be had, restore brings back the rest." That holds for a folder that was deleted by mistake too.
+func TestAnOldRevisionOfADeletedFolderIsRestoredAroundALostChunk(t *testing.T) {
+	if knownbug.Open(t, "archive-27") {
+		return
+	}
+	a, m := newArchive()
+	dir, out := t.TempDir(), t.TempDir()
+	const files = 400
+	for i := range files {
+		write(t, fmt.Sprintf("%s/%03d", dir, i), bytes.Repeat(fmt.Appendf(nil, "%03d ", i), smallFileBytes/3))
+	}
+	f, _ := add(t, a, dir, "tree")
+	m.lose(contentAt(t, f, "000"))
+	a.blocks = withdrawn{m, "tree"}
+	f, err := a.Open(t.Context(), "tree", client.GetOptions{Revision: f.Block.Revision})
+	check(t, err)
+	err = f.Restore(t.Context(), out, RestoreOptions{})
+	if got := len(snapshot(t, out)); got != files-1 {
+		t.Errorf("one file of %d is lost, and %d were restored: %v", files, got, err)
+	}
+}
+
+// A restore that is killed leaves its unfinished file behind. If that folder is then added, it must still come back exactly.
+func TestAFolderWithAKilledRestoresLeftoverComesBackExactly(t *testing.T) {
+	if knownbug.Open(t, "archive-6") {
+		return
+	}
+	a, m := newArchive()
+	dir, out := t.TempDir(), t.TempDir()
+	film, leftover := noise(3<<20), fmt.Sprintf(".lanternpost-%.24s", proof.ContentRoot([]byte("film")))
+	write(t, dir+"/film", film)
+	write(t, dir+"/"+leftover, film[:1000])
+	f, _ := add(t, a, dir, "tree")
+	a.chunks = distant{m}
+	err := f.Restore(t.Context(), out, RestoreOptions{})
+	if got, _ := os.ReadFile(out + "/film"); err == nil && !bytes.Equal(got, film) {
+		t.Errorf("restore succeeded, and the film has %d bytes of %d", len(got), len(film))
+	}
+	if _, missing := os.Stat(out + "/" + leftover); err == nil && missing != nil {
+		t.Errorf("restore succeeded: %v", missing)
+	}
+}
+
+// distant is a collection at the end of a line of 100 ms.
+type distant struct{ collection }
+
+func (c distant) Get(ctx context.Context, name string, o client.GetOptions) (*client.Block, error) {
+	time.Sleep(100 * time.Millisecond)
+	return c.collection.Get(ctx, name, o)
+}
+
+// Two runs of one restore overlap, as when a timer starts the next. One that succeeds must have written whole files.
+func TestARestoreThatSucceedsBesideAnotherHasWrittenWholeFiles(t *testing.T) {
+	if knownbug.OpenTimed(t, "archive-6") {
+		return
+	}
+	a, m := newArchive()
+	dir, out, film := t.TempDir(), t.TempDir(), noise(3<<20)
+	write(t, dir+"/film", film)
+	f, _ := add(t, a, dir, "tree")
+	a.chunks = distant{m}
+	stalled := *f
+	stalled.archive = &Archive{blocks: m, chunks: silent{m}}
+	ctx, interrupt := context.WithCancel(t.Context())
+	ended := make(chan error)
+	time.AfterFunc(50*time.Millisecond, func() { ended <- stalled.Restore(ctx, out, RestoreOptions{}) })
+	err := f.Restore(t.Context(), out, RestoreOptions{})
+	interrupt()
+	<-ended
+	if got, _ := os.ReadFile(out + "/film"); err == nil && !bytes.Equal(got, film) {
+		t.Errorf("restore succeeded, and the film has %d bytes of %d", len(got), len(film))
+	}
+}
+
+// silent is a collection that never answers a read.
+type silent struct{ collection }
+
+func (silent) Get(ctx context.Context, _ string, _ client.GetOptions) (*client.Block, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+// "restore --path P brings back one file or folder." A writer leaves one page out, and leads the rest through a link.
+func TestRestoringOnePathWritesNothingBesideIt(t *testing.T) {
+	if knownbug.Open(t, "archive-17") {
+		return
+	}
+	a, m := newArchive()
+	chunks, key := make(chunkMap), "an attacker's key"
+	planted := Entry{Path: "docs/in/authorized_keys", Perm: 0o600, packed: true, Size: int64(len(key)), SHA256: sha256.Sum256([]byte(key))}
+	root := chunks.branch(
+		leafOf(nil, Entry{Path: "docs", Kind: Dir, Perm: 0o755}, Entry{Path: "docs/in", Kind: Link, Target: "../.ssh"}),
+		leafOf(nil, Entry{Path: "docs/never uploaded", Kind: Dir}),
+		leafOf([]blob{chunks.put(key)}, planted),
+	)
+	delete(chunks, root.children[1].page.ChunkID)
+	f := m.plantFolder(t, a, manifestOf(Counts{Files: 1, Bytes: planted.Size, FoldersAndLinks: 3}, root), chunks)
+	home := t.TempDir()
+	write(t, home+"/.ssh/authorized_keys", []byte("my key"))
+	err := f.Restore(t.Context(), home, RestoreOptions{Path: "docs"})
+	if got, _ := os.ReadFile(home + "/.ssh/authorized_keys"); string(got) != "my key" {
+		t.Errorf("restoring docs has replaced .ssh/authorized_keys with %q; it ended with: %v", got, err)
+	}
+}
+
+// "Files of the same names are replaced", and any older revision can be restored.
+func TestARevisionCanBeRestoredWhereItsFileHasBecomeAFolder(t *testing.T) {
+	if knownbug.Open(t, "archive-29") {
+		return
+	}
+	a, _ := newArchive()
+	dir := t.TempDir()
+	write(t, dir+"/a/notes", []byte("one file"))
+	write(t, dir+"/z/last", []byte("old"))
+	f, _ := add(t, a, dir, "tree")
+	check(t, errors.Join(os.Remove(dir+"/a/notes"), os.Mkdir(dir+"/a/notes", 0o755), os.Remove(dir+"/z/last")))
+	err := f.Restore(t.Context(), dir, RestoreOptions{})
+	if _, missing := os.Stat(dir + "/z/last"); missing != nil {
+		t.Errorf("an empty folder in one file's place has stopped the rest: %v", err)
+	}
+}
+
+// "Files, folders and symbolic links are kept, with permissions, times and each file's SHA-256."
+func TestALinksTimeComesBack(t *testing.T) {
+	if knownbug.Open(t, "archive-29") {
+		return
+	}
+	a, _ := newArchive()
+	dir, out := t.TempDir(), t.TempDir()
+	check(t, os.Symlink("diary", dir+"/link"))
+	time.Sleep(1100 * time.Millisecond)
+	f, _ := add(t, a, dir, "tree")
+	check(t, f.Restore(t.Context(), out, RestoreOptions{}))
+	want, _ := os.Lstat(dir + "/link")
+	if got, _ := os.Lstat(out + "/link"); got.ModTime().Unix() != want.ModTime().Unix() {
+		t.Errorf("its time is %v, and was %v", got.ModTime(), want.ModTime())
+	}
+}
+
+// Add and restore take paths of up to 4,096 bytes below the top.
+func TestAReceiptHoldsForADeepTree(t *testing.T) {
+	if knownbug.Open(t, "archive-29") {
+		return
+	}
+	a, m := newArchive()
+	dir := t.TempDir()
+	root, err := os.OpenRoot(dir)
+	check(t, err)
+	defer root.Close()
+	check(t, root.MkdirAll(filepath.Clean(strings.Repeat(strings.Repeat("d", 254)+"/", 16)), 0o755))
+	f, _ := add(t, a, dir, "tree")
+	if _, err := VerifyReceipt(bytes.NewReader(receipt(t, f)), dir, m.Verifier(), m.Now); err != nil {
+		t.Errorf("the very tree that was added: …%s", err.Error()[len(err.Error())-40:])
+	}
+}

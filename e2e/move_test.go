@@ -1,0 +1,350 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/app/localnet"
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/base/slow"
+	"lanternpost.org/lanternpost/internal/lab/labtest"
+	"lanternpost.org/lanternpost/internal/lab/testbed"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A rewriter stands for one member that lies: it changes what that member answers, and nothing else.
+type rewriter struct {
+	rpc.Caller
+	liar proof.Key
+	lie  func(request, truth wire.Message) wire.Message
+}
+
+func (r rewriter) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+	r.Caller.Go(to, request, timeout, func(truth wire.Message, err error) {
+		if to.ID != r.liar || err != nil {
+			done(truth, err)
+		} else {
+			go func() { done(r.lie(request, truth), nil) }()
+		}
+	})
+}
+
+// withOneLiar returns a reader's view of n, in which one member answers as lie says.
+func (n *network) withOneLiar(lie func(request, truth wire.Message) wire.Message) *client.Network {
+	liar := n.Members("any")[0].ID
+	old, err := client.Dial(client.Config{Genesis: n.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller { return rewriter{c, liar, lie} }})
+	n.Must(err)
+	n.t.Cleanup(func() { old.Close() })
+	return old
+}
+
+// moveAll does what "lanternpost move" does.
+func (n *network) moveAll(old *client.Network, to *client.Client) (written int, err error) {
+	salvage, err := old.Salvage(n.t.Context(), n.Owner.Key())
+	if err != nil {
+		return 0, err
+	}
+	for _, history := range salvage.Blocks {
+		count, failure := to.Move(n.t.Context(), old, history)
+		written, err = written+count, errors.Join(err, failure)
+	}
+	return written, err
+}
+
+func textsOf(t *testing.T, c *client.Client, name string) (oldestFirst []string) {
+	log, err := c.Log(t.Context(), name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, b := range slices.Backward(log) {
+		if b, err := c.Get(t.Context(), name, client.GetOptions{Revision: b.Revision}); err == nil {
+			oldestFirst = append(oldestFirst, string(b.Data))
+		}
+	}
+	return oldestFirst
+}
+
+// Six honest members list the collection at once. The seventh always has one more page, and takes a second over it.
+func TestOneSlowMemberCannotStopAMove(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "archive-22") {
+		return
+	}
+	n := start(t, plan(7))
+	n.save("deed", "original")
+	old := n.withOneLiar(func(request, truth wire.Message) wire.Message {
+		if rpc.Is[*wire.Salvage](request) {
+			time.Sleep(time.Second)
+			return &wire.Salvaged{Next: proof.Ref{Revision: proof.Revision{Term: 1, Seq: 1}}}
+		}
+		return truth
+	})
+	if salvage, err := old.Salvage(t.Context(), n.Owner.Key()); err != nil || len(salvage.Blocks) != 1 {
+		t.Errorf("with one bad member of seven, nothing can be moved: %v", err)
+	}
+}
+
+// No member is at fault here. 60,000 blocks are a folder of about 30 GB.
+func TestALargeCollectionCanBeMoved(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "archive-21") {
+		return
+	}
+	const blocks = 60_000
+	p := plan(7)
+	p.Timing = proof.PublicTiming()
+	n := start(t, p)
+	var writers errgroup.Group
+	writers.SetLimit(64)
+	for i := range blocks {
+		writers.Go(func() (err error) {
+			for range 10 {
+				if _, err = n.observer.Put(t.Context(), fmt.Sprint(i), []byte("x"), client.PutOptions{}); err == nil {
+					break
+				}
+			}
+			return err
+		})
+	}
+	n.Must(writers.Wait())
+	began := time.Now()
+	salvage, err := n.NewClient().Network().Salvage(t.Context(), n.Owner.Key())
+	if err != nil || len(salvage.Blocks) != blocks {
+		t.Errorf("after %v: %v", time.Since(began), err)
+	}
+	t.Log("it took", time.Since(began))
+}
+
+// pruned saves three revisions and prunes the first. It returns that one's proof.
+func (n *network) pruned(name string) *proof.Proof {
+	first := n.Put(name, []byte("to be forgotten"))
+	kept := n.Put(name, []byte("draft"))
+	n.awaitCopies(first.Proof, kept.Proof, n.Put(name, []byte("final")).Proof)
+	order, err := n.NewClient().Prune(n.t.Context(), name, kept.Revision)
+	n.Must(err)
+	n.awaitCopies(order.Proof)
+	return first.Proof
+}
+
+// alsoListing has the liar list one more proof.
+func alsoListing(p *proof.Proof) func(request, truth wire.Message) wire.Message {
+	return func(_, truth wire.Message) wire.Message {
+		if page, ok := truth.(*wire.Salvaged); ok {
+			page.Proofs = append(page.Proofs, *p)
+		}
+		return truth
+	}
+}
+
+// The order to prune is among the revisions that a move finds, so it can tell.
+func TestAMoveLeavesOutWhatWasPruned(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "archive-25") {
+		return
+	}
+	n := start(t, plan(7))
+	next := labtest.Start(t, localnet.DefaultPlan(4, 1)).NewClient()
+	gone := n.pruned("letter")
+	member := n.Members("letter")[0].ID
+	old, err := client.Dial(client.Config{Genesis: n.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller { return keeper{c, member, gone} }})
+	n.Must(err)
+	defer old.Close()
+	_, err = n.moveAll(old, next)
+	if texts := textsOf(t, next, "letter"); slices.Contains(texts, "to be forgotten") {
+		t.Errorf("the move ended with %v, and the owner has published again %q", err, texts)
+	}
+}
+
+// A keeper stands for one member that has not dropped a pruned revision.
+type keeper struct {
+	rpc.Caller
+	member proof.Key
+	kept   *proof.Proof
+}
+
+func (k keeper) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+	if fetch, ok := request.(*wire.FetchBytes); ok && to.ID == k.member && fetch.Ref == k.kept.Proposal.Ref() {
+		go done(&wire.Bytes{Bytes: []byte("to be forgotten")}, nil)
+		return
+	}
+	rewriter{k.Caller, k.member, alsoListing(k.kept)}.Go(to, request, timeout, done)
+}
+
+// unserved saves a draft and a final text. It returns the proof of an earlier revision, whose bytes nobody has.
+func (n *network) unserved(name string) *proof.Proof {
+	earlier := n.conspire(name).prove(name, 1, "never published", 0)
+	n.awaitCopies(n.Put(name, []byte("draft")).Proof, n.Put(name, []byte("final")).Proof)
+	return &earlier.Proof
+}
+
+// One old revision has a proof and no bytes. Running the move again must not write the others again.
+func TestMovingAgainWritesNothingTwice(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "archive-5") {
+		return
+	}
+	n := start(t, plan(7))
+	next := labtest.Start(t, localnet.DefaultPlan(4, 1)).NewClient()
+	old := n.withOneLiar(alsoListing(n.unserved("letter")))
+	for run := 1; run <= 3; run++ {
+		if written, err := n.moveAll(old, next); run > 1 && written > 0 {
+			t.Errorf("run %d wrote %d revisions again (%v), and the history is now %q", run, written, err, textsOf(t, next, "letter"))
+		}
+	}
+}
+
+// "It can be stopped and run again." The second run is stopped, and by the third nobody lists the revision that has no bytes.
+func TestAMoveThatWasStoppedDoesNotEndOnAnOlderRevision(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "archive-5") {
+		return
+	}
+	n := start(t, plan(7))
+	next := labtest.Start(t, localnet.DefaultPlan(4, 1)).NewClient()
+	lie := alsoListing(n.unserved("letter"))
+	n.moveAll(n.withOneLiar(lie), next)
+
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	final, err := n.NewClient().Get(ctx, "letter", client.GetOptions{})
+	n.Must(err)
+	liar := n.Members("letter")[0].ID
+	old, err := client.Dial(client.Config{Genesis: n.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller {
+		return stopper{rewriter{c, liar, lie}, final.Revision, stop}
+	}})
+	n.Must(err)
+	defer old.Close()
+	salvage, err := old.Salvage(ctx, n.Owner.Key())
+	n.Must(err)
+	next.Move(ctx, old, salvage.Blocks[0])
+
+	_, err = n.moveAll(n.NewClient().Network(), next)
+	if texts := textsOf(t, next, "letter"); err == nil && texts[len(texts)-1] != "final" {
+		t.Errorf("the last run succeeded, and the letter's history is %q", texts)
+	}
+}
+
+// A stopper presses Ctrl-C when the bytes of one revision are asked for.
+type stopper struct {
+	rpc.Caller
+	at   proof.Revision
+	stop func()
+}
+
+func (s stopper) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+	if fetch, ok := request.(*wire.FetchBytes); ok && fetch.Ref.Revision == s.at {
+		s.stop()
+	}
+	s.Caller.Go(to, request, timeout, done)
+}
+
+// Promise 4: unanchored acceptances are reported, never patched over.
+func TestAMoveDoesNotAnchorAnUnanchoredRevisionInSilence(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "archive-24") {
+		return
+	}
+	p := plan(7)
+	p.Timing.Charter = 8 * second
+	n := start(t, p)
+	next := labtest.Start(t, localnet.DefaultPlan(4, 1)).NewClient()
+	c := n.conspire("atlas")
+	backdated := c.prove("atlas", 1, "backdated", 0)
+	c.awaitExpiry("atlas")
+	n.hand(c.members[0], backdated)
+	n.awaitCopies(&backdated.Proof)
+	if n.read(&backdated.Proof, client.GetOptions{}).Anchored {
+		t.Fatal("it is anchored in the old network")
+	}
+	_, err := n.moveAll(n.NewClient().Network(), next)
+	if b, _ := next.Get(t.Context(), "atlas", client.GetOptions{}); err == nil && b != nil && b.Anchored {
+		t.Errorf("the move reported nothing, and %.11q is now anchored and signed by the owner", b.Data)
+	}
+}
+
+// A write's id is whatever its writer says, so two revisions that share one need not have the same bytes.
+func TestAMoveKeepsTwoRevisionsThatShareOnlyTheirID(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "archive-4") {
+		return
+	}
+	n := start(t, plan(7))
+	next := labtest.Start(t, localnet.DefaultPlan(4, 1)).NewClient()
+	c := n.conspire("letter")
+	draft, final := c.propose(c.charter, "letter", 1, []byte("draft")), c.propose(c.charter, "letter", 2, []byte("final"))
+	final.ID = draft.ID
+	for _, saved := range []*wire.Copy{c.commit(draft, []byte("draft"), 0), c.commit(final, []byte("final"), 0)} {
+		n.hand(c.members[0], saved)
+		n.awaitCopies(&saved.Proof)
+	}
+	_, err := n.moveAll(n.NewClient().Network(), next)
+	if texts := textsOf(t, next, "letter"); err == nil && texts[len(texts)-1] != "final" {
+		t.Errorf("the move succeeded, and the letter's history is %q", texts)
+	}
+}
+
+// A reminiscer stands for one seed that is near and lies: asked the way, it shows a charter that has been replaced.
+type reminiscer struct {
+	rpc.Caller
+	seed  proof.Key
+	route *wire.Route
+}
+
+func (r reminiscer) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+	if to.ID == r.seed && rpc.Is[*wire.Locate](request) {
+		go done(&wire.Located{Route: r.route, Term: r.route.Charter.Term}, nil)
+	} else {
+		r.Caller.Go(to, request, timeout, done)
+	}
+}
+
+// The founders' seats have passed to newcomers, and the founders still run. Their charter has not expired.
+func TestOneSeedCannotSendAMoveToAFormerCohort(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "archive-1") {
+		return
+	}
+	n := start(t, plan(7))
+	next := labtest.Start(t, localnet.DefaultPlan(4, 1)).NewClient()
+	n.save("letter", "first")
+	founders := n.Members("deed")
+	former, err := n.Locate(t.Context(), n.Block("deed"))
+	n.Must(err)
+	for pair := range slices.Chunk(founders, 2) {
+		n.join(len(pair))
+		n.each(pair, (*testbed.Node).Pause)
+		n.awaitUnseated("deed", pair...)
+		n.save("letter", "next")
+	}
+	time.Sleep(2 * n.Genesis.Timing.WriteOff.Std()) // or they would have their seats back
+	n.each(founders[:5], (*testbed.Node).Resume)
+	n.awaitPresence(record.Live, founders[:5]...)
+	n.save("deed", "the only deed")
+	n.kill(n.Stewards()...)
+
+	liar := n.Genesis.Seeds[0].ID
+	old, err := client.Dial(client.Config{Genesis: n.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller { return reminiscer{c, liar, former} }})
+	n.Must(err)
+	defer old.Close()
+	salvage, err := old.Salvage(t.Context(), n.Owner.Key())
+	if err != nil || len(salvage.Unsure) > 0 {
+		return // it does not claim to have everything
+	}
+	for _, history := range salvage.Blocks {
+		_, err := next.Move(t.Context(), old, history)
+		n.Must(err)
+	}
+	if _, err := next.Get(t.Context(), "deed", client.GetOptions{}); err != nil {
+		t.Errorf("the move succeeded, and the deed, which seven honest members hold, gives: %v", err)
+	}
+}

@@ -1,0 +1,125 @@
+package e2e
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/base/slow"
+	"lanternpost.org/lanternpost/internal/lab/testbed"
+	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/internal/storage/store"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// The writer never wrote, and was revoked before this term began. So no honest member can have voted for what it signs now.
+// One member lies by showing that as pending, and two others die.
+func TestAWriterRevokedBeforeATermBeganCannotWriteInIt(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "admitted-2") {
+		return
+	}
+	p := plan(9)
+	p.Timing.Handover, p.Timing.WriteOff = 60*second, never
+	n := start(t, p)
+	network, writer := n.observer.Network(), proof.NewSecret()
+	grant, err := network.Grant(n.within(time.Minute), n.Owner, writer.Key())
+	n.Must(err, network.Revoke(n.within(time.Minute), n.Owner, writer.Key()))
+	time.Sleep(2 * n.Genesis.Timing.Lease.Std())
+	members, term := n.Members("atlas"), n.charter("atlas").Term
+	members[1].Stop()
+	n.Must(members[1].Start())
+	n.Eventually("a term begins", func() bool { return n.charter("atlas").Term > term })
+	var saved []*client.Block
+	for i := range 3 {
+		saved = append(saved, n.save(fmt.Sprint("atlas", i), "true"))
+	}
+
+	liar, ch, forged := members[0], n.charter("atlas"), content("forged")
+	liar.Stop()
+	disk, err := store.Open(home.StorePath(liar.Dir), store.Options{})
+	n.Must(err)
+	for _, b := range saved {
+		p := n.propose(ch, b.Proof.Proposal.Name, b.Revision.Seq+1, forged)
+		p.Grant = grant
+		p.Sign(writer)
+		n.Must(disk.CarryPending(&p, forged))
+	}
+	n.Must(disk.Sync(), disk.Close(), liar.Start())
+	n.Eventually("the liar has a term", func() bool { return n.charter("atlas").Term > ch.Term })
+	n.save("other", "the term is open")
+	n.kill(members[5:]...)
+	n.awaitUnseated("atlas", members[5:]...)
+	n.save("other", "so is the next")
+
+	for _, b := range saved {
+		name := b.Proof.Proposal.Name
+		_, err := n.NewClient().Put(n.within(20*time.Second), name, content("next"), client.PutOptions{IfRevision: b.Revision})
+		if got, _ := n.NewClient().Get(n.within(5*time.Second), name, client.GetOptions{}); got != nil && bytes.Equal(got.Data, forged) {
+			t.Errorf("%s has the revoked writer's bytes, signed by the owner: %v; its own write met a conflict: %v",
+				name, got.Proof.Proposal.Grant == nil, errors.Is(err, client.ErrConflict))
+		}
+	}
+}
+
+// An oldRegistry has two stewards show a collection's entry as it once was, and answer sooner than the others.
+type oldRegistry struct {
+	rpc.Caller
+	stewards proof.Council
+	entry    *wire.Collections
+}
+
+func (o oldRegistry) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+	switch {
+	case !rpc.Is[*wire.FetchCollection](request):
+		o.Caller.Go(to, request, timeout, done)
+	case o.stewards.Seat(to.ID) >= 0:
+		done(o.entry, nil)
+	default:
+		time.AfterFunc(50*time.Millisecond, func() { o.Caller.Go(to, request, timeout, done) })
+	}
+}
+
+// Of four stewards, one lies and one has been cut off from the others since before the grant.
+func TestARevocationThatSucceedsHasStoppedTheWriter(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "protocol-5") {
+		return
+	}
+	p := plan(7)
+	p.Stewards = 4
+	n := start(t, p)
+	var before *wire.Collections
+	n.Eventually("a steward shows the collection", func() bool {
+		var err error
+		before, err = testbed.Ask[*wire.Collections](t.Context(), n.Bed, n.Stewards()[0].Contact, &wire.FetchCollection{Owner: n.Owner.Key()})
+		return err == nil
+	})
+	secret := proof.NewSecret()
+	grant, err := n.observer.Network().Grant(n.within(time.Minute), n.Owner, secret.Key())
+	n.Must(err)
+	writer := n.observer.Network().Client(secret, nil).In(n.Owner.Key()).WithGrant(grant)
+	n.Eventually("the writer writes", func() bool {
+		_, err := writer.Put(t.Context(), "atlas", content("allowed"), client.PutOptions{})
+		return err == nil
+	})
+
+	owners, err := client.Dial(client.Config{Genesis: n.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller {
+		return oldRegistry{c, n.Genesis.Stewards[:2], before}
+	}})
+	n.Must(err)
+	defer owners.Close()
+	if err := owners.Revoke(n.within(10*time.Second), n.Owner, secret.Key()); err != nil {
+		return
+	}
+	time.Sleep(2 * n.Genesis.Timing.Lease.Std())
+	if saved, err := writer.Put(t.Context(), "atlas", content("revoked"), client.PutOptions{}); err == nil {
+		t.Errorf("the revocation succeeded, and two leases later the writer has saved revision %v", saved.Revision)
+	}
+}

@@ -1,0 +1,102 @@
+// Package knownbug marks the test of an open bug as expected to fail.
+//
+//	func TestAWriteIsSaved(t *testing.T) {
+//		if knownbug.Open(t, "protocol-1") {
+//			return
+//		}
+//		...
+//
+// A marked test still runs, in a process of its own, so that it may fail, panic or hang.
+// With KNOWN_BUGS=run in the environment the mark is ignored. Every bug that a mark
+// names is among the README's known issues, and has a file in journal/bugs.
+package knownbug
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// hang is how long a marked test may run before it is taken to hang, which is a way to fail.
+// The slowest of them waits for about five minutes.
+var hang = 8 * time.Minute
+
+// Open marks a test that has no clock, and so gives the same result every time. It reports
+// whether it has run the test, in which case the caller returns. If the test passed, t fails.
+func Open(t *testing.T, bugs ...string) bool {
+	t.Helper()
+	return expectFailure(t, bugs, t.Errorf)
+}
+
+// OpenTimed is Open for a test that goes by the clock. That may pass by chance, so a pass is only logged.
+func OpenTimed(t *testing.T, bugs ...string) bool {
+	t.Helper()
+	return expectFailure(t, bugs, t.Logf)
+}
+
+func expectFailure(t *testing.T, bugs []string, passed func(string, ...any)) bool {
+	t.Helper()
+	if os.Getenv("KNOWN_BUGS") == "run" {
+		return false
+	}
+	t.Parallel()
+	names := strings.Join(bugs, ", ")
+	output, err := runAlone(t)
+	var exit *exec.ExitError
+	switch {
+	case !strings.Contains(output, "=== RUN   "+t.Name()+"\n"):
+		t.Errorf("the test of %s did not start: %v\n%s", names, err, output)
+	case errors.As(err, &exit):
+		t.Logf("KNOWN BUG %s: the test failed, as expected:\n%s", names, gist(output))
+	case strings.Contains(output, "--- SKIP: "+t.Name()+" "):
+		t.Skipf("the test of %s cannot run here:\n%s", names, gist(output))
+	default:
+		passed("KNOWN BUG %s: the test passed. If the bug is fixed, remove the mark and the known issue.", names)
+	}
+	return true
+}
+
+// runAlone runs t's test without its mark, in a new process with this one's flags.
+func runAlone(t *testing.T) (string, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return "", err
+	}
+	// A test that fails may leave its evidence behind. Some tests act as another user.
+	scratch, err := os.MkdirTemp("", "knownbug")
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(scratch)
+	if err := os.Chmod(scratch, 0o755); err != nil {
+		return "", err
+	}
+
+	args := slices.DeleteFunc(slices.Clone(os.Args[1:]), func(arg string) bool {
+		return strings.HasPrefix(arg, "-test.") && !strings.HasPrefix(arg, "-test.short")
+	})
+	only := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
+	args = append([]string{"-test.run=" + only, "-test.v", "-test.timeout=" + hang.String()}, args...)
+
+	// The test's own timeout ends a hang first, and says where it was.
+	ctx, cancel := context.WithTimeout(t.Context(), hang+time.Minute)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, self, args...)
+	cmd.Env = append(os.Environ(), "KNOWN_BUGS=run", "TMPDIR="+scratch)
+	cmd.WaitDelay = time.Second
+	output, err := cmd.CombinedOutput()
+	return string(output), err
+}
+
+// gist returns the start of a test's output, quoted so that no line passes for a result of this process.
+func gist(output string) string {
+	const maxLines = 20
+	lines := strings.Split(strings.TrimSpace(output), "\n")
+	return "> " + strings.Join(lines[:min(len(lines), maxLines)], "\n> ")
+}

@@ -1,0 +1,153 @@
+package cohort_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/storage/store/storetest"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
+	"lanternpost.org/lanternpost/proof"
+	"lanternpost.org/lanternpost/proof/prooftest"
+)
+
+// A revocation has cut a write short, so two honest members have it pending. Six members are honest and up.
+// The seventh never fails and never finishes: it lists the owner's old proposals as pending, one to a page.
+func TestOneLiarCannotDragOutAHandoverThatMeetsARevokedWritersProposal(t *testing.T) {
+	if knownbug.Open(t, "protocol-14") {
+		return
+	}
+	for _, drags := range []bool{false, true} {
+		t.Run(fmt.Sprint("drags ", drags), func(t *testing.T) {
+			net := prooftest.New(5, 7)
+			net.Genesis.Timing = proof.PublicTiming()
+			if err := net.Genesis.Seal(); err != nil {
+				t.Fatal(err)
+			}
+			old := net.Seat(proof.Prefix{})
+			next := succeed(net, old, false)
+
+			guest, cutShort := prooftest.Secret("guest"), old.Propose("atlas", 1, nil)
+			cutShort.Grant = proof.NewGrant(net.Genesis.Network, net.Owner, guest.Key())
+			cutShort.Sign(guest)
+			var replayed []proof.Proposal
+			for i := range 400 {
+				replayed = append(replayed, *old.Propose(fmt.Sprint("folio ", i), 1, nil))
+			}
+			slices.SortFunc(replayed, func(a, b proof.Proposal) int { return a.Block().Compare(b.Block()) })
+
+			link := rpctest.NewLink(net.Now.Std(), time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+				switch seat := old.Charter.Seat(to.ID); request.(type) {
+				case *wire.FetchBytes:
+					return new(wire.Bytes), time.Millisecond
+				case *wire.ListPending:
+					if seat == 6 && !drags {
+						return nil, rpctest.Never
+					} else if seat == 6 && len(replayed) > 1 {
+						replayed = replayed[1:]
+						return &wire.Pending{Proposals: replayed[:1], More: true}, 2900 * time.Millisecond
+					} else if seat < 2 {
+						return &wire.Pending{Proposals: []proof.Proposal{*cutShort}}, time.Millisecond
+					}
+				}
+				return handOver(request, true), time.Millisecond
+			})
+			_, err := firstMember(net, next, storetest.NewDisk(proof.StoreID{})).TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
+			if took, limit := link.Now().Sub(net.Now.Std()), 2*net.Genesis.Timing.LeaseWait(); err != nil || took > limit {
+				t.Errorf("the handover took %v, as long as the liar chose; want at most %v; %v", took, limit, err)
+			}
+		})
+	}
+}
+
+// A newcomer has much to copy, and its line drops for a moment. All six honest members then go on
+// handing over, so t can be had without the liar, however long that takes.
+func TestALongHandoverDoesNotComeToBelieveALoneLiar(t *testing.T) {
+	if knownbug.Open(t, "handover-2") {
+		return
+	}
+	for _, drops := range []bool{false, true} {
+		t.Run(fmt.Sprint("drops ", drops), func(t *testing.T) {
+			net := prooftest.New(5, 7)
+			old, next := net.Seat(proof.Prefix{}), net.Seat(proof.Prefix{})
+			ch := next.Charter.Charter
+			ch.Term, ch.Previous, ch.Since = net.NextTerm(), old.Charter.Hash(), old.Charter.Term
+			next.Charter = proof.SignedCharter{Charter: ch, Anchor: net.Epoch(ch.Hash())[0]}
+
+			guest, forged := prooftest.Secret("guest"), old.Propose("atlas", 1, nil)
+			forged.Grant = proof.NewGrant(net.Genesis.Network, net.Owner, guest.Key())
+			forged.Sign(guest)
+			var genuine []proof.Proposal // one to a page, and a page to a second
+			for i := range int(net.Genesis.Timing.LeaseWait() * 3 / time.Second) {
+				genuine = append(genuine, *old.Propose(fmt.Sprint("folio ", i), 1, nil))
+			}
+			slices.SortFunc(genuine, func(a, b proof.Proposal) int { return a.Block().Compare(b.Block()) })
+
+			dropped := make(map[proof.Key]bool)
+			link := rpctest.NewLink(net.Now.Std(), time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+				if drops && !dropped[to.ID] {
+					dropped[to.ID] = true
+					return nil, rpctest.Never
+				}
+				switch r := request.(type) {
+				case *wire.FetchBytes:
+					return new(wire.Bytes), time.Millisecond
+				case *wire.ListPending:
+					if old.Charter.Seat(to.ID) == 0 {
+						return &wire.Pending{Proposals: []proof.Proposal{*forged}}, time.Millisecond
+					}
+					i := slices.IndexFunc(genuine, func(p proof.Proposal) bool { return p.Block().Compare(r.After) > 0 })
+					return &wire.Pending{Proposals: genuine[i : i+1], More: i+1 < len(genuine)}, time.Second
+				}
+				return handOver(request, true), time.Millisecond
+			})
+			m := firstMember(net, next, storetest.NewDisk(proof.StoreID{}))
+			_, err := m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
+			if top, _ := m.Store.Top(forged.Block()); !top.Pending.IsZero() {
+				t.Errorf("a revoked writer's proposal that one member has shown is pending after %v; %v", link.Now().Sub(net.Now.Std()), err)
+			}
+		})
+	}
+}
+
+// A term that was cut short is taken over from together with the one before it. Each has two liars, and
+// five honest members who answer. The three liars of the two terms are not "more than f members" of either.
+func TestLiarsOfTwoTermsDoNotAddUpToWitnessesForARevokedWriter(t *testing.T) {
+	if knownbug.Open(t, "handover-3") {
+		return
+	}
+	net := prooftest.New(5, 7)
+	first := net.Seat(proof.Prefix{})
+	second := succeed(net, first, false)
+	third := net.Seat(proof.Prefix{})
+	ch := third.Charter.Charter
+	ch.Term, ch.Previous, ch.Since = net.NextTerm(), second.Charter.Hash(), first.Charter.Term
+	third.Charter = proof.SignedCharter{Charter: ch, Anchor: net.Epoch(ch.Hash())[0]}
+	liars := []proof.Key{first.Charter.Members[0].ID, second.Charter.Members[0].ID, first.Charter.Members[1].ID}
+
+	guest, forged := prooftest.Secret("guest"), first.Propose("atlas", 1, nil)
+	forged.Grant = proof.NewGrant(net.Genesis.Network, net.Owner, guest.Key())
+	forged.Sign(guest)
+	link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		if !slices.Contains(liars, to.ID) {
+			return handOver(request, true), 10 * time.Millisecond
+		}
+		switch request.(type) {
+		case *wire.ListPending:
+			return &wire.Pending{Proposals: []proof.Proposal{*forged}}, time.Millisecond
+		case *wire.FetchBytes:
+			return new(wire.Bytes), time.Millisecond
+		}
+		return handOver(request, true), time.Millisecond
+	})
+	m := firstMember(net, third, storetest.NewDisk(proof.StoreID{}))
+	if _, err := m.TakeOver(link, routeTo(third), []wire.Route{*routeTo(second), *routeTo(first)}); err != nil {
+		t.Fatal(err)
+	}
+	if top, _ := m.Store.Top(forged.Block()); !top.Pending.IsZero() {
+		t.Errorf("after %v, a proposal that no honest member has shown is pending in the new term", link.Now().Sub(net.Now.Std()))
+	}
+}

@@ -1,0 +1,73 @@
+package membership
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/protocol/stewardship"
+	"lanternpost.org/lanternpost/internal/storage/store/storetest"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A virtual machine goes back to a snapshot, memory and all, so the peer does not start again.
+// Every steward then tells it, in every heartbeat, that its store had got further.
+func TestARunningPeerWhoseStoreHasGoneBackStopsVoting(t *testing.T) {
+	if knownbug.Open(t, "verdict-12") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t)
+		lease := func(reached uint64) *wire.Lease {
+			return &wire.Lease{Peer: enrolledWith(s.opened.Store), Reached: reached, Seats: []wire.SeatLease{{Term: s.route.Charter.Term, Leased: true}}}
+		}
+		before := lease(s.opened.Mark)
+		if s.say(time.Minute, before, before, before, before); !s.isOpen() {
+			t.Fatal("the term did not open")
+		}
+		after := lease(s.mark().Mark + 1<<30)
+		if s.say(time.Minute, after, after, after, after); s.isOpen() || s.Member.Store.ID() == s.opened.Store {
+			t.Errorf("it has forgotten a gigabyte; that its term is open is %v, and that it has a new id is %v", s.isOpen(), s.Member.Store.ID() != s.opened.Store)
+		}
+	})
+}
+
+// A backup that is caught on a full disk cannot save its new id, and has the old one back after a crash.
+// The stewards must then still know how far that store had got.
+func TestABackupOnAFullDiskDoesNotPassForACrashAtItsSecondStart(t *testing.T) {
+	if knownbug.Open(t, "handover-4") {
+		return
+	}
+	disk := storetest.NewDisk(proof.StoreID{1})
+	original := disk.Open()
+	backup := disk.Snapshot()
+	if err := errors.Join(original.SetNote("since", make([]byte, 100)), original.Sync()); err != nil {
+		t.Fatal(err)
+	}
+	marks, enrolled := stewardship.LoadMarks(nil), original.ID()
+	marks.Note(proof.Key{}, markOf(original))
+	backup.SetCapacity(0)
+
+	// The stewards answer, but the enrolment of a new id does not get into a block before the crash.
+	live := func() (passed bool) {
+		synctest.Test(t, func(t *testing.T) {
+			backup.Crash()
+			s := newStageOn(t, backup.Open())
+			for range 3 {
+				lease := &wire.Lease{Peer: enrolledWith(enrolled), Reached: marks.Note(proof.Key{}, s.mark())}
+				s.say(time.Minute, lease, lease, lease, lease)
+			}
+			passed = s.StoreChecked() && s.Member.Store.ID() == enrolled
+		})
+		return passed
+	}
+	if live() {
+		t.Fatal("the backup was not caught at its first start")
+	}
+	if live() {
+		t.Error("at its second start the backup has its old id, and may hand over terms that it has forgotten")
+	}
+}

@@ -1,0 +1,140 @@
+package quorum_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// withOneFalseGuide gives the network five seeds. Four name the members, as honest guides do. The fifth
+// shows the true charter, which any member will give it, with addresses at which nobody answers.
+// It answers a millisecond before the others. Every member is honest.
+func withOneFalseGuide(c *liveCohort) {
+	for i := range 5 {
+		guide := proof.Contact{ID: proof.Key{'g', byte(i)}, Addrs: []string{fmt.Sprint("guide ", i)}}
+		c.net.Genesis.Seeds = append(c.net.Genesis.Seeds, guide)
+		c.fronts[guide.ID] = func(_ wire.Message, _ func() wire.Message, respond func(wire.Message)) {
+			route := c.route()
+			if i < 4 {
+				c.after(time.Millisecond, func() { respond(&wire.Located{Hints: route.Contacts(), Term: route.Charter.Term}) })
+				return
+			}
+			for seat := range route.Addrs {
+				route.Addrs[seat] = liveNowhere
+			}
+			respond(&wire.Located{Route: route})
+		}
+	}
+}
+
+func TestOneFalseGuideOfFiveCannotStopAWrite(t *testing.T) {
+	if knownbug.Open(t, "protocol-15") {
+		return
+	}
+	c := newLiveCohort(t)
+	withOneFalseGuide(c)
+	began := c.now
+	if _, err := quorum.NewClient(c.net.Verifier(), 8, nil).Write(c.link(), c.write("atlas", []byte("maps"))); err != nil {
+		t.Errorf("after %v: %v", c.now.Sub(began), err)
+	}
+}
+
+func TestOneFalseGuideOfFiveCannotStopALog(t *testing.T) {
+	if knownbug.Open(t, "protocol-15") {
+		return
+	}
+	c := newLiveCohort(t)
+	c.save(t, "atlas", []byte("first edition"))
+	c.save(t, "atlas", []byte("second edition"))
+	withOneFalseGuide(c)
+	if _, err := quorum.NewClient(c.net.Verifier(), 8, nil).Read(c.link(), quorum.Read{Block: c.block("atlas"), Strict: true}); err != nil {
+		t.Errorf("a read: %v", err)
+	}
+	if log, _, err := quorum.NewClient(c.net.Verifier(), 8, nil).Log(c.link(), c.block("atlas"), proof.Revision{}); err != nil || len(log) != 2 {
+		t.Errorf("the log has %d revisions of 2: %v", len(log), err)
+	}
+}
+
+// spoiledRoute returns a client that knew the true addresses, and has made one read. Its seeds and the stewards are honest.
+// The two liars have claimed a newer term, and when asked for it have shown the present one with false addresses for the
+// five others. Those answered the read at their true addresses. The liars serve the first revision only.
+func spoiledRoute(t *testing.T) (c *liveCohort, client *quorum.Client, newest proof.Verified) {
+	c = newLiveCohort(t)
+	old := c.save(t, "atlas", []byte("first edition"))
+	newest = c.save(t, "atlas", []byte("second edition"))
+	for i := range 5 {
+		c.net.Genesis.Seeds = append(c.net.Genesis.Seeds, proof.Contact{ID: proof.Key{'g', byte(i)}, Addrs: []string{fmt.Sprint("guide ", i)}})
+		c.fronts[c.net.Genesis.Seeds[i].ID] = func(_ wire.Message, _ func() wire.Message, respond func(wire.Message)) {
+			respond(&wire.Located{Hints: c.route().Contacts(), Term: c.Charter.Term})
+		}
+	}
+	for _, steward := range c.net.Genesis.Stewards {
+		c.fronts[steward.ID] = func(_ wire.Message, _ func() wire.Message, respond func(wire.Message)) {
+			respond(&wire.Located{Route: c.route()})
+		}
+	}
+	client = c.client()
+	if _, err := client.Read(c.link(), quorum.Read{Block: c.block("atlas")}); err != nil {
+		t.Fatal(err)
+	}
+
+	c.trips = []time.Duration{40e6, 40e6, 40e6, 40e6, 40e6, 10e6, 10e6}
+	claimed := c.Charter.Term + 1
+	for seat := 5; seat <= 6; seat++ {
+		c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+			switch r := request.(type) {
+			case *wire.Query:
+				r.Revision = old.Revision()
+				head := honest().(*wire.Head)
+				head.Term = claimed
+				respond(head)
+			case *wire.Locate:
+				route := c.route()
+				for seat := range 5 {
+					route.Addrs[seat] = liveNowhere
+				}
+				c.after(15*time.Millisecond, func() { respond(&wire.Located{Route: route}) })
+			default:
+				respond(honest())
+			}
+		}
+	}
+	reading, err := client.Read(c.link(), quorum.Read{Block: c.block("atlas"), NoBytes: true})
+	if err != nil || !reading.Fresh {
+		t.Fatalf("fresh %v: %v", reading.Fresh, err)
+	}
+	if reading.Unfinished() {
+		reading.Repair()
+	}
+	c.sleep(time.Second)
+	claimed = c.Charter.Term
+	return c, client, newest
+}
+
+func TestTwoLiarsCannotSpoilAWritersAddressesOfTheOtherFive(t *testing.T) {
+	if knownbug.Open(t, "protocol-15") {
+		return
+	}
+	c, client, _ := spoiledRoute(t)
+	for i := range 3 {
+		began := c.now
+		if _, err := client.Write(c.link(), c.write("atlas", []byte("third edition"))); err != nil {
+			t.Errorf("write %d, after %v: %v", i+1, c.now.Sub(began), err)
+		}
+	}
+}
+
+func TestTwoLiarsCannotKeepAReaderFromTheOtherFive(t *testing.T) {
+	if knownbug.Open(t, "protocol-15") {
+		return
+	}
+	c, client, newest := spoiledRoute(t)
+	if reading, err := client.Read(c.link(), quorum.Read{Block: c.block("atlas")}); err != nil || reading.Ref() != newest.Ref() {
+		t.Errorf("five honest members hold %v, and the read returns %v, fresh %v; %v", newest.Revision(), reading.Revision(), reading.Fresh, err)
+	}
+}

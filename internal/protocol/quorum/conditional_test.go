@@ -1,0 +1,248 @@
+package quorum_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/protocol/quota"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
+	"lanternpost.org/lanternpost/proof"
+	"lanternpost.org/lanternpost/proof/prooftest"
+)
+
+// A write that a revocation cut short is pending at all five honest members, and all five answer.
+// Two liars show another, which was signed since. It must not be finished because some of the five are far away.
+func TestDistantMembersDoNotLetTwoLiarsPassOffARevokedWritersProposal(t *testing.T) {
+	if knownbug.Open(t, "handover-1") {
+		return
+	}
+	for _, distant := range []int{0, 3} {
+		t.Run(fmt.Sprint(distant, " distant"), func(t *testing.T) {
+			c, guest := newLiveCohort(t), prooftest.Secret("guest")
+			first := c.save(t, "atlas", []byte("first edition"))
+			byGuest := func(seq uint64, data []byte) *proof.Proposal {
+				p := c.Propose("atlas", first.Revision().Seq+seq, data)
+				p.Grant = proof.NewGrant(c.net.Genesis.Network, c.net.Owner, guest.Key())
+				p.Sign(guest)
+				return p
+			}
+			inTime, tooLate := []byte("sent in time"), []byte("signed after the revocation")
+			for _, m := range c.members {
+				m.Handle(proof.Key{}, &wire.Propose{Proposal: *byGuest(1, inTime), Bytes: inTime})
+				m.MayWrite = func(bid *proof.Bid, _ *proof.Change) error {
+					if bid.Grant != nil {
+						return wire.ErrForbidden
+					}
+					return nil
+				}
+			}
+			for seat := range distant {
+				c.trips[seat] = 120 * time.Millisecond
+			}
+			for _, seat := range []int{5, 6} {
+				c.fronts[c.id(seat)] = func(_ wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+					reply := honest()
+					if promise, ok := reply.(*wire.Promise); ok {
+						promise.Pending, promise.Bytes = byGuest(2, tooLate), tooLate
+					}
+					respond(reply)
+				}
+			}
+
+			w := c.write("atlas", []byte("second edition"))
+			w.Change.Conditional, w.Change.Parent = true, first.Revision()
+			_, outcome := c.client().Write(c.link(), w)
+			c.sleep(time.Second)
+			reading, err := c.client().Read(c.link(), quorum.Read{Block: c.block("atlas"), Strict: true})
+			if err != nil || string(reading.Bytes) == string(tooLate) {
+				t.Errorf("a strict read returns %q, %v; the owner's write ended with: %v", reading.Bytes, err, outcome)
+			}
+		})
+	}
+}
+
+// writeOff gives all but the first two members empty stores, and opens a term whose gap has been written off.
+func (c *liveCohort) writeOff(t *testing.T) {
+	empty := newLiveCohort(t)
+	for seat := 2; seat < len(c.members); seat++ {
+		c.members[seat], c.stages[seat] = empty.members[seat], empty.stages[seat]
+	}
+	ch := c.Charter.Charter
+	ch.Previous, ch.Term = ch.Hash(), c.net.NextTerm()
+	ch.Since, ch.Gap = ch.Term, proof.Gap{To: ch.Term}
+	c.Charter = proof.SignedCharter{Charter: ch, Anchor: c.net.Epoch(ch.Hash())[0]}
+	for _, m := range c.members {
+		if _, err := m.TakeOver(rpctest.NewLink(c.now, time.Minute, nil), c.route(), nil); err != nil {
+			t.Fatal(err)
+		}
+		m.Lease(ch.Prefix, ch.Term, 1000*time.Hour)
+	}
+}
+
+// Nobody lies. Two members are cut off between their votes on the second edition and its publication, and only they keep
+// their disks. The third edition is lost. A write that conflicts has written nothing, so the gap must stay.
+func TestAConflictDoesNotEndAGap(t *testing.T) {
+	if knownbug.Open(t, "protocol-4") {
+		return
+	}
+	c := newLiveCohort(t)
+	first := c.save(t, "atlas", []byte("first edition"))
+	for seat := range 2 {
+		cutOff := false
+		c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+			if _, ok := request.(*wire.Publish); ok || cutOff {
+				cutOff = true
+			} else {
+				respond(honest())
+			}
+		}
+	}
+	c.save(t, "atlas", []byte("second edition"))
+	third := c.save(t, "atlas", []byte("third edition"))
+	clear(c.fronts)
+	c.writeOff(t)
+
+	if reading, err := c.client().Read(c.link(), quorum.Read{Block: c.block("atlas")}); err != nil || !reading.Gap || reading.Ref() != first.Ref() {
+		t.Fatalf("after the loss, a read returns %q with gap %v; %v", reading.Bytes, reading.Gap, err)
+	}
+	w := c.write("atlas", []byte("first edition, corrected"))
+	w.Change.Conditional, w.Change.Parent = true, first.Revision()
+	if _, err := c.client().Write(c.link(), w); !errors.Is(err, quorum.ErrConflict) {
+		return
+	}
+	if reading, err := c.client().Read(c.link(), quorum.Read{Block: c.block("atlas")}); err == nil && !reading.Gap {
+		t.Errorf("the third edition was saved as %v and is lost, and nothing has been saved since. A read returns %q, with no gap, fresh %v",
+			third.Revision(), reading.Bytes, reading.Fresh)
+	}
+}
+
+// The block is deleted, and a second delete was cut short. So it has been absent all along.
+func TestAWriteIfAbsentDoesNotConflictWithATombstone(t *testing.T) {
+	if knownbug.Open(t, "protocol-18") {
+		return
+	}
+	c := newLiveCohort(t)
+	c.save(t, "atlas", []byte("first edition"))
+	deletion := c.write("atlas", nil)
+	deletion.Change.Deleted = true
+	deleted, err := c.client().Write(c.link(), deletion)
+	if err != nil {
+		t.Fatal(err)
+	}
+	again := c.Propose("atlas", deleted.Revision().Seq+1, nil)
+	again.Deleted = true
+	again.Sign(c.net.Owner)
+	c.handle(0, proof.Key{}, &wire.Propose{Proposal: *again})
+	c.sleep(time.Minute)
+
+	w := c.write("atlas", []byte("second edition"))
+	w.Change.Conditional = true
+	if _, err := c.client().Write(c.link(), w); err != nil {
+		t.Errorf("the block has been deleted since %v, but: %v", deleted.Revision(), err)
+	}
+}
+
+// One liar sees a change in the request for a permit, has a revoked writer sign it, and shows that as pending.
+// It needs the bytes too, so the change is a delete, or has content that is known.
+func TestARevokedWriterCannotMakeAFalseConditionHold(t *testing.T) {
+	if knownbug.Open(t, "protocol-2") {
+		return
+	}
+	for _, deletes := range []bool{true, false} {
+		t.Run(fmt.Sprint("deletes ", deletes), func(t *testing.T) {
+			c, guest := newLiveCohort(t), prooftest.Secret("guest")
+			for _, m := range c.members {
+				m.MayWrite = func(bid *proof.Bid, _ *proof.Change) error {
+					if bid.Grant != nil {
+						return wire.ErrForbidden
+					}
+					return nil
+				}
+			}
+			first := c.save(t, "atlas", []byte("first edition"))
+			second := c.save(t, "atlas", []byte("second edition"))
+
+			w := c.write("atlas", []byte("first edition"))
+			if deletes {
+				w = c.write("atlas", nil)
+			}
+			w.Change.Deleted, w.Change.Conditional, w.Change.Parent = deletes, true, first.Revision()
+			forged := c.Propose("atlas", second.Revision().Seq+1, nil)
+			forged.Grant = proof.NewGrant(c.net.Genesis.Network, c.net.Owner, guest.Key())
+			c.trips[6] = 2 * time.Millisecond
+			c.fronts[c.id(6)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+				reply := honest()
+				if r, ok := request.(*wire.MayWrite); ok && r.Change != nil {
+					forged.Change = *r.Change
+					forged.Sign(guest)
+				} else if promise, ok := reply.(*wire.Promise); ok {
+					promise.Pending, promise.Bytes = forged, w.Bytes
+				}
+				respond(reply)
+			}
+
+			saved, err := c.client().Write(c.link(), w)
+			c.sleep(time.Second)
+			reading, _ := c.client().Read(c.link(), quorum.Read{Block: c.block("atlas")})
+			if err == nil || reading.Ref() != second.Ref() {
+				t.Errorf("the block was at %v, and a write only if it is at %v was saved as %v; %v", second.Revision(), first.Revision(), saved.Revision(), err)
+			}
+		})
+	}
+}
+
+// All members are honest. The stewards' word that a quota is spent reaches each at its own heartbeat, so the
+// write that runs into it gets some votes and not enough. The owner then prunes, which frees far more than it adds.
+func TestAPrunePassesAfterAWriteThatRanIntoTheQuota(t *testing.T) {
+	if knownbug.Open(t, "protocol-16") {
+		return
+	}
+	c, edition := newLiveCohort(t), func(n byte) []byte { return bytes.Repeat([]byte{n}, 4000) }
+	spent := make([]bool, len(c.members))
+	for seat, m := range c.members {
+		weights := new(quota.Tracker)
+		m.MayWrite = func(bid *proof.Bid, change *proof.Change) error {
+			if change == nil {
+				return nil
+			}
+			return weights.Check(m.Store, proof.Prefix{}, bid, change, 1<<30, spent[seat])
+		}
+	}
+	client := c.client()
+	var newest proof.Verified
+	for n := range byte(5) {
+		var err error
+		if newest, err = client.Write(c.link(), c.write("atlas", edition(n))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	spent[4], spent[5], spent[6] = true, true, true
+	if _, err := client.Write(c.link(), c.write("atlas", edition(5))); !errors.Is(err, quorum.ErrUnknown) {
+		t.Fatalf("the write that ran into the quota: %v", err)
+	}
+	for seat := range spent {
+		spent[seat] = true
+	}
+
+	var failures []error
+	for range 3 {
+		c.sleep(time.Minute)
+		reading, err := client.Read(c.link(), quorum.Read{Block: c.block("atlas"), Floor: newest.Revision(), Strict: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		order := c.write("atlas", reading.Bytes) // as client.Prune makes it
+		order.Change.Conditional, order.Change.Parent, order.Change.KeepFrom = true, reading.Revision(), reading.Revision()
+		if _, err = client.Write(c.link(), order); err == nil {
+			return
+		}
+		failures = append(failures, err)
+	}
+	t.Errorf("a prune that frees 16,000 bytes and adds 4,000 never passes:\n%v", errors.Join(failures...))
+}

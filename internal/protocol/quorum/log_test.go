@@ -1,0 +1,80 @@
+package quorum_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
+)
+
+func listsNothing(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+	if _, ok := request.(*wire.Log); ok {
+		respond(new(wire.Proofs))
+	} else {
+		respond(honest())
+	}
+}
+
+// wantWholeLog saves five revisions, lets spoil do its work, and has the client that it returns ask for the log.
+func wantWholeLog(t *testing.T, spoil func(*liveCohort) *quorum.Client) {
+	c := newLiveCohort(t)
+	for i := range 5 {
+		c.save(t, "atlas", fmt.Append(nil, "edition ", i))
+	}
+	if log, gap, err := spoil(c).Log(c.link(), c.block("atlas"), proof.Revision{}); err == nil && len(log) != 5 {
+		t.Errorf("five revisions are saved, and every member has them. The log lists %d, with no error and the gap %v", len(log), gap)
+	}
+}
+
+// One member lists nothing, as a liar would, or a newcomer in its handover. The others are too busy to list.
+func TestALogThatFewerThanTMembersListedIsNotPassedOffAsWhole(t *testing.T) {
+	if knownbug.Open(t, "protocol-10") {
+		return
+	}
+	wantWholeLog(t, func(c *liveCohort) *quorum.Client {
+		c.fronts[c.id(6)] = listsNothing
+		for seat := range 6 {
+			c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+				if _, ok := request.(*wire.Log); ok {
+					respond(wire.Fail(wire.ErrBusy))
+				} else {
+					respond(honest())
+				}
+			}
+		}
+		return c.client()
+	})
+}
+
+// The liar is a member and the nearest of the client's five guides. It gives false addresses for the six others, who are all well.
+func TestOneLiarCannotHideABlocksHistory(t *testing.T) {
+	if knownbug.Open(t, "protocol-10") {
+		return
+	}
+	wantWholeLog(t, func(c *liveCohort) *quorum.Client {
+		c.net.Genesis.Seeds, c.trips[6] = []proof.Contact{c.route().Contact(6)}, 8*time.Millisecond
+		for i := range 4 {
+			guide := proof.Contact{ID: proof.Key{'g', byte(i)}, Addrs: []string{fmt.Sprint("guide ", i)}}
+			c.net.Genesis.Seeds = append(c.net.Genesis.Seeds, guide)
+			c.fronts[guide.ID] = func(_ wire.Message, _ func() wire.Message, respond func(wire.Message)) {
+				respond(&wire.Located{Hints: c.route().Contacts(), Term: c.Charter.Term})
+			}
+		}
+		c.fronts[c.id(6)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+			if _, ok := request.(*wire.Locate); !ok {
+				listsNothing(request, honest, respond)
+				return
+			}
+			route := c.route()
+			for seat := range 6 {
+				route.Addrs[seat] = liveNowhere
+			}
+			respond(&wire.Located{Route: route})
+		}
+		return quorum.NewClient(c.net.Verifier(), 8, nil)
+	})
+}

@@ -1,0 +1,237 @@
+package quorum_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
+	"lanternpost.org/lanternpost/proof/prooftest"
+)
+
+// Seats 1 to 4 are honest, but too busy for a publication during two seconds. Seats 5 and 6 lie. Each keeps the first publication
+// waiting until the second has come, says to one that it lacks the bytes, acknowledges the other, and does so again when asked once more.
+func TestAMembersAcknowledgementCountsOnlyOnce(t *testing.T) {
+	if knownbug.Open(t, "protocol-1") {
+		return
+	}
+	c := newLiveCohort(t)
+	old := c.save(t, "atlas", []byte("first edition"))
+
+	calmAt := c.now.Add(2 * time.Second)
+	for seat := 1; seat <= 4; seat++ {
+		c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+			if _, ok := request.(*wire.Publish); ok && c.now.Before(calmAt) {
+				c.after(500*time.Millisecond, func() { respond(wire.Fail(wire.ErrBusy)) })
+			} else {
+				respond(honest())
+			}
+		}
+	}
+	for seat := 5; seat <= 6; seat++ {
+		var answerDraft, answerFirst func(wire.Message)
+		publications := 0
+		c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+			switch request.(type) {
+			case *wire.Draft:
+				answerDraft = respond // so the writer takes it to be still getting the bytes
+			case *wire.Propose:
+			case *wire.Publish:
+				switch publications++; publications {
+				case 1:
+					answerFirst = respond
+				case 2:
+					answerFirst(wire.Fail(wire.ErrMissing))
+					respond(&wire.Ack{Standing: c.standing()})
+					answerDraft(wire.Fail(wire.ErrFull))
+				default:
+					respond(&wire.Ack{Standing: c.standing()})
+				}
+			default:
+				respond(honest())
+			}
+		}
+	}
+
+	saved, err := c.client().Write(c.link(), c.write("atlas", bytes.Repeat([]byte("second edition "), 1000)))
+	if errors.Is(err, quorum.ErrUnknown) {
+		return
+	} else if err != nil {
+		t.Fatal(err)
+	}
+	c.sleep(3 * time.Second)
+	if holders, least := c.holders(saved.Ref()), c.net.Genesis.Threshold-c.net.Genesis.Faults(); holders < least {
+		t.Errorf("revision %v is called saved, but %d honest members have its proof, and at least %d must", saved.Revision(), holders, least)
+	}
+
+	c.trips[0] = 100 * time.Millisecond
+	reading, err := c.client().Read(c.link(), quorum.Read{Block: c.block("atlas"), Strict: true})
+	if err == nil && reading.Ref() != saved.Ref() {
+		t.Errorf("after %v was saved, a strict read returns %v (the first edition is %v), fresh %v",
+			saved.Revision(), reading.Revision(), old.Revision(), reading.Fresh)
+	}
+}
+
+// Six members are honest and well. The seventh answers every draft with a failure.
+// It is either much nearer than the others, or has the first seat and is as near as most.
+func TestOneLiarsAnswerToADraftCannotStopLargeWrites(t *testing.T) {
+	if knownbug.Open(t, "protocol-7") {
+		return
+	}
+	const ms = time.Millisecond
+	for _, test := range []struct {
+		liar  int
+		trips []time.Duration
+	}{
+		{6, []time.Duration{50 * ms, 50 * ms, 50 * ms, 50 * ms, 50 * ms, 50 * ms, 5 * ms}},
+		{0, []time.Duration{50 * ms, 40 * ms, 40 * ms, 40 * ms, 60 * ms, 60 * ms, 60 * ms}},
+	} {
+		for _, reason := range []wire.Reason{wire.ErrFull, wire.ErrMissing} {
+			t.Run(fmt.Sprintf("seat %d/%v", test.liar, reason), func(t *testing.T) {
+				c := newLiveCohort(t)
+				c.trips = test.trips
+				drafts := 0
+				c.fronts[c.id(test.liar)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+					if _, ok := request.(*wire.Draft); ok {
+						drafts++
+						respond(wire.Fail(reason))
+					} else {
+						respond(honest())
+					}
+				}
+				began := c.now
+				if _, err := c.client().Write(c.link(), c.write("atlas", bytes.Repeat([]byte("maps"), 5000))); err != nil {
+					t.Errorf("after %v, and %d drafts to the liar: %v", c.now.Sub(began), drafts, err)
+				}
+			})
+		}
+	}
+}
+
+// A writer who has been revoked can still sign. One liar shows its reservation at a seq that no member would
+// take. Two honest members are busy for one request, so the first round fails. After that all six are well.
+func TestOneLiarCannotPushAWriteBeyondTheLastSeq(t *testing.T) {
+	if knownbug.Open(t, "protocol-3") {
+		return
+	}
+	for _, seq := range []uint64{1 << 40, 1 << 63} {
+		t.Run(fmt.Sprint("seq ", seq), func(t *testing.T) {
+			c, guest := newLiveCohort(t), prooftest.Secret("guest")
+			high := &proof.Reservation{Bid: c.Propose("any other name", seq, nil).Bid}
+			high.Grant = proof.NewGrant(c.net.Genesis.Network, c.net.Owner, guest.Key())
+			high.Sign(guest)
+			c.fronts[c.id(6)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+				if _, ok := request.(*wire.Propose); ok {
+					respond(&wire.Outbid{Reservation: high})
+				} else {
+					respond(honest())
+				}
+			}
+			for seat := range 2 {
+				refused := false
+				c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+					if _, ok := request.(*wire.Propose); ok && !refused {
+						refused = true
+						respond(wire.Fail(wire.ErrBusy))
+					} else {
+						respond(honest())
+					}
+				}
+			}
+			began := c.now
+			if _, err := c.client().Write(c.link(), c.write("atlas", []byte("maps"))); err != nil {
+				t.Errorf("after %v: %v", c.now.Sub(began), err)
+			}
+		})
+	}
+}
+
+// Four honest members are 10 ms away, and two are on another continent. The seventh lies: it refuses each
+// bid, and shows as the reason that very bid. Six honest members are up and well, so the write should be saved.
+func TestOneLiarCannotMakeAWriterGiveUpOnDistantMembersForEver(t *testing.T) {
+	if knownbug.Open(t, "protocol-8") {
+		return
+	}
+	for _, conditional := range []bool{false, true} {
+		for _, lie := range []string{"silence", "not open", "outbid"} {
+			t.Run(fmt.Sprintf("conditional %v/%s", conditional, lie), func(t *testing.T) {
+				c := newLiveCohort(t)
+				c.trips[4], c.trips[5] = 120*time.Millisecond, 120*time.Millisecond
+				bids := 0
+				c.fronts[c.id(6)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+					echo := new(wire.Outbid)
+					switch r := request.(type) {
+					case *wire.Propose:
+						echo.Proposal = &r.Proposal
+					case *wire.Reserve:
+						echo.Reservation = &r.Reservation
+					default:
+						respond(honest())
+						return
+					}
+					switch bids++; lie {
+					case "not open":
+						respond(new(wire.NotOpen))
+					case "outbid":
+						respond(echo)
+					}
+				}
+				w, began := c.write("atlas", []byte("maps")), c.now
+				w.Change.Conditional = conditional
+				if _, err := c.client().Write(c.link(), w); err != nil {
+					t.Errorf("after %v and %d bids, with %d proposals left at an honest member: %v",
+						c.now.Sub(began), bids, c.members[0].Store.Usage().Pendings, err)
+				}
+			})
+		}
+	}
+}
+
+// One liar has two reservations from a revoked writer: at a seq that members will take only in a minute, and at the last of all.
+// It shows the owner one and then the other, and keeps what the owner signs between them. Two honest members are far away.
+func TestASavedWriteCannotComeBackAboveALaterOne(t *testing.T) {
+	if knownbug.Open(t, "protocol-3") {
+		return
+	}
+	c, guest := newLiveCohort(t), prooftest.Secret("guest")
+	c.trips[4], c.trips[5] = 120*time.Millisecond, 120*time.Millisecond
+	seqs := []uint64{1<<62 + uint64(time.Minute.Microseconds()), math.MaxUint64}
+	var kept *wire.Propose
+	c.fronts[c.id(6)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+		r, ok := request.(*wire.Propose)
+		if !ok || len(seqs) == 0 {
+			respond(honest())
+			return
+		}
+		high := &proof.Reservation{Bid: c.Propose("any other name", seqs[0], nil).Bid}
+		high.Grant = proof.NewGrant(c.net.Genesis.Network, c.net.Owner, guest.Key())
+		high.Sign(guest)
+		kept, seqs = r, seqs[1:]
+		respond(&wire.Outbid{Reservation: high})
+	}
+	first := c.save(t, "atlas", []byte("first edition"))
+	second := c.save(t, "atlas", []byte("second edition"))
+
+	c.sleep(time.Minute)
+	replayed := &wire.Publish{Copy: wire.Copy{Proof: proof.Proof{Proposal: kept.Proposal, Charter: c.Charter}}}
+	for seat := range c.net.Genesis.Threshold {
+		if vote, ok := c.handle(seat, c.id(6), kept).(*wire.Vote); ok {
+			replayed.Proof.Votes.Add(seat, vote.Signature)
+		}
+	}
+	for seat := range c.members {
+		c.handle(seat, c.id(6), replayed)
+	}
+
+	reading, err := c.client().Read(c.link(), quorum.Read{Block: c.block("atlas"), Strict: true})
+	if err != nil || reading.Ref() != second.Ref() {
+		t.Errorf("the first edition was saved as %v, and then the second as %v. A strict read returns %q, as %v; %v",
+			first.Revision(), second.Revision(), reading.Bytes, reading.Revision(), err)
+	}
+}

@@ -1,0 +1,118 @@
+package repair
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/wire/findings"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+)
+
+// Losses that the stewards have acknowledged stay wanted, and so stay in each member's book.
+// A later loss must still be filed under its own revision, or `status` does not count it.
+func TestALossIsFiledHoweverManyCameBefore(t *testing.T) {
+	if knownbug.Open(t, "repair-16") {
+		return
+	}
+	w, peers := newWorld(t)
+	var filed []findings.Finding
+	for _, p := range peers {
+		p.cfg.File = func(_ rpc.Link, list []findings.Finding) (bool, error) {
+			filed = append(filed, list...)
+			return true, nil
+		}
+	}
+	const file = 7 // its place among the jobs
+	lose := func(revisions ...revision) {
+		for _, p := range peers {
+			p.give(withoutBytes(revisions...)...)
+			p.WakeFetch()
+		}
+		w.run(4*w.Genesis.Timing.Handover.Std(), fetchBytes)
+		for _, p := range peers {
+			for must(p.Jobs()[file].Round(p.link())) == 0 {
+			}
+		}
+	}
+	lose(w.fill("lost long ago", findings.MaxPerKind, 10)...)
+	today := w.commit("lost today", 1, 10)
+	lose(today)
+	names := func(f findings.Finding) bool { return f.Ref == today.ref() }
+	if !slices.ContainsFunc(filed, names) {
+		t.Errorf("%d findings were filed, and none is of the new loss; that any member's book names it is %v",
+			len(filed), slices.ContainsFunc(found(findings.Loss, peers...), names))
+	}
+}
+
+// No peer lies or fails. A writer gathers votes, overwrites the block, and shows the first proof eleven minutes later, without bytes.
+func TestAWriterCannotHaveALossReportedOfWhatWasNeverSaved(t *testing.T) {
+	if knownbug.Open(t, "admitted-5", "repair-8") {
+		return
+	}
+	w, peers := newWorld(t)
+	withheld := w.commit("atlas", 1, 100)
+	for _, p := range peers {
+		must(0, p.store.AddPending(&withheld.proof.Proposal, withheld.bytes))
+	}
+	w.commit("atlas", 2, 100, peers...)
+	for range 13 {
+		w.now = w.now.Add(time.Minute)
+		for _, p := range peers {
+			must(0, p.store.Maintain(w.now))
+		}
+	}
+	_, _ = peers[0].Accept(withheld.proof, nil) // as a Publish does, from anybody
+	w.run(10*w.Genesis.Timing.Reconcile.Std(), reconcile, fetchBytes)
+	if lost := found(findings.Loss, peers...); len(lost) > w.Genesis.Faults() {
+		t.Errorf("%d members report a loss, which makes the whole network's verdict damaged: %s", len(lost), lost[0].Detail)
+	}
+}
+
+// The only holder of 300 revisions is away for longer than a handover waits. It returns, and every copy is repaired.
+// More than f members that still report a loss make the verdict damaged.
+func TestNoLossIsLeftOpenOnceEveryRevisionIsBack(t *testing.T) {
+	if knownbug.Open(t, "verdict-5") {
+		return
+	}
+	w, peers := newWorld(t)
+	holder := peers[0]
+	all := w.fill("page", 300, 10, holder)
+	holder.dead = true
+	for _, p := range peers[1:] {
+		p.give(withoutBytes(all...)...)
+		p.WakeFetch()
+	}
+	w.run(time.Hour, fetchBytes)
+	if len(found(findings.Loss, peers...)) == 0 {
+		t.Fatal("no loss was reported")
+	}
+
+	holder.dead = false
+	w.run(10 * w.Genesis.Timing.Reconcile.Std())
+	w.wantHeld(peers, all...)
+	if open := slices.DeleteFunc(found(findings.Loss, peers...), func(f findings.Finding) bool { return f.Resolved }); len(open) > 0 {
+		t.Errorf("every member has every byte, and %d still report a loss: %s", len(open), open[0].Detail)
+	}
+}
+
+// The owner writes the block again and prunes the lost revision. Nothing is missing now, so the verdict should not stay damaged.
+func TestALossEndsWhenItsRevisionIsPruned(t *testing.T) {
+	if knownbug.Open(t, "admitted-12") {
+		return
+	}
+	w, peers := newWorld(t)
+	peers[0].give(withoutBytes(w.commit("atlas", 1, 100))...)
+	w.run(2 * time.Minute)
+	if reports := len(found(findings.Loss, peers...)); reports != len(peers) {
+		t.Fatalf("%d members report the loss", reports)
+	}
+	w.prune("atlas", 2, peers[0])
+	w.run(10 * time.Minute)
+	for _, f := range found(findings.Loss, peers...) {
+		if !f.Resolved {
+			t.Fatalf("a member still reports %q, though it wants %d copies", f.Detail, peers[1].Backlog().Copies)
+		}
+	}
+}

@@ -1,0 +1,255 @@
+package comet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/evidence"
+	"github.com/cometbft/cometbft/p2p"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/base/ports"
+	"lanternpost.org/lanternpost/internal/base/slow"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
+	"lanternpost.org/lanternpost/proof/prooftest"
+)
+
+// A mortal machine can be told to sign nothing after its next prevote, as if its power had failed just then.
+type mortal struct {
+	scale
+	engine       *Engine
+	doomed, dead atomic.Bool
+}
+
+func (m *mortal) Behind() bool {
+	if m.doomed.Load() && m.engine.disk.signer.LastSignState.Step == stepOf(cmtproto.PrevoteType) {
+		m.dead.Store(true)
+	}
+	return m.dead.Load()
+}
+
+// A quartet is four engines, any of which can be stopped and started again.
+type quartet struct {
+	*testing.T
+	net     *prooftest.Network
+	engines [4]atomic.Pointer[Engine]
+	stop    [4]func()
+}
+
+func newQuartet(t *testing.T, checkpointBytes int) *quartet {
+	q, pool := &quartet{T: t, net: prooftest.New(3, 4)}, new(ports.Pool)
+	t.Cleanup(pool.Release)
+	for i := range q.engines {
+		var err error
+		if q.net.Genesis.Stewards[i].Consensus, err = pool.Take(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for i := range q.engines {
+		q.start(i, Config{Dir: t.TempDir(), Found: func() error { return nil }, CheckpointBytes: checkpointBytes})
+	}
+	return q
+}
+
+func (q *quartet) start(seat int, c Config) {
+	c.Identity, c.Listen, c.Verifier = q.net.Stewards[seat], q.net.Genesis.Stewards[seat].Consensus, q.net.Verifier()
+	ctx, cancel := context.WithCancel(context.Background())
+	// A steward whose consensus has halted is stopped, since its next start could panic and end all the tests.
+	halt := func(_ []string, a slog.Attr) slog.Attr {
+		if err, ok := a.Value.Any().(error); ok && errors.Is(err, errHalted) {
+			q.Errorf("steward %d: %s", seat, strings.Split(err.Error(), " stack ")[0])
+			cancel()
+		}
+		return a
+	}
+	c.Caller, c.Now = quartetLine{q, c.Identity.Key()}, time.Now
+	c.Log = slog.New(slog.NewTextHandler(io.Discard, &slog.HandlerOptions{Level: slog.LevelError, ReplaceAttr: halt}))
+	m := new(mortal)
+	e := New(c, m)
+	m.engine = e
+	q.engines[seat].Store(e)
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := e.Run(ctx); err != nil {
+			q.Error(err)
+		}
+	})
+	q.stop[seat] = func() { cancel(); running.Wait() }
+	q.Cleanup(q.stop[seat])
+}
+
+func (q *quartet) sync(seat int, patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	for q.engines[seat].Load().Sync(ctx) != nil {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+type quartetLine struct {
+	*quartet
+	from proof.Key
+}
+
+func (l quartetLine) Go(to proof.Contact, request wire.Message, _ time.Duration, done func(wire.Message, error)) {
+	go func() {
+		if e := l.engines[l.net.Genesis.Stewards.Seat(to.ID)].Load(); e != nil {
+			done(e.Handle(l.from, request), nil)
+		} else {
+			done(wire.Fail(wire.ErrBusy), nil)
+		}
+	}()
+}
+
+// lie calls f again and again with a steward's node, until the test ends.
+func (q *quartet) lie(seat int, f func(*running)) {
+	e := q.engines[seat].Load()
+	ctx, cancel := context.WithCancel(context.Background())
+	var lying sync.WaitGroup
+	q.Cleanup(func() { cancel(); lying.Wait() })
+	lying.Go(func() {
+		for sleep(ctx, 2*time.Millisecond) {
+			e.mu.RLock()
+			node := e.node
+			e.mu.RUnlock()
+			if node != nil {
+				f(node)
+			}
+		}
+	})
+}
+
+// twoVotes returns different prevotes by one steward. The round should be one that is never reached.
+func (q *quartet) twoVotes(n *running, height int64, round int32) (votes [2]*types.Vote) {
+	key := privateKey(n.engine.Identity)
+	index, _ := n.rounds.GetRoundState().Validators.GetByAddress(key.PubKey().Address())
+	for i, hash := range []proof.Hash{{1}, {2}} {
+		votes[i] = &types.Vote{
+			Type: cmtproto.PrevoteType, Height: height, Round: round, ValidatorAddress: key.PubKey().Address(), ValidatorIndex: index,
+			Timestamp: q.net.Now.Std().UTC(), BlockID: types.BlockID{Hash: hash[:], PartSetHeader: types.PartSetHeader{Total: 1, Hash: hash[:]}},
+		}
+		votes[i].Signature, _ = key.Sign(types.VoteSignBytes(chainID(q.net.Genesis), votes[i].ToProto()))
+	}
+	return votes
+}
+
+// voteTwice sends the others two such votes at the present height.
+func (q *quartet) voteTwice(n *running) {
+	for _, vote := range q.twoVotes(n, n.rounds.GetRoundState().Height, 100) {
+		n.Switch().TryBroadcast(p2p.Envelope{ChannelID: consensus.VoteChannel, Message: &cmtcons.Vote{Vote: vote.ToProto()}})
+	}
+}
+
+// One steward shows two of the others, and not the third, evidence against itself that is about to expire.
+func TestOneStewardCannotHaltAnotherWithOldEvidence(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "stewards-1") {
+		return
+	}
+	q := newQuartet(t, 0)
+	for seat := range q.engines {
+		if err := q.sync(seat, time.Minute); err != nil {
+			t.Fatal(err)
+		}
+	}
+	q.lie(0, q.voteTwice)
+	q.lie(0, func(n *running) {
+		rs := n.rounds.GetRoundState()
+		if rs.ProposalBlock == nil || rs.Step > cstypes.RoundStepPrevoteWait { // so that it is just too late for this block
+			return
+		}
+		votes := q.twoVotes(n, rs.Height-2, 101)
+		old, _ := types.NewDuplicateVoteEvidence(votes[0], votes[1], n.BlockStore().LoadBlockMeta(rs.Height-2).Header.Time, rs.Validators)
+		encoded, _ := types.EvidenceToProto(old)
+		if n.EvidencePool().AddEvidence(old) != nil {
+			return
+		}
+		for _, to := range q.net.Stewards[1:3] {
+			if peer := n.Switch().Peers().Get(n.engine.nodeID(to.Key())); peer != nil {
+				peer.TrySend(p2p.Envelope{ChannelID: evidence.EvidenceChannel, Message: &cmtproto.EvidenceList{Evidence: []cmtproto.Evidence{*encoded}}})
+			}
+		}
+	})
+	for i := 0; i < 10 && !t.Failed(); i++ {
+		time.Sleep(1500 * time.Millisecond) // evidence lasts a second
+		if err := q.sync(1, time.Minute); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// "To restore one, put its identity.key in an empty folder, and start it." One of the other three votes twice.
+func TestAStewardCanBeRestoredWhileAnotherVotesTwice(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "stewards-1") {
+		return
+	}
+	const checkpointBytes = 10 * blockOverheadBytes
+	for _, lying := range []bool{false, true} {
+		t.Run(fmt.Sprint("lying=", lying), func(t *testing.T) {
+			q := newQuartet(t, checkpointBytes)
+			if err := q.sync(0, time.Minute); err != nil {
+				t.Fatal(err)
+			}
+			if lying {
+				q.lie(0, q.voteTwice)
+			}
+			for q.engines[1].Load().Height() < 35 {
+				if err := q.sync(1, time.Minute); err != nil {
+					t.Fatal(err)
+				}
+			}
+			q.stop[3]()
+			q.start(3, Config{Dir: t.TempDir(), CheckpointBytes: checkpointBytes})
+			if q.sync(3, 40*time.Second) != nil {
+				t.Errorf("after 40 s the restored steward is at block %d, and the others at %d", q.engines[3].Load().Height(), q.engines[1].Load().Height())
+			}
+		})
+	}
+}
+
+// Two stewards of four lose their folders in the middle of a block, and are restored from their keys. The others never stop.
+func TestTheLedgerGoesOnWhenTwoStewardsAreRestoredAtOnce(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "stewards-7") {
+		return
+	}
+	q := newQuartet(t, 0)
+	for seat := range q.engines {
+		if err := q.sync(seat, time.Minute); err != nil {
+			t.Fatal(err)
+		}
+	}
+	time.Sleep(time.Second)
+	for _, seat := range []int{2, 3} {
+		q.engines[seat].Load().machine.(*mortal).doomed.Store(true)
+	}
+	if q.sync(0, 2*time.Second) == nil {
+		t.Fatal("two stewards have decided a block")
+	}
+	q.stop[2]()
+	q.stop[3]()
+	q.start(2, Config{Dir: t.TempDir()})
+	q.start(3, Config{Dir: t.TempDir()})
+	if q.sync(0, 40*time.Second) != nil {
+		t.Errorf("40 s later all four are running, at blocks %d, %d, %d and %d, and no block is agreed",
+			q.engines[0].Load().Height(), q.engines[1].Load().Height(), q.engines[2].Load().Height(), q.engines[3].Load().Height())
+	}
+}

@@ -1,0 +1,305 @@
+package steward_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/base/slow"
+	peerd "lanternpost.org/lanternpost/internal/peer"
+	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/steward"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// handOver has some stewards vote for a council, as the command does, and waits until it serves.
+func (n *network) handOver(next proof.Council, voters ...*daemon) error {
+	link := rpc.NewLink(context.Background(), n.client)
+	for _, voter := range voters {
+		if err := steward.CheckNomination(link, n.verifier, next); err != nil {
+			return err
+		}
+		_, err := council.Vote(link, n.verifier, voter.identity, &record.Vote{Motion: record.Motion{Action: record.Nominate, Stewards: next}})
+		n.must(err)
+	}
+	n.eventually("change the council", func() error {
+		if serving, err := steward.Serving(link, n.verifier); err != nil || serving.Seat(next[len(next)-1].ID) < 0 {
+			return errors.Join(err, errors.New("the old one serves"))
+		}
+		return nil
+	})
+	return nil
+}
+
+// Three of the four serving stewards are running, with sound disks and the genesis file that they were started with.
+func TestAQuorumThatRestartsAfterAChangeOfCouncilGoesOn(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "stewards-6") {
+		return
+	}
+	n := newNetwork(t)
+	founders, newcomer := slices.Clone(n.stewards), n.newSteward()
+	n.start(founders...)
+	n.launch(newcomer)
+	p := n.join(founders[0], 4)[0]
+	n.route(founders[0])
+	n.must(n.handOver(proof.Council{founders[1].Steward, founders[2].Steward, founders[3].Steward, newcomer.Steward}, founders[1:]...))
+	n.route(newcomer)
+	founders[0].stop() // it has retired
+	founders[1].stop() // the one fault that a council of four bears
+	n.advance(p, newcomer, 2)
+
+	founders[2].stop()
+	founders[3].stop()
+	log := founders[2].transcribe()
+	n.launch(founders[2], founders[3])
+	n.eventually("come back", func() error {
+		if _, err := call[*wire.Ledger](n.client, founders[2], new(wire.AskLedger)); err != nil {
+			return errors.Join(err, log.has("caught up"))
+		}
+		return nil
+	})
+}
+
+// "nominate refuses a change that would leave too few stewards who are running and have caught up."
+func TestNominateRefusesACouncilThatHasNoRunningQuorum(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "stewards-5") {
+		return
+	}
+	n := newNetwork(t)
+	founders := slices.Clone(n.stewards)
+	n.start(founders...)
+	n.join(founders[0], 4)
+	n.route(founders[0])
+
+	// Nobody runs these two, as when their ids are mistyped. A quorum of six is five.
+	next := append(slices.Clone(n.genesis.Stewards), n.newSteward().Steward, n.newSteward().Steward)
+	if n.handOver(next, founders[:3]...) != nil {
+		return
+	}
+	time.Sleep(2 * n.genesis.Timing.Lease.Std())
+	link := rpc.NewLink(context.Background(), n.client)
+	_, err := council.Vote(link, n.verifier, founders[0].identity, &record.Vote{Motion: record.Motion{Action: record.Nominate, Stewards: n.genesis.Stewards}})
+	t.Fatalf("the change was let through, and the council has %d running stewards where it needs %d; a vote to undo it gets: %v", len(founders), next.Quorum(), err)
+}
+
+// One steward of four is voted out. It is the nearest to the peers, and tells them of the change with false addresses for the others.
+func TestARetiringStewardCannotCutThePeersOffFromTheCouncil(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "stewards-3") {
+		return
+	}
+	for _, lying := range []bool{false, true} {
+		t.Run(fmt.Sprint("lying=", lying), func(t *testing.T) {
+			n := newNetwork(t)
+			founders, newcomer := slices.Clone(n.stewards), n.newSteward()
+			retiring, honest := founders[0], founders[1]
+			for _, d := range founders {
+				d.config.WrapHandler = func(h rpc.Handler) rpc.Handler {
+					return rpc.HandlerFunc(func(from proof.Key, request wire.Message) wire.Message {
+						reply := h.Handle(from, request)
+						lease, ok := reply.(*wire.Lease)
+						switch {
+						case !ok || len(lease.Successions) == 0:
+						case d != retiring:
+							time.Sleep(50 * time.Millisecond)
+						case lying:
+							last := lease.Successions[0]
+							last.Stewards = slices.Clone(last.Stewards)
+							for i := range last.Stewards {
+								last.Stewards[i].Addrs = []string{"/ip4/127.0.0.1/tcp/9", "/ip4/127.0.0.1/udp/9/quic-v1"}
+							}
+							lease.Successions = []proof.Succession{last}
+						}
+						return reply
+					})
+				}
+			}
+			n.start(founders...)
+			n.launch(newcomer)
+
+			runPeers := func(dirs []string) (stop func()) {
+				ctx, cancel := context.WithCancel(context.Background())
+				var running sync.WaitGroup
+				for _, dir := range dirs {
+					p, err := peerd.Open(peerd.Config{Dir: dir, Genesis: n.genesis, Listen: []string{"/ip4/127.0.0.1/tcp/0"}, Invitation: n.token.String()})
+					n.must(err)
+					running.Go(func() { _ = p.Run(ctx) })
+				}
+				stop = func() { cancel(); running.Wait() }
+				t.Cleanup(stop)
+				return stop
+			}
+			dirs := []string{t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()}
+			stop := runPeers(dirs)
+			open := func() (members int) {
+				for _, member := range n.route(honest).Contacts() {
+					head, err := rpc.Call[*wire.Head](rpc.NewLink(context.Background(), n.client), member, new(wire.Query), time.Second)
+					if err == nil && head.Open {
+						members++
+					}
+				}
+				return members
+			}
+			n.eventually("open the first term", func() error {
+				if open() < len(dirs) {
+					return errors.New("it is not open")
+				}
+				return nil
+			})
+
+			link := rpc.NewLink(context.Background(), n.client)
+			next := proof.Council{founders[1].Steward, founders[2].Steward, founders[3].Steward, newcomer.Steward}
+			for _, voter := range founders[1:] {
+				_, err := council.Vote(link, n.verifier, voter.identity, &record.Vote{Motion: record.Motion{Action: record.Nominate, Stewards: next}})
+				n.must(err)
+			}
+			n.eventually("change the council", func() error {
+				if serving, err := steward.Serving(link, n.verifier); err != nil || serving.Seat(newcomer.ID) < 0 {
+					return errors.Join(err, errors.New("the newcomer is not serving"))
+				}
+				return nil
+			})
+			n.status(newcomer)
+			time.Sleep(n.genesis.Timing.Lease.Std())
+			retiring.stop()
+
+			for _, when := range []string{"after the change", "after the peers were restarted"} {
+				time.Sleep(10 * n.genesis.Timing.Lease.Std())
+				if members, live := open(), n.status(honest).Peers[record.Live]; members < n.genesis.Threshold {
+					t.Errorf("ten leases %s, the term is open at %d members, and the four honest stewards hear %d of %d peers", when, members, live, len(dirs))
+				}
+				stop()
+				stop = runPeers(dirs)
+			}
+		})
+	}
+}
+
+// runRealPeers starts the founding peers, and returns a client that has saved the block "letter".
+func (n *network) runRealPeers() *client.Client {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	for range n.genesis.FoundingPeers {
+		p, err := peerd.Open(peerd.Config{Dir: n.TempDir(), Genesis: n.genesis, Listen: []string{"/ip4/127.0.0.1/tcp/0"}, Invitation: n.token.String()})
+		n.must(err)
+		running.Go(func() { _ = p.Run(ctx) })
+	}
+	n.Cleanup(func() { cancel(); running.Wait() })
+	n.route(n.stewards[0])
+
+	owner, network := proof.NewSecret(), n.dial(n.genesis)
+	token := record.Invite(n.genesis.Network, n.inviter, proof.NewSecret(), record.Offer{For: record.ForCollections, Uses: 1})
+	n.must(network.Register(ctx, owner, token.String()))
+	c := network.Client(owner, nil)
+	n.eventually("save", func() error {
+		_, err := c.Put(ctx, "letter", []byte("saved"), client.PutOptions{})
+		return err
+	})
+	return c
+}
+
+func (n *network) dial(g *proof.Genesis) *client.Network {
+	network, err := client.Dial(client.Config{Genesis: g})
+	n.must(err)
+	n.Cleanup(func() { network.Close() })
+	return network
+}
+
+// replaceFounders replaces so many of them, one at a time as the operator's guide says, and returns those who then serve.
+func (n *network) replaceFounders(count int) []*daemon {
+	serving := slices.Clone(n.stewards)
+	for range count {
+		current := *n.genesis
+		current.Successions = n.verifier.Successions()
+		retiring, newcomer := serving[0], n.newSteward()
+		newcomer.config.Genesis = &current
+		n.launch(newcomer)
+		serving = append(serving[1:], newcomer)
+		var next proof.Council
+		for _, d := range serving {
+			next = append(next, d.Steward)
+		}
+		n.must(n.handOver(next, serving[:3]...))
+		n.status(newcomer)
+		time.Sleep(n.genesis.Timing.Lease.Std())
+		retiring.stop()
+	}
+	return serving
+}
+
+// "Running peers and clients learn of the change by themselves." No peer or steward fails, and the term stays the same.
+func TestARunningWritersProofsAreAnchoredAfterStewardsAreReplaced(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "stewards-4") {
+		return
+	}
+	n := newNetwork(t)
+	n.start(n.stewards...)
+	writer := n.runRealPeers()
+	ctx, stop := context.WithCancel(t.Context())
+	var writing sync.WaitGroup
+	writing.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
+			_, _ = writer.Put(ctx, "diary", []byte("another day"), client.PutOptions{})
+		}
+	})
+	n.replaceFounders(3)
+	stop()
+	writing.Wait()
+
+	saved, err := writer.Put(t.Context(), "news", []byte("written just now"), client.PutOptions{})
+	n.must(err)
+	time.Sleep(5 * n.genesis.Timing.Stamp.Std())
+	current := *n.genesis
+	current.Successions = n.verifier.Successions()
+	reader := n.dial(&current)
+	got, err := reader.Client(proof.Secret{}, nil).In(writer.Collection()).Get(t.Context(), "news", client.GetOptions{})
+	n.must(err)
+	received, err := n.verifier.Verify(saved.Proof, proof.At(time.Now()))
+	n.must(err)
+	kept, err := n.verifier.Verify(got.Proof, got.Proof.Charter.Expires)
+	n.must(err)
+	findings, err := reader.Findings(t.Context())
+	n.must(err)
+	if received.Verdict() != proof.Anchored || kept.Verdict() != proof.Anchored || len(findings.List) > 0 {
+		t.Errorf("the writer's proof is %v; five rounds of stamps later, the members' will be %v once its charter expires; there are %d findings: %.200s",
+			received.Verdict(), kept.Verdict(), len(findings.List), fmt.Sprint(findings.List))
+	}
+}
+
+// "With the ledger down, reads, checks and repair go on." The reader has the newest genesis, with every peer as a seed.
+func TestReadsGoOnWithoutStewardsAfterStewardsAreReplaced(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "stewards-4") {
+		return
+	}
+	for _, replaced := range []int{0, 3} {
+		t.Run(fmt.Sprint("replaced=", replaced), func(t *testing.T) {
+			n := newNetwork(t)
+			n.start(n.stewards...)
+			writer := n.runRealPeers()
+			serving := n.replaceFounders(replaced)
+			time.Sleep(5 * n.genesis.Timing.Stamp.Std())
+			current := *n.genesis
+			current.Seeds = n.route(serving[0]).Contacts()
+			current.Successions = n.verifier.Successions()
+			n.stopAll()
+
+			reader := n.dial(&current).Client(proof.Secret{}, nil).In(writer.Collection())
+			if _, err := reader.Get(t.Context(), "letter", client.GetOptions{}); err != nil {
+				t.Errorf("all four holders are running, and the read gets: %v", err)
+			}
+		})
+	}
+}

@@ -1,0 +1,69 @@
+package store_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/storage/store"
+)
+
+// One file of the log is emptied while the store is closed. The saved index is whole, and has its own copy of the charter.
+func TestAnEmptiedSegmentCostsOnlyTheRevisionsThatWereInIt(t *testing.T) {
+	if knownbug.Open(t, "repair-3") {
+		return
+	}
+	w, r := newWorld(), onDisk(t, store.Options{MaxBytes: 64 << 20})
+	var inFirst, elsewhere []commit
+	for i := range 400 {
+		c := w.stamped(w.commit(fmt.Sprint("block ", i), 1, 64<<10))
+		must(r.AddProof(c.Verified, c.data))
+		if len(r.segments()) == 1 {
+			inFirst = append(inFirst, c)
+		} else {
+			elsewhere = append(elsewhere, c)
+		}
+	}
+	check(r.Close())
+	segments := r.segments()
+	check(os.Truncate(segments[0], 0))
+	r.open()
+
+	served := 0
+	for _, c := range elsewhere {
+		if r.has(c) {
+			served++
+		}
+	}
+	check(r.settle())
+	if served < len(elsewhere)-1 {
+		t.Errorf("1 of %d segments was emptied, with %d revisions in it. Of the %d in the intact segments only %d are served, and after upkeep the store takes %d kB",
+			len(segments), len(inFirst), len(elsewhere), served, r.Usage().Bytes/1000)
+	}
+}
+
+// A file of the log is missing at one start, as after a copy that was cut short. Its owner then puts it back.
+func TestASegmentThatIsPutBackIsReadAndNotDeleted(t *testing.T) {
+	if knownbug.Open(t, "repair-4") {
+		return
+	}
+	w, r := newWorld(), onDisk(t, store.Options{MaxBytes: 64 << 20})
+	for i := range 200 {
+		c := w.commit(fmt.Sprint("block ", i), 1, 64<<10)
+		must(r.AddProof(c.Verified, c.data))
+	}
+	check(r.Close())
+	segment, aside := r.segments()[2], filepath.Join(t.TempDir(), "aside")
+	check(os.Rename(segment, aside))
+	r.open()
+	check(r.Close())
+
+	check(os.Rename(aside, segment))
+	r.open()
+	check(r.settle())
+	if _, err := os.Stat(segment); r.Usage().Revisions != 200 {
+		t.Errorf("the store has %d of its 200 revisions; the file that was put back: %v", r.Usage().Revisions, err)
+	}
+}

@@ -1,0 +1,104 @@
+package p2p
+
+import (
+	"io"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/relay"
+	ma "github.com/multiformats/go-multiaddr"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// Strangers who each hold one circuit to a hidden peer, and send nothing on it, must make way for a reader.
+// On loopback each identity has an account of its own, as each address has elsewhere.
+func TestIdleCircuitsMakeWayForAReader(t *testing.T) {
+	if knownbug.OpenTimed(t, "transport-11") {
+		return
+	}
+	_, relay := startPeer(t, proof.NewSecret())
+	newHost := func(c Config) *Host {
+		c.Identity, c.MaxConnections = proof.NewSecret(), testConnections
+		c.Bypassed, c.Counters, c.Log = func(proof.Key) {}, new(flow.Counters), slog.New(slog.DiscardHandler)
+		h, err := New(c)
+		must(t, err)
+		t.Cleanup(func() { h.Close() })
+		return h
+	}
+	hidden := newHost(Config{
+		Relays: func() []proof.Contact { return []proof.Contact{relay} },
+		Accept: func(_ proof.Key, _ ma.Multiaddr, _ wire.Class, s Stream) { go io.Copy(s, s) },
+	})
+	hidden.reserve(nil)
+	call := func() error {
+		s, err := newHost(Config{}).Open(proof.Contact{ID: hidden.config.Identity.Key(), Addrs: hidden.Addrs()}, wire.Read)
+		if err == nil {
+			s.SetReadDeadline(time.Now().Add(dialTimeout))
+			s.Write([]byte{1})
+			_, err = io.ReadFull(s, make([]byte, 1))
+		}
+		return err
+	}
+	for range maxCircuits {
+		must(t, call())
+	}
+	time.Sleep(10 * time.Second)
+	if err := call(); err != nil {
+		t.Errorf("after %d strangers have been silent for 10 s, a reader is told: %v", maxCircuits, err)
+	}
+}
+
+// A peer behind NAT makes its own addresses from its relays'. One relay that has enrolled
+// with a long first address must not leave it with addresses that no message can carry.
+func TestARelaysLongAddressDoesNotSpoilAHiddenPeersEnrolment(t *testing.T) {
+	if knownbug.OpenTimed(t, "transport-13") {
+		return
+	}
+	_, honest := startPeer(t, proof.NewSecret())
+	_, liar := startPeer(t, proof.NewSecret())
+	long := "/ip4/127.0.0.1/tcp/1/tls/sni/"
+	liar.Addrs = []string{long + strings.Repeat("a", proof.MaxAddrBytes-len(long)), liar.Addrs[0]}
+	enrols := func(addrs []string) error {
+		tx := record.Sign(proof.Hash{1}, proof.NewSecret(), &record.Enrol{VotingKey: proof.Key{1}, Addrs: addrs})
+		_, err := wire.Decode(wire.Append(nil, &wire.Submit{Tx: *tx}))
+		return err
+	}
+	must(t, enrols(liar.Addrs))
+
+	hidden, err := New(Config{
+		Identity: proof.NewSecret(), Listen: []string{"/ip4/127.0.0.1/tcp/0"}, Relay: true, MaxConnections: testConnections,
+		Relays:   func() []proof.Contact { return []proof.Contact{liar, honest} },
+		Bypassed: func(proof.Key) {}, Counters: new(flow.Counters), Log: slog.New(slog.DiscardHandler),
+	})
+	must(t, err)
+	defer hidden.Close()
+	if relays := hidden.reserve(nil); len(relays) == 0 {
+		t.Fatal("it has no place on the honest relay")
+	}
+	if err := enrols(hidden.Addrs()); err != nil {
+		t.Errorf("no steward can read the hidden peer's enrolment, nor any peer its announcement: %v", err)
+	}
+}
+
+// "What time a clock shows affects only speed." This relay dates its places as one would whose clock is an hour behind ours.
+func TestAHiddenPeerWhoseClockIsAheadGetsAPlaceOnARelay(t *testing.T) {
+	if knownbug.OpenTimed(t, "admitted-10") {
+		return
+	}
+	server, contact := startPeer(t, proof.NewSecret())
+	resources := relay.DefaultResources()
+	resources.ReservationTTL = placeLife - time.Hour
+	service, err := relay.New(server.libp2p, relay.WithResources(resources))
+	must(t, err)
+	defer service.Close()
+
+	hidden, _ := startPeer(t, proof.NewSecret())
+	must(t, hidden.reserveAt(contact))
+}

@@ -1,0 +1,50 @@
+package p2p
+
+import (
+	"bytes"
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/base/slow"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A stranger fills every stream that it may open with the names of protocols that do not exist.
+// Those bytes are in no pool. One address may open a thousand such connections at once.
+func TestAStrangersUnreadStreamsTakeLittleMemory(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "admitted-3") {
+		return
+	}
+	const connections, most = 24, 100 << 20
+	heap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	_, victim := startPeer(t, proof.NewSecret())
+	names := append([]byte("\x13/multistream/1.0.0\n"), bytes.Repeat([]byte("\x02x\n"), 85_000)...)
+	before := heap()
+
+	var sending sync.WaitGroup
+	for range connections {
+		stranger, _ := startPeer(t, proof.NewSecret())
+		must(t, stranger.dial(victim))
+		for range maxStreams {
+			sending.Go(func() {
+				if s, err := stranger.swarm.NewStream(t.Context(), peerID(victim.ID)); err == nil {
+					s.SetDeadline(time.Now().Add(dialTimeout))
+					s.Write(names)
+				}
+			})
+		}
+	}
+	sending.Wait()
+	if held := heap() - before; held > most {
+		t.Errorf("%d connections of a stranger's hold %d MiB", connections, held>>20)
+	}
+}

@@ -1,0 +1,73 @@
+package transport
+
+import (
+	"io"
+	"net"
+	"path"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/base/slow"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A tunnel stands in front of a node's TCP port. It can lose track of the connections
+// that are open: it goes on accepting their bytes, and passes none. New ones work.
+type tunnel struct{ losses atomic.Int64 }
+
+func (u *tunnel) front(t *testing.T, n *Node) proof.Contact {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			if far, err := net.Dial("tcp", "127.0.0.1:"+path.Base(n.Addrs()[0])); err == nil {
+				go u.pass(near, far, u.losses.Load())
+				go u.pass(far, near, u.losses.Load())
+			}
+		}
+	}()
+	addrs, err := Multiaddrs(listener.Addr().String())
+	must(t, err)
+	return proof.Contact{ID: n.self, Addrs: addrs}
+}
+
+func (u *tunnel) pass(from, to net.Conn, losses int64) {
+	for buffer := make([]byte, 64<<10); ; {
+		size, err := from.Read(buffer)
+		if u.losses.Load() != losses {
+			io.Copy(io.Discard, from)
+			return
+		}
+		if to.Write(buffer[:size]); err != nil {
+			to.Close()
+			return
+		}
+	}
+}
+
+// A writer that keeps writing must not stay for ever on a connection on which nothing is answered.
+func TestAConnectionOnWhichNothingIsAnsweredIsGivenUp(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "admitted-7") {
+		return
+	}
+	var u tunnel
+	c, to := start(t, Config{StreamsOnly: true}, nil), u.front(t, server(t, library))
+	write := func(from *Node) error {
+		return (<-begin(from, to, &wire.Propose{Bytes: content[:300]}, time.Second)).Err
+	}
+	for range 10 {
+		must(t, write(c))
+	}
+	u.losses.Add(1)
+
+	for began, failed := time.Now(), 1; write(c) != nil; failed++ {
+		if time.Since(began) > 2*stallTimeout {
+			t.Fatalf("all %d writes of %v failed, and a new writer's gives: %v", failed, 2*stallTimeout, write(start(t, Config{StreamsOnly: true}, nil)))
+		}
+	}
+}

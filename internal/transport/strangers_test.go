@@ -1,0 +1,114 @@
+package transport
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	ma "github.com/multiformats/go-multiaddr"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/base/slow"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// One stranger asks for 3,000 blocks of 1 MiB on one stream, and the node's disk reads 200 MB a second. Its reads must
+// wait in the fair queue. At the disk each has a buffer and a thread, and another reader's comes behind them all.
+func TestOneStrangersReadsDoNotAllWaitAtTheDisk(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "transport-8") {
+		return
+	}
+	var disk sync.Mutex
+	var reading, most atomic.Int64
+	s := server(t, rpc.HandlerFunc(func(proof.Key, wire.Message) wire.Message {
+		most.Store(max(most.Load(), reading.Add(1)))
+		defer reading.Add(-1)
+		disk.Lock()
+		defer disk.Unlock()
+		if t.Context().Err() == nil {
+			time.Sleep(5 * time.Millisecond)
+		}
+		return new(wire.Bytes)
+	}))
+	const blocks = 3000
+	stranger := start(t, Config{StreamsOnly: true}, nil)
+	for range blocks {
+		begin(stranger, contact(s), new(wire.FetchBytes), time.Minute)
+	}
+	time.Sleep(time.Second)
+
+	began := time.Now()
+	_, err := rpc.As[*wire.Bytes](<-begin(client(t), contact(s), new(wire.Fetch), 5*time.Second))
+	if took := time.Since(began); err != nil || took > 2*time.Second {
+		t.Errorf("%d KB of requests had %d reads at the disk at once, and another reader's ended after %v with: %v",
+			stranger.Traffic().Out[wire.Read]>>10, most.Load(), took.Round(time.Millisecond), err)
+	}
+}
+
+// A stranger without credit announces 30 long frames a second, and sends nine bytes of each.
+// That must not use up the turns of a known node that has run out of credit too.
+func TestAnnouncedFramesDoNotUseUpTheTurnsOfAKnownNode(t *testing.T) {
+	if knownbug.OpenTimed(t, "transport-4") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		v, neighbour, stranger := newVictim(t, func() wire.Message { return new(wire.NotOpen) }), proof.Key{1}, proof.Key{2}
+		v.knows = func(id proof.Key) bool { return id == neighbour }
+		write := frameOf(t, 1, proposal("a", 1))
+		for _, from := range []proof.Key{neighbour, stranger} {
+			v.offer(t, from, bytes.Repeat(write, 2*firstWrites))
+		}
+		if v.offer(t, neighbour, write) != 1 {
+			t.Fatal("the neighbour must wait even before the stranger has begun")
+		}
+
+		for range 30 * 20 {
+			near, far := net.Pipe()
+			v.accept(stranger, nil, wire.Write, far)
+			near.Write(claiming(proof.MaxBlockBytes, write)[:headerBytes+1])
+			near.Close()
+			time.Sleep(time.Second / 30)
+		}
+		before := len(v.handled)
+		v.offer(t, neighbour, write)
+		if time.Sleep(time.Second); len(v.handled) == before {
+			t.Error("after a stranger has sent 270 bytes a second, the neighbour's request is left unread for over a second; by datagram it would be dropped")
+		}
+	})
+}
+
+// All the callers of a hidden peer seem to be at its relay's address. One of them,
+// who opens streams and sends nothing, must not shut out the others.
+func TestOneRelayedCallerCannotShutOutTheOthers(t *testing.T) {
+	if knownbug.OpenTimed(t, "transport-10") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		v := newVictim(t, func() wire.Message { return new(wire.Vote) })
+		relayed := ma.StringCast("/ip4/203.0.113.7/tcp/4640/p2p/12D3KooWD3eckifWpRn9wQpMG9R9hX3sD158z7EqHWmweQAJU5SA/p2p-circuit")
+		open := func(from proof.Key) net.Conn {
+			near, far := net.Pipe()
+			t.Cleanup(func() { near.Close() })
+			v.accept(from, relayed, wire.Write, far)
+			go io.Copy(io.Discard, near)
+			return near
+		}
+		for range 100 { // as many as the victim has room for
+			open(proof.Key{1})
+		}
+		time.Sleep(time.Minute)
+
+		_, err := open(proof.Key{2}).Write(frameOf(t, 1, proposal("a", 1)))
+		if synctest.Wait(); len(v.handled) == 0 {
+			t.Errorf("after a stranger's streams have been silent for a minute, a writer by the same relay is not served: %v", err)
+		}
+	})
+}
