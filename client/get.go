@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
@@ -81,6 +82,9 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 }
 
 // Log returns every revision of a block that any member can prove, newest first.
+//
+// The first is Fresh only if the cohort has confirmed the whole list. Otherwise the list may
+// lack saved revisions, new or old, and does not show that any revision is absent.
 // A revision has Gap set if lost terms may have held others after it.
 func (c *Client) Log(ctx context.Context, name string) (_ []*Block, err error) {
 	defer annotate(&err, "log", name)
@@ -92,7 +96,7 @@ func (c *Client) Log(ctx context.Context, name string) (_ []*Block, err error) {
 	defer cancel()
 	defer c.network.diagnose(ctx, &id)(&err)
 	proofs, gap, err := c.network.quorum.Log(link, id, floor)
-	if err != nil {
+	if err != nil && !errors.Is(err, quorum.ErrUnconfirmed) {
 		return nil, err
 	}
 	log := make([]*Block, len(proofs))
@@ -103,5 +107,6 @@ func (c *Client) Log(ctx context.Context, name string) (_ []*Block, err error) {
 			log[i-1].Forked, log[i].Forked = true, true
 		}
 	}
+	log[0].Fresh = err == nil && !log[0].Gap
 	return log, c.floors.Raise(id, log[0].Revision)
 }

@@ -183,11 +183,14 @@ const MaxProofs = 64
 type Proofs struct {
 	Proofs []proof.Proof
 	More   bool
+	// Standing is set only in reply to Log. It is open only if the peer vouches that the page leaves nothing out.
+	Standing Standing
 }
 
 func (m *Proofs) Code(c *codec.Coder) {
 	codec.List(c, &m.Proofs, MaxProofs)
 	c.Bool(&m.More)
+	m.Standing.Code(c)
 }
 
 // A Route is a cohort and how to reach it. Only the charter can be verified.

@@ -1,9 +1,11 @@
 package cohort
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -93,15 +95,33 @@ func (m *Member) fetchBytes(f *wire.FetchBytes) (wire.Message, error) {
 }
 
 func (m *Member) log(l *wire.Log) (wire.Message, error) {
-	entries, err := m.Store.Revisions(l.Block, l.Before, wire.MaxProofs)
-	page := &wire.Proofs{More: len(entries) == wire.MaxProofs}
-	for _, e := range entries {
+	storeID := m.Store.ID()
+	standing, _ := m.Standing(l.Block) // first, as for a query
+	entries, err := m.Store.Revisions(l.Block, l.Before, wire.MaxProofs+1)
+	if err != nil {
+		return nil, err
+	}
+	page := &wire.Proofs{More: len(entries) > wire.MaxProofs}
+	for _, e := range firstPage(entries) {
 		// One unreadable proof is no reason to withhold the others.
 		if p, err := m.Store.Proof(e.Ref); err == nil {
 			page.Proofs = append(page.Proofs, *p)
+		} else {
+			standing.Open = false
 		}
 	}
+	top, err := m.Store.Top(l.Block)
+	page.Standing = wire.Standing{Term: standing.Term, Open: standing.Open && top.Lost.IsZero() && m.Store.ID() == storeID}
 	return page, err
+}
+
+// firstPage keeps the sides of a fork together, since the next page begins below this one's last revision.
+func firstPage(entries []store.Entry) []store.Entry {
+	if len(entries) <= wire.MaxProofs {
+		return entries
+	}
+	end := slices.IndexFunc(entries, func(e store.Entry) bool { return e.Revision == entries[wire.MaxProofs].Revision })
+	return entries[:cmp.Or(end, wire.MaxProofs)]
 }
 
 // reply turns an error into the failure that tells the sender what to make of it.

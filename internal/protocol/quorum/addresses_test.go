@@ -45,9 +45,6 @@ func TestOneFalseGuideOfFiveCannotStopAWrite(t *testing.T) {
 }
 
 func TestOneFalseGuideOfFiveCannotStopALog(t *testing.T) {
-	if knownbug.Open(t, "protocol-15") {
-		return
-	}
 	c := newLiveCohort(t)
 	c.save(t, "atlas", []byte("first edition"))
 	c.save(t, "atlas", []byte("second edition"))

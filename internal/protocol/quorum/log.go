@@ -1,15 +1,25 @@
 package quorum
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
-// Log returns every revision of a block that any member can prove, newest first.
+// ErrUnconfirmed comes with a log that may lack saved revisions, new or old. It is also ErrRefused,
+// so that only a caller who can pass the doubt on makes use of that log.
+var ErrUnconfirmed = fmt.Errorf("%w: the list of revisions is unconfirmed", ErrRefused)
+
+// listingRounds is how often a busy member is asked for its list. The pauses between add up to about a second.
+const listingRounds = 4
+
+// Log returns every revision of a block that any member can prove, newest first. Unless t members of the
+// open term have vouched for all of their lists, it returns what it has found with ErrUnconfirmed.
 // Lost terms may have held more, after any revision that the gap hides.
 // It starts with a read, so that it heeds the floor and follows the cohort.
 func (c *Client) Log(link rpc.Link, block proof.BlockID, floor proof.Revision) ([]proof.Verified, proof.Gap, error) {
@@ -17,64 +27,140 @@ func (c *Client) Log(link rpc.Link, block proof.BlockID, floor proof.Revision) (
 	if err != nil {
 		return nil, proof.Gap{}, err
 	}
-	r := newest.read
-	log := slices.Clone(r.tally.Proven())
-	waiting := len(r.route.Addrs)
-	for i := range waiting {
-		link.Ask(r.route.Contact(i), &wire.Log{Block: block}, callTimeout)
-	}
-	// Wait for t members however slow, and for the rest while they keep pace.
-	finished, until := 0, link.Now().Add(callTimeout)
-	for waiting > 0 {
-		a, ok := link.Next(until)
-		if !ok && (finished >= c.genesis.Threshold || link.Err() != nil || link.Waiting() == 0) {
+	l := newListing(newest.read)
+	for round := 1; ; round++ {
+		l.gather()
+		if round == listingRounds || !l.retryBusy() || l.pause(round, leastBackoff, byte(l.rotation())) != nil {
 			break
-		} else if !ok { // the pages are on a slow line, or else their requests will time out
-			until = link.Now().Add(callTimeout)
-			continue
-		}
-		request, ok := a.Request.(*wire.Log)
-		if !ok {
-			continue
-		}
-		page, next := r.takePage(a, request)
-		log = append(log, page...)
-		if next != nil {
-			link.Ask(a.From, next, callTimeout)
-		} else {
-			waiting--
-			if a.Err == nil {
-				finished++
-			}
-		}
-		until = link.Now().Add(callTimeout)
-		if finished >= c.genesis.Threshold {
-			until = link.Now().Add(2 * r.patience(new(source)))
 		}
 	}
-	if finished == 0 || link.Err() != nil && finished < c.genesis.Threshold {
-		return nil, proof.Gap{}, fmt.Errorf("%w: only %d members listed their revisions", ErrRefused, finished)
+	if l.count(listed) == 0 {
+		return nil, proof.Gap{}, fmt.Errorf("%w: no member listed its revisions", ErrRefused)
 	}
-	return distinct(log), r.route.Charter.Gap, nil
+	log := distinct(l.log)
+	if vouched := l.count(vouchedFor); vouched < c.genesis.Threshold {
+		err = fmt.Errorf("%w: %d members vouched for theirs, and %d must", ErrUnconfirmed, vouched, c.genesis.Threshold)
+	}
+	return log, l.route.Charter.Gap, err
 }
 
-// takePage returns the valid proofs in a page, and the request for the next page if there is one.
-func (r *read) takePage(a rpc.Answer, request *wire.Log) (valid []proof.Verified, next *wire.Log) {
-	page, err := rpc.As[*wire.Proofs](a)
-	if err != nil {
-		return nil, nil
+// A listing pages through every member's proofs of one block.
+type listing struct {
+	*read
+	listers []lister // by seat
+	log     []proof.Verified
+	shown   map[proof.Ref]bool
+}
+
+// A lister is one member's part in a listing.
+type lister struct {
+	proof.Contact
+	next    *wire.Log // nil once it has no more pages, or has failed
+	asked   bool      // for next
+	err     error
+	doubted bool // it has not vouched for some page
+}
+
+func listed(m lister) bool     { return m.next == nil && m.err == nil }
+func vouchedFor(m lister) bool { return listed(m) && !m.doubted }
+func mayVouch(m lister) bool   { return m.err == nil && !m.doubted }
+func isAsked(m lister) bool    { return m.asked }
+func isBusy(m lister) bool     { return errors.Is(m.err, wire.ErrBusy) }
+
+func newListing(r *read) *listing {
+	l := &listing{read: r, log: slices.Clone(r.tally.Proven()), shown: make(map[proof.Ref]bool)}
+	for _, member := range r.members() {
+		l.listers = append(l.listers, lister{Contact: member, next: &wire.Log{Block: r.block}})
 	}
-	for i := range page.Proofs {
-		v, err := r.verifier.Verify(&page.Proofs[i], r.now())
-		if err != nil || v.Ref().Block != r.block || !request.Before.IsZero() && !request.Before.After(v.Revision()) {
-			return valid, nil
+	return l
+}
+
+func (l *listing) count(is func(lister) bool) (n int) {
+	for _, m := range l.listers {
+		if is(m) {
+			n++
 		}
-		valid = append(valid, v)
 	}
-	if page.More && len(valid) > 0 {
-		next = &wire.Log{Block: r.block, Before: valid[len(valid)-1].Revision()}
+	return n
+}
+
+// enough reports whether t members have listed, and no wait for the rest would change what can be said of the log.
+func (l *listing) enough() bool {
+	t := l.genesis.Threshold
+	return l.count(vouchedFor) >= t || l.count(listed) >= t && l.count(mayVouch) < t
+}
+
+// gather waits for the members that it needs however slow they are, and for the rest while they show anything new.
+func (l *listing) gather() {
+	var graceEnds time.Time
+	for l.askAll(); l.count(isAsked) > 0; l.askAll() {
+		until := l.link.Now().Add(callTimeout)
+		if l.enough() {
+			if graceEnds.IsZero() {
+				graceEnds = l.link.Now().Add(2 * l.patience(new(source)))
+			}
+			until = graceEnds
+		}
+		a, ok := l.link.Next(until)
+		if !ok && (l.enough() || l.link.Err() != nil || l.link.Waiting() == 0) {
+			return
+		}
+		if known := len(l.shown); ok && l.takePage(a) && len(l.shown) > known {
+			graceEnds = time.Time{}
+		}
 	}
-	return valid, next
+}
+
+func (l *listing) askAll() {
+	for i := range l.listers {
+		if m := &l.listers[i]; m.next != nil && !m.asked {
+			m.asked = true
+			l.link.Ask(m.Contact, m.next, callTimeout)
+		}
+	}
+}
+
+// retryBusy has the busy members begin again, if they could yet confirm the log. It reports whether they could.
+func (l *listing) retryBusy() bool {
+	if t := l.genesis.Threshold; l.count(vouchedFor) >= t || l.count(vouchedFor)+l.count(isBusy) < t {
+		return false
+	}
+	for i, m := range l.listers {
+		if isBusy(m) {
+			l.listers[i] = lister{Contact: m.Contact, next: &wire.Log{Block: l.block}}
+		}
+	}
+	return true
+}
+
+// takePage reports whether an answer is for the listing, and keeps the valid proofs in it.
+func (l *listing) takePage(a rpc.Answer) bool {
+	i := slices.IndexFunc(l.listers, func(m lister) bool { return m.asked && a.Request == m.next })
+	if i < 0 {
+		return false
+	}
+	m := &l.listers[i]
+	before := m.next.Before
+	page, err := rpc.As[*wire.Proofs](a)
+	if m.asked, m.next, m.err = false, nil, err; err != nil {
+		return true
+	}
+	m.doubted = m.doubted || page.Standing != wire.Standing{Term: l.route.Charter.Term, Open: true}
+	var last proof.Revision
+	for i := range page.Proofs {
+		v, err := l.verifier.Verify(&page.Proofs[i], l.now())
+		if err != nil || v.Ref().Block != l.block || !before.IsZero() && !before.After(v.Revision()) {
+			m.doubted = true
+			return true
+		}
+		l.log, l.shown[v.Ref()], last = append(l.log, v), true, v.Revision()
+	}
+	if page.More && last.IsZero() {
+		m.doubted = true
+	} else if page.More {
+		m.next = &wire.Log{Block: l.block, Before: last}
+	}
+	return true
 }
 
 // distinct sorts proofs by rank, and keeps the best one of each proposal.

@@ -1,11 +1,11 @@
 package quorum_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -32,9 +32,6 @@ func wantWholeLog(t *testing.T, spoil func(*liveCohort) *quorum.Client) {
 
 // One member lists nothing, as a liar would, or a newcomer in its handover. The others are too busy to list.
 func TestALogThatFewerThanTMembersListedIsNotPassedOffAsWhole(t *testing.T) {
-	if knownbug.Open(t, "protocol-10") {
-		return
-	}
 	wantWholeLog(t, func(c *liveCohort) *quorum.Client {
 		c.fronts[c.id(6)] = listsNothing
 		for seat := range 6 {
@@ -52,9 +49,6 @@ func TestALogThatFewerThanTMembersListedIsNotPassedOffAsWhole(t *testing.T) {
 
 // The liar is a member and the nearest of the client's five guides. It gives false addresses for the six others, who are all well.
 func TestOneLiarCannotHideABlocksHistory(t *testing.T) {
-	if knownbug.Open(t, "protocol-10") {
-		return
-	}
 	wantWholeLog(t, func(c *liveCohort) *quorum.Client {
 		c.net.Genesis.Seeds, c.trips[6] = []proof.Contact{c.route().Contact(6)}, 8*time.Millisecond
 		for i := range 4 {
@@ -77,4 +71,31 @@ func TestOneLiarCannotHideABlocksHistory(t *testing.T) {
 		}
 		return quorum.NewClient(c.net.Verifier(), 8, nil)
 	})
+}
+
+// The members that list nothing are the nearest. Newcomers say that their term is not open yet, and liars that it is.
+func TestOnlyMembersOfTheOpenTermConfirmALog(t *testing.T) {
+	for _, tc := range []struct {
+		newcomers, liars int
+		want             error
+	}{{2, 0, nil}, {0, 2, nil}, {3, 2, quorum.ErrUnconfirmed}} {
+		c := newLiveCohort(t)
+		for i := range wire.MaxProofs + 1 {
+			c.save(t, "atlas", fmt.Append(nil, "edition ", i))
+		}
+		for seat := range tc.newcomers + tc.liars {
+			c.trips[seat] = time.Millisecond
+			c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+				if _, ok := request.(*wire.Log); ok {
+					respond(&wire.Proofs{Standing: wire.Standing{Term: c.Charter.Term, Open: seat < tc.liars}})
+				} else {
+					respond(honest())
+				}
+			}
+		}
+		log, _, err := c.client().Log(c.link(), c.block("atlas"), proof.Revision{})
+		if !errors.Is(err, tc.want) || len(log) != wire.MaxProofs+1 {
+			t.Errorf("%+v: %d revisions, and %v", tc, len(log), err)
+		}
+	}
 }

@@ -179,6 +179,17 @@ func (r *read) addSource(peer proof.Contact) *source {
 	return s
 }
 
+// members returns the route's members, each at the address where it has answered this read, if it has.
+func (r *read) members() []proof.Contact {
+	members := r.route.Contacts()
+	for i, member := range members {
+		if s := r.source(member.ID); s != nil && s.head != nil {
+			members[i] = s.Contact
+		}
+	}
+	return members
+}
+
 func (r *read) source(id proof.Key) *source {
 	for i := range r.sources {
 		if r.sources[i].ID == id {
