@@ -11,7 +11,7 @@ import (
 
 // GetOptions adjusts a read. The zero value reads the newest revision.
 type GetOptions struct {
-	Revision    proof.Revision // read this one, even if it is below the floor
+	Revision    proof.Revision // read this one, even if it is below the floor; only a strict read can call it fresh
 	MinRevision proof.Revision // a floor from elsewhere, for this call only
 	Strict      bool           // refuse rather than return a revision that is not fresh
 	NoBytes     bool           // fetch the proof alone
@@ -32,7 +32,7 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 		return nil, err
 	}
 	read := quorum.Read{Block: id, Revision: o.Revision, Strict: o.Strict, NoBytes: o.NoBytes, AnyHolder: o.AnyHolder && !o.Strict}
-	if o.Revision.IsZero() {
+	if o.Revision.IsZero() || o.Strict {
 		read.Floor = floor
 		if o.MinRevision.After(floor) {
 			read.Floor = o.MinRevision

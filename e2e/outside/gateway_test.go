@@ -95,9 +95,6 @@ func TestWhatTheGatewayTellsCachesIsTrue(t *testing.T) {
 // "A read marked fresh is at least as new as every write saved before it", and strict "refuses unless the cohort confirms that the revision is the newest".
 func TestAnOlderRevisionIsNeitherFreshNorStrict(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "archive-12") {
-		return
-	}
 	n := startNetwork(t, 7)
 	var old struct{ Revision string }
 	must(t, lanternpost(n.Home, []byte("draft"), "put", "letter", "-", "--json").decode(&old))

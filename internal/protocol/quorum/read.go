@@ -26,6 +26,9 @@ type Reading struct {
 // returns the highest that anyone can prove. If it finds nothing that it may
 // return, it tries again for as long as there is reason to expect a change.
 func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
+	if q.Strict && !q.Revision.IsZero() {
+		return c.readIfNewest(link, q)
+	}
 	r := newRead(c.approach(link, q.Block), q)
 	r.patient, r.largest = q.Patient, c.sizes.begin()
 	if err := r.heed(wire.Read); err != nil {
@@ -66,6 +69,20 @@ func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
 		}
 		r.relocate()
 	}
+}
+
+// readIfNewest is a strict read of one revision. Only the members' newest heads can show that it is fresh.
+func (c *Client) readIfNewest(link rpc.Link, q Read) (Reading, error) {
+	asked := q.Revision
+	q.Revision = proof.Revision{}
+	newest, err := c.Read(link, q)
+	switch {
+	case err != nil || newest.Revision() == asked:
+		return newest, err
+	case asked.After(newest.Revision()):
+		return Reading{}, ErrNoRevision
+	}
+	return Reading{}, fmt.Errorf("%w: revision %v is not the newest, which is %v", ErrRefused, asked, newest.Revision())
 }
 
 // A read schedules the questions of one Read. It gives the answers to its tally, which alone decides the result.

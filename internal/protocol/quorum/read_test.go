@@ -120,9 +120,6 @@ func TestOneLiarsLogCannotRaiseAFloorBeyondAllThatTheCohortServes(t *testing.T) 
 
 // Fresh means at least as new as every write saved before the read began.
 func TestAReadOfAReplacedRevisionIsNotFresh(t *testing.T) {
-	if knownbug.Open(t, "protocol-11") {
-		return
-	}
 	c := newLiveCohort(t)
 	old := c.save(t, "atlas", []byte("first edition"))
 	newest := c.save(t, "atlas", []byte("second edition"))
@@ -131,5 +128,17 @@ func TestAReadOfAReplacedRevisionIsNotFresh(t *testing.T) {
 		if err == nil && reading.Fresh {
 			t.Errorf("strict %v: revision %v is called fresh, though %v was saved before the read", strict, reading.Revision(), newest.Revision())
 		}
+	}
+}
+
+func TestAStrictReadOfARevisionSucceedsOnlyWhileItIsTheNewest(t *testing.T) {
+	c := newLiveCohort(t)
+	q := quorum.Read{Block: c.block("atlas"), Revision: c.save(t, "atlas", []byte("first edition")).Revision(), Strict: true}
+	if reading, err := c.client().Read(c.link(), q); err != nil || !reading.Fresh || string(reading.Bytes) != "first edition" {
+		t.Errorf("the newest revision is %q, fresh %v: %v", reading.Bytes, reading.Fresh, err)
+	}
+	c.save(t, "atlas", []byte("second edition"))
+	if _, err := c.client().Read(c.link(), q); !errors.Is(err, quorum.ErrRefused) {
+		t.Errorf("once it has been replaced: %v", err)
 	}
 }

@@ -50,7 +50,8 @@ type Result struct {
 	// It goes by the charter, which the stewards sign, and not by any member's word.
 	Gap bool
 	// Settled means that t members know of nothing newer, and that no missing term
-	// is still being looked for. A result is fresh if it is settled and has no gap.
+	// is still being looked for. A result is fresh if it is settled and has no gap,
+	// unless the question named a revision: members then speak of that one alone.
 	Settled bool
 }
 
@@ -175,7 +176,7 @@ func (t *Tally) Result(ch *proof.Charter) Result {
 	// Lost terms bear on no read that asks for a later revision, or has seen one.
 	r.Gap = ch.Gap.Hides(revision) && ch.Gap.Hides(q.Revision) && ch.Gap.Hides(q.Floor)
 	r.Settled = t.Confirmations(ch) >= t.genesis.Threshold && t.best.Revision() == revision && !(r.Gap && ch.Incomplete())
-	r.Fresh = r.Settled && !r.Gap
+	r.Fresh = r.Settled && !r.Gap && q.Revision.IsZero()
 	r.Forked = slices.ContainsFunc(t.proven, func(v proof.Verified) bool {
 		return v.Revision() == revision && v.Ref() != t.served.Ref()
 	})

@@ -158,8 +158,8 @@ func (w *world) model(tr trial) (r tally.Result) {
 	}
 	r.Kept = holders >= 3
 	r.Gap = max(r.Revision().Term, tr.Revision.Term, tr.Floor.Term) < tr.charter.Gap.To
-	r.Fresh = confirmations >= 5 && !overtaken && !r.Gap
-	r.Settled = r.Fresh || confirmations >= 5 && !overtaken && tr.charter.Gap.From == 0
+	r.Fresh = confirmations >= 5 && !overtaken && !r.Gap && tr.Revision.IsZero()
+	r.Settled = confirmations >= 5 && !overtaken && (!r.Gap || tr.charter.Gap.From == 0)
 
 	reachesFloor := r.Revision().Compare(tr.Floor) >= 0
 	switch {
