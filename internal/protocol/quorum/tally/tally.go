@@ -180,7 +180,7 @@ func (t *Tally) Result(ch *proof.Charter) Result {
 	r.Forked = slices.ContainsFunc(t.proven, func(v proof.Verified) bool {
 		return v.Revision() == revision && v.Ref() != t.served.Ref()
 	})
-	r.Kept = !t.served.IsZero() && t.holders() > t.genesis.Faults()
+	r.Kept = !t.served.IsZero() && t.holders(ch) > t.genesis.Faults()
 
 	switch {
 	case t.served.IsZero() && !r.Settled:
@@ -197,9 +197,10 @@ func (t *Tally) Result(ch *proof.Charter) Result {
 	return r
 }
 
-func (t *Tally) holders() (count int) {
+// holders counts only the members of ch, since f bounds the liars of one term and not those of several together.
+func (t *Tally) holders(ch *proof.Charter) (count int) {
 	for _, h := range t.heads {
-		if h.Held && h.Hash == t.served.Ref().Hash {
+		if h.Held && h.Hash == t.served.Ref().Hash && ch.Seat(h.member) >= 0 {
 			count++
 		}
 	}

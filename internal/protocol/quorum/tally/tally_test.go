@@ -147,8 +147,8 @@ func (w *world) model(tr trial) (r tally.Result) {
 			confirmations++
 		}
 	}
-	for _, h := range tr.heads {
-		if !r.IsZero() && h.Held && h.Hash == r.Ref().Hash {
+	for _, m := range tr.charter.Members {
+		if h := tr.heads[m.ID]; h != nil && !r.IsZero() && h.Held && h.Hash == r.Ref().Hash {
 			holders++
 		}
 	}
@@ -211,5 +211,17 @@ func TestTheTallyAgreesWithANaiveModelInWhateverOrderTheEvidenceComes(t *testing
 		if outcomes[v] < 100 {
 			t.Errorf("only %d trials ended in outcome %d", outcomes[v], v)
 		}
+	}
+}
+
+func TestLiarsOfTwoTermsDoNotAddUpToAKeptRevision(t *testing.T) {
+	w := newWorld(t)
+	newest, count := w.proofs[len(w.proofs)-1], tally.New(w.genesis, tally.Question{Block: w.block, NoBytes: true})
+	count.AddProof(newest)
+	for _, liar := range w.peers[5:] { // two members, and two former ones
+		count.AddHead(liar, &wire.Head{Revision: newest.Revision(), Hash: newest.Ref().Hash, Held: true})
+	}
+	if count.Result(&w.charter).Kept {
+		t.Error("a revision is called kept, though no honest member has it")
 	}
 }
