@@ -31,12 +31,9 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 	if err != nil {
 		return nil, err
 	}
-	read := quorum.Read{Block: id, Revision: o.Revision, Strict: o.Strict, NoBytes: o.NoBytes, AnyHolder: o.AnyHolder && !o.Strict}
-	if o.Revision.IsZero() || o.Strict {
-		read.Floor = floor
-		if o.MinRevision.After(floor) {
-			read.Floor = o.MinRevision
-		}
+	read := quorum.Read{Block: id, Revision: o.Revision, Floor: floor, Strict: o.Strict, NoBytes: o.NoBytes, AnyHolder: o.AnyHolder && !o.Strict}
+	if o.MinRevision.After(floor) {
+		read.Floor = o.MinRevision
 	}
 	newest := !o.NoBytes && o.Revision.IsZero() && c.floors != Floors(noFloors{})
 	if newest {

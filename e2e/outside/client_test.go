@@ -249,9 +249,6 @@ func TestAPausedGatewayDoesNotHangTheCommandsOfItsHome(t *testing.T) {
 // a revision that the same client returned or saved before".
 func TestARevisionThatAClientHasSavedIsNeverAbsentToIt(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "outside-5") {
-		return
-	}
 	n := startNetwork(t, 7)
 	owner := script{t, n, n.Home}
 	owner.put("letter", "first draft")

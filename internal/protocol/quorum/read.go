@@ -22,13 +22,27 @@ type Reading struct {
 	read *read
 }
 
-// Read asks every member for its newest revision and some for the bytes, and
-// returns the highest that anyone can prove. If it finds nothing that it may
-// return, it tries again for as long as there is reason to expect a change.
+// Read returns the highest revision that anyone can prove, or the one that q names.
+// That may be below the floor, which then bears only on whether it is called absent.
 func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
-	if q.Strict && !q.Revision.IsZero() {
+	switch {
+	case q.Revision.IsZero():
+		return c.ask(link, q)
+	case q.Strict:
 		return c.readIfNewest(link, q)
 	}
+	floor := q.Floor
+	q.Floor = proof.Revision{}
+	reading, err := c.ask(link, q)
+	if errors.Is(err, ErrAbsent) && !q.Revision.After(floor) {
+		err = c.checkAbsence(link, q.Block, q.Revision, floor, err)
+	}
+	return reading, err
+}
+
+// ask asks every member for its head and some for the bytes. If it finds nothing that
+// it may return, it tries again for as long as there is reason to expect a change.
+func (c *Client) ask(link rpc.Link, q Read) (Reading, error) {
 	r := newRead(c.approach(link, q.Block), q)
 	r.patient, r.largest = q.Patient, c.sizes.begin()
 	if err := r.heed(wire.Read); err != nil {
@@ -69,20 +83,6 @@ func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
 		}
 		r.relocate()
 	}
-}
-
-// readIfNewest is a strict read of one revision. Only the members' newest heads can show that it is fresh.
-func (c *Client) readIfNewest(link rpc.Link, q Read) (Reading, error) {
-	asked := q.Revision
-	q.Revision = proof.Revision{}
-	newest, err := c.Read(link, q)
-	switch {
-	case err != nil || newest.Revision() == asked:
-		return newest, err
-	case asked.After(newest.Revision()):
-		return Reading{}, ErrNoRevision
-	}
-	return Reading{}, fmt.Errorf("%w: revision %v is not the newest, which is %v", ErrRefused, asked, newest.Revision())
 }
 
 // A read schedules the questions of one Read. It gives the answers to its tally, which alone decides the result.

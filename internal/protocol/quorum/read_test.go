@@ -142,3 +142,35 @@ func TestAStrictReadOfARevisionSucceedsOnlyWhileItIsTheNewest(t *testing.T) {
 		t.Errorf("once it has been replaced: %v", err)
 	}
 }
+
+func TestARevisionThatAClientHasSeenIsAbsentOnlyOnceItIsPruned(t *testing.T) {
+	c := newLiveCohort(t)
+	first := c.save(t, "atlas", []byte("first edition")).Revision()
+	lost, never := proof.Revision{Term: first.Term, Seq: first.Seq + 2}, proof.Revision{Term: first.Term, Seq: first.Seq + 1}
+	expect := func(asked, floor proof.Revision, want error) {
+		t.Helper()
+		if _, err := c.client().Read(c.link(), quorum.Read{Block: c.block("atlas"), Revision: asked, Floor: floor}); !errors.Is(err, want) {
+			t.Errorf("revision %v, with the floor %v: %v; want %v", asked, floor, err, want)
+		}
+	}
+	write := func(change func(*proof.Change)) proof.Revision {
+		w := c.write("atlas", []byte("a later edition"))
+		change(&w.Change)
+		saved, err := c.client().Write(c.link(), w)
+		if c.sleep(time.Second); err != nil {
+			t.Fatal(err)
+		}
+		return saved.Revision()
+	}
+	expect(first, lost, nil)
+	expect(lost, lost, quorum.ErrRefused)
+	expect(never, lost, quorum.ErrRefused)
+
+	later := write(func(change *proof.Change) { change.Parent = lost })
+	expect(lost, lost, quorum.ErrRefused)
+	expect(lost, later, quorum.ErrRefused)
+	expect(never, later, quorum.ErrNoRevision)
+
+	write(func(change *proof.Change) { change.Conditional, change.Parent, change.KeepFrom = true, later, later })
+	expect(lost, lost, quorum.ErrNoRevision)
+}
