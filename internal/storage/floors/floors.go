@@ -167,7 +167,10 @@ func (f *Floors) commit(raises []floor) error {
 		if err := f.log.rewrite(tail); errors.Is(err, ErrDamaged) {
 			f.log.end = 0 // so that what has just been read is read again
 			return err
-		} else if err == nil {
+		} else if named, unknown := f.log.isNamed(); unknown != nil {
+			f.log.end = 0
+			return errors.Join(err, unknown)
+		} else if !named { // a rewrite can fail after its file has taken the name
 			f.log.unlock()
 			return f.commit(raises) // to the new file, which has a lock of its own
 		}

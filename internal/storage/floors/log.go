@@ -115,6 +115,12 @@ func (l *log) lock() error {
 	}
 }
 
+// isNamed reports whether the locked file is still the one at the path.
+func (l *log) isNamed() (bool, error) {
+	named, err := os.Stat(l.path)
+	return err == nil && os.SameFile(named, l.info), err
+}
+
 func (l *log) unlock() { syscall.Flock(int(l.file.Fd()), syscall.LOCK_UN) }
 
 // readHeader goes to the start of the tail.
