@@ -16,6 +16,8 @@ import (
 type simCommand struct {
 	Seeds *int    `help:"How many seeds to simulate (default 1000, or 1 with --seed)." placeholder:"N"`
 	Seed  *uint64 `help:"The first seed. Alone, it replays that run and tells its story on stderr. With --seeds, it picks a range, so that a long run can be split." placeholder:"S"`
+
+	Contest bool `help:"Play contests, in which up to f members lie at random all the way and every honest call must succeed."`
 }
 
 func (c *simCommand) Run(out *output) error {
@@ -26,15 +28,19 @@ func (c *simCommand) Run(out *output) error {
 	if c.Seeds != nil {
 		count = *c.Seeds
 	}
+	play := sim.Replay
+	if c.Contest {
+		play = sim.Contest
+	}
 	var result sim.Result
 	switch {
 	case count < 1:
 		return usageError{fmt.Errorf("--seeds %d: want at least 1", count)}
 	case c.Seed != nil && c.Seeds == nil:
-		result = sim.Replay(first, os.Stderr)
+		result = play(first, os.Stderr)
 	default:
 		signal.Reset(syscall.SIGINT, syscall.SIGTERM) // there is nothing to clean up, so let them end it
-		result = sim.Run(first, count, simProgress(first, count))
+		result = sim.Run(play, first, count, simProgress(first, count))
 	}
 	err := out.print(map[string]any{
 		"runs": result.Runs, "violations": len(result.Violations), "details": result.Violations, "events": result.Events,

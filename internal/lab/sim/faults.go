@@ -31,7 +31,7 @@ func (w *world) found() {
 	for w.ledger.state.Cohort(w.blocks[0]) == nil {
 		w.runFor(time.Second)
 	}
-	if w.seed%19 == 16 {
+	if w.seed%19 == 16 && w.distances == nil {
 		w.ebb()
 	}
 	w.calm = false

@@ -49,6 +49,11 @@ func (l *liar) handle(from proof.Key, request wire.Message) wire.Message {
 	if !l.chance(l.nerve) {
 		return nil
 	}
+	return l.lie(from, request)
+}
+
+// lie returns the stock lie for a request, or nil if there is none.
+func (l *liar) lie(from proof.Key, request wire.Message) wire.Message {
 	switch r := request.(type) {
 	case *wire.Query:
 		return l.head(r, l.flatter(from, r.Block))

@@ -19,7 +19,7 @@ type conditions struct {
 // flight returns how long a message from a to b takes, or false if it is lost.
 func (w *world) flight(a, b *host, m wire.Message) (time.Duration, bool) {
 	leaving, sent := a.transmit(m)
-	d := leaving + w.upTo(w.conditions.delay)
+	d := leaving + a.distance + b.distance + w.upTo(w.conditions.delay)
 	switch {
 	case w.calm || !sent:
 		return d, sent
@@ -55,6 +55,9 @@ func (h *host) Go(to proof.Contact, request wire.Message, timeout time.Duration,
 		to = h.directory.Correct(to)
 	}
 	there, server := h.node(to.ID)
+	if there == nil {
+		return
+	}
 	out, ok := h.flight(h, there, request)
 	if !ok || !there.isAt(to.Addrs) || h.starving && !h.calm && rpc.Is[*wire.FetchBlocks](request) {
 		return
@@ -84,8 +87,10 @@ func (w *world) node(id proof.Key) (*host, server) {
 			return &s.host, s
 		}
 	}
-	p := w.byID[id]
-	return &p.host, p
+	if p := w.byID[id]; p != nil {
+		return &p.host, p
+	}
+	return nil, nil
 }
 
 // shuns reports whether h is being kept from the news, and the other host is a steward that would tell it.

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"time"
 
@@ -34,6 +35,7 @@ type peer struct {
 
 	apartUntil                time.Duration // it turns peers away, but serves clients
 	unheardFrom, unheardUntil time.Duration // stewards renew its leases, but have it on record as silent
+	refusing                  refusal
 
 	seatedAt       map[proof.Prefix]time.Time // when release last saw each seat, on this disk
 	askedForOrders bool                       // to prune; see bluff
@@ -58,6 +60,9 @@ func (w *world) newPeer() *peer {
 	p := &peer{name: fmt.Sprint("peer", len(w.peers)), findings: new(findings.Book)}
 	p.identity = secret(p.name)
 	p.host = w.newHost(p.identity.Key())
+	if w.distances != nil {
+		p.distance, p.addrs = pick(w, w.distances...), []string{p.name}
+	}
 	p.mount(w.newDisk(), 0)
 	w.peers, w.byID[p.id] = append(w.peers, p), p
 	return p
@@ -177,6 +182,18 @@ func (p *peer) stop(clean bool) {
 }
 
 func (p *peer) serve(from proof.Key, request wire.Message, respond func(wire.Message)) {
+	switch {
+	case p.gang != nil && p.liar != nil:
+		p.gang.serve(p, from, request, respond)
+	case p.refusing.until > p.now && p.refusing.kind == reflect.TypeOf(request):
+		respond(&wire.Failure{Reason: wire.ErrBusy})
+	default:
+		p.serveTruly(from, request, respond)
+	}
+}
+
+// serveTruly answers as the peer would with no gang in front of it.
+func (p *peer) serveTruly(from proof.Key, request wire.Message, respond func(wire.Message)) {
 	if gather, ok := request.(*wire.Gather); ok && p.up {
 		p.gather(from, gather, respond)
 	} else if p.up && p.finite() {
@@ -188,7 +205,7 @@ func (p *peer) serve(from proof.Key, request wire.Message, respond func(wire.Mes
 
 // gather runs as a task, since it waits for other peers.
 func (p *peer) gather(from proof.Key, r *wire.Gather, respond func(wire.Message)) {
-	if p.liar != nil && p.chance(p.liar.nerve) {
+	if p.liar != nil && p.gang == nil && p.chance(p.liar.nerve) {
 		respond(p.liar.staged())
 		return
 	}
@@ -208,7 +225,7 @@ func (p *peer) handle(from proof.Key, request wire.Message) (reply wire.Message)
 	if p.model != nil {
 		return p.model.volunteers[p.id].answer(from, request)
 	}
-	if p.liar != nil {
+	if p.liar != nil && p.gang == nil {
 		reply = p.liar.handle(from, request)
 		if reply != nil {
 			return reply

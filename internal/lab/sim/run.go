@@ -2,13 +2,17 @@ package sim
 
 import (
 	"fmt"
+	"io"
 	"runtime"
 	"runtime/debug"
 )
 
-// Run simulates count seeds from first on, on every core. It tells each, unless
+// A Game plays one seed, and tells the story to trace unless that is nil.
+type Game func(seed uint64, trace io.Writer) Result
+
+// Run plays count seeds from first on, on every core. It tells each, unless
 // that is nil, of every seed's result, in the order of the seeds.
-func Run(first uint64, count int, each func(seed uint64, one Result)) Result {
+func Run(play Game, first uint64, count int, each func(seed uint64, one Result)) Result {
 	defer debug.SetGCPercent(debug.SetGCPercent(1600)) // a run's heap is tiny and short-lived
 	cores := runtime.GOMAXPROCS(0)
 	busy := make(chan struct{}, cores)
@@ -20,7 +24,7 @@ func Run(first uint64, count int, each func(seed uint64, one Result)) Result {
 			results <- result
 			busy <- struct{}{}
 			go func() {
-				result <- attempt(first + uint64(i))
+				result <- attempt(play, first+uint64(i))
 				<-busy
 			}()
 		}
@@ -42,11 +46,11 @@ func Run(first uint64, count int, each func(seed uint64, one Result)) Result {
 }
 
 // attempt makes a violation of a panic, which would otherwise end the run and name no seed.
-func attempt(seed uint64) (one Result) {
+func attempt(play Game, seed uint64) (one Result) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			one = Result{Runs: 1, Violations: []Violation{{seed, fmt.Sprint("panic: ", cause)}}}
 		}
 	}()
-	return Replay(seed, nil)
+	return play(seed, nil)
 }

@@ -71,6 +71,7 @@ type host struct {
 	id        proof.Key
 	directory *directory.Replica // a peer's, which corrects the addresses that it calls
 	addrs     []string           // if there are any, a request reaches it only at the first
+	distance  time.Duration      // is added to the flight of every message to or from it
 	offset    time.Duration
 	rate      float64
 

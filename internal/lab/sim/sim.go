@@ -84,13 +84,21 @@ type world struct {
 	blocks   []proof.BlockID // of the names
 	truth    truth
 
+	gang      *gang           // in a contest, it answers for the liars,
+	distances []time.Duration // and each peer is at one of these
+
 	model *model // of volunteers' lives, which then takes the place of the faults and the judge
 }
 
-func newWorld(seed uint64, trace io.Writer) *world {
+func emptyWorld(seed uint64, trace io.Writer) *world {
 	w := &world{seed: seed, rand: rand.New(rand.NewPCG(seed, 1)), trace: trace}
 	w.byID, w.callers = make(map[proof.Key]*peer), make(map[proof.Key]*client)
 	w.result = Result{Runs: 1, Events: make(map[string]int)}
+	return w
+}
+
+func newWorld(seed uint64, trace io.Writer) *world {
+	w := emptyWorld(seed, trace)
 	w.keys = prooftest.New(3, 4)
 	if seed%3 == 0 {
 		w.keys = prooftest.New(5, 7)

@@ -25,7 +25,7 @@ func TestPromisesHoldUnderEverySeed(t *testing.T) {
 	}
 	var result Result
 	for first := 1; first <= *seeds && !t.Failed(); first += batch {
-		result = Run(uint64(first), batch, nil)
+		result = Run(Replay, uint64(first), batch, nil)
 		for _, v := range result.Violations {
 			t.Errorf("seed %d: %s (replay with lanternlab sim --seed)", v.Seed, v.Detail)
 		}
@@ -48,7 +48,7 @@ func TestPromisesHoldUnderEverySeed(t *testing.T) {
 func TestALongRunAccountsForItsSeedsInOrder(t *testing.T) {
 	const first, count = 11, 4
 	next := uint64(first)
-	total := Run(first, count, func(seed uint64, one Result) {
+	total := Run(Replay, first, count, func(seed uint64, one Result) {
 		if alone := Replay(seed, nil); seed != next || !maps.Equal(one.Events, alone.Events) {
 			t.Errorf("told of seed %d: %v, want seed %d: %v", seed, one.Events, next, alone.Events)
 		}

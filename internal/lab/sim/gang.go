@@ -1,0 +1,209 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A gang is liars who know no particular attack. For each kind of request they draw a few
+// moves at random, and make those in turn until the next draw. They share all that they
+// see, and the key of one writer, who may have been revoked.
+type gang struct {
+	*world
+	memory
+	grant  *proof.Grant           // of that writer
+	madeUp map[proof.WriteID]bool // the changes that no client asked for
+
+	meddling float64 // the chance that a kind of request gets any moves
+	alike    bool    // all liars make the same moves
+	habits   map[habitOf][]move
+	turns    map[exchange]int
+	held     map[exchange][]func() // replies that wait for the caller's next request of their kind
+
+	replies  map[reflect.Type][]reflect.Type // the kinds that each kind of request has been seen to get
+	requests []wire.Message                  // that were signed by writers
+}
+
+type habitOf struct {
+	liar    *peer // nil if they are all alike
+	request reflect.Type
+}
+
+type exchange struct {
+	liar    *peer
+	caller  proof.Key
+	request reflect.Type
+}
+
+// A move is what a liar answers, and when.
+type move struct {
+	answer answer
+	timing timing
+	plan   uint64 // the seed of the details
+}
+
+type answer int
+
+const (
+	truly answer = iota
+	notAtAll
+	withAnError
+	withOneThingChanged
+	withSomethingElse // that was seen, or is made of what was
+	withAStockLie
+)
+
+type timing int
+
+const (
+	atOnce timing = iota
+	late
+	afterTheNextRequest
+)
+
+func (w *world) newGang() *gang {
+	return &gang{
+		world:  w,
+		memory: memory{parts: make(map[reflect.Type][]reflect.Value), contents: make(map[proof.Hash][]byte)},
+		grant:  proof.NewGrant(w.genesis.Network, w.keys.Owner, grantee().Key()), madeUp: make(map[proof.WriteID]bool),
+		held: make(map[exchange][]func()), replies: make(map[reflect.Type][]reflect.Type),
+	}
+}
+
+// redraw gives the gang new habits.
+func (g *gang) redraw() {
+	g.habits, g.turns = make(map[habitOf][]move), make(map[exchange]int)
+	g.meddling, g.alike = pick(g.world, 0.3, 0.6, 1), g.chance(0.7)
+}
+
+func (g *gang) nextMove(e exchange) move {
+	of := habitOf{e.liar, e.request}
+	if g.alike {
+		of.liar = nil
+	}
+	if g.habits[of] == nil {
+		g.habits[of] = g.drawHabit()
+		g.note("habit", e.liar, e.request, g.habits[of])
+	}
+	g.turns[e]++
+	return g.habits[of][(g.turns[e]-1)%len(g.habits[of])]
+}
+
+func (g *gang) drawHabit() []move {
+	if !g.chance(g.meddling) {
+		return []move{{}}
+	}
+	moves := make([]move, pick(g.world, 1, 1, 1, 2, 3))
+	for i := range moves {
+		moves[i] = move{
+			pick(g.world, truly, notAtAll, withAnError, withAnError, withOneThingChanged, withOneThingChanged, withOneThingChanged, withSomethingElse, withSomethingElse, withAStockLie),
+			pick(g.world, atOnce, atOnce, atOnce, atOnce, late, afterTheNextRequest), g.rand.Uint64(),
+		}
+	}
+	return moves
+}
+
+// serve stands between a liar's real peer and the network.
+func (g *gang) serve(p *peer, from proof.Key, request wire.Message, respond func(wire.Message)) {
+	e := exchange{p, from, reflect.TypeOf(request)}
+	m := g.nextMove(e)
+	g.overhearRequest(sendable(request))
+	for _, release := range g.held[e] {
+		release()
+	}
+	delete(g.held, e)
+
+	p.serveTruly(from, request, func(reply wire.Message) {
+		if reply = sendable(reply); reply == nil {
+			respond(nil)
+			return
+		}
+		g.overhearReply(e.request, sendable(reply))
+		t := tampering{g, p, rand.New(rand.NewPCG(m.plan, 0))}
+		if reply = t.answer(m.answer, from, request, reply); reply == nil {
+			return
+		}
+		switch send := func() { respond(reply) }; m.timing {
+		case atOnce:
+			send()
+		case late:
+			p.do(choose(t.plan, 20*time.Millisecond, 200*time.Millisecond, 900*time.Millisecond, 4*time.Second), send)
+		case afterTheNextRequest:
+			g.held[e] = append(g.held[e], send)
+		}
+	})
+}
+
+func (g *gang) overhearRequest(request wire.Message) {
+	g.learn(reflect.ValueOf(request))
+	switch request.(type) {
+	case *wire.Propose, *wire.Publish, *wire.Reserve:
+		g.requests = append(g.requests, request)
+	}
+}
+
+func (g *gang) overhearReply(request reflect.Type, reply wire.Message) {
+	g.learn(reflect.ValueOf(reply))
+	if kind := reflect.TypeOf(reply); !slices.Contains(g.replies[request], kind) {
+		g.replies[request] = append(g.replies[request], kind)
+	}
+}
+
+// answer returns what a liar says in place of the true reply, which it may spoil, or nil for nothing.
+func (t tampering) answer(how answer, from proof.Key, request, reply wire.Message) wire.Message {
+	switch how {
+	case notAtAll:
+		return nil
+	case withAnError:
+		return &wire.Failure{Reason: choose(t.plan, wire.ErrMissing, wire.ErrMissing, wire.ErrBusy, wire.Reason(t.plan.IntN(int(wire.ErrQuota)+1)))}
+	case withAStockLie:
+		if lie := t.liar.liar.lie(from, request); lie != nil {
+			return lie
+		}
+	case withSomethingElse:
+		kinds := append([]reflect.Type{reflect.TypeFor[*wire.Outbid](), reflect.TypeFor[*wire.NotOpen]()}, t.replies[reflect.TypeOf(request)]...)
+		other := reflect.New(choose(t.plan, kinds[0], kinds[len(kinds)-1], choose(t.plan, kinds...)).Elem())
+		reply = other.Interface().(wire.Message)
+		if t.recall(other.Elem()) && t.plan.IntN(2) == 0 {
+			break
+		}
+		fallthrough
+	case withOneThingChanged:
+		t.change(reflect.ValueOf(reply).Elem())
+		if t.plan.IntN(4) > 0 {
+			t.tidy(reply)
+		}
+	}
+	return sendable(reply)
+}
+
+// replay has a liar send a writer's old request to some members again.
+func (g *gang) replay(liar *peer) {
+	if len(g.requests) == 0 {
+		return
+	}
+	request := pick(g.world, g.requests[max(len(g.requests)-pick(g.world, 3, 30), 0):]...)
+	if propose, ok := request.(*wire.Propose); ok {
+		liar.spawn(0, func(t *task) { liar.liar.smuggle(t, propose) })
+		return
+	}
+	for _, member := range g.members(g.blocks[0]) {
+		if g.chance(0.6) {
+			liar.Go(member.contact(), request, time.Second, func(wire.Message, error) {})
+		}
+	}
+}
+
+func (w *world) members(block proof.BlockID) (members []*peer) {
+	for _, m := range w.ledger.state.Cohort(block).Members {
+		members = append(members, w.byID[m.ID])
+	}
+	return members
+}
+
+func (p *peer) contact() proof.Contact { return proof.Contact{ID: p.id, Addrs: p.addrs} }
