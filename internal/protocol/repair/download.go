@@ -331,12 +331,14 @@ func (p *part) takeBatch(asked *wire.FetchBlocks, a rpc.Answer) error {
 		return fmt.Errorf("%w: %d blocks for %d revisions", wire.ErrInvalid, len(m.Blocks), len(asked.Refs))
 	}
 	for i, ref := range asked.Refs {
-		if bytes := m.Blocks[i].Bytes; len(bytes) > 0 {
+		// A late reply also has what others have brought since. It must not fail a part that is complete.
+		wanted := func(w *want) bool { return w.Ref == ref }
+		if bytes := m.Blocks[i].Bytes; len(bytes) > 0 && slices.ContainsFunc(p.wants, wanted) {
 			p.r.progress.moved.Add(uint64(len(bytes)))
 			if err := p.keep(ref, bytes); p.r.Blame(a.From.ID, ref, err) {
 				return err
 			}
-			p.wants = slices.DeleteFunc(p.wants, func(w *want) bool { return w.Ref == ref })
+			p.wants = slices.DeleteFunc(p.wants, wanted)
 		}
 	}
 	if len(p.wants) > 0 {

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
@@ -284,9 +283,6 @@ func (c *collusion) Ask(to proof.Contact, request wire.Message, timeout time.Dur
 
 // Two liars are within f, so they may cost a repairing member time and nothing else.
 func TestALateBatchThatEndsInJunkDoesNotCrashTheFetcher(t *testing.T) {
-	if knownbug.Open(t, "repair-10") {
-		return
-	}
 	w, peers := newWorld(t)
 	victim, liars := peers[0], peers[1:3]
 	bytes := make(map[proof.Ref][]byte)
