@@ -100,9 +100,6 @@ func TestOneMembersTrickleDoesNotStopAClientsReads(t *testing.T) {
 // One member answers every request for a copy with five fragments a second. Its neighbours must go on auditing each other.
 func TestOneMembersTrickleDoesNotStopAuditsOfTheOthers(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "transport-6") {
-		return
-	}
 	for _, trickles := range []bool{false, true} {
 		t.Run(map[bool]string{false: "silent", true: "trickling"}[trickles], func(t *testing.T) {
 			n := start(t, patientPlan())

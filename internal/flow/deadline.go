@@ -3,12 +3,13 @@ package flow
 import (
 	"sync"
 	"time"
+
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 )
 
 const (
-	// SlowestRate, in bytes a second, is the least that counts as moving. It is a 64th
-	// of 1 Mbit/s, the slowest line that we serve, since many transfers share a line.
-	SlowestRate = 2 << 10
+	// SlowestRate, in bytes a second, is the least that counts as moving.
+	SlowestRate = rpc.SlowestRate
 	// LongestExcuse bounds what a liar gains by sending slowly, again and again.
 	// The slowest line carries over 100 MB in that time, and no call has as much ahead of it.
 	LongestExcuse = 15 * time.Minute

@@ -200,22 +200,18 @@ func (r *Repairer) pursue(link rpc.Link, s *suspect) error {
 	return nil
 }
 
-// accuse first pulls from s, which may have an order to prune that we lack.
+// accuse first asks s whether it has an order to prune that we lack.
 // That also tells a member that withholds from one that is out of reach: the
 // stewards hear of both, but silence alone is no omission.
 func (r *Repairer) accuse(link rpc.Link, s *suspect) error {
-	pull := r.newPull(link, s.prefix)
-	pull.Add(s.member)
-	drive(link, pull)
-
+	asked := r.fetchOrders(link, s.member, []proof.BlockID{s.ref.Block})
 	p, err := r.cfg.Store.Proof(s.ref)
 	if gone(err) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	_, err = pull.Done(s.member.ID)
-	if silent := errors.Is(s.failure, rpc.ErrUnreachable) && errors.Is(err, rpc.ErrUnreachable); !silent {
+	if silent := errors.Is(s.failure, rpc.ErrUnreachable) && errors.Is(asked, rpc.ErrUnreachable); !silent {
 		r.report(findings.Finding{Kind: findings.Omission, Peer: s.member.ID, Ref: s.ref,
 			Detail: fmt.Sprintf("failed %d audits: %v", s.strikes+len(s.witnesses), s.failure)})
 	}

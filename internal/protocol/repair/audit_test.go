@@ -317,3 +317,38 @@ func TestAMemberThatDeniesTheNewestRevisionsOfALongHistoryIsReported(t *testing.
 		})
 	}
 }
+
+// A tricklingLink waits for one peer as long as the transport would, if that sent a little now and then.
+type tricklingLink struct {
+	*link
+	who *peer
+}
+
+func (l tricklingLink) Ask(to proof.Contact, request wire.Message, timeout time.Duration) {
+	if to.ID == l.who.id {
+		timeout += flow.LongestExcuse
+	}
+	l.link.Ask(to, request, timeout)
+}
+
+func TestAMemberThatTricklesHoldsUpNoRoundOfRepairForLong(t *testing.T) {
+	for _, job := range []int{reconcile, fetchBytes, release, audit} {
+		w, old := newWorld(t)
+		peers := w.rotate()
+		p, slow := peers[0], peers[1]
+		w.commit("atlas", 1, 100, append(peers, old[0])...)
+		p.give(withoutBytes(w.commit("lost", 1, 100))...)
+		if job == release {
+			p = old[0]
+		}
+		slow.lie = func(wire.Message) wire.Message { return stall }
+		for range 30 {
+			start := w.now
+			wait := must(p.Jobs()[job].Round(tricklingLink{p.link(), slow}))
+			if took := w.now.Sub(start); took > time.Minute {
+				t.Fatalf("a round of %s took %v", p.Jobs()[job].Name, took)
+			}
+			w.now = w.now.Add(wait)
+		}
+	}
+}

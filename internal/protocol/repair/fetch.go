@@ -61,7 +61,7 @@ func (r *Repairer) Fetch(link rpc.Link) (time.Duration, error) {
 	}
 	page, last, err := r.nextPage(s)
 	if err == nil && len(page) > 0 {
-		err = r.fetchPage(link, s, page)
+		err = r.fetchPage(rpc.Bound(link), s, page)
 	}
 	if last {
 		r.endPass(s)

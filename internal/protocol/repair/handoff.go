@@ -158,27 +158,33 @@ func (h *handoff) challenge() (safe []proof.Ref) {
 	return safe
 }
 
-// fetchOrders asks each member in turn for the orders to prune some entries. An order
-// is a revision, and so is judged by the one rule. The store then drops what it prunes.
+// fetchOrders asks each member in turn for the orders to prune some entries.
 func (h *handoff) fetchOrders(entries []store.Entry) {
 	for _, member := range h.members {
-		m := new(wire.FetchOrders)
+		var blocks []proof.BlockID
 		for _, e := range entries {
-			if _, err := h.r.cfg.Store.Entry(e.Ref); err == nil && !slices.Contains(m.Blocks, e.Block) {
-				m.Blocks = append(m.Blocks, e.Block)
+			if _, err := h.r.cfg.Store.Entry(e.Ref); err == nil && !slices.Contains(blocks, e.Block) {
+				blocks = append(blocks, e.Block)
 			}
 		}
-		if len(m.Blocks) == 0 {
+		if len(blocks) == 0 {
 			return
 		}
-		orders, err := rpc.Call[*wire.Proofs](h.link, member.Contact, m, callTimeout)
-		for i := 0; err == nil && i < len(orders.Proofs); i++ {
-			if p := &orders.Proofs[i]; slices.Contains(m.Blocks, p.Proposal.Block()) {
-				_, err = h.r.Accept(p, nil)
-				h.r.Blame(member.ID, p.Proposal.Ref(), err)
-			}
+		_ = h.r.fetchOrders(h.link, member.Contact, blocks) // the next may have them
+	}
+}
+
+// fetchOrders asks a peer for the orders to prune some blocks. An order is a
+// revision, and so is judged by the one rule. The store then drops what it prunes.
+func (r *Repairer) fetchOrders(link rpc.Link, from proof.Contact, blocks []proof.BlockID) error {
+	orders, err := rpc.Call[*wire.Proofs](link, from, &wire.FetchOrders{Blocks: blocks}, callTimeout)
+	for i := 0; err == nil && i < len(orders.Proofs); i++ {
+		if p := &orders.Proofs[i]; slices.Contains(blocks, p.Proposal.Block()) {
+			_, err = r.accept(p, nil, false)
+			r.Blame(from.ID, p.Proposal.Ref(), err)
 		}
 	}
+	return err
 }
 
 // goodReceipts counts the members that proved the i'th holding of a challenge.

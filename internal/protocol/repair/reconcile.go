@@ -27,6 +27,7 @@ type turn struct {
 // Reconcile compares each seat that is due with one neighbour, taking them in
 // turn, and pulls the proofs that we lack.
 func (r *Repairer) Reconcile(link rpc.Link) (time.Duration, error) {
+	link = rpc.Bound(link)
 	period := r.genesis.Timing.Reconcile.Std()
 	turns := make(map[proof.Prefix]*turn)
 	var pulls []*Pull

@@ -49,7 +49,7 @@ func (r *Repairer) Release(link rpc.Link) (time.Duration, error) {
 		state.graces.keepAll()
 		return 0, fmt.Errorf("offer %.12s: %w", block, err)
 	}
-	return 0, errors.Join(r.releasePage(link, route), r.saveGraces())
+	return 0, errors.Join(r.releasePage(rpc.Bound(link), route), r.saveGraces())
 }
 
 func (r *Repairer) loadGraces() error {

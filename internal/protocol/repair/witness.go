@@ -44,7 +44,8 @@ func (r *Repairer) readAsStranger(link rpc.Link, member proof.Contact, ref proof
 
 // read asks what a reader would, but of a large revision it takes only one piece.
 func (r *Repairer) read(link rpc.Link, member proof.Contact, ref proof.Ref, size uint32, check func(*wire.Copy) error) error {
-	head, err := rpc.Call[*wire.Head](link, member, &wire.Query{Block: ref.Block, WithProof: true, MaxBytes: flow.FlightBytes, TakesCaches: true}, callTimeout)
+	query, bytes := &wire.Query{Block: ref.Block, WithProof: true, MaxBytes: flow.FlightBytes, TakesCaches: true}, int(min(size, flow.FlightBytes))
+	head, err := rpc.CallFor[*wire.Head](link, member, query, callTimeout, bytes)
 	switch {
 	case err != nil:
 		return err
@@ -67,7 +68,7 @@ func (r *Repairer) read(link rpc.Link, member proof.Contact, ref proof.Ref, size
 		}
 		return checkPiece(p, ref, index)
 	}
-	c, err := rpc.Call[*wire.Copy](link, member, &wire.Fetch{Ref: ref, MaxBytes: flow.FlightBytes}, callTimeout)
+	c, err := rpc.CallFor[*wire.Copy](link, member, &wire.Fetch{Ref: ref, MaxBytes: flow.FlightBytes}, callTimeout, bytes)
 	if err != nil {
 		return err
 	} else if c.Proof.Proposal.Ref() != ref || !c.HasBytes() {

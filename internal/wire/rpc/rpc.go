@@ -88,18 +88,20 @@ func Is[R wire.Message](reply wire.Message) bool {
 	return ok
 }
 
-// Call asks one node and waits for its reply. It discards answers to earlier requests.
+// Call asks one node and waits for its reply, for no longer than [Bound] allows. It discards answers to earlier requests.
 func Call[R wire.Message](l Link, to proof.Contact, request wire.Message, timeout time.Duration) (R, error) {
-	l.Ask(to, request, timeout)
-	for {
-		a, ok := l.Next(l.Now().Add(timeout))
-		if !ok && (l.Err() != nil || l.Waiting() == 0) {
-			return As[R](Answer{Err: errors.Join(ErrUnreachable, l.Err())})
-		}
-		if ok && a.Request == request && a.From.ID == to.ID {
-			return As[R](a)
-		}
+	return CallFor[R](l, to, request, timeout, callBytes(request))
+}
+
+// CallFor is Call for a caller who knows about how many bytes are to cross, beyond one proof.
+func CallFor[R wire.Message](l Link, to proof.Contact, request wire.Message, timeout time.Duration, bytes int) (R, error) {
+	b := &bounded{Link: l}
+	b.ask(to, request, timeout, bytes)
+	a, ok := b.Next(b.calls[0].ends)
+	if !ok {
+		a.Err = errors.Join(ErrUnreachable, l.Err())
 	}
+	return As[R](a)
 }
 
 // Sleep waits for d, discarding answers, and returns l.Err.
