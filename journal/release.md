@@ -37,7 +37,8 @@ is compared under a lock just before each removal.
 After a rotation, new members are fetching while former holders are offering. If
 both moved bytes, each would travel twice. So an offer starts with a survey, and
 a member that has the proof answers "expected" until its own fetch has found
-nobody. Only then, or if it lacks the proof too, are bytes pushed.
+nobody. Only then, or if it lacks the proof too, or once the grace is over, are bytes pushed.
+Every member is heard until its call times out, since the quickest may be the liars.
 
 ## What went wrong
 

@@ -35,17 +35,24 @@ func holding(e store.Entry) wire.Holding {
 }
 
 func (h *handoff) survey() {
-	h.members = nil
 	m := &wire.Survey{Block: h.route.Charter.Prefix.First()}
 	for _, e := range h.page {
 		m.Holdings = append(m.Holdings, holding(e))
 	}
-	for a := range poll(h.link, h.r.others(h.route), m, h.r.genesis.Threshold, callTimeout) {
+	h.members = h.ask(m)
+}
+
+// ask returns the answers to a survey that are given under the route's term.
+// It hears every member, since the quickest may be the liars.
+func (h *handoff) ask(m *wire.Survey) (members []surveyed) {
+	everyone := h.r.others(h.route)
+	for a := range poll(h.link, everyone, m, len(everyone), callTimeout) {
 		s, err := rpc.As[*wire.Surveyed](a)
-		if err == nil && s.Term == h.route.Charter.Term && len(s.Custody) == len(h.page) {
-			h.members = append(h.members, surveyed{a.From, s})
+		if err == nil && s.Term == h.route.Charter.Term && len(s.Custody) == len(m.Holdings) {
+			members = append(members, surveyed{a.From, s})
 		}
 	}
+	return members
 }
 
 // open returns how many members said that the term is open.
@@ -58,15 +65,15 @@ func (h *handoff) open() (n int) {
 	return n
 }
 
-// offer sends each member what it says that it lacks. One that is still in its handover
-// is left to finish that, and so is one that expects to get the bytes or a stamp by itself,
-// unless a release is waiting for them. It reports whether anything was accepted.
+// offer sends each member what it says that it lacks. One that expects to get the bytes or a stamp by itself is left to
+// until the grace is over. One that is still in its handover is left to finish that, unless a release is waiting for it.
+// It reports whether anything was accepted.
 func (h *handoff) offer() (accepted bool) {
 	for _, m := range h.members {
 		var lacking []store.Entry
 		for i, e := range h.page {
-			overdue := h.ripe && h.count(i, wire.Has) < h.r.genesis.Threshold
-			if m.Custody[i] == wire.Lacks && (m.Open || overdue) || m.Custody[i] == wire.Expects && m.Open && overdue {
+			needed := h.ripe && h.count(i, wire.Has) < h.r.genesis.Threshold
+			if m.Custody[i] == wire.Lacks && (m.Open || needed) || m.Custody[i] == wire.Expects && m.Open && h.ripe {
 				lacking = append(lacking, e)
 			}
 		}
@@ -142,7 +149,7 @@ func (h *handoff) challenge() (safe []proof.Ref) {
 		members = append(members, member.Contact)
 	}
 	given := make(map[proof.Key][]proof.Hash)
-	for a := range poll(h.link, members, m, t, 3*callTimeout) {
+	for a := range poll(h.link, members, m, len(members), 3*callTimeout) {
 		reply, err := rpc.As[*wire.Receipts](a)
 		if err == nil && reply.Standing == (wire.Standing{Term: h.route.Charter.Term, Open: true}) && len(reply.Receipts) == len(m.Holdings) {
 			given[a.From.ID] = reply.Receipts

@@ -368,9 +368,6 @@ func (l farLink) Ask(to proof.Contact, request wire.Message, timeout time.Durati
 // Five members lie, and two are honest, open and empty. The liars store nothing. They say that they have the
 // revision, and to give receipts they read it from the holder, like anybody. The honest two are 120 ms away.
 func TestAHolderKeepsItsCopyUntilTheHonestMembersHaveBeenOfferedIt(t *testing.T) {
-	if knownbug.Open(t, "repair-5") {
-		return
-	}
 	w, old := newWorld(t)
 	holder := old[0]
 	saved := w.commit("atlas", 1, 100, holder)
@@ -404,9 +401,6 @@ func TestAHolderKeepsItsCopyUntilTheHonestMembersHaveBeenOfferedIt(t *testing.T)
 // Two members lie, which is within f: they answer at once that they have yet to fetch the copy.
 // The other five are honest and hold it. Two of those are 120 ms away.
 func TestTwoQuickLiarsCannotKeepAHolderFromEverReleasing(t *testing.T) {
-	if knownbug.Open(t, "repair-5") {
-		return
-	}
 	for _, distant := range []int{0, 2} {
 		w, old := newWorld(t)
 		holder := old[0]
@@ -435,4 +429,17 @@ func TestTwoQuickLiarsCannotKeepAHolderFromEverReleasing(t *testing.T) {
 			t.Errorf("with %d honest members far away, the copy is not released after a hundred graces, though t members hold it; `leave` would never end", distant)
 		}
 	}
+}
+
+// Five liars give receipts for bytes that they will not keep. The two honest members have only the proof, and have yet to look for the bytes.
+func TestAHolderOffersItsBytesToMembersThatExpectThemBeforeItDropsThem(t *testing.T) {
+	w, old := newWorld(t)
+	members := w.rotate()
+	saved := w.commit("atlas", 1, 100, append(members[:5:5], old[0])...)
+	for _, p := range members[5:] {
+		p.give(withoutBytes(saved)...)
+	}
+	w.run(2*w.Genesis.Timing.Release.Std(), release)
+	old[0].wantProofs(0)
+	w.wantHeld(members[5:], saved)
 }
