@@ -55,16 +55,6 @@ func (h *handoff) ask(m *wire.Survey) (members []surveyed) {
 	return members
 }
 
-// open returns how many members said that the term is open.
-func (h *handoff) open() (n int) {
-	for _, m := range h.members {
-		if m.Open {
-			n++
-		}
-	}
-	return n
-}
-
 // offer sends each member what it says that it lacks. One that expects to get the bytes or a stamp by itself is left to
 // until the grace is over. One that is still in its handover is left to finish that, unless a release is waiting for it.
 // It reports whether anything was accepted.
@@ -102,9 +92,11 @@ func (r *Repairer) offer(link rpc.Link, to proof.Contact, entries []store.Entry)
 	return accepted
 }
 
-// count returns how many open members gave an answer for the i'th entry.
-func (h *handoff) count(i int, answer wire.Custody) (n int) {
-	for _, m := range h.members {
+func (h *handoff) count(i int, answer wire.Custody) int { return count(h.members, i, answer) }
+
+// count returns how many open members gave an answer for the i'th holding of a survey.
+func count(members []surveyed, i int, answer wire.Custody) (n int) {
+	for _, m := range members {
 		if m.Open && m.Custody[i] == answer {
 			n++
 		}

@@ -118,18 +118,17 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 	}
 	safe := h.challenge()
 	defer rpc.Sleep(link, h.rest)
-	if !h.ripe || h.open() < r.genesis.Threshold {
-		return nil
-	}
-	// Proposals are dropped on the strength of the handover that carried them
-	// over. An incomplete one may yet come back for them.
-	if last && !route.Charter.Incomplete() {
-		pendings, err := r.cfg.Store.Pendings(prefix, proof.BlockID{}, route.Charter.Term, wire.MaxHoldings)
+	if last {
+		unproven, adopted, err := h.settleProposals()
 		if err != nil {
 			return err
+		} else if adopted {
+			g.covered = 0
 		}
-		for i := range pendings {
-			safe = append(safe, pendings[i].Ref())
+		// Proposals are dropped on the strength of the handover that carried them
+		// over. An incomplete one may yet come back for them.
+		if h.ripe && !route.Charter.Incomplete() {
+			safe = append(safe, unproven...)
 		}
 	}
 	return r.drop(link, route, safe, page)

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -331,9 +330,6 @@ func TestASeatThatComesBackStartsTheGraceAgain(t *testing.T) {
 
 // The voter never saw the proof, and slept through the handover. The members have the proof, and report its bytes lost.
 func TestAFormerMemberDoesNotDeleteTheLastBytesOfAProvenRevision(t *testing.T) {
-	if knownbug.Open(t, "repair-6") {
-		return
-	}
 	w, old := newWorld(t)
 	voter, saved := old[0], w.commit("atlas", 1, 100)
 	must(0, voter.store.AddPending(&saved.proof.Proposal, saved.bytes))
@@ -442,4 +438,22 @@ func TestAHolderOffersItsBytesToMembersThatExpectThemBeforeItDropsThem(t *testin
 	w.run(2*w.Genesis.Timing.Release.Std(), release)
 	old[0].wantProofs(0)
 	w.wantHeld(members[5:], saved)
+}
+
+func TestAStrayProposalGoesOnlyOnTheWordOfAThresholdThatHasNoProof(t *testing.T) {
+	for claimants, kept := range map[int]bool{2: false, 3: true} {
+		w, old := newWorld(t)
+		must(0, old[0].store.AddPending(w.cohort.Propose("atlas", 1, []byte("draft")), []byte("draft")))
+		for _, p := range w.rotate()[:claimants] {
+			p.lie = func(request wire.Message) wire.Message { // it claims the proof, and does not send it
+				if m, ok := request.(*wire.Survey); ok {
+					return &wire.Surveyed{Standing: wire.Standing{Term: 2, Open: true}, Custody: slices.Repeat([]wire.Custody{wire.Has}, len(m.Holdings))}
+				}
+				return nil
+			}
+		}
+		if w.run(3*w.Genesis.Timing.Release.Std(), release); (old[0].store.Usage().Pendings > 0) != kept {
+			t.Errorf("with %d members that claim its proof, that the proposal is kept is %v", claimants, !kept)
+		}
+	}
 }
