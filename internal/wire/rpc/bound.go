@@ -14,7 +14,9 @@ const (
 	// of 1 Mbit/s, the slowest line that we serve, since many transfers share a line.
 	SlowestRate = 2 << 10
 
-	// These are generous lengths for a proof or any short reply, and for one item of a list.
+	// spareBytes is allowed to every call, for a proof and for what is ahead of it on a busy line.
+	spareBytes = 16 << 10
+	// These are generous lengths for a proof, and for one item of a list.
 	proofBytes, itemBytes = 4 << 10, 80
 )
 
@@ -24,7 +26,7 @@ var errOverrun = fmt.Errorf("%w in the time that its length allows", ErrUnreacha
 // Longest returns how long a call may take in all, if it carries a proof and so many other bytes. A timeout
 // alone is no bound, since it stands still while bytes move, and the other side chooses how many to send.
 func Longest(timeout time.Duration, bytes int) time.Duration {
-	return timeout + time.Duration(proofBytes+bytes)*time.Second/SlowestRate
+	return timeout + time.Duration(spareBytes+bytes)*time.Second/SlowestRate
 }
 
 // callBytes returns about the most that a request and an honest reply to it come to, beyond one proof.
