@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"lanternpost.org/lanternpost/internal/protocol/seats"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -15,6 +16,7 @@ type item struct {
 	proposal *proof.Proposal // nil if the block has nothing at all
 	proven   proof.Verified  // zero if the proposal is pending
 	bytes    []byte          // of a pending proposal
+	seat     int             // that showed it
 }
 
 func (it item) revision() proof.Revision {
@@ -142,9 +144,10 @@ func (w *write) finish(top item, under *proof.Reservation) (v proof.Verified, er
 func (w *write) reserve(r *proof.Reservation) (top item, err error) {
 	request := &wire.Reserve{Reservation: *r}
 	var shown, doubtful []item
-	err = w.round(func(int) wire.Message { return request }, func(_ int, reply wire.Message) int {
+	err = w.round(func(int) wire.Message { return request }, func(seat int, reply wire.Message) (promised seats.Set) {
 		if promise, ok := reply.(*wire.Promise); ok {
-			switch it, err := w.weigh(promise); {
+			it, err := w.weigh(promise)
+			switch it.seat = seat; {
 			case err != nil || !r.Revision.After(it.revision()):
 			case it.proposal != nil && it.proven.IsZero() && slices.Contains(w.revoked, it.proposal.Writer()):
 				doubtful = append(doubtful, it)
@@ -152,7 +155,10 @@ func (w *write) reserve(r *proof.Reservation) (top item, err error) {
 				shown = append(shown, it)
 			}
 		}
-		return len(w.counted(shown, doubtful))
+		for _, it := range w.counted(shown, doubtful) {
+			promised.Add(it.seat)
+		}
+		return promised
 	})
 	counted := w.counted(shown, doubtful)
 	if setAside := len(shown) + len(doubtful) - len(counted); setAside > w.genesis.CohortSize-w.genesis.Threshold {

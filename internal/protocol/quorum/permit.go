@@ -3,6 +3,7 @@ package quorum
 import (
 	"errors"
 
+	"lanternpost.org/lanternpost/internal/protocol/seats"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -48,8 +49,8 @@ func (w *write) awaitOpen() error {
 // canvass puts a question to the cohort until t members answer it in an open term.
 func (w *write) canvass(question func(seat int) wire.Message) error {
 	for n := 0; ; n++ {
-		open, route := 0, w.route
-		err := w.round(question, func(seat int, reply wire.Message) int {
+		open, route := seats.Set(0), w.route
+		err := w.round(question, func(seat int, reply wire.Message) seats.Set {
 			var standing wire.Standing
 			switch reply := reply.(type) {
 			case *wire.Head:
@@ -60,7 +61,7 @@ func (w *write) canvass(question func(seat int) wire.Message) error {
 				standing = reply.Standing
 			}
 			if w.stands(seat, standing) {
-				open++
+				open.Add(seat)
 			}
 			return open
 		})

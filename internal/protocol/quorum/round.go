@@ -7,15 +7,15 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/protocol/seats"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
-// round sends every member a request, and passes each
-// reply to count, which returns how many have been favourable so far. It
-// succeeds as soon as that is t, and fails as soon as it cannot be.
-func (w *write) round(request func(seat int) wire.Message, count func(seat int, reply wire.Message) int) error {
+// round sends every member a request, and passes at most one reply from each to count, which returns the
+// seats that have been favourable so far. It succeeds as soon as those are t, and fails as soon as they cannot be.
+func (w *write) round(request func(seat int) wire.Message, count func(seat int, reply wire.Message) seats.Set) error {
 	route, t, start := w.route, w.genesis.Threshold, w.link.Now()
 	awaited := make([]wire.Message, len(route.Addrs))
 	timeout := callTimeout + min(w.delivery, uploadTimeout) // the slowest members' bytes may still fill our line
@@ -28,8 +28,9 @@ func (w *write) round(request func(seat int) wire.Message, count func(seat int, 
 	}
 
 	var refusals refusals
-	var lacked []int                                                             // the seats that have said that they lack the bytes; each is asked once more
-	var parked []int                                                             // those of them that are still gathering the bytes
+	var lacked seats.Set // those that have said that they lack the bytes; each is asked once more
+	var parked []int     // those of them that are still gathering the bytes
+
 	favourable, waiting, until := 0, len(awaited), start.Add(flow.LongestExcuse) // requests time out by themselves
 	for favourable < t && (favourable+waiting >= t || refusals.unclear(w, waiting)) && w.route == route {
 		parked = slices.DeleteFunc(parked, func(seat int) bool {
@@ -49,14 +50,16 @@ func (w *write) round(request func(seat int) wire.Message, count func(seat int, 
 		if w.followed(a) || seat < 0 || a.Request != awaited[seat] {
 			continue
 		}
-		if errors.Is(a.Err, wire.ErrMissing) && !slices.Contains(lacked, seat) {
-			w.lacking, lacked, parked = append(w.lacking, a.From.ID), append(lacked, seat), append(parked, seat)
+		awaited[seat] = nil
+		if errors.Is(a.Err, wire.ErrMissing) && !lacked.Has(seat) {
+			lacked.Add(seat)
+			w.lacking, parked = append(w.lacking, a.From.ID), append(parked, seat)
 			continue
 		}
-		awaited[seat], waiting = nil, waiting-1
+		waiting--
 		before := favourable
 		if a.Err == nil {
-			favourable = count(seat, a.Reply)
+			favourable = count(seat, a.Reply).Len()
 		}
 		if favourable <= before {
 			refusals.add(w, a)

@@ -18,9 +18,6 @@ import (
 // Seats 1 to 4 are honest, but too busy for a publication during two seconds. Seats 5 and 6 lie. Each keeps the first publication
 // waiting until the second has come, says to one that it lacks the bytes, acknowledges the other, and does so again when asked once more.
 func TestAMembersAcknowledgementCountsOnlyOnce(t *testing.T) {
-	if knownbug.Open(t, "protocol-1") {
-		return
-	}
 	c := newLiveCohort(t)
 	old := c.save(t, "atlas", []byte("first edition"))
 

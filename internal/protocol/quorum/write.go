@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/protocol/seats"
 	"lanternpost.org/lanternpost/internal/protocol/upload"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -203,12 +204,13 @@ func (w *write) vote(bid proof.Bid, change proof.Change, bytes []byte, under *pr
 
 	ballot := ballot{call: &w.call, proof: &proof.Proof{Proposal: request.Proposal, Charter: w.route.Charter}}
 	w.lacking = nil
-	err := w.round(func(int) wire.Message { return request }, func(seat int, reply wire.Message) int {
+	err := w.round(func(int) wire.Message { return request }, func(seat int, reply wire.Message) seats.Set {
 		if vote, ok := reply.(*wire.Vote); ok {
-			return ballot.add(seat, vote.Signature)
+			ballot.add(seat, vote.Signature)
+		} else {
+			w.lacking = append(w.lacking, w.route.Charter.Members[seat].ID)
 		}
-		w.lacking = append(w.lacking, w.route.Charter.Members[seat].ID)
-		return len(ballot.proof.Votes.Signatures)
+		return ballot.voters
 	})
 	return ballot.verified, err
 }
@@ -217,60 +219,63 @@ func (w *write) vote(bid proof.Bid, change proof.Change, bytes []byte, under *pr
 type ballot struct {
 	*call
 	proof    *proof.Proof
+	voters   seats.Set // whose votes are not known to be bad
 	verified proof.Verified
 }
 
-// add returns the number of votes that are not known to be bad.
-func (b *ballot) add(seat int, signature proof.Signature) int {
+// add takes a vote. There are t voters only once the proof has been verified.
+func (b *ballot) add(seat int, signature proof.Signature) {
 	votes := &b.proof.Votes
 	votes.Add(seat, signature)
-	if len(votes.Signatures) < b.genesis.Threshold {
-		return len(votes.Signatures)
+	if b.voters.Add(seat); b.voters.Len() < b.genesis.Threshold {
+		return
 	}
 	var err error
 	if b.verified, err = b.verifier.Verify(b.proof, b.now()); err == nil {
-		return len(votes.Signatures)
+		return
 	}
 	var good proof.Quorum
 	digest, rest := proof.VoteDigest(b.proof.Proposal.Hash()), votes.Signatures
+	b.voters = 0
 	for i, member := range b.proof.Charter.Members {
 		if votes.Has(i) {
-			if member.VotingKey.Signed(digest, rest[0]) {
+			if member.VotingKey.Signed(digest, rest[0]) && b.voters.Len() < b.genesis.Threshold-1 {
 				good.Add(i, rest[0])
+				b.voters.Add(i)
 			}
 			rest = rest[1:]
 		}
 	}
 	*votes = good
-	return min(len(good.Signatures), b.genesis.Threshold-1)
 }
 
 // publish saves a proven revision. If the term closes meanwhile it goes on to
 // the next: the proof is good for ever, and only the acknowledgements are not.
 func (w *write) publish(v proof.Verified, bytes []byte) (proof.Verified, error) {
 	w.proven = true
-	bare := &wire.Publish{Copy: wire.Copy{Proof: *v.Proof()}}
-	full := &wire.Publish{Copy: wire.Copy{Proof: *v.Proof(), Bytes: bytes}}
 	attempts := 0
 	saved, err := w.persist(func() (proof.Verified, error) {
 		if err := w.awaitOpen(); err != nil {
 			return v, err
 		}
+		// The requests are new, so that a late answer to an earlier attempt is not taken for one to this.
+		bare := &wire.Publish{Copy: wire.Copy{Proof: *v.Proof()}}
+		full := &wire.Publish{Copy: wire.Copy{Proof: *v.Proof(), Bytes: bytes}}
 		// A member that has missed an upload gets a whole copy only once the write has failed without it.
 		attempts++
-		acks, whole := 0, attempts > 1 || !w.uploads(&v.Proof().Proposal.Change)
+		acks, whole := seats.Set(0), attempts > 1 || !w.uploads(&v.Proof().Proposal.Change)
 		return v, w.round(func(seat int) wire.Message {
 			if whole && w.lacks(seat) && !w.isGathering(seat) {
 				return full
 			}
 			return bare
-		}, func(seat int, reply wire.Message) int {
+		}, func(seat int, reply wire.Message) seats.Set {
 			ack, ok := reply.(*wire.Ack)
 			if ok { // it has the bytes now, so another attempt need not send them again
 				w.lacking = slices.DeleteFunc(w.lacking, func(id proof.Key) bool { return id == w.route.Charter.Members[seat].ID })
 			}
 			if ok && w.stands(seat, ack.Standing) {
-				acks++
+				acks.Add(seat)
 			}
 			return acks
 		})
