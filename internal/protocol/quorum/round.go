@@ -51,7 +51,7 @@ func (w *write) round(request func(seat int) wire.Message, count func(seat int, 
 			continue
 		}
 		awaited[seat] = nil
-		if errors.Is(a.Err, wire.ErrMissing) && !lacked.Has(seat) {
+		if lacksBytes(a) && !lacked.Has(seat) {
 			lacked.Add(seat)
 			w.lacking, parked = append(w.lacking, a.From.ID), append(parked, seat)
 			continue
@@ -84,6 +84,11 @@ func (w *write) round(request func(seat int) wire.Message, count func(seat int, 
 		route.openAt.Store(0)
 	}
 	return err
+}
+
+// lacksBytes reports whether a member has refused a request for want of a block's bytes. To any other request, "missing" is a plain refusal.
+func lacksBytes(a rpc.Answer) bool {
+	return errors.Is(a.Err, wire.ErrMissing) && (rpc.Is[*wire.Propose](a.Request) || rpc.Is[*wire.Publish](a.Request))
 }
 
 // nextOrNews waits for an answer. The members that are awaited may be dead, and have been replaced

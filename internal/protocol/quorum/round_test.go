@@ -78,9 +78,6 @@ func TestAMembersAcknowledgementCountsOnlyOnce(t *testing.T) {
 // Six members are honest and well. The seventh answers every draft with a failure.
 // It is either much nearer than the others, or has the first seat and is as near as most.
 func TestOneLiarsAnswerToADraftCannotStopLargeWrites(t *testing.T) {
-	if knownbug.Open(t, "protocol-7") {
-		return
-	}
 	const ms = time.Millisecond
 	for _, test := range []struct {
 		liar  int
