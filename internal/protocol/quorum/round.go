@@ -41,7 +41,7 @@ func (w *write) round(request func(seat int) wire.Message, count func(seat int, 
 		})
 		a, ok := w.nextOrNews(until, awaited)
 		if !ok {
-			if favourable+waiting >= t && len(refusals.outbid) == 0 {
+			if favourable+waiting >= t && !refusals.contested(w) {
 				w.setbacks++
 			}
 			break
@@ -69,7 +69,7 @@ func (w *write) round(request func(seat int) wire.Message, count func(seat int, 
 		w.trip = w.link.Now().Sub(start)
 		if favourable+refusals.spoken >= t || favourable+waiting < t {
 			until = w.link.Now().Add(max(2*w.trip, w.leastPatience()))
-			if len(refusals.outbid) == 0 {
+			if !refusals.contested(w) {
 				until = until.Add(w.delivery) // a new attempt would need the same members, who may still be gathering
 			}
 		}
@@ -80,8 +80,13 @@ func (w *write) round(request func(seat int) wire.Message, count func(seat int, 
 		return nil
 	}
 	err := refusals.explain(w, favourable)
-	if !errors.Is(err, errOutbid) && !errors.Is(err, wire.ErrBusy) {
-		route.openAt.Store(0)
+	if !refusals.contested(w) && !errors.Is(err, wire.ErrBusy) {
+		if !errors.Is(err, errOutbid) || refusals.spoken > len(refusals.outbid) {
+			route.openAt.Store(0)
+		}
+		if lacked != 0 {
+			w.deliveredTo = nil
+		}
 	}
 	return err
 }
@@ -139,6 +144,9 @@ func (rs *refusals) add(w *write, a rpc.Answer) {
 	case *wire.NotOpen:
 		w.follow(a.From, reply.Term)
 	case *wire.Outbid:
+		if !rpc.Is[*wire.Propose](a.Request) && !rpc.Is[*wire.Reserve](a.Request) {
+			return // there was no bid to beat
+		}
 		if bid := w.evidence(reply); bid != nil && bid.Revision.Term == w.route.Charter.Term {
 			rs.outbid = append(rs.outbid, bid.Revision)
 		} else if bid != nil {
@@ -159,10 +167,14 @@ func (w *write) evidence(o *wire.Outbid) *proof.Bid {
 	return nil
 }
 
+// contested reports whether an honest member has shown a higher bid. Only then is the round taken to be lost to
+// a rival. Otherwise it is listened to, waited for and followed up as if those who showed one had merely refused.
+func (rs *refusals) contested(w *write) bool { return len(rs.outbid) > w.genesis.Faults() }
+
 // unclear reports whether a round that is lost is still worth listening to,
 // for a newer charter or for the reason.
 func (rs *refusals) unclear(w *write, waiting int) bool {
-	return w.following > 0 || waiting > 0 && len(rs.outbid) == 0 && rs.verdict(w) == nil
+	return w.following > 0 || waiting > 0 && !rs.contested(w) && rs.verdict(w) == nil
 }
 
 // verdict returns a failure that more members gave than can be lying.

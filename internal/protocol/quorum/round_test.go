@@ -149,9 +149,6 @@ func TestOneLiarCannotPushAWriteBeyondTheLastSeq(t *testing.T) {
 // Four honest members are 10 ms away, and two are on another continent. The seventh lies: it refuses each
 // bid, and shows as the reason that very bid. Six honest members are up and well, so the write should be saved.
 func TestOneLiarCannotMakeAWriterGiveUpOnDistantMembersForEver(t *testing.T) {
-	if knownbug.Open(t, "protocol-8") {
-		return
-	}
 	for _, conditional := range []bool{false, true} {
 		for _, lie := range []string{"silence", "not open", "outbid"} {
 			t.Run(fmt.Sprintf("conditional %v/%s", conditional, lie), func(t *testing.T) {
