@@ -18,11 +18,15 @@ func init() {
 	define[Permit](39, Read, small)
 }
 
+// PlainSeq is the highest seq that members take from the start of a term. It is far beyond any clock.
+// They take one more each microsecond, so that no writer can have a block's last seq.
+const PlainSeq uint64 = 1 << 62
+
 // MayWrite asks whether a member would let a writer write. Nothing in it is signed,
 // so nobody can make a write of it. The reply is Permit, NotOpen, or the failure
 // that a proposal would meet.
 type MayWrite struct {
-	Bid    proof.Bid     // of which the collection, the name and the grant count
+	Bid    proof.Bid     // of which the collection, the name, the grant and the seq count
 	Change *proof.Change // nil to ask only about the writer
 }
 

@@ -53,7 +53,18 @@ func (m *Member) permit(r *wire.MayWrite) (wire.Message, error) {
 		m.noteWaiting(r.Bid.Block())
 		return &wire.NotOpen{Standing: standing}, nil
 	}
+	if !m.takesSeq(&r.Bid) {
+		return &wire.NotOpen{Standing: standing}, nil
+	}
 	return &wire.Permit{Standing: standing}, m.MayWrite(&r.Bid, r.Change)
+}
+
+// takesSeq reports whether a bid's seq is low enough for the block's newest term.
+func (m *Member) takesSeq(bid *proof.Bid) bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	t := m.newest(bid.Block())
+	return t != nil && bid.Revision.Seq <= m.maxSeq(t)
 }
 
 // admit checks a proposal and its bytes, and records them. The bytes may have come ahead of it.
@@ -233,7 +244,7 @@ func (m *Member) notOpen(bid *proof.Bid, block proof.BlockID) *wire.NotOpen {
 
 // maxSeq is far beyond any clock, and keeps rising, so that no writer can take a block's last seq.
 func (m *Member) maxSeq(t *term) uint64 {
-	return 1<<62 + uint64((m.Uptime() - t.learned).Microseconds())
+	return wire.PlainSeq + uint64((m.Uptime() - t.learned).Microseconds())
 }
 
 func highest(top store.Top) proof.Ref {

@@ -84,7 +84,8 @@ func (w *write) mayFinish(p *proof.Proposal) error {
 		return nil // reserve has heard of it from more members than can be lying
 	}
 	route := w.route
-	err := w.canvass(func(int) wire.Message { return &wire.MayWrite{Bid: p.Bid} })
+	bid := proof.Bid{Collection: w.Collection, Name: w.Name, Grant: p.Grant}
+	err := w.canvass(func(int) wire.Message { return &wire.MayWrite{Bid: bid} })
 	if forbidden(err) {
 		w.revoked = append(w.revoked, p.Writer())
 	} else if err != nil || w.route == route {

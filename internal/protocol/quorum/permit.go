@@ -49,22 +49,8 @@ func (w *write) awaitOpen() error {
 // canvass puts a question to the cohort until t members answer it in an open term.
 func (w *write) canvass(question func(seat int) wire.Message) error {
 	for n := 0; ; n++ {
-		open, route := seats.Set(0), w.route
-		err := w.round(question, func(seat int, reply wire.Message) seats.Set {
-			var standing wire.Standing
-			switch reply := reply.(type) {
-			case *wire.Head:
-				standing = reply.Standing
-			case *wire.Staged:
-				standing = reply.Standing
-			case *wire.Permit:
-				standing = reply.Standing
-			}
-			if w.stands(seat, standing) {
-				open.Add(seat)
-			}
-			return open
-		})
+		route := w.route
+		err := w.poll(question)
 		if w.route != route {
 			continue
 		}
@@ -75,4 +61,24 @@ func (w *write) canvass(question func(seat int) wire.Message) error {
 			return err
 		}
 	}
+}
+
+// poll puts a question to the cohort once, and succeeds if t members answer it in an open term.
+func (w *write) poll(question func(seat int) wire.Message) error {
+	var open seats.Set
+	return w.round(question, func(seat int, reply wire.Message) seats.Set {
+		var standing wire.Standing
+		switch reply := reply.(type) {
+		case *wire.Head:
+			standing = reply.Standing
+		case *wire.Staged:
+			standing = reply.Standing
+		case *wire.Permit:
+			standing = reply.Standing
+		}
+		if w.stands(seat, standing) {
+			open.Add(seat)
+		}
+		return open
+	})
 }

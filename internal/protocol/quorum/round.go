@@ -147,9 +147,11 @@ func (rs *refusals) add(w *write, a rpc.Answer) {
 		if !rpc.Is[*wire.Propose](a.Request) && !rpc.Is[*wire.Reserve](a.Request) {
 			return // there was no bid to beat
 		}
-		if bid := w.evidence(reply); bid != nil && bid.Revision.Term == w.route.Charter.Term {
+		switch bid := w.evidence(reply); {
+		case bid == nil || bid.Revision.Seq >= neverSeq:
+		case bid.Revision.Term == w.route.Charter.Term:
 			rs.outbid = append(rs.outbid, bid.Revision)
-		} else if bid != nil {
+		default:
 			w.follow(a.From, bid.Revision.Term)
 		}
 	}
@@ -199,9 +201,15 @@ func (rs *refusals) explain(w *write, favourable int) error {
 		return err
 	}
 	if len(rs.outbid) > 0 {
-		// Pass over the f highest, which could come from a liar with a writer's help.
+		// The f highest could come from liars with a writer's help, or from the very members that the write needs.
 		slices.SortFunc(rs.outbid, proof.Revision.Compare)
-		w.raise(rs.outbid[max(len(rs.outbid)-1-w.genesis.Faults(), 0)])
+		for i, rival := range slices.Backward(rs.outbid) {
+			if rival.Seq <= wire.PlainSeq || len(rs.outbid)-i > w.genesis.Faults() {
+				w.raise(rival)
+			} else {
+				w.rumours = append(w.rumours, rival)
+			}
+		}
 		return errOutbid
 	}
 	return fmt.Errorf("%w: %d went along in term %d, and %d must", errNotOpen, favourable, w.route.Charter.Term, w.genesis.Threshold)

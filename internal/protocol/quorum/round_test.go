@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -111,9 +110,6 @@ func TestOneLiarsAnswerToADraftCannotStopLargeWrites(t *testing.T) {
 // A writer who has been revoked can still sign. One liar shows its reservation at a seq that no member would
 // take. Two honest members are busy for one request, so the first round fails. After that all six are well.
 func TestOneLiarCannotPushAWriteBeyondTheLastSeq(t *testing.T) {
-	if knownbug.Open(t, "protocol-3") {
-		return
-	}
 	for _, seq := range []uint64{1 << 40, 1 << 63} {
 		t.Run(fmt.Sprint("seq ", seq), func(t *testing.T) {
 			c, guest := newLiveCohort(t), prooftest.Secret("guest")
@@ -187,9 +183,6 @@ func TestOneLiarCannotMakeAWriterGiveUpOnDistantMembersForEver(t *testing.T) {
 // One liar has two reservations from a revoked writer: at a seq that members will take only in a minute, and at the last of all.
 // It shows the owner one and then the other, and keeps what the owner signs between them. Two honest members are far away.
 func TestASavedWriteCannotComeBackAboveALaterOne(t *testing.T) {
-	if knownbug.Open(t, "protocol-3") {
-		return
-	}
 	c, guest := newLiveCohort(t), prooftest.Secret("guest")
 	c.trips[4], c.trips[5] = 120*time.Millisecond, 120*time.Millisecond
 	seqs := []uint64{1<<62 + uint64(time.Minute.Microseconds()), math.MaxUint64}
@@ -225,4 +218,21 @@ func TestASavedWriteCannotComeBackAboveALaterOne(t *testing.T) {
 		t.Errorf("the first edition was saved as %v, and then the second as %v. A strict read returns %q, as %v; %v",
 			first.Revision(), second.Revision(), reading.Bytes, reading.Revision(), err)
 	}
+}
+
+// A writer whose clock was an hour ahead has left a proposal at one honest member. The write needs that member,
+// because both liars refuse, and what they show is far lower.
+func TestLiarsLowBidsCannotHideAnHonestMembersHighOne(t *testing.T) {
+	c := newLiveCohort(t)
+	c.handle(0, proof.Key{}, &wire.Propose{Proposal: *c.Propose("atlas", uint64(time.Hour.Microseconds()), nil)})
+	for seat := 5; seat <= 6; seat++ {
+		c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+			if _, ok := request.(*wire.Propose); ok {
+				respond(&wire.Outbid{Proposal: c.Propose("atlas", 1, nil)})
+			} else {
+				respond(honest())
+			}
+		}
+	}
+	c.save(t, "atlas", []byte("maps"))
 }

@@ -83,15 +83,16 @@ type write struct {
 	call
 	Write
 
-	above     proof.Revision // the highest that a writer is known to have signed
-	sent      proof.Revision // of the first proposal that carried our change
-	lacking   []proof.Key    // members who refused the last proposal, and so have not kept its bytes
-	proven    bool           // it has a proof, which it is publishing
-	trip      time.Duration  // of the last round
-	yielded   int            // how often it has stood back for another's pending proposal
-	revoked   []proof.Key    // writers of such proposals whom the members no longer allow
-	standoffs int            // how often their proposals have left too few other promises
-	informant int            // the seat that was last asked for news
+	above     proof.Revision   // the highest that a writer is known to have signed; it never falls within a term
+	rumours   []proof.Revision // higher ones that only liars may have shown, and that members may not take yet
+	sent      proof.Revision   // of the first proposal that carried our change
+	lacking   []proof.Key      // members who refused the last proposal, and so have not kept its bytes
+	proven    bool             // it has a proof, which it is publishing
+	trip      time.Duration    // of the last round
+	yielded   int              // how often it has stood back for another's pending proposal
+	revoked   []proof.Key      // writers of such proposals whom the members no longer allow
+	standoffs int              // how often their proposals have left too few other promises
+	informant int              // the seat that was last asked for news
 
 	upload      *upload.Upload // of a large block; it is also the link
 	deliveredTo *Route         // whose members last said that they had its bytes
@@ -108,6 +109,7 @@ var (
 // persist makes attempts until one settles the matter, or the link ends.
 func (w *write) persist(attempt func() (proof.Verified, error)) (proof.Verified, error) {
 	for n := 0; ; n++ {
+		w.weighRumours()
 		saved, err := attempt()
 		if errors.Is(err, errNotOpen) {
 			w.deliveredTo = nil // members may have lost the bytes, or lied about having them
@@ -157,9 +159,26 @@ func (w *write) unconditional() (proof.Verified, error) {
 	return w.publish(v, w.Bytes)
 }
 
+// neverSeq is more than members will take in any term, and far from overflowing.
+const neverSeq = 2 * wire.PlainSeq
+
+// weighRumours asks the members whether they would take seqs as high as the rumours, before anything is signed there.
+// A bid that they would take only later cannot be saved now, and the write could not go back below it:
+// a liar would keep the bid, and bring it to life above the writes that had been saved meanwhile.
+func (w *write) weighRumours() {
+	for _, rumour := range w.rumours {
+		request := &wire.MayWrite{Bid: proof.Bid{Collection: w.Collection, Name: w.Name, Grant: w.Grant, Revision: rumour}}
+		if rumour.After(w.above) && w.poll(func(int) wire.Message { return request }) == nil {
+			w.raise(rumour)
+		}
+	}
+	w.rumours = nil
+}
+
 // bid picks the revision to try for. Seq is a clock reading, which is nearly
 // always above the block's last without a round trip to find that out. Safety
 // owes nothing to the clock: members refuse what is too low, and show why.
+// Each bid is above the last, so the revision that is saved is the highest that the write has signed.
 func (w *write) bid() proof.Bid {
 	ch := &w.route.Charter
 	seq := uint64(max(w.link.Now().Sub(ch.Anchor.Epoch.Time.Std()).Microseconds(), 1))
