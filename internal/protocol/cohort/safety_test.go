@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/cohort"
 	"lanternpost.org/lanternpost/internal/protocol/repair"
 	"lanternpost.org/lanternpost/internal/storage/store"
@@ -258,9 +257,6 @@ func TestAMemberThatHasLostAVoteVouchesForEveryBlockButThatOne(t *testing.T) {
 
 // Until the block has a proof at least as new, the member confirms no read of it, not even a read by revision.
 func TestAMemberThatHasLostAProofDoesNotConfirmThatThereIsNoSuchRevision(t *testing.T) {
-	if knownbug.Open(t, "protocol-17") {
-		return
-	}
 	net := prooftest.New(5, 7)
 	c, disk := net.Seat(proof.Prefix{}), storetest.NewDisk(proof.StoreID{})
 	m := firstMember(net, c, disk)
@@ -279,4 +275,30 @@ func TestAMemberThatHasLostAProofDoesNotConfirmThatThereIsNoSuchRevision(t *test
 			t.Errorf("asked for revision %v, it knows that it has lost %v, and vouches that it has %v", revision, ref.Revision, head.Revision)
 		}
 	}
+}
+
+func TestANewerProofDoesNotMakeAMemberForgetThatItHasLostAnOlderOne(t *testing.T) {
+	net := prooftest.New(5, 7)
+	c, disk := net.Seat(proof.Prefix{}), storetest.NewDisk(proof.StoreID{})
+	m := firstMember(net, c, disk)
+	open(t, net, c, m)
+	old, newer := c.Commit("atlas", 1, nil), c.Commit("atlas", 2, nil)
+	ref := old.Proposal.Ref()
+	expect := func(when string, want bool) {
+		t.Helper()
+		head := m.Handle(proof.Key{}, &wire.Query{Block: ref.Block, Revision: ref.Revision}).(*wire.Head)
+		page := m.Handle(proof.Key{}, &wire.Log{Block: ref.Block}).(*wire.Proofs)
+		if head.Open != want || page.Standing.Open != want {
+			t.Errorf("%s, it vouches for the revision: %v, and for the log: %v", when, head.Open, page.Standing.Open)
+		}
+	}
+	m.Handle(proof.Key{}, &wire.Publish{Copy: wire.Copy{Proof: *old}})
+	m.Handle(proof.Key{}, &wire.Publish{Copy: wire.Copy{Proof: *newer}})
+	disk.Corrupt(old.Votes.Signatures[0][:])
+	if _, err := m.Store.Proof(ref); err == nil {
+		t.Fatal("the proof is not damaged")
+	}
+	expect("with the proof lost", false)
+	m.Handle(proof.Key{}, &wire.Publish{Copy: wire.Copy{Proof: *old}})
+	expect("with the proof back", true)
 }

@@ -27,6 +27,9 @@ func (m *Member) query(q *wire.Query) (wire.Message, error) {
 	e := top.Newest
 	standing.Open = standing.Open && top.Lost.IsZero() && m.Store.ID() == storeID // or it may have had something newer
 	head := &wire.Head{Standing: standing, Revision: e.Revision, Hash: e.Hash, Size: e.Size, Held: e.Held, Forked: top.Forked}
+	if !q.Revision.IsZero() {
+		head.Open = head.Open && m.hasLostNothing(q.Block, func(hole proof.Revision) bool { return hole == q.Revision })
+	}
 	if q.WithProof && !e.IsZero() {
 		if head.Copy, err = m.copyOf(e, q.MaxBytes); err != nil {
 			return nil, err
@@ -34,6 +37,17 @@ func (m *Member) query(q *wire.Query) (wire.Message, error) {
 		head.Held = e.Held && (e.Size > q.MaxBytes || head.Copy.HasBytes())
 	}
 	return head, nil
+}
+
+// hasLostNothing reports whether the store knows of no loss at the top of a block, and of no hole that matters below it.
+// It is asked after the store has been read, since reading is how damage is found.
+func (m *Member) hasLostNothing(block proof.BlockID, matters func(hole proof.Revision) bool) bool {
+	top, err := m.Store.Top(block)
+	if err != nil || !top.Lost.IsZero() {
+		return false
+	}
+	holes, err := m.Store.Holes(proof.Prefix{})
+	return err == nil && !slices.ContainsFunc(holes, func(ref proof.Ref) bool { return ref.Block == block && matters(ref.Revision) })
 }
 
 // Aim returns the request for the piece that a guess is after, or nil if this peer has no such piece.
@@ -110,9 +124,9 @@ func (m *Member) log(l *wire.Log) (wire.Message, error) {
 			standing.Open = false
 		}
 	}
-	top, err := m.Store.Top(l.Block)
-	page.Standing = wire.Standing{Term: standing.Term, Open: standing.Open && top.Lost.IsZero() && m.Store.ID() == storeID}
-	return page, err
+	whole := m.hasLostNothing(l.Block, func(proof.Revision) bool { return true }) && m.Store.ID() == storeID
+	page.Standing = wire.Standing{Term: standing.Term, Open: standing.Open && whole}
+	return page, nil
 }
 
 // firstPage keeps the sides of a fork together, since the next page begins below this one's last revision.

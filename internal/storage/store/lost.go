@@ -73,7 +73,7 @@ func (s *Store) Excuse(refs []proof.Ref) error {
 
 // lose takes a damaged record out of the store. It notes the loss first, so that nobody sees the store without either.
 func (s *Store) lose(ref proof.Ref) {
-	if refs := append(s.lostUnder(proof.Prefix{}), ref); len(refs) > maxLost || s.keepLost(refs) != nil {
+	if refs := append(s.lostUnder(proof.Prefix{}), ref); len(refs) > maxLost || s.keepLost(refs) != nil || !s.noteHole(ref) {
 		s.renewID()
 	}
 	if removal := (&removeRecord{ref}); s.commit(removal, nil, 0) != nil {
