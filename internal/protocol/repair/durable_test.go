@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 )
@@ -69,9 +68,6 @@ func TestTheGoodPartOfAnOfferIsSynced(t *testing.T) {
 
 // One bit flips in the holder's proof. Its bytes are intact, and they are the last. Every other member has the proof.
 func TestAFlippedBitInAProofDoesNotCostTheLastBytes(t *testing.T) {
-	if knownbug.Open(t, "repair-2") {
-		return
-	}
 	w, peers := newWorld(t)
 	holder := peers[0]
 	saved := w.commit("atlas", 1, 1000, holder)

@@ -41,6 +41,8 @@ type writer struct {
 	layoutDue    bool     // the log's latest layoutRecord is out of date
 	emptied      []uint32 // segments that are about to be deleted
 	scratch      []byte
+
+	unreadable map[proof.Ref]failedRead
 }
 
 // reserveFor returns the room that a record must leave. Block bytes stop first,

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/storage/store/index"
 	"lanternpost.org/lanternpost/internal/storage/store/seglog"
 	"lanternpost.org/lanternpost/proof"
@@ -58,7 +59,7 @@ func (s *Store) plan() error {
 	last := s.log.End().Segment
 	candidates := slices.DeleteFunc(s.log.Segments(), func(end seglog.Position) bool {
 		abandoned := end.Segment != last && live[end.Segment] == 0
-		return !abandoned && garbage(end) < max(min(minGarbageBytes, w.segmentBytes/8), int64(end.Offset)/8)
+		return s.aside.pins(end.Segment) || !abandoned && garbage(end) < max(min(minGarbageBytes, w.segmentBytes/8), int64(end.Offset)/8)
 	})
 	if len(candidates) == 0 {
 		return nil
@@ -143,7 +144,7 @@ func (s *Store) move(c *compaction, key []byte) error {
 	switch keyspace(key[0]) {
 	case shareSpace:
 		id := sharedID(binary.BigEndian.Uint64(key[1:]))
-		if s.share(id).users > 0 {
+		if s.share(id).users > 0 || s.aside.shares[id] > 0 {
 			return s.commit(&sharedRecord{id, s.index.Get(valueSpace.sharedKey(id))}, nil, 0)
 		}
 		s.change(func() { s.editShare(id, func(sh *share) { *sh = share{} }) })
@@ -158,7 +159,7 @@ func (s *Store) move(c *compaction, key []byte) error {
 	}
 	err := s.moveProposal(c, refOf(key))
 	if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrNotFound) {
-		return nil // gone, and so out of the way
+		return nil // gone or set aside, and so out of the way
 	}
 	return err
 }
@@ -167,7 +168,11 @@ func (s *Store) moveProposal(c *compaction, ref proof.Ref) error {
 	var body []byte
 	r, proven := s.either(ref)
 	if c.takes(r.body) {
-		body, _ = readOrMend(s, ref, s.find, source.bytes) // without its bytes, the rest still moves
+		var err error
+		// Without bytes that are damaged, the rest still moves.
+		if body, err = readOrMend(s, ref, s.find, source.bytes); err != nil && !errors.Is(err, ErrCorrupt) {
+			return err
+		}
 	}
 	if proven {
 		record, err := readOrMend(s, ref, s.find, source.proofRecord)
@@ -187,7 +192,10 @@ func (s *Store) moveProposal(c *compaction, ref proof.Ref) error {
 // that they are not needed.
 func (s *Store) retire(victims []uint32) error {
 	err := s.step(func() error {
-		victims = slices.DeleteFunc(victims, func(n uint32) bool { return s.state.live[n] != 0 })
+		victims = slices.DeleteFunc(victims, func(n uint32) bool { return s.state.live[n] != 0 || s.aside.pins(n) })
+		if err := s.noteEmptied(victims); err != nil {
+			return err
+		}
 		s.writer.emptied = victims
 		return s.writeLayout()
 	})
@@ -200,4 +208,17 @@ func (s *Store) retire(victims []uint32) error {
 		}
 	}
 	return err
+}
+
+// emptiedNote lists the segments that were last to be deleted. It tells
+// one that a crash has left behind from one that somebody has put back.
+const emptiedNote = "store/emptied"
+
+type segmentList []seglog.Position
+
+func (l *segmentList) Code(c *codec.Coder) { codec.List(c, (*[]seglog.Position)(l), maxSegments) }
+
+func (s *Store) noteEmptied(victims []uint32) error {
+	ends := segmentList(slices.DeleteFunc(s.log.Segments(), func(end seglog.Position) bool { return !slices.Contains(victims, end.Segment) }))
+	return s.commit(&noteRecord{emptiedNote, s.encode(&ends)}, nil, 0)
 }

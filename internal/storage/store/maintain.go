@@ -37,6 +37,9 @@ type maintenance struct {
 	inspected, expired, saved time.Time
 	expiring                  []byte // where the pass over pending proposals has got to
 	compaction                *compaction
+
+	tended  time.Time
+	tending []proof.Ref // what is left of the pass over what is set aside or unreadable
 }
 
 // due reports whether it is time for a chore, and if so notes it as done.
@@ -76,6 +79,9 @@ func (s *Store) maintain(now time.Time) error {
 		}
 	}
 	if err := s.step(s.tidyLost); err != nil {
+		return err
+	}
+	if err := s.tendAside(now); err != nil {
 		return err
 	}
 	if err := s.compact(); err != nil {

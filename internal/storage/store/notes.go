@@ -81,4 +81,5 @@ func (r *noteRecord) apply(s *Store, at seglog.Place) {
 	if s.setNote(r.key, note{at.Meta, r.value}); r.key == lostNote {
 		s.readLost(r.value)
 	}
+	s.readAside(r.key, r.value)
 }

@@ -117,7 +117,7 @@ func fetch[T any](s *Store, ref proof.Ref, find func(proof.Ref) (source, error),
 	if err != nil {
 		return result, err
 	}
-	if result, err = read(src); !errors.Is(err, ErrCorrupt) {
+	if result, err = read(src); !errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrUnreadable) {
 		return result, err
 	}
 	err = s.update(func() (err error) {
@@ -140,6 +140,10 @@ func readOrMend[T any](s *Store, ref proof.Ref, find func(proof.Ref) (source, er
 		if !damaged {
 			return result, err
 		}
+		if errors.Is(err, ErrUnreadable) {
+			s.noteUnreadable(ref, d.at)
+			return result, fmt.Errorf("%v: %w", ref, err)
+		}
 		s.logger.Warn("store: found damage", "revision", ref, "error", err)
 		s.mend(ref, src, d.at)
 		if d.at != src.amendment {
@@ -148,7 +152,7 @@ func readOrMend[T any](s *Store, ref proof.Ref, find func(proof.Ref) (source, er
 	}
 }
 
-// A damage is an error that says which part of the log is bad.
+// A damage is an error that says which part of the log is bad, or could not be read.
 type damage struct {
 	at  seglog.Extent
 	err error
@@ -157,16 +161,18 @@ type damage struct {
 func (d *damage) Error() string { return d.err.Error() }
 func (d *damage) Unwrap() error { return d.err }
 
-// mend stops a row from pointing at damage. For a body or a stamp that needs
-// no record, and so no room: a replay would find the same damage.
+// mend stops a row from pointing at damage, and sets aside what it gives up. For a body
+// or a stamp that needs no room: a replay would find the same damage.
 func (s *Store) mend(ref proof.Ref, src source, at seglog.Extent) {
 	next := src.row
 	switch at {
 	case src.body:
+		s.setAside(ref, row{body: src.body})
 		next.body = seglog.Extent{}
 	case src.amendment:
 		next = next.withoutStamp()
 	default:
+		s.setAside(ref, src.row)
 		s.lose(ref)
 		return
 	}

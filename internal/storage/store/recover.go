@@ -1,11 +1,14 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
+	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/storage/store/index"
 	"lanternpost.org/lanternpost/internal/storage/store/seglog"
@@ -22,8 +25,15 @@ const (
 var (
 	errNoIndex  = errors.New("no index has been saved")
 	errOldIndex = errors.New("the index refers to segments that are gone")
+	errUnread   = errors.New("the log has records that the index has not seen")
 	errLoss     = errors.New("the log has less than it should")
 )
+
+// lossNote is set while a loss that only the old index showed has yet to be answered by a new id.
+const lossNote = "store/loss"
+
+// skippedSegments is how many numbers are left unused after a loss, for files that may be put back.
+const skippedSegments = 256
 
 // Recoveries counts the damage that the store has got over by itself since it was
 // opened, and no call has told of: contents that it dropped or put right while reading its
@@ -33,7 +43,7 @@ func (s *Store) Recoveries() uint64 { return s.recoveries.Load() }
 // recoverFrom reopens the store if err calls for that, and reports whether the
 // store is then worth another try. The caller holds no lock.
 func (s *Store) recoverFrom(err error) bool {
-	if !errors.Is(err, index.ErrDamaged) && !errors.Is(err, seglog.ErrVanished) {
+	if !errors.Is(err, index.ErrDamaged) && !errors.Is(err, seglog.ErrVanished) && !errors.Is(err, errUnread) {
 		return false
 	}
 	s.upkeep.Lock()
@@ -43,6 +53,9 @@ func (s *Store) recoverFrom(err error) bool {
 		return false // reopening would forget that a sync has failed
 	}
 	cause := s.index.Err()
+	if cause == nil && errors.Is(err, errUnread) {
+		cause = err
+	}
 	if !s.log.Intact() || errors.Is(s.log.Err(), seglog.ErrVanished) {
 		cause = fmt.Errorf("%w: %w", errLoss, seglog.ErrVanished)
 	} else if cause == nil {
@@ -89,35 +102,50 @@ func (s *Store) load(cause error, reached Mark) error {
 	if err != nil {
 		return err
 	}
+	furthest := uint32(min(reached>>32, 1<<30)) // the mark may be damaged
+	if s.log != nil {
+		furthest = s.log.End().Segment
+	}
 	s.log, s.writer, s.maintenance = log, writer{}, maintenance{}
 	s.marked.Store(log)
+	var found findings
 	if cause == nil {
-		cause = s.resume()
+		found, cause = s.resume()
 	}
-	lost := errors.Is(cause, errLoss)
+	if errors.Is(cause, ErrUnreadable) || errors.Is(cause, seglog.ErrSync) {
+		return errors.Join(cause, log.Close()) // that is no fault of the index's
+	}
 	if cause != nil {
-		if log.Bytes() > 0 || lost {
+		furthest = max(furthest, s.state.through.Segment)
+		if log.Bytes() > 0 || errors.Is(cause, errLoss) {
 			s.logger.Warn("store: rebuilding the index from the log", "cause", cause)
 		}
 		if errors.Is(cause, index.ErrDamaged) {
 			s.recoveries.Add(1)
 		}
-		found, err := s.rebuild()
-		if err != nil {
+		if found, err = s.rebuild(errors.Is(cause, errLoss), reached); err != nil {
 			return errors.Join(err, log.Close())
 		}
-		lost = lost || found
 	}
-	if err := s.begin(lost || markOf(log) < reached); err != nil {
+	found.lost = found.lost || markOf(log) < reached
+	if err := s.begin(found, furthest); err != nil {
 		return errors.Join(err, s.unload())
 	}
 	return nil
+}
+
+// findings are what reading the log has shown to be wrong with it.
+type findings struct {
+	lost  bool              // records are gone
+	rows  map[proof.Ref]row // to be set aside
+	flaws flawList
 }
 
 // use starts afresh on a table.
 func (s *Store) use(table index.Table) {
 	s.index, s.state = index.New(table), newState()
 	s.readLost(s.note(lostNote).value)
+	s.loadAside()
 	s.heads = recent.New[proof.BlockID, *head](cachedHeads)
 	s.tops, s.filter = newTops(), s.readFilter()
 	s.shared = recent.New[sharedID, *sharedValue](cachedShared)
@@ -131,10 +159,10 @@ func (s *Store) use(table index.Table) {
 }
 
 // resume brings the saved index up to date, or says why it cannot be used.
-func (s *Store) resume() (err error) {
+func (s *Store) resume() (found findings, err error) {
 	table, err := s.medium.OpenTable()
 	if err != nil {
-		return err
+		return found, err
 	}
 	defer func() {
 		if err != nil {
@@ -142,32 +170,67 @@ func (s *Store) resume() (err error) {
 		}
 	}()
 	s.use(table)
-	found := s.decode(s.index.Get(stateSpace.key(nil)), &s.state)
+	if err := s.checkIndex(); err != nil {
+		return found, err
+	}
+	if found, err = s.replay(func() {}); err == nil && found.lost {
+		return found, errLoss
+	}
+	found.flaws = s.aside.flaws.with(found.flaws)
+	return found, err
+}
+
+// checkIndex reads the saved state, and says why it does not fit the log.
+func (s *Store) checkIndex() error {
+	saved := s.decode(s.index.Get(stateSpace.key(nil)), &s.state)
 	switch {
 	case s.index.Err() != nil:
 		return s.index.Err()
-	case !found:
+	case !saved:
 		return errNoIndex
-	case !s.log.Reaches(s.state.through) || !s.state.last.IsZero() && !s.log.Has(s.state.last):
+	case !s.log.Reaches(s.state.through):
 		return errLoss
+	}
+	if !s.state.last.IsZero() {
+		if has, err := s.log.Has(s.state.last); !has {
+			return cmp.Or(err, errLoss)
+		}
+	}
+	switch {
 	case s.lacksSegments():
 		return errOldIndex // or a loss, which the log will then show
+	case s.hasUnreadSegments():
+		return errUnread
 	}
-	lost, err := s.replay(func() {})
-	if err == nil && lost {
-		return errLoss
-	}
-	return err
+	return nil
 }
 
-// rebuild makes a new index from the whole log, and reports whether that has gaps.
-func (s *Store) rebuild() (lost bool, err error) {
+// hasUnreadSegments reports whether an old segment has been put back, or is longer than it was.
+func (s *Store) hasUnreadSegments() bool {
+	listed := s.state.layout.segments
+	var emptied segmentList
+	s.decode(s.note(emptiedNote).value, &emptied)
+	return len(listed) > 0 && slices.ContainsFunc(s.log.Segments(), func(end seglog.Position) bool {
+		return end.Segment < listed[len(listed)-1].Segment && !slices.Contains(listed, end) && !slices.Contains(emptied, end)
+	})
+}
+
+// rebuild makes a new index from the whole log. The caller may know of a loss already.
+func (s *Store) rebuild(lost bool, reached Mark) (found findings, err error) {
+	if err := s.replayLast(); err != nil {
+		return found, err
+	}
+	lost = lost || markOf(s.log) < reached
+	salvaged, err := s.salvage(lost)
+	if err != nil {
+		return found, err
+	}
 	table, err := s.medium.NewTable()
 	if err != nil {
-		return false, err
+		return found, err
 	}
 	s.use(table)
-	lost, err = s.replay(func() {
+	found, err = s.replay(func() {
 		// The state is not among these changes, so a rebuild that is cut short starts again.
 		if s.index.UnsavedBytes()-s.writer.backlog >= checkpointIndexBytes {
 			batch := s.index.Batch()
@@ -178,14 +241,81 @@ func (s *Store) rebuild() (lost bool, err error) {
 		}
 	})
 	if err != nil {
-		return false, errors.Join(err, table.Close())
+		return found, errors.Join(err, table.Close())
 	}
-	s.dropOrphans()
-	return lost, nil
+	for _, v := range salvaged {
+		if sh := s.share(v.id); sh.users > 0 && sh.record.IsZero() { // there was no room to write it
+			v.apply(s, seglog.Place{Meta: v.was})
+		}
+	}
+	found.lost = found.lost || lost
+	s.dropOrphans(found)
+	s.writer.layoutDue = s.hasUnreadSegments()
+	return found, nil
 }
 
-// replay applies the records that the index lacks, and reports whether any are lost.
-func (s *Store) replay(afterEach func()) (lost bool, err error) {
+// replayLast readies the log for writing, and applies nothing.
+func (s *Store) replayLast() error {
+	var last seglog.Position
+	if ends := s.log.Segments(); len(ends) > 0 {
+		last.Segment = ends[len(ends)-1].Segment
+	}
+	_, err := s.log.Replay(last, func(seglog.Kind, []byte, seglog.Place) error { return nil })
+	return err
+}
+
+// A salvagedValue is a charter or an anchor of which only the old index had a good copy.
+type salvagedValue struct {
+	sharedRecord
+	was seglog.Extent
+}
+
+// salvage writes to the log, if there is room, what only the old index knows: that there was
+// a loss, and the shared values whose records are gone. The index can then be deleted.
+func (s *Store) salvage(lost bool) ([]salvagedValue, error) {
+	if len(s.log.Segments()) == 0 {
+		return nil, nil
+	}
+	values := s.valuesOnlyInIndex()
+	if len(values) > 0 && !s.log.Answers() && s.log.Bytes() > 0 {
+		return nil, ErrUnreadable
+	}
+	for i := range values {
+		_, _ = s.log.Append(kindShared, s.encode(&values[i].sharedRecord), nil)
+	}
+	if lost {
+		_, _ = s.log.Append(kindNote, s.encode(&noteRecord{lossNote, []byte{1}}), nil)
+	}
+	return values, s.log.Sync()
+}
+
+// valuesOnlyInIndex makes what it can of the saved index, which may be damaged.
+func (s *Store) valuesOnlyInIndex() (values []salvagedValue) {
+	table, err := s.medium.OpenTable()
+	if err != nil {
+		return nil
+	}
+	old := index.New(table)
+	defer old.Close()
+	for key, value := range old.Walk(shareSpace.all()) {
+		var sh share
+		if codec.Decode(value, &sh) != nil {
+			continue
+		}
+		if _, err := s.log.Read(sh.record, nil); err == nil {
+			continue
+		}
+		id := sharedID(binary.BigEndian.Uint64(key[1:]))
+		if encoding := old.Get(valueSpace.sharedKey(id)); encoding != nil {
+			values = append(values, salvagedValue{sharedRecord{id, encoding}, sh.record})
+		}
+	}
+	return values
+}
+
+// replay applies the records that the index lacks.
+func (s *Store) replay(afterEach func()) (found findings, err error) {
+	found.rows = make(map[proof.Ref]row)
 	losses, err := s.log.Replay(s.state.through, func(kind seglog.Kind, meta []byte, at seglog.Place) error {
 		r, err := decodeRecord(kind, meta)
 		if err != nil {
@@ -194,12 +324,31 @@ func (s *Store) replay(afterEach func()) (lost bool, err error) {
 		if at.Rotten {
 			s.recoveries.Add(1)
 		}
+		if p := proposalOf(r); p != nil && !at.Spoilt.IsZero() {
+			found.rows[p.Ref()] = row{body: at.Spoilt}
+		}
 		s.apply(r, at)
 		s.writer.unsaved += int64(at.Meta.Length + at.Body.Length)
 		afterEach()
 		return s.index.Err()
 	})
-	return losses > 0 || s.lacksSegments(), err
+	maps.DeleteFunc(found.rows, func(ref proof.Ref, _ row) bool {
+		r, _ := s.either(ref)
+		return !r.wanted()
+	})
+	found.lost = losses > 0 || s.lacksSegments() || len(s.note(lossNote).value) > 0
+	found.flaws = s.log.Flaws()
+	return found, err
+}
+
+func proposalOf(r record) *proof.Proposal {
+	switch r := r.(type) {
+	case *bytesRecord:
+		return &r.proposal
+	case *proofRecord:
+		return &r.proposal
+	}
+	return nil
 }
 
 func (s *Store) lacksSegments() bool {
@@ -207,8 +356,9 @@ func (s *Store) lacksSegments() bool {
 }
 
 // dropOrphans deals with rows whose charter or anchor was not in the log:
-// either it is lost, or the row was removed long ago and has come back.
-func (s *Store) dropOrphans() {
+// either it is lost, or the row was removed long ago and has come back. After a loss there
+// is no telling which, so they are set aside until the charter comes again with some other proof.
+func (s *Store) dropOrphans(found findings) {
 	missing := make(map[sharedID]bool)
 	for key, value := range s.index.Walk(shareSpace.all()) {
 		var sh share
@@ -224,21 +374,27 @@ func (s *Store) dropOrphans() {
 		old, next := s.revision(ref), row{}
 		if !missing[old.charter] {
 			next = old.withoutStamp()
+		} else if found.lost {
+			found.rows[ref] = old.orBodyOf(found.rows[ref])
 		}
 		s.editRow(ref, true, old, next)
 	}
 }
 
-// begin settles the store's id, and readies the log for writing.
-func (s *Store) begin(lost bool) error {
+// begin settles the store's id, and readies the log for writing. Furthest is the last segment that it is known to have had.
+func (s *Store) begin(found findings, furthest uint32) error {
 	if s.id.Load() == nil && s.state.layout.segments != nil {
 		s.id.Store(new(s.state.layout.id))
 	}
-	if lost || s.id.Load() == nil {
+	if found.lost || s.id.Load() == nil {
 		s.drawID()
 	}
-	if lost {
+	if found.lost {
 		s.logger.Warn("store: took a new id, because records were lost")
+		// A full disk must not keep the store from being read.
+		if err := s.log.RollPast(max(furthest, s.log.End().Segment) + skippedSegments); s.log.Err() != nil {
+			return err
+		}
 	}
 	if len(s.log.Segments()) == 0 {
 		if err := s.roll(); err != nil {
@@ -248,13 +404,25 @@ func (s *Store) begin(lost bool) error {
 	if err := errors.Join(s.measure(), s.index.Err()); err != nil {
 		return err
 	}
-	if !s.writer.layoutDue && s.ID() == s.state.layout.id {
-		return nil
+	s.keepFindings(found)
+	if s.writer.layoutDue || s.ID() != s.state.layout.id {
+		// This is writeLayout, less the locking.
+		layout := s.layout()
+		at, err := s.log.Append(kindLayout, s.encode(layout), nil)
+		s.apply(layout, at)
+		s.writer.layoutDue = err != nil
 	}
-	// This is writeLayout, less the locking. A full disk must not keep the store from being read.
-	layout := s.layout()
-	at, err := s.log.Append(kindLayout, s.encode(layout), nil)
-	s.apply(layout, at)
-	s.writer.layoutDue = err != nil
+	if n := s.note(lossNote); len(n.value) > 0 && !s.writer.layoutDue {
+		s.noteAtStart(&noteRecord{key: lossNote}, n.record)
+	}
 	return s.log.Sync()
+}
+
+// noteAtStart sets a note, for a caller that has the store to itself. Without room, only the index has it, under another record's place.
+func (s *Store) noteAtStart(r *noteRecord, standIn seglog.Extent) {
+	if at, err := s.log.Append(kindNote, s.encode(r), nil); err == nil {
+		s.apply(r, at)
+	} else {
+		r.apply(s, seglog.Place{Meta: standIn})
+	}
 }

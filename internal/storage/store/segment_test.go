@@ -6,15 +6,11 @@ import (
 	"path/filepath"
 	"testing"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/storage/store"
 )
 
 // One file of the log is emptied while the store is closed. The saved index is whole, and has its own copy of the charter.
 func TestAnEmptiedSegmentCostsOnlyTheRevisionsThatWereInIt(t *testing.T) {
-	if knownbug.Open(t, "repair-3") {
-		return
-	}
 	w, r := newWorld(), onDisk(t, store.Options{MaxBytes: 64 << 20})
 	var inFirst, elsewhere []commit
 	for i := range 400 {
@@ -46,9 +42,6 @@ func TestAnEmptiedSegmentCostsOnlyTheRevisionsThatWereInIt(t *testing.T) {
 
 // A file of the log is missing at one start, as after a copy that was cut short. Its owner then puts it back.
 func TestASegmentThatIsPutBackIsReadAndNotDeleted(t *testing.T) {
-	if knownbug.Open(t, "repair-4") {
-		return
-	}
 	w, r := newWorld(), onDisk(t, store.Options{MaxBytes: 64 << 20})
 	for i := range 200 {
 		c := w.commit(fmt.Sprint("block ", i), 1, 64<<10)

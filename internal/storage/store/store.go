@@ -10,6 +10,9 @@
 // becomes wanted, and one whose proof is damaged is forgotten, so that ordinary
 // repair brings either back. Until then the store says which one it has lost.
 // If it has forgotten something that it had synced, and cannot say what, it takes a new id.
+//
+// What it cannot read or use is set aside, and is not deleted until it has a good copy again.
+// A read that the disk fails is not damage: the call fails, and nothing changes.
 package store
 
 import (
@@ -34,6 +37,8 @@ var (
 	ErrNotFound = errors.New("not in the store")
 	// ErrCorrupt reports something that the store had, but found damaged.
 	ErrCorrupt = seglog.ErrCorrupt
+	// ErrUnreadable reports a read that the disk failed. The store still has what was asked for.
+	ErrUnreadable = seglog.ErrUnreadable
 	// ErrFull reports a write for which there is no room. None of it was kept.
 	ErrFull = errors.New("the store is full")
 	// ErrPruned reports a revision that its owner has ordered holders to drop.
@@ -110,6 +115,7 @@ type Usage struct {
 	Wanted    int64 // revisions whose bytes are missing
 	Unstamped int64
 	Pendings  int64
+	Aside     int64 // proposals and stretches of the log that are kept, though they cannot be read or used
 
 	Collections map[proof.Key]int64 // the total size of each one's revisions and pending proposals
 }
@@ -144,6 +150,7 @@ type Store struct {
 	index  *index.Index
 	state  state
 	lost   lossList
+	aside  aside
 	trie   *fingerprint.Trie
 	heads  *recent.Map[proof.BlockID, *head]
 	tops   *tops
@@ -245,6 +252,7 @@ func (s *Store) Usage() Usage {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	u := s.state.usage
+	u.Aside = int64(len(s.aside.rows) + len(s.aside.flaws))
 	u.Bytes, u.Collections = s.diskBytes(), maps.Clone(u.Collections)
 	return u
 }

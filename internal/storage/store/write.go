@@ -137,7 +137,9 @@ func (s *Store) addProof(v proof.Verified, bytes []byte) (err error) {
 	if old.held() {
 		bytes = nil
 	} else if len(bytes) == 0 && !s.writer.carrying {
-		bytes = s.twinBytes(v.Ref().Block, &p.Proposal.Change)
+		if bytes = s.asideBytes(v.Ref(), &p.Proposal.Change); bytes == nil {
+			bytes = s.twinBytes(v.Ref().Block, &p.Proposal.Change)
+		}
 	}
 	reserve := s.writer.reserveFor(bytes)
 	if proven && (old.stamped || !v.Stamped()) {
@@ -277,9 +279,13 @@ func (s *Store) amend(ref proof.Ref, st standing) error {
 // index ever have to be rebuilt, the proposal may come back.
 func (s *Store) Remove(ref proof.Ref) error {
 	return s.update(func() error {
-		if r, _ := s.either(ref); !r.exists() {
+		r, proven := s.either(ref)
+		if !r.exists() {
 			return nil
 		}
-		return s.commit(&removeRecord{ref}, nil, 0)
+		if err := s.commit(&removeRecord{ref}, nil, 0); err != nil || !proven {
+			return err
+		}
+		return s.dropAside(ref)
 	})
 }

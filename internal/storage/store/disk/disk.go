@@ -50,7 +50,8 @@ func (f *Folder) Mount() error {
 		return fmt.Errorf("%w (%w)", ErrLocked, err)
 	}
 	f.lock = lock
-	return durable.SyncDir(filepath.Dir(filepath.Clean(f.dir)))
+	// A process that was killed may have created a file, and not synced its name.
+	return errors.Join(durable.SyncDir(f.dir), durable.SyncDir(filepath.Dir(filepath.Clean(f.dir))))
 }
 
 // Close unlocks the folder.

@@ -45,7 +45,8 @@ func (e Extent) IsZero() bool { return e.Segment == 0 }
 // A Place is where a record's parts are. Body is zero if it is empty or damaged.
 type Place struct {
 	Meta, Body Extent
-	Rotten     bool // Replay found some part of the record damaged
+	Spoilt     Extent // where the body should be, if Replay found it damaged or could not read it
+	Rotten     bool   // Replay found some part of the record damaged
 }
 
 // A Position is the end of a record. The zero Position is the start of the log.

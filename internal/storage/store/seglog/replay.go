@@ -2,6 +2,7 @@ package seglog
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -10,6 +11,11 @@ import (
 const (
 	windowBytes = 256 << 10
 	sectorBytes = 4 << 10
+
+	// readTries is how often a sector is read before it is done without.
+	readTries = 3
+	// maxUnreadable is far more sectors than a scratch takes. A disk that fails more is not to be judged by.
+	maxUnreadable = 256
 )
 
 // A Visitor receives a record. The metadata is good only until it returns.
@@ -21,20 +27,26 @@ type Visitor func(kind Kind, meta []byte, at Place) error
 //
 // Without its header and metadata nobody could tell what a record was, and so what is lost. So one damaged byte in
 // each is put right for the visitor. It stays damaged on disk, where [Log.Read] will refuse it.
+//
+// A few sectors that cannot be read are passed over, and listed by [Log.Flaws]. If there are many, or the disk
+// reads nothing at all, Replay fails with [ErrUnreadable].
 func (l *Log) Replay(from Position, visit Visitor) (losses int, err error) {
 	all := l.all()
+	l.flaws = nil
 	for i, s := range all {
 		if s.number < from.Segment {
 			continue
 		}
-		r := reader{segment: s, last: i == len(all)-1}
+		r := reader{log: l, segment: s, last: i == len(all)-1}
 		if s.number == from.Segment {
-			r.offset = from.Offset
+			r.offset, r.sealed = from.Offset, from.Offset
 		}
 		if err := r.replay(visit); err != nil {
 			return 0, err
 		}
-		losses += r.losses
+		if losses += r.losses; r.last {
+			r.writeAgain()
+		}
 	}
 	if len(all) == 0 {
 		return 0, nil
@@ -49,15 +61,22 @@ func (l *Log) Replay(from Position, visit Visitor) (losses int, err error) {
 	return losses, nil
 }
 
+// Flaws returns the places that the last Replay could make nothing of: each sector that the disk
+// would not read, and, with no length, the first place in each segment at which records are lost.
+func (l *Log) Flaws() []Extent { return l.flaws }
+
 // A reader walks through one segment.
 type reader struct {
 	*segment
+	log    *Log
 	last   bool
 	offset uint32
 	sealed uint32 // the furthest sync known
+	filled uint32 // the end of the last record visited
 	losses int
 
-	unreadable bool // the disk has failed a read
+	unreadable bool  // the disk has failed a read
+	err        error // it has failed so many that nothing can be concluded
 
 	window []byte
 	start  uint32 // of the window
@@ -76,26 +95,52 @@ func (r *reader) replay(visit Visitor) error {
 	for r.offset < r.size.Load() {
 		at := r.at(r.offset)
 		h, meta, state := r.next()
-		if state > mended && r.last && !r.wasSynced(at.Offset) {
+		torn := state > mended && r.last && !r.wasSynced(at.Offset)
+		switch {
+		case r.err != nil:
+			return r.err
+		case torn:
 			r.size.Store(at.Offset)
 			if err := r.Truncate(int64(at.Offset)); err != nil {
 				return fmt.Errorf("cut off a torn write: %w", err)
 			}
 			return nil
-		}
-		if state == badRecord {
-			r.losses++
-		} else if h.kind != kindSeal {
+		case state == badRecord:
+			if r.losses++; r.losses == 1 {
+				r.log.flaws = append(r.log.flaws, Extent{Segment: r.number, Offset: at.Offset})
+			}
+		case h.kind == kindSeal:
+			r.noteSeal(meta)
+		default:
 			place := h.place(at)
 			if place.Rotten = state != sound; state == badBody {
-				place.Body = Extent{}
+				place.Body, place.Spoilt = Extent{}, place.Body
 			}
+			r.filled = r.offset
 			if err := visit(h.kind, meta, place); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+func (r *reader) noteSeal(meta []byte) {
+	if len(meta) == 4 {
+		r.sealed = max(r.sealed, binary.BigEndian.Uint32(meta))
+	}
+}
+
+// writeAgain writes the records that no seal covers over themselves. If a sync of them has failed in an earlier
+// process, the system may show them from its cache, take them for saved, and let the next sync succeed without them.
+func (r *reader) writeAgain() {
+	if r.filled <= r.sealed {
+		return
+	}
+	tail := make([]byte, r.size.Load()-r.sealed)
+	if n, _ := r.ReadAt(tail, int64(r.sealed)); n == len(tail) {
+		_, _ = r.WriteAt(tail, int64(r.sealed)) // a disk that takes no writes must not keep the log from being read
+	}
 }
 
 // next reads a record and moves past it, or past the damage in its place.
@@ -144,13 +189,13 @@ func (r *reader) seekMarker() {
 // wasSynced looks ahead for a seal that covers offset. Where the disk cannot be
 // read there may be one, and cutting it off would destroy records in silence.
 func (r *reader) wasSynced(offset uint32) bool {
-	ahead := reader{segment: r.segment, offset: r.offset}
-	for r.sealed <= offset && !r.unreadable && ahead.offset < r.size.Load() {
-		if h, meta, state := ahead.next(); state <= mended && h.kind == kindSeal && len(meta) == 4 {
-			r.sealed = binary.BigEndian.Uint32(meta)
+	ahead := reader{log: r.log, segment: r.segment, offset: r.offset}
+	for r.sealed <= offset && !r.unreadable && ahead.err == nil && ahead.offset < r.size.Load() {
+		if h, meta, state := ahead.next(); state <= mended && h.kind == kindSeal {
+			r.noteSeal(meta)
 		}
 	}
-	r.unreadable = r.unreadable || ahead.unreadable
+	r.unreadable, r.err = r.unreadable || ahead.unreadable, cmp.Or(r.err, ahead.err)
 	return r.sealed > offset || r.unreadable
 }
 
@@ -166,15 +211,37 @@ func (r *reader) peek(offset, n uint32) []byte {
 	return r.window[offset-r.start:][:n]
 }
 
-// fill reads the window. A sector that cannot be read is damage like any other,
-// and no reason to give up on the rest.
+// fill reads the window. A sector that cannot be read is left as zeros, and is no reason to give up on the rest.
 func (r *reader) fill() {
-	for done := 0; done < len(r.window); {
-		n, _ := r.ReadAt(r.window[done:], int64(r.start)+int64(done))
-		done += n
-		r.unreadable = r.unreadable || done < len(r.window)
-		skip := min(sectorBytes-(int(r.start)+done)%sectorBytes, len(r.window)-done)
-		clear(r.window[done:][:skip])
-		done += skip
+	done := 0
+	if r.err == nil {
+		done, _ = r.ReadAt(r.window, int64(r.start))
 	}
+	for done < len(r.window) {
+		offset := r.start + uint32(done)
+		sector := r.window[done:][:min(int(sectorBytes-offset%sectorBytes), len(r.window)-done)]
+		if r.err != nil || !r.readSector(sector, offset) {
+			clear(sector)
+			r.unreadable = true
+		}
+		done += len(sector)
+	}
+}
+
+func (r *reader) readSector(sector []byte, offset uint32) bool {
+	var n int
+	var err error
+	for range readTries {
+		if n, err = r.ReadAt(sector, int64(offset)); n == len(sector) {
+			return true
+		}
+	}
+	l, flaw := r.log, Extent{Segment: r.number, Offset: offset, Length: uint32(len(sector))}
+	if !slices.Contains(l.flaws, flaw) {
+		l.flaws = append(l.flaws, flaw)
+	}
+	if len(l.flaws) > maxUnreadable || !l.Answers() {
+		r.err = fmt.Errorf("%w: %s at %d: %w; nothing was deleted, so check the disk, or copy the folder with a rescue tool", ErrUnreadable, r.name, offset, err)
+	}
+	return false
 }

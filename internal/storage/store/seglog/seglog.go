@@ -27,6 +27,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -43,6 +44,8 @@ const (
 var (
 	// ErrCorrupt reports bytes that are not the ones that were written.
 	ErrCorrupt = errors.New("damaged on disk")
+	// ErrUnreadable reports a read that the disk failed. That says nothing of the bytes, which may be whole.
+	ErrUnreadable = errors.New("the disk failed a read")
 	// ErrVanished reports a segment that someone else deleted, replaced or cut short.
 	ErrVanished = errors.New("a segment was deleted or replaced while in use")
 	// ErrSync reports a failed sync. The system may have dropped the bytes and
@@ -93,6 +96,7 @@ type Log struct {
 	syncing bool
 	written Position // leaves out trailing seals, which need no sync of their own
 	failure error
+	flaws   []Extent // that the last Replay found
 	buf     []byte
 }
 
@@ -114,7 +118,10 @@ func Open(folder Folder) (*Log, error) {
 		switch {
 		case n > 0 && v != version:
 			err = fmt.Errorf("%s has format version %d, but this program reads version %d", name, v, version)
-		case name == segmentName(s.number, s.marker) && s.number > 0 && l.segment(s.number) == nil:
+		case name != segmentName(s.number, s.marker) || s.number == 0:
+		case l.segment(s.number) != nil:
+			err = fmt.Errorf("%s and %s are from different histories of the store; move one of them away", l.segment(s.number).name, name)
+		default:
 			err = l.add(s)
 		}
 		if err != nil {
@@ -186,15 +193,28 @@ func (l *Log) Reaches(p Position) bool {
 }
 
 // Has reports whether the record with this metadata is there, though it may be damaged.
-func (l *Log) Has(meta Extent) bool {
+func (l *Log) Has(meta Extent) (bool, error) {
 	if s := l.segment(meta.Segment); s != nil {
-		r, at := reader{segment: s}, min(meta.Offset-HeaderBytes, s.size.Load())
-		if _, ok := parseHeader(r.peek(at, HeaderBytes), s.at(at)); ok {
-			return true
+		r, at := reader{log: l, segment: s}, min(meta.Offset-HeaderBytes, s.size.Load())
+		if _, ok := parseHeader(r.peek(at, HeaderBytes), s.at(at)); ok || r.err != nil {
+			return ok, r.err
 		}
 	}
 	_, err := l.Read(meta, nil)
-	return err == nil
+	return err == nil, nil
+}
+
+// Answers reports whether the disk reads anything at all. If not, a failed read is no sign of a bad sector.
+func (l *Log) Answers() bool {
+	var b [1]byte
+	for _, s := range l.all() {
+		for _, offset := range []uint32{0, max(s.size.Load(), 1) - 1} {
+			if n, _ := s.ReadAt(b[:], int64(offset)); n > 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // Intact reports whether every segment is still in the folder.
@@ -212,7 +232,7 @@ func (l *Log) End() Position {
 // Synced returns the position up to which the log is durable. It never waits for the disk.
 func (l *Log) Synced() Position { return *l.synced.Load() }
 
-// Read returns the bytes at e, in buf if they fit. Its errors wrap [ErrCorrupt].
+// Read returns the bytes at e, in buf if they fit. Its errors wrap [ErrCorrupt] or [ErrUnreadable].
 func (l *Log) Read(e Extent, buf []byte) ([]byte, error) {
 	s := l.segment(e.Segment)
 	if s == nil {
@@ -223,12 +243,24 @@ func (l *Log) Read(e Extent, buf []byte) ([]byte, error) {
 	}
 	buf = buf[:e.Length]
 	if n, err := s.ReadAt(buf, int64(e.Offset)); n < len(buf) {
-		return nil, fmt.Errorf("%w: %s at %d: %w", ErrCorrupt, s.name, e.Offset, err)
+		kind := ErrUnreadable
+		if err == io.EOF && !errors.Is(l.Err(), ErrSync) { // after a failed sync the log has cut the file short itself
+			kind = ErrCorrupt
+		}
+		return nil, fmt.Errorf("%w: %s at %d: %w", kind, s.name, e.Offset, withoutPath(err))
 	}
 	if checksum(buf) != e.CRC {
 		return nil, fmt.Errorf("%w: %s at %d: wrong checksum", ErrCorrupt, s.name, e.Offset)
 	}
 	return buf, nil
+}
+
+// withoutPath takes the file's path out of an error, which a peer may pass on to a stranger.
+func withoutPath(err error) error {
+	if inner, ok := errors.AsType[*fs.PathError](err); ok {
+		return inner.Err
+	}
+	return err
 }
 
 // Append adds a record. If it fails, the log is as it was.
@@ -261,7 +293,7 @@ func (l *Log) write(h header, meta, body []byte) (Place, error) {
 		_, err = s.WriteAt(body, int64(at.Offset)+int64(len(l.buf)))
 	}
 	if err != nil {
-		return Place{}, errors.Join(err, s.Truncate(int64(at.Offset)))
+		return Place{}, errors.Join(withoutPath(err), withoutPath(s.Truncate(int64(at.Offset))))
 	}
 	s.size.Add(h.recordBytes())
 	return h.place(at), nil
@@ -312,7 +344,7 @@ func (s *segment) trim() error {
 
 func (s *segment) flush(end Position) error {
 	if err := s.Sync(); err != nil {
-		return fmt.Errorf("%w: %w", ErrSync, err)
+		return fmt.Errorf("%w: %w", ErrSync, withoutPath(err))
 	}
 	if !s.Holds(int64(end.Offset)) {
 		return ErrVanished
@@ -339,7 +371,10 @@ func (l *Log) Err() error {
 
 // Roll starts a new segment. It syncs the old one first, so that only the last
 // can ever be torn.
-func (l *Log) Roll() error {
+func (l *Log) Roll() error { return l.RollPast(0) }
+
+// RollPast is Roll to a segment whose number is above the given one.
+func (l *Log) RollPast(number uint32) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for l.syncing {
@@ -348,7 +383,7 @@ func (l *Log) Roll() error {
 	if l.failure != nil {
 		return l.failure
 	}
-	next := &segment{number: 1, marker: l.folder.Random()}
+	next := &segment{number: number + 1, marker: l.folder.Random()}
 	if len(l.all()) > 0 {
 		s := l.last()
 		if err := s.trim(); err != nil {
@@ -358,7 +393,7 @@ func (l *Log) Roll() error {
 			return l.fail(err)
 		}
 		l.synced.Store(new(s.end()))
-		next.number = s.number + 1
+		next.number = max(next.number, s.number+1)
 	}
 	next.name = segmentName(next.number, next.marker)
 	if err := l.add(next); err != nil {
@@ -373,6 +408,10 @@ func (l *Log) Roll() error {
 func (l *Log) Delete(number uint32) error {
 	l.mu.Lock()
 	s := l.segment(number)
+	if !s.Holds(0) { // another file has its name, and has not been read
+		l.mu.Unlock()
+		return ErrVanished
+	}
 	rest := slices.DeleteFunc(slices.Clone(l.all()), func(o *segment) bool { return o == s })
 	l.segments.Store(&rest)
 	l.mu.Unlock()

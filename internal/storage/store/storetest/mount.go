@@ -98,6 +98,11 @@ func (h handle) Holds(int64) bool { return true }
 
 func (h handle) ReadAt(b []byte, offset int64) (n int, err error) {
 	err = h.read(func(d *Disk) error {
+		if d.readError != nil {
+			if err := d.readError(h.name, offset, len(b)); err != nil {
+				return err
+			}
+		}
 		data := d.files[h.name].data
 		n = copy(b, data[min(int(offset), len(data)):])
 		if n < len(b) {
@@ -110,6 +115,10 @@ func (h handle) ReadAt(b []byte, offset int64) (n int, err error) {
 
 func (h handle) WriteAt(b []byte, offset int64) (n int, err error) {
 	err = h.write(func(d *Disk) error {
+		if data := d.files[h.name].data; bytes.HasPrefix(data[min(int(offset), len(data)):], b) {
+			n = len(b) // what is written over itself takes no room, and cannot be torn
+			return nil
+		}
 		f := d.files[h.name].cut(int(offset))
 		n = int(min(int64(len(b)), d.free()))
 		f.data = append(f.data, b[:n]...)

@@ -1,5 +1,5 @@
 // Package storetest runs the real store on a disk in memory, which can crash,
-// fill up, rot and be copied. It starts no goroutine, and the same calls always
+// fill up, rot, fail reads, lose files and be copied. It starts no goroutine, and the same calls always
 // give the same results.
 package storetest
 
@@ -27,6 +27,7 @@ type Disk struct {
 	mounted   *mount // the one user that has not crashed or closed
 	fuse      int    // if positive, the writes left before power fails, plus one
 	syncError error
+	readError func(file string, offset int64, n int) error
 	stall     atomic.Pointer[func()] // is called before each write
 }
 
@@ -91,6 +92,27 @@ func (d *Disk) FailAfter(n int) { d.edit(func() { d.fuse = n + 1 }) }
 
 // FailSyncs makes every sync return err, or work again if err is nil.
 func (d *Disk) FailSyncs(err error) { d.edit(func() { d.syncError = err }) }
+
+// FailReads has f say whether each read of n bytes of the log fails. With nil, all work again.
+func (d *Disk) FailReads(f func(file string, offset int64, n int) error) {
+	d.edit(func() { d.readError = f })
+}
+
+// Files returns the names of the log's files, oldest first.
+func (d *Disk) Files() (names []string) {
+	d.edit(func() { names = slices.Sorted(maps.Keys(d.files)) })
+	return names
+}
+
+// TakeAway removes a file from a store that is not open, and returns the way to put it back.
+func (d *Disk) TakeAway(name string) (putBack func()) {
+	var taken file
+	d.edit(func() {
+		taken = d.files[name]
+		delete(d.files, name)
+	})
+	return func() { d.edit(func() { d.files[name] = taken }) }
+}
 
 // Stall makes writes wait until resume is called. The channel is closed once one does.
 func (d *Disk) Stall() (stalled <-chan struct{}, resume func()) {

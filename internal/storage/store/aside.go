@@ -1,0 +1,285 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/storage/store/seglog"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// What the store cannot use may still be the last copy: bytes whose proof is damaged, a proof whose charter is lost,
+// a sector that will read again tomorrow. So it is set aside. It leaves the index, which makes repair look for
+// another copy, and a note keeps its place. No segment that such a note points into is deleted.
+// Upkeep takes it back once it can be used, and drops the note once the store has the proposal whole again.
+
+const (
+	asideNotes = "store/aside/" // followed by a ref; the value is a row
+	flawsNote  = "store/flaws"
+
+	// tendEvery is also how long a read must keep failing, on a disk that answers others, before another copy is sought.
+	tendEvery = time.Minute
+
+	maxFlaws = 16 << 10
+)
+
+// An aside is what the notes say.
+type aside struct {
+	rows  map[proof.Ref]row // with no record if only the bytes are set aside
+	flaws flawList
+
+	// How many of the rows need each.
+	segments map[uint32]int64
+	shares   map[sharedID]int64
+}
+
+// A flawList is the places that a replay could make nothing of, as in [seglog.Log.Flaws].
+type flawList []seglog.Extent
+
+func (l *flawList) Code(c *codec.Coder) { codec.List(c, (*[]seglog.Extent)(l), maxFlaws) }
+
+func (l flawList) with(more flawList) flawList {
+	l = slices.Clone(l)
+	for _, flaw := range more {
+		if !slices.Contains(l, flaw) && len(l) < maxFlaws {
+			l = append(l, flaw)
+		}
+	}
+	return l
+}
+
+// pins reports whether a segment must be kept as it is.
+func (a *aside) pins(segment uint32) bool {
+	return a.segments[segment] > 0 || slices.ContainsFunc(a.flaws, func(flaw seglog.Extent) bool { return flaw.Segment == segment })
+}
+
+func (a *aside) count(r row, n int64) {
+	for _, at := range [...]seglog.Extent{r.record, r.body, r.amendment} {
+		tally(a.segments, at.Segment, n)
+	}
+	tally(a.shares, r.charter, n)
+	tally(a.shares, r.anchor, n)
+}
+
+func (s *Store) loadAside() {
+	s.aside = aside{rows: make(map[proof.Ref]row), segments: make(map[uint32]int64), shares: make(map[sharedID]int64)}
+	s.readAside(flawsNote, s.note(flawsNote).value)
+	for key, value := range s.index.Walk(startingWith(noteSpace.key([]byte(asideNotes)))) {
+		var n note
+		s.decode(value, &n)
+		s.readAside(string(key[1:]), n.value)
+	}
+}
+
+// readAside takes in a note that has been set, if it is one of these.
+func (s *Store) readAside(key string, value []byte) {
+	a := &s.aside
+	if key == flawsNote {
+		if a.flaws = nil; len(value) > 0 {
+			s.decode(value, &a.flaws)
+		}
+	}
+	if !strings.HasPrefix(key, asideNotes) {
+		return
+	}
+	ref := refOf([]byte(key))
+	if old, ok := a.rows[ref]; ok {
+		a.count(old, -1)
+		delete(a.rows, ref)
+	}
+	if r := (row{}); len(value) > 0 && s.decode(value, &r) {
+		a.rows[ref] = r
+		a.count(r, 1)
+	}
+}
+
+func asideKey(ref proof.Ref) string { return string(appendRef([]byte(asideNotes), ref)) }
+
+func (r row) orBodyOf(o row) row {
+	r.body = cmp.Or(r.body, o.body)
+	return r
+}
+
+// asideNote returns the note that adds r to what is set aside of a proposal, and a place that it keeps.
+func (s *Store) asideNote(ref proof.Ref, r row) (*noteRecord, seglog.Extent) {
+	old := s.aside.rows[ref]
+	if !r.exists() {
+		old.body = r.body
+		r = old
+	}
+	r = r.orBodyOf(old)
+	return &noteRecord{asideKey(ref), s.encode(&r)}, cmp.Or(r.record, r.body)
+}
+
+// setAside keeps the parts of a row that are about to leave the index. Without room, only the index has the note.
+func (s *Store) setAside(ref proof.Ref, r row) {
+	if r.charter == 0 && r.body.IsZero() {
+		return // a vote is not taken back, so nothing of it could be used
+	}
+	if note, standIn := s.asideNote(ref, r); s.commit(note, nil, 0) != nil {
+		s.change(func() { note.apply(s, seglog.Place{Meta: standIn}) })
+	}
+}
+
+func (s *Store) dropAside(ref proof.Ref) error {
+	if _, ok := s.aside.rows[ref]; !ok {
+		return nil
+	}
+	return s.commit(&noteRecord{key: asideKey(ref)}, nil, 0)
+}
+
+// keepFindings sets aside what reading the log has found, for a caller that has the store to itself.
+func (s *Store) keepFindings(found findings) {
+	for _, ref := range sortedRefs(found.rows) {
+		if note, standIn := s.asideNote(ref, found.rows[ref]); !bytes.Equal(note.value, s.note(note.key).value) {
+			s.noteAtStart(note, standIn)
+		}
+	}
+	if flaws := flawList(nil).with(found.flaws); !slices.Equal(flaws, s.aside.flaws) {
+		s.noteAtStart(&noteRecord{flawsNote, s.encode(&flaws)}, slices.Concat(flaws, s.aside.flaws)[0])
+	}
+	if len(s.aside.rows)+len(s.aside.flaws) > 0 {
+		s.logger.Warn("store: keeps what it cannot read or use", "proposals", len(s.aside.rows), "places", len(s.aside.flaws))
+	}
+}
+
+func sortedRefs[T any](m map[proof.Ref]T) []proof.Ref {
+	return slices.SortedFunc(maps.Keys(m), func(a, b proof.Ref) int {
+		return cmp.Or(a.Block.Compare(b.Block), a.Revision.Compare(b.Revision), a.Hash.Compare(b.Hash))
+	})
+}
+
+// asideBytes returns a proposal's bytes, if they are set aside and are right.
+func (s *Store) asideBytes(ref proof.Ref, ch *proof.Change) []byte {
+	if at := s.aside.rows[ref].body; !at.IsZero() {
+		if b, err := s.log.Read(at, nil); err == nil && ch.CheckContent(b) == nil {
+			return b
+		}
+	}
+	return nil
+}
+
+// A failedRead is a part of a proposal that the disk would not read.
+type failedRead struct {
+	at    seglog.Extent
+	again bool // a pass of upkeep has failed too
+}
+
+func (s *Store) noteUnreadable(ref proof.Ref, at seglog.Extent) {
+	w := &s.writer
+	if w.unreadable == nil {
+		w.unreadable = make(map[proof.Ref]failedRead)
+	}
+	if _, noted := w.unreadable[ref]; !noted && len(w.unreadable) < maxLost {
+		w.unreadable[ref] = failedRead{at: at}
+	}
+}
+
+// tendAside goes on with the pass over what is set aside or could not be read, for a caller that holds upkeep.
+func (s *Store) tendAside(now time.Time) error {
+	m := &s.maintenance
+	if s.log.Err() != nil {
+		return nil // nothing could be put right
+	}
+	if len(m.tending) == 0 && due(&m.tended, now, tendEvery) {
+		if err := s.step(s.planTending); err != nil {
+			return err
+		}
+	}
+	for seen, moved := 0, int64(0); len(m.tending) > 0 && seen < pageKeys && moved < stepBytes; seen++ {
+		ref := m.tending[0]
+		m.tending = m.tending[1:]
+		err := s.step(func() error {
+			moved += int64(s.aside.rows[ref].body.Length)
+			s.readAgain(ref)
+			return s.takeBack(ref)
+		})
+		if err != nil && !errors.Is(err, ErrFull) { // compaction, which comes next, may make room
+			return err
+		}
+	}
+	return nil
+}
+
+// planTending begins a pass. It fails with errUnread if a sector that a replay had to do without can now be read.
+func (s *Store) planTending() error {
+	for _, flaw := range s.aside.flaws {
+		if _, err := s.log.Read(flaw, nil); flaw.Length > 0 && !errors.Is(err, ErrUnreadable) {
+			return errUnread
+		}
+	}
+	all := maps.Clone(s.aside.rows)
+	for ref := range s.writer.unreadable {
+		all[ref] = row{}
+	}
+	s.maintenance.tending = sortedRefs(all)
+	return nil
+}
+
+// readAgain tries a failed read once more. If it has failed in two passes, on a disk that answers, it is a bad sector.
+func (s *Store) readAgain(ref proof.Ref) {
+	failed, ok := s.writer.unreadable[ref]
+	if !ok {
+		return
+	}
+	delete(s.writer.unreadable, ref)
+	src, err := s.find(ref)
+	if err != nil || !slices.Contains([]seglog.Extent{src.record, src.body, src.amendment}, failed.at) {
+		return
+	}
+	_, err = s.log.Read(failed.at, nil)
+	if !errors.Is(err, ErrUnreadable) {
+		return
+	}
+	if answers := s.log.Answers(); !answers || !failed.again {
+		s.writer.unreadable[ref] = failedRead{failed.at, answers}
+		return
+	}
+	s.logger.Warn("store: set aside what the disk will not read", "revision", ref, "error", err)
+	s.recoveries.Add(1)
+	s.mend(ref, src, failed.at)
+}
+
+// takeBack puts what is set aside of a proposal to use again, as far as it can be.
+func (s *Store) takeBack(ref proof.Ref) error {
+	kept, ok := s.aside.rows[ref]
+	if !ok || s.pruned(ref) {
+		return s.dropAside(ref)
+	}
+	if record := s.asideProof(kept); record != nil && !s.revision(ref).exists() {
+		if err := s.commit(record, nil, s.writer.reserveFor(nil)); err != nil {
+			return err
+		}
+	}
+	if src, err := s.find(ref); err == nil && src.wanted() {
+		if p, err := src.proposal(); err == nil {
+			if body := s.asideBytes(ref, &p.Change); body != nil {
+				if err := s.commit(&bytesRecord{*p}, body, s.writer.reserveFor(nil)); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	if r, proven := s.either(ref); (proven || kept.charter == 0) && (r.held() || kept.body.IsZero()) {
+		return s.dropAside(ref)
+	}
+	return nil
+}
+
+// asideProof returns the proof of a row that is set aside, if it can be read and its charter is here.
+func (s *Store) asideProof(r row) *proofRecord {
+	if r.charter == 0 || s.sharedValue(r.charter) == nil {
+		return nil
+	}
+	if r.anchor != 0 && s.sharedValue(r.anchor) == nil {
+		r = r.withoutStamp()
+	}
+	record, _ := source{row: r, proven: true, log: s.log}.proofRecord()
+	return record
+}

@@ -1,0 +1,215 @@
+package store_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/storage/store"
+	"lanternpost.org/lanternpost/internal/storage/store/disk"
+	"lanternpost.org/lanternpost/internal/storage/store/seglog"
+	"lanternpost.org/lanternpost/internal/storage/store/storetest"
+)
+
+// tend gives upkeep a few minutes.
+func (r *rig) tend() (err error) {
+	for range 4 {
+		r.now = r.now.Add(time.Minute)
+		err = r.settle()
+	}
+	return err
+}
+
+func noReads(string, int64, int) error { return syscall.EIO }
+
+// badSector fails every read that touches one sector of a file.
+func badSector(file string, sector int64) func(string, int64, int) error {
+	return func(name string, offset int64, n int) error {
+		if name == file && offset < (sector+1)<<12 && offset+int64(n) > sector<<12 {
+			return syscall.EIO
+		}
+		return nil
+	}
+}
+
+// Each fault passes, and the disk loses nothing. Meanwhile the store is read, written, compacted and restarted.
+func TestReadsThatFailAndFilesThatComeBackCostNothing(t *testing.T) {
+	t.Parallel()
+	w, original := newWorld(), inMemory(t, store.Options{MaxBytes: 2 << 20})
+	kept, _ := fragment(w, original)
+	var more []commit
+	for i := range 8 {
+		w.cohort = w.Seat(w.cohort.Charter.Prefix)
+		more = append(more, w.commit(fmt.Sprint("more ", i), 1, 9000))
+	}
+	for seed := range uint64(300) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random, r, saved := rand.New(rand.NewPCG(seed, 0)), original.fork(func(*storetest.Disk) {}), kept[:len(kept):len(kept)]
+			r.t = t
+			restart := func(meanwhile func()) bool {
+				if r.disk.Crash(); random.IntN(2) == 0 {
+					r.disk.LoseIndex()
+				}
+				meanwhile()
+				s, err := r.disk.OpenWith(r.options)
+				if err == nil {
+					r.Store = s
+				}
+				return err == nil
+			}
+			for _, c := range more {
+				files, id, putBack, open := r.disk.Files(), r.ID(), func() {}, true
+				file, fault := files[random.IntN(len(files))], random.IntN(5)
+				r.options.Reached = r.Mark() // as a peer notes it
+				switch fault {
+				case 0:
+					r.disk.FailReads(noReads)
+				case 1:
+					r.disk.FailReads(badSector(file, random.Int64N(16)))
+				case 2:
+					r.disk.FailReads(func(string, int64, int) error { return []error{nil, syscall.EIO}[random.IntN(2)] })
+				case 3:
+					r.disk.Crash()
+					putBack = r.disk.TakeAway(file)
+					r.open()
+				}
+				if fault != 3 && random.IntN(2) == 0 {
+					open = restart(func() {})
+				}
+				if open {
+					for _, c := range saved {
+						r.has(c)
+					}
+					if r.write(c) == nil && r.Sync() == nil {
+						saved = append(saved, c)
+					}
+					_ = r.tend()
+				}
+				r.disk.FailReads(nil)
+				if (fault == 3 || !open || random.IntN(2) == 0) && !restart(putBack) {
+					t.Fatal("the store does not open on a sound disk")
+				}
+				check(r.tend())
+				for _, c := range saved {
+					if p, err := r.Proof(c.Ref()); err != nil || p.Proposal.CheckContent(must(r.Bytes(c.Ref()))) != nil {
+						t.Fatalf("after fault %d, %v is not served: %v", fault, c.Ref(), err)
+					}
+				}
+				if fault == 0 {
+					equal(t, "the id", r.ID(), id)
+				}
+				check(r.Sync())
+			}
+		})
+	}
+}
+
+func TestASectorThatStaysUnreadableIsSetAsideUntilThereIsAnotherCopy(t *testing.T) {
+	w, r := newWorld(), inMemory(t, store.Options{})
+	c := w.commit("atlas", 1, 200_000)
+	check(r.write(c))
+	file := r.disk.Files()[0]
+	r.disk.FailReads(badSector(file, 5))
+	wantError(t, errorOf(r.Bytes(c.Ref())), store.ErrUnreadable)
+	equal(t, "what is wanted after one failure", r.Usage().Wanted, 0)
+	check(r.tend())
+	equal(t, "what is wanted", r.Usage().Wanted, 1)
+	equal(t, "what is set aside", r.Usage().Aside, 1)
+	equal(t, "a count of the damage", r.Recoveries(), 1)
+	must(r.AddBytes(c.Ref(), c.data))
+	check(r.tend())
+	r.mustHave(c)
+	equal(t, "what is set aside", r.Usage().Aside, 0)
+}
+
+func TestTheBytesOfADamagedProofOutlastCompactionsAndRestarts(t *testing.T) {
+	onBoth(t, store.Options{MaxBytes: 2 << 20}, func(t *testing.T, w *world, r *rig) {
+		kept, _ := fragment(w, r)
+		votes := kept[1].Proof().Votes.Signatures[0]
+		r.corrupt(votes[:8])
+		r.corrupt(votes[32:]) // too much to be put right
+		for _, restart := range []func(){r.reopen, r.reopen, r.rebuild} {
+			r.Proof(kept[1].Ref())
+			check(r.tend())
+			restart()
+		}
+		must(r.AddProof(kept[1].Verified, nil))
+		check(r.tend())
+		r.rebuild()
+		r.mustHave(kept...)
+	})
+}
+
+func TestRevisionsWhoseCharterIsLostWithTheIndexWaitForIt(t *testing.T) {
+	w, r := newWorld(), inMemory(t, store.Options{MaxBytes: 2 << 20})
+	var all []commit
+	for i := range 40 {
+		all = append(all, w.commit(fmt.Sprint(i), 1, 8000))
+		check(r.write(all[i]))
+	}
+	check(r.Close())
+	r.disk.TakeAway(r.disk.Files()[0])
+	r.disk.LoseIndex()
+	r.open()
+	check(r.tend())
+	r.rebuild()
+	check(r.tend())
+	must(r.AddProof(all[0].Verified, nil))
+	check(r.tend())
+	r.mustHave(all[10:]...)
+}
+
+// A forgetfulFolder drops what a failed sync was to save, and goes on showing it, as Linux does.
+type forgetfulFolder struct {
+	*disk.Folder
+	failures int
+	dirty    bool // something was written since a sync last failed
+	saved    bool // and was then synced
+}
+
+type forgetfulFile struct {
+	seglog.File
+	folder *forgetfulFolder
+}
+
+func (f *forgetfulFolder) Open(name string) (seglog.File, int64, error) {
+	file, size, err := f.Folder.Open(name)
+	return forgetfulFile{file, f}, size, err
+}
+
+func (f forgetfulFile) WriteAt(b []byte, offset int64) (int, error) {
+	f.folder.dirty = f.folder.dirty || len(b) > 5000
+	return f.File.WriteAt(b, offset)
+}
+
+func (f forgetfulFile) Sync() error {
+	d := f.folder
+	if d.failures > 0 {
+		d.failures, d.dirty = d.failures-1, false
+		return syscall.EIO
+	}
+	d.saved = d.saved || d.dirty
+	return f.File.Sync()
+}
+
+func TestASyncThatFailsWhileTheStoreOpensIsNotBelievedLater(t *testing.T) {
+	w, r := newWorld(), onDisk(t, store.Options{})
+	r.reopen()
+	c := w.commit("atlas", 1, 5000)
+	check(r.write(c))
+	killed := copyOf(t, r)
+	check(os.RemoveAll(filepath.Join(killed.dir, "lock")))
+
+	folder := &forgetfulFolder{Folder: disk.New(killed.dir), failures: 1}
+	if s, err := store.OpenOn(folder, store.Options{}); !errors.Is(err, seglog.ErrSync) {
+		t.Fatalf("opening gave %v, and closing %v", err, s.Close())
+	}
+	killed.Store = must(store.OpenOn(folder, store.Options{}))
+	defer killed.Close()
+	equal(t, "whether what it serves is on the disk", folder.saved, killed.has(c))
+}

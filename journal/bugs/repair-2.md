@@ -1,0 +1,13 @@
+# repair-2: One flipped bit in a proof made its holder forget the last bytes
+
+Status: fixed.
+
+**How it showed.** A bit flipped in the proof at the only holder of the bytes. The proof came back from a neighbour, and the revision was lost all the same.
+
+**Cause.** The store dropped the whole row of a damaged proof, and with it the place of the bytes, which have their own checksum.
+
+**Fix.** The row is set aside in a note, which outlasts restarts and rebuilds of the index, and keeps compaction away from the bytes. When the proof returns, they are checked against it and kept again.
+
+**Cost.** A file that holds such bytes is not compacted until the proposal is whole again, released or pruned.
+
+**Test.** `TestAFlippedBitInAProofDoesNotCostTheLastBytes` in `internal/protocol/repair`, and `TestTheBytesOfADamagedProofOutlastCompactionsAndRestarts` in `internal/storage/store`.
