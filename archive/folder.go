@@ -174,20 +174,26 @@ func (f *Folder) walk(ctx context.Context, w walk, dir Entry) error {
 }
 
 // Lookup returns the entry at a slash-separated path, or client.ErrAbsent.
-func (f *Folder) Lookup(ctx context.Context, path string) (found Entry, err error) {
+func (f *Folder) Lookup(ctx context.Context, path string) (Entry, error) {
 	path = strings.Join(strings.FieldsFunc(path, func(r rune) bool { return r == '/' }), "/")
-	switch key := sortKey(path); {
-	case path == "":
-		return f.Top(), nil
-	case f.root == nil:
-		found, err = f.source(ctx).lookupFirst(f.Top(), path)
-	default:
-		err = walk{source: f.source(ctx), visit: func(e Entry) error { found = e; return nil }}.scan(f.root, "", span{key, key + "\x00"})
-	}
+	found, err := f.find(ctx, path)
 	if err == nil && found.Path != path {
 		err = fmt.Errorf("%q in %q: %w", path, f.Name, client.ErrAbsent)
 	}
 	return found, err
+}
+
+// find returns the entry at a clean path, or else the zero Entry.
+func (f *Folder) find(ctx context.Context, path string) (found Entry, err error) {
+	switch key := sortKey(path); {
+	case path == "":
+		return f.Top(), nil
+	case f.root == nil:
+		return f.source(ctx).lookupFirst(f.Top(), path)
+	default:
+		err = walk{source: f.source(ctx), visit: func(e Entry) error { found = e; return nil }}.scan(f.root, "", span{key, key + "\x00"})
+		return found, err
+	}
 }
 
 // Read yields the bytes of a file from one offset up to another, a chunk at a time, and fetches

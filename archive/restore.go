@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/proof"
 )
 
 // RestoreOptions are the choices of [Folder.Restore]. The zero value will do.
@@ -82,6 +81,7 @@ type attributes struct {
 
 // all restores start, the folders that lead to it, and everything below it.
 func (r *restorer) all(ctx context.Context, start Entry) error {
+	r.sweep(".")
 	visit := r.entry
 	if start.Path == "" {
 		r.progress.Total.Store(r.folder.Bytes)
@@ -136,7 +136,7 @@ func (r *restorer) entry(e Entry) error {
 		r.dirs = append(r.dirs, attributes{e.Path, e.Perm, e.Modified})
 		return r.dir(e.Path)
 	case e.Kind == Link:
-		return r.replace(e.Path, func(temp string) error { return r.root.Symlink(e.Target, temp) })
+		return r.link(e)
 	case !e.packed || e.Size == 0:
 		return r.files.start(min(e.Size, windowBytes/3), func(ctx context.Context) error {
 			if r.alreadyThere(ctx, e) {
@@ -211,6 +211,7 @@ func (r *restorer) dir(path string) error {
 	info, err := r.root.Lstat(path)
 	switch {
 	case err == nil && info.IsDir():
+		defer r.sweep(path)
 		return r.root.Chmod(path, info.Mode().Perm()|0o700)
 	case err == nil:
 		if err := r.root.Remove(path); err != nil {
@@ -222,41 +223,52 @@ func (r *restorer) dir(path string) error {
 	return r.root.Mkdir(path, 0o700)
 }
 
-// replace has create make something under a new name, and moves that to name.
-// Writing to name itself would go through a link, hard or soft.
-func (r *restorer) replace(name string, create func(temp string) error) error {
-	// The same name each time, so that resuming clears up after a kill.
-	temp := path.Join(path.Dir(name), fmt.Sprintf(".lanternpost-%.24s", proof.ContentRoot([]byte(name))))
-	r.root.Remove(temp)
-	err := create(temp)
+// sweep clears up after restores that were killed in a folder, but leaves what the stored folder itself has.
+func (r *restorer) sweep(dir string) {
+	sweep(r.root, dir, func(path string) bool {
+		e, err := r.folder.find(r.files.ctx, path)
+		return err != nil || e.Path == path
+	})
+}
+
+// install moves a draft to its real name, unless making it has failed.
+func (r *restorer) install(draft, name string, err error) error {
 	if err == nil {
-		err = r.root.Rename(temp, name)
+		err = r.root.Rename(draft, name)
 	}
 	if err != nil {
-		r.root.Remove(temp)
+		r.root.Remove(draft)
 		return fmt.Errorf("restore %q: %w", name, err)
 	}
 	return nil
 }
 
+func (r *restorer) link(e Entry) error {
+	draft := draftName(e.Path)
+	return r.install(draft, e.Path, r.root.Symlink(e.Target, draft))
+}
+
 func (r *restorer) write(e Entry, from source) error {
-	return r.replace(e.Path, func(temp string) error {
-		out, err := r.root.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	out, draft, err := newDraft(r.root, e.Path)
+	if err != nil {
+		return fmt.Errorf("restore %q: %w", e.Path, err)
+	}
+	err = r.install(draft, e.Path, r.fill(out, draft, e, from))
+	return errors.Join(err, out.Close())
+}
+
+// fill gives a draft the bytes and attributes of e.
+func (r *restorer) fill(out *os.File, draft string, e Entry, from source) error {
+	for data, err := range from.file(e, 0, e.Size) {
+		if err == nil {
+			_, err = out.Write(data)
+		}
 		if err != nil {
 			return err
 		}
-		defer out.Close()
-		for data, err := range from.file(e, 0, e.Size) {
-			if err == nil {
-				_, err = out.Write(data)
-			}
-			if err != nil {
-				return err
-			}
-			r.progress.Moved.Add(int64(len(data)))
-		}
-		return errors.Join(out.Chmod(e.Perm), out.Close(), r.root.Chtimes(temp, e.Modified, e.Modified))
-	})
+		r.progress.Moved.Add(int64(len(data)))
+	}
+	return errors.Join(out.Chmod(e.Perm), r.root.Chtimes(draft, e.Modified, e.Modified))
 }
 
 // alreadyThere wants the attributes to be right too: the file may be a hard link

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -54,9 +55,6 @@ func TestAnOldRevisionOfADeletedFolderIsRestoredAroundALostChunk(t *testing.T) {
 
 // A restore that is killed leaves its unfinished file behind. If that folder is then added, it must still come back exactly.
 func TestAFolderWithAKilledRestoresLeftoverComesBackExactly(t *testing.T) {
-	if knownbug.Open(t, "archive-6") {
-		return
-	}
 	a, m := newArchive()
 	dir, out := t.TempDir(), t.TempDir()
 	film, leftover := noise(3<<20), fmt.Sprintf(".lanternpost-%.24s", proof.ContentRoot([]byte("film")))
@@ -83,9 +81,6 @@ func (c distant) Get(ctx context.Context, name string, o client.GetOptions) (*cl
 
 // Two runs of one restore overlap, as when a timer starts the next. One that succeeds must have written whole files.
 func TestARestoreThatSucceedsBesideAnotherHasWrittenWholeFiles(t *testing.T) {
-	if knownbug.OpenTimed(t, "archive-6") {
-		return
-	}
 	a, m := newArchive()
 	dir, out, film := t.TempDir(), t.TempDir(), noise(3<<20)
 	write(t, dir+"/film", film)
@@ -183,5 +178,25 @@ func TestAReceiptHoldsForADeepTree(t *testing.T) {
 	f, _ := add(t, a, dir, "tree")
 	if _, err := VerifyReceipt(bytes.NewReader(receipt(t, f)), dir, m.Verifier(), m.Now); err != nil {
 		t.Errorf("the very tree that was added: …%s", err.Error()[len(err.Error())-40:])
+	}
+}
+
+func TestARestoreRemovesAbandonedDraftsAndNoOthers(t *testing.T) {
+	a, _ := newArchive()
+	dir, out := tree(t), t.TempDir()
+	f, _ := add(t, a, dir, "tree")
+	write(t, out+"/"+draftName("large"), []byte("half"))
+	write(t, out+"/"+draftName("deep/er/run"), nil)
+	root, err := os.OpenRoot(out)
+	check(t, err)
+	defer root.Close()
+	living, draft, err := newDraft(root, "large")
+	check(t, err)
+	defer living.Close()
+
+	check(t, f.Restore(t.Context(), out, RestoreOptions{}))
+	check(t, root.Remove(draft))
+	if got, want := snapshot(t, out), snapshot(t, dir); !maps.Equal(got, want) {
+		t.Errorf("restored\n%q\nwant\n%q", got, want)
 	}
 }

@@ -1,0 +1,79 @@
+package archive
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"regexp"
+	"syscall"
+	"time"
+)
+
+// A draft is a file or link that a restore makes under a name of its own, and renames once it is whole.
+// Writing to the real name would go through a link, hard or soft, and would spoil what is there if it failed.
+// Its maker holds a lock on a draft of a file, so one that is not locked was left by a restore that was killed.
+var draftPattern = regexp.MustCompile(`^\.lanternpost-[0-9a-f]{24}$`)
+
+// linkDraftLife is far longer than the moment for which a living restore has the draft of a link.
+const linkDraftLife = time.Minute
+
+// draftName returns a new name beside name. It is random, so no other restore and no stored file has it.
+func draftName(name string) string {
+	var random [12]byte
+	rand.Read(random[:])
+	return path.Join(path.Dir(name), fmt.Sprintf(".lanternpost-%x", random))
+}
+
+// newDraft makes an empty draft beside name, which stays locked until it is closed.
+func newDraft(root *os.Root, name string) (file *os.File, draft string, err error) {
+	for {
+		draft = draftName(name)
+		if file, err = root.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+			return nil, "", err
+		}
+		busy := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == syscall.EWOULDBLOCK
+		if _, err := root.Lstat(draft); !busy && !errors.Is(err, fs.ErrNotExist) {
+			return file, draft, nil
+		}
+		file.Close() // another restore took it for abandoned before we had the lock
+	}
+}
+
+// sweep removes the abandoned drafts in a folder, except those whose paths are to be kept.
+func sweep(root *os.Root, dir string, keep func(path string) bool) {
+	folder, err := root.Open(dir)
+	if err != nil {
+		return
+	}
+	defer folder.Close()
+	for err == nil {
+		var names []string
+		names, err = folder.Readdirnames(1024)
+		for _, name := range names {
+			if at := path.Join(dir, name); draftPattern.MatchString(name) && !keep(at) {
+				removeIfAbandoned(root, at)
+			}
+		}
+	}
+}
+
+func removeIfAbandoned(root *os.Root, draft string) {
+	info, err := root.Lstat(draft)
+	switch {
+	case err != nil:
+	case info.Mode().Type() == fs.ModeSymlink && time.Since(info.ModTime()) > linkDraftLife:
+		root.Remove(draft)
+	case info.Mode().IsRegular():
+		file, err := root.OpenFile(draft, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+		if err != nil {
+			return
+		}
+		defer file.Close()
+		if syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == nil {
+			root.Remove(draft)
+		}
+	}
+}
