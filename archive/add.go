@@ -40,7 +40,7 @@ type AddOptions struct {
 // uploaded, so to resume an Add that was interrupted, call it again.
 //
 // The manifest is written last, once every chunk below it is saved, and only if
-// it differs from the newest.
+// it differs from the newest. A tree that has any home's secret key or token in it is [client.ErrBadInput].
 func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Folder, error) {
 	if err := errors.Join(checkName(name), checkText("title", o.Title, maxTitleBytes), checkText("note", o.Note, maxNoteBytes)); err != nil {
 		return nil, fmt.Errorf("%w: %w", client.ErrBadInput, err)
@@ -51,11 +51,15 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 		return nil, err
 	}
 	defer tree.root.Close()
+	total, err := tree.measure()
+	if err != nil {
+		return nil, err
+	}
+	o.Progress.Total.Store(total)
 	last, err := a.last(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	o.Progress.Total.Store(tree.measure())
 
 	// A name that has no folder is passed over in the list, so it can be entered while the chunks are uploaded.
 	ctx, cancel := context.WithCancel(ctx)

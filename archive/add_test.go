@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/storage/home"
 )
 
 // A troubled collection lets a test answer some calls in the network's place.
@@ -171,5 +173,32 @@ func TestAFileSwappedForAPipeDoesNotHangAnAdd(t *testing.T) {
 			f.Close()
 			t.Fatal("add is still waiting, four seconds after its context ended")
 		}
+	}
+}
+
+func TestNoHomesSecretIsAddedUnderAnyName(t *testing.T) {
+	other := t.TempDir()
+	_, err := home.Identity(other)
+	check(t, err)
+	key, err := os.ReadFile(home.IdentityPath(other))
+	check(t, err)
+	for name, secret := range map[string][]byte{"peer/identity.key": key, "backup/old key.txt": key, "peer/gateway.token": []byte(rand.Text())} {
+		a, m := newArchive()
+		dir := t.TempDir()
+		write(t, dir+"/"+name, secret)
+		for _, path := range []string{dir, dir + "/" + name} {
+			if _, err := a.Add(t.Context(), path, "tree", AddOptions{}); !errors.Is(err, client.ErrBadInput) {
+				t.Errorf("%s: got %v, want ErrBadInput", name, err)
+			}
+		}
+		m.mu.Lock()
+		for block := range m.revisions {
+			if block != catalogueName {
+				t.Errorf("%s: %s was written", name, block)
+			}
+		}
+		m.mu.Unlock()
+		_, err := a.Add(t.Context(), dir, "tree", AddOptions{Exclude: []string{name}})
+		check(t, err)
 	}
 }

@@ -9,8 +9,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/storage/home"
 )
 
 // A diskTree is the files that an Add reads.
@@ -117,15 +119,39 @@ func (t *diskTree) walkDir(in *os.Root, dir string, visit diskVisitor) error {
 // within says in which folder an error arose, since it names only the file.
 func within(in *os.Root, err error) error { return fmt.Errorf("in %s: %w", in.Name(), err) }
 
-// measure returns the bytes in the tree. It leaves errors to the reading proper.
-func (t *diskTree) measure() (total int64) {
-	t.walk(func(_ *os.Root, info fs.FileInfo, _ string) error {
-		if info.Mode().IsRegular() {
-			total += info.Size()
+// measure returns the bytes in the tree. It refuses a tree that has a home in it, so that
+// nothing of the home is uploaded, and leaves other errors to the reading proper.
+func (t *diskTree) measure() (total int64, secret error) {
+	t.walk(func(in *os.Root, info fs.FileInfo, at string) error {
+		if !info.Mode().IsRegular() {
+			return nil
 		}
-		return nil
+		total += info.Size()
+		switch info.Name() {
+		case home.TokenPath(""):
+			secret = errSecret(at, "a gateway's secret token")
+		case home.IdentityPath(""):
+			if file, err := in.OpenFile(info.Name(), os.O_RDONLY|syscall.O_NONBLOCK, 0); err == nil {
+				secret = refuseKey(file, at)
+				file.Close()
+			}
+		}
+		return secret
 	})
-	return total
+	return total, secret
+}
+
+// refuseKey goes by a file's bytes, so it finds a copy of a key under any name.
+func refuseKey(file *os.File, at string) error {
+	var head [home.KeyHeadBytes]byte
+	if n, _ := file.ReadAt(head[:], 0); home.HoldsKey(head[:n]) {
+		return errSecret(at, "a secret key")
+	}
+	return nil
+}
+
+func errSecret(at, what string) error {
+	return fmt.Errorf("%w: %q is %s, and what is added is public for good; move it away or exclude it", client.ErrBadInput, at, what)
 }
 
 func (t *diskTree) copyTo(ctx context.Context, w *treeWriter, o AddOptions) error {
@@ -134,8 +160,10 @@ func (t *diskTree) copyTo(ctx context.Context, w *treeWriter, o AddOptions) erro
 		var content *os.File
 		switch info.Mode().Type() {
 		case 0:
-			content, err = in.Open(info.Name())
-			defer content.Close()
+			if content, err = in.Open(info.Name()); err == nil {
+				defer content.Close()
+				err = refuseKey(content, at)
+			}
 		case fs.ModeDir:
 			e.Kind = Dir
 		case fs.ModeSymlink:

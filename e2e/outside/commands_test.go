@@ -18,9 +18,6 @@ import (
 // "add refuses a folder that has your home in it." The shell has come to its working folder through a link.
 func TestAddRefusesTheHomeHoweverTheWorkingFolderWasReached(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "archive-16") {
-		return
-	}
 	n := startNetwork(t, 7)
 	top := t.TempDir()
 	project, shortcut := filepath.Join(top, "disk", "project"), filepath.Join(top, "scans")

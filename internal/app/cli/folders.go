@@ -167,7 +167,10 @@ func encloses(outer, path string) bool {
 	if _, err := os.Stat(path); err != nil {
 		path = filepath.Dir(path) // it may be about to be made
 	}
-	path, _ = filepath.Abs(path)
+	if !filepath.IsAbs(path) { // filepath.Abs would take ".." off the way by which the shell came here
+		working, _ := os.Getwd()
+		path = working + string(filepath.Separator) + path
+	}
 	path, _ = filepath.EvalSymlinks(path)
 	for below := ""; path != below; path, below = filepath.Dir(path), path {
 		if info, err := os.Stat(path); err == nil && os.SameFile(info, top) {

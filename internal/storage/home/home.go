@@ -34,6 +34,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"lanternpost.org/lanternpost/internal/base/durable"
@@ -105,6 +106,14 @@ func SetIdentity(dir string, secret proof.Secret) error {
 func keyFile(s proof.Secret) []byte {
 	return fmt.Appendf(nil, "%s %x %v\n", keyLabel, s.Seed(), s.Key())
 }
+
+// KeyHeadBytes is how much of the start of a file HoldsKey needs.
+const KeyHeadBytes = 128
+
+var keyHead = regexp.MustCompile(`^\W*` + keyLabel + `\s+[0-9a-fA-F]{64}`)
+
+// HoldsKey reports whether a file that begins with head is a home's secret key, under whatever name.
+func HoldsKey(head []byte) bool { return keyHead.Match(head) }
 
 func parseKeyFile(file []byte) (proof.Secret, error) {
 	fields := strings.Fields(string(file))
