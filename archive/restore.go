@@ -18,6 +18,7 @@ import (
 // RestoreOptions are the choices of [Folder.Restore]. The zero value will do.
 type RestoreOptions struct {
 	// Path restores only this file, link or folder, in its usual place below the target.
+	// The folders that lead to it keep their permissions, and nothing in their place is replaced.
 	Path     string
 	Progress *Progress
 }
@@ -44,7 +45,7 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 		return err
 	}
 	defer root.Close()
-	r := &restorer{folder: f, root: root, progress: cmp.Or(o.Progress, new(Progress)), files: newTransfers(ctx)}
+	r := &restorer{folder: f, root: root, progress: cmp.Or(o.Progress, new(Progress)), files: newTransfers(ctx), entered: make(map[string]bool)}
 	if err := r.files.finish(r.all(r.files.ctx, start)); err != nil {
 		return err
 	}
@@ -60,14 +61,17 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 	return nil
 }
 
+var errInTheWay = errors.New("something of another kind has that name; move it away")
+
 type restorer struct {
 	folder   *Folder
 	root     *os.Root
 	progress *Progress
 	files    transfers
 	dirs     []attributes
-	pack     []Entry // files of one pack, which will be fetched once for them all
-	unlisted bool    // a part of the index is missing, and with it perhaps the folders of later entries
+	entered  map[string]bool // the paths of dirs, each of which was a folder and no link
+	pack     []Entry         // files of one pack, which will be fetched once for them all
+	unlisted bool            // a part of the index is missing, and with it perhaps the folders of later entries
 
 	mu     sync.Mutex
 	missed []error
@@ -112,7 +116,7 @@ func (r *restorer) leadTo(ctx context.Context, dir string) error {
 	if dir == "" {
 		return nil
 	}
-	e, err := r.folder.Lookup(ctx, dir)
+	e, err := r.folder.find(ctx, dir)
 	if err == nil && e.Kind != Dir {
 		err = fmt.Errorf("%w: %q has entries but is not a folder", ErrFormat, dir)
 	}
@@ -122,19 +126,28 @@ func (r *restorer) leadTo(ctx context.Context, dir string) error {
 	if err != nil {
 		return err
 	}
-	return r.entry(e)
+	return r.passThrough(e)
+}
+
+// leadBlindly makes a folder and those above it, whose own entries may have been in a part of the index that is missing.
+func (r *restorer) leadBlindly(dir string) error {
+	if dir == "" || r.entered[dir] {
+		return nil
+	} else if err := r.leadBlindly(parent(dir)); err != nil {
+		return err
+	}
+	return r.passThrough(Entry{Path: dir, Perm: 0o755})
 }
 
 func (r *restorer) entry(e Entry) error {
 	if r.unlisted {
-		if err := r.root.MkdirAll(path.Dir(e.Path), 0o777); err != nil {
-			return err
+		if err := r.leadBlindly(parent(e.Path)); err != nil {
+			return r.doWithout(err)
 		}
 	}
 	switch {
 	case e.Kind == Dir:
-		r.dirs = append(r.dirs, attributes{e.Path, e.Perm, e.Modified})
-		return r.dir(e.Path)
+		return r.dir(e)
 	case e.Kind == Link:
 		return r.link(e)
 	case !e.packed || e.Size == 0:
@@ -191,13 +204,9 @@ func (r *restorer) counting(ctx context.Context) source {
 	}}
 }
 
-// doWithout notes a refusal for later, unless the manifest is refused too: then it is the network that has gone.
+// doWithout notes for later an error that concerns only one file or folder, and returns any other.
 func (r *restorer) doWithout(err error) error {
-	if !errors.Is(err, client.ErrRefused) || r.files.ctx.Err() != nil {
-		return err
-	}
-	_, trouble := r.folder.archive.get(r.files.ctx, r.folder.archive.blocks, r.folder.Name, client.GetOptions{NoBytes: true})
-	if trouble != nil {
+	if !errors.Is(err, errInTheWay) && (!errors.Is(err, client.ErrRefused) || r.networkGone()) {
 		return err
 	}
 	r.mu.Lock()
@@ -206,21 +215,57 @@ func (r *restorer) doWithout(err error) error {
 	return nil
 }
 
-// dir makes a folder that we can write in. A link in its place is removed, not followed.
-func (r *restorer) dir(path string) error {
-	info, err := r.root.Lstat(path)
-	switch {
-	case err == nil && info.IsDir():
-		defer r.sweep(path)
-		return r.root.Chmod(path, info.Mode().Perm()|0o700)
-	case err == nil:
-		if err := r.root.Remove(path); err != nil {
+// networkGone reports whether even the manifest cannot be had any more.
+func (r *restorer) networkGone() bool {
+	f, ctx := r.folder, r.files.ctx
+	if ctx.Err() != nil {
+		return true
+	}
+	_, err := f.archive.get(ctx, f.archive.blocks, f.Name, client.GetOptions{NoBytes: true})
+	return err != nil
+}
+
+// dir restores a folder, but nothing in it. A file or link in its place is removed, not followed.
+func (r *restorer) dir(e Entry) error {
+	if info, err := r.root.Lstat(e.Path); err == nil && !info.IsDir() {
+		if err := r.root.Remove(e.Path); err != nil {
 			return err
 		}
-	case !errors.Is(err, fs.ErrNotExist):
+	}
+	return r.enter(e)
+}
+
+// passThrough enters a folder that only leads to what was asked for. If it is there already it keeps its
+// permissions, and nothing else in its place is removed or followed.
+func (r *restorer) passThrough(e Entry) error {
+	if info, err := r.root.Lstat(e.Path); err == nil && !info.IsDir() {
+		return fmt.Errorf("restore %q: %w", e.Path, errInTheWay)
+	} else if err == nil {
+		e.Perm = info.Mode()
+	}
+	return r.enter(e)
+}
+
+// enter makes sure of a folder that we can write in, and notes the attributes that it is to get in the end.
+func (r *restorer) enter(e Entry) error {
+	if r.entered[e.Path] = true; int64(len(r.entered)) > r.folder.FoldersAndLinks {
+		return errCounts
+	}
+	r.dirs = append(r.dirs, attributes{e.Path, e.Perm, e.Modified})
+	if err := r.root.Mkdir(e.Path, e.Perm.Perm()|0o700); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return r.root.Mkdir(path, 0o700)
+	info, err := r.root.Lstat(e.Path)
+	switch {
+	case err != nil:
+		return err
+	case !info.IsDir():
+		return fmt.Errorf("restore %q: %w", e.Path, errInTheWay)
+	case info.Mode()&0o700 != 0o700:
+		err = r.root.Chmod(e.Path, info.Mode()|0o700)
+	}
+	r.sweep(e.Path)
+	return err
 }
 
 // sweep clears up after restores that were killed in a folder, but leaves what the stored folder itself has.

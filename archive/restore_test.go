@@ -109,9 +109,6 @@ func (silent) Get(ctx context.Context, _ string, _ client.GetOptions) (*client.B
 
 // "restore --path P brings back one file or folder." A writer leaves one page out, and leads the rest through a link.
 func TestRestoringOnePathWritesNothingBesideIt(t *testing.T) {
-	if knownbug.Open(t, "archive-17") {
-		return
-	}
 	a, m := newArchive()
 	chunks, key := make(chunkMap), "an attacker's key"
 	planted := Entry{Path: "docs/in/authorized_keys", Perm: 0o600, packed: true, Size: int64(len(key)), SHA256: sha256.Sum256([]byte(key))}
@@ -198,5 +195,23 @@ func TestARestoreRemovesAbandonedDraftsAndNoOthers(t *testing.T) {
 	check(t, root.Remove(draft))
 	if got, want := snapshot(t, out), snapshot(t, dir); !maps.Equal(got, want) {
 		t.Errorf("restored\n%q\nwant\n%q", got, want)
+	}
+}
+
+func TestRestoringOnePathSpoilsNothingThatLeadsToIt(t *testing.T) {
+	a, _ := newArchive()
+	dir, private, occupied := t.TempDir(), t.TempDir(), t.TempDir()
+	write(t, dir+"/mail/notes", []byte("notes"))
+	check(t, errors.Join(os.Chmod(dir+"/mail", 0o777), os.Mkdir(private+"/mail", 0o700)))
+	write(t, occupied+"/mail", []byte("letters"))
+	f, _ := add(t, a, dir, "tree")
+
+	check(t, f.Restore(t.Context(), private, RestoreOptions{Path: "mail/notes"}))
+	if info, _ := os.Stat(private + "/mail"); info.Mode().Perm() != 0o700 {
+		t.Errorf("a private folder has become %v", info.Mode())
+	}
+	err := f.Restore(t.Context(), occupied, RestoreOptions{Path: "mail/notes"})
+	if got, _ := os.ReadFile(occupied + "/mail"); err == nil || string(got) != "letters" {
+		t.Errorf("a file that was not asked for has %q, and the restore gave %v", got, err)
 	}
 }
