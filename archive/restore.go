@@ -221,8 +221,8 @@ func (r *restorer) networkGone() bool {
 	if ctx.Err() != nil {
 		return true
 	}
-	_, err := f.archive.get(ctx, f.archive.blocks, f.Name, client.GetOptions{NoBytes: true})
-	return err != nil
+	_, err := f.archive.get(ctx, f.archive.blocks, f.Name, client.GetOptions{Revision: f.Block.Revision, NoBytes: true})
+	return err != nil && !errors.Is(err, client.ErrAbsent) // it may have been pruned meanwhile
 }
 
 // dir restores a folder, but nothing in it. A file or link in its place is removed, not followed.

@@ -33,9 +33,6 @@ func (c withdrawn) Get(ctx context.Context, name string, o client.GetOptions) (*
 
 // "If some chunks cannot be had, restore brings back the rest." That holds for a folder that was deleted by mistake too.
 func TestAnOldRevisionOfADeletedFolderIsRestoredAroundALostChunk(t *testing.T) {
-	if knownbug.Open(t, "archive-27") {
-		return
-	}
 	a, m := newArchive()
 	dir, out := t.TempDir(), t.TempDir()
 	const files = 400
