@@ -1,13 +1,16 @@
 package archive
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
 	"regexp"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -76,4 +79,36 @@ func removeIfAbandoned(root *os.Root, draft string) {
 			root.Remove(draft)
 		}
 	}
+}
+
+// syncFile is replaced by tests.
+var syncFile = (*os.File).Sync
+
+// syncDir makes the names in an open folder durable, and closes it. Some file systems have no way to, and need none.
+func syncDir(dir *os.File) error {
+	err := syncFile(dir)
+	if errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		err = nil
+	}
+	return errors.Join(err, dir.Close())
+}
+
+// makeTarget durably makes a folder, and any that are missing above it.
+func makeTarget(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) || dir == "" || dir == "." {
+		return err
+	}
+	above, _ := filepath.Split(strings.TrimRight(dir, "/")) // not cleaned, since ".." may follow a link
+	above = cmp.Or(above, ".")
+	if err := makeTarget(above); err != nil {
+		return err
+	}
+	if err := os.Mkdir(dir, 0o777); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	parent, err := os.Open(above)
+	if err != nil {
+		return err
+	}
+	return syncDir(parent)
 }

@@ -25,6 +25,7 @@ type RestoreOptions struct {
 
 // Restore writes f into dir, which it makes if need be.
 //
+// What it has written survives a power cut once it returns.
 // A file that is already right is not fetched, so to resume, call it again.
 // One that differs is replaced whole or not at all, and files that f does not
 // name are left alone. Whatever f holds and whatever links dir holds, nothing
@@ -37,7 +38,7 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(dir, 0o777); err != nil {
+	if err := makeTarget(dir); err != nil {
 		return err
 	}
 	root, err := os.OpenRoot(dir)
@@ -49,11 +50,8 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 	if err := r.files.finish(r.all(r.files.ctx, start)); err != nil {
 		return err
 	}
-	// Folders come last: writing in one changes its time, and it may be read-only.
-	for _, d := range slices.Backward(r.dirs) {
-		if err := errors.Join(root.Chtimes(d.path, d.modified, d.modified), root.Chmod(d.path, d.perm)); err != nil {
-			return err
-		}
+	if err := r.finishDirs(); err != nil {
+		return err
 	}
 	if len(r.missed) > 0 {
 		return fmt.Errorf("%w\n%d files or folders could not be had, and the rest are restored", errors.Join(r.missed...), len(r.missed))
@@ -81,6 +79,24 @@ type attributes struct {
 	path     string
 	perm     fs.FileMode
 	modified time.Time
+}
+
+// finishDirs comes last: writing in a folder changes its time, and it may be read-only.
+func (r *restorer) finishDirs() error {
+	for _, d := range slices.Backward(r.dirs) {
+		dir, err := r.root.Open(d.path)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(r.root.Chtimes(d.path, d.modified, d.modified), dir.Chmod(d.perm), syncDir(dir)); err != nil {
+			return err
+		}
+	}
+	top, err := r.root.Open(".")
+	if err != nil {
+		return err
+	}
+	return syncDir(top)
 }
 
 // all restores start, the folders that lead to it, and everything below it.
@@ -313,7 +329,7 @@ func (r *restorer) fill(out *os.File, draft string, e Entry, from source) error 
 		}
 		r.progress.Moved.Add(int64(len(data)))
 	}
-	return errors.Join(out.Chmod(e.Perm), r.root.Chtimes(draft, e.Modified, e.Modified))
+	return errors.Join(out.Chmod(e.Perm), r.root.Chtimes(draft, e.Modified, e.Modified), syncFile(out))
 }
 
 // alreadyThere wants the attributes to be right too: the file may be a hard link
@@ -329,5 +345,5 @@ func (r *restorer) alreadyThere(ctx context.Context, e Entry) bool {
 	}
 	defer file.Close()
 	same, _ := r.folder.source(ctx).matches(e, file)
-	return same
+	return same && syncFile(file) == nil // whoever put it there may not have
 }

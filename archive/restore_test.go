@@ -6,10 +6,14 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -210,5 +214,41 @@ func TestRestoringOnePathSpoilsNothingThatLeadsToIt(t *testing.T) {
 	err := f.Restore(t.Context(), occupied, RestoreOptions{Path: "mail/notes"})
 	if got, _ := os.ReadFile(occupied + "/mail"); err == nil || string(got) != "letters" {
 		t.Errorf("a file that was not asked for has %q, and the restore gave %v", got, err)
+	}
+}
+
+// A power cut keeps only what was synced: each file before it has its name, and each folder afterwards.
+func TestARestoreSyncsAllThatItWritesAndSpoilsNothingIfItCannot(t *testing.T) {
+	a, _ := newArchive()
+	dir, top := tree(t), t.TempDir()
+	f, _ := add(t, a, dir, "tree")
+	var mu sync.Mutex
+	var synced []fs.FileInfo
+	defer func() { syncFile = (*os.File).Sync }()
+	syncFile = func(file *os.File) error {
+		info, err := file.Stat()
+		if err == nil && !info.IsDir() && !draftPattern.MatchString(info.Name()) {
+			t.Errorf("%s had its name before it was synced", info.Name())
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		synced = append(synced, info)
+		return err
+	}
+	out := top + "/new/copy"
+	check(t, f.Restore(t.Context(), out, RestoreOptions{}))
+	check(t, filepath.Walk(top, func(path string, info fs.FileInfo, err error) error {
+		asItIs := func(s fs.FileInfo) bool { return os.SameFile(s, info) && s.ModTime().Equal(info.ModTime()) }
+		if err == nil && info.Mode().Type() != fs.ModeSymlink && !slices.ContainsFunc(synced, asItIs) {
+			t.Errorf("%s was not synced", path)
+		}
+		return err
+	}))
+
+	write(t, out+"/large", []byte("my own"))
+	syncFile = func(*os.File) error { return syscall.ENOSPC }
+	err := f.Restore(t.Context(), out, RestoreOptions{})
+	if got, _ := os.ReadFile(out + "/large"); err == nil || string(got) != "my own" {
+		t.Errorf("on a full disk the file has %d bytes, and the restore gave %v", len(got), err)
 	}
 }

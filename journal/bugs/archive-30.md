@@ -1,0 +1,13 @@
+# archive-30: `restore` exited with 0 before its files would survive a power cut
+
+Status: fixed.
+
+**How it showed.** By reading: nothing was synced. After a power cut a file could be empty under its real name, with the one that it replaced gone.
+
+**Cause.** `restore` renamed each file without syncing it, and never synced a folder.
+
+**Fix.** Each file is synced before it is renamed, and so is one that was right already. Each folder is synced at the end, as is the one above any that was made for the target.
+
+**Cost.** One sync for each file and each folder, which slows a tree of many small files on a slow disk.
+
+**Test.** `TestARestoreSyncsAllThatItWritesAndSpoilsNothingIfItCannot` in `archive`.
