@@ -137,14 +137,25 @@ func (w walk) belowFirst(dir Entry) error {
 	return nil
 }
 
-// lookupFirst returns the entry at a path below dir, or else the zero Entry.
+// lookupFirst returns the entry at a path below dir, or else the zero Entry. It has one listing open at a time.
 func (s source) lookupFirst(dir Entry, path string) (Entry, error) {
-	for e, err := range s.listing(dir) {
-		switch {
-		case err != nil || e.Path == path:
+	for {
+		if strings.Count(dir.Path, "/") >= maxNesting {
+			return Entry{}, errTooDeep
+		}
+		e, err := s.towards(dir, path)
+		if err != nil || e.Path == path || e.Path == "" {
 			return e, err
-		case e.Kind == Dir && strings.HasPrefix(path, e.Path+"/"):
-			return s.lookupFirst(e, path)
+		}
+		dir = e
+	}
+}
+
+// towards returns the entry of dir that has a path or leads to it, or else the zero Entry.
+func (s source) towards(dir Entry, path string) (Entry, error) {
+	for e, err := range s.listing(dir) {
+		if err != nil || e.Path == path || e.Kind == Dir && strings.HasPrefix(path, e.Path+"/") {
+			return e, err
 		}
 	}
 	return Entry{}, nil

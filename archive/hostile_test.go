@@ -16,7 +16,6 @@ import (
 	"testing"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -338,9 +337,6 @@ func (c weighing) Get(ctx context.Context, name string, o client.GetOptions) (*c
 
 // A gateway looks up whatever path a stranger asks for, in any collection. Its headers have room for 32,000 names.
 func TestALookupInTheFirstFormatHoldsOnlyAFewChunks(t *testing.T) {
-	if knownbug.Open(t, "archive-19") {
-		return
-	}
 	const levels = 1000
 	a, m := newArchive()
 	innermost := m.plantListing(t, Entry{Path: "a"})

@@ -111,9 +111,6 @@ func TestAnOlderRevisionIsNeitherFreshNorStrict(t *testing.T) {
 // folder, of 170 KB, and any stranger can ask any gateway for the path. A request has room for 32 times as many levels.
 func TestOneRequestCannotFillAGatewaysMemory(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "archive-19") {
-		return
-	}
 	const levels = 1000
 	n := startNetwork(t, 7)
 	put := func(name string, data []byte) {
