@@ -5,65 +5,208 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/survey"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
 type (
 	// A Salvage is the Blocks of one collection, as far as a network's peers can prove them.
+	// It is all that was saved only if it lists no cohort in Unsure or in Gaps.
 	Salvage = survey.Salvage
 	// A Remnant is one revision in a Salvage.
 	Remnant = survey.Remnant
 )
 
 // Salvage finds every revision of a collection, though all of the network's stewards may be gone for good.
-// Its result takes about 2 KB of memory for each.
+// It takes as long as the peers have more to show, and its result takes about 2 KB of memory for each revision.
 func (n *Network) Salvage(ctx context.Context, collection proof.Key) (*Salvage, error) {
-	link, cancel := n.link(ctx)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	// Each request has its timeout, and the whole has none.
+	link := rpc.NewLink(ctx, n.wrap(n.node.Watched(ctx, func(time.Time, int) {})))
 	return n.surveyor().Salvage(link, collection)
 }
 
-// Move writes one block of another network's [Salvage] to this client's collection, under the same name and with
-// its revisions in the same order. It returns how many it wrote, and leaves out those that an earlier Move did.
-//
-// A block that has been given other content meanwhile is left as it is, with ErrConflict. A revision whose
-// bytes nobody serves is passed over, with ErrRefused, so that the later ones are not lost with it.
+// MoveOptions adjusts a move. Whatever is moved is fresh and anchored in the new network,
+// so a block that is not so in the old one is refused unless its owner accepts that.
+type MoveOptions struct {
+	AcceptGap        bool          // move a block though lost terms may have held something newer
+	AcceptUnanchored bool          // move a block though it has unanchored revisions
+	Timeout          time.Duration // of each call that the move makes, as for [WithTimeout]
+}
+
+// Move is [Client.MoveWith] with no options.
 func (c *Client) Move(ctx context.Context, from *Network, history []*Remnant) (written int, err error) {
-	name := history[0].Proof().Proposal.Name
-	defer annotate(&err, "move", name)
-	log, err := c.Log(ctx, name)
-	if err != nil && !errors.Is(err, ErrAbsent) {
+	return c.MoveWith(ctx, from, history, MoveOptions{})
+}
+
+// MoveWith writes one block of another network's [Salvage] to this client's collection, under the same name and with
+// its revisions in the same order. It returns how many it wrote, and leaves out those that an earlier move did.
+// It succeeds only if every revision is there, and the newest of them came last.
+//
+// A block that has been given other content meanwhile is left as it is, with ErrConflict. A revision whose bytes nobody
+// serves is passed over, with ErrRefused, so that the later ones are not lost with it. If a later move
+// can have those bytes, it writes them, and then the newest again.
+func (c *Client) MoveWith(ctx context.Context, from *Network, history []*Remnant, o MoveOptions) (written int, err error) {
+	m := &move{MoveOptions: o, to: c, from: from, name: history[0].Proof().Proposal.Name, condition: PutOptions{IfAbsent: true}, top: -1}
+	defer annotate(&err, "move", m.name)
+	if err := o.check(history); err != nil {
 		return 0, err
 	}
-	// A write that was retried can be in a log twice.
-	left := slices.CompactFunc(slices.Clone(history), func(a, b *Remnant) bool { return a.Proof().Proposal.ID == b.Proof().Proposal.ID })
-	for _, b := range slices.Backward(log) {
-		if len(left) > 0 && left[0].Same(b.Proof) {
-			left = left[1:]
+	m.history = slices.CompactFunc(slices.Clone(history), func(a, b *Remnant) bool { return isRetry(a.Proof(), b.Proof()) })
+	m.moved = make([]proof.Revision, len(m.history))
+	if done, err := m.resume(ctx); done || err != nil {
+		return 0, err
+	}
+	err = m.run(ctx)
+	return m.written, err
+}
+
+// check refuses a history with a doubt that has not been accepted.
+func (o MoveOptions) check(history []*Remnant) (err error) {
+	if newest := history[len(history)-1]; newest.Gap && !o.AcceptGap {
+		err = fmt.Errorf("%w: %w: revisions after %v may have been saved and lost", ErrRefused, ErrGap, newest.Revision())
+	}
+	for _, r := range history {
+		if r.Verdict() != proof.Anchored && !o.AcceptUnanchored {
+			err = errors.Join(err, fmt.Errorf("%w: revision %v is unanchored", ErrRefused, r.Revision()))
 		}
 	}
-	condition := PutOptions{IfAbsent: true}
-	if len(log) > 0 {
-		condition = PutOptions{IfRevision: log[0].Revision}
-		if len(left) > 0 && !slices.ContainsFunc(history, func(r *Remnant) bool { return r.Same(log[0].Proof) }) {
-			return 0, fmt.Errorf("%w: it has been given other content in this network", ErrConflict)
-		}
+	return err
+}
+
+// isRetry reports whether two revisions are one write, which can be in a log twice. A writer chooses its ids, so those alone show nothing.
+func isRetry(a, b *proof.Proof) bool {
+	return a.Proposal.ID == b.Proposal.ID && a.Proposal.Content == b.Proposal.Content && a.Proposal.Deleted == b.Proposal.Deleted
+}
+
+// A move brings one block over.
+type move struct {
+	MoveOptions
+	to   *Client
+	from *Network
+	name string
+
+	history   []*Remnant
+	moved     []proof.Revision // where each of those is in the new network, or zero
+	top       int              // the last of them that is there, or -1
+	buried    bool             // that one must be written again, for the block to end on it
+	condition PutOptions       // that the block is as the move last saw it
+	written   int
+}
+
+// resume finds out what earlier moves have written. It reports whether they wrote it all, and the owner has gone on from there.
+func (m *move) resume(ctx context.Context) (done bool, err error) {
+	ctx, cancel := WithTimeout(ctx, m.Timeout)
+	defer cancel()
+	log, err := m.to.Log(ctx, m.name)
+	switch {
+	case errors.Is(err, ErrAbsent):
+		return false, nil
+	case err != nil:
+		return false, err
+	case !log[0].Fresh && !log[0].Gap:
+		return false, fmt.Errorf("%w: the new network cannot confirm what it has of this block", ErrRefused)
 	}
-	var missing error
-	for _, r := range left {
-		link, cancel := from.link(ctx)
-		data, err := r.Bytes(link)
-		if cancel(); err != nil {
-			missing = errors.Join(missing, err)
+	m.condition = PutOptions{IfRevision: log[0].Revision}
+	foreign := false
+	for _, b := range slices.Backward(slices.CompactFunc(log, func(a, b *Block) bool { return isRetry(a.Proof, b.Proof) })) {
+		foreign = !m.recognise(b)
+	}
+	switch {
+	case foreign && (m.buried || slices.Contains(m.moved, proof.Revision{})):
+		return false, fmt.Errorf("%w: it has been given other content in this network", ErrConflict)
+	case foreign || m.buried:
+		return foreign, nil
+	}
+	// The last move may have been stopped before its write was saved.
+	newest, err := m.to.Get(ctx, m.name, GetOptions{NoBytes: true, Strict: log[0].Fresh})
+	if errors.Is(err, ErrAbsent) { // a tombstone, which the cohort has confirmed
+		return false, nil
+	}
+	m.buried = err == nil && !newest.Kept
+	return false, err
+}
+
+// recognise takes the next revision of the new network's log, and reports whether a move could have written it.
+func (m *move) recognise(b *Block) bool {
+	old := false
+	for i, r := range m.history {
+		if !r.Same(b.Proof) {
 			continue
 		}
-		saved, err := c.write(ctx, name, proof.Change{Deleted: r.Proof().Proposal.Deleted}, data, condition)
-		if err != nil {
-			return written, err
+		if old = true; m.moved[i].IsZero() {
+			m.note(i, b.Revision)
+			return true
 		}
-		written, condition = written+1, PutOptions{IfRevision: saved.Revision}
 	}
-	return written, missing
+	if old {
+		m.buried = !m.history[m.top].Same(b.Proof)
+	}
+	return old && !m.buried
+}
+
+// note takes note that the block now ends on the i'th of the old revisions.
+func (m *move) note(i int, revision proof.Revision) {
+	m.moved[i], m.top = revision, max(m.top, i)
+	m.buried = !m.history[m.top].Same(m.history[i].Proof())
+}
+
+// run writes the revisions that are lacking, and sees to it that the block ends on the newest that could be had.
+func (m *move) run(ctx context.Context) (missing error) {
+	for i := range m.history {
+		if !m.moved[i].IsZero() {
+			continue
+		}
+		data, err := m.bytes(ctx, i)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		} else if err != nil {
+			missing = errors.Join(missing, err)
+		} else if err := m.write(ctx, i, data); err != nil {
+			return err
+		}
+	}
+	if !m.buried {
+		return missing
+	}
+	data, err := m.bytes(ctx, m.top)
+	if err == nil {
+		err = m.write(ctx, m.top, data)
+	}
+	return errors.Join(missing, err)
+}
+
+// bytes fetches the content of the i'th revision from the old network, or else from the new one if that has it.
+func (m *move) bytes(ctx context.Context, i int) ([]byte, error) {
+	bounded, cancel := WithTimeout(ctx, m.Timeout)
+	defer cancel()
+	link, end := m.from.link(bounded)
+	defer end()
+	data, err := m.history[i].Bytes(link, m.from.quorum.Peers())
+	if err == nil || m.moved[i].IsZero() {
+		return data, err
+	}
+	bounded, cancel = WithTimeout(ctx, m.Timeout)
+	defer cancel()
+	b, err := m.to.Get(bounded, m.name, GetOptions{Revision: m.moved[i]})
+	if err != nil {
+		return nil, err
+	}
+	return b.Data, nil
+}
+
+func (m *move) write(ctx context.Context, i int, data []byte) error {
+	ctx, cancel := WithTimeout(ctx, m.Timeout)
+	defer cancel()
+	saved, err := m.to.write(ctx, m.name, proof.Change{Deleted: m.history[i].Proof().Proposal.Deleted}, data, m.condition)
+	if err != nil {
+		return err
+	}
+	m.written, m.condition = m.written+1, PutOptions{IfRevision: saved.Revision}
+	m.note(i, saved.Revision)
+	return nil
 }

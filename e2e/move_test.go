@@ -12,7 +12,6 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/app/localnet"
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/labtest"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
@@ -77,9 +76,6 @@ func textsOf(t *testing.T, c *client.Client, name string) (oldestFirst []string)
 // Six honest members list the collection at once. The seventh always has one more page, and takes a second over it.
 func TestOneSlowMemberCannotStopAMove(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "archive-22") {
-		return
-	}
 	n := start(t, plan(7))
 	n.save("deed", "original")
 	old := n.withOneLiar(func(request, truth wire.Message) wire.Message {
@@ -97,9 +93,6 @@ func TestOneSlowMemberCannotStopAMove(t *testing.T) {
 // No member is at fault here. 60,000 blocks are a folder of about 30 GB.
 func TestALargeCollectionCanBeMoved(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "archive-21") {
-		return
-	}
 	const blocks = 60_000
 	p := plan(7)
 	p.Timing = proof.PublicTiming()
@@ -149,9 +142,6 @@ func alsoListing(p *proof.Proof) func(request, truth wire.Message) wire.Message 
 // The order to prune is among the revisions that a move finds, so it can tell.
 func TestAMoveLeavesOutWhatWasPruned(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "archive-25") {
-		return
-	}
 	n := start(t, plan(7))
 	next := labtest.Start(t, localnet.DefaultPlan(4, 1)).NewClient()
 	gone := n.pruned("letter")
@@ -190,9 +180,6 @@ func (n *network) unserved(name string) *proof.Proof {
 // One old revision has a proof and no bytes. Running the move again must not write the others again.
 func TestMovingAgainWritesNothingTwice(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "archive-5") {
-		return
-	}
 	n := start(t, plan(7))
 	next := labtest.Start(t, localnet.DefaultPlan(4, 1)).NewClient()
 	old := n.withOneLiar(alsoListing(n.unserved("letter")))
@@ -206,9 +193,6 @@ func TestMovingAgainWritesNothingTwice(t *testing.T) {
 // "It can be stopped and run again." The second run is stopped, and by the third nobody lists the revision that has no bytes.
 func TestAMoveThatWasStoppedDoesNotEndOnAnOlderRevision(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "archive-5") {
-		return
-	}
 	n := start(t, plan(7))
 	next := labtest.Start(t, localnet.DefaultPlan(4, 1)).NewClient()
 	lie := alsoListing(n.unserved("letter"))
@@ -251,9 +235,6 @@ func (s stopper) Go(to proof.Contact, request wire.Message, timeout time.Duratio
 // Promise 4: unanchored acceptances are reported, never patched over.
 func TestAMoveDoesNotAnchorAnUnanchoredRevisionInSilence(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "archive-24") {
-		return
-	}
 	p := plan(7)
 	p.Timing.Charter = 8 * second
 	n := start(t, p)
@@ -270,14 +251,17 @@ func TestAMoveDoesNotAnchorAnUnanchoredRevisionInSilence(t *testing.T) {
 	if b, _ := next.Get(t.Context(), "atlas", client.GetOptions{}); err == nil && b != nil && b.Anchored {
 		t.Errorf("the move reported nothing, and %.11q is now anchored and signed by the owner", b.Data)
 	}
+	old := n.NewClient().Network()
+	salvage, err := old.Salvage(t.Context(), n.Owner.Key())
+	n.Must(err)
+	if written, err := next.MoveWith(t.Context(), old, salvage.Blocks[0], client.MoveOptions{AcceptUnanchored: true}); written != 1 || err != nil {
+		t.Errorf("with the owner's consent, %d revisions were written: %v", written, err)
+	}
 }
 
 // A write's id is whatever its writer says, so two revisions that share one need not have the same bytes.
 func TestAMoveKeepsTwoRevisionsThatShareOnlyTheirID(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "archive-4") {
-		return
-	}
 	n := start(t, plan(7))
 	next := labtest.Start(t, localnet.DefaultPlan(4, 1)).NewClient()
 	c := n.conspire("letter")
@@ -311,9 +295,6 @@ func (r reminiscer) Go(to proof.Contact, request wire.Message, timeout time.Dura
 // The founders' seats have passed to newcomers, and the founders still run. Their charter has not expired.
 func TestOneSeedCannotSendAMoveToAFormerCohort(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "archive-1") {
-		return
-	}
 	n := start(t, plan(7))
 	next := labtest.Start(t, localnet.DefaultPlan(4, 1)).NewClient()
 	n.save("letter", "first")
@@ -346,5 +327,39 @@ func TestOneSeedCannotSendAMoveToAFormerCohort(t *testing.T) {
 	}
 	if _, err := next.Get(t.Context(), "deed", client.GetOptions{}); err != nil {
 		t.Errorf("the move succeeded, and the deed, which seven honest members hold, gives: %v", err)
+	}
+}
+
+// A withholder stands for a time in which no holder of one revision's bytes is running.
+type withholder struct {
+	rpc.Caller
+	revision proof.Revision
+}
+
+func (w withholder) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+	if fetch, ok := request.(*wire.FetchBytes); ok && fetch.Ref.Revision == w.revision {
+		go done(nil, rpc.ErrUnreachable)
+	} else {
+		w.Caller.Go(to, request, timeout, done)
+	}
+}
+
+func TestARevisionThatTurnsUpLateIsMovedAndDoesNotBecomeTheNewest(t *testing.T) {
+	slow.Test(t)
+	n := start(t, plan(7))
+	next := labtest.Start(t, localnet.DefaultPlan(4, 1)).NewClient()
+	draft := n.Put("letter", []byte("draft"))
+	n.awaitCopies(draft.Proof, n.Put("letter", []byte("final")).Proof)
+	old, err := client.Dial(client.Config{Genesis: n.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller { return withholder{c, draft.Revision} }})
+	n.Must(err)
+	defer old.Close()
+	if written, err := n.moveAll(old, next); written != 1 || !errors.Is(err, client.ErrRefused) {
+		t.Errorf("without the draft's bytes, %d revisions were written: %v", written, err)
+	}
+	for range 2 {
+		_, err := n.moveAll(n.NewClient().Network(), next)
+		if texts := textsOf(t, next, "letter"); err != nil || !slices.Equal(texts, []string{"final", "draft", "final"}) {
+			t.Errorf("the letter's history is %q: %v", texts, err)
+		}
 	}
 }

@@ -92,7 +92,7 @@ Stewards who have lost their ledger [do not start another](one-history.md). With
 | Rebuild the ledger from the charters that peers hold, and skip ahead in the epochs | yes | no | It would move no bytes. But peers do not know whether a term got ready, nor who was evicted or invited, and the hashes of old epochs are gone, so old proofs could never be bridged. We did not build it. |
 | Sign a succession to a reserve council in advance | no | yes | It cannot name the history that it follows, so every old proof would be unanchored. Whoever held it could take the network at any time. |
 | A genesis that names its predecessor | yes | yes | It changes the genesis format, and every verifier. |
-| **A new network, to which owners move their collections** | yes | yes | Chosen. It changes no format and no rule, and adds one request, which lists a collection's proofs. |
+| **A new network, to which owners move their collections** | yes | yes | Chosen. It changes no rule, and adds one request, which lists a collection's proofs. |
 
 The old peers go on serving with no stewards, and the new network has another id, so no epoch can clash. Old proofs verify against the old genesis, and `move` keeps a copy of each.
 [`e2e/outside/move_test.go`](../e2e/outside/move_test.go) follows [the operator's steps](../docs/operating.md#losing-the-stewards) after deleting all four stewards' folders.

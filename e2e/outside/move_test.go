@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
@@ -108,9 +107,6 @@ func saveText(t *testing.T, n *network, name, text string) {
 // exit with 0 while the only members that answer have other stores than their charter names.
 func TestMoveDoesNotTakeEmptiedMembersForTheWholeCohort(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "archive-2") {
-		return
-	}
 	old := startNetwork(t, 7)
 	moved, move := successorOf(t, old)
 	saveText(t, old, "deed", "the only deed")
@@ -131,9 +127,6 @@ func TestMoveDoesNotTakeEmptiedMembersForTheWholeCohort(t *testing.T) {
 // In the old network every answer about the letter says that there is a gap.
 func TestMoveDoesNotPassOffAGapAsAWholeCollection(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "archive-3") {
-		return
-	}
 	old := startNetwork(t, 7)
 	moved, move := successorOf(t, old)
 	peers := old.withRole("peer")
@@ -158,14 +151,19 @@ func TestMoveDoesNotPassOffAGapAsAWholeCollection(t *testing.T) {
 		t.Errorf("move says nothing of the gap: %v\nthe letter, read strictly: %v\nthe deed: %v",
 			r, lanternpost(moved.home, nil, "get", "letter", "--strict"), lanternpost(moved.home, nil, "get", "deed", "--strict"))
 	}
+	moved.exits(absent, "get", "letter")
+	// Whether the last handover had ended when the stewards died is a matter of chance, so the move may still be unsure.
+	if r := lanternpost(moved.home, nil, append(move, "--accept-gap")...); !strings.Contains(r.stderr, "gap") || strings.Contains(r.stderr, "--accept-gap") {
+		t.Errorf("with the owner's consent: %v", r)
+	}
+	if r := moved.exits(done, "get", "letter"); r.stdout != "draft" {
+		t.Errorf("what was left of the letter reads %q", r.stdout)
+	}
 }
 
 // Here the five that answer are one honest member that was off during the write, and four with empty disks.
 func TestMoveDoesNotTakeEmptiedMembersAndOneThatMissedAWriteForTheWholeCohort(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "archive-2") {
-		return
-	}
 	old := startNetwork(t, 7)
 	moved, move := successorOf(t, old)
 	peers := old.withRole("peer")

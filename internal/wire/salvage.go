@@ -26,9 +26,30 @@ func (m *Salvage) Code(c *codec.Coder) {
 type Salvaged struct {
 	Proofs []proof.Proof
 	Next   proof.Ref // the After of the next page; zero if this is the last
+
+	Store proof.StoreID // from which the page was read
+	Seats []SeatKept    // the cohorts for which the peer knows of no later term, and has lost nothing
+}
+
+// MaxSeatsKept is far more seats than the ledger gives one peer.
+const MaxSeatsKept = 1 << 14
+
+// A SeatKept is a peer's word that it still has all that it was given in a term.
+type SeatKept struct {
+	Prefix proof.Prefix
+	Term   proof.Term
+	Ready  bool // it finished the handover, so it has what was saved before that term too
+}
+
+func (s *SeatKept) Code(c *codec.Coder) {
+	s.Prefix.Code(c)
+	codec.Uint(c, &s.Term)
+	c.Bool(&s.Ready)
 }
 
 func (m *Salvaged) Code(c *codec.Coder) {
 	codec.List(c, &m.Proofs, MaxProofs)
 	m.Next.Code(c)
+	m.Store.Code(c)
+	codec.List(c, &m.Seats, MaxSeatsKept)
 }

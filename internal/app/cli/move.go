@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +21,9 @@ const movesAtOnce = 64
 type moveCommand struct {
 	From   string `required:"" type:"existingfile" placeholder:"FILE" help:"The genesis of the old network, whose peers must be running."`
 	Proofs string `required:"" placeholder:"DIR" help:"Where to keep the old network's proofs, which go on verifying against its genesis."`
+
+	AcceptGap        bool `help:"Move what is left of the cohorts that have lost terms. It is then fresh in the new network, though something newer may have been saved and lost."`
+	AcceptUnanchored bool `help:"Move blocks that have unanchored revisions. Those are then signed by you, and anchored in the new network."`
 }
 
 func (cmd *moveCommand) Run(ctx context.Context, g *globals) error {
@@ -45,23 +50,64 @@ func (cmd *moveCommand) Run(ctx context.Context, g *globals) error {
 		if err := durable.WriteFile(filepath.Join(cmd.Proofs, "genesis.json"), old.Genesis().File(), 0o644); err != nil {
 			return err
 		}
-		written, failed, err := cmd.moveAll(ctx, c, old, salvage)
-		switch {
-		case err != nil:
+		o := client.MoveOptions{AcceptGap: cmd.AcceptGap, AcceptUnanchored: cmd.AcceptUnanchored, Timeout: g.timeout()}
+		written, failed, err := cmd.moveAll(ctx, c, old, salvage, o)
+		if err != nil {
 			return err
-		case failed > 0:
-			return fmt.Errorf("%w: %d of %d blocks are not wholly moved; run this again when that is mended", client.ErrRefused, failed, len(salvage.Blocks))
-		case len(salvage.Unsure) > 0:
-			return fmt.Errorf("%w: %d blocks are moved, but too few members of %d old cohorts answered, so there may be more; run this again when they are back",
-				client.ErrRefused, len(salvage.Blocks), len(salvage.Unsure))
 		}
-		return g.print(map[string]int64{"blocks": int64(len(salvage.Blocks)), "revisions_written": written},
-			"all %d blocks are in the new network; %d revisions were written just now", len(salvage.Blocks), written)
+		unanchored := warnOfSalvage(salvage)
+		if err := cmd.judge(salvage, failed, unanchored); err != nil {
+			return err
+		}
+		result := map[string]int64{
+			"blocks": int64(len(salvage.Blocks)), "revisions_written": written,
+			"gaps_accepted": int64(len(salvage.Gaps)), "unanchored_accepted": unanchored,
+		}
+		return g.print(result, "all %d blocks are in the new network; %d revisions were written just now", len(salvage.Blocks), written)
 	})
 }
 
+// warnOfSalvage names all that is in doubt, whether or not the owner has accepted it. It returns how many revisions are unanchored.
+func warnOfSalvage(salvage *client.Salvage) (unanchored int64) {
+	for _, doubt := range slices.Concat(salvage.Unsure, salvage.Gaps) {
+		warn("the old cohort %v may have saved more than was found: %v", doubt.Cohort, doubt.Reason)
+	}
+	for _, history := range salvage.Blocks {
+		for _, r := range history {
+			if r.Verdict() != proof.Anchored {
+				unanchored++
+				warn("revision %v of %.80q is unanchored in the old network: nothing shows when it was made", r.Revision(), r.Proof().Proposal.Name)
+			}
+		}
+	}
+	return unanchored
+}
+
+// judge returns nil only if the old peers may be deleted.
+func (cmd *moveCommand) judge(salvage *client.Salvage, failed, unanchored int64) error {
+	var reasons []string
+	if failed > 0 {
+		reasons = append(reasons, fmt.Sprintf("%d of %d blocks are not wholly moved; run this again when that is mended", failed, len(salvage.Blocks)))
+	}
+	if len(salvage.Unsure) > 0 {
+		reasons = append(reasons, fmt.Sprintf("too few members of %d old cohorts vouched for their lists, so there may be more; run this again when they are back", len(salvage.Unsure)))
+	}
+	if unanchored > 0 && !cmd.AcceptUnanchored {
+		reasons = append(reasons, fmt.Sprintf("%d revisions are unanchored; if they are yours, give --accept-unanchored", unanchored))
+	}
+	err := client.ErrRefused
+	if len(salvage.Gaps) > 0 && !cmd.AcceptGap {
+		err = fmt.Errorf("%w: %w", err, client.ErrGap)
+		reasons = append(reasons, fmt.Sprintf("%d old cohorts have lost terms; start every old peer that you can, and then give --accept-gap to move what is left", len(salvage.Gaps)))
+	}
+	if len(reasons) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: do not delete the old peers yet: %s", err, strings.Join(reasons, ". "))
+}
+
 // moveAll warns of each block that fails, and goes on. It gives up only if the proofs cannot be kept.
-func (cmd *moveCommand) moveAll(ctx context.Context, c *client.Client, old *client.Network, salvage *client.Salvage) (written, failed int64, err error) {
+func (cmd *moveCommand) moveAll(ctx context.Context, c *client.Client, old *client.Network, salvage *client.Salvage, o client.MoveOptions) (written, failed int64, err error) {
 	var revisions, failures atomic.Int64
 	movers, ctx := errgroup.WithContext(ctx)
 	movers.SetLimit(movesAtOnce)
@@ -72,7 +118,7 @@ func (cmd *moveCommand) moveAll(ctx context.Context, c *client.Client, old *clie
 					return err
 				}
 			}
-			n, err := c.Move(ctx, old, history)
+			n, err := c.MoveWith(ctx, old, history, o)
 			if revisions.Add(int64(n)); err != nil && ctx.Err() == nil {
 				failures.Add(1)
 				warn("%v", err)

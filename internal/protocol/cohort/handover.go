@@ -135,6 +135,12 @@ func (h *handover) open() error {
 	if err := h.Store.Sync(); err != nil {
 		return err
 	}
+	// The note is for a move, which without it only says that it cannot be sure. So a full disk need not hold up the term.
+	if h.Store.NoteReady(h.route.Charter.Prefix, h.route.Charter.Term) == nil {
+		if err := h.Store.Sync(); err != nil {
+			return err
+		}
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	t := h.find(h.hash)

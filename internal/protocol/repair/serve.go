@@ -96,19 +96,6 @@ func (r *Repairer) serveProofs(m *wire.FetchProofs) (*wire.Proofs, error) {
 	return &wire.Proofs{Proofs: proofs}, nil
 }
 
-func (r *Repairer) serveSalvage(m *wire.Salvage) (*wire.Salvaged, error) {
-	refs, next, err := r.cfg.Store.ScanCollection(m.Collection, m.After, wire.MaxProofs)
-	page := &wire.Salvaged{Next: next}
-	for _, ref := range refs {
-		if p, err := r.cfg.Store.Proof(ref); err == nil {
-			page.Proofs = append(page.Proofs, *p)
-		} else if !gone(err) {
-			return nil, err
-		}
-	}
-	return page, err
-}
-
 func (r *Repairer) serveOrders(m *wire.FetchOrders) (*wire.Proofs, error) {
 	orders := new(wire.Proofs)
 	for _, block := range m.Blocks {

@@ -6,60 +6,117 @@ import (
 	"maps"
 	"slices"
 
+	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/protocol/fetch"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
-// maxBarrenPages stops a peer that always has one more page. It lets an honest one hold 16 million revisions of other collections.
-const maxBarrenPages = 4096
-
-// A Salvage is every revision of one collection that the peers can prove. It needs no stewards.
+// A Salvage is every revision of one collection that the peers can prove, but for those that have been pruned. It needs no stewards.
+// Nothing that was saved is left out of it, unless it lists a cohort as unsure or as having a gap.
 type Salvage struct {
 	// Blocks has the revisions of each block, oldest first, so that the last is the one that a read would return.
 	Blocks [][]*Remnant
-	// Unsure lists the cohorts of which fewer than t members answered. They may have saved more.
-	Unsure []proof.Prefix
+	// Unsure lists the cohorts that could not show that they have listed all that they saved.
+	Unsure []Doubt
+	// Gaps lists the cohorts that have lost terms, in which any block of theirs may have been written.
+	Gaps []Doubt
+}
+
+// A Doubt says why a cohort may have saved more than was found.
+type Doubt struct {
+	Cohort proof.Prefix
+	Reason error
 }
 
 // A Remnant is a proven revision, and the peers that have shown it.
 type Remnant struct {
 	proof.Verified
+	Gap bool // lost terms may have held something newer
+
 	holders []proof.Contact
+	cohort  *quorum.Route // nil if it was not found
 }
 
 // Salvage asks the members of every cohort for all that they have of a collection.
+// It takes as long as they have more to show, so the link should have no deadline.
 func (s Surveyor) Salvage(link rpc.Link, collection proof.Key) (*Salvage, error) {
-	var routes []*quorum.Route
-	for at, more := (proof.BlockID{}), true; more; {
-		route, err := s.Routes.Route(link, at)
-		if err != nil {
-			return nil, err
-		}
-		routes = append(routes, route)
-		at, more = route.Charter.Prefix.Next()
-	}
-	found, finished := s.listEverywhere(link, members(routes, s.Verifier.Genesis().Seeds), collection)
-	if err := link.Err(); err != nil {
+	salvage := new(Salvage)
+	routes, err := s.everyCohort(link, salvage)
+	if err != nil {
 		return nil, err
 	}
-
-	salvage := new(Salvage)
+	inv := newInventory(s.Verifier, link, collection, routes)
+	if inv.run(); link.Err() != nil {
+		return nil, link.Err()
+	}
 	for _, route := range routes {
-		heard := slices.DeleteFunc(route.Contacts(), func(c proof.Contact) bool { return !finished[c.ID] })
-		if len(heard) < s.Verifier.Genesis().Threshold {
-			salvage.Unsure = append(salvage.Unsure, route.Charter.Prefix)
+		ch := &route.Charter.Charter
+		if err := inv.account(route); err != nil {
+			salvage.Unsure = append(salvage.Unsure, Doubt{ch.Prefix, err})
+		}
+		if ch.Gap != (proof.Gap{}) {
+			salvage.Gaps = append(salvage.Gaps, Doubt{ch.Prefix, quorum.GapError(ch)})
 		}
 	}
-	for _, r := range slices.SortedFunc(maps.Values(found), inOrderOfRank) {
-		if n := len(salvage.Blocks); n == 0 || salvage.Blocks[n-1][0].Ref().Block != r.Ref().Block {
-			salvage.Blocks = append(salvage.Blocks, nil)
+	salvage.Blocks = histories(inv.found, routes)
+	return salvage, nil
+}
+
+// everyCohort returns the routes to all cohorts, in order. It notes in salvage where it has found none.
+func (s Surveyor) everyCohort(link rpc.Link, salvage *Salvage) (routes []*quorum.Route, err error) {
+	// Any one route shows that the network is there, and about how many blocks to pass over where there is none.
+	last, err := s.Routes.Route(link, proof.BlockID{})
+	if err != nil {
+		if last, _ = s.Routes.Route(link, proof.BlockID(slices.Repeat([]byte{0xff}, len(proof.BlockID{})))); last == nil {
+			return nil, err
 		}
-		last := &salvage.Blocks[len(salvage.Blocks)-1]
+	}
+	for at, more := (proof.BlockID{}), true; more && link.Err() == nil; {
+		prefix := at.Prefix(last.Charter.Prefix.Len)
+		if _, err := s.Routes.Refresh(link, at, nil); err != nil {
+			salvage.Unsure = append(salvage.Unsure, Doubt{prefix, err})
+		} else {
+			last = s.Routes.Known(at)
+			routes, prefix = append(routes, last), last.Charter.Prefix
+		}
+		at, more = prefix.Next()
+	}
+	return routes, link.Err()
+}
+
+// histories sorts remnants into blocks, and leaves out what the owner has ordered to be pruned.
+func histories(found map[proof.Ref]*Remnant, routes []*quorum.Route) (blocks [][]*Remnant) {
+	for _, r := range slices.SortedFunc(maps.Values(found), inOrderOfRank) {
+		if n := len(blocks); n == 0 || blocks[n-1][0].Ref().Block != r.Ref().Block {
+			blocks = append(blocks, nil)
+		}
+		if r.cohort = routeTo(r.Ref().Block, routes); r.cohort != nil {
+			r.Gap = r.cohort.Charter.Gap.Hides(r.Revision())
+		}
+		last, keepFrom := &blocks[len(blocks)-1], r.Proof().Proposal.KeepFrom
+		if !keepFrom.IsZero() {
+			*last = slices.DeleteFunc(*last, func(old *Remnant) bool { return keepFrom.After(old.Revision()) })
+		}
 		*last = append(*last, r)
 	}
-	return salvage, nil
+	return blocks
+}
+
+// routeTo returns the one of routes that leads to a block, or nil. They are in the order in which their prefixes end.
+func routeTo(block proof.BlockID, routes []*quorum.Route) *quorum.Route {
+	i, _ := slices.BinarySearchFunc(routes, block, func(r *quorum.Route, block proof.BlockID) int {
+		if end, more := r.Charter.Prefix.Next(); more && end.Compare(block) <= 0 {
+			return -1
+		}
+		return 1
+	})
+	if i == len(routes) || !routes[i].Charter.Prefix.Contains(block) {
+		return nil
+	}
+	return routes[i]
 }
 
 func inOrderOfRank(a, b *Remnant) int {
@@ -70,62 +127,49 @@ func inOrderOfRank(a, b *Remnant) int {
 	return cmp.Or(a.Ref().Block.Compare(b.Ref().Block), rank)
 }
 
-// listEverywhere pages through each peer's proofs of a collection. It returns the valid ones, and who got to the end.
-func (s Surveyor) listEverywhere(link rpc.Link, peers []proof.Contact, collection proof.Key) (found map[proof.Ref]*Remnant, finished map[proof.Key]bool) {
-	found, finished = make(map[proof.Ref]*Remnant), make(map[proof.Key]bool)
-	barren := make(map[proof.Key]int)
-	for listing := 0; (listing > 0 || len(peers) > 0) && link.Err() == nil; {
-		for ; listing < maxAsking && len(peers) > 0; peers, listing = peers[1:], listing+1 {
-			link.Ask(peers[0], &wire.Salvage{Collection: collection}, askTimeout)
-		}
-		a, _ := link.Next(link.Now().Add(askTimeout))
-		if !rpc.Is[*wire.Salvage](a.Request) {
-			continue
-		}
-		page, err := rpc.As[*wire.Salvaged](a)
-		if err == nil && !s.takePage(link, found, a.From, collection, page.Proofs) {
-			barren[a.From.ID]++
-		}
-		if err == nil && !page.Next.IsZero() && barren[a.From.ID] < maxBarrenPages {
-			link.Ask(a.From, &wire.Salvage{Collection: collection, After: page.Next}, askTimeout)
-			continue
-		}
-		finished[a.From.ID] = err == nil && page.Next.IsZero()
-		listing--
-	}
-	return found, finished
-}
-
-// takePage reports whether a peer has shown anything that it had not shown before.
-func (s Surveyor) takePage(link rpc.Link, found map[proof.Ref]*Remnant, from proof.Contact, collection proof.Key, proofs []proof.Proof) (news bool) {
-	for i := range proofs {
-		v, err := s.Verifier.Verify(&proofs[i], proof.At(link.Now()))
-		if err != nil || proofs[i].Proposal.Collection != collection {
-			return false
-		}
-		r := cmp.Or(found[v.Ref()], &Remnant{Verified: v})
-		if found[v.Ref()] = r; v.Stamped() && !r.Stamped() {
-			r.Verified = v
-		}
-		if !slices.ContainsFunc(r.holders, func(c proof.Contact) bool { return c.ID == from.ID }) {
-			r.holders, news = append(r.holders, from), true
-		}
-	}
-	return news
-}
-
-// Bytes fetches a remnant's content from the first of its holders that has it.
-func (r *Remnant) Bytes(link rpc.Link) ([]byte, error) {
-	p := &r.Proof().Proposal
-	if p.Size == 0 {
+// Bytes fetches a remnant's content from those who have shown it, or else from the other members of its cohort.
+func (r *Remnant) Bytes(link rpc.Link, peers *flow.Peers) ([]byte, error) {
+	if r.Proof().Proposal.Size == 0 {
 		return nil, nil
 	}
-	for _, holder := range r.holders {
-		if reply, err := rpc.Call[*wire.Bytes](link, holder, &wire.FetchBytes{Ref: r.Ref()}, askTimeout); err == nil && p.CheckContent(reply.Bytes) == nil {
-			return reply.Bytes, nil
+	job := &download{Verified: r.Verified}
+	f := fetch.New(link, peers, job, 0)
+	add := func(sources []proof.Contact, role fetch.Role) {
+		for _, source := range sources {
+			peer := peers.Get(source.ID)
+			s := fetch.Source{Contact: source, Role: role, Trip: peers.Reach(peer)}
+			if link.Now().Before(peer.ShunnedUntil) {
+				s.Role = max(role, fetch.Doubtful)
+			}
+			f.Add(s)
 		}
 	}
-	return nil, fmt.Errorf("%w: revision %v is proven, but nobody serves its bytes", quorum.ErrRefused, p.Revision)
+	if add(r.holders, fetch.Preferred); r.cohort != nil {
+		add(r.cohort.Contacts(), fetch.Reserve)
+	}
+	if !f.Run(link.Now().Add(flow.LongestExcuse)) {
+		return nil, fmt.Errorf("%w: revision %v is proven, but nobody serves its bytes", quorum.ErrRefused, r.Revision())
+	}
+	return job.bytes, nil
+}
+
+// A download is the [fetch.Job] of getting one revision's bytes whole.
+type download struct {
+	proof.Verified
+	bytes []byte
+}
+
+func (d *download) Request(int) (wire.Message, int) {
+	return &wire.FetchBytes{Ref: d.Ref()}, int(d.Proof().Proposal.Size)
+}
+
+func (d *download) Accept(_ int, a rpc.Answer) error {
+	reply, err := rpc.As[*wire.Bytes](a)
+	if err != nil {
+		return err
+	}
+	d.bytes = reply.Bytes
+	return d.Proof().Proposal.CheckContent(d.bytes)
 }
 
 // Same reports whether a proof, of any network, is for the same content as r.

@@ -1,0 +1,13 @@
+# archive-4: `move` dropped a revision that had the same write id as the one before it
+
+Status: fixed.
+
+**How it showed.** A writer used one id for a draft and for the final text. Only the draft was moved, and the move succeeded.
+
+**Cause.** Neighbours in a history were taken for one retried write by their id alone, which the writer chooses.
+
+**Fix.** They are one write only if their content is the same too.
+
+**Cost.** None.
+
+**Test.** `TestAMoveKeepsTwoRevisionsThatShareOnlyTheirID` in `e2e`.
