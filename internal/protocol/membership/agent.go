@@ -57,6 +57,7 @@ type Agent struct {
 	verifier *proof.Verifier
 	genesis  *proof.Genesis
 	opened   wire.StoreMark // how far the store had got when the peer started; see openedAt
+	trail    trail
 	registry registry
 	spent    spentLists
 	bare     bareSeats
@@ -172,7 +173,7 @@ type beat struct {
 func (a *Agent) beat(link rpc.Link) *beat {
 	timeout := a.genesis.Timing.Lease.Std() / 2
 	// In this order, or we might claim to know of a later council than the one whose replies we count.
-	request := &wire.Heartbeat{VotingKey: a.Member.VotingKey.Key(), Successions: len(a.verifier.Successions()), StoreMark: a.mark()}
+	request := &wire.Heartbeat{VotingKey: a.Member.VotingKey.Key(), Successions: len(a.verifier.Successions()), StoreMark: a.trail.tell(a.mark())}
 	request.Witnessed = a.verifier.Witnessed()
 	b := &beat{sent: a.Member.Uptime(), council: a.verifier.Council()}
 	b.from, b.leases = make([]proof.Contact, 0, len(b.council)), make([]*wire.Lease, 0, len(b.council))
@@ -251,6 +252,9 @@ func (a *Agent) heed(task rpc.Task, b *beat) (settled bool) {
 		}
 	}
 	a.heedEdition(b)
+	if !a.recheckStore(b) {
+		return false
+	}
 	a.checkStore(b)
 	a.heedBare(b)
 	if a.departing.Load() {

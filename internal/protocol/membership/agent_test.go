@@ -225,6 +225,21 @@ func TestAStoreThatTheLedgerHasReplacedStaysReplaced(t *testing.T) {
 	}
 }
 
+// The machine goes back to a snapshot from before its store was replaced. Stewards that disagree change nothing.
+func TestARunningPeerFindsOutThatItHasSinceHadAnotherStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t)
+		ours, later := &wire.Lease{Peer: enrolledWith(s.opened.Store)}, &wire.Lease{Peer: enrolledWith(proof.StoreID{9})}
+		s.say(time.Minute, ours, ours, ours, ours)
+		if s.say(time.Minute, later, later, ours, &wire.Lease{Peer: ours.Peer, Reached: 1 << 60}); s.Member.Store.ID() != s.opened.Store {
+			t.Fatal("it took a new id on the word of too few")
+		}
+		if s.say(time.Minute, later, later, later, later); s.Member.Store.ID() == s.opened.Store {
+			t.Error("it goes on under the id that it had given up")
+		}
+	})
+}
+
 func TestOneStewardCannotHideARevocationOrSpendAQuota(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, owner := newStage(t), proof.Key{1}

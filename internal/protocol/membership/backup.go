@@ -62,6 +62,50 @@ func (a *Agent) checkStore(b *beat) {
 	a.storeChecked.Store(true)
 }
 
+// A trail is what a running peer has told the stewards of its store. Only the heartbeats use it.
+type trail struct {
+	told  wire.StoreMark // the highest mark, under the latest id
+	named bool           // a quorum has said that the ledger has that id
+}
+
+// tell notes a mark that is about to be sent. A store that is being reopened may show a lower one for a moment.
+func (t *trail) tell(mark wire.StoreMark) wire.StoreMark {
+	if mark.Store != t.told.Store {
+		*t = trail{told: mark}
+	}
+	t.told.Mark = max(t.told.Mark, mark.Mark)
+	return mark
+}
+
+// wentBack reports whether the stewards know of a future that the running peer does not, as
+// when its machine has gone back to a snapshot, memory and all.
+func (t *trail) wentBack(b *beat) bool {
+	var ours, ahead, others int
+	for _, l := range b.leases {
+		switch {
+		case l.Peer == nil:
+		case l.Peer.Store == t.told.Store:
+			ours, ahead = ours+1, ahead+count(l.Reached > t.told.Mark)
+		default:
+			others++
+		}
+	}
+	t.named = t.named || ours >= b.council.Quorum()
+	return ahead > b.council.Faults() || t.named && others >= b.council.Quorum()
+}
+
+// recheckStore gives the store a new id if it has gone back since it was checked. It
+// reports whether the store may go on, and so must come before any lease is renewed.
+func (a *Agent) recheckStore(b *beat) bool {
+	s := a.Member.Store
+	if !a.StoreChecked() || !a.trail.wentBack(b) || s.ID() != a.trail.told.Store {
+		return true
+	}
+	err := s.Disown()
+	a.Log.Warn("the stewards know of a later state of this peer's store, so its machine has gone back in time", "err", err)
+	return err == nil
+}
+
 // judgeStore gives the store a new id if it opened short of what an honest steward remembers.
 func (a *Agent) judgeStore(reached uint64) error {
 	s := a.Member.Store

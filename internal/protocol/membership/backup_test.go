@@ -16,9 +16,6 @@ import (
 // A virtual machine goes back to a snapshot, memory and all, so the peer does not start again.
 // Every steward then tells it, in every heartbeat, that its store had got further.
 func TestARunningPeerWhoseStoreHasGoneBackStopsVoting(t *testing.T) {
-	if knownbug.Open(t, "verdict-12") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		s := newStage(t)
 		lease := func(reached uint64) *wire.Lease {
