@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
 	"lanternpost.org/lanternpost/internal/storage/home"
@@ -17,9 +16,6 @@ import (
 // Nothing has been saved yet. Two members are off, a third leaves in good order, and its successor pauses for four seconds.
 func TestAMemberWithAnEmptyStoreDoesNotLeaveBeforeItsSeatIsTakenOver(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "verdict-14") {
-		return
-	}
 	p := plan(7)
 	p.Timing.Silence, p.Timing.Outage, p.Timing.WriteOff = never, never, never
 	n := start(t, p)
@@ -46,9 +42,6 @@ func TestAMemberWithAnEmptyStoreDoesNotLeaveBeforeItsSeatIsTakenOver(t *testing.
 // A leaver is waiting out its grace, and has become the last holder. The disk that is mounted as its store drops off, unharmed.
 func TestLeaveDoesNotSucceedBecauseTheStoreHasVanished(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "verdict-1") {
-		return
-	}
 	p := plan(8)
 	p.Timing.Release = never
 	n := start(t, p)

@@ -49,6 +49,35 @@ func TestLastHolderDoesNotLeaveUntilThereIsSomeoneToTakeOver(t *testing.T) {
 	f.reader().reads("atlas", "kept", "--strict")
 }
 
+func TestALeaveGoesOnAfterARestart(t *testing.T) {
+	slow(t)
+	f := found(t, 1)
+	first := f.join("first")
+	f.register()
+	f.founder.put("atlas", "kept")
+
+	leave := f.machine("first").command("leave")
+	check(t, leave.Start())
+	for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		if _, err := os.Stat(filepath.Join(f.dir, "first", "leaving")); err == nil {
+			break
+		}
+	}
+	first.Stop(10 * time.Second)
+	if leave.Wait() == nil {
+		t.Fatal("the peer has left with the only copy")
+	}
+	first = f.join("first")
+	f.join("second")
+	select {
+	case <-first.Exited():
+	case <-time.After(time.Minute):
+		t.Fatal("the peer has forgotten that it was leaving")
+	}
+	f.machine("first").run("leave")
+	f.reader().reads("atlas", "kept", "--strict")
+}
+
 // A federation follows the README's recipe for several machines, with a folder
 // for each. Its cohorts are of one, so the first peer holds the only copy of everything.
 type federation struct {

@@ -187,9 +187,6 @@ func (n *network) replaceFirstSteward(council []*node) []*node {
 // A volunteer keeps a collection in the same home as the peer. Its identity.key is the only way to write to that.
 func TestLeaveDoesNotOfferTheKeyOfACollectionForDeletion(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "verdict-13") {
-		return
-	}
 	n := startNetwork(t, 8)
 	home := n.withRole("peer")[0].Dir
 	s := script{t, n, home}

@@ -66,6 +66,11 @@ func (w *diskWatch) look() {
 	}
 	if w.storeID != nil {
 		w.report("its store was emptied, replaced or rolled back, or has lost records")
+		if err := noteFormerStore(w.config.Dir, w.config.Now()); err != nil {
+			w.config.Log.Warn("the loss of the store is not noted", "err", err)
+			w.storeID = id[:]
+			return // the old id stays on file, so that a leave or the next start sees the loss
+		}
 	}
 	w.storeID = id[:]
 	if err := durable.WriteFile(home.StoreIDPath(w.config.Dir), w.storeID, 0o600); err != nil {

@@ -84,3 +84,26 @@ func TestAPeerRefusesAnotherNetworksStore(t *testing.T) {
 	}
 	s.Close()
 }
+
+// The disk at store was not mounted at one start. The peer is started once more before it is told to leave.
+func TestALeaveRemembersAStoreThatWentMissingInAnEarlierLife(t *testing.T) {
+	config := Config{Dir: t.TempDir(), Genesis: prooftest.New(3, 4).Genesis}
+	live := func() error {
+		p, err := Open(config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer p.store.Close()
+		defer p.node.Close()
+		p.watchDisk().look()
+		return p.account(p.store.ID())
+	}
+	if err := errors.Join(live(), live(), os.Rename(home.StorePath(config.Dir), filepath.Join(config.Dir, "unmounted"))); err != nil {
+		t.Fatal(err)
+	}
+	for life := range 2 {
+		if err := live(); !errors.Is(err, ErrUnaccounted) {
+			t.Errorf("life %d: %v", life, err)
+		}
+	}
+}

@@ -5,7 +5,6 @@ package peer
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
@@ -239,25 +238,6 @@ func (p *Peer) Run(ctx context.Context) error {
 	tasks.Wait()
 	defer p.hot.Close() // once no handler is running
 	return errors.Join(err, p.member.Stop(), p.node.Close(), p.findings.Sync(), p.store.Close())
-}
-
-// Leave gives up the peer's seats, and returns once others have proved that
-// they hold everything that it held. Run must be running.
-func (p *Peer) Leave(ctx context.Context) error {
-	p.agent.Leave()
-	tick := time.NewTicker(time.Second)
-	defer tick.Stop()
-	for {
-		select {
-		case <-tick.C:
-		case <-ctx.Done():
-			return fmt.Errorf("leave, with %d seats and %d revisions still to hand over: %w",
-				len(p.member.Routes()), p.store.Usage().Revisions, ctx.Err())
-		}
-		if p.agent.Left() && len(p.member.Routes()) == 0 && p.store.Usage().Revisions == 0 {
-			return nil
-		}
-	}
 }
 
 func (p *Peer) maintain(ctx context.Context) {

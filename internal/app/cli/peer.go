@@ -20,7 +20,7 @@ import (
 
 // The leave command and the peer talk through the home, so only the peer's
 // owner can make it leave: one sends leaveSignal to whoever holds the lock, and
-// the other writes home.LeftPath before it ends.
+// the other writes home.LeftPath or home.UnaccountedPath before it ends.
 const leaveSignal = syscall.SIGUSR1
 
 type peerFlags struct {
@@ -88,8 +88,15 @@ func (f *peerFlags) serve(ctx context.Context, g *globals, invitation string) er
 				return err
 			}
 		}
-		if err := os.Remove(home.LeftPath(n.dir)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := errors.Join(removeIfThere(home.LeftPath(n.dir)), removeIfThere(home.UnaccountedPath(n.dir))); err != nil {
 			return err
+		}
+		if _, err := os.Stat(home.LeavingPath(n.dir)); err == nil {
+			n.log.Warn("this peer was told to leave, and goes on leaving; to stay, stop it and delete the file", "file", home.LeavingPath(n.dir))
+			select {
+			case leave <- leaveSignal:
+			default:
+			}
 		}
 		limits, err := f.limits(n.dir)
 		if err != nil {
@@ -134,14 +141,24 @@ func runPeer(ctx context.Context, p *peer.Peer, dir string, leave <-chan os.Sign
 	case <-leave:
 	}
 	err := p.Leave(running)
-	if err == nil {
-		err = durable.WriteFile(home.LeftPath(dir), nil, 0o644)
+	switch {
+	case err == nil:
+		err = errors.Join(durable.WriteFile(home.LeftPath(dir), nil, 0o644), removeIfThere(home.LeavingPath(dir)))
+	case errors.Is(err, peer.ErrUnaccounted):
+		err = errors.Join(err, durable.WriteFile(home.UnaccountedPath(dir), []byte(err.Error()), 0o644), removeIfThere(home.LeavingPath(dir)))
 	}
 	stop()
 	if runErr := <-ended; !errors.Is(runErr, context.Canceled) {
 		err = errors.Join(err, runErr)
 	}
 	return err
+}
+
+func removeIfThere(path string) error {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 type leaveCommand struct{}
@@ -154,15 +171,20 @@ func (*leaveCommand) Run(ctx context.Context, g *globals) error {
 		if err := syscall.Kill(pid, leaveSignal); err != nil {
 			return fmt.Errorf("signal the peer, process %d: %w", pid, err)
 		}
-		warn("waiting while the peer hands its data over; it carries on if you stop waiting")
+		warn("waiting while the peer hands its data over; it carries on if you stop waiting, and after a restart")
 	}
 	for home.Holder(g.Home) != 0 {
 		if err := pause(ctx, pollInterval); err != nil {
 			return err
 		}
 	}
+	if why, err := os.ReadFile(home.UnaccountedPath(g.Home)); err == nil {
+		return fmt.Errorf("%s. It has stopped; do not wipe its disks", why)
+	}
 	if _, err := os.Stat(home.LeftPath(g.Home)); err != nil {
 		return errors.New(`the peer is not running, and has not handed its data over; start it with "lanternpost peer" and try again`)
 	}
-	return g.print(map[string]bool{"left": true}, "the peer has handed its data over and stopped; %s may be deleted", g.Home)
+	return g.print(map[string]bool{"left": true}, "the peer has handed its data over and stopped; %s may be deleted\n"+
+		"keep %s if you have registered a collection or been granted one with this home, for it is the only key that can write there",
+		home.StorePath(g.Home), home.IdentityPath(g.Home))
 }

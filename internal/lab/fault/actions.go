@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/lab/history"
@@ -14,6 +15,7 @@ import (
 	"lanternpost.org/lanternpost/internal/lab/node"
 	"lanternpost.org/lanternpost/internal/lab/scenario"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
+	"lanternpost.org/lanternpost/internal/peer"
 )
 
 const (
@@ -94,7 +96,11 @@ func (s *strike) begin(ctx context.Context, n *testbed.Node, backup testbed.Back
 		return func() error {
 			ctx, cancel := context.WithTimeout(ctx, cmp.Or(s.For, leaveTimeout))
 			defer cancel()
-			if err := n.Leave(ctx); s.For == 0 || ctx.Err() == nil {
+			err := n.Leave(ctx)
+			if err != nil && strings.Contains(err.Error(), peer.ErrUnaccounted.Error()) {
+				return nil // another fault has emptied its store, and it has rightly said so
+			}
+			if s.For == 0 || ctx.Err() == nil {
 				return err
 			}
 			return nil // it was to be switched off by now, finished or not

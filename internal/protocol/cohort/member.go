@@ -270,6 +270,16 @@ func (m *Member) Routes() []*wire.Route {
 	return routes
 }
 
+// Prefixes returns the cohorts in which the peer has a seat, or has lately had one.
+func (m *Member) Prefixes() (prefixes []proof.Prefix) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for _, t := range m.terms {
+		prefixes = append(prefixes, t.route.Charter.Prefix)
+	}
+	return prefixes
+}
+
 // Named reports whether a charter gives this process, with this store, a vote.
 func (m *Member) Named(ch *proof.Charter) bool {
 	return slices.Contains(ch.Members, proof.Member{ID: m.ID, VotingKey: m.VotingKey.Key(), Store: m.Store.ID()})

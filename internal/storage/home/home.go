@@ -20,7 +20,10 @@
 //	store.mark      how far it had got, so that a rolled-back one is
 //	findings        what the peer has to report (package findings)
 //	limits.json     how much disk and bandwidth its owner allows it
+//	store.former    when earlier stores went missing, until a leave has shown that nothing went with them
+//	leaving         there while the peer is leaving, so that a restart does not cancel that
 //	left            there once the peer has handed its data over
+//	unaccounted     there instead, if it could not show that nothing is left behind; it says why
 //
 // A file that is there but cannot be understood is an error. It is never
 // replaced: a new key would be another peer, or another collection.
@@ -66,6 +69,10 @@ func LeftPath(dir string) string      { return filepath.Join(dir, "left") }
 func StoreIDPath(dir string) string   { return filepath.Join(dir, "store.id") }
 func MarkPath(dir string) string      { return filepath.Join(dir, "store.mark") }
 func TokenPath(dir string) string     { return filepath.Join(dir, "gateway.token") }
+
+func FormerStoresPath(dir string) string { return filepath.Join(dir, "store.former") }
+func LeavingPath(dir string) string      { return filepath.Join(dir, "leaving") }
+func UnaccountedPath(dir string) string  { return filepath.Join(dir, "unaccounted") }
 
 // Identity returns the secret of a home, making one if it has never had one.
 func Identity(dir string) (proof.Secret, error) {
