@@ -66,6 +66,7 @@ type source struct {
 	comparing           bool
 	fetching            int
 	compared, delivered uint64
+	gained              bool // some proof that it delivered was news
 }
 
 // A request either compares spans or fetches items.
@@ -306,12 +307,13 @@ func (p *Pull) ask(e *request, m wire.Message, urgent *wire.Urgent, timeout time
 }
 
 // lacks reports whether a source's item is worth fetching: for its proof, or for
-// its stamp. One that we have pruned is fetched and thrown away, since only its
-// proof shows that the source is not leading us on.
+// its stamp. In a handover, one that we have pruned is fetched and thrown away, since only
+// its proof shows that the source is not leading us on. A round of reconciling ends by itself.
 func (p *Pull) lacks(item fingerprint.Item) (bool, error) {
 	e, err := p.r.cfg.Store.Entry(item.Ref)
 	if errors.Is(err, store.ErrNotFound) {
-		return true, nil
+		pruned, err := p.r.cfg.Store.Pruned(item.Ref)
+		return p.handover || !pruned, err
 	}
 	return e.Unanchored && !item.Unanchored, err
 }
@@ -356,6 +358,7 @@ func (p *Pull) takeParts(s *source, span proof.Prefix, theirs []fingerprint.Summ
 	if len(theirs) != len(fingerprint.Children(span)) {
 		return fmt.Errorf("%w: %v does not have %d parts", wire.ErrInvalid, span, len(theirs))
 	}
+	first := len(s.spans)
 	for i, part := range fingerprint.Children(span) {
 		ours, err := p.r.cfg.Store.Summary(part)
 		if err != nil {
@@ -364,6 +367,10 @@ func (p *Pull) takeParts(s *source, span proof.Prefix, theirs []fingerprint.Summ
 		if theirs[i].Count > 0 && theirs[i] != ours {
 			s.spans = append(s.spans, part)
 		}
+	}
+	// Or each round might spend itself on the same differences, which no pull can mend.
+	if added := s.spans[first:]; !p.handover {
+		p.r.shuffle(len(added), func(i, j int) { added[i], added[j] = added[j], added[i] })
 	}
 	return nil
 }
@@ -391,6 +398,15 @@ func (p *Pull) takeProofs(e *request, a rpc.Answer) error {
 			return err
 		}
 		s.delivered++
+		// Such a proof can be sent again and again, so nobody waits for a source that sends one.
+		if useless, err := p.lacks(item); err != nil {
+			return err
+		} else if useless {
+			s.slow = true
+			p.unclaim(s)
+		} else {
+			s.gained = true
+		}
 	}
 	if p.handover && p.relaxed {
 		p.r.takingOver.Put(p.prefix, p.r.cfg.Now())

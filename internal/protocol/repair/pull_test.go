@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/fingerprint"
 	"lanternpost.org/lanternpost/proof"
@@ -216,9 +215,6 @@ func (l dawdlingLink) Ask(to proof.Contact, request wire.Message, timeout time.D
 // A newcomer takes over at the pace of repair. The first of the old members has kept
 // the proofs of pruned revisions, lists them at every level of the trie, and sends each batch after 0.9 s.
 func TestALiarDoesNotKeepARelaxedHandoverFromItsHonestSources(t *testing.T) {
-	if knownbug.Open(t, "repair-11") {
-		return
-	}
 	w, old := newWorld(t)
 	liar, honest := old[0], old[1:6]
 	kept := make(map[proof.Ref]*proof.Proof)

@@ -92,7 +92,7 @@ func drive(link rpc.Link, pulls ...*Pull) {
 // partner returns the neighbour to compare a seat with now, if any.
 func (r *Repairer) partner(route *wire.Route, t *turn, now time.Time) (proof.Contact, bool) {
 	others := r.others(route)
-	if id, ok := r.ahead.Get(route.Charter.Prefix); ok && !t.hinted {
+	if id, ok := r.ahead.Get(route.Charter.Prefix); ok && !t.hinted && t.due.After(now) {
 		r.ahead.Delete(route.Charter.Prefix)
 		if i := route.Charter.Seat(id); i >= 0 {
 			t.hinted = true
@@ -116,10 +116,10 @@ func (r *Repairer) endReconcile(pulls []*Pull) (time.Duration, error) {
 	wait, gained := r.genesis.Timing.Reconcile.Std(), false
 	for _, p := range pulls {
 		s := p.sources[0]
-		gained = gained || s.delivered > 0
+		gained = gained || s.gained
 		if done, err := p.Done(s.ID); err != nil {
 			r.cfg.Log.Debug("reconcile failed", "err", err)
-		} else if !done && s.delivered > 0 {
+		} else if !done && s.gained {
 			r.ahead.Put(p.prefix, s.ID)
 			r.reconciler.turns[p.prefix].hinted, wait = false, 0
 		}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/fingerprint"
@@ -14,9 +13,6 @@ import (
 // Nobody lies. One member's disk is full, so it takes no orders to prune, and still has the revisions that they drop.
 func TestAFullMemberDoesNotKeepItsNeighboursFromReconcilingWithEachOther(t *testing.T) {
 	slow.Test(t)
-	if knownbug.Open(t, "repair-11") {
-		return
-	}
 	w, peers := newWorld(t)
 	w.roundTrip *= 100
 	full, holder, rest := peers[0], peers[1], peers[2:]
@@ -52,9 +48,6 @@ func TestAFullMemberDoesNotKeepItsNeighboursFromReconcilingWithEachOther(t *test
 // ahead, and from then on lists those revisions at every level of the trie. All that it sends is genuine.
 func TestOneLiarCannotKeepItsNeighboursFromReconcilingWithEachOther(t *testing.T) {
 	slow.Test(t)
-	if knownbug.Open(t, "repair-11") {
-		return
-	}
 	for _, name := range []string{"nobody lies", "one lies"} {
 		t.Run(name, func(t *testing.T) {
 			w, peers := newWorld(t)
