@@ -137,7 +137,7 @@ The machines were 80 to 90% busy and the schedules differed, so the rows are no 
 - We expected fresh reads from a cohort with three full disks. Its next term may have to wait for room, so the test now asks for reads, and for no gap.
 - That test then left 1 MiB writes unfinished, which can no longer be done: a large write is not proposed until five members have its bytes. It now leaves 196 small ones, against a quarter of the quota.
 - The test of a slow `status` waited to see an incomplete term, which may now be written off within three seconds. It missed that, and never ended. It now takes the write-off as well.
-- With the public timers, we expected members that had been paused to have every copy within three minutes. Nine copies were still missing, as the verdict said, and peers reconcile only every ten minutes. We have not traced or mended that. The final run passed with that one timer shortened to 10 s, which hid the question, so the test has the shipped timer again. With that it has failed once and passed once.
+- With the public timers, we expected members that had been paused to have every copy within three minutes. Nine copies were still missing, as the verdict said, and peers reconcile only every ten minutes. That is mended: see [faults-4](bugs/faults-4.md).
 - The test of slow lines let threads end inside a namespace, and Linux then killed the nodes that those threads had started. Six tests failed of that at 077368d.
 - We took `status` for blind to nodes whose clocks are ahead. Our false clock had moved `time.Now` and not the kernel's timestamps on packets, so every datagram looked old.
 

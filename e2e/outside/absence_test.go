@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
@@ -210,9 +209,6 @@ func TestAStalledGatewayAnswersItsBacklog(t *testing.T) {
 // Once it is back, on an idle network, it must fetch what was written without it.
 func TestWithThePublicTimersAPeerThatWasBrieflySilentCatchesUp(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "admitted-11", "faults-4") {
-		return
-	}
 	onlyIfLong(t)
 	n := foundNetwork(t, 12, nil, "--seats-per-peer", "4")
 	l := n.newRecord()

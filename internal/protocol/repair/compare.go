@@ -73,7 +73,7 @@ func (r *Repairer) serveCompare(from proof.Key, m *wire.Compare) (*wire.Compared
 			return nil, err
 		}
 		if ours.Count < m.Spans[0].Summary.Count {
-			r.ahead.Put(prefix, from)
+			r.ahead.Put(hint{prefix, from}, struct{}{})
 			r.reconcileAlarm.ring()
 		}
 	}

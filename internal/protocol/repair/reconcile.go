@@ -2,16 +2,24 @@ package repair
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/fingerprint"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
-// maxReconcileAnswers bounds a round. What it pulled is kept, and the next goes on from there.
-const maxReconcileAnswers = 64
+const (
+	// These bound a round. What it pulled is kept, and the next goes on from there.
+	// The time is about what the longest comparison takes on the slowest line.
+	maxReconcileAnswers = 64
+	maxReconcileTime    = 3 * time.Minute
+	// catchUpEvery is how often a seat is compared out of turn, while there is a reason to. An idle seat has none.
+	catchUpEvery = 15 * time.Second
+)
 
 type reconciler struct {
 	turns map[proof.Prefix]*turn
@@ -19,9 +27,24 @@ type reconciler struct {
 
 // A turn says when a seat is next compared, and with whom.
 type turn struct {
-	due    time.Time
-	next   int  // index of the neighbour
-	hinted bool // a neighbour has already jumped the queue since the last turn
+	due  time.Time
+	next int // index of the neighbour
+
+	// Between turns, the seat is compared with neighbours who may be behind or ahead, one after another.
+	owed      map[proof.Key]time.Time // since when
+	nextOwed  int
+	catchUpAt time.Time
+	resume    proof.Key // whose last round ended with more to come
+
+	// How the seat stood when it was last looked at.
+	summary fingerprint.Summary
+	closed  bool
+}
+
+// A hint says that a neighbour claims to have more in a seat.
+type hint struct {
+	prefix proof.Prefix
+	member proof.Key
 }
 
 // Reconcile compares each seat that is due with one neighbour, taking them in
@@ -40,8 +63,11 @@ func (r *Repairer) Reconcile(link rpc.Link) (time.Duration, error) {
 		t := r.reconciler.turns[prefix]
 		if t == nil {
 			t = &turn{due: now.Add(r.jitter(min(period, time.Minute) / 4)), next: r.randomBelow(proof.MaxSigners)}
+			t.owed, t.nextOwed = make(map[proof.Key]time.Time), t.next
+			t.summary, _ = r.cfg.Store.Summary(prefix)
 		}
 		turns[prefix] = t
+		r.noteOwed(route, t, now)
 		var partners []proof.Contact
 		if slices.ContainsFunc(damaged, prefix.Contains) {
 			partners = r.others(route) // any of which may have lost the same
@@ -69,8 +95,9 @@ func (r *Repairer) isTakingOver(prefix proof.Prefix) bool {
 
 // drive passes answers to pulls until they end, or have had a round's worth.
 func drive(link rpc.Link, pulls ...*Pull) {
-	for left := maxReconcileAnswers + len(pulls); left > 0 && link.Err() == nil; {
-		wait, running := rpc.Forever, false
+	end := link.Now().Add(maxReconcileTime)
+	for left := maxReconcileAnswers + len(pulls); left > 0 && link.Err() == nil && link.Now().Before(end); {
+		wait, running := end.Sub(link.Now()), false
 		for _, p := range pulls {
 			rest := p.Resume()
 			if done, _ := p.Done(p.sources[0].ID); !done {
@@ -89,43 +116,68 @@ func drive(link rpc.Link, pulls ...*Pull) {
 	}
 }
 
-// partner returns the neighbour to compare a seat with now, if any.
-func (r *Repairer) partner(route *wire.Route, t *turn, now time.Time) (proof.Contact, bool) {
-	others := r.others(route)
-	if id, ok := r.ahead.Get(route.Charter.Prefix); ok && !t.hinted && t.due.After(now) {
-		r.ahead.Delete(route.Charter.Prefix)
-		if i := route.Charter.Seat(id); i >= 0 {
-			t.hinted = true
-			return route.Contact(i), true
+// noteOwed notes with whom a seat must be compared before their turns. After new revisions that is everybody, since
+// any member may have missed them, and learns so from the comparison. So it is too when this peer's term is open again.
+func (r *Repairer) noteOwed(route *wire.Route, t *turn, now time.Time) {
+	prefix := route.Charter.Prefix
+	summary, _ := r.cfg.Store.Summary(prefix) // if the store fails, so will the pull
+	standing, _ := r.cfg.Seats.Standing(prefix.First())
+	changed := summary != t.summary || t.closed && standing.Open
+	t.summary, t.closed = summary, !standing.Open
+	for _, member := range r.others(route) {
+		if _, hinted := r.ahead.Get(hint{prefix, member.ID}); hinted || changed {
+			r.ahead.Delete(hint{prefix, member.ID})
+			t.owed[member.ID] = now
 		}
 	}
-	// Seats that are nearly due go together, so that an idle peer wakes seldom.
-	period := r.genesis.Timing.Reconcile.Std()
-	if t.due.Sub(now) > period/8 {
-		return proof.Contact{}, false
-	}
-	t.due, t.next, t.hinted = now.Add(r.jitter(period)), t.next+1, false
-	if len(others) == 0 {
-		return proof.Contact{}, false
-	}
-	return others[t.next%len(others)], true
+	// One that has not answered for a whole period is left to its turn.
+	maps.DeleteFunc(t.owed, func(_ proof.Key, since time.Time) bool { return now.Sub(since) > r.genesis.Timing.Reconcile.Std() })
 }
 
-// endReconcile syncs what was pulled, and returns the time to the next turn.
+// partner returns the neighbour to compare a seat with now, if any. Nothing puts off a turn that is due.
+func (r *Repairer) partner(route *wire.Route, t *turn, now time.Time) (proof.Contact, bool) {
+	others, period := r.others(route), r.genesis.Timing.Reconcile.Std()
+	// Seats that are nearly due go together, so that an idle peer calls seldom.
+	if t.due.Sub(now) <= period/8 {
+		if t.due, t.next = now.Add(r.jitter(period)), t.next+1; len(others) > 0 {
+			return others[t.next%len(others)], true
+		}
+	}
+	if i := route.Charter.Seat(t.resume); i >= 0 {
+		t.resume = proof.Key{}
+		return route.Contact(i), true
+	}
+	t.resume = proof.Key{}
+	for i := 0; i < len(others) && !now.Before(t.catchUpAt); i++ {
+		t.nextOwed++
+		if member := others[t.nextOwed%len(others)]; !t.owed[member.ID].IsZero() {
+			t.catchUpAt = now.Add(min(catchUpEvery, period))
+			return member, true
+		}
+	}
+	return proof.Contact{}, false
+}
+
+// endReconcile syncs what was pulled, and returns the time to the next look at the seats.
 func (r *Repairer) endReconcile(pulls []*Pull) (time.Duration, error) {
-	wait, gained := r.genesis.Timing.Reconcile.Std(), false
+	wait, gained := min(catchUpEvery, r.genesis.Timing.Reconcile.Std()), false
 	for _, p := range pulls {
-		s := p.sources[0]
+		s, t := p.sources[0], r.reconciler.turns[p.prefix]
 		gained = gained || s.gained
-		if done, err := p.Done(s.ID); err != nil {
+		done, err := p.Done(s.ID)
+		if err != nil {
 			r.cfg.Log.Debug("reconcile failed", "err", err)
-		} else if !done && s.gained {
-			r.ahead.Put(p.prefix, s.ID)
-			r.reconciler.turns[p.prefix].hinted, wait = false, 0
+			continue
+		}
+		delete(t.owed, s.ID)
+		if !done && s.gained {
+			t.resume = s.ID
 		}
 	}
 	for _, t := range r.reconciler.turns {
-		wait = min(wait, max(t.due.Sub(r.cfg.Now()), 0))
+		if wait = min(wait, max(t.due.Sub(r.cfg.Now()), 0)); t.resume != (proof.Key{}) {
+			wait = 0
+		}
 	}
 	if !gained {
 		return wait, nil

@@ -3,6 +3,7 @@ package repair
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -112,4 +113,23 @@ func leadOn(kept map[proof.Ref]*proof.Proof, request wire.Message) wire.Message 
 		return reply
 	}
 	return nil
+}
+
+// The member's lease does not lapse, so only its neighbours can know that it has missed something.
+func TestAMemberThatHasMissedWritesCatchesUpBeforeItsTurn(t *testing.T) {
+	w, peers := newWorld(t)
+	w.Genesis.Timing.Reconcile = proof.Duration(time.Hour)
+	w.run(time.Minute, reconcile, fetchBytes)
+	peers[0].dead = true
+	missed := w.fill("note", 20, 100, peers[1:]...)
+	w.run(3*time.Minute, reconcile, fetchBytes)
+	peers[0].dead = false
+	w.run(2*catchUpEvery, reconcile, fetchBytes)
+	w.wantHeld(peers, missed...)
+
+	w.run(3*time.Minute, reconcile, fetchBytes)
+	calls := w.calls
+	if w.run(10*time.Minute, reconcile, fetchBytes); w.calls != calls {
+		t.Errorf("an idle cohort made %d calls between its turns", w.calls-calls)
+	}
 }

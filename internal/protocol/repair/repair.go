@@ -152,7 +152,7 @@ type Repairer struct {
 	former     formerHolders
 	health     *flow.Peers                               // who has let a download down lately
 	missed     *recent.Map[proof.Ref, time.Time]         // since when nobody has served a wanted revision
-	ahead      *recent.Map[proof.Prefix, proof.Key]      // a neighbour that claims to have more there
+	ahead      *recent.Map[hint, struct{}]               // that reconcile has yet to look at
 	takingOver *recent.Map[proof.Prefix, time.Time]      // when a relaxed handover last got on there
 	serving    *recent.Map[proof.Ref, []*wire.Piece]     // what other peers are fetching in pieces
 	damaged    *recent.Map[proof.BlockID, proof.BlockID] // blocks that have lost a record since reconcile last looked
@@ -171,7 +171,7 @@ func New(c Config) *Repairer {
 		auditor:    auditor{met: recent.New[proof.Key, uint64](maxMet)},
 		health:     flow.NewPeers(maxMet),
 		missed:     recent.New[proof.Ref, time.Time](2 * maxMissed),
-		ahead:      recent.New[proof.Prefix, proof.Key](wire.MaxSeats),
+		ahead:      recent.New[hint, struct{}](wire.MaxSeats),
 		takingOver: recent.New[proof.Prefix, time.Time](wire.MaxSeats),
 		serving:    recent.New[proof.Ref, []*wire.Piece](maxServing),
 		damaged:    recent.New[proof.BlockID, proof.BlockID](wire.MaxSeats),
