@@ -106,9 +106,6 @@ func TestAPeerThatIsAlwaysFullIsReportedAndNotEvicted(t *testing.T) {
 // Meanwhile stewards are replaced one at a time, as docs/operating.md says.
 func TestAPeerHandsItsCopiesOverAfterStewardsAreReplaced(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "repair-12") {
-		return
-	}
 	onlyIfLong(t)
 	t.Parallel()
 	for name, replaced := range map[string]int{"none": 0, "three": 3} {

@@ -186,12 +186,23 @@ func (p *Peer) moved(ch *proof.Charter) {
 	p.Repairer.Wake()
 }
 
+// locate returns a block's route, which is no older than the one that the member knows.
 func (p *Peer) locate(link rpc.Link, block proof.BlockID) (*wire.Route, error) {
-	route, err := p.finder.Refresh(link, block, p.Member.Route(block))
-	if err == nil && p.config.Watcher != nil {
+	known := p.Member.Route(block)
+	start := known
+	if known != nil && p.config.Verifier.CheckCharter(&known.Charter) != nil {
+		start = nil // the stewards who signed it have retired since, and nothing bridges it
+	}
+	route, err := p.finder.Refresh(link, block, start)
+	if err != nil {
+		return nil, err
+	} else if known != nil && route.Charter.Term < known.Charter.Term {
+		return nil, fmt.Errorf("nobody shows a charter as new as that of term %d", known.Charter.Term)
+	}
+	if p.config.Watcher != nil {
 		p.config.Watcher.Located(route)
 	}
-	return route, err
+	return route, nil
 }
 
 func (p *Peer) stamp(link rpc.Link, root proof.Hash) (proof.Path, proof.Anchor, error) {
