@@ -199,7 +199,8 @@ func (w *write) weigh(p *wire.Promise) (it item, err error) {
 		}
 		it.proposal = &p.Newest.Proposal
 	}
-	if p.Pending != nil && p.Pending.Revision.After(it.revision()) {
+	// To commit again a proposal that a gap hides would end the gap, though nothing new had been written.
+	if p.Pending != nil && p.Pending.Revision.After(it.revision()) && !w.route.Charter.Gap.Hides(p.Pending.Revision) {
 		it = item{proposal: p.Pending, bytes: p.Bytes}
 		err = errors.Join(w.verifier.CheckProposal(p.Pending), p.Pending.CheckContent(p.Bytes))
 	}

@@ -88,9 +88,6 @@ func (c *liveCohort) writeOff(t *testing.T) {
 // Nobody lies. Two members are cut off between their votes on the second edition and its publication, and only they keep
 // their disks. The third edition is lost. A write that conflicts has written nothing, so the gap must stay.
 func TestAConflictDoesNotEndAGap(t *testing.T) {
-	if knownbug.Open(t, "protocol-4") {
-		return
-	}
 	c := newLiveCohort(t)
 	first := c.save(t, "atlas", []byte("first edition"))
 	for seat := range 2 {
@@ -245,4 +242,34 @@ func TestAPrunePassesAfterAWriteThatRanIntoTheQuota(t *testing.T) {
 		failures = append(failures, err)
 	}
 	t.Errorf("a prune that frees 16,000 bytes and adds 4,000 never passes:\n%v", errors.Join(failures...))
+}
+
+// The condition is false, so the write can only conflict. One liar shows a proposal that it has kept from before the loss.
+func TestALiarsOldProposalCannotEndAGap(t *testing.T) {
+	c := newLiveCohort(t)
+	first := c.save(t, "atlas", []byte("first edition"))
+	kept := c.Propose("atlas", first.Revision().Seq+1, nil)
+	c.writeOff(t)
+	c.showPending(0, func() *proof.Proposal { return kept }, nil)
+
+	w := c.write("atlas", []byte("maps"))
+	w.Change.Conditional = true
+	if _, err := c.client().Write(c.link(), w); !errors.Is(err, quorum.ErrConflict) || !errors.Is(err, quorum.ErrGap) {
+		t.Errorf("want a conflict with a gap, have %v", err)
+	}
+	if reading, err := c.client().Read(c.link(), quorum.Read{Block: c.block("atlas")}); err != nil || !reading.Gap {
+		t.Errorf("a read returns %v with gap %v; %v", reading.Revision(), reading.Gap, err)
+	}
+}
+
+// showPending has a seat answer first, and put a proposal in each of its promises.
+func (c *liveCohort) showPending(seat int, proposal func() *proof.Proposal, bytes []byte) {
+	c.trips[seat] = 2 * time.Millisecond
+	c.fronts[c.id(seat)] = func(_ wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+		reply := honest()
+		if promise, ok := reply.(*wire.Promise); ok {
+			promise.Pending, promise.Bytes = proposal(), bytes
+		}
+		respond(reply)
+	}
 }
