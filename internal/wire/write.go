@@ -51,12 +51,14 @@ func (m *Reserve) Code(c *codec.Coder) { m.Reservation.Code(c) }
 // A Promise grants a reservation, and shows what the member has below it.
 type Promise struct {
 	Newest  *proof.Proof
+	Earlier *proof.Proof    // if Newest has the reservation's nonce for its write id, the newest proof of another change
 	Pending *proof.Proposal // the highest that it voted for or took over, if above Newest
 	Bytes   []byte          // of Pending
 }
 
 func (m *Promise) Code(c *codec.Coder) {
 	codec.Optional(c, &m.Newest)
+	codec.Optional(c, &m.Earlier)
 	codec.Optional(c, &m.Pending)
 	c.Bytes(&m.Bytes, proof.MaxBlockBytes)
 }

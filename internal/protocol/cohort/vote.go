@@ -172,13 +172,16 @@ func (m *Member) reserve(r *proof.Reservation) (wire.Message, error) {
 	if err := m.hold(r, block); err != nil {
 		return nil, err
 	}
-	return m.promise(top)
+	return m.promise(top, r.Nonce)
 }
 
-func (m *Member) promise(top store.Top) (promise *wire.Promise, err error) {
+func (m *Member) promise(top store.Top, write proof.WriteID) (promise *wire.Promise, err error) {
 	promise = new(wire.Promise)
 	if !top.Newest.IsZero() {
 		promise.Newest, err = m.Store.Proof(top.Newest.Ref)
+	}
+	if promise.Newest != nil && promise.Newest.Proposal.ID == write && err == nil {
+		promise.Earlier, err = m.beforeCopies(&promise.Newest.Proposal)
 	}
 	if !top.Pending.IsZero() && err == nil {
 		if promise.Pending, err = m.Store.Proposal(top.Pending); err == nil {
@@ -186,6 +189,23 @@ func (m *Member) promise(top store.Top) (promise *wire.Promise, err error) {
 		}
 	}
 	return promise, err
+}
+
+// maxCopies is far more often than honest writers save one change in a row.
+const maxCopies = 64
+
+// beforeCopies returns the newest proof below p that is of another change, or nil if there is none.
+func (m *Member) beforeCopies(p *proof.Proposal) (*proof.Proof, error) {
+	entries, err := m.Store.Revisions(p.Block(), p.Revision, maxCopies)
+	for _, e := range entries {
+		if earlier, err := m.Store.Proof(e.Ref); err != nil || earlier.Proposal.Change != p.Change {
+			return earlier, err
+		}
+	}
+	if len(entries) == maxCopies {
+		return nil, fmt.Errorf("the write has been saved over %d times", maxCopies)
+	}
+	return nil, err
 }
 
 // acknowledge takes in a proof, and confirms once it and its bytes are on disk.

@@ -26,6 +26,8 @@ func (it item) revision() proof.Revision {
 	return it.proposal.Revision
 }
 
+func (it item) isPending() bool { return it.proposal != nil && it.proven.IsZero() }
+
 // maxYields is how often a write stands back before it finishes another's. The
 // other writer is usually alive and about to publish, and if both go on, its
 // change is saved twice, the second time above the revision that it was told.
@@ -49,7 +51,15 @@ func (w *write) conditional() (proof.Verified, error) {
 		return proof.Verified{}, w.withGap(errors.New("the block's newest revision is in doubt"), gap)
 	}
 
-	ours := top.proposal != nil && top.proposal.Change == w.Change
+	ours := w.isOurs(top)
+	if top.isPending() && !(ours && top.proposal.Writer() == w.Writer.Key()) {
+		if err := w.mayFinish(top.proposal); err != nil {
+			return proof.Verified{}, err
+		}
+	}
+	if !ours && top.proposal != nil && top.proposal.Change == w.Change {
+		return proof.Verified{}, fmt.Errorf("%w: another writer has copied the write, as revision %v", ErrUnknown, top.revision())
+	}
 	if !ours && !w.sent.IsZero() && !w.sent.After(top.revision()) && !w.excludes(top.proposal) {
 		return proof.Verified{}, fmt.Errorf("%w: revision %v has overtaken the write, which may have taken effect before it",
 			ErrUnknown, top.revision())
@@ -61,16 +71,17 @@ func (w *write) conditional() (proof.Verified, error) {
 	if top.proposal == nil {
 		return proof.Verified{}, w.withGap(fmt.Errorf("%w: the block does not exist", ErrConflict), gap)
 	}
-	if !ours && top.proven.IsZero() {
-		if err := w.mayFinish(top.proposal); err != nil {
-			return proof.Verified{}, err
-		}
-	}
 	saved, err := w.finish(top, reservation)
 	if err != nil || ours {
 		return saved, err
 	}
 	return proof.Verified{}, w.withGap(fmt.Errorf("%w: the block is at revision %v", ErrConflict, saved.Revision()), gap)
+}
+
+// isOurs reports whether top is an earlier attempt of this write, or what a rival made of one in finishing it.
+// Members see the change early, and any writer can sign it, so its likeness alone does not show that the condition held.
+func (w *write) isOurs(top item) bool {
+	return top.proposal != nil && top.proposal.Change == w.Change && !w.sent.IsZero() && !w.another.After(w.Change.Parent)
 }
 
 // mayFinish says why not to sign another's pending proposal as our own, yet.
@@ -150,7 +161,7 @@ func (w *write) reserve(r *proof.Reservation) (top item, err error) {
 			it, err := w.weigh(promise)
 			switch it.seat = seat; {
 			case err != nil || !r.Revision.After(it.revision()):
-			case it.proposal != nil && it.proven.IsZero() && slices.Contains(w.revoked, it.proposal.Writer()):
+			case it.isPending() && slices.Contains(w.revoked, it.proposal.Writer()):
 				doubtful = append(doubtful, it)
 			default:
 				shown = append(shown, it)
@@ -193,11 +204,19 @@ var errOtherBlock = errors.New("for another block")
 // weigh returns the higher item in a promise. A promise with anything unproven
 // in it is no promise, and so is one whose pending proposal lacks its bytes.
 func (w *write) weigh(p *wire.Promise) (it item, err error) {
-	if p.Newest != nil {
-		if it.proven, err = w.verifier.Verify(p.Newest, w.now()); err != nil {
+	for _, shown := range []*proof.Proof{p.Earlier, p.Newest} {
+		if shown == nil {
+			continue
+		}
+		if it.proven, err = w.verifier.Verify(shown, w.now()); err != nil {
 			return it, err
 		}
-		it.proposal = &p.Newest.Proposal
+		if it.proposal = &shown.Proposal; it.proposal.Block() != w.block {
+			return it, errOtherBlock
+		}
+		if it.proposal.Change != w.Change && it.revision().After(w.another) {
+			w.another = it.revision()
+		}
 	}
 	// To commit again a proposal that a gap hides would end the gap, though nothing new had been written.
 	if p.Pending != nil && p.Pending.Revision.After(it.revision()) && !w.route.Charter.Gap.Hides(p.Pending.Revision) {

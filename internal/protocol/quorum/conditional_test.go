@@ -148,9 +148,6 @@ func TestAWriteIfAbsentDoesNotConflictWithATombstone(t *testing.T) {
 // One liar sees a change in the request for a permit, has a revoked writer sign it, and shows that as pending.
 // It needs the bytes too, so the change is a delete, or has content that is known.
 func TestARevokedWriterCannotMakeAFalseConditionHold(t *testing.T) {
-	if knownbug.Open(t, "protocol-2") {
-		return
-	}
 	for _, deletes := range []bool{true, false} {
 		t.Run(fmt.Sprint("deletes ", deletes), func(t *testing.T) {
 			c, guest := newLiveCohort(t), prooftest.Secret("guest")
@@ -271,5 +268,38 @@ func (c *liveCohort) showPending(seat int, proposal func() *proof.Proposal, byte
 			promise.Pending, promise.Bytes = proposal(), bytes
 		}
 		respond(reply)
+	}
+}
+
+// The write's condition holds at first, but it loses the race to a second edition. A writer that is still
+// allowed then signs the write's change above that, and has it pending or proven.
+func TestAWritersCopyOfALostWriteIsNotTakenForItsSuccess(t *testing.T) {
+	for _, proven := range []bool{false, true} {
+		c, guest := newLiveCohort(t), prooftest.Secret("guest")
+		first := c.save(t, "atlas", []byte("first edition"))
+		raced := false
+		for seat := range c.members {
+			c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+				if r, ok := request.(*wire.Propose); ok && !raced {
+					raced = true
+					second, copied := c.Commit("atlas", r.Proposal.Revision.Seq+1, nil), &wire.Propose{Proposal: r.Proposal, Bytes: r.Bytes}
+					copied.Proposal.Revision.Seq += 2
+					copied.Proposal.Grant = proof.NewGrant(c.net.Genesis.Network, c.net.Owner, guest.Key())
+					copied.Proposal.Sign(guest)
+					for _, m := range c.members {
+						m.Handle(proof.Key{}, &wire.Publish{Copy: wire.Copy{Proof: *second}})
+						if m.Handle(proof.Key{}, copied); proven {
+							m.Handle(proof.Key{}, &wire.Publish{Copy: wire.Copy{Proof: *c.Prove(&copied.Proposal)}})
+						}
+					}
+				}
+				respond(honest())
+			}
+		}
+		w := c.write("atlas", []byte("first edition, corrected"))
+		w.Change.Conditional, w.Change.Parent = true, first.Revision()
+		if saved, err := c.client().Write(c.link(), w); !errors.Is(err, quorum.ErrUnknown) {
+			t.Errorf("the copy is proven: %v; the write was saved as %v, over the second edition; %v", proven, saved.Revision(), err)
+		}
 	}
 }

@@ -86,6 +86,7 @@ type write struct {
 	above     proof.Revision   // the highest that a writer is known to have signed; it never falls within a term
 	rumours   []proof.Revision // higher ones that only liars may have shown, and that members may not take yet
 	sent      proof.Revision   // of the first proposal that carried our change
+	another   proof.Revision   // the newest that promises have proven to carry another change
 	lacking   []proof.Key      // members who refused the last proposal, and so have not kept its bytes
 	proven    bool             // it has a proof, which it is publishing
 	trip      time.Duration    // of the last round
@@ -217,7 +218,7 @@ func (w *write) vote(bid proof.Bid, change proof.Change, bytes []byte, under *pr
 		signature := w.Writer.Sign(wire.ReservedDigest(under.Hash(), hash))
 		request.Reserved = &signature
 	}
-	if change.ID == w.Change.ID && w.sent.IsZero() {
+	if change == w.Change && w.sent.IsZero() {
 		w.sent = bid.Revision
 	}
 
