@@ -75,6 +75,11 @@ func (w *write) conditional() (proof.Verified, error) {
 	if err != nil || ours {
 		return saved, err
 	}
+	if w.ifAbsent && top.proposal.Deleted {
+		// No attempt so far can take effect, as after a conflict, so the write begins anew.
+		w.Change.Parent, w.sent, w.proven = proof.Revision{}, proof.Revision{}, false
+		return proof.Verified{}, errOutbid
+	}
 	return proof.Verified{}, w.withGap(fmt.Errorf("%w: the block is at revision %v", ErrConflict, saved.Revision()), gap)
 }
 
@@ -113,7 +118,7 @@ func (w *write) expects(top item) bool {
 	case top.proven.IsZero():
 		return false
 	}
-	return top.revision() == w.Change.Parent || w.Change.Parent.IsZero() && top.proposal.Deleted && w.sent.IsZero()
+	return top.revision() == w.Change.Parent || w.ifAbsent && top.proposal.Deleted && w.sent.IsZero()
 }
 
 // excludes reports whether p and our write cannot both take effect.

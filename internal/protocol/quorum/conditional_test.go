@@ -121,9 +121,6 @@ func TestAConflictDoesNotEndAGap(t *testing.T) {
 
 // The block is deleted, and a second delete was cut short. So it has been absent all along.
 func TestAWriteIfAbsentDoesNotConflictWithATombstone(t *testing.T) {
-	if knownbug.Open(t, "protocol-18") {
-		return
-	}
 	c := newLiveCohort(t)
 	c.save(t, "atlas", []byte("first edition"))
 	deletion := c.write("atlas", nil)

@@ -45,7 +45,7 @@ func (c *Client) Write(link rpc.Link, q Write) (proof.Verified, error) {
 	if err != nil {
 		return proof.Verified{}, err
 	}
-	w := &write{call: c.beginCall(link, block, route), Write: q}
+	w := &write{call: c.beginCall(link, block, route), Write: q, ifAbsent: q.Change.Parent.IsZero()}
 	attempt := w.conditional
 	if !q.Change.Conditional {
 		attempt, w.above = w.unconditional, q.Change.Parent
@@ -82,6 +82,8 @@ func (c *Client) Write(link rpc.Link, q Write) (proof.Verified, error) {
 type write struct {
 	call
 	Write
+
+	ifAbsent bool // of a conditional write; its Parent becomes the tombstone that it finds, if any
 
 	above     proof.Revision   // the highest that a writer is known to have signed; it never falls within a term
 	rumours   []proof.Revision // higher ones that only liars may have shown, and that members may not take yet
