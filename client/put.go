@@ -12,8 +12,9 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// PutOptions makes a write conditional. A conditional write takes effect at
-// most once; any other may, after a retry, appear twice in the block's log.
+// PutOptions makes a write conditional. After a retry, any write may appear twice in the block's log,
+// but a conditional one only with nothing between. A condition is refused, and not judged,
+// if the cohort has nothing as new as the client's floor and no gap accounts for that.
 type PutOptions struct {
 	IfRevision proof.Revision // only if this is the newest revision
 	IfAbsent   bool           // only if the block has no revision, or is deleted
@@ -71,7 +72,7 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 	if err != nil {
 		return nil, err
 	}
-	w := quorum.Write{Collection: c.collection, Name: name, Writer: c.writer}
+	w := quorum.Write{Collection: c.collection, Name: name, Writer: c.writer, Floor: floor}
 	switch {
 	case o.IfAbsent && !o.IfRevision.IsZero():
 		return nil, fmt.Errorf("%w: a block cannot be both absent and at a revision", ErrBadInput)

@@ -50,6 +50,10 @@ func (w *write) conditional() (proof.Verified, error) {
 	if gap && w.route.Charter.Incomplete() {
 		return proof.Verified{}, w.withGap(errors.New("the block's newest revision is in doubt"), gap)
 	}
+	// Only a write-off explains why the cohort has less than this client has seen.
+	if w.Floor.After(top.revision()) && !w.route.Charter.Gap.Hides(w.Floor) {
+		return proof.Verified{}, fmt.Errorf("the cohort has nothing as new as revision %v, which this client has seen, so the condition cannot be judged", w.Floor)
+	}
 
 	ours := w.isOurs(top)
 	if top.isPending() && !(ours && top.proposal.Writer() == w.Writer.Key()) {

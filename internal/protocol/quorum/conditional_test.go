@@ -300,3 +300,25 @@ func TestAWritersCopyOfALostWriteIsNotTakenForItsSuccess(t *testing.T) {
 		}
 	}
 }
+
+// The whole cohort has been rolled back, with no gap, to before a revision that the client has seen.
+func TestAConditionIsNotJudgedByARevisionBelowTheFloor(t *testing.T) {
+	c := newLiveCohort(t)
+	first := c.save(t, "atlas", []byte("first edition"))
+	floor := proof.Revision{Term: first.Revision().Term, Seq: first.Revision().Seq + 1}
+	write := func(name string, parent proof.Revision) error {
+		w := c.write(name, []byte("maps"))
+		w.Change.Conditional, w.Change.Parent, w.Floor = true, parent, floor
+		_, err := c.client().Write(c.link(), w)
+		return err
+	}
+	for _, err := range []error{write("atlas", first.Revision()), write("folio", proof.Revision{})} {
+		if !errors.Is(err, quorum.ErrRefused) {
+			t.Errorf("want a refusal, have %v", err)
+		}
+	}
+	c.writeOff(t)
+	if err := errors.Join(write("atlas", first.Revision()), write("folio", proof.Revision{})); err != nil {
+		t.Errorf("after a write-off: %v", err)
+	}
+}

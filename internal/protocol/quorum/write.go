@@ -26,6 +26,8 @@ type Write struct {
 	Change proof.Change
 	Bytes  []byte
 
+	Floor proof.Revision // a condition is not judged by anything older, except across a gap
+
 	Progress upload.Progress // of a large write
 
 	// Linger, if set, may be given work to do on the link once the write has been saved. It helps the slower members.
