@@ -16,6 +16,7 @@ type item struct {
 	proposal *proof.Proposal // nil if the block has nothing at all
 	proven   proof.Verified  // zero if the proposal is pending
 	bytes    []byte          // of a pending proposal
+	beneath  proof.Verified  // the newest proof that was shown with a pending proposal
 	seat     int             // that showed it
 }
 
@@ -163,27 +164,20 @@ func (w *write) finish(top item, under *proof.Reservation) (v proof.Verified, er
 // reserve collects t promises, and returns the highest item in them. Any t will do,
 // so those that show a revoked writer's proposal count only as far as they must.
 func (w *write) reserve(r *proof.Reservation) (top item, err error) {
-	request := &wire.Reserve{Reservation: *r}
-	var shown, doubtful []item
-	err = w.round(func(int) wire.Message { return request }, func(seat int, reply wire.Message) (promised seats.Set) {
+	request, route := &wire.Reserve{Reservation: *r}, w.route
+	heard := promises{term: r.Revision.Term, faults: w.genesis.Faults()}
+	err = w.round(func(int) wire.Message { return request }, func(seat int, reply wire.Message) seats.Set {
 		if promise, ok := reply.(*wire.Promise); ok {
-			it, err := w.weigh(promise)
-			switch it.seat = seat; {
-			case err != nil || !r.Revision.After(it.revision()):
-			case it.isPending() && slices.Contains(w.revoked, it.proposal.Writer()):
-				doubtful = append(doubtful, it)
-			default:
-				shown = append(shown, it)
+			if it, err := w.weigh(promise); err == nil && r.Revision.After(it.revision()) {
+				it.seat = seat
+				heard.add(it, w.revoked)
 			}
 		}
-		for _, it := range w.counted(shown, doubtful) {
-			promised.Add(it.seat)
-		}
-		return promised
+		return seatsOf(heard.counted(heard.faults + 1))
 	})
-	counted := w.counted(shown, doubtful)
-	if setAside := len(shown) + len(doubtful) - len(counted); setAside > w.genesis.CohortSize-w.genesis.Threshold {
-		w.standoffs++ // the others are too few, however long we wait for them
+	counted := heard.counted(heard.faults + 1)
+	if err != nil && w.route == route && w.link.Err() == nil && w.isStandoff(&heard) {
+		counted, err = heard.lastResort(w.genesis.Threshold), nil
 	}
 	for _, it := range counted {
 		if w.prefers(it, top) {
@@ -191,21 +185,6 @@ func (w *write) reserve(r *proof.Reservation) (top item, err error) {
 		}
 	}
 	return top, err
-}
-
-// counted adds to shown each doubtful item that so many have shown that one must be honest.
-// After each standoff one fewer will do, so that a lone liar's is the last to count.
-func (w *write) counted(shown, doubtful []item) []item {
-	if len(doubtful) <= w.genesis.Faults() {
-		return shown
-	}
-	witnesses := make(map[proof.Hash]int)
-	for _, it := range doubtful {
-		witnesses[it.proposal.Hash()]++
-	}
-	return slices.Concat(shown, slices.DeleteFunc(slices.Clone(doubtful), func(it item) bool {
-		return witnesses[it.proposal.Hash()]+w.standoffs <= w.genesis.Faults()
-	}))
 }
 
 var errOtherBlock = errors.New("for another block")
@@ -229,7 +208,7 @@ func (w *write) weigh(p *wire.Promise) (it item, err error) {
 	}
 	// To commit again a proposal that a gap hides would end the gap, though nothing new had been written.
 	if p.Pending != nil && p.Pending.Revision.After(it.revision()) && !w.route.Charter.Gap.Hides(p.Pending.Revision) {
-		it = item{proposal: p.Pending, bytes: p.Bytes}
+		it = item{proposal: p.Pending, bytes: p.Bytes, beneath: it.proven}
 		err = errors.Join(w.verifier.CheckProposal(p.Pending), p.Pending.CheckContent(p.Bytes))
 	}
 	if it.proposal != nil && it.proposal.Block() != w.block {

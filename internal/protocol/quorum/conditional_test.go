@@ -19,9 +19,6 @@ import (
 // A write that a revocation cut short is pending at all five honest members, and all five answer.
 // Two liars show another, which was signed since. It must not be finished because some of the five are far away.
 func TestDistantMembersDoNotLetTwoLiarsPassOffARevokedWritersProposal(t *testing.T) {
-	if knownbug.Open(t, "handover-1") {
-		return
-	}
 	for _, distant := range []int{0, 3} {
 		t.Run(fmt.Sprint(distant, " distant"), func(t *testing.T) {
 			c, guest := newLiveCohort(t), prooftest.Secret("guest")
@@ -73,9 +70,14 @@ func (c *liveCohort) writeOff(t *testing.T) {
 	for seat := 2; seat < len(c.members); seat++ {
 		c.members[seat], c.stages[seat] = empty.members[seat], empty.stages[seat]
 	}
+	c.renew(t, writtenOff)
+}
+
+// renew opens the next term, which takes over from none.
+func (c *liveCohort) renew(t *testing.T, gap func(proof.Term) proof.Gap) {
 	ch := c.Charter.Charter
 	ch.Previous, ch.Term = ch.Hash(), c.net.NextTerm()
-	ch.Since, ch.Gap = ch.Term, proof.Gap{To: ch.Term}
+	ch.Since, ch.Gap = ch.Term, gap(ch.Term)
 	c.Charter = proof.SignedCharter{Charter: ch, Anchor: c.net.Epoch(ch.Hash())[0]}
 	for _, m := range c.members {
 		if _, err := m.TakeOver(rpctest.NewLink(c.now, time.Minute, nil), c.route(), nil); err != nil {
@@ -320,5 +322,41 @@ func TestAConditionIsNotJudgedByARevisionBelowTheFloor(t *testing.T) {
 	c.writeOff(t)
 	if err := errors.Join(write("atlas", first.Revision()), write("folio", proof.Revision{})); err != nil {
 		t.Errorf("after a write-off: %v", err)
+	}
+}
+
+// One honest member has a write that a revocation cut short in an earlier term. It is needed, because two others are silent.
+func TestARevokedWritersProposalFromAnEarlierTermHoldsUpNoWrite(t *testing.T) {
+	c, guest := newLiveCohort(t), prooftest.Secret("guest")
+	left := c.Propose("atlas", 1, nil)
+	left.Grant = proof.NewGrant(c.net.Genesis.Network, c.net.Owner, guest.Key())
+	left.Sign(guest)
+	c.renew(t, noGap)
+	c.showPending(0, func() *proof.Proposal { return left }, nil)
+	c.revoke()
+	c.silence(5, 6)
+
+	w := c.write("atlas", []byte("first edition"))
+	w.Change.Conditional = true
+	if _, err := c.client().Write(c.link(), w); err != nil {
+		t.Error(err)
+	}
+}
+
+// revoke has every member refuse all writers but the owner.
+func (c *liveCohort) revoke() {
+	for _, m := range c.members {
+		m.MayWrite = func(bid *proof.Bid, _ *proof.Change) error {
+			if bid.Grant != nil {
+				return wire.ErrForbidden
+			}
+			return nil
+		}
+	}
+}
+
+func (c *liveCohort) silence(seats ...int) {
+	for _, seat := range seats {
+		c.fronts[c.id(seat)] = func(wire.Message, func() wire.Message, func(wire.Message)) {}
 	}
 }

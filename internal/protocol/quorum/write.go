@@ -96,7 +96,7 @@ type write struct {
 	trip      time.Duration    // of the last round
 	yielded   int              // how often it has stood back for another's pending proposal
 	revoked   []proof.Key      // writers of such proposals whom the members no longer allow
-	standoffs int              // how often their proposals have left too few other promises
+	standoff  time.Time        // when their proposals first left too few other promises
 	informant int              // the seat that was last asked for news
 
 	upload      *upload.Upload // of a large block; it is also the link
