@@ -151,6 +151,10 @@ var plantedBugs = []struct {
 	{"write saved under an older one", Ordered, func(s *script) { s.put('a', 2); s.put('b', 1) }},
 	{"refused write shows", NoEffect, func(s *script) { s.putIfFails(0, 'a', history.Refused); s.get('a', 1) }},
 	{"two winners", Conditional, func(s *script) { s.put('a', 1); s.putIf(1, 'b', 2); s.putIf(1, 'c', 3).Start = 0 }},
+	{"condition passes over a delete", Conditional, func(s *script) { s.put('a', 1); s.delete(2); s.putIf(1, 'b', 3) }},
+	{"condition passes over a prune", Conditional, func(s *script) { s.put('a', 1); s.prune(1, 'a', 2); s.putIf(1, 'b', 3) }},
+	{"if-absent overwrites what followed a delete", Conditional, func(s *script) { s.delete(1); s.put('a', 2); s.putIf(0, 'b', 3) }},
+	{"conflict with nobody after a delete", Conditional, func(s *script) { s.delete(1); s.put('a', 2); s.putIfFails(2, 'b', history.Conflict) }},
 	{"if-absent overwrites", Conditional, func(s *script) { s.put('a', 1); s.putIf(0, 'b', 2) }},
 	{"takes effect twice", Conditional, func(s *script) { s.putIf(0, 'a', 1); s.put('b', 2); s.get('a', 3) }},
 	{"conflict with nobody", Conditional, func(s *script) { s.put('a', 1); s.putIfFails(1, 'b', history.Conflict) }},
@@ -243,7 +247,13 @@ func TestWhatTheDesignAllowsIsNoViolation(t *testing.T) {
 			s.putIfFails(1, 'c', history.Conflict)
 			s.get('a', 2)
 		},
-		"deleted":         func(s *script) { s.put('a', 1); s.delete(2); s.absent().Client = 0 },
+		"deleted": func(s *script) { s.put('a', 1); s.delete(2); s.absent().Client = 0 },
+		"created anew": func(s *script) {
+			s.put('a', 1)
+			s.delete(2)
+			s.putIf(0, 'b', 3)
+			s.putIfFails(1, 'c', history.Conflict)
+		},
 		"perhaps deleted": func(s *script) { s.put('a', 1); s.call(history.Delete, 0, 0, history.Unknown, 0); s.absent() },
 		"pruned":          func(s *script) { s.lostRevision(); s.put('b', 2); s.prune(2, 'b', 3); s.get('b', 3) },
 		"liar reported and evicted": func(s *script) {

@@ -54,7 +54,11 @@ func (c *checker) checkConditionals(b *block) {
 	if !slices.ContainsFunc(b.calls, func(x *call) bool { return x.Op == history.PutIf }) {
 		return
 	}
-	if !c.history.Whole() || len(b.orders) > 0 || slices.ContainsFunc(b.commits, func(x *call) bool { return b.source(x) == nil }) {
+	if c.history.Whole() && len(b.orders) > 0 {
+		c.checkAmongOrders(b)
+		return
+	}
+	if !c.history.Whole() || slices.ContainsFunc(b.commits, func(x *call) bool { return b.source(x) == nil }) {
 		c.undecided(Conditional)
 		return
 	}
@@ -74,6 +78,62 @@ func (c *checker) checkConditionals(b *block) {
 		}
 		rounds = rounds[n:]
 	}
+}
+
+// checkAmongOrders judges the conditional writes of a block that also has deletes or prunes. Those have
+// no bytes of their own, so a commit cannot always be traced to its call, and each write is judged by itself.
+func (c *checker) checkAmongOrders(b *block) {
+	for _, w := range b.calls {
+		if w.Op != history.PutIf {
+			continue
+		}
+		switch {
+		case w.saved():
+			if x := b.overwritten(w); x != nil {
+				c.violatedWithinF(Conditional, w, "%v cannot have been committed on top of %v", w, x.Revision)
+				continue
+			}
+		case w.Outcome != history.Conflict || !b.expectedExisted(w, c.history.Skew):
+			continue
+		case !slices.ContainsFunc(b.calls, func(x *call) bool { return b.mayHaveReplaced(x, w, c.history.Skew) }):
+			c.violatedWithinF(Conditional, w, "%v: nothing can have replaced that revision by then", w)
+			continue
+		}
+		c.kept(Conditional)
+	}
+}
+
+// overwritten returns a commit that a saved conditional write has passed over, if there is one.
+func (b *block) overwritten(w *call) *call {
+	i, _ := b.find(w.Revision)
+	for i > 0 && b.commits[i-1].Op != history.Delete && b.commits[i-1].Op != history.Prune && b.commits[i-1].Content == w.Content {
+		i-- // an earlier commit of the same write
+	}
+	if i == 0 || !w.Want.Before(b.commits[i-1].Revision) {
+		return nil
+	}
+	// A tombstone counts as no revision, and one may have been committed where nobody saw it.
+	deleted := func(x *call) bool {
+		return x.Op == history.Delete && (x.Outcome == history.Unknown || !x.Revision.Before(b.commits[i-1].Revision) && x.Revision.Before(w.Revision))
+	}
+	if w.Want.IsZero() && slices.ContainsFunc(b.orders, deleted) {
+		return nil
+	}
+	return b.commits[i-1]
+}
+
+// mayHaveReplaced reports whether x can explain why w met a conflict.
+func (b *block) mayHaveReplaced(x, w *call, skew time.Duration) bool {
+	switch {
+	case x == w || !x.Op.IsWrite() || precedes(w, x, skew):
+		return false
+	case x.saved() && x.Revision == w.Want:
+		// Until it was saved, any conditional write may have taken it for pending and committed it again.
+		return slices.ContainsFunc(b.calls, func(y *call) bool {
+			return y.Op != history.Put && y.Op.IsWrite() && y != x && !precedes(x, y, skew) && !precedes(y, x, skew)
+		})
+	}
+	return x.Outcome == history.Unknown || x.saved() && w.Want.Before(x.Revision)
 }
 
 // blame reports the round that made a window illegal.
