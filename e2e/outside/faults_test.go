@@ -238,9 +238,13 @@ func TestALostRevisionIsReportedAndNeverPassedOver(t *testing.T) {
 	draft, _ := l.save("letter", 5000)
 	_, data := l.save("letter", 5000)
 	id := n.blockID("letter")
-	for _, peer := range n.withRole("peer") {
+	// A running peer could notice its damage, and mend it from one whose turn has yet to come.
+	peers := n.withRole("peer")
+	n.signal(syscall.SIGSTOP, peers...)
+	for _, peer := range peers {
 		n.flip(peer, within(data))
 	}
+	n.signal(syscall.SIGCONT, peers...)
 	if r := n.asStranger("get", "letter", "--strict"); r.code != refused && r.stdout != string(data) {
 		t.Errorf("a strict read passed over the loss: %v", r)
 	}
