@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/lab/history"
@@ -27,7 +28,7 @@ var errNoEffect = errors.New("it had no effect")
 
 var kinds = map[scenario.Action]history.FaultKind{
 	scenario.Kill: history.Kill, scenario.Replace: history.Kill, scenario.Rotate: history.Leave,
-	scenario.Pause: history.Pause, scenario.Restart: history.Restart, scenario.Sleep: history.Restart, scenario.Wipe: history.Wipe,
+	scenario.Pause: history.Pause, scenario.Starve: history.Pause, scenario.Restart: history.Restart, scenario.Sleep: history.Restart, scenario.Wipe: history.Wipe,
 	scenario.RollBack: history.OldDisk, scenario.Rot: history.Corrupt, scenario.FillDisk: history.FullDisk, scenario.Skew: history.Clock,
 	scenario.Partition: history.Partition, scenario.Delay: history.Delay, scenario.Throttle: history.Delay,
 	scenario.Lie: "lie", scenario.Flood: "flood",
@@ -107,6 +108,8 @@ func (s *strike) begin(ctx context.Context, n *testbed.Node, backup testbed.Back
 		}, nil
 	case scenario.Pause:
 		return n.Resume, n.Pause()
+	case scenario.Starve:
+		return starve(n), nil
 	case scenario.Restart:
 		n.Stop()
 		return n.Start, nil
@@ -123,6 +126,26 @@ func (s *strike) begin(ctx context.Context, n *testbed.Node, backup testbed.Back
 		return func() error { return restart(0) }, restart(1)
 	}
 	return s.beginScript(ctx, n)
+}
+
+// starve lets a node run for a tenth of each half second, until the function that it returns is called.
+func starve(n *testbed.Node) (finish func() error) {
+	var over atomic.Bool
+	ended := make(chan error, 1)
+	go func() {
+		var err error
+		for err == nil && !over.Load() {
+			err = n.Pause()
+			time.Sleep(450 * time.Millisecond)
+			err = errors.Join(err, n.Resume())
+			time.Sleep(50 * time.Millisecond)
+		}
+		ended <- err
+	}()
+	return func() error {
+		over.Store(true)
+		return <-ended
+	}
 }
 
 // rot damages the first of the load's blocks that a peer has on its disk.
@@ -201,7 +224,7 @@ func (s *strike) apply(ctx context.Context, n *testbed.Node, on bool) (uint64, e
 		case scenario.Skew:
 			script.ClockError, count = f.By, tally.WrongTimes
 		case scenario.Throttle:
-			script.UplinkMbit, count = f.Mbit, tally.Throttled
+			script.UplinkMbit, script.Undeclared, count = f.Mbit, f.Undeclared, tally.Throttled
 		case scenario.Partition, scenario.Delay:
 			count = tally.Affected[s.id] + s.Bed.PacketsAffected(s.id)
 		}

@@ -26,6 +26,7 @@ type Script struct {
 	Flood      liar.Flood `json:",omitzero"`
 	Conditions []netem.Condition
 	UplinkMbit float64
+	Undeclared bool // the peer is not told of that cap
 	ClockError time.Duration
 }
 
@@ -84,7 +85,7 @@ func (h *hooks) follow(s Script) {
 	}
 	h.emulator.Set(s.Conditions)
 	h.uplink.Cap(s.UplinkMbit)
-	if s.UplinkMbit != old.UplinkMbit {
+	if s.UplinkMbit != old.UplinkMbit || s.Undeclared != old.Undeclared {
 		h.declareUplink()
 	}
 	if s.Flood == old.Flood {
@@ -108,8 +109,13 @@ func (h *hooks) tally() Tally {
 
 // declareUplink tells a throttled peer its cap, as its volunteer would. Its shaper could not measure one that is above the sockets.
 func (h *hooks) declareUplink() {
-	if p := h.peer.Load(); p != nil {
-		p.LimitUplink(int64(h.script.Load().UplinkMbit * 1e6 / 8))
+	p, script := h.peer.Load(), h.script.Load()
+	switch {
+	case p == nil:
+	case script.Undeclared:
+		p.LimitUplink(0)
+	default:
+		p.LimitUplink(int64(script.UplinkMbit * 1e6 / 8))
 	}
 }
 

@@ -17,6 +17,7 @@ type Action string
 const (
 	Kill      Action = "kill"      // SIGKILL; started again after For, if that is set
 	Pause     Action = "pause"     // SIGSTOP
+	Starve    Action = "starve"    // paused for nine tenths of the time
 	Restart   Action = "restart"   // a clean stop, and a start after For
 	Sleep     Action = "sleep"     // a clean stop, and a start after For at a new address
 	Wipe      Action = "wipe"      // killed, and started after For with an empty disk
@@ -47,16 +48,17 @@ type Fault struct {
 	Among    Amount // draws the peers from so many of the founders, so that the same ones are hit again
 	Holding  *int   // draws the peers from the cohort of the block with this number
 
-	Age       time.Duration  // roll-back
-	Lose      string         // partition: "in" or "out" loses only those messages
-	RoundTrip time.Duration  `toml:"round_trip"` // delay
-	Mbit      float64        // throttle
-	By        time.Duration  // skew
-	Lies      []liar.Lie     // lie
-	Proofs    liar.ProofKind // flood
-	Rate      Amount         // flood: a second, from each attacker
-	Strangers bool           // flood: under ever-new identities
-	From      netip.Prefix   // flood: makes it a siege, from these addresses
+	Age        time.Duration  // roll-back
+	Lose       string         // partition: "in" or "out" loses only those messages
+	RoundTrip  time.Duration  `toml:"round_trip"` // delay
+	Mbit       float64        // throttle
+	Undeclared bool           // throttle: a peer is not told of it
+	By         time.Duration  // skew
+	Lies       []liar.Lie     // lie
+	Proofs     liar.ProofKind // flood
+	Rate       Amount         // flood: a second, from each attacker
+	Strangers  bool           // flood: under ever-new identities
+	From       netip.Prefix   // flood: makes it a siege, from these addresses
 }
 
 // Begins returns when the nodes must be drawn, which for a roll-back is when their disks are copied.
@@ -85,7 +87,7 @@ func (f *Fault) check(duration time.Duration) error {
 	}
 	peersOnly := need(f.Stewards == 0, "peers, not stewards")
 	switch f.Do {
-	case Kill, Pause, Restart:
+	case Kill, Pause, Starve, Restart:
 		return nil
 	case Sleep:
 		return cmp.Or(peersOnly, need(f.For > 0, "a time to sleep for"))
