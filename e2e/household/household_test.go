@@ -30,6 +30,7 @@ import (
 
 var (
 	wanted     = flag.Bool("household", false, "run the tests, which take two minutes")
+	judgePings = flag.Bool("judge-pings", true, "fail if repair slows pings, which it takes an idle machine to measure")
 	roundTrip  = flag.Duration("round-trip", 50*time.Millisecond, "between any two machines")
 	blockBytes = flag.Int("block-bytes", proof.MaxBlockBytes, "the size of each block")
 )
@@ -216,7 +217,7 @@ func (h *household) measure(what string, idle time.Duration, direction int) {
 
 	h.t.Logf("%s: repair alone has %.1f Mbit/s, and pings are %v slower at p95; an upload has %.1f Mbit/s, and repair beside it %.1f",
 		what, alone, delay.Round(time.Millisecond), upload, beside)
-	if delay > 50*time.Millisecond || upload < lineMbit/2 {
+	if *judgePings && delay > 50*time.Millisecond || upload < lineMbit/2 {
 		h.t.Errorf("%s: pings may be 50 ms slower, and the upload must have half of the line", what)
 	}
 	if alone < lineMbit/2 || beside == 0 {
