@@ -68,7 +68,7 @@ counts of the parts add up does not work, because an honest set changes while it
 is walked. Instead a source may have 1,024 spans compared, and two more for each
 proof that turns out to exist. For the same reason an item that we have pruned is
 still fetched, and thrown away: anyone can invent the name of a pruned revision,
-but not its proof.
+but not its proof. That is so only in a handover, since a round of reconciling is bounded by itself.
 
 ## Proofs first, bytes later
 

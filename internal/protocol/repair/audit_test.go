@@ -257,9 +257,6 @@ func TestOnlyAPresentMemberCanSendAWitnessAndOnlyToAnother(t *testing.T) {
 // true proof with one field changed: the number of the council that signed its epoch.
 func TestAMemberThatServesJunkUnderAnUnknownCouncilIsReported(t *testing.T) {
 	slow.Test(t)
-	if knownbug.Open(t, "repair-13") {
-		return
-	}
 	for _, size := range []int{100, proof.MaxBlockBytes} {
 		t.Run(fmt.Sprint(size, " bytes"), func(t *testing.T) {
 			w, peers := newWorld(t)
@@ -350,5 +347,26 @@ func TestAMemberThatTricklesHoldsUpNoRoundOfRepairForLong(t *testing.T) {
 			}
 			w.now = w.now.Add(wait)
 		}
+	}
+}
+
+// The bytes are right, but no reader can use them.
+func TestAMemberThatServesOnlyProofsThatCannotBeVerifiedIsReported(t *testing.T) {
+	w, peers := newWorld(t)
+	w.fill("block", 4, 100, peers...)
+	liar := peers[0]
+	liar.lie = func(request wire.Message) wire.Message {
+		m, ok := request.(*wire.Query)
+		if !ok {
+			return nil
+		}
+		top := must(liar.store.Top(m.Block)).Newest
+		c := liar.served(top.Ref, m.MaxBytes)
+		c.Proof.Charter.Anchor.Epoch.Council = 99
+		return &wire.Head{Revision: top.Revision, Hash: top.Hash, Copy: c}
+	}
+	w.run(2*time.Minute, audit)
+	if list := found(findings.Omission, peers...); len(list) == 0 || list[0].Peer != liar.id {
+		t.Errorf("omissions: %v", list)
 	}
 }

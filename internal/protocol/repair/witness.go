@@ -27,15 +27,24 @@ var errFalse = errors.New("it sends what is false")
 
 // readAsStranger returns nil if a member serves a revision to a reader whom it has never met.
 // The error is wire.ErrMissing if the member denies having it, and errFalse if check rejects a copy as forged.
+// A proof that this peer cannot verify is a failure too, though it may be this peer that is behind.
 func (r *Repairer) readAsStranger(link rpc.Link, member proof.Contact, ref proof.Ref, size uint32, withPass bool, check func(*wire.Copy) error) (err error) {
 	r.cfg.AsStranger(link, withPass, func(link rpc.Link) {
 		err = r.read(link, member, ref, size, func(c *wire.Copy) error {
-			if err := check(c); forged(err) {
+			if len(c.Bytes) > 0 { // which takes no council, and ref names the proposal that we want
+				if err := c.Proof.Proposal.CheckContent(c.Bytes); err != nil {
+					return err
+				}
+			}
+			if err := check(c); errors.Is(err, proof.ErrInvalid) || errors.Is(err, proof.ErrUnknownCouncil) {
 				return err
 			}
-			return nil
+			return nil // our own disk is no fault of the member's
 		})
 	})
+	if errors.Is(err, proof.ErrUnknownCouncil) {
+		_, _ = r.cfg.Locate(link, ref.Block) // those who show the way also tell of a change of stewards, if there was one
+	}
 	if r.Blame(member.ID, ref, err) {
 		return fmt.Errorf("%w: %v", errFalse, err)
 	}

@@ -15,6 +15,7 @@
 package audit
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -120,12 +121,14 @@ func (h *hearing) hand(c *wire.Copy) error {
 }
 
 // read asks the accused what a reader would, and returns nil if it answers as a holder of the item.
+// To name a council that this steward does not know may be no lie, but does not spare it the request for the bytes.
 func (h *hearing) read() error {
-	if err := h.query(); err != nil {
-		return err
+	doubt := h.query()
+	if doubt != nil && !errors.Is(doubt, proof.ErrUnknownCouncil) {
+		return doubt
 	}
 	_, err := h.fetch(h.Accused)
-	return err
+	return cmp.Or(err, doubt)
 }
 
 // query catches a peer that serves what is asked for by name, but lies about what is newest.
@@ -139,18 +142,18 @@ func (h *hearing) query() error {
 	case err != nil:
 		return err
 	}
-	v, err := h.Verifier.Verify(&head.Copy.Proof, proof.At(h.link.Now()))
+	proposal := &head.Copy.Proof.Proposal
+	_, err = h.Verifier.Verify(&head.Copy.Proof, proof.At(h.link.Now()))
 	switch {
-	case errors.Is(err, proof.ErrUnknownCouncil):
-		return err // it is this steward that is behind
-	case err != nil || v.Ref() != proof.Ref{Block: block, Revision: head.Revision, Hash: head.Hash}:
+	case err != nil && !errors.Is(err, proof.ErrUnknownCouncil), // it may be this steward that is behind
+		proposal.Ref() != proof.Ref{Block: block, Revision: head.Revision, Hash: head.Hash}:
 		return denial("claimed a newest revision that it did not prove")
 	case h.Item.Revision().After(head.Revision):
 		return denial("passed off an older one as the newest")
-	case len(head.Copy.Bytes) > 0 && v.Proof().Proposal.CheckContent(head.Copy.Bytes) != nil:
+	case len(head.Copy.Bytes) > 0 && proposal.CheckContent(head.Copy.Bytes) != nil:
 		return denial("served other bytes")
 	}
-	return nil
+	return err
 }
 
 // fetch returns the item with the bytes that a peer serves, if they are the right ones.

@@ -75,6 +75,14 @@ func TestOnlyAPeerThatContradictsItselfIsGuilty(t *testing.T) {
 		}
 	}
 	ack := new(wire.Ack)
+	unknown := *item
+	unknown.Charter.Anchor.Epoch.Council = 99
+	hides := func(request wire.Message) (wire.Message, time.Duration) {
+		if _, ok := request.(*wire.Query); ok {
+			return head(&unknown), 0
+		}
+		return replies(missing, ack)(request)
+	}
 	// changes denies the item, and acknowledges it so many times before it answers otherwise.
 	changes := func(acks int, later wire.Message) behaviour {
 		return func(request wire.Message) (wire.Message, time.Duration) {
@@ -111,6 +119,8 @@ func TestOnlyAPeerThatContradictsItselfIsGuilty(t *testing.T) {
 		{name: "loses its seat at the last moment", accused: changes(3, new(wire.NotOpen))},
 		{name: "lacks what is lost", accused: replies(missing, ack), holder: missing},
 		{name: "would be handed wrong bytes", accused: replies(missing, ack), holder: &wire.Copy{Proof: *item, Bytes: []byte("x")}},
+		{name: "serves the bytes under a council that is yet unknown", accused: shows(head(&unknown))},
+		{name: "hides behind an unknown council", accused: hides, want: audit.Guilty},
 		{name: "denies", accused: replies(missing, missing), want: audit.Guilty},
 		{name: "acknowledges and drops", accused: replies(missing, ack), want: audit.Guilty},
 		{name: "withholds", accused: replies(&wire.Copy{Proof: *item}, ack), want: audit.Guilty},
