@@ -270,21 +270,3 @@ func (r *Repairer) routeOf(s *seat) *wire.Route {
 	}
 	return nil
 }
-
-// randomEntry returns a held revision under prefix that nobody could have predicted.
-func (r *Repairer) randomEntry(prefix proof.Prefix) (e store.Entry, found bool, err error) {
-	const sample = 16
-	random := proof.BlockID(r.randomHash()).Prefix(64).Bits
-	start := proof.Prefix{Bits: prefix.Bits | random>>prefix.Len, Len: 64}
-	entries, err := r.cfg.Store.Scan(prefix, before(start), sample)
-	if err == nil && len(entries) < sample {
-		var wrapped []store.Entry
-		wrapped, err = r.cfg.Store.Scan(prefix, before(prefix), sample-len(entries))
-		entries = append(entries, wrapped...)
-	}
-	entries = slices.DeleteFunc(entries, func(e store.Entry) bool { return !e.Held })
-	if err != nil || len(entries) == 0 {
-		return e, false, err
-	}
-	return entries[r.randomBelow(len(entries))], true, nil
-}

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/piece"
@@ -292,9 +291,6 @@ func TestAMemberThatServesJunkUnderAnUnknownCouncilIsReported(t *testing.T) {
 // revisions, and tells everyone that the last of those is the newest.
 func TestAMemberThatDeniesTheNewestRevisionsOfALongHistoryIsReported(t *testing.T) {
 	slow.Test(t)
-	if knownbug.Open(t, "repair-14") {
-		return
-	}
 	for _, kept := range []uint64{10, 16} {
 		t.Run(fmt.Sprint("it keeps ", kept), func(t *testing.T) {
 			w, peers := newWorld(t)
@@ -368,5 +364,23 @@ func TestAMemberThatServesOnlyProofsThatCannotBeVerifiedIsReported(t *testing.T)
 	w.run(2*time.Minute, audit)
 	if list := found(findings.Omission, peers...); len(list) == 0 || list[0].Peer != liar.id {
 		t.Errorf("omissions: %v", list)
+	}
+}
+
+func TestAuditsReachEveryRevisionAndTheNewestMostOften(t *testing.T) {
+	w, peers := newWorld(t)
+	p, history := peers[0], make([]revision, 100)
+	for i := range history {
+		history[i] = w.commit("atlas", uint64(i+1), 10, p)
+	}
+	arriving := w.commit("atlas", 101, 10)
+	must(p.Accept(arriving.proof, arriving.bytes))
+	drawn := make(map[proof.Ref]int)
+	for range 4000 {
+		e, _, err := p.randomEntry(proof.Prefix{})
+		drawn[must(e, err).Ref]++
+	}
+	if newest := drawn[history[99].ref()]; len(drawn) != len(history) || newest < 1500 || drawn[arriving.ref()] > 0 {
+		t.Errorf("%d revisions were drawn, the newest %d times, and one that may still be on its way to others %d times", len(drawn), newest, drawn[arriving.ref()])
 	}
 }

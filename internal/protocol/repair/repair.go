@@ -152,6 +152,7 @@ type Repairer struct {
 	former     formerHolders
 	health     *flow.Peers                               // who has let a download down lately
 	missed     *recent.Map[proof.Ref, time.Time]         // since when nobody has served a wanted revision
+	arrivals   *recent.Map[proof.Ref, time.Time]         // when the latest proofs came
 	ahead      *recent.Map[hint, struct{}]               // that reconcile has yet to look at
 	takingOver *recent.Map[proof.Prefix, time.Time]      // when a relaxed handover last got on there
 	serving    *recent.Map[proof.Ref, []*wire.Piece]     // what other peers are fetching in pieces
@@ -171,6 +172,7 @@ func New(c Config) *Repairer {
 		auditor:    auditor{met: recent.New[proof.Key, uint64](maxMet)},
 		health:     flow.NewPeers(maxMet),
 		missed:     recent.New[proof.Ref, time.Time](2 * maxMissed),
+		arrivals:   recent.New[proof.Ref, time.Time](maxArrivals),
 		ahead:      recent.New[hint, struct{}](wire.MaxSeats),
 		takingOver: recent.New[proof.Prefix, time.Time](wire.MaxSeats),
 		serving:    recent.New[proof.Ref, []*wire.Piece](maxServing),
@@ -226,6 +228,7 @@ func (r *Repairer) accept(p *proof.Proof, bytes []byte, handover bool) (store.Ad
 // noteAdded makes the reports that a newly stored proof calls for.
 func (r *Repairer) noteAdded(v proof.Verified, added store.Added) {
 	if added.New {
+		r.arrivals.Put(v.Ref(), r.cfg.Now())
 		r.cfg.Findings.Resolve(findings.Finding{Kind: findings.Corruption, Ref: v.Ref()})
 	}
 	switch {
