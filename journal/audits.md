@@ -35,7 +35,7 @@ Reading the code showed three ways past the old audit.
 |---|---|
 | Hand it the copy, and ask for that again | It was the old rule. It is kept only for a member that asks to be offered the copy. |
 | A challenge over many revisions | It costs megabytes of reading, and announces itself. Not built. |
-| **Ask for the old revision and a new one, and give it a time to fill** | What it keeps of what it was asked for does not help it. The clock stops while it is away from its seat. |
+| **Ask for the old revision and a new one, and give it a time to fill** | What it keeps of what it was asked for does not help it. The clock stops while it is away from its seat, and the auditor keeps it across its own restarts. |
 
 We also weighed taking the seat from a member that t others have reported. Seats go to the least loaded candidate, which it would then be, so it would soon have another.
 Only a suspension of the whole peer would help, and then peers could suspend an honest one, which [we have ruled out](eviction.md). So its cohorts stay a copy short until the stewards' operators vote.
@@ -49,7 +49,6 @@ At first an errand carried its own route. The addresses in a route are not signe
 - **A member that times its callers.** An auditor waits for each answer, where a reader sends several requests at once.
 - **A member that is everybody's neighbour,** as in a network of a few dozen peers, has no witnesses. It can hide behind addresses there, but not behind identities.
 - **A member that openly lacks a small share of its bytes** is mostly cleared by three passes in a row.
-- An auditor forgets its suspects when it restarts. At 15 hours, only the neighbours that stay up for so long can report a member that never fills.
 
 ## Our wrong guess
 

@@ -38,6 +38,7 @@ const (
 type auditor struct {
 	suspects  []*suspect // in the order of their turns
 	lastRound time.Time
+	saved     []byte // the suspects as the store has them; nil until read
 
 	// Left to chance, a liar can go unasked for any length of time. So neighbours
 	// take turns, and those that have never had one come first, and sooner.
@@ -62,6 +63,9 @@ type suspect struct {
 // Audit follows up one suspect, and audits the neighbour whose turn it is.
 func (r *Repairer) Audit(link rpc.Link) (wait time.Duration, err error) {
 	a := &r.auditor
+	if err := r.loadSuspects(); err != nil {
+		return r.genesis.Timing.Audit.Std(), err
+	}
 	r.stopClocks()
 	due := func(s *suspect) bool { return s.away == 0 && !s.due.After(r.cfg.Now()) }
 	if i := slices.IndexFunc(a.suspects, due); i >= 0 {
@@ -85,7 +89,7 @@ func (r *Repairer) Audit(link rpc.Link) (wait time.Duration, err error) {
 	if firstMeeting || slices.ContainsFunc(a.suspects, due) {
 		wait /= 4
 	}
-	return wait, err
+	return wait, errors.Join(err, r.saveSuspects())
 }
 
 // stopClocks gives a suspect back the time for which it is away from its seat. It is not

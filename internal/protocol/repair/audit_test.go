@@ -384,3 +384,24 @@ func TestAuditsReachEveryRevisionAndTheNewestMostOften(t *testing.T) {
 		t.Errorf("%d revisions were drawn, the newest %d times, and one that may still be on its way to others %d times", len(drawn), newest, drawn[arriving.ref()])
 	}
 }
+
+func TestAMemberThatNeverFillsItsSeatIsReportedThoughItsAuditorsRestart(t *testing.T) {
+	w, peers := newWorld(t)
+	w.Genesis.Timing.Handover *= 10
+	w.fill("block", 20, 100, peers...)
+	liar := peers[3]
+	liar.hollow()
+	timeToFill := (w.Genesis.Timing.Handover + w.Genesis.Timing.Reconcile).Std()
+	for day := range 6 {
+		w.run(timeToFill/3, audit)
+		if list := found(findings.Omission, peers...); day < 2 && len(list) > 0 {
+			t.Fatalf("reported before it had had its time: %v", list)
+		}
+		for _, p := range peers {
+			p.restart()
+		}
+	}
+	if list := found(findings.Omission, peers...); len(list) == 0 || slices.ContainsFunc(list, func(f findings.Finding) bool { return f.Peer != liar.id }) {
+		t.Errorf("omissions: %v", list)
+	}
+}

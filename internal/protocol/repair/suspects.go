@@ -1,0 +1,71 @@
+package repair
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/proof"
+)
+
+const (
+	suspectsNote     = "repair/suspects"
+	maxSavedSuspects = 1024
+)
+
+// savedSuspects are the neighbours who have been given time to fill their seats. That takes hours, so
+// the store keeps how much each has had. As with a grace, only the time for which this peer has run counts.
+type savedSuspects []savedSuspect
+
+type savedSuspect struct {
+	prefix  proof.Prefix
+	member  proof.Key
+	ref     proof.Ref
+	lacking time.Duration // rounded down, so that it seldom needs saving
+}
+
+func (l *savedSuspects) Code(c *codec.Coder) {
+	codec.ListFunc(c, (*[]savedSuspect)(l), maxSavedSuspects, func(s *savedSuspect) {
+		s.prefix.Code(c)
+		s.member.Code(c)
+		s.ref.Code(c)
+		codec.Uint(c, &s.lacking)
+	})
+}
+
+func (r *Repairer) loadSuspects() error {
+	a, now := &r.auditor, r.cfg.Now()
+	if a.saved != nil {
+		return nil
+	}
+	note, err := r.cfg.Store.Note(suspectsNote)
+	if err != nil && !gone(err) {
+		return err
+	}
+	var list savedSuspects
+	if codec.Decode(note, &list) != nil {
+		list = nil // which only gives them longer
+	}
+	for _, s := range list {
+		a.suspects = append(a.suspects, &suspect{seat: seat{s.prefix, proof.Contact{ID: s.member}}, ref: s.ref, lackingSince: now.Add(-s.lacking)})
+	}
+	a.saved, a.lastRound = codec.Encode(&list), now
+	return nil
+}
+
+func (r *Repairer) saveSuspects() error {
+	a, step := &r.auditor, r.genesis.Timing.Reconcile.Std()/2
+	var list savedSuspects
+	for _, s := range a.suspects {
+		if lacking := r.cfg.Now().Sub(s.lackingSince); !s.lackingSince.IsZero() && lacking >= step && len(list) < maxSavedSuspects {
+			list = append(list, savedSuspect{s.prefix, s.member.ID, s.ref, lacking.Truncate(step)})
+		}
+	}
+	note := codec.Encode(&list)
+	if bytes.Equal(note, a.saved) {
+		return nil
+	}
+	a.saved = note
+	return errors.Join(r.cfg.Store.SetNote(suspectsNote, note), r.cfg.Store.Sync())
+}

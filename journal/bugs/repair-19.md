@@ -1,0 +1,13 @@
+# repair-19: Auditors forgot their suspects at a restart
+
+Status: fixed.
+
+**How it showed.** A member that never filled its seat was reported only by a neighbour that stayed up for 15 hours.
+
+**Cause.** How long a suspect had been lacking its bytes was kept only in memory.
+
+**Fix.** The store keeps it in a note, in steps of five minutes. Only the time for which the auditor has run counts.
+
+**Cost.** One small synced note every five minutes for each such suspect.
+
+**Test.** `TestAMemberThatNeverFillsItsSeatIsReportedThoughItsAuditorsRestart` in `internal/protocol/repair`.
