@@ -111,9 +111,7 @@ func New(link rpc.Link, peers *flow.Peers, job Job, parts ...int) *Fetch {
 func (f *Fetch) Add(s Source) {
 	known := f.source(s)
 	if known.added {
-		if known.Only != 0 {
-			known.Only |= s.Only
-		}
+		known.Only |= s.Only
 		return
 	}
 	known.Source, known.added = s, true
@@ -129,8 +127,10 @@ func (f *Fetch) Add(s Source) {
 }
 
 func (f *Fetch) source(s Source) *source {
-	// The addresses count, or a liar could rule out a source by naming it first with false ones.
-	i := slices.IndexFunc(f.sources, func(o *source) bool { return o.ID == s.ID && slices.Equal(o.Addrs, s.Addrs) })
+	// A liar must not rule out a source by naming it first with false addresses, or as a cache of one part.
+	i := slices.IndexFunc(f.sources, func(o *source) bool {
+		return o.ID == s.ID && slices.Equal(o.Addrs, s.Addrs) && (o.Only == 0) == (s.Only == 0)
+	})
 	if i < 0 {
 		i, f.sources = len(f.sources), append(f.sources, &source{Source: s})
 	}

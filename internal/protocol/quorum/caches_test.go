@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
@@ -16,9 +15,6 @@ import (
 // The nearest member names each of its six honest fellows as a cache of the first piece, and sends no bytes itself.
 // The reader must still ask those six for the other pieces.
 func TestALiarCannotStopReadsByNamingItsFellowsAsCaches(t *testing.T) {
-	if knownbug.Open(t, "transport-2") {
-		return
-	}
 	for _, strict := range []bool{false, true} {
 		f := newFarCohort(100)
 		f.write(2, proof.MaxBlockBytes)
@@ -62,9 +58,6 @@ func TestALiarCannotStopReadsByNamingItsFellowsAsCaches(t *testing.T) {
 // A block is hot and its cache is dead, so readers must turn to the members, six of whom will serve them.
 // The seventh names itself as a cache, and answers each request for a piece by naming itself at another address.
 func TestOneLiarCannotSendAReaderFromCacheToCacheForEver(t *testing.T) {
-	if knownbug.Open(t, "protocol-13") {
-		return
-	}
 	for _, lies := range []bool{false, true} {
 		t.Run(fmt.Sprint("lies ", lies), func(t *testing.T) {
 			c, redirects := newLiveCohort(t), 0

@@ -26,7 +26,18 @@ type claim struct {
 
 	copy   *fetch.Fetch // nil until it is needed
 	pieces *piece.Set   // likewise
+
+	referrals map[referrer][]proof.Contact // the caches that have been taken in this round
 }
+
+// A referrer is one member, as it names caches for one piece.
+type referrer struct {
+	member proof.Key
+	index  int
+}
+
+// maxReferrals is how many caches one member may name for one piece in a round: one in its head, and two in place of the piece.
+const maxReferrals = 3
 
 // addClaim takes note of what a head claims.
 func (r *read) addClaim(s *source) {
@@ -223,8 +234,17 @@ func (c *claim) pursuePieces() (wake time.Time) {
 }
 
 // addCache adds a cache that a member has named. It may take longer than a member, since it may be fetching its piece.
+// Caches are outside the cohort, so a member that is named as one is passed over, and is not blamed for what it would fail to do.
 func (c *claim) addCache(by *source, cache wire.Cache) {
-	r := c.read
+	r, from := c.read, referrer{by.ID, cache.Index}
+	named := c.referrals[from]
+	if r.source(cache.ID) != nil || len(named) == maxReferrals || slices.ContainsFunc(named, func(o proof.Contact) bool { return same(o, cache.Contact) }) {
+		return
+	}
+	if c.referrals == nil {
+		c.referrals = make(map[referrer][]proof.Contact)
+	}
+	c.referrals[from] = append(named, cache.Contact)
 	peer, role := r.peers.Get(cache.ID), r.roleOf(by)
 	if r.askedAt.Before(peer.ShunnedUntil) {
 		role = fetch.Doubtful
@@ -246,6 +266,6 @@ func (r *read) forgetClaims() {
 	r.claims = slices.DeleteFunc(r.claims, func(c *claim) bool { return c.pieces == nil || !c.proven() || !r.tally.Wants(c.ref) })
 	for _, c := range r.claims {
 		c.pieces.Restart()
-		c.copy, c.holders, c.trusted = nil, 0, false
+		c.copy, c.holders, c.trusted, c.referrals = nil, 0, false, nil
 	}
 }
