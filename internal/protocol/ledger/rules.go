@@ -8,7 +8,7 @@ import (
 
 // Rules is the version of this package's rules. It must rise with any change that
 // can take the same blocks to another state, once a network depends on the old rules.
-const Rules = 3
+const Rules = 4
 
 // CheckRules refuses a network whose stewards go by other rules.
 func CheckRules(g *proof.Genesis) error {

@@ -9,7 +9,7 @@ import (
 
 // Stewards compare this hash after every block, so it must be the same in every build with these rules.
 func TestTheRulesDoNotChangeUnderOneVersion(t *testing.T) {
-	pinned := map[int]string{3: "bfafb692525ad8795b5e6f86a32d8bafddc74ad25bf4dfc819612961ac6a4e65"}
+	pinned := map[int]string{4: "bfafb692525ad8795b5e6f86a32d8bafddc74ad25bf4dfc819612961ac6a4e65"}
 
 	n, dice := newNetwork(t, 12, func(g *proof.Genesis) { g.SeatsPerPeer = 4 }), rand.New(rand.NewPCG(1, 1))
 	for range 300 {

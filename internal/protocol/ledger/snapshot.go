@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	snapshotVersion = 5
+	snapshotVersion = 6
 	unlimited       = math.MaxInt32 // a list is still no longer than its input
 )
 

@@ -12,6 +12,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/evidence"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/node"
@@ -48,7 +49,8 @@ func (e *Engine) replay(ctx context.Context, d *disk, app abci.Application, fail
 	n, err := node.NewNodeWithContext(ctx, settings, signer, &p2p.NodeKey{PrivKey: privateKey(e.linkSecret())},
 		proxy.NewConnSyncLocalClientCreator(app),
 		func() (*types.GenesisDoc, error) { return genesisDoc(e.Verifier.Genesis()), nil },
-		d.provide, node.DefaultMetricsProvider(settings.Instrumentation), logger{e.Log, fail})
+		d.provide, node.DefaultMetricsProvider(settings.Instrumentation), logger{e.Log, fail},
+		node.CustomReactors(map[string]p2p.Reactor{"EVIDENCE": newEvidenceSink()}))
 	if err != nil {
 		return nil, fmt.Errorf("open consensus: %w", err)
 	}
@@ -58,6 +60,20 @@ func (e *Engine) replay(ctx context.Context, d *disk, app abci.Application, fail
 	}
 	signer.rounds = env.ConsensusState.(*consensus.State)
 	return &running{n, e, signer.rounds}, nil
+}
+
+// An evidenceSink takes the place of CometBFT's gossip of evidence, and drops whatever it is sent.
+// No block could carry that, and a liar can make any amount of it for the others to check and keep.
+type evidenceSink struct{ p2p.BaseReactor }
+
+func newEvidenceSink() *evidenceSink {
+	sink := new(evidenceSink)
+	sink.BaseReactor = *p2p.NewBaseReactor("Evidence", sink)
+	return sink
+}
+
+func (*evidenceSink) GetChannels() []*p2p.ChannelDescriptor {
+	return new(evidence.Reactor).GetChannels()
 }
 
 func (n *running) stop() {
@@ -111,8 +127,9 @@ func (c *Config) settings() *config.Config {
 func genesisDoc(g *proof.Genesis) *types.GenesisDoc {
 	params := types.DefaultConsensusParams()
 	params.Block.MaxBytes = maxBlockBytes
-	// CometBFT keeps headers for as long as evidence may cite them. We punish nobody.
-	params.Evidence = types.EvidenceParams{MaxAgeNumBlocks: 1, MaxAgeDuration: time.Second, MaxBytes: 64 << 10}
+	// We punish nobody, so no block may carry evidence. Whether it is valid depends on what a steward has kept,
+	// and a liar could make honest ones differ on a block. CometBFT keeps headers for as long as evidence may cite them.
+	params.Evidence = types.EvidenceParams{MaxAgeNumBlocks: 1, MaxAgeDuration: time.Second, MaxBytes: 0}
 	doc := &types.GenesisDoc{
 		// The first block's time. Not g.Created, for which a slow clock would wait.
 		GenesisTime:     time.Unix(1, 0).UTC(),

@@ -160,9 +160,6 @@ func (q *quartet) voteTwice(n *running) {
 // One steward shows two of the others, and not the third, evidence against itself that is about to expire.
 func TestOneStewardCannotHaltAnotherWithOldEvidence(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "stewards-1") {
-		return
-	}
 	q := newQuartet(t, 0)
 	for seat := range q.engines {
 		if err := q.sync(seat, time.Minute); err != nil {
@@ -198,9 +195,6 @@ func TestOneStewardCannotHaltAnotherWithOldEvidence(t *testing.T) {
 // "To restore one, put its identity.key in an empty folder, and start it." One of the other three votes twice.
 func TestAStewardCanBeRestoredWhileAnotherVotesTwice(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "stewards-1") {
-		return
-	}
 	const checkpointBytes = 10 * blockOverheadBytes
 	for _, lying := range []bool{false, true} {
 		t.Run(fmt.Sprint("lying=", lying), func(t *testing.T) {
