@@ -70,13 +70,15 @@ func (n *Network) Grant(ctx context.Context, owner proof.Secret, writer proof.Ke
 
 // Revoke stops writer from writing any more. What it has written stays.
 func (n *Network) Revoke(ctx context.Context, owner proof.Secret, writer proof.Key) error {
-	first := true
+	var first uint64 // the version of the first entry seen
 	return n.amend(ctx, owner, func(known *record.Collection) *record.Register {
-		// Amend at least once: a steward that is behind could show an entry from before the grant.
-		if known == nil || !first && !slices.Contains(known.Writers, writer) {
+		if known == nil {
 			return nil
 		}
-		first = false
+		// The entry must change even if it lacks the writer, or a grant whose outcome was unknown could still take effect.
+		if first = cmp.Or(first, known.Version); known.Version > first && !slices.Contains(known.Writers, writer) {
+			return nil
+		}
 		others := slices.DeleteFunc(slices.Clone(known.Writers), func(k proof.Key) bool { return k == writer })
 		return &record.Register{Previous: known.Version, Writers: others}
 	})
@@ -93,6 +95,8 @@ func (n *Network) amend(ctx context.Context, owner proof.Secret, change func(*re
 	defer n.diagnose(ctx, nil)(&err)
 	var submitted bool
 	for {
+		// Retired stewards would show an old entry, and the new ones' could not be checked. If none answers, the next call says so.
+		_ = council.Follow(link, n.verifier)
 		known, err := council.Collection(link, n.verifier, owner.Key())
 		if err == nil || errors.Is(err, wire.ErrUnregistered) {
 			body := change(known)

@@ -89,9 +89,6 @@ func (o oldRegistry) Go(to proof.Contact, request wire.Message, timeout time.Dur
 // Of four stewards, one lies and one has been cut off from the others since before the grant.
 func TestARevocationThatSucceedsHasStoppedTheWriter(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "protocol-5") {
-		return
-	}
 	p := plan(7)
 	p.Stewards = 4
 	n := start(t, p)

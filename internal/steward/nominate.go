@@ -1,7 +1,6 @@
 package steward
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -14,27 +13,8 @@ import (
 
 // Serving returns the council that serves now, and teaches v the successions that lead to it.
 func Serving(l rpc.Link, v *proof.Verifier) (proof.Council, error) {
-	known := v.Council()
-	for _, s := range known {
-		l.Ask(s.Contact, &wire.AskLedger{AfterReport: math.MaxUint64}, council.Timeout)
-	}
-	answered, err := 0, error(nil)
-	for answered < known.Quorum() && l.Waiting() > 0 {
-		a, ok := l.Next(l.Now().Add(council.Timeout))
-		if !ok {
-			break
-		}
-		reply, failure := rpc.As[*wire.Ledger](a)
-		if failure == nil {
-			failure = v.Follow(reply.Successions)
-		}
-		err = errors.Join(err, failure)
-		if failure == nil {
-			answered++
-		}
-	}
-	if answered == 0 {
-		return nil, fmt.Errorf("no steward answered: %w", errors.Join(err, l.Err()))
+	if err := council.Follow(l, v); err != nil {
+		return nil, err
 	}
 	return v.Council(), nil
 }

@@ -5,6 +5,7 @@ package council
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -84,16 +85,45 @@ func Submit(link rpc.Link, v *proof.Verifier, tx *record.Tx, wait bool) error {
 	return err
 }
 
+// Follow teaches v the successions that the stewards know of. It fails only if none of them answers.
+func Follow(link rpc.Link, v *proof.Verifier) error {
+	known, request := v.Council(), &wire.AskLedger{AfterReport: math.MaxUint64}
+	for _, s := range known {
+		link.Ask(s.Contact, request, Timeout)
+	}
+	answered, failures := 0, error(nil)
+	for until := link.Now().Add(Timeout); answered < known.Quorum() && link.Waiting() > 0; {
+		a, ok := link.Next(until)
+		if !ok {
+			break
+		}
+		if a.Request != request {
+			continue
+		}
+		reply, err := rpc.As[*wire.Ledger](a)
+		if err == nil {
+			err = v.Follow(reply.Successions)
+		}
+		if failures = errors.Join(failures, err); err == nil {
+			answered++
+		}
+	}
+	if answered == 0 {
+		return fmt.Errorf("no steward answered: %w", errors.Join(failures, link.Err(), rpc.ErrUnreachable))
+	}
+	return nil
+}
+
 // Collection returns the registry's entry for a collection, or wire.ErrUnregistered.
-// An old entry is as genuine as a new one, so it takes the newest from so many
-// stewards that one is honest.
+// An old entry is as genuine as a new one, and an honest steward may be far behind. So it takes
+// the newest from a quorum, which has an honest steward in common with the signers of any entry.
 func Collection(link rpc.Link, v *proof.Verifier, owner proof.Key) (*record.Collection, error) {
 	stewards, request := v.Council(), &wire.FetchCollection{Owner: owner}
 	for _, s := range stewards {
 		link.Ask(s.Contact, request, Timeout)
 	}
 	var newest *record.Collection
-	for heard, until := 0, link.Now().Add(Timeout); heard <= stewards.Faults(); {
+	for heard, until := 0, link.Now().Add(Timeout); heard < stewards.Quorum(); {
 		if link.Waiting() == 0 || link.Err() != nil || !link.Now().Before(until) {
 			return nil, fmt.Errorf("%w from the stewards: only %d showed the collection's entry", rpc.ErrUnreachable, heard)
 		}

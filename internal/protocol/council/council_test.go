@@ -38,3 +38,22 @@ func TestOneStewardCannotPassOffAnOldEntry(t *testing.T) {
 		}
 	}
 }
+
+// One steward lies, and one has been cut off from the others. Both answer sooner than the rest.
+func TestALiarAndAStewardThatIsBehindCannotPassOffAnOldEntry(t *testing.T) {
+	net := prooftest.New(3, 4)
+	var entries [2]*wire.Collections
+	for i := range entries {
+		c := record.Collection{Owner: net.Owner.Key(), Version: uint64(i + 1)}
+		entries[i] = &wire.Collections{Collections: []record.SignedCollection{{Collection: c, Anchor: net.Epoch(c.Hash())[0]}}}
+	}
+	link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, _ wire.Message) (wire.Message, time.Duration) {
+		if net.Genesis.Stewards.Seat(to.ID) < 2 {
+			return entries[0], 0
+		}
+		return entries[1], time.Second
+	})
+	if c, err := council.Collection(link, net.Verifier(), net.Owner.Key()); err != nil || c.Version != 2 {
+		t.Fatalf("got %+v, %v", c, err)
+	}
+}
