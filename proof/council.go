@@ -97,6 +97,11 @@ func (s *Succession) Digest(network Hash) Hash {
 	return Digest("lanternpost/succession", &Epoch{Network: network, Number: s.From, History: s.History}, &keys)
 }
 
+// SameAs reports whether s and o hand the ledger to the same stewards after the same history, whoever signed them.
+func (s *Succession) SameAs(o *Succession) bool {
+	return s.From == o.From && s.History == o.History && slices.Equal(s.Stewards.keys(), o.Stewards.keys())
+}
+
 // A lineage is every council so far. It is never changed in place.
 type lineage struct {
 	founders    Council

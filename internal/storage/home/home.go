@@ -154,7 +154,8 @@ func Genesis(dir string) (*proof.Genesis, error) {
 
 // SetGenesis ties a home to a network for good. Another copy of the same
 // network's genesis replaces the kept one, unless it knows of fewer changes of
-// stewards: forgetting one would mean trusting retired keys again.
+// stewards: forgetting one would mean trusting retired keys again. For the same
+// reason, a copy that tells of other changes than the kept one is refused.
 func SetGenesis(dir string, g *proof.Genesis) error {
 	kept, err := Genesis(dir)
 	switch {
@@ -170,6 +171,12 @@ func SetGenesis(dir string, g *proof.Genesis) error {
 	}
 	if kept.Network != g.Network {
 		return fmt.Errorf("%w: %s is for %.8s, not %.8s; use another folder", ErrOtherNetwork, dir, kept.Network, g.Network)
+	}
+	for i := range min(len(g.Successions), len(kept.Successions)) {
+		if !g.Successions[i].SameAs(&kept.Successions[i]) {
+			return fmt.Errorf("%w: change %d of its stewards is not the one that %s knows of, so retired stewards have signed twice; do not use this file",
+				proof.ErrGenesis, i+1, dir)
+		}
 	}
 	if len(g.Successions) < len(kept.Successions) || string(g.File()) == string(kept.File()) {
 		return nil

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"lanternpost.org/lanternpost/internal/base/durable"
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
 )
@@ -110,9 +109,6 @@ func FuzzKeyFile(f *testing.F) {
 // "Retired stewards could sign anything", a second succession included. Genesis files are handed round,
 // and every gateway serves one. A home that knows who followed them must not take their word again.
 func TestAHomeKeepsItsStewardsAgainstARetiredCouncilsOtherSuccession(t *testing.T) {
-	if knownbug.Open(t, "archive-18") {
-		return
-	}
 	n := prooftest.New(5, 7)
 	handingTo := func(heirs string) *proof.Genesis {
 		s := proof.Succession{From: 4}
