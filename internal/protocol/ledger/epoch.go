@@ -17,6 +17,8 @@ type Outcome struct {
 
 	Reports    []record.Report
 	Succession *proof.Succession // signed by the old council; Epoch is the new one's first
+
+	datesFindings bool // see State.dateFinding
 }
 
 // A Charter comes with its path to the root of the epoch numbered Term.
@@ -69,6 +71,9 @@ func (s *State) seal() {
 	}
 	if out.Succession != nil { // every council must have an epoch of its own
 		leaves = append(leaves, out.Succession.Digest(s.genesis.Network))
+	}
+	if len(leaves) == 0 && out.datesFindings {
+		leaves = append(leaves, proof.Digest("lanternpost/findings", &s.hash))
 	}
 	if len(leaves) == 0 {
 		return

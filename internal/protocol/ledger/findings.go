@@ -28,7 +28,7 @@ type filing struct {
 	record.Filed
 	account     account
 	at          uptime
-	confirmedAt proof.Term  // the newest epoch at the time
+	confirmedAt proof.Term  // the first epoch that followed
 	reporters   []proof.Key // members who have made the finding, until it is confirmed
 	resolvers   []proof.Key // members who say that it has been put right
 }
@@ -120,12 +120,19 @@ func (s *State) second(c *cohort, g *filing, sender proof.Key, f findings.Findin
 		g.reporters = with(g.reporters)
 	}
 	if enough(g.reporters) {
-		g.Confirmed, g.confirmedAt, g.reporters, g.account = true, s.history.epochs, nil, account{prefix: c.prefix()}
+		g.Confirmed, g.confirmedAt, g.reporters, g.account = true, s.dateFinding(), nil, account{prefix: c.prefix()}
 		alleged, confirmed := &s.cases.alleged[g.Kind], &s.cases.confirmed[g.Kind]
 		victim, _ := displaced(*confirmed, g.account, maxCases)
 		*alleged, *confirmed = without(*alleged, g), append(without(*confirmed, victim), g)
 	}
 	g.Resolved = enough(g.resolvers) || !g.Confirmed && len(g.resolvers) == len(g.reporters)
+}
+
+// dateFinding returns the next epoch, and sees that it is issued, however quiet the network is.
+// So whoever names an earlier one cannot have seen what is happening now.
+func (s *State) dateFinding() proof.Term {
+	s.outcome.datesFindings = true
+	return s.nextTerm()
 }
 
 // displaced returns the filing that must make way for one more of an account, or nil if there is room.

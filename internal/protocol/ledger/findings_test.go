@@ -20,11 +20,7 @@ func loss(seq int) findings.Finding {
 // tell has each peer file the findings, and returns the last refusal.
 func (n *network) tell(peers []*node, list ...findings.Finding) (refusal error) {
 	for _, p := range peers {
-		tx, err := record.Sign(n.g.Network, p.identity, record.NewFindings(list)).Check(n.g)
-		if err != nil {
-			n.t.Fatal(err)
-		}
-		refusal = n.Apply(tx)
+		refusal = n.try(record.Sign(n.g.Network, p.identity, record.NewFindings(list)))
 	}
 	return refusal
 }
@@ -136,9 +132,6 @@ func TestALossThatWasResolvedCanBeFiledAgain(t *testing.T) {
 
 // "Nothing later is covered." A quiet ledger issues no epochs, and people take hours to vote.
 func TestALossThatComesWhileVotesAreCollectedIsNotAcknowledged(t *testing.T) {
-	if knownbug.Open(t, "stewards-10") {
-		return
-	}
 	n := newNetwork(t, 7, public)
 	n.tell(n.nodes[:3], loss(1))
 	vote := &record.Vote{Motion: record.Motion{Action: record.Acknowledge, Through: n.Status().Epoch}}
