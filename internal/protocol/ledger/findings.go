@@ -12,7 +12,7 @@ import (
 
 // The ledger keeps members' findings, so that they outlive the peers that made them.
 // A finding is only alleged until more members of its block's cohort have made it than
-// can be lying. It is then confirmed, and in the end resolved if as many say so.
+// can be lying. It is then confirmed, and in the end resolved if as many say so. As many again can reopen it.
 // The two sorts are kept apart, so that no number of allegations can push out a confirmed finding.
 const (
 	maxCases       = 1024               // of each kind and sort
@@ -20,6 +20,9 @@ const (
 )
 
 var errNoRoom = fmt.Errorf("%w: the sender is not seated for these findings, or has alleged too many lately", ErrSender)
+
+// errOvertaken is not ErrStale, so that an honest member sends its word again when it has heard of the next epoch.
+var errOvertaken = fmt.Errorf("%w: the finding has changed since the epoch that the sender has heard of", ErrSender)
 
 // cases holds the filed findings of each kind, oldest first.
 type cases struct{ alleged, confirmed [findings.Kinds][]*filing }
@@ -31,6 +34,17 @@ type filing struct {
 	confirmedAt proof.Term  // the first epoch that followed
 	reporters   []proof.Key // members who have made the finding, until it is confirmed
 	resolvers   []proof.Key // members who say that it has been put right
+
+	// These take over once a confirmed finding has been resolved.
+	turnedAt proof.Term // the first epoch after it was last resolved or reopened
+	words    []word     // the last of each member since then
+}
+
+// A word is a member's on a finding that has been resolved at least once.
+type word struct {
+	member   proof.Key
+	dissents bool       // from what the ledger has
+	at       proof.Term // as it comes, the epoch that the member had heard of; as it is kept, the first that followed
 }
 
 // An account is whose share of the room a filing takes: the peer that alleged it, or the cohort that confirmed it.
@@ -48,7 +62,7 @@ func (s *State) file(sender proof.Key, b *record.Findings) (change, error) {
 		if !f.Kind.Lasting() || f != record.Bare(f) {
 			return nil, fmt.Errorf("%w: the ledger keeps no such finding", ErrEvidence)
 		}
-		if _, err := s.fileOne(sender, f); refusal != nil && err != ErrStale {
+		if _, err := s.fileOne(sender, f, b.Epoch); refusal != nil && err != ErrStale {
 			refusal = err
 		}
 	}
@@ -57,18 +71,20 @@ func (s *State) file(sender proof.Key, b *record.Findings) (change, error) {
 	}
 	return func() {
 		for _, f := range b.List {
-			if apply, err := s.fileOne(sender, f); err == nil {
+			if apply, err := s.fileOne(sender, f, b.Epoch); err == nil {
 				apply()
 			}
 		}
 	}, nil
 }
 
-func (s *State) fileOne(sender proof.Key, f findings.Finding) (change, error) {
+func (s *State) fileOne(sender proof.Key, f findings.Finding, heard proof.Term) (change, error) {
 	c, known := s.cohortOf(f.Ref.Block), s.cases.find(f.Subject())
 	switch {
 	case c == nil || c.charter.Seat(sender) < 0:
 		return nil, errNoRoom
+	case known != nil && known.turnedAt != 0:
+		return s.revisit(c, known, word{member: sender, dissents: f.Resolved != known.Resolved, at: heard})
 	case known == nil && f.Resolved, known != nil && !known.learnsFrom(sender, f):
 		return nil, ErrStale
 	case known != nil:
@@ -91,7 +107,7 @@ func (s *State) fileOne(sender proof.Key, f findings.Finding) (change, error) {
 
 func (g *filing) learnsFrom(sender proof.Key, f findings.Finding) bool {
 	return !g.Confirmed && !slices.Contains(g.reporters, sender) ||
-		f.Resolved && !(g.Confirmed && g.Resolved) && !slices.Contains(g.resolvers, sender)
+		f.Resolved && !slices.Contains(g.resolvers, sender)
 }
 
 // second adds a member's word to a filing. Only those who are seated together
@@ -126,6 +142,36 @@ func (s *State) second(c *cohort, g *filing, sender proof.Key, f findings.Findin
 		*alleged, *confirmed = without(*alleged, g), append(without(*confirmed, victim), g)
 	}
 	g.Resolved = enough(g.resolvers) || !g.Confirmed && len(g.resolvers) == len(g.reporters)
+	if g.Confirmed && g.Resolved {
+		g.turnedAt, g.resolvers = s.dateFinding(), nil
+	}
+}
+
+// revisit takes a member's word that a resolved finding holds again, or that a reopened one is resolved.
+// Anyone can send an old transaction again, so a word counts only if it was signed after whatever it would undo.
+func (s *State) revisit(c *cohort, g *filing, w word) (change, error) {
+	last := word{at: g.turnedAt}
+	if i := slices.IndexFunc(g.words, func(o word) bool { return o.member == w.member }); i >= 0 {
+		last = g.words[i]
+	}
+	switch {
+	case w.dissents == last.dissents:
+		return nil, ErrStale
+	case w.at < last.at:
+		return nil, errOvertaken
+	}
+	return func() {
+		w.at = s.dateFinding()
+		g.words = append(slices.DeleteFunc(g.words, func(o word) bool { return o.member == w.member || c.charter.Seat(o.member) < 0 }), w)
+		dissenters := slices.DeleteFunc(slices.Clone(g.words), func(o word) bool { return !o.dissents })
+		if len(dissenters) <= s.genesis.Faults() {
+			return
+		}
+		g.Resolved, g.turnedAt, g.words = !g.Resolved, w.at, nil
+		if !g.Resolved {
+			g.confirmedAt, g.Acknowledged, g.Last = w.at, false, s.Date()
+		}
+	}, nil
 }
 
 // dateFinding returns the next epoch, and sees that it is issued, however quiet the network is.
@@ -209,4 +255,10 @@ func (g *filing) Code(c *codec.Coder) {
 	codec.Uint(c, &g.confirmedAt)
 	codec.List(c, &g.reporters, proof.MaxSigners)
 	codec.List(c, &g.resolvers, proof.MaxSigners)
+	codec.Uint(c, &g.turnedAt)
+	codec.ListFunc(c, &g.words, proof.MaxSigners, func(w *word) {
+		w.member.Code(c)
+		c.Bool(&w.dissents)
+		codec.Uint(c, &w.at)
+	})
 }

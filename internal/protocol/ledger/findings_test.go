@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
@@ -19,8 +18,15 @@ func loss(seq int) findings.Finding {
 
 // tell has each peer file the findings, and returns the last refusal.
 func (n *network) tell(peers []*node, list ...findings.Finding) (refusal error) {
+	return n.tellAsOf(n.Status().Epoch, peers, list...)
+}
+
+// tellAsOf is tell, with the very transactions that the peers would have signed at an epoch.
+func (n *network) tellAsOf(epoch proof.Term, peers []*node, list ...findings.Finding) (refusal error) {
+	body := record.NewFindings(list)
+	body.Epoch = epoch
 	for _, p := range peers {
-		refusal = n.try(record.Sign(n.g.Network, p.identity, record.NewFindings(list)))
+		refusal = n.try(record.Sign(n.g.Network, p.identity, body))
 	}
 	return refusal
 }
@@ -51,8 +57,9 @@ func TestOnlyMoreThanFMembersConfirmOrResolveAFinding(t *testing.T) {
 	n.tell(members[2:3], lost)
 	n.tell(members[:2], found)
 	n.expectFiled("after three, of whom two take it back", lost, true, false)
+	before := n.Status().Epoch
 	n.tell(members[6:], found)
-	n.tell(members, lost) // anyone can send their old transactions again
+	n.tellAsOf(before, members, lost) // anyone can send their old transactions again
 	n.expectFiled("after three have resolved it", lost, true, true)
 
 	restored, err := Restore(n.g, n.Snapshot())
@@ -110,9 +117,6 @@ func TestAQuorumAcknowledgesOnlyTheLossesThatWereConfirmedByThen(t *testing.T) {
 // A revision is lost, comes back with a returning holder, and is lost again for good.
 // The members report that as news, and the ledger must keep it for when they have gone.
 func TestALossThatWasResolvedCanBeFiledAgain(t *testing.T) {
-	if knownbug.Open(t, "stewards-12") {
-		return
-	}
 	n := newNetwork(t, 12)
 	lost, found := loss(1), loss(1)
 	found.Resolved = true
@@ -144,4 +148,35 @@ func TestALossThatComesWhileVotesAreCollectedIsNotAcknowledged(t *testing.T) {
 	if filed := n.Filed(0, 10); len(filed) != 2 || filed[1].Acknowledged {
 		t.Errorf("a loss that two of the three voters cannot have seen is acknowledged")
 	}
+}
+
+func TestOnlyNewWordsOfMoreThanFMembersReopenAFindingOrResolveItAgain(t *testing.T) {
+	n := newNetwork(t, 7)
+	lost, found := loss(1), loss(1)
+	found.Resolved = true
+	n.tell(n.nodes, lost)
+	n.carry(record.Motion{Action: record.Acknowledge, Through: n.Status().Epoch})
+	n.tell(n.nodes, found)
+
+	late := n.Status().Epoch
+	n.tell(n.nodes[2:3], lost)
+	n.tell(n.nodes[2:3], found)
+	n.tell(n.nodes[:2], lost)
+	n.tellAsOf(late, n.nodes[2:3], lost)
+	n.expectFiled("after two liars, and a word that was taken back", lost, true, true)
+
+	before := n.Status().Epoch
+	n.tell(n.nodes[3:4], lost)
+	n.tellAsOf(before, n.nodes, found)
+	n.tell(n.nodes[:2], found)
+	n.expectFiled("after a third member, and the old words that it was found", lost, true, false)
+	if n.carry(record.Motion{Action: record.Acknowledge, Through: before}); n.Filed(0, 1)[0].Acknowledged {
+		t.Error("the second loss is covered by a vote on the first")
+	}
+	var err error
+	if n.State, err = Restore(n.g, n.Snapshot()); err != nil {
+		t.Fatal(err)
+	}
+	n.tell(n.nodes[3:4], found)
+	n.expectFiled("after three have found it again", lost, true, true)
 }

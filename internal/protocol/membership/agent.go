@@ -74,6 +74,7 @@ type Agent struct {
 	leaving      atomic.Bool
 	left         atomic.Bool
 	departing    atomic.Bool
+	epoch        atomic.Uint64         // the newest that an honest steward has reached
 	stirred      atomic.Bool           // the peer has had news, or made progress, since its seats were last gone through
 	dirty        atomic.Bool           // the saved routes are out of date
 	refusal      atomic.Pointer[error] // set if the ledger will not admit the peer
@@ -251,6 +252,9 @@ func (a *Agent) heed(task rpc.Task, b *beat) (settled bool) {
 			a.background(task, "registry/"+from.ID.String(), func(link rpc.Link) { a.followRegistry(link, from) })
 		}
 	}
+	if len(b.leases) > b.council.Faults() {
+		a.epoch.Store(uint64(attested(b, func(l *wire.Lease) proof.Term { return l.Epoch })))
+	}
 	a.heedEdition(b)
 	if !a.recheckStore(b) {
 		return false
@@ -373,7 +377,9 @@ func (a *Agent) ReportFork(x, y *proof.Proof) {
 
 // FileFindings hands findings to the ledger, and reports whether it had them all already.
 func (a *Agent) FileFindings(link rpc.Link, list []findings.Finding) (known bool, err error) {
-	err = council.Submit(link, a.verifier, a.sign(record.NewFindings(list)), false)
+	body := record.NewFindings(list)
+	body.Epoch = proof.Term(a.epoch.Load())
+	err = council.Submit(link, a.verifier, a.sign(body), false)
 	if errors.Is(err, wire.ErrMissing) { // the stewards' word for a transaction that changes nothing
 		return true, nil
 	}

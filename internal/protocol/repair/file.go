@@ -23,7 +23,7 @@ func (r *Repairer) File(link rpc.Link) (time.Duration, error) {
 	known := make(map[findings.Subject]bool)
 	var due []findings.Finding
 	for _, f := range r.cfg.Findings.List() {
-		if resolved, ok := state.known[f.Subject()]; ok && (resolved || !f.Resolved) {
+		if resolved, ok := state.known[f.Subject()]; ok && resolved == f.Resolved {
 			known[f.Subject()] = resolved
 		} else if _, seated := r.cfg.Seats.Standing(f.Ref.Block); seated && f.Kind.Lasting() && !f.Ref.IsZero() {
 			due = append(due, f)
