@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
 	"lanternpost.org/lanternpost/internal/protocol/council"
@@ -55,9 +54,6 @@ func (n *network) dawdle(member *testbed.Node, old []proof.Proposal, restless bo
 // "A power cut everywhere mends itself." Six honest members come back with their disks, and the seventh is bad.
 func TestOneMemberThatKeepsRestartingCannotKeepItsCohortClosed(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "stewards-2") {
-		return
-	}
 	for _, restless := range []bool{false, true} {
 		t.Run(fmt.Sprint("restless=", restless), func(t *testing.T) {
 			p := plan(7)

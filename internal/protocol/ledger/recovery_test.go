@@ -199,3 +199,25 @@ func TestAGapCanBeHealedForAsLongAsItIsLookedFor(t *testing.T) {
 		}
 	}
 }
+
+// However long a liar can make one handover last, its restarts do not begin that anew for ever.
+func TestAHandoverOfAnyLengthEndsThoughAMemberKeepsRestarting(t *testing.T) {
+	for _, takes := range []time.Duration{30 * time.Second, time.Minute, 5 * time.Minute} {
+		n := newNetwork(t, 7, public)
+		n.stuck = func(*Charter) bool { return true }
+		n.restart(n.nodes...)
+		n.run(0)
+		term, began, issued := n.first().Term, n.now, n.now
+		for !n.cohortAt(0).isReady() {
+			n.restart(n.nodes[0])
+			if n.run(5 * time.Second); n.first().Term != term {
+				term, issued = n.first().Term, n.now
+			} else if issued.Add(proof.Duration(takes)) <= n.now {
+				n.reach(record.Whole, n.nodes[1:]...)
+			}
+			if n.first().Incomplete() || began.Add(proof.Duration(4*takes)) < n.now {
+				t.Fatalf("with handovers of %v, the cohort is still closed at term %d, with the gap %v", takes, term, n.first().Gap)
+			}
+		}
+	}
+}

@@ -159,6 +159,9 @@ func (r *review) stalled() bool {
 	if r.oldMembersMissed() {
 		limit = pulse(r.timing)
 	}
+	if len(r.restarted()) > 0 { // a term that names them is tried first
+		patience = limit
+	}
 	return r.elapsed(r.stall.since + min(patience, limit-r.stall.before))
 }
 
@@ -220,13 +223,7 @@ func (r *review) halfSpent() bool {
 
 // rekeyed reports whether a term should start for the sake of restarted members.
 func (r *review) rekeyed() bool {
-	var due []uptime
-	for i, st := range r.seats {
-		if st.live() && !r.current(i) {
-			due = append(due, st.rekeyAt)
-		}
-	}
-	switch {
+	switch due := r.restarted(); {
 	case len(due) == 0:
 		return false
 	case len(due) == len(r.seats):
@@ -241,8 +238,19 @@ func (r *review) rekeyed() bool {
 		// A working term is left open for a while, and a gap is not pushed out of the past.
 		return !r.crowded() && r.elapsed(r.readyAt+span(r.timing.Rekey))
 	}
-	// A handover that has outlasted the old leases may lack these very members.
-	return r.elapsed(r.stall.since + span(proof.Duration(r.timing.LeaseWait())))
+	// A handover that has outlasted the old leases may lack these very members. But a liar can make it last somewhat
+	// longer than that, and can restart to begin it anew. So each try gets as long again as all those before it.
+	return r.elapsed(r.stall.since + min(2*span(proof.Duration(r.timing.LeaseWait()))+r.stall.before, span(r.timing.Handover)))
+}
+
+// restarted returns, for each live member that the charter no longer names, when it may have a term.
+func (r *review) restarted() (due []uptime) {
+	for i, st := range r.seats {
+		if st.live() && !r.current(i) {
+			due = append(due, st.rekeyAt)
+		}
+	}
+	return due
 }
 
 // rotate replaces one member that is leaving, or whose tenure has ended.
