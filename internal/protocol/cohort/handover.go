@@ -187,8 +187,16 @@ func (h *handover) trace(past []wire.Route) error {
 	if ch.Incomplete() {
 		oldest = ch.Gap.From
 	}
-	for next := ch; next.Term > oldest; {
+	for next, wasReady := ch, false; next.Term > oldest; {
 		before := predecessors(next, past)
+		// A ready term has taken over from all since its gap opened, so the ledger does not keep those.
+		if opening := openingOf(next, past); before == nil && wasReady && opening != nil {
+			if err := h.Verifier.CheckCharter(opening); err != nil {
+				return err
+			}
+			next, wasReady = &opening.Charter, false
+			continue
+		}
 		if before == nil && next.Term <= ch.Since {
 			h.truncated = true // the ledger keeps only so much of a gap
 			return nil
@@ -200,13 +208,23 @@ func (h *handover) trace(past []wire.Route) error {
 			if err := h.Verifier.CheckCharter(&before[i].Charter); err != nil {
 				return err
 			}
-			next = &before[i].Charter.Charter
+			next, wasReady = &before[i].Charter.Charter, before[i].Charter.Term == next.Since
 			if inGap := ch.Incomplete() && next.Term < ch.Gap.To; inGap || next.Term >= ch.Since {
 				h.addTerm(&before[i], next.Hash(), inGap)
 			}
 		}
 		if len(before) > 1 {
 			break // only terms that were ready and complete are merged, so they have all that came before
+		}
+	}
+	return nil
+}
+
+// openingOf finds the earlier charter that opened the gap of ch. An epoch has only one for a prefix.
+func openingOf(ch *proof.Charter, past []wire.Route) *proof.SignedCharter {
+	for i := range past {
+		if earlier := &past[i].Charter; ch.Incomplete() && earlier.Term == ch.Gap.To && earlier.Term < ch.Term && earlier.Prefix == ch.Prefix {
+			return earlier
 		}
 	}
 	return nil

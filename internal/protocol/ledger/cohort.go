@@ -178,12 +178,7 @@ func (s *State) draft(prefix proof.Prefix, seats []seat) *Charter {
 func (s *State) supersede(c *cohort, successors ...*cohort) {
 	s.remove(c)
 	for _, next := range successors {
-		oldest := next.charter.Since
-		if next.charter.Incomplete() {
-			oldest = next.charter.Gap.From
-		}
-		needed := slices.DeleteFunc(next.past, func(ch *Charter) bool { return ch.Term < oldest })
-		next.past = needed[:min(len(needed), record.MaxPast)]
+		next.past = neededPast(next.charter, next.past)
 		s.issue(next)
 	}
 	for _, st := range c.seats {
@@ -195,6 +190,21 @@ func (s *State) supersede(c *cohort, successors ...*cohort) {
 		}
 		s.bookTurn(st.peer)
 	}
+}
+
+// neededPast returns those of the earlier charters, newest first, that a handover to ch needs. They are the ones from
+// its Since on; and if it has a gap, the one that opened that, the one before, and what that one needed in turn.
+// The terms between are left out, since a ready one has taken over from them. So no number of terms pushes out a gap.
+func neededPast(ch *Charter, past []*Charter) (needed []*Charter) {
+	for _, earlier := range past {
+		switch {
+		case earlier.Term >= ch.Since, ch.Incomplete() && earlier.Term == ch.Gap.To:
+			needed = append(needed, earlier)
+		case ch.Incomplete() && earlier.Term < ch.Gap.To:
+			needed, ch = append(needed, earlier), earlier
+		}
+	}
+	return needed[:min(len(needed), record.MaxPast)]
 }
 
 func (s *State) issue(c *cohort) {

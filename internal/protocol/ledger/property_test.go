@@ -179,12 +179,14 @@ func (a *auditor) auditState() {
 				last = c.past[i+1]
 				break
 			}
-			if ch.Hash() != last.Previous || !slices.Contains(kept, a.epochs[ch.Term-1].Epoch) {
+			// Only a term that was ready may skip, and only to the one that opened its gap.
+			skips := i > 0 && last.Incomplete() && ch.Term == last.Gap.To && append([]*Charter{c.charter}, c.past...)[i-1].Since == last.Term
+			if ch.Hash() != last.Previous && !skips || !slices.Contains(kept, a.epochs[ch.Term-1].Epoch) {
 				a.t.Fatalf("cohort %v: the past breaks off at term %d", c.prefix(), ch.Term)
 			}
 			last = ch
 		}
-		if last.Term > c.charter.Since || len(c.past) > record.MaxPast {
+		if last.Term > c.charter.Since || c.charter.Incomplete() && last.Term > c.charter.Gap.From && len(c.past) < record.MaxPast || len(c.past) > record.MaxPast {
 			a.t.Fatalf("cohort %v keeps %d charters, back to term %d", c.prefix(), len(c.past), last.Term)
 		}
 	}

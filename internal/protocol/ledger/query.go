@@ -106,7 +106,8 @@ func (s *State) Cohort(block proof.BlockID) *Charter {
 }
 
 // Past returns the charters that the current one of a prefix takes over from,
-// newest first, each the Previous of the one before, or one of two that merged. See [record.MaxPast].
+// newest first, each the Previous of the one before, or one of two that merged.
+// Only from an incomplete term that was ready does the list skip, to the term that opened its gap. See [record.MaxPast].
 func (s *State) Past(prefix proof.Prefix) []*Charter {
 	if c := s.cohorts[prefix]; c != nil {
 		return c.past

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -185,9 +184,6 @@ func TestADepartureDoesNotWaitForMembersWhoCanNoLongerGetReady(t *testing.T) {
 // "If the missing members return, the gap is healed and leaves no trace." They have a week for that.
 // Meanwhile the cohort loses a member every two hours, which is little more than 5% an hour.
 func TestAGapCanBeHealedForAsLongAsItIsLookedFor(t *testing.T) {
-	if knownbug.Open(t, "admitted-9") {
-		return
-	}
 	n := newNetwork(t, 20, public)
 	n.openGap()
 	for hours := 2; n.first().Incomplete(); hours += 2 {

@@ -8,7 +8,7 @@ import (
 )
 
 // MaxPast bounds the earlier charters kept for a cohort. Those from its Since
-// on always fit; the oldest of its Gap may not, and then it cannot heal.
+// on always fit; so do those of its Gap, unless that has grown over very many failed handovers.
 const MaxPast = 64
 
 // A Presence says whether a peer can be counted on.
