@@ -62,9 +62,6 @@ func (c *cohort) calm() bool { return c.working() && !c.charter.Incomplete() }
 
 func (c *cohort) working() bool { return c.isReady() && countLive(c.seats) == len(c.seats) }
 
-// crowded reports whether more terms could push c's gap out of the charters that are kept.
-func (c *cohort) crowded() bool { return c.charter.Incomplete() && len(c.past) >= record.MaxPast/2 }
-
 // cohortOf returns the cohort of a block, or nil before the first charters.
 func (s *State) cohortOf(block proof.BlockID) *cohort {
 	const lengths = proof.MaxPrefixBits + 1

@@ -189,7 +189,7 @@ func (r *review) bereft(ch *Charter) bool {
 // term before, whereas for a new term they need only each other.
 // There is no point in waiting if the stewards miss too many of that term as well.
 func (r *review) stranded() bool {
-	if !r.isReady() || !r.able || len(r.past) == 0 || r.crowded() { // a first term has no handover
+	if !r.isReady() || !r.able || len(r.past) == 0 { // a first term has no handover
 		return false
 	}
 	since := r.readyAt
@@ -228,15 +228,14 @@ func (r *review) rekeyed() bool {
 		return false
 	case len(due) == len(r.seats):
 		return true // there is nobody left to wait for
-	case !r.able && r.isReady() && !r.crowded():
+	case !r.able && r.isReady():
 		return true // writes have just stopped; those who restart next can share the term after this one
 	case !r.elapsed(slices.Min(due)):
 		return false
 	case !r.able:
 		return true
 	case r.isReady():
-		// A working term is left open for a while, and a gap is not pushed out of the past.
-		return !r.crowded() && r.elapsed(r.readyAt+span(r.timing.Rekey))
+		return r.elapsed(r.readyAt + span(r.timing.Rekey)) // a working term is left open for a while
 	}
 	// A handover that has outlasted the old leases may lack these very members. But a liar can make it last somewhat
 	// longer than that, and can restart to begin it anew. So each try gets as long again as all those before it.
@@ -256,7 +255,7 @@ func (r *review) restarted() (due []uptime) {
 // rotate replaces one member that is leaving, or whose tenure has ended.
 // Tenure can wait for a gap to close. A volunteer who is leaving would not.
 func (r *review) rotate() bool {
-	if !r.working() || r.crowded() {
+	if !r.working() {
 		return false
 	}
 	for _, i := range r.byTenure() {

@@ -91,7 +91,7 @@ func (r *review) giveBack() (given bool) {
 			}
 		}
 	}
-	return given && r.isReady() && !r.crowded()
+	return given && r.isReady()
 }
 
 func (s *State) mayReturn(seats []seat, i int, p *peer) bool {

@@ -12,9 +12,6 @@ import (
 
 // One member is bad, and nobody is dead. The cohort is looking for lost terms, which may take a week.
 func TestOneMemberCannotKeepRestartedOnesFromVoting(t *testing.T) {
-	if knownbug.Open(t, "stewards-9") {
-		return
-	}
 	n := newNetwork(t, 7, public)
 	n.openGap()
 	liar, honest := n.nodes[0], n.nodes[1:]
