@@ -85,6 +85,13 @@ func (s *State) settled(c *cohort) bool {
 	return c.calm() && c.settles <= s.clock.now && s.partner(c) == nil
 }
 
+// mayRelieve reports whether the i'th member of c, which is full, can go now. Writes may be waiting
+// for that, so like a leaver it waits neither for a gap to close nor for a merge.
+func (s *State) mayRelieve(c *cohort, i int) bool {
+	r := review{State: s, cohort: c, seats: c.seats}
+	return c.working() && r.canSpare(i)
+}
+
 // urgency returns how many members are full, if m relieves one of them. Over n-t stop the cohort's writes.
 func (m move) urgency() (full int) {
 	for _, st := range m.seats {
@@ -158,11 +165,11 @@ func (s *State) findSeat(p *peer) (best move, retry bool) {
 // findTaker is findSeat for a move from p.
 func (s *State) findTaker(p *peer) (best move, retry bool) {
 	for _, c := range p.seats {
-		if !s.settled(c) {
+		i := c.charter.Seat(p.ID)
+		if !s.settled(c) && !(p.Full && s.mayRelieve(c, i)) {
 			retry = true
 			continue
 		}
-		i := c.charter.Seat(p.ID)
 		if m := (move{c, i, s.heir(c.prefix(), c.seats, i)}); m.to != nil && m.helps() && m.better(best) {
 			best = m
 		}

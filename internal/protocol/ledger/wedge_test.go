@@ -44,9 +44,6 @@ func TestOneMemberCannotKeepRestartedOnesFromVoting(t *testing.T) {
 
 // "A full peer hands over a seat every quarter of an hour until it has room again, if there are peers to take them."
 func TestFullMembersAreRelievedWhileCohortsAreToMerge(t *testing.T) {
-	if knownbug.Open(t, "stewards-8") {
-		return
-	}
 	for _, shrink := range []bool{false, true} {
 		n := newNetwork(t, 7, public, func(g *proof.Genesis) { g.SeatsPerPeer, g.Timing.WriteOff = 1, proof.Duration(time.Hour) })
 		for range 23 {
@@ -137,9 +134,6 @@ func (n *network) fullMembers() (full int) {
 
 // Three full members stop a cohort's writes. It is looking for lost terms, which may take a week.
 func TestFullMembersAreRelievedWhileACohortHasAGap(t *testing.T) {
-	if knownbug.Open(t, "stewards-8") {
-		return
-	}
 	for _, gap := range []bool{false, true} {
 		n := newNetwork(t, 12, public, func(g *proof.Genesis) { g.SeatsPerPeer = 1 })
 		if gap {
