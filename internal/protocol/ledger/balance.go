@@ -82,14 +82,14 @@ func (m move) helps() bool {
 // settled reports whether c can change a member for no pressing reason.
 // One that is about to merge cannot, since its seats are on their way elsewhere.
 func (s *State) settled(c *cohort) bool {
-	return c.calm() && c.settles <= s.clock.now && s.partner(c) == nil
+	return s.calm(c) && s.rested(c) && s.partner(c) == nil
 }
 
 // mayRelieve reports whether the i'th member of c, which is full, can go now. Writes may be waiting
 // for that, so like a leaver it waits neither for a gap to close nor for a merge.
 func (s *State) mayRelieve(c *cohort, i int) bool {
 	r := review{State: s, cohort: c, seats: c.seats}
-	return c.working() && r.canSpare(i)
+	return s.working(c) && r.canSpare(i)
 }
 
 // urgency returns how many members are full, if m relieves one of them. Over n-t stop the cohort's writes.

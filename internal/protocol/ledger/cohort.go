@@ -58,9 +58,19 @@ func countLive(seats []seat) (n int) {
 }
 
 // calm reports whether c can afford a change that nothing forces on it.
-func (c *cohort) calm() bool { return c.working() && !c.charter.Incomplete() }
+func (s *State) calm(c *cohort) bool { return s.working(c) && !c.charter.Incomplete() }
 
-func (c *cohort) working() bool { return c.isReady() && countLive(c.seats) == len(c.seats) }
+// working reports whether c is ready, has t live members, and has none to replace. It may have
+// silent ones: two liars can take turns at that for ever, and so would freeze whatever waited for them.
+func (s *State) working(c *cohort) bool {
+	lost := func(st seat) bool { return st.Presence == record.Absent || st.Presence == record.Evicted }
+	return c.isReady() && countLive(c.seats) >= s.genesis.Threshold && !slices.ContainsFunc(c.seats, lost)
+}
+
+// rested reports whether all of c's members are live, and the newest has had time to copy the bytes.
+func (s *State) rested(c *cohort) bool {
+	return countLive(c.seats) == len(c.seats) && c.settles <= s.clock.now
+}
 
 // cohortOf returns the cohort of a block, or nil before the first charters.
 func (s *State) cohortOf(block proof.BlockID) *cohort {

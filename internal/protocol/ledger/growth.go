@@ -128,7 +128,7 @@ func (s *State) partner(c *cohort) *cohort {
 // converge takes the next step towards a merge, if one is due.
 func (r *review) converge() {
 	partner := r.partner(r.cohort)
-	if partner == nil || !r.calm() || !partner.calm() {
+	if partner == nil || !r.calm(r.cohort) || !r.calm(partner) {
 		return
 	}
 	out := slices.IndexFunc(r.seats, func(st seat) bool { return !holds(partner.seats, st.peer) })
@@ -138,7 +138,7 @@ func (r *review) converge() {
 		r.wake(partner) // it is the high half that acts
 	case out < 0:
 		r.merge(partner, r.cohort)
-	case in >= 0 && r.reached(r.settles):
+	case in >= 0 && r.seats[out].live() && r.reached(r.settles):
 		r.carryOut(move{r.cohort, out, partner.seats[in].peer})
 	}
 }

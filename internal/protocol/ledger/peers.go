@@ -254,6 +254,7 @@ type outage struct {
 	phase phase
 	since uptime // when that began
 	until uptime // before which silence costs nobody a seat
+	dawn  uptime // when the last dark phase ended
 }
 
 type phase uint8
@@ -273,8 +274,17 @@ func (s *State) weighOutage() {
 			now = dark
 		}
 	}
-	if now != s.outage.phase {
-		s.outage = outage{now, s.clock.up, s.clock.up + span(grace)}
+	o := &s.outage
+	if now == o.phase {
+		return
+	}
+	if o.phase == dark {
+		o.dawn = s.clock.up
+	}
+	o.phase, o.since, o.until = now, s.clock.up, s.clock.up+span(grace)
+	// One peer that comes and goes can change the phase at will, so nobody's silence is excused for over one Outage in all.
+	if due, ok := s.silences.next(); ok {
+		o.until = min(o.until, max(due, o.dawn)+span(s.timing.Outage))
 	}
 }
 

@@ -57,7 +57,7 @@ func (s *State) review(c *cohort) {
 		return // until a member returns or a peer joins
 	}
 	stalled, healed, writtenOff := r.stalled(), r.healed(), r.writtenOff()
-	if r.calm() && c.prefix().Len < s.depth {
+	if r.calm(c) && c.prefix().Len < s.depth {
 		low, high := c.prefix().Halves()
 		s.supersede(c, s.successor(c, low, c.seats), s.successor(c, high, r.seats))
 		return
@@ -255,13 +255,12 @@ func (r *review) restarted() (due []uptime) {
 // rotate replaces one member that is leaving, or whose tenure has ended.
 // Tenure can wait for a gap to close. A volunteer who is leaving would not.
 func (r *review) rotate() bool {
-	if !r.working() {
+	if !r.working(r.cohort) {
 		return false
 	}
 	for _, i := range r.byTenure() {
 		st := r.seats[i]
-		due := st.Leaving && r.canSpare(i) || r.calm() && r.reached(st.until) && r.reached(r.settles)
-		if !due {
+		if !st.live() || !(st.Leaving && r.canSpare(i) || r.served(i)) {
 			continue
 		}
 		p := r.heir(r.prefix(), r.seats, i)
@@ -278,15 +277,25 @@ func (r *review) rotate() bool {
 	return false
 }
 
+// served reports whether the i'th member's tenure ends now. It waits for a moment at which the cohort
+// is at rest, but only for half of the time that [State.seatFor] leaves, since liars can see that none comes.
+func (r *review) served(i int) bool {
+	until := r.seats[i].until
+	if r.charter.Incomplete() || !r.reached(until) {
+		return false
+	}
+	return r.reached(r.settles) && r.rested(r.cohort) || r.reached(until.Add(r.timing.Tenure/32)) && r.canSpare(i)
+}
+
 // canSpare reports whether the i'th member may leave now. Members go by choice one
-// at a time, and leave behind more who have had time to copy the bytes than can
+// at a time, and leave behind more who are live and have had time to copy the bytes than can
 // be bad. But they do not wait for every replacement of the lost, which in a
 // storm never ends: a leaver keeps its copies until t members have them anyway.
 func (r *review) canSpare(i int) bool {
 	settled := 0
 	for j, st := range r.seats {
 		switch {
-		case j == i, st.bare:
+		case j == i, st.bare, !st.live():
 		case r.reached(st.since.Add(r.timing.Handover)):
 			settled++
 		case !st.forced:

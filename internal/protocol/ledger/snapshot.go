@@ -96,6 +96,7 @@ func (im *image) Code(c *codec.Coder) {
 	codec.Uint(c, &im.outage.phase)
 	codec.Uint(c, &im.outage.since)
 	codec.Uint(c, &im.outage.until)
+	codec.Uint(c, &im.outage.dawn)
 	codec.Uint(c, &im.queues[ordinary].free)
 	codec.Uint(c, &im.queues[pressing].free)
 	codec.Uint(c, &im.depth)

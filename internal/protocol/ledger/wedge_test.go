@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -91,9 +90,6 @@ func TestFullMembersAreRelievedWhileCohortsAreToMerge(t *testing.T) {
 
 // Half of the peers die, and one of the others keeps saying that it is stopping, and that it is back.
 func TestOnePeerCannotKeepTheDeadSeatedForEver(t *testing.T) {
-	if knownbug.Open(t, "stewards-11") {
-		return
-	}
 	for _, flapping := range []bool{false, true} {
 		n := newNetwork(t, 20, public)
 		liar := n.nodes[0]
@@ -148,9 +144,6 @@ func TestFullMembersAreRelievedWhileACohortHasAGap(t *testing.T) {
 
 // Two members take turns to say that they are stopping, so that one is always away and neither is away for long.
 func TestTwoMembersCannotFreezeTheirCohortsSeats(t *testing.T) {
-	if knownbug.Open(t, "stewards-11") {
-		return
-	}
 	for _, flapping := range []bool{false, true} {
 		n := newNetwork(t, 12, public, func(g *proof.Genesis) { g.SeatsPerPeer, g.Timing.Tenure = 1, proof.Duration(24*time.Hour) })
 		members := n.members(n.first())
@@ -170,5 +163,21 @@ func TestTwoMembersCannotFreezeTheirCohortsSeats(t *testing.T) {
 			t.Errorf("flapping: %v. After three tenures, the leaver is seated: %v; %d members are full; the liars have seats %d and %d",
 				flapping, seated, n.fullMembers(), n.first().Seat(liars[0].id), n.first().Seat(liars[1].id))
 		}
+	}
+}
+
+func TestTwoMembersThatTakeTurnsToBeAwayKeepNobodySeatedBeyondItsTenure(t *testing.T) {
+	n := newNetwork(t, 20, public, func(g *proof.Genesis) { g.SeatsPerPeer, g.Timing.Tenure = 1, proof.Duration(24*time.Hour) })
+	members := n.members(n.first())
+	liars := members[:2]
+	n.depart(liars[1])
+	for i := 0; i < 26*12 && len(members) > 0; i++ {
+		n.run(5 * time.Minute)
+		n.restart(liars[1-i%2])
+		n.depart(liars[i%2])
+		members = slices.DeleteFunc(slices.Clone(members), func(p *node) bool { return n.first().Seat(p.id) < 0 })
+	}
+	if len(members) > 0 {
+		t.Errorf("after more than a tenure, %d members have never left their seats", len(members))
 	}
 }
