@@ -37,6 +37,15 @@ func (st *seat) seniors() []holder {
 	return st.line
 }
 
+// empty notes that the seat's member has lost its store. It begins to copy anew, like one that has just filled a vacancy.
+func (st *seat) empty(now proof.Time) {
+	st.since, st.forced = now, true
+	if i := st.rank(st.ID); i >= 0 {
+		st.line = slices.Clone(st.line)
+		st.line[i].came = now
+	}
+}
+
 // claimant returns the peer of a place in a line, or nil if it can no longer be taken to have the bytes.
 func (s *State) claimant(h holder) *peer {
 	p := s.peers[h.id]
@@ -199,6 +208,11 @@ func (s *State) notePresence(p *peer, before record.Peer) {
 		p.away.ended = now
 		if lasted := between(p.away.began, now); lasted > p.away.lately(s.timing)/2 {
 			p.away.longest, p.away.longestAt = lasted, now
+		}
+	}
+	if before.Store != p.Store {
+		for _, c := range p.seats {
+			c.seats[c.charter.Seat(p.ID)].empty(now)
 		}
 	}
 	// A new store has none of the bytes. And a peer that keeps leaving and returning must rest

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -185,9 +184,6 @@ func TestANewcomerWaitsForVacanciesWhereTheyAreLikely(t *testing.T) {
 
 // A member that comes back with an empty disk has no more of the bytes than a newcomer in its place would.
 func TestACohortWhoseMembersHaveJustLostTheirDisksWaitsForNobody(t *testing.T) {
-	if knownbug.Open(t, "handover-5") {
-		return
-	}
 	n := newNetwork(t, 40, public)
 	n.run(6 * time.Hour)
 	members := n.members(n.first())
