@@ -241,9 +241,6 @@ func (n *network) replaceFounders(count int) []*daemon {
 // "Running peers and clients learn of the change by themselves." No peer or steward fails, and the term stays the same.
 func TestARunningWritersProofsAreAnchoredAfterStewardsAreReplaced(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "stewards-4") {
-		return
-	}
 	n := newNetwork(t)
 	n.start(n.stewards...)
 	writer := n.runRealPeers()
@@ -281,9 +278,6 @@ func TestARunningWritersProofsAreAnchoredAfterStewardsAreReplaced(t *testing.T) 
 // "With the ledger down, reads, checks and repair go on." The reader has the newest genesis, with every peer as a seed.
 func TestReadsGoOnWithoutStewardsAfterStewardsAreReplaced(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "stewards-4") {
-		return
-	}
 	for _, replaced := range []int{0, 3} {
 		t.Run(fmt.Sprint("replaced=", replaced), func(t *testing.T) {
 			n := newNetwork(t)

@@ -132,6 +132,7 @@ func (s *State) handOverCouncil() {
 	s.beacon.shares, s.beacon.closesAt = [proof.MaxSigners]proof.Hash{}, 0
 	s.calendar.reseat()
 	s.outcome.Succession = next
+	s.bookReviews() // to renew their charters
 
 	// A new steward starts from the old council's verdict, or the dead would
 	// seem to return.

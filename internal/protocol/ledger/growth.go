@@ -17,7 +17,7 @@ const (
 	// enough for one invitation to take a new network to a dozen cohorts and more.
 	maxSponsored = 16
 
-	resizesPerHeartbeat = 256
+	reviewsPerHeartbeat = 256
 )
 
 // sponsorOf returns whom an invitation's peers are counted under: their operator, or else the invitation itself.
@@ -94,12 +94,17 @@ func (s *State) found() {
 // setDepth has every cohort split, or start to merge, a few in each heartbeat.
 func (s *State) setDepth(depth uint8) {
 	s.depth = depth
+	s.bookReviews()
+	s.bookTurns() // smaller seats fit where larger ones did not
+}
+
+// bookReviews has every cohort reviewed, a few in each heartbeat.
+func (s *State) bookReviews() {
 	var turn proof.Duration
 	for c := range s.within(proof.Prefix{}) {
-		s.dates.set(c.prefix(), s.clock.now.Add(turn/resizesPerHeartbeat*s.timing.Heartbeat))
+		s.dates.set(c.prefix(), s.clock.now.Add(turn/reviewsPerHeartbeat*s.timing.Heartbeat))
 		turn++
 	}
-	s.bookTurns() // smaller seats fit where larger ones did not
 }
 
 func (s *State) bookTurns() {

@@ -62,7 +62,7 @@ func (s *State) review(c *cohort) {
 		s.supersede(c, s.successor(c, low, c.seats), s.successor(c, high, r.seats))
 		return
 	}
-	if !(replaced || stalled || healed || writtenOff || r.rotate() || r.rekeyed() || r.stranded() || r.halfSpent()) {
+	if !(replaced || stalled || healed || writtenOff || r.rotate() || r.rekeyed() || r.stranded() || r.halfSpent() || r.outdated()) {
 		r.converge()
 		return
 	}
@@ -219,6 +219,13 @@ func (r *review) writtenOff() bool {
 
 func (r *review) halfSpent() bool {
 	return r.reached(r.when(r.charter.Expires.Add(-r.timing.Charter / 2)))
+}
+
+// outdated reports whether the charter is from an earlier council. Members and writers have it without
+// a bridge, so what they save under it would turn unanchored once those stewards have gone.
+func (r *review) outdated() bool {
+	all := r.Successions()
+	return r.isReady() && len(all) > 0 && r.charter.Term < all[len(all)-1].From
 }
 
 // rekeyed reports whether a term should start for the sake of restarted members.
