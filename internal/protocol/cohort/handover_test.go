@@ -258,3 +258,40 @@ func TestOneWritersEmptyProposalsCannotHoldUpAHandover(t *testing.T) {
 		t.Errorf("after %d votes for proposals of no bytes, the handover took %v, which is %v for each proposal; %v", accepted, took, took/pile, err)
 	}
 }
+
+// The ledger leaves out the terms between the one that opened a gap and the last that was ready.
+func TestAGapHealsWithoutTheTermsThatWereTakenOverSince(t *testing.T) {
+	net := prooftest.New(5, 7)
+	lost := net.Seat(proof.Prefix{})
+	terms := []*prooftest.Cohort{lost, succeed(net, lost, true)}
+	for range 3 {
+		terms = append(terms, succeed(net, terms[len(terms)-1], false))
+		next := &terms[len(terms)-1].Charter
+		next.Gap, next.Term = terms[1].Charter.Gap, net.NextTerm()
+		next.Anchor = net.Epoch(next.Hash())[0]
+	}
+	forged := *terms[1]
+	forged.Charter.Expires++
+	for name, c := range map[string]struct {
+		shown []*prooftest.Cohort
+		whole bool
+	}{
+		"all that is needed":       {[]*prooftest.Cohort{terms[3], terms[1], lost}, true},
+		"no last ready term":       {[]*prooftest.Cohort{terms[1], lost}, false},
+		"no opening of the gap":    {[]*prooftest.Cohort{terms[3], lost}, false},
+		"a forged opening":         {[]*prooftest.Cohort{terms[3], &forged, lost}, false},
+		"no term of the gap's own": {[]*prooftest.Cohort{terms[3], terms[1]}, false},
+	} {
+		link := rpctest.NewLink(net.Now.Std(), time.Minute, func(_ proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			return handOver(request, true), time.Millisecond
+		})
+		var past []wire.Route
+		for _, term := range c.shown {
+			past = append(past, *routeTo(term))
+		}
+		progress, err := firstMember(net, terms[4], storetest.NewDisk(proof.StoreID{})).TakeOver(link, routeTo(terms[4]), past)
+		if (progress == record.Whole) != c.whole {
+			t.Errorf("shown %s, it gets as far as %v: %v", name, progress, err)
+		}
+	}
+}
