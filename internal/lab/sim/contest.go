@@ -49,6 +49,8 @@ func Contest(seed uint64, trace io.Writer) Result {
 	if len(c.result.Violations) == 0 {
 		c.awaitRepair()
 		c.judgeSurvival()
+	}
+	if c.revoked { // a present writer may sign what it likes, conditions included
 		c.judgeProposals()
 		c.judgeForgeries()
 	}
@@ -110,7 +112,7 @@ func (c *contest) episode() {
 	until := c.now
 	if c.chance(0.4) {
 		c.mustSucceed = false
-		until = pick(c.world, c.rotate, c.reboot, c.harass, c.harass, c.fillDisk)()
+		until = pick(c.world, c.rotate, c.reboot, c.harass, c.harass, c.fillDisk, c.failReads)()
 	}
 	for range 5 {
 		if c.chance(0.15) {
@@ -196,6 +198,18 @@ func (c *contest) fillDisk() time.Duration {
 	p.disk.SetCapacity(1)
 	c.after(spell, func() { p.disk.SetCapacity(1 << 40) })
 	return c.now + spell + 8*time.Second // it may be relieved of its seat
+}
+
+// failReads has the disks of some honest members fail every read for a while.
+func (c *contest) failReads() time.Duration {
+	spell := c.upTo(4 * time.Second)
+	for range pick(c.world, 1, c.genesis.CohortSize) {
+		p := c.honestMember()
+		c.note("unreadable disk", p, spell)
+		p.disk.FailReads(func(string, int64, int) error { return errors.New("input/output error") })
+		c.after(spell, func() { p.disk.FailReads(nil) })
+	}
+	return c.now + spell
 }
 
 // awaitOpenTerm runs until the newest term has been open at every honest member for a while, with nobody leaving.
@@ -394,7 +408,7 @@ func (c *contest) status(client *client, t *task) (string, error) {
 
 func (c *contest) judgeForgeries() {
 	for _, p := range c.truth.provable {
-		if c.revoked && c.madeUp[p.ID] {
+		if c.madeUp[p.ID] {
 			c.violate("%v can be proven, though a revoked writer made it up", p.Revision)
 		}
 	}
