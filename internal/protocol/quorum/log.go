@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -38,6 +39,7 @@ func (c *Client) Log(link rpc.Link, block proof.BlockID, floor proof.Revision) (
 		return nil, proof.Gap{}, fmt.Errorf("%w: no member listed its revisions", ErrRefused)
 	}
 	log := distinct(l.log)
+	l.backUpNewest(log[0])
 	if vouched := l.count(vouchedFor); vouched < c.genesis.Threshold {
 		err = fmt.Errorf("%w: %d members vouched for theirs, and %d must", ErrUnconfirmed, vouched, c.genesis.Threshold)
 	}
@@ -58,7 +60,8 @@ type lister struct {
 	next    *wire.Log // nil once it has no more pages, or has failed
 	asked   bool      // for next
 	err     error
-	doubted bool // it has not vouched for some page
+	newest  proof.Ref // the first that it has listed
+	doubted bool      // it has not vouched for some page
 }
 
 func listed(m lister) bool     { return m.next == nil && m.err == nil }
@@ -133,6 +136,19 @@ func (l *listing) retryBusy() bool {
 	return true
 }
 
+// backUpNewest sends the newest proof to the members, if those who have listed it could all be liars. The caller's floor will rise to it.
+func (l *listing) backUpNewest(newest proof.Verified) {
+	var lacking []proof.Contact
+	for _, m := range l.listers {
+		if m.newest != newest.Ref() {
+			lacking = append(lacking, m.Contact)
+		}
+	}
+	if newest.Ref() != l.handedOn && len(l.listers)-len(lacking) <= l.genesis.Faults() {
+		l.handOn(newest, lacking)
+	}
+}
+
 // takePage reports whether an answer is for the listing, and keeps the valid proofs in it.
 func (l *listing) takePage(a rpc.Answer) bool {
 	i := slices.IndexFunc(l.listers, func(m lister) bool { return m.asked && a.Request == m.next })
@@ -154,6 +170,7 @@ func (l *listing) takePage(a rpc.Answer) bool {
 			return true
 		}
 		l.log, l.shown[v.Ref()], last = append(l.log, v), true, v.Revision()
+		m.newest = cmp.Or(m.newest, v.Ref())
 	}
 	if page.More && last.IsZero() {
 		m.doubted = true

@@ -62,6 +62,7 @@ func (c *Client) ask(link rpc.Link, q Read) (Reading, error) {
 			}
 			r.gather()
 		}
+		r.backUp()
 		reading, final, err := r.conclude()
 		if r.overloaded() && !r.confirmed() {
 			if r.backOff(wire.Read, attempt, link.Now().Sub(r.askedAt), byte(r.rotation())) {
@@ -106,6 +107,7 @@ type read struct {
 	trip       time.Duration // that of the last head, up to the t'th
 	quickest   time.Duration // that of the first
 	pushes     int           // of read-repair, unanswered
+	handedOn   proof.Ref     // the last proof that it has sent to the members before concluding
 
 	atOnce   uint32        // the most bytes to ask of one member in one request
 	slowTrip time.Duration // a member whose round trip is longer is slow for this cohort
@@ -236,7 +238,7 @@ func (r *read) take(a rpc.Answer) {
 			r.takeHead(s, a)
 		}
 	case *wire.Publish:
-		r.pushes--
+		r.pushes = max(r.pushes-1, 0)
 	case *wire.Log:
 		s.logging = false
 		if page, err := rpc.As[*wire.Proofs](a); err == nil {

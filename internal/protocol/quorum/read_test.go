@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -70,9 +69,6 @@ func thrice(t *testing.T, c *liveCohort, call func() error) {
 
 // A prune begins with a strict read.
 func TestOneLiarWithTheProofOfAnInterruptedWriteCannotStopStrictReads(t *testing.T) {
-	if knownbug.Open(t, "protocol-9") {
-		return
-	}
 	c := newLiveCohort(t)
 	c.save(t, "atlas", []byte("first edition"))
 	interruptedWrite(t, c, "atlas", always)
@@ -83,9 +79,6 @@ func TestOneLiarWithTheProofOfAnInterruptedWriteCannotStopStrictReads(t *testing
 }
 
 func TestOneLiarWithTheProofOfAnInterruptedFirstWriteCannotStopAllReads(t *testing.T) {
-	if knownbug.Open(t, "protocol-9") {
-		return
-	}
 	c := newLiveCohort(t)
 	interruptedWrite(t, c, "atlas", always)
 	thrice(t, c, func() error {
@@ -98,9 +91,6 @@ func TestOneLiarWithTheProofOfAnInterruptedFirstWriteCannotStopAllReads(t *testi
 
 // The package client raises its floor to the first revision in a log.
 func TestOneLiarsLogCannotRaiseAFloorBeyondAllThatTheCohortServes(t *testing.T) {
-	if knownbug.Open(t, "protocol-9") {
-		return
-	}
 	c := newLiveCohort(t)
 	c.save(t, "atlas", []byte("first edition"))
 	interruptedWrite(t, c, "atlas", func(request wire.Message) bool {

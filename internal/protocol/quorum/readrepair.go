@@ -7,6 +7,7 @@ import (
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/quorum/tally"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
 )
 
 const (
@@ -81,4 +82,42 @@ func (r *read) push(s *source) {
 	r.pushes++
 	r.peers.Note(s.ID, func(p *flow.Peer) { p.TendedAt = r.link.Now() })
 	r.link.Ask(s.Contact, &wire.Publish{Copy: wire.Copy{Proof: *r.tally.Best().Proof()}}, callTimeout)
+}
+
+// backUp sees to it that the best proof is not with liars alone, if the read is to go by it without its bytes.
+// The members who voted have those, and serve them once they have the proof.
+func (r *read) backUp() {
+	best := r.tally.Best()
+	if best.IsZero() || !r.NoBytes && best.Ref() == r.tally.Served().Ref() || r.handedOn == best.Ref() || r.overloaded() {
+		return
+	}
+	lacking := slices.DeleteFunc(r.members(), func(member proof.Contact) bool {
+		s := r.source(member.ID)
+		return s != nil && s.head != nil && s.head.Hash == best.Ref().Hash
+	})
+	if r.NoBytes && len(r.route.Addrs)-len(lacking) > r.genesis.Faults() {
+		return
+	}
+	r.handedOn = best.Ref()
+	r.handOn(best, lacking)
+}
+
+// handOn sends a proof to the members that may lack it. It waits a while for so many answers that t have it.
+func (r *read) handOn(v proof.Verified, lacking []proof.Contact) {
+	request := &wire.Publish{Copy: wire.Copy{Proof: *v.Proof()}}
+	for _, member := range lacking {
+		r.link.Ask(member, request, callTimeout)
+	}
+	until := r.link.Now().Add(max(hearOut, 2*r.patience(new(source))))
+	for left := len(lacking); left > r.genesis.CohortSize-r.genesis.Threshold; {
+		a, ok := r.link.Next(until)
+		if !ok {
+			return
+		}
+		if a.Request == request {
+			left--
+		} else {
+			r.take(a)
+		}
+	}
 }
