@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -33,9 +32,6 @@ func withOneFalseGuide(c *liveCohort) {
 }
 
 func TestOneFalseGuideOfFiveCannotStopAWrite(t *testing.T) {
-	if knownbug.Open(t, "protocol-15") {
-		return
-	}
 	c := newLiveCohort(t)
 	withOneFalseGuide(c)
 	began := c.now
@@ -114,9 +110,6 @@ func spoiledRoute(t *testing.T) (c *liveCohort, client *quorum.Client, newest pr
 }
 
 func TestTwoLiarsCannotSpoilAWritersAddressesOfTheOtherFive(t *testing.T) {
-	if knownbug.Open(t, "protocol-15") {
-		return
-	}
 	c, client, _ := spoiledRoute(t)
 	for i := range 3 {
 		began := c.now
@@ -127,9 +120,6 @@ func TestTwoLiarsCannotSpoilAWritersAddressesOfTheOtherFive(t *testing.T) {
 }
 
 func TestTwoLiarsCannotKeepAReaderFromTheOtherFive(t *testing.T) {
-	if knownbug.Open(t, "protocol-15") {
-		return
-	}
 	c, client, newest := spoiledRoute(t)
 	if reading, err := client.Read(c.link(), quorum.Read{Block: c.block("atlas")}); err != nil || reading.Ref() != newest.Ref() {
 		t.Errorf("five honest members hold %v, and the read returns %v, fresh %v; %v", newest.Revision(), reading.Revision(), reading.Fresh, err)

@@ -123,15 +123,19 @@ func (c *call) follow(from proof.Contact, term proof.Term) {
 	c.search.ask(member)
 }
 
-// followed reports whether an answer is the search's business, and takes the route in it if that is newer.
+// followed reports whether an answer is the search's business, and takes the route in it if that is newer, or leads to more members.
 // It parks the head of a lead until a charter seats that peer, so that a liar's inventions never reach a read.
 func (c *call) followed(a rpc.Answer) bool {
 	if c.search.take(a) {
 		c.following = max(c.following-1, 0)
-		if r := c.search.best; r.Charter.Term > c.route.Charter.Term && !c.expired(c.link, r) {
+		if r := c.search.best; r.Charter.Term > c.route.Charter.Term && !c.expired(c.link, r) || c.search.correctsAddressIn(c.route) {
 			c.route = r
 		}
 		return true
+	}
+	if a.Reply != nil {
+		c.route.reach(a.From)
+		c.search.reach(a.From)
 	}
 	if _, query := a.Request.(*wire.Query); query && c.search != nil && !c.admits(a) {
 		c.parked = append(c.parked, a)

@@ -9,6 +9,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/protocol/seats"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -18,9 +19,10 @@ import (
 type Route struct {
 	wire.Route
 	hash      proof.Hash
-	changes   int          // of stewards, known when it was verified
-	openAt    atomic.Int64 // the proof.Time at which t members last said that the term was open
-	checkedAt atomic.Int64 // and that at which somebody who was asked the way last named it
+	changes   int           // of stewards, known when it was verified
+	openAt    atomic.Int64  // the proof.Time at which t members last said that the term was open
+	checkedAt atomic.Int64  // and that at which somebody who was asked the way last named it
+	reached   atomic.Uint32 // the seats whose members have answered at these addresses
 	termWait  *termWait
 
 	throttle flow.Throttle
@@ -95,7 +97,31 @@ func (r *Route) at(addrs wire.MemberAddrs) *Route {
 	moved := &Route{Route: wire.Route{Charter: r.Charter, Addrs: addrs}, hash: r.hash, changes: r.changes, termWait: r.termWait}
 	moved.openAt.Store(r.openAt.Load())
 	moved.checkedAt.Store(r.checkedAt.Load())
+	for seat := range addrs {
+		if r.hasReached(moved.Contact(seat)) {
+			moved.reach(moved.Contact(seat))
+		}
+	}
 	return moved
+}
+
+// seatAt returns the seat of a member if the route has those addresses for it, and otherwise -1.
+func (r *Route) seatAt(member proof.Contact) int {
+	if seat := r.Charter.Seat(member.ID); seat >= 0 && slices.Equal(r.Addrs[seat], member.Addrs) {
+		return seat
+	}
+	return -1
+}
+
+// reach takes note that a peer has answered at some addresses.
+func (r *Route) reach(peer proof.Contact) {
+	if seat := r.seatAt(peer); seat >= 0 {
+		r.reached.Or(1 << seat)
+	}
+}
+
+func (r *Route) hasReached(peer proof.Contact) bool {
+	return seats.Set(r.reached.Load()).Has(r.seatAt(peer))
 }
 
 // usedAt returns when the route was last seen to be current.
@@ -142,8 +168,7 @@ func (c *Client) Refresh(link rpc.Link, block proof.BlockID, atLeast *wire.Route
 	return &r.Route, nil
 }
 
-// locate looks for a block's route. It stops at one that has not expired: one newer than
-// known, or known itself once f+1 nodes have vouched for it.
+// locate looks for a block's route. It stops at one that has not expired, once f+1 nodes have vouched for it.
 func (c *Client) locate(link rpc.Link, block proof.BlockID, known *Route) (*Route, error) {
 	s := c.newSearch(link, block, cmp.Or(known, noRoute))
 	s.lineUp(rotate(s.known.Contacts(), block))

@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -45,9 +46,8 @@ type search struct {
 	places    []*place
 	voters    []proof.Key
 
-	vouched  int        // how many have shown best who would know of a successor
-	borneOut bool       // more than one has named its members as it does
-	disowned proof.Term // the last that was shown by one who says that there is a newer
+	vouched  int  // how many have shown best who would know of a successor
+	borneOut bool // more than f have named its members as it does
 }
 
 // A place is one peer at one set of addresses.
@@ -56,6 +56,7 @@ type place struct {
 	votes    int // how many have said that it is there
 	guide    bool
 	askedAt  time.Time
+	waiting  bool // for its answer
 	answered bool
 	promised proof.Term      // the term whose charter it is being asked for, if any
 	named    []proof.Contact // whom it has said the members are
@@ -126,7 +127,7 @@ func (s *search) askGuide(peer proof.Contact) {
 }
 
 func (s *search) ask(p *place) {
-	s.waiting++
+	s.waiting, p.waiting = s.waiting+1, true
 	s.askedAt, p.askedAt = s.link.Now(), s.link.Now()
 	s.link.Ask(p.Contact, s.request, callTimeout)
 }
@@ -173,17 +174,37 @@ func (s *search) pursue(unheard bool) (wake time.Time) {
 	return wake
 }
 
-// settled reports whether the search has a route that has not expired, and that is either newer than
-// the one that it began with, or vouched for by so many that one of them is honest.
-func (s *search) settled() bool {
-	newer := s.best.Charter.Term > max(s.known.Charter.Term, s.disowned)
-	return (newer || s.vouched > s.genesis.Faults()) && !s.expired(s.link, s.best)
+// settled reports whether the search has a route that has not expired, and that is vouched for by so many that
+// one of them is honest. That one has given the members' true addresses, whatever the first to show the charter gave.
+func (s *search) settled() bool { return s.vouched > s.genesis.Faults() && !s.expired(s.link, s.best) }
+
+// disputedUntil returns how long to wait for the members that are said to be in two places and have answered at neither, or zero.
+func (s *search) disputedUntil() (until time.Time) {
+	for _, p := range s.places {
+		elsewhere := func(o *place) bool { return o != p && o.ID == p.ID }
+		end := p.askedAt.Add(s.peers.Patience(s.peers.Get(p.ID)))
+		if p.waiting && end.After(s.link.Now()) && s.best.Charter.Seat(p.ID) >= 0 && slices.ContainsFunc(s.places, elsewhere) && !s.hasFound(p.ID) {
+			until = fetch.Sooner(until, end)
+		}
+	}
+	return until
+}
+
+// hasFound reports whether a peer has answered anywhere.
+func (s *search) hasFound(id proof.Key) bool {
+	return slices.ContainsFunc(s.places, func(p *place) bool { return p.ID == id && p.answered })
 }
 
 // run waits until the search is settled, or has nobody left to ask. It discards other answers.
 func (s *search) run() (*Route, error) {
-	for !s.settled() && s.link.Err() == nil {
-		wake := s.widen()
+	for linedUp := s.known.Charter.Term; s.link.Err() == nil; {
+		if s.best.Charter.Term > linedUp { // its members are the ones to vouch for it
+			linedUp, s.queue = s.best.Charter.Term, append(s.best.Contacts(), s.queue...)
+		}
+		wake := s.disputedUntil()
+		if !s.settled() {
+			wake = fetch.Sooner(wake, s.widen())
+		}
 		if wake.IsZero() {
 			break
 		}
@@ -207,7 +228,7 @@ func (s *search) take(a rpc.Answer) bool {
 		return false
 	}
 	from := s.place(a.From)
-	s.waiting, from.promised = s.waiting-1, 0
+	s.waiting, from.waiting, from.promised = s.waiting-1, false, 0
 	located, err := rpc.As[*wire.Located](a)
 	if err != nil || s.verifier.Follow(located.Successions) != nil {
 		return true
@@ -219,9 +240,7 @@ func (s *search) take(a rpc.Answer) bool {
 
 	members, term := located.Hints, located.Term
 	if shown := located.Route; shown != nil && s.believe(shown) {
-		if term > shown.Charter.Term {
-			s.disowned = shown.Charter.Term
-		} else {
+		if term <= shown.Charter.Term { // or else it says that there is a newer
 			members, term = shown.Contacts(), shown.Charter.Term
 		}
 		if term == s.best.Charter.Term && !slices.Contains(s.voters, from.ID) && s.wouldKnow(from.ID) {
@@ -229,12 +248,12 @@ func (s *search) take(a rpc.Answer) bool {
 		}
 	}
 	// Identities are free, so only those that we chose or the stewards seated have a voice, and each has one.
-	if (from.guide || s.best.Charter.Seat(from.ID) >= 0) && !slices.Contains(s.voters, from.ID) && len(members) > 0 {
+	if (from.guide || s.wouldKnow(from.ID)) && !slices.Contains(s.voters, from.ID) && len(members) > 0 {
 		s.voters, from.named = append(s.voters, from.ID), members[:min(len(members), s.genesis.CohortSize)]
 		s.follow(from.named, term)
 	}
 	if s.best != noRoute {
-		s.best = s.readdress(s.best, s.likeliest())
+		s.weighAddresses()
 		s.rateGuides()
 		if term == s.best.Charter.Term {
 			s.best.checkedAt.Store(int64(proof.At(s.link.Now())))
@@ -318,17 +337,52 @@ func (s *search) rateGuides() {
 			}
 		}
 	}
-	s.borneOut = agreed > 1
+	s.borneOut = agreed > s.genesis.Faults()
 }
 
 func same(a, b proof.Contact) bool { return a.ID == b.ID && slices.Equal(a.Addrs, b.Addrs) }
 
-// likeliest returns the addresses of the best route's members. Addresses prove nothing, so for each
-// it takes those at which the member has answered, or else those that most have given, or else the first given.
+// reach takes note that a peer has answered some other request than the search's, which shows where it is just as well.
+func (s *search) reach(peer proof.Contact) {
+	if s == nil {
+		return
+	}
+	i := slices.IndexFunc(s.places, func(p *place) bool { return same(p.Contact, peer) })
+	if i >= 0 && !s.places[i].answered {
+		s.places[i].answered = true
+		s.weighAddresses()
+	}
+}
+
+// weighAddresses gives the best route the likeliest addresses, and notes which of those have been shown to be right.
+func (s *search) weighAddresses() {
+	if s.best == noRoute {
+		return
+	}
+	s.best = s.readdress(s.best, s.likeliest())
+	for _, p := range s.places {
+		if p.answered || s.known.hasReached(p.Contact) {
+			s.best.reach(p.Contact)
+		}
+	}
+}
+
+// correctsAddressIn reports whether a member that has not answered where r has it has been found elsewhere.
+func (s *search) correctsAddressIn(r *Route) bool {
+	return s.best.hash == r.hash && slices.ContainsFunc(s.places, func(p *place) bool {
+		return p.answered && s.best.seatAt(p.Contact) >= 0 && r.seatAt(p.Contact) < 0
+	})
+}
+
+// likeliest returns the addresses of the best route's members. Nobody's word proves an address, so for each it takes those at which the member
+// has just answered, or else those at which it has answered before, or else those that most have given, or else the first given.
 func (s *search) likeliest() wire.MemberAddrs {
 	weight := func(p *place) int {
-		if p.answered {
-			return len(s.places)
+		switch {
+		case p.answered:
+			return math.MaxInt
+		case s.known.hasReached(p.Contact) || s.best.hasReached(p.Contact):
+			return math.MaxInt - 1
 		}
 		return p.votes
 	}
