@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/storage/floors"
@@ -91,7 +92,13 @@ func (n *Network) Client(writer proof.Secret, f Floors) *Client {
 func Open(dir string) (*Client, error) { return OpenCached(dir, 0) }
 
 // OpenCached is Open with a [Config.CacheBytes].
-func OpenCached(dir string, cacheBytes int) (*Client, error) {
+func OpenCached(dir string, cacheBytes int) (*Client, error) { return open(dir, cacheBytes, 0) }
+
+// OpenWithin is Open for a client whose calls have a timeout. It waits no longer than that for another
+// process that has locked the folder's floors. Any other client waits for [DefaultTimeout].
+func OpenWithin(dir string, timeout time.Duration) (*Client, error) { return open(dir, 0, timeout) }
+
+func open(dir string, cacheBytes int, timeout time.Duration) (*Client, error) {
 	genesis, err := home.Genesis(dir)
 	if err != nil {
 		return nil, err
@@ -100,7 +107,7 @@ func OpenCached(dir string, cacheBytes int) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	f, err := floors.Open(home.FloorsPath(dir))
+	f, err := floors.OpenWithin(home.FloorsPath(dir), timeout)
 	if err != nil {
 		return nil, err
 	}

@@ -17,7 +17,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
@@ -216,9 +215,6 @@ func (n *network) request(method, path string, body []byte, headers ...string) r
 // may fail, but `--timeout` is "the longest that one call to the network may take".
 func TestAPausedGatewayDoesNotHangTheCommandsOfItsHome(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "outside-8") {
-		return
-	}
 	n := startNetwork(t, 7)
 	script{t, n, n.Home}.put("letter", "first draft")
 	gateway := n.through(n.Home)

@@ -121,7 +121,7 @@ func (g *globals) connect(f func(*client.Client) error) error {
 	if err != nil {
 		return err
 	}
-	own, err := client.Open(dir)
+	own, err := client.OpenWithin(dir, g.timeout())
 	if err != nil {
 		return err
 	}

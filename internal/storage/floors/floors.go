@@ -6,8 +6,10 @@
 package floors
 
 import (
+	"cmp"
 	"errors"
 	"sync"
+	"time"
 
 	"lanternpost.org/lanternpost/proof"
 )
@@ -43,13 +45,16 @@ type floor struct {
 func InMemory() *Floors { return &Floors{durable: make(map[proof.BlockID]proof.Revision)} }
 
 // Open returns the floors kept at path, making the file if there is none.
-func Open(path string) (*Floors, error) {
+func Open(path string) (*Floors, error) { return OpenWithin(path, 0) }
+
+// OpenWithin is Open for floors that fail with ErrLocked after waiting so long for another process. Zero means DefaultPatience.
+func OpenWithin(path string, patience time.Duration) (*Floors, error) {
 	l, err := openLog(path)
 	if err != nil {
 		return nil, err
 	}
 	f := InMemory()
-	f.log = l
+	f.log, l.patience = l, cmp.Or(patience, DefaultPatience)
 	if err := f.commit(nil); err != nil {
 		return nil, errors.Join(err, l.close())
 	}

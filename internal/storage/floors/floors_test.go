@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"lanternpost.org/lanternpost/proof"
 )
@@ -239,4 +240,28 @@ func BenchmarkRaise(b *testing.B) {
 			raise(b, f, int(next.Add(1)), 1)
 		}
 	})
+}
+
+func TestAProcessThatKeepsTheLockCostsOthersOnlyTheirPatience(t *testing.T) {
+	path := newPath(t)
+	paused := open(t, path)
+	f, err := OpenWithin(path, 20*time.Millisecond)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	if err := paused.log.lock(); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 {
+		if err := f.Raise(block(0), rev(1)); !errors.Is(err, ErrLocked) {
+			t.Fatalf("while the file is locked: %v", err)
+		}
+	}
+	paused.log.unlock()
+	<-f.log.abandoned
+	raise(t, paused, 1, 1)
+	raise(t, f, 0, 2)
+	expect(t, f, 1, rev(1))
+	expect(t, paused, 0, rev(2))
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/base/durable"
 	"lanternpost.org/lanternpost/proof"
@@ -54,6 +55,9 @@ type log struct {
 	end    int64       // of the records read or written so far
 	size   int64       // of the file, while it is locked
 	info   fs.FileInfo // tells the file from one that replaces it
+
+	patience  time.Duration // for the lock
+	abandoned chan struct{} // if set, it is closed when a wait for the lock that was given up has ended
 }
 
 func openLog(path string) (*log, error) {
@@ -92,9 +96,7 @@ func isZeros(b []byte) bool { return bytes.Count(b, []byte{0}) == len(b) }
 // It leaves the old one open, for those who are still searching it.
 func (l *log) lock() error {
 	for {
-		if err := syscall.Flock(int(l.file.Fd()), syscall.LOCK_EX); err == syscall.EINTR {
-			continue
-		} else if err != nil {
+		if err := l.acquire(); err != nil {
 			return fmt.Errorf("lock %s: %w", l.path, err)
 		}
 		mine, mineErr := l.file.Stat()
