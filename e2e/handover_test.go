@@ -12,7 +12,6 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/app/localnet"
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/labtest"
 	"lanternpost.org/lanternpost/internal/lab/netem"
@@ -201,9 +200,6 @@ func TestAPeerWhoseDiskIsFullGivesItsSeatToOneWithRoom(t *testing.T) {
 // No peer lies or is lost, so the cohort should soon write again, and should have no gap.
 func TestAWritersUnfinishedProposalsDoNotStopItsCohort(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "protocol-6") {
-		return
-	}
 	for _, pile := range []int{0, 1000} {
 		t.Run(fmt.Sprint(pile, " proposals"), func(t *testing.T) {
 			p := plan(7)

@@ -37,7 +37,7 @@ func ExpectedReply(request wire.Message) (_ Priority, bytes int) {
 			return Small, wire.PieceBytes
 		}
 		return Bulk, wire.PieceBytes
-	case *wire.FetchStaged:
+	case *wire.FetchStaged, *wire.FetchPending:
 		return Exchange, wire.PieceBytes
 	case *wire.FetchBlocks, *wire.CopyPiece:
 		return Background, wire.PieceBytes

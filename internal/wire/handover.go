@@ -11,6 +11,7 @@ func init() {
 	define[ListPending](52, Control, small)
 	define[Pending](53, Control, large)
 	define[AskClosed](54, Control, small)
+	define[FetchPending](55, Read, 8*small)
 }
 
 // Close shows a member of an old term that a new one has begun. The reply is Closed.
@@ -84,3 +85,10 @@ func (m *Pending) Code(c *codec.Coder) {
 	codec.List(c, &m.Proposals, MaxPending)
 	c.Bool(&m.More)
 }
+
+// FetchPending asks for the bytes of several proposals, which together are at most PieceBytes. The reply is Blocks.
+type FetchPending struct {
+	Refs []proof.Ref
+}
+
+func (m *FetchPending) Code(c *codec.Coder) { codec.List(c, &m.Refs, MaxBlocks) }

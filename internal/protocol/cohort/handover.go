@@ -80,6 +80,21 @@ func (m *Member) listPending(r *wire.ListPending) (wire.Message, error) {
 	return &wire.Pending{Proposals: proposals, More: len(proposals) == wire.MaxPending}, err
 }
 
+func (m *Member) fetchPending(r *wire.FetchPending) (wire.Message, error) {
+	blocks, total := new(wire.Blocks), 0
+	for _, ref := range r.Refs {
+		bytes, err := m.Bytes(ref)
+		if err != nil {
+			return nil, err
+		}
+		if total += len(bytes); total > wire.PieceBytes {
+			return nil, fmt.Errorf("%w: more bytes than one reply can carry", wire.ErrInvalid)
+		}
+		blocks.Blocks = append(blocks.Blocks, wire.Bytes{Bytes: bytes})
+	}
+	return blocks, nil
+}
+
 // TakeOver makes the member ready in a new term. It closes the terms that the
 // charter takes over from, and merges the proofs and pending proposals of t
 // members of each. Any t share an honest member with the t who saved a write or

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/cohort"
 	"lanternpost.org/lanternpost/internal/protocol/repair"
 	"lanternpost.org/lanternpost/internal/storage/store"
@@ -212,9 +211,14 @@ func TestStewardsWhoCannotYetSayWhenTheLeasesEndAreAskedAgain(t *testing.T) {
 // A writer sends empty proposals, which no quota counts, to three members only, and never publishes them.
 // Any five members include one of the three, so the other four cannot open the next term without those proposals.
 func TestOneWritersEmptyProposalsCannotHoldUpAHandover(t *testing.T) {
-	if knownbug.Open(t, "protocol-6") {
-		return
-	}
+	handOverAPile(t, nil)
+}
+
+func TestOneWritersSmallProposalsCannotHoldUpAHandover(t *testing.T) {
+	handOverAPile(t, []byte("x"))
+}
+
+func handOverAPile(t *testing.T, content []byte) {
 	const pile, trip = 2000, 80 * time.Millisecond
 	net := prooftest.New(5, 7)
 	net.Genesis.Timing = proof.PublicTiming()
@@ -232,7 +236,7 @@ func TestOneWritersEmptyProposalsCannotHoldUpAHandover(t *testing.T) {
 	}
 	accepted := 0
 	for i := range pile {
-		request := &wire.Propose{Proposal: *old.Propose(fmt.Sprint("junk ", i), 1, nil)}
+		request := &wire.Propose{Proposal: *old.Propose(fmt.Sprint("junk ", i), 1, content), Bytes: content}
 		for _, m := range members[4:] {
 			if _, ok := m.Handle(proof.Key{}, request).(*wire.Vote); ok {
 				accepted++
@@ -255,7 +259,10 @@ func TestOneWritersEmptyProposalsCannotHoldUpAHandover(t *testing.T) {
 	})
 	_, err := members[0].TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
 	if took := link.Now().Sub(net.Now.Std()); err != nil || took > 30*time.Second {
-		t.Errorf("after %d votes for proposals of no bytes, the handover took %v, which is %v for each proposal; %v", accepted, took, took/pile, err)
+		t.Errorf("after %d votes for proposals of %d bytes, the handover took %v, which is %v for each proposal; %v", accepted, len(content), took, took/pile, err)
+	}
+	if carried := members[0].Store.Usage().Pendings; carried != pile {
+		t.Errorf("%d proposals were carried over, of %d", carried, pile)
 	}
 }
 

@@ -44,9 +44,10 @@ type source struct {
 	counted     bool // it has said how many revisions it has
 	revisions   uint64
 
-	awaited []wire.Message   // requests whose answers the state waits for
-	queue   []proof.Proposal // pending proposals whose bytes are still to fetch
-	next    *wire.ListPending
+	awaited  []wire.Message    // requests whose answers the state waits for
+	queue    []proof.Proposal  // pending proposals whose bytes are still to fetch
+	fetching []*proof.Proposal // those that have been asked for
+	next     *wire.ListPending
 }
 
 func (s *source) heard(closed *wire.Closed) {
@@ -173,21 +174,44 @@ func (h *handover) take(s *source, a rpc.Answer) error {
 		}
 		return h.enqueue(s, *request, page)
 
+	case *wire.FetchPending:
+		batch, err := rpc.As[*wire.Blocks](a)
+		if err != nil {
+			return err
+		}
+		return h.keepFetched(s, batch.Blocks)
+
 	default:
-		p := &s.queue[0]
-		s.queue = s.queue[1:]
 		content, err := rpc.As[*wire.Bytes](a)
 		if err != nil {
 			return err
 		}
-		if err := p.CheckContent(content.Bytes); err != nil {
-			return err
-		}
-		if err := h.Store.CarryPending(p, content.Bytes); err != nil {
-			return err
-		}
-		return h.syncIfHeld(p.Ref()) // its proof may have come meanwhile
+		return h.keepFetched(s, []wire.Bytes{*content})
 	}
+}
+
+func (h *handover) keepFetched(s *source, contents []wire.Bytes) error {
+	if len(contents) != len(s.fetching) {
+		return proof.ErrContent
+	}
+	for i, p := range s.fetching {
+		if err := h.keep(p, contents[i].Bytes); err != nil {
+			return err
+		}
+	}
+	s.fetching = nil
+	return nil
+}
+
+// keep makes a proposal pending here.
+func (h *handover) keep(p *proof.Proposal, content []byte) error {
+	if err := p.CheckContent(content); err != nil {
+		return err
+	}
+	if err := h.Store.CarryPending(p, content); err != nil {
+		return err
+	}
+	return h.syncIfHeld(p.Ref()) // its proof may have come meanwhile
 }
 
 func (h *handover) takeClosed(s *source, term proof.Term, a rpc.Answer) error {
@@ -259,12 +283,13 @@ func (h *handover) carry(s *source) {
 		ch := &h.route.Charter
 		s.state, s.next = carrying, &wire.ListPending{Prefix: ch.Prefix, Before: ch.Term, Store: s.store}
 	}
-	for len(s.queue) > 0 && h.overtaken(&s.queue[0]) {
-		s.queue = s.queue[1:]
-	}
-	switch {
-	case len(s.queue) > 0:
-		h.ask(s, &wire.FetchBytes{Ref: s.queue[0].Ref()})
+	switch refs, err := h.nextBatch(s); {
+	case err != nil:
+		h.fail(s)
+	case len(refs) == 1:
+		h.ask(s, &wire.FetchBytes{Ref: refs[0]})
+	case len(refs) > 1:
+		h.ask(s, &wire.FetchPending{Refs: refs})
 	case s.next != nil:
 		h.ask(s, s.next)
 		s.next = nil
@@ -272,6 +297,23 @@ func (h *handover) carry(s *source) {
 		s.state = pulling
 		h.pull.Merge(s.Contact, s.store)
 	}
+}
+
+// nextBatch takes from the queue as many proposals as one reply has room for, or else one.
+// A writer can leave thousands of small ones, and they must not cost a round trip each.
+func (h *handover) nextBatch(s *source) (refs []proof.Ref, err error) {
+	for total := 0; len(s.queue) > 0 && len(refs) < wire.MaxBlocks && err == nil; s.queue = s.queue[1:] {
+		switch p := &s.queue[0]; {
+		case h.overtaken(p):
+		case p.Size == 0:
+			err = h.keep(p, nil)
+		case len(refs) > 0 && total+int(p.Size) > wire.PieceBytes:
+			return refs, nil
+		default:
+			refs, s.fetching, total = append(refs, p.Ref()), append(s.fetching, p), total+int(p.Size)
+		}
+	}
+	return refs, err
 }
 
 // overtaken reports whether we already have something as high as p.

@@ -1,0 +1,13 @@
+# protocol-6: Any writer could stop all writes in a cohort at each handover, with small proposals that it never published
+
+Status: fixed.
+
+**How it showed.** 2,000 empty proposals at three members made a handover take 2m41s at 80 ms. On real processes the cohort saved no write for 31 s and got a gap, with every member up.
+
+**Cause.** A handover fetched the bytes of each pending proposal in a round trip of its own, even if there were none, and no quota counted such proposals.
+
+**Fix.** Empty proposals are not fetched, and small ones come 64 to a request. So a handover takes time by the bytes that are pending, which count against the quota (admitted-1).
+
+**Cost.** One new message, `FetchPending`.
+
+**Test.** `TestOneWritersEmptyProposalsCannotHoldUpAHandover` and `TestOneWritersSmallProposalsCannotHoldUpAHandover` in `internal/protocol/cohort`, and `TestAWritersUnfinishedProposalsDoNotStopItsCohort` in `e2e`.
