@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
 	"lanternpost.org/lanternpost/internal/storage/home"
@@ -22,9 +21,6 @@ import (
 // One member lies by showing that as pending, and two others die.
 func TestAWriterRevokedBeforeATermBeganCannotWriteInIt(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "admitted-2") {
-		return
-	}
 	p := plan(9)
 	p.Timing.Handover, p.Timing.WriteOff = 60*second, never
 	n := start(t, p)

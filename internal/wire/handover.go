@@ -28,13 +28,15 @@ func (m *Close) Code(c *codec.Coder) {
 // AskClosed is Close without the charters, for a member that has probably heard
 // of the new one. The reply is Closed, or ErrMissing if it has not.
 type AskClosed struct {
-	Prefix   proof.Prefix // of the new term
-	Old, New proof.Term
-	Seat     proof.Member // the receiver's, in the old term
+	Prefix    proof.Prefix // of the new term
+	OldPrefix proof.Prefix
+	Old, New  proof.Term
+	Seat      proof.Member // the receiver's, in the old term
 }
 
 func (m *AskClosed) Code(c *codec.Coder) {
 	m.Prefix.Code(c)
+	m.OldPrefix.Code(c)
 	codec.Uint(c, &m.Old)
 	codec.Uint(c, &m.New)
 	m.Seat.Code(c)
@@ -45,6 +47,8 @@ type Closed struct {
 	// Clean says that the member is sure to have all that it ever had in the
 	// term: it has run ever since, or its disk records an orderly stop.
 	Clean bool
+	// Ready says that the member had taken over in the old term, or has in a later one.
+	Ready bool
 	Store proof.StoreID
 	// Revisions is how many the member has under the new term's prefix. It decides only who hurries.
 	Revisions uint64
@@ -52,6 +56,7 @@ type Closed struct {
 
 func (m *Closed) Code(c *codec.Coder) {
 	c.Bool(&m.Clean)
+	c.Bool(&m.Ready)
 	m.Store.Code(c)
 	codec.Uint(c, &m.Revisions)
 }

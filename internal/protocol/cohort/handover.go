@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/protocol/seats"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -41,7 +42,7 @@ func (m *Member) close(r *wire.Close) (wire.Message, error) {
 	if news && m.Superseded != nil {
 		m.Superseded()
 	}
-	return m.closed(old.Members[seat], next.Prefix), nil
+	return m.closed(askClosed(old, next, seat)), nil
 }
 
 // confirmClosed answers for a term that was closed when we learned of the new one.
@@ -52,16 +53,20 @@ func (m *Member) confirmClosed(r *wire.AskClosed) (wire.Message, error) {
 	if !known {
 		return nil, wire.ErrMissing
 	}
-	return m.closed(r.Seat, r.Prefix), nil
+	return m.closed(r), nil
 }
 
-func (m *Member) closed(seat proof.Member, prefix proof.Prefix) *wire.Closed {
-	clean := seat.VotingKey == m.VotingKey.Key()
+func askClosed(old, next *proof.Charter, seat int) *wire.AskClosed {
+	return &wire.AskClosed{Prefix: next.Prefix, OldPrefix: old.Prefix, Old: old.Term, New: next.Term, Seat: old.Members[seat]}
+}
+
+func (m *Member) closed(r *wire.AskClosed) *wire.Closed {
+	clean := r.Seat.VotingKey == m.VotingKey.Key()
 	if !clean {
-		note, _ := m.Store.Note(stopNote(seat.VotingKey))
+		note, _ := m.Store.Note(stopNote(r.Seat.VotingKey))
 		clean = len(note) > 0
 	}
-	return &wire.Closed{Clean: clean, Store: m.Store.ID(), Revisions: m.revisionsUnder(prefix)}
+	return &wire.Closed{Clean: clean, Ready: m.Store.ReadySince(r.OldPrefix, r.Old), Store: m.Store.ID(), Revisions: m.revisionsUnder(r.Prefix)}
 }
 
 // revisionsUnder returns how many the store has under a prefix, or zero if it cannot say.
@@ -113,7 +118,7 @@ func (m *Member) TakeOver(link rpc.Link, route *wire.Route, past []wire.Route) (
 		return record.TakingOver, err
 	}
 	h := &handover{Member: m, link: link, route: route, hash: ch.Hash(), pull: m.Pull(link, ch.Prefix), began: link.Now()}
-	h.witnesses, h.revisions = make(map[proof.Ref][]*source), m.revisionsUnder(ch.Prefix)
+	h.revisions = m.revisionsUnder(ch.Prefix)
 	if err := h.trace(past); err != nil {
 		return record.TakingOver, err
 	}
@@ -175,7 +180,7 @@ type handover struct {
 	past    []*pastTerm
 	sources []*source
 
-	witnesses map[proof.Ref][]*source // who has shown each proposal of a revoked writer
+	reviewAt time.Time // when the sources' doubtful proposals are next looked at
 
 	began     time.Time
 	revisions uint64      // that the store had then
@@ -193,6 +198,7 @@ type pastTerm struct {
 	sources   []*source      // by seat
 	closed    []*wire.Closed // by seat; nil until the member has said so
 	lapse     lapse
+	mergedAt  time.Time // when t members had first been merged
 }
 
 // trace follows the chain of charters back as far as the new one demands.
@@ -282,7 +288,7 @@ func (h *handover) addTerm(old *wire.Route, hash proof.Hash, inGap bool) {
 			h.sources = append(h.sources, s)
 		}
 		if member.ID == h.ID {
-			s.state, p.closed[seat] = merged, h.closed(member, h.route.Charter.Prefix)
+			s.state, p.closed[seat] = merged, h.closed(askClosed(&old.Charter.Charter, &h.route.Charter.Charter, seat))
 			s.heard(p.closed[seat])
 		}
 		p.sources = append(p.sources, s)
@@ -303,13 +309,16 @@ func (h *handover) run() error {
 				return err
 			}
 		}
-		if h.link.Now().After(giveUp) && h.triedAll() {
+		if h.link.Now().After(giveUp) && h.triedAll() && !h.deliberating() {
 			return ErrTooFew
 		}
 		h.askStewards()
 		for _, s := range h.sources {
-			if s.state == idle && !h.link.Now().Before(s.retryAt) {
+			switch due := !h.link.Now().Before(s.retryAt); {
+			case due && s.state == idle:
 				h.begin(s)
+			case due && s.state == carrying && len(s.awaited) == 0:
+				h.carry(s)
 			}
 		}
 		if a, ok := h.link.Next(h.link.Now().Add(wait)); ok {
@@ -324,7 +333,7 @@ func (h *handover) run() error {
 // done reports whether the ledger may be told that the member is ready, after which it could write off a gap.
 // A second handover goes on asking the missing, which costs far less than to merge all the others anew for each look.
 func (h *handover) done() bool {
-	return (h.again || h.mayOpen()) && (h.isWhole() || h.allMerged() || h.triedAll() && !h.again || h.outOfTime())
+	return (h.again || h.mayOpen()) && (h.isWhole() || !h.deliberating() && (h.allMerged() || h.triedAll() && !h.again || h.outOfTime()))
 }
 
 // progress returns what to tell the ledger of a handover that is done.
@@ -360,31 +369,37 @@ func (h *handover) mayOpen() bool {
 	return true
 }
 
-// handedOver reports whether t members of p have closed it and been merged.
+// handedOver reports whether t members of p have closed it and been merged, for every block.
+func (h *handover) handedOver(p *pastTerm) bool {
+	vouchers := h.vouchers(p)
+	return vouchers.Len() >= h.genesis.Threshold && h.settled(p, vouchers)
+}
+
+// vouchers returns the members of p that have closed it and been merged, and that count.
 //
 // A member that crashed cannot know whether its disk is current, or whether a
 // twin of itself still runs. It counts only as a last resort: when there is
 // nobody else to hear from, or too few leases left for a twin to be part of a quorum.
-func (h *handover) handedOver(p *pastTerm) bool {
-	var heard, clean, crashed int
+func (h *handover) vouchers(p *pastTerm) seats.Set {
+	var heard, clean, crashed seats.Set
 	for seat, closed := range p.closed {
 		if closed == nil || p.sources[seat].state != merged {
 			continue
 		}
-		heard++
+		heard.Add(seat)
 		switch {
 		case p.sources[seat].store != p.request.Old.Members[seat].Store: // a new disk knows nothing of p
 		case p.sources[seat].ID == h.ID && h.stillLost(): // others refuse to be merged in that state
 		case closed.Clean:
-			clean++
+			clean.Add(seat)
 		default:
-			crashed++
+			crashed.Add(seat)
 		}
 	}
-	if heard == len(p.closed) || h.waitedOut(p) {
-		clean += crashed
+	if heard.Len() == len(p.closed) || h.waitedOut(p) {
+		return clean | crashed
 	}
-	return clean >= h.genesis.Threshold
+	return clean
 }
 
 // waitedOut reports whether p can do no more, and every old member has had its chance.

@@ -43,6 +43,9 @@ type Config struct {
 	Pull func(link rpc.Link, prefix proof.Prefix) Pull
 	// MayWrite says why a bid's writer may not make a change, or if that is nil, any.
 	MayWrite func(bid *proof.Bid, change *proof.Change) error
+	// WritersSince, if set, returns the epoch in which a collection's writers last changed, or zero if that is not known.
+	// A member must have heard of all changes up to a term's epoch before it takes that term over.
+	WritersSince func(collection proof.Key) proof.Term
 	// Stage, if set, has the bytes of large writes, which come before their proposals.
 	Stage Stage
 	// Uptime times leases. It must go on counting while the machine sleeps.

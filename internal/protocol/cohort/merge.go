@@ -48,6 +48,9 @@ type source struct {
 	queue    []proof.Proposal  // pending proposals whose bytes are still to fetch
 	fetching []*proof.Proposal // those that have been asked for
 	next     *wire.ListPending
+
+	doubts map[proof.BlockID]doubt // what it has listed of revoked writers, and we lack
+	pulled bool                    // it has been merged but for those
 }
 
 func (s *source) heard(closed *wire.Closed) {
@@ -64,10 +67,7 @@ const (
 	merged
 )
 
-var (
-	errBadPending = errors.New("pending proposals out of order or out of range")
-	errDoubtful   = errors.New("a revoked writer's proposal, which too few have shown")
-)
+var errBadPending = errors.New("pending proposals out of order or out of range")
 
 func (h *handover) source(id proof.Key) *source {
 	if i := slices.IndexFunc(h.sources, func(s *source) bool { return s.ID == id }); i >= 0 {
@@ -92,10 +92,10 @@ const (
 func (h *handover) begin(s *source) {
 	s.state = closing
 	for _, p := range h.past {
-		switch seat, ch := slices.Index(p.sources, s), &h.route.Charter; {
+		switch seat := slices.Index(p.sources, s); {
 		case seat < 0:
 		case s.unaware < briefTries:
-			h.ask(s, &wire.AskClosed{Prefix: ch.Prefix, Old: p.request.Old.Term, New: ch.Term, Seat: p.request.Old.Members[seat]})
+			h.ask(s, askClosed(&p.request.Old.Charter, &h.route.Charter.Charter, seat))
 		default:
 			request := *p.request // a new one, so that a late answer to an old one is ignored
 			h.ask(s, &request)
@@ -137,9 +137,10 @@ func (h *handover) resume() time.Duration {
 		if done, err := h.pull.Done(s.ID); err != nil {
 			h.fail(s)
 		} else if done {
-			s.state = merged
+			s.state, s.pulled, h.reviewAt = merged, true, time.Time{}
 		}
 	}
+	h.review()
 	return wait
 }
 
@@ -227,7 +228,6 @@ func (h *handover) takeClosed(s *source, term proof.Term, a rpc.Answer) error {
 }
 
 func (h *handover) enqueue(s *source, request wire.ListPending, page *wire.Pending) error {
-	doubtful := false
 	for i := range page.Proposals {
 		p := &page.Proposals[i]
 		block := p.Block()
@@ -243,38 +243,20 @@ func (h *handover) enqueue(s *source, request wire.ListPending, page *wire.Pendi
 		if err := h.Verifier.CheckProposal(p); err != nil {
 			return err
 		}
-		if errors.Is(refusal, wire.ErrForbidden) && h.doubts(s, p) {
-			doubtful = true
+		if errors.Is(refusal, wire.ErrForbidden) && !h.overtaken(p) {
+			s.doubt(p)
 		}
 		request.After = block
-	}
-	if doubtful {
-		return errDoubtful
 	}
 	s.queue = page.Proposals
 	if page.More && len(page.Proposals) > 0 {
 		s.next = &request
 	}
+	s.queue = slices.DeleteFunc(slices.Clone(s.queue), func(p proof.Proposal) bool { return s.doubts[p.Block()].proposal != nil })
+	if len(s.doubts) > manyDoubts {
+		s.retryAt = h.link.Now().Add(doubtsPause)
+	}
 	return nil
-}
-
-// doubts notes that s has shown a revoked writer's proposal, and reports whether
-// to do without s for now. A liar could have been given that proposal yesterday.
-// Any t sources will do, so s is needed only if an honest one has it too. Once the others
-// have had their time, fewer and fewer witnesses will do, so that a lone liar is the last resort.
-func (h *handover) doubts(s *source, p *proof.Proposal) bool {
-	if h.route.Charter.Incomplete() || h.overtaken(p) {
-		return false
-	}
-	ref := p.Ref()
-	if !slices.Contains(h.witnesses[ref], s) {
-		h.witnesses[ref] = append(h.witnesses[ref], s)
-	}
-	tooFew, wait := h.genesis.Faults(), h.genesis.Timing.LeaseWait()
-	if late := h.link.Now().Sub(h.began) - wait; late > 0 && h.triedAll() {
-		tooFew -= int(time.Duration(tooFew) * late / (wait / 2))
-	}
-	return len(h.witnesses[ref]) <= tooFew
 }
 
 // carry asks s for the next thing that we need from it.
@@ -290,9 +272,12 @@ func (h *handover) carry(s *source) {
 		h.ask(s, &wire.FetchBytes{Ref: refs[0]})
 	case len(refs) > 1:
 		h.ask(s, &wire.FetchPending{Refs: refs})
+	case s.next != nil && h.link.Now().Before(s.retryAt):
 	case s.next != nil:
 		h.ask(s, s.next)
 		s.next = nil
+	case s.pulled:
+		s.state, h.reviewAt = merged, time.Time{}
 	default:
 		s.state = pulling
 		h.pull.Merge(s.Contact, s.store)

@@ -9,6 +9,7 @@ import (
 	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
@@ -17,9 +18,6 @@ import (
 // A revocation has cut a write short, so two honest members have it pending. Six members are honest and up.
 // The seventh never fails and never finishes: it lists the owner's old proposals as pending, one to a page.
 func TestOneLiarCannotDragOutAHandoverThatMeetsARevokedWritersProposal(t *testing.T) {
-	if knownbug.Open(t, "protocol-14") {
-		return
-	}
 	for _, drags := range []bool{false, true} {
 		t.Run(fmt.Sprint("drags ", drags), func(t *testing.T) {
 			net := prooftest.New(5, 7)
@@ -66,9 +64,6 @@ func TestOneLiarCannotDragOutAHandoverThatMeetsARevokedWritersProposal(t *testin
 // A newcomer has much to copy, and its line drops for a moment. All six honest members then go on
 // handing over, so t can be had without the liar, however long that takes.
 func TestALongHandoverDoesNotComeToBelieveALoneLiar(t *testing.T) {
-	if knownbug.Open(t, "handover-2") {
-		return
-	}
 	for _, drops := range []bool{false, true} {
 		t.Run(fmt.Sprint("drops ", drops), func(t *testing.T) {
 			net := prooftest.New(5, 7)
@@ -116,9 +111,6 @@ func TestALongHandoverDoesNotComeToBelieveALoneLiar(t *testing.T) {
 // A term that was cut short is taken over from together with the one before it. Each has two liars, and
 // five honest members who answer. The three liars of the two terms are not "more than f members" of either.
 func TestLiarsOfTwoTermsDoNotAddUpToWitnessesForARevokedWriter(t *testing.T) {
-	if knownbug.Open(t, "handover-3") {
-		return
-	}
 	net := prooftest.New(5, 7)
 	first := net.Seat(proof.Prefix{})
 	second := succeed(net, first, false)
@@ -149,5 +141,93 @@ func TestLiarsOfTwoTermsDoNotAddUpToWitnessesForARevokedWriter(t *testing.T) {
 	}
 	if top, _ := m.Store.Top(forged.Block()); !top.Pending.IsZero() {
 		t.Errorf("after %v, a proposal that no honest member has shown is pending in the new term", link.Now().Sub(net.Now.Std()))
+	}
+}
+
+// A revokedCase is a handover from seven members, of whom some list a revoked writer's proposals and the last few are dead.
+type revokedCase struct {
+	lists     []string // by seat, the name of the block that it lists a proposal for
+	dead      int
+	backdated bool // the proposals name a term before the one that is handed over
+	unready   int  // so many of the members, from the second on, never took over in it
+	longAgo   bool // the writer was revoked before the term that is handed over
+}
+
+// carried returns the names that are pending after the handover.
+func (c revokedCase) carried(t *testing.T) (names []string) {
+	net, guest := prooftest.New(5, 7), prooftest.Secret("guest")
+	earlier := net.Seat(proof.Prefix{})
+	old := net.Seat(proof.Prefix{})
+	next, named := succeed(net, old, false), old
+	if c.backdated {
+		named = earlier
+	}
+	link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		seat := old.Charter.Seat(to.ID)
+		if seat < 0 || seat >= len(old.Charter.Members)-c.dead {
+			return nil, rpctest.Never
+		}
+		switch reply := handOver(request, true).(type) {
+		case *wire.Closed:
+			reply.Ready = seat == 0 || seat > c.unready
+			return reply, time.Millisecond
+		case *wire.Pending:
+			if seat < len(c.lists) && c.lists[seat] != "" {
+				p := named.Propose(c.lists[seat], 1, nil)
+				p.Grant = proof.NewGrant(net.Genesis.Network, net.Owner, guest.Key())
+				p.Sign(guest)
+				reply.Proposals = append(reply.Proposals, *p)
+			}
+			return reply, time.Millisecond
+		default:
+			return reply, time.Millisecond
+		}
+	})
+	m := firstMember(net, next, storetest.NewDisk(proof.StoreID{}))
+	m.WritersSince = func(proof.Key) proof.Term {
+		if c.longAgo {
+			return old.Charter.Term
+		}
+		return old.Charter.Term + 1
+	}
+	if progress, err := m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)}); progress != record.Whole {
+		t.Fatalf("%+v: the handover is not whole: %v", c, err)
+	}
+	pending, _ := m.Store.Pendings(proof.Prefix{}, proof.BlockID{}, next.Charter.Term, wire.MaxPending)
+	for _, p := range pending {
+		names = append(names, p.Name)
+	}
+	return names
+}
+
+// The handover needs the liar, because two others are dead.
+func TestAWriterRevokedBeforeATermGetsNothingCarriedOutOfIt(t *testing.T) {
+	for _, backdated := range []bool{false, true} {
+		if carried := (revokedCase{lists: []string{"forged"}, dead: 2, longAgo: true, backdated: backdated}).carried(t); carried != nil {
+			t.Errorf("backdated %v: %v was carried over", backdated, carried)
+		}
+	}
+}
+
+// Two of those who lack the proposal may be lying, and the other two never took over. So it may have been proven.
+func TestOnlyMembersThatWereReadySpeakForEarlierTerms(t *testing.T) {
+	if carried := (revokedCase{lists: []string{"atlas"}, dead: 2, longAgo: true, backdated: true, unready: 2}).carried(t); carried == nil {
+		t.Error("the proposal was left behind")
+	}
+}
+
+func TestUnfinishedWritesToOtherBlocksAreNoCoverForAForgery(t *testing.T) {
+	if carried := (revokedCase{lists: []string{"forged", "forged", "atlas", "folio"}}).carried(t); carried != nil {
+		t.Errorf("%v was carried over, though five members lack each", carried)
+	}
+}
+
+// One liar and two dead members cannot be told from one honest voter, two dead ones and two liars who hide their votes.
+func TestARevokedWriterCannotWriteInTheTermOfItsRevocation(t *testing.T) {
+	if knownbug.Open(t, "writes-4") {
+		return
+	}
+	if carried := (revokedCase{lists: []string{"forged"}, dead: 2}).carried(t); carried != nil {
+		t.Errorf("%v was carried over", carried)
 	}
 }

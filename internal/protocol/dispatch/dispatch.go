@@ -87,10 +87,11 @@ func New(c Config) *Peer {
 	p, id := &Peer{config: c}, c.Identity.Key()
 	p.Member = cohort.NewMember(cohort.Config{
 		ID: id, VotingKey: c.VotingKey, Store: c.Store, Verifier: c.Verifier, Uptime: c.Uptime,
-		MayWrite:   p.mayWrite,
-		HoldVote:   c.HoldVote,
-		Pull:       func(link rpc.Link, prefix proof.Prefix) cohort.Pull { return p.Repairer.Pull(link, prefix) },
-		Superseded: func() { p.Agent.Nudge() },
+		MayWrite:     p.mayWrite,
+		WritersSince: func(collection proof.Key) proof.Term { return p.Agent.WritersSince(collection) },
+		HoldVote:     c.HoldVote,
+		Pull:         func(link rpc.Link, prefix proof.Prefix) cohort.Pull { return p.Repairer.Pull(link, prefix) },
+		Superseded:   func() { p.Agent.Nudge() },
 	})
 	p.Stage = upload.NewStage(upload.StageConfig{
 		Self: id, Network: c.Verifier.Genesis().Network, Now: c.Now, Route: p.Member.Route, Complete: p.complete, Uplink: c.Uplink,

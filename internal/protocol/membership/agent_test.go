@@ -312,3 +312,29 @@ func TestLeasesAreRenewedWhileTheDiskIsStalled(t *testing.T) {
 	before := beats()
 	await("heartbeats wait for the disk", func() bool { return beats() > before+3 })
 }
+
+// Three stewards have a registry that the peer cannot fetch, and the fourth says that there is none.
+func TestNoHandoverBeginsBeforeAnHonestStewardsRegistryIsKnown(t *testing.T) {
+	for name, followedBefore := range map[string]bool{"after a restart": false, "after a revocation": true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStage(t)
+			seats := []wire.SeatLease{{Term: s.route.Charter.Term, Leased: true}}
+			honest, lying := &wire.Lease{Seats: seats, Registry: 2}, &wire.Lease{Seats: seats}
+			follow := func(version uint64) {
+				for _, steward := range s.genesis.Stewards[:3] {
+					s.registry.advance(steward.ID, version)
+				}
+			}
+			if followedBefore {
+				follow(1)
+			}
+			if s.say(time.Minute, honest, honest, honest, lying); s.Member.Store.ReadySince(proof.Prefix{}, s.route.Charter.Term) {
+				t.Errorf("%s: the peer took over with an outdated list of writers", name)
+			}
+			follow(2)
+			if s.say(time.Minute, honest, honest, honest, lying); !s.isOpen() {
+				t.Errorf("%s: the term did not open once the list was known", name)
+			}
+		})
+	}
+}

@@ -18,7 +18,8 @@ type registry struct {
 
 	mu          sync.RWMutex
 	collections map[proof.Key]*record.Collection
-	followed    map[proof.Key]uint64 // by steward, the version reached
+	recorded    map[proof.Key]proof.Term // by collection, the epoch that has its entry
+	followed    map[proof.Key]uint64     // by steward, the version reached
 }
 
 func (r *registry) behind(steward proof.Key, version uint64) bool {
@@ -45,14 +46,27 @@ func (r *registry) get(owner proof.Key) *record.Collection {
 	return r.collections[owner]
 }
 
-func (r *registry) add(c record.Collection) {
+// reached counts the stewards whom we have followed as far as a version that is given for each.
+func (r *registry) reached(versions map[proof.Key]uint64) (n int) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for steward, version := range versions {
+		n += count(r.followed[steward] >= version)
+	}
+	return n
+}
+
+func (r *registry) add(c record.Collection) { r.addAt(c, 0) }
+
+// addAt takes an entry that an epoch has recorded.
+func (r *registry) addAt(c record.Collection, epoch proof.Term) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.collections == nil {
-		r.collections = make(map[proof.Key]*record.Collection)
+		r.collections, r.recorded = make(map[proof.Key]*record.Collection), make(map[proof.Key]proof.Term)
 	}
 	if known := r.collections[c.Owner]; known == nil || known.Version < c.Version {
-		r.collections[c.Owner] = &c
+		r.collections[c.Owner], r.recorded[c.Owner] = &c, epoch
 	}
 	if c.QuotaBytes > 0 {
 		r.limited.Raise()
@@ -88,7 +102,7 @@ func (a *Agent) followRegistry(link rpc.Link, steward proof.Contact) {
 			if c.Version <= after || c.Check(a.verifier) != nil {
 				return
 			}
-			a.registry.add(c.Collection)
+			a.registry.addAt(c.Collection, c.Anchor.Epoch.Number)
 			after = c.Version
 		}
 		more = page.More
@@ -109,4 +123,11 @@ func (a *Agent) Collection(bid *proof.Bid) (*record.Collection, error) {
 	default:
 		return c, nil
 	}
+}
+
+// WritersSince returns the epoch in which a collection's entry last changed, or zero if it has none.
+func (a *Agent) WritersSince(collection proof.Key) proof.Term {
+	a.registry.mu.RLock()
+	defer a.registry.mu.RUnlock()
+	return a.registry.recorded[collection]
 }

@@ -34,6 +34,8 @@ type seat struct {
 	leaseEnd time.Duration
 	progress record.Progress // the member's
 	reported bool            // the ledger knows as much
+
+	registries map[proof.Key]uint64 // the version of each steward's registry when it first listed the seat
 }
 
 // A tally counts the stewards who say each thing of a seat.
@@ -103,6 +105,7 @@ func (a *Agent) heedSeats(task rpc.Task, b *beat) (settled bool) {
 		if s == nil {
 			s = a.takeUp(task, id)
 		}
+		s.noteRegistries(b, id)
 		if t.leased >= b.council.Quorum() && informed {
 			s.leaseEnd = b.sent + a.genesis.Timing.Lease.Std()
 			a.Member.Lease(id.prefix, id.term, s.leaseEnd)
@@ -144,6 +147,15 @@ func (a *Agent) heedSeats(task rpc.Task, b *beat) (settled bool) {
 	return settled
 }
 
+func (s *seat) noteRegistries(b *beat, id seatID) {
+	for i, lease := range b.leases {
+		_, noted := s.registries[b.from[i].ID]
+		if !noted && slices.ContainsFunc(lease.Seats, func(l wire.SeatLease) bool { return id == seatID{l.Prefix, l.Term} }) {
+			s.registries[b.from[i].ID] = lease.Registry
+		}
+	}
+}
+
 // renew does all that a beat calls for if a quorum says just what it said last time, when nothing was left to do.
 // Nearly every beat is like that.
 func (a *Agent) renew(b *beat) bool {
@@ -164,7 +176,7 @@ func (a *Agent) renew(b *beat) bool {
 
 // takeUp starts to get ready in a term. It needs a.mu.
 func (a *Agent) takeUp(heartbeats rpc.Task, id seatID) *seat {
-	s := &seat{reported: true}
+	s := &seat{reported: true, registries: make(map[proof.Key]uint64)}
 	a.seats[id] = s
 	s.cancel = heartbeats.Go(func(task rpc.Task) {
 		for attempt := 0; task.Err() == nil; attempt++ {
@@ -181,6 +193,8 @@ func (a *Agent) takeUp(heartbeats rpc.Task, id seatID) *seat {
 	return s
 }
 
+var errUninformed = errors.New("too few stewards have given their lists of writers")
+
 // takeOver makes one attempt at a handover, and reports whether no more are needed.
 // An incomplete term keeps trying, in case its missing members come back.
 func (a *Agent) takeOver(link rpc.Link, id seatID, s *seat) (done bool, err error) {
@@ -194,7 +208,12 @@ func (a *Agent) takeOver(link rpc.Link, id seatID, s *seat) (done bool, err erro
 	}
 	a.mu.Lock()
 	a.Member.Lease(id.prefix, id.term, s.leaseEnd)
+	// The handover, and the votes after it, must know of every revocation that came before the charter.
+	informed := a.registry.reached(s.registries) > a.verifier.Council().Faults()
 	a.mu.Unlock()
+	if !informed {
+		return false, errUninformed
+	}
 
 	start := link.Now()
 	progress, err := a.Member.TakeOver(link, &fetched.Route, fetched.Past)

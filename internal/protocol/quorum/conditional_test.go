@@ -360,3 +360,25 @@ func (c *liveCohort) silence(seats ...int) {
 		c.fronts[c.id(seat)] = func(wire.Message, func() wire.Message, func(wire.Message)) {}
 	}
 }
+
+// Two honest members have a write that a revocation cut short in this term, and one liar is silent.
+func TestASilentLiarCannotHoldUpAWriteBehindARevokedWritersProposal(t *testing.T) {
+	if knownbug.Open(t, "writes-5") {
+		return
+	}
+	c, guest := newLiveCohort(t), prooftest.Secret("guest")
+	left := &wire.Propose{Proposal: *c.Propose("atlas", 1, nil)}
+	left.Proposal.Grant = proof.NewGrant(c.net.Genesis.Network, c.net.Owner, guest.Key())
+	left.Proposal.Sign(guest)
+	for seat := range 2 {
+		c.handle(seat, proof.Key{}, left)
+	}
+	c.revoke()
+	c.silence(6)
+
+	w := c.write("atlas", []byte("first edition"))
+	w.Change.Conditional = true
+	if _, err := c.client().Write(c.link(), w); err != nil && !errors.Is(err, quorum.ErrConflict) {
+		t.Error(err)
+	}
+}

@@ -21,3 +21,9 @@ func (s *Store) WasReady(prefix proof.Prefix, term proof.Term) bool {
 	note, _ := s.Note(readyNote(prefix))
 	return bytes.Equal(note, termBytes(term))
 }
+
+// ReadySince reports whether that term or a later one was noted for the prefix.
+func (s *Store) ReadySince(prefix proof.Prefix, term proof.Term) bool {
+	note, _ := s.Note(readyNote(prefix))
+	return bytes.Compare(note, termBytes(term)) >= 0
+}
