@@ -9,7 +9,6 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/app/localnet"
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/liar"
 	"lanternpost.org/lanternpost/internal/storage/home"
@@ -38,9 +37,6 @@ func patientPlan() (p localnet.Plan) {
 // and then ten fragments a second. It sends nothing else. The writer's reads from the other six must go on.
 func TestOneMembersTrickleDoesNotStopAClientsReads(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "transport-5") {
-		return
-	}
 	n := start(t, patientPlan())
 	data := bytes.Repeat([]byte("x"), 64<<10)
 	n.awaitCopies(n.Put("atlas", data).Proof)

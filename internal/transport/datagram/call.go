@@ -57,7 +57,7 @@ func (c *Client) start(r Request, p *path, now time.Time) effects {
 	if c.calls[call.number] = call; !r.Bulk {
 		p.calls++
 	}
-	if r.Bulk && (len(c.waiting) > 0 || !c.window.admits()) {
+	if r.Bulk && (len(c.waiting) > 0 || !c.window.admits()) && !c.window.hasPlaceFor(p) {
 		c.Peers.Setbacks.Count(flow.WindowFull)
 		c.waiting, call.since = append(c.waiting, call), now
 		c.expect(call, now)
@@ -89,15 +89,13 @@ func (c *Client) reckon(call *call) {
 	case call.Bulk:
 		flying = min(call.window, c.window.usualReply())
 	}
-	c.window.flying += flying - call.flying
+	c.window.count(call.path, flying-call.flying)
 	call.flying = flying
 }
 
 // admit begins the waiting calls for which there is room.
 func (c *Client) admit(now time.Time) (todo []effects) {
-	for len(c.waiting) > 0 && c.window.admits() {
-		call := c.waiting[0]
-		c.waiting[0], c.waiting = nil, c.waiting[1:]
+	for call := c.nextWaiting(); call != nil; call = c.nextWaiting() {
 		switch {
 		case c.calls[call.number] != call:
 		case call.abandoned():
@@ -109,6 +107,26 @@ func (c *Client) admit(now time.Time) (todo []effects) {
 		}
 	}
 	return todo
+}
+
+// nextWaiting takes the next call that may begin out of the queue, or returns nil.
+func (c *Client) nextWaiting() *call {
+	if len(c.waiting) > 0 && c.window.admits() {
+		next := c.waiting[0]
+		c.waiting[0], c.waiting = nil, c.waiting[1:]
+		return next
+	}
+	if !c.window.vacated || c.window.targets >= leastTargets {
+		return nil
+	}
+	i := slices.IndexFunc(c.waiting, func(waiting *call) bool { return c.window.hasPlaceFor(waiting.path) })
+	if i < 0 {
+		c.window.vacated = false
+		return nil
+	}
+	next := c.waiting[i]
+	c.waiting = slices.Delete(c.waiting, i, i+1)
+	return next
 }
 
 func (call *call) abandoned() bool { return call.Wanted != nil && call.Wanted.Err() != nil }
@@ -135,7 +153,7 @@ func (c *Client) excuseWait(call *call, now time.Time) {
 
 // share returns how many fragments one call may have in flight.
 func (c *Client) share(call *call) int {
-	return max(min(call.flying+c.window.room(), maxWindow, c.socket.capacity), minWindow)
+	return max(min(call.flying+c.window.roomFor(call.path), maxWindow, c.socket.capacity), minWindow)
 }
 
 // request sends the request, and asks for the start of the reply or for the tail of what is on its way.
@@ -407,7 +425,7 @@ func (c *Client) end(call *call, reply []byte, err error) (e effects) {
 		c.alarm = time.Time{}
 		c.timer.Stop()
 	}
-	c.window.flying -= call.flying
+	c.window.count(call.path, -call.flying)
 	if r := call.reply; r != nil && !r.short() || r == nil && call.held && reply == nil {
 		e = c.ask(call, nil, nil) // lets the server drop the reply, or not send it
 	}

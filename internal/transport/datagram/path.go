@@ -52,6 +52,7 @@ type path struct {
 	failed  time.Time // when it was last given up
 	cookie  cookie
 	calls   int       // in progress, but for those that are for bytes
+	flying  int       // the fragments that the shared window counts for its calls
 	untimed []*call   // the first calls, until one has been answered
 	timed   time.Time // when its round trip was last entered in the table of peers
 }

@@ -14,6 +14,8 @@ const (
 	lossTolerance = 32
 	// leastSharedWindow is 40 KB, which fits the queue of a line of 1 Mbit/s.
 	leastSharedWindow = 32
+	// However full the window is, leastTargets may each have a call under way. That is more than may be lying in a cohort.
+	leastTargets = 3
 
 	// The window is never less than wireGain times what has lately been crossing the wire, averaged over wireMemory.
 	wireGain   = 3
@@ -37,6 +39,8 @@ type sharedWindow struct {
 	size, limit int              // in lossTolerance'ths of a fragment
 	wire        flow.DecayingSum // the least round trips of the fragments that have come, in seconds
 	flying      int              // fragments
+	targets     int              // that have any of those
+	vacated     bool             // one has stopped having any, since the waiting calls were last looked through
 	usual       float64          // the fragments in a reply, on average
 
 	bytes    int           // of all long replies so far
@@ -54,6 +58,29 @@ func (w *sharedWindow) room() int { return w.fragments() - w.flying }
 
 // admits reports whether another call may begin. Calls that each had a few fragments in flight would all take long, so the rest wait.
 func (w *sharedWindow) admits() bool { return w.room() >= min(w.usualReply(), w.fragments()/2) }
+
+// hasPlaceFor reports whether a call may begin whatever room is left. Targets that trickle their replies cannot then keep the others waiting.
+func (w *sharedWindow) hasPlaceFor(p *path) bool { return p.flying == 0 && w.targets < leastTargets }
+
+// roomFor returns the room that one target may take. While others are using the window too, it gets only its part.
+func (w *sharedWindow) roomFor(p *path) int {
+	if w.flying == p.flying {
+		return w.room()
+	}
+	return min(w.room(), w.fragments()/leastTargets-p.flying)
+}
+
+// count adds to the fragments that are on their way from a target, or takes from them.
+func (w *sharedWindow) count(p *path, fragments int) {
+	before := p.flying
+	w.flying, p.flying = w.flying+fragments, p.flying+fragments
+	switch {
+	case before == 0 && p.flying > 0:
+		w.targets++
+	case before > 0 && p.flying == 0:
+		w.targets, w.vacated = w.targets-1, true
+	}
+}
 
 func (w *sharedWindow) usualReply() int { return int(w.usual) + 1 }
 
