@@ -23,10 +23,17 @@ func (r *Repairer) File(link rpc.Link) (time.Duration, error) {
 	known := make(map[findings.Subject]bool)
 	var due []findings.Finding
 	for _, f := range r.cfg.Findings.List() {
+		if !f.Kind.Lasting() || f.Ref.IsZero() {
+			continue
+		}
 		if resolved, ok := state.known[f.Subject()]; ok && resolved == f.Resolved {
-			known[f.Subject()] = resolved
-		} else if _, seated := r.cfg.Seats.Standing(f.Ref.Block); seated && f.Kind.Lasting() && !f.Ref.IsZero() {
+			if known[f.Subject()] = resolved; !resolved {
+				r.cfg.Findings.Spare(f, true)
+			}
+		} else if _, seated := r.cfg.Seats.Standing(f.Ref.Block); seated {
 			due = append(due, f)
+		} else {
+			r.cfg.Findings.Spare(f, false)
 		}
 	}
 	state.known = known

@@ -13,9 +13,6 @@ import (
 // Losses that the stewards have acknowledged stay wanted, and so stay in each member's book.
 // A later loss must still be filed under its own revision, or `status` does not count it.
 func TestALossIsFiledHoweverManyCameBefore(t *testing.T) {
-	if knownbug.Open(t, "repair-16") {
-		return
-	}
 	w, peers := newWorld(t)
 	var filed []findings.Finding
 	for _, p := range peers {

@@ -1,6 +1,7 @@
 package findings
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"sync"
@@ -16,6 +17,8 @@ const (
 	MaxPerKind = 256
 	// Max is the most findings in a book.
 	Max = int(Kinds) * (MaxPerKind + 1)
+	// maxShelved findings take about 10 MB. Beyond that, one that is reported again is filed again.
+	maxShelved = 1 << 18
 )
 
 // A Book holds one peer's findings. The zero Book is empty. It is safe for concurrent use.
@@ -23,6 +26,30 @@ type Book struct {
 	mu      sync.Mutex
 	kinds   [Kinds]map[Subject]*Finding
 	changes uint64
+
+	// These need not outlive the process, since everything is filed once more after a restart.
+	spare   map[Subject]bool  // lasting findings that may make way, and whether that is because the ledger has them
+	shelved map[mark]struct{} // those of the ledger's that have made way, and so are no news if they are seen again
+}
+
+// A mark stands for a subject in less room.
+type mark [16]byte
+
+func (s Subject) mark() mark {
+	digest := proof.Digest("lanternpost/subject", &s.Kind, &s.Peer, &s.Ref)
+	return mark(digest[:])
+}
+
+func (b *Book) isShelved(s Subject) bool {
+	if len(b.shelved) == 0 {
+		return false
+	}
+	_, ok := b.shelved[s.mark()]
+	return ok
+}
+
+func overflow(k Kind) Finding {
+	return Finding{Kind: k, Detail: "more of this kind than can be listed"}
 }
 
 // NewBook returns a book that holds what another once listed.
@@ -45,17 +72,24 @@ func (b *Book) Changes() uint64 {
 func (b *Book) Report(now time.Time, f Finding) (news bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.kinds[f.Kind][f.Subject()] == nil && !b.makeRoom(f.Kind) {
-		f = Finding{Kind: f.Kind, Detail: "more of this kind than can be listed"}
+	switch s := f.Subject(); {
+	case b.isShelved(s):
+		return false
+	case b.kinds[f.Kind][s] == nil && s != Subject{Kind: f.Kind} && !b.makeRoom(now, f.Kind):
+		f = overflow(f.Kind)
 	}
+	return b.record(now, f, 1)
+}
+
+func (b *Book) record(now time.Time, f Finding, times uint64) (news bool) {
 	f.Detail = strings.ToValidUTF8(f.Detail[:min(len(f.Detail), maxDetailBytes)], "")
 	if !f.labelFits() {
 		f.Label = Label{}
 	}
-	f.Count, f.First, f.Last, f.Resolved = 1, proof.At(now), proof.At(now), false
+	f.Count, f.First, f.Last, f.Resolved = times, proof.At(now), proof.At(now), false
 	old := b.kinds[f.Kind][f.Subject()]
 	if old != nil {
-		f.Count, f.First = old.Count+1, old.First
+		f.Count, f.First = old.Count+times, old.First
 	}
 	b.put(&f)
 	b.changes++
@@ -69,8 +103,30 @@ func (b *Book) Resolve(f Finding) {
 	defer b.mu.Unlock()
 	if old := b.kinds[f.Kind][f.Subject()]; old != nil && !old.Resolved {
 		old.Resolved = true
+		delete(b.spare, f.Subject())
 		b.changes++
+	} else if b.isShelved(f.Subject()) {
+		delete(b.shelved, f.Subject().mark())
 	}
+}
+
+// Spare lets an open finding make way for a new one: because the ledger has it, or else because this peer can no longer file it.
+func (b *Book) Spare(f Finding, filed bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if old := b.kinds[f.Kind][f.Subject()]; old != nil && !old.Resolved {
+		if b.spare == nil {
+			b.spare, b.shelved = make(map[Subject]bool), make(map[mark]struct{})
+		}
+		b.spare[f.Subject()] = filed
+	}
+}
+
+// Names reports whether f is in the book under its own subject, or was until the ledger had it.
+func (b *Book) Names(f Finding) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.kinds[f.Kind][f.Subject()] != nil || b.isShelved(f.Subject())
 }
 
 // List returns every finding, in the order of Compare.
@@ -94,20 +150,43 @@ func (b *Book) put(f *Finding) {
 	b.kinds[f.Kind][f.Subject()] = f
 }
 
-// makeRoom reports whether there is room for one more finding of a kind,
-// if need be in place of the oldest that is resolved.
-func (b *Book) makeRoom(k Kind) bool {
-	if len(b.kinds[k]) < MaxPerKind {
-		return true
-	}
-	var oldest *Finding
-	for _, f := range b.kinds[k] {
-		if f.Resolved && (oldest == nil || Compare(*f, *oldest) < 0) {
-			oldest = f
+// makeRoom reports whether there is room for one more finding of a kind, if need be in place of another.
+func (b *Book) makeRoom(now time.Time, k Kind) bool {
+	var victim *Finding
+	listed := 0
+	for s, f := range b.kinds[k] {
+		if s == (Subject{Kind: k}) {
+			continue
+		}
+		listed++
+		if b.mayGo(f) && (victim == nil || sooner(f, victim)) {
+			victim = f
 		}
 	}
-	if oldest != nil {
-		delete(b.kinds[k], oldest.Subject())
+	if listed < MaxPerKind || victim == nil {
+		return listed < MaxPerKind
 	}
-	return oldest != nil
+	s := victim.Subject()
+	if b.spare[s] && len(b.shelved) < maxShelved {
+		b.shelved[s.mark()] = struct{}{}
+	} else if !victim.Resolved && !k.Lasting() {
+		b.record(now, overflow(k), victim.Count)
+	}
+	delete(b.kinds[k], s)
+	delete(b.spare, s)
+	return true
+}
+
+// mayGo reports whether f may make way. Nothing resolves a finding about a peer or a term, so those go by age.
+func (b *Book) mayGo(f *Finding) bool {
+	_, spare := b.spare[f.Subject()]
+	return f.Resolved || spare || !f.Kind.Lasting() && f.Kind != Corruption
+}
+
+// sooner reports whether f makes way before g: the resolved go first, and then those last seen longest ago.
+func sooner(f, g *Finding) bool {
+	if f.Resolved != g.Resolved {
+		return f.Resolved
+	}
+	return cmp.Or(cmp.Compare(f.Last, g.Last), Compare(*f, *g)) < 0
 }

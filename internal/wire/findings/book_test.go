@@ -71,3 +71,33 @@ func TestAFindingCannotCarryAnotherBlocksName(t *testing.T) {
 		t.Error("a false name was taken")
 	}
 }
+
+func TestAFiledFindingMakesWayAndIsNoNewsAfterwards(t *testing.T) {
+	var b Book
+	loss := func(n int) Finding { return Finding{Kind: Loss, Ref: revision(n)} }
+	for i := range MaxPerKind {
+		b.Report(noon, loss(i+1))
+		b.Spare(loss(i+1), true)
+	}
+	if !b.Report(noon, loss(999)) || !b.Names(loss(999)) {
+		t.Fatal("a new loss found no room")
+	}
+	for i := range MaxPerKind {
+		if b.Report(noon, loss(i+1)) {
+			t.Fatalf("loss %d is news again", i+1)
+		}
+	}
+	if b.Resolve(loss(1)); !b.Report(noon, loss(1)) {
+		t.Error("a revision that was lost a second time is no news")
+	}
+}
+
+func TestANewOmissionIsNamedHoweverManyCameBefore(t *testing.T) {
+	var b Book
+	for i := range 2 * MaxPerKind {
+		f := Finding{Kind: Omission, Peer: proof.Key{1, byte(i), byte(i >> 8)}}
+		if b.Report(noon.Add(time.Duration(i)*time.Second), f); !b.Names(f) {
+			t.Fatalf("omission %d is not named", i)
+		}
+	}
+}
