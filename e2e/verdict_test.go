@@ -80,9 +80,6 @@ func TestAWriterAloneCannotMakeANetworkDamaged(t *testing.T) {
 // Six members' copies of 300 blocks rot while the seventh sleeps. It wakes, and every copy is repaired.
 func TestANetworkIsNotDamagedOnceEveryLostRevisionIsBack(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "verdict-5") {
-		return
-	}
 	p := plan(7)
 	p.Timing.Silence, p.Timing.Outage, p.Timing.WriteOff = never, never, never
 	n := start(t, p)

@@ -46,6 +46,8 @@ type sweep struct {
 
 	missed, stuck int // revisions that nobody served, in this sweep and the last
 	stuckSince    time.Time
+	// Whether a loss found no room in the book, in this sweep and the last.
+	overflows, overflowed bool
 }
 
 // Fetch gets one page of wanted bytes, for the seat where copies are fewest.
@@ -72,7 +74,7 @@ func (r *Repairer) Fetch(link rpc.Link) (time.Duration, error) {
 // mostUrgentSweep returns the sweep to go on with, or else how long to wait.
 func (r *Repairer) mostUrgentSweep() (best *sweep, wait time.Duration, err error) {
 	wait = r.genesis.Timing.Reconcile.Std()
-	sweeps, stuck := make(map[proof.Prefix]*sweep), 0
+	sweeps, stuck, overflow := make(map[proof.Prefix]*sweep), 0, false
 	for _, route := range r.cfg.Seats.Routes() {
 		prefix := route.Charter.Prefix
 		if r.cfg.Bare(prefix, r.cfg.Self) {
@@ -87,6 +89,7 @@ func (r *Repairer) mostUrgentSweep() (best *sweep, wait time.Duration, err error
 		}
 		s := cmp.Or(r.fetcher.sweeps[prefix], &sweep{pause: firstPause, turn: r.fetcher.rounds})
 		s.route, sweeps[prefix], stuck = route, s, stuck+s.stuck
+		overflow = overflow || s.overflows || s.overflowed
 		if s.alarms != r.fetchAlarm.rings.Load() {
 			s.pause = firstPause
 		}
@@ -98,6 +101,9 @@ func (r *Repairer) mostUrgentSweep() (best *sweep, wait time.Duration, err error
 	}
 	r.fetcher.sweeps = sweeps
 	r.progress.stuck.Store(uint64(stuck))
+	if !overflow { // each loss that this entry stood for has ended, or has been named since
+		r.cfg.Findings.Resolve(findings.Finding{Kind: findings.Loss})
+	}
 	return best, wait, nil
 }
 
@@ -168,7 +174,9 @@ func (r *Repairer) noteMissed(s *sweep, ref proof.Ref) {
 		r.missed.Put(ref, since)
 	}
 	if now.Sub(since) >= r.genesis.Timing.Handover.Std() {
-		r.report(findings.Finding{Kind: findings.Loss, Ref: ref, Detail: "proven, but no member or former holder serves its bytes"})
+		loss := findings.Finding{Kind: findings.Loss, Ref: ref, Detail: "proven, but no member or former holder serves its bytes"}
+		r.report(loss)
+		s.overflows = s.overflows || !r.cfg.Findings.Names(loss)
 	}
 }
 
@@ -179,6 +187,7 @@ func (r *Repairer) endPass(s *sweep) {
 	}
 	s.running, s.ended, s.copies = false, r.cfg.Now(), 0
 	s.stuck, s.missed = s.missed, 0
+	s.overflowed, s.overflows = s.overflows, false
 	if s.stuck == 0 {
 		s.pause, s.stuckSince = firstPause, time.Time{}
 	} else {

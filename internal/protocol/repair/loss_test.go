@@ -70,9 +70,6 @@ func TestAWriterCannotHaveALossReportedOfWhatWasNeverSaved(t *testing.T) {
 // The only holder of 300 revisions is away for longer than a handover waits. It returns, and every copy is repaired.
 // More than f members that still report a loss make the verdict damaged.
 func TestNoLossIsLeftOpenOnceEveryRevisionIsBack(t *testing.T) {
-	if knownbug.Open(t, "verdict-5") {
-		return
-	}
 	w, peers := newWorld(t)
 	holder := peers[0]
 	all := w.fill("page", 300, 10, holder)
