@@ -31,9 +31,14 @@ func (m *Findings) Code(c *codec.Coder) { codec.List(c, &m.Findings, findings.Ma
 // ListFiled asks a steward for the findings that the ledger keeps. The reply is Filed.
 type ListFiled struct {
 	Skip int // so many have been listed already
+	// OpenLosses asks only for the confirmed losses that are neither resolved nor acknowledged. They fit one page.
+	OpenLosses bool
 }
 
-func (m *ListFiled) Code(c *codec.Coder) { codec.Uint(c, &m.Skip) }
+func (m *ListFiled) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Skip)
+	c.Bool(&m.OpenLosses)
+}
 
 // MaxFiled bounds one page of filed findings.
 const MaxFiled = 2048

@@ -240,6 +240,16 @@ func (s *State) Filed(skip, limit int) (page []record.Filed) {
 	return page
 }
 
+// OpenLosses returns the confirmed losses that are neither resolved nor acknowledged.
+func (s *State) OpenLosses() (list []record.Filed) {
+	for _, g := range s.cases.confirmed[findings.Loss] {
+		if !g.Resolved && !g.Acknowledged {
+			list = append(list, g.Filed)
+		}
+	}
+	return list
+}
+
 func (cs *cases) Code(c *codec.Coder) {
 	for kind := range findings.Kinds {
 		codePointers(c, &cs.alleged[kind], maxCases)

@@ -386,6 +386,15 @@ func (a *Agent) FileFindings(link rpc.Link, list []findings.Finding) (known bool
 	return false, err
 }
 
+// FiledLosses returns the losses that bear on the verdict, as some steward lists them.
+func (a *Agent) FiledLosses(link rpc.Link) ([]record.Filed, error) {
+	page, err := council.Any[*wire.Filed](link, a.verifier, &wire.ListFiled{OpenLosses: true}, nil)
+	if err != nil {
+		return nil, err
+	}
+	return page.Findings, nil
+}
+
 func (a *Agent) tell(request wire.Message) {
 	for _, s := range a.verifier.Council() {
 		a.Caller.Go(s.Contact, request, council.Timeout, func(wire.Message, error) {})

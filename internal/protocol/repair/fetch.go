@@ -53,6 +53,9 @@ type sweep struct {
 // Fetch gets one page of wanted bytes, for the seat where copies are fewest.
 func (r *Repairer) Fetch(link rpc.Link) (time.Duration, error) {
 	s, wait, err := r.mostUrgentSweep()
+	if s == nil || !s.running {
+		r.endLosses()
+	}
 	if s == nil {
 		return wait, err
 	}

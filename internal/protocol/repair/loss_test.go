@@ -7,7 +7,9 @@ import (
 
 	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/wire/findings"
+	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
 )
 
 // Losses that the stewards have acknowledged stay wanted, and so stay in each member's book.
@@ -93,9 +95,6 @@ func TestNoLossIsLeftOpenOnceEveryRevisionIsBack(t *testing.T) {
 
 // The owner writes the block again and prunes the lost revision. Nothing is missing now, so the verdict should not stay damaged.
 func TestALossEndsWhenItsRevisionIsPruned(t *testing.T) {
-	if knownbug.Open(t, "admitted-12") {
-		return
-	}
 	w, peers := newWorld(t)
 	peers[0].give(withoutBytes(w.commit("atlas", 1, 100))...)
 	w.run(2 * time.Minute)
@@ -108,5 +107,31 @@ func TestALossEndsWhenItsRevisionIsPruned(t *testing.T) {
 		if !f.Resolved {
 			t.Fatalf("a member still reports %q, though it wants %d copies", f.Detail, peers[1].Backlog().Copies)
 		}
+	}
+}
+
+func TestAMemberResolvesAFiledLossThatItNeverReported(t *testing.T) {
+	w, peers := newWorld(t)
+	p := peers[0]
+	back, lost, pruned := w.commit("back", 1, 10, p), w.commit("lost", 1, 10), w.commit("pruned", 1, 10)
+	p.give(withoutBytes(lost)...)
+	w.prune("pruned", 2, p)
+	p.cfg.FiledLosses = func(rpc.Link) (list []record.Filed, _ error) {
+		for _, r := range []revision{back, lost, pruned} {
+			list = append(list, record.Filed{Finding: findings.Finding{Kind: findings.Loss, Ref: r.ref()}})
+		}
+		return list, nil
+	}
+	var resolved []proof.Ref
+	p.cfg.File = func(_ rpc.Link, list []findings.Finding) (bool, error) {
+		for _, f := range list {
+			if f.Resolved {
+				resolved = append(resolved, f.Ref)
+			}
+		}
+		return false, nil
+	}
+	if must(p.ResolveFiled(p.link())); !slices.Equal(resolved, []proof.Ref{back.ref(), pruned.ref()}) {
+		t.Errorf("it resolves %v", resolved)
 	}
 }

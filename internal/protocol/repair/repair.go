@@ -14,6 +14,7 @@
 //	Stamp      have new proofs dated before their charters expire
 //	Bridge     keep proofs anchored when their stewards have retired
 //	File       have the ledger keep the findings that must outlive this peer
+//	ResolveFiled  tell the ledger of its losses that have ended
 //
 // A job returns how long to wait before its next round. Different jobs may run
 // at once, but no job alongside itself. All that they must not forget is in the
@@ -36,6 +37,7 @@ import (
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
+	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -79,6 +81,8 @@ type Config struct {
 	ReportFork func(a, b *proof.Proof)
 	// File hands findings to the ledger, and reports whether it had them all already.
 	File func(rpc.Link, []findings.Finding) (known bool, err error)
+	// FiledLosses returns the losses that bear on the verdict, as some steward lists them.
+	FiledLosses func(rpc.Link) ([]record.Filed, error)
 
 	Findings *findings.Book
 	Pacer    *flow.Pacer
@@ -111,6 +115,9 @@ func (c *Config) fillDefaults() {
 	}
 	if c.File == nil {
 		c.File = func(rpc.Link, []findings.Finding) (bool, error) { return true, nil }
+	}
+	if c.FiledLosses == nil {
+		c.FiledLosses = func(rpc.Link) ([]record.Filed, error) { return nil, nil }
 	}
 	if c.Findings == nil {
 		c.Findings = new(findings.Book)

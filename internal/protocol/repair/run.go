@@ -60,6 +60,7 @@ func (r *Repairer) Jobs() []Job {
 		{"bridge", r.Bridge, nil},
 		{"file", r.File, &r.filer.bell},
 		{"witness", r.Witness, &r.errands.bell},
+		{"resolve", r.ResolveFiled, nil},
 	}
 }
 

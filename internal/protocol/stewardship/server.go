@@ -74,6 +74,10 @@ func (s *Server) Answer(from proof.Key, request wire.Message) (wire.Message, err
 	case *wire.ListFiled:
 		reply := new(wire.Filed)
 		s.Read(func(l *ledger.State) {
+			if m.OpenLosses {
+				reply.Findings = l.OpenLosses()
+				return
+			}
 			reply.Findings, reply.More = Page(l.Filed(m.Skip, wire.MaxFiled+1), wire.MaxFiled)
 		})
 		return reply, nil

@@ -122,6 +122,28 @@ func (b *Book) Spare(f Finding, filed bool) {
 	}
 }
 
+// Withdraw takes out a finding of which this peer can no longer tell whether it holds.
+func (b *Book) Withdraw(f Finding) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	delete(b.kinds[f.Kind], f.Subject())
+	delete(b.spare, f.Subject())
+	b.changes++
+}
+
+// Open returns the findings of one kind that have not been resolved, in the order of Compare.
+func (b *Book) Open(k Kind) (list []Finding) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, f := range b.kinds[k] {
+		if !f.Resolved {
+			list = append(list, *f)
+		}
+	}
+	slices.SortFunc(list, Compare)
+	return list
+}
+
 // Names reports whether f is in the book under its own subject, or was until the ledger had it.
 func (b *Book) Names(f Finding) bool {
 	b.mu.Lock()
