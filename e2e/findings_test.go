@@ -44,9 +44,6 @@ func TestAForkThatIsFoundWhileTheStewardsAreDownStillEvictsItsSigners(t *testing
 // The members acknowledge an unanchored proof, and the power fails everywhere just after.
 func TestAnUnanchoredAcceptanceIsReportedThoughThePowerFailsJustAfter(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "verdict-11") {
-		return
-	}
 	p := plan(7)
 	p.Timing.Charter = 8 * second
 	n := start(t, p)

@@ -162,7 +162,7 @@ func (p *Peer) assemble(invitation *record.Token) {
 		Identity: p.identity, VotingKey: c.VotingKey, Invitation: invitation, CapacityBytes: p.capacity, Addrs: p.node.Addrs,
 		Verifier: p.verifier, Store: p.store, Directory: p.directory, Findings: p.findings.Book, Caller: p.caller, Log: c.Log,
 		Uptime: uptime.Now, Now: time.Now, Date: c.Now, Pacer: p.pacer, HoldVote: p.holdVote, Uplink: p.node.Uplink,
-		AsStranger: p.asStranger,
+		AsStranger: p.asStranger, SaveFindings: p.findings.Sync,
 		SaveRoutes: func(routes []wire.Route, saved *directory.Saved) error {
 			return routefile.Save(home.DirectoryPath(c.Dir), p.verifier, &savedRoutes{routes, *saved})
 		},

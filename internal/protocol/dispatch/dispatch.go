@@ -50,12 +50,13 @@ type Config struct {
 	Date   func() time.Time     // the wall clock
 
 	// The rest is optional.
-	Pacer      *flow.Pacer
-	Rand       *rand.ChaCha8       // see [repair.Config]
-	HoldVote   func(*wire.Propose) // see [cohort.Config]
-	Watcher    Watcher
-	Uplink     func() (float64, int)                // see [upload.StageConfig]
-	AsStranger func(rpc.Link, bool, func(rpc.Link)) // see [repair.Config]
+	SaveFindings func() error // see [repair.Config]
+	Pacer        *flow.Pacer
+	Rand         *rand.ChaCha8       // see [repair.Config]
+	HoldVote     func(*wire.Propose) // see [cohort.Config]
+	Watcher      Watcher
+	Uplink       func() (float64, int)                // see [upload.StageConfig]
+	AsStranger   func(rpc.Link, bool, func(rpc.Link)) // see [repair.Config]
 }
 
 // A Watcher is told of steps that leave no trace in any message. The simulator's judge is one.
@@ -111,7 +112,7 @@ func New(c Config) *Peer {
 		Bare: p.Agent.Bare, Arriving: p.Stage.Arriving,
 		AsStranger: c.AsStranger, Acquaintances: p.Agent.Known, Listed: p.Agent.Hints,
 		Locate: p.locate, Stamp: p.stamp, Accuse: p.Agent.Accuse, ReportFork: p.Agent.ReportFork, File: p.Agent.FileFindings,
-		FiledLosses: p.Agent.FiledLosses,
+		FiledLosses: p.Agent.FiledLosses, SaveFindings: c.SaveFindings,
 	})
 	p.Member.Accept, p.Member.Bytes = p.Repairer.Accept, p.Repairer.Bytes
 	p.Agent.Filling = p.Repairer.WakeFetch

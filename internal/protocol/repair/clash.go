@@ -27,6 +27,10 @@ func (r *Repairer) reportClash(v proof.Verified) {
 	if err == nil && later.Proposal.Content != returned.Content && r.wasWrittenWithout(later, ref.Revision) {
 		r.report(findings.Finding{Kind: findings.Clash, Ref: next[0].Ref, Detail: fmt.Sprintf(
 			"revision %v has come back from a lost term, and is hidden by one that was written without it", ref.Revision)})
+		// Nothing in the store will show in which order the two came, so this cannot wait for the next saving.
+		if err := r.cfg.SaveFindings(); err != nil {
+			r.cfg.Log.Error("a clash is not saved yet", "err", err)
+		}
 	}
 }
 

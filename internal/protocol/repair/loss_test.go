@@ -135,3 +135,32 @@ func TestAMemberResolvesAFiledLossThatItNeverReported(t *testing.T) {
 		t.Errorf("it resolves %v", resolved)
 	}
 }
+
+func TestForksAndUnanchoredProofsAreReportedAgainIfTheBookIsLost(t *testing.T) {
+	w, peers := newWorld(t)
+	p := peers[0]
+	w.fill("sound", reviewPage+1, 0, p)
+	w.commit("forked", 1, 10, p)
+	w.commit("forked", 1, 10, p)
+	for _, r := range w.fill("late", findings.MaxPerKind+10, 0, p) {
+		must(0, p.store.MarkUnanchored(r.ref()))
+	}
+	must(0, p.store.Sync())
+	p.book = nil
+	p.restart()
+
+	var filed [findings.Kinds]int
+	p.cfg.File = func(_ rpc.Link, list []findings.Finding) (bool, error) {
+		for _, f := range list {
+			filed[f.Kind]++
+		}
+		return true, nil
+	}
+	for range 30 {
+		must(p.Review(p.link()))
+		must(p.File(p.link()))
+	}
+	if filed[findings.Fork] < 3 || filed[findings.Unanchored] != findings.MaxPerKind+10 {
+		t.Errorf("it has filed %d who voted twice, and %d unanchored proofs", filed[findings.Fork], filed[findings.Unanchored])
+	}
+}

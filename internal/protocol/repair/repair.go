@@ -14,6 +14,7 @@
 //	Stamp      have new proofs dated before their charters expire
 //	Bridge     keep proofs anchored when their stewards have retired
 //	File       have the ledger keep the findings that must outlive this peer
+//	Review     find again in the store what the book of findings has lost
 //	ResolveFiled  tell the ledger of its losses that have ended
 //
 // A job returns how long to wait before its next round. Different jobs may run
@@ -83,6 +84,8 @@ type Config struct {
 	File func(rpc.Link, []findings.Finding) (known bool, err error)
 	// FiledLosses returns the losses that bear on the verdict, as some steward lists them.
 	FiledLosses func(rpc.Link) ([]record.Filed, error)
+	// SaveFindings makes the book durable.
+	SaveFindings func() error
 
 	Findings *findings.Book
 	Pacer    *flow.Pacer
@@ -119,6 +122,9 @@ func (c *Config) fillDefaults() {
 	if c.FiledLosses == nil {
 		c.FiledLosses = func(rpc.Link) ([]record.Filed, error) { return nil, nil }
 	}
+	if c.SaveFindings == nil {
+		c.SaveFindings = func() error { return nil }
+	}
 	if c.Findings == nil {
 		c.Findings = new(findings.Book)
 	}
@@ -150,6 +156,7 @@ type Repairer struct {
 	auditor    auditor
 	scrubber   scrubber
 	filer      filer
+	reviewer   reviewer
 	stampedTo  proof.Ref
 
 	// What the jobs and handlers tell each other.
@@ -275,11 +282,19 @@ func (r *Repairer) reportFork(a proof.Verified, rival proof.Ref) {
 	if b.Ref().Hash.Compare(a.Ref().Hash) < 0 {
 		a, b = b, a // so that every peer makes the same report
 	}
-	detail := fmt.Sprintf("voted for both %.12s and %.12s", a.Ref().Hash, b.Ref().Hash)
-	for _, signer := range proof.DoubleSigners(a, b) {
-		r.report(findings.Finding{Kind: findings.Fork, Peer: signer, Ref: a.Ref(), Detail: detail})
+	for _, f := range forkFindings(a, b) {
+		r.report(f)
 	}
 	r.cfg.ReportFork(a.Proof(), b.Proof())
+}
+
+// forkFindings names those who voted for both sides of a fork, of which a has the lower hash.
+func forkFindings(a, b proof.Verified) (list []findings.Finding) {
+	detail := fmt.Sprintf("voted for both %.12s and %.12s", a.Ref().Hash, b.Ref().Hash)
+	for _, signer := range proof.DoubleSigners(a, b) {
+		list = append(list, findings.Finding{Kind: findings.Fork, Peer: signer, Ref: a.Ref(), Detail: detail})
+	}
+	return list
 }
 
 func (r *Repairer) verified(ref proof.Ref) (proof.Verified, error) {

@@ -61,6 +61,7 @@ func (r *Repairer) Jobs() []Job {
 		{"file", r.File, &r.filer.bell},
 		{"witness", r.Witness, &r.errands.bell},
 		{"resolve", r.ResolveFiled, nil},
+		{"review", r.Review, nil},
 	}
 }
 
