@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -16,9 +15,6 @@ import (
 // The members meet both sides of a fork while the stewards are restarting.
 func TestAForkThatIsFoundWhileTheStewardsAreDownStillEvictsItsSigners(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "repair-18") {
-		return
-	}
 	n := start(t, plan(10))
 	seq := n.save("atlas", "draft").Revision.Seq + 1
 	c := n.conspire("atlas")

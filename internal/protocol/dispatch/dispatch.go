@@ -112,7 +112,7 @@ func New(c Config) *Peer {
 		Bare: p.Agent.Bare, Arriving: p.Stage.Arriving,
 		AsStranger: c.AsStranger, Acquaintances: p.Agent.Known, Listed: p.Agent.Hints,
 		Locate: p.locate, Stamp: p.stamp, Accuse: p.Agent.Accuse, ReportFork: p.Agent.ReportFork, File: p.Agent.FileFindings,
-		FiledLosses: p.Agent.FiledLosses, SaveFindings: c.SaveFindings,
+		FileFork: p.Agent.FileFork, FiledLosses: p.Agent.FiledLosses, SaveFindings: c.SaveFindings,
 	})
 	p.Member.Accept, p.Member.Bytes = p.Repairer.Accept, p.Repairer.Bytes
 	p.Agent.Filling = p.Repairer.WakeFetch

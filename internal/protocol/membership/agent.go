@@ -375,6 +375,15 @@ func (a *Agent) ReportFork(x, y *proof.Proof) {
 	a.tell(&wire.Submit{Tx: *a.sign(&record.Fork{A: *x, B: *y})})
 }
 
+// FileFork hands the ledger that evidence, and reports whether it has no more use for it.
+func (a *Agent) FileFork(link rpc.Link, x, y *proof.Proof) (known bool, err error) {
+	err = council.Submit(link, a.verifier, a.sign(&record.Fork{A: *x, B: *y}), false)
+	if errors.Is(err, wire.ErrMissing) {
+		return true, nil
+	}
+	return false, err
+}
+
 // FileFindings hands findings to the ledger, and reports whether it had them all already.
 func (a *Agent) FileFindings(link rpc.Link, list []findings.Finding) (known bool, err error) {
 	body := record.NewFindings(list)

@@ -1,16 +1,20 @@
 package repair
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
 )
 
 type filer struct {
 	known map[findings.Subject]bool // what the ledger has from this peer, and whether as resolved
+	shown map[proof.Ref]bool        // the forks whose evidence the ledger has no more use for
 	skip  int                       // moves past a batch that the ledger has no room for yet
 	bell  rpc.Signal
 }
@@ -20,6 +24,7 @@ type filer struct {
 // the stewards say that it is nothing new. After a restart everything is sent once more.
 func (r *Repairer) File(link rpc.Link) (time.Duration, error) {
 	state, pause := &r.filer, r.genesis.Timing.Heartbeat.Std()
+	r.showForks(link)
 	known := make(map[findings.Subject]bool)
 	var due []findings.Finding
 	for _, f := range r.cfg.Findings.List() {
@@ -53,4 +58,42 @@ func (r *Repairer) File(link rpc.Link) (time.Duration, error) {
 		return 0, nil
 	}
 	return pause, nil
+}
+
+// showForks sends the proofs of each reported fork, which evict those who voted twice, until that changes nothing.
+func (r *Repairer) showForks(link rpc.Link) {
+	shown, down := make(map[proof.Ref]bool), false
+	for _, f := range r.cfg.Findings.Open(findings.Fork) {
+		done, seen := shown[f.Ref]
+		if done = done || r.filer.shown[f.Ref] || f.Ref.IsZero(); !done && !seen && !down {
+			err := r.showFork(link, f.Ref)
+			done, down = err == nil, errors.Is(err, rpc.ErrUnreachable)
+		}
+		shown[f.Ref] = done
+	}
+	r.filer.shown = shown
+}
+
+var errForkIsNews = errors.New("a steward has only just taken the evidence")
+
+// showFork returns nil once there is nothing left to show of the fork at a revision.
+func (r *Repairer) showFork(link rpc.Link, ref proof.Ref) error {
+	sides, err := r.cfg.Store.Scan(proof.Prefix{}, proof.Ref{Block: ref.Block, Revision: ref.Revision}, proof.MaxSigners)
+	if err != nil {
+		return err
+	}
+	for _, side := range sides {
+		if side.Block != ref.Block || side.Revision != ref.Revision || side.Ref == ref {
+			continue
+		}
+		a, errA := r.cfg.Store.Proof(ref)
+		b, errB := r.cfg.Store.Proof(side.Ref)
+		if err := errors.Join(errA, errB); err != nil {
+			return err
+		}
+		if known, err := r.cfg.FileFork(link, a, b); !known {
+			return cmp.Or(err, errForkIsNews)
+		}
+	}
+	return nil
 }

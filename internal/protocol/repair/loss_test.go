@@ -164,3 +164,23 @@ func TestForksAndUnanchoredProofsAreReportedAgainIfTheBookIsLost(t *testing.T) {
 		t.Errorf("it has filed %d who voted twice, and %d unanchored proofs", filed[findings.Fork], filed[findings.Unanchored])
 	}
 }
+
+func TestTheEvidenceOfAForkIsSentUntilTheLedgerHasIt(t *testing.T) {
+	w, peers := newWorld(t)
+	p, sent := peers[0], 0
+	for _, side := range []revision{w.commit("atlas", 1, 10), w.commit("atlas", 1, 10)} {
+		must(p.Accept(side.proof, side.bytes))
+	}
+	p.cfg.FileFork = func(rpc.Link, *proof.Proof, *proof.Proof) (bool, error) {
+		if sent++; sent < 3 {
+			return false, rpc.ErrUnreachable
+		}
+		return sent == 4, nil
+	}
+	for range 10 {
+		must(p.File(p.link()))
+	}
+	if sent != 4 {
+		t.Errorf("the evidence was sent %d times, and the ledger had it at the fourth", sent)
+	}
+}

@@ -80,6 +80,8 @@ type Config struct {
 	Accuse func(peer proof.Key, p *proof.Proof)
 	// ReportFork shows the stewards both sides of a fork. It must not block.
 	ReportFork func(a, b *proof.Proof)
+	// FileFork does that and waits, and reports whether the ledger had nothing to learn from them.
+	FileFork func(link rpc.Link, a, b *proof.Proof) (known bool, err error)
 	// File hands findings to the ledger, and reports whether it had them all already.
 	File func(rpc.Link, []findings.Finding) (known bool, err error)
 	// FiledLosses returns the losses that bear on the verdict, as some steward lists them.
@@ -115,6 +117,9 @@ func (c *Config) fillDefaults() {
 	}
 	if c.ReportFork == nil {
 		c.ReportFork = func(_, _ *proof.Proof) {}
+	}
+	if c.FileFork == nil {
+		c.FileFork = func(rpc.Link, *proof.Proof, *proof.Proof) (bool, error) { return true, nil }
 	}
 	if c.File == nil {
 		c.File = func(rpc.Link, []findings.Finding) (bool, error) { return true, nil }
