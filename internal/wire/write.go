@@ -71,12 +71,17 @@ type Propose struct {
 	// Reserved shows that the proposal comes from whoever reserved its revision.
 	// It is the writer's signature on ReservedDigest.
 	Reserved *proof.Signature
+
+	// Finishing, if set, says that the proposal only finishes a pending one, and asks for a vote whatever the quota.
+	// A member that lacks the pending one needs it to hold more votes for this proposal than liars could give.
+	Finishing *proof.Quorum
 }
 
 func (m *Propose) Code(c *codec.Coder) {
 	m.Proposal.Code(c)
 	c.Bytes(&m.Bytes, proof.MaxBlockBytes)
 	codec.Optional(c, &m.Reserved)
+	codec.Optional(c, &m.Finishing)
 }
 
 // ReservedDigest ties a proposal to the reservation that it is made under.

@@ -72,7 +72,7 @@ func (m *Member) admit(r *wire.Propose, ref proof.Ref) (refusal wire.Message, er
 	p, arriving := &r.Proposal, &m.shard(ref.Block).arriving
 	arriving.RLock()
 	defer arriving.RUnlock()
-	if err := m.MayWrite(&p.Bid, &p.Change); err != nil {
+	if err := m.MayWrite(&p.Bid, &p.Change); err != nil && !(errors.Is(err, wire.ErrQuota) && m.excuses(r, ref)) {
 		return nil, err
 	}
 	if err := m.Verifier.CheckProposal(p); err != nil {

@@ -140,10 +140,13 @@ func (w *write) finish(top item, under *proof.Reservation) (v proof.Verified, er
 		if w.Grant != nil {
 			change.KeepFrom = proof.Revision{} // not ours to order
 		}
-		if err := w.deliver(&change, top.bytes); err != nil {
-			return v, err
+		if err = w.deliver(&change, top.bytes); err == nil {
+			v, err = w.vote(under.Bid, change, top.bytes, under)
 		}
-		if v, err = w.vote(under.Bid, change, top.bytes, under); err != nil {
+		if errors.Is(err, wire.ErrQuota) && change != w.Change && (w.Change.Deleted || !w.Change.KeepFrom.IsZero()) {
+			v, err = w.overdraw(change, top.bytes, under)
+		}
+		if err != nil {
 			return v, err
 		}
 		return w.publish(v, top.bytes)
@@ -170,7 +173,7 @@ func (w *write) reserve(r *proof.Reservation) (top item, err error) {
 		if promise, ok := reply.(*wire.Promise); ok {
 			if it, err := w.weigh(promise); err == nil && r.Revision.After(it.revision()) {
 				it.seat = seat
-				heard.add(it, w.revoked)
+				heard.add(it, w.doubts(it))
 			}
 		}
 		return seatsOf(heard.counted(heard.faults + 1))

@@ -11,6 +11,7 @@ import (
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/protocol/quota"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
@@ -193,9 +194,6 @@ func TestARevokedWriterCannotMakeAFalseConditionHold(t *testing.T) {
 // All members are honest. The stewards' word that a quota is spent reaches each at its own heartbeat, so the
 // write that runs into it gets some votes and not enough. The owner then prunes, which frees far more than it adds.
 func TestAPrunePassesAfterAWriteThatRanIntoTheQuota(t *testing.T) {
-	if knownbug.Open(t, "protocol-16") {
-		return
-	}
 	c, edition := newLiveCohort(t), func(n byte) []byte { return bytes.Repeat([]byte{n}, 4000) }
 	spent := make([]bool, len(c.members))
 	for seat, m := range c.members {
@@ -380,5 +378,68 @@ func TestASilentLiarCannotHoldUpAWriteBehindARevokedWritersProposal(t *testing.T
 	w.Change.Conditional = true
 	if _, err := c.client().Write(c.link(), w); err != nil && !errors.Is(err, quorum.ErrConflict) {
 		t.Error(err)
+	}
+}
+
+// spend has every member refuse all changes but orders to prune.
+func (c *liveCohort) spend() {
+	for _, m := range c.members {
+		m.MayWrite = func(_ *proof.Bid, change *proof.Change) error {
+			if change != nil && change.KeepFrom.IsZero() {
+				return wire.ErrQuota
+			}
+			return nil
+		}
+	}
+}
+
+func TestAPrunePassesHoweverManyMembersHaveTheWriteThatRanIntoTheQuota(t *testing.T) {
+	for holders := 1; holders <= 7; holders++ {
+		for _, size := range []int{100, 100_000} {
+			c, data := newLiveCohort(t), bytes.Repeat([]byte("x"), size)
+			first := c.save(t, "atlas", []byte("first edition"))
+			for seat := range holders {
+				c.handle(seat, proof.Key{}, &wire.Propose{Proposal: *c.Propose("atlas", first.Revision().Seq+1, data), Bytes: data})
+			}
+			c.spend()
+			prune := func() error {
+				reading, err := c.client().Read(c.link(), quorum.Read{Block: c.block("atlas"), Strict: true})
+				if err == nil {
+					order := c.write("atlas", reading.Bytes)
+					order.Change.Conditional, order.Change.Parent, order.Change.KeepFrom = true, reading.Revision(), reading.Revision()
+					_, err = c.client().Write(c.link(), order)
+				}
+				return err
+			}
+			err := prune()
+			if errors.Is(err, quorum.ErrConflict) { // it has finished the write
+				err = prune()
+			}
+			if err != nil {
+				t.Errorf("%d members have %d bytes pending: %v", holders, size, err)
+			}
+		}
+	}
+}
+
+func TestFinishingIsNoWayRoundAQuota(t *testing.T) {
+	c, data := newLiveCohort(t), []byte("maps")
+	c.handle(0, proof.Key{}, &wire.Propose{Proposal: *c.Propose("atlas", 1, data), Bytes: data})
+	c.spend()
+	votes := func(seat int, seq uint64, seconders ...int) bool {
+		r := &wire.Propose{Proposal: *c.Propose("atlas", seq, data), Bytes: data, Reserved: new(proof.Signature), Finishing: new(proof.Quorum)}
+		for _, seconder := range seconders {
+			r.Finishing.Add(seconder, c.VotingKeys[seconder].Sign(proof.VoteDigest(r.Proposal.Hash())))
+		}
+		return rpc.Is[*wire.Vote](c.handle(seat, proof.Key{}, r))
+	}
+	if votes(1, 2) || votes(1, 2, 5, 6) || !votes(1, 2, 0, 5, 6) {
+		t.Error("a member that lacks the write must vote on the word of three others, and of no fewer")
+	}
+	for seq := range uint64(100) {
+		votes(0, 2+seq)
+	}
+	if copies := c.members[0].Store.Usage().Pendings; copies < 2 || copies > 6 {
+		t.Errorf("a member that has the write keeps %d copies of it", copies)
 	}
 }

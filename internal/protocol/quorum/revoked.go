@@ -16,11 +16,16 @@ type promises struct {
 	term     proof.Term
 	faults   int
 	plain    []item
-	doubtful []item // a revoked writer's
+	doubtful []item // a revoked writer's, or one that the quota keeps from being finished
 }
 
-func (ps *promises) add(it item, revoked []proof.Key) {
-	if it.isPending() && slices.Contains(revoked, it.proposal.Writer()) {
+// doubts reports whether the write would rather do without a member that shows an item.
+func (w *write) doubts(it item) bool {
+	return it.isPending() && (slices.Contains(w.revoked, it.proposal.Writer()) || slices.Contains(w.unaffordable, it.proposal.ID))
+}
+
+func (ps *promises) add(it item, doubtful bool) {
+	if doubtful {
 		ps.doubtful = append(ps.doubtful, it)
 	} else {
 		ps.plain = append(ps.plain, it)

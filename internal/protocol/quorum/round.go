@@ -16,7 +16,12 @@ import (
 // round sends every member a request, and passes at most one reply from each to count, which returns the
 // seats that have been favourable so far. It succeeds as soon as those are t, and fails as soon as they cannot be.
 func (w *write) round(request func(seat int) wire.Message, count func(seat int, reply wire.Message) seats.Set) error {
-	route, t, start := w.route, w.genesis.Threshold, w.link.Now()
+	return w.roundOf(w.genesis.Threshold, request, count)
+}
+
+// roundOf is a round that needs t favourable seats, where that is not the threshold.
+func (w *write) roundOf(t int, request func(seat int) wire.Message, count func(seat int, reply wire.Message) seats.Set) error {
+	route, start := w.route, w.link.Now()
 	awaited := make([]wire.Message, len(route.Addrs))
 	timeout := callTimeout + min(w.delivery, uploadTimeout) // the slowest members' bytes may still fill our line
 	ask := func(seat int) {
@@ -67,7 +72,7 @@ func (w *write) round(request func(seat int) wire.Message, count func(seat int, 
 		// With t heard from and no decision, an attempt that waits for the silent
 		// would be slower than a new one.
 		w.trip = w.link.Now().Sub(start)
-		if favourable+refusals.spoken >= t || favourable+waiting < t {
+		if favourable+refusals.spoken >= w.genesis.Threshold || favourable+waiting < t {
 			until = w.link.Now().Add(max(2*w.trip, w.leastPatience()))
 			if !refusals.contested(w) {
 				until = until.Add(w.delivery) // a new attempt would need the same members, who may still be gathering

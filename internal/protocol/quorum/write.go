@@ -87,17 +87,18 @@ type write struct {
 
 	ifAbsent bool // of a conditional write; its Parent becomes the tombstone that it finds, if any
 
-	above     proof.Revision   // the highest that a writer is known to have signed; it never falls within a term
-	rumours   []proof.Revision // higher ones that only liars may have shown, and that members may not take yet
-	sent      proof.Revision   // of the first proposal that carried our change
-	another   proof.Revision   // the newest that promises have proven to carry another change
-	lacking   []proof.Key      // members who refused the last proposal, and so have not kept its bytes
-	proven    bool             // it has a proof, which it is publishing
-	trip      time.Duration    // of the last round
-	yielded   int              // how often it has stood back for another's pending proposal
-	revoked   []proof.Key      // writers of such proposals whom the members no longer allow
-	standoff  time.Time        // when their proposals first left too few other promises
-	informant int              // the seat that was last asked for news
+	above        proof.Revision   // the highest that a writer is known to have signed; it never falls within a term
+	rumours      []proof.Revision // higher ones that only liars may have shown, and that members may not take yet
+	sent         proof.Revision   // of the first proposal that carried our change
+	another      proof.Revision   // the newest that promises have proven to carry another change
+	lacking      []proof.Key      // members who refused the last proposal, and so have not kept its bytes
+	proven       bool             // it has a proof, which it is publishing
+	trip         time.Duration    // of the last round
+	yielded      int              // how often it has stood back for another's pending proposal
+	revoked      []proof.Key      // writers of such proposals whom the members no longer allow
+	standoff     time.Time        // when their proposals first left too few other promises
+	unaffordable []proof.WriteID  // pending changes that the quota has kept it from finishing
+	informant    int              // the seat that was last asked for news
 
 	upload      *upload.Upload // of a large block; it is also the link
 	deliveredTo *Route         // whose members last said that they had its bytes
@@ -212,20 +213,29 @@ func (w *write) vote(bid proof.Bid, change proof.Change, bytes []byte, under *pr
 		w.relocate()
 		return proof.Verified{}, errNotOpen
 	}
-	request := &wire.Propose{Proposal: proof.Proposal{Bid: bid, Change: change}}
+	request := w.propose(bid, change, under)
 	if !w.uploads(&change) {
 		request.Bytes = bytes
-	}
-	request.Proposal.Sign(w.Writer)
-	hash := request.Proposal.Hash()
-	if under != nil {
-		signature := w.Writer.Sign(wire.ReservedDigest(under.Hash(), hash))
-		request.Reserved = &signature
 	}
 	if change == w.Change && w.sent.IsZero() {
 		w.sent = bid.Revision
 	}
+	return w.collect(request)
+}
 
+// propose signs a proposal, and returns the request for votes on it, without bytes.
+func (w *write) propose(bid proof.Bid, change proof.Change, under *proof.Reservation) *wire.Propose {
+	request := &wire.Propose{Proposal: proof.Proposal{Bid: bid, Change: change}}
+	request.Proposal.Sign(w.Writer)
+	if under != nil {
+		signature := w.Writer.Sign(wire.ReservedDigest(under.Hash(), request.Proposal.Hash()))
+		request.Reserved = &signature
+	}
+	return request
+}
+
+// collect gets t votes.
+func (w *write) collect(request *wire.Propose) (proof.Verified, error) {
 	ballot := ballot{call: &w.call, proof: &proof.Proof{Proposal: request.Proposal, Charter: w.route.Charter}}
 	w.lacking = nil
 	err := w.round(func(int) wire.Message { return request }, func(seat int, reply wire.Message) seats.Set {
