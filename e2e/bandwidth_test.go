@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
 	"lanternpost.org/lanternpost/internal/peer"
@@ -22,9 +21,6 @@ import (
 // One stranger asks a peer with --max-bandwidth 100kB for proofs, first as repair does and then as a handover does.
 func TestAStrangerCannotTakeAPeerOverItsBandwidth(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "verdict-8") {
-		return
-	}
 	const limit, period = 100_000, 10 * time.Second
 	n := start(t, plan(7))
 	fetch := new(wire.FetchProofs)
@@ -83,9 +79,6 @@ func reportFalsely(n *network, ref proof.Ref, spread time.Duration) {
 // A report of how a flight arrived is a stranger's word. It must not make peers refuse other readers.
 func TestAStrangersReportsDoNotStopReads(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "transport-1") {
-		return
-	}
 	n := start(t, plan(7))
 	small, longer := n.Put("small", []byte("hello")), n.Put("longer", bytes.Repeat([]byte("x"), 12<<10))
 	n.awaitCopies(small.Proof, longer.Proof)
@@ -108,9 +101,6 @@ func TestAStrangersReportsDoNotStopReads(t *testing.T) {
 // Seats go by capacity, so a stranger must have no say in what a peer claims.
 func TestAStrangersReportsDoNotSetAPeersCapacity(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "transport-1") {
-		return
-	}
 	n := start(t, plan(7))
 	longer := n.Put("longer", bytes.Repeat([]byte("x"), 12<<10))
 	n.awaitCopies(longer.Proof)
@@ -175,9 +165,6 @@ func (c *rawCaller) received(d time.Duration) (bytes int) {
 // A stranger that ends its calls at once is sent next to nothing. That must not use up the bandwidth of the minutes to come.
 func TestFragmentsThatWereNeverSentDoNotUseUpALimitedPeersBandwidth(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "transport-3") {
-		return
-	}
 	network, peer, stranger := overdraw(t, 2e6, func(c *rawCaller) { c.ask(0, nil, nil) })
 	got := stranger.received(10 * time.Second)
 
@@ -194,9 +181,6 @@ func TestFragmentsThatWereNeverSentDoNotUseUpALimitedPeersBandwidth(t *testing.T
 // By docs/operating.md, a burst beyond --max-bandwidth is a few blocks at most.
 func TestOneStrangerCannotTakeAPeerFarOverItsBandwidth(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "transport-3") {
-		return
-	}
 	const limit, seconds, fewBlocks = 2e6, 2, 8 * proof.MaxBlockBytes
 	_, _, stranger := overdraw(t, limit, func(*rawCaller) {})
 	if got := stranger.received(seconds * time.Second); got > limit*seconds+fewBlocks {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/labtest"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
@@ -40,9 +39,6 @@ func (c *rawCaller) askGreedily(ctx context.Context, request wire.Message) {
 // shapers know their lines, and must keep a share of them for another reader.
 func TestOneGreedyReaderDoesNotStarveTheOthers(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "transport-3") {
-		return
-	}
 	if !inOwnNamespace(t, "link set lo down") { // as the delay line wants it
 		return
 	}

@@ -95,6 +95,9 @@ Small blocks pass pieces: in the same queue their p99 had been 196 ms, against 1
 **The simulator found that narrow lines were not shaped at all.** A reply is charged in advance at its expected length, and the rest is given back. Debt beyond a quarter of a second was forgiven in between, so below about 2 Mbit/s
 the refund exceeded what had been paid. Only bytes that are sent without asking are now forgiven.
 
+**Reports alone turned out not to be enough.** A stranger could set a quiet peer's speed with five of them, and none came from a line that was swamped.
+So a node now pings other nodes while it sends, keeps a ceiling by those pings, and believes a report only as far as they bear it out. See [transport-1](bugs/transport-1.md) and [faults-1](bugs/faults-1.md).
+
 ## Repair's pacer
 
 It has [an entry of its own](storms.md).

@@ -47,6 +47,16 @@ func (f *FairBucket) Take(now time.Time, a Account) bool {
 	return true
 }
 
+// Charge takes n more tokens for an account, even if that leaves a debt. It is for work whose cost is known only afterwards.
+func (f *FairBucket) Charge(now time.Time, a Account, n float64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	had, _ := f.had.Get(a)
+	f.bucket.Charge(now, n)
+	f.bucket.Forgive(f.bucket.Burst)
+	f.had.Put(a, had.Plus(now, accountMemory, n, math.Inf(1)))
+}
+
 // Penalize treats an account that has sent junk as if it had taken the whole rate for a second. If that
 // follows every token that it takes, it gets one a second. A penalty can shut an account out for about a
 // second at most, since an attacker could otherwise spoil an address for all who share it.

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -35,9 +36,13 @@ const (
 	longestDebt = 250 * time.Millisecond
 	// timingError is added to the time of a flight before it counts as proof of a speed.
 	timingError = 10 * time.Millisecond
-	// provenMemory and measuredLife are how long a speed that was proven, and a limit that was seen, hold good.
+	// provenMemory is how long a speed that was proven holds good.
 	provenMemory = 2 * time.Minute
-	measuredLife = 10 * time.Minute
+	// leastRate leaves a quarter of the slowest line to what is not counted. Nothing that is measured can take the rate lower.
+	leastRate = slowLine * 3 / 4
+	// What is sent without asking can put a declared limit in debt for the longest reply, or for longestOverdraft if that is more.
+	longestOverdraft = 2 * time.Second
+	longestReply     = 1300 << 10
 
 	// Each priority may have guaranteedShare of the rate whatever the others want.
 	guaranteedShare = 1.0 / 8
@@ -58,13 +63,22 @@ type Flight struct {
 	Held       bool          // the shaper had made the reply wait
 }
 
+func (f Flight) speed() float64 { return float64(f.Bytes) / max(f.Spread, time.Microsecond).Seconds() }
+
+// A sample is the speed of a flight.
+type sample struct {
+	at    time.Time
+	speed float64
+}
+
 // A Shaper holds what a node sends to the speed of its uplink, so that the queue is here,
 // where short replies can pass it, and not in a router that drops what it has no room for.
 //
-// The rate is the lower of a declared limit and a measured one. Nothing is held back until
-// flights have been seen to queue; the spacing of their packets then gives the line's speed. The rate
-// rises again while held flights find no queue. A caller's own slow line looks the same as ours, and
-// a caller can lie, so the rate never falls below one that any caller has lately been served at.
+// The rate is the lowest of a declared limit, a ceiling that the node finds by itself (see [Sounding]), and
+// one that is measured by callers. That begins when flights have been seen to queue; the spacing of their packets then
+// gives the line's speed. It rises again while held flights find no queue. A caller's own slow line looks the same as ours, and
+// a caller can lie. So a report of a queue counts only if the node's own pings have met one, it counts for
+// a few seconds, and it never takes the rate below one that any caller has lately been served at.
 //
 // It is a hierarchical token bucket: a priority may send if the whole has credit, or its own guarantee has.
 // Repair has a ceiling too. That falls while nearly all flights queue, whoever has made the queue, as LEDBAT's window
@@ -73,11 +87,12 @@ type Shaper struct {
 	declared atomic.Pointer[declaration]
 
 	mu           sync.Mutex
+	gauge        gauge
 	measured     float64
 	congestedAt  time.Time
 	clearRun     int         // flights in a row that were held and met no queue
 	proven       DecayingSum // the highest speed at which bytes have been seen to arrive
-	latest       []float64   // the speeds of the last flights
+	latest       []sample    // the last flights
 	delivered    DecayingSum // the bytes that have lately arrived
 	whole        Bucket
 	guarantees   [Priorities]Bucket
@@ -122,15 +137,34 @@ func (s *Shaper) MayReply(now time.Time, a Account) bool {
 	}
 }
 
+// Replied notes that a reply for which MayReply has made room was not so short. It counts as several.
+func (s *Shaper) Replied(now time.Time, a Account, bytes int) {
+	d, more := s.declared.Load(), float64(min(bytes, proofBytes)/shortReplyBytes-1)
+	switch {
+	case d.bytesPerSecond == 0 || more <= 0:
+	case a.Known:
+		d.known.Charge(now, a, more)
+	default:
+		d.strangers.Charge(now, a, more)
+	}
+}
+
 // Speed returns the bytes a second that the uplink is known to carry, or zero if nothing is known.
 func (s *Shaper) Speed(now time.Time) float64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if rate := s.rate(now); rate > 0 {
+	rate, proven := s.rate(now), s.proven.Value(now, provenMemory)
+	switch {
+	case rate > 0 && (rate != s.gauge.ceiling || s.gauge.foundFull(now)):
 		return rate
+	case proven < leastRate/2:
+		return 0
 	}
-	return s.proven.Value(now, provenMemory)
+	return lowest(proven, rate)
 }
+
+// lowest returns the lower of two limits, of which zero is none.
+func lowest(a, b float64) float64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // Rate returns the bytes a second to which the uplink is held, or zero if it is not.
 func (s *Shaper) Rate(now time.Time) float64 {
@@ -139,23 +173,12 @@ func (s *Shaper) Rate(now time.Time) float64 {
 	return s.rate(now)
 }
 
-// Measured returns the speed at which the line has been seen to be full, or zero if it has not been lately.
-func (s *Shaper) Measured(now time.Time) float64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.rate(now)
-	return s.measured
-}
-
 // rate returns zero if there is no limit. It brings the buckets up to date.
 func (s *Shaper) rate(now time.Time) float64 {
-	if s.measured > 0 && now.Sub(s.congestedAt) > measuredLife {
+	if s.measured > 0 && now.Sub(s.congestedAt) > attackMemory {
 		s.measured = 0
 	}
-	rate := s.declared.Load().bytesPerSecond
-	if s.measured > 0 && (rate == 0 || s.measured < rate) {
-		rate = s.measured
-	}
+	rate := lowest(s.declared.Load().bytesPerSecond, lowest(s.measured, s.gauge.ceiling))
 	if rate != s.whole.Rate {
 		s.whole.Level(now)
 		s.whole.Rate, s.whole.Burst = rate, rate*routerQueue.Seconds()
@@ -175,16 +198,19 @@ func (s *Shaper) Wait(now time.Time, p Priority) time.Duration {
 		return 0
 	}
 	borrowing := s.whole.Wait(now, 0)
+	guaranteed := s.guarantees[p].Wait(now, 0)
+	s.gauge.held = s.gauge.held || min(borrowing, guaranteed) > 0
 	if p == Background {
 		borrowing = max(borrowing, s.ceiling.Wait(now, 0))
 	}
-	return min(borrowing, s.guarantees[p].Wait(now, 0))
+	return min(borrowing, guaranteed)
 }
 
 // Charge notes bytes of some priority that are sent. If they are negative, it takes back a charge.
 func (s *Shaper) Charge(now time.Time, p Priority, bytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.gauge.sent(now, bytes)
 	s.charge(now, &s.whole, bytes)
 	if p == Background {
 		s.charge(now, &s.ceiling, bytes)
@@ -194,22 +220,26 @@ func (s *Shaper) Charge(now time.Time, p Priority, bytes int) {
 	s.charge(now, &s.guarantees[p], min(bytes, max(bytes-owed, 0)))
 }
 
-// Overdrawn reports whether more has been sent than a declared limit will cover soon.
+// Overdrawn reports whether more has been sent than the rate will cover soon.
 func (s *Shaper) Overdrawn(now time.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.Declared() && s.whole.Wait(now, 0) > time.Second
+	return s.rate(now) > 0 && s.whole.Wait(now, 0) > time.Second
 }
 
 // Spend notes bytes that were sent without asking.
 func (s *Shaper) Spend(now time.Time, bytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	// What has been charged in advance is never forgiven, or to take some of it back would leave the rest unpaid.
-	most := max(s.rate(now)*longestDebt.Seconds(), -s.whole.Level(now))
-	if s.charge(now, &s.whole, bytes); !s.Declared() {
-		s.whole.Forgive(most)
+	s.gauge.sent(now, bytes)
+	most := s.rate(now) * longestDebt.Seconds()
+	if s.Declared() {
+		most = max(s.rate(now)*longestOverdraft.Seconds(), longestReply)
 	}
+	// What has been charged in advance is never forgiven, or to take some of it back would leave the rest unpaid.
+	most = max(most, -s.whole.Level(now))
+	s.charge(now, &s.whole, bytes)
+	s.whole.Forgive(most)
 }
 
 func (s *Shaper) charge(now time.Time, b *Bucket, bytes int) {
@@ -224,15 +254,14 @@ func (s *Shaper) charge(now time.Time, b *Bucket, bytes int) {
 func (s *Shaper) Observe(now time.Time, f Flight) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	bytes := float64(f.Bytes)
-	// Jitter and other traffic spread a flight out, and a caller that is short of a processor reads one all
-	// at once. So the line's speed is not taken from any one flight, but from a little above the middle of the latest.
-	s.latest = append(s.latest[max(len(s.latest)-flightMemory+1, 0):], bytes/max(f.Spread, time.Microsecond).Seconds())
-	if len(s.latest) < flightMemory/3 {
+	if !s.gauge.bearsOut(now, f, s.rate(now)) {
 		return
 	}
-	line := slices.Sorted(slices.Values(s.latest))[len(s.latest)*3/5]
-	speed := max(min(bytes/(max(f.Queued, 0)+f.Spread+timingError).Seconds(), line), s.delivered.Value(now, time.Second))
+	line, enough := s.lineAfter(now, f)
+	if !enough {
+		return
+	}
+	speed := max(min(float64(f.Bytes)/(max(f.Queued, 0)+f.Spread+timingError).Seconds(), line), s.delivered.Value(now, time.Second))
 	s.delivered = s.delivered.Plus(now, time.Second, float64(f.ReplyBytes), math.Inf(1))
 	proven := max(s.proven.Value(now, provenMemory), speed)
 	s.proven = DecayingSum{proven, now}
@@ -266,6 +295,20 @@ func (s *Shaper) Observe(now time.Time, f Flight) {
 		s.measured *= 1 + probeStep*float64(min(s.clearRun, 100))
 	}
 	if s.measured > 0 {
-		s.measured = max(s.measured, proven)
+		s.measured = max(s.measured, proven, leastRate, queuedCut*s.gauge.carried.Value(now, provenMemory))
 	}
+	if f.Held && line < 2*s.measured { // the limit is still in use, and still about right
+		s.congestedAt = now
+	}
+}
+
+// lineAfter adds a flight to the latest, and returns the line's speed by those, and whether they are enough to set a rate by.
+//
+// Jitter and other traffic spread a flight out, and a caller that is short of a processor reads one all at once. So the speed
+// is not taken from any one flight, but from a little above the middle of the latest.
+func (s *Shaper) lineAfter(now time.Time, f Flight) (line float64, enough bool) {
+	s.latest = slices.DeleteFunc(s.latest, func(old sample) bool { return now.Sub(old.at) > attackMemory })
+	s.latest = append(s.latest[max(len(s.latest)-flightMemory+1, 0):], sample{now, f.speed()})
+	sorted := slices.SortedFunc(slices.Values(s.latest), func(a, b sample) int { return cmp.Compare(a.speed, b.speed) })
+	return sorted[len(sorted)*3/5].speed, len(sorted) >= flightMemory/3
 }

@@ -109,3 +109,86 @@ func TestADeclaredLimitIsKeptAndEveryPriorityGetsSomeOfIt(t *testing.T) {
 		t.Errorf("sent %v bytes in %d s", sent, seconds)
 	}
 }
+
+// A soundedLine is an uplink that its node pings through, and a stranger who takes all that the shaper lets go.
+type soundedLine struct {
+	*Shaper
+	bytesPerSecond float64
+	router         time.Duration
+	now, idleAt    time.Time
+}
+
+func newSoundedLine(mbit float64, router time.Duration) *soundedLine {
+	l := &soundedLine{Shaper: NewShaper(0), bytesPerSecond: mbit * 1e6 / 8, router: router, now: time.Unix(1e9, 0)}
+	l.Watch(Sounded)
+	return l
+}
+
+// run returns what is sent in some seconds, as a share of the line. The stranger says lie of every piece, unless that is nil.
+func (l *soundedLine) run(seconds int, lie *Flight) float64 {
+	const part = 8 << 10
+	random, sent := rand.New(rand.NewPCG(3, 4)), 0
+	for ms := range 1000 * seconds {
+		l.now = l.now.Add(time.Millisecond)
+		dropping := false
+		for ; l.Wait(l.now, Bulk) == 0; sent += part {
+			l.Charge(l.now, Bulk, part)
+			if queued := max(l.idleAt.Sub(l.now), 0); queued < l.router {
+				l.idleAt = l.now.Add(queued + time.Duration(part/l.bytesPerSecond*float64(time.Second)))
+			} else {
+				dropping = true
+			}
+			if lie != nil && sent%(8*part) == 0 {
+				l.Observe(l.now, *lie)
+			}
+		}
+		if ms%100 == 0 {
+			o := Sounding{Queued: max(l.idleAt.Sub(l.now), 0), Sent: 3}
+			for range o.Sent {
+				if o.Queued > 400*time.Millisecond || (dropping || o.Queued > l.router*3/4) && random.Float64()*l.Rate(l.now) > l.bytesPerSecond {
+					o.Lost++
+				}
+			}
+			l.Sound(l.now, o)
+		}
+	}
+	return float64(sent) / l.bytesPerSecond / float64(seconds)
+}
+
+func TestASoundedLineIsNeitherFloodedNorThrottledWhateverAStrangerSays(t *testing.T) {
+	for name, lie := range map[string]*Flight{
+		"nothing":     nil,
+		"it is slow":  {Bytes: 64 << 10, Queued: time.Second, Spread: time.Hour, Held: true},
+		"it is quick": {Bytes: 64 << 10, ReplyBytes: 64 << 10, Held: true},
+	} {
+		for _, mbit := range []float64{2, 20, 500} {
+			for _, router := range []time.Duration{50 * time.Millisecond, time.Second} {
+				l := newSoundedLine(mbit, router)
+				l.run(5, lie)
+				if used := l.run(30, lie); used < 0.4 || used > 1.3 {
+					t.Errorf("a stranger says %s of %v Mbit/s behind a router of %v, and %.2f of that is sent", name, mbit, router, used)
+				}
+				if speed := l.Measured(l.now) / l.bytesPerSecond; speed != 0 && (speed < 0.5 || speed > 2) {
+					t.Errorf("a stranger says %s of %v Mbit/s behind a router of %v, and the capacity goes by %.2f of that", name, mbit, router, speed)
+				}
+			}
+		}
+	}
+}
+
+func TestFalseReportsCountForNothingOrAreSoonForgotten(t *testing.T) {
+	for _, watch := range []Watch{Unwatched, NoLine, Sounded} {
+		s, now := NewShaper(0), time.Unix(1e9, 0)
+		s.Watch(watch)
+		before := s.Rate(now)
+		for range 1000 {
+			s.Observe(now, Flight{Bytes: 64 << 10, Queued: time.Second, Spread: time.Hour, Held: true})
+		}
+		if rate := s.Rate(now); watch != Unwatched && rate != before || rate != 0 && rate < leastRate || s.Measured(now) != 0 {
+			t.Errorf("watch %d: the rate has gone from %v to %v, and the capacity goes by %v", watch, before, rate, s.Measured(now))
+		}
+		if later := now.Add(10 * time.Second); s.Rate(later) != before || s.Speed(later) != 0 {
+			t.Errorf("watch %d: ten seconds later the rate is %v, and the speed %v", watch, s.Rate(later), s.Speed(later))
+		}
+	}
+}

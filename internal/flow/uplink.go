@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -46,6 +47,22 @@ func ExpectedReply(request wire.Message) (_ Priority, bytes int) {
 		return Background, proofBytes
 	}
 	return Small, 0
+}
+
+// ExpectedReplyTo is [ExpectedReply] for a certain account. The long replies for which a
+// handover waits go before repair only for a node that we know, since anybody can ask for them.
+func ExpectedReplyTo(from Account, request wire.Message) (_ Priority, bytes int) {
+	switch {
+	case !isOfHandover(request):
+		return ExpectedReply(request)
+	case from.Known:
+		return Small, proofBytes
+	}
+	return Background, proofBytes
+}
+
+func isOfHandover(request wire.Message) bool {
+	return rpc.Is[*wire.Urgent](request) || rpc.Is[*wire.ListPending](request)
 }
 
 // An Uplink is the fair queue in which requests with long replies wait until a shaper lets those be sent. They

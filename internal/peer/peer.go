@@ -112,8 +112,9 @@ func Open(c Config) (_ *Peer, err error) {
 	network := transport.Config{
 		Network: c.Genesis.Network, Identity: p.identity, Listen: c.Listen, Announce: c.Announce, MapPort: c.MapPort, Log: c.Log,
 		MaxBytesPerSecond: c.MaxBytesPerSecond, Waited: p.pacer.Waited,
-		Relays: func() []proof.Contact { <-assembled; return p.acquaintances() },
-		Knows:  p.knows, Redundant: p.redundant,
+		Relays:    func() []proof.Contact { <-assembled; return p.acquaintances() },
+		Landmarks: p.landmarks,
+		Knows:     p.knows, Redundant: p.redundant,
 		Aim: p.aim, Await: func(r *wire.FetchPiece, resume func()) bool { return p.hot.Await(r, resume) },
 		Crowded: func(m wire.Message) bool { return p.hot.NamesCaches(m) },
 		Honours: func(from proof.Key, at netip.Addr, encoded []byte) time.Time {
@@ -281,6 +282,18 @@ func (p *Peer) listKnown() {
 		}
 	}
 	p.known.Store(&known)
+}
+
+// landmarks returns the nodes that the peer may ping to sound its uplink. It has none until it runs.
+func (p *Peer) landmarks() []proof.Contact {
+	if p.known.Load() == nil {
+		return nil
+	}
+	landmarks := p.agent.Known()
+	for _, steward := range p.verifier.Council() {
+		landmarks = append(landmarks, steward.Contact)
+	}
+	return landmarks
 }
 
 // acquaintances returns the peers in this one's routes and directory, in a random order.

@@ -107,6 +107,14 @@ func Run(ctx context.Context, c Config) error {
 	node, err := transport.New(transport.Config{
 		Network: c.Genesis.Network, Identity: identity, Listen: c.Listen, Announce: c.Announce, MaxConnections: maxConnections, Log: c.Log,
 		Knows: func(id proof.Key) bool { s := serving.Load(); return s != nil && s.knows(id) },
+		Landmarks: func() (fellows []proof.Contact) {
+			if s := serving.Load(); s != nil {
+				for _, fellow := range s.verifier.Council() {
+					fellows = append(fellows, fellow.Contact)
+				}
+			}
+			return fellows
+		},
 	})
 	if err != nil {
 		return err

@@ -85,7 +85,7 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, o outgoing) {
 		o.done(nil, err)
 		return
 	}
-	if n.uplink.shaper.Declared() { // the only long requests are repair's, which its pacer holds back
+	if n.uplink.shaper.Declared() || n.uplink.sounder != nil { // the only long requests are repair's, which its pacer holds back
 		n.uplink.shaper.Spend(time.Now(), onTheWire(p.size()))
 	}
 	key := keyOf(to, wire.ClassOf(o.request))

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/transport/wantest"
 	"lanternpost.org/lanternpost/proof"
@@ -40,9 +39,6 @@ func playNarrowServer(parent *talk) error {
 // uplink. So a node must learn it from its readers on any line that is supported.
 func TestANodeLearnsTheSpeedOfANarrowUplink(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "faults-1") {
-		return
-	}
 	for _, mbit := range []float64{1, 2, 4, 8} {
 		t.Run(fmt.Sprint(mbit, "Mbit"), func(t *testing.T) {
 			wan := newWAN(t)

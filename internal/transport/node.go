@@ -56,6 +56,9 @@ type Config struct {
 	// do likewise, best in a random order. Unless Announce is set, the node asks them
 	// now and then where it can be reached. If nowhere, it has two of them relay for it.
 	Relays func() []proof.Contact
+	// Landmarks, if set, lists admitted nodes. The node pings a few while it is sending, and so finds
+	// the speed of its uplink by itself. Without them it goes by what its callers say. It must not block.
+	Landmarks func() []proof.Contact
 	// MapPort lets such a node, if it cannot be reached, ask its router to forward a port.
 	// That sends UPnP and NAT-PMP packets to the local network.
 	MapPort bool
@@ -178,7 +181,7 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 		Identity: c.Identity, Listen: c.Listen, MaxConnections: c.MaxConnections, Log: n.log, Counters: &n.counters,
 		Accept: n.accept, Bypassed: n.retirePipelines, Relay: c.Relays != nil, Knows: c.Knows,
 	}
-	if c.MaxBytesPerSecond > 0 {
+	if c.MaxBytesPerSecond > 0 || c.Landmarks != nil {
 		host.RelayDelay = n.uplink.relay
 	}
 	if len(c.Announce) == 0 {
@@ -195,6 +198,10 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 			return nil, false, errors.Join(fmt.Errorf("open a UDP socket: %w", err), n.Close())
 		}
 		n.datagrams.Peers = cmp.Or(c.Peers, n.datagrams.Peers)
+		if c.Landmarks != nil {
+			n.uplink.sounder = newSounder(n, c.Landmarks)
+			n.workers.do(n.uplink.sounder.run)
+		}
 		return n, n.listenForDatagrams(keys, c.Honours), nil
 	}
 	return n, true, nil

@@ -27,9 +27,10 @@ type job struct {
 	redundant bool // see [Config.Redundant]
 
 	priority flow.Priority
-	expected int    // bytes for which the uplink has been charged in advance
-	metered  bool   // its reply is charged packet by packet
-	onHold   func() // tells a caller by datagram that its reply must wait; nil on a stream
+	expected int                // bytes for which the uplink has been charged in advance
+	metered  bool               // its reply takes turns at the uplink, and is charged for each
+	turn     func(granted bool) // is set, in place of a request, if the job is only a further part of a reply
+	onHold   func()             // tells a caller by datagram that its reply must wait; nil on a stream
 
 	// finish sends the reply, and returns its length. It does not block.
 	finish func(reply wire.Message) (length int)

@@ -198,6 +198,9 @@ func (s *session) receive(r *bufio.Reader, h header) error {
 	j.finish = func(reply wire.Message) int {
 		s.settle(max(weight, room), j.outcome(reply))
 		sent, attend := s.post(h.call, reply)
+		if j.expected == 0 {
+			s.node.uplink.shaper.Replied(time.Now(), s.account, sent)
+		}
 		if attend {
 			j.after = s.flush
 		}

@@ -75,7 +75,11 @@ func (n *Node) answerDatagram(c *datagram.Call) {
 		if credit.Settle(c.From, weight, outcome); outcome == flow.Forged && j.err == nil {
 			c.Disown()
 		}
-		return n.replyByDatagram(c, j, reply)
+		sent := n.replyByDatagram(c, j, reply)
+		if j.expected == 0 {
+			n.uplink.shaper.Replied(time.Now(), payer, sent)
+		}
+		return sent
 	}
 	if n.memory[class].Take(j.arrived, &j.memory, weight) {
 		n.uplink.submit(j)
@@ -133,13 +137,10 @@ func (n *Node) replyByDatagram(c *datagram.Call, j *job, m wire.Message) (length
 		return n.replyByDatagram(c, j, noMemory)
 	}
 	n.out[j.class].Add(uint64(len(frame)))
-	// The uplink is charged as packets leave, since the caller may ask for them late, or twice.
-	c.Moved = func(bytes int) {
-		now := time.Now()
-		memory.Moved(now, hold, bytes)
-		n.uplink.shaper.Spend(now, onTheWire(bytes))
+	c.Moved = func(bytes int) { memory.Moved(time.Now(), hold, bytes) }
+	if len(frame)-headerBytes > datagram.WholeBytes {
+		c.Turn = n.uplink.turns(j) // since the caller may ask for the fragments late, or twice
 	}
-	j.metered = true
 	c.Reply(frame[headerBytes:], func(collected bool) {
 		pool.Put(frame)
 		if !collected {

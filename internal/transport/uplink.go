@@ -5,15 +5,18 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/transport/datagram"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 )
 
 var uplinkFull = &wire.Failure{Reason: wire.ErrBusy, Detail: "this node's uplink is full"}
 
 // An uplink runs a [flow.Uplink] by the clock.
 type uplink struct {
-	node   *Node
-	shaper *flow.Shaper
+	node    *Node
+	shaper  *flow.Shaper
+	sounder *sounder // nil if the node has nobody to ping
 
 	mu    sync.Mutex
 	queue *flow.Uplink[*job]
@@ -51,14 +54,12 @@ func (u *uplink) submit(j *job) {
 }
 
 // admit queues a job whose reply is ready to be made.
-// Only a declared limit holds a stream's replies to readers, since TCP finds the line's speed by itself.
 func (u *uplink) admit(j *job) {
-	j.priority, j.expected = flow.ExpectedReply(j.request)
+	j.priority, j.expected = flow.ExpectedReplyTo(j.account, j.request)
 	if j.expected >= wire.PieceBytes && u.node.crowded != nil && u.node.handler.Load() != nil && u.node.crowded(j.request) {
 		j.expected = 0
 	}
-	if j.expected == 0 || j.onHold == nil && j.priority < flow.Exchange && !u.shaper.Declared() {
-		j.expected = 0
+	if j.expected == 0 {
 		u.node.scheduler.submit(j)
 		return
 	}
@@ -75,7 +76,7 @@ func (u *uplink) admit(j *job) {
 		u.wake(now)
 	}
 	u.mu.Unlock()
-	if refused {
+	if u.sounder.nudge(); refused {
 		u.refuse(loser)
 	}
 	if !refused || loser != j {
@@ -84,6 +85,40 @@ func (u *uplink) admit(j *job) {
 			j.onHold()
 		}
 	}
+}
+
+// turns returns the [datagram.Call.Turn] for a job's reply. What the job has waited for already covers the first flight of a
+// piece or a block. Whatever else the caller asks for waits in the same queue as new requests, and on the same account.
+func (u *uplink) turns(j *job) func(int, func(bool)) bool {
+	account, priority, prepaid := j.account, j.priority, j.expected
+	j.metered = true
+	return func(bytes int, later func(bool)) bool {
+		now, paid := time.Now(), prepaid
+		if prepaid = 0; bytes <= 2*paid {
+			u.shaper.Charge(now, priority, bytes)
+			return true
+		}
+		part := &job{account: account, priority: priority, turn: later}
+		if bytes <= 2*datagram.WholeBytes { // a few lost fragments must not wait behind whole pieces
+			part.priority = flow.Small
+		}
+		return u.takeTurn(now, part, bytes)
+	}
+}
+
+// takeTurn reports whether a part of a reply may leave now, and otherwise queues it.
+func (u *uplink) takeTurn(now time.Time, part *job, bytes int) bool {
+	defer u.sounder.nudge()
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.queue.Pass(now, part.priority, bytes) {
+		return true
+	}
+	if loser, refused := u.queue.Push(now, part, part.account, part.priority, bytes); refused {
+		u.node.workers.do(func() { u.refuse(loser) }) // the caller holds its call's lock
+	}
+	u.wake(now)
+	return false
 }
 
 // tooFullFor reports whether j wants a piece of a write, and would wait for longer than the two or three
@@ -100,6 +135,10 @@ func (u *uplink) warns(now time.Time, a flow.Account) bool {
 }
 
 func (u *uplink) refuse(j *job) {
+	if j.turn != nil {
+		j.turn(false)
+		return
+	}
 	j.expected = 0
 	u.node.scheduler.refuse(j, flow.UplinkFull, uplinkFull)
 }
@@ -114,12 +153,14 @@ func (u *uplink) release() {
 			u.wake(now)
 		}
 		u.mu.Unlock()
-		switch verdict {
-		case flow.Nothing:
+		switch {
+		case verdict == flow.Nothing:
 			return
-		case flow.Shed:
+		case verdict == flow.Shed:
 			u.refuse(j)
-		case flow.Serve:
+		case j.turn != nil:
+			j.turn(true)
+		default:
 			j.arrived = now
 			u.node.scheduler.submit(j)
 		}
@@ -133,36 +174,52 @@ func (u *uplink) wake(now time.Time) {
 	}
 }
 
-// afford returns a reply, or a refusal if it has turned out far longer than was expected while the node is over its limit.
-// A request cannot say how long its block is, and small ones must not be shut out by those that only looked small.
+// reconsider sets the timer anew, after the rate has changed or a charge has been taken back.
+func (u *uplink) reconsider() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.wake(time.Now())
+}
+
+// afford returns a reply, or a refusal if it has turned out far longer than was expected while the node is over its rate.
+// A request cannot say how long its reply is, and short ones must not be shut out by those that only looked short.
+// This holds for every kind of request, but for the heartbeats that keep a seat.
 func (u *uplink) afford(j *job, reply wire.Message) wire.Message {
-	if j.expected > 0 && j.priority == flow.Small && wire.ContentBytes(reply) > j.expected {
-		now := time.Now()
+	now := time.Now()
+	if j.priority == flow.Small && j.expected > 0 && wire.ContentBytes(reply) > j.expected {
 		u.shaper.Charge(now, j.priority, -j.expected)
-		if j.expected = 0; u.shaper.Overdrawn(now) {
-			u.node.counters.Count(flow.UplinkFull)
-			return uplinkFull
-		}
+		j.expected = 0
 	}
-	return reply
+	if !u.shaper.Overdrawn(now) || j.account.Known && rpc.Is[*wire.Heartbeat](j.request) {
+		return reply
+	}
+	length := wire.ContentBytes(reply)
+	if length == 0 {
+		length = len(wire.Append(nil, reply))
+	}
+	if length <= j.expected+readBufferBytes || j.expected > 0 && j.onHold != nil && length > datagram.WholeBytes { // the latter takes turns
+		return reply
+	}
+	u.node.counters.Count(flow.UplinkFull)
+	return uplinkFull
 }
 
 // settle charges for a reply's true length, in place of what was expected.
 func (u *uplink) settle(j *job, length int) {
 	now, length := time.Now(), onTheWire(length)
-	if j.expected > 0 {
+	switch {
+	case j.metered:
+		u.shaper.Charge(now, j.priority, -j.expected)
+		length = 0
+	case j.expected > 0:
 		u.shaper.Charge(now, j.priority, length-j.expected)
-	} else if !j.metered {
+	default:
 		u.shaper.Spend(now, length)
 	}
-	if j.expected > 0 && j.metered {
-		u.shaper.Spend(now, -length)
+	if j.expected > length {
+		u.reconsider()
 	}
-	if j.expected > length || j.expected > 0 && j.metered {
-		u.mu.Lock()
-		defer u.mu.Unlock()
-		u.wake(now)
-	}
+	u.sounder.nudge()
 }
 
 // onTheWire allows for the framing, encryption and packet headers around a payload.
@@ -172,13 +229,13 @@ func onTheWire(bytes int) int { return bytes + bytes/14 + 100 }
 func (u *uplink) relay(bytes int) time.Duration {
 	now := time.Now()
 	wait := u.shaper.Wait(now, flow.Bulk)
-	if wait == 0 {
+	if u.sounder.nudge(); wait == 0 {
 		u.shaper.Charge(now, flow.Bulk, onTheWire(bytes))
 	}
 	return min(wait, bandwidthPoll) // since a charge may be taken back
 }
 
-// LineSpeed returns the bytes a second at which the node's uplink has lately been seen to be full, or zero.
+// LineSpeed returns the bytes a second at which the node's uplink is full, while the node itself finds it so, or zero.
 func (n *Node) LineSpeed() float64 { return n.uplink.shaper.Measured(time.Now()) }
 
 // LimitUplink changes the bytes a second that the node may send. Zero lifts the limit.

@@ -113,3 +113,27 @@ func TestANodeClosesThoughRequestsAreWaitingForItsUplink(t *testing.T) {
 	}
 	must(t, s.Close())
 }
+
+// Whatever a request is, and however short its reply was expected to be, the limit holds and is soon paid off.
+func TestNoKindOfRequestGetsRoundTheLimit(t *testing.T) {
+	const limit, seconds = 100_000, 30
+	for _, request := range []wire.Message{new(wire.Urgent), new(wire.ListPending), new(wire.FetchSeat), new(wire.ListFiled), new(wire.Log), new(wire.FetchProofs), new(wire.Reserve)} {
+		for _, known := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				l := newLimited(t, limit)
+				l.memory[wire.ClassOf(request)] = flow.NewPool(1 << 20)
+				for range 200 * seconds {
+					time.Sleep(5 * time.Millisecond)
+					l.ask(flow.Account{ID: proof.Key{2}, Known: known}, request, func(bool) {})
+				}
+				if sent := l.sent.Load(); sent > limit*(seconds+3) {
+					t.Errorf("%T: %d bytes were sent in %d seconds", request, sent, seconds)
+				}
+				if time.Sleep(10 * time.Second); l.uplink.shaper.Wait(time.Now(), flow.Bulk) > 0 || l.uplink.shaper.Overdrawn(time.Now()) {
+					t.Errorf("%T: ten seconds later the node is still in debt", request)
+				}
+				time.Sleep(time.Minute)
+			})
+		}
+	}
+}

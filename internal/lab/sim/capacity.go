@@ -57,7 +57,7 @@ func (m *machine) account(c *call) flow.Account {
 }
 
 func (m *machine) submit(c *call) {
-	if c.priority, c.expected = flow.ExpectedReply(c.request); c.expected == 0 || m.uplink.Pass(m.clock(), c.priority, c.expected) {
+	if c.priority, c.expected = flow.ExpectedReplyTo(m.account(c), c.request); c.expected == 0 || m.uplink.Pass(m.clock(), c.priority, c.expected) {
 		m.enqueue(c)
 		return
 	}

@@ -187,7 +187,7 @@ func (c *Client) ask(call *call, want []span, body []byte) effects {
 		a.report = call.flight.report(call.asked, call.trip.Least)
 	}
 	// Padding raises what may come back at once. In a probe it tests the path's MTU.
-	pad := stranger && !call.passed || call.Body == nil
+	pad := stranger && !call.passed || call.Body == nil && !call.ping
 	whole := call.retries == 0 && !stranger
 	return effects{to: p.Addr, packet: c.keys.appendAsks(pool.Get(packetBytes * (1 + len(body)/MaxRequestBytes))[:0], p, a, pad, whole)}
 }
@@ -195,6 +195,8 @@ func (c *Client) ask(call *call, want []span, body []byte) effects {
 // due returns the time by which a call should have made progress.
 func (c *Client) due(call *call) time.Time {
 	switch {
+	case call.ping:
+		return call.deadline.At()
 	case call.started.IsZero():
 		return call.since.Add(maxRetryDelay)
 	case call.reply != nil && call.retries == 0:
@@ -369,7 +371,7 @@ func (c *Client) look(call *call, now time.Time) effects {
 	p := call.path
 	// On a narrow line our other calls can hold up, or starve, one whose target is known to be sending.
 	sending := call.reply != nil || !call.held && p.heard.After(call.started)
-	if call.started.IsZero() || call.retries < maxStarved && (call.Bulk && sending && call.retries > 0 || c.window.queueing > 0) {
+	if call.started.IsZero() || !call.ping && call.retries < maxStarved && (call.Bulk && sending && call.retries > 0 || c.window.queueing > 0) {
 		c.excuseWait(call, now)
 	}
 	switch {
@@ -420,7 +422,7 @@ func (c *Client) end(call *call, reply []byte, err error) (e effects) {
 	if delete(c.calls, call.number); !call.Bulk {
 		call.path.calls--
 	}
-	call.path.probing = call.path.probing && call.Body != nil
+	call.path.probing = call.path.probing && (call.Body != nil || call.ping)
 	if len(c.calls) == 0 { // or an idle peer would wake a second time for each heartbeat
 		c.alarm = time.Time{}
 		c.timer.Stop()

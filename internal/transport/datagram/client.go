@@ -50,6 +50,8 @@ type Request struct {
 	// until now, and how many of its own bytes came in that time. It must not block.
 	Moved func(since time.Time, bytes int)
 	Done  func(reply []byte, err error) // called once; must not block
+
+	ping bool // see [Client.Ping]
 }
 
 // A Client makes calls from a socket of its own. It is safe for concurrent use.
@@ -137,6 +139,11 @@ func (c *Client) Go(r Request) {
 	}
 	c.mu.Unlock()
 	c.apply(probe, todo)
+}
+
+// Ping asks a target for a sign of life, with one short packet that is not repeated. It may call done before it returns.
+func (c *Client) Ping(to Target, timeout time.Duration, done func(error)) {
+	c.Go(Request{To: to, Timeout: timeout, ping: true, Done: func(_ []byte, err error) { done(err) }})
 }
 
 // Bypassed says that a target was reached some other way after [ErrNoPath].

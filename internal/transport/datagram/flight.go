@@ -10,8 +10,10 @@ import (
 // each long reply, and report that in the ask with which they end the call.
 
 const (
-	// leastFlight is the fewest fragments that take long enough to be timed.
-	leastFlight = 24
+	// leastFlight is the fewest fragments that take long enough to be timed, if they are spread over leastSpread. The router
+	// of a narrow line holds no more. On a wide one it takes fullFlight.
+	leastFlight, fullFlight = 4, 24
+	leastSpread             = 10 * time.Millisecond
 	// wireBytes is a full packet with its headers.
 	wireBytes   = packetBytes + 40
 	reportBytes = 2 + 4 + 4
@@ -53,7 +55,7 @@ func (s *stopwatch) arrived(now time.Time) {
 }
 
 func (s *stopwatch) report(asked time.Time, trip time.Duration) report {
-	if s.fragments < leastFlight {
+	if s.fragments < leastFlight || s.fragments < fullFlight && s.last.Sub(s.first) < leastSpread {
 		return report{}
 	}
 	return report{s.fragments, max(s.first.Sub(asked)-trip, 0), s.last.Sub(s.first)}

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -103,9 +102,6 @@ func TestAReplyThatIsNoLongerWantedIsNotSent(t *testing.T) {
 
 // An ask may name the parity in each of its spans. All of those packets must count against what a pass lets be sent.
 func TestRepeatedParitiesCountAgainstAPass(t *testing.T) {
-	if knownbug.OpenTimed(t, "transport-12") {
-		return
-	}
 	keys, bearer := newKeys(), newKeys()
 	s, err := Listen(keys, loopback, Host{
 		Handle: sized, Knows: func(proof.Key) bool { return false }, Counters: new(flow.Counters),

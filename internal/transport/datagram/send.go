@@ -13,28 +13,66 @@ const (
 	// The rest leaves at pacingGain times the line's rate. That keeps the line busy, so
 	// the caller's report shows its true speed, while only a third of the flight has to queue.
 	pacingGain = 1.5
+	// turnPackets is the most that one turn at the uplink is for: a usual first flight, with its parity.
+	turnPackets = firstWindow + 1
 )
+
+// WholeBytes is the longest reply that is sent whole and at once, with no turn asked for.
+const WholeBytes = minWindow * fragmentBytes
 
 // send sends fragments, in the order asked. Any that the socket drops will be asked for again.
 func (c *Call) send(want []span) {
 	count, idle := fragments(len(c.reply)), len(c.queue) == 0
-	if c.Moved != nil {
-		c.Moved(min(covered(want, count), c.credit) * fragmentBytes)
-	}
+	parityDue := hasParity(count) // once for each ask, however often that names it
 	for _, w := range want {
-		if w == paritySpan && hasParity(count) && c.credit > 0 {
-			c.queue, c.credit = append(c.queue, w), c.credit-1
+		if w == paritySpan && parityDue && c.credit > 0 {
+			c.queue, c.credit, parityDue = append(c.queue, w), c.credit-1, false
 		} else if w.count = min(w.count, count-w.first, c.credit); w.count > 0 {
 			c.queue, c.credit = append(c.queue, w), c.credit-w.count
 		}
 	}
-	if idle {
+	if idle && len(c.queue) > 0 {
 		c.pace()
 	}
 }
 
+// takeTurn reports whether the next packets of the queue may leave. If not, it sees that they do later, or are dropped.
+func (c *Call) takeTurn() bool {
+	if c.granted > 0 {
+		return true
+	}
+	packets := 0
+	for _, w := range c.queue {
+		packets += w.count
+	}
+	if c.Turn == nil || fragments(len(c.reply)) <= minWindow {
+		c.granted = packets
+		return true
+	}
+	packets = min(packets, turnPackets)
+	c.inLine = !c.Turn(packets*wireBytes, func(granted bool) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.inLine = false; !granted || len(c.queue) == 0 {
+			c.queue = nil // the caller will ask again
+			return
+		}
+		if c.granted = packets; c.sent == 0 {
+			c.began, c.held = time.Now(), true
+		}
+		c.pace()
+	})
+	if !c.inLine {
+		c.granted = packets
+	}
+	return !c.inLine
+}
+
 // pace sends a burst from the queue, and sees to the next.
 func (c *Call) pace() {
+	if !c.takeTurn() {
+		return
+	}
 	burst, rate := maxWindow, 0.0
 	if c.server.host.Rate != nil && fragments(len(c.reply)) > minWindow {
 		rate = c.server.host.Rate(time.Now())
@@ -42,6 +80,7 @@ func (c *Call) pace() {
 	if rate > 0 {
 		burst = max(int(rate*burstTime.Seconds())/wireBytes, 1)
 	}
+	burst = min(burst, c.granted)
 	if c.transmit(burst); len(c.queue) == 0 {
 		return
 	}
@@ -85,5 +124,8 @@ func (c *Call) transmit(packets int) {
 	}
 	if len(batch) > 0 {
 		s.socket.send(c.key.addr, batch)
+	}
+	if c.granted -= sent; c.Moved != nil {
+		c.Moved(sent * fragmentBytes)
 	}
 }

@@ -70,6 +70,9 @@ type Call struct {
 	Arrived time.Time
 	// Moved, if the handler sets it, is told of the bytes of the reply as they are sent.
 	Moved func(bytes int)
+	// Turn, if the handler sets it, is asked before any part of a long reply leaves, however often that has been sent before.
+	// It reports whether so many bytes may leave now. If not, it calls later once, from another goroutine, with whether they then may.
+	Turn func(bytes int, later func(granted bool)) (now bool)
 
 	server *Server
 	key    callKey
@@ -85,6 +88,8 @@ type Call struct {
 	release   func(collected bool)
 	credit    int // fragments that may still be sent
 	sent      int
+	granted   int  // packets that may leave before the next turn
+	inLine    bool // it is waiting for that
 	expires   time.Time
 	latest    time.Time
 
@@ -363,13 +368,16 @@ func (c *Call) resume(a ask, verified bool, now time.Time) {
 	case !verified:
 		c.signal(again)
 	case len(a.want) == 0 && len(a.request) == 0:
-		if a.report.fragments > 0 {
+		if min(a.report.fragments, c.sent) >= leastFlight {
 			c.server.host.Observe(now, c.flight(a.report))
 		}
 		c.drop(c.sent >= fragments(len(c.reply)))
 	default:
 		c.expires = now.Add(min(keepIdle, c.latest.Sub(now)))
 		if len(a.request) > 0 && len(c.queue) > 0 {
+			if c.inLine {
+				c.signal(wait)
+			}
 			return
 		} else if len(a.request) > 0 { // the caller has heard nothing for a while, and the rest may only be queued on its line
 			a.want = lastOf(a.want, fragments(len(c.reply)))

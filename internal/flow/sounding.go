@@ -1,0 +1,170 @@
+package flow
+
+import (
+	"cmp"
+	"math"
+	"time"
+)
+
+// Callers' reports are exact, but they are the word of strangers, and they stop coming when a line is swamped.
+// So a node that is sending also pings a few nodes of its own choice. A queue on its uplink delays all
+// of those pings, and no stranger can make them late but by really filling the line.
+
+const (
+	// firstCeiling is a usual home's uplink of 20 Mbit/s. A line of which nothing is known is held to that until it has carried it.
+	firstCeiling = 20e6 / 8
+	// Pings that queue for fullQueue show a full line, if that lasts for standingSoundings in a row. Routers hold 50 ms and more.
+	fullQueue         = 4 * routerQueue
+	standingSoundings = 3
+	// A full line brings the ceiling down to queuedCut of what is being sent, or to lostCut if no ping has come back.
+	queuedCut, lostCut = 0.8, 0.5
+	// While replies wait and the line is clear, the ceiling rises by firstRise, and then by twice as much each time until it doubles.
+	firstRise = 0.02
+	// sendingMemory is about the time of two soundings.
+	sendingMemory = 250 * time.Millisecond
+	// A report of a queue is believed for queueMemory after a ping has met one. That is the time of a piece on the slowest line, twice over.
+	queueMemory = time.Second
+	// attackMemory is the longest that anything lasts which a stranger may have brought about.
+	attackMemory = 8 * time.Second
+	// After so many soundings with replies waiting, the ceiling has had time to rise to any line's speed.
+	settledSoundings = 20
+)
+
+// A Sounding is what a few pings, sent together, have shown of the uplink.
+type Sounding struct {
+	Queued     time.Duration // how much later than its path's least round trip the promptest came back
+	Sent, Lost int
+}
+
+// A gauge is what a node has found out about its uplink by itself.
+type gauge struct {
+	wary    bool    // reports are believed only as far as soundings bear them out
+	ceiling float64 // in bytes a second; zero if the line is not being sounded
+
+	sending DecayingSum // bytes
+	carried DecayingSum // the highest rate at which the node has sent without a queue
+	before  float64     // the rate at the last sounding. What was sent after a ping says nothing of the line.
+	held    bool        // a reply has had to wait since the last sounding
+
+	heldRun, clearRun, fullRun int // soundings in a row
+	queuedAt, lossAt, cutAt    time.Time
+}
+
+// bearsOut reports whether to believe a flight, while the line is held to some rate or to none.
+// Good news needs no witness, since it lifts no ceiling.
+func (g *gauge) bearsOut(now time.Time, f Flight, rate float64) bool {
+	return !g.wary || now.Sub(g.queuedAt) < queueMemory || f.Queued < congestedQueue && f.speed() >= cmp.Or(rate, firstCeiling)
+}
+
+// foundFull reports whether the ceiling comes from the line, and is no mere caution.
+func (g *gauge) foundFull(now time.Time) bool { return now.Sub(g.cutAt) < provenMemory }
+
+// A Watch says how a node keeps watch on its uplink.
+type Watch int
+
+const (
+	Unwatched Watch = iota // it has nobody to ping, and must go by its callers' reports
+	NoLine                 // it knows of no node beyond its own machine, so no report of a queue can be true
+	Sounded                // it calls [Shaper.Sound] while it is sending
+)
+
+// Watch says how the uplink is watched from now on.
+func (s *Shaper) Watch(w Watch) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	g := &s.gauge
+	if g.wary = w != Unwatched; w == Sounded {
+		g.ceiling = cmp.Or(g.ceiling, firstCeiling)
+	} else {
+		g.ceiling = 0
+	}
+}
+
+// Busy reports whether the node is sending enough to fill the slowest line, or has been holding replies back.
+func (s *Shaper) Busy(now time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.gauge.held || s.gauge.rate(now) > leastRate
+}
+
+// rate returns the bytes a second that are being sent.
+func (g *gauge) rate(now time.Time) float64 {
+	return max(g.sending.Value(now, sendingMemory), 0) / sendingMemory.Seconds()
+}
+
+func (g *gauge) sent(now time.Time, bytes int) {
+	g.sending = g.sending.Plus(now, sendingMemory, float64(bytes), math.Inf(1))
+}
+
+// Sound takes note of a sounding.
+func (s *Shaper) Sound(now time.Time, o Sounding) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	g := &s.gauge
+	lost := o.Lost == o.Sent
+	full, clear := lost || o.Queued >= fullQueue, !lost && o.Queued < routerQueue
+	g.heldRun, g.clearRun, g.fullRun = run(g.heldRun, g.held), run(g.clearRun, clear && g.held), run(g.fullRun, full)
+	if clear {
+		g.carried = DecayingSum{max(g.carried.Value(now, provenMemory), min(g.rate(now), g.before)), now}
+	} else {
+		g.queuedAt = now
+	}
+	if full && 2*o.Lost > o.Sent {
+		g.lossAt = now
+	}
+	switch {
+	case g.ceiling == 0:
+	case lost:
+		s.lower(now, lostCut)
+	case g.fullRun >= standingSoundings:
+		s.lower(now, queuedCut)
+	case !full && g.held:
+		s.raise(now)
+	}
+	g.held, g.before = false, g.rate(now)
+}
+
+func run(length int, goesOn bool) int {
+	if goesOn {
+		return length + 1
+	}
+	return 0
+}
+
+// lower brings the ceiling down to a share of what is being sent. A queue may be the household's own, and readers do not
+// give way to that. So they keep half of what they have been served at, unless the router is dropping most of the pings.
+func (s *Shaper) lower(now time.Time, share float64) {
+	g, least := &s.gauge, float64(leastRate)
+	if now.Sub(g.lossAt) > attackMemory {
+		least = max(least, s.proven.Value(now, provenMemory)/2)
+	}
+	if sending := g.rate(now); sending > least {
+		g.ceiling, g.cutAt = min(g.ceiling, max(share*min(g.ceiling, sending), least)), now
+	}
+}
+
+// raise lifts whichever limit is holding replies back from a line that has room. So no report can keep a clear line slow.
+func (s *Shaper) raise(now time.Time) {
+	g, rate := &s.gauge, s.rate(now)
+	rise := 1 + min(math.Ldexp(firstRise, min(g.clearRun, 8)), 1)
+	if s.measured == rate && g.clearRun >= standingSoundings {
+		s.measured *= rise
+	}
+	if g.clearRun > 0 && !g.foundFull(now) { // slow start
+		rise = 2
+	}
+	if g.ceiling == rate {
+		g.ceiling *= rise
+	}
+}
+
+// Measured returns what the line carries, while the node itself finds it full, and otherwise zero. No caller's word is in it.
+func (s *Shaper) Measured(now time.Time) float64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	g := &s.gauge
+	if g.heldRun < settledSoundings || now.Sub(g.queuedAt) > 2*queueMemory || s.rate(now) == s.declared.Load().bytesPerSecond {
+		return 0
+	}
+	return max(g.carried.Value(now, provenMemory), g.rate(now), leastRate)
+}
