@@ -225,7 +225,7 @@ func (r *Replica) Answer(m *wire.FetchDirectory) *wire.Directory {
 	// A sender whose table is not this one has use for addresses only with the last of its cells.
 	for i, size := 0, 0; i < len(r.groups) && reply.Next == 0; i++ {
 		// If they do not all fit, the next request, which has other sums, starts at another group.
-		n := (i + int(total(m.Sums))) % len(r.groups)
+		n := (i + int(total(m.Sums)%uint32(len(r.groups)))) % len(r.groups)
 		if g := &r.groups[n]; n >= len(m.Sums) || m.Sums[n] != g.sum {
 			for _, a := range g.addresses {
 				if size += len(codec.Encode(&a)); size > replyBytes || len(reply.Addresses) == wire.MaxAddresses {

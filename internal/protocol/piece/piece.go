@@ -16,7 +16,7 @@ import (
 )
 
 // Count returns the number of pieces in size bytes.
-func Count(size uint32) int { return (int(size) + wire.PieceBytes - 1) / wire.PieceBytes }
+func Count(size uint32) int { return int((int64(size) + wire.PieceBytes - 1) / wire.PieceBytes) }
 
 // Cut returns the pieces of a proposal's content. They alias it.
 func Cut(p *proof.Proposal, content []byte) []*wire.Piece {
@@ -40,7 +40,7 @@ func Cut(p *proof.Proposal, content []byte) []*wire.Piece {
 func Matches(p *wire.Piece, ref proof.Ref, index int) bool {
 	size, count := int(p.Proposal.Size), Count(p.Proposal.Size)
 	switch {
-	case index >= count || len(p.Bytes) != min(size-index*wire.PieceBytes, wire.PieceBytes) || p.Proposal.Ref() != ref:
+	case p.Proposal.Size > proof.MaxBlockBytes || index >= count || len(p.Bytes) != min(size-index*wire.PieceBytes, wire.PieceBytes) || p.Proposal.Ref() != ref:
 		return false
 	case count == 1:
 		return len(p.Hashes) == 0 && p.Proposal.CheckContent(p.Bytes) == nil

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -54,7 +55,7 @@ func (c *Client) Remember() *Memory {
 		}
 	}
 	routes := c.Routes(math.MaxInt)
-	slices.SortFunc(routes, func(a, b *Route) int { return int(b.usedAt() - a.usedAt()) })
+	slices.SortFunc(routes, func(a, b *Route) int { return cmp.Compare(b.usedAt(), a.usedAt()) })
 	for _, r := range routes {
 		if !fits(&r.Route) {
 			break

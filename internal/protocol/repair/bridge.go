@@ -23,7 +23,7 @@ func (r *Repairer) Bridge(link rpc.Link) (time.Duration, error) {
 	bridged := func(e *proof.SignedEpoch) bool { return e.Bridge.Root(e.Hash()) == successions[e.Council].History }
 	wanted := make(map[proof.Hash]proof.Epoch)
 	err := r.cfg.Store.Unbridged(func(e *proof.SignedEpoch) {
-		if int(e.Council) < len(successions) && !bridged(e) {
+		if e.Council < uint32(len(successions)) && !bridged(e) {
 			wanted[e.Hash()] = e.Epoch
 		}
 	})

@@ -13,6 +13,7 @@ package upload
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -278,7 +279,7 @@ func (u *Upload) take(a rpc.Answer) {
 	case *wire.Draft:
 		if err == nil {
 			m.state, m.has, m.failed = willing, staged.Pieces&u.all, nil
-			m.pace, m.queue, m.backlog = staged.Pace, staged.Queue, int(staged.Backlog)
+			m.pace, m.queue, m.backlog = staged.Pace, staged.Queue, int(min(staged.Backlog, math.MaxUint16))
 		}
 	case *wire.Supply:
 		m.movedAt = u.Now()
@@ -292,7 +293,7 @@ func (u *Upload) take(a rpc.Answer) {
 		if len(r.Stripes) == 0 {
 			m.polled = false
 			if m.state == willing {
-				m.backlog = int(staged.Backlog)
+				m.backlog = int(min(staged.Backlog, math.MaxUint16))
 			}
 		}
 		u.gathered(m, r.Stripes, staged.Refused)
