@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/labtest"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
@@ -135,9 +134,6 @@ func TestFullDisksRefuseCleanlyAndLoseNothing(t *testing.T) {
 // with a few small requests at a time to three members, must not be able to keep it from ever earning more.
 func TestAStrangerCannotShutOutAWriterThatHasMetConflicts(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "transport-4") {
-		return
-	}
 	n := start(t, plan(7))
 	n.save("taken", "first")
 	route, err := n.Locate(t.Context(), n.Block("taken"))

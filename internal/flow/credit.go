@@ -19,6 +19,8 @@ const (
 	// time, that is 500 small writes, or about a tenth of a core if all need checking. Forgers get a fiftieth of that.
 	wastersRate = 24 << 20
 	forgersRate = wastersRate / 50
+	// Whatever the others take, each account may have ownRate. That is two small writes a second, with which to earn credit again.
+	ownRate = FirstCredit / 4
 )
 
 // An Outcome is what a request turned out to be worth.
@@ -33,8 +35,9 @@ const (
 // Credit is flow control by merit: it says how much of a sender's requests a node takes in at once.
 //
 // A sender's credit is a window, which grows with useful requests, as in TCP's slow start, and shrinks with
-// wasted ones. Senders that have none left take turns at a small rate that they share. Their requests are not
-// refused, but left unread, so a flood backs up at its source and costs its victim nothing. Those who do useful
+// wasted ones. Senders that have none left take turns at a small rate that they share, known nodes apart from strangers, and
+// each account has a trickle that no other can take. Their requests are not refused,
+// but left unread, so a flood backs up at its source and costs its victim nothing. Those who do useful
 // work never wait for it, however many senders it has.
 //
 // Credit goes by identity, so that nobody can spoil it for others at the same address. A new identity
@@ -42,15 +45,17 @@ const (
 type Credit struct {
 	mu               sync.Mutex
 	windows          *recent.Map[proof.Key, int] // negative for a forger
-	wasters, forgers Bucket
+	strangers, known turns
+	own              *recent.Map[Account, *Bucket]
 }
+
+// turns are the rates that senders without credit share.
+type turns struct{ wasters, forgers Bucket }
 
 // NewCredit returns a Credit to which every sender is new.
 func NewCredit() *Credit {
-	return &Credit{
-		windows: recent.New[proof.Key, int](maxAccounts),
-		wasters: Bucket{Rate: wastersRate, Burst: wastersRate}, forgers: Bucket{Rate: forgersRate, Burst: forgersRate},
-	}
+	full := turns{Bucket{Rate: wastersRate, Burst: wastersRate}, Bucket{Rate: forgersRate, Burst: forgersRate}}
+	return &Credit{windows: recent.New[proof.Key, int](maxAccounts), strangers: full, known: full, own: recent.New[Account, *Bucket](maxAccounts)}
 }
 
 // Window returns a sender's credit, which may be zero or less.
@@ -61,19 +66,48 @@ func (c *Credit) Window(sender proof.Key) int {
 	return FirstCredit
 }
 
-// Borrow reserves a turn for a request beyond its sender's credit, and returns how long it is until then.
-// If that is longer than most, it reserves nothing and reports false.
+// Borrow is [Credit.BorrowOn] for a stranger that has an account to itself.
 func (c *Credit) Borrow(now time.Time, sender proof.Key, weight int, most time.Duration) (wait time.Duration, ok bool) {
+	return c.BorrowOn(now, Account{ID: sender}, sender, weight, most)
+}
+
+// BorrowOn reserves a turn for a request beyond its sender's credit, and returns how long it is until then.
+// If that is longer than most, it reserves nothing and reports false.
+func (c *Credit) BorrowOn(now time.Time, a Account, sender proof.Key, weight int, most time.Duration) (wait time.Duration, ok bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	shared := &c.wasters
-	if c.Window(sender) < 0 {
-		shared = &c.forgers
-	}
-	if wait = shared.Wait(now, 0); wait <= most {
-		shared.Charge(now, float64(weight))
+	lender := c.lender(now, a, sender)
+	if wait = lender.Wait(now, 0); wait <= most {
+		lender.Charge(now, float64(weight))
 	}
 	return wait, wait <= most
+}
+
+// Overran charges for bytes of a borrowed turn that have come beyond its weight.
+func (c *Credit) Overran(now time.Time, a Account, sender proof.Key, bytes int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lender(now, a, sender).Charge(now, float64(bytes))
+}
+
+// lender returns the bucket in which a sender's turn comes soonest. A stranger that has forged has none of its own.
+func (c *Credit) lender(now time.Time, a Account, sender proof.Key) *Bucket {
+	t, forger := &c.strangers, c.Window(sender) < 0
+	if a.Known {
+		t = &c.known
+	}
+	shared := &t.wasters
+	if forger {
+		shared = &t.forgers
+	}
+	wait := shared.Wait(now, 0)
+	if wait == 0 || forger && !a.Known {
+		return shared
+	}
+	if own := c.own.Memo(a, func() *Bucket { return &Bucket{Rate: ownRate, Burst: FirstCredit} }); own.Wait(now, 0) < wait {
+		return own
+	}
+	return shared
 }
 
 // Settle changes a sender's credit by the outcome of a request.

@@ -167,7 +167,9 @@ func (s *session) tellVersion(r *bufio.Reader) {
 // receive admits or refuses one request. It never waits for the caller to read.
 func (s *session) receive(r *bufio.Reader, h header) error {
 	weight := callBytes(s.class) + h.length
-	if err := s.awaitCredit(weight); err != nil {
+	unseen := max(h.length-firstBodyBytes, 0) // which costs nothing to announce, and so is charged only once it has come
+	borrowed, err := s.awaitCredit(weight - unseen)
+	if err != nil {
 		return err
 	}
 	waited, err := s.waitForBandwidth()
@@ -178,6 +180,9 @@ func (s *session) receive(r *bufio.Reader, h header) error {
 	body, err := s.readBody(r, h, &j.memory)
 	if err != nil && err != noMemory {
 		return err
+	}
+	if borrowed && unseen > 0 {
+		s.credit.Overran(time.Now(), s.account, s.from, unseen)
 	}
 	if err != nil || waited {
 		s.memory.Release(&j.memory)

@@ -64,7 +64,7 @@ func (n *Node) answerDatagram(c *datagram.Call) {
 	// A datagram cannot be left unread, so a sender without credit is ignored until it has a turn.
 	credit, weight := n.credit[class], callBytes(class)+j.length
 	if credit.Window(c.From) <= 0 {
-		if _, ok := credit.Borrow(j.arrived, c.From, weight, 0); !ok {
+		if _, ok := credit.BorrowOn(j.arrived, account, c.From, weight, 0); !ok {
 			n.counters.Count(flow.NoCredit)
 			c.Ignore()
 			return

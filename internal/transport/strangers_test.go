@@ -56,9 +56,6 @@ func TestOneStrangersReadsDoNotAllWaitAtTheDisk(t *testing.T) {
 // A stranger without credit announces 30 long frames a second, and sends nine bytes of each.
 // That must not use up the turns of a known node that has run out of credit too.
 func TestAnnouncedFramesDoNotUseUpTheTurnsOfAKnownNode(t *testing.T) {
-	if knownbug.OpenTimed(t, "transport-4") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		v, neighbour, stranger := newVictim(t, func() wire.Message { return new(wire.NotOpen) }), proof.Key{1}, proof.Key{2}
 		v.knows = func(id proof.Key) bool { return id == neighbour }

@@ -24,34 +24,34 @@ var (
 	noCredit    = &wire.Failure{Reason: wire.ErrBusy, Detail: "an earlier request of this sender's was invalid"}
 )
 
-// awaitCredit returns when a request of some weight may be read.
-func (s *session) awaitCredit(weight int) error {
+// awaitCredit returns when a request of some weight may be read, and reports whether that is on a borrowed turn.
+func (s *session) awaitCredit(weight int) (borrowed bool, _ error) {
 	var turn <-chan time.Time
 	for {
 		held := int(s.held.Load())
 		if held < s.credit.Window(s.from) {
-			return nil
+			return false, nil
 		}
 		if held >= flow.FirstCredit {
 			s.node.counters.Count(flow.WindowWait)
 		} else if turn == nil {
-			wait, ok := s.credit.Borrow(time.Now(), s.from, weight, longestTurn)
+			wait, ok := s.credit.BorrowOn(time.Now(), s.account, s.from, weight, longestTurn)
 			if wait == 0 {
-				return nil
+				return true, nil
 			}
 			s.node.counters.Count(flow.NoCredit)
 			if s.suspect(); !ok {
 				s.node.host.Disconnect(s.from)
-				return errNoCredit
+				return false, errNoCredit
 			}
 			turn = time.After(wait)
 		}
 		select {
 		case <-s.freed:
 		case <-turn:
-			return nil
+			return true, nil
 		case <-s.node.closed:
-			return errClosed
+			return false, errClosed
 		}
 	}
 }
