@@ -29,6 +29,11 @@ const (
 	busyShare = 0.25
 	// maxWait bounds how long a vote is held, and how long a cache may take to answer. It is four of the longest round trips.
 	maxWait = time.Second
+	// Anybody can make up crowds with queries. So all of a member's recruiting may take recruitShare of its uplink, or of the slowest
+	// line if that is unknown, after a burst that fills the longest lines twice. A request has about recruitBytes on the wire.
+	recruitShare, slowestLine = 1.0 / 8, 125_000
+	recruitBytes              = 200
+	recruitsAtOnce            = 2 * maxCaches
 )
 
 // A target is what readers ask for: the newest revision of a block, or a certain one.
@@ -252,11 +257,28 @@ func (c *crowd) pick(now time.Time, index int) (best proof.Contact, soundest hea
 	return best, soundest
 }
 
+// mayRecruit reports whether there is room for one more request to a cache. Half of the burst is kept for
+// caches that have answered for the same crowd, so that new crowds cannot end the service of one that stands.
+func (n *Node) mayRecruit(now time.Time, serving bool) bool {
+	speed := max(n.Uplink().BytesPerSecond, slowestLine)
+	n.recruitsMu.Lock()
+	defer n.recruitsMu.Unlock()
+	n.recruits.Rate, n.recruits.Burst = recruitShare*float64(speed)/recruitBytes, recruitsAtOnce
+	if !serving && n.recruits.Level(now) < recruitsAtOnce/2 || !n.recruits.Take(now, 1) {
+		n.Counters.Count(flow.OverRate)
+		return false
+	}
+	return true
+}
+
 // recruit tells the caches at one place in each line to cache a revision. The caller holds c.mu.
 func (n *Node) recruit(c *crowd, ref proof.Ref, size uint32, place int) {
 	for index := range piece.Count(size) {
 		to, asked := c.ring.at(index, place), time.Now()
 		k := c.caches[to.ID]
+		if !n.mayRecruit(asked, k != nil && k.uplink.Load() != nil) {
+			continue
+		}
 		if k == nil {
 			k = new(cache)
 			c.caches[to.ID] = k

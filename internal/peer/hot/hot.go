@@ -73,6 +73,9 @@ type Node struct {
 	waiting    int                       // requests, in all entries
 	wanted     *recent.Map[lineID, bool] // a piece has been asked for since one was last fetched ahead
 	recruiters *flow.RateLimit
+
+	recruitsMu sync.Mutex
+	recruits   flow.Bucket // of the requests that it sends to caches
 }
 
 // New returns a node that does nothing until it is asked.
