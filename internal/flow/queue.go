@@ -33,6 +33,8 @@ type Class struct {
 	MaxQueued int
 	// MaxRunning, unless it is zero, makes the class give way: so many may run at once while urgent work is prompt, and fewer while it is late.
 	MaxRunning int
+	// AtOnce, unless it is zero, bounds how many run however prompt the rest is. Items that are Loose do not count.
+	AtOnce int
 	// Prompt, unless it is zero, makes the class urgent. An item that waits for longer is late.
 	Prompt time.Duration
 }
@@ -47,6 +49,8 @@ type Item[T any] struct {
 	// Rank shortens the item's target: to a quarter if it is zero, and not at all if it is 255. Servers that are
 	// asked for the same thing give it the same rank, so that they do not each refuse another part of the load.
 	Rank uint8
+	// Loose is for work that may wait long for other nodes, and holds little meanwhile.
+	Loose bool
 	// Warned is set by Pop on urgent work that has waited long in a standing queue. It is served, but its caller should be told to send less.
 	Warned bool
 }
@@ -77,6 +81,7 @@ type band[T any] struct {
 	Class
 	served          float64 // the cost so far, over the weight
 	queued, running int
+	loose           int // of those that are running
 
 	clock, most float64 // what the account that was served last had had, and the most that any has
 	waiting     accountHeap[T]
@@ -165,11 +170,19 @@ func (q *Queue[T]) Ready(open func(class int) bool) bool { return q.next(open) !
 func (q *Queue[T]) next(open func(class int) bool) (best *band[T]) {
 	for i := 0; i < len(q.bands) && q.queued > 0; i++ {
 		b := &q.bands[i]
-		if b.queued > 0 && (b.MaxRunning == 0 || float64(b.running) < min(q.share*float64(b.MaxRunning)+float64(q.asleep), float64(b.MaxRunning))) && (best == nil || b.served < best.served) && (open == nil || open(i/2)) {
+		if b.queued > 0 && q.hasRoom(b) && (best == nil || b.served < best.served) && (open == nil || open(i/2)) {
 			best = b
 		}
 	}
 	return best
+}
+
+// hasRoom reports whether another of a band's items may run.
+func (q *Queue[T]) hasRoom(b *band[T]) bool {
+	if b.AtOnce > 0 && b.running-b.loose >= b.AtOnce {
+		return false
+	}
+	return b.MaxRunning == 0 || float64(b.running) < min(q.share*float64(b.MaxRunning)+float64(q.asleep), float64(b.MaxRunning))
 }
 
 // A Decision says what to do with an item that leaves a queue.
@@ -207,7 +220,9 @@ func (q *Queue[T]) Pop(now time.Time, open func(class int) bool) (it Item[T], v 
 			q.share, q.cutAt = max(q.share/2, leastShare), now
 		}
 	}
-	b.running++
+	if b.running++; a.items[0].Loose {
+		b.loose++
+	}
 	b.charge(a, a.items[0].Cost)
 	return b.remove(a, 0), Serve
 }
@@ -218,6 +233,9 @@ func (q *Queue[T]) Sleeping(n int) { q.asleep += n }
 // Done ends the service of an item, which has turned out to cost so much more.
 func (q *Queue[T]) Done(it Item[T], extra int) {
 	b := q.bandOf(&it)
+	if it.Loose {
+		b.loose--
+	}
 	if b.running--; b.MaxRunning > 0 {
 		q.share = min(q.share+1/float64(shareRun*b.MaxRunning), 1)
 	}

@@ -23,6 +23,9 @@ const (
 // writesAtOnce can share a sync of the disk. More would only wait for it out of the queue's sight.
 const writesAtOnce = 256
 
+// readsAtOnce keep any disk busy. More would wait for it out of the queue's sight, each with a buffer and a thread.
+const readsAtOnce = 64
+
 // repairsAtOnce lets one request of repair work while another waits for the disk. More would compete with reads for processors.
 const repairsAtOnce = 2
 
@@ -34,7 +37,7 @@ const promptRead = RetransmitMargin / 2
 // only halfway to the time at which they give up. A proposal may wait for as long as a passing backlog lasts, and the rest for twice that.
 func NewRequestQueue[T any]() *Queue[T] {
 	return NewQueue[T]([]Class{
-		wire.Read:    {Weight: 16, Target: 2500 * time.Millisecond, MaxQueued: MaxCalls[wire.Read] / 2, Prompt: promptRead},
+		wire.Read:    {Weight: 16, Target: 2500 * time.Millisecond, MaxQueued: MaxCalls[wire.Read] / 2, Prompt: promptRead, AtOnce: readsAtOnce},
 		wire.Write:   {Weight: 2, Target: 500 * time.Millisecond, MaxQueued: MaxCalls[wire.Write] / 4, MaxRunning: writesAtOnce},
 		wire.Control: {Weight: 8, Target: time.Second, MaxQueued: MaxCalls[wire.Control] / 2},
 		wire.Repair:  {Weight: 1, Target: time.Second, MaxQueued: MaxCalls[wire.Repair] / 2, MaxRunning: repairsAtOnce},
@@ -54,8 +57,20 @@ func RequestItem[T any](arrived time.Time, work T, from Account, class wire.Clas
 		it.Class = commitClass
 	} else if from.Known && rpc.Is[*wire.Heartbeat](request) {
 		it.Class, it.Cost = leaseClass, baseCosts[wire.Read]+length
+	} else if !from.Known && isOfHandover(request) {
+		it.Class = int(wire.Repair)
 	}
+	it.Loose = class == wire.Read && !readsStore(request)
 	return it
+}
+
+// readsStore reports whether a request of the class of reads waits for the disk, and for nothing else.
+func readsStore(request wire.Message) bool {
+	switch request.(type) {
+	case *wire.Query, *wire.Batch, *wire.Fetch, *wire.FetchBytes, *wire.FetchPiece, *wire.Guess, *wire.Log:
+		return true
+	}
+	return false
 }
 
 // rankOf returns a rank that every member of a cohort gives to its part of the same read or write.

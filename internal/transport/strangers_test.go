@@ -23,9 +23,6 @@ import (
 // wait in the fair queue. At the disk each has a buffer and a thread, and another reader's comes behind them all.
 func TestOneStrangersReadsDoNotAllWaitAtTheDisk(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "transport-8") {
-		return
-	}
 	var disk sync.Mutex
 	var reading, most atomic.Int64
 	s := server(t, rpc.HandlerFunc(func(proof.Key, wire.Message) wire.Message {
