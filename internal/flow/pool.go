@@ -19,6 +19,8 @@ const (
 	// transfers, and wholePoolScore in proportion to what it holds, which is about one for a block.
 	strikeScore    = 16
 	wholePoolScore = 64
+	// A hold that is stalled times slower than a slow line has been silent for ten seconds.
+	stalled = 150
 	// Each eviction compares evictionSample holds, which bounds the time that it takes. A prime stride spreads them over all ages.
 	evictionSample = 32
 	sampleStride   = 1_000_003
@@ -83,7 +85,7 @@ func (p *Pool) Take(now time.Time, h *Hold, n int) bool {
 	p.mu.Lock()
 	s, granted := p.partOf(h.Account), !h.evicted
 	for granted && p.held[h.Account]+n > s.free {
-		victim := p.worseThan(now, h.Account)
+		victim := p.worseThan(now, h)
 		if granted = victim != nil; granted {
 			evictions = append(evictions, victim.evict)
 			p.abandon(now, victim)
@@ -100,14 +102,16 @@ func (p *Pool) Take(now time.Time, h *Hold, n int) bool {
 	return granted
 }
 
-// worseThan returns the worst of a sample of others' holds, if it is worse than a new one of the claimant's.
-func (p *Pool) worseThan(now time.Time, claimant Account) (worst *Hold) {
+// worseThan returns the worst of a sample of holds, if it is worse than a new one of the claim's account.
+// That account's own go only if they have stalled, since many callers may share its address.
+func (p *Pool) worseThan(now time.Time, claim *Hold) (worst *Hold) {
+	claimant := claim.Account
 	s, highest := p.partOf(claimant), 1+p.score(now, claimant)
 	for range min(evictionSample, len(s.evictable)) {
 		s.cursor = (s.cursor + sampleStride) % len(s.evictable)
 		h := s.evictable[s.cursor]
 		slowness := slowLine * speedMemory.Seconds() / h.moved.Value(now, speedMemory)
-		if score := slowness + p.score(now, h.Account); score > highest && h.Account != claimant {
+		if score := slowness + p.score(now, h.Account); score > highest && h != claim && (h.Account != claimant || slowness > stalled) {
 			worst, highest = h, score
 		}
 	}

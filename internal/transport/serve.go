@@ -68,7 +68,7 @@ type session struct {
 
 // accept serves a stream that another node has opened.
 func (n *Node) accept(from proof.Key, addr ma.Multiaddr, class wire.Class, st p2p.Stream) {
-	account := site.AccountOf(from, n.knows(from), p2p.IP(addr))
+	account := site.AccountOf(from, n.knows(from), p2p.CallerIP(addr))
 	s := &session{
 		node: n, from: from, addr: addr, account: account, class: class, memory: n.memory[class],
 		credit: n.credit[class], freed: make(chan struct{}, 1), place: flow.Hold{Account: account}, replies: flow.Hold{Account: account},

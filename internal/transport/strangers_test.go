@@ -12,7 +12,6 @@ import (
 
 	ma "github.com/multiformats/go-multiaddr"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -82,9 +81,6 @@ func TestAnnouncedFramesDoNotUseUpTheTurnsOfAKnownNode(t *testing.T) {
 // All the callers of a hidden peer seem to be at its relay's address. One of them,
 // who opens streams and sends nothing, must not shut out the others.
 func TestOneRelayedCallerCannotShutOutTheOthers(t *testing.T) {
-	if knownbug.OpenTimed(t, "transport-10") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		v := newVictim(t, func() wire.Message { return new(wire.Vote) })
 		relayed := ma.StringCast("/ip4/203.0.113.7/tcp/4640/p2p/12D3KooWD3eckifWpRn9wQpMG9R9hX3sD158z7EqHWmweQAJU5SA/p2p-circuit")

@@ -13,3 +13,11 @@ func IP(addr ma.Multiaddr) netip.Addr {
 	ip, _ := netip.AddrFromSlice(raw)
 	return ip
 }
+
+// CallerIP is like IP, but returns no address for a caller that has come through a relay, since it shows only the relay's.
+func CallerIP(addr ma.Multiaddr) netip.Addr {
+	if isRelayed(addr) {
+		return netip.Addr{}
+	}
+	return IP(addr)
+}
