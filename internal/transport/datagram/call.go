@@ -32,6 +32,7 @@ type call struct {
 	repeated bool      // at the server's demand, since the last progress
 	held     bool      // the server has said that it must wait
 	passed   bool      // the request carried the client's pass
+	repeats  int       // at the server's demand, in all
 	editions int       // of the reply, abandoned
 
 	deadline flow.Deadline
@@ -229,7 +230,7 @@ func (c *Client) wakeAt(t, now time.Time) {
 
 func (c *Client) answered(packet []byte, more bool, now time.Time) effects {
 	call := c.calls[be.Uint64(packet[1:])]
-	if call == nil {
+	if call == nil || call.started.IsZero() { // a target can guess the number of a call that has yet to be sent
 		return effects{}
 	}
 	p := call.path
@@ -282,13 +283,22 @@ func (c *Client) time(call *call, now time.Time) {
 // repeat sends the request again as the server demands, but only once until
 // that has had some effect: every ask in flight brings the same demand.
 func (c *Client) repeat(call *call, now time.Time) effects {
-	if call.repeated {
+	if call.repeated || call.repeats >= maxRepeats+call.progress() { // beyond that it is left to the timer
 		return effects{}
 	}
+	call.repeats++
 	c.Peers.Setbacks.Count(flow.Challenged)
 	c.passRefused = c.passRefused || call.passed
 	call.repeated, call.retries = true, 0
 	return c.request(call, now)
+}
+
+// progress returns how many times the length of its request a call has had of its reply.
+func (call *call) progress() int {
+	if r := call.reply; r != nil {
+		return (len(r.slots) - r.missing) * fragmentBytes / max(len(call.Body), fragmentBytes)
+	}
+	return 0
 }
 
 func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects {

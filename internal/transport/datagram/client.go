@@ -29,6 +29,8 @@ const (
 	maxCalls = 128
 	// maxEditions bounds how often a server can make a call start over.
 	maxEditions = 8
+	// maxRepeats bounds how often a server can have a request sent again without replying to it.
+	maxRepeats = 16
 	// maxStarved is how many retries in a row, about 15 s of them, may be put down to our own line.
 	maxStarved = 20
 	// Timers are served in batches, up to timerSlack late.
