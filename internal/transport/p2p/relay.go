@@ -61,15 +61,19 @@ func (h *Host) addRelaying(up transport.Upgrader) error {
 func (h *Host) reserve(former []proof.Contact) (relays []proof.Contact) {
 	var circuits []ma.Multiaddr
 	for _, c := range h.candidates(former) {
+		via := circuitVia(c)
+		if via == nil {
+			continue
+		}
 		err := h.reserveAt(c)
-		if err != nil && slices.ContainsFunc(h.found.Load().circuits, circuitVia(c).Equal) {
+		if err != nil && slices.ContainsFunc(h.found.Load().circuits, via.Equal) {
 			err = h.reserveAt(c) // it may be only the connection that is lost, with our former address
 		}
 		if err != nil {
 			h.config.Log.Debug("no place on a relay", "relay", c.ID.Short(), "err", err)
 			continue
 		}
-		if relays, circuits = append(relays, c), append(circuits, circuitVia(c)); len(relays) == relaysWanted {
+		if relays, circuits = append(relays, c), append(circuits, via); len(relays) == relaysWanted {
 			break
 		}
 	}
@@ -94,8 +98,14 @@ func (h *Host) reserveAt(relay proof.Contact) error {
 	return err
 }
 
+// circuitVia returns our address through a relay, or nil if none of the relay's own makes one that a message can carry.
 func circuitVia(relay proof.Contact) ma.Multiaddr {
-	return parseAddrs(relay.Addrs)[0].Encapsulate(ma.StringCast("/p2p/" + peerID(relay.ID).String() + "/p2p-circuit"))
+	for _, addr := range parseAddrs(relay.Addrs) {
+		if via := addr.Encapsulate(ma.StringCast("/p2p/" + peerID(relay.ID).String() + "/p2p-circuit")); len(via.String()) <= proof.MaxAddrBytes {
+			return via
+		}
+	}
+	return nil
 }
 
 // placeKey is where the peerstore keeps when a place was last renewed, whether ours on a node or its own on us.

@@ -58,9 +58,6 @@ func TestIdleCircuitsMakeWayForAReader(t *testing.T) {
 // A peer behind NAT makes its own addresses from its relays'. One relay that has enrolled
 // with a long first address must not leave it with addresses that no message can carry.
 func TestARelaysLongAddressDoesNotSpoilAHiddenPeersEnrolment(t *testing.T) {
-	if knownbug.OpenTimed(t, "transport-13") {
-		return
-	}
 	_, honest := startPeer(t, proof.NewSecret())
 	_, liar := startPeer(t, proof.NewSecret())
 	long := "/ip4/127.0.0.1/tcp/1/tls/sni/"
