@@ -1,6 +1,8 @@
 package p2p
 
 import (
+	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -8,7 +10,10 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/transport"
 	circuit "github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/client"
+	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/pb"
+	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/proto"
 	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/relay"
+	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/util"
 	ma "github.com/multiformats/go-multiaddr"
 
 	"lanternpost.org/lanternpost/proof"
@@ -90,12 +95,39 @@ func (h *Host) reserve(former []proof.Contact) (relays []proof.Contact) {
 func (h *Host) reserveAt(relay proof.Contact) error {
 	err := h.dial(relay)
 	if err == nil {
-		_, err = circuit.Reserve(h.ctx, h.libp2p, peer.AddrInfo{ID: peerID(relay.ID)})
+		err = h.askForPlace(peerID(relay.ID))
 	}
 	if err == nil {
 		h.note(peerID(relay.ID), placeKey, time.Now())
 	}
 	return err
+}
+
+// askForPlace does what the library's Reserve does, but that compares the relay's date with our own clock.
+// We renew a place every few seconds, and have no use for its date.
+func (h *Host) askForPlace(relay peer.ID) error {
+	const maxStatusBytes = 4 << 10
+	ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
+	defer cancel()
+	s, err := h.libp2p.NewStream(ctx, relay, proto.ProtoIDv2Hop)
+	if err != nil {
+		return err
+	}
+	defer s.Reset()
+	s.SetDeadline(time.Now().Add(2 * dialTimeout))
+	if err := util.NewDelimitedWriter(s).WriteMsg(&pb.HopMessage{Type: pb.HopMessage_RESERVE.Enum()}); err != nil {
+		return err
+	}
+	var reply pb.HopMessage
+	replies := util.NewDelimitedReader(s, maxStatusBytes)
+	defer replies.Close()
+	if err := replies.ReadMsg(&reply); err != nil {
+		return err
+	}
+	if reply.GetType() != pb.HopMessage_STATUS || reply.GetStatus() != pb.Status_OK {
+		return fmt.Errorf("the relay says %v", reply.GetStatus())
+	}
+	return nil
 }
 
 // circuitVia returns our address through a relay, or nil if none of the relay's own makes one that a message can carry.

@@ -86,9 +86,6 @@ func TestARelaysLongAddressDoesNotSpoilAHiddenPeersEnrolment(t *testing.T) {
 
 // "What time a clock shows affects only speed." This relay dates its places as one would whose clock is an hour behind ours.
 func TestAHiddenPeerWhoseClockIsAheadGetsAPlaceOnARelay(t *testing.T) {
-	if knownbug.OpenTimed(t, "admitted-10") {
-		return
-	}
 	server, contact := startPeer(t, proof.NewSecret())
 	resources := relay.DefaultResources()
 	resources.ReservationTTL = placeLife - time.Hour
