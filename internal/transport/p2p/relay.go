@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/transport"
 	circuit "github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/client"
@@ -35,12 +34,9 @@ const (
 
 func (h *Host) addRelaying(up transport.Upgrader) error {
 	if h.config.Relay {
-		var carrier host.Host = h.libp2p
-		if h.config.RelayDelay != nil {
-			carrier = throttledHost{h.libp2p, h}
-		}
+		acl := newRelayACL(h)
 		// The relayACL keeps the limits. The library's have room for those whom it has yet to see leave.
-		service, err := relay.New(carrier, relay.WithACL(&relayACL{Host: h}), relay.WithResources(relay.Resources{
+		service, err := relay.New(throttledHost{h.libp2p, acl}, relay.WithACL(acl), relay.WithResources(relay.Resources{
 			Limit:           &relay.RelayLimit{Duration: circuitLife, Data: circuitBytes},
 			ReservationTTL:  placeLife,
 			MaxReservations: 2 * maxPlaces, MaxReservationsPerIP: 2 * maxPlaces, MaxReservationsPerASN: 2 * maxPlaces,

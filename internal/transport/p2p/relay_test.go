@@ -10,7 +10,6 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/relay"
 	ma "github.com/multiformats/go-multiaddr"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -20,9 +19,6 @@ import (
 // Strangers who each hold one circuit to a hidden peer, and send nothing on it, must make way for a reader.
 // On loopback each identity has an account of its own, as each address has elsewhere.
 func TestIdleCircuitsMakeWayForAReader(t *testing.T) {
-	if knownbug.OpenTimed(t, "transport-11") {
-		return
-	}
 	_, relay := startPeer(t, proof.NewSecret())
 	newHost := func(c Config) *Host {
 		c.Identity, c.MaxConnections = proof.NewSecret(), testConnections

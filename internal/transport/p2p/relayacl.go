@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -10,17 +11,59 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/proto"
 	ma "github.com/multiformats/go-multiaddr"
 
+	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/transport/site"
 	"lanternpost.org/lanternpost/proof"
 )
 
 // A relayACL shares out a relay's places, and the circuits to each. They go to whoever
-// asks until none is left. Then those who have most make way for those who have few.
+// asks until none is left. Then those who have most make way for those who have few, and so does an idle circuit.
 type relayACL struct {
 	*Host
 	mu       sync.Mutex
 	places   []occupant
 	circuits map[peer.ID][]occupant // by the hidden node, which has a place
+
+	tallyMu sync.Mutex
+	tallies *recent.Map[peer.ID, flow.DecayingSum] // the bytes that each node has lately moved
+}
+
+const (
+	// A circuit is idle if its caller has moved under idleBytes in about idleAfter. A new one has that long to shake hands.
+	idleBytes = 8 << 10
+	idleAfter = 2 * time.Second
+)
+
+func newRelayACL(h *Host) *relayACL {
+	return &relayACL{Host: h, tallies: recent.New[peer.ID, flow.DecayingSum](4 * maxPlaces * maxCircuits)}
+}
+
+func (acl *relayACL) moved(id peer.ID, bytes int) {
+	acl.tallyMu.Lock()
+	defer acl.tallyMu.Unlock()
+	tally, _ := acl.tallies.Get(id)
+	acl.tallies.Put(id, tally.Plus(time.Now(), idleAfter, float64(bytes), math.Inf(1)))
+}
+
+// replaceIdle gives o the circuit that has moved least, if that is idle and its account has more of them than o's has.
+func (acl *relayACL) replaceIdle(circuits []occupant, o occupant) (_ []occupant, ousted peer.ID, ok bool) {
+	held := make(map[proof.Key]int)
+	for _, old := range circuits {
+		held[old.account]++
+	}
+	now, idlest, least := time.Now(), -1, float64(idleBytes)
+	for i, old := range circuits {
+		tally, _ := acl.tallies.Get(old.id)
+		if moved := tally.Value(now, idleAfter); moved < least && now.Sub(old.since) > idleAfter && held[old.account] > held[o.account] {
+			idlest, least = i, moved
+		}
+	}
+	if idlest < 0 {
+		return circuits, "", false
+	}
+	ousted = circuits[idlest].id
+	return append(slices.Delete(circuits, idlest, idlest+1), o), ousted, true
 }
 
 // An occupant holds one place or circuit.
@@ -28,12 +71,13 @@ type occupant struct {
 	id      peer.ID
 	account proof.Key // a stranger's is that of its address
 	known   bool
+	since   time.Time
 }
 
 func (acl *relayACL) occupantOf(id peer.ID, addr ma.Multiaddr) occupant {
 	key := keyOfID(id)
 	account := site.AccountOf(key, acl.config.Knows != nil && acl.config.Knows(key), IP(addr))
-	return occupant{id, account.ID, account.Known}
+	return occupant{id, account.ID, account.Known, time.Now()}
 }
 
 // AllowReserve and AllowConnect are how the relay asks for a place, and for a circuit.
@@ -68,7 +112,10 @@ func (acl *relayACL) AllowConnect(from peer.ID, addr ma.Multiaddr, to peer.ID) b
 			claimed[old.id]++
 			return claimed[old.id] > acl.hops(old.id)
 		})
-		acl.circuits[to], ousted, ok = place(circuits, maxCircuits, o)
+		if circuits, ousted, ok = place(circuits, maxCircuits, o); !ok {
+			circuits, ousted, ok = acl.replaceIdle(circuits, o)
+		}
+		acl.circuits[to] = circuits
 		return ousted, ok
 	})
 }

@@ -10,10 +10,10 @@ import (
 	"github.com/libp2p/go-libp2p/core/protocol"
 )
 
-// A throttledHost is the host as its relay sees it: every stream goes at the pace of Config.RelayDelay.
+// A throttledHost is the host as its relay sees it: every stream goes at the pace of Config.RelayDelay, if that is set, and its bytes are counted.
 type throttledHost struct {
 	host.Host
-	owner *Host
+	owner *relayACL
 }
 
 func (h throttledHost) SetStreamHandler(id protocol.ID, handle network.StreamHandler) {
@@ -30,15 +30,24 @@ func (h throttledHost) NewStream(ctx context.Context, to peer.ID, ids ...protoco
 
 type throttledStream struct {
 	network.Stream
-	owner *Host
+	owner *relayACL
 }
 
 func (s throttledStream) Write(b []byte) (int, error) {
-	for delay := s.owner.config.RelayDelay; ; {
+	for delay := s.owner.config.RelayDelay; delay != nil; {
 		if wait := delay(len(b)); wait == 0 {
-			return s.Stream.Write(b)
+			break
 		} else if !s.owner.sleep(wait) {
 			return 0, net.ErrClosed
 		}
 	}
+	n, err := s.Stream.Write(b)
+	s.owner.moved(s.Conn().RemotePeer(), n)
+	return n, err
+}
+
+func (s throttledStream) Read(b []byte) (int, error) {
+	n, err := s.Stream.Read(b)
+	s.owner.moved(s.Conn().RemotePeer(), n)
+	return n, err
 }
