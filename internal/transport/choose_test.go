@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -128,9 +127,6 @@ func TestASmallWriteNeedsNoConnectionAndNoRoundTripOfItsOwn(t *testing.T) {
 // A lying guide names an honest member at addresses that take a connection and say nothing. A reader asks a member
 // at every address that it hears of. Where calls go by stream, those must not hold up its call to the right address.
 func TestFalseAddressesDoNotHoldUpAStreamToTheRightOne(t *testing.T) {
-	if knownbug.OpenTimed(t, "transport-15") {
-		return
-	}
 	member, reader := server(t, library), start(t, Config{StreamsOnly: true}, nil)
 	lie := proof.Contact{ID: member.self}
 	for range proof.MaxAddrs {

@@ -52,6 +52,10 @@ const (
 	sweepInterval = 15 * time.Second
 )
 
+// libp2p pools all the addresses that it is given for one node, and dials only so many at once. A guide's word
+// needs no trust, so there must be room for the true addresses beside the mute ones of every guide that a reader asks.
+func init() { swarm.DefaultPerPeerRateLimit = swarm.ConcurrentFdDials }
+
 // A Stream is a reliable, authenticated, two-way channel to one node.
 // Close abandons whatever is unsent.
 type Stream interface {
