@@ -33,6 +33,8 @@ const (
 	// On a slow line a write's second round comes long after its first, and a handshake
 	// would have to cross the queue that the other members' uploads are still filling.
 	slowIdleTimeout = 3 * idleTimeout
+	// A stream on which calls time out, and on which nothing at all has come for deafAfter, is given no more calls.
+	deafAfter = stallTimeout / 2
 	// Calls time out in batches, up to timeoutSlack late.
 	timeoutSlack = 10 * time.Millisecond
 )
@@ -68,15 +70,17 @@ type pipeline struct {
 	outbox outbox
 	again  bool // the pipeline before it was closed too soon
 
-	mu     sync.Mutex
-	stream p2p.Stream // nil while dialling
-	err    error      // why the pipeline has ended
-	calls  map[uint32]*call
-	next   uint32
-	queued int // bytes in the outbox
-	used   time.Time
-	timer  *time.Timer // serves every call's deadline, and idleness
-	alarm  time.Time   // when it fires
+	mu          sync.Mutex
+	stream      p2p.Stream // nil while dialling
+	err         error      // why the pipeline has ended
+	calls       map[uint32]*call
+	next        uint32
+	queued      int // bytes in the outbox
+	used        time.Time
+	silentSince time.Time // when the first call was made after anything last came; zero if there is none
+	doubted     bool
+	timer       *time.Timer // serves every call's deadline, and idleness
+	alarm       time.Time   // when it fires
 
 	window     flow.SendWindow
 	opened     chan struct{} // wakes a writer that waits for it
@@ -165,7 +169,9 @@ func (l *pipeline) send(p outFrame, timeout time.Duration, w Watcher, done recei
 	}
 	l.next++
 	l.queued += p.size()
-	l.used = time.Now()
+	if l.used = time.Now(); l.silentSince.IsZero() {
+		l.silentSince = l.used
+	}
 	c := &call{l.used, l.used, flow.NewDeadline(l.used, timeout), l.pushed, l.pushed + int64(p.size()), w, done}
 	l.calls[l.next], l.pushed = c, c.end
 	if c.deadline.At().Before(l.alarm) {
@@ -269,8 +275,16 @@ func (l *pipeline) expire() {
 	} else if l.err == nil {
 		l.timer.Reset(max(l.alarm.Sub(now), timeoutSlack))
 	}
+	deaf := len(overdue) > 0 && l.stream != nil && !l.doubted && !l.silentSince.IsZero() && now.Sub(l.silentSince) >= deafAfter
+	l.doubted = l.doubted || deaf
 	l.mu.Unlock()
 
+	if deaf { // the calls that it still has may yet be answered, so it ends only when it is idle
+		l.node.workers.do(func() {
+			l.node.host.Doubt(l.stream)
+			l.forget()
+		})
+	}
 	for _, c := range overdue {
 		c.done(nil, errTimeout)
 	}

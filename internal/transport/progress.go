@@ -154,7 +154,7 @@ func (l *pipeline) excuseAndUnlock(now time.Time, bytes int, waited func(number 
 			}
 		}
 	}
-	l.movedAt = now
+	l.movedAt, l.silentSince = now, time.Time{}
 	l.mu.Unlock()
 	for _, report := range reports {
 		report()
@@ -167,6 +167,7 @@ func (l *pipeline) answered(h header) *call {
 	l.mu.Lock()
 	now, c := time.Now(), l.calls[h.call]
 	delete(l.calls, h.call)
+	l.silentSince = time.Time{}
 	slow := c != nil && now.Sub(c.made) >= datagram.ReportEvery
 	if slow {
 		l.unreported += min(h.length, wire.PieceBytes)

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -52,9 +51,6 @@ func (u *tunnel) pass(from, to net.Conn, losses int64) {
 // A writer that keeps writing must not stay for ever on a connection on which nothing is answered.
 func TestAConnectionOnWhichNothingIsAnsweredIsGivenUp(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "admitted-7") {
-		return
-	}
 	var u tunnel
 	c, to := start(t, Config{StreamsOnly: true}, nil), u.front(t, server(t, library))
 	write := func(from *Node) error {
@@ -68,6 +64,22 @@ func TestAConnectionOnWhichNothingIsAnsweredIsGivenUp(t *testing.T) {
 	for began, failed := time.Now(), 1; write(c) != nil; failed++ {
 		if time.Since(began) > 2*stallTimeout {
 			t.Fatalf("all %d writes of %v failed, and a new writer's gives: %v", failed, 2*stallTimeout, write(start(t, Config{StreamsOnly: true}, nil)))
+		}
+	}
+}
+
+// Reads share a connection with other classes, so a new stream alone would not help them.
+func TestASharedConnectionOnWhichNothingIsAnsweredIsGivenUp(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	var u tunnel
+	c, to := start(t, Config{StreamsOnly: true}, nil), u.front(t, server(t, library))
+	read := func() error { return (<-begin(c, to, query(10), time.Second)).Err }
+	must(t, read())
+	u.losses.Add(1)
+	for began := time.Now(); read() != nil; {
+		if time.Since(began) > 2*stallTimeout {
+			t.Fatalf("all reads of %v failed", 2*stallTimeout)
 		}
 	}
 }

@@ -257,6 +257,26 @@ func (h *Host) Connections() int { return len(h.swarm.Conns()) + int(h.directs.L
 // Disconnect closes every connection with a node.
 func (h *Host) Disconnect(id proof.Key) { h.swarm.ClosePeer(peerID(id)) }
 
+// Doubt is told that nothing is answered on a stream. If that shares a connection on which a new
+// stream is not answered either, it closes the connection, so that the next stream gets another. It blocks.
+func (h *Host) Doubt(s Stream) {
+	shared, ok := s.(abruptStream)
+	if !ok {
+		return
+	}
+	ctx, cancel := context.WithTimeout(network.WithAllowLimitedConn(h.ctx, "relayed"), dialTimeout)
+	defer cancel()
+	probe, err := shared.Conn().NewStream(ctx)
+	if err == nil {
+		defer probe.Reset()
+		probe.SetDeadline(time.Now().Add(dialTimeout))
+		_, err = probe.Read(make([]byte, 1)) // the other end speaks first, to agree on a protocol
+	}
+	if err != nil {
+		shared.Conn().Close()
+	}
+}
+
 // Open returns a new stream to a node, and dials it if need be.
 func (h *Host) Open(to proof.Contact, class wire.Class) (Stream, error) {
 	if addrs := parseAddrs(to.Addrs); class == directClass && len(addrs) > 0 && !slices.ContainsFunc(addrs, needsLibp2p) {
