@@ -58,7 +58,7 @@ A connection with no stream is closed after 15 to 30 s.
 | an idle connection | closed 75 s after its last call |
 
 One thing is not well bounded. yamux and the kernel buffer for each connection, outside our pools: 256 KiB for each stream that is not being read, and up to 4 MiB on the way out.
-Only the number of connections limits that, which is far too loose against thousands of hostile ones.
+Those bytes are now [charged to a pool](bugs/admitted-3.md).
 
 ## What failed, and our wrong guesses
 

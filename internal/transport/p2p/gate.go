@@ -41,6 +41,7 @@ const (
 type gate struct {
 	network.NullResourceManager
 	connections *flow.Pool
+	unread      *flow.Pool // the bytes that yamux holds
 	handshakes  *flow.FairBucket
 	knows       func(proof.Key) bool
 	counters    *flow.Counters
@@ -49,7 +50,7 @@ type gate struct {
 func newGate(maxConnections int, knows func(proof.Key) bool, counters *flow.Counters) *gate {
 	return &gate{
 		connections: flow.NewPool(maxConnections), handshakes: flow.NewFairBucket(handshakesPerSecond, handshakesAtOnce),
-		knows: knows, counters: counters,
+		unread: flow.NewPool(maxUnreadBytes), knows: knows, counters: counters,
 	}
 }
 
@@ -124,10 +125,11 @@ func keyOfID(id peer.ID) (key proof.Key) {
 // A muxer is yamux with bounded windows and without its idle chatter.
 type muxer struct {
 	config *yamux.Config
+	gate   *gate
 	grown  atomic.Int64
 }
 
-func newMuxer() *muxer {
+func newMuxer(g *gate) *muxer {
 	c := yamux.DefaultConfig()
 	c.AcceptBacklog, c.MaxIncomingStreams = maxStreams, maxStreams
 	c.MaxStreamWindowSize = maxWindowBytes
@@ -136,7 +138,7 @@ func newMuxer() *muxer {
 	c.ConnectionWriteTimeout = writeTimeout
 	c.ReadBufSize = 0 // TLS has a buffer
 	c.LogOutput = io.Discard
-	return &muxer{config: c}
+	return &muxer{config: c, gate: g}
 }
 
 func (m *muxer) NewConn(c net.Conn, isServer bool, _ network.PeerScope) (network.MuxedConn, error) {
@@ -144,11 +146,12 @@ func (m *muxer) NewConn(c net.Conn, isServer bool, _ network.PeerScope) (network
 	if isServer {
 		start = yamux.Server
 	}
-	s, err := start(c, m.config, func() (yamux.MemoryManager, error) { return &window{total: &m.grown}, nil })
+	metered := m.gate.meter(c)
+	s, err := start(metered, m.config, func() (yamux.MemoryManager, error) { return &window{total: &m.grown}, nil })
 	if err != nil {
 		return nil, err
 	}
-	return libp2pyamux.NewMuxedConn(s), nil
+	return meteredSession{libp2pyamux.NewMuxedConn(s), s, metered}, nil
 }
 
 // A window accounts for the growth of one stream's window.

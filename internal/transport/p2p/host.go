@@ -191,7 +191,7 @@ func (h *Host) newSwarm(identity proof.Secret, dialTimeout time.Duration) (none 
 	if err != nil {
 		return none, nil, err
 	}
-	muxers := []upgrader.StreamMuxer{{ID: yamux.ID, Muxer: newMuxer()}}
+	muxers := []upgrader.StreamMuxer{{ID: yamux.ID, Muxer: newMuxer(h.gate)}}
 	up, err := upgrader.New([]sec.SecureTransport{security}, muxers, nil, h.gate, nil, upgrader.WithAcceptTimeout(dialTimeout))
 	return bareHost{blankhost.NewBlankHost(s, blankhost.WithEventBus(bus)), s}, up, err
 }
@@ -295,10 +295,19 @@ func (h *Host) Open(to proof.Contact, class wire.Class) (Stream, error) {
 	return abruptStream{s}, nil
 }
 
+// maxNamesBytes is several times what it takes to name a protocol.
+const maxNamesBytes = 256
+
+// A negotiation is a stream of which only the start can be read.
+type negotiation struct {
+	io.WriteCloser
+	io.Reader
+}
+
 // negotiate learns what a new stream is for, and hands it on.
 func (h *Host) negotiate(s network.Stream) {
 	s.SetDeadline(time.Now().Add(dialTimeout))
-	id, handle, err := h.libp2p.Mux().Negotiate(s)
+	id, handle, err := h.libp2p.Mux().Negotiate(negotiation{s, io.LimitReader(s, maxNamesBytes)})
 	s.SetDeadline(time.Time{})
 	if err != nil || handle(id, s) != nil {
 		s.Reset()

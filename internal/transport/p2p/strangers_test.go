@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
+	ma "github.com/multiformats/go-multiaddr"
+
 	"lanternpost.org/lanternpost/internal/base/slow"
+	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -16,9 +18,6 @@ import (
 // Those bytes are in no pool. One address may open a thousand such connections at once.
 func TestAStrangersUnreadStreamsTakeLittleMemory(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "admitted-3") {
-		return
-	}
 	const connections, most = 24, 100 << 20
 	heap := func() int64 {
 		var stats runtime.MemStats
@@ -44,6 +43,42 @@ func TestAStrangersUnreadStreamsTakeLittleMemory(t *testing.T) {
 		}
 	}
 	sending.Wait()
+	if held := heap() - before; held > most {
+		t.Errorf("%d connections of a stranger's hold %d MiB", connections, held>>20)
+	}
+}
+
+// The same holds of streams that have been accepted and are then left unread, as those of a sender without credit are.
+func TestAcceptedStreamsThatAreLeftUnreadTakeLittleMemory(t *testing.T) {
+	slow.Test(t)
+	const connections, most = 24, 100 << 20
+	heap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC() // which empties the pools of buffers
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	host, victim := startPeer(t, proof.NewSecret())
+	host.config.Accept = func(proof.Key, ma.Multiaddr, wire.Class, Stream) {}
+	junk, before := make([]byte, 250<<10), heap()
+
+	var sending sync.WaitGroup
+	for range connections {
+		stranger, _ := startPeer(t, proof.NewSecret())
+		must(t, stranger.dial(victim))
+		for range maxStreams {
+			sending.Go(func() {
+				if s, err := stranger.Open(victim, wire.Read); err == nil {
+					s.SetWriteDeadline(time.Now().Add(time.Second))
+					s.Write([]byte{0})
+					s.Write(junk)
+				}
+			})
+		}
+	}
+	sending.Wait()
+	time.Sleep(2 * dialTimeout)
 	if held := heap() - before; held > most {
 		t.Errorf("%d connections of a stranger's hold %d MiB", connections, held>>20)
 	}

@@ -1,0 +1,13 @@
+# admitted-3: One stranger could make a node hold 20 MB for each connection
+
+Status: fixed.
+
+**How it showed.** With 48 connections from one address, a peer's memory went from 56 to 1,051 MiB.
+
+**Cause.** Yamux takes in 256 KB for each of a connection's 80 streams whether or not they are read, and no pool counted that. A stream could also name unknown protocols without end.
+
+**Fix.** A stream may spend 256 bytes on naming its protocol. The bytes that yamux holds unread are counted as its frames pass, and are charged to a pool of 64 MiB for strangers and as much for known nodes. A connection that finds no room is left unread, and the most stalled are closed.
+
+**Cost.** A little work for each frame. A node that is told to listen on QUIC has only that library's limit for each connection there.
+
+**Test.** `TestAStrangersUnreadStreamsTakeLittleMemory` and `TestAcceptedStreamsThatAreLeftUnreadTakeLittleMemory` in `internal/transport/p2p`.
