@@ -12,6 +12,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/protocol/directory"
 	"lanternpost.org/lanternpost/internal/protocol/dispatch"
+	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/protocol/repair"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
@@ -203,6 +204,26 @@ func (p *peer) serveTruly(from proof.Key, request wire.Message, respond func(wir
 	}
 }
 
+// piece answers a reader's request for a piece, as a real peer does for a block that is not hot. It returns nil for any other request.
+func (p *peer) piece(request wire.Message) wire.Message {
+	r, _ := request.(*wire.FetchPiece)
+	if guess, ok := request.(*wire.Guess); ok {
+		r = p.Member.Aim(guess)
+	}
+	if r == nil {
+		return nil
+	}
+	proposal, err := p.Member.Store.Proposal(r.Ref)
+	if err != nil {
+		return wire.Fail(wire.ErrMissing)
+	}
+	bytes, err := p.Member.Bytes(r.Ref)
+	if err != nil || r.Index >= piece.Count(proposal.Size) {
+		return wire.Fail(wire.ErrMissing)
+	}
+	return piece.Cut(proposal, bytes)[r.Index]
+}
+
 // gather runs as a task, since it waits for other peers.
 func (p *peer) gather(from proof.Key, r *wire.Gather, respond func(wire.Message)) {
 	if p.liar != nil && p.gang == nil && p.chance(p.liar.nerve) {
@@ -231,7 +252,9 @@ func (p *peer) handle(from proof.Key, request wire.Message) (reply wire.Message)
 			return reply
 		}
 	}
-	reply = p.Handle(from, request)
+	if reply = p.piece(request); reply == nil {
+		reply = p.Handle(from, request)
+	}
 	p.overhear(from, request, reply)
 	if p.bluffing && p.byID[from] != nil {
 		p.bluff(p.byID[from], request, reply)
