@@ -49,9 +49,6 @@ func TestANetworkWhoseMembersHaveAllLostAProofIsNotOK(t *testing.T) {
 // It takes twelve minutes, since members keep a superseded proposal for ten.
 func TestAWriterAloneCannotMakeANetworkDamaged(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "admitted-5", "repair-8") {
-		return
-	}
 	n := start(t, plan(7))
 	first := n.save("atlas", "draft")
 	ch, data := n.charter("atlas"), content("withheld")

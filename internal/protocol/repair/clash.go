@@ -2,9 +2,7 @@ package repair
 
 import (
 	"fmt"
-	"slices"
 
-	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -13,10 +11,7 @@ import (
 // if that was written with other bytes while v was lost. The later one stays the newest.
 func (r *Repairer) reportClash(v proof.Verified) {
 	ref, returned := v.Ref(), &v.Proof().Proposal
-	inGap := func(route *wire.Route) bool {
-		return route.Charter.Gap.Hides(ref.Revision) && route.Charter.Prefix.Contains(ref.Block)
-	}
-	if !slices.ContainsFunc(r.cfg.Seats.Routes(), inGap) {
+	if !r.inGap(ref) {
 		return
 	}
 	next, err := r.cfg.Store.Scan(proof.Prefix{}, ref, 1)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -47,9 +48,6 @@ func TestALossIsFiledHoweverManyCameBefore(t *testing.T) {
 
 // No peer lies or fails. A writer gathers votes, overwrites the block, and shows the first proof eleven minutes later, without bytes.
 func TestAWriterCannotHaveALossReportedOfWhatWasNeverSaved(t *testing.T) {
-	if knownbug.Open(t, "admitted-5", "repair-8") {
-		return
-	}
 	w, peers := newWorld(t)
 	withheld := w.commit("atlas", 1, 100)
 	for _, p := range peers {
@@ -182,5 +180,44 @@ func TestTheEvidenceOfAForkIsSentUntilTheLedgerHasIt(t *testing.T) {
 	}
 	if sent != 4 {
 		t.Errorf("the evidence was sent %d times, and the ledger had it at the fourth", sent)
+	}
+}
+
+// withholdProof returns a revision that every member has voted for, and has dropped since a later one was saved.
+func withholdProof(w *world, peers []*peer) revision {
+	withheld := w.commit("atlas", 1, 100)
+	for _, p := range peers {
+		must(0, p.store.AddPending(&withheld.proof.Proposal, withheld.bytes))
+	}
+	w.commit("atlas", 2, 100, peers...)
+	for range 13 {
+		w.now = w.now.Add(time.Minute)
+		for _, p := range peers {
+			must(0, p.store.Maintain(w.now))
+		}
+	}
+	return withheld
+}
+
+func TestAStrangerCanOfferASupersededRevisionOnlyWithItsBytes(t *testing.T) {
+	w, peers := newWorld(t)
+	withheld, p := withholdProof(w, peers), peers[0]
+	if p.Handle(proof.Key{1}, &wire.Offer{Copies: []wire.Copy{{Proof: *withheld.proof}}}); p.hasProof(withheld.ref()) {
+		t.Error("the proof alone was kept")
+	}
+	p.Handle(proof.Key{1}, &wire.Offer{Copies: []wire.Copy{{Proof: *withheld.proof, Bytes: withheld.bytes}}})
+	w.wantHeld(peers[:1], withheld)
+}
+
+// The writer is a member too, or has one for a friend, and the others copy the proof from that member.
+func TestAMemberAndAWriterCannotHaveALossReportedOfWhatWasNeverSaved(t *testing.T) {
+	if knownbug.Open(t, "repair-20") {
+		return
+	}
+	w, peers := newWorld(t)
+	peers[0].give(withoutBytes(withholdProof(w, peers))...)
+	w.run(20*w.Genesis.Timing.Reconcile.Std(), reconcile, fetchBytes)
+	if lost := found(findings.Loss, peers...); len(lost) > w.Genesis.Faults() {
+		t.Errorf("%d members report a loss, which makes the whole network's verdict damaged", len(lost))
 	}
 }

@@ -205,8 +205,16 @@ func New(c Config) *Repairer {
 // bytes if there are any and they match. Without them, the bytes become wanted.
 // What it stored is durable after the store's next Sync.
 //
-// A copy that fails the rule gets an error that wraps wire.ErrInvalid.
+// A copy that fails the rule gets an error that wraps wire.ErrInvalid. Since anyone may
+// have sent it, a proof that is [Repairer.belated] is not kept, and its entry is not Held.
 func (r *Repairer) Accept(p *proof.Proof, bytes []byte) (store.Entry, error) {
+	if r.belated(p, bytes) {
+		v, err := r.verify(p, nil)
+		if err != nil {
+			return store.Entry{}, err
+		}
+		return store.Entry{Ref: v.Ref(), Size: p.Proposal.Size}, nil
+	}
 	added, err := r.accept(p, bytes, false)
 	return added.Entry, err
 }

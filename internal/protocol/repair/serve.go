@@ -212,7 +212,7 @@ func (r *Repairer) takeOffer(from proof.Key, m *wire.Offer) error {
 		if _, seated := r.cfg.Seats.Standing(c.Proof.Proposal.Block()); !seated {
 			return wire.ErrNotSeated
 		}
-		if r.hasAllOf(c) {
+		if r.hasAllOf(c) || r.belated(&c.Proof, c.Bytes) && !r.mayHaveHeld(from, &c.Proof) {
 			continue
 		}
 		r.progress.moved.Add(uint64(len(c.Bytes)))

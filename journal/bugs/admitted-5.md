@@ -1,0 +1,13 @@
+# admitted-5: Any writer could make the whole network `damaged`, though nothing was lost
+
+Status: fixed.
+
+**How it showed.** This is the same bug as [repair-8](repair-8.md).
+
+**Cause.** See there.
+
+**Fix.** See there.
+
+**Cost.** See there.
+
+**Test.** `TestAWriterCannotHaveALossReportedOfWhatWasNeverSaved` and `TestAStrangerCanOfferASupersededRevisionOnlyWithItsBytes` in `internal/protocol/repair`, and `TestAWriterAloneCannotMakeANetworkDamaged` in `e2e`.

@@ -1,0 +1,13 @@
+# repair-8: Any writer could have all members report the loss of something that was never saved
+
+Status: fixed.
+
+**How it showed.** A writer gathered votes, overwrote the block, and showed the first proof eleven minutes later without bytes. The verdict was `damaged`.
+
+**Cause.** Voters drop a superseded proposal after ten minutes. Members then answered its bare proof with "missing", and kept it all the same.
+
+**Fix.** A member keeps a stranger's proof of a superseded revision only with its bytes, whether it is published or offered, unless the cohort has lost that term. If it was saved, reconciling brings it. What a seated liar can still do is [repair-20](repair-20.md).
+
+**Cost.** A member that gets the proof of a write after that of a later one, and never had the bytes, takes it from its neighbours a little later.
+
+**Test.** `TestAWriterCannotHaveALossReportedOfWhatWasNeverSaved` and `TestAStrangerCanOfferASupersededRevisionOnlyWithItsBytes` in `internal/protocol/repair`, and `TestAWriterAloneCannotMakeANetworkDamaged` in `e2e`.
