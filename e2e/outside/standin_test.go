@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
@@ -101,9 +100,6 @@ func TestSleepersAndStandInsEachKeepWhatOnlyTheyHave(t *testing.T) {
 // Later a stand-in votes in it, gives the seat back, releases its copies, and stands in again.
 func TestAStandInThatCopiesACohortTwiceReportsNoClash(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "outside-7") {
-		return
-	}
 	onlyIfLong(t)
 	n := startNetwork(t, 8)
 	serial := 0

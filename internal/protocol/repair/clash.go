@@ -2,7 +2,9 @@ package repair
 
 import (
 	"fmt"
+	"slices"
 
+	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -11,7 +13,8 @@ import (
 // if that was written with other bytes while v was lost. The later one stays the newest.
 func (r *Repairer) reportClash(v proof.Verified) {
 	ref, returned := v.Ref(), &v.Proof().Proposal
-	if !r.inGap(ref) {
+	// A proof that this store has had before, and lost to damage, has not come back from anywhere.
+	if !r.inGap(ref) || r.cfg.Findings.Names(findings.Finding{Kind: findings.Corruption, Ref: ref}) {
 		return
 	}
 	next, err := r.cfg.Store.Scan(proof.Prefix{}, ref, 1)
@@ -40,6 +43,60 @@ func (r *Repairer) wasWrittenWithout(p *proof.Proof, lost proof.Revision) bool {
 		return true // it would have made the condition false
 	}
 	// A member votes only once it has copied all that the cohort has, unless the term is incomplete.
+	// That tells nothing if it has released those copies since, and is getting them for a second time.
 	seat := ch.Seat(r.cfg.Self)
-	return seat >= 0 && p.Votes.Has(seat) && ch.Members[seat].Store == r.cfg.Store.ID() && !ch.Incomplete()
+	return seat >= 0 && p.Votes.Has(seat) && ch.Members[seat].Store == r.cfg.Store.ID() && !ch.Incomplete() &&
+		!r.releasedSince(p.Proposal.Block(), ch.Term)
+}
+
+const (
+	releasesNote = "repair/releases"
+	maxReleases  = 1024
+)
+
+// releases says, for each cohort in which the peer has dropped copies, the latest term to which it has left them. The oldest come first.
+type releases []released
+
+type released struct {
+	prefix proof.Prefix
+	term   proof.Term
+}
+
+func (l *releases) Code(c *codec.Coder) {
+	codec.ListFunc(c, (*[]released)(l), maxReleases, func(e *released) {
+		e.prefix.Code(c)
+		codec.Uint(c, &e.term)
+	})
+}
+
+func (r *Repairer) releases() (list releases, err error) {
+	note, err := r.cfg.Store.Note(releasesNote)
+	if err != nil && !gone(err) {
+		return nil, err
+	} else if len(note) == 0 {
+		return nil, nil
+	}
+	err = codec.Decode(note, &list)
+	return list, err
+}
+
+// noteRelease must come before the copies are dropped.
+func (r *Repairer) noteRelease(prefix proof.Prefix, term proof.Term) error {
+	list, err := r.releases()
+	if err != nil || slices.Contains(list, released{prefix, term}) {
+		return err
+	}
+	list = slices.DeleteFunc(list, func(e released) bool { return prefix.Covers(e.prefix) && e.term <= term })
+	if len(list) == maxReleases { // the two oldest become one that covers every block
+		list[1] = released{term: max(list[0].term, list[1].term)}
+		list = list[1:]
+	}
+	list = append(list, released{prefix, term})
+	return r.cfg.Store.SetNote(releasesNote, codec.Encode(&list))
+}
+
+// releasedSince reports whether the peer may have dropped copies of a block after a term.
+func (r *Repairer) releasedSince(block proof.BlockID, term proof.Term) bool {
+	list, err := r.releases()
+	return err != nil || slices.ContainsFunc(list, func(e released) bool { return e.prefix.Contains(block) && e.term > term })
 }

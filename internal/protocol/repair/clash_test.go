@@ -88,3 +88,35 @@ func TestFindingsAreSentUntilTheStewardsSayThatTheyHaveThem(t *testing.T) {
 	p.book.Resolve(loss(1))
 	settle(101)
 }
+
+func TestACopyThatAVoterGetsForASecondTimeIsNoClash(t *testing.T) {
+	for _, how := range []string{"released", "damaged"} {
+		w, _ := newWorld(t)
+		original := w.commit("deed", 1, 10)
+		seatWithGap := func(p *peer, gap proof.Gap) {
+			ch := &w.cohort.Charter
+			ch.Gap, ch.Members[0].Store, w.Epochs = gap, p.store.ID(), w.Epochs[:len(w.Epochs)-1]
+			ch.Anchor = w.Epoch(ch.Hash())[0]
+			w.route.Charter = *ch
+		}
+		p := w.rotate()[0]
+		gap := proof.Gap{To: w.cohort.Charter.Term}
+		seatWithGap(p, gap)
+		later := w.commit("deed", 1, 10)
+		if how == "damaged" {
+			p.noteLost(original.ref())
+		} else {
+			p.give(original, later)
+			w.rotate()
+			w.run(2*w.Genesis.Timing.Release.Std(), release)
+			p.wantProofs(0)
+			p.restart()
+			seatWithGap(w.rotate(p)[0], gap)
+		}
+		must(p.Accept(later.proof, nil))
+		must(p.Accept(original.proof, nil))
+		if got := found(findings.Clash, p); len(got) > 0 {
+			t.Errorf("%s: %s", how, got[0].Detail)
+		}
+	}
+}

@@ -145,6 +145,9 @@ func (r *Repairer) drop(link rpc.Link, route *wire.Route, refs []proof.Ref, page
 	if err != nil || newest.Charter.Term != route.Charter.Term {
 		return err
 	}
+	if err := r.noteRelease(route.Charter.Prefix, route.Charter.Term); err != nil {
+		return err
+	}
 	vouched := make(map[proof.Ref]store.Entry, len(page))
 	for _, e := range page {
 		vouched[e.Ref] = e
