@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/liar"
 	"lanternpost.org/lanternpost/internal/lab/netem"
@@ -169,9 +168,6 @@ func TestOnlyCopyOnAPeerLongOfflineIsAcceptedAsAnchoredAndSpread(t *testing.T) {
 // The holder slept while its cohort was replaced. It wakes with the routes that it saved, which still seat it.
 func TestALoneHolderBringsItsCopyBackWhileTheStewardsAreDown(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "repair-17") {
-		return
-	}
 	n := start(t, plan(7))
 	saved, founders := n.save("atlas", "final"), n.Peers()
 	holder, neighbour := founders[0], founders[1]

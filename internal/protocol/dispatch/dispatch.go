@@ -112,7 +112,7 @@ func New(c Config) *Peer {
 		Bare: p.Agent.Bare, Arriving: p.Stage.Arriving,
 		AsStranger: c.AsStranger, Acquaintances: p.Agent.Known, Listed: p.Agent.Hints,
 		Locate: p.locate, Stamp: p.stamp, Accuse: p.Agent.Accuse, ReportFork: p.Agent.ReportFork, File: p.Agent.FileFindings,
-		FileFork: p.Agent.FileFork, FiledLosses: p.Agent.FiledLosses, SaveFindings: c.SaveFindings,
+		Learn: p.learn, FileFork: p.Agent.FileFork, FiledLosses: p.Agent.FiledLosses, SaveFindings: c.SaveFindings,
 	})
 	p.Member.Accept, p.Member.Bytes = p.Repairer.Accept, p.Repairer.Bytes
 	p.Agent.Filling = p.Repairer.WakeFetch
@@ -206,6 +206,14 @@ func (p *Peer) locate(link rpc.Link, block proof.BlockID) (*wire.Route, error) {
 		p.config.Watcher.Located(route)
 	}
 	return route, nil
+}
+
+// learn takes a route from other peers only if it is news, since their addresses must not replace the stewards'.
+func (p *Peer) learn(route *wire.Route) error {
+	if known := p.Member.Route(route.Charter.Prefix.First()); known != nil && known.Charter.Term >= route.Charter.Term {
+		return nil
+	}
+	return p.Member.Learn(route)
 }
 
 func (p *Peer) stamp(link rpc.Link, root proof.Hash) (proof.Path, proof.Anchor, error) {

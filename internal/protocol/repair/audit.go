@@ -208,6 +208,12 @@ func (r *Repairer) pursue(link rpc.Link, s *suspect) error {
 // That also tells a member that withholds from one that is out of reach: the
 // stewards hear of both, but silence alone is no omission.
 func (r *Repairer) accuse(link rpc.Link, s *suspect) error {
+	if route := r.routeOf(&s.seat); route != nil && !r.isOpen(route) {
+		// It may be this peer that has slept through the end of the term.
+		if r.follow(link, route); r.routeOf(&s.seat) == nil {
+			return nil
+		}
+	}
 	asked := r.fetchOrders(link, s.member, []proof.BlockID{s.ref.Block})
 	p, err := r.cfg.Store.Proof(s.ref)
 	if gone(err) {

@@ -457,3 +457,21 @@ func TestAStrayProposalGoesOnlyOnTheWordOfAThresholdThatHasNoProof(t *testing.T)
 		}
 	}
 }
+
+func TestAHolderThatHasSleptThroughItsTermFindsOutWithoutTheStewards(t *testing.T) {
+	w, old := newWorld(t)
+	holder, stale := old[0], w.route
+	saved := w.commit("atlas", 1, 100, holder)
+	members := w.rotate()
+	for _, p := range w.peers {
+		p.closed = true
+	}
+	holder.knows = stale
+	holder.cfg.Locate = func(rpc.Link, proof.BlockID) (*wire.Route, error) { return w.route, nil }
+	holder.cfg.Learn = func(route *wire.Route) error { holder.knows = route; return nil }
+	for range 2 {
+		w.now = w.now.Add(must(holder.Follow(holder.link())))
+	}
+	w.run(2*w.Genesis.Timing.Release.Std(), release)
+	w.wantHeld(append(members, holder), saved)
+}

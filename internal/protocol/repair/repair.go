@@ -8,6 +8,7 @@
 //	Reconcile  compare a seat with a neighbour, and pull the proofs we lack
 //	Fetch      get the bytes of proofs that came without them
 //	Release    offer what lies outside our seats, and drop it against receipts
+//	Follow     find out without the stewards that a seat has passed to others
 //	Audit      read from a neighbour as a stranger would, and pursue its failures
 //	Witness    do that for an auditor whose neighbour knows its address
 //	Scrub      check our own disk
@@ -68,6 +69,8 @@ type Config struct {
 
 	// The rest is optional.
 
+	// Learn tells Seats of a route that Locate has found.
+	Learn func(*wire.Route) error
 	// Bare reports whether a member stands in for one that is expected back, and so fetches no bytes for a seat.
 	Bare func(prefix proof.Prefix, member proof.Key) bool
 	// AsStranger calls f with a link on which this peer has a new identity, and perhaps a reader's pass.
@@ -100,6 +103,9 @@ type Config struct {
 }
 
 func (c *Config) fillDefaults() {
+	if c.Learn == nil {
+		c.Learn = func(*wire.Route) error { return nil }
+	}
 	if c.Bare == nil {
 		c.Bare = func(proof.Prefix, proof.Key) bool { return false }
 	}
@@ -155,14 +161,15 @@ type Repairer struct {
 	genesis *proof.Genesis
 
 	// Each job's memory between its rounds.
-	reconciler reconciler
-	fetcher    fetcher
-	releaser   releaser
-	auditor    auditor
-	scrubber   scrubber
-	filer      filer
-	reviewer   reviewer
-	stampedTo  proof.Ref
+	reconciler  reconciler
+	fetcher     fetcher
+	releaser    releaser
+	auditor     auditor
+	scrubber    scrubber
+	filer       filer
+	reviewer    reviewer
+	closedSeats map[proof.Prefix]proof.Term
+	stampedTo   proof.Ref
 
 	// What the jobs and handlers tell each other.
 	progress   progress

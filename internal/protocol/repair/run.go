@@ -62,6 +62,7 @@ func (r *Repairer) Jobs() []Job {
 		{"witness", r.Witness, &r.errands.bell},
 		{"resolve", r.ResolveFiled, nil},
 		{"review", r.Review, nil},
+		{"follow", r.Follow, nil},
 	}
 }
 
