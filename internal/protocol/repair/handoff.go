@@ -20,6 +20,7 @@ type handoff struct {
 	route *wire.Route
 	page  []store.Entry
 	ripe  bool // the grace period is over
+	late  bool // so is the time that a handover takes
 
 	members []surveyed    // those that answered under route's term
 	rest    time.Duration // that the pacer wants after checking their receipts
@@ -56,13 +57,14 @@ func (h *handoff) ask(m *wire.Survey) (members []surveyed) {
 }
 
 // offer sends each member what it says that it lacks. One that expects to get the bytes or a stamp by itself is left to
-// until the grace is over. One that is still in its handover is left to finish that, unless a release is waiting for it.
+// until the grace is over. One that is still in its handover is left to finish that, unless it is late
+// and too few have the copy: no term opens while the stewards are down.
 // It reports whether anything was accepted.
 func (h *handoff) offer() (accepted bool) {
 	for _, m := range h.members {
 		var lacking []store.Entry
 		for i, e := range h.page {
-			needed := h.ripe && h.count(i, wire.Has) < h.r.genesis.Threshold
+			needed := (h.late || h.ripe) && h.count(i, wire.Has) < h.r.genesis.Threshold
 			if m.Custody[i] == wire.Lacks && (m.Open || needed) || m.Custody[i] == wire.Expects && m.Open && h.ripe {
 				lacking = append(lacking, e)
 			}

@@ -105,7 +105,7 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 		state.after = page[len(page)-1].Ref
 	}
 
-	h := &handoff{r: r, link: link, route: route, page: page, ripe: ripe}
+	h := &handoff{r: r, link: link, route: route, page: page, ripe: ripe, late: g.age >= r.genesis.Timing.Handover.Std()}
 	h.survey()
 	if !h.covered() {
 		g.covering = 0

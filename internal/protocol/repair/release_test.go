@@ -475,3 +475,15 @@ func TestAHolderThatHasSleptThroughItsTermFindsOutWithoutTheStewards(t *testing.
 	w.run(2*w.Genesis.Timing.Release.Std(), release)
 	w.wantHeld(append(members, holder), saved)
 }
+
+func TestWhileNoTermIsOpenAStrayIsOfferedLongBeforeItsGraceEnds(t *testing.T) {
+	w, old := newWorld(t)
+	w.Genesis.Timing.Release *= 100
+	saved := w.commit("atlas", 1, 100, old[0])
+	members := w.rotate()
+	for _, p := range members {
+		p.closed = true
+	}
+	w.run((w.Genesis.Timing.Handover + w.Genesis.Timing.Reconcile).Std(), release)
+	w.wantHeld(members, saved)
+}
