@@ -156,7 +156,7 @@ func (r *Repairer) excuseLack(link rpc.Link, s *suspect, e store.Entry) time.Tim
 		switch said := m.Custody[0]; {
 		case said == wire.Has, said != wire.Pruned && s.given && s.ref == e.Ref:
 			return time.Time{}
-		case said == wire.Lacks && m.Open && r.offer(link, s.member, []store.Entry{e}):
+		case said == wire.Lacks && m.Open && r.offerBatch(link, &taker{Contact: s.member, left: []store.Entry{e}}):
 			s.ref, s.given = e.Ref, true
 		}
 	}

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
+
+// slowLine, in bytes a second, is 1 Mbit/s.
+const slowLine = 125e3
 
 // A handoff brings one page of strays to the cohort that should have them.
 type handoff struct {
@@ -61,6 +65,7 @@ func (h *handoff) ask(m *wire.Survey) (members []surveyed) {
 // and too few have the copy: no term opens while the stewards are down.
 // It reports whether anything was accepted.
 func (h *handoff) offer() (accepted bool) {
+	var takers []*taker
 	for _, m := range h.members {
 		var lacking []store.Entry
 		for i, e := range h.page {
@@ -69,29 +74,61 @@ func (h *handoff) offer() (accepted bool) {
 				lacking = append(lacking, e)
 			}
 		}
-		accepted = h.r.offer(h.link, m.Contact, lacking) || accepted
+		if len(lacking) > 0 {
+			takers = append(takers, &taker{Contact: m.Contact, left: lacking})
+		}
+	}
+	return h.offerInTurn(takers)
+}
+
+// A taker is a member with what it has yet to be offered.
+type taker struct {
+	proof.Contact
+	left   []store.Entry
+	waited time.Duration // for it so far
+}
+
+// offerInTurn gives the next batch to whoever has been waited for least, so that a slow member holds up no other.
+// The last f may be lying. Each of them gets as long as the slowest of the others took, and as long as a slow line would on top.
+func (h *handoff) offerInTurn(takers []*taker) (accepted bool) {
+	bytes := 0
+	for _, e := range h.page {
+		bytes += proofBytes + int(e.Size)
+	}
+	share, slowest := callTimeout+time.Duration(float64(bytes)/slowLine*float64(time.Second)), time.Duration(0)
+	for len(takers) > 0 {
+		t := slices.MinFunc(takers, func(a, b *taker) int { return cmp.Compare(a.waited, b.waited) })
+		if len(takers) > h.r.genesis.Faults() {
+			slowest = t.waited
+		} else if t.waited > slowest+share {
+			break
+		}
+		if taken := h.r.offerBatch(h.link, t); taken {
+			accepted = true
+		} else {
+			t.left = nil
+		}
+		takers = slices.DeleteFunc(takers, func(t *taker) bool { return len(t.left) == 0 })
 	}
 	return accepted
 }
 
-// offer sends a member copies, one batch at a time, until it refuses one. It reports whether it took any.
-func (r *Repairer) offer(link rpc.Link, to proof.Contact, entries []store.Entry) (accepted bool) {
-	for len(entries) > 0 {
-		start, m, bytes := r.cfg.Now(), new(wire.Offer), 0
-		n := min(fitting(entries, flow.PartBytes), pacedBatch)
-		for _, e := range entries[:n] {
-			if c, err := r.copyOf(e); err == nil {
-				m.Copies, bytes = append(m.Copies, c), bytes+proofBytes+len(c.Bytes)
-			}
+// offerBatch sends a member its next batch of copies, and reports whether it took them.
+func (r *Repairer) offerBatch(link rpc.Link, t *taker) bool {
+	start, m, bytes := r.cfg.Now(), new(wire.Offer), 0
+	n := min(fitting(t.left, flow.PartBytes), pacedBatch)
+	for _, e := range t.left[:n] {
+		if c, err := r.copyOf(e); err == nil {
+			m.Copies, bytes = append(m.Copies, c), bytes+proofBytes+len(c.Bytes)
 		}
-		rest := max(r.cfg.Pacer.Worked(start, r.cfg.Now()), r.cfg.Pacer.Sent(bytes))
-		if _, err := rpc.Call[*wire.Done](link, to, m, callTimeout); err != nil {
-			break
-		}
-		accepted, entries = true, entries[n:]
-		_ = rpc.Sleep(link, rest) // if the link has ended, the next call fails
 	}
-	return accepted
+	rest, asked := max(r.cfg.Pacer.Worked(start, r.cfg.Now()), r.cfg.Pacer.Sent(bytes)), link.Now()
+	if _, err := rpc.Call[*wire.Done](link, t.Contact, m, callTimeout); err != nil {
+		return false
+	}
+	t.left, t.waited = t.left[n:], t.waited+link.Now().Sub(asked)
+	_ = rpc.Sleep(link, rest) // if the link has ended, the next call fails
+	return true
 }
 
 func (h *handoff) count(i int, answer wire.Custody) int { return count(h.members, i, answer) }

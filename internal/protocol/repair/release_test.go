@@ -487,3 +487,28 @@ func TestWhileNoTermIsOpenAStrayIsOfferedLongBeforeItsGraceEnds(t *testing.T) {
 	w.run((w.Genesis.Timing.Handover + w.Genesis.Timing.Reconcile).Std(), release)
 	w.wantHeld(members, saved)
 }
+
+// The liar answers surveys first, and takes each batch just before it would time out.
+func TestAMemberThatTakesOffersSlowlyHoldsUpNoOther(t *testing.T) {
+	w, old := newWorld(t)
+	holder := old[0]
+	strays := w.fill("block", 100, 64<<10, holder)
+	members := w.rotate()
+	liar, start := members[0], w.now
+	members[6].lie = func(request wire.Message) wire.Message {
+		if took := w.now.Sub(start); rpc.Is[*wire.Offer](request) && took > 30*time.Second {
+			t.Fatalf("after %v an honest member is still being offered copies", took)
+		}
+		return nil
+	}
+	must(holder.Release(dawdlingLink{holder.link(), liar, func(request wire.Message) time.Duration {
+		if rpc.Is[*wire.Offer](request) {
+			return callTimeout * 9 / 10
+		}
+		return 0
+	}}))
+	w.wantHeld(members[1:], strays...)
+	if took := w.now.Sub(start); took > 2*time.Minute {
+		t.Errorf("one page took %v", took)
+	}
+}
