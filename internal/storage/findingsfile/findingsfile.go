@@ -2,6 +2,7 @@
 package findingsfile
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -45,7 +46,7 @@ type File struct {
 // Open returns the book kept at path, which need not exist yet.
 //
 // Damage must not keep a peer from serving, so a damaged file is set aside,
-// and that becomes the first finding of a new book.
+// and that becomes the first finding of a new book. A file of a newer version is left alone.
 func Open(path string) (*File, error) {
 	f := &File{Book: new(findings.Book), path: path}
 	data, err := os.ReadFile(path)
@@ -55,12 +56,25 @@ func Open(path string) (*File, error) {
 		return nil, fmt.Errorf("open findings: %w", err)
 	}
 	found, err := parse(data)
-	if err != nil {
+	if err != nil && isNewer(data) {
+		return nil, fmt.Errorf("open findings: %s: %w; run the newer program, or move the file away", path, err)
+	} else if err != nil {
 		f.Report(time.Now(), findings.Finding{Kind: findings.Corruption, Detail: "earlier findings were set aside: " + err.Error()})
 		return f, os.Rename(path, path+".unreadable")
 	}
 	f.Book = findings.NewBook(found)
 	return f, nil
+}
+
+// isNewer reports whether a file names a later version. If that is not the very next, and all the rest
+// is a sound file of this version, it is taken for damage.
+func isNewer(data []byte) bool {
+	rest, ok := bytes.CutPrefix(data, []byte(fileFormat.Magic))
+	if !ok || len(rest) == 0 || rest[0] <= fileFormat.Version {
+		return false
+	}
+	_, err := parse(append(fileFormat.Header(), rest[1:]...))
+	return err != nil || rest[0] == fileFormat.Version+1
 }
 
 func parse(data []byte) (list, error) {

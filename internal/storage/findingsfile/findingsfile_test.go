@@ -61,3 +61,16 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestAFileOfANewerVersionIsLeftAlone(t *testing.T) {
+	path, newer := filepath.Join(t.TempDir(), "findings"), fileFormat
+	newer.Version++
+	data := append(newer.Header(), "whatever it holds"...)
+	if err := os.WriteFile(path, data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	_, err := Open(path)
+	if kept, _ := os.ReadFile(path); err == nil || !strings.Contains(err.Error(), "version") || !bytes.Equal(kept, data) {
+		t.Errorf("opening it gave %v, and left %q", err, kept)
+	}
+}
