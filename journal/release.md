@@ -56,6 +56,7 @@ ends found all 601 copies still there fifteen seconds later.
   holder dropped the last honest copy. The judge called that the protocol's loss. But the same wipe just after the last reply has left looks
   to the holder exactly like none, and asking again only moves the moment. So the judge now blames the fault, if t receipts were true and
   every honest member who gave one has had its disk replaced since.
+- A member that refuses a batch, or takes its offers at under 1 Mbit/s while the others have finished, is not offered the rest of that page before the copies are dropped against t receipts. Otherwise one liar could put off every release.
 - The grace runs for a cohort, not for each copy. Receipts are for each copy.
 - A liar who shares the bytes of an accomplice can compute its own receipt.
 
