@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
@@ -15,9 +14,6 @@ import (
 // a file system has turned read-only. Here a limit on the size of files does it. Three spare peers have room.
 func TestMembersWhoseDisksRefuseWritesAreNotCalledHealthyAndGiveUpTheirSeats(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "repair-7") {
-		return
-	}
 	n := start(t, plan(10))
 	n.save("atlas", "draft")
 	time.Sleep(3 * n.Genesis.Timing.Stamp.Std())

@@ -42,7 +42,7 @@ The store does not know sizes by prefix, and keeping them would have cost every 
 
 ## A surprise
 
-An order to prune is a revision that repeats the newest content, so a quota would have refused the one write that frees it. Exempting such orders would let an owner mark every write as one. It passes if it drops as much as it adds.
+An order to prune is a revision that repeats the newest content, so a quota would have refused the one write that frees it. Exempting such orders would let an owner mark every write as one. It passes if it drops as much as it adds, [with all that is pending](bugs/repair-9.md).
 
 ## Votes that are never published
 
@@ -76,6 +76,5 @@ has grown, anywhere in its store, by enough to have crossed the limit. An honest
 - A collection overshoots by what it can write before it is counted.
 - A writer who aims at the cohorts that the census trims can hide their limits from it: 32 of them at 40,000 peers, which is about 2 GB and a thousandth of its quota (calculated).
 - A proposal that is sent to fewer than t members escapes the census, until a handover spreads it. Each of them still stops at one quota.
-- Proofs weigh nothing, so empty revisions are free.
 - A half-voted write at the edge can hold up a prune of that block, since a conditional write must finish it first. Deleting the block gets past it.
 - Folders count, but [nothing frees their chunks](archive.md#freeing-space).

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
@@ -31,9 +30,6 @@ func startCramped(t *testing.T) (n *network, write func() response) {
 // Every member is running and has all that was saved, and "a full disk holds up no term".
 func TestWritesThatFailedForWantOfRoomCostNoTerm(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "outside-1") {
-		return
-	}
 	onlyIfLong(t)
 	n, write := startCramped(t)
 	for range 100 {
@@ -59,9 +55,6 @@ func TestWritesThatFailedForWantOfRoomCostNoTerm(t *testing.T) {
 // That is with 507, but for the very edge.
 func TestAWriteToACohortThatHasLongBeenFullIsRejected(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "outside-6") {
-		return
-	}
 	n, write := startCramped(t)
 	eventually(t, "the disks are full", func() error {
 		if r := write(); !strings.Contains(string(r.body), "disk full") {

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
@@ -34,7 +33,8 @@ func (n *network) withQuota(quota string) *network {
 func TestUnfinishedWritesSpendAQuotaUntilTheyArePruned(t *testing.T) {
 	onlyIfLong(t)
 	const crumb, crumbs = 20_000, 75 // 1.5 MB
-	const draft, drafts = 8000, 196  // a larger write is not proposed until five members have its bytes
+	// Each weighs 8,000 with its proof. A larger write is not proposed until five members have its bytes.
+	const draft, drafts = 8000 - 2048, 196
 	n := startNetwork(t, 7)
 	l := n.startLoad()
 	tenant := &load{net: n.withQuota("2MB")}
@@ -106,6 +106,13 @@ func TestUnfinishedWritesSpendAQuotaUntilTheyArePruned(t *testing.T) {
 	})
 	t.Logf("refused after %d bytes were saved", saved*crumb)
 	l.works("beside a collection that is full")
+	// A large write is turned down before any of it is sent, and so never leaves its outcome in doubt.
+	if c := write("large", mib); c.Code != badInput {
+		t.Errorf("a large write over the quota, through the gateway: %+v", c)
+	}
+	if r := lanternpost(tenant.net.Home, make([]byte, mib), "put", "large", "-"); r.code != badInput {
+		t.Errorf("a large write over the quota, by command: %v", r)
+	}
 
 	for _, w := range unfinished {
 		tombstone, _ := tenant.retry(remove, w.Block, 0)
@@ -127,9 +134,6 @@ func TestUnfinishedWritesSpendAQuotaUntilTheyArePruned(t *testing.T) {
 // filled disks of 16 MB, and another collection must still be able to write.
 func TestEmptyBlocksCannotFillDisksBeyondTheirQuota(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "admitted-1") {
-		return
-	}
 	const most = 20_000
 	n := startNetwork(t, 7)
 	peers := n.withRole("peer")

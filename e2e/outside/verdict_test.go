@@ -132,7 +132,7 @@ func fillThree(t *testing.T) (l *load, restart func(flags ...string)) {
 func (l *load) awaitFull() {
 	l.net.t.Helper()
 	l.await("writes fail for want of room", func(c *call) bool { return c.Op == put && strings.Contains(c.Said, "disk full") })
-	l.await("reads go on", func(c *call) bool { return c.readsNewest() || l.foundTombstone(c) }) // unconfirmed, if the term waits for room
+	l.await("fresh reads work", func(c *call) bool { return c.Fresh || c.Code == absent })
 	l.net.awaitVerdict(degraded, "cannot save writes")
 }
 

@@ -46,6 +46,7 @@ type diskWatch struct {
 	storeID    []byte     // as last seen; it is kept outside the store, to outlive it
 	mark       store.Mark // likewise
 	recoveries uint64
+	unwritable bool
 }
 
 func (p *Peer) watchDisk() *diskWatch {
@@ -59,6 +60,11 @@ func (w *diskWatch) look() {
 	if recoveries := w.store.Recoveries(); recoveries != w.recoveries {
 		w.recoveries = recoveries
 		w.report("its store had damaged contents, or a damaged index")
+	}
+	if was := w.unwritable; w.store.Unwritable() != was {
+		if w.unwritable = !was; w.unwritable {
+			w.report("its disk has free space, and takes no writes")
+		}
 	}
 	id := w.store.ID()
 	if bytes.Equal(id[:], w.storeID) {
@@ -81,7 +87,7 @@ func (w *diskWatch) look() {
 // noteMark needs no sync: an older mark is still true.
 func (w *diskWatch) noteMark() {
 	mark := w.store.Mark()
-	if mark == w.mark {
+	if mark == w.mark || w.store.SavedID() != w.store.ID() { // the old mark must catch the old id, should that come back
 		return
 	}
 	w.mark = mark

@@ -56,7 +56,11 @@ func (m *Member) permit(r *wire.MayWrite) (wire.Message, error) {
 	if !m.takesSeq(&r.Bid) {
 		return &wire.NotOpen{Standing: standing}, nil
 	}
-	return &wire.Permit{Standing: standing}, m.MayWrite(&r.Bid, r.Change)
+	err := m.MayWrite(&r.Bid, r.Change)
+	if err == nil && r.Change != nil {
+		err = m.Store.Admits(r.Bid.Block(), r.Change)
+	}
+	return &wire.Permit{Standing: standing}, err
 }
 
 // takesSeq reports whether a bid's seq is low enough for the block's newest term.

@@ -217,3 +217,39 @@ func TestAHandoverOfAnyLengthEndsThoughAMemberKeepsRestarting(t *testing.T) {
 		}
 	}
 }
+
+// setFull has peers say whether they are full, with the keys that they have.
+func (n *network) setFull(full bool, nodes ...*node) {
+	for _, p := range nodes {
+		known, _ := n.Peer(p.id)
+		n.send(p.identity, &record.Enrol{Previous: known.Enrolment, VotingKey: known.VotingKey, Addrs: known.Addrs, Full: full})
+	}
+	n.run(0)
+}
+
+// Three members have no room at all, and so never get ready. Every old member is there with all that it had.
+func TestFullDisksAloneOpenNoGap(t *testing.T) {
+	for peers, spare := range map[int]bool{7: false, 8: true} {
+		n := newNetwork(t, peers, public)
+		members := n.members(n.first())
+		full := members[:3]
+		n.setFull(true, full...)
+		n.stuck = func(ch *Charter) bool {
+			return !slices.ContainsFunc(full, func(p *node) bool { return ch.Seat(p.id) < 0 })
+		}
+		n.restart(members[3:]...)
+		n.run(10 * n.g.Timing.Handover.Std())
+		if n.count(record.OpenedIncomplete) > 0 || n.writable() != spare {
+			t.Fatalf("of %d peers: %+v", peers, n.Status())
+		}
+		n.setFull(false, full...)
+		n.run(time.Second)
+		for c := range n.within(proof.Prefix{}) {
+			n.stuck = func(*Charter) bool { return false }
+			n.reportReady(true, c.charter)
+		}
+		if n.run(time.Minute); n.count(record.OpenedIncomplete) > 0 || !n.writable() {
+			t.Errorf("of %d peers, once there is room: %+v", peers, n.Status())
+		}
+	}
+}

@@ -45,14 +45,16 @@ func (s *State) review(c *cohort) {
 	s.fill(c)
 	r := review{State: s, cohort: c, seats: slices.Clone(c.seats)}
 	r.able = bits.OnesCount16(c.present()) >= s.genesis.Threshold
-	c.stall.set(r.able && !c.isReady(), s.clock.up)
-	c.search.set(r.able && c.charter.Incomplete(), s.clock.up)
+	// Members that have no room for what they find cannot finish either, and that is no sign that anything is lost.
+	c.stall.set(r.able && !c.isReady() && (c.lacksRoom(c.ready, s.genesis.Threshold) == 0 || r.oldMembersMissed()), s.clock.up)
+	c.search.set(r.able && c.charter.Incomplete() && c.lacksRoom(c.whole, s.genesis.Threshold) == 0, s.clock.up)
 	if c.charter.Term == s.nextTerm() { // one epoch has one charter for a prefix
 		r.bookFirstReview()
 		return
 	}
 	returned := r.giveBack()
 	replaced := r.replaceLost() && r.hasTurn() || returned
+	replaced = replaced || r.replaceFull()
 	if countLive(r.seats) < s.genesis.Threshold {
 		return // until a member returns or a peer joins
 	}
@@ -116,6 +118,37 @@ func (c *cohort) present() (members uint16) {
 		}
 	}
 	return members
+}
+
+// lacksRoom returns by how many the present members that are done, or have room, fall short of t.
+func (c *cohort) lacksRoom(done uint16, t int) int {
+	for i, st := range c.seats {
+		if !st.Full {
+			done |= 1 << i
+		}
+	}
+	return max(t-bits.OnesCount16(done&c.present()), 0)
+}
+
+// replaceFull gives away as many seats of full members as it takes to open a term that they hold up.
+func (r *review) replaceFull() (replaced bool) {
+	if r.isReady() || !r.able || !slices.EqualFunc(r.seats, r.cohort.seats, func(a, b seat) bool { return a.peer == b.peer }) {
+		return false
+	}
+	short := r.lacksRoom(r.cohort.ready, r.genesis.Threshold)
+	for i, st := range r.seats {
+		if short == 0 || !st.Full || (r.present()&^r.cohort.ready)&(1<<i) == 0 {
+			continue
+		}
+		if p := r.heir(r.prefix(), r.seats, i); p != nil && !p.Full {
+			r.seats[i], replaced, short = r.pass(r.prefix(), st, p), true, short-1
+			r.seats[i].forced = true
+		}
+	}
+	if short > 0 { // a candidate may make room at any time
+		r.elapsed(r.clock.up + span(r.timing.Handover))
+	}
+	return replaced
 }
 
 // voters returns how many members can vote now.

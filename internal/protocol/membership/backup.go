@@ -15,7 +15,7 @@ import (
 const uncheckedNote = "unchecked"
 
 func markOf(s *store.Store) wire.StoreMark {
-	id := s.ID() // first, or a new store might be credited with the mark of the last
+	id := s.SavedID() // first, or a new store might be credited with the mark of the last
 	return wire.StoreMark{Store: id, Mark: uint64(s.Mark())}
 }
 

@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/stewardship"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -35,9 +34,6 @@ func TestARunningPeerWhoseStoreHasGoneBackStopsVoting(t *testing.T) {
 // A backup that is caught on a full disk cannot save its new id, and has the old one back after a crash.
 // The stewards must then still know how far that store had got.
 func TestABackupOnAFullDiskDoesNotPassForACrashAtItsSecondStart(t *testing.T) {
-	if knownbug.Open(t, "handover-4") {
-		return
-	}
 	disk := storetest.NewDisk(proof.StoreID{1})
 	original := disk.Open()
 	backup := disk.Snapshot()

@@ -67,7 +67,7 @@ func (c *Client) Write(link rpc.Link, q Write) (proof.Verified, error) {
 	if err == nil && w.upload != nil && q.Linger != nil {
 		q.Linger(w.upload.Finish)
 	}
-	if forbidden(err) {
+	if err != nil && !errors.Is(err, ErrConflict) && !errors.Is(err, wire.ErrBusy) { // a quota or a disk may be full, and the next write should find out before it signs
 		c.allowed.Delete(w.author())
 	}
 	switch {
@@ -75,6 +75,8 @@ func (c *Client) Write(link rpc.Link, q Write) (proof.Verified, error) {
 		return saved, err
 	case forbidden(err) && w.sent.IsZero():
 		return saved, fmt.Errorf("%w: %w", ErrForbidden, err)
+	case errors.Is(err, wire.ErrFull) && w.sent.IsZero(): // like a spent quota, though room may come by itself
+		return saved, fmt.Errorf("%w: %w: nothing was written: %w", ErrRefused, ErrForbidden, err)
 	case w.sent.IsZero():
 		return saved, fmt.Errorf("%w: nothing was written: %w", ErrRefused, err)
 	}

@@ -18,9 +18,6 @@ import (
 )
 
 const (
-	// maxFreed bounds the revisions that are looked at to see what an order to prune frees.
-	maxFreed = 1024
-
 	// leeway is what a collection may have in one cohort beyond twice its even share. Names that fall by chance
 	// never come near it. It is there for the history of a single block, which lies in one cohort.
 	leeway = 64 * proof.MaxBlockBytes
@@ -41,7 +38,14 @@ type Tracker struct {
 	mu    sync.Mutex
 	seats map[proof.Prefix]weighing
 
+	refusedAt map[account]int64 // the least that a collection has weighed, in the whole store, since it had no room
+
 	reweighing sync.Mutex // so that writers who need the same weighing share it
+}
+
+type account struct {
+	collection proof.Key
+	seat       proof.Prefix
 }
 
 type weighing struct {
@@ -55,21 +59,43 @@ type weighing struct {
 // that has a quota. Spent is the stewards' verdict. What the member holds itself is a
 // part of the collection, so it can refuse on that too, without waiting for them.
 func (tr *Tracker) Check(s *store.Store, seat proof.Prefix, bid *proof.Bid, change *proof.Change, quota int64, spent bool) error {
-	if change.Size == 0 {
-		return nil
-	}
-	refusal := tr.room(s, seat, bid.Collection, int64(change.Size), quota, spent)
+	refusal := tr.room(s, seat, bid.Collection, store.Weight(change.Size), quota, spent)
+	overdraft := tr.overdraft(account{bid.Collection, seat}, s.CollectionWeight(bid.Collection), refusal != nil) + store.Weight(change.Size)
 	if errors.Is(refusal, wire.ErrQuota) {
-		if free, err := paysItsWay(s, bid, change); free || err != nil {
+		// What is to be deleted may be an unfinished write that only other members have.
+		if change.Deleted && overdraft <= grace(quota) {
+			return nil
+		}
+		if free, err := s.MakesRoom(bid.Block(), change); free || err != nil {
 			return err
 		}
 	}
 	return refusal
 }
 
+// grace is how far tombstones that free nothing here may take a collection beyond the point at which it was first refused.
+func grace(quota int64) int64 { return min(max(quota/4, 32*store.RecordBytes), 256*store.RecordBytes) }
+
+// overdraft returns how much a collection has grown since it was last found to have room in a seat.
+func (tr *Tracker) overdraft(a account, held int64, refused bool) int64 {
+	tr.mu.Lock()
+	defer tr.mu.Unlock()
+	if !refused {
+		delete(tr.refusedAt, a)
+		return 0
+	}
+	if tr.refusedAt == nil {
+		tr.refusedAt = make(map[account]int64)
+	}
+	if at, ok := tr.refusedAt[a]; !ok || held < at {
+		tr.refusedAt[a] = held
+	}
+	return held - tr.refusedAt[a]
+}
+
 // room says why a collection has no room for so many more bytes in a seat.
 func (tr *Tracker) room(s *store.Store, seat proof.Prefix, collection proof.Key, size, quota int64, spent bool) error {
-	held, limit := s.CollectionBytes(collection), cohortLimit(quota, seat)
+	held, limit := s.CollectionWeight(collection), cohortLimit(quota, seat)
 	if spent || held+size > quota {
 		return fmt.Errorf("%w: its %s, old revisions and unfinished writes included, leave no room for this; to free some, delete a block and then prune it",
 			wire.ErrQuota, humanize.Bytes(uint64(quota)))
@@ -84,25 +110,12 @@ func (tr *Tracker) room(s *store.Store, seat proof.Prefix, collection proof.Key,
 		wire.ErrQuota, humanize.Bytes(uint64(limit)))
 }
 
-// paysItsWay reports whether a change is an order to prune that frees as much as it adds, since it repeats the newest content.
-func paysItsWay(s *store.Store, bid *proof.Bid, change *proof.Change) (bool, error) {
-	if change.KeepFrom.IsZero() {
-		return false, nil
-	}
-	dropped, err := s.Revisions(bid.Block(), change.KeepFrom, maxFreed)
-	size := int64(change.Size)
-	for _, e := range dropped {
-		size -= int64(e.Size)
-	}
-	return size <= 0, err
-}
-
 // outweighs reports whether a collection has over so many bytes in a seat. It weighs the
 // seat again only if the collection has grown, in the whole store, by enough to make it so.
 func (tr *Tracker) outweighs(s *store.Store, seat proof.Prefix, collection proof.Key, bytes int64) (bool, error) {
 	judge := func() (over, sure bool) {
 		w := tr.last(seat)
-		weight, grown := w.weights[collection], s.CollectionBytes(collection)-w.held[collection]
+		weight, grown := w.weights[collection], s.CollectionWeight(collection)-w.held[collection]
 		return weight > bytes, weight > bytes || weight+grown <= bytes || grown < grain
 	}
 	if over, sure := judge(); sure {
@@ -113,13 +126,13 @@ func (tr *Tracker) outweighs(s *store.Store, seat proof.Prefix, collection proof
 	if over, sure := judge(); sure {
 		return over, nil
 	}
-	err := tr.weigh(s, seat, s.Usage().Collections)
+	err := tr.weigh(s, seat, s.CollectionWeights())
 	return tr.last(seat).weights[collection] > bytes, err
 }
 
 // Update weighs the seats, and forgets all others.
 func (tr *Tracker) Update(s *store.Store, seats []*wire.Route) error {
-	held, seated := s.Usage().Collections, make(map[proof.Prefix]bool)
+	held, seated := s.CollectionWeights(), make(map[proof.Prefix]bool)
 	for _, route := range seats {
 		seated[route.Charter.Prefix] = true
 		if err := tr.weigh(s, route.Charter.Prefix, held); err != nil {
@@ -129,6 +142,7 @@ func (tr *Tracker) Update(s *store.Store, seats []*wire.Route) error {
 	tr.mu.Lock()
 	defer tr.mu.Unlock()
 	maps.DeleteFunc(tr.seats, func(prefix proof.Prefix, _ weighing) bool { return !seated[prefix] })
+	maps.DeleteFunc(tr.refusedAt, func(a account, _ int64) bool { return !seated[a.seat] })
 	return nil
 }
 

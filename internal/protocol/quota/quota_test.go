@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
@@ -75,7 +76,7 @@ func TestSpentCollectionTakesOnlyWhatMakesRoom(t *testing.T) {
 		t.Fatal(err)
 	}
 	weights := tracker.Answer(new(wire.Weigh), func(proof.Key) bool { return true }).(*wire.Weights).Weights
-	if !slices.Equal(weights, []wire.Weight{{Collection: net.Owner.Key(), Bytes: 300}}) {
+	if !slices.Equal(weights, []wire.Weight{{Collection: net.Owner.Key(), Bytes: 3 * store.Weight(100)}}) {
 		t.Errorf("the seat weighs %v", weights)
 	}
 
@@ -87,18 +88,19 @@ func TestSpentCollectionTakesOnlyWhatMakesRoom(t *testing.T) {
 		"what fits":                {proof.Change{Size: 100}, false, false},
 		"what does not fit here":   {proof.Change{Size: 101}, false, true},
 		"what the stewards forbid": {proof.Change{Size: 1}, true, true},
+		"an empty write":           {proof.Change{}, true, true},
 		"a tombstone":              {proof.Change{Deleted: true}, true, false},
 		"a prune":                  {proof.Change{Size: 100, KeepFrom: at(2)}, true, false},
 		"a write posing as one":    {proof.Change{Size: 101, KeepFrom: at(2)}, true, true},
 	} {
-		if err := tracker.Check(s, proof.Prefix{}, &last.Proposal.Bid, &c.change, 400, c.spent); errors.Is(err, wire.ErrQuota) != c.refused {
+		if err := tracker.Check(s, proof.Prefix{}, &last.Proposal.Bid, &c.change, 4*store.Weight(100), c.spent); errors.Is(err, wire.ErrQuota) != c.refused {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
 }
 
 func TestVotesThatAreNeverPublishedCountAndPublishedOnesCountOnce(t *testing.T) {
-	const blocks, size = 150, 10
+	const blocks, size, weight = 150, 10, 10 + store.RecordBytes
 	net := prooftest.New(5, 7)
 	cohort, s := net.Seat(proof.Prefix{}), storetest.NewDisk(proof.StoreID{1}).Open()
 	var tracker Tracker
@@ -108,8 +110,8 @@ func TestVotesThatAreNeverPublishedCountAndPublishedOnesCountOnce(t *testing.T) 
 		if err := tracker.Update(s, []*wire.Route{{Charter: cohort.Charter}}); err != nil {
 			t.Fatal(err)
 		}
-		if got := tracker.last(proof.Prefix{}).weights[net.Owner.Key()]; got != want || s.CollectionBytes(net.Owner.Key()) != want {
-			t.Fatalf("the seat weighs %d and the collection %d, want %d", got, s.CollectionBytes(net.Owner.Key()), want)
+		if got := tracker.last(proof.Prefix{}).weights[net.Owner.Key()]; got != want || s.CollectionWeight(net.Owner.Key()) != want {
+			t.Fatalf("the seat weighs %d and the collection %d, want %d", got, s.CollectionWeight(net.Owner.Key()), want)
 		}
 	}
 	weighs(0)
@@ -119,8 +121,8 @@ func TestVotesThatAreNeverPublishedCountAndPublishedOnesCountOnce(t *testing.T) 
 			t.Fatal(err)
 		}
 	}
-	weighs(blocks * size)
-	if err := tracker.Check(s, proof.Prefix{}, &proofs[0].Proposal.Bid, &proof.Change{Size: 1}, blocks*size, false); !errors.Is(err, wire.ErrQuota) {
+	weighs(blocks * weight)
+	if err := tracker.Check(s, proof.Prefix{}, &proofs[0].Proposal.Bid, &proof.Change{Size: 1}, blocks*weight, false); !errors.Is(err, wire.ErrQuota) {
 		t.Fatalf("one more vote: %v", err)
 	}
 
@@ -131,14 +133,14 @@ func TestVotesThatAreNeverPublishedCountAndPublishedOnesCountOnce(t *testing.T) 
 	if err := errors.Join(err, s.Remove(proofs[1].Proposal.Ref())); err != nil {
 		t.Fatal(err)
 	}
-	weighs((blocks - 1) * size)
+	weighs((blocks - 1) * weight)
 }
 
 func TestNamesAimedAtOneCohortCannotPutAWholeQuotaThere(t *testing.T) {
 	const quota = 256 * mib
 	net, s := prooftest.New(5, 7), storetest.NewDisk(proof.StoreID{1}).Open()
-	cohort, target, data := net.Seat(proof.Prefix{}), proof.Prefix{Len: 6}, make([]byte, mib)
-	var tracker Tracker // never updated, as if the writer were quicker than the weighing
+	cohort, target, data := net.Seat(proof.Prefix{}), proof.Prefix{Len: 6}, make([]byte, mib-store.RecordBytes) // which weighs a mebibyte
+	var tracker Tracker                                                                                         // never updated, as if the writer were quicker than the weighing
 	names, stored := 0, int64(0)
 	write := func(aimed bool) error {
 		for names++; target.Contains(proof.NewBlockID(net.Owner.Key(), fmt.Sprint(names))) != aimed; {
@@ -175,5 +177,92 @@ func TestNamesThatFallByChanceStayWithinTheLimitOfEveryCohort(t *testing.T) {
 				t.Errorf("%d MiB in %d cohorts put %d in one, near the limit of %d", blocks, len(weights), most/mib, limit/mib)
 			}
 		}
+	}
+}
+
+// The owner's quota is spent. It asks for votes on tombstones and orders at random, and publishes some of them, in any order.
+func TestWhatMakesRoomCannotBeUsedToTakeIt(t *testing.T) {
+	net := prooftest.New(1, 1)
+	cohort, verifier := net.Seat(proof.Prefix{}), net.Verifier()
+	for seed := range uint64(20) {
+		random, s := rand.New(rand.NewPCG(seed, 0)), storetest.NewDisk(proof.StoreID{1}).Open()
+		publish := func(p *proof.Proposal) {
+			v, err := verifier.Verify(cohort.Prove(p), net.Now)
+			if err == nil {
+				_, err = s.AddProof(v, nil)
+			}
+			if err != nil && !errors.Is(err, store.ErrPruned) {
+				t.Fatal(err)
+			}
+		}
+		const size = 20_000
+		publish(cohort.Propose("atlas", 1, make([]byte, size)))
+		publish(cohort.Propose("atlas", 2, make([]byte, size)))
+		var tracker Tracker
+		var voted []*proof.Proposal
+		for seq := uint64(3); seq < 300; seq++ {
+			data := make([]byte, []int{0, size, size, 2 * size}[random.IntN(4)])
+			p := cohort.Propose([]string{"atlas", "atlas", fmt.Sprint(seq)}[random.IntN(3)], seq, data)
+			if p.Deleted = len(data) == 0 && random.Uint64N(20) < seed; random.IntN(4) > 0 {
+				p.KeepFrom = proof.Revision{Term: p.Revision.Term, Seq: seq - random.Uint64N(min(seq, 30))}
+			}
+			p.Sign(net.Owner)
+			if tracker.Check(s, proof.Prefix{}, &p.Bid, &p.Change, size, true) == nil && s.AddPending(p, data) == nil {
+				voted = append(voted, p)
+			}
+			if len(voted) > 0 && random.IntN(8) == 0 {
+				i := random.IntN(len(voted))
+				publish(voted[i])
+				voted = slices.Delete(voted, i, i+1)
+			}
+			if held := s.CollectionWeight(net.Owner.Key()); held > 7*store.Weight(size)+grace(size) {
+				t.Fatalf("seed %d: two revisions of %d bytes have grown to %d", seed, size, held)
+			}
+		}
+	}
+}
+
+func TestAnOrderThatGotTooFewVotesCanBeTriedAgainAtTheQuota(t *testing.T) {
+	net, s, data := prooftest.New(1, 1), storetest.NewDisk(proof.StoreID{1}).Open(), make([]byte, 5000)
+	cohort := net.Seat(proof.Prefix{})
+	for seq := range uint64(2) {
+		v, err := net.Verifier().Verify(cohort.Commit("atlas", seq+1, data), net.Now)
+		if err == nil {
+			_, err = s.AddProof(v, data)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	var tracker Tracker
+	for seq := uint64(3); seq < 9; seq++ {
+		p, bytes := cohort.Propose("atlas", seq, data), data
+		if p.KeepFrom = (proof.Revision{Term: p.Revision.Term, Seq: 2}); seq >= 6 { // the owner gives up, and deletes it
+			p, bytes = cohort.Propose("atlas", seq, nil), nil
+			p.Deleted = true
+		}
+		if err := errors.Join(tracker.Check(s, proof.Prefix{}, &p.Bid, &p.Change, mib, true), s.AddPending(p, bytes)); err != nil {
+			t.Fatalf("try %d: %v", seq-2, err)
+		}
+	}
+}
+
+// Only other members have the unfinished write that is being deleted, and they are too few to save the tombstone.
+func TestASpentCollectionMayDeleteWhatAMemberLacksButNotWithoutEnd(t *testing.T) {
+	net, s := prooftest.New(1, 1), storetest.NewDisk(proof.StoreID{1}).Open()
+	cohort := net.Seat(proof.Prefix{})
+	var tracker Tracker
+	passed := 0
+	for ; passed < 1000; passed++ {
+		p := cohort.Propose(fmt.Sprint(passed), 1, nil)
+		if p.Deleted = true; tracker.Check(s, proof.Prefix{}, &p.Bid, &p.Change, mib, true) != nil {
+			break
+		}
+		if err := s.AddPending(p, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if passed != mib/4/store.RecordBytes {
+		t.Errorf("%d tombstones passed", passed)
 	}
 }

@@ -82,6 +82,7 @@ func (s *Store) setPending(h *head, ref proof.Ref, old, next row) {
 	}
 	added := s.putRow(pendingSpace, ref, old, next)
 	h.pendings += added
+	tally(s.state.records, h.collection, added)
 	s.state.usage.Pendings += added
 	tally(s.state.usage.Collections, h.collection, int64(next.size)-int64(old.size))
 	higher := cmp.Or(ref.Revision.Compare(h.pending.Revision), ref.Hash.Compare(h.pending.Hash)) > 0
@@ -108,7 +109,9 @@ func (s *Store) findPending(h *head, block proof.BlockID) {
 
 func (s *Store) setRevision(h *head, ref proof.Ref, old, next row) {
 	u := &s.state.usage
-	u.Revisions += s.putRow(revisionSpace, ref, old, next)
+	added := s.putRow(revisionSpace, ref, old, next)
+	u.Revisions += added
+	tally(s.state.records, h.collection, added)
 	u.Wanted += s.setQueued(wantedSpace, ref, old.wanted(), next.wanted())
 	u.Unstamped += s.setQueued(unstampedSpace, ref, old.unstamped(), next.unstamped())
 	tally(u.Collections, h.collection, int64(next.size)-int64(old.size))

@@ -35,6 +35,10 @@ type writer struct {
 	free         int64    // on the disk as last measured, whatever MaxBytes allows
 	carrying     bool     // the change under way may use the headroom
 	carried      int64    // bytes of that which are used
+	relieving    bool     // the change under way makes room, and may use the reserve
+	relieved     int64    // bytes so written since compaction last freed any
+	refused      error    // why the disk last failed a write, until it is seen to take them again
+	skipTo       uint32   // the next segment must have a number above this
 	unmeasured   int64    // bytes written since then
 	unsaved      int64    // bytes written since the last checkpoint began
 	backlog      int      // the index's unsaved bytes when a checkpoint last failed
@@ -46,13 +50,20 @@ type writer struct {
 }
 
 // reserveFor returns the room that a record must leave. Block bytes stop first,
-// so that a full store can still take the proofs and stamps for what it has,
-// and orders to prune. Those stop in time to leave room for compaction.
-func (w *writer) reserveFor(body []byte) int64 {
-	if len(body) > 0 {
+// so that a full store can still take the proofs and stamps for what it has.
+// Those stop in time to leave room for orders to prune, and for compaction.
+func (w *writer) reserveFor(body []byte) int64 { return w.reserveOf(int64(len(body))) }
+
+func (w *writer) reserveOf(bodyBytes int64) int64 {
+	if bodyBytes > 0 {
 		return bytesReserve * w.segmentBytes
 	}
 	return 2 * w.segmentBytes
+}
+
+// hasRoom reports whether a block of the largest size would be taken.
+func (w *writer) hasRoom() bool {
+	return w.refused == nil && w.room >= proof.MaxBlockBytes+bytesReserve*w.segmentBytes
 }
 
 func (s *Store) diskBytes() int64 { return s.log.Bytes() + s.index.SavedBytes() }
@@ -70,20 +81,52 @@ func (s *Store) measure() error {
 	}
 	w.room, w.unmeasured = free-int64(s.index.UnsavedBytes()), 0
 	w.segmentBytes = min(max(total/32, minSegmentBytes), maxSegmentBytes)
-	if w.room > bytesReserve*w.segmentBytes+proof.MaxBlockBytes {
-		w.carried = 0
+	if s.roomy.Store(w.hasRoom()); w.hasRoom() {
+		w.carried, w.relieved = 0, 0
 	}
 	return nil
 }
 
-// Full reports whether a block of the largest size would be refused now.
+// Full reports whether a block of the largest size would be refused now, for want of room or because the disk takes no writes.
 // Heartbeats ask, so it does not wait for a change that is under way, but then answers as it last did.
 func (s *Store) Full() bool {
 	if s.writing.TryLock() {
-		s.full.Store(s.down != nil || s.measure() != nil || s.writer.room < proof.MaxBlockBytes+bytesReserve*s.writer.segmentBytes)
+		s.full.Store(s.down != nil || s.refusal() != nil || s.measure() != nil || !s.writer.hasRoom())
 		s.writing.Unlock()
 	}
 	return s.full.Load()
+}
+
+// Unwritable reports whether the disk refuses writes although it has free space, as [Store.Full] last found it.
+func (s *Store) Unwritable() bool { return s.unwritable.Load() }
+
+// refusal returns an ErrFull while the disk takes no writes. Free space says
+// nothing of a user's quota or a read-only file system, so after a failed write it tries a block's worth.
+func (s *Store) refusal() error {
+	w := &s.writer
+	if err := s.log.Err(); err != nil {
+		w.refused = err
+	}
+	if w.refused != nil {
+		if err := s.measure(); err != nil {
+			return err
+		}
+		// On a disk that is simply full, the room that is measured decides.
+		if w.refused = s.log.Err(); w.refused == nil && w.free > 2*proof.MaxBlockBytes {
+			w.refused = s.log.Probe(proof.MaxBlockBytes)
+		}
+	}
+	if s.unwritable.Store(w.refused != nil); w.refused != nil {
+		return fmt.Errorf("%w: its disk takes no writes: %w", ErrFull, w.refused)
+	}
+	return nil
+}
+
+// noteRefused notes a write that the disk has failed.
+func (s *Store) noteRefused(err error) error {
+	s.writer.refused = err
+	s.roomy.Store(false)
+	return asFull(err)
 }
 
 // carry is update for what a handover cannot do without. A full store would otherwise keep its cohort's next term from opening.
@@ -102,18 +145,15 @@ func (s *Store) commit(r record, body []byte, reserve int64) error {
 		return err // r may rest on a wrong answer
 	}
 	w := &s.writer
-	if need := int64(len(body)) + reserve; reserve > 0 {
-		if w.room < need || w.unmeasured >= min(measureBytes, w.segmentBytes/4) {
-			if err := s.measure(); err != nil {
-				return err
-			}
-		}
-		// The headroom ends a segment short of the disk's own limit, which leaves that for compaction.
-		if w.room < need && !(w.carrying && w.carried < headroomBytes && w.free >= int64(len(body))+w.segmentBytes) {
-			return ErrFull
+	if err := s.checkRoom(int64(len(body)), reserve); err != nil {
+		return err
+	}
+	if s.ID() != s.SavedID() { // before the mark can move
+		if err := s.writeLayout(); err != nil {
+			return err
 		}
 	}
-	if int64(s.log.End().Offset) >= w.segmentBytes {
+	if end := s.log.End(); int64(end.Offset) >= w.segmentBytes || end.Segment <= w.skipTo {
 		if err := s.roll(); err != nil {
 			return err
 		}
@@ -126,15 +166,38 @@ func (s *Store) commit(r record, body []byte, reserve int64) error {
 	return s.append(r, body)
 }
 
+// checkRoom returns ErrFull unless a body of some size leaves reserve bytes of room, or the change under way may do with less.
+func (s *Store) checkRoom(size, reserve int64) error {
+	w := &s.writer
+	if reserve == 0 {
+		return nil
+	}
+	if w.room < size+reserve || w.unmeasured >= min(measureBytes, w.segmentBytes/4) {
+		if err := s.measure(); err != nil {
+			return err
+		}
+	}
+	// Both allowances end short of the disk's own limit, which leaves the rest for compaction.
+	switch {
+	case w.room >= size+reserve:
+	case w.carrying && w.carried < headroomBytes && w.free >= size+w.segmentBytes:
+	case w.relieving && (size == 0 || w.relieved < headroomBytes) && w.free >= size+w.segmentBytes/2:
+	default:
+		return ErrFull
+	}
+	return nil
+}
+
 func (s *Store) append(r record, body []byte) error {
 	w := &s.writer
 	w.scratch = codec.Append(w.scratch[:0], r)
 	at, err := s.log.Append(r.kind(), w.scratch, body)
 	if err != nil {
-		return asFull(err)
+		return s.noteRefused(err)
 	}
 	n := int64(seglog.HeaderBytes + len(w.scratch) + len(body))
 	w.room, w.unmeasured, w.unsaved = w.room-n, w.unmeasured+n, w.unsaved+n
+	s.roomy.Store(w.hasRoom())
 	s.change(func() { s.apply(r, at) })
 	return nil
 }
@@ -147,8 +210,8 @@ func asFull(err error) error {
 }
 
 func (s *Store) roll() error {
-	if err := s.log.Roll(); err != nil {
-		return asFull(err)
+	if err := s.log.RollPast(s.writer.skipTo); err != nil {
+		return s.noteRefused(err)
 	}
 	s.writer.layoutDue = true
 	return nil
@@ -157,7 +220,11 @@ func (s *Store) roll() error {
 // writeLayout records the store's id, and the segments that it needs.
 func (s *Store) writeLayout() error {
 	err := s.append(s.layout(), nil)
-	s.writer.layoutDue = err != nil
+	if s.writer.layoutDue = err != nil; err == nil && s.ID() != s.SavedID() {
+		if err = s.log.Sync(); err == nil {
+			s.savedID.Store(s.id.Load())
+		}
+	}
 	return err
 }
 
@@ -176,12 +243,9 @@ func (s *Store) drawID() {
 
 // renewID gives up the id under which the store has lost something. If there is
 // no room to say so, the next record or checkpoint says it; until
-// then a restart would bring back the old id, but with it the damage to be found.
+// then a restart would bring back [Store.SavedID], but with it the damage to be found.
 func (s *Store) renewID() {
 	s.drawID()
 	err := s.writeLayout()
-	if err == nil {
-		err = s.log.Sync()
-	}
 	s.logger.Warn("store: took a new id, because records were lost", "error", err)
 }

@@ -196,7 +196,7 @@ func (s *Store) retire(victims []uint32) error {
 		if err := s.noteEmptied(victims); err != nil {
 			return err
 		}
-		s.writer.emptied = victims
+		s.writer.emptied, s.writer.relieved = victims, 0
 		return s.writeLayout()
 	})
 	if err == nil {

@@ -241,3 +241,57 @@ func TestKilledProcessLosesNothingSynced(t *testing.T) {
 		equal(t, "the summary's count", int64(must(r.Summary(proof.Prefix{})).Count), r.Usage().Revisions)
 	}
 }
+
+// The log cuts off what a failed sync has left in doubt, and with it the copies that compaction has just made.
+func TestAFailedSyncDuringCompactionIsNotTakenForDamage(t *testing.T) {
+	w, r := newWorld(), inMemory(t, store.Options{MaxBytes: 2 << 20})
+	kept, _ := fragment(w, r)
+	id := r.ID()
+	r.reopen() // so that compaction can begin without a sync
+	for range 3 {
+		check(r.write(w.commit(fmt.Sprint(w.random.Uint64()), 1, 8000)))
+	}
+	r.disk.FailSyncs(syscall.EIO)
+	wantError(t, r.settle(), seglog.ErrSync)
+	equal(t, "being full", r.Full(), true)
+	cutOff := 0
+	for _, c := range kept {
+		if _, err := r.Proof(c.Ref()); err != nil {
+			wantError(t, err, store.ErrUnreadable)
+			cutOff++
+		}
+	}
+	equal(t, "the id", r.ID(), id)
+	equal(t, "whether any copy was cut off", cutOff > 0, true)
+	r.disk.FailSyncs(nil)
+	r.open()
+	r.mustHave(kept...)
+}
+
+func TestAStoreWhoseDiskRefusesWritesIsFullUntilItTakesThemAgain(t *testing.T) {
+	w, r := newWorld(), inMemory(t, store.Options{})
+	c := w.commit("atlas", 1, 100)
+	r.disk.FailWrites(syscall.EROFS)
+	wantError(t, r.write(c), syscall.EROFS)
+	equal(t, "being full and unwritable", r.Full() && r.Unwritable(), true)
+	wantError(t, r.Admits(c.Ref().Block, &c.proposal().Change), store.ErrFull)
+	r.disk.FailWrites(nil)
+	equal(t, "being full or unwritable", r.Full() || r.Unwritable(), false)
+	check(r.write(c))
+	r.rebuild()
+	r.mustHave(c)
+}
+
+func TestABackupThatCannotSaveItsNewIDIsCaughtAgain(t *testing.T) {
+	w, r := newWorld(), inMemory(t, store.Options{})
+	backup := r.disk.Snapshot()
+	check(r.write(w.commit("atlas", 1, 100)))
+	check(r.Sync())
+	backup.SetCapacity(0)
+	for range 2 {
+		s := must(backup.OpenWith(store.Options{Reached: r.Mark()}))
+		if s.ID() == r.ID() || s.SavedID() != r.ID() || s.Mark() >= r.Mark() {
+			t.Fatalf("the backup has the id %v, has saved %v, and is at %d of %d", s.ID(), s.SavedID(), s.Mark(), r.Mark())
+		}
+	}
+}

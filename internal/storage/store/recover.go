@@ -202,7 +202,10 @@ func (s *Store) checkIndex() error {
 	case s.hasUnreadSegments():
 		return errUnread
 	}
-	return nil
+	if s.state.uncounted {
+		s.countRecords()
+	}
+	return s.index.Err()
 }
 
 // hasUnreadSegments reports whether an old segment has been put back, or is longer than it was.
@@ -386,15 +389,14 @@ func (s *Store) begin(found findings, furthest uint32) error {
 	if s.id.Load() == nil && s.state.layout.segments != nil {
 		s.id.Store(new(s.state.layout.id))
 	}
+	s.savedID.CompareAndSwap(nil, s.id.Load())
 	if found.lost || s.id.Load() == nil {
 		s.drawID()
 	}
+	s.savedID.CompareAndSwap(nil, s.id.Load()) // no other can come back
 	if found.lost {
 		s.logger.Warn("store: took a new id, because records were lost")
-		// A full disk must not keep the store from being read.
-		if err := s.log.RollPast(max(furthest, s.log.End().Segment) + skippedSegments); s.log.Err() != nil {
-			return err
-		}
+		s.writer.skipTo = max(furthest, s.log.End().Segment) + skippedSegments
 	}
 	if len(s.log.Segments()) == 0 {
 		if err := s.roll(); err != nil {
@@ -404,18 +406,30 @@ func (s *Store) begin(found findings, furthest uint32) error {
 	if err := errors.Join(s.measure(), s.index.Err()); err != nil {
 		return err
 	}
+	// A full disk must not keep the store from being read, so any of these writes may fail.
 	s.keepFindings(found)
 	if s.writer.layoutDue || s.ID() != s.state.layout.id {
-		// This is writeLayout, less the locking.
-		layout := s.layout()
-		at, err := s.log.Append(kindLayout, s.encode(layout), nil)
-		s.apply(layout, at)
-		s.writer.layoutDue = err != nil
+		s.layoutAtStart()
 	}
-	if n := s.note(lossNote); len(n.value) > 0 && !s.writer.layoutDue {
+	if err := s.log.Sync(); err != nil || s.writer.layoutDue {
+		return err
+	}
+	s.savedID.Store(s.id.Load())
+	if s.log.End().Segment <= s.writer.skipTo && s.roll() == nil {
+		s.layoutAtStart()
+	}
+	if n := s.note(lossNote); len(n.value) > 0 {
 		s.noteAtStart(&noteRecord{key: lossNote}, n.record)
 	}
 	return s.log.Sync()
+}
+
+// layoutAtStart is writeLayout, for a caller that has the store to itself.
+func (s *Store) layoutAtStart() {
+	layout := s.layout()
+	at, err := s.log.Append(kindLayout, s.encode(layout), nil)
+	s.apply(layout, at)
+	s.writer.layoutDue = err != nil
 }
 
 // noteAtStart sets a note, for a caller that has the store to itself. Without room, only the index has it, under another record's place.

@@ -91,18 +91,29 @@ type state struct {
 	layout  layoutRecord    // the latest
 	usage   Usage
 	live    map[uint32]int64 // by segment, the bytes that the index points to
+
+	records   map[proof.Key]int64 // by collection, the number of revisions and pending proposals
+	uncounted bool                // the index was saved without those
+}
+
+func (st *state) weight(collection proof.Key) int64 {
+	return st.usage.Collections[collection] + st.records[collection]*RecordBytes
 }
 
 // indexVersion changes with the form of any key or value. An index of another
-// version is rebuilt.
-const indexVersion = 4
+// version is rebuilt, but for the one that lacks only the counts of records.
+const (
+	indexVersion     = 5
+	uncountedVersion = 4
+)
 
 const maxCollections = 1 << 24
 
 func (st *state) Code(c *codec.Coder) {
 	version := indexVersion
 	codec.Uint(c, &version)
-	c.Require(version == indexVersion, "another version of the index")
+	st.uncounted = version == uncountedVersion
+	c.Require(version == indexVersion || st.uncounted, "another version of the index")
 	st.through.Code(c)
 	st.last.Code(c)
 	st.layout.Code(c)
@@ -114,10 +125,14 @@ func (st *state) Code(c *codec.Coder) {
 		func(k *proof.Key) { k.Code(c) })
 	codeCounts(c, st.live, slices.Sorted(maps.Keys(st.live)), maxSegments,
 		func(k *uint32) { codec.Uint(c, k) })
+	if !st.uncounted {
+		codeCounts(c, st.records, slices.SortedFunc(maps.Keys(st.records), proof.Key.Compare), maxCollections,
+			func(k *proof.Key) { k.Code(c) })
+	}
 }
 
 func newState() state {
-	return state{usage: Usage{Collections: make(map[proof.Key]int64)}, live: make(map[uint32]int64)}
+	return state{usage: Usage{Collections: make(map[proof.Key]int64)}, live: make(map[uint32]int64), records: make(map[proof.Key]int64)}
 }
 
 func codeCounts[K comparable](c *codec.Coder, counts map[K]int64, keys []K, limit int, codeKey func(*K)) {

@@ -127,6 +127,9 @@ type Store struct {
 	logger     *slog.Logger
 	maxBytes   int64
 	id         atomic.Pointer[proof.StoreID]
+	savedID    atomic.Pointer[proof.StoreID]
+	roomy      atomic.Bool // any block would be taken, as of the last write
+	unwritable atomic.Bool
 	recoveries atomic.Uint64
 	saving     atomic.Bool                // a checkpoint has been started in the background
 	marked     atomic.Pointer[seglog.Log] // the log, for those who cannot wait for a lock
@@ -180,6 +183,10 @@ func OpenOn(medium Medium, o Options) (*Store, error) {
 // damage has made the store forget something, and it cannot say what.
 func (s *Store) ID() proof.StoreID { return *s.id.Load() }
 
+// SavedID returns the id that a restart would bring back. It is behind ID only while the disk takes no write at all.
+// Until then, whatever is remembered of how far the store had got must be kept under this one.
+func (s *Store) SavedID() proof.StoreID { return *s.savedID.Load() }
+
 // Mark returns how far the store has got. Heartbeats carry it, so it never waits for the disk.
 func (s *Store) Mark() Mark { return markOf(s.marked.Load()) }
 
@@ -223,6 +230,7 @@ func (c Changes) Sync() error {
 		c.end = log.End()
 	}
 	if err = log.SyncTo(c.end); err != nil {
+		s.roomy.Store(false)
 		s.recoverFrom(err)
 	}
 	return err
@@ -262,6 +270,24 @@ func (s *Store) CollectionBytes(collection proof.Key) int64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.state.usage.Collections[collection]
+}
+
+// CollectionWeight returns the [Weight] of all of a collection's revisions and pending proposals, at no cost.
+func (s *Store) CollectionWeight(collection proof.Key) int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.state.weight(collection)
+}
+
+// CollectionWeights returns CollectionWeight for each collection.
+func (s *Store) CollectionWeights() map[proof.Key]int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	weights := make(map[proof.Key]int64, len(s.state.records))
+	for collection := range s.state.records {
+		weights[collection] = s.state.weight(collection)
+	}
+	return weights
 }
 
 // lockAll shuts out readers and writers, and returns the way to let them in.

@@ -2,7 +2,7 @@ package store
 
 import "lanternpost.org/lanternpost/proof"
 
-// Weigh returns the total size of each collection's revisions under a prefix.
+// Weigh returns the total [Weight] of each collection's revisions under a prefix.
 // It reads them all, a page at a time, so that others can use the store meanwhile.
 func (s *Store) Weigh(prefix proof.Prefix) (map[proof.Key]int64, error) {
 	return s.weigh(revisionSpace, prefix)
@@ -18,7 +18,7 @@ func (s *Store) weigh(ks keyspace, prefix proof.Prefix) (map[proof.Key]int64, er
 	type item struct {
 		ref        proof.Ref
 		collection proof.Key
-		size       uint32
+		weight     int64
 	}
 	weights := make(map[proof.Key]int64)
 	for keys := ks.within(prefix); ; {
@@ -26,10 +26,11 @@ func (s *Store) weigh(ks keyspace, prefix proof.Prefix) (map[proof.Key]int64, er
 			for ref, r := range s.rows(keys) {
 				var h head
 				s.decode(s.index.Get(headSpace.key(ref.Block[:])), &h) // past the cache, which is for readers
+				weight := Weight(r.size)
 				if ks == pendingSpace && !ref.Revision.After(h.newest.Revision) {
-					r.size = 0
+					weight = 0
 				}
-				items = append(items, item{ref, h.collection, r.size})
+				items = append(items, item{ref, h.collection, weight})
 				if len(items) == page {
 					break
 				}
@@ -37,11 +38,20 @@ func (s *Store) weigh(ks keyspace, prefix proof.Prefix) (map[proof.Key]int64, er
 			return items, nil
 		})
 		for _, it := range items {
-			tally(weights, it.collection, int64(it.size))
+			tally(weights, it.collection, it.weight)
 		}
 		if len(items) < page {
 			return weights, err
 		}
 		keys = from(keys, successor(ks.refKey(items[page-1].ref)))
+	}
+}
+
+// countRecords fills in what an older index lacks.
+func (s *Store) countRecords() {
+	for _, ks := range []keyspace{revisionSpace, pendingSpace} {
+		for ref := range s.rows(ks.all()) {
+			tally(s.state.records, s.head(ref.Block).collection, 1)
+		}
 	}
 }

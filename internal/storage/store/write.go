@@ -45,7 +45,9 @@ func (s *Store) addPending(update func(func() error) error, p *proof.Proposal, b
 		if r, _ := s.either(ref); r.held() {
 			return nil
 		}
-		return s.commit(&bytesRecord{*p}, bytes, s.writer.reserveFor(bytes))
+		return s.orToMakeRoom(ref.Block, &p.Change, func() error {
+			return s.commit(&bytesRecord{*p}, bytes, s.writer.reserveFor(bytes))
+		})
 	})
 }
 
@@ -82,7 +84,7 @@ func (s *Store) add(update func(func() error) error, v proof.Verified, bytes []b
 		// Should this be run again, the first run may have got as far as the log.
 		added.New = added.New || !old.exists()
 		added.GainedBytes = added.GainedBytes || !old.held()
-		if err := s.addProof(v, bytes); err != nil {
+		if err := s.fitProof(v, bytes); err != nil {
 			return err
 		}
 		added.Entry = s.revision(ref).entry(ref)
@@ -131,16 +133,31 @@ func (s *Store) pruneAhead(block proof.BlockID, keepFrom proof.Revision) (err er
 	return err
 }
 
+// fitProof adds a proof with as much as there is room for. Bytes that were given are left out only from an order to prune.
+func (s *Store) fitProof(v proof.Verified, given []byte) error {
+	ref, ch, bytes := v.Ref(), &v.Proof().Proposal.Change, given
+	if old, _ := s.either(ref); old.held() {
+		bytes, given = nil, nil
+	} else if len(bytes) == 0 && !s.writer.carrying {
+		if bytes = s.asideBytes(ref, ch); bytes == nil {
+			bytes = s.twinBytes(ref.Block, ch)
+		}
+	}
+	err := s.orToMakeRoom(ref.Block, ch, func() error { return s.addProof(v, bytes) })
+	bare := func() error { return s.addProof(v, nil) }
+	switch h := s.head(ref.Block); {
+	case !errors.Is(err, ErrFull):
+	case h != noHead && ch.KeepFrom.After(h.keepFrom), s.pending(ref).held(): // it empties the store, or finishes a vote
+		return s.relieve(bare)
+	case len(bytes) > len(given):
+		return bare()
+	}
+	return err
+}
+
 func (s *Store) addProof(v proof.Verified, bytes []byte) (err error) {
 	p := v.Proof()
 	old, proven := s.either(v.Ref())
-	if old.held() {
-		bytes = nil
-	} else if len(bytes) == 0 && !s.writer.carrying {
-		if bytes = s.asideBytes(v.Ref(), &p.Proposal.Change); bytes == nil {
-			bytes = s.twinBytes(v.Ref().Block, &p.Proposal.Change)
-		}
-	}
 	reserve := s.writer.reserveFor(bytes)
 	if proven && (old.stamped || !v.Stamped()) {
 		if len(bytes) == 0 {

@@ -299,6 +299,19 @@ func (l *Log) write(h header, meta, body []byte) (Place, error) {
 	return h.place(at), nil
 }
 
+// Probe reports whether the disk would take so many more bytes. It writes zeros, and cuts them off again.
+func (l *Log) Probe(bytes int) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.failure != nil {
+		return l.failure
+	}
+	s := l.last()
+	end := int64(s.size.Load())
+	_, err := s.WriteAt(make([]byte, bytes), end)
+	return withoutPath(cmp.Or(err, s.trim()))
+}
+
 // Sync makes durable every record appended before the call. Callers that
 // arrive during one sync share the next.
 func (l *Log) Sync() error { return l.SyncTo(l.End()) }

@@ -115,6 +115,9 @@ func (h handle) ReadAt(b []byte, offset int64) (n int, err error) {
 
 func (h handle) WriteAt(b []byte, offset int64) (n int, err error) {
 	err = h.write(func(d *Disk) error {
+		if d.writeError != nil {
+			return d.writeError
+		}
 		if data := d.files[h.name].data; bytes.HasPrefix(data[min(int(offset), len(data)):], b) {
 			n = len(b) // what is written over itself takes no room, and cannot be torn
 			return nil

@@ -24,11 +24,12 @@ var ErrCrashed = errors.New("the disk has crashed")
 type Disk struct {
 	mu sync.RWMutex
 	contents
-	mounted   *mount // the one user that has not crashed or closed
-	fuse      int    // if positive, the writes left before power fails, plus one
-	syncError error
-	readError func(file string, offset int64, n int) error
-	stall     atomic.Pointer[func()] // is called before each write
+	mounted    *mount // the one user that has not crashed or closed
+	fuse       int    // if positive, the writes left before power fails, plus one
+	syncError  error
+	writeError error
+	readError  func(file string, offset int64, n int) error
+	stall      atomic.Pointer[func()] // is called before each write
 }
 
 // contents is what a snapshot copies. Bytes and rows are never changed in
@@ -92,6 +93,9 @@ func (d *Disk) FailAfter(n int) { d.edit(func() { d.fuse = n + 1 }) }
 
 // FailSyncs makes every sync return err, or work again if err is nil.
 func (d *Disk) FailSyncs(err error) { d.edit(func() { d.syncError = err }) }
+
+// FailWrites makes every write to the log return err, or work again if err is nil.
+func (d *Disk) FailWrites(err error) { d.edit(func() { d.writeError = err }) }
 
 // FailReads has f say whether each read of n bytes of the log fails. With nil, all work again.
 func (d *Disk) FailReads(f func(file string, offset int64, n int) error) {

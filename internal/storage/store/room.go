@@ -1,0 +1,146 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+
+	"lanternpost.org/lanternpost/proof"
+)
+
+// RecordBytes is about what a revision or a pending proposal takes on disk besides
+// its content: the proposal twice, the votes, the stamp, and its keys in the index.
+const RecordBytes = 2 << 10
+
+// Weight returns what a revision or a pending proposal of some size is charged to its collection.
+func Weight(size uint32) int64 { return int64(size) + RecordBytes }
+
+const (
+	// maxWeighed bounds the rows that are looked at to see what a change frees.
+	maxWeighed = 1024
+
+	// A change that gets some votes and not enough is tried again, and every try
+	// may still become a revision. These bound the tries that nothing pays for.
+	emptyTries = 8
+	orderTries = 3
+)
+
+// MakesRoom reports whether a change is one of those by which an owner frees room, and which
+// must therefore pass when there is none: a tombstone over a live block, or an order to prune.
+// However many of them are voted for, a block cannot grow to more than a few times its weight.
+func (s *Store) MakesRoom(block proof.BlockID, ch *proof.Change) (bool, error) {
+	return view(s, func() (bool, error) { return s.makesRoom(block, ch) })
+}
+
+func (s *Store) makesRoom(block proof.BlockID, ch *proof.Change) (bool, error) {
+	h := s.head(block)
+	if !ch.Deleted && ch.KeepFrom.IsZero() || ch.Size > h.row.size { // an order repeats the newest content
+		return false, nil
+	}
+	live, err := s.isLive(h.row, true)
+	if err != nil || !live && !ch.Deleted {
+		return false, err
+	}
+	b, err := s.balance(block, ch.KeepFrom)
+	tries := b.pendings < orderTries || ch.Size == 0 && b.empties < emptyTries
+	switch weight := Weight(ch.Size); {
+	case err != nil:
+		return false, err
+	case ch.Deleted && (live || b.unfinished) && b.empties < emptyTries:
+		return true, nil
+	case b.freed < weight:
+		return false, nil
+	default:
+		return b.freed >= weight+b.pending || b.kept <= 1 && tries, nil
+	}
+}
+
+// isLive reports whether a row is there, and is no tombstone.
+func (s *Store) isLive(r row, proven bool) (bool, error) {
+	if !r.exists() || r.size > 0 {
+		return r.exists(), nil
+	}
+	p, err := source{row: r, proven: proven, log: s.log}.proposal()
+	if errors.Is(err, ErrCorrupt) {
+		return true, nil // it will be found and mended by a read
+	}
+	return err == nil && !p.Deleted, err
+}
+
+// A balance is what an order to prune would take from a block, and what it would leave.
+type balance struct {
+	freed int64 // the weight of what it drops
+	kept  int   // how many revisions stay, up to two
+
+	// Of the pending proposals that stay, or that are above the newest revision. Each may yet become a revision.
+	pending           int64
+	pendings, empties int
+	unfinished        bool // one that is above the newest revision is no tombstone
+}
+
+func (s *Store) balance(block proof.BlockID, keepFrom proof.Revision) (b balance, err error) {
+	seen, newest := 0, s.head(block).newest.Revision
+	for _, r := range s.rows(reversed(revisionSpace.below(block, keepFrom))) {
+		if b.freed, seen = b.freed+Weight(r.size), seen+1; seen == maxWeighed {
+			break
+		}
+	}
+	for ref := range s.rows(reversed(revisionSpace.block(block))) {
+		if keepFrom.After(ref.Revision) || b.kept == 2 {
+			break
+		}
+		b.kept++
+	}
+	seen = 0
+	for ref, r := range s.rows(reversed(pendingSpace.block(block))) {
+		above := ref.Revision.After(newest)
+		if seen++; seen > maxWeighed {
+			b.pending = b.freed // too many to be paid for
+			break
+		}
+		if !above && keepFrom.After(ref.Revision) {
+			break
+		}
+		b.pending, b.pendings = b.pending+Weight(r.size), b.pendings+1
+		if above && r.size == 0 {
+			b.empties++
+		}
+		if above && !b.unfinished && err == nil {
+			b.unfinished, err = s.isLive(r, false)
+		}
+	}
+	return b, err
+}
+
+// Admits returns ErrFull if a proposal of a change would be refused for want of room, so that a writer can be told before it signs one.
+func (s *Store) Admits(block proof.BlockID, ch *proof.Change) error {
+	if s.roomy.Load() {
+		return nil
+	}
+	_, err := persist(s, &s.writing, func() (none struct{}, _ error) {
+		if err := cmp.Or(s.refusal(), s.measure()); err != nil {
+			return none, err
+		}
+		return none, s.orToMakeRoom(block, ch, func() error { return s.checkRoom(int64(ch.Size), s.writer.reserveOf(int64(ch.Size))) })
+	})
+	return err
+}
+
+// orToMakeRoom runs f, which writes a change. If that finds the store full, and the change makes room, it runs f again with leave to use the reserve.
+func (s *Store) orToMakeRoom(block proof.BlockID, ch *proof.Change, f func() error) error {
+	err := f()
+	if !errors.Is(err, ErrFull) {
+		return err
+	}
+	if makes, failure := s.makesRoom(block, ch); !makes {
+		return cmp.Or(failure, err)
+	}
+	return s.relieve(f)
+}
+
+// relieve runs f with leave to use the reserve, and to pass MaxBytes.
+func (s *Store) relieve(f func() error) error {
+	w, before := &s.writer, s.writer.unsaved
+	w.relieving = true
+	defer func() { w.relieving, w.relieved = false, w.relieved+w.unsaved-before }()
+	return f()
+}

@@ -1,0 +1,13 @@
+# store-2: After a failed sync, what compaction had just moved was taken for damaged
+
+Status: fixed.
+
+**How it showed.** By reading, and then in a test: a sync failed during compaction. Revisions that were whole on disk were reported lost, and the store took a new id.
+
+**Cause.** The log cuts off what a failed sync leaves in doubt. The index pointed there, and a short file counted as damage.
+
+**Fix.** After a failed sync, such a read is `ErrUnreadable`, and changes nothing. A restart finds the originals.
+
+**Cost.** Those revisions are not served until the peer is restarted, which a failed sync calls for anyway.
+
+**Test.** `TestAFailedSyncDuringCompactionIsNotTakenForDamage` in `internal/storage/store`.
