@@ -10,4 +10,4 @@ Status: fixed.
 
 **Cost.** One more survey in a sweep that meets proposals.
 
-**Test.** `TestAFormerMemberDoesNotDeleteTheLastBytesOfAProvenRevision` and `TestAStrayProposalGoesOnlyOnTheWordOfAThresholdThatHasNoProof` in `internal/protocol/repair`.
+**Test.** `TestAFormerMemberDoesNotDeleteTheLastBytesOfAProvenRevision`, `TestAFormerMemberHandsOverEveryRevisionOfABlockThatItOnlyVotedFor` and `TestAStrayProposalGoesOnlyOnTheWordOfAThresholdThatHasNoProof` in `internal/protocol/repair`.

@@ -12,16 +12,12 @@ import (
 // One that was saved all the same may have its last bytes here. So its proof is adopted, which makes it a stray like any other.
 // It returns those of which t open members say that they have no proof.
 func (h *handoff) settleProposals() (unproven []proof.Ref, adopted bool, err error) {
-	ch := &h.route.Charter
 	for after := (proof.BlockID{}); ; {
-		pendings, err := h.r.cfg.Store.Pendings(ch.Prefix, after, ch.Term, wire.MaxHoldings)
-		if err != nil || len(pendings) == 0 {
+		var m *wire.Survey
+		if m, err = h.nextProposals(after); err != nil || len(m.Holdings) == 0 {
 			return unproven, adopted, err
 		}
-		m := &wire.Survey{Block: ch.Prefix.First()}
-		for i := range pendings {
-			m.Holdings, after = append(m.Holdings, wire.Holding{Ref: pendings[i].Ref()}), pendings[i].Block()
-		}
+		after = m.Holdings[len(m.Holdings)-1].Ref.Block
 		members := h.ask(m)
 		for _, member := range members {
 			var claimed []proof.Ref
@@ -40,6 +36,26 @@ func (h *handoff) settleProposals() (unproven []proof.Ref, adopted bool, err err
 			}
 		}
 	}
+}
+
+// nextProposals returns a survey of the stray proposals of some blocks after the given one.
+// It has all those of a block, since the lower ones expire once the proof of the highest is adopted.
+func (h *handoff) nextProposals(after proof.BlockID) (*wire.Survey, error) {
+	ch := &h.route.Charter
+	m := &wire.Survey{Block: ch.Prefix.First()}
+	highest, err := h.r.cfg.Store.Pendings(ch.Prefix, after, ch.Term, wire.MaxHoldings)
+	for i := 0; i < len(highest) && err == nil; i++ {
+		var refs []proof.Ref
+		if refs, err = h.r.cfg.Store.PendingOf(highest[i].Block(), wire.MaxHoldings); len(m.Holdings)+len(refs) > wire.MaxHoldings {
+			break
+		}
+		for _, ref := range refs {
+			if ref.Revision.Term < ch.Term {
+				m.Holdings = append(m.Holdings, wire.Holding{Ref: ref})
+			}
+		}
+	}
+	return m, err
 }
 
 // adopt fetches proofs from a member, until it fails to give one.

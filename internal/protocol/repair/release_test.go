@@ -512,3 +512,17 @@ func TestAMemberThatTakesOffersSlowlyHoldsUpNoOther(t *testing.T) {
 		t.Errorf("one page took %v", took)
 	}
 }
+
+func TestAFormerMemberHandsOverEveryRevisionOfABlockThatItOnlyVotedFor(t *testing.T) {
+	w, old := newWorld(t)
+	voter, saved := old[0], []revision{w.commit("atlas", 1, 100), w.commit("atlas", 2, 100)}
+	for _, r := range saved {
+		must(0, voter.store.AddPending(&r.proof.Proposal, r.bytes))
+	}
+	members := w.rotate()
+	for _, p := range members {
+		p.give(withoutBytes(saved...)...)
+	}
+	w.run(3*w.Genesis.Timing.Release.Std(), fetchBytes, release)
+	w.wantHeld(members, saved...)
+}

@@ -119,6 +119,18 @@ list:
 	}
 }
 
+// PendingOf lists up to limit of a block's pending proposals, the highest first. Unlike Pendings, it does not pass over the superseded.
+func (s *Store) PendingOf(block proof.BlockID, limit int) ([]proof.Ref, error) {
+	return view(s, func() (refs []proof.Ref, _ error) {
+		for ref := range s.rows(reversed(pendingSpace.block(block))) {
+			if refs = append(refs, ref); len(refs) == limit {
+				break
+			}
+		}
+		return refs, nil
+	})
+}
+
 func (s *Store) pendingRefs(prefix proof.Prefix, after proof.BlockID, before proof.Term, limit int) (refs []proof.Ref) {
 	for key := range s.index.Walk(from(pendingSpace.within(prefix), pendingSpace.block(after).To)) {
 		ref, n := refOf(key), len(refs)
