@@ -43,9 +43,6 @@ func (n *network) handOver(next proof.Council, voters ...*daemon) error {
 // Three of the four serving stewards are running, with sound disks and the genesis file that they were started with.
 func TestAQuorumThatRestartsAfterAChangeOfCouncilGoesOn(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "stewards-6") {
-		return
-	}
 	n := newNetwork(t)
 	founders, newcomer := slices.Clone(n.stewards), n.newSteward()
 	n.start(founders...)

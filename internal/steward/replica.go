@@ -107,6 +107,7 @@ func (m machine) Apply(b comet.Block) comet.Outcome {
 		if err := m.verifier.Follow(ledger.Query(m.read, (*ledger.State).Successions)); err != nil {
 			panic(fmt.Sprintf("steward: the ledger made a bad succession: %v", err))
 		}
+		m.saveSuccessions()
 		result.Council = outcome.Succession.Stewards
 	}
 	// Only now, when no heartbeat can be granted a lease on what it supersedes,

@@ -4,7 +4,7 @@
 // what touches the world: it answers peers from memory, watches for silence,
 // gathers signatures on epochs, folds stamps, and audits the accused.
 //
-// Its folder holds the files identity.key, epochs, marks and witnessed, and the folders consensus
+// Its folder holds the files identity.key, genesis.json, epochs, marks and witnessed, and the folders consensus
 // and epoch log. While the other stewards have the ledger, only the key is irreplaceable:
 // marks come again with the peers' heartbeats, and the rest from those stewards.
 package steward
@@ -77,20 +77,21 @@ type steward struct {
 	engine   *comet.Engine
 	metrics  *metrics
 
-	replica    replica
-	endorser   *endorser
-	peerServer *stewardship.Server
-	witness    *home.Witness
-	testified  *recent.Map[proof.Key, struct{}] // who sent a heartbeat while this steward was catching up
-	stamps     stampBatcher
-	audits     auditQueue
-	serials    serials
-	counters   *flow.Counters
-	submitters *flow.RateLimit
-	bridgers   *flow.RateLimit
-	epochLog   epochlog.Dir
-	spent      atomic.Pointer[wire.Spent]
-	seated     chan seating // peers to nudge
+	replica     replica
+	endorser    *endorser
+	peerServer  *stewardship.Server
+	witness     *home.Witness
+	successions successionFile
+	testified   *recent.Map[proof.Key, struct{}] // who sent a heartbeat while this steward was catching up
+	stamps      stampBatcher
+	audits      auditQueue
+	serials     serials
+	counters    *flow.Counters
+	submitters  *flow.RateLimit
+	bridgers    *flow.RateLimit
+	epochLog    epochlog.Dir
+	spent       atomic.Pointer[wire.Spent]
+	seated      chan seating // peers to nudge
 }
 
 // Run serves as a steward until ctx is done, when it returns nil.
@@ -165,6 +166,8 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 		epochLog:   epochlog.Dir(filepath.Join(c.Dir, "annals")),
 		seated:     make(chan seating, 64),
 	}
+	s.successions.dir, s.successions.verifier = c.Dir, s.verifier
+	s.successions.load()
 	s.spent.Store(new(wire.Spent))
 	s.peerServer = stewardship.New(stewardship.Config{
 		ID: identity.Key(), Verifier: s.verifier, Marks: loadMarks(c.Dir), Read: s.read, CaughtUp: s.replica.caughtUp.Load,
@@ -173,7 +176,7 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 	if s.ConsensusListen == "" {
 		seat := s.seat()
 		if seat < 0 {
-			return nil, fmt.Errorf("the genesis lists no steward %v; a newcomer must be told where to listen for consensus", identity.Key())
+			return nil, fmt.Errorf("the genesis lists no serving steward %v; a newcomer must be told where to listen for consensus", identity.Key())
 		}
 		s.ConsensusListen = s.verifier.Council()[seat].Consensus
 	}

@@ -69,6 +69,7 @@ func (s *steward) keepWitness() {
 	var stuckAt proof.Term
 	for running, stuck, reported := true, false, false; running; {
 		running = s.sleep(s.timing.Heartbeat.Std())
+		s.saveSuccessions() // those that it has only been told of
 		if _, err := s.witness.Save(); err != nil {
 			s.Log.Warn("the witnessed epochs are not saved", "err", err)
 		}
