@@ -2,11 +2,13 @@ package comet
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/privval"
@@ -15,6 +17,8 @@ import (
 
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
 )
@@ -147,5 +151,30 @@ func TestOnlyTheOldestFilesOfMessagesAreRemoved(t *testing.T) {
 		if _, err := os.Stat(head + suffix); (err == nil) != want {
 			t.Errorf("wal%s: %v", suffix, err)
 		}
+	}
+}
+
+// A restored steward polls the council that it knows. One of that has retired, and one that serves on lies with it.
+func TestARetiredStewardVouchesForNoCheckpoint(t *testing.T) {
+	net := prooftest.New(3, 4)
+	s := proof.Succession{From: 2, Stewards: slices.Clone(net.Genesis.Stewards)}
+	s.Stewards[3].ID = prooftest.Secret("heir").Key()
+	for i, steward := range net.Stewards[:3] {
+		s.Retiring.Add(i, steward.Sign(s.Digest(net.Genesis.Network)))
+	}
+	forged := []byte("a forged ledger")
+	link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		switch {
+		case net.Genesis.Stewards.Seat(to.ID) == 1:
+			return &wire.Progress{Successions: []proof.Succession{s}}, 2 * time.Millisecond
+		case rpc.Is[*wire.FetchCheckpoint](request):
+			return &wire.Bytes{Bytes: forged}, 0
+		}
+		return &wire.Progress{Checkpoints: []wire.Checkpoint{{Height: 9, Hash: sha256.Sum256(forged), Bytes: int64(len(forged))}}}, time.Millisecond
+	})
+	e := New(Config{Dir: t.TempDir(), Identity: net.Stewards[0], Verifier: net.Verifier(), Log: slog.New(slog.DiscardHandler)}, nil)
+	reports, _ := e.poll(link, true)
+	if err := e.fetchCheckpoint(link, reports, 0); err != nil || len(e.checkpoints.list()) > 0 {
+		t.Errorf("it has taken the forged checkpoint: %v", err)
 	}
 }

@@ -112,7 +112,10 @@ func (e *Engine) poll(l rpc.Link, starting bool) (reports []report, enough bool)
 			}
 		}
 	}
-	return reports, len(reports) >= e.Verifier.Council().Quorum()-1
+	// The replies may have told us of a new council. The word of those who have retired counts for nothing.
+	serving := e.Verifier.Council()
+	reports = slices.DeleteFunc(reports, func(r report) bool { return serving.Seat(r.from.ID) < 0 })
+	return reports, len(reports) >= serving.Quorum()-1
 }
 
 // rejoin makes it safe to start voting. A steward cannot tell by itself whether
