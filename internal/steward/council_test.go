@@ -70,9 +70,6 @@ func TestAQuorumThatRestartsAfterAChangeOfCouncilGoesOn(t *testing.T) {
 // "nominate refuses a change that would leave too few stewards who are running and have caught up."
 func TestNominateRefusesACouncilThatHasNoRunningQuorum(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "stewards-5") {
-		return
-	}
 	n := newNetwork(t)
 	founders := slices.Clone(n.stewards)
 	n.start(founders...)
@@ -293,4 +290,22 @@ func TestReadsGoOnWithoutStewardsAfterStewardsAreReplaced(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNominateCountsNewcomersThatRunAndNoAddressThatItCannotTry(t *testing.T) {
+	n := newNetwork(t)
+	n.start(n.stewards...)
+	check := func(next proof.Council) error {
+		return steward.CheckNomination(rpc.NewLink(t.Context(), n.client), n.verifier, next)
+	}
+	moved := slices.Clone(n.genesis.Stewards)
+	moved[0].Consensus = n.freeAddress()
+	n.must(check(moved))
+	if moved[1].Consensus = n.freeAddress(); check(moved) == nil {
+		t.Error("two of four may move at once, and a mistake in that would stop the ledger")
+	}
+	newcomer := n.newSteward()
+	n.launch(newcomer)
+	six := append(slices.Clone(n.genesis.Stewards), newcomer.Steward, n.newSteward().Steward)
+	n.eventually("accept five running of six", func() error { return check(six) })
 }

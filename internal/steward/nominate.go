@@ -1,6 +1,7 @@
 package steward
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -20,7 +21,7 @@ func Serving(l rpc.Link, v *proof.Verifier) (proof.Council, error) {
 }
 
 // CheckNomination objects to a next council that the serving one could not safely hand over to now.
-// A newcomer may be started before or after the vote: it waits until it is let in.
+// A newcomer waits until it is let in. It must be started before the vote if the next council needs it for a quorum.
 func CheckNomination(l rpc.Link, v *proof.Verifier, next proof.Council) error {
 	serving := v.Council()
 	staying := slices.DeleteFunc(slices.Clone(serving), func(s proof.Steward) bool { return next.Seat(s.ID) < 0 })
@@ -29,26 +30,43 @@ func CheckNomination(l rpc.Link, v *proof.Verifier, next proof.Council) error {
 	if len(staying) < need {
 		return fmt.Errorf("nominate: %d of the serving stewards would stay, but %d must; make the change in smaller steps", len(staying), need)
 	}
-	if ready := caughtUp(l, staying, need); ready < need {
-		return fmt.Errorf("nominate: %d of the stewards who would stay are running and have caught up, but %d must be; try again when they are", ready, need)
-	}
-	return nil
-}
-
-// caughtUp counts the stewards who answer for the ledger, up to enough.
-func caughtUp(l rpc.Link, stewards proof.Council, enough int) (n int) {
 	request := &wire.AskLedger{AfterReport: math.MaxUint64}
-	for _, s := range stewards {
+	for _, s := range next {
+		if seat := serving.Seat(s.ID); seat >= 0 {
+			s = serving[seat]
+		}
 		l.Ask(s.Contact, request, council.Timeout)
 	}
-	for until := l.Now().Add(council.Timeout); n < enough && l.Waiting() > 0; {
+	caughtUp, running := 0, 0
+	for until := l.Now().Add(council.Timeout); (caughtUp < need || running < next.Quorum()) && l.Waiting() > 0; {
 		a, ok := l.Next(until)
 		if !ok {
 			break
 		}
-		if a.Request == request && a.Err == nil {
-			n++
+		switch stays := serving.Seat(a.From.ID) >= 0; {
+		case a.Request != request:
+		case stays && a.Err == nil:
+			caughtUp++
+			// A new address cannot be tried beforehand. A council that bears no fault has no way to do without that steward.
+			if !moves(serving, next, a.From.ID) || next.Faults() == 0 {
+				running++
+			}
+		case !stays && (a.Err == nil || errors.Is(a.Err, wire.ErrBusy)): // it has the key, and is waiting
+			running++
 		}
 	}
-	return n
+	switch {
+	case caughtUp < need:
+		return fmt.Errorf("nominate: %d of the stewards who would stay are running and have caught up, but %d must be; try again when they are", caughtUp, need)
+	case running < next.Quorum():
+		return fmt.Errorf("nominate: the new council needs %d stewards, but only %d are running at the addresses given; "+
+			"check the ids and addresses, start the newcomers first, and move one steward at a time", next.Quorum(), running)
+	}
+	return nil
+}
+
+// moves reports whether a steward of both councils has other addresses in the next.
+func moves(serving, next proof.Council, id proof.Key) bool {
+	from, to := serving[serving.Seat(id)], next[next.Seat(id)]
+	return from.Consensus != to.Consensus || !slices.Equal(from.Addrs, to.Addrs)
 }
