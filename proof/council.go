@@ -14,8 +14,8 @@ const (
 	MaxAddrBytes = 256
 )
 
-// A Contact says where a node may be found. It needs no trust, because whoever
-// answers there must prove that it holds the key.
+// A Contact says where a node may be found. Whoever answers there must prove
+// that it holds the key, so a false one can hide a node, but not pass for it.
 type Contact struct {
 	ID    Key      `json:"id"`
 	Addrs []string `json:"addrs"` // multiaddrs
@@ -56,6 +56,11 @@ type roster []Key
 
 func (r *roster) Code(c *codec.Coder) { codec.List(c, (*[]Key)(r), MaxSigners) }
 
+// addressed is a council with its addresses.
+type addressed []Steward
+
+func (a *addressed) Code(c *codec.Coder) { codec.List(c, (*[]Steward)(a), MaxSigners) }
+
 func (cl Council) keys() roster {
 	keys := make(roster, len(cl))
 	for i, s := range cl {
@@ -87,14 +92,45 @@ type Succession struct {
 func (s *Succession) Code(c *codec.Coder) {
 	codec.Uint(c, &s.From)
 	s.History.Code(c)
-	codec.List(c, (*[]Steward)(&s.Stewards), MaxSigners)
+	(*addressed)(&s.Stewards).Code(c)
 	s.Retiring.Code(c)
 }
 
-// Digest returns what the old council signs.
+// Digest returns what the old council signs. It covers whatever addresses the new one has: anyone
+// may pass a succession on, and false ones would cut its hearer off from the stewards for good.
 func (s *Succession) Digest(network Hash) Hash {
+	if !slices.ContainsFunc(s.Stewards, func(s Steward) bool { return len(s.Addrs) > 0 || s.Consensus != "" }) {
+		return s.keysDigest(network)
+	}
+	return s.addressesDigest(network)
+}
+
+func (s *Succession) addressesDigest(network Hash) Hash {
+	return Digest("lanternpost/succession-with-addresses", s.epoch(network), (*addressed)(&s.Stewards))
+}
+
+// keysDigest leaves the addresses out. Until version 4 of the ledger's rules, every council signed that.
+func (s *Succession) keysDigest(network Hash) Hash {
 	keys := s.Stewards.keys()
-	return Digest("lanternpost/succession", &Epoch{Network: network, Number: s.From, History: s.History}, &keys)
+	return Digest("lanternpost/succession", s.epoch(network), &keys)
+}
+
+func (s *Succession) epoch(network Hash) *Epoch {
+	return &Epoch{Network: network, Number: s.From, History: s.History}
+}
+
+// signedOn reports whether all of Retiring, whose shape has been checked, are old's signatures on a digest.
+func (s *Succession) signedOn(digest Hash, old Council) bool {
+	signatures := s.Retiring.Signatures
+	for i, steward := range old {
+		if s.Retiring.Has(i) {
+			if !steward.ID.Signed(digest, signatures[0]) {
+				return false
+			}
+			signatures = signatures[1:]
+		}
+	}
+	return true
 }
 
 // SameAs reports whether s and o hand the ledger to the same stewards after the same history, whoever signed them.
@@ -126,14 +162,9 @@ func (l lineage) follow(network Hash, s *Succession) (lineage, error) {
 	if n := len(l.successions); n > 0 && s.From <= l.successions[n-1].From {
 		return l, errors.New("succession out of order")
 	}
-	digest, signatures := s.Digest(network), s.Retiring.Signatures
-	for i, steward := range old {
-		if s.Retiring.Has(i) {
-			if !steward.ID.Signed(digest, signatures[0]) {
-				return l, errors.New("succession not signed by the council before it")
-			}
-			signatures = signatures[1:]
-		}
+	// Honest stewards sign only one of the two, so nobody can strip a succession of its addresses' signatures.
+	if !s.signedOn(s.addressesDigest(network), old) && !s.signedOn(s.keysDigest(network), old) {
+		return l, errors.New("succession not signed by the council before it")
 	}
 	l.successions = append(slices.Clip(l.successions), *s)
 	return l, nil

@@ -21,8 +21,8 @@ const (
 
 // A Genesis founds a network. Its hash is the network's id.
 //
-// Addresses, Seeds and Successions are outside that hash: the first two need no
-// trust, and the last prove themselves.
+// Addresses, Seeds and Successions are outside that hash: the first two can be
+// mended by hand, and the last prove themselves, with the addresses in them.
 type Genesis struct {
 	Version int    `json:"version"`
 	Network Hash   `json:"network"`

@@ -195,6 +195,28 @@ func (v *vectors) addSuccessions() {
 	v.genesis("a succession that nobody signed", altered, false)
 	v.genesis("one succession twice", repeated, false)
 
+	at := func(g *proof.Genesis, host string) *proof.Genesis {
+		s := &g.Successions[0].Stewards[1]
+		s.Addrs, s.Consensus = []string{"/dns/" + host + "/tcp/4640", "/dns/" + host + "/udp/4640/quic-v1"}, host+":4641"
+		return g
+	}
+	addressed := func() *proof.Genesis {
+		g := at(handOver(heirs...), "bücher.example")
+		s := &g.Successions[0]
+		for i, steward := range n.Stewards[1:] {
+			s.Retiring.Signatures[i] = steward.Sign(s.Digest(g.Network))
+		}
+		return g
+	}
+	stripped, mixed := addressed(), addressed()
+	stripped.Successions[0].Stewards = handOver(heirs...).Successions[0].Stewards
+	mixed.Successions[0].Retiring.Signatures[0] = handOver(heirs...).Successions[0].Retiring.Signatures[0]
+	v.genesis("a succession with signed addresses", addressed(), true)
+	v.genesis("a succession from before addresses were signed", at(handOver(heirs...), "old.example"), true)
+	v.genesis("a succession with other addresses than were signed", at(addressed(), "liar.example"), false)
+	v.genesis("a succession without the addresses that were signed", stripped, false)
+	v.genesis("a succession with signatures of both sorts", mixed, false)
+
 	v.proof("by retired stewards, with no bridge", "one steward stays", honest, n.Now, proof.Unanchored)
 	v.proof("by stewards of whom enough still serve", "two stewards stay", honest, n.Now, proof.Anchored)
 	honest.Charter.Anchor.Epoch.Bridge, forged.Charter.Anchor.Epoch.Bridge = history.Path(0), history.Path(0)

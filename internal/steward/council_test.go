@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	peerd "lanternpost.org/lanternpost/internal/peer"
 	"lanternpost.org/lanternpost/internal/protocol/council"
@@ -90,9 +89,6 @@ func TestNominateRefusesACouncilThatHasNoRunningQuorum(t *testing.T) {
 // One steward of four is voted out. It is the nearest to the peers, and tells them of the change with false addresses for the others.
 func TestARetiringStewardCannotCutThePeersOffFromTheCouncil(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "stewards-3") {
-		return
-	}
 	for _, lying := range []bool{false, true} {
 		t.Run(fmt.Sprint("lying=", lying), func(t *testing.T) {
 			n := newNetwork(t)

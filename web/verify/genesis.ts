@@ -95,6 +95,22 @@ function stewards(v: unknown): Bytes[] {
 
 const roster = (keys: Bytes[]) => concat(leb128(keys.length), ...keys);
 
+function text(v: unknown, what: string): Bytes {
+  must(v == null || typeof v === "string", `${what} is not a string`);
+  const encoded = utf8(v ?? "");
+  return concat(leb128(encoded.length), encoded);
+}
+
+/** addressed encodes a council with its addresses. */
+function addressed(v: unknown, keys: Bytes[]): Bytes {
+  const all = list(v, "stewards").map((steward, i) => {
+    const s = object(steward, "a steward");
+    const addrs = list(s.addrs, "addrs").map((a) => text(a, "an address"));
+    return concat(keys[i], leb128(addrs.length), ...addrs, text(s.consensus, "consensus"));
+  });
+  return concat(leb128(all.length), ...all);
+}
+
 function succession(v: unknown, network: Bytes, before: Council): Council {
   const s = object(v, "a succession");
   const next = { keys: stewards(s.stewards), from: integer(s.from_epoch, 64n, "from_epoch"), history: bytes(s.history, 32, "history") };
@@ -105,7 +121,11 @@ function succession(v: unknown, network: Bytes, before: Council): Council {
     signatures: list(by.signatures, "signatures").map((s) => bytes(s, 64, "a signature")),
   };
   const epoch = concat(network, leb128(next.from), leb128(0), leb128(0), new Uint8Array(32), next.history);
-  must(holds(quorum, before.keys, quorumOf(before), digest("succession", epoch, roster(next.keys))), "a succession was not signed by the council before it");
+  const signed = (label: string, council: Bytes) => holds(quorum, before.keys, quorumOf(before), digest(label, epoch, council));
+  must(
+    signed("succession", roster(next.keys)) || signed("succession-with-addresses", addressed(s.stewards, next.keys)),
+    "a succession was not signed by the council before it",
+  );
   return next;
 }
 

@@ -3,6 +3,8 @@ package ledger
 import (
 	"fmt"
 	"slices"
+	"strings"
+	"unicode/utf8"
 
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
@@ -91,6 +93,10 @@ func (s *State) nominate(next proof.Council) (change, error) {
 	for i, steward := range next {
 		if next.Seat(steward.ID) != i {
 			return nil, fmt.Errorf("%w: steward %s is listed twice", ErrEvidence, steward.ID.Short())
+		}
+		// A genesis file could not hold such an address as it was signed.
+		if !utf8.ValidString(strings.Join(steward.Addrs, " ") + " " + steward.Consensus) {
+			return nil, fmt.Errorf("%w: an address of steward %s is not text", ErrEvidence, steward.ID.Short())
 		}
 	}
 	return func() { s.council.elected = next }, nil
