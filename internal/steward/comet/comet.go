@@ -99,6 +99,9 @@ type Engine struct {
 	connFilter  connFilter
 	nodeIDs     *recent.Map[proof.Key, p2p.ID]
 
+	abstainsUpTo atomic.Int64 // the last block on which it may have cast votes that it has forgotten
+	stuckAt      int64        // the last block that its abstention has held up; it belongs to Run
+
 	mu   sync.RWMutex
 	disk *disk    // nil while the data is closed
 	node *running // nil until consensus has started
@@ -122,7 +125,8 @@ func (e *Engine) Height() int64 { return e.book.Load().Height }
 var (
 	errLeftBehind = errors.New("left behind") // the next starts from a checkpoint just fetched
 	errSetBack    = errors.New("the wall clock was set back")
-	errHalted     = errors.New("consensus halted") // the next checks the disk first
+	errNeeded     = errors.New("a block cannot be agreed without this steward") // the next goes on from its last vote
+	errHalted     = errors.New("consensus halted")                              // the next checks the disk first
 	errDamaged    = errors.New("the consensus data is damaged")
 )
 
@@ -137,6 +141,8 @@ func (e *Engine) Run(ctx context.Context) error {
 		case errors.Is(err, errLeftBehind):
 		case errors.Is(err, errSetBack):
 			e.Log.Warn("restarting consensus, which may be waiting for a time that the wall clock has been set back from")
+		case errors.Is(err, errNeeded):
+			e.Log.Warn("voting again on a block that the others cannot agree on alone, from after the last vote that they show", "block", e.stuckAt)
 		case errors.Is(err, errHalted) && e.Height() != haltedAt:
 			haltedAt = e.Height()
 			e.Log.Error("restarting consensus", "err", err)

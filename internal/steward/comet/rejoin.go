@@ -47,7 +47,7 @@ func (e *Engine) progress(from proof.Key, m *wire.AskProgress) wire.Message {
 	if e.disk == nil {
 		return wire.Fail(fmt.Errorf("%w: starting", wire.ErrBusy))
 	}
-	reply := &wire.Progress{Link: e.linkKey(), Voting: e.node != nil, Successions: e.Verifier.Successions(), Witnessed: e.Verifier.Witnessed()}
+	reply := &wire.Progress{Link: e.linkKey(), Voting: e.node != nil && !e.sitsOut(), Successions: e.Verifier.Successions(), Witnessed: e.Verifier.Witnessed()}
 	kept := e.checkpoints.list()
 	reply.Checkpoints = kept[:min(len(kept), wire.MaxCheckpoints)]
 	if !m.Starting {
@@ -142,19 +142,38 @@ func (e *Engine) rejoin(l rpc.Link, d *disk) (cold bool, err error) {
 		}
 	}
 	last, voting := &d.signer.LastSignState, 0
-	if d.blocks().Height() == 0 && last.Height > 1 {
-		abstain(last, last.Height) // its data is gone, and with it any lock that it held on that block
+	var resumed int64 // the block, if any, in which it goes on from its last vote
+	if e.mayResume(reports) {
+		resumed = e.stuckAt
+	}
+	e.abstainsUpTo.Store(0)
+	if d.blocks().Height() == 0 && last.Height > 1 && last.Height != resumed {
+		e.abstain(last, last.Height) // its data is gone, and with it any lock that it held on that block
 	}
 	for _, r := range reports {
+		if vote := e.forgottenVote(last, r.Progress); vote != nil && vote.Height == resumed {
+			skipPast(last, vote)
+		}
 		if height := e.forgottenUpTo(last, r.Progress); height > 0 {
 			e.Log.Info("the others are ahead of this disk; not voting until past them", "block", height)
-			abstain(last, height)
+			e.abstain(last, height)
 		}
 		if r.Voting {
 			voting++
 		}
 	}
 	return voting <= e.Verifier.Council().Faults(), e.fetchCheckpoint(l, reports, height)
+}
+
+// sitsOut reports whether this steward does not vote on the block now being decided, having forgotten its part in it.
+func (e *Engine) sitsOut() bool { return e.abstainsUpTo.Load() > e.Height() }
+
+// mayResume reports whether a steward could vote again on a block that is stuck for want of it, though it may
+// have lost a lock. The lock guards a decision that somebody has made. So either all have answered, and
+// would show one; or all the rest of a quorum remember their votes, and one of those holds the same lock.
+func (e *Engine) mayResume(reports []report) bool {
+	voting := slices.DeleteFunc(slices.Clone(reports), func(r report) bool { return !r.Voting })
+	return len(reports) == len(e.colleagues()) || len(voting) >= e.Verifier.Council().Quorum()-1
 }
 
 // showsBlock reports whether a steward has shown that the ledger has begun.
@@ -166,18 +185,28 @@ func (e *Engine) showsBlock(r report) bool {
 // forgottenUpTo returns the height up to which we may have signed more than
 // last records, or zero. Only signatures count, so a liar cannot silence us.
 func (e *Engine) forgottenUpTo(last *privval.FilePVLastSignState, p *wire.Progress) int64 {
-	chain := chainID(e.Verifier.Genesis())
-	var vote cmtproto.Vote
-	if vote.Unmarshal(p.Vote) == nil && types.IsVoteTypeValid(vote.Type) {
-		later := cmp.Or(cmp.Compare(vote.Height, last.Height), cmp.Compare(vote.Round, last.Round), cmp.Compare(stepOf(vote.Type), last.Step)) > 0
-		if v, err := types.VoteFromProto(&vote); later && err == nil && v.ValidateBasic() == nil && v.Verify(chain, publicKey(e.Identity.Key())) == nil {
-			return vote.Height
-		}
+	if vote := e.forgottenVote(last, p); vote != nil {
+		return vote.Height
 	}
+	chain := chainID(e.Verifier.Genesis())
 	if commit, err := parseCommit(p.Commit); err == nil && commit.Height > last.Height && decided(chain, e.Verifier, commit) {
 		return commit.Height
 	}
 	return 0
+}
+
+// forgottenVote returns the vote that p shows, if we signed it later than what last records.
+func (e *Engine) forgottenVote(last *privval.FilePVLastSignState, p *wire.Progress) *types.Vote {
+	var vote cmtproto.Vote
+	if vote.Unmarshal(p.Vote) != nil || !types.IsVoteTypeValid(vote.Type) {
+		return nil
+	}
+	later := cmp.Or(cmp.Compare(vote.Height, last.Height), cmp.Compare(vote.Round, last.Round), cmp.Compare(stepOf(vote.Type), last.Step)) > 0
+	v, err := types.VoteFromProto(&vote)
+	if !later || err != nil || v.ValidateBasic() != nil || v.Verify(chainID(e.Verifier.Genesis()), publicKey(e.Identity.Key())) != nil {
+		return nil
+	}
+	return v
 }
 
 // decided reports whether a quorum signed the commit. Just after a succession
@@ -207,7 +236,7 @@ func countSigners(chain string, council proof.Council, commit *types.Commit) (si
 
 // watchForLag returns errLeftBehind once we are stuck behind a checkpoint of the
 // others', as after a long partition: the blocks that we need may be pruned.
-// It returns errSetBack if the wall clock may be what we are stuck on.
+// It returns errSetBack if the wall clock may be what we are stuck on, and errNeeded if our abstention may be.
 func (e *Engine) watchForLag(l rpc.Link, node *running) error {
 	var silent map[proof.Key]int64
 	began, beganWall := time.Now(), e.Now().Round(0)
@@ -226,10 +255,15 @@ func (e *Engine) watchForLag(l rpc.Link, node *running) error {
 		if setBack := time.Since(began) - e.Now().Round(0).Sub(beganWall); waiting && setBack > e.proposeTimeout() {
 			return errSetBack
 		}
+		// Whatever votes the others hold have long reached each other by now.
+		if e.abstainsUpTo.Load() == before+1 && e.mayResume(reports) {
+			e.stuckAt = before + 1
+			return errNeeded
+		}
 		if waiting {
 			// Not the round state: its lock is held during the disk writes that may be the trouble.
 			e.Log.Warn("no block is being agreed; a quorum of stewards must be connected, with working disks",
-				"block", before, "connected", node.Switch().Peers().Size(), "answering", len(reports))
+				"block", before, "connected", node.Switch().Peers().Size(), "answering", len(reports), "abstaining", e.sitsOut())
 		}
 		waiting = e.Overdue() > 0
 		if err := e.fetchCheckpoint(l, reports, before); err != nil {

@@ -20,7 +20,6 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/ports"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -222,9 +221,6 @@ func TestAStewardCanBeRestoredWhileAnotherVotesTwice(t *testing.T) {
 // Two stewards of four lose their folders in the middle of a block, and are restored from their keys. The others never stop.
 func TestTheLedgerGoesOnWhenTwoStewardsAreRestoredAtOnce(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "stewards-7") {
-		return
-	}
 	q := newQuartet(t, 0)
 	for seat := range q.engines {
 		if err := q.sync(seat, time.Minute); err != nil {
@@ -245,5 +241,39 @@ func TestTheLedgerGoesOnWhenTwoStewardsAreRestoredAtOnce(t *testing.T) {
 	if q.sync(0, 40*time.Second) != nil {
 		t.Errorf("40 s later all four are running, at blocks %d, %d, %d and %d, and no block is agreed",
 			q.engines[0].Load().Height(), q.engines[1].Load().Height(), q.engines[2].Load().Height(), q.engines[3].Load().Height())
+	}
+}
+
+// One steward is dead. Another loses its folder after it has voted on the block that the rest are deciding.
+func TestTheLedgerGoesOnWhenAStewardIsRestoredWhileAnotherIsDead(t *testing.T) {
+	slow.Test(t)
+	q := newQuartet(t, 0)
+	for seat := range q.engines {
+		if err := q.sync(seat, time.Minute); err != nil {
+			t.Fatal(err)
+		}
+	}
+	time.Sleep(time.Second)
+	q.stop[3]()
+	q.engines[2].Load().machine.(*mortal).doomed.Store(true)
+	if q.sync(0, 2*time.Second) == nil {
+		t.Fatal("two stewards have decided a block")
+	}
+	q.stop[2]()
+	q.start(2, Config{Dir: t.TempDir()})
+	if q.sync(0, time.Minute) != nil {
+		t.Errorf("a minute later three are running, and no block is agreed after %d", q.engines[0].Load().Height())
+	}
+}
+
+func TestAStewardVotesAgainOnlyIfNoDecisionCanBeHiddenFromIt(t *testing.T) {
+	net := prooftest.New(3, 4)
+	e := New(Config{Identity: net.Stewards[0], Verifier: net.Verifier()}, nil)
+	voting, forgetful := report{Progress: &wire.Progress{Voting: true}}, report{Progress: new(wire.Progress)}
+	if !e.mayResume([]report{voting, voting, forgetful}) || !e.mayResume([]report{voting, voting}) {
+		t.Error("it sits out a block that it could safely help to decide")
+	}
+	if e.mayResume([]report{voting, forgetful}) {
+		t.Error("two forgetful stewards could overrule what they decided with the one that does not answer")
 	}
 }

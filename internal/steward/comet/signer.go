@@ -14,6 +14,7 @@ import (
 	"github.com/cometbft/cometbft/libs/protoio"
 	"github.com/cometbft/cometbft/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 
 	"lanternpost.org/lanternpost/proof"
 )
@@ -88,8 +89,14 @@ const proposalStep = 1
 func stepOf(vote cmtproto.SignedMsgType) int8 { return proposalStep + int8(vote) }
 
 // abstain makes a signer refuse everything up to and at a height.
-func abstain(last *privval.FilePVLastSignState, height int64) {
+func (e *Engine) abstain(last *privval.FilePVLastSignState, height int64) {
 	last.Height, last.Round, last.Step, last.Signature, last.SignBytes = height+1, 0, 0, nil, nil
+	e.abstainsUpTo.Store(height)
+}
+
+// skipPast makes a signer refuse everything up to and at the step of a vote.
+func skipPast(last *privval.FilePVLastSignState, vote *types.Vote) {
+	last.Height, last.Round, last.Step, last.Signature, last.SignBytes = vote.Height, vote.Round, stepOf(vote.Type), nil, nil
 }
 
 // A runningClock is one steward's reading of the running time. That starts from
