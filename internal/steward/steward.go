@@ -124,7 +124,13 @@ func Run(ctx context.Context, c Config) error {
 
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	s, err := open(ctx, c, identity, c.WrapCaller(node))
+	caller := c.WrapCaller(node)
+	s, err := open(ctx, c, identity, caller)
+	for ; comet.DiskFull(err); s, err = open(ctx, c, identity, caller) {
+		if comet.AwaitRoom(ctx, c.Dir, c.Log); ctx.Err() != nil {
+			return nil
+		}
+	}
 	if err != nil {
 		return err
 	}

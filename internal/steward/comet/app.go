@@ -140,7 +140,7 @@ func (a *application) ProcessProposal(_ context.Context, r *abci.RequestProcessP
 func (a *application) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
 	if a.Found != nil {
 		if err := a.Found(); err != nil {
-			return nil, fmt.Errorf("record that the ledger has begun: %w", err)
+			return nil, a.data.check(fmt.Errorf("record that the ledger has begun: %w", err))
 		}
 		a.Found = nil
 	}
@@ -150,7 +150,7 @@ func (a *application) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBl
 	if a.logBytes >= cmp.Or(a.CheckpointBytes, a.at.LogBytes) {
 		a.logBytes = 0
 		if err := a.checkpoint(); err != nil {
-			return nil, fmt.Errorf("checkpoint at block %d: %w", a.at.Height, err)
+			return nil, a.data.check(fmt.Errorf("checkpoint at block %d: %w", a.at.Height, err))
 		}
 	}
 	_, bundles := a.admissible(r.Txs)

@@ -100,7 +100,7 @@ func (dir checkpoints) write(height int64, file []byte) error {
 	}
 	_, err = f.Write(file)
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
+		return errors.Join(err, os.Remove(f.Name())) // the disk may be full
 	}
 	if err := os.Rename(f.Name(), dir.path(wire.Checkpoint{Height: height, Hash: sha256.Sum256(file)})); err != nil {
 		return err

@@ -130,7 +130,7 @@ var (
 	errDamaged    = errors.New("the consensus data is damaged")
 )
 
-// Run takes part in consensus until ctx is done or the disk fails.
+// Run takes part in consensus until ctx is done or the disk fails. While that is only full, it waits.
 func (e *Engine) Run(ctx context.Context) error {
 	// Each remedy is tried once at a height. If it does not help, an operator is needed.
 	for haltedAt, damagedAt := int64(-1), int64(-1); ; {
@@ -138,6 +138,8 @@ func (e *Engine) Run(ctx context.Context) error {
 		switch {
 		case ctx.Err() != nil:
 			return nil
+		case DiskFull(err): // which says nothing about the data
+			AwaitRoom(ctx, e.Dir, e.Log)
 		case errors.Is(err, errLeftBehind):
 		case errors.Is(err, errSetBack):
 			e.Log.Warn("restarting consensus, which may be waiting for a time that the wall clock has been set back from")
@@ -184,6 +186,7 @@ func (e *Engine) runOnce(parent context.Context) error {
 	if cold {
 		e.machine.AwaitWitnesses(ctx)
 	}
+	d.syncing.Store(node.ConsensusReactor().WaitSync())
 	if err := node.Start(); err != nil {
 		return fmt.Errorf("start consensus on %s: %w", e.Listen, err)
 	}

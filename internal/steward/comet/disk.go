@@ -23,6 +23,7 @@ import (
 
 // A disk is CometBFT's data, which we open for it so that we can look inside.
 type disk struct {
+	halter
 	dir    string
 	dbs    map[string]dbm.DB
 	signer *privval.FilePV
@@ -33,13 +34,14 @@ type disk struct {
 // It calls fail if a later read finds damage.
 func openDisk(c Config, cp *checkpoint, fail func(error)) (*disk, error) {
 	d := &disk{dir: filepath.Join(c.Dir, config.DefaultDataDir)}
-	err := d.open(fail)
+	d.fail = fail
+	err := d.open()
 	if err == nil {
 		err = d.verify(cp.Height)
 	}
 	if err == nil && !d.leadsOnFrom(cp.Height) {
 		d.close()
-		err = errors.Join(os.RemoveAll(d.dir), d.open(fail))
+		err = errors.Join(os.RemoveAll(d.dir), d.open())
 		if err == nil && cp.Height > 0 {
 			err = d.bootstrap(cp)
 		}
@@ -54,12 +56,12 @@ func openDisk(c Config, cp *checkpoint, fail func(error)) (*disk, error) {
 	return d, nil
 }
 
-func (d *disk) open(fail func(error)) error {
+func (d *disk) open() error {
 	d.dbs = make(map[string]dbm.DB)
 	for _, name := range []string{"blockstore", "state", "evidence"} {
 		db, err := dbm.NewGoLevelDB(name, d.dir)
 		if err == nil {
-			d.dbs[name] = lenientDB{db, fail}
+			d.dbs[name] = lenientDB{db, &d.halter}
 			err = readAll(db)
 		}
 		// An error from the system, such as a full disk, says nothing about the data.
@@ -215,7 +217,7 @@ func parseCommit(b []byte) (*types.Commit, error) {
 // for its gossip goroutines when it stops, and they panic on a failed read.
 type lenientDB struct {
 	dbm.DB
-	fail func(error)
+	*halter
 }
 
 func (db lenientDB) Get(key []byte) ([]byte, error) {

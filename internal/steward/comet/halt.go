@@ -1,0 +1,130 @@
+package comet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	dbm "github.com/cometbft/cometbft-db"
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/node"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/state"
+)
+
+// CometBFT panics whenever it cannot write. It recovers from that while it decides blocks, but not
+// while it fetches old ones or replays its log. This file makes those end the run, and not the program.
+
+// A halter ends one run of consensus.
+type halter struct {
+	fail    func(error)
+	syncing atomic.Bool // only the goroutine that fetches old blocks writes now
+}
+
+// check passes on the outcome of a write. But if that would make CometBFT panic
+// where nothing recovers, it ends the run and the calling goroutine instead.
+func (h *halter) check(err error) error {
+	if err != nil && h.syncing.Load() {
+		h.fail(fmt.Errorf("%w: %w", errHalted, err))
+		runtime.Goexit()
+	}
+	return err
+}
+
+func (db lenientDB) Set(key, value []byte) error     { return db.check(db.DB.Set(key, value)) }
+func (db lenientDB) SetSync(key, value []byte) error { return db.check(db.DB.SetSync(key, value)) }
+func (db lenientDB) NewBatch() dbm.Batch             { return checkedBatch{db.DB.NewBatch(), db.halter} }
+
+type checkedBatch struct {
+	dbm.Batch
+	*halter
+}
+
+func (b checkedBatch) Write() error     { return b.check(b.Batch.Write()) }
+func (b checkedBatch) WriteSync() error { return b.check(b.Batch.WriteSync()) }
+
+// A guardedReactor is CometBFT's consensus, except that a failure to start ends the run.
+type guardedReactor struct {
+	*consensus.Reactor
+	*halter
+	broken atomic.Bool
+}
+
+// guard is a node.Option.
+func (h *halter) guard(n *node.Node) {
+	node.CustomReactors(map[string]p2p.Reactor{"CONSENSUS": &guardedReactor{Reactor: n.ConsensusReactor(), halter: h}})(n)
+}
+
+func (r *guardedReactor) Start() error {
+	r.attempt(r.Reactor.Start)
+	return nil // so that the node is stopped in the usual way, and frees its port
+}
+
+func (r *guardedReactor) SwitchToConsensus(s state.State, skipWAL bool) {
+	r.syncing.Store(false)
+	r.attempt(func() error {
+		r.Reactor.SwitchToConsensus(s, skipWAL)
+		return nil
+	})
+}
+
+func (r *guardedReactor) attempt(start func() error) {
+	halt := func(cause any) {
+		r.broken.Store(true)
+		r.fail(fmt.Errorf("%w: %.300v", errHalted, fmt.Sprint(cause))) // CometBFT appends its whole state
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			halt(cause)
+		}
+	}()
+	if err := start(); err != nil {
+		halt(err)
+	}
+}
+
+func (r *guardedReactor) Stop() error {
+	if !r.broken.Load() {
+		return r.Reactor.Stop()
+	}
+	go func() { _ = r.Reactor.Stop() }() // in the end it waits for a goroutine that never began
+	return nil
+}
+
+// DiskFull reports whether err comes of a full disk. CometBFT passes most errors on as text.
+func DiskFull(err error) bool {
+	return err != nil && (strings.Contains(err.Error(), syscall.ENOSPC.Error()) || strings.Contains(err.Error(), syscall.EDQUOT.Error()))
+}
+
+const (
+	roomBytes = 2 * maxBundleBytes // enough for a few blocks
+	roomPause = time.Second
+)
+
+// AwaitRoom says that the disk of a folder is full, and returns once it is not, or ctx is done.
+func AwaitRoom(ctx context.Context, dir string, log *slog.Logger) {
+	for tries := 0; ; tries++ {
+		if tries%60 == 0 {
+			log.Error("the disk is full; this steward takes no part until there is room", "dir", dir)
+		}
+		if !sleep(ctx, roomPause) || !DiskFull(tryRoom(dir)) {
+			return
+		}
+	}
+}
+
+func tryRoom(dir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	path := filepath.Join(dir, "room")
+	return errors.Join(os.WriteFile(path, make([]byte, roomBytes), 0o600), os.Remove(path))
+}

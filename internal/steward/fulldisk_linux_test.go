@@ -1,0 +1,89 @@
+package steward_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/slow"
+)
+
+const smallDiskEnv = "STEWARD_TEST_SMALL_DISK"
+
+// onSmallDisk runs the test again in a process that has a mount of its own.
+func onSmallDisk(t *testing.T, test func(dir string)) {
+	if dir := os.Getenv(smallDiskEnv); dir != "" {
+		if err := syscall.Mount("none", dir, "tmpfs", 0, "size=32m"); err != nil {
+			t.Fatal(err)
+		}
+		test(dir)
+		return
+	}
+	child := exec.Command(os.Args[0], "-test.timeout=5m", "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), smallDiskEnv+"="+t.TempDir())
+	child.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
+	if os.Getuid() != 0 {
+		child.SysProcAttr.Cloneflags = syscall.CLONE_NEWUSER
+		child.SysProcAttr.UidMappings = []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}}
+		child.SysProcAttr.GidMappings = []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}}
+	}
+	if out, err := child.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+}
+
+func TestAStewardWithAFullDiskSaysSoAndWaits(t *testing.T) {
+	slow.Test(t)
+	onSmallDisk(t, func(dir string) {
+		n := newNetwork(t)
+		d, other, filler := n.stewards[0], n.stewards[1], filepath.Join(dir, "filler")
+		n.must(os.CopyFS(filepath.Join(dir, "steward"), os.DirFS(d.config.Dir)))
+		d.config.Dir = filepath.Join(dir, "steward")
+		fill := func() {
+			if err := os.WriteFile(filler, make([]byte, 32<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
+				t.Fatalf("the disk is not full: %v", err)
+			}
+		}
+		log := d.transcribe()
+		n.start(n.stewards...)
+		p := n.join(other, 4)[0]
+		saysSoAndComesBack := func(when string) {
+			n.eventually("say that the disk is full "+when, func() error {
+				n.advance(p, other, 1)
+				return log.has("the disk is full")
+			})
+			n.must(os.Remove(filler))
+			epoch := n.advance(p, other, 1)
+			n.eventually("catch up", func() error {
+				if n.status(d).Epoch < epoch {
+					return errors.New("it is behind")
+				}
+				return nil
+			})
+			if log.has("damaged data") == nil {
+				t.Error("it took a full disk for a damaged one")
+			}
+			d.stop()
+			log = d.transcribe()
+		}
+		fill()
+		saysSoAndComesBack("while it decides blocks")
+
+		fill()
+		n.launch(d)
+		saysSoAndComesBack("at its start")
+
+		for range 4 {
+			n.advance(p, other, 8)
+			n.launch(d)
+			time.Sleep(rand.N(1200 * time.Millisecond))
+			fill()
+			saysSoAndComesBack("while it fetches old blocks")
+		}
+	})
+}
