@@ -13,6 +13,7 @@ import (
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
 	"lanternpost.org/lanternpost/internal/steward/audit"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
 )
@@ -128,5 +129,25 @@ func TestAStewardRemembersHowFarEachStoreGot(t *testing.T) {
 		if err := saveMarks(dir, m); err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+// A liar puts a copy of the steward's transaction in the ledger first, and then thousands of its own.
+func TestALyingStewardCannotMakeAnothersFoldFail(t *testing.T) {
+	timing, root := proof.LocalTiming(), proof.Hash{31: 1}
+	b := newStampBatcher(&timing)
+	leaf, err := b.submit(root, func(record.Body) error {
+		block := &ledger.Outcome{Epoch: &proof.Epoch{Number: 7}, Stamps: []ledger.Stamp{{Root: root}}}
+		for i := range 4000 {
+			block.Stamps = append(block.Stamps, ledger.Stamp{Root: proof.Hash{byte(i), byte(i >> 8)}})
+		}
+		b.note(block)
+		return ledger.ErrStale
+	})
+	if err != nil || leaf.epoch != 7 {
+		t.Errorf("got %+v, %v", leaf, err)
+	}
+	if _, err := b.submit(proof.Hash{31: 2}, func(record.Body) error { return nil }); err == nil {
+		t.Error("a root that is in no epoch has an anchor")
 	}
 }

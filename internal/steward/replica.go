@@ -130,9 +130,7 @@ func (m machine) Apply(b comet.Block) comet.Outcome {
 
 // announce passes on what a new block brought. It must not block.
 func (s *steward) announce(o *ledger.Outcome) {
-	for _, stamp := range o.Stamps {
-		s.stamps.recorded.Put(stamp.Root, leafInEpoch{stamp.Path, o.Epoch.Number})
-	}
+	s.stamps.note(o)
 	if len(o.Charters) > 0 {
 		s.Log.Info("issued charters", "epoch", o.Epoch.Number, "count", len(o.Charters))
 		select {

@@ -1,6 +1,7 @@
 package steward
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/protocol/ledger"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
@@ -23,13 +25,15 @@ const (
 type stampBatcher struct {
 	interval time.Duration
 	senders  *flow.RateLimit
-	recorded *recent.Map[proof.Hash, leafInEpoch] // where the ledger put the roots of folds
 	opened   signal
 
 	mu      sync.Mutex
 	open    *fold // taking roots; nil if none have come
 	lastDue time.Time
 	tickets *recent.Map[proof.Hash, ticket] // by a peer's root
+
+	sent     proof.Hash   // the root of the last fold that went to the ledger
+	recorded *leafInEpoch // where the ledger has put that
 }
 
 type leafInEpoch struct {
@@ -57,7 +61,6 @@ func newStampBatcher(t *proof.Timing) stampBatcher {
 	return stampBatcher{
 		interval: t.Stamp.Std() / foldsPerRound,
 		senders:  flow.NewRateLimit(t.Stamp.Std()/wire.StampsPerRound, wire.StampsPerRound),
-		recorded: recent.New[proof.Hash, leafInEpoch](1024),
 		tickets:  recent.New[proof.Hash, ticket](8 * maxFoldRoots),
 	}
 }
@@ -144,14 +147,37 @@ func (s *steward) foldStamps() {
 	}
 }
 
+// submit has a root recorded, one at a time. It goes by the epochs and not by the fate of
+// its transaction, which is refused as a repeat if a liar has put a copy in the ledger first.
+func (b *stampBatcher) submit(root proof.Hash, attest func(record.Body) error) (*leafInEpoch, error) {
+	b.mu.Lock()
+	b.sent, b.recorded = root, nil
+	b.mu.Unlock()
+	err := attest(&record.Stamps{Root: root})
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.recorded == nil {
+		return nil, cmp.Or(err, errors.New("no epoch has the root"))
+	}
+	return b.recorded, nil
+}
+
+// note looks for the root that was sent among those of a block.
+func (b *stampBatcher) note(o *ledger.Outcome) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, stamp := range o.Stamps {
+		if stamp.Root == b.sent {
+			b.recorded = &leafInEpoch{stamp.Path, o.Epoch.Number}
+		}
+	}
+}
+
 // anchor puts root in an epoch.
 func (s *steward) anchor(root proof.Hash) (*proof.Anchor, error) {
-	if err := s.attest(&record.Stamps{Root: root}); err != nil {
+	leaf, err := s.stamps.submit(root, s.attest)
+	if err != nil {
 		return nil, err
-	}
-	leaf, ok := s.stamps.recorded.Get(root)
-	if !ok {
-		return nil, errors.New("no epoch has the root")
 	}
 	epoch, err := s.signedEpoch(leaf.epoch)
 	if err != nil {
