@@ -212,12 +212,12 @@ func (s *steward) pruneEpochs() {
 func (s *steward) endorse() {
 	for retry := endorseRetry; ; {
 		added := s.endorser.added.next()
+		if s.endorser.overgrown() {
+			s.pruneEpochs()
+		}
 		request := s.endorser.wanted()
 		if len(request.Epochs) == 0 {
 			retry = endorseRetry
-			if s.endorser.overgrown() {
-				s.pruneEpochs()
-			}
 			if !s.await(added, forever) {
 				return
 			}

@@ -151,3 +151,34 @@ func TestALyingStewardCannotMakeAnothersFoldFail(t *testing.T) {
 		t.Error("a root that is in no epoch has an anchor")
 	}
 }
+
+func TestAnEpochThatNobodyCanSignDoesNotStopThePruning(t *testing.T) {
+	net := prooftest.New(3, 4)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel() // so that it goes round once
+	c := Config{Dir: t.TempDir(), Genesis: net.Genesis, ConsensusListen: "127.0.0.1:0"}
+	c.fillDefaults()
+	s, err := open(ctx, c, net.Stewards[0], deadLine{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.endorser.close()
+	for serial := range uint64(3 * recentEpochs) {
+		tx, _ := record.SignSerial(net.Genesis.Network, net.Stewards[1], serial+1, new(record.Stamps)).Check(net.Genesis)
+		if err := s.replica.state.Apply(tx); err != nil {
+			t.Fatal(err)
+		}
+		if e := *s.replica.state.End().Epoch; serial == 0 {
+			s.endorser.add(e)
+		} else {
+			s.endorser.done[e.Number] = proof.SignedEpoch{Epoch: e}
+		}
+	}
+	if s.endorse(); len(s.endorser.done) > recentEpochs {
+		t.Errorf("it still keeps %d epochs that nothing needs", len(s.endorser.done))
+	}
+}
+
+type deadLine struct{}
+
+func (deadLine) Go(proof.Contact, wire.Message, time.Duration, func(wire.Message, error)) {}
