@@ -29,7 +29,7 @@ A new motion needs an action in [`record`](../internal/wire/record/motion.go), a
 | A counted vote is sent again | Each has a serial that must exceed the steward's last. The command asks a quorum for that number, so no clock is involved. |
 | A vote that was refused, say a fourth for a pardon, is kept and sent after the peer's next eviction | The command uses up the serial of a vote that is refused or unconfirmed, with one that does nothing. If that fails too, the steward's next vote does it. |
 | Open votes outlive their occasion, as when an audit evicts the peer first | After each block the ledger drops the motions that would have no effect. A new council starts with none. |
-| The fork for which a peer was pardoned is reported again | A pardon covers every term up to its own time. |
+| The fork for which a peer was pardoned is reported again | A pardon covers every term up to its own time, and ends those in which the peer still sits. |
 | One steward fills the ledger with votes | It may have 32 open, of which one may be a nomination. So all of them fit in one message. |
 | A steward takes a vote and drops it | The command gives it to all of them, and reports success only when a quorum shows it. |
 
@@ -47,6 +47,5 @@ Removing an inviter stops all of its invitations, and leaves those whom it has a
 ## Known weaknesses
 
 - A founder whose key has been removed is not told so by `invite`, which asks nobody for a key that the genesis names. Its guests are refused, and told why.
-- A pardoned peer that never lost its seat, for want of a spare, is not answerable for a fork in the term that was running at its pardon.
 - A cancelled invitation that was never used is remembered for good, since its expiry is unknown. So until it is removed, an inviter can grow the ledger by cancelling invitations that do not exist, as it can by inviting collections.
 - Peers admitted with a stolen key are evicted one motion at a time.

@@ -161,3 +161,18 @@ func TestOnlyItsInviterOrAQuorumCancelsAnInvitation(t *testing.T) {
 		}
 	}
 }
+
+// There is no spare peer, so the convict keeps its seat until it is pardoned.
+func TestAPardonedPeerThatKeptItsSeatAnswersForItsNextFork(t *testing.T) {
+	n := newNetwork(t, 7)
+	p := n.members(n.Cohort(atlas))[2]
+	n.move(record.Evict, p.id, n.stewards[:3]...)
+	n.move(record.Pardon, p.id, n.stewards[:3]...)
+	n.observe(n.stewards, false, p)
+	n.run(time.Second)
+	ch := n.Cohort(atlas)
+	n.expect(nil, "a fork", n.members(ch)[0].identity, &record.Fork{A: *n.commit(ch, "one", 0, 1, 2, 3, 4), B: *n.commit(ch, "other", 2, 3, 4, 5, 6)})
+	if !n.evicted(p) {
+		t.Error("it has signed both sides of a fork after its pardon, and is not evicted")
+	}
+}

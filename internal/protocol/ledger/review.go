@@ -254,11 +254,14 @@ func (r *review) halfSpent() bool {
 	return r.reached(r.when(r.charter.Expires.Add(-r.timing.Charter / 2)))
 }
 
-// outdated reports whether the charter is from an earlier council. Members and writers have it without
-// a bridge, so what they save under it would turn unanchored once those stewards have gone.
+// outdated reports whether the charter is from before a succession, or a pardon of one of its members.
+// What is saved under the first would turn unanchored once the old stewards have gone, since members
+// and writers have it without a bridge. Under the second, that member could not be evicted for a fork.
 func (r *review) outdated() bool {
 	all := r.Successions()
-	return r.isReady() && len(all) > 0 && r.charter.Term < all[len(all)-1].From
+	inherited := len(all) > 0 && r.charter.Term < all[len(all)-1].From
+	pardoned := func(st seat) bool { return r.charter.Term <= st.absolved }
+	return r.isReady() && (inherited || slices.ContainsFunc(r.cohort.seats, pardoned))
 }
 
 // rekeyed reports whether a term should start for the sake of restarted members.
