@@ -96,9 +96,24 @@ func (s *State) cancel(inviter proof.Key, b *record.Cancel) (change, error) {
 		return nil, errCancelled
 	case len(status.CancelledBy) >= record.MaxInviters:
 		return nil, fmt.Errorf("%w: too many inviters claim this invitation; only the stewards can cancel it now", ErrSender)
+	case status.Invitation == nil && s.invitations.unseenBy(inviter) >= maxUnseen:
+		return nil, fmt.Errorf("%w: this inviter has cancelled %d invitations that were never used; only the stewards can cancel more", ErrSender, maxUnseen)
 	}
 	status.CancelledBy = append(slices.Clip(status.CancelledBy), inviter)
 	return func() { s.invitations.put(status) }, nil
+}
+
+// maxUnseen bounds an inviter's cancellations of invitations that the ledger has never seen.
+// Those may not exist, and are kept for good, since their expiry is unknown.
+const maxUnseen = 1024
+
+func (v *invitations) unseenBy(inviter proof.Key) (n int) {
+	for _, status := range v.known {
+		if status.Invitation == nil && slices.Contains(status.CancelledBy, inviter) {
+			n++
+		}
+	}
+	return n
 }
 
 // overrule stops an invitation at the word of the stewards.

@@ -176,3 +176,18 @@ func TestAPardonedPeerThatKeptItsSeatAnswersForItsNextFork(t *testing.T) {
 		t.Error("it has signed both sides of a fork after its pardon, and is not evicted")
 	}
 }
+
+func TestAnInviterCannotGrowTheLedgerByFalseCancellations(t *testing.T) {
+	n := newNetwork(t, 7)
+	used := n.invite(record.Offer{For: record.ForPeers, Uses: 2})
+	n.joinWith(used, 0)
+	n.run(0)
+	known := len(n.invitations.known)
+	for i := range 2 * maxUnseen {
+		_ = n.try(n.sign(n.inviter, &record.Cancel{Invitation: proof.Hash{byte(i), byte(i >> 8)}}))
+	}
+	if grown := len(n.invitations.known) - known; grown != maxUnseen {
+		t.Errorf("the ledger keeps %d cancellations of invitations that do not exist", grown)
+	}
+	n.expect(nil, "the cancellation of one that has been used", n.inviter, &record.Cancel{Invitation: used.Hash(n.g.Network)})
+}
