@@ -69,12 +69,11 @@ Both motions name an epoch that has passed, and cover nothing later. One vote th
 
 ## Telling a clash from a late copy
 
-A new member copies revisions in any order, so "an old revision arrived after a newer one" proves nothing. Two things do:
+A new member copies revisions in any order, so "an old revision arrived after a newer one" proves nothing. Three things do:
 
 - The later write was conditional on something older than the returning revision. Any member can see that.
 - This very store voted for the later write, after the write-off. It had finished its handover by then, so the cohort did not have the old revision. That holds only while the store has dropped nothing there since, so it keeps a note of its releases.
-
-So an unconditional write goes unreported if all its voters have left by the time that the copy returns, or if it was made before the write-off. The revision is in the log all the same.
+- This member has finished its handover to the present term, which is not incomplete, and did not get the old revision then. So the report does not depend on the voters, who may have left.
 
 ## Findings that outlive their peers
 

@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** Before it drops any copy, a peer notes the cohort and the term in its store. Its vote in an earlier term then shows nothing. Nor is a proof a clash if the peer has reported its own copy damaged.
 
-**Cost.** A voter that has released its copies cannot report a true clash with an unconditional write.
+**Cost.** A voter that has released its copies can report a true clash with an unconditional write only once it has taken over again (writes-6).
 
 **Test.** `TestAStandInThatCopiesACohortTwiceReportsNoClash` in `e2e/outside`, and `TestACopyThatAVoterGetsForASecondTimeIsNoClash` in `internal/protocol/repair`.

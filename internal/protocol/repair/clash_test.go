@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"errors"
 	"testing"
 
@@ -117,6 +118,36 @@ func TestACopyThatAVoterGetsForASecondTimeIsNoClash(t *testing.T) {
 		must(p.Accept(original.proof, nil))
 		if got := found(findings.Clash, p); len(got) > 0 {
 			t.Errorf("%s: %s", how, got[0].Detail)
+		}
+	}
+}
+
+func TestAClashIsReportedAfterAllWhoVotedForTheLaterWriteHaveLeft(t *testing.T) {
+	for _, beforeWriteOff := range []bool{false, true} {
+		w, _ := newWorld(t)
+		original := w.cohort.Commit("deed", 1, []byte("original"))
+		seatWith := func(gap proof.Gap) *peer {
+			p, ch := w.rotate()[0], &w.cohort.Charter
+			ch.Gap, w.Epochs = proof.Gap{From: gap.From, To: cmp.Or(gap.To, ch.Term)}, w.Epochs[:len(w.Epochs)-1]
+			ch.Anchor = w.Epoch(ch.Hash())[0]
+			w.route.Charter = *ch
+			return p
+		}
+		var gap proof.Gap
+		if beforeWriteOff {
+			gap.From = original.Charter.Term
+		}
+		seatWith(gap)
+		later := w.cohort.Commit("deed", 1, []byte("usurper"))
+
+		p := seatWith(proof.Gap{To: later.Charter.Term})
+		must(p.Accept(later, nil))
+		if err := p.store.NoteReady(proof.Prefix{}, w.cohort.Charter.Term); err != nil {
+			t.Fatal(err)
+		}
+		must(p.Accept(original, nil))
+		if got := found(findings.Clash, p); len(got) != 1 || got[0].Ref != later.Proposal.Ref() {
+			t.Errorf("written before the write-off: %v; found %+v", beforeWriteOff, got)
 		}
 	}
 }
