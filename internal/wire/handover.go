@@ -91,7 +91,7 @@ func (m *Pending) Code(c *codec.Coder) {
 	c.Bool(&m.More)
 }
 
-// FetchPending asks for the bytes of several proposals, which together are at most PieceBytes. The reply is Blocks.
+// FetchPending asks for the bytes of several proposals, which together fit one block's limit. The reply is Blocks.
 type FetchPending struct {
 	Refs []proof.Ref
 }

@@ -6,8 +6,8 @@ Status: fixed.
 
 **Cause.** A handover fetched the bytes of each pending proposal in a round trip of its own, even if there were none, and no quota counted such proposals.
 
-**Fix.** Empty proposals are not fetched, and small ones come 64 to a request. So a handover takes time by the bytes that are pending, which count against the quota (admitted-1).
+**Fix.** Empty proposals are not fetched, and others come 64, or 1 MiB, to a request. So a handover takes time by the bytes that are pending, which count against the quota (admitted-1). Nothing bounds those of a collection that was invited with no quota.
 
 **Cost.** One new message, `FetchPending`.
 
-**Test.** `TestOneWritersEmptyProposalsCannotHoldUpAHandover` and `TestOneWritersSmallProposalsCannotHoldUpAHandover` in `internal/protocol/cohort`, and `TestAWritersUnfinishedProposalsDoNotStopItsCohort` in `e2e`.
+**Test.** `TestOneWritersEmptyProposalsCannotHoldUpAHandover`, `TestOneWritersSmallProposalsCannotHoldUpAHandover` and `TestOneWritersMiddlingProposalsCannotHoldUpAHandover` in `internal/protocol/cohort`, and `TestAWritersUnfinishedProposalsDoNotStopItsCohort` in `e2e`.

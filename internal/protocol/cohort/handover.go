@@ -92,7 +92,7 @@ func (m *Member) fetchPending(r *wire.FetchPending) (wire.Message, error) {
 		if err != nil {
 			return nil, err
 		}
-		if total += len(bytes); total > wire.PieceBytes {
+		if total += len(bytes); total > proof.MaxBlockBytes {
 			return nil, fmt.Errorf("%w: more bytes than one reply can carry", wire.ErrInvalid)
 		}
 		blocks.Blocks = append(blocks.Blocks, wire.Bytes{Bytes: bytes})

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/protocol/cohort"
 	"lanternpost.org/lanternpost/internal/protocol/repair"
 	"lanternpost.org/lanternpost/internal/storage/store"
@@ -216,6 +217,11 @@ func TestOneWritersEmptyProposalsCannotHoldUpAHandover(t *testing.T) {
 
 func TestOneWritersSmallProposalsCannotHoldUpAHandover(t *testing.T) {
 	handOverAPile(t, []byte("x"))
+}
+
+func TestOneWritersMiddlingProposalsCannotHoldUpAHandover(t *testing.T) {
+	slow.Test(t)
+	handOverAPile(t, make([]byte, 33_000))
 }
 
 func handOverAPile(t *testing.T, content []byte) {

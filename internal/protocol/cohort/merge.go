@@ -284,7 +284,7 @@ func (h *handover) carry(s *source) {
 	}
 }
 
-// nextBatch takes from the queue as many proposals as one reply has room for, or else one.
+// nextBatch takes from the queue as many proposals as one reply has room for.
 // A writer can leave thousands of small ones, and they must not cost a round trip each.
 func (h *handover) nextBatch(s *source) (refs []proof.Ref, err error) {
 	for total := 0; len(s.queue) > 0 && len(refs) < wire.MaxBlocks && err == nil; s.queue = s.queue[1:] {
@@ -292,7 +292,7 @@ func (h *handover) nextBatch(s *source) (refs []proof.Ref, err error) {
 		case h.overtaken(p):
 		case p.Size == 0:
 			err = h.keep(p, nil)
-		case len(refs) > 0 && total+int(p.Size) > wire.PieceBytes:
+		case total+int(p.Size) > proof.MaxBlockBytes:
 			return refs, nil
 		default:
 			refs, s.fetching, total = append(refs, p.Ref()), append(s.fetching, p), total+int(p.Size)

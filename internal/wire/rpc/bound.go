@@ -39,7 +39,7 @@ func callBytes(request wire.Message) int {
 		reply = int(m.MaxBytes)
 	case *wire.Fetch:
 		reply = int(m.MaxBytes)
-	case *wire.Guess, *wire.FetchPiece, *wire.CopyPiece, *wire.FetchBlocks, *wire.FetchPending:
+	case *wire.Guess, *wire.FetchPiece, *wire.CopyPiece, *wire.FetchBlocks:
 		reply = wire.PieceBytes
 	case *wire.Challenge:
 		reply = len(m.Holdings) * len(proof.Hash{})
