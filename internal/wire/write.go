@@ -72,7 +72,7 @@ type Propose struct {
 	// It is the writer's signature on ReservedDigest.
 	Reserved *proof.Signature
 
-	// Finishing, if set, says that the proposal only finishes a pending one, and asks for a vote whatever the quota.
+	// Finishing, if set, says that the proposal only finishes a pending one, and asks for a vote even where there is no room.
 	// A member that lacks the pending one needs it to hold more votes for this proposal than liars could give.
 	Finishing *proof.Quorum
 }

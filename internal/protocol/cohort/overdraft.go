@@ -7,7 +7,7 @@ import (
 )
 
 // A prune or a conditional delete must first finish what it finds pending, which is often the very write
-// that ran into the quota. This file lets that through, and bounds what an owner can gain by pretending.
+// that ran into the quota, or filled a disk. This file lets that through, and bounds what an owner can gain by pretending.
 const (
 	// maxFinishes is how many copies of the content a block may have already: the write's own tries, and the prune's.
 	maxFinishes = 6
@@ -17,7 +17,7 @@ const (
 	leastOverdraft = 4 << 10
 )
 
-// excuses reports whether to vote for a proposal although its collection is over its quota.
+// excuses reports whether to vote for a proposal although its collection is over its quota, or the store is full.
 func (m *Member) excuses(r *wire.Propose, ref proof.Ref) bool {
 	if r.Finishing == nil || r.Reserved == nil || m.Verifier.CheckProposal(&r.Proposal) != nil {
 		return false

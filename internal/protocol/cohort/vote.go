@@ -3,6 +3,7 @@ package cohort
 import (
 	"errors"
 	"fmt"
+	"sync"
 
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -76,14 +77,15 @@ func (m *Member) admit(r *wire.Propose, ref proof.Ref) (refusal wire.Message, er
 	p, arriving := &r.Proposal, &m.shard(ref.Block).arriving
 	arriving.RLock()
 	defer arriving.RUnlock()
-	if err := m.MayWrite(&p.Bid, &p.Change); err != nil && !(errors.Is(err, wire.ErrQuota) && m.excuses(r, ref)) {
+	excused := sync.OnceValue(func() bool { return m.excuses(r, ref) })
+	if err := m.MayWrite(&p.Bid, &p.Change); err != nil && !(errors.Is(err, wire.ErrQuota) && excused()) {
 		return nil, err
 	}
 	if err := m.Verifier.CheckProposal(p); err != nil {
 		return nil, err
 	}
 	if len(r.Bytes) == 0 && p.Size > 0 && m.Stage != nil {
-		if !m.Stage.Lend(p, func(content []byte) { refusal, err = m.record(r, ref, content) }) {
+		if !m.Stage.Lend(p, func(content []byte) { refusal, err = m.record(r, ref, content, excused) }) {
 			return nil, wire.ErrMissing
 		}
 		return refusal, err
@@ -91,7 +93,7 @@ func (m *Member) admit(r *wire.Propose, ref proof.Ref) (refusal wire.Message, er
 	if err := p.CheckContent(r.Bytes); err != nil {
 		return nil, err
 	}
-	return m.record(r, ref, r.Bytes)
+	return m.record(r, ref, r.Bytes, excused)
 }
 
 // awaitArrivals returns once the proposals that are being admitted for a block are in the store.
@@ -102,7 +104,7 @@ func (m *Member) awaitArrivals(block proof.BlockID) {
 }
 
 // record makes a proposal pending and begins the vote on it, or says what outbids it.
-func (m *Member) record(r *wire.Propose, ref proof.Ref, content []byte) (wire.Message, error) {
+func (m *Member) record(r *wire.Propose, ref proof.Ref, content []byte, excused func() bool) (wire.Message, error) {
 	defer m.lock(ref.Block)()
 	top, err := m.Store.Top(ref.Block)
 	if err != nil {
@@ -125,7 +127,11 @@ func (m *Member) record(r *wire.Propose, ref proof.Ref, content []byte) (wire.Me
 	if !inTurn && !(ref.Revision.After(top.Newest.Revision) && shard.fits(ref)) {
 		return m.outbid(top)
 	}
-	if err := m.Store.AddPending(&r.Proposal, content); err != nil {
+	err = m.Store.AddPending(&r.Proposal, content)
+	if errors.Is(err, store.ErrFull) && excused() {
+		err = m.Store.CarryPending(&r.Proposal, content) // as the next handover would
+	}
+	if err != nil {
 		return nil, err
 	}
 	shard.begin(ref, highest(top).Revision)

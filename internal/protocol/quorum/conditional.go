@@ -143,7 +143,7 @@ func (w *write) finish(top item, under *proof.Reservation) (v proof.Verified, er
 		if err = w.deliver(&change, top.bytes); err == nil {
 			v, err = w.vote(under.Bid, change, top.bytes, under)
 		}
-		if errors.Is(err, wire.ErrQuota) && change != w.Change && (w.Change.Deleted || !w.Change.KeepFrom.IsZero()) {
+		if lacksRoom(err) && change != w.Change && (w.Change.Deleted || !w.Change.KeepFrom.IsZero()) {
 			v, err = w.overdraw(change, top.bytes, under)
 		}
 		if err != nil {

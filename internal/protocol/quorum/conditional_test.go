@@ -10,6 +10,9 @@ import (
 	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/protocol/quota"
+	"lanternpost.org/lanternpost/internal/protocol/repair"
+	"lanternpost.org/lanternpost/internal/storage/store"
+	"lanternpost.org/lanternpost/internal/storage/store/storetest"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
@@ -441,5 +444,45 @@ func TestFinishingIsNoWayRoundAQuota(t *testing.T) {
 	}
 	if copies := c.members[0].Store.Usage().Pendings; copies < 2 || copies > 6 {
 		t.Errorf("a member that has the write keeps %d copies of it", copies)
+	}
+}
+
+// Three members are full, so the last write got four votes.
+func TestAPrunePassesAfterAWriteThatFoundMembersFull(t *testing.T) {
+	c, data := newLiveCohort(t), bytes.Repeat([]byte("x"), 8000)
+	for _, m := range c.members[4:] {
+		full, err := storetest.NewDisk(proof.StoreID{}).OpenWith(store.Options{MaxBytes: 16e6})
+		if err != nil {
+			t.Fatal(err)
+		}
+		r := repair.New(repair.Config{Self: m.ID, Store: full, Verifier: m.Verifier, Seats: m, Now: func() time.Time { return c.now }})
+		m.Store, m.Accept, m.Bytes = full, r.Accept, r.Bytes
+	}
+	var newest proof.Verified
+	for range 5 {
+		newest = c.save(t, "atlas", data)
+	}
+	for _, m := range c.members[4:] {
+		for _, filler := range [][]byte{make([]byte, 500_000), data} {
+			for i := 0; m.Store.AddPending(c.Propose(fmt.Sprint("filler ", len(filler), i), 1, filler), filler) == nil; {
+				i++
+			}
+		}
+	}
+	last := bytes.Repeat([]byte("y"), 8000)
+	for seat := range c.members {
+		c.handle(seat, proof.Key{}, &wire.Propose{Proposal: *c.Propose("atlas", newest.Revision().Seq+1, last), Bytes: last})
+	}
+
+	for _, want := range []error{quorum.ErrConflict, nil} {
+		reading, err := c.client().Read(c.link(), quorum.Read{Block: c.block("atlas"), Strict: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		order := c.write("atlas", reading.Bytes)
+		order.Change.Conditional, order.Change.Parent, order.Change.KeepFrom = true, reading.Revision(), reading.Revision()
+		if _, err = c.client().Write(c.link(), order); !errors.Is(err, want) {
+			t.Fatalf("want %v, have %v", want, err)
+		}
 	}
 }

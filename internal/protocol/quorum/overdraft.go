@@ -12,7 +12,9 @@ import (
 // overdraftSetbacks makes a write wait about a second for the few members that can second it. Each failed try leaves them a copy.
 const overdraftSetbacks = 5
 
-// overdraw gets votes for a pending change that the quota stands against, so that a prune or a delete can follow it.
+func lacksRoom(err error) bool { return errors.Is(err, wire.ErrQuota) || errors.Is(err, wire.ErrFull) }
+
+// overdraw gets votes for a pending change that there is no room for, so that a prune or a delete can follow it.
 // The members that have it pending vote first, and the others go by their votes. If f or fewer have it, the
 // write reserves again, and does without those.
 func (w *write) overdraw(change proof.Change, bytes []byte, under *proof.Reservation) (v proof.Verified, err error) {
@@ -25,7 +27,7 @@ func (w *write) overdraw(change proof.Change, bytes []byte, under *proof.Reserva
 	} else if err == nil {
 		err = errNotOpen
 	}
-	if errors.Is(err, wire.ErrQuota) && !slices.Contains(w.unaffordable, change.ID) {
+	if lacksRoom(err) && !slices.Contains(w.unaffordable, change.ID) {
 		w.unaffordable = append(w.unaffordable, change.ID)
 		return v, errUnderWay
 	}

@@ -16,7 +16,7 @@ type promises struct {
 	term     proof.Term
 	faults   int
 	plain    []item
-	doubtful []item // a revoked writer's, or one that the quota keeps from being finished
+	doubtful []item // a revoked writer's, or one that there is no room to finish
 }
 
 // doubts reports whether the write would rather do without a member that shows an item.

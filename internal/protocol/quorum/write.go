@@ -99,7 +99,7 @@ type write struct {
 	yielded      int              // how often it has stood back for another's pending proposal
 	revoked      []proof.Key      // writers of such proposals whom the members no longer allow
 	standoff     time.Time        // when their proposals first left too few other promises
-	unaffordable []proof.WriteID  // pending changes that the quota has kept it from finishing
+	unaffordable []proof.WriteID  // pending changes that it has found no room to finish
 	informant    int              // the seat that was last asked for news
 
 	upload      *upload.Upload // of a large block; it is also the link
