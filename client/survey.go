@@ -5,7 +5,9 @@ import (
 	"errors"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/survey"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 )
 
 type (
@@ -67,26 +69,49 @@ func (l *Locator) Where(ctx context.Context, name string, o WhereOptions) (_ *Wh
 // Findings gathers the reports of the ledger and of every peer that answers
 // before ctx ends. A peer's report is only its word.
 func (n *Network) Findings(ctx context.Context) (_ *Findings, err error) {
-	link, cancel := n.link(ctx)
-	defer cancel()
+	s, link, end := n.survey(ctx)
+	defer end()
 	defer n.diagnose(ctx, nil)(&err)
-	return n.surveyor().Findings(link)
+	return s.Findings(link)
 }
 
 // Status sums up what the stewards say, and every peer that answers before ctx ends.
 func (n *Network) Status(ctx context.Context) (_ *Status, err error) {
-	link, cancel := n.link(ctx)
-	defer cancel()
+	s, link, end := n.survey(ctx)
+	defer end()
 	defer n.diagnose(ctx, nil)(&err)
-	return n.surveyor().Status(link)
+	return s.Status(link)
 }
 
 // Glance is Status at a cost that does not grow with the network:
 // it asks a few hundred peers at most.
 func (n *Network) Glance(ctx context.Context) (*Status, error) {
-	link, cancel := n.link(ctx)
-	defer cancel()
-	return n.surveyor().Glance(link)
+	s, link, end := n.survey(ctx)
+	defer end()
+	return s.Glance(link)
+}
+
+type progressKey struct{}
+
+// WithSurveyProgress has the surveys under a context tell f how many of their questions
+// to peers have ended, and how many there are so far. F is called often, and must not block.
+func WithSurveyProgress(ctx context.Context, f func(done, total int)) context.Context {
+	return context.WithValue(ctx, progressKey{}, f)
+}
+
+// survey begins a call that asks many nodes. A survey bounds each of its questions, so that it is getting on is progress enough.
+func (n *Network) survey(ctx context.Context) (s survey.Surveyor, link rpc.Link, end func()) {
+	c, s := n.newCall(ctx), n.surveyor()
+	show, _ := ctx.Value(progressKey{}).(func(done, total int))
+	s.Progress = func(done, total int) {
+		c.mu.Lock()
+		c.deadline = flow.NewDeadline(time.Now(), DefaultTimeout)
+		c.mu.Unlock()
+		if show != nil {
+			show(done, total)
+		}
+	}
+	return s, c.link, func() { c.end(0, nil) }
 }
 
 func (n *Network) surveyor() survey.Surveyor {

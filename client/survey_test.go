@@ -12,7 +12,6 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/app/localnet"
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/labtest"
 	"lanternpost.org/lanternpost/internal/transport"
@@ -143,9 +142,6 @@ func surveyed(t *testing.T, cohortBits uint8, dead int) *client.Network {
 // Of 896 peers, 224 have just died, and with them 32 whole cohorts.
 func TestStatusSaysDamagedWhenTwoHundredPeersHaveDied(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "verdict-3") {
-		return
-	}
 	t.Parallel()
 	s, err := surveyed(t, 7, 224).Status(t.Context())
 	if err != nil {
@@ -159,9 +155,6 @@ func TestStatusSaysDamagedWhenTwoHundredPeersHaveDied(t *testing.T) {
 // "`status` and `findings` ask everyone." All 14,336 peers answer, and answers keep coming.
 func TestStatusHearsEveryPeerOfALargeNetwork(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "verdict-3") {
-		return
-	}
 	t.Parallel()
 	began := time.Now()
 	s, err := surveyed(t, 11, 0).Status(t.Context())

@@ -17,9 +17,6 @@ import (
 // Every member has found the proof of the newest revision damaged, and has reported that. Nobody has the revision any more.
 func TestANetworkWhoseMembersHaveAllLostAProofIsNotOK(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "verdict-2") {
-		return
-	}
 	n := start(t, plan(7))
 	n.save("letter", "draft")
 	final := n.save("letter", "fair copy")

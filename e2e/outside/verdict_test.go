@@ -15,7 +15,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
@@ -378,9 +377,6 @@ func TestNothingIsReplacedOrIgnoredWithoutAWord(t *testing.T) {
 // and lacks the two newest. The verdict is `degraded` while a member "lacks copies".
 func TestAMissedPruneDoesNotHideMissedWritesFromTheVerdict(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "outside-3") {
-		return
-	}
 	n := foundNetwork(t, 7, nil)
 	owner := script{t, n, n.Home}
 	napper, address := n.withRole("peer")[0], newAddress()+":4640"

@@ -110,8 +110,11 @@ func (p *Peer) account(began proof.StoreID) error {
 		doubt("an earlier store vanished, was emptied or lost records (%s), and the network's verdict is not ok, so it may have had a last copy; %s",
 			strings.Join(strings.Fields(string(former)), ", "), remedy)
 	}
+	if aside := p.store.Usage().Aside; aside > 0 {
+		doubt("%s has %d proposals or stretches of its log that are set aside, because they cannot be read or used", dir, aside)
+	}
 	for _, ref := range p.store.Lost(proof.Prefix{}) {
-		doubt("its proof of %v was damaged", ref)
+		doubt("its record of %v was damaged", ref)
 	}
 	if len(doubts) > 0 {
 		return fmt.Errorf("%w: %s", ErrUnaccounted, strings.Join(doubts, "; and "))

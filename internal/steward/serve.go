@@ -99,7 +99,7 @@ func (s *steward) submit(m *wire.Submit) error {
 }
 
 func (s *steward) status(m *wire.AskLedger) *wire.Ledger {
-	reply := &wire.Ledger{Stalled: s.engine.Overdue(), Equivocation: s.verifier.Equivocation()}
+	reply := &wire.Ledger{Stalled: s.engine.Overdue(), Unheard: s.peerServer.Unheard(), Equivocation: s.verifier.Equivocation()}
 	s.read(func(l *ledger.State) {
 		reply.Status, reply.Successions = l.Status(), l.Successions()
 		reply.Reports, reply.More = stewardship.Page(l.Reports(m.AfterReport, wire.MaxReports+1), wire.MaxReports)
@@ -118,25 +118,38 @@ func (s *steward) listInvitations(m *wire.ListInvitations) *wire.Invitations {
 	return reply
 }
 
+// maxScanned bounds the work for one page of peers, most of which may have gone.
+const maxScanned = 16 * wire.MaxPeers
+
 func (s *steward) listPeers(m *wire.ListPeers) *wire.Peers {
-	reply := new(wire.Peers)
+	reply := &wire.Peers{More: true}
 	s.read(func(l *ledger.State) {
-		var peers []record.Peer
-		peers, reply.More = stewardship.Page(l.Peers(m.After, wire.MaxPeers+1), wire.MaxPeers)
-		for _, p := range peers {
-			listed := wire.ListedPeer{Peer: p}
-			seats, _ := stewardship.Page(l.Seats(p.ID), wire.MaxSeats)
-			for _, ch := range seats {
-				listed.Seats = append(listed.Seats, ch.Prefix)
+		for after, scanned := m.After, 0; reply.More && scanned < maxScanned && len(reply.Peers) < wire.MaxPeers; {
+			var peers []record.Peer
+			room := min(wire.MaxPeers-len(reply.Peers), maxScanned-scanned)
+			peers, reply.More = stewardship.Page(l.Peers(after, room+1), room)
+			for _, p := range peers {
+				after, scanned = p.ID, scanned+1
+				if listed := s.listed(l, p); !m.SkipGone || !listed.Gone() || scanned == maxScanned {
+					reply.Peers = append(reply.Peers, listed)
+				}
 			}
-			// The ledger stops watching a leaver with its last seat, and so would list it as live for ever.
-			if p.Leaving && p.Presence == record.Live && len(seats) == 0 && !s.peerServer.IsHeard(p.ID) {
-				listed.Presence = record.Absent
-			}
-			reply.Peers = append(reply.Peers, listed)
 		}
 	})
 	return reply
+}
+
+func (s *steward) listed(l *ledger.State, p record.Peer) wire.ListedPeer {
+	listed := wire.ListedPeer{Peer: p}
+	seats, _ := stewardship.Page(l.Seats(p.ID), wire.MaxSeats)
+	for _, ch := range seats {
+		listed.Seats = append(listed.Seats, ch.Prefix)
+	}
+	// The ledger stops watching a leaver with its last seat, and so would list it as live for ever.
+	if p.Leaving && p.Presence == record.Live && len(seats) == 0 && !s.peerServer.IsHeard(p.ID) {
+		listed.Presence = record.Absent
+	}
+	return listed
 }
 
 // knows reports whether id is a steward or an admitted peer.

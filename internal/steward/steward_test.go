@@ -102,6 +102,9 @@ func TestAPeerThatHasLeftIsNotListedAsLive(t *testing.T) {
 		}
 		return nil
 	})
+	if all, here := insist[*wire.Peers](n, n.client, first, new(wire.ListPeers)), insist[*wire.Peers](n, n.client, first, &wire.ListPeers{SkipGone: true}); len(here.Peers) != len(all.Peers)-1 || here.More {
+		t.Errorf("of %d peers one has gone, and %d are listed without it", len(all.Peers), len(here.Peers))
+	}
 }
 
 func TestThreeStewardsReplaceADeadPeerAndEndItsLease(t *testing.T) {

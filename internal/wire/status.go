@@ -13,7 +13,7 @@ func init() {
 	define[ListFiled](140, Read, small)
 	define[Filed](141, Read, large)
 	define[AskStatus](92, Read, small)
-	define[Status](93, Read, 64*small)
+	define[Status](93, Read, 128*small)
 }
 
 // ListFindings asks a peer for all that it has reported. The reply is Findings.
@@ -62,6 +62,9 @@ func (*AskStatus) Code(*codec.Coder) {}
 // MaxSeats bounds the seats in a Status.
 const MaxSeats = 1024
 
+// MaxHoles bounds the lost proofs that a Status names.
+const MaxHoles = 64
+
 // Status is a peer's word on itself.
 type Status struct {
 	Backlog   Backlog
@@ -69,6 +72,7 @@ type Status struct {
 	Bytes     uint64 // that its store takes up
 	Full      bool   // it has no room for a block of the largest size
 	Seats     []SeatStatus
+	Holes     []proof.Ref // the first revisions in its seats whose proofs it has found damaged, and still lacks
 }
 
 func (m *Status) Code(c *codec.Coder) {
@@ -77,6 +81,7 @@ func (m *Status) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Bytes)
 	c.Bool(&m.Full)
 	codec.List(c, &m.Seats, MaxSeats)
+	codec.List(c, &m.Holes, MaxHoles)
 }
 
 // A Backlog is the repair that a peer has before it, and how fast that goes.
@@ -99,8 +104,10 @@ func (b *Backlog) Code(c *codec.Coder) {
 type SeatStatus struct {
 	Prefix proof.Prefix
 	Standing
-	Gap       proof.Gap // of the newest charter that the peer knows
-	Revisions uint64
+	Gap         proof.Gap // of the newest charter that the peer knows
+	Revisions   uint64
+	Fingerprint proof.Hash // of those revisions
+	Lost        uint64     // records of proofs and votes that it has found damaged, and still lacks
 }
 
 func (s *SeatStatus) Code(c *codec.Coder) {
@@ -108,4 +115,6 @@ func (s *SeatStatus) Code(c *codec.Coder) {
 	s.Standing.Code(c)
 	s.Gap.Code(c)
 	codec.Uint(c, &s.Revisions)
+	s.Fingerprint.Code(c)
+	codec.Uint(c, &s.Lost)
 }

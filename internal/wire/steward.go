@@ -282,6 +282,8 @@ type Ledger struct {
 
 	// Stalled is how long this steward has waited for a block that the ledger needs.
 	Stalled time.Duration
+	// Unheard counts the peers that the ledger takes for live, and that this steward does not hear.
+	Unheard int
 	// Equivocation is two epochs of one number, if this steward has seen any.
 	Equivocation Witnessed
 }
@@ -293,14 +295,20 @@ func (m *Ledger) Code(c *codec.Coder) {
 	codec.List(c, &m.Reports, MaxReports)
 	c.Bool(&m.More)
 	codec.Uint(c, &m.Stalled)
+	codec.Uint(c, &m.Unheard)
 }
 
 // ListPeers asks for the peers whose ids are above After, in order. The reply is Peers.
 type ListPeers struct {
 	After proof.Key
+	// SkipGone leaves out the peers that have gone, but for the last of a page, which says where to go on from.
+	SkipGone bool
 }
 
-func (m *ListPeers) Code(c *codec.Coder) { m.After.Code(c) }
+func (m *ListPeers) Code(c *codec.Coder) {
+	m.After.Code(c)
+	c.Bool(&m.SkipGone)
+}
 
 // MaxPeers is the most peers in one message.
 const MaxPeers = 256
@@ -320,6 +328,11 @@ func (m *Peers) Code(c *codec.Coder) {
 type ListedPeer struct {
 	record.Peer
 	Seats []proof.Prefix
+}
+
+// Gone reports whether the peer has no seat, and is unlikely to answer.
+func (p *ListedPeer) Gone() bool {
+	return len(p.Seats) == 0 && (p.Presence >= record.Absent || p.Leaving && p.Presence != record.Live)
 }
 
 func (p *ListedPeer) Code(c *codec.Coder) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"time"
 
 	"lanternpost.org/lanternpost/archive"
@@ -30,6 +31,9 @@ func (cmd *whereCommand) Run(ctx context.Context, g *globals) error {
 		if w.Gap {
 			warnOfGap(w.Revision)
 		}
+		if w.Unconfirmed {
+			warn("too few members confirm that revision %v is the newest", w.Revision)
+		}
 		h, err := archive.New(c, g.timeout()).Where(ctx, locator, cmd.Name, w)
 		if err != nil {
 			return err
@@ -38,7 +42,7 @@ func (cmd *whereCommand) Run(ctx context.Context, g *globals) error {
 		}
 		// A folder is held no better than its weakest block, so the seats are that block's.
 		weakest := *h.Weakest
-		weakest.Revision, weakest.Gap = w.Revision, w.Gap
+		weakest.Revision, weakest.Gap, weakest.Unconfirmed = w.Revision, w.Gap, w.Unconfirmed
 		return g.print(struct {
 			client.Whereabouts
 			*archive.Holdings
@@ -72,7 +76,7 @@ type findingsCommand struct{}
 
 func (*findingsCommand) Run(ctx context.Context, g *globals) error {
 	return g.call(ctx, func(ctx context.Context, c *client.Client) error {
-		found, err := c.Network().Findings(ctx)
+		found, err := c.Network().Findings(showSurvey(ctx))
 		if err != nil {
 			return err
 		}
@@ -101,7 +105,7 @@ type statusCommand struct{}
 
 func (*statusCommand) Run(ctx context.Context, g *globals) error {
 	return g.call(ctx, func(ctx context.Context, c *client.Client) error {
-		s, err := c.Network().Status(ctx)
+		s, err := c.Network().Status(showSurvey(ctx))
 		if err != nil {
 			return err
 		}
@@ -148,7 +152,28 @@ func warnOfGaps(c survey.Coverage) {
 	if !c.Ledger {
 		warn("the stewards are out of reach, so this is only what the peers in sight say")
 	}
+	if c.Unread {
+		warn("the stewards did not list the findings that their ledger keeps, so some may be missing here")
+	}
 	if c.Unanswered > 0 {
 		warn("%d of %d peers did not answer", c.Unanswered, c.Asked)
 	}
+}
+
+// surveyLineEvery is longer than the survey of a small network takes, even with silent peers and stewards.
+const surveyLineEvery = 10 * time.Second
+
+// showSurvey has a long survey say now and then, on stderr, how far it has got.
+func showSurvey(ctx context.Context) context.Context {
+	last := time.Now()
+	return client.WithSurveyProgress(ctx, func(done, total int) {
+		if time.Since(last) < surveyLineEvery {
+			return
+		}
+		if last = time.Now(); total == 0 {
+			fmt.Fprintln(os.Stderr, "finding out which peers to ask")
+		} else {
+			fmt.Fprintf(os.Stderr, "%d questions to peers have ended, and %d are waiting\n", done, total-done)
+		}
+	})
 }

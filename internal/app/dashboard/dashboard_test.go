@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/survey"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
@@ -84,9 +83,6 @@ func TestPageAndMetricsShowTheSurveysVerdict(t *testing.T) {
 
 // Every member has the newest revision that is left, and later ones may be lost.
 func TestABlockWithAGapIsNotShownAsGood(t *testing.T) {
-	if knownbug.Open(t, "verdict-16") {
-		return
-	}
 	seats := make([]proof.Key, 7)
 	if v := diagnose(&client.Whereabouts{Cohort: seats, Holders: seats, Gap: true}, 5); v.Severity == good {
 		t.Errorf("%+v", v)

@@ -116,7 +116,17 @@ func (r *Repairer) Status() (*wire.Status, error) {
 			return nil, err
 		}
 		standing, _ := r.cfg.Seats.Standing(prefix.First())
-		s.Seats = append(s.Seats, wire.SeatStatus{Prefix: prefix, Standing: standing, Gap: route.Charter.Gap, Revisions: summary.Count})
+		holes, err := r.cfg.Store.Holes(prefix)
+		if err != nil {
+			return nil, err
+		}
+		s.Seats = append(s.Seats, wire.SeatStatus{
+			Prefix: prefix, Standing: standing, Gap: route.Charter.Gap, Revisions: summary.Count, Fingerprint: summary.Hash,
+			Lost: uint64(max(len(holes), len(r.cfg.Store.Lost(prefix)))),
+		})
+		// In one order, so that members who have lost the same proofs name the same ones.
+		slices.SortFunc(holes, func(a, b proof.Ref) int { return a.Hash.Compare(b.Hash) })
+		s.Holes = append(s.Holes, holes[:min(len(holes), wire.MaxHoles-len(s.Holes))]...)
 	}
 	return s, nil
 }

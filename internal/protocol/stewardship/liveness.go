@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
@@ -15,8 +16,9 @@ import (
 type liveness struct {
 	mu        sync.Mutex
 	heard     map[proof.Key]time.Time
-	listening time.Time // since when this steward has run without a break
-	pulse     time.Time // when it last noticed that it was running
+	listening time.Time    // since when this steward has run without a break
+	pulse     time.Time    // when it last noticed that it was running
+	unheard   atomic.Int64 // see [Server.Unheard]
 }
 
 func (l *liveness) hear(peer proof.Key, now time.Time) {
@@ -84,8 +86,16 @@ func (s *Server) ChangeInLiveness() *record.Observe {
 	s.Read(func(l *ledger.State) {
 		now := s.Now()
 		mayBlame := s.listenedFor(now) > patience
+		var unheard int64
+		defer func() { s.liveness.unheard.Store(unheard) }()
 		for peer, reportedSilent := range l.Watched(s.ID) {
-			switch heard := now.Sub(s.liveness.lastHeard(peer)) <= patience; {
+			heard := now.Sub(s.liveness.lastHeard(peer)) <= patience
+			if !heard && mayBlame {
+				if p, _ := l.Peer(peer); p.Presence == record.Live {
+					unheard++
+				}
+			}
+			switch {
 			case heard && reportedSilent && len(change.Heard) < record.MaxObserved:
 				change.Heard = append(change.Heard, peer)
 			case !heard && !reportedSilent && mayBlame && len(change.Silent) < record.MaxObserved:
@@ -95,6 +105,9 @@ func (s *Server) ChangeInLiveness() *record.Observe {
 	})
 	return change
 }
+
+// Unheard returns how many peers the ledger took for live, and this steward did not hear, when it last looked.
+func (s *Server) Unheard() int { return int(s.liveness.unheard.Load()) }
 
 // ToNudge returns this steward's share of the members, new and old, who are there to be nudged.
 func (s *Server) ToNudge(charters []*ledger.Charter) []proof.Contact {

@@ -16,6 +16,9 @@ var (
 	ErrCohort   = errors.New("the block's cohort is not working")
 )
 
+// seedsProbed is enough that one of them is likely to be up.
+const seedsProbed = 4
+
 // Diagnose asks the stewards and a cohort how they are, all at once, and returns why a call
 // to that cohort cannot succeed, or nil if it sees no reason. It goes by the answers that have
 // come when the link ends. Without members, it diagnoses a call that needs only the stewards.
@@ -27,13 +30,18 @@ func (s Surveyor) Diagnose(link rpc.Link, block proof.BlockID, members []proof.C
 	for _, member := range members {
 		link.Ask(member, &wire.Query{Block: block}, askTimeout)
 	}
+	awaited := link.Waiting()
+	for _, seed := range g.Seeds[:min(len(g.Seeds), seedsProbed)] { // only to tell whether the caller's own line works
+		link.Ask(seed, &wire.Locate{Block: block}, askTimeout)
+	}
 	var anyone bool
 	var answering, open int
-	for until := link.Now().Add(askTimeout); link.Waiting() > 0; {
+	for until := link.Now().Add(askTimeout); awaited > 0 || !anyone && link.Waiting() > 0; {
 		a, ok := link.Next(until)
 		if !ok {
 			break
 		}
+		awaited -= count(!rpc.Is[*wire.Locate](a.Request))
 		anyone = anyone || a.Reply != nil || errors.As(a.Err, new(*wire.Failure))
 		switch reply := a.Reply.(type) {
 		case *wire.Ledger:
@@ -50,7 +58,7 @@ func (s Surveyor) Diagnose(link rpc.Link, block proof.BlockID, members []proof.C
 			return nil
 		}
 	}
-	switch stewards := l.stewardship(l.council); {
+	switch stewards := l.stewardship(g, l.council); {
 	case !anyone:
 		return ErrOffline
 	case stewards.Stewards < stewards.Quorum:

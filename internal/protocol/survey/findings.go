@@ -10,7 +10,6 @@ import (
 	"unicode"
 
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
-	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -48,7 +47,18 @@ type Finding struct {
 	// Acknowledged marks a loss that the stewards have voted to accept. It no longer bears on the verdict.
 	Acknowledged bool `json:"acknowledged"`
 
-	open int // of the reporters, how many sit in the block's cohort and say that it has not been put right
+	open    int       // of the reporters, how many sit in the block's cohort and say that it has not been put right
+	closed  int       // and how many such say that it has
+	words   []wording // until one is chosen
+	backers int       // the reporters who give the chosen one
+}
+
+// A wording is one way in which peers describe a finding.
+type wording struct {
+	detail         string
+	ref            proof.Ref
+	last           time.Time
+	members, peers int // who give it: those that sit in the block's cohort, and all
 }
 
 // Findings is what has gone wrong in a network, the gravest first.
@@ -60,16 +70,22 @@ type Findings struct {
 // Findings gathers every peer's findings, and the ledger's. It fails only if nobody answers.
 func (s Surveyor) Findings(link rpc.Link) (*Findings, error) {
 	l := s.ledger(link, true)
-	peers, seats := s.everyone(link, l)
-	return s.gatherFindings(link, l, peers, seats)
-}
-
-func (s Surveyor) gatherFindings(link rpc.Link, l *ledger, peers []proof.Contact, seats seating) (*Findings, error) {
-	m := merger{merged: make(map[subject]*Finding), seats: seats, now: link.Now()}
-	coverage := pollPeers(link, l, peers, new(wire.ListFindings), func(id proof.Key, reply *wire.Findings) { m.addPeer(id, reply.Findings) })
-	if err := coverage.check(); err != nil {
+	c := s.newCensus(link, s.everyone(link, l, longWalk))
+	for _, peer := range c.inOrder() {
+		c.askFindings(peer)
+	}
+	c.run(c.idle)
+	found := s.conclude(c, l)
+	if err := found.check(); err != nil {
 		return nil, err
 	}
+	return found, nil
+}
+
+// conclude adds the ledger's findings to those that a census has gathered.
+func (s Surveyor) conclude(c *census, l *ledger) *Findings {
+	m := &c.findings
+	m.chooseWords()
 	if l != nil {
 		m.addFiled(l.filed)
 		m.addLedger(l.reports, l.acknowledged())
@@ -79,7 +95,7 @@ func (s Surveyor) gatherFindings(link rpc.Link, l *ledger, peers []proof.Contact
 		into.Count, into.Ledger, into.Resolved = into.Count+1, true, false // the stewards' own signatures say so
 		into.describe(proof.Ref{}, findings.TwoEpochs(pair).Detail, max(pair[0].Time, pair[1].Time).Std())
 	}
-	return &Findings{m.list(), coverage}, nil
+	return &Findings{m.list(), c.coverage(l, func(r *respondent) bool { return r.reported })}
 }
 
 func (c Coverage) check() error {
@@ -105,6 +121,7 @@ type merger struct {
 	merged map[subject]*Finding
 	sizes  [findings.Kinds]int
 	seats  seating
+	faults int
 	now    time.Time
 }
 
@@ -124,16 +141,51 @@ func (m *merger) addPeer(peer proof.Key, book []findings.Finding) {
 		if !seen[s] {
 			seen[s] = true
 			into.Reporters++
-			if !f.Resolved && m.seats.has(peer, f.Ref.Block) {
-				into.open++
-			}
+			seated := m.seats.has(peer, f.Ref.Block)
+			into.open, into.closed = into.open+count(seated && !f.Resolved), into.closed+count(seated && f.Resolved)
+			into.hear(wording{f.Detail, f.Ref, min(f.Last, proof.At(m.now)).Std(), count(seated), 1})
 		}
 		into.label(f.Label)
 		into.Count += min(f.Count, maxCount)
 		into.Resolved = into.Resolved && f.Resolved
-		if last := min(f.Last, proof.At(m.now)).Std(); into.Detail == "" || last.After(into.Last) {
-			into.describe(f.Ref, f.Detail, last)
+	}
+}
+
+// maxWordings bounds those of one finding from peers without a seat. Members' are always kept.
+const maxWordings = 2 * proof.MaxSigners
+
+func (f *Finding) hear(w wording) {
+	i := slices.IndexFunc(f.words, func(o wording) bool { return o.detail == w.detail })
+	switch {
+	case i >= 0:
+		known := &f.words[i]
+		if w.last.After(known.last) && (w.members > 0 || known.members == 0) {
+			known.ref, known.last = w.ref, w.last
 		}
+		known.members, known.peers = known.members+w.members, known.peers+w.peers
+	case len(f.words) < maxWordings*(1+w.members):
+		f.words = append(f.words, w)
+	}
+}
+
+// chooseWords gives each finding the wording of most members, or else of most peers. Among
+// equals it takes the middle one by date, since a liar can make its own the first or the last.
+func (m *merger) chooseWords() {
+	support := func(a, b wording) int {
+		return cmp.Or(cmp.Compare(b.members, a.members), cmp.Compare(b.peers, a.peers))
+	}
+	for _, f := range m.merged {
+		slices.SortFunc(f.words, func(a, b wording) int {
+			return cmp.Or(support(a, b), b.last.Compare(a.last), cmp.Compare(a.detail, b.detail))
+		})
+		best := f.words[0]
+		equals := slices.DeleteFunc(f.words, func(w wording) bool { return support(w, best) != 0 })
+		w := equals[len(equals)/2]
+		if strings.HasPrefix(strings.TrimSpace(w.detail), "(") { // as the mark of a resolved finding does
+			w.detail = "in a peer's words: " + w.detail
+		}
+		f.describe(w.ref, w.detail, w.last)
+		f.words, f.backers = nil, w.peers
 	}
 }
 
@@ -147,6 +199,7 @@ var filedDetails = [findings.Kinds]string{
 
 // addFiled adds what the ledger keeps of peers' findings. Where peers still make one, theirs is the later word,
 // except that they cannot resolve a confirmed finding by themselves: those who are left may all be lying.
+// To resolve an allegation takes more members than can be, and a wording that so few give is not passed off as the ledger's.
 func (m *merger) addFiled(filed []record.Filed) {
 	for _, f := range filed {
 		into := m.entry(f.Subject())
@@ -154,8 +207,12 @@ func (m *merger) addFiled(filed []record.Filed) {
 		if into.Reporters == 0 {
 			into.Count, into.Reporters, into.Resolved = 1, 1, f.Resolved
 			into.describe(f.Ref, filedDetails[f.Kind], min(f.Last, proof.At(m.now)).Std())
+		} else if f.Confirmed && into.backers <= m.faults {
+			into.Detail = fmt.Sprintf("%s; %d of the peers add: %s", filedDetails[f.Kind], into.backers, into.Detail)
 		}
-		if f.Confirmed {
+		if !f.Confirmed {
+			into.Resolved = into.Resolved && (f.Resolved || into.closed > m.faults)
+		} else {
 			into.Resolved = into.Resolved && f.Resolved
 			into.Ledger, into.Acknowledged = into.Resolved == f.Resolved, f.Acknowledged
 		}
@@ -233,7 +290,7 @@ func (f *Finding) label(l findings.Label) {
 	}
 }
 
-// describe takes the latest case. Its detail is a stranger's text, bound for a terminal.
+// describe takes one case. Its detail is a stranger's text, bound for a terminal.
 func (f *Finding) describe(ref proof.Ref, detail string, at time.Time) {
 	if !ref.IsZero() || ref.Block != (proof.BlockID{}) {
 		f.Block = ref.Block.String()

@@ -18,17 +18,19 @@ const GlancePeers = 256
 func (s Surveyor) Glance(link rpc.Link) (*Status, error) {
 	l := s.ledger(link, true)
 	if l == nil || figure(l, admitted) <= GlancePeers {
-		if peers, seats := s.everyone(link, l); len(peers) <= GlancePeers {
-			return s.status(link, l, peers, seats, nil)
+		if r := s.everyone(link, l, shortWalk); len(r.peers) <= GlancePeers {
+			return s.status(link, l, r, nil)
 		}
 	}
-	if l == nil { // the routes at hand may be old, so each peer speaks for its own seats
-		part := sample(s.knownRoutes())
+	var part sample
+	var unlisted int
+	if l != nil {
+		part, unlisted = s.sample(link, l)
+	} else {
+		part = s.charters(link, 0)
 		part = part[:min(len(part), s.sampleSize())]
-		return s.status(link, nil, members(part, nil), nil, part)
 	}
-	part := s.sample(link, l)
-	return s.status(link, l, members(part, nil), part.seating(), part)
+	return s.status(link, l, roll{peers: members(part, nil), seats: part.seating(), unlisted: unlisted}, part)
 }
 
 func admitted(r *wire.Ledger) (n int) {
@@ -44,30 +46,30 @@ type sample []*quorum.Route
 func (s Surveyor) sampleSize() int { return GlancePeers / s.Verifier.Genesis().CohortSize }
 
 // sample takes the same places each time, so that a change in the figures is a change in the network.
-// It asks enough stewards about each that one is honest, since a liar could show a cohort that has long gone.
-func (s Surveyor) sample(link rpc.Link, l *ledger) (part sample) {
-	places := make([]proof.BlockID, s.sampleSize())
+// Enough stewards must show each that one is honest, since a liar could show a cohort that has long gone. It counts the places where they do not.
+func (s Surveyor) sample(link rpc.Link, l *ledger) (part sample, unlisted int) {
+	places, shown, faults := make([]proof.BlockID, s.sampleSize()), make([]int, s.sampleSize()), l.council.Faults()
+	p := poller{link: link, alive: l.alive}
 	for i := range places {
 		places[i] = proof.Prefix{Bits: math.MaxUint64 / uint64(len(places)) * uint64(i), Len: 64}.First()
-		for k := range l.council.Faults() + 1 {
-			link.Ask(l.heard[(i+k)%len(l.heard)].Contact, &wire.Locate{Block: places[i]}, askTimeout)
+		for k := range min(2*faults+1, len(l.heard)) {
+			p.ask(l.heard[(i+k)%len(l.heard)].Contact, &wire.Locate{Block: places[i]}, askTimeout, func(a rpc.Answer) {
+				if located, err := rpc.As[*wire.Located](a); err == nil && located.Route != nil && located.Route.Charter.Prefix.Contains(places[i]) {
+					_, err = s.Routes.Learn(located.Route) // which checks it, and keeps the newest
+					shown[i] += count(err == nil)
+				}
+			})
 		}
 	}
-	for until := link.Now().Add(askTimeout); link.Waiting() > 0; {
-		a, ok := link.Next(until)
-		if !ok {
-			break
-		}
-		if located, err := rpc.As[*wire.Located](a); err == nil && located.Route != nil {
-			_, _ = s.Routes.Learn(located.Route) // which checks it, and keeps the newest
-		}
-	}
-	for _, at := range places {
-		if route := s.Routes.Known(at); route != nil && !part.covers(at) {
+	p.run(func() bool { return p.idle() || slices.Min(shown) > faults })
+	for i, at := range places {
+		if route := s.Routes.Known(at); route == nil || shown[i] <= faults {
+			unlisted++
+		} else if !part.covers(at) {
 			part = append(part, route)
 		}
 	}
-	return part
+	return part, unlisted
 }
 
 func (part sample) seating() seating {

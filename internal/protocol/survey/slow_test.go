@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
+	slowtest "lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -47,9 +47,6 @@ func slow(took time.Duration, peers ...wire.ListedPeer) func(proof.Key, wire.Mes
 
 // The liar needs no seat. All the others have answered or timed out after three seconds.
 func TestOneSlowPeerCannotKeepTheDashboardFromSayingDamaged(t *testing.T) {
-	if knownbug.Open(t, "verdict-4") {
-		return
-	}
 	w := newWorld(9)
 	w.killPeers(5)
 	if s := must(w.Glance(w.linkFor(dashboardTime, slow(time.Hour, w.peers[8])))); s.State != Damaged {
@@ -59,9 +56,6 @@ func TestOneSlowPeerCannotKeepTheDashboardFromSayingDamaged(t *testing.T) {
 
 // "A liar can add its own, and cannot remove another's." This one has no seat, and says that it is behind.
 func TestOneSlowPeerCannotHideEveryFindingFromTheDashboard(t *testing.T) {
-	if knownbug.Open(t, "verdict-4") {
-		return
-	}
 	w := newWorld(9)
 	for _, p := range w.peers[1:7] {
 		w.books[p.ID] = []findings.Finding{{Kind: findings.Omission, Peer: w.peers[0].ID, Count: 1}}
@@ -74,9 +68,6 @@ func TestOneSlowPeerCannotHideEveryFindingFromTheDashboard(t *testing.T) {
 
 // Of 1,000 peers, 64 that have no seat are slow. Every member is well.
 func TestSlowPeersCannotMakeAHealthyNetworkDamaged(t *testing.T) {
-	if knownbug.Open(t, "verdict-4") {
-		return
-	}
 	w := newWorld(1000)
 	for i := range maxAsking {
 		w.peers = slices.Insert(w.peers, i, listed(proof.Key{0, byte(i + 1)}, "true"))
@@ -92,9 +83,6 @@ func TestSlowPeersCannotMakeAHealthyNetworkDamaged(t *testing.T) {
 
 // The stewards say that they keep a finding, and are then too busy to list it. Its reporters have gone.
 func TestAVerdictIsNotOKIfTheLedgersFindingsCouldNotBeRead(t *testing.T) {
-	if knownbug.Open(t, "verdict-7") {
-		return
-	}
 	w := newWorld(7)
 	w.filed = []record.Filed{{Finding: findings.Finding{Kind: findings.Loss, Ref: proof.Ref{Block: proof.BlockID{7}}}, Confirmed: true}}
 	if s := must(w.Status(w.linkFor(time.Minute, nil))); s.State != Damaged {
@@ -113,9 +101,6 @@ func TestAVerdictIsNotOKIfTheLedgersFindingsCouldNotBeRead(t *testing.T) {
 
 // One steward is down, and another always has one more page, which it sends just in time.
 func TestOneSlowStewardCannotHoldUpStatus(t *testing.T) {
-	if knownbug.Open(t, "verdict-16") {
-		return
-	}
 	w := newWorld(7)
 	w.killStewards(1)
 	liar := w.Stewards[1].Key()
@@ -139,9 +124,6 @@ func TestOneSlowStewardCannotHoldUpStatus(t *testing.T) {
 
 // Six members say at once that there is no such block.
 func TestOneSlowMemberCannotHoldUpWhere(t *testing.T) {
-	if knownbug.Open(t, "verdict-9") {
-		return
-	}
 	w := withoutStewards(0)
 	route := must(w.Routes.Refresh(w.link, proof.BlockID{}, nil))
 	for _, p := range w.peers {
@@ -157,5 +139,114 @@ func TestOneSlowMemberCannotHoldUpWhere(t *testing.T) {
 	_, err := (&Finder{Surveyor: w.Surveyor}).Where(link, proof.BlockID{7}, proof.Revision{}, WhereOptions{})
 	if took := link.Now().Sub(w.Now.Std()); took > time.Minute {
 		t.Errorf("after %v: %v", took.Round(time.Second), err)
+	}
+}
+
+func TestASlowPeerWithoutASeatChangesNoVerdict(t *testing.T) {
+	w := newWorld(9)
+	for _, limit := range []time.Duration{dashboardTime, time.Minute} {
+		if s := must(w.Glance(w.linkFor(limit, slow(time.Hour, w.peers[8])))); s.State != OK {
+			t.Errorf("within %v: %+v", limit, s.Verdict)
+		}
+	}
+}
+
+func TestAGlanceHasTimeToFindAllItsPeersSilent(t *testing.T) {
+	w := newWorld(GlancePeers)
+	for i := range 7 {
+		w.peers[i].Seats, w.peers[GlancePeers-1-i].Seats = nil, w.peers[i].Seats
+	}
+	w.killPeers(GlancePeers)
+	if s := must(w.Glance(w.linkFor(dashboardTime, nil))); s.State != Damaged || s.CutShort {
+		t.Errorf("%+v", s.Verdict)
+	}
+}
+
+// Its pages are as heavy as pages can be, and come quickly. Another steward is down, so there is no quorum without it.
+func TestOneStewardCannotFillASurveysMemory(t *testing.T) {
+	w := newWorld(7)
+	w.killStewards(1)
+	heavy, pages := slices.Repeat([]wire.ListedPeer{{Seats: make([]proof.Prefix, wire.MaxSeats)}}, wire.MaxPeers), 0
+	liar := w.Stewards[1].Key()
+	w.lies[liar] = func(request wire.Message) wire.Message {
+		if _, ok := request.(*wire.ListPeers); ok {
+			pages++
+			return &wire.Peers{Peers: heavy, More: true}
+		}
+		return w.truth(liar, request)
+	}
+	must(w.Status(w.linkFor(time.Hour, nil)))
+	if kept := pages * wire.MaxPeers * wire.MaxSeats * 16; kept > 160<<20 {
+		t.Errorf("it took %d MiB of seats from one steward", kept>>20)
+	}
+}
+
+// surveyTown surveys 40,000 peers that are 100 ms away, in 65,536 cohorts of neighbours.
+func surveyTown(t *testing.T, dead func(peer int) bool) (s *Status, longestPause time.Duration) {
+	const peers, bits = 40_000, 16
+	w, said := newWorld(peers), make([]wire.Status, peers)
+	for i := range 7 {
+		w.peers[i].Seats = nil
+	}
+	for cohort := range 1 << bits {
+		prefix := proof.Prefix{Bits: uint64(cohort) << (64 - bits), Len: bits}
+		for seat := range 7 {
+			i := (cohort*peers>>bits + seat) % peers
+			w.peers[i].Seats = append(w.peers[i].Seats, prefix)
+			said[i].Seats = append(said[i].Seats, wire.SeatStatus{Prefix: prefix, Standing: wire.Standing{Open: true}, Revisions: 100})
+		}
+	}
+	w.ledger.Status.Cohorts = 1 << bits
+	number := func(id proof.Key) int { return int(id[1])<<8 + int(id[2]) }
+	link := rpctest.NewLink(w.Now.Std(), time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		const roundTrip = 100 * time.Millisecond
+		switch r := request.(type) {
+		case *wire.ListPeers:
+			rest := w.peers[number(r.After)+int(r.After[0]):]
+			return &wire.Peers{Peers: rest[:min(len(rest), wire.MaxPeers)], More: len(rest) > wire.MaxPeers}, roundTrip
+		case *wire.AskStatus:
+			if dead(number(to.ID)) {
+				return nil, rpctest.Never
+			}
+			return new(said[number(to.ID)]), roundTrip
+		}
+		return w.truth(to.ID, request), roundTrip
+	})
+	last := link.Now()
+	w.Progress = func(int, int) { longestPause, last = max(longestPause, link.Now().Sub(last)), link.Now() }
+	s = must(w.Status(link))
+	t.Logf("the survey took %v", link.Now().Sub(w.Now.Std()))
+	return s, longestPause
+}
+
+func TestTheVerdictIsTrueOfFortyThousandPeers(t *testing.T) {
+	slowtest.Test(t)
+	for name, c := range map[string]struct {
+		dead       func(peer int) bool
+		unanswered int
+		state      State
+	}{
+		"all are well":                  {func(int) bool { return false }, 0, OK},
+		"200 have died, far apart":      {func(i int) bool { return i%200 == 0 }, 200, Degraded},
+		"the last 200 have died as one": {func(i int) bool { return i >= 39_800 }, 200, Damaged},
+	} {
+		s, pause := surveyTown(t, c.dead)
+		if s.State != c.state || s.CutShort || s.Asked != 40_000 || s.Unanswered != c.unanswered || pause > askTimeout {
+			t.Errorf("%s: %+v, %+v, with no word of progress for %v", name, s.Verdict, s.Coverage, pause)
+		}
+	}
+}
+
+func TestAListOfFindingsThatNeverComesIsNotTakenForEmpty(t *testing.T) {
+	w := newWorld(7)
+	w.filed = []record.Filed{{Finding: findings.Finding{Kind: findings.Loss, Ref: proof.Ref{Block: proof.BlockID{7}}}, Confirmed: true}}
+	link := w.linkFor(time.Hour, func(_ proof.Key, request wire.Message) time.Duration {
+		if _, ok := request.(*wire.ListFiled); ok {
+			return rpctest.Never
+		}
+		return 0
+	})
+	if s, found := must(w.Status(link)), must(w.Findings(link)); s.State != Degraded || !found.Unread {
+		t.Errorf("%+v, and the findings cover %+v", s.Verdict, found.Coverage)
 	}
 }

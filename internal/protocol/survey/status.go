@@ -14,7 +14,7 @@ import (
 
 // Status is a verdict on a network, with the figures behind it. With the ledger
 // out of reach, Epoch is the newest term in sight, Peers counts those that
-// answered, gaps are those that members show, and the ledger's other figures are zero.
+// answered, Cohorts those whose charters were found, gaps are those that members show, and the ledger's other figures are zero.
 type Status struct {
 	Verdict
 
@@ -34,6 +34,8 @@ type Status struct {
 	Revisions uint64 `json:"revisions"`
 	// Lost counts the proven revisions whose bytes have been served by nobody for a long time.
 	Lost int `json:"revisions_lost"`
+	// Unproven counts the revisions whose proofs more members have found damaged than can be lying, and have not got back.
+	Unproven int `json:"proofs_lost"`
 	// Backlog counts the copies that seats lack, and all those of a seat that does not answer.
 	Backlog uint64 `json:"repair_backlog"`
 	// Stuck counts those of them that nobody served when last asked.
@@ -68,10 +70,12 @@ type PeerStatus struct {
 type CohortStatus struct {
 	Prefix    proof.Prefix
 	Revisions uint64 // that an honest member knows of
-	Silent    int    // members that are known to be seated, and did not answer
+	Silent    int    // members that are known to be seated, were asked, and did not answer
+	Unheard   int    // members that were too busy, or had yet to answer when the time ran out
 	Answered  int    // members
+	Reported  int    // of those, how many gave their findings too
 	Writable  int    // of those, how many have an open term and room on disk
-	Complete  int    // of those that answered, how many have that many proofs
+	Complete  int    // of those that answered, how many have that many proofs, the same as the others, and have lost none
 	Fetching  int    // of those, how many lack bytes, for this cohort or another
 }
 
@@ -91,51 +95,66 @@ func (s seating) has(peer proof.Key, block proof.BlockID) bool {
 	return false
 }
 
+// coversAll reports whether every block has a cohort. The stewards may split and merge cohorts while they are listing them.
+func (s seating) coversAll() bool {
+	var share float64
+	for prefix := range s {
+		share += prefix.Share()
+	}
+	return share >= 1
+}
+
 // Status asks the stewards and every peer. It fails only if nobody answers.
 func (s Surveyor) Status(link rpc.Link) (*Status, error) {
 	l := s.ledger(link, true)
-	peers, seats := s.everyone(link, l)
-	return s.status(link, l, peers, seats, nil)
+	return s.status(link, l, s.everyone(link, l, longWalk), nil)
 }
 
 // status goes by the cohorts of a sample, if there is one, and scales what they say to the whole network.
-func (s Surveyor) status(link rpc.Link, l *ledger, peers []proof.Contact, seats seating, part sample) (*Status, error) {
-	g, status, said := s.Verifier.Genesis(), new(Status), make(map[proof.Key]*wire.Status)
-	status.Coverage = pollPeers(link, l, peers, new(wire.AskStatus), func(id proof.Key, reply *wire.Status) {
-		status.ByPeer = append(status.ByPeer, PeerStatus{id, len(reply.Seats), reply.Revisions, reply.Bytes, reply.Backlog.Copies})
-		said[id] = part.narrow(reply)
-	})
+func (s Surveyor) status(link rpc.Link, l *ledger, r roll, part sample) (*Status, error) {
+	g, status, c := s.Verifier.Genesis(), new(Status), s.newCensus(link, r)
+	for _, peer := range c.inOrder() {
+		c.askStatus(peer, func(reply *wire.Status) *wire.Status {
+			status.ByPeer = append(status.ByPeer, PeerStatus{peer.ID, len(reply.Seats), reply.Revisions, reply.Bytes, reply.Backlog.Copies})
+			if !peer.seated {
+				return new(wire.Status)
+			}
+			return part.narrow(reply)
+		})
+	}
+	c.run(func() bool { return c.statuses == 0 })
+	sizes := cohortSizes(g, r.seats, c.said())
+	astray := c.lookAgain(sizes, part)
+	c.run(func() bool { return c.books == 0 })
+	status.CutShort = link.Err() != nil
+	c.run(c.idle) // for those without a seat
+
 	slices.SortFunc(status.ByPeer, func(a, b PeerStatus) int { return a.ID.Compare(b.ID) })
+	status.Coverage = c.coverage(l, func(r *respondent) bool { return r.said != nil })
 	if err := status.check(); err != nil {
 		return nil, err
 	}
-	status.CutShort = link.Err() != nil
-	if seats == nil {
-		seats = claimedSeats(g, said)
+	for _, prefix := range slices.SortedFunc(maps.Keys(r.seats), proof.Prefix.Compare) {
+		status.tallyCohort(g, c, prefix, sizes[prefix], astray, l.acknowledged())
 	}
-	sizes := cohortSizes(g, seats, said)
-	peers = slices.DeleteFunc(peers, func(p proof.Contact) bool { return said[p.ID] == nil }) // so as not to wait for them again
-	lookAgain(link, peers, sizes, said, part)
-	status.tallyCohorts(g, seats, sizes, said, l.acknowledged())
-	status.tallyRepair(sizes, said)
+	status.tallyRepair(sizes, c.said())
 	part.widen(status)
-	if found, err := s.gatherFindings(link, l, peers, seats); err == nil {
-		status.Findings, status.Lost = found.List, found.lost(g)
-	}
+	found := s.conclude(c, l)
+	status.Findings, status.Lost = found.List, found.lost(g)
 
-	status.Stewardship = l.stewardship(s.Verifier.Council())
+	status.Stewardship = l.stewardship(g, s.Verifier.Council())
 	if pair := s.Verifier.Equivocation(); pair != nil {
 		status.SignedTwice = pair[0].Number
 	}
 	if l == nil {
-		status.Peers, status.Cohorts = len(said), len(seats)
+		status.Peers, status.Cohorts = status.Asked-status.Unanswered, len(r.seats)
 		if routes := s.knownRoutes(); len(routes) > 0 {
 			status.Epoch = routes[0].Charter.Term
 		}
 	} else {
 		status.readLedger(l)
-		if len(part) == 0 {
-			status.Unlisted = max(status.Cohorts-len(seats), 0)
+		if status.Unlisted = r.unlisted; len(part) == 0 {
+			status.Unlisted = max(status.Cohorts-len(r.seats), count(status.Cohorts > 0 && !r.seats.coversAll()))
 		}
 	}
 	status.Unsaved = s.Unsaved
@@ -157,20 +176,6 @@ func (s *Status) readLedger(l *ledger) {
 	s.Incomplete = max(s.Incomplete, count(func(r *record.Status) int { return r.Incomplete }))
 	s.WrittenOff = cmp.Or(count(func(r *record.Status) int { return r.Unacknowledged() }), s.WrittenOff)
 	s.Concentrated = count(func(r *record.Status) int { return r.Concentrated })
-}
-
-// claimedSeats stands in for the ledger's seating, with the cohorts that an honest peer says it sits in.
-func claimedSeats(g *proof.Genesis, said map[proof.Key]*wire.Status) seating {
-	seats := make(seating)
-	for _, id := range slices.SortedFunc(maps.Keys(said), proof.Key.Compare) {
-		for _, seat := range said[id].Seats {
-			if !slices.Contains(seats[seat.Prefix], id) {
-				seats[seat.Prefix] = append(seats[seat.Prefix], id)
-			}
-		}
-	}
-	maps.DeleteFunc(seats, func(_ proof.Prefix, members []proof.Key) bool { return len(members) <= g.Faults() })
-	return seats
 }
 
 // seatIn returns what a peer says of its seat in a cohort, which is nothing if it knows of none.
@@ -201,75 +206,45 @@ func cohortSizes(g *proof.Genesis, seats seating, said map[proof.Key]*wire.Statu
 	return sizes
 }
 
-// settleTime is how long the last members get to finish a write that the others have
-// saved. That takes a round trip and a sync, which fit into it on any line that a peer can serve from.
-const settleTime = askTimeout / 6
-
-// lookAgain asks the peers that seem to be behind once more, and gives each the better of its two
-// answers. A busy network always has writes and handovers in flight, and those are not faults.
-func lookAgain(link rpc.Link, peers []proof.Contact, sizes map[proof.Prefix]uint64, said map[proof.Key]*wire.Status, part sample) {
-	behind := slices.DeleteFunc(slices.Clone(peers), func(c proof.Contact) bool {
-		p := said[c.ID]
-		return p.Backlog.Copies == 0 && !slices.ContainsFunc(p.Seats, func(seat wire.SeatStatus) bool {
-			return !seat.Open || seat.Revisions < sizes[seat.Prefix]
-		})
-	})
-	if len(behind) == 0 || rpc.Sleep(link, settleTime) != nil {
-		return
+// tallyCohort describes a cohort, and counts the gap that its members show and the proofs that its seats lack.
+func (s *Status) tallyCohort(g *proof.Genesis, from *census, prefix proof.Prefix, size uint64, astray map[place]bool, acknowledged proof.Term) {
+	c, holes := CohortStatus{Prefix: prefix, Revisions: size}, make(map[proof.Ref]int)
+	var incomplete, writtenOff int // members who say so
+	// Stewards that are a block apart can between them list more members than there are seats.
+	members := from.seats[prefix]
+	for _, id := range members[:min(len(members), g.CohortSize)] {
+		r := from.byID[id]
+		if r.said == nil {
+			c.Silent, c.Unheard = c.Silent+count(r.silent), c.Unheard+count(!r.silent)
+			continue
+		}
+		seat := seatIn(r.said, prefix)
+		c.Answered, c.Reported, c.Writable = c.Answered+1, c.Reported+count(r.reported), c.Writable+count(seat.Open && !r.said.Full)
+		if seat.Gap.From != 0 {
+			incomplete++
+		} else if seat.Gap.To > acknowledged {
+			writtenOff++
+		}
+		for i, ref := range r.said.Holes {
+			if prefix.Contains(ref.Block) && !slices.Contains(r.said.Holes[:i], ref) {
+				holes[ref]++
+				s.Unproven += count(holes[ref] == g.Faults()+1)
+			}
+		}
+		if seat.Revisions < size {
+			s.Backlog += size - seat.Revisions
+		} else if seat.Lost == 0 && !astray[place{prefix, id}] {
+			c.Complete, c.Fetching = c.Complete+1, c.Fetching+count(r.said.Backlog.Copies > 0)
+		}
 	}
-	pollPeers(link, nil, behind, new(wire.AskStatus), func(id proof.Key, reply *wire.Status) {
-		p := said[id]
-		later := part.narrow(reply).Backlog
-		// What a stand-in does not fetch is no write in flight, though its proofs may have come only just now.
-		p.Backlog.Copies, p.Backlog.Deferred = max(min(p.Backlog.Copies, later.Copies), later.Deferred), later.Deferred
-		for i, seat := range p.Seats {
-			later := seatIn(reply, seat.Prefix)
-			p.Seats[i].Revisions, p.Seats[i].Open = max(seat.Revisions, later.Revisions), seat.Open || later.Open
-			p.Seats[i].Gap = cmp.Or(later.Gap, seat.Gap)
-		}
-	})
-}
-
-// tallyCohorts describes each cohort, and counts the gaps that its members show and the proofs that its seats lack.
-func (s *Status) tallyCohorts(g *proof.Genesis, seats seating, sizes map[proof.Prefix]uint64, said map[proof.Key]*wire.Status, acknowledged proof.Term) {
-	for _, prefix := range slices.SortedFunc(maps.Keys(seats), proof.Prefix.Compare) {
-		c := CohortStatus{Prefix: prefix, Revisions: sizes[prefix]}
-		var incomplete, writtenOff int // members who say so
-		// Stewards that are a block apart can between them list more members than there are seats.
-		for _, id := range seats[prefix][:min(len(seats[prefix]), g.CohortSize)] {
-			p := said[id]
-			if p == nil {
-				c.Silent++
-				continue
-			}
-			c.Answered++
-			seat := seatIn(p, prefix)
-			if seat.Gap.From != 0 {
-				incomplete++
-			} else if seat.Gap.To > acknowledged {
-				writtenOff++
-			}
-			if seat.Open && !p.Full {
-				c.Writable++
-			}
-			if seat.Revisions < c.Revisions {
-				s.Backlog += c.Revisions - seat.Revisions
-				continue
-			}
-			c.Complete++
-			if p.Backlog.Copies > 0 {
-				c.Fetching++
-			}
-		}
-		if writtenOff > g.Faults() {
-			s.WrittenOff++
-		} else if incomplete+writtenOff > g.Faults() {
-			s.Incomplete++
-		}
-		s.Backlog += uint64(g.CohortSize-c.Answered) * c.Revisions
-		s.Revisions += c.Revisions
-		s.ByCohort = append(s.ByCohort, c)
+	if writtenOff > g.Faults() {
+		s.WrittenOff++
+	} else if incomplete+writtenOff > g.Faults() {
+		s.Incomplete++
 	}
+	s.Backlog += uint64(g.CohortSize-c.Answered-c.Unheard) * size
+	s.Revisions += size
+	s.ByCohort = append(s.ByCohort, c)
 }
 
 // tallyRepair adds the bytes that are still to be fetched, and estimates when all will be done.

@@ -15,9 +15,11 @@ import (
 
 // These stop a steward that always has one more page.
 const (
-	maxPeers   = 1 << 17
+	maxPeers   = 1 << 20 // the half million that the ledger remembers as gone, and as many again
 	maxReports = 1 << 13
 	maxFiled   = 1 << 14
+	// maxListBytes is about the memory that one steward's list of peers may take. That of 40,000 takes a fifth of it.
+	maxListBytes = 128 << 20
 )
 
 // noReports is beyond the number of any report.
@@ -27,42 +29,54 @@ const noReports = 1 << 62
 // One that takes longer is reported as not answering, so it allows for a handshake across the world.
 const stragglerGrace = askTimeout / 3
 
-// canvass asks some stewards for one page after another, until turn returns nil.
-// It returns those who got to the end, and their pages. Once a quorum has, it waits
-// for the others only briefly, since they may be dead or stalling.
-func canvass[R wire.Message](link rpc.Link, council proof.Council, quorum int, first wire.Message, maxPages int, turn func(last R, pages int) wire.Message) (heard proof.Council, books [][]R) {
-	asked, pages := make([]wire.Message, len(council)), make([][]R, len(council))
-	for i, steward := range council {
-		asked[i] = first
-		link.Ask(steward.Contact, first, askTimeout)
+// pageLimit is the most that one page may take. All the stewards may be sending one of the longest over the slowest line.
+const pageLimit = 3 * longLimit
+
+// A listing says how to page through one of the stewards' lists.
+type listing[R wire.Message] struct {
+	first    wire.Message
+	maxPages int
+	turn     func(last R, pages int) wire.Message // returns nil at the end
+	weigh    func(R) int                          // if set, the bytes that a page keeps after its turn
+}
+
+// canvass asks some stewards for one page after another. It returns those who got to the end, and their pages.
+// The others may be dead or stalling. So once a quorum has finished, it waits for them only briefly,
+// and once an honest one has, or all that are left could be liars, for twice as long as it has taken so far.
+func canvass[R wire.Message](link rpc.Link, l *ledger, stewards proof.Council, list listing[R]) (heard proof.Council, books [][]R) {
+	p, began := poller{link: link, alive: l.alive}, link.Now()
+	var read func(steward proof.Steward, request wire.Message, pages []R, bytes int)
+	read = func(steward proof.Steward, request wire.Message, pages []R, bytes int) {
+		p.ask(steward.Contact, request, pageLimit, func(a rpc.Answer) {
+			page, err := rpc.As[R](a)
+			if err != nil || len(pages) >= list.maxPages {
+				return
+			}
+			next := list.turn(page, len(pages)+1)
+			if list.weigh != nil {
+				bytes += list.weigh(page)
+			}
+			if pages = append(pages, page); next == nil {
+				heard, books = append(heard, steward), append(books, pages)
+			} else if bytes < maxListBytes {
+				read(steward, next, pages, bytes)
+			}
+		})
 	}
-	for left, until := len(council), link.Now().Add(askTimeout); left > 0; {
-		a, ok := link.Next(until)
-		if !ok {
-			break
-		}
-		i := council.Seat(a.From.ID)
-		if i < 0 || a.Request != asked[i] {
-			continue
-		}
-		if len(books) < quorum {
-			until = link.Now().Add(askTimeout)
-		}
-		page, err := rpc.As[R](a)
-		if err != nil || len(pages[i]) >= maxPages {
-			left--
-			continue
-		}
-		pages[i] = append(pages[i], page)
-		asked[i] = turn(page, len(pages[i]))
-		if asked[i] != nil {
-			link.Ask(a.From, asked[i], askTimeout)
-			continue
-		}
-		heard, books = append(heard, council[i]), append(books, pages[i])
-		left--
-		if len(books) == quorum {
-			until = link.Now().Add(stragglerGrace)
+	for _, steward := range stewards {
+		read(steward, list.first, nil, 0)
+	}
+	faults := l.council.Faults()
+	for until := began.Add(rpc.Forever); !p.idle() && link.Err() == nil && link.Now().Before(until); {
+		p.step(earlier(until, link.Now().Add(askTimeout)))
+		now, left := link.Now(), len(p.queued)+len(p.out)
+		switch took := now.Sub(began); {
+		case len(books)+left <= faults:
+			return heard, books
+		case len(books) >= l.council.Quorum():
+			until = earlier(until, now.Add(max(stragglerGrace, took/2)))
+		case len(books) > faults, left <= faults:
+			until = earlier(until, now.Add(askTimeout+2*took))
 		}
 	}
 	return heard, books
@@ -74,6 +88,8 @@ type ledger struct {
 	replies        []*wire.Ledger  // the last page from each steward that was heard
 	reports        []record.Report // those that an honest steward has shown, oldest first
 	filed          []record.Filed  // likewise, in no order
+	unread         bool            // too few listed those for a liar to be unable to hide one
+	alive          func()          // see [poller]
 }
 
 // figure returns a value that a liar can neither push above every honest steward's nor,
@@ -100,17 +116,23 @@ type Stewardship struct {
 	Quorum   int           `json:"stewards_needed"`
 	Stewards int           `json:"stewards_answering"` // zero if all that answer could be liars
 	Stalled  time.Duration `json:"-"`                  // see [wire.Ledger]
+	// CutOff counts the stewards who answer, and say that they do not hear the other stewards, or most of the live peers.
+	CutOff int `json:"stewards_cut_off,omitempty"`
 	// SignedTwice is the number of an epoch that the stewards are proven to have signed twice, or zero.
 	SignedTwice proof.Term `json:"epoch_signed_twice,omitempty"`
 }
 
 // stewardship may be called on a nil ledger.
-func (l *ledger) stewardship(council proof.Council) Stewardship {
+func (l *ledger) stewardship(g *proof.Genesis, council proof.Council) Stewardship {
 	if l == nil {
 		return Stewardship{Council: len(council), Quorum: council.Quorum()}
 	}
 	stalled := figure(l, func(r *wire.Ledger) time.Duration { return r.Stalled })
-	return Stewardship{Council: len(l.council), Quorum: l.council.Quorum(), Stewards: len(l.heard), Stalled: stalled}
+	s := Stewardship{Council: len(l.council), Quorum: l.council.Quorum(), Stewards: len(l.heard), Stalled: stalled}
+	for _, r := range l.replies {
+		s.CutOff += count(Stewardship{Stalled: r.Stalled}.stalled(g) || r.Unheard > r.Status.Peers[record.Live]/2)
+	}
+	return s
 }
 
 // stalled allows the ledger as long as a lease, which is the longest pause that writers do not notice.
@@ -122,21 +144,23 @@ func (s Surveyor) ledger(link rpc.Link, withReports bool) *ledger {
 	if !withReports {
 		first.AfterReport = noReports
 	}
-	heard, books := canvass(link, council, council.Quorum(), first, maxReports/wire.MaxReports, func(page *wire.Ledger, _ int) wire.Message {
+	l := &ledger{council: council, alive: func() { s.progress(0, 0) }}
+	heard, books := canvass(link, l, council, listing[*wire.Ledger]{first: first, maxPages: maxReports / wire.MaxReports, turn: func(page *wire.Ledger, _ int) wire.Message {
 		_ = s.Verifier.Follow(page.Successions) // they prove themselves, or are ignored
 		_ = s.Verifier.Witness(page.Equivocation...)
 		if !page.More || len(page.Reports) == 0 {
 			return nil
 		}
 		return &wire.AskLedger{AfterReport: page.Reports[len(page.Reports)-1].Number}
-	})
+	}})
 	if now := s.Verifier.Council(); !slices.EqualFunc(now, council, func(a, b proof.Steward) bool { return a.ID == b.ID }) {
 		return s.ledger(link, withReports) // we have just learned that other stewards serve now
 	}
 	if len(books) <= council.Faults() {
 		return nil
 	}
-	l, witnesses := &ledger{council: council, heard: heard}, make(map[record.Report]int)
+	l.heard = heard
+	witnesses := make(map[record.Report]int)
 	for _, pages := range books {
 		l.replies = append(l.replies, pages[len(pages)-1])
 		shown := make(map[record.Report]bool)
@@ -162,12 +186,13 @@ func (s Surveyor) ledger(link rpc.Link, withReports bool) *ledger {
 
 // listFiled returns the findings that an honest steward shows, each confirmed or resolved if an honest one says so.
 func (l *ledger) listFiled(link rpc.Link) (list []record.Filed) {
-	_, books := canvass(link, l.heard, l.council.Quorum(), new(wire.ListFiled), maxFiled/wire.MaxFiled, func(page *wire.Filed, pages int) wire.Message {
+	_, books := canvass(link, l, l.heard, listing[*wire.Filed]{first: new(wire.ListFiled), maxPages: maxFiled / wire.MaxFiled, turn: func(page *wire.Filed, pages int) wire.Message {
 		if !page.More {
 			return nil
 		}
 		return &wire.ListFiled{Skip: pages * wire.MaxFiled}
-	})
+	}})
+	l.unread = len(books) < min(len(l.heard), 2*l.council.Faults()+1)
 	shown := make(map[findings.Subject][]record.Filed) // once by each steward
 	for _, pages := range books {
 		own := make(map[findings.Subject]record.Filed)
@@ -194,44 +219,84 @@ func (l *ledger) listFiled(link rpc.Link) (list []record.Filed) {
 	return list
 }
 
-// roster returns the peers that an honest steward lists as seated or as likely to answer,
-// each at the addresses that most stewards give, and the seats that an honest steward lists.
-func (l *ledger) roster(link rpc.Link) (peers []proof.Contact, seats seating) {
-	_, books := canvass(link, l.heard, l.council.Quorum(), new(wire.ListPeers), maxPeers/wire.MaxPeers, func(page *wire.Peers, _ int) wire.Message {
-		if !page.More || len(page.Peers) == 0 {
-			return nil
+// listPeers returns each steward's listing of every peer that is seated or likely to answer.
+func (l *ledger) listPeers(link rpc.Link) map[proof.Key][]wire.ListedPeer {
+	turn := func(page *wire.Peers, _ int) (next wire.Message) {
+		if page.More && len(page.Peers) > 0 {
+			next = &wire.ListPeers{After: page.Peers[len(page.Peers)-1].ID, SkipGone: true}
 		}
-		return &wire.ListPeers{After: page.Peers[len(page.Peers)-1].ID}
-	})
+		var kept []wire.ListedPeer
+		for _, p := range page.Peers {
+			if !p.Gone() {
+				kept = append(kept, p)
+			}
+		}
+		page.Peers = kept
+		return next
+	}
+	_, books := canvass(link, l, l.heard, listing[*wire.Peers]{&wire.ListPeers{SkipGone: true}, maxPeers / wire.MaxPeers, turn, weighPeers})
 	listings := make(map[proof.Key][]wire.ListedPeer)
 	for _, pages := range books {
 		var last proof.Key
 		for _, page := range pages {
 			for _, p := range page.Peers {
-				gone := p.Presence >= record.Absent || p.Leaving && p.Presence != record.Live
-				if p.ID.Compare(last) > 0 && (!gone || len(p.Seats) > 0) { // insisting on order lets nobody list a peer twice
+				if p.ID.Compare(last) > 0 { // insisting on order lets nobody list a peer twice
 					last, listings[p.ID] = p.ID, append(listings[p.ID], p)
 				}
 			}
 		}
 	}
-	seats = make(seating)
+	return listings
+}
+
+func weighPeers(page *wire.Peers) (bytes int) {
+	const peerBytes, itemBytes = 256, 16
+	for _, p := range page.Peers {
+		bytes += peerBytes + len(p.Operator) + itemBytes*(len(p.Seats)+len(p.Addrs))
+		for _, addr := range p.Addrs {
+			bytes += len(addr)
+		}
+	}
+	return bytes
+}
+
+// roster returns the peers and the seats that an honest steward lists. Each peer is at the
+// addresses that an honest steward gives, or else at those that any does, one after another.
+func (l *ledger) roster(link rpc.Link) roll {
+	listings, faults := l.listPeers(link), l.council.Faults()
+	r := roll{seats: make(seating), elsewhere: make(map[proof.Key][]proof.Contact)}
 	for _, id := range slices.SortedFunc(maps.Keys(listings), proof.Key.Compare) {
 		given := listings[id]
-		if len(given) <= l.council.Faults() {
+		if len(given) <= faults {
 			continue
 		}
-		slices.SortFunc(given, func(a, b wire.ListedPeer) int { return slices.Compare(a.Addrs, b.Addrs) })
-		peers = append(peers, given[len(given)/2].Contact())
+		contacts := addresses(given, faults)
+		if r.peers = append(r.peers, contacts[0]); len(contacts) > 1 {
+			r.elsewhere[id] = contacts[1:]
+		}
 		witnesses := make(map[proof.Prefix]int)
 		for _, p := range given {
 			for _, prefix := range slices.Compact(slices.SortedFunc(slices.Values(p.Seats), proof.Prefix.Compare)) {
 				witnesses[prefix]++
-				if witnesses[prefix] == l.council.Faults()+1 {
-					seats[prefix] = append(seats[prefix], id)
+				if witnesses[prefix] == faults+1 {
+					r.seats[prefix] = append(r.seats[prefix], id)
 				}
 			}
 		}
 	}
-	return peers, seats
+	return r
+}
+
+// addresses returns the contact that more stewards give than can be lying, or else each that is given.
+func addresses(given []wire.ListedPeer, faults int) (contacts []proof.Contact) {
+	slices.SortFunc(given, func(a, b wire.ListedPeer) int { return slices.Compare(a.Addrs, b.Addrs) })
+	for i, p := range given {
+		if i+faults < len(given) && slices.Equal(p.Addrs, given[i+faults].Addrs) {
+			return []proof.Contact{p.Contact()}
+		}
+		if i == 0 || !slices.Equal(p.Addrs, given[i-1].Addrs) {
+			contacts = append(contacts, p.Contact())
+		}
+	}
+	return contacts
 }

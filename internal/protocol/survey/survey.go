@@ -13,16 +13,15 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
-	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
 const (
-	// askTimeout is how long one node has to answer one question.
-	askTimeout = 3 * time.Second
-	// maxAsking bounds the questions that are out at once.
-	maxAsking = 64
+	// maxCohorts is twice those of 40,000 peers.
+	maxCohorts = 1 << 17
+	// How long a glance and a full survey look for cohorts, one after another, when the stewards are out of reach.
+	shortWalk, longWalk = askTimeout / 2, 10 * askTimeout
 )
 
 // A Surveyor is safe for concurrent use, with a link for each call.
@@ -31,6 +30,15 @@ type Surveyor struct {
 	Routes   *quorum.Client
 	// Unsaved says that the last write by this program has just failed. Members that answer a survey may still be of no use to it.
 	Unsaved bool
+	// Progress, if set, is told how many questions to peers have ended, and how many there are so far. It is called every few
+	// seconds at least, but only by the steps that bound their own time, so a survey that keeps calling it will end.
+	Progress func(done, total int)
+}
+
+func (s Surveyor) progress(done, total int) {
+	if s.Progress != nil {
+		s.Progress(done, total)
+	}
 }
 
 // Coverage says how much of the network a survey has heard.
@@ -38,69 +46,53 @@ type Coverage struct {
 	Asked      int  `json:"asked"`      // peers
 	Unanswered int  `json:"unanswered"` // of those
 	Ledger     bool `json:"ledger"`     // so many stewards answered that one of them is honest
+	// Unread says that the ledger keeps findings, and that too few stewards listed them.
+	Unread bool `json:"ledger_findings_unread,omitempty"`
 }
 
-// poll puts one request to every node, and passes on the answers as they come.
-// It stops early if the link ends.
-func poll(link rpc.Link, nodes []proof.Contact, request wire.Message, take func(rpc.Answer)) {
-	pollWhile(link, nodes, request, take, func() bool { return false })
-}
-
-// pollWhile is poll, but goes on waiting for replies whose bytes are still moving for as long as patient says so.
-func pollWhile(link rpc.Link, nodes []proof.Contact, request wire.Message, take func(rpc.Answer), patient func() bool) {
-	for waiting := 0; waiting > 0 || len(nodes) > 0; {
-		for ; waiting < maxAsking && len(nodes) > 0; nodes = nodes[1:] {
-			link.Ask(nodes[0], request, askTimeout)
-			waiting++
-		}
-		a, ok := link.Next(link.Now().Add(2 * askTimeout))
-		if !ok && (link.Err() != nil || link.Waiting() == 0 || !patient()) {
-			return
-		}
-		if a.Request == request {
-			waiting--
-			take(a)
-		}
-	}
-}
-
-// everyone returns each peer that the ledger counts on, and where they sit. With the
-// ledger out of reach it returns each that can be found without it, and no seating.
-func (s Surveyor) everyone(link rpc.Link, l *ledger) ([]proof.Contact, seating) {
+// everyone returns each peer that the ledger counts on, and where they sit. With the ledger out
+// of reach it returns the cohorts that peers show the way to within walk, and those known already.
+func (s Surveyor) everyone(link rpc.Link, l *ledger, walk time.Duration) roll {
 	if l != nil {
-		if peers, seats := l.roster(link); len(peers) > 0 {
-			return peers, seats
+		if r := l.roster(link); len(r.peers) > 0 {
+			return r
 		}
 	}
-	return s.seated(link), nil
+	routes := s.charters(link, walk)
+	return roll{peers: members(routes, s.Verifier.Genesis().Seeds), seats: sample(routes).seating()}
 }
 
-// pollPeers passes on the reply of each peer.
-func pollPeers[R wire.Message](link rpc.Link, l *ledger, peers []proof.Contact, request wire.Message, take func(proof.Key, R)) Coverage {
-	c := Coverage{Asked: len(peers), Unanswered: len(peers), Ledger: l != nil}
-	poll(link, peers, request, func(a rpc.Answer) {
-		if reply, err := rpc.As[R](a); err == nil {
-			c.Unanswered--
-			take(a.From.ID, reply)
-		}
-	})
-	return c
-}
-
-// seated returns the members of as many cohorts as peers show the way to in a
-// short while, and of those known already. It asks even about those, since their members may have moved.
-func (s Surveyor) seated(link rpc.Link) []proof.Contact {
-	until := link.Now().Add(askTimeout / 2)
-	var peers []proof.Contact
+// charters returns the newest signed charter that it can find of each cohort, in order of prefix. It asks even about those
+// that are known, since their members may have moved. One that has expired counts only if nobody shows a newer.
+func (s Surveyor) charters(link rpc.Link, walk time.Duration) (found []*quorum.Route) {
+	until := link.Now().Add(walk)
+	var walked []proof.Prefix
 	for at, more := (proof.BlockID{}), true; more && link.Now().Before(until); {
 		route, err := s.Routes.Refresh(link, at, nil)
 		if err != nil {
 			break
 		}
-		peers = append(peers, route.Contacts()...)
+		s.progress(0, 0)
+		walked = append(walked, route.Charter.Prefix)
 		at, more = route.Charter.Prefix.Next()
 	}
-	return members(nil, append(peers, members(s.knownRoutes(), s.Verifier.Genesis().Seeds)...))
+	taken, above := make(map[proof.Prefix]bool), make(map[proof.Prefix]bool)
+	for _, route := range s.knownRoutes() {
+		prefix := route.Charter.Prefix
+		replaced := above[prefix]
+		for length := range prefix.Len + 1 {
+			replaced = replaced || taken[prefix.Truncate(length)]
+		}
+		if replaced || route.Charter.Expires <= s.Verifier.Now(proof.At(link.Now())) && !slices.Contains(walked, prefix) {
+			continue
+		}
+		found, taken[prefix] = append(found, route), true
+		for length := range prefix.Len {
+			above[prefix.Truncate(length)] = true
+		}
+	}
+	slices.SortFunc(found, func(a, b *quorum.Route) int { return a.Charter.Prefix.Compare(b.Charter.Prefix) })
+	return found
 }
 
 // members returns those who sit in any of routes, and others, each once.
@@ -115,7 +107,7 @@ func members(routes []*quorum.Route, others []proof.Contact) (peers []proof.Cont
 
 // knownRoutes returns the routes at hand, newest first.
 func (s Surveyor) knownRoutes() []*quorum.Route {
-	routes := s.Routes.Routes(maxPeers)
+	routes := s.Routes.Routes(maxCohorts)
 	slices.SortFunc(routes, func(a, b *quorum.Route) int { return cmp.Compare(b.Charter.Term, a.Charter.Term) })
 	return routes
 }

@@ -32,22 +32,24 @@ type Verdict struct {
 // t members. So one liar can make a healthy network Degraded, as it could by switching
 // itself off, but it cannot make one Damaged.
 func Judge(g *proof.Genesis, s *Status) Verdict {
-	var unreachable, unwritable, short int
+	var unreachable, unwritable, short, unknown int
 	for _, c := range s.ByCohort {
 		switch {
-		case s.CutShort: // its members may never have been asked
 		case c.Unreachable(g):
 			unreachable++
-		case c.Writable < g.Threshold:
+		case c.Writable+c.Unheard < g.Threshold:
 			unwritable++
-		case c.Complete < g.CohortSize:
+		case c.Complete+c.Unheard < g.CohortSize:
 			short++
+		case c.Unheard > 0, c.Reported < g.Threshold:
+			unknown++
 		}
 	}
 
 	var r reasons
 	r.when(s.SignedTwice != 0, "The stewards have signed two different epochs numbered %d, so the ledger has two histories, and a read may miss what was saved under the other.", s.SignedTwice)
 	r.count(s.Lost, "revision is", "revisions are", "proven, but nobody serves the bytes.")
+	r.count(s.Unproven, "revision has", "revisions have", "a proof that is damaged at several members, and nobody has given them another.")
 	r.count(s.WrittenOff, "write-off has", "write-offs have", "given up on earlier terms of a cohort, so whatever was saved only in those may be lost.")
 	r.count(s.Incomplete, "cohort", "cohorts", "took over without enough of the earlier members, so saved revisions may be missing.")
 	r.count(unreachable, "cohort has", "cohorts have", fmt.Sprintf("%d or more members that do not answer, so saved revisions may have no holder within reach.", g.Threshold))
@@ -57,6 +59,8 @@ func Judge(g *proof.Genesis, s *Status) Verdict {
 		return Verdict{Degraded, []string{"No peer answers and the stewards are out of reach, so the network's state is unknown. Check this machine's connection."}}
 	}
 	r.when(s.CutShort, "The survey ran out of time, so the state of some cohorts is unknown.")
+	r.count(unknown, "cohort has", "cohorts have", "members that were too busy or too slow to say how things stand.")
+	r.when(s.Unread, "The stewards did not list the findings that their ledger keeps, so there may be a loss among them.")
 	r.when(!s.Ledger, "The stewards are out of reach, so writes stop, and what their ledger knows of losses cannot be read.")
 	r.when(s.Ledger && s.Stewards < s.Quorum, "Only %d of the %d stewards answer, and it takes %d to renew leases and replace peers, so writes stop.", s.Stewards, s.Council, s.Quorum)
 	r.when(s.stalled(g), "The stewards' ledger has been stuck for %v, so rotation has stopped: lost and restarted peers get no new term.", s.Stalled.Round(time.Second))
@@ -65,11 +69,14 @@ func Judge(g *proof.Genesis, s *Status) Verdict {
 	r.when(s.Unsaved, "The last write from this machine was not saved.")
 	r.count(s.Concentrated, "cohort has", "cohorts have", fmt.Sprintf("more than %d seats with one operator, who could stop writes or pass off an old revision as the newest.", g.Faults()))
 	r.count(s.Unlisted, "cohort was", "cohorts were", "not surveyed, because nobody showed who is seated there.")
-	r.count(short, "cohort has", "cohorts have", "a member that does not answer or lacks revisions.")
+	r.count(short, "cohort has", "cohorts have", "a member that does not answer, lacks revisions, or differs from the others.")
 	r.count(int(s.Stuck), "copy is", "copies are", "waiting for bytes that nobody served when last asked.")
 	r.count(int(s.UnderWay()), "copy is", "copies are", "still to be made.")
 	r.count(int(s.Deferred), "copy is", "copies are", "with members that are away and expected back. Their stand-ins vote, and will copy the bytes if they stay away.")
 	r.when(s.Quorum <= s.Stewards && s.Stewards < s.Council, "Only %d of the %d stewards answer. Writes stop if fewer than %d do.", s.Stewards, s.Council, s.Quorum)
+	if !s.stalled(g) {
+		r.count(s.CutOff, "steward is", "stewards are", "cut off from the other stewards or from most peers, and cannot help to renew leases or replace peers.")
+	}
 	switch {
 	case damaged:
 		return Verdict{Damaged, r}

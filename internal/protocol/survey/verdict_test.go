@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -54,6 +54,32 @@ func (w *world) signTwice() {
 	}
 }
 
+// holding is what a member says of itself whose hundred revisions have a fingerprint.
+func holding(fingerprint proof.Hash) *wire.Status {
+	status := seated(100)
+	status.Seats[0].Fingerprint = fingerprint
+	return status
+}
+
+func (w *world) loseProof(members int) {
+	w.answer(members, func() wire.Message {
+		status := seated(100)
+		status.Seats[0].Lost, status.Holes = 1, slices.Repeat([]proof.Ref{{Block: proof.BlockID{7}}}, 3)
+		return status
+	})
+}
+
+// cutOff has the first steward describe itself so.
+func (w *world) cutOff(own wire.Ledger) {
+	id := w.Stewards[0].Key()
+	w.lies[id] = func(request wire.Message) wire.Message {
+		if own.Status = w.ledger.Status; rpc.Is[*wire.AskLedger](request) {
+			return &own
+		}
+		return w.truth(id, request)
+	}
+}
+
 // Each condition is met in a network of nine peers, of which seven are seated.
 var conditions = []struct {
 	name   string
@@ -86,6 +112,14 @@ var conditions = []struct {
 	{"the stewards have signed one epoch twice", (*world).signTwice, Damaged, "two different epochs"},
 	{"three stewards are dead", func(w *world) { w.killStewards(3); w.Genesis.Seeds = []proof.Contact{w.peers[0].Contact()} }, Degraded, "stewards are out of reach"},
 	{"the ledger is stuck", func(w *world) { w.ledger.Stalled = time.Hour }, Degraded, "rotation has stopped"},
+	{"members have missed a prune and as many writes", func(w *world) {
+		w.answer(2, func() wire.Message { return holding(proof.Hash{1}) })
+	}, Degraded, "differs from the others"},
+	{"a member has lost a proof", func(w *world) { w.loseProof(1) }, Degraded, "lacks revisions"},
+	{"five members have lost one proof", func(w *world) { w.loseProof(5) }, Damaged, "damaged at several members"},
+	{"five members are busy", func(w *world) { w.answer(5, func() wire.Message { return wire.Fail(wire.ErrBusy) }) }, Degraded, "too busy"},
+	{"a steward is cut off from the others", func(w *world) { w.cutOff(wire.Ledger{Stalled: time.Hour}) }, Degraded, "1 steward is cut off"},
+	{"a steward is cut off from the peers", func(w *world) { w.cutOff(wire.Ledger{Unheard: 9}) }, Degraded, "1 steward is cut off"},
 	{"an operator has three seats", func(w *world) { w.ledger.Status.Concentrated = 1 }, Degraded, "one operator"},
 	{"a cohort is not listed", func(w *world) { w.ledger.Status.Cohorts = 2 }, Degraded, "not surveyed"},
 
@@ -214,9 +248,6 @@ func withoutStewards(spares int) *world {
 
 // The survey has the cohort's signed charter, and asks the seven that it names.
 func TestFiveSilentMembersAreDamageWithTheStewardsDownToo(t *testing.T) {
-	if knownbug.Open(t, "verdict-6") {
-		return
-	}
 	w := withoutStewards(0)
 	w.killPeers(5)
 	if s := must(w.Status(w.link)); s.State != Damaged {
@@ -226,9 +257,6 @@ func TestFiveSilentMembersAreDamageWithTheStewardsDownToo(t *testing.T) {
 
 // A large network always has more than f liars, though few cohorts do.
 func TestPeersWithoutASeatCannotInventDamageWhileTheStewardsAreDown(t *testing.T) {
-	if knownbug.Open(t, "verdict-6") {
-		return
-	}
 	w := withoutStewards(3)
 	for _, liar := range w.peers[7:] {
 		w.lies[liar.ID] = func(request wire.Message) wire.Message {
@@ -240,5 +268,41 @@ func TestPeersWithoutASeatCannotInventDamageWhileTheStewardsAreDown(t *testing.T
 	}
 	if s := must(w.Status(w.link)); s.State == Damaged {
 		t.Errorf("all seven members are well, and the verdict is %+v", s.Verdict)
+	}
+}
+
+// No two answers have the same fingerprint, as in a cohort that saves many writes a second.
+func TestWritesInFlightAreNoDifferenceBetweenMembers(t *testing.T) {
+	w, writes := newWorld(7), byte(0)
+	for _, p := range w.peers {
+		w.lies[p.ID] = func(request wire.Message) wire.Message {
+			if writes++; rpc.Is[*wire.AskStatus](request) {
+				return holding(proof.Hash{writes})
+			}
+			return w.truth(p.ID, request)
+		}
+	}
+	if s := must(w.Status(w.link)); s.State != OK {
+		t.Errorf("%+v", s.Verdict)
+	}
+}
+
+func TestOneOfTwoStewardsCannotSendTheSurveyToWrongAddresses(t *testing.T) {
+	for _, wrong := range []string{"a trap", "zero"} { // one sorts before the true address, and one after
+		w := newWorld(7)
+		w.killStewards(2)
+		liar := w.Stewards[2].Key()
+		w.lies[liar] = func(request wire.Message) wire.Message {
+			reply := w.truth(liar, request)
+			if page, ok := reply.(*wire.Peers); ok {
+				for i := range page.Peers {
+					page.Peers[i].Addrs = []string{wrong}
+				}
+			}
+			return reply
+		}
+		if s := must(w.Status(w.link)); s.State == Damaged || s.Unanswered > 0 {
+			t.Errorf("%+v, and %d peers did not answer", s.Verdict, s.Unanswered)
+		}
 	}
 }

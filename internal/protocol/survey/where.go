@@ -3,7 +3,6 @@ package survey
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +21,8 @@ type Whereabouts struct {
 	Holders  []proof.Key    `json:"holders"`       // members that have just sent the proof and matching bytes
 	Missing  []Missing      `json:"missing"`       // the other members
 	Gap      bool           `json:"gap,omitempty"` // lost terms may have held a newer revision
+	// Unconfirmed says that fewer than t members vouch that nothing newer was saved.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 
 	Content proof.Hash `json:"-"` // of that revision, if any member has proved it
 	Data    []byte     `json:"-"` // if a holder has sent it
@@ -38,6 +39,7 @@ type showing struct {
 	head   *wire.Head
 	err    error          // why there is no head, or why its proof fails
 	proven proof.Verified // zero if it sent no valid proof
+	lost   proof.Revision // the highest whose proof it says that it has lost
 }
 
 // WhereOptions adjust a search for holders. The zero value has every member send its newest copy.
@@ -50,11 +52,12 @@ type WhereOptions struct {
 }
 
 // A Finder finds the holders of blocks. It looks up each cohort once, and waits once for each peer
-// that is silent, so it is for one search through many blocks. It is safe for concurrent use.
+// that is silent or too slow, so it is for one search through many blocks. It is safe for concurrent use.
 type Finder struct {
 	Surveyor
 	looked sync.Map // has each proof.Prefix whose cohort has been looked up
 	alive  sync.Map // of each proof.Key that has been asked, whether it has ever answered
+	slow   sync.Map // has each proof.Key that has once been too slow
 }
 
 func (s *Finder) route(link rpc.Link, block proof.BlockID) (*wire.Route, error) {
@@ -100,12 +103,20 @@ func (s *Finder) Where(link rpc.Link, block proof.BlockID, floor proof.Revision,
 	}
 	w := &Whereabouts{Block: block, Revision: newest.Revision, Term: route.Charter.Term, Holders: []proof.Key{}, Missing: []Missing{}}
 	w.Gap = route.Charter.Gap.Hides(w.Revision)
+	if o.Revision.IsZero() {
+		w.Unconfirmed = confirming(route, shown, newest.Revision) < s.Verifier.Genesis().Threshold
+	}
+	if w.Unconfirmed && !o.Expected {
+		askOfHoles(link, route, block, shown)
+	}
 	if !best.IsZero() && best.Ref() == newest {
 		w.Content = best.Proof().Proposal.Content
 	}
 	for i, m := range route.Charter.Members {
 		w.Cohort = append(w.Cohort, m.ID)
-		if reason := shown[i].lacks(newest, o.NoBytes); reason != "" {
+		if lost := shown[i].lost; lost.After(newest.Revision) {
+			w.Missing = append(w.Missing, Missing{m.ID, fmt.Sprintf("has lost the proof of the later revision %v", lost)})
+		} else if reason := shown[i].lacks(newest, o.NoBytes); reason != "" {
 			w.Missing = append(w.Missing, Missing{m.ID, reason})
 		} else {
 			w.Holders, w.Data = append(w.Holders, m.ID), shown[i].head.Copy.Bytes
@@ -118,38 +129,86 @@ func (s *Finder) Where(link rpc.Link, block proof.BlockID, floor proof.Revision,
 	return w, nil
 }
 
-// inspect returns what each seat shows.
-func (s *Finder) inspect(link rpc.Link, route *wire.Route, query wire.Query) []showing {
-	shown := slices.Repeat([]showing{{err: rpc.ErrUnreachable}}, len(route.Addrs))
-	members := slices.DeleteFunc(route.Contacts(), func(c proof.Contact) bool {
-		alive, asked := s.alive.Load(c.ID)
-		return asked && alive == false
-	})
-	// Copies take long on a slow line. Once more have come than liars could send, the rest get a few times as long.
-	began, copies, took := link.Now(), 0, time.Duration(0)
-	patient := func() bool {
-		return query.MaxBytes > 0 && (copies <= s.Verifier.Genesis().Faults() || link.Now().Sub(began) < 4*took)
+// confirming counts the members who vouch, in the open term, that they have nothing after a revision.
+func confirming(route *wire.Route, shown []showing, newest proof.Revision) (n int) {
+	for _, sh := range shown {
+		n += count(sh.head != nil && sh.head.Standing == wire.Standing{Term: route.Charter.Term, Open: true} && !sh.head.Revision.After(newest))
 	}
-	pollWhile(link, members, &query, func(a rpc.Answer) {
-		if errors.Is(a.Err, rpc.ErrUnreachable) {
-			s.alive.LoadOrStore(a.From.ID, false)
+	return n
+}
+
+// askOfHoles finds out which of the members that do not vouch for a block have lost a proof of it.
+func askOfHoles(link rpc.Link, route *wire.Route, block proof.BlockID, shown []showing) {
+	var doubters []proof.Contact
+	for i, sh := range shown {
+		if sh.head != nil && !sh.head.Open {
+			doubters = append(doubters, route.Contact(i))
+		}
+	}
+	poll(link, doubters, new(wire.AskStatus), func(a rpc.Answer) {
+		if status, err := rpc.As[*wire.Status](a); err == nil {
+			sh := &shown[route.Charter.Seat(a.From.ID)]
+			for _, ref := range status.Holes {
+				if ref.Block == block && ref.Revision.After(sh.lost) {
+					sh.lost = ref.Revision
+				}
+			}
+		}
+	})
+}
+
+// copyTime is how long a copy of the largest block takes over a third of the slowest line.
+const copyTime = 3 * proof.MaxBlockBytes * time.Second / slowestLine
+
+// errOutOfTime stands for an answer that had not come when the link ended.
+var errOutOfTime = errors.Join(rpc.ErrUnreachable, errors.New("the time ran out"))
+
+// inspect returns what each seat shows. The slow line may be the asker's or a member's, so
+// after each answer it waits for as long as that line needs for all the copies that are still to come.
+func (s *Finder) inspect(link rpc.Link, route *wire.Route, query wire.Query) []showing {
+	shown, p := make([]showing, len(route.Addrs)), poller{link: link}
+	for i, member := range route.Contacts() {
+		if _, slow := s.slow.Load(member.ID); slow {
+			shown[i].err = errTooSlow
+		} else if alive, asked := s.alive.Load(member.ID); asked && alive == false {
+			shown[i].err = rpc.ErrUnreachable
 		} else {
-			s.alive.Store(a.From.ID, true)
+			shown[i].err = errOutOfTime
+			p.ask(member, &query, rpc.Forever, func(a rpc.Answer) { shown[i] = s.examine(a, query, link.Now()) })
 		}
-		sh := &shown[route.Charter.Seat(a.From.ID)]
-		if sh.head, sh.err = rpc.As[*wire.Head](a); sh.err != nil || sh.head.Copy == nil {
-			return
+	}
+	for left := len(p.queued); left > 0 && link.Err() == nil; left-- {
+		until := link.Now().Add(2*askTimeout + time.Duration(left)*copyTime)
+		for len(p.queued)+len(p.out) == left && link.Err() == nil && link.Now().Before(until) {
+			p.step(earlier(until, link.Now().Add(askTimeout)))
 		}
-		if sh.head.Copy.HasBytes() {
-			copies, took = copies+1, link.Now().Sub(began)
+		if len(p.out) == left && link.Err() == nil {
+			for _, q := range p.out {
+				s.slow.Store(q.to.ID, true)
+				shown[route.Charter.Seat(q.to.ID)].err = errTooSlow
+			}
+			break
 		}
-		if p := &sh.head.Copy.Proof; p.Proposal.Block() != query.Block || !query.Revision.IsZero() && p.Proposal.Revision != query.Revision {
-			sh.err = fmt.Errorf("%w: it is not the one that was asked for", proof.ErrInvalid)
-		} else {
-			sh.proven, sh.err = s.Verifier.Verify(p, proof.At(link.Now()))
-		}
-	}, patient)
+	}
 	return shown
+}
+
+// examine checks one member's answer to a query.
+func (s *Finder) examine(a rpc.Answer, query wire.Query, now time.Time) (sh showing) {
+	if errors.Is(a.Err, rpc.ErrUnreachable) {
+		s.alive.LoadOrStore(a.From.ID, false)
+	} else {
+		s.alive.Store(a.From.ID, true)
+	}
+	if sh.head, sh.err = rpc.As[*wire.Head](a); sh.err != nil || sh.head.Copy == nil {
+		return sh
+	}
+	if p := &sh.head.Copy.Proof; p.Proposal.Block() != query.Block || !query.Revision.IsZero() && p.Proposal.Revision != query.Revision {
+		sh.err = fmt.Errorf("%w: it is not the one that was asked for", proof.ErrInvalid)
+	} else {
+		sh.proven, sh.err = s.Verifier.Verify(p, proof.At(now))
+	}
+	return sh
 }
 
 // follow returns a newer route, if members speak of one and can show it.
@@ -174,12 +233,10 @@ func (s Surveyor) follow(link rpc.Link, route *wire.Route, block proof.BlockID, 
 
 func (s Surveyor) nothingFound(route *wire.Route, shown []showing) error {
 	ch, t := &route.Charter, s.Verifier.Genesis().Threshold
-	sure := slices.DeleteFunc(shown, func(sh showing) bool {
-		return sh.head == nil || sh.head.Standing != wire.Standing{Term: ch.Term, Open: true} || !sh.head.Revision.IsZero()
-	})
+	sure := confirming(route, shown, proof.Revision{})
 	switch {
-	case len(sure) < t:
-		return fmt.Errorf("%w: no member shows the block, but only %d confirm that there is none, and %d must", quorum.ErrRefused, len(sure), t)
+	case sure < t:
+		return fmt.Errorf("%w: no member shows the block, but only %d confirm that there is none, and %d must", quorum.ErrRefused, sure, t)
 	case ch.Incomplete():
 		return fmt.Errorf("%w: no member shows the block; %w", quorum.ErrRefused, quorum.GapError(&ch.Charter))
 	case ch.Gap.Hides(proof.Revision{}):
@@ -191,6 +248,10 @@ func (s Surveyor) nothingFound(route *wire.Route, shown []showing) error {
 // lacks says why sh does not show ref, or nothing if it does.
 func (sh showing) lacks(ref proof.Ref, noBytes bool) string {
 	switch {
+	case sh.err == errTooSlow:
+		return "is too slow: a line of 1 Mbit/s would have carried its copy several times"
+	case sh.err == errOutOfTime:
+		return "does not answer in the time allowed"
 	case errors.Is(sh.err, rpc.ErrUnreachable):
 		return "does not answer"
 	case sh.head == nil:

@@ -1,0 +1,255 @@
+package survey
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A roll is whom a survey asks, and where they sit.
+type roll struct {
+	peers []proof.Contact
+	seats seating
+	// elsewhere has the other addresses of peers on whose address too few stewards agree.
+	elsewhere map[proof.Key][]proof.Contact
+	// unlisted counts the cohorts that should be in seats, and are known not to be.
+	unlisted int
+}
+
+// A respondent is one peer in a census. It is neither silent nor heard until its question has ended.
+type respondent struct {
+	proof.Contact
+	seated   bool
+	silent   bool         // it was asked for its status, and gave none
+	said     *wire.Status // nil until it is heard
+	reported bool         // it has given its findings
+}
+
+// A census is the questions that one survey puts to peers. It waits for members apart from
+// the others, so that a peer without a seat has no bearing on what is learned of any cohort.
+type census struct {
+	poller
+	roll
+	byID     map[proof.Key]*respondent
+	findings merger
+	// The questions to members that have yet to end: about their status, and about their findings.
+	statuses, books int
+	ended           int // of all questions
+}
+
+func (s Surveyor) newCensus(link rpc.Link, r roll) *census {
+	c := &census{poller: poller{link: link}, roll: r, byID: make(map[proof.Key]*respondent, len(r.peers))}
+	c.findings = merger{merged: make(map[subject]*Finding), seats: r.seats, faults: s.Verifier.Genesis().Faults(), now: link.Now()}
+	c.alive = func() { s.progress(c.ended, c.ended+len(c.queued)+len(c.out)) }
+	for _, peer := range r.peers {
+		c.byID[peer.ID] = &respondent{Contact: peer}
+	}
+	for _, members := range r.seats {
+		for _, id := range members {
+			c.byID[id].seated = true
+		}
+	}
+	return c
+}
+
+// inOrder returns the respondents, members first.
+func (c *census) inOrder() []*respondent {
+	var members, others []*respondent
+	for _, peer := range c.peers {
+		if r := c.byID[peer.ID]; r.seated {
+			members = append(members, r)
+		} else {
+			others = append(others, r)
+		}
+	}
+	return append(members, others...)
+}
+
+// put asks a peer, at each of its addresses until it answers. Open counts the question meanwhile, if it is to a member.
+func (c *census) put(r *respondent, request wire.Message, open *int, take func(rpc.Answer)) {
+	limit, weight := shortLimit, count(r.seated)
+	if rpc.Is[*wire.ListFindings](request) {
+		limit = longLimit
+	}
+	*open += weight
+	c.ask(r.Contact, request, limit, func(a rpc.Answer) {
+		*open, c.ended = *open-weight, c.ended+1
+		if others := c.elsewhere[r.ID]; len(others) > 0 && errors.Is(a.Err, rpc.ErrUnreachable) {
+			r.Contact, c.elsewhere[r.ID] = others[0], others[1:]
+			c.put(r, request, open, take)
+			return
+		}
+		delete(c.elsewhere, r.ID)
+		take(a)
+	})
+}
+
+// askStatus asks a peer for its status, and then for its findings if it answers.
+func (c *census) askStatus(r *respondent, heard func(*wire.Status) *wire.Status) {
+	c.put(r, new(wire.AskStatus), &c.statuses, func(a rpc.Answer) {
+		reply, err := rpc.As[*wire.Status](a)
+		if err != nil {
+			r.silent = !errors.Is(err, wire.ErrBusy) // one that is busy is within reach, and has told us nothing
+			return
+		}
+		r.said = heard(reply)
+		c.askFindings(r)
+	})
+}
+
+func (c *census) askFindings(r *respondent) {
+	c.put(r, new(wire.ListFindings), &c.books, func(a rpc.Answer) {
+		if reply, err := rpc.As[*wire.Findings](a); err == nil {
+			r.reported = true
+			c.findings.addPeer(r.ID, reply.Findings)
+		}
+	})
+}
+
+// coverage counts the peers that have been heard in some sense.
+func (c *census) coverage(l *ledger, heard func(*respondent) bool) Coverage {
+	coverage := Coverage{Asked: len(c.byID), Ledger: l != nil, Unread: l != nil && l.unread}
+	for _, r := range c.byID {
+		coverage.Unanswered += count(!heard(r))
+	}
+	return coverage
+}
+
+// said returns the status of each peer that has been heard.
+func (c *census) said() map[proof.Key]*wire.Status {
+	said := make(map[proof.Key]*wire.Status, len(c.byID))
+	for id, r := range c.byID {
+		if r.said != nil {
+			said[id] = r.said
+		}
+	}
+	return said
+}
+
+// settleTime is how long the last members get to finish a write that the others have
+// saved. That takes a round trip and a sync, which fit into it on any line that a peer can serve from.
+const settleTime = askTimeout / 6
+
+// A place is one peer's seat in one cohort.
+type place struct {
+	prefix proof.Prefix
+	peer   proof.Key
+}
+
+// lookAgain asks the members that seem to be behind once more, and gives each the better of its answers.
+// A busy network always has writes and handovers in flight, and those are not faults. It also asks all the members
+// of a cohort whose fingerprints differ, twice if need be, and returns the seats that have stood still apart from the others.
+func (c *census) lookAgain(sizes map[proof.Prefix]uint64, part sample) (astray map[place]bool) {
+	astray, again := make(map[place]bool), make(map[proof.Key]bool)
+	for id, r := range c.byID {
+		if r.seated && r.said != nil && isBehind(r.said, sizes) {
+			again[id] = true
+		}
+	}
+	disputed := slices.Collect(maps.Keys(c.seats))
+	for range 2 {
+		disputed = slices.DeleteFunc(disputed, c.agrees)
+		for _, prefix := range disputed {
+			for _, id := range c.seats[prefix] {
+				again[id] = c.byID[id].said != nil
+			}
+		}
+		still := c.look(again, part)
+		disputed = slices.DeleteFunc(disputed, func(prefix proof.Prefix) bool { return c.findAstray(prefix, still, astray) })
+		clear(again)
+	}
+	return astray
+}
+
+func isBehind(p *wire.Status, sizes map[proof.Prefix]uint64) bool {
+	return p.Backlog.Copies > 0 || slices.ContainsFunc(p.Seats, func(seat wire.SeatStatus) bool {
+		return !seat.Open || seat.Lost > 0 || seat.Revisions < sizes[seat.Prefix]
+	})
+}
+
+// agrees reports whether the members of a cohort that have been heard all have one fingerprint.
+func (c *census) agrees(prefix proof.Prefix) bool {
+	var prints []proof.Hash
+	for _, id := range c.seats[prefix] {
+		if said := c.byID[id].said; said != nil {
+			prints = append(prints, seatIn(said, prefix).Fingerprint)
+		}
+	}
+	return len(slices.Compact(prints)) <= 1
+}
+
+// look asks some peers again after settleTime, and returns the seats whose fingerprints have not changed.
+// One that does not answer stands by what it has said.
+func (c *census) look(peers map[proof.Key]bool, part sample) (still map[place]bool) {
+	if still = make(map[place]bool); len(peers) == 0 {
+		return still
+	}
+	c.runFor(settleTime)
+	for _, r := range c.inOrder() {
+		if !peers[r.ID] {
+			continue
+		}
+		for _, seat := range r.said.Seats {
+			still[place{seat.Prefix, r.ID}] = true
+		}
+		c.put(r, new(wire.AskStatus), &c.statuses, func(a rpc.Answer) {
+			if reply, err := rpc.As[*wire.Status](a); err == nil {
+				for _, prefix := range takeBetter(r.said, part.narrow(reply)) {
+					delete(still, place{prefix, r.ID})
+				}
+			}
+		})
+	}
+	c.run(func() bool { return c.statuses == 0 })
+	return still
+}
+
+// takeBetter brings a peer's status up to date with a later one, and returns the cohorts in which its fingerprint has changed.
+func takeBetter(p, later *wire.Status) (changed []proof.Prefix) {
+	// What a stand-in does not fetch is no write in flight, though its proofs may have come only just now.
+	p.Backlog.Copies, p.Backlog.Deferred = max(min(p.Backlog.Copies, later.Backlog.Copies), later.Backlog.Deferred), later.Backlog.Deferred
+	p.Holes = later.Holes
+	for i := range p.Seats {
+		seat := &p.Seats[i]
+		now := seatIn(later, seat.Prefix)
+		if now.Fingerprint != seat.Fingerprint {
+			changed = append(changed, seat.Prefix)
+		}
+		seat.Revisions, seat.Open = max(seat.Revisions, now.Revisions), seat.Open || now.Open
+		seat.Gap, seat.Fingerprint, seat.Lost = cmp.Or(now.Gap, seat.Gap), now.Fingerprint, now.Lost
+	}
+	return changed
+}
+
+// findAstray reports whether some seats of a cohort have stood still and differ, which no write in
+// flight explains. It adds to astray those that do not have the most common of their fingerprints.
+func (c *census) findAstray(prefix proof.Prefix, still, astray map[place]bool) bool {
+	groups, largest := make(map[proof.Hash][]proof.Key), proof.Hash{}
+	for _, id := range c.seats[prefix] {
+		if still[place{prefix, id}] {
+			own := seatIn(c.byID[id].said, prefix).Fingerprint
+			if groups[own] = append(groups[own], id); len(groups[own]) > len(groups[largest]) {
+				largest = own
+			}
+		}
+	}
+	delete(groups, largest)
+	for _, group := range groups {
+		for _, id := range group {
+			astray[place{prefix, id}] = true
+		}
+	}
+	return len(groups) > 0
+}
+
+func count(yes bool) int {
+	if yes {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,13 @@
+# verdict-10: `status` and `findings` stopped working once 131,072 peers had ever joined
+
+Status: fixed.
+
+**How it showed.** With 140,000 peers that had gone, no peer was asked.
+
+**Cause.** Stewards listed every peer that they remembered, and the survey dropped a list of over 512 pages.
+
+**Fix.** The survey asks stewards to leave out the peers that have gone and have no seat. It also drops those as each page comes, and takes up to a million.
+
+**Cost.** `ListPeers` has a new field, in version 4 of the protocol.
+
+**Test.** `TestStatusWorksOnceManyPeersHaveComeAndGone` in `internal/protocol/survey`, and `TestAPeerThatHasLeftIsNotListedAsLive` in `internal/steward`.
