@@ -164,13 +164,18 @@ func (a *Archive) inHistory(ctx context.Context, name string, hash proof.Hash, p
 	if err != nil {
 		return nil, nil, err
 	}
+	failure := client.ErrAbsent
 	for _, old := range slices.Backward(history) {
 		b, plain, err := a.inRevision(ctx, name, hash, client.GetOptions{Revision: old.Revision, Progress: progress})
-		if !errors.Is(err, client.ErrAbsent) {
+		switch {
+		case errors.Is(err, client.ErrAbsent):
+		case errors.Is(err, client.ErrRefused) && ctx.Err() == nil:
+			failure = err // a later revision may be the same chunk, sent again
+		default:
 			return b, plain, err
 		}
 	}
-	return nil, nil, client.ErrAbsent
+	return nil, nil, failure
 }
 
 // kept returns the proof of a block's newest revision, if enough members say that they hold it.

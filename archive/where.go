@@ -33,7 +33,8 @@ type Holdings struct {
 // It returns nil if that block is no manifest, or has no holder.
 //
 // Members show the proof of each chunk, and say whether they have its bytes. Only if
-// all that say so could be lying are they asked to send them.
+// all that say so could be lying are they asked to send them. A compressed chunk is also read once,
+// since its proof does not show that it is the chunk.
 func (a *Archive) Where(ctx context.Context, l Locator, name string, manifest *client.Whereabouts) (*Holdings, error) {
 	parsed, err := ParseManifest(manifest.Data)
 	if err != nil {
@@ -157,17 +158,28 @@ func (s *search) holders(name string, hash proof.Hash, noBytes bool) (*client.Wh
 	if err != nil || w.Content == hash || w.Content == (proof.Hash{}) {
 		return w, err
 	}
-	// The chunk is compressed, or a writer has put something else under its name. An upload checks
-	// what it finds there, so a revision that is alone, and has pruned no others, is the chunk.
-	if history, _ := s.archive.log(ctx, s.archive.chunks, name); len(history) == 1 && history[0].Proof.Proposal.KeepFrom.IsZero() && !history[0].Deleted {
-		return w, nil
+	// The chunk is compressed, or a writer has put something else under its name. Only the bytes can tell which.
+	if len(w.Holders) > 0 {
+		if _, ok := expand(w.Data, w.Content, hash); ok {
+			return w, nil
+		}
+		if _, _, err := s.archive.inRevision(ctx, name, hash, client.GetOptions{Revision: w.Revision}); err == nil {
+			return w, nil
+		}
+	} else if history, _ := s.archive.log(ctx, s.archive.chunks, name); len(history) == 1 {
+		return w, nil // whatever it is, nobody serves it
 	}
-	if b, _, err := s.archive.inHistory(ctx, name, hash, nil); err == nil {
+	b, _, err := s.archive.inHistory(ctx, name, hash, nil)
+	if err == nil {
 		o.Revision = b.Revision
 		return s.locator.Where(ctx, name, o)
 	}
+	reason := "has other bytes under the chunk's name"
+	if !errors.Is(err, client.ErrAbsent) {
+		reason = "has something under the chunk's name, but no revision that can be read is the chunk"
+	}
 	for _, id := range w.Holders {
-		w.Missing = append(w.Missing, client.Missing{Peer: id, Reason: "has other bytes under the chunk's name"})
+		w.Missing = append(w.Missing, client.Missing{Peer: id, Reason: reason})
 	}
 	w.Holders = []proof.Key{}
 	return w, nil

@@ -162,9 +162,6 @@ func TestANewFolderIsAddedWhileTheListsCohortLooksForThreeMembers(t *testing.T) 
 // Every copy of a chunk rots, and the owner adds the folder again from the original files, as the operator's guide says.
 func TestWhereFindsAChunkThatWasMendedByAddingItAgain(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "archive-11") {
-		return
-	}
 	n := start(t, plan(7))
 	dir, text := t.TempDir(), bytes.Repeat([]byte("The trustees met, and resolved to meet again. "), 4000)
 	n.Must(os.WriteFile(filepath.Join(dir, "minutes"), text, 0o644))
