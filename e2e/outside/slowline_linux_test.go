@@ -22,7 +22,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
@@ -287,9 +286,6 @@ var askers = flag.Int("askers", 8, "how many slow lines ask where at once")
 // Each asker has a line of 1 Mbit/s to itself, and a healthy block of its own. The members' lines are fast.
 func TestWhereOnSeveralSlowLinesSeesEveryCopy(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "admitted-4") {
-		return
-	}
 	w := startTown(t)
 	var all sync.WaitGroup
 	for range *askers {

@@ -20,8 +20,8 @@ import (
 const (
 	// amplification is how many times its own size an unverified ask may draw.
 	amplification = 3
-	// A long reply is kept until its caller is done or is silent for keepIdle, and for keepAtMost
-	// in any case. A caller who still wants it then asks again, and keeps what it has had.
+	// A long reply is kept until its caller is done or is silent for keepIdle, and for keepAtMost beyond
+	// the time that what it has collected takes at the slowest rate. A caller who still wants it then asks again, and keeps what it has had.
 	keepIdle   = 2 * time.Second
 	keepAtMost = 30 * time.Second
 	// Anybody can make a server derive a key, so that gets a part of one core.
@@ -373,7 +373,8 @@ func (c *Call) resume(a ask, verified bool, now time.Time) {
 		}
 		c.drop(c.sent >= fragments(len(c.reply)))
 	default:
-		c.expires = now.Add(min(keepIdle, c.latest.Sub(now)))
+		earned := time.Duration(min(c.sent, fragments(len(c.reply)))) * fragmentBytes * time.Second / flow.SlowestRate
+		c.expires = now.Add(min(keepIdle, c.latest.Add(earned).Sub(now)))
 		if len(a.request) > 0 && len(c.queue) > 0 {
 			if c.inLine {
 				c.signal(wait)
