@@ -250,3 +250,25 @@ func TestAListOfFindingsThatNeverComesIsNotTakenForEmpty(t *testing.T) {
 		t.Errorf("%+v, and the findings cover %+v", s.Verdict, found.Coverage)
 	}
 }
+
+// Six answers fill a slow line for a minute, and nothing of the seventh gets through meanwhile.
+func TestWhereAsksAgainForACopyThatTheOthersCrowdedOut(t *testing.T) {
+	w := withoutStewards(0)
+	must(w.Routes.Refresh(w.link, proof.BlockID{}, nil))
+	asked := 0
+	link := w.linkFor(time.Hour, func(id proof.Key, request wire.Message) time.Duration {
+		if _, ok := request.(*wire.Query); !ok {
+			return 0
+		} else if id != w.peers[0].ID {
+			return time.Minute
+		} else if asked++; asked == 1 {
+			return rpctest.Never
+		}
+		return 0
+	})
+	for _, m := range must((&Finder{Surveyor: w.Surveyor}).Where(link, proof.BlockID{7}, proof.Revision{}, WhereOptions{Expected: true})).Missing {
+		if m.Reason == "does not answer" {
+			t.Errorf("%+v", m)
+		}
+	}
+}

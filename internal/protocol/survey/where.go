@@ -3,6 +3,7 @@ package survey
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -163,19 +164,35 @@ const copyTime = 3 * proof.MaxBlockBytes * time.Second / slowestLine
 // errOutOfTime stands for an answer that had not come when the link ended.
 var errOutOfTime = errors.Join(rpc.ErrUnreachable, errors.New("the time ran out"))
 
-// inspect returns what each seat shows. The slow line may be the asker's or a member's, so
-// after each answer it waits for as long as that line needs for all the copies that are still to come.
+// inspect returns what each seat shows.
 func (s *Finder) inspect(link rpc.Link, route *wire.Route, query wire.Query) []showing {
-	shown, p := make([]showing, len(route.Addrs)), poller{link: link}
-	for i, member := range route.Contacts() {
+	shown := make([]showing, len(route.Addrs))
+	var seats []int
+	for i, member := range route.Charter.Members {
 		if _, slow := s.slow.Load(member.ID); slow {
 			shown[i].err = errTooSlow
 		} else if alive, asked := s.alive.Load(member.ID); asked && alive == false {
 			shown[i].err = rpc.ErrUnreachable
 		} else {
-			shown[i].err = errOutOfTime
-			p.ask(member, &query, rpc.Forever, func(a rpc.Answer) { shown[i] = s.examine(a, query, link.Now()) })
+			shown[i].err, seats = errOutOfTime, append(seats, i)
 		}
+	}
+	// On a slow line the copies can crowd one another out. So if any took long, those who seemed silent are asked again without it.
+	for len(seats) > 0 && s.collect(link, route, query, seats, shown) {
+		seats = slices.DeleteFunc(seats, func(i int) bool { return !errors.Is(shown[i].err, rpc.ErrUnreachable) || shown[i].err == errTooSlow })
+	}
+	return shown
+}
+
+// collect asks some seats, and reports whether any answer took long. The slow line may be the asker's or a
+// member's, so after each answer it waits for as long as that line needs for all the copies that are still to come.
+func (s *Finder) collect(link rpc.Link, route *wire.Route, query wire.Query, seats []int, shown []showing) (crowded bool) {
+	p, began := poller{link: link}, link.Now()
+	for _, i := range seats {
+		p.ask(route.Contact(i), &query, rpc.Forever, func(a rpc.Answer) {
+			shown[i] = s.examine(a, query, link.Now())
+			crowded = crowded || shown[i].head != nil && link.Now().Sub(began) > askTimeout
+		})
 	}
 	for left := len(p.queued); left > 0 && link.Err() == nil; left-- {
 		until := link.Now().Add(2*askTimeout + time.Duration(left)*copyTime)
@@ -190,7 +207,7 @@ func (s *Finder) inspect(link rpc.Link, route *wire.Route, query wire.Query) []s
 			break
 		}
 	}
-	return shown
+	return crowded
 }
 
 // examine checks one member's answer to a query.
