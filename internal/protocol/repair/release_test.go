@@ -523,6 +523,11 @@ func TestAFormerMemberHandsOverEveryRevisionOfABlockThatItOnlyVotedFor(t *testin
 	for _, p := range members {
 		p.give(withoutBytes(saved...)...)
 	}
+	voter.step(release)
+	for range 13 { // in which the store drops what is superseded
+		w.now = w.now.Add(time.Minute)
+		must(0, voter.store.Maintain(w.now))
+	}
 	w.run(3*w.Genesis.Timing.Release.Std(), fetchBytes, release)
 	w.wantHeld(members, saved...)
 }
