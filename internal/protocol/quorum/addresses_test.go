@@ -125,3 +125,30 @@ func TestTwoLiarsCannotKeepAReaderFromTheOtherFive(t *testing.T) {
 		t.Errorf("five honest members hold %v, and the read returns %v, fresh %v; %v", newest.Revision(), reading.Revision(), reading.Fresh, err)
 	}
 }
+
+// The first call ends when only the false guide has answered, and leaves its addresses behind.
+func TestASearchThatWasCutShortDoesNotStopLaterWrites(t *testing.T) {
+	c := newLiveCohort(t)
+	withOneFalseGuide(c)
+	client, short := quorum.NewClient(c.net.Verifier(), 8, nil), c.link()
+	short.end = c.now.Add(10500 * time.Microsecond)
+	if _, err := client.Write(short, c.write("atlas", []byte("maps"))); err == nil || client.Known(c.block("atlas")) == nil {
+		t.Fatalf("the first call was to leave a route and fail: %v", err)
+	}
+	if _, err := client.Write(c.link(), c.write("atlas", []byte("maps"))); err != nil {
+		t.Error(err)
+	}
+}
+
+// Two liars help to confirm the read with which a log begins, so that nobody misses the member whose address is false.
+func TestLiarsWhoDoNotListCannotKeepALogFromAMemberWithAFalseAddress(t *testing.T) {
+	c := newLiveCohort(t)
+	c.save(t, "atlas", []byte("first edition"))
+	c.fronts[c.id(5)], c.fronts[c.id(6)] = listsNothing, listsNothing
+	client, route := quorum.NewClient(c.net.Verifier(), 8, nil), c.route()
+	route.Addrs[0] = liveNowhere
+	_, _ = client.Learn(route)
+	if _, _, err := client.Log(c.link(), c.block("atlas"), proof.Revision{}); err != nil {
+		t.Error(err)
+	}
+}

@@ -28,6 +28,10 @@ func (c *Client) Log(link rpc.Link, block proof.BlockID, floor proof.Revision) (
 	if err != nil {
 		return nil, proof.Gap{}, err
 	}
+	// Liars may have confirmed the read and refuse to list, so the listing could need every other member.
+	if r := newest.read; r.route.found() < len(r.route.Addrs) && r.heard > c.genesis.Faults() {
+		r.relocate()
+	}
 	l := newListing(newest.read)
 	for round := 1; ; round++ {
 		l.gather()

@@ -21,7 +21,7 @@ type Route struct {
 	hash      proof.Hash
 	changes   int           // of stewards, known when it was verified
 	openAt    atomic.Int64  // the proof.Time at which t members last said that the term was open
-	checkedAt atomic.Int64  // and that at which somebody who was asked the way last named it
+	checkedAt atomic.Int64  // and that at which more than f who were asked the way last named it
 	reached   atomic.Uint32 // the seats whose members have answered at these addresses
 	termWait  *termWait
 
@@ -119,6 +119,9 @@ func (r *Route) reach(peer proof.Contact) {
 		r.reached.Or(1 << seat)
 	}
 }
+
+// found returns how many members have answered at the route's addresses. The other addresses may be false.
+func (r *Route) found() int { return seats.Set(r.reached.Load()).Len() }
 
 func (r *Route) hasReached(peer proof.Contact) bool {
 	return seats.Set(r.reached.Load()).Has(r.seatAt(peer))

@@ -255,7 +255,7 @@ func (s *search) take(a rpc.Answer) bool {
 	if s.best != noRoute {
 		s.weighAddresses()
 		s.rateGuides()
-		if term == s.best.Charter.Term {
+		if term == s.best.Charter.Term && (s.borneOut || s.vouched > s.genesis.Faults()) {
 			s.best.checkedAt.Store(int64(proof.At(s.link.Now())))
 		}
 	}

@@ -55,7 +55,7 @@ func (w *write) awaitTurn() error {
 			w.route = known
 		}
 		turn := w.route.termWait.turn(w.link.Now())
-		if turn%8 == 5 {
+		if turn%8 == 5 || turn > 0 && w.route.found() < w.genesis.Threshold {
 			w.relocate()
 		}
 		if turn > 0 {
