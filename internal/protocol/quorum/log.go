@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -42,7 +43,7 @@ func (c *Client) Log(link rpc.Link, block proof.BlockID, floor proof.Revision) (
 	if l.count(listed) == 0 {
 		return nil, proof.Gap{}, fmt.Errorf("%w: no member listed its revisions", ErrRefused)
 	}
-	log := distinct(l.log)
+	log := slices.SortedFunc(maps.Values(l.shown), highestFirst)
 	l.backUpNewest(log[0])
 	if vouched := l.count(vouchedFor); vouched < c.genesis.Threshold {
 		err = fmt.Errorf("%w: %d members vouched for theirs, and %d must", ErrUnconfirmed, vouched, c.genesis.Threshold)
@@ -54,8 +55,7 @@ func (c *Client) Log(link rpc.Link, block proof.BlockID, floor proof.Revision) (
 type listing struct {
 	*read
 	listers []lister // by seat
-	log     []proof.Verified
-	shown   map[proof.Ref]bool
+	shown   map[proof.Ref]proof.Verified
 }
 
 // A lister is one member's part in a listing.
@@ -75,7 +75,10 @@ func isAsked(m lister) bool    { return m.asked }
 func isBusy(m lister) bool     { return errors.Is(m.err, wire.ErrBusy) }
 
 func newListing(r *read) *listing {
-	l := &listing{read: r, log: slices.Clone(r.tally.Proven()), shown: make(map[proof.Ref]bool)}
+	l := &listing{read: r, shown: make(map[proof.Ref]proof.Verified)}
+	for _, v := range r.tally.Proven() {
+		l.keep(v)
+	}
 	for _, member := range r.members() {
 		l.listers = append(l.listers, lister{Contact: member, next: &wire.Log{Block: r.block}})
 	}
@@ -173,8 +176,8 @@ func (l *listing) takePage(a rpc.Answer) bool {
 			m.doubted = true
 			return true
 		}
-		l.log, l.shown[v.Ref()], last = append(l.log, v), true, v.Revision()
-		m.newest = cmp.Or(m.newest, v.Ref())
+		l.keep(v)
+		m.newest, last = cmp.Or(m.newest, v.Ref()), v.Revision()
 	}
 	if page.More && last.IsZero() {
 		m.doubted = true
@@ -184,21 +187,19 @@ func (l *listing) takePage(a rpc.Answer) bool {
 	return true
 }
 
-// distinct sorts proofs by rank, and keeps the best one of each proposal.
-func distinct(log []proof.Verified) []proof.Verified {
-	slices.SortFunc(log, func(a, b proof.Verified) int {
-		switch {
-		case a.Outranks(b):
-			return -1
-		case b.Outranks(a):
-			return 1
-		}
-		return 0
-	})
-	seen := make(map[proof.Hash]bool)
-	return slices.DeleteFunc(log, func(v proof.Verified) bool {
-		repeat := seen[v.Ref().Hash]
-		seen[v.Ref().Hash] = true
-		return repeat
-	})
+// keep holds on to the best proof of each proposal, and not to every member's.
+func (l *listing) keep(v proof.Verified) {
+	if known, ok := l.shown[v.Ref()]; !ok || v.Outranks(known) {
+		l.shown[v.Ref()] = v
+	}
+}
+
+func highestFirst(a, b proof.Verified) int {
+	switch {
+	case a.Outranks(b):
+		return -1
+	case b.Outranks(a):
+		return 1
+	}
+	return 0
 }
