@@ -45,7 +45,7 @@ func (c *Client) Move(ctx context.Context, from *Network, history []*Remnant) (w
 
 // MoveWith writes one block of another network's [Salvage] to this client's collection, under the same name and with
 // its revisions in the same order. It returns how many it wrote, and leaves out those that an earlier move did.
-// It succeeds only if every revision is there, and the newest of them came last.
+// It succeeds only if every revision that may have been saved is there, and the newest of them came last.
 //
 // A block that has been given other content meanwhile is left as it is, with ErrConflict. A revision whose bytes nobody
 // serves is passed over, with ErrRefused, so that the later ones are not lost with it. If a later move
@@ -56,7 +56,7 @@ func (c *Client) MoveWith(ctx context.Context, from *Network, history []*Remnant
 	if err := o.check(history); err != nil {
 		return 0, err
 	}
-	m.history = slices.CompactFunc(slices.Clone(history), func(a, b *Remnant) bool { return isRetry(a.Proof(), b.Proof()) })
+	m.history = withoutRetries(history)
 	m.moved = make([]proof.Revision, len(m.history))
 	if done, err := m.resume(ctx); done || err != nil {
 		return 0, err
@@ -76,6 +76,18 @@ func (o MoveOptions) check(history []*Remnant) (err error) {
 		}
 	}
 	return err
+}
+
+// withoutRetries keeps one revision of each write: the first that may have been saved, if any was.
+func withoutRetries(history []*Remnant) (kept []*Remnant) {
+	for _, r := range history {
+		if last := len(kept) - 1; last < 0 || !isRetry(kept[last].Proof(), r.Proof()) {
+			kept = append(kept, r)
+		} else if kept[last].Unsaved {
+			kept[last] = r
+		}
+	}
+	return kept
 }
 
 // isRetry reports whether two revisions are one write, which can be in a log twice. A writer chooses its ids, so those alone show nothing.
@@ -116,8 +128,12 @@ func (m *move) resume(ctx context.Context) (done bool, err error) {
 	for _, b := range slices.Backward(slices.CompactFunc(log, func(a, b *Block) bool { return isRetry(a.Proof, b.Proof) })) {
 		foreign = !m.recognise(b)
 	}
+	unfinished := m.buried
+	for i := range m.history {
+		unfinished = unfinished || m.owes(i)
+	}
 	switch {
-	case foreign && (m.buried || slices.Contains(m.moved, proof.Revision{})):
+	case foreign && unfinished:
 		return false, fmt.Errorf("%w: it has been given other content in this network", ErrConflict)
 	case foreign || m.buried:
 		return foreign, nil
@@ -130,6 +146,9 @@ func (m *move) resume(ctx context.Context) (done bool, err error) {
 	m.buried = err == nil && !newest.Kept
 	return false, err
 }
+
+// owes reports whether the i'th revision may have been saved, and has yet to be moved.
+func (m *move) owes(i int) bool { return m.moved[i].IsZero() && !m.history[i].Unsaved }
 
 // recognise takes the next revision of the new network's log, and reports whether a move could have written it.
 func (m *move) recognise(b *Block) bool {
@@ -162,12 +181,15 @@ func (m *move) run(ctx context.Context) (missing error) {
 			continue
 		}
 		data, err := m.bytes(ctx, i)
-		if ctx.Err() != nil {
+		switch {
+		case ctx.Err() != nil:
 			return ctx.Err()
-		} else if err != nil {
+		case err == nil:
+			if err := m.write(ctx, i, data); err != nil {
+				return err
+			}
+		case m.owes(i):
 			missing = errors.Join(missing, err)
-		} else if err := m.write(ctx, i, data); err != nil {
-			return err
 		}
 	}
 	if !m.buried {

@@ -363,3 +363,13 @@ func TestARevisionThatTurnsUpLateIsMovedAndDoesNotBecomeTheNewest(t *testing.T) 
 		}
 	}
 }
+
+func TestALiarsProofOfAWriteThatWasNeverSavedDoesNotFailAMove(t *testing.T) {
+	slow.Test(t)
+	n := start(t, plan(7))
+	next := labtest.Start(t, localnet.DefaultPlan(4, 1)).NewClient()
+	_, err := n.moveAll(n.withOneLiar(alsoListing(n.unserved("letter"))), next)
+	if texts := textsOf(t, next, "letter"); err != nil || !slices.Equal(texts, []string{"draft", "final"}) {
+		t.Errorf("the letter's history is %q: %v", texts, err)
+	}
+}

@@ -74,6 +74,9 @@ func warnOfSalvage(salvage *client.Salvage) (unanchored int64) {
 	}
 	for _, history := range salvage.Blocks {
 		for _, r := range history {
+			if r.Unsaved {
+				warn("revision %v of %.80q is proven, but was never saved; it is moved only if somebody serves its bytes", r.Revision(), r.Proof().Proposal.Name)
+			}
 			if r.Verdict() != proof.Anchored {
 				unanchored++
 				warn("revision %v of %.80q is unanchored in the old network: nothing shows when it was made", r.Revision(), r.Proof().Proposal.Name)

@@ -181,7 +181,7 @@ func (inv *inventory) takeProofs(l *lister, proofs []proof.Proof) (shown, valid 
 		if len(r.holders) == 0 {
 			l.usefulAt = inv.link.Now()
 		}
-		if !slices.ContainsFunc(r.holders, func(c proof.Contact) bool { return c.ID == l.ID }) {
+		if !r.shownBy(l.ID) {
 			r.holders, shown = append(r.holders, l.Contact), true
 		}
 	}
@@ -233,6 +233,24 @@ func (inv *inventory) accountedFor(ch *proof.Charter) bool {
 	}
 	g := inv.verifier.Genesis()
 	return keepers >= g.Threshold && (ready > g.Faults() || ch.Since == ch.Term || inv.voted[seat{ch.Prefix, ch.Term}])
+}
+
+// neverSaved reports whether t members that have kept all of their cohort's history have not listed a remnant.
+func (inv *inventory) neverSaved(r *Remnant) bool {
+	if r.cohort == nil || r.Gap {
+		return false
+	}
+	lacking, ch := 0, &r.cohort.Charter.Charter
+	for _, member := range ch.Members {
+		if _, ready := inv.listers[member.ID].vouches(ch, member); ready && !r.shownBy(member.ID) {
+			lacking++
+		}
+	}
+	return lacking >= inv.verifier.Genesis().Threshold
+}
+
+func (r *Remnant) shownBy(peer proof.Key) bool {
+	return slices.ContainsFunc(r.holders, func(c proof.Contact) bool { return c.ID == peer })
 }
 
 // account returns nil if a cohort is accounted for, and otherwise says which of its members fall short.

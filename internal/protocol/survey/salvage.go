@@ -35,6 +35,8 @@ type Doubt struct {
 type Remnant struct {
 	proof.Verified
 	Gap bool // lost terms may have held something newer
+	// Unsaved says that t members vouch that they never had it, so its write was cut short. A liar can show such a proof for ever.
+	Unsaved bool
 
 	holders []proof.Contact
 	cohort  *quorum.Route // nil if it was not found
@@ -62,6 +64,11 @@ func (s Surveyor) Salvage(link rpc.Link, collection proof.Key) (*Salvage, error)
 		}
 	}
 	salvage.Blocks = histories(inv.found, routes)
+	for _, history := range salvage.Blocks {
+		for _, r := range history {
+			r.Unsaved = inv.neverSaved(r)
+		}
+	}
 	return salvage, nil
 }
 
