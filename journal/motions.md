@@ -46,6 +46,5 @@ Removing an inviter stops all of its invitations, and leaves those whom it has a
 
 ## Known weaknesses
 
-- A founder whose key has been removed is not told so by `invite`, which asks nobody for a key that the genesis names. Its guests are refused, and told why.
 - A cancelled invitation that was never used is remembered for good, since its expiry is unknown. So an inviter may cancel only 1,024 such, and then needs the stewards' vote.
 - Peers admitted with a stolen key are evicted one motion at a time.

@@ -85,6 +85,7 @@ func TestInvitersAndInvitationsCanBeRevoked(t *testing.T) {
 		t.Errorf("the inviters are %v", got)
 	}
 	refused(outstanding)
+	f.founder.expect(2, "", "invite", "collection")
 	stranger().run("register", heir.run("invite", "collection"))
 	f.founder.put("atlas", "the founder's collection stays")
 }

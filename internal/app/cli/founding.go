@@ -137,6 +137,9 @@ func (cmd *inviteCollectionCommand) Run(ctx context.Context, g *globals) error {
 	return cmd.invite(ctx, g, record.Offer{For: record.ForCollections, QuotaBytes: int64(cmd.Quota)})
 }
 
+// foundersPatience allows for a handshake and two questions to stewards on the other side of the world.
+const foundersPatience = 3 * time.Second
+
 func (f offerFlags) invite(ctx context.Context, g *globals, offer record.Offer) error {
 	if f.Uses < 1 || f.Expires < 0 {
 		return badInput("--uses and --expires must be positive")
@@ -153,13 +156,16 @@ func (f offerFlags) invite(ctx context.Context, g *globals, offer record.Offer) 
 	if err != nil {
 		return err
 	}
-	// A founder must be able to invite before any steward runs.
-	if !slices.Contains(genesis.Inviters, inviter.Key()) {
-		if inviters, err := g.inviters(ctx); err != nil {
-			warn("the stewards cannot say whether the key in %s may invite: %v", dir, err)
-		} else if !slices.Contains(inviters, inviter.Key()) {
-			return badInput("the key in %s is not one of the network's inviters", dir)
-		}
+	// A founder must be able to invite before any steward runs, but may have been voted out since.
+	if slices.Contains(genesis.Inviters, inviter.Key()) {
+		var cancel func()
+		ctx, cancel = context.WithTimeout(ctx, foundersPatience)
+		defer cancel()
+	}
+	if inviters, err := g.inviters(ctx); err != nil {
+		warn("the stewards cannot say whether the key in %s may invite: %v", dir, err)
+	} else if !slices.Contains(inviters, inviter.Key()) {
+		return badInput("the key in %s is not one of the network's inviters", dir)
 	}
 	token := record.Invite(genesis.Network, inviter, proof.NewSecret(), offer)
 	return g.print(map[string]any{"invitation": token.String(), "id": token.Hash(genesis.Network)}, "%v", token)

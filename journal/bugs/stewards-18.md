@@ -1,0 +1,13 @@
+# stewards-18: `invite` did not tell a founder that its key had been removed
+
+Status: fixed.
+
+**How it showed.** The stewards removed a founder's key. Its `invite` still printed invitations, which admitted nobody.
+
+**Cause.** The command asked nobody about a key that the genesis names, so that a founder can invite before any steward runs.
+
+**Fix.** It always asks the stewards, and refuses a key that they do not list. If they do not answer, it says so and makes the invitation.
+
+**Cost.** A founder's `invite` takes up to 3 s while no stewards run.
+
+**Test.** `TestInvitersAndInvitationsCanBeRevoked` in `cmd/lanternpost`.
