@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -217,4 +218,27 @@ func TestEveryDaemonHasMetricsAndStructuredLogs(t *testing.T) {
 		}
 	}
 	expectAll(t, get(web["peer"]), "This peer", "of 1.0 GB")
+}
+
+// The README's genesis has no seeds, since no peer exists yet.
+func TestANetworkFoundedAsInTheREADMEServesNewReadersWithoutItsStewards(t *testing.T) {
+	f := found(t, 1)
+	file, err := os.ReadFile(f.genesis)
+	check(t, err)
+	g, err := proof.ParseGenesis(file)
+	check(t, err)
+	g.Seeds = nil
+	check(t, os.WriteFile(f.genesis, g.File(), 0o644))
+	f.join("first")
+	f.register()
+	f.founder.put("atlas", "maps")
+
+	readme, err := os.ReadFile("../../README.md")
+	check(t, err)
+	if regexp.MustCompile(`(?s)\nlanternpost join .*\nlanternpost reseed --home founder -o genesis.json .*# any reader`).Match(readme) {
+		f.founder.run("reseed", "-o", f.genesis)
+	}
+	f.council[0].Stop(patience)
+	expectAll(t, f.reader().run("get", "atlas"), "maps")
+	expectAll(t, f.reader().run("where", "atlas", "--json"), f.machine("first").run("key"))
 }
