@@ -182,7 +182,7 @@ type savedRoutes struct {
 }
 
 func (s *savedRoutes) Code(c *codec.Coder) {
-	codec.List(c, &s.routes, wire.MaxLeases)
+	codec.List(c, &s.routes, wire.MaxLeasesInAll)
 	s.directory.Code(c)
 }
 

@@ -41,6 +41,8 @@ type Heartbeat struct {
 	Successions int       // how many changes of stewards the sender knows
 	StoreMark
 	Witnessed Witnessed // by which stewards who came back from backups find that out
+
+	After *proof.Prefix // asks for the seats after this one, when the last reply was full
 }
 
 func (m *Heartbeat) Code(c *codec.Coder) {
@@ -48,6 +50,7 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Successions)
 	m.StoreMark.Code(c)
 	m.Witnessed.Code(c)
+	codec.Optional(c, &m.After)
 }
 
 // A StoreMark says how much one store has made durable.
@@ -61,8 +64,12 @@ func (m *StoreMark) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Mark)
 }
 
-// MaxLeases bounds the seats in one message.
-const MaxLeases = 4096
+const (
+	// MaxLeases bounds the seats in one message. A peer that is sent so many asks for the rest.
+	MaxLeases = 4096
+	// MaxLeasesInAll lets one cohort's worth of peers hold all the seats of a network that had 150,000.
+	MaxLeasesInAll = 32 * MaxLeases
+)
 
 // A Lease is one steward's view of the sender of a Heartbeat. A peer holds a
 // lease on a term for Timing.Lease from when it sent heartbeats to which a

@@ -72,14 +72,19 @@ func (s *State) Seats(id proof.Key) []*Charter {
 
 // Leases returns what a heartbeat tells a peer of its seats, in order of prefix.
 // Those are leased whose charters name its voting key and have not expired by a date.
-func (s *State) Leases(id, votingKey proof.Key, date proof.Time) []wire.SeatLease {
+// If after is not nil, they are those that follow it.
+func (s *State) Leases(id, votingKey proof.Key, date proof.Time, after *proof.Prefix) []wire.SeatLease {
 	p := s.peers[id]
 	if p == nil {
 		return nil
 	}
-	leases := make([]wire.SeatLease, min(len(p.seats), wire.MaxLeases))
+	seats := p.seats
+	if after != nil {
+		seats = seats[sort.Search(len(seats), func(i int) bool { return seats[i].prefix().Compare(*after) > 0 }):]
+	}
+	leases := make([]wire.SeatLease, min(len(seats), wire.MaxLeases))
 	for k := range leases {
-		c, i, bare := p.seats[k], 0, uint16(0)
+		c, i, bare := seats[k], 0, uint16(0)
 		for j := range c.seats {
 			if c.seats[j].peer == p {
 				i = j

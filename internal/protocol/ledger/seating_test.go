@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -190,5 +191,16 @@ func TestLastingGrowthDoublesTheCohortsOnceInAWriteOff(t *testing.T) {
 			t.Fatalf("%d cohorts, want %d", got, want)
 		}
 		n.run(n.g.Timing.WriteOff.Std())
+	}
+}
+
+func TestAPeerCanBeToldOfMoreSeatsThanFitInAMessage(t *testing.T) {
+	n := newNetwork(t, 8, func(g *proof.Genesis) { g.SeatsPerPeer = 2 * wire.MaxLeases })
+	p := n.nodes[0]
+	first := n.Leases(p.id, p.voting.Key(), n.Date(), nil)
+	all := append(first, n.Leases(p.id, p.voting.Key(), n.Date(), &first[len(first)-1].Prefix)...)
+	leased := func(l wire.SeatLease, ch *Charter) bool { return l.Leased && l.Prefix == ch.Prefix }
+	if seats := n.Seats(p.id); len(first) != wire.MaxLeases || !slices.EqualFunc(all, seats, leased) {
+		t.Errorf("of %d seats, it is told of %d and then %d", len(seats), len(first), len(all)-len(first))
 	}
 }

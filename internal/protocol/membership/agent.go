@@ -181,7 +181,7 @@ func (a *Agent) beat(link rpc.Link) *beat {
 	for _, s := range b.council {
 		link.Ask(s.Contact, request, timeout)
 	}
-	start := link.Now()
+	start, listed := link.Now(), make(map[proof.Key][]wire.SeatLease) // by the stewards that have more to list
 	for until := start.Add(timeout); link.Waiting() > 0; {
 		answer, ok := link.Next(until)
 		if !ok {
@@ -193,6 +193,17 @@ func (a *Agent) beat(link rpc.Link) *beat {
 		}
 		if len(lease.Successions) > 0 && a.verifier.Follow(lease.Successions) == nil {
 			a.dirty.Store(true)
+		}
+		full := len(lease.Seats) == wire.MaxLeases
+		if earlier := listed[answer.From.ID]; earlier != nil {
+			lease = new(*lease)
+			lease.Seats = append(earlier, lease.Seats...)
+		}
+		if full && len(lease.Seats) < wire.MaxLeasesInAll {
+			rest := *request
+			listed[answer.From.ID], rest.After = slices.Clip(lease.Seats), &lease.Seats[len(lease.Seats)-1].Prefix
+			link.Ask(answer.From, &rest, timeout)
+			continue
 		}
 		b.from, b.leases = append(b.from, answer.From), append(b.leases, lease)
 		if len(b.leases) == b.council.Quorum() {

@@ -338,3 +338,27 @@ func TestNoHandoverBeginsBeforeAnHonestStewardsRegistryIsKnown(t *testing.T) {
 		})
 	}
 }
+
+// One steward lists seats without end, and sooner than the others.
+func TestAHeartbeatGathersMoreSeatsThanFitInAMessage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t)
+		seats := make([]wire.SeatLease, 2*wire.MaxLeases+1)
+		for i := range seats {
+			seats[i].Prefix = proof.Prefix{Bits: uint64(i) << 48, Len: 16}
+		}
+		b := s.beat(rpctest.NewLink(time.Now(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			if s.genesis.Stewards.Seat(to.ID) == 0 {
+				return &wire.Lease{Seats: seats[:wire.MaxLeases]}, 0
+			}
+			rest := seats
+			if after := request.(*wire.Heartbeat).After; after != nil {
+				rest = seats[after.Bits>>48+1:]
+			}
+			return &wire.Lease{Seats: rest[:min(len(rest), wire.MaxLeases)]}, time.Millisecond
+		}))
+		if listed := b.tallies()[seatID{prefix: seats[len(seats)-1].Prefix}].listed; listed != 3 {
+			t.Errorf("%d stewards are heard to list the last seat", listed)
+		}
+	})
+}

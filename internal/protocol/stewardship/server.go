@@ -112,7 +112,7 @@ func (s *Server) heartbeat(from proof.Key, m *wire.Heartbeat) (*wire.Lease, erro
 		if l.MayLease(s.ID, m.Successions) && peer.Presence != record.Evicted {
 			leasedTo = m.VotingKey
 		}
-		reply.Seats = l.Leases(from, leasedTo, l.Date().Add(proof.Duration(now.Sub(s.LastBlock()))))
+		reply.Seats = l.Leases(from, leasedTo, l.Date().Add(proof.Duration(now.Sub(s.LastBlock()))), m.After)
 		if slices.ContainsFunc(reply.Seats, func(seat wire.SeatLease) bool { return seat.Leased }) {
 			s.leases.Grant(m.VotingKey, s.Now()) // before any block can supersede them
 		}
