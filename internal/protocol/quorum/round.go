@@ -59,20 +59,20 @@ func (w *write) roundOf(t int, request func(seat int) wire.Message, count func(s
 		if lacksBytes(a) && !lacked.Has(seat) {
 			lacked.Add(seat)
 			w.lacking, parked = append(w.lacking, a.From.ID), append(parked, seat)
-			continue
-		}
-		waiting--
-		before := favourable
-		if a.Err == nil {
-			favourable = count(seat, a.Reply).Len()
-		}
-		if favourable <= before {
-			refusals.add(w, a)
+		} else {
+			waiting--
+			before := favourable
+			if a.Err == nil {
+				favourable = count(seat, a.Reply).Len()
+			}
+			if favourable <= before {
+				refusals.add(w, a)
+			}
 		}
 		// With t heard from and no decision, an attempt that waits for the silent
-		// would be slower than a new one.
+		// would be slower than a new one. And the parked have no request that would time out.
 		w.trip = w.link.Now().Sub(start)
-		if favourable+refusals.spoken >= w.genesis.Threshold || favourable+waiting < t {
+		if favourable+refusals.spoken >= w.genesis.Threshold || favourable+waiting < t || waiting == len(parked) {
 			until = w.link.Now().Add(max(2*w.trip, w.leastPatience()))
 			if !refusals.contested(w) {
 				until = until.Add(w.delivery) // a new attempt would need the same members, who may still be gathering

@@ -236,3 +236,38 @@ func TestLiarsLowBidsCannotHideAnHonestMembersHighOne(t *testing.T) {
 	}
 	c.save(t, "atlas", []byte("maps"))
 }
+
+// Two liars take the draft, and then say for ever that they are still gathering. One honest member's first proposal is lost.
+func TestLiarsThatNeverFinishGatheringCannotKeepAWriteFromTryingAgain(t *testing.T) {
+	c := newLiveCohort(t)
+	for seat := 5; seat <= 6; seat++ {
+		c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+			switch request.(type) {
+			case *wire.Propose:
+				respond(wire.Fail(wire.ErrMissing))
+			case *wire.Supply:
+			case *wire.Gather:
+				c.after(100*time.Millisecond, func() { respond(new(wire.Staged)) })
+			case *wire.Draft:
+				reply := honest()
+				reply.(*wire.Staged).Backlog = 1000
+				respond(reply)
+			default:
+				respond(honest())
+			}
+		}
+	}
+	lost := false
+	c.fronts[c.id(0)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+		if _, ok := request.(*wire.Propose); ok && !lost {
+			lost = true
+		} else {
+			respond(honest())
+		}
+	}
+	link := c.link()
+	link.end = link.end.Add(time.Minute)
+	if _, err := c.client().Write(link, c.write("atlas", bytes.Repeat([]byte("maps"), 5000))); err != nil {
+		t.Error(err)
+	}
+}
