@@ -188,7 +188,7 @@ func (s *Store) tendAside(now time.Time) error {
 		return nil // nothing could be put right
 	}
 	if len(m.tending) == 0 && due(&m.tended, now, tendEvery) {
-		if err := s.step(s.planTending); err != nil {
+		if err := s.step(func() error { return s.planTending(now) }); err != nil {
 			return err
 		}
 	}
@@ -207,12 +207,26 @@ func (s *Store) tendAside(now time.Time) error {
 	return nil
 }
 
+// A rereading is when the log was last read again for the sake of a sector, and how long to wait before the next time.
+type rereading struct {
+	last time.Time
+	wait time.Duration
+}
+
 // planTending begins a pass. It fails with errUnread if a sector that a replay had to do without can now be read.
-func (s *Store) planTending() error {
-	for _, flaw := range s.aside.flaws {
-		if _, err := s.log.Read(flaw, nil); flaw.Length > 0 && !errors.Is(err, ErrUnreadable) {
-			return errUnread
-		}
+// Each such rebuild doubles the wait for the next, or a disk that fails at random would never get out of them.
+func (s *Store) planTending(now time.Time) error {
+	unread := slices.DeleteFunc(slices.Clone(s.aside.flaws), func(flaw seglog.Extent) bool { return flaw.Length == 0 })
+	if len(unread) == 0 {
+		s.rereading = rereading{}
+	}
+	reads := func(flaw seglog.Extent) bool {
+		_, err := s.log.Read(flaw, nil)
+		return !errors.Is(err, ErrUnreadable)
+	}
+	if r := &s.rereading; now.Sub(r.last).Abs() >= r.wait && slices.ContainsFunc(unread, reads) {
+		r.last, r.wait = now, min(max(2*r.wait, tendEvery), 24*time.Hour)
+		return errUnread
 	}
 	all := maps.Clone(s.aside.rows)
 	for ref := range s.writer.unreadable {

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/disk"
 	"lanternpost.org/lanternpost/internal/storage/store/seglog"
@@ -39,6 +40,7 @@ func badSector(file string, sector int64) func(string, int64, int) error {
 
 // Each fault passes, and the disk loses nothing. Meanwhile the store is read, written, compacted and restarted.
 func TestReadsThatFailAndFilesThatComeBackCostNothing(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	w, original := newWorld(), inMemory(t, store.Options{MaxBytes: 2 << 20})
 	kept, _ := fragment(w, original)
@@ -162,6 +164,33 @@ func TestRevisionsWhoseCharterIsLostWithTheIndexWaitForIt(t *testing.T) {
 	must(r.AddProof(all[0].Verified, nil))
 	check(r.tend())
 	r.mustHave(all[10:]...)
+}
+
+// A newcomer has its proofs in one file, and their bytes in later ones. The first is missing for an hour.
+func TestBytesWaitForTheFileThatHasTheirProofs(t *testing.T) {
+	w, r := newWorld(), inMemory(t, store.Options{MaxBytes: 2 << 20})
+	var all []commit
+	for seq := range uint64(30) {
+		all = append(all, w.commit("atlas", seq+1, 20_000))
+		must(r.AddProof(all[seq].Verified, nil))
+	}
+	for _, c := range all {
+		must(r.AddBytes(c.Ref(), c.data))
+	}
+	check(r.write(w.commit("atlas", 31, 10)))
+	check(r.Close())
+	putBack := r.disk.TakeAway(r.disk.Files()[0])
+	r.open()
+	r.now = w.Now.Std()
+	for range 15 {
+		check(r.tend())
+	}
+	check(r.Close())
+	putBack()
+	r.open()
+	check(r.tend())
+	r.mustHave(all...)
+	equal(t, "what is set aside", r.Usage().Aside, 0)
 }
 
 // A forgetfulFolder drops what a failed sync was to save, and goes on showing it, as Linux does.

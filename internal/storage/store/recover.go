@@ -246,12 +246,17 @@ func (s *Store) rebuild(lost bool, reached Mark) (found findings, err error) {
 	if err != nil {
 		return found, errors.Join(err, table.Close())
 	}
-	for _, v := range salvaged {
+	for _, v := range salvaged.values {
 		if sh := s.share(v.id); sh.users > 0 && sh.record.IsZero() { // there was no room to write it
 			v.apply(s, seglog.Place{Meta: v.was})
 		}
 	}
 	found.lost = found.lost || lost
+	for ref, r := range salvaged.rows {
+		if found.lost && !s.revision(ref).exists() {
+			found.rows[ref] = r // or its bytes would pass for a vote that came to nothing, and expire
+		}
+	}
 	s.dropOrphans(found)
 	s.writer.layoutDue = s.hasUnreadSegments()
 	return found, nil
@@ -267,6 +272,12 @@ func (s *Store) replayLast() error {
 	return err
 }
 
+// A salvage is what only the old index knew.
+type salvage struct {
+	values []salvagedValue
+	rows   map[proof.Ref]row // revisions whose proofs are gone from the log, and whose bytes may not be
+}
+
 // A salvagedValue is a charter or an anchor of which only the old index had a good copy.
 type salvagedValue struct {
 	sharedRecord
@@ -275,37 +286,36 @@ type salvagedValue struct {
 
 // salvage writes to the log, if there is room, what only the old index knows: that there was
 // a loss, and the shared values whose records are gone. The index can then be deleted.
-func (s *Store) salvage(lost bool) ([]salvagedValue, error) {
+func (s *Store) salvage(lost bool) (found salvage, err error) {
 	if len(s.log.Segments()) == 0 {
-		return nil, nil
+		return found, nil
 	}
-	values := s.valuesOnlyInIndex()
-	if len(values) > 0 && !s.log.Answers() && s.log.Bytes() > 0 {
-		return nil, ErrUnreadable
+	if table, err := s.medium.OpenTable(); err == nil { // it may be damaged, and then gives what it can
+		old := index.New(table)
+		found = salvage{s.valuesOnlyIn(old), s.proofsOnlyIn(old)}
+		_ = old.Close()
 	}
-	for i := range values {
-		_, _ = s.log.Append(kindShared, s.encode(&values[i].sharedRecord), nil)
+	if len(found.values) > 0 && !s.log.Answers() && s.log.Bytes() > 0 {
+		return found, ErrUnreadable
+	}
+	for i := range found.values {
+		_, _ = s.log.Append(kindShared, s.encode(&found.values[i].sharedRecord), nil)
 	}
 	if lost {
 		_, _ = s.log.Append(kindNote, s.encode(&noteRecord{lossNote, []byte{1}}), nil)
 	}
-	return values, s.log.Sync()
+	return found, s.log.Sync()
 }
 
-// valuesOnlyInIndex makes what it can of the saved index, which may be damaged.
-func (s *Store) valuesOnlyInIndex() (values []salvagedValue) {
-	table, err := s.medium.OpenTable()
-	if err != nil {
-		return nil
-	}
-	old := index.New(table)
-	defer old.Close()
+func (s *Store) reads(at seglog.Extent) bool {
+	_, err := s.log.Read(at, nil)
+	return err == nil
+}
+
+func (s *Store) valuesOnlyIn(old *index.Index) (values []salvagedValue) {
 	for key, value := range old.Walk(shareSpace.all()) {
 		var sh share
-		if codec.Decode(value, &sh) != nil {
-			continue
-		}
-		if _, err := s.log.Read(sh.record, nil); err == nil {
+		if codec.Decode(value, &sh) != nil || s.reads(sh.record) {
 			continue
 		}
 		id := sharedID(binary.BigEndian.Uint64(key[1:]))
@@ -314,6 +324,17 @@ func (s *Store) valuesOnlyInIndex() (values []salvagedValue) {
 		}
 	}
 	return values
+}
+
+func (s *Store) proofsOnlyIn(old *index.Index) map[proof.Ref]row {
+	rows := make(map[proof.Ref]row)
+	for key, value := range old.Walk(revisionSpace.all()) {
+		var r row
+		if codec.Decode(value, &r) == nil && !s.reads(r.record) && s.reads(r.body) {
+			rows[refOf(key)] = r
+		}
+	}
+	return rows
 }
 
 // replay applies the records that the index lacks.

@@ -145,6 +145,7 @@ type Store struct {
 	mu      sync.RWMutex
 
 	maintenance maintenance // guarded by upkeep
+	rereading   rereading   // likewise, and outlasts a recovery
 	writer      writer      // guarded by writing
 
 	// Guarded by mu.
