@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/protocol/cohort"
 	"lanternpost.org/lanternpost/internal/protocol/repair"
@@ -306,5 +307,32 @@ func TestAGapHealsWithoutTheTermsThatWereTakenOverSince(t *testing.T) {
 		if (progress == record.Whole) != c.whole {
 			t.Errorf("shown %s, it gets as far as %v: %v", name, progress, err)
 		}
+	}
+}
+
+// A writer that asks for no permit has left more unfinished writes at the other members than a full one has headroom for.
+func TestAFullMemberFinishesItsHandoverWhateverIsPending(t *testing.T) {
+	if knownbug.Open(t, "store-3") {
+		return
+	}
+	net, data := prooftest.New(3, 4), make([]byte, proof.MaxBlockBytes)
+	old := net.Seat(proof.Prefix{})
+	next, source := succeed(net, old, false), memberAt(net, old, 1, storetest.NewDisk(proof.StoreID{}))
+	open(t, net, old, source)
+	for i := range 70 {
+		handle(source, &wire.Propose{Proposal: *old.Propose(fmt.Sprint("folio ", i), 1, data), Bytes: data})
+	}
+	link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		if old.Charter.Seat(to.ID) == 1 || !rpc.Is[*wire.Closed](handOver(request, true)) {
+			return handle(source, request), 10 * time.Millisecond
+		}
+		return handOver(request, true), 10 * time.Millisecond
+	})
+	full, err := storetest.NewDisk(proof.StoreID{}).OpenWith(store.Options{MaxBytes: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if progress, err := memberOn(net, next, 0, full).TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)}); progress != record.Whole {
+		t.Errorf("progress %v with %d proposals carried: %v", progress, full.Usage().Pendings, err)
 	}
 }

@@ -1,0 +1,15 @@
+# store-3: Three full members hold up a term if over 64 MiB of unfinished writes wait to be carried
+
+Status: open. Its ordinary cause is fixed, and no safe fix was found for the rest.
+
+**How it showed.** A writer that asks for no permit leaves 70 MiB pending at the members that have room. A full member carries 64 MiB into the next term, and then cannot get ready. With three such members and no spare peer, the term stays closed: reads are unconfirmed, and nothing can be deleted. Disks with no free byte at all do the same with one pending write. No gap is opened, and nothing is lost.
+
+**Cause.** A member that is ready must have every pending proposal with its bytes, and a full store has only so much headroom.
+
+**Fix.** Honest writers no longer leave such a pile, and the ledger seats peers with room if there are any (outside-1). Three more ways were worked through, and each is worse. A member that carries a proposal without its bytes cannot hand it over, so the death of its one holder would open a false gap. If members took such proposals from each other, one liar could stop a block's conditional writes for good. And unbounded headroom would let a writer take a volunteer's disk far past `--max-disk`.
+
+**Cost.** None.
+
+**Test.** `TestAFullMemberFinishesItsHandoverWhateverIsPending` in `internal/protocol/cohort`, marked as expected to fail.
+
+**Meanwhile.** If three members of a cohort are full and it stays in handover, give one of them more room, or add a peer; nothing is lost while it waits.
