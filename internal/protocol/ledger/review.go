@@ -323,11 +323,13 @@ func (r *review) rotate() bool {
 // served reports whether the i'th member's tenure ends now. It waits for a moment at which the cohort
 // is at rest, but only for half of the time that [State.seatFor] leaves, since liars can see that none comes.
 func (r *review) served(i int) bool {
-	until := r.seats[i].until
-	if r.charter.Incomplete() || !r.reached(until) {
+	st := r.seats[i]
+	if r.charter.Incomplete() || !r.reached(st.until) {
 		return false
 	}
-	return r.reached(r.settles) && r.rested(r.cohort) || r.reached(until.Add(r.timing.Tenure/32)) && r.canSpare(i)
+	// A newcomer can always be spared first, and its going would make the others wait anew.
+	overdue := max(st.until.Add(r.timing.Tenure/32), st.since.Add(r.timing.Handover))
+	return r.reached(r.settles) && r.rested(r.cohort) || r.reached(overdue) && r.canSpare(i)
 }
 
 // canSpare reports whether the i'th member may leave now. Members go by choice one

@@ -528,3 +528,13 @@ func TestALeaverDoesNotWaitForItsCohortsTurnToReplaceTheDead(t *testing.T) {
 	n.leave(leaver)
 	n.until(n.g.Timing.Heartbeat.Std(), "the leaver has no seat", func() bool { return len(n.Seats(leaver.id)) == 0 })
 }
+
+// Seats then move more slowly than tenures end, so every member is soon overdue.
+func TestEveryMemberRotatesThoughTenuresAreShorterThanAHandover(t *testing.T) {
+	n := newNetwork(t, 14, func(g *proof.Genesis) { g.SeatsPerPeer, g.FoundingPeers, g.Timing.Tenure = 1, 13, g.Timing.Handover/2 })
+	first := n.members(n.first())
+	n.until(10*n.g.Timing.Handover.Std(), "every first member has given up its seat", func() bool {
+		first = slices.DeleteFunc(first, func(p *node) bool { return n.first().Seat(p.id) < 0 })
+		return len(first) == 0
+	})
+}
