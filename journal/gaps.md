@@ -89,7 +89,7 @@ The ledger keeps at most 8,192 findings (calculated). It keeps no free text, and
 
 What is left open:
 
-- A filing only moves forward, from alleged to confirmed to resolved, so that old transactions cannot be replayed. A second loss of the same revision is shown only while its reporters live.
+- A resolved filing is reopened only by words that name an epoch since it was resolved, so that old transactions cannot be replayed.
 - A confirmed loss stays unresolved if the bytes return after nearly all who reported it have gone, and before their successors have reported it too.
 - Once 32 liars have filled a list of allegations, an honest peer with as many there as they have can lose its oldest.
 

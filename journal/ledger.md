@@ -49,7 +49,7 @@ start would be safe, but after a power cut nobody could vote at all.
 
 So before it joins, a steward asks the others for its *own* latest vote and for the newest commit.
 Both are signed, so a liar cannot invent them. If either is beyond its file, it sits out up to
-that block. What is left: a vote that only a dead or lying steward saw can be contradicted, and the
+that block, unless the block is stuck without it and [it is safe to vote again](bugs/stewards-7.md). What is left: a vote that only a dead or lying steward saw can be contradicted, and the
 forgetful steward is then the one fault that four tolerate.
 
 ## Damaged disks
@@ -172,7 +172,7 @@ Two builds that seat differently would find out only at the first block on which
 | **in a field of the genesis that only stewards look at** | Chosen. It is in the network's id, so they cannot differ on it, and the refusal comes before anything is opened. |
 
 A test pins the hash that one random history ends at, so that a change of rules is unlikely to pass unnoticed.
-A later program must keep the old rules to serve an old network, or bring a transaction that switches at an agreed block. Neither is needed yet.
+A later program must keep the old rules to serve an old network, or bring a transaction that switches at an agreed block. Neither is built, so version 4 refuses the networks of version 3, whose owners must move their collections.
 
 ## Full size
 
@@ -202,4 +202,4 @@ A steward convicts only a peer that contradicts itself. That has [an entry of it
 
 - A lying proposer can leave transactions out, and a lying steward can have empty blocks made without pause, or send
   junk that has to be read before it is dropped. That costs time and CPU only.
-- A council changes only in steps that keep a quorum of it. `nominate` checks that; the ledger does not.
+- A council changes only in steps that keep a running quorum of the old and of the new. `nominate` checks that, since the ledger cannot know who is running.

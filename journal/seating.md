@@ -183,4 +183,4 @@ Random runs of joins, crashes, outages, convictions, successions and clock jumps
 - **Operators are kept apart only among the candidates.** With only four or five operators in a large network, some cohorts will seat three peers of one (reasoned).
 - **A network that grows on one invitation stops splitting,** and two halves of which only one has lost terms never merge, since the other would then seem to have a gap.
 - **A full peer fills up again.** Once it has released the copies of the seats that it shed, it asks for its share as before, unless its operator lowers `--max-disk` (reasoned).
-- **A gap can outlive its charters.** Only 64 past charters are kept; beyond that it can only be written off.
+- **A gap of over 60 failed handovers outgrows its charters.** Only 64 are kept, and it can then only be written off. Terms that got ready do not count.
