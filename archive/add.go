@@ -76,7 +76,7 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 		m.root, err = w.finish()
 	}
 	if err := u.uploads.finish(err); err != nil {
-		return nil, err
+		return nil, cmp.Or(context.Cause(ctx), err) // the manifest was not sent, whatever became of a chunk that was cut short
 	}
 	if m.Counts = w.Counts; o.DryRun {
 		return &Folder{Manifest: m, Name: name, archive: a}, nil
@@ -85,7 +85,7 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 	block := a.kept(ctx, a.blocks, name)
 	if block == nil || !block.Fresh || contentOf(block) != proof.ContentRoot(m.encode()) || o.Resend {
 		m.Date, m.Note = proof.At(time.Now()), o.Note
-		if block, err = a.commit(ctx, name, m.encode(), client.PutOptions{}); err != nil {
+		if block, err = a.commit(ctx, name, m.encode()); err != nil {
 			return nil, err
 		}
 	}
@@ -94,7 +94,7 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 		err = a.enlist(ctx, name) // it may have been crowded out by our own uploads
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%q is saved as revision %v, but could not be listed: %w", name, block.Revision, err)
+		return nil, fmt.Errorf("%q is saved as revision %v, but could not be listed: %v", name, block.Revision, err)
 	}
 	return &Folder{m, name, block, a}, nil
 }

@@ -46,9 +46,6 @@ func (c troubled) Put(ctx context.Context, name string, data []byte, o client.Pu
 
 // ErrRefused, which is exit code 4, says that a write certainly did not take effect.
 func TestAnAddThatMayHaveTakenEffectIsNotCalledRefused(t *testing.T) {
-	if knownbug.Open(t, "archive-9") {
-		return
-	}
 	a, m := newArchive()
 	var attempts int
 	a.blocks = troubled{collection: m, put: func(name string, save func() error) error {
@@ -66,9 +63,6 @@ func TestAnAddThatMayHaveTakenEffectIsNotCalledRefused(t *testing.T) {
 }
 
 func TestAnAddThatIsSavedButNotListedIsNotCalledRefused(t *testing.T) {
-	if knownbug.Open(t, "archive-9") {
-		return
-	}
 	a, m := newArchive()
 	a.blocks = troubled{collection: m, put: func(name string, save func() error) error {
 		if name == catalogueName {
@@ -200,5 +194,24 @@ func TestNoHomesSecretIsAddedUnderAnyName(t *testing.T) {
 		m.mu.Unlock()
 		_, err := a.Add(t.Context(), dir, "tree", AddOptions{Exclude: []string{name}})
 		check(t, err)
+	}
+}
+
+func TestAnInterruptedAddIsUnknownOnlyOnceItsManifestIsSent(t *testing.T) {
+	for _, manifest := range []bool{false, true} {
+		a, m := newArchive()
+		ctx, interrupt := context.WithCancel(t.Context())
+		cut := troubled{collection: m, put: func(name string, save func() error) error {
+			if name == catalogueName || (name == "tree") != manifest {
+				return save()
+			}
+			interrupt()
+			return errors.Join(save(), client.ErrUnknown)
+		}}
+		a.blocks, a.chunks = cut, cut
+		if _, err := a.Add(ctx, tree(t), "tree", AddOptions{}); err == nil || errors.Is(err, client.ErrUnknown) != manifest {
+			t.Errorf("the manifest was sent: %v; the error is %v", manifest, err)
+		}
+		interrupt()
 	}
 }

@@ -124,13 +124,20 @@ func (a *Archive) log(ctx context.Context, in collection, name string) ([]*clien
 	return in.Log(ctx, name)
 }
 
-// commit saves a manifest or the catalogue. Those have one place, so it can only try there again.
-func (a *Archive) commit(ctx context.Context, name string, data []byte, o client.PutOptions) (b *client.Block, err error) {
+// commit saves a manifest. That has one place, so it can only try there again.
+// Once an attempt may have taken effect, no later failure can say that nothing was written.
+func (a *Archive) commit(ctx context.Context, name string, data []byte) (b *client.Block, err error) {
+	var unknown error
 	err = a.persist(ctx, func() (err error) {
-		b, err = a.put(ctx, a.blocks, name, data, o)
+		if b, err = a.put(ctx, a.blocks, name, data, client.PutOptions{}); errors.Is(err, client.ErrUnknown) {
+			unknown = err
+		}
 		return err
 	})
-	return b, err
+	if err != nil {
+		return nil, cmp.Or(unknown, err)
+	}
+	return b, nil
 }
 
 // transfers runs many transfers of chunks at once, until one fails.

@@ -80,7 +80,7 @@ func (a *Archive) enlist(ctx context.Context, name string) error {
 		if err != nil || listed {
 			return err
 		}
-		_, err = a.commit(ctx, catalogueName, []byte(strings.Join(slices.Insert(c.names, at, name), "\n")), c.unchanged)
+		_, err = a.put(ctx, a.blocks, catalogueName, []byte(strings.Join(slices.Insert(c.names, at, name), "\n")), c.unchanged)
 		if !errors.Is(err, client.ErrConflict) || attempt == catalogueAttempts {
 			return err
 		}

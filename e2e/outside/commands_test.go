@@ -37,9 +37,6 @@ func TestAddRefusesTheHomeHoweverTheWorkingFolderWasReached(t *testing.T) {
 // The manifest's own cohort is well. Exit code 4 says that nothing was written.
 func TestAddDoesNotSayRefusedOfAFolderThatItHasSaved(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "archive-9") {
-		return
-	}
 	n := startNetwork(t, 12)
 	dir := t.TempDir()
 	must(t, lanternpost(n.Home, nil, "add", dir, "first", "--json").decode(new(any)))

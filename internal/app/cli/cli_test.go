@@ -3,12 +3,14 @@ package cli
 // The commands themselves are tested as programs, in cmd/lanternpost.
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
@@ -76,6 +78,16 @@ func TestProgressStaysWithinItsBar(t *testing.T) {
 	} {
 		if got := progressLine(c.done, c.total, time.Second); got != c.want {
 			t.Errorf("got  %s\nwant %s", got, c.want)
+		}
+	}
+}
+
+func TestAnInterruptedAddThatMayBeSavedSaysSo(t *testing.T) {
+	ctx, interrupt := context.WithCancel(t.Context())
+	interrupt()
+	for err, want := range map[error]int{client.ErrUnknown: exitUnknown, client.ErrRefused: exitOther, ctx.Err(): exitOther} {
+		if got := exitCode(resumable(ctx, err, new(archive.Progress))); got != want {
+			t.Errorf("interrupted with %q: exit code %d, want %d", err, got, want)
 		}
 	}
 }

@@ -181,7 +181,9 @@ func encloses(outer, path string) bool {
 }
 
 func resumable(ctx context.Context, err error, progress *archive.Progress) error {
-	if ctx.Err() != nil {
+	if ctx.Err() != nil && errors.Is(err, client.ErrUnknown) {
+		err = fmt.Errorf("interrupted: %w: the new revision may have been saved", client.ErrUnknown)
+	} else if ctx.Err() != nil {
 		err = errors.New("interrupted") // and not the fault of whichever call was cut short
 	}
 	if progress.Moved.Load() == 0 {
