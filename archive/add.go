@@ -64,7 +64,7 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 	// A name that has no folder is passed over in the list, so it can be entered while the chunks are uploaded.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	listed := make(chan error, 1)
+	listed := make(chan enlisting, 1)
 	if !o.DryRun {
 		go func() { listed <- a.enlist(ctx, name) }()
 	}
@@ -82,6 +82,15 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 		return &Folder{Manifest: m, Name: name, archive: a}, nil
 	}
 
+	// The name is listed first, so that no interruption leaves a saved folder out.
+	list := <-listed
+	if list.err != nil && o.Progress.Moved.Load() > 0 {
+		list = a.enlist(ctx, name) // it may have been crowded out by our own uploads
+	}
+	if list.err != nil {
+		list.err = a.enlistElsewhere(ctx, name)
+	}
+
 	block := a.kept(ctx, a.blocks, name)
 	if block == nil || !block.Fresh || contentOf(block) != proof.ContentRoot(m.encode()) || o.Resend {
 		m.Date, m.Note = proof.At(time.Now()), o.Note
@@ -90,13 +99,10 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 		}
 	}
 	block.Data = m.encode()
-	if err = <-listed; passing(err) {
-		err = a.enlist(ctx, name) // it may have been crowded out by our own uploads
+	if list.err != nil {
+		list = a.enlist(ctx, name) // the manifest has waited for its own cohort, and the list's may be back too
 	}
-	if err != nil {
-		return nil, fmt.Errorf("%q is saved as revision %v, but could not be listed: %v", name, block.Revision, err)
-	}
-	return &Folder{m, name, block, a}, nil
+	return &Folder{Manifest: m, Name: name, Block: block, Unlisted: list.err, ListGap: list.gap, archive: a}, nil
 }
 
 // last returns the manifest that a new version of name follows. If the name has

@@ -5,8 +5,11 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -15,6 +18,7 @@ import (
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/proof"
 )
 
 // A troubled collection lets a test answer some calls in the network's place.
@@ -78,9 +82,6 @@ func TestAnAddThatIsSavedButNotListedIsNotCalledRefused(t *testing.T) {
 
 // The list of folders is lost and written off, and the folders are not. Adding another must not make the loss disappear.
 func TestAddingAFolderDoesNotEraseTheGapInTheListOfFolders(t *testing.T) {
-	if knownbug.Open(t, "archive-8") {
-		return
-	}
 	a, m := newArchive()
 	add(t, a, tree(t), "letters")
 	delete(m.revisions, catalogueName)
@@ -213,5 +214,162 @@ func TestAnInterruptedAddIsUnknownOnlyOnceItsManifestIsSent(t *testing.T) {
 			t.Errorf("the manifest was sent: %v; the error is %v", manifest, err)
 		}
 		interrupt()
+	}
+}
+
+func listed(t *testing.T, a *Archive) (names []string, l *List) {
+	t.Helper()
+	l, err := a.List(t.Context(), false)
+	check(t, err)
+	for _, f := range l.Folders {
+		names = append(names, f.Name)
+	}
+	return names, l
+}
+
+// searching is a collection whose cohorts all look for lost terms. It hides the blocks that those had.
+type searching struct{ *memory }
+
+func (c searching) Get(ctx context.Context, name string, o client.GetOptions) (*client.Block, error) {
+	b, err := c.memory.Get(ctx, name, o)
+	if err != nil || name == catalogueName {
+		return nil, errors.Join(client.ErrRefused, client.ErrGap)
+	}
+	return b, nil
+}
+
+func (c searching) Log(ctx context.Context, name string) ([]*client.Block, error) {
+	if log, _ := c.memory.Log(ctx, name); len(log) > 0 {
+		return log, nil
+	}
+	return nil, errors.Join(client.ErrRefused, client.ErrGap)
+}
+
+func (c searching) Put(ctx context.Context, name string, data []byte, o client.PutOptions) (*client.Block, error) {
+	if o.IfAbsent || !o.IfRevision.IsZero() {
+		return nil, errors.Join(client.ErrRefused, client.ErrGap)
+	}
+	return c.memory.Put(ctx, name, data, o)
+}
+
+func TestFoldersThatAreAddedAcrossAnOpenGapAreListedAndHideNoOthers(t *testing.T) {
+	a, m := newArchive()
+	add(t, a, t.TempDir(), "before")
+	a.blocks, a.chunks = searching{m}, searching{m}
+	for _, name := range []string{"during", "during too", "during"} {
+		if f, _ := add(t, a, t.TempDir(), name); f.Unlisted != nil || !f.ListGap {
+			t.Errorf("%s: unlisted %v, gap %v", name, f.Unlisted, f.ListGap)
+		}
+	}
+	if names, l := listed(t, a); !slices.Equal(names, []string{"during", "during too"}) || !l.Gap {
+		t.Errorf("during the gap the list is %q, with gap %v", names, l.Gap)
+	}
+	a.blocks, a.chunks = m, m
+	check(t, a.MendList(t.Context()))
+	if names, l := listed(t, a); !slices.Equal(names, []string{"before", "during", "during too"}) || !l.Fresh() {
+		t.Errorf("afterwards the list is %q, fresh %v", names, l.Fresh())
+	}
+}
+
+func TestAFolderThatNoListWillTakeIsSavedAndSaysSo(t *testing.T) {
+	a, m := newArchive()
+	a.blocks = troubled{collection: m, put: func(name string, save func() error) error {
+		if strings.HasPrefix(name, catalogueName) {
+			return client.ErrRefused
+		}
+		return save()
+	}}
+	if f, _ := add(t, a, t.TempDir(), "maps"); f.Unlisted == nil {
+		t.Error("nothing says that the folder is not listed")
+	}
+	a.blocks = m
+	add(t, a, t.TempDir(), "maps")
+	if names, _ := listed(t, a); len(names) != 1 {
+		t.Errorf("after another add the list is %q", names)
+	}
+}
+
+func TestNoBlockOfTheListOutgrowsItsShareOfACohort(t *testing.T) {
+	const folders = 400
+	a, m := newArchive()
+	dir := t.TempDir()
+	for i := range folders {
+		add(t, a, dir, fmt.Sprintf("%0100d", i))
+	}
+	for name, revisions := range m.revisions {
+		bytes := 0
+		for _, b := range revisions {
+			bytes += b.Size
+		}
+		if bytes > 1<<20 {
+			t.Errorf("the revisions of %s have %d bytes", name, bytes)
+		}
+	}
+	if names, l := listed(t, a); len(names) != folders || !l.Fresh() {
+		t.Fatalf("%d of %d folders are listed, fresh %v", len(names), folders, l.Fresh())
+	}
+
+	// The loss of one volume hides no other, before or after the list is mended.
+	lost := len(strings.Fields(string(m.revisions[catalogueName][0].Data)))
+	delete(m.revisions, catalogueName)
+	a.blocks = troubled{collection: m, get: func(name string) error {
+		if _, err := m.Get(t.Context(), name, client.GetOptions{}); name == catalogueName && err != nil {
+			return errors.Join(err, client.ErrGap)
+		}
+		return nil
+	}}
+	add(t, a, dir, "new")
+	for _, gap := range []bool{true, false} {
+		if names, l := listed(t, a); len(names) != folders-lost+1 || l.Gap != gap {
+			t.Errorf("%d folders are listed, want %d; gap %v, want %v", len(names), folders-lost+1, l.Gap, gap)
+		}
+		check(t, a.MendList(t.Context()))
+	}
+}
+
+// rotten is a collection in which every copy of some bytes is damaged.
+type rotten struct {
+	collection
+	content proof.Hash
+}
+
+func (c rotten) Get(ctx context.Context, name string, o client.GetOptions) (*client.Block, error) {
+	b, err := c.collection.Get(ctx, name, o)
+	if err == nil && contentOf(b) == c.content && !o.NoBytes {
+		return nil, client.ErrRefused
+	}
+	return b, err
+}
+
+func TestAListWhoseBytesHaveRottedStopsNoAddAndCanBeMended(t *testing.T) {
+	a, m := newArchive()
+	add(t, a, t.TempDir(), "letters")
+	a.blocks = rotten{m, proof.ContentRoot([]byte("letters"))}
+	a.chunks = a.blocks
+	add(t, a, t.TempDir(), "maps")
+	check(t, a.MendList(t.Context()))
+	if names, _ := listed(t, a); !slices.Equal(names, []string{"maps"}) {
+		t.Errorf("the list is %q", names)
+	}
+}
+
+func TestWhatAnUnconfirmedRevisionLacksIsNotAbsent(t *testing.T) {
+	a, m := newArchive()
+	first, _ := add(t, a, t.TempDir(), "tree")
+	_, err := m.Put(t.Context(), "block", []byte("no folder"), client.PutOptions{})
+	check(t, err)
+	m.revisions["tree"][0].Fresh, m.revisions["block"][0].Fresh = false, false
+	for revision, want := range map[proof.Revision]error{{}: client.ErrRefused, first.Block.Revision: client.ErrAbsent} {
+		f, err := a.Open(t.Context(), "tree", client.GetOptions{Revision: revision})
+		check(t, err)
+		if _, err := f.Lookup(t.Context(), "new"); !errors.Is(err, want) {
+			t.Errorf("at revision %v: got %v, want %v", revision, err, want)
+		}
+	}
+	if _, err := a.Open(t.Context(), "block", client.GetOptions{}); !errors.Is(err, client.ErrRefused) {
+		t.Errorf("a block that may have become a folder gives %v", err)
+	}
+	if _, err := a.List(t.Context(), true); !errors.Is(err, client.ErrRefused) {
+		t.Errorf("a strict list gives %v", err)
 	}
 }

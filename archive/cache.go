@@ -11,7 +11,8 @@ import (
 // A Cache keeps the chunks that were read most lately, for any number of archives. Chunks never change,
 // so the network is not asked about them again. Readers who miss the same chunk together share one fetch.
 type Cache struct {
-	chunks *recent.Cache[cacheKey, []byte]
+	chunks    *recent.Cache[cacheKey, []byte]
+	manifests chan struct{} // has an element for each that a list is reading
 
 	mu      sync.Mutex
 	loading map[cacheKey]*loading
@@ -24,7 +25,23 @@ type cacheKey struct {
 
 // NewCache returns a cache that takes about that many bytes of memory.
 func NewCache(bytes int) *Cache {
-	return &Cache{chunks: recent.NewCache[cacheKey, []byte](bytes), loading: make(map[cacheKey]*loading)}
+	return &Cache{chunks: recent.NewCache[cacheKey, []byte](bytes), loading: make(map[cacheKey]*loading), manifests: make(chan struct{}, manifestsAtOnce)}
+}
+
+// manifestsAtOnce bounds the memory of all the lists that share a Cache. A manifest can take a MiB or two to read.
+const manifestsAtOnce = 48
+
+// admitManifest waits, first come first served, until a list may read one more manifest.
+func (c *Cache) admitManifest(ctx context.Context) (leave func(), err error) {
+	if c == nil {
+		return func() {}, nil
+	}
+	select {
+	case c.manifests <- struct{}{}:
+		return func() { <-c.manifests }, nil
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
 }
 
 // A loading is a fetch that is under way.

@@ -1,48 +1,211 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
+	"fmt"
 	"slices"
 	"strings"
-	"time"
+	"sync"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/proof"
 )
 
-// A collection's names cannot be listed, since they are spread by their hashes.
-// So one block keeps the names of the folders: some tens of thousands fit.
-const (
-	catalogueName     = reservedPrefix + "folders"
-	catalogueAttempts = 32
-)
-
-// Folders returns the newest version of every folder that was added, in order
-// of name, except those that have since been deleted or written over.
+// A collection's names cannot be listed, since they are spread by their hashes. So the catalogue
+// keeps the names of the folders, one to a line, in two kinds of block.
 //
-// Gap reports that lost terms may have held more folders, or newer versions.
-func (a *Archive) Folders(ctx context.Context) (_ []*Folder, gap bool, _ error) {
-	c, err := a.catalogue(ctx)
-	if err != nil {
-		return nil, false, err
+// A volume is rewritten for each new name, on condition that it has not changed. When it is full the next
+// one is begun, since every revision counts against the collection's share of the volume's cohort.
+//
+// A supplement takes a name that the volumes' cohort could not. Each of its revisions adds to all those before,
+// so its writes need no condition, and can be made across a gap without hiding what that may bring back.
+const (
+	catalogueName = reservedPrefix + "folders" // the first volume
+	supplements   = salts - 1
+
+	// All the revisions of a volume come to about 2 MB for names of 20 bytes, and 12 MB for the shortest.
+	fullVolumeBytes = 8 << 10
+	maxVolumes      = 256
+	// maxCatalogueBytes leaves room for full volumes after a first one of a whole block, as was once written.
+	maxCatalogueBytes = 4 << 20
+	// A reader takes in no more revisions of one supplement than this.
+	maxSupplementRevisions = 20_000
+
+	// These lines can be no folder's name.
+	gapLine   = reservedPrefix + "gap"   // names may have been lost; writing the block has ended the gap that said so
+	wholeLine = reservedPrefix + "whole" // in a supplement: the owner has accepted what was lost before this revision
+	moreLine  = reservedPrefix + "more"  // another volume follows, though this one is not full
+)
+
+func volumeName(i int) string {
+	if i == 0 {
+		return catalogueName
 	}
-	folders, gaps := make([]*Folder, len(c.names)), make([]bool, len(c.names))
-	reads := newTransfers(ctx)
-	for i := 0; i < len(c.names) && err == nil; i++ {
-		err = reads.start(0, func(ctx context.Context) (err error) {
-			folders[i], err = a.Open(ctx, c.names[i], client.GetOptions{})
-			gaps[i] = errors.Is(err, client.ErrGap) || err == nil && folders[i].Block.Gap
-			if errors.Is(err, client.ErrAbsent) || errors.Is(err, ErrFormat) {
-				return nil
-			}
+	return fmt.Sprint(catalogueName, "/", i+1)
+}
+
+func supplementName(i int) string { return fmt.Sprint(catalogueName, "/supplement/", i+1) }
+
+// A part is what one read of a volume or a supplement showed.
+type part struct {
+	name     string
+	names    []string // sorted
+	bytes    int
+	revision proof.Revision // zero if there is none
+	closed   bool           // another volume follows
+
+	gap         bool  // lost terms may have held more names
+	unconfirmed bool  // so may members that were not heard
+	refusal     error // why nothing could be read, if that is so
+}
+
+// take adds the lines of a revision. Any writer of the collection can have put anything there.
+func (p *part) take(data []byte) {
+	p.bytes += len(data)
+	for line := range strings.SplitSeq(string(data), "\n") {
+		switch {
+		case line == gapLine:
+			p.gap = true
+		case line == moreLine:
+			p.closed = true
+		case checkName(line) == nil:
+			p.names = append(p.names, line)
+		}
+	}
+}
+
+func sortedSet(names []string) []string {
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func (p *part) has(name string) bool {
+	_, found := slices.BinarySearch(p.names, name)
+	return found
+}
+
+// readPart reads a block of the catalogue with read. A floor that is above what a gap has left would refuse it for
+// good, so then it reads again without floors, and says that there is a gap.
+func (a *Archive) readPart(name string, read func(in collection, p *part) error) part {
+	p := part{name: name}
+	err := read(a.blocks, &p)
+	if errors.Is(err, client.ErrRefused) && errors.Is(err, client.ErrGap) {
+		p.gap = true
+		err = read(a.chunks, &p)
+	}
+	p.names = sortedSet(p.names)
+	if p.gap = p.gap || errors.Is(err, client.ErrGap); err != nil && !errors.Is(err, client.ErrAbsent) {
+		p.refusal, p.unconfirmed = err, true
+	}
+	return p
+}
+
+// note takes the caveats of a block's newest revision.
+func (p *part) note(newest *client.Block) {
+	p.revision, p.gap, p.unconfirmed = newest.Revision, p.gap || newest.Gap, !confirmed(newest)
+}
+
+func (a *Archive) volume(ctx context.Context, i int, strict bool) part {
+	return a.readPart(volumeName(i), func(in collection, p *part) error {
+		b, err := a.get(ctx, in, p.name, client.GetOptions{Strict: strict})
+		if err == nil {
+			p.note(b)
+			p.take(b.Data)
+			p.closed = p.closed || len(b.Data) >= fullVolumeBytes
+		}
+		return err
+	})
+}
+
+// volumes reads the volumes in turn, of which there is at least one. One with a gap may once have been full,
+// so it is looked beyond, until two in a row have nothing.
+func (a *Archive) volumes(ctx context.Context, strict bool) (volumes []part) {
+	for i, bytes := 0, 0; ; i++ {
+		v := a.volume(ctx, i, strict)
+		more := v.closed || v.gap && (i == 0 || !v.revision.IsZero() || !volumes[i-1].revision.IsZero())
+		if bytes += v.bytes; more && (i+1 == maxVolumes || bytes > maxCatalogueBytes) {
+			more, v.unconfirmed = false, true
+		}
+		if volumes = append(volumes, v); !more {
+			return volumes
+		}
+	}
+}
+
+func (a *Archive) supplement(ctx context.Context, i int) part {
+	return a.readPart(supplementName(i), func(in collection, p *part) error {
+		history, err := a.log(ctx, in, p.name)
+		if err != nil || len(history) == 0 {
 			return err
+		}
+		var found part
+		lines, lost := a.supplementLines(ctx, p.name, history[:min(len(history), maxSupplementRevisions)])
+		for i := range slices.Backward(lines) {
+			if found.take(lines[i]); string(lines[i]) == wholeLine {
+				found.gap, found.unconfirmed = false, false
+			}
+			found.unconfirmed = found.unconfirmed || lost[i]
+		}
+		p.note(history[0])
+		p.names, p.gap = found.names, p.gap || found.gap
+		p.unconfirmed = p.unconfirmed || found.unconfirmed || len(history) > len(lines)
+		return nil
+	})
+}
+
+// supplementLines fetches the bytes of each revision, and says which could not be had.
+func (a *Archive) supplementLines(ctx context.Context, name string, history []*client.Block) (lines [][]byte, lost []bool) {
+	lines, lost = make([][]byte, len(history)), make([]bool, len(history))
+	reads := newTransfers(ctx)
+	for i, b := range history {
+		if b.Deleted || b.Size > proof.MaxNameBytes+len("\n"+gapLine) {
+			continue
+		}
+		lost[i] = true
+		reads.start(0, func(ctx context.Context) error {
+			if b, err := a.get(ctx, a.chunks, name, client.GetOptions{Revision: b.Revision, AnyHolder: true}); err == nil {
+				lines[i], lost[i] = b.Data, false
+			}
+			return nil
 		})
 	}
-	if err := reads.finish(err); err != nil {
-		return nil, false, err
+	reads.Wait()
+	return lines, lost
+}
+
+// A catalogue is what one read of all the parts showed.
+type catalogue struct {
+	names                []string // sorted
+	gap, unconfirmed     bool
+	volumes, supplements []part
+}
+
+func (a *Archive) catalogue(ctx context.Context) (catalogue, error) {
+	return a.readCatalogue(ctx, false)
+}
+
+// readCatalogue passes over a part that cannot be read, and says so. The exception is a volume that has no gap,
+// since that may be below this client's floor, or a list that would have nothing in it.
+func (a *Archive) readCatalogue(ctx context.Context, strict bool) (c catalogue, err error) {
+	var reads sync.WaitGroup
+	c.supplements = make([]part, supplements)
+	for i := range c.supplements {
+		reads.Go(func() { c.supplements[i] = a.supplement(ctx, i) })
 	}
-	return slices.DeleteFunc(folders, func(f *Folder) bool { return f == nil }), c.gap || slices.Contains(gaps, true), nil
+	c.volumes = a.volumes(ctx, strict)
+	reads.Wait()
+	for _, p := range slices.Concat(c.volumes, c.supplements) {
+		c.names, c.gap, c.unconfirmed = append(c.names, p.names...), c.gap || p.gap, c.unconfirmed || p.unconfirmed
+	}
+	c.names = sortedSet(c.names)
+	for _, v := range c.volumes {
+		if !v.gap || len(c.names) == 0 {
+			err = cmp.Or(err, v.refusal)
+		}
+	}
+	return c, cmp.Or(err, context.Cause(ctx))
 }
 
 // Added reports whether a folder was ever added under name. If so, its chunks
@@ -50,40 +213,4 @@ func (a *Archive) Folders(ctx context.Context) (_ []*Folder, gap bool, _ error) 
 func (a *Archive) Added(ctx context.Context, name string) (bool, error) {
 	c, err := a.catalogue(ctx)
 	return slices.Contains(c.names, name), err
-}
-
-// A catalogue is what one read of that block showed.
-type catalogue struct {
-	names     []string          // sorted
-	unchanged client.PutOptions // the condition under which to replace them
-	gap       bool
-}
-
-func (a *Archive) catalogue(ctx context.Context) (catalogue, error) {
-	block, err := a.get(ctx, a.blocks, catalogueName, client.GetOptions{})
-	if errors.Is(err, client.ErrAbsent) {
-		return catalogue{unchanged: client.PutOptions{IfAbsent: true}, gap: errors.Is(err, client.ErrGap)}, nil
-	} else if err != nil {
-		return catalogue{}, err
-	}
-	// Any writer of the collection can have put anything there.
-	names := slices.DeleteFunc(strings.Split(string(block.Data), "\n"), func(name string) bool { return checkName(name) != nil })
-	slices.Sort(names)
-	return catalogue{slices.Compact(names), client.PutOptions{IfRevision: block.Revision}, block.Gap}, nil
-}
-
-// enlist puts name in the catalogue, without losing what others add meanwhile.
-func (a *Archive) enlist(ctx context.Context, name string) error {
-	for attempt := 1; ; attempt++ {
-		c, err := a.catalogue(ctx)
-		at, listed := slices.BinarySearch(c.names, name)
-		if err != nil || listed {
-			return err
-		}
-		_, err = a.put(ctx, a.blocks, catalogueName, []byte(strings.Join(slices.Insert(c.names, at, name), "\n")), c.unchanged)
-		if !errors.Is(err, client.ErrConflict) || attempt == catalogueAttempts {
-			return err
-		}
-		time.Sleep(rand.N(time.Duration(attempt) * 10 * time.Millisecond))
-	}
 }

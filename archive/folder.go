@@ -97,11 +97,37 @@ type Folder struct {
 	Name  string
 	Block *client.Block // the manifest's revision and proof
 
+	// These are set only by Add. Unlisted says why the name could not be entered in the list of folders, though the
+	// folder is saved; the next Add of it tries again. ListGap means that the list may have lost other names.
+	Unlisted error
+	ListGap  bool
+
 	archive *Archive
+	pinned  bool // it was asked for by its revision, so no newer one matters
+}
+
+// confirmed reports whether a block's cohort has confirmed that it has no newer revision.
+func confirmed(b *client.Block) bool { return b.Fresh || b.Settled }
+
+// Lacks returns the error for something that f does not have. That is [client.ErrAbsent], unless f
+// stands for the newest revision and is not confirmed to be that: then it is [client.ErrRefused].
+func (f *Folder) Lacks(what string) error {
+	if f.pinned || confirmed(f.Block) {
+		return f.withGap(fmt.Errorf("%s: %w", what, client.ErrAbsent))
+	}
+	return f.withGap(fmt.Errorf("%w: %s: revision %v does not have it, but there may be a newer one", client.ErrRefused, what, f.Block.Revision))
+}
+
+func (f *Folder) withGap(err error) error {
+	if f.Block.Gap && !f.pinned {
+		return fmt.Errorf("%w; %w", err, client.ErrGap)
+	}
+	return err
 }
 
 // Open returns the folder that was added under name. The options say which
-// revision of its manifest will do.
+// revision of its manifest will do. A block that is no manifest gives ErrFormat,
+// and also [client.ErrRefused] if a newer revision may be one.
 func (a *Archive) Open(ctx context.Context, name string, o client.GetOptions) (*Folder, error) {
 	started := time.Now()
 	block, err := a.get(ctx, a.blocks, name, o)
@@ -109,11 +135,14 @@ func (a *Archive) Open(ctx context.Context, name string, o client.GetOptions) (*
 		return nil, err
 	}
 	a.reads.note(started)
-	m, err := ParseManifest(block.Data)
-	if err != nil {
-		return nil, fmt.Errorf("%q: %w", name, err)
+	f := &Folder{Name: name, Block: block, archive: a, pinned: !o.Revision.IsZero()}
+	switch f.Manifest, err = ParseManifest(block.Data); {
+	case err == nil:
+		return f, nil
+	case f.pinned || confirmed(block):
+		return nil, f.withGap(fmt.Errorf("%q: %w", name, err))
 	}
-	return &Folder{m, name, block, a}, nil
+	return nil, f.withGap(fmt.Errorf("%w: %q may have a revision after %v, which is %w", client.ErrRefused, name, block.Revision, err))
 }
 
 // Occupant returns the newest revision under a name, without its bytes, and whether it is a folder.
@@ -173,12 +202,12 @@ func (f *Folder) walk(ctx context.Context, w walk, dir Entry) error {
 	return w.below(m, dir)
 }
 
-// Lookup returns the entry at a slash-separated path, or client.ErrAbsent.
+// Lookup returns the entry at a slash-separated path, or else the error of [Folder.Lacks].
 func (f *Folder) Lookup(ctx context.Context, path string) (Entry, error) {
 	path = strings.Join(strings.FieldsFunc(path, func(r rune) bool { return r == '/' }), "/")
 	found, err := f.find(ctx, path)
 	if err == nil && found.Path != path {
-		err = fmt.Errorf("%q in %q: %w", path, f.Name, client.ErrAbsent)
+		err = f.Lacks(fmt.Sprintf("%q in %q", path, f.Name))
 	}
 	return found, err
 }

@@ -178,6 +178,7 @@ type Block struct {
 	// Fresh means at least as new as every write saved before the call began.
 	// Otherwise the revision is unconfirmed: proven, but perhaps not the newest.
 	Fresh    bool
+	Settled  bool // the cohort confirms that it has nothing newer; with a Gap, the revision is still not Fresh
 	Anchored bool // see proof.Anchored
 	Forked   bool // another proposal is proven at the same revision
 	Deleted  bool // a tombstone

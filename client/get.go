@@ -57,7 +57,7 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 	size = len(reading.Bytes)
 	block := newBlock(reading.Verified)
 	block.Data, block.Fresh, block.Forked, block.Kept = reading.Bytes, reading.Fresh, reading.Forked, reading.Kept
-	block.Gap = reading.Gap
+	block.Gap, block.Settled = reading.Gap, reading.Settled && (o.Revision.IsZero() || reading.Fresh)
 	if newest && (read.Have == nil || block.Proof != &read.Have.Proof) {
 		c.network.memory.keep(id, block)
 	}
@@ -105,5 +105,6 @@ func (c *Client) Log(ctx context.Context, name string) (_ []*Block, err error) {
 		}
 	}
 	log[0].Fresh = err == nil && !log[0].Gap
+	log[0].Settled = err == nil && !(log[0].Gap && gap.From != 0) // lost terms are still looked for
 	return log, c.floors.Raise(id, log[0].Revision)
 }

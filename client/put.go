@@ -122,7 +122,7 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 		return nil, fmt.Errorf("%w: revision %v is saved, but its floor is not: %w", ErrUnknown, saved.Revision(), err)
 	}
 	block := newBlock(saved)
-	block.Fresh, block.Kept = true, true
+	block.Fresh, block.Settled, block.Kept = true, true, true
 	block.Gap = change.Conditional && block.Proof.Charter.Gap.Hides(block.Proof.Proposal.Parent)
 	return block, nil
 }

@@ -126,9 +126,6 @@ func TestAGranteesTombstonesOnChunksSpoilNoFolder(t *testing.T) {
 // has a gap that is not written off for a week with the public timings. A new folder should still be added.
 func TestANewFolderIsAddedWhileTheListsCohortLooksForThreeMembers(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "admitted-8") {
-		return
-	}
 	const list = ".lanternpost/folders"
 	p := plan(14)
 	p.SeatsPerPeer, p.Timing.WriteOff = 8, never

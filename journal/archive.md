@@ -45,7 +45,7 @@ Late means a second, and three times the age of the oldest transfer that has lat
 
 We could have recorded the name in the chunk's parent. But then a page could not be hashed until its uploads had ended, and a lost chunk could not be mended elsewhere without a new manifest.
 The price is that a diverted chunk costs its readers one more read, and that the next `add` uploads it again under its first name.
-The manifest has only one place, and so has the list of folders, which a new name must enter. A stall in either still makes an `add` fail, though its chunks are saved.
+The manifest has only one place, so a stall there still makes an `add` fail, though its chunks are saved. The list of folders has [supplements](../docs/spec/folders.md#the-list-of-folders) in other cohorts.
 
 With 3 of 12 peers paused, `add` of Go's tree took 16 s on loopback against 3.5, and diverted 178 chunks. That includes a wait for the manifest's own cohort to be mended.
 Through 2 Mbit/s, 4 MB took 19 s and diverted none. Both are single runs.

@@ -60,9 +60,6 @@ func TestAddDoesNotSayRefusedOfAFolderThatItHasSaved(t *testing.T) {
 // "A gap can come with 0, 3, 4 and 5. The JSON then has "gap": true, also when the command fails."
 func TestEveryAnswerAboutAFolderWithAGapSaysSoInItsJSON(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "archive-26") {
-		return
-	}
 	n := startNetwork(t, 7)
 	peers, dir := n.withRole("peer"), t.TempDir()
 	must(t, lanternpost(n.Home, nil, "add", dir, "album", "--json").decode(new(any)))
@@ -91,9 +88,6 @@ func TestEveryAnswerAboutAFolderWithAGapSaysSoInItsJSON(t *testing.T) {
 // After a write-off, "compare it with your own copy, and put or add it". The owner's floor is above what is left of the list of folders.
 func TestAnOwnerCanAddAgainAfterAWriteOff(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "archive-7") {
-		return
-	}
 	n := startNetwork(t, 7)
 	owner, peers, dir := script{t, n, n.Home}, n.withRole("peer"), t.TempDir()
 	owner.exits(done, "add", dir, "deeds")
@@ -134,9 +128,6 @@ func TestATombstoneIsNotVerifiedAsAnEmptyFile(t *testing.T) {
 // Only two members answer, and both were off during the last writes. "get" warns that its answer is unconfirmed.
 func TestAListThatTheCohortCannotConfirmSaysSo(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "archive-13") {
-		return
-	}
 	n := startNetwork(t, 7)
 	owner, peers, dir := script{t, n, n.Home}, n.withRole("peer"), t.TempDir()
 	owner.exits(done, "add", dir, "letters")

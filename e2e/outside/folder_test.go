@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
@@ -174,9 +173,6 @@ func TestAFolderThatKeepsChangingIsNeverStaleOrMixed(t *testing.T) {
 // guide says to "compare it with your own copy, and `put` or `add` it". The owner's home has seen the lost list.
 func TestAnOwnerCanAddItsFoldersAgainAfterAWriteOff(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "outside-4") {
-		return
-	}
 	n := startNetwork(t, 7)
 	owner := script{t, n, n.Home}
 	books := t.TempDir()
@@ -200,9 +196,6 @@ func TestAnOwnerCanAddItsFoldersAgainAfterAWriteOff(t *testing.T) {
 // anything, so what they lack is not "absent", and a list that they give is not known to be whole.
 func TestWhatTwoMembersHaveMissedIsNotPassedOffAsAbsent(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "outside-2") {
-		return
-	}
 	n := foundNetwork(t, 7, nil)
 	owner := script{t, n, n.Home}
 	books := t.TempDir()

@@ -148,9 +148,6 @@ func peakMiB(t *testing.T, p *os.Process) (peak int) {
 // Any owner or grantee can store these folders, of 10 MB in all. One address may have 64 connections.
 func TestListsOfFoldersCannotFillAGatewaysMemory(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "archive-20") {
-		return
-	}
 	const folders, entries, readers = 250, 4096, 4
 	n := startNetwork(t, 7)
 	manifest := binary.AppendUvarint([]byte("LPA\x03\x00\x00\x00\x00\x00"), entries)

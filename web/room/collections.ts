@@ -6,7 +6,7 @@ import { field, fill, h, legible, link, p, soft } from "./dom.ts";
 import { collectionsSeen, foldersSeen } from "./floors.ts";
 import { extent } from "./folder.ts";
 import { Gateway, Lie, Problem, Withdrawn, distrustCache } from "./gateway.ts";
-import { Catalogue, type Page, gapNotice, hearsay, section } from "./page.ts";
+import { Catalogue, type Page, hearsay, listNotice, section } from "./page.ts";
 import { linkTo, parsePlace } from "./place.ts";
 import { collectionTitle, gatewayURL, genesis, memory, settings } from "./settings.ts";
 
@@ -58,7 +58,7 @@ export function showHome(page: Page) {
 export async function showCollection(page: Page, collection: string) {
   const gateway = new Gateway(collection, page.signal);
   page.crumbs();
-  const { items, gap } = await gateway.folders();
+  const { items, gap, fresh } = await gateway.folders();
   // A folder that this browser has seen is asked for even if the gateway no longer lists it.
   const titles = new Map([...foldersSeen(collection).map((name) => [name, ""] as const), ...items.map((f) => [f.name, f.title] as const)]);
 
@@ -87,7 +87,7 @@ export async function showCollection(page: Page, collection: string) {
   }
   catalogue.draw();
   page.show(collectionTitle(collection), {
-    lead: [soft(h("code", {}, collection)), gap && gapNotice("some folders may be missing from this list")],
+    lead: [soft(h("code", {}, collection)), listNotice({ gap, fresh }, "some folders may be missing from this list")],
     body: [titles.size ? catalogue.element : h("p.blank", {}, "The gateway lists no folders in this collection.")],
     aside: [
       section("What this browser checked", h("ul.ticks", {}, tick("Each folder that is shown without a warning has a valid proof, and its title and size are those that were saved."))),

@@ -76,10 +76,10 @@ export class Gateway {
 
   private block = (name: string) => `/v1/blocks/${this.collection}/${encodeURIComponent(name)}`;
 
-  private async list<T>(path: string, read: (item: any) => T, floor?: Floor): Promise<{ items: T[]; gap: boolean }> {
+  private async list<T>(path: string, read: (item: any) => T, floor?: Floor): Promise<{ items: T[]; gap: boolean; fresh: boolean }> {
     const { found, bytes, hearsay } = await this.get(path, maxListBytes, floor);
     try {
-      return { items: found ? JSON.parse(new TextDecoder().decode(bytes)).map(read) : [], gap: hearsay.gap };
+      return { items: found ? JSON.parse(new TextDecoder().decode(bytes)).map(read) : [], gap: hearsay.gap, fresh: hearsay.fresh || !found };
     } catch {
       throw altered("a list cannot be read");
     }
@@ -112,11 +112,11 @@ export class Gateway {
   /** history returns a block's proofs, which the gateway says are newest first. It has verified the first, and held it against the floor. */
   async history(name: string) {
     const floor = floorOf(this.collection, name);
-    const { items, gap } = await this.list(this.block(name) + "?log", (entry) => v.pathBytes(atob(entry.proof)), floor);
+    const { items, gap, fresh } = await this.list(this.block(name) + "?log", (entry) => v.pathBytes(atob(entry.proof)), floor);
     const newest = items.length ? await this.verify(name, items[0]) : undefined;
     if (floor && !newest) throw older(floor, "says that there is no such folder");
     if (floor && v.below(newest!.revision, floor.revision)) throw older(floor, `lists nothing after ${v.formatRevision(newest!.revision)}`);
-    return { proofs: items, newest, gap };
+    return { proofs: items, newest, gap, fresh };
   }
 
   async content(p: v.Proven): Promise<v.Bytes> {

@@ -104,4 +104,6 @@ export class Catalogue {
 
 export const section = (title: string, ...children: Child[]) => h("section", {}, h("h2", {}, title), ...children);
 export const gapNotice = (what: string) => h("p.caution", {}, h("b", {}, "There is a gap. "), `The gateway reports that the network has lost some of its records, so ${what}.`);
+export const listNotice = (list: { gap: boolean; fresh: boolean }, what: string) =>
+  list.gap ? gapNotice(what) : !list.fresh && h("p.caution", {}, h("b", {}, "This list is unconfirmed. "), `The gateway could not hear from enough of the network, so ${what}.`);
 export const hearsay = (text: string) => section("What it cannot check", soft(text));

@@ -329,6 +329,13 @@ test("a gap, an unanchored proof, an unconfirmed revision and a fork are each to
   await r.sees("There are two revisions with this number.", "This browser has seen another");
 });
 
+test("a list that the network has not confirmed says so", async (t) => {
+  const r = await reader(t);
+  r.gateway.conduct = changing(/v1\/folders/, (reply) => (reply.headers["lanternpost-fresh"] = "false"));
+  await r.go(`#/${library.collection}`);
+  await r.sees("This list is unconfirmed.");
+});
+
 test("a copy checks a receipt and a folder with no network", async (t) => {
   const r = await reader(t, { offline: true });
   r.keepsACopy();

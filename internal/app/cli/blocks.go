@@ -125,23 +125,32 @@ func (cmd *getCommand) Run(ctx context.Context, g *globals) error {
 	})
 }
 
-// warnOfDoubts says what is not known about a proven revision.
 func warnOfDoubts(b *client.Block, asked revision) {
-	if b.Gap {
-		warnOfGap(b.Revision)
-	} else if !b.Fresh && asked.IsZero() {
-		warn("revision %v is unconfirmed: it is proven, but there may be a newer one", b.Revision)
-	}
-	if !b.Anchored {
-		warn("revision %v is unanchored: its proof is valid, but nothing shows when it was made", b.Revision)
-	}
-	if b.Forked {
-		warn("revision %v is forked: its cohort also signed other bytes; see \"lanternpost findings\"", b.Revision)
+	for _, doubt := range doubtsOf(b, asked) {
+		warn("%s", doubt)
 	}
 }
 
-func warnOfGap(after proof.Revision) {
-	warn("%v: revisions after %v may have been saved and lost; see \"lanternpost findings\"", client.ErrGap, after)
+// doubtsOf says what is not known about a proven revision.
+func doubtsOf(b *client.Block, asked revision) (doubts []string) {
+	if b.Gap {
+		doubts = append(doubts, gapAfter(b.Revision))
+	} else if !b.Fresh && asked.IsZero() {
+		doubts = append(doubts, fmt.Sprintf("revision %v is unconfirmed: it is proven, but there may be a newer one", b.Revision))
+	}
+	if !b.Anchored {
+		doubts = append(doubts, fmt.Sprintf("revision %v is unanchored: its proof is valid, but nothing shows when it was made", b.Revision))
+	}
+	if b.Forked {
+		doubts = append(doubts, fmt.Sprintf("revision %v is forked: its cohort also signed other bytes; see \"lanternpost findings\"", b.Revision))
+	}
+	return doubts
+}
+
+func warnOfGap(after proof.Revision) { warn("%s", gapAfter(after)) }
+
+func gapAfter(r proof.Revision) string {
+	return fmt.Sprintf("%v: revisions after %v may have been saved and lost; see \"lanternpost findings\"", client.ErrGap, r)
 }
 
 type logCommand struct {
@@ -154,17 +163,37 @@ func (cmd *logCommand) Run(ctx context.Context, g *globals) error {
 		if err != nil {
 			return err
 		}
-		if i := slices.IndexFunc(history, func(b *client.Block) bool { return b.Gap }); i >= 0 {
-			warnOfGap(history[i].Revision)
-		}
-		return g.printHistory(history)
+		warnOfHistory(history)
+		return g.printHistory(history, history[0].Settled)
 	})
 }
 
-func (g *globals) printHistory(history []*client.Block) error {
-	results, lines := make([]revisionResult, len(history)), make([]string, len(history))
+// warnOfHistory says what is not known about a block's list of revisions.
+func warnOfHistory(history []*client.Block) {
+	if i := slices.IndexFunc(history, func(b *client.Block) bool { return b.Gap }); i >= 0 {
+		warnOfGap(history[i].Revision)
+	}
+	if !history[0].Settled {
+		warn("this list is unconfirmed: each revision in it is proven, but others may be missing, newer or older")
+	}
+	for _, b := range history {
+		for _, doubt := range doubtsOf(&client.Block{Revision: b.Revision, Fresh: true, Anchored: b.Anchored, Forked: b.Forked}, revision{}) {
+			warn("%s", doubt)
+		}
+	}
+}
+
+// printHistory marks each revision as unconfirmed if the list that it comes from is.
+func (g *globals) printHistory(history []*client.Block, confirmed bool) error {
+	type result struct {
+		revisionResult
+		Unconfirmed bool `json:"unconfirmed,omitempty"`
+		Unanchored  bool `json:"unanchored,omitempty"`
+		Forked      bool `json:"forked,omitempty"`
+	}
+	results, lines := make([]result, len(history)), make([]string, len(history))
 	for i, b := range history {
-		results[i] = resultOf(b)
+		results[i] = result{resultOf(b), !confirmed, !b.Anchored, b.Forked}
 		lines[i] = results[i].String()
 	}
 	return g.print(results, "%s", strings.Join(lines, "\n"))
@@ -209,14 +238,15 @@ func (cmd *pruneCommand) Run(ctx context.Context, g *globals) error {
 				kept = i + 1
 			}
 		}
-		if kept == 0 && slices.ContainsFunc(history, func(b *client.Block) bool { return b.Gap }) {
-			return fmt.Errorf("revision %v of %q: %w; %w", cmd.KeepFrom, cmd.Name, client.ErrNoRevision, client.ErrGap)
-		} else if kept == 0 {
-			return fmt.Errorf("revision %v of %q: %w", cmd.KeepFrom, cmd.Name, client.ErrNoRevision)
+		if kept == 0 {
+			return fmt.Errorf("revision %v of %q: %w", cmd.KeepFrom, cmd.Name, errNotIn(history))
+		}
+		if !history[0].Settled {
+			warn("the list of revisions is unconfirmed, so there may be more below %v than are shown or counted", cmd.KeepFrom)
 		}
 		if cmd.DryRun {
 			warnOfChunks(ctx, c, cmd.Name)
-			return g.printHistory(history[kept:])
+			return g.printHistory(history[kept:], history[0].Settled)
 		}
 		b, err := c.Prune(ctx, cmd.Name, cmd.KeepFrom.Revision)
 		if err != nil {
@@ -229,4 +259,16 @@ func (cmd *pruneCommand) Run(ctx context.Context, g *globals) error {
 			Pruned int `json:"pruned"`
 		}{resultOf(b), pruned}, "pruned %d revisions, by the order in revision %v", pruned, b.Revision)
 	})
+}
+
+// errNotIn returns the error for a revision that a block's list does not have.
+func errNotIn(history []*client.Block) error {
+	err := client.ErrNoRevision
+	if !history[0].Settled {
+		err = fmt.Errorf("%w: it is not listed, but the list is unconfirmed", client.ErrRefused)
+	}
+	if slices.ContainsFunc(history, func(b *client.Block) bool { return b.Gap }) {
+		return fmt.Errorf("%w; %w", err, client.ErrGap)
+	}
+	return err
 }

@@ -1,10 +1,8 @@
 package cli
 
 import (
-	"bufio"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -12,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
-	"text/tabwriter"
 	"time"
 
 	"lanternpost.org/lanternpost/archive"
@@ -28,26 +25,36 @@ const transferHeapBytes = 128 << 20
 type folderResult struct {
 	Name     string         `json:"name"`
 	Revision proof.Revision `json:"revision"`
-	Others   int64          `json:"folders_and_links,omitempty"` // left out if the manifest does not say
-	Files    int64          `json:"files"`
-	Size     int64          `json:"size"`
-	Gap      bool           `json:"gap,omitempty"`
-	Time     time.Time      `json:"time,omitzero"`
-	Title    string         `json:"title,omitempty"`
-	Note     string         `json:"note,omitempty"`
+	*caveats
+	Others int64     `json:"folders_and_links,omitempty"` // left out if the manifest does not say
+	Files  int64     `json:"files"`
+	Size   int64     `json:"size"`
+	Time   time.Time `json:"time,omitzero"`
+	Title  string    `json:"title,omitempty"`
+	Note   string    `json:"note,omitempty"`
 }
 
-func describeFolder(f *archive.Folder) folderResult {
-	others := f.FoldersAndLinks
-	if others == archive.Uncounted {
-		others = 0
+// caveats say how far an answer about a folder can be trusted, as those of get do.
+type caveats struct {
+	Fresh    bool `json:"fresh"`
+	Anchored bool `json:"anchored"`
+	Forked   bool `json:"forked"`
+	Gap      bool `json:"gap,omitempty"`
+}
+
+func describeFolder(f *archive.Folder) folderResult { return describeSummary(f.Summary()) }
+
+func describeSummary(s archive.Summary) folderResult {
+	r := folderResult{Name: s.Name, Revision: s.Revision, Files: s.Files, Size: s.Bytes, Title: s.Title, Note: s.Note}
+	if s.FoldersAndLinks != archive.Uncounted {
+		r.Others = s.FoldersAndLinks
 	}
-	r := folderResult{Name: f.Name, Others: others, Files: f.Files, Size: f.Bytes, Title: f.Title, Note: f.Note}
-	if f.Block != nil {
-		r.Revision, r.Gap = f.Block.Revision, f.Block.Gap
+	if s.Revision.IsZero() { // it was a dry run
+		return r
 	}
-	if f.Block != nil && f.Date != 0 {
-		r.Time = f.Date.Std().UTC()
+	r.caveats = &caveats{s.Fresh, s.Anchored, s.Forked, s.Gap}
+	if s.Date != 0 {
+		r.Time = s.Date.Std().UTC()
 	}
 	return r
 }
@@ -99,21 +106,25 @@ func (v versionFlag) open(ctx context.Context, g *globals, name string, f func(*
 		warnOfDoubts(folder.Block, v.Revision)
 		folder.FoldersAndLinks = cmp.Or(v.MaxFolders, folder.FoldersAndLinks)
 		if err = f(folder); errors.Is(err, archive.ErrInflated) {
-			return fmt.Errorf("%w; if you trust it, say how many to allow with --max-folders", err)
+			err = fmt.Errorf("%w; if you trust it, say how many to allow with --max-folders", err)
+		}
+		if err != nil && folder.Block.Gap && !errors.Is(err, client.ErrGap) {
+			err = fmt.Errorf("%w; %w", err, client.ErrGap)
 		}
 		return err
 	})
 }
 
 type addCommand struct {
-	Path    string   `arg:"" name:"dir" help:"The folder or file to store."`
-	Name    string   `arg:"" help:"The name to keep it under. Each change becomes a new revision."`
-	Receipt string   `placeholder:"OUT" help:"Also write the folder's receipt to this file."`
-	Title   string   `placeholder:"TEXT" help:"A title for the folder, which later revisions keep."`
-	Note    string   `placeholder:"TEXT" help:"A note on this revision."`
-	Exclude []string `placeholder:"PATTERN" sep:"none" help:"Leave out every file or folder whose name matches, such as '*.tmp'. A pattern with a slash is matched against the path from the top. May be repeated."`
-	DryRun  bool     `short:"n" help:"List what would be stored and say how much would be uploaded, but change nothing."`
-	Resend  bool     `help:"Upload everything, even what the network says it has."`
+	Path     string   `arg:"" name:"dir" help:"The folder or file to store."`
+	Name     string   `arg:"" help:"The name to keep it under. Each change becomes a new revision."`
+	Receipt  string   `placeholder:"OUT" help:"Also write the folder's receipt to this file."`
+	Title    string   `placeholder:"TEXT" help:"A title for the folder, which later revisions keep."`
+	Note     string   `placeholder:"TEXT" help:"A note on this revision."`
+	Exclude  []string `placeholder:"PATTERN" sep:"none" help:"Leave out every file or folder whose name matches, such as '*.tmp'. A pattern with a slash is matched against the path from the top. May be repeated."`
+	DryRun   bool     `short:"n" help:"List what would be stored and say how much would be uploaded, but change nothing."`
+	Resend   bool     `help:"Upload everything, even what the network says it has."`
+	MendList bool     `help:"Afterwards declare the list of folders whole, which ends its gap. Use it once every folder that was lost from the list has been added again."`
 }
 
 func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
@@ -144,11 +155,16 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 			folderResult
 			Uploaded int64 `json:"uploaded"` // bytes of files, before compression
 			Diverted int64 `json:"diverted_chunks,omitempty"`
-		}{describeFolder(folder), moved, progress.Diverted.Load()}
+			Unlisted bool  `json:"unlisted,omitempty"`
+			ListGap  bool  `json:"list_gap,omitempty"`
+		}{describeFolder(folder), moved, progress.Diverted.Load(), folder.Unlisted != nil, folder.ListGap && !cmd.MendList}
 		if cmd.DryRun {
 			return g.print(result, "would save %d files, %v, of which %v would have to be uploaded", folder.Files, size(folder.Bytes), size(moved))
 		}
 		saved()
+		if err := cmd.seeToList(ctx, a, folder); err != nil {
+			return err
+		}
 		if cmd.Receipt != "" {
 			if err := writeReceipt(ctx, folder, cmd.Receipt); err != nil {
 				return fmt.Errorf("revision %v is saved, but its receipt could not be written: %v", folder.Block.Revision, err)
@@ -156,6 +172,23 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 		}
 		return g.print(result, "saved revision %v: %d files, %v, of which %v had to be uploaded", folder.Block.Revision, folder.Files, size(folder.Bytes), size(moved))
 	})
+}
+
+const mendListAdvice = `once every folder is listed again, "add --mend-list" ends this`
+
+// seeToList mends the list of folders if that was asked for, and says what is still wrong with it.
+func (cmd *addCommand) seeToList(ctx context.Context, a *archive.Archive, folder *archive.Folder) error {
+	if folder.Unlisted != nil {
+		warn("the folder is saved and can be read by its name, but ls may leave it out until you run this command again; entering it in the list gave: %v", folder.Unlisted)
+	}
+	if cmd.MendList {
+		if err := a.MendList(ctx); err != nil {
+			return fmt.Errorf("revision %v is saved, but could not %v", folder.Block.Revision, err) // not wrapped: something was written
+		}
+	} else if folder.ListGap {
+		warn("the list of folders has a gap, and may have lost other names; %s", mendListAdvice)
+	}
+	return nil
 }
 
 // encloses reports whether path is outer or lies below it, wherever links to either lead.
@@ -251,75 +284,6 @@ func writeReceipt(ctx context.Context, folder *archive.Folder, path string) erro
 	}
 	_, err = io.Copy(out, io.NewSectionReader(draft, 0, math.MaxInt64))
 	return errors.Join(err, out.Close())
-}
-
-type lsCommand struct {
-	Name string `arg:"" optional:"" help:"A folder whose files to list."`
-	versionFlag
-}
-
-func (cmd *lsCommand) Run(ctx context.Context, g *globals) error {
-	if cmd.Name != "" {
-		return cmd.open(ctx, g, cmd.Name, func(folder *archive.Folder) error { return listFiles(ctx, g, folder) })
-	}
-	if !cmd.Revision.IsZero() {
-		return badInput("--revision needs a folder's name")
-	}
-	return g.withArchive(func(a *archive.Archive) error {
-		folders, gap, err := a.Folders(ctx)
-		if err != nil {
-			return err
-		}
-		if gap {
-			warn("%v: folders, or their newest revisions, may be missing from this list; see \"lanternpost findings\"", client.ErrGap)
-		}
-		results := make([]folderResult, len(folders))
-		for i, f := range folders {
-			results[i] = describeFolder(f)
-		}
-		if g.JSON {
-			return g.print(results, "")
-		}
-		table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-		for _, r := range results {
-			fmt.Fprintf(table, "%s\t%v\t%d files%s\t%v\n", r.Name, r.Revision, r.Files, also(int(r.Others), "folders and links"), size(r.Size))
-		}
-		return table.Flush()
-	})
-}
-
-type entryResult struct {
-	Path     string         `json:"path"`
-	Kind     archive.Kind   `json:"kind"`
-	Size     int64          `json:"size"`
-	Modified time.Time      `json:"modified"`
-	SHA256   archive.Digest `json:"sha256,omitzero"`
-	Target   string         `json:"target,omitempty"`
-}
-
-// listFiles prints as it goes, so that a tree of any size takes no memory.
-func listFiles(ctx context.Context, g *globals, folder *archive.Folder) error {
-	out := bufio.NewWriter(os.Stdout)
-	defer out.Flush()
-	if !g.JSON {
-		err := folder.Walk(ctx, func(e archive.Entry) error {
-			_, err := fmt.Fprintln(out, entryLine(e))
-			return err
-		})
-		return errors.Join(err, out.Flush())
-	}
-	out.WriteString("[")
-	separator := ""
-	err := folder.Walk(ctx, func(e archive.Entry) error {
-		out.WriteString(separator)
-		separator = ","
-		return json.NewEncoder(out).Encode(entryResult{e.Path, e.Kind, e.Size, e.Modified.UTC(), e.SHA256, e.Target})
-	})
-	if err != nil {
-		return err
-	}
-	out.WriteString("]\n")
-	return out.Flush()
 }
 
 func entryLine(e archive.Entry) string {

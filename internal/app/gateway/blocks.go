@@ -39,7 +39,7 @@ func (g *gateway) read(w http.ResponseWriter, r *http.Request, c *client.Client,
 	ctx, cancel := client.WithTimeout(r.Context(), g.Timeout)
 	defer cancel()
 	if r.URL.Query().Has("log") {
-		return serveLog(ctx, w, c, name, t.floor)
+		return serveLog(ctx, w, c, name, t)
 	}
 	// HEAD and ?proof fetch the bytes too, so that they name the revision that GET would.
 	b, err := c.Get(ctx, name, t.options())

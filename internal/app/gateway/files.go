@@ -39,7 +39,7 @@ func (g *gateway) file(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if len(segments) == 1 {
-		return serveFolders(w, r, a)
+		return g.serveFolders(w, r, a)
 	}
 	t, err := readTerms(r)
 	if err != nil {
@@ -62,12 +62,12 @@ func (g *gateway) file(w http.ResponseWriter, r *http.Request) error {
 		case entry.Kind == archive.Dir:
 			return serveDir(w, r, folder, entry)
 		case entry.Kind == archive.Link:
-			return fmt.Errorf("%w: %q is a link to %q, and links are not followed", client.ErrAbsent, at, entry.Target)
+			return folder.Lacks(fmt.Sprintf("%q is a link to %q, and links are not followed", at, entry.Target))
 		}
 		f = newFile(entry)
 	}
 	if strings.HasSuffix(r.URL.Path, "/") {
-		return fmt.Errorf("%w: %q is not a folder", client.ErrAbsent, at)
+		return folder.Lacks(fmt.Sprintf("%q is not a folder", at))
 	}
 	return g.serveFile(w, r, folder, key, f)
 }
@@ -139,7 +139,7 @@ func (g *gateway) openFolder(w http.ResponseWriter, a *archive.Archive, segments
 			first.name = strings.Clone(first.name)
 			g.nameSegments.Put(first, n)
 		}
-		if !errors.Is(err, client.ErrAbsent) && !errors.Is(err, archive.ErrFormat) {
+		if err == nil || status(err) != http.StatusNotFound {
 			return folder, strings.Join(segments[n:], "/"), err
 		}
 		notFound = cmp.Or(notFound, err)

@@ -60,6 +60,7 @@ type Config struct {
 type gateway struct {
 	Config
 	heads        *heads
+	lists        lists
 	archives     *recent.Map[string, *archive.Archive]
 	nameSegments *recent.Map[headKey, int] // in the last folder found under a first segment, if more than one
 	chunks       *archive.Cache
@@ -69,7 +70,7 @@ type gateway struct {
 // New returns the handler of a gateway.
 func New(c Config) http.Handler {
 	g := &gateway{
-		Config: c, heads: newHeads(headKey.open),
+		Config: c, heads: newHeads(headKey.open), lists: lists{queues: make(map[listKey]*listQueue)},
 		archives: recent.New[string, *archive.Archive](maxCollections), nameSegments: recent.New[headKey, int](maxCollections),
 		chunks: archive.NewCache(max(c.CacheBytes/2, leastChunkCache)), files: recent.NewCache[fileKey, *file](c.CacheBytes / 2),
 	}

@@ -91,17 +91,22 @@ func redirected(w http.ResponseWriter, r *http.Request) bool {
 	return true
 }
 
-func serveFolders(w http.ResponseWriter, r *http.Request, a *archive.Archive) error {
+func (g *gateway) serveFolders(w http.ResponseWriter, r *http.Request, a *archive.Archive) error {
 	if redirected(w, r) {
 		return nil
 	}
-	page := listing{w: w, title: "Folders"}
-	folders, gap, err := a.Folders(r.Context())
-	markGap(w, gap)
-	for _, f := range folders {
-		page.add(row{f.Name + "/", link(f.Name) + "/", humanize.IBytes(uint64(f.Bytes)), "revision " + f.Block.Revision.String()})
+	list, err := g.list(w, r, a)
+	if err != nil {
+		return err
 	}
-	return page.finish(err)
+	page := listing{w: w, title: "Folders"}
+	for _, f := range list.Folders {
+		page.add(row{f.Name + "/", link(f.Name) + "/", humanize.IBytes(uint64(f.Bytes)), "revision " + f.Revision.String()})
+	}
+	if !list.Fresh() {
+		page.add(row{Name: "The network cannot confirm this list: there may be more folders, or newer revisions."})
+	}
+	return page.finish(nil)
 }
 
 func serveDir(w http.ResponseWriter, r *http.Request, folder *archive.Folder, dir archive.Entry) error {
@@ -126,6 +131,9 @@ func serveDir(w http.ResponseWriter, r *http.Request, folder *archive.Folder, di
 		case archive.Link:
 			page.add(row{e.Name() + " → " + e.Target, "", "", modified})
 		}
+	}
+	if !folder.Block.Fresh && query == "" {
+		page.add(row{Name: "The network cannot confirm this list: there may be a newer revision."})
 	}
 	return page.finish(nil)
 }

@@ -1,0 +1,140 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"lanternpost.org/lanternpost/client"
+)
+
+// catalogueAttempts bounds how often a writer gives way to others who are changing the same volume.
+const catalogueAttempts = 32
+
+// An enlisting is how entering a name in the catalogue went.
+type enlisting struct {
+	gap bool // other names may have been lost
+	err error
+}
+
+// enlist puts name in a volume, without losing what others add meanwhile.
+func (a *Archive) enlist(ctx context.Context, name string) (e enlisting) {
+	for attempt := 1; ; attempt++ {
+		volumes := a.volumes(ctx, false)
+		e = enlisting{gap: slices.ContainsFunc(volumes, func(v part) bool { return v.gap })}
+		if slices.ContainsFunc(volumes, func(v part) bool { return v.has(name) }) {
+			return e
+		}
+		open := slices.IndexFunc(volumes, func(v part) bool { return !v.closed })
+		if open < 0 {
+			e.err = errors.New("the list of folders is full")
+			return e
+		}
+		v := volumes[open]
+		if e.err = v.refusal; e.err == nil {
+			v.names = sortedSet(append(v.names, name))
+			e.err = a.rewrite(ctx, v)
+		}
+		// Reading again is of little use if the newest revision is one that the read could not get.
+		if !errors.Is(e.err, client.ErrConflict) || attempt == catalogueAttempts || v.unconfirmed && attempt >= attempts {
+			return e
+		}
+		time.Sleep(rand.N(time.Duration(attempt) * 10 * time.Millisecond))
+	}
+}
+
+// rewrite saves a volume, on condition that it is still at the revision that was read.
+func (a *Archive) rewrite(ctx context.Context, v part) error {
+	lines := slices.Clone(v.names)
+	if v.gap {
+		lines = append(lines, gapLine)
+	}
+	if v.closed {
+		lines = append(lines, moreLine)
+	}
+	_, err := a.put(ctx, a.blocks, v.name, []byte(strings.Join(lines, "\n")), client.PutOptions{IfRevision: v.revision, IfAbsent: v.revision.IsZero()})
+	return err
+}
+
+// enlistElsewhere puts name in a supplement. It prefers one without a gap, since it must leave a lasting mark in any other.
+func (a *Archive) enlistElsewhere(ctx context.Context, name string) (err error) {
+	var withGap []string
+	for i := range supplements {
+		switch s := a.supplement(ctx, i); {
+		case s.has(name):
+			return nil
+		case s.gap:
+			withGap = append(withGap, s.name)
+		case s.refusal != nil:
+			err = s.refusal
+		default:
+			if _, err = a.put(ctx, a.blocks, s.name, []byte(name), client.PutOptions{}); err == nil {
+				return nil
+			}
+		}
+	}
+	for _, block := range withGap {
+		if _, err = a.put(ctx, a.blocks, block, []byte(name+"\n"+gapLine), client.PutOptions{}); err == nil {
+			return nil
+		}
+	}
+	return err
+}
+
+// MendList declares the list of folders whole as far as it can be read now, which ends its gap.
+// It is for an owner who has added every folder again after a loss.
+func (a *Archive) MendList(ctx context.Context) error {
+	for i := 0; i < maxVolumes; i++ {
+		if found, err := a.replaceIfUnreadable(ctx, volumeName(i)); err != nil {
+			return fmt.Errorf("mend the list of folders: %w", err)
+		} else if !found {
+			break
+		}
+	}
+	c, err := a.catalogue(ctx)
+	followed := false // by a volume that has something
+	for _, v := range slices.Backward(c.volumes) {
+		if err == nil && v.gap {
+			v.gap, v.closed = false, v.closed || followed
+			if err = v.refusal; err == nil {
+				err = a.rewrite(ctx, v)
+			}
+		}
+		followed = followed || len(v.names) > 0
+	}
+	for _, s := range c.supplements {
+		if err == nil && (s.gap || s.unconfirmed) {
+			_, err = a.put(ctx, a.blocks, s.name, []byte(wholeLine), client.PutOptions{})
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("mend the list of folders: %w", err)
+	}
+	return nil
+}
+
+// replaceIfUnreadable writes what is left of a volume over a newest revision whose bytes are lost.
+func (a *Archive) replaceIfUnreadable(ctx context.Context, name string) (found bool, err error) {
+	newest, err := a.get(ctx, a.chunks, name, client.GetOptions{NoBytes: true})
+	if errors.Is(err, client.ErrAbsent) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	err = a.persist(ctx, func() error {
+		_, err := a.get(ctx, a.chunks, name, client.GetOptions{Revision: newest.Revision})
+		return err
+	})
+	if !errors.Is(err, client.ErrRefused) {
+		return true, err
+	}
+	v := part{name: name, revision: newest.Revision, gap: true, closed: newest.Size >= fullVolumeBytes}
+	if older, err := a.get(ctx, a.chunks, name, client.GetOptions{}); err == nil {
+		v.take(older.Data)
+	}
+	return true, a.rewrite(ctx, v)
+}

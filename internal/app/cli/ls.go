@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"text/tabwriter"
+	"time"
+
+	"lanternpost.org/lanternpost/archive"
+	"lanternpost.org/lanternpost/client"
+)
+
+type lsCommand struct {
+	Name string `arg:"" optional:"" help:"A folder whose files to list."`
+	versionFlag
+}
+
+// A list in JSON has its caveats in each of its items. One that is empty and in doubt has an item that holds nothing else.
+func (cmd *lsCommand) Run(ctx context.Context, g *globals) error {
+	if cmd.Name != "" {
+		return cmd.open(ctx, g, cmd.Name, func(folder *archive.Folder) error {
+			if g.JSON {
+				return listFilesAsJSON(ctx, folder, cmd.doubts(folder))
+			}
+			return listFiles(ctx, folder)
+		})
+	}
+	if !cmd.Revision.IsZero() {
+		return badInput("--revision needs a folder's name")
+	}
+	return g.withArchive(func(a *archive.Archive) error {
+		list, err := a.List(ctx, false)
+		if err != nil {
+			return err
+		}
+		warnOfList(list)
+		return g.printFolders(list)
+	})
+}
+
+// doubts returns a folder's caveats, or nil if there is nothing to beware of.
+func (cmd *lsCommand) doubts(folder *archive.Folder) *caveats {
+	c := describeFolder(folder).caveats
+	if (c.Fresh || !cmd.Revision.IsZero()) && c.Anchored && !c.Forked && !c.Gap {
+		return nil
+	}
+	return c
+}
+
+func warnOfList(list *archive.List) {
+	if list.Gap {
+		warn("%v: folders may be missing from this list; see \"lanternpost findings\"; %s", client.ErrGap, mendListAdvice)
+	} else if list.Unconfirmed {
+		warn("this list is unconfirmed: too few members answered, and folders may be missing from it")
+	}
+	for _, name := range list.Unread {
+		warn("%q is left out: its newest revision may have been lost", name)
+	}
+	for _, f := range list.Folders {
+		b := client.Block{Revision: f.Revision, Fresh: f.Fresh, Anchored: f.Anchored, Forked: f.Forked, Gap: f.Gap}
+		for _, doubt := range doubtsOf(&b, revision{}) {
+			warn("%q: %s", f.Name, doubt)
+		}
+	}
+}
+
+func (g *globals) printFolders(list *archive.List) error {
+	whole := !list.Gap && !list.Unconfirmed
+	if g.JSON && len(list.Folders) == 0 && !whole {
+		return g.print([]caveats{{Anchored: true, Gap: list.Gap}}, "")
+	}
+	results := make([]folderResult, len(list.Folders))
+	for i, f := range list.Folders {
+		f.Fresh, f.Gap = f.Fresh && whole, f.Gap || list.Gap
+		results[i] = describeSummary(f)
+	}
+	if g.JSON {
+		return g.print(results, "")
+	}
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	for _, r := range results {
+		fmt.Fprintf(table, "%s\t%v\t%d files%s\t%v\n", r.Name, r.Revision, r.Files, also(int(r.Others), "folders and links"), size(r.Size))
+	}
+	return table.Flush()
+}
+
+type entryResult struct {
+	Path     string         `json:"path"`
+	Kind     archive.Kind   `json:"kind"`
+	Size     int64          `json:"size"`
+	Modified time.Time      `json:"modified"`
+	SHA256   archive.Digest `json:"sha256,omitzero"`
+	Target   string         `json:"target,omitempty"`
+	*caveats
+}
+
+// listFiles prints as it goes, so that a tree of any size takes no memory.
+func listFiles(ctx context.Context, folder *archive.Folder) error {
+	out := bufio.NewWriter(os.Stdout)
+	err := folder.Walk(ctx, func(e archive.Entry) error {
+		_, err := fmt.Fprintln(out, entryLine(e))
+		return err
+	})
+	return errors.Join(err, out.Flush())
+}
+
+// listFilesAsJSON leaves the list open if it fails part of the way, so that it cannot pass for whole.
+func listFilesAsJSON(ctx context.Context, folder *archive.Folder, doubts *caveats) error {
+	out := bufio.NewWriter(os.Stdout)
+	defer out.Flush()
+	separator := "["
+	item := func(value any) error {
+		out.WriteString(separator)
+		separator = ","
+		return json.NewEncoder(out).Encode(value)
+	}
+	err := folder.Walk(ctx, func(e archive.Entry) error {
+		return item(entryResult{e.Path, e.Kind, e.Size, e.Modified.UTC(), e.SHA256, e.Target, doubts})
+	})
+	if empty := separator == "["; err == nil && empty && doubts != nil {
+		err = item(doubts)
+	} else if err == nil && empty {
+		out.WriteString("[")
+	}
+	if err != nil {
+		return err
+	}
+	out.WriteString("]\n")
+	return out.Flush()
+}
