@@ -183,6 +183,9 @@ func testGatewayFolders(t *testing.T, n *network) {
 	b.get(200, "site/index.html", "Range: bytes=0-1,0-1").is(page)
 	b.get(200, "site/index.html", "Range: bytes=0-1", `If-Range: "other"`).is(page)
 	b.get(416, "site/index.html", "Range: bytes=999-")
+	b.get(416, "site/sub/large", "Range: bytes=-0").has("Cache-Control: no-store")
+	b.get(200, "site/%3Cimg%20src=x%3E", "Range: bytes=-5").is("")
+	b.get(200, "site/index.html", "Range: bytes=3-", "If-Unmodified-Since: Fri, 01 Jan 2100 00:00:00 GMT").is(page)
 
 	// A cached file is never stale, and only one whose revision is named may be kept without asking.
 	old := b.get(200, "site/index.html").has("Cache-Control: no-cache", "Access-Control-Allow-Origin: *").Get("Lanternpost-Revision")

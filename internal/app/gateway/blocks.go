@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	"crypto/subtle"
 	"errors"
@@ -60,16 +59,15 @@ func (g *gateway) read(w http.ResponseWriter, r *http.Request, c *client.Client,
 }
 
 func sendBytes(w http.ResponseWriter, r *http.Request, tag string, body []byte) {
-	w.Header().Set("ETag", tag)
-	w.Header().Set("Content-Type", "application/octet-stream")
-	if isConditional(r) {
-		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(body))
-		return
+	h := w.Header()
+	h.Set("ETag", tag)
+	h.Set("Content-Type", "application/octet-stream")
+	h.Set("Accept-Ranges", "bytes")
+	h.Set("Content-Length", strconv.Itoa(len(body)))
+	status, from, to := choosePart(w, r, int64(len(body)), time.Time{})
+	if w.WriteHeader(status); from < to {
+		writeBody(w, r, body[from:to])
 	}
-	// ServeContent would copy the bytes, and send them 32 KB at a time.
-	w.Header().Set("Accept-Ranges", "bytes")
-	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	writeBody(w, r, body)
 }
 
 func (g *gateway) write(w http.ResponseWriter, r *http.Request, c *client.Client, name string) error {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"iter"
 	"mime"
 	"net/http"
@@ -12,7 +11,6 @@ import (
 	"path"
 	"strconv"
 	"strings"
-	"time"
 
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
@@ -178,12 +176,8 @@ func newFile(e archive.Entry) *file {
 func (g *gateway) serveFile(w http.ResponseWriter, r *http.Request, folder *archive.Folder, key fileKey, f *file) error {
 	h := w.Header()
 	h["Etag"], h["Last-Modified"], h["Accept-Ranges"], h["Content-Length"], h["Content-Type"] = f.tag, f.modified, acceptBytes, f.length, f.kind
-	status, from, to := choosePart(w, r, f)
-	if status != http.StatusOK && status != http.StatusPartialContent || r.Method == http.MethodHead && f.kind != nil {
-		h.Del("Content-Length")
-		if status < http.StatusMultipleChoices {
-			h.Set("Content-Length", strconv.FormatInt(to-from, 10))
-		}
+	status, from, to := choosePart(w, r, f.Size, f.Modified)
+	if status >= http.StatusMultipleChoices || r.Method == http.MethodHead && f.kind != nil {
 		w.WriteHeader(status)
 		return nil
 	}
@@ -236,41 +230,8 @@ func (g *gateway) stream(w http.ResponseWriter, r *http.Request, status int, atS
 			break
 		}
 	}
+	if !begun {
+		return errors.New("the file's chunks gave no bytes") // or net/http would send an empty 200
+	}
 	return nil
 }
-
-// choosePart applies a request's conditions and range. It sets the headers that follow from them, and returns the
-// status and the bytes to send. Several ranges get the whole file, as HTTP allows: they could make us fetch it many times over.
-func choosePart(w http.ResponseWriter, r *http.Request, f *file) (status int, from, to int64) {
-	if !isConditional(r) {
-		return http.StatusOK, 0, f.Size
-	}
-	// The standard library knows the rules, but would not tell the reader where the range ends. So it answers a HEAD.
-	head := r.Clone(r.Context())
-	if head.Method = http.MethodHead; strings.Contains(r.Header.Get("Range"), ",") {
-		head.Header.Del("Range")
-	}
-	// Two versions of a file can have the same time, and a later one an earlier time.
-	head.Header.Del("If-Modified-Since")
-	verdict := &verdict{header: w.Header()}
-	http.ServeContent(verdict, head, "", cmp.Or(f.Modified, time.Unix(0, 0)), io.NewSectionReader(nil, 0, f.Size))
-	if verdict.status != http.StatusPartialContent {
-		return verdict.status, 0, f.Size
-	}
-	fmt.Sscanf(w.Header().Get("Content-Range"), "bytes %d-%d", &from, &to)
-	return verdict.status, from, to + 1
-}
-
-func isConditional(r *http.Request) bool {
-	return r.Header["Range"] != nil || r.Header["If-None-Match"] != nil || r.Header["If-Match"] != nil || r.Header["If-Unmodified-Since"] != nil
-}
-
-// A verdict is an http.ResponseWriter that keeps the status and sends nothing.
-type verdict struct {
-	header http.Header
-	status int
-}
-
-func (v *verdict) Header() http.Header         { return v.header }
-func (v *verdict) WriteHeader(status int)      { v.status = status }
-func (v *verdict) Write(p []byte) (int, error) { return len(p), nil }
