@@ -40,7 +40,7 @@ func addFile(t *testing.T, n *network, name string, content []byte) string {
 
 func TestWhatTheGatewayTellsCachesIsTrue(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "archive-15", "archive-29") {
+	if knownbug.OpenTimed(t, "archive-29") {
 		return
 	}
 	n := startNetwork(t, 7)

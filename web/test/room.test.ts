@@ -5,7 +5,7 @@ import { execFileSync } from "node:child_process";
 import { cpSync, readFileSync, rmSync } from "node:fs";
 import { type TestContext, after, test } from "node:test";
 import axe from "axe-core";
-import { type BrowserContextOptions, chromium } from "playwright-core";
+import { type BrowserContextOptions, type Page, chromium } from "playwright-core";
 import { Reader, hex, utf8 } from "../verify/codec.ts";
 import { parseGenesis, verifyProof } from "../verify/index.ts";
 import { Forger } from "./forge.ts";
@@ -96,6 +96,28 @@ test("a gateway that cached a revision before it was stamped comes to say when i
     assert(tries < 60, "it never got its stamp");
     await r.page.waitForTimeout(1000);
   }
+});
+
+// This goes straight to the real gateway, so that the browser's own cache takes part.
+test("a browser that came before the stamp never calls the stamped proof unanchored", async () => {
+  let name = "";
+  const visit = async (page: Page) => {
+    await page.goto("about:blank").then(() => page.goto(`${library.gateway}/read/#/${library.collection}/${name}`));
+    await page.getByText("stewards vouch").waitFor();
+    return page.innerText("main");
+  };
+  const early = await browser.newPage();
+  for (let tries = 0; !name || /and before/.test(await visit(early)); tries++) library.run("add", "minutes", (name = `new${tries}`));
+  for (let tries = 0; !/and before/.test(await visit(await browser.newPage())); tries++) {
+    assert(tries < 30, "it never got its stamp");
+    await early.waitForTimeout(3000);
+  }
+
+  // By then the charter has expired, and only the stamp anchors the proof.
+  const newcomer = await browser.newPage();
+  for (const page of [early, newcomer]) await page.clock.setFixedTime(Date.now() + 2 * 3600_000);
+  assert.doesNotMatch(await visit(newcomer), /unanchored/);
+  assert(!/The proof is unanchored/.test(await visit(early)), "the early reader is told that the writer could have made the proof up");
 });
 
 test("an honest gateway refuses, and is not blamed, if it cannot reach this browser's floor", async (t) => {

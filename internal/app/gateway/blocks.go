@@ -50,8 +50,13 @@ func (g *gateway) read(w http.ResponseWriter, r *http.Request, c *client.Client,
 		if body, err = b.Proof.MarshalBinary(); err != nil {
 			return err
 		}
+		// A proof gains a stamp while its revision, which is its tag, stays. So no earlier copy is ever called good, or continued.
+		w.Header()["Cache-Control"] = cacheNever
+		r = r.Clone(ctx)
+		r.Header.Del("If-None-Match")
+		r.Header.Del("Range")
 	} else {
-		t.allowCaching(w, b) // but not of a proof, which may yet gain a stamp
+		t.allowCaching(w, b)
 	}
 	describe(w, b)
 	sendBytes(w, r, etag(b.Revision), body)
