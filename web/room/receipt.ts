@@ -27,6 +27,7 @@ function destination(link: v.Entry): v.Path {
 /**
  * compare holds the files that the reader chose against a receipt's. A browser shows no links. It may follow one, and
  * Chromium may leave out the very folder that one leads to. So a file that is absent from such a folder is only unseen.
+ * One that is shown where the receipt has a link may be what the link leads to, or anything that has been put in its place.
  */
 async function compare(receipt: v.Receipt, chosen: File[], progress: (done: number) => void) {
   const copies = new Map(chosen.map((file) => [v.toPath(v.utf8(file.webkitRelativePath.replace(/^[^/]*\//, ""))), file]));
@@ -43,8 +44,9 @@ async function compare(receipt: v.Receipt, chosen: File[], progress: (done: numb
     else if (!(await v.matches(receipt.chunks, entry, { size: copy.size, read: (from, to) => bytesOf(copy.slice(from, to)) }))) differences.push(`${readable(entry.path)} differs`);
   }
   for (let done = 0; done < files.length; progress((done += filesAtOnce))) await Promise.all(files.slice(done, done + filesAtOnce).map(check));
+  const atLinks = [...copies.keys()].filter((path) => within(path, linkPaths));
   for (const path of copies.keys()) if (!within(path, linkPaths)) differences.push(`${readable(path)} is not in the receipt`);
-  return { differences: differences.sort(), unseen };
+  return { differences: differences.sort(), unseen, atLinks, links: links.length };
 }
 
 function comparison(page: Page, receipt: v.Receipt): HTMLElement {
@@ -52,16 +54,19 @@ function comparison(page: Page, receipt: v.Receipt): HTMLElement {
   const report = async () => {
     const progress = h<HTMLProgressElement>("progress", { max: `${receipt.folder.files}`, "aria-label": "Files compared" });
     fill(result, progress);
-    const { differences: found, unseen } = await compare(receipt, [...input.files!], (done) => (progress.value = done));
+    const { differences: found, unseen, atLinks, links } = await compare(receipt, [...input.files!], (done) => (progress.value = done));
     if (!progress.isConnected) return; // The reader has chosen another folder since.
     const partly = unseen > 0 && h("p.caution", {}, h("b", {}, `${counted(unseen, "file")} could not be compared. `),
       "They are missing, or this browser hides their folder because a link leads to it. The command ", h("code", {}, "lanternpost verify"), " can tell.");
-    if (!found.length && partly) return fill(result, partly, soft("All the others match."));
-    if (!found.length) return fill(result, h("p.seal", {}, h("b", {}, "The files match."), ` That folder has exactly the receipt’s ${counted(receipt.folder.files, "file")}, byte for byte.`));
+    const suspect = atLinks.length > 0 && h("p.caution", {}, h("b", {}, `${counted(atLinks.length, "file")} could not be checked, such as ${readable(atLinks[0])}. `),
+      "The receipt has a link there. This browser may have followed it, or something else may have taken its place. The command ", h("code", {}, "lanternpost verify"), " can tell.");
+    if (!found.length && (partly || suspect)) return fill(result, partly, suspect, soft("All the others match."));
+    const linksUnseen = links > 0 && soft(`A browser cannot see links, so the receipt’s ${counted(links, "link")} went unchecked.`);
+    if (!found.length) return fill(result, h("p.seal", {}, h("b", {}, "The files match."), ` That folder has exactly the receipt’s ${counted(receipt.folder.files, "file")}, byte for byte.`), linksUnseen);
     const list = new Catalogue("difference", 500, h("ul.differences"));
     for (const text of found) list.add(text, () => h("li", {}, text));
     list.draw();
-    fill(result, alarm("The files do not match.", "That folder is not the one that was saved."), partly, list.element);
+    fill(result, alarm("The files do not match.", "That folder is not the one that was saved."), partly, suspect, list.element);
   };
   const input = h<HTMLInputElement>("input", { type: "file", webkitdirectory: "", change: () => report().catch(page.fail) });
   return h("div.step", {}, field("A folder on this device to compare with it", input), result);

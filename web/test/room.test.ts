@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { cpSync, readFileSync, rmSync } from "node:fs";
+import { cpSync, readFileSync, rmSync, symlinkSync } from "node:fs";
 import { type TestContext, after, test } from "node:test";
 import axe from "axe-core";
 import { type BrowserContextOptions, type Page, chromium } from "playwright-core";
@@ -384,6 +384,23 @@ test("a copy checks a receipt and a folder with no network", async (t) => {
   await r.page.getByLabel("The receipt").setInputFiles({ name: "forged", mimeType: "application/octet-stream", buffer: forged });
   await r.sees("This receipt proves nothing.");
   assert.equal(r.gateway.sentBytes, 0);
+});
+
+test("a folder in which a link has been replaced does not match its receipt", async () => {
+  library.write("kit/bin/setup", "echo hello\n");
+  symlinkSync("bin/setup", library.at("kit/install.sh"));
+  library.run("add", "kit", "kit", "--receipt", "kit.receipt");
+  rmSync(library.at("kit/install.sh"));
+  library.write("kit/install.sh", "echo something else\n");
+  assert.throws(() => library.run("verify", "kit.receipt", "kit"), /differs/);
+
+  const page = await browser.newPage();
+  await page.goto(`${library.gateway}/read/#/receipt`);
+  await page.getByLabel("The receipt").setInputFiles(library.at("kit.receipt"));
+  await page.getByLabel("A folder on this device").setInputFiles(library.at("kit"));
+  const verdict = page.locator(".step [role=status] > p").first();
+  await verdict.waitFor();
+  assert.doesNotMatch(await verdict.innerText(), /has exactly the receipt/);
 });
 
 test("a copy reads a folder of 753a175, and no other network's", async (t) => {
