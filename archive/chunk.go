@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -121,8 +122,13 @@ func (a *Archive) chunk(ctx context.Context, id ChunkID, progress func(bytes int
 		return plain, err
 	}
 	plain, err := a.Cache.load(ctx, cacheKey{a.chunks.Collection(), id}, func() ([]byte, error) {
-		plain, err := search(a.inNewest)
-		if !errors.Is(err, client.ErrAbsent) {
+		var covered atomic.Bool // some name has a revision that is not the chunk, and so a history worth reading
+		plain, err := search(func(ctx context.Context, name string, hash proof.Hash, progress func(int)) (*client.Block, []byte, error) {
+			b, plain, err := a.inNewest(ctx, name, hash, progress)
+			covered.CompareAndSwap(false, errors.Is(err, errOtherRevision))
+			return b, plain, err
+		})
+		if !errors.Is(err, client.ErrAbsent) && !(errors.Is(err, client.ErrRefused) && covered.Load()) {
 			return plain, err
 		}
 		plain, older := search(a.inHistory)
@@ -141,6 +147,8 @@ func (a *Archive) chunk(ctx context.Context, id ChunkID, progress func(bytes int
 	return nil, fmt.Errorf("%w: chunk %v is missing", client.ErrRefused, id)
 }
 
+var errOtherRevision = fmt.Errorf("%w: that revision is not the chunk", client.ErrAbsent)
+
 // inNewest returns a block's newest revision and the chunk with a hash, if that is what it holds, or else client.ErrAbsent.
 func (a *Archive) inNewest(ctx context.Context, name string, hash proof.Hash, progress func(bytes int)) (*client.Block, []byte, error) {
 	return a.inRevision(ctx, name, hash, client.GetOptions{AnyHolder: rand.N(sampleEvery) != 0, Progress: progress})
@@ -148,13 +156,15 @@ func (a *Archive) inNewest(ctx context.Context, name string, hash proof.Hash, pr
 
 func (a *Archive) inRevision(ctx context.Context, name string, hash proof.Hash, o client.GetOptions) (*client.Block, []byte, error) {
 	b, err := a.get(ctx, a.chunks, name, o)
-	if err != nil {
+	if errors.Is(err, client.ErrDeleted) { // confirmed or not, it is only one more revision that is not the chunk
+		return nil, nil, errOtherRevision
+	} else if err != nil {
 		return nil, nil, err
 	}
 	if plain, ok := expand(b.Data, contentOf(b), hash); ok {
 		return b, plain, nil
 	}
-	return nil, nil, client.ErrAbsent
+	return nil, nil, errOtherRevision
 }
 
 // inHistory is inNewest for any revision. A writer can put something else under

@@ -252,3 +252,15 @@ func TestARestoreSyncsAllThatItWritesAndSpoilsNothingIfItCannot(t *testing.T) {
 		t.Errorf("on a full disk the file has %d bytes, and the restore gave %v", len(got), err)
 	}
 }
+
+// A writer has put junk over a chunk, and the cohort of one of its spare names is down.
+func TestAChunkIsFoundInItsHistoryThoughASpareNameIsRefused(t *testing.T) {
+	a, m := newArchive()
+	dir := tree(t)
+	f, _ := add(t, a, dir, "tree")
+	names := contentAt(t, f, "deep/er/run").names()
+	_, err := m.Put(t.Context(), names[0], []byte("junk"), client.PutOptions{})
+	check(t, err)
+	a.chunks = troubled{collection: m, get: func(name string) error { return map[string]error{names[2]: client.ErrRefused}[name] }}
+	expectRestores(t, f, snapshot(t, dir))
+}

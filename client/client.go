@@ -40,6 +40,8 @@ var (
 	ErrGap = quorum.ErrGap
 	// ErrNoRevision reports that the revision asked for is not there. It is also ErrAbsent.
 	ErrNoRevision = quorum.ErrNoRevision
+	// ErrDeleted comes with ErrAbsent or ErrRefused if the read found a tombstone.
+	ErrDeleted = errors.New("deleted")
 	// ErrRefused reports a read that could not find out, or found only what is
 	// older than the floor; or a write that certainly did not take effect.
 	ErrRefused = quorum.ErrRefused

@@ -71,9 +71,9 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 	}
 	switch {
 	case block.Deleted && (reading.Settled || !o.Revision.IsZero()):
-		return nil, reading.Qualify(fmt.Errorf("%w: deleted at revision %v", ErrAbsent, block.Revision))
+		return nil, reading.Qualify(fmt.Errorf("%w: %w at revision %v", ErrAbsent, ErrDeleted, block.Revision))
 	case block.Deleted:
-		return nil, reading.Qualify(fmt.Errorf("%w: deleted at revision %v, but that is not confirmed", ErrRefused, block.Revision))
+		return nil, reading.Qualify(fmt.Errorf("%w: %w at revision %v, but that is not confirmed", ErrRefused, ErrDeleted, block.Revision))
 	}
 	return block, nil
 }

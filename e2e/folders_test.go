@@ -82,9 +82,6 @@ func TestAFolderIsSavedAroundAStalledCohortAndLeavesOneFloor(t *testing.T) {
 // Only the owner can prune, so every chunk is still there, and "any revision of such a block will do".
 func TestAGranteesTombstonesOnChunksSpoilNoFolder(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "archive-23") {
-		return
-	}
 	const files = 40
 	n := start(t, plan(7))
 	dir, out := t.TempDir(), t.TempDir()
