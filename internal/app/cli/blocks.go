@@ -41,7 +41,7 @@ func (f proofFlag) export(b *client.Block) error {
 	}
 	file, err := b.Proof.MarshalBinary()
 	if err == nil {
-		err = os.WriteFile(f.Proof, file, 0o666)
+		err = writeFiles(fileOf(f.Proof, file))
 	}
 	if err != nil {
 		// Not wrapped: the exit code for bad input would say that nothing was done.
@@ -105,14 +105,13 @@ func (cmd *getCommand) Run(ctx context.Context, g *globals) error {
 			return err
 		}
 		warnOfDoubts(b, cmd.Revision)
-		if err := cmd.export(b); err != nil {
-			return err
-		}
 		if cmd.Output == "-" {
-			_, err := os.Stdout.Write(b.Data)
+			if err = cmd.export(b); err == nil {
+				_, err = os.Stdout.Write(b.Data)
+			}
 			return err
 		}
-		if err := os.WriteFile(cmd.Output, b.Data, 0o666); err != nil {
+		if err := cmd.save(b); err != nil {
 			return err
 		}
 		return g.print(struct {
@@ -123,6 +122,19 @@ func (cmd *getCommand) Run(ctx context.Context, g *globals) error {
 			Gap      bool `json:"gap"`
 		}{resultOf(b), b.Fresh, b.Anchored, b.Forked, b.Gap}, "wrote revision %v (%v) to %s", b.Revision, size(b.Size), cmd.Output)
 	})
+}
+
+// save writes the bytes and the proof together, so that a failure leaves an older pair as it was.
+func (cmd *getCommand) save(b *client.Block) error {
+	files := []outputFile{fileOf(cmd.Output, b.Data)}
+	if cmd.Proof != "" {
+		file, err := b.Proof.MarshalBinary()
+		if err != nil {
+			return err
+		}
+		files = append(files, fileOf(cmd.Proof, file))
+	}
+	return writeFiles(files...)
 }
 
 func warnOfDoubts(b *client.Block, asked revision) {

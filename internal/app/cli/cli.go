@@ -107,7 +107,10 @@ func Main() int {
 	for _, flag := range ignoredFlags(command) {
 		warn("--%s has no effect on this command", flag)
 	}
-	if err := command.Run(&g.globals); err != nil {
+	if err = command.Run(&g.globals); err == nil {
+		err = syncIfFile(os.Stdout)
+	}
+	if err != nil {
 		warn("%v", err)
 		if g.JSON && errors.Is(err, client.ErrGap) { // or a script could not tell a loss from a plain "absent"
 			_ = g.print(map[string]bool{"gap": true, "absent": exitCode(err) == exitAbsent}, "")

@@ -6,7 +6,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"os"
+	"syscall"
 	"testing"
 	"time"
 
@@ -90,4 +93,31 @@ func TestAnInterruptedAddThatMayBeSavedSaysSo(t *testing.T) {
 			t.Errorf("interrupted with %q: exit code %d, want %d", err, got, want)
 		}
 	}
+}
+
+func TestOutputFilesAreReplacedWholeAndTogetherOrNotAtAll(t *testing.T) {
+	dir := t.TempDir()
+	letter, link, proofFile := dir+"/letter", dir+"/link", dir+"/proof"
+	if err := errors.Join(os.WriteFile(letter, []byte("old"), 0o600), os.Symlink("letter", link)); err != nil {
+		t.Fatal(err)
+	}
+	expect := func(content string, files int) {
+		t.Helper()
+		got, _ := os.ReadFile(letter)
+		info, _ := os.Stat(letter)
+		if names, _ := os.ReadDir(dir); string(got) != content || len(names) != files || info.Mode() != 0o600 {
+			t.Errorf("the letter has %q and mode %v, and its folder has %v", got, info.Mode(), names)
+		}
+	}
+	full := func(w io.Writer) error { io.WriteString(w, "half"); return syscall.ENOSPC }
+	for _, files := range [][]outputFile{{{link, full}}, {fileOf(link, []byte("new")), {proofFile, full}}, {fileOf(link, nil), fileOf(dir, nil)}} {
+		if writeFiles(files...) == nil {
+			t.Error("a failure went unnoticed")
+		}
+		expect("old", 2)
+	}
+	if err := writeFiles(fileOf(link, []byte("new")), fileOf(proofFile, nil), fileOf(os.DevNull, []byte("x"))); err != nil {
+		t.Fatal(err)
+	}
+	expect("new", 3)
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -267,23 +266,8 @@ func (cmd *receiptCommand) Run(ctx context.Context, g *globals) error {
 	})
 }
 
-// writeReceipt touches no file until it has the whole receipt, for there may be an older one at path.
 func writeReceipt(ctx context.Context, folder *archive.Folder, path string) error {
-	draft, err := os.CreateTemp("", "lanternpost-receipt-")
-	if err != nil {
-		return err
-	}
-	defer draft.Close()
-	os.Remove(draft.Name())
-	if err := folder.WriteReceipt(ctx, draft); err != nil {
-		return err
-	}
-	out, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(out, io.NewSectionReader(draft, 0, math.MaxInt64))
-	return errors.Join(err, out.Close())
+	return writeFiles(outputFile{path, func(w io.Writer) error { return folder.WriteReceipt(ctx, w) }})
 }
 
 func entryLine(e archive.Entry) string {

@@ -1,0 +1,13 @@
+# archive-33: `get -o`, `--proof` and `receipt -o` could spoil the file that they replaced, and did not sync
+
+Status: fixed.
+
+**How it showed.** On a full disk `get -o` emptied the file that was there. After a power cut a proof file was empty, and a receipt was gone, though the commands had exited with 0.
+
+**Cause.** They truncated the file and wrote it in place, with no sync.
+
+**Fix.** Each is written under another name, synced, renamed, and its folder synced. `get` replaces its bytes and its proof only once it has both. A link is followed, permissions are kept, and a device or a pipe is written as it is. Standard output is synced if it is a file.
+
+**Cost.** The file's folder must be writable, and other hard links keep the old contents.
+
+**Test.** `TestOutputFilesAreReplacedWholeAndTogetherOrNotAtAll` in `internal/app/cli`.
