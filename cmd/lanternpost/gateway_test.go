@@ -214,6 +214,9 @@ func testGatewayFolders(t *testing.T, n *network) {
 	}
 	_, token := blocks(t, n)
 	b.put(405, "site/index.html", "no", token)
+	manifests, _ := blocks(t, n)
+	manifests.expect(400, "DELETE", "site?revision="+old, nil, token)
+	b.get(200, "site/index.html").is("new")
 }
 
 func testGatewayTLS(t *testing.T, n *network) {

@@ -80,6 +80,9 @@ func (g *gateway) write(w http.ResponseWriter, r *http.Request, c *client.Client
 		w.Header().Set("WWW-Authenticate", "Bearer")
 		return errToken
 	}
+	if query := r.URL.Query(); query.Has("revision") || query.Has("log") {
+		return fmt.Errorf("%w: a write is always of the whole block, and cannot name a revision; If-Match makes it conditional", client.ErrBadInput)
+	}
 	http.NewResponseController(w).SetReadDeadline(time.Now().Add(stallLimit))
 	data, err := readBody(r)
 	if err != nil {
