@@ -206,6 +206,13 @@ func testGatewayFolders(t *testing.T, n *network) {
 		b.get(200, "sites/of/old/index.html").is("new")
 	}
 
+	n.owner(t).run("add", dir, "site/2020")
+	b.get(200, "site/2020/index.html").is("new")
+	b.get(404, "site/2020/nothing", "Lanternpost-Min-Revision: 1.1")
+	for _, path := range []string{"site/index.html", "site/2020/index.html", "site/nothing", "no-site/nothing"} {
+		b.get(503, path, "Lanternpost-Min-Revision: 99999.1")
+	}
+
 	b.get(302, "site/sub").has("Location: " + path + "site/sub/")
 	b.get(200, "site/").mentions("&lt;img src=x&gt;")
 	b.get(200, "").mentions(`href="./site/"`)

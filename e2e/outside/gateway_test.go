@@ -177,9 +177,6 @@ func TestListsOfFoldersCannotFillAGatewaysMemory(t *testing.T) {
 // A folder's name may have slashes. The floor is for that name, and not for the shorter ones.
 func TestAFloorCanBeGivenForAFolderWithASlashInItsName(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "archive-29") {
-		return
-	}
 	n := startNetwork(t, 7)
 	floor := "Lanternpost-Min-Revision: " + addFile(t, n, "skerry/papers", []byte("x"))
 	if r := n.request("GET", "/files/"+n.Collection+"/skerry/papers/file.bin", nil, floor); r.status != 200 {

@@ -17,12 +17,8 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-const (
-	// maxNameSegments bounds the reads that one request can cause in looking for its folder.
-	maxNameSegments = 8
-	// A file of up to wholeFileBytes is kept ready to send. A larger one is put together from cached chunks.
-	wholeFileBytes = proof.MaxBlockBytes
-)
+// A file of up to wholeFileBytes is kept ready to send. A larger one is put together from cached chunks.
+const wholeFileBytes = proof.MaxBlockBytes
 
 func (g *gateway) file(w http.ResponseWriter, r *http.Request) error {
 	if r.Method != http.MethodGet && r.Method != http.MethodHead {
@@ -43,31 +39,22 @@ func (g *gateway) file(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	folder, at, err := g.openFolder(w, a, segments[1:], t)
-	if err != nil {
+	p, err := g.locate(r.Context(), a, segments[1:], t)
+	if p.folder != nil {
+		describe(w, p.folder.Block) // a 404 for a path is only as good as the folder's revision
+		t.allowCaching(w, p.folder.Block)
+	}
+	switch {
+	case err != nil:
 		return err
+	case p.file.Kind == archive.Dir:
+		return serveDir(w, r, p.folder, p.file.Entry)
+	case p.file.Kind == archive.Link:
+		return p.folder.Lacks(fmt.Sprintf("%q is a link to %q, and links are not followed", p.file.Path, p.file.Target))
+	case strings.HasSuffix(r.URL.Path, "/"):
+		return p.folder.Lacks(fmt.Sprintf("%q is not a folder", p.file.Path))
 	}
-	describe(w, folder.Block) // a 404 for a path is only as good as the folder's revision
-	t.allowCaching(w, folder.Block)
-
-	key := fileKey{a, folder.Block.Proof.Proposal.Content, at}
-	f, _ := g.files.Get(key)
-	if f == nil {
-		entry, err := folder.Lookup(r.Context(), at)
-		switch {
-		case err != nil:
-			return err
-		case entry.Kind == archive.Dir:
-			return serveDir(w, r, folder, entry)
-		case entry.Kind == archive.Link:
-			return folder.Lacks(fmt.Sprintf("%q is a link to %q, and links are not followed", at, entry.Target))
-		}
-		f = newFile(entry)
-	}
-	if strings.HasSuffix(r.URL.Path, "/") {
-		return folder.Lacks(fmt.Sprintf("%q is not a folder", at))
-	}
-	return g.serveFile(w, r, folder, key, f)
+	return g.serveFile(w, r, p.folder, p.key, p.file)
 }
 
 // chunk serves the plain bytes of a chunk, to a caller that follows a folder's index and checks it for itself.
@@ -118,33 +105,6 @@ func splitPath(u *url.URL) (segments []string, err error) {
 		}
 	}
 	return segments, nil
-}
-
-// openFolder finds the folder whose name is the fewest of the segments, since a name may have slashes
-// in it, and returns the rest as a path. It asks at once for as many names as it needed the last time.
-func (g *gateway) openFolder(w http.ResponseWriter, a *archive.Archive, segments []string, t terms) (*archive.Folder, string, error) {
-	most, first := min(len(segments), maxNameSegments), headKey{archive: a, name: segments[0]}
-	needed, _ := g.nameSegments.Get(first)
-	reads := make([]*headRead, 0, maxNameSegments)
-	var notFound error
-	var gap bool
-	for n := 1; n <= most; n++ {
-		for len(reads) < min(max(n, needed), most) {
-			reads = append(reads, g.heads.join(headKey{a, strings.Join(segments[:len(reads)+1], "/"), t}))
-		}
-		folder, err := reads[n-1].wait()
-		if err == nil && n != max(needed, 1) {
-			first.name = strings.Clone(first.name)
-			g.nameSegments.Put(first, n)
-		}
-		if err == nil || status(err) != http.StatusNotFound {
-			return folder, strings.Join(segments[n:], "/"), err
-		}
-		notFound = cmp.Or(notFound, err)
-		gap = gap || errors.Is(err, client.ErrGap)
-	}
-	markGap(w, gap) // any of those names may have been the folder's
-	return nil, "", notFound
 }
 
 // A fileKey names a file for good, since it has the hash of the manifest.

@@ -62,7 +62,7 @@ type gateway struct {
 	heads        *heads
 	lists        lists
 	archives     *recent.Map[string, *archive.Archive]
-	nameSegments *recent.Map[headKey, int] // in the last folder found under a first segment, if more than one
+	nameSegments *recent.Map[headKey, int] // how many names were tried for the last folder found under a first segment, if more than one
 	chunks       *archive.Cache
 	files        *recent.Cache[fileKey, *file]
 }

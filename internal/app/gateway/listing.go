@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -101,12 +102,22 @@ func (g *gateway) serveFolders(w http.ResponseWriter, r *http.Request, a *archiv
 	}
 	page := listing{w: w, title: "Folders"}
 	for _, f := range list.Folders {
-		page.add(row{f.Name + "/", link(f.Name) + "/", humanize.IBytes(uint64(f.Bytes)), "revision " + f.Revision.String()})
+		page.add(row{f.Name + "/", link(linkName(list, f.Name)) + "/", humanize.IBytes(uint64(f.Bytes)), "revision " + f.Revision.String()})
 	}
 	if !list.Fresh() {
 		page.add(row{Name: "The network cannot confirm this list: there may be more folders, or newer revisions."})
 	}
 	return page.finish(nil)
+}
+
+// linkName returns the one segment by which to link to a folder. Its slashes stay only if wide ones would be ambiguous.
+func linkName(list *archive.List, name string) string {
+	wide := strings.ReplaceAll(name, "/", wideSlash)
+	_, taken := slices.BinarySearchFunc(list.Folders, wide, func(f archive.Summary, name string) int { return strings.Compare(f.Name, name) })
+	if taken || strings.Contains(name, wideSlash) {
+		return name
+	}
+	return wide
 }
 
 func serveDir(w http.ResponseWriter, r *http.Request, folder *archive.Folder, dir archive.Entry) error {

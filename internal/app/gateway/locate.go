@@ -1,0 +1,121 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+
+	"lanternpost.org/lanternpost/archive"
+	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/proof"
+)
+
+const (
+	// maxNameSegments bounds the reads that one request can cause in looking for its folder.
+	maxNameSegments = 8
+	// wideSlash stands for a slash in a link to a folder, since rclone passes over a link that has one, even escaped.
+	wideSlash = "\uff0f"
+)
+
+// A split is one way to read a request's segments as a folder's name and a path in it.
+type split struct{ name, path string }
+
+// splitsOf returns the ways to read the segments, the shortest name first.
+func splitsOf(segments []string) (splits []split) {
+	for n := 1; n <= min(len(segments), maxNameSegments); n++ {
+		s := split{strings.Join(segments[:n], "/"), strings.Join(segments[n:], "/")}
+		if n == 1 || proof.CheckName(s.name) == nil {
+			splits = append(splits, s)
+		}
+		if n == 1 && strings.Contains(s.name, wideSlash) {
+			alias := split{strings.ReplaceAll(s.name, wideSlash, "/"), s.path}
+			if splits = append(splits, alias); proof.CheckName(s.name) != nil { // wide slashes take more bytes
+				splits = splits[1:]
+			}
+		}
+	}
+	return splits
+}
+
+// A place is what a split has led to. Its folder may be set without its file.
+type place struct {
+	folder *archive.Folder
+	key    fileKey
+	file   *file // which may also be a folder or a link
+}
+
+func notFound(err error) bool { return err != nil && status(err) == http.StatusNotFound }
+
+// locate finds the folder with the shortest name that has the rest of the segments as a path, since
+// a name may have slashes in it. It asks at once for as many names as it needed the last time.
+//
+// A request's floor is for one of those names. So it looks without the floor, and then holds the folder that it has found to it.
+func (g *gateway) locate(ctx context.Context, a *archive.Archive, segments []string, t terms) (place, error) {
+	splits, first, anyRevision := splitsOf(segments), headKey{archive: a, name: segments[0]}, terms{revision: t.revision, strict: t.strict}
+	needed, _ := g.nameSegments.Get(first)
+	var reads []*headRead
+	var nearest place // the last folder that lacks its path
+	var lacks, gap error
+	suspects := splits // one of which the floor is for
+	for i, s := range splits {
+		for len(reads) < min(max(i+1, needed), len(splits)) {
+			reads = append(reads, g.heads.join(headKey{a, splits[len(reads)].name, anyRevision}))
+		}
+		p, err := g.follow(ctx, a, reads[i], s)
+		if err == nil && i+1 != max(needed, 1) {
+			first.name = strings.Clone(first.name)
+			g.nameSegments.Put(first, i+1)
+		}
+		switch {
+		case err == nil && t.revision.IsZero() && t.floor.After(p.folder.Block.Revision):
+			return g.follow(ctx, a, g.heads.join(headKey{a, s.name, t}), s)
+		case !notFound(err):
+			return p, err
+		case p.folder != nil:
+			nearest, lacks, suspects, needed = p, err, splits[i:i+1], len(splits)
+		case lacks == nil:
+			lacks = err
+		}
+		if errors.Is(err, client.ErrGap) { // any of those names may have been the folder's
+			gap = client.ErrGap
+		}
+	}
+	if !t.floor.IsZero() {
+		nearest, lacks = g.meetFloor(ctx, a, suspects, t)
+	}
+	if lacks != nil && !errors.Is(lacks, client.ErrGap) {
+		lacks = errors.Join(lacks, gap)
+	}
+	return nearest, lacks
+}
+
+// meetFloor returns the answer of the first split whose block reaches a request's floor, or else a refusal.
+func (g *gateway) meetFloor(ctx context.Context, a *archive.Archive, splits []split, t terms) (p place, err error) {
+	reads := make([]*headRead, len(splits))
+	for i, s := range splits {
+		reads[i] = g.heads.join(headKey{a, s.name, t})
+	}
+	for i, s := range splits {
+		if p, err = g.follow(ctx, a, reads[i], s); !errors.Is(err, client.ErrRefused) {
+			break
+		}
+	}
+	return p, err
+}
+
+// follow waits for a split's folder, and looks its path up.
+func (g *gateway) follow(ctx context.Context, a *archive.Archive, read *headRead, s split) (p place, err error) {
+	if p.folder, err = read.wait(); err != nil {
+		return place{}, err
+	}
+	p.key = fileKey{a, p.folder.Block.Proof.Proposal.Content, s.path}
+	if p.file, _ = g.files.Get(p.key); p.file != nil {
+		return p, nil
+	}
+	entry, err := p.folder.Lookup(ctx, s.path)
+	if err == nil {
+		p.file = newFile(entry)
+	}
+	return p, err
+}
