@@ -187,9 +187,6 @@ func TestAFloorCanBeGivenForAFolderWithASlashInItsName(t *testing.T) {
 // "It answers to the names in the certificate."
 func TestAGatewayAnswersToAWildcardCertificatesNames(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "archive-28") {
-		return
-	}
 	n := startNetwork(t, 7)
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	must(t, err)

@@ -17,7 +17,7 @@ func checkHost(h http.Handler, allowed []string) http.Handler {
 		name := hostName(r.Host)
 		_, notAddress := netip.ParseAddr(name)
 		// A browser always sends a Host, so a request without one is no danger.
-		if notAddress == nil || name == "" || name == "localhost" || slices.ContainsFunc(allowed, func(a string) bool { return hostName(a) == name }) {
+		if notAddress == nil || name == "" || name == "localhost" || slices.ContainsFunc(allowed, func(a string) bool { return covers(hostName(a), name) }) {
 			h.ServeHTTP(w, r)
 			return
 		}
@@ -28,4 +28,10 @@ func checkHost(h http.Handler, allowed []string) http.Handler {
 // hostName strips the port, and what else makes no difference to a name.
 func hostName(host string) string {
 	return strings.ToLower(strings.TrimSuffix((&url.URL{Host: host}).Hostname(), "."))
+}
+
+// covers reports whether a name is an allowed one. As in a certificate, a leading star stands for exactly one label.
+func covers(allowed, name string) bool {
+	label, domain, _ := strings.Cut(name, ".")
+	return allowed == name || label != "" && domain != "" && allowed == "*."+domain
 }
