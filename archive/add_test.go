@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -107,9 +106,6 @@ func TestAddingAFolderDoesNotEraseTheGapInTheListOfFolders(t *testing.T) {
 
 // A database or a disk image is rewritten in place while it is being added.
 func TestAFileThatChangesWhileItIsReadIsNotSavedAsAMixture(t *testing.T) {
-	if knownbug.OpenTimed(t, "archive-29") {
-		return
-	}
 	a, m := newArchive()
 	dir, out := t.TempDir(), t.TempDir()
 	before, after := noise(2*windowBytes), make([]byte, 2*windowBytes)
@@ -136,9 +132,6 @@ func TestAFileThatChangesWhileItIsReadIsNotSavedAsAMixture(t *testing.T) {
 
 // Entries are looked at, and then opened. Whoever can write in the folder can swap a file for a pipe in between.
 func TestAFileSwappedForAPipeDoesNotHangAnAdd(t *testing.T) {
-	if knownbug.OpenTimed(t, "archive-29") {
-		return
-	}
 	a, _ := newArchive()
 	dir, spare := t.TempDir(), t.TempDir()
 	file, pipe, name := filepath.Join(spare, "file"), filepath.Join(spare, "pipe"), filepath.Join(dir, "a")

@@ -131,7 +131,7 @@ func (t *diskTree) measure() (total int64, secret error) {
 		case home.TokenPath(""):
 			secret = errSecret(at, "a gateway's secret token")
 		case home.IdentityPath(""):
-			if file, err := in.OpenFile(info.Name(), os.O_RDONLY|syscall.O_NONBLOCK, 0); err == nil {
+			if file, _, err := openFile(in, info.Name()); err == nil {
 				secret = refuseKey(file, at)
 				file.Close()
 			}
@@ -157,18 +157,18 @@ func errSecret(at, what string) error {
 func (t *diskTree) copyTo(ctx context.Context, w *treeWriter, o AddOptions) error {
 	return t.walk(func(in *os.Root, info fs.FileInfo, at string) (err error) {
 		e := Entry{Path: at, Perm: info.Mode().Perm(), Modified: info.ModTime()}
-		var content *os.File
 		switch info.Mode().Type() {
 		case 0:
-			if content, err = in.Open(info.Name()); err == nil {
-				defer content.Close()
-				err = refuseKey(content, at)
-			}
+			err = copyFile(w, in, info.Name(), &e)
 		case fs.ModeDir:
 			e.Kind = Dir
+			err = w.add(&e, nil)
 		case fs.ModeSymlink:
 			e.Kind = Link
-			e.Target, err = in.Readlink(info.Name())
+			if e.Target, err = in.Readlink(info.Name()); err != nil {
+				return within(in, err)
+			}
+			err = w.add(&e, nil)
 		default:
 			if o.Skipped != nil {
 				o.Skipped(filepath.Join(t.root.Name(), at))
@@ -176,9 +176,6 @@ func (t *diskTree) copyTo(ctx context.Context, w *treeWriter, o AddOptions) erro
 			return nil
 		}
 		if err != nil {
-			return within(in, err)
-		}
-		if err := w.add(&e, content); err != nil {
 			return err
 		}
 		if o.Added != nil {
@@ -186,4 +183,47 @@ func (t *diskTree) copyTo(ctx context.Context, w *treeWriter, o AddOptions) erro
 		}
 		return context.Cause(ctx)
 	})
+}
+
+// openFile opens a plain file. It neither waits for a pipe nor follows a link that has been swapped in since the file was looked at.
+func openFile(in *os.Root, name string) (*os.File, fs.FileInfo, error) {
+	file, err := in.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, nil, within(in, err)
+	}
+	info, err := file.Stat()
+	named, _ := in.Lstat(name)
+	if err == nil && (!info.Mode().IsRegular() || named != nil && !named.Mode().IsRegular()) {
+		err = errChanged(file)
+	}
+	if err != nil {
+		file.Close()
+		return nil, nil, err
+	}
+	return file, info, nil
+}
+
+// copyFile writes the entry of a file, and fails if what it has read may be a mixture of two versions.
+func copyFile(w *treeWriter, in *os.Root, name string, e *Entry) error {
+	file, before, err := openFile(in, name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := refuseKey(file, e.Path); err != nil {
+		return err
+	}
+	e.Perm, e.Modified = before.Mode().Perm(), before.ModTime()
+	if err := w.add(e, file); err != nil {
+		return err
+	}
+	after, err := file.Stat()
+	if err == nil && (after.Size() != before.Size() || !after.ModTime().Equal(before.ModTime())) {
+		return errChanged(file)
+	}
+	return err
+}
+
+func errChanged(file *os.File) error {
+	return fmt.Errorf("%s changed while it was being read, so no revision was saved; wait until it is still, or exclude it", file.Name())
 }

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // A draft is a file or link that a restore makes under a name of its own, and renames once it is whole.
@@ -111,4 +113,22 @@ func makeTarget(dir string) error {
 		return err
 	}
 	return syncDir(parent)
+}
+
+// setTime sets the time of a file, a folder, or a link itself, unless it is zero or beyond this system's range.
+// [os.Root.Chtimes] would follow a link, and turns a time after 2262 into another.
+func setTime(root *os.Root, name string, t time.Time) error {
+	spec, outOfRange := unix.TimeToTimespec(t)
+	if t.IsZero() || outOfRange != nil {
+		return nil
+	}
+	dir, err := root.Open(path.Dir(name))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	if err := unix.UtimesNanoAt(int(dir.Fd()), path.Base(name), []unix.Timespec{spec, spec}, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+		return &fs.PathError{Op: "set the time of", Path: name, Err: err}
+	}
+	return nil
 }

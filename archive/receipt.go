@@ -171,13 +171,22 @@ func compare(s source, m *Manifest, path string) error {
 	if err != nil {
 		return err
 	}
+	top := path
+	if !info.IsDir() {
+		top = filepath.Dir(path)
+	}
+	root, err := os.OpenRoot(top) // since a whole path may be longer than the system allows
+	if err != nil {
+		return err
+	}
+	defer root.Close()
 	var named int
 	err = walk{source: s, visit: func(e Entry) error {
 		named++
 		if info.IsDir() {
-			return compareEntry(s, e, filepath.Join(path, e.Path))
+			return compareEntry(s, e, root, e.Path)
 		}
-		return compareEntry(s, e, path)
+		return compareEntry(s, e, root, filepath.Base(path))
 	}}.below(m, m.Top())
 	if err != nil {
 		return err
@@ -194,8 +203,9 @@ func compare(s source, m *Manifest, path string) error {
 	return nil
 }
 
-func compareEntry(s source, e Entry, path string) error {
-	info, err := os.Lstat(path)
+func compareEntry(s source, e Entry, root *os.Root, name string) error {
+	path := filepath.Join(root.Name(), name)
+	info, err := root.Lstat(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %q is missing", ErrMismatch, path)
 	} else if err != nil {
@@ -207,11 +217,11 @@ func compareEntry(s source, e Entry, path string) error {
 		same = kind == fs.ModeDir
 	case e.Kind == Link && kind == fs.ModeSymlink:
 		var target string
-		target, err = os.Readlink(path)
+		target, err = root.Readlink(name)
 		same = target == e.Target
 	case e.Kind == File && kind.IsRegular():
 		var file *os.File
-		if file, err = os.Open(path); err == nil {
+		if file, _, err = openFile(root, name); err == nil {
 			defer file.Close()
 			same, err = s.matches(e, file)
 		}

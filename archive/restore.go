@@ -10,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"lanternpost.org/lanternpost/client"
@@ -32,7 +33,7 @@ type RestoreOptions struct {
 // is written outside dir, nor more files, bytes, folders and links than f's manifest says.
 //
 // What the network cannot serve does not stop the rest. The error then names
-// each such file or folder, and is [client.ErrRefused].
+// each such file or folder, and is [client.ErrRefused]. Nor does a folder that stands where a file should: it is named, and left alone.
 func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) error {
 	start, err := f.Lookup(ctx, path.Clean("/"+o.Path))
 	if err != nil {
@@ -54,7 +55,7 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 		return err
 	}
 	if len(r.missed) > 0 {
-		return fmt.Errorf("%w\n%d files or folders could not be had, and the rest are restored", errors.Join(r.missed...), len(r.missed))
+		return fmt.Errorf("%w\n%d files or folders could not be had or put in place, and the rest are restored", errors.Join(r.missed...), len(r.missed))
 	}
 	return nil
 }
@@ -88,7 +89,7 @@ func (r *restorer) finishDirs() error {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(r.root.Chtimes(d.path, d.modified, d.modified), dir.Chmod(d.perm), syncDir(dir)); err != nil {
+		if err := errors.Join(setTime(r.root, d.path, d.modified), dir.Chmod(d.perm), syncDir(dir)); err != nil {
 			return err
 		}
 	}
@@ -295,7 +296,9 @@ func (r *restorer) sweep(dir string) {
 // install moves a draft to its real name, unless making it has failed.
 func (r *restorer) install(draft, name string, err error) error {
 	if err == nil {
-		err = r.root.Rename(draft, name)
+		if err = r.root.Rename(draft, name); errors.Is(err, fs.ErrExist) || errors.Is(err, syscall.EISDIR) {
+			err = errInTheWay // a folder, which may hold things that we do not have
+		}
 	}
 	if err != nil {
 		r.root.Remove(draft)
@@ -306,7 +309,10 @@ func (r *restorer) install(draft, name string, err error) error {
 
 func (r *restorer) link(e Entry) error {
 	draft := draftName(e.Path)
-	return r.install(draft, e.Path, r.root.Symlink(e.Target, draft))
+	if err := r.install(draft, e.Path, r.root.Symlink(e.Target, draft)); err != nil {
+		return r.doWithout(err)
+	}
+	return setTime(r.root, e.Path, e.Modified)
 }
 
 func (r *restorer) write(e Entry, from source) error {
@@ -329,7 +335,7 @@ func (r *restorer) fill(out *os.File, draft string, e Entry, from source) error 
 		}
 		r.progress.Moved.Add(int64(len(data)))
 	}
-	return errors.Join(out.Chmod(e.Perm), r.root.Chtimes(draft, e.Modified, e.Modified), syncFile(out))
+	return errors.Join(out.Chmod(e.Perm), setTime(r.root, draft, e.Modified), syncFile(out))
 }
 
 // alreadyThere wants the attributes to be right too: the file may be a hard link

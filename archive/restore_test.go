@@ -17,8 +17,9 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -130,9 +131,6 @@ func TestRestoringOnePathWritesNothingBesideIt(t *testing.T) {
 
 // "Files of the same names are replaced", and any older revision can be restored.
 func TestARevisionCanBeRestoredWhereItsFileHasBecomeAFolder(t *testing.T) {
-	if knownbug.Open(t, "archive-29") {
-		return
-	}
 	a, _ := newArchive()
 	dir := t.TempDir()
 	write(t, dir+"/a/notes", []byte("one file"))
@@ -147,9 +145,6 @@ func TestARevisionCanBeRestoredWhereItsFileHasBecomeAFolder(t *testing.T) {
 
 // "Files, folders and symbolic links are kept, with permissions, times and each file's SHA-256."
 func TestALinksTimeComesBack(t *testing.T) {
-	if knownbug.Open(t, "archive-29") {
-		return
-	}
 	a, _ := newArchive()
 	dir, out := t.TempDir(), t.TempDir()
 	check(t, os.Symlink("diary", dir+"/link"))
@@ -164,9 +159,6 @@ func TestALinksTimeComesBack(t *testing.T) {
 
 // Add and restore take paths of up to 4,096 bytes below the top.
 func TestAReceiptHoldsForADeepTree(t *testing.T) {
-	if knownbug.Open(t, "archive-29") {
-		return
-	}
 	a, m := newArchive()
 	dir := t.TempDir()
 	root, err := os.OpenRoot(dir)
@@ -262,5 +254,17 @@ func TestAChunkIsFoundInItsHistoryThoughASpareNameIsRefused(t *testing.T) {
 	_, err := m.Put(t.Context(), names[0], []byte("junk"), client.PutOptions{})
 	check(t, err)
 	a.chunks = troubled{collection: m, get: func(name string) error { return map[string]error{names[2]: client.ErrRefused}[name] }}
+	expectRestores(t, f, snapshot(t, dir))
+}
+
+func TestATimeFarAheadComesBack(t *testing.T) {
+	a, _ := newArchive()
+	dir := t.TempDir()
+	write(t, dir+"/capsule", nil)
+	when := time.Date(2300, 1, 1, 0, 0, 0, 0, time.UTC)
+	if spec, err := unix.TimeToTimespec(when); err == nil { // a system of 32 bits has no such time
+		check(t, unix.UtimesNano(dir+"/capsule", []unix.Timespec{spec, spec}))
+	}
+	f, _ := add(t, a, dir, "tree")
 	expectRestores(t, f, snapshot(t, dir))
 }

@@ -11,7 +11,6 @@ import (
 	"syscall"
 	"testing"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
@@ -113,9 +112,6 @@ func TestAnOwnerCanAddAgainAfterAWriteOff(t *testing.T) {
 
 func TestATombstoneIsNotVerifiedAsAnEmptyFile(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "archive-29") {
-		return
-	}
 	n := startNetwork(t, 7)
 	owner, proof, empty := script{t, n, n.Home}, filepath.Join(t.TempDir(), "proof"), filepath.Join(t.TempDir(), "empty")
 	must(t, os.WriteFile(empty, nil, 0o644))
@@ -162,9 +158,6 @@ func TestAListThatTheCohortCannotConfirmSaysSo(t *testing.T) {
 // "Allow up to this many folders and links."
 func TestAGenerousLimitOnFoldersRefusesNothing(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "archive-29") {
-		return
-	}
 	n := startNetwork(t, 7)
 	script{t, n, n.Home}.exits(done, "add", t.TempDir(), "letters")
 	if r := lanternpost(n.Home, nil, "restore", "letters", t.TempDir(), "--max-folders", "1000"); r.code != done {

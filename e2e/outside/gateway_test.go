@@ -24,7 +24,6 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"lukechampine.com/blake3"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
@@ -40,9 +39,6 @@ func addFile(t *testing.T, n *network, name string, content []byte) string {
 
 func TestWhatTheGatewayTellsCachesIsTrue(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "archive-29") {
-		return
-	}
 	n := startNetwork(t, 7)
 	files := "/files/" + n.Collection + "/"
 

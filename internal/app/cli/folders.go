@@ -93,7 +93,7 @@ func (g *globals) watchForReplacement(ctx context.Context, a *archive.Archive, n
 
 type versionFlag struct {
 	Revision   revision `placeholder:"R" help:"Use this revision of the folder instead of the newest; \"log\" lists them."`
-	MaxFolders int64    `placeholder:"N" help:"Allow up to this many folders and links, in place of the number that the folder's manifest gives or implies."`
+	MaxFolders int64    `placeholder:"N" help:"Allow up to this many folders and links. A folder in the first format, which does not count them, otherwise gets a cautious limit."`
 }
 
 func (v versionFlag) open(ctx context.Context, g *globals, name string, f func(*archive.Folder) error) error {
@@ -103,7 +103,9 @@ func (v versionFlag) open(ctx context.Context, g *globals, name string, f func(*
 			return err
 		}
 		warnOfDoubts(folder.Block, v.Revision)
-		folder.FoldersAndLinks = cmp.Or(v.MaxFolders, folder.FoldersAndLinks)
+		if err := v.limit(folder); err != nil {
+			return err
+		}
 		if err = f(folder); errors.Is(err, archive.ErrInflated) {
 			err = fmt.Errorf("%w; if you trust it, say how many to allow with --max-folders", err)
 		}
@@ -112,6 +114,18 @@ func (v versionFlag) open(ctx context.Context, g *globals, name string, f func(*
 		}
 		return err
 	})
+}
+
+// limit applies --max-folders. A manifest that counts its folders and links is held to that count in any case.
+func (v versionFlag) limit(folder *archive.Folder) error {
+	switch {
+	case v.MaxFolders == 0:
+	case folder.FoldersAndLinks == archive.Uncounted:
+		folder.FoldersAndLinks = v.MaxFolders
+	case folder.FoldersAndLinks > v.MaxFolders:
+		return badInput("%q has %d folders and links, and --max-folders allows %d", folder.Name, folder.FoldersAndLinks, v.MaxFolders)
+	}
+	return nil
 }
 
 type addCommand struct {

@@ -57,8 +57,12 @@ func (cmd *verifyCommand) Run(g *globals) error {
 	if verified.Verdict() == proof.Unanchored {
 		warn("the proof is valid, but nothing shows that it was made in its term: it lacks a stamp, or a bridge from stewards who have retired; a copy exported now may have them")
 	}
+	var tombstone string
+	if p.Deleted {
+		tombstone = ", which deletes it"
+	}
 	return g.print(verifyResult{verified.Verdict(), p.Revision.String(), p.Collection, p.Name, p.Deleted},
-		"%v: revision %v of %q in collection %v", verified.Verdict(), p.Revision, p.Name, p.Collection)
+		"%v: revision %v of %q in collection %v%s", verified.Verdict(), p.Revision, p.Name, p.Collection, tombstone)
 }
 
 func (cmd *verifyCommand) verify(against string, v *proof.Verifier, now proof.Time) (none proof.Verified, err error) {

@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
@@ -160,7 +161,11 @@ func (g *gateway) stored(serve func(http.ResponseWriter, *http.Request) error) h
 			w.WriteHeader(http.StatusNoContent)
 			return
 		}
-		if err := serve(w, r); err != nil {
+		err := checkQuery(r)
+		if err == nil {
+			err = serve(w, r)
+		}
+		if err != nil {
 			code := status(err)
 			if code >= http.StatusInternalServerError && r.Context().Err() == nil {
 				g.Log.Warn("request failed", "method", r.Method, "path", r.URL.Path, "status", code, "error", err)
@@ -176,6 +181,16 @@ func (g *gateway) stored(serve func(http.ResponseWriter, *http.Request) error) h
 			http.Error(w, err.Error(), code)
 		}
 	})
+}
+
+// checkQuery rejects a query that net/http would read only in part, and so perhaps without its revision or its "strict".
+func checkQuery(r *http.Request) error {
+	if r.URL.RawQuery == "" {
+		return nil
+	} else if _, err := url.ParseQuery(r.URL.RawQuery); err != nil {
+		return fmt.Errorf("%w: %w", client.ErrBadInput, err)
+	}
+	return nil
 }
 
 var (

@@ -1,0 +1,13 @@
+# archive-37: A time in 2300 was restored as one in 1901
+
+Status: fixed.
+
+**How it showed.** A file with that time came back with another.
+
+**Cause.** `Chtimes` counts nanoseconds in 64 bits, which end in 2262.
+
+**Fix.** Times are set in seconds and nanoseconds.
+
+**Cost.** None.
+
+**Test.** `TestATimeFarAheadComesBack` in `archive`.
