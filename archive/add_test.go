@@ -366,3 +366,15 @@ func TestWhatAnUnconfirmedRevisionLacksIsNotAbsent(t *testing.T) {
 		t.Errorf("a strict list gives %v", err)
 	}
 }
+
+func TestAPatternThatEndsInASlashIsMatchedFromTheTop(t *testing.T) {
+	a, _ := newArchive()
+	dir := t.TempDir()
+	write(t, dir+"/build/junk", nil)
+	write(t, dir+"/houses/build/plans", nil)
+	f, err := a.Add(t.Context(), dir, "tree", AddOptions{Exclude: []string{"build/"}})
+	check(t, err)
+	if _, err := f.Lookup(t.Context(), "houses/build/plans"); err != nil || f.Files != 1 {
+		t.Errorf("%d files were saved, and the plans give %v", f.Files, err)
+	}
+}

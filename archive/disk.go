@@ -24,12 +24,11 @@ type diskTree struct {
 }
 
 func openTree(at string, exclude []string) (*diskTree, error) {
-	t := new(diskTree)
+	t := &diskTree{exclude: exclude}
 	for _, pattern := range exclude {
 		if _, err := path.Match(pattern, ""); err != nil {
 			return nil, fmt.Errorf("%w: exclude %q: %w", client.ErrBadInput, pattern, err)
 		}
-		t.exclude = append(t.exclude, strings.TrimSuffix(pattern, "/"))
 	}
 	info, err := os.Stat(at) // first, for EvalSymlinks would take an empty path for the working folder
 	if err != nil {
