@@ -40,7 +40,8 @@ type AddOptions struct {
 // uploaded, so to resume an Add that was interrupted, call it again.
 //
 // The manifest is written last, once every chunk below it is saved, and only if
-// it differs from the newest. A tree that has any home's secret key or token in it is [client.ErrBadInput].
+// it differs from the newest, or that is unanchored or forked.
+// A tree that has any home's secret key or token in it is [client.ErrBadInput].
 func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Folder, error) {
 	if err := errors.Join(checkName(name), checkText("title", o.Title, maxTitleBytes), checkText("note", o.Note, maxNoteBytes)); err != nil {
 		return nil, fmt.Errorf("%w: %w", client.ErrBadInput, err)
@@ -92,7 +93,7 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 	}
 
 	block := a.kept(ctx, a.blocks, name)
-	if block == nil || !block.Fresh || contentOf(block) != proof.ContentRoot(m.encode()) || o.Resend {
+	if block == nil || !block.Fresh || blemished(block) || contentOf(block) != proof.ContentRoot(m.encode()) || o.Resend {
 		m.Date, m.Note = proof.At(time.Now()), o.Note
 		if block, err = a.commit(ctx, name, m.encode()); err != nil {
 			return nil, err
@@ -104,6 +105,9 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 	}
 	return &Folder{Manifest: m, Name: name, Block: block, Unlisted: list.err, ListGap: list.gap, archive: a}, nil
 }
+
+// blemished reports whether what a cohort has settled on as the newest revision is worth writing again, though its bytes are right.
+func blemished(b *client.Block) bool { return b.Settled && (b.Forked || !b.Anchored) }
 
 // last returns the manifest that a new version of name follows. If the name has
 // none in the present format, the result has only the space in which to begin.

@@ -378,3 +378,16 @@ func TestAPatternThatEndsInASlashIsMatchedFromTheTop(t *testing.T) {
 		t.Errorf("%d files were saved, and the plans give %v", f.Files, err)
 	}
 }
+
+func TestAddingAgainReplacesAManifestThatIsUnanchoredOrForked(t *testing.T) {
+	for _, c := range []struct{ anchored, forked, written bool }{{true, false, false}, {false, false, true}, {true, true, true}} {
+		a, m := newArchive()
+		dir := t.TempDir()
+		first, _ := add(t, a, dir, "tree")
+		b := &m.revisions["tree"][0]
+		b.Settled, b.Anchored, b.Forked = true, c.anchored, c.forked
+		if again, _ := add(t, a, dir, "tree"); (again.Block.Revision != first.Block.Revision) != c.written {
+			t.Errorf("%+v: revision %v follows %v", c, again.Block.Revision, first.Block.Revision)
+		}
+	}
+}
