@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -120,4 +122,13 @@ func TestOutputFilesAreReplacedWholeAndTogetherOrNotAtAll(t *testing.T) {
 		t.Fatal(err)
 	}
 	expect("new", 3)
+}
+
+func TestAnAddOverTheQuotaAdvisesWhatCanHelp(t *testing.T) {
+	for class, want := range map[error]int{client.ErrForbidden: exitUsage, client.ErrUnknown: exitUnknown} {
+		err := folderOverQuota(fmt.Errorf("put: %w: %w: its 5 MB leave no room; delete a block and then prune it", class, wire.ErrQuota))
+		if text := err.Error(); exitCode(err) != want || strings.Contains(text, "prune") || !strings.Contains(text, "5 MB") || !strings.Contains(text, "register") {
+			t.Errorf("exit code %d, want %d: %v", exitCode(err), want, err)
+		}
+	}
 }

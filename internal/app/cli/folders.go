@@ -9,11 +9,13 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -160,7 +162,9 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 		}
 		folder, err := a.Add(ctx, cmd.Path, cmd.Name, o)
 		stop()
-		if err != nil {
+		if errors.Is(err, wire.ErrQuota) {
+			return folderOverQuota(err)
+		} else if err != nil {
 			return resumable(ctx, err, progress)
 		}
 		moved := progress.Moved.Load()
@@ -224,6 +228,17 @@ func encloses(outer, path string) bool {
 		}
 	}
 	return false
+}
+
+// folderOverQuota replaces the members' advice to delete and prune, which frees none of a folder's chunks.
+func folderOverQuota(err error) error {
+	class := client.ErrForbidden
+	if errors.Is(err, client.ErrUnknown) {
+		class = client.ErrUnknown
+	}
+	reason, _, _ := strings.Cut(err.Error()[max(strings.Index(err.Error(), wire.ErrQuota.Error()), 0):], ";")
+	return fmt.Errorf(`%w: %s; the chunks that were uploaded stay and count, and deleting a folder frees none; `+
+		`have the quota raised, run "lanternpost register" with the new invitation, and run this command again to resume`, class, reason)
 }
 
 func resumable(ctx context.Context, err error, progress *archive.Progress) error {
