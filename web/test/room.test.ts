@@ -73,7 +73,12 @@ const changing = (paths: RegExp, change: (reply: Reply) => unknown): Conduct => 
 const flipByte = (reply: Reply) => (reply.body[reply.body.length >> 1] ^= 1);
 const ok = (body: Uint8Array | string): Reply => ({ status: 200, headers: {}, body: Buffer.from(body) });
 const notFound: Reply = { ...ok("no"), status: 404 };
-const showingFirst: Conduct = (path, honest) => honest(path.replace(/papers\?proof/, `papers?revision=${library.first}&proof`));
+/** showingFirst passes the first revision off as the newest, and so calls it fresh, as no honest gateway does. */
+const showingFirst: Conduct = async (path, honest) => {
+  const reply = await honest(path.replace(/papers\?proof/, `papers?revision=${library.first}&proof`));
+  if (/papers\?proof/.test(path)) reply.headers["lanternpost-fresh"] = "true";
+  return reply;
+};
 
 test("the front page leads to a file, which the browser checks", async (t) => {
   const r = await reader(t);
