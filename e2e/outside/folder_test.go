@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -230,5 +231,35 @@ func TestWhatTwoMembersHaveMissedIsNotPassedOffAsAbsent(t *testing.T) {
 		if r.status == http.StatusOK && !strings.Contains(string(r.body), "maps") && r.header.Get("Lanternpost-Fresh") != "false" {
 			t.Errorf("the gateway leaves a folder out, and does not say that it may have: %v", r)
 		}
+	})
+}
+
+// The list of folders is lost and written off. It says so through any number of adds, until its owner declares it whole.
+func TestAGapInTheListOfFoldersStaysUntilItsOwnerEndsIt(t *testing.T) {
+	slow.Test(t)
+	n := startNetwork(t, 7)
+	owner, peers, dir := script{t, n, n.Home}, n.withRole("peer"), t.TempDir()
+	owner.exits(done, "add", dir, "books")
+	n.kill(peers...)
+	n.wipe(peers...)
+	n.start(peers...)
+	n.awaitStatus("the loss is written off", func(s status) bool { return s.WriteOffs > 0 && s.Incomplete == 0 })
+	n.newRecord().save("writes work", 100)
+
+	if r := owner.exits(done, "add", dir, "maps", "--json"); !strings.Contains(r.stdout, `"list_gap":true`) || !strings.Contains(r.stderr, "gap") {
+		t.Errorf("add does not report the gap: %v", r)
+	}
+	if r := n.asStranger("ls", "--json"); !strings.Contains(r.stdout, `"maps"`) || !strings.Contains(r.stdout, `"gap":true`) {
+		t.Errorf("ls does not report the gap: %v", r)
+	}
+	if r := n.request("GET", "/v1/folders/"+n.Collection+"?strict", nil); r.status != http.StatusServiceUnavailable || r.header.Get("Lanternpost-Gap") != "true" {
+		t.Errorf("a strict list gives %v", r)
+	}
+	owner.exits(done, "add", dir, "books", "--mend-list")
+	eventually(t, "the list is whole", func() error {
+		if r := n.asStranger("ls"); r.code != done || strings.Count(r.stdout, "\n") != 2 || r.stderr != "" {
+			return errors.New(r.String())
+		}
+		return nil
 	})
 }

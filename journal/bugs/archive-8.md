@@ -10,4 +10,4 @@ Status: fixed.
 
 **Cost.** The list has a new layout. An older program sees only its first volume, and drops the mark of a gap if it writes there. `add` has one more flag.
 
-**Test.** `TestAddingAFolderDoesNotEraseTheGapInTheListOfFolders` in `archive`.
+**Test.** `TestAddingAFolderDoesNotEraseTheGapInTheListOfFolders` in `archive`, and `TestAGapInTheListOfFoldersStaysUntilItsOwnerEndsIt` in `e2e/outside`.
