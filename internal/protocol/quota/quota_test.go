@@ -266,3 +266,53 @@ func TestASpentCollectionMayDeleteWhatAMemberLacksButNotWithoutEnd(t *testing.T)
 		t.Errorf("%d tombstones passed", passed)
 	}
 }
+
+// The owner gathers votes, and keeps the proofs to itself. A tombstone supersedes them, and so the members drop the proposals.
+func TestProposalsThatHaveExpiredCountUntilTheyArePruned(t *testing.T) {
+	const size, quota = 100_000, 1_000_000
+	net, s := prooftest.New(1, 1), storetest.NewDisk(proof.StoreID{1}).Open()
+	cohort, data, now, seq := net.Seat(proof.Prefix{}), make([]byte, size), net.Now.Std(), uint64(0)
+	var tracker Tracker
+	vote := func() bool {
+		seq++
+		p := cohort.Propose("atlas", seq, data)
+		return tracker.Check(s, proof.Prefix{}, &p.Bid, &p.Change, quota, false) == nil && s.AddPending(p, data) == nil
+	}
+	bury := func(prune bool) {
+		seq++
+		p := cohort.Propose("atlas", seq, nil)
+		if p.Deleted = true; prune {
+			p.KeepFrom = p.Revision
+		}
+		p.Sign(net.Owner)
+		v, err := net.Verifier().Verify(cohort.Prove(p), net.Now)
+		if err == nil {
+			_, err = s.AddProof(v, nil)
+		}
+		for range 15 {
+			now = now.Add(time.Minute)
+			err = errors.Join(err, s.Maintain(now))
+		}
+		if err := errors.Join(err, tracker.Update(s, []*wire.Route{{Charter: cohort.Charter}})); err != nil {
+			t.Fatal(err)
+		}
+	}
+	votes := 0
+	for range 5 {
+		for vote() {
+			votes++
+		}
+		bury(false)
+	}
+	if weight := tracker.last(proof.Prefix{}).weights[net.Owner.Key()]; votes*size > quota || weight < int64(votes*size) {
+		t.Errorf("it has voted for %d bytes under a quota of %d, and tells the stewards of %d", votes*size, quota, weight)
+	}
+	order := cohort.Propose("atlas", seq+1, nil)
+	order.Deleted, order.KeepFrom = true, proof.Revision{Term: order.Revision.Term, Seq: seq}
+	if makes, err := s.MakesRoom(order.Block(), &order.Change); !makes {
+		t.Errorf("an order to prune them is not taken to make room: %v", err)
+	}
+	if bury(true); s.CollectionWeight(net.Owner.Key()) != store.Weight(0) {
+		t.Errorf("after a prune the collection weighs %d", s.CollectionWeight(net.Owner.Key()))
+	}
+}

@@ -38,6 +38,7 @@ func (s *Store) setRow(collection proof.Key, ref proof.Ref, proven bool, old, ne
 func (s *Store) setHead(block proof.BlockID, h *head) {
 	if key := headSpace.key(block[:]); h.newest.IsZero() && h.pendings == 0 {
 		s.index.Delete(key)
+		s.forgive(h.collection, block, proof.Revision{})
 		h = noHead
 	} else {
 		s.index.Put(key, s.encode(h))
@@ -181,6 +182,7 @@ func (s *Store) setItem(ref proof.Ref, old, next row) {
 func (s *Store) prune(h *head, order proof.Ref, keepFrom proof.Revision) {
 	block := order.Block
 	h.keepFrom, h.order = keepFrom, order
+	s.forgive(h.collection, block, keepFrom)
 	every := func(row) bool { return true }
 	for _, ref := range s.refs(revisionSpace.below(block, keepFrom), every) {
 		s.setRevision(h, ref, s.row(revisionSpace, ref), row{})

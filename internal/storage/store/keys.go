@@ -18,6 +18,7 @@ const (
 	headSpace      keyspace = 'h' // block: head
 	revisionSpace  keyspace = 'r' // ref: row
 	pendingSpace   keyspace = 'p' // ref: row
+	forfeitSpace   keyspace = 'f' // block and term, as a ref: forfeit
 	wantedSpace    keyspace = 'w' // ref: nothing
 	unstampedSpace keyspace = 'u' // ref: nothing
 	itemSpace      keyspace = 't' // tag, ref: whether unanchored

@@ -152,7 +152,11 @@ func (s *Store) expire(now proof.Time) error {
 		default:
 			continue
 		}
-		s.change(func() { s.editRow(ref, false, old, next) })
+		s.change(func() {
+			if s.editRow(ref, false, old, next); !next.exists() {
+				s.charge(ref, old.size)
+			}
+		})
 	}
 	return nil
 }

@@ -90,15 +90,24 @@ func (s *Store) balance(block proof.BlockID, keepFrom proof.Revision) (b balance
 		}
 		b.kept++
 	}
+	for _, value := range s.index.Walk(forfeitSpace.below(block, keepFrom)) {
+		if f := new(forfeit); s.decode(value, f) && keepFrom.After(f.highest) {
+			b.freed += f.weight
+		}
+	}
 	seen = 0
 	for ref, r := range s.rows(reversed(pendingSpace.block(block))) {
 		above := ref.Revision.After(newest)
+		dropped := !above && keepFrom.After(ref.Revision)
 		if seen++; seen > maxWeighed {
-			b.pending = b.freed // too many to be paid for
+			if !dropped {
+				b.pending = b.freed // too many to be paid for
+			}
 			break
 		}
-		if !above && keepFrom.After(ref.Revision) {
-			break
+		if dropped {
+			b.freed += Weight(r.size)
+			continue
 		}
 		b.pending, b.pendings = b.pending+Weight(r.size), b.pendings+1
 		if above && r.size == 0 {

@@ -93,11 +93,12 @@ type state struct {
 	live    map[uint32]int64 // by segment, the bytes that the index points to
 
 	records   map[proof.Key]int64 // by collection, the number of revisions and pending proposals
+	forfeits  map[proof.Key]int64 // by collection, the weight of those that have expired
 	uncounted bool                // the index was saved without those
 }
 
 func (st *state) weight(collection proof.Key) int64 {
-	return st.usage.Collections[collection] + st.records[collection]*RecordBytes
+	return st.usage.Collections[collection] + st.records[collection]*RecordBytes + st.forfeits[collection]
 }
 
 // indexVersion changes with the form of any key or value. An index of another
@@ -126,13 +127,18 @@ func (st *state) Code(c *codec.Coder) {
 	codeCounts(c, st.live, slices.Sorted(maps.Keys(st.live)), maxSegments,
 		func(k *uint32) { codec.Uint(c, k) })
 	if !st.uncounted {
-		codeCounts(c, st.records, slices.SortedFunc(maps.Keys(st.records), proof.Key.Compare), maxCollections,
-			func(k *proof.Key) { k.Code(c) })
+		for _, counts := range []map[proof.Key]int64{st.records, st.forfeits} {
+			codeCounts(c, counts, slices.SortedFunc(maps.Keys(counts), proof.Key.Compare), maxCollections,
+				func(k *proof.Key) { k.Code(c) })
+		}
 	}
 }
 
 func newState() state {
-	return state{usage: Usage{Collections: make(map[proof.Key]int64)}, live: make(map[uint32]int64), records: make(map[proof.Key]int64)}
+	return state{
+		usage: Usage{Collections: make(map[proof.Key]int64)}, live: make(map[uint32]int64),
+		records: make(map[proof.Key]int64), forfeits: make(map[proof.Key]int64),
+	}
 }
 
 func codeCounts[K comparable](c *codec.Coder, counts map[K]int64, keys []K, limit int, codeKey func(*K)) {
