@@ -14,6 +14,8 @@ func init() {
 	define[Filed](141, Read, large)
 	define[AskStatus](92, Read, small)
 	define[Status](93, Read, 128*small)
+	define[AskParts](98, Repair, small)
+	define[Parts](99, Repair, 4*small)
 }
 
 // ListFindings asks a peer for all that it has reported. The reply is Findings.
@@ -117,4 +119,26 @@ func (s *SeatStatus) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Revisions)
 	s.Fingerprint.Code(c)
 	codec.Uint(c, &s.Lost)
+}
+
+// AskParts asks a member for the fingerprints of the parts of one of its seats. The reply is Parts.
+type AskParts struct {
+	Prefix proof.Prefix
+}
+
+func (m *AskParts) Code(c *codec.Coder) { m.Prefix.Code(c) }
+
+// PartBits is how many more bits than a seat's prefix each of its parts has.
+const PartBits = 8
+
+// Parts has the first bytes of each part's fingerprint, in order. While a
+// busy cohort's fingerprint never stands still, those of most of its parts do.
+type Parts struct {
+	Prints [1 << PartBits]uint64
+}
+
+func (m *Parts) Code(c *codec.Coder) {
+	for i := range m.Prints {
+		codec.Uint(c, &m.Prints[i])
+	}
 }

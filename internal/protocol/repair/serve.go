@@ -23,6 +23,8 @@ func (r *Repairer) Handle(from proof.Key, request wire.Message) wire.Message {
 		return reply(r.serveUrgent(m))
 	case *wire.AskStatus:
 		return reply(r.Status())
+	case *wire.AskParts:
+		return reply(r.parts(m.Prefix))
 	case *wire.ListFindings:
 		return &wire.Findings{Findings: r.cfg.Findings.List()}
 	case *wire.Compare:

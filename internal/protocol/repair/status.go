@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 	"sync"
@@ -129,4 +130,20 @@ func (r *Repairer) Status() (*wire.Status, error) {
 		s.Holes = append(s.Holes, holes[:min(len(holes), wire.MaxHoles-len(s.Holes))]...)
 	}
 	return s, nil
+}
+
+// parts returns the fingerprints of the parts of a seat.
+func (r *Repairer) parts(prefix proof.Prefix) (*wire.Parts, error) {
+	if !slices.ContainsFunc(r.cfg.Seats.Routes(), func(route *wire.Route) bool { return route.Charter.Prefix == prefix }) {
+		return nil, wire.ErrMissing
+	}
+	parts, length := new(wire.Parts), prefix.Len+wire.PartBits
+	for i := range parts.Prints {
+		summary, err := r.cfg.Store.Summary(proof.Prefix{Bits: prefix.Bits | uint64(i)<<(64-length), Len: length})
+		if err != nil {
+			return nil, err
+		}
+		parts.Prints[i] = binary.BigEndian.Uint64(summary.Hash[:])
+	}
+	return parts, nil
 }

@@ -28,6 +28,7 @@ type respondent struct {
 	silent   bool         // it was asked for its status, and gave none
 	said     *wire.Status // nil until it is heard
 	reported bool         // it has given its findings
+	stalls   bool         // it has let a question about parts time out, and is not asked another
 }
 
 // A census is the questions that one survey puts to peers. It waits for members apart from
@@ -143,7 +144,7 @@ type place struct {
 
 // lookAgain asks the members that seem to be behind once more, and gives each the better of its answers.
 // A busy network always has writes and handovers in flight, and those are not faults. It also asks all the members
-// of a cohort whose fingerprints differ, twice if need be, and returns the seats that have stood still apart from the others.
+// of a cohort whose fingerprints differ, and returns the seats that have stood still apart from the others.
 func (c *census) lookAgain(sizes map[proof.Prefix]uint64, part sample) (astray map[place]bool) {
 	astray, again := make(map[place]bool), make(map[proof.Key]bool)
 	for id, r := range c.byID {
@@ -151,19 +152,62 @@ func (c *census) lookAgain(sizes map[proof.Prefix]uint64, part sample) (astray m
 			again[id] = true
 		}
 	}
-	disputed := slices.Collect(maps.Keys(c.seats))
-	for range 2 {
-		disputed = slices.DeleteFunc(disputed, c.agrees)
-		for _, prefix := range disputed {
-			for _, id := range c.seats[prefix] {
-				again[id] = c.byID[id].said != nil
-			}
+	disputed := slices.DeleteFunc(slices.SortedFunc(maps.Keys(c.seats), proof.Prefix.Compare), c.agrees)
+	for _, prefix := range disputed {
+		for _, id := range c.seats[prefix] {
+			again[id] = c.byID[id].said != nil
 		}
-		still := c.look(again, part)
-		disputed = slices.DeleteFunc(disputed, func(prefix proof.Prefix) bool { return c.findAstray(prefix, still, astray) })
-		clear(again)
+	}
+	still := c.look(again, part)
+	busy := slices.DeleteFunc(disputed, func(prefix proof.Prefix) bool {
+		return markAstray(astray, prefix, c.seats[prefix], func(id proof.Key) (proof.Hash, bool) {
+			if !still[place{prefix, id}] {
+				return proof.Hash{}, false
+			}
+			return seatIn(c.byID[id].said, prefix).Fingerprint, true
+		}) || c.agrees(prefix)
+	})
+	for some := range slices.Chunk(busy, maxBusy) {
+		c.compareParts(some, astray)
 	}
 	return astray
+}
+
+// maxBusy is how many cohorts have their parts compared at a time. Their questions go out together, so the two looks are close.
+const maxBusy = maxAsking
+
+// compareParts is for cohorts that are too busy for their fingerprints to stand still. It looks twice at those of their parts.
+func (c *census) compareParts(cohorts []proof.Prefix, astray map[place]bool) {
+	before := c.askParts(cohorts)
+	c.runFor(settleTime)
+	after := c.askParts(cohorts)
+	for _, prefix := range cohorts {
+		for i := range 1 << wire.PartBits {
+			markAstray(astray, prefix, c.seats[prefix], func(id proof.Key) (uint64, bool) {
+				first, second := before[place{prefix, id}], after[place{prefix, id}]
+				if first == nil || second == nil {
+					return 0, false
+				}
+				return second.Prints[i], first.Prints[i] == second.Prints[i]
+			})
+		}
+	}
+}
+
+func (c *census) askParts(cohorts []proof.Prefix) map[place]*wire.Parts {
+	parts := make(map[place]*wire.Parts)
+	for _, prefix := range cohorts {
+		for _, id := range c.seats[prefix] {
+			if r := c.byID[id]; r.said != nil && !r.stalls {
+				c.put(r, &wire.AskParts{Prefix: prefix}, &c.statuses, func(a rpc.Answer) {
+					parts[place{prefix, id}], _ = a.Reply.(*wire.Parts)
+					r.stalls = r.stalls || errors.Is(a.Err, rpc.ErrUnreachable)
+				})
+			}
+		}
+	}
+	c.run(func() bool { return c.statuses == 0 })
+	return parts
 }
 
 func isBehind(p *wire.Status, sizes map[proof.Prefix]uint64) bool {
@@ -226,13 +270,13 @@ func takeBetter(p, later *wire.Status) (changed []proof.Prefix) {
 	return changed
 }
 
-// findAstray reports whether some seats of a cohort have stood still and differ, which no write in
-// flight explains. It adds to astray those that do not have the most common of their fingerprints.
-func (c *census) findAstray(prefix proof.Prefix, still, astray map[place]bool) bool {
-	groups, largest := make(map[proof.Hash][]proof.Key), proof.Hash{}
-	for _, id := range c.seats[prefix] {
-		if still[place{prefix, id}] {
-			own := seatIn(c.byID[id].said, prefix).Fingerprint
+// markAstray reports whether some members have stood still and differ, which no write in
+// flight explains. It marks those that do not have the most common of their fingerprints.
+func markAstray[F comparable](astray map[place]bool, prefix proof.Prefix, members []proof.Key, look func(proof.Key) (fingerprint F, still bool)) bool {
+	groups := make(map[F][]proof.Key)
+	var largest F
+	for _, id := range members {
+		if own, still := look(id); still {
 			if groups[own] = append(groups[own], id); len(groups[own]) > len(groups[largest]) {
 				largest = own
 			}

@@ -271,19 +271,33 @@ func TestPeersWithoutASeatCannotInventDamageWhileTheStewardsAreDown(t *testing.T
 	}
 }
 
-// No two answers have the same fingerprint, as in a cohort that saves many writes a second.
-func TestWritesInFlightAreNoDifferenceBetweenMembers(t *testing.T) {
-	w, writes := newWorld(7), byte(0)
-	for _, p := range w.peers {
+// keepBusy gives no two answers the same fingerprint, as in a cohort that saves many writes a second.
+// Those go to the first ten parts. So many members have also missed a write to another part.
+func (w *world) keepBusy(behind int) {
+	writes := byte(0)
+	for i, p := range w.peers {
 		w.lies[p.ID] = func(request wire.Message) wire.Message {
-			if writes++; rpc.Is[*wire.AskStatus](request) {
+			switch writes++; request.(type) {
+			case *wire.AskStatus:
 				return holding(proof.Hash{writes})
+			case *wire.AskParts:
+				parts := new(wire.Parts)
+				copy(parts.Prints[:], slices.Repeat([]uint64{uint64(writes)}, 10))
+				parts.Prints[200] = uint64(count(i >= behind))
+				return parts
 			}
 			return w.truth(p.ID, request)
 		}
 	}
-	if s := must(w.Status(w.link)); s.State != OK {
-		t.Errorf("%+v", s.Verdict)
+}
+
+func TestWritesInFlightNeitherAreNorHideADifferenceBetweenMembers(t *testing.T) {
+	for behind, want := range []State{OK, Degraded, Degraded} {
+		w := newWorld(7)
+		w.keepBusy(behind)
+		if s := must(w.Status(w.link)); s.State != want || s.ByCohort[0].Complete != 7-behind {
+			t.Errorf("with %d members behind: %+v, %+v", behind, s.Verdict, s.ByCohort)
+		}
 	}
 }
 
