@@ -4,10 +4,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"lanternpost.org/lanternpost/internal/protocol/dispatch"
 	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/internal/storage/store/storetest"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/proof"
@@ -105,5 +107,27 @@ func TestALeaveRemembersAStoreThatWentMissingInAnEarlierLife(t *testing.T) {
 		if err := live(); !errors.Is(err, ErrUnaccounted) {
 			t.Errorf("life %d: %v", life, err)
 		}
+	}
+}
+
+// The only revision in the store has a damaged proof, so the store counts none, and keeps its bytes aside.
+func TestALeaveNamesBytesThatAreSetAside(t *testing.T) {
+	net, disk := prooftest.New(3, 4), storetest.NewDisk(proof.StoreID{1})
+	p := &Peer{config: Config{Dir: t.TempDir()}, store: disk.Open()}
+	data := []byte("the only copy")
+	saved := net.Seat(proof.Prefix{}).Commit("atlas", 1, data)
+	v, err := net.Verifier().Verify(saved, net.Now)
+	if err == nil {
+		_, err = p.store.AddProof(v, data)
+	}
+	if err := errors.Join(err, p.store.Sync()); err != nil {
+		t.Fatal(err)
+	}
+	disk.Corrupt(saved.Votes.Signatures[0][:])
+	if _, err := p.store.Proof(v.Ref()); err == nil {
+		t.Fatal("the proof is not damaged")
+	}
+	if err := p.account(p.store.ID()); !errors.Is(err, ErrUnaccounted) || !strings.Contains(err.Error(), "set aside") {
+		t.Errorf("got %v", err)
 	}
 }

@@ -377,3 +377,21 @@ func TestStewardIsReplacedWhileTheNetworkRuns(t *testing.T) {
 		t.Error("the old council's charter is served without a bridge to its history")
 	}
 }
+
+// The peers reach three of the stewards, which is enough to keep them live.
+func TestAStewardSaysHowManyLivePeersItDoesNotHear(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.start(n.stewards...)
+	all := n.stewards
+	n.stewards = all[:3]
+	n.join(all[0], 4)
+	n.stewards = all
+	n.eventually("count the unheard", func() error {
+		unheard := func(d *daemon) int { return insist[*wire.Ledger](n, n.client, d, new(wire.AskLedger)).Unheard }
+		if unheard(all[3]) != 4 || unheard(all[0]) != 0 {
+			return errors.New("the steward that no peer reaches does not say so, or another does")
+		}
+		return nil
+	})
+}

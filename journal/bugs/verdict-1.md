@@ -10,4 +10,4 @@ Status: fixed.
 
 **Cost.** A peer that once lost its store cannot leave with exit code 0 while the network is not `ok`. It still hands everything over, and stops. A home has three new files.
 
-**Test.** `TestLeaveDoesNotSucceedBecauseTheStoreHasVanished` in `e2e`, and `TestALeaveRemembersAStoreThatWentMissingInAnEarlierLife` in `internal/peer`.
+**Test.** `TestLeaveDoesNotSucceedBecauseTheStoreHasVanished` in `e2e`; `TestALeaveRemembersAStoreThatWentMissingInAnEarlierLife` and `TestALeaveNamesBytesThatAreSetAside` in `internal/peer`.

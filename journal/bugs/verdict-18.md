@@ -10,4 +10,4 @@ Status: fixed.
 
 **Cost.** The reply to `AskLedger` has a new field, in version 4 of the protocol.
 
-**Test.** `TestVerdictNamesWhatIsWrong` in `internal/protocol/survey`.
+**Test.** `TestVerdictNamesWhatIsWrong` in `internal/protocol/survey`, and `TestAStewardSaysHowManyLivePeersItDoesNotHear` in `internal/steward`.

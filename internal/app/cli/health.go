@@ -37,6 +37,8 @@ func (cmd *whereCommand) Run(ctx context.Context, g *globals) error {
 		h, err := archive.New(c, g.timeout()).Where(ctx, locator, cmd.Name, w)
 		if err != nil {
 			return err
+		} else if w.Deleted {
+			return g.print(w, "block %.12s is deleted; revision %v, which says so, is %s", w.Block, w.Revision, heldBy(w))
 		} else if h == nil {
 			return g.print(w, "revision %v of block %.12s is %s", w.Revision, w.Block, heldBy(w))
 		}

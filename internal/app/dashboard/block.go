@@ -82,6 +82,9 @@ func (d *dashboard) lookUp(ctx context.Context, page *blockPage) (err error) {
 		page.Seats = append(page.Seats, seat{m.Peer, mending, m.Reason})
 	}
 	page.Verdict = diagnose(page.Where, d.genesis.Threshold)
+	if page.Where.Deleted {
+		page.Verdict.Headline = "This block is deleted. The revision that says so: " + strings.ToLower(page.Verdict.Headline)
+	}
 	if _, err := archive.ParseManifest(page.Where.Data); err == nil {
 		page.Verdict.Severity, page.Verdict.Headline = unknown, "This folder's manifest: "+strings.ToLower(page.Verdict.Headline)
 		page.Reasons = []string{`Its files are in other blocks, which this page does not check. "lanternpost where" checks them all.`}

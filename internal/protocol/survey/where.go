@@ -22,11 +22,13 @@ type Whereabouts struct {
 	Holders  []proof.Key    `json:"holders"`       // members that have just sent the proof and matching bytes
 	Missing  []Missing      `json:"missing"`       // the other members
 	Gap      bool           `json:"gap,omitempty"` // lost terms may have held a newer revision
+	// Deleted says that the revision is a tombstone, so that what is held is only the order to delete.
+	Deleted bool `json:"deleted,omitempty"`
 	// Unconfirmed says that fewer than t members vouch that nothing newer was saved.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 
 	Content proof.Hash `json:"-"` // of that revision, if any member has proved it
-	Data    []byte     `json:"-"` // if a holder has sent it
+	Data    []byte     `json:"-"` // if holders were asked to send it, and one has
 }
 
 // Missing is a seat that has not shown a revision.
@@ -111,7 +113,7 @@ func (s *Finder) Where(link rpc.Link, block proof.BlockID, floor proof.Revision,
 		askOfHoles(link, route, block, shown)
 	}
 	if !best.IsZero() && best.Ref() == newest {
-		w.Content = best.Proof().Proposal.Content
+		w.Content, w.Deleted = best.Proof().Proposal.Content, best.Proof().Proposal.Deleted
 	}
 	for i, m := range route.Charter.Members {
 		w.Cohort = append(w.Cohort, m.ID)
@@ -120,7 +122,9 @@ func (s *Finder) Where(link rpc.Link, block proof.BlockID, floor proof.Revision,
 		} else if reason := shown[i].lacks(newest, o.NoBytes); reason != "" {
 			w.Missing = append(w.Missing, Missing{m.ID, reason})
 		} else {
-			w.Holders, w.Data = append(w.Holders, m.ID), shown[i].head.Copy.Bytes
+			if w.Holders = append(w.Holders, m.ID); !o.NoBytes { // or nobody has checked them
+				w.Data = shown[i].head.Copy.Bytes
+			}
 		}
 	}
 	if o.NoBytes && len(w.Holders) > 0 && len(w.Holders) <= s.Verifier.Genesis().Faults() {

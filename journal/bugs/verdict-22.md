@@ -1,0 +1,13 @@
+# verdict-22: `where` said that a deleted block was held by all its members
+
+Status: fixed.
+
+**How it showed.** It named the newest revision and its seven holders, and did not say that this was a tombstone.
+
+**Cause.** Nothing looked at the proposal's mark.
+
+**Fix.** `where` and the block's page say that the block is deleted, and the JSON has `deleted`.
+
+**Cost.** None.
+
+**Test.** `TestWhereSaysThatARevisionIsATombstone` in `internal/protocol/survey`.
