@@ -129,7 +129,7 @@ func TestAMemberResolvesAFiledLossThatItNeverReported(t *testing.T) {
 		}
 		return false, nil
 	}
-	if must(p.ResolveFiled(p.link())); !slices.Equal(resolved, []proof.Ref{back.ref(), pruned.ref()}) {
+	if must(p.Resolve(p.link())); !slices.Equal(resolved, []proof.Ref{back.ref(), pruned.ref()}) {
 		t.Errorf("it resolves %v", resolved)
 	}
 }

@@ -16,7 +16,7 @@
 //	Bridge     keep proofs anchored when their stewards have retired
 //	File       have the ledger keep the findings that must outlive this peer
 //	Review     find again in the store what the book of findings has lost
-//	ResolveFiled  tell the ledger of its losses that have ended
+//	Resolve    tell the ledger of its losses that have ended
 //
 // A job returns how long to wait before its next round. Different jobs may run
 // at once, but no job alongside itself. All that they must not forget is in the

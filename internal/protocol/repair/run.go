@@ -60,7 +60,7 @@ func (r *Repairer) Jobs() []Job {
 		{"bridge", r.Bridge, nil},
 		{"file", r.File, &r.filer.bell},
 		{"witness", r.Witness, &r.errands.bell},
-		{"resolve", r.ResolveFiled, nil},
+		{"resolve", r.Resolve, nil},
 		{"review", r.Review, nil},
 		{"follow", r.Follow, nil},
 	}
