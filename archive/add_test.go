@@ -340,9 +340,16 @@ func TestAListWhoseBytesHaveRottedStopsNoAddAndCanBeMended(t *testing.T) {
 	a.blocks = rotten{m, proof.ContentRoot([]byte("letters"))}
 	a.chunks = a.blocks
 	add(t, a, t.TempDir(), "maps")
+	if err := a.MendList(t.Context()); !errors.Is(err, ErrListReplaced) {
+		t.Errorf("mending gives %v", err)
+	}
+	if names, l := listed(t, a); !slices.Equal(names, []string{"maps"}) || !l.Gap {
+		t.Errorf("the list is %q, with gap %v", names, l.Gap)
+	}
+	add(t, a, t.TempDir(), "letters")
 	check(t, a.MendList(t.Context()))
-	if names, _ := listed(t, a); !slices.Equal(names, []string{"maps"}) {
-		t.Errorf("the list is %q", names)
+	if names, l := listed(t, a); len(names) != 2 || !l.Fresh() {
+		t.Errorf("the list is %q, fresh %v", names, l.Fresh())
 	}
 }
 

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,16 +86,23 @@ func (a *Archive) enlistElsewhere(ctx context.Context, name string) (err error) 
 	return err
 }
 
-// MendList declares the list of folders whole as far as it can be read now, which ends its gap.
+// ErrListReplaced reports that MendList found a part of the list unreadable, and has put what was left in its place.
+var ErrListReplaced = errors.New("a part of it could not be read, and is replaced by what was left; add the folders that are missing, and mend it again")
+
+// MendList declares the list of folders whole as it stands, which ends its gap.
 // It is for an owner who has added every folder again after a loss.
 func (a *Archive) MendList(ctx context.Context) error {
-	for i := 0; i < maxVolumes; i++ {
-		if found, err := a.replaceIfUnreadable(ctx, volumeName(i)); err != nil {
-			return fmt.Errorf("mend the list of folders: %w", err)
-		} else if !found {
-			break
-		}
+	err := a.replaceUnreadable(ctx)
+	if err == nil {
+		err = a.endGaps(ctx)
 	}
+	if err != nil {
+		return fmt.Errorf("mend the list of folders: %w", err)
+	}
+	return nil
+}
+
+func (a *Archive) endGaps(ctx context.Context) error {
 	c, err := a.catalogue(ctx)
 	followed := false // by a volume that has something
 	for _, v := range slices.Backward(c.volumes) {
@@ -111,30 +119,34 @@ func (a *Archive) MendList(ctx context.Context) error {
 			_, err = a.put(ctx, a.blocks, s.name, []byte(wholeLine), client.PutOptions{})
 		}
 	}
-	if err != nil {
-		return fmt.Errorf("mend the list of folders: %w", err)
-	}
-	return nil
+	return err
 }
 
-// replaceIfUnreadable writes what is left of a volume over a newest revision whose bytes are lost.
-func (a *Archive) replaceIfUnreadable(ctx context.Context, name string) (found bool, err error) {
-	newest, err := a.get(ctx, a.chunks, name, client.GetOptions{NoBytes: true})
-	if errors.Is(err, client.ErrAbsent) {
-		return false, nil
-	} else if err != nil {
-		return false, err
+// replaceUnreadable finds the first volume whose newest bytes are lost, and writes what is left of it with the mark of a gap.
+// It then gives ErrListReplaced, since the owner has not seen the list that results.
+func (a *Archive) replaceUnreadable(ctx context.Context) error {
+	for i := range maxVolumes {
+		name := volumeName(i)
+		newest, err := a.get(ctx, a.chunks, name, client.GetOptions{NoBytes: true})
+		if errors.Is(err, client.ErrAbsent) {
+			break
+		} else if err != nil {
+			return err
+		}
+		err = a.persist(ctx, func() error {
+			_, err := a.get(ctx, a.chunks, name, client.GetOptions{Revision: newest.Revision})
+			return err
+		})
+		if err == nil {
+			continue
+		} else if !errors.Is(err, client.ErrRefused) {
+			return err
+		}
+		v := part{name: name, revision: newest.Revision, gap: true, closed: newest.Size >= fullVolumeBytes}
+		if older, err := a.get(ctx, a.chunks, name, client.GetOptions{}); err == nil {
+			v.take(older.Data)
+		}
+		return cmp.Or(a.rewrite(ctx, v), ErrListReplaced)
 	}
-	err = a.persist(ctx, func() error {
-		_, err := a.get(ctx, a.chunks, name, client.GetOptions{Revision: newest.Revision})
-		return err
-	})
-	if !errors.Is(err, client.ErrRefused) {
-		return true, err
-	}
-	v := part{name: name, revision: newest.Revision, gap: true, closed: newest.Size >= fullVolumeBytes}
-	if older, err := a.get(ctx, a.chunks, name, client.GetOptions{}); err == nil {
-		v.take(older.Data)
-	}
-	return true, a.rewrite(ctx, v)
+	return nil
 }

@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** Each file is synced before it is renamed, and so is one that was right already. Each folder is synced at the end, as is the one above any that was made for the target.
 
-**Cost.** One sync for each file and each folder, which slows a tree of many small files on a slow disk.
+**Cost.** One sync for each file and each folder, which slows a tree of many small files on a slow disk. Go's source tree took 3.6 s on loopback, against 1.9 s; both are single runs.
 
 **Test.** `TestARestoreSyncsAllThatItWritesAndSpoilsNothingIfItCannot` in `archive`.

@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** A name was written only after a read of the one block that held the list.
 
-**Fix.** The name goes into a supplement, and `add --mend-list` writes what is left of the list over the unreadable revision.
+**Fix.** The name goes into a supplement, and `add --mend-list` writes what is left of the list over the unreadable revision, with the mark of a gap.
 
 **Cost.** None.
 
