@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
@@ -22,11 +23,13 @@ import (
 const (
 	asideNotes = "store/aside/" // followed by a ref; the value is a row
 	flawsNote  = "store/flaws"
+	sparesNote = "store/spares" // the charters and anchors that only lost records may use
 
 	// tendEvery is also how long a read must keep failing, on a disk that answers others, before another copy is sought.
 	tendEvery = time.Minute
 
-	maxFlaws = 16 << 10
+	maxFlaws  = 16 << 10
+	maxSpares = 64 << 10
 )
 
 // An aside is what the notes say.
@@ -34,9 +37,7 @@ type aside struct {
 	rows  map[proof.Ref]row // with no record if only the bytes are set aside
 	flaws flawList
 
-	// How many of the rows need each.
-	segments map[uint32]int64
-	shares   map[sharedID]int64
+	segments map[uint32]int64 // how many of the rows need each
 }
 
 // A flawList is the places that a replay could make nothing of, as in [seglog.Log.Flaws].
@@ -63,18 +64,60 @@ func (a *aside) count(r row, n int64) {
 	for _, at := range [...]seglog.Extent{r.record, r.body, r.amendment} {
 		tally(a.segments, at.Segment, n)
 	}
-	tally(a.shares, r.charter, n)
-	tally(a.shares, r.anchor, n)
 }
 
 func (s *Store) loadAside() {
-	s.aside = aside{rows: make(map[proof.Ref]row), segments: make(map[uint32]int64), shares: make(map[sharedID]int64)}
+	s.aside = aside{rows: make(map[proof.Ref]row), segments: make(map[uint32]int64)}
 	s.readAside(flawsNote, s.note(flawsNote).value)
 	for key, value := range s.index.Walk(startingWith(noteSpace.key([]byte(asideNotes)))) {
 		var n note
 		s.decode(value, &n)
 		s.readAside(string(key[1:]), n.value)
 	}
+}
+
+type spareList []sharedID
+
+func (l *spareList) Code(c *codec.Coder) {
+	codec.ListFunc(c, (*[]sharedID)(l), maxSpares, func(id *sharedID) { codec.Uint(c, id) })
+}
+
+// settleAside returns the value that a note is to have, and counts it among the users of the charters and anchors that it names.
+func (s *Store) settleAside(key string, value []byte) []byte {
+	if key == sparesNote {
+		var old, next spareList
+		s.decode(s.note(key).value, &old)
+		s.decode(value, &next)
+		for _, id := range next {
+			s.moveShare(0, id)
+		}
+		for _, id := range old {
+			s.moveShare(id, 0)
+		}
+	}
+	if !strings.HasPrefix(key, asideNotes) {
+		return value
+	}
+	var next row
+	old := s.aside.rows[refOf([]byte(key))]
+	if len(value) > 0 && s.decode(value, &next) {
+		// Whoever wrote it may have been unable to read the note before.
+		next = next.over(old)
+		value = s.encode(&next)
+	}
+	s.moveShare(old.charter, next.charter)
+	s.moveShare(old.anchor, next.anchor)
+	return value
+}
+
+// over returns r, with whatever it lacks taken from an earlier row.
+func (r row) over(old row) row {
+	if !r.exists() {
+		old.body = cmp.Or(r.body, old.body)
+		return old
+	}
+	r.body = cmp.Or(r.body, old.body)
+	return r
 }
 
 // readAside takes in a note that has been set, if it is one of these.
@@ -101,19 +144,9 @@ func (s *Store) readAside(key string, value []byte) {
 
 func asideKey(ref proof.Ref) string { return string(appendRef([]byte(asideNotes), ref)) }
 
-func (r row) orBodyOf(o row) row {
-	r.body = cmp.Or(r.body, o.body)
-	return r
-}
-
 // asideNote returns the note that adds r to what is set aside of a proposal, and a place that it keeps.
 func (s *Store) asideNote(ref proof.Ref, r row) (*noteRecord, seglog.Extent) {
-	old := s.aside.rows[ref]
-	if !r.exists() {
-		old.body = r.body
-		r = old
-	}
-	r = r.orBodyOf(old)
+	r = r.over(s.aside.rows[ref])
 	return &noteRecord{asideKey(ref), s.encode(&r)}, cmp.Or(r.record, r.body)
 }
 
@@ -144,8 +177,26 @@ func (s *Store) keepFindings(found findings) {
 	if flaws := flawList(nil).with(found.flaws); !slices.Equal(flaws, s.aside.flaws) {
 		s.noteAtStart(&noteRecord{flawsNote, s.encode(&flaws)}, slices.Concat(flaws, s.aside.flaws)[0])
 	}
+	if found.lost {
+		s.keepSpares()
+	}
 	if len(s.aside.rows)+len(s.aside.flaws) > 0 {
 		s.logger.Warn("store: keeps what it cannot read or use", "proposals", len(s.aside.rows), "places", len(s.aside.flaws))
+	}
+}
+
+// keepSpares keeps the charters and anchors that nothing uses after a loss, for the sake of records that may come back.
+func (s *Store) keepSpares() {
+	var spares spareList
+	var standIn seglog.Extent
+	s.decode(s.note(sparesNote).value, &spares)
+	for key, value := range s.index.Walk(shareSpace.all()) {
+		if sh := new(share); s.decode(value, sh) && sh.users == 0 && len(spares) < maxSpares {
+			spares, standIn = append(spares, sharedID(binary.BigEndian.Uint64(key[1:]))), sh.record
+		}
+	}
+	if !standIn.IsZero() {
+		s.noteAtStart(&noteRecord{sparesNote, s.encode(&spares)}, standIn)
 	}
 }
 

@@ -49,8 +49,13 @@ func TestReadsThatFailAndFilesThatComeBackCostNothing(t *testing.T) {
 		w.cohort = w.Seat(w.cohort.Charter.Prefix)
 		more = append(more, w.commit(fmt.Sprint("more ", i), 1, 9000))
 	}
+	seeds := []uint64{1044, 2636} // which once failed
 	for seed := range uint64(300) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			random, r, saved := rand.New(rand.NewPCG(seed, 0)), original.fork(func(*storetest.Disk) {}), kept[:len(kept):len(kept)]
 			r.t = t
 			restart := func(meanwhile func()) bool {

@@ -144,7 +144,7 @@ func (s *Store) move(c *compaction, key []byte) error {
 	switch keyspace(key[0]) {
 	case shareSpace:
 		id := sharedID(binary.BigEndian.Uint64(key[1:]))
-		if s.share(id).users > 0 || s.aside.shares[id] > 0 {
+		if s.share(id).users > 0 {
 			return s.commit(&sharedRecord{id, s.index.Get(valueSpace.sharedKey(id))}, nil, 0)
 		}
 		s.change(func() { s.editShare(id, func(sh *share) { *sh = share{} }) })

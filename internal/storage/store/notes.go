@@ -78,8 +78,9 @@ func (r *noteRecord) Code(c *codec.Coder) {
 }
 
 func (r *noteRecord) apply(s *Store, at seglog.Place) {
-	if s.setNote(r.key, note{at.Meta, r.value}); r.key == lostNote {
-		s.readLost(r.value)
+	value := s.settleAside(r.key, r.value)
+	if s.setNote(r.key, note{at.Meta, value}); r.key == lostNote {
+		s.readLost(value)
 	}
-	s.readAside(r.key, r.value)
+	s.readAside(r.key, value)
 }

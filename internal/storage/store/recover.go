@@ -257,8 +257,9 @@ func (s *Store) rebuild(lost bool, reached Mark) (found findings, err error) {
 			found.rows[ref] = r // or its bytes would pass for a vote that came to nothing, and expire
 		}
 	}
-	s.dropOrphans(found)
-	s.writer.layoutDue = s.hasUnreadSegments()
+	returned := s.hasUnreadSegments()
+	s.dropOrphans(found, found.lost || returned)
+	s.writer.layoutDue = returned
 	return found, nil
 }
 
@@ -382,7 +383,7 @@ func (s *Store) lacksSegments() bool {
 // dropOrphans deals with rows whose charter or anchor was not in the log:
 // either it is lost, or the row was removed long ago and has come back. After a loss there
 // is no telling which, so they are set aside until the charter comes again with some other proof.
-func (s *Store) dropOrphans(found findings) {
+func (s *Store) dropOrphans(found findings, afterLoss bool) {
 	missing := make(map[sharedID]bool)
 	for key, value := range s.index.Walk(shareSpace.all()) {
 		var sh share
@@ -398,8 +399,8 @@ func (s *Store) dropOrphans(found findings) {
 		old, next := s.revision(ref), row{}
 		if !missing[old.charter] {
 			next = old.withoutStamp()
-		} else if found.lost {
-			found.rows[ref] = old.orBodyOf(found.rows[ref])
+		} else if afterLoss {
+			found.rows[ref] = old.over(found.rows[ref])
 		}
 		s.editRow(ref, true, old, next)
 	}
