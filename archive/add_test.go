@@ -320,15 +320,15 @@ func TestNoBlockOfTheListOutgrowsItsShareOfACohort(t *testing.T) {
 	}
 }
 
-// rotten is a collection in which every copy of some bytes is damaged.
+// rotten is a collection in which every copy of one revision is damaged.
 type rotten struct {
 	collection
-	content proof.Hash
+	revision proof.Revision
 }
 
 func (c rotten) Get(ctx context.Context, name string, o client.GetOptions) (*client.Block, error) {
 	b, err := c.collection.Get(ctx, name, o)
-	if err == nil && contentOf(b) == c.content && !o.NoBytes {
+	if err == nil && b.Revision == c.revision && !o.NoBytes {
 		return nil, client.ErrRefused
 	}
 	return b, err
@@ -337,7 +337,7 @@ func (c rotten) Get(ctx context.Context, name string, o client.GetOptions) (*cli
 func TestAListWhoseBytesHaveRottedStopsNoAddAndCanBeMended(t *testing.T) {
 	a, m := newArchive()
 	add(t, a, t.TempDir(), "letters")
-	a.blocks = rotten{m, proof.ContentRoot([]byte("letters"))}
+	a.blocks = rotten{m, m.revisions[catalogueName][0].Revision}
 	a.chunks = a.blocks
 	add(t, a, t.TempDir(), "maps")
 	if err := a.MendList(t.Context()); !errors.Is(err, ErrListReplaced) {
