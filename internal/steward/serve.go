@@ -69,8 +69,6 @@ func (s *steward) answer(from proof.Key, request wire.Message) (wire.Message, er
 		}), nil
 	case *wire.ListInvitations:
 		return s.listInvitations(m), nil
-	case *wire.ListPeers:
-		return s.listPeers(m), nil
 	case *wire.Accuse:
 		return new(wire.Done), s.accuse(from, m)
 	}
@@ -99,11 +97,8 @@ func (s *steward) submit(m *wire.Submit) error {
 }
 
 func (s *steward) status(m *wire.AskLedger) *wire.Ledger {
-	reply := &wire.Ledger{Stalled: s.engine.Overdue(), Unheard: s.peerServer.Unheard(), Equivocation: s.verifier.Equivocation()}
-	s.read(func(l *ledger.State) {
-		reply.Status, reply.Successions = l.Status(), l.Successions()
-		reply.Reports, reply.More = stewardship.Page(l.Reports(m.AfterReport, wire.MaxReports+1), wire.MaxReports)
-	})
+	reply := s.peerServer.Ledger(m)
+	reply.Stalled = s.engine.Overdue()
 	return reply
 }
 
@@ -116,40 +111,6 @@ func (s *steward) listInvitations(m *wire.ListInvitations) *wire.Invitations {
 		reply.Invitations, reply.Next = all[:wire.MaxInvitations], all[wire.MaxInvitations].ID
 	}
 	return reply
-}
-
-// maxScanned bounds the work for one page of peers, most of which may have gone.
-const maxScanned = 16 * wire.MaxPeers
-
-func (s *steward) listPeers(m *wire.ListPeers) *wire.Peers {
-	reply := &wire.Peers{More: true}
-	s.read(func(l *ledger.State) {
-		for after, scanned := m.After, 0; reply.More && scanned < maxScanned && len(reply.Peers) < wire.MaxPeers; {
-			var peers []record.Peer
-			room := min(wire.MaxPeers-len(reply.Peers), maxScanned-scanned)
-			peers, reply.More = stewardship.Page(l.Peers(after, room+1), room)
-			for _, p := range peers {
-				after, scanned = p.ID, scanned+1
-				if listed := s.listed(l, p); !m.SkipGone || !listed.Gone() || scanned == maxScanned {
-					reply.Peers = append(reply.Peers, listed)
-				}
-			}
-		}
-	})
-	return reply
-}
-
-func (s *steward) listed(l *ledger.State, p record.Peer) wire.ListedPeer {
-	listed := wire.ListedPeer{Peer: p}
-	seats, _ := stewardship.Page(l.Seats(p.ID), wire.MaxSeats)
-	for _, ch := range seats {
-		listed.Seats = append(listed.Seats, ch.Prefix)
-	}
-	// The ledger stops watching a leaver with its last seat, and so would list it as live for ever.
-	if p.Leaving && p.Presence == record.Live && len(seats) == 0 && !s.peerServer.IsHeard(p.ID) {
-		listed.Presence = record.Absent
-	}
-	return listed
 }
 
 // knows reports whether id is a steward or an admitted peer.

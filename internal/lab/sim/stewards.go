@@ -201,6 +201,8 @@ func (s *steward) answer(from proof.Key, request wire.Message) (wire.Message, er
 			return s.model.stamp(m.Root)
 		}
 		return s.stamp(m.Root)
+	case *wire.AskLedger:
+		return s.peerServer.Ledger(m), nil
 	case *wire.AskLeases:
 		if s.lies() {
 			return &wire.Leases{Left: make([]time.Duration, len(m.VotingKeys))}, nil

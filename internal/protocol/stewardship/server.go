@@ -67,6 +67,8 @@ func (s *Server) Answer(from proof.Key, request wire.Message) (wire.Message, err
 		return s.locate(m)
 	case *wire.FetchDirectory:
 		return s.fetchDirectory(m)
+	case *wire.ListPeers:
+		return s.listPeers(m), nil
 	case *wire.ListCollections:
 		return s.listCollections(m)
 	case *wire.FetchCollection:
