@@ -46,7 +46,7 @@ func (w *write) roundOf(t int, request func(seat int) wire.Message, count func(s
 		})
 		a, ok := w.nextOrNews(until, awaited)
 		if !ok {
-			if favourable+waiting >= t && !refusals.contested(w) {
+			if (favourable+waiting >= t || refusals.lacksReason(w, waiting)) && !refusals.contested(w) {
 				w.setbacks++
 			}
 			break
@@ -182,6 +182,11 @@ func (rs *refusals) contested(w *write) bool { return len(rs.outbid) > w.genesis
 // for a newer charter or for the reason.
 func (rs *refusals) unclear(w *write, waiting int) bool {
 	return w.following > 0 || waiting > 0 && !rs.contested(w) && rs.verdict(w) == nil
+}
+
+// lacksReason reports whether the members who are yet to be heard could make a verdict of the failures so far.
+func (rs *refusals) lacksReason(w *write, waiting int) bool {
+	return len(rs.failures) > w.genesis.Faults() && waiting > 0 && rs.verdict(w) == nil
 }
 
 // verdict returns a failure that more members gave than can be lying.

@@ -271,3 +271,20 @@ func TestLiarsThatNeverFinishGatheringCannotKeepAWriteFromTryingAgain(t *testing
 		t.Error(err)
 	}
 }
+
+// Two honest members are near and four are far. One liar gives another reason than theirs, which loses
+// the round before more than f have given the true one. The writer must hear that all the same.
+func TestOneLiarCannotKeepAWriterFromHearingWhyItIsRefused(t *testing.T) {
+	c := newLiveCohort(t)
+	for seat, m := range c.members {
+		m.MayWrite = func(*proof.Bid, *proof.Change) error { return wire.ErrQuota }
+		if seat >= 2 && seat < 6 {
+			c.trips[seat] = 240 * time.Millisecond
+		}
+	}
+	c.members[6].MayWrite = func(*proof.Bid, *proof.Change) error { return wire.ErrInvalid }
+	began := c.now
+	if _, err := c.client().Write(c.link(), c.write("atlas", []byte("maps"))); !errors.Is(err, wire.ErrQuota) {
+		t.Errorf("after %v, a writer whom six members refuse for its quota is told: %v", c.now.Sub(began), err)
+	}
+}
