@@ -6,8 +6,8 @@ Status: fixed.
 
 **Cause.** Three refusals lose a round, and it takes three with one reason to believe that reason. The round waited for the rest only for twice the trip so far. That wait grew only after a round that could still have been won.
 
-**Fix.** The wait also grows after a lost round in which more than f members have failed the request, while too few agree on why and others are still to answer.
+**Fix.** The wait also grows after a lost round in which some member has failed the request, while too few agree on why and enough are still to answer.
 
-**Cost.** None, unless an honest member fails requests for a reason of its own while others are silent. A round then waits longer for those.
+**Cost.** None, unless a member fails requests for a reason of its own while others are silent. A round then waits longer for those.
 
-**Test.** `TestOneLiarCannotKeepAWriterFromHearingWhyItIsRefused` in `internal/protocol/quorum`.
+**Test.** `TestOneLiarCannotKeepAWriterFromHearingWhyItIsRefused` and `TestTwoLiarsCannotKeepAWriterFromHearingWhyItIsRefused` in `internal/protocol/quorum`.

@@ -186,7 +186,7 @@ func (rs *refusals) unclear(w *write, waiting int) bool {
 
 // lacksReason reports whether the members who are yet to be heard could make a verdict of the failures so far.
 func (rs *refusals) lacksReason(w *write, waiting int) bool {
-	return len(rs.failures) > w.genesis.Faults() && waiting > 0 && rs.verdict(w) == nil
+	return len(rs.failures) > 0 && len(rs.failures)+waiting > w.genesis.Faults() && rs.verdict(w) == nil
 }
 
 // verdict returns a failure that more members gave than can be lying.

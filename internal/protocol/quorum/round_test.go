@@ -10,6 +10,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
 )
@@ -286,5 +287,27 @@ func TestOneLiarCannotKeepAWriterFromHearingWhyItIsRefused(t *testing.T) {
 	began := c.now
 	if _, err := c.client().Write(c.link(), c.write("atlas", []byte("maps"))); !errors.Is(err, wire.ErrQuota) {
 		t.Errorf("after %v, a writer whom six members refuse for its quota is told: %v", c.now.Sub(began), err)
+	}
+}
+
+// Here only one honest member is near, and the two liars give no reason at all.
+func TestTwoLiarsCannotKeepAWriterFromHearingWhyItIsRefused(t *testing.T) {
+	c := newLiveCohort(t)
+	for seat, m := range c.members {
+		m.MayWrite = func(*proof.Bid, *proof.Change) error { return wire.ErrQuota }
+		if seat >= 5 {
+			c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+				if rpc.Is[*wire.MayWrite](request) {
+					respond(new(wire.NotOpen))
+				} else {
+					respond(honest())
+				}
+			}
+		} else if seat > 0 {
+			c.trips[seat] = 240 * time.Millisecond
+		}
+	}
+	if _, err := c.client().Write(c.link(), c.write("atlas", []byte("maps"))); !errors.Is(err, wire.ErrQuota) {
+		t.Errorf("a writer whom five members refuse for its quota is told: %v", err)
 	}
 }
