@@ -33,6 +33,7 @@ type contest struct {
 	*gang
 	liars       []*peer
 	revoked     bool // the gang's writer is; otherwise it has the right to get in the owner's way
+	bulky       bool // all that is written is large
 	mustSucceed bool
 	written     map[proof.Revision]proof.Change // by the saved writes
 }
@@ -77,7 +78,7 @@ func newContest(seed uint64, trace io.Writer) *contest {
 	w.found()
 	w.calm, w.clients = true, nil // none of the clients is the gang's writer
 
-	c := &contest{gang: w.newGang(), revoked: w.chance(0.85), written: make(map[proof.Revision]proof.Change)}
+	c := &contest{gang: w.newGang(), revoked: w.chance(0.85), bulky: w.chance(0.25), written: make(map[proof.Revision]proof.Change)}
 	if c.revoked {
 		w.revoke()
 	}
@@ -104,15 +105,15 @@ var spreadOut = [][]time.Duration{
 func (c *contest) episode() {
 	c.redraw()
 	c.mustSucceed = c.revoked
-	if len(c.clients) == 0 || c.chance(0.4) {
+	if len(c.clients) == 0 || c.chance(0.6) {
 		c.clients = append(c.clients, c.newcomer())
 	}
-	client := pick(c.world, c.clients...)
+	client := pick(c.world, c.clients[len(c.clients)-1], pick(c.world, c.clients...))
 
 	until := c.now
 	if c.chance(0.4) {
-		c.mustSucceed = false
-		until = pick(c.world, c.rotate, c.reboot, c.harass, c.harass, c.fillDisk, c.failReads)()
+		c.mustSucceed, c.clients = false, nil // a client that has been turned away rightly holds its next calls back
+		until = pick(c.world, c.rotate, c.reboot, c.harass, c.harass, c.harass, c.fillDisk, c.failReads)()
 	}
 	for range 5 {
 		if c.chance(0.15) {
@@ -178,11 +179,10 @@ func (c *contest) reboot() time.Duration {
 func (c *contest) harass() time.Duration {
 	until := c.now + c.upTo(4*time.Second)
 	kind := pick(c.world, reflect.TypeFor[*wire.Publish](), reflect.TypeFor[*wire.Publish](), reflect.TypeFor[*wire.Propose](), reflect.TypeFor[*wire.Query](), reflect.TypeFor[*wire.Log]())
-	for range 1 + c.rand.IntN(c.genesis.CohortSize) {
+	for range 1 + c.rand.IntN(2*c.genesis.CohortSize) {
 		c.honestMember().refusing = refusal{kind, until}
 	}
 	c.note("busy members", kind, until)
-	c.clients = nil // one that has been turned away rightly holds its next calls back
 	return until
 }
 
@@ -234,10 +234,13 @@ func (c *contest) newWrite() quorum.Write {
 	switch dice := c.rand.IntN(10); {
 	case dice < 2:
 		q.Bytes, q.Change.Deleted = nil, true
-	case dice < 5:
-		q.Bytes = append(q.Bytes, make([]byte, pick(c.world, 8<<10, 8<<10, 2*wire.PieceBytes))...)
+	case dice < 5 || c.bulky:
+		q.Bytes = append(q.Bytes, make([]byte, pick(c.world, 8<<10, 2*wire.PieceBytes))...)
 	}
 	q.Change.Size, q.Change.Content = uint32(len(q.Bytes)), proof.ContentRoot(q.Bytes)
+	if c.chance(0.5) { // the gang can guess it
+		c.contents[q.Change.Content] = q.Bytes
+	}
 	return q
 }
 

@@ -16,6 +16,7 @@ import (
 type gang struct {
 	*world
 	memory
+	sent   memory                 // has only what clients have sent
 	grant  *proof.Grant           // of that writer
 	madeUp map[proof.WriteID]bool // the changes that no client asked for
 
@@ -69,8 +70,8 @@ const (
 func (w *world) newGang() *gang {
 	return &gang{
 		world:  w,
-		memory: memory{parts: make(map[reflect.Type][]reflect.Value), contents: make(map[proof.Hash][]byte)},
-		grant:  proof.NewGrant(w.genesis.Network, w.keys.Owner, grantee().Key()), madeUp: make(map[proof.WriteID]bool),
+		memory: newMemory(), sent: newMemory(),
+		grant: proof.NewGrant(w.genesis.Network, w.keys.Owner, grantee().Key()), madeUp: make(map[proof.WriteID]bool),
 		held: make(map[exchange][]func()), replies: make(map[reflect.Type][]reflect.Type),
 	}
 }
@@ -105,6 +106,10 @@ func (g *gang) drawHabit() []move {
 			pick(g.world, atOnce, atOnce, atOnce, atOnce, late, afterTheNextRequest), g.rand.Uint64(),
 		}
 	}
+	if g.chance(0.25) { // it lies only now and then
+		moves = append(moves[:1], make([]move, 1+g.rand.IntN(3))...)
+		moves[0].timing = pick(g.world, atOnce, late, afterTheNextRequest)
+	}
 	return moves
 }
 
@@ -112,7 +117,7 @@ func (g *gang) drawHabit() []move {
 func (g *gang) serve(p *peer, from proof.Key, request wire.Message, respond func(wire.Message)) {
 	e := exchange{p, from, reflect.TypeOf(request)}
 	m := g.nextMove(e)
-	g.overhearRequest(sendable(request))
+	g.overhearRequest(from, sendable(request))
 	for _, release := range g.held[e] {
 		release()
 	}
@@ -139,8 +144,10 @@ func (g *gang) serve(p *peer, from proof.Key, request wire.Message, respond func
 	})
 }
 
-func (g *gang) overhearRequest(request wire.Message) {
-	g.learn(reflect.ValueOf(request))
+func (g *gang) overhearRequest(from proof.Key, request wire.Message) {
+	if g.learn(reflect.ValueOf(request)); g.callers[from] != nil {
+		g.sent.learn(reflect.ValueOf(request))
+	}
 	switch request.(type) {
 	case *wire.Propose, *wire.Publish, *wire.Reserve:
 		g.requests = append(g.requests, request)

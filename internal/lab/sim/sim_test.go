@@ -2,8 +2,10 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"maps"
 	"os"
 	"os/exec"
@@ -87,7 +89,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"a revoked writer is obeyed", "membership/registry.go", "case !c.Allows(bid.Writer()):", "case false:"},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
-			overlay := plant(t, bug.file, bug.old, bug.new)
+			overlay := plant(t, edit{bug.file, bug.old, bug.new})
 			if !*planted {
 				t.Skip("the bug still fits the source; give -planted to hunt for it, as .ci/run does")
 			}
@@ -100,18 +102,27 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
-func plant(t *testing.T, file, old, new string) (overlay string) {
-	path, _ := filepath.Abs(filepath.Join("..", "..", "protocol", file))
-	source, err := os.ReadFile(path)
-	if err != nil || strings.Count(string(source), old) != 1 {
-		t.Fatalf("want %q exactly once in %s: %v", old, file, err)
-	}
-	planted, overlay := filepath.Join(t.TempDir(), "planted.go"), filepath.Join(t.TempDir(), "overlay.json")
-	spec, _ := json.Marshal(map[string]any{"Replace": map[string]string{path: planted}})
-	for name, data := range map[string][]byte{planted: []byte(strings.Replace(string(source), old, new, 1)), overlay: spec} {
-		if err := os.WriteFile(name, data, 0o600); err != nil {
+// An edit replaces some text that is once in a file of the protocol.
+type edit struct{ file, old, new string }
+
+// plant returns an overlay with which the compiler sees the edits.
+func plant(t *testing.T, edits ...edit) (overlay string) {
+	dir, replace := t.TempDir(), make(map[string]string)
+	for i, e := range edits {
+		path, _ := filepath.Abs(filepath.Join("..", "..", "protocol", e.file))
+		source, err := os.ReadFile(cmp.Or(replace[path], path))
+		if err != nil || strings.Count(string(source), e.old) != 1 {
+			t.Fatalf("want %q exactly once in %s: %v", e.old, e.file, err)
+		}
+		replace[path] = filepath.Join(dir, fmt.Sprint(i, ".go"))
+		if err := os.WriteFile(replace[path], []byte(strings.Replace(string(source), e.old, e.new, 1)), 0o600); err != nil {
 			t.Fatal(err)
 		}
+	}
+	overlay = filepath.Join(dir, "overlay.json")
+	spec, _ := json.Marshal(map[string]any{"Replace": replace})
+	if err := os.WriteFile(overlay, spec, 0o600); err != nil {
+		t.Fatal(err)
 	}
 	return overlay
 }

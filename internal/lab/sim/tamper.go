@@ -20,6 +20,10 @@ type memory struct {
 	contents map[proof.Hash][]byte // by content root
 }
 
+func newMemory() memory {
+	return memory{parts: make(map[reflect.Type][]reflect.Value), contents: make(map[proof.Hash][]byte)}
+}
+
 // remembered is how many parts of each type a memory holds.
 const remembered = 48
 
@@ -101,11 +105,20 @@ func (t tampering) change(v reflect.Value) {
 		t.changeList(v)
 	case reflect.Struct:
 		if all := fields(v); len(all) > 0 && t.plan.IntN(8) > 0 {
-			t.change(choose(t.plan, all...))
+			t.change(t.tempting(all))
 		} else {
 			t.invent(v, 0)
 		}
 	}
+}
+
+// tempting chooses a field. A list or an optional part leaves more room for a lie than a number does.
+func (t tampering) tempting(fields []reflect.Value) reflect.Value {
+	first, second := choose(t.plan, fields...), choose(t.plan, fields...)
+	if first.Kind() == reflect.Slice || first.Kind() == reflect.Pointer {
+		return first
+	}
+	return second
 }
 
 func (t tampering) changeList(v reflect.Value) {
@@ -137,7 +150,7 @@ func (t tampering) replanned(seed uint64) tampering {
 }
 
 func (t tampering) number(was uint64) uint64 {
-	return choose(t.plan, 0, was+1, was-1, 2*was, was+uint64(time.Minute.Microseconds()), 1<<62+was, 1<<63, math.MaxUint64)
+	return choose(t.plan, 0, was+1, was-1, 2*was, was+uint64(time.Minute.Microseconds()), 1<<62+was, 1<<63, 1<<63, math.MaxUint64)
 }
 
 func (t tampering) falseAddress() string {
@@ -179,9 +192,12 @@ func (t tampering) invent(v reflect.Value, i int) {
 	}
 }
 
-// recall sets v to something of its type that the gang has seen, most often the latest.
+// recall sets v to something of its type that the gang has seen, most often the latest that a client has sent.
 func (t tampering) recall(v reflect.Value) bool {
 	parts := t.parts[v.Type()]
+	if sent := t.sent.parts[v.Type()]; t.plan.IntN(4) > 0 && len(sent) > 0 {
+		parts = sent
+	}
 	if len(parts) > 0 {
 		v.Set(choose(t.plan, parts[len(parts)-1], parts[len(parts)-1], pick(t.world, parts...)))
 	}
