@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -13,26 +14,34 @@ var (
 	mark       = regexp.MustCompile(`knownbug\.Open(?:Timed)?\(t, ([^)]*)\)`)
 	bugName    = regexp.MustCompile(`[a-z]+-\d+`)
 	knownIssue = regexp.MustCompile(`(?m)^- \[?([a-z]+-\d+)\]?`)
+	testFunc   = regexp.MustCompile(`(?m)^func (Test\w+)\(`)
+	promiseRow = regexp.MustCompile(`(?m)^\| P(\d+) \|.*\| (.+) \|$`)
 )
 
-// markedBugs returns the bugs whose tests are expected to fail, each with the file of one such test.
-func markedBugs(t *testing.T) map[string]string {
-	bugs := map[string]string{}
+func eachTestFile(t *testing.T, visit func(name, source string)) {
 	err := filepath.WalkDir(".", func(name string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(name, "_test.go") {
 			return err
 		}
 		source, err := os.ReadFile(name)
-		for _, m := range mark.FindAllStringSubmatch(string(source), -1) {
-			for _, bug := range bugName.FindAllString(m[1], -1) {
-				bugs[bug] = name
-			}
-		}
+		visit(name, string(source))
 		return err
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+// markedBugs returns the bugs whose tests are expected to fail, each with the file of one such test.
+func markedBugs(t *testing.T) map[string]string {
+	bugs := map[string]string{}
+	eachTestFile(t, func(name, source string) {
+		for _, m := range mark.FindAllStringSubmatch(source, -1) {
+			for _, bug := range bugName.FindAllString(m[1], -1) {
+				bugs[bug] = name
+			}
+		}
+	})
 	return bugs
 }
 
@@ -53,6 +62,29 @@ func TestTheKnownIssuesAndTheMarksNameTheSameBugs(t *testing.T) {
 	for bug, file := range marked {
 		if !listed[bug] {
 			t.Errorf("%s marks a test with %s, which is not among the README's known issues", file, bug)
+		}
+	}
+}
+
+func TestEveryPromiseIsListedWithTestsThatExist(t *testing.T) {
+	declared := map[string]bool{}
+	eachTestFile(t, func(_, source string) {
+		for _, m := range testFunc.FindAllStringSubmatch(source, -1) {
+			declared[m[1]] = true
+		}
+	})
+	rows := promiseRow.FindAllStringSubmatch(prose(t, "docs/promise-list.md"), -1)
+	if len(rows) != 88 {
+		t.Errorf("%d promises are listed, and none of the 88 may be dropped", len(rows))
+	}
+	for i, row := range rows {
+		if row[1] != strconv.Itoa(i+1) {
+			t.Errorf("row %d is P%s", i+1, row[1])
+		}
+		for name := range strings.SplitSeq(row[2], ", ") {
+			if !declared[strings.Trim(name, "`")] {
+				t.Errorf("P%s names %s, which is no test", row[1], name)
+			}
 		}
 	}
 }
