@@ -40,7 +40,8 @@ type Heartbeat struct {
 	VotingKey   proof.Key // only charters that name it are leased
 	Successions int       // how many changes of stewards the sender knows
 	StoreMark
-	Witnessed Witnessed // by which stewards who came back from backups find that out
+	MarkSigned proof.Signature // by the sender, over the mark's Digest
+	Witnessed  Witnessed       // by which stewards who came back from backups find that out
 
 	After *proof.Prefix // asks for the seats after this one, when the last reply was full
 }
@@ -49,6 +50,7 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	m.VotingKey.Code(c)
 	codec.Uint(c, &m.Successions)
 	m.StoreMark.Code(c)
+	m.MarkSigned.Code(c)
 	m.Witnessed.Code(c)
 	codec.Optional(c, &m.After)
 }
@@ -58,6 +60,9 @@ type StoreMark struct {
 	Store proof.StoreID
 	Mark  uint64
 }
+
+// Digest returns what a peer signs, so that a steward can later prove to it how far its store had got.
+func (m StoreMark) Digest() proof.Hash { return proof.Digest("lanternpost/mark", &m) }
 
 func (m *StoreMark) Code(c *codec.Coder) {
 	m.Store.Code(c)
@@ -80,6 +85,7 @@ type Lease struct {
 	Registry    uint64             // the registry's version
 	Spent       uint64             // the edition of the steward's [Spent]
 	Reached     uint64             // the highest mark that the steward has heard of the sender's store
+	ReachedBy   *proof.Signature   // the sender's own on that, if it is beyond the mark in the heartbeat and the steward still has it
 	Peer        *record.Peer       // nil if the sender was never admitted, or is forgotten
 	Needed      bool               // the sender has departed, but a cohort cannot do without it yet
 	Seats       []SeatLease        // its seat in each newest charter, sorted by prefix
@@ -92,6 +98,7 @@ func (m *Lease) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Registry)
 	codec.Uint(c, &m.Spent)
 	codec.Uint(c, &m.Reached)
+	codec.Optional(c, &m.ReachedBy)
 	codec.Optional(c, &m.Peer)
 	c.Bool(&m.Needed)
 	codec.List(c, &m.Seats, MaxLeases)

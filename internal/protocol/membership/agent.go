@@ -175,6 +175,7 @@ func (a *Agent) beat(link rpc.Link) *beat {
 	timeout := a.genesis.Timing.Lease.Std() / 2
 	// In this order, or we might claim to know of a later council than the one whose replies we count.
 	request := &wire.Heartbeat{VotingKey: a.Member.VotingKey.Key(), Successions: len(a.verifier.Successions()), StoreMark: a.trail.tell(a.mark())}
+	request.MarkSigned = a.trail.sign(a.Identity, request.StoreMark)
 	request.Witnessed = a.verifier.Witnessed()
 	b := &beat{sent: a.Member.Uptime(), council: a.verifier.Council()}
 	b.from, b.leases = make([]proof.Contact, 0, len(b.council)), make([]*wire.Lease, 0, len(b.council))

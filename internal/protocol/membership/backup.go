@@ -6,6 +6,7 @@ import (
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
 )
 
 // A peer whose whole folder comes from a backup has nothing to tell it so. But
@@ -55,17 +56,39 @@ func (a *Agent) checkStore(b *beat) {
 		}
 		return l.Reached
 	})
-	if err := a.judgeStore(reached); err != nil {
+	if err := a.judgeStore(max(reached, a.proven(b, a.opened))); err != nil {
 		a.Log.Warn("the store cannot record whether it is from a backup", "err", err)
 		return
 	}
 	a.storeChecked.Store(true)
 }
 
+// proven returns the highest mark of a store that any steward shows under this peer's own signature, or else the given one.
+// No liar can forge that, so one steward is enough, though the others have missed the last heartbeats.
+func (a *Agent) proven(b *beat, mark wire.StoreMark) uint64 {
+	for _, l := range b.leases {
+		if shown := (wire.StoreMark{Store: mark.Store, Mark: l.Reached}); shown.Mark > mark.Mark && l.ReachedBy != nil && a.Identity.Key().Signed(shown.Digest(), *l.ReachedBy) {
+			mark = shown
+		}
+	}
+	return mark.Mark
+}
+
 // A trail is what a running peer has told the stewards of its store. Only the heartbeats use it.
 type trail struct {
 	told  wire.StoreMark // the highest mark, under the latest id
 	named bool           // a quorum has said that the ledger has that id
+
+	signed    wire.StoreMark // the last to be
+	signature proof.Signature
+}
+
+// sign signs a mark once, however many heartbeats carry it.
+func (t *trail) sign(identity proof.Secret, mark wire.StoreMark) proof.Signature {
+	if mark != t.signed {
+		t.signed, t.signature = mark, identity.Sign(mark.Digest())
+	}
+	return t.signature
 }
 
 // tell notes a mark that is about to be sent. A store that is being reopened may show a lower one for a moment.
@@ -98,7 +121,7 @@ func (t *trail) wentBack(b *beat) bool {
 // reports whether the store may go on, and so must come before any lease is renewed.
 func (a *Agent) recheckStore(b *beat) bool {
 	s := a.Member.Store
-	if !a.StoreChecked() || !a.trail.wentBack(b) || s.ID() != a.trail.told.Store {
+	if told := a.trail.told; !a.StoreChecked() || !a.trail.wentBack(b) && a.proven(b, told) == told.Mark || s.ID() != told.Store {
 		return true
 	}
 	err := s.Disown()

@@ -64,3 +64,24 @@ func TestABackupOnAFullDiskDoesNotPassForACrashAtItsSecondStart(t *testing.T) {
 		t.Error("at its second start the backup has its old id, and may hand over terms that it has forgotten")
 	}
 }
+
+// One steward lies that it has heard no more, one has missed the last heartbeats, and one is slow.
+func TestOneStewardThatShowsThePeersOwnSignatureGivesABackupAway(t *testing.T) {
+	for _, genuine := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStage(t)
+			later, marks := wire.StoreMark{Store: s.opened.Store, Mark: s.opened.Mark + 1<<30}, stewardship.LoadMarks(nil)
+			signer := s.Identity
+			if !genuine {
+				signer = proof.NewSecret()
+			}
+			marks.NoteSigned(s.Identity.Key(), later, new(trail).sign(signer, later))
+			stale := &wire.Lease{Peer: enrolledWith(s.opened.Store), Reached: s.opened.Mark}
+			ahead := &wire.Lease{Peer: stale.Peer}
+			ahead.Reached, ahead.ReachedBy = marks.NoteSigned(s.Identity.Key(), s.opened, proof.Signature{})
+			if s.say(time.Minute, stale, stale, ahead); !s.StoreChecked() || (s.Member.Store.ID() != s.opened.Store) != genuine {
+				t.Errorf("that the signature is genuine is %v, and that the store has a new id is not", genuine)
+			}
+		})
+	}
+}

@@ -25,6 +25,7 @@ type Marks struct {
 type peerMark struct {
 	peer proof.Key
 	wire.StoreMark
+	signed proof.Signature // by the peer; it is not saved, and only the peer checks it
 }
 
 func (m *peerMark) Code(c *codec.Coder) {
@@ -50,13 +51,21 @@ func LoadMarks(file []byte) *Marks {
 
 // Note returns the highest mark heard of a peer's store.
 func (m *Marks) Note(peer proof.Key, heard wire.StoreMark) uint64 {
+	reached, _ := m.NoteSigned(peer, heard, proof.Signature{})
+	return reached
+}
+
+// NoteSigned is Note for a mark that the peer has signed. If a higher one was heard, it also returns the signature on that.
+func (m *Marks) NoteSigned(peer proof.Key, heard wire.StoreMark, signed proof.Signature) (uint64, *proof.Signature) {
 	last, _ := m.byPeer.Get(peer)
-	if last.Store == heard.Store && last.Mark >= heard.Mark {
-		return last.Mark
+	if last.Store == heard.Store && last.Mark > heard.Mark {
+		return last.Mark, new(last.signed)
 	}
-	m.byPeer.Put(peer, peerMark{peer, heard})
-	m.unsaved.Store(true)
-	return heard.Mark
+	if now := (peerMark{peer, heard, signed}); now != last {
+		m.byPeer.Put(peer, now)
+		m.unsaved.Store(true)
+	}
+	return heard.Mark, nil
 }
 
 // Save hands write the file that [LoadMarks] reads, if anything has changed since that last succeeded.

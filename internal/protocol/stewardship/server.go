@@ -109,7 +109,8 @@ func (s *Server) heartbeat(from proof.Key, m *wire.Heartbeat) (*wire.Lease, erro
 			return
 		}
 		s.liveness.hear(from, now)
-		reply.Peer, reply.Needed, reply.Reached = &peer, l.Needs(from), s.Marks.Note(from, m.StoreMark)
+		reply.Peer, reply.Needed = &peer, l.Needs(from)
+		reply.Reached, reply.ReachedBy = s.Marks.NoteSigned(from, m.StoreMark, m.MarkSigned)
 		var leasedTo proof.Key // no charter names the zero key
 		if l.MayLease(s.ID, m.Successions) && peer.Presence != record.Evicted {
 			leasedTo = m.VotingKey
