@@ -26,6 +26,14 @@ func NewFairBucket(rate, burst float64) *FairBucket {
 	return &FairBucket{bucket: Bucket{Rate: rate, Burst: burst}, had: recent.New[Account, DecayingSum](maxAccounts)}
 }
 
+// Resize changes the rate and the burst.
+func (f *FairBucket) Resize(rate, burst float64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.bucket.Rate, f.bucket.Burst = rate, burst
+	f.bucket.Forgive(burst)
+}
+
 // wholeRate is what an account is remembered to have had if it takes every token.
 func (f *FairBucket) wholeRate() float64 { return f.bucket.Rate * accountMemory.Seconds() }
 
@@ -35,11 +43,18 @@ func (f *FairBucket) mustLeave(now time.Time, had DecayingSum) float64 {
 }
 
 // Take gives a token to an account, and reports false if there is none for it.
-func (f *FairBucket) Take(now time.Time, a Account) bool {
+func (f *FairBucket) Take(now time.Time, a Account) bool { return f.TakeInOrder(now, a, 0) }
+
+// TakeInOrder is like Take, for a claim with a place from 0 to 1. While tokens are scarce, the later places go without.
+func (f *FairBucket) TakeInOrder(now time.Time, a Account, place float64) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	had, _ := f.had.Get(a)
-	if f.bucket.Level(now) < f.mustLeave(now, had)+1 {
+	if most := f.wholeRate() + f.bucket.Rate; had.Value(now, accountMemory) > most { // the rate has come down
+		had = DecayingSum{most, now}
+		f.had.Put(a, had)
+	}
+	if leave := f.mustLeave(now, had); f.bucket.Level(now) < leave+place*(f.bucket.Burst-1-leave)+1 {
 		return false
 	}
 	f.bucket.Charge(now, 1)

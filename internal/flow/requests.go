@@ -73,9 +73,11 @@ func readsStore(request wire.Message) bool {
 	return false
 }
 
+// scatter is the multiplier of Fibonacci hashing.
+const scatter = 0x9e3779b97f4a7c15
+
 // rankOf returns a rank that every member of a cohort gives to its part of the same read or write.
 func rankOf(now time.Time, request wire.Message) uint8 {
-	const scatter = 0x9e3779b97f4a7c15
 	var call uint64
 	switch m := request.(type) {
 	case *wire.Propose:

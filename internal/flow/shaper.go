@@ -2,11 +2,14 @@ package flow
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"lanternpost.org/lanternpost/proof"
 )
 
 // A Priority is a kind of reply that may have to wait for the uplink. Short replies never do.
@@ -15,7 +18,7 @@ type Priority int
 const (
 	Small      Priority = iota // a read that one round trip will finish
 	Bulk                       // a piece of a large block
-	Exchange                   // a piece of a write, which one member passes to another
+	Exchange                   // a piece of a write, which one member passes to another, or one for a cache while the line is swamped
 	Background                 // repair
 	Priorities                 // how many there are
 )
@@ -44,8 +47,10 @@ const (
 	longestOverdraft = 2 * time.Second
 	longestReply     = 1300 << 10
 
-	// Each priority may have guaranteedShare of the rate whatever the others want.
+	// Each priority may have at least guaranteedShare of the rate whatever the others want.
 	guaranteedShare = 1.0 / 8
+	// Pieces that one peer passes to another have more, since those for caches are what ends a crowd.
+	exchangeShare = 3.0 / 8
 	// Repair's ceiling falls by ceilingStep for each flight that queues, so eight halve it. One that does not queue
 	// undoes three such steps: the bursts of readers leave gaps, and only a queue that stands shows a full line.
 	ceilingStep = 1.09
@@ -90,11 +95,13 @@ type Shaper struct {
 	gauge        gauge
 	measured     float64
 	congestedAt  time.Time
+	swampedAt    time.Time
 	clearRun     int         // flights in a row that were held and met no queue
 	proven       DecayingSum // the highest speed at which bytes have been seen to arrive
 	latest       []sample    // the last flights
 	delivered    DecayingSum // the bytes that have lately arrived
 	whole        Bucket
+	strangers    *FairBucket // of short replies, while the line is full
 	guarantees   [Priorities]Bucket
 	ceiling      Bucket  // on repair
 	ceilingShare float64 // of the rate
@@ -108,7 +115,7 @@ type declaration struct {
 
 // NewShaper returns a shaper for a node that may send so many bytes a second, or any amount if that is zero.
 func NewShaper(bytesPerSecond int64) *Shaper {
-	s := &Shaper{ceilingShare: 1}
+	s := &Shaper{ceilingShare: 1, strangers: NewFairBucket(0, 0)}
 	s.Declare(bytesPerSecond)
 	return s
 }
@@ -137,11 +144,46 @@ func (s *Shaper) MayReply(now time.Time, a Account) bool {
 	}
 }
 
+// MayQuery reports whether the line has room for a head. A crowd's heads alone can fill a narrow line, and then no cache gets
+// a piece. So strangers keep to a share of a full one. The rest are told that it is busy, since silence would make them dial.
+// A read needs most of a cohort, so every member turns away the same readers, and other ones every few seconds.
+func (s *Shaper) MayQuery(now time.Time, a Account, reader proof.Key) bool {
+	place := float64((binary.BigEndian.Uint64(reader[:])+uint64(now.Unix()/8))*scatter>>56) / 256
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if a.Known || !s.isFull(now) || s.strangers.TakeInOrder(now, a, place) {
+		return true
+	}
+	s.gauge.held, s.swampedAt = true, now
+	return false
+}
+
+// Swamped reports whether the line has just had no room for a head.
+func (s *Shaper) Swamped(now time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return now.Sub(s.swampedAt) < queueMemory
+}
+
+// isFull reports whether more is being sent than a rate allows that is lower than any declared one.
+func (s *Shaper) isFull(now time.Time) bool {
+	rate := s.rate(now)
+	return rate > 0 && rate != s.declared.Load().bytesPerSecond && s.whole.Level(now) < 0
+}
+
 // Replied notes that a reply for which MayReply has made room was not so short. It counts as several.
 func (s *Shaper) Replied(now time.Time, a Account, bytes int) {
-	d, more := s.declared.Load(), float64(min(bytes, proofBytes)/shortReplyBytes-1)
+	d, more := s.declared.Load(), float64(min(bytes, proofBytes))/shortReplyBytes-1
+	if more <= 0 {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !a.Known && s.isFull(now) {
+		s.strangers.Charge(now, a, more)
+	}
 	switch {
-	case d.bytesPerSecond == 0 || more <= 0:
+	case d.bytesPerSecond == 0:
 	case a.Known:
 		d.known.Charge(now, a, more)
 	default:
@@ -182,9 +224,11 @@ func (s *Shaper) rate(now time.Time) float64 {
 	if rate != s.whole.Rate {
 		s.whole.Level(now)
 		s.whole.Rate, s.whole.Burst = rate, rate*routerQueue.Seconds()
+		s.strangers.Resize(rate/shortReplyBytes/3, max(rate/shortReplyBytes/2, 8))
 		for i := range s.guarantees {
 			s.guarantees[i].Rate = rate * guaranteedShare
 		}
+		s.guarantees[Exchange].Rate = rate * exchangeShare
 	}
 	s.ceiling.Rate, s.ceiling.Burst = rate*s.ceilingShare, s.whole.Burst
 	return rate

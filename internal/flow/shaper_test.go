@@ -1,9 +1,12 @@
 package flow
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"lanternpost.org/lanternpost/proof"
 )
 
 // A line is an uplink with a router's queue in front of it, and readers who each want a large block now and then.
@@ -190,5 +193,39 @@ func TestFalseReportsCountForNothingOrAreSoonForgotten(t *testing.T) {
 		if later := now.Add(10 * time.Second); s.Rate(later) != before || s.Speed(later) != 0 {
 			t.Errorf("watch %d: ten seconds later the rate is %v, and the speed %v", watch, s.Rate(later), s.Speed(later))
 		}
+	}
+}
+
+// A read needs most of its cohort, so members that each turned away other readers would serve none.
+func TestMembersWhoseLinesAreFullOfHeadsTurnAwayTheSameReaders(t *testing.T) {
+	const members, readers, headBytes = 7, 2000, 800
+	random, now := rand.New(rand.NewPCG(5, 6)), time.Unix(1e9, 0)
+	var lines [members]*Shaper
+	for i := range lines {
+		lines[i] = NewShaper(0)
+		lines[i].Watch(Sounded)
+		lines[i].gauge.ceiling = 250_000
+	}
+	sent, served := 0, 0
+	for range readers {
+		now = now.Add(2 * time.Millisecond)
+		var reader proof.Key
+		binary.BigEndian.PutUint64(reader[:], random.Uint64())
+		heads := 0
+		for _, s := range lines {
+			if s.Spend(now, 600); s.MayQuery(now, Account{ID: reader}, reader) {
+				s.Replied(now, Account{ID: reader}, headBytes)
+				heads++
+			}
+			if random.IntN(20) == 0 { // each member has other readers too
+				s.MayQuery(now, Account{}, proof.Key{byte(random.IntN(256))})
+			}
+		}
+		if sent += heads; heads >= 5 {
+			served++
+		}
+	}
+	if sent > members*readers/2 || served < sent/members*2/3 || !lines[0].Swamped(now) {
+		t.Errorf("%d heads were sent to %d readers, of whom %d had five", sent, readers, served)
 	}
 }

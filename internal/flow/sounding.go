@@ -11,8 +11,8 @@ import (
 // of those pings, and no stranger can make them late but by really filling the line.
 
 const (
-	// firstCeiling is a usual home's uplink of 20 Mbit/s. A line of which nothing is known is held to that until it has carried it.
-	firstCeiling = 20e6 / 8
+	// UsualUplink is the bytes a second of a usual home's 20 Mbit/s. A line of which nothing is known is held to that until it has carried it.
+	UsualUplink = 20e6 / 8
 	// Pings that queue for fullQueue show a full line, if that lasts for standingSoundings in a row. Routers hold 50 ms and more.
 	fullQueue         = 4 * routerQueue
 	standingSoundings = 3
@@ -53,7 +53,7 @@ type gauge struct {
 // bearsOut reports whether to believe a flight, while the line is held to some rate or to none.
 // Good news needs no witness, since it lifts no ceiling.
 func (g *gauge) bearsOut(now time.Time, f Flight, rate float64) bool {
-	return !g.wary || now.Sub(g.queuedAt) < queueMemory || f.Queued < congestedQueue && f.speed() >= cmp.Or(rate, firstCeiling)
+	return !g.wary || now.Sub(g.queuedAt) < queueMemory || f.Queued < congestedQueue && f.speed() >= cmp.Or(rate, UsualUplink)
 }
 
 // foundFull reports whether the ceiling comes from the line, and is no mere caution.
@@ -74,7 +74,7 @@ func (s *Shaper) Watch(w Watch) {
 	defer s.mu.Unlock()
 	g := &s.gauge
 	if g.wary = w != Unwatched; w == Sounded {
-		g.ceiling = cmp.Or(g.ceiling, firstCeiling)
+		g.ceiling = cmp.Or(g.ceiling, UsualUplink)
 	} else {
 		g.ceiling = 0
 	}

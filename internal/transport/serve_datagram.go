@@ -34,7 +34,7 @@ func (n *Node) listenForDatagrams(keys *datagram.Keyring, honours func(proof.Key
 
 // answerDatagram admits or refuses a request, out of the same memory as on a stream.
 func (n *Node) answerDatagram(c *datagram.Call) {
-	account, payer := n.accountOf(c), flow.Account{} // one for all whose addresses may be forged
+	account, payer := n.accountOf(c), flow.Account{Known: n.knows(c.From)} // one for all strangers whose addresses may be forged, and one for known nodes
 	if c.Verified {
 		payer = account
 	}

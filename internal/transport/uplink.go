@@ -56,8 +56,15 @@ func (u *uplink) submit(j *job) {
 // admit queues a job whose reply is ready to be made.
 func (u *uplink) admit(j *job) {
 	j.priority, j.expected = flow.ExpectedReplyTo(j.account, j.request)
+	if r, ok := j.request.(*wire.FetchPiece); ok && r.ForCache && u.shaper.Swamped(time.Now()) {
+		j.priority = flow.Exchange // away from the crowd's requests for proofs and routes
+	}
 	if j.expected >= wire.PieceBytes && u.node.crowded != nil && u.node.handler.Load() != nil && u.node.crowded(j.request) {
 		j.expected = 0
+	}
+	if j.expected == 0 && (rpc.Is[*wire.Query](j.request) || rpc.Is[*wire.Batch](j.request)) && !u.shaper.MayQuery(time.Now(), j.account, j.from) {
+		u.refuse(j)
+		return
 	}
 	if j.expected == 0 {
 		u.node.scheduler.submit(j)
@@ -125,7 +132,7 @@ func (u *uplink) takeTurn(now time.Time, part *job, bytes int) bool {
 // round trips in which the writer, once told, can have it sent from elsewhere. The caller holds u.mu.
 func (u *uplink) tooFullFor(j *job, now time.Time) bool {
 	const elsewhere = 400 * time.Millisecond
-	return j.priority == flow.Exchange && float64(u.queue.Waiting(flow.Exchange)) > u.shaper.Speed(now)*elsewhere.Seconds()
+	return rpc.Is[*wire.FetchStaged](j.request) && float64(u.queue.Waiting(flow.Exchange)) > u.shaper.Speed(now)*elsewhere.Seconds()
 }
 
 func (u *uplink) warns(now time.Time, a flow.Account) bool {

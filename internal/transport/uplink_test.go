@@ -137,3 +137,14 @@ func TestNoKindOfRequestGetsRoundTheLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestAFloodOfFirstAsksDoesNotKeepANeighbourFromItsCookie(t *testing.T) {
+	neighbour := start(t, Config{}, nil)
+	s := start(t, Config{Listen: []string{anyTCP}, MaxBytesPerSecond: 100_000, Knows: func(id proof.Key) bool { return id == neighbour.self }}, library)
+	for range 10_000 { // as much as a long flood leaves on the account of unverified asks
+		s.uplink.shaper.Replied(time.Now(), flow.Account{}, 4<<10)
+	}
+	if a := <-begin(neighbour, contact(s), query(10), patience); a.Err != nil || s.counters[flow.OverLimit].Load() > 0 {
+		t.Errorf("%d of a neighbour's asks were ignored, and its call ended with: %v", s.counters[flow.OverLimit].Load(), a.Err)
+	}
+}

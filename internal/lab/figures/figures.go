@@ -145,6 +145,8 @@ type Setup struct {
 	Readers  string `json:"readers"`
 	// CrowdSettled is two seconds after a crowd came, or zero if none does.
 	CrowdSettled time.Duration `json:"crowd_settled_ns,omitempty"`
+	// ReadsServed is the least share of the reads that must not miss.
+	ReadsServed float64 `json:"reads_served_least,omitempty"`
 }
 
 // CPU is the processor time used while the load ran, in seconds.

@@ -80,6 +80,9 @@ func NewResult(p *Part, h *history.History, verdict *check.Result) *Result {
 	} else {
 		r.setCalls(&recorded)
 	}
+	if served := r.Reads.Count - r.Reads.Misses; float64(served) < r.ReadsServed*float64(r.Reads.Count) {
+		r.Failures = append(r.Failures, fmt.Sprintf("only %d of %d reads were served, where the scenario expects %.0f%%", served, r.Reads.Count, 100*r.ReadsServed))
+	}
 	if pss := slices.Sorted(slices.Values(p.PSS)); len(pss) > 0 {
 		r.MedianPSS, r.MaxPSS = float64(pss[len(pss)/2])/(1<<20), float64(pss[len(pss)-1])/(1<<20)
 	}

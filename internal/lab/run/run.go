@@ -140,6 +140,7 @@ func (r *runner) newPart() *figures.Part {
 		Machine: r.Fleet.I, Clients: r.work.clients, Networks: max(r.scale.Of(r.Scenario.Load.Networks)/r.Fleet.Workers().N, 1),
 		Calls: figures.Calls{Calm: r.Scenario.Calm(), Slot: figures.Window},
 	}
+	p.ReadsServed = r.Scenario.Expect.ReadsServed
 	if crowd := r.Scenario.Load.Crowd; crowd.Size > 0 {
 		p.CrowdSettled = crowd.From + 2*time.Second
 	}
@@ -255,6 +256,7 @@ func (r *runner) play(ctx context.Context) {
 	stopCensus := every(ctx, r.censusInterval(), func() { r.countCopies(ctx) })
 	stopProgress := every(ctx, progressInterval, r.progress)
 	defer stopProgress()
+	defer r.watchPresence(ctx)()
 	meter := r.startMeter(ctx)
 
 	var faults sync.WaitGroup

@@ -2,10 +2,17 @@ package run
 
 import (
 	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
+	"runtime"
 	"syscall"
 	"testing"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/base/slow"
+	"lanternpost.org/lanternpost/internal/lab/fleet"
+	"lanternpost.org/lanternpost/internal/lab/scenario"
 )
 
 // inNamespace reports whether the test has a network namespace to itself.
@@ -43,5 +50,44 @@ func TestAPartitionOfAWANDropsPackets(t *testing.T) {
 		fault = [{ do = "partition", peers = "100%", for = "1900ms" }]`, calls)
 	if !r.Passed() || r.FaultsFired != 1 || r.WANLateness.Count == 0 || r.Reads.P50 < 80 || r.Reads.P99 < 900 {
 		t.Errorf("%d violations, %d faults fired, failures %q, reads %+v, probes %+v", r.Violations, r.FaultsFired, r.Failures, r.Reads, r.WANLateness)
+	}
+}
+
+// playFile runs a scenario of docs/scenarios, which says itself what it expects.
+func playFile(t *testing.T, name string) {
+	s, err := scenario.Open("../../../docs/scenarios/" + name + ".toml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	o := Options{
+		Scenario: s, Seed: 2, Cores: runtime.GOMAXPROCS(0), Fleet: fleet.Fleet{Share: fleet.Whole},
+		Dir: t.TempDir(), Out: t.TempDir(), Log: slog.New(slog.DiscardHandler),
+	}
+	if err := Share(t.Context(), o); err != nil {
+		t.Fatal(err)
+	}
+	r, err := Merge(o.Out, o.Out)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !r.Passed() {
+		t.Errorf("%d violations, failures %q, reads %+v, the delay line's lateness %+v", r.Violations, r.Failures, r.Reads, r.WANLateness)
+	}
+}
+
+func TestACrowdOfThreeTimesWhatNarrowLinesCarryIsServed(t *testing.T) {
+	slow.Test(t)
+	if inNamespace(t) {
+		playFile(t, "crowd-narrow")
+	}
+}
+
+func TestACrowdOfTwentyTimesWhatNarrowLinesCarryIsPartlyServed(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "faults-2") {
+		return
+	}
+	if inNamespace(t) {
+		playFile(t, "crowd-narrow-20")
 	}
 }

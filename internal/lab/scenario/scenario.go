@@ -33,7 +33,14 @@ type Scenario struct {
 	Settle   time.Duration // how much longer repair may take
 	Network  Network
 	Load     Load
+	Expect   Expect
 	Faults   []Fault `toml:"fault"`
+}
+
+// Expect says what makes a run fail though it has broken no promise.
+type Expect struct {
+	ReadsServed float64 `toml:"reads_served"` // the least share of the reads that must not miss
+	SeatsKept   bool    `toml:"seats_kept"`   // the ledger never takes an honest peer for silent
 }
 
 // Network says what to start.
@@ -226,6 +233,8 @@ func (s *Scenario) check() error {
 		return errors.New("a crowd needs reads, and a size that a block can have")
 	case len(load.Sizes) == 0 || slices.ContainsFunc(load.Sizes, badSize):
 		return fmt.Errorf("want sizes from %d to %d bytes", minBlockBytes, proof.MaxBlockBytes)
+	case !(s.Expect.ReadsServed >= 0 && s.Expect.ReadsServed <= 1):
+		return errors.New("reads_served must be from 0 to 1")
 	case !(load.Zipf >= 0 && load.Zipf < 1) || !(load.Conditional >= 0 && load.Conditional <= 1):
 		return errors.New("zipf must be from 0 to below 1, and conditional from 0 to 1")
 	}

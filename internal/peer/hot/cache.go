@@ -27,6 +27,8 @@ const (
 	memberPatience = 700 * time.Millisecond
 	// fillTimeout is as long as a reader waits for a source that sends nothing.
 	fillTimeout = 4 * time.Second
+	// For swampedFor after a fill has failed, the block's members are taken to be swamped.
+	swampedFor = 30 * time.Second
 	// maxWaiting requests may wait for pieces. That is more than 100 Mbit/s can serve in a fillTimeout, and an eighth of a peer's places for reads.
 	maxWaiting = 1024
 )
@@ -106,6 +108,9 @@ func (n *Node) startFill(id pieceID, e *entry) {
 	n.usedAt.Store(new(time.Now()))
 	n.fills.Go(func() {
 		p := n.fill(id)
+		if p == nil {
+			n.failedAt.Put(id.ref.Block, time.Now())
+		}
 		n.mu.Lock()
 		waiting := e.waiting
 		n.waiting -= len(waiting)
@@ -133,7 +138,16 @@ func (n *Node) fill(id pieceID) *wire.Piece {
 		f.Add(fetch.Source{Contact: cache, Trip: n.peers.Reach(n.peers.Get(cache.ID))})
 	}
 	// The members' uplinks are what is scarce. If every cache turned to them when they were slow, they would only get slower.
-	if !f.Run(now.Add(time.Duration(len(caches)) * memberPatience)) {
+	failedAt, _ := n.failedAt.Get(id.ref.Block)
+	patience, swamped := time.Duration(len(caches))*memberPatience, now.Sub(failedAt) < swampedFor
+	if swamped && len(caches) > 0 {
+		patience = fillTimeout
+	}
+	switch {
+	case f.Run(now.Add(patience)):
+	case swamped:
+		n.fillInTurn(job, members)
+	default:
 		for _, member := range members {
 			role := fetch.Preferred
 			if shunned(member) {
@@ -144,6 +158,18 @@ func (n *Node) fill(id pieceID) *wire.Piece {
 		f.Run(now.Add(fillTimeout))
 	}
 	return job.piece
+}
+
+// fillInTurn asks the members one at a time, and hears each out. A member that is swamped sends a piece
+// late, so to hedge would have all of them send it to the same cache, and to give up would waste it.
+func (n *Node) fillInTurn(job *fillJob, members []proof.Contact) {
+	link := rpc.NewLink(n.ctx, n.Caller)
+	request, _ := job.Request(0)
+	for i, began := 0, time.Now(); i < len(members) && job.piece == nil && time.Since(began) < 2*fillTimeout; i++ {
+		if p, err := rpc.Call[*wire.Piece](link, members[i], request, 2*fillTimeout); err == nil && piece.Matches(p, job.ref, job.index) {
+			job.piece = p
+		}
+	}
 }
 
 // A fillJob is a [fetch.Job] for one piece.

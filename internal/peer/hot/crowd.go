@@ -1,6 +1,7 @@
 package hot
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -30,7 +31,7 @@ const (
 	// maxWait bounds how long a vote is held, and how long a cache may take to answer. It is four of the longest round trips.
 	maxWait = time.Second
 	// Anybody can make up crowds with queries. So all of a member's recruiting may take recruitShare of its uplink, or of the slowest
-	// line if that is unknown, after a burst that fills the longest lines twice. A request has about recruitBytes on the wire.
+	// line if that is unknown, after a burst of half a second of the line, or as much as fills the longest lines twice. A request has about recruitBytes on the wire.
 	recruitShare, slowestLine = 1.0 / 8, 125_000
 	recruitBytes              = 200
 	recruitsAtOnce            = 2 * maxCaches
@@ -229,18 +230,18 @@ func (c *crowd) needs(demand float64, size uint32) int {
 	return min(max(int(math.Ceil(demand/float64(lines)/(busyShare*c.speed))), fanOut), len(c.ring.caches), maxCaches/lines)
 }
 
-// typicalSpeed returns the median of what the caches know of their uplinks and the member
-// of its own, which a few liars cannot move far. If nobody knows, each line is kept at its shortest.
+// typicalSpeed returns the median of what the caches know of their uplinks and the member of its own, which a few liars
+// cannot move far. One that knows nothing is taken for a usual home. The member's line may be the reason why the block is hot,
+// so until some caches have answered, they are taken to have at least a quarter of that.
 func (c *crowd) typicalSpeed(own wire.Uplink) float64 {
-	speeds := []uint32{own.BytesPerSecond}
+	speeds := []uint32{cmp.Or(own.BytesPerSecond, flow.UsualUplink)}
 	for _, k := range c.caches {
 		if u := k.uplink.Load(); u != nil {
-			speeds = append(speeds, u.BytesPerSecond)
+			speeds = append(speeds, cmp.Or(u.BytesPerSecond, flow.UsualUplink))
 		}
 	}
-	speeds = slices.DeleteFunc(speeds, func(speed uint32) bool { return speed == 0 })
-	if slices.Sort(speeds); len(speeds) == 0 {
-		return math.Inf(1)
+	if slices.Sort(speeds); len(speeds) < fanOut {
+		return max(float64(speeds[0]), flow.UsualUplink/4)
 	}
 	return float64(speeds[len(speeds)/2])
 }
@@ -263,8 +264,8 @@ func (n *Node) mayRecruit(now time.Time, serving bool) bool {
 	speed := max(n.Uplink().BytesPerSecond, slowestLine)
 	n.recruitsMu.Lock()
 	defer n.recruitsMu.Unlock()
-	n.recruits.Rate, n.recruits.Burst = recruitShare*float64(speed)/recruitBytes, recruitsAtOnce
-	if !serving && n.recruits.Level(now) < recruitsAtOnce/2 || !n.recruits.Take(now, 1) {
+	n.recruits.Rate, n.recruits.Burst = recruitShare*float64(speed)/recruitBytes, min(float64(speed/2/recruitBytes), recruitsAtOnce)
+	if !serving && n.recruits.Level(now) < n.recruits.Burst/2 || !n.recruits.Take(now, 1) {
 		n.Counters.Count(flow.OverRate)
 		return false
 	}

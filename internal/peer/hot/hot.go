@@ -68,6 +68,8 @@ type Node struct {
 	rings  *recent.Map[proof.BlockID, *ring]
 	crowds *recent.Map[target, *crowd]
 
+	failedAt *recent.Map[proof.BlockID, time.Time] // when a piece of each could last not be had
+
 	mu         sync.Mutex // guards the entries
 	cached     *recent.Map[pieceID, *entry]
 	waiting    int                       // requests, in all entries
@@ -85,6 +87,7 @@ func New(c Config) *Node {
 		cut:        recent.New[proof.Ref, func() []*wire.Piece](maxCut),
 		rings:      recent.New[proof.BlockID, *ring](maxRings),
 		crowds:     recent.New[target, *crowd](maxCrowds),
+		failedAt:   recent.New[proof.BlockID, time.Time](maxCached),
 		cached:     recent.New[pieceID, *entry](maxCached),
 		wanted:     recent.New[lineID, bool](maxCached),
 		recruiters: flow.NewRateLimit(recruitInterval, recruitBurst),

@@ -1,0 +1,15 @@
+# faults-2: A crowd of twenty times what narrow lines carry leaves its block unreadable
+
+Status: open. It is mended up to about three times what the lines carry, and partly at ten.
+
+**How it showed.** With a cohort on undeclared lines of 2 Mbit/s, all 1,225 reads of one block missed, and a cohort got an incomplete term. The lab exited with 0 all the same.
+
+**Cause.** The shaper limited nothing until reports came, and a swamped line brings none. Beyond that, the crowd's heads and refusals alone fill such a line. The caches' requests for pieces waited among the readers' and timed out, so no cache was ever filled, and each read asked again for ten seconds.
+
+**Fix.** The ceiling of [faults-1](faults-1.md) needs no reports, and holds streams too. On a full line, strangers' heads keep to a third of it, and all members refuse the same readers. Pieces for caches then have a share of their own, a cache that has failed asks one member at a time, and a narrow member no longer recruits as if its caches were as narrow. A scenario can now say what share of reads it expects, and that no live peer may lapse. At three times the lines no read misses. At ten times, 108 of 612 reads were served, against none without the last three changes (one run each). At twenty times, between none and 5 of 1,225 were served. No term was lost in those runs, but their four cores were too few for the lab, and a smaller copy at 1 Mbit/s, which they could carry, served none. We also tried leaving the excess queries unanswered. That was worse: readers then dialled, and the handshakes cost a member its lease. What is left to try is a reader that asks less often after a refusal.
+
+**Cost.** On a line that is full, some readers are told that it is busy where they used to be sent a head.
+
+**Test.** `TestACrowdOfTwentyTimesWhatNarrowLinesCarryIsPartlyServed` in `internal/lab/run` is marked. `TestACrowdOfThreeTimesWhatNarrowLinesCarryIsServed` there, and `TestMembersWhoseLinesAreFullOfHeadsTurnAwayTheSameReaders` in `internal/flow`, show what is mended.
+
+**Meanwhile.** If dozens of readers a second want one large block whose members have uplinks of 2 Mbit/s or less, most are refused until the crowd has gone; nothing is lost, so read it later or through a gateway.
