@@ -64,9 +64,10 @@ func TestEveryLinkInTheDocumentsResolves(t *testing.T) {
 func TestTheJournalListsEveryEntry(t *testing.T) {
 	const contents = "journal/README.md"
 	list := prose(t, contents)
-	entries, _ := filepath.Glob("journal/*.md")
-	for _, entry := range entries {
-		if filepath.ToSlash(entry) != contents && !strings.Contains(list, "]("+filepath.Base(entry)+")") {
+	decisions, _ := filepath.Glob("journal/*.md")
+	bugs, _ := filepath.Glob("journal/bugs/*.md")
+	for _, entry := range slices.Concat(decisions, bugs) {
+		if entry = filepath.ToSlash(entry); entry != contents && !strings.Contains(list, "]("+strings.TrimPrefix(entry, "journal/")+")") {
 			t.Errorf("%s does not list %s", contents, entry)
 		}
 	}
