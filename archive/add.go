@@ -21,6 +21,7 @@ type AddOptions struct {
 	Note  string // on this version
 	// Exclude leaves out whatever matches one of these patterns, and all below it. They are those of [path.Match].
 	// One without a slash is matched against each name, and one with a slash against the path from the top.
+	// One whose only slash is at its end is [client.ErrBadInput] if it would match something deeper without it.
 	Exclude []string
 	// DryRun writes nothing. The Progress says what would be uploaded, and the Folder has no Block.
 	DryRun bool

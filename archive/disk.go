@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -58,6 +59,19 @@ func (t *diskTree) excludes(at string) bool {
 	})
 }
 
+// checkExcluded refuses a path that a pattern such as "build/" may have been meant for. By our rule that
+// matches only at the top, but by git's and rsync's at every depth, and what is published cannot be taken back.
+func (t *diskTree) checkExcluded(at string) error {
+	for _, pattern := range t.exclude {
+		name, slash := strings.CutSuffix(pattern, "/")
+		if matches, _ := path.Match(name, path.Base(at)); slash && matches {
+			return fmt.Errorf("%w: the pattern %q may or may not be meant for %q; write %q to exclude it at every depth, or %q for the top alone",
+				client.ErrBadInput, pattern, at, name, "/"+name)
+		}
+	}
+	return nil
+}
+
 // A diskVisitor is told of one thing in the open folder in, which is to be stored at a path.
 type diskVisitor func(in *os.Root, info fs.FileInfo, at string) error
 
@@ -88,6 +102,8 @@ func (t *diskTree) walkDir(in *os.Root, dir string, visit diskVisitor) error {
 		at := path.Join(dir, name)
 		if t.excludes(at) {
 			continue
+		} else if err := t.checkExcluded(at); err != nil {
+			return err
 		} else if len(at) > maxPathBytes {
 			return fmt.Errorf("%w: the path %q is longer than %d bytes", client.ErrBadInput, at, maxPathBytes)
 		}
@@ -118,10 +134,10 @@ func (t *diskTree) walkDir(in *os.Root, dir string, visit diskVisitor) error {
 // within says in which folder an error arose, since it names only the file.
 func within(in *os.Root, err error) error { return fmt.Errorf("in %s: %w", in.Name(), err) }
 
-// measure returns the bytes in the tree. It refuses a tree that has a home in it, so that
-// nothing of the home is uploaded, and leaves other errors to the reading proper.
-func (t *diskTree) measure() (total int64, secret error) {
-	t.walk(func(in *os.Root, info fs.FileInfo, at string) error {
+// measure returns the bytes in the tree. It refuses bad input, such as a tree that has a home in it,
+// so that nothing of it is uploaded, and leaves other errors to the reading proper.
+func (t *diskTree) measure() (total int64, err error) {
+	err = t.walk(func(in *os.Root, info fs.FileInfo, at string) (secret error) {
 		if !info.Mode().IsRegular() {
 			return nil
 		}
@@ -137,7 +153,10 @@ func (t *diskTree) measure() (total int64, secret error) {
 		}
 		return secret
 	})
-	return total, secret
+	if !errors.Is(err, client.ErrBadInput) {
+		err = nil
+	}
+	return total, err
 }
 
 // refuseKey goes by a file's bytes, so it finds a copy of a key under any name.

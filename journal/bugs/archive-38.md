@@ -6,8 +6,8 @@ Status: fixed.
 
 **Cause.** The final slash was taken off before the pattern was looked at for slashes.
 
-**Fix.** A pattern with a slash anywhere is matched against the path from the top.
+**Fix.** A pattern with a slash anywhere is matched against the path from the top. By itself that would publish, for good and with no word, the deeper folders that the same command used to leave out. So if `build/` meets a deeper `build`, `add` writes nothing, exits with 2, and asks for `build` or `/build`.
 
-**Cost.** Whoever relied on the old behaviour must leave the slash out, or deeper folders of that name are now published.
+**Cost.** A script with such a pattern and such a tree stops until it says which it means.
 
 **Test.** `TestAPatternThatEndsInASlashIsMatchedFromTheTop` in `archive`.

@@ -136,7 +136,7 @@ type addCommand struct {
 	Receipt  string   `placeholder:"OUT" help:"Also write the folder's receipt to this file."`
 	Title    string   `placeholder:"TEXT" help:"A title for the folder, which later revisions keep."`
 	Note     string   `placeholder:"TEXT" help:"A note on this revision."`
-	Exclude  []string `placeholder:"PATTERN" sep:"none" help:"Leave out every file or folder whose name matches, such as '*.tmp'. A pattern with a slash is matched against the path from the top. May be repeated."`
+	Exclude  []string `placeholder:"PATTERN" sep:"none" help:"Leave out every file or folder whose name matches, such as '*.tmp'. A pattern with a slash, such as '/build', is matched against the path from the top. 'build/' is refused if there is a deeper build. May be repeated."`
 	DryRun   bool     `short:"n" help:"List what would be stored and say how much would be uploaded, but change nothing."`
 	Resend   bool     `help:"Upload everything, even what the network says it has."`
 	MendList bool     `help:"Afterwards declare the list of folders whole, which ends its gap. Use it once every folder that was lost from the list has been added again."`
