@@ -409,3 +409,77 @@ func TestAddingAgainReplacesAManifestThatIsUnanchoredOrForked(t *testing.T) {
 		}
 	}
 }
+
+// The list's write is cut short with its proof on one member, which is then lost.
+func TestANameThatOnlyOneMemberHasIsEnteredAgain(t *testing.T) {
+	a, m := newArchive()
+	add(t, a, t.TempDir(), "letters")
+	var once sync.Once
+	a.blocks = troubled{collection: m, put: func(name string, save func() error) error {
+		err := save()
+		if name == catalogueName {
+			once.Do(func() {
+				m.mu.Lock()
+				defer m.mu.Unlock()
+				m.revisions[name][0].Kept, err = false, client.ErrUnknown
+			})
+		}
+		return err
+	}}
+	if f, _ := add(t, a, tree(t), "maps"); f.Unlisted != nil {
+		t.Fatal(f.Unlisted)
+	}
+	m.revisions[catalogueName] = slices.DeleteFunc(m.revisions[catalogueName], func(b client.Block) bool { return !b.Kept })
+	if names, l := listed(t, a); len(names) != 2 {
+		t.Errorf("the list is %q, fresh %v", names, l.Fresh())
+	}
+}
+
+// Mending excuses the revisions of a supplement that cannot be read, also those that could be at the time.
+func TestMendingTheListLeavesNoNameThatCanGoMissingInSilence(t *testing.T) {
+	a, m := newArchive()
+	a.blocks, a.chunks = searching{m}, searching{m}
+	add(t, a, t.TempDir(), "during")
+	a.blocks, a.chunks = m, m
+	name := m.revisions[supplementName(0)][0].Revision
+	check(t, a.MendList(t.Context()))
+	a.chunks = rotten{m, name}
+	if names, l := listed(t, a); len(names) != 1 && l.Fresh() {
+		t.Errorf("the list is %q, and is called fresh", names)
+	}
+}
+
+// A writer can read a supplement just before its cohort loses a term, and write it just after.
+func TestAGapBelowASupplementsNewestRevisionIsReported(t *testing.T) {
+	a, m := newArchive()
+	for _, name := range []string{"before", "after"} {
+		check(t, a.enlistElsewhere(t.Context(), name))
+	}
+	m.revisions[supplementName(0)][1].Gap = true
+	for _, gap := range []bool{true, false} {
+		if _, l := listed(t, a); l.Gap != gap {
+			t.Errorf("gap %v, want %v", l.Gap, gap)
+		}
+		check(t, a.MendList(t.Context()))
+	}
+}
+
+// lateGap is a collection whose first volume turns out to have a gap only when it is written.
+type lateGap struct{ *memory }
+
+func (c lateGap) Put(ctx context.Context, name string, data []byte, o client.PutOptions) (*client.Block, error) {
+	b, err := c.memory.Put(ctx, name, data, o)
+	if err == nil {
+		b.Gap = name == catalogueName
+	}
+	return b, err
+}
+
+func TestAGapThatOnlyTheWriteOfTheListMeetsIsNotErased(t *testing.T) {
+	a, m := newArchive()
+	a.blocks = lateGap{m}
+	f, _ := add(t, a, t.TempDir(), "maps")
+	if names, l := listed(t, a); !f.ListGap || !l.Gap || len(names) != 1 {
+		t.Errorf("the add has gap %v, and the list is %q with gap %v", f.ListGap, names, l.Gap)
+	}
+}

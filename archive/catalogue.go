@@ -55,6 +55,7 @@ type part struct {
 	bytes    int
 	revision proof.Revision // zero if there is none
 	closed   bool           // another volume follows
+	frail    bool           // too few members hold that revision for the next reader to be sure to find it
 
 	gap         bool  // lost terms may have held more names
 	unconfirmed bool  // so may members that were not heard
@@ -113,7 +114,7 @@ func (a *Archive) volume(ctx context.Context, i int, strict bool) part {
 		if err == nil {
 			p.note(b)
 			p.take(b.Data)
-			p.closed = p.closed || len(b.Data) >= fullVolumeBytes
+			p.closed, p.frail = p.closed || len(b.Data) >= fullVolumeBytes, !b.Kept
 		}
 		return err
 	})
@@ -146,7 +147,7 @@ func (a *Archive) supplement(ctx context.Context, i int) part {
 			if found.take(lines[i]); string(lines[i]) == wholeLine {
 				found.gap, found.unconfirmed = false, false
 			}
-			found.unconfirmed = found.unconfirmed || lost[i]
+			found.gap, found.unconfirmed = found.gap || history[i].Gap, found.unconfirmed || lost[i]
 		}
 		p.note(history[0])
 		p.names, p.gap = found.names, p.gap || found.gap

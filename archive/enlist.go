@@ -23,14 +23,15 @@ type enlisting struct {
 }
 
 // enlist puts name in a volume, without losing what others add meanwhile.
+// It relies on no revision whose own write may have been cut short, but writes that volume again.
 func (a *Archive) enlist(ctx context.Context, name string) (e enlisting) {
 	for attempt := 1; ; attempt++ {
 		volumes := a.volumes(ctx, false)
 		e = enlisting{gap: slices.ContainsFunc(volumes, func(v part) bool { return v.gap })}
-		if slices.ContainsFunc(volumes, func(v part) bool { return v.has(name) }) {
+		if slices.ContainsFunc(volumes, func(v part) bool { return v.has(name) && !v.frail }) {
 			return e
 		}
-		open := slices.IndexFunc(volumes, func(v part) bool { return !v.closed })
+		open := slices.IndexFunc(volumes, func(v part) bool { return !v.closed || v.frail })
 		if open < 0 {
 			e.err = errors.New("the list of folders is full")
 			return e
@@ -38,7 +39,10 @@ func (a *Archive) enlist(ctx context.Context, name string) (e enlisting) {
 		v := volumes[open]
 		if e.err = v.refusal; e.err == nil {
 			v.names = sortedSet(append(v.names, name))
-			e.err = a.rewrite(ctx, v)
+			var saved *client.Block
+			if saved, e.err = a.rewrite(ctx, v); e.err == nil && saved.Gap && !v.gap {
+				return enlisting{gap: true, err: a.markGap(ctx)}
+			}
 		}
 		// Reading again is of little use if the newest revision is one that the read could not get.
 		if !errors.Is(e.err, client.ErrConflict) || attempt == catalogueAttempts || v.unconfirmed && attempt >= attempts {
@@ -49,7 +53,7 @@ func (a *Archive) enlist(ctx context.Context, name string) (e enlisting) {
 }
 
 // rewrite saves a volume, on condition that it is still at the revision that was read.
-func (a *Archive) rewrite(ctx context.Context, v part) error {
+func (a *Archive) rewrite(ctx context.Context, v part) (*client.Block, error) {
 	lines := slices.Clone(v.names)
 	if v.gap {
 		lines = append(lines, gapLine)
@@ -57,7 +61,17 @@ func (a *Archive) rewrite(ctx context.Context, v part) error {
 	if v.closed {
 		lines = append(lines, moreLine)
 	}
-	_, err := a.put(ctx, a.blocks, v.name, []byte(strings.Join(lines, "\n")), client.PutOptions{IfRevision: v.revision, IfAbsent: v.revision.IsZero()})
+	return a.put(ctx, a.blocks, v.name, []byte(strings.Join(lines, "\n")), client.PutOptions{IfRevision: v.revision, IfAbsent: v.revision.IsZero()})
+}
+
+// markGap records a gap that a write has ended, though the read before it showed none.
+// It does so in a supplement, where no other writer can get in its way.
+func (a *Archive) markGap(ctx context.Context) (err error) {
+	for i := range supplements {
+		if _, err = a.put(ctx, a.blocks, supplementName(i), []byte(gapLine), client.PutOptions{}); err == nil {
+			break
+		}
+	}
 	return err
 }
 
@@ -109,16 +123,27 @@ func (a *Archive) endGaps(ctx context.Context) error {
 		if err == nil && v.gap {
 			v.gap, v.closed = false, v.closed || followed
 			if err = v.refusal; err == nil {
-				err = a.rewrite(ctx, v)
+				_, err = a.rewrite(ctx, v)
 			}
 		}
 		followed = followed || len(v.names) > 0
 	}
 	for _, s := range c.supplements {
 		if err == nil && (s.gap || s.unconfirmed) {
-			_, err = a.put(ctx, a.blocks, s.name, []byte(wholeLine), client.PutOptions{})
+			err = a.declareWhole(ctx, s)
 		}
 	}
+	return err
+}
+
+// declareWhole first enters a supplement's names in the volumes, since afterwards no reader will miss a revision that it cannot get.
+func (a *Archive) declareWhole(ctx context.Context, s part) error {
+	for _, name := range s.names {
+		if e := a.enlist(ctx, name); e.err != nil {
+			return e.err
+		}
+	}
+	_, err := a.put(ctx, a.blocks, s.name, []byte(wholeLine), client.PutOptions{})
 	return err
 }
 
@@ -146,7 +171,8 @@ func (a *Archive) replaceUnreadable(ctx context.Context) error {
 		if older, err := a.get(ctx, a.chunks, name, client.GetOptions{}); err == nil {
 			v.take(older.Data)
 		}
-		return cmp.Or(a.rewrite(ctx, v), ErrListReplaced)
+		_, err = a.rewrite(ctx, v)
+		return cmp.Or(err, ErrListReplaced)
 	}
 	return nil
 }
