@@ -233,6 +233,7 @@ func (c *census) look(peers map[proof.Key]bool, part sample) (still map[place]bo
 	if still = make(map[place]bool); len(peers) == 0 {
 		return still
 	}
+	var wanting []*respondent // that lack bytes now, and did not before
 	c.runFor(settleTime)
 	for _, r := range c.inOrder() {
 		if !peers[r.ID] {
@@ -243,20 +244,45 @@ func (c *census) look(peers map[proof.Key]bool, part sample) (still map[place]bo
 		}
 		c.put(r, new(wire.AskStatus), &c.statuses, func(a rpc.Answer) {
 			if reply, err := rpc.As[*wire.Status](a); err == nil {
-				for _, prefix := range takeBetter(r.said, part.narrow(reply)) {
+				if part.narrow(reply); r.said.Backlog.Copies == 0 && reply.Backlog.Copies > 0 {
+					r.said.Backlog, wanting = reply.Backlog, append(wanting, r)
+				}
+				for _, prefix := range takeBetter(r.said, reply) {
 					delete(still, place{prefix, r.ID})
 				}
 			}
 		})
 	}
 	c.run(func() bool { return c.statuses == 0 })
+	c.lookAtBacklogs(wanting, part)
 	return still
+}
+
+// lookAtBacklogs asks a third time those whose first backlog shows nothing, since they may then have lacked the proofs too.
+func (c *census) lookAtBacklogs(peers []*respondent, part sample) {
+	if len(peers) == 0 {
+		return
+	}
+	c.runFor(settleTime)
+	for _, r := range peers {
+		c.put(r, new(wire.AskStatus), &c.statuses, func(a rpc.Answer) {
+			if reply, err := rpc.As[*wire.Status](a); err == nil {
+				takeSmaller(&r.said.Backlog, part.narrow(reply).Backlog)
+			}
+		})
+	}
+	c.run(func() bool { return c.statuses == 0 })
+}
+
+// takeSmaller leaves out of a backlog what a later one shows to have been in flight.
+func takeSmaller(b *wire.Backlog, later wire.Backlog) {
+	// What a stand-in does not fetch is no write in flight, though its proofs may have come only just now.
+	b.Copies, b.Deferred = max(min(b.Copies, later.Copies), later.Deferred), later.Deferred
 }
 
 // takeBetter brings a peer's status up to date with a later one, and returns the cohorts in which its fingerprint has changed.
 func takeBetter(p, later *wire.Status) (changed []proof.Prefix) {
-	// What a stand-in does not fetch is no write in flight, though its proofs may have come only just now.
-	p.Backlog.Copies, p.Backlog.Deferred = max(min(p.Backlog.Copies, later.Backlog.Copies), later.Backlog.Deferred), later.Backlog.Deferred
+	takeSmaller(&p.Backlog, later.Backlog)
 	p.Holes = later.Holes
 	for i := range p.Seats {
 		seat := &p.Seats[i]

@@ -320,3 +320,29 @@ func TestOneOfTwoStewardsCannotSendTheSurveyToWrongAddresses(t *testing.T) {
 		}
 	}
 }
+
+// backlogs has the first member give one answer, and from then on have every proof, and these backlogs in turn.
+func (w *world) backlogs(first *wire.Status, copies ...uint64) {
+	looks := 0
+	w.lies[w.peers[0].ID] = func(request wire.Message) wire.Message {
+		if !rpc.Is[*wire.AskStatus](request) {
+			return w.truth(w.peers[0].ID, request)
+		} else if looks++; looks == 1 {
+			return new(wire.Status{Seats: slices.Clone(first.Seats)})
+		}
+		return &wire.Status{Seats: seated(100).Seats, Backlog: wire.Backlog{Copies: copies[min(looks-2, len(copies)-1)]}}
+	}
+}
+
+// A member wants no bytes for a proof that it lacks. The proof comes between two looks.
+func TestAProofThatComesWithoutItsBytesDoesNotMakeAMemberWhole(t *testing.T) {
+	for name, first := range map[string]*wire.Status{"it lacks a proof": seated(99), "it has as many, but others": holding(proof.Hash{1})} {
+		for want, copies := range map[State][]uint64{Degraded: {1}, OK: {1, 0}} {
+			w := newWorld(7)
+			w.backlogs(first, copies...)
+			if s := must(w.Status(w.link)); s.State != want {
+				t.Errorf("%s, and then its backlogs are %v: %+v", name, copies, s.Verdict)
+			}
+		}
+	}
+}
