@@ -96,3 +96,22 @@ func TestANetworkIsNotDamagedOnceEveryLostRevisionIsBack(t *testing.T) {
 	}
 	t.Errorf("all is repaired, and the verdict is %+v", status.Verdict)
 }
+
+func TestADeadCohortIsDamageToANewReaderWithTheStewardsDown(t *testing.T) {
+	slow.Test(t)
+	p := plan(14)
+	p.SeatsPerPeer = 2
+	n := start(t, p)
+	var cohorts int
+	n.awaitStatus("several cohorts, and ok", func(s *client.Status) bool { cohorts = s.Cohorts; return cohorts > 1 && s.State == client.OK })
+	members := n.Members("letter")
+	time.Sleep(2 * n.Genesis.Timing.Lease.Std()) // for the directory to spread
+	n.kill(n.Stewards()...)
+	n.kill(members...)
+
+	status, err := n.NewClient().Network().Status(t.Context())
+	n.Must(err)
+	if status.State != client.Damaged || status.Cohorts < cohorts {
+		t.Errorf("%+v, on %d of %d cohorts", status.Verdict, status.Cohorts, cohorts)
+	}
+}

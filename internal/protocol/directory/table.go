@@ -232,6 +232,12 @@ func (t *Table) peers(from int) iter.Seq2[record.Cell, proof.Contact] {
 	}
 }
 
+// Prefix returns that of a block's cohort.
+func (t *Table) Prefix(block proof.BlockID) proof.Prefix {
+	r, _ := t.row(block)
+	return block.Prefix(r.prefixBits)
+}
+
 // Cohort returns the members of a block's cohort in the order of their seats, and its term. That is zero if there is none.
 func (t *Table) Cohort(block proof.BlockID) (members []proof.Contact, term proof.Term) {
 	r, term := t.row(block)

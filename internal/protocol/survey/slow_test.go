@@ -182,25 +182,38 @@ func TestOneStewardCannotFillASurveysMemory(t *testing.T) {
 }
 
 // surveyTown surveys 40,000 peers that are 100 ms away, in 65,536 cohorts of neighbours.
-func surveyTown(t *testing.T, dead func(peer int) bool) (s *Status, longestPause time.Duration) {
+func surveyTown(t *testing.T, dead func(peer int) bool, stewardsDown bool) (s *Status, longestPause time.Duration) {
 	const peers, bits = 40_000, 16
 	w, said := newWorld(peers), make([]wire.Status, peers)
 	for i := range 7 {
 		w.peers[i].Seats = nil
 	}
+	var charters []*proof.Charter
 	for cohort := range 1 << bits {
 		prefix := proof.Prefix{Bits: uint64(cohort) << (64 - bits), Len: bits}
+		charters = append(charters, &proof.Charter{Prefix: prefix})
 		for seat := range 7 {
 			i := (cohort*peers>>bits + seat) % peers
-			w.peers[i].Seats = append(w.peers[i].Seats, prefix)
+			w.peers[i].Seats, charters[cohort].Members = append(w.peers[i].Seats, prefix), append(charters[cohort].Members, w.peers[i].Member)
 			said[i].Seats = append(said[i].Seats, wire.SeatStatus{Prefix: prefix, Standing: wire.Standing{Open: true}, Revisions: 100})
 		}
 	}
 	w.ledger.Status.Cohorts = 1 << bits
 	number := func(id proof.Key) int { return int(id[1])<<8 + int(id[2]) }
+	published := w.publish(charters...)
+	for _, p := range w.peers[:8] {
+		w.Genesis.Seeds = append(w.Genesis.Seeds, p.Contact())
+	}
 	link := rpctest.NewLink(w.Now.Std(), time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
 		const roundTrip = 100 * time.Millisecond
+		if stewardsDown && w.Surveyor.Verifier.Council().Seat(to.ID) >= 0 {
+			return nil, rpctest.Never
+		}
 		switch r := request.(type) {
+		case *wire.Locate:
+			return new(wire.Located), roundTrip
+		case *wire.FetchDirectory:
+			return published(r), roundTrip
 		case *wire.ListPeers:
 			rest := w.peers[number(r.After)+int(r.After[0]):]
 			return &wire.Peers{Peers: rest[:min(len(rest), wire.MaxPeers)], More: len(rest) > wire.MaxPeers}, roundTrip
@@ -230,9 +243,19 @@ func TestTheVerdictIsTrueOfFortyThousandPeers(t *testing.T) {
 		"200 have died, far apart":      {func(i int) bool { return i%200 == 0 }, 200, Degraded},
 		"the last 200 have died as one": {func(i int) bool { return i >= 39_800 }, 200, Damaged},
 	} {
-		s, pause := surveyTown(t, c.dead)
+		s, pause := surveyTown(t, c.dead, false)
 		if s.State != c.state || s.CutShort || s.Asked != 40_000 || s.Unanswered != c.unanswered || pause > askTimeout {
 			t.Errorf("%s: %+v, %+v, with no word of progress for %v", name, s.Verdict, s.Coverage, pause)
+		}
+	}
+}
+
+func TestTwoHundredDeadAmongFortyThousandAreDamageWithTheStewardsDown(t *testing.T) {
+	slowtest.Test(t)
+	for want, dead := range map[State]func(int) bool{Degraded: func(i int) bool { return i%200 == 0 }, Damaged: func(i int) bool { return i >= 39_800 }} {
+		s, pause := surveyTown(t, dead, true)
+		if s.State != want || s.Cohorts != 1<<16 || s.Asked != 40_000 || s.Unanswered != 200 || pause > 3*askTimeout {
+			t.Errorf("%+v, %+v, with no word of progress for %v", s.Verdict, s.Coverage, pause)
 		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 
 // Status is a verdict on a network, with the figures behind it. With the ledger
 // out of reach, Epoch is the newest term in sight, Peers counts those that
-// answered, Cohorts those whose charters were found, gaps are those that members show, and the ledger's other figures are zero.
+// answered, Cohorts those whose members were found, gaps are those that members show, and the ledger's other figures are zero.
 type Status struct {
 	Verdict
 
@@ -148,6 +148,7 @@ func (s Surveyor) status(link rpc.Link, l *ledger, r roll, part sample) (*Status
 	}
 	if l == nil {
 		status.Peers, status.Cohorts = status.Asked-status.Unanswered, len(r.seats)
+		status.Unlisted = count(len(part) == 0 && !r.seats.coversAll())
 		if routes := s.knownRoutes(); len(routes) > 0 {
 			status.Epoch = routes[0].Charter.Term
 		}

@@ -52,6 +52,7 @@ type Coverage struct {
 
 // everyone returns each peer that the ledger counts on, and where they sit. With the ledger out
 // of reach it returns the cohorts that peers show the way to within walk, and those known already.
+// A full survey takes the rest from the directory.
 func (s Surveyor) everyone(link rpc.Link, l *ledger, walk time.Duration) roll {
 	if l != nil {
 		if r := l.roster(link); len(r.peers) > 0 {
@@ -59,7 +60,16 @@ func (s Surveyor) everyone(link rpc.Link, l *ledger, walk time.Duration) roll {
 		}
 	}
 	routes := s.charters(link, walk)
-	return roll{peers: members(routes, s.Verifier.Genesis().Seeds), seats: sample(routes).seating()}
+	seeds := s.Verifier.Genesis().Seeds
+	r := roll{peers: members(routes, seeds), seats: sample(routes).seating()}
+	if walk < longWalk || r.seats.coversAll() {
+		return r
+	}
+	if replica := s.directory(link, members(routes[:min(len(routes), 1)], seeds)); replica != nil {
+		r = listedIn(replica, routes)
+		r.peers = members(nil, append(r.peers, seeds...))
+	}
+	return r
 }
 
 // charters returns the newest signed charter that it can find of each cohort, in order of prefix. It asks even about those

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/protocol/directory"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -343,6 +344,63 @@ func TestAProofThatComesWithoutItsBytesDoesNotMakeAMemberWhole(t *testing.T) {
 			if s := must(w.Status(w.link)); s.State != want {
 				t.Errorf("%s, and then its backlogs are %v: %+v", name, copies, s.Verdict)
 			}
+		}
+	}
+}
+
+// seatedRoll has every peer seated, and at its true address.
+type seatedRoll struct{}
+
+func (seatedRoll) Contact(id proof.Key) proof.Contact {
+	return proof.Contact{ID: id, Addrs: []string{"true"}}
+}
+func (seatedRoll) Seated(proof.Key) bool { return true }
+
+// publish has the stewards sign a directory of some cohorts, and returns what answers requests for it.
+func (w *world) publish(charters ...*proof.Charter) func(*wire.FetchDirectory) wire.Message {
+	for _, ch := range charters {
+		ch.Term = w.NextTerm()
+	}
+	editor := directory.NewEditor(new(directory.Table))
+	editor.Publish(charters, seatedRoll{})
+	anchor := w.Epoch(new(editor.Table().Edition()).Hash())[0]
+	return func(m *wire.FetchDirectory) wire.Message {
+		return must(editor.Table().Answer(m, func() (proof.Anchor, error) { return anchor, nil }))
+	}
+}
+
+// Only a cohort's members have its charter. One seed offers an old directory, in which the dead had no seats, or had them all.
+func TestAWhollyDeadCohortIsDamageWithTheStewardsDown(t *testing.T) {
+	for _, want := range []State{Damaged, Degraded} {
+		w := newWorld(14)
+		cohortOf := func(peers []wire.ListedPeer) *proof.Charter {
+			ch := new(proof.Charter)
+			for _, p := range peers {
+				ch.Members = append(ch.Members, p.Member)
+			}
+			return ch
+		}
+		before, now := w.peers[7:], w.peers[:7]
+		if want == Degraded {
+			before, now = now, before
+		}
+		old, newest := w.publish(cohortOf(before)), w.publish(cohortOf(now))
+		w.killStewards(4)
+		w.killPeers(7)
+		for i, p := range w.peers[7:] {
+			w.Genesis.Seeds = append(w.Genesis.Seeds, p.Contact())
+			w.lies[p.ID] = func(request wire.Message) wire.Message {
+				switch r, ok := request.(*wire.FetchDirectory); {
+				case ok && i == 0:
+					return old(r)
+				case ok:
+					return newest(r)
+				}
+				return seated(100)
+			}
+		}
+		if s := must(w.Status(w.linkFor(time.Hour, nil))); s.State != want || s.Cohorts != 1 {
+			t.Errorf("%+v on %d cohorts, want %s", s.Verdict, s.Cohorts, want)
 		}
 	}
 }

@@ -1,0 +1,13 @@
+# verdict-25: With the stewards down, `status` missed a cohort that was wholly dead, and most of a large network
+
+Status: fixed.
+
+**How it showed.** With the stewards down and all seven members of a cohort dead, the verdict was `degraded`. So it was with 200 neighbours dead among 40,000 peers.
+
+**Cause.** The survey looked up one charter after another, for 30 s. It stopped at the first that nobody showed, and only a cohort's members have its charter.
+
+**Fix.** If the charters that were found do not cover every block, `status` and `findings` take the other cohorts from the directory, which the stewards have signed and every peer holds. They use the newest that more than f peers have. A verdict that still lacks cohorts says so.
+
+**Cost.** Such a survey downloads the directory, which is about 4 MB at 40,000 peers. The dashboard has no time for that, and says `degraded` while the stewards are down unless it meets the damage by itself.
+
+**Test.** `TestAWhollyDeadCohortIsDamageWithTheStewardsDown` and `TestTwoHundredDeadAmongFortyThousandAreDamageWithTheStewardsDown` in `internal/protocol/survey`; `TestADeadCohortIsDamageToANewReaderWithTheStewardsDown` in `e2e`.
