@@ -24,13 +24,23 @@ const (
 	maxFileNameBytes = 1024
 	maxEntryBytes    = maxFileNameBytes + maxPathBytes + 128
 	maxNesting       = 512
+	// maxHeldBytes bounds what a walk holds for the listings that it is in. To reach it an honest
+	// folder would need some 20,000 entries in each of a hundred folders, one inside the other.
+	maxHeldBytes = 128 << 20
 )
 
 var (
 	firstManifestFormat = codec.Format{Name: "manifest", Magic: "LPA", Version: 1}
 
-	errTooDeep = fmt.Errorf("%w: folders nested over %d deep", ErrFormat, maxNesting)
+	errTooDeep  = fmt.Errorf("%w: folders nested over %d deep", ErrFormat, maxNesting)
+	errTooHeavy = fmt.Errorf("%w: too many long listings, one inside the other", ErrFormat)
 )
+
+// heldFor returns about how many bytes a reader holds while it is in the listing of dir: a chunk, the lists above that, and a path.
+func heldFor(dir Entry) int64 {
+	const listBytes = 64 * fanOut
+	return min(dir.content.size, proof.MaxBlockBytes) + int64(dir.content.depth)*listBytes + int64(len(dir.Path))
+}
 
 type firstManifest Manifest
 
@@ -117,6 +127,8 @@ func readEntry(r *bufio.Reader, previous string) (Entry, error) {
 func (w walk) belowFirst(dir Entry) error {
 	if strings.Count(dir.Path, "/") >= maxNesting {
 		return errTooDeep
+	} else if w.held += heldFor(dir); w.held > maxHeldBytes {
+		return errTooHeavy
 	}
 	if w.met != nil {
 		w.met(dir.Path, dir.content)
@@ -192,7 +204,7 @@ func (m Manifest) bounded(s source) (*Manifest, error) {
 		}
 		return data, err
 	}
-	err := c.count(m.Top(), 0)
+	err := c.count(m.Top(), 0, 0)
 	m.FoldersAndLinks = c.allowed + entriesPerFile*c.met.files // which leaves room for listings that could not be read just now
 	return &m, err
 }
@@ -207,9 +219,11 @@ type census struct {
 
 type tally struct{ files, others int64 }
 
-func (c *census) count(dir Entry, nesting int) error {
+func (c *census) count(dir Entry, nesting int, held int64) error {
 	if nesting > maxNesting+1 {
 		return errTooDeep
+	} else if held += heldFor(dir); held > maxHeldBytes {
+		return errTooHeavy
 	}
 	if known, ok := c.below[dir.content]; ok {
 		return c.add(known)
@@ -225,7 +239,7 @@ func (c *census) count(dir Entry, nesting int) error {
 			err = c.add(tally{files: 1})
 		default:
 			if err = c.add(tally{others: 1}); err == nil && e.Kind == Dir {
-				err = c.count(e, nesting+1)
+				err = c.count(e, nesting+1, held)
 			}
 		}
 		if errors.Is(err, ErrFormat) {

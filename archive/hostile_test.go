@@ -357,3 +357,24 @@ func TestALookupInTheFirstFormatHoldsOnlyAFewChunks(t *testing.T) {
 		t.Errorf("one lookup in a folder of %d KiB held %d MiB at once, and ended with %v", stored>>10, heap>>20, err)
 	}
 }
+
+func TestAWalkInTheFirstFormatHoldsABoundedPartOfItsListings(t *testing.T) {
+	a, m := newArchive()
+	innermost := m.plantListing(t, Entry{Path: "a"})
+	top := innermost
+	for range maxNesting - 1 {
+		listing := make([]byte, proof.MaxBlockBytes)
+		copy(listing, listingOf(Entry{Path: "a", Kind: Dir, content: top}))
+		top = blob{size: proof.MaxBlockBytes, ChunkID: ChunkID{Hash: proof.ContentRoot(listing)}}
+		_, err := m.Put(t.Context(), top.names()[0], compress(listing), client.PutOptions{})
+		check(t, err)
+	}
+	f := m.plantFolder(t, a, inFirstFormat(&Manifest{Counts: Counts{Files: 1}, top: top}), nil)
+	for _, f.FoldersAndLinks = range []int64{Uncounted, maxNesting} {
+		var heap uint64
+		a.chunks = weighing{m, innermost.names()[0], &heap}
+		if err := f.Walk(t.Context(), func(Entry) error { return nil }); heap > 200<<20 || !errors.Is(err, ErrFormat) {
+			t.Errorf("the walk held %d MiB at once, and ended with %v", heap>>20, err)
+		}
+	}
+}

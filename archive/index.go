@@ -186,6 +186,8 @@ type walk struct {
 	met func(dir string, b blob)
 	// unlisted, if set, is told likewise of one that cannot be read. The walk goes on if it returns nil.
 	unlisted func(dir string, err error) error
+
+	held int64 // for the listings above this one, in the first format
 }
 
 var errCounts = fmt.Errorf("%w: it does not have what its manifest says", ErrFormat)
