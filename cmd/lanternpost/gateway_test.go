@@ -193,6 +193,8 @@ func testGatewayFolders(t *testing.T, n *network) {
 	n.owner(t).run("add", dir, "site")
 	b.get(200, "site/index.html", "If-None-Match: "+tag).is("new").has("Lanternpost-Fresh: true")
 	b.get(200, "site/index.html?revision="+old).is(page).has("Cache-Control: public, max-age=31536000, immutable")
+	newest := b.get(200, "site/index.html").Get("Lanternpost-Revision")
+	b.get(200, "site/index.html?strict&revision="+newest).has("Cache-Control: no-cache")
 	b.get(404, "site/nothing?revision="+old).has("Cache-Control: no-store")
 
 	// A browser that checks for itself finds the pack of "index.html" from the manifest.

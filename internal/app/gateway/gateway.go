@@ -280,8 +280,9 @@ func (t terms) options() client.GetOptions {
 }
 
 // allowCaching lets caches keep an answer for good if the request named its revision, and nothing casts doubt on that.
+// A strict answer also says that the revision is the newest, which does not last.
 func (t terms) allowCaching(w http.ResponseWriter, b *client.Block) {
-	if !t.revision.IsZero() && b.Anchored && !b.Forked {
+	if !t.revision.IsZero() && !t.strict && b.Anchored && !b.Forked {
 		w.Header()["Cache-Control"] = cacheForGood
 	}
 }
