@@ -6,8 +6,8 @@ Status: fixed.
 
 **Cause.** They truncated the file and wrote it in place, with no sync.
 
-**Fix.** Each is written under another name, synced, renamed, and its folder synced. `get` replaces its bytes and its proof only once it has both. A link is followed, permissions are kept, and a device or a pipe is written as it is. Standard output is synced if it is a file.
+**Fix.** Each is written under another name, synced, renamed, and its folder synced. `get` replaces its bytes and its proof only once it has both. A link is followed, owner, group and permissions are kept where the system allows it, and a device or a pipe is written as it is. Standard output is synced if it is a file.
 
-**Cost.** The file's folder must be writable, and other hard links keep the old contents.
+**Cost.** The file's folder must be writable, as the error then says, and other hard links keep the old contents.
 
-**Test.** `TestOutputFilesAreReplacedWholeAndTogetherOrNotAtAll` in `internal/app/cli`.
+**Test.** `TestOutputFilesAreReplacedWholeAndTogetherOrNotAtAll` and `TestAnOutputFileKeepsItsOwnerAndGroup` in `internal/app/cli`.

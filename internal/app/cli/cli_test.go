@@ -124,6 +124,26 @@ func TestOutputFilesAreReplacedWholeAndTogetherOrNotAtAll(t *testing.T) {
 	expect("new", 3)
 }
 
+// Root can write another's file, and a user can write one that belongs to another of her groups.
+func TestAnOutputFileKeepsItsOwnerAndGroup(t *testing.T) {
+	path := t.TempDir() + "/letter"
+	if err := os.WriteFile(path, nil, 0o660); err != nil {
+		t.Fatal(err)
+	}
+	if groups, _ := os.Getgroups(); os.Chown(path, 1234, 1234) != nil && len(groups) > 0 {
+		os.Chown(path, -1, groups[len(groups)-1])
+	}
+	owners := func() [2]uint32 {
+		var s syscall.Stat_t
+		syscall.Stat(path, &s)
+		return [2]uint32{s.Uid, s.Gid}
+	}
+	before := owners()
+	if err := writeFiles(fileOf(path, []byte("new"))); err != nil || owners() != before {
+		t.Errorf("its owner and group were %v and are %v; %v", before, owners(), err)
+	}
+}
+
 func TestAnAddOverTheQuotaAdvisesWhatCanHelp(t *testing.T) {
 	for class, want := range map[error]int{client.ErrForbidden: exitUsage, client.ErrUnknown: exitUnknown} {
 		err := folderOverQuota(fmt.Errorf("put: %w: %w: its 5 MB leave no room; delete a block and then prune it", class, wire.ErrQuota))

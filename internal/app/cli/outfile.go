@@ -24,7 +24,7 @@ func fileOf(path string, data []byte) outputFile {
 }
 
 // writeFiles replaces no file until it has all of them whole and synced, and they survive a power cut once it returns.
-// A file keeps its permissions, and a link to it stays a link. A device or a pipe is written as it is.
+// A file keeps its owner and permissions, and a link to it stays a link. A device or a pipe is written as it is.
 func writeFiles(files ...outputFile) error {
 	targets, drafts := make([]string, len(files)), make([]string, len(files))
 	for i, f := range files {
@@ -37,7 +37,9 @@ func writeFiles(files ...outputFile) error {
 			err = writeDraft(drafts[i], old, f.write)
 		}
 		if failure := new(fs.PathError); errors.As(err, &failure) && failure.Path == drafts[i] {
-			failure.Path = f.path
+			if failure.Path = f.path; old != nil && failure.Op == "open" {
+				failure.Op = "make a file in the same folder, with which to replace"
+			}
 			return failure
 		} else if err != nil {
 			return err
@@ -100,7 +102,7 @@ func writeDraft(path string, old fs.FileInfo, write func(io.Writer) error) error
 		return err
 	}
 	if old != nil {
-		_ = f.Chmod(old.Mode().Perm()) // some file systems have no permissions
+		inherit(f, old)
 	}
 	if err = write(f); err == nil {
 		err = f.Sync()
@@ -108,7 +110,27 @@ func writeDraft(path string, old fs.FileInfo, write func(io.Writer) error) error
 	return errors.Join(err, f.Close())
 }
 
+// inherit gives a draft the group, owner and permissions of the file that it replaces, as far as this user and this file system can.
+func inherit(draft *os.File, old fs.FileInfo) {
+	if s, ok := old.Sys().(*syscall.Stat_t); ok {
+		_ = draft.Chown(-1, int(s.Gid))
+		_ = draft.Chown(int(s.Uid), -1)
+	}
+	_ = draft.Chmod(old.Mode().Perm())
+}
+
+// isStdout reports whether a path leads to the file or pipe that is this process's standard output.
+func isStdout(path string) bool {
+	named, err := os.Stat(path)
+	stdout, _ := os.Stdout.Stat()
+	return err == nil && os.SameFile(named, stdout) && named.Mode()&fs.ModeCharDevice == 0
+}
+
 func writeStream(out outputFile) error {
+	if isStdout(out.path) { // opening it again would empty a file that the shell appends to
+		stdoutHasFile = true
+		return out.write(os.Stdout)
+	}
 	f, err := os.OpenFile(out.path, os.O_WRONLY|os.O_TRUNC, 0)
 	if err != nil {
 		return err

@@ -11,12 +11,19 @@ import (
 	"unicode"
 )
 
+// stdoutHasFile is set once an output file has gone to standard output, where anything more would spoil it.
+var stdoutHasFile bool
+
 // print prints a result: as JSON, or as a line for people.
 func (g *globals) print(result any, format string, args ...any) error {
-	if g.JSON {
-		return json.NewEncoder(os.Stdout).Encode(result)
+	out := os.Stdout
+	if stdoutHasFile {
+		out = os.Stderr
 	}
-	_, err := fmt.Printf(format+"\n", args...)
+	if g.JSON {
+		return json.NewEncoder(out).Encode(result)
+	}
+	_, err := fmt.Fprintf(out, format+"\n", args...)
 	return err
 }
 
