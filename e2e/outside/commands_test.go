@@ -82,6 +82,12 @@ func TestEveryAnswerAboutAFolderWithAGapSaysSoInItsJSON(t *testing.T) {
 			t.Errorf("%s: exit %d, and the JSON is %q", args[0], r.code, r.stdout)
 		}
 	}
+	// An empty preview has no item in which to say so.
+	var left []struct{ Revision string }
+	must(t, n.asStranger("log", "album", "--json").decode(&left))
+	if r := n.asStranger("prune", "album", "--keep-from", left[0].Revision, "--dry-run"); r.code == done && !strings.Contains(r.stderr, "may have been saved and lost") {
+		t.Errorf("the preview of a prune does not warn of the gap: %v", r)
+	}
 }
 
 // After a write-off, "compare it with your own copy, and put or add it". The owner's floor is above what is left of the list of folders.

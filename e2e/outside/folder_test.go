@@ -246,6 +246,10 @@ func TestAGapInTheListOfFoldersStaysUntilItsOwnerEndsIt(t *testing.T) {
 	n.awaitStatus("the loss is written off", func(s status) bool { return s.WriteOffs > 0 && s.Incomplete == 0 })
 	n.newRecord().save("writes work", 100)
 
+	// A script takes each item of a list for a folder, and an empty list for none.
+	if r := n.asStranger("ls", "--json"); r.code != refused || strings.HasPrefix(r.stdout, "[") || !strings.Contains(r.stdout, `"gap":true`) {
+		t.Errorf("an empty list with a gap gives %v", r)
+	}
 	if r := owner.exits(done, "add", dir, "maps", "--json"); !strings.Contains(r.stdout, `"list_gap":true`) || !strings.Contains(r.stderr, "gap") {
 		t.Errorf("add does not report the gap: %v", r)
 	}

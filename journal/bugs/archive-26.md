@@ -6,8 +6,8 @@ Status: fixed.
 
 **Cause.** A missing path's error did not carry the manifest's gap, and the lists had no place for it.
 
-**Fix.** Every failure of a command on a folder with a gap carries the gap. A list has its caveats in each item, and one that is empty and in doubt has a single item that holds nothing else.
+**Fix.** Every failure of a command on a folder with a gap carries the gap. A list has its caveats in each item, and one that is empty and may lack something is refused, with `gap` in the JSON of the failure. A first fix gave it one item with no name, which a script would have taken for a folder or a file.
 
-**Cost.** A script that reads such an empty list meets an item with no name.
+**Cost.** `ls --json` exits with 4 where it printed `[]` with a warning.
 
-**Test.** `TestEveryAnswerAboutAFolderWithAGapSaysSoInItsJSON` in `e2e/outside`.
+**Test.** `TestEveryAnswerAboutAFolderWithAGapSaysSoInItsJSON` and `TestAGapInTheListOfFoldersStaysUntilItsOwnerEndsIt` in `e2e/outside`.

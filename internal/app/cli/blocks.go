@@ -256,6 +256,9 @@ func (cmd *pruneCommand) Run(ctx context.Context, g *globals) error {
 		if !history[0].Settled {
 			warn("the list of revisions is unconfirmed, so there may be more below %v than are shown or counted", cmd.KeepFrom)
 		}
+		if i := slices.IndexFunc(history, func(b *client.Block) bool { return b.Gap }); i >= 0 {
+			warnOfGap(history[i].Revision)
+		}
 		if cmd.DryRun {
 			warnOfChunks(ctx, c, cmd.Name)
 			return g.printHistory(history[kept:], history[0].Settled)

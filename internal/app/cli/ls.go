@@ -19,12 +19,12 @@ type lsCommand struct {
 	versionFlag
 }
 
-// A list in JSON has its caveats in each of its items. One that is empty and in doubt has an item that holds nothing else.
+// A list in JSON has its caveats in each of its items. So one that has no item, and may lack some, is refused.
 func (cmd *lsCommand) Run(ctx context.Context, g *globals) error {
 	if cmd.Name != "" {
 		return cmd.open(ctx, g, cmd.Name, func(folder *archive.Folder) error {
 			if g.JSON {
-				return listFilesAsJSON(ctx, folder, cmd.doubts(folder))
+				return cmd.listFilesAsJSON(ctx, folder)
 			}
 			return listFiles(ctx, folder)
 		})
@@ -68,10 +68,19 @@ func warnOfList(list *archive.List) {
 	}
 }
 
+// errSeemsEmpty takes the place of an empty list in JSON, which a script would take for certain.
+func errSeemsEmpty(what string, gap bool) error {
+	err := fmt.Errorf("%w: %s has nothing in it, but that is not confirmed", client.ErrRefused, what)
+	if gap {
+		return fmt.Errorf("%w; %w", err, client.ErrGap)
+	}
+	return err
+}
+
 func (g *globals) printFolders(list *archive.List) error {
 	whole := !list.Gap && !list.Unconfirmed
 	if g.JSON && len(list.Folders) == 0 && !whole {
-		return g.print([]caveats{{Anchored: true, Gap: list.Gap}}, "")
+		return errSeemsEmpty("the list of folders", list.Gap)
 	}
 	results := make([]folderResult, len(list.Folders))
 	for i, f := range list.Folders {
@@ -109,25 +118,22 @@ func listFiles(ctx context.Context, folder *archive.Folder) error {
 }
 
 // listFilesAsJSON leaves the list open if it fails part of the way, so that it cannot pass for whole.
-func listFilesAsJSON(ctx context.Context, folder *archive.Folder, doubts *caveats) error {
+func (cmd *lsCommand) listFilesAsJSON(ctx context.Context, folder *archive.Folder) error {
 	out := bufio.NewWriter(os.Stdout)
 	defer out.Flush()
-	separator := "["
-	item := func(value any) error {
+	separator, doubts := "[", cmd.doubts(folder)
+	err := folder.Walk(ctx, func(e archive.Entry) error {
 		out.WriteString(separator)
 		separator = ","
-		return json.NewEncoder(out).Encode(value)
-	}
-	err := folder.Walk(ctx, func(e archive.Entry) error {
-		return item(entryResult{e.Path, e.Kind, e.Size, e.Modified.UTC(), e.SHA256, e.Target, doubts})
+		return json.NewEncoder(out).Encode(entryResult{e.Path, e.Kind, e.Size, e.Modified.UTC(), e.SHA256, e.Target, doubts})
 	})
-	if empty := separator == "["; err == nil && empty && doubts != nil {
-		err = item(doubts)
-	} else if err == nil && empty {
-		out.WriteString("[")
-	}
-	if err != nil {
+	switch empty := separator == "["; {
+	case err != nil:
 		return err
+	case empty && cmd.Revision.IsZero() && !folder.Block.Fresh:
+		return errSeemsEmpty(fmt.Sprintf("%q", folder.Name), folder.Block.Gap)
+	case empty:
+		out.WriteString("[")
 	}
 	out.WriteString("]\n")
 	return out.Flush()
