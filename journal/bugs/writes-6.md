@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** Only a member's own vote counted as a sign that the cohort had lacked the revision.
 
-**Fix.** A member that has finished a complete handover has all that the cohort had. If a revision from the gap reaches it only after that, it reports the clash, whoever voted.
+**Fix.** A member that has finished a complete handover has all that the cohort had. If a revision from the gap reaches it only after that, it reports the clash, whoever voted. That handover must have come after the later write: see [repair-25](repair-25.md).
 
 **Cost.** None.
 

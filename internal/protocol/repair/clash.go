@@ -43,8 +43,8 @@ func (r *Repairer) wasWrittenWithout(p *proof.Proof, lost proof.Revision) bool {
 	if p.Proposal.Conditional && lost.After(p.Proposal.Parent) {
 		return true // it would have made the condition false
 	}
-	if r.hasTakenOver(p.Proposal.Block()) {
-		return true // had the cohort held the revision when it made p, or since, the handover would have brought it
+	if r.hasTakenOver(p.Proposal.Block(), ch.Term+1) {
+		return true // had the cohort held the revision when it made p, that handover would have brought it
 	}
 	// A member votes only once it has copied all that the cohort has, unless the term is incomplete.
 	// That tells nothing if it has released those copies since, and is getting them for a second time.
@@ -53,10 +53,11 @@ func (r *Repairer) wasWrittenWithout(p *proof.Proof, lost proof.Revision) bool {
 		!r.releasedSince(p.Proposal.Block(), ch.Term)
 }
 
-// hasTakenOver reports whether the peer has finished a complete handover to a block's present term, and has lost nothing since.
-func (r *Repairer) hasTakenOver(block proof.BlockID) bool {
+// hasTakenOver reports whether the peer has finished a complete handover to a block's present term,
+// which is no older than the given one, and has lost nothing since.
+func (r *Repairer) hasTakenOver(block proof.BlockID, since proof.Term) bool {
 	standing, _ := r.cfg.Seats.Standing(block)
-	return standing.Open && slices.ContainsFunc(r.cfg.Seats.Routes(), func(route *wire.Route) bool {
+	return standing.Open && standing.Term >= since && slices.ContainsFunc(r.cfg.Seats.Routes(), func(route *wire.Route) bool {
 		ch := &route.Charter
 		return ch.Prefix.Contains(block) && ch.Term == standing.Term && !ch.Incomplete() && r.cfg.Store.ReadySince(ch.Prefix, ch.Term)
 	})

@@ -151,3 +151,19 @@ func TestAClashIsReportedAfterAllWhoVotedForTheLaterWriteHaveLeft(t *testing.T) 
 		}
 	}
 }
+
+// The revision came back to the other members, and they then saved a later one. This member was cut off, and gets the later one first.
+func TestAMemberThatCatchesUpWithinOneTermReportsNoClash(t *testing.T) {
+	w, _ := newWorld(t)
+	original := w.cohort.Commit("deed", 1, []byte("original"))
+	p, ch := w.rotate()[6], &w.cohort.Charter
+	ch.Gap, w.Epochs = proof.Gap{To: ch.Term}, w.Epochs[:len(w.Epochs)-1]
+	ch.Anchor = w.Epoch(ch.Hash())[0]
+	w.route.Charter = *ch
+	must(0, p.store.NoteReady(proof.Prefix{}, ch.Term))
+	must(p.Accept(w.cohort.Commit("deed", 1, []byte("amended")), nil))
+	must(p.Accept(original, nil))
+	if got := found(findings.Clash, p); len(got) > 0 {
+		t.Error(got[0].Detail)
+	}
+}
