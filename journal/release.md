@@ -22,6 +22,7 @@ marked * were seen to fail with the clause taken out.
 | All t have the same term open. | They need not be one cohort at all. | `…/another_term` *, `…/not_open` |
 | That term is still the newest known once the receipts are in. | Two generations of holders could each drop the copy on the other's word. | `ReceiptsDieWithTheirTerm` *, `TwoGenerations…` |
 | If the holder's proof is stamped, so are theirs. | The bytes would survive, but their anchor would be lost for good. | `TheLastStampIsNotReleased` * |
+| The other members have it too, or have been offered it in eight sweeps since the grace. | t liars could make it go while the honest members were away, closed, busy or slow. | `AHolderOutwaits…` * |
 | The grace period is over. | An old term's lease might still be running. | `AHolderWithNoSeat…` |
 
 A receipt hashes the whole block. A random piece would cost less to read, but
@@ -56,7 +57,7 @@ ends found all 601 copies still there fifteen seconds later.
   holder dropped the last honest copy. The judge called that the protocol's loss. But the same wipe just after the last reply has left looks
   to the holder exactly like none, and asking again only moves the moment. So the judge now blames the fault, if t receipts were true and
   every honest member who gave one has had its disk replaced since.
-- A member that refuses a batch, or takes its offers at under 1 Mbit/s while the others have finished, is not offered the rest of that page before the copies are dropped against t receipts. Otherwise one liar could put off every release.
+- A member that has not taken a copy throughout the grace and eight more sweeps is waited for no longer. To the holder, t liars and f honest members who can never take it look just like t honest members and f liars who never will, and those must not put off a release for ever.
 - The grace runs for a cohort, not for each copy. Receipts are for each copy.
 - A liar who shares the bytes of an accomplice can compute its own receipt.
 

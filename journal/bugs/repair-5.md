@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** Surveys and challenges stopped 50 ms after any t replies, whatever those said. A member that expected the bytes was offered them only if fewer than t claimed to have them.
 
-**Fix.** Surveys and challenges hear every member until its call ends. Once the grace is over, every open member that does not have a copy is offered it before anything is dropped.
+**Fix.** Surveys and challenges hear every member until its call ends. Once the grace is over, every open member that does not have a copy is offered it before anything is dropped. One try proved too little: see [repair-24](repair-24.md).
 
 **Cost.** A silent member costs each page of strays a timeout of 3 s for each survey. After the grace, a stand-in in a bare seat is sent the bytes too.
 

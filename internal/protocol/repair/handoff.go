@@ -25,6 +25,8 @@ type handoff struct {
 	page  []store.Entry
 	ripe  bool // the grace period is over
 	late  bool // so is the time that a handover takes
+	// patient says that nothing goes unless every member has answered for it. The t who give receipts may all be lying.
+	patient bool
 
 	members []surveyed    // those that answered under route's term
 	rest    time.Duration // that the pacer wants after checking their receipts
@@ -60,8 +62,8 @@ func (h *handoff) ask(m *wire.Survey) (members []surveyed) {
 	return members
 }
 
-// offer sends each member what it says that it lacks. One that expects to get the bytes or a stamp by itself is left to
-// until the grace is over. One that is still in its handover is left to finish that, unless it is late
+// offer sends each member what it says that it lacks. Until the grace is over, one that expects to get the bytes or a stamp
+// by itself is left to, and one that is still in its handover is left to finish that, unless it is late
 // and too few have the copy: no term opens while the stewards are down.
 // It reports whether anything was accepted.
 func (h *handoff) offer() (accepted bool) {
@@ -69,8 +71,8 @@ func (h *handoff) offer() (accepted bool) {
 	for _, m := range h.members {
 		var lacking []store.Entry
 		for i, e := range h.page {
-			needed := (h.late || h.ripe) && h.count(i, wire.Has) < h.r.genesis.Threshold
-			if m.Custody[i] == wire.Lacks && (m.Open || needed) || m.Custody[i] == wire.Expects && m.Open && h.ripe {
+			needed := h.late && h.count(i, wire.Has) < h.r.genesis.Threshold
+			if m.Custody[i] == wire.Lacks && (m.Open || needed || h.ripe) || m.Custody[i] == wire.Expects && h.ripe {
 				lacking = append(lacking, e)
 			}
 		}
@@ -143,10 +145,16 @@ func count(members []surveyed, i int, answer wire.Custody) (n int) {
 	return n
 }
 
-// covered reports whether t open members claim each entry, and none lacks one.
+// allSay reports whether every member of the cohort, open or not, gave one of some answers for the i'th holding of a survey.
+func (h *handoff) allSay(members []surveyed, i int, answers ...wire.Custody) bool {
+	return len(members) == len(h.route.Charter.Members) &&
+		!slices.ContainsFunc(members, func(m surveyed) bool { return !slices.Contains(answers, m.Custody[i]) })
+}
+
+// covered reports whether t open members claim each entry, and no member lacks one or is silent.
 func (h *handoff) covered() bool {
 	for i := range h.page {
-		if h.count(i, wire.Has) < h.r.genesis.Threshold || h.count(i, wire.Lacks) > 0 {
+		if h.count(i, wire.Has) < h.r.genesis.Threshold || !h.allSay(h.members, i, wire.Has, wire.Expects, wire.Pruned) {
 			return false
 		}
 	}
@@ -163,7 +171,7 @@ func (h *handoff) challenge() (safe []proof.Ref) {
 	m := &wire.Challenge{Nonce: h.r.randomHash()}
 	var pruned []store.Entry
 	for i, e := range h.page {
-		if h.count(i, wire.Has) >= t {
+		if h.count(i, wire.Has) >= t && (!h.patient || h.allSay(h.members, i, wire.Has, wire.Pruned)) {
 			m.Holdings = append(m.Holdings, holding(e))
 		} else if h.count(i, wire.Pruned) >= t {
 			pruned = append(pruned, e)

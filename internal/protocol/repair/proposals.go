@@ -31,7 +31,8 @@ func (h *handoff) settleProposals() (unproven []proof.Ref, adopted bool, err err
 		for i, asked := range m.Holdings {
 			if h.r.hasProof(asked.Ref) {
 				adopted = true
-			} else if count(members, i, wire.Lacks)+count(members, i, wire.Pruned) >= h.r.genesis.Threshold {
+			} else if count(members, i, wire.Lacks)+count(members, i, wire.Pruned) >= h.r.genesis.Threshold &&
+				(!h.patient || h.allSay(members, i, wire.Lacks, wire.Pruned)) {
 				unproven = append(unproven, asked.Ref)
 			}
 		}

@@ -14,6 +14,11 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
+// A member that does not take a copy may be slow, busy, full or away, and the only honest one. It may also be a liar who never will.
+// So it holds up a release for maxTries sweeps after the grace. With the public timers, those outlast the stewards' wait for a silent
+// member, and fill one whose line has an eighth of 1 Mbit/s to spare. A peer that restarts too often to finish them stops waiting after maxPatience graces.
+const maxTries, maxPatience = 8, 4
+
 type releaser struct {
 	after  proof.Ref // the sweep's place; zero between sweeps
 	graces graces
@@ -106,7 +111,11 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 	}
 
 	h := &handoff{r: r, link: link, route: route, page: page, ripe: ripe, late: g.age >= r.genesis.Timing.Handover.Std()}
+	h.patient = g.tries < maxTries && g.age < maxPatience*r.genesis.Timing.Release.Std()
 	h.survey()
+	if last && ripe && len(h.members) > r.genesis.Faults() { // with fewer, it may be this peer that is cut off
+		g.tries++
+	}
 	if !h.covered() {
 		g.covering = 0
 	}

@@ -50,8 +50,13 @@ func TestAMemberInItsHandoverIsOfferedStraysOnlyIfAReleaseNeedsIt(t *testing.T) 
 		for _, p := range peers[:newcomers] {
 			p.closed = true
 		}
-		w.run(w.Genesis.Timing.Release.Std()*5/4, release)
-		if offered, kept := peers[0].holds(r), old[0].holds(r); offered != newcomers-2 || kept != offered {
+		grace := w.Genesis.Timing.Release.Std()
+		w.run(grace*3/4, release)
+		if offered := peers[0].holds(r); offered != newcomers-2 {
+			t.Errorf("with %d newcomers, one has %d copies within the grace", newcomers, offered)
+		}
+		w.run(grace/2, release)
+		if offered, kept := peers[0].holds(r), old[0].holds(r); offered != 1 || kept != newcomers-2 {
 			t.Errorf("with %d newcomers, one has %d copies and the former holder %d", newcomers, offered, kept)
 		}
 	}
@@ -530,4 +535,73 @@ func TestAFormerMemberHandsOverEveryRevisionOfABlockThatItOnlyVotedFor(t *testin
 	}
 	w.run(3*w.Genesis.Timing.Release.Std(), fetchBytes, release)
 	w.wantHeld(members, saved...)
+}
+
+// Five liars give receipts for bytes that they will not keep. The two honest members cannot take them at the first try after the grace.
+func TestAHolderOutwaitsHonestMembersThatCannotTakeItsCopyAtOnce(t *testing.T) {
+	refuses := func(request wire.Message) wire.Message {
+		if rpc.Is[*wire.Offer](request) {
+			return wire.Fail(wire.ErrBusy)
+		}
+		return nil
+	}
+	for name, hinder := range map[string]func(p *peer, now bool){
+		"silent": func(p *peer, now bool) { p.dead = now },
+		"closed": func(p *peer, _ bool) { p.closed = true }, // as while the stewards are down
+		"busy or full": func(p *peer, now bool) {
+			if p.lie = nil; now {
+				p.lie = refuses
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, old := newWorld(t)
+			members, grace := w.rotate(), w.Genesis.Timing.Release.Std()
+			saved, honest := w.commit("atlas", 1, 100, append(members[:5:5], old[0])...), members[5:]
+			for _, hindered := range []bool{true, false} {
+				for _, p := range honest {
+					hinder(p, hindered)
+				}
+				w.run(grace*3/2, release)
+			}
+			old[0].wantProofs(0)
+			w.wantHeld(honest, saved)
+		})
+	}
+}
+
+// The two honest members take each batch as a line of a third of 1 Mbit/s would.
+func TestAHolderOutwaitsHonestMembersOnSlowLines(t *testing.T) {
+	w, old := newWorld(t)
+	holder, members := old[0], w.rotate()
+	strays := w.fill("block", 60, 64<<10, append(members[:5:5], holder)...)
+	members[6].dead = true
+	members[5].give(withoutBytes(strays...)...) // so it expects the bytes, which the liars never send
+	slowly := dawdlingLink{holder.link(), members[5], func(request wire.Message) time.Duration {
+		if rpc.Is[*wire.Offer](request) {
+			return 1500 * time.Millisecond
+		}
+		return 0
+	}}
+	for end := w.now.Add(10 * w.Genesis.Timing.Release.Std()); w.now.Before(end); {
+		w.now = w.now.Add(must(holder.Release(slowly)))
+	}
+	holder.wantProofs(0)
+	w.wantHeld(members[5:6], strays...)
+}
+
+// Five liars deny the proof, and the two honest members that have it are restarting when the grace ends.
+func TestAFormerMemberOutwaitsSilentMembersBeforeItDropsAProposal(t *testing.T) {
+	w, old := newWorld(t)
+	voter, saved := old[0], w.commit("atlas", 1, 100)
+	must(0, voter.store.AddPending(&saved.proof.Proposal, saved.bytes))
+	honest := w.rotate()[5:]
+	for _, silent := range []bool{true, false} {
+		for _, p := range honest {
+			p.dead = silent
+			p.give(withoutBytes(saved)...)
+		}
+		w.run(w.Genesis.Timing.Release.Std()*3/2, release)
+	}
+	w.wantHeld(honest, saved)
 }

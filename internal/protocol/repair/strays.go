@@ -74,6 +74,7 @@ type grace struct {
 	kept   time.Duration // its age, rounded down so that it seldom needs saving
 	seen   bool          // in this sweep
 	age    time.Duration // when last seen
+	tries  int           // sweeps since it ended, in which the cohort has answered
 
 	// The term in which t members had every stray: in the last sweep, and in this one so far.
 	covered, covering proof.Term
@@ -91,7 +92,7 @@ func (g *graces) visit(prefix proof.Prefix, now time.Time, length time.Duration)
 	if i := slices.IndexFunc(*g, func(e grace) bool { return e.prefix == prefix }); i >= 0 {
 		e := &(*g)[i]
 		e.seen, e.age = true, now.Sub(e.since)
-		e.kept = min(e.age.Truncate(length/8), length)
+		e.kept = min(e.age.Truncate(length/8), maxPatience*length)
 		return e
 	}
 	if len(*g) == maxGraces {
