@@ -15,6 +15,8 @@ func init() {
 	define[Challenge](75, Repair, 64*small)
 	define[Receipts](76, Repair, 32*small)
 	define[FetchOrders](77, Repair, 4*small)
+	define[AskLateness](78, Repair, 64*small)
+	define[Latenesses](79, Repair, 2*small)
 }
 
 // Limits on the revisions in one message.
@@ -135,4 +137,33 @@ type Receipts struct {
 func (m *Receipts) Code(c *codec.Coder) {
 	m.Standing.Code(c)
 	codec.List(c, &m.Receipts, MaxHoldings)
+}
+
+// A Lateness is a member's word on whether a revision, of which it has only the proof, was ever saved.
+type Lateness uint8
+
+const (
+	MaybeSaved Lateness = iota
+	Late                // no handover brought it the proof, and it has never had the bytes to acknowledge
+	NeverSaved          // it has heard that from so many members that the revision cannot have been saved
+	latenesses
+)
+
+// AskLateness asks a member about revisions whose bytes nobody serves. The reply is Latenesses.
+type AskLateness struct {
+	Refs []proof.Ref
+}
+
+func (m *AskLateness) Code(c *codec.Coder) { codec.List(c, &m.Refs, MaxHoldings) }
+
+// Latenesses answers for each revision, in order.
+type Latenesses struct {
+	List []Lateness
+}
+
+func (m *Latenesses) Code(c *codec.Coder) {
+	codec.ListFunc(c, &m.List, MaxHoldings, func(l *Lateness) {
+		codec.Uint(c, l)
+		c.Require(*l < latenesses, "unknown lateness")
+	})
 }

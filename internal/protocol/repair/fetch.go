@@ -2,6 +2,7 @@ package repair
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/storage/store"
@@ -23,6 +24,8 @@ const (
 	// however many copies there are elsewhere. A busy peer always wants a little
 	// in some seat, and a new sweep counts as urgent until it has looked.
 	fairTurn = 3
+	// In one sweep of askLatenessEvery, the members are asked again about losses that have been reported.
+	askLatenessEvery = 8
 )
 
 type fetcher struct {
@@ -43,6 +46,8 @@ type sweep struct {
 	running bool
 	ended   time.Time
 	pause   time.Duration
+
+	finished int // sweeps of this seat so far
 
 	missed, stuck int // revisions that nobody served, in this sweep and the last
 	stuckSince    time.Time
@@ -152,17 +157,36 @@ func (r *Repairer) fetchPage(link rpc.Link, s *sweep, page []store.Entry) (err e
 	if s.copies, err = r.download(link, s.route, page); err != nil || !s.older {
 		return err
 	}
+	var overdue []proof.Ref
 	for _, e := range page {
-		if r.wants(e.Ref) {
-			r.noteMissed(s, e.Ref)
+		if r.wants(e.Ref) && r.noteMissed(s, e.Ref) && r.lateness(e.Ref) != wire.NeverSaved {
+			overdue = append(overdue, e.Ref)
 		}
 	}
+	r.reportLosses(link, s, overdue)
 	return nil
 }
 
-// noteMissed reports a revision as lost once nobody has served it for as long
-// as a handover waits for absent peers. It stays wanted all the same.
-func (r *Repairer) noteMissed(s *sweep, ref proof.Ref) {
+// reportLosses reports revisions as lost, unless the members show that they were never saved. They stay wanted all the same.
+// The members are asked before a first report, and again now and then, since some may have been away.
+func (r *Repairer) reportLosses(link rpc.Link, s *sweep, refs []proof.Ref) {
+	loss := func(ref proof.Ref) findings.Finding {
+		return findings.Finding{Kind: findings.Loss, Ref: ref, Detail: "proven, but no member or former holder serves its bytes"}
+	}
+	unnamed := func(ref proof.Ref) bool { return !r.cfg.Findings.Names(loss(ref)) }
+	if len(refs) > 0 && s.finished%askLatenessEvery == 0 || slices.ContainsFunc(refs, unnamed) {
+		r.askLateness(link, s.route, refs)
+	}
+	for _, ref := range refs {
+		if !r.isFound(ref) {
+			r.report(loss(ref))
+			s.overflows = s.overflows || unnamed(ref)
+		}
+	}
+}
+
+// noteMissed reports whether nobody has served a revision for as long as a handover waits for absent peers.
+func (r *Repairer) noteMissed(s *sweep, ref proof.Ref) (overdue bool) {
 	now := r.cfg.Now()
 	s.missed++
 	if s.stuckSince.IsZero() {
@@ -176,11 +200,7 @@ func (r *Repairer) noteMissed(s *sweep, ref proof.Ref) {
 		}
 		r.missed.Put(ref, since)
 	}
-	if now.Sub(since) >= r.genesis.Timing.Handover.Std() {
-		loss := findings.Finding{Kind: findings.Loss, Ref: ref, Detail: "proven, but no member or former holder serves its bytes"}
-		r.report(loss)
-		s.overflows = s.overflows || !r.cfg.Findings.Names(loss)
-	}
+	return now.Sub(since) >= r.genesis.Timing.Handover.Std()
 }
 
 func (r *Repairer) endPass(s *sweep) {
@@ -189,7 +209,7 @@ func (r *Repairer) endPass(s *sweep) {
 		return
 	}
 	s.running, s.ended, s.copies = false, r.cfg.Now(), 0
-	s.stuck, s.missed = s.missed, 0
+	s.stuck, s.missed, s.finished = s.missed, 0, s.finished+1
 	s.overflowed, s.overflows = s.overflows, false
 	if s.stuck == 0 {
 		s.pause, s.stuckSince = firstPause, time.Time{}

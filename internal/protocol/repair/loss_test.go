@@ -209,15 +209,123 @@ func TestAStrangerCanOfferASupersededRevisionOnlyWithItsBytes(t *testing.T) {
 	w.wantHeld(peers[:1], withheld)
 }
 
+// takeOver has some members finish the handover to the newest term.
+func takeOver(w *world, peers ...*peer) {
+	for _, p := range peers {
+		must(0, p.store.NoteReady(proof.Prefix{}, w.route.Charter.Term))
+		must(0, p.store.Sync())
+	}
+}
+
+// openLosses lets the members look for the bytes that they lack, and returns how many then report a loss.
+func openLosses(w *world, members []*peer) (n int) {
+	w.run(20*w.Genesis.Timing.Reconcile.Std(), reconcile, fetchBytes)
+	for _, p := range members {
+		n += len(p.book.Open(findings.Loss))
+	}
+	return n
+}
+
 // The writer is a member too, or has one for a friend, and the others copy the proof from that member.
+// Then every member is replaced, three at a time, and those who stay restart.
 func TestAMemberAndAWriterCannotHaveALossReportedOfWhatWasNeverSaved(t *testing.T) {
+	w, peers := newWorld(t)
+	takeOver(w, peers...)
+	withheld := withholdProof(w, peers)
+	peers[0].give(withoutBytes(withheld)...)
+	peers[0].lie = func(request wire.Message) wire.Message {
+		if m, ok := request.(*wire.AskLateness); ok {
+			return &wire.Latenesses{List: make([]wire.Lateness, len(m.Refs))}
+		}
+		return nil
+	}
+	for rotations := range 4 {
+		if n := openLosses(w, peers); n > 0 || !peers[6].hasProof(withheld.ref()) {
+			t.Fatalf("after %d rotations %d members report a loss, and that the last has the proof is %v", rotations, n, peers[6].hasProof(withheld.ref()))
+		}
+		peers = w.rotate(slices.Clone(peers[3:])...)
+		for _, p := range peers {
+			must(0, p.pull(peers[:2]))
+			takeOver(w, p)
+			p.restart()
+		}
+	}
+}
+
+func TestAWriterAloneCannotHaveALossReportedByWayOfAnUnwittingMember(t *testing.T) {
+	t.Run("two members have missed the later revision", func(t *testing.T) {
+		w, peers := newWorld(t)
+		takeOver(w, peers...)
+		withheld := withholdProof(w, peers[2:])
+		for _, p := range peers[:2] {
+			must(p.Accept(withheld.proof, nil))
+		}
+		if n := openLosses(w, peers); n > 0 {
+			t.Errorf("%d members report a loss", n)
+		}
+	})
+	t.Run("the voters have left, and no handover has carried the proposal", func(t *testing.T) {
+		w, _ := newWorld(t)
+		withheld, peers := w.commit("atlas", 1, 100), w.rotate()
+		takeOver(w, peers...)
+		must(peers[0].Accept(withheld.proof, nil))
+		if n := openLosses(w, peers); n > 0 {
+			t.Errorf("%d members report a loss", n)
+		}
+	})
+}
+
+// Two honest members get the proof late, and two liars say that it was never saved. The other three acknowledged it, and have lost the bytes.
+func TestARealLossIsReportedThoughAllWhoCanSayThatItWasLateDo(t *testing.T) {
+	w, peers := newWorld(t)
+	takeOver(w, peers...)
+	saved := w.commit("atlas", 1, 100)
+	w.commit("atlas", 2, 100, peers...)
+	for _, p := range peers[2:] {
+		p.give(withoutBytes(saved)...)
+	}
+	for _, p := range peers[5:] {
+		p.lie = func(request wire.Message) wire.Message {
+			if m, ok := request.(*wire.AskLateness); ok {
+				return &wire.Latenesses{List: slices.Repeat([]wire.Lateness{wire.NeverSaved}, len(m.Refs))}
+			}
+			return nil
+		}
+	}
+	if n := openLosses(w, peers[:5]); n != 5 || peers[0].lateness(saved.ref()) != wire.Late {
+		t.Errorf("%d honest members report the loss", n)
+	}
+}
+
+func TestARevisionThatIsSavedAfterAllCanBeReportedLost(t *testing.T) {
+	w, peers := newWorld(t)
+	takeOver(w, peers...)
+	withheld := withholdProof(w, peers)
+	peers[0].give(withoutBytes(withheld)...)
+	openLosses(w, peers)
+	for _, p := range peers {
+		must(p.Accept(withheld.proof, withheld.bytes))
+		must(0, p.store.DropBytes(withheld.ref()))
+	}
+	if n := openLosses(w, peers); n != len(peers) {
+		t.Errorf("%d members report the loss", n)
+	}
+}
+
+// The friend shows the proof only in a handover to three newcomers. To them it is like a saved one whose other holders lie or are gone.
+func TestAHandoverCannotBringALossOfWhatWasNeverSaved(t *testing.T) {
 	if knownbug.Open(t, "repair-20") {
 		return
 	}
-	w, peers := newWorld(t)
-	peers[0].give(withoutBytes(withholdProof(w, peers))...)
-	w.run(20*w.Genesis.Timing.Reconcile.Std(), reconcile, fetchBytes)
-	if lost := found(findings.Loss, peers...); len(lost) > w.Genesis.Faults() {
-		t.Errorf("%d members report a loss, which makes the whole network's verdict damaged", len(lost))
+	w, old := newWorld(t)
+	takeOver(w, old...)
+	old[0].give(withoutBytes(withholdProof(w, old))...)
+	peers := w.rotate(slices.Clone(old[3:])...)
+	for _, p := range peers[4:] {
+		must(0, p.pull(old[:5]))
+	}
+	takeOver(w, peers...)
+	if n := openLosses(w, peers); n > w.Genesis.Faults() {
+		t.Errorf("%d members report a loss, which makes the whole network's verdict damaged", n)
 	}
 }

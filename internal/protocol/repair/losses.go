@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/storage/store"
+	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -15,11 +16,11 @@ import (
 // askLossesEvery is the number of periods of reconciling between two looks at the ledger's losses.
 const askLossesEvery = 3
 
-// isFound reports whether a revision is not lost: this peer has its bytes, or its owner's order to prune it.
+// isFound reports whether a revision is not lost: this peer has its bytes, or its owner's order to prune it, or knows that it was never saved.
 func (r *Repairer) isFound(ref proof.Ref) bool {
 	e, _ := r.cfg.Store.Entry(ref)
 	pruned, _ := r.cfg.Store.Pruned(ref)
-	return e.Held || pruned
+	return e.Held || pruned || r.lateness(ref) == wire.NeverSaved
 }
 
 // endLosses closes this peer's reports of losses that it no longer has reason to make.

@@ -171,7 +171,7 @@ func (r *Repairer) drop(link rpc.Link, route *wire.Route, refs []proof.Ref, page
 			if e, err := r.cfg.Store.Entry(ref); e != vouched[ref] || err != nil && !gone(err) {
 				return err
 			}
-			return r.cfg.Store.Remove(ref)
+			return cmp.Or(r.forgetLateness(ref), r.cfg.Store.Remove(ref))
 		})
 		if err != nil && !gone(err) {
 			return fmt.Errorf("release %v: %w", ref, err)

@@ -251,12 +251,18 @@ func (r *Repairer) accept(p *proof.Proof, bytes []byte, handover bool) (store.Ad
 	if handover {
 		add = r.cfg.Store.CarryProof
 	}
+	late := !handover && r.isLate(p, bytes)
 	added, err := add(v, bytes)
 	if err != nil {
 		return added, fmt.Errorf("accept %v: %w", v.Ref(), err)
 	}
 	r.noteAdded(v, added)
-	return added, nil
+	if late && added.New && !added.Held {
+		r.noteLateness(v.Ref(), wire.Late)
+	} else if added.Held && !added.New {
+		err = r.forgetLateness(v.Ref())
+	}
+	return added, err
 }
 
 // noteAdded makes the reports that a newly stored proof calls for.
@@ -289,6 +295,7 @@ func (r *Repairer) noteAdded(v proof.Verified, added store.Added) {
 func (r *Repairer) noteRestored(ref proof.Ref) {
 	r.progress.repaired(r.cfg.Now())
 	r.missed.Delete(ref)
+	_ = r.forgetLateness(ref) // accept tries again before any acknowledgement
 	r.cfg.Findings.Resolve(findings.Finding{Kind: findings.Loss, Ref: ref})
 	r.cfg.Findings.Resolve(findings.Finding{Kind: findings.Corruption, Ref: ref})
 }

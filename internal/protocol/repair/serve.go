@@ -37,6 +37,8 @@ func (r *Repairer) Handle(from proof.Key, request wire.Message) wire.Message {
 		return reply(r.serveOrders(m))
 	case *wire.Survey:
 		return reply(r.serveSurvey(m))
+	case *wire.AskLateness:
+		return r.serveLateness(m)
 	case *wire.FetchBlocks:
 		return reply(r.serveBlocks(m))
 	case *wire.CopyPiece:

@@ -33,7 +33,7 @@ func Longest(timeout time.Duration, bytes int) time.Duration {
 func callBytes(request wire.Message) int {
 	reply := wire.MaxMessageBytes
 	switch m := request.(type) {
-	case *wire.Offer, *wire.Publish, *wire.Stamp, *wire.Errand, *wire.Survey:
+	case *wire.Offer, *wire.Publish, *wire.Stamp, *wire.Errand, *wire.Survey, *wire.AskLateness:
 		reply = 0
 	case *wire.Query:
 		reply = int(m.MaxBytes)
