@@ -24,6 +24,8 @@ const (
 	asideNotes = "store/aside/" // followed by a ref; the value is a row
 	flawsNote  = "store/flaws"
 	sparesNote = "store/spares" // the charters and anchors that only lost records may use
+	// doubtedNote has the last term whose pending proposals may be revisions, with their proofs in a part of the log that is gone.
+	doubtedNote = "store/doubted"
 
 	// tendEvery is also how long a read must keep failing, on a disk that answers others, before another copy is sought.
 	tendEvery = time.Minute
@@ -150,14 +152,16 @@ func (s *Store) asideNote(ref proof.Ref, r row) (*noteRecord, seglog.Extent) {
 	return &noteRecord{asideKey(ref), s.encode(&r)}, cmp.Or(r.record, r.body)
 }
 
-// setAside keeps the parts of a row that are about to leave the index. Without room, only the index has the note.
-func (s *Store) setAside(ref proof.Ref, r row) {
+// setAside keeps the parts of a row that are about to leave the index. It reports false if only the index has the note, for want of room.
+func (s *Store) setAside(ref proof.Ref, r row) (logged bool) {
 	if r.charter == 0 && r.body.IsZero() {
-		return // a vote is not taken back, so nothing of it could be used
+		return true // a vote is not taken back, so nothing of it could be used
 	}
-	if note, standIn := s.asideNote(ref, r); s.commit(note, nil, 0) != nil {
+	note, standIn := s.asideNote(ref, r)
+	if logged = s.commit(note, nil, 0) == nil; !logged {
 		s.change(func() { note.apply(s, seglog.Place{Meta: standIn}) })
 	}
+	return logged
 }
 
 func (s *Store) dropAside(ref proof.Ref) error {
@@ -180,9 +184,34 @@ func (s *Store) keepFindings(found findings) {
 	if found.lost {
 		s.keepSpares()
 	}
+	if found.lost || found.returned {
+		s.doubtPendings()
+	}
 	if len(s.aside.rows)+len(s.aside.flaws) > 0 {
 		s.logger.Warn("store: keeps what it cannot read or use", "proposals", len(s.aside.rows), "places", len(s.aside.flaws))
 	}
+}
+
+// doubtPendings keeps the pending proposals that the store has now from expiring. Without
+// its proof, a revision looks like a vote that came to nothing, and its bytes may be the last.
+func (s *Store) doubtPendings() {
+	var standIn seglog.Extent
+	last := s.doubtedTerm()
+	for ref, r := range s.rows(pendingSpace.all()) {
+		if ref.Revision.Term > last {
+			last, standIn = ref.Revision.Term, r.record
+		}
+	}
+	if !standIn.IsZero() {
+		s.noteAtStart(&noteRecord{doubtedNote, termBytes(last)}, standIn)
+	}
+}
+
+func (s *Store) doubtedTerm() proof.Term {
+	if value := s.note(doubtedNote).value; len(value) == 8 {
+		return proof.Term(binary.BigEndian.Uint64(value))
+	}
+	return 0
 }
 
 // keepSpares keeps the charters and anchors that nothing uses after a loss, for the sake of records that may come back.

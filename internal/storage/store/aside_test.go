@@ -15,6 +15,7 @@ import (
 	"lanternpost.org/lanternpost/internal/storage/store/disk"
 	"lanternpost.org/lanternpost/internal/storage/store/seglog"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
+	"lanternpost.org/lanternpost/proof"
 )
 
 // tend gives upkeep a few minutes.
@@ -246,4 +247,175 @@ func TestASyncThatFailsWhileTheStoreOpensIsNotBelievedLater(t *testing.T) {
 	killed.Store = must(store.OpenOn(folder, store.Options{}))
 	defer killed.Close()
 	equal(t, "whether what it serves is on the disk", folder.saved, killed.has(c))
+}
+
+// As above, but the index cannot say whose bytes they were.
+func TestBytesWaitForTheirProofsThoughTheIndexHasForgottenThem(t *testing.T) {
+	t.Parallel()
+	w, original := newWorld(), inMemory(t, store.Options{MaxBytes: 2 << 20})
+	var all []commit
+	for seq := range uint64(30) {
+		all = append(all, w.commit("atlas", seq+1, 20_000))
+		must(original.AddProof(all[seq].Verified, nil))
+	}
+	for _, c := range all {
+		must(original.AddBytes(c.Ref(), c.data))
+	}
+	w.cohort = w.Seat(w.cohort.Charter.Prefix)
+	check(original.write(w.commit("atlas", 31, 10)))
+	check(original.Close())
+	original.now = w.Now.Std()
+
+	faults := map[string]func(*rig){
+		"the index is gone too": func(r *rig) { r.disk.LoseIndex() },
+		"a second file comes back first": func(r *rig) {
+			putBack := r.disk.TakeAway(r.disk.Files()[2])
+			r.open()
+			check(r.Close())
+			putBack()
+		},
+	}
+	for writes := range 40 {
+		faults[fmt.Sprint("the power fails at write ", writes)] = func(r *rig) {
+			r.disk.FailAfter(writes)
+			_, _ = r.disk.OpenWith(r.options)
+			r.disk.Crash()
+		}
+	}
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			r := &rig{t: t, options: original.options, disk: original.disk.Snapshot(), now: original.now}
+			putBack := r.disk.TakeAway(r.disk.Files()[0])
+			fault(r)
+			r.open()
+			for range 2 {
+				for range 4 {
+					check(r.tend())
+				}
+				r.rebuild()
+			}
+			check(r.Close())
+			putBack()
+			r.open()
+			check(r.tend())
+			r.mustHave(all...)
+		})
+	}
+}
+
+// The disk has room for some of the records that set a damaged proof aside, and not for others. Then the power fails.
+func TestBytesThatAreSetAsideOnAFullDiskAreNotForgotten(t *testing.T) {
+	t.Parallel()
+	w, original := newWorld(), inMemory(t, store.Options{MaxBytes: 2 << 20})
+	kept, _ := fragment(w, original)
+	original.reopen()
+	original.corrupt(kept[1].Proof().Votes.Signatures[0][:])
+	for spare := int64(0); spare < 1000; spare += 10 {
+		for _, restart := range []func(*storetest.Disk){(*storetest.Disk).Crash, (*storetest.Disk).LoseIndex} {
+			r := original.fork(func(*storetest.Disk) {})
+			r.disk.SetCapacity(r.Usage().Bytes + spare)
+			wantError(t, errorOf(r.Proof(kept[1].Ref())), store.ErrCorrupt)
+			check(r.Sync())
+			r.disk.Crash()
+			restart(r.disk)
+			r.disk.SetCapacity(1 << 30)
+			r.open()
+			r.Proof(kept[1].Ref())
+			check(r.tend())
+			must(r.AddProof(kept[1].Verified, nil))
+			if !r.has(kept[1]) {
+				t.Fatalf("with %d bytes to spare, the bytes were forgotten", spare)
+			}
+		}
+	}
+}
+
+func TestAHoleThatWasFilledDoesNotComeBackWhenItsBlockIsReleased(t *testing.T) {
+	w, r := newWorld(), inMemory(t, store.Options{})
+	first, second := w.commit("atlas", 1, 100), w.commit("atlas", 2, 100)
+	check(errors.Join(r.write(first), r.write(second)))
+	r.corrupt(first.Proof().Votes.Signatures[0][:])
+	wantError(t, errorOf(r.Proof(first.Ref())), store.ErrCorrupt)
+	equal(t, "the number of holes", len(must(r.Holes(proof.Prefix{}))), 1)
+	must(r.AddProof(first.Verified, nil))
+	check(errors.Join(r.Remove(first.Ref()), r.Remove(second.Ref())))
+	equal(t, "the number of holes", len(must(r.Holes(proof.Prefix{}))), 0)
+}
+
+// A crash has left the last records without their seal, but the mark shows that they had been synced. One of them rots.
+func TestRecordsThatAreKnownToBeSyncedAreNotCutOffAsATornWrite(t *testing.T) {
+	w, r := newWorld(), inMemory(t, store.Options{})
+	var all []commit
+	for i := range 10 {
+		all = append(all, w.commit(fmt.Sprint(i), 1, 5000))
+		check(r.write(all[i]))
+	}
+	check(r.Sync())
+	r.options.Reached = r.Mark()
+	r.disk.Crash()
+	r.corrupt(all[0].data)
+	r.open()
+	r.mustHave(all[1:]...)
+}
+
+// The last records of a file were synced when the next file was begun, and have no seal. One of them rots, and the next file goes missing.
+func TestTheEndOfAnOlderFileIsNotCutOffAsATornWrite(t *testing.T) {
+	w, r := newWorld(), inMemory(t, store.Options{MaxBytes: 2 << 20})
+	var all []commit
+	for i := 0; len(r.disk.Files()) < 2; i++ {
+		all = append(all, w.commit(fmt.Sprint(i), 1, 5000))
+		check(r.write(all[i]))
+	}
+	check(r.Close())
+	r.corrupt(all[0].data)
+	putBack := r.disk.TakeAway(r.disk.Files()[1])
+	r.open()
+	check(r.Close())
+	putBack()
+	r.open()
+	r.mustHave(all[1:]...)
+}
+
+// A fickleFolder fails one write.
+type fickleFolder struct {
+	*disk.Folder
+	countdown int
+}
+
+type fickleFile struct {
+	seglog.File
+	folder *fickleFolder
+}
+
+func (f *fickleFolder) Open(name string) (seglog.File, int64, error) {
+	file, size, err := f.Folder.Open(name)
+	return fickleFile{file, f}, size, err
+}
+
+func (f fickleFile) WriteAt(b []byte, offset int64) (int, error) {
+	if f.folder.countdown--; f.folder.countdown == 0 {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.WriteAt(b, offset)
+}
+
+func TestBytesAreNotForgottenWhenOneWriteFailsAsTheyAreSetAside(t *testing.T) {
+	t.Parallel()
+	w := newWorld()
+	c := w.commit("atlas", 1, 5000)
+	for failing := 1; failing <= 4; failing++ {
+		r := onDisk(t, store.Options{})
+		check(errors.Join(r.write(c), r.Close()))
+		r.corrupt(c.Proof().Votes.Signatures[0][:])
+		folder := &fickleFolder{Folder: disk.New(r.dir)}
+		r.Store = must(store.OpenOn(folder, store.Options{}))
+		folder.countdown = failing
+		wantError(t, errorOf(r.Proof(c.Ref())), store.ErrCorrupt)
+		r.rebuild()
+		r.Proof(c.Ref())
+		must(r.AddProof(c.Verified, nil))
+		if !r.has(c) {
+			t.Errorf("after write %d had failed, the bytes were forgotten", failing)
+		}
+	}
 }

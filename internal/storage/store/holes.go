@@ -20,9 +20,22 @@ func (s *Store) holesUnder(prefix proof.Prefix) []proof.Ref {
 	var holes lossList
 	s.decode(s.note(holesNote).value, &holes)
 	return slices.DeleteFunc(holes.refs, func(ref proof.Ref) bool {
-		return !prefix.Contains(ref.Block) || s.revision(ref).exists() || s.pruned(ref)
+		return !prefix.Contains(ref.Block) || s.isFilled(ref)
 	})
 }
+
+// tidyHoles drops a block's holes that have been filled or pruned, before it is released and would seem to have them again.
+func (s *Store) tidyHoles(block proof.BlockID) error {
+	var holes lossList
+	s.decode(s.note(holesNote).value, &holes)
+	still := slices.DeleteFunc(holes.refs, func(ref proof.Ref) bool { return ref.Block == block && s.isFilled(ref) })
+	if len(still) == len(holes.refs) {
+		return nil
+	}
+	return s.commit(&noteRecord{holesNote, s.encode(&lossList{s.ID(), still})}, nil, 0)
+}
+
+func (s *Store) isFilled(hole proof.Ref) bool { return s.revision(hole).exists() || s.pruned(hole) }
 
 // noteHole is called before a damaged record is taken out. It reports false if that would leave a hole that is not noted.
 func (s *Store) noteHole(ref proof.Ref) bool {

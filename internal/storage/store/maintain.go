@@ -136,9 +136,10 @@ func (s *Store) expire(now proof.Time) error {
 		return nil
 	}
 	var keys [][]byte
+	doubted := s.doubtedTerm()
 	keys, s.maintenance.expiring = s.page(from(pendingSpace.all(), s.maintenance.expiring), func(key, _ []byte) bool {
 		ref := refOf(key)
-		return !ref.Revision.After(s.head(ref.Block).newest.Revision)
+		return ref.Revision.Term > doubted && !ref.Revision.After(s.head(ref.Block).newest.Revision)
 	})
 	for _, key := range keys {
 		ref := refOf(key)

@@ -172,8 +172,7 @@ func (s *Store) mend(ref proof.Ref, src source, at seglog.Extent) {
 	case src.amendment:
 		next = next.withoutStamp()
 	default:
-		s.setAside(ref, src.row)
-		s.lose(ref)
+		s.lose(ref, s.setAside(ref, src.row))
 		return
 	}
 	s.change(func() { s.editRow(ref, src.proven, src.row, next) })

@@ -108,6 +108,7 @@ func (s *Store) load(cause error, reached Mark) error {
 	}
 	s.log, s.writer, s.maintenance = log, writer{}, maintenance{}
 	s.marked.Store(log)
+	log.Expect(seglog.Position{Segment: uint32(reached >> 32), Offset: uint32(reached)})
 	var found findings
 	if cause == nil {
 		found, cause = s.resume()
@@ -117,6 +118,7 @@ func (s *Store) load(cause error, reached Mark) error {
 	}
 	if cause != nil {
 		furthest = max(furthest, s.state.through.Segment)
+		log.Expect(s.state.through)
 		if log.Bytes() > 0 || errors.Is(cause, errLoss) {
 			s.logger.Warn("store: rebuilding the index from the log", "cause", cause)
 		}
@@ -136,9 +138,10 @@ func (s *Store) load(cause error, reached Mark) error {
 
 // findings are what reading the log has shown to be wrong with it.
 type findings struct {
-	lost  bool              // records are gone
-	rows  map[proof.Ref]row // to be set aside
-	flaws flawList
+	lost     bool              // records are gone
+	returned bool              // a segment has been put back, perhaps without others that it needs
+	rows     map[proof.Ref]row // to be set aside
+	flaws    flawList
 }
 
 // use starts afresh on a table.
@@ -257,9 +260,9 @@ func (s *Store) rebuild(lost bool, reached Mark) (found findings, err error) {
 			found.rows[ref] = r // or its bytes would pass for a vote that came to nothing, and expire
 		}
 	}
-	returned := s.hasUnreadSegments()
-	s.dropOrphans(found, found.lost || returned)
-	s.writer.layoutDue = returned
+	found.returned = s.hasUnreadSegments()
+	s.dropOrphans(found, found.lost || found.returned)
+	s.writer.layoutDue = found.returned
 	return found, nil
 }
 

@@ -300,6 +300,9 @@ func (s *Store) Remove(ref proof.Ref) error {
 		if !r.exists() {
 			return nil
 		}
+		if err := s.tidyHoles(ref.Block); err != nil {
+			return err
+		}
 		if err := s.commit(&removeRecord{ref}, nil, 0); err != nil || !proven {
 			return err
 		}

@@ -61,6 +61,14 @@ func (l *Log) Replay(from Position, visit Visitor) (losses int, err error) {
 	return losses, nil
 }
 
+// Expect tells Replay that the log was once synced up to p. The last seal may
+// be lost in a crash, and no whole record before p is then cut off as a torn write.
+func (l *Log) Expect(p Position) {
+	if l.expected.before(p) {
+		l.expected = p
+	}
+}
+
 // Flaws returns the places that the last Replay could make nothing of: each sector that the disk
 // would not read, and, with no length, the first place in each segment at which records are lost.
 func (l *Log) Flaws() []Extent { return l.flaws }
@@ -186,12 +194,16 @@ func (r *reader) seekMarker() {
 	}
 }
 
-// wasSynced looks ahead for a seal that covers offset. Where the disk cannot be
-// read there may be one, and cutting it off would destroy records in silence.
+// wasSynced looks ahead for a seal that covers offset, or for a record that is expected. Where the
+// disk cannot be read there may be one, and cutting it off would destroy records in silence.
 func (r *reader) wasSynced(offset uint32) bool {
 	ahead := reader{log: r.log, segment: r.segment, offset: r.offset}
 	for r.sealed <= offset && !r.unreadable && ahead.err == nil && ahead.offset < r.size.Load() {
-		if h, meta, state := ahead.next(); state <= mended && h.kind == kindSeal {
+		switch h, meta, state := ahead.next(); {
+		case state > mended:
+		case !r.log.expected.before(r.at(ahead.offset)):
+			r.sealed = ahead.offset
+		case h.kind == kindSeal:
 			r.noteSeal(meta)
 		}
 	}

@@ -98,6 +98,8 @@ type Log struct {
 	failure error
 	flaws   []Extent // that the last Replay found
 	buf     []byte
+
+	expected Position // how far the log is known, from outside it, to have been synced
 }
 
 // Open opens the log in a folder. Call [Log.Replay] before writing to it, and
