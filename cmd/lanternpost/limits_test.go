@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -176,7 +177,7 @@ func testQuotaInOneCohort(t *testing.T, n *network) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), patience)
 		defer cancel()
-		_, err := c.Put(ctx, fmt.Sprint(names), make([]byte, proof.MaxBlockBytes), client.PutOptions{})
+		_, err := c.Put(ctx, fmt.Sprint(names), make([]byte, proof.MaxBlockBytes-store.RecordBytes), client.PutOptions{}) // which weighs a mebibyte
 		return err
 	}
 	saved := 0
