@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** Every revision and every pending proposal weighs its size and 2 KiB, at the member, in its cohort's limit and in the stewards' census. Over the quota only what makes room passes: a tombstone over a live block, with at most eight tries, and an order to prune as in repair-9. A member may lack the unfinished write that is being deleted, so other tombstones pass too, up to a quarter of the quota and 512 KiB at most.
 
-**Cost.** A quota holds less: a block of 4 KB counts as 6. Over the quota, only so many names that are absent or deleted can be deleted. The store's index has version 5; one of version 4 is brought up to date without a rebuild.
+**Cost.** A quota holds less: a block of 4 KB counts as 6. Over the quota, only so many names that are absent or deleted can be deleted without a wait (store-7). The store's index has version 5; one of version 4 is brought up to date without a rebuild.
 
 **Test.** `TestEmptyBlocksCannotFillDisksBeyondTheirQuota` in `e2e/outside`, `TestLargeUnfinishedWritesSpendAQuotaUntilTheyArePruned` in `e2e`, and `TestWhatMakesRoomCannotBeUsedToTakeIt` and `TestASpentCollectionMayDeleteWhatAMemberLacksButNotWithoutEnd` in `internal/protocol/quota`.

@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** An order may be no larger than the block's newest revision, and must free as much as it and the block's other pending proposals add. So that one with too few votes can be tried again, three tries pass unpaid if the order keeps at most one revision. A block can thus never grow beyond a few times its weight. The rule is `Store.MakesRoom`, which full disks use too.
 
-**Cost.** After three half-voted orders on one block, an owner at its quota must delete the block before it can prune it.
+**Cost.** After three half-voted orders on one block, an owner at its quota must wait before it tries again (store-7).
 
 **Test.** `TestOrdersToPruneThatAreNeverPublishedStopAtTheQuota`, `TestOrdersToPruneOneRevisionDoNotSaveAHundredBeyondTheQuota`, `TestWhatMakesRoomCannotBeUsedToTakeIt` and `TestAnOrderThatGotTooFewVotesCanBeTriedAgainAtTheQuota` in `internal/protocol/quota`.

@@ -86,6 +86,7 @@ type Peer struct {
 // New makes the parts, each of which calls on the others.
 func New(c Config) *Peer {
 	p, id := &Peer{config: c}, c.Identity.Key()
+	p.weights.Uptime = c.Uptime
 	p.Member = cohort.NewMember(cohort.Config{
 		ID: id, VotingKey: c.VotingKey, Store: c.Store, Verifier: c.Verifier, Uptime: c.Uptime,
 		MayWrite:     p.mayWrite,

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -35,10 +36,13 @@ func cohortLimit(quota int64, prefix proof.Prefix) int64 {
 
 // A Tracker keeps the weights of a peer's seats, to judge writes by and to tell the stewards. The zero value has none.
 type Tracker struct {
+	Uptime func() time.Duration // without it, an owner gets no more tries for waiting
+
 	mu    sync.Mutex
 	seats map[proof.Prefix]weighing
 
 	refusedAt map[account]int64 // the least that a collection has weighed, in the whole store, since it had no room
+	reprieves map[account]*reprieve
 
 	reweighing sync.Mutex // so that writers who need the same weighing share it
 }
@@ -60,7 +64,8 @@ type weighing struct {
 // part of the collection, so it can refuse on that too, without waiting for them.
 func (tr *Tracker) Check(s *store.Store, seat proof.Prefix, bid *proof.Bid, change *proof.Change, quota int64, spent bool) error {
 	refusal := tr.room(s, seat, bid.Collection, store.Weight(change.Size), quota, spent)
-	overdraft := tr.overdraft(account{bid.Collection, seat}, s.CollectionWeight(bid.Collection), refusal != nil) + store.Weight(change.Size)
+	a, held := account{bid.Collection, seat}, s.CollectionWeight(bid.Collection)
+	overdraft := tr.overdraft(a, held, refusal != nil) + store.Weight(change.Size)
 	if errors.Is(refusal, wire.ErrQuota) {
 		// What is to be deleted may be an unfinished write that only other members have.
 		if change.Deleted && overdraft <= grace(quota) {
@@ -68,6 +73,9 @@ func (tr *Tracker) Check(s *store.Store, seat proof.Prefix, bid *proof.Bid, chan
 		}
 		if free, err := s.MakesRoom(bid.Block(), change); free || err != nil {
 			return err
+		}
+		if tr.Uptime != nil && mayBeReprieved(s, bid, change) {
+			return tr.reprieve(a, held, store.Weight(change.Size), refusal)
 		}
 	}
 	return refusal
@@ -143,6 +151,7 @@ func (tr *Tracker) Update(s *store.Store, seats []*wire.Route) error {
 	defer tr.mu.Unlock()
 	maps.DeleteFunc(tr.seats, func(prefix proof.Prefix, _ weighing) bool { return !seated[prefix] })
 	maps.DeleteFunc(tr.refusedAt, func(a account, _ int64) bool { return !seated[a.seat] })
+	maps.DeleteFunc(tr.reprieves, func(a account, _ *reprieve) bool { return !seated[a.seat] })
 	return nil
 }
 

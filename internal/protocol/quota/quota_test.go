@@ -316,3 +316,60 @@ func TestProposalsThatHaveExpiredCountUntilTheyArePruned(t *testing.T) {
 		t.Errorf("after a prune the collection weighs %d", s.CollectionWeight(net.Owner.Key()))
 	}
 }
+
+// A writer with a grant has left so many half-voted changes on a block that no more pass. The owner must still get rid of it.
+func TestAnOwnerWhoseTriesAreUsedUpCanDeleteAndPruneAfterAWait(t *testing.T) {
+	const size = 5000
+	for name, change := range map[string]proof.Change{
+		"delete": {Deleted: true},
+		"prune":  {Size: size, KeepFrom: proof.Revision{Seq: 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			net, s, now, seq := prooftest.New(1, 1), storetest.NewDisk(proof.StoreID{1}).Open(), time.Duration(0), uint64(0)
+			cohort, data := net.Seat(proof.Prefix{}), make([]byte, size)
+			for seq < 2 {
+				seq++
+				v, err := net.Verifier().Verify(cohort.Commit("atlas", seq, data), net.Now)
+				if err == nil {
+					_, err = s.AddProof(v, data)
+				}
+				if err != nil {
+					t.Fatal(err)
+				}
+			}
+			tracker := Tracker{Uptime: func() time.Duration { return now }}
+			tries := func(grant *proof.Grant, change proof.Change) (passed int) {
+				for ; passed < 1000; passed++ {
+					seq++
+					p := cohort.Propose("atlas", seq, data[:change.Size])
+					if p.Grant, p.Deleted = grant, change.Deleted; !change.KeepFrom.IsZero() {
+						p.KeepFrom = proof.Revision{Term: p.Revision.Term, Seq: change.KeepFrom.Seq}
+					}
+					if tracker.Check(s, proof.Prefix{}, &p.Bid, &p.Change, mib, true) != nil || s.AddPending(p, data[:change.Size]) != nil {
+						break
+					}
+				}
+				return passed
+			}
+			writer, tombstone := new(proof.Grant), proof.Change{Deleted: true}
+			if tries(writer, tombstone); tries(nil, change) > 0 {
+				t.Fatal("the writer has not used up the tries")
+			}
+
+			now += firstWait
+			if n := tries(writer, tombstone) + tries(nil, proof.Change{Size: size}); n > 0 {
+				t.Errorf("after the wait, %d changes passed that are not the owner's, or make no room", n)
+			}
+			if tries(nil, change) == 0 {
+				t.Error("the owner is still refused after the wait")
+			}
+			passed := 0
+			for ; now < 365*24*time.Hour; now += 12 * time.Hour {
+				passed += tries(nil, change)
+			}
+			if passed < 10 || passed > 20*reprieveTries {
+				t.Errorf("%d more tries passed in a year", passed)
+			}
+		})
+	}
+}

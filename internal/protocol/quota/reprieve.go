@@ -1,0 +1,55 @@
+package quota
+
+import (
+	"fmt"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/storage/store"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// Every try to delete or prune may become a revision, so the tries that pass over a quota are bounded. Faults can use
+// them up, and so can a writer who holds a grant. The owner then gets a few more after a wait. Each wait is twice
+// the last, so it is never shut out for good, and what it can gain grows only with the logarithm of the time.
+
+const (
+	firstWait     = time.Minute
+	reprieveTries = 3
+)
+
+// A reprieve is when an owner may try again.
+type reprieve struct {
+	due, wait time.Duration
+	begun     bool
+	held      int64 // the collection's weight when it began
+}
+
+// mayBeReprieved reports whether a change is the owner's own tombstone or order to prune.
+func mayBeReprieved(s *store.Store, bid *proof.Bid, change *proof.Change) bool {
+	top, err := s.Top(bid.Block())
+	return err == nil && bid.Grant == nil && (change.Deleted || !change.KeepFrom.IsZero() && change.Size <= top.Newest.Size)
+}
+
+// reprieve returns nil if an owner's change of some weight may pass now, and otherwise adds to the refusal how long it must wait.
+func (tr *Tracker) reprieve(a account, held, weight int64, refusal error) error {
+	tr.mu.Lock()
+	defer tr.mu.Unlock()
+	if tr.reprieves == nil {
+		tr.reprieves = make(map[account]*reprieve)
+	}
+	now, r := tr.Uptime(), tr.reprieves[a]
+	if r == nil {
+		r = &reprieve{due: now + firstWait, wait: firstWait}
+		tr.reprieves[a] = r
+	}
+	if now >= r.due {
+		if !r.begun {
+			r.begun, r.held = true, held
+		}
+		if held+weight <= r.held+reprieveTries*weight {
+			return nil
+		}
+		*r = reprieve{due: now + 2*r.wait, wait: 2 * r.wait}
+	}
+	return fmt.Errorf("%w; or try this again in %v", refusal, (r.due - now + time.Second).Truncate(time.Second))
+}

@@ -1,0 +1,13 @@
+# store-7: An owner at its quota could be shut out from deleting or pruning a block
+
+Status: fixed.
+
+**How it showed.** A writer with a grant left half-voted tombstones on a block until no more passed. The owner's delete and prune were then refused too, however long it waited. Three unfinished writes were enough to stop a prune.
+
+**Cause.** The fixes of admitted-1 and repair-9 bound the tries that pass over a quota, and nothing ever gave any back.
+
+**Fix.** An owner whose tombstone or order is refused gets three more tries in that cohort after a minute. Each later wait is twice the last, and the refusal says how long it is.
+
+**Cost.** An owner that only wants room can gain three copies of a block for each wait: under 60 in a year, unless the members restart. The bound on tries at a member whose disk is full stays; it ends when the member has room or gives up its seat.
+
+**Test.** `TestAnOwnerWhoseTriesAreUsedUpCanDeleteAndPruneAfterAWait` in `internal/protocol/quota`.
