@@ -115,3 +115,25 @@ func TestADeadCohortIsDamageToANewReaderWithTheStewardsDown(t *testing.T) {
 		t.Errorf("%+v, on %d of %d cohorts", status.Verdict, status.Cohorts, cohorts)
 	}
 }
+
+// The proof is of an older revision, so nothing holds up a handover, and new members do not know that there was one.
+func TestALostProofIsDamageAfterItsMembersHaveGone(t *testing.T) {
+	slow.Test(t)
+	n := start(t, plan(7))
+	draft := n.save("letter", "draft")
+	n.save("letter", "fair copy")
+	members := n.Members("letter")
+	n.each(members, (*testbed.Node).Pause)
+	n.each(members, func(m *testbed.Node) error { return m.FlipBit(draft.Proof.Proposal.Signature[:]) })
+	n.each(members, (*testbed.Node).Resume)
+	n.awaitFinding("loss", func(f client.Finding) bool { return about(draft.Proof)(f) && f.Ledger && !f.Resolved })
+
+	n.join(7)
+	n.each(members, func(m *testbed.Node) error {
+		if m.Leave(n.within(time.Minute)) == nil {
+			t.Errorf("%s has left, and says nothing of the damaged proof on its disk", m)
+		}
+		return nil
+	})
+	n.awaitStatus("the loss", func(s *client.Status) bool { return s.State == client.Damaged && s.Lost == 1 && s.Unproven == 0 })
+}

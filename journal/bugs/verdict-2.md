@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** A member's status counts its lost records, and names its lost proofs, also those below a newer revision. One makes its cohort `degraded`, and one proof that more than f members have lost makes the network `damaged`. `where` says `unconfirmed` unless t members vouch, and names each member that has lost a later proof.
 
-**Cost.** The reply to `AskStatus` has new fields, in version 4 of the protocol. The damage lasts until the proof comes back or is pruned.
+**Cost.** The reply to `AskStatus` has new fields, in version 4 of the protocol. The damage lasts until the proof comes back, is pruned or is acknowledged (see verdict-26).
 
 **Test.** `TestANetworkWhoseMembersHaveAllLostAProofIsNotOK` in `e2e`, and `TestVerdictNamesWhatIsWrong` in `internal/protocol/survey`.

@@ -31,6 +31,7 @@ const (
 type fetcher struct {
 	sweeps map[proof.Prefix]*sweep
 	rounds uint64
+	holes  map[proof.Ref]time.Time // since when each lost proof has been lacking in a seat
 }
 
 // A sweep goes twice through what is wanted in one seat: for each block's
@@ -60,6 +61,7 @@ func (r *Repairer) Fetch(link rpc.Link) (time.Duration, error) {
 	s, wait, err := r.mostUrgentSweep()
 	if s == nil || !s.running {
 		r.endLosses()
+		r.reportHoles()
 	}
 	if s == nil {
 		return wait, err

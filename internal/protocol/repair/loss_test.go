@@ -329,3 +329,27 @@ func TestAHandoverCannotBringALossOfWhatWasNeverSaved(t *testing.T) {
 		t.Errorf("%d members report a loss, which makes the whole network's verdict damaged", n)
 	}
 }
+
+// Every member finds the proof of an older revision damaged. Their successors will never know that there was one.
+func TestAProofThatNobodyGivesBackIsReportedAsALoss(t *testing.T) {
+	w, peers := newWorld(t)
+	lost, mended := w.commit("atlas", 1, 100, peers...), w.commit("almanac", 1, 100, peers...)
+	w.commit("atlas", 2, 100, peers...)
+	for i, p := range peers {
+		if p.disk.Corrupt(lost.proof.Votes.Signatures[0][:]); i > 0 {
+			p.disk.Corrupt(mended.proof.Votes.Signatures[0][:])
+		}
+		p.step(scrub)
+	}
+	w.run(10 * time.Minute)
+	losses := found(findings.Loss, peers...)
+	if len(losses) != len(peers) || slices.ContainsFunc(losses, func(f findings.Finding) bool { return f.Ref != lost.ref() || f.Resolved }) {
+		t.Fatalf("%d members have lost %v, and report %+v", len(peers), lost.ref(), losses)
+	}
+
+	peers[0].give(lost)
+	w.run(10 * time.Minute)
+	if open := slices.DeleteFunc(found(findings.Loss, peers...), func(f findings.Finding) bool { return f.Resolved }); len(open) > 0 {
+		t.Errorf("the revision is back, and %d members still report its loss", len(open))
+	}
+}

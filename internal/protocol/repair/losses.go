@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -35,6 +36,25 @@ func (r *Repairer) endLosses() {
 			r.cfg.Findings.Withdraw(f) // it has released the proof to t members, who report the loss for as long as it lasts
 		}
 	}
+}
+
+// reportHoles reports a revision as lost once nobody has given back its damaged proof for as long as a handover waits.
+// Only the ledger can remember such a loss, for later members will never hear of the revision.
+func (r *Repairer) reportHoles() {
+	holes, err := r.cfg.Store.Holes(proof.Prefix{})
+	if err != nil {
+		return
+	}
+	now, since := r.cfg.Now(), make(map[proof.Ref]time.Time)
+	for _, ref := range holes {
+		if _, seated := r.cfg.Seats.Standing(ref.Block); !seated {
+			continue
+		}
+		if since[ref] = cmp.Or(r.fetcher.holes[ref], now); now.Sub(since[ref]) >= r.genesis.Timing.Handover.Std() {
+			r.report(findings.Finding{Kind: findings.Loss, Ref: ref, Detail: "its proof on disk is damaged, and no member or former holder has given another"})
+		}
+	}
+	r.fetcher.holes = since
 }
 
 // Resolve tells the ledger which of its open losses have ended in this peer's seats. Those who filed

@@ -248,6 +248,12 @@ func (m *merger) addLedger(reports []record.Report, acknowledged proof.Term) {
 	}
 }
 
+// accepts reports whether the stewards have acknowledged the loss of a revision.
+func (m *merger) accepts(ref proof.Ref) bool {
+	f := m.merged[subject{Kind: findings.Loss, Ref: ref}]
+	return f != nil && f.Acknowledged
+}
+
 // pardon resolves a peer's evictions.
 func (m *merger) pardon(peer proof.Key) {
 	for s, f := range m.merged {

@@ -35,6 +35,7 @@ type Status struct {
 	// Lost counts the proven revisions whose bytes have been served by nobody for a long time.
 	Lost int `json:"revisions_lost"`
 	// Unproven counts the revisions whose proofs more members have found damaged than can be lying, and have not got back.
+	// It leaves out those whose loss the stewards have acknowledged.
 	Unproven int `json:"proofs_lost"`
 	// Backlog counts the copies that seats lack, and all those of a seat that does not answer.
 	Backlog uint64 `json:"repair_backlog"`
@@ -134,13 +135,13 @@ func (s Surveyor) status(link rpc.Link, l *ledger, r roll, part sample) (*Status
 	if err := status.check(); err != nil {
 		return nil, err
 	}
+	found := s.conclude(c, l)
+	status.Findings, status.Lost = found.List, found.lost(g)
 	for _, prefix := range slices.SortedFunc(maps.Keys(r.seats), proof.Prefix.Compare) {
 		status.tallyCohort(g, c, prefix, sizes[prefix], astray, l.acknowledged())
 	}
 	status.tallyRepair(sizes, c.said())
 	part.widen(status)
-	found := s.conclude(c, l)
-	status.Findings, status.Lost = found.List, found.lost(g)
 
 	status.Stewardship = l.stewardship(g, s.Verifier.Council())
 	if pair := s.Verifier.Equivocation(); pair != nil {
@@ -229,7 +230,7 @@ func (s *Status) tallyCohort(g *proof.Genesis, from *census, prefix proof.Prefix
 		for i, ref := range r.said.Holes {
 			if prefix.Contains(ref.Block) && !slices.Contains(r.said.Holes[:i], ref) {
 				holes[ref]++
-				s.Unproven += count(holes[ref] == g.Faults()+1)
+				s.Unproven += count(holes[ref] == g.Faults()+1 && !from.findings.accepts(ref))
 			}
 		}
 		if seat.Revisions < size {

@@ -404,3 +404,13 @@ func TestAWhollyDeadCohortIsDamageWithTheStewardsDown(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAcknowledgementCoversALostProof(t *testing.T) {
+	w := newWorld(7)
+	w.loseProof(7)
+	loss := findings.Finding{Kind: findings.Loss, Ref: proof.Ref{Block: proof.BlockID{7}}}
+	w.filed = []record.Filed{{Finding: loss, Confirmed: true, Acknowledged: true}}
+	if s := must(w.Status(w.link)); s.State != Degraded {
+		t.Errorf("%+v", s.Verdict)
+	}
+}
