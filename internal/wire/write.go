@@ -54,6 +54,7 @@ type Promise struct {
 	Earlier *proof.Proof    // if Newest has the reservation's nonce for its write id, the newest proof of another change
 	Pending *proof.Proposal // the highest that it voted for or took over, if above Newest
 	Bytes   []byte          // of Pending
+	Rival   *proof.Proposal // if the higher of Newest and Pending has that write id, the highest pending proposal of another change
 }
 
 func (m *Promise) Code(c *codec.Coder) {
@@ -61,6 +62,7 @@ func (m *Promise) Code(c *codec.Coder) {
 	codec.Optional(c, &m.Earlier)
 	codec.Optional(c, &m.Pending)
 	c.Bytes(&m.Bytes, proof.MaxBlockBytes)
+	codec.Optional(c, &m.Rival)
 }
 
 // Propose asks for a vote. The reply is a Vote, Outbid or NotOpen.

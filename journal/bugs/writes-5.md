@@ -6,7 +6,7 @@ Status: open. The only way out that was found trades a refusal for a forged writ
 
 **Cause.** Four promises are too few, and two witnesses could both be lying. To the writer, this is just like two liars with a forgery and one honest member that is cut off.
 
-**Fix.** To believe the two after a wait would let the forgery through in the second case, so the write is refused instead. From the next term on the proposal holds up nothing (handover-1).
+**Fix.** To believe the two after a wait would let the forgery through in the second case, so the write is refused instead. From the next term on the proposal holds up nothing (handover-1). An independent review agrees, and `TestASilentMemberDoesNotLetTwoLiarsPassOffARevokedWritersProposal` shows the second case: the writer is told the very same in both.
 
 **Cost.** None.
 

@@ -198,6 +198,13 @@ func (m *Member) promise(top store.Top, write proof.WriteID) (promise *wire.Prom
 			promise.Bytes, err = m.Bytes(top.Pending)
 		}
 	}
+	shown := promise.Pending
+	if shown == nil && promise.Newest != nil {
+		shown = &promise.Newest.Proposal
+	}
+	if shown != nil && shown.ID == write && err == nil {
+		promise.Rival, err = m.rivalOf(shown)
+	}
 	return promise, err
 }
 
@@ -216,6 +223,21 @@ func (m *Member) beforeCopies(p *proof.Proposal) (*proof.Proof, error) {
 		return nil, fmt.Errorf("the write has been saved over %d times", maxCopies)
 	}
 	return nil, err
+}
+
+// rivalOf returns the highest pending proposal of another change than p's, or nil if there is none.
+// If there are too many copies of p to look beneath, the lowest that it has read stands for whatever is there.
+func (m *Member) rivalOf(p *proof.Proposal) (rival *proof.Proposal, err error) {
+	refs, err := m.Store.PendingOf(p.Block(), maxCopies)
+	for _, ref := range refs {
+		if rival, err = m.Store.Proposal(ref); err != nil || rival.Change != p.Change {
+			return rival, err
+		}
+	}
+	if len(refs) < maxCopies {
+		return nil, err
+	}
+	return rival, nil
 }
 
 // acknowledge takes in a proof, and confirms once it and its bytes are on disk.

@@ -91,7 +91,12 @@ func (w *write) conditional() (proof.Verified, error) {
 // isOurs reports whether top is an earlier attempt of this write, or what a rival made of one in finishing it.
 // Members see the change early, and any writer can sign it, so its likeness alone does not show that the condition held.
 func (w *write) isOurs(top item) bool {
-	return top.proposal != nil && top.proposal.Change == w.Change && !w.sent.IsZero() && !w.another.After(w.Change.Parent)
+	if top.proposal == nil || top.proposal.Change != w.Change || w.sent.IsZero() || w.another.After(w.Change.Parent) {
+		return false
+	}
+	// The condition held up to our last attempt. A copy above that could hide another change that has
+	// been proven since. One of t members would show that, unless a handover has left it behind.
+	return !top.revision().After(w.lastSent) || w.lastSent.Term == w.route.Charter.Term && !w.rival.After(w.lastSent)
 }
 
 // mayFinish says why not to sign another's pending proposal as our own, yet.
@@ -217,7 +222,21 @@ func (w *write) weigh(p *wire.Promise) (it item, err error) {
 	if it.proposal != nil && it.proposal.Block() != w.block {
 		err = errOtherBlock
 	}
+	if err == nil && it.proposal != nil {
+		w.noteRival(p.Rival, it.proposal)
+		w.noteRival(it.proposal, it.proposal)
+	}
 	return it, err
+}
+
+// noteRival takes a proposal from a promise whose highest is top. Members show a copy of our change for a rival only if there are very many.
+func (w *write) noteRival(p, top *proof.Proposal) {
+	if p == nil || !p.Revision.After(w.rival) || p.Change == w.Change && !top.Revision.After(p.Revision) {
+		return
+	}
+	if p == top || p.Block() == w.block && w.verifier.CheckProposal(p) == nil {
+		w.rival = p.Revision
+	}
 }
 
 // prefers orders items by revision, then proofs before proposals, then ours before others'.

@@ -304,6 +304,49 @@ func TestAWritersCopyOfALostWriteIsNotTakenForItsSuccess(t *testing.T) {
 	}
 }
 
+// The write loses the race to a second edition, which gets its votes and is never published, so a liar could show its proof
+// to a reader. A writer that is still allowed then signs the write's change above that. With no rival, that only finishes the write.
+func TestAWritersCopyCannotHideARivalThatWasProvenAndNotPublished(t *testing.T) {
+	for _, k := range []struct{ rival, proven, renewed bool }{
+		{}, {proven: true}, {rival: true}, {rival: true, proven: true}, {rival: true, renewed: true},
+	} {
+		c, guest := newLiveCohort(t), prooftest.Secret("guest")
+		first := c.save(t, "atlas", []byte("first edition"))
+		race := func(r *wire.Propose) {
+			second, copied := c.Propose("atlas", r.Proposal.Revision.Seq+1, nil), &wire.Propose{Proposal: r.Proposal, Bytes: r.Bytes}
+			copied.Proposal.Revision.Seq += 2
+			copied.Proposal.Grant = proof.NewGrant(c.net.Genesis.Network, c.net.Owner, guest.Key())
+			copied.Proposal.Sign(guest)
+			for _, m := range c.members {
+				if k.rival && !k.renewed { // a handover carries only the highest
+					m.Handle(proof.Key{}, &wire.Propose{Proposal: *second})
+				}
+				if m.Handle(proof.Key{}, copied); k.proven {
+					m.Handle(proof.Key{}, &wire.Publish{Copy: wire.Copy{Proof: *c.Prove(&copied.Proposal)}})
+				}
+			}
+			if k.renewed {
+				c.renew(t, noGap)
+			}
+		}
+		raced := false
+		for seat := range c.members {
+			c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+				if r, ok := request.(*wire.Propose); ok && !raced {
+					raced = true
+					race(r)
+				}
+				respond(honest())
+			}
+		}
+		w := c.write("atlas", []byte("first edition, corrected"))
+		w.Change.Conditional, w.Change.Parent = true, first.Revision()
+		if saved, err := c.client().Write(c.link(), w); k.rival && !errors.Is(err, quorum.ErrUnknown) || !k.rival && err != nil {
+			t.Errorf("%+v: the write was saved as %v; %v", k, saved.Revision(), err)
+		}
+	}
+}
+
 // The whole cohort has been rolled back, with no gap, to before a revision that the client has seen.
 func TestAConditionIsNotJudgedByARevisionBelowTheFloor(t *testing.T) {
 	c := newLiveCohort(t)
@@ -384,6 +427,25 @@ func TestASilentLiarCannotHoldUpAWriteBehindARevokedWritersProposal(t *testing.T
 	}
 }
 
+// To the writer this is just like the case above, so it must not come to believe two members for the silence of a third.
+func TestASilentMemberDoesNotLetTwoLiarsPassOffARevokedWritersProposal(t *testing.T) {
+	c, guest := newLiveCohort(t), prooftest.Secret("guest")
+	forged := c.Propose("atlas", 1, nil)
+	forged.Grant = proof.NewGrant(c.net.Genesis.Network, c.net.Owner, guest.Key())
+	forged.Sign(guest)
+	for seat := range 2 {
+		c.showPending(seat, func() *proof.Proposal { return forged }, nil)
+	}
+	c.revoke()
+	c.silence(6)
+
+	w := c.write("atlas", []byte("first edition"))
+	w.Change.Conditional = true
+	if _, err := c.client().Write(c.link(), w); err != nil && !errors.Is(err, quorum.ErrRefused) {
+		t.Errorf("the forgery has been proposed: %v", err)
+	}
+}
+
 // spend has every member refuse all changes but orders to prune.
 func (c *liveCohort) spend() {
 	for _, m := range c.members {
@@ -422,6 +484,26 @@ func TestAPrunePassesHoweverManyMembersHaveTheWriteThatRanIntoTheQuota(t *testin
 				t.Errorf("%d members have %d bytes pending: %v", holders, size, err)
 			}
 		}
+	}
+}
+
+// The write that ran into the quota is pending at two members, and a third is silent. Nobody lies.
+func TestASilentMemberCannotHoldUpAPruneBehindAWriteThatRanIntoTheQuota(t *testing.T) {
+	if knownbug.Open(t, "writes-12") {
+		return
+	}
+	c, data := newLiveCohort(t), []byte("first edition")
+	first := c.save(t, "atlas", data)
+	for seat := range 2 {
+		c.handle(seat, proof.Key{}, &wire.Propose{Proposal: *c.Propose("atlas", first.Revision().Seq+1, nil)})
+	}
+	c.spend()
+	c.silence(6)
+
+	order := c.write("atlas", data)
+	order.Change.Conditional, order.Change.Parent, order.Change.KeepFrom = true, first.Revision(), first.Revision()
+	if _, err := c.client().Write(c.link(), order); err != nil && !errors.Is(err, quorum.ErrConflict) {
+		t.Error(err)
 	}
 }
 

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -92,7 +93,9 @@ type write struct {
 	above        proof.Revision   // the highest that a writer is known to have signed; it never falls within a term
 	rumours      []proof.Revision // higher ones that only liars may have shown, and that members may not take yet
 	sent         proof.Revision   // of the first proposal that carried our change
+	lastSent     proof.Revision   // of the last
 	another      proof.Revision   // the newest that promises have proven to carry another change
+	rival        proof.Revision   // the highest at which they have shown another change, proven or not
 	lacking      []proof.Key      // members who refused the last proposal, and so have not kept its bytes
 	proven       bool             // it has a proof, which it is publishing
 	trip         time.Duration    // of the last round
@@ -219,8 +222,8 @@ func (w *write) vote(bid proof.Bid, change proof.Change, bytes []byte, under *pr
 	if !w.uploads(&change) {
 		request.Bytes = bytes
 	}
-	if change == w.Change && w.sent.IsZero() {
-		w.sent = bid.Revision
+	if change == w.Change {
+		w.sent, w.lastSent = cmp.Or(w.sent, bid.Revision), bid.Revision
 	}
 	return w.collect(request)
 }
