@@ -26,7 +26,8 @@ A proposal from a term that began after the revocation has no honest vote, provi
 But the writer chooses the term that it signs. For a block that has not been written since, it can name one in which it was still allowed.
 
 So the other half of the rule is about earlier terms. Every honest member that is ready in a term has taken over whatever an earlier one may have proven.
-If more than f of them lack a proposal from an earlier term, it was never proven. A member says whether it was ready when it closes a term, and only ready members make promises.
+If more than f of them lack a proposal from an earlier term, it was never proven. A member says whether it was ready, with no term missing, when it closes a term, and only ready members make promises.
+For that to be true of a late member too, a former member that has dropped its proposals no longer hands over to it.
 
 The registry keeps only the epoch in which an entry last changed, so any change to a collection counts as the revocation of all its former writers.
 
@@ -35,7 +36,7 @@ The registry keeps only the epoch in which an entry last changed, so any change 
 Say that four of seven members show nothing, and three each show a different proposal of the revoked writer's. A fifth promise is needed.
 Any one of the three may be the liar, since a writer can send each member something else before it is revoked, and nothing in a signature says when it was made. Whichever is chosen, there is a world with one liar in which that was the forgery.
 The test has this case too, and expects the forgery to win. With two liars it is enough that two honest members, or one, have a write that the others lack.
-A handover also comes to believe a liar that it needs because two other members are dead, if the revocation fell in the term that it takes over from. That can be for any number of blocks, and is [still open](bugs/writes-4.md).
+A handover also comes to believe a liar that it needs because two other members are dead, if the revocation fell in the term that it takes over from. So it does if too few honest members had wholly taken over in that term. That can be for any number of blocks, and is [still open](bugs/writes-4.md).
 A conditional write never believes so few for the mere silence of others, and [waits instead](bugs/writes-5.md).
 
 Finishing none of them is no way out. If all three are honest, each may have voted for the lowest, which two liars among the four may have made a proof of.

@@ -47,7 +47,7 @@ type Closed struct {
 	// Clean says that the member is sure to have all that it ever had in the
 	// term: it has run ever since, or its disk records an orderly stop.
 	Clean bool
-	// Ready says that the member had taken over in the old term, or has in a later one.
+	// Ready says that the member had taken over in the old term, or has in a later one, with no term missing.
 	Ready bool
 	Store proof.StoreID
 	// Revisions is how many the member has under the new term's prefix. It decides only who hurries.

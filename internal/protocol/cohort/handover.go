@@ -66,7 +66,7 @@ func (m *Member) closed(r *wire.AskClosed) *wire.Closed {
 		note, _ := m.Store.Note(stopNote(r.Seat.VotingKey))
 		clean = len(note) > 0
 	}
-	return &wire.Closed{Clean: clean, Ready: m.Store.ReadySince(r.OldPrefix, r.Old), Store: m.Store.ID(), Revisions: m.revisionsUnder(r.Prefix)}
+	return &wire.Closed{Clean: clean, Ready: m.Store.WholeSince(r.OldPrefix, r.Old), Store: m.Store.ID(), Revisions: m.revisionsUnder(r.Prefix)}
 }
 
 // revisionsUnder returns how many the store has under a prefix, or zero if it cannot say.
@@ -81,6 +81,10 @@ func (m *Member) listPending(r *wire.ListPending) (wire.Message, error) {
 	list := func() { proposals, err = m.Store.Pendings(r.Prefix, r.After, r.Before, wire.MaxPending) }
 	if err := m.Store.Vouch(r.Store, []proof.Prefix{r.Prefix}, list); err != nil {
 		return nil, err
+	}
+	// A late member must not take over from what is left, since writers go by what one honest member lacks.
+	if m.Store.DroppedSince(r.Prefix, r.Before) {
+		return nil, fmt.Errorf("%w: the proposals have been left to the members that took over in time", wire.ErrMissing)
 	}
 	return &wire.Pending{Proposals: proposals, More: len(proposals) == wire.MaxPending}, err
 }
@@ -155,8 +159,11 @@ func (h *handover) open() error {
 	if err := h.Store.Sync(); err != nil {
 		return err
 	}
-	// The note is for a move, which without it only says that it cannot be sure. So a full disk need not hold up the term.
-	if h.Store.NoteReady(h.route.Charter.Prefix, h.route.Charter.Term) == nil {
+	// The notes are for a move and for the next handover, which without them only cannot be sure. So a full disk need not hold up the term.
+	if ch := &h.route.Charter; h.Store.NoteReady(ch.Prefix, ch.Term) == nil {
+		if h.isWhole() {
+			_ = h.Store.NoteWhole(ch.Prefix, ch.Term)
+		}
 		if err := h.Store.Sync(); err != nil {
 			return err
 		}

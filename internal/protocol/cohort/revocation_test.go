@@ -151,6 +151,7 @@ type revokedCase struct {
 	backdated bool // the proposals name a term before the one that is handed over
 	unready   int  // so many of the members, from the second on, never took over in it
 	longAgo   bool // the writer was revoked before the term that is handed over
+	inGap     bool // the new term is incomplete, and the handover heals its gap
 }
 
 // carried returns the names that are pending after the handover.
@@ -158,7 +159,7 @@ func (c revokedCase) carried(t *testing.T) (names []string) {
 	net, guest := prooftest.New(5, 7), prooftest.Secret("guest")
 	earlier := net.Seat(proof.Prefix{})
 	old := net.Seat(proof.Prefix{})
-	next, named := succeed(net, old, false), old
+	next, named := succeed(net, old, c.inGap), old
 	if c.backdated {
 		named = earlier
 	}
@@ -209,10 +210,103 @@ func TestAWriterRevokedBeforeATermGetsNothingCarriedOutOfIt(t *testing.T) {
 	}
 }
 
+// With two members dead, the liar can bring about a gap by its silence, and then come back to heal it.
+func TestAWriterRevokedBeforeATermGetsNothingCarriedOutOfItWhenAGapHeals(t *testing.T) {
+	for _, backdated := range []bool{false, true} {
+		if carried := (revokedCase{lists: []string{"forged"}, dead: 2, longAgo: true, backdated: backdated, inGap: true}).carried(t); carried != nil {
+			t.Errorf("backdated %v: %v was carried over", backdated, carried)
+		}
+	}
+}
+
+func TestAMemberOfAnIncompleteTermSpeaksForEarlierOnesOnlyOnceItIsWhole(t *testing.T) {
+	net := prooftest.New(5, 7)
+	old := net.Seat(proof.Prefix{})
+	next := succeed(net, old, true)
+	last := succeed(net, next, false)
+	for _, found := range []bool{false, true} {
+		link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			if !found && old.Charter.Seat(to.ID) < 3 {
+				return nil, rpctest.Never
+			}
+			return handOver(request, true), time.Millisecond
+		})
+		m := firstMember(net, next, storetest.NewDisk(proof.StoreID{}))
+		if _, err := m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)}); err != nil {
+			t.Fatal(err)
+		}
+		if closed := handle(m, &wire.Close{Old: next.Charter, New: *routeTo(last)}).(*wire.Closed); closed.Ready != found {
+			t.Errorf("the missing members were found: %v, and it speaks for their term: %v", found, closed.Ready)
+		}
+	}
+}
+
 // Two of those who lack the proposal may be lying, and the other two never took over. So it may have been proven.
 func TestOnlyMembersThatWereReadySpeakForEarlierTerms(t *testing.T) {
 	if carried := (revokedCase{lists: []string{"atlas"}, dead: 2, longAgo: true, backdated: true, unready: 2}).carried(t); carried == nil {
 		t.Error("the proposal was left behind")
+	}
+}
+
+// In each old cohort the first two members lie: they hide their votes, and list a forgery. The next three have voted
+// for a proposal before its writer was revoked, so it may have been proven. Two of those three are far away.
+func TestSplitsAndMergesCarryARevokedWritersProvenProposalAndNoForgery(t *testing.T) {
+	low, high := proof.Prefix{}.Halves()
+	for name, c := range map[string]struct {
+		from []proof.Prefix
+		to   proof.Prefix
+	}{
+		"a split": {[]proof.Prefix{{}}, low},
+		"a merge": {[]proof.Prefix{low, high}, proof.Prefix{}},
+	} {
+		net, guest := prooftest.New(5, 7), prooftest.Secret("guest")
+		var past []wire.Route
+		for _, prefix := range c.from {
+			past = append(past, *routeTo(net.Seat(prefix)))
+		}
+		next := net.Seat(c.to)
+		ch := next.Charter.Charter
+		ch.Term, ch.Previous, ch.Since = net.NextTerm(), past[0].Charter.Hash(), past[0].Charter.Term
+		if len(past) > 1 {
+			ch.Previous = proof.Merged(ch.Previous, past[1].Charter.Hash())
+		}
+		next.Charter = proof.SignedCharter{Charter: ch, Anchor: net.Epoch(ch.Hash())[0]}
+		byGuest := func(name string) proof.Proposal {
+			for !low.Contains(proof.NewBlockID(net.Owner.Key(), name)) {
+				name += "s"
+			}
+			p := next.Propose(name, 1, nil)
+			p.Revision.Term, p.Charter, p.Grant = past[0].Charter.Term, past[0].Charter.Hash(), proof.NewGrant(net.Genesis.Network, net.Owner, guest.Key())
+			p.Sign(guest)
+			return *p
+		}
+		proven, forged := byGuest("atlas"), byGuest("forged")
+
+		link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			reply, seat, trip := handOver(request, true), past[0].Charter.Seat(to.ID), time.Millisecond
+			if seat == 3 || seat == 4 {
+				trip = 2 * time.Second
+			}
+			switch reply := reply.(type) {
+			case *wire.Closed:
+				reply.Ready = true
+			case *wire.Pending:
+				if max(seat, past[len(past)-1].Charter.Seat(to.ID)) < 2 {
+					reply.Proposals = []proof.Proposal{forged}
+				} else if 2 <= seat && seat <= 4 {
+					reply.Proposals = []proof.Proposal{proven}
+				}
+			}
+			return reply, trip
+		})
+		m := firstMember(net, next, storetest.NewDisk(proof.StoreID{}))
+		_, err := m.TakeOver(link, routeTo(next), past)
+		if top, _ := m.Store.Top(proven.Block()); err != nil || top.Pending != proven.Ref() {
+			t.Errorf("%s left the proven proposal behind; %v", name, err)
+		}
+		if top, _ := m.Store.Top(forged.Block()); !top.Pending.IsZero() {
+			t.Errorf("%s carried the forgery over", name)
+		}
 	}
 }
 
@@ -229,5 +323,9 @@ func TestARevokedWriterCannotWriteInTheTermOfItsRevocation(t *testing.T) {
 	}
 	if carried := (revokedCase{lists: []string{"forged"}, dead: 2}).carried(t); carried != nil {
 		t.Errorf("%v was carried over", carried)
+	}
+	// A term that never opened cannot speak for earlier ones.
+	if carried := (revokedCase{lists: []string{"forged"}, dead: 2, longAgo: true, backdated: true, unready: 4}).carried(t); carried != nil {
+		t.Errorf("%v was carried out of a later term", carried)
 	}
 }

@@ -68,9 +68,9 @@ func (h *handover) settles(p *pastTerm, vouchers seats.Set, block proof.BlockID)
 			older.Add(seat)
 		}
 	}
-	// An honest member that was ready in p had taken over whatever an earlier term may have proven.
+	// An honest member that was ready in p, with no term missing, had taken over whatever an earlier term may have proven.
 	// So it speaks for all of those, and the others need only speak for p.
-	if ready.Len() > h.genesis.Faults() && !p.inGap && !old.Incomplete() {
+	if ready.Len() > h.genesis.Faults() {
 		plain |= older
 	}
 	return plain.Len() >= h.genesis.Threshold

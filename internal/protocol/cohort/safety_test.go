@@ -1,6 +1,9 @@
 package cohort_test
 
 import (
+	"errors"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -57,6 +60,51 @@ func TestAMemberThatLosesItsDiskDuringAHandoverDoesNotCount(t *testing.T) {
 		if has := m.Store.Usage(); err != nil || has.Revisions != 1 || has.Pendings != 1 {
 			t.Errorf("wiped after %d answers: ready with %d proofs and %d proposals; %v", answers, has.Revisions, has.Pendings, err)
 		}
+	}
+}
+
+// The first three members have voted for a proposal. One lies, one is slow, and the third has dropped it, since the new term has
+// long been open. A member that takes over only now must still get it, because writers go by what one honest member lacks.
+func TestALateMemberDoesNotTakeOverFromOneThatHasDroppedItsProposals(t *testing.T) {
+	net := prooftest.New(3, 4)
+	old, next := net.Seat(proof.Prefix{}), net.Seat(proof.Prefix{})
+	ch := next.Charter.Charter
+	ch.Term, ch.Previous, ch.Since = net.NextTerm(), old.Charter.Hash(), old.Charter.Term
+	next.Charter = proof.SignedCharter{Charter: ch, Anchor: net.Epoch(ch.Hash())[0]}
+	var members [4]*cohort.Member
+	for seat := range members {
+		members[seat] = memberAt(net, old, seat, storetest.NewDisk(proof.StoreID{}))
+		if open(t, net, old, members[seat]); seat == 1 || seat == 2 {
+			handle(members[seat], &wire.Propose{Proposal: *old.Propose("atlas", 1, nil)})
+		}
+		members[seat].Learn(routeTo(next))
+	}
+
+	link := rpctest.NewLink(net.Now.Std(), time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		if survey, ok := request.(*wire.Survey); ok {
+			standing := wire.Standing{Term: ch.Term, Open: ch.Seat(to.ID) > 0}
+			return &wire.Surveyed{Standing: standing, Custody: slices.Repeat([]wire.Custody{wire.Lacks}, len(survey.Holdings))}, time.Millisecond
+		}
+		seat := old.Charter.Seat(to.ID)
+		if seat == 1 {
+			return handle(members[seat], request), time.Second / 2
+		}
+		return handle(members[seat], request), time.Millisecond
+	})
+	former := repair.New(repair.Config{
+		Self: members[2].ID, Store: members[2].Store, Verifier: net.Verifier(), Seats: members[2], Now: link.Now, Rand: rand.NewChaCha8([32]byte{}),
+		Locate: func(rpc.Link, proof.BlockID) (*wire.Route, error) { return routeTo(next), nil },
+	})
+	for members[2].Store.Usage().Pendings > 0 {
+		rest, err := former.Release(link)
+		if err = errors.Join(err, rpc.Sleep(link, rest)); err != nil {
+			t.Fatal(err)
+		}
+	}
+
+	late := firstMember(net, next, storetest.NewDisk(proof.StoreID{}))
+	if _, err := late.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)}); err != nil || late.Store.Usage().Pendings != 1 {
+		t.Errorf("ready with %d proposals; %v", late.Store.Usage().Pendings, err)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
@@ -157,6 +158,11 @@ func (r *Repairer) drop(link rpc.Link, route *wire.Route, refs []proof.Ref, page
 	if err := r.noteRelease(route.Charter.Prefix, route.Charter.Term); err != nil {
 		return err
 	}
+	if slices.ContainsFunc(refs, r.isHighestPending) {
+		if err := r.cfg.Store.NoteDropped(route.Charter.Prefix, route.Charter.Term); err != nil {
+			return err
+		}
+	}
 	vouched := make(map[proof.Ref]store.Entry, len(page))
 	for _, e := range page {
 		vouched[e.Ref] = e
@@ -178,6 +184,12 @@ func (r *Repairer) drop(link rpc.Link, route *wire.Route, refs []proof.Ref, page
 		}
 	}
 	return r.cfg.Store.Sync()
+}
+
+// isHighestPending reports whether ref may be a proposal that a handover would copy.
+func (r *Repairer) isHighestPending(ref proof.Ref) bool {
+	top, err := r.cfg.Store.Top(ref.Block)
+	return err != nil || top.Pending == ref
 }
 
 // fitting returns how many of entries make up about limit bytes: never more, unless it is one.

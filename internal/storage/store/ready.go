@@ -24,6 +24,37 @@ func (s *Store) WasReady(prefix proof.Prefix, term proof.Term) bool {
 
 // ReadySince reports whether that term or a later one was noted for the prefix.
 func (s *Store) ReadySince(prefix proof.Prefix, term proof.Term) bool {
-	note, _ := s.Note(readyNote(prefix))
+	return s.notedSince(readyNote(prefix), term)
+}
+
+func (s *Store) notedSince(key string, term proof.Term) bool {
+	note, _ := s.Note(key)
 	return bytes.Compare(note, termBytes(term)) >= 0
+}
+
+func wholeNote(prefix proof.Prefix) string { return "whole/" + prefix.String() }
+
+// NoteWhole notes that the store has been given what was saved under a prefix before a term, with no term still missing.
+func (s *Store) NoteWhole(prefix proof.Prefix, term proof.Term) error {
+	return s.SetNote(wholeNote(prefix), termBytes(term))
+}
+
+// WholeSince reports whether NoteWhole has noted that term or a later one for the prefix.
+func (s *Store) WholeSince(prefix proof.Prefix, term proof.Term) bool {
+	return s.notedSince(wholeNote(prefix), term)
+}
+
+func droppedNote(prefix proof.Prefix) string { return "dropped/" + prefix.String() }
+
+// NoteDropped notes that the store is about to drop proposals that the handover to a term would copy.
+func (s *Store) NoteDropped(prefix proof.Prefix, term proof.Term) error {
+	if s.DroppedSince(prefix, term) {
+		return nil
+	}
+	return s.SetNote(droppedNote(prefix), termBytes(term))
+}
+
+// DroppedSince reports whether NoteDropped has noted that term or a later one for the prefix.
+func (s *Store) DroppedSince(prefix proof.Prefix, term proof.Term) bool {
+	return s.notedSince(droppedNote(prefix), term)
 }
