@@ -243,7 +243,8 @@ func (s *Shaper) Wait(now time.Time, p Priority) time.Duration {
 	}
 	borrowing := s.whole.Wait(now, 0)
 	guaranteed := s.guarantees[p].Wait(now, 0)
-	s.gauge.held = s.gauge.held || min(borrowing, guaranteed) > 0
+	// Repair that is giving way is no reason to try a higher rate.
+	s.gauge.held = s.gauge.held || min(borrowing, guaranteed) > 0 && (p != Background || s.ceilingShare == 1)
 	if p == Background {
 		borrowing = max(borrowing, s.ceiling.Wait(now, 0))
 	}
@@ -310,10 +311,10 @@ func (s *Shaper) Observe(now time.Time, f Flight) {
 	proven := max(s.proven.Value(now, provenMemory), speed)
 	s.proven = DecayingSum{proven, now}
 
-	if f.Queued < congestedQueue {
-		s.ceilingShare = min(s.ceilingShare*math.Pow(ceilingStep, 3), 1)
-	} else {
+	if f.Queued >= congestedQueue {
 		s.ceilingShare = max(s.ceilingShare/ceilingStep, guaranteedShare)
+	} else if now.Sub(s.gauge.congestedAt) > 2*sendingMemory {
+		s.ceilingShare = min(s.ceilingShare*math.Pow(ceilingStep, 3), 1)
 	}
 
 	s.clearRun++

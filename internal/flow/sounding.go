@@ -46,8 +46,8 @@ type gauge struct {
 	before  float64     // the rate at the last sounding. What was sent after a ping says nothing of the line.
 	held    bool        // a reply has had to wait since the last sounding
 
-	heldRun, clearRun, fullRun int // soundings in a row
-	queuedAt, lossAt, cutAt    time.Time
+	heldRun, clearRun, fullRun           int // soundings in a row
+	queuedAt, congestedAt, lossAt, cutAt time.Time
 }
 
 // bearsOut reports whether to believe a flight, while the line is held to some rate or to none.
@@ -108,6 +108,11 @@ func (s *Shaper) Sound(now time.Time, o Sounding) {
 		g.carried = DecayingSum{max(g.carried.Value(now, provenMemory), min(g.rate(now), g.before)), now}
 	} else {
 		g.queuedAt = now
+	}
+	if lost || o.Queued >= congestedQueue { // whoever has made the queue, repair gives way, and a swamped line brings no reports to say so
+		s.ceilingShare, g.congestedAt = max(s.ceilingShare/ceilingStep, guaranteedShare), now
+	} else if clear && now.Sub(g.congestedAt) > queueMemory {
+		s.ceilingShare = min(s.ceilingShare*ceilingStep, 1)
 	}
 	if full && 2*o.Lost > o.Sent {
 		g.lossAt = now

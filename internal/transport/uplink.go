@@ -106,7 +106,7 @@ func (u *uplink) turns(j *job) func(int, func(bool)) bool {
 			return true
 		}
 		part := &job{account: account, priority: priority, turn: later}
-		if bytes <= 2*datagram.WholeBytes { // a few lost fragments must not wait behind whole pieces
+		if bytes <= 2*datagram.WholeBytes && priority != flow.Background { // a few lost fragments must not wait behind whole pieces
 			part.priority = flow.Small
 		}
 		return u.takeTurn(now, part, bytes)
