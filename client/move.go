@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -126,7 +128,9 @@ func (m *move) resume(ctx context.Context) (done bool, err error) {
 	m.condition = PutOptions{IfRevision: log[0].Revision}
 	foreign := false
 	for _, b := range slices.Backward(slices.CompactFunc(log, func(a, b *Block) bool { return isRetry(a.Proof, b.Proof) })) {
-		foreign = !m.recognise(b)
+		if foreign = !m.recognise(b); foreign && isInterim(b.Proof.Proposal.ID) {
+			foreign, m.buried = false, m.top >= 0 // an old revision that is no longer listed
+		}
 	}
 	unfinished := m.buried
 	for i := range m.history {
@@ -224,7 +228,12 @@ func (m *move) bytes(ctx context.Context, i int) ([]byte, error) {
 func (m *move) write(ctx context.Context, i int, data []byte) error {
 	ctx, cancel := WithTimeout(ctx, m.Timeout)
 	defer cancel()
-	saved, err := m.to.write(ctx, m.name, proof.Change{Deleted: m.history[i].Proof().Proposal.Deleted}, data, m.condition)
+	change := proof.Change{Deleted: m.history[i].Proof().Proposal.Deleted}
+	if i < len(m.history)-1 {
+		rand.Read(change.ID[:])
+		change.ID = interim(change.ID)
+	}
+	saved, err := m.to.write(ctx, m.name, change, data, m.condition)
 	if err != nil {
 		return err
 	}
@@ -232,3 +241,14 @@ func (m *move) write(ctx context.Context, i int, data []byte) error {
 	m.note(i, saved.Revision)
 	return nil
 }
+
+// interim marks the id of a write that a move means to follow with a newer revision, by making its second half a hash
+// of the first. So a later move cannot take that write for the owner's own, whatever the old network lists by then.
+func interim(id proof.WriteID) proof.WriteID {
+	const half = len(id) / 2
+	hash := sha256.Sum256(append([]byte("lanternpost/move"), id[:half]...))
+	copy(id[half:], hash[:])
+	return id
+}
+
+func isInterim(id proof.WriteID) bool { return id == interim(id) }

@@ -98,7 +98,9 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 
 	// The slowest members are still being sent the bytes after we return.
 	w.Bytes = append([]byte(nil), data...)
-	rand.Read(change.ID[:])
+	if change.ID == (proof.WriteID{}) {
+		rand.Read(change.ID[:])
+	}
 	change.Size, change.Content, change.Parent = uint32(len(data)), proof.ContentRoot(w.Bytes), floor
 	change.Conditional = o.IfAbsent || !o.IfRevision.IsZero()
 	if change.Conditional {

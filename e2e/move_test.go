@@ -373,3 +373,50 @@ func TestALiarsProofOfAWriteThatWasNeverSavedDoesNotFailAMove(t *testing.T) {
 		t.Errorf("the letter's history is %q: %v", texts, err)
 	}
 }
+
+// A latecomer stands for one member that serves a revision which the others lack.
+type latecomer struct {
+	rpc.Caller
+	member proof.Key
+	copy   *wire.Copy
+	data   []byte
+}
+
+func (l latecomer) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+	if fetch, ok := request.(*wire.FetchBytes); ok && to.ID == l.member && fetch.Ref == l.copy.Proof.Proposal.Ref() {
+		go done(&wire.Bytes{Bytes: l.data}, nil)
+		return
+	}
+	rewriter{l.Caller, l.member, alsoListing(&l.copy.Proof)}.Go(to, request, timeout, done)
+}
+
+// The second run is stopped between an old revision and the newest. By the third, nobody lists that old one.
+func TestAMoveDoesNotTakeItsOwnUnfinishedWorkForTheOwners(t *testing.T) {
+	slow.Test(t)
+	n := start(t, plan(7))
+	next := labtest.Start(t, localnet.DefaultPlan(4, 1)).NewClient()
+	earlier := n.conspire("letter").prove("letter", 1, "abandoned", 0)
+	final := n.Put("letter", []byte("final"))
+	n.awaitCopies(final.Proof)
+	_, err := n.moveAll(n.NewClient().Network(), next)
+	n.Must(err)
+
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	liar := n.Members("letter")[0].ID
+	old, err := client.Dial(client.Config{Genesis: n.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller {
+		return stopper{latecomer{c, liar, earlier, content("abandoned")}, final.Revision, stop}
+	}})
+	n.Must(err)
+	defer old.Close()
+	salvage, err := old.Salvage(ctx, n.Owner.Key())
+	n.Must(err)
+	if written, err := next.Move(ctx, old, salvage.Blocks[0]); written != 1 || err == nil {
+		t.Fatalf("the run that was to be stopped wrote %d revisions: %v", written, err)
+	}
+
+	_, err = n.moveAll(n.NewClient().Network(), next)
+	if texts := textsOf(t, next, "letter"); err != nil || texts[len(texts)-1] != "final" {
+		t.Errorf("the last run ended with %v, and the letter's history is %.20q", err, texts)
+	}
+}
