@@ -47,6 +47,10 @@ type Remnant struct {
 func (s Surveyor) Salvage(link rpc.Link, collection proof.Key) (*Salvage, error) {
 	salvage := new(Salvage)
 	routes, err := s.everyCohort(link, salvage)
+	if err == nil && s.findSuccessors(link, routes) {
+		salvage = new(Salvage)
+		routes, err = s.everyCohort(link, salvage)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -92,6 +96,66 @@ func (s Surveyor) everyCohort(link rpc.Link, salvage *Salvage) (routes []*quorum
 		at, more = prefix.Next()
 	}
 	return routes, link.Err()
+}
+
+// findSuccessors reports whether it has learned of a later term than one of routes. Members who were away when their term
+// was given up as lost know nothing of that, and with no stewards nobody tells them. A search would stop at their word.
+// So this hears out every member of each cohort, and those of the next one or the seeds, whose directories may be newer.
+func (s Surveyor) findSuccessors(link rpc.Link, routes []*quorum.Route) (found bool) {
+	p := poller{link: link}
+	for i, route := range routes {
+		_, high := route.Charter.Prefix.Halves() // they may have heard of only one half of a split
+		guides := members(routes[i:min(i+2, len(routes))], nil)
+		if i == len(routes)-1 {
+			guides = members([]*quorum.Route{route, routes[0]}, s.Verifier.Genesis().Seeds)
+		}
+		for _, block := range []proof.BlockID{route.Charter.Prefix.First(), high.First()} {
+			request := &wire.Locate{Block: block, Successions: len(s.Verifier.Successions())}
+			t := &trail{Surveyor: s, poller: &p, request: request, term: route.Charter.Term, found: &found}
+			for _, guide := range guides {
+				t.ask(guide, true)
+			}
+		}
+	}
+	p.run(p.idle)
+	return found
+}
+
+// A trail is the search for a block's terms after a known one.
+type trail struct {
+	Surveyor
+	poller  *poller
+	request *wire.Locate
+	term    proof.Term
+	asked   []proof.Contact
+	found   *bool
+}
+
+// ask follows a charter to its members. It follows hints, which prove nothing, only one step from those.
+func (t *trail) ask(peer proof.Contact, heedHints bool) {
+	if slices.ContainsFunc(t.asked, func(c proof.Contact) bool { return c.ID == peer.ID && slices.Equal(c.Addrs, peer.Addrs) }) {
+		return
+	}
+	t.asked = append(t.asked, peer)
+	t.poller.ask(peer, t.request, shortLimit, func(a rpc.Answer) {
+		located, err := rpc.As[*wire.Located](a)
+		if err != nil || t.Verifier.Follow(located.Successions) != nil {
+			return
+		}
+		if r := located.Route; r != nil && r.Charter.Term > t.term && r.Charter.Prefix.Contains(t.request.Block) {
+			if _, err := t.Routes.Learn(r); err == nil {
+				t.term, *t.found = r.Charter.Term, true
+				for _, member := range r.Contacts() {
+					t.ask(member, true)
+				}
+			}
+		}
+		if heedHints && located.Term > t.term {
+			for _, member := range located.Hints[:min(len(located.Hints), t.Verifier.Genesis().CohortSize)] {
+				t.ask(member, false)
+			}
+		}
+	})
 }
 
 // histories sorts remnants into blocks, and leaves out what the owner has ordered to be pruned.

@@ -56,3 +56,42 @@ func TestACohortIsAccountedForByTheRulesOfAHandover(t *testing.T) {
 		}
 	}
 }
+
+// Five members were switched off, and the cohort went on without them. Now they are back, the stewards are gone,
+// and they answer first. Only the two others know of the later term.
+func TestASalvageDoesNotStopAtMembersWhoSleptThroughTheirReplacement(t *testing.T) {
+	for _, successorsRun := range []bool{true, false} {
+		net := prooftest.New(5, 7)
+		former, present := net.Seat(proof.Prefix{}).Charter, net.Seat(proof.Prefix{}).Charter
+		for i := range 5 {
+			present.Members[i].ID = proof.Key{byte(i), 1}
+		}
+		present.Members[5], present.Members[6] = former.Members[5], former.Members[6]
+		present.Term = net.NextTerm()
+		present.Since, present.Gap = present.Term, proof.Gap{To: present.Term}
+		present.Anchor = net.Epoch(present.Hash())[0]
+		routeOf := func(ch proof.SignedCharter) *wire.Route {
+			return &wire.Route{Charter: ch, Addrs: make(wire.MemberAddrs, len(ch.Members))}
+		}
+		link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			ch, delay := former, time.Millisecond
+			if present.Seat(to.ID) >= 0 {
+				ch, delay = present, 100*time.Millisecond
+			}
+			_, listing := request.(*wire.Salvage)
+			switch seat := ch.Seat(to.ID); {
+			case seat < 0, former.Seat(to.ID) < 0 && !successorsRun:
+				return nil, rpctest.Never
+			case listing:
+				return &wire.Salvaged{Store: ch.Members[seat].Store, Seats: []wire.SeatKept{{Term: ch.Term, Ready: true}}}, delay
+			}
+			return &wire.Located{Route: routeOf(ch)}, delay
+		})
+		s := survey.Surveyor{Verifier: net.Verifier(), Routes: quorum.NewClient(net.Verifier(), 8, nil)}
+		_, _ = s.Routes.Learn(routeOf(former))
+		salvage, err := s.Salvage(link, net.Owner.Key())
+		if err != nil || len(salvage.Gaps) != 1 || (len(salvage.Unsure) == 0) != successorsRun {
+			t.Errorf("the successors run (%v): %+v, %v", successorsRun, salvage, err)
+		}
+	}
+}
