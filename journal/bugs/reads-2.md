@@ -1,6 +1,6 @@
 # reads-2: `move --proofs` was suspected of not syncing what it writes
 
-Status: no bug. It has always synced them.
+Status: no bug. It has always synced them. An independent review agrees.
 
 **How it showed.** `put --proof` did not sync its file, and the proofs of a move cannot be fetched again once the old peers are deleted.
 

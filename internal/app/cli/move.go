@@ -23,6 +23,7 @@ type moveCommand struct {
 	Proofs string `required:"" placeholder:"DIR" help:"Where to keep the old network's proofs, which go on verifying against its genesis."`
 
 	AcceptGap        bool `help:"Move what is left of the cohorts that have lost terms. It is then fresh in the new network, though something newer may have been saved and lost."`
+	AcceptHandover   bool `help:"Succeed though some cohorts cannot show that their last handover ended, as after an upgrade. If one did not end, its former members may have revisions that were not moved."`
 	AcceptUnanchored bool `help:"Move blocks that have unanchored revisions. Those are then signed by you, and anchored in the new network."`
 }
 
@@ -61,7 +62,7 @@ func (cmd *moveCommand) Run(ctx context.Context, g *globals) error {
 		}
 		result := map[string]int64{
 			"blocks": int64(len(salvage.Blocks)), "revisions_written": written,
-			"gaps_accepted": int64(len(salvage.Gaps)), "unanchored_accepted": unanchored,
+			"gaps_accepted": int64(len(salvage.Gaps)), "unanchored_accepted": unanchored, "handovers_accepted": int64(len(salvage.Unsure)),
 		}
 		return g.print(result, "all %d blocks are in the new network; %d revisions were written just now", len(salvage.Blocks), written)
 	})
@@ -92,8 +93,17 @@ func (cmd *moveCommand) judge(salvage *client.Salvage, failed, unanchored int64)
 	if failed > 0 {
 		reasons = append(reasons, fmt.Sprintf("%d of %d blocks are not wholly moved; run this again when that is mended", failed, len(salvage.Blocks)))
 	}
-	if len(salvage.Unsure) > 0 {
-		reasons = append(reasons, fmt.Sprintf("too few members of %d old cohorts vouched for their lists, so there may be more; run this again when they are back", len(salvage.Unsure)))
+	handovers := 0
+	for _, doubt := range salvage.Unsure {
+		if doubt.Handover {
+			handovers++
+		}
+	}
+	if unsure := len(salvage.Unsure) - handovers; unsure > 0 {
+		reasons = append(reasons, fmt.Sprintf("too few members of %d old cohorts vouched for their lists, so there may be more; run this again when they are back", unsure))
+	}
+	if handovers > 0 && !cmd.AcceptHandover {
+		reasons = append(reasons, fmt.Sprintf("%d old cohorts cannot show that their last handover ended; start every old peer that you can, read \"Upgrading\" in the operator's guide, and then give --accept-handover", handovers))
 	}
 	if unanchored > 0 && !cmd.AcceptUnanchored {
 		reasons = append(reasons, fmt.Sprintf("%d revisions are unanchored; if they are yours, give --accept-unanchored", unanchored))

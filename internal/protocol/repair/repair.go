@@ -170,6 +170,7 @@ type Repairer struct {
 	reviewer    reviewer
 	closedSeats map[proof.Prefix]proof.Term
 	stampedTo   proof.Ref
+	votesNoted  sync.Once
 
 	// What the jobs and handlers tell each other.
 	progress   progress

@@ -10,6 +10,7 @@ import (
 // serveSalvage lists some proofs of a collection. It looks at its seats both before and after,
 // since a handover may end meanwhile, and since reading is how damage is found.
 func (r *Repairer) serveSalvage(m *wire.Salvage) (*wire.Salvaged, error) {
+	r.votesNoted.Do(r.noteVotes)
 	before := r.seatsKept()
 	refs, next, err := r.cfg.Store.ScanCollection(m.Collection, m.After, wire.MaxProofs)
 	page := &wire.Salvaged{Next: next}
@@ -46,4 +47,36 @@ func (r *Repairer) seatsKept() (seats []wire.SeatKept) {
 		}
 	}
 	return seats
+}
+
+// noteVotes notes the handovers that an earlier release finished without a note, as far as the store shows them.
+// A member votes only once it has finished its handover, so its vote in a proof of any collection will do.
+func (r *Repairer) noteVotes() {
+	for _, route := range r.cfg.Seats.Routes() {
+		if ch := &route.Charter.Charter; !r.cfg.Store.ReadySince(ch.Prefix, ch.Term) && r.hasVoted(ch) {
+			_ = r.cfg.Store.NoteReady(ch.Prefix, ch.Term) // without it, a move only says that it cannot be sure
+		}
+	}
+}
+
+// hasVoted reports whether the store has a proof for which this peer voted, with this store, under a charter.
+func (r *Repairer) hasVoted(ch *proof.Charter) bool {
+	seat, hash := ch.Seat(r.cfg.Self), ch.Hash()
+	if seat < 0 || ch.Members[seat].Store != r.cfg.Store.ID() {
+		return false
+	}
+	for after := (proof.Ref{}); ; {
+		entries, err := r.cfg.Store.Scan(ch.Prefix, after, wire.MaxHoldings)
+		if err != nil || len(entries) == 0 {
+			return false
+		}
+		for _, e := range entries {
+			if after = e.Ref; e.Revision.Term != ch.Term {
+				continue
+			}
+			if p, err := r.cfg.Store.Proof(e.Ref); err == nil && p.Proposal.Charter == hash && p.Votes.Has(seat) {
+				return true
+			}
+		}
+	}
 }

@@ -109,7 +109,7 @@ func (inv *inventory) askInTurn() {
 func (inv *inventory) review() (more bool) {
 	now := inv.link.Now()
 	for _, route := range inv.routes {
-		if !inv.accountedFor(&route.Charter.Charter) {
+		if inv.worthWaitingFor(&route.Charter.Charter) {
 			for _, member := range route.Charter.Members {
 				inv.listers[member.ID].usefulAt = now
 			}
@@ -126,6 +126,19 @@ func (inv *inventory) review() (more bool) {
 		more = more || !l.ended
 	}
 	return more
+}
+
+// worthWaitingFor reports whether a cohort is not accounted for, and its members' lists could yet change what is said of it.
+func (inv *inventory) worthWaitingFor(ch *proof.Charter) bool {
+	mayBeReady := 0
+	for _, member := range ch.Members {
+		l := inv.listers[member.ID]
+		unheard := !l.ended && l.after.IsZero()
+		if unheard || slices.Contains(l.seats, wire.SeatKept{Prefix: ch.Prefix, Term: ch.Term, Ready: true}) {
+			mayBeReady++
+		}
+	}
+	return !inv.accountedFor(ch) && (!inv.lacksOnlyHandover(ch) || mayBeReady > inv.verifier.Genesis().Faults())
 }
 
 // release stops waiting for a peer's page.
@@ -223,7 +236,19 @@ func (l *lister) vouches(ch *proof.Charter, member proof.Member) (kept, ready bo
 // What was saved before the term is with any honest member that has finished its handover. One of them has if more say so than
 // can be lying, or if the term has made a proof, since nobody votes before that.
 func (inv *inventory) accountedFor(ch *proof.Charter) bool {
-	keepers, ready := 0, 0
+	keepers, ready := inv.count(ch)
+	g := inv.verifier.Genesis()
+	return keepers >= g.Threshold && (ready > g.Faults() || ch.Since == ch.Term || inv.voted[seat{ch.Prefix, ch.Term}])
+}
+
+// lacksOnlyHandover reports whether a cohort that is not accounted for would be, if its last handover were known to have ended.
+func (inv *inventory) lacksOnlyHandover(ch *proof.Charter) bool {
+	keepers, _ := inv.count(ch)
+	return keepers >= inv.verifier.Genesis().Threshold
+}
+
+// count returns how many members vouch for what they were given in a term, and how many for what came before it too.
+func (inv *inventory) count(ch *proof.Charter) (keepers, ready int) {
 	for _, member := range ch.Members {
 		if kept, wasReady := inv.listers[member.ID].vouches(ch, member); kept {
 			if keepers++; wasReady {
@@ -231,8 +256,7 @@ func (inv *inventory) accountedFor(ch *proof.Charter) bool {
 			}
 		}
 	}
-	g := inv.verifier.Genesis()
-	return keepers >= g.Threshold && (ready > g.Faults() || ch.Since == ch.Term || inv.voted[seat{ch.Prefix, ch.Term}])
+	return keepers, ready
 }
 
 // neverSaved reports whether t members that have kept all of their cohort's history have not listed a remnant.
@@ -270,7 +294,7 @@ func (inv *inventory) account(route *quorum.Route) error {
 		case !kept:
 			faults = append(faults, member.ID.Short()+" has lost records, or is in another term")
 		case !ready:
-			faults = append(faults, member.ID.Short()+" has not finished its handover")
+			faults = append(faults, member.ID.Short()+" cannot show that it finished its handover")
 		}
 	}
 	return fmt.Errorf("too few members of term %d vouch for their lists: %s", ch.Term, strings.Join(faults, "; "))

@@ -29,6 +29,9 @@ type Salvage struct {
 type Doubt struct {
 	Cohort proof.Prefix
 	Reason error
+	// Handover says that t members have listed all that they were given, and cannot show that their last handover ended.
+	// If it did, nothing is left out.
+	Handover bool
 }
 
 // A Remnant is a proven revision, and the peers that have shown it.
@@ -61,10 +64,10 @@ func (s Surveyor) Salvage(link rpc.Link, collection proof.Key) (*Salvage, error)
 	for _, route := range routes {
 		ch := &route.Charter.Charter
 		if err := inv.account(route); err != nil {
-			salvage.Unsure = append(salvage.Unsure, Doubt{ch.Prefix, err})
+			salvage.Unsure = append(salvage.Unsure, Doubt{Cohort: ch.Prefix, Reason: err, Handover: inv.lacksOnlyHandover(ch)})
 		}
 		if ch.Gap != (proof.Gap{}) {
-			salvage.Gaps = append(salvage.Gaps, Doubt{ch.Prefix, quorum.GapError(ch)})
+			salvage.Gaps = append(salvage.Gaps, Doubt{Cohort: ch.Prefix, Reason: quorum.GapError(ch)})
 		}
 	}
 	salvage.Blocks = histories(inv.found, routes)
@@ -88,7 +91,7 @@ func (s Surveyor) everyCohort(link rpc.Link, salvage *Salvage) (routes []*quorum
 	for at, more := (proof.BlockID{}), true; more && link.Err() == nil; {
 		prefix := at.Prefix(last.Charter.Prefix.Len)
 		if _, err := s.Routes.Refresh(link, at, nil); err != nil {
-			salvage.Unsure = append(salvage.Unsure, Doubt{prefix, err})
+			salvage.Unsure = append(salvage.Unsure, Doubt{Cohort: prefix, Reason: err})
 		} else {
 			last = s.Routes.Known(at)
 			routes, prefix = append(routes, last), last.Charter.Prefix

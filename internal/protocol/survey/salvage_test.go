@@ -95,3 +95,33 @@ func TestASalvageDoesNotStopAtMembersWhoSleptThroughTheirReplacement(t *testing.
 		}
 	}
 }
+
+// No honest member has a note of its handover, as after an upgrade. Two liars say that they have, and always have one more page.
+func TestACohortThatCannotShowItsHandoverIsToldApartAndNotWaitedFor(t *testing.T) {
+	for _, emptied := range []bool{false, true} {
+		net := prooftest.New(5, 7)
+		ch := net.Seat(proof.Prefix{}).Charter
+		ch.Term = net.NextTerm()
+		ch.Anchor = net.Epoch(ch.Hash())[0]
+		route := &wire.Route{Charter: ch, Addrs: make(wire.MemberAddrs, len(ch.Members))}
+		link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			if _, ok := request.(*wire.Salvage); !ok {
+				return &wire.Located{Route: route}, time.Millisecond
+			}
+			page := &wire.Salvaged{Seats: []wire.SeatKept{{Term: ch.Term}}}
+			if seat := ch.Seat(to.ID); emptied && seat < 3 {
+				page.Store[0]++
+			} else if !emptied && seat < 2 {
+				page.Seats[0].Ready, page.Next.Revision = true, proof.Revision{Term: 1, Seq: 1}
+				return page, time.Second
+			}
+			return page, time.Millisecond
+		})
+		s := survey.Surveyor{Verifier: net.Verifier(), Routes: quorum.NewClient(net.Verifier(), 8, nil)}
+		_, _ = s.Routes.Learn(route)
+		salvage, err := s.Salvage(link, net.Owner.Key())
+		if err != nil || len(salvage.Unsure) != 1 || salvage.Unsure[0].Handover == emptied {
+			t.Errorf("three have new stores (%v): %+v, %v", emptied, salvage, err)
+		}
+	}
+}

@@ -1,0 +1,34 @@
+package repair
+
+import (
+	"testing"
+
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// An earlier release made no note of its handovers. The collection that is being moved has nothing in this cohort.
+func TestAMembersOwnVoteShowsThatItFinishedItsHandover(t *testing.T) {
+	w, peers := newWorld(t)
+	earlier := w.cohort.Commit("earlier", 1, []byte("earlier"))
+	w.rotate(peers...)
+	ch := &w.cohort.Charter
+	for seat, p := range peers {
+		ch.Members[seat].Store = p.store.ID()
+	}
+	w.Epochs = w.Epochs[:len(w.Epochs)-1]
+	ch.Anchor = w.Epoch(ch.Hash())[0]
+	w.route.Charter = *ch
+	saved := w.cohort.Commit("deed", 1, []byte("deed"))
+	for seat, p := range peers {
+		must(p.Accept(earlier, nil))
+		want := seat > 0 && saved.Votes.Has(seat)
+		if seat > 0 {
+			must(p.Accept(saved, nil))
+		}
+		page := must(p.serveSalvage(&wire.Salvage{Collection: proof.Key{1}}))
+		if len(page.Seats) != 1 || page.Seats[0].Ready != want {
+			t.Errorf("seat %d says %+v, and ready should be %v", seat, page.Seats, want)
+		}
+	}
+}
