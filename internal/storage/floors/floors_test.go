@@ -123,6 +123,26 @@ func TestTornWriteLosesOnlyItself(t *testing.T) {
 	}
 }
 
+func TestAFileThatIsCutWithinItsTailIsRefused(t *testing.T) {
+	for _, path := range []string{newPath(t), oldHome(t, slackRecords+1)} {
+		f := open(t, path)
+		for b := range 3 {
+			raise(t, f, b, 2)
+		}
+		whole, _ := os.ReadFile(path)
+		for at := f.log.tailStart(); at < f.log.end; at += recordBytes {
+			zeroed := slices.Clone(whole)
+			clear(zeroed[at:])
+			for _, data := range [][]byte{whole[:at], whole[:at+9], zeroed} {
+				if _, err := Open(fileOf(t, data)); !errors.Is(err, ErrDamaged) {
+					t.Errorf("with nothing after byte %d of %d: %v", at, f.log.end, err)
+				}
+			}
+		}
+		expect(t, open(t, fileOf(t, whole)), 2, rev(2))
+	}
+}
+
 func TestDamageIsRefused(t *testing.T) {
 	whole := logOf([]int{1}, []int{2})
 	holed := slices.Clone(whole)

@@ -26,8 +26,11 @@ import (
 //
 // The file grows a page at a time, so it may end in zeros: a sync that does not
 // change its length costs little over half as much.
+//
+// After each sync the header is given the number of records in the tail. It needs no sync of its own,
+// since it is never ahead of the disk. A file with fewer has been cut, which no torn write can do.
 const (
-	headerFormat, formatVersion = "lanternpost floors, version %d", 2
+	headerFormat, formatVersion = "lanternpost floors, version %d", 3
 
 	recordBytes  = 64
 	checkedBytes = recordBytes - 4
@@ -36,13 +39,23 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// headerOf returns the header of a log with that many sorted records. One with none is the same as in version 1.
+// headerOf returns the header of a log with that many sorted records and no tail. It is the same as in version 2, or with none as in version 1.
 func headerOf(sorted int64) []byte {
 	text := fmt.Sprintf(headerFormat, 1)
 	if sorted > 0 {
-		text = fmt.Sprintf(headerFormat+", %d sorted", formatVersion, sorted)
+		text = fmt.Sprintf(headerFormat+", %d sorted", 2, sorted)
 		text += fmt.Sprintf(", %08x", crc32.Checksum([]byte(text), castagnoli))
 	}
+	return fmt.Appendf(nil, "%-*s\n", recordBytes-1, text)
+}
+
+// headerWithTail is headerOf for a log that has at least so many records in its tail.
+func headerWithTail(sorted, tail int64) []byte {
+	if tail == 0 {
+		return headerOf(sorted)
+	}
+	text := fmt.Sprintf(headerFormat+", %d, %d", formatVersion, sorted, tail)
+	text += fmt.Sprintf(", %08x", crc32.Checksum([]byte(text), castagnoli))
 	return fmt.Appendf(nil, "%-*s\n", recordBytes-1, text)
 }
 
@@ -53,6 +66,7 @@ type log struct {
 	file   *os.File
 	sorted int64       // how many records are in order
 	end    int64       // of the records read or written so far
+	least  int64       // what end must reach, by the header
 	size   int64       // of the file, while it is locked
 	info   fs.FileInfo // tells the file from one that replaces it
 
@@ -132,11 +146,11 @@ func (l *log) readHeader() error {
 		return err
 	}
 	var version int
-	var sorted int64
-	fmt.Sscanf(string(header), headerFormat+", %d sorted", &version, &sorted)
+	var sorted, tail int64
+	fmt.Sscanf(string(header), headerFormat+", %d, %d", &version, &sorted, &tail)
 	if version > formatVersion {
 		return l.damaged(fmt.Errorf("it has format version %d, but this program reads version %d", version, formatVersion))
-	} else if !bytes.Equal(header, headerOf(sorted)) {
+	} else if !bytes.Equal(header, headerWithTail(sorted, tail)) {
 		return l.damaged(errors.New("its header is wrong"))
 	}
 	if err := durable.SyncDir(filepath.Dir(l.path)); err != nil {
@@ -144,6 +158,7 @@ func (l *log) readHeader() error {
 	}
 	l.sorted = sorted
 	l.end = l.tailStart()
+	l.least = l.end + tail*recordBytes
 	return nil
 }
 
@@ -158,12 +173,14 @@ func (l *log) readNew() ([]floor, error) {
 		return nil, l.damaged(errors.New("it has shrunk"))
 	}
 	data := make([]byte, l.size-l.end)
-	if _, err := l.file.ReadAt(data, l.end); err != nil || isZeros(data) {
+	if _, err := l.file.ReadAt(data, l.end); err != nil || isZeros(data) && l.end >= l.least {
 		return nil, err
 	}
 	floors, end, err := parse(data, l.end)
 	if err != nil {
 		return nil, l.damaged(err)
+	} else if end < l.least {
+		return nil, l.damaged(fmt.Errorf("its records end at byte %d, and had reached byte %d", end, l.least))
 	}
 	if !isZeros(data[end-l.end:]) {
 		err = l.truncate(end)
@@ -250,5 +267,6 @@ func (l *log) append(floors []floor) error {
 		return errors.Join(err, l.truncate(l.end))
 	}
 	l.end = end
+	_, _ = l.file.WriteAt(headerWithTail(l.sorted, (end-l.tailStart())/recordBytes), 0) // the floors are durable without it
 	return nil
 }
