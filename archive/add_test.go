@@ -483,3 +483,22 @@ func TestAGapThatOnlyTheWriteOfTheListMeetsIsNotErased(t *testing.T) {
 		t.Errorf("the add has gap %v, and the list is %q with gap %v", f.ListGap, names, l.Gap)
 	}
 }
+
+// Any writer of the collection can delete a volume, and the later ones are found only through it.
+func TestADeletedListOfFoldersHasAGap(t *testing.T) {
+	a, m := newArchive()
+	add(t, a, t.TempDir(), "letters")
+	delete(m.revisions, catalogueName)
+	a.blocks = troubled{collection: m, get: func(name string) error {
+		if _, err := m.Get(t.Context(), name, client.GetOptions{}); name == catalogueName && err != nil {
+			return errors.Join(err, client.ErrDeleted)
+		}
+		return nil
+	}}
+	for range 2 {
+		if names, l := listed(t, a); !l.Gap {
+			t.Errorf("the list is %q, with no gap", names)
+		}
+		add(t, a, t.TempDir(), "maps")
+	}
+}

@@ -97,7 +97,8 @@ func (a *Archive) readPart(name string, read func(in collection, p *part) error)
 		err = read(a.chunks, &p)
 	}
 	p.names = sortedSet(p.names)
-	if p.gap = p.gap || errors.Is(err, client.ErrGap); err != nil && !errors.Is(err, client.ErrAbsent) {
+	p.gap = p.gap || errors.Is(err, client.ErrGap) || errors.Is(err, client.ErrDeleted) // its names went, and their folders stayed
+	if err != nil && !errors.Is(err, client.ErrAbsent) {
 		p.refusal, p.unconfirmed = err, true
 	}
 	return p

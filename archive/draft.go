@@ -109,7 +109,10 @@ func makeTarget(dir string) error {
 		return err
 	}
 	parent, err := os.Open(above)
-	if err != nil {
+	if errors.Is(err, fs.ErrPermission) {
+		syscall.Sync() // a folder that cannot be read cannot be synced by itself
+		return nil
+	} else if err != nil {
 		return err
 	}
 	return syncDir(parent)

@@ -50,7 +50,9 @@ func writeFiles(files ...outputFile) error {
 			continue
 		} else if err := os.Rename(drafts[i], target); err != nil {
 			return err
-		} else if err := durable.SyncDir(dirOf(target) + "."); err != nil && !errors.Is(err, syscall.EINVAL) {
+		} else if err := durable.SyncDir(dirOf(target) + "."); errors.Is(err, fs.ErrPermission) {
+			syscall.Sync() // a folder that cannot be read cannot be synced by itself
+		} else if err != nil && !errors.Is(err, syscall.EINVAL) {
 			return err
 		}
 	}
