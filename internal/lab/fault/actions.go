@@ -98,8 +98,8 @@ func (s *strike) begin(ctx context.Context, n *testbed.Node, backup testbed.Back
 			ctx, cancel := context.WithTimeout(ctx, cmp.Or(s.For, leaveTimeout))
 			defer cancel()
 			err := n.Leave(ctx)
-			if err != nil && strings.Contains(err.Error(), peer.ErrUnaccounted.Error()) {
-				return nil // another fault has emptied its store, and it has rightly said so
+			if err != nil && n.Harmed() && strings.Contains(err.Error(), peer.ErrUnaccounted.Error()) {
+				return nil // another fault has harmed its store, and it has rightly said so
 			}
 			if s.For == 0 || ctx.Err() == nil {
 				return err

@@ -27,9 +27,13 @@ func (n *Node) Holds(ctx context.Context, block proof.BlockID, revision proof.Re
 	return slices.ContainsFunc(entries, func(e store.Entry) bool { return e.Revision == revision && e.Held })
 }
 
+// Harmed reports whether the lab has ever wiped, rolled back or damaged the peer's store.
+func (n *Node) Harmed() bool { return n.harmed.Load() }
+
 // Wipe kills a peer and deletes its store. It keeps its identity.
 func (n *Node) Wipe() error {
 	n.Kill()
+	n.harmed.Store(true)
 	return os.RemoveAll(n.storeDir())
 }
 
@@ -76,7 +80,10 @@ func (n *Node) FlipBit(content []byte) error {
 			return err
 		}
 		found, err := flipBit(path, content)
-		flipped = flipped || found
+		if found {
+			flipped = true
+			n.harmed.Store(true)
+		}
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil // the peer has just deleted it
 		}

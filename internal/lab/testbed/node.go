@@ -40,6 +40,8 @@ type Node struct {
 	place localnet.Node
 	site  *site
 
+	harmed atomic.Bool
+
 	mu       sync.Mutex
 	spec     node.Spec
 	current  *life
