@@ -60,3 +60,21 @@ func TestLeaveDoesNotSucceedBecauseTheStoreHasVanished(t *testing.T) {
 		t.Error("the peer says that others have proved that they hold everything, and nobody has the letter; the only copy is on its disk")
 	}
 }
+
+// Its store was wiped long ago, and all has been repaired. Another member is asleep, as in a large network some always are.
+func TestAPeerThatOnceLostItsStoreCanLeaveANetworkThatLacksNothing(t *testing.T) {
+	slow.Test(t)
+	p := plan(8)
+	p.Timing.Silence, p.Timing.Outage, p.Timing.WriteOff = never, never, never
+	n := start(t, p)
+	n.save("letter", "safe with the others")
+	leaver := n.Members("letter")[0]
+	n.wipe(leaver)
+	n.awaitFinding("corruption", naming(leaver))
+	n.awaitStatus("ok", func(s *client.Status) bool { return s.State == client.OK })
+
+	n.kill(slices.DeleteFunc(n.Members("letter"), func(m *testbed.Node) bool { return m == leaver })[0])
+	if err := leaver.Leave(n.within(time.Minute)); err != nil {
+		t.Error(err)
+	}
+}

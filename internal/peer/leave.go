@@ -107,7 +107,7 @@ func (p *Peer) account(began proof.StoreID) error {
 	case id != began:
 		doubt("%s vanished, was emptied or lost records while the peer was leaving; %s", dir, remedy)
 	case !errors.Is(err, fs.ErrNotExist), noted != nil && !slices.Equal(noted, id[:]):
-		doubt("an earlier store vanished, was emptied or lost records (%s), and the network's verdict is not ok, so it may have had a last copy; %s",
+		doubt("an earlier store vanished, was emptied or lost records (%s), and the network cannot be shown to lack nothing, so it may have had a last copy; %s",
 			strings.Join(strings.Fields(string(former)), ", "), remedy)
 	}
 	if aside := p.store.Usage().Aside; aside > 0 {

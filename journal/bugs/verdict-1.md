@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** A leave now ends with an account. It fails, and names the reason, if the store took a new id meanwhile, cannot be used, has lost a proof, or has bytes set aside. The loss of an earlier store is noted in the home, and fails the leave too, unless a survey shows that the whole network lacks nothing.
 
-**Cost.** A peer that once lost its store cannot leave with exit code 0 while the network is not `ok`. It still hands everything over, and stops. A home has three new files.
+**Cost.** A peer that once lost its store cannot leave with exit code 0 unless the network can be shown to lack nothing (see verdict-27). It still hands everything over, and stops. A home has three new files.
 
 **Test.** `TestLeaveDoesNotSucceedBecauseTheStoreHasVanished` in `e2e`; `TestALeaveRemembersAStoreThatWentMissingInAnEarlierLife` and `TestALeaveNamesBytesThatAreSetAside` in `internal/peer`.

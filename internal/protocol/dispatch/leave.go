@@ -15,8 +15,8 @@ func (p *Peer) TakenOver(link rpc.Link, prefix proof.Prefix) bool {
 	return p.surveyor().TakenOver(link, prefix, p.Member.ID)
 }
 
-// NetworkIsWhole reports whether a survey shows that every seat of the network has all that was saved.
+// NetworkIsWhole reports whether a survey shows that the network has all that was saved.
 func (p *Peer) NetworkIsWhole(link rpc.Link) bool {
 	status, err := p.surveyor().Status(link)
-	return err == nil && status.State == survey.OK
+	return err == nil && status.LacksNothing(p.config.Verifier.Genesis())
 }

@@ -2,8 +2,10 @@ package survey
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -84,6 +86,19 @@ func Judge(g *proof.Genesis, s *Status) Verdict {
 		return Verdict{Degraded, r}
 	}
 	return Verdict{OK, []string{}}
+}
+
+// LacksNothing reports whether the survey shows that no disk outside the network can have a last copy. A large network is seldom OK,
+// so it asks only that t members of each cohort agree, and that one of those who want no bytes is honest. An acknowledged loss is still a loss.
+func (s *Status) LacksNothing(g *proof.Genesis) bool {
+	lost := func(f Finding) bool {
+		return f.Ledger && !f.Resolved && (f.Kind == findings.Loss.String() || f.Kind == findings.WriteOff.String())
+	}
+	weak := func(c CohortStatus) bool {
+		return min(c.Writable, c.Complete, c.Reported) < g.Threshold || c.Complete-c.Fetching <= g.Faults()
+	}
+	known := s.Ledger && !s.Unread && !s.CutShort && s.Cohorts > 0 && s.Unlisted == 0 && s.Sampled == 0
+	return known && s.State != Damaged && !slices.ContainsFunc(s.Findings, lost) && !slices.ContainsFunc(s.ByCohort, weak)
 }
 
 // reasons collects the sentences that apply.

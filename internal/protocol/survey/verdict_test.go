@@ -414,3 +414,31 @@ func TestAnAcknowledgementCoversALostProof(t *testing.T) {
 		t.Errorf("%+v", s.Verdict)
 	}
 }
+
+func TestOnlyANetworkThatCanMissNoLastCopyLacksNothing(t *testing.T) {
+	writtenOff := func(w *world) {
+		w.reports = []record.Report{{Number: 1, Term: 9, Event: record.WrittenOff, Gap: proof.Gap{From: 3, To: 9}}}
+		w.ledger.Status.Acknowledged = 10
+	}
+	for name, c := range map[string]struct {
+		cause func(*world)
+		want  bool
+	}{
+		"nothing is wrong":                  {func(*world) {}, true},
+		"two members and a steward are off": {func(w *world) { w.killPeers(2); w.killStewards(1) }, true},
+		"a member is filling its seat":      {func(w *world) { w.answer(1, func() wire.Message { return seated(5) }) }, true},
+		"three members are off":             {func(w *world) { w.killPeers(3) }, false},
+		"the members want bytes":            {func(w *world) { w.backlog.Copies = 1 }, false},
+		"the term has not opened":           {func(w *world) { w.answer(7, func() wire.Message { return new(wire.Status) }) }, false},
+		"three have lost a proof":           {func(w *world) { w.loseProof(3) }, false},
+		"a term is incomplete":              {func(w *world) { w.ledger.Status.Incomplete = 1 }, false},
+		"a cohort is not listed":            {func(w *world) { w.ledger.Status.Cohorts = 2 }, false},
+		"a write-off has been acknowledged": {writtenOff, false},
+	} {
+		w := newWorld(9)
+		c.cause(w)
+		if s := must(w.Status(w.link)); s.LacksNothing(w.Genesis) != c.want {
+			t.Errorf("%s: want %v of %+v", name, c.want, s.Verdict)
+		}
+	}
+}
