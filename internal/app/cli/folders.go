@@ -238,7 +238,7 @@ func folderOverQuota(err error) error {
 	}
 	reason, _, _ := strings.Cut(err.Error()[max(strings.Index(err.Error(), wire.ErrQuota.Error()), 0):], ";")
 	return fmt.Errorf(`%w: %s; the chunks that were uploaded stay and count, and deleting a folder frees none; `+
-		`have the quota raised, run "lanternpost register" with the new invitation, and run this command again to resume`, class, reason)
+		`have the quota raised, run "lanternpost register" with the new invitation, and run this command again to resume`, class, strings.ReplaceAll(reason, `"`, ""))
 }
 
 func resumable(ctx context.Context, err error, progress *archive.Progress) error {
