@@ -387,6 +387,27 @@ func TestARevokedWritersProposalFromAnEarlierTermHoldsUpNoWrite(t *testing.T) {
 	}
 }
 
+// A revoked writer's proposal was proven in an earlier term, so every honest member has it or a higher one.
+// Two liars show nothing, and the first three honest members to answer do not all show the same.
+func TestLiarsAloneCannotSpeakForAnEarlierTerm(t *testing.T) {
+	c, guest := newLiveCohort(t), prooftest.Secret("guest")
+	for seat, seq := range map[int]uint64{2: 2, 3: 2, 4: 1, 5: 1, 6: 1} {
+		left := &wire.Propose{Proposal: *c.Propose("atlas", seq, nil)}
+		left.Proposal.Grant = proof.NewGrant(c.net.Genesis.Network, c.net.Owner, guest.Key())
+		left.Proposal.Sign(guest)
+		c.handle(seat, proof.Key{}, left)
+	}
+	c.renew(t, noGap)
+	c.revoke()
+	c.trips[5], c.trips[6] = 120*time.Millisecond, 120*time.Millisecond
+
+	w := c.write("atlas", []byte("first edition"))
+	w.Change.Conditional = true
+	if _, err := c.client().Write(c.link(), w); !errors.Is(err, quorum.ErrConflict) {
+		t.Errorf("want a conflict, have %v", err)
+	}
+}
+
 // revoke has every member refuse all writers but the owner.
 func (c *liveCohort) revoke() {
 	for _, m := range c.members {
