@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** Voters drop a superseded proposal after ten minutes. Members then answered its bare proof with "missing", and kept it all the same.
 
-**Fix.** A member keeps a stranger's proof of a superseded revision only with its bytes, whether it is published or offered, unless the cohort has lost that term. If it was saved, reconciling brings it. What a seated liar can still do is [repair-20](repair-20.md).
+**Fix.** A member keeps a stranger's proof of a superseded revision only with its bytes, whether it is published or offered, unless the cohort has lost that term. If it was saved, reconciling brings it. For a proof that gets in all the same, see [repair-26](repair-26.md).
 
 **Cost.** A member that gets the proof of a write after that of a later one, and never had the bytes, takes it from its neighbours a little later.
 

@@ -29,6 +29,7 @@ type handoff struct {
 	patient bool
 
 	members []surveyed    // those that answered under route's term
+	refused bool          // more than f of them have failed to take an offer
 	rest    time.Duration // that the pacer wants after checking their receipts
 }
 
@@ -98,6 +99,7 @@ func (h *handoff) offerInTurn(takers []*taker) (accepted bool) {
 		bytes += proofBytes + int(e.Size)
 	}
 	share, slowest := callTimeout+time.Duration(float64(bytes)/slowLine*float64(time.Second)), time.Duration(0)
+	failed := 0
 	for len(takers) > 0 {
 		t := slices.MinFunc(takers, func(a, b *taker) int { return cmp.Compare(a.waited, b.waited) })
 		if len(takers) > h.r.genesis.Faults() {
@@ -108,10 +110,11 @@ func (h *handoff) offerInTurn(takers []*taker) (accepted bool) {
 		if taken := h.r.offerBatch(h.link, t); taken {
 			accepted = true
 		} else {
-			t.left = nil
+			t.left, failed = nil, failed+1
 		}
 		takers = slices.DeleteFunc(takers, func(t *taker) bool { return len(t.left) == 0 })
 	}
+	h.refused = failed+len(takers) > h.r.genesis.Faults()
 	return accepted
 }
 
@@ -202,6 +205,31 @@ func (h *handoff) challenge() (safe []proof.Ref) {
 	}
 	h.rest = h.r.cfg.Pacer.Worked(start, h.r.cfg.Now())
 	return safe
+}
+
+// turnedAway returns the bare proofs that t open members have just been offered, and still lack after all the waiting.
+// They take those for [Repairer.belated], and so no receipt will ever come.
+func (h *handoff) turnedAway() (refs []proof.Ref) {
+	for i, e := range h.page {
+		if h.ripe && !h.patient && !h.refused && !e.Held && h.count(i, wire.Lacks) >= h.r.genesis.Threshold {
+			if _, err := h.r.cfg.Store.Proof(e.Ref); err == nil { // or it was never sent
+				refs = append(refs, e.Ref)
+			}
+		}
+	}
+	return refs
+}
+
+// fetchAside gets good bytes from the cohort for those that the store has set aside, which may be the last for all that this peer knows.
+// The next sweep can then check receipts for them.
+func (h *handoff) fetchAside() {
+	damaged := slices.DeleteFunc(slices.Clone(h.page), func(e store.Entry) bool {
+		aside, _ := h.r.cfg.Store.HasBytesAside(e.Ref) // perhaps only since the challenge
+		return !aside
+	})
+	if h.ripe && len(damaged) > 0 {
+		_, _ = h.r.download(h.link, h.route, damaged) // what does not come is kept
+	}
 }
 
 // fetchOrders asks each member in turn for the orders to prune some entries.

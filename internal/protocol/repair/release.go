@@ -126,7 +126,8 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 	if h.offer() && h.ripe {
 		h.survey()
 	}
-	safe := h.challenge()
+	safe := append(h.challenge(), h.turnedAway()...)
+	h.fetchAside()
 	defer rpc.Sleep(link, h.rest)
 	if last {
 		unproven, adopted, err := h.settleProposals()
@@ -176,6 +177,9 @@ func (r *Repairer) drop(link rpc.Link, route *wire.Route, refs []proof.Ref, page
 			// A proof, bytes or a stamp may have come since the members were asked.
 			if e, err := r.cfg.Store.Entry(ref); e != vouched[ref] || err != nil && !gone(err) {
 				return err
+			}
+			if aside, err := r.cfg.Store.HasBytesAside(ref); err != nil || aside && !vouched[ref].Held {
+				return err // no receipt has covered them
 			}
 			return cmp.Or(r.forgetLateness(ref), r.cfg.Store.Remove(ref))
 		})

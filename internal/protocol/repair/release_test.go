@@ -2,6 +2,7 @@ package repair
 
 import (
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -604,4 +605,56 @@ func TestAFormerMemberOutwaitsSilentMembersBeforeItDropsAProposal(t *testing.T) 
 		w.run(w.Genesis.Timing.Release.Std()*3/2, release)
 	}
 	w.wantHeld(honest, saved)
+}
+
+// The holder's disk will not read the last bytes for some minutes, so they are set aside. The members have the proof, and give receipts for that.
+func TestBytesThatAreSetAsideAreNotReleasedAgainstReceiptsForTheProof(t *testing.T) {
+	w, old := newWorld(t)
+	holder := old[0]
+	saved := w.commit("atlas", 1, 50_000, holder)
+	members := w.rotate()
+	for _, p := range members {
+		p.give(withoutBytes(saved)...)
+	}
+	upkeep := func(jobs ...int) {
+		for range 8 {
+			must(0, holder.store.Maintain(w.now))
+			w.run(time.Minute, jobs...)
+		}
+	}
+	holder.disk.FailReads(func(_ string, _ int64, n int) error {
+		if n >= len(saved.bytes) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	if upkeep(release); holder.holds(saved) > 0 {
+		t.Fatal("the bytes were not set aside")
+	}
+	holder.disk.FailReads(nil)
+	upkeep(release, fetchBytes)
+	w.wantHeld(members, saved)
+	holder.wantProofs(0)
+}
+
+func TestADamagedStrayIsReleasedIfTheCohortHasItsBytes(t *testing.T) {
+	w, old := newWorld(t)
+	holder := old[0]
+	saved := w.commit("atlas", 1, 1000, append(w.rotate(), holder)...)
+	holder.disk.Corrupt(saved.bytes)
+	w.run(3*w.Genesis.Timing.Release.Std(), release)
+	if usage := holder.store.Usage(); usage.Revisions > 0 || usage.Aside > 0 {
+		t.Errorf("it keeps %+v", usage)
+	}
+}
+
+// A writer has left a withheld proof with a member as it went. The cohort does not know that peer, and turns the proof away.
+func TestABareProofThatTheCohortTurnsAwayIsReleased(t *testing.T) {
+	w, first := newWorld(t)
+	withheld := withholdProof(w, first)
+	holder := w.rotate()[0]
+	holder.give(withoutBytes(withheld)...)
+	w.commit("atlas", 1, 100, w.rotate()...)
+	w.run(10*w.Genesis.Timing.Release.Std(), release)
+	holder.wantProofs(0)
 }

@@ -235,6 +235,11 @@ func sortedRefs[T any](m map[proof.Ref]T) []proof.Ref {
 	})
 }
 
+// HasBytesAside reports whether a proposal's bytes are set aside. To remove the proposal would delete them.
+func (s *Store) HasBytesAside(ref proof.Ref) (bool, error) {
+	return view(s, func() (bool, error) { return !s.aside.rows[ref].body.IsZero(), nil })
+}
+
 // asideBytes returns a proposal's bytes, if they are set aside and are right.
 func (s *Store) asideBytes(ref proof.Ref, ch *proof.Change) []byte {
 	if at := s.aside.rows[ref].body; !at.IsZero() {
