@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** The row is set aside in a note, which outlasts restarts and rebuilds of the index, and keeps compaction away from the bytes. When the proof returns, they are checked against it and kept again. If the disk refuses the note, the log does not get the removal either, so a restart finds the damage again.
 
-**Cost.** A file that holds such bytes is not compacted until the proposal is whole again, released or pruned.
+**Cost.** A file that holds such bytes is not compacted until the proposal is whole again or pruned. A former holder gets good bytes before it releases it ([repair-27](repair-27.md)).
 
 **Test.** `TestAFlippedBitInAProofDoesNotCostTheLastBytes` in `internal/protocol/repair`, and `TestTheBytesOfADamagedProofOutlastCompactionsAndRestarts`, `TestBytesAreNotForgottenWhenOneWriteFailsAsTheyAreSetAside` and `TestBytesThatAreSetAsideOnAFullDiskAreNotForgotten` in `internal/storage/store`.
