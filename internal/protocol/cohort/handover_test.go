@@ -336,3 +336,45 @@ func TestAFullMemberFinishesItsHandoverWhateverIsPending(t *testing.T) {
 		t.Errorf("progress %v with %d proposals carried: %v", progress, full.Usage().Pendings, err)
 	}
 }
+
+// Whatever a full member does to get ready, it must keep to its headroom. And it must be able
+// to hand over in its turn, though the only other holder of what it carried has gone.
+func TestAFullMemberThatGetsReadyKeepsToItsLimitAndCanHandOver(t *testing.T) {
+	net, data := prooftest.New(3, 4), make([]byte, proof.MaxBlockBytes)
+	old := net.Seat(proof.Prefix{})
+	next, source := succeed(net, old, false), memberAt(net, old, 1, storetest.NewDisk(proof.StoreID{}))
+	open(t, net, old, source)
+	for i := range 70 {
+		handle(source, &wire.Propose{Proposal: *old.Propose(fmt.Sprint("folio ", i), 1, data), Bytes: data})
+	}
+	// In each term, the last seat is silent, one member is real, and the others have nothing.
+	linkTo := func(c *prooftest.Cohort, seat int, m *cohort.Member) rpc.Link {
+		return rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			switch c.Charter.Seat(to.ID) {
+			case 3:
+				return nil, time.Hour
+			case seat:
+				return handle(m, request), 10 * time.Millisecond
+			}
+			return handOver(request, true), 10 * time.Millisecond
+		})
+	}
+	s, err := storetest.NewDisk(proof.StoreID{}).OpenWith(store.Options{MaxBytes: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	full := memberOn(net, next, 0, s)
+	progress, err := full.TakeOver(linkTo(old, 1, source), routeTo(next), []wire.Route{*routeTo(old)})
+	if used := s.Usage().Bytes; used > 66<<20 {
+		t.Errorf("it has passed its limit by %d MiB", used>>20)
+	}
+	if progress != record.Whole {
+		t.Logf("it does not get ready (store-3): %v", err)
+		return
+	}
+	third := succeed(net, next, false)
+	heir := memberAt(net, third, 0, storetest.NewDisk(proof.StoreID{}))
+	if progress, err := heir.TakeOver(linkTo(next, 0, full), routeTo(third), []wire.Route{*routeTo(next)}); progress != record.Whole {
+		t.Errorf("progress %v with %d proposals carried: %v", progress, heir.Store.Usage().Pendings, err)
+	}
+}
