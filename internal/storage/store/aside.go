@@ -152,16 +152,14 @@ func (s *Store) asideNote(ref proof.Ref, r row) (*noteRecord, seglog.Extent) {
 	return &noteRecord{asideKey(ref), s.encode(&r)}, cmp.Or(r.record, r.body)
 }
 
-// setAside keeps the parts of a row that are about to leave the index. It reports false if only the index has the note, for want of room.
-func (s *Store) setAside(ref proof.Ref, r row) (logged bool) {
+// setAside keeps the parts of a row that are about to leave the index. Without room, the note is owed.
+func (s *Store) setAside(ref proof.Ref, r row) {
 	if r.charter == 0 && r.body.IsZero() {
-		return true // a vote is not taken back, so nothing of it could be used
+		return // a vote is not taken back, so nothing of it could be used
 	}
-	note, standIn := s.asideNote(ref, r)
-	if logged = s.commit(note, nil, 0) == nil; !logged {
-		s.change(func() { note.apply(s, seglog.Place{Meta: standIn}) })
+	if note, standIn := s.asideNote(ref, r); s.commit(note, nil, 0) != nil {
+		s.change(func() { s.owe(note, standIn) })
 	}
-	return logged
 }
 
 func (s *Store) dropAside(ref proof.Ref) error {
@@ -175,11 +173,11 @@ func (s *Store) dropAside(ref proof.Ref) error {
 func (s *Store) keepFindings(found findings) {
 	for _, ref := range sortedRefs(found.rows) {
 		if note, standIn := s.asideNote(ref, found.rows[ref]); !bytes.Equal(note.value, s.note(note.key).value) {
-			s.noteAtStart(note, standIn)
+			s.writeAtStart(note, standIn)
 		}
 	}
 	if flaws := flawList(nil).with(found.flaws); !slices.Equal(flaws, s.aside.flaws) {
-		s.noteAtStart(&noteRecord{flawsNote, s.encode(&flaws)}, slices.Concat(flaws, s.aside.flaws)[0])
+		s.writeAtStart(&noteRecord{flawsNote, s.encode(&flaws)}, slices.Concat(flaws, s.aside.flaws)[0])
 	}
 	if found.lost {
 		s.keepSpares()
@@ -203,7 +201,7 @@ func (s *Store) doubtPendings() {
 		}
 	}
 	if !standIn.IsZero() {
-		s.noteAtStart(&noteRecord{doubtedNote, termBytes(last)}, standIn)
+		s.writeAtStart(&noteRecord{doubtedNote, termBytes(last)}, standIn)
 	}
 }
 
@@ -225,7 +223,7 @@ func (s *Store) keepSpares() {
 		}
 	}
 	if !standIn.IsZero() {
-		s.noteAtStart(&noteRecord{sparesNote, s.encode(&spares)}, standIn)
+		s.writeAtStart(&noteRecord{sparesNote, s.encode(&spares)}, standIn)
 	}
 }
 

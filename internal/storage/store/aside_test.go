@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -417,5 +418,92 @@ func TestBytesAreNotForgottenWhenOneWriteFailsAsTheyAreSetAside(t *testing.T) {
 		if !r.has(c) {
 			t.Errorf("after write %d had failed, the bytes were forgotten", failing)
 		}
+	}
+}
+
+// Faults overlap here: several files are away, come back in any order and more than once, and the disk fills or the power fails meanwhile.
+func TestFaultsThatOverlapAndPassCostNothing(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	w, original := newWorld(), inMemory(t, store.Options{MaxBytes: 2 << 20})
+	kept, _ := fragment(w, original)
+	var more []commit
+	for seq := range uint64(12) {
+		w.cohort = w.Seat(w.cohort.Charter.Prefix)
+		kept = append(kept, w.commit("atlas", seq+1, 15_000))
+		must(original.AddProof(kept[len(kept)-1].Verified, nil))
+	}
+	for _, c := range kept {
+		must(original.AddBytes(c.Ref(), c.data))
+	}
+	for seq := range uint64(8) {
+		w.cohort = w.Seat(w.cohort.Charter.Prefix)
+		more = append(more, w.commit("atlas", seq+1, 9000))
+	}
+	check(original.Sync())
+	original.now = w.Now.Std()
+	seeds := []uint64{1649, 16431, 23455, 24842} // which once failed
+	for seed := range uint64(300) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, r, saved := rand.New(rand.NewPCG(seed, 0)), original.fork(func(*storetest.Disk) {}), slices.Clone(kept)
+			r.t = t
+			var away []func()
+			for _, c := range more {
+				r.options.Reached = max(r.options.Reached, r.Mark())
+				r.disk.Crash()
+				files := r.disk.Files()
+				for range random.IntN(3) {
+					switch file, fault := files[random.IntN(len(files))], random.IntN(7); {
+					case fault == 0 && slices.Contains(r.disk.Files(), file):
+						away = append(away, r.disk.TakeAway(file))
+						t.Log("takes away", file)
+					case fault == 1 && len(away) > 0:
+						i := random.IntN(len(away))
+						away[i]()
+						away = slices.Delete(away, i, i+1)
+						t.Log("puts back", i)
+					case fault == 2:
+						r.disk.LoseIndex()
+						t.Log("loses the index")
+					case fault == 3:
+						r.disk.FailAfter(random.IntN(60))
+						t.Log("cuts the power")
+					case fault == 4:
+						r.disk.SetCapacity(r.Usage().Bytes + random.Int64N(100_000) - 50_000)
+						t.Log("fills the disk")
+					case fault == 5:
+						r.disk.FailReads(badSector(file, random.Int64N(16)))
+						t.Log("fails reads of", file)
+					}
+				}
+				s, err := r.disk.OpenWith(r.options)
+				if t.Log("opens", err, r.disk.Files()); err == nil {
+					r.Store = s
+					for _, c := range saved {
+						r.has(c)
+					}
+					if r.write(c) == nil && r.Sync() == nil {
+						saved = append(saved, c)
+					}
+					for range 4 {
+						r.now = r.now.Add(4 * time.Minute)
+						_ = r.settle()
+					}
+				}
+				r.disk.FailReads(nil)
+				r.disk.SetCapacity(1 << 30)
+			}
+			r.disk.Crash()
+			for _, putBack := range away {
+				putBack()
+			}
+			r.open()
+			check(r.tend())
+			r.mustHave(saved...)
+		})
 	}
 }

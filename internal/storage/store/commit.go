@@ -44,6 +44,7 @@ type writer struct {
 	backlog      int      // the index's unsaved bytes when a checkpoint last failed
 	layoutDue    bool     // the log's latest layoutRecord is out of date
 	emptied      []uint32 // segments that are about to be deleted
+	owed         []record // that only the index has, and the log must take before any other
 	scratch      []byte
 
 	unreadable map[proof.Ref]failedRead
@@ -217,8 +218,20 @@ func (s *Store) roll() error {
 	return nil
 }
 
-// writeLayout records the store's id, and the segments that it needs.
+// owe applies a record that the log has refused, under another record's place. Until the log has it, it takes
+// nothing else, and above all no layout. So a replay finds either the record, or the damage that called for it.
+func (s *Store) owe(r record, standIn seglog.Extent) {
+	r.apply(s, seglog.Place{Meta: standIn})
+	s.writer.owed, s.writer.layoutDue = append(s.writer.owed, r), true
+}
+
+// writeLayout records what is owed, and then the store's id and the segments that it needs.
 func (s *Store) writeLayout() error {
+	for w := &s.writer; len(w.owed) > 0; w.owed = w.owed[1:] {
+		if err := s.append(w.owed[0], nil); err != nil {
+			return err
+		}
+	}
 	err := s.append(s.layout(), nil)
 	if s.writer.layoutDue = err != nil; err == nil && s.ID() != s.SavedID() {
 		if err = s.log.Sync(); err == nil {

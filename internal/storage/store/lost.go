@@ -72,12 +72,11 @@ func (s *Store) Excuse(refs []proof.Ref) error {
 }
 
 // lose takes a damaged record out of the store. It notes the loss first, so that nobody sees the store without either.
-// The log gets the removal only if it has the note of what is set aside, or a replay would forget the bytes.
-func (s *Store) lose(ref proof.Ref, asideLogged bool) {
+func (s *Store) lose(ref proof.Ref) {
 	if refs := append(s.lostUnder(proof.Prefix{}), ref); len(refs) > maxLost || s.keepLost(refs) != nil || !s.noteHole(ref) {
 		s.renewID()
 	}
-	if removal := (&removeRecord{ref}); !asideLogged || s.commit(removal, nil, 0) != nil {
+	if removal := (&removeRecord{ref}); s.commit(removal, nil, 0) != nil {
 		s.change(func() { removal.apply(s, seglog.Place{}) })
 	}
 	if tell := s.onLoss.Load(); tell != nil {

@@ -172,7 +172,8 @@ func (s *Store) mend(ref proof.Ref, src source, at seglog.Extent) {
 	case src.amendment:
 		next = next.withoutStamp()
 	default:
-		s.lose(ref, s.setAside(ref, src.row))
+		s.setAside(ref, src.row)
+		s.lose(ref)
 		return
 	}
 	s.change(func() { s.editRow(ref, src.proven, src.row, next) })

@@ -251,7 +251,7 @@ func (s *Store) rebuild(lost bool, reached Mark) (found findings, err error) {
 	}
 	for _, v := range salvaged.values {
 		if sh := s.share(v.id); sh.users > 0 && sh.record.IsZero() { // there was no room to write it
-			v.apply(s, seglog.Place{Meta: v.was})
+			s.writeAtStart(&v.sharedRecord, v.was)
 		}
 	}
 	found.lost = found.lost || lost
@@ -262,7 +262,7 @@ func (s *Store) rebuild(lost bool, reached Mark) (found findings, err error) {
 	}
 	found.returned = s.hasUnreadSegments()
 	s.dropOrphans(found, found.lost || found.returned)
-	s.writer.layoutDue = found.returned
+	s.writer.layoutDue = s.writer.layoutDue || found.returned
 	return found, nil
 }
 
@@ -352,8 +352,8 @@ func (s *Store) replay(afterEach func()) (found findings, err error) {
 		if at.Rotten {
 			s.recoveries.Add(1)
 		}
-		if p := proposalOf(r); p != nil && !at.Spoilt.IsZero() {
-			found.rows[p.Ref()] = row{body: at.Spoilt}
+		if ref, body := s.bytesLeftBy(r, at); !body.IsZero() {
+			found.rows[ref] = row{body: body}
 		}
 		s.apply(r, at)
 		s.writer.unsaved += int64(at.Meta.Length + at.Body.Length)
@@ -362,21 +362,33 @@ func (s *Store) replay(afterEach func()) (found findings, err error) {
 	})
 	maps.DeleteFunc(found.rows, func(ref proof.Ref, _ row) bool {
 		r, _ := s.either(ref)
-		return !r.wanted()
+		kept, aside := s.aside.rows[ref]
+		return !r.wanted() && !(aside && kept.body.IsZero())
 	})
 	found.lost = losses > 0 || s.lacksSegments() || len(s.note(lossNote).value) > 0
 	found.flaws = s.log.Flaws()
 	return found, err
 }
 
-func proposalOf(r record) *proof.Proposal {
+// bytesLeftBy returns any bytes that replaying a record would leave out of the index, though they may be needed:
+// its own if they are spoilt, or those of a proof that was set aside, perhaps while their segment was missing.
+func (s *Store) bytesLeftBy(r record, at seglog.Place) (ref proof.Ref, body seglog.Extent) {
 	switch r := r.(type) {
 	case *bytesRecord:
-		return &r.proposal
+		if !at.Spoilt.IsZero() {
+			return r.proposal.Ref(), at.Spoilt
+		}
 	case *proofRecord:
-		return &r.proposal
+		if !at.Spoilt.IsZero() {
+			return r.proposal.Ref(), at.Spoilt
+		}
+	case *removeRecord:
+		if _, aside := s.aside.rows[r.ref]; aside {
+			old, _ := s.either(r.ref)
+			return r.ref, old.body
+		}
 	}
-	return nil
+	return ref, body
 }
 
 func (s *Store) lacksSegments() bool {
@@ -444,24 +456,27 @@ func (s *Store) begin(found findings, furthest uint32) error {
 		s.layoutAtStart()
 	}
 	if n := s.note(lossNote); len(n.value) > 0 {
-		s.noteAtStart(&noteRecord{key: lossNote}, n.record)
+		s.writeAtStart(&noteRecord{key: lossNote}, n.record)
 	}
 	return s.log.Sync()
 }
 
 // layoutAtStart is writeLayout, for a caller that has the store to itself.
 func (s *Store) layoutAtStart() {
+	if len(s.writer.owed) > 0 {
+		return
+	}
 	layout := s.layout()
 	at, err := s.log.Append(kindLayout, s.encode(layout), nil)
 	s.apply(layout, at)
 	s.writer.layoutDue = err != nil
 }
 
-// noteAtStart sets a note, for a caller that has the store to itself. Without room, only the index has it, under another record's place.
-func (s *Store) noteAtStart(r *noteRecord, standIn seglog.Extent) {
-	if at, err := s.log.Append(kindNote, s.encode(r), nil); err == nil {
+// writeAtStart is commit, for a caller that has the store to itself. Without room, the record is owed.
+func (s *Store) writeAtStart(r record, standIn seglog.Extent) {
+	if at, err := s.log.Append(r.kind(), s.encode(r), nil); err == nil {
 		s.apply(r, at)
 	} else {
-		r.apply(s, seglog.Place{Meta: standIn})
+		s.owe(r, standIn)
 	}
 }
