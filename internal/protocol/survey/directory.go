@@ -15,13 +15,13 @@ import (
 
 // directory returns the newest directory that some peers have, or nil if all that answer could be lying.
 func (s Surveyor) directory(link rpc.Link, sources []proof.Contact) *directory.Replica {
-	faults, alive := s.Verifier.Genesis().Faults(), func() { s.progress(0, 0) }
+	faults := s.Verifier.Genesis().Faults()
 	if len(sources) <= faults {
 		return nil
 	}
 	// All are first asked something short at once, so that the silent cost one timeout between them.
 	var awake []proof.Contact
-	p := poller{link: link, alive: alive}
+	p := poller{link: link, alive: func() { s.progress(0, 0) }}
 	for _, source := range sources {
 		p.ask(source, &wire.Locate{Successions: len(s.Verifier.Successions())}, shortLimit, func(a rpc.Answer) {
 			if a.Err == nil {
@@ -33,7 +33,7 @@ func (s Surveyor) directory(link rpc.Link, sources []proof.Contact) *directory.R
 
 	replica, heard := directory.NewReplica(s.Verifier), 0
 	for _, source := range awake {
-		err := replica.Pull(&soleLink{Link: link, alive: alive}, source, askTimeout, pageLimit)
+		err := replica.Pull(&soleLink{Link: s.within(link, pageLimit)}, source, askTimeout, pageLimit)
 		if heard += count(err == nil && replica.Table().Edition().Term > 0); heard > faults {
 			return replica
 		}
@@ -44,7 +44,6 @@ func (s Surveyor) directory(link rpc.Link, sources []proof.Contact) *directory.R
 // A soleLink is for one question at a time, on a link that earlier ones may still be answered on.
 type soleLink struct {
 	rpc.Link
-	alive   func() // see [poller]
 	request wire.Message
 }
 
@@ -54,13 +53,11 @@ func (l *soleLink) Ask(to proof.Contact, request wire.Message, timeout time.Dura
 }
 
 func (l *soleLink) Next(until time.Time) (rpc.Answer, bool) {
-	for l.Err() == nil && l.Now().Before(until) {
-		l.alive()
-		if a, ok := l.Link.Next(earlier(until, l.Now().Add(askTimeout))); ok && a.Request == l.request {
-			return a, true
+	for {
+		if a, ok := l.Link.Next(until); !ok || a.Request == l.request {
+			return a, ok
 		}
 	}
-	return rpc.Answer{}, false
 }
 
 // listedIn returns the cohorts of a directory. Where one of routes, which are in order of prefix, is newer, it goes by that.

@@ -27,7 +27,7 @@ func (s Surveyor) Glance(link rpc.Link) (*Status, error) {
 	if l != nil {
 		part, unlisted = s.sample(link, l)
 	} else {
-		part = s.charters(link, 0)
+		part, _ = s.charters(link, 0)
 		part = part[:min(len(part), s.sampleSize())]
 	}
 	return s.status(link, l, roll{peers: members(part, nil), seats: part.seating(), unlisted: unlisted}, part)

@@ -107,6 +107,34 @@ func (p *poller) step(until time.Time) {
 	q.take(a)
 }
 
+// A limitedLink is for a step of a survey that does its own waiting. It ends at a set time, and shows progress until then.
+type limitedLink struct {
+	rpc.Link
+	surveyor Surveyor
+	end      time.Time
+}
+
+func (s Surveyor) within(link rpc.Link, limit time.Duration) rpc.Link {
+	return limitedLink{link, s, link.Now().Add(limit)}
+}
+
+func (l limitedLink) Err() error {
+	if err := l.Link.Err(); err != nil || l.Now().Before(l.end) {
+		return err
+	}
+	return errTooSlow
+}
+
+func (l limitedLink) Next(until time.Time) (rpc.Answer, bool) {
+	for until = earlier(until, l.end); ; {
+		l.surveyor.progress(0, 0)
+		a, ok := l.Link.Next(earlier(until, l.Now().Add(askTimeout)))
+		if ok || l.Link.Err() != nil || !l.Now().Before(until) {
+			return a, ok
+		}
+	}
+}
+
 func earlier(a, b time.Time) time.Time {
 	if b.Before(a) {
 		return b

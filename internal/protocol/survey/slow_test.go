@@ -254,7 +254,7 @@ func TestTwoHundredDeadAmongFortyThousandAreDamageWithTheStewardsDown(t *testing
 	slowtest.Test(t)
 	for want, dead := range map[State]func(int) bool{Degraded: func(i int) bool { return i%200 == 0 }, Damaged: func(i int) bool { return i >= 39_800 }} {
 		s, pause := surveyTown(t, dead, true)
-		if s.State != want || s.Cohorts != 1<<16 || s.Asked != 40_000 || s.Unanswered != 200 || pause > 3*askTimeout {
+		if s.State != want || s.Cohorts != 1<<16 || s.Asked != 40_000 || s.Unanswered != 200 || pause > askTimeout {
 			t.Errorf("%+v, %+v, with no word of progress for %v", s.Verdict, s.Coverage, pause)
 		}
 	}
@@ -293,5 +293,27 @@ func TestWhereAsksAgainForACopyThatTheOthersCrowdedOut(t *testing.T) {
 		if m.Reason == "does not answer" {
 			t.Errorf("%+v", m)
 		}
+	}
+}
+
+func TestTheDashboardSeesAWhollyDeadCohortWithTheStewardsDown(t *testing.T) {
+	w, cohort := newWorld(14), new(proof.Charter)
+	for _, p := range w.peers[:7] {
+		cohort.Members = append(cohort.Members, p.Member)
+	}
+	published := w.publish(cohort)
+	w.killStewards(4)
+	w.killPeers(7)
+	for _, p := range w.peers[7:] {
+		w.Genesis.Seeds = append(w.Genesis.Seeds, p.Contact())
+		w.lies[p.ID] = func(request wire.Message) wire.Message {
+			if r, ok := request.(*wire.FetchDirectory); ok {
+				return published(r)
+			}
+			return new(wire.Status)
+		}
+	}
+	if s := must(w.Glance(w.linkFor(dashboardTime, nil))); s.State != Damaged {
+		t.Errorf("%+v", s.Verdict)
 	}
 }

@@ -52,18 +52,20 @@ type Coverage struct {
 
 // everyone returns each peer that the ledger counts on, and where they sit. With the ledger out
 // of reach it returns the cohorts that peers show the way to within walk, and those known already.
-// A full survey takes the rest from the directory.
+// It takes the rest from the directory. A glance does so only if it has met a cohort that nobody shows, and gives up on a long one.
 func (s Surveyor) everyone(link rpc.Link, l *ledger, walk time.Duration) roll {
 	if l != nil {
 		if r := l.roster(link); len(r.peers) > 0 {
 			return r
 		}
 	}
-	routes := s.charters(link, walk)
+	routes, broken := s.charters(link, walk)
 	seeds := s.Verifier.Genesis().Seeds
 	r := roll{peers: members(routes, seeds), seats: sample(routes).seating()}
-	if walk < longWalk || r.seats.coversAll() {
+	if r.seats.coversAll() || walk < longWalk && !broken {
 		return r
+	} else if walk < longWalk {
+		link = s.within(link, walk)
 	}
 	if replica := s.directory(link, members(routes[:min(len(routes), 1)], seeds)); replica != nil {
 		r = listedIn(replica, routes)
@@ -74,15 +76,15 @@ func (s Surveyor) everyone(link rpc.Link, l *ledger, walk time.Duration) roll {
 
 // charters returns the newest signed charter that it can find of each cohort, in order of prefix. It asks even about those
 // that are known, since their members may have moved. One that has expired counts only if nobody shows a newer.
-func (s Surveyor) charters(link rpc.Link, walk time.Duration) (found []*quorum.Route) {
+// Broken says that it stopped at a cohort that nobody showed.
+func (s Surveyor) charters(link rpc.Link, walk time.Duration) (found []*quorum.Route, broken bool) {
 	until := link.Now().Add(walk)
 	var walked []proof.Prefix
 	for at, more := (proof.BlockID{}), true; more && link.Now().Before(until); {
-		route, err := s.Routes.Refresh(link, at, nil)
-		if err != nil {
+		route, err := s.Routes.Refresh(s.within(link, walk), at, nil)
+		if broken = err != nil; broken {
 			break
 		}
-		s.progress(0, 0)
 		walked = append(walked, route.Charter.Prefix)
 		at, more = route.Charter.Prefix.Next()
 	}
@@ -102,7 +104,7 @@ func (s Surveyor) charters(link rpc.Link, walk time.Duration) (found []*quorum.R
 		}
 	}
 	slices.SortFunc(found, func(a, b *quorum.Route) int { return a.Charter.Prefix.Compare(b.Charter.Prefix) })
-	return found
+	return found, broken
 }
 
 // members returns those who sit in any of routes, and others, each once.
