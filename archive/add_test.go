@@ -502,3 +502,26 @@ func TestADeletedListOfFoldersHasAGap(t *testing.T) {
 		add(t, a, t.TempDir(), "maps")
 	}
 }
+
+// A quarterDown is a network in which a quarter of all chunks' names fall in stalled cohorts.
+type quarterDown struct{ collection }
+
+func (q quarterDown) Put(ctx context.Context, name string, data []byte, o client.PutOptions) (*client.Block, error) {
+	if proof.ContentRoot([]byte(name))[0]%4 == 0 {
+		return nil, client.ErrRefused
+	}
+	return q.collection.Put(ctx, name, data, o)
+}
+
+func TestAThousandChunksAreSavedWhileAQuarterOfTheCohortsAreStalled(t *testing.T) {
+	a, m := newArchive()
+	a.chunks, a.timeout = quarterDown{m}, 50*time.Millisecond
+	u := &uploader{AddOptions: AddOptions{Progress: new(Progress)}, archive: a}
+	for i := range 1000 {
+		data := fmt.Append(nil, "sheet ", i)
+		b := blob{size: int64(len(data)), ChunkID: ChunkID{Space{1}, proof.ContentRoot(data)}}
+		check(t, u.upload(t.Context(), b, data, &share{progress: u.Progress}))
+		_, err := a.Chunk(t.Context(), b.ChunkID)
+		check(t, err)
+	}
+}

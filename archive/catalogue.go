@@ -23,7 +23,7 @@ import (
 // so its writes need no condition, and can be made across a gap without hiding what that may bring back.
 const (
 	catalogueName = reservedPrefix + "folders" // the first volume
-	supplements   = salts - 1
+	supplements   = 3
 
 	// All the revisions of a volume come to about 2 MB for names of 20 bytes, and 12 MB for the shortest.
 	fullVolumeBytes = 8 << 10

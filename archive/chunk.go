@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	// salts is how many names a chunk has, each of which falls in a cohort of its own.
-	// If a tenth of the cohorts are stalled, one chunk in 10,000 has nowhere to go.
-	salts = 4
+	// salts is how many names a chunk has, each of which falls in some cohort by chance. Three peers that are
+	// down can stall a quarter of a small network's cohorts, and then one chunk in 65,000 has nowhere to go.
+	salts = 8
 	// One read of a chunk in sampleEvery asks the whole cohort, so that members who lack it are still noticed and mended.
 	sampleEvery = 32
 )

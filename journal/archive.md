@@ -40,7 +40,7 @@ A large file has both chunk hashes and a SHA-256, which a dishonest writer could
 
 ## A stalled cohort
 
-A chunk has four names, which fall in four cohorts. A writer or reader goes on to the next when one fails or is late.
+A chunk has eight names, each of which falls in some cohort by chance. A writer or reader goes on to the next when one fails or is late.
 Late means a second, and three times the age of the oldest transfer that has lately shown life. That age includes the queue on the caller's own line, so a slow line diverts nothing.
 
 We could have recorded the name in the chunk's parent. But then a page could not be hashed until its uploads had ended, and a lost chunk could not be mended elsewhere without a new manifest.
@@ -85,7 +85,7 @@ Counting references takes a conditional write for each chunk. Naming chunks by u
    An `add` that is under way conflicts, and one that was abandoned can never commit.
 2. **Mark.** Follow the parents from there, back to the oldest revision that is kept, and note every chunk that they name. Each signed proposal names its parent, so a liar cannot leave one out unnoticed.
    If a revision or a page cannot be had, or a revision had no condition, or there is a gap or a fork, free nothing.
-3. **Sweep.** Delete and prune the other chunks of closed spaces, under all four names. They are found by walking the revisions that are to be pruned, and, for an abandoned `add`, by listing the space's prefix in the catalogue.
+3. **Sweep.** Delete and prune the other chunks of closed spaces, under all eight names. They are found by walking the revisions that are to be pruned, and, for an abandoned `add`, by listing the space's prefix in the catalogue.
    A list that is incomplete only leaves garbage behind.
 
 A crash at any point leaves garbage and nothing worse. What remains is a manifest's cohort with more than f liars, which can let a stale `add` commit after the space has closed.
