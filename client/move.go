@@ -69,7 +69,11 @@ func (c *Client) MoveWith(ctx context.Context, from *Network, history []*Remnant
 
 // check refuses a history with a doubt that has not been accepted.
 func (o MoveOptions) check(history []*Remnant) (err error) {
-	if newest := history[len(history)-1]; newest.Gap && !o.AcceptGap {
+	last := len(history) - 1
+	for last > 0 && history[last].Unsaved { // it may not be moved
+		last--
+	}
+	if newest := history[last]; newest.Gap && !o.AcceptGap {
 		err = fmt.Errorf("%w: %w: revisions after %v may have been saved and lost", ErrRefused, ErrGap, newest.Revision())
 	}
 	for _, r := range history {

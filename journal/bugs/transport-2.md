@@ -10,4 +10,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestALiarCannotStopReadsByNamingItsFellowsAsCaches` in `internal/protocol/quorum`.
+**Test.** `TestALiarCannotStopReadsByNamingItsFellowsAsCaches` in `internal/protocol/quorum`. An independent review has seen it fail with both halves of the fix taken out.
