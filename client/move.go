@@ -233,7 +233,7 @@ func (m *move) write(ctx context.Context, i int, data []byte) error {
 	ctx, cancel := WithTimeout(ctx, m.Timeout)
 	defer cancel()
 	change := proof.Change{Deleted: m.history[i].Proof().Proposal.Deleted}
-	if i < len(m.history)-1 {
+	if i < m.top || slices.ContainsFunc(m.history[i+1:], func(r *Remnant) bool { return !r.Unsaved }) {
 		rand.Read(change.ID[:])
 		change.ID = interim(change.ID)
 	}
