@@ -44,7 +44,6 @@ func TestAFolderIsSavedAroundAStalledCohortAndLeavesOneFloor(t *testing.T) {
 	space := archive.Space(folder.Block.Data[4+6+5:])
 	files := make(map[string][]byte)
 	var stalled []*testbed.Node
-	var chunks []string
 	for i := 0; stalled == nil; i++ {
 		if i == 200 {
 			t.Fatal("every cohort shares five members with the manifest's")
@@ -55,7 +54,7 @@ func TestAFolderIsSavedAroundAStalledCohortAndLeavesOneFloor(t *testing.T) {
 		name := ".lanternpost/chunk/" + archive.ChunkID{Space: space, Hash: proof.ContentRoot(data)}.String()
 		members := n.Members(name)
 		apart := slices.DeleteFunc(slices.Clone(members), func(m *testbed.Node) bool { return slices.Contains(n.Members("maps"), m) })
-		if chunks = append(chunks, name); i >= 8 && len(apart) >= 3 && everyChunkHasAWayRound(n, chunks, apart[:3]) {
+		if i >= 8 && len(apart) >= 3 {
 			stalled = apart[:3]
 		}
 	}
@@ -77,18 +76,6 @@ func TestAFolderIsSavedAroundAStalledCohortAndLeavesOneFloor(t *testing.T) {
 	if got := len(maps.Collect(raised.blocks.Range)); got != 2 {
 		t.Errorf("%d blocks have floors, and only the manifest and the list of folders should", got)
 	}
-}
-
-// everyChunkHasAWayRound reports whether each chunk has a name, of its four, whose cohort lacks one of the
-// stalled. Among few peers the same three can sit in all four cohorts, and then no write can be saved.
-func everyChunkHasAWayRound(n *network, chunks []string, stalled []*testbed.Node) bool {
-	works := func(name string) bool {
-		members := n.Members(name)
-		return slices.ContainsFunc(stalled, func(m *testbed.Node) bool { return !slices.Contains(members, m) })
-	}
-	return !slices.ContainsFunc(chunks, func(c string) bool {
-		return !slices.ContainsFunc([]string{c, c + "/1", c + "/2", c + "/3"}, works)
-	})
 }
 
 // Only the owner can prune, so every chunk is still there, and "any revision of such a block will do".

@@ -1,13 +1,13 @@
-# archive-49: The test of an add around a stalled cohort failed now and then
+# archive-49: The test of a stalled cohort failed about one run in thirty
 
 Status: fixed.
 
-**How it showed.** In 3 runs of 108, a chunk's write was refused.
+**How it showed.** `TestAFolderIsSavedAroundAStalledCohortAndLeavesOneFloor` failed 3 of 108 runs, when its stalled peers sat in all four of a chunk's cohorts.
 
-**Cause.** The test stalls three of 14 peers, and sometimes the same three sat in the cohorts of all four of a chunk's names. No write can be saved then, so the test asked for what nothing promises.
+**Cause.** That of [reads-9](reads-9.md): a chunk had too few names.
 
-**Fix.** It chooses three that leave each chunk one working cohort, and asserts what it did before. It then passed 192 runs of 192, and turned a choice down 12 times.
+**Fix.** At first the test was made to avoid that choice of peers. That hid a fault of the product, so the test is as it was, and reads-9 gives a chunk eight names.
 
-**Cost.** None.
+**Cost.** See reads-9.
 
 **Test.** `TestAFolderIsSavedAroundAStalledCohortAndLeavesOneFloor` in `e2e`.
