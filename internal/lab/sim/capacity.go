@@ -172,6 +172,18 @@ func (w *world) overload() {
 	const lasts = 3 * time.Second
 	w.crowd(w.newReaders(pick(w, 1, 20)), 2*readsPerSecond, lasts, func(time.Duration, bool) {})
 	w.burst(10, lasts)
+	w.after(lasts/2, w.floodLine)
+}
+
+// floodLine has another program fill the router's queue of one member, which then loses what it sends.
+func (w *world) floodLine() {
+	for _, p := range w.members(w.blocks[0]) {
+		if p.up && p.pausedUntil <= w.now && w.finite() {
+			p.sendingUntil = max(p.sendingUntil, w.now+2*routerQueue)
+			p.Go(proof.Contact{ID: w.stewards[0].id}, &wire.Locate{Block: w.blocks[0]}, time.Second, func(wire.Message, error) {})
+			return
+		}
+	}
 }
 
 // A reader is a client behind the shipped limit on concurrency.
