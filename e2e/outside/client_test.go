@@ -128,7 +128,8 @@ func (n *network) through(home string, flags ...string) *network {
 		if other.Gateway = string(address.Find(log)); other.Gateway == "" {
 			return fmt.Errorf("its log is %q", log)
 		}
-		return nil
+		_, err := os.Stat(filepath.Join(home, "gateway.token"))
+		return err
 	})
 	return &other
 }

@@ -100,11 +100,15 @@ func (l *load) call(client client, c *call, size int) (data []byte) {
 		c.Content = tombstone
 	}
 	client.do(c, data)
+	l.note(c)
+	return data
+}
+
+func (l *load) note(c *call) {
 	c.Metered = c.Metered || l.cramped.Load()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.record = append(l.record, c)
-	return data
 }
 
 func (l *load) calls() []*call {
@@ -217,7 +221,7 @@ func (l *load) finish(since time.Duration) {
 	l.stopped.Store(true)
 	l.clients.Wait()
 	for _, w := range l.calls() {
-		if w.saved() && w.Began >= since {
+		if w.saved() && w.Began >= since && !w.Folder && w.Block != daybook { // the mixed load reads those back itself
 			l.survives(w)
 		}
 	}

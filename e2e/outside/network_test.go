@@ -62,12 +62,12 @@ func (n *network) launch(flags ...string) {
 	}
 }
 
-func (n *network) spawn(name string, argv []string) *os.Process {
+func (n *network) spawn(name string, argv []string, files ...*os.File) *os.Process {
 	log, err := os.OpenFile(filepath.Join(n.dir, name+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	must(n.t, err)
 	defer log.Close()
 	cmd := exec.Command(argv[0], argv[1:]...)
-	cmd.Stdout, cmd.Stderr = log, log
+	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = log, log, files
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(n.t, cmd.Start())
 	go cmd.Wait()

@@ -18,6 +18,8 @@ import (
 
 var long = flag.Bool("long", false, "also run the slow faults and the scenarios for lanternlab")
 
+var programs = flag.String("programs", "", "check the programs in this folder, such as older ones, and build none")
+
 // patience bounds every wait. It tells a hang from a busy machine, and is no
 // statement about speed.
 const patience = 3 * time.Minute
@@ -37,6 +39,11 @@ const (
 var bin string
 
 func TestMain(m *testing.M) {
+	if flag.Parse(); *programs != "" {
+		bin = *programs
+		m.Run()
+		return
+	}
 	var err error
 	if bin, err = os.MkdirTemp("", "outside-bin"); err != nil {
 		panic(err)
@@ -46,6 +53,9 @@ func TestMain(m *testing.M) {
 }
 
 var build = sync.OnceValue(func() error {
+	if *programs != "" {
+		return nil
+	}
 	// The go command cannot see that these tests depend on the source, and would
 	// replay an old pass. It does notice the folders that a test reads.
 	err := filepath.WalkDir("../..", func(_ string, d fs.DirEntry, err error) error {

@@ -44,6 +44,8 @@ type call struct {
 	IfAbsent, Strict  bool     `json:",omitzero"`
 	Revoked           bool     `json:",omitzero"` // the writer's grant was being withdrawn, or had been
 	Metered           bool     `json:",omitzero"` // the collection has a quota, or the cohort may be full
+	Outlawed          bool     `json:",omitzero"` // it had been withdrawn for over a lease
+	Folder, Unlisted  bool     `json:",omitzero"`
 
 	Began, Ended time.Duration
 	Code         int
@@ -133,11 +135,23 @@ var rules = []rule{
 	{"saved is not absent", withinF, func(c *call) bool { return c.Want != none && c.answered() }, against(func(c, w *call) bool {
 		return !sawRevision(c) && w.saved() && w.Ended < c.Began && w.Revision == c.Want
 	})},
+	{"a lost number has a gap", anyLosses, func(c *call) bool { return c.Want != none && c.Code == absent && !c.Gap }, against(func(c, w *call) bool {
+		return !sawRevision(c) && w.saved() && w.Ended < c.Began && w.Revision == c.Want
+	})},
 	{"ordered", withinF, (*call).saved, against(func(c, seen *call) bool {
 		return seen.Ended < c.Began && !seen.Revision.before(c.Revision)
 	})},
 	{"no effect", withinF, readBack, unless(func(c, w *call) bool {
 		return w.mayHaveHit() && w.Content == c.Content
+	})},
+	{"no going back", withinF, func(c *call) bool { return readBack(c) && c.Fresh && c.Content != tombstone }, func(c *call, block []*call) bool {
+		i := slices.IndexFunc(block, func(w *call) bool { return w.saved() && w.Content == c.Content })
+		return i >= 0 && slices.ContainsFunc(block, func(later *call) bool {
+			return later.saved() && block[i].Ended < later.Began && later.Ended < c.Began
+		})
+	}},
+	{"revoked stays out", anyFaults, func(c *call) bool { return c.Outlawed }, against(func(c, other *call) bool {
+		return sawRevision(other) && other.Content == c.Content
 	})},
 	{"condition held", withinF, func(c *call) bool { return c.saved() && (c.If != none || c.IfAbsent) }, func(c *call, block []*call) bool {
 		var under call // the revision that it replaced, other than its own earlier attempts

@@ -14,19 +14,22 @@ func TestEachRuleCatchesItsViolation(t *testing.T) {
 		{Client: "b", Op: get, Content: "one", Revision: r1}, // stale, but not said to be fresh
 	}
 	violations := map[string]call{
-		"documented outcome":  {Op: get, Code: otherError},
-		"proof verifies":      {Op: put, Content: "three", Revision: r3, BadProof: "invalid"},
-		"nothing invented":    {Op: get, Content: "forged", Revision: r3},
-		"floor":               {Client: "a", Op: get, Content: "one", Revision: r1},
-		"one proposal":        {Op: get, Content: "one", Revision: r2},
-		"fresh":               {Op: get, Code: absent},
-		"a gap is told":       {Op: get, Content: "two", Revision: r2, Gap: true, Fresh: true},
-		"a miss has a gap":    {Op: get, Code: absent},
-		"saved is not absent": {Op: get, Want: r1, Code: absent},
-		"ordered":             {Op: put, Content: "three", Revision: revision{1, 1}},
-		"no effect":           {Op: get, Content: "late", Revision: r3},
-		"condition held":      {Op: put, If: r1, Content: "three", Revision: r3},
-		"conflict is real":    {Op: put, If: r2, Content: "three", Code: conflict},
+		"documented outcome":      {Op: get, Code: otherError},
+		"proof verifies":          {Op: put, Content: "three", Revision: r3, BadProof: "invalid"},
+		"nothing invented":        {Op: get, Content: "forged", Revision: r3},
+		"floor":                   {Client: "a", Op: get, Content: "one", Revision: r1},
+		"one proposal":            {Op: get, Content: "one", Revision: r2},
+		"fresh":                   {Op: get, Code: absent},
+		"a gap is told":           {Op: get, Content: "two", Revision: r2, Gap: true, Fresh: true},
+		"a miss has a gap":        {Op: get, Code: absent},
+		"saved is not absent":     {Op: get, Want: r1, Code: absent},
+		"a lost number has a gap": {Op: get, Want: r1, Code: absent},
+		"ordered":                 {Op: put, Content: "three", Revision: revision{1, 1}},
+		"no effect":               {Op: get, Content: "late", Revision: r3},
+		"no going back":           {Op: get, Content: "one", Revision: r3, Fresh: true},
+		"revoked stays out":       {Op: put, Content: "three", Revision: r3, Outlawed: true},
+		"condition held":          {Op: put, If: r1, Content: "three", Revision: r3},
+		"conflict is real":        {Op: put, If: r2, Content: "three", Code: conflict},
 	}
 	inTurn := func(calls ...call) (record []*call) {
 		for i, c := range calls {
