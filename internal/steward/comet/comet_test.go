@@ -3,6 +3,7 @@ package comet
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -176,5 +177,18 @@ func TestARetiredStewardVouchesForNoCheckpoint(t *testing.T) {
 	reports, _ := e.poll(link, true)
 	if err := e.fetchCheckpoint(link, reports, 0); err != nil || len(e.checkpoints.list()) > 0 {
 		t.Errorf("it has taken the forged checkpoint: %v", err)
+	}
+}
+
+// A read error that passes looks like damage, so what was set aside before may be the only whole ledger.
+func TestDataThatWasSetAsideIsNeverDeleted(t *testing.T) {
+	c := Config{Dir: t.TempDir()}
+	for _, name := range []string{"first", "second", "third"} {
+		if err := errors.Join(os.MkdirAll(filepath.Join(c.Dir, "data", name), 0o700), setAside(c)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if kept, _ := filepath.Glob(filepath.Join(c.Dir, "damaged*", "*")); len(kept) != 3 {
+		t.Errorf("of three, only these are kept: %q", kept)
 	}
 }

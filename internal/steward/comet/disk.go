@@ -3,6 +3,7 @@ package comet
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -119,12 +120,15 @@ func blameDisk(err *error) {
 }
 
 // setAside moves CometBFT's data out of the way. It is kept, in case no other steward has better.
+// So is what was set aside before, since that may have been whole, and only unreadable for a while.
 func setAside(c Config) error {
 	aside := filepath.Join(c.Dir, "damaged")
-	if err := os.RemoveAll(aside); err != nil {
-		return err
+	for n := 2; ; n++ {
+		if err := os.Rename(filepath.Join(c.Dir, config.DefaultDataDir), aside); !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		aside = filepath.Join(c.Dir, fmt.Sprint("damaged.", n))
 	}
-	return os.Rename(filepath.Join(c.Dir, config.DefaultDataDir), aside)
 }
 
 func (d *disk) close() {
