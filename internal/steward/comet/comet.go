@@ -11,7 +11,7 @@
 //	signed.json   the last vote that this steward signed
 //	checkpoints/  the two newest checkpoints
 //	data/         CometBFT's blocks since the older of them, its state and its log
-//	damaged/      the last data/ that was found damaged, if any was; it may be removed
+//	damaged/      a data/ that was found damaged, if any was, and damaged.2/ and so on; they may be removed
 package comet
 
 import (
@@ -130,7 +130,7 @@ var (
 	errDamaged    = errors.New("the consensus data is damaged")
 )
 
-// Run takes part in consensus until ctx is done or the disk fails. While that is only full, it waits.
+// Run takes part in consensus until ctx is done or the disk fails. While that is only full, or takes no writes, it waits.
 func (e *Engine) Run(ctx context.Context) error {
 	// Each remedy is tried once at a height. If it does not help, an operator is needed.
 	for haltedAt, damagedAt := int64(-1), int64(-1); ; {
@@ -140,6 +140,10 @@ func (e *Engine) Run(ctx context.Context) error {
 			return nil
 		case DiskFull(err): // which says nothing about the data
 			AwaitRoom(ctx, e.Dir, e.Log)
+		case errors.Is(err, errHalted) && tryRoom(e.Dir) != nil:
+			e.Log.Error("the disk takes no writes; this steward takes no part until it does", "dir", e.Dir, "err", err)
+			for sleep(ctx, roomPause) && tryRoom(e.Dir) != nil {
+			}
 		case errors.Is(err, errLeftBehind):
 		case errors.Is(err, errSetBack):
 			e.Log.Warn("restarting consensus, which may be waiting for a time that the wall clock has been set back from")

@@ -2,7 +2,9 @@ package comet
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -200,10 +202,18 @@ func (l logger) Warn(msg string, kv ...any)   { l.log.Debug(msg, kv...) }
 func (l logger) With(kv ...any) cmtlog.Logger { return logger{l.log.With(kv...), l.fail} }
 
 func (l logger) Error(msg string, kv ...any) {
-	if strings.HasPrefix(msg, "CONSENSUS FAILURE") {
+	if strings.HasPrefix(msg, "CONSENSUS FAILURE") || slices.ContainsFunc(kv, isLogFailure) {
 		l.fail(fmt.Errorf("%w: %v", errHalted, kv))
 	}
 	l.log.Debug(msg, kv...)
+}
+
+// isLogFailure reports whether a value is the system's error for CometBFT's log. CometBFT carries
+// on after one, but never writes to that log again, and so never votes again.
+func isLogFailure(value any) bool {
+	err, _ := value.(error)
+	failed, ok := errors.AsType[*fs.PathError](err)
+	return ok && strings.Contains(failed.Path, "cs.wal")
 }
 
 // dropSilent hangs up on the stewards that have missed two polls and sent nothing between. After a partition,

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -47,6 +49,9 @@ type quartet struct {
 	net     *prooftest.Network
 	engines [4]atomic.Pointer[Engine]
 	stop    [4]func()
+
+	mayHalt atomic.Bool
+	halted  [4]atomic.Bool
 }
 
 func newQuartet(t *testing.T, checkpointBytes int) *quartet {
@@ -70,7 +75,9 @@ func (q *quartet) start(seat int, c Config) {
 	// A steward whose consensus has halted is stopped, since its next start could panic and end all the tests.
 	halt := func(_ []string, a slog.Attr) slog.Attr {
 		if err, ok := a.Value.Any().(error); ok && errors.Is(err, errHalted) {
-			q.Errorf("steward %d: %s", seat, strings.Split(err.Error(), " stack ")[0])
+			if q.halted[seat].Store(true); !q.mayHalt.Load() {
+				q.Errorf("steward %d: %s", seat, strings.Split(err.Error(), " stack ")[0])
+			}
 			cancel()
 		}
 		return a
@@ -275,5 +282,43 @@ func TestAStewardVotesAgainOnlyIfNoDecisionCanBeHiddenFromIt(t *testing.T) {
 	}
 	if e.mayResume([]report{voting, forgetful}) {
 		t.Error("two forgetful stewards could overrule what they decided with the one that does not answer")
+	}
+}
+
+// For a few seconds three stewards cannot write CometBFT's log. Those that say so and halt are started again.
+func TestTheLedgerGoesOnAfterStewardsCouldNotWriteTheirLogs(t *testing.T) {
+	slow.Test(t)
+	q := newQuartet(t, 0)
+	must := func(errs ...error) {
+		if err := errors.Join(errs...); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for seat := range q.engines {
+		must(q.sync(seat, time.Minute))
+	}
+	time.Sleep(time.Second)
+	q.mayHalt.Store(true)
+	logOf := func(seat int) string { return filepath.Join(q.engines[seat].Load().Dir, "data", "cs.wal", "wal") }
+	for seat := 1; seat < 4; seat++ {
+		must(os.Rename(logOf(seat), logOf(seat)+"-kept"), os.Mkdir(logOf(seat), 0o700))
+	}
+	time.Sleep(2 * time.Second) // CometBFT opens the file anew every second
+	if q.sync(0, 5*time.Second) == nil {
+		t.Fatal("a block was decided by stewards that could not write")
+	}
+	for seat := 1; seat < 4; seat++ {
+		must(os.Remove(logOf(seat)), os.Rename(logOf(seat)+"-kept", logOf(seat)))
+	}
+	for start := time.Now(); q.sync(0, 2*time.Second) != nil; {
+		if time.Since(start) > time.Minute {
+			t.Fatal("all four are running on disks that work, and no block is agreed")
+		}
+		for seat := range q.engines {
+			if q.halted[seat].Swap(false) {
+				q.stop[seat]()
+				q.start(seat, Config{Dir: q.engines[seat].Load().Dir})
+			}
+		}
 	}
 }
