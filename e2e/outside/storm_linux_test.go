@@ -201,7 +201,7 @@ func (s *storm) tend() {
 		case !alive(node.process):
 			s.tell("(a "+node.Role+" ended on a bad disk)", node)
 			node.process = nil
-		case bytes.Contains(log, []byte("then restart")):
+		case node.Role == "peer" && bytes.Contains(log, []byte("then restart")):
 			s.tell("(a "+node.Role+" asked for a restart)", node)
 		case s.disks[node].takesWrites():
 			continue
@@ -394,6 +394,7 @@ func TestTheMixedLoadAmidLiarsGetsNoWrongAnswer(t *testing.T) {
 // Nothing else is wrong, and the public timers leave the liars in their seats. So every kind of request must work beside them.
 func TestTwoLiarsStopNoKindOfRequest(t *testing.T) {
 	onlyIfLong(t)
+	t.Parallel()
 	for i, some := range slices.Collect(slices.Chunk(lies, 7)) {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			s := startStorm(t, "public", false)
