@@ -1,6 +1,7 @@
 package outside
 
 import (
+	"bytes"
 	"cmp"
 	"flag"
 	"fmt"
@@ -192,6 +193,9 @@ func TestWhatACommandHasWrittenOutlastsAPowerCut(t *testing.T) {
 				all := ""
 				for _, name := range []string{"floors", "proof", "letter", "receipt", "second-receipt", "restored/page", "restored/maps/north"} {
 					data, _ := os.ReadFile(at(name))
+					if name == "floors" { // its first line counts the records, and is allowed to lag behind them
+						_, data, _ = bytes.Cut(data, []byte("\n"))
+					}
 					all += fmt.Sprintln(name, len(data), digest(data))
 				}
 				return all
