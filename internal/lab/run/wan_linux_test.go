@@ -11,6 +11,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
+	"lanternpost.org/lanternpost/internal/lab/figures"
 	"lanternpost.org/lanternpost/internal/lab/fleet"
 	"lanternpost.org/lanternpost/internal/lab/scenario"
 )
@@ -55,12 +56,17 @@ func TestAPartitionOfAWANDropsPackets(t *testing.T) {
 
 // playFile runs a scenario of docs/scenarios, which says itself what it expects.
 func playFile(t *testing.T, name string) {
-	s, err := scenario.Open("../../../docs/scenarios/" + name + ".toml")
+	playScenario(t, "../../../docs/scenarios/"+name+".toml", runtime.GOMAXPROCS(0))
+}
+
+// playScenario runs a file or a built-in scenario, sized for so many cores, and fails the test if the run fails.
+func playScenario(t *testing.T, name string, cores int) *figures.Result {
+	s, err := scenario.Open(name)
 	if err != nil {
 		t.Fatal(err)
 	}
 	o := Options{
-		Scenario: s, Seed: 2, Cores: runtime.GOMAXPROCS(0), Fleet: fleet.Fleet{Share: fleet.Whole},
+		Scenario: s, Seed: 2, Cores: cores, Fleet: fleet.Fleet{Share: fleet.Whole},
 		Dir: t.TempDir(), Out: t.TempDir(), Log: slog.New(slog.DiscardHandler),
 	}
 	if err := Share(t.Context(), o); err != nil {
@@ -73,6 +79,7 @@ func playFile(t *testing.T, name string) {
 	if !r.Passed() {
 		t.Errorf("%d violations, failures %q, reads %+v, the delay line's lateness %+v", r.Violations, r.Failures, r.Reads, r.WANLateness)
 	}
+	return r
 }
 
 func TestACrowdOfThreeTimesWhatNarrowLinesCarryIsServed(t *testing.T) {
@@ -90,4 +97,19 @@ func TestACrowdOfTwentyTimesWhatNarrowLinesCarryIsPartlyServed(t *testing.T) {
 	if inNamespace(t) {
 		playFile(t, "crowd-narrow-20")
 	}
+}
+
+// The run has 23 peers and keeps about four cores busy. It is a subtest so that it does not run beside the crowds.
+func TestReadsInTownTakeAtMost200msAtP99WhileRepairRuns(t *testing.T) {
+	slow.Test(t)
+	t.Run("town", func(t *testing.T) {
+		if knownbug.OpenTimed(t, "faults-3") || !inNamespace(t) {
+			return
+		}
+		const boundMs = 200
+		if r := playScenario(t, "town", 7); max(r.SmallReads.P99, r.LargeReads.P99) > boundMs {
+			t.Errorf("read p99 is %.0f ms up to 64 KB and %.0f ms above, where %d is allowed; the delay line was %.0f ms late at p99",
+				r.SmallReads.P99, r.LargeReads.P99, boundMs, r.WANLateness.P99)
+		}
+	})
 }
