@@ -75,21 +75,25 @@ const MaxCheckpoints = 2
 type Progress struct {
 	Link        LinkKey
 	Voting      bool // the sender has joined consensus
+	SitsOut     bool // it has forgotten its own votes on the block now being decided
 	Witnessed   Witnessed
 	Successions []proof.Succession
 	Checkpoints []Checkpoint
-	Commit      []byte // CometBFT's votes for the newest block
-	Vote        []byte // the asker's own latest vote on the block after
+	Commit      []byte     // CometBFT's votes for the newest block
+	Vote        []byte     // the asker's own latest vote on the block after
+	Lock        proof.Hash // names the sender's lock on that block, or its lack of one; zero while a round that the asker voted in could change it
 }
 
 func (m *Progress) Code(c *codec.Coder) {
 	m.Link.Code(c)
 	c.Bool(&m.Voting)
+	c.Bool(&m.SitsOut)
 	m.Witnessed.Code(c)
 	codec.List(c, &m.Successions, MaxSuccessions)
 	codec.List(c, &m.Checkpoints, MaxCheckpoints)
 	c.Bytes(&m.Commit, 4*small)
 	c.Bytes(&m.Vote, small)
+	m.Lock.Code(c)
 }
 
 // A Checkpoint names a steward's whole state after one block.

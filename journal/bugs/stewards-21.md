@@ -6,7 +6,7 @@ Status: open. One fix was tried, and did more harm.
 
 **Cause.** The ledger cannot tell a clock that has been set wrong from one that has been put right, or from time that passed while the stewards were off. In all three its only evidence is that half of the stewards' clocks have leapt. It hedges: new charters last by the later time, and stamps go by the earlier one for half a charter's life.
 
-**Fix.** None. We let charters expire by the ledger's date alone. If the leap is true, every new proof is then made under an expired charter, and `TestNoStepOfTheClocksMovesASeatOrSpoilsADate` fails. To date stamps by the leap at once would cost every honest proof that waits for its stamp its anchor for good. An expiry is signed and checked offline, so it cannot be taken back later.
+**Fix.** None. We let charters expire by the ledger's date alone. If the leap is true, every new proof is then made under an expired charter, and `TestNoStepOfTheClocksMovesASeatOrSpoilsADate` fails. To date stamps by the leap at once would cost every honest proof that waits for its stamp its anchor for good. An expiry is signed and checked offline, so it cannot be taken back later. An independent review found no safe fix either.
 
 **Cost.** None.
 

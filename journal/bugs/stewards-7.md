@@ -2,12 +2,12 @@
 
 Status: fixed.
 
-**How it showed.** All four stewards were running, and no block was agreed. One dead steward and one restored had the same effect.
+**How it showed.** All four stewards were running, and no block was agreed.
 
 **Cause.** A steward that is shown a vote that it has forgotten sits out that whole block, since it may have lost a lock. If the others are no quorum, the block is never decided.
 
-**Fix.** It still sits out at first. If the block stays stuck, it goes on from just after the last vote that the others show, but only if all of them answer, or if the rest of a quorum remember their votes. In the first case a decision would be shown, and in the second one of them holds the lock. A steward that sits out says so to the others.
+**Fix.** It still sits out at first. If the block stays stuck, it goes on from the next round, once the others show that its lock cannot matter; [stewards-22](stewards-22.md) has the rule. It ends the forgotten round with a precommit for no block. The first form of the fix left that out, and hung when the round had no proposal. [stewards-23](stewards-23.md) is what remains.
 
-**Cost.** The ledger stands for about half a minute with the public timings before that. A steward that votes again counts as one of the bad third for that block.
+**Cost.** The ledger stands for a minute or more with the public timings before that. Two stewards that vote again and one liar are a quorum of four.
 
-**Test.** `TestTheLedgerGoesOnWhenTwoStewardsAreRestoredAtOnce`, `TestTheLedgerGoesOnWhenAStewardIsRestoredWhileAnotherIsDead` and `TestAStewardVotesAgainOnlyIfNoDecisionCanBeHiddenFromIt` in `internal/steward/comet`.
+**Test.** `TestTheLedgerGoesOnWhenTwoStewardsAreRestoredAtOnce` and `TestTheLedgerGoesOnWhenTwoStewardsAreRestoredInARoundThatFails` in `internal/steward/comet`.

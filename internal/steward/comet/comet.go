@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/types"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -101,6 +102,7 @@ type Engine struct {
 
 	abstainsUpTo atomic.Int64 // the last block on which it may have cast votes that it has forgotten
 	stuckAt      int64        // the last block that its abstention has held up; it belongs to Run
+	owed         *types.Vote  // ends the last round of that block in which it had voted; it belongs to Run
 
 	mu   sync.RWMutex
 	disk *disk    // nil while the data is closed
@@ -125,7 +127,7 @@ func (e *Engine) Height() int64 { return e.book.Load().Height }
 var (
 	errLeftBehind = errors.New("left behind") // the next starts from a checkpoint just fetched
 	errSetBack    = errors.New("the wall clock was set back")
-	errNeeded     = errors.New("a block cannot be agreed without this steward") // the next goes on from its last vote
+	errNeeded     = errors.New("a block cannot be agreed without this steward") // the next may go on from its last vote
 	errHalted     = errors.New("consensus halted")                              // the next checks the disk first
 	errDamaged    = errors.New("the consensus data is damaged")
 )
@@ -148,7 +150,7 @@ func (e *Engine) Run(ctx context.Context) error {
 		case errors.Is(err, errSetBack):
 			e.Log.Warn("restarting consensus, which may be waiting for a time that the wall clock has been set back from")
 		case errors.Is(err, errNeeded):
-			e.Log.Warn("voting again on a block that the others cannot agree on alone, from after the last vote that they show", "block", e.stuckAt)
+			e.Log.Warn("the others cannot agree on a block that this steward sits out; it votes again if they show that this is safe", "block", e.stuckAt)
 		case errors.Is(err, errHalted) && e.Height() != haltedAt:
 			haltedAt = e.Height()
 			e.Log.Error("restarting consensus", "err", err)

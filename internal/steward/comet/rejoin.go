@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
@@ -47,7 +48,7 @@ func (e *Engine) progress(from proof.Key, m *wire.AskProgress) wire.Message {
 	if e.disk == nil {
 		return wire.Fail(fmt.Errorf("%w: starting", wire.ErrBusy))
 	}
-	reply := &wire.Progress{Link: e.linkKey(), Voting: e.node != nil && !e.sitsOut(), Successions: e.Verifier.Successions(), Witnessed: e.Verifier.Witnessed()}
+	reply := &wire.Progress{Link: e.linkKey(), Voting: e.node != nil && !e.sitsOut(), SitsOut: e.sitsOut(), Successions: e.Verifier.Successions(), Witnessed: e.Verifier.Witnessed()}
 	kept := e.checkpoints.list()
 	reply.Checkpoints = kept[:min(len(kept), wire.MaxCheckpoints)]
 	if !m.Starting {
@@ -56,7 +57,10 @@ func (e *Engine) progress(from proof.Key, m *wire.AskProgress) wire.Message {
 	if e.node != nil {
 		// After a power cut our connection to it is dead, and would keep out a new one.
 		e.node.hangUp(from)
-		if vote := e.node.lastVoteBy(from); vote != nil {
+		rs := e.node.rounds.GetRoundState()
+		vote := lastVoteBy(rs, from)
+		reply.Lock = lockAfter(rs, vote)
+		if vote != nil {
 			reply.Vote, _ = vote.ToProto().Marshal() // marshalling a vote or a commit cannot fail
 		}
 	}
@@ -68,8 +72,7 @@ func (e *Engine) progress(from proof.Key, m *wire.AskProgress) wire.Message {
 }
 
 // lastVoteBy returns a steward's latest vote on the block now being decided.
-func (n *running) lastVoteBy(steward proof.Key) *types.Vote {
-	rs := n.rounds.GetRoundState()
+func lastVoteBy(rs *cstypes.RoundState, steward proof.Key) *types.Vote {
 	seat, _ := rs.Validators.GetByAddress(publicKey(steward).Address())
 	for round := rs.Round + 1; round >= 0 && seat >= 0; round-- {
 		if vote := cmp.Or(rs.Votes.Precommits(round).GetByIndex(seat), rs.Votes.Prevotes(round).GetByIndex(seat)); vote != nil {
@@ -77,6 +80,14 @@ func (n *running) lastVoteBy(steward proof.Key) *types.Vote {
 		}
 	}
 	return nil
+}
+
+// lockAfter names our lock, or our lack of one. It returns zero until we have precommitted in the round of a vote.
+func lockAfter(rs *cstypes.RoundState, vote *types.Vote) proof.Hash {
+	if vote != nil && cmp.Or(cmp.Compare(rs.Round, vote.Round), cmp.Compare(rs.Step, cstypes.RoundStepPrecommit)) < 0 {
+		return proof.Hash{}
+	}
+	return sha256.Sum256(fmt.Appendf(nil, "%d %d %v", rs.Height, rs.LockedRound, rs.LockedBlock.Hash()))
 }
 
 // A report is one steward's word on its progress.
@@ -147,11 +158,13 @@ func (e *Engine) rejoin(l rpc.Link, d *disk) (cold bool, err error) {
 		resumed = e.stuckAt
 	}
 	e.abstainsUpTo.Store(0)
+	var latest *types.Vote // in that block
 	if d.blocks().Height() == 0 && last.Height > 1 && last.Height != resumed {
 		e.abstain(last, last.Height) // its data is gone, and with it any lock that it held on that block
 	}
 	for _, r := range reports {
 		if vote := e.forgottenVote(last, r.Progress); vote != nil && vote.Height == resumed {
+			latest = vote
 			skipPast(last, vote)
 		}
 		if height := e.forgottenUpTo(last, r.Progress); height > 0 {
@@ -162,6 +175,10 @@ func (e *Engine) rejoin(l rpc.Link, d *disk) (cold bool, err error) {
 			voting++
 		}
 	}
+	if e.owed = nil; latest != nil && latest.Type == cmtproto.PrevoteType && last.Height == resumed {
+		e.owed = e.blankPrecommit(latest)
+		skipPast(last, e.owed)
+	}
 	return voting <= e.Verifier.Council().Faults(), e.fetchCheckpoint(l, reports, height)
 }
 
@@ -169,11 +186,13 @@ func (e *Engine) rejoin(l rpc.Link, d *disk) (cold bool, err error) {
 func (e *Engine) sitsOut() bool { return e.abstainsUpTo.Load() > e.Height() }
 
 // mayResume reports whether a steward could vote again on a block that is stuck for want of it, though it may
-// have lost a lock. The lock guards a decision that somebody has made. So either all have answered, and
-// would show one; or all the rest of a quorum remember their votes, and one of those holds the same lock.
+// have lost a lock. A liar could hide that the block was decided with that lock, and one honest steward alone need know better.
+// So all must answer, and all who remember their votes must have the same lock. Then either nothing can have been decided,
+// or they keep any other block from a quorum without us.
 func (e *Engine) mayResume(reports []report) bool {
-	voting := slices.DeleteFunc(slices.Clone(reports), func(r report) bool { return !r.Voting })
-	return len(reports) == len(e.colleagues()) || len(voting) >= e.Verifier.Council().Quorum()-1
+	remembering := slices.DeleteFunc(slices.Clone(reports), func(r report) bool { return r.SitsOut })
+	differs := func(r report) bool { return r.Lock == proof.Hash{} || r.Lock != remembering[0].Lock }
+	return len(reports) == len(e.colleagues()) && len(remembering) > e.Verifier.Council().Faults() && !slices.ContainsFunc(remembering, differs)
 }
 
 // showsBlock reports whether a steward has shown that the ledger has begun.
@@ -255,8 +274,11 @@ func (e *Engine) watchForLag(l rpc.Link, node *running) error {
 		if setBack := time.Since(began) - e.Now().Round(0).Sub(beganWall); waiting && setBack > e.proposeTimeout() {
 			return errSetBack
 		}
+		if e.owed != nil && e.owed.Height == before+1 && !e.sitsOut() {
+			node.cast(e.owed)
+		}
 		// Whatever votes the others hold have long reached each other by now.
-		if e.abstainsUpTo.Load() == before+1 && e.mayResume(reports) {
+		if e.abstainsUpTo.Load() == before+1 && len(reports) == len(e.colleagues()) {
 			e.stuckAt = before + 1
 			return errNeeded
 		}

@@ -22,6 +22,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/ports"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -52,6 +53,7 @@ type quartet struct {
 
 	mayHalt atomic.Bool
 	halted  [4]atomic.Bool
+	shown   atomic.Pointer[types.Vote] // if set, steward 0 holds this vote of whoever asks
 }
 
 func newQuartet(t *testing.T, checkpointBytes int) *quartet {
@@ -117,7 +119,11 @@ type quartetLine struct {
 func (l quartetLine) Go(to proof.Contact, request wire.Message, _ time.Duration, done func(wire.Message, error)) {
 	go func() {
 		if e := l.engines[l.net.Genesis.Stewards.Seat(to.ID)].Load(); e != nil {
-			done(e.Handle(l.from, request), nil)
+			reply := e.Handle(l.from, request)
+			if p, ok := reply.(*wire.Progress); ok && e == l.engines[0].Load() && l.shown.Load() != nil {
+				p.Vote = voteEvidence(l.shown.Load()).Vote
+			}
+			done(reply, nil)
 		} else {
 			done(wire.Fail(wire.ErrBusy), nil)
 		}
@@ -251,9 +257,29 @@ func TestTheLedgerGoesOnWhenTwoStewardsAreRestoredAtOnce(t *testing.T) {
 	}
 }
 
+func TestTheLedgerGoesOnWhenADeadStewardReturnsToARestoredOne(t *testing.T) {
+	slow.Test(t)
+	q := restoreWhileAnotherIsDead(t)
+	time.Sleep(2 * time.Second)
+	q.start(3, Config{Dir: q.engines[3].Load().Dir})
+	if q.sync(0, time.Minute) != nil {
+		t.Errorf("a minute later all are running, and no block is agreed after %d", q.engines[0].Load().Height())
+	}
+}
+
 // One steward is dead. Another loses its folder after it has voted on the block that the rest are deciding.
 func TestTheLedgerGoesOnWhenAStewardIsRestoredWhileAnotherIsDead(t *testing.T) {
 	slow.Test(t)
+	if knownbug.OpenTimed(t, "stewards-23") {
+		return
+	}
+	q := restoreWhileAnotherIsDead(t)
+	if q.sync(0, time.Minute) != nil {
+		t.Errorf("a minute later three are running, and no block is agreed after %d", q.engines[0].Load().Height())
+	}
+}
+
+func restoreWhileAnotherIsDead(t *testing.T) *quartet {
 	q := newQuartet(t, 0)
 	for seat := range q.engines {
 		if err := q.sync(seat, time.Minute); err != nil {
@@ -268,20 +294,120 @@ func TestTheLedgerGoesOnWhenAStewardIsRestoredWhileAnotherIsDead(t *testing.T) {
 	}
 	q.stop[2]()
 	q.start(2, Config{Dir: t.TempDir()})
-	if q.sync(0, time.Minute) != nil {
-		t.Errorf("a minute later three are running, and no block is agreed after %d", q.engines[0].Load().Height())
+	return q
+}
+
+// Steward 0 sees steward 2 vote, and is cut off while the others decide that block. Then 3 is cut off in its turn,
+// 2 loses its folder, and 1 lies: it says that it has decided nothing.
+func TestARestoredStewardAndALiarDoNotDecideABlockAgain(t *testing.T) {
+	slow.Test(t)
+	q := newQuartet(t, 0)
+	for seat := range q.engines {
+		if err := q.sync(seat, time.Minute); err != nil {
+			t.Fatal(err)
+		}
+	}
+	time.Sleep(time.Second)
+	dir := func(seat int) string { return q.engines[seat].Load().Dir }
+	q.stop[0]()
+	q.stop[1]()
+	before, pretended := q.engines[0].Load().Height(), t.TempDir()
+	if err := os.CopyFS(pretended, os.DirFS(dir(1))); err != nil {
+		t.Fatal(err)
+	}
+	q.start(1, Config{Dir: dir(1)})
+	if err := q.sync(3, time.Minute); err != nil {
+		t.Fatal(err)
+	}
+	decided := q.engines[3].Load().Height()
+	for seat := 1; seat < 4; seat++ {
+		q.stop[seat]()
+	}
+
+	last := signedVote(q.net, 2, cmtproto.PrecommitType, before+1, 0)
+	q.shown.Store(last)
+	q.start(0, Config{Dir: dir(0)})
+	q.deliver(0, signedVote(q.net, 2, cmtproto.PrevoteType, before+1, 0), last)
+	q.start(1, Config{Dir: pretended})
+	q.start(2, Config{Dir: t.TempDir()})
+	if q.sync(0, 30*time.Second) == nil {
+		t.Errorf("steward 3 has blocks %d to %d, and steward 0 has agreed on others, up to %d", before+1, decided, q.engines[0].Load().Height())
+	}
+}
+
+func (q *quartet) roundState(seat int) *cstypes.RoundState {
+	e := q.engines[seat].Load()
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	return e.node.rounds.GetRoundState()
+}
+
+// deliver has a steward receive votes of the first round, as soon as it is deciding their block.
+func (q *quartet) deliver(seat int, votes ...*types.Vote) {
+	q.lie(seat, func(n *running) {
+		if rs := n.rounds.GetRoundState(); len(votes) > 0 && rs.Height == votes[0].Height && rs.Step >= cstypes.RoundStepPrevote {
+			for _, vote := range votes {
+				vote = vote.Copy()
+				vote.ValidatorIndex, _ = rs.Validators.GetByAddress(vote.ValidatorAddress)
+				_, _ = n.rounds.AddVote(vote, "")
+			}
+			votes = nil
+		}
+	})
+}
+
+// Two stewards lose their folders in a round that brings no agreement, since one of them was to propose.
+func TestTheLedgerGoesOnWhenTwoStewardsAreRestoredInARoundThatFails(t *testing.T) {
+	slow.Test(t)
+	q := newQuartet(t, 0)
+	for seat := range q.engines {
+		if err := q.sync(seat, time.Minute); err != nil {
+			t.Fatal(err)
+		}
+	}
+	time.Sleep(time.Second)
+	rs := q.roundState(0)
+	proposer := q.net.Genesis.Stewards.Seat(proof.Key(rs.Validators.Proposer.PubKey.Bytes()))
+	lost, kept, next := []int{proposer, (proposer + 1) % 4}, (proposer+2)%4, rs.Height
+	for _, seat := range lost {
+		q.stop[seat]()
+		q.deliver(kept, signedVote(q.net, seat, cmtproto.PrevoteType, next, 0))
+	}
+	if q.sync(kept, 2*time.Second) == nil {
+		t.Fatal("two stewards have decided a block")
+	}
+	for _, seat := range lost {
+		q.start(seat, Config{Dir: t.TempDir()})
+	}
+	if q.sync(kept, 40*time.Second) != nil {
+		t.Errorf("40 s later all four are running, and block %d is not agreed", next)
 	}
 }
 
 func TestAStewardVotesAgainOnlyIfNoDecisionCanBeHiddenFromIt(t *testing.T) {
 	net := prooftest.New(3, 4)
 	e := New(Config{Identity: net.Stewards[0], Verifier: net.Verifier()}, nil)
-	voting, forgetful := report{Progress: &wire.Progress{Voting: true}}, report{Progress: new(wire.Progress)}
-	if !e.mayResume([]report{voting, voting, forgetful}) || !e.mayResume([]report{voting, voting}) {
-		t.Error("it sits out a block that it could safely help to decide")
+	holding := func(round int32, step cstypes.RoundStepType, lockedRound int32) report {
+		rs := &cstypes.RoundState{Height: 7, Round: round, Step: step, LockedRound: lockedRound}
+		return report{Progress: &wire.Progress{Voting: true, Lock: lockAfter(rs, &types.Vote{Height: 7, Round: 1})}}
 	}
-	if e.mayResume([]report{voting, forgetful}) {
-		t.Error("two forgetful stewards could overrule what they decided with the one that does not answer")
+	locked, free, early := holding(1, cstypes.RoundStepPrecommit, 1), holding(2, cstypes.RoundStepPrevote, -1), holding(1, cstypes.RoundStepPrevote, -1)
+	forgetful, starting := report{Progress: &wire.Progress{SitsOut: true}}, report{Progress: new(wire.Progress)}
+	for name, c := range map[string]struct {
+		reports []report
+		want    bool
+	}{
+		"all who remember have one lock":              {[]report{locked, locked, forgetful}, true},
+		"nobody has a lock":                           {[]report{free, free, free}, true},
+		"one that does not answer may have decided":   {[]report{free, free}, false},
+		"one has a lock, and a liar may have decided": {[]report{locked, free, free}, false},
+		"they may yet lock in the forgotten round":    {[]report{early, early, forgetful}, false},
+		"one has yet to read its own lock":            {[]report{free, free, starting}, false},
+		"the only one that remembers may be lying":    {[]report{free, forgetful, forgetful}, false},
+	} {
+		if got := e.mayResume(c.reports); got != c.want {
+			t.Errorf("%s: voting again is %v", name, got)
+		}
 	}
 }
 

@@ -99,6 +99,21 @@ func skipPast(last *privval.FilePVLastSignState, vote *types.Vote) {
 	last.Height, last.Round, last.Step, last.Signature, last.SignBytes = vote.Height, vote.Round, stepOf(vote.Type), nil, nil
 }
 
+// blankPrecommit returns a precommit for no block, which the others may need to end the round of a forgotten prevote.
+// CometBFT would not get that far by itself: it waits for one more prevote to arrive, and its own is refused.
+func (e *Engine) blankPrecommit(vote *types.Vote) *types.Vote {
+	blank := &types.Vote{Type: cmtproto.PrecommitType, Height: vote.Height, Round: vote.Round, Timestamp: vote.Timestamp, ValidatorAddress: vote.ValidatorAddress}
+	blank.Signature, _ = privateKey(e.Identity).Sign(types.VoteSignBytes(chainID(e.Verifier.Genesis()), blank.ToProto())) // that cannot fail
+	return blank
+}
+
+// cast gives consensus a vote of this steward's.
+func (n *running) cast(vote *types.Vote) {
+	vote = vote.Copy()
+	vote.ValidatorIndex, _ = n.rounds.GetRoundState().Validators.GetByAddress(vote.ValidatorAddress)
+	_, _ = n.rounds.AddVote(vote, "") // it is only queued
+}
+
 // A runningClock is one steward's reading of the running time. That starts from
 // the founders' wall clocks, and from then on goes by monotonic clocks alone.
 // A block's time is the median of the readings in the votes on the block before,

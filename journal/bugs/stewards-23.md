@@ -1,0 +1,15 @@
+# stewards-23: The ledger waits when a steward is restored in the middle of a block while another is away
+
+Status: open. One fix was tried, and let a liar fork the ledger.
+
+**How it showed.** One steward of four was dead. Another lost its folder after it had voted on the block being decided, and was restored. No block was agreed until the dead one came back. The same holds if two are restored while the other two have different locks, or if three are.
+
+**Cause.** The restored steward cannot tell a dead steward from one that is cut off, and has decided that block with its forgotten vote and a liar's.
+
+**Fix.** None. To vote again on the word of the two that answer is [stewards-22](stewards-22.md). They send the same messages in both cases, so no rule can go on in one and wait in the other.
+
+**Cost.** None.
+
+**Test.** `TestTheLedgerGoesOnWhenAStewardIsRestoredWhileAnotherIsDead` in `internal/steward/comet`, marked as expected to fail. `TestTheLedgerGoesOnWhenADeadStewardReturnsToARestoredOne` shows the way out.
+
+**Meanwhile.** Writes stop, and nothing is lost, if a steward loses its folder in the middle of a block while another is down; bring that one back, or if you trust all the stewards, stop them and start them together.
