@@ -172,6 +172,9 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 		otherVersion: rate.Sometimes{Interval: time.Minute},
 	}
 	n.scheduler, n.uplink = newScheduler(n), newUplink(n, c.MaxBytesPerSecond)
+	if c.Landmarks != nil && !c.StreamsOnly { // before any caller can come
+		n.uplink.sounder = newSounder(n, c.Landmarks)
+	}
 	for class, limit := range limits {
 		n.memory[class], n.credit[class] = flow.NewPool(limit.bytes), flow.NewCredit()
 	}
@@ -198,8 +201,7 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 			return nil, false, errors.Join(fmt.Errorf("open a UDP socket: %w", err), n.Close())
 		}
 		n.datagrams.Peers = cmp.Or(c.Peers, n.datagrams.Peers)
-		if c.Landmarks != nil {
-			n.uplink.sounder = newSounder(n, c.Landmarks)
+		if n.uplink.sounder != nil {
 			n.workers.do(n.uplink.sounder.run)
 		}
 		return n, n.listenForDatagrams(keys, c.Honours), nil

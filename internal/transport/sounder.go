@@ -23,6 +23,9 @@ const (
 	promptPing = 10 * time.Millisecond
 	// Once in panelLife the panel is pinged, and those who have been silent for that long are replaced.
 	panelLife = time.Minute
+	// So is the oldest, after landmarkLife. Otherwise a route that has grown longer would pass for
+	// a queue for ever, and liars, who are always up, would come to fill the panel.
+	landmarkLife = 5 * panelLife
 	// firstPingTimeout is twice the longest round trip, and also how often a node with no panel looks for one at first.
 	firstPingTimeout = time.Second
 )
@@ -31,6 +34,7 @@ const (
 type sounder struct {
 	node       *Node
 	candidates func() []proof.Contact
+	send       func(to datagram.Target, timeout time.Duration, done func(error)) // one ping
 	nudged     chan struct{}
 	panel      []*landmark
 }
@@ -38,8 +42,8 @@ type sounder struct {
 // A landmark is a node whose distance is known.
 type landmark struct {
 	datagram.Target
-	least time.Duration // round trip; zero until it has answered
-	heard time.Time
+	least         time.Duration // round trip; zero until it has answered
+	chosen, heard time.Time
 }
 
 // An echo is the outcome of a ping.
@@ -51,7 +55,8 @@ type echo struct {
 
 func newSounder(n *Node, candidates func() []proof.Contact) *sounder {
 	n.uplink.shaper.Watch(flow.NoLine)
-	return &sounder{node: n, candidates: candidates, nudged: make(chan struct{}, 1)}
+	send := func(to datagram.Target, timeout time.Duration, done func(error)) { n.datagrams.Ping(to, timeout, done) }
+	return &sounder{node: n, candidates: candidates, send: send, nudged: make(chan struct{}, 1)}
 }
 
 // nudge says that the node is sending, or would like to. It does not block, and s may be nil.
@@ -103,10 +108,13 @@ func (s *sounder) soundWhileBusy() {
 // renew fills the panel with nodes that answer, and returns how many it has.
 func (s *sounder) renew() int {
 	remote := s.remote()
-	asked := slices.Clone(s.panel)
+	asked := slices.SortedFunc(slices.Values(s.panel), func(a, b *landmark) int { return a.chosen.Compare(b.chosen) })
+	if len(asked) > 0 && time.Since(asked[0].chosen) > landmarkLife {
+		asked = asked[1:] // one at a time, since a new one cannot tell a queue that is there already from its distance
+	}
 	for _, to := range remote {
 		if len(asked) < panelSize && !slices.ContainsFunc(asked, func(l *landmark) bool { return l.ID == to.ID }) {
-			asked = append(asked, &landmark{Target: to})
+			asked = append(asked, &landmark{Target: to, chosen: time.Now()})
 		}
 	}
 	echoes := s.ping(asked)
@@ -181,7 +189,7 @@ func (s *sounder) ping(landmarks []*landmark) <-chan echo {
 			timeout = l.least + lostAfter
 		}
 		s.node.uplink.shaper.Spend(sent, onTheWire(0))
-		s.node.datagrams.Ping(l.Target, timeout, func(err error) { echoes <- echo{l, time.Since(sent), err} })
+		s.send(l.Target, timeout, func(err error) { echoes <- echo{l, time.Since(sent), err} })
 	}
 	return echoes
 }
