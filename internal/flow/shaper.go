@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -46,6 +47,9 @@ const (
 	// What is sent without asking can put a declared limit in debt for the longest reply, or for longestOverdraft if that is more.
 	longestOverdraft = 2 * time.Second
 	longestReply     = 1300 << 10
+	// While the node is in debt, each known node may add to that at overdraftShare of the rate. All of them together
+	// may have as much as overdrawers would, which is more than may lie in a cohort.
+	overdraftShare, overdrawers = 1.0 / 16, 4
 
 	// Each priority may have at least guaranteedShare of the rate whatever the others want.
 	guaranteedShare = 1.0 / 8
@@ -105,6 +109,9 @@ type Shaper struct {
 	guarantees   [Priorities]Bucket
 	ceiling      Bucket  // on repair
 	ceilingShare float64 // of the rate
+
+	overdraft  Bucket // of all known nodes
+	overdrafts *recent.Map[Account, *Bucket]
 }
 
 // A declaration is a limit that a volunteer has set.
@@ -115,7 +122,7 @@ type declaration struct {
 
 // NewShaper returns a shaper for a node that may send so many bytes a second, or any amount if that is zero.
 func NewShaper(bytesPerSecond int64) *Shaper {
-	s := &Shaper{ceilingShare: 1, strangers: NewFairBucket(0, 0)}
+	s := &Shaper{ceilingShare: 1, strangers: NewFairBucket(0, 0), overdrafts: recent.New[Account, *Bucket](maxAccounts)}
 	s.Declare(bytesPerSecond)
 	return s
 }
@@ -272,6 +279,26 @@ func (s *Shaper) Overdrawn(now time.Time) bool {
 	return s.rate(now) > 0 && s.whole.Wait(now, 0) > time.Second
 }
 
+// MayOverdraw reports whether an account may have a long reply although the node is overdrawn. Any reader of large
+// blocks can keep it so, and that must not stop a handover. The reply is still to be charged for as usual.
+func (s *Shaper) MayOverdraw(now time.Time, a Account, bytes int) bool {
+	if !a.Known {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	rate, own := s.rate(now), s.overdrafts.Memo(a, func() *Bucket { return new(Bucket) })
+	own.Rate, s.overdraft.Rate = rate*overdraftShare, rate*overdraftShare*overdrawers
+	if own.Level(now) < 0 || s.overdraft.Level(now) < 0 || float64(bytes)-s.whole.Level(now) > mostOverdrawn(rate) {
+		return false
+	}
+	own.Charge(now, float64(bytes))
+	s.overdraft.Charge(now, float64(bytes))
+	return true
+}
+
+func mostOverdrawn(rate float64) float64 { return max(rate*longestOverdraft.Seconds(), longestReply) }
+
 // Spend notes bytes that were sent without asking.
 func (s *Shaper) Spend(now time.Time, bytes int) {
 	s.mu.Lock()
@@ -279,7 +306,7 @@ func (s *Shaper) Spend(now time.Time, bytes int) {
 	s.gauge.sent(now, bytes)
 	most := s.rate(now) * longestDebt.Seconds()
 	if s.Declared() {
-		most = max(s.rate(now)*longestOverdraft.Seconds(), longestReply)
+		most = mostOverdrawn(s.rate(now))
 	}
 	// What has been charged in advance is never forgiven, or to take some of it back would leave the rest unpaid.
 	most = max(most, -s.whole.Level(now))

@@ -190,7 +190,7 @@ func (u *uplink) reconsider() {
 
 // afford returns a reply, or a refusal if it has turned out far longer than was expected while the node is over its rate.
 // A request cannot say how long its reply is, and short ones must not be shut out by those that only looked short.
-// This holds for every kind of request, but for the heartbeats that keep a seat.
+// This holds for every kind of request, but for the heartbeats that keep a seat, and for a small share that each known node has.
 func (u *uplink) afford(j *job, reply wire.Message) wire.Message {
 	now := time.Now()
 	if j.priority == flow.Small && j.expected > 0 && wire.ContentBytes(reply) > j.expected {
@@ -205,6 +205,9 @@ func (u *uplink) afford(j *job, reply wire.Message) wire.Message {
 		length = len(wire.Append(nil, reply))
 	}
 	if length <= j.expected+readBufferBytes || j.expected > 0 && j.onHold != nil && length > datagram.WholeBytes { // the latter takes turns
+		return reply
+	}
+	if u.shaper.MayOverdraw(now, j.account, onTheWire(length)) {
 		return reply
 	}
 	u.node.counters.Count(flow.UplinkFull)

@@ -148,3 +148,34 @@ func TestAFloodOfFirstAsksDoesNotKeepANeighbourFromItsCookie(t *testing.T) {
 		t.Errorf("%d of a neighbour's asks were ignored, and its call ended with: %v", s.counters[flow.OverLimit].Load(), a.Err)
 	}
 }
+
+// A reader of large blocks keeps a limited node in debt. A handover's long replies must get through all the same, also beside two greedy members.
+func TestAGreedyReaderDoesNotKeepLongRepliesFromANeighbour(t *testing.T) {
+	const limit, seconds = 100_000, 120
+	for _, request := range []wire.Message{new(wire.ListPending), new(wire.Urgent), new(wire.FetchSeat)} {
+		synctest.Test(t, func(t *testing.T) {
+			l, asked := newLimited(t, limit), int64(0)
+			l.memory[wire.ClassOf(request)] = flow.NewPool(1 << 20)
+			var served atomic.Int64
+			for tick := range 50 * seconds {
+				time.Sleep(20 * time.Millisecond)
+				l.ask(flow.Account{ID: proof.Key{2}}, query(len(content)), func(bool) {})
+				l.ask(flow.Account{ID: proof.Key{3, byte(tick % 2)}, Known: true}, request, func(bool) {})
+				if tick%250 == 249 {
+					asked++
+					l.ask(flow.Account{ID: proof.Key{1}, Known: true}, request, func(ok bool) {
+						if ok {
+							served.Add(1)
+						}
+					})
+				}
+			}
+			if time.Sleep(time.Minute); served.Load() < asked/4 {
+				t.Errorf("%T: %d of a neighbour's %d requests were served", request, served.Load(), asked)
+			}
+			if sent := l.sent.Load(); sent > limit*seconds+2*int64(len(content)) {
+				t.Errorf("%T: %d bytes were sent in %d seconds", request, sent, seconds)
+			}
+		})
+	}
+}
