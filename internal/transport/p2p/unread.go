@@ -25,6 +25,8 @@ const (
 	maxUnreadBytes = 64 << 20
 	// A connection holds freeUnreadBytes without a charge, which covers the requests of any reader.
 	freeUnreadBytes = 8 << 10
+	// Yamux keeps each frame in a buffer of its own, which takes up to frameOverheadBytes more than its bytes.
+	frameOverheadBytes = 48
 	// unreadPoll is how often a connection that has been left unread asks again for room.
 	unreadPoll = 20 * time.Millisecond
 
@@ -46,14 +48,17 @@ type meteredConn struct {
 	stream  uint32 // which they are for
 
 	mu      sync.Mutex
-	unread  map[uint32]int // nil once the connection is closed
+	unread  map[uint32]*backlog // nil once the connection is closed
 	total   int
 	hold    flow.Hold
 	charged int
 }
 
+// A backlog is what one stream holds unread, and the memory that this takes.
+type backlog struct{ bytes, memory int }
+
 func (g *gate) meter(c net.Conn) *meteredConn {
-	m := &meteredConn{Conn: c, gate: g, unread: make(map[uint32]int)}
+	m := &meteredConn{Conn: c, gate: g, unread: make(map[uint32]*backlog)}
 	secure, isSecure := c.(sec.SecureConn)
 	if addr, err := manet.FromNetAddr(c.RemoteAddr()); isSecure {
 		id := keyOfID(secure.RemotePeer())
@@ -98,52 +103,73 @@ func (m *meteredConn) makeRoom() bool {
 	return true
 }
 
-// count follows the frames in some bytes. It reports false if far more streams have been opened than yamux accepts.
+// count follows the frames in some bytes. It reports false if they open a stream twice, or far more streams than yamux accepts.
 func (m *meteredConn) count(b []byte) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for len(b) > 0 && m.unread != nil {
 		if n := min(uint32(len(b)), m.payload); n > 0 {
-			if _, open := m.unread[m.stream]; open {
-				m.unread[m.stream], m.total = m.unread[m.stream]+int(n), m.total+int(n)
-			}
+			m.add(int(n), int(n))
 			b, m.payload = b[n:], m.payload-n
 			continue
 		}
 		n := min(len(b), frameHeaderBytes-len(m.header))
 		if m.header, b = append(m.header, b[:n]...), b[n:]; len(m.header) == frameHeaderBytes {
-			m.beginFrame(m.header)
+			if !m.beginFrame(m.header) {
+				return false
+			}
 			m.header = m.header[:0]
 		}
 	}
 	return len(m.unread) <= 16*maxStreams
 }
 
-func (m *meteredConn) beginFrame(header []byte) {
+// add counts something of the present frame.
+func (m *meteredConn) add(bytes, memory int) {
+	if held := m.unread[m.stream]; held != nil {
+		held.bytes, held.memory, m.total = held.bytes+bytes, held.memory+memory, m.total+memory
+	}
+}
+
+// beginFrame reports false if the frame opens a stream that we have not ended yet.
+func (m *meteredConn) beginFrame(header []byte) bool {
 	kind, flags := header[1], binary.BigEndian.Uint16(header[2:])
 	if m.stream = binary.BigEndian.Uint32(header[4:]); kind == dataFrame {
 		m.payload = binary.BigEndian.Uint32(header[8:])
 	}
 	if (kind == dataFrame || kind == windowFrame) && flags&opensStream != 0 {
-		m.unread[m.stream] += 0
+		if m.unread[m.stream] != nil {
+			return false
+		}
+		m.unread[m.stream] = new(backlog)
 	}
+	if m.payload > 0 {
+		m.add(0, frameOverheadBytes)
+	}
+	return true
 }
 
-// release takes note that so many of a stream's bytes have been read, or that the stream has ended.
-func (m *meteredConn) release(stream uint32, bytes int, ended bool) {
+func (m *meteredConn) backlogOf(stream uint32) *backlog {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	held, open := m.unread[stream]
-	switch {
-	case !open:
+	return m.unread[stream]
+}
+
+// release takes note that so many of the stream's bytes have been read, or that it has ended.
+func (s meteredStream) release(bytes int, ended bool) {
+	m, held := s.conn, s.held
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if held == nil || m.unread[s.StreamID()] != held { // it has ended before, and its number may be another's by now
 		return
-	case ended:
-		bytes = held
-		delete(m.unread, stream)
-	default:
-		m.unread[stream] -= bytes
 	}
-	m.total -= bytes
+	freed := held.memory
+	if ended {
+		delete(m.unread, s.StreamID())
+	} else if bytes < held.bytes {
+		freed = int(int64(held.memory) * int64(bytes) / int64(held.bytes))
+	}
+	held.bytes, held.memory, m.total = held.bytes-bytes, held.memory-freed, m.total-freed
 	if over := m.charged - max(m.total-freeUnreadBytes, 0); over > 0 {
 		m.charged -= over
 		m.gate.unread.Give(&m.hold, over)
@@ -171,17 +197,18 @@ func (s meteredSession) AcceptStream() (network.MuxedStream, error) {
 	if err != nil {
 		return nil, asLibp2p(err)
 	}
-	return meteredStream{stream, s.conn}, nil
+	return meteredStream{stream, s.conn, s.conn.backlogOf(stream.StreamID())}, nil
 }
 
 type meteredStream struct {
 	*yamux.Stream
 	conn *meteredConn
+	held *backlog
 }
 
 func (s meteredStream) Read(b []byte) (int, error) {
 	n, err := s.Stream.Read(b)
-	s.conn.release(s.StreamID(), n, false)
+	s.release(n, false)
 	return n, asLibp2p(err)
 }
 
@@ -192,14 +219,14 @@ func (s meteredStream) Write(b []byte) (int, error) {
 
 // Close and the resets let go of the bytes only afterwards, since they can wait for a connection that takes no frames.
 func (s meteredStream) Close() error {
-	defer s.conn.release(s.StreamID(), 0, true)
+	defer s.release(0, true)
 	return s.Stream.Close()
 }
 
 func (s meteredStream) Reset() error { return s.ResetWithError(0) }
 
 func (s meteredStream) ResetWithError(code network.StreamErrorCode) error {
-	defer s.conn.release(s.StreamID(), 0, true)
+	defer s.release(0, true)
 	return s.Stream.ResetWithError(uint32(code))
 }
 
