@@ -186,6 +186,24 @@ func TestAForgerBuysOneCheckAndIsReported(t *testing.T) {
 	w.wantHeld(peers[:1], good)
 }
 
+// The transport takes an invalid request for a forgery, which costs its sender all its credit.
+func TestAnOfferIsNoForgeryToAPeerThatIsBehindOnTheStewards(t *testing.T) {
+	w, peers := newWorld(t)
+	saved := w.commit("atlas", 1, 10)
+	c := wire.Copy{Proof: *saved.proof, Bytes: saved.bytes}
+	c.Proof.Charter.Anchor.Epoch.Council++
+	_, err := peers[0].cfg.Verifier.Verify(&c.Proof, 0)
+	if !errors.Is(err, proof.ErrUnknownCouncil) {
+		t.Fatalf("the proof fails with: %v", err)
+	}
+	if f, ok := peers[0].Handle(peers[1].id, &wire.Offer{Copies: []wire.Copy{c}}).(*wire.Failure); !ok || f.Reason != wire.ErrBusy {
+		t.Errorf("got %v", f)
+	}
+	if peers[0].hasProof(c.Proof.Proposal.Ref()) || len(found(findings.BadProof, peers[0])) > 0 {
+		t.Error("the proof was kept, or its sender was reported")
+	}
+}
+
 // direct is an rpc.Caller that calls a world's peers on goroutines.
 type direct struct{ *peer }
 

@@ -57,6 +57,8 @@ func reply(m wire.Message, err error) wire.Message {
 	switch {
 	case errors.Is(err, store.ErrFull):
 		return wire.Fail(wire.ErrFull)
+	case errors.Is(err, proof.ErrUnknownCouncil): // no fault of the sender's, if this peer is behind
+		return wire.Fail(fmt.Errorf("%w: %w", wire.ErrBusy, proof.ErrUnknownCouncil))
 	case err != nil:
 		return wire.Fail(err)
 	}
