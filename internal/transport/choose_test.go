@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -137,6 +138,31 @@ func TestFalseAddressesDoNotHoldUpAStreamToTheRightOne(t *testing.T) {
 	}
 	const timeout = 4 * time.Second
 	begin(reader, lie, query(10), timeout)
+	time.Sleep(500 * time.Millisecond)
+
+	began := time.Now()
+	if _, err := rpc.As[*wire.Bytes](<-begin(reader, contact(member), query(10), timeout)); err != nil || time.Since(began) > time.Second {
+		t.Errorf("the call to the right address ended after %v with: %v", time.Since(began).Round(time.Millisecond), err)
+	}
+}
+
+// The same holds when guides name many nodes at such addresses.
+func TestManyFalseAddressesDoNotHoldUpAStreamToTheRightOne(t *testing.T) {
+	if knownbug.OpenTimed(t, "transport-24") {
+		return
+	}
+	const timeout = 4 * time.Second
+	member, reader := server(t, library), start(t, Config{StreamsOnly: true}, nil)
+	for range 3 * 7 { // three cohorts
+		lie := proof.Contact{ID: proof.NewSecret().Key()}
+		for range proof.MaxAddrs {
+			mute, err := net.Listen("tcp", "127.0.0.1:0")
+			must(t, err)
+			defer mute.Close()
+			lie.Addrs = append(lie.Addrs, fmt.Sprint("/ip4/127.0.0.1/tcp/", mute.Addr().(*net.TCPAddr).Port))
+		}
+		begin(reader, lie, query(10), timeout)
+	}
 	time.Sleep(500 * time.Millisecond)
 
 	began := time.Now()

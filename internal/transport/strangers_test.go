@@ -3,7 +3,9 @@ package transport
 import (
 	"bytes"
 	"io"
+	"math/rand/v2"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,7 +14,10 @@ import (
 
 	ma "github.com/multiformats/go-multiaddr"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
+	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/transport/site"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -101,4 +106,42 @@ func TestOneRelayedCallerCannotShutOutTheOthers(t *testing.T) {
 			t.Errorf("after a stranger's streams have been silent for a minute, a writer by the same relay is not served: %v", err)
 		}
 	})
+}
+
+// turnsBesideAFlood returns how many of its 40 datagrams in 20 s a writer without credit gets a turn for.
+// Meanwhile a stranger at 203.0.113.7 sends 20,000 a second, under a hundred identities that have no credit either.
+func turnsBesideAFlood(writerAt string) (turns int) {
+	const gap, perTry = 50 * time.Microsecond, 10_000
+	credit, now, random := flow.NewCredit(), time.Unix(1e9, 0), rand.New(rand.NewPCG(1, 2))
+	ask := func(at time.Time, from proof.Key, addr string) bool {
+		credit.Settle(from, flow.FirstCredit, flow.Wasted)
+		_, ok := credit.BorrowOn(at, site.AccountOf(from, false, netip.MustParseAddr(addr)), from, callBytes(wire.Write), 0)
+		return ok
+	}
+	for range 40 {
+		moment := random.IntN(perTry)
+		for i := range perTry {
+			now = now.Add(gap)
+			ask(now, proof.Key{2, byte(i % 100)}, "203.0.113.7")
+			if i == moment && ask(now.Add(gap/2), proof.Key{1}, writerAt) {
+				turns++
+			}
+		}
+	}
+	return turns
+}
+
+func TestAWriterWithoutCreditGetsTurnsBesideAFloodFromElsewhere(t *testing.T) {
+	if turns := turnsBesideAFlood("198.51.100.1"); turns < 10 {
+		t.Errorf("the writer got %d turns", turns)
+	}
+}
+
+func TestAWriterWithoutCreditGetsTurnsBesideAFloodFromItsOwnAddress(t *testing.T) {
+	if knownbug.Open(t, "transport-23") {
+		return
+	}
+	if turns := turnsBesideAFlood("203.0.113.7"); turns < 10 {
+		t.Errorf("the writer got %d turns", turns)
+	}
 }

@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** A stream may spend 256 bytes on naming its protocol. The bytes that yamux holds unread are counted as its frames pass, and are charged to a pool of 64 MiB for strangers and as much for known nodes. A connection that finds no room is left unread, and the most stalled are closed.
 
-**Cost.** A little work for each frame. A node that is told to listen on QUIC has only that library's limit for each connection there.
+**Cost.** A little work for each frame. A node that is told to listen on QUIC has only that library's limit for each connection there ([transport-25](transport-25.md)). [transport-21](transport-21.md) closed two ways round the count.
 
 **Test.** `TestAStrangersUnreadStreamsTakeLittleMemory` and `TestAcceptedStreamsThatAreLeftUnreadTakeLittleMemory` in `internal/transport/p2p`.

@@ -2,14 +2,18 @@ package p2p
 
 import (
 	"bytes"
+	"log/slog"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	ma "github.com/multiformats/go-multiaddr"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -81,5 +85,43 @@ func TestAcceptedStreamsThatAreLeftUnreadTakeLittleMemory(t *testing.T) {
 	time.Sleep(2 * dialTimeout)
 	if held := heap() - before; held > most {
 		t.Errorf("%d connections of a stranger's hold %d MiB", connections, held>>20)
+	}
+}
+
+// QUIC takes in a window for each connection. One address may open a thousand.
+func TestStreamsThatAreLeftUnreadOnQUICTakeLittleMemory(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "transport-25") {
+		return
+	}
+	const connections, most = 200, 100 << 20
+	identity := proof.NewSecret()
+	host, err := New(Config{
+		Identity: identity, Listen: []string{"/ip4/127.0.0.1/udp/0/quic-v1"}, MaxConnections: 1000,
+		Accept:   func(proof.Key, ma.Multiaddr, wire.Class, Stream) {},
+		Bypassed: func(proof.Key) {}, Counters: new(flow.Counters), Log: slog.New(slog.DiscardHandler),
+	})
+	must(t, err)
+	defer host.Close()
+	victim, junk := proof.Contact{ID: identity.Key(), Addrs: host.Addrs()}, make([]byte, 1<<20)
+
+	var sending sync.WaitGroup
+	var taken atomic.Int64
+	for range connections {
+		stranger, _ := startPeer(t, proof.NewSecret())
+		for range 2 {
+			s, err := stranger.Open(victim, wire.Read)
+			if err != nil {
+				break
+			}
+			sending.Go(func() {
+				s.SetWriteDeadline(time.Now().Add(2 * time.Second))
+				n, _ := s.Write(junk)
+				taken.Add(int64(n))
+			})
+		}
+	}
+	if sending.Wait(); taken.Load() > most && host.Connections() == connections {
+		t.Errorf("%d connections of a stranger's hold %d MiB", connections, taken.Load()>>20)
 	}
 }
