@@ -6,7 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/libp2p/go-libp2p/core/transport"
 	circuit "github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/client"
 	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/pb"
@@ -48,13 +51,30 @@ func (h *Host) addRelaying(up transport.Upgrader) error {
 		h.closers = append(h.closers, service)
 	}
 	if h.config.Relays != nil {
-		return circuit.AddTransport(h.libp2p, up)
+		return circuit.AddTransport(choosyHost{h.libp2p}, up)
 	}
 	dialOnly, err := circuit.New(h.libp2p, up)
 	if err != nil {
 		return err
 	}
 	return h.swarm.AddTransport(dialOnly)
+}
+
+// chosenKey is where the peerstore keeps that we have asked a node to relay for us.
+const chosenKey = "chosen"
+
+// A choosyHost takes callers only from relays that it has chosen. A relayed caller has an
+// account by its identity, so a stranger who could be its own relay would have any number.
+type choosyHost struct{ host.Host }
+
+func (h choosyHost) SetStreamHandler(id protocol.ID, handle network.StreamHandler) {
+	h.Host.SetStreamHandler(id, func(s network.Stream) {
+		if _, err := h.Peerstore().Get(s.Conn().RemotePeer(), chosenKey); err != nil {
+			s.Reset()
+			return
+		}
+		handle(s)
+	})
 }
 
 // reserve renews the host's places on relays, replaces those that it has lost, and announces them. It returns
@@ -91,6 +111,7 @@ func (h *Host) reserve(former []proof.Contact) (relays []proof.Contact) {
 func (h *Host) reserveAt(relay proof.Contact) error {
 	err := h.dial(relay)
 	if err == nil {
+		h.note(peerID(relay.ID), chosenKey, true)
 		err = h.askForPlace(peerID(relay.ID))
 	}
 	if err == nil {

@@ -7,7 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/pb"
+	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/proto"
 	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/relay"
+	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/util"
 	ma "github.com/multiformats/go-multiaddr"
 
 	"lanternpost.org/lanternpost/internal/flow"
@@ -91,4 +94,35 @@ func TestAHiddenPeerWhoseClockIsAheadGetsAPlaceOnARelay(t *testing.T) {
 
 	hidden, _ := startPeer(t, proof.NewSecret())
 	must(t, hidden.reserveAt(contact))
+}
+
+// A relayed caller has an account by its identity. A stranger who could be its own relay would have as many as it liked.
+func TestOnlyAChosenRelayMayBringCallers(t *testing.T) {
+	identity := proof.NewSecret()
+	host, err := New(Config{
+		Identity: identity, Listen: []string{"/ip4/127.0.0.1/tcp/0"}, Relay: true, MaxConnections: testConnections,
+		Relays:   func() []proof.Contact { return nil },
+		Bypassed: func(proof.Key) {}, Counters: new(flow.Counters), Log: slog.New(slog.DiscardHandler),
+	})
+	must(t, err)
+	defer host.Close()
+	victim := proof.Contact{ID: identity.Key(), Addrs: host.Addrs()}
+	bringsCaller := func(h *Host) bool {
+		s, err := h.libp2p.NewStream(t.Context(), peerID(victim.ID), proto.ProtoIDv2Stop)
+		must(t, err)
+		defer s.Reset()
+		s.SetDeadline(time.Now().Add(dialTimeout))
+		caller := &pb.Peer{Id: []byte(peerID(proof.NewSecret().Key()))}
+		util.NewDelimitedWriter(s).WriteMsg(&pb.StopMessage{Type: pb.StopMessage_CONNECT.Enum(), Peer: caller})
+		var reply pb.StopMessage
+		return util.NewDelimitedReader(s, 4<<10).ReadMsg(&reply) == nil && reply.GetStatus() == pb.Status_OK
+	}
+	other, contact := startPeer(t, proof.NewSecret())
+	must(t, other.reserveAt(victim)) // a place of its own gives it no right
+	if bringsCaller(other) {
+		t.Error("a stranger has brought a caller")
+	}
+	if must(t, host.reserveAt(contact)); !bringsCaller(other) {
+		t.Error("a relay on which the host has a place cannot bring a caller")
+	}
 }
