@@ -27,6 +27,7 @@ var (
 	errOldIndex = errors.New("the index refers to segments that are gone")
 	errUnread   = errors.New("the log has records that the index has not seen")
 	errLoss     = errors.New("the log has less than it should")
+	errNewIndex = errors.New("run the release that made it, or delete the folder named index to have it rebuilt")
 )
 
 // lossNote is set while a loss that only the old index showed has yet to be answered by a new id.
@@ -113,7 +114,7 @@ func (s *Store) load(cause error, reached Mark) error {
 	if cause == nil {
 		found, cause = s.resume()
 	}
-	if errors.Is(cause, ErrUnreadable) || errors.Is(cause, seglog.ErrSync) {
+	if errors.Is(cause, ErrUnreadable) || errors.Is(cause, seglog.ErrSync) || errors.Is(cause, errNewIndex) {
 		return errors.Join(cause, log.Close()) // that is no fault of the index's
 	}
 	if cause != nil {
@@ -172,6 +173,9 @@ func (s *Store) resume() (found findings, err error) {
 			err = errors.Join(err, table.Close())
 		}
 	}()
+	if err := refuseNewer(table); err != nil {
+		return found, err
+	}
 	s.use(table)
 	if err := s.checkIndex(); err != nil {
 		return found, err
@@ -181,6 +185,15 @@ func (s *Store) resume() (found findings, err error) {
 	}
 	found.flaws = s.aside.flaws.with(found.flaws)
 	return found, err
+}
+
+// refuseNewer returns an error if a later release made the index. One that cannot be read is for checkIndex.
+func refuseNewer(table index.Table) error {
+	saved, _ := table.Get(stateSpace.key(nil))
+	if version, _ := binary.Uvarint(saved); version > indexVersion {
+		return fmt.Errorf("the index has format version %d, but this program reads version %d; %w", version, indexVersion, errNewIndex)
+	}
+	return nil
 }
 
 // checkIndex reads the saved state, and says why it does not fit the log.

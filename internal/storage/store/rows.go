@@ -101,8 +101,8 @@ func (st *state) weight(collection proof.Key) int64 {
 	return st.usage.Collections[collection] + st.records[collection]*RecordBytes + st.forfeits[collection]
 }
 
-// indexVersion changes with the form of any key or value. An index of another
-// version is rebuilt, but for the one that lacks only the counts of records.
+// indexVersion changes with the form of any key or value. An index of a later version is refused.
+// One of an earlier version is rebuilt, but for the one that lacks only the counts of records.
 const (
 	indexVersion     = 5
 	uncountedVersion = 4

@@ -13,6 +13,7 @@ import (
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/disk"
+	"lanternpost.org/lanternpost/internal/storage/store/index"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -211,6 +212,31 @@ func TestFolderHasOneUserAtATime(t *testing.T) {
 	check(r.Close())
 	wantError(t, errorOf(r.Top(proof.BlockID{})), store.ErrClosed)
 	r.open()
+}
+
+func TestANewerIndexIsRefusedAndLeftAlone(t *testing.T) {
+	dir, c := t.TempDir(), newWorldOf(5, 7).commit("atlas", 1, 500)
+	s := must(store.Open(dir, store.Options{}))
+	must(s.AddProof(c.Verified, c.data))
+	check(s.Close())
+	folder := disk.New(dir)
+	key, future := []byte("x"), []byte("\x7ffrom the future") // the index's state, which begins with its version
+	table := must(folder.OpenTable())
+	check(table.Write([]index.Change{{Key: key, Value: future}}))
+	check(table.Close())
+
+	if _, err := store.Open(dir, store.Options{}); err == nil || !strings.Contains(err.Error(), "format version 127") {
+		t.Fatalf("got the error %v, want one that names the version", err)
+	}
+	table = must(folder.OpenTable())
+	equal(t, "the index's state", string(must(table.Get(key))), string(future))
+	check(table.Close())
+
+	// The error says that this is the way back to an older program.
+	check(os.RemoveAll(filepath.Join(dir, "index")))
+	s = must(store.Open(dir, store.Options{}))
+	equal(t, "the bytes", string(must(s.Bytes(c.Ref()))), string(c.data))
+	check(s.Close())
 }
 
 func TestNewerFormatIsRefusedAndLeftAlone(t *testing.T) {
