@@ -154,6 +154,12 @@ var plantedBugs = []struct {
 	{"condition passes over a delete", Conditional, func(s *script) { s.put('a', 1); s.delete(2); s.putIf(1, 'b', 3) }},
 	{"condition passes over a prune", Conditional, func(s *script) { s.put('a', 1); s.prune(1, 'a', 2); s.putIf(1, 'b', 3) }},
 	{"if-absent overwrites what followed a delete", Conditional, func(s *script) { s.delete(1); s.put('a', 2); s.putIf(0, 'b', 3) }},
+	{"if-absent overwrites, and a delete fails later", Conditional, func(s *script) {
+		s.put('a', 1)
+		s.putIf(0, 'b', 2)
+		s.call(history.Delete, 0, 0, history.Unknown, 0)
+	}},
+	{"if-absent overwrites what was pruned", Conditional, func(s *script) { s.delete(1); s.put('a', 2); s.prune(2, 'a', 3); s.putIf(0, 'b', 4) }},
 	{"conflict with nobody after a delete", Conditional, func(s *script) { s.delete(1); s.put('a', 2); s.putIfFails(2, 'b', history.Conflict) }},
 	{"if-absent overwrites", Conditional, func(s *script) { s.put('a', 1); s.putIf(0, 'b', 2) }},
 	{"takes effect twice", Conditional, func(s *script) { s.putIf(0, 'a', 1); s.put('b', 2); s.get('a', 3) }},
@@ -253,6 +259,12 @@ func TestWhatTheDesignAllowsIsNoViolation(t *testing.T) {
 			s.delete(2)
 			s.putIf(0, 'b', 3)
 			s.putIfFails(1, 'c', history.Conflict)
+		},
+		"created anew after a prune of the tombstone": func(s *script) {
+			s.put('a', 1)
+			s.delete(2)
+			s.prune(2, 0, 3)
+			s.putIf(0, 'b', 4)
 		},
 		"perhaps deleted": func(s *script) { s.put('a', 1); s.call(history.Delete, 0, 0, history.Unknown, 0); s.absent() },
 		"pruned":          func(s *script) { s.lostRevision(); s.put('b', 2); s.prune(2, 'b', 3); s.get('b', 3) },

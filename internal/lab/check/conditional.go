@@ -89,7 +89,7 @@ func (c *checker) checkAmongOrders(b *block) {
 		}
 		switch {
 		case w.saved():
-			if x := b.overwritten(w); x != nil {
+			if x := b.overwritten(w, c.history.Skew); x != nil {
 				c.violatedWithinF(Conditional, w, "%v cannot have been committed on top of %v", w, x.Revision)
 				continue
 			}
@@ -104,7 +104,7 @@ func (c *checker) checkAmongOrders(b *block) {
 }
 
 // overwritten returns a commit that a saved conditional write has passed over, if there is one.
-func (b *block) overwritten(w *call) *call {
+func (b *block) overwritten(w *call, skew time.Duration) *call {
 	i, _ := b.find(w.Revision)
 	for i > 0 && b.commits[i-1].Op != history.Delete && b.commits[i-1].Op != history.Prune && b.commits[i-1].Content == w.Content {
 		i-- // an earlier commit of the same write
@@ -112,9 +112,14 @@ func (b *block) overwritten(w *call) *call {
 	if i == 0 || !w.Want.Before(b.commits[i-1].Revision) {
 		return nil
 	}
-	// A tombstone counts as no revision, and one may have been committed where nobody saw it.
+	// A tombstone counts as no revision, and one may have been committed where nobody saw it. A prune leaves it a tombstone.
+	last := i - 1
+	for last > 0 && b.commits[last].Op == history.Prune {
+		last--
+	}
 	deleted := func(x *call) bool {
-		return x.Op == history.Delete && (x.Outcome == history.Unknown || !x.Revision.Before(b.commits[i-1].Revision) && x.Revision.Before(w.Revision))
+		return x.Op == history.Delete && !precedes(w, x, skew) &&
+			(x.Outcome == history.Unknown || !x.Revision.Before(b.commits[last].Revision) && x.Revision.Before(w.Revision))
 	}
 	if w.Want.IsZero() && slices.ContainsFunc(b.orders, deleted) {
 		return nil
