@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** It votes again only if all the others answer, and those who remember are over a third of the council, have finished the forgotten round, and name the same lock. Either nothing can then have been decided, or the honest ones keep any other block from a quorum.
 
-**Cost.** The block waits if a steward is away or the locks differ, which is [stewards-23](stewards-23.md). `wire.Progress` has two more fields. As ever, votes that no honest steward can show are not guarded: a steward that has forgotten those counts as one of the bad third for that block.
+**Cost.** The block waits if a steward is away or the locks differ, which is [stewards-23](stewards-23.md). `wire.Progress` has two more fields. Votes that no honest steward can show are not guarded, which is [stewards-24](stewards-24.md).
 
 **Test.** `TestARestoredStewardAndALiarDoNotDecideABlockAgain` and `TestAStewardVotesAgainOnlyIfNoDecisionCanBeHiddenFromIt` in `internal/steward/comet`.

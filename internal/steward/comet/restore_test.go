@@ -297,10 +297,22 @@ func restoreWhileAnotherIsDead(t *testing.T) *quartet {
 	return q
 }
 
-// Steward 0 sees steward 2 vote, and is cut off while the others decide that block. Then 3 is cut off in its turn,
-// 2 loses its folder, and 1 lies: it says that it has decided nothing.
 func TestARestoredStewardAndALiarDoNotDecideABlockAgain(t *testing.T) {
 	slow.Test(t)
+	tryToDecideTwice(t, true)
+}
+
+func TestARestoredStewardAndALiarDoNotDecideAgainWhatTheThirdNeverSaw(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "stewards-24") {
+		return
+	}
+	tryToDecideTwice(t, false)
+}
+
+// Steward 0 is cut off while the others decide a block, perhaps after it has seen steward 2 vote on that.
+// Then 3 is cut off in its turn, 2 loses its folder, and 1 lies: it says that it has decided nothing.
+func tryToDecideTwice(t *testing.T, seen bool) {
 	q := newQuartet(t, 0)
 	for seat := range q.engines {
 		if err := q.sync(seat, time.Minute); err != nil {
@@ -324,10 +336,12 @@ func TestARestoredStewardAndALiarDoNotDecideABlockAgain(t *testing.T) {
 		q.stop[seat]()
 	}
 
-	last := signedVote(q.net, 2, cmtproto.PrecommitType, before+1, 0)
-	q.shown.Store(last)
 	q.start(0, Config{Dir: dir(0)})
-	q.deliver(0, signedVote(q.net, 2, cmtproto.PrevoteType, before+1, 0), last)
+	if seen {
+		last := signedVote(q.net, 2, cmtproto.PrecommitType, before+1, 0)
+		q.shown.Store(last)
+		q.deliver(0, signedVote(q.net, 2, cmtproto.PrevoteType, before+1, 0), last)
+	}
 	q.start(1, Config{Dir: pretended})
 	q.start(2, Config{Dir: t.TempDir()})
 	if q.sync(0, 30*time.Second) == nil {
