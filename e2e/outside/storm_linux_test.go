@@ -423,6 +423,17 @@ func (s *storm) noLiarHolds(lie string) {
 	}
 }
 
+func TestMembersThatKeepCopiesBackAreReported(t *testing.T) {
+	onlyIfLong(t)
+	s := startStorm(t, "local", false)
+	s.lie([]string{"drop", "withhold", "deny"}[*stormSeed%3])
+	for _, liar := range s.bad {
+		s.reported("an omission", func(f finding) bool { return f.Kind == "omission" && f.Peer == liar.ID })
+	}
+	s.lie()
+	s.settle()
+}
+
 // Far more than f disks are emptied, twice. Whatever misses something that was saved must say that it has a gap.
 func TestTheMixedLoadIsToldOfEveryGap(t *testing.T) {
 	onlyIfLong(t)
@@ -442,6 +453,8 @@ func TestTheMixedLoadIsToldOfEveryGap(t *testing.T) {
 		s.heal(forever)
 	}
 	s.awaitStatus("the gaps are written off", func(s status) bool { return s.Incomplete == 0 && s.WriteOffs > 0 })
+	s.awaitVerdict(damaged, "write-off")
+	s.reported("the write-off", func(f finding) bool { return f.Kind == "write-off" })
 	since := now()
 	s.load.works("after the write-off")
 	eventually(t, "folders are added again", func() error {
