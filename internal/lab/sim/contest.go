@@ -20,8 +20,8 @@ import (
 const (
 	episodes = 10
 	// callBound is how long an honest call may take while only the gang is against it.
-	// A real client gives up after half of that without progress.
-	callBound = 20 * time.Second
+	// A real client gives up after that long without progress.
+	callBound = 10 * time.Second
 	// handoverBound is how long the honest members may take to open a term, among liars.
 	handoverBound = 60 * time.Second
 )
@@ -34,14 +34,20 @@ type contest struct {
 	liars       []*peer
 	revoked     bool // the gang's writer is; otherwise it has the right to get in the owner's way
 	bulky       bool // all that is written is large
+	aged        bool // the block has a long history, and repair is often left alone with the gang
 	mustSucceed bool
 	written     map[proof.Revision]proof.Change // by the saved writes
+	unfinished  uint32                          // the size of the largest write whose outcome is unknown
+	heaviest    int64                           // the most that the collection has weighed at an honest member
 }
 
 // Contest plays one seed's contest, and tells the story to trace unless that is nil.
 func Contest(seed uint64, trace io.Writer) Result {
 	c := newContest(seed, trace)
 	defer c.end()
+	if c.aged {
+		c.writeHistory()
+	}
 	for range episodes {
 		if len(c.result.Violations) == 0 {
 			c.episode()
@@ -54,6 +60,9 @@ func Contest(seed uint64, trace io.Writer) Result {
 	if c.revoked { // a present writer may sign what it likes, conditions included
 		c.judgeProposals()
 		c.judgeForgeries()
+	}
+	if len(c.result.Violations) == 0 && c.chance(0.15) {
+		c.endInDisaster()
 	}
 	return c.result
 }
@@ -75,10 +84,12 @@ func newContest(seed uint64, trace io.Writer) *contest {
 	w.verifier, w.names, w.granting = w.keys.Verifier(), []string{"atlas"}, true
 	w.blocks = []proof.BlockID{w.block("atlas")}
 	w.conditions.delay, w.distances = 2*time.Millisecond, pick(w, spreadOut...)
+	w.quota = pick[int64](w, 0, 0, 0, 0, 0, 0, 40<<10, 400<<10)
 	w.found()
 	w.calm, w.clients = true, nil // none of the clients is the gang's writer
 
 	c := &contest{gang: w.newGang(), revoked: w.chance(0.85), bulky: w.chance(0.25), written: make(map[proof.Revision]proof.Change)}
+	c.aged = w.quota == 0 && w.chance(0.08)
 	if c.revoked {
 		w.revoke()
 	}
@@ -101,6 +112,23 @@ var spreadOut = [][]time.Duration{
 	{2 * time.Millisecond, 15 * time.Millisecond, 60 * time.Millisecond, 110 * time.Millisecond},
 }
 
+// writeHistory saves more revisions than fit in a few pages, while the gang only watches. Most often it then prunes them.
+func (c *contest) writeHistory() {
+	c.redraw()
+	c.meddling, c.mustSucceed = 0, true
+	writer := c.newcomer()
+	for left := 2 * wire.MaxProofs; left >= 0; left-- {
+		c.call(writer, func(client *client, t *task) (string, error) {
+			q := quorum.Write{Collection: c.keys.Owner.Key(), Name: c.names[0], Writer: c.keys.Owner}
+			q.Change, q.Bytes = c.newChange()
+			if q.Change.Parent = client.floor(c.blocks[0]); left == 0 && c.chance(0.7) {
+				q.Change.Conditional, q.Change.KeepFrom = true, q.Change.Parent
+			}
+			return "put of a long history", c.write(client, t, q)
+		})
+	}
+}
+
 // episode has the gang draw new habits, against which a client makes some calls.
 func (c *contest) episode() {
 	c.redraw()
@@ -108,21 +136,43 @@ func (c *contest) episode() {
 	if len(c.clients) == 0 || c.chance(0.6) {
 		c.clients = append(c.clients, c.newcomer())
 	}
-	client := pick(c.world, c.clients[len(c.clients)-1], pick(c.world, c.clients...))
+	chosen := pick(c.world, c.clients[len(c.clients)-1], pick(c.world, c.clients...))
 
 	until := c.now
 	if c.chance(0.4) {
-		c.mustSucceed, c.clients = false, nil // a client that has been turned away rightly holds its next calls back
-		until = pick(c.world, c.rotate, c.reboot, c.harass, c.harass, c.harass, c.fillDisk, c.failReads)()
+		// A client that has been turned away rightly holds its next calls back. The others go on, with routes that may be stale.
+		c.mustSucceed, c.clients = false, slices.DeleteFunc(c.clients, func(o *client) bool { return o == chosen })
+		until = pick(c.world, c.rotate, c.reboot, c.harass, c.harass, c.harass, c.fillDisk, c.failReads, c.failWrites)()
+	} else if c.chance(0.05) || c.aged && c.chance(0.7) {
+		until += 3 * c.genesis.Timing.Reconcile.Std() // repair is left alone with the gang
 	}
 	for range 5 {
 		if c.chance(0.15) {
 			c.replay(pick(c.world, c.liars...))
 		}
-		c.call(client, pick(c.world, c.put, c.put, c.put, c.putIf, c.putIf, c.get, c.get, c.getOld, c.log, c.interrupt, c.where, c.status))
+		c.call(chosen, pick(c.world, c.put, c.put, c.put, c.putIf, c.putIf, c.get, c.get, c.getOld, c.log, c.interrupt, c.where, c.status))
 	}
-	c.runFor(max(until-c.now, 0))
+	for c.now < until && len(c.result.Violations) == 0 {
+		c.runFor(min(until-c.now, time.Second))
+	}
 	c.awaitOpenTerm()
+	if c.mustSucceed {
+		c.volley(chosen, 4, c.put, c.putIf, c.putIf)
+		c.volley(chosen, 14, c.get, c.get, c.get, c.get, c.getOld, c.log) // which cost little to simulate
+	}
+}
+
+// volley has the gang draw new habits for each of many calls. One call meets only a few kinds of request, so all of those get some.
+func (c *contest) volley(regular *client, calls int, kinds ...func(*client, *task) (string, error)) {
+	for range calls {
+		c.redraw()
+		c.meddling = 1
+		caller := regular
+		if c.chance(0.4) {
+			caller = c.newcomer()
+		}
+		c.call(caller, pick(c.world, kinds...))
+	}
 }
 
 // newcomer returns a client with no route, whose guides are the liars and a few others.
@@ -175,12 +225,13 @@ func (c *contest) reboot() time.Duration {
 	return c.now + down + 3*time.Second
 }
 
-// harass has some honest members refuse one kind of request, or lose their answers to it.
+// harass has some honest members refuse one kind of request, or lose it.
 func (c *contest) harass() time.Duration {
 	until := c.now + c.upTo(4*time.Second)
 	kind := pick(c.world, reflect.TypeFor[*wire.Publish](), reflect.TypeFor[*wire.Publish](), reflect.TypeFor[*wire.Propose](), reflect.TypeFor[*wire.Query](), reflect.TypeFor[*wire.Log]())
+	silently := c.chance(0.25)
 	for range 1 + c.rand.IntN(2*c.genesis.CohortSize) {
-		c.honestMember().refusing = refusal{kind, until}
+		c.honestMember().refusing = refusal{kind, until, silently}
 	}
 	c.note("busy members", kind, until)
 	return until
@@ -188,8 +239,9 @@ func (c *contest) harass() time.Duration {
 
 // A refusal is a spell in which a peer is too busy for one kind of request.
 type refusal struct {
-	kind  reflect.Type
-	until time.Duration
+	kind     reflect.Type
+	until    time.Duration
+	silently bool
 }
 
 func (c *contest) fillDisk() time.Duration {
@@ -210,6 +262,18 @@ func (c *contest) failReads() time.Duration {
 		c.after(spell, func() { p.disk.FailReads(nil) })
 	}
 	return c.now + spell
+}
+
+// failWrites has the disks of some honest members refuse every write for a while.
+func (c *contest) failWrites() time.Duration {
+	spell := c.upTo(4 * time.Second)
+	for range pick(c.world, 1, c.genesis.CohortSize) {
+		p := c.honestMember()
+		c.note("unwritable disk", p, spell)
+		p.disk.FailWrites(errors.New("input/output error"))
+		c.after(spell, func() { p.disk.FailWrites(nil) })
+	}
+	return c.now + spell + 8*time.Second // as for a full disk
 }
 
 // awaitOpenTerm runs until the newest term has been open at every honest member for a while, with nobody leaving.
@@ -247,7 +311,11 @@ func (c *contest) newWrite() quorum.Write {
 func (c *contest) put(client *client, t *task) (string, error) {
 	q := c.newWrite()
 	q.Change.Parent = client.floor(c.blocks[0])
-	return "put", c.write(client, t, q)
+	err := c.write(client, t, q)
+	if c.metQuota(q, err) {
+		return "put over the quota", c.judgeOverQuota(q, err)
+	}
+	return "put", err
 }
 
 // putIf is conditional on the newest saved revision or on an older one, and may prune.
@@ -258,8 +326,12 @@ func (c *contest) putIf(client *client, t *task) (string, error) {
 		q.Change.KeepFrom = q.Change.Parent
 	}
 	err := c.write(client, t, q)
-	if errors.Is(err, quorum.ErrConflict) {
+	switch {
+	case errors.Is(err, quorum.ErrConflict):
+		c.judgeConflict(q)
 		return "conflicting put", nil
+	case c.metQuota(q, err):
+		return "put over the quota", c.judgeOverQuota(q, err)
 	}
 	return "conditional put", err
 }
@@ -274,9 +346,14 @@ func (c *contest) interrupt(client *client, t *task) (string, error) {
 func (c *contest) write(client *client, t *task, q quorum.Write) error {
 	before := len(c.truth.saved)
 	acks := &ackCount{Link: t}
+	c.weigh()
 	v, err := client.quorum.Write(acks, q)
+	c.weigh()
 	if err != nil {
 		c.truth.failed[q.Change.ID] = !errors.Is(err, quorum.ErrUnknown)
+		if !c.truth.failed[q.Change.ID] {
+			c.unfinished = max(c.unfinished, q.Change.Size)
+		}
 		return err
 	}
 	if n := acks.members(v.Ref()); n < c.genesis.Threshold {
@@ -288,8 +365,19 @@ func (c *contest) write(client *client, t *task, q quorum.Write) error {
 	c.judgeSaved(q, v, c.truth.saved[:before])
 	c.judgeLeftovers(q, v.Revision())
 	c.written[v.Revision()] = q.Change
+	c.judgeQuota()
 	client.raise(c.blocks[0], v.Revision())
 	return nil
+}
+
+// judgeConflict requires that something has replaced what a write expected. A tombstone counts as no revision.
+func (c *contest) judgeConflict(q quorum.Write) {
+	replaces := func(p *proof.Proposal) bool {
+		return p.Revision.After(q.Change.Parent) && p.ID != q.Change.ID && !(p.Deleted && q.Change.Parent.IsZero())
+	}
+	if !slices.ContainsFunc(c.truth.provable, replaces) {
+		c.violate("a write met a conflict, though nothing that can be proven has replaced %v", q.Change.Parent)
+	}
 }
 
 // judgeLeftovers looks among the proposals that the gang has kept for one that could bring a saved write back above a later one.
@@ -409,6 +497,41 @@ func (c *contest) status(client *client, t *task) (string, error) {
 	return "status", nil
 }
 
+// endInDisaster takes every honest member or its disk away. Whatever the liars say, the verdict must never be ok, and must come to be damaged.
+func (c *contest) endInDisaster() {
+	if len(c.truth.saved) == 0 {
+		return
+	}
+	c.redraw()
+	wiped, due := c.chance(0.5), c.now
+	for _, p := range c.members(c.blocks[0]) {
+		switch {
+		case p.liar != nil:
+		case wiped:
+			c.swapDisk("wipe", p, c.newDisk())
+			due = c.now + handoverBound
+		default:
+			p.stop(false)
+		}
+	}
+	c.note("disaster", wiped)
+	c.mustSucceed = true
+	for damaged := false; !damaged && len(c.result.Violations) == 0; c.runFor(3 * time.Second) {
+		c.call(c.newcomer(), func(client *client, t *task) (string, error) {
+			overdue := c.now >= due
+			status, err := c.surveyor(client).Status(t)
+			if err != nil {
+				return "status", err
+			}
+			c.note("verdict "+string(status.State), status.Reasons)
+			if damaged = status.State == survey.Damaged; status.State == survey.OK || overdue && !damaged {
+				c.violate("no honest member can serve what was saved, but the verdict is %s: %v", status.State, status.Reasons)
+			}
+			return "status", nil
+		})
+	}
+}
+
 func (c *contest) judgeForgeries() {
 	for _, p := range c.truth.provable {
 		if c.madeUp[p.ID] {
@@ -431,12 +554,15 @@ func (l *ackCount) Next(until time.Time) (rpc.Answer, bool) {
 	return a, ok
 }
 
-func (l *ackCount) members(ref proof.Ref) int {
-	members := make(map[proof.Key]bool)
+// members returns how many have acknowledged a revision in any one term.
+func (l *ackCount) members(ref proof.Ref) (most int) {
+	members := make(map[proof.Term][]proof.Key)
 	for _, a := range l.acks {
-		if a.Request.(*wire.Publish).Proof.Proposal.Ref() == ref {
-			members[a.From.ID] = true
+		term := a.Reply.(*wire.Ack).Term
+		if a.Request.(*wire.Publish).Proof.Proposal.Ref() == ref && !slices.Contains(members[term], a.From.ID) {
+			members[term] = append(members[term], a.From.ID)
+			most = max(most, len(members[term]))
 		}
 	}
-	return len(members)
+	return most
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"flag"
+	"fmt"
 	"os/exec"
 	"testing"
 )
@@ -27,6 +28,7 @@ func TestHonestCallsSucceedWhileAGangLies(t *testing.T) {
 	for _, event := range []string{
 		"progress among liars", "put", "conditional put", "conflicting put", "interrupted put", "get", "get by revision", "log", "where",
 		"verdict ok", "verdict degraded", "leave", "restart", "busy members", "full disk", "unreadable disk", "release",
+		"unwritable disk", "put over the quota", "put of a long history", "endless answer", "disaster", "verdict damaged",
 	} {
 		if result.Events[event] == 0 {
 			t.Errorf("no seed led to any %s", event)
@@ -46,33 +48,63 @@ func TestAContestReplaysExactly(t *testing.T) {
 }
 
 // These bugs were once in the protocol, and no seed of Replay found them. The gang has no script for any of them.
+// A plant counts only if the test that first showed the bug fails with it, and the seed that catches it passes without it.
 func TestPlantedBugsAreCaughtInContests(t *testing.T) {
 	for _, bug := range []struct {
-		name  string
-		edits []edit
+		name      string
+		pkg, test string
+		edits     []edit
 	}{
-		{"protocol-2", []edit{
+		{"protocol-2", "quorum", "TestARevokedWriterCannotMakeAFalseConditionHold", []edit{
 			{"quorum/conditional.go", "ours := w.isOurs(top)", "ours := top.proposal != nil && top.proposal.Change == w.Change"},
 			{"quorum/conditional.go", "!(ours && top.proposal.Writer() == w.Writer.Key())", "!ours"},
 		}},
-		{"protocol-3", []edit{
+		{"protocol-3", "quorum", "TestOneLiarCannotPushAWriteBeyondTheLastSeq", []edit{
 			{"quorum/round.go", " || bid.Revision.Seq >= neverSeq", ""},
 			{"quorum/round.go", "rival.Seq <= wire.PlainSeq ||", "i == 0 ||"},
 		}},
-		{"protocol-7", []edit{{"quorum/round.go", " && (rpc.Is[*wire.Propose](a.Request) || rpc.Is[*wire.Publish](a.Request))", ""}}},
-		{"protocol-8", []edit{{"quorum/round.go", "len(rs.outbid) > w.genesis.Faults()", "len(rs.outbid) > 0"}}},
-		{"repair-5", []edit{{"repair/handoff.go", "everyone, m, len(everyone),", "everyone, m, h.r.genesis.Threshold,"}}},
+		{"protocol-7", "quorum", "TestOneLiarsAnswerToADraftCannotStopLargeWrites", []edit{{"quorum/round.go", " && (rpc.Is[*wire.Propose](a.Request) || rpc.Is[*wire.Publish](a.Request))", ""}}},
+		{"protocol-8", "quorum", "TestOneLiarCannotMakeAWriterGiveUpOnDistantMembersForEver", []edit{{"quorum/round.go", "len(rs.outbid) > w.genesis.Faults()", "len(rs.outbid) > 0"}}},
+		{"protocol-15", "quorum", "TestOneFalseGuideOfFiveCannotStopAWrite", []edit{
+			{"quorum/search.go", "return s.vouched > s.genesis.Faults() &&", "return (s.best.Charter.Term > s.known.Charter.Term || s.vouched > s.genesis.Faults()) &&"},
+			{"quorum/search.go", "wake := s.disputedUntil()", "var wake time.Time"},
+			{"quorum/route.go", "r.reached.Or(1 << seat)", ""},
+			{"quorum/termwait.go", " || turn > 0 && w.route.found() < w.genesis.Threshold", ""},
+			{"quorum/client.go", " || c.search.correctsAddressIn(c.route)", ""},
+			{"quorum/client.go", "c.search.reach(a.From)", ""},
+			{"quorum/log.go", "r.relocate()", ""},
+		}},
+		{"transport-2", "quorum", "TestALiarCannotStopReadsByNamingItsFellowsAsCaches", []edit{
+			{"quorum/claims.go", "r.source(cache.ID) != nil || len(named) == maxReferrals || ", ""},
+			{"fetch/fetch.go", " && (o.Only == 0) == (s.Only == 0)", ""},
+			{"fetch/fetch.go", "known.Only |= s.Only", "if known.Only != 0 { known.Only |= s.Only }"},
+		}},
+		{"repair-5", "repair", "TestTwoQuickLiarsCannotKeepAHolderFromEverReleasing", []edit{{"repair/handoff.go", "everyone, m, len(everyone),", "everyone, m, h.r.genesis.Threshold,"}}},
+		{"repair-11", "repair", "TestOneLiarCannotKeepItsNeighboursFromReconcilingWithEachOther", []edit{
+			{"repair/pull.go", "return p.handover || !pruned, err", "return true || pruned, err"},
+			{"repair/pull.go", "} else if useless {", "} else if useless && false {"},
+			{"repair/reconcile.go", "if t.due.Sub(now) <= period/8 {", "if t.due.Sub(now) <= period/8 && t.resume == (proof.Key{}) {"},
+		}},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
 			overlay := plant(t, bug.edits...)
 			if !*planted {
 				return // it still fits the source
 			}
-			out, _ := exec.Command("go", "test", "-overlay", overlay, "-run", "AGangLies", ".", "-hunt", "-contests=2000").CombinedOutput()
-			if !bytes.Contains(out, []byte(": seed ")) {
-				t.Fatalf("2,000 seeds did not catch it:\n%s", out)
+			out, _ := exec.Command("go", "test", "-overlay", overlay, "-run", "^"+bug.test+"$", "../../protocol/"+bug.pkg).CombinedOutput()
+			if !bytes.Contains(out, []byte("--- FAIL: "+bug.test)) {
+				t.Fatalf("%s does not fail with it:\n%s", bug.test, out)
+			}
+			out, _ = exec.Command("go", "test", "-overlay", overlay, "-run", "AGangLies", ".", "-hunt", "-contests=10000", "-timeout=50m").CombinedOutput()
+			var seed uint64
+			_, rest, _ := bytes.Cut(out, []byte(": seed "))
+			if _, err := fmt.Sscanf(string(rest), "%d:", &seed); err != nil {
+				t.Fatalf("10,000 seeds did not catch it:\n%s", out)
 			}
 			t.Logf("caught:\n%s", bytes.SplitN(out, []byte("\n"), 3)[1])
+			if clean := Contest(seed, nil); len(clean.Violations) > 0 {
+				t.Errorf("seed %d fails without the plant too: %s", seed, clean.Violations[0].Detail)
+			}
 		})
 	}
 }

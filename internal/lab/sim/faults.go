@@ -332,7 +332,7 @@ func (w *world) register(granted bool) {
 	if known := w.ledger.state.Collection(owner.Key()); known != nil {
 		entry.Previous = known.Version
 	} else {
-		entry.Admission = invitation(w.genesis.Network, w.keys.Inviter, "owner", record.ForCollections).Admit(owner.Key())
+		entry.Admission = invitation(w.genesis.Network, w.keys.Inviter, "owner", record.Offer{For: record.ForCollections, QuotaBytes: w.quota}).Admit(owner.Key())
 	}
 	if granted {
 		entry.Writers = []proof.Key{grantee().Key()}

@@ -20,12 +20,19 @@ type gang struct {
 	grant  *proof.Grant           // of that writer
 	madeUp map[proof.WriteID]bool // the changes that no client asked for
 
-	meddling float64 // the chance that a kind of request gets any moves
-	alike    bool    // all liars make the same moves
+	meddling float64  // the chance that a kind of request gets any moves
+	alike    bool     // all liars make the same moves
+	erratic  bool     // they make them in no order
+	answers  []answer // that their moves are drawn from,
+	timings  []timing // with these
 	habits   map[habitOf][]move
 	turns    map[exchange]int
 	held     map[exchange][]func() // replies that wait for the caller's next request of their kind
+	delayed  []func()              // and those that may follow any request to any liar
 
+	streaks map[*peer]streak
+
+	hoard    []keepsake                      // one of each revision that has been published, pruned or not
 	replies  map[reflect.Type][]reflect.Type // the kinds that each kind of request has been seen to get
 	requests []wire.Message                  // that were signed by writers
 }
@@ -57,6 +64,8 @@ const (
 	withOneThingChanged
 	withSomethingElse // that was seen, or is made of what was
 	withAStockLie
+	withAForgery // signed by the gang's writer
+	withoutEnd   // there is always more to come
 )
 
 type timing int
@@ -65,6 +74,12 @@ const (
 	atOnce timing = iota
 	late
 	afterTheNextRequest
+	afterSomeRequest
+)
+
+var (
+	allAnswers = []answer{truly, notAtAll, withAnError, withAnError, withOneThingChanged, withOneThingChanged, withOneThingChanged, withSomethingElse, withSomethingElse, withAStockLie, withAForgery, withoutEnd}
+	allTimings = []timing{atOnce, atOnce, atOnce, atOnce, atOnce, late, afterTheNextRequest, afterSomeRequest}
 )
 
 func (w *world) newGang() *gang {
@@ -72,14 +87,23 @@ func (w *world) newGang() *gang {
 		world:  w,
 		memory: newMemory(), sent: newMemory(),
 		grant: proof.NewGrant(w.genesis.Network, w.keys.Owner, grantee().Key()), madeUp: make(map[proof.WriteID]bool),
-		held: make(map[exchange][]func()), replies: make(map[reflect.Type][]reflect.Type),
+		streaks: make(map[*peer]streak), held: make(map[exchange][]func()), replies: make(map[reflect.Type][]reflect.Type),
 	}
 }
 
-// redraw gives the gang new habits.
+// redraw gives the gang new habits. Often it keeps to a few sorts of move, as in swarm testing,
+// since an attack that takes several lies of one sort is otherwise spoiled by those of another.
 func (g *gang) redraw() {
 	g.habits, g.turns = make(map[habitOf][]move), make(map[exchange]int)
-	g.meddling, g.alike = pick(g.world, 0.3, 0.6, 1), g.chance(0.7)
+	g.meddling, g.alike, g.erratic = pick(g.world, 0.3, 0.6, 1), g.chance(0.7), g.chance(0.2)
+	g.answers, g.timings = allAnswers, allTimings
+	if g.chance(0.5) {
+		g.answers, g.timings = someOf(g.world, allAnswers), append(someOf(g.world, allTimings), atOnce)
+	}
+}
+
+func someOf[T any](w *world, from []T) []T {
+	return []T{pick(w, from...), pick(w, from...), pick(w, from...)}[:1+w.rand.IntN(3)]
 }
 
 func (g *gang) nextMove(e exchange) move {
@@ -91,6 +115,9 @@ func (g *gang) nextMove(e exchange) move {
 		g.habits[of] = g.drawHabit()
 		g.note("habit", e.liar, e.request, g.habits[of])
 	}
+	if g.erratic {
+		return pick(g.world, g.habits[of]...)
+	}
 	g.turns[e]++
 	return g.habits[of][(g.turns[e]-1)%len(g.habits[of])]
 }
@@ -100,15 +127,15 @@ func (g *gang) drawHabit() []move {
 		return []move{{}}
 	}
 	moves := make([]move, pick(g.world, 1, 1, 1, 2, 3))
+	if g.erratic {
+		moves = make([]move, 4)
+	}
 	for i := range moves {
-		moves[i] = move{
-			pick(g.world, truly, notAtAll, withAnError, withAnError, withOneThingChanged, withOneThingChanged, withOneThingChanged, withSomethingElse, withSomethingElse, withAStockLie),
-			pick(g.world, atOnce, atOnce, atOnce, atOnce, late, afterTheNextRequest), g.rand.Uint64(),
-		}
+		moves[i] = move{pick(g.world, g.answers...), pick(g.world, g.timings...), g.rand.Uint64()}
 	}
 	if g.chance(0.25) { // it lies only now and then
 		moves = append(moves[:1], make([]move, 1+g.rand.IntN(3))...)
-		moves[0].timing = pick(g.world, atOnce, late, afterTheNextRequest)
+		moves[0].timing = pick(g.world, atOnce, late, afterTheNextRequest, afterSomeRequest)
 	}
 	return moves
 }
@@ -122,6 +149,13 @@ func (g *gang) serve(p *peer, from proof.Key, request wire.Message, respond func
 		release()
 	}
 	delete(g.held, e)
+	g.delayed = slices.DeleteFunc(g.delayed, func(release func()) bool {
+		now := g.chance(0.25)
+		if now {
+			g.after(pick(g.world, 0, g.upTo(10*time.Millisecond)), release)
+		}
+		return now
+	})
 
 	p.serveTruly(from, request, func(reply wire.Message) {
 		if reply = sendable(reply); reply == nil {
@@ -140,6 +174,8 @@ func (g *gang) serve(p *peer, from proof.Key, request wire.Message, respond func
 			p.do(choose(t.plan, 20*time.Millisecond, 200*time.Millisecond, 900*time.Millisecond, 4*time.Second), send)
 		case afterTheNextRequest:
 			g.held[e] = append(g.held[e], send)
+		case afterSomeRequest:
+			g.delayed = append(g.delayed, send)
 		}
 	})
 }
@@ -151,6 +187,9 @@ func (g *gang) overhearRequest(from proof.Key, request wire.Message) {
 	switch request.(type) {
 	case *wire.Propose, *wire.Publish, *wire.Reserve:
 		g.requests = append(g.requests, request)
+	}
+	if r, ok := request.(*wire.Publish); ok && g.hoarded(r.Proof.Proposal.Ref()) == nil {
+		g.hoard = append(g.hoard, keepsake{&r.Proof, r.Proof.Proposal.Ref()})
 	}
 }
 
@@ -172,6 +211,15 @@ func (t tampering) answer(how answer, from proof.Key, request, reply wire.Messag
 		if lie := t.liar.liar.lie(from, request); lie != nil {
 			return lie
 		}
+	case withAForgery:
+		if !t.forgeInto(reply) {
+			reply = new(wire.Outbid)
+			t.forgeInto(reply)
+		}
+		t.tidy(reply)
+	case withoutEnd:
+		t.note("endless answer", t.liar, reflect.TypeOf(request))
+		reply = t.prolong(request, reply)
 	case withSomethingElse:
 		kinds := append([]reflect.Type{reflect.TypeFor[*wire.Outbid](), reflect.TypeFor[*wire.NotOpen]()}, t.replies[reflect.TypeOf(request)]...)
 		other := reflect.New(choose(t.plan, kinds[0], kinds[len(kinds)-1], choose(t.plan, kinds...)).Elem())

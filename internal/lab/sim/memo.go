@@ -19,8 +19,9 @@ func secret(name string) proof.Secret {
 	return secrets.Memo(name, func() proof.Secret { return prooftest.Secret("%s", name) })
 }
 
-func invitation(network proof.Hash, inviter proof.Secret, guest string, purpose record.Purpose) *record.Token {
-	bearer, offer := secret("invitation for "+guest), record.Offer{For: purpose, Uses: 2}
+func invitation(network proof.Hash, inviter proof.Secret, guest string, offer record.Offer) *record.Token {
+	bearer := secret("invitation for " + guest)
+	offer.Uses = 2
 	return invitations.Memo(proof.Digest("sim/invitation", &network, new(inviter.Key()), new(bearer.Key()), &offer), func() *record.Token {
 		return record.Invite(network, inviter, bearer, offer)
 	})

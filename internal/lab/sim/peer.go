@@ -108,7 +108,7 @@ func (p *peer) start() {
 	votingKey := secret(fmt.Sprintf("%s, life %d", p.name, p.life))
 	p.directory = directory.NewReplica(p.verifier)
 	p.Peer = dispatch.New(dispatch.Config{
-		Identity: p.identity, VotingKey: votingKey, Invitation: invitation(p.genesis.Network, p.keys.Inviter, p.name, record.ForPeers),
+		Identity: p.identity, VotingKey: votingKey, Invitation: invitation(p.genesis.Network, p.keys.Inviter, p.name, record.Offer{For: record.ForPeers}),
 		Addrs: func() []string { return p.addrs }, Verifier: p.verifier, Store: p.store, Directory: p.directory, Findings: p.findings, SaveRoutes: p.saveRoutes,
 		Caller: &p.host, Log: slog.New(slog.DiscardHandler), Uptime: p.uptime, Now: p.clock, Date: p.clock,
 		Rand: rand.NewChaCha8(votingKey.Seed()), Watcher: judge,
@@ -183,11 +183,16 @@ func (p *peer) stop(clean bool) {
 }
 
 func (p *peer) serve(from proof.Key, request wire.Message, respond func(wire.Message)) {
+	if r, ok := request.(*wire.Compare); ok && p.gang != nil {
+		p.gang.judgeTurns(p.byID[from], p, r)
+	}
 	switch {
 	case p.gang != nil && p.liar != nil:
 		p.gang.serve(p, from, request, respond)
 	case p.refusing.until > p.now && p.refusing.kind == reflect.TypeOf(request):
-		respond(&wire.Failure{Reason: wire.ErrBusy})
+		if !p.refusing.silently {
+			respond(&wire.Failure{Reason: wire.ErrBusy})
+		}
 	default:
 		p.serveTruly(from, request, respond)
 	}

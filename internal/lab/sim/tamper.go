@@ -112,8 +112,15 @@ func (t tampering) change(v reflect.Value) {
 	}
 }
 
-// tempting chooses a field. A list or an optional part leaves more room for a lie than a number does.
+// tempting chooses a field. A list or an optional part leaves more room for a lie than a number does,
+// and most of all one that the truth leaves out, since honest runs seldom try what comes of it.
 func (t tampering) tempting(fields []reflect.Value) reflect.Value {
+	unused := slices.DeleteFunc(slices.Clone(fields), func(f reflect.Value) bool {
+		return !(f.Kind() == reflect.Slice && f.Len() == 0 || f.Kind() == reflect.Pointer && f.IsNil())
+	})
+	if t.plan.IntN(3) == 0 && len(unused) > 0 {
+		return choose(t.plan, unused...)
+	}
 	first, second := choose(t.plan, fields...), choose(t.plan, fields...)
 	if first.Kind() == reflect.Slice || first.Kind() == reflect.Pointer {
 		return first
@@ -126,7 +133,7 @@ func (t tampering) changeList(v reflect.Value) {
 	v.Set(reflect.AppendSlice(reflect.MakeSlice(v.Type(), 0, n), v))
 	switch dice := t.plan.IntN(6); {
 	case n == 0 || dice == 0:
-		n = choose(t.plan, 1, 3, t.genesis.CohortSize, wire.MaxPieces)
+		n = choose(t.plan, 1, 3, t.genesis.CohortSize, t.genesis.CohortSize, wire.MaxPieces)
 		v.Set(reflect.MakeSlice(v.Type(), n, n))
 		each := t.plan.Uint64()
 		for i := range n {
@@ -185,7 +192,7 @@ func (t tampering) invent(v reflect.Value, i int) {
 			t.invent(field, i)
 		}
 	case v.CanInt():
-		v.SetInt(int64(i))
+		v.SetInt(int64(choose(t.plan, 0, i)))
 	case v.Kind() == reflect.Pointer && t.plan.IntN(2) == 0:
 	default:
 		t.change(v)
@@ -209,6 +216,19 @@ func (t tampering) contact(i int) proof.Contact {
 	members := t.members(t.blocks[0])
 	p := choose(t.plan, t.liar, members[i%len(members)], members[i%len(members)], pick(t.world, t.peers...))
 	return proof.Contact{ID: p.id, Addrs: choose(t.plan, p.addrs, p.addrs, []string{t.falseAddress()})}
+}
+
+// forgeInto fills one of the places that a reply has for something that a writer has signed, and reports whether it has any.
+func (t tampering) forgeInto(reply wire.Message) bool {
+	places := slices.DeleteFunc(fields(reflect.ValueOf(reply).Elem()), func(f reflect.Value) bool {
+		return f.Type() != reflect.TypeFor[*proof.Proposal]() && f.Type() != reflect.TypeFor[*proof.Reservation]()
+	})
+	if len(places) > 0 {
+		place := choose(t.plan, places...)
+		place.Set(reflect.New(place.Type().Elem()))
+		t.invent(place.Elem(), 0)
+	}
+	return len(places) > 0
 }
 
 // forge makes a bid that is like one that the gang has seen, for the writer whose key it has.
