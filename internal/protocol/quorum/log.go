@@ -20,7 +20,7 @@ var ErrUnconfirmed = fmt.Errorf("%w: the list of revisions is unconfirmed", ErrR
 // listingRounds is how often a busy member is asked for its list. The pauses between add up to about a second.
 const listingRounds = 4
 
-// Log returns every revision of a block that any member can prove, newest first. Unless t members of the
+// Log returns every revision of a block that any member can prove and that is not pruned, newest first. Unless t members of the
 // open term have vouched for all of their lists, it returns what it has found with ErrUnconfirmed.
 // Lost terms may have held more, after any revision that the gap hides.
 // It starts with a read, so that it heeds the floor and follows the cohort.
@@ -43,12 +43,26 @@ func (c *Client) Log(link rpc.Link, block proof.BlockID, floor proof.Revision) (
 	if l.count(listed) == 0 {
 		return nil, proof.Gap{}, fmt.Errorf("%w: no member listed its revisions", ErrRefused)
 	}
-	log := slices.SortedFunc(maps.Values(l.shown), highestFirst)
+	log := unpruned(slices.SortedFunc(maps.Values(l.shown), highestFirst))
 	l.backUpNewest(log[0])
 	if vouched := l.count(vouchedFor); vouched < c.genesis.Threshold {
 		err = fmt.Errorf("%w: %d members vouched for theirs, and %d must", ErrUnconfirmed, vouched, c.genesis.Threshold)
 	}
 	return log, l.route.Charter.Gap, err
+}
+
+// unpruned ends a log where an order in it says. A member that has missed the order, or a liar, lists more.
+func unpruned(log []proof.Verified) []proof.Verified {
+	var keepFrom proof.Revision
+	for i, v := range log {
+		if keepFrom.After(v.Revision()) {
+			return log[:i]
+		}
+		if order := v.Proof().Proposal.KeepFrom; order.After(keepFrom) {
+			keepFrom = order
+		}
+	}
+	return log
 }
 
 // A listing pages through every member's proofs of one block.

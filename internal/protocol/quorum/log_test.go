@@ -99,3 +99,25 @@ func TestOnlyMembersOfTheOpenTermConfirmALog(t *testing.T) {
 		}
 	}
 }
+
+// One member has missed the order, and still lists what it had before.
+func TestALogLeavesOutWhatAnOrderInItHasPruned(t *testing.T) {
+	c := newLiveCohort(t)
+	draft, final := c.save(t, "atlas", []byte("draft")), c.save(t, "atlas", []byte("final"))
+	order := c.write("atlas", []byte("final"))
+	order.Change.Conditional, order.Change.Parent, order.Change.KeepFrom = true, final.Revision(), final.Revision()
+	if _, err := c.client().Write(c.link(), order); err != nil {
+		t.Fatal(err)
+	}
+	c.sleep(time.Second)
+	c.fronts[c.id(0)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+		if _, ok := request.(*wire.Log); ok {
+			respond(&wire.Proofs{Proofs: []proof.Proof{*final.Proof(), *draft.Proof()}})
+		} else {
+			respond(honest())
+		}
+	}
+	if log, _, err := c.client().Log(c.link(), c.block("atlas"), proof.Revision{}); err != nil || len(log) != 2 {
+		t.Errorf("want the order and the revision that it keeps, have %d revisions and the error %v", len(log), err)
+	}
+}
