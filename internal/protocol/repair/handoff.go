@@ -29,7 +29,7 @@ type handoff struct {
 	patient bool
 
 	members []surveyed    // those that answered under route's term
-	refused bool          // more than f of them have failed to take an offer
+	takers  []*taker      // those that have been offered something
 	rest    time.Duration // that the pacer wants after checking their receipts
 }
 
@@ -81,6 +81,7 @@ func (h *handoff) offer() (accepted bool) {
 			takers = append(takers, &taker{Contact: m.Contact, left: lacking})
 		}
 	}
+	h.takers = slices.Clone(takers)
 	return h.offerInTurn(takers)
 }
 
@@ -88,6 +89,7 @@ func (h *handoff) offer() (accepted bool) {
 type taker struct {
 	proof.Contact
 	left   []store.Entry
+	taken  []proof.Ref   // that it has been sent, and has not refused
 	waited time.Duration // for it so far
 }
 
@@ -99,7 +101,6 @@ func (h *handoff) offerInTurn(takers []*taker) (accepted bool) {
 		bytes += proofBytes + int(e.Size)
 	}
 	share, slowest := callTimeout+time.Duration(float64(bytes)/slowLine*float64(time.Second)), time.Duration(0)
-	failed := 0
 	for len(takers) > 0 {
 		t := slices.MinFunc(takers, func(a, b *taker) int { return cmp.Compare(a.waited, b.waited) })
 		if len(takers) > h.r.genesis.Faults() {
@@ -110,11 +111,10 @@ func (h *handoff) offerInTurn(takers []*taker) (accepted bool) {
 		if taken := h.r.offerBatch(h.link, t); taken {
 			accepted = true
 		} else {
-			t.left, failed = nil, failed+1
+			t.left = nil
 		}
 		takers = slices.DeleteFunc(takers, func(t *taker) bool { return len(t.left) == 0 })
 	}
-	h.refused = failed+len(takers) > h.r.genesis.Faults()
 	return accepted
 }
 
@@ -122,16 +122,17 @@ func (h *handoff) offerInTurn(takers []*taker) (accepted bool) {
 func (r *Repairer) offerBatch(link rpc.Link, t *taker) bool {
 	start, m, bytes := r.cfg.Now(), new(wire.Offer), 0
 	n := min(fitting(t.left, flow.PartBytes), pacedBatch)
+	var sent []proof.Ref
 	for _, e := range t.left[:n] {
 		if c, err := r.copyOf(e); err == nil {
-			m.Copies, bytes = append(m.Copies, c), bytes+proofBytes+len(c.Bytes)
+			m.Copies, sent, bytes = append(m.Copies, c), append(sent, e.Ref), bytes+proofBytes+len(c.Bytes)
 		}
 	}
 	rest, asked := max(r.cfg.Pacer.Worked(start, r.cfg.Now()), r.cfg.Pacer.Sent(bytes)), link.Now()
 	if _, err := rpc.Call[*wire.Done](link, t.Contact, m, callTimeout); err != nil {
 		return false
 	}
-	t.left, t.waited = t.left[n:], t.waited+link.Now().Sub(asked)
+	t.left, t.taken, t.waited = t.left[n:], append(t.taken, sent...), t.waited+link.Now().Sub(asked)
 	_ = rpc.Sleep(link, rest) // if the link has ended, the next call fails
 	return true
 }
@@ -207,17 +208,22 @@ func (h *handoff) challenge() (safe []proof.Ref) {
 	return safe
 }
 
-// turnedAway returns the bare proofs that t open members have just been offered, and still lack after all the waiting.
+// turnedAway returns the bare proofs that t open members have just taken, and still lack after all the waiting.
 // They take those for [Repairer.belated], and so no receipt will ever come.
 func (h *handoff) turnedAway() (refs []proof.Ref) {
 	for i, e := range h.page {
-		if h.ripe && !h.patient && !h.refused && !e.Held && h.count(i, wire.Lacks) >= h.r.genesis.Threshold {
-			if _, err := h.r.cfg.Store.Proof(e.Ref); err == nil { // or it was never sent
-				refs = append(refs, e.Ref)
-			}
+		if h.ripe && !h.patient && !e.Held && count(h.whoTook(e.Ref), i, wire.Lacks) >= h.r.genesis.Threshold {
+			refs = append(refs, e.Ref)
 		}
 	}
 	return refs
+}
+
+// whoTook returns the members that have taken an offer of a revision.
+func (h *handoff) whoTook(ref proof.Ref) []surveyed {
+	return slices.DeleteFunc(slices.Clone(h.members), func(m surveyed) bool {
+		return !slices.ContainsFunc(h.takers, func(t *taker) bool { return t.ID == m.ID && slices.Contains(t.taken, ref) })
+	})
 }
 
 // fetchAside gets good bytes from the cohort for those that the store has set aside, which may be the last for all that this peer knows.

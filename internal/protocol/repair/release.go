@@ -52,7 +52,7 @@ func (r *Repairer) Release(link rpc.Link) (time.Duration, error) {
 		// The cohort's extent is unknown too. Step past a random part of the id
 		// space, so that one cohort that cannot be found holds up no other for long.
 		state.after = beyond(block.Prefix(uint8(r.randomBelow(proof.MaxPrefixBits))))
-		state.graces.keepAll()
+		state.graces.keepAll(r.cfg.Now(), r.genesis.Timing.Release.Std())
 		return 0, fmt.Errorf("offer %.12s: %w", block, err)
 	}
 	return 0, errors.Join(r.releasePage(rpc.Bound(link), route), r.saveGraces())
@@ -112,9 +112,11 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 	}
 
 	h := &handoff{r: r, link: link, route: route, page: page, ripe: ripe, late: g.age >= r.genesis.Timing.Handover.Std()}
-	h.patient = g.tries < maxTries && g.age < maxPatience*r.genesis.Timing.Release.Std()
+	h.patient = g.patient(route.Charter.Term, r.genesis.Timing.Release.Std())
 	h.survey()
-	if last && ripe && len(h.members) > r.genesis.Faults() { // with fewer, it may be this peer that is cut off
+	if len(h.members) <= r.genesis.Faults() { // it may be this peer that is cut off
+		g.rewind(r.cfg.Now(), r.genesis.Timing.Release.Std())
+	} else if last && ripe {
 		g.tries++
 	}
 	if !h.covered() {
@@ -178,7 +180,8 @@ func (r *Repairer) drop(link rpc.Link, route *wire.Route, refs []proof.Ref, page
 			if e, err := r.cfg.Store.Entry(ref); e != vouched[ref] || err != nil && !gone(err) {
 				return err
 			}
-			if aside, err := r.cfg.Store.HasBytesAside(ref); err != nil || aside && !vouched[ref].Held {
+			e, proven := vouched[ref]
+			if aside, err := r.cfg.Store.HasBytesAside(ref); err != nil || aside && proven && !e.Held {
 				return err // no receipt has covered them
 			}
 			return cmp.Or(r.forgetLateness(ref), r.cfg.Store.Remove(ref))

@@ -658,3 +658,99 @@ func TestABareProofThatTheCohortTurnsAwayIsReleased(t *testing.T) {
 	w.run(10*w.Genesis.Timing.Release.Std(), release)
 	holder.wantProofs(0)
 }
+
+// A former member has voted for a write that came to nothing, and has found its bytes damaged since.
+func TestADamagedProposalThatWasNeverProvenIsReleased(t *testing.T) {
+	w, old := newWorld(t)
+	voter, unproven := old[0], w.commit("atlas", 1, 1000)
+	must(0, voter.store.AddPending(&unproven.proof.Proposal, unproven.bytes))
+	must(0, voter.store.Sync())
+	voter.disk.Corrupt(unproven.bytes)
+	if _, err := voter.store.Bytes(unproven.ref()); err == nil {
+		t.Fatal("the bytes are not damaged")
+	}
+	w.rotate()
+	w.run(10*w.Genesis.Timing.Release.Std(), release)
+	if n := voter.store.Usage().Pendings; n > 0 {
+		t.Errorf("it keeps %d proposals, so it can never leave", n)
+	}
+}
+
+// The members are too full for the only proof, for longer than the holder waits. Then they have room, but only one
+// of them hears the survey before the offers, and all hear the one after. That one is a liar, and keeps nothing.
+func TestABareProofIsNotTakenForTurnedAwayByMembersWhoWereNotOfferedIt(t *testing.T) {
+	w, old := newWorld(t)
+	holder, saved := old[0], w.commit("atlas", 1, 100)
+	holder.give(withoutBytes(saved)...)
+	members, full, heard := w.rotate(), true, false
+	for i, p := range members {
+		p.lie = func(request wire.Message) wire.Message {
+			switch offer := rpc.Is[*wire.Offer](request); {
+			case full && offer:
+				return wire.Fail(wire.ErrFull)
+			case i == 0 && offer:
+				heard = true
+				return new(wire.Done)
+			case i > 0 && !full && !heard:
+				return stall
+			}
+			return nil
+		}
+	}
+	w.run(5*w.Genesis.Timing.Release.Std(), release)
+	full = false
+	w.run(w.Genesis.Timing.Release.Std(), release)
+	if !members[6].hasProof(saved.ref()) {
+		t.Errorf("the cohort has not got the proof, and that the holder has is %v", holder.hasProof(saved.ref()))
+	}
+}
+
+// Five liars give receipts, and the two honest members are away at the first try. Before that, the holder has long had no chance.
+func TestAHolderDoesNotSpendItsPatienceBeforeItCanReachTheMembers(t *testing.T) {
+	for name, before := range map[string]func(w *world, holder *peer, d time.Duration) []*peer{
+		"it was cut off": func(w *world, holder *peer, d time.Duration) []*peer {
+			members, near := w.rotate(), w.roundTrip
+			w.roundTrip = time.Hour
+			w.run(d, release)
+			w.roundTrip = near
+			return members
+		},
+		"it could not find the cohort": func(w *world, holder *peer, d time.Duration) []*peer {
+			members, locate := w.rotate(), holder.cfg.Locate
+			for _, p := range members {
+				p.dead = true
+			}
+			holder.step(release)
+			holder.cfg.Locate = func(rpc.Link, proof.BlockID) (*wire.Route, error) { return nil, rpc.ErrUnreachable }
+			w.run(d, release)
+			holder.cfg.Locate = locate
+			return members
+		},
+		"the members before them were full": func(w *world, holder *peer, d time.Duration) []*peer {
+			for _, p := range w.rotate() {
+				p.lie = func(request wire.Message) wire.Message {
+					if rpc.Is[*wire.Offer](request) {
+						return wire.Fail(wire.ErrFull)
+					}
+					return nil
+				}
+			}
+			w.run(d, release)
+			return w.rotate()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, old := newWorld(t)
+			saved, grace := w.commit("atlas", 1, 100, old[0]), w.Genesis.Timing.Release.Std()
+			members := before(w, old[0], 5*grace)
+			for _, away := range []bool{true, false} {
+				for i, p := range members {
+					p.dead = away && i >= 5
+				}
+				w.run(grace/2, release)
+			}
+			old[0].wantProofs(0)
+			w.wantHeld(members[5:], saved)
+		})
+	}
+}

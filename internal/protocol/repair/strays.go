@@ -75,6 +75,7 @@ type grace struct {
 	seen   bool          // in this sweep
 	age    time.Duration // when last seen
 	tries  int           // sweeps since it ended, in which the cohort has answered
+	spent  proof.Term    // the term in which the holder has stopped waiting for the last members, if it has
 
 	// The term in which t members had every stray: in the last sweep, and in this one so far.
 	covered, covering proof.Term
@@ -100,6 +101,26 @@ func (g *graces) visit(prefix proof.Prefix, now time.Time, length time.Duration)
 	}
 	*g = append(*g, grace{prefix: prefix, since: now, seen: true})
 	return &(*g)[len(*g)-1]
+}
+
+// patient reports whether the holder still waits for every member of a term.
+// If its strays have outlasted the waiting, the members of a later term are waited for afresh.
+func (e *grace) patient(term proof.Term, length time.Duration) bool {
+	if e.spent != 0 && term > e.spent {
+		e.rewind(e.since.Add(e.age), length)
+		e.tries = 0
+	}
+	if e.spent = 0; e.tries >= maxTries || e.age >= maxPatience*length {
+		e.spent = term
+	}
+	return e.spent == 0
+}
+
+// rewind gives back the time since the grace ended, so that it does not count as waiting for the last members.
+func (e *grace) rewind(now time.Time, length time.Duration) {
+	if now.Sub(e.since) > length {
+		e.since, e.age, e.kept = now.Add(-length), length, length
+	}
 }
 
 // ripening returns how long it is until the next grace ends, of those that had not when last seen.
@@ -128,9 +149,10 @@ func (g *graces) forgetSeated(routes []*wire.Route) {
 	})
 }
 
-// keepAll carries every cohort over a sweep that has missed some.
-func (g graces) keepAll() {
+// keepAll carries every cohort over a sweep that has missed some, perhaps because this peer is cut off.
+func (g graces) keepAll(now time.Time, length time.Duration) {
 	for i := range g {
 		g[i].seen = true
+		g[i].rewind(now, length)
 	}
 }

@@ -1,0 +1,13 @@
+# repair-29: A holder used up its wait for the honest members before it could reach them
+
+Status: fixed.
+
+**How it showed.** A holder was cut off for four graces, or its cohort's earlier members were all full. Five liars then gave receipts, and it dropped the last copy at its first try, while the two honest members were away.
+
+**Cause.** The wait of [repair-24](repair-24.md) ran by the clock and for the cohort as a whole, whoever could be asked.
+
+**Fix.** The three further graces begin again whenever the holder cannot find a cohort or hears at most f of its members. If copies are still there when the whole wait is over, a later term's members are waited for afresh.
+
+**Cost.** A release can come later. Members who are seated during the wait get only the rest of it, or a cohort that changes often and has one liar could keep a peer from ever leaving.
+
+**Test.** `TestAHolderDoesNotSpendItsPatienceBeforeItCanReachTheMembers` in `internal/protocol/repair`.
