@@ -131,3 +131,43 @@ func TestALeaveNamesBytesThatAreSetAside(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestALeaveWaitsForEveryRevisionButThoseWhoseBytesAreSetAside(t *testing.T) {
+	net, disk := prooftest.New(3, 4), storetest.NewDisk(proof.StoreID{1})
+	p, cohort := &Peer{config: Config{Dir: t.TempDir()}, store: disk.Open()}, net.Seat(proof.Prefix{})
+	add := func(saved *proof.Proof, data []byte) proof.Ref {
+		v, err := net.Verifier().Verify(saved, net.Now)
+		if err == nil {
+			_, err = p.store.AddProof(v, data)
+		}
+		if err := errors.Join(err, p.store.Sync()); err != nil {
+			t.Fatal(err)
+		}
+		return v.Ref()
+	}
+	data := []byte("the only copy")
+	damaged := add(cohort.Commit("atlas", 1, data), data)
+	if p.hasHandedOver() {
+		t.Error("it does not wait for a whole revision")
+	}
+	disk.Corrupt(data)
+	if _, err := p.store.Bytes(damaged); err == nil {
+		t.Fatal("the bytes are not damaged")
+	}
+	if err := p.account(p.store.ID()); !p.hasHandedOver() || !errors.Is(err, ErrUnaccounted) || !strings.Contains(err.Error(), "set aside") {
+		t.Errorf("with only damaged bytes left, that it ends is %v, with %v", p.hasHandedOver(), err)
+	}
+
+	// Something else that is set aside is no reason to leave a proof behind.
+	add(cohort.Commit("deed", 1, []byte("elsewhere")), nil)
+	data = []byte("a second copy")
+	unreadable := cohort.Commit("almanac", 1, data)
+	ref := add(unreadable, data)
+	disk.Corrupt(unreadable.Votes.Signatures[0][:])
+	if _, err := p.store.Proof(ref); err == nil {
+		t.Fatal("the proof is not damaged")
+	}
+	if p.hasHandedOver() {
+		t.Error("it does not wait for a proof that it can still hand over")
+	}
+}

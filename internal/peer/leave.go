@@ -73,10 +73,15 @@ func (p *Peer) noteCohorts(cohorts owed, save bool) owed {
 }
 
 // isEmpty reports whether the peer has no seat, no revision and no vote left.
-// A revision whose bytes are set aside stays for as long as nobody else has them, so it is not waited for, and account names it.
 func (p *Peer) isEmpty() bool {
+	return p.agent.Left() && len(p.member.Routes()) == 0 && p.hasHandedOver()
+}
+
+// hasHandedOver reports whether the store has no revision and no vote left.
+// A revision whose bytes are set aside stays for as long as nobody else has them, so it is not waited for, and account names it.
+func (p *Peer) hasHandedOver() bool {
 	usage := p.store.Usage()
-	return p.agent.Left() && len(p.member.Routes()) == 0 && usage.Revisions <= min(usage.Wanted, usage.Aside) && usage.Pendings == 0
+	return usage.Revisions <= p.store.RevisionsWithBytesAside() && usage.Pendings == 0
 }
 
 func (p *Peer) takenOver(ctx context.Context, cohorts owed) bool {

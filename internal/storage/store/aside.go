@@ -238,6 +238,19 @@ func (s *Store) HasBytesAside(ref proof.Ref) (bool, error) {
 	return view(s, func() (bool, error) { return !s.aside.rows[ref].body.IsZero(), nil })
 }
 
+// RevisionsWithBytesAside counts the revisions whose only bytes are set aside. It counts none if the store cannot be read.
+func (s *Store) RevisionsWithBytesAside() int64 {
+	n, _ := view(s, func() (n int64, _ error) {
+		for ref, kept := range s.aside.rows {
+			if r := s.revision(ref); !kept.body.IsZero() && r.wanted() {
+				n++
+			}
+		}
+		return n, nil
+	})
+	return n
+}
+
 // asideBytes returns a proposal's bytes, if they are set aside and are right.
 func (s *Store) asideBytes(ref proof.Ref, ch *proof.Change) []byte {
 	if at := s.aside.rows[ref].body; !at.IsZero() {
