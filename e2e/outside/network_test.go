@@ -165,12 +165,15 @@ func flipFile(path string, choose func(content []byte) []int) error {
 	if errors.Is(err, fs.ErrNotExist) || len(content) == 0 {
 		return nil
 	}
+	places := choose(content)
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) { // a running peer has just renamed or removed it
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer file.Close()
-	for _, at := range choose(content) {
+	for _, at := range places {
 		if _, err := file.WriteAt([]byte{content[at] ^ 1<<(at%8)}, int64(at)); err != nil {
 			return err
 		}
