@@ -2,6 +2,7 @@ package membership
 
 import (
 	"math"
+	"sync"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/storage/store"
@@ -74,8 +75,9 @@ func (a *Agent) proven(b *beat, mark wire.StoreMark) uint64 {
 	return mark.Mark
 }
 
-// A trail is what a running peer has told the stewards of its store. Only the heartbeats use it.
+// A trail is what a running peer has told the stewards of its store.
 type trail struct {
+	mu    sync.Mutex
 	told  wire.StoreMark // the highest mark, under the latest id
 	named bool           // a quorum has said that the ledger has that id
 
@@ -85,6 +87,8 @@ type trail struct {
 
 // sign signs a mark once, however many heartbeats carry it.
 func (t *trail) sign(identity proof.Secret, mark wire.StoreMark) proof.Signature {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	if mark != t.signed {
 		t.signed, t.signature = mark, identity.Sign(mark.Digest())
 	}
@@ -93,16 +97,27 @@ func (t *trail) sign(identity proof.Secret, mark wire.StoreMark) proof.Signature
 
 // tell notes a mark that is about to be sent. A store that is being reopened may show a lower one for a moment.
 func (t *trail) tell(mark wire.StoreMark) wire.StoreMark {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	if mark.Store != t.told.Store {
-		*t = trail{told: mark}
+		t.told, t.named = mark, false
 	}
 	t.told.Mark = max(t.told.Mark, mark.Mark)
 	return mark
 }
 
+// highest returns the highest mark that has been told.
+func (t *trail) highest() wire.StoreMark {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.told
+}
+
 // wentBack reports whether the stewards know of a future that the running peer does not, as
 // when its machine has gone back to a snapshot, memory and all.
 func (t *trail) wentBack(b *beat) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	var ours, ahead, others int
 	for _, l := range b.leases {
 		switch {
@@ -121,7 +136,7 @@ func (t *trail) wentBack(b *beat) bool {
 // reports whether the store may go on, and so must come before any lease is renewed.
 func (a *Agent) recheckStore(b *beat) bool {
 	s := a.Member.Store
-	if told := a.trail.told; !a.StoreChecked() || !a.trail.wentBack(b) && a.proven(b, told) == told.Mark || s.ID() != told.Store {
+	if told := a.trail.highest(); !a.StoreChecked() || !a.trail.wentBack(b) && a.proven(b, told) == told.Mark || s.ID() != told.Store {
 		return true
 	}
 	err := s.Disown()
