@@ -203,7 +203,16 @@ func TestOneLyingStewardMovesNothing(t *testing.T) {
 		&record.Vote{Motion: record.Motion{Action: record.Evict, Subject: proof.Hash(peers[2].id())}},
 	} {
 		tx := record.SignSerial(n.genesis.Network, liar.identity, uint64(1000+i), body)
-		insist[*wire.Done](n, n.client, honest, &wire.Submit{Tx: *tx, Wait: true})
+		unconfirmed := false // an earlier try may have been applied, and then the next is a repeat
+		n.eventually(fmt.Sprintf("%T", body), func() error {
+			_, err := call[*wire.Done](n.client, honest, &wire.Submit{Tx: *tx, Wait: true})
+			if !errors.Is(err, wire.ErrMissing) {
+				unconfirmed = true
+			} else if unconfirmed {
+				return nil
+			}
+			return err
+		})
 	}
 	honest.stop()
 	n.wipe(honest)
