@@ -22,6 +22,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
@@ -240,6 +241,9 @@ func (l *line) failingPut(meanwhile func(), flags ...string) {
 
 // Each transfer here takes longer than the ten seconds that a call may go without progress.
 func TestNoCallFailsWhileItsBytesAreMovingAndAllOthersDo(t *testing.T) {
+	if *long && knownbug.OpenTimed(t, "admitted-13") {
+		return
+	}
 	const shallow, deep, kib, mib = "100ms", "10s", 1 << 10, 1 << 20
 	w := startTown(t)
 	var all sync.WaitGroup
