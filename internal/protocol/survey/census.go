@@ -178,9 +178,9 @@ const maxBusy = maxAsking
 
 // compareParts is for cohorts that are too busy for their fingerprints to stand still. It looks twice at those of their parts.
 func (c *census) compareParts(cohorts []proof.Prefix, astray map[place]bool) {
-	before := c.askParts(cohorts)
+	before := c.askParts(cohorts, astray)
 	c.runFor(settleTime)
-	after := c.askParts(cohorts)
+	after := c.askParts(cohorts, astray)
 	for _, prefix := range cohorts {
 		for i := range 1 << wire.PartBits {
 			markAstray(astray, prefix, c.seats[prefix], func(id proof.Key) (uint64, bool) {
@@ -194,13 +194,20 @@ func (c *census) compareParts(cohorts []proof.Prefix, astray map[place]bool) {
 	}
 }
 
-func (c *census) askParts(cohorts []proof.Prefix) map[place]*wire.Parts {
+// askParts marks as astray the members that give none, since nothing shows that they have what the others have.
+// One that has handed over its seat meanwhile is excused.
+func (c *census) askParts(cohorts []proof.Prefix, astray map[place]bool) map[place]*wire.Parts {
 	parts := make(map[place]*wire.Parts)
 	for _, prefix := range cohorts {
 		for _, id := range c.seats[prefix] {
-			if r := c.byID[id]; r.said != nil && !r.stalls {
+			if r, seat := c.byID[id], (place{prefix, id}); r.stalls {
+				astray[seat] = true
+			} else if r.said != nil {
 				c.put(r, &wire.AskParts{Prefix: prefix}, &c.statuses, func(a rpc.Answer) {
-					parts[place{prefix, id}], _ = a.Reply.(*wire.Parts)
+					var err error
+					if parts[seat], err = rpc.As[*wire.Parts](a); err != nil && !errors.Is(err, wire.ErrMissing) {
+						astray[seat] = true
+					}
 					r.stalls = r.stalls || errors.Is(a.Err, rpc.ErrUnreachable)
 				})
 			}

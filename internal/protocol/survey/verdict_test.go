@@ -302,6 +302,24 @@ func TestWritesInFlightNeitherAreNorHideADifferenceBetweenMembers(t *testing.T) 
 	}
 }
 
+// The member has missed a write, and only its parts can show that.
+func TestAMemberOfABusyCohortThatShowsNoPartsIsNotComplete(t *testing.T) {
+	for _, refusal := range []wire.Message{wire.Fail(wire.ErrBusy), nil} {
+		w := newWorld(7)
+		w.keepBusy(1)
+		rest := w.lies[w.peers[0].ID]
+		w.lies[w.peers[0].ID] = func(request wire.Message) wire.Message {
+			if rpc.Is[*wire.AskParts](request) {
+				return refusal
+			}
+			return rest(request)
+		}
+		if s := must(w.Status(w.link)); s.State != Degraded || s.ByCohort[0].Complete != 6 {
+			t.Errorf("it answers %v: %+v, %+v", refusal, s.Verdict, s.ByCohort)
+		}
+	}
+}
+
 func TestOneOfTwoStewardsCannotSendTheSurveyToWrongAddresses(t *testing.T) {
 	for _, wrong := range []string{"a trap", "zero"} { // one sorts before the true address, and one after
 		w := newWorld(7)
