@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"math"
 	"os"
@@ -47,28 +48,40 @@ func (dir checkpoints) path(id wire.Checkpoint) string {
 	return filepath.Join(string(dir), fmt.Sprintf("%d-%v", id.Height, id.Hash))
 }
 
-// list returns the checkpoints, newest first.
+// list returns the checkpoints that can be offered, newest first.
 func (dir checkpoints) list() []wire.Checkpoint {
-	var ids []wire.Checkpoint
-	entries, _ := os.ReadDir(string(dir)) // a folder that cannot be read offers none
+	ids, _ := dir.scan() // what cannot be read is not offered
+	return ids
+}
+
+// scan is like list, but fails if there may be others.
+func (dir checkpoints) scan() (ids []wire.Checkpoint, failed error) {
+	entries, err := os.ReadDir(string(dir))
+	if !errors.Is(err, fs.ErrNotExist) {
+		failed = err
+	}
 	for _, entry := range entries {
 		var id wire.Checkpoint
 		var hash string
 		_, err := fmt.Sscanf(entry.Name(), "%d-%s", &id.Height, &hash)
 		info, statErr := entry.Info()
-		if err == nil && statErr == nil && id.Hash.UnmarshalText([]byte(hash)) == nil {
+		if failed = cmp.Or(failed, statErr); err == nil && statErr == nil && id.Hash.UnmarshalText([]byte(hash)) == nil {
 			id.Bytes = info.Size()
 			ids = append(ids, id)
 		}
 	}
 	slices.SortFunc(ids, func(a, b wire.Checkpoint) int { return cmp.Compare(b.Height, a.Height) })
-	return ids
+	return ids, failed
 }
 
 // newest returns the newest sound checkpoint, or the zero one, which is genesis.
 func (dir checkpoints) newest(log *slog.Logger) (*checkpoint, error) {
+	ids, err := dir.scan()
+	if err != nil {
+		return nil, err // to go back to genesis would remove the blocks
+	}
 	cp := new(checkpoint)
-	for _, id := range dir.list() {
+	for _, id := range ids {
 		file, err := os.ReadFile(dir.path(id))
 		if err != nil {
 			return nil, err

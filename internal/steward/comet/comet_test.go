@@ -112,6 +112,19 @@ func TestDamagedCheckpointGivesWayToTheOneBefore(t *testing.T) {
 	}
 }
 
+// Without a checkpoint the blocks after it lead on from nothing, and are removed.
+func TestCheckpointsThatCannotBeListedCostNoBlocks(t *testing.T) {
+	net := prooftest.New(3, 4)
+	e := New(Config{Dir: t.TempDir(), Identity: net.Stewards[0], Verifier: net.Verifier(), Log: slog.New(slog.DiscardHandler)}, new(mortal))
+	if err := os.WriteFile(string(e.checkpoints), nil, 0o600); err != nil { // any error but its absence will do
+		t.Fatal(err)
+	}
+	if d, err := (&application{Engine: e}).open(func(error) {}); err == nil {
+		d.close()
+		t.Error("it has gone back to genesis")
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	f.Add(codec.Encode(&bundle{unsignedBundle: unsignedBundle{Txs: [][]byte{{1}, {2, 3}}}}))
 	f.Add(codec.Encode(&checkpoint{position: position{book: book{Height: 5}, Held: []*bundle{{}}}, Snapshot: []byte{2}}))
