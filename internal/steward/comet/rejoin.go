@@ -83,11 +83,16 @@ func lastVoteBy(rs *cstypes.RoundState, steward proof.Key) *types.Vote {
 }
 
 // lockAfter names our lock, or our lack of one. It returns zero until we have precommitted in the round of a vote.
+// The name includes the last round that we have finished, so one who has not seen that vote agrees with us only if it is as far.
 func lockAfter(rs *cstypes.RoundState, vote *types.Vote) proof.Hash {
-	if vote != nil && cmp.Or(cmp.Compare(rs.Round, vote.Round), cmp.Compare(rs.Step, cstypes.RoundStepPrecommit)) < 0 {
+	finished := rs.Round
+	if rs.Step < cstypes.RoundStepPrecommit {
+		finished--
+	}
+	if vote != nil && finished < vote.Round {
 		return proof.Hash{}
 	}
-	return sha256.Sum256(fmt.Appendf(nil, "%d %d %v", rs.Height, rs.LockedRound, rs.LockedBlock.Hash()))
+	return sha256.Sum256(fmt.Appendf(nil, "%d %d %d %v", rs.Height, finished, rs.LockedRound, rs.LockedBlock.Hash()))
 }
 
 // A report is one steward's word on its progress.
@@ -158,13 +163,11 @@ func (e *Engine) rejoin(l rpc.Link, d *disk) (cold bool, err error) {
 		resumed = e.stuckAt
 	}
 	e.abstainsUpTo.Store(0)
-	var latest *types.Vote // in that block
 	if d.blocks().Height() == 0 && last.Height > 1 && last.Height != resumed {
 		e.abstain(last, last.Height) // its data is gone, and with it any lock that it held on that block
 	}
 	for _, r := range reports {
 		if vote := e.forgottenVote(last, r.Progress); vote != nil && vote.Height == resumed {
-			latest = vote
 			skipPast(last, vote)
 		}
 		if height := e.forgottenUpTo(last, r.Progress); height > 0 {
@@ -175,11 +178,22 @@ func (e *Engine) rejoin(l rpc.Link, d *disk) (cold bool, err error) {
 			voting++
 		}
 	}
-	if e.owed = nil; latest != nil && latest.Type == cmtproto.PrevoteType && last.Height == resumed {
-		e.owed = e.blankPrecommit(latest)
-		skipPast(last, e.owed)
+	if e.owed = nil; last.Height == resumed && last.Step == stepOf(cmtproto.PrevoteType) {
+		e.endRound(last, reports)
 	}
 	return voting <= e.Verifier.Council().Faults(), e.fetchCheckpoint(l, reports, height)
+}
+
+// endRound owes a precommit for no block if the others hold our last prevote, whether or not we remember that.
+func (e *Engine) endRound(last *privval.FilePVLastSignState, reports []report) {
+	begun := &privval.FilePVLastSignState{Height: last.Height, Round: last.Round}
+	for _, r := range reports {
+		if vote := e.forgottenVote(begun, r.Progress); vote != nil {
+			e.owed = e.blankPrecommit(vote)
+			skipPast(last, e.owed)
+			return
+		}
+	}
 }
 
 // sitsOut reports whether this steward does not vote on the block now being decided, having forgotten its part in it.

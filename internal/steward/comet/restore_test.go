@@ -373,6 +373,26 @@ func (q *quartet) deliver(seat int, votes ...*types.Vote) {
 // Two stewards lose their folders in a round that brings no agreement, since one of them was to propose.
 func TestTheLedgerGoesOnWhenTwoStewardsAreRestoredInARoundThatFails(t *testing.T) {
 	slow.Test(t)
+	loseTwoInARoundThatFails(t, func(Config, *types.Vote) string { return t.TempDir() })
+}
+
+// As above, but they keep the record of their last vote, and only their data is set aside.
+func TestTheLedgerGoesOnWhenTwoStewardsSetTheirDataAsideInARoundThatFails(t *testing.T) {
+	slow.Test(t)
+	loseTwoInARoundThatFails(t, func(c Config, prevote *types.Vote) string {
+		signer, err := loadSigner(c)
+		if err == nil {
+			err = errors.Join(signer.SignVote(chainID(c.Verifier.Genesis()), prevote.ToProto()), setAside(c))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		return c.Dir
+	})
+}
+
+// Remains returns the folder that is left to a steward after its last vote.
+func loseTwoInARoundThatFails(t *testing.T, remains func(Config, *types.Vote) string) {
 	q := newQuartet(t, 0)
 	for seat := range q.engines {
 		if err := q.sync(seat, time.Minute); err != nil {
@@ -391,7 +411,7 @@ func TestTheLedgerGoesOnWhenTwoStewardsAreRestoredInARoundThatFails(t *testing.T
 		t.Fatal("two stewards have decided a block")
 	}
 	for _, seat := range lost {
-		q.start(seat, Config{Dir: t.TempDir()})
+		q.start(seat, Config{Dir: remains(q.engines[seat].Load().Config, signedVote(q.net, seat, cmtproto.PrevoteType, next, 0))})
 	}
 	if q.sync(kept, 40*time.Second) != nil {
 		t.Errorf("40 s later all four are running, and block %d is not agreed", next)
@@ -406,6 +426,7 @@ func TestAStewardVotesAgainOnlyIfNoDecisionCanBeHiddenFromIt(t *testing.T) {
 		return report{Progress: &wire.Progress{Voting: true, Lock: lockAfter(rs, &types.Vote{Height: 7, Round: 1})}}
 	}
 	locked, free, early := holding(1, cstypes.RoundStepPrecommit, 1), holding(2, cstypes.RoundStepPrevote, -1), holding(1, cstypes.RoundStepPrevote, -1)
+	unaware := report{Progress: &wire.Progress{Voting: true, Lock: lockAfter(&cstypes.RoundState{Height: 7, Round: 1, Step: cstypes.RoundStepPrevote, LockedRound: -1}, nil)}}
 	forgetful, starting := report{Progress: &wire.Progress{SitsOut: true}}, report{Progress: new(wire.Progress)}
 	for name, c := range map[string]struct {
 		reports []report
@@ -416,6 +437,8 @@ func TestAStewardVotesAgainOnlyIfNoDecisionCanBeHiddenFromIt(t *testing.T) {
 		"one that does not answer may have decided":   {[]report{free, free}, false},
 		"one has a lock, and a liar may have decided": {[]report{locked, free, free}, false},
 		"they may yet lock in the forgotten round":    {[]report{early, early, forgetful}, false},
+		"one has not seen the vote, and may yet lock": {[]report{free, free, unaware}, false},
+		"two have forgotten, and one does not answer": {[]report{free, forgetful}, false},
 		"one has yet to read its own lock":            {[]report{free, free, starting}, false},
 		"the only one that remembers may be lying":    {[]report{free, forgetful, forgetful}, false},
 	} {
