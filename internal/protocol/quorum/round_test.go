@@ -311,3 +311,49 @@ func TestTwoLiarsCannotKeepAWriterFromHearingWhyItIsRefused(t *testing.T) {
 		t.Errorf("a writer whom five members refuse for its quota is told: %v", err)
 	}
 }
+
+// Two liars show a seq that every honest member but one would take, since that one has known the term for less long.
+// They give their permits, and no votes. Two honest members are far away, so the first rounds end without them.
+func TestLiarsCannotLureAWriteToASeqThatOneHonestMemberRefuses(t *testing.T) {
+	c, guest := newLiveCohort(t), prooftest.Secret("guest")
+	c.trips[3], c.trips[4] = 120*time.Millisecond, 120*time.Millisecond
+	c.sleep(time.Second)
+	high := &proof.Reservation{Bid: c.Propose("any other name", wire.PlainSeq+1, nil).Bid}
+	high.Grant = proof.NewGrant(c.net.Genesis.Network, c.net.Owner, guest.Key())
+	high.Sign(guest)
+	c.fronts[c.id(0)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+		propose, _ := request.(*wire.Propose)
+		ask, _ := request.(*wire.MayWrite)
+		if propose != nil && propose.Proposal.Revision.Seq > wire.PlainSeq || ask != nil && ask.Bid.Revision.Seq > wire.PlainSeq {
+			respond(&wire.NotOpen{Standing: c.standing()})
+		} else {
+			respond(honest())
+		}
+	}
+	for seat := 5; seat <= 6; seat++ {
+		c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+			if _, ok := request.(*wire.Propose); ok {
+				respond(&wire.Outbid{Reservation: high})
+			} else {
+				respond(honest())
+			}
+		}
+	}
+	if _, err := c.client().Write(c.link(), c.write("atlas", []byte("maps"))); err != nil {
+		t.Error(err)
+	}
+}
+
+// A writer has left such a seq at one honest member, and two others are down. The write needs that member.
+func TestAWriteGoesAboveAHighSeqOfAMemberThatItNeeds(t *testing.T) {
+	c := newLiveCohort(t)
+	c.sleep(time.Second)
+	if reply := c.handle(0, proof.Key{}, &wire.Propose{Proposal: *c.Propose("atlas", wire.PlainSeq+1, nil)}); !rpc.Is[*wire.Vote](reply) {
+		t.Fatalf("the member was to vote: %v", reply)
+	}
+	down := func(wire.Message, func() wire.Message, func(wire.Message)) {}
+	c.fronts[c.id(5)], c.fronts[c.id(6)] = down, down
+	if _, err := c.client().Write(c.link(), c.write("atlas", []byte("maps"))); err != nil {
+		t.Error(err)
+	}
+}

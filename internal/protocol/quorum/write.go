@@ -173,6 +173,10 @@ func (w *write) unconditional() (proof.Verified, error) {
 // neverSeq is more than members will take in any term, and far from overflowing.
 const neverSeq = 2 * wire.PlainSeq
 
+// rumourSetbacks makes a write wait about a second for the members that would let it do without those who show a rumour.
+// Liars can make up the permits for a seq that some honest member does not take yet, and the write could not go back.
+const rumourSetbacks = 5
+
 // weighRumours asks the members whether they would take seqs as high as the rumours, before anything is signed there.
 // A bid that they would take only later cannot be saved now, and the write could not go back below it:
 // a liar would keep the bid, and bring it to life above the writes that had been saved meanwhile.
