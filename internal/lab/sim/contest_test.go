@@ -72,7 +72,7 @@ func TestPlantedBugsAreCaughtInContests(t *testing.T) {
 			{"quorum/termwait.go", " || turn > 0 && w.route.found() < w.genesis.Threshold", ""},
 			{"quorum/client.go", " || c.search.correctsAddressIn(c.route)", ""},
 			{"quorum/client.go", "c.search.reach(a.From)", ""},
-			{"quorum/log.go", "r.relocate()", ""},
+			{"quorum/log.go", "lookup = r.relocate()", ""},
 		}},
 		{"transport-2", "quorum", "TestALiarCannotStopReadsByNamingItsFellowsAsCaches", []edit{
 			{"quorum/claims.go", "r.source(cache.ID) != nil || len(named) == maxReferrals || ", ""},

@@ -152,3 +152,39 @@ func TestLiarsWhoDoNotListCannotKeepALogFromAMemberWithAFalseAddress(t *testing.
 		t.Error(err)
 	}
 }
+
+// Two liars are the nearest, and give a false address for every other member. With one honest voice they settle each search,
+// and outvote that voice. Two members are so far away that they answer at their true addresses only after the search has ended.
+func TestAFarMembersLateAnswerCorrectsItsAddress(t *testing.T) {
+	for _, call := range []string{"log", "write"} {
+		t.Run(call, func(t *testing.T) {
+			c := newLiveCohort(t)
+			c.save(t, "atlas", []byte("first edition"))
+			spoiled := c.route()
+			spoiled.Addrs[3], spoiled.Addrs[4] = liveNowhere, liveNowhere
+			c.trips[3], c.trips[4], c.trips[5], c.trips[6] = 900*time.Millisecond, 900*time.Millisecond, time.Millisecond, time.Millisecond
+			for seat := 5; seat <= 6; seat++ {
+				c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+					switch request.(type) {
+					case *wire.Locate:
+						respond(&wire.Located{Route: spoiled})
+					case *wire.Query:
+						respond(honest())
+					default:
+						respond(wire.Fail(wire.ErrInternal))
+					}
+				}
+			}
+			client := quorum.NewClient(c.net.Verifier(), 8, nil)
+			_, err := client.Learn(spoiled)
+			if call == "log" {
+				_, _, err = client.Log(c.link(), c.block("atlas"), proof.Revision{})
+			} else {
+				_, err = client.Write(c.link(), c.write("atlas", []byte("maps")))
+			}
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}

@@ -182,12 +182,14 @@ func (c *call) settle() (err error) {
 	return nil
 }
 
-// relocate looks beyond the cohort for a newer route, or for new addresses.
-func (c *call) relocate() {
-	if r, err := c.locate(c.link, c.block, c.route); err == nil && r.Charter.Term >= c.route.Charter.Term {
+// relocate looks beyond the cohort for a newer route, or for new addresses. It returns the search, which may have answers still to come.
+func (c *call) relocate() *search {
+	s := c.prepareSearch(c.link, c.block, c.route)
+	if r, err := s.run(); err == nil && r.Charter.Term >= c.route.Charter.Term {
 		c.route = r
 	}
 	c.search, c.parked, c.following = nil, nil, 0
+	return s
 }
 
 // longestPause is the longest round trip with one packet lost. To wait for longer would save the members little.

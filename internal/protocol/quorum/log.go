@@ -30,10 +30,11 @@ func (c *Client) Log(link rpc.Link, block proof.BlockID, floor proof.Revision) (
 		return nil, proof.Gap{}, err
 	}
 	// Liars may have confirmed the read and refuse to list, so the listing could need every other member.
+	var lookup *search
 	if r := newest.read; r.route.found() < len(r.route.Addrs) && r.heard > c.genesis.Faults() {
-		r.relocate()
+		lookup = r.relocate()
 	}
-	l := newListing(newest.read)
+	l := newListing(newest.read, lookup)
 	for round := 1; ; round++ {
 		l.gather()
 		if round == listingRounds || !l.retryBusy() || l.pause(round, leastBackoff, byte(l.rotation())) != nil {
@@ -70,6 +71,7 @@ type listing struct {
 	*read
 	listers []lister // by seat
 	shown   map[proof.Ref]proof.Verified
+	lookup  *search // for the members' addresses, if there has been one
 }
 
 // A lister is one member's part in a listing.
@@ -77,6 +79,7 @@ type lister struct {
 	proof.Contact
 	next    *wire.Log // nil once it has no more pages, or has failed
 	asked   bool      // for next
+	heard   bool      // it has answered at these addresses
 	err     error
 	newest  proof.Ref // the first that it has listed
 	doubted bool      // it has not vouched for some page
@@ -88,8 +91,8 @@ func mayVouch(m lister) bool   { return m.err == nil && !m.doubted }
 func isAsked(m lister) bool    { return m.asked }
 func isBusy(m lister) bool     { return errors.Is(m.err, wire.ErrBusy) }
 
-func newListing(r *read) *listing {
-	l := &listing{read: r, shown: make(map[proof.Ref]proof.Verified)}
+func newListing(r *read, lookup *search) *listing {
+	l := &listing{read: r, lookup: lookup, shown: make(map[proof.Ref]proof.Verified)}
 	for _, v := range r.tally.Proven() {
 		l.keep(v)
 	}
@@ -117,7 +120,7 @@ func (l *listing) enough() bool {
 // gather waits for the members that it needs however slow they are, and for the rest while they show anything new.
 func (l *listing) gather() {
 	var graceEnds time.Time
-	for l.askAll(); l.count(isAsked) > 0; l.askAll() {
+	for l.askAll(); l.count(isAsked) > 0 || !l.enough() && l.count(l.mayBeElsewhere) > 0; l.askAll() {
 		until := l.link.Now().Add(callTimeout)
 		if l.enough() {
 			if graceEnds.IsZero() {
@@ -131,6 +134,23 @@ func (l *listing) gather() {
 		}
 		if known := len(l.shown); ok && l.takePage(a) && len(l.shown) > known {
 			graceEnds = time.Time{}
+		}
+		if ok && l.lookup.take(a) && a.Err == nil {
+			l.moveTo(a.From)
+		}
+	}
+}
+
+// mayBeElsewhere reports whether the lookup still awaits an answer from a member at another address.
+func (l *listing) mayBeElsewhere(m lister) bool {
+	return l.lookup != nil && !m.heard && slices.ContainsFunc(l.lookup.places, func(p *place) bool { return p.waiting && p.ID == m.ID && !same(p.Contact, m.Contact) })
+}
+
+// moveTo has a member that has been silent where it was asked begin again where it has just answered.
+func (l *listing) moveTo(found proof.Contact) {
+	for i, m := range l.listers {
+		if m.ID == found.ID && !m.heard && !same(m.Contact, found) {
+			l.listers[i] = lister{Contact: found, next: &wire.Log{Block: l.block}}
 		}
 	}
 }
@@ -178,6 +198,7 @@ func (l *listing) takePage(a rpc.Answer) bool {
 	}
 	m := &l.listers[i]
 	before := m.next.Before
+	m.heard = m.heard || !errors.Is(a.Err, rpc.ErrUnreachable)
 	page, err := rpc.As[*wire.Proofs](a)
 	if m.asked, m.next, m.err = false, nil, err; err != nil {
 		return true

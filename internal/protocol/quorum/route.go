@@ -173,7 +173,11 @@ func (c *Client) Refresh(link rpc.Link, block proof.BlockID, atLeast *wire.Route
 
 // locate looks for a block's route. It stops at one that has not expired, once f+1 nodes have vouched for it.
 func (c *Client) locate(link rpc.Link, block proof.BlockID, known *Route) (*Route, error) {
+	return c.prepareSearch(link, block, known).run()
+}
+
+func (c *Client) prepareSearch(link rpc.Link, block proof.BlockID, known *Route) *search {
 	s := c.newSearch(link, block, cmp.Or(known, noRoute))
 	s.lineUp(rotate(s.known.Contacts(), block))
-	return s.run()
+	return s
 }
