@@ -38,7 +38,7 @@ func ExpectedReply(request wire.Message) (_ Priority, bytes int) {
 			return Small, wire.PieceBytes
 		}
 		return Bulk, wire.PieceBytes
-	case *wire.FetchStaged, *wire.FetchPending:
+	case *wire.FetchStaged, *wire.FetchPending, *wire.FetchPendingPiece:
 		return Exchange, wire.PieceBytes
 	case *wire.FetchBlocks, *wire.CopyPiece:
 		return Background, wire.PieceBytes

@@ -167,7 +167,7 @@ func wantsBytes(request wire.Message) bool {
 		return m.WithProof && m.MaxBytes > 0
 	case *wire.Fetch:
 		return m.MaxBytes > 0
-	case *wire.Guess, *wire.FetchPiece, *wire.FetchBytes, *wire.FetchPending, *wire.FetchBlocks, *wire.CopyPiece:
+	case *wire.Guess, *wire.FetchPiece, *wire.FetchBytes, *wire.FetchPending, *wire.FetchPendingPiece, *wire.FetchBlocks, *wire.CopyPiece:
 		return true
 	}
 	return false

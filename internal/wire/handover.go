@@ -12,6 +12,7 @@ func init() {
 	define[Pending](53, Control, large)
 	define[AskClosed](54, Control, small)
 	define[FetchPending](55, Read, 8*small)
+	define[FetchPendingPiece](56, Read, small)
 }
 
 // Close shows a member of an old term that a new one has begun. The reply is Closed.
@@ -97,3 +98,11 @@ type FetchPending struct {
 }
 
 func (m *FetchPending) Code(c *codec.Coder) { codec.List(c, &m.Refs, MaxBlocks) }
+
+// FetchPendingPiece asks for one piece of a large proposal. The reply is a Piece.
+type FetchPendingPiece struct {
+	Ref   proof.Ref
+	Index int
+}
+
+func (m *FetchPendingPiece) Code(c *codec.Coder) { (*CopyPiece)(m).Code(c) }

@@ -1,6 +1,7 @@
 package cohort_test
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -376,5 +377,38 @@ func TestAFullMemberThatGetsReadyKeepsToItsLimitAndCanHandOver(t *testing.T) {
 	heir := memberAt(net, third, 0, storetest.NewDisk(proof.StoreID{}))
 	if progress, err := heir.TakeOver(linkTo(next, 0, full), routeTo(third), []wire.Route{*routeTo(next)}); progress != record.Whole {
 		t.Errorf("progress %v with %d proposals carried: %v", progress, heir.Store.Usage().Pendings, err)
+	}
+}
+
+// The only three members that have a large proposal are on slow lines, which other newcomers share. As a full
+// uplink does, they give up a reply that would take over two seconds, and turn away one request in five.
+func TestSlowMembersCanHandOverALargeProposal(t *testing.T) {
+	const bytesPerSecond = 75_000
+	net, data := prooftest.New(5, 7), bytes.Repeat([]byte("leaves!"), proof.MaxBlockBytes/7)
+	old := net.Seat(proof.Prefix{})
+	next, source := succeed(net, old, false), memberAt(net, old, 4, storetest.NewDisk(proof.StoreID{}))
+	open(t, net, old, source)
+	proposal := old.Propose("folio", 1, data)
+	handle(source, &wire.Propose{Proposal: *proposal, Bytes: data})
+	long, sent := 0, 0
+	link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		if seat := old.Charter.Seat(to.ID); seat < 4 || rpc.Is[*wire.AskClosed](request) {
+			return handOver(request, true), time.Millisecond
+		}
+		reply := handle(source, request)
+		length := len(wire.Append(nil, reply))
+		if length < wire.PieceBytes {
+			return reply, time.Millisecond
+		}
+		if long++; length > 2*bytesPerSecond || long%5 == 0 {
+			return wire.Fail(wire.ErrBusy), time.Second
+		}
+		sent += length
+		return reply, time.Duration(length) * time.Second / bytesPerSecond
+	})
+	m := firstMember(net, next, storetest.NewDisk(proof.StoreID{}))
+	progress, err := m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
+	if carried, _ := m.Store.Bytes(proposal.Ref()); progress != record.Whole || !bytes.Equal(carried, data) || sent > 3*len(data)/2 {
+		t.Errorf("progress %v, with %d bytes carried and %d sent; %v", progress, len(carried), sent, err)
 	}
 }

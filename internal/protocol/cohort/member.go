@@ -124,6 +124,8 @@ func (m *Member) Handle(_ proof.Key, request wire.Message) wire.Message {
 		return reply(m.fetchBytes(r))
 	case *wire.FetchPending:
 		return reply(m.fetchPending(r))
+	case *wire.FetchPendingPiece:
+		return reply(m.fetchPendingPiece(r))
 	case *wire.Log:
 		return reply(m.log(r))
 	case *wire.MayWrite:

@@ -48,6 +48,8 @@ type source struct {
 	queue    []proof.Proposal  // pending proposals whose bytes are still to fetch
 	fetching []*proof.Proposal // those that have been asked for
 	next     *wire.ListPending
+	window   window
+	partial  *partial // the large proposal that it was last asked for; this outlasts a failure
 
 	doubts map[proof.BlockID]doubt // what it has listed of revoked writers, and we lack
 	pulled bool                    // it has been merged but for those
@@ -147,7 +149,7 @@ func (h *handover) resume() time.Duration {
 func (h *handover) fail(s *source) {
 	*s = source{
 		Contact: s.Contact, failures: s.failures + 1, unaware: s.unaware, unreachable: s.unreachable,
-		counted: s.counted, revisions: s.revisions,
+		counted: s.counted, revisions: s.revisions, partial: s.partial,
 	}
 	pause := retryPause * time.Duration(min(s.failures, 4))
 	if h.again {
@@ -163,7 +165,7 @@ func (h *handover) take(s *source, a rpc.Answer) error {
 
 	case *wire.AskClosed:
 		if a.Err != nil && !errors.Is(a.Err, rpc.ErrUnreachable) {
-			*s = source{Contact: s.Contact, failures: s.failures, unaware: s.unaware + 1, retryAt: h.link.Now().Add(briefPause)}
+			*s = source{Contact: s.Contact, failures: s.failures, unaware: s.unaware + 1, partial: s.partial, retryAt: h.link.Now().Add(briefPause)}
 			return nil
 		}
 		return h.takeClosed(s, request.Old, a)
@@ -181,6 +183,9 @@ func (h *handover) take(s *source, a rpc.Answer) error {
 			return err
 		}
 		return h.keepFetched(s, batch.Blocks)
+
+	case *wire.FetchPendingPiece:
+		return s.partial.take(request.Index, a)
 
 	default:
 		content, err := rpc.As[*wire.Bytes](a)
@@ -265,13 +270,16 @@ func (h *handover) carry(s *source) {
 		ch := &h.route.Charter
 		s.state, s.next = carrying, &wire.ListPending{Prefix: ch.Prefix, Before: ch.Term, Store: s.store}
 	}
+	s.window.adapt(h.link.Now())
 	switch refs, err := h.nextBatch(s); {
 	case err != nil:
 		h.fail(s)
 	case len(refs) == 1:
-		h.ask(s, &wire.FetchBytes{Ref: refs[0]})
+		h.askBytes(s, &wire.FetchBytes{Ref: refs[0]})
 	case len(refs) > 1:
-		h.ask(s, &wire.FetchPending{Refs: refs})
+		h.askBytes(s, &wire.FetchPending{Refs: refs})
+	case len(s.queue) > 0:
+		h.askPieces(s, &s.queue[0])
 	case s.next != nil && h.link.Now().Before(s.retryAt):
 	case s.next != nil:
 		h.ask(s, s.next)
@@ -284,7 +292,7 @@ func (h *handover) carry(s *source) {
 	}
 }
 
-// nextBatch takes from the queue as many proposals as one reply has room for.
+// nextBatch takes from the queue as many proposals as the source's window has room for, which may be none.
 // A writer can leave thousands of small ones, and they must not cost a round trip each.
 func (h *handover) nextBatch(s *source) (refs []proof.Ref, err error) {
 	for total := 0; len(s.queue) > 0 && len(refs) < wire.MaxBlocks && err == nil; s.queue = s.queue[1:] {
@@ -292,7 +300,9 @@ func (h *handover) nextBatch(s *source) (refs []proof.Ref, err error) {
 		case h.overtaken(p):
 		case p.Size == 0:
 			err = h.keep(p, nil)
-		case total+int(p.Size) > proof.MaxBlockBytes:
+		case s.partial.completes(p):
+			err, s.partial = h.keep(p, slices.Concat(s.partial.pieces...)), nil
+		case total+int(p.Size) > s.window.bytes():
 			return refs, nil
 		default:
 			refs, s.fetching, total = append(refs, p.Ref()), append(s.fetching, p), total+int(p.Size)
