@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/flow"
@@ -50,6 +51,8 @@ type call struct {
 	limit *flow.Limit // nil if it needs no turn
 	turn  *flow.Turn
 
+	missed atomic.Bool // some node could not be reached
+
 	mu       sync.Mutex
 	deadline flow.Deadline
 	watchdog *time.Timer     // nil if the context has a deadline
@@ -94,10 +97,14 @@ func (c *call) Go(to proof.Contact, request wire.Message, timeout time.Duration,
 			c.network.setbacks.Count(flow.ToldBusy)
 		} else if errors.Is(err, rpc.ErrUnreachable) {
 			c.network.setbacks.Count(flow.Unreachable)
+			c.missed.Store(true)
 		}
 		done(reply, err)
 	})
 }
+
+// lacksAnswers reports whether some node has yet to answer the call, or could not be reached.
+func (c *call) lacksAnswers() bool { return c.link.Waiting() > 0 || c.missed.Load() }
 
 // progress is the transport's word that the call has been waiting for the line since then.
 func (c *call) progress(since time.Time, bytes int) {

@@ -117,8 +117,13 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 	if c.network.noteWrite(ctx, err); err != nil {
 		return nil, err
 	}
-	if link.Waiting() > 0 {
-		c.network.linger(link, func() { finish(); drain(link) })
+	if call.lacksAnswers() {
+		c.network.linger(link, func() {
+			finish()
+			if drain(link); call.lacksAnswers() {
+				c.network.quorum.SeekMissing(link, id)
+			}
+		})
 	}
 	if err := c.floors.Raise(id, saved.Revision()); err != nil {
 		return nil, fmt.Errorf("%w: revision %v is saved, but its floor is not: %w", ErrUnknown, saved.Revision(), err)

@@ -3,12 +3,15 @@ package e2e
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -82,5 +85,67 @@ func TestWithTheStewardsDownNewReadersFindEveryBlockWhileAllPeersMove(t *testing
 	n.Eventually("the copy is back", func() bool {
 		_, err := testbed.Ask[*wire.Bytes](n.within(time.Second), n.Bed, members[0].Contact, &wire.FetchBytes{Ref: saved[0].Proof.Proposal.Ref()})
 		return err == nil
+	})
+}
+
+// A mover makes it seem that one member is at a former address until it has moved, and only at its true one afterwards.
+type mover struct {
+	rpc.Caller
+	member           proof.Key
+	moved, published *atomic.Bool
+}
+
+var formerAddrs = []string{"/ip4/127.0.0.1/tcp/1"}
+
+func (m mover) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+	switch former, moved := slices.Equal(to.Addrs, formerAddrs), m.moved.Load(); {
+	case to.ID != m.member:
+	case former == moved:
+		time.AfterFunc(timeout, func() { done(nil, rpc.ErrUnreachable) })
+		return
+	case former:
+		go done(nil, wire.ErrBusy)
+		return
+	case rpc.Is[*wire.Publish](request):
+		m.published.Store(true)
+	}
+	m.Caller.Go(to, request, timeout, func(reply wire.Message, err error) {
+		if located, ok := reply.(*wire.Located); ok && !m.moved.Load() {
+			m.backdate(located)
+		}
+		done(reply, err)
+	})
+}
+
+func (m mover) backdate(located *wire.Located) {
+	for i, hint := range located.Hints {
+		if hint.ID == m.member {
+			located.Hints[i].Addrs = formerAddrs
+		}
+	}
+	if r := located.Route; r != nil && r.Charter.Seat(m.member) >= 0 {
+		r.Addrs[r.Charter.Seat(m.member)] = formerAddrs
+	}
+}
+
+// The writes succeed without the member, and its term goes on, so nothing forces the writer to ask the way again.
+func TestASteadyWriterFindsAMemberThatHasMoved(t *testing.T) {
+	slow.Test(t)
+	n := start(t, plan(7))
+	n.save("letter", "first")
+	member, moved, published := n.Members("letter")[0].ID, new(atomic.Bool), new(atomic.Bool)
+	network, err := client.Dial(client.Config{Genesis: n.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller { return mover{c, member, moved, published} }})
+	n.Must(err)
+	defer network.Close()
+	writer := network.Client(n.Owner, nil)
+	write := func() {
+		_, err := writer.Put(n.within(time.Minute), "letter", []byte("next"), client.PutOptions{})
+		n.Must(err)
+	}
+	write()
+	moved.Store(true)
+	n.Eventually("the member is sent a write where it now is", func() bool {
+		write()
+		return published.Load()
 	})
 }

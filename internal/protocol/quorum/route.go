@@ -22,6 +22,7 @@ type Route struct {
 	changes   int           // of stewards, known when it was verified
 	openAt    atomic.Int64  // the proof.Time at which t members last said that the term was open
 	checkedAt atomic.Int64  // and that at which more than f who were asked the way last named it
+	soughtAt  atomic.Int64  // and that at which members who did not answer were last looked for
 	reached   atomic.Uint32 // the seats whose members have answered at these addresses
 	termWait  *termWait
 
@@ -97,6 +98,7 @@ func (r *Route) at(addrs wire.MemberAddrs) *Route {
 	moved := &Route{Route: wire.Route{Charter: r.Charter, Addrs: addrs}, hash: r.hash, changes: r.changes, termWait: r.termWait}
 	moved.openAt.Store(r.openAt.Load())
 	moved.checkedAt.Store(r.checkedAt.Load())
+	moved.soughtAt.Store(r.soughtAt.Load())
 	for seat := range addrs {
 		if r.hasReached(moved.Contact(seat)) {
 			moved.reach(moved.Contact(seat))
@@ -169,6 +171,18 @@ func (c *Client) Refresh(link rpc.Link, block proof.BlockID, atLeast *wire.Route
 		return nil, err
 	}
 	return &r.Route, nil
+}
+
+// SeekMissing asks where a block's members are, after a write that some have not answered. They may have moved, and as
+// long as writes succeed without them nothing else would show it. It asks at most once in a lease for each cohort.
+func (c *Client) SeekMissing(link rpc.Link, block proof.BlockID) {
+	r, now := c.routes.get(block), proof.At(link.Now())
+	if r == nil {
+		return
+	}
+	if last := r.soughtAt.Load(); now >= proof.Time(last).Add(c.genesis.Timing.Lease) && r.soughtAt.CompareAndSwap(last, int64(now)) {
+		_, _ = c.locate(link, block, r)
+	}
 }
 
 // locate looks for a block's route. It stops at one that has not expired, once f+1 nodes have vouched for it.
