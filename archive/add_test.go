@@ -525,3 +525,46 @@ func TestAThousandChunksAreSavedWhileAQuarterOfTheCohortsAreStalled(t *testing.T
 		check(t, err)
 	}
 }
+
+// "If the missing members return, the gap is healed and leaves no trace."
+func TestAGapThatHealsLeavesNoMarkOnTheList(t *testing.T) {
+	a, m := newArchive()
+	add(t, a, t.TempDir(), "before")
+	a.blocks, a.chunks = searching{m}, searching{m}
+	add(t, a, t.TempDir(), "during")
+	a.blocks, a.chunks = healing{m}, m
+	add(t, a, t.TempDir(), "just as it heals")
+	a.blocks = m
+	if names, l := listed(t, a); len(names) != 3 || !l.Fresh() {
+		t.Errorf("the list is %q, with gap %v", names, l.Gap)
+	}
+
+	a.chunks = firstLost{m}
+	if _, l := listed(t, a); !l.Gap {
+		t.Error("had the gap been written off, the list would not say so")
+	}
+}
+
+// healing is a collection whose first volume is read across an open gap, which heals before the next write.
+type healing struct{ *memory }
+
+func (c healing) Get(ctx context.Context, name string, o client.GetOptions) (*client.Block, error) {
+	b, err := c.memory.Get(ctx, name, o)
+	if err != nil || name != catalogueName {
+		return b, err
+	}
+	doubted := *b
+	doubted.Gap, doubted.Fresh, doubted.Settled = true, false, false
+	return &doubted, nil
+}
+
+// firstLost is a collection whose first terms have been written off.
+type firstLost struct{ *memory }
+
+func (c firstLost) Get(ctx context.Context, name string, o client.GetOptions) (*client.Block, error) {
+	b, err := c.memory.Get(ctx, name, o)
+	if err != nil && !o.Revision.IsZero() {
+		return nil, errors.Join(err, client.ErrGap)
+	}
+	return b, err
+}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -144,7 +145,12 @@ func (a *Archive) supplement(ctx context.Context, i int) part {
 		}
 		var found part
 		lines, lost := a.supplementLines(ctx, p.name, history[:min(len(history), maxSupplementRevisions)])
+		healed := sync.OnceValue(func() bool { return a.hasLostNoTerms(ctx, p.name) })
 		for i := range slices.Backward(lines) {
+			// After a name, the mark speaks of this block's own gap, which may have been open.
+			if name, marked := bytes.CutSuffix(lines[i], []byte("\n"+gapLine)); marked && healed() {
+				lines[i] = name
+			}
 			if found.take(lines[i]); string(lines[i]) == wholeLine {
 				found.gap, found.unconfirmed = false, false
 			}
@@ -155,6 +161,13 @@ func (a *Archive) supplement(ctx context.Context, i int) part {
 		p.unconfirmed = p.unconfirmed || found.unconfirmed || len(history) > len(lines)
 		return nil
 	})
+}
+
+// hasLostNoTerms reports whether a block's cohort confirms that it has no gap, open or written off.
+// It asks for a revision from before any term, which every gap hides.
+func (a *Archive) hasLostNoTerms(ctx context.Context, name string) bool {
+	_, err := a.get(ctx, a.chunks, name, client.GetOptions{Revision: proof.Revision{Seq: 1}})
+	return errors.Is(err, client.ErrAbsent) && !errors.Is(err, client.ErrGap)
 }
 
 // supplementLines fetches the bytes of each revision, and says which could not be had.

@@ -37,7 +37,9 @@ func (a *Archive) enlist(ctx context.Context, name string) (e enlisting) {
 			return e
 		}
 		v := volumes[open]
-		if e.err = v.refusal; e.err == nil {
+		if e.err = v.refusal; e.err == nil && v.gap && v.unconfirmed { // the gap may yet heal, and a mark in a volume would stay
+			e.err = fmt.Errorf("%w: %w", client.ErrRefused, client.ErrGap)
+		} else if e.err == nil {
 			v.names = sortedSet(append(v.names, name))
 			var saved *client.Block
 			if saved, e.err = a.rewrite(ctx, v); e.err == nil && saved.Gap && !v.gap {
@@ -75,7 +77,7 @@ func (a *Archive) markGap(ctx context.Context) (err error) {
 	return err
 }
 
-// enlistElsewhere puts name in a supplement. It prefers one without a gap, since it must leave a lasting mark in any other.
+// enlistElsewhere puts name in a supplement. It prefers one without a gap, since it must leave a mark in any other, which lasts unless that gap heals.
 func (a *Archive) enlistElsewhere(ctx context.Context, name string) (err error) {
 	var withGap []string
 	for i := range supplements {
