@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -727,15 +728,14 @@ func TestAHolderDoesNotSpendItsPatienceBeforeItCanReachTheMembers(t *testing.T) 
 			return members
 		},
 		"the members before them were full": func(w *world, holder *peer, d time.Duration) []*peer {
-			for _, p := range w.rotate() {
-				p.lie = func(request wire.Message) wire.Message {
-					if rpc.Is[*wire.Offer](request) {
-						return wire.Fail(wire.ErrFull)
-					}
-					return nil
-				}
-			}
+			refuseOffers(w.rotate())
 			w.run(d, release)
+			return w.rotate()
+		},
+		"they were full, and it has restarted since": func(w *world, holder *peer, d time.Duration) []*peer {
+			refuseOffers(w.rotate())
+			w.run(d, release)
+			holder.restart()
 			return w.rotate()
 		},
 	} {
@@ -752,5 +752,39 @@ func TestAHolderDoesNotSpendItsPatienceBeforeItCanReachTheMembers(t *testing.T) 
 			old[0].wantProofs(0)
 			w.wantHeld(members[5:], saved)
 		})
+	}
+}
+
+// The members are full for the whole wait, and are replaced just as it ends. Of the next, five lie, and two are away for a little.
+func TestAHolderWaitsForMembersWhoAreSeatedAsItsPatienceEnds(t *testing.T) {
+	if knownbug.Open(t, "repair-33") {
+		return
+	}
+	w, old := newWorld(t)
+	holder, saved := old[0], w.commit("atlas", 1, 100, old[0])
+	refuseOffers(w.rotate())
+	for len(holder.releaser.graces) == 0 || holder.releaser.graces[0].tries < maxTries {
+		w.run(20*time.Millisecond, release)
+	}
+	members := w.rotate()
+	for _, away := range []bool{true, false} {
+		for i, p := range members {
+			p.dead = away && i >= 5
+		}
+		w.run(w.Genesis.Timing.Release.Std()/2, release)
+	}
+	holder.wantProofs(0)
+	w.wantHeld(members[5:], saved)
+}
+
+// refuseOffers has some members say that they are full.
+func refuseOffers(members []*peer) {
+	for _, p := range members {
+		p.lie = func(request wire.Message) wire.Message {
+			if rpc.Is[*wire.Offer](request) {
+				return wire.Fail(wire.ErrFull)
+			}
+			return nil
+		}
 	}
 }

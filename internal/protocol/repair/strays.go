@@ -86,6 +86,9 @@ func (g *graces) Code(c *codec.Coder) {
 		e.prefix.Code(c)
 		codec.Uint(c, &e.kept)
 	})
+	for i := range *g { // last, so that an older note without them is not misread
+		codec.Uint(c, &(*g)[i].spent)
+	}
 }
 
 // visit returns the grace of the strays under prefix, which begins now if they are news.
