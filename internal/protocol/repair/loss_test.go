@@ -248,6 +248,7 @@ func TestAMemberAndAWriterCannotHaveALossReportedOfWhatWasNeverSaved(t *testing.
 			must(0, p.pull(peers[:2]))
 			takeOver(w, p)
 			p.restart()
+			must(0, p.store.DropBytes(withheld.ref())) // which a voter finds again in its log
 		}
 	}
 }
@@ -351,5 +352,32 @@ func TestAProofThatNobodyGivesBackIsReportedAsALoss(t *testing.T) {
 	w.run(10 * time.Minute)
 	if open := slices.DeleteFunc(found(findings.Loss, peers...), func(f findings.Finding) bool { return f.Resolved }); len(open) > 0 {
 		t.Errorf("the revision is back, and %d members still report its loss", len(open))
+	}
+}
+
+// One honest member is away while the revision is saved after all, and comes back once its bytes are lost. Two liars say what it says.
+func TestAMemberThatMissedALateSaveCannotHelpLiarsToHideItsLoss(t *testing.T) {
+	if knownbug.Open(t, "repair-32") {
+		return
+	}
+	w, peers := newWorld(t)
+	takeOver(w, peers...)
+	withheld := withholdProof(w, peers)
+	peers[6].give(withoutBytes(withheld)...)
+	openLosses(w, peers)
+	for _, p := range peers[1:] {
+		must(p.Accept(withheld.proof, withheld.bytes))
+		must(0, p.store.DropBytes(withheld.ref()))
+	}
+	for _, p := range peers[5:] {
+		p.lie = func(request wire.Message) wire.Message {
+			if m, ok := request.(*wire.AskLateness); ok {
+				return &wire.Latenesses{List: slices.Repeat([]wire.Lateness{wire.NeverSaved}, len(m.Refs))}
+			}
+			return nil
+		}
+	}
+	if n := openLosses(w, peers[:5]); n <= w.Genesis.Faults() {
+		t.Errorf("%d honest members report the loss of what four of them acknowledged", n)
 	}
 }
