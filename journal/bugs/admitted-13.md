@@ -10,6 +10,6 @@ Status: open. It came back in one run of six, and we have neither traced it nor 
 
 **Cost.** None.
 
-**Test.** `TestNoCallFailsWhileItsBytesAreMovingAndAllOthersDo` in `e2e/outside`, with `-long`. That form is marked, though it mostly passes; we found no test that fails more often. Without `-long` it is not marked.
+**Test.** `TestNoCallFailsWhileItsBytesAreMovingAndAllOthersDo` in `e2e/outside`, with `-long`. That form is marked, though it mostly passes; we found no test that fails more often. The mark excuses any failure of that form, not only a gateway's. Without `-long` it is not marked.
 
 **Meanwhile.** On a machine with far more work than it can do, a few of a gateway's writes may be refused or end with an unknown outcome; put those again.
