@@ -11,6 +11,7 @@ import (
 var contests = flag.Int("contests", 100, "how many contests to play")
 
 func TestHonestCallsSucceedWhileAGangLies(t *testing.T) {
+	t.Parallel()
 	batch := *contests
 	if *hunt {
 		batch = 32
@@ -37,6 +38,7 @@ func TestHonestCallsSucceedWhileAGangLies(t *testing.T) {
 }
 
 func TestAContestReplaysExactly(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		var first, second bytes.Buffer
 		Contest(seed, &first)
@@ -68,6 +70,7 @@ func TestPlantedBugsAreCaughtInContests(t *testing.T) {
 		{"protocol-15", "quorum", "TestOneFalseGuideOfFiveCannotStopAWrite", []edit{
 			{"quorum/search.go", "return s.vouched > s.genesis.Faults() &&", "return (s.best.Charter.Term > s.known.Charter.Term || s.vouched > s.genesis.Faults()) &&"},
 			{"quorum/search.go", "wake := s.disputedUntil()", "var wake time.Time"},
+			{"quorum/search.go", " && (s.borneOut || s.vouched > s.genesis.Faults())", ""},
 			{"quorum/route.go", "r.reached.Or(1 << seat)", ""},
 			{"quorum/termwait.go", " || turn > 0 && w.route.found() < w.genesis.Threshold", ""},
 			{"quorum/client.go", " || c.search.correctsAddressIn(c.route)", ""},

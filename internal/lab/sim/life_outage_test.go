@@ -15,6 +15,7 @@ var outage = flag.Duration("outage", time.Hour, "how long the stewards stay down
 // keeps its own, as one with a host name would, but loses its disk half way.
 // After each twelfth, every block is read by a reader who has only that genesis.
 func TestWithTheStewardsDownNewReadersFindEveryBlockWhilePeersSleepAndMove(t *testing.T) {
+	t.Parallel()
 	m := Life{Seed: 1, Peers: 18, Length: 2 * *outage}.found()
 	defer m.end()
 	m.live(time.Minute)

@@ -7,6 +7,7 @@ import (
 )
 
 func TestALifeKeepsEveryPromiseAndReplaysExactly(t *testing.T) {
+	t.Parallel()
 	life := Life{Seed: 1, Peers: 20, Length: 90 * time.Minute, Rotation: 0.1, Sleepers: 0.25, Liars: 0.05, WritesAnHour: 60}
 	r := life.Run()
 	if r.Violations > 0 || r.Writes.Count == 0 || r.Events["storm"] != 1 {

@@ -21,6 +21,7 @@ var (
 )
 
 func TestPromisesHoldUnderEverySeed(t *testing.T) {
+	t.Parallel()
 	batch := *seeds
 	if *hunt {
 		batch = 16
@@ -62,6 +63,7 @@ func TestALongRunAccountsForItsSeedsInOrder(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) { // the last has an overload
 		var first, second bytes.Buffer
 		Replay(seed, &first)
