@@ -127,6 +127,58 @@ The machines were 80 to 90% busy and the schedules differed, so the rows are no 
 **Recovery from a partition of 35 s was slow every time.** In the last run 56% and 40% of writes missed in the 20 s after it healed, and 9% and 1% in the next 15 s.
 [One cause has been removed since](partitions.md), but that has not been run on real machines.
 
+## The check of rows 1 to 44 and 75 to 85
+
+A **mixed load** (`mixed_test.go`) adds prunes, logs, reads by number, `add`, `ls`, `restore`, paths and lists at the gateway, `where`, `findings`, grants, revocations, a quota and interrupted commands.
+It runs on nine peers and four stewards under overlapping faults (`storm_linux_test.go`), with the quick timers and the public ones. Each node has an ext4 disk on a loop device, so a power cut drops what was not synced. The liars are the lab's.
+
+    go test ./e2e/outside -v -count=1 -timeout 60m -long -run 'MixedLoad|TwoLiars|AllFailForAWhile|KeepCopiesBack' -seed 2
+
+Sixteen runs, at commits from 5b9649f to just before the fix of outside-14, made **77,913 calls and 1,028 looks under 361 faults**, and the liars falsified 53,281 replies.
+The faults were 73 kills, stops and pauses, 36 power cuts (13 of every node), 147 disks that were full, unwritable or unreadable, 46 stores that were wiped, rolled back, unmounted or damaged, 14 times that stale members answered alone, 43 changes of lie, and 2 mass losses.
+The counts below are from those runs. Others, which are not counted, ended on a mistake in the new tests or showed outside-11 and outside-12.
+**The last three runs were at 773e20c, with all four fixes, and passed:** bad disks under both timings, and mass losses, with 14,938 calls and 84 faults. The other storms were not repeated there.
+
+It found four bugs, all fixed: [outside-11](bugs/outside-11.md), [outside-12](bugs/outside-12.md), [outside-13](bugs/outside-13.md) and [outside-14](bugs/outside-14.md).
+**The judge can fail.** Each rule has a planted violation. With `-programs` and those of b1b6fac it broke six rules, two of them only for want of fields that are new.
+
+"One test" means that the mixed load does not cover the row, and that its test in this folder passed once at a2fb1df.
+
+| rows | result |
+|---|---|
+| P1, P3 | Held in 48,079 answers, and 39,295 reads returned only what was written. Proofs and receipts were verified for `put`, `get`, `delete` and `add` by command. |
+| P2 | Held in 29,668 reads. One test for a read by number. The floor of `log` was not judged. |
+| P4, P12, P13 | Held: every saved revision was read back, unless it was pruned, destroyed on purpose or in the collection with the quota, or its run had failed. |
+| P5 | Held for members that deny, withhold or drop, in three runs. Unanchored proofs were not checked. |
+| P6, P9, P20, P21, P39 | One test each. |
+| P7 | Held in the lab's `flood` on 25 peers: 75,371 bad proofs, and none of 18,114 reads missed. A first run, on cores that other networks shared, refused about 4,500. A thousand addresses were not checked. |
+| P8 | Not checked. It is open as faults-3. |
+| P10, P11, P26, P28 | Held in 27,765 fresh or absent reads and 6,228 paths. One test for an older revision. |
+| P14, P15 | Held in 11,345 saved writes. |
+| P16 | Held for 3,297 rejections, 4,302 conflicts and the refused writes, `add` among them. A saved write whose `--proof` or `--receipt` cannot be written exits with 1, and says that it is saved. |
+| P17, P18 | Held in 3,216 conditional writes and 4,302 conflicts. |
+| P19 | Held: every kind of request worked beside two members under each of 14 lies, though `two-faced` found no reply to falsify there. **It broke for the ledger** (outside-11). |
+| P22, P23, P29 | Held in 1,049 prunes and 4,369 reads by number, and for `--dry-run`, a guest and a stranger. **It broke in `log`** (outside-13). |
+| P24 | Held in 222 writes, made a lease and a quarter after the revocation. The bound of a heartbeat, and a writer with a liar's help, were not checked. |
+| P25 | Writes over a quota of 1 MB were rejected with no effect, and no delete or prune was. The overshoot and a cohort's share were not checked. |
+| P27, P30 | Held in 969 strict lists and 1,953 confirmed logs, but for outside-13. |
+| P31, P32 | Held in 482 answers with a gap, and 472 reads by number. One test for the table. |
+| P33 | **Broken** for the list of folders (outside-14). |
+| P34 | Held for six commands, each followed by a power cut. A damaged home was not checked. |
+| P35 | Held in 48 first reads from one working seed or steward, and beside members that misdirect. |
+| P36 | Held in the lab's `mob`, with 1,836 reads. Nothing shows that a cache lied there. |
+| P37, P42 | Held in 7,944 restores and pages, with links, permissions and times, and for the receipts of the changing folders. |
+| P38, P41 | Held in 1,256 adds and 1,250 confirmed lists, and in one test after a write-off. `ls NAME` was not checked under faults. |
+| P40, P43, P84 | Held in the cases of `TestCommandsAndGatewaysKeepWithinTheirBounds`. |
+| P44 | Not checked independently. The 385 tests in `web` passed. |
+| P75, P76, P77, P79 | Held in 1,028 looks and in the findings at the end of each storm, and in one test for each known bug. A `damaged` amid the faults was not judged, nor were forks or a liar's findings. |
+| P78 | Held in 364 calls, and no withholder was called a holder. Slow lines were not checked. |
+| P80, P83 | Held: all 77,913 calls ended in a documented way. One test for the cache headers. |
+| P81, P82 | One test each. Stewards cut off from the peers alone, and slow lines, were not checked. |
+| P85 | Held at 116 MiB with 300 stalled readers. All 1,024 connections were not tried. |
+
+A peer whose sync has failed serves nothing until it is restarted, as its log says, and a steward on an unreadable disk ends. The tests restart them, as an operator would.
+
 ## Our wrong guesses
 
 - We expected exit code 6 from a put that has sent nothing, 7 for an edited genesis, and a read of a deleted block to succeed with no lease. The programs were right each time.
