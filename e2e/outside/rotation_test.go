@@ -157,3 +157,22 @@ func TestPeersThatMoveAreFoundWithoutTheStewards(t *testing.T) {
 	l.works("at the new addresses")
 	l.finish(0)
 }
+
+// Two members have restarted, and three are paused so that no term can open, so the peer is never let go. Two heartbeats
+// are the ten seconds of the public timers. They are longer here, so that a busy machine has time to close a store.
+func TestAPeerThatIsNeverLetGoStopsWithinTwoHeartbeats(t *testing.T) {
+	onlyIfLong(t)
+	const heartbeat = 20 * time.Second
+	n := foundNetwork(t, 7, map[string]string{"heartbeat": heartbeat.String(), "lease": (8 * heartbeat).String()})
+	peers := n.withRole("peer")
+	n.signal(syscall.SIGSTOP, peers[1:4]...)
+	n.kill(peers[4:6]...)
+	n.start(peers[4:6]...)
+	time.Sleep(5 * time.Second) // until the ledger knows that those two cannot vote
+	began := time.Now()
+	n.shutDown(peers[0])
+	took := time.Since(began)
+	if t.Logf("the peer took %v to stop", took); took >= 2*heartbeat {
+		t.Errorf("want less than %v", 2*heartbeat)
+	}
+}

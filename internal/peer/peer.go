@@ -228,7 +228,7 @@ func (p *Peer) Run(ctx context.Context) error {
 	tasks.Go(func() {
 		select {
 		case <-ctx.Done():
-			rpc.Run(running, p.caller, p.agent.Depart)
+			p.depart(running)
 			cancel()
 		case <-running.Done():
 		}
@@ -239,6 +239,13 @@ func (p *Peer) Run(ctx context.Context) error {
 	tasks.Wait()
 	defer p.hot.Close() // once no handler is running
 	return errors.Join(err, p.member.Stop(), p.node.Close(), p.findings.Sync(), p.store.Close())
+}
+
+// depart waits until the peer's cohorts can do without it. The whole stop may take two heartbeats, and closing needs a part of that.
+func (p *Peer) depart(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, p.config.Genesis.Timing.Heartbeat.Std()*19/10)
+	defer cancel()
+	rpc.Run(ctx, p.caller, p.agent.Depart)
 }
 
 func (p *Peer) maintain(ctx context.Context) {
