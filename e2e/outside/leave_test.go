@@ -143,6 +143,24 @@ func TestAPeerHandsItsCopiesOverAfterStewardsAreReplaced(t *testing.T) {
 	}
 }
 
+// With the public timers, the rounds in which holders fetch stamps and bridges are ten minutes apart.
+func TestProofsStayAnchoredWhenStewardsAreReplacedInQuickTurn(t *testing.T) {
+	onlyIfLong(t)
+	n := foundNetwork(t, 7, map[string]string{"stamp": "10m"}, "--timing", "local", "--seats-per-peer", "1")
+	n.newRecord().save("letter", 100)
+	council := n.withRole("steward")
+	for range 3 {
+		council = n.replaceFirstSteward(council)
+	}
+	eventually(t, "the letter is anchored", func() error {
+		var answer struct{ Anchored bool }
+		if r := n.asStranger("get", "letter", "--json", "-o", filepath.Join(n.dir, "letter")); r.decode(&answer) != nil || !answer.Anchored {
+			return errors.New(r.String())
+		}
+		return nil
+	})
+}
+
 // replaceFirstSteward returns the new council.
 func (n *network) replaceFirstSteward(council []*node) []*node {
 	flag := func(s *node, name string) string { return s.Argv[slices.Index(s.Argv, name)+1] }

@@ -43,7 +43,7 @@ func (r *Repairer) Bridge(link rpc.Link) (time.Duration, error) {
 		return nil
 	})
 	if err != nil {
-		return wait, fmt.Errorf("fetch bridges: %w", err)
+		return wait / 10, fmt.Errorf("fetch bridges: %w", err)
 	}
 	var genuine []proof.SignedEpoch
 	for i, path := range reply.Paths {

@@ -185,7 +185,7 @@ type Repairer struct {
 	serving    *recent.Map[proof.Ref, []*wire.Piece]     // what other peers are fetching in pieces
 	damaged    *recent.Map[proof.BlockID, proof.BlockID] // blocks that have lost a record since reconcile last looked
 
-	fetchAlarm, reconcileAlarm, releaseAlarm alarm
+	fetchAlarm, reconcileAlarm, releaseAlarm, bridgeAlarm alarm
 
 	randMu sync.Mutex
 }

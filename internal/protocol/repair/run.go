@@ -34,6 +34,9 @@ func (r *Repairer) Wake() {
 	r.fetchAlarm.ring()
 	r.reconcileAlarm.ring()
 	r.releaseAlarm.ring()
+	if len(r.cfg.Verifier.Successions()) > 0 { // a change of stewards gives every seat a new term
+		r.bridgeAlarm.ring()
+	}
 }
 
 // WakeFetch says that a seat may no longer be bare.
@@ -57,7 +60,7 @@ func (r *Repairer) Jobs() []Job {
 		{"audit", r.Audit, nil},
 		{"scrub", r.Scrub, nil},
 		{"stamp", r.Stamp, nil},
-		{"bridge", r.Bridge, nil},
+		{"bridge", r.Bridge, &r.bridgeAlarm.bell},
 		{"file", r.File, &r.filer.bell},
 		{"witness", r.Witness, &r.errands.bell},
 		{"resolve", r.Resolve, nil},
