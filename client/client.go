@@ -117,7 +117,11 @@ func open(dir string, cacheBytes int, timeout time.Duration) (*Client, error) {
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
-	c, witness := n.Client(writer, f), home.OpenWitness(dir, n.verifier)
+	witness, err := home.OpenWitness(dir, n.verifier)
+	if err != nil {
+		return nil, errors.Join(err, n.Close(), f.Close())
+	}
+	c := n.Client(writer, f)
 	c.close = func() error {
 		var err error
 		if g := n.Genesis(); len(g.Successions) > len(genesis.Successions) {

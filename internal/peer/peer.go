@@ -103,7 +103,9 @@ func Open(c Config) (_ *Peer, err error) {
 	if p.identity, err = home.Identity(c.Dir); err != nil {
 		return nil, err
 	}
-	p.witness = home.OpenWitness(c.Dir, p.verifier)
+	if p.witness, err = home.OpenWitness(c.Dir, p.verifier); err != nil {
+		return nil, err
+	}
 	if p.store, err = openStore(&c); err != nil {
 		return nil, err
 	}

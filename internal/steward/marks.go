@@ -1,6 +1,7 @@
 package steward
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 
@@ -9,6 +10,14 @@ import (
 )
 
 func marksPath(dir string) string { return filepath.Join(dir, "marks") }
+
+func checkMarks(dir string) error {
+	file, _ := os.ReadFile(marksPath(dir))
+	if err := stewardship.CheckMarks(file); err != nil {
+		return fmt.Errorf("%s: %w", marksPath(dir), err)
+	}
+	return nil
+}
 
 func loadMarks(dir string) *stewardship.Marks {
 	file, _ := os.ReadFile(marksPath(dir))

@@ -190,7 +190,12 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 	if s.endorser, err = openEndorser(filepath.Join(c.Dir, "epochs"), identity, s.verifier, c.Log); err != nil {
 		return nil, err
 	}
-	s.witness = home.OpenWitness(c.Dir, s.verifier)
+	if s.witness, err = home.OpenWitness(c.Dir, s.verifier); err != nil {
+		return nil, err
+	}
+	if err := checkMarks(c.Dir); err != nil {
+		return nil, err
+	}
 	consensus := comet.Config{
 		Dir: filepath.Join(c.Dir, "consensus"), Identity: identity, Listen: s.ConsensusListen,
 		Verifier: s.verifier, Caller: caller, Log: c.Log, Now: c.Now, CheckpointBytes: c.CheckpointBytes,

@@ -39,3 +39,13 @@ func (f Format) Decode(file []byte, v Value) error {
 	}
 	return Decode(body, v)
 }
+
+// RefuseNewer returns an error if a file names a later version, for a caller that passes over damage. If that version
+// is not the very next, and the rest is a sound file of this one, it is taken for damage. It may fill v, a zero value.
+func (f Format) RefuseNewer(file []byte, v Value) error {
+	rest, ok := bytes.CutPrefix(file, []byte(f.Magic))
+	if !ok || len(rest) == 0 || rest[0] <= f.Version || rest[0] != f.Version+1 && Decode(rest[1:], v) == nil {
+		return nil
+	}
+	return fmt.Errorf("the %s has format version %d, but this program reads version %d; run the newer program, or move the file away", f.Name, rest[0], f.Version)
+}

@@ -37,6 +37,9 @@ type markList []peerMark
 
 func (l *markList) Code(c *codec.Coder) { codec.List(c, (*[]peerMark)(l), maxMarks) }
 
+// CheckMarks returns an error if a newer program wrote the file.
+func CheckMarks(file []byte) error { return marksFormat.RefuseNewer(file, new(markList)) }
+
 // LoadMarks does without a file that it cannot read: peers go by several stewards' word.
 func LoadMarks(file []byte) *Marks {
 	m := &Marks{byPeer: recent.New[proof.Key, peerMark](maxMarks)}

@@ -3,6 +3,7 @@ package home
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -23,15 +24,18 @@ type Witness struct {
 }
 
 // OpenWitness shows v the epochs that the home has kept. They prove
-// themselves, so whatever is damaged is passed over.
-func OpenWitness(dir string, v *proof.Verifier) *Witness {
+// themselves, so whatever is damaged is passed over. A newer file is refused.
+func OpenWitness(dir string, v *proof.Verifier) (*Witness, error) {
 	w := &Witness{path: filepath.Join(dir, "witnessed"), verifier: v}
 	w.saved, _ = os.ReadFile(w.path)
+	if err := witnessFormat.RefuseNewer(w.saved, new(wire.Witnessed)); err != nil {
+		return nil, fmt.Errorf("%s: %w", w.path, err)
+	}
 	var kept wire.Witnessed
 	if witnessFormat.Decode(w.saved, &kept) == nil {
 		_ = v.Witness(kept...)
 	}
-	return w
+	return w, nil
 }
 
 // Save makes what the verifier has witnessed durable, if it has changed.
