@@ -179,6 +179,20 @@ func TestASoundedLineIsNeitherFloodedNorThrottledWhateverAStrangerSays(t *testin
 	}
 }
 
+func TestOneBurstThatCostsThePingsDoesNotThrottleALine(t *testing.T) {
+	l := newSoundedLine(50, 50*time.Millisecond)
+	l.run(10, nil)
+	lost := Sounding{Queued: 400 * time.Millisecond, Sent: 3, Lost: 3}
+	l.Sound(l.now, lost)
+	if kept := l.Rate(l.now) / l.bytesPerSecond; kept < 0.75 {
+		t.Errorf("after one lost sounding the node keeps to %.2f of its line", kept)
+	}
+	l.Sound(l.now, lost)
+	if kept := l.Rate(l.now) / l.bytesPerSecond; kept > 0.55 {
+		t.Errorf("after two lost soundings in a row the node still sends %.2f of its line", kept)
+	}
+}
+
 func TestFalseReportsCountForNothingOrAreSoonForgotten(t *testing.T) {
 	for _, watch := range []Watch{Unwatched, NoLine, Sounded} {
 		s, now := NewShaper(0), time.Unix(1e9, 0)

@@ -46,7 +46,7 @@ type gauge struct {
 	before  float64     // the rate at the last sounding. What was sent after a ping says nothing of the line.
 	held    bool        // a reply has had to wait since the last sounding
 
-	heldRun, clearRun, fullRun           int // soundings in a row
+	heldRun, clearRun, fullRun, lostRun  int // soundings in a row
 	queuedAt, congestedAt, lossAt, cutAt time.Time
 }
 
@@ -104,6 +104,7 @@ func (s *Shaper) Sound(now time.Time, o Sounding) {
 	lost := o.Lost == o.Sent
 	full, clear := lost || o.Queued >= fullQueue, !lost && o.Queued < routerQueue
 	g.heldRun, g.clearRun, g.fullRun = run(g.heldRun, g.held), run(g.clearRun, clear && g.held), run(g.fullRun, full)
+	g.lostRun = run(g.lostRun, lost)
 	if clear {
 		g.carried = DecayingSum{max(g.carried.Value(now, provenMemory), min(g.rate(now), g.before)), now}
 	} else {
@@ -138,10 +139,14 @@ func run(length int, goesOn bool) int {
 
 // lower brings the ceiling down to a share of what is being sent. A queue may be the household's own, and readers do not
 // give way to that. So they keep half of what they have been served at, unless the router is dropping most of the pings.
+// A sounding's pings leave together, so one burst can cost them all. Until the next are lost too, the line keeps what it has carried.
 func (s *Shaper) lower(now time.Time, share float64) {
 	g, least := &s.gauge, float64(leastRate)
 	if now.Sub(g.lossAt) > attackMemory {
 		least = max(least, s.proven.Value(now, provenMemory)/2)
+	}
+	if g.lostRun == 1 {
+		least = max(least, g.carried.Value(now, provenMemory))
 	}
 	if sending := g.rate(now); sending > least {
 		g.ceiling, g.cutAt = min(g.ceiling, max(share*min(g.ceiling, sending), least)), now
