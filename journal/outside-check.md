@@ -179,6 +179,56 @@ It found four bugs, all fixed: [outside-11](bugs/outside-11.md), [outside-12](bu
 
 A peer whose sync has failed serves nothing until it is restarted, as its log says, and a steward on an unreadable disk ends. The tests restart them, as an operator would.
 
+## The check of rows 45 to 74 and 86 to 88
+
+It ran on the commits from 170c7b2 to 54ce954, on a crowded machine, with every node as its own process. It found four bugs, all now fixed. No saved revision was lost, and no call broke a rule but for the two cases below the table.
+
+- **Eight records, of 29,535 calls,** were judged by the rules above. Three were storms on real ext4 disks, one with the quick timers and two with the public ones. Their 80 faults came three or four at a time:
+  power cuts that dropped what was not synced, disks that were full, failing, unmounted, wiped, rolled back or flipped, leavers, and replaced stewards. A fourth storm of 36 faults had its copies and proofs checked, but not its record.
+  The other five were an upgrade from b1b6fac, votes and a lost council, three full members, rolling restarts with the public timers, and hostile messages. The code of these runs was not kept.
+- **Ten runs of the lab** judged 57,101 calls amid 281 faults, with two liars in each. Three had the public timers. There was no violation, but 34,284 of the calls met more than f bad members, so only the promises that always hold bound those.
+  One run failed because a partition had no effect. One failed because its leavers needed over three minutes beside two members that stall; with no other fault, a leaver beside two such members took 166 s.
+- **The judges can fail.** The rules caught b1b6fac calling replaced revisions fresh, nine times. The count of copies called every revision short when it was shown only six disks.
+
+"One test" means that an existing test of real processes was run once, and passed.
+
+| row | result |
+|---|---|
+| P45 | Held: 1,805 altered proofs exited with 7. Other bytes and the specification's vectors were not checked. |
+| P46 | **Broken** for minutes, with the public timers: [outside-33](bugs/outside-33.md). Otherwise 210 old proofs of 210 were anchored after two or three stewards had been replaced. |
+| P47 | Held for a file of 3 MiB, and for 361 proofs with a huge number put in. The limit of 50 signatures was not checked. |
+| P48, P49 | Held in three tests of unanchored proofs and two of forks. |
+| P50 | Held: 1,245 sampled revisions each had seven copies on disk, and the lab's 6,664 copies were all made. |
+| P51 | Held: every storm's stores were refilled, and `corruption` was reported. The findings were not matched to each fault. |
+| P52 | Held: seven faults that flipped bits, and one test. Whether such a member confirms reads meanwhile was not checked apart. |
+| P53 | Held in one test, and in four runs of the lab with members that bluff, drop or keep only proofs. |
+| P54 | Held: eight power cuts of every node. |
+| P55 | **Broken**: a stop took 11 s, [outside-32](bugs/outside-32.md). In 8 stops with a steward down, 4 of 815 writes ended as unknown, each because a rival had overtaken it. On starved cores the test of orderly restarts loses writes, at b1b6fac too. |
+| P56 | Held once: 22.9 s, with a steward down. |
+| P57 | Held: 30 blocks had their first cohorts again after 8 restarts and 3 pauses, and one test. How much was fetched was not checked. |
+| P58 | Held: six peers left amid storms, some of them across a power cut. |
+| P59 | Held once: 67 writes were rejected with 507, and reads, restarts, a delete, a prune and the handover to spares worked. [store-3](bugs/store-3.md) is still open, and was not tried. |
+| P60 | Held: 14.6 MB with a limit of 16, across restarts, and two tests of bandwidth. That the bandwidth is remembered was not checked. |
+| P61 | Held: 506 false accusations, and random transactions under one steward's key, evicted no honest peer. |
+| P62 | Held in two tests. The public timers were not checked. |
+| P63 | Not checked. Only the ledger's own tests cover it. |
+| P64 | Held in one test of peers that move with the stewards down. NAT was not checked. |
+| P65 | Held once: writes stopped after 15.6 s, and 270 plain reads went on. Repair meanwhile was not checked. |
+| P66 | Held: no `equivocation` in any storm, and one test of its report. |
+| P67 | Held: eight stewards' folders were wiped or rolled back in the storms. One was seen to refuse a vote while it caught up. |
+| P68 | Held once: three of four kept only their keys, waited, and went on when the fourth ran. Copying its files was not checked. |
+| P69 | Held for an absent steward, and for one that sent random transactions. One that lies in consensus, or tries to fill disks, was not checked. |
+| P70 | Held: ten replacements under load. `nominate` refused a council with two strangers in it, but for the size of the step, so its count of those running was not checked. |
+| P71 | Held once each: a repeated vote, a withdrawn one, a retired steward's, and votes from before a change of council counted for nothing. |
+| P72 | Held: two of eight racers got an invitation's two uses, and an expired one and a peer's were refused. Cancelling, and removed inviters, were not checked. |
+| P73 | Held: three moves, one from b1b6fac, had 2,444 saved writes in order after the old peers were stopped. Each had been killed once first. In two, the next run reported conflicts and exited with 4, and a third run finished. |
+| P74 | Held in one test, and with peers' clocks three hours wrong in the lab. [stewards-21](bugs/stewards-21.md) is still open, and was not tried. |
+| P86 | Held: 109,278 random messages of every kind, from strangers, a peer and a steward, and 14,236 pieces of junk crashed nothing, and no node passed 97 MiB. Floods from many addresses were not checked. |
+| P87 | Held in one test of replayed reads, and junk brought no answer. Passes, and replayed answers, were not checked. |
+| P88 | **Broken** for the index, [outside-31](bugs/outside-31.md), and for two small files, [outside-34](bugs/outside-34.md). Held for segments, floors, findings, epochs, proofs, the genesis and a steward's folder of b1b6fac. Another network's store was not checked. |
+
+The two cases were the nine reads of b1b6fac, and 15 calls whose proofs `verify` refused because its genesis file was older than the stewards, as the documents say it will.
+
 ## Our wrong guesses
 
 - We expected exit code 6 from a put that has sent nothing, 7 for an edited genesis, and a read of a deleted block to succeed with no lease. The programs were right each time.
