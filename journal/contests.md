@@ -31,7 +31,7 @@ The table gives the first seed that caught each at `331c7a7`, counting from 1. A
 No move is written for one bug, but the gang and the judge were strengthened with these ten in view. What helped was to draw new habits for each of many calls, to keep to a few sorts of move at a time, to favour fields that the truth leaves empty, and to give some blocks a long history.
 A liar that pages for ever has to know each kind of page, or its second would be refused.
 
-In the fixed code they found [sim-1](bugs/sim-1.md), [sim-3](bugs/sim-3.md) and [sim-4](bugs/sim-4.md).
+In the fixed code they found [sim-1](bugs/sim-1.md), [sim-3](bugs/sim-3.md), [sim-4](bugs/sim-4.md) and [sim-5](bugs/sim-5.md).
 
 ## What they miss
 

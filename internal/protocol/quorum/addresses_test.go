@@ -2,6 +2,7 @@ package quorum_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -186,5 +187,31 @@ func TestAFarMembersLateAnswerCorrectsItsAddress(t *testing.T) {
 				t.Error(err)
 			}
 		})
+	}
+}
+
+// Two lying guides each name one far member seven times over, at a false address. It answers at its true one only after the search has ended.
+func TestLiarsCannotOutvoteAFarMembersAddressByRepeatingThemselves(t *testing.T) {
+	c := newLiveCohort(t)
+	c.trips[4], c.trips[5], c.trips[6] = 900*time.Millisecond, time.Millisecond, time.Millisecond
+	for _, seat := range []int{0, 1, 2, 5, 6} {
+		c.net.Genesis.Seeds = append(c.net.Genesis.Seeds, c.route().Contact(seat))
+	}
+	lie := &wire.Located{Term: c.Charter.Term, Hints: slices.Repeat([]proof.Contact{{ID: c.id(4), Addrs: liveNowhere}}, 7)}
+	for seat := 5; seat <= 6; seat++ {
+		c.fronts[c.id(seat)] = func(request wire.Message, _ func() wire.Message, respond func(wire.Message)) {
+			if _, ok := request.(*wire.Locate); ok {
+				respond(lie)
+			} else {
+				respond(wire.Fail(wire.ErrInternal))
+			}
+		}
+	}
+	route, err := quorum.NewClient(c.net.Verifier(), 8, nil).Route(c.link(), c.block("atlas"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !slices.Equal(route.Addrs[4], c.route().Addrs[4]) {
+		t.Errorf("three members gave the true address and two a false one, and the route has %v", route.Addrs[4])
 	}
 }

@@ -292,7 +292,10 @@ func (s *search) wouldKnow(id proof.Key) bool {
 // those who could show a newer charter than we have, or be at a better address.
 func (s *search) follow(members []proof.Contact, term proof.Term) {
 	var leads []proof.Contact
-	for _, member := range members {
+	for i, member := range members {
+		if slices.ContainsFunc(members[:i], func(o proof.Contact) bool { return o.ID == member.ID }) {
+			continue // one voice is one vote
+		}
 		p := s.place(member)
 		if p.votes++; term > s.best.Charter.Term {
 			leads = append(leads, member)
