@@ -2,7 +2,7 @@
 
 Each file in [bugs](bugs) says what its own fix cost. This page measures them together: *before* is `b1b6fac`, and *after* is `b98d5bb`.
 
-**Small calls cost what they did. A large read takes a sixth more processor time, and in `town` the slowest large reads take about half as long again.** No read missed, and the checker found no violation in any run.
+**Small calls cost what they did. A large read takes a sixth more processor time, and in `town` the slowest large reads take about half as long again.** No read missed there, but [in `home`](#home) more do than before. The checker found no violation in any run.
 
 The two commits took turns on a 32-core AMD EPYC virtual machine that ran nothing else, three times each. Its host had other tenants.
 It kept the processors waiting for 83, 21 and 11 s in the runs before, and for 293, 55 and 5 s in those after, so **the first run after is contended**.
@@ -49,4 +49,20 @@ These three ran side by side, with seeds 1, 2 and 3. The tables give each run, i
 | about 30,000 copies were back after, s | 12, 11, 12 | 14, 11, 11 |
 
 [faults-3](bugs/faults-3.md) traces the slowest reads in `town`. That found one new fault, [faults-20](bugs/faults-20.md), but mending it did not bring the tail back.
-We did not measure `home`, `world`, the comparison with etcd, or anything on several machines again.
+
+## `home`
+
+    sudo unshare --net lanternlab run home --cores 2
+
+**`home` seems to have got worse, and we do not know why.** Each column is one run with 15 peers, on four cores of another, busy machine. *After* includes the fix of faults-20 here. The last run was short of processor time.
+
+| | before | after | after, again |
+|---|---|---|---|
+| median read, ms | 438 | 991 | 1,278 |
+| reads missed, of 2,329 | 1 | **93** | 241 |
+| repair ended after, s | 97 | 106 | not in time |
+| the delay line's own lateness at p99, ms | 4 | 4 | 158 |
+
+The 93 were all reads of large blocks, refused because their bytes had not come within the lab's ten seconds. No run had a violation.
+
+We did not measure `world`, the comparison with etcd, or anything on several machines again.

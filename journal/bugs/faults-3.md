@@ -9,6 +9,8 @@ Status: open. We traced it and mended one fault, and the bound is still missed.
 | up to 64 KB | 195 | 234 | 225 | 262 |
 | larger | 520 | 573 | 762 | 844 |
 
+[`home`](../cost-of-the-fixes.md#home) is far slower, and seems to have got worse since `b1b6fac`. We have not traced that.
+
 **Cause.** We logged every request of every read in six runs with the deaths, and read the slowest. A new reader needs two round trips, which is 100 ms, and the median large read takes 195 ms. So there is no room for one more round trip.
 
 - Slow small reads had asked for their copy from members who were dead, lying or behind a queue, and had to ask another. Others were of a cohort with three dead members, where a read waits about 200 ms for a fifth answer that would make it fresh.
@@ -34,4 +36,4 @@ The last is the one to try further. It changes the reader, it has not been throu
 
 **Test.** `TestReadsInTownTakeAtMost200msAtP99WhileRepairRuns` in `internal/lab/run` is marked.
 
-**Meanwhile.** At 50 ms and 50 Mbit/s, with a tenth of the peers dead, one first read in a hundred takes over 0.26 s for a small block and over 0.85 s for a large one, and longer on slower lines; the answers are right, so allow for the wait.
+**Meanwhile.** At 50 ms and 50 Mbit/s, with a tenth of the peers dead, one first read in a hundred takes over 0.26 s for a small block and over 0.85 s for a large one, and on busy lines of 20 Mbit/s with loss a large read can take over ten seconds; the answers are right, so allow for the wait and try again.
