@@ -33,6 +33,16 @@ A liar that pages for ever has to know each kind of page, or its second would be
 
 In the fixed code they found [sim-1](bugs/sim-1.md), [sim-3](bugs/sim-3.md), [sim-4](bugs/sim-4.md) and [sim-5](bugs/sim-5.md).
 
+| commit | kind | fresh seeds | from | violations |
+|---|---|---|---|---|
+| `86d62fe` | contests | 2,000 | 7000001 | sim-3 and sim-4 |
+| `331c7a7` | contests | 4,000 | 7100001 | sim-5 |
+| `331c7a7` | the older runs | 3,000 | 7200001 | none |
+| `5280931` | contests | 2,000 | 7300001 | none |
+| `5280931` | the older runs | 500 | 7400001 | none |
+
+That is three bugs in 8,000 contests, so more seeds may well find more. No one commit has yet passed 10,000.
+
 ## What they miss
 
 They have not caught protocol-1 or repair-10, each of which takes several particular answers in a row. Two thousand seeds were tried for each with an earlier gang, and 500 for protocol-1 with one that was nearly the present one.
