@@ -38,8 +38,8 @@ In the fixed code they found [sim-1](bugs/sim-1.md), [sim-3](bugs/sim-3.md), [si
 | `86d62fe` | contests | 2,000 | 7000001 | sim-3 and sim-4 |
 | `331c7a7` | contests | 4,000 | 7100001 | sim-5 |
 | `331c7a7` | the older runs | 3,000 | 7200001 | none |
-| `5280931` | contests | 2,000 | 7300001 | none |
-| `5280931` | the older runs | 500 | 7400001 | none |
+| `6dd74e4` | contests | 2,000 | 7300001 | none |
+| `6dd74e4` | the older runs | 500 | 7400001 | none |
 
 That is three bugs in 8,000 contests, so more seeds may well find more. No one commit has yet passed 10,000.
 
