@@ -193,6 +193,18 @@ func TestOneBurstThatCostsThePingsDoesNotThrottleALine(t *testing.T) {
 	}
 }
 
+// A ping also crosses the node's own downlink, which a write or repair may have filled.
+func TestAQueueElsewhereDoesNotThrottleALineBelowWhatItHasCarried(t *testing.T) {
+	l := newSoundedLine(20, 50*time.Millisecond)
+	l.run(10, nil)
+	for range 10 {
+		l.Sound(l.now, Sounding{Queued: 60 * time.Millisecond, Sent: 3})
+	}
+	if kept := l.Rate(l.now) / l.bytesPerSecond; kept < 0.75 {
+		t.Errorf("the node keeps to %.2f of its line", kept)
+	}
+}
+
 func TestFalseReportsCountForNothingOrAreSoonForgotten(t *testing.T) {
 	for _, watch := range []Watch{Unwatched, NoLine, Sounded} {
 		s, now := NewShaper(0), time.Unix(1e9, 0)

@@ -139,13 +139,14 @@ func run(length int, goesOn bool) int {
 
 // lower brings the ceiling down to a share of what is being sent. A queue may be the household's own, and readers do not
 // give way to that. So they keep half of what they have been served at, unless the router is dropping most of the pings.
-// A sounding's pings leave together, so one burst can cost them all. Until the next are lost too, the line keeps what it has carried.
+// The queue may also be on the pings' way back, and one burst can cost all of a sounding's pings.
+// So until two soundings in a row are lost, the line keeps what it has carried with no queue.
 func (s *Shaper) lower(now time.Time, share float64) {
 	g, least := &s.gauge, float64(leastRate)
 	if now.Sub(g.lossAt) > attackMemory {
 		least = max(least, s.proven.Value(now, provenMemory)/2)
 	}
-	if g.lostRun == 1 {
+	if g.lostRun <= 1 {
 		least = max(least, g.carried.Value(now, provenMemory))
 	}
 	if sending := g.rate(now); sending > least {

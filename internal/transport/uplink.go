@@ -94,14 +94,15 @@ func (u *uplink) admit(j *job) {
 	}
 }
 
-// turns returns the [datagram.Call.Turn] for a job's reply. What the job has waited for already covers the first flight of a
-// piece or a block. Whatever else the caller asks for waits in the same queue as new requests, and on the same account.
+// turns returns the [datagram.Call.Turn] for a job's reply. What the job has waited for already covers twice the
+// length that was expected, in any number of flights. Whatever else the caller asks for waits in the same queue as new requests, and on the same account.
 func (u *uplink) turns(j *job) func(int, func(bool)) bool {
-	account, priority, prepaid := j.account, j.priority, j.expected
+	account, priority, prepaid := j.account, j.priority, 2*j.expected
 	j.metered = true
 	return func(bytes int, later func(bool)) bool {
-		now, paid := time.Now(), prepaid
-		if prepaid = 0; bytes <= 2*paid {
+		now := time.Now()
+		if bytes <= prepaid {
+			prepaid -= bytes
 			u.shaper.Charge(now, priority, bytes)
 			return true
 		}

@@ -179,3 +179,19 @@ func TestAGreedyReaderDoesNotKeepLongRepliesFromANeighbour(t *testing.T) {
 		})
 	}
 }
+
+// A caller on a lossy line asks for a piece in many short flights. Its request has waited for all of them.
+func TestAReplyThatHasHadItsTurnIsFinishedWithoutAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const flight = 8 << 10
+		l := newLimited(t, 100_000)
+		l.uplink.shaper.Charge(time.Now(), flow.Small, 200_000)
+		turn, sent := l.uplink.turns(&job{priority: flow.Bulk, expected: wire.PieceBytes}), 0
+		for sent < 1<<20 && turn(flight, func(bool) {}) {
+			sent += flight
+		}
+		if sent < onTheWire(wire.PieceBytes) || sent > 2*wire.PieceBytes {
+			t.Errorf("on a full line, a turn for a piece of %d bytes let %d be sent", wire.PieceBytes, sent)
+		}
+	})
+}

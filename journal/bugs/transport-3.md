@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** Every part of a long reply takes a turn in the uplink's fair queue, on its caller's account, and is charged when it gets that turn. A debt is never more than two seconds or one reply. Replies on streams and relayed bytes now keep to a measured rate, as they did to a declared one.
 
-**Cost.** On a full line, the rest of a long reply and its lost fragments wait their turn.
+**Cost.** On a full line, whatever is beyond twice a reply's expected length waits its turn. At first all but the first flight did, which was [transport-27](transport-27.md).
 
 **Test.** `TestOneStrangerCannotTakeAPeerFarOverItsBandwidth`, `TestFragmentsThatWereNeverSentDoNotUseUpALimitedPeersBandwidth` and `TestOneGreedyReaderDoesNotStarveTheOthers` in `e2e`.
