@@ -43,7 +43,9 @@ A bug's name gives the area or the check in which it was found.
 
 These were tried in vain, or only in part. Each file says what was tried, and [the README](../README.md#known-issues) says what to do meanwhile.
 
+- [repair-33](bugs/repair-33.md): Five liars can take the last copy from a holder whose wait ends just as they are seated
 - [writes-4](bugs/writes-4.md): A revoked writer and a liar can still write at the end of the term in which the writer was revoked
+- [repair-32](bugs/repair-32.md): Two liars can hide the loss of a revision that was held back and then saved after all
 - [repair-20](bugs/repair-20.md): A writer with a seated friend can have a loss reported of what was never saved
 - [stewards-21](bugs/stewards-21.md): After the stewards' clocks leap, retired members have longer to backdate a proof
 - [stewards-24](bugs/stewards-24.md): A restored steward and a liar can decide a block again, if the one honest steward that knows of it is away
@@ -68,15 +70,15 @@ These were tried in vain, or only in part. Each file says what was tried, and [t
 |---|---|
 | admitted | [1](bugs/admitted-1.md), [2](bugs/admitted-2.md), [3](bugs/admitted-3.md), [4](bugs/admitted-4.md), [5](bugs/admitted-5.md), [6](bugs/admitted-6.md), [7](bugs/admitted-7.md), [8](bugs/admitted-8.md), [9](bugs/admitted-9.md), [10](bugs/admitted-10.md), [11](bugs/admitted-11.md), [12](bugs/admitted-12.md) |
 | archive | [1](bugs/archive-1.md), [2](bugs/archive-2.md), [3](bugs/archive-3.md), [4](bugs/archive-4.md), [5](bugs/archive-5.md), [6](bugs/archive-6.md), [7](bugs/archive-7.md), [8](bugs/archive-8.md), [9](bugs/archive-9.md), [10](bugs/archive-10.md), [11](bugs/archive-11.md), [12](bugs/archive-12.md), [13](bugs/archive-13.md), [14](bugs/archive-14.md), [15](bugs/archive-15.md), [16](bugs/archive-16.md), [17](bugs/archive-17.md), [18](bugs/archive-18.md), [19](bugs/archive-19.md), [20](bugs/archive-20.md), [21](bugs/archive-21.md), [22](bugs/archive-22.md), [23](bugs/archive-23.md), [24](bugs/archive-24.md), [25](bugs/archive-25.md), [26](bugs/archive-26.md), [27](bugs/archive-27.md), [28](bugs/archive-28.md), [29](bugs/archive-29.md), [30](bugs/archive-30.md), [31](bugs/archive-31.md), [32](bugs/archive-32.md), [33](bugs/archive-33.md), [34](bugs/archive-34.md), [35](bugs/archive-35.md), [36](bugs/archive-36.md), [37](bugs/archive-37.md), [38](bugs/archive-38.md), [39](bugs/archive-39.md), [40](bugs/archive-40.md), [41](bugs/archive-41.md), [42](bugs/archive-42.md), [43](bugs/archive-43.md), [44](bugs/archive-44.md), [45](bugs/archive-45.md), [46](bugs/archive-46.md), [47](bugs/archive-47.md), [48](bugs/archive-48.md), [49](bugs/archive-49.md) |
-| faults | [1](bugs/faults-1.md), [4](bugs/faults-4.md) |
+| faults | [1](bugs/faults-1.md), [4](bugs/faults-4.md), [20](bugs/faults-20.md) |
 | handover | [1](bugs/handover-1.md), [2](bugs/handover-2.md), [3](bugs/handover-3.md), [4](bugs/handover-4.md), [5](bugs/handover-5.md) |
-| outside | [1](bugs/outside-1.md), [2](bugs/outside-2.md), [3](bugs/outside-3.md), [4](bugs/outside-4.md), [5](bugs/outside-5.md), [6](bugs/outside-6.md), [7](bugs/outside-7.md), [8](bugs/outside-8.md), [9](bugs/outside-9.md), [10](bugs/outside-10.md), [11](bugs/outside-11.md), [12](bugs/outside-12.md), [13](bugs/outside-13.md), [31](bugs/outside-31.md) |
+| outside | [1](bugs/outside-1.md), [2](bugs/outside-2.md), [3](bugs/outside-3.md), [4](bugs/outside-4.md), [5](bugs/outside-5.md), [6](bugs/outside-6.md), [7](bugs/outside-7.md), [8](bugs/outside-8.md), [9](bugs/outside-9.md), [10](bugs/outside-10.md), [11](bugs/outside-11.md), [12](bugs/outside-12.md), [13](bugs/outside-13.md), [14](bugs/outside-14.md), [31](bugs/outside-31.md), [32](bugs/outside-32.md), [33](bugs/outside-33.md), [34](bugs/outside-34.md), [41](bugs/outside-41.md), [42](bugs/outside-42.md) |
 | protocol | [1](bugs/protocol-1.md), [2](bugs/protocol-2.md), [3](bugs/protocol-3.md), [4](bugs/protocol-4.md), [5](bugs/protocol-5.md), [6](bugs/protocol-6.md), [7](bugs/protocol-7.md), [8](bugs/protocol-8.md), [9](bugs/protocol-9.md), [10](bugs/protocol-10.md), [11](bugs/protocol-11.md), [12](bugs/protocol-12.md), [13](bugs/protocol-13.md), [14](bugs/protocol-14.md), [15](bugs/protocol-15.md), [16](bugs/protocol-16.md), [17](bugs/protocol-17.md), [18](bugs/protocol-18.md) |
 | reads | [1](bugs/reads-1.md), [3](bugs/reads-3.md), [4](bugs/reads-4.md), [5](bugs/reads-5.md), [6](bugs/reads-6.md), [7](bugs/reads-7.md), [8](bugs/reads-8.md), [9](bugs/reads-9.md), [10](bugs/reads-10.md) |
 | repair | [1](bugs/repair-1.md), [2](bugs/repair-2.md), [3](bugs/repair-3.md), [4](bugs/repair-4.md), [5](bugs/repair-5.md), [6](bugs/repair-6.md), [7](bugs/repair-7.md), [8](bugs/repair-8.md), [9](bugs/repair-9.md), [10](bugs/repair-10.md), [11](bugs/repair-11.md), [12](bugs/repair-12.md), [13](bugs/repair-13.md), [14](bugs/repair-14.md), [15](bugs/repair-15.md), [16](bugs/repair-16.md), [17](bugs/repair-17.md), [18](bugs/repair-18.md), [19](bugs/repair-19.md), [21](bugs/repair-21.md), [22](bugs/repair-22.md), [23](bugs/repair-23.md), [24](bugs/repair-24.md), [25](bugs/repair-25.md), [26](bugs/repair-26.md), [27](bugs/repair-27.md), [28](bugs/repair-28.md), [29](bugs/repair-29.md), [30](bugs/repair-30.md), [31](bugs/repair-31.md) |
-| sim | [1](bugs/sim-1.md), [2](bugs/sim-2.md) |
+| sim | [1](bugs/sim-1.md), [2](bugs/sim-2.md), [3](bugs/sim-3.md), [4](bugs/sim-4.md), [5](bugs/sim-5.md) |
 | stewards | [1](bugs/stewards-1.md), [2](bugs/stewards-2.md), [3](bugs/stewards-3.md), [4](bugs/stewards-4.md), [5](bugs/stewards-5.md), [6](bugs/stewards-6.md), [7](bugs/stewards-7.md), [8](bugs/stewards-8.md), [9](bugs/stewards-9.md), [10](bugs/stewards-10.md), [11](bugs/stewards-11.md), [12](bugs/stewards-12.md), [13](bugs/stewards-13.md), [14](bugs/stewards-14.md), [15](bugs/stewards-15.md), [16](bugs/stewards-16.md), [17](bugs/stewards-17.md), [18](bugs/stewards-18.md), [19](bugs/stewards-19.md), [20](bugs/stewards-20.md), [22](bugs/stewards-22.md) |
 | store | [1](bugs/store-1.md), [2](bugs/store-2.md), [4](bugs/store-4.md), [5](bugs/store-5.md), [6](bugs/store-6.md), [7](bugs/store-7.md), [8](bugs/store-8.md) |
-| transport | [1](bugs/transport-1.md), [2](bugs/transport-2.md), [3](bugs/transport-3.md), [4](bugs/transport-4.md), [5](bugs/transport-5.md), [6](bugs/transport-6.md), [7](bugs/transport-7.md), [8](bugs/transport-8.md), [9](bugs/transport-9.md), [10](bugs/transport-10.md), [11](bugs/transport-11.md), [12](bugs/transport-12.md), [13](bugs/transport-13.md), [14](bugs/transport-14.md), [15](bugs/transport-15.md), [16](bugs/transport-16.md), [17](bugs/transport-17.md), [18](bugs/transport-18.md), [19](bugs/transport-19.md), [20](bugs/transport-20.md), [21](bugs/transport-21.md), [22](bugs/transport-22.md), [26](bugs/transport-26.md) |
+| transport | [1](bugs/transport-1.md), [2](bugs/transport-2.md), [3](bugs/transport-3.md), [4](bugs/transport-4.md), [5](bugs/transport-5.md), [6](bugs/transport-6.md), [7](bugs/transport-7.md), [8](bugs/transport-8.md), [9](bugs/transport-9.md), [10](bugs/transport-10.md), [11](bugs/transport-11.md), [12](bugs/transport-12.md), [13](bugs/transport-13.md), [14](bugs/transport-14.md), [15](bugs/transport-15.md), [16](bugs/transport-16.md), [17](bugs/transport-17.md), [18](bugs/transport-18.md), [19](bugs/transport-19.md), [20](bugs/transport-20.md), [21](bugs/transport-21.md), [22](bugs/transport-22.md), [26](bugs/transport-26.md), [27](bugs/transport-27.md) |
 | verdict | [1](bugs/verdict-1.md), [2](bugs/verdict-2.md), [3](bugs/verdict-3.md), [4](bugs/verdict-4.md), [5](bugs/verdict-5.md), [6](bugs/verdict-6.md), [7](bugs/verdict-7.md), [8](bugs/verdict-8.md), [9](bugs/verdict-9.md), [10](bugs/verdict-10.md), [11](bugs/verdict-11.md), [12](bugs/verdict-12.md), [13](bugs/verdict-13.md), [14](bugs/verdict-14.md), [15](bugs/verdict-15.md), [16](bugs/verdict-16.md), [17](bugs/verdict-17.md), [18](bugs/verdict-18.md), [19](bugs/verdict-19.md), [20](bugs/verdict-20.md), [21](bugs/verdict-21.md), [22](bugs/verdict-22.md), [23](bugs/verdict-23.md), [24](bugs/verdict-24.md), [25](bugs/verdict-25.md), [26](bugs/verdict-26.md), [27](bugs/verdict-27.md) |
 | writes | [1](bugs/writes-1.md), [2](bugs/writes-2.md), [3](bugs/writes-3.md), [6](bugs/writes-6.md), [7](bugs/writes-7.md), [8](bugs/writes-8.md), [9](bugs/writes-9.md), [10](bugs/writes-10.md), [11](bugs/writes-11.md) |
