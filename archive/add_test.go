@@ -568,3 +568,14 @@ func (c firstLost) Get(ctx context.Context, name string, o client.GetOptions) (*
 	}
 	return b, err
 }
+
+// A move writes each revision again, on a condition, in a network that knows nothing of the old one's gaps.
+func TestAMarkInASupplementOutlastsAMove(t *testing.T) {
+	a, m := newArchive()
+	moved, err := m.Put(t.Context(), supplementName(0), []byte("maps\n"+gapLine), client.PutOptions{IfAbsent: true})
+	check(t, err)
+	moved.Proof.Proposal.Conditional = true
+	if c, err := a.catalogue(t.Context()); err != nil || len(c.names) != 1 || !c.gap {
+		t.Errorf("the list is %q, with gap %v and the error %v", c.names, c.gap, err)
+	}
+}

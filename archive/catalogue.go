@@ -148,7 +148,8 @@ func (a *Archive) supplement(ctx context.Context, i int) part {
 		healed := sync.OnceValue(func() bool { return a.hasLostNoTerms(ctx, p.name) })
 		for i := range slices.Backward(lines) {
 			// After a name, the mark speaks of this block's own gap, which may have been open.
-			if name, marked := bytes.CutSuffix(lines[i], []byte("\n"+gapLine)); marked && healed() {
+			// A revision with a condition was moved here, and speaks of a gap in another network.
+			if name, marked := bytes.CutSuffix(lines[i], []byte("\n"+gapLine)); marked && !history[i].Proof.Proposal.Conditional && healed() {
 				lines[i] = name
 			}
 			if found.take(lines[i]); string(lines[i]) == wholeLine {
