@@ -79,6 +79,6 @@ These were tried in vain, or only in part. Each file says what was tried, and [t
 | sim | [1](bugs/sim-1.md), [2](bugs/sim-2.md), [3](bugs/sim-3.md), [4](bugs/sim-4.md), [5](bugs/sim-5.md) |
 | stewards | [1](bugs/stewards-1.md), [2](bugs/stewards-2.md), [3](bugs/stewards-3.md), [4](bugs/stewards-4.md), [5](bugs/stewards-5.md), [6](bugs/stewards-6.md), [7](bugs/stewards-7.md), [8](bugs/stewards-8.md), [9](bugs/stewards-9.md), [10](bugs/stewards-10.md), [11](bugs/stewards-11.md), [12](bugs/stewards-12.md), [13](bugs/stewards-13.md), [14](bugs/stewards-14.md), [15](bugs/stewards-15.md), [16](bugs/stewards-16.md), [17](bugs/stewards-17.md), [18](bugs/stewards-18.md), [19](bugs/stewards-19.md), [20](bugs/stewards-20.md), [22](bugs/stewards-22.md) |
 | store | [1](bugs/store-1.md), [2](bugs/store-2.md), [4](bugs/store-4.md), [5](bugs/store-5.md), [6](bugs/store-6.md), [7](bugs/store-7.md), [8](bugs/store-8.md) |
-| transport | [1](bugs/transport-1.md), [2](bugs/transport-2.md), [3](bugs/transport-3.md), [4](bugs/transport-4.md), [5](bugs/transport-5.md), [6](bugs/transport-6.md), [7](bugs/transport-7.md), [8](bugs/transport-8.md), [9](bugs/transport-9.md), [10](bugs/transport-10.md), [11](bugs/transport-11.md), [12](bugs/transport-12.md), [13](bugs/transport-13.md), [14](bugs/transport-14.md), [15](bugs/transport-15.md), [16](bugs/transport-16.md), [17](bugs/transport-17.md), [18](bugs/transport-18.md), [19](bugs/transport-19.md), [20](bugs/transport-20.md), [21](bugs/transport-21.md), [22](bugs/transport-22.md), [26](bugs/transport-26.md), [27](bugs/transport-27.md) |
+| transport | [1](bugs/transport-1.md), [2](bugs/transport-2.md), [3](bugs/transport-3.md), [4](bugs/transport-4.md), [5](bugs/transport-5.md), [6](bugs/transport-6.md), [7](bugs/transport-7.md), [8](bugs/transport-8.md), [9](bugs/transport-9.md), [10](bugs/transport-10.md), [11](bugs/transport-11.md), [12](bugs/transport-12.md), [13](bugs/transport-13.md), [14](bugs/transport-14.md), [15](bugs/transport-15.md), [16](bugs/transport-16.md), [17](bugs/transport-17.md), [18](bugs/transport-18.md), [19](bugs/transport-19.md), [20](bugs/transport-20.md), [21](bugs/transport-21.md), [22](bugs/transport-22.md), [26](bugs/transport-26.md), [27](bugs/transport-27.md), [28](bugs/transport-28.md) |
 | verdict | [1](bugs/verdict-1.md), [2](bugs/verdict-2.md), [3](bugs/verdict-3.md), [4](bugs/verdict-4.md), [5](bugs/verdict-5.md), [6](bugs/verdict-6.md), [7](bugs/verdict-7.md), [8](bugs/verdict-8.md), [9](bugs/verdict-9.md), [10](bugs/verdict-10.md), [11](bugs/verdict-11.md), [12](bugs/verdict-12.md), [13](bugs/verdict-13.md), [14](bugs/verdict-14.md), [15](bugs/verdict-15.md), [16](bugs/verdict-16.md), [17](bugs/verdict-17.md), [18](bugs/verdict-18.md), [19](bugs/verdict-19.md), [20](bugs/verdict-20.md), [21](bugs/verdict-21.md), [22](bugs/verdict-22.md), [23](bugs/verdict-23.md), [24](bugs/verdict-24.md), [25](bugs/verdict-25.md), [26](bugs/verdict-26.md), [27](bugs/verdict-27.md) |
 | writes | [1](bugs/writes-1.md), [2](bugs/writes-2.md), [3](bugs/writes-3.md), [6](bugs/writes-6.md), [7](bugs/writes-7.md), [8](bugs/writes-8.md), [9](bugs/writes-9.md), [10](bugs/writes-10.md), [11](bugs/writes-11.md) |

@@ -279,6 +279,13 @@ func (s *Shaper) Overdrawn(now time.Time) bool {
 	return s.rate(now) > 0 && s.whole.Wait(now, 0) > time.Second
 }
 
+// AtDebtLimit reports whether the node owes so much that even a reply which has had its turn must wait for another.
+func (s *Shaper) AtDebtLimit(now time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.rate(now) > 0 && -s.whole.Level(now) > mostOverdrawn(s.rate(now))
+}
+
 // MayOverdraw reports whether an account may have a long reply although the node is overdrawn. Any reader of large
 // blocks can keep it so, and that must not stop a handover. The reply is still to be charged for as usual.
 func (s *Shaper) MayOverdraw(now time.Time, a Account, bytes int) bool {

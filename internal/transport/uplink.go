@@ -101,7 +101,7 @@ func (u *uplink) turns(j *job) func(int, func(bool)) bool {
 	j.metered = true
 	return func(bytes int, later func(bool)) bool {
 		now := time.Now()
-		if bytes <= prepaid {
+		if bytes <= prepaid && !u.shaper.AtDebtLimit(now) { // or a caller could save up many turns, and spend them at once
 			prepaid -= bytes
 			u.shaper.Charge(now, priority, bytes)
 			return true

@@ -195,3 +195,35 @@ func TestAReplyThatHasHadItsTurnIsFinishedWithoutAnother(t *testing.T) {
 		}
 	})
 }
+
+// A stranger asks for one fragment of each of many pieces, which costs the line little, and then for the rest of them all at once.
+func TestAStrangerCannotSaveUpTurnsAndSpendThemAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, fragment, flight = 1_000_000, 1400, 8 << 10
+		l := newLimited(t, limit)
+		saved := make(chan func(int, func(bool)) bool, 200)
+		for range cap(saved) {
+			j := &job{account: flow.Account{ID: proof.Key{2}}, class: wire.Read, request: new(wire.FetchPiece), arrived: time.Now()}
+			j.finish = func(reply wire.Message) int {
+				if wire.ContentBytes(reply) > 0 {
+					turn := l.uplink.turns(j)
+					turn(fragment, func(bool) {})
+					saved <- turn
+				}
+				return wire.ContentBytes(reply)
+			}
+			l.uplink.submit(j)
+			time.Sleep(5 * time.Millisecond)
+		}
+		sent := 0
+		for range len(saved) {
+			for turn := <-saved; turn(flight, func(bool) {}); {
+				sent += flight
+			}
+		}
+		if sent > 3*limit {
+			t.Errorf("a node that is limited to %d bytes a second sent %d at once", limit, sent)
+		}
+		time.Sleep(time.Minute)
+	})
+}
