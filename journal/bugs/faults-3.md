@@ -9,7 +9,7 @@ Status: open. We traced it and mended one fault, and the bound is still missed.
 | up to 64 KB | 195 | 234 | 225 | 262 |
 | larger | 520 | 573 | 762 | 844 |
 
-[`home`](../cost-of-the-fixes.md#home) is far slower, and seems to have got worse since `b1b6fac`. We have not traced that.
+[`home`](../cost-of-the-fixes.md#home) is far slower. It had got worse still since `b1b6fac`, which was [transport-27](transport-27.md).
 
 **Cause.** We logged every request of every read in six runs with the deaths, and read the slowest. A new reader needs two round trips, which is 100 ms, and the median large read takes 195 ms. So there is no room for one more round trip.
 

@@ -6,7 +6,7 @@ Status: open. It is what is left of [admitted-3](admitted-3.md).
 
 **Cause.** QUIC takes in a window for each connection whether or not it is read, and no pool counts that. The window can grow to 15 MB if the stream is read at first.
 
-**Fix.** None yet. libp2p neither lets us set the first window nor says how full it is. To charge every connection for a whole window would leave room for 85, and strangers could then keep honest callers out.
+**Fix.** None yet. libp2p neither lets us set the first window nor says how full it is. To charge every connection for a whole window would leave room for about 40, and strangers could then keep honest callers out.
 
 **Cost.** None.
 

@@ -133,7 +133,8 @@ func newMuxer(g *gate) *muxer {
 	c := yamux.DefaultConfig()
 	c.AcceptBacklog, c.MaxIncomingStreams = maxStreams, maxStreams
 	c.MaxStreamWindowSize = maxWindowBytes
-	c.EnableKeepAlive = false // idle connections are closed instead
+	c.MaxMessageSize = 16 << 10 // one TLS record; a connection that is not read queues 64 of these, and one more for each stream
+	c.EnableKeepAlive = false   // idle connections are closed instead
 	c.MeasureRTTInterval = 5 * time.Minute
 	c.ConnectionWriteTimeout = writeTimeout
 	c.ReadBufSize = 0 // TLS has a buffer

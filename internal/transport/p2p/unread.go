@@ -22,7 +22,7 @@ import (
 
 const (
 	// maxUnreadBytes is for strangers, and as much again is for known nodes.
-	maxUnreadBytes = 64 << 20
+	maxUnreadBytes = 32 << 20
 	// A connection holds freeUnreadBytes without a charge, which covers the requests of any reader.
 	freeUnreadBytes = 8 << 10
 	// Yamux keeps each frame in a buffer of its own, which takes up to frameOverheadBytes more than its bytes.
