@@ -178,6 +178,9 @@ func TestAFarMembersLateAnswerCorrectsItsAddress(t *testing.T) {
 			}
 			client := quorum.NewClient(c.net.Verifier(), 8, nil)
 			_, err := client.Learn(spoiled)
+			if err != nil {
+				t.Fatal(err)
+			}
 			if call == "log" {
 				_, _, err = client.Log(c.link(), c.block("atlas"), proof.Revision{})
 			} else {
