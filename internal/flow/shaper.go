@@ -264,6 +264,9 @@ func (s *Shaper) Charge(now time.Time, p Priority, bytes int) {
 	defer s.mu.Unlock()
 	s.gauge.sent(now, bytes)
 	s.charge(now, &s.whole, bytes)
+	if p == Bulk || p == Exchange {
+		s.gauge.pieceAt = now
+	}
 	if p == Background {
 		s.charge(now, &s.ceiling, bytes)
 	}

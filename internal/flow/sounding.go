@@ -48,6 +48,7 @@ type gauge struct {
 
 	heldRun, clearRun, fullRun, lostRun  int // soundings in a row
 	queuedAt, congestedAt, lossAt, cutAt time.Time
+	pieceAt                              time.Time // when a piece of a read or a write was last sent
 }
 
 // bearsOut reports whether to believe a flight, while the line is held to some rate or to none.
@@ -141,12 +142,13 @@ func run(length int, goesOn bool) int {
 // give way to that. So they keep half of what they have been served at, unless the router is dropping most of the pings.
 // The queue may also be on the pings' way back, and one burst can cost all of a sounding's pings.
 // So until two soundings in a row are lost, the line keeps what it has carried with no queue.
+// But late pings do bring it lower while it carries no pieces of reads or writes, since repair must give way.
 func (s *Shaper) lower(now time.Time, share float64) {
 	g, least := &s.gauge, float64(leastRate)
 	if now.Sub(g.lossAt) > attackMemory {
 		least = max(least, s.proven.Value(now, provenMemory)/2)
 	}
-	if g.lostRun <= 1 {
+	if g.lostRun == 1 || g.lostRun == 0 && now.Sub(g.pieceAt) < queueMemory {
 		least = max(least, g.carried.Value(now, provenMemory))
 	}
 	if sending := g.rate(now); sending > least {

@@ -6,7 +6,9 @@ Status: fixed.
 
 **Cause.** It came with the fixes of [transport-3](transport-3.md) and [faults-1](faults-1.md), and had two parts. A request's turn covered only the first flight of its reply. A caller on a lossy line asks in many short flights, and each of those queued again among the small reads, where thousands were refused, so the bytes that had been sent were wasted. And a ping crosses the node's own downlink too, so a queue there brought the ceiling of a line of 20 Mbit/s down to 6.
 
-**Fix.** A turn covers twice the reply's expected length, in any number of flights. That is as much as the first flight could take before. Repair's replies are left as they were: when they had it too, repair did not give way to a household's upload, and `TestRepairLeavesTheLineFitToUse` failed. The figures here are from before that exception. Pings that are late but come back no longer bring the ceiling below what the line has carried with no queue. With all of the machine's cores in use, two runs then missed 27 and 43 reads, and `b1b6fac` beside them missed 41. Repair ended in time in all three.
+**Fix.** A turn covers twice the reply's expected length, in any number of flights. That is as much as the first flight could take before. Pings that are late but come back no longer bring the ceiling below what the line has carried with no queue. With all of the machine's cores in use, two runs then missed 27 and 43 reads, and `b1b6fac` beside them missed 41. Repair ended in time in all three.
+
+That form of the fix kept repair from giving way to a household's upload, and `TestRepairLeavesTheLineFitToUse` failed. The ceiling was the cause, so it now keeps its floor only while the line carries pieces of reads or writes. Repair's replies also take a turn for each further flight again, which by itself did not help. We have not measured a household's upload beside both readers and repair.
 
 **Cost.** A line that becomes slower, but still carries the pings, is found out by its callers' reports and not by the ceiling.
 
