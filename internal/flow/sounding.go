@@ -57,6 +57,8 @@ func (g *gauge) bearsOut(now time.Time, f Flight, rate float64) bool {
 	return !g.wary || now.Sub(g.queuedAt) < queueMemory || f.Queued < congestedQueue && f.speed() >= cmp.Or(rate, UsualUplink)
 }
 
+func (g *gauge) carriesPieces(now time.Time) bool { return now.Sub(g.pieceAt) < queueMemory }
+
 // foundFull reports whether the ceiling comes from the line, and is no mere caution.
 func (g *gauge) foundFull(now time.Time) bool { return now.Sub(g.cutAt) < provenMemory }
 
@@ -79,6 +81,13 @@ func (s *Shaper) Watch(w Watch) {
 	} else {
 		g.ceiling = 0
 	}
+}
+
+// CarriesPieces reports whether the node has just sent pieces of reads or writes.
+func (s *Shaper) CarriesPieces(now time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.gauge.carriesPieces(now)
 }
 
 // Busy reports whether the node is sending enough to fill the slowest line, or has been holding replies back.
@@ -148,7 +157,7 @@ func (s *Shaper) lower(now time.Time, share float64) {
 	if now.Sub(g.lossAt) > attackMemory {
 		least = max(least, s.proven.Value(now, provenMemory)/2)
 	}
-	if g.lostRun == 1 || g.lostRun == 0 && now.Sub(g.pieceAt) < queueMemory {
+	if g.lostRun == 1 || g.lostRun == 0 && g.carriesPieces(now) {
 		least = max(least, g.carried.Value(now, provenMemory))
 	}
 	if sending := g.rate(now); sending > least {

@@ -95,16 +95,15 @@ func (u *uplink) admit(j *job) {
 }
 
 // turns returns the [datagram.Call.Turn] for a job's reply. What the job has waited for already covers twice the
-// length that was expected, in any number of flights. For repair, which must give way to the household, it covers only the first flight.
-// Whatever else the caller asks for waits in the same queue as new requests, and on the same account.
+// length that was expected, in any number of flights. Whatever else the caller asks for waits in the same queue as new requests, and on the same account.
 func (u *uplink) turns(j *job) func(int, func(bool)) bool {
 	account, priority, prepaid := j.account, j.priority, 2*j.expected
 	j.metered = true
 	return func(bytes int, later func(bool)) bool {
 		now := time.Now()
 		covered := bytes <= prepaid && !u.shaper.AtDebtLimit(now) // or a caller could save up many turns, and spend them at once
-		if priority == flow.Background {
-			prepaid = 0
+		if priority == flow.Background && !u.shaper.CarriesPieces(now) {
+			prepaid = 0 // a queue is then likely to be the household's, and repair must give way in the middle of a reply
 		} else if covered {
 			prepaid -= bytes
 		}

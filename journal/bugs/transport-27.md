@@ -8,7 +8,7 @@ Status: fixed.
 
 **Fix.** A turn covers twice the reply's expected length, in any number of flights. That is as much as the first flight could take before. Pings that are late but come back no longer bring the ceiling below what the line has carried with no queue. With all of the machine's cores in use, two runs then missed 27 and 43 reads, and `b1b6fac` beside them missed 41. Repair ended in time in all three.
 
-That form of the fix kept repair from giving way to a household's upload, and `TestRepairLeavesTheLineFitToUse` failed. The ceiling was the cause, so it now keeps its floor only while the line carries pieces of reads or writes. Repair's replies also take a turn for each further flight again, which by itself did not help. We have not measured a household's upload beside both readers and repair.
+That form of the fix kept repair from giving way to a household's upload, and `TestRepairLeavesTheLineFitToUse` failed. The ceiling was the cause, so it now keeps its floor only while the line carries pieces of reads or writes. On any other line, repair's replies also take a turn for each further flight, which leaves the upload 11.7 Mbit/s in place of 10.2. When they did so on every line, repair in `home` did not end in time. We have not measured a household's upload beside both readers and repair.
 
 **Cost.** A line that becomes slower, but still carries the pings, is found out by its callers' reports and not by the ceiling.
 
