@@ -49,6 +49,7 @@ These were tried in vain, or only in part. Each file says what was tried, and [t
 - [repair-20](bugs/repair-20.md): A writer with a seated friend can have a loss reported of what was never saved
 - [stewards-21](bugs/stewards-21.md): After the stewards' clocks leap, retired members have longer to backdate a proof
 - [stewards-24](bugs/stewards-24.md): A restored steward and a liar can decide a block again, if the one honest steward that knows of it is away
+- [transport-29](bugs/transport-29.md): On lines that are nearly full and lose packets, one read in ten is refused
 - [faults-2](bugs/faults-2.md): A crowd of twenty times what narrow lines carry leaves its block unreadable
 - [store-3](bugs/store-3.md): Three full members hold up a term if over 64 MiB of unfinished writes wait to be carried
 - [stewards-23](bugs/stewards-23.md): The ledger waits when a steward is restored in the middle of a block while another is away

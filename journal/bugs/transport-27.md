@@ -1,6 +1,6 @@
 # transport-27: On busy lines that lose packets, replies were begun and not finished
 
-Status: fixed.
+Status: fixed. Too many reads of large blocks still miss, which is [transport-29](transport-29.md).
 
 **How it showed.** In the scenario `home` on two cores, 119 of 2,329 reads missed, small reads took 8 s at p99, and repair did not end in time. At `b1b6fac`, 5 had missed and small reads took 0.4 s.
 
