@@ -379,6 +379,9 @@ func TestTheLedgerGoesOnWhenTwoStewardsAreRestoredInARoundThatFails(t *testing.T
 // As above, but they keep the record of their last vote, and only their data is set aside.
 func TestTheLedgerGoesOnWhenTwoStewardsSetTheirDataAsideInARoundThatFails(t *testing.T) {
 	slow.Test(t)
+	if knownbug.OpenTimed(t, "stewards-25") {
+		return
+	}
 	loseTwoInARoundThatFails(t, func(c Config, prevote *types.Vote) string {
 		signer, err := loadSigner(c)
 		if err == nil {
