@@ -54,6 +54,8 @@ These were tried in vain, or only in part. Each file says what was tried, and [t
 - [store-3](bugs/store-3.md): Three full members hold up a term if over 64 MiB of unfinished writes wait to be carried
 - [stewards-23](bugs/stewards-23.md): The ledger waits when a steward is restored in the middle of a block while another is away
 - [stewards-25](bugs/stewards-25.md): The ledger can stay stopped after two stewards have set their data aside in the middle of a block
+- [outside-43](bugs/outside-43.md): A peer can go on refusing reads of its index after its disk has come back
+- [outside-44](bugs/outside-44.md): An owner over its quota can be refused its deletes for a while
 - [transport-25](bugs/transport-25.md): A node that listens on QUIC holds 750 KB for each connection of a stranger's
 - [transport-23](bugs/transport-23.md): A flood from a writer's own address shuts that writer out once it has no credit
 - [writes-12](bugs/writes-12.md): A silent member can hold up a prune behind a write that ran into the quota at only one or two members

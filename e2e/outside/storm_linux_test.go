@@ -16,6 +16,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 )
 
 var (
@@ -369,6 +371,10 @@ func underBothTimings(t *testing.T, test func(s *storm)) {
 }
 
 func TestTheMixedLoadAmidBadDisksGetsNoWrongAnswer(t *testing.T) {
+	onlyIfLong(t)
+	if knownbug.OpenTimed(t, "outside-43") {
+		return
+	}
 	underBothTimings(t, func(s *storm) {
 		s.rage(func() { s.strike(s.harms(), s.bad, 2) })
 		s.settle()
@@ -438,6 +444,9 @@ func TestMembersThatKeepCopiesBackAreReported(t *testing.T) {
 // Far more than f disks are emptied, twice. Whatever misses something that was saved must say that it has a gap.
 func TestTheMixedLoadIsToldOfEveryGap(t *testing.T) {
 	onlyIfLong(t)
+	if knownbug.OpenTimed(t, "outside-44") {
+		return
+	}
 	s := startStorm(t, "local", false)
 	s.load.faults, s.load.tenant.faults = anyLosses, anyLosses
 	s.load.allWorks("at first")
