@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** The three further graces begin again whenever the holder cannot find a cohort or hears at most f of its members. If copies are still there when the whole wait is over, a later term's members are waited for afresh. The holder keeps on disk the term in which its wait ended, so that this holds after a restart too.
 
-**Cost.** A release can come later. Members who are seated during the wait get only the rest of it, or a cohort that changes often and has one liar could keep a peer from ever leaving. That is [repair-33](repair-33.md). A grace that an older program began starts again.
+**Cost.** A release can come later. For members who are seated during the wait, see [repair-33](repair-33.md). A grace that an older program began starts again.
 
 **Test.** `TestAHolderDoesNotSpendItsPatienceBeforeItCanReachTheMembers` in `internal/protocol/repair`.

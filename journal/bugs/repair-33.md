@@ -1,15 +1,13 @@
-# repair-33: Five liars can take the last copy from a holder whose wait ends just as they are seated
+# repair-33: Five liars could take the last copy from a holder whose wait ended just as they were seated
 
-Status: open. We tried a new wait for every term. That mends this, but one liar in a cohort that changes often then keeps a peer from ever leaving.
+Status: fixed.
 
-**How it showed.** A cohort was full for the whole of a holder's wait, and was replaced as that ended. Five of the new members gave receipts, and the holder dropped the last copy at its first try, while the two honest members were away.
+**How it showed.** A cohort was full for the whole of a holder's wait, and was replaced as that ended. Five of the new members gave receipts, and the holder dropped the last copy at its first try, while the two honest members were away. A bare proof or a proposal went in the same way.
 
-**Cause.** Members who are seated during the wait of [repair-29](repair-29.md) get only the rest of it, which may be nothing.
+**Cause.** Members who were seated during the wait of [repair-29](repair-29.md) got only the rest of it, which might be nothing.
 
-**Fix.** None.
+**Fix.** The holder also counts its wait for each member, over the sweeps and the time for which that member is seated, and nothing goes while one that has not had a whole wait has yet to answer for it. So a newcomer always gets a whole wait, and a liar gets one however often the term changes or it comes back. The counts are on disk, for 32 present and former members of each cohort. We had first tried a new wait for every term, with which one liar kept a peer from ever leaving.
 
-**Cost.** None.
+**Cost.** Each silent, full or lying newcomer can put off a release by one more wait. A grace that an older program began starts again.
 
-**Test.** `TestAHolderWaitsForMembersWhoAreSeatedAsItsPatienceEnds` in `internal/protocol/repair`.
-
-**Meanwhile.** It takes five lying members of one cohort, while the other two are away and a former member has the only copy; invite only people whom you know.
+**Test.** `TestAHolderWaitsForMembersWhoAreSeatedAsItsPatienceEnds`, `TestANewcomerGetsAWholeWaitForEveryKindOfStray`, `TestLiarsInACohortThatChangesOftenCannotKeepAHolderFromReleasing` and `TestTheWaitsOfEveryGraceFitInOneNote` in `internal/protocol/repair`.

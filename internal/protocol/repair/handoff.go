@@ -25,8 +25,9 @@ type handoff struct {
 	page  []store.Entry
 	ripe  bool // the grace period is over
 	late  bool // so is the time that a handover takes
-	// patient says that nothing goes unless every member has answered for it. The t who give receipts may all be lying.
-	patient bool
+	// Nothing goes unless each of the awaited members has answered for it. The t who give receipts may all be lying.
+	awaited []proof.Key
+	patient bool // the wait for the cohort as a whole goes on, so all are awaited
 
 	members []surveyed    // those that answered under route's term
 	takers  []*taker      // those that have been offered something
@@ -155,6 +156,20 @@ func (h *handoff) allSay(members []surveyed, i int, answers ...wire.Custody) boo
 		!slices.ContainsFunc(members, func(m surveyed) bool { return !slices.Contains(answers, m.Custody[i]) })
 }
 
+// awaitedSay reports whether every awaited member, open or not, gave one of some answers for the i'th holding of a survey.
+func (h *handoff) awaitedSay(members []surveyed, i int, answers ...wire.Custody) bool {
+	return h.allAwaited(func(id proof.Key) bool { return says(members, id, i, answers...) })
+}
+
+func (h *handoff) allAwaited(answered func(proof.Key) bool) bool {
+	return !slices.ContainsFunc(h.awaited, func(id proof.Key) bool { return !answered(id) })
+}
+
+// says reports whether one member gave one of some answers for the i'th holding of a survey.
+func says(members []surveyed, id proof.Key, i int, answers ...wire.Custody) bool {
+	return slices.ContainsFunc(members, func(m surveyed) bool { return m.ID == id && slices.Contains(answers, m.Custody[i]) })
+}
+
 // covered reports whether t open members claim each entry, and no member lacks one or is silent.
 func (h *handoff) covered() bool {
 	for i := range h.page {
@@ -175,7 +190,7 @@ func (h *handoff) challenge() (safe []proof.Ref) {
 	m := &wire.Challenge{Nonce: h.r.randomHash()}
 	var pruned []store.Entry
 	for i, e := range h.page {
-		if h.count(i, wire.Has) >= t && (!h.patient || h.allSay(h.members, i, wire.Has, wire.Pruned)) {
+		if h.count(i, wire.Has) >= t && h.awaitedSay(h.members, i, wire.Has, wire.Pruned) {
 			m.Holdings = append(m.Holdings, holding(e))
 		} else if h.count(i, wire.Pruned) >= t {
 			pruned = append(pruned, e)
@@ -212,7 +227,14 @@ func (h *handoff) challenge() (safe []proof.Ref) {
 // They take those for [Repairer.belated], and so no receipt will ever come.
 func (h *handoff) turnedAway() (refs []proof.Ref) {
 	for i, e := range h.page {
-		if h.ripe && !h.patient && !e.Held && count(h.whoTook(e.Ref), i, wire.Lacks) >= h.r.genesis.Threshold {
+		if !h.ripe || h.patient || e.Held {
+			continue
+		}
+		took := h.whoTook(e.Ref)
+		answered := func(id proof.Key) bool {
+			return says(took, id, i, wire.Lacks) || says(h.members, id, i, wire.Has, wire.Pruned)
+		}
+		if count(took, i, wire.Lacks) >= h.r.genesis.Threshold && h.allAwaited(answered) {
 			refs = append(refs, e.Ref)
 		}
 	}

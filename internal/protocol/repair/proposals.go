@@ -32,7 +32,7 @@ func (h *handoff) settleProposals() (unproven []proof.Ref, adopted bool, err err
 			if h.r.hasProof(asked.Ref) {
 				adopted = true
 			} else if count(members, i, wire.Lacks)+count(members, i, wire.Pruned) >= h.r.genesis.Threshold &&
-				(!h.patient || h.allSay(members, i, wire.Lacks, wire.Pruned)) {
+				h.awaitedSay(members, i, wire.Lacks, wire.Pruned) {
 				unproven = append(unproven, asked.Ref)
 			}
 		}

@@ -16,7 +16,7 @@ import (
 )
 
 // A member that does not take a copy may be slow, busy, full or away, and the only honest one. It may also be a liar who never will.
-// So it holds up a release for maxTries sweeps after the grace. With the public timers, those outlast the stewards' wait for a silent
+// So it holds up a release for maxTries sweeps after the grace, or after it was seated. With the public timers, those outlast the stewards' wait for a silent
 // member, and fill one whose line has an eighth of 1 Mbit/s to spare. A peer that restarts too often to finish them stops waiting after maxPatience graces.
 const maxTries, maxPatience = 8, 4
 
@@ -112,13 +112,7 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 	}
 
 	h := &handoff{r: r, link: link, route: route, page: page, ripe: ripe, late: g.age >= r.genesis.Timing.Handover.Std()}
-	h.patient = g.patient(route.Charter.Term, r.genesis.Timing.Release.Std())
-	h.survey()
-	if len(h.members) <= r.genesis.Faults() { // it may be this peer that is cut off
-		g.rewind(r.cfg.Now(), r.genesis.Timing.Release.Std())
-	} else if last && ripe {
-		g.tries++
-	}
+	r.surveyPatiently(h, g, last)
 	if !h.covered() {
 		g.covering = 0
 	}
@@ -145,6 +139,27 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 		}
 	}
 	return r.drop(link, route, safe, page)
+}
+
+// surveyPatiently settles whom a page must wait for, surveys it, and counts that towards the waits.
+func (r *Repairer) surveyPatiently(h *handoff, g *grace, last bool) {
+	ch, length := &h.route.Charter, r.genesis.Timing.Release.Std()
+	h.patient = g.patient(ch.Term, length)
+	for _, m := range ch.Members {
+		if h.patient || !g.waits.isOver(m.ID, length) {
+			h.awaited = append(h.awaited, m.ID)
+		}
+	}
+	h.survey()
+	if len(h.members) <= r.genesis.Faults() { // it may be this peer that is cut off
+		g.rewind(r.cfg.Now(), length)
+		g.waits.interrupt()
+	} else if h.ripe {
+		if last {
+			g.tries++
+		}
+		g.waits.count(ch.Members, last, r.cfg.Now(), length)
+	}
 }
 
 // drop removes copies that route's term has vouched for, unless a newer term is

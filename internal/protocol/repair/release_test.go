@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -757,9 +757,6 @@ func TestAHolderDoesNotSpendItsPatienceBeforeItCanReachTheMembers(t *testing.T) 
 
 // The members are full for the whole wait, and are replaced just as it ends. Of the next, five lie, and two are away for a little.
 func TestAHolderWaitsForMembersWhoAreSeatedAsItsPatienceEnds(t *testing.T) {
-	if knownbug.Open(t, "repair-33") {
-		return
-	}
 	w, old := newWorld(t)
 	holder, saved := old[0], w.commit("atlas", 1, 100, old[0])
 	refuseOffers(w.rotate())
@@ -775,6 +772,83 @@ func TestAHolderWaitsForMembersWhoAreSeatedAsItsPatienceEnds(t *testing.T) {
 	}
 	holder.wantProofs(0)
 	w.wantHeld(members[5:], saved)
+}
+
+// Two honest members are seated beside five liars for the last sweep of the wait, and are away for a little.
+// The liars give receipts for a copy, take a bare proof and keep nothing, or deny the proof of a proposal.
+func TestANewcomerGetsAWholeWaitForEveryKindOfStray(t *testing.T) {
+	for _, kind := range []string{"copy", "proof", "proposal"} {
+		t.Run(kind, func(t *testing.T) {
+			w, old := newWorld(t)
+			holder, saved, first := old[0], w.commit("atlas", 1, 100), w.rotate()
+			switch kind {
+			case "copy":
+				holder.give(saved)
+			case "proof":
+				holder.give(withoutBytes(saved)...)
+				for _, p := range first[:5] {
+					p.lie = keepsNothing
+				}
+			case "proposal":
+				must(0, holder.store.AddPending(&saved.proof.Proposal, saved.bytes))
+			}
+			first[5].dead, first[6].dead = true, true
+			for len(holder.releaser.graces) == 0 || holder.releaser.graces[0].tries < maxTries-1 {
+				w.run(20*time.Millisecond, release)
+			}
+			honest := w.rotate(first[:5:5]...)[5:]
+			for _, away := range []bool{true, false} {
+				for _, p := range honest {
+					if p.dead = away; kind == "proposal" {
+						p.give(withoutBytes(saved)...)
+					}
+				}
+				w.run(w.Genesis.Timing.Release.Std(), release)
+			}
+			if !honest[0].hasProof(saved.ref()) || kind != "proof" && honest[0].holds(saved) == 0 {
+				t.Error("the honest members never got it")
+			}
+		})
+	}
+}
+
+func keepsNothing(request wire.Message) wire.Message {
+	if rpc.Is[*wire.Offer](request) {
+		return new(wire.Done)
+	}
+	return nil
+}
+
+// There is a new term with an honest newcomer every few sweeps, two liars take one seat in turn, and the holder restarts as often.
+func TestLiarsInACohortThatChangesOftenCannotKeepAHolderFromReleasing(t *testing.T) {
+	w, old := newWorld(t)
+	holder, members := old[0], w.rotate()
+	w.commit("atlas", 1, 100, holder)
+	liars := []*peer{members[0], w.rotate()[0]}
+	refuseOffers(liars)
+	for i := range 12 {
+		members = w.rotate(append([]*peer{liars[i%2]}, members[2:]...)...)
+		w.run(w.Genesis.Timing.Release.Std()/2, release)
+		holder.restart()
+	}
+	holder.wantProofs(0)
+}
+
+func TestTheWaitsOfEveryGraceFitInOneNote(t *testing.T) {
+	w, peers := newWorld(t)
+	const length = 30 * 24 * time.Hour
+	var one waits
+	for i := range 3 * maxWaits {
+		members := make([]proof.Member, proof.MaxSigners)
+		for seat := range members {
+			members[seat].ID[0] = byte(i + seat)
+		}
+		one.count(members, true, w.now.Add(time.Duration(i)*length), length)
+	}
+	all := graces(slices.Repeat([]grace{{prefix: proof.BlockID{}.Prefix(64), kept: maxPatience * length, spent: 1 << 62, waits: one}}, maxGraces))
+	if err := peers[0].store.SetNote(gracesNote, codec.Encode(&all)); err != nil || len(one.list) != maxWaits {
+		t.Errorf("with %d waits in each: %v", len(one.list), err)
+	}
 }
 
 // refuseOffers has some members say that they are full.

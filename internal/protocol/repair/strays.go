@@ -76,6 +76,7 @@ type grace struct {
 	age    time.Duration // when last seen
 	tries  int           // sweeps since it ended, in which the cohort has answered
 	spent  proof.Term    // the term in which the holder has stopped waiting for the last members, if it has
+	waits  waits         // for each member, which may outlast the one for the cohort
 
 	// The term in which t members had every stray: in the last sweep, and in this one so far.
 	covered, covering proof.Term
@@ -88,6 +89,9 @@ func (g *graces) Code(c *codec.Coder) {
 	})
 	for i := range *g { // last, so that an older note without them is not misread
 		codec.Uint(c, &(*g)[i].spent)
+	}
+	for i := range *g {
+		(*g)[i].waits.Code(c)
 	}
 }
 
@@ -157,5 +161,6 @@ func (g graces) keepAll(now time.Time, length time.Duration) {
 	for i := range g {
 		g[i].seen = true
 		g[i].rewind(now, length)
+		g[i].waits.interrupt()
 	}
 }
