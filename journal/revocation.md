@@ -1,7 +1,7 @@
 # What a revoked writer can still do
 
-**What ships.** Members refuse a revoked writer's new proposals. One that is already pending is finished, or carried into a new term, only if more than f members of one term show the very same one.
-If a block has long lacked t members without it, fewer witnesses will do. So with a liar's help a revoked writer can still write, in the cases that are given at the end.
+**What ships.** Members refuse a revoked writer's new proposals. One that is already pending is finished only if more than f members of one term vouch for the very same one, and passed over only if enough members lack it.
+When neither can be shown, conditional writes to that block are refused. So a revoked writer and a liar cannot write, but they can sometimes hold a block up.
 
 ## The problem
 
@@ -15,10 +15,13 @@ A test with scripted members shows that. We had left it, thinking that a stricte
 
 | | verdict |
 |---|---|
-| Believe a proposal only if more than f show the very same one | Never wrong. But two concurrent writes that a revocation cuts short can then stop conditional writes to their block until the next term, which may be days away. |
+| Believe a proposal only if more than f show the very same one as their highest | Never wrong. But two concurrent writes that a revocation cuts short can then stop conditional writes to their block, with no member down. |
 | Never finish a revoked writer's proposal | The same, after every write that a revocation cuts short. |
 | Fall back on the old rule after some failed attempts | A liar and a slow link could bring that about. |
-| **Ask for fewer witnesses when too many have been set aside for the rest to make t, and the others have had a long wait** | Chosen. A lone liar's proposal is the last to count. |
+| Ask for fewer witnesses when too many have been set aside for the rest to make t, and the others have had a long wait | Shipped at first. A lone liar's proposal was the last to count, but it did count ([writes-4](bugs/writes-4.md)). |
+| Begin a new term in every cohort after a revocation | It narrows the time to forge in, but a liar that this handover needs can forge as before. And any owner could set off thousands of handovers. |
+| Have members tell each other what they hold when they learn of a revocation | A liar can pose as an honest member that was cut off just then, so the same doubt remains. |
+| **Members name all their pending proposals for the block, and what is still in doubt is kept but never finished** | Chosen. It is never wrong, however many members are out. |
 
 ## Why the epoch of the revocation is not enough
 
@@ -30,14 +33,13 @@ If more than f of them lack a proposal from an earlier term, it was never proven
 For that to be true of a late member too, a former member that has dropped its proposals no longer hands over to it.
 
 The registry keeps only the epoch in which an entry last changed, so any change to a collection counts as the revocation of all its former writers.
+This half of the rule only spares a block from being held up. Where it does not apply, the proposal stays in doubt.
 
 ## What is left, and why
 
-Say that four of seven members show nothing, and three each show a different proposal of the revoked writer's. A fifth promise is needed.
-Any one of the three may be the liar, since a writer can send each member something else before it is revoked, and nothing in a signature says when it was made. Whichever is chosen, there is a world with one liar in which that was the forgery.
-The test has this case too, and expects the forgery to win. With two liars it is enough that two honest members, or one, have a write that the others lack.
-A handover also comes to believe a liar that it needs because two other members are dead, if the revocation fell in the term that it takes over from. So it does if too few honest members had wholly taken over in that term. That can be for any number of blocks, and is [still open](bugs/writes-4.md).
-A conditional write never believes so few for the mere silence of others, and [waits instead](bugs/writes-5.md).
+Say that four of seven members show nothing, and three each show a different proposal of the revoked writer's. By their highest alone, all three may have voted for the lowest, which two liars among the four may have made a proof of.
+So members also name what they have beneath, as in PBFT without signatures. With all seven heard, a proposal of the present term then has three witnesses or five members that lack it.
 
-Finishing none of them is no way out. If all three are honest, each may have voted for the lowest, which two liars among the four may have made a proof of.
-To tell, members would have to show, and handovers carry, every proposal that they have voted for, as in PBFT without signatures. That is a cost to every handover, against late writes by someone who could have made them in the same term.
+With some unheard it may have neither. One liar and two dead members look just like one honest voter, two dead ones and two liars who hide their votes. To finish the proposal is wrong in the first case, and to pass over it is wrong in the second.
+So a conditional write does neither, and is refused. A handover cannot refuse, since the whole cohort waits for it. It carries the proposal over, and notes on disk that it is no witness for it. Later handovers pass that on.
+Any write without a condition ends the doubt, as does the proposal's proof if there is one. The refusals are [still open](bugs/writes-5.md).

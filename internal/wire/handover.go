@@ -84,11 +84,13 @@ const MaxPending = 256
 // Pending is a page of proposals.
 type Pending struct {
 	Proposals []proof.Proposal
+	Stacks    []Stack // one for each; any that are left out are empty
 	More      bool
 }
 
 func (m *Pending) Code(c *codec.Coder) {
 	codec.List(c, &m.Proposals, MaxPending)
+	codec.List(c, &m.Stacks, MaxPending)
 	c.Bool(&m.More)
 }
 

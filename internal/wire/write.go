@@ -55,6 +55,7 @@ type Promise struct {
 	Pending *proof.Proposal // the highest that it voted for or took over, if above Newest
 	Bytes   []byte          // of Pending
 	Rival   *proof.Proposal // if the higher of Newest and Pending has that write id, the highest pending proposal of another change
+	Stack   Stack           // of Pending
 }
 
 func (m *Promise) Code(c *codec.Coder) {
@@ -63,6 +64,38 @@ func (m *Promise) Code(c *codec.Coder) {
 	codec.Optional(c, &m.Pending)
 	c.Bytes(&m.Bytes, proof.MaxBlockBytes)
 	codec.Optional(c, &m.Rival)
+	m.Stack.Code(c)
+}
+
+// MaxBeneath bounds a Stack. It is several times the attempts that a write makes before it learns that it is revoked.
+const MaxBeneath = 16
+
+// A Stack goes with a block's highest pending proposal. With it, members can show that a revoked writer's was never proven.
+type Stack struct {
+	Beneath []Held // the member's other pending proposals above its newest proof, the highest first
+	More    bool   // it has lower ones still
+	// Unvouched is the highest revision that the member has taken over without knowing it to be genuine. It vouches only for those above.
+	Unvouched proof.Revision
+}
+
+func (m *Stack) Code(c *codec.Coder) {
+	codec.List(c, &m.Beneath, MaxBeneath)
+	c.Bool(&m.More)
+	m.Unvouched.Code(c)
+}
+
+// A Held names one of a block's proposals.
+type Held struct {
+	Revision proof.Revision
+	Hash     proof.Hash
+}
+
+// HeldOf returns the name of a proposal.
+func HeldOf(p *proof.Proposal) Held { return Held{p.Revision, p.Hash()} }
+
+func (m *Held) Code(c *codec.Coder) {
+	m.Revision.Code(c)
+	m.Hash.Code(c)
 }
 
 // Propose asks for a vote. The reply is a Vote, Outbid or NotOpen.

@@ -1,17 +1,13 @@
-# writes-4: A revoked writer and a liar can still write at the end of the term in which the writer was revoked
+# writes-4: A revoked writer and a liar could still write at the end of the term in which the writer was revoked
 
-Status: open. Going by the epoch of the revocation closed ordinary later terms, and cannot close this one.
+Status: fixed.
 
-**How it showed.** One member lists a revoked writer's proposals, and two others are dead when the term is handed over. The proposals are carried over, and a conditional write finishes them. Within f, the same can happen to a block on which that writer left an unfinished write at one or two honest members.
+**How it showed.** One member listed a revoked writer's proposals, and two others were dead when the term was handed over. The proposals were carried over, and a conditional write finished them. Within f, the same could happen to a block on which that writer had left an unfinished write at one or two honest members. It could happen in a later term too, after an unrelated change to the collection, or if too few honest members had wholly taken over.
 
-**Cause.** Nothing in a signature says when it was made. To the new member, this is just like one honest voter, two dead ones and two liars who hide their votes, and then the proposal may have been proven and read.
+**Cause.** Nothing in a signature says when it was made, so a forgery can look just like a proposal that was proven and read. Handovers and conditional writes thought that they had to finish it or drop it, and as a last resort they believed fewer than f+1 members.
 
-**Fix.** None is known that keeps conditional writes right: to drop the proposal would let a condition hold falsely in the second case. Ordinary later terms are closed (admitted-2). [The decision](../revocation.md) has the argument. An independent review agrees that no rule can tell the two apart by what a handover is shown. A revocation that began a new term in every cohort would leave no time to forge in, but any owner could then set off thousands of handovers; that was not tried.
+**Fix.** There is no last resort. Members name the pending proposals beneath their highest, so when all answer, a proposal has f+1 witnesses or t members that lack it. One that has neither stays in doubt: a conditional write is refused, and a handover carries it over with a note that the member is no witness for it. That holds in every term, so it covers the later terms as well. A former member now stops handing over once it has dropped any proposal that it would have named. [The decision](../revocation.md) has the argument.
 
-The same can happen in a later term in two ways, both with over f members out or lying. Any change to the collection, even an unrelated grant, makes its term count as that of the revocation, since the registry keeps only the last. And a term that too few honest members had wholly taken over cannot speak for earlier ones.
+**Cost.** Promises and lists of pending proposals have a new field, in version 5 of the protocol. A store keeps a small note for ever for each block on which it has taken over a proposal in doubt. Where a forgery, or a genuine write with too few witnesses, used to be finished, conditional writes to that block are now refused until it is written without a condition (writes-5).
 
-**Cost.** None.
-
-**Test.** `TestARevokedWriterCannotWriteInTheTermOfItsRevocation` in `internal/protocol/cohort`.
-
-**Meanwhile.** If you revoke a writer that may have a peer's help, look at `log` when a conditional write conflicts unexpectedly; your own revisions are still there.
+**Test.** `TestARevokedWriterCannotWriteInTheTermOfItsRevocation` and `TestAnUnfinishedWriteToTheSameBlockIsNoCoverForAForgery` in `internal/protocol/cohort`; `TestAProposalInDoubtIsNeitherFinishedNorPassedOver`, `TestAWriteThatWasCutShortIsNoCoverForAForgery` and `TestAProvenProposalBeneathOthersIsNotPassedOver` in `internal/protocol/quorum`.

@@ -76,9 +76,9 @@ func (m *Member) revisionsUnder(prefix proof.Prefix) uint64 {
 }
 
 func (m *Member) listPending(r *wire.ListPending) (wire.Message, error) {
-	var proposals []proof.Proposal
+	var page *wire.Pending
 	var err error
-	list := func() { proposals, err = m.Store.Pendings(r.Prefix, r.After, r.Before, wire.MaxPending) }
+	list := func() { page, err = m.pendingPage(r) }
 	if err := m.Store.Vouch(r.Store, []proof.Prefix{r.Prefix}, list); err != nil {
 		return nil, err
 	}
@@ -86,7 +86,17 @@ func (m *Member) listPending(r *wire.ListPending) (wire.Message, error) {
 	if m.Store.DroppedSince(r.Prefix, r.Before) {
 		return nil, fmt.Errorf("%w: the proposals have been left to the members that took over in time", wire.ErrMissing)
 	}
-	return &wire.Pending{Proposals: proposals, More: len(proposals) == wire.MaxPending}, err
+	return page, err
+}
+
+func (m *Member) pendingPage(r *wire.ListPending) (page *wire.Pending, err error) {
+	page = new(wire.Pending)
+	page.Proposals, err = m.Store.Pendings(r.Prefix, r.After, r.Before, wire.MaxPending)
+	page.Stacks, page.More = make([]wire.Stack, len(page.Proposals)), len(page.Proposals) == wire.MaxPending
+	for i := 0; i < len(page.Proposals) && err == nil; i++ {
+		page.Stacks[i], err = m.stackOf(page.Proposals[i].Ref())
+	}
+	return page, err
 }
 
 func (m *Member) fetchPending(r *wire.FetchPending) (wire.Message, error) {
@@ -187,7 +197,8 @@ type handover struct {
 	past    []*pastTerm
 	sources []*source
 
-	reviewAt time.Time // when the sources' doubtful proposals are next looked at
+	reviewAt time.Time           // when the sources' doubtful proposals are next looked at
+	genuine  map[proof.Hash]bool // for each of those that is to be carried over, whether an honest member has vouched for it
 
 	began     time.Time
 	revisions uint64      // that the store had then

@@ -214,7 +214,11 @@ func (h *handover) keep(p *proof.Proposal, content []byte) error {
 	if err := p.CheckContent(content); err != nil {
 		return err
 	}
-	if err := h.Store.CarryPending(p, content); err != nil {
+	carry := h.Store.CarryPending
+	if genuine, doubted := h.genuine[p.Hash()]; doubted && !genuine {
+		carry = h.Store.CarryUnvouched
+	}
+	if err := carry(p, content); err != nil {
 		return err
 	}
 	return h.syncIfHeld(p.Ref()) // its proof may have come meanwhile
@@ -249,7 +253,7 @@ func (h *handover) enqueue(s *source, request wire.ListPending, page *wire.Pendi
 			return err
 		}
 		if errors.Is(refusal, wire.ErrForbidden) && !h.overtaken(p) {
-			s.doubt(p)
+			s.doubt(page, i)
 		}
 		request.After = block
 	}

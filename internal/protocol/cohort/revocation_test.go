@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -148,6 +147,8 @@ func TestLiarsOfTwoTermsDoNotAddUpToWitnessesForARevokedWriter(t *testing.T) {
 type revokedCase struct {
 	lists     []string // by seat, the name of the block that it lists a proposal for
 	dead      int
+	distinct  bool // no two list the same proposal
+	unvouched int  // so many of the members, from the first on, are no witnesses for what they list
 	backdated bool // the proposals name a term before the one that is handed over
 	unready   int  // so many of the members, from the second on, never took over in it
 	longAgo   bool // the writer was revoked before the term that is handed over
@@ -156,6 +157,25 @@ type revokedCase struct {
 
 // carried returns the names that are pending after the handover.
 func (c revokedCase) carried(t *testing.T) (names []string) {
+	for _, p := range c.handOver(t).Proposals {
+		names = append(names, p.Name)
+	}
+	return names
+}
+
+// vouched returns those of them for which the new member is a witness.
+func (c revokedCase) vouched(t *testing.T) (names []string) {
+	page := c.handOver(t)
+	for i, p := range page.Proposals {
+		if p.Revision.After(page.Stacks[i].Unvouched) {
+			names = append(names, p.Name)
+		}
+	}
+	return names
+}
+
+// handOver returns what the new member lists as pending afterwards.
+func (c revokedCase) handOver(t *testing.T) *wire.Pending {
 	net, guest := prooftest.New(5, 7), prooftest.Secret("guest")
 	earlier := net.Seat(proof.Prefix{})
 	old := net.Seat(proof.Prefix{})
@@ -175,9 +195,15 @@ func (c revokedCase) carried(t *testing.T) (names []string) {
 		case *wire.Pending:
 			if seat < len(c.lists) && c.lists[seat] != "" {
 				p := named.Propose(c.lists[seat], 1, nil)
+				if c.distinct {
+					p.Revision.Seq += uint64(seat)
+				}
 				p.Grant = proof.NewGrant(net.Genesis.Network, net.Owner, guest.Key())
 				p.Sign(guest)
 				reply.Proposals = append(reply.Proposals, *p)
+				if seat < c.unvouched {
+					reply.Stacks = []wire.Stack{{Unvouched: p.Revision}}
+				}
 			}
 			return reply, time.Millisecond
 		default:
@@ -194,11 +220,7 @@ func (c revokedCase) carried(t *testing.T) (names []string) {
 	if progress, err := m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)}); progress != record.Whole {
 		t.Fatalf("%+v: the handover is not whole: %v", c, err)
 	}
-	pending, _ := m.Store.Pendings(proof.Prefix{}, proof.BlockID{}, next.Charter.Term, wire.MaxPending)
-	for _, p := range pending {
-		names = append(names, p.Name)
-	}
-	return names
+	return handle(m, &wire.ListPending{Before: next.Charter.Term, Store: m.Store.ID()}).(*wire.Pending)
 }
 
 // The handover needs the liar, because two others are dead.
@@ -317,15 +339,30 @@ func TestUnfinishedWritesToOtherBlocksAreNoCoverForAForgery(t *testing.T) {
 }
 
 // One liar and two dead members cannot be told from one honest voter, two dead ones and two liars who hide their votes.
+// So the new member must keep the proposal, and be no witness for it.
 func TestARevokedWriterCannotWriteInTheTermOfItsRevocation(t *testing.T) {
-	if knownbug.Open(t, "writes-4") {
-		return
+	for name, c := range map[string]revokedCase{
+		"one liar":                  {lists: []string{"forged"}, dead: 2},
+		"two liars":                 {lists: []string{"forged", "forged"}, dead: 1},
+		"a term that never opened":  {lists: []string{"forged"}, dead: 2, longAgo: true, backdated: true, unready: 4},
+		"a gap that heals":          {lists: []string{"forged"}, dead: 2, inGap: true},
+		"the next handover as well": {lists: slices.Repeat([]string{"forged"}, 7), unvouched: 5, backdated: true},
+	} {
+		if vouched, carried := c.vouched(t), c.carried(t); vouched != nil || carried == nil {
+			t.Errorf("%s: the new member has %v, and vouches for %v", name, carried, vouched)
+		}
 	}
-	if carried := (revokedCase{lists: []string{"forged"}, dead: 2}).carried(t); carried != nil {
+}
+
+func TestANewMemberVouchesForWhatAnHonestMemberHasVouchedFor(t *testing.T) {
+	if (revokedCase{lists: []string{"atlas", "atlas", "atlas"}, dead: 2}).vouched(t) == nil {
+		t.Error("it is no witness for a proposal that three members have voted for")
+	}
+}
+
+// Two liars show a forgery each, and one honest member has a write that the revocation cut short. Six members lack each.
+func TestAnUnfinishedWriteToTheSameBlockIsNoCoverForAForgery(t *testing.T) {
+	if carried := (revokedCase{lists: []string{"atlas", "atlas", "atlas"}, distinct: true}).carried(t); carried != nil {
 		t.Errorf("%v was carried over", carried)
-	}
-	// A term that never opened cannot speak for earlier ones.
-	if carried := (revokedCase{lists: []string{"forged"}, dead: 2, longAgo: true, backdated: true, unready: 4}).carried(t); carried != nil {
-		t.Errorf("%v was carried out of a later term", carried)
 	}
 }

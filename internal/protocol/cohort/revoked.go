@@ -7,22 +7,22 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/seats"
+	"lanternpost.org/lanternpost/internal/protocol/witness"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
 
-// This file is what a handover makes of a revoked writer's pending proposals. Such a proposal may have been
-// proven in time, or signed today and handed to a liar, so it is not carried over merely for being listed.
+// This file is what a handover makes of a revoked writer's pending proposals. Package witness has the rule.
 //
-// Any t members of a term will do for a block, as they do for a conditional write (see quorum/revoked.go).
-// So for each block, the members that show such a proposal are set aside, unless more than f of one term show the
-// very same one. Fewer witnesses will do only for a block that has long lacked t members, and only in the
-// term of the revocation: later terms are known to have proven nothing of that writer's.
+// One that is genuine is carried over, and one that was never proven is left behind. If a block has long
+// lacked the members to tell, the term must open all the same. The proposal is then carried over unvouched:
+// the member shows it, so that no condition is judged without it, but is no witness for it, so it is not finished.
 
 // A doubt is a revoked writer's proposal that a source has listed.
 type doubt struct {
 	proposal *proof.Proposal
-	hash     proof.Hash
+	held     wire.Held
+	stack    wire.Stack
 }
 
 // Doubts are kept in memory, and a liar can list them without end. Beyond many, a source is asked for one page in each pause.
@@ -31,11 +31,37 @@ const (
 	doubtsPause = time.Second
 )
 
-func (s *source) doubt(p *proof.Proposal) {
+// doubt notes one proposal of a page.
+func (s *source) doubt(page *wire.Pending, i int) {
 	if s.doubts == nil {
 		s.doubts = make(map[proof.BlockID]doubt)
 	}
-	s.doubts[p.Block()] = doubt{new(*p), p.Hash()}
+	d := doubt{proposal: new(page.Proposals[i]), held: wire.HeldOf(&page.Proposals[i])}
+	if i < len(page.Stacks) {
+		d.stack = page.Stacks[i]
+	}
+	s.doubts[d.proposal.Block()] = d
+}
+
+// stackOf returns what goes with a pending proposal when it is shown as the highest.
+func (m *Member) stackOf(shown proof.Ref) (stack wire.Stack, err error) {
+	refs, err := m.Store.PendingOf(shown.Block, wire.MaxBeneath)
+	if err != nil {
+		return stack, err
+	}
+	top, err := m.Store.Top(shown.Block)
+	if err != nil {
+		return stack, err
+	}
+	refs = slices.DeleteFunc(refs, func(ref proof.Ref) bool { return !ref.Revision.After(top.Newest.Revision) })
+	for _, ref := range refs {
+		if ref != shown && !ref.Revision.After(shown.Revision) {
+			stack.Beneath = append(stack.Beneath, wire.Held{Revision: ref.Revision, Hash: ref.Hash})
+		}
+	}
+	stack.More = len(refs) == wire.MaxBeneath
+	stack.Unvouched, err = m.Store.Unvouched(shown.Block)
+	return stack, err
 }
 
 // settled reports whether t of the vouchers count for every block.
@@ -55,25 +81,23 @@ func (h *handover) settled(p *pastTerm, vouchers seats.Set) bool {
 
 // settles reports whether t of the vouchers count for a block.
 func (h *handover) settles(p *pastTerm, vouchers seats.Set, block proof.BlockID) bool {
-	var plain, ready, older seats.Set
 	old := &p.request.Old
+	if !old.Prefix.Contains(block) {
+		return vouchers.Len() >= h.genesis.Threshold
+	}
+	top, err := h.Store.Top(block)
+	return err == nil && p.accounts(vouchers, block).Cleared(highest(top).Revision, old.Term, h.genesis).Len() >= h.genesis.Threshold
+}
+
+// accounts returns what some members have listed for a block. One that has been merged with no doubt has nothing above what we have.
+func (p *pastTerm) accounts(of seats.Set, block proof.BlockID) (accounts witness.Accounts) {
 	for seat, s := range p.sources {
-		switch d := s.doubts[block].proposal; {
-		case !vouchers.Has(seat):
-		case d == nil || !old.Prefix.Contains(block):
-			if plain.Add(seat); p.closed[seat].Ready {
-				ready.Add(seat)
-			}
-		case d.Revision.Term < old.Term:
-			older.Add(seat)
+		if d := s.doubts[block]; of.Has(seat) {
+			ready := p.closed[seat] != nil && p.closed[seat].Ready
+			accounts = append(accounts, witness.Account{Seat: seat, Ready: ready, Top: d.held, Stack: d.stack})
 		}
 	}
-	// An honest member that was ready in p, with no term missing, had taken over whatever an earlier term may have proven.
-	// So it speaks for all of those, and the others need only speak for p.
-	if ready.Len() > h.genesis.Faults() {
-		plain |= older
-	}
-	return plain.Len() >= h.genesis.Threshold
+	return accounts
 }
 
 // deliberating reports whether some term could be handed over but for doubts, which review will settle in time.
@@ -82,7 +106,7 @@ func (h *handover) deliberating() bool {
 		slices.ContainsFunc(h.past, func(p *pastTerm) bool { return h.vouchers(p).Len() >= h.genesis.Threshold && !h.handedOver(p) })
 }
 
-// review forgets the doubts that no longer matter, and fetches the proposals that are to be believed.
+// review forgets the doubts that no longer matter, and fetches the proposals that are to be carried over.
 func (h *handover) review() {
 	now := h.link.Now()
 	if now.Before(h.reviewAt) || !slices.ContainsFunc(h.sources, func(s *source) bool { return len(s.doubts) > 0 }) {
@@ -104,7 +128,7 @@ func (h *handover) review() {
 	}
 }
 
-// reviewTerm queues the proposals that enough members of p have shown. Witnesses are counted term by term, since each term may have f liars.
+// reviewTerm queues the proposals that are genuine by the word of p's members, or that p cannot be handed over without.
 func (h *handover) reviewTerm(p *pastTerm) {
 	vouchers, f := h.vouchers(p), h.genesis.Faults()
 	if p.mergedAt.IsZero() && vouchers.Len() >= h.genesis.Threshold {
@@ -112,44 +136,43 @@ func (h *handover) reviewTerm(p *pastTerm) {
 	}
 	least := f + 1
 	if vouchers.Len() >= h.genesis.Threshold {
-		least = h.leastWitnesses(p)
+		least = h.leastHolders(p)
 	}
 	for _, s := range p.sources {
 		if s.state != merged {
 			continue
 		}
 		for block, d := range s.doubts {
-			switch witnesses := p.witnesses(block, d.hash).Len(); {
-			case witnesses > f:
-				s.queue = append(s.queue, *d.proposal)
-			case least > f:
-			case h.isVoid(d.proposal):
+			all := p.accounts(^seats.Set(0), block)
+			switch holders := all.Holders(d.held).Len(); {
+			case all.Witnesses(d.held).Len() > f:
+				h.queue(s, d, true)
+			case least > f && holders < h.genesis.Threshold: // with t holders, too few could lack it for a wait to help
+			case least <= f && h.isVoid(d.proposal):
 				delete(s.doubts, block)
-			case witnesses >= least && !h.settles(p, vouchers, block):
-				s.queue = append(s.queue, *d.proposal)
+			case holders >= least && !h.settles(p, vouchers, block):
+				h.queue(s, d, false)
 			}
 		}
 	}
 }
 
-// leastWitnesses returns how many will do for a block that lacks t members. The members who are yet to be merged
+func (h *handover) queue(s *source, d doubt, genuine bool) {
+	if h.genuine == nil {
+		h.genuine = make(map[proof.Hash]bool)
+	}
+	s.queue, h.genuine[d.held.Hash] = append(s.queue, *d.proposal), genuine || h.genuine[d.held.Hash]
+}
+
+// leastHolders returns how many make a proposal worth carrying over, for a block that lacks t members. The members who are yet to be merged
 // get a lease, and as long again as the first t took. After that fewer and fewer will do, so that a lone liar is the last resort.
-func (h *handover) leastWitnesses(p *pastTerm) int {
+func (h *handover) leastHolders(p *pastTerm) int {
 	f, wait := h.genesis.Faults(), h.genesis.Timing.LeaseWait()
 	late := h.link.Now().Sub(p.mergedAt) - p.mergedAt.Sub(h.began) - wait
 	if late < 0 {
 		return f + 1
 	}
 	return f - int(time.Duration(f)*min(late, wait)/(wait/2))
-}
-
-func (p *pastTerm) witnesses(block proof.BlockID, hash proof.Hash) (witnesses seats.Set) {
-	for seat, s := range p.sources {
-		if s.doubts[block].hash == hash {
-			witnesses.Add(seat)
-		}
-	}
-	return witnesses
 }
 
 // isVoid reports whether a proposal's writer had been revoked when its term began, so that no honest member has voted for it.

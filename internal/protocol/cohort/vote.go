@@ -197,6 +197,9 @@ func (m *Member) promise(top store.Top, write proof.WriteID) (promise *wire.Prom
 		if promise.Pending, err = m.Store.Proposal(top.Pending); err == nil {
 			promise.Bytes, err = m.Bytes(top.Pending)
 		}
+		if err == nil {
+			promise.Stack, err = m.stackOf(top.Pending)
+		}
 	}
 	shown := promise.Pending
 	if shown == nil && promise.Newest != nil {

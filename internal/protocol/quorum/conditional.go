@@ -17,7 +17,6 @@ type item struct {
 	proven   proof.Verified  // zero if the proposal is pending
 	bytes    []byte          // of a pending proposal
 	beneath  proof.Verified  // the newest proof that was shown with a pending proposal
-	seat     int             // that showed it
 }
 
 func (it item) revision() proof.Revision {
@@ -169,28 +168,23 @@ func (w *write) finish(top item, under *proof.Reservation) (v proof.Verified, er
 	return w.publish(v, reading.Bytes)
 }
 
-// reserve collects t promises, and returns the highest item in them. Any t will do,
-// so those that show a revoked writer's proposal count only as far as they must.
+// reserve collects t promises, and returns the highest item in them. Any t will do, so
+// it goes on while it lacks t that show nothing doubtful above that which may have been proven.
 func (w *write) reserve(r *proof.Reservation) (top item, err error) {
 	request, route := &wire.Reserve{Reservation: *r}, w.route
-	heard := promises{term: r.Revision.Term, faults: w.genesis.Faults()}
+	heard := &promises{term: r.Revision.Term, gap: route.Charter.Gap}
+	var cleared seats.Set
 	err = w.round(func(int) wire.Message { return request }, func(seat int, reply wire.Message) seats.Set {
 		if promise, ok := reply.(*wire.Promise); ok {
 			if it, err := w.weigh(promise); err == nil && r.Revision.After(it.revision()) {
-				it.seat = seat
-				heard.add(it, w.doubts(it))
+				heard.add(seat, it, promise.Stack)
+				top, cleared = w.highest(heard, w.doubts)
 			}
 		}
-		return seatsOf(heard.counted(heard.faults + 1))
+		return cleared
 	})
-	counted := heard.counted(heard.faults + 1)
-	if err != nil && w.route == route && w.link.Err() == nil && w.isStandoff(&heard) {
-		counted, err = heard.lastResort(w.genesis.Threshold), nil
-	}
-	for _, it := range counted {
-		if w.prefers(it, top) {
-			top = it
-		}
+	if err != nil && w.route == route && w.link.Err() == nil {
+		return w.endStandoff(heard, err)
 	}
 	return top, err
 }

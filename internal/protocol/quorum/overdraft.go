@@ -2,7 +2,6 @@ package quorum
 
 import (
 	"errors"
-	"slices"
 
 	"lanternpost.org/lanternpost/internal/protocol/seats"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -27,8 +26,8 @@ func (w *write) overdraw(change proof.Change, bytes []byte, under *proof.Reserva
 	} else if err == nil {
 		err = errNotOpen
 	}
-	if lacksRoom(err) && !slices.Contains(w.unaffordable, change.ID) {
-		w.unaffordable = append(w.unaffordable, change.ID)
+	if lacksRoom(err) && !w.noRoom {
+		w.noRoom = true
 		return v, errUnderWay
 	}
 	return v, err

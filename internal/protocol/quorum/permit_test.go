@@ -81,11 +81,11 @@ func TestAWriteIsCalledNotAllowedOnlyIfNobodyHasItsProposal(t *testing.T) {
 	}
 }
 
-// Each digit is the seq of what a seat shows. The liar's is 9, and was signed after the revocation.
+// Each digit is the seq of what a seat shows. The liar's is 9, and was signed after the revocation. Zero stands for the owner's own change.
 func TestAnUnfinishedWriteIsNoCoverForARevokedWritersNext(t *testing.T) {
 	for shown, want := range map[string]uint64{
-		"9111111": 1, "9111": 1, "911": 1, "99111": 1,
-		"912": 9, // any of the three may be the lie, and one of them must be believed
+		"9111111": 1, "9111": 1, "99111": 1,
+		"911": 0, "912": 0, // five members lack each, so none was proven
 	} {
 		c, guest := newCommittee(), prooftest.Secret("guest")
 		c.revoked, c.pending = guest.Key(), make(map[int]*proof.Proposal)
@@ -96,7 +96,7 @@ func TestAnUnfinishedWriteIsNoCoverForARevokedWritersNext(t *testing.T) {
 			c.pending[seat] = p
 		}
 		_, err := c.put(proof.Secret{}, proof.Change{Conditional: true})
-		if !errors.Is(err, quorum.ErrConflict) || uint64(c.proposed[0].ID[0]) != want {
+		if want == 0 && err != nil || want != 0 && !errors.Is(err, quorum.ErrConflict) || uint64(c.proposed[0].ID[0]) != want {
 			t.Errorf("shown %s, it did not finish %d: %v", shown, want, err)
 		}
 	}

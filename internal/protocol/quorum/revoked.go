@@ -1,102 +1,98 @@
 package quorum
 
 import (
+	"errors"
+	"math"
 	"slices"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/seats"
+	"lanternpost.org/lanternpost/internal/protocol/witness"
+	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
 
-// This file is what a conditional write makes of a revoked writer's pending proposals. Such a proposal may
-// have been proven in time, or signed today and handed to a liar. A handover goes by the same rule, in cohort/revoked.go.
+// This file is what a conditional write makes of the pending proposals that it
+// will not finish on one member's word. Package witness has the rule.
 
 // promises is what members have shown in answer to one reservation.
 type promises struct {
 	term     proof.Term
-	faults   int
-	plain    []item
-	doubtful []item // a revoked writer's, or one that there is no room to finish
+	gap      proof.Gap
+	items    []item
+	accounts witness.Accounts
 }
 
-// doubts reports whether the write would rather do without a member that shows an item.
+func (ps *promises) add(seat int, it item, stack wire.Stack) {
+	account := witness.Account{Seat: seat, Ready: true} // only an open term promises
+	if it.isPending() {
+		account.Top, account.Stack = wire.HeldOf(it.proposal), stack
+	}
+	ps.items, ps.accounts = append(ps.items, it), append(ps.accounts, account)
+}
+
+// isRevoked reports whether an item is a pending proposal that could have been signed after a revocation.
+func (w *write) isRevoked(it item) bool {
+	return it.isPending() && slices.Contains(w.revoked, it.proposal.Writer())
+}
+
+// doubts reports whether the write would rather do without an item. Once it has found
+// no room to finish one, that goes for all, since a writer can give liars a new one each time.
 func (w *write) doubts(it item) bool {
-	return it.isPending() && (slices.Contains(w.revoked, it.proposal.Writer()) || slices.Contains(w.unaffordable, it.proposal.ID))
+	return w.isRevoked(it) || w.noRoom && it.isPending() && it.proposal.Change != w.Change
 }
 
-func (ps *promises) add(it item, doubtful bool) {
-	if doubtful {
-		ps.doubtful = append(ps.doubtful, it)
-	} else {
-		ps.plain = append(ps.plain, it)
-	}
-}
-
-// counted returns the items that count, if a doubtful one takes so many witnesses.
-func (ps *promises) counted(witnesses int) []item {
-	counted := slices.Clone(ps.plain)
-	var older []item
-	for _, it := range ps.doubtful {
-		switch {
-		case ps.witnesses(it).Len() >= witnesses:
-			counted = append(counted, it)
-		case it.revision().Term < ps.term:
-			older = append(older, it.withoutPending())
+// highest returns the highest item that is beyond doubt, and the members who have nothing above it that may have been proven.
+func (w *write) highest(ps *promises, doubts func(item) bool) (top item, cleared seats.Set) {
+	for _, it := range ps.items {
+		if doubts(it) && ps.accounts.Witnesses(wire.HeldOf(it.proposal)).Len() <= w.genesis.Faults() {
+			it = it.withoutPending()
+		}
+		if w.prefers(it, top) {
+			top = it
 		}
 	}
-	// Every honest member of an open term has taken over whatever an earlier term may have proven.
-	// So one honest promise speaks for all of those, and the others need only speak for this term.
-	if seatsOf(counted).Len() > ps.faults {
-		counted = append(counted, older...)
+	above := top.revision()
+	if ps.gap.Hides(above) { // what was pending in a gap does not count
+		above = proof.Revision{Term: ps.gap.To - 1, Seq: math.MaxUint64}
 	}
-	return counted
-}
-
-func (ps *promises) witnesses(of item) (witnesses seats.Set) {
-	hash := of.proposal.Hash()
-	for _, it := range ps.doubtful {
-		if it.proposal.Hash() == hash {
-			witnesses.Add(it.seat)
-		}
-	}
-	return witnesses
-}
-
-// lastResort returns at least t items, for which it asks as many witnesses as it can.
-func (ps *promises) lastResort(t int) (counted []item) {
-	for witnesses := ps.faults; len(counted) < t && witnesses >= 0; witnesses-- {
-		counted = ps.counted(witnesses)
-	}
-	return counted
+	return top, ps.accounts.Cleared(above, ps.term, w.genesis)
 }
 
 func (it item) withoutPending() item {
 	if it.beneath.IsZero() {
-		return item{seat: it.seat}
+		return item{}
 	}
-	return item{proposal: &it.beneath.Proof().Proposal, proven: it.beneath, seat: it.seat}
-}
-
-func seatsOf(items []item) (set seats.Set) {
-	for _, it := range items {
-		set.Add(it.seat)
-	}
-	return set
+	return item{proposal: &it.beneath.Proof().Proposal, proven: it.beneath}
 }
 
 // standoffWait is how long members that have not promised get to settle a standoff. It leaves the write time to finish.
 const standoffWait = 4 * time.Second
 
-// isStandoff reports whether t promises cannot be had without doubtful ones, since so many members show
-// those that one of them is honest. The members who have yet to promise could still bear out the honest one's.
-func (w *write) isStandoff(ps *promises) bool {
-	n, t, heard := w.genesis.CohortSize, w.genesis.Threshold, len(ps.plain)+len(ps.doubtful)
-	if setAside := heard - len(ps.counted(ps.faults+1)); setAside <= n-t {
-		return false
+var errInDoubt = errors.New("a revoked writer's unfinished write to the block may be genuine or forged, so no condition can be judged; " +
+	"try again when all members are up, or write the block once without a condition")
+
+// endStandoff is for a round that has failed. If that was for doubts alone, and the members who
+// could settle those have had their time, it returns what to go by, or why there is nothing.
+func (w *write) endStandoff(ps *promises, failure error) (item, error) {
+	n, t, heard := w.genesis.CohortSize, w.genesis.Threshold, len(ps.items)
+	_, cleared := w.highest(ps, w.doubts)
+	if cleared.Len() == heard {
+		return item{}, failure
+	}
+	w.setbacks++
+	if heard < t {
+		return item{}, failure
 	}
 	if w.standoff.IsZero() {
 		w.standoff = w.link.Now()
 	}
-	w.setbacks++
-	return heard == n || heard >= t && w.link.Now().Sub(w.standoff) >= standoffWait
+	waited := w.link.Now().Sub(w.standoff) >= standoffWait
+	switch top, but := w.highest(ps, w.isRevoked); {
+	case but.Len() < t && waited:
+		return item{}, errInDoubt
+	case but.Len() >= t && heard-cleared.Len() > n-t && (waited || heard == n):
+		return top, nil // it lacks only room, and may have enough holders to be finished without
+	}
+	return item{}, failure
 }

@@ -90,20 +90,20 @@ type write struct {
 
 	ifAbsent bool // of a conditional write; its Parent becomes the tombstone that it finds, if any
 
-	above        proof.Revision   // the highest that a writer is known to have signed; it never falls within a term
-	rumours      []proof.Revision // higher ones that only liars may have shown, and that members may not take yet
-	sent         proof.Revision   // of the first proposal that carried our change
-	lastSent     proof.Revision   // of the last
-	another      proof.Revision   // the newest that promises have proven to carry another change
-	rival        proof.Revision   // the highest at which they have shown another change, proven or not
-	lacking      []proof.Key      // members who refused the last proposal, and so have not kept its bytes
-	proven       bool             // it has a proof, which it is publishing
-	trip         time.Duration    // of the last round
-	yielded      int              // how often it has stood back for another's pending proposal
-	revoked      []proof.Key      // writers of such proposals whom the members no longer allow
-	standoff     time.Time        // when their proposals first left too few other promises
-	unaffordable []proof.WriteID  // pending changes that it has found no room to finish
-	informant    int              // the seat that was last asked for news
+	above     proof.Revision   // the highest that a writer is known to have signed; it never falls within a term
+	rumours   []proof.Revision // higher ones that only liars may have shown, and that members may not take yet
+	sent      proof.Revision   // of the first proposal that carried our change
+	lastSent  proof.Revision   // of the last
+	another   proof.Revision   // the newest that promises have proven to carry another change
+	rival     proof.Revision   // the highest at which they have shown another change, proven or not
+	lacking   []proof.Key      // members who refused the last proposal, and so have not kept its bytes
+	proven    bool             // it has a proof, which it is publishing
+	trip      time.Duration    // of the last round
+	yielded   int              // how often it has stood back for another's pending proposal
+	revoked   []proof.Key      // writers of such proposals whom the members no longer allow
+	standoff  time.Time        // when their proposals first left too few other promises
+	noRoom    bool             // it has found no room to finish a pending change
+	informant int              // the seat that was last asked for news
 
 	upload      *upload.Upload // of a large block; it is also the link
 	deliveredTo *Route         // whose members last said that they had its bytes

@@ -176,7 +176,7 @@ func (r *Repairer) drop(link rpc.Link, route *wire.Route, refs []proof.Ref, page
 	if err := r.noteRelease(route.Charter.Prefix, route.Charter.Term); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(refs, r.isHighestPending) {
+	if slices.ContainsFunc(refs, r.isShownInHandovers) {
 		if err := r.cfg.Store.NoteDropped(route.Charter.Prefix, route.Charter.Term); err != nil {
 			return err
 		}
@@ -208,10 +208,10 @@ func (r *Repairer) drop(link rpc.Link, route *wire.Route, refs []proof.Ref, page
 	return r.cfg.Store.Sync()
 }
 
-// isHighestPending reports whether ref may be a proposal that a handover would copy.
-func (r *Repairer) isHighestPending(ref proof.Ref) bool {
+// isShownInHandovers reports whether ref may be a proposal that a handover would copy, or go by the lack of.
+func (r *Repairer) isShownInHandovers(ref proof.Ref) bool {
 	top, err := r.cfg.Store.Top(ref.Block)
-	return err != nil || top.Pending == ref
+	return err != nil || ref.Revision.After(top.Newest.Revision)
 }
 
 // fitting returns how many of entries make up about limit bytes: never more, unless it is one.
