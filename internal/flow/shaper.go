@@ -248,14 +248,18 @@ func (s *Shaper) Wait(now time.Time, p Priority) time.Duration {
 	if s.rate(now) == 0 {
 		return 0
 	}
-	borrowing := s.whole.Wait(now, 0)
 	guaranteed := s.guarantees[p].Wait(now, 0)
 	// Repair that is giving way is no reason to try a higher rate.
-	s.gauge.held = s.gauge.held || min(borrowing, guaranteed) > 0 && (p != Background || s.ceilingShare == 1)
+	s.gauge.held = s.gauge.held || min(s.whole.Wait(now, 0), guaranteed) > 0 && (p != Background || s.ceilingShare == 1)
+	return min(s.waitToBorrow(now, p), guaranteed)
+}
+
+// waitToBorrow returns how long it is until a priority may send beyond its guarantee.
+func (s *Shaper) waitToBorrow(now time.Time, p Priority) time.Duration {
 	if p == Background {
-		borrowing = max(borrowing, s.ceiling.Wait(now, 0))
+		return max(s.whole.Wait(now, 0), s.ceiling.Wait(now, 0))
 	}
-	return min(borrowing, guaranteed)
+	return s.whole.Wait(now, 0)
 }
 
 // Charge notes bytes of some priority that are sent. If they are negative, it takes back a charge.
@@ -263,16 +267,16 @@ func (s *Shaper) Charge(now time.Time, p Priority, bytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.gauge.sent(now, bytes)
+	borrowed := bytes > 0 && s.rate(now) > 0 && s.waitToBorrow(now, p) == 0
 	s.charge(now, &s.whole, bytes)
-	if p == Bulk || p == Exchange {
-		s.gauge.pieceAt = now
-	}
 	if p == Background {
 		s.charge(now, &s.ceiling, bytes)
 	}
-	// A guarantee owes for one reply at most, so what a priority has borrowed is not held against it later.
-	owed := -int(s.guarantees[p].Level(now))
-	s.charge(now, &s.guarantees[p], min(bytes, max(bytes-owed, 0)))
+	// What a priority has borrowed is not held against it later, but for the last charge. Every other byte counts,
+	// or a reply that is charged in several steps would cost its guarantee less than it costs the line.
+	if s.charge(now, &s.guarantees[p], bytes); borrowed {
+		s.guarantees[p].Forgive(float64(bytes))
+	}
 }
 
 // Overdrawn reports whether more has been sent than the rate will cover soon.

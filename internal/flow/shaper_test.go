@@ -255,3 +255,27 @@ func TestMembersWhoseLinesAreFullOfHeadsTurnAwayTheSameReaders(t *testing.T) {
 		t.Errorf("%d heads were sent to %d readers, of whom %d had five", sent, readers, served)
 	}
 }
+
+// The line has room by the node's own count, since the queue is the household's.
+func TestRepairThatGivesWayKeepsToItsShareThoughPacketsAreLost(t *testing.T) {
+	const piece, lost, seconds = 64 << 10, 3 << 10, 30
+	l, sent := newSoundedLine(20, 50*time.Millisecond), 0
+	l.run(10, nil)
+	for ms := range 1000 * seconds {
+		if l.now = l.now.Add(time.Millisecond); ms%100 == 0 {
+			l.Sound(l.now, Sounding{Queued: 30 * time.Millisecond, Sent: 3})
+		}
+		bytes := 0
+		if ms%50 == 0 {
+			bytes = lost
+		} else if l.Wait(l.now, Background) == 0 {
+			bytes = piece
+		}
+		if l.Charge(l.now, Background, bytes); ms >= 1000*seconds/2 {
+			sent += bytes
+		}
+	}
+	if share := float64(sent) / l.Rate(l.now) / (seconds / 2); share < 0.9*guaranteedShare || share > 1.1*guaranteedShare {
+		t.Errorf("repair had %.3f of the line", share)
+	}
+}

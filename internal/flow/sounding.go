@@ -48,7 +48,6 @@ type gauge struct {
 
 	heldRun, clearRun, fullRun, lostRun  int // soundings in a row
 	queuedAt, congestedAt, lossAt, cutAt time.Time
-	pieceAt                              time.Time // when a piece of a read or a write was last sent
 }
 
 // bearsOut reports whether to believe a flight, while the line is held to some rate or to none.
@@ -56,8 +55,6 @@ type gauge struct {
 func (g *gauge) bearsOut(now time.Time, f Flight, rate float64) bool {
 	return !g.wary || now.Sub(g.queuedAt) < queueMemory || f.Queued < congestedQueue && f.speed() >= cmp.Or(rate, UsualUplink)
 }
-
-func (g *gauge) carriesPieces(now time.Time) bool { return now.Sub(g.pieceAt) < queueMemory }
 
 // foundFull reports whether the ceiling comes from the line, and is no mere caution.
 func (g *gauge) foundFull(now time.Time) bool { return now.Sub(g.cutAt) < provenMemory }
@@ -81,13 +78,6 @@ func (s *Shaper) Watch(w Watch) {
 	} else {
 		g.ceiling = 0
 	}
-}
-
-// CarriesPieces reports whether the node has just sent pieces of reads or writes.
-func (s *Shaper) CarriesPieces(now time.Time) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.gauge.carriesPieces(now)
 }
 
 // Busy reports whether the node is sending enough to fill the slowest line, or has been holding replies back.
@@ -151,13 +141,12 @@ func run(length int, goesOn bool) int {
 // give way to that. So they keep half of what they have been served at, unless the router is dropping most of the pings.
 // The queue may also be on the pings' way back, and one burst can cost all of a sounding's pings.
 // So until two soundings in a row are lost, the line keeps what it has carried with no queue.
-// But late pings do bring it lower while it carries no pieces of reads or writes, since repair must give way.
 func (s *Shaper) lower(now time.Time, share float64) {
 	g, least := &s.gauge, float64(leastRate)
 	if now.Sub(g.lossAt) > attackMemory {
 		least = max(least, s.proven.Value(now, provenMemory)/2)
 	}
-	if g.lostRun == 1 || g.lostRun == 0 && g.carriesPieces(now) {
+	if g.lostRun < 2 {
 		least = max(least, g.carried.Value(now, provenMemory))
 	}
 	if sending := g.rate(now); sending > least {

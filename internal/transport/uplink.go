@@ -102,12 +102,8 @@ func (u *uplink) turns(j *job) func(int, func(bool)) bool {
 	return func(bytes int, later func(bool)) bool {
 		now := time.Now()
 		covered := bytes <= prepaid && !u.shaper.AtDebtLimit(now) // or a caller could save up many turns, and spend them at once
-		if priority == flow.Background && !u.shaper.CarriesPieces(now) {
-			prepaid = 0 // a queue is then likely to be the household's, and repair must give way in the middle of a reply
-		} else if covered {
-			prepaid -= bytes
-		}
 		if covered {
+			prepaid -= bytes
 			u.shaper.Charge(now, priority, bytes)
 			return true
 		}

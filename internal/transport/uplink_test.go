@@ -227,3 +227,36 @@ func TestAStrangerCannotSaveUpTurnsAndSpendThemAtOnce(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+// A piece by datagram is charged in steps: when it is admitted, for each flight, and when the first charge is taken back.
+func TestAFullLineBeginsNoMorePiecesThanItCanFinish(t *testing.T) {
+	const limit, seconds, lost = 1_000_000, 20, 6000
+	synctest.Test(t, func(t *testing.T) {
+		l := newLimited(t, limit)
+		var sent, held atomic.Int64
+		for range 100 * seconds {
+			time.Sleep(10 * time.Millisecond)
+			j := &job{account: flow.Account{ID: proof.Key{2}}, class: wire.Read, request: new(wire.FetchPiece), arrived: time.Now()}
+			j.finish = func(reply wire.Message) int {
+				length := wire.ContentBytes(reply)
+				if length == 0 {
+					return 0
+				}
+				turn := l.uplink.turns(j)
+				send := func(bytes int) {
+					if sent.Add(int64(bytes)); !turn(bytes, func(bool) {}) {
+						held.Add(1)
+					}
+				}
+				send(onTheWire(length))
+				time.AfterFunc(50*time.Millisecond, func() { send(lost) })
+				return length
+			}
+			l.uplink.submit(j)
+		}
+		if share := float64(sent.Load()) / limit / seconds; held.Load() > 0 || share < 0.95 || share > 1.02 {
+			t.Errorf("%.2f of the line was taken on, and %d flights of pieces that had been begun had to wait", share, held.Load())
+		}
+		time.Sleep(time.Minute)
+	})
+}

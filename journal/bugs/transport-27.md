@@ -1,6 +1,6 @@
 # transport-27: On busy lines that lose packets, replies were begun and not finished
 
-Status: fixed. Too many reads of large blocks still miss, which is [transport-29](transport-29.md).
+Status: fixed. What was left of it is [transport-29](transport-29.md).
 
 **How it showed.** In the scenario `home` on two cores, 119 of 2,329 reads missed, small reads took 8 s at p99, and repair did not end in time. At `b1b6fac`, 5 had missed and small reads took 0.4 s.
 
@@ -8,7 +8,7 @@ Status: fixed. Too many reads of large blocks still miss, which is [transport-29
 
 **Fix.** A turn covers twice the reply's expected length, in any number of flights. That is as much as the first flight could take before. Pings that are late but come back no longer bring the ceiling below what the line has carried with no queue. With all of the machine's cores in use, two runs then missed 27 and 43 reads, and `b1b6fac` beside them missed 41. Repair ended in time in all three.
 
-That form of the fix kept repair from giving way to a household's upload, and `TestRepairLeavesTheLineFitToUse` failed. The ceiling was the cause, so it now keeps its floor only while the line carries pieces of reads or writes. On any other line, repair's replies also take a turn for each further flight, which leaves the upload 11.7 Mbit/s in place of 10.2. When they did so on every line, repair in `home` did not end in time. We have not measured a household's upload beside both readers and repair.
+That form of the fix kept repair from giving way to a household's upload, and for a while two special cases made up for it. The true cause was [transport-29](transport-29.md), and they went with it.
 
 **Cost.** A line that becomes slower, but still carries the pings, is found out by its callers' reports and not by the ceiling.
 
