@@ -444,9 +444,6 @@ func TestMembersThatKeepCopiesBackAreReported(t *testing.T) {
 // Far more than f disks are emptied, twice. Whatever misses something that was saved must say that it has a gap.
 func TestTheMixedLoadIsToldOfEveryGap(t *testing.T) {
 	onlyIfLong(t)
-	if knownbug.OpenTimed(t, "outside-44") {
-		return
-	}
 	s := startStorm(t, "local", false)
 	s.load.faults, s.load.tenant.faults = anyLosses, anyLosses
 	s.load.allWorks("at first")

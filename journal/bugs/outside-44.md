@@ -1,15 +1,13 @@
-# outside-44: An owner over its quota can be refused its deletes for a while
+# outside-44: An owner over its quota could be refused its deletes for a while
 
-Status: open. No fix has been tried yet.
+Status: fixed.
 
-**How it showed.** In one run of the mixed load with mass losses, 87 calls had an outcome that the test does not allow. The first was a delete that was refused for the quota, with the advice to try again in 44 s.
+**How it showed.** In one run of the mixed load with mass losses, 87 deletes of a block that the cohort had lost were refused for the quota, with the advice to try again in 44 s.
 
-**Cause.** Not traced. That refusal is the limit on tries of [store-7](store-7.md), which the losses may have used up.
+**Cause.** A tombstone that frees nothing at a member may overdraw the quota by a bounded amount. The member measured that amount as the growth of the whole collection in its store, since it first refused a write in that seat. So repair after a loss, writes in its other seats, and deletes of live blocks all used the allowance up, though no such tombstone had passed.
 
-**Fix.** None yet.
+**Fix.** The member counts the tombstones that it has let pass for nothing, and refuses one only if their number and the collection's growth are both over the allowance. They are charged to the collection as before.
 
-**Cost.** None.
+**Cost.** A member remembers up to 256 such tombstones for each seat and collection that has no room.
 
-**Test.** `TestTheMixedLoadIsToldOfEveryGap` in `e2e/outside`, with `-long`. It is marked as expected to fail, though it has mostly passed.
-
-**Meanwhile.** If a delete is refused for the quota, try it again after the time that the error gives.
+**Test.** `TestWhatRepairBringsDoesNotUseUpAnOwnersDeletes` in `internal/protocol/quota`, and `TestTheMixedLoadIsToldOfEveryGap` in `e2e/outside`, with `-long`.

@@ -41,8 +41,8 @@ type Tracker struct {
 	mu    sync.Mutex
 	seats map[proof.Prefix]weighing
 
-	refusedAt map[account]int64 // the least that a collection has weighed, in the whole store, since it had no room
-	reprieves map[account]*reprieve
+	overdrafts map[account]*overdraft
+	reprieves  map[account]*reprieve
 
 	reweighing sync.Mutex // so that writers who need the same weighing share it
 }
@@ -65,40 +65,21 @@ type weighing struct {
 func (tr *Tracker) Check(s *store.Store, seat proof.Prefix, bid *proof.Bid, change *proof.Change, quota int64, spent bool) error {
 	refusal := tr.room(s, seat, bid.Collection, store.Weight(change.Size), quota, spent)
 	a, held := account{bid.Collection, seat}, s.CollectionWeight(bid.Collection)
-	overdraft := tr.overdraft(a, held, refusal != nil) + store.Weight(change.Size)
-	if errors.Is(refusal, wire.ErrQuota) {
-		// What is to be deleted may be an unfinished write that only other members have.
-		if change.Deleted && overdraft <= grace(quota) {
-			return nil
-		}
-		if free, err := s.MakesRoom(bid.Block(), change); free || err != nil {
-			return err
-		}
-		if tr.Uptime != nil && mayBeReprieved(s, bid, change) {
-			return tr.reprieve(a, held, store.Weight(change.Size), refusal)
-		}
+	tr.noteRoom(a, held, refusal == nil)
+	if !errors.Is(refusal, wire.ErrQuota) {
+		return refusal
+	}
+	if free, err := s.MakesRoom(bid.Block(), change); free || err != nil {
+		return err
+	}
+	// What is to be deleted may be an unfinished write that only other members have, or a block that the cohort has lost.
+	if change.Deleted && tr.overdraw(a, bid, held, quota) {
+		return nil
+	}
+	if tr.Uptime != nil && mayBeReprieved(s, bid, change) {
+		return tr.reprieve(a, held, store.Weight(change.Size), refusal)
 	}
 	return refusal
-}
-
-// grace is how far tombstones that free nothing here may take a collection beyond the point at which it was first refused.
-func grace(quota int64) int64 { return min(max(quota/4, 32*store.RecordBytes), 256*store.RecordBytes) }
-
-// overdraft returns how much a collection has grown since it was last found to have room in a seat.
-func (tr *Tracker) overdraft(a account, held int64, refused bool) int64 {
-	tr.mu.Lock()
-	defer tr.mu.Unlock()
-	if !refused {
-		delete(tr.refusedAt, a)
-		return 0
-	}
-	if tr.refusedAt == nil {
-		tr.refusedAt = make(map[account]int64)
-	}
-	if at, ok := tr.refusedAt[a]; !ok || held < at {
-		tr.refusedAt[a] = held
-	}
-	return held - tr.refusedAt[a]
 }
 
 // room says why a collection has no room for so many more bytes in a seat.
@@ -150,7 +131,7 @@ func (tr *Tracker) Update(s *store.Store, seats []*wire.Route) error {
 	tr.mu.Lock()
 	defer tr.mu.Unlock()
 	maps.DeleteFunc(tr.seats, func(prefix proof.Prefix, _ weighing) bool { return !seated[prefix] })
-	maps.DeleteFunc(tr.refusedAt, func(a account, _ int64) bool { return !seated[a.seat] })
+	maps.DeleteFunc(tr.overdrafts, func(a account, _ *overdraft) bool { return !seated[a.seat] })
 	maps.DeleteFunc(tr.reprieves, func(a account, _ *reprieve) bool { return !seated[a.seat] })
 	return nil
 }

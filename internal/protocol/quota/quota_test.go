@@ -267,6 +267,46 @@ func TestASpentCollectionMayDeleteWhatAMemberLacksButNotWithoutEnd(t *testing.T)
 	}
 }
 
+// The member's disk was emptied, and the stewards still say that the quota is spent. Then the collection
+// comes back by repair, but for some blocks that the cohort has lost. The owner deletes those too.
+func TestWhatRepairBringsDoesNotUseUpAnOwnersDeletes(t *testing.T) {
+	net, s, data := prooftest.New(1, 1), storetest.NewDisk(proof.StoreID{1}).Open(), make([]byte, 50_000)
+	cohort := net.Seat(proof.Prefix{})
+	var tracker Tracker
+	write := cohort.Propose("refused", 1, data)
+	if err := tracker.Check(s, proof.Prefix{}, &write.Bid, &write.Change, mib, true); !errors.Is(err, wire.ErrQuota) {
+		t.Fatalf("a write over the quota: %v", err)
+	}
+	for i := range 200 {
+		v, err := net.Verifier().Verify(cohort.Commit(fmt.Sprint("kept ", i), 1, data), net.Now)
+		if err == nil {
+			_, err = s.AddProof(v, data)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	deletes := func(prefix string) (passed int) {
+		for ; passed < 200; passed++ {
+			p := cohort.Propose(fmt.Sprint(prefix, passed), 2, nil)
+			p.Deleted = true
+			permit := proof.Bid{Collection: p.Collection, Name: p.Name}
+			for _, bid := range []*proof.Bid{&permit, &p.Bid, &p.Bid} { // the request for a vote is sent twice
+				if tracker.Check(s, proof.Prefix{}, bid, &p.Change, mib, true) != nil {
+					return passed
+				}
+			}
+			if err := s.AddPending(p, nil); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return passed
+	}
+	if kept, lost := deletes("kept "), deletes("lost "); kept != 200 || lost != mib/4/store.RecordBytes {
+		t.Errorf("%d blocks that the member has were deleted, and then %d that it lacks", kept, lost)
+	}
+}
+
 // The owner gathers votes, and keeps the proofs to itself. A tombstone supersedes them, and so the members drop the proposals.
 func TestProposalsThatHaveExpiredCountUntilTheyArePruned(t *testing.T) {
 	const size, quota = 100_000, 1_000_000
