@@ -131,7 +131,7 @@ func (*Folder) Go(f func()) { go f() }
 
 // OpenTable opens the saved index: on a full disk, only for reading until there is room.
 func (f *Folder) OpenTable() (index.Table, error) {
-	t := &table{dir: f.path(indexName)}
+	t := &table{dir: f.path(indexName), files: vfs.Default}
 	if _, err := os.Stat(t.dir); err != nil {
 		return nil, err
 	}
@@ -141,6 +141,6 @@ func (f *Folder) OpenTable() (index.Table, error) {
 // NewTable deletes the saved index. The new one takes no room until it is
 // first written, so a store can open on a full disk.
 func (f *Folder) NewTable() (index.Table, error) {
-	t := &table{dir: f.path(indexName)}
+	t := &table{dir: f.path(indexName), files: vfs.Default}
 	return t, os.RemoveAll(t.dir)
 }

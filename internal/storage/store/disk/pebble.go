@@ -29,7 +29,7 @@ const (
 func (t *table) newOptions(readOnly bool, s *scheduler, onError func(error)) *pebble.Options {
 	o := &pebble.Options{
 		ReadOnly:            readOnly,
-		FS:                  unlocked{vfs.Default},
+		FS:                  pebbleFS{t.files, t},
 		Logger:              logger{t},
 		FormatMajorVersion:  pebble.FormatNewest, // older ones leave a file's footer unchecked
 		DisableWAL:          true,
@@ -145,12 +145,37 @@ func (t *table) survive(err *error) {
 	}
 }
 
-// unlocked is the plain file system, without the watchdog that Pebble would add,
+// A pebbleFS is the plain file system, without the watchdog that Pebble would add,
 // which ticks, and without Pebble's lock. The folder has one already, and this
 // one could be left held by a database too damaged to close.
-type unlocked struct{ vfs.FS }
+type pebbleFS struct {
+	vfs.FS
+	t *table
+}
 
-func (unlocked) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+func (pebbleFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+func (p pebbleFS) OpenDir(name string) (vfs.File, error) {
+	dir, err := p.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return pebbleDir{dir, p.t}, nil
+}
+
+// A pebbleDir hides a failed sync from Pebble, which would panic on a goroutine
+// of its own. No write succeeds after it, so nothing is taken for saved.
+type pebbleDir struct {
+	vfs.File
+	t *table
+}
+
+func (d pebbleDir) Sync() error {
+	if err := d.File.Sync(); err != nil {
+		d.t.fail(err)
+	}
+	return nil
+}
 
 // A logger keeps Pebble quiet, and from ending the process.
 type logger struct{ t *table }

@@ -25,6 +25,7 @@ const batchName = "batch.tmp"
 // error, where a memory table that cannot be flushed would block for ever.
 type table struct {
 	dir       string
+	files     vfs.FS
 	db        atomic.Pointer[pebble.DB] // nil until there is something to save
 	options   *pebble.Options           // of db
 	scheduler *scheduler
@@ -120,7 +121,7 @@ func (t *table) writeFile(path string, changes []index.Change) error {
 	if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	f, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
+	f, err := t.files.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
