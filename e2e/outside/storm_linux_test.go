@@ -16,8 +16,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 )
 
 var (
@@ -371,10 +369,6 @@ func underBothTimings(t *testing.T, test func(s *storm)) {
 }
 
 func TestTheMixedLoadAmidBadDisksGetsNoWrongAnswer(t *testing.T) {
-	onlyIfLong(t)
-	if knownbug.OpenTimed(t, "outside-43") {
-		return
-	}
 	underBothTimings(t, func(s *storm) {
 		s.rage(func() { s.strike(s.harms(), s.bad, 2) })
 		s.settle()

@@ -1,15 +1,13 @@
-# outside-43: A peer can go on refusing reads of its index after its disk has come back
+# outside-43: A peer could go on refusing reads of its index after its disk had come back
 
-Status: open. No fix has been tried yet.
+Status: fixed.
 
 **How it showed.** In one run of the mixed load amid bad disks, a member still answered that its index was damaged, with an input/output error, three minutes after the last fault.
 
-**Cause.** Not traced. The index may keep a file open that the fault has spoiled.
+**Cause.** Any failed read of the index was called damage, and remembered until the index was rebuilt. A rebuild begins with a sync of the log, which the same fault failed, and a store is never reopened after a failed sync. Nobody was told to restart the peer: that sync's error was dropped, and the peer logs only the first of a run of failures. Pebble itself keeps nothing of a failed read.
 
-**Fix.** None yet.
+**Fix.** A read of the index that the system fails is `ErrUnreadable`, and the store forgets it with its caches. If it came in the middle of a change, the store waits until that read works, and replays the log from the saved index. Only a read that fails for a minute, on a disk that answers, leads to a rebuild. A failed sync is logged at once, wherever it happens. The error no longer shows a path to strangers.
 
-**Cost.** None.
+**Cost.** A bad sector in the index fails calls for a minute before the index is rebuilt. A failed sync still needs a restart before the store takes changes.
 
-**Test.** `TestTheMixedLoadAmidBadDisksGetsNoWrongAnswer` in `e2e/outside`, with `-long`. It is marked as expected to fail, though it has mostly passed.
-
-**Meanwhile.** If `where` says that a member refuses with a damaged index after a fault of its disk, restart that peer.
+**Test.** `TestAFailedReadOfTheIndexDoesNotOutlastItsFault`, `TestOneFailedReadOfTheIndexChangesNoAnswer` and `TestAnIndexWithABadSectorIsRebuilt` in `internal/storage/store`, and `TestTheMixedLoadAmidBadDisksGetsNoWrongAnswer` in `e2e/outside`, with `-long`.

@@ -42,18 +42,30 @@ func (s *Store) OnLoss(f func(proof.Ref)) {
 	}
 }
 
-// Lost returns the proposals under a prefix that are lost.
+// Lost returns the proposals under a prefix that are lost. If the index cannot be read, it returns all that may be.
 func (s *Store) Lost(prefix proof.Prefix) []proof.Ref {
-	refs, _ := view(s, func() ([]proof.Ref, error) { return s.lostUnder(prefix), nil })
-	return refs
+	if refs, err := s.readLostUnder(prefix); err == nil {
+		return refs
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.DeleteFunc(slices.Clone(s.lost.refs), func(ref proof.Ref) bool { return s.lost.id != s.ID() || !prefix.Contains(ref.Block) })
+}
+
+func (s *Store) readLostUnder(prefix proof.Prefix) ([]proof.Ref, error) {
+	return view(s, func() ([]proof.Ref, error) { return s.lostUnder(prefix), nil })
 }
 
 // Vouch runs f, which reads what the store has under some prefixes. It fails
 // unless all along the store had the given id, and had lost nothing there.
 func (s *Store) Vouch(id proof.StoreID, prefixes []proof.Prefix, f func()) error {
 	before := s.losses.Load()
-	if slices.ContainsFunc(prefixes, func(p proof.Prefix) bool { return len(s.Lost(p)) > 0 }) {
-		return ErrLost
+	for _, prefix := range prefixes {
+		if lost, err := s.readLostUnder(prefix); err != nil {
+			return err
+		} else if len(lost) > 0 {
+			return ErrLost
+		}
 	}
 	if f(); s.ID() != id || s.losses.Load() != before {
 		return ErrLost

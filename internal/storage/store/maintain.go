@@ -37,6 +37,7 @@ type maintenance struct {
 	inspected, expired, saved time.Time
 	expiring                  []byte // where the pass over pending proposals has got to
 	compaction                *compaction
+	indexFailing              time.Time // since when one read of the index has failed, on a disk that answers
 
 	tended  time.Time
 	tending []proof.Ref // what is left of the pass over what is set aside or unreadable
@@ -66,7 +67,7 @@ func (s *Store) maintain(now time.Time) error {
 	s.upkeep.Lock()
 	defer s.upkeep.Unlock()
 	if due(&s.maintenance.inspected, now, inspectEvery) {
-		if err := s.inspect(); err != nil {
+		if err := s.inspect(now); err != nil {
 			return err
 		}
 	}
@@ -100,16 +101,32 @@ func (s *Store) maintain(now time.Time) error {
 	return err
 }
 
-func (s *Store) inspect() error {
+func (s *Store) inspect(now time.Time) error {
 	if down, ok := errors.AsType[*downError](s.down); ok {
 		defer s.lockAll()()
 		s.reload(down.cause)
 		return s.down
 	}
-	if err := cmp.Or(s.down, s.log.Err()); err != nil || s.log.Intact() {
+	if err := cmp.Or(s.down, s.log.Err()); err != nil {
 		return err
 	}
-	return seglog.ErrVanished
+	if !s.log.Intact() {
+		return seglog.ErrVanished
+	}
+	return s.inspectIndex(now)
+}
+
+// inspectIndex tells a bad sector in the index, which calls for a new one, from a fault that passes.
+func (s *Store) inspectIndex(now time.Time) error {
+	switch since := &s.maintenance.indexFailing; {
+	case s.index.Reread() == nil || !s.log.Answers():
+		*since = time.Time{}
+	case since.IsZero():
+		*since = now
+	case now.Sub(*since).Abs() >= tendEvery:
+		return errBadIndex
+	}
+	return nil
 }
 
 // page returns the keys that match among the first pageKeys of a range, and

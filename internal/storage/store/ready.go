@@ -24,12 +24,12 @@ func (s *Store) WasReady(prefix proof.Prefix, term proof.Term) bool {
 
 // ReadySince reports whether that term or a later one was noted for the prefix.
 func (s *Store) ReadySince(prefix proof.Prefix, term proof.Term) bool {
-	return s.notedSince(readyNote(prefix), term)
+	since, _ := s.notedSince(readyNote(prefix), term)
+	return since
 }
 
-func (s *Store) notedSince(key string, term proof.Term) bool {
-	note, _ := s.Note(key)
-	return bytes.Compare(note, termBytes(term)) >= 0
+func (s *Store) notedSince(key string, term proof.Term) (bool, error) {
+	return view(s, func() (bool, error) { return bytes.Compare(s.note(key).value, termBytes(term)) >= 0, nil })
 }
 
 func wholeNote(prefix proof.Prefix) string { return "whole/" + prefix.String() }
@@ -41,20 +41,22 @@ func (s *Store) NoteWhole(prefix proof.Prefix, term proof.Term) error {
 
 // WholeSince reports whether NoteWhole has noted that term or a later one for the prefix.
 func (s *Store) WholeSince(prefix proof.Prefix, term proof.Term) bool {
-	return s.notedSince(wholeNote(prefix), term)
+	since, _ := s.notedSince(wholeNote(prefix), term)
+	return since
 }
 
 func droppedNote(prefix proof.Prefix) string { return "dropped/" + prefix.String() }
 
 // NoteDropped notes that the store is about to drop proposals that the handover to a term would copy.
 func (s *Store) NoteDropped(prefix proof.Prefix, term proof.Term) error {
-	if s.DroppedSince(prefix, term) {
-		return nil
+	if since, err := s.notedSince(droppedNote(prefix), term); since || err != nil {
+		return err
 	}
 	return s.SetNote(droppedNote(prefix), termBytes(term))
 }
 
-// DroppedSince reports whether NoteDropped has noted that term or a later one for the prefix.
+// DroppedSince reports whether NoteDropped has noted that term or a later one for the prefix, or may have if the note cannot be read.
 func (s *Store) DroppedSince(prefix proof.Prefix, term proof.Term) bool {
-	return s.notedSince(droppedNote(prefix), term)
+	since, err := s.notedSince(droppedNote(prefix), term)
+	return since || err != nil
 }

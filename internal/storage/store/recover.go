@@ -26,6 +26,7 @@ var (
 	errNoIndex  = errors.New("no index has been saved")
 	errOldIndex = errors.New("the index refers to segments that are gone")
 	errUnread   = errors.New("the log has records that the index has not seen")
+	errBadIndex = fmt.Errorf("%w: the disk reads other places, but not all of it", index.ErrDamaged)
 	errLoss     = errors.New("the log has less than it should")
 	errNewIndex = errors.New("run the release that made it, or delete the folder named index to have it rebuilt")
 )
@@ -44,18 +45,30 @@ func (s *Store) Recoveries() uint64 { return s.recoveries.Load() }
 // recoverFrom reopens the store if err calls for that, and reports whether the
 // store is then worth another try. The caller holds no lock.
 func (s *Store) recoverFrom(err error) bool {
-	if !errors.Is(err, index.ErrDamaged) && !errors.Is(err, seglog.ErrVanished) && !errors.Is(err, errUnread) {
+	if !isAny(err, index.ErrDamaged, index.ErrUnreadable, seglog.ErrVanished, errUnread) {
 		return false
 	}
 	s.upkeep.Lock()
 	defer s.upkeep.Unlock()
 	defer s.lockAll()()
-	if s.down != nil || errors.Is(s.log.Err(), seglog.ErrSync) {
-		return false // reopening would forget that a sync has failed
+	if s.down != nil {
+		return false
 	}
 	cause := s.index.Err()
-	if cause == nil && errors.Is(err, errUnread) {
+	if !errors.Is(cause, index.ErrDamaged) && isAny(err, errUnread, errBadIndex) {
 		cause = err
+	}
+	if errors.Is(cause, index.ErrUnreadable) {
+		if !s.misled {
+			s.forgetFailedRead()
+			return true
+		}
+		if s.index.Reread() != nil {
+			return false // a replay now might take records for lost that are only out of reach
+		}
+	}
+	if errors.Is(s.log.Err(), seglog.ErrSync) {
+		return cause == nil && errors.Is(err, index.ErrUnreadable) // reopening would forget that a sync has failed
 	}
 	if !s.log.Intact() || errors.Is(s.log.Err(), seglog.ErrVanished) {
 		cause = fmt.Errorf("%w: %w", errLoss, seglog.ErrVanished)
@@ -71,10 +84,25 @@ func (s *Store) recoverFrom(err error) bool {
 	return s.down == nil
 }
 
+func isAny(err error, targets ...error) bool {
+	return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
+}
+
+// forgetFailedRead gets over a failed read of the index that has changed nothing but the caches.
+func (s *Store) forgetFailedRead() {
+	s.emptyCaches()
+	s.index.Forget()
+}
+
+func (s *Store) emptyCaches() {
+	s.heads, s.tops = recent.New[proof.BlockID, *head](cachedHeads), newTops()
+	s.shared = recent.New[sharedID, *sharedValue](cachedShared)
+}
+
 // reload is load for a store that is in use. If it fails, Maintain tries again.
 func (s *Store) reload(cause error) {
 	s.down = nil
-	if err := s.load(cause, 0); err != nil {
+	if err := s.load(cause, s.Mark()); err != nil {
 		s.down = &downError{cause, err}
 	}
 }
@@ -94,7 +122,7 @@ func (s *Store) unload() error {
 }
 
 // load opens the log and the index, for a caller that has the store to itself.
-// It rebuilds the index if it is given a cause to, or finds one.
+// It rebuilds the index if it is given a cause to, or finds one. A failed read that has passed is no such cause.
 func (s *Store) load(cause error, reached Mark) error {
 	if err := s.medium.Mount(); err != nil {
 		return err
@@ -105,13 +133,13 @@ func (s *Store) load(cause error, reached Mark) error {
 	}
 	furthest := uint32(min(reached>>32, 1<<30)) // the mark may be damaged
 	if s.log != nil {
-		furthest = s.log.End().Segment
+		furthest = max(furthest, s.log.End().Segment)
 	}
 	s.log, s.writer, s.maintenance = log, writer{}, maintenance{}
-	s.marked.Store(log)
+	log.OnFailedSync = func(err error) { s.logger.Error("store: takes no more changes", "error", err) }
 	log.Expect(seglog.Position{Segment: uint32(reached >> 32), Offset: uint32(reached)})
 	var found findings
-	if cause == nil {
+	if cause == nil || errors.Is(cause, index.ErrUnreadable) {
 		found, cause = s.resume()
 	}
 	if errors.Is(cause, ErrUnreadable) || errors.Is(cause, seglog.ErrSync) || errors.Is(cause, errNewIndex) {
@@ -123,7 +151,7 @@ func (s *Store) load(cause error, reached Mark) error {
 		if log.Bytes() > 0 || errors.Is(cause, errLoss) {
 			s.logger.Warn("store: rebuilding the index from the log", "cause", cause)
 		}
-		if errors.Is(cause, index.ErrDamaged) {
+		if isAny(cause, index.ErrDamaged, index.ErrUnreadable) {
 			s.recoveries.Add(1)
 		}
 		if found, err = s.rebuild(errors.Is(cause, errLoss), reached); err != nil {
@@ -131,9 +159,11 @@ func (s *Store) load(cause error, reached Mark) error {
 		}
 	}
 	found.lost = found.lost || markOf(log) < reached
+	s.marked.Store(log) // no sooner, or the mark would fall while the log is being read, or cannot be
 	if err := s.begin(found, furthest); err != nil {
 		return errors.Join(err, s.unload())
 	}
+	s.misled = s.index.Err() != nil
 	return nil
 }
 
@@ -150,9 +180,8 @@ func (s *Store) use(table index.Table) {
 	s.index, s.state = index.New(table), newState()
 	s.readLost(s.note(lostNote).value)
 	s.loadAside()
-	s.heads = recent.New[proof.BlockID, *head](cachedHeads)
-	s.tops, s.filter = newTops(), s.readFilter()
-	s.shared = recent.New[sharedID, *sharedValue](cachedShared)
+	s.emptyCaches()
+	s.filter = s.readFilter()
 	var saved []fingerprint.Node
 	for key, value := range s.index.Walk(digestSpace.all()) {
 		node := fingerprint.Node{Span: spanOf(key)}
@@ -476,7 +505,7 @@ func (s *Store) begin(found findings, furthest uint32) error {
 
 // layoutAtStart is writeLayout, for a caller that has the store to itself.
 func (s *Store) layoutAtStart() {
-	if len(s.writer.owed) > 0 {
+	if len(s.writer.owed) > 0 || s.index.Err() != nil {
 		return
 	}
 	layout := s.layout()
@@ -487,6 +516,9 @@ func (s *Store) layoutAtStart() {
 
 // writeAtStart is commit, for a caller that has the store to itself. Without room, the record is owed.
 func (s *Store) writeAtStart(r record, standIn seglog.Extent) {
+	if s.index.Err() != nil {
+		return // r may rest on a wrong answer, and the log will be read again
+	}
 	if at, err := s.log.Append(r.kind(), s.encode(r), nil); err == nil {
 		s.apply(r, at)
 	} else {

@@ -12,7 +12,7 @@
 // If it has forgotten something that it had synced, and cannot say what, it takes a new id.
 //
 // What it cannot read or use is set aside, and is not deleted until it has a good copy again.
-// A read that the disk fails is not damage: the call fails, and nothing changes.
+// A read that the disk fails, of the log or the index, is not damage: the call fails, and nothing changes.
 package store
 
 import (
@@ -150,6 +150,7 @@ type Store struct {
 
 	// Guarded by mu.
 	down   error // why the store cannot be used, if it cannot
+	misled bool  // a change may rest on a failed read of the index
 	log    *seglog.Log
 	index  *index.Index
 	state  state
@@ -301,7 +302,7 @@ func (s *Store) lockAll() (unlock func()) {
 	}
 }
 
-// guarded runs f under a lock. Whatever f made of a damaged index is void.
+// guarded runs f under a lock. Whatever f made of a failed read of the index is void.
 func guarded[T any](s *Store, lock sync.Locker, f func() (T, error)) (T, error) {
 	lock.Lock()
 	defer lock.Unlock()
@@ -309,11 +310,29 @@ func guarded[T any](s *Store, lock sync.Locker, f func() (T, error)) (T, error) 
 	if s.down != nil {
 		return zero, s.down
 	}
+	if err := s.indexErr(); err != nil {
+		return zero, err
+	}
 	result, err := f()
-	if err = cmp.Or(s.index.Err(), err); err != nil {
+	if err = cmp.Or(s.indexErr(), err); err != nil {
 		return zero, err
 	}
 	return result, nil
+}
+
+// indexErr returns the index's failure, with any failed sync that keeps the store from getting over it.
+func (s *Store) indexErr() error {
+	err := s.index.Err()
+	if err == nil {
+		return nil
+	}
+	if errors.Is(err, index.ErrUnreadable) {
+		err = fmt.Errorf("%w: %w", ErrUnreadable, err)
+	}
+	if failed := s.log.Err(); errors.Is(failed, seglog.ErrSync) {
+		err = fmt.Errorf("%w; and %w", err, failed)
+	}
+	return err
 }
 
 // persist is guarded, with a second try if the store had to be recovered.
@@ -349,4 +368,5 @@ func (s *Store) change(f func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	f()
+	s.misled = s.misled || s.index.Err() != nil
 }

@@ -81,6 +81,9 @@ func (s *Store) add(update func(func() error) error, v proof.Verified, bytes []b
 			return ErrPruned
 		}
 		old, newest := s.revision(ref), s.head(ref.Block).newest
+		if err := s.index.Err(); err != nil {
+			return err
+		}
 		// Should this be run again, the first run may have got as far as the log.
 		added.New = added.New || !old.exists()
 		added.GainedBytes = added.GainedBytes || !old.held()
@@ -88,8 +91,7 @@ func (s *Store) add(update func(func() error) error, v proof.Verified, bytes []b
 			return err
 		}
 		added.Entry = s.revision(ref).entry(ref)
-		added.GainedBytes = added.GainedBytes && added.Held
-		if added.New && !ref.Revision.After(newest.Revision) {
+		if added.Rival = nil; added.New && !ref.Revision.After(newest.Revision) {
 			added.Rival = s.rival(ref)
 		}
 		return nil
@@ -97,6 +99,7 @@ func (s *Store) add(update func(func() error) error, v proof.Verified, bytes []b
 	if err != nil {
 		return Added{}, err
 	}
+	added.GainedBytes = added.GainedBytes && added.Held
 	return added, nil
 }
 

@@ -11,14 +11,20 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"iter"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/google/btree"
 )
 
-// ErrDamaged reports an index that can no longer be trusted.
-var ErrDamaged = errors.New("damaged index")
+var (
+	// ErrDamaged reports an index that can no longer be trusted.
+	ErrDamaged = errors.New("damaged index")
+	// ErrUnreadable reports a read that the system failed. That says nothing of the table, which may be whole.
+	ErrUnreadable = errors.New("the index could not be read")
+)
 
 // A Change sets a key, or deletes it if Value is nil.
 type Change struct{ Key, Value []byte }
@@ -59,6 +65,7 @@ type Index struct {
 	bytes   int
 	round   uint64 // how many batches have been taken
 	failure atomic.Pointer[error]
+	reread  atomic.Pointer[func() error] // repeats the last read that the system failed
 }
 
 type entry struct {
@@ -103,7 +110,35 @@ func (x *Index) Fail(err error) {
 	}
 }
 
-// Err returns the first failure, which wraps [ErrDamaged].
+// failRead notes why a read of the table has failed, and how to try it again.
+func (x *Index) failRead(err error, again func() error) {
+	errno, bySystem := errors.AsType[syscall.Errno](err)
+	if !bySystem || errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
+		x.Fail(err)
+		return
+	}
+	failure := fmt.Errorf("%w: %w", ErrUnreadable, errno) // without the path, since a stranger may be told
+	x.failure.CompareAndSwap(nil, &failure)
+	x.reread.Store(&again)
+}
+
+// Reread repeats the last read that the system failed, if it has not worked since.
+func (x *Index) Reread() error {
+	again := x.reread.Load()
+	if again == nil {
+		return nil
+	}
+	err := (*again)()
+	if err == nil {
+		x.reread.CompareAndSwap(again, nil)
+	}
+	return err
+}
+
+// Forget clears the failure, for a caller that has dropped all that it read or changed since.
+func (x *Index) Forget() { x.failure.Store(nil) }
+
+// Err returns the first failure, which wraps [ErrDamaged] or [ErrUnreadable].
 func (x *Index) Err() error {
 	if err := x.failure.Load(); err != nil {
 		return *err
@@ -117,7 +152,13 @@ func (x *Index) Get(key []byte) []byte {
 		return e.Value
 	}
 	value, err := x.table.Get(key)
-	x.Fail(err)
+	if err != nil {
+		key := bytes.Clone(key)
+		x.failRead(err, func() error {
+			_, err := x.table.Get(key)
+			return err
+		})
+	}
 	return value
 }
 
@@ -151,8 +192,8 @@ func (x *Index) Walk(r Range) iter.Seq2[[]byte, []byte] {
 		if bytes.Compare(r.From, r.To) >= 0 {
 			return
 		}
-		saved := x.table.Open(r)
-		defer func() { x.Fail(saved.Close()) }()
+		saved := &countingCursor{Cursor: x.table.Open(r)}
+		defer x.endWalk(r, saved)
 		key, value := saved.Next()
 		for e := range x.walkUnsaved(r) {
 			for ; key != nil && r.precedes(key, e.Key); key, value = saved.Next() {
@@ -171,6 +212,33 @@ func (x *Index) Walk(r Range) iter.Seq2[[]byte, []byte] {
 			key, value = saved.Next()
 		}
 	}
+}
+
+type countingCursor struct {
+	Cursor
+	steps int
+}
+
+func (c *countingCursor) Next() (key, value []byte) {
+	c.steps++
+	return c.Cursor.Next()
+}
+
+func (x *Index) endWalk(r Range, walked *countingCursor) {
+	if err := walked.Close(); err != nil {
+		r := Range{bytes.Clone(r.From), bytes.Clone(r.To), r.Reverse}
+		x.failRead(err, func() error { return x.rewalk(r, walked.steps) })
+	}
+}
+
+func (x *Index) rewalk(r Range, steps int) error {
+	c := x.table.Open(r)
+	for range steps {
+		if key, _ := c.Next(); key == nil {
+			break
+		}
+	}
+	return c.Close()
 }
 
 func (r Range) precedes(a, b []byte) bool {

@@ -87,6 +87,9 @@ func (s *segment) end() Position             { return s.at(s.size.Load()) }
 
 // A Log is safe for concurrent use. Reads wait for neither writes nor syncs.
 type Log struct {
+	// OnFailedSync, if it is set before the log is used, is told when a sync stops the log. It must not call the log.
+	OnFailedSync func(error)
+
 	folder   Folder
 	segments atomic.Pointer[[]*segment] // oldest first; replaced, never changed
 	synced   atomic.Pointer[Position]   // changed only under mu
@@ -372,6 +375,9 @@ func (s *segment) flush(end Position) error {
 func (l *Log) fail(err error) error {
 	if s := l.last(); errors.Is(err, ErrSync) && s.number == l.Synced().Segment {
 		err = errors.Join(err, s.Truncate(int64(l.Synced().Offset)))
+	}
+	if errors.Is(err, ErrSync) && l.OnFailedSync != nil {
+		l.OnFailedSync(err)
 	}
 	l.failure = err
 	return err

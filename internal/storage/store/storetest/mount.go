@@ -190,15 +190,23 @@ type table struct{ *mount }
 
 func (t table) rows() (r rows, err error) {
 	err = t.read(func(d *Disk) error {
+		if d.indexError != nil && d.table != nil {
+			if err := d.indexError(); err != nil {
+				return err
+			}
+		}
 		r = d.table
 		return nil
 	})
 	return r, err
 }
 
-func (t table) Bytes() int64 {
-	r, _ := t.rows()
-	return r.bytes()
+func (t table) Bytes() (n int64) {
+	_ = t.read(func(d *Disk) error {
+		n = d.table.bytes()
+		return nil
+	})
+	return n
 }
 
 func (t table) Get(key []byte) ([]byte, error) {

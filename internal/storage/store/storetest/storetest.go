@@ -29,6 +29,7 @@ type Disk struct {
 	syncError  error
 	writeError error
 	readError  func(file string, offset int64, n int) error
+	indexError func() error
 	stall      atomic.Pointer[func()] // is called before each write
 }
 
@@ -101,6 +102,9 @@ func (d *Disk) FailWrites(err error) { d.edit(func() { d.writeError = err }) }
 func (d *Disk) FailReads(f func(file string, offset int64, n int) error) {
 	d.edit(func() { d.readError = f })
 }
+
+// FailIndexReads has f say whether each read of the saved index fails. With nil, all work again.
+func (d *Disk) FailIndexReads(f func() error) { d.edit(func() { d.indexError = f }) }
 
 // Files returns the names of the log's files, oldest first.
 func (d *Disk) Files() (names []string) {
