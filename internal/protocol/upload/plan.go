@@ -85,11 +85,22 @@ func (p *planner) place(index int) {
 	}
 	// The stranded may be lying. So they are sent the piece at once only if the write needs one of them. One copy serves them all.
 	needed := len(p.members)-len(stranded) < p.genesis.Threshold
-	if len(stranded) > 0 && (needed || p.canAfford()) && !slices.ContainsFunc(p.members, func(m *member) bool { return m.awaits(index) }) {
+	for len(stranded) > 0 && (needed || p.canAfford()) && p.count(func(m *member) bool { return m.awaits(index) }) < p.copies() {
 		m := p.best(stranded)
 		p.supply(m, index)
-		p.load[m] += len(stranded) - 1
+		stranded = slices.DeleteFunc(stranded, func(o *member) bool { return o == m })
+		p.load[m] += len(stranded)
 	}
+}
+
+// copies returns to how many members at once to send a piece that none can pass on. Until some piece has arrived,
+// it takes long to find that a member is late. So after one has been, the next try includes a member that is honest.
+func (p *planner) copies() int {
+	late := p.count(func(m *member) bool { return m.late && m.supplying != 0 })
+	if late == 0 || p.line.received > 0 {
+		return 1
+	}
+	return max(p.genesis.Faults()+1-late, 1)
 }
 
 // awaits reports whether a piece from the writer can be expected to reach m soon.

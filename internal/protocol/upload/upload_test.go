@@ -33,6 +33,11 @@ type puppet struct {
 // It returns how many pieces the writer sent, and how long it took, until five said that they had them.
 func play(t *testing.T, perPiece time.Duration, cohort *[7]puppet) (int, time.Duration) {
 	t.Helper()
+	return playPieces(t, wire.MaxPieces, perPiece, cohort)
+}
+
+func playPieces(t *testing.T, pieces int, perPiece time.Duration, cohort *[7]puppet) (int, time.Duration) {
+	t.Helper()
 	sent := 0
 	var link *rpctest.Link
 	var idleAt time.Time
@@ -71,8 +76,8 @@ func play(t *testing.T, perPiece time.Duration, cohort *[7]puppet) (int, time.Du
 		return reply, delay
 	})
 	link.Moving = true
-	began, bytes := link.Now(), make([]byte, proof.MaxBlockBytes)
-	change := &proof.Change{Size: proof.MaxBlockBytes, Content: proof.ContentRoot(bytes)}
+	began, bytes := link.Now(), make([]byte, pieces*wire.PieceBytes)
+	change := &proof.Change{Size: uint32(len(bytes)), Content: proof.ContentRoot(bytes)}
 	u := upload.New(link, flow.NewPeers(8), &proof.Genesis{CohortSize: 7, Threshold: 5}, new(proof.Bid), change, bytes)
 	u.Restart()
 	for seat := range cohort {
@@ -90,7 +95,7 @@ func play(t *testing.T, perPiece time.Duration, cohort *[7]puppet) (int, time.Du
 		u.Next(link.Now().Add(hop))
 		whole = 0
 		for _, p := range cohort {
-			if done, _ := u.Done(); done && p.has.Len() == wire.MaxPieces && !p.pleads && !p.deaf && !p.trickles {
+			if done, _ := u.Done(); done && p.has.Len() == pieces && !p.pleads && !p.deaf && !p.trickles {
 				whole++
 			}
 		}
@@ -136,4 +141,16 @@ func TestASlowMemberIsNoSourceAndOneThatIsBehindTakesPartOnlyIfItIsNeeded(t *tes
 	}
 	cohort = [7]puppet{1: {backlog: 100}, 2: {dead: true}, 3: {boasts: true}}
 	play(t, time.Millisecond, &cohort) // which ends only if it has taken part
+}
+
+func TestLiarsWhoTrickleInTurnDelayASinglePieceOnlyOnce(t *testing.T) {
+	for first := range 7 {
+		for second := range first {
+			var cohort [7]puppet
+			cohort[first].trickles, cohort[second].trickles = true, true
+			if sent, took := playPieces(t, 1, time.Millisecond, &cohort); sent > 3 || took > 7*time.Second {
+				t.Errorf("with liars in seats %d and %d, the piece was sent %d times, in %v", first, second, sent, took)
+			}
+		}
+	}
 }
