@@ -144,7 +144,7 @@ type Lateness uint8
 
 const (
 	MaybeSaved Lateness = iota
-	Late                // no handover brought it the proof, and it has never had the bytes to acknowledge
+	Late                // no handover brought it the proof, and it has never had the bytes; once the revision is superseded, it will not acknowledge it
 	NeverSaved          // it has heard that from so many members that the revision cannot have been saved
 	latenesses
 )

@@ -1,15 +1,13 @@
-# repair-32: Two liars can hide the loss of a revision that was held back and then saved after all
+# repair-32: Two liars could hide the loss of a revision that was held back and then saved after all
 
-Status: open. We tried to have members believe only t others, and never f+1. That mends this, but three newcomers then report a loss of what was never saved, which is [repair-26](repair-26.md) again and takes only one liar.
+Status: fixed.
 
 **How it showed.** A writer held a proof back, and the members found that it was never saved. The writer then gave the bytes while one honest member was away, and they were lost before that member could fetch them. It and two liars said "never saved", and no honest member reported the loss.
 
-**Cause.** A member believes f+1 others who have found that a revision was never saved, since one of them is honest. That one may be out of date.
+**Cause.** "Never saved" was an observation, which a later acknowledgement could make untrue. A member believes f+1 others who have found it, since one of them is honest, and that one could be out of date.
 
-**Fix.** None.
+**Fix.** To say that a revision came late is now a promise, which is on disk before it is given. The member keeps and serves the bytes if they come, but does not acknowledge the revision once it is superseded. So those who made the finding cannot save it afterwards, and the writer is told that its outcome is unknown. Also, a member that has had the bytes believes nobody who says "never saved". That covers those who made no promise, for as long as they stay seated; what is left is [repair-34](repair-34.md). We had first tried believing only t members, which brought back [repair-26](repair-26.md).
 
-**Cost.** None.
+**Cost.** A write that has been overtaken can end as unknown if its bytes reach a member long after its proof. A member makes no promise in the first quarter of a handover's wait, which is nearly four minutes with the public timers. Each acknowledgement looks up one note. A block's newest revision is always acknowledged, or conditional writes could never follow it.
 
-**Test.** `TestAMemberThatMissedALateSaveCannotHelpLiarsToHideItsLoss` in `internal/protocol/repair`.
-
-**Meanwhile.** If a writer finishes a write long after a newer one, and its bytes are then lost, two lying members can keep the verdict at `degraded` in place of `damaged`; look into a `degraded` that does not end.
+**Test.** `TestAMemberThatMissedALateSaveCannotHelpLiarsToHideItsLoss`, `TestAMemberThatHasSaidThatARevisionWasLateDoesNotAcknowledgeIt` and `TestNewcomersThatHaveAcknowledgedARevisionDoNotBelieveThatItWasNeverSaved` in `internal/protocol/repair`, and `TestAMemberKeepsButDoesNotAcknowledgeWhatItHasPromisedNotTo` in `internal/protocol/cohort`.

@@ -37,6 +37,8 @@ type Config struct {
 
 	// Accept verifies and stores a proof, and its bytes if there are any.
 	Accept func(p *proof.Proof, bytes []byte) (store.Entry, error)
+	// MayAcknowledge, if set, reports whether the member is free to acknowledge a revision that it holds.
+	MayAcknowledge func(proof.Ref) bool
 	// Bytes reads a revision's bytes from the store, and sees to it if they are corrupt.
 	Bytes func(proof.Ref) ([]byte, error)
 	// Pull starts to copy the proofs under a prefix from other peers.

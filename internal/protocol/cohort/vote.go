@@ -271,6 +271,8 @@ func (m *Member) acknowledge(r *wire.Publish) wire.Message {
 		return reply(nil, err)
 	case !e.Held:
 		return reply(nil, wire.ErrMissing)
+	case m.MayAcknowledge != nil && !m.MayAcknowledge(e.Ref):
+		return reply(nil, fmt.Errorf("%w: the bytes came after this member had said that the revision was not saved", wire.ErrInvalid))
 	default:
 		m.release(e.Ref)
 	}

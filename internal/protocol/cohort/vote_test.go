@@ -6,6 +6,7 @@ import (
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
 )
@@ -53,5 +54,20 @@ func TestBytesThatComeAfterTheirProofSurviveAPowerCut(t *testing.T) {
 	disk.Crash()
 	if e, err := disk.Open().Entry(p.Proposal.Ref()); !e.Held {
 		t.Errorf("left with %+v; %v", e, err)
+	}
+}
+
+func TestAMemberKeepsButDoesNotAcknowledgeWhatItHasPromisedNotTo(t *testing.T) {
+	net := prooftest.New(3, 4)
+	c := net.Seat(proof.Prefix{})
+	m := firstMember(net, c, storetest.NewDisk(proof.StoreID{}))
+	open(t, net, c, m)
+	m.MayAcknowledge = func(proof.Ref) bool { return false }
+	p := c.Commit("atlas", 1, []byte("late"))
+	if reply := handle(m, &wire.Publish{Copy: wire.Copy{Proof: *p, Bytes: []byte("late")}}); rpc.Is[*wire.Ack](reply) {
+		t.Error("it acknowledges")
+	}
+	if e, err := m.Store.Entry(p.Proposal.Ref()); !e.Held {
+		t.Errorf("it has not kept the bytes: %v", err)
 	}
 }

@@ -115,7 +115,7 @@ func New(c Config) *Peer {
 		Locate: p.locate, Stamp: p.stamp, Accuse: p.Agent.Accuse, ReportFork: p.Agent.ReportFork, File: p.Agent.FileFindings,
 		Learn: p.learn, FileFork: p.Agent.FileFork, FiledLosses: p.Agent.FiledLosses, SaveFindings: c.SaveFindings,
 	})
-	p.Member.Accept, p.Member.Bytes = p.Repairer.Accept, p.Repairer.Bytes
+	p.Member.Accept, p.Member.MayAcknowledge, p.Member.Bytes = p.Repairer.Accept, p.Repairer.MayAcknowledge, p.Repairer.Bytes
 	p.Agent.Filling = p.Repairer.WakeFetch
 	p.Jobs = p.Repairer.Jobs()
 	return p

@@ -331,6 +331,25 @@ func TestAHandoverCannotBringALossOfWhatWasNeverSaved(t *testing.T) {
 	}
 }
 
+// The other history that ends in such a handover. Three honest members and two liars saved the revision. Two of
+// the three are dead, and the third has lost the bytes. So four members lack the proof, and say that it came late.
+func TestARealLossIsReportedThoughOnlyOneSourceOfAHandoverShowsItsProof(t *testing.T) {
+	w, old := newWorld(t)
+	takeOver(w, old...)
+	saved := w.commit("atlas", 1, 100, old[1:3]...)
+	w.commit("atlas", 2, 100, old...)
+	old[0].give(withoutBytes(saved)...)
+	old[1].dead, old[2].dead = true, true
+	peers := w.rotate(slices.Clone(old[3:])...)
+	for _, p := range peers[4:] {
+		must(0, p.pull(append(old[3:7:7], old[0])))
+	}
+	takeOver(w, peers...)
+	if n := openLosses(w, peers[2:]); n <= w.Genesis.Faults() { // the first two are the liars, who need only act as if they had never seen it
+		t.Errorf("%d honest members report the loss", n)
+	}
+}
+
 // Every member finds the proof of an older revision damaged. Their successors will never know that there was one.
 func TestAProofThatNobodyGivesBackIsReportedAsALoss(t *testing.T) {
 	w, peers := newWorld(t)
@@ -357,9 +376,6 @@ func TestAProofThatNobodyGivesBackIsReportedAsALoss(t *testing.T) {
 
 // One honest member is away while the revision is saved after all, and comes back once its bytes are lost. Two liars say what it says.
 func TestAMemberThatMissedALateSaveCannotHelpLiarsToHideItsLoss(t *testing.T) {
-	if knownbug.Open(t, "repair-32") {
-		return
-	}
 	w, peers := newWorld(t)
 	takeOver(w, peers...)
 	withheld := withholdProof(w, peers)
@@ -379,5 +395,93 @@ func TestAMemberThatMissedALateSaveCannotHelpLiarsToHideItsLoss(t *testing.T) {
 	}
 	if n := openLosses(w, peers[:5]); n <= w.Genesis.Faults() {
 		t.Errorf("%d honest members report the loss of what four of them acknowledged", n)
+	}
+}
+
+func saysNeverSaved(request wire.Message) wire.Message {
+	if m, ok := request.(*wire.AskLateness); ok {
+		return &wire.Latenesses{List: slices.Repeat([]wire.Lateness{wire.NeverSaved}, len(m.Refs))}
+	}
+	return nil
+}
+
+// The promise outlasts a power cut and the bytes. It is not made while the writer may still be sending them, nor for a block's newest revision.
+func TestAMemberThatHasSaidThatARevisionWasLateDoesNotAcknowledgeIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		askedAfter       time.Duration
+		newest           bool
+		says             wire.Lateness
+		thenAcknowledges bool
+	}{
+		"superseded":    {askedAfter: time.Minute, says: wire.Late},
+		"asked at once": {says: wire.MaybeSaved, thenAcknowledges: true},
+		"newest":        {askedAfter: time.Minute, newest: true, says: wire.Late, thenAcknowledges: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, _ := newWorld(t)
+			late, p := w.commit("atlas", 1, 100), w.rotate()[0]
+			if takeOver(w, p); !c.newest {
+				w.commit("atlas", 1, 100, p)
+			}
+			must(p.accept(late.proof, nil, false))
+			must(0, p.store.Sync())
+			w.now = w.now.Add(c.askedAfter)
+			if said := p.Handle(proof.Key{1}, &wire.AskLateness{Refs: []proof.Ref{late.ref()}}).(*wire.Latenesses).List[0]; said != c.says {
+				t.Errorf("it says %v", said)
+			}
+			p.restart()
+			if e := must(p.Accept(late.proof, late.bytes)); !e.Held || p.MayAcknowledge(late.ref()) != c.thenAcknowledges {
+				t.Errorf("it has %+v, and that it may acknowledge is %v", e, !c.thenAcknowledges)
+			}
+		})
+	}
+}
+
+// saveInALaterTerm has a revision found never saved, and then acknowledged by three newcomers and two liars, while the two
+// honest members who found that are away. The newcomers' copies rot. It returns the honest members, with the newcomers first.
+func saveInALaterTerm(w *world, old []*peer) (honest, liars []*peer) {
+	takeOver(w, old...)
+	withheld := withholdProof(w, old)
+	old[0].give(withoutBytes(withheld)...)
+	openLosses(w, old)
+	peers := w.rotate(slices.Clone(old[:4])...)
+	for _, p := range peers[4:] {
+		must(0, p.pull(old[:5]))
+		if must(p.Accept(withheld.proof, withheld.bytes)); !p.MayAcknowledge(withheld.ref()) {
+			w.Fatal("a newcomer does not acknowledge it")
+		}
+		must(0, p.store.Sync())
+		p.disk.Corrupt(withheld.bytes)
+		p.step(scrub)
+	}
+	takeOver(w, peers...)
+	peers[0].lie, peers[1].lie = saysNeverSaved, saysNeverSaved
+	return slices.Concat(peers[4:], peers[2:4]), peers[:2]
+}
+
+func TestNewcomersThatHaveAcknowledgedARevisionDoNotBelieveThatItWasNeverSaved(t *testing.T) {
+	w, old := newWorld(t)
+	honest, _ := saveInALaterTerm(w, old)
+	if n := openLosses(w, honest); n <= w.Genesis.Faults() {
+		t.Errorf("%d honest members report the loss of what three of them acknowledged", n)
+	}
+}
+
+// One of the three who acknowledged it is replaced before it has reported the loss.
+func TestALossIsReportedThoughAMemberThatSavedItLateIsReplacedAtOnce(t *testing.T) {
+	w, old := newWorld(t)
+	honest, liars := saveInALaterTerm(w, old)
+	peers := w.rotate(slices.Concat(liars, honest[1:])...)
+	must(0, peers[6].pull(honest))
+	takeOver(w, peers...)
+	n := openLosses(w, peers[2:])
+	if n < 2 {
+		t.Fatalf("%d report it, though two who acknowledged it are still seated", n)
+	}
+	if knownbug.Open(t, "repair-34") {
+		return
+	}
+	if n <= w.Genesis.Faults() {
+		t.Errorf("%d honest members report the loss of what was saved", n)
 	}
 }

@@ -199,7 +199,7 @@ func (r *Repairer) drop(link rpc.Link, route *wire.Route, refs []proof.Ref, page
 			if aside, err := r.cfg.Store.HasBytesAside(ref); err != nil || aside && proven && !e.Held {
 				return err // no receipt has covered them
 			}
-			return cmp.Or(r.forgetLateness(ref), r.cfg.Store.Remove(ref))
+			return cmp.Or(r.dropLateRecord(ref), r.cfg.Store.Remove(ref))
 		})
 		if err != nil && !gone(err) {
 			return fmt.Errorf("release %v: %w", ref, err)

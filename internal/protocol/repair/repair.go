@@ -188,6 +188,7 @@ type Repairer struct {
 	fetchAlarm, reconcileAlarm, releaseAlarm, bridgeAlarm alarm
 
 	randMu sync.Mutex
+	lateMu sync.RWMutex // orders acknowledgements and changes to a lateRecord
 }
 
 // New returns a Repairer that does nothing until it is called on.
