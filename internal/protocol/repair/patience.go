@@ -17,7 +17,7 @@ const maxWaits = 2 * proof.MaxSigners
 type waits struct {
 	list    []wait    // those who were seated most lately come last
 	seated  int       // how many at the end of the list were seated at counted
-	counted time.Time // when the cohort last answered; zero if it has not since a restart, or did not when last asked
+	counted time.Time // of the last page; zero after a restart, or if the cohort did not answer for it
 }
 
 type wait struct {
@@ -51,9 +51,10 @@ func (w *waits) isOver(id proof.Key, length time.Duration) bool {
 	return i >= 0 && (w.list[i].tries >= maxTries || w.list[i].age >= (maxPatience-1)*length)
 }
 
-// count notes that the cohort has answered for a page, which may be the last of its sweep.
-// The time since the page before counts for those who were seated for both.
-func (w *waits) count(members []proof.Member, last bool, now time.Time, length time.Duration) {
+// seat notes who the members are at a page, given the age of the grace and its length.
+// The time since the page before counts for those who were seated at both, in so far as the grace was over.
+func (w *waits) seat(members []proof.Member, now time.Time, age, length time.Duration) {
+	passed := max(min(now.Sub(w.counted), age-length), 0)
 	var seated []wait
 	for _, m := range members {
 		e, i := wait{member: tagOf(m.ID)}, w.index(m.ID)
@@ -61,11 +62,8 @@ func (w *waits) count(members []proof.Member, last bool, now time.Time, length t
 			e = w.list[i]
 		}
 		if !w.counted.IsZero() && i >= len(w.list)-w.seated {
-			e.age = min(e.age+now.Sub(w.counted), maxPatience*length)
+			e.age = min(e.age+passed, maxPatience*length)
 			e.kept = e.age.Truncate(length / 8)
-		}
-		if last {
-			e.tries = min(e.tries+1, maxTries)
 		}
 		seated = append(seated, e)
 	}
@@ -73,6 +71,13 @@ func (w *waits) count(members []proof.Member, last bool, now time.Time, length t
 		return slices.ContainsFunc(seated, func(s wait) bool { return s.member == e.member })
 	})
 	w.list, w.seated, w.counted = append(former[max(len(former)+len(seated)-maxWaits, 0):], seated...), len(seated), now
+}
+
+// tried counts a sweep for the present members.
+func (w *waits) tried() {
+	for i := len(w.list) - w.seated; i < len(w.list); i++ {
+		w.list[i].tries = min(w.list[i].tries+1, maxTries)
+	}
 }
 
 // interrupt keeps the time until the cohort next answers from counting.

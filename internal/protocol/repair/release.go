@@ -145,6 +145,7 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 func (r *Repairer) surveyPatiently(h *handoff, g *grace, last bool) {
 	ch, length := &h.route.Charter, r.genesis.Timing.Release.Std()
 	h.patient = g.patient(ch.Term, length)
+	g.waits.seat(ch.Members, r.cfg.Now(), g.age, length)
 	for _, m := range ch.Members {
 		if h.patient || !g.waits.isOver(m.ID, length) {
 			h.awaited = append(h.awaited, m.ID)
@@ -154,11 +155,9 @@ func (r *Repairer) surveyPatiently(h *handoff, g *grace, last bool) {
 	if len(h.members) <= r.genesis.Faults() { // it may be this peer that is cut off
 		g.rewind(r.cfg.Now(), length)
 		g.waits.interrupt()
-	} else if h.ripe {
-		if last {
-			g.tries++
-		}
-		g.waits.count(ch.Members, last, r.cfg.Now(), length)
+	} else if last && h.ripe {
+		g.tries++
+		g.waits.tried()
 	}
 }
 

@@ -843,11 +843,46 @@ func TestTheWaitsOfEveryGraceFitInOneNote(t *testing.T) {
 		for seat := range members {
 			members[seat].ID[0] = byte(i + seat)
 		}
-		one.count(members, true, w.now.Add(time.Duration(i)*length), length)
+		one.seat(members, w.now.Add(time.Duration(i)*length), maxPatience*length, length)
+		one.tried()
 	}
 	all := graces(slices.Repeat([]grace{{prefix: proof.BlockID{}.Prefix(64), kept: maxPatience * length, spent: 1 << 62, waits: one}}, maxGraces))
 	if err := peers[0].store.SetNote(gracesNote, codec.Encode(&all)); err != nil || len(one.list) != maxWaits {
 		t.Errorf("with %d waits in each: %v", len(one.list), err)
+	}
+}
+
+// Other cohorts make each sweep take most of a grace, so the wait ends by its time and not by its tries.
+func TestTwoMembersThatStallCostAHolderOneWaitAndOneTimeoutForEachPage(t *testing.T) {
+	w, old := newWorld(t)
+	holder, members, grace := old[0], w.rotate(), w.Genesis.Timing.Release.Std()
+	w.commit("atlas", 1, 100, append(members[2:], holder)...)
+	members[0].dead, members[1].dead = true, true
+	for began, sweep := w.now, grace*9/10; holder.store.Usage().Revisions > 0; {
+		start := w.now
+		for must(holder.Release(holder.link())) == 0 {
+		}
+		if took := w.now.Sub(start); took > callTimeout+time.Second || start.Sub(began) > maxPatience*grace+sweep {
+			t.Fatalf("a sweep began after %v, and took %v", start.Sub(began), took)
+		}
+		w.now = start.Add(sweep)
+	}
+}
+
+// The two honest members say that they have the copy, and find that it has rotted only when they are asked for receipts.
+func TestAHolderWaitsForTheReceiptOfEveryMemberThatClaimsItsCopy(t *testing.T) {
+	w, old := newWorld(t)
+	members := w.rotate()
+	saved, honest := w.commit("atlas", 1, 1000, append(members, old[0])...), members[5:]
+	for _, p := range honest {
+		p.disk.Corrupt(saved.bytes)
+	}
+	w.run(2*w.Genesis.Timing.Release.Std(), release)
+	old[0].wantProofs(0)
+	for _, p := range honest {
+		if _, err := p.store.Bytes(saved.ref()); err != nil {
+			t.Errorf("only the five that may be lying have the bytes: %v", err)
+		}
 	}
 }
 
