@@ -81,7 +81,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"an incomplete term does not wait for leases", "cohort/lapse.go", "out >= h.genesis.Threshold", "true"},
 		{"pending proposals are not carried over", "cohort/merge.go", "s.queue = page.Proposals", ""},
 		{"reservations are not honoured", "cohort/vote.go", "held != nil && !honours(r, ref, held)", "false"},
-		{"a copy is released on too few receipts", "repair/handoff.go", "given) >= t {", "given) >= t-1 {"},
+		{"a copy is released on too few receipts", "repair/handoff.go", "if open >= t &&", "if open >= t-1 &&"},
 		{"two stewards of four can grant a lease", "membership/seats.go", "t.leased >= b.council.Quorum()", "t.leased > faults"},
 		{"a steward that restarts forgets its leases", "stewardship/leases.go", "min(now.Sub(b.opened), ", "min("},
 		{"a write-off is forgotten", "ledger/review.go", "proof.Gap{To: next.writtenOffTo}", "proof.Gap{}"},

@@ -189,9 +189,10 @@ func (h *handoff) challenge() (safe []proof.Ref) {
 	t := h.r.genesis.Threshold
 	m := &wire.Challenge{Nonce: h.r.randomHash()}
 	var pruned []store.Entry
+	var places []int // in the page, of the challenge's holdings
 	for i, e := range h.page {
 		if h.count(i, wire.Has) >= t && h.awaitedSay(h.members, i, wire.Has, wire.Pruned) {
-			m.Holdings = append(m.Holdings, holding(e))
+			m.Holdings, places = append(m.Holdings, holding(e)), append(places, i)
 		} else if h.count(i, wire.Pruned) >= t {
 			pruned = append(pruned, e)
 		}
@@ -206,16 +207,19 @@ func (h *handoff) challenge() (safe []proof.Ref) {
 	for _, member := range h.members {
 		members = append(members, member.Contact)
 	}
-	given := make(map[proof.Key][]proof.Hash)
+	given := make(map[proof.Key]*wire.Receipts)
 	for a := range poll(h.link, members, m, len(members), 3*callTimeout) {
 		reply, err := rpc.As[*wire.Receipts](a)
-		if err == nil && reply.Standing == (wire.Standing{Term: h.route.Charter.Term, Open: true}) && len(reply.Receipts) == len(m.Holdings) {
-			given[a.From.ID] = reply.Receipts
+		if err == nil && reply.Term == h.route.Charter.Term && len(reply.Receipts) == len(m.Holdings) {
+			given[a.From.ID] = reply
 		}
 	}
 	start := h.r.cfg.Now()
 	for i, asked := range m.Holdings {
-		if h.goodReceipts(m, i, given) >= t {
+		proved, open := h.goodReceipts(m, i, given)
+		// An honest member's claim may rest on bytes that have rotted, or are not on its disk yet.
+		answered := func(id proof.Key) bool { return proved[id] || says(h.members, id, places[i], wire.Pruned) }
+		if open >= t && h.allAwaited(answered) {
 			safe = append(safe, asked.Ref)
 		}
 	}
@@ -289,21 +293,23 @@ func (r *Repairer) fetchOrders(link rpc.Link, from proof.Contact, blocks []proof
 	return err
 }
 
-// goodReceipts counts the members that proved the i'th holding of a challenge.
-func (h *handoff) goodReceipts(m *wire.Challenge, i int, given map[proof.Key][]proof.Hash) (n int) {
+// goodReceipts returns the members that proved the i'th holding of a challenge, and how many of them are open.
+func (h *handoff) goodReceipts(m *wire.Challenge, i int, given map[proof.Key]*wire.Receipts) (proved map[proof.Key]bool, open int) {
 	asked := m.Holdings[i]
 	var bytes []byte
 	if asked.Bytes {
 		var err error
 		if bytes, err = h.r.Bytes(asked.Ref); err != nil {
-			return 0
+			return nil, 0
 		}
 		defer pool.Put(bytes)
 	}
-	for member, receipts := range given {
-		if receipts[i] == receipt(m.Nonce, member, asked.Ref, bytes) {
-			n++
+	proved = make(map[proof.Key]bool)
+	for member, reply := range given {
+		proved[member] = reply.Receipts[i] == receipt(m.Nonce, member, asked.Ref, bytes)
+		if proved[member] && reply.Open {
+			open++
 		}
 	}
-	return n
+	return proved, open
 }
