@@ -70,7 +70,7 @@ func (r *Repairer) loadGraces() error {
 		r.releaser.graces = nil // which only makes the grace longer
 	}
 	for i, g := range r.releaser.graces {
-		r.releaser.graces[i].since = r.cfg.Now().Add(-g.kept)
+		r.releaser.graces[i].since, r.releaser.graces[i].tried = r.cfg.Now().Add(-g.kept), r.cfg.Now()
 	}
 	r.releaser.saved = codec.Encode(&r.releaser.graces)
 	return nil
@@ -155,11 +155,14 @@ func (r *Repairer) surveyPatiently(h *handoff, g *grace, last bool) {
 	if len(h.members) <= r.genesis.Faults() { // it may be this peer that is cut off
 		g.rewind(r.cfg.Now(), length)
 		g.waits.interrupt()
-	} else if last && h.ripe {
-		g.tries++
+	} else if last && h.ripe && r.cfg.Now().Sub(g.tried) >= r.leastRest() {
+		g.tries, g.tried = g.tries+1, r.cfg.Now()
 		g.waits.tried()
 	}
 }
+
+// leastRest is the shortest that [Repairer.jitter] makes the rest between sweeps. One that something wakes sooner does not count as a try.
+func (r *Repairer) leastRest() time.Duration { return r.genesis.Timing.Reconcile.Std() / 2 * 3 / 4 }
 
 // drop removes copies that route's term has vouched for, unless a newer term is
 // known by now. Were receipts to outlive their term, two generations could each

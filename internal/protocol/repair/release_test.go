@@ -886,6 +886,24 @@ func TestAHolderWaitsForTheReceiptOfEveryMemberThatClaimsItsCopy(t *testing.T) {
 	}
 }
 
+// Five liars give receipts, and the two honest members are away for a few sweeps' time. Meanwhile the holder's other seats keep changing.
+func TestSweepsThatComeInQuickTurnDoNotUseUpAHoldersWait(t *testing.T) {
+	w, old := newWorld(t)
+	w.Genesis.Timing.Reconcile, w.Genesis.Timing.Release = 60*w.Genesis.Timing.Reconcile, 60*w.Genesis.Timing.Release
+	holder, members := old[0], w.rotate()
+	saved, honest := w.commit("atlas", 1, 100, append(members[:5:5], holder)...), members[5:]
+	honest[0].dead, honest[1].dead = true, true
+	w.run(w.Genesis.Timing.Release.Std(), release)
+	for range 60 {
+		holder.Wake()
+		w.run(w.Genesis.Timing.Reconcile.Std()/60, release)
+	}
+	honest[0].dead, honest[1].dead = false, false
+	w.run(w.Genesis.Timing.Reconcile.Std(), release)
+	holder.wantProofs(0)
+	w.wantHeld(honest, saved)
+}
+
 // refuseOffers has some members say that they are full.
 func refuseOffers(members []*peer) {
 	for _, p := range members {

@@ -75,6 +75,7 @@ type grace struct {
 	seen   bool          // in this sweep
 	age    time.Duration // when last seen
 	tries  int           // sweeps since it ended, in which the cohort has answered
+	tried  time.Time     // when the last of those was counted, or the peer started
 	spent  proof.Term    // the term in which the holder has stopped waiting for the last members, if it has
 	waits  waits         // for each member, which may outlast the one for the cohort
 
