@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** Surveys and challenges hear every member until its call ends. Once the grace is over, every open member that does not have a copy is offered it before anything is dropped. One try proved too little: see [repair-24](repair-24.md).
 
-**Cost.** A silent member costs each page of strays a timeout of 3 s for each survey. After the grace, a stand-in in a bare seat is sent the bytes too.
+**Cost.** A silent member costs each page of strays a timeout of 3 s for each survey, but see [repair-36](repair-36.md). After the grace, a stand-in in a bare seat is sent the bytes too.
 
 **Test.** `TestAHolderKeepsItsCopyUntilTheHonestMembersHaveBeenOfferedIt`, `TestTwoQuickLiarsCannotKeepAHolderFromEverReleasing` and `TestAHolderOffersItsBytesToMembersThatExpectThemBeforeItDropsThem` in `internal/protocol/repair`.

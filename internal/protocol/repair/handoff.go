@@ -2,6 +2,7 @@ package repair
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -29,9 +30,10 @@ type handoff struct {
 	awaited []proof.Key
 	patient bool // the wait for the cohort as a whole goes on, so all are awaited
 
-	members []surveyed    // those that answered under route's term
-	takers  []*taker      // those that have been offered something
-	rest    time.Duration // that the pacer wants after checking their receipts
+	asked   []proof.Contact // the members that are surveyed
+	members []surveyed      // those that answered under route's term
+	takers  []*taker        // those that have been offered something
+	rest    time.Duration   // that the pacer wants after checking their receipts
 }
 
 type surveyed struct {
@@ -52,10 +54,11 @@ func (h *handoff) survey() {
 }
 
 // ask returns the answers to a survey that are given under the route's term.
-// It hears every member, since the quickest may be the liars.
+// It hears every member that it asks, since the quickest may be the liars.
 func (h *handoff) ask(m *wire.Survey) (members []surveyed) {
-	everyone := h.r.others(h.route)
+	everyone := h.asked
 	for a := range poll(h.link, everyone, m, len(everyone), callTimeout) {
+		h.r.releaser.silent[a.From.ID] = errors.Is(a.Err, rpc.ErrUnreachable)
 		s, err := rpc.As[*wire.Surveyed](a)
 		if err == nil && s.Term == h.route.Charter.Term && len(s.Custody) == len(m.Holdings) {
 			members = append(members, surveyed{a.From, s})

@@ -24,6 +24,8 @@ type releaser struct {
 	after  proof.Ref // the sweep's place; zero between sweeps
 	graces graces
 	saved  []byte // graces as the store has them; nil until read
+
+	silent map[proof.Key]bool // the members that have let their last survey in this sweep time out
 }
 
 // Release deals with one page of strays, the copies that lie outside this peer's
@@ -42,6 +44,7 @@ func (r *Repairer) Release(link rpc.Link) (time.Duration, error) {
 	rest := r.jitter(r.genesis.Timing.Reconcile.Std() / 2)
 	if !found {
 		state.after = proof.Ref{}
+		clear(state.silent)
 		state.graces.endSweep()
 		// Wake for the end of a grace, but not for each of many that end close together.
 		ripening := state.graces.ripening(r.cfg.Now(), r.genesis.Timing.Release.Std())
@@ -151,6 +154,7 @@ func (r *Repairer) surveyPatiently(h *handoff, g *grace, last bool) {
 			h.awaited = append(h.awaited, m.ID)
 		}
 	}
+	h.asked = r.worthAsking(h)
 	h.survey()
 	if len(h.members) <= r.genesis.Faults() { // it may be this peer that is cut off
 		g.rewind(r.cfg.Now(), length)
@@ -159,6 +163,18 @@ func (r *Repairer) surveyPatiently(h *handoff, g *grace, last bool) {
 		g.tries, g.tried = g.tries+1, r.cfg.Now()
 		g.waits.tried()
 	}
+}
+
+// worthAsking leaves out the members that have been silent in this sweep, unless the page is using up their wait or cannot do without them.
+// So outside its wait, a member that stalls costs a sweep one timeout, however many pages and cohorts there are.
+func (r *Repairer) worthAsking(h *handoff) []proof.Contact {
+	asked := slices.DeleteFunc(r.others(h.route), func(m proof.Contact) bool {
+		return r.releaser.silent[m.ID] && !(h.ripe && slices.Contains(h.awaited, m.ID))
+	})
+	if len(asked) < r.genesis.Threshold {
+		return r.others(h.route)
+	}
+	return asked
 }
 
 // leastRest is the shortest that [Repairer.jitter] makes the rest between sweeps. One that something wakes sooner does not count as a try.

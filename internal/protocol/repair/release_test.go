@@ -852,18 +852,19 @@ func TestTheWaitsOfEveryGraceFitInOneNote(t *testing.T) {
 	}
 }
 
-// Other cohorts make each sweep take most of a grace, so the wait ends by its time and not by its tries.
-func TestTwoMembersThatStallCostAHolderOneWaitAndOneTimeoutForEachPage(t *testing.T) {
+// The strays fill four pages. Other cohorts make sweeps rare, so the wait ends by its time and not by its tries.
+func TestOutsideTheirWaitMembersThatStallCostASweepOneTimeout(t *testing.T) {
 	w, old := newWorld(t)
 	holder, members, grace := old[0], w.rotate(), w.Genesis.Timing.Release.Std()
-	w.commit("atlas", 1, 100, append(members[2:], holder)...)
+	w.fill("block", 3*wire.MaxHoldings+1, 0, append(members[2:], holder)...)
 	members[0].dead, members[1].dead = true, true
-	for began, sweep := w.now, grace*9/10; holder.store.Usage().Revisions > 0; {
+	for began, sweep := w.now, grace*7/10; holder.store.Usage().Revisions > 0; {
 		start := w.now
 		for must(holder.Release(holder.link())) == 0 {
 		}
-		if took := w.now.Sub(start); took > callTimeout+time.Second || start.Sub(began) > maxPatience*grace+sweep {
-			t.Fatalf("a sweep began after %v, and took %v", start.Sub(began), took)
+		age, took := start.Sub(began), w.now.Sub(start)
+		if waiting := age > grace && age < maxPatience*grace; waiting != (took > 2*callTimeout) || age > maxPatience*grace+sweep {
+			t.Fatalf("a sweep began after %v, and took %v", age, took)
 		}
 		w.now = start.Add(sweep)
 	}

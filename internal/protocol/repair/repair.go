@@ -197,6 +197,7 @@ func New(c Config) *Repairer {
 	r := &Repairer{
 		cfg:        c,
 		genesis:    c.Verifier.Genesis(),
+		releaser:   releaser{silent: make(map[proof.Key]bool)},
 		auditor:    auditor{met: recent.New[proof.Key, uint64](maxMet)},
 		health:     flow.NewPeers(maxMet),
 		missed:     recent.New[proof.Ref, time.Time](2 * maxMissed),

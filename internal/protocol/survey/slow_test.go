@@ -9,6 +9,7 @@ import (
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -315,5 +316,26 @@ func TestTheDashboardSeesAWhollyDeadCohortWithTheStewardsDown(t *testing.T) {
 	}
 	if s := must(w.Glance(w.linkFor(dashboardTime, nil))); s.State != Damaged {
 		t.Errorf("%+v", s.Verdict)
+	}
+}
+
+func TestALeaverDoesNotWaitForMembersThatStallToSayThatATermIsOpen(t *testing.T) {
+	for stalling, want := range map[int]bool{2: true, 3: false} {
+		w := withoutStewards(0)
+		for i, p := range w.peers {
+			honest := w.lies[p.ID]
+			w.lies[p.ID] = func(request wire.Message) wire.Message {
+				if !rpc.Is[*wire.Query](request) {
+					return honest(request)
+				} else if i < stalling {
+					return nil
+				}
+				return &wire.Head{Standing: wire.Standing{Term: w.Routes.Known(proof.BlockID{}).Charter.Term, Open: true}}
+			}
+		}
+		got := w.TakenOver(w.link, proof.Prefix{}, proof.Key{9})
+		if took := w.link.Now().Sub(w.Now.Std()); got != want || got && took > time.Second {
+			t.Errorf("with %d that stall it is %v, after %v", stalling, got, took)
+		}
 	}
 }

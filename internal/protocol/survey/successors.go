@@ -14,16 +14,23 @@ func (s Surveyor) TakenOver(link rpc.Link, prefix proof.Prefix, peer proof.Key) 
 		if err != nil || route.Charter.Seat(peer) >= 0 || route.Charter.Incomplete() {
 			return false
 		}
-		open := 0
-		poll(link, route.Contacts(), &wire.Query{Block: at}, func(a rpc.Answer) {
-			if head, err := rpc.As[*wire.Head](a); err == nil && head.Standing == (wire.Standing{Term: route.Charter.Term, Open: true}) {
-				open++
-			}
-		})
-		if open < s.Verifier.Genesis().Threshold {
+		if !s.isOpen(link, route) {
 			return false
 		}
 		at, more = route.Charter.Prefix.Next()
 	}
 	return true
+}
+
+// isOpen reports whether t members have a route's term open. It waits for no more than that.
+func (s Surveyor) isOpen(link rpc.Link, route *wire.Route) bool {
+	p, query, needed := poller{link: link}, &wire.Query{Block: route.Charter.Prefix.First()}, s.Verifier.Genesis().Threshold
+	for _, member := range route.Contacts() {
+		p.ask(member, query, shortLimit, func(a rpc.Answer) {
+			head, err := rpc.As[*wire.Head](a)
+			needed -= count(err == nil && head.Standing == wire.Standing{Term: route.Charter.Term, Open: true})
+		})
+	}
+	p.run(func() bool { return needed == 0 || p.idle() })
+	return needed == 0
 }
