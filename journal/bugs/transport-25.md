@@ -1,15 +1,13 @@
 # transport-25: A node that listens on QUIC holds 750 KB for each connection of a stranger's
 
-Status: open. It is what is left of [admitted-3](admitted-3.md).
+Status: fixed. It was what was left of [admitted-3](admitted-3.md).
 
-**How it showed.** A node that was told to listen on QUIC took in 149 MiB from 200 connections whose streams it left unread. One address may open a thousand.
+**How it showed.** A node that was told to listen on QUIC took in 149 MiB from 200 connections whose streams it left unread. One address could open a thousand. Any node also kept as many connections as it was led to dial at QUIC addresses.
 
-**Cause.** QUIC takes in a window for each connection whether or not it is read, and no pool counts that. The window can grow to 15 MB if the stream is read at first.
+**Cause.** QUIC takes in a window for each connection whether or not it is read, and no pool counted that. The window could grow to 15 MB if the stream was read at first.
 
-**Fix.** None yet. libp2p neither lets us set the first window nor says how full it is. To charge every connection for a whole window would leave room for about 40, and strangers could then keep honest callers out.
+**Fix.** No window grows. QUIC's connections have pools of their own: 64 places for strangers who call, 64 for strangers whom the node calls, and as many for known nodes. The connection that moves least makes way for a new one. A caller must prove its address, and its handshake is rationed before it begins.
 
-**Cost.** None.
+**Cost.** A QUIC connection takes a round trip more to open, and carries at most 768 KB in each round trip. A crowd that comes by QUIC evicts itself; TCP is not touched. The bound is on the streams' bytes, and the library takes several times as much memory for bytes that come in very small frames.
 
-**Test.** `TestStreamsThatAreLeftUnreadOnQUICTakeLittleMemory` in `internal/transport/p2p`, marked as expected to fail.
-
-**Meanwhile.** A stranger can use up the memory of a node that you have given a `quic-v1` address to listen on; keep to TCP addresses, which are the default.
+**Test.** `TestStreamsThatAreLeftUnreadOnQUICTakeLittleMemory` and `TestIdleQUICConnectionsMakeWayInBothDirections` in `internal/transport/p2p`.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -59,15 +60,29 @@ func (g *gate) OpenConnection(dir network.Direction, _ bool, addr ma.Multiaddr) 
 	if dir == network.DirOutbound {
 		return &network.NullScope{}, nil
 	}
-	now, account := time.Now(), site.Account(IP(addr))
-	if _, public := site.Of(IP(addr)); !public {
-		rand.Read(account.ID[:]) // a private address may be a whole crowd's, so each connection counts by itself
-	} else if !g.handshakes.Take(now, account) {
-		g.counters.Count(flow.NoHandshake)
+	if !g.mayShakeHands(IP(addr)) {
 		return nil, errAtLimit
 	}
+	return g.admit(IP(addr))
+}
+
+// mayShakeHands takes a handshake out of an address's ration. A private address has none.
+func (g *gate) mayShakeHands(ip netip.Addr) bool {
+	if _, public := site.Of(ip); public && !g.handshakes.Take(time.Now(), site.Account(ip)) {
+		g.counters.Count(flow.NoHandshake)
+		return false
+	}
+	return true
+}
+
+// admit finds a place among the strangers for a connection.
+func (g *gate) admit(ip netip.Addr) (network.ConnManagementScope, error) {
+	account := site.Account(ip)
+	if _, public := site.Of(ip); !public {
+		rand.Read(account.ID[:]) // a private address may be a whole crowd's, so each connection counts by itself
+	}
 	a := &admission{gate: g, stranger: flow.Hold{Account: account}}
-	if !g.connections.Take(now, &a.stranger, 1) {
+	if !g.connections.Take(time.Now(), &a.stranger, 1) {
 		g.counters.Count(flow.NoConnection)
 		return nil, errAtLimit
 	}
@@ -84,7 +99,7 @@ func (h *Host) Suspect(addr ma.Multiaddr) {
 
 // An admission is one connection's place: among the strangers', until it turns out to be a known node's.
 type admission struct {
-	network.NullScope
+	fixedWindow
 	gate            *gate
 	stranger, known flow.Hold
 }

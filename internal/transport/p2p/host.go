@@ -9,7 +9,6 @@ package p2p
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -33,10 +32,7 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/net/swarm"
 	"github.com/libp2p/go-libp2p/p2p/net/upgrader"
 	"github.com/libp2p/go-libp2p/p2p/protocol/autonatv2"
-	libp2pquic "github.com/libp2p/go-libp2p/p2p/transport/quic"
-	"github.com/libp2p/go-libp2p/p2p/transport/quicreuse"
 	ma "github.com/multiformats/go-multiaddr"
-	"github.com/quic-go/quic-go"
 	"golang.org/x/time/rate"
 
 	"lanternpost.org/lanternpost/internal/flow"
@@ -218,26 +214,6 @@ func (h *Host) forgetIfGone(id peer.ID) {
 	if len(h.swarm.ConnsToPeer(id)) == 0 {
 		h.swarm.Peerstore().RemovePeer(id)
 	}
-}
-
-func (h *Host) addQUIC(key crypto.PrivKey, gate *gate) error {
-	// The key that resets connections must outlast a restart, to end the old ones.
-	secret, err := key.Sign([]byte("lanternpost/quic-reset"))
-	if err != nil {
-		return err
-	}
-	var tokenKey quic.TokenGeneratorKey
-	rand.Read(tokenKey[:])
-	sockets, err := quicreuse.NewConnManager(quic.StatelessResetKey(secret[32:]), tokenKey)
-	if err != nil {
-		return err
-	}
-	h.closers = slices.Insert(h.closers, 0, io.Closer(sockets)) // to outlast the swarm's connections
-	t, err := libp2pquic.NewTransport(key, sockets, nil, nil, gate, libp2pquic.WithTLSIdentityOption(timeless()))
-	if err != nil {
-		return err
-	}
-	return h.swarm.AddTransport(t)
 }
 
 // Close closes every connection. It must be called only once.

@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"bytes"
+	"io"
 	"log/slog"
 	"runtime"
 	"sync"
@@ -11,7 +12,6 @@ import (
 
 	ma "github.com/multiformats/go-multiaddr"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -91,9 +91,6 @@ func TestAcceptedStreamsThatAreLeftUnreadTakeLittleMemory(t *testing.T) {
 // QUIC takes in a window for each connection. One address may open a thousand.
 func TestStreamsThatAreLeftUnreadOnQUICTakeLittleMemory(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "transport-25") {
-		return
-	}
 	const connections, most = 200, 100 << 20
 	identity := proof.NewSecret()
 	host, err := New(Config{
@@ -123,5 +120,55 @@ func TestStreamsThatAreLeftUnreadOnQUICTakeLittleMemory(t *testing.T) {
 	}
 	if sending.Wait(); taken.Load() > most && host.Connections() == connections {
 		t.Errorf("%d connections of a stranger's hold %d MiB", connections, taken.Load()>>20)
+	}
+}
+
+// startOnQUIC starts a host that listens on QUIC alone, and hands its streams to accept.
+func startOnQUIC(t *testing.T, accept func(Stream)) (*Host, proof.Contact) {
+	identity := proof.NewSecret()
+	h, err := New(Config{
+		Identity: identity, Listen: []string{"/ip4/127.0.0.1/udp/0/quic-v1"}, MaxConnections: 1000,
+		Accept:   func(_ proof.Key, _ ma.Multiaddr, _ wire.Class, s Stream) { accept(s) },
+		Bypassed: func(proof.Key) {}, Counters: new(flow.Counters), Log: slog.New(slog.DiscardHandler),
+	})
+	must(t, err)
+	t.Cleanup(func() { h.Close() })
+	return h, proof.Contact{ID: identity.Key(), Addrs: h.Addrs()}
+}
+
+func echo(s Stream) { go io.Copy(s, s) }
+
+// echoes returns nil if a byte that is sent to a node comes back.
+func echoes(from *Host, to proof.Contact) error {
+	s, err := from.Open(to, wire.Read)
+	if err != nil {
+		return err
+	}
+	s.SetReadDeadline(time.Now().Add(dialTimeout))
+	s.Write([]byte{1})
+	_, err = io.ReadFull(s, make([]byte, 1))
+	return err
+}
+
+// Any node can be made to dial QUIC, by a guide that names such addresses.
+func TestIdleQUICConnectionsMakeWayInBothDirections(t *testing.T) {
+	slow.Test(t)
+	for _, direction := range []string{"in", "out"} {
+		victim, at := startOnQUIC(t, echo)
+		connect := func() error {
+			stranger, there := startOnQUIC(t, echo)
+			if direction == "in" {
+				return echoes(stranger, at)
+			}
+			return echoes(victim, there)
+		}
+		for range maxQUICConnections + 20 {
+			connect()
+		}
+		time.Sleep(time.Second)
+		if err := connect(); err != nil {
+			t.Errorf("%s: a newcomer is told: %v", direction, err)
+		}
+		eventually(t, "the connections are few", func() bool { return victim.Connections() <= maxQUICConnections })
 	}
 }
