@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -148,9 +147,6 @@ func TestFalseAddressesDoNotHoldUpAStreamToTheRightOne(t *testing.T) {
 
 // The same holds when guides name many nodes at such addresses.
 func TestManyFalseAddressesDoNotHoldUpAStreamToTheRightOne(t *testing.T) {
-	if knownbug.OpenTimed(t, "transport-24") {
-		return
-	}
 	const timeout = 4 * time.Second
 	member, reader := server(t, library), start(t, Config{StreamsOnly: true}, nil)
 	for range 3 * 7 { // three cohorts

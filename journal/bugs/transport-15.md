@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** That limit is now the same as the one on all dials together, which is 160. Calls by datagram and direct streams never pooled addresses.
 
-**Cost.** Liars who name 160 mute addresses within five seconds can still delay a reader's dials by that long, where UDP is blocked ([transport-24](transport-24.md)).
+**Cost.** None. Liars who named 160 mute addresses could still delay a reader's dials, until [transport-24](transport-24.md) replaced both limits.
 
 **Test.** `TestFalseAddressesDoNotHoldUpAStreamToTheRightOne` in `internal/transport`.

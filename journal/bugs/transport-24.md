@@ -1,15 +1,13 @@
 # transport-24: Guides that name 160 mute addresses hold up a reader's other dials for five seconds
 
-Status: open. It is what is left of [transport-15](transport-15.md).
+Status: fixed. It was what was left of [transport-15](transport-15.md).
 
-**How it showed.** A reader whose calls go by stream was sent to 21 nodes with eight mute addresses each. Its next call, to an honest member's true address, timed out after 4 s.
+**How it showed.** A reader whose calls go by stream was sent to 21 nodes with eight mute addresses each. Its next call, to an honest member's true address, timed out after 4 s. One mute relay or one mute host name did the same to the member that it was named for, and 64 false addresses could push the true one out of libp2p's pool.
 
-**Cause.** libp2p makes at most 160 TCP dials at once, in the order in which they were asked for, and a mute address holds its place for 5 s.
+**Cause.** libp2p makes at most 160 TCP dials at once, in the order in which they were asked for, and a mute address holds its place for 5 s. It also tries a node's relays one after another, looks up all of its names before it dials, and drops the address that expires soonest, which was the newest.
 
-**Fix.** None yet. The library takes that limit only from the environment, and a higher one would only need more addresses. A real fix must share the dials out by who named the address, which the transport is not told.
+**Fix.** We lift the library's limits and keep our own, over TCP, QUIC and direct streams alike. It has room for 1,024 dials, and beyond that the oldest is given up for a new one once it has had a second. Relays are dialled side by side. Each caller looks up its own names. The pool drops the address that was named longest ago.
 
-**Cost.** None.
+**Cost.** While over 1,024 dials are wanted, one that needs more than a second can fail, and a new one waits a second for each 1,024 ahead of it. A process with under 8,192 descriptors has room for fewer. The program sets `LIBP2P_SWARM_FD_LIMIT` in its own environment, and no longer dials `/dnsaddr` addresses, which none of our nodes announces.
 
-**Test.** `TestManyFalseAddressesDoNotHoldUpAStreamToTheRightOne` in `internal/transport`, marked as expected to fail.
-
-**Meanwhile.** Where UDP is blocked, lying peers can make a read slow or make it time out; try it again, or let UDP through.
+**Test.** `TestManyFalseAddressesDoNotHoldUpAStreamToTheRightOne` in `internal/transport`, and the four tests of `dials_test.go` in `internal/transport/p2p`, such as `TestAMuteRelayDoesNotHoldUpTheTrueOne`.

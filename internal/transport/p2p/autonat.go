@@ -25,8 +25,7 @@ import (
 const (
 	// dialBackTimeout allows for a lost SYN, which is sent again after a second.
 	dialBackTimeout = 3 * time.Second
-	// maxDialBacks may run for strangers, and as many for known nodes. Beyond
-	// 160 in all they would wait in the swarm, and time out as if nobody were there.
+	// maxDialBacks may run for strangers, and as many for known nodes.
 	maxDialBacks = 64
 )
 
@@ -41,7 +40,7 @@ func (h *Host) addAutoNAT() error {
 	if err != nil {
 		return err
 	}
-	if err := dialer.swarm.AddTransport(hostTCP{t, h.ctx}); err != nil {
+	if err := dialer.swarm.AddTransport(hostTCP{t, h.ctx, newDialLimiter(2 * maxDialBacks)}); err != nil {
 		return err
 	}
 	// Five identities could use up the library's limits, so a rationedHost keeps

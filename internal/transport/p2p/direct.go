@@ -50,7 +50,7 @@ func (h *Host) openDirect(id proof.Key, addrs []ma.Multiaddr) (s Stream, err err
 			case <-time.After(time.Duration(i) * headStart):
 			case <-ctx.Done():
 			}
-			stream, err := h.dialDirect(ctx, id, addr)
+			stream, err := limited(ctx, h.dials, func(ctx context.Context) (Stream, error) { return h.dialDirect(ctx, id, addr) })
 			attempts <- attempt{stream, err}
 		}()
 	}

@@ -48,10 +48,6 @@ const (
 	sweepInterval = 15 * time.Second
 )
 
-// libp2p pools all the addresses that it is given for one node, and dials only so many at once. A guide's word
-// needs no trust, so there must be room for the true addresses beside the mute ones of every guide that a reader asks.
-func init() { swarm.DefaultPerPeerRateLimit = swarm.ConcurrentFdDials }
-
 // A Stream is a reliable, authenticated, two-way channel to one node.
 // Close abandons whatever is unsent.
 type Stream interface {
@@ -89,6 +85,7 @@ type Config struct {
 type Host struct {
 	config  Config
 	gate    *gate
+	dials   dialLimiter
 	swarm   *swarm.Swarm
 	libp2p  bareHost
 	closers []io.Closer
@@ -133,6 +130,7 @@ func (h *Host) assemble() (err error) {
 		return err
 	}
 	h.gate = newGate(affordable(h.config.MaxConnections), h.config.Knows, h.config.Counters)
+	h.dials = newDialLimiter(affordableDials())
 	var up transport.Upgrader
 	if h.libp2p, up, err = h.newSwarm(h.config.Identity, dialTimeout); err != nil {
 		return err
@@ -260,7 +258,13 @@ func (h *Host) Open(to proof.Contact, class wire.Class) (Stream, error) {
 	}
 	ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
 	defer cancel()
-	h.swarm.Peerstore().AddAddrs(peerID(to.ID), parseAddrs(to.Addrs), dialTimeout)
+	if len(h.swarm.ConnsToPeer(peerID(to.ID))) > 0 { // no lookup may delay a stream that needs no dial
+		ctx := network.WithAllowLimitedConn(network.WithNoDial(ctx, "connected"), "relayed")
+		if s, err := h.libp2p.NewStream(ctx, peerID(to.ID), protocolOf(class)); err == nil {
+			return abruptStream{s}, nil
+		}
+	}
+	h.learn(ctx, to)
 	s, err := h.libp2p.NewStream(network.WithAllowLimitedConn(ctx, "relayed"), peerID(to.ID), protocolOf(class))
 	if dial := (*swarm.DialError)(nil); errors.As(err, &dial) && len(dial.DialErrors) > 0 {
 		err = dial.DialErrors[0].Cause // the whole takes several lines

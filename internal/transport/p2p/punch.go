@@ -16,7 +16,7 @@ import (
 	manet "github.com/multiformats/go-multiaddr/net"
 )
 
-// maxPunches bounds the dials that others can cause, to a tenth of what the swarm makes at once.
+// maxPunches bounds the dials that others can cause.
 const maxPunches = 16
 
 // addPunching starts libp2p's DCUtR, which replaces a relayed connection with a direct one.

@@ -84,7 +84,7 @@ type quicTransport struct {
 }
 
 func (t quicTransport) Dial(ctx context.Context, to ma.Multiaddr, id peer.ID) (transport.CapableConn, error) {
-	c, err := t.Transport.Dial(ctx, to, id)
+	c, err := limited(ctx, t.host.dials, func(ctx context.Context) (transport.CapableConn, error) { return t.Transport.Dial(ctx, to, id) })
 	if err != nil {
 		return nil, err
 	}

@@ -104,7 +104,12 @@ func (h *Host) candidates(preferred []proof.Contact) (list []proof.Contact) {
 
 // dial makes sure of a connection that crosses no relay.
 func (h *Host) dial(c proof.Contact) error {
-	h.swarm.Peerstore().AddAddrs(peerID(c.ID), parseAddrs(c.Addrs), dialTimeout)
+	if h.swarm.Connectedness(peerID(c.ID)) == network.Connected {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
+	defer cancel()
+	h.learn(ctx, c)
 	return h.dialUnrelayed(h.ctx, h.swarm, peerID(c.ID))
 }
 

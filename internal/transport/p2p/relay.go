@@ -50,14 +50,30 @@ func (h *Host) addRelaying(up transport.Upgrader) error {
 		}
 		h.closers = append(h.closers, service)
 	}
-	if h.config.Relays != nil {
-		return circuit.AddTransport(choosyHost{h.libp2p}, up)
-	}
-	dialOnly, err := circuit.New(h.libp2p, up)
+	client, err := circuit.New(choosyHost{h.libp2p}, up)
 	if err != nil {
 		return err
 	}
-	return h.swarm.AddTransport(dialOnly)
+	if err := h.swarm.AddTransport(circuitTransport{client, h.libp2p, up}); err != nil || h.config.Relays == nil {
+		return err
+	}
+	client.Start()
+	return h.swarm.Listen(ma.StringCast("/p2p-circuit"))
+}
+
+// A circuitTransport makes each dial with a client of its own. One client tries a node's relays one after another, so a mute one would hold up the rest.
+type circuitTransport struct {
+	*circuit.Client
+	host host.Host
+	up   transport.Upgrader
+}
+
+func (t circuitTransport) Dial(ctx context.Context, via ma.Multiaddr, id peer.ID) (transport.CapableConn, error) {
+	client, err := circuit.New(t.host, t.up) // it starts nothing, and so need not be closed
+	if err != nil {
+		return nil, err
+	}
+	return client.Dial(ctx, via, id)
 }
 
 // chosenKey is where the peerstore keeps that we have asked a node to relay for us.

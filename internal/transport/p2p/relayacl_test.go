@@ -7,7 +7,6 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/transport"
-	circuit "github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/client"
 	ma "github.com/multiformats/go-multiaddr"
 
 	"lanternpost.org/lanternpost/proof"
@@ -67,7 +66,7 @@ func TestStrangersCannotTakeARelay(t *testing.T) {
 
 	via := ma.StringCast(contact.Addrs[0] + "/p2p/" + peerID(contact.ID).String() + "/p2p-circuit")
 	dial := func(from *Host) (transport.CapableConn, error) {
-		return from.swarm.TransportForDialing(via).(*circuit.Client).Dial(t.Context(), via, peerID(hidden))
+		return from.swarm.TransportForDialing(via).Dial(t.Context(), via, peerID(hidden))
 	}
 	hog := start(Config{})
 	for i := range maxCircuits + 1 {

@@ -20,20 +20,23 @@ func (h *Host) addTCP(up transport.Upgrader, gate *gate) error {
 	if err != nil {
 		return err
 	}
-	return h.swarm.AddTransport(hostTCP{t, h.ctx})
+	return h.swarm.AddTransport(hostTCP{t, h.ctx, h.dials})
 }
 
 // A hostTCP's dials fail as soon as the host is closed.
 type hostTCP struct {
 	*tcp.TcpTransport
-	open context.Context
+	open  context.Context
+	dials dialLimiter
 }
 
 func (t hostTCP) DialWithUpdates(ctx context.Context, to ma.Multiaddr, id peer.ID, updates chan<- transport.DialUpdate) (transport.CapableConn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(t.open, cancel)()
-	return t.TcpTransport.DialWithUpdates(ctx, to, id, updates)
+	return limited(ctx, t.dials, func(ctx context.Context) (transport.CapableConn, error) {
+		return t.TcpTransport.DialWithUpdates(ctx, to, id, updates)
+	})
 }
 
 // dialer makes connections whose local port can be used again to punch a hole.

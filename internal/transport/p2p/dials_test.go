@@ -1,0 +1,108 @@
+package p2p
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	ma "github.com/multiformats/go-multiaddr"
+
+	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
+)
+
+func TestTheOldestDialMakesWayOnlyWhenThereIsNoRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter, began := newDialLimiter(2), time.Now()
+		var dials sync.WaitGroup
+		dial := func(needs, wantEnd time.Duration, wantErr error) {
+			dials.Go(func() {
+				_, err := limited(t.Context(), limiter, func(ctx context.Context) (any, error) {
+					select {
+					case <-time.After(needs):
+					case <-ctx.Done():
+					}
+					return nil, ctx.Err()
+				})
+				if ended := time.Since(began); err != wantErr || ended != wantEnd {
+					t.Errorf("a dial that needs %v ended at %v with: %v", needs, ended, err)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		dial(time.Hour, dialGrace, context.Canceled)
+		dial(4*time.Second, 4*time.Second+time.Millisecond, nil)
+		dial(time.Millisecond, dialGrace+time.Millisecond, nil)
+		dials.Wait()
+		if synctest.Wait(); len(limiter.places) > 0 {
+			t.Error("a place was not given back")
+		}
+	})
+}
+
+func startHost(t *testing.T, c Config) (*Host, proof.Key) {
+	c.Identity, c.MaxConnections = proof.NewSecret(), testConnections
+	c.Accept = func(_ proof.Key, _ ma.Multiaddr, _ wire.Class, s Stream) { echo(s) }
+	c.Bypassed, c.Counters, c.Log = func(proof.Key) {}, new(flow.Counters), slog.New(slog.DiscardHandler)
+	h, err := New(c)
+	must(t, err)
+	t.Cleanup(func() { h.Close() })
+	return h, c.Identity.Key()
+}
+
+func muteAddr(t *testing.T) string {
+	mute, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { mute.Close() })
+	return fmt.Sprint("/ip4/127.0.0.1/tcp/", mute.Addr().(*net.TCPAddr).Port)
+}
+
+// wantPromptDespite calls a node at false addresses, and then at its true ones.
+func wantPromptDespite(t *testing.T, node proof.Contact, lies ...[]string) {
+	reader, _ := startHost(t, Config{})
+	for _, lie := range lies {
+		go reader.Open(proof.Contact{ID: node.ID, Addrs: lie}, wire.Read)
+	}
+	time.Sleep(300 * time.Millisecond)
+	began := time.Now()
+	if err := echoes(reader, node); err != nil || time.Since(began) > dialTimeout/2 {
+		t.Errorf("the call to the true address ended after %v with: %v", time.Since(began).Round(time.Millisecond), err)
+	}
+}
+
+func TestAMuteRelayDoesNotHoldUpTheTrueOne(t *testing.T) {
+	_, relay := startPeer(t, proof.NewSecret())
+	hidden, id := startHost(t, Config{Relays: func() []proof.Contact { return []proof.Contact{relay} }})
+	hidden.reserve(nil)
+	lie := circuitVia(proof.Contact{ID: proof.NewSecret().Key(), Addrs: []string{muteAddr(t)}})
+	wantPromptDespite(t, proof.Contact{ID: id, Addrs: hidden.Addrs()}, []string{lie.String()})
+}
+
+// In these tests no name server answers.
+func init() {
+	net.DefaultResolver.PreferGo = true
+	net.DefaultResolver.Dial = func(ctx context.Context, _, _ string) (net.Conn, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+}
+
+func TestAMuteHostNameDoesNotHoldUpTheTrueAddress(t *testing.T) {
+	member, id := startHost(t, Config{Listen: []string{"/ip4/127.0.0.1/tcp/0"}})
+	wantPromptDespite(t, proof.Contact{ID: id, Addrs: member.Addrs()}, []string{"/dns4/mute.example/tcp/1"})
+}
+
+func TestFalseAddressesDoNotPushTheTrueOneOutOfThePool(t *testing.T) {
+	member, id := startHost(t, Config{Listen: []string{"/ip4/127.0.0.1/tcp/0"}})
+	lies := make([][]string, 10)
+	for i := range len(lies) * proof.MaxAddrs {
+		lies[i%len(lies)] = append(lies[i%len(lies)], muteAddr(t))
+	}
+	wantPromptDespite(t, proof.Contact{ID: id, Addrs: append(member.Addrs(), muteAddr(t))}, lies...)
+}
