@@ -21,6 +21,9 @@ const (
 	forgersRate = wastersRate / 50
 	// Whatever the others take, each account may have ownRate. That is two small writes a second, with which to earn credit again.
 	ownRate = FirstCredit / 4
+	// Half of the strangers' rate is shared out by identity, in turns that are each worth a small write.
+	fairRate      = wastersRate / 2
+	fairTurnBytes = FirstCredit / 8
 )
 
 // An Outcome is what a request turned out to be worth.
@@ -36,7 +39,8 @@ const (
 //
 // A sender's credit is a window, which grows with useful requests, as in TCP's slow start, and shrinks with
 // wasted ones. Senders that have none left take turns at a small rate that they share, known nodes apart from strangers, and
-// each account has a trickle that no other can take. Their requests are not refused,
+// each account has a trickle that no other can take. Half of the strangers' rate goes first to the identities that have had least of it,
+// so a writer that has just run out comes before a flood, even from its own address. Their requests are not refused,
 // but left unread, so a flood backs up at its source and costs its victim nothing. Those who do useful
 // work never wait for it, however many senders it has.
 //
@@ -47,6 +51,7 @@ type Credit struct {
 	windows          *recent.Map[proof.Key, int] // negative for a forger
 	strangers, known turns
 	own              *recent.Map[Account, *Bucket]
+	fair             *FairBucket // whose accounts are identities
 }
 
 // turns are the rates that senders without credit share.
@@ -55,7 +60,11 @@ type turns struct{ wasters, forgers Bucket }
 // NewCredit returns a Credit to which every sender is new.
 func NewCredit() *Credit {
 	full := turns{Bucket{Rate: wastersRate, Burst: wastersRate}, Bucket{Rate: forgersRate, Burst: forgersRate}}
-	return &Credit{windows: recent.New[proof.Key, int](maxAccounts), strangers: full, known: full, own: recent.New[Account, *Bucket](maxAccounts)}
+	return &Credit{
+		windows: recent.New[proof.Key, int](maxAccounts), own: recent.New[Account, *Bucket](maxAccounts),
+		known: full, strangers: turns{Bucket{Rate: wastersRate - fairRate, Burst: wastersRate - fairRate}, full.forgers},
+		fair: NewFairBucket(fairRate/fairTurnBytes, fairRate/fairTurnBytes),
+	}
 }
 
 // Window returns a sender's credit, which may be zero or less.
@@ -77,10 +86,24 @@ func (c *Credit) BorrowOn(now time.Time, a Account, sender proof.Key, weight int
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	lender := c.lender(now, a, sender)
-	if wait = lender.Wait(now, 0); wait <= most {
+	if wait = lender.Wait(now, 0); wait > 0 && c.takeFairTurn(now, a, sender, weight) {
+		return 0, true
+	}
+	if wait <= most {
 		lender.Charge(now, float64(weight))
 	}
 	return wait, wait <= most
+}
+
+// takeFairTurn is for a stranger that has forged nothing. To keep these turns from a sender who has had none, a flood
+// needs a new identity for nearly each of them, and identities are rationed.
+func (c *Credit) takeFairTurn(now time.Time, a Account, sender proof.Key, weight int) bool {
+	identity := Account{ID: sender}
+	if a.Known || c.Window(sender) < 0 || !c.fair.Take(now, identity) {
+		return false
+	}
+	c.fair.Charge(now, identity, float64(weight)/fairTurnBytes-1) // a lighter request gives some of the turn back
+	return true
 }
 
 // Overran charges for bytes of a borrowed turn that have come beyond its weight.

@@ -14,7 +14,6 @@ import (
 
 	ma "github.com/multiformats/go-multiaddr"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/transport/site"
@@ -138,10 +137,32 @@ func TestAWriterWithoutCreditGetsTurnsBesideAFloodFromElsewhere(t *testing.T) {
 }
 
 func TestAWriterWithoutCreditGetsTurnsBesideAFloodFromItsOwnAddress(t *testing.T) {
-	if knownbug.Open(t, "transport-23") {
-		return
-	}
 	if turns := turnsBesideAFlood("203.0.113.7"); turns < 10 {
 		t.Errorf("the writer got %d turns", turns)
+	}
+}
+
+// A flood cannot hide behind many identities that each ask as seldom as the writer does, or that queue on streams.
+func TestAWriterThatHasJustRunOutOfCreditComesBeforeAFloodOfManyIdentities(t *testing.T) {
+	const identities, gap = defaultMaxConnections, 500 * time.Microsecond
+	account := site.Account(netip.MustParseAddr("203.0.113.7"))
+	for _, patience := range []time.Duration{0, longestTurn} {
+		credit, now, granted := flow.NewCredit(), time.Unix(1e9, 0), 0
+		ask := func(from proof.Key, most time.Duration) bool {
+			credit.Settle(from, flow.FirstCredit, flow.Wasted)
+			_, ok := credit.BorrowOn(now, account, from, callBytes(wire.Write), most)
+			return ok
+		}
+		for i := range int(time.Minute / gap) {
+			if now = now.Add(gap); ask(proof.Key{2, byte(i), byte(i % identities >> 8)}, patience) {
+				granted++
+			}
+			if i > int(30*time.Second/gap) && i%1999 == 0 && !ask(proof.Key{1, byte(i / 1999)}, 0) {
+				t.Errorf("after %v, a writer got no turn", time.Duration(i)*gap)
+			}
+		}
+		if granted > 60*560 {
+			t.Errorf("the flood got %d turns in a minute", granted)
+		}
 	}
 }

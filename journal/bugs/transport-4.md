@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** Each account has a small rate that no other can take, with which it can earn credit again. Known nodes have buckets apart from strangers, so a heartbeat cannot be held up either. The bulk of a frame is charged once it has come.
 
-**Cost.** A flood from many addresses gets two more requests a second checked for each address. A writer that shares its public address with the stranger still shares its rate ([transport-23](transport-23.md)).
+**Cost.** A flood from many addresses gets two more requests a second checked for each address. A writer that shares its public address with the stranger still shared its rate, until [transport-23](transport-23.md).
 
 **Test.** `TestAStrangerCannotShutOutAWriterThatHasMetConflicts` in `e2e`, and `TestAnnouncedFramesDoNotUseUpTheTurnsOfAKnownNode` in `internal/transport`.
