@@ -106,6 +106,24 @@ func TestACallerThatStallsLosesItsPlaceAndASlowOneDoesNot(t *testing.T) {
 	})
 }
 
+func TestASlowReadIsNotHungUpOnForABodyThatItsCallerSentInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := make(pipes)
+		t.Cleanup(func() { time.Sleep(2 * shutdownGrace) })
+		go Server{}.Serve(t.Context(), l, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { time.Sleep(2 * strangerLimit) }))
+		conn := l.send("GET / HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2\r\n\r\n")
+		go func() {
+			fmt.Fprint(conn, "a")
+			time.Sleep(2 * idleGrace)
+			fmt.Fprint(conn, "b")
+		}()
+		if reply, err := http.ReadResponse(bufio.NewReader(conn), nil); err != nil || reply.Close {
+			t.Errorf("the server hangs up on unread bytes: %v", err)
+		}
+		time.Sleep(strangerLimit)
+	})
+}
+
 type from struct {
 	net.Conn
 	address string

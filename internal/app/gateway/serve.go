@@ -53,7 +53,7 @@ func (s Server) Serve(ctx context.Context, l net.Listener, h http.Handler) error
 		}, []string{"cause"}),
 	}
 	server := &http.Server{
-		Handler: conns.limitKeepAlive(checkHost(h, s.Hosts)), ConnState: conns.track,
+		Handler: conns.limitKeepAlive(checkHost(dropUnwantedBody(h), s.Hosts)), ConnState: conns.track,
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
 			return context.WithValue(ctx, connKey{}, beneath(c))
 		},
@@ -73,6 +73,18 @@ func (s Server) Serve(ctx context.Context, l net.Listener, h http.Handler) error
 	defer cancel()
 	server.Shutdown(grace)
 	return server.Close()
+}
+
+// dropUnwantedBody reads the body of a GET or a HEAD at once. The server would read it only when the reply
+// begins, by when its deadline may have passed. It would then hang up on unread bytes, which cuts the reply short.
+func dropUnwantedBody(h http.Handler) http.Handler {
+	const mostBytes = 256 << 10 // as in net/http
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength != 0 && (r.Method == http.MethodGet || r.Method == http.MethodHead) {
+			io.CopyN(io.Discard, r.Body, mostBytes)
+		}
+		h.ServeHTTP(w, r)
+	})
 }
 
 // A conn ends itself if its caller has stopped reading, which would otherwise keep its
