@@ -19,6 +19,10 @@ import (
 // maxPunches bounds the dials that others can cause.
 const maxPunches = 16
 
+// A stranger may name only an IP address and a TCP port. The punchGate would not know a name once it had been looked up,
+// a name can stand for many addresses, and for a QUIC address the library sends packets there for seconds.
+var errNotPlain = errors.New("not an IP address and a TCP port")
+
 // addPunching starts libp2p's DCUtR, which replaces a relayed connection with a direct one.
 // It does nothing until there is a relayed connection.
 func (h *Host) addPunching() error {
@@ -72,6 +76,9 @@ func (p puncher) FilterRemote(_ peer.ID, addrs []ma.Multiaddr) []ma.Multiaddr {
 
 // Connect dials a node directly, and from the hole if the other end is dialling too.
 func (p puncher) Connect(ctx context.Context, to peer.AddrInfo) error {
+	if slices.ContainsFunc(to.Addrs, func(addr ma.Multiaddr) bool { return needsLibp2p(addr) || !IP(addr).IsValid() }) {
+		return errNotPlain
+	}
 	select {
 	case p.dials <- struct{}{}:
 		defer func() { <-p.dials }()

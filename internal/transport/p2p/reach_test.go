@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"sync"
@@ -98,6 +99,32 @@ func TestConnectionThatAStrangerHasUsDialTakesAStrangersPlace(t *testing.T) {
 	must(t, p.Connect(context.Background(), peer.AddrInfo{ID: peerID(stranger.ID), Addrs: parseAddrs(stranger.Addrs)}))
 	if free := hidden.gate.connections.Free(); free != testConnections-1 {
 		t.Fatalf("%d of %d places are free", free, testConnections)
+	}
+}
+
+// Any other kind of address would be dialled in another form than the gate is told of, or stand for many,
+// or have the library send packets there for five seconds.
+func TestAStrangerCanHaveUsDialOnlyOnePlainAddress(t *testing.T) {
+	hidden, _ := startPeer(t, proof.NewSecret())
+	p := puncher{hidden.libp2p, hidden, make(chan struct{}, 1)}
+	for _, form := range []string{"/dns4/localhost/tcp/%[1]d", "/ip4/127.0.0.1/tcp/%[1]d/p2p/%[2]s"} {
+		host, stranger := startPeer(t, proof.NewSecret())
+		id := peerID(stranger.ID)
+		p.Connect(t.Context(), peer.AddrInfo{ID: id, Addrs: parseAddrs([]string{fmt.Sprintf(form, portOf(host), id)})})
+		if held := testConnections - hidden.gate.connections.Free(); held != hidden.Connections() {
+			t.Errorf("%s: %d connections hold %d places", form, hidden.Connections(), held)
+		}
+	}
+
+	victim, err := net.ListenPacket("udp", "127.0.0.1:0")
+	must(t, err)
+	defer victim.Close()
+	at, _ := manet.FromNetAddr(victim.LocalAddr())
+	p.Connect(network.WithSimultaneousConnect(t.Context(), false, "test"),
+		peer.AddrInfo{ID: peerID(proof.NewSecret().Key()), Addrs: []ma.Multiaddr{at.Encapsulate(ma.StringCast("/quic-v1"))}})
+	victim.SetDeadline(time.Now().Add(50 * time.Millisecond))
+	if _, _, err := victim.ReadFrom(make([]byte, 1)); err == nil {
+		t.Error("a stranger has had packets sent to another's UDP port")
 	}
 }
 
