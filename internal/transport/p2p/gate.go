@@ -22,6 +22,8 @@ import (
 
 const (
 	maxStreams = maxCircuits + 16 // that the other end of a connection may open
+	// maxNewStreams may wait to be handed on, for strangers, and as many for known nodes. Each has a goroutine and a buffer, of about 16 KB.
+	maxNewStreams = 2048
 	// writeTimeout is how long a connection may take no bytes.
 	writeTimeout = 20 * time.Second
 	// A stream's window starts at 256 KiB, and grows while it is what limits
@@ -43,6 +45,7 @@ type gate struct {
 	network.NullResourceManager
 	connections *flow.Pool
 	unread      *flow.Pool // the bytes that yamux holds
+	newStreams  *flow.Pool
 	handshakes  *flow.FairBucket
 	knows       func(proof.Key) bool
 	counters    *flow.Counters
@@ -51,8 +54,13 @@ type gate struct {
 func newGate(maxConnections int, knows func(proof.Key) bool, counters *flow.Counters) *gate {
 	return &gate{
 		connections: flow.NewPool(maxConnections), handshakes: flow.NewFairBucket(handshakesPerSecond, handshakesAtOnce),
-		unread: flow.NewPool(maxUnreadBytes), knows: knows, counters: counters,
+		unread: flow.NewPool(maxUnreadBytes), newStreams: flow.NewPool(maxNewStreams), knows: knows, counters: counters,
 	}
+}
+
+// accountOf returns the account of a node that has shaken hands.
+func (g *gate) accountOf(id proof.Key, ip netip.Addr) flow.Account {
+	return site.AccountOf(id, g.knows != nil && g.knows(id), ip)
 }
 
 // OpenConnection takes every caller for a stranger, since it has yet to show who it is.

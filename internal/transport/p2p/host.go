@@ -284,8 +284,22 @@ type negotiation struct {
 	io.Reader
 }
 
-// negotiate learns what a new stream is for, and hands it on.
+// negotiate learns what a new stream is for, and hands it on. The stream has a place for as long as that takes,
+// which for one of libp2p's protocols is until it has been answered.
 func (h *Host) negotiate(s network.Stream) {
+	now, from := time.Now(), keyOfID(s.Conn().RemotePeer())
+	place := flow.Hold{Account: h.gate.accountOf(from, CallerIP(s.Conn().RemoteMultiaddr()))}
+	if !h.gate.newStreams.Take(now, &place, 1) {
+		h.gate.counters.Count(flow.NoStream)
+		s.Reset()
+		return
+	}
+	defer h.gate.newStreams.Release(&place)
+	h.gate.newStreams.Await(now, &place, func() {
+		h.gate.counters.Count(flow.EvictedStream)
+		go s.Reset()
+	})
+
 	s.SetDeadline(time.Now().Add(dialTimeout))
 	id, handle, err := h.libp2p.Mux().Negotiate(negotiation{s, io.LimitReader(s, maxNamesBytes)})
 	s.SetDeadline(time.Time{})

@@ -18,7 +18,6 @@ import (
 	"github.com/quic-go/quic-go"
 
 	"lanternpost.org/lanternpost/internal/flow"
-	"lanternpost.org/lanternpost/internal/transport/site"
 )
 
 // QUIC takes in a window for each connection, whether or not anybody reads it, and does not say how much of that it holds.
@@ -120,7 +119,7 @@ func (l quicListener) Accept() (transport.CapableConn, error) {
 func (g *gate) placeQUIC(c transport.CapableConn, pool *flow.Pool) (transport.CapableConn, error) {
 	now, id := time.Now(), keyOfID(c.RemotePeer())
 	placed := &quicConn{CapableConn: c, pool: pool}
-	placed.place.Account = site.AccountOf(id, g.knows != nil && g.knows(id), IP(c.RemoteMultiaddr()))
+	placed.place.Account = g.accountOf(id, IP(c.RemoteMultiaddr()))
 	if !pool.Take(now, &placed.place, 1) {
 		g.counters.Count(flow.NoConnection)
 		c.Close()

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/proto"
 	ma "github.com/multiformats/go-multiaddr"
 
 	"lanternpost.org/lanternpost/internal/base/slow"
@@ -171,4 +172,32 @@ func TestIdleQUICConnectionsMakeWayInBothDirections(t *testing.T) {
 		}
 		eventually(t, "the connections are few", func() bool { return victim.Connections() <= maxQUICConnections })
 	}
+}
+
+// A stream that names no protocol, or names one of libp2p's and then says nothing, has a goroutine that waits for it.
+// It costs a stranger twelve bytes, and one address may have 80 on each of two thousand connections.
+func TestSilentStreamsAreFewAndMakeWay(t *testing.T) {
+	slow.Test(t)
+	const connections, most = 80, 2048
+	host, victim := startPeer(t, proof.NewSecret())
+	host.config.Accept = func(_ proof.Key, _ ma.Multiaddr, _ wire.Class, s Stream) { echo(s) }
+	for range connections {
+		stranger, _ := startHost(t, Config{})
+		must(t, stranger.dial(victim))
+		for range maxStreams {
+			if s, err := stranger.libp2p.NewStream(t.Context(), peerID(victim.ID), proto.ProtoIDv2Hop); err == nil {
+				s.Write([]byte{100})
+			}
+		}
+	}
+	time.Sleep(time.Second)
+	eventually(t, "the streams are few", func() bool {
+		streams := 0
+		for _, c := range host.swarm.Conns() {
+			streams += len(c.GetStreams())
+		}
+		return streams <= most
+	})
+	reader, _ := startHost(t, Config{})
+	must(t, echoes(reader, victim))
 }
