@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/proof"
@@ -48,7 +49,7 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 		return nil, err
 	}
 	link := call.link
-	read.Patient = call.patient()
+	read.Patient, read.InLine = call.patient(), func(since time.Time) { call.progress(since, 0) }
 	defer c.network.diagnose(ctx, &id)(&err)
 	reading, err := c.network.quorum.Read(link, read)
 	if err != nil {

@@ -22,7 +22,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
@@ -208,14 +207,16 @@ func (l *line) throughGateway(blocks, size int) {
 			for _, method := range []string{http.MethodPut, http.MethodGet} {
 				request, _ := http.NewRequest(method, fmt.Sprintf("%s/v1/blocks/%s/%s-%d", url, l.Collection, l.name, i), bytes.NewReader(data))
 				request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(string(token)))
+				began := time.Now()
 				reply, err := web.Do(request)
 				if err != nil {
 					l.t.Error(err)
 					return
 				}
-				body, _ := io.ReadAll(reply.Body)
+				body, err := io.ReadAll(reply.Body)
 				if reply.Body.Close(); reply.StatusCode != http.StatusOK || method == http.MethodGet && !bytes.Equal(body, data) {
-					l.t.Errorf("%s: %s: %s: %.300q", l.name, method, reply.Status, body)
+					l.t.Errorf("%s: %s: %s after %v, with %d bytes (error: %v; the start of what was put: %t): %.300q",
+						l.name, method, reply.Status, time.Since(began).Round(time.Millisecond), len(body), err, bytes.HasPrefix(data, body), body)
 				}
 			}
 		})
@@ -241,9 +242,6 @@ func (l *line) failingPut(meanwhile func(), flags ...string) {
 
 // Each transfer here takes longer than the ten seconds that a call may go without progress.
 func TestNoCallFailsWhileItsBytesAreMovingAndAllOthersDo(t *testing.T) {
-	if *long && knownbug.OpenTimed(t, "admitted-13") {
-		return
-	}
 	const shallow, deep, kib, mib = "100ms", "10s", 1 << 10, 1 << 20
 	w := startTown(t)
 	var all sync.WaitGroup

@@ -1,15 +1,13 @@
 # admitted-13: A few of a gateway's writes can fail on a machine that is far short of processors
 
-Status: open. It came back in one run of six, and we have neither traced it nor shown that it is no bug.
+Status: fixed.
 
-**How it showed.** Two of about 1,200 writes through gateways on slow lines failed with "too few members could take part", while 35 clients and the network shared three cores of a busy machine. We ran that test six more times on three cores, and five runs passed. In the sixth, the machine's load rose to about ten times its 32 cores, and four writes failed within ten seconds, all on lines of 50 Mbit/s. Two were told "busy" and two "too few members". Each was reported as refused or as of unknown outcome, and none as saved.
+**How it showed.** A few of about 1,200 writes through gateways on slow lines were told "busy" or "too few members", while 35 clients and the network shared three cores of a busy machine. On one core we saw it at the first try: one write of 400 was refused as busy, and its gateway's other writes were all saved.
 
-**Cause.** Not traced. The peers' queues were shedding requests, so those writes may have gone ten seconds without progress, after which a call is meant to fail. Peers that are merely slow do not bring it about: all 400 writes of a gateway were saved while the peers were paused for nine tenths of the time (one run), or by turns for 49 fiftieths (two runs). One run with ten busy loops on each of its four cores passed too.
+**Cause.** A write without a deadline fails in those two ways only when it has gone 10 s without progress. Time behind other calls that move is not meant to count, but it was excused only in the client's own queue. An overloaded member sheds some requests and serves others, and the client's throttle then holds back a share of its calls. Both pick by luck, so one write could lose for 10 s while all the others were saved. Reads had the same fault.
 
-**Fix.** None.
+**Fix.** While a call is turned away or held back, its clock stands still for as long as that cohort sees the client's other calls of that kind through. If it serves none of them for 10 s, as on a machine that has all but stopped, the call still fails, and is meant to. We saw no "too few members" again, so we know only from the code that it too needs 10 s without progress.
 
-**Cost.** None.
+**Cost.** A call that a cohort always turns away, while it serves the client's others, waits for up to 15 minutes unless it has a timeout.
 
-**Test.** `TestNoCallFailsWhileItsBytesAreMovingAndAllOthersDo` in `e2e/outside`, with `-long`. That form is marked, though it mostly passes; we found no test that fails more often. The mark excuses any failure of that form, not only a gateway's. Without `-long` it is not marked.
-
-**Meanwhile.** On a machine with far more work than it can do, a few of a gateway's writes may be refused or end with an unknown outcome; put those again.
+**Test.** `TestACallThatIsTurnedAwayWaitsOnlyWhileOthersOfItsKindAreServed` in `client`. `TestNoCallFailsWhileItsBytesAreMovingAndAllOthersDo` in `e2e/outside` is no longer marked with `-long`. Its mark had also hidden [transport-40](transport-40.md).

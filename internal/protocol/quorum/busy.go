@@ -1,12 +1,15 @@
 package quorum
 
 import (
+	"cmp"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
 )
 
 // A call that a cohort has turned away is made again only out of the retry budget, and it
@@ -20,12 +23,32 @@ var errThrottled = fmt.Errorf("%w: the cohort is overloaded, and this client has
 // heed returns errThrottled if a new call must not be sent. A patient one waits for its turn instead.
 func (c *call) heed(class wire.Class) error {
 	for n := 0; !c.route.throttle.Admits(c.link.Now(), class); n++ {
+		c.noteLine(class)
 		c.peers.Setbacks.Count(flow.Throttled)
 		if !c.patient || c.pause(n, leastBackoff, c.block[len(c.block)-1]) != nil {
 			return errThrottled
 		}
 	}
 	return nil
+}
+
+// noteLine excuses a call's wait for as long as its cohort is serving the client's other calls of that kind.
+// Which of them the throttle or a member's queue turns away is a matter of luck, and one can lose every time.
+func (c *call) noteLine(class wire.Class) {
+	if c.heldAt.IsZero() {
+		c.heldAt = c.link.Now()
+	} else if c.inLine != nil && proof.Time(c.servedAt(class).Load()) > proof.At(c.heldAt) {
+		c.inLine(c.heldAt)
+		c.heldAt = c.link.Now()
+	}
+}
+
+// served takes note that the cohort has seen a call through.
+func (c *call) served(class wire.Class) { c.servedAt(class).Store(int64(c.now())) }
+
+// servedAt is kept with the client's newest route, since calls to one cohort may hold different copies of it.
+func (c *call) servedAt(class wire.Class) *atomic.Int64 {
+	return &cmp.Or(c.routes.get(c.block), c.route).servedAt[class]
 }
 
 // backOff is for a call that more members than can be lying have turned away, after so long. It waits
@@ -37,6 +60,7 @@ func (c *call) backOff(class wire.Class, attempt int, took time.Duration, salt b
 		c.route.throttle.Signal(c.link.Now(), class)
 	}
 	for ; !again; attempt++ {
+		c.noteLine(class)
 		if c.peers.Spend(c.link.Now(), flow.Retried, 0) > 0 && !c.patient || c.pause(attempt, max(2*took, leastBackoff), salt) != nil {
 			c.route.throttle.Signal(c.link.Now(), class)
 			return false

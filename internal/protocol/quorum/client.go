@@ -77,10 +77,12 @@ type call struct {
 	block proof.BlockID
 	route *Route
 
-	turnedAway bool         // by a busy cohort
-	patient    bool         // it has no deadline, and would rather wait for an overloaded cohort than be refused at once
-	search     *search      // for a newer route; nil until there is a reason to look for one
-	parked     []rpc.Answer // from leads that no charter seats yet
+	turnedAway bool                  // by a busy cohort
+	patient    bool                  // it has no deadline, and would rather wait for an overloaded cohort than be refused at once
+	inLine     func(since time.Time) // if set, it is told of time that the call has spent behind others
+	heldAt     time.Time             // when it was first held back, or inLine was last told
+	search     *search               // for a newer route; nil until there is a reason to look for one
+	parked     []rpc.Answer          // from leads that no charter seats yet
 
 	setbacks  int // rounds that ended with members unheard
 	following int // members being asked for a newer charter

@@ -44,7 +44,7 @@ func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
 // it may return, it tries again for as long as there is reason to expect a change.
 func (c *Client) ask(link rpc.Link, q Read) (Reading, error) {
 	r := newRead(c.approach(link, q.Block), q)
-	r.patient, r.largest = q.Patient, c.sizes.begin()
+	r.patient, r.inLine, r.largest = q.Patient, q.InLine, c.sizes.begin()
 	if err := r.heed(wire.Read); err != nil {
 		return Reading{}, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
@@ -74,6 +74,9 @@ func (c *Client) ask(link rpc.Link, q Read) (Reading, error) {
 		}
 		if !final && attempt == fallbackAttempt && r.fallBack() {
 			reading, final, err = r.conclude()
+		}
+		if final && err == nil {
+			r.served(wire.Read)
 		}
 		if final || r.hopeless() || r.pause(attempt, max(r.trip, minPatience), byte(r.rotation())) != nil {
 			return reading, err

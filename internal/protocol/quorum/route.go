@@ -27,6 +27,7 @@ type Route struct {
 	termWait  *termWait
 
 	throttle flow.Throttle
+	servedAt [wire.Write + 1]atomic.Int64 // the proof.Time at which a read last had its answer, and at which a write was last saved
 }
 
 // noRoute stands in for a route until there is one. It seats nobody, so nothing can be confirmed by it.

@@ -55,7 +55,7 @@ func (c *Client) Write(link rpc.Link, q Write) (proof.Verified, error) {
 	}
 	var saved proof.Verified
 	// The draft of a large write serves as its request for a permit, but a condition is tried before any bytes are sent.
-	w.patient = q.Patient
+	w.patient, w.inLine = q.Patient, q.Progress.Moved
 	if err = w.heed(wire.Write); err == nil && (q.Change.Conditional || !upload.InPieces(q.Change.Size)) {
 		err = w.askPermit()
 	}
@@ -64,6 +64,9 @@ func (c *Client) Write(link rpc.Link, q Write) (proof.Verified, error) {
 	}
 	if link.Err() == nil {
 		w.route.termWait.makeWay()
+	}
+	if err == nil {
+		w.served(wire.Write)
 	}
 	if err == nil && w.upload != nil && q.Linger != nil {
 		q.Linger(w.upload.Finish)

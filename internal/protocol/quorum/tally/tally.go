@@ -9,6 +9,7 @@ package tally
 
 import (
 	"slices"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -24,6 +25,8 @@ type Question struct {
 	AnyHolder bool           // the block never changes, so the first proven copy will do, though it cannot be called fresh
 	Patient   bool           // wait for an overloaded cohort, rather than be refused at once
 	Have      *wire.Copy     // what an earlier read returned; it saves fetching and hashing those bytes again
+
+	InLine func(since time.Time) // if set, it is told of time that the read has spent behind others that were served
 }
 
 // An Outcome is the kind of answer that the evidence allows.
