@@ -589,3 +589,30 @@ func TestAPrunePassesAfterAWriteThatFoundMembersFull(t *testing.T) {
 		}
 	}
 }
+
+// No honest member has anything pending. Two liars answer first, show a present writer's proposal that there is no room for, and refuse to vote.
+func TestLiarsCannotHoldUpAPruneWithEverNewWritesThatThereIsNoRoomFor(t *testing.T) {
+	c, data := newLiveCohort(t), []byte("first edition")
+	first := c.save(t, "atlas", data)
+	c.spend()
+	for seat := range 2 {
+		c.trips[seat] = 2 * time.Millisecond
+		c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+			reply := honest()
+			if r, ok := request.(*wire.Reserve); ok {
+				shown := c.Propose("atlas", r.Reservation.Revision.Seq-1, nil)
+				shown.ID = proof.WriteID(fmt.Appendf(nil, "%016d", shown.Revision.Seq))
+				shown.Sign(c.net.Owner)
+				reply = &wire.Promise{Pending: shown}
+			} else if rpc.Is[*wire.Propose](request) {
+				reply = wire.Fail(wire.ErrQuota)
+			}
+			respond(reply)
+		}
+	}
+	order := c.write("atlas", data)
+	order.Change.Conditional, order.Change.Parent, order.Change.KeepFrom = true, first.Revision(), first.Revision()
+	if _, err := c.client().Write(c.link(), order); err != nil {
+		t.Error(err)
+	}
+}
