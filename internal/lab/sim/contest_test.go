@@ -74,7 +74,9 @@ func TestPlantedBugsAreCaughtInContests(t *testing.T) {
 			{"quorum/route.go", "r.reached.Or(1 << seat)", ""},
 			{"quorum/termwait.go", " || turn > 0 && w.route.found() < w.genesis.Threshold", ""},
 			{"quorum/client.go", " || c.search.correctsAddressIn(c.route)", ""},
-			{"quorum/client.go", "c.search.reach(a.From)", ""},
+			{"quorum/client.go", "c.search.reach(a.From)\n\t}\n\tif _, query", "}\n\tif _, query"},
+			{"quorum/client.go", "a.Err == nil && seat >= 0", "false"},
+			{"quorum/search.go", "s.reach(a.From)", ""},
 			{"quorum/log.go", "lookup = r.relocate()", ""},
 		}},
 		{"transport-2", "quorum", "TestALiarCannotStopReadsByNamingItsFellowsAsCaches", []edit{

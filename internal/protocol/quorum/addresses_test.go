@@ -156,31 +156,37 @@ func TestLiarsWhoDoNotListCannotKeepALogFromAMemberWithAFalseAddress(t *testing.
 
 // Two liars are the nearest, and give a false address for every other member. With one honest voice they settle each search,
 // and outvote that voice. Two members are so far away that they answer at their true addresses only after the search has ended.
+func farMembersAtFalseAddresses(t *testing.T, far time.Duration) (*liveCohort, *quorum.Client) {
+	c := newLiveCohort(t)
+	c.save(t, "atlas", []byte("first edition"))
+	spoiled := c.route()
+	spoiled.Addrs[3], spoiled.Addrs[4] = liveNowhere, liveNowhere
+	c.trips[3], c.trips[4], c.trips[5], c.trips[6] = far, far, time.Millisecond, time.Millisecond
+	for seat := 5; seat <= 6; seat++ {
+		c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+			switch request.(type) {
+			case *wire.Locate:
+				respond(&wire.Located{Route: spoiled})
+			case *wire.Query:
+				respond(honest())
+			default:
+				respond(wire.Fail(wire.ErrInternal))
+			}
+		}
+	}
+	client := quorum.NewClient(c.net.Verifier(), 8, nil)
+	_, err := client.Learn(spoiled)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c, client
+}
+
 func TestAFarMembersLateAnswerCorrectsItsAddress(t *testing.T) {
 	for _, call := range []string{"log", "write"} {
 		t.Run(call, func(t *testing.T) {
-			c := newLiveCohort(t)
-			c.save(t, "atlas", []byte("first edition"))
-			spoiled := c.route()
-			spoiled.Addrs[3], spoiled.Addrs[4] = liveNowhere, liveNowhere
-			c.trips[3], c.trips[4], c.trips[5], c.trips[6] = 900*time.Millisecond, 900*time.Millisecond, time.Millisecond, time.Millisecond
-			for seat := 5; seat <= 6; seat++ {
-				c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
-					switch request.(type) {
-					case *wire.Locate:
-						respond(&wire.Located{Route: spoiled})
-					case *wire.Query:
-						respond(honest())
-					default:
-						respond(wire.Fail(wire.ErrInternal))
-					}
-				}
-			}
-			client := quorum.NewClient(c.net.Verifier(), 8, nil)
-			_, err := client.Learn(spoiled)
-			if err != nil {
-				t.Fatal(err)
-			}
+			c, client := farMembersAtFalseAddresses(t, 900*time.Millisecond)
+			var err error
 			if call == "log" {
 				_, _, err = client.Log(c.link(), c.block("atlas"), proof.Revision{})
 			} else {
@@ -216,5 +222,26 @@ func TestLiarsCannotOutvoteAFarMembersAddressByRepeatingThemselves(t *testing.T)
 	}
 	if !slices.Equal(route.Addrs[4], c.route().Addrs[4]) {
 		t.Errorf("three members gave the true address and two a false one, and the route has %v", route.Addrs[4])
+	}
+}
+
+// The far members' answers may fall in a search, in a round, or in a pause between them.
+// The liars give a permit, so that the write misses the far members only when it has signed.
+func TestAWriteTakesAFarMembersAnswerWheneverItComes(t *testing.T) {
+	for far := 300 * time.Millisecond; far <= 1500*time.Millisecond; far += 50 * time.Millisecond {
+		c, client := farMembersAtFalseAddresses(t, far)
+		for seat := 5; seat <= 6; seat++ {
+			lie := c.fronts[c.id(seat)]
+			c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+				if _, ok := request.(*wire.MayWrite); ok {
+					respond(honest())
+				} else {
+					lie(request, honest, respond)
+				}
+			}
+		}
+		if _, err := client.Write(c.link(), c.write("atlas", []byte("maps"))); err != nil {
+			t.Errorf("at a distance of %v: %v", far, err)
+		}
 	}
 }

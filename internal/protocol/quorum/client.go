@@ -143,8 +143,34 @@ func (c *call) followed(a rpc.Answer) bool {
 		c.parked = append(c.parked, a)
 		return true
 	}
-	_, late := a.Request.(*wire.Locate)
-	return late
+	return c.takeLate(a)
+}
+
+// takeLate reports whether an answer is to a search that no longer waits for it. It still shows where a member is,
+// and if that member is far away, it may be all that can undo the false address that liars have voted for.
+func (c *call) takeLate(a rpc.Answer) bool {
+	if !rpc.Is[*wire.Locate](a.Request) {
+		return false
+	}
+	if seat := c.route.Charter.Seat(a.From.ID); a.Err == nil && seat >= 0 && !c.route.hasReached(c.route.Contact(seat)) {
+		addrs := slices.Clone(c.route.Addrs)
+		addrs[seat] = a.From.Addrs
+		c.route = c.readdress(c.route, addrs)
+		c.route.reach(a.From)
+		c.search.reach(a.From)
+	}
+	return true
+}
+
+// sleep waits for d, and discards all answers but those that show where a member is.
+func (c *call) sleep(d time.Duration) error {
+	for until := c.link.Now().Add(d); ; {
+		a, ok := c.link.Next(until)
+		if !ok {
+			return c.link.Err()
+		}
+		c.takeLate(a)
+	}
 }
 
 // admits reports whether an answer is from a peer that some verified charter seats.
@@ -200,7 +226,7 @@ const longestPause = 500 * time.Millisecond
 // pause is exponential backoff, from a unit that the last round has measured. Salt spreads out rivals.
 func (c *call) pause(attempt int, unit time.Duration, salt byte) error {
 	c.following = 0
-	return rpc.Sleep(c.link, spread(min(max(unit, time.Millisecond)<<min(attempt, 10), longestPause), salt))
+	return c.sleep(spread(min(max(unit, time.Millisecond)<<min(attempt, 10), longestPause), salt))
 }
 
 // spread returns from a half to one and a half times d.

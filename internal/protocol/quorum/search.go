@@ -195,7 +195,7 @@ func (s *search) hasFound(id proof.Key) bool {
 	return slices.ContainsFunc(s.places, func(p *place) bool { return p.ID == id && p.answered })
 }
 
-// run waits until the search is settled, or has nobody left to ask. It discards other answers.
+// run waits until the search is settled, or has nobody left to ask. Other answers only show it where members are.
 func (s *search) run() (*Route, error) {
 	for linedUp := s.known.Charter.Term; s.link.Err() == nil; {
 		if s.best.Charter.Term > linedUp { // its members are the ones to vouch for it
@@ -208,8 +208,8 @@ func (s *search) run() (*Route, error) {
 		if wake.IsZero() {
 			break
 		}
-		if a, ok := s.link.Next(wake); ok {
-			s.take(a)
+		if a, ok := s.link.Next(wake); ok && !s.take(a) && a.Err == nil {
+			s.reach(a.From)
 		}
 	}
 	if s.best == noRoute {
@@ -350,9 +350,9 @@ func (s *search) reach(peer proof.Contact) {
 	if s == nil {
 		return
 	}
-	i := slices.IndexFunc(s.places, func(p *place) bool { return same(p.Contact, peer) })
-	if i >= 0 && !s.places[i].answered {
-		s.places[i].answered = true
+	known := slices.ContainsFunc(s.places, func(p *place) bool { return same(p.Contact, peer) })
+	if (known || s.best.Charter.Seat(peer.ID) >= 0) && !s.place(peer).answered {
+		s.place(peer).answered = true
 		s.weighAddresses()
 	}
 }

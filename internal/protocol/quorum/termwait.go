@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/flow"
-	"lanternpost.org/lanternpost/internal/wire/rpc"
 )
 
 // A term that is not open is asked again after firstLook, and then less and less often, down to once in lastLook.
@@ -48,7 +47,7 @@ func (w *write) awaitTurn() error {
 	w.following = 0
 	w.peers.Setbacks.Count(flow.TermNotOpen)
 	for n := 0; ; n++ {
-		if err := rpc.Sleep(w.link, spread(min(look(n), lastLook/4), w.Change.ID[0])); err != nil {
+		if err := w.sleep(spread(min(look(n), lastLook/4), w.Change.ID[0])); err != nil {
 			return err
 		}
 		if known := w.routes.get(w.block); known != nil && known.Charter.Term >= w.route.Charter.Term {
