@@ -82,8 +82,14 @@ func (h *handover) settled(p *pastTerm, vouchers seats.Set) bool {
 // settles reports whether t of the vouchers count for a block.
 func (h *handover) settles(p *pastTerm, vouchers seats.Set, block proof.BlockID) bool {
 	old := &p.request.Old
-	if !old.Prefix.Contains(block) {
-		return vouchers.Len() >= h.genesis.Threshold
+	var plain seats.Set
+	for seat, s := range p.sources {
+		if vouchers.Has(seat) && (s.doubts[block].proposal == nil || !old.Prefix.Contains(block)) {
+			plain.Add(seat)
+		}
+	}
+	if plain.Len() >= h.genesis.Threshold { // so a liar's many doubts cost little
+		return true
 	}
 	top, err := h.Store.Top(block)
 	return err == nil && p.accounts(vouchers, block).Cleared(highest(top).Revision, old.Term, h.genesis).Len() >= h.genesis.Threshold

@@ -77,10 +77,10 @@ var errInDoubt = errors.New("a revoked writer's unfinished write to the block ma
 func (w *write) endStandoff(ps *promises, failure error) (item, error) {
 	n, t, heard := w.genesis.CohortSize, w.genesis.Threshold, len(ps.items)
 	_, cleared := w.highest(ps, w.doubts)
-	if cleared.Len() == heard {
-		return item{}, failure
+	hopeless := heard-cleared.Len() > n-t
+	if hopeless { // which the round takes for no reason to wait longer next time
+		w.setbacks++
 	}
-	w.setbacks++
 	if heard < t {
 		return item{}, failure
 	}
@@ -91,7 +91,7 @@ func (w *write) endStandoff(ps *promises, failure error) (item, error) {
 	switch top, but := w.highest(ps, w.isRevoked); {
 	case but.Len() < t && waited:
 		return item{}, errInDoubt
-	case but.Len() >= t && heard-cleared.Len() > n-t && (waited || heard == n):
+	case but.Len() >= t && hopeless && (waited || heard == n):
 		return top, nil // it lacks only room, and may have enough holders to be finished without
 	}
 	return item{}, failure
