@@ -44,18 +44,23 @@ type Permit struct {
 // The reply is a Promise, Outbid or NotOpen.
 type Reserve struct {
 	Reservation proof.Reservation
+	Since       proof.Revision // of the write's first proposal, if it has sent one
 }
 
-func (m *Reserve) Code(c *codec.Coder) { m.Reservation.Code(c) }
+func (m *Reserve) Code(c *codec.Coder) {
+	m.Reservation.Code(c)
+	m.Since.Code(c)
+}
 
 // A Promise grants a reservation, and shows what the member has below it.
 type Promise struct {
-	Newest  *proof.Proof
-	Earlier *proof.Proof    // if Newest has the reservation's nonce for its write id, the newest proof of another change
-	Pending *proof.Proposal // the highest that it voted for or took over, if above Newest
-	Bytes   []byte          // of Pending
-	Rival   *proof.Proposal // if the higher of Newest and Pending has that write id, the highest pending proposal of another change
-	Stack   Stack           // of Pending
+	Newest   *proof.Proof
+	Earlier  *proof.Proof    // if Newest has the reservation's nonce for its write id, the newest proof of another change
+	Pending  *proof.Proposal // the highest that it voted for or took over, if above Newest
+	Bytes    []byte          // of Pending
+	Rival    *proof.Proposal // if the higher of Newest and Pending has that write id, the highest pending proposal of another change
+	Stack    Stack           // of Pending
+	HasWrite bool            // it may have a proposal or a proof with that write id, from the request's Since on
 }
 
 func (m *Promise) Code(c *codec.Coder) {
@@ -65,6 +70,7 @@ func (m *Promise) Code(c *codec.Coder) {
 	c.Bytes(&m.Bytes, proof.MaxBlockBytes)
 	codec.Optional(c, &m.Rival)
 	m.Stack.Code(c)
+	c.Bool(&m.HasWrite)
 }
 
 // MaxBeneath bounds a Stack. It is several times the attempts that a write makes before it learns that it is revoked.

@@ -133,7 +133,7 @@ func (m *Member) Handle(_ proof.Key, request wire.Message) wire.Message {
 	case *wire.MayWrite:
 		return reply(m.permit(r))
 	case *wire.Reserve:
-		return reply(m.reserve(&r.Reservation))
+		return reply(m.reserve(&r.Reservation, r.Since))
 	case *wire.Close:
 		return reply(m.close(r))
 	case *wire.AskClosed:

@@ -3,6 +3,7 @@ package cohort
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"lanternpost.org/lanternpost/internal/storage/store"
@@ -147,7 +148,7 @@ func honours(r *wire.Propose, ref proof.Ref, held *proof.Reservation) bool {
 }
 
 // reserve promises to vote for nothing below r, and shows what is below it already.
-func (m *Member) reserve(r *proof.Reservation) (wire.Message, error) {
+func (m *Member) reserve(r *proof.Reservation, since proof.Revision) (wire.Message, error) {
 	block := r.Block()
 	if refusal := m.notOpen(&r.Bid, block); refusal != nil {
 		m.noteWaiting(block)
@@ -182,7 +183,36 @@ func (m *Member) reserve(r *proof.Reservation) (wire.Message, error) {
 	if err := m.hold(r, block); err != nil {
 		return nil, err
 	}
-	return m.promise(top, r.Nonce)
+	promise, err := m.promise(top, r.Nonce)
+	if err == nil && !since.IsZero() {
+		promise.HasWrite, err = m.hasWrite(block, r.Nonce, since)
+	}
+	return promise, err
+}
+
+// hasWrite reports whether the store has a proposal of a write at or above a revision, or too many there to look through.
+// It reads the pending ones first, so that one which is proven meanwhile is not missed.
+func (m *Member) hasWrite(block proof.BlockID, write proof.WriteID, since proof.Revision) (bool, error) {
+	refs, err := m.Store.PendingOf(block, maxCopies)
+	if err != nil {
+		return false, err
+	}
+	entries, err := m.Store.Revisions(block, proof.Revision{}, maxCopies)
+	if err != nil {
+		return false, err
+	}
+	for _, e := range entries {
+		refs = append(refs, e.Ref)
+	}
+	if refs = slices.DeleteFunc(refs, func(ref proof.Ref) bool { return since.After(ref.Revision) }); len(refs) >= maxCopies {
+		return true, nil
+	}
+	for _, ref := range refs {
+		if p, err := m.Store.Proposal(ref); err != nil || p.ID == write {
+			return true, err
+		}
+	}
+	return false, nil
 }
 
 func (m *Member) promise(top store.Top, write proof.WriteID) (promise *wire.Promise, err error) {

@@ -64,13 +64,17 @@ func (w *write) conditional() (proof.Verified, error) {
 	if !ours && top.proposal != nil && top.proposal.Change == w.Change {
 		return proof.Verified{}, fmt.Errorf("%w: another writer has copied the write, as revision %v", ErrUnknown, top.revision())
 	}
-	if !ours && !w.sent.IsZero() && !w.sent.After(top.revision()) && !w.excludes(top.proposal) {
+	if !ours && !w.sent.IsZero() && !w.sent.After(top.revision()) && !(w.excludes(top.proposal) && w.unproven) {
 		return proof.Verified{}, fmt.Errorf("%w: revision %v has overtaken the write, which may have taken effect before it",
 			ErrUnknown, top.revision())
 	}
 	if !ours && w.expects(top) {
 		w.Change.Parent = top.revision()
 		top, ours = item{proposal: &proof.Proposal{Change: w.Change}, bytes: w.Bytes}, true
+	}
+	// Only a gap lets a block get here. What the write has sent would stay on top, or may have been saved and lost.
+	if !ours && w.lastSent.After(top.revision()) && (!top.isPending() || w.route.Charter.Gap.Hides(w.sent)) {
+		return proof.Verified{}, w.withGap(fmt.Errorf("%w: the block's history changed while the write was under way", ErrUnknown), gap)
 	}
 	if top.proposal == nil {
 		return proof.Verified{}, w.withGap(fmt.Errorf("%w: the block does not exist", ErrConflict), gap)
@@ -81,7 +85,7 @@ func (w *write) conditional() (proof.Verified, error) {
 	}
 	if w.ifAbsent && top.proposal.Deleted {
 		// No attempt so far can take effect, as after a conflict, so the write begins anew.
-		w.Change.Parent, w.sent, w.proven = proof.Revision{}, proof.Revision{}, false
+		w.Change.Parent, w.sent, w.lastSent, w.proven = proof.Revision{}, proof.Revision{}, proof.Revision{}, false
 		return proof.Verified{}, errOutbid
 	}
 	return proof.Verified{}, w.withGap(fmt.Errorf("%w: the block is at revision %v", ErrConflict, saved.Revision()), gap)
@@ -130,7 +134,8 @@ func (w *write) expects(top item) bool {
 	return top.revision() == w.Change.Parent || w.ifAbsent && top.proposal.Deleted && w.sent.IsZero()
 }
 
-// excludes reports whether p and our write cannot both take effect.
+// excludes reports whether p and our write cannot both take effect, if its writer has tried its condition.
+// A writer can sign any condition, so it takes t members that lack our write to show that.
 func (w *write) excludes(p *proof.Proposal) bool {
 	return p.Conditional && p.Parent == w.Change.Parent && p.ID != w.Change.ID
 }
@@ -170,24 +175,40 @@ func (w *write) finish(top item, under *proof.Reservation) (v proof.Verified, er
 
 // reserve collects t promises, and returns the highest item in them. Any t will do, so
 // it goes on while it lacks t that show nothing doubtful above that which may have been proven.
+// After a lost race, it also waits a while for t that lack the write.
 func (w *write) reserve(r *proof.Reservation) (top item, err error) {
-	request, route := &wire.Reserve{Reservation: *r}, w.route
+	request, route := &wire.Reserve{Reservation: *r, Since: w.sent}, w.route
 	heard := &promises{term: r.Revision.Term, gap: route.Charter.Gap}
-	var cleared seats.Set
+	var cleared, lacking seats.Set
+	inOneTerm := w.sent.Term == r.Revision.Term // or those who voted for the write may have left
 	err = w.round(func(int) wire.Message { return request }, func(seat int, reply wire.Message) seats.Set {
 		if promise, ok := reply.(*wire.Promise); ok {
 			if it, err := w.weigh(promise); err == nil && r.Revision.After(it.revision()) {
 				heard.add(seat, it, promise.Stack)
 				top, cleared = w.highest(heard, w.doubts)
+				if !promise.HasWrite {
+					lacking.Add(seat)
+				}
 			}
+		}
+		if inOneTerm && !w.sent.After(top.revision()) && w.excludes(top.proposal) {
+			w.setbacks = max(w.setbacks, lostRaceSetbacks)
+			return cleared & lacking
 		}
 		return cleared
 	})
-	if err != nil && w.route == route && w.link.Err() == nil {
-		return w.endStandoff(heard, err)
+	w.unproven = inOneTerm && lacking.Len() >= w.genesis.Threshold
+	if err == nil || w.route != route || w.link.Err() != nil {
+		return top, err
 	}
-	return top, err
+	if cleared.Len() >= w.genesis.Threshold {
+		return top, nil
+	}
+	return w.endStandoff(heard, err)
 }
+
+// lostRaceSetbacks makes a write that has lost a race wait about a second for the members that could show that it had no effect.
+const lostRaceSetbacks = 5
 
 var errOtherBlock = errors.New("for another block")
 

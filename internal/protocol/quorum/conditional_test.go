@@ -616,3 +616,84 @@ func TestLiarsCannotHoldUpAPruneWithEverNewWritesThatThereIsNoRoomFor(t *testing
 		t.Error(err)
 	}
 }
+
+// afterVotesAreLost has the write's first proposal reach some members, loses their votes, and then calls next.
+func (c *liveCohort) afterVotesAreLost(voters int, next func(first *proof.Proposal)) {
+	var first *proof.Proposal
+	for seat := range c.members {
+		c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+			r, ok := request.(*wire.Propose)
+			if ok && first == nil {
+				first = &r.Proposal
+				for voter := range voters {
+					c.handle(voter, proof.Key{}, r)
+				}
+				next(first)
+			}
+			if ok && r.Proposal.Revision == first.Revision {
+				respond(wire.Fail(wire.ErrInternal))
+			} else {
+				respond(honest())
+			}
+		}
+	}
+}
+
+// A rival with the same condition lands above the write. If five members had voted for the write, a liar can
+// have fetched their votes and made a proof, and the rival's writer has signed a condition that it never tried.
+func TestARivalsClaimToTheSameConditionDoesNotShowThatTheWriteFailed(t *testing.T) {
+	for _, k := range []struct {
+		voters             int
+		published, renewed bool
+		want               error
+	}{
+		{voters: 0, want: quorum.ErrConflict}, {voters: 2, want: quorum.ErrConflict},
+		{voters: 5, want: quorum.ErrUnknown}, {voters: 5, published: true, want: quorum.ErrUnknown},
+		{voters: 0, renewed: true, want: quorum.ErrUnknown}, // the voters may have left
+	} {
+		c := newLiveCohort(t)
+		first := c.save(t, "atlas", []byte("first edition"))
+		c.trips[6] = 300 * time.Millisecond
+		c.afterVotesAreLost(k.voters, func(ours *proof.Proposal) {
+			rival := c.Propose("atlas", ours.Revision.Seq+1, nil)
+			rival.Conditional, rival.Parent = true, first.Revision()
+			rival.Sign(c.net.Owner)
+			for _, m := range c.members {
+				if k.published {
+					m.Handle(proof.Key{}, &wire.Publish{Copy: wire.Copy{Proof: *c.Prove(ours)}})
+				}
+				m.Handle(proof.Key{}, &wire.Publish{Copy: wire.Copy{Proof: *c.Prove(rival)}})
+			}
+			if k.renewed {
+				c.renew(t, noGap)
+			}
+		})
+		w := c.write("atlas", []byte("second edition"))
+		w.Change.Conditional, w.Change.Parent = true, first.Revision()
+		if _, err := c.client().Write(c.link(), w); !errors.Is(err, k.want) {
+			t.Errorf("%+v: %v", k, err)
+		}
+	}
+}
+
+// Nobody lies. The second edition was lost and written off, and a copy comes back while a write on the first is pending at one far member.
+func TestAWriteThatMeetsAReturningCopyIsNotCalledAConflictWhileItIsPending(t *testing.T) {
+	c := newLiveCohort(t)
+	first := c.save(t, "atlas", []byte("first edition"))
+	lost := c.Commit("atlas", first.Revision().Seq+1, nil)
+	c.renew(t, writtenOff)
+	c.trips[0] = 300 * time.Millisecond
+	c.afterVotesAreLost(1, func(*proof.Proposal) {
+		for _, m := range c.members {
+			m.Handle(proof.Key{}, &wire.Publish{Copy: wire.Copy{Proof: *lost}})
+		}
+	})
+	w := c.write("atlas", []byte("first edition, corrected"))
+	w.Change.Conditional, w.Change.Parent = true, first.Revision()
+	_, outcome := c.client().Write(c.link(), w)
+
+	c.trips[0] = 2 * time.Millisecond
+	if found, _ := c.writeOn(t, first, "third edition"); found == string(w.Bytes) && errors.Is(outcome, quorum.ErrConflict) {
+		t.Errorf("the next write has finished one that ended with: %v", outcome)
+	}
+}

@@ -101,6 +101,7 @@ type write struct {
 	rival     proof.Revision   // the highest at which they have shown another change, proven or not
 	lacking   []proof.Key      // members who refused the last proposal, and so have not kept its bytes
 	proven    bool             // it has a proof, which it is publishing
+	unproven  bool             // t members have promised that lack all that it has sent
 	trip      time.Duration    // of the last round
 	yielded   int              // how often it has stood back for another's pending proposal
 	revoked   []proof.Key      // writers of such proposals whom the members no longer allow
