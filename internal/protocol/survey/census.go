@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -19,6 +20,8 @@ type roll struct {
 	elsewhere map[proof.Key][]proof.Contact
 	// unlisted counts the cohorts that should be in seats, and are known not to be.
 	unlisted int
+	// remembered has the routes that are from an earlier call, and may be days out of date.
+	remembered []*quorum.Route
 }
 
 // A respondent is one peer in a census. It is neither silent nor heard until its question has ended.

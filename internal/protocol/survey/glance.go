@@ -24,13 +24,14 @@ func (s Surveyor) Glance(link rpc.Link) (*Status, error) {
 	}
 	var part sample
 	var unlisted int
+	var remembered []*quorum.Route
 	if l != nil {
 		part, unlisted = s.sample(link, l)
 	} else {
-		part, _ = s.charters(link, 0)
+		part, remembered, _ = s.charters(link, 0)
 		part = part[:min(len(part), s.sampleSize())]
 	}
-	return s.status(link, l, roll{peers: members(part, nil), seats: part.seating(), unlisted: unlisted}, part)
+	return s.status(link, l, roll{peers: members(part, nil), seats: part.seating(), unlisted: unlisted, remembered: remembered}, part)
 }
 
 func admitted(r *wire.Ledger) (n int) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	slowtest "lanternpost.org/lanternpost/internal/base/slow"
+	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -336,6 +337,50 @@ func TestALeaverDoesNotWaitForMembersThatStallToSayThatATermIsOpen(t *testing.T)
 		got := w.TakenOver(w.link, proof.Prefix{}, proof.Key{9})
 		if took := w.link.Now().Sub(w.Now.Std()); got != want || got && took > time.Second {
 			t.Errorf("with %d that stall it is %v, after %v", stalling, got, took)
+		}
+	}
+}
+
+// A gateway has had every route for a while, and the stewards are down. The members that it knows for the last cohort are all gone.
+// They have been replaced in good order, or they have died. The walk through the cohorts does not get that far.
+func TestAnOldRouteIsNotTakenForADeadCohort(t *testing.T) {
+	for _, bits := range []uint8{5, 6} { // few enough peers to ask them all, and too many
+		for replaced, want := range map[bool]State{true: Degraded, false: Damaged} {
+			w, routes, gone := newWorld(7), make(map[proof.Prefix]*wire.Route), make(map[proof.Key]bool)
+			w.Routes = quorum.NewClient(w.Surveyor.Verifier, 1024, nil)
+			seat := func(prefix proof.Prefix) *wire.Route {
+				routes[prefix] = &wire.Route{Charter: w.Seat(prefix).Charter, Addrs: slices.Repeat([][]string{{"true"}}, 7)}
+				return routes[prefix]
+			}
+			for i := range uint64(1) << bits {
+				route := seat(proof.Prefix{Bits: i << (64 - bits), Len: bits})
+				if must(w.Routes.Learn(route)); i != 31 {
+					continue
+				}
+				for _, m := range route.Charter.Members {
+					gone[m.ID] = true
+				}
+				if replaced {
+					seat(route.Charter.Prefix)
+				}
+			}
+			w.Genesis.Seeds = routes[proof.Prefix{Len: bits}].Contacts()
+			link := rpctest.NewLink(w.Now.Std(), dashboardTime, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+				const roundTrip = 100 * time.Millisecond
+				if gone[to.ID] || w.Surveyor.Verifier.Council().Seat(to.ID) >= 0 {
+					return nil, rpctest.Never
+				}
+				switch r := request.(type) {
+				case *wire.Locate:
+					return &wire.Located{Route: routes[r.Block.Prefix(bits)]}, roundTrip
+				case *wire.AskStatus:
+					return new(wire.Status), roundTrip
+				}
+				return w.truth(to.ID, request), roundTrip
+			})
+			if s := must(w.Glance(link)); s.State != want {
+				t.Errorf("with %d cohorts, want %s: %+v", 1<<bits, want, s.Verdict)
+			}
 		}
 	}
 }

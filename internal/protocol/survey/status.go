@@ -124,6 +124,7 @@ func (s Surveyor) status(link rpc.Link, l *ledger, r roll, part sample) (*Status
 		})
 	}
 	c.run(func() bool { return c.statuses == 0 })
+	outdated := c.outdated(s)
 	sizes := cohortSizes(g, r.seats, c.said())
 	astray := c.lookAgain(sizes, part)
 	c.run(func() bool { return c.books == 0 })
@@ -139,6 +140,9 @@ func (s Surveyor) status(link rpc.Link, l *ledger, r roll, part sample) (*Status
 	status.Findings, status.Lost = found.List, found.lost(g)
 	for _, prefix := range slices.SortedFunc(maps.Keys(r.seats), proof.Prefix.Compare) {
 		status.tallyCohort(g, c, prefix, sizes[prefix], astray, l.acknowledged())
+		if last := &status.ByCohort[len(status.ByCohort)-1]; outdated[prefix] {
+			last.Silent, last.Unheard = 0, last.Silent+last.Unheard
+		}
 	}
 	status.tallyRepair(sizes, c.said())
 	part.widen(status)

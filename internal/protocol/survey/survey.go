@@ -59,9 +59,9 @@ func (s Surveyor) everyone(link rpc.Link, l *ledger, walk time.Duration) roll {
 			return r
 		}
 	}
-	routes, broken := s.charters(link, walk)
+	routes, remembered, broken := s.charters(link, walk)
 	seeds := s.Verifier.Genesis().Seeds
-	r := roll{peers: members(routes, seeds), seats: sample(routes).seating()}
+	r := roll{peers: members(routes, seeds), seats: sample(routes).seating(), remembered: remembered}
 	if r.seats.coversAll() || walk < longWalk && !broken {
 		return r
 	} else if walk < longWalk {
@@ -76,8 +76,8 @@ func (s Surveyor) everyone(link rpc.Link, l *ledger, walk time.Duration) roll {
 
 // charters returns the newest signed charter that it can find of each cohort, in order of prefix. It asks even about those
 // that are known, since their members may have moved. One that has expired counts only if nobody shows a newer.
-// Broken says that it stopped at a cohort that nobody showed.
-func (s Surveyor) charters(link rpc.Link, walk time.Duration) (found []*quorum.Route, broken bool) {
+// Remembered has those that it had no time to ask about. Broken says that it stopped at a cohort that nobody showed.
+func (s Surveyor) charters(link rpc.Link, walk time.Duration) (found, remembered []*quorum.Route, broken bool) {
 	until := link.Now().Add(walk)
 	var walked []proof.Prefix
 	for at, more := (proof.BlockID{}), true; more && link.Now().Before(until); {
@@ -99,12 +99,15 @@ func (s Surveyor) charters(link rpc.Link, walk time.Duration) (found []*quorum.R
 			continue
 		}
 		found, taken[prefix] = append(found, route), true
+		if !slices.Contains(walked, prefix) {
+			remembered = append(remembered, route)
+		}
 		for length := range prefix.Len {
 			above[prefix.Truncate(length)] = true
 		}
 	}
 	slices.SortFunc(found, func(a, b *quorum.Route) int { return a.Charter.Prefix.Compare(b.Charter.Prefix) })
-	return found, broken
+	return found, remembered, broken
 }
 
 // members returns those who sit in any of routes, and others, each once.
