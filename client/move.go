@@ -51,29 +51,32 @@ func (c *Client) Move(ctx context.Context, from *Network, history []*Remnant) (w
 //
 // A block that has been given other content meanwhile is left as it is, with ErrConflict. A revision whose bytes nobody
 // serves is passed over, with ErrRefused, so that the later ones are not lost with it. If a later move
-// can have those bytes, it writes them, and then the newest again.
+// can have those bytes, it writes them, and then the newest again. What the owner has pruned in the new network is not written again.
 func (c *Client) MoveWith(ctx context.Context, from *Network, history []*Remnant, o MoveOptions) (written int, err error) {
-	m := &move{MoveOptions: o, to: c, from: from, name: history[0].Proof().Proposal.Name, condition: PutOptions{IfAbsent: true}, top: -1}
-	defer annotate(&err, "move", m.name)
+	name := history[0].Proof().Proposal.Name
+	defer annotate(&err, "move", name)
 	if err := o.check(history); err != nil {
 		return 0, err
 	}
-	m.history = withoutRetries(history)
-	m.moved = make([]proof.Revision, len(m.history))
-	if done, err := m.resume(ctx); done || err != nil {
-		return 0, err
+	for attempt := 1; ; attempt++ {
+		m := &move{MoveOptions: o, to: c, from: from, name: name, history: withoutRetries(history), condition: PutOptions{IfAbsent: true}, top: -1}
+		if done, err := m.resume(ctx); done || err != nil {
+			return written, err
+		}
+		err = m.run(ctx)
+		// A conflict may be with a write that an earlier move left unfinished. Only the log can tell.
+		if written += m.written; !errors.Is(err, ErrConflict) || attempt == moveAttempts {
+			return written, err
+		}
 	}
-	err = m.run(ctx)
-	return m.written, err
 }
+
+// moveAttempts leaves room to spare: one attempt finishes whatever earlier moves have left pending, and the next meets none of it.
+const moveAttempts = 4
 
 // check refuses a history with a doubt that has not been accepted.
 func (o MoveOptions) check(history []*Remnant) (err error) {
-	last := len(history) - 1
-	for last > 0 && history[last].Unsaved { // it may not be moved
-		last--
-	}
-	if newest := history[last]; newest.Gap && !o.AcceptGap {
+	if newest := history[newestSaved(history)]; newest.Gap && !o.AcceptGap {
 		err = fmt.Errorf("%w: %w: revisions after %v may have been saved and lost", ErrRefused, ErrGap, newest.Revision())
 	}
 	for _, r := range history {
@@ -82,6 +85,15 @@ func (o MoveOptions) check(history []*Remnant) (err error) {
 		}
 	}
 	return err
+}
+
+// newestSaved returns the index of the last revision that may have been saved, or else 0. Those after it may not be moved.
+func newestSaved(history []*Remnant) int {
+	last := len(history) - 1
+	for last > 0 && history[last].Unsaved {
+		last--
+	}
+	return last
 }
 
 // withoutRetries keeps one revision of each write: the first that may have been saved, if any was.
@@ -120,6 +132,7 @@ type move struct {
 func (m *move) resume(ctx context.Context) (done bool, err error) {
 	ctx, cancel := WithTimeout(ctx, m.Timeout)
 	defer cancel()
+	m.moved = make([]proof.Revision, len(m.history))
 	log, err := m.to.Log(ctx, m.name)
 	switch {
 	case errors.Is(err, ErrAbsent):
@@ -130,8 +143,13 @@ func (m *move) resume(ctx context.Context) (done bool, err error) {
 		return false, fmt.Errorf("%w: the new network cannot confirm what it has of this block", ErrRefused)
 	}
 	m.condition = PutOptions{IfRevision: log[0].Revision}
+	fresh, untraced := log[0].Fresh, slices.ContainsFunc(log, isOrder) && !m.skipPruned(log[len(log)-1])
 	foreign := false
-	for _, b := range slices.Backward(slices.CompactFunc(log, func(a, b *Block) bool { return isRetry(a.Proof, b.Proof) })) {
+	log = slices.CompactFunc(log, func(a, b *Block) bool { return isRetry(a.Proof, b.Proof) })
+	for i, b := range slices.Backward(log) {
+		if isOrder(b) && i < len(log)-1 {
+			continue // it only repeats the revision before it
+		}
 		if foreign = !m.recognise(b); foreign && isInterim(b.Proof.Proposal.ID) {
 			foreign, m.buried = false, m.top >= 0 // an old revision that is no longer listed
 		}
@@ -141,18 +159,37 @@ func (m *move) resume(ctx context.Context) (done bool, err error) {
 		unfinished = unfinished || m.owes(i)
 	}
 	switch {
+	case untraced && unfinished:
+		return false, fmt.Errorf("%w: it has been pruned in this network, and what is left does not show that all of it was moved", ErrConflict)
+	case untraced:
+		return true, nil
 	case foreign && unfinished:
 		return false, fmt.Errorf("%w: it has been given other content in this network", ErrConflict)
 	case foreign || m.buried:
 		return foreign, nil
 	}
 	// The last move may have been stopped before its write was saved.
-	newest, err := m.to.Get(ctx, m.name, GetOptions{NoBytes: true, Strict: log[0].Fresh})
+	newest, err := m.to.Get(ctx, m.name, GetOptions{NoBytes: true, Strict: fresh})
 	if errors.Is(err, ErrAbsent) { // a tombstone, which the cohort has confirmed
 		return false, nil
 	}
 	m.buried = err == nil && !newest.Kept
 	return false, err
+}
+
+func isOrder(b *Block) bool { return !b.Proof.Proposal.KeepFrom.IsZero() }
+
+// skipPruned leaves out the old revisions that come before the oldest which a prune has kept in the new network.
+// It reports false if that one does not show how far a move had come.
+func (m *move) skipPruned(oldest *Block) bool {
+	i := slices.IndexFunc(m.history, func(r *Remnant) bool { return oldest.Proof.Proposal.ID == reached(oldest.Proof.Proposal.ID, r) })
+	if newest := newestSaved(m.history); i < 0 && m.history[newest].Same(oldest.Proof) {
+		i = newest
+	}
+	if i >= 0 {
+		m.history, m.moved = m.history[i:], m.moved[i:]
+	}
+	return i >= 0
 }
 
 // owes reports whether the i'th revision may have been saved, and has yet to be moved.
@@ -233,8 +270,9 @@ func (m *move) write(ctx context.Context, i int, data []byte) error {
 	ctx, cancel := WithTimeout(ctx, m.Timeout)
 	defer cancel()
 	change := proof.Change{Deleted: m.history[i].Proof().Proposal.Deleted}
+	rand.Read(change.ID[:])
+	change.ID = reached(change.ID, m.history[max(i, m.top)])
 	if i < m.top || slices.ContainsFunc(m.history[i+1:], func(r *Remnant) bool { return !r.Unsaved }) {
-		rand.Read(change.ID[:])
 		change.ID = interim(change.ID)
 	}
 	saved, err := m.to.write(ctx, m.name, change, data, m.condition)
@@ -244,6 +282,14 @@ func (m *move) write(ctx context.Context, i int, data []byte) error {
 	m.written, m.condition = m.written+1, PutOptions{IfRevision: saved.Revision}
 	m.note(i, saved.Revision)
 	return nil
+}
+
+// reached marks the id of a write with the newest old revision that a move has come to, in its second quarter.
+// So whichever revision a prune leaves as the oldest says which old ones have gone with it.
+func reached(id proof.WriteID, r *Remnant) proof.WriteID {
+	hash := r.Ref().Hash
+	copy(id[len(id)/4:len(id)/2], hash[:])
+	return id
 }
 
 // interim marks the id of a write that a move means to follow with a newer revision, by making its second half a hash

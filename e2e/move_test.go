@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -418,5 +419,119 @@ func TestAMoveDoesNotTakeItsOwnUnfinishedWorkForTheOwners(t *testing.T) {
 	_, err = n.moveAll(n.NewClient().Network(), next)
 	if texts := textsOf(t, next, "letter"); err != nil || texts[len(texts)-1] != "final" {
 		t.Errorf("the last run ended with %v, and the letter's history is %.20q", err, texts)
+	}
+}
+
+// A killer stands for a mover that dies once the members have voted for its write, or have been sent its proof.
+type killer struct {
+	rpc.Caller
+	fatal func(request wire.Message) bool
+	kill  func()
+}
+
+func (k killer) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+	if k.fatal(request) {
+		k.kill()
+		go done(nil, rpc.ErrUnreachable)
+	} else {
+		k.Caller.Go(to, request, timeout, done)
+	}
+}
+
+// killMove runs a move that dies at its count'th request of those that matter.
+func (n *network) killMove(old *client.Network, next *labtest.Network, history []*client.Remnant, count int32, matters func(wire.Message) bool) {
+	ctx, kill := context.WithCancel(n.t.Context())
+	defer kill()
+	var seen atomic.Int32
+	fatal := func(request wire.Message) bool { return matters(request) && seen.Add(1) >= count }
+	dying, err := client.Dial(client.Config{Genesis: next.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller { return killer{c, fatal, kill} }})
+	n.Must(err)
+	defer dying.Close()
+	dying.Client(next.Owner, nil).Move(ctx, old, history)
+}
+
+// history saves each text in turn, and returns what a move would find of that block.
+func (n *network) history(name string, texts ...string) []*client.Remnant {
+	for _, text := range texts {
+		n.awaitCopies(n.Put(name, []byte(text)).Proof)
+	}
+	salvage, err := n.observer.Network().Salvage(n.t.Context(), n.Owner.Key())
+	n.Must(err)
+	return salvage.Blocks[slices.IndexFunc(salvage.Blocks, func(h []*client.Remnant) bool { return h[0].Proof().Proposal.Name == name })]
+}
+
+// The first run leaves a write pending, or proven at a few members. The second finishes that, which is no conflict.
+func TestTheMoveAfterOneThatWasKilledFinishes(t *testing.T) {
+	slow.Test(t)
+	n := start(t, plan(7))
+	next := labtest.Start(t, localnet.DefaultPlan(4, 1))
+	old, want := n.NewClient().Network(), []string{"draft", "final", "draft"}
+	matters := func(m wire.Message) bool { return rpc.Is[*wire.Propose](m) || rpc.Is[*wire.Publish](m) }
+	for count := range int32(6 * next.Genesis.CohortSize) {
+		name := fmt.Sprint("letter ", count)
+		history, c := n.history(name, want...), next.NewClient()
+		n.killMove(old, next, history, count+1, matters)
+		_, err := c.Move(t.Context(), old, history)
+		// A write that another run has finished can be in the log twice.
+		if texts := textsOf(t, c, name); err != nil || !slices.Equal(slices.Compact(texts), want) {
+			t.Errorf("after a kill at request %d the next run gives %v, and the history is %q", count+1, err, texts)
+		}
+	}
+}
+
+func TestMovingAgainAfterAPruneBringsNothingBack(t *testing.T) {
+	slow.Test(t)
+	n := start(t, plan(7))
+	next := labtest.Start(t, localnet.DefaultPlan(4, 1)).NewClient()
+	old := n.NewClient().Network()
+	for name, c := range map[string]struct {
+		old, own []string // what was saved in the old network, and then in the new one
+		keep     int      // how many revisions the prune leaves
+		want     error
+	}{
+		"to the newest":         {old: []string{"secret", "draft", "final"}, keep: 1},
+		"to the middle":         {old: []string{"secret", "draft", "final"}, keep: 2},
+		"to a repeated text":    {old: []string{"draft", "secret", "draft", "final"}, keep: 2},
+		"below the owner's own": {old: []string{"secret", "final"}, own: []string{"amended"}, keep: 2},
+		// Nothing is left to show what was moved.
+		"to the owner's own": {old: []string{"secret", "final"}, own: []string{"amended"}, keep: 1, want: client.ErrConflict},
+		"to an undo":         {old: []string{"draft", "secret"}, own: []string{"draft"}, keep: 1, want: client.ErrConflict},
+	} {
+		history := n.history(name, c.old...)
+		_, err := next.Move(t.Context(), old, history)
+		n.Must(err)
+		for _, text := range c.own {
+			_, err := next.Put(t.Context(), name, []byte(text), client.PutOptions{})
+			n.Must(err)
+		}
+		log, err := next.Log(t.Context(), name)
+		n.Must(err)
+		_, err = next.Prune(t.Context(), name, log[c.keep-1].Revision)
+		n.Must(err)
+		if written, err := next.Move(t.Context(), old, history); written > 0 || !errors.Is(err, c.want) {
+			t.Errorf("pruned %s: the move gives %v after %d writes, and the history is %q", name, err, written, textsOf(t, next, name))
+		}
+	}
+}
+
+// An order to prune does not excuse a move from what comes after the oldest revision that it keeps.
+func TestAPruneDoesNotHideWhatAMoveStillOwes(t *testing.T) {
+	slow.Test(t)
+	n := start(t, plan(7))
+	next := labtest.Start(t, localnet.DefaultPlan(4, 1)).NewClient()
+	history := n.history("letter", "secret", "draft", "late", "draft", "final")
+	old, err := client.Dial(client.Config{Genesis: n.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller { return withholder{c, history[2].Revision()} }})
+	n.Must(err)
+	defer old.Close()
+	if written, _ := next.Move(t.Context(), old, history); written != 4 {
+		t.Fatalf("%d revisions were written", written)
+	}
+	log, err := next.Log(t.Context(), "letter")
+	n.Must(err)
+	_, err = next.Prune(t.Context(), "letter", log[2].Revision)
+	n.Must(err)
+	_, err = next.Move(t.Context(), n.NewClient().Network(), history)
+	if texts := textsOf(t, next, "letter"); err != nil || !slices.Equal(texts, []string{"draft", "draft", "final", "final", "late", "final"}) {
+		t.Errorf("the letter's history is %q: %v", texts, err)
 	}
 }

@@ -1,0 +1,13 @@
+# archive-52: Running `move` again published what had been pruned in the new network
+
+Status: fixed.
+
+**How it showed.** The pruned revisions came back, with exit code 0. If the owner had gone back to an old text and pruned the rest, the text that they had undone came back as the newest.
+
+**Cause.** A move took every old revision that the new log lacked for one that it had yet to write.
+
+**Fix.** The id of each write of a move says which old revision it has come to. So the oldest revision that a prune keeps says which old ones went with it, and those are left out. If that revision is the owner's own and is not the newest old content, the move writes nothing and names the block.
+
+**Cost.** A block that was pruned down to the owner's own writes makes `move` exit with 4, as it mostly did before. So does one that an earlier release moved, if it was pruned to a revision in the middle.
+
+**Test.** `TestMovingAgainAfterAPruneBringsNothingBack` and `TestAPruneDoesNotHideWhatAMoveStillOwes` in `e2e`.
