@@ -26,7 +26,7 @@ A new motion needs an action in [`record`](../internal/wire/record/motion.go), a
 
 | what could go wrong | what stops it |
 |---|---|
-| A counted vote is sent again | Each has a serial that must exceed the steward's last. The command asks a quorum for that number, so no clock is involved. |
+| A counted vote is sent again | Each has a serial that must exceed the steward's last. The command asks a quorum for that number and adds the time to it, so a wrong clock blocks no vote, and no two votes share a serial ([archive-53](bugs/archive-53.md)). |
 | A vote that was refused, say a fourth for a pardon, is kept and sent after the peer's next eviction | The command uses up the serial of a vote that is refused or unconfirmed, with one that does nothing. If that fails too, the steward's next vote does it. |
 | Open votes outlive their occasion, as when an audit evicts the peer first | After each block the ledger drops the motions that would have no effect. A new council starts with none. |
 | The fork for which a peer was pardoned is reported again | A pardon covers every term up to its own time, and ends those in which the peer still sits. |

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -66,20 +67,36 @@ func Vote(link rpc.Link, v *proof.Verifier, voter proof.Secret, vote *record.Vot
 	if err != nil {
 		return nil, err
 	}
-	tx := record.SignSerial(v.Genesis().Network, voter, before.Serial+1, vote)
-	after, err := settle(link, v, tx, &wire.ListMotions{Voter: voter.Key()}, func(m *wire.Motions) bool { return m.Serial >= tx.Serial })
+	tx := record.SignSerial(v.Genesis().Network, voter, nextSerial(before.Serial, link.Now()), vote)
+	stands := func(m *wire.Motions) bool {
+		return !vote.Withdraw && slices.Contains(votersFor(m, &vote.Motion), voter.Key())
+	}
+	after, err := settle(link, v, tx, &wire.ListMotions{Voter: voter.Key()}, func(m *wire.Motions) bool {
+		return m.Serial >= tx.Serial || m.Serial > before.Serial && stands(m)
+	})
 	if err != nil {
 		// Whoever saw the vote could hand it in later, when it might count. Using up its serial prevents that.
 		// If this fails too, the steward's next vote does it.
 		broadcast(link, v, record.SignSerial(v.Genesis().Network, voter, tx.Serial, &record.Vote{Motion: vote.Motion, Withdraw: true}))
 		return nil, err
 	}
-	for _, m := range after.Open {
-		if m.ID() == vote.Motion.ID() {
-			return m.Voters, nil
+	if after.Serial != tx.Serial && !stands(after) {
+		return nil, fmt.Errorf("%w: another vote of this steward has overtaken it", ErrUnconfirmed)
+	}
+	return votersFor(after, &vote.Motion), nil
+}
+
+// nextSerial steps on by the time, so that two votes which start from the same serial differ, and the later is the higher.
+// The ledger's serial then shows which was applied. A clock that is far ahead blocks no later vote, since each starts from the last.
+func nextSerial(last uint64, now time.Time) uint64 { return last + uint64(max(now.UnixMilli(), 1)) }
+
+func votersFor(motions *wire.Motions, motion *record.Motion) []proof.Key {
+	for _, m := range motions.Open {
+		if m.ID() == motion.ID() {
+			return m.Voters
 		}
 	}
-	return nil, nil
+	return nil
 }
 
 // settle submits a transaction, and returns the reply to request in which a quorum shows its effect.

@@ -86,3 +86,55 @@ func TestAVoteThatHasCountedIsNotReportedAsRefused(t *testing.T) {
 		t.Errorf("voters %v: %v", voters, err)
 	}
 }
+
+// A vote times out while the ledger stands still, so it is taken back. That is applied only when the steward has voted again.
+func TestAVoteIsNotCalledCarriedBecauseAnEarlierOneWasTakenBack(t *testing.T) {
+	net := prooftest.New(3, 4)
+	state, voter := ledger.New(net.Genesis), net.Stewards[0]
+	var waiting []*record.Tx
+	stalled := true
+	link := rpctest.NewLink(net.Now.Std(), time.Hour, func(_ proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		submit, isSubmit := request.(*wire.Submit)
+		if !isSubmit {
+			return &wire.Motions{Open: state.Motions(), Serial: state.Serial(voter.Key(), record.KindVote)}, time.Millisecond
+		} else if stalled {
+			waiting = []*record.Tx{&submit.Tx}
+			return wire.Fail(wire.ErrBusy), time.Millisecond
+		}
+		state.Begin(net.Now)
+		defer state.End()
+		var err error
+		for _, tx := range append(waiting, &submit.Tx) {
+			checked, _ := tx.Check(net.Genesis)
+			err = state.Apply(checked)
+		}
+		if err != nil {
+			return wire.Fail(wire.ErrMissing), time.Millisecond
+		}
+		return new(wire.Done), time.Millisecond
+	})
+	vote := &record.Vote{Motion: record.Motion{Action: record.AddInviter, Subject: proof.Hash{1}}}
+	if _, err := council.Vote(link, net.Verifier(), voter, vote); !errors.Is(err, council.ErrUnconfirmed) {
+		t.Fatalf("while the ledger stands still: %v", err)
+	}
+	stalled = false
+	if voters, err := council.Vote(link, net.Verifier(), voter, vote); err != nil || len(voters) != 1 || len(state.Motions()) != 1 {
+		t.Errorf("the voter is told of the open votes %v, with the error %v, and %d motions are open", voters, err, len(state.Motions()))
+	}
+}
+
+// Two commands of one steward run at once, and the other's vote is applied first.
+func TestAVoteIsNotCalledCarriedBecauseAnotherHasOvertakenIt(t *testing.T) {
+	net := prooftest.New(3, 4)
+	shown := new(wire.Motions)
+	link := rpctest.NewLink(net.Now.Std(), time.Hour, func(_ proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		if submit, isSubmit := request.(*wire.Submit); isSubmit {
+			shown = &wire.Motions{Serial: submit.Tx.Serial + 1}
+			return wire.Fail(wire.ErrMissing), time.Millisecond
+		}
+		return shown, time.Millisecond
+	})
+	if voters, err := council.Vote(link, net.Verifier(), net.Stewards[0], &record.Vote{Motion: record.Motion{Action: record.AddInviter}}); !errors.Is(err, council.ErrUnconfirmed) {
+		t.Errorf("voters %v: %v", voters, err)
+	}
+}
