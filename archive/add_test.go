@@ -579,3 +579,76 @@ func TestAMarkInASupplementOutlastsAMove(t *testing.T) {
 		t.Errorf("the list is %q, with gap %v and the error %v", c.names, c.gap, err)
 	}
 }
+
+// The first add's write of a supplement is cut short with its proof on one member, which is lost after the second add.
+func TestANameThatOnlyOneMemberHasInASupplementIsEnteredAgain(t *testing.T) {
+	a, m := newArchive()
+	check(t, a.enlistElsewhere(t.Context(), "maps"))
+	m.revisions[supplementName(0)][0].Kept = false
+	a.blocks = troubled{collection: m, put: func(name string, save func() error) error {
+		if name == catalogueName {
+			return client.ErrRefused
+		}
+		return save()
+	}}
+	for range 2 {
+		if f, _ := add(t, a, t.TempDir(), "maps"); f.Unlisted != nil {
+			t.Fatal(f.Unlisted)
+		}
+	}
+	m.revisions[supplementName(0)] = slices.DeleteFunc(m.revisions[supplementName(0)], func(b client.Block) bool { return !b.Kept })
+	if names, l := listed(t, a); len(names) != 1 || len(m.revisions[supplementName(0)]) != 1 {
+		t.Errorf("the list is %q, fresh %v, and the supplement has %d revisions", names, l.Fresh(), len(m.revisions[supplementName(0)]))
+	}
+}
+
+// writtenOff is a collection whose first volume has lost the terms before its next write.
+type writtenOff struct {
+	*memory
+	once *sync.Once
+}
+
+func (c writtenOff) Put(ctx context.Context, name string, data []byte, o client.PutOptions) (*client.Block, error) {
+	b, err := c.memory.Put(ctx, name, data, o)
+	if err == nil && name == catalogueName {
+		c.once.Do(func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			b.Proof.Proposal.Conditional, b.Proof.Charter.Gap.To = true, b.Revision.Term
+			b, err = nil, client.ErrUnknown
+		})
+	}
+	return b, err
+}
+
+// The writer's read showed no gap, and it never hears how its write went. Only the proof of that write knows.
+func TestAGapIsNotErasedByAWriteOfTheListWhoseOutcomeIsUnknown(t *testing.T) {
+	a, m := newArchive()
+	a.blocks = writtenOff{m, new(sync.Once)}
+	for _, name := range []string{"maps", "letters"} {
+		add(t, a, t.TempDir(), name)
+		if names, l := listed(t, a); !l.Gap {
+			t.Errorf("the list is %q, with no gap", names)
+		}
+	}
+	a.blocks = writtenOff{m, new(sync.Once)}
+	for range 2 { // the first is cut short
+		a.MendList(t.Context())
+	}
+	if names, l := listed(t, a); !l.Fresh() {
+		t.Errorf("after mending, the list is %q with gap %v", names, l.Gap)
+	}
+}
+
+// A gateway makes its token when it first starts, which may be after the tree has been looked over.
+func TestATokenThatAppearsDuringAnAddIsNotPublished(t *testing.T) {
+	a, _ := newArchive()
+	dir := t.TempDir()
+	write(t, dir+"/home/genesis.json", nil)
+	o := AddOptions{Added: func(Entry) { write(t, dir+"/home/gateway.token", []byte("secret")) }}
+	if f, err := a.Add(t.Context(), dir, "tree", o); err == nil {
+		t.Errorf("%d files were saved", f.Files)
+	} else if !errors.Is(err, client.ErrBadInput) {
+		t.Error(err)
+	}
+}

@@ -58,6 +58,8 @@ type part struct {
 	closed   bool           // another volume follows
 	frail    bool           // too few members hold that revision for the next reader to be sure to find it
 
+	entered map[string]proof.Revision // of a supplement: the newest revision that has each name
+
 	gap         bool  // lost terms may have held more names
 	unconfirmed bool  // so may members that were not heard
 	refusal     error // why nothing could be read, if that is so
@@ -117,9 +119,15 @@ func (a *Archive) volume(ctx context.Context, i int, strict bool) part {
 			p.note(b)
 			p.take(b.Data)
 			p.closed, p.frail = p.closed || len(b.Data) >= fullVolumeBytes, !b.Kept
+			p.gap = p.gap || endedAGap(b.Proof)
 		}
 		return err
 	})
+}
+
+// endedAGap reports whether a revision's condition was judged without lost terms. Its writer may never have learnt that.
+func endedAGap(p *proof.Proof) bool {
+	return p.Proposal.Conditional && p.Charter.Gap.Hides(p.Proposal.Parent)
 }
 
 // volumes reads the volumes in turn, of which there is at least one. One with a gap may once have been full,
@@ -144,6 +152,7 @@ func (a *Archive) supplement(ctx context.Context, i int) part {
 			return err
 		}
 		var found part
+		p.entered = make(map[string]proof.Revision)
 		lines, lost := a.supplementLines(ctx, p.name, history[:min(len(history), maxSupplementRevisions)])
 		healed := sync.OnceValue(func() bool { return a.hasLostNoTerms(ctx, p.name) })
 		for i := range slices.Backward(lines) {
@@ -152,6 +161,8 @@ func (a *Archive) supplement(ctx context.Context, i int) part {
 			if name, marked := bytes.CutSuffix(lines[i], []byte("\n"+gapLine)); marked && !history[i].Proof.Proposal.Conditional && healed() {
 				lines[i] = name
 			}
+			name, _, _ := bytes.Cut(lines[i], []byte("\n"))
+			p.entered[string(name)] = history[i].Revision
 			if found.take(lines[i]); string(lines[i]) == wholeLine {
 				found.gap, found.unconfirmed = false, false
 			}

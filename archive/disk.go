@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -142,10 +143,7 @@ func (t *diskTree) measure() (total int64, err error) {
 			return nil
 		}
 		total += info.Size()
-		switch info.Name() {
-		case home.TokenPath(""):
-			secret = errSecret(at, "a gateway's secret token")
-		case home.IdentityPath(""):
+		if secret = refuseToken(info.Name(), at); info.Name() == home.IdentityPath("") {
 			if file, _, err := openFile(in, info.Name()); err == nil {
 				secret = refuseKey(file, at)
 				file.Close()
@@ -164,6 +162,14 @@ func refuseKey(file *os.File, at string) error {
 	var head [home.KeyHeadBytes]byte
 	if n, _ := file.ReadAt(head[:], 0); home.HoldsKey(head[:n]) {
 		return errSecret(at, "a secret key")
+	}
+	return nil
+}
+
+// refuseToken goes by a file's name, since a token looks like any other text.
+func refuseToken(name, at string) error {
+	if name == home.TokenPath("") {
+		return errSecret(at, "a gateway's secret token")
 	}
 	return nil
 }
@@ -228,7 +234,7 @@ func copyFile(w *treeWriter, in *os.Root, name string, e *Entry) error {
 		return err
 	}
 	defer file.Close()
-	if err := refuseKey(file, e.Path); err != nil {
+	if err := cmp.Or(refuseToken(name, e.Path), refuseKey(file, e.Path)); err != nil {
 		return err
 	}
 	e.Perm, e.Modified = before.Mode().Perm(), before.ModTime()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/proof"
 )
 
 // catalogueAttempts bounds how often a writer gives way to others who are changing the same volume.
@@ -82,7 +83,7 @@ func (a *Archive) enlistElsewhere(ctx context.Context, name string) (err error) 
 	var withGap []string
 	for i := range supplements {
 		switch s := a.supplement(ctx, i); {
-		case s.has(name):
+		case s.has(name) && a.keeps(ctx, s.name, s.entered[name]):
 			return nil
 		case s.gap:
 			withGap = append(withGap, s.name)
@@ -100,6 +101,15 @@ func (a *Archive) enlistElsewhere(ctx context.Context, name string) (err error) 
 		}
 	}
 	return err
+}
+
+// keeps reports whether enough members hold a revision for every reader to find it. A write that was cut short can be in a log too.
+func (a *Archive) keeps(ctx context.Context, name string, revision proof.Revision) bool {
+	if newest := a.kept(ctx, a.chunks, name); newest != nil && newest.Revision == revision {
+		return true
+	}
+	b, err := a.get(ctx, a.chunks, name, client.GetOptions{Revision: revision, NoBytes: true})
+	return !revision.IsZero() && err == nil && b.Kept
 }
 
 // ErrListReplaced reports that MendList found a part of the list unreadable, and has put what was left in its place.
@@ -125,7 +135,7 @@ func (a *Archive) endGaps(ctx context.Context) error {
 		if err == nil && v.gap {
 			v.gap, v.closed = false, v.closed || followed
 			if err = v.refusal; err == nil {
-				_, err = a.rewrite(ctx, v)
+				err = a.rewriteWhole(ctx, v)
 			}
 		}
 		followed = followed || len(v.names) > 0
@@ -134,6 +144,16 @@ func (a *Archive) endGaps(ctx context.Context) error {
 		if err == nil && (s.gap || s.unconfirmed) {
 			err = a.declareWhole(ctx, s)
 		}
+	}
+	return err
+}
+
+// rewriteWhole writes a volume twice if the first write ends a gap, since readers see that in its proof.
+func (a *Archive) rewriteWhole(ctx context.Context, v part) error {
+	saved, err := a.rewrite(ctx, v)
+	if err == nil && saved.Gap {
+		v.revision = saved.Revision
+		_, err = a.rewrite(ctx, v)
 	}
 	return err
 }

@@ -12,10 +12,13 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -376,5 +379,38 @@ func TestAWalkInTheFirstFormatHoldsABoundedPartOfItsListings(t *testing.T) {
 		if err := f.Walk(t.Context(), func(Entry) error { return nil }); heap > 200<<20 || !errors.Is(err, ErrFormat) {
 			t.Errorf("the walk held %d MiB at once, and ended with %v", heap>>20, err)
 		}
+	}
+}
+
+// A few kilobytes of listings name a thousand folders and a thousand lost files, each with a path of 20 KB.
+func TestRestoreDoesNotHoldEveryPathOfAFolder(t *testing.T) {
+	slow.Test(t)
+	const count, depth = 1000, 80
+	a, m := newArchive()
+	var entries []Entry
+	for i := range count {
+		entries = append(entries,
+			Entry{Path: fmt.Sprintf("%04d-folder", i), Kind: Dir, Perm: 0o755},
+			Entry{Path: fmt.Sprintf("%04d-lost", i), content: blob{size: 1}})
+	}
+	top := m.plantListing(t, entries...)
+	for range depth {
+		top = m.plantListing(t, Entry{Path: strings.Repeat("x", 255), Kind: Dir, Perm: 0o755, content: top})
+	}
+	f := m.plantFolder(t, a, inFirstFormat(&Manifest{Counts: Counts{Files: count, Bytes: count}, top: top}), nil)
+	a.timeout = time.Nanosecond
+	heap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	before, held := heap(), int64(0)
+	defer func(real func(*os.File) error) { syncFile = real }(syncFile)
+	weigh := sync.OnceFunc(func() { held = heap() - before })
+	syncFile = func(*os.File) error { weigh(); return nil } // first called when the folders are being finished
+	err := f.Restore(t.Context(), t.TempDir(), RestoreOptions{})
+	if !errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), fmt.Sprint(count, " files or folders")) || held > 15<<20 {
+		t.Errorf("the restore held %d MiB, and ended with %.200v", held>>20, err)
 	}
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"strings"
@@ -190,13 +191,18 @@ type walk struct {
 	held int64 // for the listings above this one, in the first format
 }
 
+// A pathKey stands for a path in a set, which a stranger's long paths would otherwise make large.
+type pathKey [sha256.Size]byte
+
+func keyOf(path string) pathKey { return sha256.Sum256([]byte(path)) }
+
 var errCounts = fmt.Errorf("%w: it does not have what its manifest says", ErrFormat)
 
 // below visits everything below dir. It stops at the first file, byte, folder or link that is more than m admits to.
 func (w walk) below(m *Manifest, dir Entry) error {
 	left, visit, unlisted := m.Counts, w.visit, w.unlisted
 	// These are the folders whose entries are yet to come, and the one whose entries are coming.
-	awaited, current, whole := make(map[string]bool), dir.Path, true
+	awaited, current, whole := make(map[pathKey]bool), dir.Path, true
 	w.visit = func(e Entry) error {
 		if left.add(e, -1); left.Files < 0 || left.Bytes < 0 || left.FoldersAndLinks < 0 {
 			return errCounts
@@ -205,14 +211,14 @@ func (w walk) below(m *Manifest, dir Entry) error {
 			return visit(e)
 		}
 		if in := parent(e.Path); in != current {
-			if !awaited[in] && whole {
+			if !awaited[keyOf(in)] && whole {
 				return fmt.Errorf("%w: %q is not in a folder", ErrFormat, e.Path)
 			}
-			delete(awaited, in)
+			delete(awaited, keyOf(in))
 			current = in
 		}
 		if e.Kind == Dir {
-			awaited[e.Path] = true
+			awaited[keyOf(e.Path)] = true
 		}
 		return visit(e)
 	}

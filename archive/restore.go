@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -33,7 +34,7 @@ type RestoreOptions struct {
 // is written outside dir, nor more files, bytes, folders and links than f's manifest says.
 //
 // What the network cannot serve does not stop the rest. The error then names
-// each such file or folder, and is [client.ErrRefused]. Nor does a folder that stands where a file should: it is named, and left alone.
+// each such file or folder, up to a few MiB of text, and is [client.ErrRefused]. Nor does a folder that stands where a file should: it is named, and left alone.
 func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) error {
 	start, err := f.Lookup(ctx, path.Clean("/"+o.Path))
 	if err != nil {
@@ -47,15 +48,15 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 		return err
 	}
 	defer root.Close()
-	r := &restorer{folder: f, root: root, progress: cmp.Or(o.Progress, new(Progress)), files: newTransfers(ctx), entered: make(map[string]bool)}
+	r := &restorer{folder: f, root: root, progress: cmp.Or(o.Progress, new(Progress)), files: newTransfers(ctx), entered: make(map[pathKey]*enteredDir)}
 	if err := r.files.finish(r.all(r.files.ctx, start)); err != nil {
 		return err
 	}
 	if err := r.finishDirs(); err != nil {
 		return err
 	}
-	if len(r.missed) > 0 {
-		return fmt.Errorf("%w\n%d files or folders could not be had or put in place, and the rest are restored", errors.Join(r.missed...), len(r.missed))
+	if r.misses > 0 {
+		return fmt.Errorf("%w\n%d files or folders could not be had or put in place, and the rest are restored", errors.Join(r.missed...), r.misses)
 	}
 	return nil
 }
@@ -67,29 +68,46 @@ type restorer struct {
 	root     *os.Root
 	progress *Progress
 	files    transfers
-	dirs     []attributes
-	entered  map[string]bool // the paths of dirs, each of which was a folder and no link
-	pack     []Entry         // files of one pack, which will be fetched once for them all
-	unlisted bool            // a part of the index is missing, and with it perhaps the folders of later entries
+	dirs     []*enteredDir
+	entered  map[pathKey]*enteredDir // dirs, each of which was a folder and no link
+	pack     []Entry                 // files of one pack, which will be fetched once for them all
+	unlisted bool                    // a part of the index is missing, and with it perhaps the folders of later entries
 
-	mu     sync.Mutex
-	missed []error
+	mu          sync.Mutex
+	missed      []error
+	misses      int // also those that are not in missed
+	missedBytes int
 }
 
-type attributes struct {
-	path     string
+// maxMissedBytes bounds the text of the errors that are kept. It names some 20,000 files with ordinary paths.
+const maxMissedBytes = 4 << 20
+
+// An enteredDir has no path of its own, since a few stored bytes can stand for a very long one.
+type enteredDir struct {
+	in       *enteredDir // nil for the target
+	name     string
 	perm     fs.FileMode
 	modified time.Time
+}
+
+func (d *enteredDir) path() string {
+	var names []string
+	for ; d != nil; d = d.in {
+		names = append(names, d.name)
+	}
+	slices.Reverse(names)
+	return strings.Join(names, "/")
 }
 
 // finishDirs comes last: writing in a folder changes its time, and it may be read-only.
 func (r *restorer) finishDirs() error {
 	for _, d := range slices.Backward(r.dirs) {
-		dir, err := r.root.Open(d.path)
+		path := d.path()
+		dir, err := r.root.Open(path)
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(setTime(r.root, d.path, d.modified), dir.Chmod(d.perm), syncDir(dir)); err != nil {
+		if err := errors.Join(setTime(r.root, path, d.modified), dir.Chmod(d.perm), syncDir(dir)); err != nil {
 			return err
 		}
 	}
@@ -148,7 +166,7 @@ func (r *restorer) leadTo(ctx context.Context, dir string) error {
 
 // leadBlindly makes a folder and those above it, whose own entries may have been in a part of the index that is missing.
 func (r *restorer) leadBlindly(dir string) error {
-	if dir == "" || r.entered[dir] {
+	if dir == "" || r.entered[keyOf(dir)] != nil {
 		return nil
 	} else if err := r.leadBlindly(parent(dir)); err != nil {
 		return err
@@ -228,7 +246,9 @@ func (r *restorer) doWithout(err error) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.missed = append(r.missed, err)
+	if r.misses++; r.missedBytes < maxMissedBytes {
+		r.missed, r.missedBytes = append(r.missed, err), r.missedBytes+len(err.Error())
+	}
 	return nil
 }
 
@@ -265,10 +285,13 @@ func (r *restorer) passThrough(e Entry) error {
 
 // enter makes sure of a folder that we can write in, and notes the attributes that it is to get in the end.
 func (r *restorer) enter(e Entry) error {
-	if r.entered[e.Path] = true; int64(len(r.entered)) > r.folder.FoldersAndLinks {
+	d := &enteredDir{r.entered[keyOf(parent(e.Path))], strings.Clone(e.Name()), e.Perm, e.Modified}
+	if d.in == nil && parent(e.Path) != "" {
+		return fmt.Errorf("%w: %q is not in a folder", ErrFormat, e.Path)
+	} else if r.entered[keyOf(e.Path)] = d; int64(len(r.entered)) > r.folder.FoldersAndLinks {
 		return errCounts
 	}
-	r.dirs = append(r.dirs, attributes{e.Path, e.Perm, e.Modified})
+	r.dirs = append(r.dirs, d)
 	if err := r.root.Mkdir(e.Path, e.Perm.Perm()|0o700); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
