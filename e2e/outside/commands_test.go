@@ -88,6 +88,9 @@ func TestEveryAnswerAboutAFolderWithAGapSaysSoInItsJSON(t *testing.T) {
 	if r := n.asStranger("prune", "album", "--keep-from", left[0].Revision, "--dry-run"); r.code == done && !strings.Contains(r.stderr, "may have been saved and lost") {
 		t.Errorf("the preview of a prune does not warn of the gap: %v", r)
 	}
+	if r := n.asStranger("prune", "album", "--keep-from", left[0].Revision, "--dry-run", "--json"); !strings.Contains(r.stdout, `"gap":true`) {
+		t.Errorf("the JSON of a prune's preview does not have the gap: %v", r)
+	}
 }
 
 // After a write-off, "compare it with your own copy, and put or add it". The owner's floor is above what is left of the list of folders.

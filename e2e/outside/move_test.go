@@ -103,6 +103,21 @@ func saveText(t *testing.T, n *network, name, text string) {
 	n.whole(name)
 }
 
+// The folder for the proofs may be the one with the new network's genesis, or with the proofs of a network before.
+func TestMoveReplacesNoOtherNetworksGenesis(t *testing.T) {
+	slow.Test(t)
+	old := startNetwork(t, 7)
+	moved, _ := successorOf(t, old)
+	saveText(t, old, "deed", "the only deed")
+	genesis := filepath.Join(moved.home, "genesis.json")
+	before, err := os.ReadFile(genesis)
+	must(t, err)
+	r := lanternpost(moved.home, nil, "move", "--from", old.Genesis, "--proofs", moved.home)
+	if after, _ := os.ReadFile(genesis); r.code != badInput || string(after) != string(before) {
+		t.Errorf("the new network's genesis is kept: %v; the move gives %v", string(after) == string(before), r)
+	}
+}
+
 // "When move has exited with 0 for every collection, the old peers can be deleted." So it must not
 // exit with 0 while the only members that answer have other stores than their charter names.
 func TestMoveDoesNotTakeEmptiedMembersForTheWholeCohort(t *testing.T) {

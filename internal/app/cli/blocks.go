@@ -98,6 +98,8 @@ type getCommand struct {
 func (cmd *getCommand) Run(ctx context.Context, g *globals) error {
 	if g.JSON && cmd.Output == "-" {
 		return badInput("--json needs -o FILE, or the bytes and the JSON would share stdout")
+	} else if cmd.Output == "-" && isStdout(cmd.Proof) {
+		return badInput("that --proof needs -o FILE, or the bytes and the proof would share stdout")
 	}
 	return g.call(ctx, func(ctx context.Context, c *client.Client) error {
 		b, err := c.Get(ctx, cmd.Name, client.GetOptions{Revision: cmd.Revision.Revision, Strict: cmd.Strict})
@@ -256,10 +258,13 @@ func (cmd *pruneCommand) Run(ctx context.Context, g *globals) error {
 		if !history[0].Settled {
 			warn("the list of revisions is unconfirmed, so there may be more below %v than are shown or counted", cmd.KeepFrom)
 		}
-		if i := slices.IndexFunc(history, func(b *client.Block) bool { return b.Gap }); i >= 0 {
-			warnOfGap(history[i].Revision)
+		gap := slices.IndexFunc(history, func(b *client.Block) bool { return b.Gap })
+		if gap >= 0 {
+			warnOfGap(history[gap].Revision)
 		}
-		if cmd.DryRun {
+		if cmd.DryRun && g.JSON && kept == len(history) && (gap >= 0 || !history[0].Settled) {
+			return errSeemsEmpty("the list of revisions that would go", gap >= 0)
+		} else if cmd.DryRun {
 			warnOfChunks(ctx, c, cmd.Name)
 			return g.printHistory(history[kept:], history[0].Settled)
 		}
@@ -269,6 +274,7 @@ func (cmd *pruneCommand) Run(ctx context.Context, g *globals) error {
 		}
 		warnOfChunks(ctx, c, cmd.Name)
 		pruned := len(history) - kept
+		b.Gap = b.Gap || gap >= 0
 		return g.print(struct {
 			revisionResult
 			Pruned int `json:"pruned"`

@@ -124,6 +124,24 @@ func TestOutputFilesAreReplacedWholeAndTogetherOrNotAtAll(t *testing.T) {
 	expect("new", 3)
 }
 
+// The proof would take the place of the bytes, and the command would say that it had written those.
+func TestTwoOutputsCannotBeOneFile(t *testing.T) {
+	dir := t.TempDir()
+	if err := errors.Join(os.WriteFile(dir+"/letter", []byte("old"), 0o600), os.Symlink("letter", dir+"/link"), os.Symlink(".", dir+"/here")); err != nil {
+		t.Fatal(err)
+	}
+	for _, pair := range [][2]string{{"letter", "letter"}, {"letter", "link"}, {"new", "here/new"}} {
+		err := writeFiles(fileOf(dir+"/"+pair[0], []byte("bytes")), fileOf(dir+"/"+pair[1], []byte("proof")))
+		letter, _ := os.ReadFile(dir + "/letter")
+		if names, _ := os.ReadDir(dir); exitCode(err) != exitUsage || string(letter) != "old" || len(names) != 3 {
+			t.Errorf("%q gives %v, and leaves %q and %v", pair, err, letter, names)
+		}
+	}
+	if err := writeFiles(fileOf(os.DevNull, nil), fileOf(os.DevNull, nil)); err != nil {
+		t.Error(err)
+	}
+}
+
 // Root can write another's file, and a user can write one that belongs to another of her groups.
 func TestAnOutputFileKeepsItsOwnerAndGroup(t *testing.T) {
 	path := t.TempDir() + "/letter"

@@ -12,6 +12,7 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/base/durable"
+	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -45,11 +46,9 @@ func (cmd *moveCommand) Run(ctx context.Context, g *globals) error {
 		if err != nil {
 			return err
 		}
-		if err := durable.MakeDir(cmd.Proofs); err != nil {
-			return err
-		}
-		if err := durable.WriteFile(filepath.Join(cmd.Proofs, "genesis.json"), old.Genesis().File(), 0o644); err != nil {
-			return err
+		// As in a home, this replaces no other network's genesis, and none that knows of more stewards.
+		if err := home.SetGenesis(cmd.Proofs, old.Genesis()); err != nil {
+			return fmt.Errorf("--proofs: %w", err)
 		}
 		o := client.MoveOptions{AcceptGap: cmd.AcceptGap, AcceptUnanchored: cmd.AcceptUnanchored, Timeout: g.timeout()}
 		written, failed, err := cmd.moveAll(ctx, c, old, salvage, o)

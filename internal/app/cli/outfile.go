@@ -26,6 +26,13 @@ func fileOf(path string, data []byte) outputFile {
 // writeFiles replaces no file until it has all of them whole and synced, and they survive a power cut once it returns.
 // A file keeps its owner and permissions, and a link to it stays a link. A device or a pipe is written as it is.
 func writeFiles(files ...outputFile) error {
+	for i, f := range files {
+		for _, other := range files[:i] {
+			if sameTarget(f.path, other.path) {
+				return badInput("%s and %s are one file, which cannot hold both", other.path, f.path)
+			}
+		}
+	}
 	targets, drafts := make([]string, len(files)), make([]string, len(files))
 	for i, f := range files {
 		target, old, err := findTarget(f.path)
@@ -57,6 +64,18 @@ func writeFiles(files ...outputFile) error {
 		}
 	}
 	return nil
+}
+
+// sameTarget reports whether writing to two paths would put one's contents in the place of the other's, or join them.
+func sameTarget(a, b string) bool {
+	if isStdout(a) && isStdout(b) {
+		return true
+	}
+	a, _, _ = findTarget(a)
+	b, _, _ = findTarget(b)
+	aIn, _ := os.Stat(dirOf(a) + ".")
+	bIn, _ := os.Stat(dirOf(b) + ".")
+	return a != "" && filepath.Base(a) == filepath.Base(b) && os.SameFile(aIn, bIn)
 }
 
 // dirOf returns all of a path but its last name. It is not cleaned, since ".." may follow a link.
