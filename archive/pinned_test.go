@@ -74,3 +74,37 @@ func TestAFolderStoredBy753a175IsStillRead(t *testing.T) {
 		check(t, err)
 	}
 }
+
+// This one is in the present format, with an index of two levels, and has its collection's list of folders.
+func TestAFolderStoredByB1b6facIsStillRead(t *testing.T) {
+	z, err := zip.OpenReader("testdata/b1b6fac.zip")
+	check(t, err)
+	defer z.Close()
+	read := func(name string) []byte {
+		data, err := fs.ReadFile(z, name)
+		check(t, err)
+		return data
+	}
+	a, m := newArchive()
+	for _, file := range z.File {
+		if name, ok := strings.CutPrefix(file.Name, "blocks/"); ok {
+			_, err := m.Put(t.Context(), name, read(file.Name), client.PutOptions{})
+			check(t, err)
+		}
+	}
+	folders, doubtful, err := a.Folders(t.Context())
+	if check(t, err); len(folders) != 1 || doubtful || folders[0].Title != "Old letters" {
+		t.Fatalf("the list has %d folders, and is doubtful: %v", len(folders), doubtful)
+	}
+	out := t.TempDir()
+	check(t, folders[0].Restore(t.Context(), out, RestoreOptions{}))
+	long, _ := os.ReadFile(out + "/long")
+	letter, err := os.Stat(out + "/links/399")
+	if check(t, err); string(long) != strings.Repeat("0123456789abcde\n", 160000) || letter.Mode() != 0o751 || letter.ModTime().UTC().Year() != 1969 {
+		t.Errorf("the long file has %d bytes, and the letter is %v", len(long), fs.FormatFileInfo(letter))
+	}
+	g, err := proof.ParseGenesis(read("genesis.json"))
+	check(t, err)
+	_, err = VerifyReceipt(bytes.NewReader(read("receipt")), out, proof.NewVerifier(g, 8), g.Created)
+	check(t, err)
+}

@@ -50,3 +50,36 @@ func TestProofsMadeBy753a175StillVerify(t *testing.T) {
 		})
 	}
 }
+
+// The files in testdata/b1b6fac likewise. Its stewards were changed before the last two proofs, and succession.json is the genesis after that.
+func TestProofsMadeByB1b6facStillVerify(t *testing.T) {
+	read := func(name string) []byte {
+		b, err := os.ReadFile("testdata/b1b6fac/" + name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return b
+	}
+	for _, genesis := range []string{"genesis.json", "succession.json"} {
+		g, err := proof.ParseGenesis(read(genesis))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for name, content := range map[string]string{
+			"plain": "first draft\n", "conditional": "fair copy\n", "created": "a map\n", "stamped": "a map\n", "empty": "", "tombstone": "",
+			"full": string(make([]byte, 1<<20)), "granted": "a note\n", "pruned": "fair copy\n", "bridged": "a map\n", "succeeded": "after the change\n",
+		} {
+			var p proof.Proof
+			kept := read(name + ".proof")
+			if err := p.UnmarshalBinary(kept); err != nil || !bytes.Equal(file(&p), kept) {
+				t.Fatalf("%s does not decode and encode to the same bytes: %v", name, err)
+			}
+			v, err := proof.NewVerifier(g, 8).Verify(&p, g.Created.Add(100*year))
+			if err != nil || p.Proposal.CheckContent([]byte(content)) != nil {
+				t.Errorf("%s with %s: %v", name, genesis, err)
+			} else if name == "bridged" && v.Verdict() != proof.Anchored {
+				t.Errorf("%s with %s is %v a century later", name, genesis, v.Verdict())
+			}
+		}
+	}
+}

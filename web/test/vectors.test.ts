@@ -74,6 +74,15 @@ test("the proofs of 753a175 verify", async () => {
   await v.verifyReceipt(genesis, readFileSync(dir + "folder.receipt"), 0n);
 });
 
+test("the proofs and the receipt of b1b6fac verify", async () => {
+  const dir = "../proof/testdata/b1b6fac/";
+  for (const file of ["genesis.json", "succession.json"]) {
+    const genesis = v.parseGenesis(readFileSync(dir + file, "utf8"));
+    for (const name of readdirSync(dir).filter((n) => n.endsWith(".proof"))) v.verifyProof(genesis, readFileSync(dir + name), 0n);
+    await v.verifyReceipt(genesis, execFileSync("unzip", ["-p", "../archive/testdata/b1b6fac.zip", "receipt"]), 0n);
+  }
+});
+
 test("a folder of 753a175 can be read", async () => {
   const unzip = (name: string) => execFileSync("unzip", ["-p", "../archive/testdata/753a175.zip", name], { maxBuffer: 1 << 24 });
   const receipt = await v.verifyReceipt(v.parseGenesis(unzip("genesis.json").toString()), unzip("receipt"), 0n);
