@@ -1,15 +1,13 @@
-# stewards-25: The ledger can stay stopped after two stewards have set their data aside in the middle of a block
+# stewards-25: The ledger could stay stopped after two stewards had set their data aside in the middle of a block
 
-Status: open. It is what is left of [stewards-7](stewards-7.md).
+Status: fixed.
 
-**How it showed.** Its test passed five times, and then failed on a busy machine, and by its duration did so again in the next run: 40 s after the two stewards were back, all four were running and the block was not agreed.
+**How it showed.** In about a third of the runs on busy cores, all four stewards were running 40 s after the two were back, and the block was not agreed. The two had prevoted, sat nothing out, and never precommitted.
 
-**Cause.** Not traced. It may be the wait of [stewards-23](stewards-23.md), for stewards whose locks or rounds differ.
+**Cause.** Both started consensus again at the same instant, and each found the other closed, so neither was shown that it could vote again. They should then have gone on sitting out, and tried later. But they had fetched the blocks meanwhile, and took their data for whole, which is [stewards-26](stewards-26.md). So they never ended the forgotten round, and never tried again.
 
-**Fix.** None yet.
+**Fix.** A steward remembers that it has lost its lock until it has signed something new. One that starts again for a stuck block polls up to five times for the answers that are missing.
 
 **Cost.** None.
 
-**Test.** `TestTheLedgerGoesOnWhenTwoStewardsSetTheirDataAsideInARoundThatFails` in `internal/steward/comet`, marked as expected to fail, though it has often passed.
-
-**Meanwhile.** If writes stay stopped after two stewards have found their data damaged at once, nothing is lost; if you trust all the stewards, stop them and start them together.
+**Test.** `TestTheLedgerGoesOnWhenTwoStewardsSetTheirDataAsideInARoundThatFails` in `internal/steward/comet`.

@@ -9,6 +9,7 @@
 // Its folder holds:
 //
 //	signed.json   the last vote that this steward signed
+//	orphan.json   what that is renamed to if data/ no longer shows how the vote came about
 //	checkpoints/  the two newest checkpoints
 //	data/         CometBFT's blocks since the older of them, its state and its log
 //	damaged/      a data/ that was found damaged, if any was, and damaged.2/ and so on; they may be removed

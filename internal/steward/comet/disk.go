@@ -29,6 +29,8 @@ type disk struct {
 	dbs    map[string]dbm.DB
 	signer *privval.FilePV
 	retain int64 // blocks below this height may be pruned
+
+	lostLock bool // it may have had a lock on the block of its last vote, and CometBFT would not know
 }
 
 // openDisk opens data that leads on from cp, and replaces data that does not.
@@ -49,6 +51,9 @@ func openDisk(c Config, cp *checkpoint, fail func(error)) (*disk, error) {
 	}
 	if err == nil {
 		d.signer, err = loadSigner(c)
+	}
+	if err == nil {
+		d.lostLock, err = d.checkLock(c)
 	}
 	if err != nil {
 		d.close()

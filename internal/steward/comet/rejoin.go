@@ -20,6 +20,9 @@ import (
 
 const pieceTimeout = 20 * time.Second
 
+// patientTries is how often a steward polls for answers that it could start without, but not vote.
+const patientTries = 5
+
 // Handle answers another steward's request. It returns nil for one that is not about consensus.
 func (e *Engine) Handle(from proof.Key, request wire.Message) wire.Message {
 	switch m := request.(type) {
@@ -144,7 +147,9 @@ func (e *Engine) rejoin(l rpc.Link, d *disk) (cold bool, err error) {
 		var enough bool
 		reports, enough = e.poll(l, true)
 		lost := height == 0 && e.Found == nil && !slices.ContainsFunc(reports, e.showsBlock)
-		if enough && !lost {
+		// Two stewards that start consensus again for one stuck block would each find the other closed.
+		hasty := e.stuckAt > height && len(reports) < len(e.colleagues()) && tries < patientTries
+		if enough && !lost && !hasty {
 			break
 		}
 		if tries%100 == 10 && lost {
@@ -157,31 +162,37 @@ func (e *Engine) rejoin(l rpc.Link, d *disk) (cold bool, err error) {
 			return false, err
 		}
 	}
-	last, voting := &d.signer.LastSignState, 0
-	var resumed int64 // the block, if any, in which it goes on from its last vote
+	voting := len(slices.DeleteFunc(slices.Clone(reports), func(r report) bool { return !r.Voting }))
+	// To start all the stewards together is how their operators end a wait that nothing else would.
+	together := voting == 0 && e.abstainsUpTo.Load() == 0 && d.blocks().Height() > 0
+	e.restrain(&d.signer.LastSignState, d.lostLock && !together, reports)
+	return voting <= e.Verifier.Council().Faults(), e.fetchCheckpoint(l, reports, height)
+}
+
+// restrain keeps a signer from every block on which it may have voted in ways that it has forgotten.
+func (e *Engine) restrain(last *privval.FilePVLastSignState, lostLock bool, reports []report) {
+	var resumed, upTo int64 // the block, if any, in which it goes on from its last vote, and the last that it sits out
 	if e.mayResume(reports) {
 		resumed = e.stuckAt
 	}
-	e.abstainsUpTo.Store(0)
-	if d.blocks().Height() == 0 && last.Height > 1 && last.Height != resumed {
-		e.abstain(last, last.Height) // its data is gone, and with it any lock that it held on that block
+	if lostLock && last.Height != resumed {
+		upTo = last.Height
 	}
 	for _, r := range reports {
 		if vote := e.forgottenVote(last, r.Progress); vote != nil && vote.Height == resumed {
 			skipPast(last, vote)
 		}
-		if height := e.forgottenUpTo(last, r.Progress); height > 0 {
-			e.Log.Info("the others are ahead of this disk; not voting until past them", "block", height)
-			e.abstain(last, height)
-		}
-		if r.Voting {
-			voting++
-		}
 	}
-	if e.owed = nil; last.Height == resumed && last.Step == stepOf(cmtproto.PrevoteType) {
+	for _, r := range reports {
+		upTo = max(upTo, e.forgottenUpTo(last, r.Progress))
+	}
+	e.abstainsUpTo.Store(upTo)
+	if e.owed = nil; upTo > 0 {
+		e.Log.Info("the others are ahead of this disk; not voting until past them", "block", upTo)
+		abstain(last, upTo)
+	} else if last.Height == resumed && last.Step == stepOf(cmtproto.PrevoteType) {
 		e.endRound(last, reports)
 	}
-	return voting <= e.Verifier.Council().Faults(), e.fetchCheckpoint(l, reports, height)
 }
 
 // endRound owes a precommit for no block if the others hold our last prevote, whether or not we remember that.
@@ -217,15 +228,21 @@ func (e *Engine) showsBlock(r report) bool {
 
 // forgottenUpTo returns the height up to which we may have signed more than
 // last records, or zero. Only signatures count, so a liar cannot silence us.
-func (e *Engine) forgottenUpTo(last *privval.FilePVLastSignState, p *wire.Progress) int64 {
+func (e *Engine) forgottenUpTo(last *privval.FilePVLastSignState, p *wire.Progress) (height int64) {
 	if vote := e.forgottenVote(last, p); vote != nil {
-		return vote.Height
+		height = vote.Height
 	}
-	chain := chainID(e.Verifier.Genesis())
-	if commit, err := parseCommit(p.Commit); err == nil && commit.Height > last.Height && decided(chain, e.Verifier, commit) {
-		return commit.Height
+	commit, err := parseCommit(p.Commit)
+	if err != nil || commit.Height < last.Height || !decided(chainID(e.Verifier.Genesis()), e.Verifier, commit) {
+		return height
 	}
-	return 0
+	mine := slices.IndexFunc(commit.Signatures, func(sig types.CommitSig) bool {
+		return slices.Equal(sig.ValidatorAddress, publicKey(e.Identity.Key()).Address())
+	})
+	if commit.Height > last.Height || mine >= 0 && e.signedAfter(last, commit.GetVote(int32(mine))) {
+		return max(height, commit.Height)
+	}
+	return height
 }
 
 // forgottenVote returns the vote that p shows, if we signed it later than what last records.
@@ -234,12 +251,17 @@ func (e *Engine) forgottenVote(last *privval.FilePVLastSignState, p *wire.Progre
 	if vote.Unmarshal(p.Vote) != nil || !types.IsVoteTypeValid(vote.Type) {
 		return nil
 	}
-	later := cmp.Or(cmp.Compare(vote.Height, last.Height), cmp.Compare(vote.Round, last.Round), cmp.Compare(stepOf(vote.Type), last.Step)) > 0
 	v, err := types.VoteFromProto(&vote)
-	if !later || err != nil || v.ValidateBasic() != nil || v.Verify(chainID(e.Verifier.Genesis()), publicKey(e.Identity.Key())) != nil {
+	if err != nil || !e.signedAfter(last, v) {
 		return nil
 	}
 	return v
+}
+
+// signedAfter reports whether we signed a vote, and later than what last records.
+func (e *Engine) signedAfter(last *privval.FilePVLastSignState, v *types.Vote) bool {
+	later := cmp.Or(cmp.Compare(v.Height, last.Height), cmp.Compare(v.Round, last.Round), cmp.Compare(stepOf(v.Type), last.Step)) > 0
+	return later && v.ValidateBasic() == nil && v.Verify(chainID(e.Verifier.Genesis()), publicKey(e.Identity.Key())) == nil
 }
 
 // decided reports whether a quorum signed the commit. Just after a succession

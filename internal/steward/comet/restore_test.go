@@ -18,6 +18,7 @@ import (
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/evidence"
 	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/privval"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
@@ -356,6 +357,23 @@ func (q *quartet) roundState(seat int) *cstypes.RoundState {
 	return e.node.rounds.GetRoundState()
 }
 
+// String says where each steward stands.
+func (q *quartet) String() (s string) {
+	for seat := range q.engines {
+		e := q.engines[seat].Load()
+		s += fmt.Sprintf("\nsteward %d has block %d and sits out %d", seat, e.Height(), e.abstainsUpTo.Load())
+		e.mu.RLock()
+		if n := e.node; n != nil {
+			rs := n.rounds.GetRoundState()
+			s += fmt.Sprintf(", with %d connections, %d bundles, fetching %v, at %d/%d/%v, locked in round %d, prevotes %v, precommits %v",
+				n.Switch().Peers().Size(), n.Mempool().Size(), n.ConsensusReactor().WaitSync(), rs.Height, rs.Round, rs.Step, rs.LockedRound,
+				rs.Votes.Prevotes(rs.Round).BitArray(), rs.Votes.Precommits(rs.Round).BitArray())
+		}
+		e.mu.RUnlock()
+	}
+	return s
+}
+
 // deliver has a steward receive votes of the first round, as soon as it is deciding their block.
 func (q *quartet) deliver(seat int, votes ...*types.Vote) {
 	q.lie(seat, func(n *running) {
@@ -379,9 +397,6 @@ func TestTheLedgerGoesOnWhenTwoStewardsAreRestoredInARoundThatFails(t *testing.T
 // As above, but they keep the record of their last vote, and only their data is set aside.
 func TestTheLedgerGoesOnWhenTwoStewardsSetTheirDataAsideInARoundThatFails(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "stewards-25") {
-		return
-	}
 	loseTwoInARoundThatFails(t, func(c Config, prevote *types.Vote) string {
 		signer, err := loadSigner(c)
 		if err == nil {
@@ -417,7 +432,7 @@ func loseTwoInARoundThatFails(t *testing.T, remains func(Config, *types.Vote) st
 		q.start(seat, Config{Dir: remains(q.engines[seat].Load().Config, signedVote(q.net, seat, cmtproto.PrevoteType, next, 0))})
 	}
 	if q.sync(kept, 40*time.Second) != nil {
-		t.Errorf("40 s later all four are running, and block %d is not agreed", next)
+		t.Errorf("40 s later all four are running, and block %d is not agreed:%v", next, q)
 	}
 }
 
@@ -485,6 +500,95 @@ func TestTheLedgerGoesOnAfterStewardsCouldNotWriteTheirLogs(t *testing.T) {
 				q.stop[seat]()
 				q.start(seat, Config{Dir: q.engines[seat].Load().Dir})
 			}
+		}
+	}
+}
+
+// settle returns a quartet that has agreed on some blocks, and is now idle.
+func settle(t *testing.T) *quartet {
+	q := newQuartet(t, 0)
+	for seat := range q.engines {
+		if err := q.sync(seat, time.Minute); err != nil {
+			t.Fatal(err)
+		}
+	}
+	time.Sleep(time.Second)
+	return q
+}
+
+// await waits until a steward's consensus runs, and then until it is done.
+func (q *quartet) await(seat int, done func(*Engine) bool) {
+	q.Helper()
+	e := q.engines[seat].Load()
+	for start := time.Now(); ; time.Sleep(10 * time.Millisecond) {
+		e.mu.RLock()
+		running := e.node != nil && !e.node.ConsensusReactor().WaitSync()
+		e.mu.RUnlock()
+		if running && done(e) {
+			return
+		} else if time.Since(start) > time.Minute {
+			q.Fatalf("steward %d has not got that far:%v", seat, q)
+		}
+	}
+}
+
+// Steward 2 has precommitted to a block, which steward 3 may have decided before it was cut off.
+// It keeps the record of that vote, and loses what would tell CometBFT of its lock.
+func TestAStewardThatLostItsLockSitsOutHoweverOftenItStarts(t *testing.T) {
+	slow.Test(t)
+	for name, lose := range map[string]func(Config) error{
+		"data": setAside,
+		"log":  func(c Config) error { return os.Remove(c.settings().Consensus.WalFile()) },
+		"a bit of the log": func(c Config) error {
+			log, err := os.ReadFile(c.settings().Consensus.WalFile())
+			damaged := []byte{1, 2, 3, 4, 0, 0, 0, 1, 5} // a checksum, a length and a message
+			return errors.Join(err, os.WriteFile(c.settings().Consensus.WalFile(), append(log, append(damaged, damaged...)...), 0o600))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			q := settle(t)
+			q.stop[3]()
+			q.stop[2]()
+			c, next := q.engines[2].Load().Config, q.engines[0].Load().Height()+1
+			signer, err := loadSigner(c)
+			if err == nil {
+				err = errors.Join(signer.SignVote(chainID(q.net.Genesis), signedVote(q.net, 2, cmtproto.PrecommitType, next, 0).ToProto()), lose(c))
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			for start := range 2 {
+				q.start(2, Config{Dir: c.Dir})
+				q.await(2, func(e *Engine) bool { return e.Height() == next-1 })
+				if !q.engines[2].Load().sitsOut() {
+					t.Fatalf("after %d starts it votes without its lock", start+1)
+				}
+				q.stop[2]()
+			}
+		})
+	}
+}
+
+func TestAStewardSitsOutTheLastBlockThatAnyoneShowsIt(t *testing.T) {
+	net := prooftest.New(3, 4)
+	behind, ahead := report{Progress: commitEvidence(net, 8, 0, 1, 2)}, report{Progress: commitEvidence(net, 9, 0, 1, 2)}
+	both := report{Progress: &wire.Progress{Commit: ahead.Commit, Vote: voteEvidence(signedVote(net, 0, cmtproto.PrevoteType, 3, 0)).Vote}}
+	for name, c := range map[string]struct {
+		last    privval.FilePVLastSignState
+		reports []report
+		want    int64
+	}{
+		"one that lags answers first":          {reports: []report{behind, ahead}, want: 9},
+		"one that lags answers last":           {reports: []report{ahead, behind}, want: 9},
+		"an old vote comes with the block":     {reports: []report{both}, want: 9},
+		"its backup ends before its precommit": {privval.FilePVLastSignState{Height: 9, Step: 2}, []report{ahead}, 9},
+		"it remembers its precommit":           {privval.FilePVLastSignState{Height: 9, Step: 3}, []report{ahead}, 0},
+		"the block was decided without it":     {privval.FilePVLastSignState{Height: 9, Step: 2}, []report{{Progress: commitEvidence(net, 9, 1, 2, 3)}}, 0},
+	} {
+		e := New(Config{Identity: net.Stewards[0], Verifier: net.Verifier(), Log: slog.New(slog.DiscardHandler)}, nil)
+		if e.restrain(&c.last, false, c.reports); e.abstainsUpTo.Load() != c.want {
+			t.Errorf("%s: it sits out up to block %d, want %d", name, e.abstainsUpTo.Load(), c.want)
 		}
 	}
 }

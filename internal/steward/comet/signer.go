@@ -16,6 +16,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"lanternpost.org/lanternpost/internal/base/durable"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -49,12 +50,43 @@ func (s *signer) SignVote(chain string, v *cmtproto.Vote) error {
 	return s.FilePV.SignVote(chain, v)
 }
 
+const signedFile, orphanFile = "signed.json", "orphan.json"
+
+// checkLock reports whether the steward may have lost a lock on the block of its last vote, since only
+// CometBFT's log holds that. Data that is fetched anew looks whole, so the record is renamed to keep the answer.
+func (d *disk) checkLock(c Config) (lost bool, err error) {
+	last, signed := &d.signer.LastSignState, filepath.Join(c.Dir, signedFile)
+	next := d.blocks().Height() + 1
+	if last.Height < next {
+		return false, nil
+	}
+	if _, err := os.Stat(signed); errors.Is(err, fs.ErrNotExist) {
+		return true, nil
+	}
+	if last.Height == next {
+		if last.Round == 0 && last.Step < stepOf(cmtproto.PrecommitType) { // too early for a lock
+			return false, nil
+		}
+		if whole, err := logLeadsTo(c.settings().Consensus.WalFile(), last); whole || err != nil {
+			return false, err
+		}
+	}
+	if err := os.Rename(signed, filepath.Join(c.Dir, orphanFile)); err != nil {
+		return false, err
+	}
+	return true, durable.SyncDir(c.Dir)
+}
+
 // loadSigner returns a signer that remembers its last vote on disk, but not its key.
 // A damaged record counts as a lost one, which the other stewards make up for.
 func loadSigner(c Config) (*privval.FilePV, error) {
-	path := filepath.Join(c.Dir, "signed.json")
+	path := filepath.Join(c.Dir, signedFile)
 	signer := privval.NewFilePV(privateKey(c.Identity), "", path)
 	file, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		path = filepath.Join(c.Dir, orphanFile)
+		file, err = os.ReadFile(path)
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return signer, nil
 	} else if err != nil {
@@ -89,9 +121,8 @@ const proposalStep = 1
 func stepOf(vote cmtproto.SignedMsgType) int8 { return proposalStep + int8(vote) }
 
 // abstain makes a signer refuse everything up to and at a height.
-func (e *Engine) abstain(last *privval.FilePVLastSignState, height int64) {
+func abstain(last *privval.FilePVLastSignState, height int64) {
 	last.Height, last.Round, last.Step, last.Signature, last.SignBytes = height+1, 0, 0, nil, nil
-	e.abstainsUpTo.Store(height)
 }
 
 // skipPast makes a signer refuse everything up to and at the step of a vote.
