@@ -203,6 +203,7 @@ func (e *Engine) runOnce(parent context.Context) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { node.keepConnected(ctx) })
 	tasks.Go(func() { e.send(ctx, node) })
+	tasks.Go(func() { d.limitLog(ctx) })
 	fail(e.watchForLag(link, node))
 	tasks.Wait()
 	return context.Cause(ctx)

@@ -15,6 +15,7 @@ import (
 
 	dbm "github.com/cometbft/cometbft-db"
 	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/libs/autofile"
 	"github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/state"
@@ -27,6 +28,9 @@ import (
 type halter struct {
 	fail    func(error)
 	syncing atomic.Bool // only the goroutine that fetches old blocks writes now
+
+	rounds *consensus.State
+	log    atomic.Pointer[autofile.Group] // of the messages of consensus, once that has started
 }
 
 // check passes on the outcome of a write. But if that would make CometBFT panic
@@ -64,22 +68,26 @@ func (h *halter) guard(n *node.Node) {
 }
 
 func (r *guardedReactor) Start() error {
-	r.attempt(r.Reactor.Start)
+	r.attempt(!r.WaitSync(), r.Reactor.Start)
 	return nil // so that the node is stopped in the usual way, and frees its port
 }
 
 func (r *guardedReactor) SwitchToConsensus(s state.State, skipWAL bool) {
 	r.syncing.Store(false)
-	r.attempt(func() error {
+	r.attempt(true, func() error {
 		r.Reactor.SwitchToConsensus(s, skipWAL)
 		return nil
 	})
 }
 
-func (r *guardedReactor) attempt(start func() error) {
+// attempt calls start, which begins consensus itself unless old blocks are to be fetched first.
+func (r *guardedReactor) attempt(begins bool, start func() error) {
 	halt := func(cause any) {
 		r.broken.Store(true)
 		r.fail(fmt.Errorf("%w: %.300v", errHalted, fmt.Sprint(cause))) // CometBFT appends its whole state
+	}
+	if begins {
+		defer r.adoptLog(r.rounds)
 	}
 	defer func() {
 		if cause := recover(); cause != nil {

@@ -61,6 +61,7 @@ func (e *Engine) replay(ctx context.Context, d *disk, app abci.Application, fail
 		return nil, fmt.Errorf("open consensus: %w", err)
 	}
 	signer.rounds = env.ConsensusState.(*consensus.State)
+	d.rounds = signer.rounds
 	return &running{n, e, signer.rounds}, nil
 }
 

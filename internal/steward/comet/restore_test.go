@@ -592,3 +592,29 @@ func TestAStewardSitsOutTheLastBlockThatAnyoneShowsIt(t *testing.T) {
 		}
 	}
 }
+
+// CometBFT lists the folder of its log every five seconds.
+func TestAStewardThatCannotListItsLogSaysSoAndDoesNotCrash(t *testing.T) {
+	slow.Test(t)
+	q := settle(t)
+	q.mayHalt.Store(true)
+	dir := q.engines[3].Load().Dir
+	log := filepath.Join(dir, "data", "cs.wal")
+	if err := os.Rename(log, log+"-kept"); err != nil {
+		t.Fatal(err)
+	}
+	for start := time.Now(); !q.halted[3].Load(); time.Sleep(100 * time.Millisecond) {
+		if time.Since(start) > time.Minute {
+			t.Fatal("it has said nothing")
+		}
+	}
+	q.stop[3]()
+	if err := os.Rename(log+"-kept", log); err != nil {
+		t.Fatal(err)
+	}
+	q.start(3, Config{Dir: dir})
+	q.stop[2]()
+	if q.sync(3, time.Minute) != nil {
+		t.Errorf("it does not vote again:%v", q)
+	}
+}

@@ -2,11 +2,16 @@ package comet
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"reflect"
+	"time"
 
 	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/libs/autofile"
 	"github.com/cometbft/cometbft/privval"
 )
 
@@ -40,6 +45,48 @@ func logLeadsTo(path string, last *privval.FilePVLastSignState) (whole bool, err
 			if logged != nil && logged.PeerID == "" && bytes.Equal(logged.Msg.GetVote().GetVote().GetSignature(), last.Signature) {
 				return true, nil
 			}
+		}
+	}
+}
+
+// These are CometBFT's own limits for its log, and how often it checks them.
+const (
+	maxLogFileBytes = 10 << 20
+	maxLogBytes     = 1 << 30
+	logCheckPause   = 5 * time.Second
+)
+
+// adoptLog takes over the checks on the size of the log, if that has been opened. CometBFT makes them on a
+// goroutine that panics at any error of the disk, and has neither a setting for that nor a method that returns the log.
+func (h *halter) adoptLog(rounds *consensus.State) {
+	field := reflect.ValueOf(rounds).Elem().FieldByName("wal")
+	if log, ok := reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Interface().(*consensus.BaseWAL); ok {
+		files := log.Group()
+		autofile.GroupHeadSizeLimit(0)(files)
+		autofile.GroupTotalSizeLimit(0)(files)
+		files.HeadSizeLimit() // takes the lock under which CometBFT reads them
+		h.log.Store(files)
+	}
+}
+
+// limitLog keeps the log within its limits until ctx is done or the disk fails.
+func (h *halter) limitLog(ctx context.Context) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			h.fail(fmt.Errorf("%w: keep its log: %v", errHalted, cause))
+		}
+	}()
+	for sleep(ctx, logCheckPause) {
+		files := h.log.Load()
+		if files == nil {
+			continue
+		}
+		info := files.ReadGroupInfo()
+		if info.HeadSize >= maxLogFileBytes {
+			files.RotateFile()
+		}
+		for i := info.MinIndex; i < info.MaxIndex && files.ReadGroupInfo().TotalSize >= maxLogBytes; i++ {
+			os.Remove(fmt.Sprintf("%s.%03d", files.Head.Path, i)) // what stays costs only room
 		}
 	}
 }

@@ -1,0 +1,13 @@
+# stewards-28: A steward crashed if it could not list or rotate CometBFT's log
+
+Status: fixed.
+
+**How it showed.** A steward whose folder `consensus/data/cs.wal` could not be read for five seconds ended with a panic. So would one whose disk filled just as that log began a new file.
+
+**Cause.** CometBFT checks the size of its log on a goroutine of its own, which panics at any error, and which nobody can recover.
+
+**Fix.** The steward turns those checks off, and makes them itself. An error now halts consensus, and is logged and dealt with like any other failure of the disk.
+
+**Cost.** CometBFT offers no way to its log, so the steward reads one private field by reflection. Every test of consensus fails if a later version renames it.
+
+**Test.** `TestAStewardThatCannotListItsLogSaysSoAndDoesNotCrash` in `internal/steward/comet`.
