@@ -15,9 +15,11 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -308,4 +310,36 @@ func TestOneStewardCannotFillAnothersShareOfTheBlocks(t *testing.T) {
 	if _, err := call[*wire.Done](from, n.stewards[2], &wire.Submit{Tx: late}); errors.Is(err, wire.ErrMissing) {
 		t.Error("the registration waited behind the liar's transactions")
 	}
+}
+
+// The steward that is away could have decided blocks with the restored one, and only the peers can say that it has not.
+func TestARestoredStewardVotesWithoutAnotherOnlyOnceThePeersHaveSpoken(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	n := newNetwork(t)
+	n.start(n.stewards...)
+	other, away, restored := n.stewards[0], n.stewards[2], n.stewards[3]
+	p := n.join(other, 4)[0]
+	restored.stop()
+	n.wipe(restored)
+	n.advance(p, other, 2)
+	away.stop()
+
+	var hears atomic.Bool
+	restored.config.WrapHandler = func(h rpc.Handler) rpc.Handler {
+		return rpc.HandlerFunc(func(from proof.Key, request wire.Message) wire.Message {
+			if rpc.Is[*wire.Heartbeat](request) && from != p.id() && !hears.Load() {
+				return wire.Fail(wire.ErrBusy)
+			}
+			return h.Handle(from, request)
+		})
+	}
+	n.launch(restored)
+	for start := time.Now(); time.Since(start) < 10*time.Second; time.Sleep(100 * time.Millisecond) {
+		if _, err := call[*wire.Ledger](n.client, restored, new(wire.AskLedger)); err == nil {
+			t.Fatal("it has voted on the word of two stewards and one peer of four")
+		}
+	}
+	hears.Store(true)
+	n.advance(p, restored, 1)
 }

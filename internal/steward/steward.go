@@ -198,7 +198,7 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 	}
 	consensus := comet.Config{
 		Dir: filepath.Join(c.Dir, "consensus"), Identity: identity, Listen: s.ConsensusListen,
-		Verifier: s.verifier, Caller: caller, Log: c.Log, Now: c.Now, CheckpointBytes: c.CheckpointBytes,
+		Verifier: s.verifier, Caller: caller, Log: c.Log, Now: c.Now, Vouched: s.vouched, CheckpointBytes: c.CheckpointBytes,
 	}
 	if home.Unused(c.Dir) {
 		consensus.Found = func() error { return home.MarkUsed(c.Dir) }

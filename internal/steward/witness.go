@@ -5,6 +5,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -37,6 +38,20 @@ func (s *steward) allTestified() bool {
 			}
 		}
 		return true
+	})
+}
+
+// vouched reports whether over half of the live peers have shown this steward the epochs that they know of.
+// That is needless once the other stewards have agreed on a new block without it.
+func (s *steward) vouched() bool {
+	return s.replica.caughtUp.Load() || ledger.Query(s.read, func(l *ledger.State) bool {
+		live, heard := l.Status().Peers[record.Live], 0
+		for peer := range l.Watched(s.identity.Key()) {
+			if _, ok := s.testified.Get(peer); ok {
+				heard++
+			}
+		}
+		return live == 0 || 2*heard > live
 	})
 }
 

@@ -85,6 +85,10 @@ type Config struct {
 	// durably make sure that it is never set again.
 	Found func() error
 
+	// Vouched reports whether those outside the council have shown that they know of no block beyond
+	// the machine's. It is nil if there is nobody outside. See [Engine.awaitAssurance].
+	Vouched func() bool
+
 	// CheckpointBytes, if not zero, overrides how much log there is between
 	// checkpoints. It must be the same at every steward.
 	CheckpointBytes int
@@ -104,6 +108,8 @@ type Engine struct {
 	abstainsUpTo atomic.Int64 // the last block on which it may have cast votes that it has forgotten
 	stuckAt      int64        // the last block that its abstention has held up; it belongs to Run
 	owed         *types.Vote  // ends the last round of that block in which it had voted; it belongs to Run
+	unsure       atomic.Bool  // it signs nothing, since it may have helped to decide blocks that nobody has shown it
+	assured      bool         // that doubt has been settled; it belongs to Run
 
 	mu   sync.RWMutex
 	disk *disk    // nil while the data is closed
@@ -129,7 +135,8 @@ var (
 	errLeftBehind = errors.New("left behind") // the next starts from a checkpoint just fetched
 	errSetBack    = errors.New("the wall clock was set back")
 	errNeeded     = errors.New("a block cannot be agreed without this steward") // the next may go on from its last vote
-	errHalted     = errors.New("consensus halted")                              // the next checks the disk first
+	errAssured    = errors.New("this steward may be able to vote now")
+	errHalted     = errors.New("consensus halted") // the next checks the disk first
 	errDamaged    = errors.New("the consensus data is damaged")
 )
 
@@ -147,7 +154,7 @@ func (e *Engine) Run(ctx context.Context) error {
 			e.Log.Error("the disk takes no writes; this steward takes no part until it does", "dir", e.Dir, "err", err)
 			for sleep(ctx, roomPause) && tryRoom(e.Dir) != nil {
 			}
-		case errors.Is(err, errLeftBehind):
+		case errors.Is(err, errLeftBehind), errors.Is(err, errAssured):
 		case errors.Is(err, errSetBack):
 			e.Log.Warn("restarting consensus, which may be waiting for a time that the wall clock has been set back from")
 		case errors.Is(err, errNeeded):
@@ -204,6 +211,9 @@ func (e *Engine) runOnce(parent context.Context) error {
 	tasks.Go(func() { node.keepConnected(ctx) })
 	tasks.Go(func() { e.send(ctx, node) })
 	tasks.Go(func() { d.limitLog(ctx) })
+	if e.unsure.Load() {
+		tasks.Go(func() { fail(e.awaitAssurance(rpc.NewLink(ctx, e.Caller))) })
+	}
 	fail(e.watchForLag(link, node))
 	tasks.Wait()
 	return context.Cause(ctx)

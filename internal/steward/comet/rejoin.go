@@ -51,7 +51,8 @@ func (e *Engine) progress(from proof.Key, m *wire.AskProgress) wire.Message {
 	if e.disk == nil {
 		return wire.Fail(fmt.Errorf("%w: starting", wire.ErrBusy))
 	}
-	reply := &wire.Progress{Link: e.linkKey(), Voting: e.node != nil && !e.sitsOut(), SitsOut: e.sitsOut(), Successions: e.Verifier.Successions(), Witnessed: e.Verifier.Witnessed()}
+	out := e.sitsOut() || e.unsure.Load()
+	reply := &wire.Progress{Link: e.linkKey(), Voting: e.node != nil && !out, SitsOut: out, Successions: e.Verifier.Successions(), Witnessed: e.Verifier.Witnessed()}
 	kept := e.checkpoints.list()
 	reply.Checkpoints = kept[:min(len(kept), wire.MaxCheckpoints)]
 	if !m.Starting {
@@ -142,14 +143,15 @@ func (e *Engine) poll(l rpc.Link, starting bool) (reports []report, enough bool)
 // It reports a cold start, in which no honest steward need have been running.
 func (e *Engine) rejoin(l rpc.Link, d *disk) (cold bool, err error) {
 	height := max(d.blocks().Height(), e.Height())
+	forgetful := e.Found == nil && e.Vouched != nil && !e.assured && (d.signer.LastSignState.Height == 0 || d.lostLock)
 	var reports []report
 	for tries := 1; ; tries++ {
 		var enough bool
 		reports, enough = e.poll(l, true)
 		lost := height == 0 && e.Found == nil && !slices.ContainsFunc(reports, e.showsBlock)
 		// Two stewards that start consensus again for one stuck block would each find the other closed.
-		hasty := e.stuckAt > height && len(reports) < len(e.colleagues()) && tries < patientTries
-		if enough && !lost && !hasty {
+		few := e.stuckAt > height && len(reports) < len(e.colleagues()) || forgetful && !e.heardQuorum(reports)
+		if enough && !lost && (!few || tries >= patientTries) {
 			break
 		}
 		if tries%100 == 10 && lost {
@@ -162,11 +164,40 @@ func (e *Engine) rejoin(l rpc.Link, d *disk) (cold bool, err error) {
 			return false, err
 		}
 	}
+	e.assured = !forgetful || e.heardQuorum(reports)
+	e.unsure.Store(!e.assured)
 	voting := len(slices.DeleteFunc(slices.Clone(reports), func(r report) bool { return !r.Voting }))
 	// To start all the stewards together is how their operators end a wait that nothing else would.
 	together := voting == 0 && e.abstainsUpTo.Load() == 0 && d.blocks().Height() > 0
 	e.restrain(&d.signer.LastSignState, d.lostLock && !together, reports)
 	return voting <= e.Verifier.Council().Faults(), e.fetchCheckpoint(l, reports, height)
+}
+
+// heardQuorum reports whether a quorum has answered without counting this steward, or all the others have.
+// Then an honest one has answered from any quorum that decided a block with it.
+func (e *Engine) heardQuorum(reports []report) bool {
+	return len(reports) >= min(e.Verifier.Council().Quorum(), len(e.colleagues()))
+}
+
+// awaitAssurance is for a steward that has forgotten its votes, and has not heard a quorum. It may have decided
+// blocks with a liar and a steward that is away. The one that is away may also be gone for good,
+// so in its place we take the word of those who would have seen what came of such blocks.
+// It returns errAssured once there is reason to start again, since CometBFT asks for each signature only once.
+func (e *Engine) awaitAssurance(l rpc.Link) error {
+	for tries := 0; ; tries++ {
+		if tries%100 == 10 {
+			e.Log.Warn("this steward has forgotten its votes, and casts none until it hears more of the other stewards, or over half of the live peers")
+		}
+		if err := rpc.Sleep(l, e.proposeTimeout()); err != nil {
+			return err
+		}
+		if e.assured = e.Height() > 0 && !e.sitsOut() && !e.machine.Behind() && e.Vouched(); e.assured {
+			return errAssured
+		}
+		if reports, _ := e.poll(l, false); e.heardQuorum(reports) {
+			return errAssured
+		}
+	}
 }
 
 // restrain keeps a signer from every block on which it may have voted in ways that it has forgotten.

@@ -300,7 +300,7 @@ func restoreWhileAnotherIsDead(t *testing.T) *quartet {
 
 func TestARestoredStewardAndALiarDoNotDecideABlockAgain(t *testing.T) {
 	slow.Test(t)
-	tryToDecideTwice(t, true)
+	tryToDecideTwice(t, true, nil)
 }
 
 func TestARestoredStewardAndALiarDoNotDecideAgainWhatTheThirdNeverSaw(t *testing.T) {
@@ -308,12 +308,18 @@ func TestARestoredStewardAndALiarDoNotDecideAgainWhatTheThirdNeverSaw(t *testing
 	if knownbug.OpenTimed(t, "stewards-24") {
 		return
 	}
-	tryToDecideTwice(t, false)
+	tryToDecideTwice(t, false, nil)
+}
+
+func TestARestoredStewardAndALiarDecideNothingAgainOutOfThePeersHearing(t *testing.T) {
+	slow.Test(t)
+	tryToDecideTwice(t, false, func() bool { return false })
 }
 
 // Steward 0 is cut off while the others decide a block, perhaps after it has seen steward 2 vote on that.
 // Then 3 is cut off in its turn, 2 loses its folder, and 1 lies: it says that it has decided nothing.
-func tryToDecideTwice(t *testing.T, seen bool) {
+func tryToDecideTwice(t *testing.T, seen bool, vouched func() bool) {
+	t.Parallel()
 	q := newQuartet(t, 0)
 	for seat := range q.engines {
 		if err := q.sync(seat, time.Minute); err != nil {
@@ -344,7 +350,7 @@ func tryToDecideTwice(t *testing.T, seen bool) {
 		q.deliver(0, signedVote(q.net, 2, cmtproto.PrevoteType, before+1, 0), last)
 	}
 	q.start(1, Config{Dir: pretended})
-	q.start(2, Config{Dir: t.TempDir()})
+	q.start(2, Config{Dir: t.TempDir(), Vouched: vouched})
 	if q.sync(0, 30*time.Second) == nil {
 		t.Errorf("steward 3 has blocks %d to %d, and steward 0 has agreed on others, up to %d", before+1, decided, q.engines[0].Load().Height())
 	}

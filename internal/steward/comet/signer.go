@@ -31,17 +31,30 @@ type signer struct {
 // machine has yet to make, so the block in question was decided long ago.
 var errDecided = errors.New("this steward's ledger is behind a signed epoch")
 
-func (s *signer) SignProposal(chain string, p *cmtproto.Proposal) error {
-	if s.engine.machine.Behind() {
+var errUnsure = errors.New("this steward may have helped to decide blocks that it has not been shown")
+
+// refusal returns why the steward signs nothing just now, or nil.
+func (s *signer) refusal() error {
+	switch {
+	case s.engine.unsure.Load():
+		return errUnsure
+	case s.engine.machine.Behind():
 		return errDecided
+	}
+	return nil
+}
+
+func (s *signer) SignProposal(chain string, p *cmtproto.Proposal) error {
+	if err := s.refusal(); err != nil {
+		return err
 	}
 	return s.FilePV.SignProposal(chain, p)
 }
 
 // SignVote puts the running time in place of the wall time in the votes from which block times are made.
 func (s *signer) SignVote(chain string, v *cmtproto.Vote) error {
-	if s.engine.machine.Behind() {
-		return errDecided
+	if err := s.refusal(); err != nil {
+		return err
 	}
 	if v.Type == cmtproto.PrecommitType && len(v.BlockID.Hash) > 0 {
 		block := cmp.Or(s.rounds.LockedBlock, s.rounds.ProposalBlock)
