@@ -108,6 +108,7 @@ type Engine struct {
 	abstainsUpTo atomic.Int64 // the last block on which it may have cast votes that it has forgotten
 	stuckAt      int64        // the last block that its abstention has held up; it belongs to Run
 	owed         *types.Vote  // ends the last round of that block in which it had voted; it belongs to Run
+	shown        int64        // the highest block whose commit it was shown at a start; it belongs to Run
 	unsure       atomic.Bool  // it signs nothing, since it may have helped to decide blocks that nobody has shown it
 	assured      bool         // that doubt has been settled; it belongs to Run
 

@@ -52,7 +52,7 @@ func (e *Engine) replay(ctx context.Context, d *disk, app abci.Application, fail
 		proxy.NewConnSyncLocalClientCreator(app),
 		func() (*types.GenesisDoc, error) { return genesisDoc(e.Verifier.Genesis()), nil },
 		d.provide, node.DefaultMetricsProvider(settings.Instrumentation), logger{e.Log, fail},
-		node.CustomReactors(map[string]p2p.Reactor{"EVIDENCE": newEvidenceSink()}), d.guard)
+		node.CustomReactors(map[string]p2p.Reactor{"EVIDENCE": newEvidenceSink()}), d.guard, e.fetchWarily)
 	if err != nil {
 		return nil, fmt.Errorf("open consensus: %w", err)
 	}

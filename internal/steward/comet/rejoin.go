@@ -148,7 +148,10 @@ func (e *Engine) rejoin(l rpc.Link, d *disk) (cold bool, err error) {
 	for tries := 1; ; tries++ {
 		var enough bool
 		reports, enough = e.poll(l, true)
-		lost := height == 0 && e.Found == nil && !slices.ContainsFunc(reports, e.showsBlock)
+		for _, r := range reports {
+			e.shown = max(e.shown, e.shownBy(r))
+		}
+		lost := height == 0 && e.Found == nil && !slices.ContainsFunc(reports, func(r report) bool { return e.shownBy(r) > 0 })
 		// Two stewards that start consensus again for one stuck block would each find the other closed.
 		few := e.stuckAt > height && len(reports) < len(e.colleagues()) || forgetful && !e.heardQuorum(reports)
 		if enough && !lost && (!few || tries >= patientTries) {
@@ -251,10 +254,12 @@ func (e *Engine) mayResume(reports []report) bool {
 	return len(reports) == len(e.colleagues()) && len(remembering) > e.Verifier.Council().Faults() && !slices.ContainsFunc(remembering, differs)
 }
 
-// showsBlock reports whether a steward has shown that the ledger has begun.
-func (e *Engine) showsBlock(r report) bool {
-	commit, err := parseCommit(r.Commit)
-	return err == nil && decided(chainID(e.Verifier.Genesis()), e.Verifier, commit)
+// shownBy returns the block that a steward has shown to be decided, or zero.
+func (e *Engine) shownBy(r report) int64 {
+	if commit, err := parseCommit(r.Commit); err == nil && decided(chainID(e.Verifier.Genesis()), e.Verifier, commit) {
+		return commit.Height
+	}
+	return 0
 }
 
 // forgottenUpTo returns the height up to which we may have signed more than
