@@ -205,3 +205,27 @@ func TestDataThatWasSetAsideIsNeverDeleted(t *testing.T) {
 		t.Errorf("of three, only these are kept: %q", kept)
 	}
 }
+
+// The liar answers polls first. It sends its pieces so slowly that the others have dropped the checkpoint by the last.
+func TestALiarCannotKeepARestoredStewardFromEveryCheckpoint(t *testing.T) {
+	net, file := prooftest.New(3, 4), []byte("a ledger")
+	var dropped bool
+	link := rpctest.NewLink(net.Now.Std(), time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		seat := net.Genesis.Stewards.Seat(to.ID)
+		if !rpc.Is[*wire.FetchCheckpoint](request) {
+			dropped = false
+			return &wire.Progress{Checkpoints: []wire.Checkpoint{{Height: 9, Hash: sha256.Sum256(file), Bytes: int64(len(file))}}}, time.Duration(seat) * time.Millisecond
+		}
+		if dropped = dropped || seat == 1; dropped {
+			return wire.Fail(wire.ErrMissing), 0
+		}
+		return &wire.Bytes{Bytes: file}, 0
+	})
+	e := New(Config{Dir: t.TempDir(), Identity: net.Stewards[0], Verifier: net.Verifier(), Log: slog.New(slog.DiscardHandler)}, nil)
+	for range 40 {
+		if reports, _ := e.poll(link, true); errors.Is(e.fetchCheckpoint(link, reports, 0), errLeftBehind) {
+			return
+		}
+	}
+	t.Error("it has asked the liar first every time")
+}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -384,6 +385,8 @@ func (e *Engine) fetchCheckpoint(l rpc.Link, reports []report, height int64) err
 			}
 		}
 	}
+	// A liar could answer first every time, and then dawdle until the honest ones had dropped the checkpoint.
+	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
 	for _, source := range sources {
 		file, err := download(l, source, best)
 		if err == nil {
