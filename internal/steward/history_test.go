@@ -343,3 +343,45 @@ func TestARestoredStewardVotesWithoutAnotherOnlyOnceThePeersHaveSpoken(t *testin
 	hears.Store(true)
 	n.advance(p, restored, 1)
 }
+
+// A charter that lasts for years would give its members as long to backdate a proof.
+func TestTheStewardsClocksLeapOnlyIfThePeersDo(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	const leap = 5 * 365 * 24 * time.Hour
+	n := newNetwork(t)
+	var skew atomic.Int64
+	for _, d := range n.stewards {
+		d.config.Now = func() time.Time { return time.Now().Add(time.Duration(skew.Load())) }
+	}
+	first := n.stewards[0]
+	n.start(n.stewards...)
+	peers := n.join(first, 4)
+	n.route(first)
+	for _, p := range peers[1:] {
+		p.clock.Store(new(time.Duration))
+	}
+	peers[0].clock.Store(new(leap))
+	leapt := func() bool { return n.route(first).Charter.Expires > proof.At(time.Now().Add(leap/2)) }
+
+	skew.Store(int64(leap))
+	for _, restart := range []bool{false, true} {
+		if restart {
+			n.stopAll()
+			n.start(n.stewards...)
+		}
+		time.Sleep(3 * time.Second) // a steward looks at its clock every second
+		if n.advance(peers[0], first, 1); leapt() {
+			t.Fatalf("a charter lasts until %v", n.route(first).Charter.Expires.Std())
+		}
+	}
+	for _, p := range peers {
+		p.clock.Store(new(leap))
+	}
+	n.eventually("follow a leap that is true", func() error {
+		if !leapt() {
+			return errors.New("the charter has expired")
+		}
+		return nil
+	})
+}

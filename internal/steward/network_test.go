@@ -215,6 +215,7 @@ type peer struct {
 	identity, voting proof.Secret
 	silence          func()
 	witness          atomic.Pointer[proof.Verifier] // if set, heartbeats show what it has seen
+	clock            atomic.Pointer[time.Duration]  // if set, heartbeats show a clock that is so far ahead
 }
 
 func (p *peer) id() proof.Key { return p.identity.Key() }
@@ -223,6 +224,9 @@ func (p *peer) heartbeat() *wire.Heartbeat {
 	m := &wire.Heartbeat{VotingKey: p.voting.Key()}
 	if v := p.witness.Load(); v != nil {
 		m.Witnessed = v.Witnessed()
+	}
+	if ahead := p.clock.Load(); ahead != nil {
+		m.Clock = proof.At(time.Now().Add(*ahead))
 	}
 	return m
 }

@@ -239,26 +239,3 @@ func (s *steward) attest(body record.Body) error {
 func (s *steward) enqueue(tx *record.Tx) (comet.Future, error) {
 	return s.engine.Submit(tx.Sender, codec.Encode(tx))
 }
-
-// keepClock tells the ledger whenever this steward's wall clock has stepped or drifted.
-func (s *steward) keepClock() {
-	for s.sleep(ledger.ClockTolerance) {
-		if !s.replica.caughtUp.Load() {
-			continue
-		}
-		if err := s.showClock(); err != nil {
-			s.Log.Debug("show the ledger this clock", "err", err)
-		}
-	}
-}
-
-func (s *steward) showClock() error {
-	running, ok := s.engine.RunningTime()
-	shows := s.Now()
-	due := ledger.Query(s.read, func(l *ledger.State) *record.Clock { return l.ClockDue(s.identity.Key(), proof.At(shows), running) })
-	if !ok || due == nil {
-		return nil
-	}
-	s.Log.Info("telling the ledger what this steward's clock shows", "time", shows.UTC())
-	return s.attest(due)
-}

@@ -44,6 +44,7 @@ func (s *steward) answer(from proof.Key, request wire.Message) (wire.Message, er
 		return pass.Vouch(s.verifier, s.identity, from, m, s.Now())
 	case *wire.Heartbeat:
 		s.hearWitness(from, m.Witnessed)
+		s.peerClocks.note(from, m.Clock)
 	case *wire.AskLedger:
 		s.compare(m.Equivocation)
 	}

@@ -83,6 +83,7 @@ type steward struct {
 	witness     *home.Witness
 	successions successionFile
 	testified   *recent.Map[proof.Key, struct{}] // who sent a heartbeat while this steward was catching up
+	peerClocks  peerClocks
 	stamps      stampBatcher
 	audits      auditQueue
 	serials     serials
@@ -164,6 +165,7 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 		replica:    replica{state: ledger.New(c.Genesis)},
 		verifier:   proof.NewVerifier(c.Genesis, 1024),
 		testified:  recent.New[proof.Key, struct{}](maxConnections),
+		peerClocks: peerClocks{shown: recent.New[proof.Key, proof.Time](maxConnections)},
 		stamps:     newStampBatcher(timing),
 		audits:     newAuditQueue(timing),
 		counters:   new(flow.Counters),

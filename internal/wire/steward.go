@@ -42,6 +42,7 @@ type Heartbeat struct {
 	StoreMark
 	MarkSigned proof.Signature // by the sender, over the mark's Digest
 	Witnessed  Witnessed       // by which stewards who came back from backups find that out
+	Clock      proof.Time      // the sender's wall clock, by which a steward checks a leap of its own; zero if it tells none
 
 	After *proof.Prefix // asks for the seats after this one, when the last reply was full
 }
@@ -52,6 +53,7 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	m.StoreMark.Code(c)
 	m.MarkSigned.Code(c)
 	m.Witnessed.Code(c)
+	codec.Uint(c, &m.Clock)
 	codec.Optional(c, &m.After)
 }
 

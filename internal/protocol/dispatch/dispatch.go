@@ -100,7 +100,7 @@ func New(c Config) *Peer {
 	})
 	p.Member.Stage = p.Stage
 	p.Agent = membership.New(membership.Config{
-		Identity: c.Identity, Invitation: c.Invitation, Capacity: c.CapacityBytes, Addrs: c.Addrs,
+		Identity: c.Identity, Invitation: c.Invitation, Capacity: c.CapacityBytes, Addrs: c.Addrs, Date: c.Date,
 		Member: p.Member, Directory: c.Directory, Caller: c.Caller, Log: c.Log, SaveRoutes: c.SaveRoutes, Moved: p.moved,
 	})
 	if c.Watcher != nil {

@@ -94,6 +94,9 @@ func (cal *calendar) reseat() {
 	}
 }
 
+// Leaps reports whether a clock that shows t is further ahead of the ledger than the date would follow at once.
+func (s *State) Leaps(t proof.Time) bool { return leap(s.timing).From(max(s.Date(), s.wall())) < t }
+
 // ClockTolerance is how far a steward's clock may be from what the ledger has on record before it says so.
 // A date is only ever compared with a charter's life, which is far longer.
 const ClockTolerance = time.Second

@@ -35,6 +35,7 @@ type Config struct {
 	Invitation *record.Token // needed only until the peer is admitted
 	Capacity   func() int64  // in bytes; nil or zero for no stated limit
 	Addrs      func() []string
+	Date       func() time.Time // the wall clock; nil if the stewards are not to be told it
 	Member     *cohort.Member
 	Directory  *directory.Replica
 	Caller     rpc.Caller
@@ -177,6 +178,9 @@ func (a *Agent) beat(link rpc.Link) *beat {
 	request := &wire.Heartbeat{VotingKey: a.Member.VotingKey.Key(), Successions: len(a.verifier.Successions()), StoreMark: a.trail.tell(a.mark())}
 	request.MarkSigned = a.trail.sign(a.Identity, request.StoreMark)
 	request.Witnessed = a.verifier.Witnessed()
+	if a.Date != nil {
+		request.Clock = max(proof.At(a.Date()), 1)
+	}
 	b := &beat{sent: a.Member.Uptime(), council: a.verifier.Council()}
 	b.from, b.leases = make([]proof.Contact, 0, len(b.council)), make([]*wire.Lease, 0, len(b.council))
 	for _, s := range b.council {
