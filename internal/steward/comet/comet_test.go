@@ -229,3 +229,17 @@ func TestALiarCannotKeepARestoredStewardFromEveryCheckpoint(t *testing.T) {
 	}
 	t.Error("it has asked the liar first every time")
 }
+
+// It would start on an empty ledger, and look for a checkpoint only much later, while the council of two needed its vote.
+func TestANewcomerToACouncilOfOneWaitsToBeLetIn(t *testing.T) {
+	net := prooftest.New(3, 4)
+	net.Genesis.Stewards = net.Genesis.Stewards[:1]
+	link := rpctest.NewLink(net.Now.Std(), time.Minute, func(proof.Contact, wire.Message) (wire.Message, time.Duration) {
+		return wire.Fail(wire.ErrForbidden), 0
+	})
+	for seat, want := range []bool{true, false} {
+		if _, enough := New(Config{Identity: net.Stewards[seat], Verifier: net.Verifier()}, nil).poll(link, true); enough != want {
+			t.Errorf("steward %d has heard enough: %v", seat, enough)
+		}
+	}
+}

@@ -136,7 +136,7 @@ func (e *Engine) poll(l rpc.Link, starting bool) (reports []report, enough bool)
 	// The replies may have told us of a new council. The word of those who have retired counts for nothing.
 	serving := e.Verifier.Council()
 	reports = slices.DeleteFunc(reports, func(r report) bool { return serving.Seat(r.from.ID) < 0 })
-	return reports, len(reports) >= serving.Quorum()-1
+	return reports, len(reports) >= serving.Quorum()-1 && (len(reports) > 0 || serving.Seat(e.Identity.Key()) >= 0)
 }
 
 // rejoin makes it safe to start voting. A steward cannot tell by itself whether
