@@ -1,12 +1,16 @@
 package store_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"lanternpost.org/lanternpost/internal/storage/store"
+	"lanternpost.org/lanternpost/internal/storage/store/disk"
+	"lanternpost.org/lanternpost/internal/storage/store/seglog"
 )
 
 // One file of the log is emptied while the store is closed. The saved index is whole, and has its own copy of the charter.
@@ -59,4 +63,35 @@ func TestASegmentThatIsPutBackIsReadAndNotDeleted(t *testing.T) {
 	if _, err := os.Stat(segment); r.Usage().Revisions != 200 {
 		t.Errorf("the store has %d of its 200 revisions; the file that was put back: %v", r.Usage().Revisions, err)
 	}
+}
+
+// A halfwayFolder creates a file and then fails, as when the disk drops out before the folder is synced.
+type halfwayFolder struct {
+	*disk.Folder
+	failing *bool
+}
+
+func (f halfwayFolder) Open(name string) (seglog.File, int64, error) {
+	file, size, err := f.Folder.Open(name)
+	if err == nil && *f.failing {
+		return nil, 0, errors.Join(syscall.EIO, file.Close())
+	}
+	return file, size, err
+}
+
+func TestAFileThatWasHalfCreatedDoesNotKeepTheStoreFromOpening(t *testing.T) {
+	w, failing := newWorld(), false
+	r := &rig{t: t, options: store.Options{MaxBytes: 2 << 20}, dir: t.TempDir()}
+	r.Store = must(store.OpenOn(halfwayFolder{disk.New(r.dir), &failing}, r.options))
+	first, second := w.commit("atlas", 1, 100_000), w.commit("atlas", 2, 100)
+	must(r.AddProof(first.Verified, first.data))
+	failing = true
+	wantError(t, r.write(second), syscall.EIO)
+	failing = false
+	check(r.write(second))
+	id := r.ID()
+	r.reopen()
+	defer r.Close()
+	r.mustHave(first, second)
+	equal(t, "the id", r.ID(), id)
 }

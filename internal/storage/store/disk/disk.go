@@ -85,6 +85,9 @@ func (f *Folder) Open(name string) (seglog.File, int64, error) {
 		return nil, 0, err
 	}
 	info, err := file.Stat()
+	if err == nil && info.Size() == 0 { // a try to create it may have failed half way
+		err = durable.SyncDir(f.dir)
+	}
 	if err != nil {
 		return nil, 0, errors.Join(err, file.Close())
 	}

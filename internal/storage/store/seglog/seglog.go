@@ -102,6 +102,8 @@ type Log struct {
 	flaws   []Extent // that the last Replay found
 	buf     []byte
 
+	unborn *segment // that a Roll failed to create, and may have left an empty file of
+
 	expected Position // how far the log is known, from outside it, to have been synced
 }
 
@@ -416,8 +418,12 @@ func (l *Log) RollPast(number uint32) error {
 		l.synced.Store(new(s.end()))
 		next.number = max(next.number, s.number+1)
 	}
+	if l.unborn != nil && l.unborn.number == next.number {
+		next = l.unborn // since Open refuses two files of one number
+	}
 	next.name = segmentName(next.number, next.marker)
 	if err := l.add(next); err != nil {
+		l.unborn = next
 		return err
 	}
 	l.written = next.end()
