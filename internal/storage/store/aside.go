@@ -157,8 +157,16 @@ func (s *Store) setAside(ref proof.Ref, r row) {
 	if r.charter == 0 && r.body.IsZero() {
 		return // a vote is not taken back, so nothing of it could be used
 	}
+	s.fence()
 	if note, standIn := s.asideNote(ref, r); s.commit(note, nil, 0) != nil {
 		s.change(func() { s.owe(note, standIn) })
+	}
+}
+
+// fence keeps out older releases. They do not know these notes, and would compact away what they keep.
+func (s *Store) fence() {
+	if err := s.medium.Fence(); err != nil {
+		s.logger.Warn("store: could not be marked as unfit for older releases", "error", err)
 	}
 }
 
@@ -184,6 +192,9 @@ func (s *Store) keepFindings(found findings) {
 	}
 	if found.lost || found.returned {
 		s.doubtPendings()
+	}
+	if len(s.aside.rows)+len(s.aside.flaws)+len(s.note(sparesNote).value) > 0 || s.doubtedTerm() > 0 {
+		s.fence()
 	}
 	if len(s.aside.rows)+len(s.aside.flaws) > 0 {
 		s.logger.Warn("store: keeps what it cannot read or use", "proposals", len(s.aside.rows), "places", len(s.aside.flaws))

@@ -507,3 +507,40 @@ func TestFaultsThatOverlapAndPassCostNothing(t *testing.T) {
 		})
 	}
 }
+
+// An oldFolder lists every file, as the releases did that knew nothing of what is set aside.
+type oldFolder struct {
+	*disk.Folder
+	dir string
+}
+
+func (f oldFolder) List() (names []string, _ error) {
+	for _, e := range must(os.ReadDir(f.dir)) {
+		names = append(names, e.Name())
+	}
+	return names, nil
+}
+
+func TestAnOlderReleaseRefusesAStoreThatHasSetSomethingAside(t *testing.T) {
+	for name, find := range map[string]func(*rig, commit){
+		"by a read":   func(r *rig, c commit) { wantError(t, errorOf(r.Bytes(c.Ref())), store.ErrCorrupt) },
+		"by a replay": func(r *rig, _ commit) { r.rebuild() },
+	} {
+		w, r := newWorld(), onDisk(t, store.Options{})
+		refused := func() bool {
+			check(r.Close())
+			defer r.open()
+			log, err := seglog.Open(oldFolder{disk.New(r.dir), r.dir})
+			if err == nil {
+				check(log.Close())
+			}
+			return err != nil
+		}
+		c := w.commit("atlas", 1, 5000)
+		check(r.write(c))
+		equal(t, "whether a sound store is refused", refused(), false)
+		r.corrupt(c.data)
+		find(r, c)
+		equal(t, "whether it is refused once damage is found "+name, refused(), true)
+	}
+}

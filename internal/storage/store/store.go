@@ -72,6 +72,8 @@ type Medium interface {
 	OpenTable() (index.Table, error)
 	// NewTable replaces the saved index, which is not open, with an empty one.
 	NewTable() (index.Table, error)
+	// Fence makes older releases refuse the medium.
+	Fence() error
 	// Space returns how many bytes are free, and how many there are in all.
 	Space() (free, total int64, err error)
 	// Go runs upkeep, in the background if it can.

@@ -22,6 +22,8 @@ import (
 const (
 	lockName  = "lock"
 	indexName = "index"
+	// fenceName is an empty file. Older releases take it for a segment of a later format, and refuse the folder.
+	fenceName = "v2-has-set-aside"
 )
 
 // ErrLocked reports a folder that another store has open.
@@ -69,7 +71,9 @@ func (f *Folder) List() ([]string, error) {
 	entries, err := os.ReadDir(f.dir)
 	var names []string
 	for _, e := range entries {
-		names = append(names, e.Name())
+		if e.Name() != fenceName {
+			names = append(names, e.Name())
+		}
 	}
 	return names, err
 }
@@ -103,6 +107,15 @@ func (f *Folder) create(path string) (*os.File, error) {
 		return nil, errors.Join(err, file.Close(), os.Remove(path))
 	}
 	return file, nil
+}
+
+// Fence keeps out, for good, the releases that would delete what the store has set aside.
+func (f *Folder) Fence() error {
+	file, _, err := f.Open(fenceName)
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }
 
 // Remove deletes a file durably.

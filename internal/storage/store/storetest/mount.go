@@ -40,6 +40,7 @@ func (m *mount) write(f func(*Disk) error) error {
 
 func (m *mount) Mount() error { return m.read(func(*Disk) error { return nil }) }
 func (m *mount) Close() error { return nil }
+func (m *mount) Fence() error { return nil }
 func (m *mount) Go(f func())  { f() }
 
 func (m *mount) Random() (n uint64) {
