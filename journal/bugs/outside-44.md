@@ -6,8 +6,8 @@ Status: fixed.
 
 **Cause.** A tombstone that frees nothing at a member may overdraw the quota by a bounded amount. The member measured that amount as the growth of the whole collection in its store, since it first refused a write in that seat. So repair after a loss, writes in its other seats, and deletes of live blocks all used the allowance up, though no such tombstone had passed.
 
-**Fix.** The member counts the tombstones that it has let pass for nothing, and refuses one only if their number and the collection's growth are both over the allowance. They are charged to the collection as before.
+**Fix.** The member counts the tombstones that it has let pass for nothing, and refuses one only if their number and the collection's growth are both over the allowance. They are charged to the collection as before. Only signed proposals are counted, so a stranger cannot use the number up.
 
-**Cost.** A member remembers up to 256 such tombstones for each seat and collection that has no room.
+**Cost.** A member remembers up to 256 such tombstones for each seat and collection that has no room. It checks a proposal's signature before it refuses it for the quota.
 
-**Test.** `TestWhatRepairBringsDoesNotUseUpAnOwnersDeletes` in `internal/protocol/quota`, and `TestTheMixedLoadIsToldOfEveryGap` in `e2e/outside`, with `-long`.
+**Test.** `TestWhatRepairBringsDoesNotUseUpAnOwnersDeletes` in `internal/protocol/quota`, `TestAStrangerCannotUseUpAnOwnersDeletes` in `internal/protocol/cohort`, and `TestTheMixedLoadIsToldOfEveryGap` in `e2e/outside`, with `-long`.

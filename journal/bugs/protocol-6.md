@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** A handover fetched the bytes of each pending proposal in a round trip of its own, even if there were none, and no quota counted such proposals.
 
-**Fix.** Empty proposals are not fetched, and others come 64, or 1 MiB, to a request. So a handover takes time by the bytes that are pending, which count against the quota (admitted-1). Nothing bounds those of a collection that was invited with no quota.
+**Fix.** Empty proposals are not fetched, and others come 64, or 1 MiB, to a request. So a handover takes time by the bytes that are pending, which count against the quota (admitted-1). Nothing bounds those of a collection that was invited with no quota, and a large pile is slow whatever the quota ([store-16](store-16.md)).
 
 **Cost.** One new message, `FetchPending`.
 

@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** An owner whose tombstone or order is refused gets three more tries in that cohort after a minute. Each later wait is twice the last, and the refusal says how long it is.
 
-**Cost.** An owner that only wants room can gain three copies of a block for each wait: under 60 in a year, unless the members restart. If the collection grows elsewhere in a member's store meanwhile, only the first of the three tries is sure to pass. The bound on tries at a member whose disk is full stays; it ends when the member has room or gives up its seat.
+**Cost.** An owner that only wants room can gain three copies of a block for each wait: under 60 in a year, unless the members restart. If the collection grows elsewhere in a member's store meanwhile, only the first of the three tries is sure to pass. For a member whose disk is full, see [store-13](store-13.md).
 
 **Test.** `TestAnOwnerWhoseTriesAreUsedUpCanDeleteAndPruneAfterAWait` in `internal/protocol/quota`.

@@ -45,6 +45,8 @@ type Config struct {
 	Pull func(link rpc.Link, prefix proof.Prefix) Pull
 	// MayWrite says why a bid's writer may not make a change, or if that is nil, any.
 	MayWrite func(bid *proof.Bid, change *proof.Change) error
+	// Reprieve, if set, returns nil if a change that a full store has refused is one more try that its owner may have, and otherwise the refusal.
+	Reprieve func(bid *proof.Bid, change *proof.Change, refusal error) error
 	// WritersSince, if set, returns the epoch in which a collection's writers last changed, or zero if that is not known.
 	// A member must have heard of all changes up to a term's epoch before it takes that term over.
 	WritersSince func(collection proof.Key) proof.Term

@@ -1,7 +1,10 @@
 package cohort
 
 import (
+	"errors"
+
 	"lanternpost.org/lanternpost/internal/protocol/seats"
+	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -31,6 +34,14 @@ func (m *Member) excuses(r *wire.Propose, ref proof.Ref) bool {
 	}
 	copies, err := m.Store.Copies(&r.Proposal)
 	return err == nil && copies < maxFinishes && m.overdraw(&r.Proposal)
+}
+
+// reprieve passes on the store's answer to a change, unless that is a refusal for want of room, and the owner may have another try in the reserve.
+func (m *Member) reprieve(bid *proof.Bid, change *proof.Change, answer error) error {
+	if !errors.Is(answer, store.ErrFull) || m.Reprieve == nil || m.Store.ReserveAdmits(change) != nil {
+		return answer
+	}
+	return m.Reprieve(bid, change, answer)
 }
 
 func (m *Member) isPending(ref proof.Ref, change *proof.Change) bool {

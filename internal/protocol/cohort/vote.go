@@ -58,9 +58,11 @@ func (m *Member) permit(r *wire.MayWrite) (wire.Message, error) {
 	if !m.takesSeq(&r.Bid) {
 		return &wire.NotOpen{Standing: standing}, nil
 	}
-	err := m.MayWrite(&r.Bid, r.Change)
+	bid := r.Bid
+	bid.Revision = proof.Revision{} // nobody has signed it, so it must not count as a try
+	err := m.MayWrite(&bid, r.Change)
 	if err == nil && r.Change != nil {
-		err = m.Store.Admits(r.Bid.Block(), r.Change)
+		err = m.reprieve(&bid, r.Change, m.Store.Admits(bid.Block(), r.Change))
 	}
 	return &wire.Permit{Standing: standing}, err
 }
@@ -79,10 +81,13 @@ func (m *Member) admit(r *wire.Propose, ref proof.Ref) (refusal wire.Message, er
 	arriving.RLock()
 	defer arriving.RUnlock()
 	excused := sync.OnceValue(func() bool { return m.excuses(r, ref) })
-	if err := m.MayWrite(&p.Bid, &p.Change); err != nil && !(errors.Is(err, wire.ErrQuota) && excused()) {
+	if err := m.MayWrite(&p.Bid, nil); err != nil {
 		return nil, err
 	}
-	if err := m.Verifier.CheckProposal(p); err != nil {
+	if err := m.Verifier.CheckProposal(p); err != nil { // before it counts as a try against a quota
+		return nil, err
+	}
+	if err := m.MayWrite(&p.Bid, &p.Change); err != nil && !(errors.Is(err, wire.ErrQuota) && excused()) {
 		return nil, err
 	}
 	if len(r.Bytes) == 0 && p.Size > 0 && m.Stage != nil {
@@ -131,6 +136,11 @@ func (m *Member) record(r *wire.Propose, ref proof.Ref, content []byte, excused 
 	err = m.Store.AddPending(&r.Proposal, content)
 	if errors.Is(err, store.ErrFull) && excused() {
 		err = m.Store.CarryPending(&r.Proposal, content) // as the next handover would
+	}
+	if errors.Is(err, store.ErrFull) {
+		if err = m.reprieve(&r.Proposal.Bid, &r.Proposal.Change, err); err == nil {
+			err = m.Store.AddToReserve(&r.Proposal, content)
+		}
 	}
 	if err != nil {
 		return nil, err

@@ -90,6 +90,7 @@ func New(c Config) *Peer {
 	p.Member = cohort.NewMember(cohort.Config{
 		ID: id, VotingKey: c.VotingKey, Store: c.Store, Verifier: c.Verifier, Uptime: c.Uptime,
 		MayWrite:     p.mayWrite,
+		Reprieve:     p.reprieve,
 		WritersSince: func(collection proof.Key) proof.Term { return p.Agent.WritersSince(collection) },
 		HoldVote:     c.HoldVote,
 		Pull:         func(link rpc.Link, prefix proof.Prefix) cohort.Pull { return p.Repairer.Pull(link, prefix) },

@@ -15,11 +15,18 @@ func (p *Peer) mayWrite(bid *proof.Bid, change *proof.Change) error {
 	if err != nil || change == nil || c.QuotaBytes == 0 {
 		return err
 	}
-	var seat proof.Prefix // without one, the term is not open and there will be no vote
+	return p.weights.Check(p.config.Store, p.seatFor(bid), bid, change, c.QuotaBytes, p.Agent.Spent(c.Owner))
+}
+
+func (p *Peer) reprieve(bid *proof.Bid, change *proof.Change, refusal error) error {
+	return p.weights.Reprieve(p.config.Store, p.seatFor(bid), bid, change, refusal)
+}
+
+func (p *Peer) seatFor(bid *proof.Bid) proof.Prefix {
 	if route := p.Member.Route(bid.Block()); route != nil {
-		seat = route.Charter.Prefix
+		return route.Charter.Prefix
 	}
-	return p.weights.Check(p.config.Store, seat, bid, change, c.QuotaBytes, p.Agent.Spent(c.Owner))
+	return proof.Prefix{} // the term is not open, and there will be no vote
 }
 
 func (p *Peer) weigh(task rpc.Task) {

@@ -76,10 +76,7 @@ func (tr *Tracker) Check(s *store.Store, seat proof.Prefix, bid *proof.Bid, chan
 	if change.Deleted && tr.overdraw(a, bid, held, quota) {
 		return nil
 	}
-	if tr.Uptime != nil && mayBeReprieved(s, bid, change) {
-		return tr.reprieve(a, held, store.Weight(change.Size), refusal)
-	}
-	return refusal
+	return tr.Reprieve(s, seat, bid, change, refusal)
 }
 
 // room says why a collection has no room for so many more bytes in a seat.

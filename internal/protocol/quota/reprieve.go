@@ -8,7 +8,7 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// Every try to delete or prune may become a revision, so the tries that pass over a quota are bounded. Faults can use
+// Every try to delete or prune may become a revision, so the tries that pass over a quota or a full store are bounded. Faults can use
 // them up, and so can a writer who holds a grant. The owner then gets a few more after a wait. Each wait is twice
 // the last, so it is never shut out for good, and what it can gain grows only with the logarithm of the time.
 
@@ -30,8 +30,13 @@ func mayBeReprieved(s *store.Store, bid *proof.Bid, change *proof.Change) bool {
 	return err == nil && bid.Grant == nil && (change.Deleted || !change.KeepFrom.IsZero() && change.Size <= top.Newest.Size)
 }
 
-// reprieve returns nil if an owner's change of some weight may pass now, and otherwise adds to the refusal how long it must wait.
-func (tr *Tracker) reprieve(a account, held, weight int64, refusal error) error {
+// Reprieve returns nil if a change that a quota or a full store has refused may pass now. Otherwise it returns
+// the refusal, and adds to that of an owner's tombstone or order how long it must wait.
+func (tr *Tracker) Reprieve(s *store.Store, seat proof.Prefix, bid *proof.Bid, change *proof.Change, refusal error) error {
+	if tr.Uptime == nil || !mayBeReprieved(s, bid, change) {
+		return refusal
+	}
+	a, held, weight := account{bid.Collection, seat}, s.CollectionWeight(bid.Collection), store.Weight(change.Size)
 	tr.mu.Lock()
 	defer tr.mu.Unlock()
 	if tr.reprieves == nil {

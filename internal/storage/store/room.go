@@ -122,6 +122,13 @@ func (s *Store) balance(block proof.BlockID, keepFrom proof.Revision) (b balance
 
 // Admits returns ErrFull if a proposal of a change would be refused for want of room, so that a writer can be told before it signs one.
 func (s *Store) Admits(block proof.BlockID, ch *proof.Change) error {
+	return s.admits(ch, func(fits func() error) error { return s.orToMakeRoom(block, ch, fits) })
+}
+
+// ReserveAdmits is Admits for [Store.AddToReserve].
+func (s *Store) ReserveAdmits(ch *proof.Change) error { return s.admits(ch, s.relieve) }
+
+func (s *Store) admits(ch *proof.Change, try func(fits func() error) error) error {
 	if s.roomy.Load() {
 		return nil
 	}
@@ -129,9 +136,14 @@ func (s *Store) Admits(block proof.BlockID, ch *proof.Change) error {
 		if err := cmp.Or(s.refusal(), s.measure()); err != nil {
 			return none, err
 		}
-		return none, s.orToMakeRoom(block, ch, func() error { return s.checkRoom(int64(ch.Size), s.writer.reserveOf(int64(ch.Size))) })
+		return none, try(func() error { return s.checkRoom(int64(ch.Size), s.writer.reserveOf(int64(ch.Size))) })
 	})
 	return err
+}
+
+// AddToReserve is AddPending for a change that the caller wants treated as one that makes room. The caller must bound those.
+func (s *Store) AddToReserve(p *proof.Proposal, bytes []byte) error {
+	return s.addPending(func(f func() error) error { return s.update(func() error { return s.relieve(f) }) }, p, bytes)
 }
 
 // orToMakeRoom runs f, which writes a change. If that finds the store full, and the change makes room, it runs f again with leave to use the reserve.

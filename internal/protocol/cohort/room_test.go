@@ -1,0 +1,171 @@
+package cohort_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/protocol/quota"
+	"lanternpost.org/lanternpost/internal/storage/store"
+	"lanternpost.org/lanternpost/internal/storage/store/storetest"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
+	"lanternpost.org/lanternpost/proof"
+	"lanternpost.org/lanternpost/proof/prooftest"
+)
+
+func tombstone(net *prooftest.Network, c *prooftest.Cohort, name string, seq uint64) *proof.Proposal {
+	p := c.Propose(name, seq, nil)
+	p.Deleted = true
+	p.Sign(net.Owner)
+	return p
+}
+
+func keep(t *testing.T, net *prooftest.Network, s *store.Store, p *proof.Proof, data []byte) {
+	v, err := net.Verifier().Verify(p, net.Now)
+	if err == nil {
+		_, err = s.AddProof(v, data)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Tombstones that got too few votes have used up the tries that a full store allows for a block.
+func TestAnOwnerWhoseTriesAreUsedUpAtAFullMemberCanDeleteAfterAWait(t *testing.T) {
+	net, disk, now := prooftest.New(3, 4), storetest.NewDisk(proof.StoreID{}), time.Duration(0)
+	c, roomy := net.Seat(proof.Prefix{}), disk.Open()
+	keep(t, net, roomy, c.Commit("atlas", 1, []byte("maps")), []byte("maps"))
+	full, err := disk.OpenWith(store.Options{MaxBytes: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	m, tracker := memberOn(net, c, 0, full), quota.Tracker{Uptime: func() time.Duration { return now }}
+	m.Reprieve = func(bid *proof.Bid, change *proof.Change, refusal error) error {
+		return tracker.Reprieve(full, proof.Prefix{}, bid, change, refusal)
+	}
+	open(t, net, c, m)
+	seq := uint64(1)
+	deletes := func() (votes int) {
+		for ; votes < 100; votes++ {
+			seq++
+			p := tombstone(net, c, "atlas", seq)
+			permitted := rpc.Is[*wire.Permit](handle(m, &wire.MayWrite{Bid: p.Bid, Change: &p.Change}))
+			if voted := rpc.Is[*wire.Vote](handle(m, &wire.Propose{Proposal: *p})); voted != permitted {
+				t.Fatalf("the permit says %v, and the vote %v", permitted, voted)
+			} else if !voted {
+				break
+			}
+		}
+		return votes
+	}
+	if first, second := deletes(), deletes(); first == 0 || second > 0 {
+		t.Fatalf("%d tries passed, and then %d", first, second)
+	}
+	now += time.Minute
+	if rpc.Is[*wire.Vote](handle(m, &wire.Propose{Proposal: *c.Propose("atlas", seq+1, nil)})) {
+		t.Error("after the wait, a write passed that makes no room")
+	}
+	if votes := deletes(); votes != 3 {
+		t.Errorf("after the wait, %d tries passed", votes)
+	}
+}
+
+func TestAStrangerCannotUseUpAnOwnersDeletes(t *testing.T) {
+	net, data := prooftest.New(3, 4), make([]byte, 100_000)
+	c := net.Seat(proof.Prefix{})
+	m, tracker := firstMember(net, c, storetest.NewDisk(proof.StoreID{})), new(quota.Tracker)
+	m.MayWrite = func(bid *proof.Bid, change *proof.Change) error {
+		if change == nil {
+			return nil
+		}
+		return tracker.Check(m.Store, proof.Prefix{}, bid, change, 1, true)
+	}
+	open(t, net, c, m)
+	for i := range 100 {
+		forged := c.Propose(fmt.Sprint(i), 1, nil)
+		forged.Deleted = true
+		handle(m, &wire.MayWrite{Bid: forged.Bid, Change: &forged.Change})
+		handle(m, &wire.Propose{Proposal: *forged})
+	}
+	keep(t, net, m.Store, c.Commit("repaired", 1, data), data)
+	if reply := handle(m, &wire.Propose{Proposal: *tombstone(net, c, "lost", 1)}); !rpc.Is[*wire.Vote](reply) {
+		t.Errorf("the owner's delete gets %v", reply)
+	}
+}
+
+// The owner has gathered votes and kept the proofs to itself, and a tombstone has superseded them.
+func TestANewMemberKnowsWhatExpiredProposalsWeigh(t *testing.T) {
+	if knownbug.Open(t, "store-15") {
+		return
+	}
+	net, data := prooftest.New(3, 4), make([]byte, 100_000)
+	old := net.Seat(proof.Prefix{})
+	next, source := succeed(net, old, false), memberAt(net, old, 1, storetest.NewDisk(proof.StoreID{}))
+	open(t, net, old, source)
+	for seq := range uint64(10) {
+		handle(source, &wire.Propose{Proposal: *old.Propose("atlas", seq+1, data), Bytes: data})
+	}
+	keep(t, net, source.Store, old.Prove(tombstone(net, old, "atlas", 11)), nil)
+	for minute := range time.Duration(15) {
+		if err := source.Store.Maintain(net.Now.Std().Add(minute * time.Minute)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	link := rpctest.NewLink(net.Now.Std(), time.Minute, func(_ proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		if rpc.Is[*wire.Close](request) || rpc.Is[*wire.AskClosed](request) {
+			return handOver(request, true), time.Millisecond
+		}
+		return handle(source, request), time.Millisecond
+	})
+	heir := firstMember(net, next, storetest.NewDisk(proof.StoreID{}))
+	if progress, err := heir.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)}); progress != record.Whole {
+		t.Fatalf("progress %v: %v", progress, err)
+	}
+	if had, has := source.Store.CollectionWeight(net.Owner.Key()), heir.Store.CollectionWeight(net.Owner.Key()); has < had {
+		t.Errorf("the collection weighed %d at the old members, and weighs %d at the new one", had, has)
+	}
+}
+
+// The only member that has the pile is needed, and its line carries 10 Mbit/s.
+func TestOneWritersLargeProposalsCannotHoldUpAHandover(t *testing.T) {
+	if knownbug.Open(t, "store-16") {
+		return
+	}
+	const bytesPerSecond = 1_250_000
+	net, data := prooftest.New(3, 4), make([]byte, proof.MaxBlockBytes)
+	net.Genesis.Timing = proof.PublicTiming()
+	if err := net.Genesis.Seal(); err != nil {
+		t.Fatal(err)
+	}
+	old := net.Seat(proof.Prefix{})
+	next, source := succeed(net, old, false), memberAt(net, old, 1, storetest.NewDisk(proof.StoreID{}))
+	open(t, net, old, source)
+	for i := range 60 {
+		handle(source, &wire.Propose{Proposal: *old.Propose(fmt.Sprint("junk ", i), 1, data), Bytes: data})
+	}
+	var link *rpctest.Link
+	var lineFree time.Time
+	link = rpctest.NewLink(net.Now.Std(), time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		switch old.Charter.Seat(to.ID) {
+		case 0, 2:
+			return handOver(request, true), time.Millisecond
+		case 1:
+			reply := handle(source, request)
+			if lineFree.Before(link.Now()) {
+				lineFree = link.Now()
+			}
+			lineFree = lineFree.Add(time.Duration(len(codec.Encode(reply))) * time.Second / bytesPerSecond)
+			return reply, lineFree.Sub(link.Now())
+		}
+		return nil, rpctest.Never
+	})
+	_, err := firstMember(net, next, storetest.NewDisk(proof.StoreID{})).TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
+	if took := link.Now().Sub(net.Now.Std()); err != nil || took > 30*time.Second {
+		t.Errorf("the handover took %v; %v", took, err)
+	}
+}
