@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** The member counts the tombstones that it has let pass for nothing, and refuses one only if their number and the collection's growth are both over the allowance. They are charged to the collection as before. Only signed proposals are counted, so a stranger cannot use the number up.
 
-**Cost.** A member remembers up to 256 such tombstones for each seat and collection that has no room. It checks a proposal's signature before it refuses it for the quota.
+**Cost.** A member remembers up to 256 such tombstones for each seat and collection that has no room. It checks a proposal's signature before it refuses it for the quota, or for its writer.
 
 **Test.** `TestWhatRepairBringsDoesNotUseUpAnOwnersDeletes` in `internal/protocol/quota`, `TestAStrangerCannotUseUpAnOwnersDeletes` in `internal/protocol/cohort`, and `TestTheMixedLoadIsToldOfEveryGap` in `e2e/outside`, with `-long`.

@@ -81,9 +81,6 @@ func (m *Member) admit(r *wire.Propose, ref proof.Ref) (refusal wire.Message, er
 	arriving.RLock()
 	defer arriving.RUnlock()
 	excused := sync.OnceValue(func() bool { return m.excuses(r, ref) })
-	if err := m.MayWrite(&p.Bid, nil); err != nil {
-		return nil, err
-	}
 	if err := m.Verifier.CheckProposal(p); err != nil { // before it counts as a try against a quota
 		return nil, err
 	}
