@@ -84,6 +84,10 @@ type rationedHost struct {
 
 func (h rationedHost) SetStreamHandler(id protocol.ID, handle network.StreamHandler) {
 	h.bareHost.SetStreamHandler(id, func(s network.Stream) {
+		if isRelayed(s.Conn().RemoteMultiaddr()) { // it would be the relay's address that was dialled and charged
+			s.Reset()
+			return
+		}
 		key := keyOfID(s.Conn().RemotePeer())
 		hold := flow.Hold{Account: site.AccountOf(key, h.gate.knows != nil && h.gate.knows(key), IP(s.Conn().RemoteMultiaddr()))}
 		defer h.running.Release(&hold)

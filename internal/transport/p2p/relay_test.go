@@ -1,18 +1,25 @@
 package p2p
 
 import (
+	"errors"
 	"io"
 	"log/slog"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/p2p/protocol/autonatv2"
+	autonatpb "github.com/libp2p/go-libp2p/p2p/protocol/autonatv2/pb"
 	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/pb"
 	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/proto"
 	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/relay"
 	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/util"
+	"github.com/libp2p/go-libp2p/p2p/protocol/holepunch"
+	"github.com/libp2p/go-msgio/pbio"
 	ma "github.com/multiformats/go-multiaddr"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -124,5 +131,46 @@ func TestOnlyAChosenRelayMayBringCallers(t *testing.T) {
 	}
 	if must(t, host.reserveAt(contact)); !bringsCaller(other) {
 		t.Error("a relay on which the host has a place cannot bring a caller")
+	}
+}
+
+// A hidden peer rations the handshakes of all who come by one relay together, since it sees only the relay's address.
+// One stranger must not be able to use that ration up by circuits that it closes at once.
+func TestOneRelayedCallerCannotUseUpAHiddenPeersHandshakes(t *testing.T) {
+	slow.Test(t)
+	_, relay := startPeer(t, proof.NewSecret())
+	hidden, id := startHost(t, Config{Relay: true, Relays: func() []proof.Contact { return []proof.Contact{relay} }})
+	hidden.reserve(nil)
+	contact, via := proof.Contact{ID: id, Addrs: hidden.Addrs()}, circuitVia(relay)
+	stranger, _ := startHost(t, Config{})
+	opened, began := 0, time.Now()
+	for range handshakesAtOnce {
+		if c, err := stranger.swarm.TransportForDialing(via).Dial(t.Context(), via, peerID(id)); err == nil {
+			opened++
+			c.Close()
+		}
+	}
+	if took := time.Since(began); float64(opened) > (handshakesAtOnce/2+handshakesPerSecond*took.Seconds())/relaysWanted {
+		t.Errorf("a stranger had %d handshakes in %v", opened, took)
+	}
+	reader, _ := startHost(t, Config{})
+	must(t, echoes(reader, contact))
+}
+
+// It would be the relay's address that was dialled, and whose handshakes were spent.
+func TestARelayedCallerIsNotDialledBack(t *testing.T) {
+	_, relay := startPeer(t, proof.NewSecret())
+	hidden, id := startHost(t, Config{Relay: true, Relays: func() []proof.Contact { return []proof.Contact{relay} }})
+	hidden.reserve(nil)
+	stranger, _ := startHost(t, Config{})
+	stranger.libp2p.RemoveStreamHandler(holepunch.Protocol)
+	must(t, echoes(stranger, proof.Contact{ID: id, Addrs: hidden.Addrs()}))
+	s, err := stranger.libp2p.NewStream(network.WithAllowLimitedConn(t.Context(), "test"), peerID(id), autonatv2.DialProtocol)
+	must(t, err)
+	s.SetDeadline(time.Now().Add(dialTimeout))
+	request := &autonatpb.DialRequest{Addrs: [][]byte{parseAddrs(relay.Addrs)[0].Bytes()}}
+	pbio.NewDelimitedWriter(s).WriteMsg(&autonatpb.Message{Msg: &autonatpb.Message_DialRequest{DialRequest: request}})
+	if _, err := s.Read(make([]byte, 1)); !errors.Is(err, network.ErrReset) {
+		t.Errorf("the request was taken up: %v", err)
 	}
 }

@@ -23,7 +23,8 @@ type relayACL struct {
 	*Host
 	mu       sync.Mutex
 	places   []occupant
-	circuits map[peer.ID][]occupant // by the hidden node, which has a place
+	circuits map[peer.ID][]occupant       // by the hidden node, which has a place
+	openings map[peer.ID]*flow.FairBucket // likewise
 
 	tallyMu sync.Mutex
 	tallies *recent.Map[peer.ID, flow.DecayingSum] // the bytes that each node has lately moved
@@ -33,6 +34,10 @@ const (
 	// A circuit is idle if its caller has moved under idleBytes in about idleAfter. A new one has that long to shake hands.
 	idleBytes = 8 << 10
 	idleAfter = 2 * time.Second
+	// A hidden node cannot tell the addresses of its callers apart, so its relays share out its handshakes for it.
+	// Together they leave it some to spare.
+	openingsPerSecond = handshakesPerSecond / (relaysWanted + 0.5)
+	openingsAtOnce    = handshakesAtOnce / (2*relaysWanted + 1)
 )
 
 func newRelayACL(h *Host) *relayACL {
@@ -88,11 +93,14 @@ func (acl *relayACL) AllowReserve(id peer.ID, addr ma.Multiaddr) bool {
 			return old.id == id || !acl.holdsPlace(old.id) || acl.swarm.Connectedness(old.id) != network.Connected
 		})
 		acl.places, ousted, ok = place(acl.places, maxPlaces, o)
-		circuits := make(map[peer.ID][]occupant)
+		circuits, openings := make(map[peer.ID][]occupant), make(map[peer.ID]*flow.FairBucket)
 		for _, hidden := range acl.places {
 			circuits[hidden.id] = acl.circuits[hidden.id]
+			if openings[hidden.id] = acl.openings[hidden.id]; openings[hidden.id] == nil {
+				openings[hidden.id] = flow.NewFairBucket(openingsPerSecond, openingsAtOnce)
+			}
 		}
-		if acl.circuits = circuits; ok {
+		if acl.circuits, acl.openings = circuits, openings; ok {
 			acl.note(id, placeKey, time.Now())
 		}
 		return ousted, ok
@@ -103,7 +111,7 @@ func (acl *relayACL) AllowConnect(from peer.ID, addr ma.Multiaddr, to peer.ID) b
 	o := acl.occupantOf(from, addr)
 	return acl.admit(func() (ousted peer.ID, ok bool) {
 		circuits, placed := acl.circuits[to]
-		if !placed {
+		if !placed || !acl.openings[to].Take(o.since, flow.Account{ID: o.account, Known: o.known}) {
 			return "", false
 		}
 		// Nobody tells us when a circuit ends, but each needs a stream, as does this request.
