@@ -82,6 +82,7 @@ func (g *gateway) chunk(w http.ResponseWriter, r *http.Request) error {
 
 // archive returns the archive of the collection with that id.
 func (g *gateway) archive(id string) (*archive.Archive, error) {
+	id = strings.ToLower(id) // or a stranger could spell one collection in many ways
 	if a, ok := g.archives.Get(id); ok {
 		return a, nil
 	}
@@ -176,7 +177,7 @@ func (g *gateway) stream(w http.ResponseWriter, r *http.Request, status int, atS
 			return err
 		} else if err != nil {
 			if r.Context().Err() == nil {
-				g.Log.Warn("file cut short", "path", r.URL.Path, "error", err)
+				g.warn("file cut short", r, err)
 			}
 			break
 		}

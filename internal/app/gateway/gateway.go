@@ -25,6 +25,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/time/rate"
 
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
@@ -66,6 +67,7 @@ type gateway struct {
 	nameSegments *recent.Map[headKey, int] // how many names were tried for the last folder found under a first segment, if more than one
 	chunks       *archive.Cache
 	files        *recent.Cache[fileKey, *file]
+	warnings     *rate.Limiter
 }
 
 // New returns the handler of a gateway.
@@ -74,6 +76,7 @@ func New(c Config) http.Handler {
 		Config: c, heads: newHeads(headKey.open), lists: lists{queues: make(map[listKey]*listQueue)},
 		archives: recent.New[string, *archive.Archive](maxCollections), nameSegments: recent.New[headKey, int](maxCollections),
 		chunks: archive.NewCache(max(c.CacheBytes/2, leastChunkCache)), files: recent.NewCache[fileKey, *file](c.CacheBytes / 2),
+		warnings: rate.NewLimiter(rate.Every(time.Second), 60),
 	}
 	measure := newMeter(c.Metrics)
 	blocks := measure("blocks", g.stored(g.block))
@@ -168,7 +171,7 @@ func (g *gateway) stored(serve func(http.ResponseWriter, *http.Request) error) h
 		if err != nil {
 			code := status(err)
 			if code >= http.StatusInternalServerError && r.Context().Err() == nil {
-				g.Log.Warn("request failed", "method", r.Method, "path", r.URL.Path, "status", code, "error", err)
+				g.warn("request failed", r, err, "status", code)
 			}
 			h.Del("ETag")
 			h.Del("Last-Modified")
@@ -181,6 +184,13 @@ func (g *gateway) stored(serve func(http.ResponseWriter, *http.Request) error) h
 			http.Error(w, err.Error(), code)
 		}
 	})
+}
+
+// warn logs a request's failure. Any stranger can cause one, so the lines are few and short. The metrics count every reply.
+func (g *gateway) warn(what string, r *http.Request, err error, more ...any) {
+	if g.warnings.Allow() {
+		g.Log.Warn(what, append([]any{"method", fmt.Sprintf("%.10s", r.Method), "path", fmt.Sprintf("%.300s", r.URL.Path), "error", fmt.Sprintf("%.600v", err.Error())}, more...)...)
+	}
 }
 
 // checkQuery rejects a query that net/http would read only in part, and so perhaps without its revision or its "strict".

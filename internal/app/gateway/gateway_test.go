@@ -5,19 +5,24 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -204,5 +209,35 @@ func TestOnlyAddressesAndAllowedNamesAreServed(t *testing.T) {
 				t.Errorf("%s: status %d, want %d", host, reply.Code, want)
 			}
 		}
+	}
+}
+
+// A stranger can have any request refused, by naming a floor that no member reaches.
+func TestStrangersCannotFillTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var log strings.Builder
+		h := New(Config{
+			Client: func(proof.Key) (*client.Client, error) { return nil, client.ErrRefused },
+			Pages:  http.NotFoundHandler(), Metrics: prometheus.NewRegistry(), Log: slog.New(slog.NewTextHandler(&log, nil)),
+		})
+		request := httptest.NewRequest(http.MethodGet, filesPrefix+proof.Key{1}.String()+"/"+strings.Repeat("a", 60_000), nil)
+		for range 1000 {
+			h.ServeHTTP(httptest.NewRecorder(), request)
+			time.Sleep(10 * time.Millisecond)
+		}
+		if lines := strings.Count(log.String(), "\n"); lines == 0 || log.Len() > 100_000 {
+			t.Errorf("in ten seconds the log took %d lines and %d bytes", lines, log.Len())
+		}
+	})
+}
+
+// Lists, reads of a manifest and cached files are shared by archive, so one collection must not have many.
+func TestEverySpellingOfACollectionHasTheSameArchive(t *testing.T) {
+	g := &gateway{archives: recent.New[string, *archive.Archive](maxCollections)}
+	g.Client = func(proof.Key) (*client.Client, error) { return new(client.Client), nil }
+	id := proof.Key{0xab}.String()
+	lower, err := g.archive(id)
+	if upper, _ := g.archive(strings.ToUpper(id)); err != nil || lower != upper {
+		t.Errorf("it has two: %v", err)
 	}
 }
