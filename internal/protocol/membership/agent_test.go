@@ -339,6 +339,31 @@ func TestNoHandoverBeginsBeforeAnHonestStewardsRegistryIsKnown(t *testing.T) {
 	}
 }
 
+// Heartbeats get through, but the registry that they tell of does not. It may have a revocation in it.
+func TestAPeerThatCannotFetchTheRegistryStopsVoting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t)
+		lease, period := &wire.Lease{Seats: []wire.SeatLease{{Term: s.route.Charter.Term, Leased: true}}}, s.genesis.Timing.Lease.Std()
+		beats := func(fetched bool) {
+			for range 12 {
+				if fetched { // by when there is a newer one
+					for _, steward := range s.genesis.Stewards {
+						s.registry.advance(steward.ID, lease.Registry)
+					}
+				}
+				lease = &wire.Lease{Seats: lease.Seats, Registry: lease.Registry + 1}
+				s.say(period/4, lease, lease, lease, lease)
+			}
+		}
+		s.say(period/4, lease, lease, lease, lease)
+		for _, fetched := range []bool{true, false, true} {
+			if beats(fetched); s.isOpen() != fetched {
+				t.Errorf("the registry can be fetched: %v, and the term is open: %v", fetched, s.isOpen())
+			}
+		}
+	})
+}
+
 // One steward lists seats without end, and sooner than the others.
 func TestAHeartbeatGathersMoreSeatsThanFitInAMessage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

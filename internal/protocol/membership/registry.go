@@ -3,6 +3,7 @@ package membership
 import (
 	"fmt"
 	"sync"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/council"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -20,6 +21,7 @@ type registry struct {
 	collections map[proof.Key]*record.Collection
 	recorded    map[proof.Key]proof.Term // by collection, the epoch that has its entry
 	followed    map[proof.Key]uint64     // by steward, the version reached
+	lags        map[proof.Key]lag        // by steward
 }
 
 func (r *registry) behind(steward proof.Key, version uint64) bool {
@@ -28,14 +30,36 @@ func (r *registry) behind(steward proof.Key, version uint64) bool {
 	return r.followed[steward] < version
 }
 
-// current counts the stewards in a beat with whom we have caught up at least once.
-func (r *registry) current(b *beat) (n int) {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	for i, lease := range b.leases {
-		if _, ok := r.followed[b.from[i].ID]; ok || lease.Registry == 0 {
-			n++
+// A lag is how far the peer has kept up with one steward's registry. Its times are on the member's Uptime.
+type lag struct {
+	owed      uint64 // a version that the steward has told of
+	toldAt    time.Duration
+	goodUntil time.Duration // a lease after the steward told of the last version that has been reached
+}
+
+// current counts the stewards in a beat whose registries we have as they were at most a lease ago.
+// A peer that gets heartbeats through and nothing else would otherwise obey a revoked writer for ever.
+func (r *registry) current(b *beat, lease time.Duration) (n int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.lags == nil {
+		r.lags = make(map[proof.Key]lag)
+	}
+	for i, reply := range b.leases {
+		id := b.from[i].ID
+		l, told := r.lags[id]
+		switch next := (lag{owed: reply.Registry, toldAt: b.sent}); {
+		case r.followed[id] >= reply.Registry:
+			next.goodUntil = b.sent + lease
+			l = next
+		case !told:
+			l = next
+		case r.followed[id] >= l.owed:
+			next.goodUntil = l.toldAt + lease
+			l = next
 		}
+		r.lags[id] = l
+		n += count(b.sent < l.goodUntil)
 	}
 	return n
 }

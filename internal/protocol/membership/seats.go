@@ -84,8 +84,8 @@ func count(yes bool) int {
 // It reports whether the stewards were of one mind.
 func (a *Agent) heedSeats(task rpc.Task, b *beat) (settled bool) {
 	faults := b.council.Faults()
-	// Until then we could refuse a registered collection, or obey a revoked writer.
-	informed := a.registry.current(b) > faults
+	// Otherwise we could refuse a registered collection, or obey a revoked writer.
+	informed := a.registry.current(b, a.genesis.Timing.Lease.Std()) > faults
 	settled = informed && b.unanimous()
 	quorate := settled && len(b.leases) >= b.council.Quorum()
 	if quorate && a.renew(b) {
