@@ -339,6 +339,19 @@ func TestNoHandoverBeginsBeforeAnHonestStewardsRegistryIsKnown(t *testing.T) {
 	}
 }
 
+// Any version that an honest steward gives with a seat has all that came before the charter.
+func TestAHandoverDoesNotWaitForARegistryThatStewardsNoLongerClaim(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t)
+		seats := []wire.SeatLease{{Term: s.route.Charter.Term, Leased: true}}
+		before, after := &wire.Lease{Seats: seats, Registry: 1}, &wire.Lease{Seats: seats}
+		s.say(time.Minute, before, before, before)
+		if s.say(time.Minute, after, after, after); !s.isOpen() {
+			t.Error("the term did not open")
+		}
+	})
+}
+
 // Heartbeats get through, but the registry that they tell of does not. It may have a revocation in it.
 func TestAPeerThatCannotFetchTheRegistryStopsVoting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

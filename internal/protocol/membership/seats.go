@@ -35,7 +35,7 @@ type seat struct {
 	progress record.Progress // the member's
 	reported bool            // the ledger knows as much
 
-	registries map[proof.Key]uint64 // the version of each steward's registry when it first listed the seat
+	registries map[proof.Key]uint64 // the lowest version of its registry that each steward has given with the seat
 }
 
 // A tally counts the stewards who say each thing of a seat.
@@ -149,8 +149,8 @@ func (a *Agent) heedSeats(task rpc.Task, b *beat) (settled bool) {
 
 func (s *seat) noteRegistries(b *beat, id seatID) {
 	for i, lease := range b.leases {
-		_, noted := s.registries[b.from[i].ID]
-		if !noted && slices.ContainsFunc(lease.Seats, func(l wire.SeatLease) bool { return id == seatID{l.Prefix, l.Term} }) {
+		version, noted := s.registries[b.from[i].ID]
+		if (!noted || lease.Registry < version) && slices.ContainsFunc(lease.Seats, func(l wire.SeatLease) bool { return id == seatID{l.Prefix, l.Term} }) {
 			s.registries[b.from[i].ID] = lease.Registry
 		}
 	}
