@@ -85,9 +85,7 @@ func (w *write) roundOf(t int, request func(seat int) wire.Message, count func(s
 		return nil
 	}
 	err := refusals.explain(w, favourable)
-	if favourable+waiting >= t && w.setbacks < rumourSetbacks {
-		w.rumours = nil // the members who have yet to answer may be enough
-	}
+	w.doubtRumours(t-favourable-waiting, len(refusals.outbid)-len(w.rumours))
 	if !refusals.contested(w) && !errors.Is(err, wire.ErrBusy) {
 		if !errors.Is(err, errOutbid) || refusals.spoken > len(refusals.outbid) {
 			route.openAt.Store(0)

@@ -315,9 +315,28 @@ func TestTwoLiarsCannotKeepAWriterFromHearingWhyItIsRefused(t *testing.T) {
 // Two liars show a seq that every honest member but one would take, since that one has known the term for less long.
 // They give their permits, and no votes. Two honest members are far away, so the first rounds end without them.
 func TestLiarsCannotLureAWriteToASeqThatOneHonestMemberRefuses(t *testing.T) {
-	c, guest := newLiveCohort(t), prooftest.Secret("guest")
+	c := newLiveCohort(t)
 	c.trips[3], c.trips[4] = 120*time.Millisecond, 120*time.Millisecond
 	c.sleep(time.Second)
+	writeAmidLures(t, c)
+}
+
+// The same, but the first round is lost because some honest members have voted for a writer whose clock is ahead.
+func TestLiarsCannotLureAWriteThatHonestMembersHaveOutbid(t *testing.T) {
+	for voters := 1; voters <= 5; voters++ {
+		c := newLiveCohort(t)
+		c.sleep(time.Second)
+		for seat := range voters {
+			if reply := c.handle(seat, proof.Key{}, &wire.Propose{Proposal: *c.Propose("atlas", 1<<40, nil)}); !rpc.Is[*wire.Vote](reply) {
+				t.Fatalf("the member was to vote: %v", reply)
+			}
+		}
+		writeAmidLures(t, c)
+	}
+}
+
+func writeAmidLures(t *testing.T, c *liveCohort) {
+	guest := prooftest.Secret("guest")
 	high := &proof.Reservation{Bid: c.Propose("any other name", wire.PlainSeq+1, nil).Bid}
 	high.Grant = proof.NewGrant(c.net.Genesis.Network, c.net.Owner, guest.Key())
 	high.Sign(guest)
@@ -334,6 +353,27 @@ func TestLiarsCannotLureAWriteToASeqThatOneHonestMemberRefuses(t *testing.T) {
 		c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
 			if _, ok := request.(*wire.Propose); ok {
 				respond(&wire.Outbid{Reservation: high})
+			} else {
+				respond(honest())
+			}
+		}
+	}
+	if _, err := c.client().Write(c.link(), c.write("atlas", []byte("maps"))); err != nil {
+		t.Error(err)
+	}
+}
+
+// The write needs the one honest member with such a seq, since two liars outbid it with a plain one every time.
+func TestLiarsCannotKeepAWriteBelowAHighSeqOfAMemberThatItNeeds(t *testing.T) {
+	c := newLiveCohort(t)
+	c.sleep(time.Second)
+	if reply := c.handle(0, proof.Key{}, &wire.Propose{Proposal: *c.Propose("atlas", wire.PlainSeq+1, nil)}); !rpc.Is[*wire.Vote](reply) {
+		t.Fatalf("the member was to vote: %v", reply)
+	}
+	for seat := 5; seat <= 6; seat++ {
+		c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+			if _, ok := request.(*wire.Propose); ok {
+				respond(&wire.Outbid{Proposal: c.Propose("atlas", 1<<40, nil)})
 			} else {
 				respond(honest())
 			}

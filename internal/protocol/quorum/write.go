@@ -95,6 +95,7 @@ type write struct {
 
 	above     proof.Revision   // the highest that a writer is known to have signed; it never falls within a term
 	rumours   []proof.Revision // higher ones that only liars may have shown, and that members may not take yet
+	doubted   int              // how often it has dropped those on the word of too few members
 	sent      proof.Revision   // of the first proposal that carried our change
 	lastSent  proof.Revision   // of the last
 	another   proof.Revision   // the newest that promises have proven to carry another change
@@ -180,6 +181,23 @@ const neverSeq = 2 * wire.PlainSeq
 // rumourSetbacks makes a write wait about a second for the members that would let it do without those who show a rumour.
 // Liars can make up the permits for a seq that some honest member does not take yet, and the write could not go back.
 const rumourSetbacks = 5
+
+// rumourLosses is how many rounds a write tries without the rumours, if the bids that have cost it those may all be liars'.
+const rumourLosses = 3
+
+// doubtRumours drops the rumours of a lost round if the next may do without the members who showed them. The round
+// was short by so many even with those who have yet to answer, and so many showed bids that the next will be above.
+func (w *write) doubtRumours(short, overtaken int) {
+	if len(w.rumours) == 0 || w.setbacks >= rumourSetbacks || short > overtaken {
+		return
+	}
+	if short > 0 && overtaken <= w.genesis.Faults() {
+		if w.doubted++; w.doubted > rumourLosses {
+			return
+		}
+	}
+	w.rumours = nil
+}
 
 // weighRumours asks the members whether they would take seqs as high as the rumours, before anything is signed there.
 // A bid that they would take only later cannot be saved now, and the write could not go back below it:
