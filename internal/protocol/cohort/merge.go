@@ -215,7 +215,7 @@ func (h *handover) keep(p *proof.Proposal, content []byte) error {
 		return err
 	}
 	carry := h.Store.CarryPending
-	if genuine, doubted := h.genuine[p.Hash()]; doubted && !genuine {
+	if !h.vouchesFor(p) {
 		carry = h.Store.CarryUnvouched
 	}
 	if err := carry(p, content); err != nil {

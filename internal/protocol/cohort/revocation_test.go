@@ -366,3 +366,35 @@ func TestAnUnfinishedWriteToTheSameBlockIsNoCoverForAForgery(t *testing.T) {
 		t.Errorf("%v was carried over", carried)
 	}
 }
+
+// The writer is allowed as far as the new member knows. If that has had no lease for long, it may have missed a revocation.
+func TestAMemberThatIsCutOffFromTheStewardsVouchesForNothingThatItTakesOver(t *testing.T) {
+	for _, leased := range []bool{false, true} {
+		net, guest := prooftest.New(5, 7), prooftest.Secret("guest")
+		old := net.Seat(proof.Prefix{})
+		next, p := succeed(net, old, false), old.Propose("atlas", 1, nil)
+		p.Grant = proof.NewGrant(net.Genesis.Network, net.Owner, guest.Key())
+		p.Sign(guest)
+		link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			if _, ok := request.(*wire.ListPending); ok && old.Charter.Seat(to.ID) == 1 {
+				return &wire.Pending{Proposals: []proof.Proposal{*p}}, 0
+			}
+			return handOver(request, true), time.Millisecond
+		})
+		m := firstMember(net, next, storetest.NewDisk(proof.StoreID{}))
+		m.MayWrite = func(*proof.Bid, *proof.Change) error { return nil }
+		if err := m.Learn(routeTo(next)); err != nil {
+			t.Fatal(err)
+		}
+		if m.Uptime = func() time.Duration { return time.Hour }; leased {
+			m.Lease(next.Charter.Prefix, next.Charter.Term, 2*time.Hour)
+		}
+		if _, err := m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)}); err != nil {
+			t.Fatal(err)
+		}
+		page := handle(m, &wire.ListPending{Before: next.Charter.Term, Store: m.Store.ID()}).(*wire.Pending)
+		if len(page.Proposals) != 1 || page.Stacks[0].Unvouched.IsZero() != leased {
+			t.Errorf("with a lease: %v; it lists %d proposals, with %+v", leased, len(page.Proposals), page.Stacks)
+		}
+	}
+}

@@ -170,6 +170,18 @@ func (h *handover) queue(s *source, d doubt, genuine bool) {
 	s.queue, h.genuine[d.held.Hash] = append(s.queue, *d.proposal), genuine || h.genuine[d.held.Hash]
 }
 
+// vouchesFor reports whether the member may be a witness for a proposal that it takes over. It knows
+// that a writer is still allowed only while it has a lease, or has lately been told of the term.
+func (h *handover) vouchesFor(p *proof.Proposal) bool {
+	if genuine, doubted := h.genuine[p.Hash()]; doubted {
+		return genuine
+	}
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	t := h.find(h.hash)
+	return p.Grant == nil || t != nil && h.Uptime() < max(t.leaseEnd, t.learned+h.genesis.Timing.Lease.Std())
+}
+
 // leastHolders returns how many make a proposal worth carrying over, for a block that lacks t members. The members who are yet to be merged
 // get a lease, and as long again as the first t took. After that fewer and fewer will do, so that a lone liar is the last resort.
 func (h *handover) leastHolders(p *pastTerm) int {
