@@ -6,8 +6,8 @@ Status: fixed. What remains is [stewards-24](stewards-24.md).
 
 **Cause.** Only stewards that had all just started listened for the peers, and only for two heartbeats.
 
-**Fix.** A steward that has forgotten its votes signs nothing until a quorum of the other stewards has answered, or over half of the live peers have shown it their highest epoch, and its ledger has that. It fetches the ledger meanwhile.
+**Fix.** A steward that has forgotten its votes signs nothing until a quorum of the other stewards has answered, or over half of the live peers have shown it their highest epoch, and its ledger has that. It fetches the ledger meanwhile. The first form of the fix kept a start of all the stewards together from ending the wait of [stewards-23](stewards-23.md), since the others showed it its votes while it waited for the peers.
 
 **Cost.** A restore while another steward is away takes a few seconds longer, and up to half a minute with the public timings. If half of the live peers are gone as well, it waits for them or for the absent steward; docs/operating.md gives the way out.
 
-**Test.** `TestARestoredStewardAndALiarDecideNothingAgainOutOfThePeersHearing` in `internal/steward/comet`, and `TestARestoredStewardVotesWithoutAnotherOnlyOnceThePeersHaveSpoken` in `internal/steward`.
+**Test.** `TestARestoredStewardAndALiarDecideNothingAgainOutOfThePeersHearing` and `TestStartingTogetherEndsTheWaitForADeadSteward` in `internal/steward/comet`, and `TestARestoredStewardVotesWithoutAnotherOnlyOnceThePeersHaveSpoken` in `internal/steward`.

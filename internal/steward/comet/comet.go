@@ -112,6 +112,10 @@ type Engine struct {
 	unsure       atomic.Bool  // it signs nothing, since it may have helped to decide blocks that nobody has shown it
 	assured      bool         // that doubt has been settled; it belongs to Run
 
+	// together is set if no other steward was voting when this one started. To start all of them together is how their
+	// operators end a wait that nothing else would, so it then votes without a lock that it has lost. It belongs to Run.
+	together bool
+
 	mu   sync.RWMutex
 	disk *disk    // nil while the data is closed
 	node *running // nil until consensus has started

@@ -144,19 +144,51 @@ func (e *Engine) poll(l rpc.Link, starting bool) (reports []report, enough bool)
 // It reports a cold start, in which no honest steward need have been running.
 func (e *Engine) rejoin(l rpc.Link, d *disk) (cold bool, err error) {
 	height := max(d.blocks().Height(), e.Height())
+	reports, err := e.awaitColleagues(l, height)
+	if err != nil {
+		return false, err
+	}
+	if !e.unsure.Load() {
+		e.together = countVoting(reports) == 0 && e.abstainsUpTo.Load() == 0 && !(d.lostLock && d.blocks().Height() == 0)
+	}
 	forgetful := e.Found == nil && e.Vouched != nil && !e.assured && (d.signer.LastSignState.Height == 0 || d.lostLock)
-	var reports []report
-	for tries := 1; ; tries++ {
-		var enough bool
-		reports, enough = e.poll(l, true)
-		for _, r := range reports {
-			e.shown = max(e.shown, e.shownBy(r))
+	// Two stewards that start consensus again for one stuck block would each find the other closed.
+	few := func() bool {
+		return e.stuckAt > height && len(reports) < len(e.colleagues()) || forgetful && !e.heardQuorum(reports)
+	}
+	waited := e.unsure.Load() || few()
+	cold = countVoting(reports) <= e.Verifier.Council().Faults()
+	for tries := 1; tries < patientTries && few(); tries++ {
+		if err = rpc.Sleep(l, e.proposeTimeout()/4); err == nil {
+			reports, err = e.awaitColleagues(l, height)
 		}
-		lost := height == 0 && e.Found == nil && !slices.ContainsFunc(reports, func(r report) bool { return e.shownBy(r) > 0 })
-		// Two stewards that start consensus again for one stuck block would each find the other closed.
-		few := e.stuckAt > height && len(reports) < len(e.colleagues()) || forgetful && !e.heardQuorum(reports)
-		if enough && !lost && (!few || tries >= patientTries) {
-			break
+		if err != nil {
+			return false, err
+		}
+	}
+	e.assured = !forgetful || e.heardQuorum(reports)
+	e.unsure.Store(!e.assured)
+	if e.together && waited { // those that have joined consensus meanwhile would show it its votes
+		for _, r := range reports {
+			r.Vote = nil
+		}
+	}
+	e.restrain(&d.signer.LastSignState, d.lostLock && !e.together, reports)
+	return cold, e.fetchCheckpoint(l, reports, height)
+}
+
+// awaitColleagues polls until enough stewards answer, and the ledger is known to have begun or this one may found it.
+func (e *Engine) awaitColleagues(l rpc.Link, height int64) ([]report, error) {
+	for tries := 1; ; tries++ {
+		reports, enough := e.poll(l, true)
+		var shown int64
+		for _, r := range reports {
+			shown = max(shown, e.shownBy(r))
+		}
+		e.shown = max(e.shown, shown)
+		lost := height == 0 && e.Found == nil && shown == 0
+		if enough && !lost {
+			return reports, nil
 		}
 		if tries%100 == 10 && lost {
 			e.Log.Error("this steward has no ledger and its key is not new, so it waits for a steward that has the ledger; " +
@@ -165,16 +197,18 @@ func (e *Engine) rejoin(l rpc.Link, d *disk) (cold bool, err error) {
 			e.Log.Warn("waiting for a quorum of stewards", "answered", len(reports))
 		}
 		if err := rpc.Sleep(l, e.proposeTimeout()/4); err != nil {
-			return false, err
+			return nil, err
 		}
 	}
-	e.assured = !forgetful || e.heardQuorum(reports)
-	e.unsure.Store(!e.assured)
-	voting := len(slices.DeleteFunc(slices.Clone(reports), func(r report) bool { return !r.Voting }))
-	// To start all the stewards together is how their operators end a wait that nothing else would.
-	together := voting == 0 && e.abstainsUpTo.Load() == 0 && d.blocks().Height() > 0
-	e.restrain(&d.signer.LastSignState, d.lostLock && !together, reports)
-	return voting <= e.Verifier.Council().Faults(), e.fetchCheckpoint(l, reports, height)
+}
+
+func countVoting(reports []report) (n int) {
+	for _, r := range reports {
+		if r.Voting {
+			n++
+		}
+	}
+	return n
 }
 
 // heardQuorum reports whether a quorum has answered without counting this steward, or all the others have.

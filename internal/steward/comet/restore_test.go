@@ -36,7 +36,10 @@ type mortal struct {
 	scale
 	engine       *Engine
 	doomed, dead atomic.Bool
+	listens      time.Duration // for witnesses
 }
+
+func (m *mortal) AwaitWitnesses(ctx context.Context) { sleep(ctx, m.listens) }
 
 func (m *mortal) Behind() bool {
 	if m.doomed.Load() && m.engine.disk.signer.LastSignState.Step == stepOf(cmtproto.PrevoteType) {
@@ -52,6 +55,7 @@ type quartet struct {
 	engines [4]atomic.Pointer[Engine]
 	stop    [4]func()
 
+	listens time.Duration // for witnesses, after a cold start
 	mayHalt atomic.Bool
 	halted  [4]atomic.Bool
 	shown   atomic.Pointer[types.Vote] // if set, steward 0 holds this vote of whoever asks
@@ -87,7 +91,7 @@ func (q *quartet) start(seat int, c Config) {
 	}
 	c.Caller, c.Now = quartetLine{q, c.Identity.Key()}, time.Now
 	c.Log = slog.New(slog.NewTextHandler(io.Discard, &slog.HandlerOptions{Level: slog.LevelError, ReplaceAttr: halt}))
-	m := new(mortal)
+	m := &mortal{listens: q.listens}
 	e := New(c, m)
 	m.engine = e
 	q.engines[seat].Store(e)
@@ -277,6 +281,24 @@ func TestTheLedgerGoesOnWhenAStewardIsRestoredWhileAnotherIsDead(t *testing.T) {
 	q := restoreWhileAnotherIsDead(t)
 	if q.sync(0, time.Minute) != nil {
 		t.Errorf("a minute later three are running, and no block is agreed after %d", q.engines[0].Load().Height())
+	}
+}
+
+// "If that cannot be done, or does not help, stop all the stewards and start them together."
+func TestStartingTogetherEndsTheWaitForADeadSteward(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	q := restoreWhileAnotherIsDead(t)
+	q.await(2, func(e *Engine) bool { return e.Height() == q.engines[0].Load().Height() })
+	for seat := range 3 {
+		q.stop[seat]()
+	}
+	q.listens = 3 * time.Second
+	for seat := range 3 {
+		q.start(seat, Config{Dir: q.engines[seat].Load().Dir, Vouched: func() bool { return true }})
+	}
+	if q.sync(0, time.Minute) != nil {
+		t.Errorf("no block is agreed:%v", q)
 	}
 }
 
