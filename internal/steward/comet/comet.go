@@ -215,6 +215,7 @@ func (e *Engine) runOnce(parent context.Context) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { node.keepConnected(ctx) })
 	tasks.Go(func() { e.send(ctx, node) })
+	tasks.Go(func() { node.endStuckRounds(ctx, fail) })
 	tasks.Go(func() { d.limitLog(ctx) })
 	if e.unsure.Load() {
 		tasks.Go(func() { fail(e.awaitAssurance(rpc.NewLink(ctx, e.Caller))) })

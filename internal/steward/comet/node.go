@@ -41,6 +41,7 @@ type running struct {
 	*node.Node
 	engine *Engine
 	rounds *consensus.State
+	signer *signer
 }
 
 // replay gives app the blocks that it has not seen, and returns a node that has yet to be started.
@@ -62,7 +63,7 @@ func (e *Engine) replay(ctx context.Context, d *disk, app abci.Application, fail
 	}
 	signer.rounds = env.ConsensusState.(*consensus.State)
 	d.rounds = signer.rounds
-	return &running{n, e, signer.rounds}, nil
+	return &running{n, e, signer.rounds, signer}, nil
 }
 
 // An evidenceSink takes the place of CometBFT's gossip of evidence, and drops whatever it is sent.

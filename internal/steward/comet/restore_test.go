@@ -646,3 +646,32 @@ func TestAStewardThatCannotListItsLogSaysSoAndDoesNotCrash(t *testing.T) {
 		t.Errorf("it does not vote again:%v", q)
 	}
 }
+
+// One steward is dead. Another prevotes, stops, and loses its log. It has no lock to lose, but it is
+// not let prevote again, and has all three prevotes from the others before it gets that far.
+func TestAStewardThatIsSentBackItsOwnPrevoteGoesOn(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	q := settle(t)
+	rs := q.roundState(0)
+	dead := q.net.Genesis.Stewards.Seat(proof.Key(rs.Validators.Proposer.PubKey.Bytes()))
+	back, kept := (dead+1)%4, (dead+2)%4
+	q.stop[dead]()
+	q.stop[back]()
+	c, prevote := q.engines[back].Load().Config, signedVote(q.net, back, cmtproto.PrevoteType, rs.Height, 0)
+	q.deliver(kept, prevote)
+	if q.sync(kept, 2*time.Second) == nil {
+		t.Fatal("two stewards have decided a block")
+	}
+	signer, err := loadSigner(c)
+	if err == nil {
+		err = errors.Join(signer.SignVote(chainID(q.net.Genesis), prevote.ToProto()), os.Remove(c.settings().Consensus.WalFile()))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	q.start(back, Config{Dir: c.Dir})
+	if q.sync(kept, time.Minute) != nil {
+		t.Errorf("no block is agreed:%v", q)
+	}
+}

@@ -2,7 +2,9 @@ package comet
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -10,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtjson "github.com/cometbft/cometbft/libs/json"
 	"github.com/cometbft/cometbft/libs/protoio"
 	"github.com/cometbft/cometbft/privval"
@@ -25,6 +28,7 @@ type signer struct {
 	*privval.FilePV
 	engine *Engine
 	rounds *consensus.State // read without its lock, which CometBFT holds whenever it has something signed
+	mu     sync.Mutex       // for the record of the last signature
 }
 
 // errDecided refuses a signature that nobody needs: an epoch exists that the
@@ -48,6 +52,8 @@ func (s *signer) SignProposal(chain string, p *cmtproto.Proposal) error {
 	if err := s.refusal(); err != nil {
 		return err
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	return s.FilePV.SignProposal(chain, p)
 }
 
@@ -60,6 +66,8 @@ func (s *signer) SignVote(chain string, v *cmtproto.Vote) error {
 		block := cmp.Or(s.rounds.LockedBlock, s.rounds.ProposalBlock)
 		v.Timestamp = s.engine.clock.vote(v.Height, block.Time, time.Now(), s.engine.Now())
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	return s.FilePV.SignVote(chain, v)
 }
 
@@ -149,6 +157,30 @@ func (e *Engine) blankPrecommit(vote *types.Vote) *types.Vote {
 	blank := &types.Vote{Type: cmtproto.PrecommitType, Height: vote.Height, Round: vote.Round, Timestamp: vote.Timestamp, ValidatorAddress: vote.ValidatorAddress}
 	blank.Signature, _ = privateKey(e.Identity).Sign(types.VoteSignBytes(chainID(e.Verifier.Genesis()), blank.ToProto())) // that cannot fail
 	return blank
+}
+
+// endStuckRounds precommits to no block, which is always safe, wherever CometBFT has a quorum of prevotes and does not go on.
+// It counts them only when one more arrives, and none does if it was sent back one that it had cast before it restarted.
+func (n *running) endStuckRounds(ctx context.Context, fail func(error)) {
+	defer func() {
+		if cause := recover(); cause != nil { // the record could not be written
+			fail(fmt.Errorf("%w: %v", errHalted, cause))
+		}
+	}()
+	e := n.engine
+	for blank := new(types.Vote); sleep(ctx, 4*e.proposeTimeout()); {
+		rs := n.rounds.GetRoundState()
+		switch {
+		case rs.Step != cstypes.RoundStepPrevote || !rs.Votes.Prevotes(rs.Round).HasTwoThirdsAny():
+		case blank.Height != rs.Height || blank.Round != rs.Round: // its own prevote may be about to arrive
+			blank = &types.Vote{Type: cmtproto.PrecommitType, Height: rs.Height, Round: rs.Round, Timestamp: time.Now().Round(0).UTC(), ValidatorAddress: n.signer.GetAddress()}
+		default:
+			if signed := blank.ToProto(); rs.Validators.HasAddress(blank.ValidatorAddress) && n.signer.SignVote(chainID(e.Verifier.Genesis()), signed) == nil {
+				blank.Timestamp, blank.Signature = signed.Timestamp, signed.Signature
+				n.cast(blank)
+			}
+		}
+	}
 }
 
 // cast gives consensus a vote of this steward's.
