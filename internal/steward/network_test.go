@@ -72,15 +72,10 @@ func newNetwork(t testing.TB, adjust ...func(*proof.Genesis)) *network {
 		f(n.genesis)
 	}
 	n.must(n.genesis.Seal())
-	n.open()
-	return n
-}
-
-// open makes what depends on the sealed genesis.
-func (n *network) open() {
 	n.verifier = proof.NewVerifier(n.genesis, 64)
-	n.token = record.Invite(n.genesis.Network, n.inviter, proof.NewSecret(), record.Offer{For: record.ForPeers, Uses: 1 << 20})
+	n.token = record.Invite(n.genesis.Network, inviter, proof.NewSecret(), record.Offer{For: record.ForPeers, Uses: 1 << 20})
 	n.client = n.newNode(proof.Secret{})
+	return n
 }
 
 func (n *network) must(err error) {
