@@ -630,7 +630,9 @@ func TestAStewardSitsOutTheLastBlockThatAnyoneShowsIt(t *testing.T) {
 // CometBFT lists the folder of its log every five seconds.
 func TestAStewardThatCannotListItsLogSaysSoAndDoesNotCrash(t *testing.T) {
 	slow.Test(t)
+	t.Parallel()
 	q := settle(t)
+	time.Sleep(3 * time.Second) // until the log has been flushed, or that would fail first
 	q.mayHalt.Store(true)
 	dir := q.engines[3].Load().Dir
 	log := filepath.Join(dir, "data", "cs.wal")
