@@ -33,7 +33,7 @@ A call takes 67 bytes of history and 150 ns to record.
 
 ## The price
 
-A conflict that an unknown write could explain is accepted without evidence that it did. And the
+A conflict that an unknown write could explain is accepted without evidence only if the revision that it names cannot be read back, and is then counted as undecided. The
 checker knows cohorts only by sightings, so "within f" is judged with 30 s of margin, which can excuse a real bug in
 a block that was unlucky. Excused and undecided cases are counted in their own columns so that this is visible.
 

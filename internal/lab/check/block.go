@@ -23,13 +23,16 @@ func (c *call) proven() bool { return c.Outcome == history.OK && c.Verified }
 
 func (c *call) saved() bool { return c.Op.IsWrite() && c.proven() }
 
+// namesWinner reports whether the call is a conflict that says which saved revision it has lost to.
+func (c *call) namesWinner() bool { return c.Outcome == history.Conflict && !c.Revision.IsZero() }
+
 func (c *call) String() string {
 	s := fmt.Sprintf("client %d's %v", c.Client, c.Op)
 	if c.Op != history.Get && c.Op != history.Put && c.Op != history.Delete {
 		s += fmt.Sprintf(" %v", c.Want)
 	}
 	s += fmt.Sprintf(" (%v to %v: %v", c.Start.Round(time.Microsecond), c.End.Round(time.Microsecond), c.Outcome)
-	if c.Outcome == history.OK {
+	if c.Outcome == history.OK || c.namesWinner() {
 		s += fmt.Sprintf(" %v", c.Revision)
 	}
 	return s + ")"

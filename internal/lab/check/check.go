@@ -103,6 +103,7 @@ func Run(h *history.History) *Result {
 		c.checkCommits(b)
 		c.checkFreshness(b)
 		c.checkConditionals(b)
+		c.checkWinners(b)
 	}
 	c.checkInjections()
 	c.checkEvictions()

@@ -57,6 +57,13 @@ func (s *script) putIfFails(want int, content rune, outcome history.Outcome) *hi
 	return s.call(history.PutIf, want, content, outcome, 0)
 }
 
+func (s *script) losesTo(want int, content rune, seq int) *history.Call {
+	return s.call(history.PutIf, want, content, history.Conflict, seq)
+}
+
+// unsure is a put that may take effect at any later time.
+func (s *script) unsure(content rune) { s.call(history.Put, 0, content, history.Unknown, 0) }
+
 func (s *script) get(content rune, seq int) *history.Call {
 	return s.call(history.Get, 0, content, history.OK, seq)
 }
@@ -170,6 +177,37 @@ var plantedBugs = []struct {
 		s.putIfFails(1, 'c', history.Conflict)
 		s.putIf(1, 'd', 2)
 	}},
+	{"conflict with a write that expected something older", Conditional, func(s *script) {
+		s.put('a', 1)
+		s.putIfFails(1, 'b', history.Unknown)
+		s.put('c', 2)
+		s.putIfFails(2, 'd', history.Conflict)
+	}},
+	{"the same after a delete", Conditional, func(s *script) {
+		s.delete(1)
+		s.put('a', 2)
+		s.putIfFails(2, 'b', history.Unknown)
+		s.put('c', 3)
+		s.putIfFails(3, 'd', history.Conflict)
+	}},
+	{"conflict with what was expected", Conditional, func(s *script) { s.unsure('z'); s.put('a', 1); s.losesTo(1, 'b', 1) }},
+	{"conflict with something older", Conditional, func(s *script) { s.unsure('z'); s.put('a', 1); s.put('b', 2); s.losesTo(2, 'c', 1) }},
+	{"if-absent conflicts with a tombstone", Conditional, func(s *script) { s.unsure('z'); s.delete(1); s.losesTo(0, 'a', 1) }},
+	{"conflict with what is not there", Conditional, func(s *script) {
+		s.unsure('z')
+		s.put('a', 1)
+		s.losesTo(1, 'b', 2)
+		s.call(history.Final, 2, 0, history.Absent, 0)
+	}},
+	{"write saved under the winner of a conflict", Ordered, func(s *script) { s.unsure('z'); s.losesTo(0, 'a', 2); s.put('b', 1) }},
+	{"winner of a conflict is not saved", Fresh, func(s *script) { s.unsure('z'); s.put('a', 2); s.losesTo(1, 'b', 3); s.get('a', 2) }},
+	{"unknown write passes over a delete", Conditional, func(s *script) {
+		s.put('a', 1)
+		s.delete(2)
+		s.putIfFails(1, 'b', history.Unknown)
+		s.get('b', 3)
+	}},
+	{"takes effect twice, around a delete", Conditional, func(s *script) { s.put('a', 1); s.putIf(1, 'b', 2); s.delete(3); s.get('b', 4) }},
 	{"fresh after a write-off", Gap, func(s *script) { s.fault(history.Pause, time.Hour, "a", "b", "c"); s.staleFreshRead() }},
 	{"total loss passed off as absent", Gap, func(s *script) {
 		s.lie("a", "b")
@@ -252,6 +290,27 @@ func TestWhatTheDesignAllowsIsNoViolation(t *testing.T) {
 			s.putIfFails(0, 'b', history.Conflict).Start = 0
 			s.putIfFails(1, 'c', history.Conflict)
 			s.get('a', 2)
+		},
+		"adopted twice after a delete": func(s *script) {
+			s.delete(1)
+			s.putIf(0, 'a', 2).End += 2 * time.Second
+			s.losesTo(0, 'b', 3)
+			s.get('a', 3)
+			s.putIfFails(3, 'c', history.Conflict)
+		},
+		"unknown put wins late": func(s *script) {
+			s.unsure('z')
+			s.put('a', 1)
+			s.losesTo(1, 'b', 2)
+			s.call(history.Final, 2, 'z', history.OK, 2)
+		},
+		"unknown write is read after a delete, and pruned": func(s *script) {
+			s.delete(1)
+			s.putIfFails(0, 'a', history.Unknown)
+			s.get('a', 2)
+			s.prune(2, 'a', 3)
+			s.call(history.Prune, 2, 0, history.Unknown, 0)
+			s.get('a', 4)
 		},
 		"deleted": func(s *script) { s.put('a', 1); s.delete(2); s.absent().Client = 0 },
 		"created anew": func(s *script) {

@@ -80,34 +80,77 @@ func (c *checker) checkConditionals(b *block) {
 	}
 }
 
-// checkAmongOrders judges the conditional writes of a block that also has deletes or prunes. Those have
-// no bytes of their own, so a commit cannot always be traced to its call, and each write is judged by itself.
-func (c *checker) checkAmongOrders(b *block) {
+// checkWinners judges each conflict by the revision that it names. A write of unknown outcome excuses nothing here.
+func (c *checker) checkWinners(b *block) {
+	missing := make(map[history.Revision]*call)
+	for _, x := range b.calls {
+		if x.Op == history.Final && x.Outcome == history.Absent && len(b.orders) == 0 && c.history.Whole() {
+			missing[x.Want] = x
+		}
+	}
 	for _, w := range b.calls {
-		if w.Op != history.PutIf {
+		if !w.namesWinner() {
 			continue
 		}
-		switch {
-		case w.saved():
-			if x := b.overwritten(w, c.history.Skew); x != nil {
-				c.violatedWithinF(Conditional, w, "%v cannot have been committed on top of %v", w, x.Revision)
-				continue
-			}
-		case w.Outcome != history.Conflict || !b.expectedExisted(w, c.history.Skew):
-			continue
-		case !slices.ContainsFunc(b.calls, func(x *call) bool { return b.mayHaveReplaced(x, w, c.history.Skew) }):
-			c.violatedWithinF(Conditional, w, "%v: nothing can have replaced that revision by then", w)
-			continue
+		switch i, seen := b.find(w.Revision); {
+		case w.Revision == w.Want, w.Revision.Before(w.Want) && b.expectedExisted(w, c.history.Skew):
+			c.violatedWithinF(Conditional, w, "%v: that is not newer than what it expected", w)
+		case seen && w.Want.IsZero() && b.commits[i].Op == history.Delete:
+			c.violatedWithinF(Conditional, w, "%v: that is a tombstone", w)
+		case seen && !b.sentInTime(b.commits[i], w, c.history.Skew):
+			c.violatedWithinF(Conditional, w, "%v: that had yet to be written", w)
+		case seen:
+			c.kept(Conditional)
+		case missing[w.Revision] != nil:
+			c.violatedWithinF(Conditional, missing[w.Revision], "%v: %v did not find that revision", w, missing[w.Revision])
+		default:
+			c.undecided(Conditional)
 		}
-		c.kept(Conditional)
 	}
 }
 
-// overwritten returns a commit that a saved conditional write has passed over, if there is one.
-func (b *block) overwritten(w *call, skew time.Duration) *call {
-	i, _ := b.find(w.Revision)
-	for i > 0 && b.commits[i-1].Op != history.Delete && b.commits[i-1].Op != history.Prune && b.commits[i-1].Content == w.Content {
-		i-- // an earlier commit of the same write
+// sentInTime reports whether the write behind a commit may have begun before w returned.
+func (b *block) sentInTime(commit, w *call, skew time.Duration) bool {
+	source := b.source(commit)
+	return source == nil || !precedes(w, source, skew)
+}
+
+// checkAmongOrders judges the conditional writes of a block that also has deletes or prunes. Those have
+// no bytes of their own, so a commit cannot always be traced to its call, and each write is judged by itself.
+func (c *checker) checkAmongOrders(b *block) {
+	for i, x := range b.commits {
+		// A write whose outcome was unknown, or that a rival has committed again, shows only in reads.
+		w := b.source(x)
+		if w == nil || w.Op != history.PutIf {
+			continue
+		}
+		if under := b.overwritten(w, i, c.history.Skew); under != nil {
+			c.violatedWithinF(Conditional, x, "%v cannot have been committed at %v, on top of %v", w, x.Revision, under.Revision)
+		} else {
+			c.kept(Conditional)
+		}
+	}
+	for _, w := range b.calls {
+		switch {
+		case w.Op != history.PutIf || w.Outcome != history.Conflict || !b.expectedExisted(w, c.history.Skew):
+		case b.mayBeReplaced(w, c.history.Skew):
+			c.kept(Conditional)
+		default:
+			c.violatedWithinF(Conditional, w, "%v: nothing can have replaced that revision by then", w)
+		}
+	}
+}
+
+// overwritten returns a commit that a conditional write has passed over in becoming the i'th, if there is one.
+func (b *block) overwritten(w *call, i int, skew time.Duration) *call {
+	at := b.commits[i]
+	// A prune has the bytes of the write under it, so a read cannot tell it from a commit of that write.
+	surely := w.saved() && w.Revision == at.Revision
+	again := func(x *call) bool {
+		return x.Op != history.Delete && !(surely && x.Op == history.Prune) && x.Content == w.Content
+	}
+	for i > 0 && again(b.commits[i-1]) {
+		i--
 	}
 	if i == 0 || !w.Want.Before(b.commits[i-1].Revision) {
 		return nil
@@ -119,7 +162,7 @@ func (b *block) overwritten(w *call, skew time.Duration) *call {
 	}
 	deleted := func(x *call) bool {
 		return x.Op == history.Delete && !precedes(w, x, skew) &&
-			(x.Outcome == history.Unknown || !x.Revision.Before(b.commits[last].Revision) && x.Revision.Before(w.Revision))
+			(x.Outcome == history.Unknown || !x.Revision.Before(b.commits[last].Revision) && x.Revision.Before(at.Revision))
 	}
 	if w.Want.IsZero() && slices.ContainsFunc(b.orders, deleted) {
 		return nil
@@ -127,18 +170,25 @@ func (b *block) overwritten(w *call, skew time.Duration) *call {
 	return b.commits[i-1]
 }
 
-// mayHaveReplaced reports whether x can explain why w met a conflict.
-func (b *block) mayHaveReplaced(x, w *call, skew time.Duration) bool {
-	switch {
-	case x == w || !x.Op.IsWrite() || precedes(w, x, skew):
-		return false
-	case x.saved() && x.Revision == w.Want:
-		// Until it was saved, any conditional write may have taken it for pending and committed it again.
-		return slices.ContainsFunc(b.calls, func(y *call) bool {
-			return y.Op != history.Put && y.Op.IsWrite() && y != x && !precedes(x, y, skew) && !precedes(y, x, skew)
-		})
+// mayBeReplaced reports whether something can explain why w met a conflict.
+func (b *block) mayBeReplaced(w *call, skew time.Duration) bool {
+	seen := func(x *call) bool { return w.Want.Before(x.Revision) && b.sentInTime(x, w, skew) }
+	// A write of unknown outcome can take effect at any later time, but only on what it expected itself.
+	unseen := func(x *call) bool {
+		outdated := x.Op == history.PutIf && !x.Want.IsZero() && x.Want.Before(w.Want)
+		return x.Op.IsWrite() && x.Outcome == history.Unknown && !precedes(w, x, skew) && !outdated
 	}
-	return x.Outcome == history.Unknown || x.saved() && w.Want.Before(x.Revision)
+	return slices.ContainsFunc(b.commits, seen) || slices.ContainsFunc(b.calls, unseen) || b.mayBeCommittedAgain(w, skew)
+}
+
+// mayBeCommittedAgain reports whether a conditional write can have found pending what w expected, and
+// finished it at a new revision. That can happen to each such copy in turn, until the revision is saved.
+func (b *block) mayBeCommittedAgain(w *call, skew time.Duration) bool {
+	i := slices.IndexFunc(b.calls, func(x *call) bool { return x.saved() && x.Revision == w.Want })
+	return !w.Want.IsZero() && (i < 0 || slices.ContainsFunc(b.calls, func(y *call) bool {
+		x := b.calls[i]
+		return y.Op != history.Put && y.Op.IsWrite() && y != x && !precedes(x, y, skew) && !precedes(y, x, skew)
+	}))
 }
 
 // blame reports the round that made a window illegal.
@@ -197,10 +247,7 @@ func (b *block) rounds(skew time.Duration) []round {
 		if x.Outcome != history.Conflict || !b.expectedExisted(x, skew) {
 			continue
 		}
-		i, found := b.find(x.Want)
-		if found {
-			i++
-		}
+		i := b.roundOf(x.Want)
 		r := &rounds[i]
 		if r.conflict != nil {
 			continue // whatever explains the earliest conflict explains the rest
@@ -214,6 +261,15 @@ func (b *block) rounds(skew time.Duration) []round {
 	return rounds
 }
 
+// roundOf returns the round in which the register is at a revision.
+func (b *block) roundOf(r history.Revision) int {
+	i, found := b.find(r)
+	if found {
+		i++
+	}
+	return i
+}
+
 // hiddenCommits returns, for each round, the earliest time at which a commit
 // that no client saw could have replaced its value.
 func (b *block) hiddenCommits(skew time.Duration) []time.Duration {
@@ -224,7 +280,7 @@ func (b *block) hiddenCommits(skew time.Duration) []time.Duration {
 		switch {
 		case x.saved():
 			savedAt[x.Revision] = x.End
-		case x.Op.IsWrite() && x.Outcome == history.Unknown:
+		case x.Op != history.PutIf && x.Op.IsWrite() && x.Outcome == history.Unknown:
 			earliest = min(earliest, x.Start)
 		case x.Op == history.PutIf:
 			failed = append(failed, x)
@@ -251,5 +307,12 @@ func (b *block) hiddenCommits(skew time.Duration) []time.Duration {
 		earliest = min(earliest, w.Start)
 	}
 	hidden[0] = earliest
+	// A conditional write of unknown outcome can have replaced only what it expected.
+	for _, x := range failed {
+		if x.Outcome == history.Unknown {
+			i := b.roundOf(x.Want)
+			hidden[i] = min(hidden[i], x.Start)
+		}
+	}
 	return hidden
 }

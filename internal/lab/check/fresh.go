@@ -13,10 +13,12 @@ func (c *checker) checkCommits(b *block) {
 	rivals := make(map[history.Revision]*call)
 	shown := make(map[history.Digest]*call)
 	for _, x := range b.calls {
+		if x.proven() || x.namesWinner() {
+			seen.add(x.Revision, x)
+		}
 		if !x.proven() {
 			continue
 		}
-		seen.add(x.Revision, x)
 		shown[x.Content] = x
 		if i, _ := b.find(x.Revision); x.Proposal != b.commits[i].Proposal || x.Content != b.commits[i].Content {
 			rivals[x.Revision] = x
@@ -61,6 +63,8 @@ func (c *checker) checkFreshness(b *block) {
 			saved.add(x.Revision, x)
 			settled.add(x.Revision, x)
 			savedBy[x.Revision] = x
+		case x.namesWinner():
+			settled.add(x.Revision, x)
 		case x.Op != history.Prune && x.Outcome == history.Conflict && b.expectedExisted(x, skew):
 			// A conflict is reported only once something newer is saved.
 			settled.add(history.Revision{Term: x.Want.Term, Seq: x.Want.Seq + 1}, x)

@@ -131,6 +131,7 @@ type Call struct {
 	Content Digest
 
 	// These four come from the returned proof, and are zero without one.
+	// But a conflict has the Revision that its error names, if any.
 	Revision, Parent  Revision
 	Proposal, WriteID Digest
 

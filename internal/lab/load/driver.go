@@ -10,7 +10,9 @@ import (
 	"crypto/cipher"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"iter"
+	"strings"
 	"sync"
 	"time"
 
@@ -206,6 +208,7 @@ func (d *Driver) write(ctx context.Context, u *user, r *Result, data []byte, opt
 	r.Size, r.Content = uint32(len(data)), history.Digest(xxhash.Sum64(data))
 	r.Outcome, r.Err = OutcomeOf(err), err
 	if err != nil {
+		r.Revision = RevisionOf(LostTo(err))
 		return
 	}
 	d.mu.Lock()
@@ -256,6 +259,15 @@ func OutcomeOf(err error) history.Outcome {
 		return history.Conflict
 	}
 	return history.Unknown
+}
+
+// LostTo returns the revision that a conflict names, or zero for any other error.
+func LostTo(err error) (r proof.Revision) {
+	if errors.Is(err, client.ErrConflict) {
+		_, named, _ := strings.Cut(err.Error(), "the block is at revision ")
+		fmt.Sscanf(named, "%d.%d", &r.Term, &r.Seq)
+	}
+	return r
 }
 
 // randomBytes returns bytes that no other write has, and that nothing can compress.

@@ -70,6 +70,7 @@ type runner struct {
 	injector *fault.Injector
 	mischief *mischief.Mischief // nil if this machine makes none
 	recorder *recorder
+	winners  sync.Map // a set of [winner]
 	part     *figures.Part
 
 	visits     map[*client.Network]*client.Memory // what each had learned before the load began
@@ -241,7 +242,27 @@ func (r *runner) report(result *load.Result) {
 	if result.Op.IsWrite() && result.Verified && !result.Aside {
 		r.census.Saved(result.Name, result.Proof)
 	}
+	if named := load.LostTo(result.Err); !named.IsZero() && !result.Aside && r.recorder.header.Keeps(result.Block) {
+		r.winners.Store(winner{result.Name, named}, nil)
+	}
 	r.recorder.call(result)
+}
+
+// A winner is a revision that a conflict has named.
+type winner struct {
+	name     string
+	revision proof.Revision
+}
+
+// settled yields every revision that was saved, and then the other winners. Were those not read,
+// a conflict could pass on the mere chance that a write of unknown outcome had taken effect.
+func (r *runner) settled(yield func(string, proof.Revision) bool) {
+	for name, revision := range r.census.Revisions() {
+		if r.winners.Delete(winner{name, revision}); !yield(name, revision) {
+			return
+		}
+	}
+	r.winners.Range(func(w, _ any) bool { return yield(w.(winner).name, w.(winner).revision) })
 }
 
 // play runs the load and the faults, and then waits for repair.
@@ -330,7 +351,7 @@ func (r *runner) readBack(ctx context.Context) {
 	}
 	const firstNewReader = 1 << 31 // above the numbers in any trace
 	defer r.gaugeRate("read_back_per_s")()
-	r.driver.ReadBack(ctx, network, firstNewReader+uint32(r.Fleet.I), r.census.Revisions(), r.workers/2, time.Now().Add(r.Scenario.Settle))
+	r.driver.ReadBack(ctx, network, firstNewReader+uint32(r.Fleet.I), r.settled, r.workers/2, time.Now().Add(r.Scenario.Settle))
 }
 
 func (r *runner) progress() {
