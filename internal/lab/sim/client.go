@@ -153,7 +153,8 @@ func (c *client) write(t *task, name string, conditional bool) (saved bool) {
 		q.Change.KeepFrom = c.floor(block)
 	}
 	before := len(c.truth.saved)
-	v, err := c.quorum.Write(t, q)
+	acks := &ackCount{Link: t}
+	v, err := c.quorum.Write(acks, q)
 	about := []any{c, name, fmt.Sprintf("%x", q.Change.ID[:2]), conditional, q.Change.Parent, v.Revision(), err}
 	switch {
 	case err == nil:
@@ -167,6 +168,7 @@ func (c *client) write(t *task, name string, conditional bool) (saved bool) {
 		c.note("unknown write", about...)
 	case errors.Is(err, quorum.ErrConflict):
 		c.note("conflict", about...)
+		c.judgeConflict(q, err, acks)
 		c.truth.failed[q.Change.ID] = true
 	default:
 		c.note("refused write", about...)

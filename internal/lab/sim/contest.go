@@ -54,6 +54,9 @@ func Contest(seed uint64, trace io.Writer) Result {
 		}
 	}
 	if len(c.result.Violations) == 0 {
+		c.drill()
+	}
+	if len(c.result.Violations) == 0 {
 		c.awaitRepair()
 		c.judgeSurvival()
 	}
@@ -208,9 +211,11 @@ func (c *contest) call(client *client, do func(*client, *task) (what string, err
 
 // The spells of trouble. Each returns when it will be over.
 
-func (c *contest) honestMember() *peer {
-	return pick(c.world, slices.DeleteFunc(c.members(c.blocks[0]), func(p *peer) bool { return p.liar != nil })...)
+func (c *contest) honestMembers() []*peer {
+	return slices.DeleteFunc(c.members(c.blocks[0]), func(p *peer) bool { return p.liar != nil })
 }
+
+func (c *contest) honestMember() *peer { return pick(c.world, c.honestMembers()...) }
 
 func (c *contest) rotate() time.Duration {
 	c.retire(c.honestMember())
@@ -231,7 +236,7 @@ func (c *contest) harass() time.Duration {
 	kind := pick(c.world, reflect.TypeFor[*wire.Publish](), reflect.TypeFor[*wire.Publish](), reflect.TypeFor[*wire.Propose](), reflect.TypeFor[*wire.Query](), reflect.TypeFor[*wire.Log]())
 	silently := c.chance(0.25)
 	for range 1 + c.rand.IntN(2*c.genesis.CohortSize) {
-		c.honestMember().refusing = refusal{kind, until, silently}
+		c.honestMember().refusing = refusal{kind: kind, until: until, silently: silently}
 	}
 	c.note("busy members", kind, until)
 	return until
@@ -242,6 +247,7 @@ type refusal struct {
 	kind     reflect.Type
 	until    time.Duration
 	silently bool
+	after    time.Duration // that a request has waited in its queue
 }
 
 func (c *contest) fillDisk() time.Duration {
@@ -328,7 +334,6 @@ func (c *contest) putIf(client *client, t *task) (string, error) {
 	err := c.write(client, t, q)
 	switch {
 	case errors.Is(err, quorum.ErrConflict):
-		c.judgeConflict(q)
 		return "conflicting put", nil
 	case c.metQuota(q, err):
 		return "put over the quota", c.judgeOverQuota(q, err)
@@ -349,6 +354,9 @@ func (c *contest) write(client *client, t *task, q quorum.Write) error {
 	c.weigh()
 	v, err := client.quorum.Write(acks, q)
 	c.weigh()
+	if errors.Is(err, quorum.ErrConflict) {
+		c.judgeConflict(q, err, acks)
+	}
 	if err != nil {
 		c.truth.failed[q.Change.ID] = !errors.Is(err, quorum.ErrUnknown)
 		if !c.truth.failed[q.Change.ID] {
@@ -368,16 +376,6 @@ func (c *contest) write(client *client, t *task, q quorum.Write) error {
 	c.judgeQuota()
 	client.raise(c.blocks[0], v.Revision())
 	return nil
-}
-
-// judgeConflict requires that something has replaced what a write expected. A tombstone counts as no revision.
-func (c *contest) judgeConflict(q quorum.Write) {
-	replaces := func(p *proof.Proposal) bool {
-		return p.Revision.After(q.Change.Parent) && p.ID != q.Change.ID && !(p.Deleted && q.Change.Parent.IsZero())
-	}
-	if !slices.ContainsFunc(c.truth.provable, replaces) {
-		c.violate("a write met a conflict, though nothing that can be proven has replaced %v", q.Change.Parent)
-	}
 }
 
 // judgeLeftovers looks among the proposals that the gang has kept for one that could bring a saved write back above a later one.

@@ -30,6 +30,7 @@ func TestHonestCallsSucceedWhileAGangLies(t *testing.T) {
 		"progress among liars", "put", "conditional put", "conflicting put", "interrupted put", "get", "get by revision", "log", "where",
 		"verdict ok", "verdict degraded", "leave", "restart", "busy members", "full disk", "unreadable disk", "release",
 		"unwritable disk", "put over the quota", "put of a long history", "endless answer", "disaster", "verdict damaged",
+		"trickled answer", "put to too few", "rotten bytes", "racing conflicting put",
 	} {
 		if result.Events[event] == 0 {
 			t.Errorf("no seed led to any %s", event)
@@ -57,6 +58,13 @@ func TestPlantedBugsAreCaughtInContests(t *testing.T) {
 		pkg, test string
 		edits     []edit
 	}{
+		{"protocol-1", "quorum", "TestAMembersAcknowledgementCountsOnlyOnce", []edit{
+			{"quorum/round.go", "awaited[seat] = nil\n", ""},
+			{"quorum/round.go", "waiting--\n", "awaited[seat], waiting = nil, waiting-1\n"},
+			{"quorum/write.go", "attempts := 0\n", "attempts, once := 0, &wire.Publish{Copy: wire.Copy{Proof: *v.Proof()}}\n"},
+			{"quorum/write.go", "bare := &wire.Publish{Copy: wire.Copy{Proof: *v.Proof()}}", "bare := once"},
+			{"quorum/write.go", "acks.Add(seat)", "acks.Add(acks.Len())"},
+		}},
 		{"protocol-2", "quorum", "TestARevokedWriterCannotMakeAFalseConditionHold", []edit{
 			{"quorum/conditional.go", "ours := w.isOurs(top)", "ours := top.proposal != nil && top.proposal.Change == w.Change"},
 			{"quorum/conditional.go", "!(ours && top.proposal.Writer() == w.Writer.Key())", "!ours"},
@@ -85,6 +93,7 @@ func TestPlantedBugsAreCaughtInContests(t *testing.T) {
 			{"fetch/fetch.go", "known.Only |= s.Only", "if known.Only != 0 { known.Only |= s.Only }"},
 		}},
 		{"repair-5", "repair", "TestTwoQuickLiarsCannotKeepAHolderFromEverReleasing", []edit{{"repair/handoff.go", "everyone, m, len(everyone),", "everyone, m, h.r.genesis.Threshold,"}}},
+		{"repair-10", "repair", "TestALateBatchThatEndsInJunkDoesNotCrashTheFetcher", []edit{{"repair/download.go", " && slices.ContainsFunc(p.wants, wanted)", ""}}},
 		{"repair-11", "repair", "TestOneLiarCannotKeepItsNeighboursFromReconcilingWithEachOther", []edit{
 			{"repair/pull.go", "return p.handover || !pruned, err", "return true || pruned, err"},
 			{"repair/pull.go", "} else if useless {", "} else if useless && false {"},

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -20,26 +21,24 @@ type gang struct {
 	grant  *proof.Grant           // of that writer
 	madeUp map[proof.WriteID]bool // the changes that no client asked for
 
-	meddling float64  // the chance that a kind of request gets any moves
-	alike    bool     // all liars make the same moves
-	erratic  bool     // they make them in no order
-	answers  []answer // that their moves are drawn from,
-	timings  []timing // with these
-	habits   map[habitOf][]move
-	turns    map[exchange]int
-	held     map[exchange][]func() // replies that wait for the caller's next request of their kind
-	delayed  []func()              // and those that may follow any request to any liar
+	meddling  float64  // the chance that a kind of request gets any moves
+	alike     bool     // all liars make the same moves
+	twoFaced  bool     // they have other habits for each caller
+	erratic   bool     // they make them in no order
+	sparing   float64  // the chance that a habit is to make one move, and then tell the truth for a while
+	answers   []answer // that their moves are drawn from,
+	timings   []timing // with these
+	habits    map[exchange][]move
+	turns     map[exchange]int
+	held      map[exchange][]func()     // replies that wait for the caller's next request of their kind, to that liar or to any
+	delayed   []func()                  // and those that may follow any request to any liar
+	overtaken map[proof.Key][]heldReply // and those that wait for the caller to have had later replies from the gang
 
 	streaks map[*peer]streak
 
 	hoard    []keepsake                      // one of each revision that has been published, pruned or not
 	replies  map[reflect.Type][]reflect.Type // the kinds that each kind of request has been seen to get
 	requests []wire.Message                  // that were signed by writers
-}
-
-type habitOf struct {
-	liar    *peer // nil if they are all alike
-	request reflect.Type
 }
 
 type exchange struct {
@@ -62,7 +61,8 @@ const (
 	notAtAll
 	withAnError
 	withOneThingChanged
-	withSomethingElse // that was seen, or is made of what was
+	withOneItemSpoiled // of a list
+	withSomethingElse  // that was seen, or is made of what was
 	withAStockLie
 	withAForgery // signed by the gang's writer
 	withoutEnd   // there is always more to come
@@ -75,11 +75,13 @@ const (
 	late
 	afterTheNextRequest
 	afterSomeRequest
+	afterLaterReplies
+	slowly // its bytes keep moving, so the request does not time out
 )
 
 var (
-	allAnswers = []answer{truly, notAtAll, withAnError, withAnError, withOneThingChanged, withOneThingChanged, withOneThingChanged, withSomethingElse, withSomethingElse, withAStockLie, withAForgery, withoutEnd}
-	allTimings = []timing{atOnce, atOnce, atOnce, atOnce, atOnce, late, afterTheNextRequest, afterSomeRequest}
+	allAnswers = []answer{truly, notAtAll, withAnError, withAnError, withOneThingChanged, withOneThingChanged, withOneThingChanged, withOneItemSpoiled, withSomethingElse, withSomethingElse, withAStockLie, withAForgery, withoutEnd}
+	allTimings = []timing{atOnce, atOnce, atOnce, atOnce, atOnce, atOnce, atOnce, late, afterTheNextRequest, afterSomeRequest, afterLaterReplies, slowly}
 )
 
 func (w *world) newGang() *gang {
@@ -87,19 +89,29 @@ func (w *world) newGang() *gang {
 		world:  w,
 		memory: newMemory(), sent: newMemory(),
 		grant: proof.NewGrant(w.genesis.Network, w.keys.Owner, grantee().Key()), madeUp: make(map[proof.WriteID]bool),
-		streaks: make(map[*peer]streak), held: make(map[exchange][]func()), replies: make(map[reflect.Type][]reflect.Type),
+		streaks: make(map[*peer]streak), held: make(map[exchange][]func()), overtaken: make(map[proof.Key][]heldReply),
+		replies: make(map[reflect.Type][]reflect.Type),
 	}
 }
 
 // redraw gives the gang new habits. Often it keeps to a few sorts of move, as in swarm testing,
 // since an attack that takes several lies of one sort is otherwise spoiled by those of another.
 func (g *gang) redraw() {
-	g.habits, g.turns = make(map[habitOf][]move), make(map[exchange]int)
+	g.habits, g.turns = make(map[exchange][]move), make(map[exchange]int)
 	g.meddling, g.alike, g.erratic = pick(g.world, 0.3, 0.6, 1), g.chance(0.7), g.chance(0.2)
-	g.answers, g.timings = allAnswers, allTimings
+	g.answers, g.timings, g.sparing, g.twoFaced = allAnswers, allTimings, 0.25, g.chance(0.2)
 	if g.chance(0.5) {
 		g.answers, g.timings = someOf(g.world, allAnswers), append(someOf(g.world, allTimings), atOnce)
 	}
+}
+
+// juggle gives the gang habits that keep to one small lie, and to the truth out of order.
+// That tries the many orders in which a few answers can arrive, where redraw tries the many answers.
+func (g *gang) juggle() {
+	g.redraw()
+	g.meddling, g.alike, g.erratic, g.twoFaced, g.sparing = pick(g.world, 0.7, 1, 1), g.chance(0.3), false, true, 1
+	g.answers = []answer{pick(g.world, withAnError, withOneItemSpoiled, withOneItemSpoiled, pick(g.world, allAnswers...))}
+	g.note("juggling", g.answers)
 }
 
 func someOf[T any](w *world, from []T) []T {
@@ -107,7 +119,10 @@ func someOf[T any](w *world, from []T) []T {
 }
 
 func (g *gang) nextMove(e exchange) move {
-	of := habitOf{e.liar, e.request}
+	of := e
+	if !g.twoFaced {
+		of.caller = proof.Key{}
+	}
 	if g.alike {
 		of.liar = nil
 	}
@@ -133,9 +148,9 @@ func (g *gang) drawHabit() []move {
 	for i := range moves {
 		moves[i] = move{pick(g.world, g.answers...), pick(g.world, g.timings...), g.rand.Uint64()}
 	}
-	if g.chance(0.25) { // it lies only now and then
+	if g.chance(g.sparing) {
 		moves = append(moves[:1], make([]move, 1+g.rand.IntN(3))...)
-		moves[0].timing = pick(g.world, atOnce, late, afterTheNextRequest, afterSomeRequest)
+		moves[0].timing = pick(g.world, atOnce, atOnce, late, afterTheNextRequest, afterTheNextRequest, afterSomeRequest, afterLaterReplies, afterLaterReplies)
 	}
 	return moves
 }
@@ -145,10 +160,12 @@ func (g *gang) serve(p *peer, from proof.Key, request wire.Message, respond func
 	e := exchange{p, from, reflect.TypeOf(request)}
 	m := g.nextMove(e)
 	g.overhearRequest(from, sendable(request))
-	for _, release := range g.held[e] {
+	withAny := exchange{nil, from, e.request}
+	for _, release := range append(g.held[e], g.held[withAny]...) {
 		release()
 	}
 	delete(g.held, e)
+	delete(g.held, withAny)
 	g.delayed = slices.DeleteFunc(g.delayed, func(release func()) bool {
 		now := g.chance(0.25)
 		if now {
@@ -170,14 +187,39 @@ func (g *gang) serve(p *peer, from proof.Key, request wire.Message, respond func
 		switch send := func() { respond(reply) }; m.timing {
 		case atOnce:
 			send()
+			g.overtake(from)
+		case afterLaterReplies:
+			g.overtaken[from] = append(g.overtaken[from], heldReply{send, choose(t.plan, 1, 1+t.plan.IntN(6))})
+		case slowly:
+			g.note("trickled answer", p, e.request)
+			respond(firstBytes)
+			p.do(choose(t.plan, 2*time.Second, 20*time.Second, wire.MaxMessageBytes/rpc.SlowestRate*time.Second), send)
 		case late:
 			p.do(choose(t.plan, 20*time.Millisecond, 200*time.Millisecond, 900*time.Millisecond, 4*time.Second), send)
 		case afterTheNextRequest:
-			g.held[e] = append(g.held[e], send)
+			next := choose(t.plan, e, withAny)
+			g.held[next] = append(g.held[next], send)
 		case afterSomeRequest:
 			g.delayed = append(g.delayed, send)
 		}
 	})
+}
+
+// A heldReply is sent once so many others have overtaken it.
+type heldReply struct {
+	send  func()
+	after int
+}
+
+// overtake is told of each reply that a caller is given at once.
+func (g *gang) overtake(caller proof.Key) {
+	held := g.overtaken[caller]
+	for i := range held {
+		if held[i].after--; held[i].after == 0 {
+			g.after(g.conditions.delay, held[i].send)
+		}
+	}
+	g.overtaken[caller] = slices.DeleteFunc(held, func(r heldReply) bool { return r.after == 0 })
 }
 
 func (g *gang) overhearRequest(from proof.Key, request wire.Message) {
@@ -217,6 +259,8 @@ func (t tampering) answer(how answer, from proof.Key, request, reply wire.Messag
 			t.forgeInto(reply)
 		}
 		t.tidy(reply)
+	case withOneItemSpoiled:
+		t.spoilItem(reflect.ValueOf(reply).Elem())
 	case withoutEnd:
 		t.note("endless answer", t.liar, reflect.TypeOf(request))
 		reply = t.prolong(request, reply)

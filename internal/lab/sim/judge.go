@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/lab/load"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -118,6 +119,23 @@ func (w *world) judgeSaved(q quorum.Write, v proof.Verified, savedBefore []proof
 	w.judgeOrder("a saved write", v.Ref().Block, v.Revision(), savedBefore)
 	w.truth.saved = append(w.truth.saved, v.Ref())
 	w.judgeQuorums()
+}
+
+// judgeConflict requires that the revision that a conflict names has replaced what the write expected, and is saved.
+// Only a gap explains why a cohort has less than that.
+func (w *world) judgeConflict(q quorum.Write, conflict error, acks *ackCount) {
+	expected, named := q.Change.Parent, load.LostTo(conflict)
+	lost := named != expected && w.truth.hidden(w.block(q.Name), expected)
+	i := slices.IndexFunc(w.truth.provable, func(p *proof.Proposal) bool { return p.Name == q.Name && p.Revision == named })
+	switch {
+	case named.IsZero() && lost:
+	case i < 0 || !named.After(expected) && !lost:
+		w.violate("nothing that can be proven has replaced %v, but a write was told: %v", expected, conflict)
+	case w.truth.provable[i].ID == q.Change.ID, w.truth.provable[i].Deleted && expected.IsZero():
+		w.violate("a write met a conflict with %v, which is itself or a tombstone that it may replace", named)
+	case acks.members(w.truth.provable[i].Ref()) < w.genesis.Threshold:
+		w.violate("a write met a conflict with %v, which it had not seen saved", named)
+	}
 }
 
 func (w *world) judgeOrder(what string, block proof.BlockID, revision proof.Revision, savedBefore []proof.Ref) {
@@ -247,10 +265,12 @@ func (w *world) judge() {
 	w.awaitRepair()
 	c, done := w.clients[0], false
 	c.spawn(time.Minute, func(t *task) {
-		for !c.write(t, w.names[0], false) && t.sleep(time.Second) {
-		}
-		for !done && t.sleep(time.Second) {
-			done = c.read(t, w.names[0])
+		// Damage from before the calm may only now open a gap, and what was written before that is never confirmed.
+		for written := false; !done && t.Err() == nil; {
+			if !written || w.truth.hidden(w.blocks[0], w.truth.newestSaved(w.blocks[0])) {
+				written = c.write(t, w.names[0], false)
+			}
+			done = t.sleep(time.Second) && written && c.read(t, w.names[0])
 		}
 	})
 	for waited := 0; !done && waited < 60; waited++ {

@@ -167,7 +167,7 @@ func (m *model) record(c *client, call history.Call, block proof.BlockID, v proo
 	if call.Outcome = load.OutcomeOf(err); err == nil || call.Op.IsWrite() {
 		call.Size, call.Content = uint32(len(data)), history.Digest(xxhash.Sum64(data))
 	}
-	if err == nil {
+	if call.Revision = load.RevisionOf(load.LostTo(err)); err == nil {
 		p, hash := &v.Proof().Proposal, v.Ref().Hash
 		again, err := m.verifier.Verify(v.Proof(), proof.At(c.clock()))
 		call.Verified = err == nil && p.CheckContent(data) == nil && p.Block() == block

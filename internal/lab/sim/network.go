@@ -36,6 +36,9 @@ type server interface {
 	serve(from proof.Key, request wire.Message, respond func(reply wire.Message))
 }
 
+// firstBytes is no reply, but word that one has begun to arrive. A timeout stands still while bytes are moving.
+var firstBytes wire.Message = new(wire.Failure)
+
 // Go implements rpc.Caller. It carries a request and its reply, each through its encoding.
 func (h *host) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
 	answered, life := false, h.life
@@ -66,7 +69,11 @@ func (h *host) Go(to proof.Contact, request wire.Message, timeout time.Duration,
 	there.overheard(request)
 	there.do(out, func() {
 		server.serve(h.id, request, func(reply wire.Message) {
-			if back, ok := h.flight(there, h, reply); ok && reply == nil {
+			if reply == firstBytes {
+				if !answered {
+					h.events.cancel(timer)
+				}
+			} else if back, ok := h.flight(there, h, reply); ok && reply == nil {
 				answer(back, nil, rpc.ErrUnreachable)
 			} else if ok {
 				answer(back, h.carried(reply), nil)

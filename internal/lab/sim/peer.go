@@ -191,7 +191,7 @@ func (p *peer) serve(from proof.Key, request wire.Message, respond func(wire.Mes
 		p.gang.serve(p, from, request, respond)
 	case p.refusing.until > p.now && p.refusing.kind == reflect.TypeOf(request):
 		if !p.refusing.silently {
-			respond(&wire.Failure{Reason: wire.ErrBusy})
+			p.do(p.refusing.after, func() { respond(&wire.Failure{Reason: wire.ErrBusy}) })
 		}
 	default:
 		p.serveTruly(from, request, respond)

@@ -88,6 +88,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"n-t+1 members who have closed a term are taken to fence it", "cohort/lapse.go", "out >= h.genesis.Threshold", "out > h.genesis.CohortSize-h.genesis.Threshold"},
 		{"a member that has lost a record still vouches for its block", "cohort/serve.go", " && top.Lost.IsZero()", ""},
 		{"a member that has lost a record still hands its term over", "../storage/store/lost.go", "len(lost) > 0", "false"},
+		{"a conflict is reported over a revision that may not be saved", "quorum/conditional.go", "// Members who voted for it have the bytes,", "if true { return v, nil } //"},
 		{"a revoked writer is obeyed", "membership/registry.go", "case !c.Allows(bid.Writer()):", "case false:"},
 	} {
 		t.Run(bug.name, func(t *testing.T) {

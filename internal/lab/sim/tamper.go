@@ -151,6 +151,20 @@ func (t tampering) changeList(v reflect.Value) {
 	}
 }
 
+// spoilItem blanks or changes one item in one of a reply's lists, so that the caller has to make do with part of an answer.
+func (t tampering) spoilItem(reply reflect.Value) {
+	lists := slices.DeleteFunc(fields(reply), func(f reflect.Value) bool { return f.Kind() != reflect.Slice || f.Len() == 0 })
+	if len(lists) == 0 {
+		return
+	}
+	list := choose(t.plan, lists...)
+	if item := list.Index(t.plan.IntN(list.Len())); t.plan.IntN(2) == 0 {
+		item.SetZero()
+	} else {
+		t.change(item)
+	}
+}
+
 func (t tampering) replanned(seed uint64) tampering {
 	t.plan = rand.New(rand.NewPCG(seed, 0))
 	return t
