@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"lanternpost.org/lanternpost/internal/app/room"
-	"lanternpost.org/lanternpost/internal/base/durable"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -48,7 +47,7 @@ func (cmd *readingRoomCommand) Run(g *globals) error {
 	if err != nil {
 		return err
 	}
-	if err := durable.WriteFile(cmd.Output, room.Standalone(genesis, cmd.shelf(g.Collection), cmd.Gateway), 0o644); err != nil {
+	if err := writeFiles(fileOf(cmd.Output, room.Standalone(genesis, cmd.shelf(g.Collection), cmd.Gateway))); err != nil {
 		return err
 	}
 	return g.print(map[string]any{"page": cmd.Output, "network": genesis.Network}, "wrote %s, which trusts only the network %v; open it in a browser", cmd.Output, genesis.Network)

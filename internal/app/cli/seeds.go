@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"strings"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/base/durable"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -55,8 +55,25 @@ func (cmd *reseedCommand) Run(ctx context.Context, g *globals) (err error) {
 		return err
 	}
 	path := cmp.Or(cmd.Output, home.GenesisPath(dir))
-	if err := durable.WriteFile(path, genesis.File(), 0o644); err != nil {
+	if other := genesisAt(path); other != nil && other.Network != genesis.Network {
+		return badInput("%s is the genesis of another network, and is never replaced", path)
+	}
+	if cmd.Output == "" {
+		err = home.SetGenesis(dir, genesis)
+	} else {
+		err = writeFiles(fileOf(path, genesis.File()))
+	}
+	if err != nil {
 		return err
 	}
 	return g.print(map[string]any{"genesis": path, "seeds": len(genesis.Seeds)}, "wrote %s with %d seeds", path, len(genesis.Seeds))
+}
+
+// genesisAt returns the genesis in a plain file, or nil if there is none.
+func genesisAt(path string) *proof.Genesis {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	genesis, _ := (&globals{Genesis: path}).genesis()
+	return genesis
 }

@@ -135,3 +135,17 @@ func TestAHomeKeepsItsStewardsAgainstARetiredCouncilsOtherSuccession(t *testing.
 		t.Errorf("the home now trusts the usurpers and not the serving stewards, and the error is %v", err)
 	}
 }
+
+// A steward has lost its folder, and a command makes a new key there before the old one is put back from a backup.
+func TestAKeyFromABackupDoesNotInheritTheMarkOfANewOne(t *testing.T) {
+	dir := t.TempDir()
+	if _, err := StewardIdentity(dir); err != nil || !Unused(dir) {
+		t.Fatalf("a new key is not marked as unused: %v", err)
+	}
+	if err := os.WriteFile(IdentityPath(dir), keyFile(proof.NewSecret()), 0o600); err != nil || Unused(dir) {
+		t.Errorf("a key that may have signed epochs can found a second ledger: %v", err)
+	}
+	if err := MarkUnused(dir); err != nil || !Unused(dir) {
+		t.Errorf("its owner cannot declare it unused: %v", err)
+	}
+}

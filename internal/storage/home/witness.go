@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/base/durable"
@@ -55,16 +56,28 @@ func (w *Witness) Save() (changed bool, err error) {
 func unusedPath(dir string) string { return filepath.Join(dir, "unused") }
 
 // MarkUnused records that a home's key has never signed an epoch, which is what
-// lets it found a ledger. A key that comes back from a backup lacks the mark.
+// lets it found a ledger. A key that comes back from a backup lacks the mark,
+// also if it takes the place of a new one, since the mark names its key.
 func MarkUnused(dir string) error {
 	const note = "This key has signed no epoch, so it may found a network. A steward removes this file. Do not back it up.\n"
-	return durable.WriteFile(unusedPath(dir), []byte(note), 0o600)
+	secret, err := Identity(dir)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(unusedPath(dir), fmt.Appendf(nil, "%s%s%v\n", note, unusedKeyLabel, secret.Key()), 0o600)
 }
 
-// Unused reports whether a home has the mark of [MarkUnused].
+const unusedKeyLabel = "The key is "
+
+// Unused reports whether a home has the mark of [MarkUnused]. One that an earlier release made names no key.
 func Unused(dir string) bool {
-	_, err := os.Stat(unusedPath(dir))
-	return err == nil
+	mark, err := os.ReadFile(unusedPath(dir))
+	_, key, named := strings.Cut(string(mark), unusedKeyLabel)
+	if err != nil || !named {
+		return err == nil
+	}
+	secret, err := Identity(dir)
+	return err == nil && strings.TrimSpace(key) == secret.Key().String()
 }
 
 // MarkUsed durably removes the mark of [MarkUnused].
