@@ -24,10 +24,11 @@ import (
 // So no window may grow, and there are only so many connections. Those that move least make way for new ones.
 
 const (
-	// quicWindowBytes is the library's first window, which libp2p does not let us set.
-	quicWindowBytes = 768 << 10
-	// maxQUICConnections is for strangers who call, for strangers whom we call, and for known nodes either way.
-	maxQUICConnections = 48 << 20 / quicWindowBytes
+	// maxQUICConnections is for strangers who call, and as many are for known nodes. libp2p does not let us set their window, which is 768 KB.
+	maxQUICConnections = 64
+	// Any node can be led to dial QUIC, and a byte that comes in a frame of its own takes about 170. So those connections are fewer and narrower.
+	maxQUICDialled     = 16
+	dialledWindowBytes = 64 << 10
 )
 
 func (h *Host) addQUIC(key crypto.PrivKey, gate *gate) error {
@@ -44,12 +45,16 @@ func (h *Host) addQUIC(key crypto.PrivKey, gate *gate) error {
 	if err != nil {
 		return err
 	}
+	dialled := sockets.ClientConfig()
+	dialled.InitialConnectionReceiveWindow, dialled.MaxConnectionReceiveWindow = dialledWindowBytes, dialledWindowBytes
+	// One stream that is left unread must not stop the others.
+	dialled.InitialStreamReceiveWindow, dialled.MaxStreamReceiveWindow = dialledWindowBytes*3/4, dialledWindowBytes*3/4
 	h.closers = slices.Insert(h.closers, 0, io.Closer(sockets)) // to outlast the swarm's connections
 	t, err := libp2pquic.NewTransport(key, sockets, nil, nil, quicGate{gate}, libp2pquic.WithTLSIdentityOption(timeless()))
 	if err != nil {
 		return err
 	}
-	return h.swarm.AddTransport(quicTransport{t, h, flow.NewPool(maxQUICConnections), flow.NewPool(maxQUICConnections)})
+	return h.swarm.AddTransport(quicTransport{t, h, flow.NewPool(maxQUICConnections), flow.NewPool(maxQUICDialled)})
 }
 
 // beginQUIC rations handshakes. The library asks for a connection's place only once its handshake is over.

@@ -13,6 +13,7 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/proto"
 	ma "github.com/multiformats/go-multiaddr"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -200,4 +201,61 @@ func TestSilentStreamsAreFewAndMakeWay(t *testing.T) {
 	})
 	reader, _ := startHost(t, Config{})
 	must(t, echoes(reader, victim))
+}
+
+// trickle sends one byte at a time on many streams, so that each byte has a frame to itself, until no more are taken.
+func trickle(t *testing.T, from *Host, to proof.Contact) {
+	var streams []Stream
+	for range 250 {
+		s, err := from.Open(to, wire.Read)
+		must(t, err)
+		streams = append(streams, s)
+	}
+	for range 1000 {
+		for _, s := range streams {
+			s.SetWriteDeadline(time.Now().Add(time.Second))
+			if _, err := s.Write([]byte{1}); err != nil {
+				return
+			}
+		}
+		time.Sleep(2 * time.Millisecond)
+	}
+}
+
+func liveHeap() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // which empties the pools of buffers
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+// heldByTrickle returns the memory that a stranger's one connection can be made to take, whichever end has dialled.
+func heldByTrickle(t *testing.T, victimDials bool) int64 {
+	victim, at := startOnQUIC(t, func(Stream) {})
+	stranger, there := startOnQUIC(t, echo)
+	if victimDials {
+		must(t, echoes(victim, there))
+	}
+	before := liveHeap()
+	trickle(t, stranger, at)
+	return liveHeap() - before
+}
+
+// Any node can be made to dial QUIC.
+func TestFramesOfOneByteOnQUICConnectionsThatWeDialHaveALowBound(t *testing.T) {
+	slow.Test(t)
+	if held := maxQUICDialled * heldByTrickle(t, true); held > 256<<20 {
+		t.Errorf("%d such connections would hold %d MiB", maxQUICDialled, held>>20)
+	}
+}
+
+func TestFramesOfOneByteFromQUICCallersHaveALowBound(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "transport-46") {
+		return
+	}
+	if held := maxQUICConnections * heldByTrickle(t, false); held > 256<<20 {
+		t.Errorf("%d such connections would hold %d MiB", maxQUICConnections, held>>20)
+	}
 }
