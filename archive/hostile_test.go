@@ -414,3 +414,23 @@ func TestRestoreDoesNotHoldEveryPathOfAFolder(t *testing.T) {
 		t.Errorf("the restore held %d MiB, and ended with %.200v", held>>20, err)
 	}
 }
+
+// The listings are a few kilobytes when stored, and each file's path is 300 KB.
+func TestWhereDoesNotHoldEveryPathOfAHostileFolder(t *testing.T) {
+	slow.Test(t)
+	const count, depth = 1000, 300
+	a, m := newArchive()
+	var entries []Entry
+	content := m.plant(t, []byte("x"))
+	for i := range count {
+		entries = append(entries, Entry{Path: fmt.Sprintf("%04d", i), content: content})
+	}
+	top := m.plantListing(t, entries...)
+	for range depth {
+		top = m.plantListing(t, Entry{Path: strings.Repeat("x", maxFileNameBytes), Kind: Dir, content: top})
+	}
+	f := m.plantFolder(t, a, inFirstFormat(&Manifest{Counts: Counts{Files: count, Bytes: count}, top: top}), nil)
+	if _, err := a.Where(t.Context(), locator{memory: m}, "bomb", &client.Whereabouts{Data: f.Block.Data}); !errors.Is(err, ErrFormat) {
+		t.Errorf("it has kept 300 MB of paths, and ended with %v", err)
+	}
+}

@@ -48,7 +48,9 @@ func (a *Archive) Where(ctx context.Context, l Locator, name string, manifest *c
 	unreadable := make(map[string]bool)
 	w := walk{source: source{fetch: s.read, ahead: chunksAhead}}
 	w.visit = func(e Entry) error {
-		if e.Size == 0 {
+		if parsed.root == nil && s.nameBytes > maxFirstNameBytes {
+			return errManyNames
+		} else if e.Size == 0 {
 			return nil
 		}
 		return s.cover(e.content, path.Join(name, e.Path), make(map[blob]bool))
@@ -92,14 +94,20 @@ func (a *Archive) Where(ctx context.Context, l Locator, name string, manifest *c
 	return h, nil
 }
 
+// In the first format a few listings can stand for any number of long paths. This has room for some two million ordinary ones.
+const maxFirstNameBytes, nameOverheadBytes = 256 << 20, 32
+
+var errManyNames = fmt.Errorf("%w: its paths are too many or too long to keep track of", ErrFormat)
+
 var errUnheld = errors.New("no member shows the chunk")
 
 // A search checks each distinct chunk of a folder once, many at a time.
 type search struct {
-	archive *Archive
-	locator Locator
-	checks  transfers
-	users   map[ChunkID][]string // the files and listings that need each chunk
+	archive   *Archive
+	locator   Locator
+	checks    transfers
+	users     map[ChunkID][]string // the files and listings that need each chunk
+	nameBytes int64                // that those take
 
 	mu        sync.Mutex
 	short     map[ChunkID]int // the holders of each chunk that some member lacks
@@ -114,6 +122,7 @@ func (s *search) cover(b blob, user string, seen map[blob]bool) error {
 		return nil
 	}
 	seen[b], s.users[b.ChunkID] = true, append(s.users[b.ChunkID], user)
+	s.nameBytes += int64(len(user)) + nameOverheadBytes
 	if b.depth == 0 {
 		if len(s.users[b.ChunkID]) > 1 {
 			return nil
