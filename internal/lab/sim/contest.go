@@ -371,19 +371,17 @@ func (c *contest) write(client *client, t *task, q quorum.Write) error {
 		q.Change.Parent = v.Proof().Proposal.Parent
 	}
 	c.judgeSaved(q, v, c.truth.saved[:before])
-	c.judgeLeftovers(q, v.Revision())
+	c.judgeLeftovers(q, v.Revision(), acks.proposed)
 	c.written[v.Revision()] = q.Change
 	c.judgeQuota()
 	client.raise(c.blocks[0], v.Revision())
 	return nil
 }
 
-// judgeLeftovers looks among the proposals that the gang has kept for one that could bring a saved write back above a later one.
-func (c *contest) judgeLeftovers(q quorum.Write, saved proof.Revision) {
-	for _, request := range c.requests {
-		if r, ok := request.(*wire.Propose); ok && !q.Change.Conditional && r.Proposal.ID == q.Change.ID && r.Proposal.Revision.After(saved) {
-			c.violate("a write was saved as %v, but its writer has signed it at %v too", saved, r.Proposal.Revision)
-		}
+// judgeLeftovers looks for a proposal with which the gang could bring a saved write back above a later one.
+func (c *contest) judgeLeftovers(q quorum.Write, saved, proposed proof.Revision) {
+	if !q.Change.Conditional && proposed.After(saved) {
+		c.violate("a write was saved as %v, but its writer has signed it at %v too", saved, proposed)
 	}
 }
 
@@ -541,7 +539,15 @@ func (c *contest) judgeForgeries() {
 // An ackCount is the link of one write. It notes who has acknowledged what.
 type ackCount struct {
 	rpc.Link
-	acks []rpc.Answer
+	acks     []rpc.Answer
+	proposed proof.Revision // the highest that the write itself has signed; a rival may finish it higher, with the same key
+}
+
+func (l *ackCount) Ask(to proof.Contact, request wire.Message, timeout time.Duration) {
+	if r, ok := request.(*wire.Propose); ok && r.Proposal.Revision.After(l.proposed) {
+		l.proposed = r.Proposal.Revision
+	}
+	l.Link.Ask(to, request, timeout)
 }
 
 func (l *ackCount) Next(until time.Time) (rpc.Answer, bool) {
