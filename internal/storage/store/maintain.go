@@ -71,8 +71,8 @@ func (s *Store) maintain(now time.Time) error {
 			return err
 		}
 	}
-	if s.down != nil {
-		return s.down
+	if err := cmp.Or(s.down, s.log.Err()); err != nil {
+		return err // and not whatever a chore would run into because of it
 	}
 	if s.maintenance.expiring != nil || due(&s.maintenance.expired, now, expireEvery) {
 		if err := s.step(func() error { return s.expire(proof.At(now)) }); err != nil {
