@@ -9,6 +9,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -149,5 +150,28 @@ func TestPebbleGetsOverAFaultAtAnyPoint(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// No lookup meets the bad sector, but Pebble needs it to merge files. This waits a minute, for Pebble to try twice more.
+func TestAFileThatPebbleCanNeverReadIsTakenForDamage(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	r := &trial{T: t, dir: filepath.Join(t.TempDir(), indexName), model: make(map[string]string)}
+	f := &fault{err: syscall.EIO}
+	r.files = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(f.inject))
+	r.index = index.New(&table{dir: r.dir, files: r.files})
+	defer func() { _ = r.index.Close() }()
+	check(t, r.save(0), r.reopen())
+	files, err := filepath.Glob(filepath.Join(r.dir, "*.sst"))
+	check(t, err)
+	f.mu.Lock()
+	f.count, f.hits = 1<<20, func(op errorfs.Op) bool { return op.Kind == errorfs.OpFileReadAt && op.Path == files[0] }
+	f.mu.Unlock()
+	for round := 1; !errors.Is(err, index.ErrDamaged); round++ {
+		if err = r.save(round); round == 600 {
+			t.Fatalf("after %d batches it still goes on with the file, and says %v", round, err)
+		}
+		time.Sleep(250 * time.Millisecond)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -24,6 +25,8 @@ const (
 	cacheBytes = 2 << 20
 	// openingBytes is ample for the files that Pebble writes as it opens.
 	openingBytes = 128 << 10
+	// maxFileFailures tells a bad sector from a fault that passes. Pebble waits 30 s after a failed merge, so they take a minute.
+	maxFileFailures = 3
 )
 
 func (t *table) newOptions(readOnly bool, s *scheduler, onError func(error)) *pebble.Options {
@@ -76,9 +79,7 @@ func (t *table) open(readOnly bool) error {
 			select {}
 		}
 		s.paused.Store(true) // or a failed merge is retried in a tight loop
-		if pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) {
-			t.fail(err)
-		}
+		t.judge(err)
 	})
 	go func() {
 		var err error
@@ -122,6 +123,34 @@ func (t *table) makeWritable() error {
 		return fmt.Errorf("create the index: %v", err) // not ErrDamaged: there is nothing to rebuild
 	}
 	return nil
+}
+
+// judge takes the failure of a write or a merge for damage, if there is no use in trying again.
+func (t *table) judge(err error) {
+	if pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) || t.failures.note(err) >= maxFileFailures {
+		t.fail(err)
+	}
+}
+
+// fileFailures counts how often in a row the same saved file has been to blame for an input/output error.
+type fileFailures struct {
+	mu    sync.Mutex
+	path  string
+	count int
+}
+
+func (f *fileFailures) note(err error) (count int) {
+	failed, ok := errors.AsType[*os.PathError](err)
+	if !ok || !errors.Is(err, syscall.EIO) || filepath.Ext(failed.Path) != ".sst" {
+		return 0
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.path != failed.Path {
+		f.path, f.count = failed.Path, 0
+	}
+	f.count++
+	return f.count
 }
 
 func (t *table) fail(err error) {

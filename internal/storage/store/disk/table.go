@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -31,6 +30,7 @@ type table struct {
 	scheduler *scheduler
 	replaced  *pebble.DB // opened for reading only; a reader may still have it
 	damage    atomic.Pointer[error]
+	failures  fileFailures
 	bytes     atomic.Int64
 	measured  atomic.Bool // bytes is up to date
 }
@@ -109,9 +109,7 @@ func (t *table) Write(changes []index.Change) (err error) {
 		t.scheduler.paused.Store(false)
 		err = t.db.Load().Ingest(context.Background(), []string{path})
 	}
-	if pebble.IsCorruptionError(err) || errors.Is(err, syscall.ENOENT) {
-		t.fail(err)
-	}
+	t.judge(err)
 	t.measured.Store(false)
 	return errors.Join(t.err(), err)
 }
