@@ -17,7 +17,9 @@ import (
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
 	"lanternpost.org/lanternpost/proof"
+	"lanternpost.org/lanternpost/proof/prooftest"
 )
 
 // handOver has some stewards vote for a council, as the command does, and waits until it serves.
@@ -399,4 +401,24 @@ func TestACouncilGrowsFromOneStewardAndShrinksToThree(t *testing.T) {
 	n.wipe(serving[0])
 	n.start(serving[0])
 	n.advance(p, serving[0], 1)
+}
+
+// Stewards tell each other of every change when they start, so after one more none could start again.
+func TestNominateRefusesMoreChangesThanAMessageHolds(t *testing.T) {
+	net := prooftest.New(3, 4)
+	v, all := net.Verifier(), []proof.Succession(nil)
+	link := rpctest.NewLink(net.Now.Std(), time.Hour, func(proof.Contact, wire.Message) (wire.Message, time.Duration) { return new(wire.Ledger), 0 })
+	for steward.CheckNomination(link, v, net.Genesis.Stewards) == nil && len(all) <= wire.MaxSuccessions {
+		s := proof.Succession{From: proof.Term(len(all) + 2), Stewards: net.Genesis.Stewards}
+		for i, retiring := range net.Stewards[:3] {
+			s.Retiring.Add(i, retiring.Sign(s.Digest(net.Genesis.Network)))
+		}
+		all = append(all, s)
+		if err := v.Follow(all); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if len(all) != wire.MaxSuccessions {
+		t.Errorf("%d changes were let through, and a message holds %d", len(all), wire.MaxSuccessions)
+	}
 }

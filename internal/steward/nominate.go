@@ -23,6 +23,9 @@ func Serving(l rpc.Link, v *proof.Verifier) (proof.Council, error) {
 // CheckNomination objects to a next council that the serving one could not safely hand over to now.
 // A newcomer waits until it is let in. It must be started before the vote if the next council needs it for a quorum.
 func CheckNomination(l rpc.Link, v *proof.Verifier, next proof.Council) error {
+	if len(v.Successions()) >= wire.MaxSuccessions {
+		return fmt.Errorf("nominate: the council has changed %d times, and no message could tell of more; move to a new network instead", wire.MaxSuccessions)
+	}
 	serving := v.Council()
 	staying := slices.DeleteFunc(slices.Clone(serving), func(s proof.Steward) bool { return next.Seat(s.ID) < 0 })
 	// Those who stay decide the blocks in between, and are where newcomers get the ledger.
