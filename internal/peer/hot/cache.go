@@ -75,6 +75,7 @@ func (n *Node) allow(id pieceID) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	e, line := n.cached.Memo(id, func() *entry { return new(entry) }), lineID{id.ref.Block, id.index}
+	n.noteKept()
 	if wanted, _ := n.wanted.Get(line); wanted {
 		n.wanted.Delete(line)
 		n.startFill(id, e)

@@ -122,6 +122,9 @@ func (n *Node) FetchPiece(r *wire.FetchPiece) wire.Message {
 	return pieces[r.Index]
 }
 
+// noteKept has Sweep free what has just been put in memory, even if no piece is ever asked for.
+func (n *Node) noteKept() { n.usedAt.CompareAndSwap(nil, new(time.Now())) }
+
 // Sweep frees the pieces if none is being read. Call it about once a second.
 func (n *Node) Sweep() {
 	if at := n.usedAt.Load(); at != nil && time.Since(*at) > idleAfter {

@@ -180,3 +180,55 @@ func TestAGreedyMemberCannotPushOutWhatIsBeingRead(t *testing.T) {
 		}
 	})
 }
+
+// An auditor must see the member's own copy, however hot the block is.
+func TestAnAuditorIsNotSentToTheCaches(t *testing.T) {
+	inTown(t, village, func(w *town) {
+		w.crowd(2, time.Second)
+		member := w.houses[w.members[0].ID]
+		query := func(takesCaches bool) *wire.Head {
+			return member.Query(&wire.Query{Block: w.ref().Block, WithProof: true, MaxBytes: proof.MaxBlockBytes, TakesCaches: takesCaches}, w.member).(*wire.Head)
+		}
+		if head := query(true); !head.Hot() || len(head.Copy.Bytes) > 0 {
+			t.Fatal("the block is not hot")
+		}
+		if head := query(false); head.Hot() || len(head.Copy.Bytes) != w.size {
+			t.Error("an auditor was sent to the caches")
+		}
+	})
+}
+
+func TestACacheKeepsToItsVolunteersLimit(t *testing.T) {
+	inTown(t, village, func(w *town) {
+		const seconds = 10
+		cache := w.houses[w.others[0].ID]
+		cache.line.Cap(1000) // so that only its shaper holds it back
+		if err := w.ask(w.members[0], w.others[0], &wire.Recruit{Ref: w.ref()}); err != nil {
+			t.Fatal(err)
+		}
+		for i := range seconds * 1000 {
+			street{w, proof.Key{byte(i), 31: 1}}.Go(w.others[0], &wire.FetchPiece{Ref: w.ref()}, time.Minute, func(_ wire.Message, err error) {
+				if err != nil {
+					t.Error(err)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		if sent := float64(cache.read.Load()*wire.PieceBytes) / seconds; sent > cache.speed || sent < cache.speed/2 {
+			t.Errorf("it sent %.0f bytes a second, with a limit of %.0f", sent, cache.speed)
+		}
+	})
+}
+
+func TestDeadCachesHoldUpAVoteOnlyForAWhile(t *testing.T) {
+	inTown(t, village, func(w *town) {
+		w.crowd(2, 3*time.Second)
+		for _, peer := range w.others {
+			w.houses[peer.ID].dead.Store(true)
+		}
+		began := time.Now()
+		if held := w.write(); held == 0 || time.Since(began) > time.Second+townTrip {
+			t.Errorf("the vote was held for %v, and the write took %v", held, time.Since(began))
+		}
+	})
+}

@@ -43,6 +43,7 @@ func (n *Node) ring(block proof.BlockID) *ring {
 	}
 	slices.SortFunc(r.caches, func(a, b proof.Contact) int { return bytes.Compare(new(ranks[a.ID])[:], new(ranks[b.ID])[:]) })
 	n.rings.Put(block, r)
+	n.noteKept()
 	return r
 }
 

@@ -110,6 +110,9 @@ func inTown(t *testing.T, p plan, f func(*town)) {
 		time.Sleep(time.Minute)
 		w.calls.Wait()
 		for _, h := range w.houses {
+			if h.Sweep(); h.Kept() > 0 {
+				t.Errorf("a peer still keeps %d things after the crowd has gone", h.Kept())
+			}
 			h.Close()
 		}
 	})
