@@ -41,6 +41,7 @@ func TestWritersShareTheBoundOnConnectionsAndGiveThemBack(t *testing.T) {
 	if propose(client(t), contact(s)) == nil && !evicted(s) {
 		t.Fatal("a third connection was let in")
 	}
+	wantOpenAtMost(t, s, 2)
 	must(t, writer.Close())
 	next := client(t)
 	for until := time.Now().Add(patience); propose(next, contact(s)) != nil; time.Sleep(redialDelay) {

@@ -300,6 +300,16 @@ func TestCrowdMayShareAnAddress(t *testing.T) {
 // evicted reports whether a connection has made way for another, as it may on a machine so slow that it looked idle.
 func evicted(n *Node) bool { return n.counters[flow.EvictedConnection].Load() > 0 }
 
+// wantOpenAtMost waits for a node to have no more than so many connections open, since one that has made way takes a moment to close.
+func wantOpenAtMost(t *testing.T, n *Node, most int) {
+	t.Helper()
+	for until := time.Now().Add(3 * time.Second); n.host.Connections() > most; time.Sleep(time.Millisecond) {
+		if time.Now().After(until) {
+			t.Fatalf("%d connections are open, and the bound is %d", n.host.Connections(), most)
+		}
+	}
+}
+
 func TestConnectionsAreBounded(t *testing.T) {
 	s := start(t, Config{Listen: []string{anyTCP}, MaxConnections: 2}, library)
 	for i := range 3 {
@@ -308,6 +318,7 @@ func TestConnectionsAreBounded(t *testing.T) {
 			t.Fatalf("connection %d: %v", i, err)
 		}
 	}
+	wantOpenAtMost(t, s, 2)
 }
 
 func TestPortInUseIsAnError(t *testing.T) {
