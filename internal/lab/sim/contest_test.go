@@ -101,6 +101,7 @@ func TestPlantedBugsAreCaughtInContests(t *testing.T) {
 		}},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel() // so that one is hunted while another is compiled
 			overlay := plant(t, bug.edits...)
 			if !*planted {
 				return // it still fits the source

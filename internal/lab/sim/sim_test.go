@@ -92,6 +92,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"a revoked writer is obeyed", "membership/registry.go", "case !c.Allows(bid.Writer()):", "case false:"},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
 			overlay := plant(t, edit{bug.file, bug.old, bug.new})
 			if !*planted {
 				t.Skip("the bug still fits the source; give -planted to hunt for it, as .ci/run does")
