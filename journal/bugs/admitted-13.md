@@ -8,6 +8,8 @@ Status: fixed.
 
 **Fix.** While a call is turned away or held back, its clock stands still for as long as that cohort sees the client's other calls of that kind through. If it serves none of them for 10 s, as on a machine that has all but stopped, the call still fails, and is meant to. We saw no "too few members" again, so we know only from the code that it too needs 10 s without progress.
 
+On a single core the long test still fails, and no longer in this way. There the test's own process takes over 10 s between connecting to a gateway and sending its request (measured), and a gateway is meant to hang up on such a caller.
+
 **Cost.** A call that a cohort always turns away, while it serves the client's others, waits for up to 15 minutes unless it has a timeout.
 
 **Test.** `TestACallThatIsTurnedAwayWaitsOnlyWhileOthersOfItsKindAreServed` in `client`. `TestNoCallFailsWhileItsBytesAreMovingAndAllOthersDo` in `e2e/outside` is no longer marked with `-long`. Its mark had also hidden [transport-40](transport-40.md).

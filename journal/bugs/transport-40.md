@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** The server reads an unwanted body only when the reply begins. After a read of over 10 s the request's deadline has passed, and the caller has one second to send the rest. If it misses that, the server closes a socket with unread bytes, and the kernel's reset throws away the end of the reply.
 
-**Fix.** The body of a GET or a HEAD is read and dropped before the request is handled.
+**Fix.** The body of a GET or a HEAD is read and dropped before the request is handled. A caller that is late with it gets the status 408.
 
 **Cost.** None.
 

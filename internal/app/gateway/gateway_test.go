@@ -125,6 +125,10 @@ func TestASlowReadIsNotHungUpOnForABodyThatItsCallerSentInTime(t *testing.T) {
 		if reply, err := http.ReadResponse(bufio.NewReader(conn), nil); err != nil || reply.Close {
 			t.Errorf("the server hangs up on unread bytes: %v", err)
 		}
+		late := l.send("GET / HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2\r\n\r\n")
+		if reply, err := http.ReadResponse(bufio.NewReader(late), nil); err != nil || reply.StatusCode != http.StatusRequestTimeout {
+			t.Errorf("a caller that is late with its body is told %v, %v", reply, err)
+		}
 		time.Sleep(strangerLimit)
 	})
 }

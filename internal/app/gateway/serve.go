@@ -81,7 +81,10 @@ func dropUnwantedBody(h http.Handler) http.Handler {
 	const mostBytes = 256 << 10 // as in net/http
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.ContentLength != 0 && (r.Method == http.MethodGet || r.Method == http.MethodHead) {
-			io.CopyN(io.Discard, r.Body, mostBytes)
+			if _, err := io.Copy(io.Discard, io.LimitReader(r.Body, mostBytes)); err != nil { // which has ended the request's context
+				http.Error(w, "the request's body did not arrive", http.StatusRequestTimeout)
+				return
+			}
 		}
 		h.ServeHTTP(w, r)
 	})
