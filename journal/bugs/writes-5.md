@@ -6,7 +6,7 @@ Status: open. The only ways out that were found trade a refusal for a forged wri
 
 **Cause.** Four members that lack the write are too few to show that it was never proven, and two witnesses could both be lying. To the writer, this is just like two liars with a forgery and one honest member that is cut off.
 
-**Fix.** To believe the two after a wait would let the forgery through in the second case, which was writes-4, so the write is refused after four seconds, and says why. An independent review agrees, and `TestASilentMemberDoesNotLetTwoLiarsPassOffARevokedWritersProposal` shows the second case: the writer is told the very same in both. Members could tell each other what they hold when they learn of a revocation. That would make this rarer, but would let a liar forge for as long as such word is taken, and was not built.
+**Fix.** To believe the two after a wait would let the forgery through in the second case, which was writes-4, so the write is refused after about four seconds, and says why. An independent review agrees, and `TestASilentMemberDoesNotLetTwoLiarsPassOffARevokedWritersProposal` shows the second case: the writer is told the very same in both. Members could tell each other what they hold when they learn of a revocation. That would make this rarer, but would let a liar forge for as long as such word is taken, and was not built.
 
 **Cost.** None.
 

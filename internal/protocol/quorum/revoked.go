@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/seats"
 	"lanternpost.org/lanternpost/internal/protocol/witness"
@@ -67,7 +66,11 @@ func (it item) withoutPending() item {
 }
 
 // standoffWait is how long members that have not promised get to settle a standoff. It leaves the write time to finish.
-const standoffWait = 4 * time.Second
+// With standoffSetbacks a single round waits that long, so that a far member's answer is not given up on again and again.
+const (
+	standoffSetbacks = 7
+	standoffWait     = minPatience << standoffSetbacks
+)
 
 var errInDoubt = errors.New("a revoked writer's unfinished write to the block may be genuine or forged, so no condition can be judged; " +
 	"try again when all members are up, or write the block once without a condition")
@@ -81,11 +84,11 @@ func (w *write) endStandoff(ps *promises, failure error) (item, error) {
 	if hopeless { // which the round takes for no reason to wait longer next time
 		w.setbacks++
 	}
-	if heard < t {
+	if heard < t || cleared.Len() == heard {
 		return item{}, failure
 	}
 	if w.standoff.IsZero() {
-		w.standoff = w.link.Now()
+		w.standoff, w.setbacks = w.link.Now(), max(w.setbacks, standoffSetbacks)
 	}
 	waited := w.link.Now().Sub(w.standoff) >= standoffWait
 	switch top, but := w.highest(ps, w.isRevoked); {

@@ -144,3 +144,17 @@ func TestAProvenProposalBeneathOthersIsNotPassedOver(t *testing.T) {
 		}
 	}
 }
+
+// Two liars show a forgery, so the write needs all five honest members, and two of those are far away.
+func TestAForgeryDoesNotMakeAWriteGiveUpOnFarMembers(t *testing.T) {
+	for far := 200 * time.Millisecond; far <= 2*time.Second; far += 200 * time.Millisecond {
+		c := newLiveCohort(t)
+		first := c.save(t, "atlas", []byte("first edition"))
+		c.revoke()
+		c.plant(t, c.byGuest(first.Revision().Seq+1, "forged"), 0, 1)
+		c.trips[5], c.trips[6] = far, far
+		if found, err := c.writeOn(t, first, "second edition"); err != nil {
+			t.Errorf("at a distance of %v, the block has %q; %v", far, found, err)
+		}
+	}
+}
