@@ -29,6 +29,7 @@ import (
 	"lanternpost.org/lanternpost/internal/lab/scenario"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -331,7 +332,13 @@ func (r *runner) settle(ctx context.Context) {
 		}
 	})()
 	deadline := ended.Add(r.Scenario.Settle)
-	for !r.countCopies(ctx) && time.Now().Before(deadline) && ctx.Err() == nil {
+	for !r.countCopies(ctx) && ctx.Err() == nil {
+		if !time.Now().Before(deadline) {
+			evictions, _ := r.evictions(ctx) // one that is not known earns no time
+			if deadline = repairDeadline(r.Scenario, ended, evictions); !time.Now().Before(deadline) {
+				break
+			}
+		}
 		sleep(ctx, r.censusInterval())
 	}
 	r.part.SettleSeconds = time.Since(ended).Seconds()
@@ -340,6 +347,21 @@ func (r *runner) settle(ctx context.Context) {
 	if !whole {
 		r.fail("repair had not finished %v after the faults: %s", r.Scenario.Settle, strings.Join(r.census.Explain(ctx, r.nameOf, 5), "; "))
 	}
+}
+
+// repairDeadline returns when repair must have ended, if the load ended at some time. In a run that does not await audits, chance
+// decides whether and when a liar is evicted. Its copies are lost only then, so they have as long as those of a fault at the end of Duration.
+func repairDeadline(s *scenario.Scenario, ended time.Time, evictions []record.Report) time.Time {
+	deadline, allowed := ended.Add(s.Settle), s.Settle
+	if s.Load.UntilRepaired {
+		allowed += s.Settle // for which the load may go on
+	}
+	for _, e := range evictions {
+		if due := e.Time.Std().Add(allowed); !s.Network.AwaitAudits && due.After(deadline) {
+			deadline = due
+		}
+	}
+	return deadline
 }
 
 func (r *runner) readBack(ctx context.Context) {

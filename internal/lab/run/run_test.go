@@ -5,12 +5,15 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/lab/figures"
 	"lanternpost.org/lanternpost/internal/lab/fleet"
 	"lanternpost.org/lanternpost/internal/lab/labtest"
 	"lanternpost.org/lanternpost/internal/lab/load"
 	"lanternpost.org/lanternpost/internal/lab/scenario"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/proof"
 )
 
 func TestMain(m *testing.M) { labtest.Main(m) }
@@ -78,5 +81,27 @@ func TestATraceCanHoldConditionalWrites(t *testing.T) {
 		"0,0,load,old,4096\n1000000,0,put-if,old,100\n1000000,2,put-if,old,100\n")
 	if !r.Passed() || r.Writes.Count != 2 || r.Conflicts+r.Writes.Misses == 0 {
 		t.Errorf("%d violations, failures %q, writes %+v, %d conflicts", r.Violations, r.Failures, r.Writes, r.Conflicts)
+	}
+}
+
+func TestAnEvictedLiarsCopiesHaveAsLongAsThoseOfTheLastFaultAndNoLonger(t *testing.T) {
+	start := time.Unix(1e9, 0)
+	for _, c := range []struct {
+		name                       string
+		untilRepaired, awaitAudits bool
+		evicted, ended, want       time.Duration // in seconds; the duration is 72, and settle is 30
+	}{
+		{"within the duration", true, false, 72, 102, 132},
+		{"while the load goes on", true, false, 91, 102, 151},
+		{"under a load that ends on time", false, false, 71, 72, 102},
+		{"after such a load", false, false, 100, 72, 130},
+		{"as the scenario expects", false, true, 100, 72, 102},
+	} {
+		s := &scenario.Scenario{Duration: 72 * time.Second, Settle: 30 * time.Second}
+		s.Load.UntilRepaired, s.Network.AwaitAudits = c.untilRepaired, c.awaitAudits
+		evictions := []record.Report{{Time: proof.At(start.Add(c.evicted * time.Second))}, {Time: proof.At(start)}}
+		if got := repairDeadline(s, start.Add(c.ended*time.Second), evictions).Sub(start); got != c.want*time.Second {
+			t.Errorf("with an eviction %s, repair must end after %v, want %v", c.name, got, c.want*time.Second)
+		}
 	}
 }
