@@ -1,6 +1,6 @@
 # transport-29: On lines that are nearly full and lose packets, one read in ten is refused
 
-Status: open. Its cause is mended, but the scenario does not yet pass with a good margin.
+Status: fixed.
 
 **How it showed.** In eight runs of `home` on two cores, 115 to 359 of 2,329 reads missed, because their bytes had not come within ten seconds. At `b1b6fac`, 1 to 41 missed. No run had a violation. In one of two runs, repair also did not end within the scenario's 30 s.
 
@@ -8,8 +8,8 @@ Status: open. Its cause is mended, but the scenario does not yet pass with a goo
 
 **Fix.** A guarantee is charged for every byte that is sent while its priority may not borrow. The debt of a full line now stays under a tenth of a second. That made two special cases of [transport-27](transport-27.md) needless, and they are gone: repair's replies take turns like any others, and the ceiling has the same floor on every line. A household's upload beside repair now has 16.5 Mbit/s of 20, where it had 10.7 to 11.8.
 
+With seed 1, which has a burst of more reads than the lines carry, 14 to 64 reads missed in four runs on a busy machine, and 5 and 47 at `b1b6fac` beside them. With the seed of the test, 0 to 24 missed in five runs, where 58 may. The late repairs had another cause, which is [transport-30](transport-30.md).
+
 **Cost.** Beside a household's upload, repair gets the eighth of the line that the design gives it, and no longer more.
 
-**Test.** `TestAFullLineBeginsNoMorePiecesThanItCanFinish` in `internal/transport`, `TestRepairThatGivesWayKeepsToItsShareThoughPacketsAreLost` in `internal/flow`, and `TestReadsAtHomeRarelyMiss` in `internal/lab/run`, which is still marked.
-
-**Meanwhile.** If a cohort's uplinks are about three quarters full and lose packets, reads of large blocks are often refused; nothing is lost, so read again or give a longer `--timeout`.
+**Test.** `TestAFullLineBeginsNoMorePiecesThanItCanFinish` in `internal/transport`, `TestRepairThatGivesWayKeepsToItsShareThoughPacketsAreLost` in `internal/flow`, and `TestReadsAtHomeRarelyMiss` in `internal/lab/run`. CI runs `home`, and no longer lets a late repair pass there.

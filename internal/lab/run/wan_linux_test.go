@@ -117,7 +117,7 @@ func TestReadsInTownTakeAtMost200msAtP99WhileRepairRuns(t *testing.T) {
 func TestReadsAtHomeRarelyMiss(t *testing.T) {
 	slow.Test(t)
 	t.Run("home", func(t *testing.T) {
-		if knownbug.OpenTimed(t, "transport-29") || !inNamespace(t) {
+		if !inNamespace(t) {
 			return
 		}
 		if r := playScenario(t, "home", 2).Reads; r.Misses*40 > r.Count {
