@@ -139,3 +139,24 @@ func TestAReadThatAnyHolderSatisfiesGoesOnIfTheFirstHasNothing(t *testing.T) {
 		}
 	}
 }
+
+// Heads wait behind other readers' pieces, and pieces take time. Neither shows that a member is dead.
+func TestPiecesThatAreOnTheirWayAreNotAskedForAgainBecauseAFewHeadsAreQuick(t *testing.T) {
+	const size, late, sending = proof.MaxBlockBytes, farTrip * 3 / 10, farTrip / 2
+	f := newFarCohort(size)
+	for quick := 1; quick <= f.net.Genesis.Faults(); quick++ {
+		_, took := f.timeRead(t, 0, quorum.Read{}, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			reply, delay := f.firstFlight(to, request)
+			if f.cohort.Charter.Seat(to.ID) >= quick {
+				delay += late
+			}
+			if rpc.Is[*wire.Piece](reply) {
+				delay += sending
+			}
+			return reply, delay
+		})
+		if took > farTrip+late+sending || f.sent > size {
+			t.Errorf("with %d quick members the read took %v, and %d pieces were sent twice", quick, took, (f.sent-size)/wire.PieceBytes)
+		}
+	}
+}
