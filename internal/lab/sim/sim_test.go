@@ -87,7 +87,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"a write-off is forgotten", "ledger/review.go", "proof.Gap{To: next.writtenOffTo}", "proof.Gap{}"},
 		{"n-t+1 members who have closed a term are taken to fence it", "cohort/lapse.go", "out >= h.genesis.Threshold", "out > h.genesis.CohortSize-h.genesis.Threshold"},
 		{"a member that has lost a record still vouches for its block", "cohort/serve.go", " && top.Lost.IsZero()", ""},
-		{"a member that has lost a record still hands its term over", "../storage/store/lost.go", "len(lost) > 0", "false"},
+		{"a member that has lost a record still hands its term over", "../storage/store/lost.go", "len(lost) > 0", "len(lost) < 0"},
 		{"a conflict is reported over a revision that may not be saved", "quorum/conditional.go", "// Members who voted for it have the bytes,", "if true { return v, nil } //"},
 		{"a revoked writer is obeyed", "membership/registry.go", "case !c.Allows(bid.Writer()):", "case false:"},
 	} {
