@@ -54,7 +54,7 @@ These three ran side by side, with seeds 1, 2 and 3. The tables give each run, i
 
     sudo unshare --net lanternlab run home --cores 2
 
-**`home` had got much worse.** That was [transport-27](bugs/transport-27.md), whose file has the figures since its fix. All the figures on this page are from before that. Each column is one run with 15 peers, on four cores of another, busy machine. *After* includes the fix of faults-20 here. The last run was short of processor time.
+**`home` had got much worse.** That was [transport-27](bugs/transport-27.md), and then [transport-29](bugs/transport-29.md), whose file has the figures since its fix. All the figures on this page are from before that. Each column is one run with 15 peers, on four cores of another, busy machine. *After* includes the fix of faults-20 here. The last run was short of processor time.
 
 | | before | after | after, again |
 |---|---|---|---|
