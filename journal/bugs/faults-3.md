@@ -1,6 +1,6 @@
 # faults-3: Reads on real lines take longer than 200 ms at p99
 
-Status: open. We traced it and mended three faults, and the bound is still missed.
+Status: open. We traced it and mended two faults, and the bound is still missed.
 
 **How it showed.** Repair must not push the p99 of reads past 200 ms. On loopback that holds while there are spare cores. In `town`, with 23 peers, it does not, though no read fails. These are the medians of [three runs](../cost-of-the-fixes.md#with-liars-and-deaths), in ms; one run of `b98d5bb` was contended.
 
@@ -15,12 +15,12 @@ Status: open. We traced it and mended three faults, and the bound is still misse
 
 - Slow small reads had asked for their copy from members who were dead, lying or behind a queue, and had to ask another. Others were of a cohort with three dead members, where a read waits about 200 ms for a fifth answer that would make it fresh.
 - Slow large reads come in bursts, in which the four or five working members of the busiest cohort are asked for more than their lines carry. Most are then sent to caches that are still empty, or dead, and wait up to a second or two for those.
-- A reader that has heard one quick head takes members whose heads are 15 ms later for dead, and asks again for pieces that are on their way. With hedges, that is a tenth to a sixth of all pieces, and it lengthens the queues. [faults-21](faults-21.md) mends that while at most f heads are quick.
+- A reader that has heard one quick head takes members whose heads are 15 ms later for dead, and asks again for pieces that are on their way. With hedges, that is a tenth to a sixth of all pieces, and it lengthens the queues.
 - One burst could cut a member's uplink to a quarter, which is [faults-20](faults-20.md). We did not find why the tail has grown since `b1b6fac`; that fault is too rare to be all of it.
 
 No read that we looked at waited for a dead member's head once t had confirmed, beyond the quarter of a round trip that is allowed for a lone holder. The tail is there before repair begins, and without any deaths. The busiest block left its caches within about five seconds each time.
 
-**Fix.** The fixes of faults-20, faults-21 and [transport-29](transport-29.md) are in the product. Each row is one run with seed 3, on four or eight cores of a busy machine, and runs of the same code differ about as much as these do.
+**Fix.** The fixes of faults-20 and [transport-29](transport-29.md) are in the product. Each row is one run with seed 3, on four or eight cores of a busy machine, and runs of the same code differ about as much as these do.
 
 | what we tried | p99 up to 64 KB | larger |
 |---|---|---|
@@ -30,12 +30,14 @@ No read that we looked at waited for a dead member's head once t had confirmed, 
 | that, and a block stays hot only while there is a queue | 244 | 901 |
 | that fix, and a reader counts on a member's pieces again once its head has come | 223 | 590 |
 | the fixes of faults-20 and transport-29 | 238 | 696 |
-| those, and the fix of faults-21 | 215 | 655 |
+| those, and nobody is taken for dead until more than f heads have come | 215 | 655 |
 
-The last row is the product. It has made up more than half of what the tail of large reads had grown by, and none of these reaches the bound.
+The last row but one is the product. In that one run it made up about half of what the tail of large reads had grown by. None of these reaches the bound.
+
+We tried three mends of the reader that takes late members for dead. Today, one quick head has 14 of 16 pieces sent twice. To count on a member's pieces again once its head has come leaves 4 to 10, since by then they have been asked for. To take nobody for dead until t heads have come leaves none, and to wait for f+1 leaves none while at most f are quick. Both are three lines in `silentAt`, and the simulator's tests pass with them. But `TestACrowdOfAnySizeIsServedQuicklyWhileItsBlockIsRewritten` then failed four runs in six with the first and six in a hundred with the second, so we kept neither. Its slowest reads came while some members thought the block hot and others did not, or waited for a cache that was filling. That has to be mended first.
 
 **Cost.** None.
 
-**Test.** `TestReadsInTownTakeAtMost200msAtP99WhileRepairRuns` in `internal/lab/run` is marked.
+**Test.** `TestReadsInTownTakeAtMost200msAtP99WhileRepairRuns` in `internal/lab/run` is marked, and so is `TestPiecesThatAreOnTheirWayAreNotAskedForAgainBecauseAFewHeadsAreQuick` in `internal/protocol/quorum`.
 
-**Meanwhile.** At 50 ms and 50 Mbit/s, with a tenth of the peers dead, one first read in a hundred takes over 0.2 s for a small block and over 0.65 s for a large one, and on busy lines of 20 Mbit/s with loss a large read can take over ten seconds; the answers are right, so allow for the wait and try again.
+**Meanwhile.** At 50 ms and 50 Mbit/s, with a tenth of the peers dead, one first read in a hundred takes over 0.23 s for a small block and over 0.7 s for a large one, and on busy lines of 20 Mbit/s with loss a large read can take over ten seconds; the answers are right, so allow for the wait and try again.

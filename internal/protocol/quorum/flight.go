@@ -167,11 +167,7 @@ func (r *read) review(c *claim, f *fetch.Fetch) (wake time.Time) {
 
 // silentAt returns when a member that was asked at some time seems to be dead, if it has yet to answer.
 // The more the others' heads were spread out, by distance or by queues, the longer that takes.
-// The first f say nothing of that, since they may be the near or the idle ones, or liars who look nothing up.
 func (r *read) silentAt(s *source, asked time.Time) time.Time {
-	if r.heard <= r.genesis.Faults() {
-		return asked.Add(r.patience(s))
-	}
 	return asked.Add(max(r.peers.Reach(s.Peer), r.grace(), r.trip+min(2*(r.trip-r.quickest), r.trip)))
 }
 

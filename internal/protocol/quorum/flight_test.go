@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -142,9 +143,12 @@ func TestAReadThatAnyHolderSatisfiesGoesOnIfTheFirstHasNothing(t *testing.T) {
 
 // Heads wait behind other readers' pieces, and pieces take time. Neither shows that a member is dead.
 func TestPiecesThatAreOnTheirWayAreNotAskedForAgainBecauseAFewHeadsAreQuick(t *testing.T) {
+	if knownbug.Open(t, "faults-3") {
+		return
+	}
 	const size, late, sending = proof.MaxBlockBytes, farTrip * 3 / 10, farTrip / 2
 	f := newFarCohort(size)
-	for quick := 1; quick <= f.net.Genesis.Faults(); quick++ {
+	for quick := 1; quick < f.net.Genesis.Threshold; quick++ {
 		_, took := f.timeRead(t, 0, quorum.Read{}, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
 			reply, delay := f.firstFlight(to, request)
 			if f.cohort.Charter.Seat(to.ID) >= quick {
