@@ -136,6 +136,7 @@ func (c *contest) writeHistory() {
 func (c *contest) episode() {
 	c.redraw()
 	c.mustSucceed = c.revoked
+	undisturbed := true
 	if len(c.clients) == 0 || c.chance(0.6) {
 		c.clients = append(c.clients, c.newcomer())
 	}
@@ -145,6 +146,7 @@ func (c *contest) episode() {
 	if c.chance(0.4) {
 		// A client that has been turned away rightly holds its next calls back. The others go on, with routes that may be stale.
 		c.mustSucceed, c.clients = false, slices.DeleteFunc(c.clients, func(o *client) bool { return o == chosen })
+		undisturbed = false
 		until = pick(c.world, c.rotate, c.reboot, c.harass, c.harass, c.harass, c.fillDisk, c.failReads, c.failWrites)()
 	} else if c.chance(0.05) || c.aged && c.chance(0.7) {
 		until += 3 * c.genesis.Timing.Reconcile.Std() // repair is left alone with the gang
@@ -161,6 +163,8 @@ func (c *contest) episode() {
 	c.awaitOpenTerm()
 	if c.mustSucceed {
 		c.volley(chosen, 4, c.put, c.putIf, c.putIf)
+	}
+	if c.mustSucceed = undisturbed; c.mustSucceed { // even a present writer must not stop reads
 		c.volley(chosen, 14, c.get, c.get, c.get, c.get, c.getOld, c.log) // which cost little to simulate
 	}
 }
@@ -193,6 +197,9 @@ func (c *contest) newcomer() *client {
 func (c *contest) call(client *client, do func(*client, *task) (what string, err error)) {
 	if len(c.result.Violations) > 0 {
 		return
+	}
+	if c.chance(0.25 * c.meddling) {
+		c.after(c.upTo(100*time.Millisecond), func() { c.pester(pick(c.world, c.liars...)) })
 	}
 	began := c.now
 	t := client.spawn(callBound, func(t *task) {

@@ -30,7 +30,7 @@ func TestHonestCallsSucceedWhileAGangLies(t *testing.T) {
 		"progress among liars", "put", "conditional put", "conflicting put", "interrupted put", "get", "get by revision", "log", "where",
 		"verdict ok", "verdict degraded", "leave", "restart", "busy members", "full disk", "unreadable disk", "release",
 		"unwritable disk", "put over the quota", "put of a long history", "endless answer", "disaster", "verdict damaged",
-		"trickled answer", "put to too few", "rotten bytes", "racing conflicting put",
+		"trickled answer", "false request", "put to too few", "rotten bytes", "racing conflicting put",
 	} {
 		if result.Events[event] == 0 {
 			t.Errorf("no seed led to any %s", event)

@@ -39,6 +39,7 @@ type gang struct {
 	hoard    []keepsake                      // one of each revision that has been published, pruned or not
 	replies  map[reflect.Type][]reflect.Type // the kinds that each kind of request has been seen to get
 	requests []wire.Message                  // that were signed by writers
+	asked    []reflect.Type                  // the kinds of all requests that it has been sent
 }
 
 type exchange struct {
@@ -226,6 +227,9 @@ func (g *gang) overhearRequest(from proof.Key, request wire.Message) {
 	if g.learn(reflect.ValueOf(request)); g.callers[from] != nil {
 		g.sent.learn(reflect.ValueOf(request))
 	}
+	if kind := reflect.TypeOf(request); !slices.Contains(g.asked, kind) {
+		g.asked = append(g.asked, kind)
+	}
 	switch request.(type) {
 	case *wire.Propose, *wire.Publish, *wire.Reserve:
 		g.requests = append(g.requests, request)
@@ -293,6 +297,24 @@ func (g *gang) replay(liar *peer) {
 	}
 	for _, member := range g.members(g.blocks[0]) {
 		if g.chance(0.6) {
+			liar.Go(member.contact(), request, time.Second, func(wire.Message, error) {})
+		}
+	}
+}
+
+// pester has a liar send some members a request of any kind that the gang has been sent, most often with one thing changed.
+func (g *gang) pester(liar *peer) {
+	if len(g.asked) == 0 {
+		return
+	}
+	t, made := tampering{g, liar, rand.New(rand.NewPCG(g.rand.Uint64(), 0))}, reflect.New(pick(g.world, g.asked...).Elem())
+	if t.recall(made.Elem()); g.chance(0.8) {
+		t.change(made.Elem())
+	}
+	request := sendable(made.Interface().(wire.Message))
+	for _, member := range g.members(g.blocks[0]) {
+		if request != nil && member.liar == nil && g.chance(0.8) {
+			g.note("false request", liar, member, made.Type())
 			liar.Go(member.contact(), request, time.Second, func(wire.Message, error) {})
 		}
 	}
