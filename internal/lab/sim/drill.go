@@ -11,13 +11,44 @@ import (
 )
 
 // Some bugs take several answers in one particular order, which an episode meets too seldom.
-// So a contest ends with a drill, which repeats one short piece of work while the gang juggles its answers.
+// So a contest ends with a drill, which repeats one short piece of work against a gang that keeps to few sorts of move.
 
 func (c *contest) drill() {
-	if c.quota == 0 && !c.aged {
+	switch {
+	case c.aged:
+		c.drillComparisons()
+	case c.quota == 0:
 		pick(c.world, c.drillWrites, c.drillFetches, c.drillRaces)()
-		c.redraw()
 	}
+	c.redraw()
+	c.drillReads()
+}
+
+// drillComparisons leaves repair alone with a long history, and with one sort of answer after another.
+func (c *contest) drillComparisons() {
+	for range 8 {
+		c.redraw()
+		c.meddling, c.sparing, c.answers, c.timings = 1, 0, []answer{pick(c.world, allAnswers...)}, []timing{atOnce}
+		c.runFor(3 * c.genesis.Timing.Reconcile.Std())
+	}
+}
+
+// drillReads reads a block that comes in pieces, with one thing changed in each answer.
+func (c *contest) drillReads() {
+	if !c.bulky || c.quota > 0 || len(c.result.Violations) > 0 {
+		return
+	}
+	c.meddling, c.mustSucceed = 0, c.revoked
+	c.call(c.newcomer(), func(client *client, t *task) (string, error) {
+		return "put", c.write(client, t, c.plainWrite(2*wire.PieceBytes))
+	})
+	c.mustSucceed = true
+	for range 25 {
+		c.redraw()
+		c.meddling, c.sparing, c.answers, c.timings = 1, 0, []answer{withOneThingChanged}, []timing{atOnce}
+		c.call(c.newcomer(), c.get)
+	}
+	c.redraw()
 }
 
 // drillWrites leaves one member too few for a step of each write, even with the liars. So the write tries again and again, and must not get by.
