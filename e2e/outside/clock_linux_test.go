@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,8 +11,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // clockHook is added to Go's package time. It maps the file that $CLOCK names, which holds an offset in seconds.
@@ -30,26 +27,34 @@ var clockOffset = func() *int64 {
 	}
 	return (*int64)(unsafe.Pointer(&page[0]))
 }()
+
+// ClockOffset is how far the wall clock has been set.
+func ClockOffset() Duration { return Duration(*clockOffset) * Second }
 `
 
-// buildWithSettableClock builds the unchanged product against a time.Now that adds an offset
+// buildWithSettableClock builds the product against a time.Now that adds an offset
 // to the wall clock and leaves the monotonic one alone, as setting a real clock does. The
-// kernel's timestamps on packets would not move with it, so they are never switched on.
+// kernel's timestamps on packets would move with a real one, so the same is added to those as they are read.
 func buildWithSettableClock(s script) (program string) {
 	out, err := exec.Command("go", "env", "GOROOT").Output()
 	must(s.T, err)
 	root := filepath.Join(strings.TrimSpace(string(out)), "src")
 	files := map[string]string{filepath.Join(root, "time", "hook.go"): s.file("hook.go", []byte(clockHook))}
 	insert := func(file, after, line string) {
-		source := s.read(filepath.Join(root, file))
+		source := s.read(file)
 		if !bytes.Contains(source, []byte(after)) || strings.Contains(root, "toolchain@") {
 			s.Skipf("this Go's %s cannot be overlaid", file)
 		}
-		files[filepath.Join(root, file)] = s.file(file, bytes.Replace(source, []byte(after), []byte(after+line+"\n"), 1))
+		files[file] = s.file(filepath.Base(file), bytes.Replace(source, []byte(after), []byte(after+line+"\n"), 1))
 	}
-	insert("time/time.go", "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n", "sec += *clockOffset")
-	insert("syscall/syscall_linux.go", "func RawSyscall6(trap, a1, a2, a3, a4, a5, a6 uintptr) (r1, r2 uintptr, err Errno) {\n",
-		fmt.Sprintf("if trap == %d && a2 == %d && a3 == %d { return }", unix.SYS_SETSOCKOPT, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW))
+	insert(filepath.Join(root, "time", "time.go"), "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n", "sec += *clockOffset")
+	socket, err := filepath.Abs("../../internal/transport/datagram/socket_linux.go")
+	must(s.T, err)
+	const stamped = "int64(binary.NativeEndian.Uint64(c.value[8:])))\n"
+	if !bytes.Contains(s.read(socket), []byte(stamped)) {
+		s.Fatalf("%s no longer reads timestamps as this test expects", socket)
+	}
+	insert(socket, stamped, "d.arrived = d.arrived.Add(time.ClockOffset())")
 	overlay, _ := json.Marshal(map[string]any{"Replace": files})
 	program = filepath.Join(s.net.dir, "lanternpost")
 	if out, err := exec.Command("go", "build", "-overlay", s.file("overlay.json", overlay), "-o", program, "../../cmd/lanternpost").CombinedOutput(); err != nil {
