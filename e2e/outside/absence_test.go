@@ -43,11 +43,18 @@ func count(calls []*call, code int) int {
 // excuseWriteOffs lets a test hold the network to every rule, unless the machine
 // was so slow that an absence outlasted the write-off.
 func (l *load) excuseWriteOffs() {
-	if slices.ContainsFunc(l.net.findings(), func(f finding) bool { return f.Kind == "write-off" }) {
+	l.net.t.Helper()
+	switch {
+	case !slices.ContainsFunc(l.net.findings(), isWriteOff):
+	case l.mayWriteOff():
 		l.faults = anyLosses
 		l.net.t.Log("a gap was written off, so only the four promises and that of gaps are held to")
+	default:
+		l.net.t.Error("a gap was written off, though no more than f members were ever away for that long")
 	}
 }
+
+func isWriteOff(f finding) bool { return f.Kind == "write-off" }
 
 // Two members miss some writes, and come back just as three, four or all five of
 // those who saved them die. The term that opens without the dead must not take what

@@ -39,6 +39,11 @@ func (q *inquiry) confident() bool {
 	return (q.Code == done && !q.Unconfirmed || q.Code == absent) && !q.Gap
 }
 
+// worked reports whether an inquiry succeeded with no caveat, other than the gap that a write-off leaves in the list of folders.
+func (q *inquiry) worked(writtenOff bool) bool {
+	return q.Code == done && (q.confident() || q.Op == list && q.Gap && writtenOff)
+}
+
 // The evidence for an inquiry is the calls to its block, or the adds if it is about them, and its block's prunes.
 type evidence struct {
 	calls  []*call
@@ -202,6 +207,18 @@ func TestEachRuleOfInquiriesCatchesItsViolation(t *testing.T) {
 	for _, rule := range inquiryRules {
 		if violation, ok := violations[rule.name]; !ok || len(broken(append(sound, violation)...)[rule.name]) == 0 {
 			t.Errorf("%q catches nothing", rule.name)
+		}
+	}
+}
+
+func TestAWriteOffExcusesOnlyTheGapOfAList(t *testing.T) {
+	gap := inquiry{Op: list, Gap: true, Unconfirmed: true}
+	if !gap.worked(true) || gap.worked(false) {
+		t.Error("a list with a gap must pass after a write-off, and only then")
+	}
+	for _, q := range []inquiry{{Op: list, Unconfirmed: true}, {Op: list, Gap: true, Code: refused}, {Op: history, Gap: true}} {
+		if q.worked(true) {
+			t.Errorf("%+v passes", q)
 		}
 	}
 }

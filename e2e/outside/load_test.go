@@ -234,8 +234,28 @@ func (l *load) finish(since time.Duration) {
 			l.call(l.net.newBrowser(), c, 0)
 		}
 	}
+	l.readWinners(since)
 	if *long {
 		l.endsWell()
+	}
+}
+
+// readWinners reads each revision that a conflict has named since a moment, and that no call has seen.
+// Otherwise a conflict could pass on the mere chance that a write of unknown outcome had taken effect.
+func (l *load) readWinners(since time.Duration) {
+	l.net.t.Helper()
+	for _, w := range l.calls() {
+		named := w.lostTo()
+		if named == none || w.Began < since || slices.ContainsFunc(l.calls(), func(c *call) bool { return c.Block == w.Block && c.Revision == named }) {
+			continue
+		}
+		eventually(l.net.t, fmt.Sprintf("%s %v, which a conflict named, is read", w.Block, named), func() error {
+			c := &call{Client: fmt.Sprint("reader", now()), Op: get, Block: w.Block, Want: named}
+			if l.call(l.net.newBrowser(), c, 0); !c.answered() {
+				return fmt.Errorf("%+v", c)
+			}
+			return nil
+		})
 	}
 }
 

@@ -473,7 +473,7 @@ func (m *mixedLoad) allWorks(when string) {
 		// On a machine so slow that an absence outlasts the write-off, the list of folders rightly keeps a gap.
 		var findings []finding
 		m.net.asStranger("findings", "--json").decode(&findings)
-		writtenOff := slices.ContainsFunc(findings, func(f finding) bool { return f.Kind == "write-off" })
+		writtenOff := slices.ContainsFunc(findings, isWriteOff) && m.mayWriteOff()
 		lacking := map[string]any{history: nil, list: nil, where: nil, prune: nil, byNumber: nil, aFile: nil, put: nil, get: nil}
 		note := func(op string, worked bool, call any) {
 			if _, lacks := lacking[op]; worked {
@@ -491,7 +491,7 @@ func (m *mixedLoad) allWorks(when string) {
 		defer m.mu.Unlock()
 		for _, q := range m.inquiries {
 			if q.Began > since {
-				note(q.Op, q.Code == done && (q.confident() || q.Op == list && writtenOff), *q)
+				note(q.Op, q.worked(writtenOff), *q)
 			}
 		}
 		if len(lacking) > 0 {

@@ -32,8 +32,9 @@ type node struct {
 	PID           int
 	Argv          []string
 
-	process *os.Process
-	outages []span // when it was certainly dead or paused
+	process  *os.Process
+	outages  []span          // when it was certainly dead or paused
+	replaced []time.Duration // when it was out, and no cohort was seen to need it
 }
 
 func (n *node) store() string { return filepath.Join(n.Dir, "store") }
@@ -293,7 +294,10 @@ func (n *network) awaitStatus(what string, good func(status) bool) {
 	eventually(n.t, what, func() error {
 		var s status
 		r := n.asStranger("status", "--json", "--timeout", "3s")
-		if r.decode(&s) != nil || !good(s) {
+		if r.decode(&s) != nil {
+			return errors.New(r.String())
+		}
+		if n.noteReplaced(s); !good(s) {
 			return errors.New(r.String())
 		}
 		return nil

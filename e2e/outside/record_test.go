@@ -3,6 +3,7 @@ package outside
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -63,6 +64,28 @@ func (c *call) mayHaveHit() bool  { return c.saved() || c.isWrite() && c.Code ==
 func (c *call) readsNewest() bool { return c.Op == get && c.Want == none && c.answered() }
 func (c *call) answered() bool    { return c.Code == done || c.Code == absent }
 
+func (c *call) conditional() bool { return c.If != none || c.IfAbsent }
+
+var blockIsAt = regexp.MustCompile(`the block is at revision (\d+\.\d+)`)
+
+// lostTo returns the revision that a conflict names, if it names one.
+func (c *call) lostTo() revision {
+	if c.Code == conflict && c.conditional() {
+		if m := blockIsAt.FindStringSubmatch(c.Said); m != nil {
+			return parseRevision(m[1])
+		}
+	}
+	return none
+}
+
+// settled returns the revision that a write has shown to be saved: its own, or the one that it lost to.
+func (c *call) settled() revision {
+	if c.saved() {
+		return c.Revision
+	}
+	return c.lostTo()
+}
+
 // A reach is how bad the faults are, and so how far a promise has to hold.
 type reach int
 
@@ -96,7 +119,11 @@ func sawRevision(c *call) bool { return c.Revision != none }
 func readBack(c *call) bool    { return c.Op == get && sawRevision(c) }
 
 func missesSaved(c, w *call) bool {
-	return w.saved() && w.Ended < c.Began && c.Revision.before(w.Revision)
+	return w.Ended < c.Began && c.Revision.before(w.settled())
+}
+
+func missesNumber(c, w *call) bool {
+	return !sawRevision(c) && w.Ended < c.Began && w.settled() == c.Want
 }
 
 var rules = []rule{
@@ -132,14 +159,10 @@ var rules = []rule{
 		return c.Op == get && (c.Fresh || c.Strict && c.Code != refused) || c.Code != done && !strings.Contains(c.Said, "gap")
 	}},
 	{"a miss has a gap", anyLosses, func(c *call) bool { return c.readsNewest() && (c.Fresh || c.Code == absent && !c.Gap) }, against(missesSaved)},
-	{"saved is not absent", withinF, func(c *call) bool { return c.Want != none && c.answered() }, against(func(c, w *call) bool {
-		return !sawRevision(c) && w.saved() && w.Ended < c.Began && w.Revision == c.Want
-	})},
-	{"a lost number has a gap", anyLosses, func(c *call) bool { return c.Want != none && c.Code == absent && !c.Gap }, against(func(c, w *call) bool {
-		return !sawRevision(c) && w.saved() && w.Ended < c.Began && w.Revision == c.Want
-	})},
+	{"saved is not absent", withinF, func(c *call) bool { return c.Want != none && c.answered() }, against(missesNumber)},
+	{"a lost number has a gap", anyLosses, func(c *call) bool { return c.Want != none && c.Code == absent && !c.Gap }, against(missesNumber)},
 	{"ordered", withinF, (*call).saved, against(func(c, seen *call) bool {
-		return seen.Ended < c.Began && !seen.Revision.before(c.Revision)
+		return seen.Ended < c.Began && !(seen.Revision.before(c.Revision) && seen.lostTo().before(c.Revision))
 	})},
 	{"no effect", withinF, readBack, unless(func(c, w *call) bool {
 		return w.mayHaveHit() && w.Content == c.Content
@@ -153,39 +176,90 @@ var rules = []rule{
 	{"revoked stays out", anyFaults, func(c *call) bool { return c.Outlawed }, against(func(c, other *call) bool {
 		return sawRevision(other) && other.Content == c.Content
 	})},
-	{"condition held", withinF, func(c *call) bool { return c.saved() && (c.If != none || c.IfAbsent) }, func(c *call, block []*call) bool {
-		var under call // the revision that it replaced, other than its own earlier attempts
-		for _, other := range block {
-			if other.Content != c.Content && other.Revision.before(c.Revision) && under.Revision.before(other.Revision) {
-				under = *other
-			}
-		}
-		if c.IfAbsent {
-			return sawRevision(&under) && under.Content != tombstone
-		}
-		// Tombstones cannot be told apart, so a delete need only pass over no put.
-		return c.If.before(under.Revision) || c.Op == put && under.Revision != c.If
+	{"condition held", withinF, func(c *call) bool { return c.saved() && c.conditional() }, func(c *call, block []*call) bool {
+		return brokeCondition(c, c.Revision, block)
+	}},
+	// A write whose outcome was unknown, or that a rival has committed again, shows only in reads.
+	{"condition held when read", withinF, func(c *call) bool { return readBack(c) && c.Content != tombstone }, func(c *call, block []*call) bool {
+		w := source(c, block)
+		return w != nil && w.conditional() && brokeCondition(w, c.Revision, block)
 	}},
 	{"conflict is real", withinF, func(c *call) bool { return c.Code == conflict }, func(c *call, block []*call) bool {
-		return !committedAgain(c.If, block) && !slices.ContainsFunc(block, func(w *call) bool {
-			return w.mayHaveHit() && w.Began < c.Ended && (w.Code == unknown || c.If.before(w.Revision))
-		})
+		named := c.lostTo()
+		if named == none {
+			return !mayBeReplaced(c, block)
+		}
+		if expected := sighting(c.If, block); named == c.If || named.before(c.If) && expected != nil && expected.Ended < c.Began {
+			return true
+		}
+		if winner := sighting(named, block); winner != nil {
+			return c.IfAbsent && winner.Content == tombstone || !sentBefore(winner, c.Ended, block)
+		}
+		return !mayBeReplaced(c, block) && !mayBeCommittedAgain(c, block)
 	}},
 }
 
-// committedAgain reports whether the revision after r is the same write once
-// more, as when a rival found it pending and finished it.
-func committedAgain(r revision, block []*call) bool {
-	var at, next *call
+// sighting returns the first call that saw a revision, or nil.
+func sighting(r revision, block []*call) (first *call) {
 	for _, c := range block {
-		if c.Revision == r && sawRevision(c) {
-			at = c
-		} else if r.before(c.Revision) && (next == nil || c.Revision.before(next.Revision)) {
-			next = c
+		if sawRevision(c) && c.Revision == r && (first == nil || c.Ended < first.Ended) {
+			first = c
 		}
 	}
-	return at != nil && next != nil && next.Content == at.Content &&
-		!slices.ContainsFunc(block, func(w *call) bool { return w.saved() && w.Revision == next.Revision })
+	return first
+}
+
+// source returns the first write to send what a call saw, or nil.
+func source(seen *call, block []*call) (first *call) {
+	for _, w := range block {
+		if w.mayHaveHit() && w.Content == seen.Content && (first == nil || w.Began < first.Began) {
+			first = w
+		}
+	}
+	return first
+}
+
+func sentBefore(seen *call, moment time.Duration, block []*call) bool {
+	w := source(seen, block)
+	return w != nil && w.Began < moment
+}
+
+// brokeCondition reports whether a write that was committed at a revision has replaced something else than it expected.
+func brokeCondition(w *call, at revision, block []*call) bool {
+	under := new(call) // the revision that it replaced, other than its own earlier attempts
+	for _, other := range block {
+		if other.Content != w.Content && other.Revision.before(at) && under.Revision.before(other.Revision) {
+			under = other
+		}
+	}
+	if w.IfAbsent {
+		return sawRevision(under) && under.Content != tombstone
+	}
+	// Tombstones cannot be told apart, so a delete need only pass over no put.
+	return w.If.before(under.Revision) || w.Op == put && under.Revision != w.If
+}
+
+// mayBeReplaced reports whether some write can have replaced what a conflicting one expected, in time.
+// One whose outcome is unknown can take effect at any later time, but only on what it expected itself.
+func mayBeReplaced(c *call, block []*call) bool {
+	expected := sighting(c.If, block)
+	live := expected != nil && expected.Content != tombstone
+	return slices.ContainsFunc(block, func(other *call) bool {
+		if other.isWrite() && other.Code == unknown {
+			outdated := other.If != none && other.If.before(c.If) || other.IfAbsent && live
+			return other.Began < c.Ended && !outdated
+		}
+		return c.If.before(other.Revision) && (other.Began < c.Ended || other.Op == get && sentBefore(other, c.Ended, block))
+	})
+}
+
+// mayBeCommittedAgain reports whether a conditional write can have found pending what a conflicting one expected,
+// and finished it at a new revision. That can happen to each such copy in turn, until the revision is saved.
+func mayBeCommittedAgain(c *call, block []*call) bool {
+	i := slices.IndexFunc(block, func(w *call) bool { return w.saved() && w.Revision == c.If })
+	return c.If != none && (i < 0 || slices.ContainsFunc(block, func(rival *call) bool {
+		return rival != block[i] && rival.conditional() && rival.Began < min(c.Ended, block[i].Ended) && block[i].Began < rival.Ended
+	}))
 }
 
 // judge returns, for each rule by name, how many calls it covered and which broke it.

@@ -135,7 +135,7 @@ func (l *load) endsWell() {
 	if l.bereft {
 		state = damaged
 	}
-	mayWriteOff := l.faults != withinF || n.hadLongAbsence()
+	mayWriteOff := l.mayWriteOff()
 	eventually(n.t, "the verdict is the true one", func() error {
 		k := n.look("status")
 		lost := k.State == damaged && k.mentions("write-off")
@@ -146,13 +146,36 @@ func (l *load) endsWell() {
 	})
 }
 
-// hadLongAbsence reports whether more than f peers were ever out together for as long as `up` lets a term be incomplete.
+// mayWriteOff reports whether the faults have earned a write-off.
+func (l *load) mayWriteOff() bool { return l.faults != withinF || l.net.hadLongAbsence() }
+
+// noteReplaced is told of each status. Once that shows whole cohorts of running peers alone, no term needs those that are out.
+func (n *network) noteReplaced(s status) {
+	running := slices.DeleteFunc(n.withRole("peer"), (*node).isOut)
+	if s.Peers != len(running) || s.InHandover+s.Incomplete+s.WriteOffs > 0 || s.Backlog > s.Deferred {
+		return
+	}
+	for _, peer := range n.withRole("peer") {
+		if peer.isOut() {
+			peer.replaced = append(peer.replaced, now())
+		}
+	}
+}
+
+// wasMissed reports whether a peer was out throughout a span, and had not been replaced by its end.
+func (n *node) wasMissed(throughout span) bool {
+	return slices.ContainsFunc(n.outages, func(s span) bool {
+		return s.covers(throughout) && !slices.ContainsFunc(n.replaced, func(at time.Duration) bool { return s.Began <= at && at < throughout.Ended })
+	})
+}
+
+// hadLongAbsence reports whether more than f peers were ever missed together for as long as `up` lets a term be incomplete.
 func (n *network) hadLongAbsence() bool {
 	const writeOff = 25 * time.Second
 	for _, first := range n.withRole("peer") {
 		for _, outage := range first.outages {
 			away := span{outage.Began + landing, outage.Began + writeOff}
-			others := slices.DeleteFunc(n.withRole("peer"), func(peer *node) bool { return !peer.wasOut(away) })
+			others := slices.DeleteFunc(n.withRole("peer"), func(peer *node) bool { return !peer.wasMissed(away) })
 			if away.Ended < now() && len(others) > 2 {
 				return true
 			}
@@ -256,6 +279,33 @@ func TestEachRuleOfTheVerdictCatchesItsViolation(t *testing.T) {
 		}
 		if !lookRules[name](k, tc.record) {
 			t.Errorf("%q catches nothing", name)
+		}
+	}
+}
+
+func TestOnlyALongAbsenceOfManyEarnsAWriteOff(t *testing.T) {
+	const s = time.Second
+	past := now() - time.Hour
+	out := func(began, ended time.Duration, replaced ...time.Duration) *node {
+		peer := &node{Role: "peer", outages: []span{{past + began, past + ended}}}
+		for _, at := range replaced {
+			peer.replaced = append(peer.replaced, past+at)
+		}
+		return peer
+	}
+	for name, tc := range map[string]struct {
+		third  *node
+		earned bool
+	}{
+		"three for long":               {out(10*s, 40*s), true},
+		"one of them briefly":          {out(10*s, 30*s), false},
+		"one after the others":         {out(50*s, 90*s), false},
+		"one had been replaced before": {out(-20*s, 90*s, -10*s), false},
+		"one was replaced too late":    {out(-20*s, 90*s, 50*s), true},
+	} {
+		l := &load{net: &network{Nodes: []*node{out(0, 60*s), out(0, 60*s), tc.third}}}
+		if l.mayWriteOff() != tc.earned {
+			t.Errorf("%s: want %v", name, tc.earned)
 		}
 	}
 }
