@@ -32,7 +32,7 @@ CPU in µs for a read, with 64 readers; one run each:
 | QUIC | 117 | failed | 5,215 | failed |
 
 We chose TLS, which ties with Noise on small calls and is up to a third cheaper on large ones. QUIC failed because libp2p's listener
-closes connections with "queue full" when 64 callers dial at once. It still works when a node is given QUIC addresses, but it is not the default.
+closes connections with "queue full" when 64 callers dial at once. No command could make a node listen on it, and it has since been taken out ([transport-46](bugs/transport-46.md)).
 
 Batching is what makes a stream cheap: the same read costs three times as much when each caller has its own connection.
 yamux is much of the rest. Each call crosses its send and receive goroutines and their buffers, and at 512 KB copying

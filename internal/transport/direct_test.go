@@ -18,7 +18,7 @@ func propose(from *Node, to proof.Contact) error {
 
 func TestWritesFindTheirNodeAmongItsAddresses(t *testing.T) {
 	c, other := client(t), server(t, library)
-	s := start(t, Config{Listen: []string{anyTCP, anyQUIC}}, rpc.HandlerFunc(func(from proof.Key, request wire.Message) wire.Message {
+	s := start(t, Config{Listen: []string{anyTCP}}, rpc.HandlerFunc(func(from proof.Key, request wire.Message) wire.Message {
 		if from != c.self {
 			return wire.Fail(wire.ErrForbidden)
 		}
@@ -27,9 +27,10 @@ func TestWritesFindTheirNodeAmongItsAddresses(t *testing.T) {
 	if err := propose(c, proof.Contact{ID: s.self, Addrs: other.Addrs()}); !errors.Is(err, rpc.ErrUnreachable) {
 		t.Errorf("at another node's address: %v", err)
 	}
-	for _, addr := range s.Addrs() {
-		addr = strings.Replace(addr, "/ip4/127.0.0.1/tcp", "/dns/localhost/tcp", 1)
-		must(t, propose(c, proof.Contact{ID: s.self, Addrs: append(other.Addrs(), addr, addr)}))
+	// An address that is not plain TCP sends the write by way of libp2p.
+	named := strings.Replace(s.Addrs()[0], "/ip4/127.0.0.1/tcp", "/dns/localhost/tcp", 1)
+	for _, addr := range []string{named, "/ip4/127.0.0.1/udp/9/quic-v1"} {
+		must(t, propose(c, proof.Contact{ID: s.self, Addrs: append(other.Addrs(), addr, named)}))
 	}
 }
 

@@ -18,7 +18,6 @@ import (
 
 const (
 	anyTCP   = "/ip4/127.0.0.1/tcp/0"
-	anyQUIC  = "/ip4/127.0.0.1/udp/0/quic-v1"
 	patience = 20 * time.Second
 )
 
@@ -102,7 +101,6 @@ func TestEachCallGetsItsOwnReply(t *testing.T) {
 	}{
 		{"datagrams and tcp", anyTCP, false, false},
 		{"tcp", anyTCP, true, false},
-		{"quic", anyQUIC, true, false},
 		{"self", anyTCP, false, true},
 	} {
 		t.Run(way.name, func(t *testing.T) {

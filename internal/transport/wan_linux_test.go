@@ -144,7 +144,7 @@ func playColdReader(parent *talk) error {
 // BenchmarkColdRead times a reader that has never met the cohort, at a round
 // trip of 50 ms and 50 Mbit/s. It needs root. Run it with -benchtime 200x.
 func BenchmarkColdRead(b *testing.B) {
-	for _, way := range []string{"tcp", "quic", "datagram"} {
+	for _, way := range []string{"tcp", "datagram"} {
 		for _, size := range []int{4 << 10, 64 << 10, 1 << 20} {
 			for _, loss := range []float64{0, 0.005} {
 				b.Run(fmt.Sprintf("way=%s/bytes=%d/loss=%v", way, size, loss), func(b *testing.B) {
@@ -160,11 +160,7 @@ func benchmarkColdRead(b *testing.B, way string, size int, loss float64) {
 	up := wantest.Link{Delay: 25 * time.Millisecond, BitsPerSecond: 50e6, Queue: 50 * time.Millisecond, Loss: loss}
 	cohort := cast(b, wan.AddHost("192.0.2.1", up), "cohort")
 	reader := cast(b, wan.AddHost("192.0.2.2", up), "coldReader")
-	listen := "/ip4/192.0.2.1/tcp/0"
-	if way == "quic" {
-		listen = "/ip4/192.0.2.1/udp/0/quic-v1"
-	}
-	r := coldRead{ask[[]proof.Contact](b, cohort, listen), way != "datagram", size}
+	r := coldRead{ask[[]proof.Contact](b, cohort, "/ip4/192.0.2.1/tcp/0"), way != "datagram", size}
 
 	var latencies []time.Duration
 	cpu := -ask[time.Duration](b, cohort, nil)

@@ -6,7 +6,7 @@ Status: fixed. It was what was left of [transport-15](transport-15.md).
 
 **Cause.** libp2p makes at most 160 TCP dials at once, in the order in which they were asked for, and a mute address holds its place for 5 s. It also tries a node's relays one after another, looks up all of its names before it dials, and drops the address that expires soonest, which was the newest.
 
-**Fix.** We lift the library's limits and keep our own, over TCP, QUIC and direct streams alike. It has room for 1,024 dials, and beyond that the oldest is given up for a new one once it has had a second. Relays are dialled side by side. Each caller looks up its own names. The pool drops the address that was named longest ago.
+**Fix.** We lift the library's limits and keep our own, over libp2p's connections and direct ones alike. It has room for 1,024 dials, and beyond that the oldest is given up for a new one once it has had a second. Relays are dialled side by side. Each caller looks up its own names. The pool drops the address that was named longest ago.
 
 **Cost.** While over 1,024 dials are wanted, one that needs more than a second can fail, and a new one waits a second for each 1,024 ahead of it. A process with under 8,192 descriptors has room for fewer. The program sets `LIBP2P_SWARM_FD_LIMIT` in its own environment, and no longer dials `/dnsaddr` addresses, which none of our nodes announces.
 

@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** A hole is punched, and a caller is called back, only at an IP address and a TCP port.
 
-**Cost.** A connection stays on its relay if that relay is reached by QUIC alone.
+**Cost.** None.
 
 **Test.** `TestAStrangerCanHaveUsDialOnlyOnePlainAddress` in `internal/transport/p2p`.

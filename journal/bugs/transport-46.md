@@ -1,15 +1,15 @@
-# transport-46: A node that listens on QUIC holds 170 bytes for each byte that comes in a frame of its own
+# transport-46: A node that spoke QUIC held 170 bytes for each byte that came in a frame of its own
 
-Status: open. It is what is left of [transport-25](transport-25.md).
+Status: fixed. It was what was left of [transport-25](transport-25.md).
 
-**How it showed.** One connection that sent 250,000 frames of one byte, on streams that were left unread, took 41 MB. A full window would take about 130 MB (calculated), and strangers may have 64 connections.
+**How it showed.** One connection that sent 250,000 frames of one byte, on streams that were left unread, took 41 MB. A full window would take about 130 MB (calculated), and strangers could have 64 connections. A guide could lead any node or client to dial QUIC, which with narrow windows still came to about 180 MB.
 
 **Cause.** QUIC's window counts bytes, and the library keeps each frame apart.
 
-**Fix.** Connections that a node dials now have a window of 64 KB and 16 places, which bounds them at about 180 MB. So a node that does not listen on QUIC is safe. For those that it accepts, libp2p lets us neither set the window nor see the frames. To read every stream at once would not do, since frames behind a gap cannot be read. It needs a QUIC transport of our own, or a library that joins frames.
+**Fix.** QUIC is gone. A host that is told to listen on it refuses to start, and a QUIC address is passed over when a node is dialled.
 
-**Cost.** Replies by QUIC come at 48 KB in each round trip at most.
+We looked for a way to keep it. libp2p lets us set a listener's window only by lending it a transport, and takes one only for the unspecified address. A window small enough to be safe, about 24 KB, would carry 1 MiB in nine seconds at a round trip of 200 ms. To count frames would need a QUIC transport of our own.
 
-**Test.** `TestFramesOfOneByteFromQUICCallersHaveALowBound` in `internal/transport/p2p`, marked as expected to fail. `TestFramesOfOneByteOnQUICConnectionsThatWeDialHaveALowBound` shows the part that is fixed.
+**Cost.** None for a user. Every command takes `host:port` and makes a TCP address of it, so only tests ever listened on QUIC, and only a liar's address could have been dialled by it. Records that name a QUIC address beside a TCP one are as good as before. The benchmark of cold reads no longer has QUIC to compare with.
 
-**Meanwhile.** A stranger can use up the memory of a node that you have given a `quic-v1` address to listen on; keep to TCP addresses, which are the default.
+**Test.** `TestStreamsThatAreLeftUnreadOnQUICTakeLittleMemory` and `TestAQUICAddressIsNotDialled` in `internal/transport/p2p`.

@@ -80,6 +80,9 @@ func listenAddr(s string) (ma.Multiaddr, error) {
 	if err != nil {
 		return nil, err
 	}
+	if needsLibp2p(addr) {
+		return nil, errors.New("a node listens only on a host and a TCP port")
+	}
 	name, rest := ma.SplitFirst(addr)
 	if name.Code() != ma.P_DNS {
 		return addr, nil

@@ -107,7 +107,7 @@ func (h *Host) Suspect(addr ma.Multiaddr) {
 
 // An admission is one connection's place: among the strangers', until it turns out to be a known node's.
 type admission struct {
-	fixedWindow
+	network.NullScope
 	gate            *gate
 	stranger, known flow.Hold
 }

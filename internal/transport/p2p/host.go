@@ -1,4 +1,4 @@
-// Package p2p opens libp2p streams between nodes: over TCP or QUIC, and through
+// Package p2p opens libp2p streams between nodes: over TCP, and through
 // relays and punched holes to nodes behind NAT. Writes do without libp2p where they can.
 //
 // It puts together by hand the parts of libp2p that a node needs. Strangers could
@@ -150,8 +150,7 @@ func (h *Host) assemble() (err error) {
 			}
 		})
 	}
-	key := h.swarm.Peerstore().PrivKey(h.swarm.LocalPeer())
-	err = errors.Join(h.addTCP(up, h.gate), h.addQUIC(key, h.gate), h.addRelaying(up), h.addPunching())
+	err = errors.Join(h.addTCP(up, h.gate), h.addRelaying(up), h.addPunching())
 	if err == nil && h.config.Relay {
 		err = h.addAutoNAT()
 	}
@@ -192,7 +191,7 @@ func (h *Host) newSwarm(identity proof.Secret, dialTimeout time.Duration) (none 
 
 func (h *Host) connected(_ network.Network, c network.Conn) {
 	if a, inbound := c.Scope().(*admission); inbound {
-		a.makesWay(c) // which the portMux has seen to already, if it came by TCP
+		a.makesWay(c) // which the portMux has seen to already, if it came to our port
 		a.identify(keyOfID(c.RemotePeer()))
 	}
 	relayed := func(c network.Conn) bool { return isRelayed(c.RemoteMultiaddr()) }

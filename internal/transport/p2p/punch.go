@@ -20,7 +20,7 @@ import (
 const maxPunches = 16
 
 // A stranger may name only an IP address and a TCP port. The punchGate would not know a name once it had been looked up,
-// a name can stand for many addresses, and for a QUIC address the library sends packets there for seconds.
+// and a name can stand for many addresses.
 var errNotPlain = errors.New("not an IP address and a TCP port")
 
 // addPunching starts libp2p's DCUtR, which replaces a relayed connection with a direct one.

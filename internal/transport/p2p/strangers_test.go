@@ -2,20 +2,19 @@ package p2p
 
 import (
 	"bytes"
+	"fmt"
 	"io"
-	"log/slog"
+	"net"
 	"runtime"
+	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/proto"
 	ma "github.com/multiformats/go-multiaddr"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
-	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -90,52 +89,15 @@ func TestAcceptedStreamsThatAreLeftUnreadTakeLittleMemory(t *testing.T) {
 	}
 }
 
-// QUIC takes in a window for each connection. One address may open a thousand.
+// QUIC's library takes in a window for each connection, and about 170 bytes for each byte that has a frame to itself. So no host takes any.
 func TestStreamsThatAreLeftUnreadOnQUICTakeLittleMemory(t *testing.T) {
-	slow.Test(t)
-	const connections, most = 200, 100 << 20
-	identity := proof.NewSecret()
-	host, err := New(Config{
-		Identity: identity, Listen: []string{"/ip4/127.0.0.1/udp/0/quic-v1"}, MaxConnections: 1000,
-		Accept:   func(proof.Key, ma.Multiaddr, wire.Class, Stream) {},
-		Bypassed: func(proof.Key) {}, Counters: new(flow.Counters), Log: slog.New(slog.DiscardHandler),
-	})
-	must(t, err)
-	defer host.Close()
-	victim, junk := proof.Contact{ID: identity.Key(), Addrs: host.Addrs()}, make([]byte, 1<<20)
-
-	var sending sync.WaitGroup
-	var taken atomic.Int64
-	for range connections {
-		stranger, _ := startPeer(t, proof.NewSecret())
-		for range 2 {
-			s, err := stranger.Open(victim, wire.Read)
-			if err != nil {
-				break
-			}
-			sending.Go(func() {
-				s.SetWriteDeadline(time.Now().Add(2 * time.Second))
-				n, _ := s.Write(junk)
-				taken.Add(int64(n))
-			})
-		}
+	h, err := New(Config{Identity: proof.NewSecret(), Listen: []string{"/ip4/127.0.0.1/udp/0/quic-v1"}, MaxConnections: 1000})
+	if err == nil {
+		h.Close()
 	}
-	if sending.Wait(); taken.Load() > most && host.Connections() == connections {
-		t.Errorf("%d connections of a stranger's hold %d MiB", connections, taken.Load()>>20)
+	if err == nil || !strings.Contains(err.Error(), "TCP port") {
+		t.Errorf("a host that is to listen on QUIC says: %v", err)
 	}
-}
-
-// startOnQUIC starts a host that listens on QUIC alone, and hands its streams to accept.
-func startOnQUIC(t *testing.T, accept func(Stream)) (*Host, proof.Contact) {
-	identity := proof.NewSecret()
-	h, err := New(Config{
-		Identity: identity, Listen: []string{"/ip4/127.0.0.1/udp/0/quic-v1"}, MaxConnections: 1000,
-		Accept:   func(_ proof.Key, _ ma.Multiaddr, _ wire.Class, s Stream) { accept(s) },
-		Bypassed: func(proof.Key) {}, Counters: new(flow.Counters), Log: slog.New(slog.DiscardHandler),
-	})
-	must(t, err)
-	t.Cleanup(func() { h.Close() })
-	return h, proof.Contact{ID: identity.Key(), Addrs: h.Addrs()}
 }
 
 func echo(s Stream) { go io.Copy(s, s) }
@@ -152,27 +114,21 @@ func echoes(from *Host, to proof.Contact) error {
 	return err
 }
 
-// Any node can be made to dial QUIC, by a guide that names such addresses.
-func TestIdleQUICConnectionsMakeWayInBothDirections(t *testing.T) {
-	slow.Test(t)
-	for _, direction := range []string{"in", "out"} {
-		victim, at := startOnQUIC(t, echo)
-		connect := func() error {
-			stranger, there := startOnQUIC(t, echo)
-			if direction == "in" {
-				return echoes(stranger, at)
-			}
-			return echoes(victim, there)
-		}
-		for range maxQUICConnections + 20 {
-			connect()
-		}
-		time.Sleep(time.Second)
-		if err := connect(); err != nil {
-			t.Errorf("%s: a newcomer is told: %v", direction, err)
-		}
-		eventually(t, "the connections are few", func() bool { return victim.Connections() <= maxQUICConnections })
+// A guide may name such an address, and the other end could then send as much as a caller could.
+func TestAQUICAddressIsNotDialled(t *testing.T) {
+	stranger, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	must(t, err)
+	defer stranger.Close()
+	addr := fmt.Sprintf("/ip4/127.0.0.1/udp/%d/quic-v1", stranger.LocalAddr().(*net.UDPAddr).Port)
+	reader, _ := startHost(t, Config{})
+	reader.Open(proof.Contact{ID: proof.NewSecret().Key(), Addrs: []string{addr}}, wire.Read)
+	stranger.SetDeadline(time.Now().Add(50 * time.Millisecond))
+	if _, _, err := stranger.ReadFrom(make([]byte, 1)); err == nil {
+		t.Error("it has been dialled")
 	}
+
+	server, id := startHost(t, Config{Listen: []string{"/ip4/127.0.0.1/tcp/0"}})
+	must(t, echoes(reader, proof.Contact{ID: id, Addrs: append([]string{addr}, server.Addrs()...)}))
 }
 
 // A stream that names no protocol, or names one of libp2p's and then says nothing, has a goroutine that waits for it.
@@ -201,61 +157,4 @@ func TestSilentStreamsAreFewAndMakeWay(t *testing.T) {
 	})
 	reader, _ := startHost(t, Config{})
 	must(t, echoes(reader, victim))
-}
-
-// trickle sends one byte at a time on many streams, so that each byte has a frame to itself, until no more are taken.
-func trickle(t *testing.T, from *Host, to proof.Contact) {
-	var streams []Stream
-	for range 250 {
-		s, err := from.Open(to, wire.Read)
-		must(t, err)
-		streams = append(streams, s)
-	}
-	for range 1000 {
-		for _, s := range streams {
-			s.SetWriteDeadline(time.Now().Add(time.Second))
-			if _, err := s.Write([]byte{1}); err != nil {
-				return
-			}
-		}
-		time.Sleep(2 * time.Millisecond)
-	}
-}
-
-func liveHeap() int64 {
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.GC() // which empties the pools of buffers
-	runtime.ReadMemStats(&stats)
-	return int64(stats.HeapAlloc)
-}
-
-// heldByTrickle returns the memory that a stranger's one connection can be made to take, whichever end has dialled.
-func heldByTrickle(t *testing.T, victimDials bool) int64 {
-	victim, at := startOnQUIC(t, func(Stream) {})
-	stranger, there := startOnQUIC(t, echo)
-	if victimDials {
-		must(t, echoes(victim, there))
-	}
-	before := liveHeap()
-	trickle(t, stranger, at)
-	return liveHeap() - before
-}
-
-// Any node can be made to dial QUIC.
-func TestFramesOfOneByteOnQUICConnectionsThatWeDialHaveALowBound(t *testing.T) {
-	slow.Test(t)
-	if held := maxQUICDialled * heldByTrickle(t, true); held > 256<<20 {
-		t.Errorf("%d such connections would hold %d MiB", maxQUICDialled, held>>20)
-	}
-}
-
-func TestFramesOfOneByteFromQUICCallersHaveALowBound(t *testing.T) {
-	slow.Test(t)
-	if knownbug.OpenTimed(t, "transport-46") {
-		return
-	}
-	if held := maxQUICConnections * heldByTrickle(t, false); held > 256<<20 {
-		t.Errorf("%d such connections would hold %d MiB", maxQUICConnections, held>>20)
-	}
 }
