@@ -59,8 +59,8 @@ const (
 	// undoes three such steps: the bursts of readers leave gaps, and only a queue that stands shows a full line.
 	ceilingStep = 1.09
 	// Under a declared limit the short replies to strangers may have half of it, and those to known nodes
-	// an eighth. A head or a refusal takes shortReplyBytes on the wire.
-	shortReplyBytes = 256
+	// an eighth. A head or a refusal takes ShortReplyBytes on the wire.
+	ShortReplyBytes = 256
 )
 
 // A Flight is what a caller says of some packets that were sent to it back to back. It may lie.
@@ -130,7 +130,7 @@ func NewShaper(bytesPerSecond int64) *Shaper {
 // Declare changes the limit.
 func (s *Shaper) Declare(bytesPerSecond int64) {
 	d := &declaration{bytesPerSecond: float64(bytesPerSecond)}
-	if replies := d.bytesPerSecond / shortReplyBytes; replies > 0 {
+	if replies := d.bytesPerSecond / ShortReplyBytes; replies > 0 {
 		d.strangers, d.known = NewFairBucket(replies/2, max(replies/4, 8)), NewFairBucket(replies/8, max(replies/4, 8))
 	}
 	s.declared.Store(d)
@@ -180,7 +180,7 @@ func (s *Shaper) isFull(now time.Time) bool {
 
 // Replied notes that a reply for which MayReply has made room was not so short. It counts as several.
 func (s *Shaper) Replied(now time.Time, a Account, bytes int) {
-	d, more := s.declared.Load(), float64(min(bytes, proofBytes))/shortReplyBytes-1
+	d, more := s.declared.Load(), float64(min(bytes, proofBytes))/ShortReplyBytes-1
 	if more <= 0 {
 		return
 	}
@@ -231,7 +231,7 @@ func (s *Shaper) rate(now time.Time) float64 {
 	if rate != s.whole.Rate {
 		s.whole.Level(now)
 		s.whole.Rate, s.whole.Burst = rate, rate*routerQueue.Seconds()
-		s.strangers.Resize(rate/shortReplyBytes/3, max(rate/shortReplyBytes/2, 8))
+		s.strangers.Resize(rate/ShortReplyBytes/3, max(rate/ShortReplyBytes/2, 8))
 		for i := range s.guarantees {
 			s.guarantees[i].Rate = rate * guaranteedShare
 		}

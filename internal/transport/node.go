@@ -182,7 +182,7 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 	n.streams = flow.NewPool(int(wire.Classes) + c.MaxConnections)
 	host := p2p.Config{
 		Identity: c.Identity, Listen: c.Listen, MaxConnections: c.MaxConnections, Log: n.log, Counters: &n.counters,
-		Accept: n.accept, Bypassed: n.retirePipelines, Relay: c.Relays != nil, Knows: c.Knows,
+		Accept: n.accept, Bypassed: n.retirePipelines, Relay: c.Relays != nil, Knows: c.Knows, MayReply: n.uplink.mayReply,
 	}
 	if c.MaxBytesPerSecond > 0 || c.Landmarks != nil {
 		host.RelayDelay = n.uplink.relay

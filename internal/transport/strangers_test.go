@@ -2,16 +2,21 @@ package transport
 
 import (
 	"bytes"
+	"crypto/tls"
+	"encoding/binary"
 	"io"
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/libp2p/go-libp2p/core/crypto"
+	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
 	ma "github.com/multiformats/go-multiaddr"
 
 	"lanternpost.org/lanternpost/internal/base/slow"
@@ -164,5 +169,84 @@ func TestAWriterThatHasJustRunOutOfCreditComesBeforeAFloodOfManyIdentities(t *te
 		if granted > 60*560 {
 			t.Errorf("the flood got %d turns in a minute", granted)
 		}
+	}
+}
+
+// A countingConn counts what it is sent.
+type countingConn struct {
+	net.Conn
+	got *atomic.Int64
+}
+
+func (c countingConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	c.got.Add(int64(n))
+	return n, err
+}
+
+const firstName = "\x13/multistream/1.0.0\n"
+
+// secure takes a connection through libp2p's handshake, after which it carries yamux's frames.
+func secure(t *testing.T, c net.Conn) net.Conn {
+	const opening = firstName + "\x0b/tls/1.0.0\n"
+	io.WriteString(c, opening)
+	io.ReadFull(c, make([]byte, len(opening)))
+	key, _, err := crypto.GenerateEd25519Key(nil)
+	must(t, err)
+	identity, err := libp2ptls.NewIdentity(key)
+	must(t, err)
+	config, _ := identity.ConfigForPeer("")
+	config.NextProtos = []string{"/yamux/1.0.0"}
+	return tls.Client(c, config)
+}
+
+// None of these is a request, and libp2p answers each by itself.
+func TestWhatLibp2pAnswersByItselfKeepsToTheLimitOnBandwidth(t *testing.T) {
+	slow.Test(t)
+	const limit, period = 100_000, 2 * time.Second
+	const data, ping, opens, resets = 0, 2, 1, 8
+	frame := func(kind, flags byte, stream uint32, body string) []byte {
+		header := binary.BigEndian.AppendUint32([]byte{0, kind, 0, flags}, stream)
+		return append(binary.BigEndian.AppendUint32(header, uint32(len(body))), body...)
+	}
+	streams := func(names string) func(uint32) []byte {
+		return func(i uint32) []byte {
+			return append(frame(data, opens, 2*i+101, firstName+names), frame(data, resets, 2*i+1, "")...)
+		}
+	}
+	unknown := strings.Repeat("\x02x\n", 75)
+	for name, next := range map[string]func(i uint32) []byte{
+		"pings":             func(uint32) []byte { return bytes.Repeat(frame(ping, opens, 0, ""), 20) },
+		"identify":          streams("\x0f/ipfs/id/1.0.0\n"),
+		"unknown protocols": streams(unknown),
+		"unknown ciphers":   func(uint32) []byte { return []byte(unknown) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := start(t, Config{Listen: []string{anyTCP}, MaxBytesPerSecond: limit, Relays: func() []proof.Contact { return nil }}, library)
+			addr, _ := tcpAddr(s.Addrs()[0])
+			c, err := net.Dial("tcp", addr.String())
+			must(t, err)
+			defer c.Close()
+			c.SetDeadline(time.Now().Add(period))
+			var got atomic.Int64
+			if c = (countingConn{c, &got}); name == "unknown ciphers" {
+				io.WriteString(c, firstName)
+			} else {
+				c = secure(t, c)
+			}
+			go func() {
+				for i, err := uint32(0), error(nil); err == nil; i++ {
+					if _, err = c.Write(next(i)); i%16 == 0 {
+						time.Sleep(time.Millisecond)
+					}
+				}
+			}()
+			io.Copy(io.Discard, c)
+			rate := float64(got.Load()) / period.Seconds()
+			if t.Logf("it sends %.0f kB a second", rate/1000); rate > limit {
+				t.Errorf("that is %.1f times its limit", rate/limit)
+			}
+			must(t, fetch(start(t, Config{StreamsOnly: true}, nil), contact(s), 1000))
+		})
 	}
 }

@@ -247,6 +247,22 @@ func (u *uplink) relay(bytes int) time.Duration {
 	return min(wait, bandwidthPoll) // since a charge may be taken back
 }
 
+// mayReply reports whether a declared limit leaves room for a short reply of libp2p's own, and if so charges for it.
+// A known node has a second account for those. A relay opens a stream for any stranger, and that must not cost it its heartbeats.
+func (u *uplink) mayReply(a flow.Account) bool {
+	now := time.Now()
+	if a.Known {
+		a.ID[0] = ^a.ID[0]
+	}
+	if !u.shaper.MayReply(now, a) {
+		return false
+	}
+	if u.shaper.Declared() {
+		u.shaper.Spend(now, flow.ShortReplyBytes)
+	}
+	return true
+}
+
 // LineSpeed returns the bytes a second at which the node's uplink is full, while the node itself finds it so, or zero.
 func (n *Node) LineSpeed() float64 { return n.uplink.shaper.Measured(time.Now()) }
 

@@ -48,6 +48,7 @@ type gate struct {
 	newStreams  *flow.Pool
 	handshakes  *flow.FairBucket
 	knows       func(proof.Key) bool
+	mayReply    func(flow.Account) bool // nil if there is no limit
 	counters    *flow.Counters
 }
 

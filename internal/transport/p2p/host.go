@@ -69,6 +69,9 @@ type Config struct {
 	// Bypassed is told that new streams to a node need no longer cross a relay.
 	Bypassed func(proof.Key)
 
+	// MayReply, if set, reports whether there is room for a short reply that libp2p sends by itself. If there is, that reply counts as sent.
+	MayReply func(flow.Account) bool
+
 	// Relay makes the host carry streams for nodes behind NAT.
 	Relay bool
 	// RelayDelay, if set, says how long so many bytes must wait to be carried; after that it is asked again.
@@ -130,6 +133,7 @@ func (h *Host) assemble() (err error) {
 		return err
 	}
 	h.gate = newGate(affordable(h.config.MaxConnections), h.config.Knows, h.config.Counters)
+	h.gate.mayReply = h.config.MayReply
 	h.dials = newDialLimiter(affordableDials())
 	var up transport.Upgrader
 	if h.libp2p, up, err = h.newSwarm(h.config.Identity, dialTimeout); err != nil {
@@ -186,7 +190,7 @@ func (h *Host) newSwarm(identity proof.Secret, dialTimeout time.Duration) (none 
 	}
 	muxers := []upgrader.StreamMuxer{{ID: yamux.ID, Muxer: newMuxer(h.gate)}}
 	up, err := upgrader.New([]sec.SecureTransport{security}, muxers, nil, h.gate, nil, upgrader.WithAcceptTimeout(dialTimeout))
-	return bareHost{blankhost.NewBlankHost(s, blankhost.WithEventBus(bus)), s}, up, err
+	return bareHost{blankhost.NewBlankHost(s, blankhost.WithEventBus(bus)), s}, strictUpgrader{up}, err
 }
 
 func (h *Host) connected(_ network.Network, c network.Conn) {
@@ -277,10 +281,18 @@ func (h *Host) Open(to proof.Contact, class wire.Class) (Stream, error) {
 // maxNamesBytes is several times what it takes to name a protocol.
 const maxNamesBytes = 256
 
-// A negotiation is a stream of which only the start can be read.
+// A negotiation is a stream of which only the start can be read, and on which only one name is answered.
 type negotiation struct {
 	io.WriteCloser
 	io.Reader
+	writes int
+}
+
+func (n *negotiation) Write(b []byte) (int, error) {
+	if n.writes++; n.writes > 2 { // the first is a greeting
+		return 0, errAtLimit
+	}
+	return n.WriteCloser.Write(b)
 }
 
 // negotiate learns what a new stream is for, and hands it on. The stream has a place for as long as that takes,
@@ -300,7 +312,7 @@ func (h *Host) negotiate(s network.Stream) {
 	})
 
 	s.SetDeadline(time.Now().Add(dialTimeout))
-	id, handle, err := h.libp2p.Mux().Negotiate(negotiation{s, io.LimitReader(s, maxNamesBytes)})
+	id, handle, err := h.libp2p.Mux().Negotiate(&negotiation{WriteCloser: s, Reader: io.LimitReader(s, maxNamesBytes)})
 	s.SetDeadline(time.Time{})
 	if err != nil || handle(id, s) != nil {
 		s.Reset()

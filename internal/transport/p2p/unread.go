@@ -34,7 +34,11 @@ const (
 	frameHeaderBytes = 12
 	dataFrame        = 0
 	windowFrame      = 1
-	opensStream      = 1
+	pingFrame        = 2
+	opensStream      = 1 // which on a ping asks for an answer
+
+	// repliesPerStream is how many short replies it takes to accept a stream, agree on its protocol, answer libp2p's own question and end it.
+	repliesPerStream = 2
 )
 
 // A meteredConn is a connection beneath yamux. It knows what the streams that the other end has opened hold unread.
@@ -46,6 +50,7 @@ type meteredConn struct {
 	header  []byte
 	payload uint32 // bytes that are left of the present frame
 	stream  uint32 // which they are for
+	replies int    // that the frames so far call for, and that have yet to be allowed
 
 	mu      sync.Mutex
 	unread  map[uint32]*backlog // nil once the connection is closed
@@ -69,19 +74,36 @@ func (g *gate) meter(c net.Conn) *meteredConn {
 	return m
 }
 
-// Read waits until there is room for what the streams hold already.
+// Read waits until there is room for what the streams hold already, and then for the replies that new frames call for.
 func (m *meteredConn) Read(b []byte) (int, error) {
-	for began := time.Now(); !m.makeRoom(); time.Sleep(unreadPoll) {
-		if time.Since(began) > dialTimeout {
-			m.gate.counters.Count(flow.NoMemory)
-			return 0, errAtLimit
-		}
+	if !m.await(m.makeRoom, flow.NoMemory) {
+		return 0, errAtLimit
 	}
 	n, err := m.Conn.Read(b)
 	if !m.count(b[:n]) {
 		return 0, errAtLimit
 	}
+	for ; m.replies > 0; m.replies-- {
+		if !m.await(m.mayReply, flow.OverLimit) {
+			return 0, errAtLimit
+		}
+	}
 	return n, err
+}
+
+// await reports whether there is room within dialTimeout.
+func (m *meteredConn) await(room func() bool, lack flow.Cause) bool {
+	for began := time.Now(); !room(); time.Sleep(unreadPoll) {
+		if time.Since(began) > dialTimeout {
+			m.gate.counters.Count(lack)
+			return false
+		}
+	}
+	return true
+}
+
+func (m *meteredConn) mayReply() bool {
+	return m.gate.mayReply == nil || m.gate.mayReply(m.hold.Account)
 }
 
 func (m *meteredConn) makeRoom() bool {
@@ -142,6 +164,10 @@ func (m *meteredConn) beginFrame(header []byte) bool {
 			return false
 		}
 		m.unread[m.stream] = new(backlog)
+		m.replies += repliesPerStream
+	}
+	if kind == pingFrame && flags&opensStream != 0 {
+		m.replies++
 	}
 	if m.payload > 0 {
 		m.add(0, frameOverheadBytes)

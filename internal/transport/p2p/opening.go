@@ -1,0 +1,62 @@
+package p2p
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/transport"
+	manet "github.com/multiformats/go-multiaddr/net"
+)
+
+// opening is what both ends of a connection say before their TLS handshake. libp2p
+// would turn down any number of other proposals, each with a packet that nothing counts.
+const opening = "\x13/multistream/1.0.0\n\x0b/tls/1.0.0\n"
+
+var errOpening = errors.New("the other end does not offer TLS")
+
+// A strictUpgrader ends any connection that has another opening.
+type strictUpgrader struct{ transport.Upgrader }
+
+func (u strictUpgrader) Upgrade(ctx context.Context, t transport.Transport, c manet.Conn, dir network.Direction, id peer.ID, scope network.ConnManagementScope) (transport.CapableConn, error) {
+	return u.Upgrader.Upgrade(ctx, t, &strictConn{c, opening}, dir, id, scope)
+}
+
+func (u strictUpgrader) UpgradeGatedMaListener(t transport.Transport, l transport.GatedMaListener) transport.Listener {
+	return u.Upgrader.UpgradeGatedMaListener(t, strictListener{l})
+}
+
+type strictListener struct{ transport.GatedMaListener }
+
+func (l strictListener) Accept() (manet.Conn, network.ConnManagementScope, error) {
+	c, scope, err := l.GatedMaListener.Accept()
+	if err != nil {
+		return nil, nil, err
+	}
+	return &strictConn{c, opening}, scope, nil
+}
+
+type strictConn struct {
+	manet.Conn
+	due string // the rest of the opening
+}
+
+func (c *strictConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	rest, ok := strings.CutPrefix(c.due, string(b[:min(n, len(c.due))]))
+	if !ok {
+		return 0, errOpening
+	}
+	c.due = rest
+	return n, err
+}
+
+// Stat passes on that a connection is relayed, and so is limited.
+func (c *strictConn) Stat() network.ConnStats {
+	if inner, ok := c.Conn.(network.ConnStat); ok {
+		return inner.Stat()
+	}
+	return network.ConnStats{}
+}
