@@ -8,6 +8,6 @@ Status: fixed. It was what was left of [transport-15](transport-15.md).
 
 **Fix.** We lift the library's limits and keep our own, over libp2p's connections and direct ones alike. It has room for 1,024 dials, and beyond that the oldest is given up for a new one once it has had a second. Relays are dialled side by side. Each caller looks up its own names. The pool drops the address that was named longest ago.
 
-**Cost.** While over 1,024 dials are wanted, one that needs more than a second can fail, and a new one waits a second for each 1,024 ahead of it. A process with under 8,192 descriptors has room for fewer. The program sets `LIBP2P_SWARM_FD_LIMIT` in its own environment, and no longer dials `/dnsaddr` addresses, which none of our nodes announces.
+**Cost.** While over 1,024 dials are wanted, one that needs more than a second can fail ([transport-48](transport-48.md)), and a new one waits about a second for each 768 ahead of it. A process with under 8,192 descriptors has room for fewer. The program sets `LIBP2P_SWARM_FD_LIMIT` in its own environment, and no longer dials `/dnsaddr` addresses, which none of our nodes announces.
 
 **Test.** `TestManyFalseAddressesDoNotHoldUpAStreamToTheRightOne` in `internal/transport`, and the four tests of `dials_test.go` in `internal/transport/p2p`, such as `TestAMuteRelayDoesNotHoldUpTheTrueOne`.

@@ -33,13 +33,15 @@ const (
 
 // A dialLimiter bounds the dials that are under way. When there is no room, the oldest is
 // given up for a new one, if it has had dialGrace. Otherwise a dial may take as long as it is allowed.
+// A quarter of the dials are never given up, or on a slow line each new try would end another that was about to succeed.
 type dialLimiter struct {
 	places chan struct{} // has an element for each dial
+	spared chan struct{} // and this for each that will not be given up
 	yields chan struct{} // on which a dial offers its place
 }
 
 func newDialLimiter(most int) dialLimiter {
-	return dialLimiter{make(chan struct{}, most), make(chan struct{})}
+	return dialLimiter{make(chan struct{}, most), make(chan struct{}, most/4), make(chan struct{})}
 }
 
 // limited runs dial once there is room for it.
@@ -69,8 +71,15 @@ func (l dialLimiter) hold(ctx context.Context) {
 	case <-time.After(dialGrace):
 	case <-ctx.Done():
 	}
+	yields := l.yields
 	select {
-	case l.yields <- struct{}{}:
+	case l.spared <- struct{}{}:
+		defer func() { <-l.spared }()
+		yields = nil
+	default:
+	}
+	select {
+	case yields <- struct{}{}:
 	case <-ctx.Done():
 		<-l.places
 	}

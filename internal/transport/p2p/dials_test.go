@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,6 +43,38 @@ func TestTheOldestDialMakesWayOnlyWhenThereIsNoRoom(t *testing.T) {
 		dials.Wait()
 		if synctest.Wait(); len(limiter.places) > 0 {
 			t.Error("a place was not given back")
+		}
+	})
+}
+
+// On a slow line every true dial takes longer than dialGrace. Those that are given up are made again, and must not end the rest in turn.
+func TestSlowDialsAllSucceedInTheEndThoughThereAreMoreThanThereIsRoomFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const room, needs, redial = 32, 3 * dialGrace / 2, 200 * time.Millisecond
+		limiter, began := newDialLimiter(room), time.Now()
+		var callers sync.WaitGroup
+		var failed atomic.Int32
+		for range 2 * room {
+			callers.Go(func() {
+				for ; time.Since(began) < 10*time.Second; time.Sleep(redial) {
+					ctx, cancel := context.WithTimeout(t.Context(), dialTimeout)
+					_, err := limited(ctx, limiter, func(ctx context.Context) (any, error) {
+						select {
+						case <-time.After(needs):
+						case <-ctx.Done():
+						}
+						return nil, ctx.Err()
+					})
+					if cancel(); err == nil {
+						return
+					}
+				}
+				failed.Add(1)
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		if callers.Wait(); failed.Load() > 0 {
+			t.Errorf("%d of %d callers have no connection after ten seconds", failed.Load(), 2*room)
 		}
 	})
 }

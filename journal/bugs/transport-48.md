@@ -1,0 +1,13 @@
+# transport-48: Slow dials ended each other for as long as more were wanted than there was room for
+
+Status: fixed. It came with the fix for [transport-24](transport-24.md).
+
+**How it showed.** In a test of the limiter, there was room for 32 dials, as in a process with 256 descriptors. Then 64 callers dialled true addresses, which took a second and a half, and tried again when they failed. After ten seconds half of them still had no connection.
+
+**Cause.** A dial that has had a second is given up for a new one. Its caller tries again, and that ends another dial, which was about to succeed.
+
+**Fix.** A quarter of the dials are spared, and may take as long as any dial is allowed. So some always succeed, and the demand falls until there is room for all.
+
+**Cost.** Mute addresses can hold that quarter for their 5 s, so a flood of them is worked off about a fifth more slowly.
+
+**Test.** `TestSlowDialsAllSucceedInTheEndThoughThereAreMoreThanThereIsRoomFor` in `internal/transport/p2p`.
