@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** The server reads an unwanted body only when the reply begins. After a read of over 10 s the request's deadline has passed, and the caller has one second to send the rest. If it misses that, the server closes a socket with unread bytes, and the kernel's reset throws away the end of the reply.
 
-**Fix.** The body of a GET or a HEAD is read and dropped before the request is handled. A caller that is late with it gets the status 408.
+**Fix.** The body of a GET or a HEAD is read and dropped before the request is handled. A caller that is late with it gets the status 408. An independent review found that every block and file is sent with its `Content-Length`, so a client sees an error when one is cut short. It found no way for the bytes to change once they have been checked.
 
 **Cost.** None.
 

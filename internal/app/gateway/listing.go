@@ -69,6 +69,9 @@ func (l *listing) finish(err error) error {
 		l.start()
 		listingPage.ExecuteTemplate(l.w, "foot", nil)
 	case l.started:
+		// A browser shows whatever has come, and in HTTP/1.0 nothing else tells a broken reply from a whole one.
+		l.add(row{Name: "This list was cut short, because the network did not serve the rest. Try again."})
+		http.NewResponseController(l.w).Flush()
 		panic(http.ErrAbortHandler)
 	}
 	return err
