@@ -10,4 +10,4 @@ Status: fixed.
 
 **Cost.** CometBFT offers no way to its log, so the steward reads one private field by reflection. Every test of consensus fails if a later version renames it.
 
-**Test.** `TestAStewardThatCannotListItsLogSaysSoAndDoesNotCrash` in `internal/steward/comet`.
+**Test.** `TestAStewardThatCannotListItsLogSaysSoAndDoesNotCrash` and `TestAStewardKeepsItsLockWhenItsLogIsRotated` in `internal/steward/comet`.

@@ -29,8 +29,9 @@ type halter struct {
 	fail    func(error)
 	syncing atomic.Bool // only the goroutine that fetches old blocks writes now
 
-	rounds *consensus.State
-	log    atomic.Pointer[autofile.Group] // of the messages of consensus, once that has started
+	rounds  *consensus.State
+	logPath string
+	log     atomic.Pointer[autofile.Group] // of the messages of consensus, once that has started
 }
 
 // check passes on the outcome of a write. But if that would make CometBFT panic
@@ -68,32 +69,36 @@ func (h *halter) guard(n *node.Node) {
 }
 
 func (r *guardedReactor) Start() error {
-	r.attempt(!r.WaitSync(), r.Reactor.Start)
+	r.attempt(!r.WaitSync(), r.rounds.GetLastHeight(), r.Reactor.Start)
 	return nil // so that the node is stopped in the usual way, and frees its port
 }
 
 func (r *guardedReactor) SwitchToConsensus(s state.State, skipWAL bool) {
 	r.syncing.Store(false)
-	r.attempt(true, func() error {
+	r.attempt(true, s.LastBlockHeight, func() error {
 		r.Reactor.SwitchToConsensus(s, skipWAL)
 		return nil
 	})
 }
 
-// attempt calls start, which begins consensus itself unless old blocks are to be fetched first.
-func (r *guardedReactor) attempt(begins bool, start func() error) {
+// attempt calls start, which begins consensus itself after a block, unless old blocks are to be fetched first.
+func (r *guardedReactor) attempt(begins bool, after int64, start func() error) {
 	halt := func(cause any) {
 		r.broken.Store(true)
 		r.fail(fmt.Errorf("%w: %.300v", errHalted, fmt.Sprint(cause))) // CometBFT appends its whole state
-	}
-	if begins {
-		defer r.adoptLog(r.rounds)
 	}
 	defer func() {
 		if cause := recover(); cause != nil {
 			halt(cause)
 		}
 	}()
+	if begins {
+		if err := beginLog(r.logPath, after); err != nil {
+			halt(err)
+			return
+		}
+		defer r.adoptLog(r.rounds)
+	}
 	if err := start(); err != nil {
 		halt(err)
 	}

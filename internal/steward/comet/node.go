@@ -52,7 +52,7 @@ func (e *Engine) replay(ctx context.Context, d *disk, app abci.Application, fail
 	n, err := node.NewNodeWithContext(ctx, settings, signer, &p2p.NodeKey{PrivKey: privateKey(e.linkSecret())},
 		proxy.NewConnSyncLocalClientCreator(app),
 		func() (*types.GenesisDoc, error) { return genesisDoc(e.Verifier.Genesis()), nil },
-		d.provide, node.DefaultMetricsProvider(settings.Instrumentation), logger{e.Log, fail},
+		d.provide, node.DefaultMetricsProvider(settings.Instrumentation), logger{e.Log, fail, func() { e.screenProposal(signer.rounds) }},
 		node.CustomReactors(map[string]p2p.Reactor{"EVIDENCE": newEvidenceSink()}), d.guard, e.fetchWarily)
 	if err != nil {
 		return nil, fmt.Errorf("open consensus: %w", err)
@@ -62,7 +62,7 @@ func (e *Engine) replay(ctx context.Context, d *disk, app abci.Application, fail
 		return nil, fmt.Errorf("open consensus: %w", err)
 	}
 	signer.rounds = env.ConsensusState.(*consensus.State)
-	d.rounds = signer.rounds
+	d.rounds, d.logPath = signer.rounds, settings.Consensus.WalFile()
 	return &running{n, e, signer.rounds, signer}, nil
 }
 
@@ -192,16 +192,22 @@ func (n *running) hangUp(steward proof.Key) {
 }
 
 // A logger passes on CometBFT's complaints. Most are routine, such as a lost
-// connection; but a halt of consensus is reported in no other way.
+// connection; but a halt of consensus is reported in no other way, and nor is the arrival of a proposal.
 type logger struct {
-	log  *slog.Logger
-	fail func(error)
+	log      *slog.Logger
+	fail     func(error)
+	proposed func()
 }
 
 func (logger) Debug(string, ...any)           {}
-func (logger) Info(string, ...any)            {}
 func (l logger) Warn(msg string, kv ...any)   { l.log.Debug(msg, kv...) }
-func (l logger) With(kv ...any) cmtlog.Logger { return logger{l.log.With(kv...), l.fail} }
+func (l logger) With(kv ...any) cmtlog.Logger { return logger{l.log.With(kv...), l.fail, l.proposed} }
+
+func (l logger) Info(msg string, _ ...any) {
+	if msg == proposalArrived {
+		l.proposed()
+	}
+}
 
 func (l logger) Error(msg string, kv ...any) {
 	if strings.HasPrefix(msg, "CONSENSUS FAILURE") || slices.ContainsFunc(kv, isLogFailure) {

@@ -1,7 +1,9 @@
 package comet
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -796,5 +798,170 @@ func TestOneStewardsLiesDoNotStopTheLedger(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// nextBlock stops the steward whose turn it is to propose, and returns its seat and a block that it could have made.
+func (q *quartet) nextBlock() (int, *cmtproto.Block) {
+	proposer := q.roundState(0).Validators.Proposer
+	seat := q.net.Genesis.Stewards.Seat(proof.Key(proposer.PubKey.Bytes()))
+	d := q.engines[seat].Load().disk
+	s, err := d.states().Load()
+	if err != nil {
+		q.Fatal(err)
+	}
+	block, err := s.MakeBlock(s.LastBlockHeight+1, nil, d.blocks().LoadSeenCommit(s.LastBlockHeight), nil, proposer.Address)
+	if err != nil {
+		q.Fatal(err)
+	}
+	q.stop[seat]()
+	encoded, _ := block.ToProto()
+	return seat, encoded
+}
+
+// propose shows a steward a block in the given bytes, with the proposer's votes for those if it is to vote.
+func (q *quartet) propose(from, to int, block *cmtproto.Block, encoded []byte, votes bool) {
+	key, chain, rounds := privateKey(q.net.Stewards[from]), chainID(q.net.Genesis), q.engines[to].Load().node.rounds
+	header, _ := types.HeaderFromProto(&block.Header)
+	parts := types.NewPartSetFromData(encoded, types.BlockPartSizeBytes)
+	id := types.BlockID{Hash: header.Hash(), PartSetHeader: parts.Header()}
+	proposal := types.NewProposal(header.Height, 0, -1, id)
+	proposal.Signature, _ = key.Sign(types.ProposalSignBytes(chain, proposal.ToProto()))
+	_ = rounds.SetProposalAndBlock(proposal, nil, parts, "liar") // they are only queued
+	for _, kind := range []cmtproto.SignedMsgType{cmtproto.PrevoteType, cmtproto.PrecommitType} {
+		vote := &types.Vote{Type: kind, Height: header.Height, BlockID: id, Timestamp: header.Time.Add(time.Second), ValidatorAddress: key.PubKey().Address()}
+		vote.ValidatorIndex, _ = rounds.GetRoundState().Validators.GetByAddress(vote.ValidatorAddress)
+		vote.Signature, _ = key.Sign(types.VoteSignBytes(chain, vote.ToProto()))
+		if votes {
+			_, _ = rounds.AddVote(vote, "liar")
+		}
+	}
+}
+
+// padded returns a block with a field that nobody reads, and that its hash does not cover.
+func padded(block *cmtproto.Block) []byte {
+	encoded, _ := block.Marshal()
+	return append(encoded, 15<<3, 1)
+}
+
+// The proposer has a block decided by two others. It shows the third other bytes with the same hash, and never votes again.
+func TestAProposerCannotHaltAStewardWithATwinOfItsBlock(t *testing.T) {
+	slow.Test(t)
+	for name, twin := range map[string]func(*cmtproto.Block) []byte{
+		"padded": padded,
+		"with another round in its commit": func(block *cmtproto.Block) []byte {
+			block.LastCommit.Round++
+			encoded, _ := block.Marshal()
+			return encoded
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			q := settle(t)
+			liar, block := q.nextBlock()
+			victim := (liar + 1) % 4
+			encoded, _ := block.Marshal()
+			q.propose(liar, victim, block, twin(block), false)
+			q.propose(liar, (liar+2)%4, block, encoded, true)
+			q.propose(liar, (liar+3)%4, block, encoded, true)
+			if q.sync(victim, 30*time.Second) != nil {
+				t.Errorf("no block is agreed:%v", q)
+			}
+		})
+	}
+}
+
+// Whoever fetches an old block encodes it anew, and checks the votes against those bytes.
+func TestAProposerCannotHaveABlockDecidedThatNobodyCanFetch(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	q := settle(t)
+	away, block := q.nextBlock()
+	for i := 1; i < 4; i++ {
+		q.propose(away, (away+i)%4, block, padded(block), true)
+	}
+	for range 3 {
+		if q.sync((away+1)%4, time.Minute) != nil {
+			t.Fatalf("no block is agreed:%v", q)
+		}
+	}
+	q.start(away, Config{Dir: q.engines[away].Load().Dir})
+	if q.sync(away, 30*time.Second) != nil {
+		t.Errorf("one that was away does not catch up:%v", q)
+	}
+}
+
+// A steward is killed just after it has saved a block, before its log says so. It is stopped again in the middle of the next.
+func TestAStewardThatIsKilledTwiceKeepsItsLock(t *testing.T) {
+	slow.Test(t)
+	cut := func(log string, last int64) { cutLogBefore(t, log, consensus.EndHeightMessage{Height: last}) }
+	restartWithALock(t, cut, func(string) bool { return true })
+}
+
+// The beginning of the block is in one file of the log, and the lock in the next.
+func TestAStewardKeepsItsLockWhenItsLogIsRotated(t *testing.T) {
+	slow.Test(t)
+	fill := func(log string, _ int64) {
+		file, err := os.ReadFile(log)
+		if err == nil {
+			first := file[:8+binary.BigEndian.Uint32(file[4:])] // a checksum, a length and a message
+			err = os.WriteFile(log, append(bytes.Repeat(first, maxLogFileBytes/len(first)), file...), 0o600)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	restartWithALock(t, fill, func(log string) bool {
+		_, err := os.Stat(log + ".000")
+		return err == nil
+	})
+}
+
+// restartWithALock alters a stopped steward's log. Once that is ready, the steward locks on a block that is not decided, and restarts.
+func restartWithALock(t *testing.T, alter func(log string, last int64), ready func(log string) bool) {
+	t.Parallel()
+	q := settle(t)
+	proposer, block := q.nextBlock()
+	seat, other, away := (proposer+1)%4, (proposer+2)%4, (proposer+3)%4
+	q.stop[seat]()
+	c := q.engines[seat].Load().Config
+	log := c.settings().Consensus.WalFile()
+	alter(log, block.Header.Height-1)
+	q.start(seat, Config{Dir: c.Dir})
+	q.await(seat, func(*Engine) bool { return ready(log) })
+
+	q.stop[away]()
+	q.engines[other].Load().machine.(*mortal).doomed.Store(true)
+	encoded, _ := block.Marshal()
+	q.propose(proposer, seat, block, encoded, true)
+	q.propose(proposer, other, block, encoded, true)
+	q.await(seat, func(*Engine) bool { return q.roundState(seat).LockedBlock != nil })
+	q.stop[seat]()
+	q.stop[other]()
+	q.start(other, Config{Dir: q.engines[other].Load().Dir})
+	q.start(away, Config{Dir: q.engines[away].Load().Dir})
+	q.start(seat, Config{Dir: c.Dir})
+	q.await(seat, func(*Engine) bool { return true })
+	if _, err := os.Stat(filepath.Join(c.Dir, orphanFile)); err == nil {
+		t.Errorf("no disk was damaged, and it has lost its lock:%v", q)
+	}
+	if q.sync(seat, time.Minute) != nil {
+		t.Errorf("no block is agreed:%v", q)
+	}
+}
+
+// cutLogBefore removes a message from CometBFT's log, and all that follow.
+func cutLogBefore(t *testing.T, path string, message consensus.WALMessage) {
+	file, err := os.ReadFile(path)
+	for rest := bytes.NewReader(file); err == nil; {
+		at := len(file) - rest.Len()
+		var m *consensus.TimedWALMessage
+		if m, err = consensus.NewWALDecoder(rest).Decode(); err == nil && m.Msg == message {
+			err = os.Truncate(path, int64(at))
+			break
+		}
+	}
+	if err != nil {
+		t.Fatal(err)
 	}
 }

@@ -49,6 +49,27 @@ func logLeadsTo(path string, last *privval.FilePVLastSignState) (whole bool, err
 	}
 }
 
+// beginLog starts the log afresh after a block, unless it has the end of that block. CometBFT replays only
+// from such an end, and logs none for a block that it has fetched, or had just saved when it was killed.
+func beginLog(path string, after int64) error {
+	log, err := consensus.NewWAL(path)
+	if err != nil {
+		return err
+	}
+	defer log.Group().Head.Close()
+	rest, found, err := log.SearchForEndHeight(after, &consensus.WALSearchOptions{IgnoreDataCorruptionErrors: true})
+	if found {
+		return rest.Close()
+	} else if err != nil {
+		return err
+	}
+	var end bytes.Buffer
+	if err := consensus.NewWALEncoder(&end).Encode(&consensus.TimedWALMessage{Time: time.Now(), Msg: consensus.EndHeightMessage{Height: after}}); err != nil {
+		return err
+	}
+	return os.WriteFile(path, end.Bytes(), 0o600) // CometBFT syncs it before it signs anything
+}
+
 // These are CometBFT's own limits for its log, and how often it checks them.
 const (
 	maxLogFileBytes = 10 << 20
