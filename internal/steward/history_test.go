@@ -1,6 +1,7 @@
 package steward_test
 
 import (
+	"bytes"
 	"errors"
 	"flag"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -384,4 +386,82 @@ func TestTheStewardsClocksLeapOnlyIfThePeersDo(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// "If that many peers and the other steward are all gone for good, start it once with --found."
+func TestFoundEndsTheWaitForPeersThatAreGone(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	n := newNetwork(t)
+	n.start(n.stewards...)
+	other, away, restored := n.stewards[0], n.stewards[2], n.stewards[3]
+	peers := n.join(other, 4)
+	restored.stop()
+	n.wipe(restored)
+	n.advance(peers[0], other, 2)
+	epoch := n.status(other).Epoch
+	away.stop()
+	for _, p := range peers {
+		p.silence()
+	}
+	n.launch(restored)
+	time.Sleep(3 * time.Second)
+	restored.stop()
+
+	n.must(home.MarkUnused(restored.config.Dir))
+	n.start(restored)
+	if now := n.status(restored).Epoch; now < epoch || home.Unused(restored.config.Dir) {
+		t.Errorf("it has gone from epoch %d to %d, or could found another ledger", epoch, now)
+	}
+}
+
+// Consensus starts again from its checkpoint while the steward, which has just been brought up to date, looks at its clock.
+func TestAStewardWhoseLedgerHasGoneBackDoesNotTakeItselfForCaughtUp(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	n := newNetwork(t)
+	n.start(n.stewards...)
+	d := n.stewards[0]
+	n.advance(n.join(d, 4)[0], d, 1)
+	epoch := n.status(d).Epoch
+	d.stop()
+
+	looks, resume, polls := make(chan struct{}), make(chan struct{}), make(chan struct{}, 1)
+	pause := sync.OnceFunc(func() { close(looks); <-resume })
+	d.config.Now = func() time.Time {
+		now := time.Now()
+		if bytes.Contains(debug.Stack(), []byte("catchUp")) {
+			pause()
+		}
+		return now
+	}
+	d.config.WrapCaller = func(c rpc.Caller) rpc.Caller { return startSpy{c, polls} }
+	n.launch(d)
+	<-looks
+	for _, other := range n.stewards[1:] {
+		other.stop()
+	}
+	<-polls
+	log := filepath.Join(d.config.Dir, "consensus", "data", "cs.wal")
+	n.must(os.Rename(log, log+"-lost")) // which halts consensus
+	<-polls
+	close(resume)
+	for start := time.Now(); time.Since(start) < 2*time.Second; time.Sleep(20 * time.Millisecond) {
+		if l, err := call[*wire.Ledger](n.client, d, new(wire.AskLedger)); err == nil && l.Status.Epoch < epoch {
+			t.Fatalf("it was at epoch %d, and answers from epoch %d", epoch, l.Status.Epoch)
+		}
+	}
+}
+
+// A startSpy tells when consensus is about to start.
+type startSpy struct {
+	rpc.Caller
+	polls chan struct{}
+}
+
+func (s startSpy) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+	if m, ok := request.(*wire.AskProgress); ok && m.Starting && len(s.polls) == 0 {
+		s.polls <- struct{}{}
+	}
+	s.Caller.Go(to, request, timeout, done)
 }

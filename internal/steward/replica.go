@@ -172,6 +172,7 @@ func (s *steward) keepLedger() {
 }
 
 func (s *steward) catchUp() error {
+	began := ledger.Query(s.read, func(l *ledger.State) *ledger.State { return l })
 	if err := s.engine.Sync(s.ctx); err != nil {
 		return err
 	}
@@ -180,8 +181,12 @@ func (s *steward) catchUp() error {
 	}
 	s.peerServer.StartListening()
 	s.pruneEpochs()
-	s.replica.caughtUp.Store(true)
-	s.Log.Info("caught up", "block", s.engine.Height(), "epoch", ledger.Query(s.read, (*ledger.State).Status).Epoch)
+	s.read(func(l *ledger.State) {
+		if l == began { // or else consensus has started again meanwhile, from a checkpoint
+			s.replica.caughtUp.Store(true)
+			s.Log.Info("caught up", "block", s.engine.Height(), "epoch", l.Status().Epoch)
+		}
+	})
 	return nil
 }
 

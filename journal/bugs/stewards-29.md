@@ -10,4 +10,4 @@ Status: fixed. What remains is [stewards-24](stewards-24.md).
 
 **Cost.** A restore while another steward is away takes a few seconds longer, and up to half a minute with the public timings. If half of the live peers are gone as well, it waits for them or for the absent steward; docs/operating.md gives the way out.
 
-**Test.** `TestARestoredStewardAndALiarDecideNothingAgainOutOfThePeersHearing` and `TestStartingTogetherEndsTheWaitForADeadSteward` in `internal/steward/comet`, and `TestARestoredStewardVotesWithoutAnotherOnlyOnceThePeersHaveSpoken` in `internal/steward`.
+**Test.** `TestARestoredStewardAndALiarDecideNothingAgainOutOfThePeersHearing` and `TestStartingTogetherEndsTheWaitForADeadSteward` in `internal/steward/comet`, and `TestARestoredStewardVotesWithoutAnotherOnlyOnceThePeersHaveSpoken` and `TestFoundEndsTheWaitForPeersThatAreGone` in `internal/steward`.
