@@ -6,7 +6,7 @@ Status: open. One fix was tried, and let a liar fork the ledger.
 
 **Cause.** The restored steward cannot tell a dead steward from one that is cut off, and has decided that block with its forgotten vote and a liar's.
 
-**Fix.** None. To vote again on the word of the two that answer is [stewards-22](stewards-22.md). They send the same messages in both cases, so no rule can go on in one and wait in the other. An independent review agrees: even to vote only for the block that the two have locked is unsafe, since the absent one may have decided another in a later round that the honest one never saw.
+**Fix.** None. To vote again on the word of the two that answer is [stewards-22](stewards-22.md). They send the same messages in both cases, so no rule can go on in one and wait in the other. An independent review agrees: even to vote only for the block that the two have locked is unsafe, since the absent one may have decided another in a later round that the honest one never saw. A second review agrees too.
 
 **Cost.** None.
 

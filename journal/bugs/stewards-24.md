@@ -2,7 +2,7 @@
 
 Status: open. It has been narrowed by [stewards-29](stewards-29.md), and no fix of the rest is possible.
 
-**How it showed.** Three stewards of four decided a block while the fourth was cut off. Then one of the three was cut off, one lost its folder, and one pretended to have decided nothing. The last two agreed on another block with the fourth. The test has no peers. With peers, it also takes that over half of the live ones have never seen an epoch of the first block, or that the steward came back from a backup.
+**How it showed.** Three stewards of four decided a block while the fourth was cut off. Then one of the three was cut off, one lost its folder, and one pretended to have decided nothing. The last two agreed on another block with the fourth. The test has no peers. With peers, it also takes that over half of the live ones have never seen an epoch of the first block, or that the steward came back from a backup. A steward that has lost only its lock is in the same case if all the stewards start together, as after a power cut.
 
 **Cause.** Nothing that the restored steward can reach shows what it has forgotten. With the liar, that is two bad stewards of four.
 
@@ -12,6 +12,8 @@ Status: open. It has been narrowed by [stewards-29](stewards-29.md), and no fix 
 - An operator's word that the absent steward is really off was to end that wait instead. It proves nothing: a steward that decided the block and then died is really off too, and the liar holds the signed epoch either way. It would give the same fork, after an outage.
 - Time proves nothing either, since a partition can outlast any wait, and so can a liar's silence.
 - A steward that comes back from a backup cannot tell that from a restart. Only a wait at every restart would guard it, and then one dead steward and one restart would stop the ledger for good.
+
+An independent review agrees: a rule can only choose between this bug and a ledger that stops for good when a steward is dead and another loses its disk.
 
 If the first block's epoch ever comes to light, it is reported as an `equivocation`.
 
