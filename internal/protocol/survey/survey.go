@@ -52,7 +52,8 @@ type Coverage struct {
 
 // everyone returns each peer that the ledger counts on, and where they sit. With the ledger out
 // of reach it returns the cohorts that peers show the way to within walk, and those known already.
-// It takes the rest from the directory. A glance does so only if it has met a cohort that nobody shows, and gives up on a long one.
+// It takes the rest from the directory, which a full survey also prefers to older routes that it only remembers.
+// A glance takes it only if it has met a cohort that nobody shows, and gives up on a long one.
 func (s Surveyor) everyone(link rpc.Link, l *ledger, walk time.Duration) roll {
 	if l != nil {
 		if r := l.roster(link); len(r.peers) > 0 {
@@ -62,7 +63,7 @@ func (s Surveyor) everyone(link rpc.Link, l *ledger, walk time.Duration) roll {
 	routes, remembered, broken := s.charters(link, walk)
 	seeds := s.Verifier.Genesis().Seeds
 	r := roll{peers: members(routes, seeds), seats: sample(routes).seating(), remembered: remembered}
-	if r.seats.coversAll() || walk < longWalk && !broken {
+	if r.seats.coversAll() && (walk < longWalk || len(remembered) == 0) || walk < longWalk && !broken {
 		return r
 	} else if walk < longWalk {
 		link = s.within(link, walk)
