@@ -94,6 +94,7 @@ type taker struct {
 	proof.Contact
 	left   []store.Entry
 	taken  []proof.Ref   // that it has been sent, and has not refused
+	unread []proof.Ref   // that it has not been sent, since this peer could not read them
 	waited time.Duration // for it so far
 }
 
@@ -130,6 +131,8 @@ func (r *Repairer) offerBatch(link rpc.Link, t *taker) bool {
 	for _, e := range t.left[:n] {
 		if c, err := r.copyOf(e); err == nil {
 			m.Copies, sent, bytes = append(m.Copies, c), append(sent, e.Ref), bytes+proofBytes+len(c.Bytes)
+		} else {
+			t.unread = append(t.unread, e.Ref)
 		}
 	}
 	rest, asked := max(r.cfg.Pacer.Worked(start, r.cfg.Now()), r.cfg.Pacer.Sent(bytes)), link.Now()

@@ -104,14 +104,17 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 	if after.IsZero() || !prefix.Contains(after.Block) {
 		after, g.covering = before(prefix), route.Charter.Term
 	}
-	entries, err := r.cfg.Store.Scan(prefix, after, wire.MaxHoldings)
+	entries, err := r.cfg.Store.Scan(prefix, after, wire.MaxHoldings+1) // one more shows whether a full page is the last
 	if err != nil {
 		return err
 	}
-	page := entries[:fitting(entries, maxChallengeBytes)]
-	last := len(page) == len(entries) && len(entries) < wire.MaxHoldings
+	page := entries[:min(fitting(entries, maxChallengeBytes), wire.MaxHoldings)]
+	last := len(page) == len(entries)
 	if !last {
 		state.after = page[len(page)-1].Ref
+	}
+	if err := r.waitForRecovered(g, page); err != nil {
+		return err
 	}
 
 	h := &handoff{r: r, link: link, route: route, page: page, ripe: ripe, late: g.age >= r.genesis.Timing.Handover.Std()}
@@ -126,6 +129,7 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 		h.survey()
 	}
 	safe := append(h.challenge(), h.turnedAway()...)
+	h.noteUnread(g)
 	h.fetchAside()
 	defer rpc.Sleep(link, h.rest)
 	if last {
@@ -141,6 +145,7 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 			safe = append(safe, unproven...)
 		}
 	}
+	g.going = g.going || !h.patient && len(safe) > 0
 	return r.drop(link, route, safe, page)
 }
 
@@ -217,7 +222,7 @@ func (r *Repairer) drop(link rpc.Link, route *wire.Route, refs []proof.Ref, page
 			if aside, err := r.cfg.Store.HasBytesAside(ref); err != nil || aside && proven && !e.Held {
 				return err // no receipt has covered them
 			}
-			return cmp.Or(r.dropLateRecord(ref), r.cfg.Store.Remove(ref))
+			return cmp.Or(r.dropLateRecord(ref), r.cfg.Store.SetNote(unreadNote(ref), nil), r.cfg.Store.Remove(ref))
 		})
 		if err != nil && !gone(err) {
 			return fmt.Errorf("release %v: %w", ref, err)

@@ -905,6 +905,68 @@ func TestSweepsThatComeInQuickTurnDoNotUseUpAHoldersWait(t *testing.T) {
 	w.wantHeld(honest, saved)
 }
 
+// Five liars give receipts. The holder cannot read its copy for the whole wait, and the two honest members are away just as it can again.
+func TestAHolderWaitsAfreshWhenItsBytesComeBack(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		w, old := newWorld(t)
+		holder, members, grace := old[0], w.rotate(), w.Genesis.Timing.Release.Std()
+		saved, honest := w.commit("atlas", 1, 100, append(members[:5:5], holder)...), members[5:]
+		holder.disk.FailReads(func(string, int64, int) error { return syscall.EIO })
+		w.run(5*grace, release)
+		if holder.disk.FailReads(nil); restarts {
+			holder.restart()
+		}
+		for _, away := range []bool{true, false} {
+			honest[0].dead, honest[1].dead = away, away
+			w.run(grace/2, release)
+		}
+		holder.wantProofs(0)
+		w.wantHeld(honest, saved)
+	}
+}
+
+// One member takes no copy, and another copy of the holder's stays unreadable.
+func TestAnUnreadableCopyHoldsUpTheReleaseOfNoOther(t *testing.T) {
+	w, old := newWorld(t)
+	holder, members := old[0], w.rotate()
+	w.commit("atlas", 1, 5000, holder)
+	w.commit("letter", 1, 100, holder)
+	holder.disk.FailReads(func(_ string, _ int64, n int) error {
+		if n >= 5000 {
+			return syscall.EIO
+		}
+		return nil
+	})
+	refuseOffers(members[:1])
+	w.run(5*w.Genesis.Timing.Release.Std(), release)
+	holder.wantProofs(1)
+}
+
+// With the public timers, a liar takes no copy, and restarts so that the term changes after every few pages.
+func TestALiarWhoBringsAboutNewTermsCostsAHolderOnlyOneWait(t *testing.T) {
+	releaseWithinAnHourOfTheGrace(t, 2*wire.MaxHoldings+1, true)
+}
+
+func TestAHoldersWaitEndsThoughItsLastPageIsFull(t *testing.T) {
+	releaseWithinAnHourOfTheGrace(t, wire.MaxHoldings, false)
+}
+
+func releaseWithinAnHourOfTheGrace(t *testing.T, strays int, newTerms bool) {
+	w, old := newWorld(t)
+	w.Genesis.Timing.Reconcile, w.Genesis.Timing.Release = proof.PublicTiming().Reconcile, proof.PublicTiming().Release
+	holder, members := old[0], w.rotate()
+	w.fill("block", strays, 0, append(members[1:], holder)...)
+	refuseOffers(members[:1])
+	must(holder.Release(holder.link()))
+	w.now = w.now.Add(w.Genesis.Timing.Release.Std())
+	for pages, end := 1, w.now.Add(time.Hour); w.now.Before(end) && holder.store.Usage().Revisions > 0; pages++ {
+		if w.now = w.now.Add(must(holder.Release(holder.link()))); newTerms && pages%2 == 0 {
+			w.rotate(members...)
+		}
+	}
+	holder.wantProofs(0)
+}
+
 // refuseOffers has some members say that they are full.
 func refuseOffers(members []*peer) {
 	for _, p := range members {

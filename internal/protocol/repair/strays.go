@@ -78,6 +78,7 @@ type grace struct {
 	tried  time.Time     // when the last of those was counted, or the peer started
 	spent  proof.Term    // the term in which the holder has stopped waiting for the last members, if it has
 	waits  waits         // for each member, which may outlast the one for the cohort
+	going  bool          // copies have gone since the wait ended
 
 	// The term in which t members had every stray: in the last sweep, and in this one so far.
 	covered, covering proof.Term
@@ -112,9 +113,10 @@ func (g *graces) visit(prefix proof.Prefix, now time.Time, length time.Duration)
 }
 
 // patient reports whether the holder still waits for every member of a term.
-// If its strays have outlasted the waiting, the members of a later term are waited for afresh.
+// If all its strays have outlasted the waiting, the members of a later term are waited for afresh.
+// Once they have begun to go, only newcomers are, or a liar could get a new wait for every few pages by restarting.
 func (e *grace) patient(term proof.Term, length time.Duration) bool {
-	if e.spent != 0 && term > e.spent {
+	if e.spent != 0 && term > e.spent && !e.going {
 		e.rewind(e.since.Add(e.age), length)
 		e.tries = 0
 	}
@@ -122,6 +124,12 @@ func (e *grace) patient(term proof.Term, length time.Duration) bool {
 		e.spent = term
 	}
 	return e.spent == 0
+}
+
+// waitAfresh begins the wait for every member again.
+func (e *grace) waitAfresh(now time.Time, length time.Duration) {
+	e.rewind(now, length)
+	e.tries, e.spent, e.waits, e.going = 0, 0, waits{}, false
 }
 
 // rewind gives back the time since the grace ended, so that it does not count as waiting for the last members.
