@@ -6,8 +6,8 @@ Status: fixed.
 
 **Cause.** "Never saved" was an observation, which a later acknowledgement could make untrue. A member believes f+1 others who have found it, since one of them is honest, and that one could be out of date.
 
-**Fix.** To say that a revision came late is now a promise, which is on disk before it is given. The member keeps and serves the bytes if they come, but does not acknowledge the revision once it is superseded. So those who made the finding cannot save it afterwards, and the writer is told that its outcome is unknown. Also, a member that has had the bytes believes nobody who says "never saved". That covers those who made no promise, for as long as they stay seated; what is left is [repair-34](repair-34.md). We had first tried believing only t members, which brought back [repair-26](repair-26.md).
+**Fix.** To say that a revision came late is now a promise, which is on disk before it is given. The member keeps and serves the bytes if they come, but does not acknowledge the revision once it is superseded. So those who made the finding cannot save it afterwards, and the writer is told that its outcome is unknown. Also, a member that has had the bytes believes nobody who says "never saved". That covers those who made no promise, for as long as they stay seated; the rest is [repair-34](repair-34.md). We had first tried believing only t members, which brought back [repair-26](repair-26.md).
 
 **Cost.** A write that has been overtaken can end as unknown if its bytes reach a member long after its proof. A member makes no promise in the first quarter of a handover's wait, which is nearly four minutes with the public timers. Each acknowledgement looks up one note. A block's newest revision is always acknowledged, or conditional writes could never follow it.
 
-**Test.** `TestAMemberThatMissedALateSaveCannotHelpLiarsToHideItsLoss`, `TestAMemberThatHasSaidThatARevisionWasLateDoesNotAcknowledgeIt` and `TestNewcomersThatHaveAcknowledgedARevisionDoNotBelieveThatItWasNeverSaved` in `internal/protocol/repair`, and `TestAMemberKeepsButDoesNotAcknowledgeWhatItHasPromisedNotTo` in `internal/protocol/cohort`.
+**Test.** `TestAWriterWhomTheMembersHavePromisedNotToAcknowledgeIsToldThatItsOutcomeIsUnknown`, `TestAMemberThatMissedALateSaveCannotHelpLiarsToHideItsLoss`, `TestAMemberThatHasSaidThatARevisionWasLateDoesNotAcknowledgeIt` and `TestNewcomersThatHaveAcknowledgedARevisionDoNotBelieveThatItWasNeverSaved` in `internal/protocol/repair`, and `TestAMemberKeepsButDoesNotAcknowledgeWhatItHasPromisedNotTo` in `internal/protocol/cohort`.

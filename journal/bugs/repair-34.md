@@ -1,15 +1,13 @@
-# repair-34: The loss of a revision that three newcomers saved late is only alleged if one of them is replaced at once
+# repair-34: The loss of a revision that three newcomers saved late was only alleged if one of them was replaced at once
 
-Status: open. The promise of [repair-32](repair-32.md) was tried, and it binds only those who made it.
+Status: fixed.
 
-**How it showed.** A cohort found that a held-back revision was never saved. Three newcomers and two liars then acknowledged it, while the two honest members who remembered the finding were away. All three copies rotted, and one of the three was replaced before it had reported that. Its successor believed the two honest members and the liars, so only two members reported the loss, and it takes three.
+**How it showed.** A writer slept between its proof and the publication, and the cohort found that the revision was never saved. Three newcomers and two liars then acknowledged it, while the two honest members who remembered the finding were away, and the writer was told that it was saved. All three copies rotted, and one of the three was replaced before it had reported that. Its successor believed the two honest members and the liars, so only two members reported the loss, and it takes three.
 
-**Cause.** A handover does not carry the promise, so a newcomer is free to acknowledge until it has learned the finding, which takes as long as a handover's wait. Nor does the promise cover a block's newest revision.
+**Cause.** The promise of [repair-32](repair-32.md) binds only those who made it, and does not cover a block's newest revision. Both holes need the acknowledgements of a later term than the revision's.
 
-**Fix.** None. A handover could list the promises, and a newcomer could take on each one that any source shows, since one of any t sources has made it. That changes the handover's messages, and lets one liar spoil every overtaken write that spans a change of term. It has not been tried.
+**Fix.** No member makes the finding until it has had the proof for a handover's wait. So the writer counts a later term's acknowledgements only within four fifths of that wait from its first proposal, by whichever of its clocks shows more, and otherwise says that the outcome is unknown. A member with very many stuck revisions used to time a new one from the oldest, and now times it from its arrival. Members still acknowledge such a revision, so a writer that ignores the rule can have its own revision's loss go unreported, as can one whose outcome is unknown. We chose this over carrying the promises in a handover, and over having newcomers refuse every superseded revision. Either would let liars spoil prompt, honest writes that span a change of term, and neither covers the newest revision.
 
-**Cost.** None.
+**Cost.** A write that is acknowledged only in a later term, over 12 minutes after its proposal, ends as unknown. With the local timers that is 9.6 s, and a call has 10 s by default. No format changes.
 
-**Test.** `TestALossIsReportedThoughAMemberThatSavedItLateIsReplacedAtOnce` in `internal/protocol/repair`.
-
-**Meanwhile.** It takes a writer who finishes a write long after a newer one, two lying members, three new ones and the loss of all three new copies; the verdict then stays `degraded` in place of `damaged`, so look into a `degraded` that does not end.
+**Test.** `TestALossIsReportedThoughAMemberThatSavedItLateIsReplacedAtOnce`, `TestAWriteThatIsOvertakenAsItsTermEndsIsSavedByTheNewcomers` and `TestANewProofIsNotOverdueBecauseManyOldOnesAre` in `internal/protocol/repair`.

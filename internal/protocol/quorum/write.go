@@ -62,6 +62,9 @@ func (c *Client) Write(link rpc.Link, q Write) (proof.Verified, error) {
 	if err == nil {
 		saved, err = w.persist(attempt)
 	}
+	if err == nil && w.heldBack(saved) {
+		saved, err = proof.Verified{}, fmt.Errorf("revision %v was acknowledged only in a later term, and so late that members may have taken it for never saved", saved.Revision())
+	}
 	if link.Err() == nil {
 		w.route.termWait.makeWay()
 	}
@@ -87,6 +90,17 @@ func (c *Client) Write(link rpc.Link, q Write) (proof.Verified, error) {
 	return saved, fmt.Errorf("%w: the write may or may not take effect: %w", ErrUnknown, err)
 }
 
+// heldBack reports whether a revision was acknowledged too late to count as saved.
+//
+// Members that have had a proof without its bytes for a handover's wait may find that it was never saved, and would then not report its loss.
+// Their promises keep it from being saved in its own term, but do not bind their successors. So a later term counts only before that wait is over.
+func (w *write) heldBack(v proof.Verified) bool {
+	now := w.link.Now()
+	took := max(now.Sub(w.sentAt), now.Round(0).Sub(w.sentAt)) // only the wall clock counts the time for which a machine is suspended
+	late := took >= w.genesis.Timing.Handover.Std()*4/5        // as with a lease, that allows for a quarter of drift
+	return v.Revision().Term < w.route.Charter.Term && late
+}
+
 type write struct {
 	call
 	Write
@@ -98,6 +112,7 @@ type write struct {
 	doubted   int              // how often it has dropped those on the word of too few members
 	sent      proof.Revision   // of the first proposal that carried our change
 	lastSent  proof.Revision   // of the last
+	sentAt    time.Time        // when the first left
 	another   proof.Revision   // the newest that promises have proven to carry another change
 	rival     proof.Revision   // the highest at which they have shown another change, proven or not
 	lacking   []proof.Key      // members who refused the last proposal, and so have not kept its bytes
@@ -249,6 +264,9 @@ func (w *write) vote(bid proof.Bid, change proof.Change, bytes []byte, under *pr
 		request.Bytes = bytes
 	}
 	if change == w.Change {
+		if w.sent.IsZero() {
+			w.sentAt = w.link.Now()
+		}
 		w.sent, w.lastSent = cmp.Or(w.sent, bid.Revision), bid.Revision
 	}
 	return w.collect(request)

@@ -199,6 +199,9 @@ func (r *Repairer) noteMissed(s *sweep, ref proof.Ref) (overdue bool) {
 		since = now
 		if r.progress.stuck.Load() > maxMissed {
 			since = s.stuckSince
+			if came, known := r.arrivals.Get(ref); known && came.After(since) {
+				since = came
+			}
 		}
 		r.missed.Put(ref, since)
 	}

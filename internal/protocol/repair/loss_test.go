@@ -1,11 +1,15 @@
 package repair
 
 import (
+	"context"
+	"errors"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -467,21 +471,179 @@ func TestNewcomersThatHaveAcknowledgedARevisionDoNotBelieveThatItWasNeverSaved(t
 	}
 }
 
-// One of the three who acknowledged it is replaced before it has reported the loss.
-func TestALossIsReportedThoughAMemberThatSavedItLateIsReplacedAtOnce(t *testing.T) {
-	w, old := newWorld(t)
-	honest, liars := saveInALaterTerm(w, old)
-	peers := w.rotate(slices.Concat(liars, honest[1:])...)
-	must(0, peers[6].pull(honest))
+// A writerLink is a link that ends, once its writer has been awake for a minute.
+type writerLink struct {
+	*link
+	end time.Time
+}
+
+func (l *writerLink) Err() error {
+	if l.now.After(l.end) {
+		return context.DeadlineExceeded
+	}
+	return nil
+}
+
+// writeAndSleep has a real writer get a proof, which reaches nobody. The writer then sleeps while meanwhile runs, and goes on to publish it.
+func writeAndSleep(w *world, meanwhile func(revision)) error {
+	bytes, slept := []byte("held back"), false
+	l := &writerLink{(&peer{world: w}).link(), w.now.Add(time.Minute)}
+	l.front = func(p *peer, request wire.Message) wire.Message {
+		standing, seated := p.Standing(proof.BlockID{})
+		switch m := request.(type) {
+		case *wire.Locate:
+			return &wire.Located{Route: w.route}
+		case *wire.MayWrite:
+			return &wire.Permit{Standing: standing}
+		case *wire.Query:
+			return &wire.Head{Standing: standing}
+		case *wire.Propose:
+			return &wire.Vote{Signature: w.cohort.VotingKeys[w.route.Charter.Seat(p.id)].Sign(proof.VoteDigest(m.Proposal.Hash()))}
+		case *wire.Publish:
+			if !slept {
+				slept = true
+				meanwhile(revision{&m.Proof, bytes})
+				l.end = w.now.Add(time.Minute)
+				return stall
+			} else if !seated {
+				return &wire.NotOpen{Standing: standing}
+			} else if e := must(p.Accept(&m.Proof, m.Bytes)); !e.Held {
+				return wire.Fail(wire.ErrMissing)
+			} else if p.lie == nil && !p.MayAcknowledge(e.Ref) {
+				return wire.Fail(wire.ErrInvalid)
+			}
+			must(0, p.store.Sync())
+			return &wire.Ack{Standing: standing}
+		}
+		return wire.Fail(wire.ErrInvalid)
+	}
+	client := quorum.NewClient(w.Verifier(), 8, nil)
+	must(client.Learn(w.route))
+	_, err := client.Write(l, quorum.Write{
+		Collection: w.Owner.Key(), Name: "atlas", Writer: w.Owner, Bytes: bytes,
+		Change: proof.Change{ID: proof.WriteID{1}, Size: uint32(len(bytes)), Content: proof.ContentRoot(bytes)},
+	})
+	return err
+}
+
+// findNeverSaved has a later revision saved, and then one member shows the others the proof of r.
+func findNeverSaved(w *world, members []*peer, r revision) {
+	w.commit("atlas", r.ref().Revision.Seq+1, 100, members...)
+	members[0].give(withoutBytes(r)...)
+	if openLosses(w, members); members[6].lateness(r.ref()) != wire.NeverSaved {
+		w.Fatal("the members have not found that it was never saved")
+	}
+}
+
+func TestAWriterWhomTheMembersHavePromisedNotToAcknowledgeIsToldThatItsOutcomeIsUnknown(t *testing.T) {
+	w, peers := newWorld(t)
 	takeOver(w, peers...)
-	n := openLosses(w, peers[2:])
-	if n < 2 {
-		t.Fatalf("%d report it, though two who acknowledged it are still seated", n)
+	var woke time.Time
+	err := writeAndSleep(w, func(r revision) {
+		findNeverSaved(w, peers, r)
+		woke = w.now
+	})
+	if took := w.now.Sub(woke); !errors.Is(err, quorum.ErrUnknown) || took > time.Second {
+		t.Errorf("after %v: %v", took, err)
 	}
-	if knownbug.Open(t, "repair-34") {
-		return
+}
+
+func TestAWriteThatIsOvertakenAsItsTermEndsIsSavedByTheNewcomers(t *testing.T) {
+	w, old := newWorld(t)
+	takeOver(w, old...)
+	err := writeAndSleep(w, func(r revision) {
+		old[0].give(r)
+		w.commit("atlas", r.ref().Revision.Seq+1, 100, old...)
+		peers := w.rotate(slices.Clone(old[:4])...)
+		for _, p := range peers {
+			must(0, p.pull(old[:5]))
+		}
+		takeOver(w, peers...)
+		w.now = w.now.Add(w.Genesis.Timing.Handover.Std() / 2)
+	})
+	if err != nil {
+		t.Error(err)
 	}
-	if n <= w.Genesis.Faults() {
-		t.Errorf("%d honest members report the loss of what was saved", n)
+}
+
+// While a writer sleeps, the members find that its revision was never saved. Three newcomers and two liars then acknowledge it, while the two
+// honest members who found that are away. The newcomers' copies rot, and one of them is replaced before it has reported the loss.
+func TestALossIsReportedThoughAMemberThatSavedItLateIsReplacedAtOnce(t *testing.T) {
+	for name, superseded := range map[string]bool{"superseded": true, "newest": false} {
+		t.Run(name, func(t *testing.T) {
+			w, old := newWorld(t)
+			takeOver(w, old...)
+			var held revision
+			var peers []*peer
+			err := writeAndSleep(w, func(r revision) {
+				if held = r; superseded {
+					findNeverSaved(w, old, r)
+				} else {
+					old = w.rotate(old...)
+					takeOver(w, old...)
+					must(old[0].Accept(r.proof, nil))
+					openLosses(w, old)
+				}
+				peers = w.rotate(slices.Clone(old[:4])...)
+				for _, p := range peers[4:] {
+					must(0, p.pull(old[:5]))
+				}
+				takeOver(w, peers...)
+				peers[0].lie, peers[1].lie, peers[2].dead, peers[3].dead = saysNeverSaved, saysNeverSaved, true, true
+			})
+			w.wantHeld(peers[4:], held)
+			for i, p := range peers {
+				if p.dead = false; p.disk.Corrupt(held.bytes) {
+					p.step(scrub)
+				} else if i >= 4 {
+					t.Fatal("a newcomer's copy has not rotted")
+				}
+			}
+			next := w.rotate(slices.Concat(peers[:4], peers[5:])...)
+			must(0, next[6].pull(peers[2:]))
+			takeOver(w, next...)
+			n := openLosses(w, next[2:])
+			if n < 2 {
+				t.Fatalf("%d report it, though two who acknowledged it are still seated", n)
+			}
+			if n <= w.Genesis.Faults() && !errors.Is(err, quorum.ErrUnknown) {
+				t.Errorf("%d honest members report the loss, and the writer was told %v", n, err)
+			}
+		})
+	}
+}
+
+// The member has promised, and the reads of its index then begin to fail, at each place in turn.
+func TestAFailedReadDoesNotFreeAMemberFromItsPromise(t *testing.T) {
+	w, peers := newWorld(t)
+	takeOver(w, peers...)
+	r, p := w.commit("atlas", 1, 100), peers[6]
+	findNeverSaved(w, peers, r)
+	p.give(r)
+	for failAt := 1; failAt < 8; failAt++ {
+		must(0, p.store.Close())
+		p.start()
+		reads := 0
+		p.disk.FailIndexReads(func() error {
+			if reads++; reads >= failAt {
+				return syscall.EIO
+			}
+			return nil
+		})
+		may := p.MayAcknowledge(r.ref())
+		if p.disk.FailIndexReads(nil); may || reads == 0 {
+			t.Fatalf("when reads fail from number %d of %d on, that it may acknowledge is %v", failAt, reads, may)
+		}
+	}
+}
+
+// More revisions are stuck than can be timed one by one. A writer has nevertheless a handover's wait to bring a new one's bytes.
+func TestANewProofIsNotOverdueBecauseManyOldOnesAre(t *testing.T) {
+	w, peers := newWorld(t)
+	r, p := w.commit("atlas", 1, 100), peers[0]
+	must(p.Accept(r.proof, nil))
+	p.progress.stuck.Store(maxMissed + 1)
+	if p.noteMissed(&sweep{stuckSince: w.now.Add(-time.Hour)}, r.ref()) {
+		t.Error("it is overdue at once")
 	}
 }

@@ -1,8 +1,11 @@
 package repair
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 
+	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -35,20 +38,25 @@ type lateRecord struct {
 	told     bool          // others may have heard that it was late, and go by that
 }
 
-func (r *Repairer) lateRecord(ref proof.Ref) lateRecord {
-	note, _ := r.cfg.Store.Note(latenessNote(ref))
-	if len(note) == 0 {
-		return lateRecord{}
+func (r *Repairer) lateRecord(ref proof.Ref) (lateRecord, error) {
+	note, err := r.cfg.Store.Note(latenessNote(ref))
+	if errors.Is(err, store.ErrNotFound) {
+		return lateRecord{}, nil
+	} else if err != nil {
+		return lateRecord{}, err
 	}
 	// An older program kept only the first byte, and may have told anybody.
-	return lateRecord{min(wire.Lateness(note[0]), wire.NeverSaved), len(note) == 1 || note[1] != 0}
+	return lateRecord{min(wire.Lateness(note[0]), wire.NeverSaved), len(note) == 1 || note[1] != 0}, nil
 }
 
 // changeLateRecord stores what change makes of a revision's record, and returns it.
 func (r *Repairer) changeLateRecord(ref proof.Ref, change func(*lateRecord)) (lateRecord, error) {
 	r.lateMu.Lock()
 	defer r.lateMu.Unlock()
-	old := r.lateRecord(ref)
+	old, err := r.lateRecord(ref)
+	if err != nil {
+		return old, err
+	}
 	record := old
 	change(&record)
 	var note []byte
@@ -64,8 +72,8 @@ func (r *Repairer) changeLateRecord(ref proof.Ref, change func(*lateRecord)) (la
 }
 
 func (r *Repairer) lateness(ref proof.Ref) wire.Lateness {
-	if l := r.lateRecord(ref).lateness; l != wire.MaybeSaved && r.wants(ref) {
-		return l
+	if record, _ := r.lateRecord(ref); record.lateness != wire.MaybeSaved && r.wants(ref) {
+		return record.lateness
 	}
 	return wire.MaybeSaved
 }
@@ -96,8 +104,8 @@ func (r *Repairer) dropLateRecord(ref proof.Ref) error {
 func (r *Repairer) MayAcknowledge(ref proof.Ref) bool {
 	r.lateMu.RLock()
 	defer r.lateMu.RUnlock()
-	if !r.lateRecord(ref).told {
-		return true
+	if record, err := r.lateRecord(ref); err != nil || !record.told {
+		return err == nil
 	}
 	top, err := r.cfg.Store.Top(ref.Block)
 	return err == nil && !top.Newest.Revision.After(ref.Revision)
@@ -131,10 +139,11 @@ func (r *Repairer) promiseLateness(ref proof.Ref) wire.Lateness {
 	return record.lateness
 }
 
-// hasHadBytes reports whether a revision that is wanted is known to have been whole here.
+// hasHadBytes reports whether a revision that is wanted is known to have been whole here, or the store cannot say.
 func (r *Repairer) hasHadBytes(ref proof.Ref) bool {
-	aside, _ := r.cfg.Store.HasBytesAside(ref)
-	return aside || r.lateRecord(ref) == lateRecord{wire.MaybeSaved, true} ||
+	aside, asideErr := r.cfg.Store.HasBytesAside(ref)
+	record, err := r.lateRecord(ref)
+	return cmp.Or(asideErr, err) != nil || aside || record == lateRecord{wire.MaybeSaved, true} ||
 		r.cfg.Findings.Names(findings.Finding{Kind: findings.Corruption, Ref: ref})
 }
 

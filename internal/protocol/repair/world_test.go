@@ -167,6 +167,7 @@ func (p *peer) served(ref proof.Ref, maxBytes uint32) *wire.Copy {
 type link struct {
 	*peer
 	flying []flight
+	front  func(*peer, wire.Message) wire.Message // if set, it answers in place of every peer
 }
 
 type flight struct {
@@ -183,12 +184,19 @@ func (l *link) Ask(to proof.Contact, request wire.Message, timeout time.Duration
 	l.calls++
 	f := flight{rpc.NewAnswer(to, request, nil, rpc.ErrUnreachable), l.now.Add(timeout)}
 	if other := l.peers[slices.IndexFunc(l.peers, func(p *peer) bool { return p.id == to.ID })]; !other.dead {
-		if reply := other.serve(l.id, l.carry(request)); reply != stall && l.roundTrip < timeout {
+		if reply := l.serveAt(other, l.carry(request)); reply != stall && l.roundTrip < timeout {
 			f = flight{rpc.NewAnswer(to, request, l.carry(reply), nil), l.now.Add(l.roundTrip)}
 		}
 	}
 	l.flying = append(l.flying, f)
 	slices.SortStableFunc(l.flying, func(a, b flight) int { return a.lands.Compare(b.lands) })
+}
+
+func (l *link) serveAt(other *peer, request wire.Message) wire.Message {
+	if l.front != nil {
+		return l.front(other, request)
+	}
+	return other.serve(l.id, request)
 }
 
 func (l *link) Next(until time.Time) (rpc.Answer, bool) {
