@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -38,6 +39,7 @@ type contest struct {
 	mustSucceed bool
 	written     map[proof.Revision]proof.Change // by the saved writes
 	unfinished  uint32                          // the size of the largest write whose outcome is unknown
+	abandoned   proof.Revision                  // the highest that such a write has signed
 	heaviest    int64                           // the most that the collection has weighed at an honest member
 }
 
@@ -342,11 +344,17 @@ func (c *contest) putIf(client *client, t *task) (string, error) {
 	switch {
 	case errors.Is(err, quorum.ErrConflict):
 		return "conflicting put", nil
+	case errors.Is(err, errOvertaken):
+		return "overtaken put", nil
 	case c.metQuota(q, err):
 		return "put over the quota", c.judgeOverQuota(q, err)
 	}
 	return "conditional put", err
 }
+
+// errOvertaken marks a conditional write that has signed below what an honest writer left unfinished, and not just run out of time.
+// Its own proposal may have been proven first, so "unknown" is the only true outcome, as in a race.
+var errOvertaken = errors.New("overtaken by an abandoned write")
 
 // interrupt is a writer that dies in mid-call.
 func (c *contest) interrupt(client *client, t *task) (string, error) {
@@ -367,6 +375,12 @@ func (c *contest) write(client *client, t *task, q quorum.Write) error {
 	if err != nil {
 		c.truth.failed[q.Change.ID] = !errors.Is(err, quorum.ErrUnknown)
 		if !c.truth.failed[q.Change.ID] {
+			if q.Change.Conditional && t.Err() == nil && !acks.first.IsZero() && c.abandoned.After(acks.first) {
+				err = fmt.Errorf("%w: %w", errOvertaken, err)
+			}
+			if acks.proposed.After(c.abandoned) {
+				c.abandoned = acks.proposed
+			}
 			c.unfinished = max(c.unfinished, q.Change.Size)
 		}
 		return err
@@ -463,6 +477,10 @@ func (c *contest) where(client *client, t *task) (string, error) {
 	}
 	newest := c.truth.saved[len(c.truth.saved)-1]
 	had := slices.DeleteFunc(c.members(newest.Block), func(p *peer) bool { return p.liar != nil || !p.entry(newest).Held })
+	before := make(map[*peer][]store.Entry) // since a former member may release its copy after it has answered
+	for _, p := range c.peers {
+		before[p] = p.entries()
+	}
 	finder := survey.Finder{Surveyor: c.surveyor(client)}
 	found, err := finder.Where(t, newest.Block, client.floor(newest.Block), survey.WhereOptions{})
 	if err != nil {
@@ -470,7 +488,7 @@ func (c *contest) where(client *client, t *task) (string, error) {
 	}
 	for _, id := range found.Holders {
 		held := func(e store.Entry) bool { return e.Revision == found.Revision && e.Held }
-		if p := c.byID[id]; p.liar == nil && !slices.ContainsFunc(p.entries(), held) && !c.truth.pruned(proof.Ref{Block: newest.Block, Revision: found.Revision}) {
+		if p := c.byID[id]; p.liar == nil && !slices.ContainsFunc(append(before[p], p.entries()...), held) && !c.truth.pruned(proof.Ref{Block: newest.Block, Revision: found.Revision}) {
 			c.violate("where names %v as a holder of %v, which it is not", p, found.Revision)
 		}
 	}
@@ -547,12 +565,13 @@ func (c *contest) judgeForgeries() {
 type ackCount struct {
 	rpc.Link
 	acks     []rpc.Answer
+	first    proof.Revision // that the write has signed
 	proposed proof.Revision // the highest that the write itself has signed; a rival may finish it higher, with the same key
 }
 
 func (l *ackCount) Ask(to proof.Contact, request wire.Message, timeout time.Duration) {
 	if r, ok := request.(*wire.Propose); ok && r.Proposal.Revision.After(l.proposed) {
-		l.proposed = r.Proposal.Revision
+		l.first, l.proposed = cmp.Or(l.first, r.Proposal.Revision), r.Proposal.Revision
 	}
 	l.Link.Ask(to, request, timeout)
 }
