@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -122,6 +123,7 @@ type move struct {
 
 	history   []*Remnant
 	moved     []proof.Revision // where each of those is in the new network, or zero
+	sum       tally            // of those, and of the ones that have been moved and pruned
 	top       int              // the last of them that is there, or -1
 	buried    bool             // that one must be written again, for the block to end on it
 	condition PutOptions       // that the block is as the move last saw it
@@ -143,7 +145,7 @@ func (m *move) resume(ctx context.Context) (done bool, err error) {
 		return false, fmt.Errorf("%w: the new network cannot confirm what it has of this block", ErrRefused)
 	}
 	m.condition = PutOptions{IfRevision: log[0].Revision}
-	fresh, untraced := log[0].Fresh, slices.ContainsFunc(log, isOrder) && !m.skipPruned(log[len(log)-1])
+	fresh, untraced := log[0].Fresh, slices.ContainsFunc(log, isOrder) && !m.skipPruned(log)
 	foreign := false
 	log = slices.CompactFunc(log, func(a, b *Block) bool { return isRetry(a.Proof, b.Proof) })
 	for i, b := range slices.Backward(log) {
@@ -180,16 +182,21 @@ func (m *move) resume(ctx context.Context) (done bool, err error) {
 func isOrder(b *Block) bool { return !b.Proof.Proposal.KeepFrom.IsZero() }
 
 // skipPruned leaves out the old revisions that come before the oldest which a prune has kept in the new network.
-// It reports false if that one does not show how far a move had come.
-func (m *move) skipPruned(oldest *Block) bool {
-	i := slices.IndexFunc(m.history, func(r *Remnant) bool { return oldest.Proof.Proposal.ID == reached(oldest.Proof.Proposal.ID, r) })
-	if newest := newestSaved(m.history); i < 0 && m.history[newest].Same(oldest.Proof) {
-		i = newest
+// It reports false unless that one shows that all of them had been moved: the owner can have meant to drop no other.
+func (m *move) skipPruned(log []*Block) bool {
+	oldest := log[len(log)-1]
+	if !slices.ContainsFunc(log, func(b *Block) bool { return b.Proof.Proposal.KeepFrom == oldest.Revision }) {
+		return false // the one that was to be kept is lost
 	}
-	if i >= 0 {
-		m.history, m.moved = m.history[i:], m.moved[i:]
+	var before tally
+	for i, r := range m.history {
+		if id := oldest.Proof.Proposal.ID; id == reached(id, before, r) {
+			m.history, m.moved, m.sum = m.history[i:], m.moved[i:], before
+			return true
+		}
+		before = before.with(r)
 	}
-	return i >= 0
+	return false
 }
 
 // owes reports whether the i'th revision may have been saved, and has yet to be moved.
@@ -215,6 +222,9 @@ func (m *move) recognise(b *Block) bool {
 
 // note takes note that the block now ends on the i'th of the old revisions.
 func (m *move) note(i int, revision proof.Revision) {
+	if m.moved[i].IsZero() {
+		m.sum = m.sum.with(m.history[i])
+	}
 	m.moved[i], m.top = revision, max(m.top, i)
 	m.buried = !m.history[m.top].Same(m.history[i].Proof())
 }
@@ -271,7 +281,11 @@ func (m *move) write(ctx context.Context, i int, data []byte) error {
 	defer cancel()
 	change := proof.Change{Deleted: m.history[i].Proof().Proposal.Deleted}
 	rand.Read(change.ID[:])
-	change.ID = reached(change.ID, m.history[max(i, m.top)])
+	if r := m.history[i]; i > m.top {
+		change.ID = reached(change.ID, m.sum, r)
+	} else if i == m.top {
+		change.ID = reached(change.ID, m.sum.without(r), r)
+	}
 	if i < m.top || slices.ContainsFunc(m.history[i+1:], func(r *Remnant) bool { return !r.Unsaved }) {
 		change.ID = interim(change.ID)
 	}
@@ -284,10 +298,24 @@ func (m *move) write(ctx context.Context, i int, data []byte) error {
 	return nil
 }
 
-// reached marks the id of a write with the newest old revision that a move has come to, in its second quarter.
+// A tally stands for a set of old revisions. It leaves out those that were never saved.
+type tally uint64
+
+func tallyOf(r *Remnant) tally {
+	if hash := r.Ref().Hash; !r.Unsaved {
+		return tally(binary.BigEndian.Uint64(hash[:]))
+	}
+	return 0
+}
+
+func (t tally) with(r *Remnant) tally    { return t + tallyOf(r) }
+func (t tally) without(r *Remnant) tally { return t - tallyOf(r) }
+
+// reached marks the id of the write of r, in its second quarter, with r and with the old revisions that have been moved before it.
 // So whichever revision a prune leaves as the oldest says which old ones have gone with it.
-func reached(id proof.WriteID, r *Remnant) proof.WriteID {
-	hash := r.Ref().Hash
+func reached(id proof.WriteID, before tally, r *Remnant) proof.WriteID {
+	own := r.Ref().Hash
+	hash := sha256.Sum256(binary.BigEndian.AppendUint64(own[:], uint64(before)))
 	copy(id[len(id)/4:len(id)/2], hash[:])
 	return id
 }

@@ -6,8 +6,8 @@ Status: fixed.
 
 **Cause.** A move took every old revision that the new log lacked for one that it had yet to write.
 
-**Fix.** The id of each write of a move says which old revision it has come to. So the oldest revision that a prune keeps says which old ones went with it, and those are left out. If that revision is the owner's own and is not the newest old content, the move writes nothing and names the block.
+**Fix.** The id of each write of a move says which old revision it is, and which were moved before it ([archive-64](archive-64.md)). So the oldest revision that a prune keeps says which old ones went with it, and those are left out. If that revision does not show this, the move writes nothing and names the block.
 
-**Cost.** A block that was pruned down to the owner's own writes makes `move` exit with 4, as it mostly did before. So does one that an earlier release moved, if it was pruned to a revision in the middle.
+**Cost.** A block that was pruned down to the owner's own writes makes `move` exit with 4, as it mostly did before. So does one that an earlier release moved, if it has been pruned since.
 
 **Test.** `TestMovingAgainAfterAPruneBringsNothingBack` and `TestAPruneDoesNotHideWhatAMoveStillOwes` in `e2e`.

@@ -1,0 +1,330 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/app/localnet"
+	"lanternpost.org/lanternpost/internal/base/slow"
+	"lanternpost.org/lanternpost/internal/lab/labtest"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+var moveSeeds = flag.Int("move-seeds", 100, "how many random histories to move")
+
+// tombstone is the text that stands for a deletion.
+const tombstone = ""
+
+// A censor answers some requests with silence.
+type censor struct {
+	rpc.Caller
+	drops *atomic.Pointer[func(wire.Message) bool]
+}
+
+func (c censor) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+	if drops := c.drops.Load(); drops != nil && (*drops)(request) {
+		go done(nil, rpc.ErrUnreachable)
+	} else {
+		c.Caller.Go(to, request, timeout, done)
+	}
+}
+
+func dialCensored(n *labtest.Network, drops *atomic.Pointer[func(wire.Message) bool]) *client.Network {
+	network, err := client.Dial(client.Config{Genesis: n.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller { return censor{c, drops} }})
+	n.Must(err)
+	return network
+}
+
+// twoNetworks are the one that a collection leaves and the one that it moves to, with the owner's client for each.
+type twoNetworks struct {
+	old, next       *labtest.Network
+	atOld, atNext   *client.Client
+	from            *client.Network
+	blocks          atomic.Int32
+	hiddenFromMoves atomic.Pointer[func(wire.Message) bool]
+}
+
+func startTwoNetworks(t *testing.T) *twoNetworks {
+	n := &twoNetworks{old: labtest.Start(t, localnet.DefaultPlan(4, 1)), next: labtest.Start(t, localnet.DefaultPlan(4, 1))}
+	n.old.Put("first", nil)
+	n.next.Put("first", nil)
+	n.atOld, n.atNext, n.from = n.old.NewClient(), n.next.NewClient(), dialCensored(n.old, &n.hiddenFromMoves)
+	t.Cleanup(func() { n.from.Close() })
+	return n
+}
+
+// A removal is the story of one block's move, and what an onlooker knows of it.
+type removal struct {
+	*twoNetworks
+	t     *testing.T
+	name  string
+	story []string
+
+	texts  map[proof.Hash]string // by their roots
+	seen   map[string]bool       // in the new network, at some time
+	pruned map[string]bool       // from the new network
+	own    *string               // what the owner last wrote there
+	calm   bool                  // nothing has happened that could excuse a failure
+}
+
+func (n *twoNetworks) newRemoval(t *testing.T) *removal {
+	return &removal{twoNetworks: n, t: t, name: fmt.Sprint(n.blocks.Add(1)), texts: map[proof.Hash]string{}, seen: map[string]bool{}, pruned: map[string]bool{}, calm: true}
+}
+
+func (r *removal) tell(format string, args ...any) {
+	r.story = append(r.story, fmt.Sprintf(format, args...))
+}
+
+func (r *removal) require(ok bool, format string, args ...any) {
+	r.t.Helper()
+	if !ok {
+		r.t.Fatalf("%s\n%s", fmt.Sprintf(format, args...), strings.Join(r.story, "\n"))
+	}
+}
+
+func (r *removal) write(c *client.Client, text string) {
+	var err error
+	if r.texts[proof.ContentRoot([]byte(text))] = text; text == tombstone {
+		_, err = c.Delete(r.t.Context(), r.name, client.PutOptions{})
+	} else {
+		_, err = c.Put(r.t.Context(), r.name, []byte(text), client.PutOptions{})
+	}
+	r.require(err == nil, "write: %v", err)
+}
+
+// log returns the block's revisions and their texts, oldest first.
+func (r *removal) log(c *client.Client) (log []*client.Block, texts []string) {
+	log, err := c.Log(r.t.Context(), r.name)
+	r.require(err == nil || errors.Is(err, client.ErrAbsent), "log: %v", err)
+	slices.Reverse(log)
+	for _, b := range log {
+		text := r.texts[b.Proof.Proposal.Content]
+		if texts = append(texts, text); c == r.atNext {
+			r.seen[text] = true
+		}
+	}
+	return log, texts
+}
+
+func (r *removal) writeOld(texts ...string) {
+	r.tell("the old network gets %q", texts)
+	for _, text := range texts {
+		r.write(r.atOld, text)
+	}
+}
+
+func (r *removal) writeOwn(text string) {
+	r.tell("the owner writes %q", text)
+	r.write(r.atNext, text)
+	r.own, r.calm = &text, false
+	delete(r.pruned, text)
+}
+
+// prune keeps the revisions from the one that pick chooses among so many.
+func (r *removal) prune(c *client.Client, pick func(int) int) {
+	log, texts := r.log(c)
+	if len(log) == 0 {
+		return
+	}
+	keep := pick(len(log))
+	r.tell("a prune, in the new network (%v), keeps %q and drops %q", c == r.atNext, texts[keep:], texts[:keep])
+	// A write that a stopped move has left pending comes first, and the prune then does nothing.
+	if _, err := c.Prune(r.t.Context(), r.name, log[keep].Revision); !errors.Is(err, client.ErrConflict) {
+		r.require(err == nil, "prune: %v", err)
+		for _, text := range texts[:keep] {
+			r.pruned[text] = r.pruned[text] || c == r.atNext && !slices.Contains(texts[keep:], text)
+		}
+	}
+	r.calm = false
+}
+
+func (r *removal) history() []*client.Remnant {
+	salvage, err := r.from.Salvage(r.t.Context(), r.old.Owner.Key())
+	r.require(err == nil, "salvage: %v", err)
+	return salvage.Blocks[slices.IndexFunc(salvage.Blocks, func(h []*client.Remnant) bool { return h[0].Proof().Proposal.Name == r.name })]
+}
+
+// beginAsEarlierRelease writes the first count of the old revisions.
+func (r *removal) beginAsEarlierRelease(count int) {
+	_, texts := r.log(r.atOld)
+	for i, text := range texts[:min(count, len(texts))] {
+		r.tell("the last release moves %q", text)
+		r.next.Must(r.atNext.WriteAsAnEarlierMove(r.t.Context(), r.name, []byte(text), text == tombstone, i == len(texts)-1))
+	}
+}
+
+// A mishap is what goes wrong in one run. Each field counts from 1, and is zero if that does not happen.
+type mishap struct {
+	unserved int // the old revision whose bytes nobody serves
+	unlisted int // the old revision that nobody lists
+	killedAt int // the proposal or proof that is the first not to be sent
+}
+
+// move runs a move and judges it.
+func (r *removal) move(m mishap) (written int, err error) {
+	history := r.history()
+	hidden := func(request wire.Message) bool {
+		fetch, ok := request.(*wire.FetchBytes)
+		return ok && m.unserved > 0 && m.unserved <= len(history) && fetch.Ref == history[m.unserved-1].Ref()
+	}
+	r.hiddenFromMoves.Store(&hidden)
+	listed := history
+	if m.unlisted > 0 && m.unlisted < len(history) {
+		listed = slices.Delete(slices.Clone(history), m.unlisted-1, m.unlisted)
+	}
+
+	ctx, kill := context.WithCancel(r.t.Context())
+	defer kill()
+	var sent atomic.Int32
+	var drops atomic.Pointer[func(wire.Message) bool]
+	drops.Store(new(func(request wire.Message) bool {
+		if m.killedAt > 0 && (rpc.Is[*wire.Propose](request) || rpc.Is[*wire.Publish](request)) && int(sent.Add(1)) >= m.killedAt {
+			kill()
+			return true
+		}
+		return false
+	}))
+	r.log(r.atNext)
+	to := dialCensored(r.next, &drops)
+	written, err = to.Client(r.next.Owner, nil).Move(ctx, r.from, listed)
+	to.Close()
+	if err == nil {
+		r.requireCopies()
+	}
+	r.judge(m, len(listed) == len(history), err)
+	return written, err
+}
+
+// requireCopies checks that no text is left in the new network with so few members that all of them could be lying.
+func (r *removal) requireCopies() {
+	log, texts := r.log(r.atNext)
+	kept := make(map[string]bool)
+	for i, b := range log {
+		holders := 0
+		for _, peer := range r.next.Peers() {
+			if r.next.Holds(peer, r.name, b.Revision) {
+				holders++
+			}
+		}
+		kept[texts[i]] = kept[texts[i]] || holders > r.next.Genesis.Faults()
+	}
+	for _, text := range texts {
+		r.require(kept[text], "the move succeeded, and too few members hold %q", text)
+	}
+}
+
+func (r *removal) judge(m mishap, sawAll bool, err error) {
+	_, old := r.log(r.atOld)
+	_, now := r.log(r.atNext)
+	r.tell("a move with %+v gives %v, and leaves %q", m, err, now)
+	for _, text := range now {
+		first := slices.Index(old, text)
+		once := first >= 0 && !slices.Contains(old[first+1:], text)
+		r.require(!r.pruned[text] || !once || text == old[len(old)-1], "%q was pruned, and is back", text)
+	}
+	if r.own != nil && strings.HasPrefix(*r.own, "own") {
+		r.require(now[len(now)-1] == *r.own, "the owner's %q is no longer the newest", *r.own)
+	}
+	r.require(err == nil || !r.calm || m != mishap{}, "nothing was in the way")
+	if err != nil || !sawAll {
+		return
+	}
+	for _, text := range old {
+		r.require(r.seen[text], "the move succeeded, and %q has never been in the new network", text)
+	}
+	newest := now[len(now)-1]
+	r.require(newest == old[len(old)-1] || r.own != nil && newest == *r.own, "the move succeeded, and the newest is %q", newest)
+}
+
+// wander does random things. Most texts are unique, and some are deletions or repeat the first.
+func (r *removal) wander(random *rand.Rand) {
+	count := 0
+	anyText := func(prefix string) string {
+		switch count++; random.IntN(8) {
+		case 0:
+			return tombstone
+		case 1:
+			return "old 1"
+		}
+		return fmt.Sprint(prefix, " ", count)
+	}
+	sometimes := func(most int) int { return (1 + random.IntN(most)) * (random.IntN(3) / 2) }
+	for range 1 + random.IntN(5) {
+		r.writeOld(anyText("old"))
+	}
+	if random.IntN(4) == 0 {
+		r.prune(r.atOld, random.IntN)
+		r.calm = true
+	}
+	r.beginAsEarlierRelease(sometimes(6))
+	for range random.IntN(8) {
+		switch random.IntN(12) {
+		case 0:
+			r.writeOld(anyText("old"))
+		case 1:
+			r.prune(r.atOld, random.IntN)
+		case 2:
+			r.writeOwn(anyText("own"))
+		case 3, 4, 5:
+			r.prune(r.atNext, random.IntN)
+		default:
+			r.move(mishap{unserved: sometimes(4), unlisted: sometimes(3) * random.IntN(2), killedAt: sometimes(30)})
+		}
+	}
+	if _, err := r.move(mishap{}); err == nil {
+		written, err := r.move(mishap{})
+		r.require(written == 0 && err == nil, "after a move that succeeded, the next wrote %d revisions", written)
+	}
+}
+
+// People wipe the old disks after a move that succeeds. Both networks are written and pruned between its runs, which fail in several ways.
+func TestAMoveThatSucceedsLeavesNothingBehindAndUndoesNothing(t *testing.T) {
+	slow.Test(t)
+	n := startTwoNetworks(t)
+	for seed := range uint64(*moveSeeds) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { n.newRemoval(t).wander(rand.New(rand.NewPCG(seed, 0))) })
+	}
+}
+
+// The owner cannot have meant to drop a revision that the new network never listed.
+func TestAPruneDoesNotExcuseWhatWasNeverMoved(t *testing.T) {
+	slow.Test(t)
+	n := startTwoNetworks(t)
+	oldest := func(int) int { return 0 }
+	for name, begin := range map[string]func(*removal){
+		"its bytes were not served":        func(r *removal) { r.move(mishap{unserved: 1}) },
+		"it was not listed":                func(r *removal) { r.move(mishap{unlisted: 1}) },
+		"the owner put the newest by hand": func(r *removal) { r.writeOwn("final") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := n.newRemoval(t)
+			r.writeOld("deed", "draft", "final")
+			begin(r)
+			r.prune(r.atNext, oldest)
+			r.move(mishap{})
+		})
+	}
+}
+
+// The deed is moved late, after the secret. A prune that keeps the deed drops the secret, though that is the newer of the two in the old network.
+func TestAPruneThatKeepsALateRevisionIsNotUndone(t *testing.T) {
+	slow.Test(t)
+	r := startTwoNetworks(t).newRemoval(t)
+	r.writeOld("deed", "secret")
+	r.move(mishap{unserved: 1})
+	r.writeOld("final")
+	r.move(mishap{})
+	r.prune(r.atNext, func(int) int { return 1 })
+	r.move(mishap{})
+}
