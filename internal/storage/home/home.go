@@ -77,10 +77,10 @@ func UnaccountedPath(dir string) string  { return filepath.Join(dir, "unaccounte
 // Identity returns the secret of a home, making one if it has never had one.
 func Identity(dir string) (proof.Secret, error) {
 	path := IdentityPath(dir)
-	// A client has its key before its floors, so floors without a key mean a lost key.
-	if _, err := os.Stat(FloorsPath(dir)); err == nil {
+	if traces := tracesOfKey(dir); len(traces) > 0 {
 		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-			return proof.Secret{}, damaged(path, fs.ErrNotExist, "restore it from a backup")
+			remedy := "restore it from a backup; to go on under a new id instead, with none of the old one's seats or rights, move away " + strings.Join(traces, " and ")
+			return proof.Secret{}, damaged(path, fs.ErrNotExist, remedy)
 		}
 	}
 	file, err := readOrCreate(path, func() []byte { return keyFile(proof.NewSecret()) })
@@ -92,6 +92,19 @@ func Identity(dir string) (proof.Secret, error) {
 		return proof.Secret{}, damaged(path, err, "restore it from a backup")
 	}
 	return secret, nil
+}
+
+// tracesOfKey returns those files of a home that a client, a peer or a steward makes only after it has its key.
+// The store is not among them, since a disk may be mounted there before the first start.
+func tracesOfKey(dir string) (traces []string) {
+	for _, path := range []string{
+		FloorsPath(dir), filepath.Join(dir, "grants"), StoreIDPath(dir), MarkPath(dir), filepath.Join(dir, "epochs"), filepath.Join(dir, "consensus", "data"),
+	} {
+		if _, err := os.Stat(path); err == nil {
+			traces = append(traces, path)
+		}
+	}
+	return traces
 }
 
 // StewardIdentity is Identity, except that a secret that it makes is marked as unused.

@@ -70,6 +70,28 @@ func TestDamageIsReportedAndNeverReplaced(t *testing.T) {
 	}
 }
 
+// A new key would be another peer, a stranger to the council, or the owner of an empty collection.
+func TestAFolderThatHasLostItsKeyIsNotGivenANewOne(t *testing.T) {
+	for _, left := range []string{"floors", "store.id", "store.mark", "consensus/data/x", "epochs", "grants/x"} {
+		dir := t.TempDir()
+		if err := durable.WriteFile(dir+"/"+left, nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		_, err := StewardIdentity(dir)
+		if names, _ := os.ReadDir(dir); !errors.Is(err, ErrDamaged) || len(names) != 1 {
+			t.Errorf("beside %s: got %v, and the folder has %v", left, err, names)
+		}
+	}
+	// A disk may be mounted for the store before the first start.
+	dir := t.TempDir()
+	if err := durable.MakeDir(StorePath(dir) + "/lost+found"); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Identity(dir); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestHomeStaysWithItsNetwork(t *testing.T) {
 	dir, g := t.TempDir(), prooftest.New(5, 7).Genesis
 	if _, err := Genesis(dir); !errors.Is(err, ErrNoGenesis) {
