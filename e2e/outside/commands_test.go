@@ -91,6 +91,19 @@ func TestEveryAnswerAboutAFolderWithAGapSaysSoInItsJSON(t *testing.T) {
 	if r := n.asStranger("prune", "album", "--keep-from", left[0].Revision, "--dry-run", "--json"); !strings.Contains(r.stdout, `"gap":true`) {
 		t.Errorf("the JSON of a prune's preview does not have the gap: %v", r)
 	}
+	// The owner's key, without the floors that are above what is left.
+	key, err := os.ReadFile(filepath.Join(n.Home, "identity.key"))
+	must(t, err)
+	home := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(home, "identity.key"), key, 0o600))
+	// A prune is refused until the block has been written again. Its own write then has no gap, and the history that it cuts has.
+	eventually(t, "the album is written again", func() error {
+		return lanternpost(home, []byte("x"), "put", "album", "-", "--genesis", n.Genesis, "--json").decode(new(any))
+	})
+	n.whole("album")
+	if r := lanternpost(home, nil, "prune", "album", "--keep-from", left[0].Revision, "--json"); r.code != done || !strings.Contains(r.stdout, `"gap":true`) {
+		t.Errorf("the JSON of a prune does not have the gap: %v", r)
+	}
 }
 
 // After a write-off, "compare it with your own copy, and put or add it". The owner's floor is above what is left of the list of folders.
@@ -171,5 +184,34 @@ func TestAGenerousLimitOnFoldersRefusesNothing(t *testing.T) {
 	script{t, n, n.Home}.exits(done, "add", t.TempDir(), "letters")
 	if r := lanternpost(n.Home, nil, "restore", "letters", t.TempDir(), "--max-folders", "1000"); r.code != done {
 		t.Error(r)
+	}
+}
+
+// JSON has no way to spell these two names, which an old disk in Latin-1 may well have.
+func TestTheJSONTellsApartNamesThatAreNotUTF8(t *testing.T) {
+	slow.Test(t)
+	n := startNetwork(t, 7)
+	owner, dir := script{t, n, n.Home}, t.TempDir()
+	for _, name := range []string{"caf\xe8", "caf\xe9", "plain"} {
+		must(t, os.WriteFile(filepath.Join(dir, name), []byte(strings.Repeat(name, 5000)), 0o644))
+	}
+	must(t, os.Symlink("caf\xe9", dir+"/link"))
+	owner.exits(done, "add", dir, "menus")
+	var entries []struct {
+		Path   []byte `json:"path_base64"`
+		Target []byte `json:"target_base64"`
+	}
+	must(t, owner.exits(done, "ls", "menus", "--json").decode(&entries))
+	if got, want := fmt.Sprintf("%q", entries), `[{"caf\xe8" ""} {"caf\xe9" ""} {"" "caf\xe9"} {"" ""}]`; got != want {
+		t.Errorf("ls gives %s, want %s", got, want)
+	}
+
+	n.kill(n.withRole("peer")[0])
+	var where struct {
+		AtRisk [][]byte `json:"at_risk_base64"`
+	}
+	must(t, owner.exits(done, "where", "menus", "--json").decode(&where))
+	if got := fmt.Sprintf("%q", where.AtRisk); !strings.Contains(got, `"menus/caf\xe8" "menus/caf\xe9" "menus/plain"`) {
+		t.Errorf("where gives %s", got)
 	}
 }

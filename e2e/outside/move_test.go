@@ -76,6 +76,12 @@ func TestACollectionOutlivesItsStewardsAndTheirKeys(t *testing.T) {
 	if len(kept) < 7 {
 		t.Errorf("only these proofs were kept: %v", kept)
 	}
+	if all, _ := os.ReadDir(proofs); len(all) != len(kept)+1 {
+		t.Errorf("the folder of proofs has more than those and the genesis: %v", all)
+	}
+	if info, err := os.Stat(filepath.Join(proofs, "genesis.json")); err != nil || info.Mode().Perm() != 0o644 {
+		t.Errorf("the old genesis is not there for all to read: %v, %v", info, err)
+	}
 	for _, file := range append(kept, exported) {
 		moved.exits(done, "verify", "--genesis", filepath.Join(proofs, "genesis.json"), file)
 	}

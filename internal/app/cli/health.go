@@ -48,7 +48,10 @@ func (cmd *whereCommand) Run(ctx context.Context, g *globals) error {
 		return g.print(struct {
 			client.Whereabouts
 			*archive.Holdings
-		}{weakest, h}, "revision %v is a folder of %d blocks; %d files or listings are lost or out of reach, and %d are short of copies\n%s%sits weakest block, part of %s, is %s",
+			ExactLost    [][]byte `json:"lost_base64,omitempty"`
+			ExactAtRisk  [][]byte `json:"at_risk_base64,omitempty"`
+			ExactWeakest []byte   `json:"weakest_base64,omitempty"`
+		}{weakest, h, allExact(h.Lost), allExact(h.AtRisk), exact(h.WeakestName)}, "revision %v is a folder of %d blocks; %d files or listings are lost or out of reach, and %d are short of copies\n%s%sits weakest block, part of %s, is %s",
 			w.Revision, h.Checked, len(h.Lost), len(h.AtRisk), someNames("lost", h.Lost, len(h.Lost)), someNames("short", h.AtRisk, maxNamesShown), printable(h.WeakestName), heldBy(&weakest))
 	})
 }

@@ -104,6 +104,9 @@ type entryResult struct {
 	Modified time.Time      `json:"modified"`
 	SHA256   archive.Digest `json:"sha256,omitzero"`
 	Target   string         `json:"target,omitempty"`
+
+	ExactPath   []byte `json:"path_base64,omitempty"`
+	ExactTarget []byte `json:"target_base64,omitempty"`
 	*caveats
 }
 
@@ -125,7 +128,7 @@ func (cmd *lsCommand) listFilesAsJSON(ctx context.Context, folder *archive.Folde
 	err := folder.Walk(ctx, func(e archive.Entry) error {
 		out.WriteString(separator)
 		separator = ","
-		return json.NewEncoder(out).Encode(entryResult{e.Path, e.Kind, e.Size, e.Modified.UTC(), e.SHA256, e.Target, doubts})
+		return json.NewEncoder(out).Encode(entryResult{e.Path, e.Kind, e.Size, e.Modified.UTC(), e.SHA256, e.Target, exact(e.Path), exact(e.Target), doubts})
 	})
 	switch empty := separator == "["; {
 	case err != nil:

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
 	"unicode"
+	"unicode/utf8"
 )
 
 // stdoutHasFile is set once an output file has gone to standard output, where anything more would spoil it.
@@ -48,6 +50,24 @@ func (g *globals) logger(level slog.Level) *slog.Logger {
 		return slog.New(slog.NewJSONHandler(os.Stderr, options))
 	}
 	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}
+
+// exact returns the bytes of a name that JSON cannot spell, since it is not UTF-8, or else nil.
+func exact(name string) []byte {
+	if utf8.ValidString(name) {
+		return nil
+	}
+	return []byte(name)
+}
+
+// allExact returns the bytes of every name if JSON cannot spell one of them, or else nil.
+func allExact(names []string) (all [][]byte) {
+	if slices.ContainsFunc(names, func(name string) bool { return !utf8.ValidString(name) }) {
+		for _, name := range names {
+			all = append(all, []byte(name))
+		}
+	}
+	return all
 }
 
 // columns lines up rows at their tabs.
