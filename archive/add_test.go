@@ -640,6 +640,25 @@ func TestAGapIsNotErasedByAWriteOfTheListWhoseOutcomeIsUnknown(t *testing.T) {
 	}
 }
 
+// An order to prune repeats the newest bytes under a proof of its own, which does not show that they were written across a gap.
+func TestPruningTheListDoesNotEraseItsGap(t *testing.T) {
+	a, m := newArchive()
+	a.blocks = writtenOff{m, new(sync.Once)}
+	add(t, a, t.TempDir(), "maps")
+	newest := m.revisions[catalogueName][0]
+	order, err := m.Put(t.Context(), catalogueName, newest.Data, client.PutOptions{})
+	check(t, err)
+	change := &order.Proof.Proposal
+	change.Conditional, change.Parent, change.KeepFrom, order.Proof.Charter.Gap = true, newest.Revision, newest.Revision, newest.Proof.Charter.Gap
+	if names, l := listed(t, a); !l.Gap {
+		t.Errorf("the list is %q, with no gap", names)
+	}
+	check(t, a.MendList(t.Context()))
+	if names, l := listed(t, a); !l.Fresh() {
+		t.Errorf("after mending, the list is %q with gap %v", names, l.Gap)
+	}
+}
+
 // A gateway makes its token when it first starts, which may be after the tree has been looked over.
 func TestATokenThatAppearsDuringAnAddIsNotPublished(t *testing.T) {
 	a, _ := newArchive()

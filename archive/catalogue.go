@@ -126,7 +126,11 @@ func (a *Archive) volume(ctx context.Context, i int, strict bool) part {
 }
 
 // endedAGap reports whether a revision's condition was judged without lost terms. Its writer may never have learnt that.
+// An order to prune repeats a revision that may have been such a one, and that it may drop.
 func endedAGap(p *proof.Proof) bool {
+	if !p.Proposal.KeepFrom.IsZero() {
+		return p.Charter.Gap != proof.Gap{}
+	}
 	return p.Proposal.Conditional && p.Charter.Gap.Hides(p.Proposal.Parent)
 }
 
