@@ -109,15 +109,18 @@ func (d *dashboard) lookUp(ctx context.Context, page *blockPage) (err error) {
 func diagnose(w *client.Whereabouts, threshold int) verdict {
 	held := fmt.Sprintf("Held by %d of its %d members", len(w.Holders), len(w.Cohort))
 	const cure = "Repair copies it to members who answer. One who stays silent, or keeps failing audits, loses its seat to a spare peer."
+	const doubt = "Too few of them can confirm that this revision is the newest."
 	switch {
 	case w.Gap && len(w.Holders) > 0:
 		return verdict{bad, held + ", but a later revision may be lost", "Its cohort took over without some earlier terms, and this is the newest revision that is left."}
 	case len(w.Missing) == 0 && w.Unconfirmed:
-		return verdict{unknown, held, "Too few of them can confirm that this revision is the newest."}
+		return verdict{unknown, held, doubt}
 	case len(w.Missing) == 0:
 		return verdict{good, held, "Each has just shown the newest revision."}
 	case len(w.Holders) == 0:
 		return verdict{bad, "Stuck: no member serves the newest revision", "It comes back when any one holder does, seated or not."}
+	case w.Unconfirmed:
+		return verdict{bad, held, doubt + " " + cure}
 	case len(w.Holders) < threshold:
 		return verdict{bad, held, "One honest holder is enough to keep it. " + cure}
 	}

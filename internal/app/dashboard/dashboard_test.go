@@ -88,3 +88,25 @@ func TestABlockWithAGapIsNotShownAsGood(t *testing.T) {
 		t.Errorf("%+v", v)
 	}
 }
+
+// The members who answer may all have missed a later write.
+func TestARevisionThatIsNotConfirmedIsNotShownAsTheNewest(t *testing.T) {
+	seats := make([]proof.Key, 7)
+	for holders := 1; holders <= len(seats); holders++ {
+		w := &client.Whereabouts{Cohort: seats, Holders: seats[:holders], Missing: make([]survey.Missing, len(seats)-holders), Unconfirmed: true}
+		if v := diagnose(w, 5); !strings.Contains(v.More, "Too few of them can confirm") {
+			t.Errorf("%+v", v)
+		}
+	}
+}
+
+func TestAHistoryThatIsNotConfirmedSaysSo(t *testing.T) {
+	p := prooftest.New(5, 7).Seat(proof.Prefix{}).Commit("letter", 1, nil)
+	for _, settled := range []bool{false, true} {
+		page := httptest.NewRecorder()
+		render(page, 200, "block", &blockPage{Where: new(client.Whereabouts), History: []revision{{Block: &client.Block{Proof: p, Settled: settled}}}})
+		if text := page.Body.String(); page.Code != 200 || strings.Contains(text, "This list is unconfirmed") == settled {
+			t.Errorf("settled is %v, and the page is:\n%.100s", settled, text)
+		}
+	}
+}
