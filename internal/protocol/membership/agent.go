@@ -57,7 +57,11 @@ type Agent struct {
 	Config
 	verifier *proof.Verifier
 	genesis  *proof.Genesis
-	opened   wire.StoreMark // how far the store had got when the peer started; see openedAt
+
+	started     wire.StoreMark // how far the store had got when the peer started
+	opened      wire.StoreMark // the mark by which it is to be judged; see openedAt
+	knowsOpened bool           // or else each heartbeat tries to find out
+
 	trail    trail
 	registry registry
 	spent    spentLists
@@ -89,17 +93,19 @@ type Agent struct {
 // New returns an agent.
 func New(c Config) *Agent {
 	seed := c.Member.VotingKey.Key() // which is new at each start
-	return &Agent{
+	a := &Agent{
 		Config:   c,
 		verifier: c.Member.Verifier,
 		genesis:  c.Member.Verifier.Genesis(),
-		opened:   openedAt(c.Member.Store),
+		started:  markOf(c.Member.Store),
 		spent:    spentLists{bySteward: make(map[proof.Key]wire.Spent)},
 		rand:     rand.New(rand.NewChaCha8(seed)),
 		patience: c.Member.Verifier.Genesis().Timing.Lease.Std() / 2,
 		seats:    make(map[seatID]*seat),
 		busy:     make(map[string]bool),
 	}
+	a.opened, a.knowsOpened = openedAt(c.Member.Store, a.started)
+	return a
 }
 
 // Nudge asks for a heartbeat soon, because the ledger may have news.

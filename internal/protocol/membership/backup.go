@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"errors"
 	"math"
 	"sync"
 
@@ -21,17 +22,18 @@ func markOf(s *store.Store) wire.StoreMark {
 	return wire.StoreMark{Store: id, Mark: uint64(s.Mark())}
 }
 
-// openedAt returns the mark by which a store is to be judged. What it has
-// written since makes up for nothing, however often it has been restarted.
-func openedAt(s *store.Store) wire.StoreMark {
-	now := markOf(s)
-	var first wire.StoreMark
-	note, _ := s.Note(uncheckedNote)
-	if codec.Decode(note, &first) == nil && first.Store == now.Store {
-		return first
+// openedAt returns the mark by which a store is to be judged, given the one that it has started with. What it has written
+// since makes up for nothing, however often it has been restarted. If it cannot tell, it returns the lowest mark and false.
+func openedAt(s *store.Store, started wire.StoreMark) (opened wire.StoreMark, known bool) {
+	note, err := s.Note(uncheckedNote)
+	if err != nil && !errors.Is(err, store.ErrNotFound) {
+		return wire.StoreMark{Store: started.Store}, false
 	}
-	_ = s.SetNote(uncheckedNote, codec.Encode(&now)) // a store that takes no note does not grow either
-	return now
+	if codec.Decode(note, &opened) == nil && opened.Store == started.Store {
+		return opened, true
+	}
+	_ = s.SetNote(uncheckedNote, codec.Encode(&started)) // a store that takes no note does not grow either
+	return started, true
 }
 
 // StoreChecked reports whether the stewards have said how far the store had got. Until
@@ -40,6 +42,9 @@ func (a *Agent) StoreChecked() bool { return a.storeChecked.Load() }
 
 // mark returns what to tell the stewards. Until they have answered, it is what the peer started with.
 func (a *Agent) mark() wire.StoreMark {
+	if !a.knowsOpened {
+		a.opened, a.knowsOpened = openedAt(a.Member.Store, a.started)
+	}
 	if !a.StoreChecked() {
 		return a.opened
 	}
@@ -48,7 +53,7 @@ func (a *Agent) mark() wire.StoreMark {
 
 // checkStore judges the store, once enough stewards have answered.
 func (a *Agent) checkStore(b *beat) {
-	if a.StoreChecked() || len(b.leases) < b.council.Quorum() {
+	if a.StoreChecked() || !a.knowsOpened || len(b.leases) < b.council.Quorum() {
 		return
 	}
 	reached := attested(b, func(l *wire.Lease) uint64 {
@@ -152,7 +157,7 @@ func (a *Agent) judgeStore(reached uint64) error {
 			return err
 		}
 	}
-	if note, _ := s.Note(uncheckedNote); note == nil {
+	if _, err := s.Note(uncheckedNote); errors.Is(err, store.ErrNotFound) {
 		return nil
 	}
 	// The note must be gone before the stewards hear of more, or a crash would look like a backup.

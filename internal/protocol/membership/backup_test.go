@@ -2,6 +2,7 @@ package membership
 
 import (
 	"errors"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -84,4 +85,49 @@ func TestOneStewardThatShowsThePeersOwnSignatureGivesABackupAway(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A store from a backup has run unchecked, and has written more than it had forgotten. At its next start a read fails.
+func TestAFailedReadDoesNotHideThatAStoreIsFromABackup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := storetest.NewDisk(proof.StoreID{1})
+		first := disk.Open()
+		opened, _ := openedAt(first, markOf(first))
+		if err := errors.Join(first.SetNote("since", make([]byte, 1000)), first.Close()); err != nil {
+			t.Fatal(err)
+		}
+		second, failures := disk.Open(), 2 // the store tries twice
+		disk.FailIndexReads(func() error {
+			if failures--; failures >= 0 {
+				return syscall.EIO
+			}
+			return nil
+		})
+		s := newStageOn(t, second)
+		lease := &wire.Lease{Peer: enrolledWith(opened.Store), Reached: opened.Mark + 500}
+		if s.say(time.Minute, lease, lease, lease, lease); !s.StoreChecked() || second.ID() == opened.Store {
+			t.Errorf("checked is %v, and disowned %v", s.StoreChecked(), second.ID() != opened.Store)
+		}
+	})
+}
+
+// The note of where a store was opened must not stay behind, or its next start would pass for one from a backup.
+func TestAStoreIsNotCheckedWhileItsNoteCannotBeRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := storetest.NewDisk(proof.StoreID{1})
+		first := disk.Open()
+		opened, _ := openedAt(first, markOf(first))
+		if err := first.Close(); err != nil {
+			t.Fatal(err)
+		}
+		s := newStageOn(t, disk.Open())
+		disk.FailIndexReads(func() error { return syscall.EIO })
+		lease := &wire.Lease{Peer: enrolledWith(opened.Store), Reached: opened.Mark}
+		s.say(time.Minute, lease, lease, lease, lease)
+		disk.FailIndexReads(nil)
+		s.say(time.Minute, lease, lease, lease, lease)
+		if _, err := s.Member.Store.Note(uncheckedNote); err == nil || !s.StoreChecked() || s.Member.Store.ID() != opened.Store {
+			t.Errorf("checked is %v, and disowned %v; the note: %v", s.StoreChecked(), s.Member.Store.ID() != opened.Store, err)
+		}
+	})
 }

@@ -1,0 +1,13 @@
+# store-18: A failed read at a start could hide that a store was from a backup
+
+Status: fixed.
+
+**How it showed.** By reading, and then in a test: a store from a backup had grown before the stewards could judge it, and one read failed at its next start. It kept its id, so it could vouch for terms whose end it had forgotten. A read that failed during the check had the opposite effect: a whole store took a new id at its next start.
+
+**Cause.** The note of the mark at which the store was first opened was taken for absent whenever it could not be read. It was then overwritten, or left behind.
+
+**Fix.** Only `ErrNotFound` means that there is no note. Until the note has been read, heartbeats carry the lowest mark and the store is not judged.
+
+**Cost.** A peer that cannot read its index hands over no term until it can.
+
+**Test.** `TestAFailedReadDoesNotHideThatAStoreIsFromABackup` and `TestAStoreIsNotCheckedWhileItsNoteCannotBeRead` in `internal/protocol/membership`.
