@@ -169,3 +169,44 @@ func TestOneWritersLargeProposalsCannotHoldUpAHandover(t *testing.T) {
 		t.Errorf("the handover took %v; %v", took, err)
 	}
 }
+
+// The owner's tries are used up, and its collection grows by repair. A stranger asks for permits, and sends an old tombstone again.
+func TestAStrangerCannotLengthenAnOwnersWait(t *testing.T) {
+	for _, replays := range []bool{false, true} {
+		net, now, data := prooftest.New(3, 4), time.Duration(0), make([]byte, 10_000)
+		c := net.Seat(proof.Prefix{})
+		m, tracker := firstMember(net, c, storetest.NewDisk(proof.StoreID{})), quota.Tracker{Uptime: func() time.Duration { return now }}
+		m.MayWrite = func(bid *proof.Bid, change *proof.Change) error {
+			if change == nil {
+				return nil
+			}
+			return tracker.Check(m.Store, proof.Prefix{}, bid, change, 1, true)
+		}
+		open(t, net, c, m)
+		seq := uint64(0)
+		deletes := func() bool {
+			seq++
+			return rpc.Is[*wire.Vote](handle(m, &wire.Propose{Proposal: *tombstone(net, c, "lost", seq)}))
+		}
+		for deletes() {
+		}
+		old := tombstone(net, c, "lost", seq)
+		asks := func() {
+			if replays {
+				handle(m, &wire.Propose{Proposal: *old})
+			} else {
+				handle(m, &wire.MayWrite{Bid: old.Bid, Change: &old.Change})
+			}
+		}
+		keep(t, net, m.Store, c.Prove(old), nil)
+		for i := range 12 {
+			now += time.Minute << i
+			asks()
+			keep(t, net, m.Store, c.Commit(fmt.Sprint("repaired ", i), 1, data), data)
+			asks()
+		}
+		if now += 10 * time.Second; !deletes() {
+			t.Errorf("the owner must wait, after a stranger who replays (%v): %v", replays, handle(m, &wire.MayWrite{Bid: old.Bid, Change: &old.Change}))
+		}
+	}
+}

@@ -413,3 +413,28 @@ func TestAnOwnerWhoseTriesAreUsedUpCanDeleteAndPruneAfterAWait(t *testing.T) {
 		})
 	}
 }
+
+// An owner begins its further tries at a full member while its collection is large there, and the collection then shrinks.
+func TestWhatACollectionHasFreedGivesItNoMoreTries(t *testing.T) {
+	net, s, now := prooftest.New(1, 1), storetest.NewDisk(proof.StoreID{1}).Open(), time.Duration(0)
+	cohort, data, tracker := net.Seat(proof.Prefix{}), make([]byte, mib), Tracker{Uptime: func() time.Duration { return now }}
+	large, seq := cohort.Propose("large", 1, data), uint64(0)
+	deletes := func() bool {
+		seq++
+		p := cohort.Propose("atlas", seq, nil)
+		p.Deleted = true
+		return tracker.Reprieve(s, proof.Prefix{}, &p.Bid, &p.Change, store.ErrFull) == nil && s.AddPending(p, nil) == nil
+	}
+	if s.AddPending(large, data) != nil || deletes() {
+		t.Fatal("the owner did not have to wait")
+	}
+	if now += firstWait; !deletes() || s.Remove(large.Ref()) != nil {
+		t.Fatal("the owner got no try")
+	}
+	passed := 0
+	for ; deletes(); passed++ {
+	}
+	if passed > reprieveTries {
+		t.Errorf("%d more tries passed", passed)
+	}
+}

@@ -2,6 +2,7 @@ package quota
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/storage/store"
@@ -20,14 +21,25 @@ const (
 // A reprieve is when an owner may try again.
 type reprieve struct {
 	due, wait time.Duration
-	begun     bool
-	held      int64 // the collection's weight when it began
+	weight    int64 // of the try that began it; zero until then
+	held      int64 // the least that the collection has weighed since
 }
 
 // mayBeReprieved reports whether a change is the owner's own tombstone or order to prune.
 func mayBeReprieved(s *store.Store, bid *proof.Bid, change *proof.Change) bool {
 	top, err := s.Top(bid.Block())
 	return err == nil && bid.Grant == nil && (change.Deleted || !change.KeepFrom.IsZero() && change.Size <= top.Newest.Size)
+}
+
+// isTry reports whether a bid can only have come from its writer. Anybody can ask for a permit, or send again what the member has seen.
+func isTry(s *store.Store, bid *proof.Bid) bool {
+	const mostSought = 256
+	top, err := s.Top(bid.Block())
+	if bid.Revision.IsZero() || err == nil && !bid.Revision.After(top.Newest.Revision) {
+		return false
+	}
+	pending, _ := s.PendingOf(bid.Block(), mostSought) // in doubt it counts, which keeps the bound
+	return !slices.ContainsFunc(pending, func(ref proof.Ref) bool { return ref.Revision == bid.Revision })
 }
 
 // Reprieve returns nil if a change that a quota or a full store has refused may pass now. Otherwise it returns
@@ -37,6 +49,7 @@ func (tr *Tracker) Reprieve(s *store.Store, seat proof.Prefix, bid *proof.Bid, c
 		return refusal
 	}
 	a, held, weight := account{bid.Collection, seat}, s.CollectionWeight(bid.Collection), store.Weight(change.Size)
+	try := isTry(s, bid)
 	tr.mu.Lock()
 	defer tr.mu.Unlock()
 	if tr.reprieves == nil {
@@ -48,10 +61,12 @@ func (tr *Tracker) Reprieve(s *store.Store, seat proof.Prefix, bid *proof.Bid, c
 		tr.reprieves[a] = r
 	}
 	if now >= r.due {
-		if !r.begun {
-			r.begun, r.held = true, held
+		if !try { // it begins no tries, and ends none that would still pass
+			weight = max(weight, r.weight)
+		} else if r.weight == 0 {
+			r.weight, r.held = weight, held
 		}
-		if held+weight <= r.held+reprieveTries*weight {
+		if r.held = min(r.held, held); r.weight == 0 || held+weight <= r.held+reprieveTries*weight {
 			return nil
 		}
 		*r = reprieve{due: now + 2*r.wait, wait: 2 * r.wait}
