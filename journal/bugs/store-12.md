@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** A store that sets something aside, or keeps anything after a loss, creates the empty file `v2-has-set-aside`. Older programs take that for a segment of a later format, and refuse the folder without changing it. Any other store can still go back. It loses only the charge for expired proposals, as in any rebuild ([store-15](store-15.md)).
 
-**Cost.** One more file, which the program of 36f2395 refuses too. If the disk will not create it, that is logged, and tried again at the next start.
+**Cost.** One more file, which the program of 36f2395 refuses too. If the disk will not create it, that is logged, and tried again each minute.
 
-**Test.** `TestAnOlderReleaseRefusesAStoreThatHasSetSomethingAside` in `internal/storage/store`.
+**Test.** `TestAnOlderReleaseRefusesAStoreThatHasSetSomethingAside` and `TestAStoreThatCouldNotBeMarkedForOlderReleasesTriesAgain` in `internal/storage/store`.

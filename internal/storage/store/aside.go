@@ -165,9 +165,11 @@ func (s *Store) setAside(ref proof.Ref, r row) {
 
 // fence keeps out older releases. They do not know these notes, and would compact away what they keep.
 func (s *Store) fence() {
-	if err := s.medium.Fence(); err != nil {
-		s.logger.Warn("store: could not be marked as unfit for older releases", "error", err)
+	err := s.medium.Fence()
+	if err != nil && !s.writer.fenceDue {
+		s.logger.Warn("store: could not be marked as unfit for older releases, and will try again", "error", err)
 	}
+	s.writer.fenceDue = err != nil
 }
 
 func (s *Store) dropAside(ref proof.Ref) error {
@@ -323,6 +325,9 @@ type rereading struct {
 // planTending begins a pass. It fails with errUnread if a sector that a replay had to do without can now be read.
 // Each such rebuild doubles the wait for the next, or a disk that fails at random would never get out of them.
 func (s *Store) planTending(now time.Time) error {
+	if s.writer.fenceDue {
+		s.fence()
+	}
 	unread := slices.DeleteFunc(slices.Clone(s.aside.flaws), func(flaw seglog.Extent) bool { return flaw.Length == 0 })
 	if len(unread) == 0 {
 		s.rereading = rereading{}

@@ -43,6 +43,7 @@ type writer struct {
 	unsaved      int64    // bytes written since the last checkpoint began
 	backlog      int      // the index's unsaved bytes when a checkpoint last failed
 	layoutDue    bool     // the log's latest layoutRecord is out of date
+	fenceDue     bool     // the medium has failed to keep out older releases
 	emptied      []uint32 // segments that are about to be deleted
 	owed         []record // that only the index has, and the log must take before any other
 	scratch      []byte

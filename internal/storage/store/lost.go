@@ -86,6 +86,9 @@ func (s *Store) Excuse(refs []proof.Ref) error {
 // lose takes a damaged record out of the store. It notes the loss first, so that nobody sees the store without either.
 func (s *Store) lose(ref proof.Ref) {
 	if refs := append(s.lostUnder(proof.Prefix{}), ref); len(refs) > maxLost || s.keepLost(refs) != nil || !s.noteHole(ref) {
+		if s.index.Err() != nil {
+			return // the record stays, and the next try finds the damage again
+		}
 		s.renewID()
 	}
 	if removal := (&removeRecord{ref}); s.commit(removal, nil, 0) != nil {

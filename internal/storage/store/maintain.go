@@ -104,7 +104,7 @@ func (s *Store) maintain(now time.Time) error {
 func (s *Store) inspect(now time.Time) error {
 	if down, ok := errors.AsType[*downError](s.down); ok {
 		defer s.lockAll()()
-		s.reload(down.cause)
+		s.retry(down, now)
 		return s.down
 	}
 	if err := cmp.Or(s.down, s.log.Err()); err != nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/base/recent"
@@ -29,6 +30,8 @@ var (
 	errBadIndex = fmt.Errorf("%w: the disk reads other places, but not all of it", index.ErrDamaged)
 	errLoss     = errors.New("the log has less than it should")
 	errNewIndex = errors.New("run the release that made it, or delete the folder named index to have it rebuilt")
+
+	errOutOfReach = errors.New("the disk fails some reads, which may pass")
 )
 
 // lossNote is set while a loss that only the old index showed has yet to be answered by a new id.
@@ -102,13 +105,30 @@ func (s *Store) emptyCaches() {
 // reload is load for a store that is in use. If it fails, Maintain tries again.
 func (s *Store) reload(cause error) {
 	s.down = nil
+	state, lost := s.state, s.lost
 	if err := s.load(cause, s.Mark()); err != nil {
-		s.down = &downError{cause, err}
+		s.down = &downError{cause: cause, err: err}
+		s.state, s.lost = state, lost // for the calls that cannot fail, and must not go by half a replay
+	}
+}
+
+// retry is reload for a store that is down. After a minute of errOutOfReach, it does without what cannot be read, as a start would.
+func (s *Store) retry(down *downError, now time.Time) {
+	since, cause := cmp.Or(down.since, now), down.cause
+	if now.Sub(since).Abs() >= tendEvery {
+		cause = nil
+	}
+	s.reload(cause)
+	if still, ok := s.down.(*downError); ok && errors.Is(still.err, errOutOfReach) {
+		still.since = since
 	}
 }
 
 // A downError says why a store that had to be reopened could not be.
-type downError struct{ cause, err error }
+type downError struct {
+	cause, err error
+	since      time.Time // when upkeep first found that err was errOutOfReach
+}
 
 func (e *downError) Error() string {
 	return fmt.Sprintf("the store is out of use (%v), and reopening it failed: %v", e.cause, e.err)
@@ -139,8 +159,10 @@ func (s *Store) load(cause error, reached Mark) error {
 	log.OnFailedSync = func(err error) { s.logger.Error("store: takes no more changes", "error", err) }
 	log.Expect(seglog.Position{Segment: uint32(reached >> 32), Offset: uint32(reached)})
 	var found findings
-	if cause == nil || errors.Is(cause, index.ErrUnreadable) {
-		found, cause = s.resume()
+	if patient := errors.Is(cause, index.ErrUnreadable); patient || cause == nil {
+		if found, cause = s.resume(); patient && s.mayPass(cause) {
+			return errors.Join(errOutOfReach, log.Close())
+		}
 	}
 	if errors.Is(cause, ErrUnreadable) || errors.Is(cause, seglog.ErrSync) || errors.Is(cause, errNewIndex) {
 		return errors.Join(cause, log.Close()) // that is no fault of the index's
@@ -165,6 +187,12 @@ func (s *Store) load(cause error, reached Mark) error {
 	}
 	s.misled = s.index.Err() != nil
 	return nil
+}
+
+// mayPass reports whether the saved index could not be resumed only because the disk has failed some reads.
+func (s *Store) mayPass(failure error) bool {
+	unread := func(flaw seglog.Extent) bool { return flaw.Length > 0 }
+	return errors.Is(failure, index.ErrUnreadable) || errors.Is(failure, errLoss) && slices.ContainsFunc(s.log.Flaws(), unread)
 }
 
 // findings are what reading the log has shown to be wrong with it.
@@ -202,7 +230,8 @@ func (s *Store) resume() (found findings, err error) {
 			err = errors.Join(err, table.Close())
 		}
 	}()
-	if err := refuseNewer(table); err != nil {
+	saved, _ := table.Get(stateSpace.key(nil)) // if this fails, checkIndex asks again
+	if err := refuseNewer(saved); err != nil {
 		return found, err
 	}
 	s.use(table)
@@ -216,9 +245,8 @@ func (s *Store) resume() (found findings, err error) {
 	return found, err
 }
 
-// refuseNewer returns an error if a later release made the index. One that cannot be read is for checkIndex.
-func refuseNewer(table index.Table) error {
-	saved, _ := table.Get(stateSpace.key(nil))
+// refuseNewer returns an error if a later release saved that state of the index.
+func refuseNewer(saved []byte) error {
 	if version, _ := binary.Uvarint(saved); version > indexVersion {
 		return fmt.Errorf("the index has format version %d, but this program reads version %d; %w", version, indexVersion, errNewIndex)
 	}
@@ -227,7 +255,11 @@ func refuseNewer(table index.Table) error {
 
 // checkIndex reads the saved state, and says why it does not fit the log.
 func (s *Store) checkIndex() error {
-	saved := s.decode(s.index.Get(stateSpace.key(nil)), &s.state)
+	value := s.index.Get(stateSpace.key(nil))
+	if err := refuseNewer(value); err != nil {
+		return err
+	}
+	saved := s.decode(value, &s.state)
 	switch {
 	case s.index.Err() != nil:
 		return s.index.Err()

@@ -1,0 +1,13 @@
+# store-24: One failed read could make a program rebuild a later release's index
+
+Status: fixed.
+
+**How it showed.** In a test: the store opened, where it should have been refused.
+
+**Cause.** The index's version was checked in one read, whose failure was passed over. The next read took the same value for damage.
+
+**Fix.** Both reads check the version.
+
+**Cost.** None.
+
+**Test.** `TestANewerIndexIsRefusedThoughAReadOfItFails` in `internal/storage/store`.
