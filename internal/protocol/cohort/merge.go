@@ -161,14 +161,14 @@ func (h *handover) fail(s *source) {
 func (h *handover) take(s *source, a rpc.Answer) error {
 	switch request := a.Request.(type) {
 	case *wire.Close:
-		return h.takeClosed(s, request.Old.Term, a)
+		return h.takeClosed(s, request.Old.Prefix, request.Old.Term, a)
 
 	case *wire.AskClosed:
 		if a.Err != nil && !errors.Is(a.Err, rpc.ErrUnreachable) {
 			*s = source{Contact: s.Contact, failures: s.failures, unaware: s.unaware + 1, partial: s.partial, retryAt: h.link.Now().Add(briefPause)}
 			return nil
 		}
-		return h.takeClosed(s, request.Old, a)
+		return h.takeClosed(s, request.OldPrefix, request.Old, a)
 
 	case *wire.ListPending:
 		page, err := rpc.As[*wire.Pending](a)
@@ -224,11 +224,12 @@ func (h *handover) keep(p *proof.Proposal, content []byte) error {
 	return h.syncIfHeld(p.Ref()) // its proof may have come meanwhile
 }
 
-func (h *handover) takeClosed(s *source, term proof.Term, a rpc.Answer) error {
+// takeClosed goes by the prefix too, since the halves of a merge may have the same term.
+func (h *handover) takeClosed(s *source, prefix proof.Prefix, term proof.Term, a rpc.Answer) error {
 	closed, err := rpc.As[*wire.Closed](a)
 	s.unreachable = errors.Is(err, rpc.ErrUnreachable)
 	for _, p := range h.past {
-		if err == nil && p.request.Old.Term == term {
+		if err == nil && p.request.Old.Prefix == prefix && p.request.Old.Term == term {
 			p.closed[slices.Index(p.sources, s)] = closed
 			s.heard(closed)
 		}

@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/protocol/cohort"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
@@ -396,5 +398,134 @@ func TestAMemberThatIsCutOffFromTheStewardsVouchesForNothingThatItTakesOver(t *t
 		if len(page.Proposals) != 1 || page.Stacks[0].Unvouched.IsZero() != leased {
 			t.Errorf("with a lease: %v; it lists %d proposals, with %+v", leased, len(page.Proposals), page.Stacks)
 		}
+	}
+}
+
+// guestsProposal returns a proposal for the atlas by a writer whom firstMember does not allow.
+func guestsProposal(net *prooftest.Network, c *prooftest.Cohort, seq uint64) proof.Proposal {
+	guest, p := prooftest.Secret("guest"), c.Propose("atlas", seq, nil)
+	p.Grant = proof.NewGrant(net.Genesis.Network, net.Owner, guest.Key())
+	p.Sign(guest)
+	return *p
+}
+
+// All five honest members hand over at once, and one of them has restarted. Two liars
+// list a forgery, and the second never finishes, so the restarted member does not count at first.
+func TestARestartDoesNotLetLiarsPutABlockInDoubt(t *testing.T) {
+	net := prooftest.New(5, 7)
+	net.Genesis.Timing = proof.PublicTiming()
+	if err := net.Genesis.Seal(); err != nil {
+		t.Fatal(err)
+	}
+	old := net.Seat(proof.Prefix{})
+	next, forged := seatAfter(net, proof.Prefix{}, old.Charter.Hash(), old.Charter.Term), guestsProposal(net, old, 1)
+	var replayed []proof.Proposal
+	for i := range 100 {
+		replayed = append(replayed, *old.Propose(fmt.Sprint("folio ", i), 1, nil))
+	}
+	replayed = slices.DeleteFunc(replayed, func(p proof.Proposal) bool { return p.Block().Compare(forged.Block()) < 0 })
+	slices.SortFunc(replayed, func(a, b proof.Proposal) int { return a.Block().Compare(b.Block()) })
+	link := rpctest.NewLink(net.Now.Std(), time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		seat := old.Charter.Seat(to.ID)
+		switch r, listing := request.(*wire.ListPending); {
+		case !listing || seat > 1:
+			return handOver(request, seat != 6), time.Millisecond
+		case r.After == proof.BlockID{}:
+			return &wire.Pending{Proposals: []proof.Proposal{forged}, More: seat == 1}, time.Millisecond
+		}
+		replayed = replayed[1:]
+		return &wire.Pending{Proposals: replayed[:1], More: len(replayed) > 1}, 2900 * time.Millisecond
+	})
+	m := firstMember(net, next, storetest.NewDisk(proof.StoreID{}))
+	_, err := m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
+	if top, _ := m.Store.Top(forged.Block()); err != nil || !top.Pending.IsZero() {
+		t.Errorf("after %v, the forgery has been carried over, though five members lack it; %v", link.Now().Sub(net.Now.Std()), err)
+	}
+}
+
+// seatAfter returns a cohort of newcomers that takes over from earlier ones.
+func seatAfter(net *prooftest.Network, prefix proof.Prefix, previous proof.Hash, since proof.Term) *prooftest.Cohort {
+	next := net.Seat(prefix)
+	ch := next.Charter.Charter
+	ch.Term, ch.Previous, ch.Since = net.NextTerm(), previous, since
+	next.Charter = proof.SignedCharter{Charter: ch, Anchor: net.Epoch(ch.Hash())[0]}
+	return next
+}
+
+// A proposal was proven before a split, so the halves have one term and the same members when they merge again.
+// Two liars hide it, and seat 2 took over only in the other half. Seats 3 and 4 have it, and the rest are not heard.
+func TestAMemberThatWasReadyInOneHalfOfAMergeDoesNotSpeakForTheOther(t *testing.T) {
+	for order := range 2 {
+		net := prooftest.New(5, 7)
+		whole := net.Seat(proof.Prefix{})
+		proven, low, high := guestsProposal(net, whole, 1), whole.Charter.Charter, whole.Charter.Charter
+		low.Prefix, high.Prefix = proof.Prefix{}.Halves()
+		low.Term = net.NextTerm()
+		high.Term = low.Term
+		anchors := net.Epoch(low.Hash(), high.Hash())
+		past := []wire.Route{*routeTo(whole), *routeTo(whole)}
+		past[order].Charter = proof.SignedCharter{Charter: low, Anchor: anchors[0]}
+		past[1-order].Charter = proof.SignedCharter{Charter: high, Anchor: anchors[1]}
+		next := seatAfter(net, proof.Prefix{}, proof.Merged(low.Hash(), high.Hash()), low.Term)
+
+		link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			seat := low.Seat(to.ID)
+			if seat < 0 || seat > 4 {
+				return nil, rpctest.Never
+			}
+			if r, ok := request.(*wire.AskClosed); ok {
+				return &wire.Closed{Clean: true, Ready: seat != 2 || !r.OldPrefix.Contains(proven.Block())}, time.Millisecond
+			} else if _, ok := request.(*wire.ListPending); ok && seat > 2 {
+				return &wire.Pending{Proposals: []proof.Proposal{proven}}, time.Millisecond
+			}
+			return handOver(request, true), time.Millisecond
+		})
+		m := firstMember(net, next, storetest.NewDisk(proof.StoreID{}))
+		_, err := m.TakeOver(link, routeTo(next), past)
+		if top, _ := m.Store.Top(proven.Block()); err != nil || top.Pending != proven.Ref() {
+			t.Errorf("the merge left the proven proposal behind; %v", err)
+		}
+	}
+}
+
+// A proposal was proven in the first term, and two liars hide it. In the second, seats 3 and 4 took it over. Seats 2 and 5
+// were too late, but seat 2 is ready in the third. It has passed over the proposal for a higher one that only a liar had.
+func TestAMemberThatHasOnlyALaterProposalDoesNotSpeakForEarlierTerms(t *testing.T) {
+	net := prooftest.New(5, 7)
+	first := net.Seat(proof.Prefix{})
+	second := seatAfter(net, proof.Prefix{}, first.Charter.Hash(), first.Charter.Term)
+	third := succeed(net, second, false)
+	proven, later := guestsProposal(net, first, 1), guestsProposal(net, second, 1)
+	var early *cohort.Member // seat 2, which took over before the writer was revoked
+	answer := func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		seat, reply := second.Charter.Seat(to.ID), handOver(request, true)
+		if seat < 0 || seat == 6 {
+			return nil, rpctest.Never
+		} else if seat == 2 && !rpc.Is[*wire.Urgent](request) {
+			return handle(early, request), time.Millisecond
+		}
+		switch reply := reply.(type) {
+		case *wire.Closed:
+			reply.Ready = seat != 5
+		case *wire.Pending:
+			if seat == 3 || seat == 4 {
+				reply.Proposals = []proof.Proposal{proven}
+				return reply, 10 * time.Millisecond
+			} else if seat == 0 && !early.Store.ReadySince(proof.Prefix{}, third.Charter.Term) {
+				reply.Proposals = []proof.Proposal{later}
+			}
+		}
+		return reply, time.Millisecond
+	}
+	early = memberAt(net, second, 2, storetest.NewDisk(proof.StoreID{}))
+	early.MayWrite = func(*proof.Bid, *proof.Change) error { return nil }
+	newcomer := firstMember(net, third, storetest.NewDisk(proof.StoreID{}))
+	for _, m := range []*cohort.Member{early, newcomer} {
+		if _, err := m.TakeOver(rpctest.NewLink(net.Now.Std(), time.Minute, answer), routeTo(third), []wire.Route{*routeTo(second)}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if top, _ := newcomer.Store.Top(proven.Block()); top.Pending.IsZero() {
+		t.Error("the newcomer has neither the proven proposal nor a higher one")
 	}
 }

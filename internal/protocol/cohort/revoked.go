@@ -184,10 +184,11 @@ func (h *handover) vouchesFor(p *proof.Proposal) bool {
 
 // leastHolders returns how many make a proposal worth carrying over, for a block that lacks t members. The members who are yet to be merged
 // get a lease, and as long again as the first t took. After that fewer and fewer will do, so that a lone liar is the last resort.
+// Members that have restarted are counted before that.
 func (h *handover) leastHolders(p *pastTerm) int {
 	f, wait := h.genesis.Faults(), h.genesis.Timing.LeaseWait()
 	late := h.link.Now().Sub(p.mergedAt) - p.mergedAt.Sub(h.began) - wait
-	if late < 0 {
+	if late < 0 || !h.waitedOut(p) {
 		return f + 1
 	}
 	return f - int(time.Duration(f)*min(late, wait)/(wait/2))

@@ -66,16 +66,13 @@ func (as Accounts) Witnesses(p wire.Held) seats.Set {
 // Cleared returns the members that have nothing above a revision which may have been proven in the term or before it.
 // If those are t, nothing has been, since they share an honest member with any t voters.
 func (as Accounts) Cleared(above proof.Revision, term proof.Term, genesis *proof.Genesis) seats.Set {
-	// One honest member that was ready speaks for all earlier terms. It need not have
-	// the very proposal that they proved, but then it has a higher one of theirs.
-	isEarlier := func(p wire.Held) bool { return p.Revision.Term < term }
-	spokenFor := as.where(func(a *Account) bool {
-		return a.Ready && !a.mayOmitAbove(above) && !a.hasAny(above, isEarlier)
-	}).Len() > genesis.Faults()
+	// One honest member that was ready speaks for all earlier terms. It need not have the very proposal
+	// that they proved, but then it has a higher one. That may be of this term, if it took over late.
+	spokenFor := as.where(func(a *Account) bool { return a.Ready && !a.Top.Revision.After(above) }).Len() > genesis.Faults()
 
 	mayBeProven := func(p wire.Held) bool {
 		if p.Revision.Term != term {
-			return isEarlier(p) && !spokenFor
+			return p.Revision.Term < term && !spokenFor
 		}
 		lackers := as.where(func(a *Account) bool { return !a.mayOmit(p.Revision) }) &^ as.Holders(p)
 		return lackers.Len() < genesis.Threshold
