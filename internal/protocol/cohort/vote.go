@@ -197,8 +197,8 @@ func (m *Member) reserve(r *proof.Reservation, since proof.Revision) (wire.Messa
 	return promise, err
 }
 
-// hasWrite reports whether the store has a proposal of a write at or above a revision, or too many there to look through.
-// It reads the pending ones first, so that one which is proven meanwhile is not missed.
+// hasWrite reports whether the store has a proposal of a write at or above a revision, or cannot tell because there
+// are too many, or some have been pruned. It looks in the order in which a proposal moves on, so that none is missed meanwhile.
 func (m *Member) hasWrite(block proof.BlockID, write proof.WriteID, since proof.Revision) (bool, error) {
 	refs, err := m.Store.PendingOf(block, maxCopies)
 	if err != nil {
@@ -219,7 +219,7 @@ func (m *Member) hasWrite(block proof.BlockID, write proof.WriteID, since proof.
 			return true, err
 		}
 	}
-	return false, nil
+	return m.Store.Pruned(proof.Ref{Block: block, Revision: since})
 }
 
 func (m *Member) promise(top store.Top, write proof.WriteID) (promise *wire.Promise, err error) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/seats"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -197,7 +198,7 @@ func (w *write) reserve(r *proof.Reservation) (top item, err error) {
 		}
 		return cleared
 	})
-	w.unproven = inOneTerm && lacking.Len() >= w.genesis.Threshold
+	w.unproven = inOneTerm && lacking.Len() >= w.genesis.Threshold && w.sinceSent() < remembered
 	if err == nil || w.route != route || w.link.Err() != nil {
 		return top, err
 	}
@@ -206,6 +207,9 @@ func (w *write) reserve(r *proof.Reservation) (top item, err error) {
 	}
 	return w.endStandoff(heard, err)
 }
+
+// remembered is how long members are sure to have a proposal that they voted for. It is half of what a store gives one that is superseded.
+const remembered = 5 * time.Minute
 
 // lostRaceSetbacks makes a write that has lost a race wait about a second for the members that could show that it had no effect.
 const lostRaceSetbacks = 5

@@ -697,3 +697,40 @@ func TestAWriteThatMeetsAReturningCopyIsNotCalledAConflictWhileItIsPending(t *te
 		t.Errorf("the next write has finished one that ended with: %v", outcome)
 	}
 }
+
+// Five members have voted for the write, so a liar can have its proof. A rival signs the same condition
+// above it, and the members forget the write before its writer hears from them again.
+func TestMembersThatHaveForgottenAWriteDoNotShowThatItFailed(t *testing.T) {
+	for _, how := range []string{"expired", "pruned"} {
+		c := newLiveCohort(t)
+		first := c.save(t, "atlas", []byte("first edition"))
+		c.afterVotesAreLost(5, func(ours *proof.Proposal) {
+			order, rival := c.Propose("atlas", ours.Revision.Seq+2, nil), c.Propose("atlas", ours.Revision.Seq+3, nil)
+			order.Conditional, order.Parent = true, proof.Revision{Term: ours.Revision.Term, Seq: ours.Revision.Seq + 1}
+			order.KeepFrom, rival.Conditional, rival.Parent = order.Parent, true, first.Revision()
+			history := map[string][]*proof.Proposal{"expired": {rival}, "pruned": {ours, order, rival}}[how]
+			for _, m := range c.members {
+				for _, p := range history {
+					p.Sign(c.net.Owner)
+					m.Handle(proof.Key{}, &wire.Publish{Copy: wire.Copy{Proof: *c.Prove(p)}})
+				}
+			}
+			if how == "expired" {
+				c.silence(0, 1, 2, 3, 4, 5, 6)
+				c.after(12*time.Minute, func() { clear(c.fronts) })
+			}
+			for minute := range time.Duration(12) {
+				c.after(minute*time.Minute, func() {
+					for _, m := range c.members {
+						_ = m.Store.Maintain(c.now)
+					}
+				})
+			}
+		})
+		w := c.write("atlas", []byte("second edition"))
+		w.Change.Conditional, w.Change.Parent = true, first.Revision()
+		if _, err := c.client().Write(&liveLink{c: c, end: c.now.Add(15 * time.Minute)}, w); !errors.Is(err, quorum.ErrUnknown) {
+			t.Errorf("%s: %v", how, err)
+		}
+	}
+}

@@ -95,10 +95,15 @@ func (c *Client) Write(link rpc.Link, q Write) (proof.Verified, error) {
 // Members that have had a proof without its bytes for a handover's wait may find that it was never saved, and would then not report its loss.
 // Their promises keep it from being saved in its own term, but do not bind their successors. So a later term counts only before that wait is over.
 func (w *write) heldBack(v proof.Verified) bool {
-	now := w.link.Now()
-	took := max(now.Sub(w.sentAt), now.Round(0).Sub(w.sentAt)) // only the wall clock counts the time for which a machine is suspended
+	took := w.sinceSent()
 	late := took >= w.genesis.Timing.Handover.Std()*4/5        // as with a lease, that allows for a quarter of drift
 	return v.Revision().Term < w.route.Charter.Term && late
+}
+
+// sinceSent returns how long ago the write's first proposal left.
+func (w *write) sinceSent() time.Duration {
+	now := w.link.Now()
+	return max(now.Sub(w.sentAt), now.Round(0).Sub(w.sentAt)) // only the wall clock counts the time for which a machine is suspended
 }
 
 type write struct {

@@ -14,6 +14,7 @@ import (
 const (
 	// supersededFor is how long a pending proposal outlives a proof at or above
 	// it. Its own proof may still be on the way, and will want the bytes.
+	// A write that has lost a race counts on it for half as long.
 	supersededFor = 10 * time.Minute
 
 	// How often Maintain looks for missing files and for old pending proposals,
