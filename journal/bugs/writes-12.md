@@ -6,7 +6,7 @@ Status: open. The only way out that was found would let an owner and one liar pa
 
 **Cause.** Four promises are too few to do without the two, and two votes are too few for the others to finish the write beyond the quota (protocol-16).
 
-**Fix.** To finish it on the word of one member would let a liar second new writes, in every term, and a member can bring about a new term by restarting. So the prune is refused until the member answers or the next handover spreads the write.
+**Fix.** To finish it on the word of one member would let a liar second new writes, in every term, and a member can bring about a new term by restarting. So the prune is refused until the member answers or the next handover spreads the write. An independent review agrees that the write can be neither passed over nor finished for nothing. An allowance that members kept on disk across terms would bound what an owner gains. But it would let one liar second a write, which `TestFinishingIsNoWayRoundAQuota` forbids, and each newcomer would bring a new allowance, so it was not built.
 
 **Cost.** None.
 

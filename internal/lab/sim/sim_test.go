@@ -79,7 +79,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, bug := range []struct{ name, file, old, new string }{
 		{"a closed term stays open", "cohort/handover.go", "m.learn(&r.New, false)", "false, error(nil)"},
 		{"an incomplete term does not wait for leases", "cohort/lapse.go", "out >= h.genesis.Threshold", "true"},
-		{"pending proposals are not carried over", "cohort/merge.go", "s.queue = page.Proposals", ""},
+		{"pending proposals are not carried over", "cohort/merge.go", "s.queue = append(s.queue, *p)", ""},
 		{"reservations are not honoured", "cohort/vote.go", "held != nil && !honours(r, ref, held)", "false"},
 		{"a copy is released on too few receipts", "repair/handoff.go", "if open >= t &&", "if open >= t-1 &&"},
 		{"two stewards of four can grant a lease", "membership/seats.go", "t.leased >= b.council.Quorum()", "t.leased > faults"},

@@ -253,16 +253,16 @@ func (h *handover) enqueue(s *source, request wire.ListPending, page *wire.Pendi
 		if err := h.Verifier.CheckProposal(p); err != nil {
 			return err
 		}
-		if errors.Is(refusal, wire.ErrForbidden) && !h.overtaken(p) {
+		if !errors.Is(refusal, wire.ErrForbidden) {
+			s.queue = append(s.queue, *p)
+		} else if !h.overtaken(p) {
 			s.doubt(page, i)
 		}
 		request.After = block
 	}
-	s.queue = page.Proposals
 	if page.More && len(page.Proposals) > 0 {
 		s.next = &request
 	}
-	s.queue = slices.DeleteFunc(slices.Clone(s.queue), func(p proof.Proposal) bool { return s.doubts[p.Block()].proposal != nil })
 	if len(s.doubts) > manyDoubts {
 		s.retryAt = h.link.Now().Add(doubtsPause)
 	}

@@ -1,8 +1,10 @@
 package cohort_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -527,5 +529,46 @@ func TestAMemberThatHasOnlyALaterProposalDoesNotSpeakForEarlierTerms(t *testing.
 	}
 	if top, _ := newcomer.Store.Top(proven.Block()); top.Pending.IsZero() {
 		t.Error("the newcomer has neither the proven proposal nor a higher one")
+	}
+}
+
+// The member has a write that the revocation cut short. A liar lists a forgery beneath it, and some reads of the index fail.
+func TestAFailedReadDoesNotMakeAMemberAWitnessForAForgery(t *testing.T) {
+	net := prooftest.New(5, 7)
+	old := net.Seat(proof.Prefix{})
+	next, forged, cutShort := succeed(net, old, false), guestsProposal(net, old, 1), guestsProposal(net, old, 2)
+	listed := []proof.Proposal{forged}
+	for i := 0; len(listed) < 2; i++ {
+		p := forged
+		if p.Name = fmt.Sprint("folio ", i); p.Block().Compare(forged.Block()) > 0 {
+			p.Sign(prooftest.Secret("guest"))
+			listed = append(listed, p)
+		}
+	}
+	for pattern := range 64 {
+		disk, failing := storetest.NewDisk(proof.StoreID{}), 0
+		before := disk.Open()
+		if err := errors.Join(before.AddPending(&cutShort, nil), before.AddPending(&listed[1], nil), before.Close()); err != nil {
+			t.Fatal(err)
+		}
+		m := firstMember(net, next, disk)
+		disk.FailIndexReads(func() error {
+			if failing >>= 1; failing&1 == 1 {
+				return syscall.EIO
+			}
+			return nil
+		})
+		link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			if !rpc.Is[*wire.ListPending](request) || old.Charter.Seat(to.ID) != 0 {
+				return handOver(request, true), time.Second
+			}
+			failing, pattern = pattern<<1, 0
+			return &wire.Pending{Proposals: listed}, 0
+		})
+		_, _ = m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
+		disk.FailIndexReads(nil)
+		if refs, err := m.Store.PendingOf(forged.Block(), 2); err != nil || slices.Contains(refs, forged.Ref()) {
+			t.Fatalf("the forgery has been carried over; %v", err)
+		}
 	}
 }
