@@ -19,7 +19,7 @@ import (
 // under the peer's own whether the neighbour has the revision. How long a failure is excused depends on the answers:
 //
 //	it sends what is false, or withholds what it says it has   not at all
-//	it is silent or busy                                       until the stewards would have unseated the dead
+//	it is silent or busy                                       until the stewards would have unseated the dead, or maxStalls times for one revision
 //	it says that it lacks the revision                         until it has had time to fill its seat, unless it is full
 //
 // A neighbour knows this peer's address, so some audits are left to a witness, whose address it does not know.
@@ -28,6 +28,9 @@ const (
 	// maxStrikes is how many unexcused failures make an omission, and how many passes in a row
 	// clear a suspect. Fewer failures may be a restart, or a disk that has just been found damaged.
 	maxStrikes = 3
+	// A member that serves other revisions may be silent or busy for the same one maxStalls times in a row, which takes four hours
+	// with the public timers. An honest one that turns away every third read gets that far once in half a million tries.
+	maxStalls = 12
 	// A witness is asked in one audit of witnessEvery, since that takes a new connection.
 	witnessEvery = 4
 	// SlowestFill, in bytes a second, is what a member must manage while it fills its seats. It is half of 8 Mbit/s.
@@ -57,6 +60,7 @@ type suspect struct {
 	lackingSince, silentSince time.Time
 	away                      time.Duration // for how long it has not had the seat, or has had it bare
 	strikes, passes           int
+	stalls                    int         // follow-ups in a row in which it has not served ref, and has given no other reason
 	witnesses                 []proof.Key // who in a row have not been served
 }
 
@@ -113,7 +117,13 @@ func (r *Repairer) stopClocks() {
 func (r *Repairer) followUp(link rpc.Link, s *suspect) error {
 	fresh, found, err := r.randomEntry(s.prefix)
 	old, _ := r.cfg.Store.Entry(s.ref)
-	passed := (!old.Held || r.examine(link, s, old)) && (!found || r.examine(link, s, fresh)) &&
+	served := !old.Held || r.examine(link, s, old)
+	if s.stalls++; served || s.silentSince.IsZero() {
+		s.stalls = 0
+	} else if s.stalls >= maxStalls {
+		s.strikes++ // what it serves in between keeps ending its silence
+	}
+	passed := served && (!found || r.examine(link, s, fresh)) &&
 		(len(s.witnesses) == 0 || r.crossExamine(link, s))
 	if passed {
 		s.passes++

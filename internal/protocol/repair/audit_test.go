@@ -405,3 +405,30 @@ func TestAMemberThatNeverFillsItsSeatIsReportedThoughItsAuditorsRestart(t *testi
 		t.Errorf("omissions: %v", list)
 	}
 }
+
+// With the public timers and few neighbours, a member serves every block but one, for which it is always busy, or stalls. An honest one is busy for every third read.
+func TestAMemberThatStallsForOnlyOneBlockIsReported(t *testing.T) {
+	for _, answer := range []wire.Message{stall, wire.Fail(wire.ErrBusy)} {
+		w, peers := newWorld(t)
+		w.Genesis.Timing.Audit, w.Genesis.Timing.Silence = proof.PublicTiming().Audit, proof.PublicTiming().Silence
+		censored, liar, reads := w.fill("block", 20, 100, peers...)[0], peers[3], 0
+		liar.lie = func(request wire.Message) wire.Message {
+			if m, ok := request.(*wire.Query); ok && m.Block == censored.ref().Block {
+				return answer
+			}
+			return nil
+		}
+		peers[4].lie = func(request wire.Message) wire.Message {
+			if reads++; reads%3 == 0 {
+				return wire.Fail(wire.ErrBusy)
+			}
+			return nil
+		}
+		for range 2000 {
+			w.now = w.now.Add(must(peers[0].Audit(peers[0].link())))
+		}
+		if list := found(findings.Omission, peers...); len(list) != 1 || list[0].Peer != liar.id {
+			t.Errorf("omissions: %v", list)
+		}
+	}
+}
