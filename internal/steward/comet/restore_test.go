@@ -302,9 +302,14 @@ func TestStartingTogetherEndsTheWaitForADeadSteward(t *testing.T) {
 		q.stop[seat]()
 	}
 	q.listens = 3 * time.Second
+	var heard atomic.Bool
 	for seat := range 3 {
-		q.start(seat, Config{Dir: q.engines[seat].Load().Dir, Vouched: func() bool { return true }})
+		q.start(seat, Config{Dir: q.engines[seat].Load().Dir, Vouched: heard.Load})
 	}
+	for seat := range 2 { // the peers are heard only when the others have its forgotten vote again
+		q.await(seat, func(*Engine) bool { return q.roundState(seat).Step >= cstypes.RoundStepPrevote })
+	}
+	heard.Store(true)
 	if q.sync(0, time.Minute) != nil {
 		t.Errorf("no block is agreed:%v", q)
 	}
