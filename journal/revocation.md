@@ -29,7 +29,7 @@ A proposal from a term that began after the revocation has no honest vote, provi
 But the writer chooses the term that it signs. For a block that has not been written since, it can name one in which it was still allowed.
 
 So the other half of the rule is about earlier terms. Every honest member that is ready in a term has taken over whatever an earlier one may have proven.
-If more than f of them lack a proposal from an earlier term, it was never proven. A member says whether it was ready, with no term missing, when it closes a term, and only ready members make promises.
+If more than f of them have nothing as high as a proposal from an earlier term, it was never proven. A member says whether it was ready, with no term missing, when it closes a term, and only ready members make promises.
 For that to be true of a late member too, a former member that has dropped its proposals no longer hands over to it.
 
 The registry keeps only the epoch in which an entry last changed, so any change to a collection counts as the revocation of all its former writers.
