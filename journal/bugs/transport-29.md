@@ -8,7 +8,7 @@ Status: fixed.
 
 **Fix.** A guarantee is charged for every byte that is sent while its priority may not borrow. The debt of a full line now stays under a tenth of a second. That made two special cases of [transport-27](transport-27.md) needless, and they are gone: repair's replies take turns like any others, and the ceiling has the same floor on every line. A household's upload beside repair now has 16.5 Mbit/s of 20, where it had 10.7 to 11.8.
 
-With seed 1, which has a burst of more reads than the lines carry, 14 to 64 reads missed in four runs on a busy machine, and 5 and 47 at `b1b6fac` beside them. With the seed of the test, 0 to 24 missed in five runs, where 58 may. The late repairs had another cause, which is [transport-30](transport-30.md).
+With seed 1, which has a burst of more reads than the lines carry, 14 to 64 reads missed in four runs on a busy machine, and 5 and 47 at `b1b6fac` beside them. With the seed of the test, 15 runs of 15 passed: ten missed three reads or fewer, and the other five missed 20 to 47, where 58 may. We did not find what sets those five apart. The late repairs had another cause, which is [transport-30](transport-30.md).
 
 **Cost.** Beside a household's upload, repair gets the eighth of the line that the design gives it, and no longer more.
 
