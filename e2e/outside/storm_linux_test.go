@@ -34,7 +34,8 @@ type storm struct {
 	liars  map[*node]*rpc.Client
 
 	ongoing map[*node]ending
-	shaken  []*node // their disks have just come back
+	shaken  []*node               // their disks have just come back
+	watched map[*node]*os.Process // peers that have run on through that, and may yet find that a sync has failed
 	fired   map[string]int
 	story   strings.Builder
 }
@@ -56,6 +57,7 @@ func startStorm(t *testing.T, timing string, haveDisks bool) *storm {
 	s := &storm{
 		network: n, random: rand.New(rand.NewPCG(*stormSeed, uint64(len(timing)))), bad: n.withRole("peer")[:2],
 		disks: map[*node]*disk{}, liars: map[*node]*rpc.Client{}, ongoing: map[*node]ending{}, fired: map[string]int{},
+		watched: map[*node]*os.Process{},
 	}
 	for _, node := range n.Nodes {
 		n.shutDown(node)
@@ -196,20 +198,33 @@ func (s *storm) tend() {
 		time.Sleep(1500 * time.Millisecond)
 	}
 	for _, node := range s.shaken {
-		log, _ := os.ReadFile(filepath.Join(s.dir, filepath.Base(node.Dir)+".log"))
-		switch log = log[bytes.LastIndex(log, []byte(node.Role+" started"))+1:]; {
+		switch {
 		case !alive(node.process):
 			s.tell("(a "+node.Role+" ended on a bad disk)", node)
 			node.process = nil
-		case node.Role == "peer" && bytes.Contains(log, []byte("then restart")):
+		case s.asksForRestart(node):
 			s.tell("(a "+node.Role+" asked for a restart)", node)
 		case s.disks[node].takesWrites():
+			s.watched[node] = node.process
 			continue
 		}
 		s.cutPower(node)
 		s.start(node)
 	}
 	s.shaken = nil
+	// The system tells of a write that it has failed only at the next sync, which may come much later.
+	for _, node := range s.Nodes {
+		if process := s.watched[node]; process != nil && process == node.process && s.ongoing[node].undo == nil && s.asksForRestart(node) {
+			s.tell("(a peer asked for a restart later)", node)
+			s.cutPower(node)
+			s.start(node)
+		}
+	}
+}
+
+func (s *storm) asksForRestart(node *node) bool {
+	log, _ := os.ReadFile(filepath.Join(s.dir, filepath.Base(node.Dir)+".log"))
+	return node.Role == "peer" && bytes.Contains(log[bytes.LastIndex(log, []byte("peer started"))+1:], []byte("then restart"))
 }
 
 var lies = strings.Fields("stale deny sign-everything inflate forge corrupt misdirect busy stall hollow two-faced bluff withhold drop")
@@ -343,6 +358,7 @@ func (s *storm) rage(misbehave func()) {
 // settle reads everything back, and wants no finding of anything that has not happened.
 func (s *storm) settle() {
 	s.load.allWorks("in the end")
+	s.tend()
 	s.load.finish(0)
 	s.load.excuseWriteOffs()
 	eventually(s.t, "the findings are true", func() (err error) {
