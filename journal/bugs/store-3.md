@@ -6,7 +6,7 @@ Status: open. Its ordinary cause is fixed, and no safe fix was found for the res
 
 **Cause.** A member that is ready must have every pending proposal with its bytes, and a full store has only so much headroom.
 
-**Fix.** Honest writers no longer leave such a pile, and the ledger seats peers with room if there are any (outside-1). Three more ways were worked through, and each is worse. A member that carries a proposal without its bytes cannot hand it over, so the death of its one holder would open a false gap. If members took such proposals from each other, one liar could stop a block's conditional writes for good. And unbounded headroom would let a writer take a volunteer's disk far past `--max-disk`. An independent review built the first and the last. Each makes the marked test pass, and each fails `TestAFullMemberThatGetsReadyKeepsToItsLimitAndCanHandOver`: with the first the next handover never ends, and with the last the store takes the whole pile. Both were undone. A fourth way was worked through on paper: a full member does without the bytes once f+1 members of the new term say that they have them. That is safe for one term, but those holders may all leave in later ones, and it does nothing for a pile that only one or two members have. A bound on each collection's unfinished writes would make the marked test pass and not end the bug, since piles at different members, of different collections and of earlier terms add up. The review also saw the bug on three real disks that another program had filled; the cohort was well again within 20 s of their having room.
+**Fix.** Honest writers no longer leave such a pile, and the ledger seats peers with room if there are any (outside-1). Three more ways were worked through, and each is worse. A member that carries a proposal without its bytes cannot hand it over, so the death of its one holder would open a false gap. If members took such proposals from each other, one liar could stop a block's conditional writes for good. And unbounded headroom would let a writer take a volunteer's disk far past `--max-disk`. An independent review built the first and the last. Each makes the marked test pass, and each fails `TestAFullMemberThatGetsReadyKeepsToItsLimitAndCanHandOver`: with the first the next handover never ends, and with the last the store takes the whole pile. Both were undone. A fourth way was worked through on paper: a full member does without the bytes once f+1 members of the new term say that they have them. That is safe for one term, but those holders may all leave in later ones, and it does nothing for a pile that only one or two members have. A bound on each collection's unfinished writes would make the marked test pass and not end the bug, since piles at different members, of different collections and of earlier terms add up. Such a bound was built later, and it also shut out honest writers ([store-16](store-16.md)). The review also saw the bug on three real disks that another program had filled; the cohort was well again within 20 s of their having room.
 
 **Cost.** None.
 

@@ -96,7 +96,8 @@ type term struct {
 	leaseEnd time.Duration
 	reserved promises
 
-	overdrafts map[proof.Key]int // by collection, the bytes that have been let past its quota
+	overdrafts overdraft // for proposals that finish a write
+	late       overdraft // for proofs of earlier terms
 
 	waitingSince atomic.Int64 // the Uptime of the first writer turned away since the last proof, or zero
 }

@@ -2,12 +2,15 @@ package cohort_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/protocol/cohort"
 	"lanternpost.org/lanternpost/internal/protocol/quota"
+	"lanternpost.org/lanternpost/internal/protocol/repair"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -209,4 +212,96 @@ func TestAStrangerCannotLengthenAnOwnersWait(t *testing.T) {
 			t.Errorf("the owner must wait, after a stranger who replays (%v): %v", replays, handle(m, &wire.MayWrite{Bid: old.Bid, Change: &old.Change}))
 		}
 	}
+}
+
+// An owner has kept the proofs of writes that it never published, and the members who voted have all gone.
+func TestProofsThatWereKeptBackCannotTakeACollectionFarPastItsQuota(t *testing.T) {
+	const quotaBytes, hoard = 4 << 20, 40
+	net, data := prooftest.New(3, 4), make([]byte, proof.MaxBlockBytes)
+	old := net.Seat(proof.Prefix{})
+	voter := old.Identities[1].Key()
+	for name, c := range map[string]struct {
+		from         proof.Key
+		offers, gap  bool
+		pending, all bool
+	}{
+		"published":                  {},
+		"offered by a stranger":      {offers: true},
+		"offered by a former holder": {from: voter, offers: true, all: true},
+		"published into a gap":       {gap: true, all: true},
+		"published, and was carried": {pending: true, all: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			next := succeed(net, old, c.gap)
+			m, tracker := firstMember(net, next, storetest.NewDisk(proof.StoreID{})), new(quota.Tracker)
+			m.MayWrite = func(bid *proof.Bid, change *proof.Change) error {
+				return tracker.Check(m.Store, proof.Prefix{}, bid, change, quotaBytes, false)
+			}
+			r := repair.New(repair.Config{
+				Self: m.ID, Store: m.Store, Verifier: m.Verifier, Seats: m, Now: time.Now, MayKeep: m.MayKeep,
+				Acquaintances: func() []proof.Contact { return nil },
+			})
+			if err := m.Learn(routeTo(next)); err != nil {
+				t.Fatal(err)
+			}
+			for seq := range uint64(hoard) {
+				kept := wire.Copy{Proof: *old.Commit("atlas", seq+1, data), Bytes: data}
+				forged := kept
+				forged.Proof.Proposal.Name = "forged" // which must use up nothing
+				handle(m, &wire.Publish{Copy: forged})
+				if c.pending && m.Store.CarryPending(&kept.Proof.Proposal, data) != nil {
+					t.Fatal("it was not carried")
+				}
+				if c.offers {
+					r.Handle(c.from, &wire.Offer{Copies: []wire.Copy{kept}})
+				} else {
+					handle(m, &wire.Publish{Copy: kept})
+				}
+			}
+			if n := m.Store.Usage().Revisions; c.all && n != hoard || !c.all && (n < 16 || n > 4+16) {
+				t.Errorf("the member has taken %d MiB, with a quota of 4", n)
+			}
+		})
+	}
+}
+
+// One upload of a folder has 24 MiB under way. A limit on unfinished writes would make the test of store-16 pass, but must not fail these.
+func TestHonestUploadsAreNotShutOutByUnfinishedWrites(t *testing.T) {
+	const window = 24
+	net, data := prooftest.New(3, 4), make([]byte, proof.MaxBlockBytes)
+	c := net.Seat(proof.Prefix{})
+	seat := func(i int) *cohort.Member {
+		m := memberAt(net, c, i, storetest.NewDisk(proof.StoreID{}))
+		open(t, net, c, m)
+		return m
+	}
+	votes := func(m *cohort.Member, upload, block int) bool {
+		return rpc.Is[*wire.Vote](handle(m, &wire.Propose{Proposal: *c.Propose(fmt.Sprint(upload, "/", block), 1, data), Bytes: data}))
+	}
+	t.Run("two were cut off", func(t *testing.T) {
+		m := seat(0)
+		for i := range 2 * window {
+			votes(m, i/window, i%window)
+		}
+		if !votes(m, 2, 0) {
+			t.Error("the next upload gets no vote")
+		}
+	})
+	t.Run("four at once, and each member hears a different one first", func(t *testing.T) {
+		var tally [4]int // for the first block of each upload
+		for first := range tally {
+			m := seat(first)
+			for i := range window * 3 / 2 {
+				if upload := (first + i/window) % len(tally); votes(m, upload, i%window) && i%window == 0 {
+					tally[upload]++
+				}
+			}
+			if votes(m, (first+2)%len(tally), 0) {
+				tally[(first+2)%len(tally)]++
+			}
+		}
+		if slices.Min(tally[:]) < net.Genesis.Threshold {
+			t.Errorf("the uploads have %v votes", tally)
+		}
+	})
 }
