@@ -22,13 +22,23 @@ func (c *contest) drill() {
 	}
 	c.redraw()
 	c.drillReads()
+	if c.chance(0.3) {
+		c.drillDeparture()
+	}
+}
+
+// drillDeparture gives the last wait for repair a release to wait for, against one sort of answer that never changes.
+func (c *contest) drillDeparture() {
+	c.runFor(c.rotate() - c.now)
+	c.awaitOpenTerm()
+	c.keepTo(pick(c.world, allAnswers...))
+	c.alike = true
 }
 
 // drillComparisons leaves repair alone with a long history, and with one sort of answer after another.
 func (c *contest) drillComparisons() {
 	for range 8 {
-		c.redraw()
-		c.meddling, c.sparing, c.answers, c.timings = 1, 0, []answer{pick(c.world, allAnswers...)}, []timing{atOnce}
+		c.keepTo(pick(c.world, allAnswers...))
 		c.runFor(3 * c.genesis.Timing.Reconcile.Std())
 	}
 }
@@ -44,8 +54,7 @@ func (c *contest) drillReads() {
 	})
 	c.mustSucceed = true
 	for range 25 {
-		c.redraw()
-		c.meddling, c.sparing, c.answers, c.timings = 1, 0, []answer{withOneThingChanged}, []timing{atOnce}
+		c.keepTo(withOneThingChanged)
 		c.call(c.newcomer(), c.get)
 	}
 	c.redraw()
@@ -54,7 +63,7 @@ func (c *contest) drillReads() {
 // drillWrites leaves one member too few for a step of each write, even with the liars. So the write tries again and again, and must not get by.
 func (c *contest) drillWrites() {
 	c.mustSucceed = false
-	for range 30 {
+	for range 60 {
 		c.juggle()
 		kind := pick(c.world, reflect.TypeFor[*wire.Publish](), reflect.TypeFor[*wire.Publish](), reflect.TypeFor[*wire.Propose]())
 		members := c.honestMembers()

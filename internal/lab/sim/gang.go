@@ -115,6 +115,12 @@ func (g *gang) juggle() {
 	g.note("juggling", g.answers)
 }
 
+// keepTo has the gang give one sort of answer to every request, at once.
+func (g *gang) keepTo(sort answer) {
+	g.redraw()
+	g.meddling, g.sparing, g.answers, g.timings = 1, 0, []answer{sort}, []timing{atOnce}
+}
+
 func someOf[T any](w *world, from []T) []T {
 	return []T{pick(w, from...), pick(w, from...), pick(w, from...)}[:1+w.rand.IntN(3)]
 }
