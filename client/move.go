@@ -204,6 +204,10 @@ func (m *move) owes(i int) bool { return m.moved[i].IsZero() && !m.history[i].Un
 
 // recognise takes the next revision of the new network's log, and reports whether a move could have written it.
 func (m *move) recognise(b *Block) bool {
+	// All deletions look alike, so one that bears no mark is the owner's, unless the old network ends on one too.
+	if id := b.Proof.Proposal.ID; b.Deleted && !isInterim(id) && id != final(id) && !m.history[newestSaved(m.history)].Same(b.Proof) {
+		return false
+	}
 	old := false
 	for i, r := range m.history {
 		if !r.Same(b.Proof) {
@@ -288,6 +292,8 @@ func (m *move) write(ctx context.Context, i int, data []byte) error {
 	}
 	if i < m.top || slices.ContainsFunc(m.history[i+1:], func(r *Remnant) bool { return !r.Unsaved }) {
 		change.ID = interim(change.ID)
+	} else {
+		change.ID = final(change.ID)
 	}
 	saved, err := m.to.write(ctx, m.name, change, data, m.condition)
 	if err != nil {
@@ -322,9 +328,14 @@ func reached(id proof.WriteID, before tally, r *Remnant) proof.WriteID {
 
 // interim marks the id of a write that a move means to follow with a newer revision, by making its second half a hash
 // of the first. So a later move cannot take that write for the owner's own, whatever the old network lists by then.
-func interim(id proof.WriteID) proof.WriteID {
+func interim(id proof.WriteID) proof.WriteID { return marked(id, "lanternpost/move") }
+
+// final marks the id of any other write of a move.
+func final(id proof.WriteID) proof.WriteID { return marked(id, "lanternpost/moved") }
+
+func marked(id proof.WriteID, label string) proof.WriteID {
 	const half = len(id) / 2
-	hash := sha256.Sum256(append([]byte("lanternpost/move"), id[:half]...))
+	hash := sha256.Sum256(append([]byte(label), id[:half]...))
 	copy(id[half:], hash[:])
 	return id
 }

@@ -75,7 +75,10 @@ type removal struct {
 	seen   map[string]bool       // in the new network, at some time
 	pruned map[string]bool       // from the new network
 	own    *string               // what the owner last wrote there
-	calm   bool                  // nothing has happened that could excuse a failure
+
+	endedOnTombstone        bool // the old history did at some time, so the owner's deletion may be a copy of that
+	endsOnUnmarkedTombstone bool // the last release moved one last, and it looks like the owner's
+	calm                    bool // nothing has happened that could excuse a failure
 }
 
 func (n *twoNetworks) newRemoval(t *testing.T) *removal {
@@ -122,12 +125,15 @@ func (r *removal) writeOld(texts ...string) {
 	for _, text := range texts {
 		r.write(r.atOld, text)
 	}
+	r.endedOnTombstone = r.endedOnTombstone || r.own != nil && texts[len(texts)-1] == tombstone
+	r.calm = r.calm && !r.endsOnUnmarkedTombstone
 }
 
 func (r *removal) writeOwn(text string) {
 	r.tell("the owner writes %q", text)
 	r.write(r.atNext, text)
-	r.own, r.calm = &text, false
+	_, old := r.log(r.atOld)
+	r.own, r.calm, r.endedOnTombstone = &text, false, old[len(old)-1] == tombstone
 	delete(r.pruned, text)
 }
 
@@ -161,6 +167,7 @@ func (r *removal) beginAsEarlierRelease(count int) {
 	for i, text := range texts[:min(count, len(texts))] {
 		r.tell("the last release moves %q", text)
 		r.next.Must(r.atNext.WriteAsAnEarlierMove(r.t.Context(), r.name, []byte(text), text == tombstone, i == len(texts)-1))
+		r.endsOnUnmarkedTombstone = text == tombstone && i == len(texts)-1
 	}
 }
 
@@ -233,7 +240,8 @@ func (r *removal) judge(m mishap, sawAll bool, err error) {
 		once := first >= 0 && !slices.Contains(old[first+1:], text)
 		r.require(!r.pruned[text] || !once || text == old[len(old)-1], "%q was pruned, and is back", text)
 	}
-	if r.own != nil && strings.HasPrefix(*r.own, "own") {
+	// A move goes on over old content that the owner has put by hand, and over nothing else.
+	if r.own != nil && (strings.HasPrefix(*r.own, "own") || *r.own == tombstone && !r.endedOnTombstone) {
 		r.require(now[len(now)-1] == *r.own, "the owner's %q is no longer the newest", *r.own)
 	}
 	r.require(err == nil || !r.calm || m != mishap{}, "nothing was in the way")
@@ -326,5 +334,15 @@ func TestAPruneThatKeepsALateRevisionIsNotUndone(t *testing.T) {
 	r.writeOld("final")
 	r.move(mishap{})
 	r.prune(r.atNext, func(int) int { return 1 })
+	r.move(mishap{})
+}
+
+// The block was deleted once in the old network too, and every deletion looks alike.
+func TestAMoveDoesNotUndoTheOwnersDeletion(t *testing.T) {
+	slow.Test(t)
+	r := startTwoNetworks(t).newRemoval(t)
+	r.writeOld("draft", tombstone, "secret")
+	r.move(mishap{unserved: 3})
+	r.writeOwn(tombstone)
 	r.move(mishap{})
 }
