@@ -200,6 +200,9 @@ func (q *Queue[T]) Pop(now time.Time, open func(class int) bool) (it Item[T], v 
 	if b == nil {
 		return it, Nothing
 	}
+	if open != nil {
+		q.forgiveLead(b)
+	}
 	q.queued--
 	// Items at the back are looked at too, so that their refusals are not kept waiting.
 	for i := range min(len(b.waiting), sweepAccounts) {
@@ -225,6 +228,16 @@ func (q *Queue[T]) Pop(now time.Time, open func(class int) bool) (it Item[T], v 
 	}
 	b.charge(a, a.items[0].Cost)
 	return b.remove(a, 0), Serve
+}
+
+// forgiveLead is for a band that is about to be served, perhaps only because the classes before it are closed. It moves its class back
+// level with them. Otherwise the clock would run ahead of those bands, and one that then began to wait would stay behind them for ever.
+func (q *Queue[T]) forgiveLead(b *band[T]) {
+	class := b.waiting[0].items[0].Class
+	if lead := b.served - q.next(nil).served; lead > 0 {
+		q.bands[2*class].served -= lead
+		q.bands[2*class+1].served -= lead
+	}
 }
 
 // Sleeping says that n more of the running items have begun a wait of their own choosing, or ended it if n is negative. Others may run meanwhile.

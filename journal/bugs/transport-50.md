@@ -1,0 +1,13 @@
+# transport-50: A stranger who also asked for repair kept a peer's long replies from its neighbours
+
+Status: fixed.
+
+**How it showed.** A stranger kept asking a peer with a limit of 1 MB a second for heads, small blocks, pieces and repair. Of a neighbour's 24 requests for a piece none was served, and of its small reads one. A handover's requests fared the same.
+
+**Cause.** In the uplink's queue a band that begins to wait starts at the queue's clock. Repair has little weight, and is served on its guarantee far beyond that, so it drove the clock far ahead of the other bands. The stranger's bands never emptied and stayed behind the clock, so they always came before a neighbour's.
+
+**Fix.** When a class is served while others that come before it are closed, it is moved back level with them. The clock then never passes a band that is waiting.
+
+**Cost.** None. At the least limit of 100 kB a second, a guarantee is one piece in five seconds, and in such a flood a neighbour may still have to ask up to a dozen times for one reply.
+
+**Test.** `TestAStrangerWhoAlsoAsksForRepairDoesNotStarveANeighbour` in `internal/transport`.
