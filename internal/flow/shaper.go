@@ -47,6 +47,8 @@ const (
 	// What is sent without asking can put a declared limit in debt for the longest reply, or for longestOverdraft if that is more.
 	longestOverdraft = 2 * time.Second
 	longestReply     = 1300 << 10
+	blockReply       = 1100 << 10 // on the wire
+	nearDebtLimit    = 0.95
 	// While the node is in debt, each known node may add to that at overdraftShare of the rate. All of them together
 	// may have as much as overdrawers would, which is more than may lie in a cohort.
 	overdraftShare, overdrawers = 1.0 / 16, 4
@@ -146,9 +148,12 @@ func (s *Shaper) MayReply(now time.Time, a Account) bool {
 		return true
 	case a.Known:
 		return d.known.Take(now, a)
-	default:
-		return d.strangers.Take(now, a)
+	case !d.strangers.Take(now, a):
+		return false
+	case s.owes(now, nearDebtLimit): // the guarantees may be taking three quarters, so strangers keep to the quarter that is left
+		d.strangers.Charge(now, a, 1)
 	}
+	return true
 }
 
 // MayQuery reports whether the line has room for a head. A crowd's heads alone can fill a narrow line, and then no cache gets
@@ -287,10 +292,13 @@ func (s *Shaper) Overdrawn(now time.Time) bool {
 }
 
 // AtDebtLimit reports whether the node owes so much that even a reply which has had its turn must wait for another.
-func (s *Shaper) AtDebtLimit(now time.Time) bool {
+func (s *Shaper) AtDebtLimit(now time.Time) bool { return s.owes(now, 1) }
+
+// owes reports whether the debt is over some share of the most that is remembered.
+func (s *Shaper) owes(now time.Time, share float64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.rate(now) > 0 && -s.whole.Level(now) > mostOverdrawn(s.rate(now))
+	return s.rate(now) > 0 && -s.whole.Level(now) > share*mostOverdrawn(s.rate(now))
 }
 
 // MayOverdraw reports whether an account may have a long reply although the node is overdrawn. Any reader of large
@@ -311,7 +319,10 @@ func (s *Shaper) MayOverdraw(now time.Time, a Account, bytes int) bool {
 	return true
 }
 
-func mostOverdrawn(rate float64) float64 { return max(rate*longestOverdraft.Seconds(), longestReply) }
+// mostOverdrawn leaves room for a whole block that is sent just before the node counts as overdrawn. Any more would be forgiven.
+func mostOverdrawn(rate float64) float64 {
+	return max(rate*longestOverdraft.Seconds(), longestReply, rate+blockReply)
+}
 
 // Spend notes bytes that were sent without asking.
 func (s *Shaper) Spend(now time.Time, bytes int) {

@@ -260,3 +260,64 @@ func TestAFullLineBeginsNoMorePiecesThanItCanFinish(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+// flood has a stranger ask a limited node for heads as fast as they can be answered, and for each of the long replies
+// faster than that. Every five seconds it calls meanwhile. It returns the share of the limit that was sent.
+func flood(t *testing.T, limit int64, heads bool, long []wire.Message, meanwhile func(*limited)) float64 {
+	const seconds = 60
+	l, perSecond := newLimited(t, limit), int(limit/500)
+	for class := range l.memory {
+		l.memory[class] = flow.NewPool(64 << 20)
+	}
+	for tick := range perSecond * seconds {
+		time.Sleep(time.Second / time.Duration(perSecond))
+		if heads {
+			l.ask(flow.Account{ID: proof.Key{2}}, query(100), func(bool) {})
+		}
+		if i := tick % 40; i < len(long) {
+			l.ask(flow.Account{ID: proof.Key{3, byte(i)}}, long[i], func(bool) {})
+		}
+		if tick%(5*perSecond) == 2*perSecond {
+			meanwhile(l)
+		}
+	}
+	defer time.Sleep(time.Minute)
+	return float64(l.sent.Load()) / float64(limit) / seconds
+}
+
+// Repair is served on its guarantee, far beyond its weight. That must not put those who begin to wait behind those who never stop.
+func TestAStrangerWhoAlsoAsksForRepairDoesNotStarveANeighbour(t *testing.T) {
+	for _, request := range []wire.Message{new(wire.Urgent), new(wire.FetchPiece)} {
+		synctest.Test(t, func(t *testing.T) {
+			var asked, served atomic.Int64
+			flood(t, 1_000_000, true, []wire.Message{query(60_000), new(wire.FetchPiece), new(wire.CopyPiece)}, func(l *limited) {
+				asked.Add(1)
+				l.ask(flow.Account{ID: proof.Key{1}, Known: true}, request, func(ok bool) {
+					if ok {
+						served.Add(1)
+					}
+				})
+			})
+			if served.Load() < asked.Load() {
+				t.Errorf("%T: %d of a neighbour's %d requests were served", request, served.Load(), asked.Load())
+			}
+		})
+	}
+}
+
+func TestNoMixtureOfRequestsGetsRoundTheLimit(t *testing.T) {
+	for name, c := range map[string]struct {
+		limit int64
+		heads bool
+		long  []wire.Message
+	}{
+		"whole blocks":   {800_000, false, []wire.Message{query(len(content))}},
+		"every priority": {1_000_000, true, []wire.Message{query(60_000), new(wire.FetchPiece), new(wire.FetchStaged), new(wire.CopyPiece)}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			if share := flood(t, c.limit, c.heads, c.long, func(*limited) {}); share > 1.06 { // which allows for the debt at the end
+				t.Errorf("%s: %.2f of the limit was sent", name, share)
+			}
+		})
+	}
+}
