@@ -14,24 +14,28 @@ The older runs judge safety under faults far beyond f, where no call need succee
 
 ## What they find
 
-Ten bugs were planted again by undoing their fixes, and eight are caught. A plant counts only if the test that first showed the bug fails with it, and the seed that catches it passes without it. `TestPlantedBugsAreCaughtInContests` checks both.
-The table gives the first seed that caught each at `331c7a7`, counting from 1. Any change to the protocol or the gang deals the seeds anew, so the hunt may take up to 10,000.
+Ten bugs were planted again by undoing their fixes, and all are caught. A plant counts only if the test that first showed the bug fails with it, and the seed that catches it passes without it. `TestPlantedBugsAreCaughtInContests` checks both.
+Any change to the protocol or the gang deals the seeds anew, so what matters is how often a seed catches a plant. The table gives the first seed at `ae67fc3`, counting from 1, and the rate on fresh seeds where that was measured.
+The rarest takes about 200 seeds, and the hunt allows 10,000. At `ae67fc3` both hunts together took 23 minutes of processor time.
 
-| bug | seed | how it showed |
-|---|---|---|
-| [protocol-2](bugs/protocol-2.md) | 6 | A false condition held. |
-| [protocol-3](bugs/protocol-3.md) | 233 | A write failed. |
-| [protocol-7](bugs/protocol-7.md) | 5 | A write failed. |
-| [protocol-8](bugs/protocol-8.md) | 6 | A write was outbid until its time ran out. |
-| [protocol-15](bugs/protocol-15.md) | 2 | A log could not be confirmed. |
-| [transport-2](bugs/transport-2.md) | 277 | A read returned an older revision. |
-| [repair-5](bugs/repair-5.md) | 117 | A former member never released its copy. |
-| [repair-11](bugs/repair-11.md) | 77 | A member compared with a liar over and over, and with nobody else. |
+| bug | first seed | fresh seeds that caught it | how it showed |
+|---|---|---|---|
+| [protocol-1](bugs/protocol-1.md) | 695 | 10 of 700, with a longer drill than then | A write was saved on the word of too few members. |
+| [protocol-2](bugs/protocol-2.md) | 19 | 4 of 829 | A false condition held. |
+| [protocol-3](bugs/protocol-3.md) | 73 | 11 of 600 | A write failed. |
+| [protocol-7](bugs/protocol-7.md) | 4 | | A write failed. |
+| [protocol-8](bugs/protocol-8.md) | 19 | | A write was outbid until its time ran out. |
+| [protocol-15](bugs/protocol-15.md) | 1 | | A log could not be confirmed. |
+| [transport-2](bugs/transport-2.md) | 35 | 20 of 600, with a drill about twice as long as now | A read returned an older revision. |
+| [repair-5](bugs/repair-5.md) | 734 | 16 of 600, with a departure that was added since | A former member never released its copy. |
+| [repair-10](bugs/repair-10.md) | 114 | 6 of 829 | The fetch job panicked. |
+| [repair-11](bugs/repair-11.md) | 6 | 16 of 600, with a drill about twice as long as now | A member compared with a liar over and over, and with nobody else. |
 
 No move is written for one bug, but the gang and the judge were strengthened with these ten in view. What helped was to draw new habits for each of many calls, to keep to a few sorts of move at a time, to favour fields that the truth leaves empty, and to give some blocks a long history.
+Several bugs are found often enough only in the drills. Their settings and odds were chosen with those bugs in view, though the gang's answers in them are still drawn at random.
 A liar that pages for ever has to know each kind of page, or its second would be refused.
 
-In the fixed code they found [sim-1](bugs/sim-1.md), [sim-3](bugs/sim-3.md), [sim-4](bugs/sim-4.md) and [sim-5](bugs/sim-5.md).
+In the fixed code they found [sim-1](bugs/sim-1.md), [sim-3](bugs/sim-3.md), [sim-4](bugs/sim-4.md), [sim-5](bugs/sim-5.md), [sim-7](bugs/sim-7.md), [sim-8](bugs/sim-8.md) and [sim-14](bugs/sim-14.md).
 
 | commit | kind | fresh seeds | from | violations |
 |---|---|---|---|---|
@@ -40,11 +44,18 @@ In the fixed code they found [sim-1](bugs/sim-1.md), [sim-3](bugs/sim-3.md), [si
 | `331c7a7` | the older runs | 3,000 | 7200001 | none |
 | `6dd74e4` | contests | 2,000 | 7300001 | none |
 | `6dd74e4` | the older runs | 500 | 7400001 | none |
+| `36f2395` | contests | 6,000 | 20000000 | none |
+| `36f2395` | the older runs | 1,500 | 20000400 | [sim-6](bugs/sim-6.md), in the judge |
+| `4b404fe` to `f338447`, eight commits | contests | 5,600 | 20007500 | sim-8, and [sim-13](bugs/sim-13.md) in the judge |
+| the same | the older runs | 1,400 | 20007900 | none |
+| up to `e32f733`, with trickles and drills | contests | 4,000 | 20014000 | sim-13, twice |
+| the same | the older runs | 900 | 20014400 | none |
+| `caf41fd` | contests | 3,000 | 21000000 | sim-14 |
 
-That is three bugs in 8,000 contests, so more seeds may well find more. No one commit has yet passed 10,000.
+From 20000000 on, 400 contests and 100 older runs took turns. A contest takes about 0.45 s of one core, and an older run 0.2 s. CI plays only fixed seeds.
+A contest in several thousand still finds a bug, so more seeds may well find more. No one commit has yet passed 10,000.
 
 ## What they miss
 
-They have not caught protocol-1 or repair-10, each of which takes several particular answers in a row. Two thousand seeds were tried for each with an earlier gang, and 500 for protocol-1 with one that was nearly the present one.
-A reply arrives whole or not at all, so no liar can trickle one. The stewards are honest, there is one block, and no two honest calls overlap.
-A write is excused if an honest member has no room for it under the quota, or for an unfinished write that it might have to finish first. Progress is not judged while the gang's writer is still allowed to write.
+The stewards are honest, and there is one block. Honest calls overlap only in one drill, where progress is not judged. The gang has the key of a present writer or of a revoked one, and never both.
+A write is excused if an honest member has no room for it under the quota, or for an unfinished write that it might have to finish first. The progress of writes is not judged while the gang's writer is still allowed to write.

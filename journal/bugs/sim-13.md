@@ -1,8 +1,8 @@
-# sim-13: Two contests were reported in which the protocol had done right
+# sim-13: Three contests were reported in which the protocol had done right
 
 Status: fixed.
 
-**How it showed.** With seed 20017685, `where` named a former member that released its copy after it had answered. With seed 20016807, a conditional write ended as unknown after 196 ms. An honest writer whose clock was ahead had died and left a proposal at a few members, above the one that this write then signed.
+**How it showed.** With seed 20017685, `where` named a former member that released its copy after it had answered. With seed 20016807, a conditional write ended as unknown after 196 ms. An honest writer whose clock was ahead had died and left a proposal at a few members, above the one that this write then signed. Seed 20012266 at `1695baf` was the same.
 
 **Cause.** The judge looked at the disks only after `where` had returned. And it wanted every conditional write to settle, though a write whose proposal may be proven, and lies under another's, has no other true outcome.
 

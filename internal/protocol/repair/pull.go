@@ -19,6 +19,8 @@ const (
 	// then on, but nobody waits for it.
 	claimTimeout = time.Second
 	slowTimeout  = 20 * time.Second
+	// longestClaim is for a source whose bytes keep moving. It is ample for its four requests at 1 Mbit/s.
+	longestClaim = 10 * time.Second
 
 	maxFetches = 4    // requests for proofs under way at one source
 	maxListed  = 1024 // items waiting at one source, above which it lists no more
@@ -106,10 +108,22 @@ func (p *Pull) Relax(relaxed bool) {
 
 // Resume sends what a relaxed pull has held back, or returns how long it must still wait.
 func (p *Pull) Resume() time.Duration {
-	if p.relaxed {
+	if p.endOldClaims() || p.relaxed {
 		p.advance()
 	}
 	return p.delay()
+}
+
+// endOldClaims reports whether a source has lost its claims for taking too long. A request's
+// timeout does not see to that, since it stands still for as long as a liar keeps bytes moving.
+func (p *Pull) endOldClaims() (ended bool) {
+	for _, e := range p.asked {
+		if s := e.source; e.claimed && !s.slow && p.r.cfg.Now().Sub(e.at) > longestClaim {
+			s.slow, ended = true, true
+			p.unclaim(s)
+		}
+	}
+	return ended
 }
 
 func (p *Pull) delay() time.Duration {

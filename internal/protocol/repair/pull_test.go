@@ -105,6 +105,38 @@ func TestAStallingSourceHoldsUpAPacedHandoverOnceAndNotWhenItIsNeeded(t *testing
 	}
 }
 
+// A trickle never times out.
+func TestASourceThatTricklesItsProofsHoldsUpAHandoverOnlyBriefly(t *testing.T) {
+	w, peers := newWorld(t)
+	w.fill("block", 10, 0, peers[1:3]...)
+	l := &trickling{link: peers[0].link(), liar: peers[1].id}
+	pull := peers[0].Pull(l, proof.Prefix{})
+	run := func(d time.Duration) {
+		for end := w.now.Add(d); w.now.Before(end); pull.Resume() {
+			if a, ok := l.Next(w.now.Add(100 * time.Millisecond)); ok {
+				pull.Handle(a)
+			}
+		}
+	}
+	pull.Merge(peers[1].contact(), peers[1].store.ID())
+	run(time.Second)
+	pull.Merge(peers[2].contact(), peers[2].store.ID())
+	run(15 * time.Second)
+	peers[0].wantProofs(10)
+}
+
+// A trickling link never has the answer of one liar to a request for proofs.
+type trickling struct {
+	*link
+	liar proof.Key
+}
+
+func (l *trickling) Ask(to proof.Contact, request wire.Message, timeout time.Duration) {
+	if to.ID != l.liar || request.(*wire.Urgent).FetchProofs == nil {
+		l.link.Ask(to, request, timeout)
+	}
+}
+
 func TestPullFinishesOverASlowLink(t *testing.T) {
 	w, peers := newWorld(t)
 	w.fill("block", 300, 0, peers[1])
