@@ -96,7 +96,7 @@ func (c *Client) Write(link rpc.Link, q Write) (proof.Verified, error) {
 // Their promises keep it from being saved in its own term, but do not bind their successors. So a later term counts only before that wait is over.
 func (w *write) heldBack(v proof.Verified) bool {
 	took := w.sinceSent()
-	late := took >= w.genesis.Timing.Handover.Std()*4/5        // as with a lease, that allows for a quarter of drift
+	late := took >= w.genesis.Timing.Handover.Std()*4/5 // as with a lease, that allows for a quarter of drift
 	return v.Revision().Term < w.route.Charter.Term && late
 }
 
