@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -132,6 +133,7 @@ func TestAFileThatChangesWhileItIsReadIsNotSavedAsAMixture(t *testing.T) {
 
 // Entries are looked at, and then opened. Whoever can write in the folder can swap a file for a pipe in between.
 func TestAFileSwappedForAPipeDoesNotHangAnAdd(t *testing.T) {
+	slow.Test(t)
 	a, _ := newArchive()
 	dir, spare := t.TempDir(), t.TempDir()
 	file, pipe, name := filepath.Join(spare, "file"), filepath.Join(spare, "pipe"), filepath.Join(dir, "a")

@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"os/exec"
 	"testing"
+
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 var contests = flag.Int("contests", 100, "how many contests to play")
 
 func TestHonestCallsSucceedWhileAGangLies(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	batch := *contests
 	if *hunt {

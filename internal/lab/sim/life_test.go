@@ -4,9 +4,12 @@ import (
 	"reflect"
 	"testing"
 	"time"
+
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 func TestALifeKeepsEveryPromiseAndReplaysExactly(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	life := Life{Seed: 1, Peers: 20, Length: 90 * time.Minute, Rotation: 0.1, Sleepers: 0.25, Liars: 0.05, WritesAnHour: 60}
 	r := life.Run()

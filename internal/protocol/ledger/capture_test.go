@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -233,6 +234,7 @@ func (g *gang) luckiest(s *siege) (target proof.BlockID) {
 
 // The whole year is run with -siege-days 365 -siege-seeds 20 -timeout 0.
 func TestOnePercentOfThePeersCannotCaptureAChosenCohort(t *testing.T) {
+	slow.Test(t)
 	most := make([][]int, len(strategies)) // by strategy and seed
 	for i := range most {
 		most[i] = make([]int, *siegeSeeds)
