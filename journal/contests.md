@@ -51,6 +51,8 @@ In the fixed code they found [sim-1](bugs/sim-1.md), [sim-3](bugs/sim-3.md), [si
 | up to `e32f733`, with trickles and drills | contests | 4,000 | 20014000 | sim-13, twice |
 | the same | the older runs | 900 | 20014400 | none |
 | `caf41fd` | contests | 3,000 | 21000000 | sim-14 |
+| `caf41fd` | the older runs | 500 | 21100000 | none |
+| `5e3d12f` | contests | 800 | 22000000 | none |
 
 From 20000000 on, 400 contests and 100 older runs took turns. A contest takes about 0.45 s of one core, and an older run 0.2 s. CI plays only fixed seeds.
 A contest in several thousand still finds a bug, so more seeds may well find more. No one commit has yet passed 10,000.
