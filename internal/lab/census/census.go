@@ -65,7 +65,8 @@ type cohort struct {
 	prefix  proof.Prefix
 	term    proof.Term
 	members []proof.Key
-	saved   []saved // in order of time; only ever appended to
+	before  map[proof.Key][]proof.Key // for each member, those who left as it came; replaced, and never changed
+	saved   []saved                   // in order of time; only ever appended to
 	inquiry *inquiry
 	past    *inquiry // the latest that ended, if it followed a loss
 }
@@ -104,10 +105,8 @@ func (c *Census) learn(ch *proof.Charter) {
 	news := false
 	for at, more := ch.Prefix.First(), true; more && ch.Prefix.Contains(at); at, more = co.prefix.Next() {
 		if co = c.cohortOf(at); ch.Term > co.term { // halves that have merged are still counted apart
-			co.term, co.members, news = ch.Term, nil, true
-			for _, m := range ch.Members {
-				co.members = append(co.members, m.ID)
-			}
+			co.seat(ch)
+			news = true
 		}
 	}
 	if news {
@@ -115,8 +114,21 @@ func (c *Census) learn(ch *proof.Charter) {
 	}
 }
 
+// seat takes up a later charter, and notes whose places its newcomers have taken.
+func (co *cohort) seat(ch *proof.Charter) {
+	left := slices.DeleteFunc(slices.Clone(co.members), func(id proof.Key) bool { return ch.Seat(id) >= 0 })
+	members, before := []proof.Key(nil), make(map[proof.Key][]proof.Key)
+	for _, m := range ch.Members {
+		members, before[m.ID] = append(members, m.ID), left
+		if slices.Contains(co.members, m.ID) {
+			before[m.ID] = co.before[m.ID]
+		}
+	}
+	co.term, co.members, co.before = ch.Term, members, before
+}
+
 func (co *cohort) half(prefix proof.Prefix) *cohort {
-	h := &cohort{prefix: prefix, term: co.term, members: co.members}
+	h := &cohort{prefix: prefix, term: co.term, members: co.members, before: co.before}
 	h.saved = slices.DeleteFunc(slices.Clone(co.saved), func(s saved) bool { return !prefix.Contains(s.block) })
 	if co.inquiry != nil {
 		h.inquire(co.inquiry.lost)
@@ -212,6 +224,37 @@ func (c *Census) Repair() (r Repair, whole bool) {
 	}
 	r.Copies, r.Seconds = c.copies, longest.Round(time.Millisecond).Seconds()
 	return r, whole
+}
+
+// WholeBut reports whether nothing is left to see but in seats whose holders came when only such peers left as excused names.
+// A newcomer who came as another peer left too may have that one's place, and so is not excused.
+func (c *Census) WholeBut(excused func(predecessor proof.Key) bool) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for _, co := range c.cohorts {
+		if co.inquiry == nil {
+			continue
+		}
+		short := c.shortSeats(co)
+		if len(short) == 0 { // the cohort has changed, and has not been asked since
+			return false
+		}
+		for _, id := range short {
+			before := co.before[id]
+			if c.Duty(id) == Vacate || len(before) == 0 || slices.ContainsFunc(before, func(p proof.Key) bool { return !excused(p) }) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// shortSeats returns the members that keep a cohort's inquiry open.
+func (c *Census) shortSeats(co *cohort) []proof.Key {
+	return slices.DeleteFunc(slices.Clone(co.members), func(id proof.Key) bool {
+		duty := c.Duty(id)
+		return duty == Excuse || duty == Hold && co.inquiry.shown[id] >= co.inquiry.owed
+	})
 }
 
 func (c *Census) lists() (lists [][]saved) {

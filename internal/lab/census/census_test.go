@@ -110,3 +110,52 @@ func TestSplitLosesTrackOfNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyASeatThatAnExcusedPeerLeftMayBeShort(t *testing.T) {
+	const dead, liar, survivor = 0, 1, 2
+	deadsHeir, liarsHeir := proof.Key{1}, proof.Key{2}
+	// replace begins a term in which newcomers, who lack every copy, have some seats.
+	replace := func(w *world, heirs map[int]proof.Key) {
+		w.charter.Term++
+		for seat, id := range heirs {
+			w.charter.Members[seat].ID, w.lacking[id] = id, true
+		}
+		w.Round(t.Context(), 1)
+	}
+	inTurn := func(w *world) {
+		replace(w, map[int]proof.Key{dead: deadsHeir})
+		replace(w, map[int]proof.Key{liar: liarsHeir})
+	}
+	for _, c := range []struct {
+		name string
+		play func(*world)
+		want bool
+	}{
+		{"only the liar's heir lacks copies", func(w *world) { inTurn(w); w.lacking[deadsHeir] = false }, true},
+		{"that is so after a split", func(w *world) { inTurn(w); w.lacking[deadsHeir] = false; w.charter.Prefix.Len++; replace(w, nil) }, true},
+		{"a copy from the death is stuck", inTurn, false},
+		{"only such a copy is", func(w *world) { inTurn(w); w.lacking[liarsHeir] = false }, false},
+		{"a survivor lacks copies", func(w *world) { inTurn(w); w.lacking[deadsHeir], w.lacking[w.member(survivor)] = false, true }, false},
+		{"the dead peer keeps its seat", func(w *world) { replace(w, map[int]proof.Key{liar: liarsHeir}) }, false},
+		{"its seat is taken after the liar's", func(w *world) {
+			replace(w, map[int]proof.Key{liar: liarsHeir})
+			replace(w, map[int]proof.Key{dead: deadsHeir})
+		}, false},
+		{"both are taken at once", func(w *world) { replace(w, map[int]proof.Key{dead: deadsHeir, liar: liarsHeir}) }, false},
+		{"the liar's heir has died", func(w *world) { inTurn(w); w.lacking[deadsHeir], w.duties[liarsHeir] = false, Vacate }, false},
+	} {
+		w := newWorld(t)
+		evicted := w.member(liar)
+		w.duties[w.member(dead)], w.duties[evicted] = Vacate, Excuse
+		w.Lose([]proof.Key{w.member(dead)}, time.Time{})
+		c.play(w)
+		w.CountAll()
+		w.Round(t.Context(), 1)
+		if got := w.WholeBut(func(id proof.Key) bool { return id == evicted }); got != c.want {
+			t.Errorf("when %s, the rest is whole: %v", c.name, got)
+		}
+		if w.WholeBut(func(proof.Key) bool { return false }) {
+			t.Errorf("when %s, it is whole though nobody is excused", c.name)
+		}
+	}
+}

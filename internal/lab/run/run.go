@@ -332,13 +332,7 @@ func (r *runner) settle(ctx context.Context) {
 		}
 	})()
 	deadline := ended.Add(r.Scenario.Settle)
-	for !r.countCopies(ctx) && ctx.Err() == nil {
-		if !time.Now().Before(deadline) {
-			evictions, _ := r.evictions(ctx) // one that is not known earns no time
-			if deadline = repairDeadline(r.Scenario, ended, evictions); !time.Now().Before(deadline) {
-				break
-			}
-		}
+	for !r.countCopies(ctx) && (time.Now().Before(deadline) || r.onlyLateSeatsAreShort(ctx)) && ctx.Err() == nil {
 		sleep(ctx, r.censusInterval())
 	}
 	r.part.SettleSeconds = time.Since(ended).Seconds()
@@ -349,19 +343,26 @@ func (r *runner) settle(ctx context.Context) {
 	}
 }
 
-// repairDeadline returns when repair must have ended, if the load ended at some time. In a run that does not await audits, chance
-// decides whether and when a liar is evicted. Its copies are lost only then, so they have as long as those of a fault at the end of Duration.
-func repairDeadline(s *scenario.Scenario, ended time.Time, evictions []record.Report) time.Time {
-	deadline, allowed := ended.Add(s.Settle), s.Settle
+// onlyLateSeatsAreShort reports whether every seat that lacks a copy was left by a liar so lately that it still has time.
+func (r *runner) onlyLateSeatsAreShort(ctx context.Context) bool {
+	evictions, _ := r.evictions(ctx) // one that is not known earns no time
+	late := latelyEvicted(r.Scenario, r.Start, time.Now(), evictions)
+	return r.census.WholeBut(func(predecessor proof.Key) bool { return late[predecessor] })
+}
+
+// latelyEvicted returns the liars whose seats may still lack copies, in a run whose load began at start. If it does not await audits, chance
+// decides whether and when a liar is evicted. The seats of one that is evicted after Duration have as long as those of a fault at its end.
+func latelyEvicted(s *scenario.Scenario, start, now time.Time, evictions []record.Report) map[proof.Key]bool {
+	late, allowed := make(map[proof.Key]bool), s.Settle
 	if s.Load.UntilRepaired {
 		allowed += s.Settle // for which the load may go on
 	}
 	for _, e := range evictions {
-		if due := e.Time.Std().Add(allowed); !s.Network.AwaitAudits && due.After(deadline) {
-			deadline = due
+		if at := e.Time.Std(); !s.Network.AwaitAudits && at.Sub(start) > s.Duration && now.Sub(at) < allowed {
+			late[e.Peer] = true
 		}
 	}
-	return deadline
+	return late
 }
 
 func (r *runner) readBack(ctx context.Context) {

@@ -85,23 +85,25 @@ func TestATraceCanHoldConditionalWrites(t *testing.T) {
 }
 
 func TestAnEvictedLiarsCopiesHaveAsLongAsThoseOfTheLastFaultAndNoLonger(t *testing.T) {
-	start := time.Unix(1e9, 0)
+	start, liar := time.Unix(1e9, 0), proof.Key{1}
 	for _, c := range []struct {
 		name                       string
 		untilRepaired, awaitAudits bool
-		evicted, ended, want       time.Duration // in seconds; the duration is 72, and settle is 30
+		evicted, now               time.Duration // in seconds; the duration is 72, and settle is 30
+		want                       bool
 	}{
-		{"within the duration", true, false, 72, 102, 132},
-		{"while the load goes on", true, false, 91, 102, 151},
-		{"under a load that ends on time", false, false, 71, 72, 102},
-		{"after such a load", false, false, 100, 72, 130},
-		{"as the scenario expects", false, true, 100, 72, 102},
+		{"within the duration", true, false, 71, 102, false},
+		{"while the load goes on", true, false, 91, 150, true},
+		{"while the load goes on", true, false, 91, 151, false},
+		{"after a load that ends on time", false, false, 100, 129, true},
+		{"after a load that ends on time", false, false, 100, 130, false},
+		{"as the scenario expects", false, true, 100, 102, false},
 	} {
 		s := &scenario.Scenario{Duration: 72 * time.Second, Settle: 30 * time.Second}
 		s.Load.UntilRepaired, s.Network.AwaitAudits = c.untilRepaired, c.awaitAudits
-		evictions := []record.Report{{Time: proof.At(start.Add(c.evicted * time.Second))}, {Time: proof.At(start)}}
-		if got := repairDeadline(s, start.Add(c.ended*time.Second), evictions).Sub(start); got != c.want*time.Second {
-			t.Errorf("with an eviction %s, repair must end after %v, want %v", c.name, got, c.want*time.Second)
+		evictions := []record.Report{{Peer: liar, Time: proof.At(start.Add(c.evicted * time.Second))}, {Peer: proof.Key{2}, Time: proof.At(start)}}
+		if got := latelyEvicted(s, start, start.Add(c.now*time.Second), evictions); got[liar] != c.want || got[proof.Key{2}] {
+			t.Errorf("with an eviction %s, the seats of %v still have time after %d s", c.name, got, c.now)
 		}
 	}
 }
