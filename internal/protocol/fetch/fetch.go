@@ -33,6 +33,8 @@ const (
 	callTimeout = 4 * time.Second
 	// A cache is given up after cachePatience times as long as it should take. Dead ones could otherwise use up the budget for hedges.
 	cachePatience = 4
+	// Once badCaches have sent wrong bytes for a part, it is asked of two sources at a time.
+	badCaches = 2
 )
 
 // A Job says what the parts are.
@@ -81,6 +83,7 @@ type Fetch struct {
 	sources []*source
 	asks    []ask         // unanswered, oldest first
 	written []ask         // unanswered, and written off
+	spoiled []int         // a part for each time that a cache has sent wrong bytes
 	backlog time.Duration // the median of the sources', which a hedge would meet too
 }
 
@@ -334,7 +337,20 @@ func (f *Fetch) hedgeAt(part int) time.Time {
 			last, rivals = a, rivals+1
 		}
 	}
+	// Liars answer at once, and each costs a round trip. The honest caches of their line have their readers and fills too, and are slow.
+	if rivals == 1 && f.timesSpoiled(part) >= badCaches {
+		return last.at
+	}
 	return f.due(last, 1<<(2*min(max(rivals-2, 0), 4)))
+}
+
+func (f *Fetch) timesSpoiled(part int) (times int) {
+	for _, p := range f.spoiled {
+		if p == part {
+			times++
+		}
+	}
+	return times
 }
 
 // Take reports whether a answers one of the fetch's requests, and takes it if so.
@@ -368,6 +384,9 @@ func (f *Fetch) Take(a rpc.Answer) bool {
 	default:
 		s.refusals = maxRefusals
 		f.peers.Shun(s.ID, now)
+		if s.Only != 0 && a.Err == nil {
+			f.spoiled = append(f.spoiled, k.part)
+		}
 		for _, other := range slices.Clone(f.asks) { // its other parts will be no better
 			if other.to == s {
 				f.WriteOff(other.request)
@@ -408,7 +427,7 @@ func (f *Fetch) Overdue(times int, floor time.Duration) (at time.Time) {
 func (f *Fetch) Waiting() bool { return len(f.asks) > 0 }
 
 // Restart forgets the sources and what they were asked, and keeps the parts that have come.
-func (f *Fetch) Restart() { f.sources, f.asks, f.written = nil, nil, nil }
+func (f *Fetch) Restart() { f.sources, f.asks, f.written, f.spoiled = nil, nil, nil, nil }
 
 // Sooner returns the earlier of two times, where zero means never.
 func Sooner(a, b time.Time) time.Time {

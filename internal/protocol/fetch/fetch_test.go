@@ -1,0 +1,54 @@
+package fetch_test
+
+import (
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/protocol/fetch"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// onePiece is a job for which any piece with bytes will do.
+type onePiece struct{}
+
+func (onePiece) Request(int) (wire.Message, int) { return new(wire.FetchPiece), wire.PieceBytes }
+
+func (onePiece) Accept(_ int, a rpc.Answer) error {
+	if p, err := rpc.As[*wire.Piece](a); err != nil || len(p.Bytes) == 0 {
+		return proof.ErrContent
+	}
+	return nil
+}
+
+func TestAPieceThatTwoCachesHaveSpoiledIsAskedOfTwoAtATime(t *testing.T) {
+	const trip = 50 * time.Millisecond
+	for _, c := range []struct {
+		caches      string // each is lying, busy or honest
+		trips, asks int
+	}{
+		{"lhh", 2, 2}, {"llbhh", 3, 4}, {"lllbhh", 4, 5},
+	} {
+		began, asks := time.Unix(1e9, 0), 0
+		link := rpctest.NewLink(began, time.Minute, func(to proof.Contact, _ wire.Message) (wire.Message, time.Duration) {
+			switch asks++; to.ID[0] {
+			case 'l':
+				return new(wire.Piece), trip
+			case 'b':
+				return &wire.Piece{Bytes: []byte("map")}, 4 * trip
+			}
+			return &wire.Piece{Bytes: []byte("map")}, trip
+		})
+		f := fetch.New(link, flow.NewPeers(8), onePiece{}, 0)
+		for i := range c.caches {
+			f.Add(fetch.Source{Contact: proof.Contact{ID: proof.Key{c.caches[i], byte(i)}}, Only: 1, Trip: trip})
+		}
+		done := f.Run(began.Add(time.Minute))
+		if took := link.Now().Sub(began); !done || took > time.Duration(c.trips)*trip || asks > c.asks {
+			t.Errorf("with caches %s, done is %v after %v and %d requests", c.caches, done, took, asks)
+		}
+	}
+}
