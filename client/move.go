@@ -204,9 +204,11 @@ func (m *move) owes(i int) bool { return m.moved[i].IsZero() && !m.history[i].Un
 
 // recognise takes the next revision of the new network's log, and reports whether a move could have written it.
 func (m *move) recognise(b *Block) bool {
-	// All deletions look alike, so one that bears no mark is the owner's, unless the old network ends on one too.
-	if id := b.Proof.Proposal.ID; b.Deleted && !isInterim(id) && id != final(id) && !m.history[newestSaved(m.history)].Same(b.Proof) {
-		return false
+	// A write that bears no mark is the owner's, whatever it repeats, unless the move would end on the same.
+	id := b.Proof.Proposal.ID
+	owners := !isInterim(id) && id != final(id) && !m.history[newestSaved(m.history)].Same(b.Proof)
+	if owners && b.Deleted {
+		return false // all deletions look alike, so it stands for no old one
 	}
 	old := false
 	for i, r := range m.history {
@@ -215,13 +217,13 @@ func (m *move) recognise(b *Block) bool {
 		}
 		if old = true; m.moved[i].IsZero() {
 			m.note(i, b.Revision)
-			return true
+			return !owners
 		}
 	}
 	if old {
 		m.buried = !m.history[m.top].Same(b.Proof)
 	}
-	return old && !m.buried
+	return old && !m.buried && !owners
 }
 
 // note takes note that the block now ends on the i'th of the old revisions.

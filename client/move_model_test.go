@@ -76,9 +76,9 @@ type removal struct {
 	pruned map[string]bool       // from the new network
 	own    *string               // what the owner last wrote there
 
-	endedOnTombstone        bool // the old history did at some time, so the owner's deletion may be a copy of that
-	endsOnUnmarkedTombstone bool // the last release moved one last, and it looks like the owner's
-	calm                    bool // nothing has happened that could excuse a failure
+	endedOnOwn   bool // the old history has since ended on that text, so it may be a copy
+	endsUnmarked bool // the last release moved the newest, and that write looks like the owner's
+	calm         bool // nothing has happened that could excuse a failure
 }
 
 func (n *twoNetworks) newRemoval(t *testing.T) *removal {
@@ -125,15 +125,15 @@ func (r *removal) writeOld(texts ...string) {
 	for _, text := range texts {
 		r.write(r.atOld, text)
 	}
-	r.endedOnTombstone = r.endedOnTombstone || r.own != nil && texts[len(texts)-1] == tombstone
-	r.calm = r.calm && !r.endsOnUnmarkedTombstone
+	r.endedOnOwn = r.endedOnOwn || r.own != nil && texts[len(texts)-1] == *r.own
+	r.calm = r.calm && !r.endsUnmarked
 }
 
 func (r *removal) writeOwn(text string) {
 	r.tell("the owner writes %q", text)
 	r.write(r.atNext, text)
 	_, old := r.log(r.atOld)
-	r.own, r.calm, r.endedOnTombstone = &text, false, old[len(old)-1] == tombstone
+	r.own, r.calm, r.endedOnOwn = &text, false, old[len(old)-1] == text
 	delete(r.pruned, text)
 }
 
@@ -167,7 +167,7 @@ func (r *removal) beginAsEarlierRelease(count int) {
 	for i, text := range texts[:min(count, len(texts))] {
 		r.tell("the last release moves %q", text)
 		r.next.Must(r.atNext.WriteAsAnEarlierMove(r.t.Context(), r.name, []byte(text), text == tombstone, i == len(texts)-1))
-		r.endsOnUnmarkedTombstone = text == tombstone && i == len(texts)-1
+		r.endsUnmarked = i == len(texts)-1
 	}
 }
 
@@ -240,8 +240,8 @@ func (r *removal) judge(m mishap, sawAll bool, err error) {
 		once := first >= 0 && !slices.Contains(old[first+1:], text)
 		r.require(!r.pruned[text] || !once || text == old[len(old)-1], "%q was pruned, and is back", text)
 	}
-	// A move goes on over old content that the owner has put by hand, and over nothing else.
-	if r.own != nil && (strings.HasPrefix(*r.own, "own") || *r.own == tombstone && !r.endedOnTombstone) {
+	// A move goes on over the owner's write only if that is what the move would have ended on.
+	if r.own != nil && !r.endedOnOwn {
 		r.require(now[len(now)-1] == *r.own, "the owner's %q is no longer the newest", *r.own)
 	}
 	r.require(err == nil || !r.calm || m != mishap{}, "nothing was in the way")
@@ -345,4 +345,29 @@ func TestAMoveDoesNotUndoTheOwnersDeletion(t *testing.T) {
 	r.move(mishap{unserved: 3})
 	r.writeOwn(tombstone)
 	r.move(mishap{})
+}
+
+// The owner has gone back to an older text, which the move had yet to write.
+func TestAMoveDoesNotUndoTheOwnersPutOfAnOlderText(t *testing.T) {
+	slow.Test(t)
+	n := startTwoNetworks(t)
+	for name, begin := range map[string]func(*removal){
+		"before any move":           func(*removal) {},
+		"after one that lacked it":  func(r *removal) { r.move(mishap{unserved: 2}) },
+		"after one that missed it":  func(r *removal) { r.move(mishap{unlisted: 2}) },
+		"after one that was killed": func(r *removal) { r.move(mishap{killedAt: 15}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := n.newRemoval(t)
+			r.writeOld("deed", "public", "secret")
+			begin(r)
+			r.writeOwn("public")
+			r.move(mishap{})
+
+			// This is how the owner lets the move go on.
+			r.writeOwn("secret")
+			_, err := r.move(mishap{})
+			r.require(err == nil, "the move does not go on over the newest text: %v", err)
+		})
+	}
 }

@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** A move recognised its own writes by their content, and all deletions have the same.
 
-**Fix.** Every write of a move bears a mark in its id. A deletion without one is the owner's, unless the old history ends on a deletion too. The move then leaves the block alone, and names it if it is not all there.
+**Fix.** Every write of a move bears a mark in its id. A deletion without one is the owner's, unless the old history ends on a deletion too. The same now goes for any other write ([archive-70](archive-70.md)). The move then leaves the block alone, and names it if it is not all there.
 
 **Cost.** If an earlier release moved a deletion last, and a newer old revision turns up afterwards, `move` exits with 4 until the owner puts that content.
 
