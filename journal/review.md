@@ -81,9 +81,7 @@ These come from reading, and were not tried. [The threat model](../docs/design.m
 - t bad members can give a former holder true receipts, and then drop the copy. Until their charter expires, a past term's t members can fool a client that reaches nobody else.
 - A liar that is first to show a new charter can give false addresses with it. That costs one slow or unconfirmed read.
 - One bad member can take up the caches' room with other blocks of its prefix, which leaves a hot block's readers with the members.
-- A member can tell an audit from a reader by a flag in the request.
 - An honest steward that is far behind, together with a lying one, can have a store disowned whose id changed meanwhile. It keeps its copies.
-- `restore` does not sync. After a power cut, run it again, and it checks every file.
 
 ## How changed tests are checked
 
@@ -99,6 +97,8 @@ Most changes were as strict as before, or stricter. These were not.
 | The outside check accepted a refusal that names a tombstone. | It accepted any tombstone of the block. | [It was tightened.](outside-check.md) |
 | The test of retired keys sent its forged stamp first. | A late stamp never again arrived as an upgrade of a stored proof. | Members alternate between the two orders. |
 | The test that a bad source costs only a hedge had its limits raised by 36 ms. | Fetching had really become slower. | We undid the slowing for readers of hot blocks, and the limits went back. |
+| The simulator's last write was repeated if a gap hid it. | A gap that opened after the faults, for no reason, would have passed. | Only a run that has damaged records may repeat it. |
+| The checker let any conflict pass on a revision that no write had saved. | Such a conflict did not have to name what it had lost to. | It must, and that revision is then judged. |
 | The test that writes give way to reads had its limits raised to 15 s and 4 s. | The product could have been slower to give way, unnoticed. | They went back to 2 s and 3 s. |
 
 One change made measurements easier, and stays. Since `6160d8c`, each client in the lab has a line of its own, so figures over a simulated distance cannot be compared across that commit.

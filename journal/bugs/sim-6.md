@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** It wrote once, and then only read. Nothing confirms a revision that a gap hides, until the block is written again.
 
-**Fix.** It writes again if a charter's gap hides its write. The minute is the same, and it still wants a saved write and then a confirmed read.
+**Fix.** In a run that has damaged records, it writes again if a charter's gap hides its write. Any other run has one write, as before. The minute is the same, and it still wants a saved write and then a confirmed read.
 
 **Cost.** None.
 

@@ -190,6 +190,13 @@ var plantedBugs = []struct {
 		s.put('c', 3)
 		s.putIfFails(3, 'd', history.Conflict)
 	}},
+	{"conflict that names nothing, on a copy that a rival has saved", Conditional, func(s *script) {
+		s.delete(1)
+		s.putIf(0, 'a', 2).End += 2 * time.Second
+		s.losesTo(0, 'b', 3)
+		s.get('a', 3)
+		s.putIfFails(3, 'c', history.Conflict)
+	}},
 	{"conflict with what was expected", Conditional, func(s *script) { s.unsure('z'); s.put('a', 1); s.losesTo(1, 'b', 1) }},
 	{"conflict with something older", Conditional, func(s *script) { s.unsure('z'); s.put('a', 1); s.put('b', 2); s.losesTo(2, 'c', 1) }},
 	{"if-absent conflicts with a tombstone", Conditional, func(s *script) { s.unsure('z'); s.delete(1); s.losesTo(0, 'a', 1) }},
@@ -296,7 +303,7 @@ func TestWhatTheDesignAllowsIsNoViolation(t *testing.T) {
 			s.putIf(0, 'a', 2).End += 2 * time.Second
 			s.losesTo(0, 'b', 3)
 			s.get('a', 3)
-			s.putIfFails(3, 'c', history.Conflict)
+			s.losesTo(3, 'c', 4)
 		},
 		"unknown put wins late": func(s *script) {
 			s.unsure('z')

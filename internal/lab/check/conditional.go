@@ -185,10 +185,13 @@ func (b *block) mayBeReplaced(w *call, skew time.Duration) bool {
 // finished it at a new revision. That can happen to each such copy in turn, until the revision is saved.
 func (b *block) mayBeCommittedAgain(w *call, skew time.Duration) bool {
 	i := slices.IndexFunc(b.calls, func(x *call) bool { return x.saved() && x.Revision == w.Want })
-	return !w.Want.IsZero() && (i < 0 || slices.ContainsFunc(b.calls, func(y *call) bool {
+	if i < 0 {
+		return !w.Want.IsZero() && w.namesWinner() // which is then judged by itself
+	}
+	return slices.ContainsFunc(b.calls, func(y *call) bool {
 		x := b.calls[i]
 		return y.Op != history.Put && y.Op.IsWrite() && y != x && !precedes(x, y, skew) && !precedes(y, x, skew)
-	}))
+	})
 }
 
 // blame reports the round that made a window illegal.

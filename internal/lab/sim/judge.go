@@ -265,9 +265,9 @@ func (w *world) judge() {
 	w.awaitRepair()
 	c, done := w.clients[0], false
 	c.spawn(time.Minute, func(t *task) {
-		// Damage from before the calm may only now open a gap, and what was written before that is never confirmed.
+		// Rot from before the calm may only now open a gap, and what was written before that is never confirmed. Nothing else may.
 		for written := false; !done && t.Err() == nil; {
-			if !written || w.truth.hidden(w.blocks[0], w.truth.newestSaved(w.blocks[0])) {
+			if !written || w.rotting && w.truth.hidden(w.blocks[0], w.truth.newestSaved(w.blocks[0])) {
 				written = c.write(t, w.names[0], false)
 			}
 			done = t.sleep(time.Second) && written && c.read(t, w.names[0])
