@@ -3,6 +3,8 @@
 **What ships.** A proof carries the charter of the cohort that signed it, and a path from that charter to an epoch that the stewards signed. Charters expire, and every holder has its proofs stamped into a later epoch, which shows that they existed in time.
 So anyone with the genesis file can check a proof, however long ago its signers left. A valid proof that missed its stamp is kept, served and reported as *unanchored*.
 
+The figures here are from `b1b6fac` or an earlier commit.
+
 ## The problem
 
 At 5% rotation an hour, 29% of a cohort is left after a day and none after a week. A year-old proof is signed by strangers. Two questions hide in that:

@@ -4,6 +4,8 @@
 Every hash is of plain bytes. Only the manifest has a quorum and a floor. Chunks are named by folder, and one whose cohort stalls goes to another.
 Nothing frees chunks yet, but [the format is made for it](#freeing-space). [The specification](../docs/spec/folders.md) has the details, and the code is the public package [`archive`](../archive).
 
+The figures here are from `b1b6fac` or an earlier commit.
+
 ## The problem
 
 In the first format every file and every listing was a block, read with a quorum, and listings were fetched one after another.

@@ -15,6 +15,8 @@ The code is [`repair/audit.go`](../internal/protocol/repair/audit.go) and [`witn
 The simulated figures are for ten such liars among 100 peers with the public timers, in one seed. No honest peer was reported. A stand-in's bare seat is not audited.
 On real packets with the local timers, 28 peers reported a liar that watched its callers' addresses after 13 s (measured, one run). [The forecast](../docs/scale.md) of yearly loss uses these times.
 
+The figures here are from `b1b6fac` or an earlier commit.
+
 ## The problem
 
 Reading the code showed three ways past the old audit.

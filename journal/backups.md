@@ -4,6 +4,8 @@
 After a start, a peer hands over no term until a quorum of stewards has told it what they remember. A store that falls short of either record takes a new id, and so counts as empty in a handover, though it keeps its copies.
 The ledger sees the new id, so a cohort with too many such members [waits neither for a handover nor for a write-off](recovery.md#stores-that-are-gone).
 
+The figures here are from `b1b6fac` or an earlier commit.
+
 ## The problem
 
 A member that crashed still has all that it acknowledged, so a handover may rely on it. A member that was restored from a backup looks the same, but has forgotten the end of its term.

@@ -3,6 +3,8 @@
 **What ships.** `lanternlab bench --against etcd` builds etcd from source that is embedded in the lab, and runs the very same workload package against both systems. It counts the processor time of every process.
 We use it to notice regressions in cost. We [no longer tune for it](write-cost.md#our-wrong-guesses), since it runs over loopback.
 
+The figures here are from `b1b6fac` or an earlier commit.
+
 ## The problem
 
 Our aims for cost were multiples of etcd's, so any difference between the two harnesses goes straight into the

@@ -3,6 +3,8 @@
 **What ships.** Stewards keep the hash of every epoch in an [epoch log](../internal/steward/epochlog/epochlog.go) beside the ledger, in volumes of 1,024, and the ledger has each volume's root. After a change of stewards, each holder fetches a *bridge* for every epoch that its proofs rest on.
 A bridge is a path from that epoch to the history that the old council signed as it left.
 
+The figures here are from `b1b6fac` or an earlier commit.
+
 ## The problem
 
 An old epoch anchors a proof only while enough of its signers serve, or with a bridge: a path to the history that its council left in the succession. The ledger kept such paths

@@ -3,6 +3,8 @@
 **What ships.** [The checker](../internal/lab/check) judges floors, freshness and order by comparing revisions. For conditional writes it gives Porcupine, a checker of linearizability, one operation for each *commit* that a client saw, in short windows.
 It counts apart the cases that it excused or could not decide.
 
+The figures here are from `b1b6fac` or an earlier commit.
+
 ## The problem
 
 The usual way to use Porcupine is one operation for each call, on a register. Reading the design

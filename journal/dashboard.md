@@ -3,6 +3,8 @@
 **What ships.** `status` estimates when repair will end only once most of the backlog is being worked on. Above 256 peers, the dashboard asks a fixed sample of cohorts, and it asks nobody unless somebody is looking.
 Its pages are made on the server. What both say about the network's health is [one verdict](verdict.md).
 
+The figures here are from `b1b6fac` or an earlier commit.
+
 ## When will repair end?
 
 `status` could be hundreds of times out. On twelve local peers with 6,000 blocks, it said 515 to 894 s for a wiped peer that was whole within 7 s, and up to 6,133 s for a dead one that was replaced within 10 s (measured, one run).

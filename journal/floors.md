@@ -4,6 +4,8 @@
 Most records are sorted and are searched where they lie. Only the latest few thousand, the tail, are read when the file is opened. A folder's chunks leave no floors.
 Any damaged record is an error, and is never taken for a torn write. The code is [`storage/floors`](../internal/storage/floors).
 
+The figures here are from `b1b6fac` or an earlier commit.
+
 ## The problem
 
 Promise 2 rests on a client never forgetting a revision that it

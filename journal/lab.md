@@ -5,6 +5,8 @@ A fault counts only if its victim says that it fired, and repair counts as done 
 
 The figures are measured, in single runs on a busy machine, before [the baseline](baseline.md). The options that we turned down were reasoned about, and not built.
 
+The figures here are from `b1b6fac` or an earlier commit.
+
 ## The problem
 
 We had to measure a network under faults, on one machine or on fifty. Most easy ways to do that make it look better than it is.

@@ -9,6 +9,8 @@ Figures are measured, with all four stewards in one process over loopback, on a 
 that was busy with other work throughout (load averages from 12 to over 300). They come from
 `go test ./internal/steward -run xxx -bench NAME`.
 
+The figures here are from `b1b6fac` or an earlier commit.
+
 ## The problem
 
 Stewards need one order for their transactions and one time for each epoch, with one of four dead

@@ -93,7 +93,6 @@ The first two runs found a panic and stale addresses, both described below. In t
 ## What is still weak
 
 - No real router has been tried. Two ends that are both behind symmetric NAT keep the relay.
-- A reservation carries a date. A peer whose clock is over 15 minutes ahead of a relay's takes it as expired, and gets no place. That too is read from the source.
 - A public peer learns that it has become hidden, or has a new address, only at its next survey, up to five minutes later. One with a mapped port hears of a new address from its router.
 - A client keeps a member's old addresses beside its new ones until the term ends. If one of them is a relay's, it sends that member no datagrams.
 - A peer that stays hidden gets no datagrams, so cold reads of it are slow.

@@ -3,6 +3,8 @@
 **What ships.** Only a key marked as unused can found a ledger, and the first block removes the mark. Every heartbeat carries the highest signed epoch that its peer has seen, and a steward whose ledger is short of it does not vote.
 Every verifier notices two epochs of one number. That pair is kept on disk, passed on, listed by `findings`, and makes `status` say `damaged`.
 
+The figures here are from `b1b6fac` or an earlier commit.
+
 ## The problem
 
 Stewards who all restarted from their keys alone began a new ledger at epoch 0, under the same network id. They signed old epoch numbers again, and nobody noticed (measured).
@@ -15,7 +17,7 @@ One forgetful steward was already safe, because [the others show it what it has 
 | A flag for the first start | It ends up in a service file, and stays there. It remains only for keys that were made elsewhere. |
 | A time limit after the genesis | It goes by wall clocks, and does not cover a loss on the first day. |
 | A mark inside the key file | Operators back up a key as soon as it is made, with the mark in it. |
-| **A file beside the key, which the first block removes** | Chosen. The founding commands are unchanged. |
+| **A file beside the key, which the first block removes** | Chosen. The founding commands are unchanged. It [names its key](bugs/archive-61.md), and counts for no other. |
 
 ## Backups
 

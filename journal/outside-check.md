@@ -177,7 +177,7 @@ It found four bugs, all fixed: [outside-11](bugs/outside-11.md), [outside-12](bu
 | P81, P82 | One test each. Stewards cut off from the peers alone, and slow lines, were not checked. |
 | P85 | Held at 116 MiB with 300 stalled readers. All 1,024 connections were not tried. |
 
-A peer whose sync has failed serves nothing until it is restarted, as its log says, and a steward on an unreadable disk ends. The tests restart them, as an operator would.
+A peer whose sync has failed takes no change until it is restarted, as its log says, and a steward on an unreadable disk ends. The tests restart them, as an operator would.
 
 ## The check of rows 45 to 74 and 86 to 88
 

@@ -3,6 +3,8 @@
 **What ships.** A proof is a writer's proposal, exactly t Ed25519 votes named by a bitmap, the charter, and the charter's path to a signed epoch, in one canonical encoding of our own. With a stamp it has 12 signatures, whoever sends it.
 [The design](../docs/design.md#formats) gives the layout, which will not change.
 
+The figures here are from `b1b6fac` or an earlier commit.
+
 ## The problem
 
 Whoever sends a proof chooses what it costs to check. If a proof carries its own list of signers, a list of 50,000

@@ -3,6 +3,8 @@
 **What ships.** Stewards go round the cohorts and add up what each collection holds, and members refuse writes once they say that it is spent.
 A member also refuses by itself when its own cohort has twice its even share of the quota, and 64 MiB more.
 
+The figures here are from `b1b6fac` or an earlier commit.
+
 ## The problem
 
 Invitations carried a quota, and nothing enforced it. Only members can refuse a write, stewards must stay off its path, and at 40,000 peers a member holds 1/5,700 of a collection.
@@ -72,9 +74,9 @@ has grown, anywhere in its store, by enough to have crossed the limit. An honest
 ## What is left
 
 - A collection without a quota has no limit in a cohort either, and each collection of one owner has its own 64 MiB.
-- The weight of expired proposals is not handed over, so it lapses as a cohort's members change.
+- The weight of expired proposals is not handed over, so it [lapses as a cohort's members change](bugs/store-15.md).
 - A collection overshoots by what it can write before it is counted.
 - A writer who aims at the cohorts that the census trims can hide their limits from it: 32 of them at 40,000 peers, which is about 2 GB and a thousandth of its quota (calculated).
 - A proposal that is sent to fewer than t members escapes the census, until a handover spreads it. Each of them still stops at one quota.
-- A half-voted write at the edge can hold up a prune of that block, since a conditional write must finish it first. Deleting the block gets past it.
+- A half-voted write at the edge can hold up a prune of that block, since a conditional write must finish it first. That takes [a silent or lying member](bugs/writes-12.md).
 - Folders count, but [nothing frees their chunks](archive.md#freeing-space).

@@ -4,6 +4,8 @@
 and makes every list, preview and download from bytes that it has checked. It keeps a floor for each folder, and tells the reader what it checked and what is only the gateway's word.
 Its verifier is a second one, in TypeScript, written from [the specification](../docs/spec/proofs.md) alone. The source is in [`web`](../web); all of it is 39 KB gzipped, and the verifier alone 24 KB.
 
+The figures here are from `b1b6fac` or an earlier commit.
+
 ## The problem
 
 Most readers will open a file in a browser. They got a plain listing, and had to take the gateway's word for all of it, although every folder has a proof.

@@ -22,7 +22,7 @@ marked * were seen to fail with the clause taken out.
 | All t have the same term open. | They need not be one cohort at all. | `…/another_term` *, `…/not_open` |
 | That term is still the newest known once the receipts are in. | Two generations of holders could each drop the copy on the other's word. | `ReceiptsDieWithTheirTerm` *, `TwoGenerations…` |
 | If the holder's proof is stamped, so are theirs. | The bytes would survive, but their anchor would be lost for good. | `TheLastStampIsNotReleased` * |
-| The other members have it too, or have been offered it in eight sweeps since the grace. | t liars could make it go while the honest members were away, closed, busy or slow. | `AHolderOutwaits…` * |
+| The other members have given receipts too, or have each been offered it in eight sweeps since the grace, [however late they were seated](bugs/repair-33.md). | t liars could make it go while the honest members were away, closed, busy or slow. | `AHolderOutwaits…` * |
 | None of its bytes are set aside. | Receipts for the proof alone would delete bytes that the disk may read again. | `BytesThatAreSetAside…` * |
 | The grace period is over. | An old term's lease might still be running. | `AHolderWithNoSeat…` |
 

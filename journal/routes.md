@@ -3,6 +3,8 @@
 **What ships.** Every peer holds the whole directory, checked against a hash that the stewards sign. A reader asks five near peers the way at once, and then asks the members for the charter and the block together.
 Peers sign their own new addresses, and pass them on with no steward. [The design](../docs/design.md#finding-a-cohort) has the rules.
 
+The figures here are from `b1b6fac` or an earlier commit.
+
 ## The problem
 
 Among 65,536 cohorts that change every few hours, a reader almost never has the route that it needs. The directory used to have two levels, a table of regions and a page for each, so a route took two or three round trips before the read could begin.

@@ -68,7 +68,7 @@ The window of datagrams had also only divided itself among the calls, so the fir
 - A new reader still asks for a whole mebibyte at once, since a fast reader needs that to finish in one round trip. At 1 Mbit/s most of that first flight is dropped, or queues for nine seconds.
 - A read's concurrency is counted in calls, since its size is not known beforehand. Over about 100 MB of reads begun together at 1 Mbit/s would outlast the 15 minutes (calculated).
 - A new client sends large writes one at a time until it has measured its line, or one a second while they are stuck on a sick cohort.
-- In one long run of three, on a busy machine, a gateway refused one read among 400 at once, and `where` missed a copy at 1 Mbit/s. [That is open](outside-check.md).
+- In one early run on a busy machine, a gateway refused one read among 400 at once, and `where` missed a copy at 1 Mbit/s. Faults with those signs have since been mended ([admitted-13](bugs/admitted-13.md), [admitted-6](bugs/admitted-6.md)).
 - `put` and `get` show no progress. `add` and `restore` do, within a chunk too.
 
 `go test ./e2e/outside -run NoCallFails` keeps the test, with real packets and CUBIC, in about half a minute. With `-long` it covers 1, 5, 20 and 50 Mbit/s, with queues of 20 ms and 10 s. It needs root.

@@ -5,6 +5,8 @@ Any damage to the index means a rebuild from the log. A store that finds it has 
 
 All figures are measured, on ext4 in a shared virtual machine of 32 cores, when the store was first written. Trust the comparisons more than the absolute values. All but the last table come from trial variants that we did not keep.
 
+The figures here are from `b1b6fac` or an earlier commit.
+
 ## The problem
 
 A member syncs twice for each write, a read asks seven members for a block's newest revision, and a peer with 52,500 blocks has to idle in 40 MiB. Volunteers' disks fill up, flip bits and are restored from old copies.
@@ -74,7 +76,7 @@ Some have [since](write-cost.md#what-we-kept) become cheaper.
 - **Pebble is never idle.** With its own scheduler and disk watchdog, it used 0.2% of a core, out of a peer's budget of 0.3%. With a small scheduler of ours and no watchdog, it uses under a tenth of that.
 - **Pebble cannot open on a full disk.** It retries a flush for ever. Our disk in memory had passed every test of a full disk, and a real tmpfs of 32 MiB hung at the first restart. On a full disk the index now opens for reading only.
 - **Pebble's cache of 2 MiB cost far more,** because it comes from malloc, which keeps an arena for each thread. The process took 22.6 MiB as it came, 17.5 with one arena set in Go's `init`, and 11.1 with one set before any thread starts.
-- **Pebble ends the process on corruption.** Now any error, panic or fatal message means a rebuild. We flipped 3,773 single bits in a stopped index and 58 in a running one, and none changed an answer.
+- **Pebble ends the process on corruption.** Now any error, panic or fatal message means a rebuild, except for a read that the disk fails [only for a moment](bugs/outside-43.md). We flipped 3,773 single bits in a stopped index and 58 in a running one, and none changed an answer.
 - **The first compaction used all the room that there was.** That sometimes left none to save the index, without which nothing can be deleted. It now uses half.
 - **Pruning 100,000 revisions at once shut readers out for 1.0 s.** In pages it takes as long, and the slowest read meanwhile took 29 ms.
 

@@ -57,8 +57,7 @@ A connection with no stream is closed after 15 to 30 s.
 | 40,000 callers by datagram | 0.9 KB and 0.2 ms each, no failure and no connection |
 | an idle connection | closed 75 s after its last call |
 
-One thing is not well bounded. yamux and the kernel buffer for each connection, outside our pools: 256 KiB for each stream that is not being read, and up to 4 MiB on the way out.
-Those bytes are now [charged to a pool](bugs/admitted-3.md).
+yamux buffers 256 KiB for each stream that is not being read, and those bytes are [charged to a pool](bugs/admitted-3.md). The kernel's buffers, up to 4 MiB on the way out of each connection, are outside our pools.
 
 ## What failed, and our wrong guesses
 

@@ -1,4 +1,4 @@
-# admitted-13: A few of a gateway's writes can fail on a machine that is far short of processors
+# admitted-13: A few of a gateway's writes could fail on a machine that was far short of processors
 
 Status: fixed.
 

@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** A stream may spend 256 bytes on naming its protocol. The bytes that yamux holds unread are counted as its frames pass, and are charged to a pool of 32 MiB for strangers and as much for known nodes. A connection that finds no room is left unread, and the most stalled are closed. With a pool of 64 MiB and frames of 64 KB the test failed now and then, at up to 117 MiB, and most of that was frames that waited to be sent. Frames now have 16 KB, and thirty runs held 25 to 53 MiB.
 
-**Cost.** A little work for each frame, and four times as many frames in a long message on a stream. [transport-25](transport-25.md) bounded QUIC. [transport-21](transport-21.md) closed two ways round the count.
+**Cost.** A little work for each frame, and four times as many frames in a long message on a stream. QUIC had the same fault, and is [no longer spoken](transport-25.md). [transport-21](transport-21.md) closed two ways round the count.
 
 **Test.** `TestAStrangersUnreadStreamsTakeLittleMemory` and `TestAcceptedStreamsThatAreLeftUnreadTakeLittleMemory` in `internal/transport/p2p`.

@@ -1,4 +1,4 @@
-# transport-23: A flood from a writer's own address shuts that writer out once it has no credit
+# transport-23: A flood from a writer's own address shut that writer out once it had no credit
 
 Status: fixed. It was what was left of [transport-4](transport-4.md).
 

@@ -1,4 +1,4 @@
-# transport-24: Guides that name 160 mute addresses hold up a reader's other dials for five seconds
+# transport-24: Guides that named 160 mute addresses held up a reader's other dials for five seconds
 
 Status: fixed. It was what was left of [transport-15](transport-15.md).
 

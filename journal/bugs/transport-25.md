@@ -1,4 +1,4 @@
-# transport-25: A node that listens on QUIC holds 750 KB for each connection of a stranger's
+# transport-25: A node that listened on QUIC held 750 KB for each connection of a stranger's
 
 Status: fixed. It was what was left of [admitted-3](admitted-3.md).
 

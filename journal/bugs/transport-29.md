@@ -1,4 +1,4 @@
-# transport-29: On lines that are nearly full and lose packets, one read in ten is refused
+# transport-29: On lines that were nearly full and lost packets, one read in ten was refused
 
 Status: fixed.
 
