@@ -18,7 +18,7 @@ import (
 var (
 	// ErrOffline reports that nobody answers at all, which points to the caller's own connection.
 	ErrOffline = survey.ErrOffline
-	// ErrStewards reports that the stewards lack a quorum, or that their ledger is stuck.
+	// ErrStewards reports that the stewards lack a quorum, are cut off from the peers, or have a ledger that is stuck.
 	// Leases then end, and without those no cohort saves a write or confirms a read.
 	ErrStewards = survey.ErrStewards
 	// ErrCohort reports that the stewards work, and too few members of the block's cohort do.

@@ -67,6 +67,9 @@ func (s Surveyor) Diagnose(link rpc.Link, block proof.BlockID, members []proof.C
 		return fmt.Errorf("%w: their ledger is stuck, so no new term can begin", ErrStewards)
 	case len(members) == 0:
 		return nil
+	case answering >= g.Threshold && stewards.Stewards-stewards.CutOff < stewards.Quorum: // stewards do not hear dead peers either
+		return fmt.Errorf("%w: only %d of the %d hear most peers and the other stewards, and it takes %d to keep the network writing",
+			ErrStewards, stewards.Stewards-stewards.CutOff, stewards.Council, stewards.Quorum)
 	}
 	return fmt.Errorf("%w: %d of its %d members answer, %d have an open term, and it takes %d", ErrCohort, answering, len(members), open, g.Threshold)
 }

@@ -192,6 +192,13 @@ func TestSurveyThatRunsOutOfTimeIsNeitherOKNorDamaged(t *testing.T) {
 	}
 }
 
+// deafen has n stewards say that they hear none of the peers.
+func (w *world) deafen(n int) {
+	for _, s := range w.Stewards[:n] {
+		w.lies[s.Key()] = func(wire.Message) wire.Message { return &wire.Ledger{Status: w.ledger.Status, Unheard: len(w.peers)} }
+	}
+}
+
 func TestDiagnosisNamesTheCause(t *testing.T) {
 	closed := func() wire.Message { return new(wire.Head) }
 	for name, c := range map[string]struct {
@@ -203,6 +210,10 @@ func TestDiagnosisNamesTheCause(t *testing.T) {
 		"two stewards are dead":        {func(w *world) { w.killStewards(2); w.answer(7, closed) }, ErrStewards},
 		"all stewards are dead":        {func(w *world) { w.killStewards(4); w.answer(7, closed) }, ErrStewards},
 		"the ledger is stuck":          {func(w *world) { w.ledger.Stalled = time.Hour; w.answer(3, closed) }, ErrStewards},
+		"two stewards hear no peers":   {func(w *world) { w.deafen(2); w.answer(7, closed) }, ErrStewards},
+		"one is dead, and one is deaf": {func(w *world) { w.deafen(2); w.killStewards(1); w.answer(7, closed) }, ErrStewards},
+		"one steward hears no peers":   {func(w *world) { w.deafen(1); w.answer(3, closed) }, ErrCohort},
+		"the unheard peers are dead":   {func(w *world) { w.deafen(4); w.killPeers(4) }, ErrCohort},
 		"members and one steward died": {func(w *world) { w.killStewards(1); w.killPeers(3) }, ErrCohort},
 		"the whole cohort is dead":     {func(w *world) { w.killPeers(7) }, ErrCohort},
 		"nobody answers":               {func(w *world) { w.killStewards(4); w.killPeers(7) }, ErrOffline},
