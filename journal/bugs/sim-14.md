@@ -6,8 +6,8 @@ Status: fixed.
 
 **Cause.** In a handover, the other sources leave a proof to the one that was asked for it, until that request times out. A timeout stands still while bytes move.
 
-**Fix.** Such a claim also ends after ten seconds by the clock. The source then counts as slow, and nobody waits for it again.
+**Fix.** Such a claim also ends after ten seconds by the clock. The source then counts as slow, and nobody waits for it again. [repair-51](repair-51.md) and [repair-52](repair-52.md) refine this for slow lines and paced handovers.
 
-**Cost.** A newcomer on a line so slow that a batch takes over ten seconds may fetch some proofs from several sources.
+**Cost.** A newcomer on a slow line may fetch the last of its proofs from several sources.
 
 **Test.** `TestASourceThatTricklesItsProofsHoldsUpAHandoverOnlyBriefly` in `internal/protocol/repair`.

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,7 +20,7 @@ const (
 	// then on, but nobody waits for it.
 	claimTimeout = time.Second
 	slowTimeout  = 20 * time.Second
-	// longestClaim is for a source whose bytes keep moving. It is ample for its four requests at 1 Mbit/s.
+	// longestClaim is how long an idle source waits for one whose bytes keep moving, beyond what a slow line needs for all the claims.
 	longestClaim = 10 * time.Second
 
 	maxFetches = 4    // requests for proofs under way at one source
@@ -52,6 +53,7 @@ type Pull struct {
 	sources   []*source
 	asked     map[wire.Message]*request
 	claims    map[proof.Ref]*source // who was asked for a proof that has yet to come
+	heldUpAt  time.Time             // since when claims have kept a source idle; zero if they do not
 
 	unsynced bool // it has completed a copy since it last synced
 }
@@ -116,14 +118,34 @@ func (p *Pull) Resume() time.Duration {
 
 // endOldClaims reports whether a source has lost its claims for taking too long. A request's
 // timeout does not see to that, since it stands still for as long as a liar keeps bytes moving.
+// While every source has work, it may be our own line that is slow, and to fetch proofs twice would only add to that.
 func (p *Pull) endOldClaims() (ended bool) {
+	now := p.r.cfg.Now()
+	if len(p.claims) == 0 || !slices.ContainsFunc(p.sources, (*source).isHeldUp) {
+		p.heldUpAt = time.Time{}
+		return false
+	}
+	p.heldUpAt = cmp.Or(p.heldUpAt, now)
+	limit := longestClaim + time.Duration(len(p.claims)*proofBytes)*time.Second/slowLine
 	for _, e := range p.asked {
-		if s := e.source; e.claimed && !s.slow && p.r.cfg.Now().Sub(e.at) > longestClaim {
+		if s := e.source; e.claimed && !s.slow && min(now.Sub(e.at), now.Sub(p.heldUpAt)) > limit {
 			s.slow, ended = true, true
 			p.unclaim(s)
 		}
 	}
 	return ended
+}
+
+// isHeldUp reports whether s has more to do, and no request under way.
+func (s *source) isHeldUp() bool {
+	return s.fetching == 0 && !s.comparing && len(s.listed)+len(s.spans) > 0
+}
+
+// putLast lets the other sources go before s. A relaxed pull gives each batch to the first that can take it.
+func (p *Pull) putLast(s *source) {
+	if i := slices.Index(p.sources, s); i >= 0 {
+		p.sources = append(slices.Delete(p.sources, i, i+1), s)
+	}
 }
 
 func (p *Pull) delay() time.Duration {
@@ -201,6 +223,9 @@ func (p *Pull) Handle(a rpc.Answer) bool {
 	default:
 		s.fetching--
 		p.fail(s, p.takeProofs(e, a))
+		if p.relaxed && start.Sub(e.at) > claimTimeout {
+			p.putLast(s)
+		}
 	}
 	p.charge(e, a, start)
 	p.sync()

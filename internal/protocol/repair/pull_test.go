@@ -3,9 +3,11 @@ package repair
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/fingerprint"
 	"lanternpost.org/lanternpost/proof"
@@ -134,6 +136,72 @@ type trickling struct {
 func (l *trickling) Ask(to proof.Contact, request wire.Message, timeout time.Duration) {
 	if to.ID != l.liar || request.(*wire.Urgent).FetchProofs == nil {
 		l.link.Ask(to, request, timeout)
+	}
+}
+
+// A narrow link brings all its answers over one line, in turn. Bytes keep moving, so nothing times out.
+type narrow struct {
+	*link
+	bytesPerSecond float64
+	freeAt         time.Time
+	dawdler        proof.Key // whose proofs each take nearly as long as a claim may
+	proofs         int       // that have been asked for
+}
+
+func (l *narrow) Ask(to proof.Contact, request wire.Message, _ time.Duration) {
+	before := l.bytes
+	l.link.Ask(to, request, time.Hour)
+	if l.freeAt.Before(l.now) {
+		l.freeAt = l.now
+	}
+	l.freeAt = l.freeAt.Add(time.Duration(float64(l.bytes-before) / l.bytesPerSecond * float64(time.Second)))
+	f := &l.flying[slices.IndexFunc(l.flying, func(f flight) bool { return f.Request == request })]
+	f.lands = l.freeAt
+	if m := request.(*wire.Urgent).FetchProofs; m != nil {
+		if l.proofs += len(m.Refs); to.ID == l.dawdler {
+			f.lands = l.now.Add(longestClaim * 9 / 10)
+		}
+	}
+	slices.SortStableFunc(l.flying, func(a, b flight) int { return a.lands.Compare(b.lands) })
+}
+
+// takeOver returns how long a handover takes to get n proofs.
+func (l *narrow) takeOver(sources []*peer, n int64, relaxed bool) time.Duration {
+	pull, start := l.Pull(l, proof.Prefix{}), l.now
+	pull.Relax(relaxed)
+	for _, s := range sources {
+		pull.Merge(s.contact(), s.store.ID())
+	}
+	for l.store.Usage().Revisions < n && l.now.Sub(start) < time.Hour {
+		if a, ok := l.Next(l.now.Add(cmp.Or(pull.Resume(), 250*time.Millisecond))); ok {
+			pull.Handle(a)
+		}
+	}
+	return l.now.Sub(start)
+}
+
+func TestAHandoverOverASlowLineFetchesFewProofsTwice(t *testing.T) {
+	slow.Test(t)
+	const n = 4000
+	w, peers := newWorld(t)
+	w.fill("block", n, 0, peers[1:]...)
+	for _, speed := range []float64{slowLine, slowLine / 4} {
+		l := &narrow{link: w.rotate()[0].link(), bytesPerSecond: speed}
+		took := l.takeOver(peers[1:], n, false)
+		if l.proofs > n*3/2 {
+			t.Errorf("at %v bytes a second it asked for %d proofs to get %d, in %v", speed, l.proofs, n, took)
+		}
+	}
+}
+
+func TestALiarWhoIsNeverQuiteLateDoesNotSetThePaceOfAHandover(t *testing.T) {
+	const n = 600
+	w, peers := newWorld(t)
+	w.fill("block", n, 0, peers[1:]...)
+	honest := (&narrow{link: w.rotate()[0].link(), bytesPerSecond: 10 * slowLine}).takeOver(peers[1:], n, true)
+	took := (&narrow{link: peers[0].link(), bytesPerSecond: 10 * slowLine, dawdler: peers[1].id}).takeOver(peers[1:], n, true)
+	if took > honest+3*longestClaim {
+		t.Errorf("it took %v, and %v with no liar", took, honest)
 	}
 }
 
