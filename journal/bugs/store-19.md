@@ -1,13 +1,15 @@
-# store-19: An owner could publish any number of proofs that it had kept back, though its quota was spent
+# store-19: An owner can publish any number of proofs that it has kept back, though its quota is spent
 
-Status: fixed.
+Status: open. A fix was tried and undone, since it could lose a saved revision.
 
 **How it showed.** In a test: a new member took 40 MiB of revisions from an earlier term, for a collection with a quota of 4 MiB. This is how an owner could use the proofs of [store-15](store-15.md) with no help from any peer.
 
-**Cause.** Members took every valid proof, from anybody.
+**Cause.** Members take every valid proof, from anybody.
 
-**Fix.** A proof of an earlier term that is news to a member, and comes from a writer or a stranger, is held to the quota. It may pass that by 16 MiB in each term. Nothing that was saved is turned away, since a handover brings that. There is no such limit while the cohort has a gap, or the store knows of a loss in that block, or for a peer that may have held the revision.
+**Fix.** None yet. We held such a proof to the quota, with 16 MiB to spare in each term, unless a signer or a known peer brought it. But a member cannot tell an owner from a lone holder that it has never met, and so turned away last copies ([repair-50](repair-50.md)). To limit only what is published would stop nobody, since an owner can offer the same proofs as a holder does. A holder could show a charter that once seated it, but holders do not keep those, and an owner who runs a peer has one.
 
-**Cost.** Beyond that overdraft, a collection that has no room does not get back written-off revisions from a holder that no member knows. The holder keeps them, and they are taken once there is room, or in a later term.
+**Cost.** None.
 
-**Test.** `TestProofsThatWereKeptBackCannotTakeACollectionFarPastItsQuota` in `internal/protocol/cohort`.
+**Test.** `TestProofsThatWereKeptBackCannotTakeACollectionFarPastItsQuota` in `internal/protocol/cohort`, two of whose cases are marked as expected to fail.
+
+**Meanwhile.** Only an owner with a changed program can do this, and nothing is lost by it; if a collection is far over its quota, ask its owner to prune.

@@ -96,8 +96,7 @@ type term struct {
 	leaseEnd time.Duration
 	reserved promises
 
-	overdrafts overdraft // for proposals that finish a write
-	late       overdraft // for proofs of earlier terms
+	overdrafts map[proof.Key]int // by collection, the bytes that have been let past its quota
 
 	waitingSince atomic.Int64 // the Uptime of the first writer turned away since the last proof, or zero
 }

@@ -75,66 +75,13 @@ func (m *Member) isSeconded(r *wire.Propose, ref proof.Ref) bool {
 func (m *Member) overdraw(p *proof.Proposal) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	t := m.find(p.Charter)
-	return t != nil && t.overdrafts.charge(p)
-}
-
-// An overdraft has, by collection, the bytes that have been let past its quota in one term.
-type overdraft map[proof.Key]int
-
-func (o *overdraft) with(p *proof.Proposal) int {
-	return (*o)[p.Collection] + max(int(p.Size), leastOverdraft)
-}
-
-func (o *overdraft) fits(p *proof.Proposal) bool { return o.with(p) <= maxOverdraft }
-
-func (o *overdraft) charge(p *proof.Proposal) bool {
-	if !o.fits(p) {
+	t, charge := m.find(p.Charter), max(int(p.Size), leastOverdraft)
+	if t == nil || t.overdrafts[p.Collection]+charge > maxOverdraft {
 		return false
 	}
-	if *o == nil {
-		*o = make(overdraft)
+	if t.overdrafts == nil {
+		t.overdrafts = make(map[proof.Key]int)
 	}
-	(*o)[p.Collection] = o.with(p)
+	t.overdrafts[p.Collection] += charge
 	return true
-}
-
-// MayKeep says why the member does not take a proof from one who may be its writer. A writer can gather proofs and keep them
-// back until the members who charged it for them have gone. So proofs of an earlier term that are news pass a quota only by an overdraft.
-// That turns away nothing that was saved, since the handover brings those, unless the cohort or the store knows of a loss.
-func (m *Member) MayKeep(p *proof.Proof) error {
-	bid, route := p.Proposal.Bid, m.Route(p.Proposal.Block())
-	if route == nil || route.Charter.Incomplete() || bid.Revision.Term >= route.Charter.Term {
-		return nil
-	}
-	bid.Grant, bid.Revision = nil, proof.Revision{} // it counts though its writer has been revoked, and is no try
-	refusal := m.MayWrite(&bid, &proof.Change{Size: p.Proposal.Size})
-	if !errors.Is(refusal, wire.ErrQuota) || !m.isNews(p.Proposal.Ref()) {
-		return nil
-	}
-	if !m.lateProofs(&p.Proposal, (*overdraft).fits) { // so to send it again buys no check
-		return refusal
-	}
-	if _, err := m.Verifier.Verify(p, 0); err != nil { // so a forgery uses up nothing
-		return err
-	}
-	if !m.lateProofs(&p.Proposal, (*overdraft).charge) {
-		return refusal
-	}
-	return nil
-}
-
-// lateProofs asks the overdraft for such proofs, in a block's newest term.
-func (m *Member) lateProofs(p *proof.Proposal, ask func(*overdraft, *proof.Proposal) bool) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	t := m.newest(p.Block())
-	return t == nil || ask(&t.late, p)
-}
-
-// isNews reports whether the store is sure that it has never had a proposal, and has no order to prune it.
-func (m *Member) isNews(ref proof.Ref) bool {
-	_, missing := m.Store.Proposal(ref)
-	pruned, err := m.Store.Pruned(ref)
-	return errors.Is(missing, store.ErrNotFound) && err == nil && !pruned && m.hasLostNothing(ref.Block, func(proof.Revision) bool { return true })
 }

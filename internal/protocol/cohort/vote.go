@@ -290,9 +290,6 @@ func (m *Member) acknowledge(r *wire.Publish) wire.Message {
 	// At the slower members the proof comes right behind the bytes. To say that
 	// those are missing would have the writer upload them again.
 	m.awaitArrivals(block)
-	if err := m.MayKeep(&r.Proof); err != nil {
-		return reply(nil, err)
-	}
 	e, err := m.Accept(&r.Proof, r.Bytes)
 	if err == nil && !standing.Open {
 		m.noteWorking(e.Ref)

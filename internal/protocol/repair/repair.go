@@ -100,8 +100,6 @@ type Config struct {
 
 	// Arriving, if set, reports whether a revision's bytes are still on their way from its write.
 	Arriving func(proof.Ref) bool
-	// MayKeep, if set, returns [wire.ErrQuota] for a proof that is not to be taken from a stranger.
-	MayKeep func(*proof.Proof) error
 }
 
 func (c *Config) fillDefaults() {

@@ -221,9 +221,6 @@ func (r *Repairer) takeOffer(from proof.Key, m *wire.Offer) error {
 		if r.hasAllOf(c) || r.belated(&c.Proof, c.Bytes) && !r.mayHaveHeld(from, &c.Proof) {
 			continue
 		}
-		if r.cfg.MayKeep != nil && !r.mayHaveHeld(from, &c.Proof) && errors.Is(r.cfg.MayKeep(&c.Proof), wire.ErrQuota) {
-			continue
-		}
 		r.progress.moved.Add(uint64(len(c.Bytes)))
 		added, err := r.accept(&c.Proof, c.Bytes, false)
 		if added.New && added.Held && len(c.Bytes) > 0 {
