@@ -36,7 +36,7 @@ func (r *Repairer) Release(link rpc.Link) (time.Duration, error) {
 	if err := r.loadGraces(); err != nil {
 		return 0, err
 	}
-	state.graces.forgetSeated(routes)
+	state.graces.forgetSeated(slices.Concat(routes, r.takeSeated()))
 	block, found, err := r.nextStray(routes, state.after)
 	if err != nil {
 		return 0, err
@@ -59,6 +59,15 @@ func (r *Repairer) Release(link rpc.Link) (time.Duration, error) {
 		return 0, fmt.Errorf("offer %.12s: %w", block, err)
 	}
 	return 0, errors.Join(r.releasePage(rpc.Bound(link), route), r.saveGraces())
+}
+
+// takeSeated returns the seats that the peer has had since the last round, which may have come and gone while that ran.
+func (r *Repairer) takeSeated() []*wire.Route {
+	routes := r.seated.Values(2 * wire.MaxSeats)
+	for _, route := range routes {
+		r.seated.Delete(route.Charter.Prefix)
+	}
+	return routes
 }
 
 func (r *Repairer) loadGraces() error {

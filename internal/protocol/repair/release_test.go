@@ -978,3 +978,28 @@ func refuseOffers(members []*peer) {
 		}
 	}
 }
+
+// A round of release can take minutes. The two honest members have used up their wait for older strays,
+// and are away for a moment just when the holder has a new copy, for which five liars give receipts.
+func TestASeatThatComesAndGoesBetweenTwoRoundsStartsTheWaitAgain(t *testing.T) {
+	w, old := newWorld(t)
+	holder, members, grace := old[0], w.rotate(), w.Genesis.Timing.Release.Std()
+	liars, honest := members[:5:5], members[5:]
+	w.commit("goes", 1, 100, append(liars, holder)...)
+	w.commit("stays", 1, 100, holder)
+	refuseOffers(members)
+	w.run((maxPatience+1)*grace, release)
+	holder.wantProofs(1)
+
+	w.rotate(append(liars, holder)...)
+	holder.Wake()
+	saved := w.commit("atlas", 1, 100, append(liars, holder)...)
+	w.rotate(members...)
+	holder.Wake()
+	w.run(grace/2, release)
+	for _, p := range honest {
+		p.lie = nil
+	}
+	w.run(2*grace, release)
+	w.wantHeld(honest, saved)
+}

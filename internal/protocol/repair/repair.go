@@ -181,6 +181,7 @@ type Repairer struct {
 	missed     *recent.Map[proof.Ref, time.Time]         // since when nobody has served a wanted revision
 	arrivals   *recent.Map[proof.Ref, time.Time]         // when the latest proofs came
 	ahead      *recent.Map[hint, struct{}]               // that reconcile has yet to look at
+	seated     *recent.Map[proof.Prefix, *wire.Route]    // the seats that the peer has had since release last looked
 	takingOver *recent.Map[proof.Prefix, time.Time]      // when a relaxed handover last got on there
 	serving    *recent.Map[proof.Ref, []*wire.Piece]     // what other peers are fetching in pieces
 	damaged    *recent.Map[proof.BlockID, proof.BlockID] // blocks that have lost a record since reconcile last looked
@@ -203,6 +204,7 @@ func New(c Config) *Repairer {
 		missed:     recent.New[proof.Ref, time.Time](2 * maxMissed),
 		arrivals:   recent.New[proof.Ref, time.Time](maxArrivals),
 		ahead:      recent.New[hint, struct{}](wire.MaxSeats),
+		seated:     recent.New[proof.Prefix, *wire.Route](2 * wire.MaxSeats),
 		takingOver: recent.New[proof.Prefix, time.Time](wire.MaxSeats),
 		serving:    recent.New[proof.Ref, []*wire.Piece](maxServing),
 		damaged:    recent.New[proof.BlockID, proof.BlockID](wire.MaxSeats),
