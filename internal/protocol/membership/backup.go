@@ -32,7 +32,7 @@ func openedAt(s *store.Store, started wire.StoreMark) (opened wire.StoreMark, kn
 	if codec.Decode(note, &opened) == nil && opened.Store == started.Store {
 		return opened, true
 	}
-	_ = s.SetNote(uncheckedNote, codec.Encode(&started)) // a store that takes no note does not grow either
+	_ = s.SetNote(uncheckedNote, codec.Encode(&started)) // each heartbeat tries again
 	return started, true
 }
 
@@ -44,6 +44,8 @@ func (a *Agent) StoreChecked() bool { return a.storeChecked.Load() }
 func (a *Agent) mark() wire.StoreMark {
 	if !a.knowsOpened {
 		a.opened, a.knowsOpened = openedAt(a.Member.Store, a.started)
+	} else if !a.StoreChecked() {
+		_ = a.Member.Store.SetNote(uncheckedNote, codec.Encode(&a.opened)) // which writes only if the store has yet to take it
 	}
 	if !a.StoreChecked() {
 		return a.opened

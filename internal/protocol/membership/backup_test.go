@@ -131,3 +131,25 @@ func TestAStoreIsNotCheckedWhileItsNoteCannotBeRead(t *testing.T) {
 		}
 	})
 }
+
+// A store from a backup cannot take its note at first, as on a full disk. Then it can, grows while the stewards are away, and restarts.
+func TestAFailedWriteDoesNotHideThatAStoreIsFromABackup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := storetest.NewDisk(proof.StoreID{1})
+		first := disk.Open()
+		opened := markOf(first)
+		disk.FailWrites(syscall.ENOSPC)
+		s := newStageOn(t, first)
+		disk.FailWrites(nil)
+		s.say(time.Minute, nil, nil, nil, nil)
+		if err := errors.Join(first.SetNote("since", make([]byte, 1000)), first.Close()); err != nil {
+			t.Fatal(err)
+		}
+		second := disk.Open()
+		s = newStageOn(t, second)
+		lease := &wire.Lease{Peer: enrolledWith(opened.Store), Reached: opened.Mark + 500}
+		if s.say(time.Minute, lease, lease, lease, lease); !s.StoreChecked() || second.ID() == opened.Store {
+			t.Errorf("checked is %v, and disowned %v", s.StoreChecked(), second.ID() != opened.Store)
+		}
+	})
+}
