@@ -49,6 +49,8 @@ type gate struct {
 	handshakes  *flow.FairBucket
 	knows       func(proof.Key) bool
 	mayReply    func(flow.Account) bool // nil if there is no limit
+	isChosen    func(proof.Key) bool    // as a relay; set if mayReply is
+	relayed     *flow.FairBucket        // the replies that such relays may have beside the limit
 	counters    *flow.Counters
 }
 

@@ -133,7 +133,8 @@ func (h *Host) assemble() (err error) {
 		return err
 	}
 	h.gate = newGate(affordable(h.config.MaxConnections), h.config.Knows, h.config.Counters)
-	h.gate.mayReply = h.config.MayReply
+	h.gate.mayReply, h.gate.isChosen = h.config.MayReply, h.isChosen
+	h.gate.relayed = flow.NewFairBucket(repliesPerStream*handshakesPerSecond, repliesPerStream*handshakesAtOnce)
 	h.dials = newDialLimiter(affordableDials())
 	var up transport.Upgrader
 	if h.libp2p, up, err = h.newSwarm(h.config.Identity, dialTimeout); err != nil {

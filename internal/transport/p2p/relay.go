@@ -79,6 +79,11 @@ func (t circuitTransport) Dial(ctx context.Context, via ma.Multiaddr, id peer.ID
 // chosenKey is where the peerstore keeps that we have asked a node to relay for us.
 const chosenKey = "chosen"
 
+func (h *Host) isChosen(relay proof.Key) bool {
+	_, err := h.swarm.Peerstore().Get(peerID(relay), chosenKey)
+	return err == nil
+}
+
 // A choosyHost takes callers only from relays that it has chosen. A relayed caller has an
 // account by its identity, so a stranger who could be its own relay would have any number.
 type choosyHost struct{ host.Host }

@@ -174,3 +174,46 @@ func TestARelayedCallerIsNotDialledBack(t *testing.T) {
 		t.Errorf("the request was taken up: %v", err)
 	}
 }
+
+// A relay opens a stream to a hidden peer for any stranger. Under a limit on bandwidth, the
+// wait for room to answer those must not hold up everybody else who comes by that relay.
+func TestAStrangersCircuitsDoNotStallAHiddenPeerThatHasALimit(t *testing.T) {
+	slow.Test(t)
+	_, relay := startPeer(t, proof.NewSecret())
+	shaper := flow.NewShaper(100_000)
+	hidden, id := startHost(t, Config{
+		Relay: true, Relays: func() []proof.Contact { return []proof.Contact{relay} },
+		Knows:    func(id proof.Key) bool { return id == relay.ID },
+		MayReply: func(a flow.Account) bool { return shaper.MayReply(time.Now(), a) },
+	})
+	hidden.reserve(nil)
+	reader, _ := startHost(t, Config{})
+	s, err := reader.Open(proof.Contact{ID: id, Addrs: hidden.Addrs()}, wire.Read)
+	must(t, err)
+	stranger, _ := startHost(t, Config{})
+	must(t, stranger.dial(relay))
+	until := time.Now().Add(8 * time.Second)
+	for range maxCircuits - 4 {
+		go func() {
+			for ; time.Now().Before(until); time.Sleep(20 * time.Millisecond) {
+				if hop, err := stranger.libp2p.NewStream(t.Context(), peerID(relay.ID), proto.ProtoIDv2Hop); err == nil {
+					util.NewDelimitedWriter(hop).WriteMsg(&pb.HopMessage{Type: pb.HopMessage_CONNECT.Enum(), Peer: &pb.Peer{Id: []byte(peerID(id))}})
+					hop.Read(make([]byte, 1))
+					hop.Reset()
+				}
+			}
+		}()
+	}
+	var worst time.Duration
+	for ; time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
+		began := time.Now()
+		s.SetReadDeadline(began.Add(2 * dialTimeout))
+		s.Write([]byte{1})
+		_, err := io.ReadFull(s, make([]byte, 1))
+		must(t, err)
+		worst = max(worst, time.Since(began))
+	}
+	if t.Logf("the longest wait was %v", worst); worst > 1500*time.Millisecond {
+		t.Error("the reader was held up")
+	}
+}

@@ -15,6 +15,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/transport/site"
+	"lanternpost.org/lanternpost/proof"
 )
 
 // Yamux takes in a whole window for each stream, whether or not anybody reads it. That is 20 MB for each connection
@@ -45,6 +46,7 @@ const (
 type meteredConn struct {
 	net.Conn
 	gate *gate
+	peer proof.Key
 
 	// Only yamux's reading goroutine uses these.
 	header  []byte
@@ -67,6 +69,7 @@ func (g *gate) meter(c net.Conn) *meteredConn {
 	secure, isSecure := c.(sec.SecureConn)
 	if addr, err := manet.FromNetAddr(c.RemoteAddr()); isSecure {
 		id := keyOfID(secure.RemotePeer())
+		m.peer = id
 		if m.hold.Account = (flow.Account{ID: id, Known: g.knows != nil && g.knows(id)}); err == nil {
 			m.hold.Account = site.AccountOf(id, m.hold.Account.Known, CallerIP(addr))
 		}
@@ -102,8 +105,11 @@ func (m *meteredConn) await(room func() bool, lack flow.Cause) bool {
 	return true
 }
 
+// mayReply lets a relay bring as many callers as can shake hands, whatever the limit.
+// It opens a stream for any stranger, and a wait would hold up all its other callers.
 func (m *meteredConn) mayReply() bool {
-	return m.gate.mayReply == nil || m.gate.mayReply(m.hold.Account)
+	g := m.gate
+	return g.mayReply == nil || g.isChosen(m.peer) && g.relayed.Take(time.Now(), flow.Account{ID: m.peer}) || g.mayReply(m.hold.Account)
 }
 
 func (m *meteredConn) makeRoom() bool {
