@@ -922,6 +922,45 @@ func TestAStewardKeepsItsLockWhenItsLogIsRotated(t *testing.T) {
 	})
 }
 
+// CometBFT mends a torn end by copying its log up to the first flaw, which may be long before the lock.
+func TestATornEndCostsNoLockThoughAnOldPartOfTheLogIsDamaged(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	q := settle(t)
+	proposer, block := q.nextBlock()
+	seat, other, away := (proposer+1)%4, (proposer+2)%4, (proposer+3)%4
+	q.stop[away]()
+	q.engines[other].Load().machine.(*mortal).doomed.Store(true)
+	encoded, _ := block.Marshal()
+	q.propose(proposer, seat, block, encoded, true)
+	q.propose(proposer, other, block, encoded, true)
+	q.await(seat, func(*Engine) bool { return q.roundState(seat).LockedBlock != nil })
+	q.stop[seat]()
+	q.stop[other]()
+	c := q.engines[seat].Load().Config
+	log := c.settings().Consensus.WalFile()
+	file, err := os.ReadFile(log)
+	if err == nil {
+		file[0] ^= 1 // in the first message's checksum
+		err = os.WriteFile(log, append(file, file[:10]...), 0o600)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	record, err := loadSigner(c)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, i := range []int{other, away, seat} {
+		q.start(i, Config{Dir: q.engines[i].Load().Dir})
+	}
+	q.await(seat, func(*Engine) bool { return true })
+	q.stop[seat]()
+	if whole, err := logLeadsTo(log, &record.LastSignState); !whole {
+		t.Errorf("it has gone on with a log that lacks its lock (%v)", err)
+	}
+}
+
 // restartWithALock alters a stopped steward's log. Once that is ready, the steward locks on a block that is not decided, and restarts.
 func restartWithALock(t *testing.T, alter func(log string, last int64), ready func(log string) bool) {
 	t.Parallel()

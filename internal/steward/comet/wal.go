@@ -59,7 +59,8 @@ func beginLog(path string, after int64) error {
 	defer log.Group().Head.Close()
 	rest, found, err := log.SearchForEndHeight(after, &consensus.WALSearchOptions{IgnoreDataCorruptionErrors: true})
 	if found {
-		return rest.Close()
+		defer rest.Close()
+		return cutTornEnd(path, rest)
 	} else if err != nil {
 		return err
 	}
@@ -68,6 +69,40 @@ func beginLog(path string, after int64) error {
 		return err
 	}
 	return os.WriteFile(path, end.Bytes(), 0o600) // CometBFT syncs it before it signs anything
+}
+
+// cutTornEnd shortens the log's newest file to the last whole message of rest, which reads to the log's end.
+// CometBFT would write that file anew, with no sync, and only up to its first flaw, which may be long before the lock.
+func cutTornEnd(path string, rest io.Reader) error {
+	r, whole := &countingReader{Reader: rest}, int64(0)
+	for messages := consensus.NewWALDecoder(r); ; whole = r.bytes {
+		if _, err := messages.Decode(); err != nil {
+			break
+		}
+	}
+	if _, _ = io.Copy(io.Discard, r); r.failure != nil || r.bytes == whole {
+		return r.failure
+	}
+	info, err := os.Stat(path)
+	if err != nil || info.Size() < r.bytes-whole { // a flaw in an older file is no torn end
+		return err
+	}
+	return os.Truncate(path, info.Size()-(r.bytes-whole))
+}
+
+// A countingReader also keeps a failure to read, which CometBFT's decoder would pass off as damage.
+type countingReader struct {
+	io.Reader
+	bytes   int64
+	failure error
+}
+
+func (r *countingReader) Read(b []byte) (int, error) {
+	n, err := r.Reader.Read(b)
+	if r.bytes += int64(n); err != nil && !errors.Is(err, io.EOF) {
+		r.failure = err
+	}
+	return n, err
 }
 
 // These are CometBFT's own limits for its log, and how often it checks them.
