@@ -27,6 +27,8 @@ const (
 	perSource = (wire.MaxPieces + 2) / 3
 	// maxRefusals is how often in a row a source may be busy, or not have the part yet.
 	maxRefusals = 4
+	// A fetch that insists lets each source be busy so many more times, which takes about five seconds.
+	extraRefusals = 12
 	// firstRest is how long it is left alone after the first time. That doubles.
 	firstRest = 50 * time.Millisecond
 	// callTimeout is how long a request may go without progress.
@@ -76,6 +78,9 @@ type Source struct {
 
 // A Fetch gathers the parts of one job.
 type Fetch struct {
+	// Insists says that an honest source has the parts. Once one has come, busy sources are then given up later, since to begin again would waste it.
+	Insists bool
+
 	link    rpc.Link
 	peers   *flow.Peers
 	job     Job
@@ -92,6 +97,7 @@ type source struct {
 	added                bool      // otherwise it has only been asked on a guess, and is asked nothing more
 	deliveredAt          time.Time // zero if it has delivered nothing
 	refusals             int       // in a row; at maxRefusals it is given up
+	forgiven             int       // of its refusals, up to extraRefusals
 	refusedAt, restUntil time.Time
 }
 
@@ -378,7 +384,11 @@ func (f *Fetch) Take(a rpc.Answer) bool {
 				s.Role = Reserve
 			}
 		}
+		hopeful := s.refusals < maxRefusals
 		s.refuse(k, now, firstRest<<min(s.refusals, maxRefusals))
+		if hopeful && s.refusals == maxRefusals && errors.Is(err, wire.ErrBusy) {
+			f.forgive(s)
+		}
 	case errors.Is(err, ErrSpent):
 		s.refusals = maxRefusals
 	default:
@@ -394,6 +404,13 @@ func (f *Fetch) Take(a rpc.Answer) bool {
 		}
 	}
 	return true
+}
+
+// forgive takes back a busy source's last refusal, if the fetch insists. It may be lying, so it no longer keeps us from any other.
+func (f *Fetch) forgive(s *source) {
+	if f.Insists && s.forgiven < extraRefusals && slices.ContainsFunc(f.sources, (*source).delivered) {
+		s.refusals, s.forgiven, s.Role = s.refusals-1, s.forgiven+1, Reserve
+	}
 }
 
 // refuse has a source rest. Requests that were on their way together count as one refusal.

@@ -12,16 +12,17 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// onePiece is a job for which any piece with bytes will do.
-type onePiece struct{}
+// anyPiece is a job for which any piece with bytes will do.
+type anyPiece struct{}
 
-func (onePiece) Request(int) (wire.Message, int) { return new(wire.FetchPiece), wire.PieceBytes }
+func (anyPiece) Request(int) (wire.Message, int) { return new(wire.FetchPiece), wire.PieceBytes }
 
-func (onePiece) Accept(_ int, a rpc.Answer) error {
-	if p, err := rpc.As[*wire.Piece](a); err != nil || len(p.Bytes) == 0 {
+func (anyPiece) Accept(_ int, a rpc.Answer) error {
+	p, err := rpc.As[*wire.Piece](a)
+	if err == nil && len(p.Bytes) == 0 {
 		return proof.ErrContent
 	}
-	return nil
+	return err
 }
 
 func TestAPieceThatTwoCachesHaveSpoiledIsAskedOfTwoAtATime(t *testing.T) {
@@ -42,7 +43,7 @@ func TestAPieceThatTwoCachesHaveSpoiledIsAskedOfTwoAtATime(t *testing.T) {
 			}
 			return &wire.Piece{Bytes: []byte("map")}, trip
 		})
-		f := fetch.New(link, flow.NewPeers(8), onePiece{}, 0)
+		f := fetch.New(link, flow.NewPeers(8), anyPiece{}, 0)
 		for i := range c.caches {
 			f.Add(fetch.Source{Contact: proof.Contact{ID: proof.Key{c.caches[i], byte(i)}}, Only: 1, Trip: trip})
 		}
@@ -50,5 +51,31 @@ func TestAPieceThatTwoCachesHaveSpoiledIsAskedOfTwoAtATime(t *testing.T) {
 		if took := link.Now().Sub(began); !done || took > time.Duration(c.trips)*trip || asks > c.asks {
 			t.Errorf("with caches %s, done is %v after %v and %d requests", c.caches, done, took, asks)
 		}
+	}
+}
+
+func TestASourceThatIsAlwaysBusyHoldsUpAFetchThatInsistsOnlyIfThereIsNoOther(t *testing.T) {
+	const trip = 50 * time.Millisecond
+	run := func(insists, reserve bool) (done bool, took time.Duration) {
+		began, asks := time.Unix(1e9, 0), 0
+		link := rpctest.NewLink(began, time.Minute, func(to proof.Contact, _ wire.Message) (wire.Message, time.Duration) {
+			if asks++; asks > 1 && to.ID[0] == 'l' {
+				return wire.Fail(wire.ErrBusy), trip
+			}
+			return &wire.Piece{Bytes: []byte("map")}, trip
+		})
+		f := fetch.New(link, flow.NewPeers(8), anyPiece{}, 0, 1)
+		f.Add(fetch.Source{Contact: proof.Contact{ID: proof.Key{'l'}}, Trip: trip})
+		if f.Insists = insists; reserve {
+			f.Add(fetch.Source{Contact: proof.Contact{ID: proof.Key{'h'}}, Role: fetch.Reserve, Trip: trip})
+		}
+		return f.Run(began.Add(time.Minute)), link.Now().Sub(began)
+	}
+	_, usual := run(false, true)
+	if done, took := run(true, true); !done || took > usual {
+		t.Errorf("with another source, done is %v after %v, where a fetch that does not insist takes %v", done, took, usual)
+	}
+	if done, took := run(true, false); done || took < 2*usual || took > 7*time.Second {
+		t.Errorf("with no other source, done is %v after %v", done, took)
 	}
 }

@@ -230,6 +230,8 @@ func (c *claim) pursuePieces() (wake time.Time) {
 			Backlog: h.Uplink.Time(h.Uplink.Waiting), PerPart: h.Uplink.Time(wire.PieceBytes),
 		})
 	}
+	// The next round may find a newer revision, and begin again. Readers who all do that keep a full cohort full.
+	c.pieces.Insists = c.proven() && c.holders > r.genesis.Faults()
 	return c.pursue(c.pieces.Fetch)
 }
 

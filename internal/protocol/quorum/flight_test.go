@@ -164,3 +164,25 @@ func TestPiecesThatAreOnTheirWayAreNotAskedForAgainBecauseAFewHeadsAreQuick(t *t
 		}
 	}
 }
+
+// The members' uplinks are full, and one piece of each revision gets through only after many refusals. By then there is a newer revision.
+func TestAReaderFinishesTheRevisionThatItHasMostOfThoughItsCohortIsBusy(t *testing.T) {
+	const size, refusals = proof.MaxBlockBytes, 50
+	f, refused := newFarCohort(size), 0
+	f.timeRead(t, 0, quorum.Read{}, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		if rpc.Is[*wire.Query](request) && refused > 0 {
+			f.write(f.newest.Proof.Proposal.Revision.Seq+1, size)
+			refused = 0
+		}
+		if r, ok := request.(*wire.FetchPiece); ok && r.Index == 0 && refused < refusals {
+			refused++
+			return wire.Fail(wire.ErrBusy), farTrip
+		} else if rpc.Is[*wire.Guess](request) {
+			return missing, farTrip
+		}
+		return f.firstFlight(to, request)
+	})
+	if f.sent > size {
+		t.Errorf("members sent %d bytes for a block of %d", f.sent, size)
+	}
+}
