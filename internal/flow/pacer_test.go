@@ -2,10 +2,12 @@ package flow
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -73,6 +75,40 @@ func TestRepairTakesTheLineThatOthersLeaveAndKeepsItsQueueShort(t *testing.T) {
 		if t.Logf("%+v: %.2f of what is left, with a queue of %v", c, used, queue); used < 0.85 || queue > 50*time.Millisecond {
 			t.Fail()
 		}
+	}
+}
+
+// The line is that of the scenario home, and idle. A part that loses one of its packets takes another round trip, which is no sign of a queue.
+func TestRepairTakesAnIdleLineThatLosesOnePacketInAHundred(t *testing.T) {
+	if knownbug.Open(t, "transport-61") {
+		return
+	}
+	const partTime, trip, jitter, lossyParts = 28 * time.Millisecond, 50 * time.Millisecond, 10 * time.Millisecond, 0.4
+	type request struct{ asked, done time.Time }
+	var flying []request
+	var queues []time.Duration
+	p, random, next, idleAt, parts := NewPacer(0), rand.New(rand.NewPCG(1, 0)), noon, noon, 0.0
+	for i, now := range ticks {
+		flying = slices.DeleteFunc(flying, func(r request) bool {
+			if !r.done.After(now) {
+				p.Arrived(now, proof.Key{byte(i % 6)}, PartBytes, now.Sub(r.asked))
+				parts++
+			}
+			return !r.done.After(now)
+		})
+		if most, _ := p.Window(); !now.Before(next) && len(flying) < most {
+			idleAt, next = later(idleAt, now).Add(partTime), now.Add(p.Asked(now, PartBytes))
+			done := idleAt.Add(trip + time.Duration(random.Int64N(int64(jitter))))
+			if random.Float64() < lossyParts {
+				done = done.Add(trip)
+			}
+			flying = append(flying, request{now, done})
+		}
+		queues = append(queues, idleAt.Sub(now))
+	}
+	slices.Sort(queues)
+	if used, queue := parts*partTime.Minutes(), queues[len(queues)*95/100]; used < 0.85 || queue > 50*time.Millisecond {
+		t.Errorf("repair took %.2f of the line, with a queue of %v", used, queue)
 	}
 }
 

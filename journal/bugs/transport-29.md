@@ -12,4 +12,4 @@ With seed 1, which has a burst of more reads than the lines carry, 14 to 64 read
 
 **Cost.** Beside a household's upload, repair gets the eighth of the line that the design gives it, and no longer more.
 
-**Test.** `TestAFullLineBeginsNoMorePiecesThanItCanFinish` in `internal/transport`, `TestRepairThatGivesWayKeepsToItsShareThoughPacketsAreLost` in `internal/flow`, and `TestReadsAtHomeRarelyMiss` in `internal/lab/run`. CI runs `home`, and no longer lets a late repair pass there.
+**Test.** `TestAFullLineBeginsNoMorePiecesThanItCanFinish` in `internal/transport`, `TestRepairThatGivesWayKeepsToItsShareThoughPacketsAreLost` in `internal/flow`, and `TestReadsAtHomeRarelyMiss` in `internal/lab/run`. CI runs `home`, where a repair may be late ([transport-61](transport-61.md)) but not stuck.

@@ -331,16 +331,29 @@ func (r *runner) settle(ctx context.Context) {
 			r.Log.Info(line)
 		}
 	})()
-	deadline := ended.Add(r.Scenario.Settle)
-	for !r.countCopies(ctx) && (time.Now().Before(deadline) || r.onlyLateSeatsAreShort(ctx)) && ctx.Err() == nil {
-		sleep(ctx, r.censusInterval())
-	}
+	r.awaitRepair(ctx, ended.Add(r.Scenario.Settle))
 	r.part.SettleSeconds = time.Since(ended).Seconds()
 	var whole bool
-	r.part.Repair, whole = r.census.Repair()
-	if !whole {
-		r.fail("repair had not finished %v after the faults: %s", r.Scenario.Settle, strings.Join(r.census.Explain(ctx, r.nameOf, 5), "; "))
+	if r.part.Repair, whole = r.census.Repair(); whole {
+		return
 	}
+	short, later := strings.Join(r.census.Explain(ctx, r.nameOf, 5), "; "), ""
+	// The run has failed. What follows only tells a repair that the load has held up from one that is stuck.
+	if r.Scenario.Load.UntilRepaired && r.awaitRepair(ctx, time.Now().Add(r.Scenario.Settle)) {
+		later = fmt.Sprintf(", but did after %v", time.Since(ended).Round(time.Second))
+	}
+	r.fail("repair had not finished %v after the faults%s: %s", r.Scenario.Settle, later, short)
+}
+
+// awaitRepair reports whether the network becomes whole in time.
+func (r *runner) awaitRepair(ctx context.Context, deadline time.Time) bool {
+	for !r.countCopies(ctx) {
+		if ctx.Err() != nil || !time.Now().Before(deadline) && !r.onlyLateSeatsAreShort(ctx) {
+			return false
+		}
+		sleep(ctx, r.censusInterval())
+	}
+	return true
 }
 
 // onlyLateSeatsAreShort reports whether every seat that lacks a copy was left by a liar so lately that it still has time.
