@@ -229,6 +229,47 @@ It ran on the commits from 170c7b2 to 54ce954, on a crowded machine, with every 
 
 The two cases were the nine reads of b1b6fac, and 15 calls whose proofs `verify` refused because its genesis file was older than the stewards, as the documents say it will.
 
+## The second check of rows 1 to 44 and 75 to 85
+
+It ran on commits from 29a34ad to 78241d9, on a crowded machine, with fresh seeds from 7101 up. It found one bug, [outside-45](bugs/outside-45.md), which is fixed. No call got a wrong answer, and nothing saved was lost but what we destroyed on purpose.
+
+Twenty-four networks, with the quick timers and the public ones, took **108,966 calls and 1,168 looks under 506 faults**, and liars falsified over 150,000 replies.
+The faults were 175 kills, stops and pauses, 65 power cuts (18 of every node), 63 disks that were full, unwritable or unreadable, 44 stores that were wiped, rolled back, unmounted or damaged, 20 times that stale members answered alone, 135 changes of lie, 2 mass losses and 2 cuts between peers and stewards.
+Eleven were the storms above, and thirteen were variations whose code was not kept. Two more runs are not counted: one failed to make a fork, and one had a genesis with no seeds.
+The lab's `chaos`, `flood` and `town` judged another 55,483 calls amid 43 faults, with no violation. Only two storms, one run with a quota and `town` were at 78241d9.
+
+**The judges can fail.** Each rule of the mixed load caught its planted violation, and after the mass losses the rules for within f flagged 273 reads. The judge of the reading room flagged an older revision in a browser that had seen nothing. The variations' other judges had no planted violation.
+
+"One test" means that the row's test of real processes passed once, at 73022bd.
+
+| rows | result |
+|---|---|
+| P1, P3 | Held in 71,573 answers, and 59,041 reads returned only what was written. |
+| P2 | Held in 40,272 reads, and in two tests with every peer rolled back. The floor of `log` was not judged. |
+| P4, P12, P13 | Held: every storm's saved revisions were read back, with the same exceptions as before. |
+| P5 | Held in one storm, in the lab, and in two tests of unanchored proofs. |
+| P6, P9, P20, P21, P35, P39, P40, P43, P84 | One test each. |
+| P7 | Held in `flood`: 109,454 bad proofs, and none of 26,835 reads missed. A thousand addresses were not checked. |
+| P8 | **Broken**, and open as [faults-3](bugs/faults-3.md). In `town`, with 21 peers, the p99 was 262 ms for reads of up to 64 KB and 631 ms for larger ones. Over all reads it was 557 ms before the deaths and 524 ms from then on. |
+| P10, P11, P26 to P30 | Held in 37,659 fresh or absent reads, 21,838 reads by number, 5,902 paths, 1,777 confirmed logs and 941 strict lists. |
+| P14 to P18 | Held in 16,381 saved writes, 3,804 of them conditional, and 5,601 conflicts. In three storms, five `add`s raced while peers restarted every few seconds. |
+| P19 | Held: every kind of request worked beside two members under each of 14 lies. |
+| P22, P23 | Held in 5,207 prunes and reads of pruned blocks, and in one test. |
+| P24 | Held: 30 writers were revoked in mid-stream, beside two members that at times signed everything, and none of 2,875 writes that began after `revoke` had returned took effect. No writer forged a pending proposal with its liars, and [writes-5](bugs/writes-5.md) was not tried. |
+| P25 | Held beside two members that sign everything. A quota of 4 MB was passed once by 0.5 MB, which was 1.6 s of writing, and once not at all. All 425 blocks were then deleted and pruned amid outages. One cohort took 111 MiB, of the 111.7 that it may. |
+| P31 to P33 | Held in 939 answers with a gap, and in tests of the table and of the list of folders. |
+| P34 | One test of power cuts. A damaged home was not checked apart. |
+| P36 | Held: five peers outside a hot block's cohort spoiled or stalled 28,140 replies, and none of 6,171 calls failed or was stale. |
+| P37, P38, P41, P42 | Held in the storms' adds, restores and receipts, in 1,234 confirmed lists, and in 683 calls of `ls NAME` under faults. Three moves from a network with two liars and no stewards kept all 547 revisions in order; one was killed six times while it wrote. |
+| P44 | Held: Chromium warned in all 217 visits in which a proxy flipped a bit, cut or lengthened a reply, or passed off another folder or an older revision. Only a text file was tried. |
+| P75, P77 | Held in the looks. With every steward dead, `status` went from `degraded` to `damaged` as peers died, and `findings` and `where` answered. |
+| P76 | Held in tests of losses. In three storms, all 12 `damaged` looks came while or just after three or more peers were out or lying, which is a loose bound. [repair-20](bugs/repair-20.md) is open, and was not tried. |
+| P78, P82 | Held in 339 calls of `where`, and in both tests of slow lines. |
+| P79 | Held in every storm's findings, and in tests of losses, clashes, forks and false accusations. Racing writers with four liars made no fork, so forks under load were not checked. Nor was a liar that tries to remove another's finding. |
+| P80, P83 | Held: every call ended in a documented way. One test for the cache headers. |
+| P81 | **Broken** when two stewards were cut off from the peers alone (outside-45). Its other cases held, before the fix and after. |
+| P85 | Held: 1,200 readers that stalled took a gateway with a cache of 16 MiB to 299 MiB. |
+
 ## Our wrong guesses
 
 - We expected exit code 6 from a put that has sent nothing, 7 for an edited genesis, and a read of a deleted block to succeed with no lease. The programs were right each time.
