@@ -60,7 +60,8 @@ func (b checkedBatch) WriteSync() error { return b.check(b.Batch.WriteSync()) }
 type guardedReactor struct {
 	*consensus.Reactor
 	*halter
-	broken atomic.Bool
+	broken  atomic.Bool
+	rations rations
 }
 
 // guard is a node.Option.

@@ -11,6 +11,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -804,6 +805,54 @@ func TestOneStewardsLiesDoNotStopTheLedger(t *testing.T) {
 			}
 		})
 	}
+}
+
+// CometBFT logs every part of a block that it is sent, before it looks at it.
+func TestOneStewardCannotFillTheLogsOfTheOthers(t *testing.T) {
+	slow.Test(t)
+	const plenty = 10 * maxBlockBytes
+	q := settle(t)
+	part, _ := types.NewPartSetFromData(make([]byte, types.BlockPartSizeBytes), types.BlockPartSizeBytes).GetPart(0).ToProto()
+	junk := p2p.Envelope{ChannelID: consensus.DataChannel, Message: &cmtcons.BlockPart{Height: 1, Part: *part}}
+	q.usurp(0, func() []p2p.Envelope { return slices.Repeat([]p2p.Envelope{junk}, 30) })
+	for end := time.Now().Add(8 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		var size int64
+		files, _ := filepath.Glob(q.engines[1].Load().settings().Consensus.WalFile() + "*")
+		for _, file := range files {
+			if info, err := os.Stat(file); err == nil {
+				size += info.Size()
+			}
+		}
+		if size > plenty {
+			t.Fatalf("the log has %d MiB", size>>20)
+		}
+	}
+	for range 3 {
+		if q.sync(3, 30*time.Second) != nil {
+			t.Fatalf("no block is agreed:%v", q)
+		}
+	}
+}
+
+func TestARationIsRefusedOnlyAfterAWholeOneInOneRound(t *testing.T) {
+	var r rations
+	now, in := time.Now(), round{1, 0}
+	take := func(from p2p.ID, bytes int, want bool) {
+		t.Helper()
+		if r.take(from, bytes, now, func() round { return in }) != want {
+			t.Fatalf("%s sends %d bytes in round %v: want %v", from, bytes, in, want)
+		}
+	}
+	take("a", rationBytes-1, true)
+	in.number++
+	take("a", rationBytes, true)
+	take("a", 1, false)
+	take("b", rationBytes, true)
+	in = round{2, 0}
+	take("a", rationBytes, true)
+	take("a", 1, false)
+	now = now.Add(rationLife)
+	take("a", 1, true)
 }
 
 // nextBlock stops the steward whose turn it is to propose, and returns its seat and a block that it could have made.

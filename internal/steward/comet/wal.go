@@ -105,11 +105,11 @@ func (r *countingReader) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// These are CometBFT's own limits for its log, and how often it checks them.
+// These are CometBFT's own limits for its log. They are checked more often than it does, which keeps the files small in a flood.
 const (
 	maxLogFileBytes = 10 << 20
 	maxLogBytes     = 1 << 30
-	logCheckPause   = 5 * time.Second
+	logCheckPause   = time.Second
 )
 
 // adoptLog takes over the checks on the size of the log, if that has been opened. CometBFT makes them on a
