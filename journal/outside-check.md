@@ -270,6 +270,41 @@ The lab's `chaos`, `flood` and `town` judged another 55,483 calls amid 43 faults
 | P81 | **Broken** when two stewards were cut off from the peers alone (outside-45). Its other cases held, before the fix and after. |
 | P85 | Held: 1,200 readers that stalled took a gateway with a cache of 16 MiB to 299 MiB. |
 
+## The second check of rows 45 to 74 and 86 to 88
+
+It ran at caf41fd and 2de3675, and at 2de3675 with the fix of [outside-60](bugs/outside-60.md), which is the one bug that it found. The fixes that came after 2de3675 were not checked.
+The records have **114,741 calls**. No saved revision was lost, and the new programs gave no wrong answer. The code of the first five kinds of run was not kept.
+
+- **Three storms among the stewards,** one with the public timers, ran on real disks under the mixed load: 30,217 calls and 204 faults, up to four at once. Stewards were wiped, rolled back, damaged, replaced, and cut off from power as they started.
+  One run failed because a steward ended on the I/O errors of a power cut before our signal had frozen it. Its record broke no rule.
+- **Two upgrades from 36f2395** under that load had 8,032 calls. One went node by node, and one through a power cut, with the public timers. Both runs failed the rules, but only for calls that we cut short by killing the gateways, and for those that saw one such write.
+- **A steward that lies in consensus** voted twice, proposed junk, censored, misdated its votes and flooded, in four runs of 32,269 calls. In two, the others were killed and wiped meanwhile.
+  In one, on two crowded cores, four changes to the ledger in a row timed out. That did not recur with a lighter load and the public timers, nor in the same run with the fix and less crowded cores.
+- **Three peers of seven behind Linux's NAT,** one of them symmetric, had 945 calls. **Two peers of 36 that try for other cohorts** had 9,517.
+- **A network of b1b6fac** was upgraded and moved. **The judge can fail:** of the 463 calls to the old programs, it caught six that called a replaced revision fresh.
+- Seventeen tests of this folder judged 23,813 calls, and the lab's `chaos` on a new seed 9,485 amid 29 faults. "One test" below includes those in `e2e`, whose nodes may share a process.
+
+| rows | result |
+|---|---|
+| P45, P47 | Held in the test of altered proofs. The limit of 50 signatures and the specification's vectors were not checked. |
+| P46, P70 | Held in six replacements under load, and one test of three in quick turn. The refusals of `nominate` were not checked. |
+| P48, P49, P53, P57, P61, P62 | One or two tests each. No steward's lie got a peer evicted. How much a returning peer fetches was not checked. |
+| P50, P51, P52 | Held: after each storm every seat had the busy blocks and the verdict was `ok`, and the lab's 617 copies were made. One test each for the reports. |
+| P54 | Held in nine power cuts of every node. |
+| P55 | Held in one test with the public timers. |
+| P56 | Held twice: 24.7 s and 24.9 s, once with a steward down. |
+| P58 | Held: two peers left amid the stewards' storms, two in the test of P63, and seven at once in one test. |
+| P59, P60 | Two tests of full disks, and one of bandwidth. The size of a full store, and that the limits are remembered, were not checked. |
+| P63 | Held as far as can be seen from outside. The two fell silent, were wiped, left, and came back with new addresses, invitations, operators and capacities. In twelve returns they gained one seat that they had not had, among 16 cohorts. Whether that peer was a candidate there cannot be seen. |
+| P64 | Held with the stewards down: a new reader found all seven within 21 s after a hidden peer restarted, two routers changed address, and three public peers moved in turn. Port mapping and the public timers were not checked. |
+| P65, P68, P72, P74 | One or two tests each. Copying a steward's files, and expired invitations, were not checked. |
+| P66, P67 | Held: 27 stewards' folders were wiped, rolled back or damaged in the storms, and eight beside the liar. All caught up, and there was no `equivocation`. That they answer nobody meanwhile was not checked. |
+| P69 | **Broken**: the liar put 981 MB on an honest steward's disk, [outside-60](bugs/outside-60.md). With the fix, and the quick timers, we saw at most 104 MB. With a core of its own, the liar delayed a change to the ledger by at most 2.5 s. |
+| P71 | One test. That no vote counts twice was not checked. |
+| P73 | Held: 98 saved writes and a folder of b1b6fac were moved in order, with `--accept-handover` as the documents say. One test. |
+| P86, P87 | One test of strangers, and one of replayed reads. Random messages, passes and replayed answers were not checked. |
+| P88 | Held: a steward's folder of b1b6fac was refused and left alone, and its stores and home opened, as did all folders of 36f2395. Two tests. |
+
 ## Our wrong guesses
 
 - We expected exit code 6 from a put that has sent nothing, 7 for an edited genesis, and a read of a deleted block to succeed with no lease. The programs were right each time.
