@@ -90,6 +90,9 @@ type Fetch struct {
 	written []ask         // unanswered, and written off
 	spoiled []int         // a part for each time that a cache has sent wrong bytes
 	backlog time.Duration // the median of the sources', which a hedge would meet too
+	// cachesSilent says that a cache has been given up before any has delivered. Then all may be dead, and each would be
+	// waited for in turn, so the other sources come first. That ends when a cache delivers or one of those others refuses.
+	cachesSilent bool
 }
 
 type source struct {
@@ -221,7 +224,7 @@ func (f *Fetch) ask(part int, now time.Time) (again time.Time) {
 		return again
 	}
 	request, bytes := f.job.Request(part)
-	if f.isAsked(part) {
+	if f.isAsked(part) && !f.replacesTheDead(s, part) {
 		if wait := f.peers.Spend(now, flow.Hedged, bytes); wait > 0 {
 			return now.Add(min(wait, f.peers.HedgeAfter(bytes, s.Trip))) // other calls may have earned it by then
 		}
@@ -235,8 +238,18 @@ func (f *Fetch) ask(part int, now time.Time) (again time.Time) {
 	return time.Time{}
 }
 
-// late is the role of a source while it is late with anything. It comes after all others.
-const late = ^Role(0)
+// replacesTheDead reports whether s is no cache, and would be asked for a part that only silent caches have been asked for.
+// That is not charged as a hedge, since the hedges to those caches may have used up the budget.
+func (f *Fetch) replacesTheDead(s *source, part int) bool {
+	return f.cachesSilent && s.Only == 0 && !slices.ContainsFunc(f.asks, func(a ask) bool { return a.part == part && a.to.Only == 0 })
+}
+
+const (
+	// late is the role of a source while it is late with anything. It comes after all others.
+	late = ^Role(0)
+	// presumedDead is the role of a cache while the caches are silent.
+	presumedDead = late - 1
+)
 
 // choose returns the source to ask for a part. Failing that, it returns when one may be free, if ever.
 func (f *Fetch) choose(part int, now time.Time) (best *source, again time.Time) {
@@ -278,6 +291,9 @@ func (f *Fetch) mayAsk(s *source, part int) bool {
 func (f *Fetch) roleOf(s *source, now time.Time) Role {
 	if at := f.lateAt(s); !at.IsZero() && !at.After(now) {
 		return late
+	}
+	if f.cachesSilent && s.Only != 0 {
+		return presumedDead
 	}
 	return s.Role
 }
@@ -347,6 +363,9 @@ func (f *Fetch) hedgeAt(part int) time.Time {
 	if rivals == 1 && f.timesSpoiled(part) >= badCaches {
 		return last.at
 	}
+	if f.cachesSilent && last.to.Only != 0 {
+		return last.at
+	}
 	return f.due(last, 1<<(2*min(max(rivals-2, 0), 4)))
 }
 
@@ -369,6 +388,7 @@ func (f *Fetch) Take(a rpc.Answer) bool {
 	}
 	s, now := k.to, f.link.Now()
 	err := f.job.Accept(k.part, a)
+	f.noteSilence(s, err)
 	switch {
 	case err == nil:
 		f.shunTheOvertaken(k, now)
@@ -404,6 +424,16 @@ func (f *Fetch) Take(a rpc.Answer) bool {
 		}
 	}
 	return true
+}
+
+// noteSilence keeps cachesSilent true to what a request to s has come to.
+func (f *Fetch) noteSilence(s *source, err error) {
+	switch isCache := s.Only != 0; {
+	case isCache && errors.Is(err, rpc.ErrUnreachable):
+		f.cachesSilent = !slices.ContainsFunc(f.sources, func(o *source) bool { return o.Only != 0 && o.delivered() })
+	case isCache && err == nil, !isCache && errors.Is(err, wire.ErrBusy):
+		f.cachesSilent = false
+	}
 }
 
 // forgive takes back a busy source's last refusal, if the fetch insists. It may be lying, so it no longer keeps us from any other.
@@ -444,7 +474,9 @@ func (f *Fetch) Overdue(times int, floor time.Duration) (at time.Time) {
 func (f *Fetch) Waiting() bool { return len(f.asks) > 0 }
 
 // Restart forgets the sources and what they were asked, and keeps the parts that have come.
-func (f *Fetch) Restart() { f.sources, f.asks, f.written, f.spoiled = nil, nil, nil, nil }
+func (f *Fetch) Restart() {
+	f.sources, f.asks, f.written, f.spoiled, f.cachesSilent = nil, nil, nil, nil, false
+}
 
 // Sooner returns the earlier of two times, where zero means never.
 func Sooner(a, b time.Time) time.Time {

@@ -79,3 +79,38 @@ func TestASourceThatIsAlwaysBusyHoldsUpAFetchThatInsistsOnlyIfThereIsNoOther(t *
 		t.Errorf("with no other source, done is %v after %v", done, took)
 	}
 }
+
+// Each piece has six dead caches. The first is given up after 575 ms, when hedges to others have used up the budget.
+func TestAReaderWhoseCachesAreAllDeadTurnsToTheMembersWhenTheFirstIsGivenUp(t *testing.T) {
+	const trip, pieces = 50 * time.Millisecond, 8
+	run := func(member func() wire.Message, liveCaches bool) (done bool, took time.Duration) {
+		began := time.Unix(1e9, 0)
+		link := rpctest.NewLink(began, time.Minute, func(to proof.Contact, _ wire.Message) (wire.Message, time.Duration) {
+			switch to.ID[0] {
+			case 'd':
+				return nil, rpctest.Never
+			case 'm':
+				return member(), trip
+			}
+			return &wire.Piece{Bytes: []byte("map")}, trip
+		})
+		f := fetch.New(link, flow.NewPeers(64), anyPiece{}, 0, 1, 2, 3, 4, 5, 6, 7)
+		for i := range byte(6 * pieces) {
+			kind := byte('d')
+			if liveCaches && i >= 3*pieces {
+				kind = 'h'
+			}
+			f.Add(fetch.Source{Contact: proof.Contact{ID: proof.Key{kind, i}}, Only: 1 << (i % pieces), Trip: 3 * trip / 2})
+		}
+		for i := range byte(7) {
+			f.Add(fetch.Source{Contact: proof.Contact{ID: proof.Key{'m', i}}, Role: fetch.Reserve, Trip: trip})
+		}
+		return f.Run(began.Add(time.Minute)), link.Now().Sub(began)
+	}
+	if done, took := run(func() wire.Message { return &wire.Piece{Bytes: []byte("map")} }, false); !done || took > 15*trip {
+		t.Errorf("with members that serve, done is %v after %v", done, took)
+	}
+	if done, took := run(func() wire.Message { return wire.Fail(wire.ErrBusy) }, true); !done || took > 30*trip {
+		t.Errorf("with members that refuse and three dead caches of six, done is %v after %v", done, took)
+	}
+}
