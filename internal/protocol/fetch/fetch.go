@@ -29,6 +29,8 @@ const (
 	maxRefusals = 4
 	// A fetch that insists lets each source be busy so many more times, which takes about five seconds.
 	extraRefusals = 12
+	// A source that is slow to refuse is forgiven for no longer than longestForgiving.
+	longestForgiving = 10 * time.Second
 	// firstRest is how long it is left alone after the first time. That doubles.
 	firstRest = 50 * time.Millisecond
 	// callTimeout is how long a request may go without progress.
@@ -101,6 +103,7 @@ type source struct {
 	deliveredAt          time.Time // zero if it has delivered nothing
 	refusals             int       // in a row; at maxRefusals it is given up
 	forgiven             int       // of its refusals, up to extraRefusals
+	forgivenAt           time.Time // for the first time
 	refusedAt, restUntil time.Time
 }
 
@@ -300,9 +303,12 @@ func (f *Fetch) roleOf(s *source, now time.Time) Role {
 
 // prefers puts first the source that should be done sooner. Where their speeds are unknown, that is one
 // that has delivered, since it is surely honest and alive, and then one that has less to do.
+// One that has had to be forgiven comes last, whatever it says of its speed.
 func (f *Fetch) prefers(s, other *source) bool {
 	done := func(s *source) time.Duration { return s.Trip + s.Backlog + time.Duration(f.load(s)+1)*s.PerPart }
 	switch {
+	case (s.forgiven == 0) != (other.forgiven == 0):
+		return s.forgiven == 0
 	case s.PerPart > 0 && other.PerPart > 0:
 		return done(s) < done(other)
 	case s.delivered() != other.delivered():
@@ -407,7 +413,7 @@ func (f *Fetch) Take(a rpc.Answer) bool {
 		hopeful := s.refusals < maxRefusals
 		s.refuse(k, now, firstRest<<min(s.refusals, maxRefusals))
 		if hopeful && s.refusals == maxRefusals && errors.Is(err, wire.ErrBusy) {
-			f.forgive(s)
+			f.forgive(s, now)
 		}
 	case errors.Is(err, ErrSpent):
 		s.refusals = maxRefusals
@@ -437,8 +443,11 @@ func (f *Fetch) noteSilence(s *source, err error) {
 }
 
 // forgive takes back a busy source's last refusal, if the fetch insists. It may be lying, so it no longer keeps us from any other.
-func (f *Fetch) forgive(s *source) {
-	if f.Insists && s.forgiven < extraRefusals && slices.ContainsFunc(f.sources, (*source).delivered) {
+func (f *Fetch) forgive(s *source, now time.Time) {
+	if s.forgiven == 0 {
+		s.forgivenAt = now
+	}
+	if f.Insists && s.forgiven < extraRefusals && now.Sub(s.forgivenAt) < longestForgiving && slices.ContainsFunc(f.sources, (*source).delivered) {
 		s.refusals, s.forgiven, s.Role = s.refusals-1, s.forgiven+1, Reserve
 	}
 }

@@ -114,3 +114,50 @@ func TestAReaderWhoseCachesAreAllDeadTurnsToTheMembersWhenTheFirstIsGivenUp(t *t
 		t.Errorf("with members that refuse and three dead caches of six, done is %v after %v", done, took)
 	}
 }
+
+// Two members send one piece, claim the quickest lines, and then take turns to say that they are busy, each time just before they would be late.
+// The block is hot, so the honest member is in reserve as they are.
+func TestTwoBusyLiarsHoldUpAFetchThatInsistsNoLongerThanAnother(t *testing.T) {
+	const trip = 200 * time.Millisecond
+	run := func(insists bool) (done bool, took time.Duration) {
+		began, asks := time.Unix(1e9, 0), 0
+		link := rpctest.NewLink(began, time.Minute, func(to proof.Contact, _ wire.Message) (wire.Message, time.Duration) {
+			if asks++; asks > 1 && to.ID[0] == 'l' {
+				return wire.Fail(wire.ErrBusy), 2 * trip
+			}
+			return &wire.Piece{Bytes: []byte("map")}, trip
+		})
+		f := fetch.New(link, flow.NewPeers(8), anyPiece{}, 0, 1)
+		for i := range byte(2) {
+			f.Add(fetch.Source{Contact: proof.Contact{ID: proof.Key{'l', i}}, Role: fetch.Reserve, Trip: trip, PerPart: time.Microsecond})
+		}
+		f.Add(fetch.Source{Contact: proof.Contact{ID: proof.Key{'h'}}, Role: fetch.Reserve, Trip: trip, PerPart: 25 * time.Millisecond})
+		f.Insists = insists
+		return f.Run(began.Add(time.Minute)), link.Now().Sub(began)
+	}
+	_, usual := run(false)
+	if done, took := run(true); !done || took > usual {
+		t.Errorf("done is %v after %v, where a fetch that does not insist takes %v", done, took, usual)
+	}
+}
+
+// The liar is the only source left, and takes almost as long over each refusal as a request may.
+func TestALiarThatIsSlowToRefuseCannotStretchTheTimeThatAFetchInsists(t *testing.T) {
+	run := func(insists bool) time.Duration {
+		began, asks := time.Unix(1e9, 0), 0
+		link := rpctest.NewLink(began, time.Hour, func(proof.Contact, wire.Message) (wire.Message, time.Duration) {
+			if asks++; asks > 1 {
+				return wire.Fail(wire.ErrBusy), 3900 * time.Millisecond
+			}
+			return &wire.Piece{Bytes: []byte("map")}, 50 * time.Millisecond
+		})
+		f := fetch.New(link, flow.NewPeers(8), anyPiece{}, 0, 1)
+		f.Add(fetch.Source{Contact: proof.Contact{ID: proof.Key{'l'}}, Trip: 50 * time.Millisecond})
+		f.Insists = insists
+		f.Run(began.Add(time.Hour))
+		return link.Now().Sub(began)
+	}
+	if usual, took := run(false), run(true); took > usual+15*time.Second {
+		t.Errorf("the fetch ended after %v, where one that does not insist takes %v", took, usual)
+	}
+}
