@@ -123,6 +123,7 @@ func (s *storm) outages() []fault {
 // cutPower freezes nodes, drops what they have not synced, and ends them.
 func (s *storm) cutPower(nodes ...*node) {
 	s.signal(syscall.SIGSTOP, nodes...)
+	awaitStop(nodes)
 	for _, node := range nodes {
 		if d := s.disks[node]; d != nil {
 			d.cutPower()
@@ -133,6 +134,24 @@ func (s *storm) cutPower(nodes ...*node) {
 		if d := s.disks[node]; d != nil {
 			d.remount()
 		}
+	}
+}
+
+// awaitStop waits for a SIGSTOP to reach every thread, since no process outlives a power cut to see its disk fail.
+// A thread that waits for a bad disk may never get it, so this gives up after a second.
+func awaitStop(nodes []*node) {
+	runs := func(node *node) bool {
+		if node.process == nil {
+			return false
+		}
+		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", node.process.Pid))
+		return slices.ContainsFunc(threads, func(path string) bool {
+			stat, err := os.ReadFile(path)
+			return err == nil && !bytes.Contains(stat, []byte(") T "))
+		})
+	}
+	for start := time.Now(); slices.ContainsFunc(nodes, runs) && time.Since(start) < time.Second; {
+		time.Sleep(time.Millisecond)
 	}
 }
 
