@@ -10,7 +10,7 @@ import (
 )
 
 // CometBFT logs each proposal, part of a block and vote before it looks at it, and the log is trimmed only
-// when a block is decided. So each steward has a ration of those for a round, which no honest one uses up.
+// when a block is decided. So each steward has a ration of those for a round, which an honest one uses up only if its line keeps breaking.
 const (
 	// One round may bring a proposed block and then another that was decided, and each of them twice.
 	rationBytes = 4*maxBlockBytes + 1<<20
