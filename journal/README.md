@@ -57,6 +57,7 @@ These were tried in vain, or only in part. Each file says what was tried, and [t
 - [sim-12](bugs/sim-12.md): Once its members have gone, a clash does not name the revision that came back
 - [transport-61](bugs/transport-61.md): On busy home lines, repair now and then ends after the lab's deadline
 - [faults-3](bugs/faults-3.md): Reads on real lines take longer than 200 ms at p99
+- [transport-65](bugs/transport-65.md): A crowd's slowest reads now and then wait too long for one cache
 
 ### No bug
 

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -45,6 +47,21 @@ func TestACrowdOfAnySizeIsServedQuicklyWhileItsBlockIsRewritten(t *testing.T) {
 			if copies := float64(w.seeds.Load()) / pieces / float64(w.seq.Load()); copies > 3.5 {
 				t.Errorf("at %v times its uplinks, the cohort sent %.1f copies of each revision to caches", times, copies)
 			}
+		})
+	}
+}
+
+// About one such crowd in 450 is served too slowly, so this shows its bug only now and then.
+func TestEveryCrowdIsServedQuicklyThoughACacheWaitsForItsPiece(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "transport-65") {
+		return
+	}
+	for range 30 {
+		inTown(t, village, func(w *town) {
+			w.spoil(time.Second)
+			w.keepWriting(500 * time.Millisecond)
+			wantQuick(t, w.crowd(1, 4*time.Second))
 		})
 	}
 }
