@@ -46,10 +46,16 @@ func TestAMassLossIsCalledDamagedAndWhereNamesTheLostFiles(t *testing.T) {
 			dead = append(dead, peer)
 		}
 	}
-	var lost []string
+	// A peer that has handed a seat over has its bytes on disk for a while after it has let them go.
+	// So if only such peers may be left with a file, their disks do not show whether it is lost.
+	var lost, perhapsLost []string
 	for name, content := range files {
-		if !slices.ContainsFunc(n.withRole("peer"), func(peer *node) bool { return !slices.Contains(dead, peer) && n.stores(peer, content) }) {
+		had := slices.DeleteFunc(n.withRole("peer"), func(peer *node) bool { return !n.stores(peer, content) })
+		left := slices.DeleteFunc(slices.Clone(had), func(peer *node) bool { return slices.Contains(dead, peer) })
+		if len(left) == 0 {
 			lost = append(lost, name)
+		} else if len(had)-len(left) >= 7 {
+			perhapsLost = append(perhapsLost, name)
 		}
 	}
 	t.Logf("%d of %d files are lost", len(lost), len(files))
@@ -61,6 +67,9 @@ func TestAMassLossIsCalledDamagedAndWhereNamesTheLostFiles(t *testing.T) {
 			var where struct{ Lost []string }
 			r := n.asStranger("where", "folder", "--json")
 			json.Unmarshal([]byte(r.stdout), &where)
+			if lost != nil {
+				where.Lost = slices.DeleteFunc(where.Lost, func(name string) bool { return slices.Contains(perhapsLost, name) })
+			}
 			hidden := r.code != done || slices.Contains(where.Lost, "folder/") // the manifest or the listing went too
 			for _, name := range lost {
 				if !hidden && !slices.Contains(where.Lost, name) {
