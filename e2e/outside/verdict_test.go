@@ -5,11 +5,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -47,14 +50,17 @@ func TestAMassLossIsCalledDamagedAndWhereNamesTheLostFiles(t *testing.T) {
 		}
 	}
 	// A peer that has handed a seat over has its bytes on disk for a while after it has let them go.
-	// So if only such peers may be left with a file, their disks do not show whether it is lost.
+	// So if a whole cohort that has a file dies, and such peers are left, their disks do not show whether it is lost.
 	var lost, perhapsLost []string
+	cohorts := n.loggedCohorts()
 	for name, content := range files {
 		had := slices.DeleteFunc(n.withRole("peer"), func(peer *node) bool { return !n.stores(peer, content) })
 		left := slices.DeleteFunc(slices.Clone(had), func(peer *node) bool { return slices.Contains(dead, peer) })
 		if len(left) == 0 {
 			lost = append(lost, name)
-		} else if len(had)-len(left) >= 7 {
+		} else if slices.ContainsFunc(cohorts, func(members []*node) bool {
+			return len(members) == 7 && !slices.ContainsFunc(members, func(m *node) bool { return !slices.Contains(had, m) || slices.Contains(left, m) })
+		}) {
 			perhapsLost = append(perhapsLost, name)
 		}
 	}
@@ -108,6 +114,25 @@ func TestAMassLossIsCalledDamagedAndWhereNamesTheLostFiles(t *testing.T) {
 	}
 	l.works("in the end")
 	l.finish(back)
+}
+
+// loggedCohorts returns the members of each cohort's newest term, by what the peers have logged.
+func (n *network) loggedCohorts() [][]*node {
+	ready := regexp.MustCompile(`msg=ready prefix=(\S+) term=(\d+)`)
+	terms, members := map[string]int{}, map[string][]*node{}
+	for _, peer := range n.withRole("peer") {
+		log, err := os.ReadFile(filepath.Join(n.dir, "network", "logs", filepath.Base(peer.Dir)+".log"))
+		must(n.t, err)
+		for _, line := range ready.FindAllStringSubmatch(string(log), -1) {
+			prefix := line[1]
+			if term, _ := strconv.Atoi(line[2]); term > terms[prefix] {
+				terms[prefix], members[prefix] = term, []*node{peer}
+			} else if term == terms[prefix] {
+				members[prefix] = append(members[prefix], peer)
+			}
+		}
+	}
+	return slices.Collect(maps.Values(members))
 }
 
 // stores reports whether some bytes are in a peer's store.
