@@ -58,7 +58,7 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 		return nil, err
 	}
 	o.Progress.Total.Store(total)
-	last, err := a.last(ctx, name)
+	last, before, err := a.last(ctx, name)
 	if err != nil {
 		return nil, err
 	}
@@ -93,18 +93,23 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 		list.err = a.enlistElsewhere(ctx, name)
 	}
 
+	var replaced Predecessor
 	block := a.kept(ctx, a.blocks, name)
 	if block == nil || !block.Fresh || blemished(block) || contentOf(block) != proof.ContentRoot(m.encode()) || o.Resend {
+		if block != nil && before != nil && block.Revision != before.Revision {
+			before = nil // the name was written during the upload
+		}
 		m.Date, m.Note = proof.At(time.Now()), o.Note
 		if block, err = a.commit(ctx, name, m.encode()); err != nil {
 			return nil, err
 		}
+		replaced = a.replacedBy(ctx, name, block, before)
 	}
 	block.Data = m.encode()
 	if list.err != nil {
 		list = a.enlist(ctx, name) // the manifest has waited for its own cohort, and the list's may be back too
 	}
-	return &Folder{Manifest: m, Name: name, Block: block, Unlisted: list.err, ListGap: list.gap, archive: a}, nil
+	return &Folder{Manifest: m, Name: name, Block: block, Unlisted: list.err, ListGap: list.gap, Replaced: replaced, archive: a}, nil
 }
 
 // blemished reports whether what a cohort has settled on as the newest revision is worth writing again, though its bytes are right.
@@ -112,7 +117,8 @@ func blemished(b *client.Block) bool { return b.Settled && (b.Forked || !b.Ancho
 
 // last returns the manifest that a new version of name follows. If the name has
 // none in the present format, the result has only the space in which to begin.
-func (a *Archive) last(ctx context.Context, name string) (m Manifest, err error) {
+// It also returns what the name holds, or nil if the cohort has not confirmed that.
+func (a *Archive) last(ctx context.Context, name string) (m Manifest, holds *Predecessor, err error) {
 	var b *client.Block
 	err = a.persist(ctx, func() (err error) {
 		if b, err = a.get(ctx, a.blocks, name, client.GetOptions{}); errors.Is(err, client.ErrGap) {
@@ -121,18 +127,33 @@ func (a *Archive) last(ctx context.Context, name string) (m Manifest, err error)
 		return err
 	})
 	if err == nil {
-		if m, err = ParseManifest(b.Data); err == nil && m.root != nil {
-			return m, nil
+		if m, err = ParseManifest(b.Data); confirmed(b) {
+			holds = &Predecessor{Revision: b.Revision, IsFolder: err == nil}
 		}
-		return Manifest{space: newSpace(name, b.Revision)}, nil
+		if err == nil && m.root != nil {
+			return m, holds, nil
+		}
+		return Manifest{space: newSpace(name, b.Revision)}, holds, nil
+	} else if errors.Is(err, client.ErrAbsent) {
+		holds = new(Predecessor)
 	}
 	// The newest revision may be a tombstone, or have lost its bytes.
 	if history, _ := a.log(ctx, a.blocks, name); len(history) > 0 {
-		return Manifest{space: newSpace(name, history[0].Revision)}, nil
+		return Manifest{space: newSpace(name, history[0].Revision)}, holds, nil
 	} else if errors.Is(err, client.ErrAbsent) {
-		return Manifest{space: newSpace(name, proof.Revision{})}, nil
+		return Manifest{space: newSpace(name, proof.Revision{})}, holds, nil
 	}
-	return m, err
+	return m, nil, err
+}
+
+// replacedBy returns what a saved manifest has replaced, which is looked up unless it is known.
+func (a *Archive) replacedBy(ctx context.Context, name string, saved *client.Block, known *Predecessor) Predecessor {
+	if known != nil {
+		return *known
+	}
+	return a.newestOf(ctx, name, func(b *client.Block) bool { // each attempt to commit it may be in the log
+		return saved.Revision.After(b.Revision) && contentOf(b) != contentOf(saved)
+	})
 }
 
 func checkName(name string) error {

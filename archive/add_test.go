@@ -11,8 +11,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"lanternpost.org/lanternpost/client"
@@ -672,4 +674,148 @@ func TestATokenThatAppearsDuringAnAddIsNotPublished(t *testing.T) {
 	} else if !errors.Is(err, client.ErrBadInput) {
 		t.Error(err)
 	}
+}
+
+// A hesitant collection answers the first few reads of the newest revision, and of the log, without confirming them.
+// Those reads lack the newest revision.
+type hesitant struct {
+	*memory
+	name  string
+	times *atomic.Int32
+}
+
+func (c hesitant) Get(ctx context.Context, name string, o client.GetOptions) (*client.Block, error) {
+	if name != c.name || !o.Revision.IsZero() || c.times.Add(-1) < 0 {
+		return c.memory.Get(ctx, name, o)
+	}
+	history, _ := c.memory.Log(ctx, name)
+	b, err := c.memory.Get(ctx, name, client.GetOptions{Revision: history[1].Revision})
+	b.Fresh = false
+	return b, err
+}
+
+func (c hesitant) Log(ctx context.Context, name string) ([]*client.Block, error) {
+	history, err := c.memory.Log(ctx, name)
+	if name == c.name && c.times.Add(-1) >= 0 {
+		history = history[1:]
+		history[0].Fresh = false
+	}
+	return history, err
+}
+
+func hesitate(a *Archive, m *memory, name string, times int32) {
+	c := hesitant{m, name, new(atomic.Int32)}
+	c.times.Store(times)
+	a.blocks, a.chunks = c, c
+}
+
+// save writes a block. A write that is repeated has the same id.
+func (m *memory) save(name, data string, id byte) (*client.Block, error) {
+	b, err := m.Put(context.Background(), name, []byte(data), client.PutOptions{})
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	b.Proof.Proposal.ID = proof.WriteID{id}
+	return b, err
+}
+
+func TestAWriteLearnsWhatItReplacedHoweverTheReadBesideItFares(t *testing.T) {
+	for how, c := range map[string]struct {
+		readAfter int // attempts of the write, of which there are two
+		refusal   error
+	}{"first": {0, nil}, "between two attempts": {1, nil}, "late": {2, nil}, "refused": {0, client.ErrRefused}} {
+		a, m := newArchive()
+		old, _ := add(t, a, tree(t), "name")
+		want := Predecessor{Revision: old.Block.Revision, IsFolder: true}
+		begin, read := make(chan struct{}), make(chan struct{})
+		a.blocks = lateReader{m, begin, read, c.refusal}
+		_, got, err := a.Replace(t.Context(), "name", func() (b *client.Block, err error) {
+			for attempt := range 3 {
+				if attempt == c.readAfter {
+					close(begin)
+					<-read
+				}
+				if attempt < 2 {
+					b, err = m.save("name", "a block", 1)
+				}
+			}
+			return b, err
+		})
+		if err != nil || got != want {
+			t.Errorf("a read that is %s gives %+v, %v; want %+v", how, got, err, want)
+		}
+	}
+}
+
+// A lateReader makes one read, when it is told to begin.
+type lateReader struct {
+	*memory
+	begin, read chan struct{}
+	refusal     error
+}
+
+func (c lateReader) Get(ctx context.Context, name string, o client.GetOptions) (*client.Block, error) {
+	<-c.begin
+	defer close(c.read)
+	if c.refusal != nil {
+		return nil, c.refusal
+	}
+	return c.memory.Get(ctx, name, o)
+}
+
+func TestAWriteThatCannotLearnWhatItReplacedSaysSo(t *testing.T) {
+	a, m := newArchive()
+	old, _ := add(t, a, tree(t), "name")
+	a.chunks = troubled{collection: m, get: func(string) error { return client.ErrRefused }}
+	_, got, err := a.Replace(t.Context(), "name", func() (*client.Block, error) { return m.save("name", "a block", 1) })
+	if err != nil || got.Revision != old.Block.Revision || got.Unknown == nil {
+		t.Errorf("without the bytes: %+v, %v", got, err)
+	}
+	hesitate(a, m, "name", 100)
+	m.save("name", "another", 2)
+	if _, got, err = a.Replace(t.Context(), "name", func() (*client.Block, error) { return m.save("name", "a third", 3) }); err != nil || got.Unknown == nil {
+		t.Errorf("without confirmation: %+v, %v", got, err)
+	}
+}
+
+func TestAnAddLearnsWhatItReplaced(t *testing.T) {
+	a, m := newArchive()
+	dir := tree(t)
+	expect := func(what string, o AddOptions, want *Predecessor) {
+		t.Helper()
+		if f, err := a.Add(t.Context(), dir, "name", o); err != nil {
+			t.Fatal(err)
+		} else if f.Replaced != *want {
+			t.Errorf("%s: it has replaced %+v, want %+v", what, f.Replaced, *want)
+		}
+	}
+	block := new(Predecessor)
+	put := func() { b, _ := m.save("name", "a block", 1); block.Revision = b.Revision }
+	expect("an unused name", AddOptions{}, new(Predecessor))
+	put()
+	expect("a block", AddOptions{}, block)
+	expect("no change", AddOptions{}, new(Predecessor))
+	expect("a block that came during the upload", AddOptions{Added: func(Entry) { put() }}, block)
+	put()
+	hesitate(a, m, "name", 3)
+	expect("a block that the first reads missed", AddOptions{}, block)
+}
+
+func TestANameIsNotSaidNeverToHaveBeenAddedOnAnUnconfirmedList(t *testing.T) {
+	a, m := newArchive()
+	a.timeout = time.Hour
+	add(t, a, tree(t), "first")
+	add(t, a, tree(t), "second")
+	synctest.Test(t, func(t *testing.T) {
+		hesitate(a, m, catalogueName, 1)
+		if added, err := a.Added(t.Context(), "second"); !added || err != nil {
+			t.Errorf("after one unconfirmed read: %v, %v", added, err)
+		}
+		if added, err := a.Added(t.Context(), "third"); added || err != nil {
+			t.Errorf("another name: %v, %v", added, err)
+		}
+		hesitate(a, m, catalogueName, 100)
+		if added, err := a.Added(t.Context(), "second"); !added && err == nil {
+			t.Error("an unconfirmed list is believed")
+		}
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/proof"
@@ -240,8 +241,22 @@ func (a *Archive) readCatalogue(ctx context.Context, strict bool) (c catalogue, 
 }
 
 // Added reports whether a folder was ever added under name. If so, its chunks
-// outlast any deletion or pruning of that block.
+// outlast any deletion or pruning of that block. It says no only if the whole list is confirmed.
 func (a *Archive) Added(ctx context.Context, name string) (bool, error) {
-	c, err := a.catalogue(ctx)
-	return slices.Contains(c.names, name), err
+	started := time.Now()
+	for attempt := 1; ; attempt++ {
+		c, err := a.catalogue(ctx)
+		switch {
+		case slices.Contains(c.names, name):
+			return true, nil
+		case err != nil:
+			return false, err
+		case !c.unconfirmed && c.gap:
+			return false, fmt.Errorf("%w: the list of folders may have lost names", client.ErrRefused)
+		case !c.unconfirmed:
+			return false, nil
+		case attempt == attempts || time.Since(started) >= cmp.Or(a.timeout, client.DefaultTimeout) || !a.pause(ctx, attempt):
+			return false, fmt.Errorf("%w: the list of folders is unconfirmed", client.ErrRefused)
+		}
+	}
 }

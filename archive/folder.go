@@ -101,6 +101,7 @@ type Folder struct {
 	// folder is saved; the next Add of it tries again. ListGap means that the list may have lost other names.
 	Unlisted error
 	ListGap  bool
+	Replaced Predecessor // zero if Add had nothing to write
 
 	archive *Archive
 	pinned  bool // it was asked for by its revision, so no newer one matters
@@ -143,17 +144,6 @@ func (a *Archive) Open(ctx context.Context, name string, o client.GetOptions) (*
 		return nil, f.withGap(fmt.Errorf("%q: %w", name, err))
 	}
 	return nil, f.withGap(fmt.Errorf("%w: %q may have a revision after %v, which is %w", client.ErrRefused, name, block.Revision, err))
-}
-
-// Occupant returns the newest revision under a name, without its bytes, and whether it is a folder.
-func (a *Archive) Occupant(ctx context.Context, name string) (b *client.Block, isFolder bool, err error) {
-	if b, err = a.get(ctx, a.blocks, name, client.GetOptions{NoBytes: true}); err != nil || b.Size > maxManifestBytes {
-		return b, false, err
-	}
-	if _, err = a.Open(ctx, name, client.GetOptions{Revision: b.Revision}); errors.Is(err, ErrFormat) {
-		return b, false, nil
-	}
-	return b, err == nil, err
 }
 
 // source returns the network as a source of chunks. What it has fetched ahead goes on until ctx ends.

@@ -68,15 +68,13 @@ func (cmd *putCommand) Run(g *globals) error {
 		return fmt.Errorf(`%w; "lanternpost add" stores a file of any size`, client.ErrTooLarge)
 	}
 	return g.call(interruptible(), func(ctx context.Context, c *client.Client) error {
-		// The look at the name goes beside the write's first round, two ahead of the one that makes it visible.
-		watched := make(chan func(), 1)
-		go func() { watched <- g.watchForReplacement(ctx, archive.New(c, warningPatience), cmd.Name, false) }()
-		b, err := c.Put(ctx, cmd.Name, data, client.PutOptions{IfRevision: cmd.IfRevision.Revision, IfAbsent: cmd.IfAbsent})
-		saved := <-watched
+		b, old, err := archive.New(c, g.timeout()).Replace(ctx, cmd.Name, func() (*client.Block, error) {
+			return c.Put(ctx, cmd.Name, data, client.PutOptions{IfRevision: cmd.IfRevision.Revision, IfAbsent: cmd.IfAbsent})
+		})
 		if err != nil {
 			return err
 		}
-		saved()
+		warnOfReplacement(cmd.Name, old, false)
 		if err := cmd.export(b); err != nil {
 			return err
 		}
@@ -228,7 +226,7 @@ func (cmd *deleteCommand) Run(ctx context.Context, g *globals) error {
 		if err := cmd.export(b); err != nil {
 			return err
 		}
-		warnOfChunks(ctx, c, cmd.Name)
+		defer g.warnOfChunks(ctx, c, cmd.Name)
 		return g.print(resultOf(b), "deleted at revision %v", b.Revision)
 	})
 }
@@ -265,14 +263,14 @@ func (cmd *pruneCommand) Run(ctx context.Context, g *globals) error {
 		if cmd.DryRun && g.JSON && kept == len(history) && (gap >= 0 || !history[0].Settled) {
 			return errSeemsEmpty("the list of revisions that would go", gap >= 0)
 		} else if cmd.DryRun {
-			warnOfChunks(ctx, c, cmd.Name)
+			defer g.warnOfChunks(ctx, c, cmd.Name)
 			return g.printHistory(history[kept:], history[0].Settled)
 		}
 		b, err := c.Prune(ctx, cmd.Name, cmd.KeepFrom.Revision)
 		if err != nil {
 			return err
 		}
-		warnOfChunks(ctx, c, cmd.Name)
+		defer g.warnOfChunks(ctx, c, cmd.Name)
 		pruned := len(history) - kept
 		b.Gap = b.Gap || gap >= 0
 		return g.print(struct {

@@ -170,3 +170,20 @@ func TestAnAddOverTheQuotaAdvisesWhatCanHelp(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteIsSilentOnlyIfItIsKnownToHaveReplacedNothingOfTheOtherKind(t *testing.T) {
+	revision := proof.Revision{Term: 2, Seq: 7}
+	for old, want := range map[archive.Predecessor][2]string{ // for a block, and for a folder
+		{}:                                   {"", ""},
+		{Revision: revision}:                 {"", "get --revision 2.7"},
+		{Revision: revision, IsFolder: true}: {"restore --revision 2.7", ""},
+		{Unknown: client.ErrRefused}:         {"could not find out", "could not find out"},
+		{Revision: revision, Unknown: client.ErrRefused}: {"revision 2.7", "revision 2.7"},
+	} {
+		for i, want := range want {
+			if got := replacement("name", old, i == 1); !strings.Contains(got, want) || want == "" && got != "" {
+				t.Errorf("%+v gives %q, want %q", old, got, want)
+			}
+		}
+	}
+}

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,31 +64,36 @@ func (g *globals) withArchive(f func(*archive.Archive) error) error {
 	return g.connect(func(c *client.Client) error { return f(archive.New(c, g.timeout())) })
 }
 
-// warningPatience is how long a warning is worth waiting for, from a cohort that the command did not need.
-const warningPatience = 2 * time.Second
-
-// warnOfChunks says what deleting or pruning a folder leaves behind.
-func warnOfChunks(ctx context.Context, c *client.Client, name string) {
-	added, _ := archive.New(c, warningPatience).Added(ctx, name)
-	if added {
-		warn("%q is a folder, and only its manifests can be dropped: the files' bytes stay on the network, readable and counted in the quota", name)
+// warnOfChunks says what deleting or pruning a folder leaves behind. It asks cohorts that
+// the command did not need, so it comes last, when the work is done and the result is printed.
+func (g *globals) warnOfChunks(ctx context.Context, c *client.Client, name string) {
+	const left = "only its manifests can be dropped: the files' bytes stay on the network, readable and counted in the quota"
+	if added, err := archive.New(c, g.timeout()).Added(ctx, name); added {
+		warn("%q is a folder, and %s", name, left)
+	} else if err != nil {
+		warn("could not find out whether %q has held a folder; if it has, %s; the list of folders gave: %v", name, left, err)
 	}
 }
 
-// watchForReplacement returns a function to call once a folder, or else a block, has been saved
-// under a name. It warns if that has taken the place of the other kind, which is seldom meant.
-func (g *globals) watchForReplacement(ctx context.Context, a *archive.Archive, name string, folder bool) (saved func()) {
-	ctx, cancel := context.WithTimeout(ctx, min(warningPatience, cmp.Or(g.timeout(), client.DefaultTimeout)/5))
-	defer cancel()
-	old, wasFolder, err := a.Occupant(ctx, name)
-	return func() {
-		switch {
-		case err != nil || wasFolder == folder:
-		case wasFolder:
-			warn(`%q was a folder, and this block has replaced it; "lanternpost restore --revision %v" still brings the folder back`, name, old.Revision)
-		default:
-			warn(`%q was a block, and this folder has replaced it; "lanternpost get --revision %v" still reads the block`, name, old.Revision)
-		}
+// replacement returns the warning, if any, for a folder or else a block that has
+// been saved under a name. It is seldom meant to take the place of the other kind.
+func replacement(name string, old archive.Predecessor, folder bool) string {
+	switch {
+	case old.Unknown != nil && old.Revision.IsZero():
+		return fmt.Sprintf(`could not find out what this has replaced under %q; "lanternpost log" lists the revisions; asking gave: %v`, name, old.Unknown)
+	case old.Unknown != nil:
+		return fmt.Sprintf(`this has replaced revision %v of %q, and could not find out whether that is a folder or a block; asking gave: %v`, old.Revision, name, old.Unknown)
+	case old.Revision.IsZero() || old.IsFolder == folder:
+		return ""
+	case old.IsFolder:
+		return fmt.Sprintf(`%q was a folder, and this block has replaced it; "lanternpost restore --revision %v" still brings the folder back`, name, old.Revision)
+	}
+	return fmt.Sprintf(`%q was a block, and this folder has replaced it; "lanternpost get --revision %v" still reads the block`, name, old.Revision)
+}
+
+func warnOfReplacement(name string, old archive.Predecessor, folder bool) {
+	if text := replacement(name, old, folder); text != "" {
+		warn("%s", text)
 	}
 }
 
@@ -151,7 +155,6 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 		return badInput("%s holds the secret key %s, and what is added is public for good", cmd.Path, key)
 	}
 	return g.withArchive(func(a *archive.Archive) error {
-		saved := g.watchForReplacement(ctx, a, cmd.Name, true)
 		progress, stop := showProgress()
 		o := archive.AddOptions{
 			Title: cmd.Title, Note: cmd.Note, Exclude: cmd.Exclude, DryRun: cmd.DryRun, Resend: cmd.Resend, Progress: progress,
@@ -178,7 +181,7 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 		if cmd.DryRun {
 			return g.print(result, "would save %d files, %v, of which %v would have to be uploaded", folder.Files, size(folder.Bytes), size(moved))
 		}
-		saved()
+		warnOfReplacement(cmd.Name, folder.Replaced, true)
 		if err := cmd.seeToList(ctx, a, folder); err != nil {
 			return err
 		}

@@ -1,0 +1,80 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A Predecessor is the revision whose place a write has taken. It is zero if the name was unused or deleted.
+type Predecessor struct {
+	Revision proof.Revision // zero if not even that is known
+	IsFolder bool
+	Unknown  error // why it could not be found out, if that is so
+}
+
+// Replace runs write, which saves one revision under name, and finds out what that has replaced.
+//
+// The name is read beside the write, which so waits for nothing and keeps all of its time.
+// That read may fail, or come so late that it sees the write itself. Then the block's log is asked.
+func (a *Archive) Replace(ctx context.Context, name string, write func() (*client.Block, error)) (*client.Block, Predecessor, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var seen *client.Block
+	looked := make(chan error, 1)
+	go func() {
+		var err error
+		seen, err = a.get(ctx, a.blocks, name, client.GetOptions{NoBytes: true})
+		looked <- err
+	}()
+	saved, err := write()
+	if err != nil {
+		cancel()
+		<-looked
+		return nil, Predecessor{}, err
+	}
+	// After a retry, one write may be in the log twice.
+	earlier := func(b *client.Block) bool {
+		return saved.Revision.After(b.Revision) && b.Proof.Proposal.ID != saved.Proof.Proposal.ID
+	}
+	switch err := <-looked; {
+	case errors.Is(err, client.ErrAbsent):
+		return saved, Predecessor{}, nil
+	case err == nil && confirmed(seen) && earlier(seen):
+		return saved, a.identify(ctx, name, seen), nil
+	}
+	return saved, a.newestOf(ctx, name, earlier), nil
+}
+
+// newestOf returns the newest revision in a block's log of those that are earlier than some write.
+func (a *Archive) newestOf(ctx context.Context, name string, earlier func(*client.Block) bool) Predecessor {
+	var history []*client.Block
+	err := a.persist(ctx, func() (err error) {
+		if history, err = a.log(ctx, a.chunks, name); err == nil && len(history) > 0 && !confirmed(history[0]) {
+			return fmt.Errorf("%w: the list of revisions is unconfirmed", client.ErrRefused)
+		}
+		return err
+	})
+	i := slices.IndexFunc(history, earlier)
+	if err != nil || i < 0 || history[i].Deleted {
+		return Predecessor{Unknown: err}
+	}
+	return a.identify(ctx, name, history[i])
+}
+
+// identify finds out whether a revision, which may have come without its bytes, is a folder.
+func (a *Archive) identify(ctx context.Context, name string, b *client.Block) Predecessor {
+	if b.Size == 0 || b.Size > maxManifestBytes {
+		return Predecessor{Revision: b.Revision}
+	}
+	whole, err := a.get(ctx, a.chunks, name, client.GetOptions{Revision: b.Revision, AnyHolder: true})
+	if err != nil {
+		return Predecessor{Revision: b.Revision, Unknown: err}
+	}
+	_, err = ParseManifest(whole.Data)
+	return Predecessor{Revision: b.Revision, IsFolder: err == nil}
+}
