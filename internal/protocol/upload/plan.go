@@ -85,22 +85,32 @@ func (p *planner) place(index int) {
 	}
 	// The stranded may be lying. So they are sent the piece at once only if the write needs one of them. One copy serves them all.
 	needed := len(p.members)-len(stranded) < p.genesis.Threshold
-	for len(stranded) > 0 && (needed || p.canAfford()) && p.count(func(m *member) bool { return m.awaits(index) }) < p.copies() {
-		m := p.best(stranded)
+	for len(stranded) > 0 && (needed || p.canAfford()) && p.count(func(m *member) bool { return m.awaits(index) }) < p.copies(index) {
+		m := p.best(p.widen(stranded))
 		p.supply(m, index)
 		stranded = slices.DeleteFunc(stranded, func(o *member) bool { return o == m })
 		p.load[m] += len(stranded)
 	}
 }
 
-// copies returns to how many members at once to send a piece that none can pass on. Until some piece has arrived,
-// it takes long to find that a member is late. So after one has been, the next try includes a member that is honest.
-func (p *planner) copies() int {
-	late := p.count(func(m *member) bool { return m.late && m.supplying != 0 })
-	if late == 0 || p.line.received > 0 {
+// copies returns to how many members at once to send a piece that none can pass on. In a short upload it takes
+// long to find that a member is late. So once a try has come to nothing, in whatever way, the next includes a member that is honest.
+func (p *planner) copies(index int) int {
+	tried := p.count(func(m *member) bool { return m.sent.Has(index) && !m.awaits(index) })
+	if tried == 0 || !p.short() {
 		return 1
 	}
-	return max(p.genesis.Faults()+1-late, 1)
+	return max(p.genesis.Faults()+1-tried, 1)
+}
+
+// widen leaves out the members that have been sent a piece, while those could all be liars.
+// So an honest member is among the first, to compare the others with.
+func (p *planner) widen(among []*member) []*member {
+	tried := func(m *member) bool { return m.sent != 0 }
+	if others := slices.DeleteFunc(slices.Clone(among), tried); len(others) > 0 && p.count(tried) <= p.genesis.Faults() {
+		return others
+	}
+	return among
 }
 
 // awaits reports whether a piece from the writer can be expected to reach m soon.
@@ -161,6 +171,6 @@ func (p *planner) supply(m *member, index int) {
 	if m.supplying == 0 {
 		m.late, m.movedAt = false, p.Now()
 	}
-	m.supplying |= 1 << index
+	m.sent, m.supplying = m.sent|1<<index, m.supplying|1<<index
 	p.send(m, &wire.Supply{Index: index, Piece: *p.pieces[index]}, p.supplyTimeout)
 }

@@ -83,6 +83,7 @@ type line struct {
 	once     wire.PieceSet // those that have been sent
 	firstAt  time.Time     // when a piece was first sent
 	perPiece time.Duration // that the first copy took
+	measured bool          // those who are still to receive it may all be liars, so perPiece can only fall
 }
 
 // A member is what the writer has been told by one member, and has asked of it.
@@ -93,9 +94,10 @@ type member struct {
 	backlog     int           // the pieces of other writes that it was waiting for
 
 	has       wire.PieceSet
+	sent      wire.PieceSet // by us, whatever came of it
 	supplying wire.PieceSet // on their way from us
 	gathering wire.PieceSet // on their way from its fellows
-	movedAt   time.Time     // when it last received one of ours, or else was first sent one
+	movedAt   time.Time     // when it was first sent those, or last received one after the first copy
 	late      bool          // it is taking far longer than the others to receive ours
 	polled    bool          // a question about its progress is unanswered
 
@@ -230,9 +232,12 @@ func (m *member) awaited() bool { return m.state == taking && m.supplying != 0 &
 // look finds the members that are late in receiving our pieces, and asks those that are gathering or behind how far they have got.
 // A member is late once it has taken three times as long as the others. If more would be than a quorum can do without, the cause is our own line.
 func (u *Upload) look() {
-	few, allowed := u.count((*member).awaited) <= u.spare(), firstPieceWithin
+	few, allowed := u.awaitsFew(), firstPieceWithin
 	if u.line.received > 0 {
-		allowed = max(3*u.line.perPiece*time.Duration(min(u.line.received, len(u.pieces))), 2*patience)
+		allowed = max(3*u.line.perPiece*time.Duration(len(u.pieces)), 2*patience)
+	}
+	if u.short() {
+		allowed = min(allowed, firstPieceWithin)
 	}
 	for _, m := range u.members {
 		if few && m.awaited() && u.Now().Sub(m.movedAt) > allowed {
@@ -245,6 +250,12 @@ func (u *Upload) look() {
 		}
 	}
 }
+
+// awaitsFew reports whether a quorum could do without all the members that our pieces have yet to reach.
+func (u *Upload) awaitsFew() bool { return u.count((*member).awaited) <= u.spare() }
+
+// short reports whether the pieces are so few that liars may be dealt them all. Their times then say nothing of our line.
+func (u *Upload) short() bool { return len(u.pieces) <= u.genesis.Faults() }
 
 func (u *Upload) send(m *member, request wire.Message, timeout time.Duration) {
 	u.requests[request] = m
@@ -282,7 +293,9 @@ func (u *Upload) take(a rpc.Answer) {
 			m.pace, m.queue, m.backlog = staged.Pace, staged.Queue, int(min(staged.Backlog, math.MaxUint16))
 		}
 	case *wire.Supply:
-		m.movedAt = u.Now()
+		if u.line.received >= len(u.pieces) {
+			m.movedAt = u.Now()
+		}
 		if m.supplying &^= 1 << r.Index; !m.has.Has(r.Index) {
 			m.state = out
 		} else if u.received(); m.supplying != 0 {
@@ -310,7 +323,10 @@ func (u *Upload) take(a rpc.Answer) {
 func (u *Upload) received() {
 	l := &u.line
 	if l.received++; l.received <= len(u.pieces) {
-		l.perPiece = u.Now().Sub(l.firstAt) / time.Duration(l.received)
+		if took := u.Now().Sub(l.firstAt) / time.Duration(l.received); !l.measured || took < l.perPiece {
+			l.perPiece = took
+		}
+		l.measured = l.measured || u.awaitsFew()
 	}
 	if l.received == len(u.pieces) && u.Sent != nil {
 		u.Sent()

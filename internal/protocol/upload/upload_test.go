@@ -15,18 +15,22 @@ const hop = 50 * time.Millisecond
 
 // A puppet stands for a member. The zero puppet is honest and idle.
 type puppet struct {
-	dead      bool // it answers nothing
-	deaf      bool // it answers the draft, and then nothing
-	trickles  bool // it takes a minute to receive a piece
-	withholds bool // it gives its fellows nothing
-	busy      bool // it says that it has no uplink to spare for them
-	boasts    bool // it says that it has everything, and gives its fellows nothing
-	pleads    bool // it says that its fellows give it nothing
+	dead      bool          // it answers nothing
+	deaf      bool          // it answers the draft, and then nothing
+	trickles  bool          // it takes a minute to receive a piece
+	withholds bool          // it gives its fellows nothing
+	busy      bool          // it says that it has no uplink to spare for them
+	boasts    bool          // it says that it has everything, and gives its fellows nothing
+	pleads    bool          // it says that its fellows give it nothing
+	dawdles   time.Duration // over each piece that it receives
+	drops     bool          // it then refuses the piece
+	queue     time.Duration
 	pace      time.Duration
 	backlog   uint32
 
 	has      wire.PieceSet
 	supplied int
+	idleAt   time.Time
 }
 
 // play uploads the largest block to seven puppets, over a line that takes perPiece for each piece.
@@ -54,6 +58,13 @@ func playPieces(t *testing.T, pieces int, perPiece time.Duration, cohort *[7]pup
 			if p.trickles {
 				delay = time.Minute
 			}
+			if p.dawdles > 0 {
+				p.idleAt = link.Now().Add(max(p.idleAt.Sub(link.Now()), 0) + p.dawdles)
+				delay = p.idleAt.Sub(link.Now())
+			}
+			if p.drops {
+				return &wire.Failure{Reason: wire.ErrBusy}, delay
+			}
 		case *wire.Gather:
 			for _, stripe := range r.Stripes {
 				if source := &cohort[stripe.Member[0]]; source.busy {
@@ -64,7 +75,7 @@ func playPieces(t *testing.T, pieces int, perPiece time.Duration, cohort *[7]pup
 				delay = 2 * hop
 			}
 		}
-		reply := &wire.Staged{Pieces: p.has, Refused: refused, Pace: p.pace, Backlog: p.backlog}
+		reply := &wire.Staged{Pieces: p.has, Refused: refused, Pace: p.pace, Queue: p.queue, Backlog: p.backlog}
 		if r, ok := request.(*wire.Supply); ok {
 			reply.Pieces &= wire.FirstPieces(r.Index + 1) // the later ones are still on the line
 		}
@@ -95,7 +106,7 @@ func playPieces(t *testing.T, pieces int, perPiece time.Duration, cohort *[7]pup
 		u.Next(link.Now().Add(hop))
 		whole = 0
 		for _, p := range cohort {
-			if done, _ := u.Done(); done && p.has.Len() == pieces && !p.pleads && !p.deaf && !p.trickles {
+			if done, _ := u.Done(); done && p.has.Len() == pieces && !p.pleads && !p.deaf && !p.trickles && p.dawdles == 0 {
 				whole++
 			}
 		}
@@ -150,6 +161,27 @@ func TestLiarsWhoTrickleInTurnDelayASinglePieceOnlyOnce(t *testing.T) {
 			cohort[first].trickles, cohort[second].trickles = true, true
 			if sent, took := playPieces(t, 1, time.Millisecond, &cohort); sent > 3 || took > 7*time.Second {
 				t.Errorf("with liars in seats %d and %d, the piece was sent %d times, in %v", first, second, sent, took)
+			}
+		}
+	}
+}
+
+// Each liar stays just within some limit, or lets it pass. The honest members may look busier, so that the liars are chosen first.
+func TestNoTwoLiarsHoldUpAnUploadForAsLongAsAClientWaits(t *testing.T) {
+	liars := []puppet{{deaf: true}, {trickles: true}, {withholds: true}, {boasts: true}}
+	for _, d := range []time.Duration{1900, 2900, 4900, 5900, 8000} {
+		d *= time.Millisecond
+		liars = append(liars, puppet{dawdles: d}, puppet{dawdles: d, withholds: true}, puppet{dawdles: d, drops: true})
+	}
+	for _, pieces := range []int{1, 2, 3, 4, wire.MaxPieces} {
+		for _, honest := range []puppet{{}, {queue: 100 * time.Millisecond}} {
+			for _, a := range liars {
+				for _, b := range liars {
+					cohort := [7]puppet{a, b, honest, honest, honest, honest, honest}
+					if _, took := playPieces(t, pieces, time.Millisecond, &cohort); took > 8500*time.Millisecond {
+						t.Errorf("%d pieces took %v with liars %+v and %+v", pieces, took, a, b)
+					}
+				}
 			}
 		}
 	}
