@@ -25,6 +25,8 @@ type releaser struct {
 	graces graces
 	saved  []byte // graces as the store has them; nil until read
 
+	worked time.Time // when the last round ended that could read the store
+
 	silent map[proof.Key]bool // the members that have let their last survey in this sweep time out
 }
 
@@ -41,6 +43,7 @@ func (r *Repairer) Release(link rpc.Link) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
+	defer r.discountStandstill()()
 	rest := r.jitter(r.genesis.Timing.Reconcile.Std() / 2)
 	if !found {
 		state.after = proof.Ref{}
@@ -60,6 +63,23 @@ func (r *Repairer) Release(link rpc.Link) (time.Duration, error) {
 	}
 	return 0, errors.Join(r.releasePage(rpc.Bound(link), route), r.saveGraces())
 }
+
+// discountStandstill keeps a long time without a round from counting as a wait for any member. The process
+// may have been paused, or its store out of use. The round that is beginning must call the result when it ends.
+func (r *Repairer) discountStandstill() (ended func()) {
+	state, began, length := &r.releaser, r.cfg.Now(), r.genesis.Timing.Release.Std()
+	if began.Sub(state.worked) > length+r.genesis.Timing.Reconcile.Std() {
+		state.graces.keepAll(began, length)
+	}
+	return func() {
+		if state.worked = r.cfg.Now(); state.worked.Sub(began) > max(length, longestRound) {
+			state.worked = began
+		}
+	}
+}
+
+// longestRound is far more than a page takes on a slow line. A round that takes longer has stood still.
+const longestRound = time.Hour
 
 // takeSeated returns the seats that the peer has had since the last round, which may have come and gone while that ran.
 func (r *Repairer) takeSeated() []*wire.Route {
@@ -84,7 +104,7 @@ func (r *Repairer) loadGraces() error {
 	for i, g := range r.releaser.graces {
 		r.releaser.graces[i].since, r.releaser.graces[i].tried = r.cfg.Now().Add(-g.kept), r.cfg.Now()
 	}
-	r.releaser.saved = codec.Encode(&r.releaser.graces)
+	r.releaser.saved, r.releaser.worked = codec.Encode(&r.releaser.graces), r.cfg.Now()
 	return nil
 }
 

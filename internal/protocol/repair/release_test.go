@@ -1003,3 +1003,42 @@ func TestASeatThatComesAndGoesBetweenTwoRoundsStartsTheWaitAgain(t *testing.T) {
 	w.run(2*grace, release)
 	w.wantHeld(honest, saved)
 }
+
+// Five liars give receipts. Before its wait begins, the holder stands still for longer than that lasts, and the two honest members are away just as it goes on.
+func TestAHolderDoesNotSpendItsPatienceWhileItCanOfferNothing(t *testing.T) {
+	for _, cause := range []string{"its index cannot be read", "it is paused", "it is paused in a round"} {
+		t.Run(cause, func(t *testing.T) {
+			w, old := newWorld(t)
+			holder, members, grace := old[0], w.rotate(), w.Genesis.Timing.Release.Std()
+			saved, honest := w.commit("atlas", 1, 100, append(members[:5:5], holder)...), members[5:]
+			honest[0].dead, honest[1].dead = true, true
+			must(0, holder.store.Close()) // which saves the index
+			holder.start()
+			w.run(grace/2, release)
+			switch cause {
+			case "it is paused":
+				w.now = w.now.Add(5 * grace)
+			case "it is paused in a round":
+				members[0].lie = func(wire.Message) wire.Message {
+					w.now, members[0].lie = w.now.Add(2*time.Hour), nil
+					return nil
+				}
+				w.run(grace/2, release)
+			default:
+				holder.disk.FailIndexReads(func() error { return syscall.EIO })
+				for end := w.now.Add(5 * grace); w.now.Before(end); w.now = w.now.Add(afterFailure) {
+					if _, err := holder.Release(holder.link()); err == nil {
+						t.Fatal("the store can be read")
+					}
+				}
+				holder.disk.FailIndexReads(nil)
+			}
+			for _, away := range []bool{true, false} {
+				honest[0].dead, honest[1].dead = away, away
+				w.run(grace*3/4, release)
+			}
+			holder.wantProofs(0)
+			w.wantHeld(honest, saved)
+		})
+	}
+}
