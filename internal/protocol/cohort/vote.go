@@ -193,6 +193,9 @@ func (m *Member) reserve(r *proof.Reservation, since proof.Revision) (wire.Messa
 	promise, err := m.promise(top, r.Nonce)
 	if err == nil && !since.IsZero() {
 		promise.HasWrite, err = m.hasWrite(block, r.Nonce, since)
+		if m.Store.HasLostSince(block, since) { // the writer goes by what members lack up there
+			return nil, store.ErrLost
+		}
 	}
 	return promise, err
 }

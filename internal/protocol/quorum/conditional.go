@@ -99,8 +99,9 @@ func (w *write) isOurs(top item) bool {
 		return false
 	}
 	// The condition held up to our last attempt. A copy above that could hide another change that has
-	// been proven since. One of t members would show that, unless a handover has left it behind.
-	return !top.revision().After(w.lastSent) || w.lastSent.Term == w.route.Charter.Term && !w.rival.After(w.lastSent)
+	// been proven since. One of t members would show that, unless a handover has left it behind, or it has expired.
+	wouldShow := w.lastSent.Term == w.route.Charter.Term && w.sinceSent() < remembered
+	return !top.revision().After(w.lastSent) || wouldShow && !w.rival.After(w.lastSent)
 }
 
 // mayFinish says why not to sign another's pending proposal as our own, yet.

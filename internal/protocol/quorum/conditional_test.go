@@ -734,3 +734,93 @@ func TestMembersThatHaveForgottenAWriteDoNotShowThatItFailed(t *testing.T) {
 		}
 	}
 }
+
+// hideFromWriter has the first two members show a reservation nothing but the newest proof.
+func (c *liveCohort) hideFromWriter() {
+	for seat := range 2 {
+		c.trips[seat] = 2 * time.Millisecond
+		c.fronts[c.id(seat)] = func(_ wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+			reply := honest()
+			if promise, ok := reply.(*wire.Promise); ok {
+				reply = &wire.Promise{Newest: promise.Newest}
+			}
+			respond(reply)
+		}
+	}
+}
+
+// damage has a member find that its record of a proposal has rotted.
+func (c *liveCohort) damage(t *testing.T, seat int, p *proof.Proposal) {
+	c.disks[seat].Corrupt(p.Signature[:])
+	if _, err := c.members[seat].Store.Proposal(p.Ref()); !errors.Is(err, store.ErrCorrupt) {
+		t.Fatalf("the record is not damaged: %v", err)
+	}
+}
+
+// Two liars and three honest members have voted for the write, and a rival signs the same condition above it.
+// One of the three then finds its record of the write damaged.
+func TestAMemberThatHasLostItsRecordOfAWriteDoesNotShowThatItFailed(t *testing.T) {
+	for _, published := range []bool{false, true} {
+		c := newLiveCohort(t)
+		first := c.save(t, "atlas", []byte("first edition"))
+		c.afterVotesAreLost(5, func(ours *proof.Proposal) {
+			rival := c.Propose("atlas", ours.Revision.Seq+1, nil)
+			rival.Conditional, rival.Parent = true, first.Revision()
+			rival.Sign(c.net.Owner)
+			for seat, m := range c.members {
+				if published && seat < 5 {
+					m.Handle(proof.Key{}, &wire.Publish{Copy: wire.Copy{Proof: *c.Prove(ours)}})
+				}
+				m.Handle(proof.Key{}, &wire.Publish{Copy: wire.Copy{Proof: *c.Prove(rival)}})
+			}
+			c.damage(t, 2, ours)
+			c.hideFromWriter()
+		})
+		w := c.write("atlas", []byte("second edition"))
+		w.Change.Conditional, w.Change.Parent = true, first.Revision()
+		if _, err := c.client().Write(c.link(), w); !errors.Is(err, quorum.ErrUnknown) {
+			t.Errorf("the write was published: %v; %v", published, err)
+		}
+	}
+}
+
+// The write loses the race to a second edition, for which two liars and three honest members vote. A writer then saves a copy
+// of the write above that. The second edition expires before the writer hears from the members again, or rots at the nearest of the three.
+func TestAWritersCopyCannotHideARivalThatMembersHaveForgotten(t *testing.T) {
+	for _, how := range []string{"expired", "damaged"} {
+		c, guest := newLiveCohort(t), prooftest.Secret("guest")
+		first := c.save(t, "atlas", []byte("first edition"))
+		w := c.write("atlas", []byte("first edition, corrected"))
+		w.Change.Conditional, w.Change.Parent = true, first.Revision()
+		c.afterVotesAreLost(0, func(ours *proof.Proposal) {
+			second, copied := c.Propose("atlas", ours.Revision.Seq+1, nil), *ours
+			copied.Revision.Seq += 2
+			copied.Grant = proof.NewGrant(c.net.Genesis.Network, c.net.Owner, guest.Key())
+			copied.Sign(guest)
+			for seat, m := range c.members {
+				if seat < 5 {
+					m.Handle(proof.Key{}, &wire.Propose{Proposal: *second})
+				}
+				m.Handle(proof.Key{}, &wire.Publish{Copy: wire.Copy{Proof: *c.Prove(&copied), Bytes: w.Bytes}})
+			}
+			if how == "damaged" {
+				c.trips[3], c.trips[4] = 30*time.Millisecond, 30*time.Millisecond
+				c.damage(t, 2, second)
+				c.hideFromWriter()
+				return
+			}
+			c.silence(0, 1, 2, 3, 4, 5, 6)
+			c.after(12*time.Minute, func() { clear(c.fronts) })
+			for minute := range time.Duration(12) {
+				c.after(minute*time.Minute, func() {
+					for _, m := range c.members {
+						_ = m.Store.Maintain(c.now)
+					}
+				})
+			}
+		})
+		if saved, err := c.client().Write(&liveLink{c: c, end: c.now.Add(15 * time.Minute)}, w); !errors.Is(err, quorum.ErrUnknown) {
+			t.Errorf("%s: the write was saved as %v, over the second edition; %v", how, saved.Revision(), err)
+		}
+	}
+}

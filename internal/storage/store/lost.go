@@ -73,6 +73,13 @@ func (s *Store) Vouch(id proof.StoreID, prefixes []proof.Prefix, f func()) error
 	return nil
 }
 
+// HasLostSince reports whether a record of a block, at or above a revision, has been found damaged since the store was opened.
+// Unlike [Top.Lost], a newer proof does not end that. It is to be asked after the block has been read.
+func (s *Store) HasLostSince(block proof.BlockID, since proof.Revision) bool {
+	highest, found := s.damaged.Get(block)
+	return found && !since.After(highest)
+}
+
 // Excuse forgets lost proposals, for a caller who has learned from others that none of them counted.
 func (s *Store) Excuse(refs []proof.Ref) error {
 	if len(refs) == 0 {
@@ -85,6 +92,9 @@ func (s *Store) Excuse(refs []proof.Ref) error {
 
 // lose takes a damaged record out of the store. It notes the loss first, so that nobody sees the store without either.
 func (s *Store) lose(ref proof.Ref) {
+	if !s.HasLostSince(ref.Block, ref.Revision) {
+		s.damaged.Put(ref.Block, ref.Revision)
+	}
 	if refs := append(s.lostUnder(proof.Prefix{}), ref); len(refs) > maxLost || s.keepLost(refs) != nil || !s.noteHole(ref) {
 		if s.index.Err() != nil {
 			return // the record stays, and the next try finds the damage again

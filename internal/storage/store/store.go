@@ -138,6 +138,7 @@ type Store struct {
 	full       atomic.Bool                // as Full last found it
 	losses     atomic.Uint64              // records found damaged since it was opened
 	onLoss     atomic.Pointer[func(proof.Ref)]
+	damaged    *recent.Map[proof.BlockID, proof.Revision] // the highest of each block's records that were among those losses
 
 	// Locks are taken in this order. What mu guards is changed only with writing
 	// held too, so either is enough for reading it, and readers never wait for
@@ -177,6 +178,7 @@ func Open(dir string, o Options) (*Store, error) {
 // OpenOn opens the store on a medium.
 func OpenOn(medium Medium, o Options) (*Store, error) {
 	s := &Store{medium: medium, maxBytes: o.MaxBytes, logger: cmp.Or(o.Log, slog.New(slog.DiscardHandler))}
+	s.damaged = recent.New[proof.BlockID, proof.Revision](2 * maxLost)
 	if err := s.load(nil, o.Reached); err != nil {
 		return nil, errors.Join(err, medium.Close())
 	}
