@@ -32,6 +32,9 @@ type stage struct {
 	leases   [4]*wire.Lease // what each steward says; nil is silence
 	marks    []uint64       // in the heartbeats
 	enrolled []proof.StoreID
+
+	// list, if set, answers a request for a page of the registry, after some time. Nil is silence.
+	list func(steward proof.Key, after uint64) (wire.Message, time.Duration)
 }
 
 // replyTime is how long a steward takes.
@@ -79,7 +82,12 @@ func (s *stage) Go(to proof.Contact, request wire.Message, _ time.Duration, done
 		lease = s.leases[seat]
 	}
 	var reply wire.Message
+	took := replyTime
 	switch r := request.(type) {
+	case *wire.ListCollections:
+		if s.list != nil {
+			reply, took = s.list(to.ID, r.After)
+		}
 	case *wire.Heartbeat:
 		reply, s.marks = lease, append(s.marks, r.Mark)
 	case *wire.FetchSeat:
@@ -89,7 +97,7 @@ func (s *stage) Go(to proof.Contact, request wire.Message, _ time.Duration, done
 			s.enrolled = append(s.enrolled, enrol.Store)
 		}
 	}
-	time.AfterFunc(replyTime, func() {
+	time.AfterFunc(took, func() {
 		if lease == nil || reply == nil {
 			done(nil, rpc.ErrUnreachable)
 		} else {
@@ -373,6 +381,65 @@ func TestAPeerThatCannotFetchTheRegistryStopsVoting(t *testing.T) {
 			if beats(fetched); s.isOpen() != fetched {
 				t.Errorf("the registry can be fetched: %v, and the term is open: %v", fetched, s.isOpen())
 			}
+		}
+	})
+}
+
+// register returns a registry's entry of some version, which an epoch has recorded.
+func (s *stage) register(owner byte, version uint64) record.SignedCollection {
+	c := record.Collection{Owner: proof.Key{owner}, Version: version}
+	return record.SignedCollection{Collection: c, Anchor: s.net.Epoch(c.Hash())[0]}
+}
+
+// The registry has sixty pages, and each steward loses every tenth request. It changes all the time.
+func TestAPeerKeepsUpWithALargeRegistryOverASlowAndLossyLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t)
+		period, asked := s.genesis.Timing.Lease.Std(), make(map[proof.Key]int)
+		var entries []record.SignedCollection
+		for version := range uint64(260) {
+			entries = append(entries, s.register(byte(version), version+1))
+		}
+		newest, perPage := uint64(60), period/10
+		s.mu.Lock()
+		s.list = func(steward proof.Key, after uint64) (wire.Message, time.Duration) {
+			if asked[steward]++; asked[steward]%10 == 0 {
+				return nil, perPage
+			} else if after < 60 {
+				return &wire.Collections{Collections: entries[after : after+1], More: after+1 < newest}, perPage
+			}
+			return &wire.Collections{Collections: entries[after:newest]}, perPage
+		}
+		s.mu.Unlock()
+		for beat := range 200 {
+			s.mu.Lock()
+			newest++
+			s.mu.Unlock()
+			lease := &wire.Lease{Seats: []wire.SeatLease{{Term: s.route.Charter.Term, Leased: true}}, Registry: newest}
+			s.say(period/4, lease, lease, lease, lease)
+			if beat < 20 && s.isOpen() || beat > 60 && !s.isOpen() {
+				t.Fatalf("after %d quarters of a lease, the term is open: %v", beat+1, s.isOpen())
+			}
+		}
+	})
+}
+
+// An entry that changes moves to the end of the registry. So a walk that has passed a version, but has not ended, may lack a revocation from before it.
+func TestAWalkOfTheRegistryCountsOnlyOnceItHasEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t)
+		page := &wire.Collections{Collections: []record.SignedCollection{s.register(1, 5)}, More: true}
+		s.mu.Lock()
+		s.list = func(_ proof.Key, after uint64) (wire.Message, time.Duration) {
+			if after > 0 {
+				return nil, replyTime
+			}
+			return page, replyTime
+		}
+		s.mu.Unlock()
+		lease := &wire.Lease{Seats: []wire.SeatLease{{Term: s.route.Charter.Term, Leased: true}}, Registry: 5}
+		if s.say(2*s.genesis.Timing.Lease.Std(), lease, lease, lease, lease); s.isOpen() {
+			t.Error("the term is open")
 		}
 	})
 }

@@ -20,7 +20,8 @@ type registry struct {
 	mu          sync.RWMutex
 	collections map[proof.Key]*record.Collection
 	recorded    map[proof.Key]proof.Term // by collection, the epoch that has its entry
-	followed    map[proof.Key]uint64     // by steward, the version reached
+	followed    map[proof.Key]uint64     // by steward, the version at which the last walk ended
+	walked      map[proof.Key]uint64     // by steward, the last version that it has listed
 	lags        map[proof.Key]lag        // by steward
 }
 
@@ -97,10 +98,22 @@ func (r *registry) addAt(c record.Collection, epoch proof.Term) {
 	}
 }
 
+// cursor returns the version after which the walk of a steward's registry goes on.
 func (r *registry) cursor(steward proof.Key) uint64 {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return r.followed[steward]
+	return r.walked[steward]
+}
+
+// step notes how far a walk has got, so that a lost page does not cost those before it. It does not count
+// as following the steward that far: an entry from before then may have changed again, and moved to the end.
+func (r *registry) step(steward proof.Key, version uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.walked == nil {
+		r.walked = make(map[proof.Key]uint64)
+	}
+	r.walked[steward] = version
 }
 
 func (r *registry) advance(steward proof.Key, version uint64) (first bool) {
@@ -129,6 +142,7 @@ func (a *Agent) followRegistry(link rpc.Link, steward proof.Contact) {
 			a.registry.addAt(c.Collection, c.Anchor.Epoch.Number)
 			after = c.Version
 		}
+		a.registry.step(steward.ID, after)
 		more = page.More
 	}
 	if a.registry.advance(steward.ID, after) {
