@@ -357,7 +357,7 @@ func TestACopyThatReturnsFromALostTermIsReportedIfItClashes(t *testing.T) {
 	l.works("in the end")
 	l.finish(back)
 	n.kill(peers...)
-	n.reported("a clash, with no peer running", func(f finding) bool { return f.Kind == "clash" && f.Name == "created" })
+	n.reported("a clash, with no peer running", clashes("created"))
 }
 
 func TestNothingIsReplacedOrIgnoredWithoutAWord(t *testing.T) {

@@ -1,15 +1,14 @@
 # sim-12: Once its members have gone, a clash does not name the revision that came back
 
-Status: open. No fix has been tried.
+Status: fixed.
 
-**How it showed.** A test once wanted a clash to name both revisions with no peer running, and was weakened when it did not. The finding does name the block and the later revision, and nothing is lost.
+**How it showed.** A test once wanted a clash to name both revisions with no peer running, and was weakened when it did not. The finding did name the block and the later revision, and nothing was lost.
 
 **Cause.** The ledger keeps one revision for each finding, and none of a peer's words.
 
-**Fix.** None yet. A second revision in a filed finding changes the ledger's rules and the form of its state.
+**Fix.** The ledger also keeps the peer that a finding blames, and a clash blames nobody. So that field now holds the revision that came back, and the ledger confirms it only if more than f members name the same one. The ledger's rules and formats are unchanged.
+If a whole history comes back, a member keeps only the clash of its newest revision, and `findings` leaves out a clash once a newer one beneath the same revision is confirmed.
 
-**Cost.** None.
+**Cost.** A clash is filed one or two heartbeats later, so that members who get a history in different orders file the same one. A history that comes back over a longer time takes several of the ledger's places. Clashes that older programs filed still name one revision.
 
-**Test.** `TestAClashNamesBothRevisionsOnceItsMembersHaveGone` in `internal/protocol/survey`, which is marked as expected to fail.
-
-**Meanwhile.** If a `clash` names only one revision, `log NAME` lists the one that came back just below it.
+**Test.** `TestAClashNamesBothRevisionsOnceItsMembersHaveGone` and `TestOnlyAConfirmedClashStandsForThoseOfOlderRevisions` in `internal/protocol/survey`, `TestMembersFileTheSameClashInWhateverOrderAHistoryComesBack` in `internal/protocol/repair`, and `TestACopyThatReturnsFromALostTermIsReportedIfItClashes` in `e2e/outside`, which again wants both revisions with no peer running.

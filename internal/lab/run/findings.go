@@ -155,10 +155,10 @@ func (r *runner) recordFindings(ctx context.Context) {
 	merged := make(map[subject]*history.Finding)
 	for _, f := range r.gather(ctx) {
 		block := history.BlockOf(f.Ref.Block[:])
-		s := subject{f.Kind, r.nameOf(f.Peer), block}
+		s := subject{f.Kind, r.nameOf(f.Subject().Blamed()), block}
 		if f.Kind == findings.Omission || f.Kind == findings.BadProof {
 			s.block = 0 // only the latest case
-		} else if f.Peer == (proof.Key{}) && !r.recorder.header.Keeps(block) {
+		} else if f.Subject().Blamed() == (proof.Key{}) && !r.recorder.header.Keeps(block) {
 			continue
 		}
 		if merged[s] == nil {

@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"fmt"
 	"slices"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
@@ -24,13 +23,24 @@ func (r *Repairer) reportClash(v proof.Verified) {
 	}
 	later, err := r.cfg.Store.Proof(next[0].Ref)
 	if err == nil && later.Proposal.Content != returned.Content && r.wasWrittenWithout(later, ref.Revision) {
-		r.report(findings.Finding{Kind: findings.Clash, Ref: next[0].Ref, Detail: fmt.Sprintf(
-			"revision %v has come back from a lost term, and is hidden by one that was written without it", ref.Revision)})
+		// A whole history may come back, and its newest revision stands for the rest.
+		for _, f := range r.cfg.Findings.Open(findings.Clash) {
+			if f.Ref == next[0].Ref && ref.Revision.After(f.Subject().Returned()) {
+				r.cfg.Findings.Withdraw(f)
+			}
+		}
+		r.report(findings.NewClash(next[0].Ref, ref.Revision))
 		// Nothing in the store will show in which order the two came, so this cannot wait for the next saving.
 		if err := r.cfg.SaveFindings(); err != nil {
 			r.cfg.Log.Error("a clash is not saved yet", "err", err)
 		}
 	}
+}
+
+// isUnsettled reports whether f is a clash so new that a later revision may be about to come back too. Members get those
+// in different orders, so to file each at once would use up their room in the ledger with findings that no other confirms.
+func (r *Repairer) isUnsettled(f findings.Finding) bool {
+	return f.Kind == findings.Clash && r.cfg.Date().Sub(f.Last.Std()).Abs() < r.genesis.Timing.Heartbeat.Std()
 }
 
 // wasWrittenWithout reports whether the cohort had lost a revision when it made p.

@@ -52,6 +52,34 @@ func TestACopyThatReturnsFromALostTermIsReportedIfALaterWriteHidesIt(t *testing.
 	}
 }
 
+func TestMembersFileTheSameClashInWhateverOrderAHistoryComesBack(t *testing.T) {
+	for _, order := range [][]int{{0, 1, 2}, {2, 1, 0}, {1, 0, 2}} {
+		w, _ := newWorld(t)
+		history := []revision{w.commit("deed", 1, 10), w.commit("deed", 2, 10), w.commit("deed", 3, 10)}
+		p, ch := w.rotate()[0], &w.cohort.Charter
+		ch.Gap, ch.Members[0].Store, w.Epochs = proof.Gap{To: ch.Term}, p.store.ID(), w.Epochs[:len(w.Epochs)-1]
+		ch.Anchor = w.Epoch(ch.Hash())[0]
+		w.route.Charter = *ch
+		later := w.commit("deed", 1, 20)
+		must(p.Accept(later.proof, nil))
+
+		var filed []findings.Finding
+		p.cfg.File = func(_ rpc.Link, batch []findings.Finding) (bool, error) {
+			filed = append(filed, record.NewFindings(batch).List...)
+			return true, nil
+		}
+		for _, i := range order {
+			must(p.Accept(history[i].proof, nil))
+			must(p.File(nil))
+		}
+		w.advance(w.now.Add(must(p.File(nil))))
+		must(p.File(nil))
+		if len(filed) != 1 || filed[0].Ref != later.ref() || filed[0].Subject().Returned() != history[2].ref().Revision {
+			t.Errorf("in the order %v, it filed %+v", order, filed)
+		}
+	}
+}
+
 func TestFindingsAreSentUntilTheStewardsSayThatTheyHaveThem(t *testing.T) {
 	_, peers := newWorld(t)
 	p, ledger, calls := peers[0], make(map[findings.Finding]bool), 0

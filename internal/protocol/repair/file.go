@@ -28,7 +28,7 @@ func (r *Repairer) File(link rpc.Link) (time.Duration, error) {
 	known := make(map[findings.Subject]bool)
 	var due []findings.Finding
 	for _, f := range r.cfg.Findings.List() {
-		if !f.Kind.Lasting() || f.Ref.IsZero() {
+		if !f.Kind.Lasting() || f.Ref.IsZero() || r.isUnsettled(f) {
 			continue
 		}
 		if resolved, ok := state.known[f.Subject()]; ok && resolved == f.Resolved {

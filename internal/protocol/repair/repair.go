@@ -393,7 +393,7 @@ func (r *Repairer) report(f findings.Finding) {
 	}
 	if r.cfg.Findings.Report(r.cfg.Date(), f) {
 		r.filer.bell.Raise()
-		r.cfg.Log.Warn("finding", "kind", f.Kind, "peer", f.Peer.Short(), "revision", f.Ref, "detail", f.Detail)
+		r.cfg.Log.Warn("finding", "kind", f.Kind, "peer", f.Subject().Blamed().Short(), "revision", f.Ref, "detail", f.Detail)
 	}
 }
 

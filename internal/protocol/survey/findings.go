@@ -88,6 +88,7 @@ func (s Surveyor) conclude(c *census, l *ledger) *Findings {
 	m.chooseWords()
 	if l != nil {
 		m.addFiled(l.filed)
+		m.dropLesserClashes()
 		m.addLedger(l.reports, l.acknowledged())
 	}
 	if pair := s.Verifier.Equivocation(); pair != nil {
@@ -197,6 +198,13 @@ var filedDetails = [findings.Kinds]string{
 	findings.Unanchored: "accepted with nothing to show when it was made",
 }
 
+func filedDetail(f record.Filed) string {
+	if returned := f.Subject().Returned(); !returned.IsZero() {
+		return findings.NewClash(f.Ref, returned).Detail
+	}
+	return filedDetails[f.Kind]
+}
+
 // addFiled adds what the ledger keeps of peers' findings. Where peers still make one, theirs is the later word,
 // except that they cannot resolve a confirmed finding by themselves: those who are left may all be lying.
 // To resolve an allegation takes more members than can be, and a wording that so few give is not passed off as the ledger's.
@@ -206,9 +214,9 @@ func (m *merger) addFiled(filed []record.Filed) {
 		into.label(f.Label)
 		if into.Reporters == 0 {
 			into.Count, into.Reporters, into.Resolved = 1, 1, f.Resolved
-			into.describe(f.Ref, filedDetails[f.Kind], min(f.Last, proof.At(m.now)).Std())
+			into.describe(f.Ref, filedDetail(f), min(f.Last, proof.At(m.now)).Std())
 		} else if f.Confirmed && into.backers <= m.faults {
-			into.Detail = fmt.Sprintf("%s; %d of the peers add: %s", filedDetails[f.Kind], into.backers, into.Detail)
+			into.Detail = fmt.Sprintf("%s; %d of the peers add: %s", filedDetail(f), into.backers, into.Detail)
 		}
 		if !f.Confirmed {
 			into.Resolved = into.Resolved && (f.Resolved || into.closed > m.faults)
@@ -217,6 +225,19 @@ func (m *merger) addFiled(filed []record.Filed) {
 			into.Ledger, into.Acknowledged = into.Resolved == f.Resolved, f.Acknowledged
 		}
 	}
+}
+
+// dropLesserClashes leaves out a clash if the ledger has confirmed that a newer revision has come back beneath the same one.
+func (m *merger) dropLesserClashes() {
+	newest := make(map[proof.Ref]proof.Revision)
+	for s, f := range m.merged {
+		if f.Ledger && !f.Resolved && s.Returned().After(newest[s.Ref]) {
+			newest[s.Ref] = s.Returned()
+		}
+	}
+	maps.DeleteFunc(m.merged, func(s subject, _ *Finding) bool {
+		return s.Kind == findings.Clash && newest[s.Ref].After(s.Returned())
+	})
 }
 
 // addLedger comes last, because the ledger has the final word on terms.
@@ -282,8 +303,8 @@ func (m *merger) entry(s subject) *Finding {
 		f.Kind = s.Kind.String()
 		m.sizes[s.Kind]++
 	}
-	if s.Peer != (proof.Key{}) {
-		f.Peer = s.Peer.String()
+	if blamed := s.Blamed(); blamed != (proof.Key{}) {
+		f.Peer = blamed.String()
 	}
 	m.merged[s] = f
 	return f

@@ -6,6 +6,7 @@ package findings
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
@@ -61,7 +62,7 @@ type Label struct {
 // A Finding is one fault, however often it was seen.
 type Finding struct {
 	Kind Kind
-	Peer proof.Key // who is to blame, if anyone
+	Peer proof.Key // who is to blame, if anyone; see also [NewClash]
 
 	// Ref is the revision concerned. For a whole cohort, it is the first id of
 	// the prefix and the term. For Omission and BadProof, it is the latest case.
@@ -104,6 +105,34 @@ type Subject struct {
 
 // Subject returns what f is a report of.
 func (f *Finding) Subject() Subject { return Subject{f.Kind, f.Peer, f.About()} }
+
+// NewClash returns the finding that later hides a revision which has come back.
+//
+// Nobody is to blame for a clash, so the place of the peer holds the term and seq of that revision.
+// It is thus part of the subject, which the ledger keeps, and on which members must agree to confirm it.
+func NewClash(later proof.Ref, returned proof.Revision) Finding {
+	f := Finding{Kind: Clash, Ref: later, Detail: fmt.Sprintf(
+		"revision %v has come back from a lost term, and is hidden by one that was written without it", returned)}
+	binary.BigEndian.PutUint64(f.Peer[:], uint64(returned.Term))
+	binary.BigEndian.PutUint64(f.Peer[8:], returned.Seq)
+	return f
+}
+
+// Returned returns the revision that has come back in a clash. It is zero for other kinds, and for the clashes of older programs.
+func (s Subject) Returned() proof.Revision {
+	if s.Kind != Clash {
+		return proof.Revision{}
+	}
+	return proof.Revision{Term: proof.Term(binary.BigEndian.Uint64(s.Peer[:])), Seq: binary.BigEndian.Uint64(s.Peer[8:])}
+}
+
+// Blamed returns the peer that is to blame, or zero.
+func (s Subject) Blamed() proof.Key {
+	if s.Kind == Clash {
+		return proof.Key{}
+	}
+	return s.Peer
+}
 
 // About returns the revision that tells f from others of its kind and peer, if one does.
 func (f *Finding) About() proof.Ref {
