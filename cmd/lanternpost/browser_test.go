@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -9,49 +8,31 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 )
-
-// browse returns a page as Chromium has it after its scripts have had ten
-// seconds, by the browser's own clock, and what it logged meanwhile.
-func browse(t *testing.T, address string) (dom, console string) {
-	t.Helper()
-	if _, err := exec.LookPath("chromium"); err != nil {
-		t.Skip(err)
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	// Chromium's own sandbox needs privileges that containers lack. A page's sandbox is another matter.
-	cmd := exec.CommandContext(ctx, "chromium", "--headless", "--no-sandbox", "--disable-gpu", "--user-data-dir="+t.TempDir(),
-		"--disable-background-networking", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-		"--enable-logging=stderr", "--virtual-time-budget=10000", "--dump-dom", address)
-	var log strings.Builder
-	cmd.Stderr = &log
-	page, err := cmd.Output()
-	if err != nil {
-		t.Fatalf("chromium: %v\n%s", err, &log)
-	}
-	for line := range strings.Lines(log.String()) {
-		if strings.Contains(line, ":CONSOLE") {
-			console += line
-		}
-	}
-	return string(page), console
-}
 
 // through returns an address that leads to the gateway, and shows each response to see.
 func through(t *testing.T, n *network, see func(*http.Response)) string {
 	gateway, err := url.Parse(n.Gateway)
 	check(t, err)
 	proxy := httputil.NewSingleHostReverseProxy(gateway)
+	proxy.FlushInterval = -1
 	proxy.ModifyResponse = func(r *http.Response) error { see(r); return nil }
 	server := httptest.NewServer(proxy)
 	t.Cleanup(server.Close)
 	return server.URL
+}
+
+// A lag makes a body come well after its headers, as it may on a busy machine.
+type lag struct{}
+
+func (lag) Read([]byte) (int, error) {
+	time.Sleep(time.Second / 2)
+	return 0, io.EOF
 }
 
 func expectAll(t *testing.T, text string, wanted ...string) {
@@ -67,17 +48,22 @@ func testDashboard(t *testing.T, n *network) {
 	slow(t)
 	var loads atomic.Int32
 	gateway := through(t, n, func(*http.Response) { loads.Add(1) })
-	dom, console := browse(t, gateway)
-	expectAll(t, dom, "Cohorts, by copies held", "Repair backlog", "Findings", "12 of the 12 peers")
-	if loads.Load() < 2 || console != "" {
+	b := browse(t, gateway)
+	if every := `document.querySelector("script").dataset.every`; b.evaluate(every+" < 10000") != "true" {
+		t.Errorf("the page refreshes itself only every %s ms", b.evaluate(every))
+	}
+	b.evaluate(`window.first = document.querySelector("main > *")`)
+	b.await(`!first.isConnected && (window.seen = document.documentElement.outerHTML).includes("12 of the 12 peers")`)
+	expectAll(t, b.evaluate("seen"), "Cohorts, by copies held", "Repair backlog", "Findings", "12 of the 12 peers")
+	if console := b.close(); loads.Load() < 2 || console != "" {
 		t.Errorf("the page was loaded %d times, and should have refreshed itself without complaint:\n%s", loads.Load(), console)
 	}
 
 	const name = `"><script>document.title="owned"</script>`
 	first, second := n.owner(t).put(name, "draft"), n.owner(t).put(name, "final")
-	dom, console = browse(t, gateway+"/block?"+url.Values{"collection": {n.Collection.String()}, "name": {name}}.Encode())
-	expectAll(t, dom, "<title>Block · Lanternpost", "of its 7 members", "sent the proof and matching bytes", first, second, "&lt;script&gt;")
-	if console != "" {
+	b = browse(t, gateway+"/block?"+url.Values{"collection": {n.Collection.String()}, "name": {name}}.Encode())
+	expectAll(t, b.dom(), "<title>Block · Lanternpost", "of its 7 members", "sent the proof and matching bytes", first, second, "&lt;script&gt;")
+	if console := b.close(); console != "" {
 		t.Error(console)
 	}
 }
@@ -89,24 +75,31 @@ func testReadingRoom(t *testing.T, n *network) {
 	check(t, os.WriteFile(filepath.Join(dir, "letter.txt"), []byte("Dear Ada"), 0o644))
 	owner.run("add", dir, "reading room")
 	letter := "#/" + n.Collection.String() + "/reading%20room/letter.txt"
-	dom, _ := browse(t, n.Gateway+"/read/"+letter)
-	expectAll(t, dom, ">Dear Ada</pre>", ">Every byte checked.<")
+	const previewOrProblem = `document.querySelector(".preview > *, .problem")`
+	b := browse(t, n.Gateway+"/read/"+letter)
+	b.await(previewOrProblem)
+	expectAll(t, b.evaluate("document.querySelector('main').outerHTML"), ">Dear Ada</pre>", ">Every byte checked.<")
+	expectAll(t, b.evaluate("everShown"), "Dear Ada")
+	b.close()
 
 	liar := through(t, n, func(r *http.Response) {
 		if strings.HasPrefix(r.Request.URL.Path, "/v1/chunks/") {
-			r.Body = io.NopCloser(strings.NewReader("Dear Eve"))
+			r.Body = io.NopCloser(io.MultiReader(lag{}, strings.NewReader("Dear Eve")))
 		}
 	})
 	page := filepath.Join(t.TempDir(), "room.html")
 	owner.expect(2, "", "reading-room", "-o", page, "--gateway", "library.example")
 	owner.run("reading-room", "-o", page, "--gateway", liar)
-	dom, _ = browse(t, "file://"+page+letter)
-	if expectAll(t, dom, ">Warning. This is not what was saved<"); strings.Contains(dom, "Dear Eve") {
+	b = browse(t, "file://"+page+letter)
+	b.await(previewOrProblem)
+	expectAll(t, b.evaluate("document.querySelector('main').outerHTML"), ">Warning. This is not what was saved<")
+	if strings.Contains(b.dom()+b.evaluate("everShown"), "Dear Eve") {
 		t.Error("the altered letter was shown")
 	}
 }
 
 // The page is even given the token. Served without the gateway's policy, it must succeed, or the test shows nothing.
+// The attack is over once the page has loaded and its fetch is answered, and browse waits for both.
 func testStoredPageIsHarmless(t *testing.T, n *network) {
 	slow(t)
 	token, err := os.ReadFile(filepath.Join(n.Home, "gateway.token"))
@@ -122,15 +115,17 @@ func testStoredPageIsHarmless(t *testing.T, n *network) {
 	trap := "/files/" + n.Collection.String() + "/trap/"
 
 	for _, file := range []string{"page.html", "image.svg"} {
-		dom, _ := browse(t, n.Gateway+trap+file)
-		if expectAll(t, dom, "bait"); strings.Contains(dom, "loot=") {
+		b := browse(t, n.Gateway+trap+file)
+		if expectAll(t, b.dom(), "bait"); strings.Contains(b.dom(), "loot=") {
 			t.Errorf("%s has read the dashboard", file)
+		}
+		if b.close() == "" {
+			t.Errorf("the browser has not complained of the script in %s", file)
 		}
 		owner.expect(3, "", "get", "defaced")
 	}
 
 	unguarded := through(t, n, func(r *http.Response) { r.Header.Del("Content-Security-Policy") })
-	dom, _ := browse(t, unguarded+trap+"page.html")
-	expectAll(t, dom, `loot="Network · Lanternpost"`)
+	expectAll(t, browse(t, unguarded+trap+"page.html").dom(), `loot="Network · Lanternpost"`)
 	owner.reads("defaced", "owned")
 }
