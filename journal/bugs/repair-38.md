@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** The holder notes on disk each copy that it could not read for an offer, or whose bytes are set aside. Once it can read one again, the wait for every member begins afresh. We did not stop the wait meanwhile, since one bad sector would then hold up every other copy.
 
-**Cost.** A release can come one wait later for each such recovery. Each stray costs a sweep one more look at the index.
+**Cost.** A release can come one wait later after such a recovery; see [store-31](store-31.md) for a sector that comes and goes. Each stray costs a sweep one more look at the index.
 
 **Test.** `TestAHolderWaitsAfreshWhenItsBytesComeBack` and `TestAnUnreadableCopyHoldsUpTheReleaseOfNoOther` in `internal/protocol/repair`.

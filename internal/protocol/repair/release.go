@@ -131,7 +131,7 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 		return nil // members who lose their copies lose their term too
 	}
 	if after.IsZero() || !prefix.Contains(after.Block) {
-		after, g.covering = before(prefix), route.Charter.Term
+		after, g.covering, g.unawaited = before(prefix), route.Charter.Term, true
 	}
 	entries, err := r.cfg.Store.Scan(prefix, after, wire.MaxHoldings+1) // one more shows whether a full page is the last
 	if err != nil {
@@ -142,7 +142,8 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 	if !last {
 		state.after = page[len(page)-1].Ref
 	}
-	if err := r.waitForRecovered(g, page); err != nil {
+	unread, err := r.waitForRecovered(g, page)
+	if err != nil {
 		return err
 	}
 
@@ -151,14 +152,14 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 	if !h.covered() {
 		g.covering = 0
 	}
-	if last {
-		g.covered = g.covering
+	if g.unawaited = g.unawaited && len(h.awaited) == 0; last {
+		g.covered, g.renewed = g.covering, g.renewed && !g.unawaited
 	}
 	if h.offer() && h.ripe {
 		h.survey()
 	}
 	safe := append(h.challenge(), h.turnedAway()...)
-	h.noteUnread(g)
+	safe = h.withoutUnread(safe, append(unread, h.noteUnread(g)...))
 	h.fetchAside()
 	defer rpc.Sleep(link, h.rest)
 	if last {

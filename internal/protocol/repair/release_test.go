@@ -942,6 +942,51 @@ func TestAnUnreadableCopyHoldsUpTheReleaseOfNoOther(t *testing.T) {
 	holder.wantProofs(1)
 }
 
+// One member takes no copy. A sector under another copy of the holder's fails for one sweep in every few.
+func TestASectorThatComesAndGoesHoldsUpTheReleaseOfNoOtherCopy(t *testing.T) {
+	w, old := newWorld(t)
+	holder, members, grace := old[0], w.rotate(), w.Genesis.Timing.Release.Std()
+	w.commit("atlas", 1, 5000, holder)
+	w.commit("letter", 1, 100, holder)
+	refuseOffers(members[:1])
+	for end, rounds := w.now.Add(10*grace), 0; w.now.Before(end); rounds++ {
+		holder.disk.FailReads(func(_ string, _ int64, n int) error {
+			if n >= 5000 && rounds%8 < 2 {
+				return syscall.EIO
+			}
+			return nil
+		})
+		w.now = w.now.Add(must(holder.Release(holder.link())))
+	}
+	holder.wantProofs(1)
+	holder.disk.FailReads(nil)
+	w.run(10*grace, release)
+	holder.wantProofs(0)
+}
+
+// Five liars give receipts. The holder's disk fails every read of its copy for the whole wait, and then gives in after a few more.
+func TestACopyThatIsReadOnlyToCheckReceiptsIsNotReleased(t *testing.T) {
+	for failures := range 8 {
+		w, old := newWorld(t)
+		holder, members, grace := old[0], w.rotate(), w.Genesis.Timing.Release.Std()
+		saved, honest := w.commit("atlas", 1, 5000, append(members[:5:5], holder)...), members[5:]
+		healing, left := false, failures
+		holder.disk.FailReads(func(_ string, _ int64, n int) error {
+			if n < 5000 || healing && left == 0 {
+				return nil
+			} else if healing {
+				left--
+			}
+			return syscall.EIO
+		})
+		w.run(5*grace, release)
+		healing = true
+		w.run(5*grace, release)
+		holder.wantProofs(0)
+		w.wantHeld(honest, saved)
+	}
+}
+
 // With the public timers, a liar takes no copy, and restarts so that the term changes after every few pages.
 func TestALiarWhoBringsAboutNewTermsCostsAHolderOnlyOneWait(t *testing.T) {
 	releaseWithinAnHourOfTheGrace(t, 2*wire.MaxHoldings+1, true)

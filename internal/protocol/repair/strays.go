@@ -80,6 +80,9 @@ type grace struct {
 	waits  waits         // for each member, which may outlast the one for the cohort
 	going  bool          // copies have gone since the wait ended
 
+	renewed   bool // the wait has begun again for a copy that could not be read, and no whole sweep has come after it
+	unawaited bool // no page of this sweep has waited for a member
+
 	// The term in which t members had every stray: in the last sweep, and in this one so far.
 	covered, covering proof.Term
 }

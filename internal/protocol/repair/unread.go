@@ -8,41 +8,60 @@ import (
 )
 
 // A wait is of no use to a copy that the holder cannot read meanwhile. To stop the wait would let one bad sector hold up
-// every other copy for ever. So the holder notes such a copy on disk, and the wait begins again if it can be read after all.
+// every other copy for ever. So the holder notes such a copy on disk, and keeps it until it can be read and has had a new wait.
+// A sector may come and go, so after one new wait the other copies get a sweep in which to go before there is another.
 
 func unreadNote(ref proof.Ref) string { return "repair/unread/" + ref.Hash.String() }
 
-// noteUnread notes the page's copies that could not be offered. If the disk takes no note, the wait begins again now.
-func (h *handoff) noteUnread(g *grace) {
+// noteUnread notes the page's copies that could not be offered, and returns them. If the disk takes no note, the wait begins again now.
+func (h *handoff) noteUnread(g *grace) (refs []proof.Ref) {
 	r := h.r
 	for _, e := range h.page {
 		aside, _ := r.cfg.Store.HasBytesAside(e.Ref)
-		unread := aside && !e.Held || slices.ContainsFunc(h.takers, func(t *taker) bool { return slices.Contains(t.unread, e.Ref) })
-		if unread && r.cfg.Store.SetNote(unreadNote(e.Ref), []byte{1}) != nil {
-			g.waitAfresh(r.cfg.Now(), r.genesis.Timing.Release.Std())
+		if aside && !e.Held || slices.ContainsFunc(h.takers, func(t *taker) bool { return slices.Contains(t.unread, e.Ref) }) {
+			if refs = append(refs, e.Ref); r.cfg.Store.SetNote(unreadNote(e.Ref), []byte{1}) != nil {
+				g.waitAfresh(r.cfg.Now(), r.genesis.Timing.Release.Std())
+			}
 		}
 	}
+	return refs
 }
 
 // waitForRecovered begins the wait again if a page has a copy that was noted as unread, and can now be read.
-func (r *Repairer) waitForRecovered(g *grace, page []store.Entry) error {
+// It returns the copies that stay noted.
+func (r *Repairer) waitForRecovered(g *grace, page []store.Entry) (noted []proof.Ref, err error) {
 	for _, e := range page {
 		if _, err := r.cfg.Store.Note(unreadNote(e.Ref)); gone(err) {
 			continue
 		} else if err != nil {
-			return err
+			return nil, err
 		}
-		aside, _ := r.cfg.Store.HasBytesAside(e.Ref)
-		if _, err := r.copyOf(e); err != nil || aside && !e.Held {
+		if g.renewed && g.tries > 0 || !r.canRead(e) {
+			noted = append(noted, e.Ref)
 			continue
 		}
 		g.waitAfresh(r.cfg.Now(), r.genesis.Timing.Release.Std())
+		g.renewed = true
 		if err := r.saveGraces(); err != nil {
-			return err
+			return nil, err
 		}
 		if err := r.cfg.Store.SetNote(unreadNote(e.Ref), nil); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return noted, nil
+}
+
+func (r *Repairer) canRead(e store.Entry) bool {
+	aside, _ := r.cfg.Store.HasBytesAside(e.Ref)
+	_, err := r.copyOf(e)
+	return err == nil && (!aside || e.Held)
+}
+
+// withoutUnread leaves out of safe the copies that have not had their wait, unless every member has had to answer for them.
+func (h *handoff) withoutUnread(safe, unread []proof.Ref) []proof.Ref {
+	if len(h.awaited) == len(h.route.Charter.Members) {
+		return safe
+	}
+	return slices.DeleteFunc(safe, func(ref proof.Ref) bool { return slices.Contains(unread, ref) })
 }
