@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** The note of the mark at which the store was first opened was taken for absent whenever it could not be read. It was then overwritten, or left behind.
 
-**Fix.** Only `ErrNotFound` means that there is no note. Until the note has been read, heartbeats carry the lowest mark and the store is not judged. A note that could not be written, as on a full disk, hid a backup in the same way, so each heartbeat writes it again until the store is judged. A store that grows and restarts between two heartbeats, just after such a fault, can still go unnoticed.
+**Fix.** Only `ErrNotFound` means that there is no note. Until the note has been read, heartbeats carry the lowest mark and the store is not judged. A note that could not be written, as on a full disk, hid a backup in the same way, so the store writes it before anything else; see [store-30](store-30.md).
 
 **Cost.** A peer that cannot read its index hands over no term until it can.
 

@@ -26,14 +26,27 @@ func markOf(s *store.Store) wire.StoreMark {
 // since makes up for nothing, however often it has been restarted. If it cannot tell, it returns the lowest mark and false.
 func openedAt(s *store.Store, started wire.StoreMark) (opened wire.StoreMark, known bool) {
 	note, err := s.Note(uncheckedNote)
-	if err != nil && !errors.Is(err, store.ErrNotFound) {
-		return wire.StoreMark{Store: started.Store}, false
-	}
-	if codec.Decode(note, &opened) == nil && opened.Store == started.Store {
+	if opened, known = notedMark(note, started.Store); known {
 		return opened, true
 	}
-	_ = s.SetNote(uncheckedNote, codec.Encode(&started)) // each heartbeat tries again
+	known = err == nil || errors.Is(err, store.ErrNotFound)
+	if !known || s.SetNote(uncheckedNote, codec.Encode(&started)) != nil {
+		// The store must not grow without the note, since it may be restarted at any moment.
+		s.SetNoteFirst(uncheckedNote, codec.Encode(&started), func(old []byte) bool {
+			_, noted := notedMark(old, started.Store)
+			return noted
+		})
+	}
+	if !known {
+		return wire.StoreMark{Store: started.Store}, false
+	}
 	return started, true
+}
+
+// notedMark returns the mark in a note, if it is that of the given store.
+func notedMark(note []byte, id proof.StoreID) (mark wire.StoreMark, ok bool) {
+	ok = codec.Decode(note, &mark) == nil && mark.Store == id
+	return mark, ok
 }
 
 // StoreChecked reports whether the stewards have said how far the store had got. Until
@@ -44,8 +57,6 @@ func (a *Agent) StoreChecked() bool { return a.storeChecked.Load() }
 func (a *Agent) mark() wire.StoreMark {
 	if !a.knowsOpened {
 		a.opened, a.knowsOpened = openedAt(a.Member.Store, a.started)
-	} else if !a.StoreChecked() {
-		_ = a.Member.Store.SetNote(uncheckedNote, codec.Encode(&a.opened)) // which writes only if the store has yet to take it
 	}
 	if !a.StoreChecked() {
 		return a.opened
@@ -159,6 +170,7 @@ func (a *Agent) judgeStore(reached uint64) error {
 			return err
 		}
 	}
+	s.CancelNoteFirst()
 	if _, err := s.Note(uncheckedNote); errors.Is(err, store.ErrNotFound) {
 		return nil
 	}

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"errors"
+	"fmt"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -150,6 +151,58 @@ func TestAFailedWriteDoesNotHideThatAStoreIsFromABackup(t *testing.T) {
 		lease := &wire.Lease{Peer: enrolledWith(opened.Store), Reached: opened.Mark + 500}
 		if s.say(time.Minute, lease, lease, lease, lease); !s.StoreChecked() || second.ID() == opened.Store {
 			t.Errorf("checked is %v, and disowned %v", s.StoreChecked(), second.ID() != opened.Store)
+		}
+	})
+}
+
+// The note can be neither read nor written at a start. The fault passes, and the store grows and restarts before any heartbeat.
+func TestAStoreFromABackupDoesNotGrowWithoutItsNote(t *testing.T) {
+	for name, fail := range map[string]func(*storetest.Disk){
+		"write": func(d *storetest.Disk) { d.FailWrites(syscall.ENOSPC) },
+		"read":  func(d *storetest.Disk) { d.FailIndexReads(func() error { return syscall.EIO }) },
+	} {
+		for _, forgotten := range []uint64{0, 500} {
+			t.Run(fmt.Sprint(name, forgotten), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					disk := storetest.NewDisk(proof.StoreID{1})
+					if err := disk.Open().Close(); err != nil {
+						t.Fatal(err)
+					}
+					first := disk.Open()
+					opened := markOf(first)
+					fail(disk)
+					openedAt(first, opened)
+					disk.FailWrites(nil)
+					disk.FailIndexReads(nil)
+					if err := errors.Join(first.SetNote("since", make([]byte, 1000)), first.Close()); err != nil {
+						t.Fatal(err)
+					}
+					second := disk.Open()
+					s, lease := newStageOn(t, second), &wire.Lease{Peer: enrolledWith(opened.Store), Reached: opened.Mark + forgotten}
+					if s.say(time.Minute, lease, lease, lease, lease); !s.StoreChecked() || (second.ID() != opened.Store) != (forgotten > 0) {
+						t.Errorf("after a failed %s, with %d bytes forgotten, checked is %v, and disowned %v", name, forgotten, s.StoreChecked(), second.ID() != opened.Store)
+					}
+				})
+			})
+		}
+	}
+}
+
+// A note that came after the stewards' judgement would make the next start look like one from a backup.
+func TestANoteThatCouldNotBeWrittenIsNotWrittenOnceTheStoreIsChecked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := storetest.NewDisk(proof.StoreID{1})
+		st := disk.Open()
+		opened := markOf(st)
+		disk.FailWrites(syscall.ENOSPC)
+		s, lease := newStageOn(t, st), &wire.Lease{Peer: enrolledWith(opened.Store), Reached: opened.Mark}
+		s.say(time.Minute, lease, lease, lease, lease)
+		disk.FailWrites(nil)
+		if err := st.SetNote("since", []byte{1}); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := st.Note(uncheckedNote); err == nil || !s.StoreChecked() {
+			t.Errorf("checked is %v; the note: %v", s.StoreChecked(), err)
 		}
 	})
 }

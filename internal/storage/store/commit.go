@@ -146,6 +146,9 @@ func (s *Store) commit(r record, body []byte, reserve int64) error {
 	if err := s.index.Err(); err != nil {
 		return err // r may rest on a wrong answer
 	}
+	if err := s.writeFirst(); err != nil {
+		return err
+	}
 	w := &s.writer
 	if err := s.checkRoom(int64(len(body)), reserve); err != nil {
 		return err

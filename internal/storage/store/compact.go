@@ -81,6 +81,9 @@ func (s *Store) plan() error {
 	if len(c.victims) == 0 {
 		return nil
 	}
+	if err := s.writeFirst(); err != nil { // a new segment moves the mark, as any record does
+		return err
+	}
 	if slices.Contains(c.victims, last) {
 		if err := s.roll(); err != nil {
 			return err

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
@@ -37,6 +38,42 @@ func (s *Store) SetNote(key string, value []byte) error {
 		}
 		return s.commit(&noteRecord{key, value}, nil, 0)
 	})
+}
+
+// A firstNote is one that the log must have before it takes any other record.
+type firstNote struct {
+	noteRecord
+	keep func(old []byte) bool
+}
+
+// SetNoteFirst is SetNote, put off until the store next has something to write. Nothing else is written until that has succeeded.
+// If keep accepts the value that the note has by then, it stays. There is one such note at a time.
+func (s *Store) SetNoteFirst(key string, value []byte, keep func(old []byte) bool) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.first = &firstNote{noteRecord{key, value}, keep}
+}
+
+// CancelNoteFirst undoes SetNoteFirst, unless the note has been written.
+func (s *Store) CancelNoteFirst() {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.first = nil
+}
+
+// writeFirst writes the note that must come first, if there is one.
+func (s *Store) writeFirst() (err error) {
+	n := s.first
+	if n == nil {
+		return nil
+	}
+	if s.first = nil; !n.keep(s.note(n.key).value) {
+		err = s.commit(&n.noteRecord, nil, 0)
+	}
+	if err = cmp.Or(err, s.index.Err()); err != nil {
+		s.first = n
+	}
+	return err
 }
 
 // A note is the index's copy of a noteRecord. A deleted one is kept, empty, for

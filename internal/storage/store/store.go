@@ -150,6 +150,7 @@ type Store struct {
 	maintenance maintenance // guarded by upkeep
 	rereading   rereading   // likewise, and outlasts a recovery
 	writer      writer      // guarded by writing
+	first       *firstNote  // likewise, and outlasts a recovery
 
 	// Guarded by mu.
 	down   error // why the store cannot be used, if it cannot
