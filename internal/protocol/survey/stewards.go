@@ -110,6 +110,11 @@ func (l *ledger) acknowledged() proof.Term {
 	return figure(l, func(r *wire.Ledger) proof.Term { return r.Status.Acknowledged })
 }
 
+// live returns how many peers the ledger takes for live.
+func (l *ledger) live() int {
+	return figure(l, func(r *wire.Ledger) int { return r.Status.Peers[record.Live] })
+}
+
 // Stewardship says whether the stewards can do their work.
 type Stewardship struct {
 	Council  int           `json:"stewards"`

@@ -199,19 +199,28 @@ func (w *world) deafen(n int) {
 	}
 }
 
+// silenceAll has the ledger take every peer for silent, as it does once a quorum of stewards hear none.
+func (w *world) silenceAll() { w.ledger.Status.Peers = [4]int{record.Silent: len(w.peers)} }
+
 func TestDiagnosisNamesTheCause(t *testing.T) {
 	closed := func() wire.Message { return new(wire.Head) }
 	for name, c := range map[string]struct {
 		cause func(*world)
 		want  error
 	}{
-		"nothing is wrong":             {func(w *world) { w.killPeers(2) }, nil},
-		"the leases have yet to end":   {func(w *world) { w.killStewards(4) }, nil},
-		"two stewards are dead":        {func(w *world) { w.killStewards(2); w.answer(7, closed) }, ErrStewards},
-		"all stewards are dead":        {func(w *world) { w.killStewards(4); w.answer(7, closed) }, ErrStewards},
-		"the ledger is stuck":          {func(w *world) { w.ledger.Stalled = time.Hour; w.answer(3, closed) }, ErrStewards},
-		"two stewards hear no peers":   {func(w *world) { w.deafen(2); w.answer(7, closed) }, ErrStewards},
-		"one is dead, and one is deaf": {func(w *world) { w.deafen(2); w.killStewards(1); w.answer(7, closed) }, ErrStewards},
+		"nothing is wrong":              {func(w *world) { w.killPeers(2) }, nil},
+		"the leases have yet to end":    {func(w *world) { w.killStewards(4) }, nil},
+		"two stewards are dead":         {func(w *world) { w.killStewards(2); w.answer(7, closed) }, ErrStewards},
+		"all stewards are dead":         {func(w *world) { w.killStewards(4); w.answer(7, closed) }, ErrStewards},
+		"the ledger is stuck":           {func(w *world) { w.ledger.Stalled = time.Hour; w.answer(3, closed) }, ErrStewards},
+		"two stewards hear no peers":    {func(w *world) { w.deafen(2); w.answer(7, closed) }, ErrStewards},
+		"one is dead, and one is deaf":  {func(w *world) { w.deafen(2); w.killStewards(1); w.answer(7, closed) }, ErrStewards},
+		"no steward hears any peer":     {func(w *world) { w.silenceAll(); w.answer(7, closed) }, ErrStewards},
+		"all the silent peers are dead": {func(w *world) { w.silenceAll(); w.killPeers(7) }, ErrCohort},
+		"one says that all are silent": {func(w *world) {
+			w.lies[w.Stewards[0].Key()] = func(wire.Message) wire.Message { return new(wire.Ledger) }
+			w.answer(7, closed)
+		}, ErrCohort},
 		"one steward hears no peers":   {func(w *world) { w.deafen(1); w.answer(3, closed) }, ErrCohort},
 		"the unheard peers are dead":   {func(w *world) { w.deafen(4); w.killPeers(4) }, ErrCohort},
 		"members and one steward died": {func(w *world) { w.killStewards(1); w.killPeers(3) }, ErrCohort},
