@@ -293,23 +293,38 @@ func TestStewardWithAFlippedBitSaysSoAndCatchesUp(t *testing.T) {
 	}
 }
 
+// The ledger stands still while the liar fills an honest steward's queue, so only the order in that queue counts, and no clock.
+// The liar and a later owner use an invitation that admits one collection, which shows who came first.
 func TestOneStewardCannotFillAnothersShareOfTheBlocks(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
 	liar, honest := n.stewards[0], n.stewards[1]
 	n.start(n.stewards...)
-	junk, from := &record.Observe{Heard: make([]proof.Key, record.MaxObserved)}, n.newNode(liar.identity)
-	var late record.Tx
-	for serial := range uint64(128) { // more than the honest steward may put in blocks in half a minute
-		tx := record.SignSerial(n.genesis.Network, liar.identity, 1000+serial, junk)
-		if _, err := call[*wire.Done](from, honest, &wire.Submit{Tx: *tx}); err == nil && serial < 80 {
-			late = *tx
-		}
-	}
+	n.stewards[2].stop()
+	n.stewards[3].stop()
 	token := record.Invite(n.genesis.Network, n.inviter, proof.NewSecret(), record.Offer{For: record.ForCollections, Uses: 1})
+	from := n.newNode(liar.identity)
+	register := func(owner proof.Secret) *wire.Submit {
+		return &wire.Submit{Tx: *record.Sign(n.genesis.Network, owner, &record.Register{Admission: token.Admit(owner.Key())})}
+	}
+	junk := &record.Observe{Heard: make([]proof.Key, record.MaxObserved)}
+	for serial := range uint64(128) { // twice what the queue holds
+		if serial == 32 { // more than the one bundle that can be under way
+			insist[*wire.Done](n, from, honest, register(liar.identity))
+		}
+		_, _ = call[*wire.Done](from, honest, &wire.Submit{Tx: *record.SignSerial(n.genesis.Network, liar.identity, 1000+serial, junk)})
+	}
 	owner := proof.NewSecret()
-	n.commit(honest, owner, &record.Register{Admission: token.Admit(owner.Key())})
-	if _, err := call[*wire.Done](from, n.stewards[2], &wire.Submit{Tx: late}); errors.Is(err, wire.ErrMissing) {
+	insist[*wire.Done](n, n.client, honest, register(owner))
+	n.launch(n.stewards[2:]...)
+	var registered []record.SignedCollection
+	n.eventually("a registration", func() error {
+		if registered = insist[*wire.Collections](n, n.client, honest, new(wire.ListCollections)).Collections; len(registered) == 0 {
+			return errors.New("there is none")
+		}
+		return nil
+	})
+	if registered[0].Owner != owner.Key() {
 		t.Error("the registration waited behind the liar's transactions")
 	}
 }
