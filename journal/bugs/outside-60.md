@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** Each steward has a ration of 17 MiB of such messages for a round, which is renewed after a minute too. One that goes over it is hung up on, so that it sends again whatever is still needed. The size of the log's file is checked every second.
 
-**Cost.** An honest steward sends a round's block again on each new connection. So if the block is large and the line breaks many times within one round and one minute, it too is hung up on until either has passed. In a test that took nine breaks with a block of 4 MB, and the ledger went on. A liar on a fast line can still keep three files of the log, each of what it can send in a second, on the others' disks.
+**Cost.** An honest steward on a line that kept breaking could use up its ration; see [stewards-52](stewards-52.md). A liar on a fast line can still keep three files of the log, each of what it can send in a second, on the others' disks.
 
 **Test.** `TestOneStewardCannotFillTheLogsOfTheOthers` and `TestARationIsRefusedOnlyAfterAWholeOneInOneRound` in `internal/steward/comet`.

@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** A steward checks at every start that its blocks and its log lead up to its last vote. If they do not, it renames the record of that vote to `orphan.json`, and sits the block out until it has signed something new. A start of all the stewards together still ends the wait, as before.
 
-**Cost.** A steward whose log is damaged in the middle of a block now waits as a restored one does; see [stewards-23](stewards-23.md). Damage that looks like a torn end of the log is not noticed.
+**Cost.** A steward whose log is damaged in the middle of a block now waits as a restored one does; see [stewards-23](stewards-23.md). For damage that looks like a torn end of the log, see [stewards-50](stewards-50.md).
 
 **Test.** `TestAStewardThatLostItsLockSitsOutHoweverOftenItStarts` in `internal/steward/comet`.

@@ -7,10 +7,12 @@ import (
 
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/p2p"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	"github.com/cometbft/cometbft/types"
 )
 
 // CometBFT logs each proposal, part of a block and vote before it looks at it, and the log is trimmed only
-// when a block is decided. So each steward has a ration of those for a round, which an honest one uses up only if its line keeps breaking.
+// when a block is decided. So each steward has a ration of those for a round, and what this one has already is neither logged nor counted.
 const (
 	// One round may bring a proposed block and then another that was decided, and each of them twice.
 	rationBytes = 4*maxBlockBytes + 1<<20
@@ -62,12 +64,25 @@ func (r *rations) take(from p2p.ID, bytes int, now time.Time, current func() rou
 
 // Receive hangs up on a steward that is over its ration. That makes it send again whatever is still needed.
 func (r *guardedReactor) Receive(e p2p.Envelope) {
+	if m, ok := e.Message.(*cmtcons.BlockPart); ok && !r.WaitSync() && r.hasPart(m) {
+		if sender, ok := e.Src.Get(types.PeerStateKey).(*consensus.PeerState); ok {
+			sender.SetHasProposalBlockPart(m.Height, m.Round, int(m.Part.Index))
+		}
+		return
+	}
 	logged := (e.ChannelID == consensus.DataChannel || e.ChannelID == consensus.VoteChannel) && !r.WaitSync()
 	if m, sized := e.Message.(interface{ Size() int }); logged && sized && !r.rations.take(e.Src.ID(), m.Size()+logEntryBytes, time.Now(), r.round) {
 		r.Switch.StopPeerForError(e.Src, errOverRation)
 		return
 	}
 	r.Reactor.Receive(e)
+}
+
+// hasPart reports whether CometBFT would pass over a part of a block, since it has one in that place.
+// An honest steward sends the round's whole block again on each new connection.
+func (r *guardedReactor) hasPart(m *cmtcons.BlockPart) bool {
+	rs := r.rounds.GetRoundState()
+	return m.Height == rs.Height && m.Round == rs.Round && m.Part.Index < rs.ProposalBlockParts.Total() && rs.ProposalBlockParts.GetPart(int(m.Part.Index)) != nil
 }
 
 func (r *guardedReactor) round() round {

@@ -254,7 +254,7 @@ func TestTheLedgerGoesOnWhenTwoStewardsAreRestoredAtOnce(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	time.Sleep(time.Second)
+	q.awaitIdle()
 	for _, seat := range []int{2, 3} {
 		q.engines[seat].Load().machine.(*mortal).doomed.Store(true)
 	}
@@ -323,7 +323,7 @@ func restoreWhileAnotherIsDead(t *testing.T) *quartet {
 			t.Fatal(err)
 		}
 	}
-	time.Sleep(time.Second)
+	q.awaitIdle()
 	q.stop[3]()
 	q.engines[2].Load().machine.(*mortal).doomed.Store(true)
 	if q.sync(0, 2*time.Second) == nil {
@@ -362,7 +362,7 @@ func tryToDecideTwice(t *testing.T, seen bool, vouched func() bool) {
 			t.Fatal(err)
 		}
 	}
-	time.Sleep(time.Second)
+	q.awaitIdle()
 	dir := func(seat int) string { return q.engines[seat].Load().Dir }
 	q.stop[0]()
 	q.stop[1]()
@@ -459,7 +459,7 @@ func loseTwoInARoundThatFails(t *testing.T, remains func(Config, *types.Vote) st
 			t.Fatal(err)
 		}
 	}
-	time.Sleep(time.Second)
+	q.awaitIdle()
 	rs := q.roundState(0)
 	proposer := q.net.Genesis.Stewards.Seat(proof.Key(rs.Validators.Proposer.PubKey.Bytes()))
 	lost, kept, next := []int{proposer, (proposer + 1) % 4}, (proposer+2)%4, rs.Height
@@ -520,7 +520,7 @@ func TestTheLedgerGoesOnAfterStewardsCouldNotWriteTheirLogs(t *testing.T) {
 	for seat := range q.engines {
 		must(q.sync(seat, time.Minute))
 	}
-	time.Sleep(time.Second)
+	q.awaitIdle()
 	q.mayHalt.Store(true)
 	logOf := func(seat int) string { return filepath.Join(q.engines[seat].Load().Dir, "data", "cs.wal", "wal") }
 	for seat := 1; seat < 4; seat++ {
@@ -554,8 +554,26 @@ func settle(t *testing.T) *quartet {
 			t.Fatal(err)
 		}
 	}
-	time.Sleep(time.Second)
+	q.awaitIdle()
 	return q
+}
+
+// awaitIdle waits for a second, and for as long after as a slow disk keeps any steward from waiting with the others for the next block.
+func (q *quartet) awaitIdle() {
+	q.Helper()
+	time.Sleep(time.Second)
+	for seat := range q.engines {
+		q.await(seat, func(*Engine) bool { return true })
+	}
+	q.await(0, func(e *Engine) bool {
+		next := e.Height() + 1
+		for seat := range q.engines {
+			if rs := q.roundState(seat); rs.Height != next || rs.Step != cstypes.RoundStepNewRound {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 // await waits until a steward's consensus runs, and then until it is done.
@@ -855,6 +873,42 @@ func TestARationIsRefusedOnlyAfterAWholeOneInOneRound(t *testing.T) {
 	take("a", 1, true)
 }
 
+// Two stewards are away, so a round with a large block stands still. One of the others sends it again and again, as it does whenever its line breaks.
+func TestAStewardOnALineThatKeepsBreakingStaysWithinItsRation(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	q := settle(t)
+	proposer, block := q.nextBlock()
+	from, to := (proposer+1)%4, (proposer+2)%4
+	q.stop[(proposer+3)%4]()
+	q.propose(proposer, to, block, append(padded(block), bytes.Repeat([]byte{15 << 3, 1}, maxBlockBytes/8)...), false)
+	sender, receiver := q.engines[from].Load(), q.engines[to].Load()
+	q.await(to, func(*Engine) bool {
+		parts := q.roundState(to).ProposalBlockParts
+		return parts != nil && parts.BitArray().IsFull()
+	})
+	reactor, _ := receiver.node.Switch().Reactor("CONSENSUS")
+	guard, id := reactor.(*guardedReactor), receiver.nodeID(sender.Identity.Key())
+	left := func() int {
+		guard.rations.mu.Lock()
+		defer guard.rations.mu.Unlock()
+		return guard.rations.of[id].left
+	}
+	before, parts := left(), q.roundState(to).ProposalBlockParts
+	// Each stands for a new connection, on which the sender has not yet heard which parts the receiver has.
+	for range 8 {
+		var peer p2p.Peer
+		q.await(to, func(*Engine) bool { peer = receiver.node.Switch().Peers().Get(id); return peer != nil })
+		for i := range int(parts.Total()) {
+			part, _ := parts.GetPart(i).ToProto()
+			guard.Receive(p2p.Envelope{Src: peer, ChannelID: consensus.DataChannel, Message: &cmtcons.BlockPart{Height: block.Header.Height, Part: *part}})
+		}
+	}
+	if spent := before - left(); spent >= maxBlockBytes/4 {
+		t.Errorf("sending the block again has cost %d KiB of the ration", spent>>10)
+	}
+}
+
 // nextBlock stops the steward whose turn it is to propose, and returns its seat and a block that it could have made.
 func (q *quartet) nextBlock() (int, *cmtproto.Block) {
 	proposer := q.roundState(0).Validators.Proposer
@@ -1007,6 +1061,101 @@ func TestATornEndCostsNoLockThoughAnOldPartOfTheLogIsDamaged(t *testing.T) {
 	q.stop[seat]()
 	if whole, err := logLeadsTo(log, &record.LastSignState); !whole {
 		t.Errorf("it has gone on with a log that lacks its lock (%v)", err)
+	}
+}
+
+// A steward has precommitted to a block. Its log then ends early, or seems to.
+func TestALogThatEndsBeforeALockIsNotTakenForATornOne(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	q := settle(t)
+	proposer, block := q.nextBlock()
+	seat, other := (proposer+1)%4, (proposer+2)%4
+	q.stop[(proposer+3)%4]()
+	q.engines[other].Load().machine.(*mortal).doomed.Store(true)
+	encoded, _ := block.Marshal()
+	q.propose(proposer, seat, block, encoded, true)
+	q.propose(proposer, other, block, encoded, true)
+	c := q.engines[seat].Load().Config
+	q.await(seat, func(*Engine) bool {
+		return q.roundState(seat).Votes.Precommits(0).GetByAddress(publicKey(c.Identity.Key()).Address()) != nil
+	})
+	q.stop[seat]()
+	record, err := loadSigner(c)
+	if err != nil {
+		t.Fatal(err)
+	}
+	file, err := os.ReadFile(c.settings().Consensus.WalFile())
+	if err != nil {
+		t.Fatal(err)
+	}
+	prevote, precommit := ownVoteAt(t, file, block.Header.Height, cmtproto.PrevoteType), ownVoteAt(t, file, block.Header.Height, cmtproto.PrecommitType)
+	overlong := slices.Clone(file)
+	overlong[prevote+5] ^= 1 // in its length, which then reaches beyond the end
+	for name, c := range map[string]struct {
+		file  []byte
+		whole bool
+	}{
+		"it ends before the prevote":             {file[:prevote], false},
+		"it ends within the prevote":             {file[:prevote+20], false},
+		"the prevote's length is damaged":        {overlong, false},
+		"the power failed before the precommit":  {file[:precommit], true},
+		"the power failed within the precommit":  {file[:precommit+20], true},
+		"the power failed after it, in the next": {append(slices.Clone(file), file[:10]...), true},
+	} {
+		log := filepath.Join(t.TempDir(), "wal")
+		if err := os.WriteFile(log, c.file, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if whole, err := logLeadsTo(log, &record.LastSignState); err != nil || whole != c.whole {
+			t.Errorf("%s: that the log has the lock is %v (%v)", name, whole, err)
+		}
+	}
+}
+
+// ownVoteAt returns where a steward's first vote of a kind on a block is in its log.
+func ownVoteAt(t *testing.T, file []byte, height int64, kind cmtproto.SignedMsgType) int {
+	for rest := bytes.NewReader(file); ; {
+		at := len(file) - rest.Len()
+		m, err := consensus.NewWALDecoder(rest).Decode()
+		if err != nil {
+			t.Fatal(err)
+		}
+		encoded, _ := consensus.WALToProto(m.Msg)
+		if logged := encoded.GetMsgInfo(); logged != nil && logged.PeerID == "" {
+			if vote := logged.Msg.GetVote().GetVote(); vote.GetHeight() == height && vote.GetType() == kind {
+				return at
+			}
+		}
+	}
+}
+
+// The log is rotated in the middle of block 1, and the steward restarts before it has logged a whole message more.
+func TestALogThatIsRotatedInTheFirstBlockIsReplayed(t *testing.T) {
+	lock := types.EventDataRoundState{Height: 1, Step: "what led to a lock"}
+	for _, newest := range [][]byte{nil, {1, 2, 3}} {
+		var older bytes.Buffer
+		path := filepath.Join(t.TempDir(), "wal")
+		err := errors.Join(writeMessage(&older, consensus.EndHeightMessage{}), writeMessage(&older, lock))
+		if err = errors.Join(err, os.WriteFile(path+".000", older.Bytes(), 0o600), os.WriteFile(path, newest, 0o600), beginLog(path, 0)); err != nil {
+			t.Fatal(err)
+		}
+		log, err := consensus.NewWAL(path)
+		if err == nil {
+			err = log.Start()
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { log.Stop(); log.Wait() })
+		rest, found, err := log.SearchForEndHeight(0, &consensus.WALSearchOptions{IgnoreDataCorruptionErrors: true})
+		if !found {
+			t.Fatal("the block's beginning is not found:", err)
+		}
+		if m, err := consensus.NewWALDecoder(rest).Decode(); err != nil || m.Msg != lock {
+			t.Errorf("with %d bytes in the newest file, the replay begins with %v (%v)", len(newest), m, err)
+		}
+		rest.Close()
 	}
 }
 

@@ -54,6 +54,11 @@ func (s *signer) SignProposal(chain string, p *cmtproto.Proposal) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if mayFollowLock(p.Round, proposalStep) {
+		if err := logIntent(s.rounds, types.ProposalSignBytes(chain, p)); err != nil {
+			return err
+		}
+	}
 	return s.FilePV.SignProposal(chain, p)
 }
 
@@ -68,7 +73,17 @@ func (s *signer) SignVote(chain string, v *cmtproto.Vote) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if mayFollowLock(v.Round, stepOf(v.Type)) {
+		if err := logIntent(s.rounds, types.VoteSignBytes(chain, v)); err != nil {
+			return err
+		}
+	}
 	return s.FilePV.SignVote(chain, v)
+}
+
+// mayFollowLock reports whether a steward that signs at a step can have a lock on that block.
+func mayFollowLock(round int32, step int8) bool {
+	return round > 0 || step >= stepOf(cmtproto.PrecommitType)
 }
 
 const signedFile, orphanFile = "signed.json", "orphan.json"
@@ -85,7 +100,7 @@ func (d *disk) checkLock(c Config) (lost bool, err error) {
 		return true, nil
 	}
 	if last.Height == next {
-		if last.Round == 0 && last.Step < stepOf(cmtproto.PrecommitType) { // too early for a lock
+		if !mayFollowLock(last.Round, last.Step) {
 			return false, nil
 		}
 		if whole, err := logLeadsTo(c.settings().Consensus.WalFile(), last); whole || err != nil {

@@ -3,6 +3,7 @@ package comet
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/libs/autofile"
 	"github.com/cometbft/cometbft/privval"
+	"github.com/cometbft/cometbft/types"
 )
 
 // logLeadsTo reports whether CometBFT, replaying its log, would get as far as a signature, and so have its lock again.
@@ -36,9 +38,10 @@ func logLeadsTo(path string, last *privval.FilePVLastSignState) (whole bool, err
 	for messages := consensus.NewWALDecoder(rest); ; {
 		m, err := messages.Decode()
 		if err != nil {
-			// All that leads to a signature is synced before it is made, so a torn end is no loss.
-			_, err = rest.Read(make([]byte, 1))
-			return errors.Is(err, io.EOF), nil
+			return false, nil // even if it looks like a torn end, since the intent was synced
+		}
+		if m.Msg == intentToSign(last.SignBytes) {
+			return true, nil
 		}
 		if encoded, err := consensus.WALToProto(m.Msg); err == nil {
 			logged := encoded.GetMsgInfo()
@@ -47,6 +50,37 @@ func logLeadsTo(path string, last *privval.FilePVLastSignState) (whole bool, err
 			}
 		}
 	}
+}
+
+// intentToSign is a message that CometBFT's replay passes over. A vote reaches the log only after its record,
+// so without this a log that has lost its end could not be told from one that a power cut has ended between the two.
+func intentToSign(signBytes []byte) consensus.WALMessage {
+	return types.EventDataRoundState{Step: fmt.Sprintf("signing %x", sha256.Sum256(signBytes))}
+}
+
+// logIntent durably logs that something is about to be signed.
+func logIntent(rounds *consensus.State, signBytes []byte) error {
+	files := logOf(rounds)
+	if files == nil {
+		return errors.New("the log is not open")
+	}
+	if err := writeMessage(files, intentToSign(signBytes)); err != nil {
+		return err
+	}
+	return files.FlushAndSync()
+}
+
+func writeMessage(w io.Writer, m consensus.WALMessage) error {
+	return consensus.NewWALEncoder(w).Encode(&consensus.TimedWALMessage{Time: time.Now(), Msg: m})
+}
+
+// logOf returns CometBFT's log, or nil until that has been opened. No method of its own does.
+func logOf(rounds *consensus.State) *autofile.Group {
+	field := reflect.ValueOf(rounds).Elem().FieldByName("wal")
+	if log, ok := reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Interface().(*consensus.BaseWAL); ok {
+		return log.Group()
+	}
+	return nil
 }
 
 // beginLog starts the log afresh after a block, unless it has the end of that block. CometBFT replays only
@@ -60,15 +94,27 @@ func beginLog(path string, after int64) error {
 	rest, found, err := log.SearchForEndHeight(after, &consensus.WALSearchOptions{IgnoreDataCorruptionErrors: true})
 	if found {
 		defer rest.Close()
-		return cutTornEnd(path, rest)
+		if err := cutTornEnd(path, rest); err != nil {
+			return err
+		}
+		if info, err := os.Stat(path); err != nil || info.Size() > 0 {
+			return err
+		}
+		// CometBFT would begin an empty file with the end of block 0, and so hide all of block 1 that is in older files.
+		return replaceLogFile(path, types.EventDataRoundState{Step: "continued"})
 	} else if err != nil {
 		return err
 	}
-	var end bytes.Buffer
-	if err := consensus.NewWALEncoder(&end).Encode(&consensus.TimedWALMessage{Time: time.Now(), Msg: consensus.EndHeightMessage{Height: after}}); err != nil {
+	return replaceLogFile(path, consensus.EndHeightMessage{Height: after})
+}
+
+// replaceLogFile leaves one message in a file of the log. CometBFT syncs it before it signs anything.
+func replaceLogFile(path string, m consensus.WALMessage) error {
+	var file bytes.Buffer
+	if err := writeMessage(&file, m); err != nil {
 		return err
 	}
-	return os.WriteFile(path, end.Bytes(), 0o600) // CometBFT syncs it before it signs anything
+	return os.WriteFile(path, file.Bytes(), 0o600)
 }
 
 // cutTornEnd shortens the log's newest file to the last whole message of rest, which reads to the log's end.
@@ -113,11 +159,9 @@ const (
 )
 
 // adoptLog takes over the checks on the size of the log, if that has been opened. CometBFT makes them on a
-// goroutine that panics at any error of the disk, and has neither a setting for that nor a method that returns the log.
+// goroutine that panics at any error of the disk, and has no setting for that.
 func (h *halter) adoptLog(rounds *consensus.State) {
-	field := reflect.ValueOf(rounds).Elem().FieldByName("wal")
-	if log, ok := reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Interface().(*consensus.BaseWAL); ok {
-		files := log.Group()
+	if files := logOf(rounds); files != nil {
 		autofile.GroupHeadSizeLimit(0)(files)
 		autofile.GroupTotalSizeLimit(0)(files)
 		files.HeadSizeLimit() // takes the lock under which CometBFT reads them
