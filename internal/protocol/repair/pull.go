@@ -84,6 +84,7 @@ type request struct {
 
 // Pull starts a pull for a handover. Writes may be waiting, so it is not paced unless relaxed.
 func (r *Repairer) Pull(link rpc.Link, prefix proof.Prefix) *Pull {
+	r.noteSeats()
 	p := r.newPull(link, prefix)
 	p.handover, p.relaxed = true, false
 	return p

@@ -61,6 +61,7 @@ func (r *Repairer) Release(link rpc.Link) (time.Duration, error) {
 		state.graces.keepAll(r.cfg.Now(), r.genesis.Timing.Release.Std())
 		return 0, fmt.Errorf("offer %.12s: %w", block, err)
 	}
+	state.graces.forgetSeated(r.takeSeated()) // the search may have taken long
 	return 0, errors.Join(r.releasePage(rpc.Bound(link), route), r.saveGraces())
 }
 
@@ -80,6 +81,14 @@ func (r *Repairer) discountStandstill() (ended func()) {
 
 // longestRound is far more than a page takes on a slow line. A round that takes longer has stood still.
 const longestRound = time.Hour
+
+// noteSeats has the grace begin again for the peer's present seats, however soon it loses them.
+// A seat is noted when copies may start to come there, which is before its handover has ended.
+func (r *Repairer) noteSeats() {
+	for _, route := range r.cfg.Seats.Routes() {
+		r.seated.Put(route.Charter.Prefix, route)
+	}
+}
 
 // takeSeated returns the seats that the peer has had since the last round, which may have come and gone while that ran.
 func (r *Repairer) takeSeated() []*wire.Route {

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"slices"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -1047,6 +1048,45 @@ func TestASeatThatComesAndGoesBetweenTwoRoundsStartsTheWaitAgain(t *testing.T) {
 	}
 	w.run(2*grace, release)
 	w.wantHeld(honest, saved)
+}
+
+// The same, but nothing wakes the holder while it has the seat, since its handover never ends. It is offered the copy there.
+// That happens while it rests, or while a round is looking for the cohort.
+func TestACopyThatCameInABriefSeatGetsAWholeWait(t *testing.T) {
+	for _, inRound := range []bool{false, true} {
+		w, old := newWorld(t)
+		holder, members, grace := old[0], w.rotate(), w.Genesis.Timing.Release.Std()
+		liars, honest := members[:5:5], members[5:]
+		w.commit("goes", 1, 100, append(liars, holder)...)
+		w.commit("stays", 1, 100, holder)
+		saved := w.commit("atlas", 1, 100, liars...)
+		refuseOffers(members)
+		w.run((maxPatience+1)*grace, release)
+		holder.wantProofs(1)
+
+		sit, locate := sync.OnceFunc(func() {
+			w.rotate(append(liars, holder)...)
+			holder.Handle(old[1].id, &wire.Offer{Copies: []wire.Copy{{Proof: *saved.proof, Bytes: saved.bytes}}})
+			w.wantHeld(old[:1], saved)
+			w.rotate(members...)
+			holder.Wake()
+		}), holder.cfg.Locate
+		holder.cfg.Locate = func(link rpc.Link, block proof.BlockID) (*wire.Route, error) {
+			sit()
+			return locate(link, block)
+		}
+		if !inRound {
+			sit()
+		}
+		w.run(grace/2, release)
+		for _, p := range honest {
+			p.lie = nil
+		}
+		w.run(2*grace, release)
+		if honest[0].holds(saved) == 0 {
+			t.Errorf("in a round: %v; the honest members never got the copy", inRound)
+		}
+	}
 }
 
 // Five liars give receipts. Before its wait begins, the holder stands still for longer than that lasts, and the two honest members are away just as it goes on.

@@ -31,9 +31,7 @@ func (a *alarm) ring() {
 
 // Wake says that the peer's seats have changed.
 func (r *Repairer) Wake() {
-	for _, route := range r.cfg.Seats.Routes() {
-		r.seated.Put(route.Charter.Prefix, route)
-	}
+	r.noteSeats()
 	r.fetchAlarm.ring()
 	r.reconcileAlarm.ring()
 	r.releaseAlarm.ring()

@@ -207,6 +207,7 @@ func (r *Repairer) custodyGiven(h wire.Holding, e store.Entry) wire.Custody {
 }
 
 func (r *Repairer) serveOffer(from proof.Key, m *wire.Offer) (*wire.Done, error) {
+	r.noteSeats()
 	err := r.takeOffer(from, m)
 	return &wire.Done{}, cmp.Or(r.cfg.Store.Sync(), err)
 }
