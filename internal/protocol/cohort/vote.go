@@ -190,7 +190,7 @@ func (m *Member) reserve(r *proof.Reservation, since proof.Revision) (wire.Messa
 	if err := m.hold(r, block); err != nil {
 		return nil, err
 	}
-	promise, err := m.promise(top, r.Nonce)
+	promise, err := m.steadyPromise(top, r)
 	if err == nil && !since.IsZero() {
 		promise.HasWrite, err = m.hasWrite(block, r.Nonce, since)
 		if m.Store.HasLostSince(block, since) { // the writer goes by what members lack up there
@@ -225,13 +225,35 @@ func (m *Member) hasWrite(block proof.BlockID, write proof.WriteID, since proof.
 	return m.Store.Pruned(proof.Ref{Block: block, Revision: since})
 }
 
+// promiseTries is far more often than an honest block gets a new proof while one promise is being read.
+const promiseTries = 4
+
+// steadyPromise reads a promise again if the block has got a newer proof meanwhile.
+// Proofs do not wait for the block's lock, and that one would be shown neither as pending nor as proven.
+func (m *Member) steadyPromise(top store.Top, r *proof.Reservation) (*wire.Promise, error) {
+	for range promiseTries {
+		promise, err := m.promise(top, r.Nonce)
+		if err != nil {
+			return nil, err
+		}
+		shown := top.Newest.Ref
+		switch top, err = m.Store.Top(r.Block()); {
+		case err != nil:
+			return nil, err
+		case !top.Lost.IsZero():
+			return nil, store.ErrLost
+		case top.Newest.Ref == shown:
+			return promise, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: the block keeps changing", wire.ErrBusy)
+}
+
+// promise reads the older proofs last, so that it misses no rival that is proven meanwhile.
 func (m *Member) promise(top store.Top, write proof.WriteID) (promise *wire.Promise, err error) {
 	promise = new(wire.Promise)
 	if !top.Newest.IsZero() {
 		promise.Newest, err = m.Store.Proof(top.Newest.Ref)
-	}
-	if promise.Newest != nil && promise.Newest.Proposal.ID == write && err == nil {
-		promise.Earlier, err = m.beforeCopies(&promise.Newest.Proposal)
 	}
 	if !top.Pending.IsZero() && err == nil {
 		if promise.Pending, err = m.Store.Proposal(top.Pending); err == nil {
@@ -247,6 +269,9 @@ func (m *Member) promise(top store.Top, write proof.WriteID) (promise *wire.Prom
 	}
 	if shown != nil && shown.ID == write && err == nil {
 		promise.Rival, err = m.rivalOf(shown)
+	}
+	if promise.Newest != nil && promise.Newest.Proposal.ID == write && err == nil {
+		promise.Earlier, err = m.beforeCopies(&promise.Newest.Proposal)
 	}
 	return promise, err
 }

@@ -824,3 +824,42 @@ func TestAWritersCopyCannotHideARivalThatMembersHaveForgotten(t *testing.T) {
 		}
 	}
 }
+
+// proveWhilePromising gives seat 2 a proof while it reads its highest pending proposal for a promise. Seats 3 and 4 are far away.
+func (c *liveCohort) proveWhilePromising(p *proof.Proposal) {
+	m, read := c.members[2], c.members[2].Bytes
+	m.Bytes = func(ref proof.Ref) ([]byte, error) {
+		_, _ = m.Accept(c.Prove(p), nil)
+		return read(ref)
+	}
+	c.trips[3], c.trips[4] = 30*time.Millisecond, 30*time.Millisecond
+	c.hideFromWriter()
+}
+
+// The write loses the race to a second edition, for which two liars and three honest members vote. A writer leaves a copy of the write
+// pending above that, and perhaps saves one between. The liars publish the second edition just as the nearest of the three is promising.
+func TestAPromiseDoesNotMissARivalThatIsProvenMeanwhile(t *testing.T) {
+	for _, between := range []bool{false, true} {
+		c := newLiveCohort(t)
+		first := c.save(t, "atlas", []byte("first edition"))
+		w := c.write("atlas", []byte("first edition, corrected"))
+		w.Change.Conditional, w.Change.Parent = true, first.Revision()
+		c.afterVotesAreLost(0, func(ours *proof.Proposal) {
+			second, saved, pending := c.Propose("atlas", ours.Revision.Seq+1, nil), *ours, *ours
+			saved.Revision.Seq, pending.Revision.Seq = ours.Revision.Seq+2, ours.Revision.Seq+3
+			saved.Sign(c.net.Owner)
+			pending.Sign(c.net.Owner)
+			c.plant(t, &wire.Propose{Proposal: *second}, 2, 3, 4)
+			for _, m := range c.members {
+				if between {
+					m.Handle(proof.Key{}, &wire.Publish{Copy: wire.Copy{Proof: *c.Prove(&saved), Bytes: w.Bytes}})
+				}
+				m.Handle(proof.Key{}, &wire.Propose{Proposal: pending, Bytes: w.Bytes})
+			}
+			c.proveWhilePromising(second)
+		})
+		if saved, err := c.client().Write(c.link(), w); !errors.Is(err, quorum.ErrUnknown) {
+			t.Errorf("with a copy between: %v; the write was saved as %v, over the second edition; %v", between, saved.Revision(), err)
+		}
+	}
+}
