@@ -253,13 +253,13 @@ func (r *Repairer) drop(link rpc.Link, route *wire.Route, refs []proof.Ref, page
 			return !seated
 		}
 		err := r.custody.drop(unseated, func() error {
-			// A proof, bytes or a stamp may have come since the members were asked.
-			if e, err := r.cfg.Store.Entry(ref); e != vouched[ref] || err != nil && !gone(err) {
-				return err
-			}
 			e, proven := vouched[ref]
 			if aside, err := r.cfg.Store.HasBytesAside(ref); err != nil || aside && proven && !e.Held {
 				return err // no receipt has covered them
+			}
+			// A proof, bytes or a stamp may have come since the members were asked. This is looked at last, since upkeep may take back what was aside.
+			if e, err := r.cfg.Store.Entry(ref); e != vouched[ref] || err != nil && !gone(err) {
+				return err
 			}
 			return cmp.Or(r.dropLateRecord(ref), r.cfg.Store.SetNote(unreadNote(ref), nil), r.cfg.Store.Remove(ref))
 		})
