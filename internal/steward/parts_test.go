@@ -182,3 +182,30 @@ func TestAnEpochThatNobodyCanSignDoesNotStopThePruning(t *testing.T) {
 type deadLine struct{}
 
 func (deadLine) Go(proof.Contact, wire.Message, time.Duration, func(wire.Message, error)) {}
+
+// Consensus starts again from a checkpoint after a request has been let in, and before the ledger is read for it.
+func TestARequestThatARestoreOvertakesIsNotAnsweredFromTheOldLedger(t *testing.T) {
+	net := prooftest.New(3, 4)
+	c := Config{Dir: t.TempDir(), Genesis: net.Genesis, ConsensusListen: "127.0.0.1:0"}
+	c.fillDefaults()
+	s, err := open(t.Context(), c, net.Stewards[0], nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.endorser.close()
+	for _, catchesUp := range []bool{false, true} {
+		s.peerServer.Read = func(f func(*ledger.State)) {
+			if err := (machine{s}).Restore(nil); err != nil {
+				t.Error(err)
+			}
+			s.read(f)
+			s.replica.caughtUp.Store(catchesUp)
+		}
+		for _, request := range []wire.Message{new(wire.AskLedger), new(wire.ListPeers), new(wire.ListFiled), new(wire.FetchCollection)} {
+			s.replica.caughtUp.Store(true)
+			if reply, err := s.answer(proof.Key{}, request); !errors.Is(err, wire.ErrBusy) {
+				t.Errorf("%T is answered with %T (%v)", request, reply, err)
+			}
+		}
+	}
+}

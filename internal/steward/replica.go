@@ -21,6 +21,7 @@ type replica struct {
 	// caughtUp is set once a block agreed after the start has been applied.
 	// Until then the state may be any age.
 	caughtUp atomic.Bool
+	restores atomic.Uint64 // how often the state has been replaced
 	changed  signal
 
 	mu        sync.RWMutex
@@ -54,6 +55,7 @@ func (m machine) Restore(snapshot []byte) (err error) {
 	r := &m.replica
 	r.mu.Lock()
 	r.caughtUp.Store(false)
+	r.restores.Add(1)
 	r.state = state
 	m.peerServer.CouncilMayHaveChanged() // in the blocks that it skips
 	r.mu.Unlock()

@@ -12,6 +12,7 @@ import (
 	"lanternpost.org/lanternpost/internal/protocol/stewardship"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -48,9 +49,19 @@ func (s *steward) answer(from proof.Key, request wire.Message) (wire.Message, er
 	case *wire.AskLedger:
 		s.compare(m.Equivocation)
 	}
+	restores := s.replica.restores.Load()
 	if !s.replica.caughtUp.Load() {
 		return nil, stewardship.ErrCatchingUp
 	}
+	reply, err := s.answerFromLedger(from, request)
+	taken := err == nil && rpc.Is[*wire.Submit](request)
+	if s.replica.restores.Load() != restores && !taken { // so the answer may be from a ledger of any age
+		return nil, stewardship.ErrCatchingUp
+	}
+	return reply, err
+}
+
+func (s *steward) answerFromLedger(from proof.Key, request wire.Message) (wire.Message, error) {
 	switch m := request.(type) {
 	case *wire.Heartbeat:
 		s.metrics.heartbeats.Inc()
