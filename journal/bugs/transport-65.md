@@ -1,15 +1,13 @@
-# transport-65: A crowd's slowest reads now and then wait too long for one cache
+# transport-65: A crowd's slowest reads now and then waited too long for one cache
 
-Status: open. We traced it, and have tried no fix.
+Status: fixed.
 
 **How it showed.** `TestACrowdOfAnySizeIsServedQuicklyWhileItsBlockIsRewritten` failed one run of 160, with a p99 of 430 ms against 400. Its crowd of the cohort's own size, run alone, went over in 4 runs of 1,839.
 
-**Cause.** In every slow read that we traced, one cache took 300 to 360 ms, probably while it waited for its own piece. Other slow pieces had meanwhile stretched the reader's wait before a hedge to about 300 ms.
+**Cause.** When the lines grow, several caches are new at once, and each fetches its piece only when a reader asks. One whose parent is dead takes 350 ms. The reader should hedge after 140 ms, but it added the members' queues to that wait, which a hedge to another cache does not meet. It also took the other new caches' waits for a sign that its own line was slow, and so waited 300 ms.
 
-**Fix.** None yet. It would change how every reader hedges.
+**Fix.** The wait for a cache leaves out the members' queues, and grows no more once most of the pieces have come, since those have measured the reader's line. The waits for other sources are as they were.
 
-**Cost.** None.
+**Cost.** That crowd sends 0.6% more requests. A new reader on a line of a few Mbit/s hedges its first read of a hot block sooner, within its budget: in a scripted fetch it sent 15 requests in place of 8, and finished no later.
 
-**Test.** `TestEveryCrowdIsServedQuicklyThoughACacheWaitsForItsPiece` in `internal/peer/hot` is marked, and mostly passes. The test that first showed it is not marked.
-
-**Meanwhile.** When a crowd reads a large block that is being rewritten, one read in a hundred can take a little over 0.4 s; the answers are right, so allow for the wait.
+**Test.** `TestCachesThatWaitedForTheirPiecesDoNotPutOffTheHedgeOfAnother` in `internal/protocol/fetch` plays a traced read, and `TestEveryCrowdIsServedQuicklyThoughACacheWaitsForItsPiece` in `internal/peer/hot` plays thirty crowds.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -51,12 +50,9 @@ func TestACrowdOfAnySizeIsServedQuicklyWhileItsBlockIsRewritten(t *testing.T) {
 	}
 }
 
-// About one such crowd in 450 is served too slowly, so this shows its bug only now and then.
+// Only a few such crowds meet several new caches at once, one of them with a dead parent.
 func TestEveryCrowdIsServedQuicklyThoughACacheWaitsForItsPiece(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "transport-65") {
-		return
-	}
 	for range 30 {
 		inTown(t, village, func(w *town) {
 			w.spoil(time.Second)

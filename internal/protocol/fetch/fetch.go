@@ -4,7 +4,7 @@
 // once. If it is late, it is asked of another as well, which is a hedge and comes out of the caller's budget.
 // Only a source that is keeping up gets a hedge. So when all are late through a cause that they share, such
 // as the caller's own line, nothing is added to it. What is late follows from what the caller's table of peers
-// has measured. A request is never given up here: the transport ends it once its bytes have stopped moving.
+// has measured. Only a request to a cache is ever given up here. The transport ends any other once its bytes have stopped moving.
 //
 // A Fetch does no I/O but through its link. Its user calls Pursue, waits for an answer or for the
 // time that Pursue named, gives any answer to Take, and repeats. Run is that loop.
@@ -86,12 +86,15 @@ type Fetch struct {
 	link    rpc.Link
 	peers   *flow.Peers
 	job     Job
+	parts   int
 	missing []int // the parts, in the order to ask for them
 	sources []*source
 	asks    []ask         // unanswered, oldest first
 	written []ask         // unanswered, and written off
 	spoiled []int         // a part for each time that a cache has sent wrong bytes
-	backlog time.Duration // the median of the sources', which a hedge would meet too
+	backlog time.Duration // the median of the sources', which a hedge would meet too unless it goes to a cache
+	// transfer is how long a piece was expected to take beyond its round trip when most of the parts had come, and zero until then.
+	transfer time.Duration
 	// cachesSilent says that a cache has been given up before any has delivered. Then all may be dead, and each would be
 	// waited for in turn, so the other sources come first. That ends when a cache delivers or one of those others refuses.
 	cachesSilent bool
@@ -119,7 +122,7 @@ type ask struct {
 
 // New returns a fetch of some parts of a job, with no sources yet.
 func New(link rpc.Link, peers *flow.Peers, job Job, parts ...int) *Fetch {
-	return &Fetch{link: link, peers: peers, job: job, missing: parts}
+	return &Fetch{link: link, peers: peers, job: job, parts: len(parts), missing: parts}
 }
 
 // Add adds a source, or more parts of one that is known. Among equals, earlier ones are preferred.
@@ -199,6 +202,7 @@ func (f *Fetch) Pursue() (wake time.Time) {
 			wake = Sooner(wake, t)
 		}
 	}
+	f.giveUpOnCaches(now)
 	for _, part := range f.missing {
 		if !f.isAsked(part) {
 			wakeAt(f.ask(part, now))
@@ -213,7 +217,38 @@ func (f *Fetch) Pursue() (wake time.Time) {
 			wakeAt(now.Add(callTimeout))
 		}
 	}
+	for _, a := range f.asks {
+		wakeAt(f.giveUpAt(a))
+	}
 	return wake
+}
+
+// giveUpAt returns when a request is to be given up although its bytes still move, or zero if never. Caches that trickle can be many,
+// and would use up the budget for hedges. But until some part has come, the fault may be in the caller's own line.
+func (f *Fetch) giveUpAt(a ask) time.Time {
+	if a.to.Only == 0 || len(f.missing) == f.parts || !slices.Contains(f.missing, a.part) {
+		return time.Time{}
+	}
+	return a.at.Add(cachePatience * f.peers.HedgeAfter(a.bytes, a.to.Trip))
+}
+
+func (f *Fetch) giveUpOnCaches(now time.Time) {
+	for _, a := range slices.Clone(f.asks) {
+		if at := f.giveUpAt(a); !at.IsZero() && !at.After(now) {
+			f.giveUp(a.to, now)
+		}
+	}
+}
+
+// giveUp shuns a source, asks it nothing more, and stops counting on what it has been asked for.
+func (f *Fetch) giveUp(s *source, now time.Time) {
+	s.refusals = maxRefusals
+	f.peers.Shun(s.ID, now)
+	for _, a := range slices.Clone(f.asks) {
+		if a.to == s {
+			f.WriteOff(a.request)
+		}
+	}
 }
 
 func (f *Fetch) isAsked(part int) bool {
@@ -337,11 +372,24 @@ func (f *Fetch) lateAt(s *source) time.Time {
 // patience is how long a request may take. A source that has just told us of its uplink is
 // alive, so it is allowed another round trip, in which the transport mends a loss more cheaply than a hedge would.
 func (f *Fetch) patience(a ask) time.Duration {
-	patience := f.peers.HedgeAfter(a.bytes, a.to.Trip) + f.backlog
+	patience := f.peers.HedgeAfter(a.bytes, a.to.Trip)
+	if a.to.Only != 0 {
+		return patience - f.stretch(a.bytes)
+	}
+	patience += f.backlog
 	if a.to.PerPart > 0 {
 		patience += a.to.Trip
 	}
 	return patience
+}
+
+// stretch returns how much longer a transfer is now expected to take than when most of the parts had come. Those parts have
+// measured the caller's line. Caches that were slower were waiting for their own pieces, which must earn other caches no time.
+func (f *Fetch) stretch(bytes int) time.Duration {
+	if f.transfer == 0 {
+		return 0
+	}
+	return max(f.peers.HedgeAfter(bytes, 0)-f.transfer, 0)
 }
 
 // due returns when a request has taken so many times as long as it should. A source sends
@@ -356,13 +404,16 @@ func (f *Fetch) due(a ask, times time.Duration) time.Time {
 
 // hedgeAt returns when a part that has been asked for is to be asked of one more source. The more
 // sources have failed to bring it, the likelier it is that the fault is not theirs, so beyond the
-// two that may be lying, each waits four times longer than the last.
+// two that may be lying, each waits four times longer than the last. Any number of caches may
+// be lying, so for those it waits no longer than it would take to give up a silent one.
 func (f *Fetch) hedgeAt(part int) time.Time {
 	var last ask
-	rivals := 0
+	rivals, holders := 0, 0
 	for _, a := range f.asks {
 		if a.part == part {
-			last, rivals = a, rivals+1
+			if last, rivals = a, rivals+1; a.to.Only == 0 {
+				holders++
+			}
 		}
 	}
 	// Liars answer at once, and each costs a round trip. The honest caches of their line have their readers and fills too, and are slow.
@@ -372,7 +423,8 @@ func (f *Fetch) hedgeAt(part int) time.Time {
 	if f.cachesSilent && last.to.Only != 0 {
 		return last.at
 	}
-	return f.due(last, 1<<(2*min(max(rivals-2, 0), 4)))
+	backoff := func(asked int) time.Duration { return 1 << (2 * min(max(asked-2, 0), 4)) }
+	return f.due(last, max(backoff(holders), min(backoff(rivals), cachePatience)))
 }
 
 func (f *Fetch) timesSpoiled(part int) (times int) {
@@ -400,6 +452,9 @@ func (f *Fetch) Take(a rpc.Answer) bool {
 		f.shunTheOvertaken(k, now)
 		f.peers.Delivered(k.bytes, s.Trip, now.Sub(k.at))
 		f.missing = slices.DeleteFunc(f.missing, func(part int) bool { return part == k.part })
+		if f.transfer == 0 && 2*len(f.missing) < f.parts {
+			f.transfer = f.peers.HedgeAfter(wire.PieceBytes, 0)
+		}
 		if s.deliveredAt = now; s.refusals < maxRefusals {
 			s.refusals = 0
 		}
@@ -418,15 +473,9 @@ func (f *Fetch) Take(a rpc.Answer) bool {
 	case errors.Is(err, ErrSpent):
 		s.refusals = maxRefusals
 	default:
-		s.refusals = maxRefusals
-		f.peers.Shun(s.ID, now)
+		f.giveUp(s, now) // its other parts will be no better
 		if s.Only != 0 && a.Err == nil {
 			f.spoiled = append(f.spoiled, k.part)
-		}
-		for _, other := range slices.Clone(f.asks) { // its other parts will be no better
-			if other.to == s {
-				f.WriteOff(other.request)
-			}
 		}
 	}
 	return true

@@ -1,6 +1,7 @@
 package fetch_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -159,5 +160,80 @@ func TestALiarThatIsSlowToRefuseCannotStretchTheTimeThatAFetchInsists(t *testing
 	}
 	if usual, took := run(false), run(true); took > usual+15*time.Second {
 		t.Errorf("the fetch ended after %v, where one that does not insist takes %v", took, usual)
+	}
+}
+
+// fromCaches fetches as many pieces as there are lines. A line has a letter for each cache of its piece, and answer says what such a cache does.
+// Three members with a queue are in reserve, and never answer.
+func fromCaches(lines []string, answer func(kind byte, now time.Time) (wire.Message, time.Duration)) (done bool, took time.Duration, asks int) {
+	began := time.Unix(1e9, 0)
+	var link *rpctest.Link
+	link = rpctest.NewLink(began, time.Minute, func(to proof.Contact, _ wire.Message) (wire.Message, time.Duration) {
+		if asks++; to.ID[0] == 'm' {
+			return nil, rpctest.Never
+		}
+		return answer(to.ID[0], link.Now())
+	})
+	link.Moving = true
+	f := fetch.New(link, flow.NewPeers(64), anyPiece{}, slices.Collect(wire.FirstPieces(len(lines)).All())...)
+	for part, line := range lines {
+		for i := range line {
+			f.Add(fetch.Source{Contact: proof.Contact{ID: proof.Key{line[i], byte(part), byte(i)}}, Only: 1 << part, Trip: 112 * time.Millisecond})
+		}
+	}
+	for i := range byte(3) {
+		f.Add(fetch.Source{Contact: proof.Contact{ID: proof.Key{'m', i}}, Role: fetch.Reserve, Trip: 50 * time.Millisecond, Backlog: 56 * time.Millisecond, PerPart: 28 * time.Millisecond})
+	}
+	done = f.Run(began.Add(time.Minute))
+	return done, link.Now().Sub(began), asks
+}
+
+// inTown answers as an honest cache, a liar, one that trickles, or one that first waits a little, longer or very long for its own piece.
+func inTown(kind byte, _ time.Time) (wire.Message, time.Duration) {
+	if kind == 'l' {
+		return new(wire.Piece), 60 * time.Millisecond
+	}
+	ms := map[byte]time.Duration{'h': 60, '1': 134, '2': 195, '3': 352, 't': 3600_000}[kind]
+	return &wire.Piece{Bytes: []byte("map")}, ms * time.Millisecond
+}
+
+// The times are those of a read that was traced. A cache is late after 145 ms, and another then takes 60.
+func TestCachesThatWaitedForTheirPiecesDoNotPutOffTheHedgeOfAnother(t *testing.T) {
+	if done, took, _ := fromCaches([]string{"h", "h", "h", "h", "h", "1h", "2h", "3h"}, inTown); !done || took > 205*time.Millisecond {
+		t.Errorf("done is %v after %v", done, took)
+	}
+}
+
+// Two members can name sixteen caches in their heads, three each for a piece, and honest members name bad caches too.
+func TestCachesThatTrickleTheirBytesHoldUpAFetchOnlyForAWhile(t *testing.T) {
+	for _, c := range []struct {
+		lines []string
+		limit time.Duration
+	}{
+		{[]string{"tttttth", "tttttth", "tttth", "h", "h", "h", "h", "h"}, 2 * time.Second},
+		{slices.Repeat([]string{"tth"}, 8), 2 * time.Second},
+		{slices.Repeat([]string{"lllth"}, 8), 2 * time.Second},
+		{[]string{"tttttth"}, 4 * time.Second}, // nothing shows that the reader's own line is sound
+	} {
+		if done, took, _ := fromCaches(c.lines, inTown); !done || took > c.limit {
+			t.Errorf("with caches %v, done is %v after %v", c.lines, done, took)
+		}
+	}
+}
+
+// The pieces cross the reader's line one after another. It has twelve hedges to begin with, and earns more as time passes.
+func TestAReadersOwnNarrowLineMakesItGiveUpNoCache(t *testing.T) {
+	for _, perPiece := range []time.Duration{10 * time.Millisecond, 50 * time.Millisecond, 200 * time.Millisecond, 500 * time.Millisecond, 2 * time.Second} {
+		var free time.Time
+		done, took, asks := fromCaches(slices.Repeat([]string{"hhhhh"}, 8), func(_ byte, now time.Time) (wire.Message, time.Duration) {
+			if arrives := now.Add(50 * time.Millisecond); arrives.After(free) {
+				free = arrives
+			}
+			free = free.Add(perPiece)
+			return &wire.Piece{Bytes: []byte("map")}, free.Sub(now)
+		})
+		if !done || took > 50*time.Millisecond+8*perPiece || asks > 8+12+int(took.Seconds()) {
+			t.Errorf("at %v a piece, done is %v after %v and %d requests", perPiece, done, took, asks)
+		}
 	}
 }
