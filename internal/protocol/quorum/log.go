@@ -72,6 +72,8 @@ type listing struct {
 	listers []lister // by seat
 	shown   map[proof.Ref]proof.Verified
 	lookup  *search // for the members' addresses, if there has been one
+
+	keepFrom proof.Revision // the orders that have been shown prune all below it
 }
 
 // A lister is one member's part in a listing.
@@ -216,7 +218,7 @@ func (l *listing) takePage(a rpc.Answer) bool {
 	}
 	if page.More && last.IsZero() {
 		m.doubted = true
-	} else if page.More {
+	} else if page.More && !l.keepFrom.After(last) { // a liar may have kept any number of pruned revisions
 		m.next = &wire.Log{Block: l.block, Before: last}
 	}
 	return true
@@ -226,6 +228,9 @@ func (l *listing) takePage(a rpc.Answer) bool {
 func (l *listing) keep(v proof.Verified) {
 	if known, ok := l.shown[v.Ref()]; !ok || v.Outranks(known) {
 		l.shown[v.Ref()] = v
+	}
+	if order := v.Proof().Proposal.KeepFrom; order.After(l.keepFrom) && !order.After(v.Revision()) {
+		l.keepFrom = order
 	}
 }
 

@@ -121,3 +121,30 @@ func TestALogLeavesOutWhatAnOrderInItHasPruned(t *testing.T) {
 		t.Errorf("want the order and the revision that it keeps, have %d revisions and the error %v", len(log), err)
 	}
 }
+
+// The liar has kept what was pruned, and lists one revision to a page, each just in time.
+func TestALiarCannotDragOutALogWithRevisionsThatArePruned(t *testing.T) {
+	c := newLiveCohort(t)
+	var history []proof.Verified
+	for i := range 100 {
+		history = append(history, c.save(t, "atlas", fmt.Append(nil, "edition ", i)))
+	}
+	order, last := c.write("atlas", []byte("final")), history[len(history)-1].Revision()
+	order.Change.Conditional, order.Change.Parent, order.Change.KeepFrom = true, last, last
+	if _, err := c.client().Write(c.link(), order); err != nil {
+		t.Fatal(err)
+	}
+	c.sleep(time.Second)
+	pages := 0
+	c.fronts[c.id(0)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+		if _, ok := request.(*wire.Log); ok && pages < len(history) {
+			pages++
+			respond(&wire.Proofs{Proofs: []proof.Proof{*history[len(history)-pages].Proof()}, More: true, Standing: c.standing()})
+		} else {
+			respond(honest())
+		}
+	}
+	if log, _, err := c.client().Log(c.link(), c.block("atlas"), proof.Revision{}); err != nil || len(log) != 2 || pages > 2 {
+		t.Errorf("after %d pages from the liar, the log has %d revisions, and the error is %v", pages, len(log), err)
+	}
+}
