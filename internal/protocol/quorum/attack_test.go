@@ -134,6 +134,33 @@ func TestALiarHoldsUpOnlyTheFirstReadOfAnAbsentBlock(t *testing.T) {
 	}
 }
 
+// The liars claim a revision. Asked for its proof, they answer so slowly that no request times out, or take turns to say at length that they are busy.
+func TestLiarsWhoTrickleHoldUpAReadOfAnAbsentBlockForOneTimeoutAtMost(t *testing.T) {
+	const trip = 200 * time.Millisecond
+	for _, delay := range []time.Duration{3 * time.Second, 4900 * time.Millisecond, 10 * time.Minute} {
+		net := prooftest.New(5, 7)
+		cohort, client := net.Seat(proof.Prefix{}), quorum.NewClient(net.Verifier(), 8, nil)
+		client.Learn(routeTo(cohort))
+		link := rpctest.NewLink(net.Now.Std(), time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			if cohort.Charter.Seat(to.ID) > 1 {
+				return serving(cohort, nil, request), trip
+			}
+			if _, ok := request.(*wire.Query); ok {
+				return &wire.Head{Revision: proof.Revision{Term: 1, Seq: 1}, Held: true}, trip
+			}
+			return &wire.Failure{Reason: wire.ErrBusy}, delay
+		})
+		link.Moving = true
+		for i := range 3 {
+			start := link.Now()
+			_, err := client.Read(link, quorum.Read{Block: proof.BlockID{byte(i)}})
+			if took := link.Now().Sub(start); !errors.Is(err, quorum.ErrAbsent) || took > 6*time.Second {
+				t.Errorf("with answers that take %v, read %d took %v: %v", delay, i, took, err)
+			}
+		}
+	}
+}
+
 // The liar claims a newer term, and when asked for it shows the present one with false addresses.
 func TestALiarCannotSpoilTheAddressesOfItsFellowMembers(t *testing.T) {
 	net := prooftest.New(3, 4)

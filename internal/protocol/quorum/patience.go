@@ -118,10 +118,15 @@ func (r *read) whileWorthwhile(c *claim, f *fetch.Fetch, wake time.Time) time.Ti
 	switch {
 	case wake.IsZero() || f == nil:
 		return wake
-	case doubted && !usable && r.Floor.IsZero() && !c.trusted:
-		times = 8 // t say "absent", against one that has let us down
 	case doubted && !usable && r.Floor.IsZero():
-		times = int(callTimeout / minPatience)
+		// Liars can keep a reply moving, or refuse in turn, so the wait has an end that no request puts off.
+		end := r.askedAt.Add(max(callTimeout, 8*r.trip))
+		if !end.After(r.link.Now()) {
+			return time.Time{}
+		}
+		if times, wake = int(callTimeout/minPatience), fetch.Sooner(wake, end); !c.trusted {
+			times = 8 // t say "absent", against one that has let us down
+		}
 	case !usable || c.holders > r.genesis.Faults() && c.ref.Revision.After(r.tally.Served().Revision()):
 		return wake // for as long as its bytes are moving
 	case doubted && !c.trusted:
