@@ -161,6 +161,29 @@ func TestLiarsWhoTrickleHoldUpAReadOfAnAbsentBlockForOneTimeoutAtMost(t *testing
 	}
 }
 
+// Each of the liar's heads comes just before the reader would have gone on without it, and so makes its round trip seem longer.
+func TestALiarCannotTeachAReaderToWaitForItsHeadEverLonger(t *testing.T) {
+	net := prooftest.New(3, 4)
+	cohort, client := net.Seat(proof.Prefix{}), quorum.NewClient(net.Verifier(), 8, nil)
+	client.Learn(routeTo(cohort))
+	delay := 400 * time.Millisecond
+	link := rpctest.NewLink(net.Now.Std(), time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		if cohort.Charter.Seat(to.ID) > 0 {
+			return serving(cohort, nil, request), hop
+		}
+		return serving(cohort, nil, request), delay
+	})
+	link.Moving = true
+	for i := range 12 {
+		start := link.Now()
+		_, err := client.Read(link, quorum.Read{Block: proof.BlockID{byte(i)}})
+		if took := link.Now().Sub(start); !errors.Is(err, quorum.ErrAbsent) || took > 6*time.Second {
+			t.Fatalf("read %d took %v: %v", i, took, err)
+		}
+		delay += delay / 2
+	}
+}
+
 // The liar claims a newer term, and when asked for it shows the present one with false addresses.
 func TestALiarCannotSpoilTheAddressesOfItsFellowMembers(t *testing.T) {
 	net := prooftest.New(3, 4)

@@ -126,7 +126,7 @@ func (l *listing) gather() {
 		until := l.link.Now().Add(callTimeout)
 		if l.enough() {
 			if graceEnds.IsZero() {
-				graceEnds = l.link.Now().Add(2 * l.patience(new(source)))
+				graceEnds = l.link.Now().Add(min(2*l.patience(new(source)), l.longestWait()))
 			}
 			until = graceEnds
 		}

@@ -44,7 +44,7 @@ func (r *read) pursue() (wake time.Time) {
 		if s.waiting() {
 			wait(r.deadlineForHead(s, usable, confirmed))
 		} else if s.logging {
-			wait(s.logAt.Add(r.patience(s)))
+			wait(s.logAt.Add(min(r.patience(s), r.longestWait())))
 		}
 	}
 	if !confirmed {
@@ -75,6 +75,10 @@ func (r *read) patience(s *source) time.Duration {
 	return max(r.peers.Patience(s.Peer), 2*r.trip) << min(r.setbacks, 7)
 }
 
+// longestWait bounds what one member can cost a round in which an honest one has answered. A timeout does not,
+// since it stands still while bytes are moving, and nor does the member's own round trip, which it can make as long as it likes.
+func (r *read) longestWait() time.Duration { return max(callTimeout, 8*r.trip) }
+
 // deadlineForHead returns when the read goes on without the head of s.
 func (r *read) deadlineForHead(s *source, usable, confirmed bool) time.Time {
 	few := r.heard <= r.genesis.Faults()
@@ -94,6 +98,9 @@ func (r *read) deadlineForHead(s *source, usable, confirmed bool) time.Time {
 		wait = r.grace()
 	default:
 		wait = r.patience(s)
+	}
+	if !few {
+		wait = min(wait, r.longestWait())
 	}
 	return s.queryAt.Add(wait)
 }
@@ -120,7 +127,7 @@ func (r *read) whileWorthwhile(c *claim, f *fetch.Fetch, wake time.Time) time.Ti
 		return wake
 	case doubted && !usable && r.Floor.IsZero():
 		// Liars can keep a reply moving, or refuse in turn, so the wait has an end that no request puts off.
-		end := r.askedAt.Add(max(callTimeout, 8*r.trip))
+		end := r.askedAt.Add(r.longestWait())
 		if !end.After(r.link.Now()) {
 			return time.Time{}
 		}
@@ -202,7 +209,7 @@ func (r *read) shun(s *source) { s.Peer = r.peers.Shun(s.ID, r.link.Now()) }
 // One that was merely last is not marked, or on a busy day everyone would be.
 func (r *read) blameTheSlow() {
 	for i := range r.sources {
-		if s := &r.sources[i]; s.waiting() && !s.Silent && r.link.Now().Sub(s.queryAt) >= r.patience(s) {
+		if s := &r.sources[i]; s.waiting() && !s.Silent && r.link.Now().Sub(s.queryAt) >= min(r.patience(s), r.longestWait()) {
 			r.peers.Setbacks.Count(flow.Unheard)
 			s.Peer = r.peers.Note(s.ID, func(p *flow.Peer) { p.Silent = true })
 		}
