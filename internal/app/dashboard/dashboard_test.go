@@ -3,6 +3,7 @@ package dashboard
 import (
 	"context"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -108,5 +109,26 @@ func TestAHistoryThatIsNotConfirmedSaysSo(t *testing.T) {
 		if text := page.Body.String(); page.Code != 200 || strings.Contains(text, "This list is unconfirmed") == settled {
 			t.Errorf("settled is %v, and the page is:\n%.100s", settled, text)
 		}
+	}
+}
+
+// One liar reports more losses than the page has room for. A loss is the gravest kind, so they are listed first.
+func TestALiarsFindingsDoNotPushThoseOfOtherKindsOffThePage(t *testing.T) {
+	genesis := prooftest.New(5, 7).Genesis
+	network, err := client.Dial(client.Config{Genesis: genesis})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer network.Close()
+	invented := slices.Repeat([]client.Finding{{Kind: "loss", Reporters: 1}}, 2*maxFindings)
+	genuine := []client.Finding{{Kind: "fork", Ledger: true}, {Kind: "write-off", Ledger: true}, {Kind: "corruption", Reporters: 1}}
+	found := slices.Concat(invented, genuine, []client.Finding{{Kind: "clash", Resolved: true}})
+
+	d := &dashboard{Config: Config{Client: network.Client(prooftest.Secret("reader"), nil)}, genesis: genesis}
+	w := &watcher{ctx: t.Context(), glance: func(context.Context) (*client.Status, error) { return &client.Status{Findings: found}, nil }}
+	page := d.describe(w.look())
+	want := slices.Concat(invented[:maxFindings-len(genuine)], genuine)
+	if !slices.EqualFunc(page.Findings, want, func(a, b client.Finding) bool { return a.Kind == b.Kind }) || page.MoreFindings != len(found)-maxFindings {
+		t.Errorf("the page shows %+v, and counts %d more", page.Findings, page.MoreFindings)
 	}
 }

@@ -62,7 +62,7 @@ func (d *dashboard) describe(seen snapshot) *overview {
 	s, found := seen.status, seen.status.Findings
 	page.Status, page.Tiles, page.Outlook = s, tiles(d.genesis, s), outlook(s)
 	page.Chart = plot(seen.history, 2*surveyTimeout+page.Refresh)
-	page.Findings, page.MoreFindings = found[:min(len(found), maxFindings)], max(len(found)-maxFindings, 0)
+	page.Findings, page.MoreFindings = selectFindings(found), max(len(found)-maxFindings, 0)
 	for _, f := range found {
 		if !f.Resolved {
 			page.Unresolved++
@@ -71,6 +71,26 @@ func (d *dashboard) describe(seen snapshot) *overview {
 	page.Peers = slices.SortedStableFunc(slices.Values(s.ByPeer), func(a, b survey.PeerStatus) int { return cmp.Compare(b.Revisions, a.Revisions) })
 	page.Peers = page.Peers[:min(len(page.Peers), maxPeers)]
 	return page
+}
+
+// selectFindings returns those that the page has room for, in their order. The open ones come first, and
+// their kinds take turns, so that a liar who invents many of a grave kind cannot hide those of another.
+func selectFindings(found []client.Finding) (selected []client.Finding) {
+	places, turns, seen := make([]int, len(found)), make([]int, len(found)), make(map[string]int)
+	for i, f := range found {
+		places[i], turns[i] = i, seen[f.Kind]
+		seen[f.Kind]++
+		if f.Resolved {
+			turns[i] = len(found)
+		}
+	}
+	slices.SortStableFunc(places, func(a, b int) int { return cmp.Compare(turns[a], turns[b]) })
+	places = places[:min(len(places), maxFindings)]
+	slices.Sort(places)
+	for _, i := range places {
+		selected = append(selected, found[i])
+	}
+	return selected
 }
 
 func tiles(g *proof.Genesis, s *client.Status) (tiles []tile) {

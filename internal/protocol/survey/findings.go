@@ -334,7 +334,8 @@ func (f *Finding) describe(ref proof.Ref, detail string, at time.Time) {
 	}, detail)
 }
 
-// list puts what is unresolved first, then the gravest, then the best attested.
+// list puts what is unresolved first, then the gravest, then the best attested: by the ledger,
+// by more members than can be lying, and by any peers.
 func (m *merger) list() []Finding {
 	subjects := slices.Collect(maps.Keys(m.merged))
 	rank := func(s subject) int {
@@ -344,8 +345,10 @@ func (m *merger) list() []Finding {
 		return int(s.Kind)
 	}
 	slices.SortFunc(subjects, func(a, b subject) int {
-		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(m.merged[b].Reporters, m.merged[a].Reporters), a.Peer.Compare(b.Peer),
-			a.Ref.Block.Compare(b.Ref.Block), a.Ref.Revision.Compare(b.Ref.Revision), a.Ref.Hash.Compare(b.Ref.Hash))
+		f, g := m.merged[a], m.merged[b]
+		return cmp.Or(cmp.Compare(rank(a), rank(b)),
+			cmp.Compare(count(g.Ledger), count(f.Ledger)), cmp.Compare(count(g.open > m.faults), count(f.open > m.faults)), cmp.Compare(g.Reporters, f.Reporters),
+			a.Peer.Compare(b.Peer), a.Ref.Block.Compare(b.Ref.Block), a.Ref.Revision.Compare(b.Ref.Revision), a.Ref.Hash.Compare(b.Ref.Hash))
 	})
 	list := make([]Finding, len(subjects))
 	for i, s := range subjects {
