@@ -3,6 +3,7 @@ package transport
 import (
 	"fmt"
 	"net"
+	"net/netip"
 	"sync"
 	"testing"
 	"time"
@@ -164,5 +165,42 @@ func TestManyFalseAddressesDoNotHoldUpAStreamToTheRightOne(t *testing.T) {
 	began := time.Now()
 	if _, err := rpc.As[*wire.Bytes](<-begin(reader, contact(member), query(10), timeout)); err != nil || time.Since(began) > time.Second {
 		t.Errorf("the call to the right address ended after %v with: %v", time.Since(began).Round(time.Millisecond), err)
+	}
+}
+
+// The reader's line goes dead when the first fragment of a block arrives, so it never asks for the second flight.
+func TestWhatAReaderNeverAsksForIsNotCountedAsSent(t *testing.T) {
+	s := server(t, library)
+	addr, _ := datagramAddr(s.Addrs())
+	line, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	must(t, err)
+	defer line.Close()
+	front, err := Multiaddrs(line.LocalAddr().String())
+	must(t, err)
+	dead := make(chan struct{})
+	go func() {
+		defer close(dead)
+		var reader netip.AddrPort
+		for packet := make([]byte, 2048); ; {
+			switch size, from, err := line.ReadFromUDPAddrPort(packet); {
+			case err != nil || from == addr && size > 1000:
+				return
+			case from == addr:
+				line.WriteToUDPAddrPort(packet[:size], reader)
+			default:
+				reader = from
+				line.WriteToUDPAddrPort(packet[:size], addr)
+			}
+		}
+	}()
+	for begun := false; !begun; { // on a busy machine a reader may give the line up before anything has come
+		select {
+		case <-begin(client(t), proof.Contact{ID: s.self, Addrs: front}, query(proof.MaxBlockBytes), patience):
+		case <-dead:
+			begun = true
+		}
+	}
+	if sent := s.Traffic().Out[wire.Read]; sent >= proof.MaxBlockBytes {
+		t.Errorf("%d bytes are counted", sent)
 	}
 }

@@ -136,8 +136,11 @@ func (n *Node) replyByDatagram(c *datagram.Call, j *job, m wire.Message) (length
 		n.counters.Count(flow.NoMemory)
 		return n.replyByDatagram(c, j, noMemory)
 	}
-	n.out[j.class].Add(uint64(len(frame)))
-	c.Moved = func(bytes int) { memory.Moved(time.Now(), hold, bytes) }
+	sent := &n.out[j.class] // only what the caller asks for will leave
+	c.Moved = func(bytes int) {
+		sent.Add(uint64(bytes))
+		memory.Moved(time.Now(), hold, bytes)
+	}
 	if len(frame)-headerBytes > datagram.WholeBytes {
 		c.Turn = n.uplink.turns(j) // since the caller may ask for the fragments late, or twice
 	}

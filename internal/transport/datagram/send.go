@@ -99,7 +99,7 @@ func (c *Call) pace() {
 
 // transmit sends up to so many packets from the queue.
 func (c *Call) transmit(packets int) {
-	s, sent := c.server, 0
+	s, sent, bytes := c.server, 0, 0
 	a := answer{cookie: c.cookie(), edition: c.edition, length: len(c.reply)}
 	room := min(fragments(len(c.reply)), maxBatch) * packetBytes
 	batch := pool.Get(room)[:0]
@@ -113,6 +113,7 @@ func (c *Call) transmit(packets int) {
 			a.kind, a.index, a.data = fragment, w.first, c.reply[w.first*fragmentBytes:min((w.first+1)*fragmentBytes, a.length)]
 			c.sent++
 		}
+		bytes += len(a.data)
 		if w.first, w.count = w.first+1, w.count-1; w.count == 0 {
 			c.queue = c.queue[1:]
 		}
@@ -126,6 +127,6 @@ func (c *Call) transmit(packets int) {
 		s.socket.send(c.key.addr, batch)
 	}
 	if c.granted -= sent; c.Moved != nil {
-		c.Moved(sent * fragmentBytes)
+		c.Moved(bytes)
 	}
 }
