@@ -95,7 +95,11 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 
 	var replaced Predecessor
 	block := a.kept(ctx, a.blocks, name)
-	if block == nil || !block.Fresh || blemished(block) || contentOf(block) != proof.ContentRoot(m.encode()) || o.Resend {
+	unchanged := func() bool { return block != nil && !o.Resend && contentOf(block) == proof.ContentRoot(m.encode()) }
+	if unchanged() {
+		block = a.confirm(ctx, name, block, client.GetOptions{NoBytes: true})
+	}
+	if !unchanged() || !block.Fresh || !block.Kept || blemished(block) {
 		if block != nil && before != nil && block.Revision != before.Revision {
 			before = nil // the name was written during the upload
 		}
@@ -110,6 +114,19 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 		list = a.enlist(ctx, name) // the manifest has waited for its own cohort, and the list's may be back too
 	}
 	return &Folder{Manifest: m, Name: name, Block: block, Unlisted: list.err, ListGap: list.gap, Replaced: replaced, archive: a}, nil
+}
+
+// confirm reads a name again, strictly, if b is unconfirmed. An ordinary read does not wait for
+// members that are a moment late, and a write would have to. If that read fails, it returns b.
+func (a *Archive) confirm(ctx context.Context, name string, b *client.Block, o client.GetOptions) *client.Block {
+	if confirmed(b) || b.Gap {
+		return b
+	}
+	o.Strict = true
+	if newest, err := a.get(ctx, a.blocks, name, o); err == nil {
+		return newest
+	}
+	return b
 }
 
 // blemished reports whether what a cohort has settled on as the newest revision is worth writing again, though its bytes are right.
@@ -127,6 +144,7 @@ func (a *Archive) last(ctx context.Context, name string) (m Manifest, holds *Pre
 		return err
 	})
 	if err == nil {
+		b = a.confirm(ctx, name, b, client.GetOptions{}) // an older one may have another title
 		if m, err = ParseManifest(b.Data); confirmed(b) {
 			holds = &Predecessor{Revision: b.Revision, IsFolder: err == nil}
 		}

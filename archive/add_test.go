@@ -689,6 +689,9 @@ func (c hesitant) Get(ctx context.Context, name string, o client.GetOptions) (*c
 		return c.memory.Get(ctx, name, o)
 	}
 	history, _ := c.memory.Log(ctx, name)
+	if o.Strict {
+		return nil, client.ErrRefused
+	}
 	b, err := c.memory.Get(ctx, name, client.GetOptions{Revision: history[1].Revision})
 	b.Fresh = false
 	return b, err
@@ -796,7 +799,7 @@ func TestAnAddLearnsWhatItReplaced(t *testing.T) {
 	expect("no change", AddOptions{}, new(Predecessor))
 	expect("a block that came during the upload", AddOptions{Added: func(Entry) { put() }}, block)
 	put()
-	hesitate(a, m, "name", 3)
+	hesitate(a, m, "name", 4)
 	expect("a block that the first reads missed", AddOptions{}, block)
 }
 
@@ -818,4 +821,40 @@ func TestANameIsNotSaidNeverToHaveBeenAddedOnAnUnconfirmedList(t *testing.T) {
 			t.Error("an unconfirmed list is believed")
 		}
 	})
+}
+
+// A hasty collection confirms only strict reads, as when some members are a moment late. Other reads are behind by so many revisions.
+type hasty struct {
+	*memory
+	behind int
+}
+
+func (c hasty) Get(ctx context.Context, name string, o client.GetOptions) (*client.Block, error) {
+	history, _ := c.Log(ctx, name)
+	if name != "tree" || o.Strict {
+		return c.memory.Get(ctx, name, o)
+	}
+	b, err := c.memory.Get(ctx, name, client.GetOptions{Revision: history[c.behind].Revision})
+	b.Fresh = false
+	return b, err
+}
+
+func TestAnAddDoesNotGoByAReadThatMembersWereAMomentTooLateToConfirm(t *testing.T) {
+	a, m := newArchive()
+	dir := tree(t)
+	add := func(title string) *Folder {
+		f, err := a.Add(t.Context(), dir, "tree", AddOptions{Title: title})
+		check(t, err)
+		return f
+	}
+	add("Draft")
+	saved := add("Letters").Block.Revision
+	a.blocks = hasty{m, 0}
+	if got := add("").Block.Revision; got != saved {
+		t.Errorf("nothing has changed since %v, and it has saved %v", saved, got)
+	}
+	a.blocks = hasty{m, len(m.revisions["tree"]) - 1}
+	if got := add("").Title; got != "Letters" {
+		t.Errorf("the title has gone back to %q", got)
+	}
 }
