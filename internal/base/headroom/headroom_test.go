@@ -3,6 +3,7 @@ package headroom
 import (
 	"runtime"
 	"runtime/metrics"
+	"sync"
 	"testing"
 	"time"
 )
@@ -13,10 +14,16 @@ func gcPercent() uint64 {
 	return sample[0].Value.Uint64()
 }
 
-func TestHeadroomComesWithWorkAndGoesWithIt(t *testing.T) {
+// A governor watches for the rest of the process's life, so a test that is repeated must not start a second.
+var theGovernor = sync.OnceValue(func() *governor {
 	g := &governor{calm: time.NewTimer(time.Hour)}
-	g.rest()
 	g.watch()
+	return g
+})
+
+func TestHeadroomComesWithWorkAndGoesWithIt(t *testing.T) {
+	g := theGovernor()
+	g.rest()
 	for gcPercent() <= 100 {
 		runtime.GC()
 	}
