@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/flow"
@@ -132,6 +133,9 @@ func (r *Route) hasReached(peer proof.Contact) bool {
 
 // usedAt returns when the route was last seen to be current.
 func (r *Route) usedAt() proof.Time { return proof.Time(max(r.openAt.Load(), r.checkedAt.Load())) }
+
+// CheckedSince reports whether a search has borne the route out since then. One that hears too little returns the route that it began with.
+func (r *Route) CheckedSince(t time.Time) bool { return proof.Time(r.checkedAt.Load()) >= proof.At(t) }
 
 func (r *Route) openWithin(now proof.Time, d proof.Duration) bool {
 	return now < proof.Time(r.openAt.Load()).Add(d)

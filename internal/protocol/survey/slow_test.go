@@ -448,6 +448,14 @@ func TestDamageBehindAnOldRouteIsNeitherHiddenNorMadeUp(t *testing.T) {
 
 // The stewards are down. A cohort has been replaced since the route to it was remembered, and its new members have all died.
 func TestAFullSurveySeesADeadCohortBehindAnOldRoute(t *testing.T) {
+	surveyADeadCohortBehindAnOldRoute(t, 63, true)
+}
+
+func TestAFullSurveyWithNoSeedsSeesADeadFirstCohortBehindAnOldRoute(t *testing.T) {
+	surveyADeadCohortBehindAnOldRoute(t, 0, false)
+}
+
+func surveyADeadCohortBehindAnOldRoute(t *testing.T, dead uint64, seeds bool) {
 	const bits = 6
 	w, routes, gone := newWorld(7), make(map[proof.Prefix]*wire.Route), make(map[proof.Key]bool)
 	w.Routes = quorum.NewClient(w.Surveyor.Verifier, 1024, nil)
@@ -455,7 +463,7 @@ func TestAFullSurveySeesADeadCohortBehindAnOldRoute(t *testing.T) {
 	for i := range uint64(1) << bits {
 		prefix := proof.Prefix{Bits: i << (64 - bits), Len: bits}
 		routes[prefix] = &wire.Route{Charter: w.Seat(prefix).Charter, Addrs: slices.Repeat([][]string{{"true"}}, 7)}
-		if must(w.Routes.Learn(routes[prefix])); i == 1<<bits-1 {
+		if must(w.Routes.Learn(routes[prefix])); i == dead {
 			old := routes[prefix].Charter.Members
 			routes[prefix] = &wire.Route{Charter: w.Seat(prefix).Charter, Addrs: routes[prefix].Addrs}
 			for _, m := range slices.Concat(old, routes[prefix].Charter.Members) {
@@ -465,7 +473,9 @@ func TestAFullSurveySeesADeadCohortBehindAnOldRoute(t *testing.T) {
 		charters = append(charters, new(routes[prefix].Charter.Charter))
 	}
 	published := w.publish(charters...)
-	w.Genesis.Seeds = routes[proof.Prefix{Len: bits}].Contacts()
+	if seeds {
+		w.Genesis.Seeds = routes[proof.Prefix{Len: bits}].Contacts()
+	}
 	link := rpctest.NewLink(w.Now.Std(), time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
 		const roundTrip = time.Second
 		if gone[to.ID] || w.Surveyor.Verifier.Council().Seat(to.ID) >= 0 {
@@ -482,6 +492,41 @@ func TestAFullSurveySeesADeadCohortBehindAnOldRoute(t *testing.T) {
 		return w.truth(to.ID, request), roundTrip
 	})
 	if s := must(w.Status(link)); s.State != Damaged {
+		t.Errorf("%+v", s.Verdict)
+	}
+}
+
+// The stewards are down, and the first cohort has been replaced in good order since a gateway last asked. Its line is out for just the walk.
+func TestAWalkThatGetsNoAnswerDoesNotPassOffAnOldRouteAsPresent(t *testing.T) {
+	const bits = 3
+	w, routes := newWorld(7), make(map[proof.Prefix]*wire.Route)
+	w.Routes = quorum.NewClient(w.Surveyor.Verifier, 1024, nil)
+	for i := range uint64(1) << bits {
+		prefix := proof.Prefix{Bits: i << (64 - bits), Len: bits}
+		routes[prefix] = &wire.Route{Charter: w.Seat(prefix).Charter, Addrs: slices.Repeat([][]string{{"true"}}, 7)}
+		must(w.Routes.Learn(routes[prefix]))
+	}
+	old := routes[proof.Prefix{Len: bits}]
+	routes[old.Charter.Prefix] = &wire.Route{Charter: w.Seat(old.Charter.Prefix).Charter, Addrs: old.Addrs}
+	w.Genesis.Seeds = routes[proof.Prefix{Bits: 1 << 63, Len: bits}].Contacts()
+	walking := true
+	link := rpctest.NewLink(w.Now.Std(), dashboardTime, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		const roundTrip = 100 * time.Millisecond
+		if old.Charter.Seat(to.ID) >= 0 || w.Surveyor.Verifier.Council().Seat(to.ID) >= 0 {
+			return nil, rpctest.Never
+		}
+		if walking = walking && !rpc.Is[*wire.AskStatus](request); walking {
+			return nil, rpctest.Never
+		}
+		switch r := request.(type) {
+		case *wire.Locate:
+			return &wire.Located{Route: routes[r.Block.Prefix(bits)]}, roundTrip
+		case *wire.AskStatus:
+			return new(wire.Status), roundTrip
+		}
+		return w.truth(to.ID, request), roundTrip
+	})
+	if s := must(w.Glance(link)); s.State != Degraded {
 		t.Errorf("%+v", s.Verdict)
 	}
 }

@@ -20,6 +20,8 @@ import (
 const (
 	// maxCohorts is twice those of 40,000 peers.
 	maxCohorts = 1 << 17
+	// The directory is sought among the members of sourceCohorts, since the first may be the one that is dead.
+	sourceCohorts = 3
 	// How long a glance and a full survey look for cohorts, one after another, when the stewards are out of reach.
 	shortWalk, longWalk = askTimeout / 2, 10 * askTimeout
 )
@@ -68,7 +70,7 @@ func (s Surveyor) everyone(link rpc.Link, l *ledger, walk time.Duration) roll {
 	} else if walk < longWalk {
 		link = s.within(link, walk)
 	}
-	if replica := s.directory(link, members(routes[:min(len(routes), 1)], seeds)); replica != nil {
+	if replica := s.directory(link, members(routes[:min(len(routes), sourceCohorts)], seeds)); replica != nil {
 		r = listedIn(replica, routes)
 		r.peers = members(nil, append(r.peers, seeds...))
 	}
@@ -77,9 +79,9 @@ func (s Surveyor) everyone(link rpc.Link, l *ledger, walk time.Duration) roll {
 
 // charters returns the newest signed charter that it can find of each cohort, in order of prefix. It asks even about those
 // that are known, since their members may have moved. One that has expired counts only if nobody shows a newer.
-// Remembered has those that it had no time to ask about. Broken says that it stopped at a cohort that nobody showed.
+// Remembered has those that it had no time to ask about, or heard too little of. Broken says that it stopped at a cohort that nobody showed.
 func (s Surveyor) charters(link rpc.Link, walk time.Duration) (found, remembered []*quorum.Route, broken bool) {
-	until := link.Now().Add(walk)
+	began, until := link.Now(), link.Now().Add(walk)
 	var walked []proof.Prefix
 	for at, more := (proof.BlockID{}), true; more && link.Now().Before(until); {
 		route, err := s.Routes.Refresh(s.within(link, walk), at, nil)
@@ -100,7 +102,7 @@ func (s Surveyor) charters(link rpc.Link, walk time.Duration) (found, remembered
 			continue
 		}
 		found, taken[prefix] = append(found, route), true
-		if !slices.Contains(walked, prefix) {
+		if !slices.Contains(walked, prefix) || !route.CheckedSince(began) {
 			remembered = append(remembered, route)
 		}
 		for length := range prefix.Len {
