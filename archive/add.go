@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -175,7 +174,7 @@ func (a *Archive) replacedBy(ctx context.Context, name string, saved *client.Blo
 }
 
 func checkName(name string) error {
-	if strings.HasPrefix(name, reservedPrefix) {
+	if IsReserved(name) {
 		return fmt.Errorf("%w: names under %q are the archive's own", proof.ErrName, reservedPrefix)
 	}
 	return proof.CheckName(name)

@@ -41,6 +41,14 @@ const (
 	moreLine  = reservedPrefix + "more"  // another volume follows, though this one is not full
 )
 
+// IsReserved reports whether a block is one of the archive's own: a chunk, or a part of the list of folders.
+func IsReserved(name string) bool { return strings.HasPrefix(name, reservedPrefix) }
+
+// IsPartOfList reports whether a block is a part of the list of folders.
+func IsPartOfList(name string) bool {
+	return name == catalogueName || strings.HasPrefix(name, catalogueName+"/")
+}
+
 func volumeName(i int) string {
 	if i == 0 {
 		return catalogueName

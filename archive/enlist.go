@@ -44,7 +44,7 @@ func (a *Archive) enlist(ctx context.Context, name string) (e enlisting) {
 			v.names = sortedSet(append(v.names, name))
 			var saved *client.Block
 			if saved, e.err = a.rewrite(ctx, v); e.err == nil && saved.Gap && !v.gap {
-				return enlisting{gap: true, err: a.markGap(ctx)}
+				return enlisting{gap: true, err: a.markGap(ctx, gapLine)}
 			}
 		}
 		// Reading again is of little use if the newest revision is one that the read could not get.
@@ -69,13 +69,26 @@ func (a *Archive) rewrite(ctx context.Context, v part) (*client.Block, error) {
 
 // markGap records a gap that a write has ended, though the read before it showed none.
 // It does so in a supplement, where no other writer can get in its way.
-func (a *Archive) markGap(ctx context.Context) (err error) {
+func (a *Archive) markGap(ctx context.Context, mark string) (err error) {
 	for i := range supplements {
-		if _, err = a.put(ctx, a.blocks, supplementName(i), []byte(gapLine), client.PutOptions{}); err == nil {
+		if _, err = a.put(ctx, a.blocks, supplementName(i), []byte(mark), client.PutOptions{}); err == nil {
 			break
 		}
 	}
 	return err
+}
+
+// MarkListGap makes the list of folders say that names may have been lost, until it is mended.
+// It is for a collection that has been moved out of a network with a gap.
+func (a *Archive) MarkListGap(ctx context.Context) error {
+	// Without its second line, a later run of the move would take the mark for a return to one that it has moved.
+	const mark = gapLine + "\n" + reservedPrefix + "moved"
+	for i := range supplements {
+		if newest := a.kept(ctx, a.blocks, supplementName(i)); newest != nil && contentOf(newest) == proof.ContentRoot([]byte(mark)) {
+			return nil
+		}
+	}
+	return a.markGap(ctx, mark)
 }
 
 // enlistElsewhere puts name in a supplement. It prefers one without a gap, since it must leave a mark in any other, which lasts unless that gap heals.

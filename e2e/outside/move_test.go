@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -200,5 +201,68 @@ func TestMoveDoesNotTakeEmptiedMembersAndOneThatMissedAWriteForTheWholeCohort(t 
 	first := lanternpost(moved.home, nil, move...)
 	if r := lanternpost(moved.home, nil, "get", "deed"); first.code == done && r.stdout != "the only deed" {
 		t.Errorf("move gave %v\nbut the deed, which two honest peers still hold, gives %v", first, r)
+	}
+}
+
+// The lost term may have had the only entry of a folder whose manifest is in another cohort.
+func TestAMoveKeepsTheGapOfTheListOfFolders(t *testing.T) {
+	slow.Test(t)
+	old := startNetwork(t, 7)
+	moved, move := successorOf(t, old)
+	folder := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(folder, "page"), []byte("text"), 0o644))
+	script{t, old, old.Home}.exits(done, "add", folder, "album")
+	old.whole("album")
+	old.whole(".lanternpost/folders")
+	peers := old.withRole("peer")
+	old.kill(peers...)
+	old.wipe(peers[:6]...)
+	old.start(peers...)
+	eventually(t, "the old list has a gap that is written off", func() error {
+		var s status
+		if r := old.asStranger("status", "--json", "--timeout", "3s"); r.decode(&s) != nil || s.WriteOffs == 0 {
+			return errors.New(r.String())
+		}
+		return nil
+	})
+	old.whole("album")
+	old.whole(".lanternpost/folders")
+
+	move = append(move, "--accept-gap", "--accept-handover")
+	eventually(t, "the collection is moved", func() error {
+		if r := lanternpost(moved.home, nil, move...); r.code != done {
+			return errors.New(r.String())
+		}
+		return nil
+	})
+	if r := moved.exits(done, "ls"); !strings.Contains(r.stdout, "album") || !strings.Contains(r.stderr, "gap") {
+		t.Errorf("the old list gives %v\nand the new one %v", old.asStranger("ls"), r)
+	}
+	moved.exits(done, move...)
+	moved.exits(done, "add", folder, "album", "--mend-list")
+	if r := moved.exits(done, "ls"); strings.Contains(r.stderr, "gap") {
+		t.Errorf("the mended list gives %v", r)
+	}
+}
+
+// The old genesis comes through a pipe, so that the move has certainly begun when it is interrupted.
+func TestAnInterruptedMoveSaysThatItIsNotDone(t *testing.T) {
+	slow.Test(t)
+	old := startNetwork(t, 7)
+	moved, _ := successorOf(t, old)
+	old.stop()
+	genesis, err := os.ReadFile(old.Genesis)
+	must(t, err)
+	from := filepath.Join(t.TempDir(), "genesis.json")
+	must(t, syscall.Mkfifo(from, 0o600))
+	move := old.spawn("move", []string{filepath.Join(bin, "lanternpost"), "move", "--home", moved.home, "--from", from, "--proofs", t.TempDir()})
+	pipe, err := os.OpenFile(from, os.O_WRONLY, 0)
+	must(t, err)
+	must(t, move.Signal(syscall.SIGINT))
+	_, err = pipe.Write(genesis)
+	must(t, errors.Join(err, pipe.Close()))
+	old.awaitEnd(move)
+	if said, _ := os.ReadFile(filepath.Join(old.dir, "move.log")); !strings.Contains(string(said), "interrupted: do not delete the old peers yet") {
+		t.Errorf("it says %q", said)
 	}
 }

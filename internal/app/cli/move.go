@@ -2,14 +2,16 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/base/durable"
 	"lanternpost.org/lanternpost/internal/storage/home"
@@ -29,6 +31,14 @@ type moveCommand struct {
 }
 
 func (cmd *moveCommand) Run(ctx context.Context, g *globals) error {
+	err := cmd.run(ctx, g)
+	if err != nil && ctx.Err() != nil {
+		return errors.New("interrupted: do not delete the old peers yet; run the same command again to resume")
+	}
+	return err
+}
+
+func (cmd *moveCommand) run(ctx context.Context, g *globals) error {
 	genesis, err := (&globals{Genesis: cmd.From}).genesis()
 	if err != nil {
 		return err
@@ -56,7 +66,7 @@ func (cmd *moveCommand) Run(ctx context.Context, g *globals) error {
 			return err
 		}
 		unanchored := warnOfSalvage(salvage)
-		if err := cmd.judge(salvage, failed, unanchored); err != nil {
+		if err := errors.Join(cmd.judge(salvage, int64(len(failed)), unanchored), cmd.keepGap(ctx, archive.New(c, g.timeout()), salvage, failed)); err != nil {
 			return err
 		}
 		result := map[string]int64{
@@ -66,6 +76,22 @@ func (cmd *moveCommand) Run(ctx context.Context, g *globals) error {
 		return g.print(result, "all %d blocks are in the new network; %d revisions were written just now", len(salvage.Blocks), written)
 	})
 }
+
+// keepGap gives the new list of folders the gap that has been accepted, since lost terms may have had the only entry of a folder.
+// It waits until the list has been moved, because no move writes over another's write.
+func (cmd *moveCommand) keepGap(ctx context.Context, a *archive.Archive, salvage *client.Salvage, failed []string) error {
+	hasFolders := slices.ContainsFunc(salvage.Blocks, func(history []*client.Remnant) bool { return archive.IsReserved(nameOf(history)) })
+	if !cmd.AcceptGap || len(salvage.Gaps) == 0 || !hasFolders || slices.ContainsFunc(failed, archive.IsPartOfList) {
+		return nil
+	}
+	if err := a.MarkListGap(ctx); err != nil {
+		return fmt.Errorf("%w: the list of folders could not be given its gap, so run this again: %v", client.ErrRefused, err)
+	}
+	warn("the list of folders keeps its gap; %s", mendListAdvice)
+	return nil
+}
+
+func nameOf(history []*client.Remnant) string { return history[0].Proof().Proposal.Name }
 
 // warnOfSalvage names all that is in doubt, whether or not the owner has accepted it. It returns how many revisions are unanchored.
 func warnOfSalvage(salvage *client.Salvage) (unanchored int64) {
@@ -119,8 +145,8 @@ func (cmd *moveCommand) judge(salvage *client.Salvage, failed, unanchored int64)
 }
 
 // moveAll warns of each block that fails, and goes on. It gives up only if the proofs cannot be kept.
-func (cmd *moveCommand) moveAll(ctx context.Context, c *client.Client, old *client.Network, salvage *client.Salvage, o client.MoveOptions) (written, failed int64, err error) {
-	var revisions, failures atomic.Int64
+func (cmd *moveCommand) moveAll(ctx context.Context, c *client.Client, old *client.Network, salvage *client.Salvage, o client.MoveOptions) (written int64, failed []string, err error) {
+	var mu sync.Mutex
 	movers, ctx := errgroup.WithContext(ctx)
 	movers.SetLimit(movesAtOnce)
 	for _, history := range salvage.Blocks {
@@ -131,15 +157,17 @@ func (cmd *moveCommand) moveAll(ctx context.Context, c *client.Client, old *clie
 				}
 			}
 			n, err := c.MoveWith(ctx, old, history, o)
-			if revisions.Add(int64(n)); err != nil && ctx.Err() == nil {
-				failures.Add(1)
+			mu.Lock()
+			defer mu.Unlock()
+			if written += int64(n); err != nil && ctx.Err() == nil {
+				failed = append(failed, nameOf(history))
 				warn("%v", err)
 			}
 			return ctx.Err()
 		})
 	}
 	err = movers.Wait()
-	return revisions.Load(), failures.Load(), err
+	return written, failed, err
 }
 
 // keep saves an old proof under its block's id and revision. The hash tells the two sides of a fork apart.

@@ -1,0 +1,13 @@
+# archive-91: An interrupted `move` said only "context canceled"
+
+Status: fixed.
+
+**How it showed.** After Ctrl-C, the owner was told neither that the old peers were still needed, nor that the move could be resumed.
+
+**Cause.** The command passed on the error of whichever call had been cut short.
+
+**Fix.** It says that it was interrupted, that the old peers must stay, and how to resume. It exits with 1, as `add` does.
+
+**Cost.** None.
+
+**Test.** `TestAnInterruptedMoveSaysThatItIsNotDone` in `e2e/outside`.
