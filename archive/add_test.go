@@ -858,3 +858,98 @@ func TestAnAddDoesNotGoByAReadThatMembersWereAMomentTooLateToConfirm(t *testing.
 		t.Errorf("the title has gone back to %q", got)
 	}
 }
+
+// withSupplement returns a collection whose names are only in its first supplement.
+func withSupplement(t *testing.T, names ...string) (*Archive, *memory) {
+	a, m := newArchive()
+	a.blocks = troubled{collection: m, put: func(name string, save func() error) error {
+		if name == catalogueName {
+			return client.ErrRefused
+		}
+		return save()
+	}}
+	for _, name := range names {
+		add(t, a, t.TempDir(), name)
+	}
+	a.blocks = m
+	return a, m
+}
+
+// pruneSupplement leaves of the first supplement only its newest revision, and the order that repeats it.
+func pruneSupplement(t *testing.T, m *memory) {
+	name := supplementName(0)
+	newest := m.revisions[name][0]
+	order, err := m.Put(t.Context(), name, newest.Data, client.PutOptions{})
+	check(t, err)
+	order.Proof.Proposal.KeepFrom, m.revisions[name] = newest.Revision, m.revisions[name][:2]
+}
+
+func TestPruningASupplementGivesTheListAGap(t *testing.T) {
+	a, m := withSupplement(t, "letters", "maps")
+	pruneSupplement(t, m)
+	if names, l := listed(t, a); !l.Gap {
+		t.Errorf("the list is %q, with no gap", names)
+	}
+	add(t, a, t.TempDir(), "letters")
+	check(t, a.MendList(t.Context()))
+	pruneSupplement(t, m) // which now drops nothing that the volumes lack
+	if names, l := listed(t, a); len(names) != 2 || !l.Fresh() {
+		t.Errorf("after mending, the list is %q, fresh %v", names, l.Fresh())
+	}
+}
+
+// A withLog is a collection whose logs pass through a function.
+type withLog struct {
+	collection
+	change func(name string, log []*client.Block) ([]*client.Block, error)
+}
+
+func (c withLog) Log(ctx context.Context, name string) ([]*client.Block, error) {
+	log, _ := c.collection.Log(ctx, name)
+	if len(log) == 0 {
+		return nil, client.ErrAbsent
+	}
+	return c.change(name, log)
+}
+
+// The owner has seen a name in the list, and so does not add it again. The mending itself then misses it.
+func TestMendingTheListExcusesNoNameThatItHasMissed(t *testing.T) {
+	for trouble, begin := range map[string]func(*Archive, *memory){
+		"the log is refused": func(a *Archive, m *memory) {
+			a.blocks = withLog{m, func(string, []*client.Block) ([]*client.Block, error) { return nil, client.ErrRefused }}
+		},
+		"the log is unconfirmed": func(a *Archive, m *memory) {
+			a.blocks = withLog{m, func(_ string, log []*client.Block) ([]*client.Block, error) {
+				log[0].Fresh = false
+				return log[:1], nil
+			}}
+		},
+		"the log does not have it yet": func(a *Archive, m *memory) {
+			a.blocks = withLog{m, func(_ string, log []*client.Block) ([]*client.Block, error) { return log[2:], nil }}
+		},
+		"its bytes are refused": func(a *Archive, m *memory) { a.chunks = rotten{m, m.revisions[supplementName(0)][1].Revision} },
+	} {
+		a, m := newArchive()
+		check(t, a.markGap(t.Context(), gapLine))
+		for _, name := range []string{"letters", "maps"} {
+			add(t, a, t.TempDir(), name)
+			delete(m.revisions, catalogueName)
+			_, err := m.Put(t.Context(), supplementName(0), []byte(name), client.PutOptions{})
+			check(t, err)
+		}
+		letters := m.revisions[supplementName(0)][1].Revision
+		begin(a, m)
+		err := a.MendList(t.Context())
+		a.blocks, a.chunks = m, rotten{m, letters}
+		if names, l := listed(t, a); !slices.Contains(names, "letters") && (l.Fresh() || err == nil) {
+			t.Errorf("%s: mending gives %v, and the list is then %q, fresh %v", trouble, err, names, l.Fresh())
+		}
+		// The bytes are now lost for good, and the owner is told so once.
+		if err = a.MendList(t.Context()); errors.Is(err, ErrListReplaced) {
+			err = a.MendList(t.Context())
+		}
+		if _, l := listed(t, a); err != nil || !l.Fresh() {
+			t.Errorf("%s: a later mending gives %v, fresh %v", trouble, err, l.Fresh())
+		}
+	}
+}

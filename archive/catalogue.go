@@ -24,8 +24,9 @@ import (
 // A supplement takes a name that the volumes' cohort could not. Each of its revisions adds to all those before,
 // so its writes need no condition, and can be made across a gap without hiding what that may bring back.
 const (
-	catalogueName = reservedPrefix + "folders" // the first volume
-	supplements   = 3
+	catalogueName    = reservedPrefix + "folders" // the first volume
+	supplementPrefix = catalogueName + "/supplement/"
+	supplements      = 3
 
 	// All the revisions of a volume come to about 2 MB for names of 20 bytes, and 12 MB for the shortest.
 	fullVolumeBytes = 8 << 10
@@ -36,9 +37,10 @@ const (
 	maxSupplementRevisions = 20_000
 
 	// These lines can be no folder's name.
-	gapLine   = reservedPrefix + "gap"   // names may have been lost; writing the block has ended the gap that said so
-	wholeLine = reservedPrefix + "whole" // in a supplement: the owner has accepted what was lost before this revision
-	moreLine  = reservedPrefix + "more"  // another volume follows, though this one is not full
+	gapLine    = reservedPrefix + "gap"    // names may have been lost; writing the block has ended the gap that said so
+	wholeLine  = reservedPrefix + "whole"  // in a supplement: the owner has accepted what was lost before this revision
+	unreadLine = reservedPrefix + "unread" // in a supplement: the owner has been told that revisions before this one cannot be read
+	moreLine   = reservedPrefix + "more"   // another volume follows, though this one is not full
 )
 
 // IsReserved reports whether a block is one of the archive's own: a chunk, or a part of the list of folders.
@@ -56,7 +58,7 @@ func volumeName(i int) string {
 	return fmt.Sprint(catalogueName, "/", i+1)
 }
 
-func supplementName(i int) string { return fmt.Sprint(catalogueName, "/supplement/", i+1) }
+func supplementName(i int) string { return fmt.Sprint(supplementPrefix, i+1) }
 
 // A part is what one read of a volume or a supplement showed.
 type part struct {
@@ -68,6 +70,7 @@ type part struct {
 	frail    bool           // too few members hold that revision for the next reader to be sure to find it
 
 	entered map[string]proof.Revision // of a supplement: the newest revision that has each name
+	unread  bool                      // of a supplement: some revisions could not be read, and have not been excused
 
 	gap         bool  // lost terms may have held more names
 	unconfirmed bool  // so may members that were not heard
@@ -177,15 +180,22 @@ func (a *Archive) supplement(ctx context.Context, i int) part {
 			name, _, _ := bytes.Cut(lines[i], []byte("\n"))
 			p.entered[string(name)] = history[i].Revision
 			if found.take(lines[i]); string(lines[i]) == wholeLine {
-				found.gap, found.unconfirmed = false, false
+				found.gap, found.unread = false, false
 			}
-			found.gap, found.unconfirmed = found.gap || history[i].Gap, found.unconfirmed || lost[i]
+			found.gap, found.unread = found.gap || history[i].Gap || DropsNames(history[i].Proof), found.unread || lost[i]
 		}
 		p.note(history[0])
 		p.names, p.gap = found.names, p.gap || found.gap
-		p.unconfirmed = p.unconfirmed || found.unconfirmed || len(history) > len(lines)
+		p.unread = found.unread || len(history) > len(lines)
 		return nil
 	})
+}
+
+// DropsNames reports whether a revision is an order to prune a supplement to the list of folders, which may have taken
+// names off that list. The exception is an order that repeats a mending, for that has entered them all in the volumes.
+func DropsNames(p *proof.Proof) bool {
+	change := &p.Proposal
+	return !change.KeepFrom.IsZero() && strings.HasPrefix(change.Name, supplementPrefix) && change.Content != proof.ContentRoot([]byte(wholeLine))
 }
 
 // hasLostNoTerms reports whether a block's cohort confirms that it has no gap, open or written off.
@@ -237,7 +247,7 @@ func (a *Archive) readCatalogue(ctx context.Context, strict bool) (c catalogue, 
 	c.volumes = a.volumes(ctx, strict)
 	reads.Wait()
 	for _, p := range slices.Concat(c.volumes, c.supplements) {
-		c.names, c.gap, c.unconfirmed = append(c.names, p.names...), c.gap || p.gap, c.unconfirmed || p.unconfirmed
+		c.names, c.gap, c.unconfirmed = append(c.names, p.names...), c.gap || p.gap, c.unconfirmed || p.unconfirmed || p.unread
 	}
 	c.names = sortedSet(c.names)
 	for _, v := range c.volumes {

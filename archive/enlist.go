@@ -154,7 +154,7 @@ func (a *Archive) endGaps(ctx context.Context) error {
 		followed = followed || len(v.names) > 0
 	}
 	for _, s := range c.supplements {
-		if err == nil && (s.gap || s.unconfirmed) {
+		if err == nil && (s.gap || s.unconfirmed || s.unread) {
 			err = a.declareWhole(ctx, s)
 		}
 	}
@@ -172,14 +172,22 @@ func (a *Archive) rewriteWhole(ctx context.Context, v part) error {
 }
 
 // declareWhole first enters a supplement's names in the volumes, since afterwards no reader will miss a revision that it cannot get.
+// If it could not get one itself, it gives ErrListReplaced the first time, since the owner may have seen that name in the list.
 func (a *Archive) declareWhole(ctx context.Context, s part) error {
+	if s.unconfirmed {
+		return cmp.Or(s.refusal, fmt.Errorf("%w: too few members confirm what %s has", client.ErrRefused, s.name))
+	}
 	for _, name := range s.names {
 		if e := a.enlist(ctx, name); e.err != nil {
 			return e.err
 		}
 	}
-	_, err := a.put(ctx, a.blocks, s.name, []byte(wholeLine), client.PutOptions{})
-	return err
+	line, outcome := wholeLine, error(nil)
+	if s.unread && s.entered[unreadLine] != s.revision {
+		line, outcome = unreadLine, ErrListReplaced
+	}
+	_, err := a.put(ctx, a.blocks, s.name, []byte(line), client.PutOptions{IfRevision: s.revision, IfAbsent: s.revision.IsZero()})
+	return cmp.Or(err, outcome)
 }
 
 // replaceUnreadable finds the first volume whose newest bytes are lost, and writes what is left of it with the mark of a gap.

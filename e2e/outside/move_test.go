@@ -229,16 +229,11 @@ func TestAMoveKeepsTheGapOfTheListOfFolders(t *testing.T) {
 	old.whole(".lanternpost/folders")
 
 	move = append(move, "--accept-gap", "--accept-handover")
-	eventually(t, "the collection is moved", func() error {
-		if r := lanternpost(moved.home, nil, move...); r.code != done {
-			return errors.New(r.String())
-		}
-		return nil
-	})
+	untilMoved(t, moved, move)
 	if r := moved.exits(done, "ls"); !strings.Contains(r.stdout, "album") || !strings.Contains(r.stderr, "gap") {
 		t.Errorf("the old list gives %v\nand the new one %v", old.asStranger("ls"), r)
 	}
-	moved.exits(done, move...)
+	untilMoved(t, moved, move)
 	moved.exits(done, "add", folder, "album", "--mend-list")
 	if r := moved.exits(done, "ls"); strings.Contains(r.stderr, "gap") {
 		t.Errorf("the mended list gives %v", r)
@@ -265,4 +260,40 @@ func TestAnInterruptedMoveSaysThatItIsNotDone(t *testing.T) {
 	if said, _ := os.ReadFile(filepath.Join(old.dir, "move.log")); !strings.Contains(string(said), "interrupted: do not delete the old peers yet") {
 		t.Errorf("it says %q", said)
 	}
+}
+
+// Only the proof of the order shows that names have gone, and a move does not carry that.
+func TestAMoveKeepsTheGapOfAPrunedSupplement(t *testing.T) {
+	slow.Test(t)
+	const supplement = ".lanternpost/folders/supplement/1"
+	old := startNetwork(t, 7)
+	moved, move := successorOf(t, old)
+	owner := script{t, old, old.Home}
+	owner.exits(done, "add", t.TempDir(), "album")
+	saveText(t, old, supplement, "letters")
+	saveText(t, old, supplement, "maps")
+	var log []struct{ Revision string }
+	must(t, owner.exits(done, "log", supplement, "--json").decode(&log))
+	owner.exits(done, "prune", supplement, "--keep-from", log[0].Revision)
+	untilMoved(t, moved, append(move, "--accept-handover"))
+	for _, s := range []script{owner, moved} {
+		if r := s.exits(done, "ls"); !strings.Contains(r.stderr, "gap") {
+			t.Errorf("in %s the list gives %v", s.home, r)
+		}
+		s.exits(done, "add", t.TempDir(), "album", "--mend-list")
+		if r := s.exits(done, "ls"); strings.Contains(r.stderr, "gap") {
+			t.Errorf("in %s the mended list gives %v", s.home, r)
+		}
+	}
+}
+
+// untilMoved runs a move until it succeeds, which it does not while a term is changing.
+func untilMoved(t *testing.T, moved script, move []string) {
+	t.Helper()
+	eventually(t, "the collection is moved", func() error {
+		if r := lanternpost(moved.home, nil, move...); r.code != done {
+			return errors.New(r.String())
+		}
+		return nil
+	})
 }

@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** Since [outside-14](outside-14.md) such a mark does not count if the block's cohort has no gap, and a cohort of the new network has none.
 
-**Fix.** The mark always counts in a revision that has a condition. A move gives each of its writes one, and no other write to a supplement has any.
+**Fix.** The mark always counts in a revision that has a condition. A move gives each of its writes one, and no other write of a name to a supplement has any.
 
 **Cost.** The mark of a gap that had healed counts again after a move, until `--mend-list` takes it out.
 

@@ -77,11 +77,10 @@ func (cmd *moveCommand) run(ctx context.Context, g *globals) error {
 	})
 }
 
-// keepGap gives the new list of folders the gap that has been accepted, since lost terms may have had the only entry of a folder.
+// keepGap gives the new list of folders a gap that only the old network's charters or proofs show.
 // It waits until the list has been moved, because no move writes over another's write.
 func (cmd *moveCommand) keepGap(ctx context.Context, a *archive.Archive, salvage *client.Salvage, failed []string) error {
-	hasFolders := slices.ContainsFunc(salvage.Blocks, func(history []*client.Remnant) bool { return archive.IsReserved(nameOf(history)) })
-	if !cmd.AcceptGap || len(salvage.Gaps) == 0 || !hasFolders || slices.ContainsFunc(failed, archive.IsPartOfList) {
+	if !cmd.listHasGap(salvage) || slices.ContainsFunc(failed, archive.IsPartOfList) {
 		return nil
 	}
 	if err := a.MarkListGap(ctx); err != nil {
@@ -89,6 +88,15 @@ func (cmd *moveCommand) keepGap(ctx context.Context, a *archive.Archive, salvage
 	}
 	warn("the list of folders keeps its gap; %s", mendListAdvice)
 	return nil
+}
+
+// listHasGap reports whether a folder's only entry may have been pruned, or have been in lost terms that the owner has accepted.
+func (cmd *moveCommand) listHasGap(salvage *client.Salvage) bool {
+	lostTerms := cmd.AcceptGap && len(salvage.Gaps) > 0
+	return slices.ContainsFunc(salvage.Blocks, func(history []*client.Remnant) bool {
+		pruned := slices.ContainsFunc(history, func(r *client.Remnant) bool { return archive.DropsNames(r.Proof()) })
+		return pruned || lostTerms && archive.IsReserved(nameOf(history))
+	})
 }
 
 func nameOf(history []*client.Remnant) string { return history[0].Proof().Proposal.Name }
