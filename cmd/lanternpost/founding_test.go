@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -241,4 +242,27 @@ func TestANetworkFoundedAsInTheREADMEServesNewReadersWithoutItsStewards(t *testi
 	f.council[0].Stop(patience)
 	expectAll(t, f.reader().run("get", "atlas"), "maps")
 	expectAll(t, f.reader().run("where", "atlas", "--json"), f.machine("first").run("key"))
+}
+
+// There is nobody to take over, so the leave is still waiting.
+func TestAnInterruptedLeaveSaysThatTheStoreIsStillNeeded(t *testing.T) {
+	slow(t)
+	f := found(t, 1)
+	f.join("first")
+	f.register()
+	f.founder.put("atlas", "kept")
+
+	leave := f.machine("first").command("leave")
+	leave.Stderr = nil
+	pipe, err := leave.StderrPipe()
+	check(t, err)
+	check(t, leave.Start())
+	said := bufio.NewReader(pipe)
+	_, err = said.ReadString('\n') // it says that it is waiting
+	check(t, err)
+	check(t, leave.Process.Signal(os.Interrupt))
+	rest, _ := io.ReadAll(said)
+	if err := leave.Wait(); err == nil || !strings.Contains(string(rest), "keep its store") {
+		t.Errorf("it ends with %v, and says %q", err, rest)
+	}
 }

@@ -297,3 +297,23 @@ func untilMoved(t *testing.T, moved script, move []string) {
 		return nil
 	})
 }
+
+// The owner has not copied identity.key, so register has made the new home another, whose collection is empty.
+func TestAMoveWithAnotherKeyDoesNotSucceed(t *testing.T) {
+	slow.Test(t)
+	old := startNetwork(t, 7)
+	moved, move := successorOf(t, old)
+	saveText(t, old, "deed", "the only deed")
+	must(t, os.RemoveAll(moved.home))
+	moved.exits(done, "register", moved.net.asOwner("invite", "collection"), "--genesis", moved.net.Genesis)
+	var r result
+	eventually(t, "the old cohort vouches for its lists", func() error {
+		if r = lanternpost(moved.home, nil, append(move, "--accept-handover")...); r.code == refused {
+			return errors.New(r.String())
+		}
+		return nil
+	})
+	if r.code != absent || !strings.Contains(r.stderr, "identity.key") {
+		t.Errorf("the deed has not been moved, and the move gives %v", r)
+	}
+}

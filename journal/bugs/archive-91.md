@@ -1,4 +1,4 @@
-# archive-91: An interrupted `move` said only "context canceled"
+# archive-91: An interrupted `move` or `leave` said only "context canceled"
 
 Status: fixed.
 
@@ -6,8 +6,8 @@ Status: fixed.
 
 **Cause.** The command passed on the error of whichever call had been cut short.
 
-**Fix.** It says that it was interrupted, that the old peers must stay, and how to resume. It exits with 1, as `add` does.
+**Fix.** It says that it was interrupted, that the old peers must stay, and how to resume. It exits with 1, as `add` does. `leave` says that the peer goes on leaving, and that its store is still needed.
 
 **Cost.** None.
 
-**Test.** `TestAnInterruptedMoveSaysThatItIsNotDone` in `e2e/outside`.
+**Test.** `TestAnInterruptedMoveSaysThatItIsNotDone` in `e2e/outside`, and `TestAnInterruptedLeaveSaysThatTheStoreIsStillNeeded` in `cmd/lanternpost`.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"os"
 	"slices"
 	"time"
 
@@ -28,6 +29,14 @@ func (g *globals) identity() (proof.Secret, error) {
 		}
 	}
 	return home.StewardIdentity(dir) // nobody has said yet what the key is for
+}
+
+// inviterKey returns the home's secret, and makes none. A new one could not invite, and would hide that the old one is gone.
+func inviterKey(dir string) (proof.Secret, error) {
+	if _, err := os.Stat(home.IdentityPath(dir)); errors.Is(err, fs.ErrNotExist) {
+		return proof.Secret{}, badInput("%s has no key; name an inviter's home with --home, or restore its identity.key from a backup", dir)
+	}
+	return home.Identity(dir)
 }
 
 type keyCommand struct{}
@@ -152,7 +161,7 @@ func (f offerFlags) invite(ctx context.Context, g *globals, offer record.Offer) 
 	if err != nil {
 		return err
 	}
-	inviter, err := home.Identity(dir)
+	inviter, err := inviterKey(dir)
 	if err != nil {
 		return err
 	}

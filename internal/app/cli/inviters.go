@@ -126,7 +126,11 @@ type cancelInvitationCommand struct {
 }
 
 func (cmd *cancelInvitationCommand) Run(ctx context.Context, g *globals) error {
-	secret, err := g.identity()
+	dir, _, err := g.openHome()
+	if err != nil {
+		return err
+	}
+	secret, err := inviterKey(dir)
 	if err != nil {
 		return err
 	}

@@ -69,6 +69,10 @@ func (cmd *moveCommand) run(ctx context.Context, g *globals) error {
 		if err := errors.Join(cmd.judge(salvage, int64(len(failed)), unanchored), cmd.keepGap(ctx, archive.New(c, g.timeout()), salvage, failed)); err != nil {
 			return err
 		}
+		if len(salvage.Blocks) == 0 {
+			return fmt.Errorf("%w: the old network has nothing of the collection %v; before you delete the old peers, "+
+				"check that this home has the owner's identity.key, and that --from names the right network", client.ErrAbsent, c.Collection())
+		}
 		result := map[string]int64{
 			"blocks": int64(len(salvage.Blocks)), "revisions_written": written,
 			"gaps_accepted": int64(len(salvage.Gaps)), "unanchored_accepted": unanchored, "handovers_accepted": int64(len(salvage.Unsure)),

@@ -174,8 +174,8 @@ func (*leaveCommand) Run(ctx context.Context, g *globals) error {
 		warn("waiting while the peer hands its data over; it carries on if you stop waiting, and after a restart")
 	}
 	for home.Holder(g.Home) != 0 {
-		if err := pause(ctx, pollInterval); err != nil {
-			return err
+		if pause(ctx, pollInterval) != nil {
+			return errors.New("interrupted: the peer goes on leaving; keep its store until this command has succeeded")
 		}
 	}
 	if why, err := os.ReadFile(home.UnaccountedPath(g.Home)); err == nil {

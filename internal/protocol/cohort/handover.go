@@ -137,6 +137,8 @@ func (m *Member) TakeOver(link rpc.Link, route *wire.Route, past []wire.Route) (
 		return record.TakingOver, err
 	}
 	h.again, _ = h.standing()
+	h.takePartials()
+	defer h.leavePartials()
 	h.lost = slices.DeleteFunc(m.Store.Lost(ch.Prefix), func(ref proof.Ref) bool { return ref.Revision.Term >= ch.Term })
 	if err := h.settleLosses(h.run()); err != nil {
 		return record.TakingOver, err

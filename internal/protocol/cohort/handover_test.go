@@ -2,6 +2,7 @@ package cohort_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -410,5 +411,45 @@ func TestSlowMembersCanHandOverALargeProposal(t *testing.T) {
 	progress, err := m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
 	if carried, _ := m.Store.Bytes(proposal.Ref()); progress != record.Whole || !bytes.Equal(carried, data) || sent > 3*len(data)/2 {
 		t.Errorf("progress %v, with %d bytes carried and %d sent; %v", progress, len(carried), sent, err)
+	}
+}
+
+// Two members are away, so the only one that has a large proposal is needed. It has the least bandwidth that is allowed, of
+// which readers and three other newcomers leave us a tenth. The proposal then takes longer than one attempt at a handover lasts.
+func TestAHandoverKeepsItsPiecesFromOneAttemptToTheNext(t *testing.T) {
+	const bytesPerSecond = 10_000
+	net, data := prooftest.New(5, 7), bytes.Repeat([]byte("leaves!"), proof.MaxBlockBytes/7)
+	net.Genesis.Timing = proof.PublicTiming()
+	if err := net.Genesis.Seal(); err != nil {
+		t.Fatal(err)
+	}
+	old := net.Seat(proof.Prefix{})
+	next, source := succeed(net, old, false), memberAt(net, old, 4, storetest.NewDisk(proof.StoreID{}))
+	open(t, net, old, source)
+	proposal := old.Propose("folio", 1, data)
+	handle(source, &wire.Propose{Proposal: *proposal, Bytes: data})
+	var link *rpctest.Link
+	var turn time.Time
+	link = rpctest.NewLink(net.Now.Std(), net.Genesis.Timing.Handover.Std(), func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		switch seat := old.Charter.Seat(to.ID); {
+		case seat > 4:
+			return nil, rpctest.Never
+		case seat < 4 || rpc.Is[*wire.AskClosed](request):
+			return handOver(request, true), time.Millisecond
+		case !rpc.Is[*wire.FetchPendingPiece](request):
+			return handle(source, request), time.Millisecond
+		case link.Now().Before(turn):
+			return wire.Fail(wire.ErrBusy), time.Second
+		}
+		turn = link.Now().Add(wire.PieceBytes * time.Second / bytesPerSecond)
+		return handle(source, request), time.Second
+	})
+	m := firstMember(net, next, storetest.NewDisk(proof.StoreID{}))
+	progress, err := record.TakingOver, cohort.ErrTooFew
+	for errors.Is(err, cohort.ErrTooFew) {
+		progress, err = m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
+	}
+	if carried, _ := m.Store.Bytes(proposal.Ref()); progress != record.Whole || !bytes.Equal(carried, data) {
+		t.Errorf("after %v, progress is %v, with %d bytes carried; %v", link.Now().Sub(net.Now.Std()), progress, len(carried), err)
 	}
 }

@@ -96,7 +96,8 @@ type term struct {
 	leaseEnd time.Duration
 	reserved promises
 
-	overdrafts map[proof.Key]int // by collection, the bytes that have been let past its quota
+	overdrafts map[proof.Key]int      // by collection, the bytes that have been let past its quota
+	partials   map[proof.Key]*partial // by source, what the last attempt at the handover left unfinished
 
 	waitingSince atomic.Int64 // the Uptime of the first writer turned away since the last proof, or zero
 }
@@ -175,7 +176,7 @@ func (m *Member) learn(route *wire.Route, trustAddrs bool) (news bool, err error
 		switch other := &t.route.Charter; {
 		case !other.Prefix.Overlaps(ch.Prefix):
 		case other.Term < ch.Term:
-			t.closed, t.reserved = true, promises{}
+			t.closed, t.reserved, t.partials = true, promises{}, nil
 		default:
 			learned.closed = true
 		}

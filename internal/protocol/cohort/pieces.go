@@ -62,6 +62,36 @@ func (g *partial) take(index int, a rpc.Answer) error {
 	return nil
 }
 
+// takePartials goes on from the pieces that the last attempt got. On a slow line, one proposal can take longer than an attempt lasts.
+func (h *handover) takePartials() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if t := h.find(h.hash); t != nil {
+		for _, s := range h.sources {
+			s.partial = t.partials[s.ID]
+		}
+		t.partials = nil
+	}
+}
+
+// leavePartials keeps the pieces for the next attempt, if there will be one.
+func (h *handover) leavePartials() {
+	if h.isWhole() {
+		return
+	}
+	partials := make(map[proof.Key]*partial)
+	for _, s := range h.sources {
+		if s.state != merged && s.partial != nil {
+			partials[s.ID] = s.partial
+		}
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if t := h.find(h.hash); t != nil && !t.closed {
+		t.partials = partials
+	}
+}
+
 func (h *handover) askBytes(s *source, request wire.Message) {
 	s.window.askedAt = h.link.Now()
 	h.ask(s, request)
