@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -60,9 +62,11 @@ func TestALeaveGoesOnAfterARestart(t *testing.T) {
 
 	leave := f.machine("first").command("leave")
 	check(t, leave.Start())
-	for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+	for deadline := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
 		if _, err := os.Stat(filepath.Join(f.dir, "first", "leaving")); err == nil {
 			break
+		} else if time.Now().After(deadline) {
+			t.Fatalf("the peer has not noted that it is leaving: %v", err)
 		}
 	}
 	first.Stop(10 * time.Second)
@@ -163,7 +167,18 @@ func (f *federation) join(name string, flags ...string) *localnet.Process {
 	return f.daemon(name, append([]string{"join", f.founder.run("invite", "peer", "--genesis", f.genesis), "--listen", listen}, flags...)...)
 }
 
-func (f *federation) register() { f.founder.run("register", f.founder.run("invite", "collection")) }
+// register gives the founder a collection, and waits for the first cohort. Until there is one, every call is refused at once.
+func (f *federation) register() {
+	f.founder.run("register", f.founder.run("invite", "collection"))
+	for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
+		get := f.reader().command("get", "unused")
+		if output, _ := get.CombinedOutput(); get.ProcessState.ExitCode() == 3 {
+			return
+		} else if time.Now().After(deadline) {
+			f.t.Fatalf("no cohort has formed: %s", output)
+		}
+	}
+}
 
 // hastenRelease shortens how long a peer keeps its copies after leaving, to the least that a genesis allows.
 func (f *federation) hastenRelease() {
@@ -202,6 +217,10 @@ func TestEveryDaemonHasMetricsAndStructuredLogs(t *testing.T) {
 
 	get := func(address string) string {
 		response, err := http.Get("http://" + address)
+		for deadline := time.Now().Add(patience); errors.Is(err, syscall.ECONNREFUSED) && time.Now().Before(deadline); { // it may still be starting
+			time.Sleep(20 * time.Millisecond)
+			response, err = http.Get("http://" + address)
+		}
 		check(t, err)
 		defer response.Body.Close()
 		body, err := io.ReadAll(response.Body)

@@ -57,6 +57,16 @@ func (b browser) get(status int, path string, headers ...string) response {
 	return b.expect(status, http.MethodGet, path, nil, headers...)
 }
 
+// getFresh repeats a read for as long as it says that it is unconfirmed, as it must if three members are a moment late.
+func (b browser) getFresh(path string, headers ...string) response {
+	b.Helper()
+	for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
+		if r := b.get(200, path, headers...); r.Get("Lanternpost-Fresh") != "false" || time.Now().After(deadline) {
+			return r.has("Lanternpost-Fresh: true")
+		}
+	}
+}
+
 func (b browser) put(status int, path, body string, headers ...string) response {
 	b.Helper()
 	return b.expect(status, http.MethodPut, path, strings.NewReader(body), headers...)
@@ -103,7 +113,8 @@ func testGatewayReads(t *testing.T, n *network) {
 	second := b.put(200, name, "second", token).Get("ETag")
 	n.owner(t).reads("http//read/../x y", "second")
 
-	b.get(200, name).is("second").has("ETag: "+second, "Lanternpost-Fresh: true", "Lanternpost-Anchored: true")
+	b.get(200, name).is("second").has("ETag: "+second, "Lanternpost-Anchored: true")
+	b.getFresh(name).is("second").has("ETag: "+second, "Lanternpost-Anchored: true")
 	b.expect(200, http.MethodHead, name, nil).is("").has("ETag: "+second, "Content-Length: 6")
 	b.get(200, name+"?revision="+strings.Trim(first, `"`)).is("first").has("ETag: " + first)
 	b.get(206, name, "Range: bytes=1-3").is("eco")
@@ -191,7 +202,8 @@ func testGatewayFolders(t *testing.T, n *network) {
 	old := b.get(200, "site/index.html").has("Cache-Control: no-cache", "Access-Control-Allow-Origin: *").Get("Lanternpost-Revision")
 	check(t, os.WriteFile(filepath.Join(dir, "index.html"), []byte("new"), 0o644))
 	n.owner(t).run("add", dir, "site")
-	b.get(200, "site/index.html", "If-None-Match: "+tag).is("new").has("Lanternpost-Fresh: true")
+	b.get(200, "site/index.html", "If-None-Match: "+tag).is("new")
+	b.getFresh("site/index.html", "If-None-Match: "+tag).is("new")
 	b.get(200, "site/index.html?revision="+old).is(page).has("Cache-Control: public, max-age=31536000, immutable")
 	newest := b.get(200, "site/index.html").Get("Lanternpost-Revision")
 	b.get(200, "site/index.html?strict&revision="+newest).has("Cache-Control: no-cache")

@@ -278,7 +278,14 @@ func gateway(s script) {
 		s.responds(412, "PUT", page, nil, token, condition)
 	}
 
-	r := s.responds(200, "HEAD", page, nil)
+	var r response
+	eventually(s.T, "the read is confirmed", func() error { // it is not, and says so, if three members are a moment late
+		r = s.responds(200, "HEAD", page, nil)
+		if s.equal(r.header.Get("ETag"), tag); r.header.Get("Lanternpost-Fresh") == "false" {
+			return fmt.Errorf("%v", r)
+		}
+		return nil
+	})
 	for name, want := range map[string]string{"ETag": tag, "Content-Length": "10", "Lanternpost-Fresh": "true", "Lanternpost-Anchored": "true"} {
 		s.equal(r.header.Get(name), want)
 	}

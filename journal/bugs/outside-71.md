@@ -1,0 +1,13 @@
+# outside-71: Tests of a founded network wrote before it had a cohort
+
+Status: fixed.
+
+**How it showed.** With some processes paused for a few tenths of a second, the first `put` of two tests in `cmd/lanternpost` was refused: no node showed the way to the block's cohort.
+
+**Cause.** A fault of the tests. They started the first peer, registered a collection and wrote, and so counted on the first charter being issued sooner than a registration ends. Two other waits there were as loose: one asked a gateway for its metrics without waiting for it to listen, and one went on after ten seconds whether or not a peer had noted that it was leaving.
+
+**Fix.** Each waits for the state that it needs, and fails if that never comes. The first write must still succeed at its first attempt.
+
+**Cost.** None.
+
+**Test.** `TestLastHolderDoesNotLeaveUntilThereIsSomeoneToTakeOver`, `TestEveryDaemonHasMetricsAndStructuredLogs` and `TestALeaveGoesOnAfterARestart` in `cmd/lanternpost`.
