@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/protocol/council"
@@ -26,6 +27,7 @@ func (b ballot) vote(ctx context.Context, g *globals, motion record.Motion, chec
 	if err != nil {
 		return err
 	}
+	deadline := time.Now().Add(g.timeout())
 	return g.withCouncil(ctx, func(link rpc.Link, v *proof.Verifier) error {
 		serving := v.Council()
 		if serving.Seat(voter.Key()) < 0 {
@@ -36,7 +38,7 @@ func (b ballot) vote(ctx context.Context, g *globals, motion record.Motion, chec
 				return err
 			}
 		}
-		voters, err := council.Vote(link, v, voter, &record.Vote{Motion: motion, Withdraw: b.Withdraw})
+		voters, err := council.VoteBy(link, v, voter, &record.Vote{Motion: motion, Withdraw: b.Withdraw}, deadline)
 		if err != nil {
 			return fmt.Errorf("%v: %w", &motion, fromStewards(err))
 		}

@@ -63,6 +63,12 @@ var ErrUnconfirmed = errors.New("it was sent, but the stewards have not confirme
 // Vote casts or withdraws a steward's vote, and returns the stewards whose votes for the
 // motion are then open. After a vote that carried the motion, there are none.
 func Vote(link rpc.Link, v *proof.Verifier, voter proof.Secret, vote *record.Vote) ([]proof.Key, error) {
+	return VoteBy(link, v, voter, vote, time.Time{})
+}
+
+// VoteBy is Vote for a link that lasts until a deadline. It waits for a slow ledger
+// for as long as that leaves time to take the vote back.
+func VoteBy(link rpc.Link, v *proof.Verifier, voter proof.Secret, vote *record.Vote, deadline time.Time) ([]proof.Key, error) {
 	before, err := agreed[*wire.Motions](link, v, &wire.ListMotions{Voter: voter.Key()}, nil)
 	if err != nil {
 		return nil, err
@@ -71,7 +77,7 @@ func Vote(link rpc.Link, v *proof.Verifier, voter proof.Secret, vote *record.Vot
 	stands := func(m *wire.Motions) bool {
 		return !vote.Withdraw && slices.Contains(votersFor(m, &vote.Motion), voter.Key())
 	}
-	after, err := settle(link, v, tx, &wire.ListMotions{Voter: voter.Key()}, func(m *wire.Motions) bool {
+	after, err := settle(link, v, tx, deadline, &wire.ListMotions{Voter: voter.Key()}, func(m *wire.Motions) bool {
 		return m.Serial >= tx.Serial || m.Serial > before.Serial && stands(m)
 	})
 	if err != nil {
@@ -101,7 +107,8 @@ func votersFor(motions *wire.Motions, motion *record.Motion) []proof.Key {
 
 // settle submits a transaction, and returns the reply to request in which a quorum shows its effect.
 // A lying steward may take the transaction and drop it, so all the others are given it too.
-func settle[R wire.Message](link rpc.Link, v *proof.Verifier, tx *record.Tx, request wire.Message, applied func(R) bool) (reply R, err error) {
+// It looks for the effect once, and again while another call would still fit in before the deadline.
+func settle[R wire.Message](link rpc.Link, v *proof.Verifier, tx *record.Tx, deadline time.Time, request wire.Message, applied func(R) bool) (reply R, err error) {
 	refusal := Submit(link, v, tx, true)
 	if errors.Is(refusal, wire.ErrForbidden) || errors.Is(refusal, wire.ErrInvalid) {
 		return reply, refusal
@@ -109,7 +116,12 @@ func settle[R wire.Message](link rpc.Link, v *proof.Verifier, tx *record.Tx, req
 	broadcast(link, v, tx)
 	// A steward calls a transaction out of date also when another has just had it applied, so only the ledger can tell.
 	stale := errors.Is(refusal, wire.ErrMissing)
-	if reply, err = agreed(link, v, request, func(r R) bool { return stale || applied(r) }); err != nil {
+	ready := func(r R) bool { return stale || applied(r) }
+	reply, err = agreed(link, v, request, ready)
+	for err != nil && link.Err() == nil && link.Now().Add(2*Timeout+hedge).Before(deadline) {
+		reply, err = agreed(link, v, request, ready)
+	}
+	if err != nil {
 		return reply, fmt.Errorf("%w: %w", ErrUnconfirmed, err)
 	}
 	if !applied(reply) {
@@ -162,7 +174,7 @@ func Invitations(link rpc.Link, v *proof.Verifier) (all []record.InvitationStatu
 // Cancel stops one of an inviter's own invitations. That it was stopped before is no error.
 func Cancel(link rpc.Link, v *proof.Verifier, inviter proof.Secret, invitation proof.Hash) error {
 	tx := record.Sign(v.Genesis().Network, inviter, &record.Cancel{Invitation: invitation})
-	_, err := settle(link, v, tx, &wire.ListInvitations{From: invitation}, func(page *wire.Invitations) bool {
+	_, err := settle(link, v, tx, time.Time{}, &wire.ListInvitations{From: invitation}, func(page *wire.Invitations) bool {
 		return slices.ContainsFunc(page.Invitations, func(s record.InvitationStatus) bool {
 			return s.ID == invitation && slices.Contains(s.CancelledBy, inviter.Key())
 		})

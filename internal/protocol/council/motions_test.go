@@ -1,7 +1,9 @@
 package council_test
 
 import (
+	"cmp"
 	"errors"
+	"reflect"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
@@ -136,5 +139,27 @@ func TestAVoteIsNotCalledCarriedBecauseAnotherHasOvertakenIt(t *testing.T) {
 	})
 	if voters, err := council.Vote(link, net.Verifier(), net.Stewards[0], &record.Vote{Motion: record.Motion{Action: record.AddInviter}}); !errors.Is(err, council.ErrUnconfirmed) {
 		t.Errorf("voters %v: %v", voters, err)
+	}
+}
+
+func TestAVoteWaitsForASlowLedgerUntilItIsTimeToTakeItBack(t *testing.T) {
+	net := prooftest.New(3, 4)
+	motion, voter, start := record.Motion{Action: record.AddInviter}, net.Stewards[0], net.Now.Std()
+	for stall, confirmed := range map[time.Duration]bool{30 * time.Second: true, time.Hour: false} {
+		var link rpc.Link
+		var first, last *record.Tx
+		link = rpctest.NewLink(start, time.Minute, func(_ proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			if submit, isSubmit := request.(*wire.Submit); isSubmit {
+				first, last = cmp.Or(first, &submit.Tx), &submit.Tx
+				return wire.Fail(wire.ErrBusy), wire.SubmitWait
+			} else if link.Now().Sub(start) < stall {
+				return new(wire.Motions), time.Millisecond
+			}
+			return &wire.Motions{Open: []record.OpenMotion{{Motion: motion, Voters: []proof.Key{voter.Key()}}}, Serial: first.Serial}, time.Millisecond
+		})
+		_, err := council.VoteBy(link, net.Verifier(), voter, &record.Vote{Motion: motion}, start.Add(time.Minute))
+		if takenBack := !reflect.DeepEqual(first, last); (err == nil) != confirmed || takenBack == confirmed || link.Err() != nil {
+			t.Errorf("a stall of %v gives %v after %v, and taken back is %v", stall, err, link.Now().Sub(start), takenBack)
+		}
 	}
 }
