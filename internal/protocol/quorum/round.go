@@ -85,7 +85,7 @@ func (w *write) roundOf(t int, request func(seat int) wire.Message, count func(s
 		return nil
 	}
 	err := refusals.explain(w, favourable)
-	w.doubtRumours(t-favourable-waiting, len(refusals.outbid)-len(w.rumours))
+	w.doubtRumours(t-favourable-waiting, len(refusals.outbid)-len(w.rumours), refusals.outbidBy)
 	if !refusals.contested(w) && !errors.Is(err, wire.ErrBusy) {
 		if !errors.Is(err, errOutbid) || refusals.spoken > len(refusals.outbid) {
 			route.openAt.Store(0)
@@ -136,6 +136,7 @@ func (w *write) lacks(seat int) bool {
 type refusals struct {
 	spoken   int              // how many answered at all
 	outbid   []proof.Revision // what they showed against us
+	outbidBy []proof.Key      // who showed that
 	failures []error
 }
 
@@ -156,7 +157,7 @@ func (rs *refusals) add(w *write, a rpc.Answer) {
 		switch bid := w.evidence(reply); {
 		case bid == nil || bid.Revision.Seq >= neverSeq:
 		case bid.Revision.Term == w.route.Charter.Term:
-			rs.outbid = append(rs.outbid, bid.Revision)
+			rs.outbid, rs.outbidBy = append(rs.outbid, bid.Revision), append(rs.outbidBy, a.From.ID)
 		default:
 			w.follow(a.From, bid.Revision.Term)
 		}

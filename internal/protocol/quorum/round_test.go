@@ -335,6 +335,17 @@ func TestLiarsCannotLureAWriteThatHonestMembersHaveOutbid(t *testing.T) {
 	}
 }
 
+// The same, but the farther an honest member is, the higher is the seq that it has voted for. So each round is lost to another.
+func TestLiarsCannotLureAWriteThatHonestMembersOutbidInTurn(t *testing.T) {
+	c := newLiveCohort(t)
+	c.sleep(time.Second)
+	for seat := range 5 {
+		c.trips[seat] = time.Duration(seat+1) * 50 * time.Millisecond
+		c.handle(seat, proof.Key{}, &wire.Propose{Proposal: *c.Propose("atlas", 1<<40+1000*uint64(seat), nil)})
+	}
+	writeAmidLures(t, c)
+}
+
 func writeAmidLures(t *testing.T, c *liveCohort) {
 	guest := prooftest.Secret("guest")
 	high := &proof.Reservation{Bid: c.Propose("any other name", wire.PlainSeq+1, nil).Bid}

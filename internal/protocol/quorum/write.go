@@ -115,6 +115,7 @@ type write struct {
 	above     proof.Revision   // the highest that a writer is known to have signed; it never falls within a term
 	rumours   []proof.Revision // higher ones that only liars may have shown, and that members may not take yet
 	doubted   int              // how often it has dropped those on the word of too few members
+	outbidBy  []proof.Key      // the members that have outbid it in those rounds
 	sent      proof.Revision   // of the first proposal that carried our change
 	lastSent  proof.Revision   // of the last
 	sentAt    time.Time        // when the first left
@@ -207,12 +208,15 @@ const rumourLosses = 3
 
 // doubtRumours drops the rumours of a lost round if the next may do without the members who showed them. The round
 // was short by so many even with those who have yet to answer, and so many showed bids that the next will be above.
-func (w *write) doubtRumours(short, overtaken int) {
+// An honest member that outbids it for the first time may only have been unheard before, so such a round does not count as a loss.
+func (w *write) doubtRumours(short, overtaken int, by []proof.Key) {
 	if len(w.rumours) == 0 || w.setbacks >= rumourSetbacks || short > overtaken {
 		return
 	}
 	if short > 0 && overtaken <= w.genesis.Faults() {
-		if w.doubted++; w.doubted > rumourLosses {
+		if by = slices.DeleteFunc(by, func(id proof.Key) bool { return slices.Contains(w.outbidBy, id) }); len(by) > 0 {
+			w.outbidBy = append(w.outbidBy, by...)
+		} else if w.doubted++; w.doubted > rumourLosses {
 			return
 		}
 	}
