@@ -75,7 +75,7 @@ func (p *planner) place(index int) {
 			source = p.best(untried)
 		}
 		switch letDown := len(m.failed) > 0 && len(holders) > 0; {
-		case letDown && (source == nil || source.letDown > 0) && !m.supplying.Has(index) && p.canAfford():
+		case letDown && (source == nil || source.letDown > 0) && !m.supplying.Has(index) && p.canAfford() && !p.fewWithhold():
 			p.supply(m, index)
 		case source != nil:
 			p.order(m, source, index)
@@ -111,6 +111,13 @@ func (p *planner) widen(among []*member) []*member {
 		return others
 	}
 	return among
+}
+
+// fewWithhold reports whether the members that have failed are few enough to be liars, and none has only said that it is busy.
+// The rest can then pass a piece on, so one more copy serves them all.
+func (p *planner) fewWithhold() bool {
+	failing := p.those(func(m *member) bool { return m.letDown > 0 })
+	return len(failing) <= p.genesis.Faults() && !slices.ContainsFunc(failing, func(m *member) bool { return len(m.accusers) == 0 })
 }
 
 // awaits reports whether a piece from the writer can be expected to reach m soon.

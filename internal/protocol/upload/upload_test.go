@@ -1,6 +1,7 @@
 package upload_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -24,6 +25,8 @@ type puppet struct {
 	pleads    bool          // it says that its fellows give it nothing
 	dawdles   time.Duration // over each piece that it receives
 	drops     bool          // it then refuses the piece
+	lag       time.Duration // in reporting on an order
+	slow      time.Duration // in answering a piece
 	queue     time.Duration
 	pace      time.Duration
 	backlog   uint32
@@ -54,7 +57,7 @@ func playPieces(t *testing.T, pieces int, perPiece time.Duration, cohort *[7]pup
 				idleAt = link.Now()
 			}
 			idleAt, sent, p.supplied = idleAt.Add(perPiece), sent+1, p.supplied+1
-			p.has, delay = p.has|1<<r.Index, delay+idleAt.Sub(link.Now())
+			p.has, delay = p.has|1<<r.Index, delay+idleAt.Sub(link.Now())+p.slow
 			if p.trickles {
 				delay = time.Minute
 			}
@@ -72,7 +75,7 @@ func playPieces(t *testing.T, pieces int, perPiece time.Duration, cohort *[7]pup
 				} else if !source.withholds && !source.boasts && !source.deaf && !p.pleads {
 					p.has |= source.has & stripe.Pieces
 				}
-				delay = 2 * hop
+				delay = 2*hop + p.lag
 			}
 		}
 		reply := &wire.Staged{Pieces: p.has, Refused: refused, Pace: p.pace, Queue: p.queue, Backlog: p.backlog}
@@ -133,6 +136,28 @@ func TestASlowWriterSendsEachPieceOnceAndLiarsCostAtMostTheirShare(t *testing.T)
 		cohort := [7]puppet{1: c.liar, 4: c.liar}
 		if sent, took := play(t, perPiece, &cohort); sent > c.most || took > 8*time.Second {
 			t.Errorf("two are %s: %d pieces were sent, in %v", name, sent, took)
+		}
+	}
+}
+
+// The members report in any order, so it is a while before more have accused a liar than can be lying.
+// A liar's share is three pieces at most. They may be sent once more to the other liar, and once to an honest member.
+func TestLiarsWhoWithholdCostAFastWriterOnlyOneMoreCopyForTheHonest(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 300 {
+		var cohort [7]puppet
+		for i, seat := range random.Perm(7) {
+			cohort[seat] = puppet{withholds: i < 2, lag: time.Duration(random.IntN(8)) * hop, slow: time.Duration(random.IntN(4)) * hop}
+		}
+		sent, _ := play(t, time.Millisecond, &cohort)
+		honest := 0
+		for _, p := range cohort {
+			if !p.withholds {
+				honest += p.supplied
+			}
+		}
+		if sent > 28 || honest > wire.MaxPieces {
+			t.Errorf("%d pieces were sent, and %d of them to honest members: %+v", sent, honest, cohort)
 		}
 	}
 }
