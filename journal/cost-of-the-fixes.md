@@ -44,7 +44,9 @@ No call missed. By the medians, a large read takes 18 to 21% more processor time
 | repair ended after, s | 60, 61, 56 | 50, 66, 56 |
 | the delay line's own lateness, p99 | 17, 3, 3 | 6, 2, 360 |
 
-The eight writes were refused, with nothing written, because too few members could take part. [faults-3](bugs/faults-3.md) traces the slowest reads in `town`.
+The eight writes were refused, with nothing written, because too few members could take part. We did not keep that run's history, but one of two later runs with seed 1 missed eight writes too, of which one had an unknown outcome.
+All eight were to one cohort that had drawn all three of the dead peers, and were begun in the 13 s after the deaths. Four members cannot sign, so that is no bug. About every second run should have such a cohort (calculated), since the seed chooses the dead and not the seats.
+[faults-3](bugs/faults-3.md) traces the slowest reads in `town`.
 
 | the storm on loopback, 28 peers | before | after |
 |---|---|---|
