@@ -305,6 +305,38 @@ The records have **114,741 calls**. No saved revision was lost, and the new prog
 | P86, P87 | One test of strangers, and one of replayed reads. Random messages, passes and replayed answers were not checked. |
 | P88 | Held: a steward's folder of b1b6fac was refused and left alone, and its stores and home opened, as did all folders of 36f2395. Two tests. |
 
+## The check of what the others had left out
+
+It ran at c581b7d and 0d832dc, and the floods and limits again at a873443, on a crowded machine and with every node as its own process. It found two small bugs, both fixed: [outside-80](bugs/outside-80.md) and [outside-81](bugs/outside-81.md).
+No call got a wrong answer, and nothing saved was lost but the one revision that we destroyed. **One row, P7, did not hold at its heaviest here.** The code of these runs is not in the project. For the vectors, the signatures and the expired invitations, the program was built with a clock that can be set, or with a counter.
+
+The rules above judged 36,401 calls. The load of `e2e` checked 7,655 saved writes and 9,888 fresh reads, and the lab's checker about 290,000 calls under floods. The faults are in the table. The new checks had no planted violation, but a good pass and a new reader served as controls.
+
+| rows | result |
+|---|---|
+| P2 | Held for `log`. With every node rolled back, all 78 calls below a floor were refused, whether `log`, `get`, a write or `Lanternpost-Min-Revision` had set it. |
+| P7 | Held at 20,000 datagrams a second from 1,024 addresses, with full streams of all four kinds of bad proof: no call of 27,856 missed, and the p99 of reads was 43 ms. **At 300,000 a second the stated limit of a fifth of the writes was passed.** In `siege` with 1,024 addresses, 47 to 76% of writes and 0.3 to 27% of reads missed in four runs; at b1b6fac it was 45 to 63% and 0.3 to 1.3% in three. The honest load alone nearly filled the victims' core, and we had four cores of the five that it needs. With two fifths of that load, 20, 24 and 57% of writes missed, and 18, 19 and 67% at b1b6fac. It has to be measured again on a quiet machine. |
+| P24 | Held. Two members showed a revoked writer's forgeries as pending, about 6,400 times in all, to reservations and to handovers, amid 30 kills and pauses of the others. None is among the 647 revisions. Of 682 writes, 31 were refused as in doubt, which is [writes-5](bugs/writes-5.md). |
+| P34 | Held in 240 homes with a file flipped, cut, zeroed or overwritten. Every damaged `floors` and key gave exit code 2 and was left alone, and no home read below its floor. A `floors` file that is deleted is not noticed, and the error for a damaged one offers that as the way to forget them. |
+| P45, P47 | Held. `verify` gave the vectors' verdict on all 50 proofs, at their own times, and on all 23 geneses, and rejected other bytes. With 16 members, 16 stewards, a grant and a stamp it checked 40 signatures, and none when a quorum had too many. |
+| P49, P79 | Held in eight forks under load, each made by three members that sign everything and a writer that sends two proposals. Meanwhile the block was overwritten, or holders were killed, paused or left, or the liars, the stewards or all nodes were killed. Each time both sides were kept, the ledger named the three, and only they were evicted. |
+| P79 | Held in `findings` and the verdict, while two members hid, resolved, reworded, redated and crowded out a true loss, by their answers and by 81 transactions; also with the stewards down, and with only the liars left. A liar can change a finding's count. **It could push true findings off the dashboard** (outside-80). |
+| P51, P52, P62, P65 | Held. A member with a damaged proof confirmed none of the 453 queries that came before it had the proof again. With the public timers, a withholder and a dropper were reported and evicted within 91 and 121 s. One test each for matching reports to faults, and for repair with the ledger down. |
+| P57 | Held: after a stop, a kill and a pause, a peer that had missed 5.2 MB of over 52 received 5.4 MB. One that had missed nothing received 87 kB. |
+| P59, P60 | Held. Both limits were remembered across kills, and a flag for one left the other. With a limit of 20 MB, and over 100 MB written amid handovers, the store reached 21.3 MB. The kernel counted at most 197 kB a second from a peer limited to 200, but **its metric said up to 27 times the limit** (outside-81). |
+| P64 | Held with the public timers, and four peers behind Linux's NAT with a fake UPnP router. Two had a port forwarded, one found that useless, and one with `--no-port-mapping` sent no search. With the stewards down, a new reader found all seven within 41 s after a restart, a router's new address, and its forgetting the mappings. |
+| P67 | Held for old, empty and damaged folders: a steward that could not catch up served none of 61,064 requests of every kind. It still vouched for callers' addresses, which needs no ledger; its replies to batches of queries were not opened. While it caught up it never showed an old charter. |
+| P68 | Held four times, twice with blocks pruned, for which we built a program with frequent checkpoints. Three stewards that had only their keys went on from a copy of the fourth's files, with it and without it. |
+| P70, P72 | Held. `nominate` refused all 14 bad changes, with stewards dead, paused, absent, moved or named twice. Expired invitations admitted no peer or collection and raised no quota, also for a caller whose clock was an hour behind, and when they had expired while the stewards were down. One test each for cancelling, and for another network's store (P88). |
+| P71 | Held: 1,432 votes, nearly all of them replays, were sent to every steward across a withdrawal, a kill of all stewards, a restored one, a pardon and a second eviction. None counted twice. |
+| P86 | Held: 184,017 random messages of all 109 kinds, filled with the network's own values, came from an owner, a member and a steward. Nothing crashed, no node passed 99 MiB, and the load broke no rule. |
+| P87 | Held, by a caller written from the specification. None of 17,985 unverified asks brought over three times its size, nor did eight kinds of bad pass, or a cookie that was old or another port's. Thirteen ids with good passes brought one address 511 fragments. Of 127,788 replayed answers none passed for new, across the reader's restarts. |
+
+In one run the three evicted members were stopped at once, and two late members could then not take over for the two minutes that we waited. That is [as designed](../docs/design.md#rotation), and leaves the cohort with no voter to spare until its next term.
+Nine runs failed through mistakes in the new tests, such as a stale genesis file, or a namespace that forwarded no packets. All were run again, but for a last step that asked a peer limited to 200 kB a second for 1 MiB in 3 s.
+
+**Still unchecked:** P7 at its heaviest on a quiet machine; real routers, NAT-PMP and IPv6; the 257th change of council; the vectors of single signatures, which no command takes; forks made by rolled-back stores; and the reading room with files that are not text.
+
 ## Our wrong guesses
 
 - We expected exit code 6 from a put that has sent nothing, 7 for an edited genesis, and a read of a deleted block to succeed with no lease. The programs were right each time.
