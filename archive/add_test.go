@@ -953,3 +953,20 @@ func TestMendingTheListExcusesNoNameThatItHasMissed(t *testing.T) {
 		}
 	}
 }
+
+// One read of the list is refused while its cohort looks for lost terms, and they are found before the next.
+func TestAGapThatHealsBetweenTwoReadsLeavesNoMarkOnTheList(t *testing.T) {
+	a, m := newArchive()
+	add(t, a, t.TempDir(), "before")
+	var healed atomic.Bool
+	a.blocks = troubled{collection: m, get: func(name string) error {
+		if name == catalogueName && !healed.Swap(true) {
+			return errors.Join(client.ErrRefused, client.ErrGap)
+		}
+		return nil
+	}}
+	add(t, a, t.TempDir(), "as it heals")
+	if names, l := listed(t, a); len(names) != 2 || !l.Fresh() {
+		t.Errorf("the list is %q, with gap %v", names, l.Gap)
+	}
+}

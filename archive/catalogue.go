@@ -108,9 +108,28 @@ func (a *Archive) readPart(name string, read func(in collection, p *part) error)
 	p := part{name: name}
 	err := read(a.blocks, &p)
 	if errors.Is(err, client.ErrRefused) && errors.Is(err, client.ErrGap) {
-		p.gap = true
 		err = read(a.chunks, &p)
+		// If this read shows no gap, it may have healed since the first, and a mark of it would stay for good.
+		if answered(err) && !p.gap {
+			again := part{name: name}
+			if err := read(a.blocks, &again); answered(err) {
+				return again.after(err)
+			} else if !errors.Is(err, client.ErrGap) {
+				p.unconfirmed = true
+			}
+		}
+		p.gap = true
 	}
+	return p.after(err)
+}
+
+// answered reports whether a read has found a revision, or that there is none and no gap either.
+func answered(err error) bool {
+	return err == nil || errors.Is(err, client.ErrAbsent) && !errors.Is(err, client.ErrGap)
+}
+
+// after returns p as a read that ended with err leaves it.
+func (p part) after(err error) part {
 	p.names = sortedSet(p.names)
 	p.gap = p.gap || errors.Is(err, client.ErrGap) || errors.Is(err, client.ErrDeleted) // its names went, and their folders stayed
 	if err != nil && !errors.Is(err, client.ErrAbsent) {
