@@ -30,6 +30,8 @@ type download struct {
 	queue   []*want // those with parts that have yet to start
 	running []*part
 
+	fewestCopies int // that any of the page has
+
 	restUntil time.Time     // for the processor's sake
 	rest      time.Duration // that the last part's work earned
 	askAt     time.Time     // for the line's
@@ -44,6 +46,8 @@ type holder struct {
 	took    time.Duration  // over its last part
 	overdue bool           // with a part, and so it is given no other
 	failed  bool           // it is asked no more
+	refused bool           // it has said that it is busy
+	faulty  bool           // it has failed us otherwise than by being busy or late
 }
 
 type want struct {
@@ -57,29 +61,34 @@ type want struct {
 	started int
 }
 
-// download returns the fewest copies that any of the page has. What it has fetched is durable by then.
-func (r *Repairer) download(link rpc.Link, route *wire.Route, page []store.Entry) (fewestCopies int, err error) {
-	d := &download{r: r, link: link}
+// download runs a download, and returns it. What it has fetched is durable by then.
+func (r *Repairer) download(link rpc.Link, route *wire.Route, page []store.Entry) (*download, error) {
+	d := &download{r: r, link: link, fewestCopies: len(route.Charter.Members)}
 	d.survey(route, page)
-	fewestCopies = len(route.Charter.Members)
 	for _, w := range d.queue {
-		fewestCopies = min(fewestCopies, cmp.Or(w.copies, fewestCopies))
+		d.fewestCopies = min(d.fewestCopies, cmp.Or(w.copies, d.fewestCopies))
 	}
-	err = d.run()
-	return fewestCopies, errors.Join(err, d.sync())
+	err := d.run()
+	return d, errors.Join(err, d.sync())
+}
+
+func surveyOfBytes(page []store.Entry) *wire.Survey {
+	m := &wire.Survey{Block: page[0].Block}
+	for _, e := range page {
+		m.Holdings = append(m.Holdings, wire.Holding{Ref: e.Ref, Bytes: true})
+	}
+	return m
 }
 
 // survey asks the members what they have, and queues the page by their answers.
 func (d *download) survey(route *wire.Route, page []store.Entry) {
 	members := d.r.others(route)
 	d.r.shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
-	m := &wire.Survey{Block: page[0].Block}
 	for i, e := range page {
-		m.Holdings = append(m.Holdings, wire.Holding{Ref: e.Ref, Bytes: true})
 		d.queue = append(d.queue, &want{Entry: e, index: i})
 	}
 	said := make(map[proof.Key][]wire.Custody)
-	for a := range poll(d.link, members, m, d.r.genesis.Faults()+1, callTimeout) {
+	for a := range poll(d.link, members, surveyOfBytes(page), d.r.genesis.Faults()+1, callTimeout) {
 		if s, err := rpc.As[*wire.Surveyed](a); err == nil && len(s.Custody) == len(page) {
 			said[a.From.ID] = s.Custody
 		}
@@ -95,6 +104,10 @@ func (d *download) survey(route *wire.Route, page []store.Entry) {
 	}
 	// What nobody claims comes last, since the search for it may be long.
 	slices.SortStableFunc(d.queue, func(a, b *want) int { return cmp.Compare(uint(a.copies-1), uint(b.copies-1)) })
+}
+
+func (d *download) holder(id proof.Key) *holder {
+	return d.holders[slices.IndexFunc(d.holders, func(h *holder) bool { return h.ID == id })]
 }
 
 func (h *holder) claims(w *want) bool { return h.custody != nil && h.custody[w.index] == wire.Has }
@@ -294,7 +307,7 @@ func (p *part) Request(int) (wire.Message, int) {
 
 // Accept implements [fetch.Job].
 func (p *part) Accept(_ int, a rpc.Answer) (err error) {
-	h := p.holders[slices.IndexFunc(p.holders, func(h *holder) bool { return h.ID == a.From.ID })]
+	h := p.holder(a.From.ID)
 	claimed := slices.ContainsFunc(p.wants, h.claims)
 	if m, ok := a.Request.(*wire.FetchBlocks); ok {
 		err = p.takeBatch(m, a)
@@ -313,11 +326,14 @@ func (p *part) Accept(_ int, a rpc.Answer) (err error) {
 	switch {
 	case errors.Is(err, wire.ErrMissing):
 		if claimed {
+			h.faulty = true
 			p.r.health.Shun(h.ID, now)
 		}
 		return fetch.ErrSpent
-	case err != nil && !errors.Is(err, wire.ErrBusy):
-		h.failed = true
+	case errors.Is(err, wire.ErrBusy):
+		h.refused = true
+	case err != nil:
+		h.failed, h.faulty = true, h.faulty || !errors.Is(err, rpc.ErrUnreachable)
 	}
 	return err
 }

@@ -155,13 +155,15 @@ func (r *Repairer) nextPage(s *sweep) (page []store.Entry, last bool, err error)
 	return page, len(wanted) < wire.MaxHoldings, nil
 }
 
-func (r *Repairer) fetchPage(link rpc.Link, s *sweep, page []store.Entry) (err error) {
-	if s.copies, err = r.download(link, s.route, page); err != nil || !s.older {
+func (r *Repairer) fetchPage(link rpc.Link, s *sweep, page []store.Entry) error {
+	d, err := r.download(link, s.route, page)
+	if s.copies = d.fewestCopies; err != nil || !s.older {
 		return err
 	}
+	d.surveyTheBusy(s.route, page)
 	var overdue []proof.Ref
-	for _, e := range page {
-		if r.wants(e.Ref) && r.noteMissed(s, e.Ref) && r.lateness(e.Ref) != wire.NeverSaved {
+	for i, e := range page {
+		if r.wants(e.Ref) && r.noteMissed(s, e.Ref) && !r.isExcused(s, e.Ref, d.excuse(i)) && r.lateness(e.Ref) != wire.NeverSaved {
 			overdue = append(overdue, e.Ref)
 		}
 	}
@@ -189,11 +191,24 @@ func (r *Repairer) reportLosses(link rpc.Link, s *sweep, refs []proof.Ref) {
 
 // noteMissed reports whether nobody has served a revision for as long as a handover waits for absent peers.
 func (r *Repairer) noteMissed(s *sweep, ref proof.Ref) (overdue bool) {
-	now := r.cfg.Now()
 	s.missed++
 	if s.stuckSince.IsZero() {
-		s.stuckSince = now
+		s.stuckSince = r.cfg.Now()
 	}
+	return r.missedFor(s, ref) >= r.genesis.Timing.Handover.Std()
+}
+
+// isExcused reports whether an overdue revision is not to be called lost yet. Its wait begins again if it is vouched for.
+func (r *Repairer) isExcused(s *sweep, ref proof.Ref, e excuse) bool {
+	if e == vouched {
+		r.missed.Put(ref, r.cfg.Now())
+	}
+	return e == vouched || e == pleaded && r.missedFor(s, ref) < busyWaits*r.genesis.Timing.Handover.Std()
+}
+
+// missedFor returns for how long nobody has served a revision, and starts to count if this is the first miss.
+func (r *Repairer) missedFor(s *sweep, ref proof.Ref) time.Duration {
+	now := r.cfg.Now()
 	since, ok := r.missed.Get(ref)
 	if !ok {
 		since = now
@@ -205,7 +220,7 @@ func (r *Repairer) noteMissed(s *sweep, ref proof.Ref) (overdue bool) {
 		}
 		r.missed.Put(ref, since)
 	}
-	return now.Sub(since) >= r.genesis.Timing.Handover.Std()
+	return now.Sub(since)
 }
 
 func (r *Repairer) endPass(s *sweep) {

@@ -647,3 +647,89 @@ func TestANewProofIsNotOverdueBecauseManyOldOnesAre(t *testing.T) {
 		t.Error("it is overdue at once")
 	}
 }
+
+// refuseBytes has some members answer every request for bytes with refusal, and claim to have all that they are asked about.
+func refuseBytes(refusal wire.Message, members ...*peer) {
+	for _, p := range members {
+		p.lie = func(request wire.Message) wire.Message {
+			switch m := request.(type) {
+			case *wire.FetchBlocks, *wire.CopyPiece:
+				return refusal
+			case *wire.Survey:
+				return &wire.Surveyed{Custody: slices.Repeat([]wire.Custody{wire.Has}, len(m.Holdings))}
+			}
+			return nil
+		}
+	}
+}
+
+// Three newcomers are enough to make the verdict damaged. The four others have every byte, and their uplinks are full for an hour.
+func TestBytesThatMoreThanFMembersAreTooBusyToSendAreNotReportedLost(t *testing.T) {
+	for name, c := range map[string]struct {
+		refusal wire.Message
+		far     bool // three holders answer long after the rest
+	}{
+		"busy":     {refusal: wire.Fail(wire.ErrBusy)},
+		"far":      {refusal: wire.Fail(wire.ErrBusy), far: true},
+		"too late": {refusal: stall},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, peers := newWorld(t)
+			newcomers, holders := peers[:3], peers[3:]
+			saved := []revision{w.commit("small", 1, 100, holders...), w.commit("large", 1, 3*wire.PieceBytes, holders...)}
+			refuseBytes(c.refusal, holders...)
+			for i, p := range peers {
+				p.give(withoutBytes(saved...)...)
+				lie := p.lie
+				p.lie = func(request wire.Message) wire.Message {
+					if w.roundTrip = 2 * time.Millisecond; c.far && i > 3 {
+						w.roundTrip = 200 * time.Millisecond
+					}
+					if lie == nil {
+						return nil
+					}
+					return lie(request)
+				}
+			}
+			w.run(time.Hour, fetchBytes)
+			if lost, backlog := found(findings.Loss, peers...), newcomers[0].Backlog(); len(lost) > 0 || backlog.Stuck != 2 {
+				t.Fatalf("there are %d reports of a loss, and the backlog is %+v", len(lost), backlog)
+			}
+			for _, p := range holders {
+				p.lie = nil
+			}
+			w.run(time.Minute, fetchBytes)
+			w.wantHeld(peers, saved...)
+		})
+	}
+}
+
+// The only holder may be honest and busy, and is waited for longer than a dead one. It may also be a liar, and so is not waited for without end.
+func TestMembersThatPleadBusyPutOffTheReportOfALossOnlyForAWhile(t *testing.T) {
+	for name, third := range map[string]func(*peer){
+		"the others lack the bytes": func(*peer) {},
+		"a third cannot read them":  func(p *peer) { refuseBytes(wire.Fail(syscall.EIO), p) },
+		"a third has let them rot":  func(p *peer) { refuseBytes(wire.Fail(wire.ErrMissing), p) },
+		"a third is busy with everything": func(p *peer) {
+			p.lie = func(wire.Message) wire.Message { return wire.Fail(wire.ErrBusy) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, peers := newWorld(t)
+			lost, honest := w.commit("atlas", 1, 100), peers[:4]
+			for _, p := range honest {
+				p.give(withoutBytes(lost)...)
+			}
+			third(peers[4])
+			refuseBytes(wire.Fail(wire.ErrBusy), peers[5:]...)
+			w.run(3*w.Genesis.Timing.Handover.Std(), fetchBytes)
+			if n := len(found(findings.Loss, honest...)); n > 0 {
+				t.Errorf("%d members have reported it too soon", n)
+			}
+			w.run(4*w.Genesis.Timing.Handover.Std(), fetchBytes)
+			if n := len(found(findings.Loss, honest...)); n != len(honest) {
+				t.Errorf("%d of %d honest members report the loss", n, len(honest))
+			}
+		})
+	}
+}

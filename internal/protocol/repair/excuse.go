@@ -1,0 +1,60 @@
+package repair
+
+import (
+	"slices"
+
+	"lanternpost.org/lanternpost/internal/storage/store"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// An excuse is what speaks against the loss of bytes that a download has not got. A full uplink refuses them, and so does a liar.
+type excuse uint8
+
+const (
+	noExcuse excuse = iota
+	// pleaded means that somebody who may have them was busy. All such may be lying.
+	pleaded
+	// vouched means that more than f members say that they have them, and were only busy or late. One of those is honest.
+	vouched
+)
+
+// busyWaits is how many times as long as usual a loss goes unreported while it is pleaded. With the public timers that is an hour.
+const busyWaits = 4
+
+// excuse returns the excuse for the i'th revision of the page, once the download has run.
+func (d *download) excuse(i int) (e excuse) {
+	vouchers := 0
+	for _, h := range d.holders {
+		claims := h.custody != nil && h.custody[i] == wire.Has
+		if claims && !h.faulty {
+			vouchers++
+		}
+		if h.refused && !h.faulty && (claims || h.custody == nil) {
+			e = pleaded
+		}
+	}
+	if vouchers > d.r.genesis.Faults() {
+		return vouched
+	}
+	return e
+}
+
+// surveyTheBusy hears out the busy members that the first survey did not wait for, if some of the page has not come.
+func (d *download) surveyTheBusy(route *wire.Route, page []store.Entry) {
+	var unheard []proof.Contact
+	for _, h := range d.holders {
+		if h.refused && h.custody == nil && route.Charter.Seat(h.ID) >= 0 {
+			unheard = append(unheard, h.Contact)
+		}
+	}
+	if len(unheard) == 0 || !slices.ContainsFunc(page, func(e store.Entry) bool { return d.r.wants(e.Ref) }) {
+		return
+	}
+	for a := range poll(d.link, unheard, surveyOfBytes(page), len(unheard), callTimeout) {
+		if s, err := rpc.As[*wire.Surveyed](a); err == nil && len(s.Custody) == len(page) {
+			d.holder(a.From.ID).custody = s.Custody
+		}
+	}
+}
