@@ -8,6 +8,6 @@ Status: fixed. It came with the fix for [transport-24](transport-24.md).
 
 **Fix.** A quarter of the dials are spared, and may take as long as any dial is allowed. So some always succeed, and the demand falls until there is room for all.
 
-**Cost.** Mute addresses can hold that quarter for their 5 s, so a flood of them is worked off about a fifth more slowly. While mute addresses keep twice the room in demand without a pause, a dial that needs well over a second may still fail again and again, since nothing tells it from them; one that needs less always succeeded in our test.
+**Cost.** Mute addresses can hold that quarter for their 5 s, so a flood of them is worked off about a fifth more slowly. While mute addresses keep twice the room in demand without a pause, a dial that needs well over a second may still fail again and again, since nothing tells it from them; one that needs less always succeeded in our test. That is [transport-100](transport-100.md).
 
 **Test.** `TestSlowDialsAllSucceedInTheEndThoughThereAreMoreThanThereIsRoomFor` in `internal/transport/p2p`.

@@ -13,6 +13,7 @@ import (
 
 	ma "github.com/multiformats/go-multiaddr"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -75,6 +76,46 @@ func TestSlowDialsAllSucceedInTheEndThoughThereAreMoreThanThereIsRoomFor(t *test
 		}
 		if callers.Wait(); failed.Load() > 0 {
 			t.Errorf("%d of %d callers have no connection after ten seconds", failed.Load(), 2*room)
+		}
+	})
+}
+
+// Mute addresses keep twice the room in demand without a pause. Each true dial is made again for as long as a call would wait.
+func TestSlowDialsSucceedThoughMuteAddressesNeverStopComing(t *testing.T) {
+	if knownbug.OpenTimed(t, "transport-100") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		const room, needs, redial, patience = 32, 3 * dialGrace / 2, 200 * time.Millisecond, 10 * time.Second
+		limiter := newDialLimiter(room)
+		dial := func(needs time.Duration) error {
+			ctx, cancel := context.WithTimeout(t.Context(), dialTimeout)
+			defer cancel()
+			_, err := limited(ctx, limiter, func(ctx context.Context) (any, error) {
+				select {
+				case <-time.After(needs):
+				case <-ctx.Done():
+				}
+				return nil, ctx.Err()
+			})
+			return err
+		}
+		var flood sync.WaitGroup
+		t.Cleanup(flood.Wait)
+		for range 2 * room {
+			flood.Go(func() {
+				for t.Context().Err() == nil {
+					_ = dial(time.Hour)
+				}
+			})
+			time.Sleep(17 * time.Millisecond)
+		}
+		for call := range 100 {
+			for began := time.Now(); dial(needs) != nil; time.Sleep(redial) {
+				if time.Since(began) > patience {
+					t.Fatalf("call %d has no connection after %v", call, patience)
+				}
+			}
 		}
 	})
 }
