@@ -35,7 +35,7 @@ No move is written for one bug, but the gang and the judge were strengthened wit
 Several bugs are found often enough only in the drills. Their settings and odds were chosen with those bugs in view, though the gang's answers in them are still drawn at random.
 A liar that pages for ever has to know each kind of page, or its second would be refused.
 
-In the fixed code they found [sim-1](bugs/sim-1.md), [sim-3](bugs/sim-3.md), [sim-4](bugs/sim-4.md), [sim-5](bugs/sim-5.md), [sim-7](bugs/sim-7.md), [sim-8](bugs/sim-8.md) and [sim-14](bugs/sim-14.md).
+In the fixed code they found [sim-1](bugs/sim-1.md), [sim-3](bugs/sim-3.md), [sim-4](bugs/sim-4.md), [sim-5](bugs/sim-5.md), [sim-7](bugs/sim-7.md), [sim-8](bugs/sim-8.md), [sim-14](bugs/sim-14.md) and [sim-20](bugs/sim-20.md).
 
 | commit | kind | fresh seeds | from | violations |
 |---|---|---|---|---|
@@ -53,11 +53,21 @@ In the fixed code they found [sim-1](bugs/sim-1.md), [sim-3](bugs/sim-3.md), [si
 | `caf41fd` | contests | 3,000 | 21000000 | sim-14 |
 | `caf41fd` | the older runs | 500 | 21100000 | none |
 | `5e3d12f` | contests | 800 | 22000000 | none |
+| `c581b7d` | contests | 10,000 | 70105001 | sim-20, at 70111656 |
+| `c581b7d` | the older runs | 10,000 | 70205001 | none |
+| `c581b7d` | contests | 2,400 | 81000001 | none |
+| `1034897` to `87cb109`, thirteen commits | contests | 10,400 | 81002401 | none |
+| `e2831dd` to `2d21ace`, five commits | contests | 3,800 | 81012801 | none |
+| `e2831dd` | the older runs | 600 | 82000001 | none |
 
-From 20000000 on, 400 contests and 100 older runs took turns. A contest takes about 0.45 s of one core, and an older run 0.2 s. CI plays only fixed seeds.
-A contest in several thousand still finds a bug, so more seeds may well find more. No one commit has yet passed 10,000.
+From 20000000 to 22000000, 400 contests and 100 older runs took turns. A contest takes about 0.45 s of one core, and an older run 0.2 s. CI plays only fixed seeds.
+A contest in several thousand still finds a bug, so more seeds may well find more. No one commit has yet passed 10,000 contests.
+
+After sim-20, 2,400 more contests were played with a gang that was changed for the purpose, and not kept. It had f liars always, and most of their answers came slowly, many just within some timeout.
+None broke a promise, but the slowest calls were traced, and showed [sim-22](bugs/sim-22.md), [sim-23](bugs/sim-23.md) and [sim-24](bugs/sim-24.md). In the last 600, after those fixes, the slowest read or write within the quota took 8.4 s.
 
 ## What they miss
 
 The stewards are honest, and there is one block. Honest calls overlap only in one drill, where progress is not judged. The gang has the key of a present writer or of a revoked one, and never both.
+A call that waits until its 10 s are over, and then gives a true answer, counts as a success. `where` and `status` often do, since they wait for every member. Given 100 s, the slow gang held them for up to about 60 and 40 s.
 A write is excused if an honest member has no room for it under the quota, or for an unfinished write that it might have to finish first. The progress of writes is not judged while the gang's writer is still allowed to write.
