@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** Once t members have nothing, an unproven claim is waited for until five seconds into the round, or eight round trips if that is longer.
 
-**Cost.** A lone holder whose proof takes longer than that to arrive is not heard by that read. That matters only if more than f members have lost a saved revision.
+**Cost.** A lone holder whose proof takes longer than that to arrive is not heard by that read. [reads-20](reads-20.md) keeps the bytes from holding it up. That matters only if more than f members have lost a saved revision.
 
 **Test.** `TestLiarsWhoTrickleHoldUpAReadOfAnAbsentBlockForOneTimeoutAtMost` in `internal/protocol/quorum`.

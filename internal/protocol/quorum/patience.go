@@ -41,6 +41,11 @@ func (r *read) pursue() (wake time.Time) {
 			s.logging, s.logAt = true, now
 			r.link.Ask(s.Contact, &wire.Log{Block: r.block, Before: above}, callTimeout)
 		}
+		if confirmed && !usable {
+			if at := r.askForProofAlone(s); at.After(now) {
+				meanwhile = fetch.Sooner(meanwhile, at)
+			}
+		}
 		if s.waiting() {
 			wait(r.deadlineForHead(s, usable, confirmed))
 		} else if s.logging {
@@ -54,6 +59,22 @@ func (r *read) pursue() (wake time.Time) {
 		wait(meanwhile)
 	}
 	return wake
+}
+
+// askForProofAlone is for a read that is about to say "absent". A lone holder's head or proof may be on its way together
+// with bytes that take longer than the read will wait, so it is asked for those without them. It returns when that is due, or zero.
+func (r *read) askForProofAlone(s *source) time.Time {
+	headIsBehind := s.waiting() && s.query.MaxBytes > 0
+	proofIsBehind := s.claim != nil && !s.claim.proven() && s.head.Held && !r.NoBytes && !s.claim.inPieces()
+	if s.proofQuery != nil || !headIsBehind && !proofIsBehind {
+		return time.Time{}
+	}
+	if at := s.queryAt.Add(hearOut / 2); at.After(r.link.Now()) {
+		return at
+	}
+	s.proofQuery = &wire.Query{Block: r.block, Revision: r.Revision, WithProof: true}
+	r.link.Ask(s.Contact, s.proofQuery, callTimeout)
+	return time.Time{}
 }
 
 // usable reports whether the read has something that it could return.

@@ -2,6 +2,7 @@ package quorum_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -293,5 +294,41 @@ func TestAReadOfNothingInACohortThatLooksForLostTermsIsRefusedAtOnce(t *testing.
 	})
 	if _, err := client.Read(link, quorum.Read{}); !errors.Is(err, quorum.ErrGap) || link.Now().Sub(began) > farTrip {
 		t.Errorf("after %v: %v", link.Now().Sub(began), err)
+	}
+}
+
+// movingLine returns a link to real members, on which no reply that is coming times out.
+func movingLine(c *liveCohort, takes func(seat, replyBytes int) time.Duration) *rpctest.Link {
+	link := rpctest.NewLink(c.now, time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		seat := c.Charter.Seat(to.ID)
+		if seat < 0 {
+			return nil, rpctest.Never
+		}
+		reply := overTheWire(c.handle(seat, proof.Key{'c'}, overTheWire(request)))
+		return reply, takes(seat, len(wire.Append(nil, reply)))
+	})
+	link.Moving = true
+	return link
+}
+
+// Six members have lost the block. It is small enough to come whole with its proof, and the read has a tenth of 1 Mbit/s.
+func TestABlockIsNotCalledAbsentWhileItsLoneHolderIsSendingIt(t *testing.T) {
+	data := make([]byte, 90_000)
+	for _, trip := range []time.Duration{10 * time.Millisecond, 200 * time.Millisecond} {
+		c := newLiveCohort(t)
+		link := movingLine(c, func(_, replyBytes int) time.Duration { return trip + time.Duration(replyBytes)*80*time.Microsecond })
+		for i := range 28 {
+			name, client := fmt.Sprint("atlas ", i), c.client()
+			if _, err := c.members[i%7].Accept(c.Commit(name, 1, data), data); err != nil {
+				t.Fatal(err)
+			}
+			// A client that has just heard from the members has one of them send its head together with its copy.
+			for range i / 7 * 3 {
+				_, _ = client.Read(link, quorum.Read{Block: c.block("nothing")})
+			}
+			if _, err := client.Read(link, quorum.Read{Block: c.block(name)}); err != nil {
+				t.Errorf("with a round trip of %v, read %d: %v", trip, i, err)
+			}
+		}
 	}
 }

@@ -136,6 +136,8 @@ type source struct {
 	logAt     time.Time      // when it was asked for the other side of a fork
 	logging   bool           // and it has yet to answer
 	pushed    proof.Revision // the last that it was sent by read-repair
+
+	proofQuery *wire.Query // for its head and proof, if those may be held up by bytes
 }
 
 func (s *source) waiting() bool { return s.query != nil && s.head == nil && s.err == nil && !s.lead }
@@ -239,6 +241,8 @@ func (r *read) take(a rpc.Answer) {
 	case *wire.Query:
 		if s.head == nil && slices.Contains(r.queries, a.Request) {
 			r.takeHead(s, a)
+		} else if a.Request == s.proofQuery {
+			r.takeProofAlone(s, a)
 		}
 	case *wire.Publish:
 		r.pushes = max(r.pushes-1, 0)
@@ -283,6 +287,20 @@ func (r *read) takeHead(s *source, a rpc.Answer) {
 	r.follow(s.Contact, s.head.Term)
 	if r.Have != nil && s.head.Revision == r.Have.Proof.Proposal.Revision && s.head.Revision.After(r.tally.Served().Revision()) {
 		_, _ = r.takeProof(s, &r.Have.Proof)
+	}
+}
+
+// takeProofAlone takes the answer to a source's proofQuery, whose head counts if it is the member's first.
+func (r *read) takeProofAlone(s *source, a rpc.Answer) {
+	head, err := rpc.As[*wire.Head](a)
+	if err != nil {
+		return
+	}
+	if s.head == nil {
+		r.takeHead(s, a)
+	}
+	if head.Copy != nil && head.Revision == s.head.Revision {
+		_, _ = r.takeProof(s, &head.Copy.Proof)
 	}
 }
 
