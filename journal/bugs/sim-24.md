@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** Once more than f members have answered, a round waits for another's head for five seconds at most, or eight times as long as the others took. The same bound holds for the other side of a fork, and for a log's grace.
 
-**Cost.** A member whose heads take longer than that is not heard, even if their bytes keep moving. A liar can still cost each read of an absent block five seconds.
+**Cost.** A member whose heads take longer than that is not heard, even if their bytes keep moving, unless the read cannot do without it: see [reads-21](reads-21.md). A liar can still cost each read of an absent block five seconds.
 
 **Test.** `TestALiarCannotTeachAReaderToWaitForItsHeadEverLonger` in `internal/protocol/quorum`.

@@ -96,7 +96,7 @@ func (r *read) patience(s *source) time.Duration {
 	return max(r.peers.Patience(s.Peer), 2*r.trip) << min(r.setbacks, 7)
 }
 
-// longestWait bounds what one member can cost a round in which an honest one has answered. A timeout does not,
+// longestWait bounds what one member can cost a round that can do without it. A timeout does not,
 // since it stands still while bytes are moving, and nor does the member's own round trip, which it can make as long as it likes.
 func (r *read) longestWait() time.Duration { return max(callTimeout, 8*r.trip) }
 
@@ -120,7 +120,7 @@ func (r *read) deadlineForHead(s *source, usable, confirmed bool) time.Time {
 	default:
 		wait = r.patience(s)
 	}
-	if !few {
+	if needed := !confirmed && (!usable || r.Strict) && !r.beyondConfirming(); !few && !needed {
 		wait = min(wait, r.longestWait())
 	}
 	return s.queryAt.Add(wait)

@@ -332,3 +332,23 @@ func TestABlockIsNotCalledAbsentWhileItsLoneHolderIsSendingIt(t *testing.T) {
 		}
 	}
 }
+
+// Three members' lines fill up, until their heads take far longer than a timeout. The other four are too few to vouch for anything.
+func TestAReadThatWouldBeRefusedWaitsForTheSlowMembersThatItNeeds(t *testing.T) {
+	for name, want := range map[string]error{"atlas": nil, "nothing": quorum.ErrAbsent} {
+		c := newLiveCohort(t)
+		c.save(t, "atlas", []byte("maps"))
+		client, slow := c.client(), 300*time.Millisecond
+		link := movingLine(c, func(seat, _ int) time.Duration {
+			if seat < 3 {
+				return slow
+			}
+			return 50 * time.Millisecond
+		})
+		for ; slow < 15*time.Second; slow += slow / 3 {
+			if _, err := client.Read(link, quorum.Read{Block: c.block(name), Strict: want == nil}); !errors.Is(err, want) {
+				t.Errorf("%s, with heads that take %v: %v", name, slow, err)
+			}
+		}
+	}
+}
