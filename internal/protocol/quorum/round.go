@@ -183,7 +183,19 @@ func (rs *refusals) contested(w *write) bool { return len(rs.outbid) > w.genesis
 // unclear reports whether a round that is lost is still worth listening to,
 // for a newer charter or for the reason.
 func (rs *refusals) unclear(w *write, waiting int) bool {
-	return w.following > 0 || waiting > 0 && !rs.contested(w) && rs.verdict(w) == nil
+	return w.following > 0 || waiting > 0 && (!rs.contested(w) || rs.mayLure(w)) && rs.verdict(w) == nil
+}
+
+// mayLure reports whether those who show a seq that is not plain may all be liars, and so may those who show a plain one.
+// The members who have yet to answer can then show that the round was lost to a real rival.
+func (rs *refusals) mayLure(w *write) bool {
+	plain := 0
+	for _, bid := range rs.outbid {
+		if bid.Seq <= wire.PlainSeq {
+			plain++
+		}
+	}
+	return plain <= w.genesis.Faults() && len(rs.outbid)-plain <= w.genesis.Faults()
 }
 
 // lacksReason reports whether the members who are yet to be heard could make a verdict of the failures so far.

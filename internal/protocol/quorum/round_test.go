@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -407,4 +408,38 @@ func TestAWriteGoesAboveAHighSeqOfAMemberThatItNeeds(t *testing.T) {
 	if _, err := c.client().Write(c.link(), c.write("atlas", []byte("maps"))); err != nil {
 		t.Error(err)
 	}
+}
+
+// loseRaces has a rival get ahead of the write at some members, so many times.
+func loseRaces(c *liveCohort, races int, seats ...int) {
+	for _, seat := range seats {
+		lost := 0
+		c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+			if propose, ok := request.(*wire.Propose); ok && lost < races {
+				lost++
+				c.handle(seat, proof.Key{}, &wire.Propose{Proposal: *c.Propose("atlas", propose.Proposal.Revision.Seq+1, nil)})
+			}
+			respond(honest())
+		}
+	}
+}
+
+// The block is busy, so the write loses several races in a row at most honest members. Each time the liars have answered first.
+func TestLiarsCannotLureAWriteThatKeepsLosingRaces(t *testing.T) {
+	c := newLiveCohort(t)
+	c.sleep(time.Second)
+	c.trips[5], c.trips[6] = time.Millisecond, time.Millisecond
+	loseRaces(c, 8, 1, 2, 3, 4)
+	writeAmidLures(t, c)
+}
+
+// The same, but the rival gets ahead at one member only, which might as well be a liar.
+func TestLiarsCannotLureAWriteThatKeepsLosingRacesAtOneMember(t *testing.T) {
+	if knownbug.Open(t, "writes-43") {
+		return
+	}
+	c := newLiveCohort(t)
+	c.sleep(time.Second)
+	loseRaces(c, 8, 1)
+	writeAmidLures(t, c)
 }
