@@ -254,6 +254,8 @@ func (p *Peer) maintain(ctx context.Context) {
 	watch := p.watchDisk()
 	defer p.keepWitness()
 	defer watch.look()
+	// Writes count on how long the store keeps a proposal, so its upkeep goes by a clock that does not step.
+	date, began := p.config.Now(), time.Now()
 	for failing := false; ; {
 		p.listKnown()
 		watch.look()
@@ -266,7 +268,7 @@ func (p *Peer) maintain(ctx context.Context) {
 		p.line.sample(p.node.LineSpeed())
 		p.protocol.Stage.Sweep()
 		p.keepWitness()
-		err := p.store.Maintain(p.config.Now())
+		err := p.store.Maintain(date.Add(time.Since(began)))
 		if err != nil && !failing {
 			p.config.Log.Error("store upkeep fails", "err", err)
 		}
