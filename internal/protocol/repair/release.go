@@ -253,12 +253,7 @@ func (r *Repairer) drop(link rpc.Link, route *wire.Route, refs []proof.Ref, page
 			return !seated
 		}
 		err := r.custody.drop(unseated, func() error {
-			e, proven := vouched[ref]
-			if aside, err := r.cfg.Store.HasBytesAside(ref); err != nil || aside && proven && !e.Held {
-				return err // no receipt has covered them
-			}
-			// A proof, bytes or a stamp may have come since the members were asked. This is looked at last, since upkeep may take back what was aside.
-			if e, err := r.cfg.Store.Entry(ref); e != vouched[ref] || err != nil && !gone(err) {
+			if same, err := isAsVouched(r.cfg.Store, ref, vouched[ref]); !same {
 				return err
 			}
 			return cmp.Or(r.dropLateRecord(ref), r.cfg.Store.SetNote(unreadNote(ref), nil), r.cfg.Store.Remove(ref))
@@ -268,6 +263,26 @@ func (r *Repairer) drop(link rpc.Link, route *wire.Route, refs []proof.Ref, page
 		}
 	}
 	return r.cfg.Store.Sync()
+}
+
+// A copyViewer is what a release looks at before it drops a copy. Upkeep may run between any two looks.
+type copyViewer interface {
+	HasBytesAside(proof.Ref) (bool, error)
+	Entry(proof.Ref) (store.Entry, error)
+}
+
+// isAsVouched reports whether a store has no more of a copy than the members have vouched for. That entry is zero for a proposal with no proof.
+func isAsVouched(s copyViewer, ref proof.Ref, vouched store.Entry) (bool, error) {
+	proven := vouched != store.Entry{}
+	if aside, err := s.HasBytesAside(ref); err != nil || aside && proven && !vouched.Held {
+		return false, err // no receipt has covered them
+	}
+	// A proof, bytes or a stamp may have come since the members were asked. This is looked at last, since upkeep may take back what was aside.
+	e, err := s.Entry(ref)
+	if err != nil && !gone(err) {
+		return false, err
+	}
+	return e == vouched, nil
 }
 
 // isShownInHandovers reports whether ref may be a proposal that a handover would copy, or go by the lack of.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -637,6 +638,52 @@ func TestBytesThatAreSetAsideAreNotReleasedAgainstReceiptsForTheProof(t *testing
 	upkeep(release, fetchBytes)
 	w.wantHeld(members, saved)
 	holder.wantProofs(0)
+}
+
+// interruptedStore runs something after each look at a copy.
+type interruptedStore struct {
+	*store.Store
+	then func()
+}
+
+func (s interruptedStore) HasBytesAside(ref proof.Ref) (bool, error) {
+	defer s.then()
+	return s.Store.HasBytesAside(ref)
+}
+
+func (s interruptedStore) Entry(ref proof.Ref) (store.Entry, error) {
+	defer s.then()
+	return s.Store.Entry(ref)
+}
+
+// The members have vouched for the proof alone. Upkeep takes the last bytes back just as the holder is deciding whether to drop it.
+func TestBytesThatAreTakenBackDuringAReleaseAreNotDropped(t *testing.T) {
+	w, old := newWorld(t)
+	holder := old[0]
+	saved := w.commit("atlas", 1, 50_000, holder)
+	upkeep := func() {
+		for range 8 {
+			w.now = w.now.Add(time.Minute)
+			must(0, holder.store.Maintain(w.now))
+		}
+	}
+	holder.disk.FailReads(func(_ string, _ int64, n int) error {
+		if n >= len(saved.bytes) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	_, _ = holder.store.Bytes(saved.ref())
+	upkeep()
+	bare := must(holder.store.Entry(saved.ref()))
+	holder.disk.FailReads(nil)
+	same := must(isAsVouched(interruptedStore{holder.store, upkeep}, saved.ref(), bare))
+	if bare.Held || holder.holds(saved) == 0 {
+		t.Fatal("the bytes were not set aside and taken back")
+	}
+	if same {
+		t.Error("the last bytes would be dropped")
+	}
 }
 
 func TestADamagedStrayIsReleasedIfTheCohortHasItsBytes(t *testing.T) {
