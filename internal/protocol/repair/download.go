@@ -58,7 +58,7 @@ type want struct {
 	// These are for a revision that comes in pieces.
 	from    *holder // who was asked for the last one
 	pieces  [][]byte
-	started int
+	started int // the pieces before this one have come or been asked for
 }
 
 // download runs a download, and returns it. What it has fetched is durable by then.
@@ -68,6 +68,7 @@ func (r *Repairer) download(link rpc.Link, route *wire.Route, page []store.Entry
 	for _, w := range d.queue {
 		d.fewestCopies = min(d.fewestCopies, cmp.Or(w.copies, d.fewestCopies))
 	}
+	defer r.keepPieces(slices.Clone(d.queue))
 	err := d.run()
 	return d, errors.Join(err, d.sync())
 }
@@ -186,12 +187,13 @@ func (d *download) nextPart() *part {
 		d.queue = d.queue[1:]
 		return nil
 	}
-	p := &part{download: d, wants: []*want{first}, bytes: int(first.Size), piece: first.started, asked: d.link.Now()}
+	p := &part{download: d, wants: []*want{first}, bytes: int(first.Size), asked: d.link.Now()}
 	if p.bytes > wire.PieceBytes {
-		if first.started++; first.started == 1 {
-			first.pieces = make([][]byte, piece.Count(first.Size))
+		if first.pieces == nil {
+			first.pieces = d.r.piecesOf(first)
 		}
-		if first.started == len(first.pieces) {
+		p.piece = first.missingFrom(first.started)
+		if first.started = first.missingFrom(p.piece + 1); first.started == len(first.pieces) {
 			d.queue = d.queue[1:]
 		}
 		p.bytes = min(p.bytes-p.piece*wire.PieceBytes, wire.PieceBytes)
@@ -287,7 +289,7 @@ func (p *part) addSources() {
 func (p *part) pursue(wake *time.Time) bool {
 	next := p.fetch.Pursue()
 	if next.IsZero() && !p.fetch.Done() && len(p.queue) > 0 && p.queue[0] == p.wants[0] {
-		p.queue = p.queue[1:] // its other pieces would be of no use
+		p.queue = p.queue[1:] // its other pieces are left to the next sweep
 	}
 	*wake = fetch.Sooner(*wake, next)
 	return !next.IsZero()

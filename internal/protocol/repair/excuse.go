@@ -13,7 +13,7 @@ import (
 type excuse uint8
 
 const (
-	noExcuse excuse = iota
+	_ excuse = iota // nothing does
 	// pleaded means that somebody who may have them was busy. All such may be lying.
 	pleaded
 	// vouched means that more than f members say that they have them, and were only busy or late. One of those is honest.

@@ -308,3 +308,24 @@ func TestALateBatchThatEndsInJunkDoesNotCrashTheFetcher(t *testing.T) {
 		w.now = w.now.Add(10 * time.Minute)
 	}
 }
+
+// The only holder has the least bandwidth and is flooded, so it serves one request in twelve. There are more revisions than have their pieces kept.
+func TestLargeBlocksComeFromALoneHolderThatRefusesMostRequests(t *testing.T) {
+	w, peers := newWorld(t)
+	p, holder, asked := peers[0], peers[1], 0
+	revisions := w.fill("block", 20, 4*wire.PieceBytes, holder)
+	p.give(withoutBytes(revisions...)...)
+	holder.lie = func(request wire.Message) wire.Message {
+		if _, ok := request.(*wire.CopyPiece); ok {
+			if asked++; asked%12 != 0 {
+				return wire.Fail(wire.ErrBusy)
+			}
+		}
+		return nil
+	}
+	p.drain()
+	w.wantHeld(peers[:1], revisions...)
+	if len(p.unfinished.kept) > 0 {
+		t.Errorf("the pieces of %d revisions are still kept", len(p.unfinished.kept))
+	}
+}

@@ -177,6 +177,7 @@ type Repairer struct {
 	errands    errands
 	custody    custody
 	former     formerHolders
+	unfinished unfinished
 	health     *flow.Peers                               // who has let a download down lately
 	missed     *recent.Map[proof.Ref, time.Time]         // since when nobody has served a wanted revision
 	arrivals   *recent.Map[proof.Ref, time.Time]         // when the latest proofs came
@@ -200,6 +201,7 @@ func New(c Config) *Repairer {
 		genesis:    c.Verifier.Genesis(),
 		releaser:   releaser{silent: make(map[proof.Key]bool)},
 		auditor:    auditor{met: recent.New[proof.Key, uint64](maxMet)},
+		unfinished: unfinished{kept: make(map[proof.Ref]keptPieces)},
 		health:     flow.NewPeers(maxMet),
 		missed:     recent.New[proof.Ref, time.Time](2 * maxMissed),
 		arrivals:   recent.New[proof.Ref, time.Time](maxArrivals),
