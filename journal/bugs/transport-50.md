@@ -10,6 +10,6 @@ Status: fixed.
 
 **Cost.** None. At the least limit of 100 kB a second, a guarantee is one piece in five seconds, and in such a flood a neighbour may still have to ask up to a dozen times for one reply.
 An independent check ran real peers at that limit, with the quick timers. They kept their seats and their terms opened, under a steady reader and a stranger's flood too, but for [transport-90](transport-90.md). With all seven members at the limit and a reader, a `leave` with 3 MB took 95 s.
-With 16 MB it had not ended after four minutes, since a leaver offers at an eighth of its limit. Under the flood on all seven, repair went on at about 40 kB a second, and the newcomer reported as a `loss` what it was refused for longer than a handover waits, which is [repair-80](repair-80.md).
+With 16 MB it took seven and a half minutes, and exited with 0. A leaver offers at an eighth of its limit, and finishes a page of up to 8 MiB before it asks again who lacks it. That is delay, and no bug, and an independent review agrees. Under the flood on all seven, repair went on at about 40 kB a second, and the newcomer reported as a `loss` what it was refused for longer than a handover waits, which is [repair-80](repair-80.md).
 
 **Test.** `TestAStrangerWhoAlsoAsksForRepairDoesNotStarveANeighbour` in `internal/transport`.
