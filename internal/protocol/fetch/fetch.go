@@ -88,6 +88,7 @@ type Fetch struct {
 	job     Job
 	parts   int
 	missing []int // the parts, in the order to ask for them
+	longest int   // the bytes of the longest part that has come
 	sources []*source
 	asks    []ask         // unanswered, oldest first
 	written []ask         // unanswered, and written off
@@ -118,6 +119,7 @@ type ask struct {
 	request wire.Message
 	bytes   int
 	at      time.Time
+	slow    bool // it was written off although its bytes may still be moving
 }
 
 // New returns a fetch of some parts of a job, with no sources yet.
@@ -159,7 +161,7 @@ func (f *Fetch) source(s Source) *source {
 func (f *Fetch) Adopt(s Source, part int, request wire.Message, at time.Time) {
 	if slices.Contains(f.missing, part) {
 		_, bytes := f.job.Request(part)
-		f.asks = append(f.asks, ask{f.source(s), part, request, bytes, at})
+		f.asks = append(f.asks, ask{to: f.source(s), part: part, request: request, bytes: bytes, at: at})
 	}
 }
 
@@ -214,6 +216,8 @@ func (f *Fetch) Pursue() (wake time.Time) {
 		}
 		if f.isAsked(part) {
 			wakeAt(f.hedgeAt(part))
+		}
+		if f.isAsked(part) || f.isTrickling(part) {
 			wakeAt(now.Add(callTimeout))
 		}
 	}
@@ -224,9 +228,9 @@ func (f *Fetch) Pursue() (wake time.Time) {
 }
 
 // giveUpAt returns when a request is to be given up although its bytes still move, or zero if never. Caches that trickle can be many,
-// and would use up the budget for hedges. But until some part has come, the fault may be in the caller's own line.
+// and would use up the budget for hedges. But until a part as long has come, the fault may be in the caller's own line.
 func (f *Fetch) giveUpAt(a ask) time.Time {
-	if a.to.Only == 0 || len(f.missing) == f.parts || !slices.Contains(f.missing, a.part) {
+	if a.to.Only == 0 || a.bytes > f.longest || !slices.Contains(f.missing, a.part) {
 		return time.Time{}
 	}
 	return a.at.Add(cachePatience * f.peers.HedgeAfter(a.bytes, a.to.Trip))
@@ -236,8 +240,17 @@ func (f *Fetch) giveUpOnCaches(now time.Time) {
 	for _, a := range slices.Clone(f.asks) {
 		if at := f.giveUpAt(a); !at.IsZero() && !at.After(now) {
 			f.giveUp(a.to, now)
+			for i := range f.written {
+				f.written[i].slow = f.written[i].slow || f.written[i].to == a.to
+			}
 		}
 	}
+}
+
+// isTrickling reports whether a cache that was given up as slow may yet bring a part. It may be honest, and the only
+// source that will. So the fetch does not end meanwhile, and to ask any but another cache is still a hedge.
+func (f *Fetch) isTrickling(part int) bool {
+	return slices.ContainsFunc(f.written, func(a ask) bool { return a.slow && a.part == part })
 }
 
 // giveUp shuns a source, asks it nothing more, and stops counting on what it has been asked for.
@@ -262,12 +275,12 @@ func (f *Fetch) ask(part int, now time.Time) (again time.Time) {
 		return again
 	}
 	request, bytes := f.job.Request(part)
-	if f.isAsked(part) && !f.replacesTheDead(s, part) {
+	if (f.isAsked(part) || s.Only == 0 && f.isTrickling(part)) && !f.replacesTheDead(s, part) {
 		if wait := f.peers.Spend(now, flow.Hedged, bytes); wait > 0 {
 			return now.Add(min(wait, f.peers.HedgeAfter(bytes, s.Trip))) // other calls may have earned it by then
 		}
 	}
-	f.asks = append(f.asks, ask{s, part, request, bytes, now})
+	f.asks = append(f.asks, ask{to: s, part: part, request: request, bytes: bytes, at: now})
 	timeout := callTimeout
 	if s.Only != 0 {
 		timeout = min(cachePatience*f.peers.HedgeAfter(bytes, s.Trip), timeout)
@@ -452,6 +465,7 @@ func (f *Fetch) Take(a rpc.Answer) bool {
 		f.shunTheOvertaken(k, now)
 		f.peers.Delivered(k.bytes, s.Trip, now.Sub(k.at))
 		f.missing = slices.DeleteFunc(f.missing, func(part int) bool { return part == k.part })
+		f.longest = max(f.longest, k.bytes)
 		if f.transfer == 0 && 2*len(f.missing) < f.parts {
 			f.transfer = f.peers.HedgeAfter(wire.PieceBytes, 0)
 		}
@@ -520,7 +534,8 @@ func (f *Fetch) shunTheOvertaken(hedge ask, now time.Time) {
 // Overdue returns when every request for a missing part will have taken so many times as long as
 // it should, counting that as at least floor. It returns zero if there is no such request.
 func (f *Fetch) Overdue(times int, floor time.Duration) (at time.Time) {
-	for _, a := range f.asks {
+	trickling := slices.DeleteFunc(slices.Clone(f.written), func(a ask) bool { return !a.slow })
+	for _, a := range append(trickling, f.asks...) {
 		if due := a.at.Add(time.Duration(times) * max(f.patience(a), floor)); due.After(at) && slices.Contains(f.missing, a.part) {
 			at = due
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
@@ -87,5 +88,65 @@ func TestOneLiarCannotSendAReaderFromCacheToCacheForEver(t *testing.T) {
 				t.Errorf("after %v and %d requests to the liar: %v", c.now.Sub(began), redirects, err)
 			}
 		})
+	}
+}
+
+// readFromSlowCaches reads a hot block whose members refuse every piece. Each piece has four honest caches, whose bytes
+// keep moving for as long as delay says. It returns how long the read took, and how often it asked the members.
+func readFromSlowCaches(t *testing.T, size int, delay func(p *wire.Piece, index int, now time.Time) time.Duration) (took time.Duration, refusals int) {
+	t.Helper()
+	f := newFarCohort(size)
+	for i := range 4 * piece.Count(uint32(size)) {
+		f.caches = append(f.caches, wire.Cache{Contact: proof.Contact{ID: proof.Key{'c', byte(i)}}, Index: i / 4})
+	}
+	client, start := quorum.NewClient(f.net.Verifier(), 8, nil), f.net.Now.Std()
+	if _, err := client.Learn(routeTo(f.cohort)); err != nil {
+		t.Fatal(err)
+	}
+	var link *rpctest.Link
+	link = rpctest.NewLink(start, 2*time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		reply, trip := f.answer(to, request)
+		switch r, isPiece := request.(*wire.FetchPiece); {
+		case !isPiece:
+			return reply, trip
+		case f.cohort.Charter.Seat(to.ID) >= 0:
+			refusals++
+			return &wire.Failure{Reason: wire.ErrBusy}, trip
+		default:
+			return reply, trip + delay(reply.(*wire.Piece), r.Index, link.Now())
+		}
+	})
+	link.Moving = true
+	if _, err := client.Read(link, quorum.Read{Block: f.newest.Proof.Proposal.Block()}); err != nil {
+		t.Error(err)
+	}
+	return link.Now().Sub(start), refusals
+}
+
+// Only the caches of the first piece are quick. The reader has twelve hedges to begin with, and earns about one a second.
+func TestHonestCachesThatAreSlowStillServeAReadAndSpareTheMembers(t *testing.T) {
+	for _, slow := range []time.Duration{2 * time.Second, 6 * time.Second, 12 * time.Second} {
+		took, refusals := readFromSlowCaches(t, 512<<10, func(_ *wire.Piece, index int, _ time.Time) time.Duration {
+			return slow * time.Duration(min(index, 1))
+		})
+		if took > slow+2*farTrip || refusals > 12+int(slow.Seconds()) {
+			t.Errorf("with caches that take %v, the read took %v and asked the members %d times", slow, took, refusals)
+		}
+	}
+}
+
+// The last piece has a hundred bytes, and slips past the others, which cross the reader's line one after another.
+func TestAShortLastPieceDoesNotVouchForAReadersNarrowLine(t *testing.T) {
+	const whole, perPiece = 7, 6 * time.Second
+	var free time.Time
+	took, _ := readFromSlowCaches(t, whole*wire.PieceBytes+100, func(p *wire.Piece, _ int, now time.Time) time.Duration {
+		if len(p.Bytes) < wire.PieceBytes {
+			return 0
+		}
+		free = now.Add(max(free.Sub(now), 0) + perPiece)
+		return free.Sub(now)
+	})
+	if took > whole*perPiece+2*farTrip {
+		t.Errorf("the read took %v", took)
 	}
 }
