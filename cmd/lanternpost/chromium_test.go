@@ -4,8 +4,10 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"maps"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -144,12 +146,24 @@ func (b *tab) evaluate(expression string) string {
 
 func (b *tab) dom() string { return b.evaluate("document.documentElement?.outerHTML") }
 
-// await returns once a condition holds in the page, and every fetch that the page has begun is answered.
+// await returns once a condition holds in the page, and every fetch that the page had begun by then is answered.
+// Later ones are not waited for: a dashboard whose refreshes overlap always has one on its way.
 func (b *tab) await(condition string) {
 	b.Helper()
-	for deadline := time.Now().Add(patience); b.evaluate("!!("+condition+")") != "true" || len(b.fetches) > 0; time.Sleep(20 * time.Millisecond) {
+	b.poll(condition, func() bool { return b.evaluate("!!("+condition+")") == "true" })
+	for _, id := range slices.Collect(maps.Keys(b.fetches)) {
+		b.poll("the answer to a fetch", func() bool {
+			b.evaluate("0") // events are read only during a call
+			return !b.fetches[id]
+		})
+	}
+}
+
+func (b *tab) poll(what string, holds func() bool) {
+	b.Helper()
+	for deadline := time.Now().Add(patience); !holds(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			b.Fatalf("waited in vain for %s, with %d fetches unanswered, in:\n%s", condition, len(b.fetches), b.evaluate("(document.body ?? document.documentElement).textContent.slice(0, 2000)"))
+			b.Fatalf("waited in vain for %s, with %d fetches unanswered, in:\n%s", what, len(b.fetches), b.evaluate("(document.body ?? document.documentElement).textContent.slice(0, 2000)"))
 		}
 	}
 }
