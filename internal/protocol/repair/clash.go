@@ -22,13 +22,16 @@ func (r *Repairer) reportClash(v proof.Verified) {
 		return
 	}
 	later, err := r.cfg.Store.Proof(next[0].Ref)
-	if err == nil && later.Proposal.Content != returned.Content && r.wasWrittenWithout(later, ref.Revision) {
-		// A whole history may come back, and its newest revision stands for the rest.
-		for _, f := range r.cfg.Findings.Open(findings.Clash) {
-			if f.Ref == next[0].Ref && ref.Revision.After(f.Subject().Returned()) {
-				r.cfg.Findings.Withdraw(f)
-			}
+	if err != nil || !r.wasWrittenWithout(later, ref.Revision) {
+		return
+	}
+	// A whole history may come back, and its newest revision stands for the rest, whether or not that clashes.
+	for _, f := range r.cfg.Findings.Open(findings.Clash) {
+		if f.Ref == next[0].Ref && ref.Revision.After(f.Subject().Returned()) {
+			r.cfg.Findings.Withdraw(f)
 		}
+	}
+	if later.Proposal.Content != returned.Content {
 		r.report(findings.NewClash(next[0].Ref, ref.Revision))
 		// Nothing in the store will show in which order the two came, so this cannot wait for the next saving.
 		if err := r.cfg.SaveFindings(); err != nil {

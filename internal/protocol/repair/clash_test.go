@@ -80,6 +80,25 @@ func TestMembersFileTheSameClashInWhateverOrderAHistoryComesBack(t *testing.T) {
 	}
 }
 
+// The owner has put the lost block back as it last was, so the later revision hides nothing that was not superseded already.
+func TestAHistoryThatEndsInWhatWasPutBackIsNoClashInAnyOrder(t *testing.T) {
+	for _, order := range [][]int{{0, 1, 2}, {2, 1, 0}, {0, 2, 1}} {
+		w, _ := newWorld(t)
+		history := []revision{w.commit("deed", 1, 10), w.commit("deed", 2, 20), w.commit("deed", 3, 30)}
+		p, ch := w.rotate()[0], &w.cohort.Charter
+		ch.Gap, ch.Members[0].Store, w.Epochs = proof.Gap{To: ch.Term}, p.store.ID(), w.Epochs[:len(w.Epochs)-1]
+		ch.Anchor = w.Epoch(ch.Hash())[0]
+		w.route.Charter = *ch
+		must(p.Accept(w.cohort.Commit("deed", 1, history[2].bytes), nil))
+		for _, i := range order {
+			must(p.Accept(history[i].proof, nil))
+		}
+		if open := p.cfg.Findings.Open(findings.Clash); len(open) > 0 {
+			t.Errorf("in the order %v: %s", order, open[0].Detail)
+		}
+	}
+}
+
 func TestFindingsAreSentUntilTheStewardsSayThatTheyHaveThem(t *testing.T) {
 	_, peers := newWorld(t)
 	p, ledger, calls := peers[0], make(map[findings.Finding]bool), 0
