@@ -50,7 +50,7 @@ An order to prune is a revision that repeats the newest content, so a quota woul
 
 A member keeps what it has voted for, since the writer may hold a proof. At first only proven revisions were weighed, so a writer who never published paid nothing.
 Dropping old proposals would lose a revision that somebody has read. So they are counted, by the member that holds them and in the census.
-Those that a proof has superseded expire in ten minutes, but [stay charged](bugs/store-4.md) until they are pruned.
+Those that a proof has superseded [are kept](bugs/repair-20.md), and [stay charged](bugs/store-4.md), until they are pruned.
 
 ## A whole quota in one cohort
 
@@ -74,7 +74,7 @@ has grown, anywhere in its store, by enough to have crossed the limit. An honest
 ## What is left
 
 - A collection without a quota has no limit in a cohort either, and each collection of one owner has its own 64 MiB.
-- The weight of expired proposals is not handed over, so it [lapses as a cohort's members change](bugs/store-15.md).
+- A new member inherits superseded proposals only after its term has opened, so [until then it does not know their weight](bugs/store-15.md).
 - A collection overshoots by what it can write before it is counted.
 - A writer who aims at the cohorts that the census trims can hide their limits from it: 32 of them at 40,000 peers, which is about 2 GB and a thousandth of its quota (calculated).
 - A proposal that is sent to fewer than t members escapes the census, until a handover spreads it. Each of them still stops at one quota.

@@ -17,6 +17,9 @@ func init() {
 	define[FetchOrders](77, Repair, 4*small)
 	define[AskLateness](78, Repair, 64*small)
 	define[Latenesses](79, Repair, 2*small)
+	define[ListProposals](80, Repair, small)
+	define[AskProposals](81, Repair, 64*small)
+	define[Proposals](82, Repair, 64*small)
 }
 
 // Limits on the revisions in one message.
@@ -166,4 +169,35 @@ func (m *Latenesses) Code(c *codec.Coder) {
 		codec.Uint(c, l)
 		c.Require(*l < latenesses, "unknown lateness")
 	})
+}
+
+// ListProposals asks for the pending proposals of the terms before one, superseded or not. The reply is Proposals.
+type ListProposals struct {
+	Prefix proof.Prefix
+	After  proof.Ref
+	Before proof.Term
+}
+
+func (m *ListProposals) Code(c *codec.Coder) {
+	m.Prefix.Code(c)
+	m.After.Code(c)
+	codec.Uint(c, &m.Before)
+}
+
+// AskProposals asks which of some proposals a peer has the bytes of. The reply is Proposals.
+type AskProposals struct {
+	Refs []proof.Ref
+}
+
+func (m *AskProposals) Code(c *codec.Coder) { codec.List(c, &m.Refs, MaxHoldings) }
+
+// Proposals names some proposals.
+type Proposals struct {
+	Refs []proof.Ref
+	Next proof.Ref // where a list goes on from; zero at its end
+}
+
+func (m *Proposals) Code(c *codec.Coder) {
+	codec.List(c, &m.Refs, MaxHoldings)
+	m.Next.Code(c)
 }

@@ -1,24 +1,20 @@
-# repair-20: A writer with a seated friend can have a loss reported of what was never saved
+# repair-20: A writer with a seated friend could have a loss reported of what was never saved
 
-Status: open. [repair-26](repair-26.md) mends it wherever t members can tell that the proof came late. What is left cannot be told from a real loss by any rule on the messages that members send today. It takes a change of protocol, which has not been tried.
+Status: fixed. What is left with more than f faults in one cohort is [repair-60](repair-60.md).
 
-**How it showed.** The friend keeps the proof that [repair-8](repair-8.md) refuses, and shows it only in a handover to three newcomers. They find no bytes and report a loss, so the verdict is `damaged`. It is the same whenever fewer than t members can say that the proof came late, because the others lie, are away, or had missed the later revision too. A writer alone can do it with a proof from a lost term.
+**How it showed.** The friend keeps the proof that [repair-8](repair-8.md) refuses, and shows it only in a handover to three newcomers. They found no bytes and reported a loss, so the verdict was `damaged`. It was the same whenever fewer than t members could say that the proof came late ([repair-26](repair-26.md)).
 
-**Cause.** A proof shows that t members voted, and nothing shows that t acknowledged it. If only four members say that it came late, then two of them may be lying, and the other five may have saved it. In a lost term, nobody is left to say.
-
-**Fix.** None is possible while nothing lasting records either that a revision was saved or that it was given up. Take members A to G, of whom B and C die, and A, B and C are then replaced. In both of these histories all seven vote for a revision, and a later one is saved.
+**Cause.** A proof shows that t members voted, and nothing shows that t acknowledged it. Voters dropped a superseded proposal after ten minutes, and a handover carried only a block's highest. So a valid proof could have no bytes though nothing had failed, and no rule on the members' answers can tell that from a loss. Take members A to G, of whom B and C die, and A, B and C are then replaced. All seven vote for a revision, and a later one is saved.
 
 1. It is saved. A, B, C, D and E acknowledge it, and F and G miss the proof and drop the bytes. D and E lie: they discard it, and act as F and G do. A's bytes rot, and it says so.
 2. It is never saved. The writer holds the proof back until all have dropped the bytes, and gives it to A alone. A lies: it says that its bytes have rotted.
 
-Neither has more than f liars. In both, the newcomers get the proof from A and from none of D to G, nobody has the bytes, and D to G say that it came late. F, G, the newcomers, the stewards and a survey get the same messages in both, so they give the same verdict. The first is a loss and must be `damaged`, so the second is too. If B and C were alive, asking them would settle that one case, which is the one in the marked test, but the writer can wait until they are not.
+F, G and the newcomers get the same messages in both, and the first must be `damaged`.
 
-Two changes would tell the histories apart. Members could sign their acknowledgements, and a write could count as saved only once t members had been handed those, which adds a round to every write and changes what travels with a proof. Or voters could keep, and hand over, the bytes of every proposal for ever, so that each lost race would take room for good. Neither has been made.
+**Fix.** The bytes are no longer dropped, so in both histories F and G have them. A member keeps what it has voted for until it is proven or pruned, for as long as it is seated and for the grace period after that. In each term a new job, inherit, copies the earlier terms' proposals that more than f members of one term have. Any proposal with a proof has that many honest voters, and liars alone can make a member store nothing. The job runs after the term has opened, so no handover waits for it. It never raises what a block has pending, and makes no member a witness for a revoked writer. The rule for reporting a loss is unchanged.
 
-An independent review agrees that the two histories cannot be told apart, but found a third change, which costs a write nothing unless it loses a race. Before a voter drops a proposal's bytes, it would ask the cohort. If any member shows the proof, it keeps both, so that in the first history F and G have the bytes. Otherwise t members sign that they will never acknowledge the proposal, and that certificate answers its proof whenever it is shown. But the certificates are a new kind of record, which must be stored, reconciled, handed over, released and counted against a quota for ever. A handover would also have to settle every pending proposal, where today it carries only a block's highest. It would not cover a lost term, or proposals that have been dropped already. That has not been tried either.
+We chose this over signed certificates that a proposal was given up. Those would also have to be kept and handed over for ever, and a mistake in them would hide a real loss, where a mistake here only wastes room.
 
-**Cost.** None.
+**Cost.** Each attempt that loses a race now takes room until its block is pruned, at its voters, and at all members from the next term on if more than f had it. It was charged to the quota before ([store-4](store-4.md)), but that charge no longer lapses as members change. Members that voted for different proposals end up with them all, so a collection can pass its quota by that: a writer who means to can put n/(f+1) times its quota on each member, and n−f times with f liars. At a spent quota, a prune that keeps several revisions is refused more often, since the lost races among them count against it. A seat lists its neighbours' earlier proposals once in each term, and again at doubling intervals if one has too few holders. They are copied one at a time. There are three new messages in version 5.
 
-**Test.** `TestAHandoverCannotBringALossOfWhatWasNeverSaved` in `internal/protocol/repair`. `TestARealLossIsReportedThoughOnlyOneSourceOfAHandoverShowsItsProof` there plays the first history.
-
-**Meanwhile.** A member who lies and can write can still make the verdict `damaged` over a revision that was never saved, if it shows the proof while three members of the cohort are new, behind or away, and any writer can with a proof from a lost term; the finding names the collection, and its owner can prune the revision or the stewards can acknowledge it.
+**Test.** `TestAHandoverCannotBringALossOfWhatWasNeverSaved`, `TestAProofThatIsShownAfterItsVotersHaveGoneFindsItsBytes`, `TestLiarsCanNeitherPlantProposalsNorKeepAMemberFromInheriting` and `TestInheritingChangesNothingThatWritersGoBy` in `internal/protocol/repair`, and `TestAProposalOutlivesItsVotersAmongLiars` in `internal/lab/sim`. `TestARealLossIsReportedThoughOnlyOneSourceOfAHandoverShowsItsProof` plays the first history, with the bytes gone.

@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** [repair-8](repair-8.md) only made one member turn such a proof away. Nothing told the cohort that a proof which had got in was never saved.
 
-**Fix.** A member that has taken over notes on disk when a bare proof reaches it after a newer revision or in a later term, and forgets that if the bytes come. Before it reports a loss, it asks the others. A saved revision can be late at only n−t honest members, so if t say that it was, no loss is reported. Newcomers take that from f+1 members who have found it out. What is left is [repair-20](repair-20.md); see also [repair-34](repair-34.md).
+**Fix.** A member that has taken over notes on disk when a bare proof reaches it after a newer revision or in a later term, and forgets that if the bytes come. Before it reports a loss, it asks the others. A saved revision can be late at only n−t honest members, so if t say that it was, no loss is reported. Newcomers take that from f+1 members who have found it out. For the rest, see [repair-20](repair-20.md); see also [repair-34](repair-34.md).
 
 **Cost.** There are two new messages in version 4, and a silent member puts off the report of a loss by 3 s. The bytes stay wanted, so the verdict is `degraded` until the owner prunes the revision. With more than f bad members, a real loss may show only in that way.
 

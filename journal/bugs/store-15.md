@@ -8,6 +8,8 @@ Status: open. To hold those proofs to the quota was tried and undone.
 
 **Fix.** None yet. To hold such proofs to the quota could lose a saved revision ([store-19](store-19.md)). Otherwise a new member would have to ask for each block's charge, and believe what f+1 members say. But of the t members that it hears, only one need be an honest voter, and one liar's word would let it shut any collection. To carry the proposals themselves needs them kept for good, and does not show that they got votes.
 
+Since [repair-20](repair-20.md), new members do inherit those proposals, and with them their weight. That narrows this bug to the time between the opening of a term and the end of that copying, and to tombstones, which are not inherited.
+
 **Cost.** None.
 
 **Test.** `TestANewMemberKnowsWhatExpiredProposalsWeigh` in `internal/protocol/cohort`, marked as expected to fail.

@@ -4,10 +4,15 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"io"
 	"os/exec"
 	"testing"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/base/slow"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
 )
 
 var contests = flag.Int("contests", 100, "how many contests to play")
@@ -39,6 +44,52 @@ func TestHonestCallsSucceedWhileAGangLies(t *testing.T) {
 			t.Errorf("no seed led to any %s", event)
 		}
 	}
+}
+
+// The fewest honest members that a proof needs have voted for a proposal, which is then superseded. Its writer could show that proof at any time.
+func TestAProposalOutlivesItsVotersAmongLiars(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	for _, v := range Run(outliveVoters, 1, *contests/5, nil).Violations {
+		t.Errorf("seed %d: %s", v.Seed, v.Detail)
+	}
+}
+
+func outliveVoters(seed uint64, trace io.Writer) Result {
+	c := newContest(seed, trace)
+	defer c.end()
+	c.redraw()
+	c.awaitOpenTerm()
+	ch := c.ledger.state.Cohort(c.blocks[0])
+	held := &proof.Proposal{Bid: proof.Bid{
+		Network: c.genesis.Network, Collection: c.keys.Owner.Key(), Name: c.names[0], Revision: proof.Revision{Term: ch.Term, Seq: 1}, Charter: ch.Hash(),
+	}}
+	change, content := c.newChange()
+	held.Change = change
+	held.Sign(c.keys.Owner)
+	voters := c.honestMembers()[:c.genesis.Faults()+1]
+	for _, p := range voters {
+		if reply := p.Member.Handle(proof.Key{}, &wire.Propose{Proposal: *held, Bytes: content}); !rpc.Is[*wire.Vote](reply) {
+			c.violate("%v answers the proposal with %v", p, reply)
+		}
+	}
+	c.meddling, c.mustSucceed = 0, true
+	for len(c.truth.saved) == 0 && len(c.result.Violations) == 0 {
+		c.call(c.newcomer(), c.put)
+	}
+	for _, p := range voters {
+		c.redraw()
+		c.retire(p)
+		c.runFor(8 * time.Second)
+		c.awaitOpenTerm()
+		c.runFor(4 * c.genesis.Timing.Handover.Std())
+	}
+	for _, p := range c.honestMembers() {
+		if holds, _ := p.store.Holds(held.Ref()); !holds {
+			c.violate("%v lacks the proposal, now that its voters have left", p)
+		}
+	}
+	return c.result
 }
 
 func TestAContestReplaysExactly(t *testing.T) {

@@ -186,7 +186,10 @@ func (h *handover) open() error {
 	if t == nil || t.closed {
 		return ErrSuperseded
 	}
-	t.ready = true
+	t.ready, t.past = true, nil
+	for _, p := range h.past {
+		t.past = append(t.past, p.route)
+	}
 	return nil
 }
 
@@ -212,6 +215,7 @@ type handover struct {
 
 // A pastTerm is one that the new term takes over from.
 type pastTerm struct {
+	route     *wire.Route
 	request   *wire.Close
 	inGap     bool
 	leasesEnd time.Time      // by then nobody holds a lease on it
@@ -296,6 +300,7 @@ func (h *handover) addTerm(old *wire.Route, hash proof.Hash, inGap bool) {
 		h.superseded.Put(hash, since)
 	}
 	p := &pastTerm{
+		route:     old,
 		request:   &wire.Close{Old: old.Charter, New: *h.route},
 		inGap:     inGap,
 		leasesEnd: since.Add(h.genesis.Timing.LeaseWait()),

@@ -95,6 +95,7 @@ type term struct {
 	closed   bool
 	leaseEnd time.Duration
 	reserved promises
+	past     []*wire.Route // of the terms that it has taken over from
 
 	overdrafts map[proof.Key]int      // by collection, the bytes that have been let past its quota
 	partials   map[proof.Key]*partial // by source, what the last attempt at the handover left unfinished
@@ -292,6 +293,17 @@ func (m *Member) Prefixes() (prefixes []proof.Prefix) {
 		prefixes = append(prefixes, t.route.Charter.Prefix)
 	}
 	return prefixes
+}
+
+// Predecessors returns the routes of the terms that the member has taken over from, once it is ready in a term.
+func (m *Member) Predecessors(route *wire.Route) []*wire.Route {
+	hash := route.Charter.Hash()
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if t := m.find(hash); t != nil {
+		return t.past
+	}
+	return nil
 }
 
 // Named reports whether a charter gives this process, with this store, a vote.

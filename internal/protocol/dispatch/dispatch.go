@@ -111,7 +111,7 @@ func New(c Config) *Peer {
 	p.Repairer = repair.New(repair.Config{
 		Self: id, Store: c.Store, Verifier: c.Verifier, Seats: p.Member, Findings: c.Findings,
 		Pacer: c.Pacer, Now: c.Now, Date: c.Date, Rand: c.Rand, Log: c.Log,
-		Bare: p.Agent.Bare, Arriving: p.Stage.Arriving,
+		Bare: p.Agent.Bare, Arriving: p.Stage.Arriving, Predecessors: p.Member.Predecessors,
 		AsStranger: c.AsStranger, Acquaintances: p.Agent.Known, Listed: p.Agent.Hints,
 		Locate: p.locate, Stamp: p.stamp, Accuse: p.Agent.Accuse, ReportFork: p.Agent.ReportFork, File: p.Agent.FileFindings,
 		Learn: p.learn, FileFork: p.Agent.FileFork, FiledLosses: p.Agent.FiledLosses, SaveFindings: c.SaveFindings,

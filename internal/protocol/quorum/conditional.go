@@ -209,7 +209,7 @@ func (w *write) reserve(r *proof.Reservation) (top item, err error) {
 	return w.endStandoff(heard, err)
 }
 
-// remembered is how long members are sure to have a proposal that they voted for. It is half of what a store gives one that is superseded.
+// remembered is how long members are sure to have a proposal that they voted for. It is half of the least that a store gives one that is superseded.
 const remembered = 5 * time.Minute
 
 // lostRaceSetbacks makes a write that has lost a race wait about a second for the members that could show that it had no effect.

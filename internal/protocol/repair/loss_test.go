@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
@@ -187,7 +186,7 @@ func TestTheEvidenceOfAForkIsSentUntilTheLedgerHasIt(t *testing.T) {
 	}
 }
 
-// withholdProof returns a revision that every member has voted for, and has dropped since a later one was saved.
+// withholdProof returns a revision that every member has voted for, and that a later one has long superseded.
 func withholdProof(w *world, peers []*peer) revision {
 	withheld := w.commit("atlas", 1, 100)
 	for _, p := range peers {
@@ -203,9 +202,19 @@ func withholdProof(w *world, peers []*peer) revision {
 	return withheld
 }
 
+// withholdProofOfDropped is withholdProof for members that have dropped the bytes, as earlier releases did.
+func withholdProofOfDropped(w *world, peers []*peer) revision {
+	withheld := withholdProof(w, peers)
+	for _, p := range peers {
+		must(0, p.store.Remove(withheld.ref()))
+		must(0, p.store.Sync())
+	}
+	return withheld
+}
+
 func TestAStrangerCanOfferASupersededRevisionOnlyWithItsBytes(t *testing.T) {
 	w, peers := newWorld(t)
-	withheld, p := withholdProof(w, peers), peers[0]
+	withheld, p := withholdProofOfDropped(w, peers), peers[0]
 	if p.Handle(proof.Key{1}, &wire.Offer{Copies: []wire.Copy{{Proof: *withheld.proof}}}); p.hasProof(withheld.ref()) {
 		t.Error("the proof alone was kept")
 	}
@@ -235,7 +244,7 @@ func openLosses(w *world, members []*peer) (n int) {
 func TestAMemberAndAWriterCannotHaveALossReportedOfWhatWasNeverSaved(t *testing.T) {
 	w, peers := newWorld(t)
 	takeOver(w, peers...)
-	withheld := withholdProof(w, peers)
+	withheld := withholdProofOfDropped(w, peers)
 	peers[0].give(withoutBytes(withheld)...)
 	peers[0].lie = func(request wire.Message) wire.Message {
 		if m, ok := request.(*wire.AskLateness); ok {
@@ -261,7 +270,7 @@ func TestAWriterAloneCannotHaveALossReportedByWayOfAnUnwittingMember(t *testing.
 	t.Run("two members have missed the later revision", func(t *testing.T) {
 		w, peers := newWorld(t)
 		takeOver(w, peers...)
-		withheld := withholdProof(w, peers[2:])
+		withheld := withholdProofOfDropped(w, peers[2:])
 		for _, p := range peers[:2] {
 			must(p.Accept(withheld.proof, nil))
 		}
@@ -305,7 +314,7 @@ func TestARealLossIsReportedThoughAllWhoCanSayThatItWasLateDo(t *testing.T) {
 func TestARevisionThatIsSavedAfterAllCanBeReportedLost(t *testing.T) {
 	w, peers := newWorld(t)
 	takeOver(w, peers...)
-	withheld := withholdProof(w, peers)
+	withheld := withholdProofOfDropped(w, peers)
 	peers[0].give(withoutBytes(withheld)...)
 	openLosses(w, peers)
 	for _, p := range peers {
@@ -317,11 +326,8 @@ func TestARevisionThatIsSavedAfterAllCanBeReportedLost(t *testing.T) {
 	}
 }
 
-// The friend shows the proof only in a handover to three newcomers. To them it is like a saved one whose other holders lie or are gone.
+// The friend shows the proof only in a handover to three newcomers. To them it is like a saved one, so only its bytes can settle the matter.
 func TestAHandoverCannotBringALossOfWhatWasNeverSaved(t *testing.T) {
-	if knownbug.Open(t, "repair-20") {
-		return
-	}
 	w, old := newWorld(t)
 	takeOver(w, old...)
 	old[0].give(withoutBytes(withholdProof(w, old))...)
@@ -382,7 +388,7 @@ func TestAProofThatNobodyGivesBackIsReportedAsALoss(t *testing.T) {
 func TestAMemberThatMissedALateSaveCannotHelpLiarsToHideItsLoss(t *testing.T) {
 	w, peers := newWorld(t)
 	takeOver(w, peers...)
-	withheld := withholdProof(w, peers)
+	withheld := withholdProofOfDropped(w, peers)
 	peers[6].give(withoutBytes(withheld)...)
 	openLosses(w, peers)
 	for _, p := range peers[1:] {
@@ -445,7 +451,7 @@ func TestAMemberThatHasSaidThatARevisionWasLateDoesNotAcknowledgeIt(t *testing.T
 // honest members who found that are away. The newcomers' copies rot. It returns the honest members, with the newcomers first.
 func saveInALaterTerm(w *world, old []*peer) (honest, liars []*peer) {
 	takeOver(w, old...)
-	withheld := withholdProof(w, old)
+	withheld := withholdProofOfDropped(w, old)
 	old[0].give(withoutBytes(withheld)...)
 	openLosses(w, old)
 	peers := w.rotate(slices.Clone(old[:4])...)

@@ -7,6 +7,7 @@
 //
 //	Reconcile  compare a seat with a neighbour, and pull the proofs we lack
 //	Fetch      get the bytes of proofs that came without them
+//	Inherit    get the proposals of earlier terms, whose proofs may yet be shown
 //	Release    offer what lies outside our seats, and drop it against receipts
 //	Follow     find out without the stewards that a seat has passed to others
 //	Audit      read from a neighbour as a stranger would, and pursue its failures
@@ -71,6 +72,8 @@ type Config struct {
 
 	// Learn tells Seats of a route that Locate has found.
 	Learn func(*wire.Route) error
+	// Predecessors returns the verified routes of the terms that a seat has taken over from.
+	Predecessors func(*wire.Route) []*wire.Route
 	// Bare reports whether a member stands in for one that is expected back, and so fetches no bytes for a seat.
 	Bare func(prefix proof.Prefix, member proof.Key) bool
 	// AsStranger calls f with a link on which this peer has a new identity, and perhaps a reader's pass.
@@ -105,6 +108,9 @@ type Config struct {
 func (c *Config) fillDefaults() {
 	if c.Learn == nil {
 		c.Learn = func(*wire.Route) error { return nil }
+	}
+	if c.Predecessors == nil {
+		c.Predecessors = func(*wire.Route) []*wire.Route { return nil }
 	}
 	if c.Bare == nil {
 		c.Bare = func(proof.Prefix, proof.Key) bool { return false }
@@ -161,16 +167,17 @@ type Repairer struct {
 	genesis *proof.Genesis
 
 	// Each job's memory between its rounds.
-	reconciler  reconciler
-	fetcher     fetcher
-	releaser    releaser
-	auditor     auditor
-	scrubber    scrubber
-	filer       filer
-	reviewer    reviewer
-	closedSeats map[proof.Prefix]proof.Term
-	stampedTo   proof.Ref
-	votesNoted  sync.Once
+	reconciler   reconciler
+	fetcher      fetcher
+	releaser     releaser
+	auditor      auditor
+	scrubber     scrubber
+	filer        filer
+	reviewer     reviewer
+	inheritances map[proof.Prefix]*inheritance
+	closedSeats  map[proof.Prefix]proof.Term
+	stampedTo    proof.Ref
+	votesNoted   sync.Once
 
 	// What the jobs and handlers tell each other.
 	progress   progress
@@ -178,6 +185,7 @@ type Repairer struct {
 	custody    custody
 	former     formerHolders
 	unfinished unfinished
+	kept       keptSeats
 	health     *flow.Peers                               // who has let a download down lately
 	missed     *recent.Map[proof.Ref, time.Time]         // since when nobody has served a wanted revision
 	arrivals   *recent.Map[proof.Ref, time.Time]         // when the latest proofs came
@@ -187,7 +195,7 @@ type Repairer struct {
 	serving    *recent.Map[proof.Ref, []*wire.Piece]     // what other peers are fetching in pieces
 	damaged    *recent.Map[proof.BlockID, proof.BlockID] // blocks that have lost a record since reconcile last looked
 
-	fetchAlarm, reconcileAlarm, releaseAlarm, bridgeAlarm alarm
+	fetchAlarm, reconcileAlarm, releaseAlarm, bridgeAlarm, inheritAlarm alarm
 
 	randMu sync.Mutex
 	lateMu sync.RWMutex // orders acknowledgements and changes to a lateRecord
@@ -212,6 +220,7 @@ func New(c Config) *Repairer {
 		damaged:    recent.New[proof.BlockID, proof.BlockID](wire.MaxSeats),
 	}
 	c.Store.OnLoss(r.noteLost)
+	c.Store.KeepProposals(r.keptPrefixes)
 	return r
 }
 

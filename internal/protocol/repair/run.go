@@ -35,6 +35,7 @@ func (r *Repairer) Wake() {
 	r.fetchAlarm.ring()
 	r.reconcileAlarm.ring()
 	r.releaseAlarm.ring()
+	r.inheritAlarm.ring()
 	if len(r.cfg.Verifier.Successions()) > 0 { // a change of stewards gives every seat a new term
 		r.bridgeAlarm.ring()
 	}
@@ -67,6 +68,7 @@ func (r *Repairer) Jobs() []Job {
 		{"resolve", r.Resolve, nil},
 		{"review", r.Review, nil},
 		{"follow", r.Follow, nil},
+		{"inherit", r.Inherit, &r.inheritAlarm.bell},
 	}
 }
 

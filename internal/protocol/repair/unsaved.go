@@ -12,7 +12,7 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// A writer can hold a proof back until its voters have dropped the bytes. That revision was never saved, and so is no loss.
+// A writer can hold a proof back until its bytes are gone, as they may be if too few voters were left for [Repairer.Inherit]. That revision was never saved, and so is no loss.
 // Its proof does not show this, but its members can. Had it been saved, t members of one term would have acknowledged it,
 // and every later handover would have brought it. So it could be late at n−t honest members, who with f liars are fewer than t.
 // The proof is kept and its bytes stay wanted all the same. Only the report of a loss depends on this count.

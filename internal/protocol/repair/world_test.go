@@ -31,6 +31,7 @@ type world struct {
 
 	cohort *prooftest.Cohort // the newest
 	route  *wire.Route
+	past   []*wire.Route // the one before
 
 	stewardsDown bool
 	accused      []proof.Key
@@ -80,6 +81,9 @@ func (w *world) rotate(members ...*peer) []*peer {
 	}
 	w.Epochs = w.Epochs[:len(w.Epochs)-1]
 	charter.Anchor = w.Epoch(charter.Hash())[0]
+	if w.route != nil {
+		w.past = []*wire.Route{w.route}
+	}
 	w.route = &wire.Route{Charter: *charter, Addrs: make([][]string, len(members))}
 	return members
 }
@@ -91,11 +95,12 @@ func (p *peer) start() {
 	p.Repairer = New(Config{
 		Self: p.id, Store: p.store, Verifier: p.Verifier(), Seats: p, Findings: p.book,
 		Now: func() time.Time { return p.now }, Rand: rand.NewChaCha8(seed),
-		Locate:     func(rpc.Link, proof.BlockID) (*wire.Route, error) { return cmp.Or(p.knows, p.route), nil },
-		Listed:     func(proof.BlockID) []proof.Contact { return p.route.Contacts() },
-		Stamp:      p.stampBatch,
-		Accuse:     func(id proof.Key, _ *proof.Proof) { p.accused = append(p.accused, id) },
-		ReportFork: func(_, _ *proof.Proof) { p.forks++ },
+		Locate:       func(rpc.Link, proof.BlockID) (*wire.Route, error) { return cmp.Or(p.knows, p.route), nil },
+		Listed:       func(proof.BlockID) []proof.Contact { return p.route.Contacts() },
+		Stamp:        p.stampBatch,
+		Predecessors: func(*wire.Route) []*wire.Route { return p.past },
+		Accuse:       func(id proof.Key, _ *proof.Proof) { p.accused = append(p.accused, id) },
+		ReportFork:   func(_, _ *proof.Proof) { p.forks++ },
 	})
 }
 

@@ -101,7 +101,7 @@ func (s *Store) queue(ks keyspace, length *int64, after proof.Ref, limit int) ([
 func (s *Store) Pendings(prefix proof.Prefix, after proof.BlockID, before proof.Term, limit int) ([]proof.Proposal, error) {
 list:
 	for {
-		refs, err := view(s, func() ([]proof.Ref, error) { return s.pendingRefs(prefix, after, before, limit), nil })
+		refs, err := s.pendingRefs(prefix, after, before, limit)
 		if err != nil {
 			return nil, err
 		}
@@ -131,20 +131,69 @@ func (s *Store) PendingOf(block proof.BlockID, limit int) ([]proof.Ref, error) {
 	})
 }
 
-func (s *Store) pendingRefs(prefix proof.Prefix, after proof.BlockID, before proof.Term, limit int) (refs []proof.Ref) {
+// ScanPending lists the pending proposals in prefix that come after a ref, superseded or not, if they have content and
+// are of a term before the given one. It looks at up to limit proposals, and returns where to go on from, which is zero at the end.
+func (s *Store) ScanPending(prefix proof.Prefix, after proof.Ref, before proof.Term, limit int) (refs []proof.Ref, next proof.Ref, err error) {
+	refs, err = view(s, func() (refs []proof.Ref, _ error) {
+		seen := 0
+		next = proof.Ref{}
+		for ref, r := range s.rows(from(pendingSpace.within(prefix), successor(pendingSpace.refKey(after)))) {
+			if ref.Revision.Term < before && r.size > 0 && r.held() {
+				refs = append(refs, ref)
+			}
+			if seen++; seen == limit {
+				next = ref
+				break
+			}
+		}
+		return refs, nil
+	})
+	return refs, next, err
+}
+
+// Holds reports whether the store has the bytes of a proposal, proven or pending.
+func (s *Store) Holds(ref proof.Ref) (bool, error) {
+	return view(s, func() (bool, error) {
+		r, _ := s.either(ref)
+		return r.held(), nil
+	})
+}
+
+// pendingRefs goes a few blocks at a time, since it may have many superseded proposals to pass over, and writers wait meanwhile.
+func (s *Store) pendingRefs(prefix proof.Prefix, after proof.BlockID, before proof.Term, limit int) (refs []proof.Ref, err error) {
+	for more := true; more && err == nil; {
+		var some []proof.Ref
+		first := after
+		some, err = view(s, func() (some []proof.Ref, _ error) {
+			some, after, more = s.somePendingRefs(prefix, first, before, limit-len(refs))
+			return some, nil
+		})
+		refs = append(refs, some...)
+	}
+	return refs, err
+}
+
+// somePendingRefs also returns the last block that it has been through, and whether to go on from there.
+func (s *Store) somePendingRefs(prefix proof.Prefix, after proof.BlockID, before proof.Term, limit int) (refs []proof.Ref, last proof.BlockID, more bool) {
+	var newest proof.Revision
+	seen := 0
 	for key := range s.index.Walk(from(pendingSpace.within(prefix), pendingSpace.block(after).To)) {
 		ref, n := refOf(key), len(refs)
+		if seen++; ref.Block != last {
+			if full := n > 0 && n == limit; full || seen > pageKeys {
+				return refs, last, !full
+			}
+			last, newest = ref.Block, s.head(ref.Block).newest.Revision
+		}
 		switch {
-		case ref.Revision.Term >= before || !ref.Revision.After(s.head(ref.Block).newest.Revision):
+		case ref.Revision.Term >= before || !ref.Revision.After(newest):
 		case n > 0 && refs[n-1].Block == ref.Block:
 			refs[n-1] = ref
-		case n > 0 && n == limit:
-			return refs
 		default:
 			refs = append(refs, ref)
 		}
 	}
-	return refs
+	return refs, last, false
 }
 
 // Items lists the first items of a span, in the order of [fingerprint.Compare].

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/storage/store/index"
@@ -13,7 +14,7 @@ import (
 
 const (
 	// supersededFor is how long a pending proposal outlives a proof at or above
-	// it. Its own proof may still be on the way, and will want the bytes.
+	// it, outside the prefixes of KeepProposals. Its own proof may still be on the way, and will want the bytes.
 	// A write that has lost a race counts on it for half as long.
 	supersededFor = 10 * time.Minute
 
@@ -64,7 +65,19 @@ func (s *Store) Maintain(now time.Time) error {
 	return err
 }
 
+// KeepProposals keeps superseded proposals from expiring under the prefixes that f returns, since their
+// writers may hold proofs. They stay until they are proven, pruned or removed. Maintain calls f with no lock held.
+func (s *Store) KeepProposals(f func() []proof.Prefix) { s.kept.Store(&f) }
+
+func (s *Store) keptPrefixes() []proof.Prefix {
+	if f := s.kept.Load(); f != nil {
+		return (*f)()
+	}
+	return nil
+}
+
 func (s *Store) maintain(now time.Time) error {
+	kept := s.keptPrefixes()
 	s.upkeep.Lock()
 	defer s.upkeep.Unlock()
 	if due(&s.maintenance.inspected, now, inspectEvery) {
@@ -76,7 +89,7 @@ func (s *Store) maintain(now time.Time) error {
 		return err // and not whatever a chore would run into because of it
 	}
 	if s.maintenance.expiring != nil || due(&s.maintenance.expired, now, expireEvery) {
-		if err := s.step(func() error { return s.expire(proof.At(now)) }); err != nil {
+		if err := s.step(func() error { return s.expire(proof.At(now), kept) }); err != nil {
 			return err
 		}
 	}
@@ -148,7 +161,7 @@ func (s *Store) page(keys index.Range, match func(key, value []byte) bool) (matc
 
 // expire goes on with the pass over pending proposals. It writes no record:
 // any that a replay brings back will expire again.
-func (s *Store) expire(now proof.Time) error {
+func (s *Store) expire(now proof.Time, kept []proof.Prefix) error {
 	if s.state.usage.Pendings == 0 {
 		s.maintenance.expiring = nil
 		return nil
@@ -157,7 +170,8 @@ func (s *Store) expire(now proof.Time) error {
 	doubted := s.doubtedTerm()
 	keys, s.maintenance.expiring = s.page(from(pendingSpace.all(), s.maintenance.expiring), func(key, _ []byte) bool {
 		ref := refOf(key)
-		return ref.Revision.Term > doubted && !ref.Revision.After(s.head(ref.Block).newest.Revision)
+		keeps := func(p proof.Prefix) bool { return p.Contains(ref.Block) }
+		return ref.Revision.Term > doubted && !slices.ContainsFunc(kept, keeps) && !ref.Revision.After(s.head(ref.Block).newest.Revision)
 	})
 	for _, key := range keys {
 		ref := refOf(key)

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -84,6 +85,31 @@ func TestPendingsAreTheHighestOfEarlierTerms(t *testing.T) {
 			after = ref.Block
 		}
 		equal(t, "the last page's length", len(must(r.Pendings(proof.Prefix{}, after, w.cohort.Charter.Term, 1))), 0)
+	})
+}
+
+// The store lets go of its lock every so many proposals, and must lose its place nowhere.
+func TestPendingsAreFoundAmongManySupersededOnes(t *testing.T) {
+	onBoth(t, store.Options{}, func(t *testing.T, w *world, r *rig) {
+		var want []proof.Ref
+		for block := range 9 {
+			name := fmt.Sprint("block ", block)
+			for seq := range uint64(300) {
+				c := w.commit(name, seq+1, 1)
+				if check(r.AddPending(c.proposal(), c.data)); seq == 299 && block%3 > 0 {
+					want = append(want, c.Ref())
+				}
+			}
+			check(r.write(w.commit(name, uint64(300-block%3), 1)))
+		}
+		slices.SortFunc(want, compareRefs)
+		for limit := range len(want) + 2 {
+			page := must(r.Pendings(proof.Prefix{}, proof.BlockID{}, w.cohort.Charter.Term+1, limit))
+			equal(t, "the page's length", len(page), min(cmp.Or(limit, len(want)), len(want)))
+			for i := range page {
+				equal(t, "the pending proposal", page[i].Ref(), want[i])
+			}
+		}
 	})
 }
 

@@ -1,0 +1,366 @@
+package repair
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/protocol/piece"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A writer may hold the proof of any proposal that t members have voted for, and show it at any time. Without its bytes, that proof
+// could not be told from a loss. So members keep what they have voted for until it is pruned, and each term inherits it from the last.
+// A handover carries only a block's highest proposal, since writes wait for it. The rest follow here, at the pace of repair.
+//
+// Of t voters, more than f are honest. So a member copies what more than f members of one term have, and liars alone can make it store nothing.
+
+// keptSeats says when the peer was last seen to have each of its recent seats.
+type keptSeats struct {
+	mu   sync.Mutex
+	seen map[proof.Prefix]time.Time
+}
+
+// keptPrefixes returns where no proposal may expire: in the peer's seats, and for a grace period in those that it has had.
+func (r *Repairer) keptPrefixes() []proof.Prefix {
+	k, routes, now := &r.kept, r.cfg.Seats.Routes(), r.cfg.Now()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.seen == nil {
+		k.seen = make(map[proof.Prefix]time.Time)
+	}
+	maps.DeleteFunc(k.seen, func(_ proof.Prefix, at time.Time) bool { return now.Sub(at) > r.genesis.Timing.Release.Std() })
+	for _, route := range routes {
+		k.seen[route.Charter.Prefix] = now
+	}
+	return slices.Collect(maps.Keys(k.seen))
+}
+
+// An inheritance is the search for one seat's earlier proposals. It is repeated in each term.
+type inheritance struct {
+	term    proof.Term // of the last pass that was begun
+	began   time.Time  // when that term was first seen to be open
+	due     time.Time
+	pause   time.Duration // before the next pass, if this one leaves something open
+	settled bool          // the term needs no other pass
+	pass    *pass         // nil between passes
+}
+
+// A pass goes once through what the members of a term and its predecessors list.
+// A new term does not interrupt it, or a liar could keep it from its end by restarting.
+type pass struct {
+	routes  []*wire.Route // the seat's, and then its predecessors
+	began   time.Time
+	listers []*lister
+	queue   []wantedProposal
+	missed  bool // some proposal has been listed and not copied; its other holders may be away, or have yet to inherit it
+}
+
+// A lister is a member of one of a pass's terms.
+type lister struct {
+	proof.Contact
+	after  proof.Ref // in its list
+	done   bool      // with its list
+	failed bool      // to answer, and so it is asked no more
+	stuck  bool      // it has failed to deliver a proposal
+	waited time.Duration
+}
+
+// A wantedProposal is one that is to be copied.
+type wantedProposal struct {
+	ref     proof.Ref
+	holders []*lister
+}
+
+// Inherit takes one step in each seat that has proposals of earlier terms to look for.
+func (r *Repairer) Inherit(link rpc.Link) (wait time.Duration, err error) {
+	wait = r.genesis.Timing.Reconcile.Std()
+	seats := make(map[proof.Prefix]*inheritance)
+	for _, route := range r.cfg.Seats.Routes() {
+		in := cmp.Or(r.inheritances[route.Charter.Prefix], new(inheritance))
+		seats[route.Charter.Prefix] = in
+		if in.pass == nil {
+			wait = min(wait, r.beginPass(in, route))
+		}
+		if in.pass != nil && r.givesWay(in.pass) {
+			wait = min(wait, catchUpEvery)
+		} else if in.pass != nil {
+			err = errors.Join(err, r.advancePass(rpc.Bound(link), in))
+			wait = 0
+		}
+	}
+	r.inheritances = seats
+	return wait, err
+}
+
+// beginPass begins one if it is due, and otherwise returns when to look again.
+func (r *Repairer) beginPass(in *inheritance, route *wire.Route) time.Duration {
+	ch, timing, now := &route.Charter, &r.genesis.Timing, r.cfg.Now()
+	if in.settled && in.term == ch.Term || r.cfg.Bare(ch.Prefix, r.cfg.Self) {
+		return timing.Reconcile.Std()
+	}
+	if standing, _ := r.cfg.Seats.Standing(ch.Prefix.First()); !standing.Open {
+		return catchUpEvery
+	}
+	if in.term != ch.Term {
+		*in = inheritance{term: ch.Term, began: now, pause: timing.Reconcile.Std()}
+	}
+	if now.Before(in.due) {
+		return in.due.Sub(now)
+	}
+	in.pass = &pass{routes: []*wire.Route{route}, began: now}
+	if now.Sub(in.began) < timing.Release.Std() { // after which former members drop what they have
+		in.pass.routes = append(in.pass.routes, r.cfg.Predecessors(route)...)
+	}
+	for _, route := range in.pass.routes {
+		for _, c := range r.others(route) {
+			if in.pass.lister(c.ID) == nil {
+				in.pass.listers = append(in.pass.listers, &lister{Contact: c})
+			}
+		}
+	}
+	return timing.Reconcile.Std()
+}
+
+// givesWay lets the bytes of a seat's revisions go first, for as long as a handover waits.
+func (r *Repairer) givesWay(p *pass) bool {
+	if r.cfg.Now().Sub(p.began) >= r.genesis.Timing.Handover.Std() {
+		return false
+	}
+	prefix := p.routes[0].Charter.Prefix
+	first, _ := r.cfg.Store.Wanted(before(prefix), 1)
+	return len(first) > 0 && prefix.Contains(first[0].Block)
+}
+
+// advancePass copies one proposal, or hears one more page of each list, or ends the pass.
+// Once no more than f of any term are still listing, one of any f+1 holders has finished. So no liar's list can go on for ever.
+func (r *Repairer) advancePass(link rpc.Link, in *inheritance) (err error) {
+	p, grace := in.pass, r.genesis.Timing.Release.Std()
+	switch listing := r.overF(p, func(k *lister) bool { return !k.done && !k.failed }); {
+	case r.cfg.Store.Full(), len(p.queue) == 0 && listing && r.cfg.Now().Sub(p.began) > grace:
+		in.end(r.cfg.Now(), false, grace)
+	case len(p.queue) > 0:
+		err = r.copyProposal(link, p)
+	case listing:
+		err = r.listProposals(link, p)
+	default:
+		in.end(r.cfg.Now(), !p.missed && !r.overF(p, func(k *lister) bool { return !k.done }), grace)
+	}
+	if err != nil {
+		in.end(r.cfg.Now(), false, grace)
+	}
+	return err
+}
+
+func (in *inheritance) end(now time.Time, settled bool, longestPause time.Duration) {
+	in.pass, in.settled, in.due, in.pause = nil, settled, now.Add(in.pause), min(2*in.pause, longestPause)
+}
+
+func (p *pass) lister(id proof.Key) *lister {
+	if i := slices.IndexFunc(p.listers, func(k *lister) bool { return k.ID == id }); i >= 0 {
+		return p.listers[i]
+	}
+	return nil
+}
+
+// overF reports whether something is true of more than f members of one of a pass's terms. Each term may have f liars of its own.
+func (r *Repairer) overF(p *pass, is func(*lister) bool) bool {
+	return slices.ContainsFunc(p.routes, func(route *wire.Route) bool { return r.overFOf(p, route, is) })
+}
+
+func (r *Repairer) overFOf(p *pass, route *wire.Route, is func(*lister) bool) bool {
+	n := 0
+	for _, k := range p.listers {
+		if is(k) && route.Charter.Seat(k.ID) >= 0 {
+			n++
+		}
+	}
+	return n > r.genesis.Faults()
+}
+
+// listProposals hears the next page of each list, and queues what is to be copied of it.
+func (r *Repairer) listProposals(link rpc.Link, p *pass) error {
+	var lacking []proof.Ref
+	listed := p.nextPages(link)
+	seen, start := make(map[proof.Ref]bool), r.cfg.Now()
+	for _, ref := range listed {
+		if seen[ref] {
+			continue
+		}
+		seen[ref] = true
+		if lacks, err := r.lacksProposal(&p.routes[0].Charter.Charter, ref); err != nil {
+			return err
+		} else if lacks {
+			lacking = append(lacking, ref)
+		}
+	}
+	if err := r.restAfter(link, len(listed)*itemBytes, start); err != nil {
+		return err
+	}
+	for refs := range slices.Chunk(lacking, wire.MaxHoldings) {
+		r.queueProposals(link, p, refs)
+	}
+	return nil
+}
+
+// nextPages returns what is on the next page of each list that has not ended.
+func (p *pass) nextPages(link rpc.Link) (listed []proof.Ref) {
+	ch, asked := &p.routes[0].Charter, make(map[wire.Message]*lister)
+	for _, k := range p.listers {
+		if !k.done && !k.failed {
+			m := &wire.ListProposals{Prefix: ch.Prefix, After: k.after, Before: ch.Term}
+			asked[m] = k
+			link.Ask(k.Contact, m, callTimeout)
+		}
+	}
+	for len(asked) > 0 {
+		a, ok := link.Next(link.Now().Add(rpc.Forever))
+		if !ok {
+			break
+		}
+		if k := asked[a.Request]; k != nil {
+			delete(asked, a.Request)
+			page, err := rpc.As[*wire.Proposals](a)
+			if k.failed = err != nil; !k.failed {
+				listed, k.after, k.done = append(listed, page.Refs...), page.Next, page.Next.IsZero()
+			}
+		}
+	}
+	return listed
+}
+
+// lacksProposal reports whether a seat should have a proposal, and does not. One that is above all that the block has here cannot have
+// been proven, or the handover would have brought it or a higher one. So no proposal that is inherited raises what a block has pending.
+func (r *Repairer) lacksProposal(ch *proof.Charter, ref proof.Ref) (bool, error) {
+	if !ch.Prefix.Contains(ref.Block) || ref.Revision.Term >= ch.Term {
+		return false, nil
+	}
+	top, err := r.cfg.Store.Top(ref.Block)
+	if err != nil || ref.Revision.After(top.Newest.Revision) && ref.Revision.After(top.Pending.Revision) {
+		return false, err
+	}
+	if held, err := r.cfg.Store.Holds(ref); held || err != nil {
+		return false, err
+	}
+	pruned, err := r.cfg.Store.Pruned(ref)
+	return !pruned && !r.hasProof(ref), err
+}
+
+// queueProposals asks everybody about some proposals, and queues those that more than f members of one term have.
+func (r *Repairer) queueProposals(link rpc.Link, p *pass, refs []proof.Ref) {
+	var asked []proof.Contact
+	for _, k := range p.listers {
+		if !k.failed {
+			asked = append(asked, k.Contact)
+		}
+	}
+	holders := make(map[proof.Ref][]*lister)
+	for a := range poll(link, asked, &wire.AskProposals{Refs: refs}, len(asked), callTimeout) {
+		reply, err := rpc.As[*wire.Proposals](a)
+		k := p.lister(a.From.ID)
+		if k.failed = err != nil; k.failed {
+			continue
+		}
+		for _, ref := range reply.Refs {
+			holders[ref] = append(holders[ref], k)
+		}
+	}
+	for _, ref := range refs {
+		holds := func(k *lister) bool { return slices.Contains(holders[ref], k) }
+		vouch := func(route *wire.Route) bool { // in a merge, only one half has had the block
+			return route.Charter.Prefix.Contains(ref.Block) && r.overFOf(p, route, holds)
+		}
+		if slices.ContainsFunc(p.routes, vouch) {
+			p.queue = append(p.queue, wantedProposal{ref, holders[ref]})
+		} else {
+			p.missed = true
+		}
+	}
+}
+
+func (r *Repairer) serveProposals(m *wire.AskProposals) (*wire.Proposals, error) {
+	held := new(wire.Proposals)
+	for _, ref := range m.Refs {
+		if holds, err := r.cfg.Store.Holds(ref); err != nil {
+			return nil, err
+		} else if holds {
+			held.Refs = append(held.Refs, ref)
+		}
+	}
+	return held, nil
+}
+
+// copyProposal copies the first proposal of the queue. It asks first the holder that it has waited for least, and last one that has failed it.
+func (r *Repairer) copyProposal(link rpc.Link, p *pass) error {
+	h := p.queue[0]
+	p.queue = p.queue[1:]
+	if lacks, err := r.lacksProposal(&p.routes[0].Charter.Charter, h.ref); !lacks || err != nil {
+		return err
+	}
+	for len(h.holders) > 0 {
+		k := slices.MinFunc(h.holders, (*lister).compare)
+		h.holders = slices.DeleteFunc(h.holders, func(other *lister) bool { return other == k })
+		if proposal, bytes, err := r.fetchProposal(link, k, h.ref); err == nil {
+			return r.keepProposal(link, proposal, bytes)
+		}
+		k.stuck = true
+	}
+	p.missed = true
+	return nil
+}
+
+func (k *lister) compare(other *lister) int {
+	switch {
+	case k.stuck == other.stuck:
+		return cmp.Compare(k.waited, other.waited)
+	case k.stuck:
+		return 1
+	}
+	return -1
+}
+
+// fetchProposal gets a proposal and its bytes from one holder. Each piece is checked against the ref, whose hash covers both.
+func (r *Repairer) fetchProposal(link rpc.Link, k *lister, ref proof.Ref) (proposal *proof.Proposal, bytes []byte, err error) {
+	for index := 0; proposal == nil || index < piece.Count(proposal.Size); index++ {
+		asked := link.Now()
+		m, err := rpc.Call[*wire.Piece](link, k.Contact, &wire.CopyPiece{Ref: ref, Index: index}, callTimeout)
+		if k.waited += link.Now().Sub(asked); err != nil {
+			return nil, nil, err
+		}
+		r.progress.moved.Add(uint64(len(m.Bytes)))
+		if err := cmp.Or(checkPiece(m, ref, index), r.restAfter(link, len(m.Bytes), r.cfg.Now())); err != nil {
+			return nil, nil, err
+		}
+		proposal, bytes = &m.Proposal, append(bytes, m.Bytes...)
+	}
+	return proposal, bytes, r.cfg.Verifier.CheckProposal(proposal)
+}
+
+// keepProposal does not make the member a witness for a writer who may have been revoked, since its holders may not be witnesses either.
+// It syncs, since the proof may have come meanwhile, and have made the bytes a copy.
+func (r *Repairer) keepProposal(link rpc.Link, proposal *proof.Proposal, bytes []byte) error {
+	start, keep := r.cfg.Now(), r.cfg.Store.AddPending
+	top, err := r.cfg.Store.Top(proposal.Block())
+	if err != nil {
+		return err
+	}
+	if proposal.Grant != nil && proposal.Revision.After(top.Newest.Revision) {
+		keep = r.cfg.Store.CarryUnvouched
+	}
+	if err := keep(proposal, bytes); err != nil && !gone(err) {
+		return fmt.Errorf("inherit %v: %w", proposal.Ref(), err)
+	}
+	return cmp.Or(r.cfg.Store.Sync(), r.restAfter(link, 0, start))
+}
+
+// restAfter waits as long as the pacer wants for so many bytes, and for the work since start.
+func (r *Repairer) restAfter(link rpc.Link, bytes int, start time.Time) error {
+	now := r.cfg.Now()
+	return rpc.Sleep(link, max(r.cfg.Pacer.Worked(start, now), r.cfg.Pacer.Asked(now, bytes)))
+}

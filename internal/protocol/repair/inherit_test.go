@@ -1,0 +1,213 @@
+package repair
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/protocol/piece"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// inherit runs that job at each peer until it rests.
+func inherit(w *world, peers ...*peer) {
+	w.Helper()
+	for _, p := range peers {
+		for rounds := 0; must(p.Inherit(p.link())) == 0; rounds++ {
+			if rounds > 5000 {
+				w.Fatal("a pass does not end")
+			}
+		}
+	}
+}
+
+func vote(r revision, voters ...*peer) {
+	for _, p := range voters {
+		must(0, p.store.AddPending(&r.proof.Proposal, r.bytes))
+		must(0, p.store.Sync())
+	}
+}
+
+func upkeep(w *world, d time.Duration, peers ...*peer) {
+	for end := w.now.Add(d); w.now.Before(end); w.now = w.now.Add(time.Minute) {
+		for _, p := range peers {
+			must(0, p.store.Maintain(w.now))
+		}
+	}
+}
+
+func keeps(p *peer, r revision) bool { return must(p.store.Holds(r.ref())) }
+
+func refusesProposals(request wire.Message) wire.Message {
+	switch request.(type) {
+	case *wire.ListProposals, *wire.AskProposals, *wire.CopyPiece, *wire.FetchBlocks:
+		return stall
+	}
+	return nil
+}
+
+// Three honest members and two liars vote. The liars stay, and help nobody. The five honest members are replaced, twice over,
+// and each dies once the handover is done. The liars then show the proof in a handover, so that nobody can say that it came late.
+func TestAProofThatIsShownAfterItsVotersHaveGoneFindsItsBytes(t *testing.T) {
+	for _, atOnce := range []int{1, 3, 5} {
+		for _, superseded := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%d at once, superseded %v", atOnce, superseded), func(t *testing.T) {
+				w, peers := newWorld(t)
+				takeOver(w, peers...)
+				withheld, later := w.commit("atlas", 1, 3*wire.PieceBytes+1), w.commit("atlas", 2, 100)
+				vote(withheld, peers[2:5]...)
+				liars := slices.Clone(peers[:2])
+				liars[0].lie, liars[1].lie = refusesProposals, refusesProposals
+				for replaced := 0; replaced <= 10; replaced += atOnce {
+					gone := peers[2 : 2+min(replaced, atOnce)]
+					peers = w.rotate(slices.Concat(liars, peers[2+len(gone):])...)
+					for _, p := range peers { // as a handover would
+						if vote(later, p); superseded {
+							p.give(later)
+						}
+					}
+					takeOver(w, peers...)
+					inherit(w, peers[2:]...)
+					for _, p := range gone {
+						p.dead = true
+					}
+					upkeep(w, 15*time.Minute, peers...)
+				}
+				liars[0].give(withoutBytes(withheld)...)
+				peers = w.rotate(peers...)
+				for _, p := range peers[2:] {
+					must(0, p.pull(liars))
+				}
+				takeOver(w, peers...)
+				if n := openLosses(w, peers[2:]); n > 0 {
+					t.Errorf("%d members report a loss", n)
+				}
+				w.wantHeld(peers[2:], withheld)
+			})
+		}
+	}
+}
+
+// Two members of the old term and two of the new have proposals that no honest member has voted for, and list others without end.
+func TestLiarsCanNeitherPlantProposalsNorKeepAMemberFromInheriting(t *testing.T) {
+	w, old := newWorld(t)
+	planted, genuine := w.commit("atlas", 1, 100), make([]revision, 3*wire.MaxHoldings)
+	for i := range genuine {
+		genuine[i] = w.commit("atlas", uint64(i+2), 10)
+		vote(genuine[i], old[2:5]...)
+	}
+	newest := w.commit("atlas", 10_000, 10)
+	peers := w.rotate(slices.Clone(old[2:6])...)
+	for _, liar := range slices.Concat(old[:2], peers[4:6]) {
+		vote(planted, liar)
+		liar.lie = func(request wire.Message) wire.Message {
+			switch m := request.(type) {
+			case *wire.ListProposals:
+				return &wire.Proposals{Refs: []proof.Ref{planted.ref(), planted.ref()}, Next: planted.ref()}
+			case *wire.AskProposals:
+				return &wire.Proposals{Refs: append(slices.Clone(m.Refs[:min(len(m.Refs), 500)]), slices.Repeat([]proof.Ref{planted.ref()}, 3)...)}
+			case *wire.CopyPiece:
+				return piece.Cut(&planted.proof.Proposal, planted.bytes)[0]
+			}
+			return nil
+		}
+	}
+	heir := peers[6]
+	heir.give(newest)
+	inherit(w, heir)
+	if has := heir.store.Usage().Pendings; keeps(heir, planted) || has != int64(len(genuine)) {
+		t.Errorf("it has %d proposals of %d, and that it has the liars' is %v", has, len(genuine), keeps(heir, planted))
+	}
+}
+
+// Conditional writes go by what is pending on top of a block, by the present term's votes, and by who vouches for what.
+func TestInheritingChangesNothingThatWritersGoBy(t *testing.T) {
+	w, old := newWorld(t)
+	below, above, pruned := w.commit("above", 1, 10), w.commit("above", 2, 10), w.commit("pruned", 1, 10)
+	granted, higher := w.commit("granted", 1, 10), w.commit("granted", 2, 10)
+	granted.proof.Proposal.Grant = proof.NewGrant(w.Genesis.Network, w.Owner, w.Owner.Key())
+	granted.proof.Proposal.Sign(w.Owner)
+	peers := w.rotate(slices.Clone(old[:6])...)
+	present, heir := w.commit("present", 1, 10), peers[6]
+	for _, p := range peers[:6] {
+		vote(above, p)
+		vote(pruned, p)
+		vote(present, p)
+		vote(granted, p)
+	}
+	heir.give(below, w.commit("present", 2, 10))
+	vote(higher, heir)
+	w.prune("pruned", 2, heir)
+	if inherit(w, heir); heir.store.Usage().Pendings != 2 || !keeps(heir, granted) {
+		t.Errorf("it has %d proposals", heir.store.Usage().Pendings)
+	}
+	if unvouched := must(heir.store.Unvouched(granted.ref().Block)); unvouched != granted.ref().Revision {
+		t.Errorf("it vouches for all above %v", unvouched)
+	}
+}
+
+func TestAMemberInheritsFromAHolderThatWasAwayAndThenRests(t *testing.T) {
+	w, old := newWorld(t)
+	withheld := w.commit("atlas", 1, 100)
+	vote(withheld, old[:3]...)
+	peers := w.rotate(slices.Clone(old[:6])...)
+	heir := peers[6]
+	w.commit("atlas", 1, 100, heir)
+	old[0].dead = true
+	if inherit(w, heir); keeps(heir, withheld) {
+		t.Fatal("it has gone by the word of two")
+	}
+	old[0].dead, w.now = false, w.now.Add(w.Genesis.Timing.Reconcile.Std())
+	if inherit(w, heir); !keeps(heir, withheld) {
+		t.Fatal("it has not tried again")
+	}
+	calls := w.calls
+	w.now = w.now.Add(time.Hour)
+	if inherit(w, heir); w.calls > calls {
+		t.Errorf("it has made %d calls with nothing left to find", w.calls-calls)
+	}
+}
+
+// A former member's proposals must not keep it from leaving, even beneath a revision that it cannot release.
+func TestSupersededProposalsExpireOnlyAfterASeatAndItsGrace(t *testing.T) {
+	w, old := newWorld(t)
+	w.Genesis.Timing.Release = proof.Duration(time.Hour)
+	withheld, voter := withholdProof(w, old), old[0]
+	w.rotate()
+	if upkeep(w, 55*time.Minute, voter); !keeps(voter, withheld) {
+		t.Error("it has expired before the new members had time to inherit it")
+	}
+	if upkeep(w, 20*time.Minute, voter); keeps(voter, withheld) {
+		t.Error("it has not expired")
+	}
+}
+
+// Two liars and three honest members vote, and one of the three dies, which is one fault more than f. The other two leave later.
+func TestAProofOfWhatWasNeverSavedIsNoLossThoughOverFOfItsVotersHaveFailed(t *testing.T) {
+	if knownbug.Open(t, "repair-60") {
+		return
+	}
+	w, peers := newWorld(t)
+	takeOver(w, peers...)
+	withheld, later := w.commit("atlas", 1, 100), w.commit("atlas", 2, 100, peers...)
+	vote(withheld, peers[2:5]...)
+	for range 3 {
+		peers[2].dead = true
+		peers = w.rotate(slices.Concat(peers[:2], peers[3:])...)
+		peers[6].give(later)
+		takeOver(w, peers...)
+		inherit(w, peers[2:]...)
+	}
+	peers[0].give(withoutBytes(withheld)...)
+	peers = w.rotate(peers...)
+	for _, p := range peers[2:] {
+		must(0, p.pull(peers[:2]))
+	}
+	takeOver(w, peers...)
+	if n := openLosses(w, peers[2:]); n > w.Genesis.Faults() {
+		t.Errorf("%d members report a loss, which makes the whole network's verdict damaged", n)
+	}
+}
