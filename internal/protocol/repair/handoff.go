@@ -34,6 +34,8 @@ type handoff struct {
 	members []surveyed      // those that answered under route's term
 	takers  []*taker        // those that have been offered something
 	rest    time.Duration   // that the pacer wants after checking their receipts
+
+	unstored bool // a member has given the proof of a stray proposal, and the store has not taken it
 }
 
 type surveyed struct {

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"errors"
 	"slices"
 
 	"lanternpost.org/lanternpost/internal/wire"
@@ -73,6 +74,7 @@ func (h *handoff) adopt(from proof.Contact, refs []proof.Ref) {
 			// As in a handover, a full store takes the proof too, or it could never get rid of the bytes.
 			if _, err := h.r.accept(&m.Proofs[i], nil, true); err != nil {
 				h.r.Blame(from.ID, ref, err)
+				h.unstored = h.unstored || !errors.Is(err, wire.ErrInvalid) && !gone(err)
 				return
 			}
 		}

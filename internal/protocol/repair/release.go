@@ -117,13 +117,17 @@ func (r *Repairer) loadGraces() error {
 	return nil
 }
 
+// saveGraces tries once to write each change of the graces.
 func (r *Repairer) saveGraces() error {
-	note := codec.Encode(&r.releaser.graces)
-	if bytes.Equal(note, r.releaser.saved) {
+	if bytes.Equal(codec.Encode(&r.releaser.graces), r.releaser.saved) {
 		return nil
 	}
-	r.releaser.saved = note
-	return errors.Join(r.cfg.Store.SetNote(gracesNote, note), r.cfg.Store.Sync())
+	return r.writeGraces()
+}
+
+func (r *Repairer) writeGraces() error {
+	r.releaser.saved = codec.Encode(&r.releaser.graces)
+	return errors.Join(r.cfg.Store.SetNote(gracesNote, r.releaser.saved), r.cfg.Store.Sync())
 }
 
 // releasePage moves the sweep on through the strays that belong to route.
@@ -144,6 +148,7 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 	}
 	entries, err := r.cfg.Store.Scan(prefix, after, wire.MaxHoldings+1) // one more shows whether a full page is the last
 	if err != nil {
+		g.discount(r.cfg.Now(), r.genesis.Timing.Release.Std()) // the rest of its copies are not offered in this sweep
 		return err
 	}
 	page := entries[:min(fitting(entries, maxChallengeBytes), wire.MaxHoldings)]
@@ -151,10 +156,7 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 	if !last {
 		state.after = page[len(page)-1].Ref
 	}
-	unread, err := r.waitForRecovered(g, page)
-	if err != nil {
-		return err
-	}
+	unread := r.waitForRecovered(g, page)
 
 	h := &handoff{r: r, link: link, route: route, page: page, ripe: ripe, late: g.age >= r.genesis.Timing.Handover.Std()}
 	r.surveyPatiently(h, g, last)
@@ -173,6 +175,7 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 	defer rpc.Sleep(link, h.rest)
 	if last {
 		unproven, adopted, err := h.settleProposals()
+		waited := h.proposalsHaveWaited(g, err != nil || h.unstored)
 		if err != nil {
 			return err
 		} else if adopted {
@@ -180,7 +183,7 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 		}
 		// Proposals are dropped on the strength of the handover that carried them
 		// over. An incomplete one may yet come back for them.
-		if h.ripe && !route.Charter.Incomplete() {
+		if h.ripe && waited && !route.Charter.Incomplete() {
 			safe = append(safe, unproven...)
 		}
 	}
@@ -201,8 +204,7 @@ func (r *Repairer) surveyPatiently(h *handoff, g *grace, last bool) {
 	h.asked = r.worthAsking(h)
 	h.survey()
 	if len(h.members) <= r.genesis.Faults() { // it may be this peer that is cut off
-		g.rewind(r.cfg.Now(), length)
-		g.waits.interrupt()
+		g.discount(r.cfg.Now(), length)
 	} else if last && h.ripe && r.cfg.Now().Sub(g.tried) >= r.leastRest() {
 		g.tries, g.tried = g.tries+1, r.cfg.Now()
 		g.waits.tried()

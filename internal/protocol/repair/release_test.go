@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"syscall"
@@ -1172,5 +1173,96 @@ func TestAHolderDoesNotSpendItsPatienceWhileItCanOfferNothing(t *testing.T) {
 			holder.wantProofs(0)
 			w.wantHeld(honest, saved)
 		})
+	}
+}
+
+// The holder's disk fails its reads for a while. Then it reads again, but takes no more writes, as one does that the system has made read-only.
+func TestAHolderWhoseDiskTakesNoWritesStillOffersACopyThatItCanReadAgain(t *testing.T) {
+	w, old := newWorld(t)
+	holder, members, grace := old[0], w.rotate(), w.Genesis.Timing.Release.Std()
+	saved := w.commit("atlas", 1, 5000, holder)
+	holder.disk.FailReads(func(string, int64, int) error { return syscall.EIO })
+	w.run(grace, release)
+	holder.disk.FailReads(nil)
+	holder.disk.FailWrites(syscall.EROFS)
+	holder.releaseAmidFailures(2*grace, func() {})
+	w.wantHeld(members, saved)
+}
+
+// releaseAmidFailures runs rounds of release that may fail, and calls a function before each.
+func (p *peer) releaseAmidFailures(d time.Duration, before func()) {
+	for end := p.now.Add(d); p.now.Before(end); p.now = p.now.Add(afterFailure) {
+		before()
+		_, _ = p.Release(p.link())
+	}
+}
+
+// Five liars vouch for a copy, or deny the proof of a proposal. For longer than the wait, each round can read only a little of the
+// holder's index, or its disk takes no writes. The two honest members are away just as that passes.
+func TestAHolderDoesNotSpendItsPatienceOnRoundsThatItsDiskCutsShort(t *testing.T) {
+	const unwritable = -1
+	for _, onlyVoted := range []bool{false, true} {
+		for goodReads := unwritable; goodReads < 12; goodReads++ {
+			t.Run(fmt.Sprint(onlyVoted, goodReads), func(t *testing.T) {
+				w, old := newWorld(t)
+				saved := w.commit("atlas", 1, 100)
+				holder, members, grace := old[0], w.rotate(), w.Genesis.Timing.Release.Std()
+				liars, honest := members[:5:5], members[5:]
+				if onlyVoted {
+					must(0, holder.store.AddPending(&saved.proof.Proposal, saved.bytes))
+					honest[0].give(withoutBytes(saved)...)
+				} else {
+					for _, p := range append(liars, holder) {
+						p.give(saved)
+					}
+				}
+				must(0, holder.store.Close()) // which saves the index
+				holder.start()
+				away := func(away bool) { honest[0].dead, honest[1].dead = away, away }
+				away(true)
+				w.run(grace/2, release)
+				away(false)
+
+				var left int
+				if goodReads == unwritable {
+					holder.disk.FailWrites(syscall.EROFS)
+				} else {
+					holder.disk.FailIndexReads(func() error {
+						if left--; left < 0 {
+							return syscall.EIO
+						}
+						return nil
+					})
+				}
+				holder.releaseAmidFailures(5*grace, func() { left = goodReads })
+				holder.disk.FailIndexReads(nil)
+				holder.disk.FailWrites(nil)
+				must(0, holder.store.Maintain(w.now))
+				for _, absent := range []bool{true, false} {
+					away(absent)
+					w.run(grace*3/4, release)
+				}
+				w.wantHeld(honest, saved)
+			})
+		}
+	}
+}
+
+// One member stays silent, and the holder's disk takes no writes for a while.
+func TestAProposalThatWasNeverProvenGoesAfterItsNewWait(t *testing.T) {
+	w, old := newWorld(t)
+	voter, saved, grace := old[0], w.commit("atlas", 1, 100), w.Genesis.Timing.Release.Std()
+	must(0, voter.store.AddPending(&saved.proof.Proposal, saved.bytes))
+	must(0, voter.store.AddPending(w.cohort.Propose("letter", 1, []byte("draft")), []byte("draft")))
+	members := w.rotate()
+	members[0].dead = true
+	members[1].give(withoutBytes(saved)...)
+	voter.disk.FailWrites(syscall.EROFS)
+	voter.releaseAmidFailures(5*grace, func() {})
+	voter.disk.FailWrites(nil)
+	w.run(5*grace, release)
+	w.wantHeld(members[1:], saved)
+	if u := voter.store.Usage(); u.Pendings+u.Revisions > 0 {
+		t.Errorf("it still holds %d proposals and %d revisions", u.Pendings, u.Revisions)
 	}
 }

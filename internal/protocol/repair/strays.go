@@ -82,6 +82,7 @@ type grace struct {
 
 	renewed   bool // the wait has begun again for a copy that could not be read, and no whole sweep has come after it
 	unawaited bool // no page of this sweep has waited for a member
+	unsettled bool // the disk has kept stray proposals from being settled, and they have had no new wait since
 
 	// The term in which t members had every stray: in the last sweep, and in this one so far.
 	covered, covering proof.Term
@@ -135,11 +136,20 @@ func (e *grace) waitAfresh(now time.Time, length time.Duration) {
 	e.tries, e.spent, e.waits, e.going = 0, 0, waits{}, false
 }
 
+// mayRenew reports whether the wait may begin again for what the disk has held up.
+func (e *grace) mayRenew() bool { return !e.renewed || e.tries == 0 }
+
 // rewind gives back the time since the grace ended, so that it does not count as waiting for the last members.
 func (e *grace) rewind(now time.Time, length time.Duration) {
 	if now.Sub(e.since) > length {
 		e.since, e.age, e.kept = now.Add(-length), length, length
 	}
+}
+
+// discount keeps a time in which copies could not be offered from counting as a wait, for the cohort or for any member.
+func (e *grace) discount(now time.Time, length time.Duration) {
+	e.rewind(now, length)
+	e.waits.interrupt()
 }
 
 // ripening returns how long it is until the next grace ends, of those that had not when last seen.
@@ -172,7 +182,6 @@ func (g *graces) forgetSeated(routes []*wire.Route) {
 func (g graces) keepAll(now time.Time, length time.Duration) {
 	for i := range g {
 		g[i].seen = true
-		g[i].rewind(now, length)
-		g[i].waits.interrupt()
+		g[i].discount(now, length)
 	}
 }

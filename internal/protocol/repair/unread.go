@@ -28,28 +28,28 @@ func (h *handoff) noteUnread(g *grace) (refs []proof.Ref) {
 }
 
 // waitForRecovered begins the wait again if a page has a copy that was noted as unread, and can now be read.
-// It returns the copies that stay noted.
-func (r *Repairer) waitForRecovered(g *grace, page []store.Entry) (noted []proof.Ref, err error) {
+// It returns the copies that stay noted, or may be. No failure of the disk keeps the page from being offered.
+func (r *Repairer) waitForRecovered(g *grace, page []store.Entry) (noted []proof.Ref) {
 	for _, e := range page {
-		if _, err := r.cfg.Store.Note(unreadNote(e.Ref)); gone(err) {
+		_, err := r.cfg.Store.Note(unreadNote(e.Ref))
+		if gone(err) {
 			continue
-		} else if err != nil {
-			return nil, err
 		}
-		if g.renewed && g.tries > 0 || !r.canRead(e) {
+		if err != nil || !g.mayRenew() || !r.canRead(e) || r.renewWait(g, e.Ref) != nil {
 			noted = append(noted, e.Ref)
-			continue
-		}
-		g.waitAfresh(r.cfg.Now(), r.genesis.Timing.Release.Std())
-		g.renewed = true
-		if err := r.saveGraces(); err != nil {
-			return nil, err
-		}
-		if err := r.cfg.Store.SetNote(unreadNote(e.Ref), nil); err != nil {
-			return nil, err
 		}
 	}
-	return noted, nil
+	return noted
+}
+
+// renewWait begins the wait again, and takes away a copy's note once that is on disk.
+func (r *Repairer) renewWait(g *grace, ref proof.Ref) error {
+	g.waitAfresh(r.cfg.Now(), r.genesis.Timing.Release.Std())
+	g.renewed = true
+	if err := r.writeGraces(); err != nil {
+		return err
+	}
+	return r.cfg.Store.SetNote(unreadNote(ref), nil)
 }
 
 func (r *Repairer) canRead(e store.Entry) bool {
@@ -60,8 +60,23 @@ func (r *Repairer) canRead(e store.Entry) bool {
 
 // withoutUnread leaves out of safe the copies that have not had their wait, unless every member has had to answer for them.
 func (h *handoff) withoutUnread(safe, unread []proof.Ref) []proof.Ref {
-	if len(h.awaited) == len(h.route.Charter.Members) {
+	if h.awaitsAll() {
 		return safe
 	}
 	return slices.DeleteFunc(safe, func(ref proof.Ref) bool { return slices.Contains(unread, ref) })
+}
+
+func (h *handoff) awaitsAll() bool { return len(h.awaited) == len(h.route.Charter.Members) }
+
+// proposalsHaveWaited reports whether stray proposals may go, given whether the disk has just kept any from being settled.
+// Like an unread copy, they get a new wait once it no longer does.
+func (h *handoff) proposalsHaveWaited(g *grace, failed bool) bool {
+	if g.unsettled = g.unsettled || failed; !g.unsettled {
+		return true
+	}
+	if !failed && g.mayRenew() {
+		g.waitAfresh(h.r.cfg.Now(), h.r.genesis.Timing.Release.Std())
+		g.renewed, g.unsettled, h.patient = true, false, true
+	}
+	return h.awaitsAll()
 }
