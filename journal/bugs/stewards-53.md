@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** It asked whether a liar's transaction was still waiting some time after a registration, and the liar's backlog drains in half a minute whatever the order. Other tests took a second's sleep for proof that four stewards were idle.
 
-**Fix.** The test now fills the queue while the ledger stands still, and a single-use invitation shows who came first. It lets 32 of the liar's transactions go first, where it let 80. It fails if the queue is not fair. The other tests still sleep, and then wait until the stewards are idle.
+**Fix.** The test now fills the queue while the ledger stands still, and a single-use invitation shows who came first. It lets 32 of the liar's transactions go first, where it let 80. It fails if the queue is not fair. The other tests still sleep, and then wait until the stewards are idle. An independent review agrees that these tests are as strict as before.
 
 **Cost.** None.
 

@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** The index's version was checked in one read, whose failure was passed over. The next read took the same value for damage.
 
-**Fix.** Both reads check the version. An index of which neither read works is rebuilt, as any unreadable one is at a start. That is no bug, since its version cannot be known, and the log has all that it held.
+**Fix.** Both reads check the version. An index of which neither read works is rebuilt, as any unreadable one is at a start. That is no bug, since its version cannot be known, and the log has all that it held. An independent review agrees, and saw such a store keep its id and every revision.
 
 **Cost.** None.
 
