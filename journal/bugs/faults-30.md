@@ -10,4 +10,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestHeadroomComesWithWorkAndGoesWithIt` in `internal/base/headroom`, which has since passed 2,000 repetitions.
+**Test.** `TestHeadroomComesWithWorkAndGoesWithIt` in `internal/base/headroom`, which has since passed 2,000 repetitions. An independent review agrees, and saw it fail with a governor that stays busy at rest.

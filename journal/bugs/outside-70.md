@@ -10,4 +10,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestWithTheDefaults` in `cmd/lanternpost`.
+**Test.** `TestWithTheDefaults` in `cmd/lanternpost`. An independent review agrees that these are as strict as before, once their wait was mended (outside-90): they fail if a chunk is unchecked or shown for an instant, if a stored page acts with the gateway's origin, or if the dashboard does not refresh or complains.

@@ -10,4 +10,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestLastHolderDoesNotLeaveUntilThereIsSomeoneToTakeOver`, `TestEveryDaemonHasMetricsAndStructuredLogs` and `TestALeaveGoesOnAfterARestart` in `cmd/lanternpost`.
+**Test.** `TestLastHolderDoesNotLeaveUntilThereIsSomeoneToTakeOver`, `TestEveryDaemonHasMetricsAndStructuredLogs` and `TestALeaveGoesOnAfterARestart` in `cmd/lanternpost`. An independent review agrees that they are as strict as before, and saw the last one fail when a peer kept no note of its leave.

@@ -10,4 +10,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestWithTheDefaults` in `cmd/lanternpost`, and the checks of the gateway in `e2e/outside/interface_test.go`.
+**Test.** `TestWithTheDefaults` in `cmd/lanternpost`, and the checks of the gateway in `e2e/outside/interface_test.go`. An independent review agrees, and saw both fail with a gateway that never says that a read is fresh.
