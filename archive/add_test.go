@@ -970,3 +970,20 @@ func TestAGapThatHealsBetweenTwoReadsLeavesNoMarkOnTheList(t *testing.T) {
 		t.Errorf("the list is %q, with gap %v", names, l.Gap)
 	}
 }
+
+// The read without floors is confirmed between two gaps, and the second has healed by the time of the write.
+func TestTwoGapsThatHealAroundAConfirmedReadLeaveNoMarkOnTheList(t *testing.T) {
+	a, m := newArchive()
+	add(t, a, t.TempDir(), "before")
+	var reads atomic.Int32
+	a.blocks = troubled{collection: m, get: func(name string) error {
+		if name == catalogueName && reads.Add(1) <= 2 {
+			return errors.Join(client.ErrRefused, client.ErrGap)
+		}
+		return nil
+	}}
+	add(t, a, t.TempDir(), "between them")
+	if names, l := listed(t, a); len(names) != 2 || !l.Fresh() {
+		t.Errorf("the list is %q, with gap %v", names, l.Gap)
+	}
+}

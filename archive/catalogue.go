@@ -114,9 +114,8 @@ func (a *Archive) readPart(name string, read func(in collection, p *part) error)
 			again := part{name: name}
 			if err := read(a.blocks, &again); answered(err) {
 				return again.after(err)
-			} else if !errors.Is(err, client.ErrGap) {
-				p.unconfirmed = true
 			}
+			p.unconfirmed = true // whatever gap the last read met is new, and may heal too
 		}
 		p.gap = true
 	}
