@@ -158,12 +158,25 @@ func (s *search) read(b blob) ([]byte, error) {
 	return plain, nil
 }
 
+// ask calls the locator. That waits for every member, so one of them can use up its whole timeout, and leave
+// it none to get the bytes from a few holders, or to follow a cohort that has moved. It is then called once more.
+func (s *search) ask(name string, o client.WhereOptions) (w *client.Whereabouts, err error) {
+	for range 2 {
+		ctx, cancel := client.WithTimeout(s.checks.ctx, s.archive.timeout)
+		w, err = s.locator.Where(ctx, name, o)
+		cutShort := ctx.Err() != nil
+		if cancel(); err != nil || len(w.Holders) > 0 || !cutShort {
+			break
+		}
+		o.NoBytes = false
+	}
+	return w, err
+}
+
 // holders finds those who hold a chunk under one of its names.
 func (s *search) holders(name string, hash proof.Hash, noBytes bool) (*client.Whereabouts, error) {
-	ctx, cancel := client.WithTimeout(s.checks.ctx, s.archive.timeout)
-	defer cancel()
-	o := client.WhereOptions{Expected: true, NoBytes: noBytes}
-	w, err := s.locator.Where(ctx, name, o)
+	ctx, o := s.checks.ctx, client.WhereOptions{Expected: true, NoBytes: noBytes}
+	w, err := s.ask(name, o)
 	if err != nil || w.Content == hash || w.Content == (proof.Hash{}) {
 		return w, err
 	}
@@ -181,7 +194,7 @@ func (s *search) holders(name string, hash proof.Hash, noBytes bool) (*client.Wh
 	b, _, err := s.archive.inHistory(ctx, name, hash, nil)
 	if err == nil {
 		o.Revision = b.Revision
-		return s.locator.Where(ctx, name, o)
+		return s.ask(name, o)
 	}
 	reason := "has other bytes under the chunk's name"
 	if !errors.Is(err, client.ErrAbsent) {

@@ -69,5 +69,25 @@ None broke a promise, but the slowest calls were traced, and showed [sim-22](bug
 ## What they miss
 
 The stewards are honest, and there is one block. Honest calls overlap only in one drill, where progress is not judged. The gang has the key of a present writer or of a revoked one, and never both.
-A call that waits until its 10 s are over, and then gives a true answer, counts as a success. `where` and `status` often do, since they wait for every member. Given 100 s, the slow gang held them for up to about 60 and 40 s.
+A call that waits until its 10 s are over, and then gives a true answer, counts as a success. `where` and `status` often do, since they wait for every member. Given 100 s, the slow gang held them for up to about 60 and 40 s. The next section has the bounds.
 A write is excused if an honest member has no room for it under the quota, or for an unfinished write that it might have to finish first. The progress of writes is not judged while the gang's writer is still allowed to write.
+
+## What a trickle can cost
+
+These figures are from scripted members of one cohort, in made-up time. Without `--timeout` a call goes on while bytes move, so the default and a long timeout give the same. A member that sends nothing is given up after 3 s.
+
+| call | a member that never finishes | one that finishes each answer just in time | the answer |
+|---|---|---|---|
+| `status` | 12 s | 62 s, over five questions | `degraded`, and still `damaged` with five others dead |
+| `findings` | 30 s | 30 s | It has the others' findings, and counts one that never finishes as unanswered. |
+| `where`, one block | 31 s | 31 s, and 87 s for two such members; 12 s more if one speaks of a later term | It names the other holders, and calls one that never finishes too slow. |
+| `where`, 1,000 blocks in turn | 31 s, once | 8.6 hours, or 11.9 | It is true, but the wait is [verdict-61](bugs/verdict-61.md). |
+
+The first three are the price of hearing honest members: a line of 1 Mbit/s needs 8.4 s for one largest copy, and a minute for seven. The others' questions do not wait meanwhile.
+By the code, `status` can take 24 s more for each further 64 cohorts in which the member sits, and `where` asks again for a copy that broke off, which can add 31 s.
+A shorter `--timeout` ends the wait. `status` then says that it ran out of time, and still shows the damage that it saw. But `where` called a folder's healthy files lost, which was [verdict-60](bugs/verdict-60.md).
+
+If one honest member has no room under the quota, and two liars are silent or refuse for another reason, only four members go along. The write then tries until its deadline, whether that is 10 s or 100 s.
+It ends as refused, or as of unknown outcome if its proposal has left, and both are true. If the two name the quota as well it ends at once, and with only one liar it is saved at once.
+It cannot give up sooner, because it sees just the same when one liar pleads the quota and two honest members are briefly away. With those back after 4 s, the write was saved after 7.7 s.
+Liars that trickle can stretch the default deadline, like that of any call, by at most 15 minutes.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	slowtest "lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -141,6 +142,51 @@ func TestOneSlowMemberCannotHoldUpWhere(t *testing.T) {
 	_, err := (&Finder{Surveyor: w.Surveyor}).Where(link, proof.BlockID{7}, proof.Revision{}, WhereOptions{})
 	if took := link.Now().Sub(w.Now.Std()); took > time.Minute {
 		t.Errorf("after %v: %v", took.Round(time.Second), err)
+	}
+}
+
+// Its answers are true, and each comes just before it would be called too slow. The others need a second for all the blocks.
+func TestOneMemberCannotHoldUpWhereAgainForEachBlock(t *testing.T) {
+	if knownbug.Open(t, "verdict-61") {
+		return
+	}
+	w := newWorld(7)
+	block := w.showing(func(*proof.Proposal) {}, nil)
+	finder, liar := &Finder{Surveyor: w.Surveyor}, listed(w.Routes.Known(block).Charter.Members[0].ID)
+	const blocks = 100
+	link := w.linkFor(24*time.Hour, slow(30*time.Second, liar))
+	for range blocks {
+		must(finder.Where(link, block, proof.Revision{}, WhereOptions{NoBytes: true}))
+	}
+	// Any member may be as far away as askTimeout.
+	if took := link.Now().Sub(w.Now.Std()); took > time.Minute+blocks*askTimeout {
+		t.Errorf("the proofs of %d empty blocks took %v", blocks, took.Round(time.Second))
+	}
+}
+
+// The cohort is replaced during a search. One former member uses up each call's time, so none is left to follow the others' word.
+func TestOneSlowMemberCannotKeepWhereAtAFormerCohort(t *testing.T) {
+	w := newWorld(7)
+	block := w.showing(func(*proof.Proposal) {}, nil)
+	finder, former := &Finder{Surveyor: w.Surveyor}, w.Routes.Known(block).Charter.Members
+	where := func() *Whereabouts {
+		link := w.linkFor(10*time.Second, slow(time.Hour, listed(former[0].ID)))
+		return must(finder.Where(link, block, proof.Revision{}, WhereOptions{Expected: true}))
+	}
+	where()
+
+	next := &wire.Route{Charter: w.Seat(proof.Prefix{}).Charter, Addrs: slices.Repeat([][]string{{"true"}}, 7)}
+	for _, m := range slices.Concat(former, next.Charter.Members) {
+		w.lies[m.ID] = func(request wire.Message) wire.Message {
+			if rpc.Is[*wire.Locate](request) {
+				return &wire.Located{Route: next}
+			}
+			return &wire.Head{Standing: wire.Standing{Term: next.Charter.Term}}
+		}
+	}
+	where()
+	if got := where(); got.Term != next.Charter.Term {
+		t.Errorf("it still asks the members of term %d, and not of %d", got.Term, next.Charter.Term)
 	}
 }
 

@@ -233,12 +233,15 @@ func (s *Finder) examine(a rpc.Answer, query wire.Query, now time.Time) (sh show
 }
 
 // follow returns a newer route, if members speak of one and can show it.
-func (s Surveyor) follow(link rpc.Link, route *wire.Route, block proof.BlockID, shown []showing) (newer *wire.Route) {
+func (s *Finder) follow(link rpc.Link, route *wire.Route, block proof.BlockID, shown []showing) (newer *wire.Route) {
 	var ahead []proof.Contact
 	for i, sh := range shown {
 		if sh.head != nil && sh.head.Term > route.Charter.Term {
 			ahead = append(ahead, route.Contact(i))
 		}
+	}
+	if len(ahead) > s.Verifier.Genesis().Faults() {
+		s.looked.Delete(route.Charter.Prefix) // a slow member may have left this call no time to follow them
 	}
 	poll(link, ahead, &wire.Locate{Block: block}, func(a rpc.Answer) {
 		located, err := rpc.As[*wire.Located](a)
