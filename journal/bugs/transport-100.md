@@ -20,4 +20,4 @@ A liar can imitate whatever a slow dial does before it ends. A fix would have to
 
 **Test.** `TestSlowDialsSucceedThoughMuteAddressesNeverStopComing` in `internal/transport/p2p` is marked.
 
-**Meanwhile.** If lying guides keep a busy gateway dialling thousands of dead addresses, its calls to peers that are over a quarter of a second away may be refused; nothing is lost, so try again, or read with the command instead.
+**Meanwhile.** If lying guides keep a busy gateway dialling thousands of dead addresses, its calls may be slow or refused, above all those to distant peers; nothing is lost, so try again, or read with the command instead.
