@@ -186,10 +186,14 @@ func (m *ListProposals) Code(c *codec.Coder) {
 
 // AskProposals asks which of some proposals a peer has the bytes of. The reply is Proposals.
 type AskProposals struct {
-	Refs []proof.Ref
+	Refs      []proof.Ref
+	AsWitness bool // only those that are pending there, and that it vouches for
 }
 
-func (m *AskProposals) Code(c *codec.Coder) { codec.List(c, &m.Refs, MaxHoldings) }
+func (m *AskProposals) Code(c *codec.Coder) {
+	codec.List(c, &m.Refs, MaxHoldings)
+	c.Bool(&m.AsWitness)
+}
 
 // Proposals names some proposals.
 type Proposals struct {

@@ -11,10 +11,10 @@ Status: fixed. What is left with more than f faults in one cohort is [repair-60]
 
 F, G and the newcomers get the same messages in both, and the first must be `damaged`.
 
-**Fix.** The bytes are no longer dropped, so in both histories F and G have them. A member keeps what it has voted for until it is proven or pruned, for as long as it is seated and for the grace period after that. In each term a new job, inherit, copies the earlier terms' proposals that more than f members of one term have. Any proposal with a proof has that many honest voters, and liars alone can make a member store nothing. The job runs after the term has opened, so no handover waits for it. It never raises what a block has pending, and makes no member a witness for a revoked writer. The rule for reporting a loss is unchanged.
+**Fix.** The bytes are no longer dropped, so in both histories F and G have them. A member keeps what it has voted for until it is proven or pruned, for as long as it is seated and for the grace period after that. In each term a new job, inherit, copies the earlier terms' proposals that more than f members of one term have. Any proposal with a proof has that many honest voters, and liars alone can make a member store nothing. The job runs after the term has opened, so no handover waits for it. It never raises what a block has pending, and makes no member a witness for a revoked writer unless more than f others are. The rule for reporting a loss is unchanged.
 
 We chose this over signed certificates that a proposal was given up. Those would also have to be kept and handed over for ever, and a mistake in them would hide a real loss, where a mistake here only wastes room.
 
-**Cost.** Each attempt that loses a race now takes room until its block is pruned, at its voters, and at all members from the next term on if more than f had it. It was charged to the quota before ([store-4](store-4.md)), but that charge no longer lapses as members change. Members that voted for different proposals end up with them all, so a collection can pass its quota by that: a writer who means to can put n/(f+1) times its quota on each member, and n−f times with f liars. At a spent quota, a prune that keeps several revisions is refused more often, since the lost races among them count against it. A seat lists its neighbours' earlier proposals once in each term, and again at doubling intervals if one has too few holders. They are copied one at a time. There are three new messages in version 5.
+**Cost.** Each attempt that loses a race now takes room until its block is pruned, at its voters, and at all members from the next term on if more than f had it. It was charged to the quota before ([store-4](store-4.md)), but that charge no longer lapses as members change. Members that voted for different proposals end up with them all, so a collection can pass its quota by that: a writer who means to can put n/(f+1) times its quota on each member, and n−f times with f liars. At a spent quota, a prune that keeps several revisions is refused more often, since the lost races among them count against it. A seat lists its neighbours' earlier proposals once in each term, and again at doubling intervals if one has too few holders. They are copied one at a time. There are three new messages in version 5. An independent review found six bugs that this fix had brought. Four are fixed ([repair-90](repair-90.md), [repair-91](repair-91.md), [repair-92](repair-92.md), [repair-93](repair-93.md)), and the two costs to the quota are open as [repair-94](repair-94.md) and [repair-95](repair-95.md).
 
 **Test.** `TestAHandoverCannotBringALossOfWhatWasNeverSaved`, `TestAProofThatIsShownAfterItsVotersHaveGoneFindsItsBytes`, `TestLiarsCanNeitherPlantProposalsNorKeepAMemberFromInheriting` and `TestInheritingChangesNothingThatWritersGoBy` in `internal/protocol/repair`, and `TestAProposalOutlivesItsVotersAmongLiars` in `internal/lab/sim`. `TestARealLossIsReportedThoughOnlyOneSourceOfAHandoverShowsItsProof` plays the first history, with the bytes gone.

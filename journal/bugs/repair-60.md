@@ -8,6 +8,8 @@ Status: open. The fix for [repair-20](repair-20.md) was the attempt, and it fail
 
 **Fix.** None yet. In a lost term, the t members that acknowledged a revision may all be gone, with whatever they signed. Those who are left then know the same whether it was saved or not, and a loss must be reported. The same goes for bytes that have been dropped already, by the two histories in repair-20. For the case in the test, members could sign their acknowledgements, and a write could count as saved only once t members had been handed those, which adds a round to every write. Or t members could sign that they will never acknowledge a proposal, and every later member could keep that certificate. Neither has been built.
 
+An independent review agrees that no fix is possible for a lost term or for dropped bytes, and that the case in the test lies beyond the threat model, since it takes three faults in one cohort. Members that stay full, or that are replaced before they inherit, need not be faulty, so that case is not wholly beyond it. Certificates cannot cure the case in the test: with three faults only four members need answer, which is fewer than t, and the two liars will not sign. Signed acknowledgements are a fix that is really left to try, but only for revisions written afterwards, since an older one has none and its loss must still be reported. With more than f faults they could also be withheld or lost, and a real loss would then go unreported, which is worse than this false alarm.
+
 **Cost.** None.
 
 **Test.** `TestAProofOfWhatWasNeverSavedIsNoLossThoughOverFOfItsVotersHaveFailed` in `internal/protocol/repair`, marked as expected to fail.

@@ -28,12 +28,13 @@ type keptSeats struct {
 }
 
 // keptPrefixes returns where no proposal may expire: in the peer's seats, and for a grace period in those that it has had.
+// A peer that has just started does not know either, so for that long it keeps them everywhere.
 func (r *Repairer) keptPrefixes() []proof.Prefix {
 	k, routes, now := &r.kept, r.cfg.Seats.Routes(), r.cfg.Now()
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.seen == nil {
-		k.seen = make(map[proof.Prefix]time.Time)
+		k.seen = map[proof.Prefix]time.Time{{}: now}
 	}
 	maps.DeleteFunc(k.seen, func(_ proof.Prefix, at time.Time) bool { return now.Sub(at) > r.genesis.Timing.Release.Std() })
 	for _, route := range routes {
@@ -65,11 +66,10 @@ type pass struct {
 // A lister is a member of one of a pass's terms.
 type lister struct {
 	proof.Contact
-	after  proof.Ref // in its list
-	done   bool      // with its list
-	failed bool      // to answer, and so it is asked no more
-	stuck  bool      // it has failed to deliver a proposal
-	waited time.Duration
+	after  proof.Ref     // in its list
+	done   bool          // with its list
+	failed bool          // to answer, and so it is asked no more
+	waited time.Duration // for the proposals that it has been asked for
 }
 
 // A wantedProposal is one that is to be copied.
@@ -252,8 +252,20 @@ func (r *Repairer) lacksProposal(ch *proof.Charter, ref proof.Ref) (bool, error)
 	return !pruned && !r.hasProof(ref), err
 }
 
-// queueProposals asks everybody about some proposals, and queues those that more than f members of one term have.
+// queueProposals queues those of some proposals that more than f members of one term have.
 func (r *Repairer) queueProposals(link rpc.Link, p *pass, refs []proof.Ref) {
+	holders := p.ask(link, &wire.AskProposals{Refs: refs})
+	for _, ref := range refs {
+		if r.areEnough(p, ref, holders[ref]) {
+			p.queue = append(p.queue, wantedProposal{ref, holders[ref]})
+		} else {
+			p.missed = true
+		}
+	}
+}
+
+// ask asks everybody about some proposals, and returns who has claimed each.
+func (p *pass) ask(link rpc.Link, m *wire.AskProposals) map[proof.Ref][]*lister {
 	var asked []proof.Contact
 	for _, k := range p.listers {
 		if !k.failed {
@@ -261,7 +273,7 @@ func (r *Repairer) queueProposals(link rpc.Link, p *pass, refs []proof.Ref) {
 		}
 	}
 	holders := make(map[proof.Ref][]*lister)
-	for a := range poll(link, asked, &wire.AskProposals{Refs: refs}, len(asked), callTimeout) {
+	for a := range poll(link, asked, m, len(asked), callTimeout) {
 		reply, err := rpc.As[*wire.Proposals](a)
 		k := p.lister(a.From.ID)
 		if k.failed = err != nil; k.failed {
@@ -271,23 +283,25 @@ func (r *Repairer) queueProposals(link rpc.Link, p *pass, refs []proof.Ref) {
 			holders[ref] = append(holders[ref], k)
 		}
 	}
-	for _, ref := range refs {
-		holds := func(k *lister) bool { return slices.Contains(holders[ref], k) }
-		vouch := func(route *wire.Route) bool { // in a merge, only one half has had the block
-			return route.Charter.Prefix.Contains(ref.Block) && r.overFOf(p, route, holds)
-		}
-		if slices.ContainsFunc(p.routes, vouch) {
-			p.queue = append(p.queue, wantedProposal{ref, holders[ref]})
-		} else {
-			p.missed = true
-		}
-	}
+	return holders
+}
+
+// areEnough reports whether the holders of a proposal are more than f members of one term. In a merge, only one half has had the block.
+func (r *Repairer) areEnough(p *pass, ref proof.Ref, holders []*lister) bool {
+	holds := func(k *lister) bool { return slices.Contains(holders, k) }
+	return slices.ContainsFunc(p.routes, func(route *wire.Route) bool {
+		return route.Charter.Prefix.Contains(ref.Block) && r.overFOf(p, route, holds)
+	})
 }
 
 func (r *Repairer) serveProposals(m *wire.AskProposals) (*wire.Proposals, error) {
 	held := new(wire.Proposals)
 	for _, ref := range m.Refs {
-		if holds, err := r.cfg.Store.Holds(ref); err != nil {
+		holds, err := r.cfg.Store.Holds(ref)
+		if holds && m.AsWitness {
+			holds, err = r.wouldVouch(ref)
+		}
+		if err != nil {
 			return nil, err
 		} else if holds {
 			held.Refs = append(held.Refs, ref)
@@ -296,7 +310,18 @@ func (r *Repairer) serveProposals(m *wire.AskProposals) (*wire.Proposals, error)
 	return held, nil
 }
 
-// copyProposal copies the first proposal of the queue. It asks first the holder that it has waited for least, and last one that has failed it.
+// wouldVouch reports whether the member is a witness for a pending proposal, if it has it.
+func (r *Repairer) wouldVouch(ref proof.Ref) (bool, error) {
+	top, err := r.cfg.Store.Top(ref.Block)
+	if err != nil {
+		return false, err
+	}
+	unvouched, err := r.cfg.Store.Unvouched(ref.Block)
+	return ref.Revision.After(top.Newest.Revision) && ref.Revision.After(unvouched), err
+}
+
+// copyProposal copies the first proposal of the queue. It asks first the holder that it has waited for least,
+// whether or not that has delivered. So a liar can waste only as much time as an honest holder takes.
 func (r *Repairer) copyProposal(link rpc.Link, p *pass) error {
 	h := p.queue[0]
 	p.queue = p.queue[1:]
@@ -304,33 +329,23 @@ func (r *Repairer) copyProposal(link rpc.Link, p *pass) error {
 		return err
 	}
 	for len(h.holders) > 0 {
-		k := slices.MinFunc(h.holders, (*lister).compare)
+		k := slices.MinFunc(h.holders, func(a, b *lister) int { return cmp.Compare(a.waited, b.waited) })
 		h.holders = slices.DeleteFunc(h.holders, func(other *lister) bool { return other == k })
-		if proposal, bytes, err := r.fetchProposal(link, k, h.ref); err == nil {
-			return r.keepProposal(link, proposal, bytes)
+		asked := link.Now()
+		proposal, bytes, err := r.fetchProposal(link, k, h.ref)
+		if k.waited += link.Now().Sub(asked); err == nil {
+			return r.keepProposal(link, p, proposal, bytes)
 		}
-		k.stuck = true
 	}
 	p.missed = true
 	return nil
 }
 
-func (k *lister) compare(other *lister) int {
-	switch {
-	case k.stuck == other.stuck:
-		return cmp.Compare(k.waited, other.waited)
-	case k.stuck:
-		return 1
-	}
-	return -1
-}
-
 // fetchProposal gets a proposal and its bytes from one holder. Each piece is checked against the ref, whose hash covers both.
 func (r *Repairer) fetchProposal(link rpc.Link, k *lister, ref proof.Ref) (proposal *proof.Proposal, bytes []byte, err error) {
 	for index := 0; proposal == nil || index < piece.Count(proposal.Size); index++ {
-		asked := link.Now()
 		m, err := rpc.Call[*wire.Piece](link, k.Contact, &wire.CopyPiece{Ref: ref, Index: index}, callTimeout)
-		if k.waited += link.Now().Sub(asked); err != nil {
+		if err != nil {
 			return nil, nil, err
 		}
 		r.progress.moved.Add(uint64(len(m.Bytes)))
@@ -343,18 +358,27 @@ func (r *Repairer) fetchProposal(link rpc.Link, k *lister, ref proof.Ref) (propo
 }
 
 // keepProposal does not make the member a witness for a writer who may have been revoked, since its holders may not be witnesses either.
+// But the member must stay one for a block's highest proposal, so it takes a rival at that revision only from more than f witnesses.
 // It syncs, since the proof may have come meanwhile, and have made the bytes a copy.
-func (r *Repairer) keepProposal(link rpc.Link, proposal *proof.Proposal, bytes []byte) error {
-	start, keep := r.cfg.Now(), r.cfg.Store.AddPending
-	top, err := r.cfg.Store.Top(proposal.Block())
+func (r *Repairer) keepProposal(link rpc.Link, p *pass, proposal *proof.Proposal, bytes []byte) error {
+	ref, keep := proposal.Ref(), r.cfg.Store.AddPending
+	top, err := r.cfg.Store.Top(ref.Block)
 	if err != nil {
 		return err
 	}
-	if proposal.Grant != nil && proposal.Revision.After(top.Newest.Revision) {
+	switch vouches, err := r.wouldVouch(ref); {
+	case err != nil:
+		return err
+	case proposal.Grant == nil || !vouches:
+	case top.Pending.Revision.After(ref.Revision):
 		keep = r.cfg.Store.CarryUnvouched
+	case !r.areEnough(p, ref, p.ask(link, &wire.AskProposals{Refs: []proof.Ref{ref}, AsWitness: true})[ref]):
+		p.missed = true
+		return nil
 	}
+	start := r.cfg.Now()
 	if err := keep(proposal, bytes); err != nil && !gone(err) {
-		return fmt.Errorf("inherit %v: %w", proposal.Ref(), err)
+		return fmt.Errorf("inherit %v: %w", ref, err)
 	}
 	return cmp.Or(r.cfg.Store.Sync(), r.restAfter(link, 0, start))
 }

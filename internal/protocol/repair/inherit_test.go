@@ -211,3 +211,120 @@ func TestAProofOfWhatWasNeverSavedIsNoLossThoughOverFOfItsVotersHaveFailed(t *te
 		t.Errorf("%d members report a loss, which makes the whole network's verdict damaged", n)
 	}
 }
+
+// A peer that has just started has yet to hear of its seats, and its upkeep does not wait for that.
+func TestRestartsDoNotLetSupersededProposalsExpire(t *testing.T) {
+	w, peers := newWorld(t)
+	w.Genesis.Timing.Release = proof.Duration(time.Hour)
+	withheld, voter := withholdProof(w, peers), peers[0]
+	for range 3 {
+		must(0, voter.store.Close())
+		voter.start()
+		voter.knows = new(wire.Route)
+		upkeep(w, time.Minute, voter)
+		voter.knows = nil
+		upkeep(w, 2*time.Hour, voter)
+	}
+	if !keeps(voter, withheld) {
+		t.Error("it has expired in a seat")
+	}
+}
+
+// Nothing supersedes them once the block's revisions have been released, so they do not expire.
+func TestManyLostRacesDoNotHoldUpARelease(t *testing.T) {
+	took := func(races int) time.Duration {
+		w, old := newWorld(t)
+		voter := old[0]
+		for _, name := range []string{"atlas", "letter"} {
+			for seq := range uint64(races) {
+				must(0, voter.store.AddPending(w.cohort.Propose(name, seq+1, []byte("draft")), []byte("draft")))
+			}
+			w.commit(name, uint64(races+1), 100, voter)
+		}
+		w.rotate()
+		began := w.now
+		for voter.store.Usage().Pendings > 0 && w.now.Sub(began) < time.Hour {
+			w.run(time.Second, release)
+		}
+		return w.now.Sub(began)
+	}
+	if few, many := took(1), took(5*wire.MaxHoldings+1); many > few+10*time.Second {
+		t.Errorf("it took %v, and %v with one lost race for each block", many, few)
+	}
+}
+
+// Each honest holder fails once, as a busy one may. The liar then delivers everything, as slowly as it can.
+func TestASlowLiarCannotHoldUpInheriting(t *testing.T) {
+	w, old := newWorld(t)
+	var withheld []revision
+	for seq := range uint64(50) {
+		withheld = append(withheld, w.commit("atlas", seq+1, 100))
+		vote(withheld[seq], old[:4]...)
+	}
+	heir := w.rotate(slices.Clone(old[:6])...)[6]
+	w.commit("atlas", 1, 100, heir)
+	for _, p := range old[1:4] {
+		p.lie = func(request wire.Message) wire.Message {
+			if _, ok := request.(*wire.CopyPiece); !ok {
+				return nil
+			}
+			p.lie = nil
+			return wire.Fail(wire.ErrBusy)
+		}
+	}
+	asked := 0
+	old[0].lie = func(request wire.Message) wire.Message {
+		switch m := request.(type) {
+		case *wire.AskProposals: // so that it is not asked for the first
+			return &wire.Proposals{Refs: m.Refs[1:]}
+		case *wire.CopyPiece:
+			asked, w.now = asked+1, w.now.Add(callTimeout-time.Second)
+		}
+		return nil
+	}
+	if inherit(w, heir); asked > 2 || !keeps(heir, withheld[49]) {
+		t.Errorf("it has waited for the liar %d times, and has %d proposals", asked, heir.store.Usage().Pendings)
+	}
+}
+
+// A writer with a grant has two proposals at one revision, and the handover has brought one. If the
+// writer is then revoked, conditional writes are refused unless more than f members vouch for what they show.
+func TestInheritingARivalAtTheTopLeavesAMemberAWitness(t *testing.T) {
+	for _, genuine := range []bool{true, false} {
+		w, old := newWorld(t)
+		carried, rival := w.commit("atlas", 1, 10), w.commit("atlas", 1, 10)
+		for _, r := range []revision{carried, rival} {
+			r.proof.Proposal.Grant = proof.NewGrant(w.Genesis.Network, w.Owner, w.Owner.Key())
+			r.proof.Proposal.Sign(w.Owner)
+		}
+		if vote(rival, old[:2]...); genuine {
+			vote(rival, old[2])
+		} else {
+			must(0, old[2].store.CarryUnvouched(&rival.proof.Proposal, rival.bytes))
+		}
+		heir := w.rotate(slices.Clone(old[:6])...)[6]
+		vote(carried, heir)
+		inherit(w, heir)
+		if unvouched := must(heir.store.Unvouched(rival.ref().Block)); !unvouched.IsZero() || keeps(heir, rival) != genuine {
+			t.Errorf("genuine %v: it vouches for all above %v, and that it has the rival is %v", genuine, unvouched, keeps(heir, rival))
+		}
+	}
+}
+
+// Each proposal goes to f+1 members, none of which votes for more than the quota.
+func TestInheritingDoesNotTakeAMemberPastACollectionsQuota(t *testing.T) {
+	if knownbug.Open(t, "repair-94") {
+		return
+	}
+	const size = 10_000
+	w, peers := newWorld(t)
+	for seq := range 7 {
+		vote(w.commit("atlas", uint64(seq+1), size), peers[seq], peers[(seq+1)%7], peers[(seq+2)%7])
+	}
+	w.commit("atlas", 8, 0, peers...)
+	quota := peers[0].store.CollectionWeight(w.Owner.Key())
+	w.rotate(peers...)
+	if inherit(w, peers...); peers[0].store.CollectionWeight(w.Owner.Key()) > quota {
+		t.Errorf("a member has %d bytes under a quota of %d", peers[0].store.CollectionWeight(w.Owner.Key()), quota)
+	}
+}

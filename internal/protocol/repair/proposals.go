@@ -13,12 +13,12 @@ import (
 // One that was saved all the same may have its last bytes here. So its proof is adopted, which makes it a stray like any other.
 // It returns those of which t open members say that they have no proof.
 func (h *handoff) settleProposals() (unproven []proof.Ref, adopted bool, err error) {
-	for after := (proof.BlockID{}); ; {
+	for after := (proof.Ref{}); ; {
 		var m *wire.Survey
 		if m, err = h.nextProposals(after); err != nil || len(m.Holdings) == 0 {
 			return unproven, adopted, err
 		}
-		after = m.Holdings[len(m.Holdings)-1].Ref.Block
+		after = m.Holdings[len(m.Holdings)-1].Ref
 		members := h.ask(m)
 		for _, member := range members {
 			var claimed []proof.Ref
@@ -40,17 +40,18 @@ func (h *handoff) settleProposals() (unproven []proof.Ref, adopted bool, err err
 	}
 }
 
-// nextProposals returns a survey of the stray proposals of some blocks after the given one.
-// It has all those of a block, since the lower ones expire once the proof of the highest is adopted.
-func (h *handoff) nextProposals(after proof.BlockID) (*wire.Survey, error) {
+// nextProposals returns a survey of some stray proposals after the given one.
+// It goes through all those of a block, since the lower ones expire once the proof of the highest is adopted.
+func (h *handoff) nextProposals(after proof.Ref) (*wire.Survey, error) {
 	ch := &h.route.Charter
-	m := &wire.Survey{Block: ch.Prefix.First()}
-	highest, err := h.r.cfg.Store.Pendings(ch.Prefix, after, ch.Term, wire.MaxHoldings)
-	for i := 0; i < len(highest) && err == nil; i++ {
+	m, places := &wire.Survey{Block: ch.Prefix.First()}, []proof.Ref{after}
+	highest, err := h.r.cfg.Store.Pendings(ch.Prefix, after.Block, ch.Term, wire.MaxHoldings)
+	for i := range highest {
+		places = append(places, proof.Ref{Block: highest[i].Block()})
+	}
+	for i := 0; i < len(places) && len(m.Holdings) < wire.MaxHoldings && err == nil; i++ {
 		var refs []proof.Ref
-		if refs, err = h.r.cfg.Store.PendingOf(highest[i].Block(), wire.MaxHoldings); len(m.Holdings)+len(refs) > wire.MaxHoldings {
-			break
-		}
+		refs, err = h.r.cfg.Store.PendingAfter(places[i], wire.MaxHoldings-len(m.Holdings))
 		for _, ref := range refs {
 			if ref.Revision.Term < ch.Term {
 				m.Holdings = append(m.Holdings, wire.Holding{Ref: ref})

@@ -131,6 +131,18 @@ func (s *Store) PendingOf(block proof.BlockID, limit int) ([]proof.Ref, error) {
 	})
 }
 
+// PendingAfter lists up to limit of a block's pending proposals that come after a ref, the lowest first, superseded or not.
+func (s *Store) PendingAfter(after proof.Ref, limit int) ([]proof.Ref, error) {
+	return view(s, func() (refs []proof.Ref, _ error) {
+		for ref := range s.rows(from(pendingSpace.block(after.Block), successor(pendingSpace.refKey(after)))) {
+			if refs = append(refs, ref); len(refs) == limit {
+				break
+			}
+		}
+		return refs, nil
+	})
+}
+
 // ScanPending lists the pending proposals in prefix that come after a ref, superseded or not, if they have content and
 // are of a term before the given one. It looks at up to limit proposals, and returns where to go on from, which is zero at the end.
 func (s *Store) ScanPending(prefix proof.Prefix, after proof.Ref, before proof.Term, limit int) (refs []proof.Ref, next proof.Ref, err error) {

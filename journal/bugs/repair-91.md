@@ -1,0 +1,13 @@
+# repair-91: Inheriting could make conditional writes to a block be refused after a revocation
+
+Status: fixed.
+
+**How it showed.** In a test of the fix for [repair-20](repair-20.md). A writer with a grant had two unfinished writes at one revision. A member that inherited the second stopped vouching for both. Had the writer then been revoked, conditional writes would have been refused as in [writes-5](writes-5.md), though nobody lied or was away.
+
+**Cause.** A member notes the revision up to which it is no witness, and an inherited proposal raised that to the block's highest.
+
+**Fix.** A rival at that revision is inherited only if more than f members of one term vouch for it, which makes it genuine, and nothing is noted. The honest voters of a proposal that has a proof are that many, unless they have since carried it or a higher one unvouched. Otherwise it waits until it is superseded.
+
+**Cost.** One more call to each member in that rare case. `AskProposals` has one more field in version 5.
+
+**Test.** `TestInheritingARivalAtTheTopLeavesAMemberAWitness` in `internal/protocol/repair`.

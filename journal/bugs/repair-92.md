@@ -1,0 +1,13 @@
+# repair-92: A block's lost races held up a release, and so a leave, by a sweep for every 512
+
+Status: fixed.
+
+**How it showed.** In a test of the fix for [repair-20](repair-20.md). With 2,561 lost races on a block, a former member took five more sweeps to become empty. With the public timers a sweep is five minutes.
+
+**Cause.** A sweep settled only a block's 512 highest proposals. The rest used to expire long before, but are now kept until the block's revisions are released, and after that nothing supersedes them.
+
+**Fix.** A sweep goes through all of a block's proposals.
+
+**Cost.** None. Lost races still go one sweep after their block's revisions.
+
+**Test.** `TestManyLostRacesDoNotHoldUpARelease` in `internal/protocol/repair`.
