@@ -701,7 +701,7 @@ func TestADamagedStrayIsReleasedIfTheCohortHasItsBytes(t *testing.T) {
 // A writer has left a withheld proof with a member as it went. The cohort does not know that peer, and turns the proof away.
 func TestABareProofThatTheCohortTurnsAwayIsReleased(t *testing.T) {
 	w, first := newWorld(t)
-	withheld := withholdProof(w, first)
+	withheld := withholdProofOfDropped(w, first)
 	holder := w.rotate()[0]
 	holder.give(withoutBytes(withheld)...)
 	w.commit("atlas", 1, 100, w.rotate()...)
