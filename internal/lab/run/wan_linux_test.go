@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -130,6 +131,30 @@ func TestReadsAtHomeRarelyMiss(t *testing.T) {
 		const lateRepair = " after the faults, but did after " // which is transport-61; one that is stuck fails the test
 		if r := playScenario(t, "home", 2, lateRepair).Reads; r.Misses*40 > r.Count {
 			t.Errorf("%d of %d reads missed, and one in forty may", r.Misses, r.Count)
+		}
+	})
+}
+
+// This is siege.toml from 1,024 addresses. It fills five cores for a minute, and is a subtest for the same reason as town.
+func TestASiegeFromAThousandAddressesFailsAtMostAFifthOfTheWrites(t *testing.T) {
+	slow.Test(t)
+	t.Run("siege", func(t *testing.T) {
+		if knownbug.OpenTimed(t, "outside-120") || !inNamespace(t) {
+			return
+		}
+		if out, err := exec.Command("sh", "-c", "ip link set lo up && ip route add local 198.18.0.0/15 dev lo").CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		fromOne, err := os.ReadFile("../../../docs/scenarios/siege.toml")
+		if err != nil {
+			t.Fatal(err)
+		}
+		file := filepath.Join(t.TempDir(), "siege.toml")
+		if err := os.WriteFile(file, []byte(strings.ReplaceAll(string(fromOne), "198.18.0.0/32", "198.18.0.0/22")), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		if w := playScenario(t, file, runtime.GOMAXPROCS(0)).Writes; w.Misses*5 > w.Count {
+			t.Errorf("%d of %d writes missed, and a fifth may", w.Misses, w.Count)
 		}
 	})
 }
