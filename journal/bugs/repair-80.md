@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** A member reported whatever had not come for as long as a handover waits, whether the others had said that they lacked it, or that they had it and were busy.
 
-**Fix.** The wait begins again whenever more than f members say that they have the bytes, and have been only busy or late. One of those is honest, so liars alone cannot do that. A member that has failed a request in any other way does not count. If fewer say so, or a former holder is busy, they may all be lying, and the wait is four times as long, once. Meanwhile the copies count as stuck, and the verdict is `degraded`.
+**Fix.** The wait begins again whenever more than f members say that they have the bytes, and have been only busy or late. Within f, one of those is honest, and it stops after a day ([repair-100](repair-100.md)). A member that has failed a request in any other way does not count. If fewer say so, or a former holder is busy, they may all be lying, and the wait is four times as long, once. Meanwhile the copies count as stuck, and the verdict is `degraded`.
 
 **Cost.** A liar who pleads busy puts off the report of a real loss from 15 minutes to an hour, and can add one timeout to each page that has something stuck. If f members or fewer have a revision, and refuse it for that whole hour, it is still reported until it comes: nothing tells them from liars, and it is out of reach.
 

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"slices"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -16,12 +17,16 @@ const (
 	_ excuse = iota // nothing does
 	// pleaded means that somebody who may have them was busy. All such may be lying.
 	pleaded
-	// vouched means that more than f members say that they have them, and were only busy or late. One of those is honest.
+	// vouched means that more than f members say that they have them, and were only busy or late. Within f, one of those is honest.
 	vouched
 )
 
 // busyWaits is how many times as long as usual a loss goes unreported while it is pleaded. With the public timers that is an hour.
 const busyWaits = 4
+
+// After longestVouching, bytes that are vouched for count only as pleaded. A saved revision is lost
+// just when more than f members have failed it, so all who vouch may be lying, and it is out of reach if they are not.
+const longestVouching = 24 * time.Hour
 
 // excuse returns the excuse for the i'th revision of the page, once the download has run.
 func (d *download) excuse(i int) (e excuse) {

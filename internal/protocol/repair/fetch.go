@@ -195,32 +195,38 @@ func (r *Repairer) noteMissed(s *sweep, ref proof.Ref) (overdue bool) {
 	if s.stuckSince.IsZero() {
 		s.stuckSince = r.cfg.Now()
 	}
-	return r.missedFor(s, ref) >= r.genesis.Timing.Handover.Std()
+	since := r.missOf(s, ref).since
+	return r.cfg.Now().Sub(since) >= r.genesis.Timing.Handover.Std()
 }
 
 // isExcused reports whether an overdue revision is not to be called lost yet. Its wait begins again if it is vouched for.
 func (r *Repairer) isExcused(s *sweep, ref proof.Ref, e excuse) bool {
-	if e == vouched {
-		r.missed.Put(ref, r.cfg.Now())
+	m, now := r.missOf(s, ref), r.cfg.Now()
+	if e == vouched && now.Sub(m.first) < longestVouching {
+		r.missed.Put(ref, miss{first: m.first, since: now})
+		return true
 	}
-	return e == vouched || e == pleaded && r.missedFor(s, ref) < busyWaits*r.genesis.Timing.Handover.Std()
+	return (e == pleaded || e == vouched) && now.Sub(m.since) < busyWaits*r.genesis.Timing.Handover.Std()
 }
 
-// missedFor returns for how long nobody has served a revision, and starts to count if this is the first miss.
-func (r *Repairer) missedFor(s *sweep, ref proof.Ref) time.Duration {
-	now := r.cfg.Now()
-	since, ok := r.missed.Get(ref)
+// A miss says when a revision first failed to come, and when the present wait for it began.
+type miss struct{ first, since time.Time }
+
+// missOf returns since when nobody has served a revision, and starts to count if this is the first miss.
+func (r *Repairer) missOf(s *sweep, ref proof.Ref) miss {
+	m, ok := r.missed.Get(ref)
 	if !ok {
-		since = now
+		since := r.cfg.Now()
 		if r.progress.stuck.Load() > maxMissed {
 			since = s.stuckSince
 			if came, known := r.arrivals.Get(ref); known && came.After(since) {
 				since = came
 			}
 		}
-		r.missed.Put(ref, since)
+		m = miss{first: since, since: since}
+		r.missed.Put(ref, m)
 	}
-	return now.Sub(since)
+	return m
 }
 
 func (r *Repairer) endPass(s *sweep) {

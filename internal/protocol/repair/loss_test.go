@@ -739,3 +739,28 @@ func TestMembersThatPleadBusyPutOffTheReportOfALossOnlyForAWhile(t *testing.T) {
 		})
 	}
 }
+
+// A saved revision is lost only when more than f members have failed it, and those may go on saying that they have it.
+func TestNoNumberOfMembersThatPleadBusyHidesALossForGood(t *testing.T) {
+	for name, refusal := range map[string]wire.Message{"busy": wire.Fail(wire.ErrBusy), "too late": stall} {
+		t.Run(name, func(t *testing.T) {
+			w, peers := newWorld(t)
+			lost, honest := w.commit("atlas", 1, 100), peers[:4]
+			for _, p := range honest {
+				p.give(withoutBytes(lost)...)
+			}
+			refuseBytes(refusal, peers[4:]...)
+			began := w.now
+			for hours := 0; hours <= 24; hours += 8 {
+				if n := len(found(findings.Loss, honest...)); n > 0 {
+					t.Fatalf("%d members have reported it after %v", n, w.now.Sub(began))
+				}
+				w.now = began.Add(time.Duration(hours) * time.Hour)
+				w.run(10*time.Minute, fetchBytes)
+			}
+			if n := len(found(findings.Loss, honest...)); n != len(honest) {
+				t.Errorf("after a day, %d of %d honest members report the loss", n, len(honest))
+			}
+		})
+	}
+}

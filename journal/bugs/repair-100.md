@@ -1,0 +1,13 @@
+# repair-100: Three members that pleaded busy could hide a real loss for good
+
+Status: fixed.
+
+**How it showed.** In a test of the fix of [repair-80](repair-80.md). Nobody had the bytes of a proven revision. Three members said that they had them, and were always busy or late. After a day none of the four honest members had reported a `loss`, as all did before that fix.
+
+**Cause.** The wait began again without end while more than f members vouched for the bytes. But a saved revision is lost just when more than f members have failed it, and losses are to be reported however many peers are bad.
+
+**Fix.** The wait begins again only during the first day. After that such members count as pleading, so the loss is reported within about 25 hours.
+
+**Cost.** Bytes that their honest holders refuse for that long are reported until they come. The day is counted in memory, as the other waits for bytes are, so a member that restarts begins it again.
+
+**Test.** `TestNoNumberOfMembersThatPleadBusyHidesALossForGood` in `internal/protocol/repair`.
