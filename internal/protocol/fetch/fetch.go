@@ -108,6 +108,8 @@ type source struct {
 	refusals             int       // in a row; at maxRefusals it is given up
 	forgiven             int       // of its refusals, up to extraRefusals
 	forgivenAt           time.Time // for the first time
+	onlyBusy             bool      // its last answer said so, and it has not been given up for anything else
+	dragged              bool      // a request to it has outlasted its timeout, and then failed
 	refusedAt, restUntil time.Time
 }
 
@@ -205,6 +207,7 @@ func (f *Fetch) Pursue() (wake time.Time) {
 		}
 	}
 	f.giveUpOnCaches(now)
+	f.recallTheBusy(now)
 	for _, part := range f.missing {
 		if !f.isAsked(part) {
 			wakeAt(f.ask(part, now))
@@ -251,6 +254,21 @@ func (f *Fetch) giveUpOnCaches(now time.Time) {
 // source that will. So the fetch does not end meanwhile, and to ask any but another cache is still a hedge.
 func (f *Fetch) isTrickling(part int) bool {
 	return slices.ContainsFunc(f.written, func(a ask) bool { return a.slow && a.part == part })
+}
+
+// recallTheBusy gives one more try to each holder that was given up as busy a while ago, as long as a request outlasts its timeout.
+// The caller begins again only once the fetch has ended, and a liar that trickles can put that off for as long as it likes.
+// One that has dragged out a refusal is not recalled, or two could keep each other in the fetch for ever.
+func (f *Fetch) recallTheBusy(now time.Time) {
+	drags := func(a ask) bool { return now.Sub(a.at) > callTimeout && slices.Contains(f.missing, a.part) }
+	if !slices.ContainsFunc(f.asks, drags) && !slices.ContainsFunc(f.written, func(a ask) bool { return a.slow && drags(a) }) {
+		return
+	}
+	for _, s := range f.sources {
+		if s.Only == 0 && s.onlyBusy && !s.dragged && s.refusals >= maxRefusals && now.Sub(s.refusedAt) >= callTimeout {
+			s.refusals, s.onlyBusy = maxRefusals-1, false
+		}
+	}
 }
 
 // giveUp shuns a source, asks it nothing more, and stops counting on what it has been asked for.
@@ -460,6 +478,8 @@ func (f *Fetch) Take(a rpc.Answer) bool {
 	s, now := k.to, f.link.Now()
 	err := f.job.Accept(k.part, a)
 	f.noteSilence(s, err)
+	s.onlyBusy = errors.Is(err, wire.ErrBusy) && (s.onlyBusy || s.refusals < maxRefusals)
+	s.dragged = s.dragged || err != nil && now.Sub(k.at) > callTimeout
 	switch {
 	case err == nil:
 		f.shunTheOvertaken(k, now)

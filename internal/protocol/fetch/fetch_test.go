@@ -237,3 +237,24 @@ func TestAReadersOwnNarrowLineMakesItGiveUpNoCache(t *testing.T) {
 		}
 	}
 }
+
+// Each refusal keeps moving for longer than its timeout, so one liar's is always under way when the other could be asked again.
+func TestLiarsThatDragOutTheirRefusalsCannotKeepAFetchGoing(t *testing.T) {
+	for _, every := range []int{1, 2, 3} {
+		began, asks := time.Unix(1e9, 0), 0
+		link := rpctest.NewLink(began, time.Hour, func(proof.Contact, wire.Message) (wire.Message, time.Duration) {
+			if asks++; asks%every != 0 {
+				return wire.Fail(wire.ErrBusy), 50 * time.Millisecond
+			}
+			return wire.Fail(wire.ErrBusy), 20 * time.Second
+		})
+		link.Moving = true
+		f := fetch.New(link, flow.NewPeers(8), anyPiece{}, 0, 1)
+		for i := range byte(2) {
+			f.Add(fetch.Source{Contact: proof.Contact{ID: proof.Key{'l', i}}, Trip: 50 * time.Millisecond})
+		}
+		if f.Run(began.Add(time.Hour)); link.Now().Sub(began) > 3*time.Minute {
+			t.Errorf("with one slow refusal in %d, the fetch ended after %v", every, link.Now().Sub(began))
+		}
+	}
+}

@@ -150,3 +150,45 @@ func TestAShortLastPieceDoesNotVouchForAReadersNarrowLine(t *testing.T) {
 		t.Errorf("the read took %v", took)
 	}
 }
+
+// The liar trickles for ever what it is asked for. The honest members are busy at first, and would then serve it at once.
+func TestALiarThatTricklesDoesNotKeepAReaderFromMembersThatWereBusy(t *testing.T) {
+	for name, c := range map[string]struct{ size, caches int }{
+		"a cache":                      {512 << 10, 8},
+		"a member, with a large block": {512 << 10, 0},
+		"a member, with a small block": {20 << 10, 0},
+	} {
+		for _, busy := range []time.Duration{time.Second, 5 * time.Second, 30 * time.Second, 5 * time.Minute} {
+			f := newFarCohort(c.size)
+			for i := range c.caches {
+				f.caches = append(f.caches, wire.Cache{Contact: proof.Contact{ID: proof.Key{'c', byte(i)}}, Index: i})
+			}
+			liar := f.cohort.Charter.Members[2].ID
+			if c.caches > 0 {
+				liar = f.caches[3].ID
+			}
+			client, start := quorum.NewClient(f.net.Verifier(), 8, nil), f.net.Now.Std()
+			if _, err := client.Learn(routeTo(f.cohort)); err != nil {
+				t.Fatal(err)
+			}
+			var link *rpctest.Link
+			link = rpctest.NewLink(start, time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+				reply, trip := f.answer(to, request)
+				fetch, isFetch := request.(*wire.Fetch)
+				_, isPiece := request.(*wire.FetchPiece)
+				switch forBytes := isPiece || isFetch && fetch.MaxBytes > 0; {
+				case forBytes && to.ID == liar:
+					return reply, 2 * time.Hour
+				case forBytes && f.cohort.Charter.Seat(to.ID) >= 0 && link.Now().Sub(start) < busy:
+					return &wire.Failure{Reason: wire.ErrBusy}, trip
+				}
+				return reply, trip
+			})
+			link.Moving = true
+			_, err := client.Read(link, quorum.Read{Block: f.newest.Proof.Proposal.Block()})
+			if took := link.Now().Sub(start); err != nil || took > busy+10*time.Second {
+				t.Errorf("%s: with members that are busy for %v, the read took %v: %v", name, busy, took, err)
+			}
+		}
+	}
+}
