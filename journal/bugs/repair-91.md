@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** A rival at that revision is inherited only if more than f members of one term vouch for it, which makes it genuine, and nothing is noted. The honest voters of a proposal that has a proof are that many, unless they have since carried it or a higher one unvouched. Otherwise it waits until it is superseded.
 
-**Cost.** One more call to each member in that rare case. `AskProposals` has one more field in version 5.
+**Cost.** One more call to each member in that rare case, for up to 512 proposals ([repair-110](repair-110.md)). `AskProposals` has one more field in version 5.
 
-**Test.** `TestInheritingARivalAtTheTopLeavesAMemberAWitness` in `internal/protocol/repair`.
+**Test.** `TestInheritingARivalAtTheTopLeavesAMemberAWitness` in `internal/protocol/repair`. An independent review could not make an heir vouch for a forgery, and added `TestLiarsCannotMakeAnHeirAWitnessForAForgery`.

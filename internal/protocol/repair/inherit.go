@@ -60,7 +60,8 @@ type pass struct {
 	began   time.Time
 	listers []*lister
 	queue   []wantedProposal
-	missed  bool // some proposal has been listed and not copied; its other holders may be away, or have yet to inherit it
+	genuine map[proof.Ref]bool // of those that it last asked witnesses about
+	missed  bool               // some proposal has been listed and not copied; its other holders may be away, or have yet to inherit it
 }
 
 // A lister is a member of one of a pass's terms.
@@ -357,6 +358,23 @@ func (r *Repairer) fetchProposal(link rpc.Link, k *lister, ref proof.Ref) (propo
 	return proposal, bytes, r.cfg.Verifier.CheckProposal(proposal)
 }
 
+// isGenuine reports whether more than f members of one term vouch for a proposal.
+// It asks about the next ones in the queue too, or a slow liar could take its time over each.
+func (r *Repairer) isGenuine(link rpc.Link, p *pass, ref proof.Ref) bool {
+	if _, asked := p.genuine[ref]; !asked {
+		refs := []proof.Ref{ref}
+		for _, next := range p.queue[:min(len(p.queue), wire.MaxHoldings-1)] {
+			refs = append(refs, next.ref)
+		}
+		witnesses := p.ask(link, &wire.AskProposals{Refs: refs, AsWitness: true})
+		p.genuine = make(map[proof.Ref]bool)
+		for _, ref := range refs {
+			p.genuine[ref] = r.areEnough(p, ref, witnesses[ref])
+		}
+	}
+	return p.genuine[ref]
+}
+
 // keepProposal does not make the member a witness for a writer who may have been revoked, since its holders may not be witnesses either.
 // But the member must stay one for a block's highest proposal, so it takes a rival at that revision only from more than f witnesses.
 // It syncs, since the proof may have come meanwhile, and have made the bytes a copy.
@@ -372,7 +390,7 @@ func (r *Repairer) keepProposal(link rpc.Link, p *pass, proposal *proof.Proposal
 	case proposal.Grant == nil || !vouches:
 	case top.Pending.Revision.After(ref.Revision):
 		keep = r.cfg.Store.CarryUnvouched
-	case !r.areEnough(p, ref, p.ask(link, &wire.AskProposals{Refs: []proof.Ref{ref}, AsWitness: true})[ref]):
+	case !r.isGenuine(link, p, ref):
 		p.missed = true
 		return nil
 	}

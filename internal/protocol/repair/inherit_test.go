@@ -328,3 +328,74 @@ func TestInheritingDoesNotTakeAMemberPastACollectionsQuota(t *testing.T) {
 		t.Errorf("a member has %d bytes under a quota of %d", peers[0].store.CollectionWeight(w.Owner.Key()), quota)
 	}
 }
+
+// rivals returns two proposals at one revision, by a writer with a grant.
+func rivals(w *world, name string) (carried, rival revision) {
+	carried, rival = w.commit(name, 1, 10), w.commit(name, 1, 10)
+	for _, r := range []revision{carried, rival} {
+		r.proof.Proposal.Grant = proof.NewGrant(w.Genesis.Network, w.Owner, w.Owner.Key())
+		r.proof.Proposal.Sign(w.Owner)
+	}
+	return carried, rival
+}
+
+// Two liars of each term vouch for a forgery, twice each, and serve it without its grant. The honest members have it unvouched.
+func TestLiarsCannotMakeAnHeirAWitnessForAForgery(t *testing.T) {
+	for _, atTop := range []bool{true, false} {
+		w, old := newWorld(t)
+		carried, forgery := rivals(w, "atlas")
+		if !atTop {
+			carried = w.commit("atlas", 2, 10)
+		}
+		for _, p := range old[2:] {
+			must(0, p.store.CarryUnvouched(&forgery.proof.Proposal, forgery.bytes))
+		}
+		peers := w.rotate(slices.Clone(old[2:6])...)
+		for _, liar := range slices.Concat(old[:2], peers[4:6]) {
+			vote(forgery, liar)
+			liar.lie = func(request wire.Message) wire.Message {
+				switch m := request.(type) {
+				case *wire.AskProposals:
+					return &wire.Proposals{Refs: slices.Concat(m.Refs, m.Refs)}
+				case *wire.CopyPiece:
+					served := *liar.Handle(proof.Key{}, m).(*wire.Piece)
+					served.Proposal.Grant = nil
+					return &served
+				}
+				return nil
+			}
+		}
+		heir := peers[6]
+		vote(carried, heir)
+		inherit(w, heir)
+		if has := keeps(heir, forgery); has == atTop || has && must(heir.wouldVouch(forgery.ref())) || !must(heir.wouldVouch(carried.ref())) {
+			t.Errorf("at the top %v: that it has the forgery is %v, and it vouches for all above %v", atTop, has, must(heir.store.Unvouched(forgery.ref().Block)))
+		}
+	}
+}
+
+// A writer with a grant has left a rival at the top of many blocks. The liar answers every question about them as slowly as it can.
+func TestASlowLiarCannotHoldUpInheritingOfRivals(t *testing.T) {
+	const blocks = 50
+	w, old := newWorld(t)
+	var carried []revision
+	for i := range blocks {
+		c, rival := rivals(w, fmt.Sprint(i))
+		vote(rival, old[1:4]...)
+		carried = append(carried, c)
+	}
+	heir := w.rotate(slices.Clone(old[:6])...)[6]
+	for _, c := range carried {
+		vote(c, heir)
+	}
+	asked := 0
+	old[0].lie = func(request wire.Message) wire.Message {
+		if _, ok := request.(*wire.AskProposals); ok {
+			asked, w.now = asked+1, w.now.Add(callTimeout-time.Second)
+		}
+		return nil
+	}
+	if inherit(w, heir); asked > 2 || heir.store.Usage().Pendings != 2*blocks {
+		t.Errorf("it has waited for the liar %d times, and has %d proposals", asked, heir.store.Usage().Pendings)
+	}
+}
