@@ -18,6 +18,9 @@ const (
 	// maxWeighed bounds the rows that are looked at to see what a change frees.
 	maxWeighed = 1024
 
+	// maxRaces bounds the superseded proposals that are read to see whether they are orders, since anybody can ask for a permit.
+	maxRaces = 64
+
 	// A change that gets some votes and not enough is tried again, and every try
 	// may still become a revision. These bound the tries that nothing pays for.
 	emptyTries = 8
@@ -49,9 +52,23 @@ func (s *Store) makesRoom(block proof.BlockID, ch *proof.Change) (bool, error) {
 		return true, nil
 	case b.freed < weight:
 		return false, nil
+	case b.kept <= 1 && tries:
+		return true, nil
 	default:
-		return b.freed >= weight+b.pending || b.kept <= 1 && tries, nil
+		return s.lostRacesWeigh(b.superseded, weight+b.pending-b.freed), nil
 	}
+}
+
+// lostRacesWeigh reports whether those of some superseded proposals that are no orders weigh at least so much.
+// An order need not pay for them: like the revisions that it keeps, they are charged already, and
+// were never credited with what it frees. One that cannot be read is taken for an order.
+func (s *Store) lostRacesWeigh(superseded []row, weight int64) bool {
+	for i := 0; i < len(superseded) && weight > 0; i++ {
+		if p, err := (source{row: superseded[i], log: s.log}).proposal(); err == nil && p.KeepFrom.IsZero() {
+			weight -= Weight(p.Size)
+		}
+	}
+	return weight <= 0
 }
 
 // isLive reports whether a row is there, and is no tombstone.
@@ -74,7 +91,8 @@ type balance struct {
 	// Of the pending proposals that stay, or that are above the newest revision. Each may yet become a revision.
 	pending           int64
 	pendings, empties int
-	unfinished        bool // one that is above the newest revision is no tombstone
+	unfinished        bool  // one that is above the newest revision is no tombstone
+	superseded        []row // up to maxRaces of those that are not above it
 }
 
 func (s *Store) balance(block proof.BlockID, keepFrom proof.Revision) (b balance, err error) {
@@ -101,7 +119,7 @@ func (s *Store) balance(block proof.BlockID, keepFrom proof.Revision) (b balance
 		dropped := !above && keepFrom.After(ref.Revision)
 		if seen++; seen > maxWeighed {
 			if !dropped {
-				b.pending = b.freed // too many to be paid for
+				b.pending, b.superseded = b.freed, nil // too many to be paid for
 			}
 			break
 		}
@@ -110,6 +128,9 @@ func (s *Store) balance(block proof.BlockID, keepFrom proof.Revision) (b balance
 			continue
 		}
 		b.pending, b.pendings = b.pending+Weight(r.size), b.pendings+1
+		if !above && len(b.superseded) < maxRaces {
+			b.superseded = append(b.superseded, r)
+		}
 		if above && r.size == 0 {
 			b.empties++
 		}
