@@ -337,6 +337,27 @@ Nine runs failed through mistakes in the new tests, such as a stale genesis file
 
 **Still unchecked:** P7 at its heaviest on a quiet machine; real routers, NAT-PMP and IPv6; the 257th change of council; the vectors of single signatures, which no command takes; forks made by rolled-back stores; and the reading room with files that are not text.
 
+## The third check of rows 45 to 74 and 86 to 88
+
+It ran at 6c977cd, and four runs at d0133c8. Later fixes were not checked, and [repair-20](bugs/repair-20.md)'s only in those four. The rules judged about 83,000 calls and inquiries. No call got a wrong answer, and nothing saved was lost. **One row is broken: P7's limit on failed writes,** which is [outside-120](bugs/outside-120.md). The code of the new runs is not in the project.
+
+- **Six storms** on real disks, with seeds from 730411 to 730419, had about 180 faults, several at once. Two had the public timers. Stewards were wiped, rolled back, replaced and cut off from power, and their logs were cut short, flipped or removed. Disks were full, unwritable, unreadable and unmounted, two peers lied, and a peer was paused for 20 s as it left.
+- **One of them was an upgrade from 36f2395,** through a power cut everywhere. It failed the rules for 15 calls that we cut short by killing the gateways, and for four reads that saw one such write. With those calls taken as refused or unknown, its puts and gets broke no rule. **The judge can fail:** one stale read that we planted in that record broke four rules.
+- **All seven holders left at once,** in four runs, while five were paused for longer than the grace, two had disks that came and went, and their heirs were killed. Each store was deleted when `leave` allowed it, and everything was read back. In two runs a leaver waited after a failed sync, said that it needed a restart, and left once it had one. In the first run two leavers were still waiting after three minutes; we had not restarted them or kept their logs, so we only infer the same cause. One more run never began, because our genesis was invalid.
+- **Stewards' syncs stalled for 3 s,** 43 times in 45 s. One steward logged that its ledger was `older than an epoch that others hold`. That was true for the moment, and it caught up by itself: the ledger then went on without each steward in turn. Only the advice in that message misleads, and [the guide](../docs/operating.md) now says so.
+
+| rows | result |
+|---|---|
+| P7 | Reads were not starved at 290,000 datagrams a second from 1,024 addresses. **23 to 34% of the writes failed,** where a fifth may. |
+| P45 | Held for the specification's vectors, through `verify`. |
+| P46, P70, P72 | Held in three replacements under load, and one test each of replacements in quick turn, of the refusals of `nominate` with expired invitations, and of cancelling. |
+| P50, P53, P58 | Held in the runs of leavers, where 30 blocks had seven copies in the end. The receipts themselves were not watched. |
+| P51, P52, P54, P61 | Held in the storms, which had nine power cuts everywhere. Reports were not matched to each fault. One test each of a member with a damaged proof, and of false accusations. |
+| P66, P67, P68 | Held: there was no `equivocation`, every steward answered again, and stewards that were all rolled back in a power cut waited. Their silence while they caught up was not checked. |
+| P49, P59, P60, P64, P65, P71, P73, P74, P87, P88 | One to three tests each, some of them in `e2e`, whose nodes may share a process. P60 was checked only for bandwidth, and P64 only for addresses that change. |
+| P86 | Only that no node crashed among the liars and the floods. Random messages were not sent again. |
+| P47, P48, P55, P56, P57, P62, P63, P69 | **Not checked this time,** but for P69's absent steward. Nor were NAT, a steward that lies, or an upgrade node by node. |
+
 ## Our wrong guesses
 
 - We expected exit code 6 from a put that has sent nothing, 7 for an edited genesis, and a read of a deleted block to succeed with no lease. The programs were right each time.
