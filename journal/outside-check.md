@@ -358,6 +358,37 @@ It ran at 6c977cd, and four runs at d0133c8. Later fixes were not checked, and [
 | P86 | Only that no node crashed among the liars and the floods. Random messages were not sent again. |
 | P47, P48, P55, P56, P57, P62, P63, P69 | **Not checked this time,** but for P69's absent steward. Nor were NAT, a steward that lies, or an upgrade node by node. |
 
+## The third check of rows 1 to 44 and 75 to 85
+
+It ran on five cores of a crowded machine, one network at a time, with seeds from 9301 up: six storms at 2cc1e8b7, and four storms and the single tests at ded60352 with the fix of [outside-100](bugs/outside-100.md), a small bug that we found by reading.
+No call got a wrong answer, and nothing saved was lost but what we destroyed on purpose. One run failed after its storm, through our own mistake: it began a `move` with the stewards down and a genesis that had no seeds.
+
+The ten storms, two of them with the public timers, took **54,929 calls and 563 looks under 277 faults**, and liars falsified 33,031 replies.
+The faults were 101 kills, stops and pauses, 30 power cuts (7 of every node), 63 disks that were full, unwritable or unreadable for a while, 47 times that stores were wiped, rolled back, unmounted or damaged, 11 times that stale members answered alone, 23 changes of lie, and 2 mass losses.
+Five storms had about 7,000 further calls, whose code was not kept: blocks and folders written over each other, and three rivals who appended to one block by conditional writes amid conditional deletes and prunes.
+
+**The judges can fail.** When the rivals left out one condition in ten, their judge found a lost write and two that had replaced the same revision. After the mass losses the rules for within f flagged 246 reads.
+
+| rows | result |
+|---|---|
+| P1, P2, P3 | Held in 34,926 answers, 19,186 reads against a floor, and 28,757 reads of what was written. |
+| P4, P12, P13 | Held: every storm's saved revisions were read back, with the same exceptions as before. |
+| P10, P11, P26 to P30 | Held in 17,680 fresh or absent reads, 11,023 reads by number, 3,693 paths and 1,164 confirmed logs. |
+| P14 to P18, P20, P22, P23 | Held in 8,219 saved writes, 2,229 of them conditional, and 3,091 conflicts; in 2,998 prunes and reads of pruned blocks; and in the rivals' 3,701 writes, 167 deletes and 146 prunes. |
+| P19 | Writes and fresh reads came back after every round beside two liars. That every kind of request works under each lie was not checked again. |
+| P24, P25 | Held in 198 writes after a revocation, and in the rejections over a quota. The overshoot was not measured. |
+| P31 to P33 | Held in 899 answers with a gap. Three gaps were opened in the cohort of the list of folders while six `add`s raced, and healed without a trace. |
+| P37, P38, P41, P42 | Held in every storm's restores and receipts, and in 818 confirmed lists. |
+| P43 | Held in 779 writes, of which 288 replaced the other kind and named its revision. None of 83 deletes of a folder was silent. |
+| P73 | Held once with the stewards dead and two peers at a time out: an interrupted `move` was run again, and 290 writes in order, 53 folders and the list arrived. |
+| P75 to P80, P83 | Held in the looks, the findings at the end of each storm, 249 calls of `where`, and the outcome of every call. A `damaged` amid the faults was not judged. |
+| P5, P21, P35, P36, P40, P82, P84 | One test each. |
+
+**The cause of [archive-84](bugs/archive-84.md) is still unproved.** Its failure did not come back. With a trace built in, nine gaps showed six times that a read refused with a gap is followed at once by a confirmed one without, so that moment is real.
+But it never fell on the first volume, which alone would have been marked, and in six of those gaps a program with the fix taken out left no mark either.
+
+**Not checked this time:** P6 to P9, P34, P39, P44, P81 and P85; slow lines; unanchored proofs and forks; mending the list after a write-off; and a holder that is paused for longer than its wait, since our pauses lasted seconds.
+
 ## Our wrong guesses
 
 - We expected exit code 6 from a put that has sent nothing, 7 for an edited genesis, and a read of a deleted block to succeed with no lease. The programs were right each time.
