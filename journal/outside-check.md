@@ -382,12 +382,12 @@ Five storms had about 7,000 further calls, whose code was not kept: blocks and f
 | P43 | Held in 779 writes, of which 288 replaced the other kind and named its revision. None of 83 deletes of a folder was silent. |
 | P73 | Held once with the stewards dead and two peers at a time out: an interrupted `move` was run again, and 290 writes in order, 53 folders and the list arrived. |
 | P75 to P80, P83 | Held in the looks, the findings at the end of each storm, 249 calls of `where`, and the outcome of every call. A `damaged` amid the faults was not judged. |
-| P5, P21, P35, P36, P40, P82, P84 | One test each. |
+| P5, P21, P35, P36, P39, P40, P82, P84 | One test each. |
 
 **The cause of [archive-84](bugs/archive-84.md) is still unproved.** Its failure did not come back. With a trace built in, nine gaps showed six times that a read refused with a gap is followed at once by a confirmed one without, so that moment is real.
 But it never fell on the first volume, which alone would have been marked, and in six of those gaps a program with the fix taken out left no mark either.
 
-**Not checked this time:** P6 to P9, P34, P39, P44, P81 and P85; slow lines; unanchored proofs and forks; mending the list after a write-off; and a holder that is paused for longer than its wait, since our pauses lasted seconds.
+**Not checked this time:** P6 to P9, P34, P44, P81 and P85; slow lines; unanchored proofs and forks; mending the list after a write-off; and a holder that is paused for longer than its wait, since our pauses lasted seconds.
 
 ## Our wrong guesses
 
