@@ -101,6 +101,8 @@ var errManyNames = fmt.Errorf("%w: its paths are too many or too long to keep tr
 
 var errUnheld = errors.New("no member shows the chunk")
 
+var errCutShort = fmt.Errorf("%w: too few members answered in time to tell whether a chunk is lost; allow a longer timeout", client.ErrRefused)
+
 // A search checks each distinct chunk of a folder once, many at a time.
 type search struct {
 	archive   *Archive
@@ -187,6 +189,8 @@ func (s *search) holders(name string, hash proof.Hash, noBytes bool) (*client.Wh
 		}
 		if _, _, err := s.archive.inRevision(ctx, name, hash, client.GetOptions{Revision: w.Revision}); err == nil {
 			return w, nil
+		} else if noBytes && !errors.Is(err, errOtherRevision) {
+			return s.holders(name, hash, false) // the read may only have run out of time
 		}
 	} else if history, _ := s.archive.log(ctx, s.archive.chunks, name); len(history) == 1 {
 		return w, nil // whatever it is, nobody serves it
@@ -209,17 +213,22 @@ func (s *search) holders(name string, hash proof.Hash, noBytes bool) (*client.Wh
 
 // locate finds the name under which a chunk has most holders, and notes it if they are too few.
 func (s *search) locate(id ChunkID, noBytes bool) (w *client.Whereabouts, err error) {
+	cutShort := false
 	for _, name := range id.names() {
 		other, err := s.holders(name, id.Hash, noBytes)
 		if err != nil {
 			return nil, err
 		}
+		cutShort = cutShort || other.CutShort
 		if w == nil || len(other.Holders) > len(w.Holders) {
 			w = other
 		}
 		if len(w.Holders) > len(w.Missing) {
 			break
 		}
+	}
+	if cutShort && len(w.Holders) == 0 {
+		return nil, errCutShort
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -164,6 +164,20 @@ func TestOneMemberCannotHoldUpWhereAgainForEachBlock(t *testing.T) {
 	}
 }
 
+func TestWhereIsCutShortOnlyIfTheTimeRunsOutOnMoreThanTheLiars(t *testing.T) {
+	w := newWorld(7)
+	block := w.showing(func(*proof.Proposal) {}, nil)
+	finder := &Finder{Surveyor: w.Surveyor}
+	var late []wire.ListedPeer
+	for _, m := range w.Routes.Known(block).Charter.Members {
+		got := must(finder.Where(w.linkFor(10*time.Second, slow(time.Hour, late...)), block, proof.Revision{}, WhereOptions{Expected: true}))
+		if got.CutShort != (len(late) > 2) {
+			t.Errorf("with %d members still sending, cut short is %v", len(late), got.CutShort)
+		}
+		late = append(late, listed(m.ID))
+	}
+}
+
 // The cohort is replaced during a search. One former member uses up each call's time, so none is left to follow the others' word.
 func TestOneSlowMemberCannotKeepWhereAtAFormerCohort(t *testing.T) {
 	w := newWorld(7)
@@ -177,6 +191,32 @@ func TestOneSlowMemberCannotKeepWhereAtAFormerCohort(t *testing.T) {
 
 	next := &wire.Route{Charter: w.Seat(proof.Prefix{}).Charter, Addrs: slices.Repeat([][]string{{"true"}}, 7)}
 	for _, m := range slices.Concat(former, next.Charter.Members) {
+		w.lies[m.ID] = func(request wire.Message) wire.Message {
+			if rpc.Is[*wire.Locate](request) {
+				return &wire.Located{Route: next}
+			}
+			return &wire.Head{Standing: wire.Standing{Term: next.Charter.Term}}
+		}
+	}
+	where()
+	if got := where(); got.Term != next.Charter.Term {
+		t.Errorf("it still asks the members of term %d, and not of %d", got.Term, next.Charter.Term)
+	}
+}
+
+// As above, but another former member still says that it has the bytes, so the call goes on to ask for them with no time left.
+func TestAFormerHolderCannotKeepWhereAtAFormerCohort(t *testing.T) {
+	w := newWorld(7)
+	block := w.showing(func(*proof.Proposal) {}, nil)
+	finder, former := &Finder{Surveyor: w.Surveyor}, w.Routes.Known(block).Charter.Members
+	where := func() *Whereabouts {
+		link := w.linkFor(10*time.Second, slow(time.Hour, listed(former[0].ID)))
+		return must(finder.Where(link, block, proof.Revision{}, WhereOptions{Expected: true, NoBytes: true}))
+	}
+	where()
+
+	next := &wire.Route{Charter: w.Seat(proof.Prefix{}).Charter, Addrs: slices.Repeat([][]string{{"true"}}, 7)}
+	for _, m := range slices.Concat(former[2:], next.Charter.Members) {
 		w.lies[m.ID] = func(request wire.Message) wire.Message {
 			if rpc.Is[*wire.Locate](request) {
 				return &wire.Located{Route: next}

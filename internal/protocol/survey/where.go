@@ -29,6 +29,8 @@ type Whereabouts struct {
 
 	Content proof.Hash `json:"-"` // of that revision, if any member has proved it
 	Data    []byte     `json:"-"` // if holders were asked to send it, and one has
+	// CutShort says that the time ran out on more than f members, so that finding no holder shows nothing.
+	CutShort bool `json:"-"`
 }
 
 // Missing is a seat that has not shown a revision.
@@ -83,6 +85,11 @@ func (s *Finder) Where(link rpc.Link, block proof.BlockID, floor proof.Revision,
 	if err != nil {
 		return nil, err
 	}
+	return s.whereIn(link, route, block, floor, o)
+}
+
+// whereIn is Where once the cohort has been looked up.
+func (s *Finder) whereIn(link rpc.Link, route *wire.Route, block proof.BlockID, floor proof.Revision, o WhereOptions) (*Whereabouts, error) {
 	query := wire.Query{Block: block, Revision: o.Revision, WithProof: true}
 	if !o.NoBytes {
 		query.MaxBytes = proof.MaxBlockBytes
@@ -115,8 +122,9 @@ func (s *Finder) Where(link rpc.Link, block proof.BlockID, floor proof.Revision,
 	if !best.IsZero() && best.Ref() == newest {
 		w.Content, w.Deleted = best.Proof().Proposal.Content, best.Proof().Proposal.Deleted
 	}
+	unheard := 0
 	for i, m := range route.Charter.Members {
-		w.Cohort = append(w.Cohort, m.ID)
+		w.Cohort, unheard = append(w.Cohort, m.ID), unheard+count(shown[i].err == errOutOfTime)
 		if lost := shown[i].lost; lost.After(newest.Revision) {
 			w.Missing = append(w.Missing, Missing{m.ID, fmt.Sprintf("has lost the proof of the later revision %v", lost)})
 		} else if reason := shown[i].lacks(newest, o.NoBytes); reason != "" {
@@ -127,9 +135,10 @@ func (s *Finder) Where(link rpc.Link, block proof.BlockID, floor proof.Revision,
 			}
 		}
 	}
+	w.CutShort = unheard > s.Verifier.Genesis().Faults()
 	if o.NoBytes && len(w.Holders) > 0 && len(w.Holders) <= s.Verifier.Genesis().Faults() {
 		o.NoBytes = false
-		return s.Where(link, block, floor, o)
+		return s.whereIn(link, route, block, floor, o) // a lookup with no time left would pass a former cohort as current
 	}
 	return w, nil
 }
