@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -33,8 +34,11 @@ type town struct {
 	lines int
 }
 
+// towns counts those that have been started, since tests that run side by side each need a name of their own.
+var towns atomic.Int32
+
 func startTown(t *testing.T) *town {
-	w := &town{network: &network{t: t, dir: begin(t)}, name: fmt.Sprintf("lanternpost-%d", os.Getpid())}
+	w := &town{network: &network{t: t, dir: begin(t)}, name: fmt.Sprintf("lanternpost-%d-%d", os.Getpid(), towns.Add(1))}
 	if _, err := exec.LookPath("tc"); err != nil {
 		t.Skip(err)
 	}
@@ -49,7 +53,9 @@ func startTown(t *testing.T) *town {
 
 // addNamespace makes one whose packets for 127.0.0.1, where the nodes listen, may cross a wire.
 func (w *town) addNamespace(name string) {
-	if out, err := exec.Command("ip", "netns", "add", name).CombinedOutput(); err != nil {
+	if out, err := exec.Command("ip", "netns", "add", name).CombinedOutput(); strings.Contains(string(out), "exists") {
+		w.t.Fatalf("the name is taken: %s", out)
+	} else if err != nil {
 		w.t.Skipf("no network namespaces: %v: %s", err, out)
 	}
 	w.t.Cleanup(func() { exec.Command("ip", "netns", "del", name).Run() })

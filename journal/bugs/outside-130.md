@@ -1,0 +1,13 @@
+# outside-130: One of the two tests of slow lines was skipped without a word
+
+Status: fixed.
+
+**How it showed.** When both ran in one process, as they did in `.ci/run`, the second to start was skipped with "File exists". Each passed alone. This was a fault of the tests, and not of the product.
+
+**Cause.** Both named their network namespace after the process, and any failure to make one was taken for a lack of privilege.
+
+**Fix.** Each has a name of its own, and a name that is taken fails the test. `.ci/run` gives each test cores of its own. Their limits and workloads are unchanged.
+
+**Cost.** None.
+
+**Test.** `TestNoCallFailsWhileItsBytesAreMovingAndAllOthersDo` and `TestWhereOnSeveralSlowLinesSeesEveryCopy` in `e2e/outside`. Run together under one name, they now fail.
