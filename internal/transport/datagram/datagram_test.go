@@ -443,3 +443,39 @@ func TestLongReplyToAShortQuestionIsRefused(t *testing.T) {
 		t.Errorf("got %d bytes, error %v", len(reply), err)
 	}
 }
+
+// A reply that was not collected counts against its caller's address, which then makes way for strangers who stall.
+func TestOnlyACallerWhoHasNotDrawnItsReplyHasAbandonedIt(t *testing.T) {
+	const count = 100
+	whole, half := ask{want: []span{{0, count}}}, ask{want: []span{{0, count / 2}}}
+	for name, test := range map[string]struct {
+		asks      []ask
+		collected bool
+	}{
+		"its line loses so much that its credit runs out": {[]ask{whole, whole, whole, whole}, true},
+		"its word that it is done is lost":                {[]ask{whole}, true},
+		"it is done":                                      {[]ask{whole, {}}, true},
+		"it falls silent half way":                        {[]ask{half}, false},
+		"it says half way that it is done":                {[]ask{half, {}}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, _ := listen(t, newKeys(), loopback, sized)
+			pair, err := s.keys.derive(newKeys().self)
+			must(t, err)
+			c := &Call{server: s, key: callKey{addr: reserved(t)}, pair: pair, want: test.asks[0].want}
+			released := make(chan bool, 1)
+			c.Reply(noise(count*fragmentBytes, 0), func(collected bool) { released <- collected })
+			for _, a := range test.asks[1:] {
+				c.resume(a, true, time.Now())
+			}
+			c.expires = time.Time{}
+			s.mu.Lock()
+			s.calls[c.key] = c
+			s.mu.Unlock()
+			s.sweep()
+			if collected := <-released; collected != test.collected {
+				t.Errorf("after %d fragments of %d were sent, collected is %v", c.sent, count, collected)
+			}
+		})
+	}
+}

@@ -297,7 +297,7 @@ func (c *Call) Hold() {
 }
 
 // Reply sends from one to MaxReplyBytes bytes, and calls release when it has no more use for them.
-// A reply has not been collected if it was kept for a caller who never finished with it.
+// A reply has not been collected if it was evicted, or kept for a caller who never drew as many fragments as it has.
 func (c *Call) Reply(reply []byte, release func(collected bool)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -371,7 +371,7 @@ func (c *Call) resume(a ask, verified bool, now time.Time) {
 		if min(a.report.fragments, c.sent) >= leastFlight {
 			c.server.host.Observe(now, c.flight(a.report))
 		}
-		c.drop(c.sent >= fragments(len(c.reply)))
+		c.drop(c.collected())
 	default:
 		earned := time.Duration(min(c.sent, fragments(len(c.reply)))) * fragmentBytes * time.Second / flow.SlowestRate
 		c.expires = now.Add(min(keepIdle, c.latest.Add(earned).Sub(now)))
@@ -385,7 +385,7 @@ func (c *Call) resume(a ask, verified bool, now time.Time) {
 		}
 		c.send(a.want)
 		if c.credit == 0 && len(c.queue) == 0 {
-			c.drop(false)
+			c.drop(c.collected())
 		}
 	}
 }
@@ -407,6 +407,10 @@ func (c *Call) Evict() {
 		c.drop(false)
 	}
 }
+
+// collected reports whether the caller has drawn as many fragments as the reply has. How the call then ends says
+// nothing against it: a line may lose so much that the credit runs out, or lose the word that the caller is done.
+func (c *Call) collected() bool { return c.sent >= fragments(len(c.reply)) }
 
 func (c *Call) drop(collected bool) {
 	c.server.forget(c)
@@ -431,7 +435,7 @@ func (s *Server) sweepLater() {
 	}
 }
 
-// sweep drops the replies that their callers have abandoned.
+// sweep drops the replies whose callers have fallen silent.
 func (s *Server) sweep() {
 	s.mu.Lock()
 	s.sweeping = false
@@ -442,7 +446,7 @@ func (s *Server) sweep() {
 	for _, c := range calls {
 		c.mu.Lock()
 		if c.reply != nil && now.After(c.expires) {
-			c.drop(false)
+			c.drop(c.collected())
 		} else if c.reply != nil {
 			s.sweepLater()
 		}
