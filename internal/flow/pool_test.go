@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -106,5 +107,25 @@ func TestMoreHonestTransfersThanFitStillKeepThePoolAtWork(t *testing.T) {
 	}
 	if done < room*seconds*8/10 {
 		t.Errorf("%d transfers were finished, of the %d for which there was room", done, room*seconds)
+	}
+}
+
+// The reader has been silent for one long round trip when the crowd comes, and none of the crowd has had time to stall.
+func TestAReaderIsNotShutOutByTheFirstMomentOfAFlood(t *testing.T) {
+	if knownbug.Open(t, "transport-131") {
+		return
+	}
+	const step = 200 * time.Millisecond
+	p, now := NewPool(64*mib), time.Unix(1e9, 0)
+	reader := transfer{account: stranger(-1), size: mib, rate: slowLine}
+	for range 5 {
+		reader.step(p, now, step)
+		now = now.Add(step)
+	}
+	for i := range 1000 {
+		(&transfer{account: stranger(i), size: mib}).step(p, now, step)
+	}
+	if reader.step(p, now, step); reader.shut > 0 {
+		t.Errorf("the reader was evicted %d times, and refused when it asked again", reader.lost)
 	}
 }
