@@ -310,7 +310,6 @@ func (p *part) Request(int) (wire.Message, int) {
 // Accept implements [fetch.Job].
 func (p *part) Accept(_ int, a rpc.Answer) (err error) {
 	h := p.holder(a.From.ID)
-	claimed := slices.ContainsFunc(p.wants, h.claims)
 	if m, ok := a.Request.(*wire.FetchBlocks); ok {
 		err = p.takeBatch(m, a)
 	} else {
@@ -327,7 +326,7 @@ func (p *part) Accept(_ int, a rpc.Answer) (err error) {
 	}
 	switch {
 	case errors.Is(err, wire.ErrMissing):
-		if claimed {
+		if slices.ContainsFunc(p.wants, h.claims) { // of those that it has left out
 			h.faulty = true
 			p.r.health.Shun(h.ID, now)
 		}

@@ -764,3 +764,36 @@ func TestNoNumberOfMembersThatPleadBusyHidesALossForGood(t *testing.T) {
 		})
 	}
 }
+
+// The only holder is busy with a large revision. Meanwhile it sends all that it has claimed of a batch, which is half.
+func TestAHolderThatSendsAllItClaimedOfABatchStillExcusesWhatItIsBusyWith(t *testing.T) {
+	for name, lies := range map[string]bool{"honest": false, "it claims the other half too": true} {
+		t.Run(name, func(t *testing.T) {
+			w, peers := newWorld(t)
+			p, holder := peers[0], peers[1]
+			large := w.commit("large", 1, 3*wire.PieceBytes, holder)
+			p.give(withoutBytes(large)...)
+			holder.lie = func(request wire.Message) wire.Message {
+				switch m := request.(type) {
+				case *wire.CopyPiece:
+					return wire.Fail(wire.ErrBusy)
+				case *wire.Survey:
+					if lies {
+						return &wire.Surveyed{Custody: slices.Repeat([]wire.Custody{wire.Has}, len(m.Holdings))}
+					}
+				}
+				return nil
+			}
+			handover := w.Genesis.Timing.Handover.Std()
+			w.run(2*handover, fetchBytes)
+			// Older revisions come in the pass that reports losses.
+			held, lacked := w.commit("note", 1, 100, holder), w.commit("note", 2, 100)
+			p.give(withoutBytes(held, lacked)...)
+			w.run(handover/2, fetchBytes)
+			w.wantHeld(peers[:1], held)
+			if lost := found(findings.Loss, p); len(lost) > 0 != lies {
+				t.Errorf("the losses reported are %v", lost)
+			}
+		})
+	}
+}
