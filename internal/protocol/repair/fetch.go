@@ -52,6 +52,7 @@ type sweep struct {
 
 	missed, stuck int // revisions that nobody served, in this sweep and the last
 	stuckSince    time.Time
+	crowdedSince  time.Time // since when more are stuck than can be timed one by one
 	// Whether a loss found no room in the book, in this sweep and the last.
 	overflows, overflowed bool
 }
@@ -216,14 +217,15 @@ type miss struct{ first, since time.Time }
 func (r *Repairer) missOf(s *sweep, ref proof.Ref) miss {
 	m, ok := r.missed.Get(ref)
 	if !ok {
-		since := r.cfg.Now()
+		m = miss{first: r.cfg.Now(), since: r.cfg.Now()}
 		if r.progress.stuck.Load() > maxMissed {
-			since = s.stuckSince
-			if came, known := r.arrivals.Get(ref); known && came.After(since) {
-				since = came
+			// One old loss keeps stuckSince old, and must not use up the time for which the rest are vouched for.
+			s.crowdedSince = cmp.Or(s.crowdedSince, m.first)
+			m = miss{first: s.crowdedSince, since: s.stuckSince}
+			if came, known := r.arrivals.Get(ref); known && came.After(m.since) {
+				m = miss{first: came, since: came}
 			}
 		}
-		m = miss{first: since, since: since}
 		r.missed.Put(ref, m)
 	}
 	return m
@@ -237,6 +239,9 @@ func (r *Repairer) endPass(s *sweep) {
 	s.running, s.ended, s.copies = false, r.cfg.Now(), 0
 	s.stuck, s.missed, s.finished = s.missed, 0, s.finished+1
 	s.overflowed, s.overflows = s.overflows, false
+	if s.stuck == 0 || r.progress.stuck.Load() <= maxMissed {
+		s.crowdedSince = time.Time{}
+	}
 	if s.stuck == 0 {
 		s.pause, s.stuckSince = firstPause, time.Time{}
 	} else {

@@ -797,3 +797,20 @@ func TestAHolderThatSendsAllItClaimedOfABatchStillExcusesWhatItIsBusyWith(t *tes
 		})
 	}
 }
+
+// One revision has been lost for days. Then more are stuck than can be timed one by one, and their holders are busy.
+func TestAnOldLossDoesNotUseUpTheDayForWhichManyOthersAreVouchedFor(t *testing.T) {
+	w, peers := newWorld(t)
+	p, s := peers[0], &sweep{stuckSince: w.now.Add(-2 * longestVouching)}
+	p.progress.stuck.Store(maxMissed + 1)
+	reported := func(untimed byte) bool {
+		ref := proof.Ref{Block: proof.BlockID{untimed}}
+		return p.noteMissed(s, ref) && !p.isExcused(s, ref, vouched)
+	}
+	if reported(1) {
+		t.Error("a loss is reported at once")
+	}
+	if w.now = w.now.Add(longestVouching); !reported(2) {
+		t.Error("no loss is reported after a day")
+	}
+}

@@ -1,0 +1,13 @@
+# repair-121: One old loss made a member report many revisions that were only held up
+
+Status: fixed.
+
+**How it showed.** In a test of the fix of [repair-100](repair-100.md), which brought it. One revision had been lost for two days. Then 4,500 proofs came whose bytes six members claimed and were too busy to send. Within ten minutes the member had filled its book with losses.
+
+**Cause.** When more revisions are stuck than can be timed one by one, they count as missed since anything in their seat was first stuck. The day for which members may vouch for them was counted from then too, so it was over before it began.
+
+**Fix.** For such revisions the day counts from when so many became stuck.
+
+**Cost.** None. A seat that has had over 2,048 revisions stuck for a day can still report further ones early, if they are too many to time.
+
+**Test.** `TestAnOldLossDoesNotUseUpTheDayForWhichManyOthersAreVouchedFor` in `internal/protocol/repair`.
