@@ -10,4 +10,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestWithTheDefaults` in `cmd/lanternpost`.
+**Test.** `TestWithTheDefaults` in `cmd/lanternpost`. An independent review agrees that the new wait is as strict. No assertion changed, and it still waits for a slow fetch that a page begins before or at its load, on which the test of a stored page relies. Each step now has its own deadline, within the same limit on the life of the browser.
