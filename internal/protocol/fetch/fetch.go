@@ -35,6 +35,8 @@ const (
 	firstRest = 50 * time.Millisecond
 	// callTimeout is how long a request may go without progress.
 	callTimeout = 4 * time.Second
+	// Once a request has taken longDrag, holders that have been given up for any reason are asked again, at most that often.
+	longDrag = 30 * time.Second
 	// A cache is given up after cachePatience times as long as it should take. Dead ones could otherwise use up the budget for hedges.
 	cachePatience = 4
 	// Once badCaches have sent wrong bytes for a part, it is asked of two sources at a time.
@@ -110,6 +112,8 @@ type source struct {
 	forgivenAt           time.Time // for the first time
 	onlyBusy             bool      // its last answer said so, and it has not been given up for anything else
 	dragged              bool      // a request to it has outlasted its timeout, and then failed
+	draggedLong          bool      // one has outlasted longDrag, and then failed
+	answeredAt           time.Time // last, whether well or ill
 	refusedAt, restUntil time.Time
 }
 
@@ -208,6 +212,7 @@ func (f *Fetch) Pursue() (wake time.Time) {
 	}
 	f.giveUpOnCaches(now)
 	f.recallTheBusy(now)
+	f.recallTheFailed(now)
 	for _, part := range f.missing {
 		if !f.isAsked(part) {
 			wakeAt(f.ask(part, now))
@@ -260,8 +265,7 @@ func (f *Fetch) isTrickling(part int) bool {
 // The caller begins again only once the fetch has ended, and a liar that trickles can put that off for as long as it likes.
 // One that has dragged out a refusal is not recalled, or two could keep each other in the fetch for ever.
 func (f *Fetch) recallTheBusy(now time.Time) {
-	drags := func(a ask) bool { return now.Sub(a.at) > callTimeout && slices.Contains(f.missing, a.part) }
-	if !slices.ContainsFunc(f.asks, drags) && !slices.ContainsFunc(f.written, func(a ask) bool { return a.slow && drags(a) }) {
+	if !f.isHeldUp(now, callTimeout) {
 		return
 	}
 	for _, s := range f.sources {
@@ -269,6 +273,24 @@ func (f *Fetch) recallTheBusy(now time.Time) {
 			s.refusals, s.onlyBusy = maxRefusals-1, false
 		}
 	}
+}
+
+// recallTheFailed does the same, much later and more seldom, for holders that were silent or failed in any other way, as a new round would.
+func (f *Fetch) recallTheFailed(now time.Time) {
+	if !f.isHeldUp(now, longDrag) {
+		return
+	}
+	for _, s := range f.sources {
+		if s.Only == 0 && !s.draggedLong && s.refusals >= maxRefusals && now.Sub(s.answeredAt) >= longDrag {
+			s.refusals, s.onlyBusy = maxRefusals-1, false
+		}
+	}
+}
+
+// isHeldUp reports whether the fetch is waiting for a request that has taken longer than d.
+func (f *Fetch) isHeldUp(now time.Time, d time.Duration) bool {
+	drags := func(a ask) bool { return now.Sub(a.at) > d && slices.Contains(f.missing, a.part) }
+	return slices.ContainsFunc(f.asks, drags) || slices.ContainsFunc(f.written, func(a ask) bool { return a.slow && drags(a) })
 }
 
 // giveUp shuns a source, asks it nothing more, and stops counting on what it has been asked for.
@@ -480,6 +502,7 @@ func (f *Fetch) Take(a rpc.Answer) bool {
 	f.noteSilence(s, err)
 	s.onlyBusy = errors.Is(err, wire.ErrBusy) && (s.onlyBusy || s.refusals < maxRefusals)
 	s.dragged = s.dragged || err != nil && now.Sub(k.at) > callTimeout
+	s.draggedLong, s.answeredAt = s.draggedLong || err != nil && now.Sub(k.at) > longDrag, now
 	switch {
 	case err == nil:
 		f.shunTheOvertaken(k, now)

@@ -258,3 +258,27 @@ func TestLiarsThatDragOutTheirRefusalsCannotKeepAFetchGoing(t *testing.T) {
 		}
 	}
 }
+
+func TestSourcesThatAreSlowToFailCannotKeepAFetchGoing(t *testing.T) {
+	for _, reason := range []error{wire.ErrBusy, wire.ErrMissing, wire.ErrInvalid} {
+		for _, slow := range []time.Duration{29 * time.Second, 31 * time.Second, 70 * time.Second} {
+			for every := 1; every <= 5; every++ {
+				began, asks := time.Unix(1e9, 0), 0
+				link := rpctest.NewLink(began, 3*time.Hour, func(proof.Contact, wire.Message) (wire.Message, time.Duration) {
+					if asks++; asks%every != 0 {
+						return wire.Fail(reason), 50 * time.Millisecond
+					}
+					return wire.Fail(reason), slow
+				})
+				link.Moving = true
+				f := fetch.New(link, flow.NewPeers(8), anyPiece{}, 0, 1)
+				for i := range byte(3) {
+					f.Add(fetch.Source{Contact: proof.Contact{ID: proof.Key{'l', i}}, Trip: 50 * time.Millisecond})
+				}
+				if f.Run(began.Add(3 * time.Hour)); link.Now().Sub(began) > 15*time.Minute {
+					t.Errorf("with one %v in %d taking %v, the fetch ended after %v", reason, every, slow, link.Now().Sub(began))
+				}
+			}
+		}
+	}
+}

@@ -3,6 +3,7 @@ package quorum_test
 import (
 	"bytes"
 	"fmt"
+	"syscall"
 	"testing"
 	"time"
 
@@ -191,4 +192,58 @@ func TestALiarThatTricklesDoesNotKeepAReaderFromMembersThatWereBusy(t *testing.T
 			}
 		}
 	}
+}
+
+// The same, but at first the honest members fail otherwise than by being quick to say that they are busy.
+func TestALiarThatTricklesDoesNotKeepAReaderFromMembersThatHadFailed(t *testing.T) {
+	for name, failure := range map[string]struct {
+		reason error
+		after  time.Duration
+	}{
+		"lacked the bytes":    {wire.ErrMissing, 50 * time.Millisecond},
+		"could not read them": {syscall.EIO, 50 * time.Millisecond},
+		"were slow to refuse": {wire.ErrBusy, 5 * time.Second},
+		"were silent":         {wire.ErrBusy, rpctest.Never},
+	} {
+		for _, c := range []struct{ size, caches int }{{512 << 10, 8}, {512 << 10, 0}, {20 << 10, 0}} {
+			for _, failing := range []time.Duration{time.Second, 30 * time.Second, 5 * time.Minute} {
+				took, err := readPastATrickle(t, c.size, c.caches, failing, wire.Fail(failure.reason), failure.after)
+				if err != nil || took > failing+time.Minute {
+					t.Errorf("%+v: with members that %s for %v, the read took %v: %v", c, name, failing, took, err)
+				}
+			}
+		}
+	}
+}
+
+// readPastATrickle reads a block of which one source trickles its bytes. For a while the other members fail each request for them.
+func readPastATrickle(t *testing.T, size, caches int, failing time.Duration, failure wire.Message, after time.Duration) (time.Duration, error) {
+	f := newFarCohort(size)
+	for i := range caches {
+		f.caches = append(f.caches, wire.Cache{Contact: proof.Contact{ID: proof.Key{'c', byte(i)}}, Index: i})
+	}
+	liar := f.cohort.Charter.Members[2].ID
+	if caches > 0 {
+		liar = f.caches[3].ID
+	}
+	client, start := quorum.NewClient(f.net.Verifier(), 8, nil), f.net.Now.Std()
+	if _, err := client.Learn(routeTo(f.cohort)); err != nil {
+		t.Fatal(err)
+	}
+	var link *rpctest.Link
+	link = rpctest.NewLink(start, time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		reply, trip := f.answer(to, request)
+		fetch, isFetch := request.(*wire.Fetch)
+		_, isPiece := request.(*wire.FetchPiece)
+		switch forBytes := isPiece || isFetch && fetch.MaxBytes > 0; {
+		case forBytes && to.ID == liar:
+			return reply, 2 * time.Hour
+		case forBytes && f.cohort.Charter.Seat(to.ID) >= 0 && link.Now().Sub(start) < failing:
+			return failure, after
+		}
+		return reply, trip
+	})
+	link.Moving = true
+	_, err := client.Read(link, quorum.Read{Block: f.newest.Proof.Proposal.Block()})
+	return link.Now().Sub(start), err
 }
