@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"bufio"
+	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -130,6 +132,110 @@ func TestASlowReadIsNotHungUpOnForABodyThatItsCallerSentInTime(t *testing.T) {
 			t.Errorf("a caller that is late with its body is told %v, %v", reply, err)
 		}
 		time.Sleep(strangerLimit)
+	})
+}
+
+// serveBothWays runs a test against a server that reads each body, in plain HTTP and over TLS.
+func serveBothWays(t *testing.T, test func(t *testing.T, connect func() net.Conn)) {
+	example := httptest.NewTLSServer(nil)
+	example.Close()
+	for name, config := range map[string]*tls.Config{"plain": nil, "TLS": {Certificates: example.TLS.Certificates, SessionTicketsDisabled: true}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				l := make(pipes)
+				t.Cleanup(func() { time.Sleep(2 * time.Minute) })
+				go Server{TLS: config}.Serve(t.Context(), l, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					if _, err := io.Copy(io.Discard, r.Body); err != nil {
+						w.WriteHeader(http.StatusBadRequest)
+					}
+				}))
+				ended, end := context.WithCancel(context.Background())
+				defer end()
+				test(t, func() net.Conn {
+					near, far := net.Pipe()
+					context.AfterFunc(ended, func() { near.Close() }) // or the server would wait to say goodbye in TLS
+					if l <- far; config == nil {
+						return near
+					}
+					secure := tls.Client(near, &tls.Config{InsecureSkipVerify: true})
+					if err := secure.Handshake(); err != nil {
+						t.Fatal(err)
+					}
+					return secure
+				})
+			})
+		})
+	}
+}
+
+// A client dials for a request, finds another connection free first, and keeps the new one for later.
+func TestASpareConnectionHasTheWholeTimeForItsFirstRequest(t *testing.T) {
+	serveBothWays(t, func(t *testing.T, connect func() net.Conn) {
+		for _, method := range []string{http.MethodGet, http.MethodPut} {
+			for _, kept := range []time.Duration{0, strangerLimit + idleGrace/2, 2 * strangerLimit, time.Minute - time.Second} {
+				conn := connect()
+				time.Sleep(kept)
+				fmt.Fprint(conn, method, " / HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\n\r\n")
+				time.Sleep(strangerLimit - time.Second)
+				go fmt.Fprint(conn, "a")
+				if reply, err := http.ReadResponse(bufio.NewReader(conn), nil); err != nil || reply.StatusCode != http.StatusOK {
+					t.Errorf("%s on a connection that was kept for %v: %v, %v", method, kept, reply, err)
+				}
+			}
+		}
+	})
+}
+
+func TestANewConnectionCannotBeHeldForLong(t *testing.T) {
+	serveBothWays(t, func(t *testing.T, connect func() net.Conn) {
+		for start, limit := range map[string]time.Duration{
+			"":                      time.Minute,
+			"GET / HTTP/1.1\r\nA: ": strangerLimit,
+			"GET / HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1000000000\r\n\r\n": strangerLimit,
+		} {
+			conn, began := connect(), time.Now()
+			go func() {
+				for next := start; next != ""; next = "a" {
+					if _, err := fmt.Fprint(conn, next); err != nil {
+						return
+					}
+					time.Sleep(idleGrace / 3)
+				}
+			}()
+			if io.Copy(io.Discard, conn); time.Since(began) > limit+2*idleGrace {
+				t.Errorf("a caller that began with %q was kept for %v", start, time.Since(began))
+			}
+		}
+	})
+}
+
+func TestStrangersWhoNeverSpeakCannotKeepOthersOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := make(pipes)
+		t.Cleanup(func() { time.Sleep(2 * shutdownGrace) })
+		go Server{}.Serve(t.Context(), l, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+		for range maxConnections {
+			_, far := net.Pipe()
+			l <- far
+		}
+		start := time.Now()
+		reader, _ := l.ask("192.0.2.1")
+		if _, err := http.ReadResponse(bufio.NewReader(reader), nil); err != nil || time.Since(start) > strangerLimit+idleGrace {
+			t.Errorf("a newcomer waited %v: %v", time.Since(start), err)
+		}
+	})
+}
+
+func TestAReadWithALargeBodyIsNotHungUpOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := make(pipes)
+		t.Cleanup(func() { time.Sleep(2 * shutdownGrace) })
+		go Server{}.Serve(t.Context(), l, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+		conn := l.send(fmt.Sprintf("GET / HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n", proof.MaxBlockBytes))
+		go conn.Write(make([]byte, proof.MaxBlockBytes))
+		if reply, err := http.ReadResponse(bufio.NewReader(conn), nil); err != nil || reply.Close {
+			t.Errorf("the server hangs up on unread bytes: %v", err)
+		}
 	})
 }
 

@@ -28,6 +28,8 @@ const (
 	// To close an idle connection may lose a request that is just being sent on it,
 	// and in a burst most are about to be used.
 	idleGrace = time.Second
+	// idleLimit is how long a connection may wait for a request while there is room, be it the first or a later one.
+	idleLimit = time.Minute
 	// strangerLimit is how long a caller without the token may take to send a request, or to take
 	// one block while others wait for a connection. In that time a line of 1 Mbit/s carries a block.
 	strangerLimit = 10 * time.Second
@@ -57,7 +59,7 @@ func (s Server) Serve(ctx context.Context, l net.Listener, h http.Handler) error
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
 			return context.WithValue(ctx, connKey{}, beneath(c))
 		},
-		ReadTimeout: strangerLimit, IdleTimeout: time.Minute, MaxHeaderBytes: 64 << 10,
+		ReadTimeout: strangerLimit, IdleTimeout: idleLimit, MaxHeaderBytes: 64 << 10,
 	}
 	if l = conns; s.TLS != nil {
 		l, server.ErrorLog = tls.NewListener(conns, s.TLS), log.New(io.Discard, "", 0) // or any stranger could fill the log with failed handshakes
@@ -77,11 +79,11 @@ func (s Server) Serve(ctx context.Context, l net.Listener, h http.Handler) error
 
 // dropUnwantedBody reads the body of a GET or a HEAD at once. The server would read it only when the reply
 // begins, by when its deadline may have passed. It would then hang up on unread bytes, which cuts the reply short.
+// The deadline also ends a body that is endless.
 func dropUnwantedBody(h http.Handler) http.Handler {
-	const mostBytes = 256 << 10 // as in net/http
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.ContentLength != 0 && (r.Method == http.MethodGet || r.Method == http.MethodHead) {
-			if _, err := io.Copy(io.Discard, io.LimitReader(r.Body, mostBytes)); err != nil { // which has ended the request's context
+			if _, err := io.Copy(io.Discard, r.Body); err != nil { // which has ended the request's context
 				http.Error(w, "the request's body did not arrive", http.StatusRequestTimeout)
 				return
 			}
@@ -96,9 +98,11 @@ type conn struct {
 	net.Conn
 	site      netip.Prefix // zero unless it is public
 	lookAgain atomic.Bool  // the read deadline lay ahead when it was set, and has not been extended since
-	// These say since when it has been idle, or in one write, in Unix nanoseconds; or they are zero.
-	idleSince, writingSince atomic.Int64
-	gathered                atomic.Pointer[bytes.Buffer] // if set, it takes what is written
+	putOff    atomic.Bool  // the time for its first request has yet to start
+	due       time.Time    // when its first request must have arrived, counted from that request's first byte
+	// These say since when it has waited for its first request, been idle, or been in one write, in Unix nanoseconds; or they are zero.
+	newSince, idleSince, writingSince atomic.Int64
+	gathered                          atomic.Pointer[bytes.Buffer] // if set, it takes what is written
 }
 
 type connKey struct{}
@@ -135,9 +139,22 @@ func writeBody(w http.ResponseWriter, r *http.Request, body []byte) {
 	}
 }
 
+// SetReadDeadline puts off the deadline of the first request, which net/http counts from the connection's start.
+// Clients keep spare connections, and would take one from their pool just as its time ran out.
 func (c *conn) SetReadDeadline(t time.Time) error {
-	c.lookAgain.Store(!t.IsZero() && time.Until(t) > 0)
+	ahead := !t.IsZero() && time.Until(t) > 0
+	if c.putOff.Store(ahead && c.newSince.Load() != 0); c.putOff.Load() {
+		t = time.Now().Add(idleLimit)
+	}
+	c.lookAgain.Store(ahead)
 	return c.Conn.SetReadDeadline(t)
+}
+
+// keepToDue sets the deadline of the first request in place of the one that was put off.
+func (c *conn) keepToDue() {
+	c.putOff.Store(false)
+	c.lookAgain.Store(true)
+	c.Conn.SetReadDeadline(c.due)
 }
 
 // Read takes one more look when its deadline has passed. If this process was paused
@@ -146,7 +163,11 @@ func (c *conn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
 	if errors.Is(err, os.ErrDeadlineExceeded) && c.lookAgain.Swap(false) {
 		c.Conn.SetReadDeadline(time.Now().Add(idleGrace))
-		return c.Conn.Read(b)
+		n, err = c.Conn.Read(b)
+	}
+	if n > 0 && c.putOff.Load() {
+		c.due = time.Now().Add(strangerLimit)
+		c.keepToDue()
 	}
 	return n, err
 }
@@ -208,10 +229,15 @@ func (l *listener) admit(c *conn) bool {
 
 func (l *listener) track(served net.Conn, state http.ConnState) {
 	switch c := beneath(served); state {
+	case http.StateNew:
+		c.newSince.Store(time.Now().UnixNano())
 	case http.StateIdle:
 		c.idleSince.Store(time.Now().UnixNano())
 	case http.StateActive:
 		c.idleSince.Store(0)
+		if c.newSince.Swap(0) != 0 {
+			c.keepToDue() // for the body, since net/http has just set its own deadline again
+		}
 	case http.StateClosed:
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -245,7 +271,7 @@ func (l *listener) makeRoom() {
 		return at != 0 && time.Since(time.Unix(0, at)) >= limit
 	}
 	for c := range l.open {
-		if over(&c.idleSince, idleGrace) {
+		if over(&c.idleSince, idleGrace) || over(&c.newSince, strangerLimit) {
 			l.shed.WithLabelValues("idle").Inc()
 			c.Close()
 		} else if over(&c.writingSince, strangerLimit) {
