@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** Both named their network namespace after the process, and any failure to make one was taken for a lack of privilege.
 
-**Fix.** Each has a name of its own, and a name that is taken fails the test. `.ci/run` gives each test cores of its own. Their limits and workloads are unchanged.
+**Fix.** Each has a name of its own, and a name that is taken fails the test. `.ci/run` gives each test cores of its own. Their limits and workloads are unchanged. An independent reading confirms that no limit, timing, workload or assertion changed, that CI runs both with `-long`, and that a silent skip has become a failure.
 
 **Cost.** None.
 
