@@ -1,15 +1,15 @@
 # What the fixes cost in speed
 
-Each file in [bugs](bugs) says what its own fix cost. This page measures them together: *before* is `b1b6fac`, and *after* is `abba412`. Later fixes, such as [transport-63](bugs/transport-63.md) and [transport-64](bugs/transport-64.md), are not measured.
+Each file in [bugs](bugs) says what its own fix cost. This page measures them together: *before* is `b1b6fac`, and *after* is `46d46f2`. Later fixes, such as [transport-130](bugs/transport-130.md) and [repair-122](bugs/repair-122.md), are not measured.
 
-**On loopback, a large read takes about a fifth more processor time, and a write or a first small read about a tenth more. In `home`, the median read takes about a quarter longer.**
-In `town`, reads were about as fast as before in two runs, and far slower in the contended third. The checker found no violation in any run.
+**On loopback, a large read takes up to a tenth more processor time, and other calls about what they did. In `town`, the median read takes a twentieth longer, and the slowest large reads a tenth.
+In `home`, the median read takes about a third longer, and in one run 6.6% of the reads failed, where at most 0.7% did before.** The checker found no violation in any run, and the lab passed them all.
 
 The two commits took turns on a 32-core AMD EPYC virtual machine that ran nothing else, with seeds 1, 2 and 3. Its host had other tenants.
-It kept the processors waiting for 214, 6 and 29 s in the runs before, and for 110, 17 and 1,087 s in those after. So **the third run after is badly contended**, both first runs are somewhat so, and seed 2 is the fairest pair.
-With three such runs, these differences are rough: of the figures for processor time on loopback, none has a range wholly outside the one before.
+It kept the processors waiting for 31, 5 and 4 s in the runs before, and for 1, 4 and 6 s in those after. So the first run before is somewhat contended, and the others are quiet.
+With three runs, these differences are rough: of the figures for processor time on loopback, none has a range wholly outside the one before.
 
-In each run **these three lines ran side by side**, on separate cores but with one disk and one memory:
+In each run **these three lines ran side by side**, on separate cores but with one disk and one memory. The two loads of [racing writers](#disk-use-with-racing-writers) followed the storm, on its cores.
 
     sudo taskset -c 0-7 unshare --net lanternlab run town --cores 7 --seed $seed
     sudo taskset -c 8-11 unshare --net lanternlab run home --cores 2 --seed $seed
@@ -21,59 +21,91 @@ The tables give every run, in the order of the seeds. Times are in ms unless the
 
 | | calls a second, before | after | CPU-ms a call, before | after | p99, before | after |
 |---|---|---|---|---|---|---|
-| get 4 KB | 9,941; 24,777; 22,171 | 19,582; 24,889; 20,549 | 0.98, 0.64, 0.70 | 0.73, 0.65, 0.71 | 28, 9.7, 11 | 12, 9.7, 12 |
-| get-first 4 KB | 4,242; 10,772; 9,912 | 6,899; 10,425; 7,883 | 1.82, 1.08, 1.16 | 1.31, 1.18, 1.32 | 42, 18, 19 | 26, 16, 21 |
-| get 512 KB | 3,482; 5,510; 4,971 | 3,408; 4,734; 1,638 | 3.4, 2.8, 3.0 | 3.7, 3.3, 5.1 | 41, 24, 25 | 39, 26, 115 |
-| get-first 512 KB | 2,611; 4,575; 4,251 | 2,918; 4,106; 1,253 | 4.1, 3.3, 3.5 | 4.2, 3.8, 6.2 | 58, 27, 31 | 50, 32, 133 |
-| put 4 KB | 1,934; 3,142; 3,038 | 2,572; 2,892; 2,721 | 6.8, 5.6, 5.7 | 6.5, 6.1, 6.3 | 57, 34, 37 | 44, 37, 39 |
-| put 512 KB | 192; 373; 243 | 227; 363; 199 | 80, 42, 45 | 50, 47, 55 | 623, 215, 295 | 328, 307, 1,147 |
+| get 4 KB | 23,090; 23,837; 24,775 | 25,044; 24,303; 26,543 | 0.67, 0.67, 0.64 | 0.64, 0.66, 0.61 | 10, 9.9, 9.6 | 8.8, 9.9, 8.7 |
+| get-first 4 KB | 8,693; 10,673; 10,809 | 11,071; 10,059; 11,677 | 1.25, 1.05, 1.08 | 1.01, 1.10, 1.15 | 20, 19, 18 | 16, 19, 14 |
+| get 512 KB | 4,872; 5,790; 5,551 | 5,380; 5,140; 5,004 | 2.99, 2.76, 2.81 | 2.94, 3.10, 3.15 | 28, 22, 23 | 23, 24, 24 |
+| get-first 512 KB | 4,125; 4,725; 4,533 | 4,680; 4,621; 4,364 | 3.44, 3.25, 3.33 | 3.33, 3.45, 3.60 | 34, 26, 29 | 26, 28, 29 |
+| put 4 KB | 2,798; 3,194; 3,105 | 3,206; 2,912; 3,036 | 6.02, 5.49, 5.63 | 5.51, 6.04, 5.81 | 41, 36, 36 | 33, 36, 35 |
+| put 512 KB | 214; 256; 289 | 240; 243; 248 | 73, 43, 44 | 44, 44, 44 | 573, 260, 266 | 279; **1,024**; 283 |
 
-No call missed. By the medians, a large read takes 18 to 21% more processor time, and with seed 2 it takes 14 to 15% more. We have not traced that.
+No call missed. By the medians, a large read takes 10% more processor time, a large first read 4% more, and a write 1 to 3% more. We have not traced that.
 
 ## With liars and deaths
 
 | `town`, 23 peers | before | after |
 |---|---|---|
-| median read | 180, 158, 174 | 168, 172, 215 |
-| read p99, up to 64 KB | 295, 213, 223 | 209, 203, **1,311** |
-| read p99, larger | 786, 414, 729 | 647, 647, **2,589** |
-| reads missed, of 2,486 to 2,722 | none | none |
-| median write | 713, 647, 598 | 696, 655, 926 |
-| write p99 | 1,884; 1,720; 1,573 | miss; 1,573; 3,965 |
-| writes missed, of 361 to 404 | none | **8**, 0, 0 |
-| repair ended after, s | 60, 61, 56 | 50, 66, 56 |
-| the delay line's own lateness, p99 | 17, 3, 3 | 6, 2, 360 |
+| median read | 168, 170, 168 | 174, 176, 178 |
+| read p99, up to 64 KB | 219, 223, 213 | 211, 217, 236 |
+| read p99, larger | 598, 696, 606 | 664, 655, 737 |
+| reads missed, of 2,486 to 3,597 | none | none |
+| median write | 647, 680, 631 | 672, 680, 655 |
+| write p99 | 1,638; 1,917; 1,606 | 1,573; 1,868; 1,589 |
+| writes missed, of 361 to 540 | none | none |
+| repair ended after, s | 58, **95**, 53 | 59, 53, 53 |
+| the delay line's own lateness, p99 | 4, 3, 3 | 3, 2, 3 |
 
-The eight writes were refused, with nothing written, because too few members could take part. We did not keep that run's history, but one of two later runs with seed 1 missed eight writes too, of which one had an unknown outcome.
-All eight were to one cohort that had drawn all three of the dead peers, and were begun in the 13 s after the deaths. Four members cannot sign, so that is no bug. About every second run should have such a cohort (calculated), since the seed chooses the dead and not the seats.
 [faults-3](bugs/faults-3.md) traces the slowest reads in `town`.
 
 | the storm on loopback, 28 peers | before | after |
 |---|---|---|
-| read p99 | 6.5, 5.8, 5.6 | 6.1, 6.3, 35 |
-| the same in the worst 10 s | 8.1, 8.1, 7.0 | 7.5, 7.4, 47 |
-| write p99 | 13, 11, 12 | 12, 15, 133 |
+| read p99 | 5.7, 5.0, 5.5 | 5.3, 6.1, 5.6 |
+| the same in the worst 10 s | 7.1, 6.5, 7.0 | 6.9, 7.9, 7.4 |
+| write p99 | 11, 10, 11 | 9.5, 13, 11 |
 | calls missed | none | none |
-| 28,000 to 30,000 copies were back after, s | 11, 10, 10 | 11, 11, 21 |
+| 28,000 to 30,000 copies were back after, s | 10.3, 10.3, 10.4 | 10.4, 11.5, 11.0 |
 
 ## `home`
 
 | `home`, 15 peers | before | after |
 |---|---|---|
-| median read | 447, 373, 455 | **549, 467, 868** |
-| read p99, up to 64 KB | 1,114; 451; 5,243 | 360; 377; 1,491 |
-| read p99, larger | 6,226; 3,998; miss | 9,830; 6,816; 8,389 |
-| reads missed, of 2,229 to 2,343 | 2, 0, 57 | 12, 0, 4 |
-| median write | 2,884; 2,327; 2,523 | 2,097; 2,163; 3,572 |
-| writes missed, of 288 to 318 | 6, 0, 0 | 1, 0, **19** |
-| repair ended after, s | 107, 85, 104 | 130, 96, 108 |
-| every seat was whole after the load, s | 16, 30, 20 | **46**, 23, 19 |
-| the delay line's own lateness, p99 | 45, 4, 9 | 9, 5, 336 |
+| median read | 442, 381, 377 | 438, **504, 582** |
+| read p99, up to 64 KB | 5,833; 446; 6,160 | 307; 393; 414 |
+| read p99, larger | miss; 9,699; 7,406 | 7,995; 7,143; miss |
+| reads missed, of 2,329 to 2,343 | 16, 10, 5 | 3, 0, **155** |
+| median write | 2,327; 2,523; 2,425 | 1,999; 1,950; 2,163 |
+| writes missed, of 296 to 318 | 4, 0, 1 | none |
+| repair ended after, s | 104, 101, 117 | 101, 107, 117 |
+| every seat was whole after the load, s | 12, 12, 26 | 21, 16, 26 |
+| the delay line's own lateness, p99 | 8, 4, 4 | 3, 5, 11 |
 
-With every seed, the median read is slower and repair ends later ([transport-61](bugs/transport-61.md)). Every read that missed was of a large block. The 57 and the 12 were refused because nobody served their bytes in time.
-The lab passed every run. It allows 30 s after the load, and more only for the seats of a liar that was evicted late.
+Of the 155 reads that missed, 151 were of large blocks, and 153 were refused because nobody served their bytes in time. **The host was quiet in that run, and we have not traced it.** We did not keep its history.
+`TestReadsAtHomeRarelyMiss` plays the same scenario with its own seed and allows one read in forty, which is 58; this run would have failed it.
+The worst run of `b1b6fac` that this page records missed 57. Three runs cannot tell whether such bursts have become commoner or larger.
+Writes are quicker with every seed, and so are the slowest small reads. Repair is slow at both commits ([transport-61](bugs/transport-61.md)).
 
-## An earlier measurement
+## Disk use with racing writers
+
+Since [repair-20](bugs/repair-20.md), a member keeps an attempt that lost a race until its block is pruned. To look for that, seven honest peers on loopback took 150 unconditional writes of 64 KB a second for 10 s, through eight sets of connections.
+The writes went all to one block, and then, on a new network, evenly to 300. The table gives the median peer's folder as the load ended.
+
+| | proven revisions, at both commits | MiB, before | after |
+|---|---|---|---|
+| one block | 1,520; 1,552; 1,481 | 96.9, 98.9, 94.3 | 96.8, 98.8, 94.4 |
+| 300 blocks | 1,819; 1,851; 1,780 | 116, 118, 114 | 116, 118, 114 |
+
+Every write was saved, and a revision took 65 KB with races or without. So these races left no second copy of any bytes.
+**That does not measure what repair-20 costs at worst.** No write here was given up, as the loser of two conditional writes is. And `b1b6fac` too kept a lost attempt for ten minutes, so only a longer run can show the difference.
+The median peer after the storm had 67 to 68 MiB at both commits.
+
+## Earlier measurements
+
+We measured `abba412` against `b1b6fac` in the same way. The host kept the processors waiting for 214, 6 and 29 s in the runs of `b1b6fac`, and for 110, 17 and 1,087 s in those of `abba412`, whose third run was thus badly contended.
+
+| | `b1b6fac` | `abba412` |
+|---|---|---|
+| get 512 KB, CPU-ms a call | 3.4, 2.8, 3.0 | 3.7, 3.3, 5.1 |
+| put 4 KB, CPU-ms a call | 6.8, 5.6, 5.7 | 6.5, 6.1, 6.3 |
+| the storm, read p99 | 6.5, 5.8, 5.6 | 6.1, 6.3, 35 |
+| `town`, read p99, up to 64 KB | 295, 213, 223 | 209; 203; 1,311 |
+| `town`, read p99, larger | 786, 414, 729 | 647; 647; 2,589 |
+| `town`, writes missed | none | 8, 0, 0 |
+| `home`, median read | 447, 373, 455 | 549, 467, 868 |
+| `home`, reads missed | 2, 0, 57 | 12, 0, 4 |
+| `home`, writes missed | 6, 0, 0 | 1, 0, 19 |
+| `home`, repair ended after, s | 107, 85, 104 | 130, 96, 108 |
+
+The eight writes in `town` were refused, with nothing written, because too few members could take part. We did not keep that run's history, but one of two later runs with seed 1 missed eight writes too, of which one had an unknown outcome.
+All eight were to one cohort that had drawn all three of the dead peers, and were begun in the 13 s after the deaths. Four members cannot sign, so that is no bug. About every second run should have such a cohort (calculated), since the seed chooses the dead and not the seats.
 
 We measured `b98d5bb` against `b1b6fac` too, three times each, with the bench running alone. Small calls cost what they had, and a large read took a sixth more processor time.
 In `town`, the p99 of large reads was 844, 721 and 860 against 500, 573 and 655; without the deaths it was 819, 762 and 455 against 557, 520 and 496. `b1b6fac` itself has now given 414 to 786, so we cannot say how much of that growth was real, or how much of it is gone.

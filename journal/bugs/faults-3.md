@@ -2,21 +2,21 @@
 
 Status: open. We traced it and mended two faults, and the bound is still missed.
 
-**How it showed.** Repair must not push the p99 of reads past 200 ms. On loopback that holds while there are spare cores. In `town`, with 23 peers, it does not, though no read fails. These are [three runs](../cost-of-the-fixes.md#with-liars-and-deaths) with a tenth of the peers dead, in ms; the last run of `abba412` was badly contended.
+**How it showed.** Repair must not push the p99 of reads past 200 ms. On loopback that holds while there are spare cores. In `town`, with 23 peers, it does not, though no read fails. These are [three runs](../cost-of-the-fixes.md#with-liars-and-deaths) with a tenth of the peers dead, in ms.
 
-| read p99 | `b1b6fac` | `abba412` |
+| read p99 | `b1b6fac` | `46d46f2` |
 |---|---|---|
-| up to 64 KB | 295, 213, 223 | 209, 203, 1,311 |
-| larger | 786, 414, 729 | 647, 647, 2,589 |
+| up to 64 KB | 219, 223, 213 | 211, 217, 236 |
+| larger | 598, 696, 606 | 664, 655, 737 |
 
-[`home`](../cost-of-the-fixes.md#home) is far slower. It had got much worse since `b1b6fac`, which was [transport-27](transport-27.md), and its median read still takes about a quarter longer.
+[`home`](../cost-of-the-fixes.md#home) is far slower. It had got much worse since `b1b6fac`, which was [transport-27](transport-27.md), and at `46d46f2` its median read still takes about a third longer. In one of three runs of that commit, 155 of 2,343 reads failed, which we have not traced.
 
 **Cause.** We logged every request of every read in six runs with the deaths, and read the slowest. A new reader needs two round trips, which is 100 ms, and the median large read takes 195 ms. So there is no room for one more round trip.
 
 - Slow small reads had asked for their copy from members who were dead, lying or behind a queue, and had to ask another. Others were of a cohort with three dead members, where a read waits about 200 ms for a fifth answer that would make it fresh.
 - Slow large reads come in bursts, in which the four or five working members of the busiest cohort are asked for more than their lines carry. Most are then sent to caches that are still empty, or dead, and wait up to a second or two for those.
 - A reader that has heard one quick head takes members whose heads are 15 ms later for dead, and asks again for pieces that are on their way. With hedges, that is a tenth to a sixth of all pieces, and it lengthens the queues.
-- One burst could cut a member's uplink to a quarter, which is [faults-20](faults-20.md). We did not find why the tail was longer [at `b98d5bb`](../cost-of-the-fixes.md#an-earlier-measurement) than at `b1b6fac`; that fault is too rare to be all of it.
+- One burst could cut a member's uplink to a quarter, which is [faults-20](faults-20.md). We did not find why the tail was longer [at `b98d5bb`](../cost-of-the-fixes.md#earlier-measurements) than at `b1b6fac`; that fault is too rare to be all of it.
 
 No read that we looked at waited for a dead member's head once t had confirmed, beyond the quarter of a round trip that is allowed for a lone holder. The tail is there before repair begins, and without any deaths. The busiest block left its caches within about five seconds each time.
 
