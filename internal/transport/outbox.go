@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,7 +14,9 @@ import (
 const (
 	// Frames that fit in batchBytes together are written together.
 	batchBytes = 60 << 10
-	// stallTimeout is how long one frame may take to cross a stream.
+	// A longer frame is written in parts of partBytes, which is a piece with room for its proof.
+	partBytes = 80 << 10
+	// stallTimeout is how long one such write may take to cross a stream.
 	stallTimeout = 20 * time.Second
 )
 
@@ -86,17 +89,20 @@ func nextBatch(frames []outFrame) (batch outFrame, rest []outFrame) {
 	return batch, frames[count:]
 }
 
+// write allows stallTimeout for each part of a long frame, since the whole may take minutes on a slow line that others share.
 func (o *outbox) write(s p2p.Stream, batch []byte) {
-	if o.err != nil || len(batch) == 0 {
-		return
-	}
-	// Moving a deadline is dear, so it is moved a second at a time.
-	if time.Until(o.deadline) < stallTimeout {
-		o.deadline = time.Now().Add(stallTimeout + time.Second)
-		s.SetWriteDeadline(o.deadline)
-	}
-	o.sent.Add(uint64(len(batch)))
-	if _, o.err = s.Write(batch); o.err != nil {
-		s.Close()
+	for part := range slices.Chunk(batch, partBytes) {
+		if o.err != nil {
+			return
+		}
+		// Moving a deadline is dear, so it is moved a second at a time.
+		if time.Until(o.deadline) < stallTimeout {
+			o.deadline = time.Now().Add(stallTimeout + time.Second)
+			s.SetWriteDeadline(o.deadline)
+		}
+		o.sent.Add(uint64(len(part)))
+		if _, o.err = s.Write(part); o.err != nil {
+			s.Close()
+		}
 	}
 }

@@ -1,0 +1,13 @@
+# verdict-81: A member cut off a long reply on a stream after 21 s, though its bytes were moving
+
+Status: fixed.
+
+**How it showed.** Once [verdict-80](verdict-80.md) let `where` wait, all seven members reset their streams about half a minute into their copies, on a line of 1 Mbit/s.
+
+**Cause.** A frame had one deadline of 21 s, however long it was. Seven copies of 1 MiB need a minute on that line.
+
+**Fix.** A long frame is written in parts of 80 KiB, and each part has that time.
+
+**Cost.** A caller that keeps reading at 4 KB a second can have a reply of 1 MiB kept for over four minutes. It is still evicted when memory is short.
+
+**Test.** `TestALongFrameIsGivenUpOnlyIfItStalls` in `internal/transport`.
