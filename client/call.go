@@ -121,6 +121,13 @@ func (c *call) progress(since time.Time, bytes int) {
 	}
 }
 
+// renew gives the call its whole time without progress again.
+func (c *call) renew() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.deadline = flow.NewDeadline(time.Now(), DefaultTimeout)
+}
+
 func (c *call) checkDeadline() {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/survey"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 )
@@ -60,11 +59,19 @@ func (l *Locator) Where(ctx context.Context, name string, o WhereOptions) (_ *Wh
 	if err != nil {
 		return nil, err
 	}
-	link, cancel := l.client.network.link(ctx)
-	defer cancel()
+	c := l.client.network.newCall(ctx)
+	defer c.end(0, nil)
 	defer l.client.network.diagnose(ctx, &id)(&err)
-	return l.finder.Where(link, id, floor, o)
+	return l.finder.Where(renewableLink{c.link, c}, id, floor, o)
 }
+
+// A renewableLink is a [survey.RenewableLink], so that one member whose copy stalls cannot end the whole call.
+type renewableLink struct {
+	rpc.Link
+	call *call
+}
+
+func (l renewableLink) Renew() { l.call.renew() }
 
 // Findings gathers the reports of the ledger and of every peer that answers
 // before ctx ends. A peer's report is only its word.
@@ -104,9 +111,7 @@ func (n *Network) survey(ctx context.Context) (s survey.Surveyor, link rpc.Link,
 	c, s := n.newCall(ctx), n.surveyor()
 	show, _ := ctx.Value(progressKey{}).(func(done, total int))
 	s.Progress = func(done, total int) {
-		c.mu.Lock()
-		c.deadline = flow.NewDeadline(time.Now(), DefaultTimeout)
-		c.mu.Unlock()
+		c.renew()
 		if show != nil {
 			show(done, total)
 		}

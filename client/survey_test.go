@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"lanternpost.org/lanternpost/internal/app/localnet"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/labtest"
+	"lanternpost.org/lanternpost/internal/storage/floors"
 	"lanternpost.org/lanternpost/internal/transport"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -163,5 +165,40 @@ func TestStatusHearsEveryPeerOfALargeNetwork(t *testing.T) {
 	}
 	if s.CutShort {
 		t.Errorf("it gave up after %v, with %d of %d peers unheard", time.Since(began).Round(time.Second), s.Unanswered, s.Asked)
+	}
+}
+
+// A delayer holds up one request for a whole copy, with no sign of progress, for longer than a call may go without any.
+type delayer struct {
+	rpc.Caller
+	used *atomic.Bool
+}
+
+func (d delayer) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+	if q, ok := request.(*wire.Query); ok && q.MaxBytes == proof.MaxBlockBytes && !d.used.Swap(true) {
+		time.AfterFunc(client.DefaultTimeout+2*time.Second, func() { d.Caller.Go(to, request, timeout, done) })
+		return
+	}
+	d.Caller.Go(to, request, timeout, done)
+}
+
+func TestAPauseInOneCopyDoesNotEndWhere(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	n := labtest.Start(t, localnet.DefaultPlan(7, 1))
+	n.Put("atlas", make([]byte, 100<<10))
+	var used atomic.Bool
+	network, err := client.Dial(client.Config{Genesis: n.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller { return delayer{c, &used} }})
+	n.Must(err)
+	defer network.Close()
+	w, err := network.Client(n.Owner, floors.InMemory()).Where(t.Context(), "atlas")
+	n.Must(err)
+	if !used.Load() {
+		t.Error("no copy was held up")
+	}
+	for _, m := range w.Missing {
+		if strings.Contains(m.Reason, "in the time allowed") {
+			t.Errorf("%+v", m)
+		}
 	}
 }

@@ -35,7 +35,8 @@ var errTooSlow = errors.Join(rpc.ErrUnreachable, errors.New("the reply is too sl
 type question struct {
 	to      proof.Contact
 	request wire.Message
-	limit   time.Duration
+	timeout time.Duration // without progress
+	limit   time.Duration // in all
 	take    func(rpc.Answer)
 	asked   time.Time
 }
@@ -48,11 +49,15 @@ type poller struct {
 	out    []*question // oldest first
 }
 
-func (p *poller) ask(to proof.Contact, request wire.Message, limit time.Duration, take func(rpc.Answer)) {
-	p.queued = append(p.queued, &question{to: to, request: request, limit: limit, take: take})
+func (p *poller) ask(to proof.Contact, request wire.Message, limit time.Duration, take func(rpc.Answer)) *question {
+	q := &question{to: to, request: request, timeout: askTimeout, limit: limit, take: take}
+	p.queued = append(p.queued, q)
+	return q
 }
 
-func (p *poller) idle() bool { return len(p.queued)+len(p.out) == 0 }
+func (p *poller) pending() int { return len(p.queued) + len(p.out) }
+
+func (p *poller) idle() bool { return p.pending() == 0 }
 
 // run asks and waits until done says so, or the link ends.
 func (p *poller) run(done func() bool) {
@@ -81,7 +86,7 @@ func (p *poller) step(until time.Time) {
 	for ; len(p.queued) > 0 && len(p.out) < min(young+maxAsking, maxOut); p.queued = p.queued[1:] {
 		q := p.queued[0]
 		q.asked, p.out = now, append(p.out, q)
-		p.link.Ask(q.to, q.request, askTimeout)
+		p.link.Ask(q.to, q.request, q.timeout)
 	}
 	if len(p.queued) > 0 && young < len(p.out) {
 		until = earlier(until, p.out[young].asked.Add(promptly))

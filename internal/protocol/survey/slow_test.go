@@ -1,6 +1,7 @@
 package survey
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -380,6 +381,59 @@ func TestWhereAsksAgainForACopyThatTheOthersCrowdedOut(t *testing.T) {
 	for _, m := range must((&Finder{Surveyor: w.Surveyor}).Where(link, proof.BlockID{7}, proof.Revision{}, WhereOptions{Expected: true})).Missing {
 		if m.Reason == "does not answer" {
 			t.Errorf("%+v", m)
+		}
+	}
+}
+
+// pausing has every member hold the largest block. It returns a link on which nothing of a member's copy comes for as long as pause says.
+func (w *world) pausing(pause func(seat int) time.Duration) (proof.BlockID, *rpctest.Link) {
+	data := make([]byte, proof.MaxBlockBytes)
+	block := w.showing(func(p *proof.Proposal) { p.Size, p.Content = proof.MaxBlockBytes, proof.ContentRoot(data) }, data)
+	return block, rpctest.NewLink(w.Now.Std(), time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		query, ok := request.(*wire.Query)
+		if !ok {
+			return nil, rpctest.Never
+		}
+		head := w.lies[to.ID](request).(*wire.Head)
+		if query.MaxBytes >= proof.MaxBlockBytes {
+			return head, pause(w.Routes.Known(block).Charter.Seat(to.ID))
+		}
+		head.Copy.Bytes = nil
+		return head, 10 * time.Millisecond
+	})
+}
+
+// Seven TCP connections share a slow line, so each has pauses that are longer than a member has to answer.
+func TestWhereWaitsOutThePausesOfCopiesThatShareASlowLine(t *testing.T) {
+	w := newWorld(7)
+	block, link := w.pausing(func(seat int) time.Duration { return askTimeout * time.Duration(2+seat) })
+	if got := must((&Finder{Surveyor: w.Surveyor}).Where(link, block, proof.Revision{}, WhereOptions{Expected: true})); len(got.Holders) != 7 || got.Unconfirmed {
+		t.Errorf("%d holders; %+v", len(got.Holders), got.Missing)
+	}
+}
+
+func TestAMemberThatShowsOnlyItsProofIsNoHolder(t *testing.T) {
+	w := newWorld(7)
+	block, link := w.pausing(func(seat int) time.Duration { return time.Second + time.Duration(count(seat < 2))*rpctest.Never })
+	got := must((&Finder{Surveyor: w.Surveyor}).Where(link, block, proof.Revision{}, WhereOptions{}))
+	if took := link.Now().Sub(w.Now.Std()); len(got.Holders) != 5 || got.CutShort || took > copyTime+time.Second {
+		t.Errorf("after %v, %d holders; %+v", took, len(got.Holders), got.Missing)
+	}
+}
+
+// The asker has a floor, so it knows that there is a revision to look for.
+func TestWhereThatGivesUpOnTheMembersDoesNotSayThatNobodyHolds(t *testing.T) {
+	w := newWorld(7)
+	block, stalled := w.pausing(func(int) time.Duration { return rpctest.Never })
+	trickling := func(proof.Key, wire.Message) time.Duration { return time.Hour }
+	for name, link := range map[string]rpc.Link{
+		"the call's time ends": w.linkFor(10*time.Second, trickling),
+		"all are too slow":     w.linkFor(24*time.Hour, trickling),
+		"no copy comes":        stalled,
+	} {
+		floor := proof.Revision{Term: w.Routes.Known(block).Charter.Term, Seq: 1}
+		if got, err := (&Finder{Surveyor: w.Surveyor}).Where(link, block, floor, WhereOptions{}); !errors.Is(err, quorum.ErrRefused) {
+			t.Errorf("%s: %v, %+v", name, err, got)
 		}
 	}
 }

@@ -124,7 +124,7 @@ func (s *Finder) whereIn(link rpc.Link, route *wire.Route, block proof.BlockID, 
 	}
 	unheard := 0
 	for i, m := range route.Charter.Members {
-		w.Cohort, unheard = append(w.Cohort, m.ID), unheard+count(shown[i].err == errOutOfTime)
+		w.Cohort, unheard = append(w.Cohort, m.ID), unheard+count(shown[i].givenUp())
 		if lost := shown[i].lost; lost.After(newest.Revision) {
 			w.Missing = append(w.Missing, Missing{m.ID, fmt.Sprintf("has lost the proof of the later revision %v", lost)})
 		} else if reason := shown[i].lacks(newest, o.NoBytes); reason != "" {
@@ -136,6 +136,9 @@ func (s *Finder) whereIn(link rpc.Link, route *wire.Route, block proof.BlockID, 
 		}
 	}
 	w.CutShort = unheard > s.Verifier.Genesis().Faults()
+	if w.CutShort && len(w.Holders) == 0 && !o.Expected {
+		return nil, fmt.Errorf("%w: the time ran out on %d of the %d members, so it is not known who holds the block", quorum.ErrRefused, unheard, len(shown))
+	}
 	if o.NoBytes && len(w.Holders) > 0 && len(w.Holders) <= s.Verifier.Genesis().Faults() {
 		o.NoBytes = false
 		return s.whereIn(link, route, block, floor, o) // a lookup with no time left would pass a former cohort as current
@@ -174,8 +177,21 @@ func askOfHoles(link rpc.Link, route *wire.Route, block proof.BlockID, shown []s
 // copyTime is how long a copy of the largest block takes over a third of the slowest line.
 const copyTime = 3 * proof.MaxBlockBytes * time.Second / slowestLine
 
-// errOutOfTime stands for an answer that had not come when the link ended.
-var errOutOfTime = errors.Join(rpc.ErrUnreachable, errors.New("the time ran out"))
+// shortCopyBytes is the most that comes with a member's first answer. The slowest line carries seven such answers in about a second.
+const shortCopyBytes = 16 << 10
+
+var (
+	// errOutOfTime stands for an answer that had not come when the link ended.
+	errOutOfTime = errors.Join(rpc.ErrUnreachable, errors.New("the time ran out"))
+	// errCopyStalled stands for a long copy that did not follow its proof.
+	errCopyStalled = errors.Join(rpc.ErrUnreachable, errors.New("the copy stopped coming"))
+)
+
+// A RenewableLink ends after a while without progress. A task that bounds its own waits can have that while begin again.
+type RenewableLink interface {
+	rpc.Link
+	Renew()
+}
 
 // inspect returns what each seat shows.
 func (s *Finder) inspect(link rpc.Link, route *wire.Route, query wire.Query) []showing {
@@ -201,19 +217,22 @@ func (s *Finder) inspect(link rpc.Link, route *wire.Route, query wire.Query) []s
 // member's, so after each answer it waits for as long as that line needs for all the copies that are still to come.
 func (s *Finder) collect(link rpc.Link, route *wire.Route, query wire.Query, seats []int, shown []showing) (crowded bool) {
 	p, began := poller{link: link}, link.Now()
+	if l, ok := link.(RenewableLink); ok {
+		p.alive = l.Renew
+	}
 	for _, i := range seats {
-		p.ask(route.Contact(i), &query, rpc.Forever, func(a rpc.Answer) {
-			shown[i] = s.examine(a, query, link.Now())
-			crowded = crowded || shown[i].head != nil && link.Now().Sub(began) > askTimeout
+		s.askForCopy(&p, route.Contact(i), query, func(sh showing) {
+			shown[i] = sh
+			crowded = crowded || sh.head != nil && link.Now().Sub(began) > askTimeout
 		})
 	}
 	for left := len(p.queued); left > 0 && link.Err() == nil; left-- {
 		until := link.Now().Add(2*askTimeout + time.Duration(left)*copyTime)
-		for len(p.queued)+len(p.out) == left && link.Err() == nil && link.Now().Before(until) {
+		for p.pending() == left && link.Err() == nil && link.Now().Before(until) {
 			p.step(earlier(until, link.Now().Add(askTimeout)))
 		}
-		if len(p.out) == left && link.Err() == nil {
-			for _, q := range p.out {
+		if p.pending() == left && link.Err() == nil {
+			for _, q := range slices.Concat(p.out, p.queued) {
 				s.slow.Store(q.to.ID, true)
 				shown[route.Charter.Seat(q.to.ID)].err = errTooSlow
 			}
@@ -221,6 +240,26 @@ func (s *Finder) collect(link rpc.Link, route *wire.Route, query wire.Query, sea
 		}
 	}
 	return crowded
+}
+
+// askForCopy asks one member, and calls take once. A long copy is asked for only when its proof has come. The member is
+// then known to be there, so it is allowed the long pauses of a connection that shares a slow line with six others.
+func (s *Finder) askForCopy(p *poller, member proof.Contact, query wire.Query, take func(showing)) {
+	first := query
+	first.MaxBytes = min(query.MaxBytes, shortCopyBytes)
+	p.ask(member, &first, rpc.Forever, func(a rpc.Answer) {
+		sh := s.examine(a, query, p.link.Now())
+		if first.MaxBytes == query.MaxBytes || sh.proven.IsZero() || sh.head.Copy.HasBytes() || sh.head.Copy.Proof.Proposal.Size <= first.MaxBytes {
+			take(sh)
+			return
+		}
+		p.ask(member, &query, rpc.Forever, func(a rpc.Answer) {
+			if errors.Is(a.Err, rpc.ErrUnreachable) {
+				a.Err = errCopyStalled
+			}
+			take(s.examine(a, query, p.link.Now()))
+		}).timeout = copyTime
+	})
 }
 
 // examine checks one member's answer to a query.
@@ -278,6 +317,11 @@ func (s Surveyor) nothingFound(route *wire.Route, shown []showing) error {
 	return quorum.ErrAbsent
 }
 
+// givenUp reports whether the asker stopped waiting for a member that may well have been sending.
+func (sh showing) givenUp() bool {
+	return sh.err == errOutOfTime || sh.err == errTooSlow || sh.err == errCopyStalled
+}
+
 // lacks says why sh does not show ref, or nothing if it does.
 func (sh showing) lacks(ref proof.Ref, noBytes bool) string {
 	switch {
@@ -285,6 +329,8 @@ func (sh showing) lacks(ref proof.Ref, noBytes bool) string {
 		return "is too slow: a line of 1 Mbit/s would have carried its copy several times"
 	case sh.err == errOutOfTime:
 		return "does not answer in the time allowed"
+	case sh.err == errCopyStalled:
+		return "shows a proof, but its copy does not arrive"
 	case errors.Is(sh.err, rpc.ErrUnreachable):
 		return "does not answer"
 	case sh.head == nil:

@@ -203,7 +203,11 @@ func (c *Client) due(call *call) time.Time {
 	case call.reply != nil && call.retries == 0:
 		return c.behindQueue(call, lossDelay(call.trip, call.reply.arriving), 2*c.window.queueing)
 	}
-	return c.behindQueue(call, retryDelay(call.trip, call.retries, call.Timeout), min(2*c.window.queueing, call.Timeout/4))
+	timeout := call.Timeout
+	if call.reply != nil && len(call.reply.slots) > firstWindow {
+		timeout = min(timeout, keptTimeout) // or the server would drop the reply, and the next may be of another edition
+	}
+	return c.behindQueue(call, retryDelay(call.trip, call.retries, timeout), min(2*c.window.queueing, timeout/4))
 }
 
 // behindQueue returns when a call has waited for delay, and for the queue on our own line.

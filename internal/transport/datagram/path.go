@@ -13,6 +13,8 @@ const (
 	retrySlack    = flow.RetransmitMargin
 	maxRetryDelay = time.Second
 	minLossDelay  = 10 * time.Millisecond
+	// A call with a timeout of keptTimeout asks again within keepIdle, whatever the queue.
+	keptTimeout = 3 * time.Second
 	// A path that is down is probed at most once in probeInterval.
 	probeInterval = time.Second
 	// A probe waits longer than that, or a path could not come up again while a queue delays every answer.

@@ -106,3 +106,14 @@ func TestAnAnswerIsNotTakenForLostWhileItMayBeQueuedOnOurOwnLine(t *testing.T) {
 		}
 	}
 }
+
+func TestAPatientCallAsksOftenEnoughForItsLongReplyToBeKept(t *testing.T) {
+	client := &Client{window: newSharedWindow(2000), heard: epoch.Add(time.Hour)}
+	client.window.measure(5 * time.Second)
+	call := &call{Request: Request{Timeout: time.Minute}, started: epoch, since: epoch, reply: newAssembly(0, 1<<20, firstWindow, epoch)}
+	for call.retries = 1; call.retries < maxStarved; call.retries++ {
+		if wait := client.due(call).Sub(epoch); wait >= keepIdle {
+			t.Fatalf("after %d retries it waits for %v", call.retries, wait)
+		}
+	}
+}
