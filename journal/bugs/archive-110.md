@@ -8,8 +8,8 @@ Status: fixed.
 
 A GET with no body, and a PUT with the token, got through that second. They were hit only if they crossed the hanging up at 11 s, or if their head was still arriving then. The "refused read" in [outside-check.md](../outside-check.md) is something else, since five members had answered it.
 
-**Fix.** A new connection may wait a minute for its first request, as a used one may for its next, and the 10 s count from the first byte. When all connections are taken, one that has sent no whole head in 10 s is still closed. The body of a GET is also dropped whole, within the same 10 s, where one of over 256 KiB could be left unread. The slow-line test is unchanged. As with any HTTP server, a request can still cross the closing of a connection that has been idle for a minute.
+**Fix.** A new connection may wait a minute for its first request, as a used one may for its next, and the 10 s count from the first byte. When all connections are taken, one that has sent no whole head in 10 s is still closed, and the time for the body then counts from the connection's start as before. Without that, strangers who sent a head at the last moment kept a newcomer out for 21 s and not 11 s. The body of a GET is also dropped whole, within the same 10 s, where one of over 256 KiB could be left unread. The slow-line test is unchanged. As with any HTTP server, a request can still cross the closing of a connection that has been idle for a minute.
 
 **Cost.** While there is room, a silent connection keeps its place, and its part of its address's share, for a minute and not for 10 s.
 
-**Test.** `TestASpareConnectionHasTheWholeTimeForItsFirstRequest` and `TestAReadWithALargeBodyIsNotHungUpOn` in `internal/app/gateway` fail without the fix. `TestANewConnectionCannotBeHeldForLong` and `TestStrangersWhoNeverSpeakCannotKeepOthersOut` guard the limits.
+**Test.** `TestASpareConnectionHasTheWholeTimeForItsFirstRequest` and `TestAReadWithALargeBodyIsNotHungUpOn` in `internal/app/gateway` fail without the fix. `TestANewConnectionCannotBeHeldForLong`, `TestStrangersWhoNeverSpeakCannotKeepOthersOut` and `TestStrangersWhoSpeakLateCannotKeepOthersOutForLonger` guard the limits.

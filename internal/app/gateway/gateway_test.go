@@ -226,6 +226,29 @@ func TestStrangersWhoNeverSpeakCannotKeepOthersOut(t *testing.T) {
 	})
 }
 
+// Each is silent until just before it would be closed, and then sends a head whose body never comes.
+func TestStrangersWhoSpeakLateCannotKeepOthersOutForLonger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := make(pipes)
+		t.Cleanup(func() { time.Sleep(2 * time.Minute) })
+		go Server{}.Serve(t.Context(), l, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+		for range maxConnections {
+			near, far := net.Pipe()
+			l <- far
+			go func() {
+				time.Sleep(strangerLimit - idleGrace/10)
+				fmt.Fprint(near, "GET / HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\n\r\n")
+				io.Copy(io.Discard, near)
+			}()
+		}
+		start := time.Now()
+		reader, _ := l.ask("192.0.2.1")
+		if _, err := http.ReadResponse(bufio.NewReader(reader), nil); err != nil || time.Since(start) > strangerLimit+2*idleGrace {
+			t.Errorf("a newcomer waited %v: %v", time.Since(start), err)
+		}
+	})
+}
+
 func TestAReadWithALargeBodyIsNotHungUpOn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := make(pipes)

@@ -235,7 +235,10 @@ func (l *listener) track(served net.Conn, state http.ConnState) {
 		c.idleSince.Store(time.Now().UnixNano())
 	case http.StateActive:
 		c.idleSince.Store(0)
-		if c.newSince.Swap(0) != 0 {
+		if since := c.newSince.Swap(0); since != 0 {
+			if l.crowded.Load() { // or a caller could take its time twice, over the head and over the body
+				c.due = time.Unix(0, since).Add(strangerLimit)
+			}
 			c.keepToDue() // for the body, since net/http has just set its own deadline again
 		}
 	case http.StateClosed:
