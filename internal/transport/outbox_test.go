@@ -1,13 +1,18 @@
 package transport
 
 import (
+	"io"
+	"net"
 	"os"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/transport/p2p"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
 )
 
 // A narrowStream takes so many bytes a second, and keeps to its deadline.
@@ -35,6 +40,57 @@ func TestALongFrameIsGivenUpOnlyIfItStalls(t *testing.T) {
 			if o.write(&narrowStream{rate: rate}, make([]byte, 1<<20)); (o.err == nil) != crosses {
 				t.Errorf("at %d bytes a second: %v", rate, o.err)
 			}
+		}
+	})
+}
+
+// askForCopies opens a stream to a node, and asks at once for so many copies of the largest block.
+func askForCopies(t *testing.T, copies int) (victim, net.Conn) {
+	v := newVictim(t, func() wire.Message { return &wire.Bytes{Bytes: content} })
+	v.credit[wire.Read] = flow.NewCredit()
+	near, far := net.Pipe()
+	t.Cleanup(func() { near.Close() })
+	v.accept(proof.Key{1}, nil, wire.Read, far)
+	for call := range copies {
+		near.Write(frameOf(t, uint32(call+1), &wire.Query{WithProof: true, MaxBytes: proof.MaxBlockBytes}))
+	}
+	return v, near
+}
+
+// readSlowly reads so many bytes at a seventh of 1 Mbit/s.
+func readSlowly(r io.Reader, bytes int) error {
+	const rate = 125_000 / 7
+	for ; bytes > 0; bytes -= rate {
+		time.Sleep(time.Second)
+		if _, err := io.CopyN(io.Discard, r, int64(min(bytes, rate))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func TestASlowReaderHoldsNothingOnceItStalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, near := askForCopies(t, 3)
+		must(t, readSlowly(near, len(content)*3/2))
+		time.Sleep(stallTimeout + 2*time.Second)
+		if synctest.Wait(); v.memory[wire.Read].Free() != limits[wire.Read].bytes || v.streams.Free() != 100 {
+			t.Errorf("%d bytes and %d streams are free", v.memory[wire.Read].Free(), v.streams.Free())
+		}
+	})
+}
+
+func TestAStreamIsNotAbandonedWhileItsRepliesAreMoving(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, near := askForCopies(t, 3)
+		began := time.Now()
+		if err := readSlowly(near, 3*len(content)); err != nil {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+		go io.Copy(io.Discard, near)
+		time.Sleep(abandonTimeout + 2*time.Second)
+		if synctest.Wait(); v.streams.Free() != 100 {
+			t.Error("the stream is kept though nothing moves any more")
 		}
 	})
 }

@@ -57,9 +57,12 @@ type session struct {
 	freed     chan struct{} // rung when that has gone down
 	suspected atomic.Bool   // its address has been held to account
 
-	place    flow.Hold // among the node's streams
-	replies  flow.Hold // the memory of the outbox
-	deadline time.Time // for reading
+	place   flow.Hold // among the node's streams
+	replies flow.Hold // the memory of the outbox
+
+	silenceMu sync.Mutex
+	silence   time.Duration // that the present read is allowed
+	deadline  time.Time     // for reading
 
 	mu      sync.Mutex
 	queued  int // bytes in the outbox
@@ -123,14 +126,33 @@ func (w watchedStream) Write(b []byte) (int, error) {
 	s.memory.Moved(now, &s.replies, n)
 	if err != nil {
 		s.memory.Abandon(now, &s.replies)
+	} else if n > readBufferBytes {
+		s.putOffAbandoning(now)
 	}
 	return n, err
 }
 
-// allowSilence lets the next read wait for about d. Moving a deadline is dear, so it is moved a second at a time.
+// allowSilence lets the next read wait for about d.
 func (s *session) allowSilence(now time.Time, d time.Duration) {
-	if left := s.deadline.Sub(now); left < d || left > d+time.Second {
-		s.deadline = now.Add(d + time.Second)
+	s.silenceMu.Lock()
+	defer s.silenceMu.Unlock()
+	s.silence = d
+	s.moveDeadline(now)
+}
+
+// putOffAbandoning begins the wait for the next request again, since a caller that is taking a long reply has not vanished.
+func (s *session) putOffAbandoning(now time.Time) {
+	s.silenceMu.Lock()
+	defer s.silenceMu.Unlock()
+	if s.silence == abandonTimeout {
+		s.moveDeadline(now)
+	}
+}
+
+// Moving a deadline is dear, so moveDeadline moves it a second at a time.
+func (s *session) moveDeadline(now time.Time) {
+	if left := s.deadline.Sub(now); left < s.silence || left > s.silence+time.Second {
+		s.deadline = now.Add(s.silence + time.Second)
 		s.stream.SetReadDeadline(s.deadline)
 	}
 }

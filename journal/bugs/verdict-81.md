@@ -7,7 +7,8 @@ Status: fixed.
 **Cause.** A frame had one deadline of 21 s, however long it was. Seven copies of 1 MiB need a minute on that line.
 
 **Fix.** A long frame is written in parts of 80 KiB, and each part has that time.
+That was incomplete. The member still ended the stream two minutes after its last request, so a test that read three copies at a seventh of 1 Mbit/s was cut off after 121 s. Each part of a long reply that the caller takes now begins those two minutes again.
 
 **Cost.** A caller that keeps reading at 4 KB a second can have a reply of 1 MiB kept for over four minutes. It is still evicted when memory is short.
 
-**Test.** `TestALongFrameIsGivenUpOnlyIfItStalls` in `internal/transport`.
+**Test.** `TestALongFrameIsGivenUpOnlyIfItStalls`, `TestAStreamIsNotAbandonedWhileItsRepliesAreMoving` and `TestASlowReaderHoldsNothingOnceItStalls` in `internal/transport`.
