@@ -10,6 +10,6 @@ Status: open. The fix for [repair-20](repair-20.md) made it last. It is fixed fo
 
 **Cost.** Up to 64 small reads for an order that would otherwise be refused, at a spent quota or a full store.
 
-**Test.** `TestLostRacesDoNotHoldUpAPruneThatFreesMoreThanItAdds` and `TestSupersededOrdersStillCountAgainstAPrune` in `internal/protocol/quota`. `TestAHundredLostRacesDoNotHoldUpAPrune` shows what is left, and is marked as expected to fail. `TestAPruneAmidLostRacesPassesAfterAMinute` shows the way out.
+**Test.** `TestLostRacesDoNotHoldUpAPruneThatFreesMoreThanItAdds` and `TestSupersededOrdersStillCountAgainstAPrune` in `internal/protocol/quota`. `TestAHundredLostRacesDoNotHoldUpAPrune` shows what is left, and is marked as expected to fail. `TestAPruneAmidLostRacesPassesAfterAMinute` shows the way out. An independent review agrees that their helper, which now takes the number of revisions, is as strict as before.
 
 **Meanwhile.** If `prune` of a block that many writers have raced for is refused while your quota is spent, run it again after the time that the error names, or keep only the newest revision.
