@@ -206,13 +206,46 @@ func (c *crowd) sending(kind wire.Message, atOnce, perSecond int) func(net.IP, *
 	return func(from net.IP, victim *testbed.Node) {
 		c.withStreams(from, victim, wire.ClassOf(kind), func(s p2p.Stream) {
 			s.Write(frame(proof.MaxBlockBytes, wire.Append(nil, kind)[:1]))
-			_, err := s.Write(zeros[:atOnce-1])
-			for c.ctx.Err() == nil && (err == nil || os.IsTimeout(err)) {
-				s.Write(zeros[:perSecond])
-				s.SetReadDeadline(time.Now().Add(time.Second))
-				_, err = s.Read(make([]byte, 64))
+			if _, err := s.Write(zeros[:atOnce-1]); err == nil || os.IsTimeout(err) {
+				c.trickle(s, perSecond)
 			}
 		})
+	}
+}
+
+// trickle sends so many bytes a second, until the stream is cut off or the attack ends.
+func (c *crowd) trickle(s p2p.Stream, perSecond int) {
+	for open := true; open && c.ctx.Err() == nil; {
+		s.Write(zeros[:perSecond])
+		deadline := time.Now().Add(time.Second)
+		s.SetReadDeadline(deadline)
+		_, err := s.Read(make([]byte, 64))
+		// Once a stream has timed out before its protocol was agreed, every read repeats that error at once.
+		// It is as good as cut off. To go on would spin, and starve the honest, who share this process.
+		open = err == nil || os.IsTimeout(err) && !time.Now().Before(deadline)
+	}
+}
+
+// A spoiltStream has timed out for good.
+type spoiltStream struct {
+	p2p.Stream
+	reads int
+}
+
+func (*spoiltStream) Write(b []byte) (int, error)     { return len(b), nil }
+func (*spoiltStream) SetReadDeadline(time.Time) error { return nil }
+
+func (s *spoiltStream) Read([]byte) (int, error) {
+	if s.reads++; s.reads > 100 {
+		return 0, io.EOF
+	}
+	return 0, os.ErrDeadlineExceeded
+}
+
+func TestAnAttackerDoesNotSpinOnAStreamThatHasTimedOutForGood(t *testing.T) {
+	s := new(spoiltStream)
+	if (&crowd{ctx: t.Context()}).trickle(s, 1000); s.reads > 100 {
+		t.Error("it read again and again without waiting")
 	}
 }
 

@@ -21,4 +21,4 @@ The counts of the strangers' test follow. Two copies ran side by side, each on t
 | after it, with tracing, three copies sharing four cores | 16 | 1, which is [transport-131](transport-131.md) | 0 |
 | after it | 50 | 0 | 1 |
 
-The last column is a different failure, and has not been traced. The slow reader's bare call gives up on a path that is silent for its first half second, where a real client would dial a stream. In three of the five, the slow writer's dial timed out too, so the victim or the test's own process seems to have stalled.
+The last column is a different failure, and was the test's own fault: see [transport-140](transport-140.md).
