@@ -12,4 +12,4 @@ A GET with no body, and a PUT with the token, got through that second. They were
 
 **Cost.** While there is room, a silent connection keeps its place, and its part of its address's share, for a minute and not for 10 s.
 
-**Test.** `TestASpareConnectionHasTheWholeTimeForItsFirstRequest` and `TestAReadWithALargeBodyIsNotHungUpOn` in `internal/app/gateway` fail without the fix. `TestANewConnectionCannotBeHeldForLong`, `TestStrangersWhoNeverSpeakCannotKeepOthersOut` and `TestStrangersWhoSpeakLateCannotKeepOthersOutForLonger` guard the limits.
+**Test.** `TestASpareConnectionHasTheWholeTimeForItsFirstRequest` and `TestAReadWithALargeBodyIsNotHungUpOn` in `internal/app/gateway` fail without the fix. `TestANewConnectionCannotBeHeldForLong`, `TestStrangersWhoNeverSpeakCannotKeepOthersOut` and `TestStrangersWhoSpeakLateCannotKeepOthersOutForLonger` guard the limits. With this fix and that of verdict-80, the slow-line test passed 4 runs of 4 on three cores, which alone is too few to prove it.
