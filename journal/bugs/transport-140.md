@@ -11,3 +11,11 @@ Status: fixed. The fault was in the test.
 **Cost.** None.
 
 **Test.** `TestAnAttackerDoesNotSpinOnAStreamThatHasTimedOutForGood` in `e2e`.
+
+| | runs | failures | runs that spun |
+|---|---|---|---|
+| before the fix, traced, on two cores each | 17 | 1 | 8 |
+| after it, traced, on two cores each | 10 | 0 | 0, though at least three met such a stream |
+| after it, two copies on four cores each | 57 | 0 | not traced |
+
+The first few of the last row shared their cores with builds or with another copy, and ran the same check before it had a function of its own. So few runs cannot rule out a failure of one in 50, so the better evidence is that the spinning has gone.
