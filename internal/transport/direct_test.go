@@ -34,6 +34,19 @@ func TestWritesFindTheirNodeAmongItsAddresses(t *testing.T) {
 	}
 }
 
+// A read at a false address is answered if the node is connected already, and its caller then takes that address for true.
+func TestAWriteReachesANodeAtAnyAddressAtWhichAReadDoes(t *testing.T) {
+	c, s := start(t, Config{StreamsOnly: true}, nil), server(t, library)
+	must(t, fetch(c, contact(s), 1000))
+	for _, addrs := range [][]string{{"/ip4/127.0.0.1/tcp/9"}, server(t, library).Addrs()} {
+		misplaced := proof.Contact{ID: s.self, Addrs: addrs}
+		must(t, fetch(c, misplaced, 1000))
+		if err := propose(c, misplaced); err != nil {
+			t.Errorf("at %v: %v", addrs, err)
+		}
+	}
+}
+
 func TestWritersShareTheBoundOnConnectionsAndGiveThemBack(t *testing.T) {
 	s := start(t, Config{Listen: []string{anyTCP}, MaxConnections: 2}, library)
 	writer := client(t)

@@ -258,16 +258,20 @@ func (h *Host) Doubt(s Stream) {
 // Open returns a new stream to a node, and dials it if need be.
 func (h *Host) Open(to proof.Contact, class wire.Class) (Stream, error) {
 	if addrs := parseAddrs(to.Addrs); class == directClass && len(addrs) > 0 && !slices.ContainsFunc(addrs, needsLibp2p) {
-		return h.openDirect(to.ID, addrs)
+		s, err := h.openDirect(to.ID, addrs)
+		if err != nil {
+			// Reads get through on a connection whatever address they are sent to, and their caller then takes that for true.
+			if shared := h.openConnected(to.ID, class); shared != nil {
+				return shared, nil
+			}
+		}
+		return s, err
+	}
+	if s := h.openConnected(to.ID, class); s != nil { // no lookup may delay a stream that needs no dial
+		return s, nil
 	}
 	ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
 	defer cancel()
-	if len(h.swarm.ConnsToPeer(peerID(to.ID))) > 0 { // no lookup may delay a stream that needs no dial
-		ctx := network.WithAllowLimitedConn(network.WithNoDial(ctx, "connected"), "relayed")
-		if s, err := h.libp2p.NewStream(ctx, peerID(to.ID), protocolOf(class)); err == nil {
-			return abruptStream{s}, nil
-		}
-	}
 	h.learn(ctx, to)
 	s, err := h.libp2p.NewStream(network.WithAllowLimitedConn(ctx, "relayed"), peerID(to.ID), protocolOf(class))
 	if dial := (*swarm.DialError)(nil); errors.As(err, &dial) && len(dial.DialErrors) > 0 {
@@ -277,6 +281,20 @@ func (h *Host) Open(to proof.Contact, class wire.Class) (Stream, error) {
 		return nil, err
 	}
 	return abruptStream{s}, nil
+}
+
+// openConnected returns a new stream on a connection that the host has to a node already, or nil.
+func (h *Host) openConnected(id proof.Key, class wire.Class) Stream {
+	if len(h.swarm.ConnsToPeer(peerID(id))) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
+	defer cancel()
+	s, err := h.libp2p.NewStream(network.WithAllowLimitedConn(network.WithNoDial(ctx, "connected"), "relayed"), peerID(id), protocolOf(class))
+	if err != nil {
+		return nil
+	}
+	return abruptStream{s}
 }
 
 // maxNamesBytes is several times what it takes to name a protocol.
