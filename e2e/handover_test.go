@@ -126,6 +126,7 @@ func TestPrefixesSplitAsPeersJoinAndMergeAsTheyLeave(t *testing.T) {
 }
 
 func TestLedgerCarriesOnWithOneStewardOfFourDead(t *testing.T) {
+	slow.Test(t)
 	p := patient(plan(7))
 	p.Stewards = 4
 	n := start(t, p)

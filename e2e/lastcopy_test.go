@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/liar"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
 	"lanternpost.org/lanternpost/internal/storage/floors"
@@ -55,6 +56,7 @@ func TestLastHonestCopyIsNotReleasedToACohortThatOnlyClaimsIt(t *testing.T) {
 }
 
 func TestRunOfRotationsDeletesNoRevision(t *testing.T) {
+	slow.Test(t)
 	p := plan(13)
 	p.Timing.Tenure = 8 * second
 	n := start(t, p)

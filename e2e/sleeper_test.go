@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
 	"lanternpost.org/lanternpost/internal/wire/record"
 )
 
 func TestAStandInVotesWithoutTheOldBytesUntilItsSleeperStaysAway(t *testing.T) {
+	slow.Test(t)
 	p := plan(8)
 	p.Timing.Release, p.Timing.WriteOff = never, never // so that only its own past limits the wait for a sleeper
 	n := start(t, p)

@@ -10,9 +10,12 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 func TestOutagesCostOnlyTime(t *testing.T) {
+	slow.Test(t)
 	n := startNetwork(t, 9)
 	l := n.startLoad()
 	l.works("at first")
@@ -91,6 +94,7 @@ func within(data []byte) func([]byte) []int {
 }
 
 func TestStewardsAreNotOnThePath(t *testing.T) {
+	slow.Test(t)
 	n := startNetwork(t, 8)
 	l := n.startLoad()
 	stewards := n.withRole("steward")

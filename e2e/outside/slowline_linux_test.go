@@ -248,6 +248,7 @@ func (l *line) failingPut(meanwhile func(), flags ...string) {
 
 // Each transfer here takes longer than the ten seconds that a call may go without progress.
 func TestNoCallFailsWhileItsBytesAreMovingAndAllOthersDo(t *testing.T) {
+	slow.Test(t)
 	const shallow, deep, kib, mib = "100ms", "10s", 1 << 10, 1 << 20
 	w := startTown(t)
 	var all sync.WaitGroup
