@@ -59,6 +59,7 @@ In the fixed code they found [sim-1](bugs/sim-1.md), [sim-3](bugs/sim-3.md), [si
 | `1034897` to `87cb109`, thirteen commits | contests | 10,400 | 81002401 | none |
 | `e2831dd` to `2d21ace`, five commits | contests | 3,800 | 81012801 | none |
 | `e2831dd` | the older runs | 600 | 82000001 | none |
+| `ed3f5c1` | contests | 4,000 | 85000001 | none |
 
 From 20000000 to 22000000, 400 contests and 100 older runs took turns. A contest takes about 0.45 s of one core, and an older run 0.2 s. CI plays only fixed seeds.
 A contest in several thousand still finds a bug, so more seeds may well find more. No one commit has yet passed 10,000 contests.
