@@ -2,7 +2,9 @@ package transport
 
 import (
 	"errors"
+	"fmt"
 	"io"
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -38,10 +40,15 @@ func TestWritesFindTheirNodeAmongItsAddresses(t *testing.T) {
 func TestAWriteReachesANodeAtAnyAddressAtWhichAReadDoes(t *testing.T) {
 	c, s := start(t, Config{StreamsOnly: true}, nil), server(t, library)
 	must(t, fetch(c, contact(s), 1000))
-	for _, addrs := range [][]string{{"/ip4/127.0.0.1/tcp/9"}, server(t, library).Addrs()} {
+	mute, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer mute.Close()
+	muteAddr := fmt.Sprint("/ip4/127.0.0.1/tcp/", mute.Addr().(*net.TCPAddr).Port)
+	const sooner = 4900 * time.Millisecond // than a dial is given up if there is no other way
+	for _, addrs := range [][]string{{"/ip4/127.0.0.1/tcp/9"}, server(t, library).Addrs(), {muteAddr}} {
 		misplaced := proof.Contact{ID: s.self, Addrs: addrs}
 		must(t, fetch(c, misplaced, 1000))
-		if err := propose(c, misplaced); err != nil {
+		if err := (<-begin(c, misplaced, &wire.Propose{Bytes: content[:1000]}, sooner)).Err; err != nil {
 			t.Errorf("at %v: %v", addrs, err)
 		}
 	}

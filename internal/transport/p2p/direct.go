@@ -41,7 +41,11 @@ func (h *Host) openDirect(id proof.Key, addrs []ma.Multiaddr) (s Stream, err err
 		stream Stream
 		err    error
 	}
-	ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
+	timeout := dialTimeout
+	if len(h.swarm.ConnsToPeer(peerID(id))) > 0 { // Open has another way, which it must try before the calls time out
+		timeout = dialGrace
+	}
+	ctx, cancel := context.WithTimeout(h.ctx, timeout)
 	defer cancel()
 	attempts := make(chan attempt)
 	for i, addr := range addrs {
