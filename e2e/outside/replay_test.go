@@ -1,9 +1,11 @@
 package outside
 
 import (
+	"errors"
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -17,9 +19,31 @@ type eavesdropper struct {
 	answered int // bytes
 }
 
-func (e *eavesdropper) listen(t *testing.T, addr string) {
-	front, err := net.ListenPacket("udp", addr)
-	must(t, err)
+// listenAtOneOf returns the first address that next offers whose UDP port is free, and a socket there.
+// The system chooses a TCP port without regard to the UDP port with the same number.
+func listenAtOneOf(t *testing.T, next func() string) (string, net.PacketConn) {
+	for {
+		addr := next()
+		socket, err := net.ListenPacket("udp", addr)
+		if !errors.Is(err, syscall.EADDRINUSE) {
+			must(t, err)
+			return addr, socket
+		}
+	}
+}
+
+func TestAnEavesdropperPassesOverAPortThatIsTaken(t *testing.T) {
+	_, taken := listenAtOneOf(t, func() string { return "127.0.0.1:0" })
+	defer taken.Close()
+	offers := []string{taken.LocalAddr().String(), "127.0.0.1:0"}
+	_, free := listenAtOneOf(t, func() (addr string) {
+		addr, offers = offers[0], offers[1:]
+		return addr
+	})
+	free.Close()
+}
+
+func (e *eavesdropper) listen(t *testing.T, front net.PacketConn) {
 	t.Cleanup(func() { front.Close() })
 	go func() {
 		backs := map[string]net.Conn{}
@@ -98,8 +122,8 @@ func TestOverheardReadsCannotBeTurnedOnABystander(t *testing.T) {
 	n.kill(peers...)
 	for _, peer := range peers {
 		spy := &eavesdropper{target: peer.Argv[slices.Index(peer.Argv, "--listen")+1]}
-		front := m.front(t, spy.target)
-		spy.listen(t, front)
+		front, socket := listenAtOneOf(t, func() string { return m.front(t, spy.target) })
+		spy.listen(t, socket)
 		spies, peer.Argv = append(spies, spy), append(peer.Argv, "--announce", front)
 	}
 	n.start(peers...)
