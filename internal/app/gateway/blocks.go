@@ -132,10 +132,12 @@ func readBody(r *http.Request) ([]byte, error) {
 	if r.ContentLength > proof.MaxBlockBytes {
 		return nil, client.ErrTooLarge
 	}
-	// One byte over the limit is enough for Put to refuse a body of unknown length.
+	// One byte over the limit is enough to refuse a body of unknown length.
 	data, err := io.ReadAll(io.LimitReader(r.Body, proof.MaxBlockBytes+1))
 	if err != nil {
 		return nil, fmt.Errorf("%w: request body: %w", client.ErrBadInput, err)
+	} else if len(data) > proof.MaxBlockBytes {
+		return nil, client.ErrTooLarge
 	}
 	return data, nil
 }

@@ -106,6 +106,8 @@ func New(c Config) http.Handler {
 			chunks.ServeHTTP(w, r)
 		case strings.HasPrefix(r.URL.Path, foldersPrefix):
 			folders.ServeHTTP(w, r)
+		case r.Method != http.MethodGet && r.Method != http.MethodHead:
+			refuse(w, r, http.StatusMethodNotAllowed, notAllowed(w, "GET, HEAD").Error())
 		default:
 			mux.ServeHTTP(w, r)
 		}
@@ -181,7 +183,7 @@ func (g *gateway) stored(serve func(http.ResponseWriter, *http.Request) error) h
 			if cause := causeOf(err); cause != "" {
 				w.Header().Set("Lanternpost-Cause", cause)
 			}
-			http.Error(w, err.Error(), code)
+			refuse(w, r, code, err.Error())
 		}
 	})
 }

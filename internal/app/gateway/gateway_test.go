@@ -401,3 +401,76 @@ func TestAListingThatIsCutShortSaysSo(t *testing.T) {
 		}
 	}
 }
+
+// Many clients send all of a body before they look for a reply, and report only the error of sending if that fails.
+func TestARefusedWriteHearsItsStatusHoweverLargeItsBody(t *testing.T) {
+	const (
+		block = blocksPrefix + "ab00000000000000000000000000000000000000000000000000000000000000/maps"
+		token = "Host: localhost\r\nAuthorization: Bearer secret"
+		size  = 3 * proof.MaxBlockBytes
+	)
+	body := strings.Repeat("x", size)
+	counted := fmt.Sprintf("Content-Length: %d\r\n\r\n", size)
+	chunked := fmt.Sprintf("Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", size, body)
+	for _, c := range []struct {
+		path, headers, rest string
+		want                int
+	}{
+		{block, "Host: localhost", counted + body, http.StatusUnauthorized},
+		{block, "Host: localhost\r\nConnection: close", counted + body, http.StatusUnauthorized},
+		{block, "Host: localhost", chunked, http.StatusUnauthorized},
+		{block, "Host: elsewhere.example", counted + body, http.StatusForbidden},
+		{filesPrefix + "maps", token, counted + body, http.StatusMethodNotAllowed},
+		{"/maps", token, counted + body, http.StatusMethodNotAllowed},
+		{block, token, counted + body, http.StatusRequestEntityTooLarge},
+		{block, token, chunked, http.StatusRequestEntityTooLarge},
+		// A caller that waits before it sends its body has the whole reply at once.
+		{block, token, counted, http.StatusRequestEntityTooLarge},
+		{block, token + "\r\nExpect: 100-continue", counted, http.StatusRequestEntityTooLarge},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			l := make(pipes)
+			t.Cleanup(func() { time.Sleep(2 * shutdownGrace) })
+			go Server{}.Serve(t.Context(), l, New(Config{
+				Client: func(proof.Key) (*client.Client, error) { return new(client.Client), nil },
+				Token:  "secret", Pages: http.NotFoundHandler(), Metrics: prometheus.NewRegistry(),
+			}))
+			conn, start, sent := l.send(""), time.Now(), make(chan error, 1)
+			defer conn.Close()
+			go func() {
+				_, err := fmt.Fprintf(conn, "PUT %s HTTP/1.1\r\n%s\r\n%s", c.path, c.headers, c.rest)
+				sent <- err
+			}()
+			reply, err := http.ReadResponse(bufio.NewReader(conn), nil)
+			if err == nil {
+				_, err = io.ReadAll(reply.Body)
+			}
+			if err = errors.Join(err, <-sent); err != nil || reply.StatusCode != c.want || time.Since(start) > 0 {
+				t.Errorf("%s with %q and %.25q: after %v, %v and the reply %v", c.path, c.headers, c.rest, time.Since(start), err, reply)
+			}
+		})
+	}
+}
+
+func TestARefusedWriteCannotHoldItsConnectionWithAnEndlessBody(t *testing.T) {
+	for token, limit := range map[string]time.Duration{"wrong": strangerLimit, "secret": stallLimit} {
+		synctest.Test(t, func(t *testing.T) {
+			l := make(pipes)
+			t.Cleanup(func() { time.Sleep(2 * shutdownGrace) })
+			go Server{}.Serve(t.Context(), l, New(Config{
+				Client: func(proof.Key) (*client.Client, error) { return new(client.Client), nil },
+				Token:  "secret", Pages: http.NotFoundHandler(), Metrics: prometheus.NewRegistry(),
+			}))
+			conn := l.send(fmt.Sprintf("PUT %s%v/maps HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nTransfer-Encoding: chunked\r\n\r\n", blocksPrefix, proof.Key{1}, token))
+			go io.Copy(io.Discard, conn)
+			part := fmt.Appendf(nil, "%x\r\n%s\r\n", 100_000, make([]byte, 100_000))
+			for start := time.Now(); ; time.Sleep(idleGrace / 3) {
+				if _, err := conn.Write(part); err != nil {
+					return
+				} else if time.Since(start) > limit+2*idleGrace {
+					t.Fatalf("with the token %q it is still connected after %v", token, time.Since(start))
+				}
+			}
+		})
+	}
+}

@@ -21,7 +21,7 @@ func checkHost(h http.Handler, allowed []string) http.Handler {
 			h.ServeHTTP(w, r)
 			return
 		}
-		http.Error(w, fmt.Sprintf("this server does not answer to the name %q; its operator can allow that with --allow-host", name), http.StatusForbidden)
+		refuse(w, r, http.StatusForbidden, fmt.Sprintf("this server does not answer to the name %q; its operator can allow that with --allow-host", name))
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -90,6 +91,21 @@ func dropUnwantedBody(h http.Handler) http.Handler {
 		}
 		h.ServeHTTP(w, r)
 	})
+}
+
+// refuse sends the whole of an error's reply, and then reads what is left of the request's body, until that is due.
+// To hang up on unread bytes would reset the connection, and a caller that is still sending would never see the status.
+func refuse(w http.ResponseWriter, r *http.Request, status int, text string) {
+	h := w.Header()
+	h.Set("Content-Type", "text/plain; charset=utf-8")
+	h.Set("Content-Length", strconv.Itoa(len(text)+1))
+	h["X-Content-Type-Options"] = noSniff
+	w.WriteHeader(status)
+	io.WriteString(w, text+"\n")
+	if r.ContentLength != 0 {
+		http.NewResponseController(w).Flush()
+		io.Copy(io.Discard, r.Body)
+	}
 }
 
 // A conn ends itself if its caller has stopped reading, which would otherwise keep its
