@@ -47,6 +47,16 @@ func newDraft(root *os.Root, name string) (file *os.File, draft string, err erro
 	}
 }
 
+// ignoresCase reports whether a draft beside name is also found under its name in capitals. It is replaced by tests.
+var ignoresCase = func(root *os.Root, name string) (bool, error) {
+	file, draft, err := newDraft(root, name)
+	if err != nil {
+		return false, err
+	}
+	_, missing := root.Lstat(path.Join(path.Dir(draft), strings.ToUpper(path.Base(draft))))
+	return missing == nil, errors.Join(root.Remove(draft), file.Close())
+}
+
 // sweep removes the abandoned drafts in a folder, except those whose paths are to be kept.
 func sweep(root *os.Root, dir string, keep func(path string) bool) {
 	folder, err := root.Open(dir)

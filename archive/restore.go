@@ -35,6 +35,7 @@ type RestoreOptions struct {
 //
 // What the network cannot serve does not stop the rest. The error then names
 // each such file or folder, up to a few MiB of text, and is [client.ErrRefused]. Nor does a folder that stands where a file should: it is named, and left alone.
+// If dir's disk ignores case, so is a file or link that has an earlier one's path in another case.
 func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) error {
 	start, err := f.Lookup(ctx, path.Clean("/"+o.Path))
 	if err != nil {
@@ -48,7 +49,7 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 		return err
 	}
 	defer root.Close()
-	r := &restorer{folder: f, root: root, progress: cmp.Or(o.Progress, new(Progress)), files: newTransfers(ctx), entered: make(map[pathKey]*enteredDir)}
+	r := &restorer{folder: f, root: root, progress: cmp.Or(o.Progress, new(Progress)), files: newTransfers(ctx), entered: make(map[pathKey]*enteredDir), claimed: make(map[[8]byte]Kind)}
 	if err := r.files.finish(r.all(r.files.ctx, start)); err != nil {
 		return err
 	}
@@ -61,7 +62,10 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 	return nil
 }
 
-var errInTheWay = errors.New("something of another kind has that name; move it away")
+var (
+	errInTheWay = errors.New("something of another kind has that name; move it away")
+	errTwin     = errors.New("the folder has that name in another case too, and this disk cannot tell the two apart; use another disk, or restore this path alone into another folder")
+)
 
 type restorer struct {
 	folder   *Folder
@@ -70,6 +74,7 @@ type restorer struct {
 	files    transfers
 	dirs     []*enteredDir
 	entered  map[pathKey]*enteredDir // dirs, each of which was a folder and no link
+	claimed  map[[8]byte]Kind        // what came first at each path, by a short hash that ignores case
 	pack     []Entry                 // files of one pack, which will be fetched once for them all
 	unlisted bool                    // a part of the index is missing, and with it perhaps the folders of later entries
 
@@ -180,7 +185,11 @@ func (r *restorer) entry(e Entry) error {
 			return r.doWithout(err)
 		}
 	}
-	switch {
+	switch err := r.claim(e); {
+	case err != nil && e.Kind == Dir: // what is in it would have nowhere to go
+		return err
+	case err != nil:
+		return r.doWithout(err)
 	case e.Kind == Dir:
 		return r.dir(e)
 	case e.Kind == Link:
@@ -193,12 +202,33 @@ func (r *restorer) entry(e Entry) error {
 			}
 			return r.doWithout(r.write(e, r.counting(ctx)))
 		})
-	case e.offset == 0:
+	case e.offset == 0, len(r.pack) > 0 && r.pack[0].content != e.content: // the first of its pack may have been left out
 		if err := r.startPack(); err != nil {
 			return err
 		}
 	}
 	r.pack = append(r.pack, e)
+	return nil
+}
+
+// claim refuses an entry that would take an earlier one's place, since the disk ignores case, as exFAT does. Two folders can share one.
+func (r *restorer) claim(e Entry) error {
+	hash := keyOf(strings.ToUpper(e.Path))
+	key := [8]byte(hash[:])
+	first, taken := r.claimed[key]
+	if !taken {
+		r.claimed[key] = e.Kind
+	}
+	if !taken || first == Dir && e.Kind == Dir {
+		return nil
+	}
+	same, err := ignoresCase(r.root, e.Path)
+	if same {
+		err = errTwin
+	}
+	if err != nil {
+		return fmt.Errorf("restore %q: %w", e.Path, err)
+	}
 	return nil
 }
 
@@ -241,7 +271,7 @@ func (r *restorer) counting(ctx context.Context) source {
 
 // doWithout notes for later an error that concerns only one file or folder, and returns any other.
 func (r *restorer) doWithout(err error) error {
-	if !errors.Is(err, errInTheWay) && (!errors.Is(err, client.ErrRefused) || r.networkGone()) {
+	if !errors.Is(err, errInTheWay) && !errors.Is(err, errTwin) && (!errors.Is(err, client.ErrRefused) || r.networkGone()) {
 		return err
 	}
 	r.mu.Lock()

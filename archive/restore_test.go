@@ -268,3 +268,39 @@ func TestATimeFarAheadComesBack(t *testing.T) {
 	f, _ := add(t, a, dir, "tree")
 	expectRestores(t, f, snapshot(t, dir))
 }
+
+// On a disk that ignores case, the second of two such files would replace the first.
+func TestNamesThatDifferOnlyInCaseDoNotReplaceEachOther(t *testing.T) {
+	a, _ := newArchive()
+	dir := t.TempDir()
+	const pairs = 40 // of which some fall at the start of a pack
+	for i := range pairs {
+		for _, name := range []string{"Maps/SHEET %02d", "maps/sheet %02d", "maps/sheet %02d too"} {
+			write(t, dir+"/"+fmt.Sprintf(name, i), bytes.Repeat(fmt.Appendf(nil, name, i), 5000))
+		}
+	}
+	f, _ := add(t, a, dir, "tree")
+	want := snapshot(t, dir)
+	expectRestores(t, f, want)
+
+	defer func(real func(*os.Root, string) (bool, error)) { ignoresCase = real }(ignoresCase)
+	ignoresCase = func(*os.Root, string) (bool, error) { return true, nil }
+	out := t.TempDir()
+	err := f.Restore(t.Context(), out, RestoreOptions{})
+	for i := range pairs {
+		second := fmt.Sprintf("maps/sheet %02d", i)
+		if delete(want, "/"+second); !errors.Is(err, errTwin) || !strings.Contains(err.Error(), second) {
+			t.Fatalf("%q is not named: %.300v", second, err)
+		}
+	}
+	if got := snapshot(t, out); !maps.Equal(got, want) {
+		t.Errorf("restored %d files and folders, and not the other %d: %.300v", len(got), len(want), err)
+	}
+
+	// A folder would remove the file or link that has its name.
+	check(t, os.Symlink("elsewhere", dir+"/MAPS"))
+	f, _ = add(t, a, dir, "tree")
+	if err := f.Restore(t.Context(), t.TempDir(), RestoreOptions{}); !errors.Is(err, errTwin) || !strings.Contains(err.Error(), `"Maps"`) {
+		t.Errorf("with a link of a folder's name: %.300v", err)
+	}
+}
