@@ -115,7 +115,7 @@ func (g *gateway) serveFolders(w http.ResponseWriter, r *http.Request, a *archiv
 
 // linkName returns the one segment by which to link to a folder. Its slashes stay only if wide ones would be ambiguous.
 func linkName(list *archive.List, name string) string {
-	wide := strings.ReplaceAll(name, "/", wideSlash)
+	wide := widen(name)
 	_, taken := slices.BinarySearchFunc(list.Folders, wide, func(f archive.Summary, name string) int { return strings.Compare(f.Name, name) })
 	if taken || strings.Contains(name, wideSlash) {
 		return name

@@ -16,7 +16,25 @@ const (
 	maxNameSegments = 8
 	// wideSlash stands for a slash in a link to a folder, since rclone passes over a link that has one, even escaped.
 	wideSlash = "\uff0f"
+	// wideDot stands for each dot of a folder called "." or "..", since a link to those leads elsewhere.
+	wideDot = "\uff0e"
 )
+
+// widen returns the segment that stands for a folder's name in a link.
+func widen(name string) string {
+	if name == "." || name == ".." {
+		return strings.Repeat(wideDot, len(name))
+	}
+	return strings.ReplaceAll(name, "/", wideSlash)
+}
+
+// narrow undoes widen.
+func narrow(segment string) string {
+	if segment == wideDot || segment == wideDot+wideDot {
+		return strings.ReplaceAll(segment, wideDot, ".")
+	}
+	return strings.ReplaceAll(segment, wideSlash, "/")
+}
 
 // A split is one way to read a request's segments as a folder's name and a path in it.
 type split struct{ name, path string }
@@ -28,8 +46,8 @@ func splitsOf(segments []string) (splits []split) {
 		if n == 1 || proof.CheckName(s.name) == nil {
 			splits = append(splits, s)
 		}
-		if n == 1 && strings.Contains(s.name, wideSlash) {
-			alias := split{strings.ReplaceAll(s.name, wideSlash, "/"), s.path}
+		if n == 1 && narrow(s.name) != s.name {
+			alias := split{narrow(s.name), s.path}
 			if splits = append(splits, alias); proof.CheckName(s.name) != nil { // wide slashes take more bytes
 				splits = splits[1:]
 			}

@@ -1,0 +1,13 @@
+# archive-122: A copy of a whole collection left out a folder called `.` or `..`, with no error
+
+Status: fixed. It is what [archive-35](archive-35.md) had left.
+
+**How it showed.** After `lanternpost add photos .`, both `rclone copy` and `wget --recursive` of the collection succeeded without that folder.
+
+**Cause.** The list linked to it as `././` or `./../`, which every client takes for the list itself or what is above it.
+
+**Fix.** The list links to it with wide dots, `．`, which the gateway reads as dots unless a folder has that very name.
+
+**Cost.** None. The reading room still cannot open such a folder, and says so.
+
+**Test.** `mirrors.txtar` in `cmd/lanternpost`.
