@@ -987,3 +987,19 @@ func TestTwoGapsThatHealAroundAConfirmedReadLeaveNoMarkOnTheList(t *testing.T) {
 		t.Errorf("the list is %q, with gap %v", names, l.Gap)
 	}
 }
+
+// The mending that finds a part unreadable never hears that its write was saved. The next one finds nothing to tell.
+func TestAMendingWhoseOutcomeIsUnknownStillSaysThatFoldersMayBeMissing(t *testing.T) {
+	for _, block := range []string{catalogueName, supplementName(0)} {
+		a, m := newArchive()
+		written, err := m.Put(t.Context(), block, []byte("letters"), client.PutOptions{})
+		check(t, err)
+		a.chunks = rotten{m, written.Revision}
+		a.blocks = troubled{collection: a.chunks, put: func(_ string, save func() error) error { return errors.Join(save(), client.ErrUnknown) }}
+		if err := a.MendList(t.Context()); !errors.Is(err, ErrListReplaced) || !errors.Is(err, client.ErrUnknown) {
+			t.Errorf("%s: mending gives %v", block, err)
+		}
+		a.blocks = a.chunks
+		check(t, a.MendList(t.Context()))
+	}
+}

@@ -182,12 +182,21 @@ func (a *Archive) declareWhole(ctx context.Context, s part) error {
 			return e.err
 		}
 	}
-	line, outcome := wholeLine, error(nil)
+	asRead := client.PutOptions{IfRevision: s.revision, IfAbsent: s.revision.IsZero()}
 	if s.unread && s.entered[unreadLine] != s.revision {
-		line, outcome = unreadLine, ErrListReplaced
+		_, err := a.put(ctx, a.blocks, s.name, []byte(unreadLine), asRead)
+		return afterReplacing(err)
 	}
-	_, err := a.put(ctx, a.blocks, s.name, []byte(line), client.PutOptions{IfRevision: s.revision, IfAbsent: s.revision.IsZero()})
-	return cmp.Or(err, outcome)
+	_, err := a.put(ctx, a.blocks, s.name, []byte(wholeLine), asRead)
+	return err
+}
+
+// afterReplacing returns the error for a write over a part that could not be read. If that may have been saved, the owner must be told now, for the next mending will not.
+func afterReplacing(err error) error {
+	if err == nil || errors.Is(err, client.ErrUnknown) {
+		return errors.Join(ErrListReplaced, err)
+	}
+	return err
 }
 
 // replaceUnreadable finds the first volume whose newest bytes are lost, and writes what is left of it with the mark of a gap.
@@ -215,7 +224,7 @@ func (a *Archive) replaceUnreadable(ctx context.Context) error {
 			v.take(older.Data)
 		}
 		_, err = a.rewrite(ctx, v)
-		return cmp.Or(err, ErrListReplaced)
+		return afterReplacing(err)
 	}
 	return nil
 }
