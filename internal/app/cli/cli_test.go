@@ -4,6 +4,7 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -184,6 +185,18 @@ func TestAWriteIsSilentOnlyIfItIsKnownToHaveReplacedNothingOfTheOtherKind(t *tes
 			if got := replacement("name", old, i == 1); !strings.Contains(got, want) || want == "" && got != "" {
 				t.Errorf("%+v gives %q, want %q", old, got, want)
 			}
+		}
+	}
+}
+
+// Any writer can give a folder such a date, and some disks let a file have one.
+func TestATimeThatJSONCannotSpellCostsOnlyItsOwnField(t *testing.T) {
+	for year, spelt := range map[int]bool{-1: false, 0: true, 2027: true, 9999: true, 10000: false} {
+		at := time.Date(year, 6, 1, 0, 0, 0, 0, time.UTC)
+		folder := describeSummary(archive.Summary{Revision: proof.Revision{Term: 1, Seq: 1}, Date: proof.At(at)})
+		text, err := json.Marshal([]any{folder, describeEntry(archive.Entry{Modified: at}, nil)})
+		if err != nil || strings.Contains(string(text), `"time"`) != spelt || strings.Contains(string(text), `"modified"`) != spelt {
+			t.Errorf("the year %d gives %s and the error %v", year, text, err)
 		}
 	}
 }

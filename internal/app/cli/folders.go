@@ -54,7 +54,7 @@ func describeSummary(s archive.Summary) folderResult {
 	}
 	r.caveats = &caveats{s.Fresh, s.Anchored, s.Forked, s.Gap}
 	if s.Date != 0 {
-		r.Time = s.Date.Std().UTC()
+		r.Time = jsonTime(s.Date.Std())
 	}
 	return r
 }

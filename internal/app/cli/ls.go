@@ -101,13 +101,17 @@ type entryResult struct {
 	Path     string         `json:"path"`
 	Kind     archive.Kind   `json:"kind"`
 	Size     int64          `json:"size"`
-	Modified time.Time      `json:"modified"`
+	Modified time.Time      `json:"modified,omitzero"`
 	SHA256   archive.Digest `json:"sha256,omitzero"`
 	Target   string         `json:"target,omitempty"`
 
 	ExactPath   []byte `json:"path_base64,omitempty"`
 	ExactTarget []byte `json:"target_base64,omitempty"`
 	*caveats
+}
+
+func describeEntry(e archive.Entry, doubts *caveats) entryResult {
+	return entryResult{e.Path, e.Kind, e.Size, jsonTime(e.Modified), e.SHA256, e.Target, exact(e.Path), exact(e.Target), doubts}
 }
 
 // listFiles prints as it goes, so that a tree of any size takes no memory.
@@ -128,7 +132,7 @@ func (cmd *lsCommand) listFilesAsJSON(ctx context.Context, folder *archive.Folde
 	err := folder.Walk(ctx, func(e archive.Entry) error {
 		out.WriteString(separator)
 		separator = ","
-		return json.NewEncoder(out).Encode(entryResult{e.Path, e.Kind, e.Size, e.Modified.UTC(), e.SHA256, e.Target, exact(e.Path), exact(e.Target), doubts})
+		return json.NewEncoder(out).Encode(describeEntry(e, doubts))
 	})
 	switch empty := separator == "["; {
 	case err != nil:

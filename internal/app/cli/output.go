@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
+	"time"
 	"unicode"
 	"unicode/utf8"
 )
@@ -68,6 +69,14 @@ func allExact(names []string) (all [][]byte) {
 		}
 	}
 	return all
+}
+
+// jsonTime returns a time in UTC. If JSON cannot spell its year it returns the zero time, which is left out.
+func jsonTime(t time.Time) time.Time {
+	if t = t.UTC(); t.Year() < 0 || t.Year() > 9999 {
+		return time.Time{}
+	}
+	return t
 }
 
 // columns lines up rows at their tabs.
