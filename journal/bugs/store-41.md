@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** Time in which a cohort's copies cannot be listed does not count as waiting. If the disk keeps the stray proposals from being settled, they go only on the word of every member, until they have had a new wait. As in [store-31](store-31.md), the other copies get a sweep in which to go between two such waits.
 
-**Cost.** A release can come one wait later after such a fault. A store that cannot take a proposal's proof keeps its other stray proposals in that cohort. That a new wait is owed is known only in memory, so a restart forgets it; but a disk that took no writes has not recorded the old wait either.
+**Cost.** A release can come one wait later after such a fault. A store that cannot take a proposal's proof keeps its other stray proposals in that cohort. A restart used to forget that a new wait was owed ([repair-133](repair-133.md)).
 
 **Test.** `TestAHolderDoesNotSpendItsPatienceOnRoundsThatItsDiskCutsShort` and `TestAProposalThatWasNeverProvenGoesAfterItsNewWait` in `internal/protocol/repair`.

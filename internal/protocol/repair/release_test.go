@@ -1266,3 +1266,39 @@ func TestAProposalThatWasNeverProvenGoesAfterItsNewWait(t *testing.T) {
 		t.Errorf("it still holds %d proposals and %d revisions", u.Pendings, u.Revisions)
 	}
 }
+
+// Five liars deny the proof of a proposal. For longer than the wait, the holder's disk has no room for the proof
+// that an honest member gives it, or takes no writes at all. The holder then restarts, while the two honest members are away.
+func TestARestartDoesNotCostAProposalItsNewWait(t *testing.T) {
+	for name, fail := range map[string]func(*peer){
+		"full": func(p *peer) {
+			p.disk.SetCapacity(16 << 10)
+			p.store.Full() // which measures the room
+		},
+		"unwritable": func(p *peer) { p.disk.FailWrites(syscall.EROFS) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, old := newWorld(t)
+			saved := w.commit("atlas", 1, 100)
+			holder, honest, grace := old[0], w.rotate()[5:], w.Genesis.Timing.Release.Std()
+			vote(saved, holder)
+			honest[0].give(withoutBytes(saved)...)
+			away := func(away bool) { honest[0].dead, honest[1].dead = away, away }
+			away(true)
+			w.run(grace/2, release)
+			away(false)
+			fail(holder)
+			if holder.releaseAmidFailures(5*grace, func() {}); holder.store.Usage().Pendings == 0 {
+				t.Fatal("the proof was stored")
+			}
+			holder.disk.FailWrites(nil)
+			holder.disk.SetCapacity(1 << 40)
+			holder.restart()
+			for _, absent := range []bool{true, false} {
+				away(absent)
+				w.run(grace*3/4, release)
+			}
+			w.wantHeld(honest, saved)
+		})
+	}
+}

@@ -99,6 +99,9 @@ func (g *graces) Code(c *codec.Coder) {
 	for i := range *g {
 		(*g)[i].waits.Code(c)
 	}
+	for i := range *g {
+		c.Bool(&(*g)[i].unsettled)
+	}
 }
 
 // visit returns the grace of the strays under prefix, which begins now if they are news.
