@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** The wait begins again only during the first day. After that such members count as pleading, so the loss is reported within about 25 hours.
 
-**Cost.** Bytes that their honest holders refuse for that long are reported until they come. The day is counted in memory, as the other waits for bytes are, so a member that restarts begins it again.
+**Cost.** Bytes that their honest holders refuse for that long are reported until they come. The day is one of trying ([repair-130](repair-130.md)), and outlasts a restart ([repair-131](repair-131.md)).
 
 **Test.** `TestNoNumberOfMembersThatPleadBusyHidesALossForGood` in `internal/protocol/repair`.

@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** For such revisions the day counts from when so many became stuck.
 
-**Cost.** None. A seat that has had over 2,048 revisions stuck for a day can still report further ones early, if they are too many to time.
+**Cost.** None. A seat with that many stuck for a day could still report further ones early, and [repair-132](repair-132.md) has replaced this fix.
 
 **Test.** `TestAnOldLossDoesNotUseUpTheDayForWhichManyOthersAreVouchedFor` in `internal/protocol/repair`.

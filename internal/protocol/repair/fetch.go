@@ -15,8 +15,6 @@ import (
 const (
 	// maxPageBytes bounds the content that one round deals with.
 	maxPageBytes = 16 << 20
-	// maxMissed is how many revisions that nobody serves are timed one by one.
-	maxMissed = 2048
 	// firstPause is the rest between sweeps of one seat. It doubles while
 	// something there is stuck and nothing new is wanted.
 	firstPause = 500 * time.Millisecond
@@ -32,6 +30,10 @@ type fetcher struct {
 	sweeps map[proof.Prefix]*sweep
 	rounds uint64
 	holes  map[proof.Ref]time.Time // since when each lost proof has been lacking in a seat
+
+	misses map[proof.Ref]miss // nil until read from the store
+	worked time.Time          // when the last round ended that could read the store
+	saved  time.Time          // when misses were last written
 }
 
 // A sweep goes twice through what is wanted in one seat: for each block's
@@ -51,15 +53,21 @@ type sweep struct {
 	finished int // sweeps of this seat so far
 
 	missed, stuck int // revisions that nobody served, in this sweep and the last
-	stuckSince    time.Time
-	crowdedSince  time.Time // since when more are stuck than can be timed one by one
 	// Whether a loss found no room in the book, in this sweep and the last.
 	overflows, overflowed bool
 }
 
 // Fetch gets one page of wanted bytes, for the seat where copies are fewest.
 func (r *Repairer) Fetch(link rpc.Link) (time.Duration, error) {
+	r.loadMisses()
+	if r.cfg.Now().Sub(r.fetcher.worked) > longestRound+r.genesis.Timing.Reconcile.Std() {
+		r.fetcher.sweeps = nil // it has been paused, or its store out of use, and new sweeps count none of that time
+	}
 	s, wait, err := r.mostUrgentSweep()
+	if err == nil {
+		defer func() { r.fetcher.worked = r.cfg.Now() }()
+		r.saveMisses()
+	}
 	if s == nil || !s.running {
 		r.endLosses()
 		r.reportHoles()
@@ -164,7 +172,7 @@ func (r *Repairer) fetchPage(link rpc.Link, s *sweep, page []store.Entry) error 
 	d.surveyTheBusy(s.route, page)
 	var overdue []proof.Ref
 	for i, e := range page {
-		if r.wants(e.Ref) && r.noteMissed(s, e.Ref) && !r.isExcused(s, e.Ref, d.excuse(i)) && r.lateness(e.Ref) != wire.NeverSaved {
+		if r.wants(e.Ref) && r.noteMissed(s, e.Ref, d.excuse(i)) && r.lateness(e.Ref) != wire.NeverSaved {
 			overdue = append(overdue, e.Ref)
 		}
 	}
@@ -190,47 +198,6 @@ func (r *Repairer) reportLosses(link rpc.Link, s *sweep, refs []proof.Ref) {
 	}
 }
 
-// noteMissed reports whether nobody has served a revision for as long as a handover waits for absent peers.
-func (r *Repairer) noteMissed(s *sweep, ref proof.Ref) (overdue bool) {
-	s.missed++
-	if s.stuckSince.IsZero() {
-		s.stuckSince = r.cfg.Now()
-	}
-	since := r.missOf(s, ref).since
-	return r.cfg.Now().Sub(since) >= r.genesis.Timing.Handover.Std()
-}
-
-// isExcused reports whether an overdue revision is not to be called lost yet. Its wait begins again if it is vouched for.
-func (r *Repairer) isExcused(s *sweep, ref proof.Ref, e excuse) bool {
-	m, now := r.missOf(s, ref), r.cfg.Now()
-	if e == vouched && now.Sub(m.first) < longestVouching {
-		r.missed.Put(ref, miss{first: m.first, since: now})
-		return true
-	}
-	return (e == pleaded || e == vouched) && now.Sub(m.since) < busyWaits*r.genesis.Timing.Handover.Std()
-}
-
-// A miss says when a revision first failed to come, and when the present wait for it began.
-type miss struct{ first, since time.Time }
-
-// missOf returns since when nobody has served a revision, and starts to count if this is the first miss.
-func (r *Repairer) missOf(s *sweep, ref proof.Ref) miss {
-	m, ok := r.missed.Get(ref)
-	if !ok {
-		m = miss{first: r.cfg.Now(), since: r.cfg.Now()}
-		if r.progress.stuck.Load() > maxMissed {
-			// One old loss keeps stuckSince old, and must not use up the time for which the rest are vouched for.
-			s.crowdedSince = cmp.Or(s.crowdedSince, m.first)
-			m = miss{first: s.crowdedSince, since: s.stuckSince}
-			if came, known := r.arrivals.Get(ref); known && came.After(m.since) {
-				m = miss{first: came, since: came}
-			}
-		}
-		r.missed.Put(ref, m)
-	}
-	return m
-}
-
 func (r *Repairer) endPass(s *sweep) {
 	s.after, s.older = proof.Ref{}, !s.older
 	if s.older {
@@ -239,11 +206,9 @@ func (r *Repairer) endPass(s *sweep) {
 	s.running, s.ended, s.copies = false, r.cfg.Now(), 0
 	s.stuck, s.missed, s.finished = s.missed, 0, s.finished+1
 	s.overflowed, s.overflows = s.overflows, false
-	if s.stuck == 0 || r.progress.stuck.Load() <= maxMissed {
-		s.crowdedSince = time.Time{}
-	}
+	r.forgetMisses(s.route.Charter.Prefix)
 	if s.stuck == 0 {
-		s.pause, s.stuckSince = firstPause, time.Time{}
+		s.pause = firstPause
 	} else {
 		s.pause = min(2*s.pause, r.genesis.Timing.Reconcile.Std())
 	}

@@ -3,11 +3,14 @@ package repair
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"syscall"
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
@@ -643,14 +646,48 @@ func TestAFailedReadDoesNotFreeAMemberFromItsPromise(t *testing.T) {
 	}
 }
 
-// More revisions are stuck than can be timed one by one. A writer has nevertheless a handover's wait to bring a new one's bytes.
+// sweepFor has some peers make one sweep each at intervals, for a while. It is quicker than run.
+func sweepFor(w *world, d, interval time.Duration, peers ...*peer) {
+	for end := w.now.Add(d); w.now.Before(end); w.now = w.now.Add(interval) {
+		for _, p := range peers {
+			for must(p.Fetch(p.link())) == 0 {
+				if !slices.ContainsFunc(slices.Collect(maps.Values(p.fetcher.sweeps)), func(s *sweep) bool { return s.running }) {
+					break
+				}
+			}
+		}
+	}
+}
+
+// loseMany has a member report the loss of more revisions than its book has room for. The ledger takes what it files.
+func loseMany(w *world, p *peer, n int) []revision {
+	lost := w.fill("lost", n, 1)
+	p.give(withoutBytes(lost...)...)
+	sweepFor(w, 2*time.Minute, 30*time.Second, p)
+	for range n / findings.MaxPerKind {
+		for must(p.File(p.link())) == 0 {
+		}
+		sweepFor(w, time.Minute, time.Minute, p)
+	}
+	return lost
+}
+
+func reportsLoss(p *peer, r revision) bool {
+	return p.book.Names(findings.Finding{Kind: findings.Loss, Ref: r.ref()})
+}
+
+// Thousands of revisions are stuck. A writer has nevertheless a handover's wait to bring a new one's bytes, however many writes follow it.
 func TestANewProofIsNotOverdueBecauseManyOldOnesAre(t *testing.T) {
 	w, peers := newWorld(t)
 	r, p := w.commit("atlas", 1, 100), peers[0]
+	loseMany(w, p, 2100)
 	must(p.Accept(r.proof, nil))
-	p.progress.stuck.Store(maxMissed + 1)
-	if p.noteMissed(&sweep{stuckSince: w.now.Add(-time.Hour)}, r.ref()) {
+	p.arrivals.Clear()
+	if sweepFor(w, w.Genesis.Timing.Handover.Std()/2, time.Second, p); reportsLoss(p, r) {
 		t.Error("it is overdue at once")
+	}
+	if sweepFor(w, 2*time.Minute, time.Minute, p); !reportsLoss(p, r) {
+		t.Error("it is not reported after its wait")
 	}
 }
 
@@ -751,13 +788,12 @@ func TestNoNumberOfMembersThatPleadBusyHidesALossForGood(t *testing.T) {
 			}
 			refuseBytes(refusal, peers[4:]...)
 			began := w.now
-			for hours := 0; hours <= 24; hours += 8 {
-				if n := len(found(findings.Loss, honest...)); n > 0 {
-					t.Fatalf("%d members have reported it after %v", n, w.now.Sub(began))
-				}
-				w.now = began.Add(time.Duration(hours) * time.Hour)
-				w.run(10*time.Minute, fetchBytes)
+			sweepFor(w, 23*time.Hour, 10*time.Minute, honest...)
+			if n := len(found(findings.Loss, honest...)); n > 0 {
+				t.Fatalf("%d members have reported it after %v", n, w.now.Sub(began))
 			}
+			sweepFor(w, began.Add(24*time.Hour).Sub(w.now), time.Minute, honest...)
+			w.run(began.Add(24*time.Hour+10*time.Minute).Sub(w.now), fetchBytes)
 			if n := len(found(findings.Loss, honest...)); n != len(honest) {
 				t.Errorf("after a day, %d of %d honest members report the loss", n, len(honest))
 			}
@@ -798,19 +834,85 @@ func TestAHolderThatSendsAllItClaimedOfABatchStillExcusesWhatItIsBusyWith(t *tes
 	}
 }
 
-// One revision has been lost for days. Then more are stuck than can be timed one by one, and their holders are busy.
+// Thousands of revisions have been lost for over a day. Then another is stuck, and its holders are busy.
 func TestAnOldLossDoesNotUseUpTheDayForWhichManyOthersAreVouchedFor(t *testing.T) {
 	w, peers := newWorld(t)
-	p, s := peers[0], &sweep{stuckSince: w.now.Add(-2 * longestVouching)}
-	p.progress.stuck.Store(maxMissed + 1)
-	reported := func(untimed byte) bool {
-		ref := proof.Ref{Block: proof.BlockID{untimed}}
-		return p.noteMissed(s, ref) && !p.isExcused(s, ref, vouched)
+	p := peers[0]
+	loseMany(w, p, 2100)
+	sweepFor(w, 25*time.Hour, time.Hour, p)
+	r := w.commit("atlas", 1, 100, peers[1:]...)
+	p.give(withoutBytes(r)...)
+	refuseBytes(wire.Fail(wire.ErrBusy), peers[1:]...)
+	if sweepFor(w, 23*time.Hour, time.Hour, p); reportsLoss(p, r) {
+		t.Error("a loss is reported within the day")
 	}
-	if reported(1) {
-		t.Error("a loss is reported at once")
-	}
-	if w.now = w.now.Add(longestVouching); !reported(2) {
+	if sweepFor(w, 3*time.Hour, time.Hour, p); !reportsLoss(p, r) {
 		t.Error("no loss is reported after a day")
+	}
+}
+
+// Those that are too many to time get their turn as the others are reported.
+func TestEveryLossIsReportedThoughTheyAreTooManyToTimeAtOnce(t *testing.T) {
+	slow.Test(t)
+	w, peers := newWorld(t)
+	for _, r := range loseMany(w, peers[0], maxMissed+100) {
+		if !reportsLoss(peers[0], r) {
+			t.Fatalf("%v is not reported", r.ref())
+		}
+	}
+}
+
+// A member misses a revision once, and then does not try for two days. When it tries again, the holders are busy or away for a moment.
+func TestTimeInWhichAMemberDidNotTryDoesNotCountTowardsALoss(t *testing.T) {
+	const days = 48 * time.Hour
+	for name, idle := range map[string]func(*world, *peer){
+		"it is not seated": func(w *world, p *peer) {
+			p.knows = new(wire.Route)
+			sweepFor(w, days, time.Hour, p)
+			p.knows = nil
+		},
+		"its seat is bare": func(w *world, p *peer) {
+			bare := true
+			p.cfg.Bare = func(proof.Prefix, proof.Key) bool { return bare }
+			sweepFor(w, days, time.Hour, p)
+			bare = false
+		},
+		"it is paused":  func(w *world, _ *peer) { w.now = w.now.Add(days) },
+		"it is stopped": func(w *world, p *peer) { w.now = w.now.Add(days); p.restart() },
+	} {
+		for _, away := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", away ", away), func(t *testing.T) {
+				w, peers := newWorld(t)
+				p, r := peers[0], w.commit("atlas", 1, 100, peers[1:]...)
+				p.give(withoutBytes(r)...)
+				refuseBytes(wire.Fail(wire.ErrBusy), peers[1:]...)
+				sweepFor(w, time.Second, time.Second, p)
+				idle(w, p)
+				for _, holder := range peers[1:] {
+					holder.dead = away
+				}
+				if sweepFor(w, time.Second, time.Second, p); reportsLoss(p, r) {
+					t.Fatal("one sweep has reported a loss")
+				}
+				if sweepFor(w, 23*time.Hour, time.Hour, p); reportsLoss(p, r) != away {
+					t.Errorf("after 23 hours, that it reports a loss is %v", !away)
+				}
+			})
+		}
+	}
+}
+
+// Three liars plead busy for what is lost, and an honest member runs for only eight hours a day.
+func TestRestartsDoNotPutOffTheReportOfALossForGood(t *testing.T) {
+	w, peers := newWorld(t)
+	p, lost := peers[0], w.commit("atlas", 1, 100)
+	p.give(withoutBytes(lost)...)
+	refuseBytes(wire.Fail(wire.ErrBusy), peers[4:]...)
+	for day := 1; day <= 4; day++ {
+		if sweepFor(w, 8*time.Hour-time.Minute, 10*time.Minute, p); reportsLoss(p, lost) != (day == 4) {
+			t.Fatalf("on day %d, that it reports the loss is %v", day, day != 4)
+		}
+		w.now = w.now.Add(16 * time.Hour)
+		p.restart()
 	}
 }

@@ -187,7 +187,7 @@ type Repairer struct {
 	unfinished unfinished
 	kept       keptSeats
 	health     *flow.Peers                               // who has let a download down lately
-	missed     *recent.Map[proof.Ref, miss]              // since when nobody has served a wanted revision
+	missed     *recent.Map[proof.Ref, struct{}]          // the wanted revisions that nobody has served lately
 	arrivals   *recent.Map[proof.Ref, time.Time]         // when the latest proofs came
 	ahead      *recent.Map[hint, struct{}]               // that reconcile has yet to look at
 	seated     *recent.Map[proof.Prefix, *wire.Route]    // the seats that the peer has had since release last looked
@@ -211,7 +211,7 @@ func New(c Config) *Repairer {
 		auditor:    auditor{met: recent.New[proof.Key, uint64](maxMet)},
 		unfinished: unfinished{kept: make(map[proof.Ref]keptPieces)},
 		health:     flow.NewPeers(maxMet),
-		missed:     recent.New[proof.Ref, miss](2 * maxMissed),
+		missed:     recent.New[proof.Ref, struct{}](maxArrivals),
 		arrivals:   recent.New[proof.Ref, time.Time](maxArrivals),
 		ahead:      recent.New[hint, struct{}](wire.MaxSeats),
 		seated:     recent.New[proof.Prefix, *wire.Route](2 * wire.MaxSeats),

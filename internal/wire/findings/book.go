@@ -151,6 +151,14 @@ func (b *Book) Names(f Finding) bool {
 	return b.kinds[f.Kind][f.Subject()] != nil || b.isShelved(f.Subject())
 }
 
+// IsOpen reports whether the book [Book.Names] f, and f has not been resolved.
+func (b *Book) IsOpen(f Finding) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	old := b.kinds[f.Kind][f.Subject()]
+	return old != nil && !old.Resolved || b.isShelved(f.Subject())
+}
+
 // List returns every finding, in the order of Compare.
 func (b *Book) List() []Finding {
 	b.mu.Lock()

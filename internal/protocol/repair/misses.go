@@ -1,0 +1,133 @@
+package repair
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/findings"
+	"lanternpost.org/lanternpost/proof"
+)
+
+const (
+	missesNote = "repair/misses"
+	// maxMissed is how many revisions are timed at once, which is about as many as fit in one note.
+	// The rest begin their wait as those come or are reported, so that none is reported early.
+	maxMissed = 8192
+)
+
+// A miss times a revision that nobody serves. Only the time between two tries by one sweep counts, so none
+// does in which the peer was stopped or had no such seat to fill.
+type miss struct {
+	tried  time.Duration // in all; the store keeps it, or a peer that restarts every day could be put off for ever
+	waited time.Duration // since the present wait began
+	last   time.Time
+	by     *sweep
+}
+
+// noteMissed notes that nobody has served a revision, and reports whether it is now to be called lost.
+// That takes as long as a handover waits for absent peers, or longer if there is an excuse.
+func (r *Repairer) noteMissed(s *sweep, ref proof.Ref, e excuse) (lost bool) {
+	s.missed++
+	r.missed.Put(ref, struct{}{})
+	if r.hasWaited(ref) {
+		return true
+	}
+	m, timed := r.fetcher.misses[ref]
+	if !timed && len(r.fetcher.misses) >= maxMissed {
+		return false
+	}
+	now, wait := r.cfg.Now(), r.genesis.Timing.Handover.Std()
+	if m.by == s {
+		m.tried, m.waited = m.tried+now.Sub(m.last), m.waited+now.Sub(m.last)
+	} else {
+		m.waited = 0
+	}
+	if e == vouched && m.tried < longestVouching {
+		m.waited = 0
+	}
+	m.last, m.by = now, s
+	r.fetcher.misses[ref] = m
+	if e == pleaded || e == vouched {
+		wait *= busyWaits
+	}
+	return m.waited >= wait
+}
+
+// hasWaited reports whether a revision has been found lost, or never saved, and so needs no more timing.
+func (r *Repairer) hasWaited(ref proof.Ref) bool {
+	return r.cfg.Findings.IsOpen(findings.Finding{Kind: findings.Loss, Ref: ref}) || r.lateness(ref) == wire.NeverSaved
+}
+
+// forgetMisses frees the places of the revisions under a prefix that need no more timing, or that no sweep looks for.
+func (r *Repairer) forgetMisses(under proof.Prefix) {
+	swept := slices.Collect(maps.Keys(r.fetcher.sweeps))
+	for _, ref := range r.fetcher.missedRefs() {
+		holds := func(prefix proof.Prefix) bool { return prefix.Contains(ref.Block) }
+		if holds(under) && (!slices.ContainsFunc(swept, holds) || !r.wants(ref) || r.hasWaited(ref)) {
+			delete(r.fetcher.misses, ref)
+		}
+	}
+}
+
+func (f *fetcher) missedRefs() []proof.Ref {
+	return slices.SortedFunc(maps.Keys(f.misses), func(a, b proof.Ref) int { return a.Hash.Compare(b.Hash) })
+}
+
+// savedMisses is what the store keeps of the misses.
+type savedMisses []savedMiss
+
+type savedMiss struct {
+	ref   proof.Ref
+	tried time.Duration
+}
+
+func (l *savedMisses) Code(c *codec.Coder) {
+	codec.ListFunc(c, (*[]savedMiss)(l), maxMissed, func(e *savedMiss) {
+		e.ref.Code(c)
+		codec.Uint(c, &e.tried)
+	})
+}
+
+func (r *Repairer) loadMisses() {
+	if r.fetcher.misses != nil {
+		return
+	}
+	r.fetcher.misses, r.fetcher.saved = make(map[proof.Ref]miss), r.cfg.Now()
+	var list savedMisses
+	if note, _ := r.cfg.Store.Note(missesNote); codec.Decode(note, &list) == nil { // to do without only makes the waits longer
+		for _, e := range list {
+			r.fetcher.misses[e.ref] = miss{tried: e.tried}
+		}
+	}
+}
+
+// saveMisses writes down, once in a handover's wait, the misses that have outlasted one.
+func (r *Repairer) saveMisses() {
+	every := r.genesis.Timing.Handover.Std()
+	if r.cfg.Now().Sub(r.fetcher.saved) < every {
+		return
+	}
+	r.fetcher.saved = r.cfg.Now()
+	r.forgetMisses(proof.Prefix{})
+	var list savedMisses
+	for _, ref := range r.fetcher.missedRefs() {
+		if tried := r.fetcher.misses[ref].tried; tried >= every {
+			list = append(list, savedMiss{ref, tried})
+		}
+	}
+	var note []byte
+	if len(list) > 0 {
+		note = codec.Encode(&list)
+	}
+	if old, _ := r.cfg.Store.Note(missesNote); bytes.Equal(old, note) {
+		return
+	}
+	if err := cmp.Or(r.cfg.Store.SetNote(missesNote, note), r.cfg.Store.Sync()); err != nil {
+		r.cfg.Log.Debug("the waits for missing bytes are not saved", "err", err)
+	}
+}
