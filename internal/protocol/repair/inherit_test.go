@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,8 @@ import (
 
 	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/piece"
+	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/storage/store/storetest"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -209,6 +212,136 @@ func TestAProofOfWhatWasNeverSavedIsNoLossThoughOverFOfItsVotersHaveFailed(t *te
 	takeOver(w, peers...)
 	if n := openLosses(w, peers[2:]); n > w.Genesis.Faults() {
 		t.Errorf("%d members report a loss, which makes the whole network's verdict damaged", n)
+	}
+}
+
+// writeAmong has a real writer write to some members, while the rest hear nothing. It returns the revision, and their disks as they
+// were when they had voted. Unless the writer is to save the revision, it holds the proof back.
+func writeAmong(w *world, members []*peer, save bool) (r revision, voted []*storetest.Disk, err error) {
+	r.bytes = []byte("held back")
+	l := &writerLink{(&peer{world: w}).link(), w.now.Add(time.Minute)}
+	l.front = func(p *peer, request wire.Message) wire.Message {
+		if !slices.Contains(members, p) {
+			return stall
+		}
+		standing, _ := p.Standing(proof.BlockID{})
+		switch m := request.(type) {
+		case *wire.MayWrite:
+			return &wire.Permit{Standing: standing}
+		case *wire.Query:
+			return &wire.Head{Standing: standing}
+		case *wire.Propose:
+			must(0, p.store.AddPending(&m.Proposal, m.Bytes))
+			must(0, p.store.Sync())
+			voted = append(voted, p.disk.Snapshot())
+			return &wire.Vote{Signature: w.cohort.VotingKeys[w.route.Charter.Seat(p.id)].Sign(proof.VoteDigest(m.Proposal.Hash()))}
+		case *wire.Publish:
+			if r.proof = &m.Proof; !save {
+				return stall
+			}
+			must(p.Accept(&m.Proof, m.Bytes))
+			must(0, p.store.Sync())
+			return &wire.Ack{Standing: standing}
+		}
+		return p.Handle(proof.Key{}, request)
+	}
+	client := quorum.NewClient(w.Verifier(), 8, nil)
+	must(client.Learn(w.route))
+	_, err = client.Write(l, quorum.Write{
+		Collection: w.Owner.Key(), Name: "atlas", Writer: w.Owner, Bytes: r.bytes,
+		Change: proof.Change{ID: proof.WriteID{1}, Size: uint32(len(r.bytes)), Content: proof.ContentRoot(r.bytes)},
+	})
+	return r, voted, err
+}
+
+// showInAHandover has the first two members, who are liars, show a proof as a term ends. It returns how many of the others report a loss.
+func showInAHandover(w *world, peers []*peer, r revision) int {
+	peers[0].give(withoutBytes(r)...)
+	peers = w.rotate(peers...)
+	for _, p := range peers[2:] {
+		must(0, p.pull(peers[:2]))
+	}
+	takeOver(w, peers...)
+	return openLosses(w, peers[2:])
+}
+
+// The history above is played twice. In one the writer holds the proof back. In the other it is told that the revision is saved, and the
+// disks of the three honest voters then go back to when they had voted, which undoes whatever else a write might leave there.
+// From then on every message is the same in both. So no rule can spare the first its report without hiding the loss in the second.
+func TestAHeldBackProofCannotBeToldFromALossOnceAllItsVotersHaveFailed(t *testing.T) {
+	play := func(save bool) (heard []byte, reports int) {
+		w, peers := newWorld(t)
+		takeOver(w, peers...)
+		began := w.now
+		r, voted, err := writeAmong(w, peers[:5], save)
+		if (err == nil) != save || len(voted) != 5 {
+			t.Fatalf("%d have voted, and the writer was told %v", len(voted), err)
+		}
+		for i, p := range peers[:5] {
+			p.disk = voted[i]
+			p.start()
+		}
+		for _, liar := range peers[:2] {
+			must(0, liar.store.Remove(r.ref()))
+		}
+		w.now, w.overhear = began.Add(time.Hour), func(m []byte) { heard = append(heard, m...) }
+		later := w.commit("atlas", r.ref().Revision.Seq+1, 100, peers...)
+		for range 3 {
+			peers[2].dead = true
+			peers = w.rotate(slices.Concat(peers[:2], peers[3:])...)
+			peers[6].give(later)
+			takeOver(w, peers...)
+			inherit(w, peers[2:]...)
+		}
+		reports = showInAHandover(w, peers, r)
+		return heard, reports
+	}
+	heldBack, _ := play(false)
+	saved, reports := play(true)
+	if len(saved) == 0 || !bytes.Equal(heldBack, saved) {
+		t.Errorf("the histories differ, with %d and %d bytes of messages", len(heldBack), len(saved))
+	}
+	if reports != 5 {
+		t.Errorf("%d honest members report the loss of what was saved", reports)
+	}
+}
+
+// Two liars and three honest members vote, and nobody else fails. The three are replaced, and keep the bytes for their whole grace period.
+func TestAProofOfWhatWasNeverSavedIsNoLossThoughNobodyCouldInheritIt(t *testing.T) {
+	if knownbug.Open(t, "repair-60") {
+		return
+	}
+	for _, name := range []string{"the members stay full", "a second term begins first"} {
+		t.Run(name, func(t *testing.T) {
+			w, peers := newWorld(t)
+			takeOver(w, peers...)
+			withheld, later := w.commit("atlas", 1, 100), w.commit("atlas", 2, 100, peers...)
+			voters, full := slices.Clone(peers[2:5]), name == "the members stay full"
+			vote(withheld, voters...)
+			replace := func() {
+				peers = w.rotate(slices.Concat(peers[:2], peers[3:])...)
+				peers[6].give(later)
+				takeOver(w, peers...)
+			}
+			for i := range voters {
+				if replace(); full {
+					for _, p := range peers[2:] {
+						p.disk.SetCapacity(100 << 10)
+					}
+				}
+				if full || i > 0 {
+					inherit(w, peers[2:]...)
+				}
+			}
+			upkeep(w, time.Hour, voters...)
+			for _, p := range peers {
+				p.disk.SetCapacity(1 << 40)
+				p.store.Full() // which measures the room
+			}
+			if n := showInAHandover(w, peers, withheld); n > w.Genesis.Faults() {
+				t.Errorf("%d members report a loss, which makes the whole network's verdict damaged", n)
+			}
+		})
 	}
 }
 

@@ -38,6 +38,7 @@ type world struct {
 	forks        int
 	calls, bytes int            // on the network, both ways
 	traffic      map[string]int // bytes by type of message
+	overhear     func([]byte)   // if set, it is given every message
 }
 
 type peer struct {
@@ -223,7 +224,9 @@ func (w *world) advance(to time.Time) {
 
 func (w *world) carry(m wire.Message) wire.Message {
 	encoded := wire.Append(nil, m)
-	w.bytes += len(encoded)
+	if w.bytes += len(encoded); w.overhear != nil {
+		w.overhear(encoded)
+	}
 	w.traffic[fmt.Sprintf("%T", m)] += len(encoded)
 	return must(wire.Decode(encoded))
 }
