@@ -836,6 +836,7 @@ func TestAHolderThatSendsAllItClaimedOfABatchStillExcusesWhatItIsBusyWith(t *tes
 
 // Thousands of revisions have been lost for over a day. Then another is stuck, and its holders are busy.
 func TestAnOldLossDoesNotUseUpTheDayForWhichManyOthersAreVouchedFor(t *testing.T) {
+	slow.Test(t)
 	w, peers := newWorld(t)
 	p := peers[0]
 	loseMany(w, p, 2100)
