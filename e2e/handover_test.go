@@ -62,6 +62,7 @@ func TestNothingSavedIsLostWhilePeersJoinLeaveCrashAndPause(t *testing.T) {
 }
 
 func TestNothingSavedIsLostWhenPeersReturnWithKeptEmptyOrOldDisks(t *testing.T) {
+	slow.Test(t)
 	n := start(t, patient(plan(7)))
 	l, members := n.startLoad(), n.Peers()
 	rollBack := n.backUp(members[3:5]...)

@@ -161,6 +161,7 @@ func testQuota(t *testing.T, n *network) {
 }
 
 func testQuotaInOneCohort(t *testing.T, n *network) {
+	slow(t)
 	home := t.TempDir()
 	u := userOf(t, home, "--genesis", n.Genesis)
 	u.run("register", n.owner(t).run("invite", "collection", "--quota", "96MiB"))

@@ -41,6 +41,7 @@ func TestOutagesCostOnlyTime(t *testing.T) {
 }
 
 func TestOneHolderOfSevenIsEnough(t *testing.T) {
+	slow.Test(t)
 	n := startNetwork(t, 9)
 	l := n.startLoad()
 	l.faults = anyFaults
