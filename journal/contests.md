@@ -60,9 +60,10 @@ In the fixed code they found [sim-1](bugs/sim-1.md), [sim-3](bugs/sim-3.md), [si
 | `e2831dd` to `2d21ace`, five commits | contests | 3,800 | 81012801 | none |
 | `e2831dd` | the older runs | 600 | 82000001 | none |
 | `ed3f5c1` | contests | 4,000 | 85000001 | none |
+| `bc8f416` | contests | 10,000 | 86000001 | none |
 
 From 20000000 to 22000000, 400 contests and 100 older runs took turns. A contest takes about 0.45 s of one core, and an older run 0.2 s. CI plays only fixed seeds.
-A contest in several thousand still finds a bug, so more seeds may well find more. No one commit has yet passed 10,000 contests.
+Until `c581b7d`, one contest in several thousand found a bug, so more seeds may well find more.
 
 After sim-20, 2,400 more contests were played with a gang that was changed for the purpose, and not kept. It had f liars always, and most of their answers came slowly, many just within some timeout.
 None broke a promise, but the slowest calls were traced, and showed [sim-22](bugs/sim-22.md), [sim-23](bugs/sim-23.md) and [sim-24](bugs/sim-24.md). In the last 600, after those fixes, the slowest read or write within the quota took 8.4 s.
