@@ -8,6 +8,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -245,3 +246,41 @@ func TestAWriteTakesAFarMembersAnswerWheneverItComes(t *testing.T) {
 		}
 	}
 }
+
+// An honest member is not where the route has it. Two liars go along with a write until one of its steps, so that it does not miss the member before.
+func TestLiarsWhoGiveAPermitCannotKeepAWriteFromAMemberWithAFalseAddress(t *testing.T) {
+	for name, test := range map[string]struct {
+		addrs   []string
+		size    int
+		step    func(wire.Message) bool
+		refusal error // or nil for silence
+	}{
+		"no vote":            {liveClosed, 4, rpc.Is[*wire.Propose], wire.ErrInternal},
+		"no acknowledgement": {liveClosed, 4, rpc.Is[*wire.Publish], wire.ErrInternal},
+		"too busy for bytes": {liveClosed, 300_000, movesPieces, wire.ErrBusy},
+		"deaf to bytes":      {liveNowhere, 300_000, movesPieces, nil},
+	} {
+		c := newLiveCohort(t)
+		spoiled := c.route()
+		spoiled.Addrs[4] = test.addrs
+		for seat := 5; seat <= 6; seat++ {
+			c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+				switch {
+				case rpc.Is[*wire.Locate](request):
+					respond(&wire.Located{Route: spoiled})
+				case !test.step(request):
+					respond(honest())
+				case test.refusal != nil:
+					respond(wire.Fail(test.refusal))
+				}
+			}
+		}
+		client := quorum.NewClient(c.net.Verifier(), 8, nil)
+		_, _ = client.Learn(spoiled)
+		if _, err := client.Write(c.link(), c.write("atlas", make([]byte, test.size))); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func movesPieces(m wire.Message) bool { return rpc.Is[*wire.Supply](m) || rpc.Is[*wire.Gather](m) }

@@ -34,11 +34,16 @@ func (w *write) deliver(change *proof.Change, bytes []byte) error {
 	}
 	w.upload.Start()
 	route, began := w.route, w.link.Now()
-	for w.route == route && w.link.Err() == nil {
+	for sought := false; w.route == route && w.link.Err() == nil; {
 		switch done, err := w.upload.Done(); {
 		case done:
 			w.deliveredTo, w.delivery = route, w.link.Now().Sub(began)
 			return nil
+		case !sought && w.upload.Unheard() && (err != nil || w.link.Now().Sub(began) >= callTimeout/2):
+			// Those who hold it up may be liars, and one who has not answered may be at another address.
+			sought = true
+			w.relocate()
+			continue
 		case errors.Is(err, wire.ErrBusy):
 			return err
 		case err != nil:

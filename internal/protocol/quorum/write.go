@@ -159,6 +159,7 @@ func (w *write) persist(attempt func() (proof.Verified, error)) (proof.Verified,
 		case errors.Is(err, errNotOpen) && n == 0:
 		case errors.Is(err, errNotOpen):
 			stop = w.pause(n, w.trip/2, salt)
+			w.relocate() // liars can make the term look open, and so hide that an honest member's address is wrong
 		case errors.Is(err, errUnderWay):
 			stop = w.pause(n, max(2*w.trip, minPatience), salt)
 		case errors.Is(err, wire.ErrBusy) && w.proven: // to give up now would waste all that the cohort has done

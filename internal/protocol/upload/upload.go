@@ -90,6 +90,7 @@ type line struct {
 type member struct {
 	proof.Contact
 	state       state
+	heard       bool          // it has answered something, if only with a refusal
 	pace, queue time.Duration // of its uplink
 	backlog     int           // the pieces of other writes that it was waiting for
 
@@ -162,6 +163,9 @@ func (u *Upload) Done() (bool, error) {
 	}
 	return u.count(func(m *member) bool { return m.state >= willing && m.has == u.all }) >= u.genesis.Threshold, nil
 }
+
+// Unheard reports whether some member has never answered.
+func (u *Upload) Unheard() bool { return u.count(func(m *member) bool { return !m.heard }) > 0 }
 
 // Expects reports whether a member is still getting the bytes.
 func (u *Upload) Expects(id proof.Key) bool {
@@ -269,6 +273,7 @@ func (u *Upload) take(a rpc.Answer) {
 		return
 	}
 	delete(u.requests, a.Request)
+	m.heard = m.heard || !errors.Is(a.Err, rpc.ErrUnreachable)
 	if r, ok := a.Request.(*wire.Supply); ok && errors.Is(a.Err, rpc.ErrUnreachable) {
 		// Of the connections that share a slow line, one can starve for a while. Its member may still gather.
 		m.supplying, m.late = m.supplying&^(1<<r.Index), true
