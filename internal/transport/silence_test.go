@@ -15,7 +15,10 @@ import (
 
 // A tunnel stands in front of a node's TCP port. It can lose track of the connections
 // that are open: it goes on accepting their bytes, and passes none. New ones work.
-type tunnel struct{ losses atomic.Int64 }
+type tunnel struct {
+	losses atomic.Int64
+	delay  atomic.Int64 // a time.Duration, for which a new connection passes nothing
+}
 
 func (u *tunnel) front(t *testing.T, n *Node) proof.Contact {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -35,6 +38,7 @@ func (u *tunnel) front(t *testing.T, n *Node) proof.Contact {
 }
 
 func (u *tunnel) pass(from, to net.Conn, losses int64) {
+	time.Sleep(time.Duration(u.delay.Load()))
 	for buffer := make([]byte, 64<<10); ; {
 		size, err := from.Read(buffer)
 		if u.losses.Load() != losses {
@@ -82,4 +86,14 @@ func TestASharedConnectionOnWhichNothingIsAnsweredIsGivenUp(t *testing.T) {
 			t.Fatalf("all reads of %v failed", 2*stallTimeout)
 		}
 	}
+}
+
+// On a slow line a handshake takes over a second. The connection that reads have left behind may have died unnoticed.
+func TestAWriteDoesNotGiveUpASlowDialForADeadConnection(t *testing.T) {
+	var u tunnel
+	c, to := start(t, Config{StreamsOnly: true}, nil), u.front(t, server(t, library))
+	must(t, fetch(c, to, 1000))
+	u.losses.Add(1)
+	u.delay.Store(int64(1300 * time.Millisecond))
+	must(t, propose(c, to))
 }

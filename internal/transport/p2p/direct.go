@@ -41,12 +41,15 @@ func (h *Host) openDirect(id proof.Key, addrs []ma.Multiaddr) (s Stream, err err
 		stream Stream
 		err    error
 	}
-	timeout := dialTimeout
-	if len(h.swarm.ConnsToPeer(peerID(id))) > 0 { // Open has another way, which it must try before the calls time out
-		timeout = dialGrace
-	}
-	ctx, cancel := context.WithTimeout(h.ctx, timeout)
+	ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
 	defer cancel()
+	// If Open has another way, it must try that before the calls time out. But a slow dial is better than a dead connection.
+	grace := time.AfterFunc(dialGrace, func() {
+		if slices.ContainsFunc(h.swarm.ConnsToPeer(peerID(id)), h.answers) {
+			cancel()
+		}
+	})
+	defer grace.Stop()
 	attempts := make(chan attempt)
 	for i, addr := range addrs {
 		go func() {

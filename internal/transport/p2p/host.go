@@ -238,21 +238,22 @@ func (h *Host) Disconnect(id proof.Key) { h.swarm.ClosePeer(peerID(id)) }
 // Doubt is told that nothing is answered on a stream. If that shares a connection on which a new
 // stream is not answered either, it closes the connection, so that the next stream gets another. It blocks.
 func (h *Host) Doubt(s Stream) {
-	shared, ok := s.(abruptStream)
-	if !ok {
-		return
+	if shared, ok := s.(abruptStream); ok && !h.answers(shared.Conn()) {
+		shared.Conn().Close()
 	}
+}
+
+// answers reports whether a new stream on a connection is answered. It blocks.
+func (h *Host) answers(c network.Conn) bool {
 	ctx, cancel := context.WithTimeout(network.WithAllowLimitedConn(h.ctx, "relayed"), dialTimeout)
 	defer cancel()
-	probe, err := shared.Conn().NewStream(ctx)
+	probe, err := c.NewStream(ctx)
 	if err == nil {
 		defer probe.Reset()
 		probe.SetDeadline(time.Now().Add(dialTimeout))
 		_, err = probe.Read(make([]byte, 1)) // the other end speaks first, to agree on a protocol
 	}
-	if err != nil {
-		shared.Conn().Close()
-	}
+	return err == nil
 }
 
 // Open returns a new stream to a node, and dials it if need be.
