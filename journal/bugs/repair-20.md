@@ -1,6 +1,6 @@
 # repair-20: A writer with a seated friend could have a loss reported of what was never saved
 
-Status: fixed. What is left with more than f faults in one cohort is [repair-60](repair-60.md).
+Status: fixed. What is left with more than f faults in one cohort, or where nobody could inherit, is [repair-60](repair-60.md).
 
 **How it showed.** The friend keeps the proof that [repair-8](repair-8.md) refuses, and shows it only in a handover to three newcomers. They found no bytes and reported a loss, so the verdict was `damaged`. It was the same whenever fewer than t members could say that the proof came late ([repair-26](repair-26.md)).
 
