@@ -51,7 +51,7 @@ func (c *Client) Write(link rpc.Link, q Write) (proof.Verified, error) {
 	w := &write{call: c.beginCall(link, block, route), Write: q, ifAbsent: q.Change.Parent.IsZero()}
 	attempt := w.conditional
 	if !q.Change.Conditional {
-		attempt, w.above = w.unconditional, q.Change.Parent
+		attempt = w.unconditional
 	}
 	var saved proof.Verified
 	// The draft of a large write serves as its request for a permit, but a condition is tried before any bytes are sent.
@@ -190,6 +190,7 @@ func (w *write) unconditional() (proof.Verified, error) {
 	if err := w.awaitOpen(); err != nil {
 		return proof.Verified{}, err
 	}
+	w.raise(w.Change.Parent) // anew for each attempt, since the last may have gone by a route from before the parent's term
 	v, err := w.vote(w.bid(), w.Change, w.Bytes, nil)
 	if err != nil {
 		return v, err

@@ -142,3 +142,24 @@ func TestAWriteHearsTheNewMembersOfARouteThatItDidNotFindItself(t *testing.T) {
 		t.Errorf("took %v: %v", took, err)
 	}
 }
+
+// Nobody lies. Another process with the same floors has read a revision of the next term, whose writer's clock is an hour ahead.
+func TestAWriteWithAnOldRouteGoesAboveItsFloor(t *testing.T) {
+	c := newLiveCohort(t)
+	client := c.client()
+	if _, err := client.Write(c.link(), c.write("atlas", []byte("first edition"))); err != nil {
+		t.Fatal(err)
+	}
+	c.sleep(time.Second)
+	c.handOver(t)
+	second := c.Propose("atlas", uint64(time.Hour.Microseconds()), nil)
+	for _, m := range c.members {
+		m.Handle(proof.Key{}, &wire.Publish{Copy: wire.Copy{Proof: *c.Prove(second)}})
+	}
+
+	w := c.write("atlas", []byte("third edition"))
+	w.Floor, w.Change.Parent = second.Revision, second.Revision
+	if saved, err := client.Write(c.link(), w); err != nil || !saved.Revision().After(second.Revision) {
+		t.Errorf("with floor %v, the write was saved as %v: %v", second.Revision, saved.Revision(), err)
+	}
+}
