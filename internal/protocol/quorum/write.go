@@ -60,7 +60,7 @@ func (c *Client) Write(link rpc.Link, q Write) (proof.Verified, error) {
 		err = w.askPermit()
 	}
 	if err == nil {
-		saved, err = w.persist(attempt)
+		saved, err = w.persist(func() (proof.Verified, error) { return w.repeatOr(attempt) })
 	}
 	if err == nil && w.heldBack(saved) {
 		saved, err = proof.Verified{}, fmt.Errorf("revision %v was acknowledged only in a later term, and so late that members may have taken it for never saved", saved.Revision())
@@ -119,6 +119,7 @@ type write struct {
 	sent      proof.Revision   // of the first proposal that carried our change
 	lastSent  proof.Revision   // of the last
 	sentAt    time.Time        // when the first left
+	stalled   *wire.Propose    // the last, if it has got some votes and has failed only for want of members
 	another   proof.Revision   // the newest that promises have proven to carry another change
 	rival     proof.Revision   // the highest at which they have shown another change, proven or not
 	lacking   []proof.Key      // members who refused the last proposal, and so have not kept its bytes
@@ -192,6 +193,29 @@ func (w *write) unconditional() (proof.Verified, error) {
 	}
 	w.raise(w.Change.Parent) // anew for each attempt, since the last may have gone by a route from before the parent's term
 	v, err := w.vote(w.bid(), w.Change, w.Bytes, nil)
+	if err != nil {
+		return v, err
+	}
+	return w.publish(v, w.Bytes)
+}
+
+// repeatOr sends a stalled proposal again while its term lasts, and otherwise makes a new attempt.
+// Members keep every proposal that they vote for, and charge it to the collection, but to vote again adds nothing.
+func (w *write) repeatOr(attempt func() (proof.Verified, error)) (proof.Verified, error) {
+	if w.stalled == nil {
+		return attempt()
+	}
+	if err := w.deliver(&w.Change, w.Bytes); err != nil {
+		return proof.Verified{}, err
+	}
+	if err := w.awaitOpen(); err != nil {
+		return proof.Verified{}, err
+	}
+	request := *w.stalled // a new one, so that a late answer to the old one is ignored
+	if w.stalled = nil; request.Proposal.Charter != w.route.hash {
+		return attempt()
+	}
+	v, err := w.collect(&request)
 	if err != nil {
 		return v, err
 	}
@@ -306,6 +330,9 @@ func (w *write) collect(request *wire.Propose) (proof.Verified, error) {
 		}
 		return ballot.voters
 	})
+	if errors.Is(err, errNotOpen) && ballot.voters != 0 && request.Proposal.Change == w.Change {
+		w.stalled = request
+	}
 	return ballot.verified, err
 }
 

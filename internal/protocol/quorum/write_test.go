@@ -8,6 +8,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
@@ -161,5 +162,38 @@ func TestAWriteWithAnOldRouteGoesAboveItsFloor(t *testing.T) {
 	w.Floor, w.Change.Parent = second.Revision, second.Revision
 	if saved, err := client.Write(c.link(), w); err != nil || !saved.Revision().After(second.Revision) {
 		t.Errorf("with floor %v, the write was saved as %v: %v", second.Revision, saved.Revision(), err)
+	}
+}
+
+// Nobody lies. Two members are down and a third cannot write for a while, so every try gets four votes.
+// What the four keep of those tries is charged to the collection.
+func TestAWriteThatLacksOnlyMembersDoesNotSpendAQuota(t *testing.T) {
+	for _, size := range []int{0, 8000, 200_000} {
+		for _, conditional := range []bool{false, true} {
+			for _, outage := range []time.Duration{5 * time.Second, time.Minute} {
+				c := newLiveCohort(t)
+				first := c.save(t, "atlas", []byte("first edition"))
+				c.silence(0, 1)
+				c.fronts[c.id(2)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+					if rpc.Is[*wire.Propose](request) {
+						respond(wire.Fail(wire.ErrInternal))
+					} else {
+						respond(honest())
+					}
+				}
+				c.after(outage, func() { delete(c.fronts, c.id(2)) })
+
+				w := c.write("atlas", make([]byte, size))
+				w.Change.Conditional, w.Change.Parent = conditional, first.Revision()
+				_, err := c.client().Write(c.link(), w)
+				want, kept := quorum.ErrUnknown, int64(1)
+				if outage < 10*time.Second {
+					want, kept = nil, 0
+				}
+				if pending := c.members[6].Store.Usage().Pendings; !errors.Is(err, want) || pending != kept {
+					t.Errorf("%d bytes, conditional %v, outage of %v: a member keeps %d tries; %v", size, conditional, outage, pending, err)
+				}
+			}
+		}
 	}
 }
