@@ -62,7 +62,7 @@ func (w *write) conditional() (proof.Verified, error) {
 			return proof.Verified{}, err
 		}
 	}
-	if !ours && top.proposal != nil && top.proposal.Change == w.Change {
+	if !ours && w.resembles(top.proposal) {
 		return proof.Verified{}, fmt.Errorf("%w: another writer has copied the write, as revision %v", ErrUnknown, top.revision())
 	}
 	if !ours && !w.sent.IsZero() && !w.sent.After(top.revision()) && !(w.excludes(top.proposal) && w.unproven) {
@@ -102,6 +102,11 @@ func (w *write) isOurs(top item) bool {
 	// been proven since. One of t members would show that, unless a handover has left it behind, or it has expired.
 	wouldShow := w.lastSent.Term == w.route.Charter.Term && w.sinceSent() < remembered
 	return !top.revision().After(w.lastSent) || wouldShow && !w.rival.After(w.lastSent)
+}
+
+// resembles reports whether p has the write's id and content. The parent may differ, since a write on condition of absence changes its own.
+func (w *write) resembles(p *proof.Proposal) bool {
+	return p != nil && p.ID == w.Change.ID && p.Content == w.Change.Content
 }
 
 // mayFinish says why not to sign another's pending proposal as our own, yet.

@@ -825,6 +825,38 @@ func TestAWritersCopyCannotHideARivalThatMembersHaveForgotten(t *testing.T) {
 	}
 }
 
+// A write on condition of absence loses the race to another tombstone, and begins anew. A writer then leaves a copy of its first proposal pending.
+func TestAWriteThatHasBegunAnewDoesNotSaveItsOwnCopyAndReportAConflict(t *testing.T) {
+	c := newLiveCohort(t)
+	deletion := c.write("atlas", nil)
+	deletion.Change.Deleted = true
+	if _, err := c.client().Write(c.link(), deletion); err != nil {
+		t.Fatal(err)
+	}
+	w := c.write("atlas", []byte("first edition"))
+	w.Change.Conditional = true
+	c.afterVotesAreLost(0, func(ours *proof.Proposal) {
+		rival := c.Propose("atlas", ours.Revision.Seq+1, nil)
+		rival.Deleted, rival.Conditional, rival.Parent = true, true, ours.Parent
+		rival.Sign(c.net.Owner)
+		copied := *ours
+		copied.Revision.Seq += 2
+		copied.Sign(c.net.Owner)
+		for seat, m := range c.members {
+			m.Handle(proof.Key{}, &wire.Publish{Copy: wire.Copy{Proof: *c.Prove(rival)}})
+			m.MayAcknowledge = func(proof.Ref) bool { // the write is publishing the rival
+				c.plant(t, &wire.Propose{Proposal: copied, Bytes: w.Bytes}, seat)
+				return true
+			}
+		}
+	})
+	_, outcome := c.client().Write(c.link(), w)
+	reading, _ := c.client().Read(c.link(), quorum.Read{Block: c.block("atlas")})
+	if !errors.Is(outcome, quorum.ErrUnknown) {
+		t.Errorf("the block holds %q, and the write has ended with: %v", reading.Bytes, outcome)
+	}
+}
+
 // proveWhilePromising gives seat 2 a proof while it reads its highest pending proposal for a promise. Seats 3 and 4 are far away.
 func (c *liveCohort) proveWhilePromising(p *proof.Proposal) {
 	m, read := c.members[2], c.members[2].Bytes
