@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** That fix asks again only those who were quick to say that they were busy. The rest were left to the next round, which the liar put off.
 
-**Fix.** While a request for a missing part has taken over 30 s, each holder that was given up for any reason is asked again, at most every 30 s, and as a hedge if the part is on its way. One that has itself taken over 30 s to fail is not, so those who fail slowly do not keep each other in a fetch.
+**Fix.** While a request for a missing part has taken over 30 s, each holder that was given up for any reason is asked again, at most every 30 s, and as a hedge if the part is on its way. One that has itself taken over 30 s to fail is not, so those who fail slowly do not keep each other in a fetch. A liar that trickles only parts which have come is [writes-53](writes-53.md).
 
 **Cost.** One more request every 30 s to each failed holder, from a reader or a repairer whose request has taken that long.
 

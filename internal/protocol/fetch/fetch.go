@@ -288,8 +288,11 @@ func (f *Fetch) recallTheFailed(now time.Time) {
 }
 
 // isHeldUp reports whether the fetch is waiting for a request that has taken longer than d.
+// That may be for a part that has come, if its source has too many to be asked for another.
 func (f *Fetch) isHeldUp(now time.Time, d time.Duration) bool {
-	drags := func(a ask) bool { return now.Sub(a.at) > d && slices.Contains(f.missing, a.part) }
+	drags := func(a ask) bool {
+		return now.Sub(a.at) > d && (slices.Contains(f.missing, a.part) || f.load(a.to) >= perSource)
+	}
 	return slices.ContainsFunc(f.asks, drags) || slices.ContainsFunc(f.written, func(a ask) bool { return a.slow && drags(a) })
 }
 

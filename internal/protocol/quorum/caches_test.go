@@ -216,6 +216,36 @@ func TestALiarThatTricklesDoesNotKeepAReaderFromMembersThatHadFailed(t *testing.
 	}
 }
 
+// The liar is asked for as many pieces as any one source may be, and trickles them. The others bring those too, but for a while fail with the last piece.
+func TestALiarThatTricklesPiecesWhichHaveComeDoesNotHoldUpTheRest(t *testing.T) {
+	for _, failure := range []error{wire.ErrBusy, wire.ErrMissing, syscall.EIO} {
+		f := newFarCohort(proof.MaxBlockBytes)
+		client, start := quorum.NewClient(f.net.Verifier(), 8, nil), f.net.Now.Std()
+		if _, err := client.Learn(routeTo(f.cohort)); err != nil {
+			t.Fatal(err)
+		}
+		var link *rpctest.Link
+		link = rpctest.NewLink(start, time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			reply, trip := f.answer(to, request)
+			r, isPiece := request.(*wire.FetchPiece)
+			switch elapsed := link.Now().Sub(start); {
+			case isPiece && f.cohort.Charter.Seat(to.ID) == 2:
+				return reply, 2 * time.Hour
+			case isPiece && elapsed < 20*time.Second:
+				return wire.Fail(wire.ErrBusy), trip
+			case isPiece && elapsed < 5*time.Minute && r.Index == wire.MaxPieces-1:
+				return wire.Fail(failure), trip
+			}
+			return reply, trip
+		})
+		link.Moving = true
+		_, err := client.Read(link, quorum.Read{Block: f.newest.Proof.Proposal.Block()})
+		if took := link.Now().Sub(start); took > 6*time.Minute {
+			t.Errorf("with members that say %q, the read took %v: %v", failure, took, err)
+		}
+	}
+}
+
 // readPastATrickle reads a block of which one source trickles its bytes. For a while the other members fail each request for them.
 func readPastATrickle(t *testing.T, size, caches int, failing time.Duration, failure wire.Message, after time.Duration) (time.Duration, error) {
 	f := newFarCohort(size)
