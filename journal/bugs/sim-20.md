@@ -8,7 +8,7 @@ Status: fixed.
 The time that a member was allowed grew with the time that the last receipts had taken, so one liar's delay tripled the other's allowance, and each receipt started its member's clock again. And liars who boasted of an idle line could be dealt every piece, which left no honest member to compare them with.
 
 **Fix.** The first pieces go to f+1 different members. Once only f members are awaited, their receipts can lower the measure of the writer's line but not raise it, and a member has one allowance for all its share of the first copy.
-A block of at most f pieces has no such measure, so a member gets five seconds at most, and after any failed try the piece goes to so many more that one is honest.
+A block of at most f pieces has no such measure, so a member gets five seconds at most, and after any failed try the piece goes to so many more that one is honest. Receipts of further copies were left to [writes-54](writes-54.md).
 
 **Cost.** A piece of a block of at most f pieces is sent three times, and not twice, if its first member fails in any way. An honest member that is three times slower than the rest is passed over sooner, and its share is sent again. Two liars can still cost a write about 8 s.
 

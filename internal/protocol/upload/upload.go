@@ -98,7 +98,7 @@ type member struct {
 	sent      wire.PieceSet // by us, whatever came of it
 	supplying wire.PieceSet // on their way from us
 	gathering wire.PieceSet // on their way from its fellows
-	movedAt   time.Time     // when it was first sent those, or last received one after the first copy
+	movedAt   time.Time     // when it was first sent those, or last received one after the first copy while many were awaited
 	late      bool          // it is taking far longer than the others to receive ours
 	polled    bool          // a question about its progress is unanswered
 
@@ -298,7 +298,7 @@ func (u *Upload) take(a rpc.Answer) {
 			m.pace, m.queue, m.backlog = staged.Pace, staged.Queue, int(min(staged.Backlog, math.MaxUint16))
 		}
 	case *wire.Supply:
-		if u.line.received >= len(u.pieces) {
+		if u.line.received >= len(u.pieces) && !u.awaitsFew() {
 			m.movedAt = u.Now()
 		}
 		if m.supplying &^= 1 << r.Index; !m.has.Has(r.Index) {

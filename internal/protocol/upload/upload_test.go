@@ -191,6 +191,21 @@ func TestLiarsWhoTrickleInTurnDelayASinglePieceOnlyOnce(t *testing.T) {
 	}
 }
 
+// A liar that pleads is sent every piece. The honest members then wait for those that the other withholds, which are last in its line.
+func TestALiarThatPleadsCannotTakeItsTimeOverEveryPiece(t *testing.T) {
+	for _, dawdles := range []time.Duration{900 * time.Millisecond, 1900 * time.Millisecond} {
+		for _, other := range []puppet{{withholds: true}, {withholds: true, pleads: true}} {
+			for seat := 1; seat < 7; seat++ {
+				cohort := [7]puppet{{pleads: true, dawdles: dawdles}}
+				cohort[seat] = other
+				if _, took := play(t, time.Millisecond, &cohort); took > 8500*time.Millisecond {
+					t.Errorf("it took %v with a liar that dawdles for %v, and %+v in seat %d", took, dawdles, other, seat)
+				}
+			}
+		}
+	}
+}
+
 // Each liar stays just within some limit, or lets it pass. The honest members may look busier, so that the liars are chosen first.
 func TestNoTwoLiarsHoldUpAnUploadForAsLongAsAClientWaits(t *testing.T) {
 	liars := []puppet{{deaf: true}, {trickles: true}, {withholds: true}, {boasts: true}}
