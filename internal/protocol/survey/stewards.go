@@ -218,6 +218,11 @@ func (l *ledger) listFiled(link rpc.Link) (list []record.Filed) {
 			f.Confirmed = honest(func(f record.Filed) bool { return f.Confirmed })
 			f.Resolved = honest(func(f record.Filed) bool { return f.Resolved })
 			f.Acknowledged = honest(func(f record.Filed) bool { return f.Acknowledged })
+			var dates []proof.Time
+			for _, other := range copies { // a label proves itself, but a liar can leave it out
+				f.Label, dates = cmp.Or(f.Label, other.Label), append(dates, other.Last)
+			}
+			f.Last = attested(dates, l.council.Faults())
 			list = append(list, f)
 		}
 	}

@@ -214,6 +214,29 @@ func TestFindingsOutliveTheirPeersWhateverOneStewardAndOnePeerSay(t *testing.T) 
 	}
 }
 
+// The peers that made the finding are gone, so only the ledger can say which block is lost.
+func TestOneStewardCannotHideTheNameOrChangeTheDateOfAFinding(t *testing.T) {
+	for seat := range 4 {
+		for _, date := range []proof.Time{1, math.MaxInt64} {
+			w := newWorld(7)
+			label, filedAt := findings.Label{Collection: proof.Key{5}, Name: "letter"}, w.Now.Add(proof.Duration(-time.Hour))
+			ref := proof.Ref{Block: proof.NewBlockID(label.Collection, label.Name), Revision: proof.Revision{Term: 1, Seq: 1}}
+			w.filed = []record.Filed{{Finding: findings.Finding{Kind: findings.Loss, Ref: ref, Label: label, Last: filedAt}, Confirmed: true}}
+			liar := w.Stewards[seat].Key()
+			w.lies[liar] = func(request wire.Message) wire.Message {
+				if !rpc.Is[*wire.ListFiled](request) {
+					return w.truth(liar, request)
+				}
+				return &wire.Filed{Findings: []record.Filed{{Finding: findings.Finding{Kind: findings.Loss, Ref: ref, Last: date}, Confirmed: true}}}
+			}
+			list := must(w.Findings(w.link)).List
+			if len(list) != 1 || list[0].Name != label.Name || list[0].Collection != label.Collection.String() || !list[0].Last.Equal(filedAt.Std()) {
+				t.Errorf("steward %d lies, and the findings are %+v", seat, list)
+			}
+		}
+	}
+}
+
 func TestNoAnswerIsNotACleanBillOfHealth(t *testing.T) {
 	w := newWorld(7)
 	dead := func() rpc.Link {
