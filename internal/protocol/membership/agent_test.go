@@ -291,6 +291,42 @@ func TestAMemberLearnsANeighboursNewAddressAtItsNextHeartbeat(t *testing.T) {
 	})
 }
 
+// Nothing signs a seat's addresses, nor how far back its past goes, and a handover keeps to them until it gives up.
+func TestOneStewardCannotMisleadAHandover(t *testing.T) {
+	addrs := func(addr string) wire.MemberAddrs { return slices.Repeat(wire.MemberAddrs{{addr}}, 7) }
+	for name, falsify := range map[string]func(*wire.Seat){
+		"the new members' addresses": func(seat *wire.Seat) { seat.Route.Addrs = addrs("false") },
+		"the old members' addresses": func(seat *wire.Seat) { seat.Past[0].Addrs = addrs("false") },
+		"a past that stops short":    func(seat *wire.Seat) { seat.Past = nil },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStage(t)
+			route, stewards := wire.Route{Charter: s.route.Charter, Addrs: addrs("true")}, s.genesis.Stewards
+			for i := range 40 { // the time decides which steward is asked first
+				link := rpctest.NewLink(time.Unix(int64(i), 0), time.Minute, func(to proof.Contact, _ wire.Message) (wire.Message, time.Duration) {
+					seat := &wire.Seat{Route: route, Past: []wire.Route{route}}
+					switch stewards.Seat(to.ID) {
+					case 0:
+						falsify(seat)
+					case 1:
+						return nil, rpctest.Never
+					case 2: // honest stewards may have gathered different signatures
+						seat.Past[0].Charter.Anchor.Epoch.Stewards = proof.Quorum{}
+					}
+					return seat, replyTime
+				})
+				seat, err := s.fetch(link, new(wire.FetchSeat), route.Charter.Term)
+				if err != nil {
+					t.Fatalf("%s: %v", name, err)
+				}
+				if len(seat.Past) != 1 || seat.Past[0].Addrs[1][0] != "true" || s.Member.Route(proof.BlockID{}).Addrs[1][0] != "true" {
+					t.Fatalf("the member has taken one steward's word for %s", name)
+				}
+			}
+		})
+	}
+}
+
 // This runs on the real clock, since a goroutine that waits for a lock would stop synctest's.
 func TestLeasesAreRenewedWhileTheDiskIsStalled(t *testing.T) {
 	t.Parallel()

@@ -238,11 +238,22 @@ func (a *Agent) takeOver(link rpc.Link, id seatID, s *seat) (done bool, err erro
 	return whole, nil
 }
 
-// fetch gets a route of at least the given term from some steward, and learns it.
+var errUnseconded = errors.New("too few stewards have shown the same seat")
+
+// fetch gets a route of at least the given term, and learns it. Nothing signs the addresses,
+// or how far back the past goes, so more stewards must give the same than can be lying.
 func (a *Agent) fetch(link rpc.Link, request *wire.FetchSeat, term proof.Term) (*wire.Seat, error) {
+	shown := make(map[proof.Hash]int)
 	return council.Any(link, a.verifier, request, func(s *wire.Seat) error {
 		if ch := &s.Route.Charter; ch.Term < term || !ch.Prefix.Contains(request.Prefix.First()) {
 			return wire.ErrMissing
+		}
+		whole := gist(s.Route)
+		for _, past := range s.Past {
+			whole = proof.Node(whole, gist(past))
+		}
+		if shown[whole]++; shown[whole] <= a.verifier.Council().Faults() {
+			return errUnseconded
 		}
 		known := a.Member.Route(request.Prefix.First())
 		if known == nil || known.Charter.Term == term || gist(*known) != gist(s.Route) {
