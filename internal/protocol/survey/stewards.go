@@ -145,6 +145,7 @@ func (s Stewardship) stalled(g *proof.Genesis) bool { return s.Stalled > g.Timin
 
 // ledger returns nil if all the stewards that answer could be liars.
 func (s Surveyor) ledger(link rpc.Link, withReports bool) *ledger {
+	changes := len(s.Verifier.Successions())
 	council, first := s.Verifier.Council(), &wire.AskLedger{Equivocation: s.Verifier.Equivocation()}
 	if !withReports {
 		first.AfterReport = noReports
@@ -158,8 +159,8 @@ func (s Surveyor) ledger(link rpc.Link, withReports bool) *ledger {
 		}
 		return &wire.AskLedger{AfterReport: page.Reports[len(page.Reports)-1].Number}
 	}})
-	if now := s.Verifier.Council(); !slices.EqualFunc(now, council, func(a, b proof.Steward) bool { return a.ID == b.ID }) {
-		return s.ledger(link, withReports) // we have just learned that other stewards serve now
+	if len(s.Verifier.Successions()) > changes {
+		return s.ledger(link, withReports) // we have just learned that other stewards serve now, or that one has moved
 	}
 	if len(books) <= council.Faults() {
 		return nil

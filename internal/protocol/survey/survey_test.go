@@ -130,6 +130,25 @@ func TestOneLyingStewardChangesNothing(t *testing.T) {
 	}
 }
 
+func TestAStewardThatHasMovedIsAskedAtItsNewAddress(t *testing.T) {
+	w := newWorld(7)
+	move := proof.Succession{From: 30, Stewards: slices.Clone(w.Genesis.Stewards)}
+	w.Genesis.Stewards[3].Addrs, move.Stewards[3].Addrs = []string{"old"}, []string{"true"}
+	for seat, steward := range w.Stewards[:3] {
+		move.Retiring.Add(seat, steward.Sign(move.Digest(w.Genesis.Network)))
+		w.lies[steward.Key()] = func(request wire.Message) wire.Message {
+			reply := w.truth(steward.Key(), request)
+			if l, ok := reply.(*wire.Ledger); ok {
+				l.Successions = []proof.Succession{move}
+			}
+			return reply
+		}
+	}
+	if s := must(w.Status(w.link)); s.State != OK || s.Stewards != 4 {
+		t.Errorf("%+v", s.Verdict)
+	}
+}
+
 func TestLyingPeerCanClaimNoMoreBacklogThanItsShare(t *testing.T) {
 	w := newWorld(7)
 	w.backlog = wire.Backlog{Copies: 50, PerMinute: 100}
