@@ -19,8 +19,8 @@ const (
 	// transfers, and wholePoolScore in proportion to what it holds, which is about one for a block.
 	strikeScore    = 16
 	wholePoolScore = 64
-	// A hold that is stalled times slower than a slow line has been silent for ten seconds.
-	stalled = 150
+	// A hold that has been silent for ten seconds is over stalled times slower than a slow line.
+	stalled = 148
 	// Each eviction compares evictionSample holds, which bounds the time that it takes. A prime stride spreads them over all ages.
 	evictionSample = 32
 	sampleStride   = 1_000_003
@@ -103,15 +103,16 @@ func (p *Pool) Take(now time.Time, h *Hold, n int) bool {
 }
 
 // worseThan returns the worst of a sample of holds, if it is worse than a new one of the claim's account.
-// That account's own go only if they have stalled, since many callers may share its address.
+// Many callers may share that account's address, so its own holds go only if they have stalled, and one that has stalled goes however the account has behaved.
 func (p *Pool) worseThan(now time.Time, claim *Hold) (worst *Hold) {
 	claimant := claim.Account
-	s, highest := p.partOf(claimant), 1+p.score(now, claimant)
+	s, bar, highest := p.partOf(claimant), 1+p.score(now, claimant), math.Inf(-1)
 	for range min(evictionSample, len(s.evictable)) {
 		s.cursor = (s.cursor + sampleStride) % len(s.evictable)
 		h := s.evictable[s.cursor]
 		slowness := slowLine * speedMemory.Seconds() / h.moved.Value(now, speedMemory)
-		if score := slowness + p.score(now, h.Account); score > highest && h != claim && (h.Account != claimant || slowness > stalled) {
+		score := slowness + p.score(now, h.Account)
+		if worse := slowness > stalled || score > bar && h.Account != claimant; worse && h != claim && score > highest {
 			worst, highest = h, score
 		}
 	}

@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"bufio"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -8,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	ma "github.com/multiformats/go-multiaddr"
 
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/transport/p2p"
@@ -78,6 +82,41 @@ func TestASlowReaderHoldsNothingOnceItStalls(t *testing.T) {
 			t.Errorf("%d bytes and %d streams are free", v.memory[wire.Read].Free(), v.streams.Free())
 		}
 	})
+}
+
+// Readers that have stalled keep their memory for stallTimeout while nobody wants it. Ten seconds after the last of them
+// came, a newcomer must get all that it would from an idle node, even at an address that the attack has given a bad name.
+func TestStalledReadersDenyNobodyAnythingAfterTenSeconds(t *testing.T) {
+	const copies = 24
+	for name, at := range map[string]int{"elsewhere": 255, "at a stalled reader's address": 1, "at an address that has abandoned many replies": 0} {
+		synctest.Test(t, func(t *testing.T) {
+			v := newVictim(t, func() wire.Message { return &wire.Bytes{Bytes: content} })
+			v.credit[wire.Read] = flow.NewCredit()
+			ask := func(host int) net.Conn {
+				near, far := net.Pipe()
+				t.Cleanup(func() { near.Close() })
+				v.accept(proof.NewSecret().Key(), ma.StringCast(fmt.Sprintf("/ip4/203.0.113.%d/tcp/1", host)), wire.Read, far)
+				near.Write(frameOf(t, 1, new(wire.FetchBytes)))
+				synctest.Wait()
+				return near
+			}
+			for range 50 {
+				ask(0).Close()
+				synctest.Wait()
+			}
+			for host := 1; v.memory[wire.Read].Free() > 3*len(content); host++ {
+				ask(host)
+			}
+			time.Sleep(10 * time.Second)
+
+			for range copies { // each stream keeps its reply, as a slow one would
+				stream := ask(at)
+				if h, err := readHeader(bufio.NewReader(stream)); err != nil || h.length < len(content) {
+					t.Fatalf("%s: a reply has %d bytes: %v", name, h.length, err)
+				}
+			}
+		})
+	}
 }
 
 func TestAStreamIsNotAbandonedWhileItsRepliesAreMoving(t *testing.T) {
