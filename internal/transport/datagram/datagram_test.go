@@ -479,3 +479,32 @@ func TestOnlyACallerWhoHasNotDrawnItsReplyHasAbandonedIt(t *testing.T) {
 		})
 	}
 }
+
+// A caller whose credit has run out asks again for only what it lacks. That is good for one more call, and for the same reply.
+func TestACallerWhoFinishesAReplyInASecondCallHasNotAbandonedIt(t *testing.T) {
+	const count = 100
+	s, _ := listen(t, newKeys(), loopback, sized)
+	pair, err := s.keys.derive(newKeys().self)
+	must(t, err)
+	key, whole, rest, done := callKey{addr: reserved(t)}, ask{want: []span{{0, count}}}, ask{want: []span{{count - 10, 10}}}, ask{}
+	for _, step := range []struct {
+		name      string
+		seed      byte
+		asks      []ask
+		collected bool
+	}{
+		{"its credit runs out", 0, []ask{whole, whole, whole, whole}, true},
+		{"it draws the end of another reply", 1, []ask{rest, done}, false},
+		{"it draws the rest", 0, []ask{rest, done}, true},
+		{"it does so once more", 0, []ask{rest, done}, false},
+	} {
+		c, released := &Call{server: s, key: key, pair: pair, want: step.asks[0].want}, make(chan bool, 1)
+		c.Reply(noise(count*fragmentBytes, step.seed), func(collected bool) { released <- collected })
+		for _, a := range step.asks[1:] {
+			c.resume(a, true, time.Now())
+		}
+		if collected := <-released; collected != step.collected {
+			t.Errorf("when %s, collected is %v", step.name, collected)
+		}
+	}
+}

@@ -29,6 +29,8 @@ const (
 	derivationsAtOnce    = 500
 	// maxLate is twice as many requests as a socket holds.
 	maxLate = 8192
+	// maxOverdrawn need only cover the round trip in which a caller asks again.
+	maxOverdrawn = 1024
 )
 
 // A Server answers calls at one address.
@@ -40,6 +42,7 @@ type Server struct {
 	editions         maphash.Seed
 	strangers, known *flow.FairBucket                // of key derivations
 	late             *recent.Map[callKey, time.Time] // when requests that had waited long were taken up
+	overdrawn        *recent.Map[callKey, uint32]    // the editions of replies whose callers have drawn all their credit
 	passes           *passOffice
 	partials         partials
 	stopped          chan struct{}
@@ -88,6 +91,7 @@ type Call struct {
 	release   func(collected bool)
 	credit    int // fragments that may still be sent
 	sent      int
+	drawn     bool // its caller drew the whole reply in the call before, and wants only what was lost
 	granted   int  // packets that may leave before the next turn
 	inLine    bool // it is waiting for that
 	expires   time.Time
@@ -125,6 +129,7 @@ func Listen(keys *Keyring, addr netip.AddrPort, host Host) (*Server, error) {
 		known:     flow.NewFairBucket(derivationsPerSecond, derivationsAtOnce),
 		passes:    newPassOffice(),
 		late:      recent.New[callKey, time.Time](maxLate),
+		overdrawn: recent.New[callKey, uint32](maxOverdrawn),
 		partials:  partials{recent.New[callKey, *[maxParts][]byte](maxPartial)},
 		stopped:   make(chan struct{}), calls: make(map[callKey]*Call),
 	}
@@ -319,6 +324,10 @@ func (c *Call) Reply(reply []byte, release func(collected bool)) {
 	now := time.Now()
 	c.reply, c.release, c.began = reply, release, now
 	c.credit, c.expires, c.latest = 3*count+firstWindow, now.Add(keepIdle), now.Add(keepAtMost)
+	if edition, ok := c.server.overdrawn.Get(c.key); ok && edition == c.edition {
+		c.server.overdrawn.Delete(c.key)
+		c.drawn = true
+	}
 	c.server.sweepLater()
 	if c.send(c.want); len(c.want) == 0 { // the caller has given up
 		c.drop(true)
@@ -385,6 +394,9 @@ func (c *Call) resume(a ask, verified bool, now time.Time) {
 		}
 		c.send(a.want)
 		if c.credit == 0 && len(c.queue) == 0 {
+			if c.sent >= 2*fragments(len(c.reply)) { // which pays for two calls
+				c.server.overdrawn.Put(c.key, c.edition)
+			}
 			c.drop(c.collected())
 		}
 	}
@@ -410,7 +422,7 @@ func (c *Call) Evict() {
 
 // collected reports whether the caller has drawn as many fragments as the reply has. How the call then ends says
 // nothing against it: a line may lose so much that the credit runs out, or lose the word that the caller is done.
-func (c *Call) collected() bool { return c.sent >= fragments(len(c.reply)) }
+func (c *Call) collected() bool { return c.drawn || c.sent >= fragments(len(c.reply)) }
 
 func (c *Call) drop(collected bool) {
 	c.server.forget(c)
