@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -451,5 +453,82 @@ func TestAHandoverKeepsItsPiecesFromOneAttemptToTheNext(t *testing.T) {
 	}
 	if carried, _ := m.Store.Bytes(proposal.Ref()); progress != record.Whole || !bytes.Equal(carried, data) {
 		t.Errorf("after %v, progress is %v, with %d bytes carried; %v", link.Now().Sub(net.Now.Std()), progress, len(carried), err)
+	}
+}
+
+// Three needed members each have two of three large proposals, and deliver as slowly as above. A fourth lists them all, answers at
+// once, and lies about every piece. What is kept between the attempts must be neither spoilt nor fetched over and over.
+func TestALiarCannotSpoilThePiecesThatAHandoverKeeps(t *testing.T) {
+	const bytesPerSecond, liar = 10_000, 1
+	for name, lie := range map[string]func(r wire.FetchPendingPiece, others []proof.Ref) (wire.FetchPendingPiece, byte){
+		"a wrong byte": func(r wire.FetchPendingPiece, _ []proof.Ref) (wire.FetchPendingPiece, byte) { return r, 1 },
+		"another piece": func(r wire.FetchPendingPiece, _ []proof.Ref) (wire.FetchPendingPiece, byte) {
+			r.Index ^= 1
+			return r, 0
+		},
+		"another proposal": func(r wire.FetchPendingPiece, all []proof.Ref) (wire.FetchPendingPiece, byte) {
+			r.Ref = all[(slices.Index(all, r.Ref)+1)%len(all)]
+			return r, 0
+		},
+	} {
+		net := prooftest.New(5, 7)
+		net.Genesis.Timing = proof.PublicTiming()
+		if err := net.Genesis.Seal(); err != nil {
+			t.Fatal(err)
+		}
+		old := net.Seat(proof.Prefix{})
+		next, sources := succeed(net, old, false), make(map[int]*cohort.Member)
+		for seat := liar; seat < 5; seat++ {
+			sources[seat] = memberAt(net, old, seat, storetest.NewDisk(proof.StoreID{}))
+			open(t, net, old, sources[seat])
+		}
+		var refs []proof.Ref
+		var contents [][]byte
+		for i := range 3 {
+			data := make([]byte, proof.MaxBlockBytes)
+			rand.NewChaCha8([32]byte{byte(i)}).Read(data)
+			proposal := old.Propose(fmt.Sprint("folio ", i), 1, data)
+			refs, contents = append(refs, proposal.Ref()), append(contents, data)
+			for _, seat := range []int{liar, 2 + i, 2 + (i+1)%3} {
+				handle(sources[seat], &wire.Propose{Proposal: *proposal, Bytes: data})
+			}
+		}
+		var link *rpctest.Link
+		var turns [7]time.Time
+		sent := 0
+		link = rpctest.NewLink(net.Now.Std(), net.Genesis.Timing.Handover.Std(), func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			fetch, isFetch := request.(*wire.FetchPendingPiece)
+			switch seat := old.Charter.Seat(to.ID); {
+			case seat == 6:
+				return nil, rpctest.Never
+			case sources[seat] == nil || rpc.Is[*wire.AskClosed](request) || rpc.Is[*wire.Urgent](request):
+				return handOver(request, true), time.Millisecond
+			case !isFetch:
+				return handle(sources[seat], request), time.Millisecond
+			case seat == liar:
+				asked, flip := lie(*fetch, refs)
+				piece := *handle(sources[seat], &asked).(*wire.Piece)
+				piece.Bytes = append([]byte{piece.Bytes[0] ^ flip}, piece.Bytes[1:]...)
+				return &piece, time.Millisecond
+			case link.Now().Before(turns[seat]):
+				return wire.Fail(wire.ErrBusy), time.Second
+			default:
+				turns[seat], sent = link.Now().Add(wire.PieceBytes*time.Second/bytesPerSecond), sent+wire.PieceBytes
+				return handle(sources[seat], request), time.Second
+			}
+		})
+		m, attempts := firstMember(net, next, storetest.NewDisk(proof.StoreID{})), 0
+		progress, err := record.TakingOver, cohort.ErrTooFew
+		for ; errors.Is(err, cohort.ErrTooFew); attempts++ {
+			progress, err = m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
+		}
+		if progress != record.Whole || attempts < 2 || sent > 2*len(refs)*proof.MaxBlockBytes {
+			t.Errorf("%s: after %d attempts and %d bytes, progress is %v; %v", name, attempts, sent, progress, err)
+		}
+		for i, ref := range refs {
+			if carried, err := m.Store.Bytes(ref); !bytes.Equal(carried, contents[i]) {
+				t.Errorf("%s: proposal %d was not carried: %v", name, i, err)
+			}
+		}
 	}
 }
