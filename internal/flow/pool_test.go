@@ -112,9 +112,6 @@ func TestMoreHonestTransfersThanFitStillKeepThePoolAtWork(t *testing.T) {
 
 // The reader has been silent for one long round trip when the crowd comes, and none of the crowd has had time to stall.
 func TestAReaderIsNotShutOutByTheFirstMomentOfAFlood(t *testing.T) {
-	if knownbug.Open(t, "transport-131") {
-		return
-	}
 	const step = 200 * time.Millisecond
 	p, now := NewPool(64*mib), time.Unix(1e9, 0)
 	reader := transfer{account: stranger(-1), size: mib, rate: slowLine}
@@ -123,6 +120,72 @@ func TestAReaderIsNotShutOutByTheFirstMomentOfAFlood(t *testing.T) {
 		now = now.Add(step)
 	}
 	for i := range 1000 {
+		(&transfer{account: stranger(i), size: mib}).step(p, now, step)
+	}
+	if reader.step(p, now, step); reader.shut > 0 {
+		t.Errorf("the reader was evicted %d times, and refused when it asked again", reader.lost)
+	}
+}
+
+// A reader holds more than each of a crowd that asks for short replies, which counts against it. After two seconds the crowd is marked, or has stalled.
+func TestAReaderThatHasShownItsSpeedOutlastsAFlood(t *testing.T) {
+	const step = 100 * time.Millisecond
+	for _, size := range []int{70_000, mib} {
+		for _, rate := range []int{0, 4000, 100 * mib} { // the last only for a first flight
+			p, start := NewPool(64*mib), time.Unix(1e9, 0)
+			reader, crowd := transfer{account: stranger(-1), size: mib, rate: slowLine}, make([]transfer, 1100)
+			for i := range crowd {
+				crowd[i] = transfer{account: stranger(i), size: size}
+			}
+			for n := range int(4 * time.Second / step) {
+				now := start.Add(time.Duration(n) * step)
+				if n%2 == 0 {
+					reader.step(p, now, 2*step)
+				}
+				for i := 0; i < len(crowd) && now.Sub(start) > 2*time.Second; i++ {
+					tr := &crowd[i]
+					if tr.rate = rate; rate > slowLine && tr.hold != nil {
+						tr.rate = 0
+					} else if rate > slowLine {
+						tr.rate = int(float64(size/2) / step.Seconds())
+					}
+					tr.step(p, now, step)
+				}
+			}
+			if reader.lost > 0 {
+				t.Errorf("beside holds of %d bytes at %d a second, the reader was evicted", size, rate)
+			}
+		}
+	}
+}
+
+// To have shown its speed only puts a hold last in line.
+func TestHoldsThatHaveShownTheirSpeedStillMakeWayForANewcomer(t *testing.T) {
+	p, now, crowd := NewPool(64*mib), time.Unix(1e9, 0), make([]transfer, 63)
+	for range 40 {
+		now = now.Add(time.Second / 5)
+		for i := range crowd {
+			crowd[i].account, crowd[i].size, crowd[i].rate = stranger(i), mib, slowLine
+			crowd[i].step(p, now, time.Second/5)
+		}
+	}
+	if !p.Take(now, &Hold{Account: stranger(-1)}, 2*mib) {
+		t.Error("the newcomer was refused")
+	}
+}
+
+// The reader comes in the midst of the crowd, and is evicted before it has had a round trip in which to show its speed.
+func TestAReaderThatBeginsWithAFloodIsNotShutOut(t *testing.T) {
+	if knownbug.Open(t, "transport-171") {
+		return
+	}
+	const step = time.Millisecond
+	p, now := NewPool(64*mib), time.Unix(1e9, 0)
+	reader := transfer{account: stranger(-1), size: mib, rate: slowLine}
+	for i := range 1000 {
+		if now = now.Add(step); i == 500 {
+			reader.step(p, now, step)
+		}
 		(&transfer{account: stranger(i), size: mib}).step(p, now, step)
 	}
 	if reader.step(p, now, step); reader.shut > 0 {
