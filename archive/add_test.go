@@ -1003,3 +1003,36 @@ func TestAMendingWhoseOutcomeIsUnknownStillSaysThatFoldersMayBeMissing(t *testin
 		check(t, a.MendList(t.Context()))
 	}
 }
+
+// Programs that edit tags can put a file's time back afterwards. A change of permissions, though, spoils nothing.
+func TestAFileThatChangesUnderItsOldTimeIsNotSavedAsAMixture(t *testing.T) {
+	for _, rewritten := range []bool{true, false} {
+		path := filepath.Join(t.TempDir(), "recording")
+		write(t, path, noise(3*proof.MaxBlockBytes))
+		old := time.Date(2001, 2, 3, 4, 5, 6, 0, time.UTC)
+		check(t, os.Chtimes(path, old, old))
+		root, err := os.OpenRoot(filepath.Dir(path))
+		check(t, err)
+		defer root.Close()
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		check(t, err)
+		defer file.Close()
+
+		change := sync.OnceFunc(func() {
+			for before := changeTime(file); changeTime(file) == before; { // the system's clock may be coarse
+				check(t, file.Chmod(0o600))
+			}
+			if rewritten {
+				_, err := file.Write(make([]byte, 3*proof.MaxBlockBytes))
+				check(t, errors.Join(err, os.Chtimes(path, old, old)))
+			}
+		})
+		w := newTreeWriter(func(chunk []byte, isContent bool) (blob, error) {
+			change()
+			return make(chunkMap).save(chunk, isContent)
+		})
+		if err := copyFile(w, root, "recording", &Entry{Path: "recording"}); (err != nil) != rewritten {
+			t.Errorf("rewritten %v: reading it gives %v", rewritten, err)
+		}
+	}
+}

@@ -3,8 +3,10 @@ package archive
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path"
@@ -12,6 +14,8 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/storage/home"
@@ -238,14 +242,29 @@ func copyFile(w *treeWriter, in *os.Root, name string, e *Entry) error {
 		return err
 	}
 	e.Perm, e.Modified = before.Mode().Perm(), before.ModTime()
+	touched := changeTime(file)
 	if err := w.add(e, file); err != nil {
 		return err
 	}
 	after, err := file.Stat()
 	if err == nil && (after.Size() != before.Size() || !after.ModTime().Equal(before.ModTime())) {
 		return errChanged(file)
+	} else if err != nil || changeTime(file) == touched {
+		return err
+	}
+	// Either only its attributes have changed, or a writer has put its time back.
+	hash := sha256.New()
+	if _, err = io.Copy(hash, io.NewSectionReader(file, 0, e.Size)); err == nil && Digest(hash.Sum(nil)) != e.SHA256 {
+		return errChanged(file)
 	}
 	return err
+}
+
+// changeTime returns when a file's bytes or attributes last changed, which no program can set back.
+func changeTime(file *os.File) unix.Timespec {
+	var info unix.Stat_t
+	_ = unix.Fstat(int(file.Fd()), &info) // on a failure it is zero, and so unlike any other
+	return info.Ctim
 }
 
 func errChanged(file *os.File) error {
