@@ -11,7 +11,7 @@ Status: fixed. What is left with more than f faults in one cohort, or where nobo
 
 F, G and the newcomers get the same messages in both, and the first must be `damaged`.
 
-**Fix.** The bytes are no longer dropped, so in both histories F and G have them. A member keeps what it has voted for until it is proven or pruned, for as long as it is seated and for the grace period after that. In each term a new job, inherit, copies the earlier terms' proposals that more than f members of one term have. Any proposal with a proof has that many honest voters, and liars alone can make a member store nothing. The job runs after the term has opened, so no handover waits for it. It never raises what a block has pending, and makes no member a witness for a revoked writer unless more than f others are. The rule for reporting a loss is unchanged.
+**Fix.** The bytes are no longer dropped, so in both histories F and G have them. A member keeps what it has voted for until it is proven or pruned, for as long as it is seated, and after that [until a release has asked the cohort](repair-150.md). In each term a new job, inherit, copies the earlier terms' proposals that more than f members of one term have. Any proposal with a proof has that many honest voters, and liars alone can make a member store nothing. The job runs after the term has opened, so no handover waits for it. It never raises what a block has pending, and makes no member a witness for a revoked writer unless more than f others are. The rule for reporting a loss is unchanged.
 
 We chose this over signed certificates that a proposal was given up. Those would also have to be kept and handed over for ever, and a mistake in them would hide a real loss, where a mistake here only wastes room.
 

@@ -1,6 +1,6 @@
 # repair-6: A former member deleted the last bytes of a saved revision that it had only voted for
 
-Status: fixed.
+Status: fixed. Superseded proposals were missed, which is [repair-150](repair-150.md).
 
 **How it showed.** The cohort had the proof and reported the bytes lost, while a voter that had missed the proof deleted them after its grace.
 

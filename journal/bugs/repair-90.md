@@ -1,6 +1,6 @@
 # repair-90: Restarts made a member drop the superseded proposals that it must keep
 
-Status: fixed.
+Status: fixed. Since [repair-150](repair-150.md), no proposal expires at any time.
 
 **How it showed.** In a test of the fix for [repair-20](repair-20.md). A seated member restarted a few times, and had then dropped a proposal whose proof its writer could still show.
 

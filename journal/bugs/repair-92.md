@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** A sweep goes through all of a block's proposals.
 
-**Cost.** None. Lost races still go one sweep after their block's revisions.
+**Cost.** None. Since [repair-150](repair-150.md), lost races go in the same sweep as the revisions of their block.
 
 **Test.** `TestManyLostRacesDoNotHoldUpARelease` in `internal/protocol/repair`.

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/piece"
@@ -21,27 +19,8 @@ import (
 //
 // Of t voters, more than f are honest. So a member copies what more than f members of one term have, and liars alone can make it store nothing.
 
-// keptSeats says when the peer was last seen to have each of its recent seats.
-type keptSeats struct {
-	mu   sync.Mutex
-	seen map[proof.Prefix]time.Time
-}
-
-// keptPrefixes returns where no proposal may expire: in the peer's seats, and for a grace period in those that it has had.
-// A peer that has just started does not know either, so for that long it keeps them everywhere.
-func (r *Repairer) keptPrefixes() []proof.Prefix {
-	k, routes, now := &r.kept, r.cfg.Seats.Routes(), r.cfg.Now()
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.seen == nil {
-		k.seen = map[proof.Prefix]time.Time{{}: now}
-	}
-	maps.DeleteFunc(k.seen, func(_ proof.Prefix, at time.Time) bool { return now.Sub(at) > r.genesis.Timing.Release.Std() })
-	for _, route := range routes {
-		k.seen[route.Charter.Prefix] = now
-	}
-	return slices.Collect(maps.Keys(k.seen))
-}
+// everywhere is where no proposal may expire. One outside the seats may have the last bytes of a saved revision, so only a release drops it.
+func everywhere() []proof.Prefix { return []proof.Prefix{{}} }
 
 // An inheritance is the search for one seat's earlier proposals. It is repeated in each term.
 type inheritance struct {

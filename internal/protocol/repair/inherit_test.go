@@ -179,13 +179,14 @@ func TestSupersededProposalsExpireOnlyAfterASeatAndItsGrace(t *testing.T) {
 	w, old := newWorld(t)
 	w.Genesis.Timing.Release = proof.Duration(time.Hour)
 	withheld, voter := withholdProof(w, old), old[0]
-	w.rotate()
-	if upkeep(w, 55*time.Minute, voter); !keeps(voter, withheld) {
+	refuseOffers(w.rotate())
+	if voter.releaseAmidUpkeep(55 * time.Minute); !keeps(voter, withheld) {
 		t.Error("it has expired before the new members had time to inherit it")
 	}
-	if upkeep(w, 20*time.Minute, voter); keeps(voter, withheld) {
+	if voter.releaseAmidUpkeep(20 * time.Minute); keeps(voter, withheld) {
 		t.Error("it has not expired")
 	}
+	voter.wantProofs(1)
 }
 
 // Two liars and three honest members vote, and one of the three dies, which is one fault more than f. The other two leave later.
@@ -363,7 +364,7 @@ func TestRestartsDoNotLetSupersededProposalsExpire(t *testing.T) {
 	}
 }
 
-// Nothing supersedes them once the block's revisions have been released, so they do not expire.
+// They do not expire, so a release must go through them all.
 func TestManyLostRacesDoNotHoldUpARelease(t *testing.T) {
 	took := func(races int) time.Duration {
 		w, old := newWorld(t)

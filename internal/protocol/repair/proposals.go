@@ -40,23 +40,13 @@ func (h *handoff) settleProposals() (unproven []proof.Ref, adopted bool, err err
 	}
 }
 
-// nextProposals returns a survey of some stray proposals after the given one.
-// It goes through all those of a block, since the lower ones expire once the proof of the highest is adopted.
+// nextProposals returns a survey of some stray proposals after the given one, superseded or not.
 func (h *handoff) nextProposals(after proof.Ref) (*wire.Survey, error) {
 	ch := &h.route.Charter
-	m, places := &wire.Survey{Block: ch.Prefix.First()}, []proof.Ref{after}
-	highest, err := h.r.cfg.Store.Pendings(ch.Prefix, after.Block, ch.Term, wire.MaxHoldings)
-	for i := range highest {
-		places = append(places, proof.Ref{Block: highest[i].Block()})
-	}
-	for i := 0; i < len(places) && len(m.Holdings) < wire.MaxHoldings && err == nil; i++ {
-		var refs []proof.Ref
-		refs, err = h.r.cfg.Store.PendingAfter(places[i], wire.MaxHoldings-len(m.Holdings))
-		for _, ref := range refs {
-			if ref.Revision.Term < ch.Term {
-				m.Holdings = append(m.Holdings, wire.Holding{Ref: ref})
-			}
-		}
+	m := &wire.Survey{Block: ch.Prefix.First()}
+	refs, err := h.r.cfg.Store.PendingAfter(ch.Prefix, after, ch.Term, wire.MaxHoldings)
+	for _, ref := range refs {
+		m.Holdings = append(m.Holdings, wire.Holding{Ref: ref})
 	}
 	return m, err
 }

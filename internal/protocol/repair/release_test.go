@@ -1302,3 +1302,36 @@ func TestARestartDoesNotCostAProposalItsNewWait(t *testing.T) {
 		})
 	}
 }
+
+// The voter missed the proof of a revision, and has that of the next. The members have both proofs, and lack the bytes of the first.
+// The voter's grace is over long before it can release the second.
+func TestAFormerMemberDoesNotDeleteTheLastBytesOfASupersededRevision(t *testing.T) {
+	for _, cause := range []string{"a member is down", "it is cut off"} {
+		t.Run(cause, func(t *testing.T) {
+			w, old := newWorld(t)
+			w.Genesis.Timing.Reconcile, w.Genesis.Timing.Release = proof.PublicTiming().Reconcile, proof.PublicTiming().Release
+			voter, saved := old[0], w.commit("atlas", 1, 100)
+			vote(saved, voter)
+			later, members := w.commit("atlas", 2, 100, voter), w.rotate()
+			for i, p := range members {
+				p.give(append(withoutBytes(saved), later)...)
+				p.dead = i == 0 || cause == "it is cut off"
+			}
+			voter.releaseAmidUpkeep(25 * time.Hour)
+			for _, p := range members {
+				p.dead = false
+			}
+			voter.releaseAmidUpkeep(time.Hour)
+			w.wantHeld(members[1:], saved)
+			if u := voter.store.Usage(); u.Pendings+u.Revisions > 0 {
+				t.Errorf("it still holds %d proposals and %d revisions", u.Pendings, u.Revisions)
+			}
+		})
+	}
+}
+
+func (p *peer) releaseAmidUpkeep(d time.Duration) {
+	for end := p.now.Add(d); p.now.Before(end); upkeep(p.world, time.Minute, p) {
+		p.step(release)
+	}
+}

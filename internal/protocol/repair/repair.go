@@ -185,7 +185,6 @@ type Repairer struct {
 	custody    custody
 	former     formerHolders
 	unfinished unfinished
-	kept       keptSeats
 	health     *flow.Peers                               // who has let a download down lately
 	missed     *recent.Map[proof.Ref, struct{}]          // the wanted revisions that nobody has served lately
 	arrivals   *recent.Map[proof.Ref, time.Time]         // when the latest proofs came
@@ -220,7 +219,7 @@ func New(c Config) *Repairer {
 		damaged:    recent.New[proof.BlockID, proof.BlockID](wire.MaxSeats),
 	}
 	c.Store.OnLoss(r.noteLost)
-	c.Store.KeepProposals(r.keptPrefixes)
+	c.Store.KeepProposals(everywhere)
 	return r
 }
 

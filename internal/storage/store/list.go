@@ -131,10 +131,14 @@ func (s *Store) PendingOf(block proof.BlockID, limit int) ([]proof.Ref, error) {
 	})
 }
 
-// PendingAfter lists up to limit of a block's pending proposals that come after a ref, the lowest first, superseded or not.
-func (s *Store) PendingAfter(after proof.Ref, limit int) ([]proof.Ref, error) {
+// PendingAfter lists the pending proposals in prefix that come after a ref, in the order of Scan, if they are of a term before the given one.
+// It passes over none for being superseded or having no bytes.
+func (s *Store) PendingAfter(prefix proof.Prefix, after proof.Ref, before proof.Term, limit int) ([]proof.Ref, error) {
 	return view(s, func() (refs []proof.Ref, _ error) {
-		for ref := range s.rows(from(pendingSpace.block(after.Block), successor(pendingSpace.refKey(after)))) {
+		for ref := range s.rows(from(pendingSpace.within(prefix), successor(pendingSpace.refKey(after)))) {
+			if ref.Revision.Term >= before {
+				continue
+			}
 			if refs = append(refs, ref); len(refs) == limit {
 				break
 			}
