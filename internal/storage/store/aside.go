@@ -26,6 +26,8 @@ const (
 	sparesNote = "store/spares" // the charters and anchors that only lost records may use
 	// doubtedNote has the last term whose pending proposals may be revisions, with their proofs in a part of the log that is gone.
 	doubtedNote = "store/doubted"
+	// missedNote is set for good once a part of the log has been gone or unreadable, since it may come back at any time.
+	missedNote = "store/missed"
 
 	// tendEvery is also how long a read must keep failing, on a disk that answers others, before another copy is sought.
 	tendEvery = time.Minute
@@ -192,6 +194,9 @@ func (s *Store) keepFindings(found findings) {
 	if found.lost {
 		s.keepSpares()
 	}
+	if found.lost && !s.hasMissedRecords() {
+		s.writeAtStart(&noteRecord{missedNote, []byte{1}}, s.state.last)
+	}
 	if found.lost || found.returned {
 		s.doubtPendings()
 	}
@@ -202,6 +207,8 @@ func (s *Store) keepFindings(found findings) {
 		s.logger.Warn("store: keeps what it cannot read or use", "proposals", len(s.aside.rows), "places", len(s.aside.flaws))
 	}
 }
+
+func (s *Store) hasMissedRecords() bool { return len(s.note(missedNote).value) > 0 }
 
 // doubtPendings keeps the pending proposals that the store has now from expiring. Without
 // its proof, a revision looks like a vote that came to nothing, and its bytes may be the last.

@@ -544,3 +544,48 @@ func TestAnOlderReleaseRefusesAStoreThatHasSetSomethingAside(t *testing.T) {
 		equal(t, "whether it is refused once damage is found "+name, refused(), true)
 	}
 }
+
+// The record with a revision's bytes is out of reach at a start, so the store has only the proof. That is released, and then the record comes back.
+func TestTheReleaseOfABareProofDoesNotDeleteBytesThatComeBack(t *testing.T) {
+	for _, fault := range []string{"file", "sector"} {
+		for _, compacted := range []bool{false, true} {
+			t.Run(fmt.Sprint(fault, " ", compacted), func(t *testing.T) {
+				w, r := newWorld(), inMemory(t, store.Options{MaxBytes: 2 << 20})
+				fill := func(name string) commit { // which ends a file
+					c := w.commit(name, 1, 70_000)
+					must(r.AddProof(c.Verified, c.data))
+					return c
+				}
+				first, c := fill("first"), w.commit("atlas", 1, 70_000) // the first file has their charter
+				check(r.AddPending(c.proposal(), c.data))
+				must(r.AddProof(c.Verified, nil))
+				w.cohort = w.Seat(w.cohort.Charter.Prefix)
+				fill("second")
+				fill("third")
+				check(r.Close())
+
+				putBack := func() { r.disk.FailReads(nil) }
+				if file := r.disk.Files()[1]; fault == "file" {
+					putBack = r.disk.TakeAway(file)
+				} else {
+					r.disk.FailReads(badSector(file, 0))
+				}
+				r.disk.LoseIndex()
+				r.open()
+				if must(r.Entry(c.Ref())).Held || must(r.HasBytesAside(c.Ref())) {
+					t.Fatal("the store knows of the bytes")
+				}
+				if check(r.Remove(c.Ref())); compacted {
+					check(r.Remove(first.Ref()))
+					check(r.tend())
+				}
+				check(r.Close())
+				putBack()
+				r.open()
+				check(r.tend())
+				must(r.AddProof(c.Verified, nil))
+				r.mustHave(c)
+			})
+		}
+	}
+}

@@ -335,7 +335,7 @@ func (s *Store) rebuild(lost bool, reached Mark) (found findings, err error) {
 		}
 	}
 	found.returned = s.hasUnreadSegments()
-	s.dropOrphans(found, found.lost || found.returned)
+	s.dropOrphans(found, found.lost || found.returned || len(s.aside.flaws) > 0) // a flaw may have been read at last
 	s.writer.layoutDue = s.writer.layoutDue || found.returned
 	return found, nil
 }

@@ -297,6 +297,9 @@ func (s *Store) amend(ref proof.Ref, st standing) error {
 
 // Remove drops a proposal, pending or proven, if the store has it. Should the
 // index ever have to be rebuilt, the proposal may come back.
+//
+// In a store that has missed records, a bare proof may come back after a crash too. Its removal
+// is not written to the log, or a replay would delete the bytes if they were among those records and have come back.
 func (s *Store) Remove(ref proof.Ref) error {
 	return s.update(func() error {
 		r, proven := s.either(ref)
@@ -306,7 +309,9 @@ func (s *Store) Remove(ref proof.Ref) error {
 		if err := s.tidyHoles(ref.Block); err != nil {
 			return err
 		}
-		if err := s.commit(&removeRecord{ref}, nil, 0); err != nil || !proven {
+		if proven && !r.held() && s.hasMissedRecords() {
+			s.change(func() { s.editRow(ref, true, r, row{}) })
+		} else if err := s.commit(&removeRecord{ref}, nil, 0); err != nil || !proven {
 			return err
 		}
 		return s.dropAside(ref)
