@@ -76,6 +76,10 @@ func (s *Store) batch() index.Batch {
 		}
 	}
 	s.state.through, s.state.layout.id = s.log.End(), s.ID()
-	s.index.Put(stateSpace.key(nil), s.encode(&s.state))
+	if s.lacksSegments() { // the log has yet to take the news, and were they put back, this index would seem to know them
+		s.index.Delete(stateSpace.key(nil))
+	} else {
+		s.index.Put(stateSpace.key(nil), s.encode(&s.state))
+	}
 	return s.index.Batch()
 }
