@@ -258,6 +258,11 @@ func (r *Repairer) drop(link rpc.Link, route *wire.Route, refs []proof.Ref, page
 			if same, err := isAsVouched(r.cfg.Store, ref, vouched[ref]); !same {
 				return err
 			}
+			if route.Charter.Gap.Hides(ref.Revision) { // so the members would lack its proof even if it had been saved
+				if err := r.cfg.Store.SetAsideIfDoubted(ref); err != nil {
+					return err
+				}
+			}
 			return cmp.Or(r.dropLateRecord(ref), r.cfg.Store.SetNote(unreadNote(ref), nil), r.cfg.Store.Remove(ref))
 		})
 		if err != nil && !gone(err) {

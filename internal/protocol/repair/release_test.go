@@ -1335,3 +1335,31 @@ func (p *peer) releaseAmidUpkeep(d time.Duration) {
 		p.step(release)
 	}
 }
+
+// The cohort has lost the term in which a revision was saved. Its only holder has the bytes in one file, and the file with the proof is missing.
+func TestAHolderThatHasMislaidTheOnlyProofDoesNotDeleteTheBytes(t *testing.T) {
+	w, old := newWorld(t)
+	holder, saved, grace := old[0], w.commit("atlas", 1, 70_000), w.Genesis.Timing.Release.Std()
+	holder.disk.SetCapacity(2 << 20) // so that each of these blocks ends a file
+	holder.start()
+	vote(saved, holder)
+	holder.give(saved, w.commit("letter", 1, 70_000), w.commit("deed", 1, 100))
+	must(0, holder.store.Close())
+	putBack := holder.disk.TakeAway(holder.disk.Files()[1])
+	holder.disk.LoseIndex()
+	holder.start()
+
+	members := w.rotate()
+	w.route.Charter.Gap = proof.Gap{To: w.route.Charter.Term}
+	w.run(3*grace, release)
+	upkeep(w, 5*time.Minute, holder)
+	if u := holder.store.Usage(); u.Pendings+u.Revisions > 0 || u.Aside == 0 {
+		t.Errorf("a leave would not end and name the bytes: %+v", u)
+	}
+	must(0, holder.store.Close())
+	putBack()
+	holder.start()
+	upkeep(w, 5*time.Minute, holder)
+	w.run(3*grace, release)
+	w.wantHeld(members, saved)
+}

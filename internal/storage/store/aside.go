@@ -23,7 +23,7 @@ import (
 const (
 	asideNotes = "store/aside/" // followed by a ref; the value is a row
 	flawsNote  = "store/flaws"
-	sparesNote = "store/spares" // the charters and anchors that only lost records may use
+	sparesNote = "store/spares" // the charters and anchors that lost records may use
 	// doubtedNote has the last term whose pending proposals may be revisions, with their proofs in a part of the log that is gone.
 	doubtedNote = "store/doubted"
 	// missedNote is set for good once a part of the log has been gone or unreadable, since it may come back at any time.
@@ -225,6 +225,18 @@ func (s *Store) doubtPendings() {
 	}
 }
 
+// SetAsideIfDoubted sets aside the bytes of a pending proposal if its proof may be in a part of the log that is gone.
+// It logs no removal, which would take that proof too if it came back.
+func (s *Store) SetAsideIfDoubted(ref proof.Ref) error {
+	return s.update(func() error {
+		if r := s.pending(ref); r.exists() && ref.Revision.Term <= s.doubtedTerm() {
+			s.setAside(ref, row{body: r.body})
+			s.change(func() { s.editRow(ref, false, r, row{}) })
+		}
+		return nil
+	})
+}
+
 func (s *Store) doubtedTerm() proof.Term {
 	if value := s.note(doubtedNote).value; len(value) == 8 {
 		return proof.Term(binary.BigEndian.Uint64(value))
@@ -232,14 +244,22 @@ func (s *Store) doubtedTerm() proof.Term {
 	return 0
 }
 
-// keepSpares keeps the charters and anchors that nothing uses after a loss, for the sake of records that may come back.
+// keepSpares keeps the charters and anchors that the store has at a loss, for the sake of records that may come back.
+// Those that are in use may not be for long, but the others get the first places.
 func (s *Store) keepSpares() {
 	var spares spareList
 	var standIn seglog.Extent
 	s.decode(s.note(sparesNote).value, &spares)
-	for key, value := range s.index.Walk(shareSpace.all()) {
-		if sh := new(share); s.decode(value, sh) && sh.users == 0 && len(spares) < maxSpares {
-			spares, standIn = append(spares, sharedID(binary.BigEndian.Uint64(key[1:]))), sh.record
+	kept := make(map[sharedID]bool)
+	for _, id := range spares {
+		kept[id] = true
+	}
+	for _, inUse := range []bool{false, true} {
+		for key, value := range s.index.Walk(shareSpace.all()) {
+			id, sh := sharedID(binary.BigEndian.Uint64(key[1:])), new(share)
+			if s.decode(value, sh) && (sh.users > 0) == inUse && !sh.record.IsZero() && !kept[id] && len(spares) < maxSpares {
+				spares, standIn = append(spares, id), sh.record
+			}
 		}
 	}
 	if !standIn.IsZero() {

@@ -589,3 +589,42 @@ func TestTheReleaseOfABareProofDoesNotDeleteBytesThatComeBack(t *testing.T) {
 		}
 	}
 }
+
+// While a file is missing, all else is released and compacted away. That includes the record of the charter that the file's proofs need.
+func TestAFileThatComesBackAfterTheRestWasReleasedStillHasItsRevisions(t *testing.T) {
+	w, r := newWorld(), inMemory(t, store.Options{MaxBytes: 2 << 20})
+	commits := aFileEach(w, r, 3)
+	check(r.Close())
+	putBack := r.disk.TakeAway(r.disk.Files()[1])
+	r.open()
+	check(errors.Join(r.Remove(commits[0].Ref()), r.Remove(commits[2].Ref()), r.tend(), r.Close()))
+	putBack()
+	r.open()
+	check(r.tend())
+	r.mustHave(commits[1])
+}
+
+// The store starts with a file missing and its disk full, so the log cannot say that the file is gone. Room is made, and it stops.
+func TestAFileThatWasMissingWhileTheLogTookNothingIsReadWhenItComesBack(t *testing.T) {
+	w, r := newWorld(), inMemory(t, store.Options{MaxBytes: 2 << 20})
+	commits, vote := aFileEach(w, r, 3), w.commit("letter", 1, 100)
+	check(errors.Join(r.AddPending(vote.proposal(), vote.data), r.Close()))
+	putBack := r.disk.TakeAway(r.disk.Files()[1])
+	r.disk.SetCapacity(0)
+	r.open()
+	r.disk.SetCapacity(1 << 30)
+	check(r.Close())
+	putBack()
+	r.open()
+	check(r.tend())
+	r.mustHave(commits...)
+}
+
+// aFileEach adds revisions of one charter, each of which ends a file of a small store.
+func aFileEach(w *world, r *rig, n int) (commits []commit) {
+	for i := range n {
+		commits = append(commits, w.commit(fmt.Sprint("atlas ", i), 1, 70_000))
+		must(r.AddProof(commits[i].Verified, commits[i].data))
+	}
+	return commits
+}
