@@ -84,8 +84,26 @@ The writes went all to one block, and then, on a new network, evenly to 300. The
 | 300 blocks | 1,819; 1,851; 1,780 | 116, 118, 114 | 116, 118, 114 |
 
 Every write was saved, and a revision took 65 KB with races or without. So these races left no second copy of any bytes.
-**That does not measure what repair-20 costs at worst.** No write here was given up, as the loser of two conditional writes is. And `b1b6fac` too kept a lost attempt for ten minutes, so only a longer run can show the difference.
 The median peer after the storm had 67 to 68 MiB at both commits.
+
+No write there was given up, as the loser of two conditional writes is. So we also had four clients race to write 64,000 bytes to one block, all on the same condition, on loopback with seven honest peers and one steward.
+They raced 100 times in each of three terms, and a restart of one peer ended each term. *After* is here `bc8f416` with [repair-150](bugs/repair-150.md). Each commit had one run, and the two ran side by side on three cores.
+In both, 300 writes were saved and 900 were told of a conflict. The table gives the median peer's store.
+
+| | lost races kept, before | after | KiB, before | after |
+|---|---|---|---|---|
+| 100 races | 9 | 7 | 7,002 | 6,881 |
+| a new term | 9 | 11 | 7,035 | 7,164 |
+| 200 races, and a new term | 15 | 27 | 13,811 | 14,568 |
+| 300 races, and a new term | 25 | 41 | 20,848 | 21,846 |
+| another term, with no writes | 25 | 41 | 20,848 | 21,846 |
+| twelve minutes later | expired | 41 | 20,848 | 21,846 |
+| 15 s after a prune | 0 | 0 | 261 | 259 |
+| another term | 0 | 0 | 259 | 259 |
+
+**A member kept about one lost race in 22, and those were an eighth of what it had for the block.** Most losers heard of the conflict before they had proposed. Inheriting brought each member about four more for every 100 races, once; further terms brought none, and a prune undid it all.
+At `b1b6fac` the lost races expire after ten minutes. We did not see that in the copies that we counted in, since an expiry is not logged, and the files stayed as large, since compaction waits until half of one is garbage.
+On lines with more delay, more losers will have proposed. We did not measure that. At the very worst, every attempt that loses takes its size and 2 KB at every member until its block is pruned.
 
 ## Earlier measurements
 
