@@ -244,7 +244,10 @@ func writeAmong(w *world, members []*peer, save bool) (r revision, voted []*stor
 			must(0, p.store.Sync())
 			return &wire.Ack{Standing: standing}
 		}
-		return p.Handle(proof.Key{}, request)
+		if reply := p.Handle(proof.Key{}, request); reply != nil {
+			return reply
+		}
+		return stall // such as a search for the cohort
 	}
 	client := quorum.NewClient(w.Verifier(), 8, nil)
 	must(client.Learn(w.route))

@@ -189,8 +189,8 @@ func (l *link) Err() error     { return nil }
 func (l *link) Ask(to proof.Contact, request wire.Message, timeout time.Duration) {
 	l.calls++
 	f := flight{rpc.NewAnswer(to, request, nil, rpc.ErrUnreachable), l.now.Add(timeout)}
-	if other := l.peers[slices.IndexFunc(l.peers, func(p *peer) bool { return p.id == to.ID })]; !other.dead {
-		if reply := l.serveAt(other, l.carry(request)); reply != stall && l.roundTrip < timeout {
+	if i := slices.IndexFunc(l.peers, func(p *peer) bool { return p.id == to.ID }); i >= 0 && !l.peers[i].dead { // a steward is silent
+		if reply := l.serveAt(l.peers[i], l.carry(request)); reply != stall && l.roundTrip < timeout {
 			f = flight{rpc.NewAnswer(to, request, l.carry(reply), nil), l.now.Add(l.roundTrip)}
 		}
 	}
