@@ -171,6 +171,7 @@ func (f *Finding) hear(w wording) {
 
 // chooseWords gives each finding the wording of most members, or else of most peers. Among
 // equals it takes the middle one by date, since a liar can make its own the first or the last.
+// If all who give it could be lying, the best of the other wordings is added.
 func (m *merger) chooseWords() {
 	support := func(a, b wording) int {
 		return cmp.Or(cmp.Compare(b.members, a.members), cmp.Compare(b.peers, a.peers))
@@ -179,9 +180,14 @@ func (m *merger) chooseWords() {
 		slices.SortFunc(f.words, func(a, b wording) int {
 			return cmp.Or(support(a, b), b.last.Compare(a.last), cmp.Compare(a.detail, b.detail))
 		})
-		best := f.words[0]
-		equals := slices.DeleteFunc(f.words, func(w wording) bool { return support(w, best) != 0 })
-		w := equals[len(equals)/2]
+		equals := 1
+		for equals < len(f.words) && support(f.words[equals], f.words[0]) == 0 {
+			equals++
+		}
+		w := f.words[equals/2]
+		if others := slices.Delete(f.words, equals/2, equals/2+1); w.peers <= m.faults && len(others) > 0 {
+			w.detail += "; in another peer's words: " + others[0].detail
+		}
 		if strings.HasPrefix(strings.TrimSpace(w.detail), "(") { // as the mark of a resolved finding does
 			w.detail = "in a peer's words: " + w.detail
 		}
@@ -207,15 +213,15 @@ func filedDetail(f record.Filed) string {
 
 // addFiled adds what the ledger keeps of peers' findings. Where peers still make one, theirs is the later word,
 // except that they cannot resolve a confirmed finding by themselves: those who are left may all be lying.
-// To resolve an allegation takes more members than can be, and a wording that so few give is not passed off as the ledger's.
+// To resolve an allegation takes more members than can be, and a wording that so few give does not replace what was filed.
 func (m *merger) addFiled(filed []record.Filed) {
 	for _, f := range filed {
 		into := m.entry(f.Subject())
 		into.label(f.Label)
-		if into.Reporters == 0 {
-			into.Count, into.Reporters, into.Resolved = 1, 1, f.Resolved
+		if into.Count = max(into.Count, 1); into.Reporters == 0 {
+			into.Reporters, into.Resolved = 1, f.Resolved
 			into.describe(f.Ref, filedDetail(f), min(f.Last, proof.At(m.now)).Std())
-		} else if f.Confirmed && into.backers <= m.faults {
+		} else if into.backers <= m.faults && into.Detail != filedDetail(f) {
 			into.Detail = fmt.Sprintf("%s; %d of the peers add: %s", filedDetail(f), into.backers, into.Detail)
 		}
 		if !f.Confirmed {
