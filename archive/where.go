@@ -101,6 +101,8 @@ var errManyNames = fmt.Errorf("%w: its paths are too many or too long to keep tr
 
 var errUnheld = errors.New("no member shows the chunk")
 
+var errNeedsBytes = errors.New("only the members' copies can show who holds the chunk")
+
 var errCutShort = fmt.Errorf("%w: too few members answered in time to tell whether a chunk is lost; allow a longer timeout", client.ErrRefused)
 
 // A search checks each distinct chunk of a folder once, many at a time.
@@ -108,6 +110,7 @@ type search struct {
 	archive   *Archive
 	locator   Locator
 	checks    transfers
+	copying   sync.Mutex           // is held by the one check that is waiting for copies
 	users     map[ChunkID][]string // the files and listings that need each chunk
 	nameBytes int64                // that those take
 
@@ -129,10 +132,7 @@ func (s *search) cover(b blob, user string, seen map[blob]bool) error {
 		if len(s.users[b.ChunkID]) > 1 {
 			return nil
 		}
-		return s.checks.start(0, func(context.Context) error {
-			_, err := s.locate(b.ChunkID, true)
-			return err
-		})
+		return s.checks.start(0, func(context.Context) error { return s.check(b.ChunkID) })
 	}
 	data, err := s.read(b)
 	if errors.Is(err, errUnheld) {
@@ -144,6 +144,21 @@ func (s *search) cover(b blob, user string, seen map[blob]bool) error {
 	for i := 0; i < len(list) && err == nil; i++ {
 		err = s.cover(list[i], user, seen)
 	}
+	return err
+}
+
+// check finds the holders of a chunk of a file. If it needs their copies it waits its turn, so that a slow line
+// has no more to carry than for one block. Copies that crowd one another out would make their holders seem gone.
+func (s *search) check(id ChunkID) error {
+	if _, err := s.locate(id, true); !errors.Is(err, errNeedsBytes) {
+		return err
+	}
+	s.copying.Lock()
+	defer s.copying.Unlock()
+	if err := context.Cause(s.checks.ctx); err != nil {
+		return err
+	}
+	_, err := s.locate(id, false)
 	return err
 }
 
@@ -175,40 +190,57 @@ func (s *search) ask(name string, o client.WhereOptions) (w *client.Whereabouts,
 	return w, err
 }
 
-// holders finds those who hold a chunk under one of its names.
+// holders finds those who hold a chunk under one of its names. With noBytes it may fail with errNeedsBytes.
 func (s *search) holders(name string, hash proof.Hash, noBytes bool) (*client.Whereabouts, error) {
-	ctx, o := s.checks.ctx, client.WhereOptions{Expected: true, NoBytes: noBytes}
-	w, err := s.ask(name, o)
-	if err != nil || w.Content == hash || w.Content == (proof.Hash{}) {
+	w, err := s.ask(name, client.WhereOptions{Expected: true, NoBytes: noBytes, LeaveDoubt: true})
+	if err == nil && w.Doubtful {
+		return nil, errNeedsBytes
+	} else if err != nil || w.Content == (proof.Hash{}) || shows(w, hash) {
 		return w, err
 	}
 	// The chunk is compressed, or a writer has put something else under its name. Only the bytes can tell which.
 	if len(w.Holders) > 0 {
-		if _, ok := expand(w.Data, w.Content, hash); ok {
-			return w, nil
-		}
-		if _, _, err := s.archive.inRevision(ctx, name, hash, client.GetOptions{Revision: w.Revision}); err == nil {
+		if _, _, err := s.archive.inRevision(s.checks.ctx, name, hash, client.GetOptions{Revision: w.Revision}); err == nil {
 			return w, nil
 		} else if noBytes && !errors.Is(err, errOtherRevision) {
-			return s.holders(name, hash, false) // the read may only have run out of time
+			return nil, errNeedsBytes // the read may only have run out of time
 		}
-	} else if history, _ := s.archive.log(ctx, s.archive.chunks, name); len(history) == 1 {
-		return w, nil // whatever it is, nobody serves it
 	}
-	b, _, err := s.archive.inHistory(ctx, name, hash, nil)
-	if err == nil {
-		o.Revision = b.Revision
-		return s.ask(name, o)
+	return s.holdersBeneath(w, name, hash, noBytes)
+}
+
+// shows reports whether some member has shown the chunk with a hash.
+func shows(w *client.Whereabouts, hash proof.Hash) bool {
+	if len(w.Holders) == 0 || w.Content == hash {
+		return len(w.Holders) > 0
 	}
-	reason := "has other bytes under the chunk's name"
-	if !errors.Is(err, client.ErrAbsent) {
-		reason = "has something under the chunk's name, but no revision that can be read is the chunk"
+	_, ok := expand(w.Data, w.Content, hash)
+	return ok
+}
+
+// holdersBeneath is for a name whose newest revision is not the chunk, or has no holder. It asks about the others, oldest first.
+func (s *search) holdersBeneath(newest *client.Whereabouts, name string, hash proof.Hash, noBytes bool) (*client.Whereabouts, error) {
+	history, err := s.archive.log(s.checks.ctx, s.archive.chunks, name)
+	if s.archive.timeout > 0 && len(history) == 0 && errors.Is(err, client.ErrRefused) {
+		newest.CutShort = true
 	}
-	for _, id := range w.Holders {
-		w.Missing = append(w.Missing, client.Missing{Peer: id, Reason: reason})
+	for _, old := range slices.Backward(history) {
+		if old.Revision == newest.Revision {
+			continue
+		} else if noBytes {
+			return nil, errNeedsBytes
+		}
+		w, err := s.ask(name, client.WhereOptions{Expected: true, Revision: old.Revision})
+		if err != nil || shows(w, hash) {
+			return w, err
+		}
+		newest.CutShort = newest.CutShort || w.CutShort
 	}
-	w.Holders = []proof.Key{}
-	return w, nil
+	for _, id := range newest.Holders {
+		newest.Missing = append(newest.Missing, client.Missing{Peer: id, Reason: "has other bytes under the chunk's name"})
+	}
+	newest.Holders = []proof.Key{}
+	return newest, nil
 }
 
 // locate finds the name under which a chunk has most holders, and notes it if they are too few.

@@ -7,7 +7,7 @@ Status: fixed.
 **Cause.** [verdict-60](verdict-60.md) gave each call its own timeout, but a call that ran out of it still counted as showing that nobody held the chunk. The search makes up to 128 calls at once, so they can crowd one another out.
 
 **Fix.** If the ordinary read of a compressed chunk fails, the members are asked for their copies. If no holder is found under any name, and the time has run out on more than f members, `where` fails with exit code 4 and asks for a longer timeout.
-A chunk that a writer has hidden under a later revision is still looked for by ordinary reads alone, and is listed as lost or out of reach if those fail.
+That left out a chunk with one or two slow holders, which is [verdict-90](verdict-90.md), and one that a writer has hidden under a later revision, which is [verdict-93](verdict-93.md).
 
 **Cost.** With a timeout under the 3 s after which a member is called silent, a folder that has a chunk with no holder and more than f silent members gets that error and no list.
 

@@ -29,8 +29,11 @@ type Whereabouts struct {
 
 	Content proof.Hash `json:"-"` // of that revision, if any member has proved it
 	Data    []byte     `json:"-"` // if holders were asked to send it, and one has
-	// CutShort says that the time ran out on more than f members, so that finding no holder shows nothing.
+	// CutShort says that finding no holder shows nothing. The search gave up on more than f members,
+	// or it found no holder and the call's own time ran out on a member that is known to be there.
 	CutShort bool `json:"-"`
+	// Doubtful says that all the holders could be lying, and that nobody has checked their bytes.
+	Doubtful bool `json:"-"`
 }
 
 // Missing is a seat that has not shown a revision.
@@ -44,6 +47,7 @@ type showing struct {
 	head   *wire.Head
 	err    error          // why there is no head, or why its proof fails
 	proven proof.Verified // zero if it sent no valid proof
+	best   proof.Verified // the highest that it has proved in this answer or an earlier one
 	lost   proof.Revision // the highest whose proof it says that it has lost
 }
 
@@ -52,6 +56,8 @@ type WhereOptions struct {
 	Revision proof.Revision // look for this one and not the newest
 	// NoBytes takes members at their word that they have the bytes, unless all that say so could be lying.
 	NoBytes bool
+	// LeaveDoubt does not ask for the bytes even then, and sets Doubtful. It is for a caller that must not have many copies come at once.
+	LeaveDoubt bool
 	// Expected says that the block is known to exist, so that finding no holder is an answer and not an error.
 	Expected bool
 }
@@ -85,11 +91,11 @@ func (s *Finder) Where(link rpc.Link, block proof.BlockID, floor proof.Revision,
 	if err != nil {
 		return nil, err
 	}
-	return s.whereIn(link, route, block, floor, o)
+	return s.whereIn(link, route, block, floor, proof.Verified{}, o)
 }
 
-// whereIn is Where once the cohort has been looked up.
-func (s *Finder) whereIn(link rpc.Link, route *wire.Route, block proof.BlockID, floor proof.Revision, o WhereOptions) (*Whereabouts, error) {
+// whereIn is Where once the cohort has been looked up. Best is the highest revision that a member has proved so far, if any.
+func (s *Finder) whereIn(link rpc.Link, route *wire.Route, block proof.BlockID, floor proof.Revision, best proof.Verified, o WhereOptions) (*Whereabouts, error) {
 	query := wire.Query{Block: block, Revision: o.Revision, WithProof: true}
 	if !o.NoBytes {
 		query.MaxBytes = proof.MaxBlockBytes
@@ -98,11 +104,8 @@ func (s *Finder) whereIn(link rpc.Link, route *wire.Route, block proof.BlockID, 
 	if newer := s.follow(link, route, block, shown); newer != nil {
 		route, shown = newer, s.inspect(link, newer, query)
 	}
-	var best proof.Verified
 	for _, sh := range shown {
-		if !sh.proven.IsZero() && (best.IsZero() || sh.proven.Outranks(best)) {
-			best = sh.proven
-		}
+		best = higher(best, sh.best)
 	}
 	newest := best.Ref()
 	if floor.After(newest.Revision) && o.Revision.IsZero() {
@@ -122,9 +125,12 @@ func (s *Finder) whereIn(link rpc.Link, route *wire.Route, block proof.BlockID, 
 	if !best.IsZero() && best.Ref() == newest {
 		w.Content, w.Deleted = best.Proof().Proposal.Content, best.Proof().Proposal.Deleted
 	}
-	unheard := 0
+	unheard, interrupted := 0, false
 	for i, m := range route.Charter.Members {
 		w.Cohort, unheard = append(w.Cohort, m.ID), unheard+count(shown[i].givenUp())
+		if alive, _ := s.alive.Load(m.ID); alive == true && shown[i].err == errOutOfTime {
+			interrupted = true
+		}
 		if lost := shown[i].lost; lost.After(newest.Revision) {
 			w.Missing = append(w.Missing, Missing{m.ID, fmt.Sprintf("has lost the proof of the later revision %v", lost)})
 		} else if reason := shown[i].lacks(newest, o.NoBytes); reason != "" {
@@ -135,15 +141,24 @@ func (s *Finder) whereIn(link rpc.Link, route *wire.Route, block proof.BlockID, 
 			}
 		}
 	}
-	w.CutShort = unheard > s.Verifier.Genesis().Faults()
+	w.CutShort = unheard > s.Verifier.Genesis().Faults() || interrupted && len(w.Holders) == 0
 	if w.CutShort && len(w.Holders) == 0 && !o.Expected {
 		return nil, fmt.Errorf("%w: the time ran out on %d of the %d members, so it is not known who holds the block", quorum.ErrRefused, unheard, len(shown))
 	}
-	if o.NoBytes && len(w.Holders) > 0 && len(w.Holders) <= s.Verifier.Genesis().Faults() {
+	w.Doubtful = o.NoBytes && len(w.Holders) > 0 && len(w.Holders) <= s.Verifier.Genesis().Faults()
+	if w.Doubtful && !o.LeaveDoubt {
 		o.NoBytes = false
-		return s.whereIn(link, route, block, floor, o) // a lookup with no time left would pass a former cohort as current
+		return s.whereIn(link, route, block, floor, best, o) // a lookup with no time left would pass a former cohort as current
 	}
 	return w, nil
+}
+
+// higher returns the higher of two proven revisions, either of which may be zero.
+func higher(a, b proof.Verified) proof.Verified {
+	if !b.IsZero() && (a.IsZero() || b.Outranks(a)) {
+		return b
+	}
+	return a
 }
 
 // confirming counts the members who vouch, in the open term, that they have nothing after a revision.
@@ -221,9 +236,8 @@ func (s *Finder) collect(link rpc.Link, route *wire.Route, query wire.Query, sea
 		p.alive = l.Renew
 	}
 	for _, i := range seats {
-		s.askForCopy(&p, route.Contact(i), query, func(sh showing) {
-			shown[i] = sh
-			crowded = crowded || sh.head != nil && link.Now().Sub(began) > askTimeout
+		s.askForCopy(&p, route.Contact(i), query, &shown[i], func() {
+			crowded = crowded || shown[i].head != nil && link.Now().Sub(began) > askTimeout
 		})
 	}
 	for left := len(p.queued); left > 0 && link.Err() == nil; left-- {
@@ -242,9 +256,14 @@ func (s *Finder) collect(link rpc.Link, route *wire.Route, query wire.Query, sea
 	return crowded
 }
 
-// askForCopy asks one member, and calls take once. A long copy is asked for only when its proof has come. The member is
+// askForCopy asks one member, notes in into what it shows, and calls done once. A long copy is asked for only when its proof has come. The member is
 // then known to be there, so it is allowed the long pauses of a connection that shares a slow line with six others.
-func (s *Finder) askForCopy(p *poller, member proof.Contact, query wire.Query, take func(showing)) {
+func (s *Finder) askForCopy(p *poller, member proof.Contact, query wire.Query, into *showing, done func()) {
+	take := func(sh showing) {
+		sh.best = higher(into.best, sh.proven)
+		*into = sh
+		done()
+	}
 	first := query
 	first.MaxBytes = min(query.MaxBytes, shortCopyBytes)
 	p.ask(member, &first, rpc.Forever, func(a rpc.Answer) {
@@ -253,6 +272,7 @@ func (s *Finder) askForCopy(p *poller, member proof.Contact, query wire.Query, t
 			take(sh)
 			return
 		}
+		into.best = higher(into.best, sh.proven) // the proof stands, whatever becomes of the copy
 		p.ask(member, &query, rpc.Forever, func(a rpc.Answer) {
 			if errors.Is(a.Err, rpc.ErrUnreachable) {
 				a.Err = errCopyStalled

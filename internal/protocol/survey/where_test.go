@@ -1,0 +1,120 @@
+package survey
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A scarce block is of the largest size. The member in seat 0 alone has its second revision.
+type scarce struct {
+	*world
+	block         proof.BlockID
+	first, second *proof.Proof
+	data          []byte
+	othersHold    bool // the first revision, and not only its proof
+}
+
+func newScarce() *scarce {
+	s := &scarce{world: newWorld(7), data: make([]byte, proof.MaxBlockBytes)}
+	seated := s.Seat(proof.Prefix{})
+	s.first, s.second = seated.Commit("atlas", 1, s.data), seated.Commit("atlas", 2, s.data)
+	s.block = s.first.Proposal.Block()
+	must(s.Routes.Learn(&wire.Route{Charter: seated.Charter, Addrs: make([][]string, 7)}))
+	return s
+}
+
+// finder returns one that has looked up the cohort.
+func (s *scarce) finder() *Finder {
+	f := &Finder{Surveyor: s.Surveyor}
+	f.looked.Store(proof.Prefix{}, true)
+	return f
+}
+
+func (s *scarce) isHolder(member proof.Contact) bool { return s.first.Charter.Seat(member.ID) == 0 }
+
+func (s *scarce) head(member proof.Contact, request wire.Message) *wire.Head {
+	p, held := s.first, s.othersHold
+	if s.isHolder(member) {
+		p, held = s.second, true
+	}
+	head := &wire.Head{Standing: wire.Standing{Term: p.Charter.Term, Open: true}, Revision: p.Proposal.Revision, Held: held, Copy: &wire.Copy{Proof: *p}}
+	if q, ok := request.(*wire.Query); ok && held && q.MaxBytes >= p.Proposal.Size {
+		head.Copy.Bytes = s.data
+	}
+	return head
+}
+
+// linkWith returns a link on which the holder gives its first answers promptly, and leaves the rest to later.
+func (s *scarce) linkWith(limit time.Duration, prompt int, later rpctest.Script) *rpctest.Link {
+	link := rpctest.NewLink(s.Now.Std(), limit, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		if prompt -= count(s.isHolder(to)); prompt < 0 && s.isHolder(to) {
+			return later(to, request)
+		}
+		return s.head(to, request), 10 * time.Millisecond
+	})
+	link.Moving = true
+	return link
+}
+
+func (s *scarce) trickle(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+	return s.head(to, request), time.Hour
+}
+
+func TestWhereKeepsAProofWhoseCopyDoesNotFollow(t *testing.T) {
+	s := newScarce()
+	s.othersHold = true
+	for name, later := range map[string]rpctest.Script{
+		"stalls":   func(proof.Contact, wire.Message) (wire.Message, time.Duration) { return nil, rpctest.Never },
+		"is busy":  func(proof.Contact, wire.Message) (wire.Message, time.Duration) { return wire.Fail(wire.ErrBusy), 0 },
+		"trickles": s.trickle,
+	} {
+		for _, limit := range []time.Duration{10 * time.Second, time.Hour} {
+			for _, noBytes := range []bool{false, true} {
+				got := must(s.finder().Where(s.linkWith(limit, 1, later), s.block, proof.Revision{}, WhereOptions{Expected: true, NoBytes: noBytes}))
+				if got.Revision != s.second.Proposal.Revision || len(got.Holders) > 0 {
+					t.Errorf("a member shows revision %v and %s; within %v, %d members are said to hold the newest, %v", s.second.Proposal.Revision, name, limit, len(got.Holders), got.Revision)
+				}
+			}
+		}
+	}
+}
+
+func TestWhereIsCutShortIfTheTimeRunsOutOnTheOnlyHolder(t *testing.T) {
+	s := newScarce()
+	s.second = s.first
+	where := func(f *Finder, limit time.Duration, prompt int, o WhereOptions) (*Whereabouts, error) {
+		return f.Where(s.linkWith(limit, prompt, s.trickle), s.block, proof.Revision{}, o)
+	}
+	if got, err := where(s.finder(), 5*time.Second, 1, WhereOptions{}); !errors.Is(err, quorum.ErrRefused) {
+		t.Errorf("its copy is on the way: %v, %+v", err, got)
+	}
+	finder, chunk := s.finder(), WhereOptions{Expected: true, NoBytes: true}
+	for _, prompt := range []int{2, 1, 0} { // at last even its proof waits behind its copies
+		if got := must(where(finder, 5*time.Second, prompt, chunk)); !got.CutShort {
+			t.Errorf("after %d prompt answers: %+v", prompt, got.Missing)
+		}
+	}
+	// Neither a member that is not there, nor one that takes more than any line needs, can keep a loss from being listed.
+	if got := must(where(s.finder(), time.Second, 0, chunk)); got.CutShort {
+		t.Errorf("it has never answered: %+v", got.Missing)
+	}
+	if got := must(where(finder, 24*time.Hour, 2, chunk)); got.CutShort {
+		t.Errorf("there is no timeout: %+v", got.Missing)
+	}
+}
+
+func TestWhereCanLeaveItToItsCallerToAskAFewHoldersForTheirBytes(t *testing.T) {
+	s := newScarce()
+	for _, leave := range []bool{false, true} {
+		got := must(s.finder().Where(s.linkWith(time.Hour, 9, nil), s.block, proof.Revision{}, WhereOptions{NoBytes: true, LeaveDoubt: leave}))
+		if len(got.Holders) != 1 || got.Doubtful != leave || (got.Data == nil) != leave {
+			t.Errorf("if that is %v, %d hold it, %d bytes have come, and doubt is %v", leave, len(got.Holders), len(got.Data), got.Doubtful)
+		}
+	}
+}
