@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** [outside-45](outside-45.md) goes by how many live peers a steward does not hear. Once a quorum does not hear a peer, the ledger no longer takes it for live, so no steward seemed cut off.
 
-**Fix.** If t members answer, and the ledger takes fewer than t peers in all for live, the cause is the stewards. One steward cannot bring that about by lying.
+**Fix.** If t members answer, and the ledger takes fewer than t peers in all for live, the cause is the stewards. One steward cannot bring that about by lying. The rule does not apply where too few peers are left ([stewards-63](stewards-63.md)).
 
 **Cost.** None.
 

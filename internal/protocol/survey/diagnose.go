@@ -70,7 +70,7 @@ func (s Surveyor) Diagnose(link rpc.Link, block proof.BlockID, members []proof.C
 	case answering >= g.Threshold && stewards.Stewards-stewards.CutOff < stewards.Quorum: // stewards do not hear dead peers either
 		return fmt.Errorf("%w: only %d of the %d hear most peers and the other stewards, and it takes %d to keep the network writing",
 			ErrStewards, stewards.Stewards-stewards.CutOff, stewards.Council, stewards.Quorum)
-	case answering >= g.Threshold && l.live() < g.Threshold: // what a quorum does not hear is no longer live, so none of them seems cut off
+	case answering >= g.Threshold && l.live() < g.Threshold && l.eligible() >= g.Threshold: // what a quorum does not hear is no longer live, so none of them seems cut off
 		return fmt.Errorf("%w: they hear only %d peers in all, though %d members of the block's cohort answer", ErrStewards, l.live(), answering)
 	}
 	err := fmt.Errorf("%w: %d of its %d members answer, %d have an open term, and it takes %d", ErrCohort, answering, len(members), open, g.Threshold)

@@ -115,6 +115,11 @@ func (l *ledger) live() int {
 	return figure(l, func(r *wire.Ledger) int { return r.Status.Peers[record.Live] })
 }
 
+// eligible returns how many peers the ledger would take for live if the stewards heard them all.
+func (l *ledger) eligible() int {
+	return figure(l, func(r *wire.Ledger) int { return admitted(r) - r.Status.Peers[record.Evicted] })
+}
+
 // Stewardship says whether the stewards can do their work.
 type Stewardship struct {
 	Council  int           `json:"stewards"`

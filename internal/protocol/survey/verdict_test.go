@@ -217,6 +217,10 @@ func TestDiagnosisNamesTheCause(t *testing.T) {
 		"one is dead, and one is deaf":  {func(w *world) { w.deafen(2); w.killStewards(1); w.answer(7, closed) }, ErrStewards},
 		"no steward hears any peer":     {func(w *world) { w.silenceAll(); w.answer(7, closed) }, ErrStewards},
 		"all the silent peers are dead": {func(w *world) { w.silenceAll(); w.killPeers(7) }, ErrCohort},
+		"too many members are evicted": {func(w *world) {
+			w.ledger.Status.Peers = [4]int{record.Live: 4, record.Evicted: 3}
+			w.answer(3, closed)
+		}, ErrCohort},
 		"one says that all are silent": {func(w *world) {
 			w.lies[w.Stewards[0].Key()] = func(wire.Message) wire.Message { return new(wire.Ledger) }
 			w.answer(7, closed)
