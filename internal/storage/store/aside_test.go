@@ -628,3 +628,28 @@ func aFileEach(w *world, r *rig, n int) (commits []commit) {
 	}
 	return commits
 }
+
+// The power fails just as a file is begun, so the only list that names the file before it is in that file itself. That file then goes missing.
+func TestAMissingFileIsNoticedThoughTheNextOneDoesNotListIt(t *testing.T) {
+	for _, written := range []bool{false, true} {
+		w, r := newWorld(), inMemory(t, store.Options{MaxBytes: 2 << 20})
+		commits := aFileEach(w, r, 2)
+		check(r.Sync())
+		check(r.SetNote("begins a file", []byte{1}))
+		r.disk.Crash()
+		if r.open(); written {
+			check(r.SetNote("later", []byte{1}))
+		}
+		id := r.ID()
+		check(r.Close())
+		putBack := r.disk.TakeAway(r.disk.Files()[1])
+		if r.open(); r.ID() == id {
+			t.Error("it has forgotten a revision, and kept its id")
+		}
+		check(r.Close())
+		putBack()
+		r.open()
+		check(r.tend())
+		r.mustHave(commits...)
+	}
+}

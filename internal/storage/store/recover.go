@@ -465,8 +465,22 @@ func (s *Store) bytesLeftBy(r record, at seglog.Place) (ref proof.Ref, body segl
 	return ref, body
 }
 
+// lacksSegments reports whether a segment is gone that the latest layout lists, or that was begun after it.
+// Those are numbered in turn, but for a skip that follows a loss.
 func (s *Store) lacksSegments() bool {
-	return slices.ContainsFunc(s.state.layout.segments, func(end seglog.Position) bool { return !s.log.Reaches(end) })
+	listed := s.state.layout.segments
+	if len(listed) == 0 {
+		return false
+	}
+	next := listed[len(listed)-1].Segment + 1
+	for _, end := range s.log.Segments() {
+		if end.Segment > next {
+			return true
+		} else if end.Segment == next {
+			next++
+		}
+	}
+	return slices.ContainsFunc(listed, func(end seglog.Position) bool { return !s.log.Reaches(end) })
 }
 
 // dropOrphans deals with rows whose charter or anchor was not in the log:
