@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -1361,5 +1362,62 @@ func TestAHolderThatHasMislaidTheOnlyProofDoesNotDeleteTheBytes(t *testing.T) {
 	holder.start()
 	upkeep(w, 5*time.Minute, holder)
 	w.run(3*grace, release)
+	w.wantHeld(members, saved)
+}
+
+// Five liars give receipts. A file of the holder's is missing for the whole wait, which another copy keeps running,
+// and the two honest members are away just as the file is put back.
+func TestACopyThatComesBackWithItsFileGetsAWholeWait(t *testing.T) {
+	if knownbug.Open(t, "repair-151") {
+		return
+	}
+	w, old := newWorld(t)
+	holder, members, grace := old[0], w.rotate(), w.Genesis.Timing.Release.Std()
+	liars, honest := members[:5:5], members[5:]
+	holder.disk.SetCapacity(2 << 20) // so that each of these blocks ends a file
+	holder.start()
+	w.commit("stays", 1, 70_000, holder)
+	saved := w.commit("atlas", 1, 70_000, append(liars, holder)...)
+	w.commit("stays too", 1, 100, holder)
+	must(0, holder.store.Close())
+	putBack := holder.disk.TakeAway(holder.disk.Files()[1])
+	holder.start()
+	refuseOffers(members)
+	w.run((maxPatience+1)*grace, release)
+
+	must(0, holder.store.Close())
+	putBack()
+	holder.start()
+	for _, away := range []bool{true, false} {
+		for _, p := range honest {
+			p.lie, p.dead = nil, away
+		}
+		w.run(grace*3/4, release)
+	}
+	w.wantHeld(honest, saved)
+}
+
+// The voter never saw the proof. Its disk will not read the proposal for some minutes, and then does again.
+func TestAFormerMemberOffersBytesThatItSetAsideWithAVote(t *testing.T) {
+	if knownbug.Open(t, "store-55") {
+		return
+	}
+	w, old := newWorld(t)
+	voter, saved := old[0], w.commit("atlas", 1, 50_000)
+	vote(saved, voter)
+	voter.disk.FailReads(func(_ string, _ int64, n int) error {
+		if n > 1 && n < len(saved.bytes) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	_, _ = voter.store.Proposal(saved.ref())
+	upkeep(w, 5*time.Minute, voter)
+	voter.disk.FailReads(nil)
+	members := w.rotate()
+	for _, p := range members {
+		p.give(withoutBytes(saved)...)
+	}
+	voter.releaseAmidUpkeep(time.Hour)
 	w.wantHeld(members, saved)
 }
