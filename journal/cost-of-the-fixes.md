@@ -68,7 +68,7 @@ No call missed. By the medians, a large read takes 10% more processor time, a la
 | every seat was whole after the load, s | 12, 12, 26 | 21, 16, 26 |
 | the delay line's own lateness, p99 | 8, 4, 4 | 3, 5, 11 |
 
-Of the 155 reads that missed, 151 were of large blocks, and 153 were refused because nobody served their bytes in time. **The host was quiet in that run, and we have not traced it.** We did not keep its history.
+Of the 155 reads that missed, 151 were of large blocks, and 153 were refused because nobody served their bytes in time. The host was quiet in that run, and we did not keep its history. Later runs of that seed missed 39 to 84 reads, in a burst that fills every line, which caches then make worse ([transport-181](bugs/transport-181.md)).
 `TestReadsAtHomeRarelyMiss` plays the same scenario with its own seed and allows one read in forty, which is 58; this run would have failed it.
 The worst run of `b1b6fac` that this page records missed 57. Three runs cannot tell whether such bursts have become commoner or larger.
 Writes are quicker with every seed, and so are the slowest small reads. Repair is slow at both commits ([transport-61](bugs/transport-61.md)).

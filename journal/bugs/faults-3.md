@@ -9,7 +9,7 @@ Status: open. We traced it and mended two faults, and the bound is still missed.
 | up to 64 KB | 219, 223, 213 | 211, 217, 236 |
 | larger | 598, 696, 606 | 664, 655, 737 |
 
-[`home`](../cost-of-the-fixes.md#home) is far slower. It had got much worse since `b1b6fac`, which was [transport-27](transport-27.md), and at `46d46f2` its median read still takes about a third longer. In one of three runs of that commit, 155 of 2,343 reads failed, which we have not traced.
+[`home`](../cost-of-the-fixes.md#home) is far slower. It had got much worse since `b1b6fac`, which was [transport-27](transport-27.md), and at `46d46f2` its median read still takes about a third longer. In one of three runs of that commit, 155 of 2,343 reads failed, which is [transport-181](transport-181.md).
 
 **Cause.** We logged every request of every read in six runs with the deaths, and read the slowest. A new reader needs two round trips, which is 100 ms, and the median large read takes 195 ms. So there is no room for one more round trip.
 
