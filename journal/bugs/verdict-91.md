@@ -6,8 +6,9 @@ Status: fixed.
 
 **Cause.** If only f members say that they have a chunk, they must send it. The search checks 128 chunks at once, so all their copies shared the line, while each call allowed its members only the time that its own needed.
 
-**Fix.** A check that needs copies waits its turn, so the line carries no more than for `where` of one block. To allow each call the time for all the copies was tried first, and left 4 files listed as lost. To check two chunks at a time left 9 in one run.
+**Fix.** A check that needs copies waits its turn, so the line carries no more than for `where` of one block. To allow each call the time for all the copies was tried first, and left 4 files listed as lost. To check two chunks at a time left 9 in one run of three, in which a holder was called too slow for a reason that was not found.
 
 **Cost.** Such chunks are checked more slowly on a fast line, and each takes one more round trip. A member that is slow on purpose can hold up each of them, as [verdict-61](verdict-61.md) says.
 
 **Test.** `TestCopiesThatCrowdOneAnotherOutDoNotMakeFilesLost` in `archive`, and `TestWhereCanLeaveItToItsCallerToAskAFewHoldersForTheirBytes` in `internal/protocol/survey`.
+On real processes the case above then listed nothing as lost in 4 runs of 4, one of them with UDP to one peer blocked.
