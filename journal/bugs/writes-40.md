@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** With the two liars, the first honest member's bid ended the round. So the write never heard that more members had outbid it than can be lying, and each round counted as one that liars might have cost it.
 
-**Fix.** While both those who show such a seq and those who show a plain one are no more than f, a lost round goes on listening. A rival that got ahead of the write at f members or fewer is [writes-43](writes-43.md).
+**Fix.** While both those who show such a seq and those who show a plain one are no more than f, a lost round goes on listening, and [writes-55](writes-55.md) has made that long enough for distant members. A rival that got ahead of the write at f members or fewer is [writes-43](writes-43.md).
 
 **Cost.** Such a round may wait for the silent members as one that is merely refused does. Rounds in which nobody shows such a seq are unchanged.
 

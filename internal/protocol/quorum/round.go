@@ -77,6 +77,9 @@ func (w *write) roundOf(t int, request func(seat int) wire.Message, count func(s
 			if !refusals.contested(w) {
 				until = until.Add(w.delivery) // a new attempt would need the same members, who may still be gathering
 			}
+			if w.doubted > 0 && refusals.mayLure(w) {
+				until = until.Add(hearOut) // distant members may show that the round was lost to a real rival
+			}
 		}
 	}
 	if favourable >= t {

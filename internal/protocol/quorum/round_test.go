@@ -433,6 +433,16 @@ func TestLiarsCannotLureAWriteThatKeepsLosingRaces(t *testing.T) {
 	writeAmidLures(t, c)
 }
 
+// The same, but all except one of the members at which it loses are far away.
+func TestLiarsCannotLureAWriteThatKeepsLosingRacesAtDistantMembers(t *testing.T) {
+	c := newLiveCohort(t)
+	c.sleep(time.Second)
+	c.trips[5], c.trips[6] = time.Millisecond, time.Millisecond
+	c.trips[2], c.trips[3], c.trips[4] = 120*time.Millisecond, 120*time.Millisecond, 220*time.Millisecond
+	loseRaces(c, 8, 1, 2, 3, 4)
+	writeAmidLures(t, c)
+}
+
 // The same, but the rival gets ahead at one member only, which might as well be a liar.
 func TestLiarsCannotLureAWriteThatKeepsLosingRacesAtOneMember(t *testing.T) {
 	if knownbug.Open(t, "writes-43") {
