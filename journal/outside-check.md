@@ -389,6 +389,37 @@ But it never fell on the first volume, which alone would have been marked, and i
 
 **Not checked this time:** P6 to P9, P34, P44, P81 and P85; slow lines; unanchored proofs and forks; mending the list after a write-off; and a holder that is paused for longer than its wait, since our pauses lasted seconds.
 
+## The check with a steward that lies
+
+It began at bc8f4163, and ended with the four fixes below. Every node was its own process, and one steward of four ran a patched build. That code is not in the project.
+
+- **Its replies** were fuzzed, replayed, refused or delayed, or showed forged epochs, charters, successions, stamps and findings. It also falsified all that no signature covers, leased every seat, and dropped transactions that it had taken.
+- **Its transactions** called every peer silent, convicted peers, showed wild clocks, and voted to evict, to invite and to shrink the council.
+- **In four runs it was two processes with one key,** each connected to different honest stewards, which proposed and voted differently.
+- **Meanwhile** peers were killed and paused, and honest stewards had 46 faults: 20 kills of one to three, 7 pauses, 8 rollbacks, and 11 wipes of one to three.
+
+The clients were the usual load, and commands that register, cancel, grant, revoke, vote and nominate. Eleven runs passed, one of them with the public timers. They had **51,804 calls and 859 looks**, amid 14,549 false replies, 1,136 false transactions and 2,479 steps of consensus that were signed twice.
+Three other runs with the liar failed, and showed [stewards-60](bugs/stewards-60.md) and [stewards-61](bugs/stewards-61.md). No read or write got a wrong answer in any run, and nothing saved was lost but one block that we destroyed.
+
+| row | result |
+|---|---|
+| P19, P76 | **Broken:** false addresses held up handovers, so that writes were refused, gaps opened for a while, and the verdict was `damaged` (stewards-61). They held after the fix. |
+| P24 | Held in 14 revocations. |
+| P46, P70 | Held: all four stewards were replaced in turn, the liar last, and 12 old blocks stayed anchored though it served false bridges. The refusals of `nominate` were not checked. |
+| P61 | Held: nobody was evicted. |
+| P66 | Held: the stewards' files agreed on all 1,165 epochs, and there was no `equivocation`. |
+| P67 | Held: every wiped or rolled-back steward came back by itself. Its silence meanwhile was not checked. |
+| P68 | Held: two were wiped at once three times. When all had been wiped, the liar's `--found` started no ledger, and they went on from one folder. |
+| P69 | Held: the ledger always went on, and no steward's folder passed 10 MB. The longest wait for a block that we saw was about 6 s, beside the two processes. Floods were not tried. |
+| P71 | Held: two honest votes, one of them cast again, carried nothing, and the third did. None of the liar's motions was carried. |
+| P72 | Held for invitations that were used up or cancelled. Expired ones were not checked. |
+| P79 | **Broken:** the liar could take the name off a loss (stewards-60). It could neither hide nor invent one in 72 listings. |
+
+**The guide's procedures** were followed under load, with no liar. The council grew to five and to seven, dropped two dead stewards and then a live one, and replaced and moved one. Each steward was restarted and restored, and three that had lost their folders were given copies.
+After each step writes were saved, and old and new proofs were anchored. A new reader with seeds read with all the stewards stopped. The last run passed, with 8,734 calls.
+The first showed [stewards-62](bugs/stewards-62.md). Two more failed because our genesis had no seeds, or was published before the council had changed; the guide now says when that is.
+Three evictions in a network of seven showed [stewards-63](bugs/stewards-63.md), which broke P81.
+
 ## Our wrong guesses
 
 - We expected exit code 6 from a put that has sent nothing, 7 for an edited genesis, and a read of a deleted block to succeed with no lease. The programs were right each time.
