@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** The waits were measured from the first miss, whatever the member had done since.
 
-**Fix.** Only the time between two tries by one sweep counts. A seat that is taken up again has a new sweep, and so has every seat after over an hour without a round.
+**Fix.** Only the time between two tries by one sweep counts. A seat that is taken up again has a new sweep, and so has every seat after over an hour without a round. Pauses within a round, and rounds that the disk fails, are [repair-140](repair-140.md).
 
 **Cost.** The report of a real loss comes later by the time in which the member did not try. A shorter pause than an hour and one period of reconciling still counts.
 

@@ -32,7 +32,7 @@ type fetcher struct {
 	holes  map[proof.Ref]time.Time // since when each lost proof has been lacking in a seat
 
 	misses map[proof.Ref]miss // nil until read from the store
-	worked time.Time          // when the last round ended that could read the store
+	worked time.Time          // when a round that could read the store was last seen to run
 	saved  time.Time          // when misses were last written
 }
 
@@ -65,7 +65,8 @@ func (r *Repairer) Fetch(link rpc.Link) (time.Duration, error) {
 	}
 	s, wait, err := r.mostUrgentSweep()
 	if err == nil {
-		defer func() { r.fetcher.worked = r.cfg.Now() }()
+		r.fetcher.worked = r.cfg.Now()
+		defer r.noteWorked()
 		r.saveMisses()
 	}
 	if s == nil || !s.running {
@@ -166,10 +167,14 @@ func (r *Repairer) nextPage(s *sweep) (page []store.Entry, last bool, err error)
 
 func (r *Repairer) fetchPage(link rpc.Link, s *sweep, page []store.Entry) error {
 	d, err := r.download(link, s.route, page)
-	if s.copies = d.fewestCopies; err != nil || !s.older {
+	if s.copies = d.fewestCopies; !s.older {
+		return err
+	} else if err != nil {
+		r.noteUntried(page)
 		return err
 	}
 	d.surveyTheBusy(s.route, page)
+	r.noteWorked()
 	var overdue []proof.Ref
 	for i, e := range page {
 		if r.wants(e.Ref) && r.noteMissed(s, e.Ref, d.excuse(i)) && r.lateness(e.Ref) != wire.NeverSaved {

@@ -917,3 +917,74 @@ func TestRestartsDoNotPutOffTheReportOfALossForGood(t *testing.T) {
 		p.restart()
 	}
 }
+
+// A member misses a revision once, and then for two days stands still in the middle of a round, or has no room
+// for the bytes that it is served. After that the holders are busy for one sweep.
+func TestRoundsThatStandStillOrFailDoNotCountTowardsALoss(t *testing.T) {
+	const days = 48 * time.Hour
+	pauseAt := func(surveys int) func(*world, *peer, []*peer) {
+		return func(w *world, p *peer, holders []*peer) {
+			left, answer := surveys, holders[0].lie
+			holders[0].lie = func(request wire.Message) wire.Message {
+				if rpc.Is[*wire.Survey](request) {
+					if left--; left == 0 {
+						w.now = w.now.Add(days)
+					}
+				}
+				return answer(request)
+			}
+			sweepFor(w, time.Second, time.Second, p)
+		}
+	}
+	for name, idle := range map[string]func(*world, *peer, []*peer){
+		"it is paused in the first pass":  pauseAt(1),
+		"it is paused in the second pass": pauseAt(2),
+		"its disk is full": func(w *world, p *peer, holders []*peer) {
+			for _, holder := range holders {
+				holder.lie = nil
+			}
+			p.disk.SetCapacity(16 << 10)
+			p.store.Full() // which measures the room
+			for end := w.now.Add(days); w.now.Before(end); w.now = w.now.Add(10 * time.Minute) {
+				_, _ = p.Fetch(p.link())
+			}
+			refuseBytes(wire.Fail(wire.ErrBusy), holders...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, peers := newWorld(t)
+			p, r := peers[0], w.commit("atlas", 1, 100, peers[1:]...)
+			p.give(withoutBytes(r)...)
+			refuseBytes(wire.Fail(wire.ErrBusy), peers[1:]...)
+			sweepFor(w, time.Second, time.Second, p)
+			idle(w, p, peers[1:])
+			if sweepFor(w, time.Second, time.Second, p); reportsLoss(p, r) {
+				t.Fatal("one sweep has reported a loss")
+			}
+			if sweepFor(w, 23*time.Hour, time.Hour, p); reportsLoss(p, r) {
+				t.Error("a loss is reported within the day")
+			}
+			if sweepFor(w, 3*time.Hour, time.Hour, p); !reportsLoss(p, r) {
+				t.Error("no loss is reported after a day")
+			}
+		})
+	}
+}
+
+// Every place is taken by a revision that has been vouched for all day. One that finds none has not had its wait.
+func TestARevisionThatCannotBeTimedYetIsNotReported(t *testing.T) {
+	w, peers := newWorld(t)
+	p, s := peers[0], new(sweep)
+	p.loadMisses()
+	for range 2 {
+		for i := range maxMissed {
+			p.noteMissed(s, proof.Ref{Block: proof.BlockID{byte(i), byte(i >> 8)}}, vouched)
+		}
+		for _, e := range []excuse{0, pleaded, vouched} {
+			if p.noteMissed(s, proof.Ref{Block: proof.BlockID{2: 1, 3: byte(e)}}, e) || len(p.fetcher.misses) != maxMissed {
+				t.Errorf("with excuse %d it is reported at once, or %d are timed", e, len(p.fetcher.misses))
+			}
+		}
+		w.now = w.now.Add(2 * longestVouching)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/proof"
@@ -56,6 +57,30 @@ func (r *Repairer) noteMissed(s *sweep, ref proof.Ref, e excuse) (lost bool) {
 		wait *= busyWaits
 	}
 	return m.waited >= wait
+}
+
+// noteWorked is called in the course of a round. If that has stood still, as in a paused process, the time counts for no miss.
+// The waits go on from where they were, so that members who make rounds long cannot have them begin again.
+func (r *Repairer) noteWorked() {
+	f, now := &r.fetcher, r.cfg.Now()
+	if took := now.Sub(f.worked); took > longestRound {
+		for ref, m := range f.misses {
+			m.last = m.last.Add(took)
+			f.misses[ref] = m
+		}
+	}
+	f.worked = now
+}
+
+// noteUntried keeps the time since the last sweep from counting for a page whose download has failed here, as on a full disk.
+func (r *Repairer) noteUntried(page []store.Entry) {
+	r.noteWorked()
+	for _, e := range page {
+		if m, timed := r.fetcher.misses[e.Ref]; timed {
+			m.last = r.fetcher.worked
+			r.fetcher.misses[e.Ref] = m
+		}
+	}
 }
 
 // hasWaited reports whether a revision has been found lost, or never saved, and so needs no more timing.

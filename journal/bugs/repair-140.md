@@ -1,0 +1,13 @@
+# repair-140: A pause within a round, or days with a full disk, still counted towards a loss
+
+Status: fixed.
+
+**How it showed.** In a test of [repair-130](repair-130.md). A member missed a revision once. Then it was paused for two days in the middle of a download, or for two days it had no room for the bytes that it was served. One sweep in which the six holders were busy then reported a `loss`.
+
+**Cause.** A pause was noticed only between rounds, and a round whose download the store had failed passed for a try.
+
+**Fix.** A round that takes over an hour counts for no revision, and a sweep counts for none in a page whose download has failed at the member itself. The waits then go on from where they were, so that nobody can have them begin again in this way.
+
+**Cost.** The report of a real loss comes later by that time.
+
+**Test.** `TestRoundsThatStandStillOrFailDoNotCountTowardsALoss` in `internal/protocol/repair`.
