@@ -338,6 +338,7 @@ func TestAProofOfWhatWasNeverSavedIsNoLossThoughNobodyCouldInheritIt(t *testing.
 				}
 			}
 			upkeep(w, time.Hour, voters...)
+			w.run(10*w.Genesis.Timing.Release.Std(), release)
 			for _, p := range peers {
 				p.disk.SetCapacity(1 << 40)
 				p.store.Full() // which measures the room
