@@ -1,14 +1,14 @@
 # repair-60: After more than f faults in a cohort, a proof that was held back can pass for a loss
 
-Status: open. Three fixes have been built and have failed: that of [repair-20](repair-20.md), signed acknowledgements, and keeping a proposal until it is inherited. With more than f faults no fix is possible that hides no real loss. For the cases in which nobody could inherit, one partial fix is left untried, which is the last below.
+Status: open. The fix of [repair-20](repair-20.md) does not reach these cases, and four more have been built and were not kept: signed acknowledgements, keeping a proposal until it is inherited, the same with a bound, and certificates of abandonment. [repair-141](repair-141.md) has narrowed one case. With more than f faults no fix is possible that hides no real loss. For the cases with only two liars a fix is possible: certificates of abandonment closed them in a trial, but need a new wire version, and hide a real loss that is reported today. To finish those is the one thing left to try.
 
-**How it showed.** In a test of repair-20's fix. Two liars and three honest members vote, and one of the three dies before the next term. The other two are replaced later, and the liars then show the proof in a handover. Five members report a loss of what was never saved. It is the same with a proof from a lost term, or one whose bytes an earlier release has dropped. It is also the same with no fault but the two liars, if the other members stay full until the voters have left and their grace is over, or if a voter leaves and a second term begins before any other member has begun to inherit.
+**How it showed.** In a test of repair-20's fix. Two liars and three honest members vote, and one of the three dies before the next term. The other two are replaced later, and the liars then show the proof in a handover. Five members report a loss of what was never saved. It is the same with a proof from a lost term, or one whose bytes an earlier release has dropped. It is also the same with no fault but the two liars, if the other members stay full until the voters have left and their grace is over, or if a voter leaves and a second term begins before the other members have inherited, and they then restart or have not noted the first, which they do within 15 seconds of taking over.
 
 **Cause.** A member inherits only what more than f members of this term or the last have, and here two have it. To go by fewer would let the liars fill every disk. To go by one member while the quota has room would not do, since the writer can spend its quota.
 
 **Fix.** None.
 
-*No rule can tell the first case from a loss.* A test plays it twice with a real writer, whom only the five voters hear. Once the writer holds the proof back. Once it is told that the revision is saved, and the disks of the three honest voters then go back to when they had voted. From there on the two histories have the same messages, byte for byte. The return of the disks undoes whatever further rounds a write might have, so this holds for any protocol in which t members can save a write. Whatever spares the first history its report hides the loss in the second. That loss takes five faults, and those five could also have hidden it by showing no proof at all; but we report it today, and prefer a false alarm to silence. For a lost term, and for bytes that have been dropped already, the two histories are in repair-20.
+*No rule can tell the first case from a loss.* A test plays it twice with a real writer, whom only the five voters hear. Once the writer holds the proof back. Once it is told that the revision is saved, and the disks of the three honest voters then go back to when they had voted. From there on the two histories have the same messages, byte for byte. The return of the disks undoes whatever further rounds a write might have, so this holds for any protocol in which t members can save a write. Whatever spares the first history its report hides the loss in the second. That loss takes five faults, and those five could also have hidden it by showing no proof at all; but we report it today, and prefer a false alarm to silence. For a lost term, and for bytes that have been dropped already, the two histories are in repair-20. An independent review agrees, for a protocol in which neither the writer nor the stewards are asked afterwards. It has also run the next trial again, and got the same results for new terms.
 
 *Signed acknowledgements were built as a trial.* Members signed their acknowledgements, and a write was saved only once t members had stored t of them as a certificate, in a third round. A member that lacked bytes asked members and former holders for the certificate, and reported a loss only if it had one. The simulator found no violation in 100 seeds. These were the results.
 
@@ -26,7 +26,28 @@ In the last, the writer was never told that the revision was saved, but readers 
 
 *Keeping a proposal until it is inherited was also built.* A former member dropped a proposal only once t present members had it, or it was pruned. That closed both cases in which nobody could inherit. But an ordinary lost race with f holders or fewer is never inherited, so its voters could never release it or leave, and five tests of release and expiry failed. A voter cannot tell such a proposal from one that two liars have also voted for. It was not kept.
 
-Certificates that t members will never acknowledge a proposal cannot cure the first case either: with three faults only four members need answer, and the two liars will not sign. They could cure the other cases while all five honest members answer, and have not been built: every later member would have to keep them for ever, and a mistake in them would hide a real loss.
+*With a bound, keeping it cured nothing.* A former member kept such a proposal until t members had it or its wait for every member was over. All six histories below still ended in a false report, since the liars choose when to show the proof. For the same reason it does not help that a former voter answers during its grace period, which it already does. Nor can it offer the proposal: a full member has no room, and no other can take one holder's word.
+
+*Certificates of abandonment were built as a trial.* Before a former voter dropped a proposal that t members did not have, it asked each for a signed promise never to acknowledge it. A member gave one if it had taken over without the proof, and had a later revision or proposal. The voter had t members store t promises as a certificate, which each later member copied as it took over. A member that had a certificate, and had never had the bytes, reported no loss. The trial ran among real stores and messages in the tests of repair, and not in the simulator or the real handover.
+
+| history | reported today | with certificates |
+|---|---|---|
+| never saved, and the members are full | falsely | no |
+| the same, beneath a proposal with no proof | falsely | no |
+| the same, and the honest members are then all replaced twice | falsely | no |
+| never saved, and a second term begins first | no, since repair-141 | no |
+| the same, and the members restart | falsely | no |
+| never saved, the members are full, and one is away for the voters' wait | falsely | falsely, since the liars do not sign |
+| saved, and every copy is lost, with two liars | yes | yes |
+| saved, three liars hide the proof from a handover and show it later, and the two honest holders die | yes | **no** |
+
+So they do cure the cases with two liars and no other fault, and cannot cure the first case. They were not kept, for these reasons.
+
+- They hide the real loss in the last row, though its liars could also have hidden it by never showing the proof.
+- They need five new messages, a new step in every handover, and so a new wire version.
+- Every later member keeps one for each lost race that is not inherited. That is 1.3 KB with its charter, and members must take it just when they are full.
+- A member cannot tell a proposal that it has missed from one that is made up. A stranger's 693 requests for promises used up the reserve of a small full store, which could then not take over a term. Asking for the writer's signature would still leave that to a malicious writer, so promises need a bound, and that writer could spend it first.
+- Releases were slower, and two tests of their timing failed.
 
 **Cost.** None.
 

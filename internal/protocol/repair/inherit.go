@@ -30,7 +30,19 @@ type inheritance struct {
 	pause   time.Duration // before the next pass, if this one leaves something open
 	settled bool          // the term needs no other pass
 	pass    *pass         // nil between passes
+
+	noted   proof.Term    // the last term whose predecessors have been put in earlier
+	earlier []earlierTerm // the oldest come first
 }
+
+// An earlierTerm is one that a seat has taken over from, that some member has left, and that no pass has finished with.
+// It is remembered while that member keeps what it has, since the next term may come at once, and has other predecessors.
+type earlierTerm struct {
+	route *wire.Route
+	until time.Time
+}
+
+const maxEarlierTerms = 8
 
 // A pass goes once through what the members of a term and its predecessors list.
 // A new term does not interrupt it, or a liar could keep it from its end by restarting.
@@ -65,6 +77,7 @@ func (r *Repairer) Inherit(link rpc.Link) (wait time.Duration, err error) {
 	for _, route := range r.cfg.Seats.Routes() {
 		in := cmp.Or(r.inheritances[route.Charter.Prefix], new(inheritance))
 		seats[route.Charter.Prefix] = in
+		r.noteEarlierTerms(in, route)
 		if in.pass == nil {
 			wait = min(wait, r.beginPass(in, route))
 		}
@@ -79,6 +92,20 @@ func (r *Repairer) Inherit(link rpc.Link) (wait time.Duration, err error) {
 	return wait, err
 }
 
+func (r *Repairer) noteEarlierTerms(in *inheritance, route *wire.Route) {
+	now, predecessors := r.cfg.Now(), r.cfg.Predecessors(route)
+	if in.noted != route.Charter.Term && len(predecessors) > 0 {
+		in.noted = route.Charter.Term
+		for _, past := range predecessors {
+			if slices.ContainsFunc(past.Charter.Members, func(m proof.Member) bool { return route.Charter.Seat(m.ID) < 0 }) {
+				in.earlier = append(in.earlier, earlierTerm{past, now.Add(r.genesis.Timing.Release.Std())})
+			}
+		}
+	}
+	in.earlier = in.earlier[max(len(in.earlier)-maxEarlierTerms, 0):]
+	in.earlier = slices.DeleteFunc(in.earlier, func(e earlierTerm) bool { return !now.Before(e.until) })
+}
+
 // beginPass begins one if it is due, and otherwise returns when to look again.
 func (r *Repairer) beginPass(in *inheritance, route *wire.Route) time.Duration {
 	ch, timing, now := &route.Charter, &r.genesis.Timing, r.cfg.Now()
@@ -89,7 +116,7 @@ func (r *Repairer) beginPass(in *inheritance, route *wire.Route) time.Duration {
 		return catchUpEvery
 	}
 	if in.term != ch.Term {
-		*in = inheritance{term: ch.Term, began: now, pause: timing.Reconcile.Std()}
+		*in = inheritance{term: ch.Term, began: now, pause: timing.Reconcile.Std(), noted: in.noted, earlier: in.earlier}
 	}
 	if now.Before(in.due) {
 		return in.due.Sub(now)
@@ -97,6 +124,11 @@ func (r *Repairer) beginPass(in *inheritance, route *wire.Route) time.Duration {
 	in.pass = &pass{routes: []*wire.Route{route}, began: now}
 	if now.Sub(in.began) < timing.Release.Std() { // after which former members drop what they have
 		in.pass.routes = append(in.pass.routes, r.cfg.Predecessors(route)...)
+	}
+	for _, e := range in.earlier {
+		if !slices.Contains(in.pass.routes, e.route) {
+			in.pass.routes = append(in.pass.routes, e.route)
+		}
 	}
 	for _, route := range in.pass.routes {
 		for _, c := range r.others(route) {
@@ -139,6 +171,7 @@ func (r *Repairer) advancePass(link rpc.Link, in *inheritance) (err error) {
 }
 
 func (in *inheritance) end(now time.Time, settled bool, longestPause time.Duration) {
+	in.earlier = slices.DeleteFunc(in.earlier, func(e earlierTerm) bool { return settled && slices.Contains(in.pass.routes, e.route) })
 	in.pass, in.settled, in.due, in.pause = nil, settled, now.Add(in.pause), min(2*in.pause, longestPause)
 }
 

@@ -537,3 +537,33 @@ func TestASlowLiarCannotHoldUpInheritingOfRivals(t *testing.T) {
 		t.Errorf("it has waited for the liar %d times, and has %d proposals", asked, heir.store.Usage().Pendings)
 	}
 }
+
+// One of three honest voters is replaced. A liar restarts, so that another term begins before the first has opened, and in that
+// only two members have the proposal. The voter that has left is asked all the same, for as long as it keeps what it has.
+func TestAQuickSecondTermDoesNotKeepMembersFromInheriting(t *testing.T) {
+	for _, graceIsOver := range []bool{false, true} {
+		w, peers := newWorld(t)
+		withheld, later := w.commit("atlas", 1, 100), w.commit("atlas", 2, 100, peers...)
+		vote(withheld, peers[2:5]...)
+		peers = w.rotate(slices.Concat(peers[:2], peers[3:])...)
+		peers[6].give(later)
+		heirs := peers[4:]
+		for range 2 * maxEarlierTerms {
+			for _, p := range heirs {
+				p.closed = true
+				inherit(w, p)
+				p.closed = false
+			}
+			w.rotate(peers...)
+		}
+		if graceIsOver {
+			w.now = w.now.Add(w.Genesis.Timing.Release.Std())
+		}
+		inherit(w, heirs...)
+		for i, p := range heirs {
+			if keeps(p, withheld) == graceIsOver {
+				t.Errorf("grace over %v: that heir %d has the proposal is %v", graceIsOver, i, graceIsOver)
+			}
+		}
+	}
+}
