@@ -131,7 +131,7 @@ func TestTwoOutputsCannotBeOneFile(t *testing.T) {
 	if err := errors.Join(os.WriteFile(dir+"/letter", []byte("old"), 0o600), os.Symlink("letter", dir+"/link"), os.Symlink(".", dir+"/here")); err != nil {
 		t.Fatal(err)
 	}
-	for _, pair := range [][2]string{{"letter", "letter"}, {"letter", "link"}, {"new", "here/new"}} {
+	for _, pair := range [][2]string{{"letter", "letter"}, {"letter", "link"}, {"new", "here/new"}, {"new", "NEW"}, {"link", "Letter"}, {"new", "new."}} {
 		err := writeFiles(fileOf(dir+"/"+pair[0], []byte("bytes")), fileOf(dir+"/"+pair[1], []byte("proof")))
 		letter, _ := os.ReadFile(dir + "/letter")
 		if names, _ := os.ReadDir(dir); exitCode(err) != exitUsage || string(letter) != "old" || len(names) != 3 {

@@ -29,7 +29,7 @@ func writeFiles(files ...outputFile) error {
 	for i, f := range files {
 		for _, other := range files[:i] {
 			if sameTarget(f.path, other.path) {
-				return badInput("%s and %s are one file, which cannot hold both", other.path, f.path)
+				return badInput("%s and %s are one file, or would be on some disks, and one file cannot hold both", other.path, f.path)
 			}
 		}
 	}
@@ -67,6 +67,7 @@ func writeFiles(files ...outputFile) error {
 }
 
 // sameTarget reports whether writing to two paths would put one's contents in the place of the other's, or join them.
+// Disks such as exFAT ignore case, and dots at the end of a name.
 func sameTarget(a, b string) bool {
 	if isStdout(a) && isStdout(b) {
 		return true
@@ -75,7 +76,8 @@ func sameTarget(a, b string) bool {
 	b, _, _ = findTarget(b)
 	aIn, _ := os.Stat(dirOf(a) + ".")
 	bIn, _ := os.Stat(dirOf(b) + ".")
-	return a != "" && filepath.Base(a) == filepath.Base(b) && os.SameFile(aIn, bIn)
+	name := func(path string) string { return strings.TrimRight(filepath.Base(path), ".") }
+	return a != "" && b != "" && strings.EqualFold(name(a), name(b)) && os.SameFile(aIn, bIn)
 }
 
 // dirOf returns all of a path but its last name. It is not cleaned, since ".." may follow a link.
