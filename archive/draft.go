@@ -15,12 +15,14 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
 )
 
 // A draft is a file or link that a restore makes under a name of its own, and renames once it is whole.
 // Writing to the real name would go through a link, hard or soft, and would spoil what is there if it failed.
 // Its maker holds a lock on a draft of a file, so one that is not locked was left by a restore that was killed.
-var draftPattern = regexp.MustCompile(`^\.lanternpost-[0-9a-f]{24}$`)
+var draftPattern = regexp.MustCompile(`^\.lanternpost-[0-9a-f]{24}é?$`)
 
 // linkDraftLife is far longer than the moment for which a living restore has the draft of a link.
 const linkDraftLife = time.Minute
@@ -47,14 +49,28 @@ func newDraft(root *os.Root, name string) (file *os.File, draft string, err erro
 	}
 }
 
-// ignoresCase reports whether a draft beside name is also found under its name in capitals. It is replaced by tests.
-var ignoresCase = func(root *os.Root, name string) (bool, error) {
+// blur drops from a path all that some disk ignores: case, how an accent is written, and dots and spaces at the end of a name.
+func blur(path string) string {
+	names := strings.Split(strings.ToUpper(cases.Fold().String(norm.NFD.String(path))), "/")
+	for i, name := range names {
+		names[i] = strings.TrimRight(name, ". ")
+	}
+	return strings.Join(names, "/")
+}
+
+// blursNames reports whether the disk finds a draft beside name in capitals too, or with an accent written in another way.
+// The disks that drop dots also ignore case. It is replaced by tests.
+var blursNames = func(root *os.Root, name string) (bool, error) {
 	file, draft, err := newDraft(root, name)
 	if err != nil {
 		return false, err
 	}
-	_, missing := root.Lstat(path.Join(path.Dir(draft), strings.ToUpper(path.Base(draft))))
-	return missing == nil, errors.Join(root.Remove(draft), file.Close())
+	found := func(name string) bool { _, err := root.Lstat(name); return err == nil }
+	blurs := found(path.Join(path.Dir(draft), strings.ToUpper(path.Base(draft))))
+	if !blurs && root.Rename(draft, draft+"\u00e9") == nil {
+		blurs, draft = found(draft+"e\u0301"), draft+"\u00e9"
+	}
+	return blurs, errors.Join(root.Remove(draft), file.Close())
 }
 
 // sweep removes the abandoned drafts in a folder, except those whose paths are to be kept.

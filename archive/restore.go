@@ -35,7 +35,7 @@ type RestoreOptions struct {
 //
 // What the network cannot serve does not stop the rest. The error then names
 // each such file or folder, up to a few MiB of text, and is [client.ErrRefused]. Nor does a folder that stands where a file should: it is named, and left alone.
-// If dir's disk ignores case, so is a file or link that has an earlier one's path in another case.
+// If dir's disk ignores case or how accents are written, so is a file or link that has an earlier one's path in another spelling.
 func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) error {
 	start, err := f.Lookup(ctx, path.Clean("/"+o.Path))
 	if err != nil {
@@ -64,7 +64,7 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 
 var (
 	errInTheWay = errors.New("something of another kind has that name; move it away")
-	errTwin     = errors.New("the folder has that name in another case too, and this disk cannot tell the two apart; use another disk, or restore this path alone into another folder")
+	errTwin     = errors.New("the folder has that name in another case or spelling too, and this disk may not tell the two apart; use another disk, or restore this path alone into another folder")
 )
 
 type restorer struct {
@@ -74,7 +74,7 @@ type restorer struct {
 	files    transfers
 	dirs     []*enteredDir
 	entered  map[pathKey]*enteredDir // dirs, each of which was a folder and no link
-	claimed  map[[8]byte]Kind        // what came first at each path, by a short hash that ignores case
+	claimed  map[[8]byte]Kind        // what came first at each path, by a short hash of its blurred form
 	pack     []Entry                 // files of one pack, which will be fetched once for them all
 	unlisted bool                    // a part of the index is missing, and with it perhaps the folders of later entries
 
@@ -211,9 +211,9 @@ func (r *restorer) entry(e Entry) error {
 	return nil
 }
 
-// claim refuses an entry that would take an earlier one's place, since the disk ignores case, as exFAT does. Two folders can share one.
+// claim refuses an entry that would take an earlier one's place, since the disk blurs names, as exFAT does. Two folders can share one.
 func (r *restorer) claim(e Entry) error {
-	hash := keyOf(strings.ToUpper(e.Path))
+	hash := keyOf(blur(e.Path))
 	key := [8]byte(hash[:])
 	first, taken := r.claimed[key]
 	if !taken {
@@ -222,7 +222,7 @@ func (r *restorer) claim(e Entry) error {
 	if !taken || first == Dir && e.Kind == Dir {
 		return nil
 	}
-	same, err := ignoresCase(r.root, e.Path)
+	same, err := blursNames(r.root, e.Path)
 	if same {
 		err = errTwin
 	}

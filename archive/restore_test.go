@@ -283,8 +283,8 @@ func TestNamesThatDifferOnlyInCaseDoNotReplaceEachOther(t *testing.T) {
 	want := snapshot(t, dir)
 	expectRestores(t, f, want)
 
-	defer func(real func(*os.Root, string) (bool, error)) { ignoresCase = real }(ignoresCase)
-	ignoresCase = func(*os.Root, string) (bool, error) { return true, nil }
+	defer func(real func(*os.Root, string) (bool, error)) { blursNames = real }(blursNames)
+	blursNames = func(*os.Root, string) (bool, error) { return true, nil }
 	out := t.TempDir()
 	err := f.Restore(t.Context(), out, RestoreOptions{})
 	for i := range pairs {
@@ -302,5 +302,26 @@ func TestNamesThatDifferOnlyInCaseDoNotReplaceEachOther(t *testing.T) {
 	f, _ = add(t, a, dir, "tree")
 	if err := f.Restore(t.Context(), t.TempDir(), RestoreOptions{}); !errors.Is(err, errTwin) || !strings.Contains(err.Error(), `"Maps"`) {
 		t.Errorf("with a link of a folder's name: %.300v", err)
+	}
+}
+
+// Some disks take the two ways of writing an accent for one, or fold case further than to capitals, or drop a final dot.
+func TestNamesThatSomeDiskTakesForOneDoNotReplaceEachOther(t *testing.T) {
+	real := blursNames
+	defer func() { blursNames = real }()
+	for _, pair := range [][2]string{{"E\u0301mile", "\u00c9mile"}, {"E\u0301mile", "\u00e9mile"}, {"Strasse", "Straße"}, {"notes", "notes."}, {"vol./a", "vol/a"}} {
+		a, _ := newArchive()
+		dir := t.TempDir()
+		for _, name := range pair {
+			write(t, dir+"/"+name, []byte(name))
+		}
+		f, _ := add(t, a, dir, "tree")
+		blursNames = real
+		expectRestores(t, f, snapshot(t, dir))
+
+		blursNames = func(*os.Root, string) (bool, error) { return true, nil }
+		if err := f.Restore(t.Context(), t.TempDir(), RestoreOptions{}); !errors.Is(err, errTwin) {
+			t.Errorf("%+q gives %v", pair, err)
+		}
 	}
 }

@@ -66,7 +66,7 @@ The target was 0.6 of tar's time. This restic is Debian's, and an old one; we di
 A file of 57 MiB of random bytes took 15.1 s to store and 12.1 s to restore, where the line alone needs 9.6.
 
 A million files in one folder, a tenth of them with a few bytes and the rest empty, took 171 MiB of memory to add, 80 to restore, and 78 to list.
-Most of that is the folder's sorted names, so it grows with the largest folder and not with the tree.
+Most of that is the folder's sorted names, so it grows with the largest folder and not with the tree. Since [archive-121](bugs/archive-121.md), a restore also keeps some 25 bytes for each file of the tree.
 
 ## Freeing space
 

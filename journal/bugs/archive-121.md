@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** When a path comes a second time in another case, `restore` tries with an empty draft whether the disk tells cases apart. If it does not, the later file is left out and named, and the exit code is 1. A folder that would replace a file or link stops the restore, and two folders share one. A file that is left out no longer makes the others of its pack fail.
 
-**Cost.** A restore holds some 25 bytes more for each file. Names that a disk takes for one on other grounds, such as two ways of writing an accent, are not noticed; `verify` with a receipt finds those.
+**Cost.** A restore holds some 25 bytes more for each file. It left [archive-131](archive-131.md), and brought [archive-132](archive-132.md).
 
 **Test.** `TestNamesThatDifferOnlyInCaseDoNotReplaceEachOther` in `archive`. It stands in for the disk, and the first case was run again on a real exFAT disk.

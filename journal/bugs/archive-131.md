@@ -1,0 +1,13 @@
+# archive-131: `restore` did not notice names that a disk takes for one on other grounds than capitals
+
+Status: fixed. It is what [archive-121](archive-121.md) had left.
+
+**How it showed.** In a test that stands in for such a disk, a folder had `Émile` with its accent written in both ways, `Strasse` beside `Straße`, or `notes` beside `notes.`. The restore reported nothing. ext4 with `casefold` merges the first two pairs, and Linux's drivers for FAT and exFAT the third, so one file would have replaced the other.
+
+**Cause.** Paths were compared only in capitals, and the disk was asked only about those.
+
+**Fix.** They are compared with accents decomposed, case folded, and final dots and spaces dropped. The disk is asked about accents too.
+
+**Cost.** A disk that merges one kind of spelling is taken to merge them all, so a file can be left out and named that it would have kept apart; `--path` restores it. The short aliases that FAT32 makes, such as `LONGNA~1`, are not modelled, and `verify` with a receipt is the check for those.
+
+**Test.** `TestNamesThatSomeDiskTakesForOneDoNotReplaceEachOther` in `archive`. We had no real disk that merges accents.
