@@ -225,6 +225,8 @@ func (r *restorer) claim(e Entry) error {
 	same, err := blursNames(r.root, e.Path)
 	if same {
 		err = errTwin
+	} else if errors.Is(err, fs.ErrPermission) { // nothing can be replaced there, and all may be right already
+		err = nil
 	}
 	if err != nil {
 		return fmt.Errorf("restore %q: %w", e.Path, err)

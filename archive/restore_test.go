@@ -325,3 +325,22 @@ func TestNamesThatSomeDiskTakesForOneDoNotReplaceEachOther(t *testing.T) {
 		}
 	}
 }
+
+// The target itself may be read-only, with its own files in place already.
+func TestNamesThatDifferOnlyInCaseDoNotStopARestoreThatNeedNotWriteThem(t *testing.T) {
+	a, _ := newArchive()
+	dir, out := t.TempDir(), t.TempDir()
+	for _, name := range []string{"README", "readme", "sheets/one"} {
+		write(t, dir+"/"+name, []byte(name))
+	}
+	f, _ := add(t, a, dir, "tree")
+	check(t, f.Restore(t.Context(), out, RestoreOptions{}))
+	check(t, os.Remove(out+"/sheets/one"))
+
+	defer func(real func(*os.Root, string) (bool, error)) { blursNames = real }(blursNames)
+	blursNames = func(*os.Root, string) (bool, error) { return false, syscall.EACCES } // which root would never be told
+	check(t, f.Restore(t.Context(), out, RestoreOptions{}))
+	if got, want := snapshot(t, out), snapshot(t, dir); !maps.Equal(got, want) {
+		t.Errorf("restored %v, want %v", got, want)
+	}
+}
