@@ -36,6 +36,7 @@ type RestoreOptions struct {
 // What the network cannot serve does not stop the rest. The error then names
 // each such file or folder, up to a few MiB of text, and is [client.ErrRefused]. Nor does a folder that stands where a file should: it is named, and left alone.
 // If dir's disk ignores case or how accents are written, so is a file or link that has an earlier one's path in another spelling.
+// A link, or a file's name, that the disk cannot hold is named and left out too.
 func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) error {
 	start, err := f.Lookup(ctx, path.Clean("/"+o.Path))
 	if err != nil {
@@ -64,6 +65,7 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 
 var (
 	errInTheWay = errors.New("something of another kind has that name; move it away")
+	errUnfit    = errors.New("this disk cannot hold a link, or such a name; use another disk")
 	errTwin     = errors.New("the folder has that name in another case or spelling too, and this disk may not tell the two apart; use another disk, or restore this path alone into another folder")
 )
 
@@ -273,7 +275,7 @@ func (r *restorer) counting(ctx context.Context) source {
 
 // doWithout notes for later an error that concerns only one file or folder, and returns any other.
 func (r *restorer) doWithout(err error) error {
-	if !errors.Is(err, errInTheWay) && !errors.Is(err, errTwin) && (!errors.Is(err, client.ErrRefused) || r.networkGone()) {
+	if !errors.Is(err, errInTheWay) && !errors.Is(err, errTwin) && !errors.Is(err, errUnfit) && (!errors.Is(err, client.ErrRefused) || r.networkGone()) {
 		return err
 	}
 	r.mu.Lock()
@@ -353,6 +355,8 @@ func (r *restorer) install(draft, name string, err error) error {
 	if err == nil {
 		if err = r.root.Rename(draft, name); errors.Is(err, fs.ErrExist) || errors.Is(err, syscall.EISDIR) {
 			err = errInTheWay // a folder, which may hold things that we do not have
+		} else {
+			err = unfitIf(err, syscall.EINVAL, syscall.EILSEQ, syscall.ENAMETOOLONG, syscall.ENOENT) // the last is how exFAT under FUSE refuses a name
 		}
 	}
 	if err != nil {
@@ -362,9 +366,21 @@ func (r *restorer) install(draft, name string, err error) error {
 	return nil
 }
 
+// unfitIf marks an error as concerning only one entry, if it is among the ways in which a disk refuses such an entry.
+func unfitIf(err error, refusals ...error) error {
+	if slices.ContainsFunc(refusals, func(refusal error) bool { return errors.Is(err, refusal) }) {
+		return fmt.Errorf("%w (%v)", errUnfit, err)
+	}
+	return err
+}
+
+// symlink is replaced by tests.
+var symlink = (*os.Root).Symlink
+
 func (r *restorer) link(e Entry) error {
 	draft := draftName(e.Path)
-	if err := r.install(draft, e.Path, r.root.Symlink(e.Target, draft)); err != nil {
+	made := unfitIf(symlink(r.root, e.Target, draft), syscall.EPERM, errors.ErrUnsupported)
+	if err := r.install(draft, e.Path, made); err != nil {
 		return r.doWithout(err)
 	}
 	return setTime(r.root, e.Path, e.Modified)

@@ -344,3 +344,23 @@ func TestNamesThatDifferOnlyInCaseDoNotStopARestoreThatNeedNotWriteThem(t *testi
 		t.Errorf("restored %v, want %v", got, want)
 	}
 }
+
+// exFAT has no links, and each of its drivers has its own way of saying so.
+func TestADiskWithoutLinksGetsAllTheFiles(t *testing.T) {
+	a, _ := newArchive()
+	dir := t.TempDir()
+	write(t, dir+"/sheets/one", []byte("one"))
+	want := snapshot(t, dir)
+	check(t, os.Symlink("sheets", dir+"/maps"))
+	f, _ := add(t, a, dir, "tree")
+
+	defer func(real func(*os.Root, string, string) error) { symlink = real }(symlink)
+	for _, refusal := range []error{syscall.EPERM, syscall.ENOSYS, syscall.EOPNOTSUPP} {
+		symlink = func(*os.Root, string, string) error { return refusal }
+		out := t.TempDir()
+		err := f.Restore(t.Context(), out, RestoreOptions{})
+		if got := snapshot(t, out); !maps.Equal(got, want) || err == nil || !strings.Contains(err.Error(), `"maps"`) {
+			t.Errorf("with %q it restores %v, and says: %v", refusal, got, err)
+		}
+	}
+}

@@ -1,0 +1,13 @@
+# archive-133: One link stopped a whole restore to a disk that has no links
+
+Status: fixed.
+
+**How it showed.** A restore to an exFAT disk ended at the folder's first symbolic link, with exit code 1, and no further run got past it. So did a file with a colon in its name.
+
+**Cause.** Any error of the disk was taken to concern the whole restore.
+
+**Fix.** A link, or a file's name, that the disk refuses is left out and named, and the rest is restored. The exit code is 1.
+
+**Cost.** None. A folder whose own name the disk refuses still stops the restore, with an error that names it; `--path` restores the others.
+
+**Test.** `TestADiskWithoutLinksGetsAllTheFiles` in `archive`. Both cases were run again on a real exFAT disk.
