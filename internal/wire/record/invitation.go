@@ -134,7 +134,7 @@ func ParseToken(s string) (*Token, error) {
 	t := new(Token)
 	b, err := base64.RawURLEncoding.Strict().DecodeString(text)
 	if err != nil || codec.Decode(b, t) != nil || proof.SecretFromSeed(t.seed).Key() != t.Bearer {
-		return nil, fmt.Errorf("%w: it is damaged; was all of it copied?", ErrInvitation)
+		return nil, fmt.Errorf("%w: it is damaged, or another release made it; check that all of it was copied, or ask for a new one", ErrInvitation)
 	}
 	return t, nil
 }

@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"encoding/base64"
 	"errors"
 	"slices"
 	"strings"
@@ -58,6 +59,16 @@ func TestDamagedTokenIsRefused(t *testing.T) {
 		if _, err := ParseToken(bad); !errors.Is(err, ErrInvitation) {
 			t.Errorf("%q: %v", bad, err)
 		}
+	}
+}
+
+// The invitations of 753a175 have the same prefix, and lack the capacity.
+func TestAnInvitationOfAnOlderReleaseIsNotJustCalledDamaged(t *testing.T) {
+	offer, whole := codec.Encode(&Offer{For: ForPeers, Uses: 1}), codec.Encode(token)
+	old := append(offer[:len(offer)-1], whole[len(codec.Encode(&token.Offer)):]...)
+	_, err := ParseToken(tokenPrefix + base64.RawURLEncoding.EncodeToString(old))
+	if !errors.Is(err, ErrInvitation) || !strings.Contains(err.Error(), "release") || !strings.Contains(err.Error(), "new one") {
+		t.Error(err)
 	}
 }
 
