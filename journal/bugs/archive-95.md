@@ -1,6 +1,6 @@
 # archive-95: `invite` made a new key for a founder that had lost its own
 
-Status: fixed. It is what [archive-65](archive-65.md) had left.
+Status: fixed. It is what [archive-65](archive-65.md) had left. The other commands are [archive-135](archive-135.md).
 
 **How it showed.** In a founder's home without its `identity.key`, `invite` wrote a new one, and said only that this was no inviter's. The new file hid the loss, and the next backup would have replaced the real key.
 

@@ -76,6 +76,7 @@ func (cmd *genesisCommand) Run(g *globals) error {
 			return err
 		}
 		genesis.Inviters = []proof.Key{secret.Key()}
+		home.MarkInviter(g.Home)
 	}
 	if err := genesis.Seal(); err != nil {
 		return err
@@ -176,6 +177,7 @@ func (f offerFlags) invite(ctx context.Context, g *globals, offer record.Offer) 
 	} else if !slices.Contains(inviters, inviter.Key()) {
 		return badInput("the key in %s is not one of the network's inviters", dir)
 	}
+	home.MarkInviter(dir)
 	token := record.Invite(genesis.Network, inviter, proof.NewSecret(), offer)
 	return g.print(map[string]any{"invitation": token.String(), "id": token.Hash(genesis.Network)}, "%v", token)
 }

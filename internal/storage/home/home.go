@@ -5,6 +5,7 @@
 //	routes          cached routes, which may be deleted at any time
 //	witnessed       the highest signed epoch seen, and any two of one number
 //	unused          there while a new key may still found a network as its steward
+//	inviter         there once the key has been made an inviter or has invited, so that its loss is noticed
 //	lock            held by the daemon that runs from the folder
 //
 // A client's home also has:
@@ -94,17 +95,24 @@ func Identity(dir string) (proof.Secret, error) {
 	return secret, nil
 }
 
-// tracesOfKey returns those files of a home that a client, a peer or a steward makes only after it has its key.
+// tracesOfKey returns those files of a home that a client, a peer, a steward or an inviter makes only after it has its key.
 // The store is not among them, since a disk may be mounted there before the first start.
 func tracesOfKey(dir string) (traces []string) {
 	for _, path := range []string{
-		FloorsPath(dir), filepath.Join(dir, "grants"), StoreIDPath(dir), MarkPath(dir), filepath.Join(dir, "epochs"), filepath.Join(dir, "consensus", "data"),
+		FloorsPath(dir), filepath.Join(dir, "grants"), StoreIDPath(dir), MarkPath(dir), filepath.Join(dir, "epochs"), filepath.Join(dir, "consensus", "data"), inviterPath(dir),
 	} {
 		if _, err := os.Stat(path); err == nil {
 			traces = append(traces, path)
 		}
 	}
 	return traces
+}
+
+func inviterPath(dir string) string { return filepath.Join(dir, "inviter") }
+
+// MarkInviter leaves a trace of an inviter's key, whose home may have no other. A home that cannot be written needs none, since it gets no new key either.
+func MarkInviter(dir string) {
+	_ = durable.CreateFile(inviterPath(dir), nil, 0o644)
 }
 
 // StewardIdentity is Identity, except that a secret that it makes is marked as unused.
