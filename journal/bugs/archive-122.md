@@ -8,6 +8,6 @@ Status: fixed. It is what [archive-35](archive-35.md) had left.
 
 **Fix.** The list links to it with wide dots, `．`, which the gateway reads as dots unless a folder has that very name.
 
-**Cost.** None. The reading room still cannot open such a folder, and says so.
+**Cost.** None. The reading room is [archive-136](archive-136.md).
 
 **Test.** `mirrors.txtar` in `cmd/lanternpost`.

@@ -74,7 +74,8 @@ export class Gateway {
     throw new Problem("This cannot be had just now", `The gateway could not get an answer from the network${atLeast}. It says: “${new TextDecoder().decode(bytes).slice(0, 300).trim()}”`);
   }
 
-  private block = (name: string) => `/v1/blocks/${this.collection}/${encodeURIComponent(name)}`;
+  /** A browser would tidy away a name of "." or "..", so the slash before it is escaped, which the gateway reads all the same. */
+  private block = (name: string) => `/v1/blocks/${this.collection}${name === "." || name === ".." ? "%2F" : "/"}${encodeURIComponent(name)}`;
 
   private async list<T>(path: string, read: (item: any) => T, floor?: Floor): Promise<{ items: T[]; gap: boolean; fresh: boolean }> {
     const { found, bytes, hearsay } = await this.get(path, maxListBytes, floor);

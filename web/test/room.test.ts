@@ -333,6 +333,17 @@ test("a folder that was really deleted, or a gateway that is down, is no lie", a
   assert.equal(await r.page.locator(".alarm").count(), 0);
 });
 
+test("a folder called . or .. opens like any other", async (t) => {
+  const r = await reader(t);
+  for (const name of [".", ".."]) {
+    library.run("add", "minutes", name);
+    await r.go(`#/${library.collection}/${name}`);
+    await r.follow("1920.txt");
+    await r.sees("The trustees met.", "Every byte checked.");
+    library.run("delete", name);
+  }
+});
+
 /** doubtful has a reader meet a proof that is unanchored, since it has no stamp and its charter has expired, along with a gap. */
 async function doubtful(r: Awaited<ReturnType<typeof reader>>) {
   const unstamped = new Reader(readFileSync(library.at("papers.receipt")).subarray(4)).string(14336);
