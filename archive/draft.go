@@ -15,8 +15,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-	"golang.org/x/text/cases"
-	"golang.org/x/text/unicode/norm"
 )
 
 // A draft is a file or link that a restore makes under a name of its own, and renames once it is whole.
@@ -49,28 +47,28 @@ func newDraft(root *os.Root, name string) (file *os.File, draft string, err erro
 	}
 }
 
-// blur drops from a path all that some disk ignores: case, how an accent is written, and dots and spaces at the end of a name.
-func blur(path string) string {
-	names := strings.Split(strings.ToUpper(cases.Fold().String(norm.NFD.String(path))), "/")
-	for i, name := range names {
-		names[i] = strings.TrimRight(name, ". ")
-	}
-	return strings.Join(names, "/")
-}
-
-// blursNames reports whether the disk finds a draft beside name in capitals too, or with an accent written in another way.
-// The disks that drop dots also ignore case. It is replaced by tests.
-var blursNames = func(root *os.Root, name string) (bool, error) {
+// ignoresCase reports whether a draft beside name is also found under its name in capitals. It is replaced by tests.
+var ignoresCase = func(root *os.Root, name string) (bool, error) {
 	file, draft, err := newDraft(root, name)
 	if err != nil {
 		return false, err
 	}
-	found := func(name string) bool { _, err := root.Lstat(name); return err == nil }
-	blurs := found(path.Join(path.Dir(draft), strings.ToUpper(path.Base(draft))))
-	if !blurs && root.Rename(draft, draft+"\u00e9") == nil {
-		blurs, draft = found(draft+"e\u0301"), draft+"\u00e9"
+	_, missing := root.Lstat(path.Join(path.Dir(draft), strings.ToUpper(path.Base(draft))))
+	return missing == nil, errors.Join(root.Remove(draft), file.Close())
+}
+
+// normalizes reports whether a draft beside name is also found with an accent written in another way. It is replaced by tests.
+var normalizes = func(root *os.Root, name string) (bool, error) {
+	file, draft, err := newDraft(root, name)
+	if err != nil {
+		return false, err
 	}
-	return blurs, errors.Join(root.Remove(draft), file.Close())
+	defer file.Close()
+	if root.Rename(draft, draft+"\u00e9") != nil { // the disk takes no accents
+		return false, root.Remove(draft)
+	}
+	_, missing := root.Lstat(draft + "e\u0301")
+	return missing == nil, root.Remove(draft + "\u00e9")
 }
 
 // sweep removes the abandoned drafts in a folder, except those whose paths are to be kept.

@@ -13,6 +13,10 @@ import (
 	"sync"
 	"syscall"
 	"time"
+	"unicode"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
 
 	"lanternpost.org/lanternpost/client"
 )
@@ -79,6 +83,8 @@ type restorer struct {
 	claimed  map[[8]byte]Kind        // what came first at each path, by a short hash of its blurred form
 	pack     []Entry                 // files of one pack, which will be fetched once for them all
 	unlisted bool                    // a part of the index is missing, and with it perhaps the folders of later entries
+
+	probed, normalizing bool // whether the disk has been asked if it ignores how accents are written, and what it said
 
 	mu          sync.Mutex
 	missed      []error
@@ -215,7 +221,7 @@ func (r *restorer) entry(e Entry) error {
 
 // claim refuses an entry that would take an earlier one's place, since the disk blurs names, as exFAT does. Two folders can share one.
 func (r *restorer) claim(e Entry) error {
-	hash := keyOf(blur(e.Path))
+	hash := keyOf(r.blur(e.Path))
 	key := [8]byte(hash[:])
 	first, taken := r.claimed[key]
 	if !taken {
@@ -224,8 +230,8 @@ func (r *restorer) claim(e Entry) error {
 	if !taken || first == Dir && e.Kind == Dir {
 		return nil
 	}
-	same, err := blursNames(r.root, e.Path)
-	if same {
+	same, err := ignoresCase(r.root, e.Path)
+	if same || r.normalizing {
 		err = errTwin
 	} else if errors.Is(err, fs.ErrPermission) { // nothing can be replaced there, and all may be right already
 		err = nil
@@ -234,6 +240,22 @@ func (r *restorer) claim(e Entry) error {
 		return fmt.Errorf("restore %q: %w", e.Path, err)
 	}
 	return nil
+}
+
+// blur drops from a path what the disk may ignore: case, dots and spaces at the end of a name, and how accents are written.
+func (r *restorer) blur(path string) string {
+	if !r.probed && strings.ContainsFunc(path, func(c rune) bool { return c > unicode.MaxASCII }) {
+		normalizing, err := normalizes(r.root, path)
+		r.probed, r.normalizing = err == nil, normalizing && err == nil // where no draft can be made, nothing can be replaced
+	}
+	if r.normalizing {
+		path = cases.Fold().String(norm.NFD.String(path))
+	}
+	names := strings.Split(strings.ToUpper(path), "/")
+	for i, name := range names {
+		names[i] = strings.TrimRight(name, ". ")
+	}
+	return strings.Join(names, "/")
 }
 
 // startPack restores the files that have gathered in r.pack. It fetches their pack only if one of them is not there already.

@@ -283,8 +283,8 @@ func TestNamesThatDifferOnlyInCaseDoNotReplaceEachOther(t *testing.T) {
 	want := snapshot(t, dir)
 	expectRestores(t, f, want)
 
-	defer func(real func(*os.Root, string) (bool, error)) { blursNames = real }(blursNames)
-	blursNames = func(*os.Root, string) (bool, error) { return true, nil }
+	defer func(real func(*os.Root, string) (bool, error)) { ignoresCase = real }(ignoresCase)
+	ignoresCase = func(*os.Root, string) (bool, error) { return true, nil }
 	out := t.TempDir()
 	err := f.Restore(t.Context(), out, RestoreOptions{})
 	for i := range pairs {
@@ -307,21 +307,29 @@ func TestNamesThatDifferOnlyInCaseDoNotReplaceEachOther(t *testing.T) {
 
 // Some disks take the two ways of writing an accent for one, or fold case further than to capitals, or drop a final dot.
 func TestNamesThatSomeDiskTakesForOneDoNotReplaceEachOther(t *testing.T) {
-	real := blursNames
-	defer func() { blursNames = real }()
-	for _, pair := range [][2]string{{"E\u0301mile", "\u00c9mile"}, {"E\u0301mile", "\u00e9mile"}, {"Strasse", "Straße"}, {"notes", "notes."}, {"vol./a", "vol/a"}} {
+	realCase, realAccents := ignoresCase, normalizes
+	defer func() { ignoresCase, normalizes = realCase, realAccents }()
+	yes := func(*os.Root, string) (bool, error) { return true, nil }
+	for pair, onFAT := range map[[2]string]error{
+		{"E\u0301mile", "\u00c9mile"}: nil, {"E\u0301mile", "\u00e9mile"}: nil, {"Strasse", "Straße"}: nil,
+		{"notes", "notes."}: errTwin, {"vol./a", "vol/a"}: errTwin,
+	} {
 		a, _ := newArchive()
 		dir := t.TempDir()
 		for _, name := range pair {
 			write(t, dir+"/"+name, []byte(name))
 		}
 		f, _ := add(t, a, dir, "tree")
-		blursNames = real
+		ignoresCase, normalizes = realCase, realAccents
 		expectRestores(t, f, snapshot(t, dir))
 
-		blursNames = func(*os.Root, string) (bool, error) { return true, nil }
+		ignoresCase = yes
+		if err := f.Restore(t.Context(), t.TempDir(), RestoreOptions{}); !errors.Is(err, onFAT) {
+			t.Errorf("%+q gives %v where only case is ignored", pair, err)
+		}
+		normalizes = yes
 		if err := f.Restore(t.Context(), t.TempDir(), RestoreOptions{}); !errors.Is(err, errTwin) {
-			t.Errorf("%+q gives %v", pair, err)
+			t.Errorf("%+q gives %v where accents are normalized", pair, err)
 		}
 	}
 }
@@ -337,8 +345,8 @@ func TestNamesThatDifferOnlyInCaseDoNotStopARestoreThatNeedNotWriteThem(t *testi
 	check(t, f.Restore(t.Context(), out, RestoreOptions{}))
 	check(t, os.Remove(out+"/sheets/one"))
 
-	defer func(real func(*os.Root, string) (bool, error)) { blursNames = real }(blursNames)
-	blursNames = func(*os.Root, string) (bool, error) { return false, syscall.EACCES } // which root would never be told
+	defer func(real func(*os.Root, string) (bool, error)) { ignoresCase = real }(ignoresCase)
+	ignoresCase = func(*os.Root, string) (bool, error) { return false, syscall.EACCES } // which root would never be told
 	check(t, f.Restore(t.Context(), out, RestoreOptions{}))
 	if got, want := snapshot(t, out), snapshot(t, dir); !maps.Equal(got, want) {
 		t.Errorf("restored %v, want %v", got, want)
