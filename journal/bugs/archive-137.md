@@ -1,0 +1,13 @@
+# archive-137: `move` cannot read a network of `753a175`
+
+Status: no bug. Nothing is lost and no answer is wrong, and it was never promised. What is promised of that release is that its proofs and receipts verify and that its format of folders is read, and both hold.
+
+**How it showed.** With its stewards stopped and its peers started under this release, the stores opened, and `move` was refused. The program of `b1b6fac` could not read that network either.
+
+**Cause.** The peers of that release kept no directory, so only their stewards know who sits in which cohort. Those stewards have version 2 of the ledger's rules and an older protocol. To guess the cohorts from the stores would let `move` say that nothing is left behind without having shown it.
+
+**Fix.** None. [The guide](../../docs/operating.md#upgrading) gives the way out: read everything with the old release, and store it in the new network.
+
+**Cost.** The owner must read older revisions one at a time, if they are wanted.
+
+**Test.** `TestProofsMadeBy753a175StillVerify` in `proof`, and `TestAReceiptMadeBy753a175StillVerifies` and `TestAFolderStoredBy753a175IsStillRead` in `archive`.
