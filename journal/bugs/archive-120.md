@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** It sends the whole reply first, and then discards the body until that ends or is due.
 
-**Cost.** A refused write can keep its connection for as long as any other request: 10 s, or two minutes with the token. A body that takes longer is still cut off.
+**Cost.** A refused write can keep its connection for as long as any other request: 10 s, or two minutes with the token. A body that takes longer is still cut off. An independent review found that a stranger can hold a connection no longer than before.
 
 **Test.** `TestARefusedWriteHearsItsStatusHoweverLargeItsBody` and `TestARefusedWriteCannotHoldItsConnectionWithAnEndlessBody` in `internal/app/gateway`.
