@@ -284,3 +284,67 @@ func TestLiarsWhoGiveAPermitCannotKeepAWriteFromAMemberWithAFalseAddress(t *test
 }
 
 func movesPieces(m wire.Message) bool { return rpc.Is[*wire.Supply](m) || rpc.Is[*wire.Gather](m) }
+
+// A roamingLink reaches one member only at the address that it has just now.
+type roamingLink struct {
+	*liveLink
+	member proof.Key
+	addrs  *[]string
+}
+
+func (l roamingLink) Ask(to proof.Contact, request wire.Message, timeout time.Duration) {
+	if to.ID == l.member && !slices.Equal(to.Addrs, *l.addrs) {
+		to.Addrs = liveNowhere
+	}
+	l.liveLink.Ask(to, request, timeout)
+}
+
+// refuse has a member turn down one step of a write so many times, and then go on as before.
+func (c *liveCohort) refuse(seat, times int, step func(wire.Message) bool) {
+	before := c.fronts[c.id(seat)]
+	c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+		if step(request) && times > 0 {
+			times--
+			respond(wire.Fail(wire.ErrInternal))
+		} else {
+			before(request, honest, respond)
+		}
+	}
+}
+
+// All five honest members answer, but two are far away. Two near liars refuse twice, so that the write does not wait for those.
+// From then on the first speaks of a later term, and whenever it is asked the way, the second moves to an address that it gives.
+func TestLiarsWhoKeepMovingCannotCutEveryRoundShort(t *testing.T) {
+	for name, step := range map[string]func(wire.Message) bool{
+		"promise": rpc.Is[*wire.Reserve], "vote": rpc.Is[*wire.Propose], "acknowledgement": rpc.Is[*wire.Publish],
+	} {
+		c := newLiveCohort(t)
+		c.trips[3], c.trips[4], c.trips[5], c.trips[6] = 300*time.Millisecond, 300*time.Millisecond, 2*time.Millisecond, 2*time.Millisecond
+		route, moves := c.route(), 0
+		c.fronts[c.id(5)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+			switch {
+			case rpc.Is[*wire.Locate](request):
+				moves++
+				route.Addrs[6] = []string{fmt.Sprint("move ", moves)}
+				respond(&wire.Located{Route: route})
+			case step(request):
+				respond(&wire.NotOpen{Standing: wire.Standing{Term: c.Charter.Term + 1}})
+			default:
+				respond(honest())
+			}
+		}
+		c.fronts[c.id(6)] = func(request wire.Message, _ func() wire.Message, respond func(wire.Message)) {
+			if rpc.Is[*wire.Locate](request) {
+				respond(&wire.Located{Route: route})
+			}
+		}
+		c.refuse(5, 2, step)
+		c.refuse(6, 2, step)
+
+		w := c.write("atlas", []byte("maps"))
+		w.Change.Conditional = true
+		if _, err := c.client().Write(roamingLink{c.link(), c.id(6), &route.Addrs[6]}, w); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

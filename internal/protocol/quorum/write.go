@@ -147,6 +147,7 @@ var (
 // persist makes attempts until one settles the matter, or the link ends.
 func (w *write) persist(attempt func() (proof.Verified, error)) (proof.Verified, error) {
 	for n := 0; ; n++ {
+		route := w.route
 		w.weighRumours()
 		saved, err := attempt()
 		if errors.Is(err, errNotOpen) {
@@ -159,8 +160,11 @@ func (w *write) persist(attempt func() (proof.Verified, error)) (proof.Verified,
 			stop = w.pause(min(n-1, 4), w.trip/2, salt)
 		case errors.Is(err, errNotOpen) && n == 0:
 		case errors.Is(err, errNotOpen):
-			stop = w.pause(n, w.trip/2, salt)
-			w.relocate() // liars can make the term look open, and so hide that an honest member's address is wrong
+			// Liars can make the term look open, and so hide that an honest member's address is wrong. But a round
+			// also ends when a member is found elsewhere, and with each new search they could bring that about again.
+			if stop = w.pause(n, w.trip/2, salt); w.route == route {
+				w.relocate()
+			}
 		case errors.Is(err, errUnderWay):
 			stop = w.pause(n, max(2*w.trip, minPatience), salt)
 		case errors.Is(err, wire.ErrBusy) && w.proven: // to give up now would waste all that the cohort has done
