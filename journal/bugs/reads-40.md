@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** A write looked for its members only when the term did not seem open, or after a silence. The liars made the term seem open. A call to a closed port fails at once, so there was no silence, and a large write heard its members' reports of progress all the while. A client also looks in the background, but only after a write that has been saved.
 
-**Fix.** A write that has twice found too few members to take part searches before each further attempt. A large write searches once if some member has never answered it, and its upload has failed or has taken 2.5 s. It is the search that a write makes while it waits for a term, and it changes only where requests go.
+**Fix.** A write that has twice found too few members to take part searches before each further attempt. A large write searches once if some member has never answered it, and its upload has failed or has taken 2.5 s. It is the search that a write makes while it waits for a term, and it changes only where requests go. [writes-60](writes-60.md) and [writes-61](writes-61.md) keep liars from using these searches to hold a write up.
 
 **Cost.** Such an attempt takes one round trip more, or two.
 

@@ -348,3 +348,38 @@ func TestLiarsWhoKeepMovingCannotCutEveryRoundShort(t *testing.T) {
 		}
 	}
 }
+
+// All five honest members answer, but two are far away. Two near liars refuse to vote, so that the write does not wait for those.
+// The second was slow to answer a read. It does not tell the way, and the first says that it is elsewhere.
+func TestLiarsCannotSpendAWritesTimeOnSearches(t *testing.T) {
+	c := newLiveCohort(t)
+	c.trips[3], c.trips[4], c.trips[5], c.trips[6] = 500*time.Millisecond, 500*time.Millisecond, 2*time.Millisecond, 2*time.Millisecond
+	c.save(t, "atlas", []byte("first edition"))
+	c.fronts[c.id(6)] = func(_ wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+		c.after(900*time.Millisecond, func() { respond(honest()) })
+	}
+	client := c.client()
+	reading, err := client.Read(c.link(), quorum.Read{Block: c.block("atlas")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	reading.Repair()
+
+	spoiled := c.route()
+	spoiled.Addrs[6] = liveNowhere
+	for seat := 5; seat <= 6; seat++ {
+		c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+			switch {
+			case rpc.Is[*wire.Propose](request):
+				respond(wire.Fail(wire.ErrInternal))
+			case !rpc.Is[*wire.Locate](request):
+				respond(honest())
+			case seat == 5:
+				respond(&wire.Located{Route: spoiled})
+			}
+		}
+	}
+	if _, err := client.Write(c.link(), c.write("atlas", []byte("second edition"))); err != nil {
+		t.Error(err)
+	}
+}

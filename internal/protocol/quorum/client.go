@@ -211,8 +211,17 @@ func (c *call) settle() (err error) {
 }
 
 // relocate looks beyond the cohort for a newer route, or for new addresses. It returns the search, which may have answers still to come.
-func (c *call) relocate() *search {
+func (c *call) relocate() *search { return c.relocateBy(c.prepareSearch(c.link, c.block, c.route)) }
+
+// checkAddresses is relocate for a call whose route may well be right. Liars can bring it
+// about again and again, so it does not wait as long for a member as that has taught it to.
+func (c *call) checkAddresses() {
 	s := c.prepareSearch(c.link, c.block, c.route)
+	s.disputeLimit = max(longestPause, c.leastPatience())
+	c.relocateBy(s)
+}
+
+func (c *call) relocateBy(s *search) *search {
 	if r, err := s.run(); err == nil && r.Charter.Term >= c.route.Charter.Term {
 		c.route = r
 	}

@@ -42,7 +42,7 @@ func (w *write) deliver(change *proof.Change, bytes []byte) error {
 		case !sought && w.upload.Unheard() && (err != nil || w.link.Now().Sub(began) >= callTimeout/2):
 			// Those who hold it up may be liars, and one who has not answered may be at another address.
 			sought = true
-			w.relocate()
+			w.checkAddresses()
 			continue
 		case errors.Is(err, wire.ErrBusy):
 			return err

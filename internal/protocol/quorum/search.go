@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -45,6 +46,8 @@ type search struct {
 	waiting   int
 	places    []*place
 	voters    []proof.Key
+
+	disputeLimit time.Duration // if set, the longest wait for a member that is said to be in two places
 
 	vouched  int  // how many have shown best who would know of a successor
 	borneOut bool // more than f have named its members as it does
@@ -182,7 +185,8 @@ func (s *search) settled() bool { return s.vouched > s.genesis.Faults() && !s.ex
 func (s *search) disputedUntil() (until time.Time) {
 	for _, p := range s.places {
 		elsewhere := func(o *place) bool { return o != p && o.ID == p.ID }
-		end := p.askedAt.Add(s.peers.Patience(s.peers.Get(p.ID)))
+		patience := s.peers.Patience(s.peers.Get(p.ID))
+		end := p.askedAt.Add(min(patience, cmp.Or(s.disputeLimit, patience)))
 		if p.waiting && end.After(s.link.Now()) && s.best.Charter.Seat(p.ID) >= 0 && slices.ContainsFunc(s.places, elsewhere) && !s.hasFound(p.ID) {
 			until = fetch.Sooner(until, end)
 		}

@@ -163,7 +163,7 @@ func (w *write) persist(attempt func() (proof.Verified, error)) (proof.Verified,
 			// Liars can make the term look open, and so hide that an honest member's address is wrong. But a round
 			// also ends when a member is found elsewhere, and with each new search they could bring that about again.
 			if stop = w.pause(n, w.trip/2, salt); w.route == route {
-				w.relocate()
+				w.checkAddresses()
 			}
 		case errors.Is(err, errUnderWay):
 			stop = w.pause(n, max(2*w.trip, minPatience), salt)
