@@ -20,12 +20,14 @@ func GapError(ch *proof.Charter) error {
 }
 
 // withGap adds to err, if it is set, that the cohort's gap bears on it, if that is so.
-func (c *call) withGap(err error, gap bool) error {
+func (c *call) withGap(err error, gap bool) error { return c.route.withGap(err, gap) }
+
+func (r *Route) withGap(err error, gap bool) error {
 	if err == nil || !gap {
 		return err
 	}
-	return fmt.Errorf("%w; %w", err, GapError(&c.route.Charter.Charter))
+	return fmt.Errorf("%w; %w", err, GapError(&r.Charter.Charter))
 }
 
-// Qualify adds to an error that the caller draws from g, such as "deleted", that g has a gap, if it has.
-func (g Reading) Qualify(err error) error { return g.read.withGap(err, g.Gap) }
+// Qualify adds to an error that the caller draws from g, such as "deleted", that g has a gap, if it has. It may be called while Repair runs.
+func (g Reading) Qualify(err error) error { return g.route.withGap(err, g.Gap) }

@@ -2,6 +2,8 @@ package quorum_test
 
 import (
 	"errors"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -94,6 +96,45 @@ func TestLiarsWithOutdatedRoutesNeitherHideNorInventAGap(t *testing.T) {
 		})
 		if reading, err := client.Read(link, quorum.Read{Block: p.Proposal.Block()}); err != nil || reading.Gap != c.gap || reading.Fresh == c.gap {
 			t.Errorf("%s: gap %v, fresh %v, error %v", name, reading.Gap, reading.Fresh, err)
+		}
+	}
+}
+
+// A late member shows read-repair the term in which the gap has healed, while the caller puts its reading into words.
+func TestReadRepairDoesNotChangeWhatAReadingSaysOfItsGap(t *testing.T) {
+	net := prooftest.New(5, 7)
+	first := net.Seat(proof.Prefix{})
+	open, p := reseat(net, first, stillOpen), first.Commit("atlas", 1, nil)
+	healed := reseat(net, first, noGap)
+	returned := false
+	link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		switch {
+		case returned:
+			return serving(healed, p, request), hop
+		case open.Charter.Seat(to.ID) == 0:
+			return serving(healed, p, request), 500 * time.Millisecond
+		case open.Charter.Seat(to.ID) == 1:
+			return nil, rpctest.Never
+		}
+		return serving(open, p, request), hop
+	})
+	client := quorum.NewClient(net.Verifier(), 8, nil)
+	_, _ = client.Learn(routeTo(open))
+	reading, err := client.Read(link, quorum.Read{Block: p.Proposal.Block()})
+	if err != nil || !reading.Gap {
+		t.Fatalf("gap %v, error %v", reading.Gap, err)
+	}
+	returned = true
+	var repair sync.WaitGroup
+	repair.Go(reading.Repair)
+	during := reading.Qualify(quorum.ErrRefused)
+	repair.Wait()
+	if client.Known(p.Proposal.Block()).Charter.Term != healed.Charter.Term {
+		t.Fatal("read-repair did not hear of the next term")
+	}
+	for _, err := range []error{during, reading.Qualify(quorum.ErrRefused)} {
+		if want := quorum.GapError(&open.Charter.Charter).Error(); !strings.Contains(err.Error(), want) {
+			t.Errorf("have %q, want %q", err, want)
 		}
 	}
 }

@@ -19,7 +19,8 @@ type Read = tally.Question
 // A Reading is a proven revision, with bytes that match it.
 type Reading struct {
 	tally.Result
-	read *read
+	read  *read  // which Repair goes on with
+	route *Route // that the result was judged by
 }
 
 // Read returns the highest revision that anyone can prove, or the one that q names.
@@ -371,7 +372,7 @@ func (r *read) conclude() (_ Reading, final bool, err error) {
 		if !r.NoBytes {
 			r.sizes.note(len(result.Bytes))
 		}
-		return Reading{result, r}, true, nil
+		return Reading{result, r, r.route}, true, nil
 	case result.Outcome == tally.Absent && r.Revision.IsZero():
 		final, err = true, ErrAbsent
 	case result.Outcome == tally.Absent:
