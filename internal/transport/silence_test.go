@@ -97,3 +97,15 @@ func TestAWriteDoesNotGiveUpASlowDialForADeadConnection(t *testing.T) {
 	u.delay.Store(int64(1300 * time.Millisecond))
 	must(t, propose(c, to))
 }
+
+// Of two connections to a node, a new stream goes on the one that has more streams, or else on the newer. That one may be the dead one.
+func TestAWriteDoesNotGiveUpASlowDialBecauseAnotherConnectionAnswers(t *testing.T) {
+	var dying, slowly tunnel
+	c, key := start(t, Config{Listen: []string{anyTCP}, StreamsOnly: true}, library), proof.NewSecret()
+	for _, way := range []proof.Contact{contact(c), dying.front(t, c)} {
+		must(t, fetch(start(t, Config{Identity: key, StreamsOnly: true}, library), way, 1000))
+	}
+	dying.losses.Add(1)
+	slowly.delay.Store(int64(1300 * time.Millisecond))
+	must(t, propose(c, slowly.front(t, start(t, Config{Identity: key, Listen: []string{anyTCP}}, library))))
+}

@@ -45,7 +45,10 @@ func (h *Host) openDirect(id proof.Key, addrs []ma.Multiaddr) (s Stream, err err
 	defer cancel()
 	// If Open has another way, it must try that before the calls time out. But a slow dial is better than a dead connection.
 	grace := time.AfterFunc(dialGrace, func() {
-		if slices.ContainsFunc(h.swarm.ConnsToPeer(peerID(id)), h.answers) {
+		open := func(ctx context.Context) (network.Stream, error) { // on the connection that Open would use, of several
+			return h.swarm.NewStream(network.WithNoDial(ctx, "connected"), peerID(id))
+		}
+		if h.answers(open) {
 			cancel()
 		}
 	})

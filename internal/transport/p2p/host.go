@@ -238,16 +238,16 @@ func (h *Host) Disconnect(id proof.Key) { h.swarm.ClosePeer(peerID(id)) }
 // Doubt is told that nothing is answered on a stream. If that shares a connection on which a new
 // stream is not answered either, it closes the connection, so that the next stream gets another. It blocks.
 func (h *Host) Doubt(s Stream) {
-	if shared, ok := s.(abruptStream); ok && !h.answers(shared.Conn()) {
+	if shared, ok := s.(abruptStream); ok && !h.answers(shared.Conn().NewStream) {
 		shared.Conn().Close()
 	}
 }
 
-// answers reports whether a new stream on a connection is answered. It blocks.
-func (h *Host) answers(c network.Conn) bool {
+// answers reports whether a new stream is answered. It blocks.
+func (h *Host) answers(open func(context.Context) (network.Stream, error)) bool {
 	ctx, cancel := context.WithTimeout(network.WithAllowLimitedConn(h.ctx, "relayed"), dialTimeout)
 	defer cancel()
-	probe, err := c.NewStream(ctx)
+	probe, err := open(ctx)
 	if err == nil {
 		defer probe.Reset()
 		probe.SetDeadline(time.Now().Add(dialTimeout))
