@@ -174,6 +174,37 @@ func TestHoldsThatHaveShownTheirSpeedStillMakeWayForANewcomer(t *testing.T) {
 	}
 }
 
+// The crowd really moves its bytes, at under 40 Mbit/s in all. Whenever it loses a hold, it takes another from a fresh address.
+func TestACrowdThatMovesALittleDoesNotOutrankEveryNewcomer(t *testing.T) {
+	if knownbug.Open(t, "transport-191") {
+		return
+	}
+	const step = 50 * time.Millisecond
+	for _, each := range []transfer{{size: mib, rate: slowLine * 6 / 10}, {size: 2 * mib, rate: slowLine * 8 / 10}, {size: 2 * mib, rate: slowLine}} {
+		p, now, addresses := NewPool(64*mib), time.Unix(1e9, 0), 0
+		crowd, readers := make([]transfer, 64*mib/each.size), make([]transfer, 5)
+		for n := range int(time.Minute / step) {
+			now = now.Add(step)
+			if i := n/int(10*time.Second/step) - 1; i >= 0 && readers[i].done == 0 {
+				readers[i].account, readers[i].size, readers[i].rate = stranger(-1-i), mib, slowLine
+				readers[i].step(p, now, step)
+			}
+			for i := range crowd {
+				if crowd[i].hold == nil {
+					addresses++
+					crowd[i] = transfer{account: stranger(addresses), size: each.size, rate: each.rate}
+				}
+				crowd[i].step(p, now, step)
+			}
+		}
+		for i, r := range readers {
+			if r.done == 0 || r.lost > 0 {
+				t.Errorf("beside holds of %d bytes at %d a second, reader %d was evicted %d times and refused %d times", each.size, each.rate, i, r.lost, r.shut)
+			}
+		}
+	}
+}
+
 // The reader comes in the midst of the crowd, and is evicted before it has had a round trip in which to show its speed.
 func TestAReaderThatBeginsWithAFloodIsNotShutOut(t *testing.T) {
 	if knownbug.Open(t, "transport-171") {

@@ -8,6 +8,6 @@ Status: fixed, for a reader that is under way at 1 Mbit/s. [transport-171](trans
 
 **Fix.** Of the holds that a claim may evict, one that has really kept up its speed now goes after those whose speed is only presumed. Which holds may be evicted has not changed, so no claim is refused that was granted before. The advantage is at most an eighth of one mark, and grows only with time, so a first burst earns none. With a variant of the strangers' test, in which the reader begins a second before the attack, the read was refused in 4 runs of 6 before, and in none of 6 after.
 
-**Cost.** Strangers who really move at over half of 1 Mbit/s are evicted after an honest transfer that has only just begun. To fill the memory for reads in that way takes over 30 Mbit/s (calculated).
+**Cost.** Strangers who really move at over half of 1 Mbit/s are evicted after an honest transfer that has only just begun. In a model, 26 Mbit/s was enough to fill the memory for reads in that way, where it had taken 64. That is [transport-191](transport-191.md).
 
 **Test.** `TestAReaderIsNotShutOutByTheFirstMomentOfAFlood`, `TestAReaderThatHasShownItsSpeedOutlastsAFlood` and `TestHoldsThatHaveShownTheirSpeedStillMakeWayForANewcomer` in `internal/flow`.
