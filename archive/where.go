@@ -103,7 +103,7 @@ var errUnheld = errors.New("no member shows the chunk")
 
 var errNeedsBytes = errors.New("only the members' copies can show who holds the chunk")
 
-var errCutShort = fmt.Errorf("%w: too few members answered in time to tell whether a chunk is lost; allow a longer timeout", client.ErrRefused)
+var errCutShort = fmt.Errorf("%w: too few members answered in time to tell whether a chunk is lost; allow a longer timeout, or try again later", client.ErrRefused)
 
 // A search checks each distinct chunk of a folder once, many at a time.
 type search struct {

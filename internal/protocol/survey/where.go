@@ -29,7 +29,7 @@ type Whereabouts struct {
 
 	Content proof.Hash `json:"-"` // of that revision, if any member has proved it
 	Data    []byte     `json:"-"` // if holders were asked to send it, and one has
-	// CutShort says that finding no holder shows nothing. The search gave up on more than f members,
+	// CutShort says that finding no holder shows nothing. More than f members were too slow or too busy,
 	// or it found no holder and the call's own time ran out on a member that is known to be there.
 	CutShort bool `json:"-"`
 	// Doubtful says that all the holders could be lying, and that nobody has checked their bytes.
@@ -143,7 +143,7 @@ func (s *Finder) whereIn(link rpc.Link, route *wire.Route, block proof.BlockID, 
 	}
 	w.CutShort = unheard > s.Verifier.Genesis().Faults() || interrupted && len(w.Holders) == 0
 	if w.CutShort && len(w.Holders) == 0 && !o.Expected {
-		return nil, fmt.Errorf("%w: the time ran out on %d of the %d members, so it is not known who holds the block", quorum.ErrRefused, unheard, len(shown))
+		return nil, fmt.Errorf("%w: %d of the %d members were too slow or too busy, so it is not known who holds the block", quorum.ErrRefused, unheard, len(shown))
 	}
 	w.Doubtful = o.NoBytes && len(w.Holders) > 0 && len(w.Holders) <= s.Verifier.Genesis().Faults()
 	if w.Doubtful && !o.LeaveDoubt {
@@ -337,9 +337,9 @@ func (s Surveyor) nothingFound(route *wire.Route, shown []showing) error {
 	return quorum.ErrAbsent
 }
 
-// givenUp reports whether the asker stopped waiting for a member that may well have been sending.
+// givenUp reports whether the asker stopped waiting for a member that may well have been sending, or that asked it to come back later.
 func (sh showing) givenUp() bool {
-	return sh.err == errOutOfTime || sh.err == errTooSlow || sh.err == errCopyStalled
+	return sh.err == errOutOfTime || sh.err == errTooSlow || sh.err == errCopyStalled || errors.Is(sh.err, wire.ErrBusy)
 }
 
 // lacks says why sh does not show ref, or nothing if it does.

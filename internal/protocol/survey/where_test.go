@@ -118,3 +118,25 @@ func TestWhereCanLeaveItToItsCallerToAskAFewHoldersForTheirBytes(t *testing.T) {
 		}
 	}
 }
+
+// All seven members hold the block. Some are too busy to answer at all, or to send their copies, and the rest are gone.
+func TestMembersThatAreBusyDoNotShowThatABlockIsLost(t *testing.T) {
+	s := newScarce()
+	s.second, s.othersHold = s.first, true
+	for _, o := range []WhereOptions{{}, {Expected: true}, {Expected: true, NoBytes: true}} {
+		for _, busy := range []int{2, 3, 7} {
+			link := rpctest.NewLink(s.Now.Std(), time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+				if s.first.Charter.Seat(to.ID) >= busy {
+					return nil, rpctest.Never
+				} else if q, ok := request.(*wire.Query); ok && q.MaxBytes == shortCopyBytes {
+					return s.head(to, request), time.Millisecond
+				}
+				return wire.Fail(wire.ErrBusy), time.Millisecond
+			})
+			got, err := s.finder().Where(link, s.block, proof.Revision{}, o)
+			if unknown := errors.Is(err, quorum.ErrRefused) || got.CutShort; unknown != (busy > 2) { // two could be lying
+				t.Errorf("%d are busy, with %+v: %+v, %v", busy, o, got, err)
+			}
+		}
+	}
+}
