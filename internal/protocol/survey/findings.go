@@ -171,7 +171,7 @@ func (f *Finding) hear(w wording) {
 
 // chooseWords gives each finding the wording of most members, or else of most peers. Among
 // equals it takes the middle one by date, since a liar can make its own the first or the last.
-// If all who give it could be lying, the best of the other wordings is added.
+// If all who give it could be lying, the best f of the other wordings are added, so that liars cannot crowd out an honest member's.
 func (m *merger) chooseWords() {
 	support := func(a, b wording) int {
 		return cmp.Or(cmp.Compare(b.members, a.members), cmp.Compare(b.peers, a.peers))
@@ -185,8 +185,11 @@ func (m *merger) chooseWords() {
 			equals++
 		}
 		w := f.words[equals/2]
-		if others := slices.Delete(f.words, equals/2, equals/2+1); w.peers <= m.faults && len(others) > 0 {
-			w.detail += "; in another peer's words: " + others[0].detail
+		others := slices.Delete(f.words, equals/2, equals/2+1)
+		for _, other := range others[:min(len(others), m.faults)] {
+			if w.peers <= m.faults || w.members <= m.faults && other.members > 0 {
+				w.detail += "; in another peer's words: " + other.detail
+			}
 		}
 		if strings.HasPrefix(strings.TrimSpace(w.detail), "(") { // as the mark of a resolved finding does
 			w.detail = "in a peer's words: " + w.detail

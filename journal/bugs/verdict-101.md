@@ -1,0 +1,13 @@
+# verdict-101: Two liars could still replace the words of a finding that one member had made
+
+Status: fixed.
+
+**How it showed.** In a test. Two members repeated an omission that a third reported, each in its own words, and `findings` gave only theirs. One member did the same with two friends that had no seat.
+
+**Cause.** [verdict-94](verdict-94.md) added only one other wording, and none if more than f peers gave the first, with seats or without.
+
+**Fix.** Up to f other wordings are added. Those of members are added unless more than f members give the first.
+
+**Cost.** The details of some findings are longer, by at most f wordings of 200 bytes.
+
+**Test.** `TestSeveralLiarsCannotReplaceTheWordsOfALoneMember` in `internal/protocol/survey`.
