@@ -19,9 +19,6 @@ const (
 	// transfers, and wholePoolScore in proportion to what it holds, which is about one for a block.
 	strikeScore    = 16
 	wholePoolScore = 64
-	// Of the holds that could be evicted, one that has shown the speed of a slow line counts as shownScore better than one whose speed is
-	// only presumed. That outweighs a block's share of the pool and a round trip of silence, and takes half of that speed to be of any use.
-	shownScore = 2
 	// A hold that has been silent for ten seconds is over stalled times slower than a slow line.
 	stalled = 148
 	// Each eviction compares evictionSample holds, which bounds the time that it takes. A prime stride spreads them over all ages.
@@ -35,7 +32,7 @@ const (
 // Anybody may hold anything for as long as there is room. When there is not, the worst hold
 // is evicted, judged by how slowly it moves and by how its account has behaved. A new claim is
 // presumed to move as fast as a slow line, and is refused only if nothing in the pool is worse.
-// So a crowd that stalls evicts itself, before the holds that have shown their speed, and each eviction marks one of its accounts.
+// So a crowd that stalls evicts itself, and each eviction marks one of its accounts.
 //
 // No account may hold more than it leaves free, and known accounts have a capacity of their own.
 // A Pool is safe for concurrent use.
@@ -59,12 +56,11 @@ type part struct {
 type Hold struct {
 	Account Account
 
-	size     int
-	moved    DecayingSum
-	presumed DecayingSum // the part of moved that it was given when it began to wait
-	evict    func()      // nil while the hold cannot be evicted
-	index    int         // in evictable
-	evicted  bool
+	size    int
+	moved   DecayingSum
+	evict   func() // nil while the hold cannot be evicted
+	index   int    // in evictable
+	evicted bool
 }
 
 // NewPool returns a pool with so much for strangers, and as much again for known accounts.
@@ -116,9 +112,8 @@ func (p *Pool) worseThan(now time.Time, claim *Hold) (worst *Hold) {
 		h := s.evictable[s.cursor]
 		slowness := slowLine * speedMemory.Seconds() / h.moved.Value(now, speedMemory)
 		score := slowness + p.score(now, h.Account)
-		worse := slowness > stalled || score > bar && h.Account != claimant
-		if rank := score - shownScore*h.shown(now); worse && h != claim && rank > highest {
-			worst, highest = h, rank
+		if worse := slowness > stalled || score > bar && h.Account != claimant; worse && h != claim && score > highest {
+			worst, highest = h, score
 		}
 	}
 	return worst
@@ -141,7 +136,6 @@ func (p *Pool) Await(now time.Time, h *Hold, evict func()) bool {
 	case h.evict == nil:
 		h.evict, h.index, s.evictable = evict, len(s.evictable), append(s.evictable, h)
 		h.move(now, math.Inf(1))
-		h.presumed = h.moved
 	}
 	return !h.evicted
 }
@@ -165,11 +159,6 @@ func (p *Pool) Moved(now time.Time, h *Hold, bytes int) {
 
 func (h *Hold) move(now time.Time, bytes float64) {
 	h.moved = h.moved.Plus(now, speedMemory, bytes, slowLine*speedMemory.Seconds())
-}
-
-// shown returns the part of a slow line's speed that a hold has really kept up. It takes time to grow, so a first burst shows nothing.
-func (h *Hold) shown(now time.Time) float64 {
-	return (h.moved.Value(now, speedMemory) - h.presumed.Value(now, speedMemory)) / (slowLine * speedMemory.Seconds())
 }
 
 // Give returns up to n of a hold to the pool.

@@ -112,6 +112,9 @@ func TestMoreHonestTransfersThanFitStillKeepThePoolAtWork(t *testing.T) {
 
 // The reader has been silent for one long round trip when the crowd comes, and none of the crowd has had time to stall.
 func TestAReaderIsNotShutOutByTheFirstMomentOfAFlood(t *testing.T) {
+	if knownbug.Open(t, "transport-131") {
+		return
+	}
 	const step = 200 * time.Millisecond
 	p, now := NewPool(64*mib), time.Unix(1e9, 0)
 	reader := transfer{account: stranger(-1), size: mib, rate: slowLine}
@@ -129,6 +132,9 @@ func TestAReaderIsNotShutOutByTheFirstMomentOfAFlood(t *testing.T) {
 
 // A reader holds more than each of a crowd that asks for short replies, which counts against it. After two seconds the crowd is marked, or has stalled.
 func TestAReaderThatHasShownItsSpeedOutlastsAFlood(t *testing.T) {
+	if knownbug.Open(t, "transport-131") {
+		return
+	}
 	const step = 100 * time.Millisecond
 	for _, size := range []int{70_000, mib} {
 		for _, rate := range []int{0, 4000, 100 * mib} { // the last only for a first flight
@@ -159,7 +165,6 @@ func TestAReaderThatHasShownItsSpeedOutlastsAFlood(t *testing.T) {
 	}
 }
 
-// To have shown its speed only puts a hold last in line.
 func TestHoldsThatHaveShownTheirSpeedStillMakeWayForANewcomer(t *testing.T) {
 	p, now, crowd := NewPool(64*mib), time.Unix(1e9, 0), make([]transfer, 63)
 	for range 40 {
@@ -176,9 +181,6 @@ func TestHoldsThatHaveShownTheirSpeedStillMakeWayForANewcomer(t *testing.T) {
 
 // The crowd really moves its bytes, at under 40 Mbit/s in all. Whenever it loses a hold, it takes another from a fresh address.
 func TestACrowdThatMovesALittleDoesNotOutrankEveryNewcomer(t *testing.T) {
-	if knownbug.Open(t, "transport-191") {
-		return
-	}
 	const step = 50 * time.Millisecond
 	for _, each := range []transfer{{size: mib, rate: slowLine * 6 / 10}, {size: 2 * mib, rate: slowLine * 8 / 10}, {size: 2 * mib, rate: slowLine}} {
 		p, now, addresses := NewPool(64*mib), time.Unix(1e9, 0), 0

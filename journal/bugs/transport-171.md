@@ -1,6 +1,6 @@
 # transport-171: A reader that begins with a flood, or is very slow, can be refused for some seconds
 
-Status: open. The fix of [transport-131](transport-131.md) was the attempt, and reaches only a reader that has had time to show its speed.
+Status: open. The fix that was tried for [transport-131](transport-131.md) reached only a reader that had had time to show its speed, and has been undone.
 
 **How it showed.** In a model of the pool, 1,500 addresses that had never been seen asked for long replies within about a second, and stalled. A reader that began in that second was usually evicted, and refused when it asked again. So was one that had begun earlier at a seventh of 1 Mbit/s, or at half of it if the crowd's replies were short. Readers that began three seconds into the flood were all served.
 
