@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** A pause was noticed only between rounds, and a round whose download the store had failed passed for a try.
 
-**Fix.** A round that takes over an hour counts for no revision, and a sweep counts for none in a page whose download has failed at the member itself. The waits then go on from where they were, so that nobody can have them begin again in this way.
+**Fix.** Over an hour in which a round stands still counts for no revision (at first the whole of any long round did not, which was [repair-170](repair-170.md)), and a sweep counts for none in a page whose download has failed at the member itself. The waits then go on from where they were, so that nobody can have them begin again in this way.
 
 **Cost.** The report of a real loss comes later by that time.
 

@@ -83,7 +83,7 @@ func (r *Repairer) Fetch(link rpc.Link) (time.Duration, error) {
 	}
 	page, last, err := r.nextPage(s)
 	if err == nil && len(page) > 0 {
-		err = r.fetchPage(rpc.Bound(link), s, page)
+		err = r.fetchPage(rpc.Bound(roundLink{link, r}), s, page)
 	}
 	if last {
 		r.endPass(s)

@@ -988,3 +988,39 @@ func TestARevisionThatCannotBeTimedYetIsNotReported(t *testing.T) {
 		w.now = w.now.Add(2 * longestVouching)
 	}
 }
+
+// A slowLink is one on which some members drag out each answer to a request for bytes.
+type slowLink struct {
+	*link
+	draggers []*peer
+}
+
+func (l slowLink) Ask(to proof.Contact, request wire.Message, timeout time.Duration) {
+	if rpc.Is[*wire.FetchBlocks](request) && slices.ContainsFunc(l.draggers, func(p *peer) bool { return p.id == to.ID }) {
+		defer func(usual time.Duration) { l.roundTrip = usual }(l.roundTrip)
+		l.roundTrip, timeout = rpc.Longest(0, wire.PieceBytes), rpc.Forever // the timeout stands still while bytes move
+	}
+	l.link.Ask(to, request, timeout)
+}
+
+// Two liars claim a page of lost revisions, and trickle a refusal of each, so that every round takes hours.
+// Writes go on, and so there is hardly any time between rounds.
+func TestLiarsThatMakeRoundsLongDoNotPutOffTheReportOfALoss(t *testing.T) {
+	w, peers := newWorld(t)
+	w.Genesis.Timing.Handover, w.Genesis.Timing.Reconcile = proof.PublicTiming().Handover, proof.PublicTiming().Reconcile
+	p, liars, lost := peers[0], peers[1:3], w.fill("lost", wire.MaxHoldings, wire.PieceBytes/2+1)
+	p.give(withoutBytes(lost...)...)
+	refuseBytes(wire.Fail(wire.ErrBusy), liars...)
+	var longest time.Duration
+	for end := w.now.Add(48 * time.Hour); len(found(findings.Loss, p)) == 0; p.WakeFetch() {
+		began := w.now
+		if began.After(end) {
+			t.Fatalf("no loss is reported in two days, with rounds of up to %v", longest)
+		}
+		wait := must(p.Fetch(slowLink{p.link(), liars}))
+		longest, w.now = max(longest, w.now.Sub(began)), w.now.Add(wait)
+	}
+	if longest <= longestRound {
+		t.Errorf("the longest round took only %v", longest)
+	}
+}

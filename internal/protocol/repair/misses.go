@@ -11,6 +11,7 @@ import (
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -60,7 +61,7 @@ func (r *Repairer) noteMissed(s *sweep, ref proof.Ref, e excuse) (lost bool) {
 }
 
 // noteWorked is called in the course of a round. If that has stood still, as in a paused process, the time counts for no miss.
-// The waits go on from where they were, so that members who make rounds long cannot have them begin again.
+// The waits go on from where they were.
 func (r *Repairer) noteWorked() {
 	f, now := &r.fetcher, r.cfg.Now()
 	if took := now.Sub(f.worked); took > longestRound {
@@ -70,6 +71,17 @@ func (r *Repairer) noteWorked() {
 		}
 	}
 	f.worked = now
+}
+
+// A roundLink notes that a round is running whenever a wait ends. Liars can make a round last for hours, but no one wait.
+type roundLink struct {
+	rpc.Link
+	r *Repairer
+}
+
+func (l roundLink) Next(until time.Time) (rpc.Answer, bool) {
+	defer l.r.noteWorked()
+	return l.Link.Next(until)
 }
 
 // noteUntried keeps the time since the last sweep from counting for a page whose download has failed here, as on a full disk.
