@@ -113,6 +113,18 @@ func (d *download) holder(id proof.Key) *holder {
 
 func (h *holder) claims(w *want) bool { return h.custody != nil && h.custody[w.index] == wire.Has }
 
+// byClaims divides the download's page by whether any member has said that it has the bytes.
+func (d *download) byClaims(page []store.Entry) (claimed, unclaimed []store.Entry) {
+	for i, e := range page {
+		if slices.ContainsFunc(d.holders, func(h *holder) bool { return h.claims(&want{index: i}) }) {
+			claimed = append(claimed, e)
+		} else {
+			unclaimed = append(unclaimed, e)
+		}
+	}
+	return claimed, unclaimed
+}
+
 // run returns once every revision is here, or nobody is left to ask for the rest. It fails only if the store does.
 func (d *download) run() error {
 	for d.link.Err() == nil {

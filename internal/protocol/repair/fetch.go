@@ -2,6 +2,7 @@ package repair
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -169,10 +170,25 @@ func (r *Repairer) fetchPage(link rpc.Link, s *sweep, page []store.Entry) error 
 	d, err := r.download(link, s.route, page)
 	if s.copies = d.fewestCopies; !s.older {
 		return err
-	} else if err != nil {
-		r.noteUntried(page)
-		return err
 	}
+	if err == nil {
+		r.timeMisses(link, s, d, page)
+		return nil
+	}
+	// What nobody claims is searched for last, so a full store would never come to it.
+	claimed, unclaimed := d.byClaims(page)
+	if errors.Is(err, store.ErrFull) && len(unclaimed) > 0 {
+		if d, err := r.download(link, s.route, unclaimed); err == nil {
+			r.timeMisses(link, s, d, unclaimed)
+			page = claimed
+		}
+	}
+	r.noteUntried(page)
+	return err
+}
+
+// timeMisses notes what a download that has run to its end did not get, and reports what has been missed for long enough.
+func (r *Repairer) timeMisses(link rpc.Link, s *sweep, d *download, page []store.Entry) {
 	d.surveyTheBusy(s.route, page)
 	r.noteWorked()
 	var overdue []proof.Ref
@@ -182,7 +198,6 @@ func (r *Repairer) fetchPage(link rpc.Link, s *sweep, page []store.Entry) error 
 		}
 	}
 	r.reportLosses(link, s, overdue)
-	return nil
 }
 
 // reportLosses reports revisions as lost, unless the members show that they were never saved. They stay wanted all the same.

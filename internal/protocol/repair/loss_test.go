@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -1022,5 +1023,54 @@ func TestLiarsThatMakeRoundsLongDoNotPutOffTheReportOfALoss(t *testing.T) {
 	}
 	if longest <= longestRound {
 		t.Errorf("the longest round took only %v", longest)
+	}
+}
+
+// lossBesideBytesThatDoNotFit has five full members sweep for two days. They lack a lost revision, and one that the other two serve.
+// It returns how many report the loss.
+func lossBesideBytesThatDoNotFit(t *testing.T, claimed bool) (reports int) {
+	w, peers := newWorld(t)
+	full, served, lost := peers[2:], w.commit("atlas", 1, 100, peers[:2]...), w.commit("folio", 1, 100)
+	for _, p := range full {
+		p.give(withoutBytes(served, lost)...)
+		p.disk.SetCapacity(16 << 10)
+		p.store.Full() // which measures the room
+	}
+	if claimed {
+		peers[0].lie = func(request wire.Message) wire.Message {
+			if m, ok := request.(*wire.Survey); ok {
+				return &wire.Surveyed{Custody: slices.Repeat([]wire.Custody{wire.Has}, len(m.Holdings))}
+			}
+			return nil
+		}
+	}
+	for end := w.now.Add(48 * time.Hour); w.now.Before(end); w.now = w.now.Add(20 * time.Minute) {
+		for _, p := range full {
+			_, _ = p.Fetch(p.link())
+		}
+	}
+	for _, p := range full {
+		if reportsLoss(p, served) || p.holds(served) > 0 || p.Backlog().Copies != 2 {
+			t.Errorf("a full member reports %v, and has a backlog of %+v", found(findings.Loss, p), p.Backlog())
+		}
+		if reportsLoss(p, lost) {
+			reports++
+		}
+	}
+	return reports
+}
+
+func TestFullMembersReportALossBesideBytesThatTheyHaveNoRoomFor(t *testing.T) {
+	if n := lossBesideBytesThatDoNotFit(t, false); n != 5 {
+		t.Errorf("%d of 5 full members report the loss", n)
+	}
+}
+
+func TestALiarsClaimDoesNotKeepFullMembersFromReportingALoss(t *testing.T) {
+	if knownbug.Open(t, "repair-172") {
+		return
+	}
+	if n := lossBesideBytesThatDoNotFit(t, true); n != 5 {
+		t.Errorf("%d of 5 full members report the loss", n)
 	}
 }
