@@ -6,8 +6,8 @@ Status: fixed.
 
 **Cause.** A member fetched its seat from any one steward, and checked only the charters. It kept to that steward's addresses until the handover gave up, after two and a half leases. A list of earlier terms that stopped short cost it a lease too. Each member asks the liar first one time in four, and three such members keep a term closed.
 
-**Fix.** A member takes a seat only when more stewards have given the same one than can be lying. It takes up a seat only on the heartbeats of as many, so this needs no more of them to be running. If honest ones differ by a block, it asks again.
+**Fix.** A member takes a seat only when more stewards have given the same one than can be lying. It takes up a seat only on the heartbeats of as many, so this needs no more of them to be running. If honest ones differ by a block, it asks again. Asking for the whole seat to be the same caused [stewards-70](stewards-70.md).
 
-**Cost.** With four stewards, a handover begins one round trip to a steward later, and stewards answer twice as many requests for seats. With more stewards it takes one more for each that may be lying.
+**Cost.** With four stewards, a handover begins one round trip to a steward later, and stewards answer twice as many requests for seats. With more stewards it takes one more for each that may be lying. A steward that is silent costs a member 0.4 s one time in two, where it was one in four.
 
 **Test.** `TestOneStewardCannotMisleadAHandover` in `internal/protocol/membership`.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -324,6 +325,45 @@ func TestOneStewardCannotMisleadAHandover(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// A peer may enrol a new address in every block, so that no two stewards that are asked in turn give the same.
+func TestAPeerThatKeepsMovingCannotHoldUpAHandover(t *testing.T) {
+	for _, fault := range []string{"none", "silent", "lying"} {
+		for _, mover := range []string{"member", "former member"} {
+			synctest.Test(t, func(t *testing.T) {
+				s := newStage(t)
+				var moves int
+				for i := range 40 { // the time decides which steward is asked first
+					link := rpctest.NewLink(time.Unix(int64(i), 0), time.Minute, func(to proof.Contact, _ wire.Message) (wire.Message, time.Duration) {
+						addr := "true"
+						if bad := s.genesis.Stewards.Seat(to.ID) == 0; bad && fault == "silent" {
+							return nil, rpctest.Never
+						} else if bad && fault == "lying" {
+							addr = "false"
+						}
+						route := func(of string) wire.Route {
+							r := wire.Route{Charter: s.route.Charter, Addrs: slices.Repeat(wire.MemberAddrs{{addr}}, 7)}
+							if moves++; of == mover {
+								r.Addrs[6] = []string{strconv.Itoa(moves)}
+							}
+							return r
+						}
+						return &wire.Seat{Route: route("member"), Past: []wire.Route{route("former member")}}, replyTime
+					})
+					seat, err := s.fetch(link, new(wire.FetchSeat), s.route.Charter.Term)
+					if err != nil {
+						t.Fatalf("a %s keeps moving, and the fault among the stewards is %q: %v", mover, fault, err)
+					}
+					for _, r := range []wire.Route{seat.Route, seat.Past[0], *s.Member.Route(proof.BlockID{})} {
+						if slices.ContainsFunc(r.Addrs[:6], func(addrs []string) bool { return addrs[0] != "true" }) {
+							t.Fatalf("a %s keeps moving, and the member has taken a liar's word for the others: %v", mover, r.Addrs)
+						}
+					}
+				}
+			})
+		}
 	}
 }
 

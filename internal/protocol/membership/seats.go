@@ -242,26 +242,79 @@ var errUnseconded = errors.New("too few stewards have shown the same seat")
 
 // fetch gets a route of at least the given term, and learns it. Nothing signs the addresses,
 // or how far back the past goes, so more stewards must give the same than can be lying.
-func (a *Agent) fetch(link rpc.Link, request *wire.FetchSeat, term proof.Term) (*wire.Seat, error) {
-	shown := make(map[proof.Hash]int)
-	return council.Any(link, a.verifier, request, func(s *wire.Seat) error {
+func (a *Agent) fetch(link rpc.Link, request *wire.FetchSeat, term proof.Term) (seat *wire.Seat, err error) {
+	faults, shown := a.verifier.Council().Faults(), make(map[proof.Hash][]*wire.Seat)
+	_, err = council.Any(link, a.verifier, request, func(s *wire.Seat) error {
 		if ch := &s.Route.Charter; ch.Term < term || !ch.Prefix.Contains(request.Prefix.First()) {
 			return wire.ErrMissing
 		}
-		whole := gist(s.Route)
-		for _, past := range s.Past {
-			whole = proof.Node(whole, gist(past))
-		}
-		if shown[whole]++; shown[whole] <= a.verifier.Council().Faults() {
+		charters := chartersOf(s)
+		shown[charters] = append(shown[charters], s)
+		// Among 2f+1 stewards, the honest ones second every address but that of a peer who is moving.
+		// Such a peer may move in every block, so it is not waited for.
+		agreed, seconded := collate(shown[charters], faults)
+		if !seconded && len(shown[charters]) <= 2*faults {
 			return errUnseconded
 		}
 		known := a.Member.Route(request.Prefix.First())
-		if known == nil || known.Charter.Term == term || gist(*known) != gist(s.Route) {
+		if known == nil || known.Charter.Term == term || gist(*known) != gist(agreed.Route) {
 			a.dirty.Store(true)
 		}
 		defer a.stirred.Store(true)
-		return a.Member.Learn(&s.Route)
+		seat = agreed
+		return a.Member.Learn(&agreed.Route)
 	})
+	if err != nil {
+		return nil, err
+	}
+	return seat, nil
+}
+
+// chartersOf hashes a seat without its addresses and signatures.
+func chartersOf(s *wire.Seat) (hash proof.Hash) {
+	for _, r := range routesOf(s) {
+		r.Addrs = make(wire.MemberAddrs, len(r.Addrs))
+		hash = proof.Node(hash, gist(r))
+	}
+	return hash
+}
+
+func routesOf(s *wire.Seat) []wire.Route { return append([]wire.Route{s.Route}, s.Past...) }
+
+// collate returns the last of some seats with the same charters, but with each member at the
+// addresses that more of them give than can be lying. It reports whether every member has such addresses.
+func collate(seats []*wire.Seat, faults int) (_ *wire.Seat, seconded bool) {
+	var copies [][]wire.Route
+	for _, s := range seats {
+		copies = append(copies, routesOf(s))
+	}
+	routes, seconded := slices.Clone(copies[len(copies)-1]), len(seats) > faults
+	for i := range routes {
+		routes[i].Addrs = slices.Clone(routes[i].Addrs)
+		for member := range routes[i].Addrs {
+			var given [][]string
+			for _, c := range copies {
+				given = append(given, c[i].Addrs[member])
+			}
+			if addrs, ok := repeated(given, faults); ok {
+				routes[i].Addrs[member] = addrs
+			} else {
+				seconded = false
+			}
+		}
+	}
+	return &wire.Seat{Route: routes[0], Past: routes[1:]}, seconded
+}
+
+// repeated returns addresses that are given more than so many times, if any are.
+func repeated(given [][]string, times int) ([]string, bool) {
+	slices.SortFunc(given, slices.Compare)
+	for i := times; i < len(given); i++ {
+		if slices.Equal(given[i-times], given[i]) {
+			return given[i], true
+		}
+	}
+	return nil, false
 }
 
 // gist hashes a route without its epoch's signatures, of which each steward may show a different quorum.
