@@ -403,6 +403,20 @@ func TestACouncilGrowsFromOneStewardAndShrinksToThree(t *testing.T) {
 	n.advance(p, serving[0], 1)
 }
 
+// A council of three needs every steward, also to put a mistaken address right. Four can move one first, and drop one later.
+func TestNominateLetsAStewardMoveUncheckedOnlyIfThereIsNoOtherWay(t *testing.T) {
+	for serving, allowed := range map[int]bool{3: true, 4: false} {
+		net := prooftest.New(3, 4)
+		net.Genesis.Stewards = net.Genesis.Stewards[:serving]
+		link := rpctest.NewLink(net.Now.Std(), time.Hour, func(proof.Contact, wire.Message) (wire.Message, time.Duration) { return new(wire.Ledger), 0 })
+		next := slices.Clone(net.Genesis.Stewards[:3])
+		next[0].Addrs = []string{"mistaken"}
+		if err := steward.CheckNomination(link, net.Verifier(), next); (err == nil) != allowed {
+			t.Errorf("from %d stewards to 3, one of which moves: %v", serving, err)
+		}
+	}
+}
+
 // Stewards tell each other of every change when they start, so after one more none could start again.
 func TestNominateRefusesMoreChangesThanAMessageHolds(t *testing.T) {
 	net := prooftest.New(3, 4)

@@ -51,7 +51,7 @@ func CheckNomination(l rpc.Link, v *proof.Verifier, next proof.Council) error {
 		case stays && a.Err == nil:
 			caughtUp++
 			// A new address cannot be tried beforehand. A council that bears no fault has no way to do without that steward.
-			if !moves(serving, next, a.From.ID) || next.Faults() == 0 {
+			if !moves(serving, next, a.From.ID) || serving.Faults() == 0 && next.Faults() == 0 {
 				running++
 			}
 		case !stays && (a.Err == nil || errors.Is(a.Err, wire.ErrBusy)): // it has the key, and is waiting
