@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**How it showed.** In a test, one member or former member had a new address each time that a steward was asked. All four stewards were honest, and no attempt to fetch the seat succeeded. The ledger takes a new address in every block, so this hits any member whose round trip to the stewards is longer than a block.
+**How it showed.** In a test, one member or former member had a new address each time that a steward was asked. All four stewards were honest, and no attempt to fetch the seat succeeded. The ledger takes several new addresses a second from one peer, so this can hit any member whose round trip to the stewards is longer than the time between two.
 
 **Cause.** The fix of [stewards-61](stewards-61.md) wanted the whole seat to be the same from two stewards, who are asked one after the other.
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/directory"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
@@ -240,6 +241,23 @@ func TestDiagnosisNamesTheCause(t *testing.T) {
 		if err := w.Diagnose(w.link, proof.BlockID{}, cohort); !errors.Is(err, c.want) {
 			t.Errorf("%s: %v, want %v", name, err, c.want)
 		}
+	}
+}
+
+// Three members are evicted and keep running. The stewards hear all of them, and the eighth peer is dead.
+func TestEvictionsAreNotBlamedOnTheStewardsWhenAnotherPeerIsDead(t *testing.T) {
+	if knownbug.Open(t, "stewards-72") {
+		return
+	}
+	w := newWorld(7)
+	w.ledger.Status.Peers = [4]int{record.Live: 4, record.Silent: 1, record.Evicted: 3}
+	w.answer(3, func() wire.Message { return new(wire.Head) })
+	var cohort []proof.Contact
+	for _, p := range w.peers {
+		cohort = append(cohort, p.Contact())
+	}
+	if err := w.Diagnose(w.link, proof.BlockID{}, cohort); !errors.Is(err, ErrCohort) {
+		t.Errorf("%v, want %v", err, ErrCohort)
 	}
 }
 
