@@ -420,6 +420,16 @@ After each step writes were saved, and old and new proofs were anchored. A new r
 The first showed [stewards-62](bugs/stewards-62.md). Two more failed because our genesis had no seeds, or was published before the council had changed; the guide now says when that is.
 Three evictions in a network of seven showed [stewards-63](bugs/stewards-63.md), which broke P81.
 
+**What those runs left out** was then checked on real processes, with the quick timers and no liar. The runs for P67, the full disks and P70 were under the usual load, and its 11,798 calls broke no rule.
+
+| row | result |
+|---|---|
+| P67, its silence | Held in eight restarts: two each after a crash, a rollback, a wipe and flipped bits. Each time the steward had missed a grant, and in four the others were paused for 4 s so that it could not catch up. A probe asked it eleven kinds of request, one every few milliseconds. It said `busy` 11,740 times, and none of its 3,888 answers came during such a pause, or had an old epoch or entry. |
+| A steward's full disk | Held on real ext4 disks: one steward, then the same one restarted while full, then two at once. Each logged `the disk is full`, the first after a minute, and went on by itself once there was room. The ledger then moved with a third steward killed. With two full, the verdict said that the ledger was stuck. With one full and still answering, it said `ok`. |
+| P72, expiry | Held for peers and collections, with used and unused invitations, on an idle ledger. It also held for invitations that expired while all the stewards were killed or paused, and for 230 guests who came as the stewards started again. Those admitted before stayed. |
+| P70, the refusals | **Broken:** four stewards could shrink to three and move one at once ([stewards-71](bugs/stewards-71.md)). The other eleven unsafe or invalid nominations were refused and left no vote, and three safe ones were taken. They had dead, moved, doubled and unstarted stewards, wrong addresses and wrong keys. The 257th change was not tried. |
+| `add` after a write-off | Held with three members of the list's cohort dead, and with all seven wiped. Before the vote, `--mend-list` failed and said why. After it, each of three folders was added at the first attempt, the last with `--mend-list`. A new reader then listed and restored them byte for byte with no warning of a gap, and after `acknowledge` the verdict was `ok`. |
+
 ## Our wrong guesses
 
 - We expected exit code 6 from a put that has sent nothing, 7 for an edited genesis, and a read of a deleted block to succeed with no lease. The programs were right each time.
