@@ -10,4 +10,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAWriteTakesAFarMembersAnswerWheneverItComes` in `internal/protocol/quorum`.
+**Test.** `TestAWriteTakesAFarMembersAnswerWheneverItComes` and `TestAWriteThrowsAwayNoAnswerOfAFarMember` in `internal/protocol/quorum`.

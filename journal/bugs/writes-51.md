@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** A write whose own proposal has got some votes, and has failed only for want of members, sends the same one again while the term lasts. To a member that is no different from a request that was delayed on its way, and a second vote on it adds nothing. A write that is outbid or turned away as busy still makes a new proposal. Liars that show an old bid can bring that about if a third member fails too, and the waits of [store-7](store-7.md) remain for that.
 
-**Cost.** If a rival has got ahead meanwhile, the write takes one more round to find that out.
+**Cost.** If a rival has got ahead meanwhile, the write takes one more round to find that out. A member whose own count of a quota has no room for a second copy still refuses the repeat, as it did a new proposal.
 
 **Test.** `TestAWriteThatLacksOnlyMembersDoesNotSpendAQuota` in `internal/protocol/quorum`.

@@ -2,6 +2,7 @@ package quorum_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -229,8 +230,26 @@ func TestLiarsCannotOutvoteAFarMembersAddressByRepeatingThemselves(t *testing.T)
 // The far members' answers may fall in a search, in a round, or in a pause between them.
 // The liars give a permit, so that the write misses the far members only when it has signed.
 func TestAWriteTakesAFarMembersAnswerWheneverItComes(t *testing.T) {
+	writeToFarMembers(t, math.MaxInt)
+}
+
+// The far members answer only one search, so a later one cannot make up for an answer that was thrown away.
+func TestAWriteThrowsAwayNoAnswerOfAFarMember(t *testing.T) { writeToFarMembers(t, 1) }
+
+func writeToFarMembers(t *testing.T, searches int) {
 	for far := 300 * time.Millisecond; far <= 1500*time.Millisecond; far += 50 * time.Millisecond {
 		c, client := farMembersAtFalseAddresses(t, far)
+		for seat := 3; seat <= 4; seat++ {
+			asked := 0
+			c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+				if rpc.Is[*wire.Locate](request) {
+					if asked++; asked > searches {
+						return
+					}
+				}
+				respond(honest())
+			}
+		}
 		for seat := 5; seat <= 6; seat++ {
 			lie := c.fronts[c.id(seat)]
 			c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
