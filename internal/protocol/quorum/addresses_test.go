@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -309,11 +310,12 @@ type roamingLink struct {
 	*liveLink
 	member proof.Key
 	addrs  *[]string
+	former []string // stands for any other
 }
 
 func (l roamingLink) Ask(to proof.Contact, request wire.Message, timeout time.Duration) {
 	if to.ID == l.member && !slices.Equal(to.Addrs, *l.addrs) {
-		to.Addrs = liveNowhere
+		to.Addrs = l.former
 	}
 	l.liveLink.Ask(to, request, timeout)
 }
@@ -362,7 +364,7 @@ func TestLiarsWhoKeepMovingCannotCutEveryRoundShort(t *testing.T) {
 
 		w := c.write("atlas", []byte("maps"))
 		w.Change.Conditional = true
-		if _, err := c.client().Write(roamingLink{c.link(), c.id(6), &route.Addrs[6]}, w); err != nil {
+		if _, err := c.client().Write(roamingLink{c.link(), c.id(6), &route.Addrs[6], liveNowhere}, w); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -400,5 +402,44 @@ func TestLiarsCannotSpendAWritesTimeOnSearches(t *testing.T) {
 	}
 	if _, err := client.Write(c.link(), c.write("atlas", []byte("second edition"))); err != nil {
 		t.Error(err)
+	}
+}
+
+// An honest member that the client has reached nearby moves far away, and its old port is closed.
+// Two liars refuse to vote, and give its old address. It answers every search at the new one.
+func TestAWriteFindsAMemberThatHasMovedFarAway(t *testing.T) {
+	if knownbug.Open(t, "writes-63") {
+		return
+	}
+	for far := 700 * time.Millisecond; far <= 1500*time.Millisecond; far += 25 * time.Millisecond {
+		c := newLiveCohort(t)
+		c.save(t, "atlas", []byte("first edition"))
+		old, present := c.route(), c.route()
+		client := c.client()
+		reading, err := client.Read(c.link(), quorum.Read{Block: c.block("atlas")})
+		if err != nil {
+			t.Fatal(err)
+		}
+		reading.Repair()
+
+		c.trips[4], present.Addrs[4] = far, []string{"abroad"}
+		for seat := range c.members {
+			c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+				switch lies := seat >= 5; {
+				case lies && rpc.Is[*wire.Propose](request):
+					respond(wire.Fail(wire.ErrInternal))
+				case !rpc.Is[*wire.Locate](request):
+					respond(honest())
+				case lies:
+					respond(&wire.Located{Route: old})
+				default:
+					respond(&wire.Located{Route: present})
+				}
+			}
+		}
+		link := roamingLink{c.link(), c.id(4), &present.Addrs[4], liveClosed}
+		if _, err := client.Write(link, c.write("atlas", []byte("second edition"))); err != nil {
+			t.Errorf("at a distance of %v: %v", far, err)
+		}
 	}
 }
