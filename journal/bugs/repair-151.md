@@ -1,15 +1,13 @@
-# repair-151: A copy that comes back with a file or a sector may get no wait for the honest members
+# repair-151: A copy that came back with a file or a sector could get no wait for the honest members
 
-Status: open. It was found by the test of random faults that showed [store-50](store-50.md), in one run of 6,000.
+Status: fixed. It was found by the test of random faults that showed [store-50](store-50.md), in one run of 6,000.
 
-**How it showed.** Five members of seven lie, and give receipts. A former member's file is missing, or a sector unreadable, for the whole of its wait, which other copies keep running. When it comes back, its copies are offered once. If both honest members are away just then, the holder drops the last bytes.
+**How it showed.** Five members of seven lied, and gave receipts. A former member's file was missing, or a sector unreadable, for the whole of its wait, which other copies kept running. When it came back, its copies were offered once. Both honest members were away just then, and the holder dropped the last bytes.
 
 **Cause.** [repair-38](repair-38.md) gives a new wait to a copy that the holder has noted as unread. These copies were not in the index, so nothing noted them.
 
-**Fix.** None is built. A holder that waits for every member while its store has missed records would let one liar hold up its releases for good. A new wait at every start would do the same to a peer that restarts often. The store would have to tell the release durably that it has taken records back, and there was no time left to test that.
+**Fix.** A store that rebuilds its index after missing a part of its log says so in a note, before anything else. A release looks for that note after it has chosen what to drop. If it is there, the release drops nothing, begins every wait again, saves that, and only then deletes the note.
 
-**Meanwhile.** This takes five liars in one cohort. If you put back a missing part of a store on a peer that has lost seats, keep a copy of that part until `where` shows its blocks with honest holders.
+**Cost.** Such a rebuild costs a former member one more wait, about 40 minutes, and only if a member does not take a copy. An ordinary restart costs none. No format changes.
 
-**Cost.** None.
-
-**Test.** `TestACopyThatComesBackWithItsFileGetsAWholeWait` in `internal/protocol/repair`, marked as expected to fail.
+**Test.** `TestACopyThatComesBackWithItsFileGetsAWholeWait` and `TestACopyThatComesBackWithASectorGetsAWholeWait` in `internal/protocol/repair`.

@@ -19,16 +19,7 @@ func (h *handoff) settleProposals() (unproven []proof.Ref, adopted bool, err err
 			return unproven, adopted, err
 		}
 		after = m.Holdings[len(m.Holdings)-1].Ref
-		members := h.ask(m)
-		for _, member := range members {
-			var claimed []proof.Ref
-			for i, asked := range m.Holdings {
-				if member.Custody[i] == wire.Has && !h.r.hasProof(asked.Ref) {
-					claimed = append(claimed, asked.Ref)
-				}
-			}
-			h.adopt(member.Contact, claimed)
-		}
+		members := h.askAndAdopt(m)
 		for i, asked := range m.Holdings {
 			if h.r.hasProof(asked.Ref) {
 				adopted = true
@@ -36,6 +27,43 @@ func (h *handoff) settleProposals() (unproven []proof.Ref, adopted bool, err err
 				h.awaitedSay(members, i, wire.Lacks, wire.Pruned) {
 				unproven = append(unproven, asked.Ref)
 			}
+		}
+	}
+}
+
+// askAndAdopt asks about some proposals, and fetches the proofs that the members claim to have.
+func (h *handoff) askAndAdopt(m *wire.Survey) []surveyed {
+	members := h.ask(m)
+	for _, member := range members {
+		var claimed []proof.Ref
+		for i, asked := range m.Holdings {
+			if member.Custody[i] == wire.Has && !h.r.hasProof(asked.Ref) {
+				claimed = append(claimed, asked.Ref)
+			}
+		}
+		h.adopt(member.Contact, claimed)
+	}
+	return members
+}
+
+// adoptAside seeks the proofs of strays of which the store has only bytes that it has set aside. It drops none.
+// Each is first noted as unread, so that it gets a whole wait once it is a stray like any other.
+func (h *handoff) adoptAside(g *grace) error {
+	prefix := h.route.Charter.Prefix
+	for after := (proof.Ref{}); ; {
+		refs, err := h.r.cfg.Store.OnlyAside(prefix, after, wire.MaxHoldings)
+		if len(refs) == 0 {
+			return err
+		}
+		m := &wire.Survey{Block: prefix.First()}
+		for _, after = range refs {
+			if err := h.r.cfg.Store.SetNote(unreadNote(after), []byte{1}); err != nil {
+				return err
+			}
+			m.Holdings = append(m.Holdings, wire.Holding{Ref: after})
+		}
+		if h.askAndAdopt(m); slices.ContainsFunc(refs, h.r.hasProof) {
+			g.covered = 0
 		}
 	}
 }

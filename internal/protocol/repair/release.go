@@ -188,7 +188,13 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 		}
 	}
 	g.going = g.going || !h.patient && len(safe) > 0
-	return r.drop(link, route, safe, page)
+	if regained, err := r.waitForRegained(); regained || err != nil {
+		return err
+	}
+	if err := r.drop(link, route, safe, page); err != nil || !last {
+		return err
+	}
+	return h.adoptAside(g)
 }
 
 // surveyPatiently settles whom a page must wait for, surveys it, and counts that towards the waits.

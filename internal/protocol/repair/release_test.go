@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -1368,9 +1367,6 @@ func TestAHolderThatHasMislaidTheOnlyProofDoesNotDeleteTheBytes(t *testing.T) {
 // Five liars give receipts. A file of the holder's is missing for the whole wait, which another copy keeps running,
 // and the two honest members are away just as the file is put back.
 func TestACopyThatComesBackWithItsFileGetsAWholeWait(t *testing.T) {
-	if knownbug.Open(t, "repair-151") {
-		return
-	}
 	w, old := newWorld(t)
 	holder, members, grace := old[0], w.rotate(), w.Genesis.Timing.Release.Std()
 	liars, honest := members[:5:5], members[5:]
@@ -1399,9 +1395,6 @@ func TestACopyThatComesBackWithItsFileGetsAWholeWait(t *testing.T) {
 
 // The voter never saw the proof. Its disk will not read the proposal for some minutes, and then does again.
 func TestAFormerMemberOffersBytesThatItSetAsideWithAVote(t *testing.T) {
-	if knownbug.Open(t, "store-55") {
-		return
-	}
 	w, old := newWorld(t)
 	voter, saved := old[0], w.commit("atlas", 1, 50_000)
 	vote(saved, voter)
@@ -1420,4 +1413,82 @@ func TestAFormerMemberOffersBytesThatItSetAsideWithAVote(t *testing.T) {
 	}
 	voter.releaseAmidUpkeep(time.Hour)
 	w.wantHeld(members, saved)
+}
+
+// As with a file, but a sector comes back while the holder runs. It may restart before its next round.
+func TestACopyThatComesBackWithASectorGetsAWholeWait(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		w, old := newWorld(t)
+		holder, members, grace := old[0], w.rotate(), w.Genesis.Timing.Release.Std()
+		liars, honest := members[:5:5], members[5:]
+		w.commit("stays", 1, 10_000, holder)
+		saved := w.commit("atlas", 1, 10_000, append(liars, holder)...)
+		w.commit("stays too", 1, 100, holder)
+		must(0, holder.store.Close())
+		holder.disk.LoseIndex()
+		holder.disk.FailReads(func(_ string, offset int64, n int) error {
+			if offset < 12<<10 && offset+int64(n) > 8<<10 {
+				return syscall.EIO
+			}
+			return nil
+		})
+		holder.start()
+		refuseOffers(members)
+		if w.run((maxPatience+1)*grace, release); holder.hasProof(saved.ref()) {
+			t.Fatal("the sector did not hide the copy")
+		}
+
+		holder.disk.FailReads(nil)
+		if upkeep(w, 2*time.Minute, holder); restarts {
+			holder.restart()
+		}
+		awayAtFirst(w, honest)
+		w.wantHeld(honest, saved)
+	}
+}
+
+// awayAtFirst runs releases while some members are away for less than a wait, and then honest.
+func awayAtFirst(w *world, members []*peer) {
+	for _, away := range []bool{true, false} {
+		for _, p := range members {
+			p.lie, p.dead = nil, away
+		}
+		w.run(w.Genesis.Timing.Release.Std()*3/4, release)
+	}
+}
+
+// The voter's wait is long over when five liars first admit to the proof, and give receipts.
+// Another of its votes came to nothing. That stays aside, and holds nothing up.
+func TestBytesThatWereSetAsideWithAVoteGetAWholeWait(t *testing.T) {
+	w, old := newWorld(t)
+	voter, saved, failed := old[0], w.commit("atlas", 1, 50_000), w.commit("letter", 1, 50_000)
+	setVoteAside(voter, saved)
+	setVoteAside(voter, failed)
+	members, grace := w.rotate(), w.Genesis.Timing.Release.Std()
+	liars, honest := members[:5], members[5:]
+	w.run((maxPatience+1)*grace, release)
+	for _, p := range liars {
+		p.give(saved)
+	}
+	awayAtFirst(w, honest)
+	w.wantHeld(honest, saved)
+	w.run(grace, release)
+	voter.wantProofs(0)
+	if !must(voter.store.HasBytesAside(failed.ref())) {
+		t.Error("it has dropped bytes that it had set aside")
+	}
+}
+
+// setVoteAside has a peer vote, and its disk fail to read the proposal for some minutes.
+func setVoteAside(voter *peer, r revision) {
+	vote(r, voter)
+	voter.disk.FailReads(func(_ string, _ int64, n int) error {
+		if n > 1 && n < len(r.bytes) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	_, _ = voter.store.Proposal(r.ref())
+	upkeep(voter.world, 5*time.Minute, voter)
+	voter.disk.FailReads(nil)
 }

@@ -27,8 +27,20 @@ func (r *Repairer) nextStray(routes []*wire.Route, after proof.Ref) (block proof
 	}
 }
 
-// nextBlock returns the first block after a place with a proof or a pending proposal.
+// nextBlock returns the first block after a place with a proof, a pending proposal, or bytes that are set aside.
 func (r *Repairer) nextBlock(after proof.Ref) (block proof.BlockID, found bool, err error) {
+	if block, found, err = r.nextListedBlock(after); err != nil {
+		return block, false, err
+	}
+	aside, err := r.cfg.Store.OnlyAside(proof.Prefix{}, after, 1)
+	if len(aside) > 0 && (!found || aside[0].Block.Compare(block) < 0) {
+		return aside[0].Block, true, nil
+	}
+	return block, found && err == nil, err
+}
+
+// nextListedBlock returns the first block after a place with a proof or a pending proposal.
+func (r *Repairer) nextListedBlock(after proof.Ref) (block proof.BlockID, found bool, err error) {
 	entries, err := r.cfg.Store.Scan(proof.Prefix{}, after, 1)
 	if err != nil {
 		return block, false, err

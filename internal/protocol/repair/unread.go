@@ -52,6 +52,23 @@ func (r *Repairer) renewWait(g *grace, ref proof.Ref) error {
 	return r.cfg.Store.SetNote(unreadNote(ref), nil)
 }
 
+// waitForRegained begins every wait again if a part of the store has come back, since nobody could note the copies in it.
+// That may happen at any moment, so it is called once it is known what a page would drop.
+func (r *Repairer) waitForRegained() (regained bool, err error) {
+	if _, err := r.cfg.Store.Note(store.RegainedNote); gone(err) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	for i := range r.releaser.graces {
+		r.releaser.graces[i].waitAfresh(r.cfg.Now(), r.genesis.Timing.Release.Std())
+	}
+	if err := r.writeGraces(); err != nil {
+		return true, err
+	}
+	return true, r.cfg.Store.SetNote(store.RegainedNote, nil)
+}
+
 func (r *Repairer) canRead(e store.Entry) bool {
 	aside, _ := r.cfg.Store.HasBytesAside(e.Ref)
 	_, err := r.copyOf(e)

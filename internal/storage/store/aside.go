@@ -28,6 +28,8 @@ const (
 	doubtedNote = "store/doubted"
 	// missedNote is set for good once a part of the log has been gone or unreadable, since it may come back at any time.
 	missedNote = "store/missed"
+	// RegainedNote is set when such a part may have come back. The store's user deletes it, once it has acted on that.
+	RegainedNote = "store/regained"
 
 	// tendEvery is also how long a read must keep failing, on a disk that answers others, before another copy is sought.
 	tendEvery = time.Minute
@@ -183,6 +185,9 @@ func (s *Store) dropAside(ref proof.Ref) error {
 
 // keepFindings sets aside what reading the log has found, for a caller that has the store to itself.
 func (s *Store) keepFindings(found findings) {
+	if found.regained && !s.state.last.IsZero() { // first, so that a restart finds either this note or the cause for it
+		s.writeAtStart(&noteRecord{RegainedNote, []byte{1}}, s.state.last)
+	}
 	for _, ref := range sortedRefs(found.rows) {
 		if note, standIn := s.asideNote(ref, found.rows[ref]); !bytes.Equal(note.value, s.note(note.key).value) {
 			s.writeAtStart(note, standIn)
@@ -289,6 +294,30 @@ func (s *Store) RevisionsWithBytesAside() int64 {
 		return n, nil
 	})
 	return n
+}
+
+// OnlyAside lists the proposals in prefix that come after a ref, in the order of Scan, if their bytes are set aside and no other list has them.
+func (s *Store) OnlyAside(prefix proof.Prefix, after proof.Ref, limit int) ([]proof.Ref, error) {
+	return view(s, func() (refs []proof.Ref, _ error) {
+		if len(s.aside.rows) == 0 { // the usual case
+			return nil, nil
+		}
+		notes := startingWith(noteSpace.key([]byte(asideNotes)))
+		first := from(notes, noteSpace.key([]byte(asideKey(proof.Ref{Block: prefix.First()}))))
+		for key := range s.index.Walk(from(first, successor(noteSpace.key([]byte(asideKey(after)))))) {
+			ref := refOf(key)
+			if !prefix.Contains(ref.Block) {
+				break
+			}
+			if r, _ := s.either(ref); r.exists() || s.aside.rows[ref].body.IsZero() {
+				continue
+			}
+			if refs = append(refs, ref); len(refs) == limit {
+				break
+			}
+		}
+		return refs, nil
+	})
 }
 
 // asideBytes returns a proposal's bytes, if they are set aside and are right.

@@ -199,6 +199,7 @@ func (s *Store) mayPass(failure error) bool {
 type findings struct {
 	lost     bool              // records are gone
 	returned bool              // a segment has been put back, perhaps without others that it needs
+	regained bool              // the new index may have records that the old one lacked
 	rows     map[proof.Ref]row // to be set aside
 	flaws    flawList
 }
@@ -335,7 +336,8 @@ func (s *Store) rebuild(lost bool, reached Mark) (found findings, err error) {
 		}
 	}
 	found.returned = s.hasUnreadSegments()
-	s.dropOrphans(found, found.lost || found.returned || len(s.aside.flaws) > 0) // a flaw may have been read at last
+	found.regained = found.lost || found.returned || len(s.aside.flaws) > 0 // a flaw may have been read at last
+	s.dropOrphans(found, found.regained)
 	s.writer.layoutDue = s.writer.layoutDue || found.returned
 	return found, nil
 }
