@@ -216,6 +216,9 @@ func asFull(err error) error {
 
 func (s *Store) roll() error {
 	if err := s.log.RollPast(s.writer.skipTo); err != nil {
+		if s.log.HalfRolled() { // a torn write before that file would pass for a loss
+			s.writer.skipTo = max(s.writer.skipTo, s.log.End().Segment)
+		}
 		return s.noteRefused(err)
 	}
 	s.writer.layoutDue = true

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -93,5 +94,30 @@ func TestAFileThatWasHalfCreatedDoesNotKeepTheStoreFromOpening(t *testing.T) {
 	r.reopen()
 	defer r.Close()
 	r.mustHave(first, second)
+	equal(t, "the id", r.ID(), id)
+}
+
+// Compaction begins a file before the last one is full. That fails half way, and the power fails during a later write.
+func TestAFileThatWasHalfCreatedDoesNotMakeATornWriteALoss(t *testing.T) {
+	w, failing := newWorld(), false
+	r := &rig{t: t, options: store.Options{MaxBytes: 2 << 20}, dir: t.TempDir()}
+	r.Store = must(store.OpenOn(halfwayFolder{disk.New(r.dir), &failing}, r.options))
+	removed, saved := w.commit("removed", 1, 30_000), w.commit("saved", 1, 100)
+	check(r.write(removed))
+	check(r.Remove(removed.Ref()))
+	failing = true
+	wantError(t, r.settle(), syscall.EIO)
+	failing = false
+	check(r.write(saved))
+	id := r.ID()
+	check(r.Close())
+	for _, path := range r.segments() {
+		if log := must(os.ReadFile(path)); bytes.Contains(log, saved.data) {
+			check(os.WriteFile(path, append(log, "torn"...), 0o600))
+		}
+	}
+	r.open()
+	defer r.Close()
+	r.mustHave(saved)
 	equal(t, "the id", r.ID(), id)
 }

@@ -431,6 +431,17 @@ func (l *Log) RollPast(number uint32) error {
 	return nil
 }
 
+// HalfRolled reports whether a Roll that failed may have left a file, which a restart would take for the last segment.
+func (l *Log) HalfRolled() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.unborn == nil || l.segment(l.unborn.number) != nil {
+		return false
+	}
+	names, err := l.folder.List()
+	return err != nil || slices.Contains(names, l.unborn.name)
+}
+
 // Delete removes a segment other than the last. Reads of it that are under way fail.
 func (l *Log) Delete(number uint32) error {
 	l.mu.Lock()
