@@ -1421,7 +1421,8 @@ func TestACopyThatComesBackWithASectorGetsAWholeWait(t *testing.T) {
 		w, old := newWorld(t)
 		holder, members, grace := old[0], w.rotate(), w.Genesis.Timing.Release.Std()
 		liars, honest := members[:5:5], members[5:]
-		w.commit("stays", 1, 10_000, holder)
+		w.commit("stays", 1, 100, holder)
+		must(0, holder.store.Remove(w.commit("shares the sector", 1, 7000, holder).ref()))
 		saved := w.commit("atlas", 1, 10_000, append(liars, holder)...)
 		w.commit("stays too", 1, 100, holder)
 		must(0, holder.store.Close())
