@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** It was patient without limit until more than f copies had come.
 
-**Fix.** After each answer it waits for as long as a third of 1 Mbit/s needs for the largest copies from those still unheard, which is 31 s for one. It then calls them too slow, and a search through a folder does not ask them again.
+**Fix.** After each answer it waits for as long as a third of 1 Mbit/s needs for the largest copies from those still unheard, which is 31 s for one. It then calls them too slow, and a search through a folder asks them again only for [blocks that nobody else holds](verdict-102.md).
 
 **Cost.** None.
 

@@ -64,6 +64,7 @@ type WhereOptions struct {
 
 // A Finder finds the holders of blocks. It looks up each cohort once, and waits once for each peer
 // that is silent or too slow, so it is for one search through many blocks. It is safe for concurrent use.
+// Only for a block that nobody else holds does it wait for a slow peer again.
 type Finder struct {
 	Surveyor
 	looked sync.Map // has each proof.Prefix whose cohort has been looked up
@@ -208,24 +209,38 @@ type RenewableLink interface {
 	Renew()
 }
 
-// inspect returns what each seat shows.
+// inspect returns what each seat shows. Members that have been too slow before are asked only if no other holds the block.
 func (s *Finder) inspect(link rpc.Link, route *wire.Route, query wire.Query) []showing {
 	shown := make([]showing, len(route.Addrs))
-	var seats []int
+	var seats, spared []int
 	for i, member := range route.Charter.Members {
 		if _, slow := s.slow.Load(member.ID); slow {
-			shown[i].err = errTooSlow
+			shown[i].err, spared = errTooSlow, append(spared, i)
 		} else if alive, asked := s.alive.Load(member.ID); asked && alive == false {
 			shown[i].err = rpc.ErrUnreachable
 		} else {
-			shown[i].err, seats = errOutOfTime, append(seats, i)
+			seats = append(seats, i)
 		}
+	}
+	s.hear(link, route, query, seats, shown)
+	holds := func(sh showing) bool {
+		return !sh.proven.IsZero() && sh.lacks(sh.proven.Ref(), query.MaxBytes == 0) == ""
+	}
+	if len(spared) > 0 && !slices.ContainsFunc(shown, holds) {
+		s.hear(link, route, query, spared, shown)
+	}
+	return shown
+}
+
+// hear notes in shown what some seats show.
+func (s *Finder) hear(link rpc.Link, route *wire.Route, query wire.Query, seats []int, shown []showing) {
+	for _, i := range seats {
+		shown[i].err = errOutOfTime
 	}
 	// On a slow line the copies can crowd one another out. So if any took long, those who seemed silent are asked again without it.
 	for len(seats) > 0 && s.collect(link, route, query, seats, shown) {
 		seats = slices.DeleteFunc(seats, func(i int) bool { return !errors.Is(shown[i].err, rpc.ErrUnreachable) || shown[i].err == errTooSlow })
 	}
-	return shown
 }
 
 // collect asks some seats, and reports whether any answer took long. The slow line may be the asker's or a

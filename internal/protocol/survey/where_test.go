@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
@@ -138,5 +139,42 @@ func TestMembersThatAreBusyDoNotShowThatABlockIsLost(t *testing.T) {
 				t.Errorf("%d are busy, with %+v: %+v, %v", busy, o, got, err)
 			}
 		}
+	}
+}
+
+// One of a member's copies is held up. From then on it answers at once.
+func TestAMemberThatWasOnceTooSlowIsAskedForWhatNobodyElseHolds(t *testing.T) {
+	s := newScarce()
+	s.second = s.first
+	finder := s.finder()
+	must(finder.Where(s.linkWith(time.Hour, 1, s.trickle), s.block, proof.Revision{}, WhereOptions{}))
+	for _, noBytes := range []bool{false, true} {
+		chunk := WhereOptions{Expected: true, NoBytes: noBytes}
+		s.othersHold = false
+		if got := must(finder.Where(s.linkWith(time.Hour, 9, nil), s.block, proof.Revision{}, chunk)); len(got.Holders) != 1 {
+			t.Errorf("it alone holds the block, and %s", got.Missing[0].Reason)
+		}
+		s.othersHold = true
+		link := s.linkWith(time.Hour, 0, s.trickle)
+		if must(finder.Where(link, s.block, proof.Revision{}, chunk)); link.Now().Sub(s.Now.Std()) > time.Second {
+			t.Errorf("others hold the block, and it is waited for until %v", link.Now())
+		}
+	}
+}
+
+func TestABlockIsNotLostBecauseItsOnlyHolderIsBusyOnce(t *testing.T) {
+	if knownbug.Open(t, "verdict-103") {
+		return
+	}
+	s, refusals := newScarce(), 1
+	s.second = s.first
+	link := s.linkWith(time.Hour, 1, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		if refusals--; refusals == 0 {
+			return wire.Fail(wire.ErrBusy), 0
+		}
+		return s.head(to, request), 0
+	})
+	if got := must(s.finder().Where(link, s.block, proof.Revision{}, WhereOptions{Expected: true})); len(got.Holders) == 0 && !got.CutShort {
+		t.Errorf("no holder is found, and the only one %s", got.Missing[0].Reason)
 	}
 }
