@@ -2,6 +2,7 @@ package repair
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -28,7 +29,8 @@ type reconciler struct {
 // A turn says when a seat is next compared, and with whom.
 type turn struct {
 	due  time.Time
-	next int // index of the neighbour
+	next int       // index of the neighbour
+	with proof.Key // who has had the last turn
 
 	// Between turns, the seat is compared with neighbours who may be behind or ahead, one after another.
 	owed      map[proof.Key]time.Time // since when
@@ -140,7 +142,9 @@ func (r *Repairer) partner(route *wire.Route, t *turn, now time.Time) (proof.Con
 	// Seats that are nearly due go together, so that an idle peer calls seldom.
 	if t.due.Sub(now) <= period/8 {
 		if t.due, t.next = now.Add(r.jitter(period)), t.next+1; len(others) > 0 {
-			return others[t.next%len(others)], true
+			member := others[t.next%len(others)]
+			t.with = member.ID
+			return member, true
 		}
 	}
 	if i := route.Charter.Seat(t.resume); i >= 0 {
@@ -165,6 +169,10 @@ func (r *Repairer) endReconcile(pulls []*Pull) (time.Duration, error) {
 		s, t := p.sources[0], r.reconciler.turns[p.prefix]
 		gained = gained || s.gained
 		done, err := p.Done(s.ID)
+		// It may be this peer that is cut off, and by the time that it is back the others may have stopped trying it.
+		if soon := r.cfg.Now().Add(catchUpEvery); s.ID == t.with && errors.Is(err, rpc.ErrUnreachable) && soon.Before(t.due) {
+			t.due = soon
+		}
 		if err != nil {
 			r.cfg.Log.Debug("reconcile failed", "err", err)
 			continue

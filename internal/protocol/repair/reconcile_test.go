@@ -133,3 +133,31 @@ func TestAMemberThatHasMissedWritesCatchesUpBeforeItsTurn(t *testing.T) {
 		t.Errorf("an idle cohort made %d calls between its turns", w.calls-calls)
 	}
 }
+
+// A member can reach the stewards, and so keeps its seat and its lease, but is cut off from its neighbours until they have stopped trying it.
+func TestAMemberThatWasLongCutOffFromItsNeighboursCatchesUpBeforeItsTurn(t *testing.T) {
+	slow.Test(t)
+	for _, cut := range []time.Duration{14 * time.Minute, 17 * time.Minute, 21 * time.Minute} {
+		w, peers := newWorld(t)
+		w.Genesis.Timing.Reconcile = proof.PublicTiming().Reconcile
+		w.run(time.Minute, reconcile, fetchBytes)
+		missed := w.fill("note", 20, 100, peers[1:]...)
+		for end := w.now.Add(cut); w.now.Before(end); w.now = w.now.Add(time.Second) {
+			for _, p := range peers {
+				for _, other := range peers {
+					other.dead = (other == peers[0]) != (p == peers[0])
+				}
+				p.step(reconcile)
+			}
+		}
+		peers[0].dead = false
+		w.run(2*catchUpEvery, reconcile, fetchBytes)
+		w.wantHeld(peers[:1], missed...)
+
+		w.run(3*time.Minute, reconcile, fetchBytes)
+		calls := w.calls
+		if w.run(10*time.Minute, reconcile, fetchBytes); w.calls-calls > 2*len(peers) {
+			t.Errorf("an idle cohort made %d calls in one period", w.calls-calls)
+		}
+	}
+}
