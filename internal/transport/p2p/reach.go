@@ -89,7 +89,8 @@ func (h *Host) announce(found whereabouts) {
 
 // candidates returns some nodes that claim to be directly reachable.
 func (h *Host) candidates(preferred []proof.Contact) (list []proof.Contact) {
-	for _, c := range slices.Concat(preferred, h.config.Relays()) {
+	known := h.config.Relays()
+	for _, c := range slices.Concat(updated(preferred, known), known) {
 		if len(list) == maxCandidates {
 			break
 		}
@@ -98,6 +99,20 @@ func (h *Host) candidates(preferred []proof.Contact) (list []proof.Contact) {
 		if !listed && c.ID != h.config.Identity.Key() && len(addrs) > 0 && !slices.ContainsFunc(addrs, isRelayed) {
 			list = append(list, c)
 		}
+	}
+	return list
+}
+
+// updated returns contacts with the addresses that are known for them now. One that is not
+// listed, or is still listed as it was, stays as it is, so that two accounts of it do not alternate.
+func updated(contacts, known []proof.Contact) (list []proof.Contact) {
+	for _, c := range contacts {
+		listed := func(k proof.Contact) bool { return k.ID == c.ID }
+		unchanged := func(k proof.Contact) bool { return listed(k) && slices.Equal(k.Addrs, c.Addrs) }
+		if i := slices.IndexFunc(known, listed); i >= 0 && !slices.ContainsFunc(known, unchanged) {
+			c = known[i]
+		}
+		list = append(list, c)
 	}
 	return list
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"github.com/libp2p/go-msgio/pbio"
 	ma "github.com/multiformats/go-multiaddr"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -215,5 +217,41 @@ func TestAStrangersCircuitsDoNotStallAHiddenPeerThatHasALimit(t *testing.T) {
 	}
 	if t.Logf("the longest wait was %v", worst); worst > 1500*time.Millisecond {
 		t.Error("the reader was held up")
+	}
+}
+
+// A relay that has moved goes on renewing a place over any connection, so only the news of its address shows the move.
+func TestAHiddenPeerAnnouncesTheNewAddressOfARelayThatHasMoved(t *testing.T) {
+	_, relay := startPeer(t, proof.NewSecret())
+	_, other := startPeer(t, proof.NewSecret())
+	_, spare := startPeer(t, proof.NewSecret())
+	before := proof.Contact{ID: relay.ID, Addrs: []string{"/ip4/127.0.0.1/tcp/1"}}
+	known := []proof.Contact{before, other}
+	hidden, id := startHost(t, Config{Relay: true, Relays: func() []proof.Contact { return known }})
+	must(t, hidden.dial(relay))
+	relays := hidden.reserve(nil)
+
+	want := texts([]ma.Multiaddr{circuitVia(relay), circuitVia(other)})
+	for _, known = range [][]proof.Contact{{spare, relay}, {before, relay}, {spare}} {
+		if relays = hidden.reserve(relays); !slices.Equal(hidden.Addrs(), want) {
+			t.Fatalf("it knows %v, and announces %v; want %v", known, hidden.Addrs(), want)
+		}
+	}
+	reader, _ := startHost(t, Config{})
+	must(t, echoes(reader, proof.Contact{ID: id, Addrs: hidden.Addrs()[:1]}))
+}
+
+// The relay's IPv6 address leads nowhere here, as it does for a reader who has only IPv4.
+func TestAReaderWithOnlyIPv4ReachesAHiddenPeerWhoseRelayHasIPv6Too(t *testing.T) {
+	if knownbug.Open(t, "outside-151") {
+		return
+	}
+	_, relay := startPeer(t, proof.NewSecret())
+	relay.Addrs = slices.Insert(relay.Addrs, 0, "/ip6/::1/tcp/1")
+	hidden, id := startHost(t, Config{Relay: true, Relays: func() []proof.Contact { return []proof.Contact{relay} }})
+	hidden.reserve(nil)
+	reader, _ := startHost(t, Config{})
+	if err := echoes(reader, proof.Contact{ID: id, Addrs: hidden.Addrs()}); err != nil {
+		t.Errorf("it announces only %v: %v", hidden.Addrs(), err)
 	}
 }
