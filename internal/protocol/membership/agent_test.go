@@ -367,6 +367,30 @@ func TestAPeerThatKeepsMovingCannotHoldUpAHandover(t *testing.T) {
 	}
 }
 
+// Stewards second each other's charters without the signatures, and a handover fails on a charter that has none.
+func TestOneStewardCannotSpoilTheSignaturesOfASeat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t)
+		route := wire.Route{Charter: s.route.Charter, Addrs: slices.Repeat(wire.MemberAddrs{{"true"}}, 7)}
+		for i := range 40 { // the time decides which steward is asked first
+			link := rpctest.NewLink(time.Unix(int64(i), 0), time.Minute, func(to proof.Contact, _ wire.Message) (wire.Message, time.Duration) {
+				seat := &wire.Seat{Route: route, Past: []wire.Route{route}}
+				if s.genesis.Stewards.Seat(to.ID) == 0 {
+					seat.Past[0].Charter.Anchor.Epoch.Stewards = proof.Quorum{}
+				}
+				return seat, replyTime
+			})
+			seat, err := s.fetch(link, new(wire.FetchSeat), route.Charter.Term)
+			if err == nil {
+				err = s.net.Verifier().CheckCharter(&seat.Past[0].Charter)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}
+
 // This runs on the real clock, since a goroutine that waits for a lock would stop synctest's.
 func TestLeasesAreRenewedWhileTheDiskIsStalled(t *testing.T) {
 	t.Parallel()

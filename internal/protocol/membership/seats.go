@@ -256,6 +256,7 @@ func (a *Agent) fetch(link rpc.Link, request *wire.FetchSeat, term proof.Term) (
 		if !seconded && len(shown[charters]) <= 2*faults {
 			return errUnseconded
 		}
+		takeSignatures(a.verifier, agreed, shown[charters])
 		known := a.Member.Route(request.Prefix.First())
 		if known == nil || known.Charter.Term == term || gist(*known) != gist(agreed.Route) {
 			a.dirty.Store(true)
@@ -304,6 +305,21 @@ func collate(seats []*wire.Seat, faults int) (_ *wire.Seat, seconded bool) {
 		}
 	}
 	return &wire.Seat{Route: routes[0], Past: routes[1:]}, seconded
+}
+
+// takeSignatures gives each charter of a seat signatures that verify, if any copy of that seat has such. They are not seconded.
+func takeSignatures(v *proof.Verifier, seat *wire.Seat, copies []*wire.Seat) {
+	take := func(ours, theirs *proof.SignedCharter) {
+		if v.CheckCharter(ours) != nil {
+			*ours = *theirs
+		}
+	}
+	for _, c := range copies {
+		take(&seat.Route.Charter, &c.Route.Charter)
+		for i := range seat.Past {
+			take(&seat.Past[i].Charter, &c.Past[i].Charter)
+		}
+	}
 }
 
 // repeated returns addresses that are given more than so many times, if any are.
