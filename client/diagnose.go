@@ -21,7 +21,7 @@ var (
 	// ErrStewards reports that the stewards lack a quorum, are cut off from the peers, or have a ledger that is stuck.
 	// Leases then end, and without those no cohort saves a write or confirms a read.
 	ErrStewards = survey.ErrStewards
-	// ErrCohort reports that the stewards work, and too few members of the block's cohort do.
+	// ErrCohort reports that the stewards work, as far as can be told, and too few members of the block's cohort do.
 	ErrCohort = survey.ErrCohort
 )
 

@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** [stewards-54](stewards-54.md) blames the stewards if t members answer and fewer than t peers are live. An evicted member answers, and is not live however well it is heard.
 
-**Fix.** The stewards are blamed only if t peers would be live were they all heard. A dead peer still counts in that ([stewards-72](stewards-72.md)).
+**Fix.** The stewards are blamed only if t peers would be live were they all heard. A dead peer counts in that too, which left [stewards-72](stewards-72.md).
 
 **Cost.** None.
 

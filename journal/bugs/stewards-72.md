@@ -1,15 +1,13 @@
-# stewards-72: An error blames the stewards when members are evicted and another peer is dead
+# stewards-72: An error blamed the stewards when members were evicted and another peer was dead
 
-Status: open. The stewards' figures are the same whether they fail to hear a member or an evicted member answers beside a dead peer. Setting every eviction against the members that answer would undo [stewards-54](stewards-54.md) in any network that has had three. To tell the two apart, a failing call would have to fetch the stewards' lists of peers. That was not built.
+Status: fixed.
 
 **How it showed.** In a test, three peers of eight were evicted and kept running, and another was dead. The error said that the stewards were not working, and heard only four peers.
 
-**Cause.** [stewards-63](stewards-63.md) counts every peer that is not evicted as one that the stewards could hear, also a dead one.
+**Cause.** [stewards-63](stewards-63.md) counts every peer that is not evicted as one that the stewards could hear, also a dead one. The stewards' figures are the same whether they fail to hear a member or an evicted member answers beside a dead peer.
 
-**Fix.** None. The write is rightly refused, and only the cause in its error is wrong.
+**Fix.** The stewards are blamed only if more members answer than the live and the evicted peers can account for. At most t-1 evictions are counted, since a cohort with t liars is beyond every promise. So [stewards-54](stewards-54.md) holds however many peers were evicted long ago. Where the figures cannot tell, the error says that the cohort is not working, gives the figures, and names both possible reasons.
 
-**Meanwhile.** If an error says that the stewards hear too few peers while `status` shows evicted ones, the network may simply lack peers: start or invite more, or pardon some.
+**Cost.** In a network that has had evictions, stewards who hear between one and t-1 peers in all may be named only as one of two reasons, and the cause is then given as `cohort`.
 
-**Cost.** None.
-
-**Test.** `TestEvictionsAreNotBlamedOnTheStewardsWhenAnotherPeerIsDead` in `internal/protocol/survey`, which is marked as expected to fail.
+**Test.** `TestEvictionsAreNotBlamedOnTheStewardsWhenAnotherPeerIsDead` and `TestDiagnosisNamesTheCause` in `internal/protocol/survey`.

@@ -70,11 +70,17 @@ func (s Surveyor) Diagnose(link rpc.Link, block proof.BlockID, members []proof.C
 	case answering >= g.Threshold && stewards.Stewards-stewards.CutOff < stewards.Quorum: // stewards do not hear dead peers either
 		return fmt.Errorf("%w: only %d of the %d hear most peers and the other stewards, and it takes %d to keep the network writing",
 			ErrStewards, stewards.Stewards-stewards.CutOff, stewards.Council, stewards.Quorum)
-	case answering >= g.Threshold && l.live() < g.Threshold && l.eligible() >= g.Threshold: // what a quorum does not hear is no longer live, so none of them seems cut off
+	}
+	// What a quorum does not hear is no longer live, so none of them seems cut off. But evicted members answer too, and are not live either.
+	// Fewer than t of one cohort are evicted, or its proofs would be worthless.
+	fewLive := answering >= g.Threshold && l.live() < g.Threshold
+	if fewLive && l.eligible() >= g.Threshold && l.live() < answering-min(l.evicted(), g.Threshold-1) {
 		return fmt.Errorf("%w: they hear only %d peers in all, though %d members of the block's cohort answer", ErrStewards, l.live(), answering)
 	}
 	err := fmt.Errorf("%w: %d of its %d members answer, %d have an open term, and it takes %d", ErrCohort, answering, len(members), open, g.Threshold)
-	if answering >= g.Threshold {
+	if fewLive {
+		err = fmt.Errorf("%w; the stewards take only %d peers for live and have evicted %d, so too few are left, or they do not hear the rest", err, l.live(), l.evicted())
+	} else if answering >= g.Threshold {
 		err = fmt.Errorf("%w; they may be taking over, or be cut off from some of the stewards", err)
 	}
 	return err

@@ -115,6 +115,11 @@ func (l *ledger) live() int {
 	return figure(l, func(r *wire.Ledger) int { return r.Status.Peers[record.Live] })
 }
 
+// evicted returns how many peers the ledger has evicted.
+func (l *ledger) evicted() int {
+	return figure(l, func(r *wire.Ledger) int { return r.Status.Peers[record.Evicted] })
+}
+
 // eligible returns how many peers the ledger would take for live if the stewards heard them all.
 func (l *ledger) eligible() int {
 	return figure(l, func(r *wire.Ledger) int { return admitted(r) - r.Status.Peers[record.Evicted] })

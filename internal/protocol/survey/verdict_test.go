@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/directory"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
@@ -222,6 +221,10 @@ func TestDiagnosisNamesTheCause(t *testing.T) {
 			w.ledger.Status.Peers = [4]int{record.Live: 4, record.Evicted: 3}
 			w.answer(3, closed)
 		}, ErrCohort},
+		"none is heard, and many were evicted long ago": {func(w *world) {
+			w.ledger.Status.Peers = [4]int{record.Silent: 1000, record.Evicted: 50}
+			w.answer(7, closed)
+		}, ErrStewards},
 		"one says that all are silent": {func(w *world) {
 			w.lies[w.Stewards[0].Key()] = func(wire.Message) wire.Message { return new(wire.Ledger) }
 			w.answer(7, closed)
@@ -246,9 +249,6 @@ func TestDiagnosisNamesTheCause(t *testing.T) {
 
 // Three members are evicted and keep running. The stewards hear all of them, and the eighth peer is dead.
 func TestEvictionsAreNotBlamedOnTheStewardsWhenAnotherPeerIsDead(t *testing.T) {
-	if knownbug.Open(t, "stewards-72") {
-		return
-	}
 	w := newWorld(7)
 	w.ledger.Status.Peers = [4]int{record.Live: 4, record.Silent: 1, record.Evicted: 3}
 	w.answer(3, func() wire.Message { return new(wire.Head) })
