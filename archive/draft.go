@@ -10,6 +10,7 @@ import (
 	"path"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -69,6 +70,25 @@ var normalizes = func(root *os.Root, name string) (bool, error) {
 	}
 	_, missing := root.Lstat(draft + "e\u0301")
 	return missing == nil, root.Remove(draft + "\u00e9")
+}
+
+// aliasPattern matches the names that FAT32 may give to longer ones as their short aliases, such as LONGNA~1.TXT.
+var aliasPattern = regexp.MustCompile(`^[!-~]{0,6}~[0-9]{1,7}(\.[!-~]{1,3})?$`)
+
+// readDir is replaced by tests.
+var readDir = fs.ReadDir
+
+// isAlias reports whether a disk that ignores case finds something under a short name that it does not list.
+func isAlias(root *os.Root, name string) bool {
+	if !aliasPattern.MatchString(path.Base(name)) {
+		return false
+	} else if _, err := root.Lstat(name); err != nil {
+		return false
+	} else if ignores, _ := ignoresCase(root, name); !ignores {
+		return false
+	}
+	list, err := readDir(root.FS(), path.Dir(name))
+	return err == nil && !slices.ContainsFunc(list, func(e fs.DirEntry) bool { return strings.EqualFold(e.Name(), path.Base(name)) })
 }
 
 // sweep removes the abandoned drafts in a folder, except those whose paths are to be kept.

@@ -86,6 +86,8 @@ type restorer struct {
 
 	probed, normalizing bool // whether the disk has been asked if it ignores how accents are written, and what it said
 
+	naming sync.Mutex // held by unlessAlias
+
 	mu          sync.Mutex
 	missed      []error
 	misses      int // also those that are not in missed
@@ -321,7 +323,7 @@ func (r *restorer) networkGone() bool {
 // dir restores a folder, but nothing in it. A file or link in its place is removed, not followed.
 func (r *restorer) dir(e Entry) error {
 	if info, err := r.root.Lstat(e.Path); err == nil && !info.IsDir() {
-		if err := r.root.Remove(e.Path); err != nil {
+		if err := r.unlessAlias(e.Path, func() error { return r.root.Remove(e.Path) }); err != nil {
 			return err
 		}
 	}
@@ -348,7 +350,7 @@ func (r *restorer) enter(e Entry) error {
 		return errCounts
 	}
 	r.dirs = append(r.dirs, d)
-	if err := r.root.Mkdir(e.Path, e.Perm.Perm()|0o700); !errors.Is(err, fs.ErrExist) {
+	if err := r.unlessAlias(e.Path, func() error { return r.root.Mkdir(e.Path, e.Perm.Perm()|0o700) }); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	info, err := r.root.Lstat(e.Path)
@@ -375,9 +377,9 @@ func (r *restorer) sweep(dir string) {
 // install moves a draft to its real name, unless making it has failed.
 func (r *restorer) install(draft, name string, err error) error {
 	if err == nil {
-		if err = r.root.Rename(draft, name); errors.Is(err, fs.ErrExist) || errors.Is(err, syscall.EISDIR) {
+		if err = r.unlessAlias(name, func() error { return r.root.Rename(draft, name) }); errors.Is(err, fs.ErrExist) || errors.Is(err, syscall.EISDIR) {
 			err = errInTheWay // a folder, which may hold things that we do not have
-		} else {
+		} else if err != nil && r.has(draft) { // or else somebody has removed it, which is not the disk's doing
 			err = unfitIf(err, syscall.EINVAL, syscall.EILSEQ, syscall.ENAMETOOLONG, syscall.ENOENT) // the last is how exFAT under FUSE refuses a name
 		}
 	}
@@ -386,6 +388,21 @@ func (r *restorer) install(draft, name string, err error) error {
 		return fmt.Errorf("restore %q: %w", name, err)
 	}
 	return nil
+}
+
+func (r *restorer) has(name string) bool {
+	_, err := r.root.Lstat(name)
+	return err == nil
+}
+
+// unlessAlias makes a change to a name, unless that is the short alias of another. No other entry can get that alias meanwhile.
+func (r *restorer) unlessAlias(name string, change func() error) error {
+	r.naming.Lock()
+	defer r.naming.Unlock()
+	if isAlias(r.root, name) {
+		return fmt.Errorf("%q is this disk's short name for something else: %w", name, errTwin)
+	}
+	return change()
 }
 
 // unfitIf marks an error as concerning only one entry, if it is among the ways in which a disk refuses such an entry.

@@ -372,3 +372,54 @@ func TestADiskWithoutLinksGetsAllTheFiles(t *testing.T) {
 		}
 	}
 }
+
+// FAT32 finds a long name under a short alias too, which it does not list. A hard link that is kept out of the list stands in for that.
+func TestANameThatIsAnothersShortAliasDoesNotReplaceIt(t *testing.T) {
+	realCase, realList := ignoresCase, readDir
+	defer func() { ignoresCase, readDir = realCase, realList }()
+	const long, alias = "Long name.txt", "LONGNA~1.TXT"
+	for _, name := range []string{alias, alias + "/inside"} {
+		a, _ := newArchive()
+		dir, out := t.TempDir(), t.TempDir()
+		for _, name := range []string{long, name, "OTHERN~1.TXT"} {
+			write(t, dir+"/"+name, []byte(name))
+		}
+		f, _ := add(t, a, dir, "tree")
+		check(t, f.Restore(t.Context(), out, RestoreOptions{Path: long}))
+		check(t, os.Link(out+"/"+long, out+"/"+alias))
+
+		ignoresCase = func(*os.Root, string) (bool, error) { return true, nil }
+		readDir = func(disk fs.FS, dir string) ([]fs.DirEntry, error) {
+			list, err := realList(disk, dir)
+			return slices.DeleteFunc(list, func(e fs.DirEntry) bool { return e.Name() == alias }), err
+		}
+		err := f.Restore(t.Context(), out, RestoreOptions{})
+		if got, _ := os.ReadFile(out + "/" + alias); string(got) != long || !errors.Is(err, errTwin) || !strings.Contains(err.Error(), alias) {
+			t.Errorf("%q leaves %q in the file with that alias, and gives %v", name, got, err)
+		}
+
+		readDir = realList // now it is a name of its own, as on exFAT
+		check(t, f.Restore(t.Context(), out, RestoreOptions{}))
+		if got, want := snapshot(t, out), snapshot(t, dir); !maps.Equal(got, want) {
+			t.Errorf("restored %v, want %v", got, want)
+		}
+	}
+}
+
+func TestADraftThatSomebodyRemovesIsNotBlamedOnTheDisk(t *testing.T) {
+	a, _ := newArchive()
+	dir, out := t.TempDir(), t.TempDir()
+	write(t, dir+"/one", []byte("one"))
+	f, _ := add(t, a, dir, "tree")
+
+	defer func(real func(*os.File) error) { syncFile = real }(syncFile)
+	syncFile = func(file *os.File) error {
+		if draftPattern.MatchString(filepath.Base(file.Name())) {
+			return os.Remove(file.Name())
+		}
+		return nil
+	}
+	if err := f.Restore(t.Context(), out, RestoreOptions{}); !errors.Is(err, fs.ErrNotExist) || errors.Is(err, errUnfit) {
+		t.Errorf("it says: %v", err)
+	}
+}

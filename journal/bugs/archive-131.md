@@ -8,6 +8,6 @@ Status: fixed. It is what [archive-121](archive-121.md) had left.
 
 **Fix.** Final dots and spaces are dropped too. At the first path that is not ASCII, the disk is asked whether it ignores how accents are written. If it does, paths are compared with accents decomposed and case folded.
 
-**Cost.** A disk that ignores case is taken to drop final dots, and one that normalises accents to ignore case, so a file can be left out and named that it would have kept apart; `--path` restores it. The short aliases that FAT32 makes, such as `LONGNA~1`, are not modelled, and `verify` with a receipt is the check for those.
+**Cost.** A disk that ignores case is taken to drop final dots, and one that normalises accents to ignore case, so a file can be left out and named that it would have kept apart; `--path` restores it. The short aliases that FAT32 makes, such as `LONGNA~1`, are [archive-140](archive-140.md).
 
 **Test.** `TestNamesThatSomeDiskTakesForOneDoNotReplaceEachOther` in `archive`. We had no real disk that merges accents.

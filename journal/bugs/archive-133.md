@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** Any error of the disk was taken to concern the whole restore.
 
-**Fix.** A link, or a file's name, that the disk refuses is left out and named, and the rest is restored. The exit code is 1.
+**Fix.** A link, or a file's name, that the disk refuses is left out and named, and the rest is restored. The exit code is 1. A draft that somebody has removed is [not taken for such a refusal](archive-141.md).
 
 **Cost.** None. A folder whose own name the disk refuses still stops the restore, with an error that names it; `--path` restores the others.
 
