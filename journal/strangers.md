@@ -84,7 +84,7 @@ Before there was any ration for datagrams, half of all reads and 2,260 writes of
 ## What is left
 
 - Strangers who really move their bytes faster than an honest slow writer, and fill the pool so, evict it. That takes about 30 Mbit/s at each victim (calculated), and cannot be told from a crowd.
-- Strangers who really draw about 26 Mbit/s of long replies [can have every new long read evicted, and then refused](bugs/transport-191.md) (in a model).
+- Strangers who really draw about 64 Mbit/s of long replies [can have about half of the new long reads evicted](bugs/transport-191.md) (in a model).
 - A slow transfer that is [under way when an attack begins](bugs/transport-131.md), or any that begins with the attack, [may be evicted and then refused for some seconds](bugs/transport-171.md). A caller at an attacker's own address may be evicted too.
 - What the kernel holds for a connection is bounded only by the number of connections. What has reached a stream's window is [charged to a pool](bugs/admitted-3.md).
 - Handshakes from private addresses are not rationed.

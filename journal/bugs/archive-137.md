@@ -1,6 +1,6 @@
 # archive-137: `move` cannot read a network of `753a175`
 
-Status: no bug. Nothing is lost and no answer is wrong, and it was never promised. What is promised of that release is that its proofs and receipts verify and that its format of folders is read, and both hold.
+Status: no bug. Nothing is lost and no answer is wrong, and it was never promised. What is promised of that release is that its proofs and receipts verify and that its format of folders is read, and both hold. An independent review agrees: the guide of that release said that there was no way to move a network to newer rules, and no promise says otherwise.
 
 **How it showed.** With its stewards stopped and its peers started under this release, the stores opened, and `move` was refused. The program of `b1b6fac` could not read that network either.
 
