@@ -101,7 +101,7 @@ func tracesOfKey(dir string) (traces []string) {
 	for _, path := range []string{
 		FloorsPath(dir), filepath.Join(dir, "grants"), StoreIDPath(dir), MarkPath(dir), filepath.Join(dir, "epochs"), filepath.Join(dir, "consensus", "data"), inviterPath(dir),
 	} {
-		if _, err := os.Stat(path); err == nil {
+		if info, err := os.Stat(path); err == nil && !(path == inviterPath(dir) && info.IsDir()) { // such a folder is the user's own
 			traces = append(traces, path)
 		}
 	}
