@@ -430,6 +430,39 @@ Three evictions in a network of seven showed [stewards-63](bugs/stewards-63.md),
 | P70, the refusals | **Broken:** four stewards could shrink to three and move one at once ([stewards-71](bugs/stewards-71.md)). The other eleven unsafe or invalid nominations were refused and left no vote, and three safe ones were taken. They had dead, moved, doubled and unstarted stewards, wrong addresses and wrong keys. The 257th change was not tried. |
 | `add` after a write-off | Held with three members of the list's cohort dead, and with all seven wiped. Before the vote, `--mend-list` failed and said why. After it, each of three folders was added at the first attempt, the last with `--mend-list`. A new reader then listed and restored them byte for byte with no warning of a gap, and after `acknowledge` the verdict was `ok`. |
 
+## The check of NAT, IPv6, upgrades and the rows that had been skipped
+
+It ran at aaebbd14. The second upgrade, the relays that moved, the thousand strangers and P8 ran at 45086479 or just after, and three runs were repeated with the fix of outside-150. Every node was its own process, on five crowded cores, but for tests of `e2e`, in which we did not check that.
+The rules judged about 110,000 calls and inquiries. No call within f got a wrong answer, and every saved revision that we asked for came back. **P8 is still broken, and P64 was broken in two new ways.** The code of the new runs is not in the project.
+
+**The judge can fail.** One stale read, planted in the record of each storm, broke four rules. It also flagged the real stale reads of the rollbacks below.
+
+- **Two upgrades from bc8f4163,** with the public timers, took nine peers and four stewards one at a time under the mixed load. Old and new gateways ran side by side, and the same homes were used by old and new commands in turn. Six nodes then went back to the old release, the network had 12 faults with a power cut everywhere among them, and the six were upgraded again. All held.
+- **Behind NAT,** six of nine peers used relays, three of them behind symmetric NAT. Two and then all three public peers were killed, three routers changed address, and 12 more faults followed. Calls worked within 24 s of each step, in two runs. In three more runs every relay moved.
+- **With IPv6 alone,** a network held through 13 faults, and another held with four peers at homes, two of them behind firewalls. Clients with only IPv6 also read and wrote at peers with both families, in up to 7 s while the cores were full.
+- **With both families at homes,** a client with only IPv4 was refused, in both runs. That is [outside-151](bugs/outside-151.md), which is open. The first run also showed [outside-150](bugs/outside-150.md), which is fixed.
+- **Rolled-back stores made no fork.** Four times, three members voted, were rolled back at once, and were asked to vote for a rival in the same term; each refused. In eight more rounds an ordinary writer's second write fell in a later term, and both writes survived. Where three whole folders were restored within a heartbeat, some stale reads passed for fresh and some conditions did not hold, which is beyond f. In a ninth round all the stewards had been rolled back behind the peers, and waited as P68 says, so that run timed out.
+
+| rows | result |
+|---|---|
+| P6, P9 | Held. All seven signers died and were written off, and one came back while newcomers crashed. All 30 blocks had seven copies after 66 s, and it sat in the cohorts of only 12. The tests of lone holders in `e2e` passed too. |
+| P8 | **Broken,** as [faults-3](bugs/faults-3.md) says. In one run of `town` with 23 peers, the p99 was 213 ms up to 64 KB and 696 ms above. |
+| P34 | Held: 78 calls below a floor were refused after every node was rolled back, and 120 damaged `floors` gave exit 2. A home whose `floors` is deleted is a new reader. |
+| P44 | Held in the reading room's own tests, in Chromium against a real network, with no other load. |
+| P47 | Held: the largest proof cost 40 checks of signatures, and those with too many signers cost none. |
+| P48 | Held in three tests of `e2e`. |
+| P55 | Held: 26 peers of both releases stopped within 9.9 s, and none of 2,976 steady writes failed. |
+| P56 | Held once: 24.5 s. |
+| P57 | Held after a stop, a kill and a pause: a peer that had missed 5.2 MB of 52 received 5.4. |
+| P62 | Held with the public timers: two cheats were reported and evicted within 150 s. |
+| P63 | Held, in a weak check: 14 outsiders won no seat in 32 returns, half with empty stores, while 16 seats fell vacant. They did not lie or `leave`. |
+| P81 | Held in 12 outages and a stuck ledger. Evictions and full disks were not tried. |
+| P83, P85 | Held in the gateway's own tests, and for freshness in the storms. Memory was not measured under faults. |
+| P86 | Held: 194,344 random messages of 112 kinds, from a stranger, a peer and a steward, crashed nothing, and the test of a thousand strangers passed. Floods were not tried, and their open bugs stand. |
+
+**Not checked:** 40,000 peers; real routers, and port mapping; liars behind NAT or during an upgrade; an upgrade of hidden peers; a machine that is rolled back with its memory, which could vote twice; and P34 through a real power cut. The power cuts of these runs were kills, which drop no unsynced data.
+Our first run behind NAT was stopped, because it wrongly waited for seven holders while two were dead and not yet unseated.
+
 ## Our wrong guesses
 
 - We expected exit code 6 from a put that has sent nothing, 7 for an edited genesis, and a read of a deleted block to succeed with no lease. The programs were right each time.
