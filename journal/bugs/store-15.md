@@ -2,16 +2,20 @@
 
 Status: open. To hold those proofs to the quota was tried and undone.
 
-**How it showed.** In a test: a collection weighed 1 MB at the old members, nearly all for proposals that had expired, and 2 kB at a member that took over from them.
+**How it showed.** In a test: a collection weighed 1 MB at the old members, nearly all for superseded proposals, and 2 kB at a member that took over from them.
 
-**Cause.** The charge of [store-4](store-4.md) is only in the index of each member that voted, and a handover carries only what is pending above a block's newest revision. An owner who kept the proofs can publish them all later. They are charged from then on.
+**Cause.** A member charges a collection for the proposals that it has ([store-4](store-4.md)), and a handover carries only what is pending above a block's newest revision. An owner who kept the proofs can publish them all later. They are charged from then on.
 
-**Fix.** None yet. To hold such proofs to the quota could lose a saved revision ([store-19](store-19.md)). Otherwise a new member would have to ask for each block's charge, and believe what f+1 members say. But of the t members that it hears, only one need be an honest voter, and one liar's word would let it shut any collection. To carry the proposals themselves needs them kept for good, and does not show that they got votes.
+**Fix.** None yet. To hold such proofs to the quota could lose a saved revision ([store-19](store-19.md)). Otherwise a new member would have to ask for each block's charge, and believe what f+1 members say. But of the t members that it hears, only one need be an honest voter, and one liar's word would let it shut any collection. To carry them all in the handover would make every write wait for them.
 
-Since [repair-20](repair-20.md), new members do inherit those proposals, and with them their weight. That narrows this bug to the time between the opening of a term and the end of that copying, and to tombstones, which are not inherited.
+Since [repair-20](repair-20.md), new members inherit those proposals, and with them their weight. Since [repair-150](repair-150.md), none expires at any peer. Three cases are left, and in each the owner needs the votes of t members that lack the weight or lie.
+
+- A new member votes as soon as its term opens, and inherits later. Until then it admits another quota's worth, of any size.
+- Tombstones and other empty proposals are never inherited, so their weight is forgotten for good. Their proofs take about 2 kB each.
+- What nobody could inherit before the voters released it is forgotten too, as in [repair-60](repair-60.md). We know this case only by reading.
 
 **Cost.** None.
 
-**Test.** `TestANewMemberKnowsWhatExpiredProposalsWeigh` in `internal/protocol/cohort`, marked as expected to fail.
+**Test.** `TestANewMemberKnowsWhatExpiredProposalsWeigh` in `internal/protocol/cohort` shows the first case. Despite its name, nothing expires in it, and it checks that. `TestAnHeirKnowsWhatEmptyProposalsWeigh` in `internal/protocol/repair` shows the second. Both are marked as expected to fail. `TestAnHeirKnowsWhatProposalsWithContentWeigh` shows what inheriting has fixed.
 
 **Meanwhile.** Only an owner with a changed program can do this, and nothing is lost by it; if a collection is far over its quota, ask its owner to prune.

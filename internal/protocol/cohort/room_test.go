@@ -102,6 +102,7 @@ func TestAStrangerCannotUseUpAnOwnersDeletes(t *testing.T) {
 }
 
 // The owner has gathered votes and kept the proofs to itself, and a tombstone has superseded them.
+// The old member still has the proposals. The new one has opened its term, and has yet to inherit them.
 func TestANewMemberKnowsWhatExpiredProposalsWeigh(t *testing.T) {
 	if knownbug.Open(t, "store-15") {
 		return
@@ -118,6 +119,9 @@ func TestANewMemberKnowsWhatExpiredProposalsWeigh(t *testing.T) {
 		if err := source.Store.Maintain(net.Now.Std().Add(minute * time.Minute)); err != nil {
 			t.Fatal(err)
 		}
+	}
+	if kept := source.Store.Usage().Pendings; kept != 10 {
+		t.Fatalf("the old member has %d proposals, where a peer would keep all ten", kept)
 	}
 	link := rpctest.NewLink(net.Now.Std(), time.Minute, func(_ proof.Contact, request wire.Message) (wire.Message, time.Duration) {
 		if rpc.Is[*wire.Close](request) || rpc.Is[*wire.AskClosed](request) {

@@ -467,6 +467,35 @@ func TestInheritingDoesNotTakeAMemberPastACollectionsQuota(t *testing.T) {
 	}
 }
 
+// weightsAfterInheriting has an owner gather votes and keep the proofs to itself. It returns what
+// the collection weighs at an old member, and at a new one that has finished inheriting.
+func weightsAfterInheriting(t *testing.T, size int) (had, has int64) {
+	w, old := newWorld(t)
+	for seq := range uint64(10) {
+		vote(w.commit("atlas", seq+1, size), old...)
+	}
+	later := w.commit("atlas", 11, 0, old...)
+	heir := w.rotate()[0]
+	heir.give(later)
+	inherit(w, heir)
+	return old[0].store.CollectionWeight(w.Owner.Key()), heir.store.CollectionWeight(w.Owner.Key())
+}
+
+func TestAnHeirKnowsWhatProposalsWithContentWeigh(t *testing.T) {
+	if had, has := weightsAfterInheriting(t, 1); has < had {
+		t.Errorf("the collection weighed %d at the old members, and weighs %d at the new one", had, has)
+	}
+}
+
+func TestAnHeirKnowsWhatEmptyProposalsWeigh(t *testing.T) {
+	if knownbug.Open(t, "store-15") {
+		return
+	}
+	if had, has := weightsAfterInheriting(t, 0); has < had {
+		t.Errorf("the collection weighed %d at the old members, and weighs %d at the new one", had, has)
+	}
+}
+
 // rivals returns two proposals at one revision, by a writer with a grant.
 func rivals(w *world, name string) (carried, rival revision) {
 	carried, rival = w.commit(name, 1, 10), w.commit(name, 1, 10)
