@@ -121,3 +121,47 @@ func TestAFileThatWasHalfCreatedDoesNotMakeATornWriteALoss(t *testing.T) {
 	r.mustHave(saved)
 	equal(t, "the id", r.ID(), id)
 }
+
+// An uncutFolder is a halfwayFolder whose files are not cut short while it fails, as when the power goes before that has reached the disk.
+type uncutFolder struct{ halfwayFolder }
+
+type uncutFile struct {
+	seglog.File
+	failing *bool
+}
+
+func (f uncutFolder) Open(name string) (seglog.File, int64, error) {
+	file, size, err := f.halfwayFolder.Open(name)
+	return uncutFile{file, f.failing}, size, err
+}
+
+func (f uncutFile) Truncate(size int64) error {
+	if *f.failing {
+		return nil
+	}
+	return f.File.Truncate(size)
+}
+
+// A heartbeat asks whether the store is full while the file cannot be opened. Then the disk recovers, or the power fails.
+func TestAFileThatWasHalfCreatedIsWhatTheStoreProbes(t *testing.T) {
+	for _, recovers := range []bool{true, false} {
+		w, failing := newWorld(), false
+		r := &rig{t: t, options: store.Options{MaxBytes: 2 << 20}, dir: t.TempDir()}
+		r.Store = must(store.OpenOn(uncutFolder{halfwayFolder{disk.New(r.dir), &failing}}, r.options))
+		removed, saved, id := w.commit("removed", 1, 30_000), w.commit("saved", 1, 100), r.ID()
+		check(r.write(removed))
+		check(r.write(saved))
+		check(r.Remove(removed.Ref()))
+		failing = true
+		wantError(t, r.settle(), syscall.EIO)
+		equal(t, "full and unwritable", r.Full() && r.Unwritable(), true)
+		if failing = !recovers; recovers {
+			equal(t, "full or unwritable", r.Full() || r.Unwritable(), false)
+			check(r.write(w.commit("later", 1, 100)))
+		}
+		r.reopen()
+		r.mustHave(saved)
+		equal(t, "the id", r.ID(), id)
+		check(r.Close())
+	}
+}

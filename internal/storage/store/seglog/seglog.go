@@ -307,11 +307,19 @@ func (l *Log) write(h header, meta, body []byte) (Place, error) {
 }
 
 // Probe reports whether the disk would take so many more bytes. It writes zeros, and cuts them off again.
+// If a Roll has left a file, it tries to open that instead, since zeros before that file would pass for a loss.
 func (l *Log) Probe(bytes int) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.failure != nil {
 		return l.failure
+	}
+	if left, _ := l.leftFile(); left {
+		f, _, err := l.folder.Open(l.unborn.name)
+		if err != nil {
+			return withoutPath(err)
+		}
+		return withoutPath(f.Close())
 	}
 	s := l.last()
 	end := int64(s.size.Load())
@@ -435,11 +443,16 @@ func (l *Log) RollPast(number uint32) error {
 func (l *Log) HalfRolled() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	left, err := l.leftFile()
+	return left || err != nil
+}
+
+func (l *Log) leftFile() (bool, error) {
 	if l.unborn == nil || l.segment(l.unborn.number) != nil {
-		return false
+		return false, nil
 	}
 	names, err := l.folder.List()
-	return err != nil || slices.Contains(names, l.unborn.name)
+	return slices.Contains(names, l.unborn.name), err
 }
 
 // Delete removes a segment other than the last. Reads of it that are under way fail.
