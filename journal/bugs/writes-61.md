@@ -6,8 +6,8 @@ Status: fixed.
 
 **Cause.** A search waits for a member that is said to be in two places, for as long as that member's past answers suggest. One liar had answered a read slowly, and the other said that it was elsewhere.
 
-**Fix.** The searches that reads-40 added wait half a second for such a member, or as long as the write's rounds have come to wait for a silent one.
+**Fix.** The searches that reads-40 added wait at most half a second for such a member. At first that limit grew with the write's patience, which was [writes-70](writes-70.md).
 
-**Cost.** If an honest member has left an address at which it had answered, and its new one is over half a second away, those searches may miss it. The other searches are unchanged.
+**Cost.** If an honest member has left an address at which it had answered, and its new one is over half a second away, those searches may miss it. The other searches are unchanged: see [writes-71](writes-71.md).
 
 **Test.** `TestLiarsCannotSpendAWritesTimeOnSearches` in `internal/protocol/quorum`.

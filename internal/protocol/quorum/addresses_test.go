@@ -443,3 +443,76 @@ func TestAWriteFindsAMemberThatHasMovedFarAway(t *testing.T) {
 		}
 	}
 }
+
+// disputedSlowLiar returns a client that has seen one near liar answer slowly. That liar does not tell the way, and the other says that it is elsewhere.
+// They answer a proposal with vote, or not at all if that is nil. Two honest members are half a second away.
+func disputedSlowLiar(t *testing.T, vote wire.Message) (*liveCohort, *quorum.Client) {
+	c := newLiveCohort(t)
+	c.save(t, "atlas", []byte("first edition"))
+	c.trips[3], c.trips[4], c.trips[5], c.trips[6] = 500*time.Millisecond, 500*time.Millisecond, 2*time.Millisecond, 2*time.Millisecond
+	c.fronts[c.id(6)] = func(_ wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+		c.after(1200*time.Millisecond, func() { respond(honest()) })
+	}
+	client := c.client()
+	reading, err := client.Read(c.link(), quorum.Read{Block: c.block("atlas")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	reading.Repair()
+
+	spoiled := c.route()
+	spoiled.Addrs[6] = liveNowhere
+	for seat := 5; seat <= 6; seat++ {
+		c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+			switch {
+			case rpc.Is[*wire.Propose](request):
+				if vote != nil {
+					respond(vote)
+				}
+			case !rpc.Is[*wire.Locate](request):
+				respond(honest())
+			case seat == 5:
+				respond(&wire.Located{Route: spoiled})
+			}
+		}
+	}
+	return c, client
+}
+
+// The liars refuse to vote, and the two far members take another second and a half over it. So the write's rounds come to wait for long.
+func TestAWritesSearchesDoNotGrowWithItsPatience(t *testing.T) {
+	c, client := disputedSlowLiar(t, wire.Fail(wire.ErrInternal))
+	for seat := 3; seat <= 4; seat++ {
+		c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+			if rpc.Is[*wire.Propose](request) {
+				c.after(1500*time.Millisecond, func() { respond(honest()) })
+			} else {
+				respond(honest())
+			}
+		}
+	}
+	if _, err := client.Write(c.link(), c.write("atlas", []byte("second edition"))); err != nil {
+		t.Error(err)
+	}
+}
+
+// The term opens at the honest members after six of the write's ten seconds.
+func TestLiarsCannotSpendTheWaitForATermOnSearches(t *testing.T) {
+	if knownbug.Open(t, "writes-71") {
+		return
+	}
+	c, client := disputedSlowLiar(t, nil)
+	for seat := range 5 {
+		c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+			if rpc.Is[*wire.Locate](request) {
+				respond(honest())
+			} else {
+				respond(&wire.NotOpen{Standing: wire.Standing{Term: c.Charter.Term}})
+			}
+		}
+		c.after(6*time.Second, func() { delete(c.fronts, c.id(seat)) })
+	}
+	if _, err := client.Write(c.link(), c.write("atlas", []byte("second edition"))); err != nil {
+		t.Error(err)
+	}
+}

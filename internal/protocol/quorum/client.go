@@ -217,7 +217,7 @@ func (c *call) relocate() *search { return c.relocateBy(c.prepareSearch(c.link, 
 // about again and again, so it does not wait as long for a member as that has taught it to.
 func (c *call) checkAddresses() {
 	s := c.prepareSearch(c.link, c.block, c.route)
-	s.disputeLimit = max(longestPause, c.leastPatience())
+	s.disputeLimit = longestPause
 	c.relocateBy(s)
 }
 
