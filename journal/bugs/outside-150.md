@@ -6,8 +6,8 @@ Status: fixed.
 
 **Cause.** A hidden peer kept each relay's contact as it was when it chose that relay. A place is renewed by id, over any connection, so the renewals succeeded and the stale address was never replaced.
 
-**Fix.** Before each renewal and each survey, a relay's contact is replaced with the one that the peer now knows. It stays as it is if the relay is not listed, or is still listed with the same addresses. These addresses come from the source that the first choice came from, so nobody is trusted who was not before.
+**Fix.** Before each renewal and each survey, a relay's contact is replaced with the one that the peer now knows. It stays as it is if the relay is not listed, or is still listed with the same addresses. These addresses come from the source that the first choice came from.
 
-**Cost.** None.
+**Cost.** A false address in that list can now replace a true one for a while ([outside-170](outside-170.md)).
 
 **Test.** `TestAHiddenPeerAnnouncesTheNewAddressOfARelayThatHasMoved` in `internal/transport/p2p`.

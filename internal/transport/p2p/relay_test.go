@@ -255,3 +255,20 @@ func TestAReaderWithOnlyIPv4ReachesAHiddenPeerWhoseRelayHasIPv6Too(t *testing.T)
 		t.Errorf("it announces only %v: %v", hidden.Addrs(), err)
 	}
 }
+
+// Nothing signs the addresses in a route that a neighbour brings, and a place is renewed over the connection that is open already.
+func TestAFalseAddressDoesNotReplaceARelaysWorkingOne(t *testing.T) {
+	if knownbug.Open(t, "outside-170") {
+		return
+	}
+	_, relay := startPeer(t, proof.NewSecret())
+	known := []proof.Contact{relay}
+	hidden, id := startHost(t, Config{Relay: true, Relays: func() []proof.Contact { return known }})
+	relays := hidden.reserve(nil)
+	known = []proof.Contact{{ID: relay.ID, Addrs: []string{"/ip4/127.0.0.1/tcp/1"}}}
+	hidden.reserve(relays)
+	reader, _ := startHost(t, Config{})
+	if err := echoes(reader, proof.Contact{ID: id, Addrs: hidden.Addrs()}); err != nil {
+		t.Errorf("it announces only %v: %v", hidden.Addrs(), err)
+	}
+}
