@@ -24,6 +24,9 @@ type Holdings struct {
 	Checked int      `json:"checked"` // distinct blocks, the manifest included
 	Lost    []string `json:"lost"`    // with a block that no member shows
 	AtRisk  []string `json:"at_risk"` // with a block that only some members show
+	// Unknown has those of Lost that may only be out of reach, since a member was too busy or too slow to show what it has.
+	// They stay in Lost, or one liar could empty that.
+	Unknown []string `json:"unknown,omitempty"`
 
 	Weakest     *client.Whereabouts `json:"-"`       // the block with the fewest holders
 	WeakestName string              `json:"weakest"` // what it is part of
@@ -42,7 +45,7 @@ func (a *Archive) Where(ctx context.Context, l Locator, name string, manifest *c
 	}
 	s := &search{
 		archive: a, locator: l, checks: newTransfers(ctx),
-		users: make(map[ChunkID][]string), short: make(map[ChunkID]int),
+		users: make(map[ChunkID][]string), short: make(map[ChunkID]int), unheard: make(map[ChunkID]bool),
 		weakest: manifest,
 	}
 	unreadable := make(map[string]bool)
@@ -79,9 +82,15 @@ func (a *Archive) Where(ctx context.Context, l Locator, name string, manifest *c
 	if len(manifest.Missing) > 0 {
 		lost[name] = false
 	}
+	unheard, gone := make(map[string]bool), make(map[string]bool)
 	for id, holders := range s.short {
 		for _, user := range s.users[id] {
 			lost[user] = lost[user] || holders == 0
+			if s.unheard[id] {
+				unheard[user] = true
+			} else if holders == 0 {
+				gone[user] = true
+			}
 		}
 	}
 	for _, user := range slices.Sorted(maps.Keys(lost)) {
@@ -89,6 +98,9 @@ func (a *Archive) Where(ctx context.Context, l Locator, name string, manifest *c
 			h.Lost = append(h.Lost, user)
 		} else {
 			h.AtRisk = append(h.AtRisk, user)
+		}
+		if unheard[user] && !gone[user] {
+			h.Unknown = append(h.Unknown, user)
 		}
 	}
 	return h, nil
@@ -115,7 +127,8 @@ type search struct {
 	nameBytes int64                // that those take
 
 	mu        sync.Mutex
-	short     map[ChunkID]int // the holders of each chunk that some member lacks
+	short     map[ChunkID]int  // the holders of each chunk that some member lacks
+	unheard   map[ChunkID]bool // those with no holder, about which some member was not heard
 	weakest   *client.Whereabouts
 	weakestID ChunkID
 }
@@ -234,7 +247,7 @@ func (s *search) holdersBeneath(newest *client.Whereabouts, name string, hash pr
 		if err != nil || shows(w, hash) {
 			return w, err
 		}
-		newest.CutShort = newest.CutShort || w.CutShort
+		newest.CutShort, newest.Unheard = newest.CutShort || w.CutShort, newest.Unheard || w.Unheard
 	}
 	for _, id := range newest.Holders {
 		newest.Missing = append(newest.Missing, client.Missing{Peer: id, Reason: "has other bytes under the chunk's name"})
@@ -245,13 +258,13 @@ func (s *search) holdersBeneath(newest *client.Whereabouts, name string, hash pr
 
 // locate finds the name under which a chunk has most holders, and notes it if they are too few.
 func (s *search) locate(id ChunkID, noBytes bool) (w *client.Whereabouts, err error) {
-	cutShort := false
+	cutShort, unheard := false, false
 	for _, name := range id.names() {
 		other, err := s.holders(name, id.Hash, noBytes)
 		if err != nil {
 			return nil, err
 		}
-		cutShort = cutShort || other.CutShort
+		cutShort, unheard = cutShort || other.CutShort, unheard || other.Unheard
 		if w == nil || len(other.Holders) > len(w.Holders) {
 			w = other
 		}
@@ -266,6 +279,9 @@ func (s *search) locate(id ChunkID, noBytes bool) (w *client.Whereabouts, err er
 	defer s.mu.Unlock()
 	if known, ok := s.short[id]; len(w.Missing) > 0 && (!ok || len(w.Holders) < known) {
 		s.short[id] = len(w.Holders)
+	}
+	if unheard && len(w.Holders) == 0 {
+		s.unheard[id] = true
 	}
 	if len(w.Holders) < len(s.weakest.Holders) {
 		s.weakest, s.weakestID = w, id

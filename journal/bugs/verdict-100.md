@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** [verdict-70](verdict-70.md) doubts an answer with no holder if more than f members were too slow, but a member that said to come back later counted as having answered.
 
-**Fix.** A busy member counts as a slow one does, so `where` then fails with exit code 4. If f or fewer are busy the file is still listed as lost or out of reach, since liars could otherwise withhold the list for ever. That is [verdict-103](verdict-103.md).
+**Fix.** A busy member counts as a slow one does, so `where` then fails with exit code 4. If f or fewer are busy the file is still listed as lost or out of reach, since liars could otherwise withhold the list for ever. Since [verdict-103](verdict-103.md) it is then marked as unknown.
 
 **Cost.** While more than f members of a cohort are busy, a folder that really has lost a chunk there gets that error and no list.
 

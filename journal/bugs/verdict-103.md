@@ -1,15 +1,14 @@
-# verdict-103: `where` lists a file as lost or out of reach if its only holders are busy at that moment
+# verdict-103: `where` called a file lost if its only holders were busy at that moment
 
-Status: open. One fix was tried and given up.
+Status: fixed.
 
 **How it showed.** In a test. A block's only holder showed its proof, and said once that it was too busy to send its copy. `where` found no holder.
 
-**Cause.** A busy member is not asked again, and [verdict-100](verdict-100.md) doubts the answer only if more than f are busy.
+**Cause.** A busy member was not asked again, and [verdict-100](verdict-100.md) doubts the answer only if more than f are busy.
 
-**Fix.** None yet. To fail whenever one member is busy passed the marked test, but then one liar can withhold the list of a real loss for ever. The asker cannot tell it from a busy holder. To ask again after a pause was not tried: it would make the mistake rarer, and would lengthen the search.
+**Fix.** If nobody else holds the block, a busy member is asked once more after a second. If it is still busy, or a member that has answered before is too slow or silent, the text calls the file unknown and not lost, with a warning, and the JSON names it in the new list `unknown`.
+The file also stays in the JSON's `lost`, which means lost or out of reach, and the exit code stays 0. The asker cannot tell a busy holder from a liar, so otherwise one liar could empty that list or withhold it for ever.
 
-**Cost.** None.
+**Cost.** While a member is busy, each name that nobody else holds takes a second longer. One liar can have a real loss marked as unknown, and can double the wait that [verdict-61](verdict-61.md) allows it for a lost chunk.
 
-**Test.** `TestABlockIsNotLostBecauseItsOnlyHolderIsBusyOnce` in `internal/protocol/survey` is marked.
-
-**Meanwhile.** If a file has only one or two holders left and they are busy, `where` can list it as lost or out of reach; run it again, or try `restore`, before you give the file up.
+**Test.** `TestABlockIsNotLostBecauseItsOnlyHolderIsBusyOnce` and `TestAMemberThatStaysBusyLeavesALossUnknownAndCannotWithholdTheAnswer` in `internal/protocol/survey`, `TestWhereDoesNotCallAFileLostWhoseFateIsUnknown` in `internal/app/cli`, and `TestALossAboutWhichAMemberIsNotHeardIsUnknownAndStillListed` in `archive`.

@@ -7,6 +7,7 @@ Status: open. It costs time, and the answer is true. One fix was built and given
 **Cause.** [verdict-9](verdict-9.md) stops asking a member that overruns its 31 s, but each block gives it those anew, and 12 s to show a later term. With a shorter `--timeout` it never overruns, and costs one timeout for each block.
 Chunks are checked 128 at a time, so each costs up to a third of a second. But the list of a large file's chunks is read before the search goes on, so each such file costs the whole wait. Since [verdict-91](verdict-91.md), so does each chunk that only one or two members hold, or say that they hold.
 So one member that claims lost chunks, and takes 24 s to send nothing, adds about seven hours for a thousand of them. With `--timeout` it makes `where` fail instead, as [verdict-90](verdict-90.md) says. To stop asking such a member would list files as lost whose one holder has stalled once.
+Since [verdict-103](verdict-103.md) a member that ends its wait by saying that it is busy is asked once more, so it can double that.
 Two such members have held up the search for one block for 126 s in made-up time, since each answer begins the wait again and a copy that stalls is asked for once more.
 
 **Fix.** None yet. The one that was built gave each member 31 s of lateness for the whole search. An answer was late by what it took, after the others', beyond 3 s and the time that a third of 1 Mbit/s needs for its size. Waits that overlapped counted once.

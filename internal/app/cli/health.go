@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"lanternpost.org/lanternpost/archive"
@@ -42,6 +43,9 @@ func (cmd *whereCommand) Run(ctx context.Context, g *globals) error {
 		} else if h == nil {
 			return g.print(w, "revision %v of block %.12s is %s", w.Revision, w.Block, heldBy(w))
 		}
+		if len(h.Unknown) > 0 {
+			warn("a member was too busy or too slow to show what it has, so it is unknown whether %d of the files or listings are lost; try again later", len(h.Unknown))
+		}
 		// A folder is held no better than its weakest block, so the seats are that block's.
 		weakest := *h.Weakest
 		weakest.Revision, weakest.Gap, weakest.Unconfirmed = w.Revision, w.Gap, w.Unconfirmed
@@ -49,10 +53,11 @@ func (cmd *whereCommand) Run(ctx context.Context, g *globals) error {
 			client.Whereabouts
 			*archive.Holdings
 			ExactLost    [][]byte `json:"lost_base64,omitempty"`
+			ExactUnknown [][]byte `json:"unknown_base64,omitempty"`
 			ExactAtRisk  [][]byte `json:"at_risk_base64,omitempty"`
 			ExactWeakest []byte   `json:"weakest_base64,omitempty"`
-		}{weakest, h, allExact(h.Lost), allExact(h.AtRisk), exact(h.WeakestName)}, "revision %v is a folder of %d blocks; %d files or listings are lost or out of reach, and %d are short of copies\n%s%sits weakest block, part of %s, is %s",
-			w.Revision, h.Checked, len(h.Lost), len(h.AtRisk), someNames("lost", h.Lost, len(h.Lost)), someNames("short", h.AtRisk, maxNamesShown), printable(h.WeakestName), heldBy(&weakest))
+		}{weakest, h, allExact(h.Lost), allExact(h.Unknown), allExact(h.AtRisk), exact(h.WeakestName)}, "revision %v is a folder of %d blocks; %d files or listings are lost or out of reach, and %d are short of copies\n%s%sits weakest block, part of %s, is %s",
+			w.Revision, h.Checked, len(h.Lost), len(h.AtRisk), lostNames(h), someNames("short", h.AtRisk, maxNamesShown), printable(h.WeakestName), heldBy(&weakest))
 	})
 }
 
@@ -65,6 +70,15 @@ func heldBy(w *client.Whereabouts) string {
 		seats = append(seats, m.Peer.Short()+"\t"+m.Reason)
 	}
 	return fmt.Sprintf("held by %d of the %d members of term %d\n%s", len(w.Holders), len(w.Cohort), w.Term, columns(seats))
+}
+
+// lostNames has a line for each file or listing with a block that no member shows.
+func lostNames(h *archive.Holdings) string {
+	lost := slices.DeleteFunc(slices.Clone(h.Lost), func(name string) bool {
+		_, unknown := slices.BinarySearch(h.Unknown, name)
+		return unknown
+	})
+	return someNames("lost", lost, len(lost)) + someNames("unknown", h.Unknown, len(h.Unknown))
 }
 
 func someNames(label string, names []string, most int) (lines string) {

@@ -32,6 +32,8 @@ type Whereabouts struct {
 	// CutShort says that finding no holder shows nothing. More than f members were too slow or too busy,
 	// or it found no holder and the call's own time ran out on a member that is known to be there.
 	CutShort bool `json:"-"`
+	// Unheard says that some member is there, but was too busy or too slow to show what it has. It may hold the block, or be lying.
+	Unheard bool `json:"-"`
 	// Doubtful says that all the holders could be lying, and that nobody has checked their bytes.
 	Doubtful bool `json:"-"`
 }
@@ -129,8 +131,9 @@ func (s *Finder) whereIn(link rpc.Link, route *wire.Route, block proof.BlockID, 
 	unheard, interrupted := 0, false
 	for i, m := range route.Charter.Members {
 		w.Cohort, unheard = append(w.Cohort, m.ID), unheard+count(shown[i].givenUp())
-		if alive, _ := s.alive.Load(m.ID); alive == true && shown[i].err == errOutOfTime {
-			interrupted = true
+		if alive, _ := s.alive.Load(m.ID); alive == true {
+			interrupted = interrupted || shown[i].err == errOutOfTime
+			w.Unheard = w.Unheard || shown[i].givenUp() || errors.Is(shown[i].err, rpc.ErrUnreachable)
 		}
 		if lost := shown[i].lost; lost.After(newest.Revision) {
 			w.Missing = append(w.Missing, Missing{m.ID, fmt.Sprintf("has lost the proof of the later revision %v", lost)})
@@ -209,7 +212,11 @@ type RenewableLink interface {
 	Renew()
 }
 
-// inspect returns what each seat shows. Members that have been too slow before are asked only if no other holds the block.
+// busyPause is how long a member that says that it is busy is left alone.
+const busyPause = time.Second
+
+// inspect returns what each seat shows. Only if no other holds the block does it ask
+// the members that have been too slow before, and once more those that say that they are busy.
 func (s *Finder) inspect(link rpc.Link, route *wire.Route, query wire.Query) []showing {
 	shown := make([]showing, len(route.Addrs))
 	var seats, spared []int
@@ -222,14 +229,31 @@ func (s *Finder) inspect(link rpc.Link, route *wire.Route, query wire.Query) []s
 			seats = append(seats, i)
 		}
 	}
-	s.hear(link, route, query, seats, shown)
-	holds := func(sh showing) bool {
-		return !sh.proven.IsZero() && sh.lacks(sh.proven.Ref(), query.MaxBytes == 0) == ""
+	s.hear(link, route, query, slices.Clone(seats), shown)
+	if isHeld(shown, query.MaxBytes == 0) {
+		return shown
 	}
-	if len(spared) > 0 && !slices.ContainsFunc(shown, holds) {
-		s.hear(link, route, query, spared, shown)
+	busy := slices.DeleteFunc(seats, func(i int) bool { return !errors.Is(shown[i].err, wire.ErrBusy) })
+	if len(busy) > 0 {
+		(&poller{link: link}).runFor(busyPause)
+	}
+	before := slices.Clone(shown)
+	s.hear(link, route, query, slices.Concat(spared, busy), shown)
+	for _, i := range busy {
+		if shown[i].head == nil {
+			shown[i].err = before[i].err // it has said nothing new
+		}
 	}
 	return shown
+}
+
+// isHeld reports whether some member holds the highest revision that any has proved.
+func isHeld(shown []showing, noBytes bool) bool {
+	var best proof.Verified
+	for _, sh := range shown {
+		best = higher(best, sh.best)
+	}
+	return !best.IsZero() && slices.ContainsFunc(shown, func(sh showing) bool { return sh.lacks(best.Ref(), noBytes) == "" })
 }
 
 // hear notes in shown what some seats show.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
@@ -163,9 +162,6 @@ func TestAMemberThatWasOnceTooSlowIsAskedForWhatNobodyElseHolds(t *testing.T) {
 }
 
 func TestABlockIsNotLostBecauseItsOnlyHolderIsBusyOnce(t *testing.T) {
-	if knownbug.Open(t, "verdict-103") {
-		return
-	}
 	s, refusals := newScarce(), 1
 	s.second = s.first
 	link := s.linkWith(time.Hour, 1, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
@@ -176,5 +172,46 @@ func TestABlockIsNotLostBecauseItsOnlyHolderIsBusyOnce(t *testing.T) {
 	})
 	if got := must(s.finder().Where(link, s.block, proof.Revision{}, WhereOptions{Expected: true})); len(got.Holders) == 0 && !got.CutShort {
 		t.Errorf("no holder is found, and the only one %s", got.Missing[0].Reason)
+	}
+}
+
+// Nobody else holds the block. The member may be its holder or a liar, so the answer is given, and marked.
+func TestAMemberThatStaysBusyLeavesALossUnknownAndCannotWithholdTheAnswer(t *testing.T) {
+	s := newScarce()
+	s.second = s.first
+	for _, limit := range []time.Duration{busyPause / 2, 2 * busyPause, time.Hour} {
+		for _, next := range []time.Duration{0, time.Hour, rpctest.Never} { // how long its second refusal takes
+			var took time.Duration
+			link := s.linkWith(limit, 0, func(proof.Contact, wire.Message) (wire.Message, time.Duration) {
+				defer func() { took = next }()
+				return wire.Fail(wire.ErrBusy), took
+			})
+			got := must(s.finder().Where(link, s.block, proof.Revision{}, WhereOptions{Expected: true}))
+			if spent := link.Now().Sub(s.Now.Std()); !got.Unheard || got.CutShort || spent > time.Minute {
+				t.Errorf("within %v, with a second refusal after %v, it takes %v to find %+v", limit, next, spent, got)
+			}
+		}
+	}
+	dead := s.linkWith(time.Hour, 0, func(proof.Contact, wire.Message) (wire.Message, time.Duration) { return nil, rpctest.Never })
+	if got := must(s.finder().Where(dead, s.block, proof.Revision{}, WhereOptions{Expected: true})); got.Unheard {
+		t.Errorf("it has never answered: %+v", got)
+	}
+}
+
+// Five members have only the proof of the second revision, and one is behind, or lies, and sends the first.
+func TestAnOlderCopyDoesNotKeepAMemberThatWasTooSlowFromBeingAsked(t *testing.T) {
+	s := newScarce()
+	s.othersHold = true
+	finder := s.finder()
+	must(finder.Where(s.linkWith(time.Hour, 1, s.trickle), s.block, proof.Revision{}, WhereOptions{}))
+	link := rpctest.NewLink(s.Now.Std(), time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		head := s.head(to, request)
+		if s.first.Charter.Seat(to.ID) > 1 {
+			head.Revision, head.Held, head.Copy = s.second.Proposal.Revision, false, &wire.Copy{Proof: *s.second}
+		}
+		return head, time.Millisecond
+	})
+	if got := must(finder.Where(link, s.block, proof.Revision{}, WhereOptions{Expected: true})); len(got.Holders) != 1 {
+		t.Errorf("the only holder of revision %v %s", got.Revision, got.Missing[0].Reason)
 	}
 }
