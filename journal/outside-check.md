@@ -463,6 +463,30 @@ The rules judged about 110,000 calls and inquiries. No call within f got a wrong
 **Not checked:** 40,000 peers; real routers, and port mapping; liars behind NAT or during an upgrade; an upgrade of hidden peers; a machine that is rolled back with its memory, which could vote twice; and P34 through a real power cut. The power cuts of these runs were kills, which drop no unsynced data.
 Our first run behind NAT was stopped, because it wrongly waited for seven holders while two were dead and not yet unseated.
 
+## The fourth check of rows 1 to 5, 10 to 43 and 75 to 84
+
+It ran at ten commits from 817374dc to 9ed2ef39, after the changes to the write path, the store's recovery, the release and `where`. Later commits were not checked. **It found no broken promise.**
+The rules judged 67,078 calls, 14,179 inquiries and 1,038 looks, and 6,463 further calls had rules of their own. Fourteen storms had 302 faults and 72,201 false replies. The code of the new runs is not in the project.
+
+- **All nine storms that CI runs** passed at the first try. Seven had five cores to themselves, and the two long ones with the public timers shared them with up to three other networks.
+- **Five storms on seeds 48101 to 48104,** two with the public timers, added rival conditional writes amid deletes and prunes, and `where` of a large folder. In three, two stores also lost a file for a while, their index or the end of a log, and in two of those a peer left. In the other two, two peers lied while honest ones moved, or paused in threes.
+- **Twice, the last holder lacked a file of its log** after six of seven were wiped. `leave` exited with 1, and when the file was put back all 60 revisions and the whole folder came back.
+- **The judge can fail.** We planted two bugs in one build: it called a few saved writes refused, and never synced its log. The first broke "no effect" in 21 calls, and the second left a gap after the power cut, for which the storm failed.
+
+| rows | result |
+|---|---|
+| P1 to P3, P10 to P20, P22, P23, P25 to P30 | Held in the storms. Beside two liars, with the public timers and on crowded cores, conditional writes once took 48.5 s to return after a power cut everywhere; we did not find out why. In three other runs with those timers it was 15 to 19 s. |
+| P4, P5, P31, P32 | Held in the mass losses, with the last holder, and when all seven founders left. Omissions were reported. |
+| P24 | Held in every storm, and in one test with members that had missed the revocation. |
+| P37, P39, P41, P42 | Held in the storms, and in two runs with lost chunks. |
+| P34, P35, P40, P43, P83, P84 | One test each, of the floor after a rollback for P34. The storms judged the gateway's answers too. |
+| P75 to P77, P79, P80, P82 | Held in the looks and the findings, and every call returned with a documented code. |
+| P78 | Held. Of 156 searches of a sound folder, three called files lost or the folder absent, each while all seven honest peers had an outage. After the mass loss, `where` named just the 112 files of 170 that `restore` lacked. |
+
+Three runs failed through our own mistakes. One had an invalid genesis, and two did not tell the judge of the large folder, which was the only name that `ls` then seemed to invent. One of those also gave the leaver only 20 s after the storm. With the same seed and a longer wait, it left with exit code 0.
+
+**Not checked:** P21's limits, P33 but for gaps that healed by chance, P36, P38 after a write-off, P81, damaged homes, unanchored proofs, forks, slow lines, a leaver with the public timers, and that `damaged` is said only when it is true.
+
 ## Our wrong guesses
 
 - We expected exit code 6 from a put that has sent nothing, 7 for an edited genesis, and a read of a deleted block to succeed with no lease. The programs were right each time.
