@@ -151,7 +151,7 @@ func TestPlantedBugsAreCaughtInContests(t *testing.T) {
 		{"repair-11", "repair", "TestOneLiarCannotKeepItsNeighboursFromReconcilingWithEachOther", []edit{
 			{"repair/pull.go", "return p.handover || !pruned, err", "return true || pruned, err"},
 			{"repair/pull.go", "} else if useless {", "} else if useless && false {"},
-			{"repair/reconcile.go", "if t.due.Sub(now) <= period/8 {", "if t.due.Sub(now) <= period/8 && t.resume == (proof.Key{}) {"},
+			{"repair/reconcile.go", "left <= 0 || left <= period/8 && !t.passed {", "(left <= 0 || left <= period/8 && !t.passed) && t.resume == (proof.Key{}) {"},
 		}},
 	} {
 		t.Run(bug.name, func(t *testing.T) {

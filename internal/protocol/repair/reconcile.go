@@ -32,6 +32,8 @@ type turn struct {
 	next int       // index of the neighbour
 	with proof.Key // who has had the last turn
 
+	passed bool // the last turn has failed and passes on, which it does no sooner than it is due
+
 	// Between turns, the seat is compared with neighbours who may be behind or ahead, one after another.
 	owed      map[proof.Key]time.Time // since when
 	nextOwed  int
@@ -140,7 +142,8 @@ func (r *Repairer) noteOwed(route *wire.Route, t *turn, now time.Time) {
 func (r *Repairer) partner(route *wire.Route, t *turn, now time.Time) (proof.Contact, bool) {
 	others, period := r.others(route), r.genesis.Timing.Reconcile.Std()
 	// Seats that are nearly due go together, so that an idle peer calls seldom.
-	if t.due.Sub(now) <= period/8 {
+	if left := t.due.Sub(now); left <= 0 || left <= period/8 && !t.passed {
+		t.passed = false
 		if t.due, t.next = now.Add(r.jitter(period)), t.next+1; len(others) > 0 {
 			member := others[t.next%len(others)]
 			t.with = member.ID
@@ -171,7 +174,7 @@ func (r *Repairer) endReconcile(pulls []*Pull) (time.Duration, error) {
 		done, err := p.Done(s.ID)
 		// It may be this peer that is cut off, and by the time that it is back the others may have stopped trying it.
 		if soon := r.cfg.Now().Add(catchUpEvery); s.ID == t.with && errors.Is(err, rpc.ErrUnreachable) && soon.Before(t.due) {
-			t.due = soon
+			t.due, t.passed = soon, true
 		}
 		if err != nil {
 			r.cfg.Log.Debug("reconcile failed", "err", err)

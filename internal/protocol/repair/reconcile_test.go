@@ -161,3 +161,25 @@ func TestAMemberThatWasLongCutOffFromItsNeighboursCatchesUpBeforeItsTurn(t *test
 		}
 	}
 }
+
+// A refusedLink is one on which every call fails at once.
+type refusedLink struct{ *link }
+
+func (l refusedLink) Ask(to proof.Contact, request wire.Message, _ time.Duration) {
+	l.link.Ask(to, request, time.Millisecond)
+}
+
+// A member can reach nobody, and a liar keeps telling it that it is behind.
+func TestALiarCannotHurryTheTurnsOfAMemberThatIsCutOff(t *testing.T) {
+	w, peers := newWorld(t)
+	w.Genesis.Timing.Reconcile = proof.PublicTiming().Reconcile
+	p, liar := peers[0], peers[1]
+	const d = 5 * time.Minute
+	for end := w.now.Add(d); w.now.Before(end); w.now = w.now.Add(gather) {
+		p.ahead.Put(hint{proof.Prefix{}, liar.id}, struct{}{}) // which also starts a round
+		must(p.Reconcile(refusedLink{p.link()}))
+	}
+	if turns := int(d / catchUpEvery); w.calls < turns || w.calls > 3*turns {
+		t.Errorf("it made %d calls in %v", w.calls, d)
+	}
+}
