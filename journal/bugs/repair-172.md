@@ -1,15 +1,13 @@
-# repair-172: While most of a cohort is full, a liar's claim keeps a loss from being reported
+# repair-172: While most of a cohort is full, a liar's claim kept a loss from being reported
 
-Status: open. The fix for [repair-171](repair-171.md) does not reach it.
+Status: fixed. The fix for [repair-171](repair-171.md) did not reach it.
 
-**How it showed.** In a test. Five full members lacked a lost revision, and another that was served. A liar said that it had both. None of the five reported the loss in two days. Both copies stay in their backlog, so the verdict is `degraded` where it should be `damaged`.
+**How it showed.** In a test. Five full members lacked a lost revision, and another that was served. A liar said that it had both. None of the five reported the loss in two days. Both copies stayed in their backlog, so the verdict would have been `degraded` where it should have been `damaged`.
 
-**Cause.** A full member gives up a page at the first bytes that it cannot store, and then searches only for what nobody claims. That search ends in the same way if somebody who did not claim a revision serves it.
+**Cause.** A full member gave up a page at the first bytes that it could not store, and then searched only for what nobody claimed. That search ended in the same way if somebody who did not claim a revision served it.
 
-**Fix.** None. Only the bytes can show that a claim is true. To fetch every claimed revision and throw it away would have each full member download its whole backlog in every sweep, from the few holders that members with room need. That was not built.
+**Fix.** In one sweep a day, a full member fetches every revision that at most f members claim, checks it and throws it away. What does not come is timed as usual, and tried in every sweep from then on. More than f claimants include an honest one, so their revisions are not fetched. More than f liars can therefore still hide a loss from a full member, though not from one with room.
 
-**Cost.** None.
+**Cost.** A full member downloads the scarce part of its backlog once a day, and once after each start, at repair's usual pace. Its report of a claimed loss may come a day later than that of a member with room.
 
-**Test.** `TestALiarsClaimDoesNotKeepFullMembersFromReportingALoss` in `internal/protocol/repair`, marked as expected to fail.
-
-**Meanwhile.** While `status` says that a cohort has no room and that copies are still to be made, some of those may be lost; give its members room, and they will report any that are.
+**Test.** `TestALiarsClaimDoesNotKeepFullMembersFromReportingALoss` and `TestAFullMemberSeldomFetchesWhatItCannotKeep` in `internal/protocol/repair`.

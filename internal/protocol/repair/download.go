@@ -32,6 +32,9 @@ type download struct {
 
 	fewestCopies int // that any of the page has
 
+	trial   bool        // it goes on when the store is full, to learn what is served
+	dropped []proof.Ref // whose true bytes came, and found no room
+
 	restUntil time.Time     // for the processor's sake
 	rest      time.Duration // that the last part's work earned
 	askAt     time.Time     // for the line's
@@ -63,12 +66,21 @@ type want struct {
 
 // download runs a download, and returns it. What it has fetched is durable by then.
 func (r *Repairer) download(link rpc.Link, route *wire.Route, page []store.Entry) (*download, error) {
-	d := &download{r: r, link: link, fewestCopies: len(route.Charter.Members)}
+	return (&download{r: r, link: link}).get(route, page)
+}
+
+// trial is like download, but throws away what does not fit and goes on.
+func (r *Repairer) trial(link rpc.Link, route *wire.Route, page []store.Entry) (*download, error) {
+	return (&download{r: r, link: link, trial: true}).get(route, page)
+}
+
+func (d *download) get(route *wire.Route, page []store.Entry) (*download, error) {
+	d.fewestCopies = len(route.Charter.Members)
 	d.survey(route, page)
 	for _, w := range d.queue {
 		d.fewestCopies = min(d.fewestCopies, cmp.Or(w.copies, d.fewestCopies))
 	}
-	defer r.keepPieces(slices.Clone(d.queue))
+	defer d.r.keepPieces(slices.Clone(d.queue))
 	err := d.run()
 	return d, errors.Join(err, d.sync())
 }
@@ -113,16 +125,14 @@ func (d *download) holder(id proof.Key) *holder {
 
 func (h *holder) claims(w *want) bool { return h.custody != nil && h.custody[w.index] == wire.Has }
 
-// byClaims divides the download's page by whether any member has said that it has the bytes.
-func (d *download) byClaims(page []store.Entry) (claimed, unclaimed []store.Entry) {
-	for i, e := range page {
-		if slices.ContainsFunc(d.holders, func(h *holder) bool { return h.claims(&want{index: i}) }) {
-			claimed = append(claimed, e)
-		} else {
-			unclaimed = append(unclaimed, e)
+// claimants returns how many members have said that they have the i'th revision of the page.
+func (d *download) claimants(i int) (n int) {
+	for _, h := range d.holders {
+		if h.claims(&want{index: i}) {
+			n++
 		}
 	}
-	return claimed, unclaimed
+	return n
 }
 
 // run returns once every revision is here, or nobody is left to ask for the rest. It fails only if the store does.
@@ -409,6 +419,11 @@ func checkPiece(m *wire.Piece, ref proof.Ref, index int) error {
 // keep stores a revision's bytes. It returns an error only if they are the wrong ones.
 func (p *part) keep(ref proof.Ref, bytes []byte) error {
 	gained, err := p.r.cfg.Store.AddBytes(ref, bytes)
+	if errors.Is(err, store.ErrFull) { // which it says only of the right bytes
+		if p.dropped = append(p.dropped, ref); p.trial {
+			return nil
+		}
+	}
 	switch {
 	case gained:
 		p.unsynced = true

@@ -25,6 +25,8 @@ const (
 	fairTurn = 3
 	// In one sweep of askLatenessEvery, the members are asked again about losses that have been reported.
 	askLatenessEvery = 8
+	// tryClaimsEvery is how often a full member fetches the revisions that few claim, only to see that they are served.
+	tryClaimsEvery = 24 * time.Hour
 )
 
 type fetcher struct {
@@ -52,6 +54,9 @@ type sweep struct {
 	pause   time.Duration
 
 	finished int // sweeps of this seat so far
+
+	triesClaims bool      // this sweep does, should the store be full
+	triedClaims time.Time // when the last such sweep ended
 
 	missed, stuck int // revisions that nobody served, in this sweep and the last
 	// Whether a loss found no room in the book, in this sweep and the last.
@@ -81,6 +86,7 @@ func (r *Repairer) Fetch(link rpc.Link) (time.Duration, error) {
 	s.turn = r.fetcher.rounds
 	if !s.running {
 		s.running, s.alarms = true, r.fetchAlarm.rings.Load()
+		s.triesClaims = r.cfg.Now().Sub(s.triedClaims) >= tryClaimsEvery
 	}
 	page, last, err := r.nextPage(s)
 	if err == nil && len(page) > 0 {
@@ -168,23 +174,49 @@ func (r *Repairer) nextPage(s *sweep) (page []store.Entry, last bool, err error)
 
 func (r *Repairer) fetchPage(link rpc.Link, s *sweep, page []store.Entry) error {
 	d, err := r.download(link, s.route, page)
+	r.noteServed(d.dropped)
 	if s.copies = d.fewestCopies; !s.older {
 		return err
 	}
-	if err == nil {
+	switch {
+	case err == nil:
 		r.timeMisses(link, s, d, page)
-		return nil
+	case errors.Is(err, store.ErrFull):
+		r.searchWhileFull(link, s, d, page)
+	default:
+		r.noteUntried(page)
 	}
-	// What nobody claims is searched for last, so a full store would never come to it.
-	claimed, unclaimed := d.byClaims(page)
-	if errors.Is(err, store.ErrFull) && len(unclaimed) > 0 {
-		if d, err := r.download(link, s.route, unclaimed); err == nil {
-			r.timeMisses(link, s, d, unclaimed)
-			page = claimed
+	return err
+}
+
+// searchWhileFull looks for losses in a page whose download a full store has ended. Only bytes show that a claim is true, and
+// these cannot be kept. So it tries what it has missed before, and now and then whatever only liars may have claimed.
+func (r *Repairer) searchWhileFull(link rpc.Link, s *sweep, first *download, page []store.Entry) {
+	var doubted, unclaimed, untried []store.Entry
+	for i, e := range page {
+		switch claimants := first.claimants(i); {
+		case r.isMissed(e.Ref), s.triesClaims && claimants <= r.genesis.Faults():
+			doubted = append(doubted, e)
+		case claimants == 0:
+			unclaimed = append(unclaimed, e)
+		default:
+			untried = append(untried, e)
 		}
 	}
-	r.noteUntried(page)
-	return err
+	search := func(get func(rpc.Link, *wire.Route, []store.Entry) (*download, error), page []store.Entry) {
+		if len(page) == 0 {
+			return
+		}
+		d, err := get(link, s.route, page)
+		if r.noteServed(d.dropped); err == nil {
+			r.timeMisses(link, s, d, page)
+		} else {
+			untried = append(untried, page...)
+		}
+	}
+	search(r.trial, doubted)
+	search(r.download, unclaimed) // which ends at once if former holders serve them
+	r.noteUntried(untried)
 }
 
 // timeMisses notes what a download that has run to its end did not get, and reports what has been missed for long enough.
@@ -193,7 +225,7 @@ func (r *Repairer) timeMisses(link rpc.Link, s *sweep, d *download, page []store
 	r.noteWorked()
 	var overdue []proof.Ref
 	for i, e := range page {
-		if r.wants(e.Ref) && r.noteMissed(s, e.Ref, d.excuse(i)) && r.lateness(e.Ref) != wire.NeverSaved {
+		if r.wants(e.Ref) && !slices.Contains(d.dropped, e.Ref) && r.noteMissed(s, e.Ref, d.excuse(i)) && r.lateness(e.Ref) != wire.NeverSaved {
 			overdue = append(overdue, e.Ref)
 		}
 	}
@@ -224,6 +256,9 @@ func (r *Repairer) endPass(s *sweep) {
 		return
 	}
 	s.running, s.ended, s.copies = false, r.cfg.Now(), 0
+	if s.triesClaims {
+		s.triedClaims = s.ended
+	}
 	s.stuck, s.missed, s.finished = s.missed, 0, s.finished+1
 	s.overflowed, s.overflows = s.overflows, false
 	r.forgetMisses(s.route.Charter.Prefix)

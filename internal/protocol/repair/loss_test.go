@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -1067,10 +1066,82 @@ func TestFullMembersReportALossBesideBytesThatTheyHaveNoRoomFor(t *testing.T) {
 }
 
 func TestALiarsClaimDoesNotKeepFullMembersFromReportingALoss(t *testing.T) {
-	if knownbug.Open(t, "repair-172") {
-		return
-	}
 	if n := lossBesideBytesThatDoNotFit(t, true); n != 5 {
 		t.Errorf("%d of 5 full members report the loss", n)
+	}
+}
+
+// fullMemberBeside returns a full member that lacks a revision of which one neighbour has the only copy.
+func fullMemberBeside(t *testing.T) (w *world, p, holder *peer, r revision) {
+	w, peers := newWorld(t)
+	w.Genesis.Timing.Handover, w.Genesis.Timing.Reconcile = proof.PublicTiming().Handover, proof.PublicTiming().Reconcile
+	p, holder, r = peers[0], peers[1], w.commit("atlas", 1, 100, peers[1])
+	p.give(withoutBytes(r)...)
+	p.disk.SetCapacity(16 << 10)
+	p.store.Full() // which measures the room
+	return w, p, holder, r
+}
+
+// fetchWhileFull has a member do a round of fetching each minute, although its store fails them.
+func (p *peer) fetchWhileFull(d time.Duration) {
+	for end := p.now.Add(d); p.now.Before(end); p.now = p.now.Add(time.Minute) {
+		_, _ = p.Fetch(p.link())
+	}
+}
+
+func TestAFullMemberDoesNotAddUpAHoldersShortAbsences(t *testing.T) {
+	w, p, holder, r := fullMemberBeside(t)
+	for i := range 12 {
+		holder.dead = true
+		p.fetchWhileFull(w.Genesis.Timing.Handover.Std() / 3)
+		holder.dead = false
+		if p.fetchWhileFull(time.Hour); reportsLoss(p, r) {
+			t.Fatalf("a loss is reported after %d short absences", i+1)
+		}
+	}
+}
+
+func TestAFullMemberEndsItsReportOfALossWhenTheBytesAreServedAgain(t *testing.T) {
+	_, p, holder, r := fullMemberBeside(t)
+	loss := findings.Finding{Kind: findings.Loss, Ref: r.ref()}
+	holder.dead = true
+	if p.fetchWhileFull(time.Hour); !p.book.IsOpen(loss) {
+		t.Fatal("no loss is reported")
+	}
+	holder.dead = false
+	if p.fetchWhileFull(time.Hour); p.book.IsOpen(loss) {
+		t.Error("the loss is still reported an hour after the holder came back")
+	}
+	holder.dead = true
+	if p.fetchWhileFull(time.Hour); !p.book.IsOpen(loss) {
+		t.Error("the loss is not reported again")
+	}
+}
+
+// A full member tries scarce revisions once a day, and never those that an honest member must be among the claimants of.
+func TestAFullMemberSeldomFetchesWhatItCannotKeep(t *testing.T) {
+	for holders, want := range map[int]int{2: 2, 3: 0} {
+		w, peers := newWorld(t)
+		p, all := peers[0], w.fill("note", 60, wire.PieceBytes+1, peers[1:1+holders]...)
+		p.give(withoutBytes(all...)...)
+		p.disk.SetCapacity(16 << 10)
+		p.store.Full() // which measures the room
+		asked := make(map[proof.Ref]int)
+		for _, holder := range peers[1:] {
+			holder.lie = func(request wire.Message) wire.Message {
+				if m, ok := request.(*wire.CopyPiece); ok && m.Index == 0 {
+					asked[m.Ref]++
+				}
+				return nil
+			}
+		}
+		for end := w.now.Add(36 * time.Hour); w.now.Before(end); w.now = w.now.Add(45 * time.Minute) {
+			_, _ = p.Fetch(p.link())
+		}
+		// Every round begins on the first few, to see if there is room.
+		least := asked[slices.MinFunc(all, func(a, b revision) int { return asked[a.ref()] - asked[b.ref()] }).ref()]
+		if least != want || len(found(findings.Loss, p)) > 0 {
+			t.Errorf("with %d holders, the last revision was fetched %d times, and the losses are %v", holders, least, found(findings.Loss, p))
+		}
 	}
 }

@@ -95,6 +95,20 @@ func (r *Repairer) noteUntried(page []store.Entry) {
 	}
 }
 
+// noteServed ends the wait for revisions whose bytes have come and found no room, and any report that they are lost.
+func (r *Repairer) noteServed(refs []proof.Ref) {
+	for _, ref := range refs {
+		delete(r.fetcher.misses, ref)
+		r.cfg.Findings.Resolve(findings.Finding{Kind: findings.Loss, Ref: ref})
+	}
+}
+
+// isMissed reports whether a revision is being timed, or is reported as lost.
+func (r *Repairer) isMissed(ref proof.Ref) bool {
+	_, timed := r.fetcher.misses[ref]
+	return timed || r.cfg.Findings.IsOpen(findings.Finding{Kind: findings.Loss, Ref: ref})
+}
+
 // hasWaited reports whether a revision has been found lost, or never saved, and so needs no more timing.
 func (r *Repairer) hasWaited(ref proof.Ref) bool {
 	return r.cfg.Findings.IsOpen(findings.Finding{Kind: findings.Loss, Ref: ref}) || r.lateness(ref) == wire.NeverSaved
