@@ -24,7 +24,7 @@ type Holdings struct {
 	Checked int      `json:"checked"` // distinct blocks, the manifest included
 	Lost    []string `json:"lost"`    // with a block that no member shows
 	AtRisk  []string `json:"at_risk"` // with a block that only some members show
-	// Unknown has those of Lost that may only be out of reach, since a member was too busy or too slow to show what it has.
+	// Unknown has those of Lost that may only be out of reach, since a member was too busy or too slow to show what it has, or more than f were not heard.
 	// They stay in Lost, or one liar could empty that.
 	Unknown []string `json:"unknown,omitempty"`
 

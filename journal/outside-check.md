@@ -481,7 +481,7 @@ The rules judged 67,078 calls, 14,179 inquiries and 1,038 looks, and 6,463 furth
 | P37, P39, P41, P42 | Held in the storms, and in two runs with lost chunks. |
 | P34, P35, P40, P43, P83, P84 | One test each, of the floor after a rollback for P34. The storms judged the gateway's answers too. |
 | P75 to P77, P79, P80, P82 | Held in the looks and the findings, and every call returned with a documented code. |
-| P78 | Held. Of 156 searches of a sound folder, three called files lost or the folder absent, each while all seven honest peers had an outage. After the mass loss, `where` named just the 112 files of 170 that `restore` lacked. |
+| P78 | Held but for one word. Of 156 searches of a sound folder, 153 exited 0, three exited 4, and none called it absent. Three that exited 0 had files in the JSON's `lost`, which means lost or out of reach. Each of those came within two seconds of an outage of each of the seven honest peers, and one was in a storm with liars. Whether they also had the files in `unknown` was not recorded. A scripted test then showed that the text could call such files lost ([verdict-120](bugs/verdict-120.md)). After the mass loss, `where` named just the 112 files of 170 that `restore` lacked. |
 
 Three runs failed through our own mistakes. One had an invalid genesis, and two did not tell the judge of the large folder, which was the only name that `ls` then seemed to invent. One of those also gave the leaver only 20 s after the storm. With the same seed and a longer wait, it left with exit code 0.
 

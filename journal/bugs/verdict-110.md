@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** [verdict-102](verdict-102.md) asked such a member only if no other held any revision at all.
 
-**Fix.** It is asked unless another holds the highest revision that any has proved.
+**Fix.** It is asked unless another holds the highest revision that any has proved. [verdict-121](verdict-121.md) adds the revision that the asker knows of.
 
 **Cost.** The wait of verdict-102, for these blocks too.
 

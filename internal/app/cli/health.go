@@ -44,7 +44,7 @@ func (cmd *whereCommand) Run(ctx context.Context, g *globals) error {
 			return g.print(w, "revision %v of block %.12s is %s", w.Revision, w.Block, heldBy(w))
 		}
 		if len(h.Unknown) > 0 {
-			warn("a member was too busy or too slow to show what it has, so it is unknown whether %d of the files or listings are lost; try again later", len(h.Unknown))
+			warn("some members were too busy, too slow or out of reach, so it is unknown whether %d of the files or listings are lost; try again later", len(h.Unknown))
 		}
 		// A folder is held no better than its weakest block, so the seats are that block's.
 		weakest := *h.Weakest

@@ -33,6 +33,7 @@ type Whereabouts struct {
 	// or it found no holder and the call's own time ran out on a member that is known to be there.
 	CutShort bool `json:"-"`
 	// Unheard says that some member is there, but was too busy or too slow to show what it has. It may hold the block, or be lying.
+	// It is also set if more than f members have not said what they have, whatever the reason.
 	Unheard bool `json:"-"`
 	// Doubtful says that all the holders could be lying, and that nobody has checked their bytes.
 	Doubtful bool `json:"-"`
@@ -103,9 +104,9 @@ func (s *Finder) whereIn(link rpc.Link, route *wire.Route, block proof.BlockID, 
 	if !o.NoBytes {
 		query.MaxBytes = proof.MaxBlockBytes
 	}
-	shown := s.inspect(link, route, query)
+	shown := s.inspect(link, route, query, floor)
 	if newer := s.follow(link, route, block, shown); newer != nil {
-		route, shown = newer, s.inspect(link, newer, query)
+		route, shown = newer, s.inspect(link, newer, query, floor)
 	}
 	for _, sh := range shown {
 		best = higher(best, sh.best)
@@ -128,9 +129,10 @@ func (s *Finder) whereIn(link rpc.Link, route *wire.Route, block proof.BlockID, 
 	if !best.IsZero() && best.Ref() == newest {
 		w.Content, w.Deleted = best.Proof().Proposal.Content, best.Proof().Proposal.Deleted
 	}
-	unheard, interrupted := 0, false
+	unheard, mute, interrupted := 0, 0, false
 	for i, m := range route.Charter.Members {
 		w.Cohort, unheard = append(w.Cohort, m.ID), unheard+count(shown[i].givenUp())
+		mute += count(shown[i].head == nil)
 		if alive, _ := s.alive.Load(m.ID); alive == true {
 			interrupted = interrupted || shown[i].err == errOutOfTime
 			w.Unheard = w.Unheard || shown[i].givenUp() || errors.Is(shown[i].err, rpc.ErrUnreachable)
@@ -145,6 +147,7 @@ func (s *Finder) whereIn(link rpc.Link, route *wire.Route, block proof.BlockID, 
 			}
 		}
 	}
+	w.Unheard = w.Unheard || mute > s.Verifier.Genesis().Faults()
 	w.CutShort = unheard > s.Verifier.Genesis().Faults() || interrupted && len(w.Holders) == 0
 	if w.CutShort && len(w.Holders) == 0 && !o.Expected {
 		return nil, fmt.Errorf("%w: %d of the %d members were too slow or too busy, so it is not known who holds the block", quorum.ErrRefused, unheard, len(shown))
@@ -217,7 +220,7 @@ const busyPause = time.Second
 
 // inspect returns what each seat shows. Only if no other holds the block does it ask
 // the members that have been too slow before, and once more those that say that they are busy.
-func (s *Finder) inspect(link rpc.Link, route *wire.Route, query wire.Query) []showing {
+func (s *Finder) inspect(link rpc.Link, route *wire.Route, query wire.Query, floor proof.Revision) []showing {
 	shown := make([]showing, len(route.Addrs))
 	var seats, spared []int
 	for i, member := range route.Charter.Members {
@@ -230,7 +233,7 @@ func (s *Finder) inspect(link rpc.Link, route *wire.Route, query wire.Query) []s
 		}
 	}
 	s.hear(link, route, query, slices.Clone(seats), shown)
-	if isHeld(shown, query.MaxBytes == 0) {
+	if isHeld(shown, query, floor) {
 		return shown
 	}
 	busy := slices.DeleteFunc(seats, func(i int) bool { return !errors.Is(shown[i].err, wire.ErrBusy) })
@@ -247,13 +250,16 @@ func (s *Finder) inspect(link rpc.Link, route *wire.Route, query wire.Query) []s
 	return shown
 }
 
-// isHeld reports whether some member holds the highest revision that any has proved.
-func isHeld(shown []showing, noBytes bool) bool {
+// isHeld reports whether some member holds the highest revision that any has proved, and the asker knows of none newer.
+func isHeld(shown []showing, query wire.Query, floor proof.Revision) bool {
 	var best proof.Verified
 	for _, sh := range shown {
 		best = higher(best, sh.best)
 	}
-	return !best.IsZero() && slices.ContainsFunc(shown, func(sh showing) bool { return sh.lacks(best.Ref(), noBytes) == "" })
+	if best.IsZero() || query.Revision.IsZero() && floor.After(best.Revision()) {
+		return false
+	}
+	return slices.ContainsFunc(shown, func(sh showing) bool { return sh.lacks(best.Ref(), query.MaxBytes == 0) == "" })
 }
 
 // hear notes in shown what some seats show.

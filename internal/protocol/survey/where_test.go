@@ -215,3 +215,42 @@ func TestAnOlderCopyDoesNotKeepAMemberThatWasTooSlowFromBeingAsked(t *testing.T)
 		t.Errorf("the only holder of revision %v %s", got.Revision, got.Missing[0].Reason)
 	}
 }
+
+// Some members deny that there is such a block, and the rest have been silent or refusing from the start. Two could be lying.
+func TestAFewDenialsMakeABlockNeitherAbsentNorKnownToBeLost(t *testing.T) {
+	s := newScarce()
+	for _, took := range []time.Duration{rpctest.Never, time.Millisecond} {
+		for deniers := range 8 {
+			finder := s.finder()
+			link := rpctest.NewLink(s.Now.Std(), time.Hour, func(to proof.Contact, _ wire.Message) (wire.Message, time.Duration) {
+				if s.first.Charter.Seat(to.ID) >= deniers {
+					return wire.Fail(errors.New("the disk cannot be read")), took
+				}
+				return &wire.Head{Standing: wire.Standing{Term: s.first.Charter.Term, Open: true}}, time.Millisecond
+			})
+			_, err := finder.Where(link, s.block, proof.Revision{}, WhereOptions{})
+			if errors.Is(err, quorum.ErrAbsent) != (deniers >= 5) || errors.Is(err, quorum.ErrRefused) != (deniers < 5) {
+				t.Errorf("%d deny the block: %v", deniers, err)
+			}
+			got := must(finder.Where(link, s.block, proof.Revision{}, WhereOptions{Expected: true}))
+			if got.Unheard != (deniers < 5) || got.CutShort {
+				t.Errorf("%d deny the chunk: unheard is %v, and cut short is %v", deniers, got.Unheard, got.CutShort)
+			}
+		}
+	}
+}
+
+// The asker knows of the second revision. Six members have gone back to the first, and the seventh is busy once.
+func TestAnOlderCopyDoesNotKeepTheHolderOfAKnownRevisionFromBeingAskedAgain(t *testing.T) {
+	s, refusals := newScarce(), 1
+	s.othersHold = true
+	link := s.linkWith(time.Hour, 0, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		if refusals--; refusals == 0 {
+			return wire.Fail(wire.ErrBusy), 0
+		}
+		return s.head(to, request), 0
+	})
+	if got := must(s.finder().Where(link, s.block, s.second.Proposal.Revision, WhereOptions{})); len(got.Holders) != 1 {
+		t.Errorf("the only holder of revision %v %s", got.Revision, got.Missing[0].Reason)
+	}
+}

@@ -1,0 +1,13 @@
+# verdict-120: `where` called a file lost on the word of two members, if the rest had never answered
+
+Status: fixed.
+
+**How it showed.** Under faults, three searches of a sound folder listed files as lost or out of reach while the honest peers had outages. In a test, two members denied a chunk, five were silent or refused from the start, and the loss was not marked as unknown, so the text would call the file lost. The same test shows that `where` never said absent unless t members had confirmed it.
+
+**Cause.** [verdict-103](verdict-103.md) marked a loss as unknown only for a member that was busy or slow, or had fallen silent after an answer.
+
+**Fix.** It is also unknown if more than f members have not said what they have. The JSON's `lost` and the exit code are as before.
+
+**Cost.** If more than f members of a cohort are gone for good, the text calls a real loss there unknown until they are replaced.
+
+**Test.** `TestAFewDenialsMakeABlockNeitherAbsentNorKnownToBeLost` in `internal/protocol/survey`.
