@@ -1,15 +1,15 @@
 # What the fixes cost in speed
 
-Each file in [bugs](bugs) says what its own fix cost. This page measures them together: *before* is `b1b6fac`, and *after* is `46d46f2`. Later fixes, such as [transport-130](bugs/transport-130.md) and [repair-122](bugs/repair-122.md), are not measured.
+Each file in [bugs](bugs) says what its own fix cost. This page measures them together: *before* is `b1b6fac`, and *after* is `3557a57`, unless a section names another commit. Later fixes, such as [verdict-120](bugs/verdict-120.md), are not measured.
 
-**On loopback, a large read takes up to a tenth more processor time, and other calls about what they did. In `town`, the median read takes a twentieth longer, and the slowest large reads a tenth.
-In `home`, the median read takes about a third longer, and in one run 6.6% of the reads failed, where at most 0.7% did before.** The checker found no violation in any run, and the lab passed them all.
+**On loopback, a large read takes about a tenth more processor time, a small write 8% more, and a small read what it did. In `town`, the median read takes as long as before, and the slowest small reads a fifth longer.
+In `home`, the median read takes a quarter longer, and up to 3.4% of the reads failed, where up to 1.8% did before.** The checker found no violation in any run, and the lab passed them all.
 
 The two commits took turns on a 32-core AMD EPYC virtual machine that ran nothing else, with seeds 1, 2 and 3. Its host had other tenants.
-It kept the processors waiting for 31, 5 and 4 s in the runs before, and for 1, 4 and 6 s in those after. So the first run before is somewhat contended, and the others are quiet.
-With three runs, these differences are rough: of the figures for processor time on loopback, none has a range wholly outside the one before.
+It kept the processors waiting for 108, 20 and 38 s in the runs before, and for 43, 16 and 242 s in those after. So only the pair with seed 2 is quiet. The other four runs are contended, and the third run after is the most so.
+With three runs, these differences are rough: of the figures for processor time on loopback, only those of large reads have a range wholly outside the one before.
 
-In each run **these three lines ran side by side**, on separate cores but with one disk and one memory. The two loads of [racing writers](#disk-use-with-racing-writers) followed the storm, on its cores.
+In each run **these three lines ran side by side**, on separate cores but with one disk and one memory.
 
     sudo taskset -c 0-7 unshare --net lanternlab run town --cores 7 --seed $seed
     sudo taskset -c 8-11 unshare --net lanternlab run home --cores 2 --seed $seed
@@ -21,61 +21,64 @@ The tables give every run, in the order of the seeds. Times are in ms unless the
 
 | | calls a second, before | after | CPU-ms a call, before | after | p99, before | after |
 |---|---|---|---|---|---|---|
-| get 4 KB | 23,090; 23,837; 24,775 | 25,044; 24,303; 26,543 | 0.67, 0.67, 0.64 | 0.64, 0.66, 0.61 | 10, 9.9, 9.6 | 8.8, 9.9, 8.7 |
-| get-first 4 KB | 8,693; 10,673; 10,809 | 11,071; 10,059; 11,677 | 1.25, 1.05, 1.08 | 1.01, 1.10, 1.15 | 20, 19, 18 | 16, 19, 14 |
-| get 512 KB | 4,872; 5,790; 5,551 | 5,380; 5,140; 5,004 | 2.99, 2.76, 2.81 | 2.94, 3.10, 3.15 | 28, 22, 23 | 23, 24, 24 |
-| get-first 512 KB | 4,125; 4,725; 4,533 | 4,680; 4,621; 4,364 | 3.44, 3.25, 3.33 | 3.33, 3.45, 3.60 | 34, 26, 29 | 26, 28, 29 |
-| put 4 KB | 2,798; 3,194; 3,105 | 3,206; 2,912; 3,036 | 6.02, 5.49, 5.63 | 5.51, 6.04, 5.81 | 41, 36, 36 | 33, 36, 35 |
-| put 512 KB | 214; 256; 289 | 240; 243; 248 | 73, 43, 44 | 44, 44, 44 | 573, 260, 266 | 279; **1,024**; 283 |
+| get 4 KB | 21,885; 23,439; 23,256 | 23,870; 22,270; 16,209 | 0.70, 0.67, 0.63 | 0.65, 0.67, 0.81 | 10, 9.6, 11 | 9.9, 10, 15 |
+| get-first 4 KB | 8,422; 9,789; 8,292 | 8,928; 8,724; 5,580 | 1.19, 1.18, 1.33 | 1.17, 1.14, 1.64 | 24, 17, 20 | 23, 22, 30 |
+| get 512 KB | 4,549; 5,091; 4,448 | 4,388; 4,527; 3,341 | 3.10, 2.85, 3.15 | **3.31, 3.30, 3.81** | 29, 25, 29 | 28, 28, 42 |
+| get-first 512 KB | 3,875; 4,265; 4,086 | 3,743; 3,912; 2,154 | 3.56, 3.31, 3.46 | **3.81, 3.78, 4.94** | 34, 31, 33 | 37, 34, 65 |
+| put 4 KB | 2,994; 2,895; 2,786 | 2,974; 2,717; 2,597 | 5.79, 5.91, 6.04 | 5.89, 6.36, 6.37 | 36, 37, 39 | 36, 39, 41 |
+| put 512 KB | 147; 243; 288 | 229; 271; 140 | 85, 46, 52 | 45, 48, 71 | 918, 299, 385 | **1,040; 1,040**; 549 |
 
-No call missed. By the medians, a large read takes 10% more processor time, a large first read 4% more, and a write 1 to 3% more. We have not traced that.
+No call missed. By the medians, a large read takes 7% more processor time, a large first read 10% more, and a small write 8% more. In the quiet pair, those are 16%, 14% and 8%.
+The p99 of large writes was over a second in two runs, of which one was quiet. It was so in one run of `46d46f2` too, and `b1b6fac` reached 918 in a contended run. We have traced none of this.
 
 ## With liars and deaths
 
 | `town`, 23 peers | before | after |
 |---|---|---|
-| median read | 168, 170, 168 | 174, 176, 178 |
-| read p99, up to 64 KB | 219, 223, 213 | 211, 217, 236 |
-| read p99, larger | 598, 696, 606 | 664, 655, 737 |
-| reads missed, of 2,486 to 3,597 | none | none |
-| median write | 647, 680, 631 | 672, 680, 655 |
-| write p99 | 1,638; 1,917; 1,606 | 1,573; 1,868; 1,589 |
-| writes missed, of 361 to 540 | none | none |
-| repair ended after, s | 58, **95**, 53 | 59, 53, 53 |
-| the delay line's own lateness, p99 | 4, 3, 3 | 3, 2, 3 |
+| median read | 174, 172, 174 | 160, 170, 176 |
+| read p99, up to 64 KB | 193, 238, 186 | 233, 233, 229 |
+| read p99, larger | 557, 680, 590 | 557, 557, 705 |
+| reads missed, of 2,486 to 2,685 | none | none |
+| median write | 688, 672, 631 | 705, 664, 639 |
+| write p99 | 1,475; 1,688; 1,786 | 1,835; 1,950; 1,769 |
+| writes missed, of 361 to 400 | none | **2**, 0, 0 |
+| repair ended after, s | 53, 60, 52 | 64, 59, 55 |
+| the delay line's own lateness, p99 | 5, 3, 3 | 4, 3, 13 |
 
-[faults-3](bugs/faults-3.md) traces the slowest reads in `town`.
+[faults-3](bugs/faults-3.md) traces the slowest reads in `town`. For small reads, `b1b6fac` gave 213 to 223 when we [last measured it](#earlier-measurements), so some of that fifth may be chance.
+The two writes were refused, with nothing written, because too few members could take part. We did not keep that run's history, but the same seed has [done so before](#earlier-measurements), when one cohort drew all three of the dead.
 
 | the storm on loopback, 28 peers | before | after |
 |---|---|---|
-| read p99 | 5.7, 5.0, 5.5 | 5.3, 6.1, 5.6 |
-| the same in the worst 10 s | 7.1, 6.5, 7.0 | 6.9, 7.9, 7.4 |
-| write p99 | 11, 10, 11 | 9.5, 13, 11 |
+| read p99 | 7.1, 5.7, 6.1 | 6.4, 6.1, 7.3 |
+| the same in the worst 10 s | 8.8, 7.0, 7.5 | 8.3, 7.7, 9.1 |
+| write p99 | 16, 11, 12 | 15, 14, **29** |
 | calls missed | none | none |
-| 28,000 to 30,000 copies were back after, s | 10.3, 10.3, 10.4 | 10.4, 11.5, 11.0 |
+| 28,000 to 29,500 copies were back after, s | 11.0, 10.4, 10.9 | 12.0, 11.0, 12.6 |
 
 ## `home`
 
 | `home`, 15 peers | before | after |
 |---|---|---|
-| median read | 442, 381, 377 | 438, **504, 582** |
-| read p99, up to 64 KB | 5,833; 446; 6,160 | 307; 393; 414 |
-| read p99, larger | miss; 9,699; 7,406 | 7,995; 7,143; miss |
-| reads missed, of 2,329 to 2,343 | 16, 10, 5 | 3, 0, **155** |
-| median write | 2,327; 2,523; 2,425 | 1,999; 1,950; 2,163 |
-| writes missed, of 296 to 318 | 4, 0, 1 | none |
-| repair ended after, s | 104, 101, 117 | 101, 107, 117 |
-| every seat was whole after the load, s | 12, 12, 26 | 21, 16, 26 |
-| the delay line's own lateness, p99 | 8, 4, 4 | 3, 5, 11 |
+| median read | 418, 393, 451 | **541, 430, 524** |
+| read p99, up to 64 KB | 496; 532; 3,473 | 467; 430; 381 |
+| read p99, larger | 8,061; 4,719; miss | miss; 5,505; miss |
+| reads missed, of 2,020 to 2,343 | 3, 0, 42 | **30**, 0, **80** |
+| median write | 2,490; 2,392; 2,425 | 1,999; 2,032; 2,032 |
+| writes missed, of 272 to 318 | 0, 1, 0 | 0, 1, 0 |
+| repair ended after, s | 77, 102, 107 | 113, 122, 107 |
+| every seat was whole after the load, s | 25, 27, 23 | 21, 32, 36 |
+| the delay line's own lateness, p99 | 12, 4, 6 | 7, 5, 20 |
 
-Of the 155 reads that missed, 151 were of large blocks, and 153 were refused because nobody served their bytes in time. The host was quiet in that run, and we did not keep its history. Later runs of that seed missed 39 to 84 reads, in a burst that fills every line, which caches then make worse ([transport-181](bugs/transport-181.md)).
-`TestReadsAtHomeRarelyMiss` plays the same scenario with its own seed and allows one read in forty, which is 58; this run would have failed it.
-The worst run of `b1b6fac` that this page records missed 57. Three runs cannot tell whether such bursts have become commoner or larger.
-Writes are quicker with every seed, and so are the slowest small reads. Repair is slow at both commits ([transport-61](bugs/transport-61.md)).
+All but two of the reads that missed were of large blocks, and every one was refused because nobody served its bytes in time. Seed 3 has a burst that fills every line, which caches then make worse ([transport-181](bugs/transport-181.md)). We did not trace the 30 with seed 1.
+`TestReadsAtHomeRarelyMiss` plays the same scenario with seed 2 and allows one read in forty, which is 58; the run that missed 80 would have failed it.
+With seed 3, the runs of `b1b6fac` on this page missed 42, 5 and 57, and those of later commits 80, 155 and 4. So such bursts may have become larger, but these runs are too few to tell.
+Writes are quicker with every seed, and so are the slowest small reads. Repair is slow at both commits ([transport-61](bugs/transport-61.md)), and here it was slower after with two of the seeds.
 
 ## Disk use with racing writers
 
 Since [repair-20](bugs/repair-20.md), a member keeps an attempt that lost a race until its block is pruned. To look for that, seven honest peers on loopback took 150 unconditional writes of 64 KB a second for 10 s, through eight sets of connections.
+*After* is here `46d46f2`. These loads followed the storm, on its cores, when we [measured that commit](#earlier-measurements), and we have not repeated them.
 The writes went all to one block, and then, on a new network, evenly to 300. The table gives the median peer's folder as the load ended.
 
 | | proven revisions, at both commits | MiB, before | after |
@@ -107,7 +110,28 @@ On lines with more delay, more losers will have proposed. We did not measure tha
 
 ## Earlier measurements
 
-We measured `abba412` against `b1b6fac` in the same way. The host kept the processors waiting for 214, 6 and 29 s in the runs of `b1b6fac`, and for 110, 17 and 1,087 s in those of `abba412`, whose third run was thus badly contended.
+We measured `46d46f2` against `b1b6fac` in the same way, on a quieter host. It kept the processors waiting for 31, 5 and 4 s in the runs of `b1b6fac`, and for 1, 4 and 6 s in those of `46d46f2`.
+
+| | `b1b6fac` | `46d46f2` |
+|---|---|---|
+| get 512 KB, CPU-ms a call | 2.99, 2.76, 2.81 | 2.94, 3.10, 3.15 |
+| get-first 512 KB, CPU-ms a call | 3.44, 3.25, 3.33 | 3.33, 3.45, 3.60 |
+| put 4 KB, CPU-ms a call | 6.02, 5.49, 5.63 | 5.51, 6.04, 5.81 |
+| put 512 KB, p99 | 573, 260, 266 | 279; 1,024; 283 |
+| the storm, read p99 | 5.7, 5.0, 5.5 | 5.3, 6.1, 5.6 |
+| the storm, copies were back after, s | 10.3, 10.3, 10.4 | 10.4, 11.5, 11.0 |
+| `town`, median read | 168, 170, 168 | 174, 176, 178 |
+| `town`, read p99, up to 64 KB | 219, 223, 213 | 211, 217, 236 |
+| `town`, read p99, larger | 598, 696, 606 | 664, 655, 737 |
+| `town`, repair ended after, s | 58, 95, 53 | 59, 53, 53 |
+| `home`, median read | 442, 381, 377 | 438, 504, 582 |
+| `home`, reads missed | 16, 10, 5 | 3, 0, **155** |
+| `home`, writes missed | 4, 0, 1 | none |
+| `home`, repair ended after, s | 104, 101, 117 | 101, 107, 117 |
+
+The 155 were 6.6% of that run's reads, and the host was quiet. Later runs of that seed missed 39 to 84, which led us to [transport-181](bugs/transport-181.md).
+
+We measured `abba412` against `b1b6fac` in that way too. The host kept the processors waiting for 214, 6 and 29 s in the runs of `b1b6fac`, and for 110, 17 and 1,087 s in those of `abba412`, whose third run was thus badly contended.
 
 | | `b1b6fac` | `abba412` |
 |---|---|---|

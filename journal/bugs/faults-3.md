@@ -4,12 +4,12 @@ Status: open. We traced it and mended two faults, and the bound is still missed.
 
 **How it showed.** Repair must not push the p99 of reads past 200 ms. On loopback that holds while there are spare cores. In `town`, with 23 peers, it does not, though no read fails. These are [three runs](../cost-of-the-fixes.md#with-liars-and-deaths) with a tenth of the peers dead, in ms.
 
-| read p99 | `b1b6fac` | `46d46f2` |
+| read p99 | `b1b6fac` | `3557a57` |
 |---|---|---|
-| up to 64 KB | 219, 223, 213 | 211, 217, 236 |
-| larger | 598, 696, 606 | 664, 655, 737 |
+| up to 64 KB | 193, 238, 186 | 233, 233, 229 |
+| larger | 557, 680, 590 | 557, 557, 705 |
 
-[`home`](../cost-of-the-fixes.md#home) is far slower. It had got much worse since `b1b6fac`, which was [transport-27](transport-27.md), and at `46d46f2` its median read still takes about a third longer. In one of three runs of that commit, 155 of 2,343 reads failed, which is [transport-181](transport-181.md).
+[`home`](../cost-of-the-fixes.md#home) is far slower. It had got much worse since `b1b6fac`, which was [transport-27](transport-27.md), and at `3557a57` its median read still takes a quarter longer. In one of three runs of that commit, 80 of 2,343 reads failed, and in one of `46d46f2` 155 did, which is [transport-181](transport-181.md).
 
 **Cause.** We logged every request of every read in six runs with the deaths, and read the slowest. A new reader needs two round trips, which is 100 ms, and the median large read takes 195 ms. So there is no room for one more round trip.
 
