@@ -17,6 +17,13 @@ type whereCommand struct {
 	Name string `arg:"" help:"The name of a block or a folder."`
 }
 
+// Help is shown by --help.
+func (*whereCommand) Help() string {
+	return `For a folder, a file is "lost" if no present member has just shown one of its blocks, and "short" if only some have. ` +
+		`It is "unknown" in place of "lost" if members were too busy, too slow, out of reach or still taking over; try again later. ` +
+		`With --json, "lost" has the unknown files too, and "unknown" names them again. None of these changes the exit code.`
+}
+
 // maxNamesShown bounds the list of files that are short of copies, since one dead peer puts most of a folder on it.
 const maxNamesShown = 20
 

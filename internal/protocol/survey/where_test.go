@@ -254,3 +254,33 @@ func TestAnOlderCopyDoesNotKeepTheHolderOfAKnownRevisionFromBeingAskedAgain(t *t
 		t.Errorf("the only holder of revision %v %s", got.Revision, got.Missing[0].Reason)
 	}
 }
+
+// Two members are gone and two deny the chunk, and may be lying. The other three are still taking over, and so vouch for nothing.
+func TestMembersThatAreTakingOverDoNotShowThatAChunkIsLost(t *testing.T) {
+	s := newScarce()
+	link := rpctest.NewLink(s.Now.Std(), time.Hour, func(to proof.Contact, _ wire.Message) (wire.Message, time.Duration) {
+		seat := s.first.Charter.Seat(to.ID)
+		if seat < 2 {
+			return nil, rpctest.Never
+		}
+		return &wire.Head{Standing: wire.Standing{Term: s.first.Charter.Term, Open: seat < 4}}, time.Millisecond
+	})
+	if got := must(s.finder().Where(link, s.block, proof.Revision{}, WhereOptions{Expected: true})); !got.Unheard && !got.CutShort {
+		t.Errorf("the chunk is taken for lost: %+v", got.Missing)
+	}
+}
+
+// The only holder of the second revision shows its proof, and is then busy once when it is asked for its copy. The others send the first.
+func TestAnOlderCopyDoesNotKeepADoubtedHolderFromBeingAskedAgain(t *testing.T) {
+	s, refusals := newScarce(), 1
+	s.othersHold = true
+	link := s.linkWith(time.Hour, 1, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		if refusals--; refusals == 0 {
+			return wire.Fail(wire.ErrBusy), 0
+		}
+		return s.head(to, request), 0
+	})
+	if got := must(s.finder().Where(link, s.block, proof.Revision{}, WhereOptions{NoBytes: true})); len(got.Holders) != 1 {
+		t.Errorf("the only holder of revision %v %s", got.Revision, got.Missing[0].Reason)
+	}
+}
