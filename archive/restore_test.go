@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -422,4 +423,19 @@ func TestADraftThatSomebodyRemovesIsNotBlamedOnTheDisk(t *testing.T) {
 	if err := f.Restore(t.Context(), out, RestoreOptions{}); !errors.Is(err, fs.ErrNotExist) || errors.Is(err, errUnfit) {
 		t.Errorf("it says: %v", err)
 	}
+}
+
+// The usual disks take no name of over 255 bytes, as exFAT takes none with a colon.
+func TestAFolderWhoseNameTheDiskRefusesDoesNotStopARestore(t *testing.T) {
+	if knownbug.Open(t, "archive-150") {
+		return
+	}
+	a, m := newArchive()
+	root := leafOf(nil, Entry{Path: strings.Repeat("a", 1000), Kind: Dir, Perm: 0o755}, Entry{Path: "maps", Kind: Dir, Perm: 0o755})
+	f, out := m.plantFolder(t, a, manifestOf(Counts{FoldersAndLinks: 2}, root), nil), t.TempDir()
+	err := f.Restore(t.Context(), out, RestoreOptions{})
+	if _, missing := os.Stat(out + "/maps"); missing != nil || err == nil {
+		t.Errorf("the next folder: %v; the restore says: %s", missing, strings.ReplaceAll(fmt.Sprint(err), root.entries[0].Path, "aaa"))
+	}
+	check(t, f.Restore(t.Context(), out, RestoreOptions{Path: "maps"}))
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -108,4 +109,28 @@ func TestAWriteDoesNotGiveUpASlowDialBecauseAnotherConnectionAnswers(t *testing.
 	dying.losses.Add(1)
 	slowly.delay.Store(int64(1300 * time.Millisecond))
 	must(t, propose(c, slowly.front(t, start(t, Config{Identity: key, Listen: []string{anyTCP}}, library))))
+}
+
+// As above, but the dial never completes. The older connection works all the while.
+func TestAWriteWhoseDialHangsFindsTheLiveOneOfTwoConnections(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "transport-200") {
+		return
+	}
+	var dying tunnel
+	c, key := start(t, Config{Listen: []string{anyTCP}, StreamsOnly: true}, library), proof.NewSecret()
+	for _, way := range []proof.Contact{contact(c), dying.front(t, c)} {
+		must(t, fetch(start(t, Config{Identity: key, StreamsOnly: true}, library), way, 1000))
+	}
+	dying.losses.Add(1)
+	mute, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer mute.Close()
+	addrs, err := Multiaddrs(mute.Addr().String())
+	must(t, err)
+	for began := time.Now(); (<-begin(c, proof.Contact{ID: key.Key(), Addrs: addrs}, &wire.Propose{Bytes: content[:300]}, time.Second)).Err != nil; {
+		if time.Since(began) > stallTimeout/2 {
+			t.Fatalf("all writes of %v failed", stallTimeout/2)
+		}
+	}
 }

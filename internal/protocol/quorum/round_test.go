@@ -453,3 +453,34 @@ func TestLiarsCannotLureAWriteThatKeepsLosingRacesAtOneMember(t *testing.T) {
 	loseRaces(c, 8, 1)
 	writeAmidLures(t, c)
 }
+
+// Seat 0 is honest, and fails only its first draft. Seats 5 and 6 take the draft, and then ignore the upload.
+func TestLiarsCannotHoldUpAnUploadThatAnHonestMemberHasRefusedOnce(t *testing.T) {
+	for name, refuses := range map[string]bool{"control": false, "one refusal": true} {
+		t.Run(name, func(t *testing.T) {
+			if refuses && knownbug.Open(t, "writes-90") {
+				return
+			}
+			c := newLiveCohort(t)
+			c.save(t, "atlas", []byte("first edition"))
+			c.fronts[c.id(0)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+				if refuses && rpc.Is[*wire.Draft](request) {
+					delete(c.fronts, c.id(0))
+					respond(wire.Fail(wire.ErrInternal))
+				} else {
+					respond(honest())
+				}
+			}
+			for _, liar := range []int{5, 6} {
+				c.fronts[c.id(liar)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+					if !rpc.Is[*wire.Supply](request) && !rpc.Is[*wire.Gather](request) {
+						respond(honest())
+					}
+				}
+			}
+			if _, err := c.client().Write(c.link(), c.write("atlas", make([]byte, 150_000))); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/disk"
 	"lanternpost.org/lanternpost/internal/storage/store/seglog"
@@ -163,5 +165,47 @@ func TestAFileThatWasHalfCreatedIsWhatTheStoreProbes(t *testing.T) {
 		r.mustHave(saved)
 		equal(t, "the id", r.ID(), id)
 		check(r.Close())
+	}
+}
+
+// An inodelessFolder can write to the files that it has, but makes no new one while it is failing.
+type inodelessFolder struct {
+	*disk.Folder
+	failing *bool
+}
+
+func (f inodelessFolder) Open(name string) (seglog.File, int64, error) {
+	if *f.failing && !slices.Contains(must(f.List()), name) {
+		return nil, 0, syscall.ENOSPC
+	}
+	return f.Folder.Open(name)
+}
+
+// Most revisions are removed, among them the newest, so the last file is worth compacting too. The older ones hold nothing any more.
+func TestCompactionFreesSpaceOnADiskWithNoFreeInodes(t *testing.T) {
+	for name, runsOut := range map[string]bool{"control": false, "no inodes": true} {
+		t.Run(name, func(t *testing.T) {
+			if runsOut && knownbug.Open(t, "store-90") {
+				return
+			}
+			w, failing := newWorld(), false
+			r := &rig{t: t, options: store.Options{MaxBytes: 16 << 20}, dir: t.TempDir()}
+			r.Store = must(store.OpenOn(inodelessFolder{disk.New(r.dir), &failing}, r.options))
+			defer r.Close()
+			var all []commit
+			for i := range 50 {
+				all = append(all, w.commit(fmt.Sprint("block ", i), 1, 50_000))
+				check(r.write(all[i]))
+			}
+			for _, c := range all[:49] {
+				check(r.Remove(c.Ref()))
+			}
+			failing = runsOut
+			before, err := r.Usage().Bytes, r.settle()
+			r.mustHave(all[49])
+			if after := r.Usage().Bytes; after > before/2 {
+				t.Errorf("the store took %d bytes, and takes %d in %d files after upkeep: %v", before, after, len(r.segments()), err)
+			}
+		})
 	}
 }
