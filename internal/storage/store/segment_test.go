@@ -209,3 +209,36 @@ func TestCompactionFreesSpaceOnADiskWithNoFreeInodes(t *testing.T) {
 		})
 	}
 }
+
+// An unlistedFolder is an uncutFolder that cannot be listed either while it fails.
+type unlistedFolder struct{ uncutFolder }
+
+func (f unlistedFolder) List() ([]string, error) {
+	if *f.failing {
+		return nil, syscall.EIO
+	}
+	return f.uncutFolder.List()
+}
+
+func TestAFileThatWasHalfCreatedIsProbedThoughTheFolderCannotBeListed(t *testing.T) {
+	if knownbug.Open(t, "store-80") {
+		return
+	}
+	w, failing := newWorld(), false
+	r := &rig{t: t, options: store.Options{MaxBytes: 2 << 20}, dir: t.TempDir()}
+	r.Store = must(store.OpenOn(unlistedFolder{uncutFolder{halfwayFolder{disk.New(r.dir), &failing}}}, r.options))
+	removed, saved, id := w.commit("removed", 1, 30_000), w.commit("saved", 1, 100), r.ID()
+	check(r.write(removed))
+	check(r.write(saved))
+	check(r.Remove(removed.Ref()))
+	failing = true
+	wantError(t, r.settle(), syscall.EIO)
+	wantError(t, r.write(w.commit("later", 1, 100)), syscall.EIO)
+	if !r.Full() || !r.Unwritable() {
+		t.Error("it says that it takes writes")
+	}
+	r.reopen()
+	defer r.Close()
+	r.mustHave(saved)
+	equal(t, "the id", r.ID(), id)
+}
