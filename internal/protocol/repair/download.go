@@ -419,6 +419,9 @@ func checkPiece(m *wire.Piece, ref proof.Ref, index int) error {
 // keep stores a revision's bytes. It returns an error only if they are the wrong ones.
 func (p *part) keep(ref proof.Ref, bytes []byte) error {
 	gained, err := p.r.cfg.Store.AddBytes(ref, bytes)
+	if err != nil && !gone(err) && !errors.Is(err, store.ErrFull) && p.r.isContentOf(ref, bytes) {
+		err = fmt.Errorf("%w: its disk takes no writes: %w", store.ErrFull, err)
+	}
 	if errors.Is(err, store.ErrFull) { // which it says only of the right bytes
 		if p.dropped = append(p.dropped, ref); p.trial {
 			return nil
@@ -434,4 +437,9 @@ func (p *part) keep(ref proof.Ref, bytes []byte) error {
 		p.storeErr = fmt.Errorf("fetch %v: %w", ref, err)
 	}
 	return nil
+}
+
+func (r *Repairer) isContentOf(ref proof.Ref, bytes []byte) bool {
+	p, err := r.cfg.Store.Proposal(ref)
+	return err == nil && p.CheckContent(bytes) == nil
 }

@@ -1145,3 +1145,48 @@ func TestAFullMemberSeldomFetchesWhatItCannotKeep(t *testing.T) {
 		}
 	}
 }
+
+func TestAMemberWhoseDiskTakesNoWritesDoesNotAddUpAHoldersShortAbsences(t *testing.T) {
+	w, peers := newWorld(t)
+	w.Genesis.Timing.Handover, w.Genesis.Timing.Reconcile = proof.PublicTiming().Handover, proof.PublicTiming().Reconcile
+	p, holder := peers[0], peers[1]
+	p.give(withoutBytes(w.fill("atlas", 12, wire.PieceBytes/2, holder)...)...)
+	p.disk.FailWrites(syscall.EROFS)
+	for i := range 6 {
+		holder.dead = true
+		p.fetchWhileFull(w.Genesis.Timing.Handover.Std() / 3)
+		holder.dead = false
+		if p.fetchWhileFull(w.Genesis.Timing.Handover.Std() / 3); len(found(findings.Loss, p)) > 0 {
+			t.Fatalf("a loss is reported after %d short absences", i+1)
+		}
+	}
+}
+
+func TestJunkDoesNotEndALossAtAMemberThatCanStoreNothing(t *testing.T) {
+	for name, fail := range map[string]func(*peer){
+		"full":       func(*peer) {},
+		"read-only":  func(p *peer) { p.disk.FailWrites(syscall.EROFS) },
+		"unreadable": func(p *peer) { p.disk.FailReads(func(string, int64, int) error { return syscall.EIO }) },
+	} {
+		_, p, liar, r := fullMemberBeside(t)
+		liar.dead = true
+		p.fetchWhileFull(time.Hour)
+		fail(p)
+		asked := false
+		liar.dead, liar.lie = false, func(request wire.Message) wire.Message {
+			reply := liar.Handle(p.id, request)
+			if m, ok := reply.(*wire.Blocks); ok {
+				m.Blocks[0].Bytes, asked = make([]byte, len(r.bytes)), true
+			}
+			return reply
+		}
+		for range 60 {
+			if p.fetchWhileFull(time.Minute); !p.book.IsOpen(findings.Finding{Kind: findings.Loss, Ref: r.ref()}) {
+				t.Fatalf("%s: the loss is not reported", name)
+			}
+		}
+		if !asked {
+			t.Errorf("%s: the liar was not asked", name)
+		}
+	}
+}
