@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -253,6 +254,23 @@ func TestAStrayThatWasPrunedIsDropped(t *testing.T) {
 	w.run(time.Minute, release)
 	old[0].wantProofs(0)
 	peers[0].wantProofs(1)
+}
+
+// Each order that the former holder fetches is a stray in turn, and has been pruned by its next sweep.
+func TestAFormerHolderLetsGoOfABlockThatKeepsBeingPruned(t *testing.T) {
+	if knownbug.Open(t, "outside-180") {
+		return
+	}
+	w, old := newWorld(t)
+	w.commit("atlas", 1, 100, old[0])
+	peers := w.rotate()
+	timing := w.Genesis.Timing
+	end := w.now.Add(2 * maxPatience * timing.Release.Std())
+	for seq := uint64(1); w.now.Before(end); seq++ {
+		w.prune("atlas", seq, peers...)
+		w.run(timing.Reconcile.Std()/4, release)
+	}
+	old[0].wantProofs(0)
 }
 
 func TestStrayProposalsWaitForTheGraceAndAnOpenTerm(t *testing.T) {
