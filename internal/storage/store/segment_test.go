@@ -221,9 +221,6 @@ func (f unlistedFolder) List() ([]string, error) {
 }
 
 func TestAFileThatWasHalfCreatedIsProbedThoughTheFolderCannotBeListed(t *testing.T) {
-	if knownbug.Open(t, "store-80") {
-		return
-	}
 	w, failing := newWorld(), false
 	r := &rig{t: t, options: store.Options{MaxBytes: 2 << 20}, dir: t.TempDir()}
 	r.Store = must(store.OpenOn(unlistedFolder{uncutFolder{halfwayFolder{disk.New(r.dir), &failing}}}, r.options))

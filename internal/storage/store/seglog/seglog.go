@@ -314,7 +314,9 @@ func (l *Log) Probe(bytes int) error {
 	if l.failure != nil {
 		return l.failure
 	}
-	if left, _ := l.leftFile(); left {
+	if left, err := l.leftFile(); err != nil {
+		return withoutPath(err)
+	} else if left {
 		f, _, err := l.folder.Open(l.unborn.name)
 		if err != nil {
 			return withoutPath(err)
