@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
@@ -282,5 +283,45 @@ func TestAnOlderCopyDoesNotKeepADoubtedHolderFromBeingAskedAgain(t *testing.T) {
 	})
 	if got := must(s.finder().Where(link, s.block, proof.Revision{}, WhereOptions{NoBytes: true})); len(got.Holders) != 1 {
 		t.Errorf("the only holder of revision %v %s", got.Revision, got.Missing[0].Reason)
+	}
+}
+
+// The asker knows of the second revision. Two members are gone and two deny it. The other three are still taking over, and have only the first so far.
+func TestOlderProofsOfMembersThatAreTakingOverDoNotShowALoss(t *testing.T) {
+	if knownbug.Open(t, "verdict-140") {
+		return
+	}
+	s := newScarce()
+	s.othersHold = true
+	link := rpctest.NewLink(s.Now.Std(), time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		seat := s.first.Charter.Seat(to.ID)
+		if seat < 2 {
+			return nil, rpctest.Never
+		}
+		head := s.head(to, request)
+		head.Open = seat < 4
+		return head, time.Millisecond
+	})
+	if got := must(s.finder().Where(link, s.block, s.second.Proposal.Revision, WhereOptions{Expected: true})); !got.Unheard && !got.CutShort {
+		t.Errorf("the revision is taken for lost: %+v", got.Missing)
+	}
+}
+
+// A member is away for the first query of a search, when others hold the block. At a query an hour later it is back, and the only holder.
+func TestAMemberThatMissedItsFirstQueryIsAskedForWhatNobodyElseHolds(t *testing.T) {
+	if knownbug.Open(t, "verdict-141") {
+		return
+	}
+	s := newScarce()
+	s.second, s.othersHold = s.first, true
+	finder, chunk := s.finder(), WhereOptions{Expected: true}
+	away := s.linkWith(time.Hour, 0, func(proof.Contact, wire.Message) (wire.Message, time.Duration) { return nil, rpctest.Never })
+	must(finder.Where(away, s.block, proof.Revision{}, chunk))
+	s.othersHold = false
+	back := rpctest.NewLink(s.Now.Std().Add(time.Hour), time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		return s.head(to, request), time.Millisecond
+	})
+	if got := must(finder.Where(back, s.block, proof.Revision{}, chunk)); len(got.Holders) == 0 && !got.Unheard && !got.CutShort {
+		t.Errorf("the block is taken for lost, since its holder %s", got.Missing[0].Reason)
 	}
 }
