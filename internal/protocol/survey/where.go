@@ -33,7 +33,7 @@ type Whereabouts struct {
 	// or it found no holder and the call's own time ran out on a member that is known to be there.
 	CutShort bool `json:"-"`
 	// Unheard says that some member is there, but was too busy or too slow to show what it has. It may hold the block, or be lying.
-	// It is also set if more than f members have not said what they have, whatever the reason, or show no proof and do not vouch that there is none.
+	// It is also set if more than f members have not said what they have, whatever the reason, or show no proof of the revision and do not vouch that there is none.
 	Unheard bool `json:"-"`
 	// Doubtful says that all the holders could be lying, and that nobody has checked their bytes.
 	Doubtful bool `json:"-"`
@@ -132,7 +132,7 @@ func (s *Finder) whereIn(link rpc.Link, route *wire.Route, block proof.BlockID, 
 	unheard, mute, interrupted := 0, 0, false
 	for i, m := range route.Charter.Members {
 		w.Cohort, unheard = append(w.Cohort, m.ID), unheard+count(shown[i].givenUp())
-		mute += count(shown[i].head == nil || !shown[i].head.Open && shown[i].proven.IsZero())
+		mute += count(shown[i].head == nil || !shown[i].head.Open && (shown[i].proven.IsZero() || newest.Revision.After(shown[i].proven.Revision())))
 		if alive, _ := s.alive.Load(m.ID); alive == true {
 			interrupted = interrupted || shown[i].err == errOutOfTime
 			w.Unheard = w.Unheard || shown[i].givenUp() || errors.Is(shown[i].err, rpc.ErrUnreachable)

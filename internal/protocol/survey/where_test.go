@@ -288,9 +288,6 @@ func TestAnOlderCopyDoesNotKeepADoubtedHolderFromBeingAskedAgain(t *testing.T) {
 
 // The asker knows of the second revision. Two members are gone and two deny it. The other three are still taking over, and have only the first so far.
 func TestOlderProofsOfMembersThatAreTakingOverDoNotShowALoss(t *testing.T) {
-	if knownbug.Open(t, "verdict-140") {
-		return
-	}
 	s := newScarce()
 	s.othersHold = true
 	link := rpctest.NewLink(s.Now.Std(), time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
