@@ -67,11 +67,12 @@ type WhereOptions struct {
 
 // A Finder finds the holders of blocks. It looks up each cohort once, and waits once for each peer
 // that is silent or too slow, so it is for one search through many blocks. It is safe for concurrent use.
-// Only for a block that nobody else holds does it wait for a slow peer again.
+// Only for a block that nobody else holds does it wait for such a peer again.
 type Finder struct {
 	Surveyor
 	looked sync.Map // has each proof.Prefix whose cohort has been looked up
 	alive  sync.Map // of each proof.Key that has been asked, whether it has ever answered
+	failed sync.Map // of each proof.Key that has failed to answer, when it last did
 	slow   sync.Map // has each proof.Key that has once been too slow
 }
 
@@ -218,16 +219,22 @@ type RenewableLink interface {
 // busyPause is how long a member that says that it is busy is left alone.
 const busyPause = time.Second
 
+// silentPause is how long one that has never answered is left alone, so that the dead take up little of a search.
+const silentPause = time.Minute
+
 // inspect returns what each seat shows. Only if no other holds the block does it ask
-// the members that have been too slow before, and once more those that say that they are busy.
+// the members that have been too slow before, those that were silent a while ago, and once more those that say that they are busy.
 func (s *Finder) inspect(link rpc.Link, route *wire.Route, query wire.Query, floor proof.Revision) []showing {
 	shown := make([]showing, len(route.Addrs))
-	var seats, spared []int
+	var seats, spared, silent []int
 	for i, member := range route.Charter.Members {
 		if _, slow := s.slow.Load(member.ID); slow {
 			shown[i].err, spared = errTooSlow, append(spared, i)
 		} else if alive, asked := s.alive.Load(member.ID); asked && alive == false {
 			shown[i].err = rpc.ErrUnreachable
+			if at, _ := s.failed.Load(member.ID); link.Now().Sub(at.(time.Time)) >= silentPause {
+				silent = append(silent, i)
+			}
 		} else {
 			seats = append(seats, i)
 		}
@@ -241,8 +248,8 @@ func (s *Finder) inspect(link rpc.Link, route *wire.Route, query wire.Query, flo
 		(&poller{link: link}).runFor(busyPause)
 	}
 	before := slices.Clone(shown)
-	s.hear(link, route, query, slices.Concat(spared, busy), shown)
-	for _, i := range busy {
+	s.hear(link, route, query, slices.Concat(spared, busy, silent), shown)
+	for _, i := range slices.Concat(busy, silent) {
 		if shown[i].head == nil {
 			shown[i].err = before[i].err // it has said nothing new
 		}
@@ -330,6 +337,7 @@ func (s *Finder) askForCopy(p *poller, member proof.Contact, query wire.Query, i
 // examine checks one member's answer to a query.
 func (s *Finder) examine(a rpc.Answer, query wire.Query, now time.Time) (sh showing) {
 	if errors.Is(a.Err, rpc.ErrUnreachable) {
+		s.failed.Store(a.From.ID, now)
 		s.alive.LoadOrStore(a.From.ID, false)
 	} else {
 		s.alive.Store(a.From.ID, true)

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
@@ -306,9 +305,6 @@ func TestOlderProofsOfMembersThatAreTakingOverDoNotShowALoss(t *testing.T) {
 
 // A member is away for the first query of a search, when others hold the block. At a query an hour later it is back, and the only holder.
 func TestAMemberThatMissedItsFirstQueryIsAskedForWhatNobodyElseHolds(t *testing.T) {
-	if knownbug.Open(t, "verdict-141") {
-		return
-	}
 	s := newScarce()
 	s.second, s.othersHold = s.first, true
 	finder, chunk := s.finder(), WhereOptions{Expected: true}
