@@ -487,6 +487,27 @@ Three runs failed through our own mistakes. One had an invalid genesis, and two 
 
 **Not checked:** P21's limits, P33 but for gaps that healed by chance, P36, P38 after a write-off, P81, damaged homes, unanchored proofs, forks, slow lines, a leaver with the public timers, and that `damaged` is said only when it is true.
 
+## The fifth check of rows 1 to 5, 10 to 43 and 75 to 84
+
+It ran at 4271e752 and then at 834c1b9a, two networks at a time on a busy machine. Later commits, which change `where` and the store's probe, were not checked. **It found no lost data and no wrong answer, and one new bug:** `leave` does not end while a block keeps being pruned ([outside-180](bugs/outside-180.md), open).
+The rules judged 49,432 calls, 10,767 inquiries and 709 looks. Eight storms, on seven fresh seeds from 59301 to 59310, had 251 faults and 51,409 false replies. The faults included power cuts, full and failing disks, and mass losses. The code of the new runs is not in the project.
+
+Six storms passed. One failed of outside-180, and in a run of its own a leaver then stayed through 117 prunes in 70 s, and left 8 s after the last. The other failure was our repeat of that storm, which gave `leave` a wrong path and so never ran it. Neither broke a rule of the record.
+
+| rows | result |
+|---|---|
+| P1 to P4, P10 to P20, P22 to P32 | Held in the storms. Beside two liars, with the public timers, conditional writes took 51.2 s to return after a power cut everywhere. The fourth check saw 48.5 s there, and we still do not know why. |
+| P5 | Held in the three tests of `e2e` for unanchored proofs and forks. No storm had either. |
+| P21 | Held for 24 names and 9 sizes, by command and by HTTP. |
+| P33 | Held with three, four and five members away for about 6 s. Reads then had no gap, the verdict was `ok`, and the findings of the handovers stayed, as resolved. |
+| P36 | No read of 1,743 was stale or wrong while all seven peers outside the cohort lied to 48 readers. It was slow: when they corrupted, denied or withheld, 22 to 27 reads ended well in 7 s, against 805, and 24 were refused while they withheld. Members were limited to 2 MB/s. We did not count what one bad cache costs. |
+| P37 to P39, P41, P42 | Held. After a cohort was wiped and written off, `--dry-run` restored nothing, `add` uploaded the 3.5 MB of 28 that it had foretold, all 40 files came back, and a second `add` uploaded nothing. |
+| P75, P77, P79, P80, P82, P83 | Held in the storms' looks, findings and calls. |
+| P76 | None of 79 looks said `damaged` in a storm in which only two peers were harmed or lied, beside stewards' outages. Seven looks said it in the five storms with wider outages, and we did not match them to the faults. The mass losses were called `damaged`. |
+| P78 | Of 251 searches of a sound folder, none called it absent and one exited with 4. One, at 4271e752, had files in `lost`, close to an outage of all seven honest peers; its `unknown` was not recorded. After a mass loss, `where` named the 8 lost files of 120. |
+
+**Not checked:** P34 beyond the storms' floors, P35, P40, P43 but for its warnings, P81, P84, damaged homes, slow lines, and a leaver with the public timers.
+
 ## Our wrong guesses
 
 - We expected exit code 6 from a put that has sent nothing, 7 for an edited genesis, and a read of a deleted block to succeed with no lease. The programs were right each time.
