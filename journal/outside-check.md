@@ -508,6 +508,36 @@ Six storms passed. One failed of outside-180, and in a run of its own a leaver t
 
 **Not checked:** P34 beyond the storms' floors, P35, P40, P43 but for its warnings, P81, P84, damaged homes, slow lines, and a leaver with the public timers.
 
+## The last check of rows 45 to 74, 87 and 88
+
+It ran at 4271e752, in a quarter of an hour, with existing tests and the lying steward of the check above. **It found no broken promise,** and no run failed or was repeated to make it pass.
+The rules judged 29,689 calls, 1,738 inquiries and 662 looks, with every node as its own process. Many of the shorter tests have assertions of their own and no load.
+
+- **A storm of bad disks,** on seed 190190, had 27 faults: kills, pauses, stops, power cuts, and disks that were full, wiped, rolled back, unmounted, unreadable, unwritable or had flipped bits.
+- **A storm with lying peers,** on seed 190191, had 4,907 false replies and three other faults.
+- **A lying steward ran as twins,** with at least 1,743 false replies and 533 double signatures, while honest stewards were rolled back, wiped and killed.
+- **At 0f1699a3,** after late changes to the log, to downloads and to `where`, we ran one more storm of bad disks (seed 190192, 12 faults) and three tests of repair. Their 3,581 calls broke no rule. Nothing else was run again.
+
+| rows | result |
+|---|---|
+| P45, P46 | Held. Altered proofs were rejected, those of 753a175 verified, and proofs stayed anchored after every steward was replaced. |
+| P49 | Held in two tests with no load, one with the stewards down. |
+| P50 to P52, P54 | Held in the storms, with one holder of seven, with restored stores and damaged proofs, and when every process was killed at once. |
+| P53 | Held in two tests within one process. From outside we saw only that nothing was lost when peers left. |
+| P58 | Held when all the founders left at once, under 7,421 calls, and when a leaver's store had vanished. |
+| P59, P60 | Held in two tests of full cohorts, one of `--max-disk` and one of `--max-bandwidth`. |
+| P61 | Held against false accusations, an owner who prunes during a hearing, and the lying steward. |
+| P64 | Held under load for peers that moved with the stewards down. NAT was not tried, and [outside-151](bugs/outside-151.md) stands. |
+| P65 | Held: writes ended 14.7 s after the stewards lost their quorum, and reads and repair went on. |
+| P66 to P69, P71, P72 | Held beside the lying steward, and in the tests of forgetful stewards, two ledgers, flipped bits, votes and cancelled invitations. No epoch was signed twice beside the liar. |
+| P70 | Held in the tests of replacement and of `nominate`, without the usual load. |
+| P73 | Held in four tests of `move`. |
+| P74 | Held under 1,918 calls, with steps of up to a year. |
+| P87 | Held for overheard reads on real processes. The bounds on amplification were checked only within one process. |
+| P88 | Held for newer files on real processes, and within one process for a newer index and other rules. |
+
+**Not checked:** storms with the public timers; NAT and relays; floods; expired invitations and a steward's silence while it catches up, but for the tests of their packages; a council that grows, shrinks or moves under load; `move` amid faults; and clocks whose rates differ. We planted no bug this time to show that the judge can fail.
+
 ## Our wrong guesses
 
 - We expected exit code 6 from a put that has sent nothing, 7 for an edited genesis, and a read of a deleted block to succeed with no lease. The programs were right each time.
