@@ -8,7 +8,9 @@ At `b1b6fac` three tests had failed now and then, and nobody knew why. We ran ea
 | the same | with that fix | 50 | 1 | [transport-140](bugs/transport-140.md), a fault of the test. |
 | the same | with both fixes | 57 | 0 | On starved cores it can still show [transport-131](bugs/transport-131.md), which is open. |
 | `TestNoCallFailsWhileItsBytesAreMovingAndAllOthersDo`, with `-long` | `23e5085` | 12 | 3 | Two were [archive-110](bugs/archive-110.md), and one probably [verdict-80](bugs/verdict-80.md). |
-| the same | with those fixes | 9 | 0 | That is too few to rule out a failure in twelve. |
-| `TestPrefixesSplitAsPeersJoinAndMergeAsTheyLeave` | `23e5085` | 8 | 0 | The hang did not recur. |
+| the same | with those fixes | 9 | 0 | |
+| the same | `4271e75` | 9 | 0 | With the nine above, that is still too few to rule out a failure in twelve. |
+| `TestPrefixesSplitAsPeersJoinAndMergeAsTheyLeave` | `23e5085` | 8 | 0 | |
+| the same | `bc8f416` | 22 | 0 | The hang did not recur. |
 
-The old refused read on a slow line did not recur either, so it is still not explained. We wanted 30 runs of each test, and the last two have had fewer.
+The old refused read on a slow line did not recur either, so it is still not explained. Each test has had at least 30 runs, though not all on one commit.

@@ -1,6 +1,6 @@
 # outside-180: `leave` does not end while one of its blocks keeps being pruned
 
-Status: open. It was found after the last change to the programs, and no fix was tried. It loses nothing and gives no wrong answer.
+Status: open. No fix has been tried. It loses nothing and gives no wrong answer.
 
 **How it showed.** In a storm in which one block was pruned about every second, `leave` was still waiting after three minutes, and the verdict had mostly been `ok` for half of that. All that the leaver had left was one order to prune that block, made long after it had given up its seats.
 
