@@ -47,6 +47,7 @@ Most of these were tried in vain, or only in part. Each file says what was tried
 - [stewards-21](bugs/stewards-21.md): After the stewards' clocks leap, retired members have longer to backdate a proof
 - [stewards-24](bugs/stewards-24.md): A restored steward and a liar can decide a block again, if neither an honest steward nor most peers can show it
 - [verdict-111](bugs/verdict-111.md): Three liars of different cohorts can replace the words of an omission or a bad proof
+- [outside-200](bugs/outside-200.md): Members that are killed just after they are seated forget their cohort while the stewards are away
 - [store-16](bugs/store-16.md): A writer's large unfinished writes hold up a handover for as long as they take to copy
 - [store-15](bugs/store-15.md): An owner can gather another quota's worth of proofs each time that a cohort's members have changed
 - [store-19](bugs/store-19.md): An owner can publish any number of proofs that it has kept back, though its quota is spent

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/cohort"
 	"lanternpost.org/lanternpost/internal/protocol/directory"
 	"lanternpost.org/lanternpost/internal/storage/store"
@@ -33,6 +34,7 @@ type stage struct {
 	leases   [4]*wire.Lease // what each steward says; nil is silence
 	marks    []uint64       // in the heartbeats
 	enrolled []proof.StoreID
+	saved    []wire.Route // as a restart would find them
 
 	// list, if set, answers a request for a page of the registry, after some time. Nil is silence.
 	list func(steward proof.Key, after uint64) (wire.Message, time.Duration)
@@ -51,7 +53,7 @@ func newStageOn(t *testing.T, disk *store.Store) *stage {
 	s.route.Charter = proof.SignedCharter{Charter: ch, Anchor: s.net.Epoch(ch.Hash())[0]}
 	s.Agent = New(Config{
 		Identity: seated.Identities[0], Caller: s, Log: slog.New(slog.DiscardHandler),
-		SaveRoutes: func([]wire.Route, *directory.Saved) error { return nil }, Directory: directory.NewReplica(s.net.Verifier()),
+		SaveRoutes: s.saveRoutes, Directory: directory.NewReplica(s.net.Verifier()),
 		Addrs: func() []string { return nil }, Moved: func(*proof.Charter) {},
 		Member: cohort.NewMember(cohort.Config{
 			ID: ch.Members[0].ID, VotingKey: seated.VotingKeys[0], Store: disk, Verifier: s.net.Verifier(),
@@ -67,6 +69,13 @@ func newStageOn(t *testing.T, disk *store.Store) *stage {
 		running.Wait()
 	})
 	return s
+}
+
+func (s *stage) saveRoutes(routes []wire.Route, _ *directory.Saved) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.saved = routes
+	return nil
 }
 
 // noPull is enough for a first term, which takes over from nobody.
@@ -145,6 +154,25 @@ func TestATermIsOpenOnlyOnTheLeasesOfAQuorum(t *testing.T) {
 		// The last replies may be on their way, and are older than they look.
 		if s.say(lease, no, no, yes, yes); s.isOpen() {
 			t.Fatal("open for longer than a lease from the last heartbeat that was granted")
+		}
+	})
+}
+
+// A member that is killed, and starts again with the stewards away, knows only the routes that it had saved.
+func TestAMemberHasSavedItsRouteBeforeItVotes(t *testing.T) {
+	if knownbug.Open(t, "outside-200") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t)
+		yes := &wire.Lease{Seats: []wire.SeatLease{{Term: s.route.Charter.Term, Leased: true}}}
+		for i := 0; i < 1000 && !s.isOpen(); i++ {
+			s.say(replyTime, yes, yes, yes, yes)
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if !s.isOpen() || len(s.saved) == 0 {
+			t.Errorf("the term is open: %t, and %d routes are saved", s.isOpen(), len(s.saved))
 		}
 	})
 }
