@@ -21,11 +21,18 @@ type AddOptions struct {
 	// Exclude leaves out whatever matches one of these patterns, and all below it. They are those of [path.Match].
 	// One without a slash is matched against each name, and one with a slash against the path from the top.
 	// One whose only slash is at its end is [client.ErrBadInput] if it would match something deeper without it.
+	// It keeps out what must not be published, which cannot be taken back. The gain was not measured. It is empty by default, so
+	// that nothing is left out unasked. Set it when the tree has such files. See journal/bugs/archive-38.md.
 	Exclude []string
 	// DryRun writes nothing. The Progress says what would be uploaded, and the Folder has no Block.
+	// Its gain was not measured. It is off because nothing is then stored. Set it to see first what an add would publish and
+	// upload. No journal entry covers the choice.
 	DryRun bool
 	// Resend uploads even the chunks that members say they hold.
 	// It mends a folder whose bytes they have lost without knowing or admitting it.
+	// That gain was not measured. It is off because it sends the whole folder again: for Go's source tree that was 60 MiB, against
+	// 0.8 MiB after one small change. Set it when files cannot be restored after an ordinary add. See journal/archive.md for those
+	// figures; no entry covers the choice.
 	Resend bool
 
 	Progress *Progress

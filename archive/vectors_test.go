@@ -18,6 +18,8 @@ import (
 	"lanternpost.org/lanternpost/proof/prooftest"
 )
 
+// The flag -update saves writing the vectors by hand, a gain that was not measured. It is off because the test could not then
+// notice a change of format. Give it only for a change that is meant, and read the difference. No journal entry covers it.
 var update = flag.Bool("update", false, "rewrite testdata/vectors.json")
 
 var testSpace = Space{1, 2, 3, 4, 5, 6, 7, 8}

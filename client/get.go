@@ -14,10 +14,17 @@ import (
 type GetOptions struct {
 	Revision    proof.Revision // read this one, even if it is below the floor; only a strict read can call it fresh
 	MinRevision proof.Revision // a floor from elsewhere, for this call only
-	Strict      bool           // refuse rather than return a revision that is not fresh
-	NoBytes     bool           // fetch the proof alone
+	// Strict makes sure that what is returned is the newest revision. That gain was not measured. It is off because it refuses
+	// reads that could be answered and marked as not fresh, such as those of a block with a gap. Set it when an old revision is
+	// worse than none. See journal/gaps.md.
+	Strict bool // refuse rather than return a revision that is not fresh
+	// NoBytes saves the download of the block. That gain was not measured. It is off because the result then has no data. Set it
+	// when only the revision or its proof is wanted. No journal entry covers it.
+	NoBytes bool // fetch the proof alone
 	// AnyHolder is for a block that never changes. It returns the first proven copy, without
 	// hearing whether there is a newer one, so the result is seldom Fresh. Strict overrides it.
+	// It saves the wait for a quorum, a gain that was not measured by itself. It is off because it may return an old revision of a
+	// block that does change. Set it for content that is checked by its hash, as a folder's chunks are. See journal/archive.md.
 	AnyHolder bool
 
 	// Progress, if set, is told about how many more bytes have come while a slow read runs. It must not block.

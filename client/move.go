@@ -36,9 +36,17 @@ func (n *Network) Salvage(ctx context.Context, collection proof.Key) (*Salvage, 
 // MoveOptions adjusts a move. Whatever is moved is fresh and anchored in the new network,
 // so a block that is not so in the old one is refused unless its owner accepts that.
 type MoveOptions struct {
-	AcceptGap        bool          // move a block though lost terms may have held something newer
-	AcceptUnanchored bool          // move a block though it has unanchored revisions
-	Timeout          time.Duration // of each call that the move makes, as for [WithTimeout]
+	// AcceptGap moves what is left of a cohort that has lost terms. The gain was not measured. It is off because a stale revision
+	// then becomes fresh in the new network. Set it once every old peer that can be started is running. See
+	// journal/bugs/archive-3.md.
+	AcceptGap bool // move a block though lost terms may have held something newer
+	// AcceptUnanchored moves blocks that would otherwise be left behind. The gain was not measured. It is off because a revision
+	// that may be forged then becomes anchored, and signed by the owner. Set it if the revisions that the move names are yours. See
+	// journal/bugs/archive-24.md.
+	AcceptUnanchored bool // move a block though it has unanchored revisions
+	// Timeout is zero by default, so that a call goes on while its bytes move. Set it only if each call must end by a certain time,
+	// a gain that was not measured. See journal/slow-lines.md.
+	Timeout time.Duration // of each call that the move makes, as for [WithTimeout]
 }
 
 // Move is [Client.MoveWith] with no options.

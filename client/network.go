@@ -32,10 +32,16 @@ type Config struct {
 	Genesis *proof.Genesis
 	// RouteCache, if set, is a file that keeps the network's [Memory] between runs.
 	// Another beside it keeps the pass; see [Network.Introduce].
+	// It spares a later run the search for cohorts that it has met. The file's gain was not measured by itself. It is off because
+	// it needs a path; [Open] gives it one in the home. Set it in a program that dials for itself and is run again and again. See
+	// journal/routes.md, which covers the search and not this field.
 	RouteCache string
 	// CacheBytes, if set, is memory for blocks read lately. Reading one again then
 	// takes only the cohort's word that it is still the newest. It is for gateways.
 	// Readers then share a block's Data and Proof, and must not change them.
+	// That and the memory are why it is off. Set it when the same blocks are read often. Its gain was not measured by itself: with
+	// this and a gateway's other caches, a cached file took 53 ms and an uncached one five folders deep 161 to 178, at a round trip
+	// of 50 ms. See journal/gateway.md.
 	CacheBytes int
 	// WrapCaller, if set, is applied anew for each call, and sees its requests. It is for the lab.
 	WrapCaller func(rpc.Caller) rpc.Caller

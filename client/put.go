@@ -16,6 +16,10 @@ import (
 // but a conditional one only with nothing between. A condition is refused, and not judged,
 // if the cohort has nothing as new as the client's floor and no gap accounts for that.
 type PutOptions struct {
+	// IfRevision and IfAbsent keep a write from replacing a revision that the writer has not seen. The gain was not measured. They
+	// are off because only the caller knows what it expects, and a conditional write can be refused where a plain one is not:
+	// during a gap, or after a revocation has cut a write short. Set one when writers may race and no update may be lost. See
+	// journal/gaps.md and journal/revocation.md.
 	IfRevision proof.Revision // only if this is the newest revision
 	IfAbsent   bool           // only if the block has no revision, or is deleted
 

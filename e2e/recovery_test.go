@@ -19,6 +19,8 @@ import (
 
 // These tests go by the timers of a public network, and by the clock. So they need a machine that is not busy.
 var (
+	// The flag -timed is off because it needs such a machine. It checks that writes are back within 30 s, which took 24.9 s after
+	// three members were paused. Give it after a change to leases or handovers, as .ci/run does. See journal/recovery.md.
 	timed = flag.Bool("timed", false, "run the tests of how soon a network with public timers recovers")
 	lease = flag.Duration("lease", proof.PublicTiming().Lease.Std(), "give those tests another lease, with four heartbeats in it")
 )

@@ -31,9 +31,14 @@ import (
 )
 
 var (
+	// The flag -strangers checks that a thousand addresses cannot shut others out: in 9 s of attack, 13 to 18 new clients read and
+	// wrote 1 MiB with no failure. It is off because it needs two cores to itself. Give it after a change to the transport's
+	// limits, as .ci/run does. See journal/strangers.md.
 	withStrangers = flag.Bool("strangers", false, "run the test of a thousand strangers, which needs two cores to itself")
-	onlyAttack    = flag.String("attack", "", "make all of the thousand strangers use this one attack, on every victim")
-	attackFor     = flag.Duration("attack-for", 12*time.Second, "how long the strangers attack")
+	// The flag -attack shows which attack does the harm, a gain that was not measured. It is off so that one run tries the mixture.
+	// Give it when that run fails. See journal/strangers.md.
+	onlyAttack = flag.String("attack", "", "make all of the thousand strangers use this one attack, on every victim")
+	attackFor  = flag.Duration("attack-for", 12*time.Second, "how long the strangers attack")
 )
 
 const (

@@ -37,8 +37,12 @@ type Genesis struct {
 	// Rules is the version of the ledger's rules, which concerns only stewards. Zero means the first.
 	Rules int `json:"rules,omitempty"`
 
-	Inviters    []Key        `json:"inviters"` // the first who may invite peers and collections
-	Stewards    Council      `json:"stewards"`
+	Inviters []Key   `json:"inviters"` // the first who may invite peers and collections
+	Stewards Council `json:"stewards"`
+	// Seeds let a new reader find the network while the stewards are down. On real processes with the steward dead, new readers got
+	// every block at the first attempt after half of ten peers had moved, and with a reseeded genesis after all had. There are none
+	// by default, because a genesis is written before any peer has joined. Run "lanternpost reseed" once some have, and again now
+	// and then. See journal/routes.md and journal/bugs/stewards-19.md.
 	Seeds       []Contact    `json:"seeds,omitempty"` // peers that a new reader may ask the way
 	Successions []Succession `json:"successions,omitempty"`
 }

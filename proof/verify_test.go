@@ -46,6 +46,8 @@ func expect(t *testing.T, v *proof.Verifier, p *proof.Proof, now proof.Time, wan
 	}
 }
 
+// The flag -update saves writing the vectors by hand, a gain that was not measured. It is off because the test could not then
+// notice a change of format. Give it only for a change that is meant, and read the difference. No journal entry covers it.
 var update = flag.Bool("update", false, "rewrite the test vectors")
 
 // Proofs are kept for ever, so these files must verify for ever.

@@ -19,6 +19,8 @@ const { outputFiles } = buildSync({
 let gzipped = 0;
 for (const { path, contents } of outputFiles) {
   gzipped += gzipSync(contents).length;
+  // The flag --check shows that the committed bundle is what its source builds. The gain was not measured. It is off because
+  // nothing is then written. Give it in tests. No journal entry covers it.
   if (!process.argv.includes("--check")) writeFileSync(path, contents);
   else if (!readFileSync(path).equals(contents)) throw new Error(`${path} is not what its source builds: run "npm run build" in web/`);
 }

@@ -22,6 +22,8 @@ type lifeCommand struct {
 	Liars    float64 `default:"5" help:"The percentage of peers that lie. As many again withhold." placeholder:"PERCENT"`
 	Writes   float64 `default:"120" help:"Writes an hour. There are about three reads for each." placeholder:"N"`
 
+	// Story and Profile show why a call missed, and where the time goes. Neither gain was measured. They are off because the
+	// figures need neither. Give them to look into a run. No journal entry covers them; journal/life.md covers the run.
 	Story   bool   `help:"Tell every event on stderr."`
 	Profile string `help:"Write a CPU profile to this file." placeholder:"FILE"`
 }

@@ -21,24 +21,38 @@ import (
 )
 
 type runCommand struct {
-	Scenario string           `arg:"" help:"A scenario file, or a built-in name such as smoke; \"lanternlab scenario\" lists them."`
-	Seed     uint64           `default:"1" help:"Decides keys, calls and the victims of faults."`
-	Trace    string           `placeholder:"CSV" help:"Replay these calls in place of the scenario's load."`
-	Readers  scenario.Readers `placeholder:"KIND" help:"Use warm, cold or routeless readers in place of the scenario's."`
-	Cores    int              `placeholder:"N" help:"Size the scenario for so many cores a machine (default: this one's)."`
-	Out      string           `placeholder:"DIR" help:"Where to leave the history, the figures and, if the run fails, the logs (default: a new temporary folder)."`
-	Dir      string           `placeholder:"DIR" help:"Where the nodes keep their data (default: a temporary folder, removed at the end)."`
-	Profiles string           `placeholder:"DIR" type:"path" help:"Write CPU profiles of every process during the load."`
+	Scenario string `arg:"" help:"A scenario file, or a built-in name such as smoke; \"lanternlab scenario\" lists them."`
+	Seed     uint64 `default:"1" help:"Decides keys, calls and the victims of faults."`
+	// Trace puts the same recorded calls to any network. The gain was not measured. It is off because it needs a file, and a
+	// scenario has its own load. Give it to replay a particular load. No journal entry covers it; docs/lab.md has the format.
+	Trace   string           `placeholder:"CSV" help:"Replay these calls in place of the scenario's load."`
+	Readers scenario.Readers `placeholder:"KIND" help:"Use warm, cold or routeless readers in place of the scenario's."`
+	Cores   int              `placeholder:"N" help:"Size the scenario for so many cores a machine (default: this one's)."`
+	Out     string           `placeholder:"DIR" help:"Where to leave the history, the figures and, if the run fails, the logs (default: a new temporary folder)."`
+	Dir     string           `placeholder:"DIR" help:"Where the nodes keep their data (default: a temporary folder, removed at the end)."`
+	// Profiles shows where the processors' time goes. Neither its gain nor its cost was measured. It is off because a run is judged
+	// without it. Give it to look into a cost. No journal entry covers it.
+	Profiles string `placeholder:"DIR" type:"path" help:"Write CPU profiles of every process during the load."`
 
-	Share         fleet.Share   `group:"Many machines" default:"0/1" placeholder:"I/N" help:"Run the I'th of N shares, counting from 0."`
-	Hosts         []string      `group:"Many machines" help:"The machine of each share, in order."`
-	Outside       []string      `group:"Many machines" help:"Leave the nodes to lanternlab host on these machines, where real faults can reach them."`
-	StewardsApart bool          `group:"Many machines" help:"Give each steward one of the first machines to itself."`
-	Callers       int           `group:"Many machines" placeholder:"N" help:"Make all the calls from the last N machines, and run no node on them."`
-	Start         int64         `group:"Many machines" placeholder:"UNIXTIME" help:"The load starts once every machine has stored its blocks, and no sooner than this."`
-	Port          int           `group:"Many machines" default:"4000" help:"The first port to use on each machine."`
-	Skew          time.Duration `group:"Many machines" default:"100ms" help:"How far apart the machines' clocks may be."`
-	HistoryMiB    float64       `group:"Many machines" name:"history-mib" placeholder:"N" help:"Record only a sample of blocks, chosen to make about so much history in all."`
+	Share fleet.Share `group:"Many machines" default:"0/1" placeholder:"I/N" help:"Run the I'th of N shares, counting from 0."`
+	Hosts []string    `group:"Many machines" help:"The machine of each share, in order."`
+	// Outside lets a machine's power or links be cut without losing the record of the calls. The gain was not measured. It is off
+	// because it needs further machines, and the scenario's own faults and liars cannot reach those nodes. Give it for real faults.
+	// No journal entry covers the flag; see docs/lab.md.
+	Outside []string `group:"Many machines" help:"Leave the nodes to lanternlab host on these machines, where real faults can reach them."`
+	// StewardsApart keeps the stewards from fighting peers for the processor. The gain was not measured. It is off because it takes
+	// a machine for each. Give it with many peers to a machine. No journal entry covers it; see docs/lab.md.
+	StewardsApart bool `group:"Many machines" help:"Give each steward one of the first machines to itself."`
+	// Callers lets the clients keep fast links while the peers' are shaped from outside. The gain was not measured. It is off
+	// because it takes machines that run no node. Give it when each peer has a shaped machine. No journal entry covers it; see
+	// docs/lab.md.
+	Callers int           `group:"Many machines" placeholder:"N" help:"Make all the calls from the last N machines, and run no node on them."`
+	Start   int64         `group:"Many machines" placeholder:"UNIXTIME" help:"The load starts once every machine has stored its blocks, and no sooner than this."`
+	Port    int           `group:"Many machines" default:"4000" help:"The first port to use on each machine."`
+	Skew    time.Duration `group:"Many machines" default:"100ms" help:"How far apart the machines' clocks may be."`
+	// HistoryMiB bounds the history, which for ten minutes at 68,000 calls a second would be 2.7 GB (calculated). It is off because
+	// the checker then judges only the sampled blocks. Give it when a run is too large to record whole. See journal/lab.md.
+	HistoryMiB float64 `group:"Many machines" name:"history-mib" placeholder:"N" help:"Record only a sample of blocks, chosen to make about so much history in all."`
 }
 
 func (c *runCommand) Run(ctx context.Context, out *output) error {

@@ -17,6 +17,10 @@ type simCommand struct {
 	Seeds *int    `help:"How many seeds to simulate (default 1000, or 1 with --seed)." placeholder:"N"`
 	Seed  *uint64 `help:"The first seed. Alone, it replays that run and tells its story on stderr. With --seeds, it picks a range, so that a long run can be split." placeholder:"S"`
 
+	// Contest judges progress while liars go on lying, which the older runs do not. Contests caught all ten bugs that were planted
+	// again. They are a second kind of run, since the older ones judge safety far beyond f, and changing those would change what
+	// their seeds mean. One takes about 0.45 s of a core, against 0.2. Run both kinds after a change to the protocol. See
+	// journal/contests.md.
 	Contest bool `help:"Play contests, in which up to f members lie at random all the way and every honest call must succeed."`
 }
 

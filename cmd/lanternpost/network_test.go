@@ -33,6 +33,7 @@ func TestMain(m *testing.M) {
 }
 
 // slow skips a test that would take "go test ./..." past ten minutes on two cores. CI runs them all.
+// Package internal/base/slow says more of SLOW_TESTS.
 func slow(t *testing.T) {
 	if os.Getenv("SLOW_TESTS") == "" {
 		t.Skip("set SLOW_TESTS=1 to run it, as .ci/run does")

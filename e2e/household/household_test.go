@@ -29,6 +29,9 @@ import (
 )
 
 var (
+	// The flag -household checks that a line stays fit to use during repair: pings were 38 to 50 ms slower. It is off because the
+	// tests need real packets, a few cores and two minutes. Give it after a change to the pacing of repair. CI gives it too, but
+	// does not judge the pings. See journal/storms.md.
 	wanted     = flag.Bool("household", false, "run the tests, which take two minutes")
 	judgePings = flag.Bool("judge-pings", true, "fail if repair slows pings, which it takes an idle machine to measure")
 	roundTrip  = flag.Duration("round-trip", 50*time.Millisecond, "between any two machines")

@@ -16,6 +16,9 @@ import (
 	"time"
 )
 
+// The flag -long runs the whole check from outside, which at e445288 judged 131,169 calls. It is off because that took 397 s on
+// 15 cores, and "go test ./..." has ten minutes on two. Give it before a change lands, as .ci/run does. See
+// journal/outside-check.md.
 var long = flag.Bool("long", false, "also run the slow faults and the scenarios for lanternlab")
 
 var programs = flag.String("programs", "", "check the programs in this folder, such as older ones, and build none")

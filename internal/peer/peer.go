@@ -40,9 +40,13 @@ type Config struct {
 	Dir              string // its identity is here, and its block data in Dir/store
 	Genesis          *proof.Genesis
 	Listen, Announce []string // multiaddrs
-	MapPort          bool     // if nobody can dial it, it asks its router to forward a port
-	Invitation       string   // needed only until it is admitted
+	// MapPort is on in the shipped peer, unless it is given --no-port-mapping. [transport.Config] says what it gains. See
+	// journal/nat.md.
+	MapPort    bool   // if nobody can dial it, it asks its router to forward a port
+	Invitation string // needed only until it is admitted
 
+	// These are the flags --max-disk and --max-bandwidth, whose comments in internal/app/cli say what they gain and when to set
+	// them. See journal/recovery.md and journal/volunteers.md.
 	MaxDiskBytes      int64 // zero for no limit
 	MaxBytesPerSecond int64 // zero for no limit
 
@@ -50,8 +54,9 @@ type Config struct {
 	Metrics prometheus.Registerer
 
 	// The rest lets the lab turn the shipped peer into a liar, or put it behind a bad link.
-	VotingKey   proof.Secret
-	Now         func() time.Time
+	VotingKey proof.Secret
+	Now       func() time.Time
+	// NoCaches sets [hot.Config.Disabled], which says what that is for.
 	NoCaches    bool
 	WrapHandler func(rpc.Handler) rpc.Handler
 	WrapCaller  func(rpc.Caller) rpc.Caller

@@ -226,6 +226,9 @@ func TestRotationGoesOnWhateverTheClocksShow(t *testing.T) {
 	}
 }
 
+// The flag -flips adds random damage to the fixed cases. In one run with 60, the steward caught up every time. No reason for
+// leaving it off is recorded, but each flip costs a restart. Give it after a change to how a steward checks its files. See
+// journal/ledger.md.
 var flips = flag.Int("flips", 0, "how many bits to flip at random, one at a time, in a steward's files")
 
 func TestStewardWithAFlippedBitSaysSoAndCatchesUp(t *testing.T) {

@@ -109,6 +109,8 @@ func (n *network) freeAddress() string {
 func (n *network) newSteward() *daemon {
 	d := &daemon{stop: func() {}}
 	d.config = steward.Config{Dir: n.TempDir(), Genesis: n.genesis, ConsensusListen: n.freeAddress()}
+	// LANTERNPOST_TEST_LOG prints every steward's debug log. The gain was not measured. It is off because a test that passes needs
+	// no log. Set it to look into a failure. No journal entry covers it.
 	if os.Getenv("LANTERNPOST_TEST_LOG") != "" {
 		d.config.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug})).With("n", len(n.stewards))
 	}

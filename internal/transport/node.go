@@ -43,24 +43,35 @@ var errClosed = errors.New("the transport is closed")
 
 // Config describes a node.
 type Config struct {
-	Network           proof.Hash   // the id in its genesis; required
-	Identity          proof.Secret // if zero, one is made up
-	Listen            []string     // multiaddrs; none for a client
-	Announce          []string     // where others reach the node, if not at Listen
-	MaxConnections    int          // how many strangers may be connected, and how many others to remember; zero for 4,096
-	MaxBytesPerSecond int64        // that the node may send; zero for no limit
-	StreamsOnly       bool         // neither send nor answer datagrams
-	Log               *slog.Logger
+	Network        proof.Hash   // the id in its genesis; required
+	Identity       proof.Secret // if zero, one is made up
+	Listen         []string     // multiaddrs; none for a client
+	Announce       []string     // where others reach the node, if not at Listen
+	MaxConnections int          // how many strangers may be connected, and how many others to remember; zero for 4,096
+	// MaxBytesPerSecond is the flag --max-bandwidth, whose comment in internal/app/cli says what it gains and when to set it. See
+	// journal/volunteers.md.
+	MaxBytesPerSecond int64 // that the node may send; zero for no limit
+	// StreamsOnly lets tests reach the path that a call takes when datagrams do not pass. It gains nothing else, and is off because
+	// a new reader's 4 KB took 213 ms at the median over TCP, against 104 by datagram, at a round trip of 50 ms. Set it only in
+	// tests. See journal/cold-reads.md.
+	StreamsOnly bool // neither send nor answer datagrams
+	Log         *slog.Logger
 
 	// Relays, if set, makes the node a relay for others, and lists some nodes that
 	// do likewise, best in a random order. Unless Announce is set, the node asks them
 	// now and then where it can be reached. If nowhere, it has two of them relay for it.
+	// That makes a peer behind NAT reachable: one announced relays 4.5 s after its start. It is off because it needs a list of
+	// nodes, and a client has no use for it. Every peer sets it. See journal/nat.md.
 	Relays func() []proof.Contact
 	// Landmarks, if set, lists admitted nodes. The node pings a few while it is sending, and so finds
 	// the speed of its uplink by itself. Without them it goes by what its callers say. It must not block.
+	// With the other changes of journal/bugs/faults-1.md, a crowd on narrow lines missed none of 374 reads; the pings' own gain was
+	// not measured. It is off because it needs a list of nodes. Peers and stewards set it.
 	Landmarks func() []proof.Contact
 	// MapPort lets such a node, if it cannot be reached, ask its router to forward a port.
 	// That sends UPnP and NAT-PMP packets to the local network.
+	// By UPnP, a hidden peer was reachable directly after 5 to 14 s; no real router has been tried. It is off only for tests and
+	// other nodes: the shipped peer sets it, unless it is given --no-port-mapping. See journal/nat.md.
 	MapPort bool
 	// Knows, if set, picks the admitted peers and stewards that this node works with. They have
 	// connections and memory of their own, which strangers cannot use up. It must not block.

@@ -13,6 +13,9 @@ import (
 	"lanternpost.org/lanternpost/internal/wire/record"
 )
 
+// The flag -update saves writing the file by hand, a gain that was not measured. It is off because the test could not then
+// notice that a message has changed. Give it for a change that is meant, after raising Version if a released program would
+// misread it. See journal/versions.md, which covers the test and not the flag.
 var update = flag.Bool("update", false, "rewrite this version's file in testdata")
 
 // Each version has a file, with a line for every message and kind of transaction.

@@ -494,6 +494,8 @@ for (const [screen, options] of Object.entries(screens)) {
   test(`every kind of page fits the screen and passes axe's rules of accessibility: ${screen}`, async (t) => {
     const r = await reader(t, options);
     const fits = async (name: string) => {
+      // SHOTS keeps a picture of each page in the folder that it names. The gain was not measured. It is off because no check looks
+      // at them. Set it to see a change of layout. No journal entry covers it.
       if (process.env.SHOTS) await r.page.screenshot({ path: `${process.env.SHOTS}/${screen}-${name}.png`, fullPage: true, caret: "initial" });
       assert(await r.page.evaluate((width) => document.documentElement.scrollWidth <= width, r.page.viewportSize()!.width), `${name} is too wide`);
     };

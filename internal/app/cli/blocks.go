@@ -32,6 +32,9 @@ func (r revisionResult) String() string {
 }
 
 type proofFlag struct {
+	// Proof keeps the revision's proof, which can then be verified offline. The gain was not measured. It is off because it needs a
+	// file to write. Give it when you must be able to show later what was saved. See journal/proof-format.md, which covers the
+	// proof and not this flag.
 	Proof string `placeholder:"OUT" help:"Write the revision's proof to this file."`
 }
 
@@ -51,8 +54,10 @@ func (f proofFlag) export(b *client.Block) error {
 }
 
 type putCommand struct {
-	Name       string   `arg:"" help:"The block's name."`
-	File       string   `arg:"" help:"The file with its bytes, or - for stdin."`
+	Name string `arg:"" help:"The block's name."`
+	File string `arg:"" help:"The file with its bytes, or - for stdin."`
+	// IfRevision and IfAbsent keep a write from replacing a revision that the writer has not seen. [client.PutOptions] says why
+	// they are off and when to give them. The gain was not measured. See journal/gaps.md and journal/revocation.md.
 	IfRevision revision `xor:"condition" placeholder:"R" help:"Only if this is still the newest revision."`
 	IfAbsent   bool     `xor:"condition" help:"Only if there is no such block."`
 	proofFlag
@@ -89,7 +94,10 @@ type getCommand struct {
 	Name     string   `arg:"" help:"The block's name."`
 	Output   string   `short:"o" default:"-" placeholder:"FILE" help:"Write the bytes here instead of to stdout."`
 	Revision revision `placeholder:"R" help:"Read this revision instead of the newest."`
-	Strict   bool     `help:"Refuse unless the cohort confirms that the revision is the newest."`
+	// Strict makes sure that exit code 0 means the newest revision. That gain was not measured. It is off because it refuses reads
+	// that could be answered with a warning, such as those of a block with a gap. Give it when an old revision is worse than none.
+	// See journal/gaps.md.
+	Strict bool `help:"Refuse unless the cohort confirms that the revision is the newest."`
 	proofFlag
 }
 
@@ -212,7 +220,8 @@ func (g *globals) printHistory(history []*client.Block, confirmed bool) error {
 }
 
 type deleteCommand struct {
-	Name       string   `arg:"" help:"The block's name."`
+	Name string `arg:"" help:"The block's name."`
+	// IfRevision makes the delete conditional, as it does a put. See [client.PutOptions].
 	IfRevision revision `placeholder:"R" help:"Only if this is still the newest revision."`
 	proofFlag
 }
@@ -234,7 +243,10 @@ func (cmd *deleteCommand) Run(ctx context.Context, g *globals) error {
 type pruneCommand struct {
 	Name     string   `arg:"" help:"The block's name."`
 	KeepFrom revision `required:"" placeholder:"R" help:"The oldest revision to keep."`
-	DryRun   bool     `short:"n" help:"List the revisions that would go, and change nothing."`
+	// DryRun shows what a prune would drop, before it is gone for good. The gain was not measured. It is off because the command
+	// then prunes nothing. Give it first if you are unsure of --keep-from. No journal entry covers the choice;
+	// journal/bugs/archive-46.md and journal/bugs/archive-60.md are about its warnings.
+	DryRun bool `short:"n" help:"List the revisions that would go, and change nothing."`
 }
 
 func (cmd *pruneCommand) Run(ctx context.Context, g *globals) error {

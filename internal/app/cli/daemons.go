@@ -33,6 +33,9 @@ func newRegistry() *prometheus.Registry {
 
 // hostFlag belongs to every command that serves HTTP.
 type hostFlag struct {
+	// AllowHost lets the pages answer to a further name. The gain was not measured. Other names are refused by default, so that a
+	// web page cannot reach these by DNS rebinding. Give it behind a public name or a proxy. No journal entry covers the choice,
+	// which is in docs/operating.md; journal/bugs/archive-28.md covers wildcards.
 	AllowHost []string `placeholder:"NAME" help:"Also answer HTTP requests for this host name. IP addresses, localhost and the name that is listened on always work."`
 }
 
@@ -43,8 +46,14 @@ func (f hostFlag) server(addr string) gateway.Server {
 
 // nodeFlags are what peers and stewards have in common.
 type nodeFlags struct {
-	Listen   []string   `default:"0.0.0.0:4640" placeholder:"HOST:PORT" help:"Where to listen; a multiaddr will do too (default: 0.0.0.0:4640)."`
-	Announce []string   `placeholder:"HOST:PORT" help:"Where others reach this node, if not where it listens."`
+	Listen []string `default:"0.0.0.0:4640" placeholder:"HOST:PORT" help:"Where to listen; a multiaddr will do too (default: 0.0.0.0:4640)."`
+	// Announce spares a peer from finding out where it can be reached, and from relays and port mapping. That gain was not
+	// measured. It is off because most volunteers are behind a home router, and a peer finds its address by itself. Give it if your
+	// public address is fixed. See journal/nat.md.
+	Announce []string `placeholder:"HOST:PORT" help:"Where others reach this node, if not where it listens."`
+	// Metrics gives the figures for alerts, and a peer's dashboard. The gain was not measured. It is off because the listener has
+	// no password, and each look at the dashboard costs the network a little. Give it a loopback address when somebody watches the
+	// node, as the units in contrib/systemd do. See journal/dashboard.md, which covers the dashboard's cost and not this flag.
 	Metrics  string     `placeholder:"HOST:PORT" help:"Serve Prometheus metrics here at /metrics, and a peer's dashboard at /."`
 	LogLevel slog.Level `default:"info" placeholder:"LEVEL" help:"debug, info, warn or error."`
 	hostFlag
@@ -100,7 +109,10 @@ func (f *nodeFlags) run(ctx context.Context, g *globals, daemon func(node) error
 type stewardCommand struct {
 	nodeFlags
 	Consensus string `default:"0.0.0.0:4641" placeholder:"HOST:PORT" help:"Where to listen for other stewards (default: 0.0.0.0:4641)."`
-	Found     bool   `help:"Declare that this network has never run, if the key was not made in this home. Never use it to restart."`
+	// Found lets a key that was made elsewhere found a ledger. The gain was not measured. It is off because stewards that had lost
+	// their folders would begin a second history with it, and sign old epoch numbers again. Give it at such a key's very first
+	// start, and never leave it in a service file; docs/operating.md has the one other case. See journal/one-history.md.
+	Found bool `help:"Declare that this network has never run, if the key was not made in this home. Never use it to restart."`
 }
 
 func (cmd *stewardCommand) Run(ctx context.Context, g *globals) error {
@@ -130,6 +142,9 @@ type gatewayCommand struct {
 // publicGatewayCommand has the flags that make no sense for a network on one machine.
 type publicGatewayCommand struct {
 	gatewayCommand
+	// TLSCert and TLSKey turn on HTTPS, without which anyone on the way can alter the reading room. Neither the gain nor the cost
+	// was measured. It is off because it needs a certificate, and the gateway listens on loopback by default. Give both on a public
+	// address. See journal/gateway.md.
 	TLSCert string `name:"tls-cert" and:"tls" placeholder:"FILE" help:"Serve HTTPS with the certificate chain in this PEM file. It is read again every minute."`
 	TLSKey  string `name:"tls-key" and:"tls" placeholder:"FILE" help:"The certificate's key."`
 }

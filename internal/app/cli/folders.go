@@ -98,8 +98,11 @@ func warnOfReplacement(name string, old archive.Predecessor, folder bool) {
 }
 
 type versionFlag struct {
-	Revision   revision `placeholder:"R" help:"Use this revision of the folder instead of the newest; \"log\" lists them."`
-	MaxFolders int64    `placeholder:"N" help:"Allow up to this many folders and links. A folder in the first format, which does not count them, otherwise gets a cautious limit."`
+	Revision revision `placeholder:"R" help:"Use this revision of the folder instead of the newest; \"log\" lists them."`
+	// MaxFolders lets through an honest folder of the first format that the cautious limit refuses. That gain was not measured. It
+	// is off because the limit stops hostile folders: fifteen listings once made a restore write 49,150 folders and links in 24 s,
+	// and are now refused in 0.05 s. Give it for a refused folder that you trust. See journal/verdict.md.
+	MaxFolders int64 `placeholder:"N" help:"Allow up to this many folders and links. A folder in the first format, which does not count them, otherwise gets a cautious limit."`
 }
 
 func (v versionFlag) open(ctx context.Context, g *globals, name string, f func(*archive.Folder) error) error {
@@ -135,15 +138,22 @@ func (v versionFlag) limit(folder *archive.Folder) error {
 }
 
 type addCommand struct {
-	Path     string   `arg:"" name:"dir" help:"The folder or file to store."`
-	Name     string   `arg:"" help:"The name to keep it under. Each change becomes a new revision."`
-	Receipt  string   `placeholder:"OUT" help:"Also write the folder's receipt to this file."`
-	Title    string   `placeholder:"TEXT" help:"A title for the folder, which later revisions keep."`
-	Note     string   `placeholder:"TEXT" help:"A note on this revision."`
-	Exclude  []string `placeholder:"PATTERN" sep:"none" help:"Leave out every file or folder whose name matches, such as '*.tmp'. A pattern with a slash, such as '/build', is matched against the path from the top. 'build/' is refused if there is a deeper build. May be repeated."`
-	DryRun   bool     `short:"n" help:"List what would be stored and say how much would be uploaded, but change nothing."`
-	Resend   bool     `help:"Upload everything, even what the network says it has."`
-	MendList bool     `help:"Afterwards declare the list of folders whole, which ends its gap. Use it once every folder that was lost from the list has been added again."`
+	Path string `arg:"" name:"dir" help:"The folder or file to store."`
+	Name string `arg:"" help:"The name to keep it under. Each change becomes a new revision."`
+	// Receipt keeps a file by which the folder can be verified offline. The gain was not measured. It is off because it needs a
+	// file to write. Give it when you must be able to show later what was saved. See "Receipts" in journal/archive.md.
+	Receipt string `placeholder:"OUT" help:"Also write the folder's receipt to this file."`
+	Title   string `placeholder:"TEXT" help:"A title for the folder, which later revisions keep."`
+	Note    string `placeholder:"TEXT" help:"A note on this revision."`
+	// Exclude, DryRun and Resend set the fields of [archive.AddOptions], which says what each gains, why it is off and when to give
+	// it.
+	Exclude []string `placeholder:"PATTERN" sep:"none" help:"Leave out every file or folder whose name matches, such as '*.tmp'. A pattern with a slash, such as '/build', is matched against the path from the top. 'build/' is refused if there is a deeper build. May be repeated."`
+	DryRun  bool     `short:"n" help:"List what would be stored and say how much would be uploaded, but change nothing."`
+	Resend  bool     `help:"Upload everything, even what the network says it has."`
+	// MendList ends the gap on the list of folders, and the warnings that come with it. The gain was not measured. It is off
+	// because only the owner knows whether the list is whole: when every add erased the gap, ls left out saved folders with no
+	// warning. Give it with the last of the folders that you add again after a write-off. See journal/bugs/archive-8.md.
+	MendList bool `help:"Afterwards declare the list of folders whole, which ends its gap. Use it once every folder that was lost from the list has been added again."`
 }
 
 func (cmd *addCommand) Run(ctx context.Context, g *globals) error {

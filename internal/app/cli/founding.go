@@ -126,6 +126,10 @@ type offerFlags struct {
 }
 
 type invitePeerCommand struct {
+	// Operator keeps one party's peers out of the same cohort where the candidates allow it, and counts at most 16 of them when the
+	// cohorts are to double. After 2,000 visitors of one operator had stayed a year in a test of the ledger, there were still 64
+	// cohorts. It is off because only the inviter can say who runs a peer. Give it whenever several peers are one party's. See
+	// journal/seating.md.
 	Operator string `placeholder:"NAME" help:"Who runs the peers. One operator's peers are kept out of the same cohort."`
 	Capacity size   `placeholder:"SIZE" help:"The disk that you vouch for in each peer, such as 100GB. A peer gets seats for that, or for its --max-disk if that is less. By default, 32GiB."`
 	offerFlags
@@ -139,6 +143,10 @@ func (cmd *invitePeerCommand) Run(ctx context.Context, g *globals) error {
 }
 
 type inviteCollectionCommand struct {
+	// Quota keeps one collection from filling the volunteers' disks. On twelve real peers, a collection with a quota of 96 MiB that
+	// aimed its names at one cohort was refused at 76 MiB. No reason for having none by default is recorded, but a network without
+	// quotas does none of the work of counting, and a quota can never be lowered. Give one to any owner whom you do not trust with
+	// all the room. See journal/quota.md.
 	Quota size `placeholder:"SIZE" help:"How much the collection may hold, such as 50GB. By default, any amount."`
 	offerFlags
 }

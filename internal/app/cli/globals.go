@@ -18,11 +18,14 @@ const maxGenesisBytes = 16 << 20
 
 // globals are the flags that every command takes.
 type globals struct {
-	Home       string         `env:"LANTERNPOST_HOME" placeholder:"DIR" help:"The folder with keys, floors and genesis. By default, that of the network that \"up\" started."`
-	Genesis    string         `placeholder:"FILE" help:"The network's genesis file. A home needs it only once."`
-	Collection *proof.Key     `placeholder:"ID" help:"Use another owner's collection."`
-	Timeout    *time.Duration `placeholder:"10s" help:"The longest that one call to the network may take. By default a call takes as long as its bytes keep moving, and fails after 10s without progress."`
-	JSON       bool           `help:"Print the result, or a daemon's log, as JSON."`
+	Home       string     `env:"LANTERNPOST_HOME" placeholder:"DIR" help:"The folder with keys, floors and genesis. By default, that of the network that \"up\" started."`
+	Genesis    string     `placeholder:"FILE" help:"The network's genesis file. A home needs it only once."`
+	Collection *proof.Key `placeholder:"ID" help:"Use another owner's collection."`
+	// Timeout bounds a whole call, even one whose bytes are moving. That gain was not measured. It is off because a fixed bound
+	// fails sound calls on slow lines: at 1 Mbit/s a get of 1 MiB failed under the old bound of 10 s, and a restore of 4 MiB failed
+	// too, where both succeeded without it. Give it when a script needs an answer by a certain time. See journal/slow-lines.md.
+	Timeout *time.Duration `placeholder:"10s" help:"The longest that one call to the network may take. By default a call takes as long as its bytes keep moving, and fails after 10s without progress."`
+	JSON    bool           `help:"Print the result, or a daemon's log, as JSON."`
 }
 
 func (g *globals) Validate() error {

@@ -18,6 +18,8 @@ import (
 
 // A ballot is what every command has by which a steward votes.
 type ballot struct {
+	// Withdraw takes back a vote, in which there is no gain to measure. It is off because the command is otherwise the vote itself.
+	// Give it to stop supporting a motion that is still open. See journal/motions.md.
 	Withdraw bool `help:"Take back this steward's vote instead."`
 }
 

@@ -25,7 +25,13 @@ type moveCommand struct {
 	From   string `required:"" type:"existingfile" placeholder:"FILE" help:"The genesis of the old network, whose peers must be running."`
 	Proofs string `required:"" placeholder:"DIR" help:"Where to keep the old network's proofs, which go on verifying against its genesis."`
 
-	AcceptGap        bool `help:"Move what is left of the cohorts that have lost terms. It is then fresh in the new network, though something newer may have been saved and lost."`
+	// AcceptGap and AcceptUnanchored set the fields of [client.MoveOptions], which says what each gains, why it is off and when to
+	// give it.
+	AcceptGap bool `help:"Move what is left of the cohorts that have lost terms. It is then fresh in the new network, though something newer may have been saved and lost."`
+	// AcceptHandover lets a move succeed though idle cohorts cannot show that their last handover ended. The gain was not measured.
+	// It is off because their disks look the same if the handover never ran, and former members may then have revisions that were
+	// not moved. Give it after an upgrade if status was ok when the stewards stopped, or once every old peer that can be started
+	// has had an hour to offer what it has. See journal/bugs/reads-7.md.
 	AcceptHandover   bool `help:"Succeed though some cohorts cannot show that their last handover ended, as after an upgrade. If one did not end, its former members may have revisions that were not moved."`
 	AcceptUnanchored bool `help:"Move blocks that have unanchored revisions. Those are then signed by you, and anchored in the new network."`
 }

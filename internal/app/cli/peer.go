@@ -25,9 +25,19 @@ const leaveSignal = syscall.SIGUSR1
 
 type peerFlags struct {
 	nodeFlags
-	MaxDisk       *size `placeholder:"SIZE" help:"The most to store, such as 50GB, or 0 for whatever fits. The peer remembers it for later starts."`
-	MaxBandwidth  *size `placeholder:"SIZE" help:"The most to send in a second, such as 2MB, or 0 for no limit. The peer remembers it too."`
-	NoPortMapping bool  `help:"If others cannot reach the peer, do not ask the router to forward a port to it (UPnP or NAT-PMP)."`
+	// MaxDisk keeps the store from taking the whole disk, and the ledger deals out seats by it. The gain was not measured. No
+	// reason for having no limit by default is recorded; at its limit a peer takes no more bytes, and hands over seats. Give it
+	// when the disk has other uses. Handovers and orders to prune can each take the store 64 MiB past it. See journal/recovery.md,
+	// journal/seating.md and journal/bugs/repair-15.md.
+	MaxDisk *size `placeholder:"SIZE" help:"The most to store, such as 50GB, or 0 for whatever fits. The peer remembers it for later starts."`
+	// MaxBandwidth caps what the peer sends, for reads, repair, votes and relaying. The gain to a household was not measured. It is
+	// off because the peer otherwise follows the uplink that it measures, and under a limit readers are sent elsewhere and repair
+	// slows. Give it when the peer may have only a part of the line. See journal/volunteers.md.
+	MaxBandwidth *size `placeholder:"SIZE" help:"The most to send in a second, such as 2MB, or 0 for no limit. The peer remembers it too."`
+	// NoPortMapping keeps a hidden peer from asking the router anything: with it, the router saw no packet of UPnP or NAT-PMP. It
+	// is off because a peer that stays hidden gets no datagrams, so cold reads of it are slow, and by UPnP one was reachable
+	// directly after 5 to 14 s. Give it where a program may not open ports in the router. See journal/nat.md.
+	NoPortMapping bool `help:"If others cannot reach the peer, do not ask the router to forward a port to it (UPnP or NAT-PMP)."`
 }
 
 // limits returns those of the peer's last start, as the flags change them, and keeps them for the next.

@@ -10,6 +10,8 @@ import (
 )
 
 type shelfFlag struct {
+	// Shelve puts further collections on the first page, in which there is no gain to measure. It is off because it needs their
+	// ids; a gateway offers its own collection anyway. Give it to offer others, or to give them titles. No journal entry covers it.
 	Shelve []shelved `sep:"none" placeholder:"ID[,TITLE]" help:"A collection for the reading room to offer on its first page. May be repeated."`
 }
 

@@ -14,6 +14,8 @@ import (
 )
 
 type seedsFlag struct {
+	// Seeds give a reader peers to ask the way. See [proof.Genesis] for what they gain, why there are none by default, and when to
+	// give them.
 	Seeds []string `name:"seed" sep:"none" placeholder:"ID,HOST:PORT" help:"A peer that may be asked the way. May be repeated."`
 }
 

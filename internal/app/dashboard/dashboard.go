@@ -57,9 +57,10 @@ func digest(source string) string {
 
 // Config says what a dashboard shows.
 type Config struct {
-	Client  *client.Client
-	Shelf   []room.Collection     // what a gateway's reading room offers
-	Peer    func() peer.Usage     // nil, unless this is a peer's own dashboard
+	Client *client.Client
+	Shelf  []room.Collection // what a gateway's reading room offers
+	Peer   func() peer.Usage // nil, unless this is a peer's own dashboard
+	// Timeout is the flag --timeout, whose comment in internal/app/cli says why it is off. See journal/slow-lines.md.
 	Timeout time.Duration         // of one whole call to the network; zero bounds only its time without progress
 	Metrics prometheus.Registerer // if set, it is given the verdict too
 }

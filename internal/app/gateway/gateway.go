@@ -49,9 +49,10 @@ const (
 // Config says what a gateway serves.
 type Config struct {
 	// Client returns the gateway's client for a collection.
-	Genesis    func(context.Context) (*proof.Genesis, error) // with seeds that answer, for new readers
-	Client     func(collection proof.Key) (*client.Client, error)
-	Token      string        // what a write must present
+	Genesis func(context.Context) (*proof.Genesis, error) // with seeds that answer, for new readers
+	Client  func(collection proof.Key) (*client.Client, error)
+	Token   string // what a write must present
+	// Timeout is the flag --timeout, whose comment in internal/app/cli says why it is off. See journal/slow-lines.md.
 	Timeout    time.Duration // of one whole call to the network; zero bounds only its time without progress
 	Pages      http.Handler  // the dashboard and the reading room, which take all other paths
 	CacheBytes int           // of memory for folders' chunks and files
@@ -266,7 +267,9 @@ func (g *gateway) collection(id string) (*client.Client, error) {
 // terms are what a request says about which revision will do.
 type terms struct {
 	revision, floor proof.Revision
-	strict          bool
+	// strict is set by ?strict, and is [client.GetOptions.Strict] for one request. That says what it gains, why it is off and when
+	// to ask for it. See journal/gaps.md.
+	strict bool
 }
 
 func readTerms(r *http.Request) (t terms, err error) {

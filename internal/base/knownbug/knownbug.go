@@ -42,6 +42,9 @@ func OpenTimed(t *testing.T, bugs ...string) bool {
 
 func expectFailure(t *testing.T, bugs []string, passed func(string, ...any)) bool {
 	t.Helper()
+	// KNOWN_BUGS=run shows a marked test's own failure, in which there is no gain to measure. It is off because the tests of open
+	// bugs would then fail every run. Set it while you work on one. No journal entry covers the variable; each bug's file in
+	// journal/bugs names its test.
 	if os.Getenv("KNOWN_BUGS") == "run" {
 		return false
 	}

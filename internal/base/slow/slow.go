@@ -9,6 +9,8 @@ import (
 
 // Test says that t is slow. It then runs only if tests were chosen with -run, or if
 // SLOW_TESTS or KNOWN_BUGS is set. The script .ci/run sets the first of those.
+// SLOW_TESTS gains the checks that those tests make; that gain was not measured. It is off so that a plain run keeps within its
+// ten minutes. Set it before a change lands. No journal entry covers it; see docs/lab.md.
 func Test(t testing.TB) {
 	t.Helper()
 	chosen := flag.Lookup("test.run").Value.String() != ""

@@ -23,6 +23,9 @@ const (
 
 // Options are the flags of lanternlab bench.
 type Options struct {
+	// Against gives etcd's figures for the very same work. It measures, and gains nothing itself. It is off because it must build
+	// etcd, which took 10 s cold on 32 cores. Give it to compare costs, on an idle machine and at least three times. See
+	// journal/bench.md.
 	Against  string        `enum:",etcd" default:"" placeholder:"etcd" help:"Give the same work to 7 etcd members too. This builds etcd, so it needs Go."`
 	Ops      []work.Op     `enum:"put,get,get-first" default:"put,get,get-first" help:"What to measure."`
 	Sizes    []int         `default:"4096,524288" help:"Block sizes, in bytes."`
@@ -31,7 +34,9 @@ type Options struct {
 	Clients  int           `default:"64" help:"How many clients, each making one call at a time."`
 	Share    int           `default:"8" help:"How many clients share one pool of connections and checked proofs."`
 	Dir      string        `type:"existingdir" placeholder:"DIR" help:"Where to keep data meanwhile, if not in the temporary folder. It should be on a real disk."`
-	Profiles string        `type:"path" placeholder:"DIR" help:"Write a CPU profile of the clients and of each peer here, for each op and size."`
+	// Profiles shows where the processors' time goes. Neither its gain nor its cost was measured. It is off because the figures do
+	// not need it. Give it to look into a cost. No journal entry covers it.
+	Profiles string `type:"path" placeholder:"DIR" help:"Write a CPU profile of the clients and of each peer here, for each op and size."`
 }
 
 // Validate refuses options that leave nothing to measure.

@@ -20,6 +20,8 @@ func TestMain(m *testing.M) {
 
 // Building etcd takes minutes on a small machine, so that half runs only with
 // LANTERNLAB_AGAINST=etcd.
+// That checks _etcd/main.go, which go vet does not see; the gain was not measured. Set it after a change to that file or to the
+// workload. See journal/bench.md.
 func TestEveryOpIsMeasuredAndNothingIsLeft(t *testing.T) {
 	o := Options{
 		Against: os.Getenv("LANTERNLAB_AGAINST"),

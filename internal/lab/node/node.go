@@ -117,6 +117,8 @@ func runPeer(ctx context.Context, h *hooks, dir string, genesis *proof.Genesis, 
 }
 
 // newLog logs at the level that LANTERNLAB_LOG names, or else at info.
+// The level debug puts more in the logs that a failed run keeps. Neither its gain nor its cost was measured, and no reason for
+// the default is recorded. Set it to look into a failure. No journal entry covers it.
 func newLog() *slog.Logger {
 	var level slog.Level
 	if level.UnmarshalText([]byte(os.Getenv("LANTERNLAB_LOG"))) != nil {

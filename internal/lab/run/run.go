@@ -48,11 +48,12 @@ type Options struct {
 	Seed     uint64
 	Cores    int // of one machine, for sizing the scenario
 
-	Fleet        fleet.Fleet
-	Outside      []string      // machines that run the nodes under Host, if the fleet only makes the calls
-	Start        time.Time     // the load starts once the blocks are stored, and no sooner than this
-	Skew         time.Duration // between the machines' clocks, at most
-	HistoryBytes int64         // for all machines; zero keeps every call
+	Fleet   fleet.Fleet
+	Outside []string      // machines that run the nodes under Host, if the fleet only makes the calls
+	Start   time.Time     // the load starts once the blocks are stored, and no sooner than this
+	Skew    time.Duration // between the machines' clocks, at most
+	// HistoryBytes, Outside and Profiles are flags of "lanternlab run", whose comments say what they gain and when to set them.
+	HistoryBytes int64 // for all machines; zero keeps every call
 
 	Dir, Out string // for the nodes, and for the results
 	Log      *slog.Logger

@@ -48,10 +48,14 @@ type Fault struct {
 	Among    Amount // draws the peers from so many of the founders, so that the same ones are hit again
 	Holding  *int   // draws the peers from the cohort of the block with this number
 
-	Age        time.Duration  // roll-back
-	Lose       string         // partition: "in" or "out" loses only those messages
-	RoundTrip  time.Duration  `toml:"round_trip"` // delay
-	Mbit       float64        // throttle
+	Age       time.Duration // roll-back
+	Lose      string        // partition: "in" or "out" loses only those messages
+	RoundTrip time.Duration `toml:"round_trip"` // delay
+	Mbit      float64       // throttle
+	// Undeclared, Strangers and From make a fault harder: the peer must find its line's speed by itself, or cannot know an attacker
+	// by its identity or by one address. Their gains were not measured, and no reason for the defaults is recorded. Set them to
+	// test the shaper, or the limits on strangers. No journal entry covers the settings; journal/hot-blocks.md and
+	// journal/strangers.md cover what they test.
 	Undeclared bool           // throttle: a peer is not told of it
 	By         time.Duration  // skew
 	Lies       []liar.Lie     // lie

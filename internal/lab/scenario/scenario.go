@@ -39,6 +39,9 @@ type Scenario struct {
 
 // Expect says what makes a run fail though it has broken no promise.
 type Expect struct {
+	// ReadsServed and SeatsKept make a collapse under load fail the run. Their gain was not measured. They are off because a run
+	// passes or fails on promises, and not on speed (journal/lab.md). Set them in a scenario that guards against a collapse, as
+	// crowd-narrow does for journal/bugs/faults-1.md.
 	ReadsServed float64 `toml:"reads_served"` // the least share of the reads that must not miss
 	SeatsKept   bool    `toml:"seats_kept"`   // the ledger never takes an honest peer for silent
 }
@@ -51,9 +54,15 @@ type Network struct {
 	Threshold    int
 	SeatsPerPeer int `toml:"seats_per_peer"`
 	Timing       Timing
-	WAN          *WAN
-	NoCaches     bool `toml:"no_caches"`
-	Cores        int  // if set, the peers share so many once the load starts, and have them to themselves
+	// WAN sends real packets through a delay line, and so shows what loopback hides: a storm's read p99 was 8 ms on loopback with
+	// warm readers and quick timers, and 614 ms in town. It is off because it needs Linux and root. Set it whenever latency is
+	// judged. See journal/yardstick.md and journal/lab.md.
+	WAN *WAN
+	// NoCaches sets Disabled in the Config of package hot, which says what that is for. See journal/hot-blocks.md.
+	NoCaches bool `toml:"no_caches"`
+	// Cores lets a small load saturate the peers. The gain was not measured. No reason for the default is recorded, but it works
+	// only on Linux. Set it in a scenario of overload. No journal entry covers the setting.
+	Cores int // if set, the peers share so many once the load starts, and have them to themselves
 
 	// These peers turn bad as the load starts. Liars take turns among Lies.
 	Liars       Amount
@@ -61,6 +70,9 @@ type Network struct {
 	Lies        []liar.Lie
 
 	// ReplaceEvicted has a new peer join for each liar or withholder that is evicted, and do as it did.
+	// That keeps up the share of bad peers, who are often evicted within seconds. The gain was not measured, and no reason for the
+	// default is recorded. Set it when figures must be taken among liars throughout, as in town. No journal entry covers it; see
+	// docs/lab.md.
 	ReplaceEvicted bool `toml:"replace_evicted"`
 	// AwaitAudits makes the run wait until each peer that omits copies for good
 	// has been reported, and fail if one is not. That takes several rounds of audits.
@@ -69,23 +81,35 @@ type Network struct {
 
 // Load says what clients do.
 type Load struct {
-	Blocks      Amount  // stored before the clock starts
-	Reads       Amount  // a second
-	Writes      Amount  // a second
+	Blocks Amount // stored before the clock starts
+	Reads  Amount // a second
+	Writes Amount // a second
+	// Conditional has the checker judge conditional writes too. The gain was not measured, and no reason for the default is
+	// recorded. Set it to test them under faults, as chaos does. No journal entry covers the setting.
 	Conditional float64 // the share of writes that are conditional
 	Zipf        float64 // the skew of keys; 0 is uniform
 	Sizes       []int   // in bytes, drawn evenly; repeat one to give it more weight
-	Resize      bool    // each write draws its size anew; otherwise a block keeps its size
-	Clients     Amount  // each has its own floors
-	Networks    Amount  // sets of connections and caches, which the clients share
-	Readers     Readers
-	Crowd       Crowd
-	Timeout     time.Duration
+	// Resize keeps one draw from deciding a run, in which the busiest block can take a sixth of the calls (calculated). The gain
+	// was not measured, and no reason for the default is recorded; with one size it changes nothing. Set it when latency is judged
+	// over several sizes. See journal/yardstick.md.
+	Resize   bool   // each write draws its size anew; otherwise a block keeps its size
+	Clients  Amount // each has its own floors
+	Networks Amount // sets of connections and caches, which the clients share
+	Readers  Readers
+	// Crowd tests the caches for a hot block. It measures, and gains nothing itself. It is off because it takes the place of the
+	// ordinary load. Set it after a change to the caches or the shaper. See journal/hot-blocks.md.
+	Crowd   Crowd
+	Timeout time.Duration
 
 	// Mischief adds an owner who deletes, prunes and revokes, and a peer who accuses honest members over it.
+	// Without it no run had found an attack on honest members, because the load never pruned; the gain was not otherwise measured.
+	// No reason for the default is recorded, but a run with it fails unless each kind of mischief has happened. Set it when safety
+	// is judged, as smoke and chaos do. See journal/eviction.md.
 	Mischief bool
 
 	// UntilRepaired keeps the load on past Duration while repair is unfinished.
+	// The figures then cover the repair too. That gain was not measured, and no reason for the default is recorded. Set it to
+	// measure reads during repair, as town does. No journal entry covers the setting; journal/yardstick.md covers those runs.
 	UntilRepaired bool `toml:"until_repaired"`
 }
 
@@ -121,6 +145,9 @@ func (r *Readers) UnmarshalText(text []byte) error {
 type Timing struct{ proof.Timing }
 
 // UnmarshalTOML goes by way of JSON, so that the names are those of a genesis file.
+// With public = true a run has the timers that ship, which decide what a reader meets. That gain was not measured by itself. It
+// is off because the local timers are twenty to a hundred times as quick, and keep a run short. Set it when latency or recovery
+// is judged. See journal/yardstick.md.
 func (t *Timing) UnmarshalTOML(table any) error {
 	if settings, ok := table.(map[string]any); ok && settings["public"] == true {
 		t.Timing = proof.PublicTiming()

@@ -11,10 +11,13 @@ import (
 type WAN struct {
 	RoundTrip time.Duration     `toml:"round_trip"` // between any two machines
 	Regions   [][]time.Duration // in place of RoundTrip: the round trip from each region to each
-	Jitter    time.Duration     // the most that is added to a round trip, at random
-	Loss      float64           // the share of packets lost, each way
-	Mbit      Speeds            // of the peers' links, each way
-	DownMbit  float64           `toml:"down_mbit"` // each reader's downlink; zero for a fast one
+	// Jitter, Loss and DownMbit make the lines worse, as a home's are. They gain nothing but a harder test, and were not measured
+	// one by one. No reason for their defaults is recorded. Set them to judge reads on such lines. See journal/yardstick.md, whose
+	// home has jitter and loss.
+	Jitter   time.Duration // the most that is added to a round trip, at random
+	Loss     float64       // the share of packets lost, each way
+	Mbit     Speeds        // of the peers' links, each way
+	DownMbit float64       `toml:"down_mbit"` // each reader's downlink; zero for a fast one
 }
 
 // RoundTrips returns the round trip from each region to each. There may be only one.

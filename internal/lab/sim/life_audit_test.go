@@ -11,6 +11,9 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
+// The flag -audits checks how soon each kind of withholder is reported: a plain one was after 1 to 3 simulated minutes. No
+// reason for leaving it off is recorded, but it simulates hours with the public timers. Give it after a change to audits, as
+// .ci/run does. See journal/audits.md.
 var audits = flag.Bool("audits", false, "time how soon liars are reported, with the public timers")
 
 func TestAuditsReportEveryKindOfWithholderAndNobodyElse(t *testing.T) {

@@ -15,8 +15,13 @@ import (
 )
 
 var (
-	seeds   = flag.Int("seeds", 200, "how many seeds to simulate")
-	hunt    = flag.Bool("hunt", false, "stop at the first few seeds that break a promise")
+	seeds = flag.Int("seeds", 200, "how many seeds to simulate")
+	// The flag -hunt saves the seeds after the first violation, a gain that was not measured. It is off because it skips the check
+	// that every kind of event happened. The tests of planted bugs give it. No journal entry covers it.
+	hunt = flag.Bool("hunt", false, "stop at the first few seeds that break a promise")
+	// The flag -planted shows that the simulator still catches each planted bug. It is off because both hunts together took 23
+	// minutes of processor time at ae67fc3. Give it after a change to the simulator or its judge, as .ci/run does. See
+	// journal/mutations.md and journal/contests.md.
 	planted = flag.Bool("planted", false, "compile the protocol once for each planted bug, and hunt for it")
 )
 

@@ -46,7 +46,10 @@ type Config struct {
 	Caller     rpc.Caller
 	Directory  Directory
 	Counters   *flow.Counters
-	Disabled   bool // serve pieces of the peer's own blocks, but neither recruit nor cache
+	// Disabled lets the lab compare a run with caches and one without. No gain from it was established: in one run each of cold
+	// readers without caches, large reads had a p99 of 487 ms in town and 9,437 in home (docs/performance.md). It is off because a
+	// crowd then has only the cohort's uplinks. Set it only for such a comparison. See journal/hot-blocks.md.
+	Disabled bool // serve pieces of the peer's own blocks, but neither recruit nor cache
 
 	// Uplink returns what the peer's shaper knows of its line.
 	Uplink func() wire.Uplink

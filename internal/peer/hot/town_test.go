@@ -31,6 +31,8 @@ import (
 // of its line, no packet is lost, and nothing takes any time to compute. Every reader is new.
 
 var (
+	// The flag -times runs the simulated crowd, whose p99 was 349 ms at five times the cohort's uplinks. It is off because it is a
+	// measurement, and gains nothing itself. Give it after a change to the caches. See journal/hot-blocks.md.
 	times      = flag.Float64("times", 0, "the demand, as a multiple of the cohort's uplinks; zero skips the measurement")
 	cohortMbit = flag.Float64("cohort", 50, "the uplink of each member in Mbit/s")
 	peers      = flag.Int("peers", 600, "how many peers there are outside the cohort, each with 50 Mbit/s")

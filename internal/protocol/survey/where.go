@@ -58,8 +58,13 @@ type showing struct {
 type WhereOptions struct {
 	Revision proof.Revision // look for this one and not the newest
 	// NoBytes takes members at their word that they have the bytes, unless all that say so could be lying.
+	// It saves a copy from each member, which for a folder would be seven times its size; with it, where took 0.3 s for 1,502
+	// blocks. It is off because a member's word shows less than its bytes. Set it when many blocks are to be looked up. See
+	// journal/verdict.md.
 	NoBytes bool
 	// LeaveDoubt does not ask for the bytes even then, and sets Doubtful. It is for a caller that must not have many copies come at once.
+	// Its gain was not measured by itself. It is off because the caller must then settle the doubt, as the search of a folder does.
+	// See journal/bugs/verdict-91.md.
 	LeaveDoubt bool
 	// Expected says that the block is known to exist, so that finding no holder is an answer and not an error.
 	Expected bool

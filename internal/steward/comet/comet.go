@@ -91,6 +91,8 @@ type Config struct {
 
 	// CheckpointBytes, if not zero, overrides how much log there is between
 	// checkpoints. It must be the same at every steward.
+	// It lets a test reach checkpoints soon, a gain that was not measured. Only tests set it. See journal/ledger.md, which covers
+	// checkpoints and not this field.
 	CheckpointBytes int
 }
 

@@ -66,6 +66,8 @@ func junk(net *prooftest.Network, author proof.Secret, after int64, bytes int) [
 	return codec.Encode(b)
 }
 
+// The flag -flood makes the flood last. In one run of four minutes, 13 MB of 34 GB of junk got into blocks. It is off because
+// the test then takes that long. Give it after a change to the stewards' allowances. See journal/ledger.md.
 var floodFor = flag.Duration("flood", 0, "how long at least one steward floods the others")
 
 func TestOneStewardCannotCrowdOutTheOthers(t *testing.T) {

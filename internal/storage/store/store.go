@@ -49,6 +49,8 @@ var (
 
 // Options adjust a store. The zero value is ready to use.
 type Options struct {
+	// MaxBytes is the flag --max-disk, whose comment in internal/app/cli says what it gains and when to set it. See
+	// journal/recovery.md.
 	MaxBytes int64 // on disk, log and index together; zero means no limit
 	Reached  Mark  // as noted in an earlier run; a store that falls short of it takes a new id
 	Log      *slog.Logger

@@ -73,6 +73,8 @@ type Config struct {
 	MayReply func(flow.Account) bool
 
 	// Relay makes the host carry streams for nodes behind NAT.
+	// Relay, Relays and MapPort follow from Relays and MapPort in the Config of package transport, which says what they gain and
+	// who sets them. See journal/nat.md.
 	Relay bool
 	// RelayDelay, if set, says how long so many bytes must wait to be carried; after that it is asked again.
 	RelayDelay func(bytes int) time.Duration
