@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A collection with a quota of 1 MB wrote 7,500 empty blocks. Disks of 16 MB were then full, and other collections could not write.
 
 **Cause.** A change of size 0 passed every check, and only content was weighed. A revision takes about 2 KB of disk besides.

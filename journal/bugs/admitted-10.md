@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** With a clock over 15 minutes ahead, every reservation failed as expired, and the log said that no relay had room.
 
 **Cause.** libp2p's `Reserve` compares the relay's date with the local clock.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** The members wanted no copies, and still reported the loss, so the verdict stayed `damaged`.
 
 **Cause.** A loss was resolved only when its bytes arrived, and in the ledger only by members whose own books had it.

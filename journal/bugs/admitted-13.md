@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A few of about 1,200 writes through gateways on slow lines were told "busy" or "too few members", while 35 clients and the network shared three cores of a busy machine. On one core we saw it at the first try: one write of 400 was refused as busy, and its gateway's other writes were all saved.
 
 **Cause.** A write without a deadline fails in those two ways only when it has gone 10 s without progress. Time behind other calls that move is not meant to count, but it was excused only in the client's own queue. An overloaded member sheds some requests and serves others, and the client's throttle then holds back a share of its calls. Both pick by luck, so one write could lose for 10 s while all the others were saved. Reads had the same fault.

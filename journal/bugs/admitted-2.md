@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A writer that had been revoked two terms earlier had one member list its proposals. Two others died, the handover needed the liar, and the owner's next conditional writes finished the forgeries.
 
 **Cause.** A handover that needed a member came to believe all that it listed, and never asked when the writer had been revoked. An incomplete term believed it at once.

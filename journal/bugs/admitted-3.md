@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** With 48 connections from one address, a peer's memory went from 56 to 1,051 MiB.
 
 **Cause.** Yamux takes in 256 KB for each of a connection's 80 streams whether or not they are read, and no pool counted that. A stream could also name unknown protocols without end.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** On a line of 1 Mbit/s, `where` for a block of 1 MiB took five minutes and saw no holder.
 
 **Cause.** Seven copies need a minute on that line, and a member dropped a reply after 30 s though it was being collected. The reply that it made next differed, so the caller began again.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** This is the same bug as [repair-8](repair-8.md).
 
 **Cause.** See there.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** One member had 1 Mbit/s, and `where` gave up on it after 7 s.
 
 **Cause.** The rest got four times as long as the quick ones had taken.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** After a tunnel had lost track of its connections, all of a gateway's writes failed for minutes, while a new writer's succeeded.
 
 **Cause.** Each new call counted as use, so the stream was never idle, and a timeout failed the call and never the stream.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** `add` saved the folder and then failed, and `ls` omitted it, until the gap was written off.
 
 **Cause.** The list had one place, and its conditional write is refused across an open gap.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** At 5% rotation an hour, the gap's own charter was dropped after five days. The missing members could then return in vain, and the gap was written off.
 
 **Cause.** The ledger kept the newest 64 charters of a cohort.

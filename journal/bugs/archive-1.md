@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A seed showed a charter that had been replaced but had not expired. The move asked its members, and succeeded without blocks that the present members held.
 
 **Cause.** The move took the first genuine charter from any guide, and a peer's list did not say which term it spoke for.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** `Range: bytes=-0` gave 200 with no bytes, the file's tag and a year's caching. A download that was resumed by date got the rest of a newer version with the same time.
 
 **Cause.** A body that yielded nothing wrote no status. `If-Range` with a date was honoured, though two versions can have one time.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** Junk under a chunk's spare name passed for the lost chunk. A chunk that had rotted and been sent again was called lost, though it restored.
 
 **Cause.** Any lone revision under one of a chunk's names was taken for the chunk. The search through a name's history stopped at the first revision that nobody served.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** [Repeated runs](../rare-failures.md) of a test that had failed now and then. Who ran them was not recorded.
+
 **How it showed.** In 2 of 12 runs of `TestNoCallFailsWhileItsBytesAreMovingAndAllOthersDo`, a GET with a body of 200 KiB failed with "write: broken pipe".
 
 **Cause.** `net/http` counts the 10 s for a connection's first request from the connection's start, and for later ones from their first byte. A client often dials, finds another connection free first, and keeps the new one; a trace of the test's workload showed one that was first used after 7.6 s. Between 10 and 11 s, the gateway's second look read the head, and the body's deadline had passed already. It answered 408 and closed while the caller was still writing. The failing runs kept no trace, but of 200 such GETs from a busy client on connections 10.4 s old, 120 ended with that very error and 80 with 408. With the fix, all 200 are answered.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** Python's `urllib` sends all of a body before it reads. With 20 MiB it got "connection reset" every time, in place of 401 or 413, and with 2 MiB now and then. A script could not tell that from a write of unknown outcome.
 
 **Cause.** The gateway answered, and then closed the connection on the unread body.

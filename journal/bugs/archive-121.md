@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A folder had `IMG.JPG` and `img.jpg`, and `Maps/f` and `maps/f`. Restored to an exFAT disk, it left three files of five, one of them with the bytes of its twin, and said that it had restored five.
 
 **Cause.** Each file replaces whatever the disk finds under its name, also one that the same restore has just written.

@@ -2,6 +2,8 @@
 
 Status: fixed. It is what [archive-35](archive-35.md) had left.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** After `lanternpost add photos .`, both `rclone copy` and `wget --recursive` of the collection succeeded without that folder.
 
 **Cause.** The list linked to it as `././` or `./../`, which every client takes for the list itself or what is above it.

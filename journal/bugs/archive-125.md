@@ -2,6 +2,8 @@
 
 Status: fixed. It is what [archive-29](archive-29.md) had left.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A file of 40 MB was overwritten in place while `add` read it, and its time was put back, as programs that edit tags can do. `add` exited with 0, and had saved the start of the old bytes with the rest of the new.
 
 **Cause.** A change was noticed only by the size and the time of modification.

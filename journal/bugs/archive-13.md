@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** When only members that had missed the last writes answered, a folder and a revision were missing with exit 0, and `?strict` gave 200.
 
 **Cause.** The lists dropped whether their reads were fresh, and the gateway ignored `strict` for them.

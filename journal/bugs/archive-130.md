@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** On an exFAT disk the command said that it had written the revision to `x`, and the one file there held the proof.
 
 **Cause.** The check that two outputs are not one file compared their names byte for byte.

@@ -2,6 +2,8 @@
 
 Status: fixed. It is what [archive-121](archive-121.md) had left.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test that stands in for such a disk, a folder had `Émile` with its accent written in both ways, `Strasse` beside `Straße`, or `notes` beside `notes.`. The restore reported nothing. ext4 with `casefold` merges the first two pairs, and Linux's drivers for FAT and exFAT the third, so one file would have replaced the other.
 
 **Cause.** Paths were compared only in capitals, and the disk was asked only about those.

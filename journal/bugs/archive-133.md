@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A restore to an exFAT disk ended at the folder's first symbolic link, with exit code 1, and no further run got past it. So did a file with a colon in its name.
 
 **Cause.** Any error of the disk was taken to concern the whole restore.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** `join` and `register` said that a whole invitation was damaged, and asked whether all of it had been copied. Copying it again could not help.
 
 **Cause.** Invitations gained a field after that release, and kept their prefix.

@@ -2,6 +2,8 @@
 
 Status: fixed. It is what [archive-122](archive-122.md) had left.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** The room listed such a folder, and gave an error when it was opened.
 
 **Cause.** A browser tidies those names out of an address, even when the dots are escaped.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A script took the place of a link, and the page said that the folder had exactly the receipt's files. `lanternpost verify` rejected it.
 
 **Cause.** A browser may follow a link, so the page passed over every file at or below a link's path, in silence.

@@ -2,6 +2,8 @@
 
 Status: fixed. It is what [archive-131](archive-131.md) had left.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test that stands in for such a disk, a folder had `Long name.txt` and `LONGNA~1.TXT`. The restore put the second in the place of the first one's alias, and reported nothing.
 
 **Cause.** FAT32 finds a long name under a short alias too. Which alias it gives depends on what else is in the folder, so comparing the stored paths cannot foresee it.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A browser that had seen a proof before its stamp got 304 for it afterwards. Once the charter had expired, it called the revision unanchored.
 
 **Cause.** A proof's tag is its revision, and the gateway took a matching tag for unchanged bytes.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** With a relative `--home` that had `..` in it, `add` stored the home, and anyone could fetch `identity.key`. Any other home's key was always stored.
 
 **Cause.** The only guard compared paths, and `filepath.Abs` removes `..` before links are resolved.

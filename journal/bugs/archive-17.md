@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A folder with one missing page and a link replaced `.ssh/authorized_keys` when only `docs` was asked for. The folders that lead to a path also got the writer's permissions, and a file in their place was removed.
 
 **Cause.** After a missing page, parents were made with `MkdirAll`, which follows links. Leading folders were restored like any other.

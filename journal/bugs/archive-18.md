@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A retired council signed a second succession, and a user gave that file to `--genesis`. The home then trusted the usurpers.
 
 **Cause.** Only the number of successions was compared.

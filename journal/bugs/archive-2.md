@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** Five members were wiped while the stewards were gone, and the two holders were switched off. The move said that all 0 blocks were in the new network.
 
 **Cause.** A member was counted by its id, whatever had become of its store.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** Four requests for a list of 250 folders took a gateway with a cache of 64 MiB to 906 MiB.
 
 **Cause.** The list kept each folder with its root page, and each request made its own list.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** With 60,000 blocks the listing failed with "no progress for 10s".
 
 **Cause.** The whole listing was one call, and its pages did not count as progress. `--timeout` was ignored.

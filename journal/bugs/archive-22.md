@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A member that always had one more page made the listing fail.
 
 **Cause.** The listing waited for every peer to finish.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** After a writer had deleted each chunk's block, between 7 and 15 of 40 files came back.
 
 **Cause.** A read from any holder gives an unconfirmed tombstone, which is a refusal, and the history was searched only after "absent" under every name.

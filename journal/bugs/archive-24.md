@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A backdated revision came out anchored and signed by the owner, and nothing was reported.
 
 **Cause.** The move never looked at a proof's verdict.

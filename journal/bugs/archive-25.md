@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** One member had kept a pruned revision, and it appeared in the new network.
 
 **Cause.** Nothing in the move read the orders to prune.

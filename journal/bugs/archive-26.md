@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** `restore --path` exited with 3 and no JSON, and `ls NAME` printed `[]`.
 
 **Cause.** A missing path's error did not carry the manifest's gap, and the lists had no place for it.

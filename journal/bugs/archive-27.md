@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** With one chunk lost, 204 of 399 files came back.
 
 **Cause.** To tell a lost chunk from a lost network, `restore` asked for the newest manifest, and took "absent" for a network that had gone.

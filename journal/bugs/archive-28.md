@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** With `*.library.example` in its certificate, it refused `archive.library.example`.
 
 **Cause.** Names were compared as strings.

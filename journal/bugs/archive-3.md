@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A stale revision became strictly fresh in the new network, and a lost block certainly absent, and the move exited with 0.
 
 **Cause.** The move never looked at the gap in a cohort's charter.

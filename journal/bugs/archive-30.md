@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac` listed it, among what the documents had already admitted. Who first found it was not recorded.
+
 **How it showed.** By reading: nothing was synced. After a power cut a file could be empty under its real name, with the one that it replaced gone.
 
 **Cause.** `restore` renamed each file without syncing it, and never synced a folder.

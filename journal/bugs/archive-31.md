@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`, among its unnumbered notes.
+
 **How it showed.** By reasoning, and then in a test: 400 long names left 8 MB in the revisions of one block. About 2,000 names would reach the cap of 64 MiB, and no new folder could be listed.
 
 **Cause.** Each new name rewrote the whole list, and every revision counts.

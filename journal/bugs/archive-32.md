@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`, among its unnumbered notes.
+
 **How it showed.** By reasoning, and then in a test: each `add` failed, since it could not read the list.
 
 **Cause.** A name was written only after a read of the one block that held the list.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`, among its unnumbered notes.
+
 **How it showed.** On a full disk `get -o` emptied the file that was there. After a power cut a proof file was empty, and a receipt was gone, though the commands had exited with 0.
 
 **Cause.** They truncated the file and wrote it in place, with no sync.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`, among its unnumbered notes.
+
 **How it showed.** A request that named an old revision put a tombstone over the newest.
 
 **Cause.** A write did not look at the query.

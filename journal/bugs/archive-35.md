@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`, among its unnumbered notes.
+
 **How it showed.** The folder `mirrors/2027` was missing from the copy.
 
 **Cause.** The list of folders linked to it with an escaped slash, and `rclone` passes over such a link.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`, among its unnumbered notes.
+
 **How it showed.** With the folders `photos` and `photos/2020`, `/files/ID/photos/2020/f` was not found.
 
 **Cause.** The gateway stopped at the shortest name that was a folder.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`, among its unnumbered notes.
+
 **How it showed.** A file with that time came back with another.
 
 **Cause.** `Chtimes` counts nanoseconds in 64 bits, which end in 2262.

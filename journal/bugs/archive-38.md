@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`, among its unnumbered notes.
+
 **How it showed.** `houses/build/plans` was not saved, with no word.
 
 **Cause.** The final slash was taken off before the pattern was looked at for slashes.

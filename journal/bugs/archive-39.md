@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`, among its unnumbered notes.
+
 **How it showed.** By reading, and then in a test: the guide says to write such a revision again, and `add` reported it as saved and wrote nothing.
 
 **Cause.** Only the manifest's bytes and freshness were compared.

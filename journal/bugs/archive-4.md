@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A writer used one id for a draft and for the final text. Only the draft was moved, and the move succeeded.
 
 **Cause.** Neighbours in a history were taken for one retried write by their id alone, which the writer chooses.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`, among its unnumbered notes.
+
 **How it showed.** The chunks of the failed `add` filled the quota, and following the advice freed none of them.
 
 **Cause.** The command passed on the members' advice, which is for blocks.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A folder that was added during a gap was left out with no warning, whenever one read of its supplement's revision failed.
 
 **Cause.** Mending excuses the earlier revisions of a supplement that cannot be read, and one of those was the only place that had the name.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** The list was fresh, though a lost term may have held names.
 
 **Cause.** A writer left the mark of a gap only if its read had shown one, and a reader looked only at a supplement's newest revision.

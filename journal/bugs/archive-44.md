@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** The answer to `?revision=R&strict` had `Lanternpost-Fresh: true` and was marked immutable.
 
 **Cause.** Whatever named its revision could be cached for good, though a strict answer also says that it is the newest.

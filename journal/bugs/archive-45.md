@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** `get -o /dev/stdout >copy` left a file that began with "wrote revision", and with `>>` it emptied the file first. A receipt that went down a pipe had that line after it, and was invalid.
 
 **Cause.** The output was opened a second time, and the command's result was then printed to the same place.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** 511 listings of 1 MiB, one inside the other, are a few hundred kilobytes when stored. A walk held 535 MiB.
 
 **Cause.** A walk keeps a chunk of each listing that it is in, and only the depth was limited.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** After `delete .lanternpost/folders`, which any writer may run, `ls` showed 71 of over 120 folders with no warning.
 
 **Cause.** A deleted volume passed for one that had never been written, so the later volumes were not read either.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** `TestAFolderIsSavedAroundAStalledCohortAndLeavesOneFloor` failed 3 of 108 runs, when its stalled peers sat in all four of a chunk's cohorts.
 
 **Cause.** That of [reads-9](reads-9.md): a chunk had too few names.

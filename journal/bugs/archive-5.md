@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** One old revision had no bytes. Each run wrote all the later ones again, and after a stopped run the next succeeded with a draft as the newest.
 
 **Cause.** The new log was matched only against the head of what was left, so one revision that had been passed over made all later ones look unwritten. Nothing checked how the block ended.

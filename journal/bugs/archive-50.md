@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A supplement had a name with the mark of a gap that had been written off. Once the collection had been moved to a new network, the list no longer said that folders might be missing.
 
 **Cause.** Since [outside-14](outside-14.md) such a mark does not count if the block's cohort has no gap, and a cohort of the new network has none.

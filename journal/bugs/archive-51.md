@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** The second run exited with 4 and said that blocks had other content. Only a third run finished.
 
 **Cause.** A killed run leaves a write pending. The next conditional write must finish that, and then reports a conflict, which the move took for somebody else's write.

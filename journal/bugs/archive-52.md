@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** The pruned revisions came back, with exit code 0. If the owner had gone back to an old text and pruned the rest, the text that they had undone came back as the newest.
 
 **Cause.** A move took every old revision that the new log lacked for one that it had yet to write.

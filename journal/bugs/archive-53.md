@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A vote timed out while the ledger stood still, and the steward voted again. The command printed "voted, and the motion is carried", and no vote was open. Two commands of one steward at once could do the same.
 
 **Cause.** A vote that is unconfirmed is taken back under the same serial, and the next vote used that serial too. Once the serial was spent and the motion was not open, the command took it for carried, whichever transaction had spent it.

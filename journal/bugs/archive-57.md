@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A few kilobytes of listings in the first format, with 2,000 paths of 20 KB, made a restore hold 42 MiB. That grew with the number and length of the paths, which can be 128 KB.
 
 **Cause.** A restore kept the whole path of each folder, and an error with the whole path of each file that it had missed. A walk in the present format kept the paths of the folders still to come.

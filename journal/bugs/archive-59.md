@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** With `-o` and `--proof` leading to one file, that file had only the proof, and the command said that it had written the revision. With both on standard output they were joined.
 
 **Cause.** Nothing compared the two outputs.

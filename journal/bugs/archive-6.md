@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** Two restores into one folder overlapped, or the stored folder held the leftover of a killed restore. One of them succeeded with a file of 0 or 1,000 bytes.
 
 **Cause.** The temporary name followed from the file's name. One writer removed and remade it, and the other renamed that unfinished file into place.

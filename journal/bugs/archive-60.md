@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** The preview printed `[]` and exited with 0, though lost terms may have held revisions that the order would drop.
 
 **Cause.** The fix of [archive-46](archive-46.md) only warned on standard error. An empty list has no item to carry a caveat, and the result of a prune had only the gap of its own write.

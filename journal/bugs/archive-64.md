@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** One run could not move the oldest revision, because nobody served or listed it. The owner pruned the block, even so as to drop nothing, and the next run said that all was there. The same happened if the owner had put the newest content by hand and pruned it before any move. In another order, a revision that had been pruned came back.
 
 **Cause.** The fix of [archive-52](archive-52.md) took everything before the oldest kept revision as pruned, whether or not the new network had ever had it. A revision that was moved late bore the mark of a newer one, which was then owed again.

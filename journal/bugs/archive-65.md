@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A peer whose `identity.key` was gone started under another id beside its store, so its seats were given up as lost. `key` or a vote did the same in a steward's folder. The new file hid the loss, and the next backup would have replaced the real key.
 
 **Cause.** Only a client's floors were taken as a sign that a folder had had a key.

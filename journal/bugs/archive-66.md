@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** Two files whose names differed only in a byte that is not UTF-8, as in Latin-1, had the same `path`, and that was the name of neither. So a script could not restore one of them, or tell which was lost.
 
 **Cause.** The encoder of JSON replaces such bytes in silence.

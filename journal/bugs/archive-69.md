@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A block had once been deleted in the old network, and written again. The owner deleted it in the new network before its move was complete. The next run published the newest old content over that, and exited with 0.
 
 **Cause.** A move recognised its own writes by their content, and all deletions have the same.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A gap had taken the newest revision of the list of folders, which the owner's home had seen. Every `add` then said that the folder could not be listed. The entries archive-7 and outside-4 are this one bug.
 
 **Cause.** The owner's floor refused what was left of the list, and a name was written only after a read.

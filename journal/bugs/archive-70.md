@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A move had yet to write some old revision. The owner put that same content in the new network by hand, meaning it to be the newest. The next run wrote the newest old revision over it, and exited with 0.
 
 **Cause.** A move recognised its own writes by their content. [archive-69](archive-69.md) had ended that for deletions only.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** After the list was lost and written off, one `add` made `ls` omit saved folders with no warning.
 
 **Cause.** Any write ends a block's gap, and `add` wrote the list without regard to it.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** On a busy machine, `put` over a folder sometimes printed no warning, in `folders.txtar` and in `TestCommandsAndGatewaysKeepWithinTheirBounds`. In the second the whole case took 1.7 s, so no timer had run out.
 
 **Cause.** `put` read the name beside its write, and counted on the read being first. A read that came late saw the new block itself, and so no folder. Besides, both `put` and `add` gave that read two seconds at most, believed it even if it was unconfirmed, and said nothing if it failed.

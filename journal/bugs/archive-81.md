@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** By reading the code beside archive-80. `delete` and `prune` left out their warning if the list of folders took over two seconds to read, was unconfirmed, or had a gap.
 
 **Cause.** The list was read under a short timer of its own, and every failure counted as "this was never a folder".

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** With some processes paused for a few tenths of a second, `folders.txtar` saw `add` save a new revision of a folder that had not changed. By reading the code, `add` could also bring back an older title.
 
 **Cause.** An ordinary read does not wait long for late members, and then returns an unconfirmed revision. `add` took the title, note and date from that, and wrote the manifest again if its last check was unconfirmed.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** With one steward of four stopped and the others paused now and then, `pardon --timeout 1m` in `TestStewardsEvictAndPardonAPeerAndItHoldsSeatsAgain` exited with 6, well within its minute. The stewards' logs show that the vote counted.
 
 **Cause.** After handing a vote in, the command looked for its effect for five seconds, whatever its timeout, and then took the vote back.

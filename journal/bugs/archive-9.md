@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A line dropped during the manifest's write, or the cohort that lists folders was stalled. `add` exited with 4, which promises that nothing was written.
 
 **Cause.** Only the last attempt's error was returned, so an earlier unknown outcome was forgotten. The list's refusal was also passed on as the whole command's.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In the old network `ls` said that folders might be missing. After the move it gave the same list, as fresh, to every reader. So a folder that had been moved, but whose entry was lost, was left out in silence.
 
 **Cause.** Such a gap shows in the old cohort's charter, or in a proof ([archive-55](archive-55.md)), and a move carries only the bytes.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** After Ctrl-C, the owner was told neither that the old peers were still needed, nor that the move could be resumed.
 
 **Cause.** The command passed on the error of whichever call had been cut short.

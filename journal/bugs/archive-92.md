@@ -2,6 +2,8 @@
 
 Status: fixed. It is what [archive-48](archive-48.md) and [archive-68](archive-68.md) had left.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** Two folders were listed only in a supplement. After the owner pruned that block, `ls` showed one of them, with no warning.
 
 **Cause.** Every revision of a supplement counts, and a reader did not look for an order to prune among them.

@@ -2,6 +2,8 @@
 
 Status: fixed. It is what [archive-42](archive-42.md) had left.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** During the mending a supplement's log was refused or unconfirmed, or one of its revisions could not be read, or a name was added. The mending succeeded. From then on that folder dropped out of a fresh list whenever one read of its revision failed.
 
 **Cause.** Mending entered in the volumes only the names that it had read, and excused them all.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** An owner registered a new home without first copying `identity.key` into it. `move` then said that all 0 blocks were in the new network, and exited with 0, upon which the guide lets the old peers be deleted.
 
 **Cause.** `register` had made the home a new key, and the old network truly had nothing of that collection.

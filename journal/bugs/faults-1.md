@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** Ten readers a second made a block on lines of 2 Mbit/s unreadable: 373 of 374 reads missed, and live members lost their seats.
 
 **Cause.** A caller reported a flight only if 24 fragments arrived, which is more than such a router holds. With no reports the speed was unknown, and unknown meant unlimited.

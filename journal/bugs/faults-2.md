@@ -2,6 +2,8 @@
 
 Status: open. It is mended up to about three times what the lines carry, and partly at ten.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** With a cohort on undeclared lines of 2 Mbit/s, all 1,225 reads of one block missed, and a cohort got an incomplete term. The lab exited with 0 all the same.
 
 **Cause.** The shaper limited nothing until reports came, and a swamped line brings none. Beyond that, the crowd's heads and refusals alone fill such a line. The caches' requests for pieces waited among the readers' and timed out, so no cache was ever filled, and each read asked again for ten seconds.

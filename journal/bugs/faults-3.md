@@ -2,6 +2,8 @@
 
 Status: open. We traced it and mended two faults, and the bound is still missed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** Repair must not push the p99 of reads past 200 ms. On loopback that holds while there are spare cores. In `town`, with 23 peers, it does not, though no read fails. These are [three runs](../cost-of-the-fixes.md#with-liars-and-deaths) with a tenth of the peers dead, in ms.
 
 | read p99 | `b1b6fac` | `3557a57` |

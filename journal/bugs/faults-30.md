@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** With `-count 300`, `TestHeadroomComesWithWorkAndGoesWithIt` failed three times. It passed 200 runs that each had a process of their own, which is how CI runs it.
 
 **Cause.** The test was wrong. Each repetition started a governor, which watches for the rest of the process's life. Those of earlier repetitions were still busy, and raised GOGC again.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** With the public timers, a peer that was paused for 30 s still lacked copies three minutes after it woke, and the network was `degraded`.
 
 **Cause.** A seat was compared only when its turn came, or when a neighbour's turn happened to show it to be behind. Nothing followed from a pause or a full line.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A write that a revocation had cut short was pending at all five honest members, three of them 120 ms away. Two liars showed a proposal signed since, and the next conditional write finished that one.
 
 **Cause.** A round that had given up on the distant members counted as a standoff, after which fewer witnesses would do.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A newcomer's line dropped for a moment during a long handover. It then carried over a revoked writer's proposal that one member had listed.
 
 **Cause.** Fewer witnesses would do once every member had been tried, and a member counted as tried for good after one failure.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A restored backup could not save its new id. After a restart it had the old one, and nobody remembered how far that store had got.
 
 **Cause.** Heartbeats named the new id at once, so the stewards dropped the old one's mark. The peer lowered its own file of marks too.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** Two seats stayed bare for their sleepers, though three other members had come back with empty disks. Only two members had the bytes.
 
 **Cause.** A member counted as holding the bytes by when it came to its seat, and a new store did not change that.

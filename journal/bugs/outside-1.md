@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** With three members full, a writer tried 100 MiB, and another member restarted. The verdict became `damaged`, strict reads had a gap, and nothing could be deleted, though nothing was lost.
 
 **Cause.** Permits and drafts never asked whether the store had room, so each failed write stayed pending at the other four. The full three could not carry all that into the next term. The ledger took their delay for missing members.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** Stewards ended with "no space left on device", and one with a panic, when their disks were filled.
 
 **Cause.** CometBFT panics when it cannot write, and does not recover while it fetches old blocks or replays its log. A failure to open the data again ended the program, and a panic at that point could pass for damage.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** [The check from outside](../outside-check.md), an independent check of the promises.
+
 **How it showed.** In the check from outside, all four stewards' disks took no writes for 8 s. Two ended and were restarted. The other two ran on with no error about consensus, and three minutes later no block had been agreed, so nobody could write.
 
 **Cause.** CometBFT buffers its log, and a buffer that has failed once fails for ever. It syncs that log before it signs a vote. If that fails, it only logs the error and casts no vote. We took just its panics for a halt.

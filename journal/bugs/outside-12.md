@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** [The check from outside](../outside-check.md), an independent check of the promises.
+
 **How it showed.** In the check from outside, a steward whose disk was unreadable for 8 s took its data for damaged, and began by deleting `consensus/damaged`.
 
 **Cause.** A read error cannot be told from a bad sector, so the data is set aside, in case no other steward has better. But only the last such folder was kept. A second error replaced a whole ledger with the empty one that had followed it.

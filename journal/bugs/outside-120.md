@@ -2,6 +2,8 @@
 
 Status: open. The fixes have made it worse, though b1b6fac did not always keep the promise either. None of three changes that we tried mended it.
 
+**Found by.** [The check from outside](../outside-check.md), an independent check of the promises.
+
 **How it showed.** In `siege` from 1,024 addresses, eleven peers that share one core get about 290,000 junk datagrams a second. P7 allows a fifth of the writes to fail. At 6c977cd, 23, 27, 32 and 34% did. At b1b6fac, in two runs between those, it was 14 and 17%, so the fixes since then have probably made it worse. The runs had five cores to themselves, on a machine that was otherwise busy. Three more runs shared those cores with another test by mistake: 24% at 6c977cd, 3% at b1b6fac, and 12% with the change below. Reads were not starved: in the three runs whose figures we kept, under one in a thousand missed, and the p99 was about 0.6 s. The checker found no violation.
 
 Later we ran the two versions by turns, on five cores of a busy machine. These are the percentages of writes that missed. No run had a violation, or missed more than three reads in a thousand.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** [The check from outside](../outside-check.md), an independent check of the promises.
+
 **How it showed.** In the check from outside, `prune` succeeded while one member was stopped. When that member was back, `log` listed 20 pruned revisions below the order that had pruned them, with no warning.
 
 **Cause.** A log was the sum of all members' lists. One that had missed the order, or a liar that had kept the proofs, put them back.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** When both ran in one process, as they did in `.ci/run`, the second to start was skipped with "File exists". Each passed alone. This was a fault of the tests, and not of the product.
 
 **Cause.** Both named their network namespace after the process, and any failure to make one was taken for a lack of privilege.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** [The check from outside](../outside-check.md), an independent check of the promises.
+
 **How it showed.** In the check from outside, two members lost their stores just as two others stopped. The two came back, the gap healed and the verdict was `ok`. But a folder had been added meanwhile, and from then on `ls` said that folders might be missing.
 
 **Cause.** The mark that [archive-8](archive-8.md) brought was written whatever the gap's state, and only `--mend-list` took it out.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** With two stale members left, `restore --path` exited with 3 and the gateway gave 404. `ls` and `/v1/folders` gave a short list with no mark.
 
 **Cause.** `Lookup` said "absent" whether or not its manifest was confirmed, and the list of folders dropped the freshness of its reads.

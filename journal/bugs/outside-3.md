@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A member missed a prune and a write. It had as many revisions as the others, and counted as complete.
 
 **Cause.** Seats were compared by their counts.

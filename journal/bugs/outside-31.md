@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** [The check from outside](../outside-check.md), an independent check of the promises.
+
 **How it showed.** The program of b1b6fac was started on a store that this release had used. It rebuilt the index and reported `corruption`. This release did the same with an index of a later version, though a program that meets a newer format must say so and leave it alone.
 
 **Cause.** An index of any other version counted as damaged.

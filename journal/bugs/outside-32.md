@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** [The check from outside](../outside-check.md), an independent check of the promises.
+
 **How it showed.** With the public timings and one steward down, eight peers were restarted in turn. Their cohorts still needed some of them, and one took 11 s to stop. A supervisor that waits ten seconds would have killed it as it closed its store.
 
 **Cause.** The peer waited to be let go for the whole ten seconds, and only then began to close.

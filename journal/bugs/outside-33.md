@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** [The check from outside](../outside-check.md), an independent check of the promises.
+
 **How it showed.** With the public timers, two of four stewards were replaced a minute apart, as the operator's guide says. Saved revisions were then reported as `unanchored`, and the verdict was still `degraded` three minutes later.
 
 **Cause.** Holders looked for bridges only about every ten minutes, and waited as long again after a steward had failed to answer. Nothing told them of a change of stewards.

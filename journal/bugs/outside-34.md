@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** [The check from outside](../outside-check.md), an independent check of the promises.
+
 **How it showed.** A peer whose file `witnessed` named version 2 started, and overwrote it. A steward started with such a file too, and with a newer `marks`.
 
 **Cause.** Damage to these two files is passed over, and a newer version counted as damage.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** Three members had `--max-bandwidth 300kB`, and the other four had lost their disks. For three minutes each term failed and was written off, and a saved revision could not be read. Nothing was lost: the three held every revision with its bytes.
 
 **Cause.** The three also held one pending proposal of 1 MiB. Each of the four asked each of the three for all of it in one reply, which came to 12 MiB. Those replies were cut short, and so brought nothing. They were asked for again at once and ahead of all else, which left little of the lines to readers and to repair.

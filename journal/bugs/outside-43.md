@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In one run of the mixed load amid bad disks, a member still answered that its index was damaged, with an input/output error, three minutes after the last fault.
 
 **Cause.** Any failed read of the index was called damage, and remembered until the index was rebuilt. A rebuild begins with a sync of the log, which the same fault failed, and a store is never reopened after a failed sync. Nobody was told to restart the peer: that sync's error was dropped, and the peer logs only the first of a run of failures. Pebble itself keeps nothing of a failed read.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In one run of the mixed load with mass losses, 87 deletes of a block that the cohort had lost were refused for the quota, with the advice to try again in 44 s.
 
 **Cause.** A tombstone that frees nothing at a member may overdraw the quota by a bounded amount. The member measured that amount as the growth of the whole collection in its store, since it first refused a write in that seat. So repair after a loss, writes in its other seats, and deletes of live blocks all used the allowance up, though no such tombstone had passed.

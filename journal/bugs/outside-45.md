@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** [The check from outside](../outside-check.md), an independent check of the promises.
+
 **How it showed.** No peer could reach two of the four stewards, though clients and the other stewards could. The leases ran out, and every write was refused because "the block's cohort is not working". The gateway said `Lanternpost-Cause: cohort`. `status` named the two stewards, so the error sent the operator to the wrong machines.
 
 **Cause.** The diagnosis counted a steward as working if it answered the caller. Each steward says in that answer whether it hears most peers, and only the verdict used that.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** Every node was put back to a backup. `get` was rightly refused, but `get --revision` of the saved revision exited with 3.
 
 **Cause.** A read by revision ignored the floor.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** With three members full, every plain write gave exit code 6, or HTTP 504.
 
 **Cause.** Full members gave permits and took drafts, and a writer that had once had a permit did not ask again. So the proposal was always signed and sent.

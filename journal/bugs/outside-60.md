@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** [The check from outside](../outside-check.md), an independent check of the promises.
+
 **How it showed.** A steward sent the others parts of blocks that nobody had asked for, as fast as it could. The ledger went on, but within 35 s an honest steward's folder grew from 1 MB to 981 MB. A steward whose disk is full takes no part until somebody makes room.
 
 **Cause.** CometBFT logs each proposal, part and vote before it looks at it, and nothing limited how many one steward could send. The log is trimmed by whole files and only when a block is decided, and a new file was begun only every five seconds.

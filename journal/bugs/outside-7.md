@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** After a write-off in which nothing was lost, a stand-in that copied a cohort for a second time reported that revisions had come back.
 
 **Cause.** A revision that arrived after the member's own vote was taken for one that the cohort had lacked. The member may have released it since, or lost its proof to damage.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** On a busy machine `TestWithTheDefaults/reading_room_in_a_browser` found the file's page with neither the letter nor the warning.
 
 **Cause.** A fault of the test. It gave the page ten seconds of Chromium's virtual time. That clock waits for a reply's headers but not for a body that is read as a stream, so the ten seconds could pass in no time while the page was still waiting for the chunk. With the body half a second behind its headers, the old test failed in the same way in each of three runs. The page shows the warning as soon as the body has come.

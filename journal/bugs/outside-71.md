@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** With some processes paused for a few tenths of a second, the first `put` of two tests in `cmd/lanternpost` was refused: no node showed the way to the block's cohort.
 
 **Cause.** A fault of the tests. They started the first peer, registered a collection and wrote, and so counted on the first charter being issued sooner than a registration ends. Two other waits there were as loose: one asked a gateway for its metrics without waiting for it to listen, and one went on after ten seconds whether or not a peer had noted that it was leaving.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** By reading the tests beside archive-82, where such a read did come back unconfirmed. These checks were not seen to fail.
 
 **Cause.** A fault of the tests. A read that is not strict says `Lanternpost-Fresh: false` if three of seven members are some tens of milliseconds late, which is right.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A gateway was stopped while it held the lock on `floors`, and `get --timeout 2s` had not returned after 20 s.
 
 **Cause.** The wait for that lock had no bound.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** Eleven interrupted runs exited with 1, and one of those trees was later restored as the newest.
 
 **Cause.** The command replaced every error after an interruption with the word "interrupted", and lost its class.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** With each answer of the gateway held for 3.5 s, as a survey may take on a starved machine, `TestWithTheDefaults/dashboard_in_a_browser` waited until its deadline and failed, though the page had refreshed itself.
 
 **Cause.** A fault of the test, brought by outside-70. It waited for a moment at which no fetch was unanswered. The page begins one every 3 s and a survey may take 8, so that moment need never come.

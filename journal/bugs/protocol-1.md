@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** Two liars each acknowledged one publication twice while four honest members were busy. The write returned as saved, and a strict read then gave the older revision as fresh.
 
 **Cause.** A round counted answers, and not members. Every attempt sent the same request, so a late "missing" from the first attempt had a member asked, and counted, a second time in the next.

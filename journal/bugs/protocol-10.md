@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** One member listed nothing while the others were busy, or had been given false addresses, and the log had only the newest revision.
 
 **Cause.** `Log` was content with one member's list, and a list did not say whether its member had finished its handover or had lost a proof. It also asked at the route's addresses, and not where the members had just answered.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** With no fault at all, `get --strict --revision OLD` succeeded and said that the revision was fresh.
 
 **Cause.** A member that is asked for one revision names only that one, and the tally took this for its word that there is nothing newer.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** `Raise` returned nil, and the floor was then lower than it had been raised to.
 
 **Cause.** Any failure of the rewrite was taken to mean that the old file was still in place. After a failed sync of the folder it is not, and the raises went to a file that had no name.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A member answered each request for a piece by naming itself at a new address. The reader never turned to the other members, and was refused after 905 requests.
 
 **Cause.** Each cache that a member named was a new preferred source, and nothing bounded how many it could name.

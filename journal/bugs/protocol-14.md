@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** Two honest members had a revoked writer's unfinished write, and a liar listed one proposal to a page. The handover took 19 minutes.
 
 **Cause.** Fewer witnesses would do only once every member had finished or failed, and the liar did neither.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** One guide that answered first, or two lying members, left a client with addresses at which nobody answered. Its writes and logs failed, and its reads were stale.
 
 **Cause.** A search ended at the first genuine charter, with whatever addresses came with it. Only an answer to `Locate` counted as finding a member, and only within one search, so two votes could replace an address that worked. A call kept to the addresses that it began with.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A write at the edge of the quota got four votes. Every prune after it was refused as over the quota, though it would have freed four times what it added.
 
 **Cause.** A prune is conditional, so it must first finish the pending write, and members refused that.

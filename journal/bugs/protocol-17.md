@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A member whose record of a proof was damaged answered a query for that revision from an open term. With the first half of the fix, it did so again once the block had a newer proof.
 
 **Cause.** The answer to a query by revision left out what the store had lost. And the store remembered a loss only while nothing newer was proven, which is enough for a read of the newest alone.

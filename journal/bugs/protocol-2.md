@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A liar saw a conditional write's change in the request for a permit, had a revoked writer sign it, and showed that as pending. The write was saved over a newer revision. A writer that was still allowed could do the same to a write that had lost a race.
 
 **Cause.** A write took any proposal with its own change for its own earlier attempt, whoever had signed it, and so skipped both the condition and the check for revoked writers.

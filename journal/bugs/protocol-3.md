@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A liar showed the owner a seq that members would take only in a minute, kept what the owner signed there, and then showed the last seq of all. The owner's seq wrapped round and was saved low. A minute later the liar replayed what it had kept, and a strict read returned the old bytes.
 
 **Cause.** A write believed any seq that some writer had signed, on the word of one member, and its next bid could overflow.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A survivor of a lost term had voted for an older write and missed its proof. A conditional write finished that proposal and reported a conflict, and the next read returned the outdated bytes as fresh, with no gap.
 
 **Cause.** The proposal was committed again in the present term, and a gap goes by the revision's term alone.

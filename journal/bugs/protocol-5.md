@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** One steward lied and one was cut off. Both showed the entry from before the grant, `revoke` succeeded, and the writer went on writing. `grant` could be fooled in the same way by an entry from before a revocation.
 
 **Cause.** The entry was read from only as many stewards as include an honest one, and an honest one may be behind. An amendment that the ledger refused as stale was not noticed.

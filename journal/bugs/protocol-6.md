@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** 2,000 empty proposals at three members made a handover take 2m41s at 80 ms. On real processes the cohort saved no write for 31 s and got a gap, with every member up.
 
 **Cause.** A handover fetched the bytes of each pending proposal in a round trip of its own, even if there were none, and no quota counted such proposals.

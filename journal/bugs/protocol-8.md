@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** With two honest members 120 ms away and the rest at 10 ms, a write made 83 bids in 10 s and failed.
 
 **Cause.** One member's word that the write was outbid was enough to keep its patience from growing. The same word also kept it from hearing why the others refused, and from uploading again to members that lacked the bytes.

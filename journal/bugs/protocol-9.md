@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** The liar put together the proof of a write that had been cut short, and showed it without the bytes. Strict reads were refused, and one log raised a floor above all that the cohort served, though six honest members had the bytes.
 
 **Cause.** Those members needed only the proof. But a read handed proofs on only after it had succeeded, and a log never did.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The simulator's [contests](../contests.md).
+
 **How it showed.** In the simulator's contests, a call ended when only a lying guide had answered, and that client's next write never found the members. In others, liars confirmed a read and then refused to list, and the log was unconfirmed for want of one member whose address was false.
 
 **Cause.** One node's word marked a route as checked, so the next call did not ask the way. A write looked again only at its fifth turn, and a log never did.

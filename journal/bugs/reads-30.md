@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** A test of the fix of [transport-110](transport-110.md). Who made that test was not recorded.
+
 **How it showed.** In a test of the fix of [transport-110](transport-110.md). A cache trickled its piece, and the members were busy for 30 s. An hour later the read had not asked them again. A member that trickled did the same, which that fix had not brought, and for a large block one busy second was enough.
 
 **Cause.** A fetch gives up a source that refuses four times in a row, and leaves it to the next round to ask it again. But the round does not end while the bytes of a proven revision are moving.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** The liar listed the proof of a write that had been cut short and overtaken, whose bytes nobody has. Every run of the move exited with 4.
 
 **Cause.** The move took every proof for a saved revision.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** By reading, and then in a test. A client had a false or old address for one honest member. Two liars gave its write a permit, and then refused to vote, to acknowledge or to take the bytes. The write ran out of time, even if another call had corrected the address meanwhile. If none did, so did every later write.
 
 **Cause.** A write looked for its members only when the term did not seem open, or after a silence. The liars made the term seem open. A call to a closed port fails at once, so there was no silence, and a large write heard its members' reports of progress all the while. A client also looks in the background, but only after a write that has been saved.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** One member listed and served an old revision that the others lacked. The move wrote it, and was stopped before it wrote the newest again. In the next run nobody listed that revision, and the move succeeded with it on top.
 
 **Cause.** A move knew its own writes only by their content. It took any other for the owner's later work, and left it.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** Five members were switched off, and their cohort went on with a gap. The stewards were lost, and the five were started again. The move heard them first, and reported neither the gap nor that the later term's members had not been asked.
 
 **Cause.** The move counted on t members of a term having closed it. That is not so for a term that was given up as lost, and a search stops at the word of f+1.

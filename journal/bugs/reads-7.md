@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A network of 16 cohorts was founded by the previous release, and its peers were started again with this one. Every block was moved, but no run could exit with 0, because 15 cohorts could not show that their last handover had ended. One slow liar in such a cohort could also hold a run for hours.
 
 **Cause.** The previous release made no note of a handover's end. The only other evidence was a proof of the moved collection from the last term.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac` listed it, among what the documents had already admitted. Who first found it was not recorded.
+
 **How it showed.** A file that lost its last records while no process had it open was opened without complaint. Those floors fell, so the client could go back to an older revision.
 
 **Cause.** The file did not say how long it had been, so a cut looked just like a write that a crash had torn.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** `TestAFolderIsSavedAroundAStalledCohortAndLeavesOneFloor` failed about one run in thirty, with a chunk's write refused.
 
 **Cause.** Its three paused peers stall about a quarter of the 16 cohorts. A chunk had four names, so one in 256 had nowhere to go. In 120 networks, the four in which some chunk had all of its names stalled all failed.

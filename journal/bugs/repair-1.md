@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** Reads of the disk failed for a moment, while writes worked. One step of upkeep, one read of each proof, or one start then cost the store all of its revisions for good.
 
 **Cause.** The log called every I/O error damage. The store answered damage with a durable removal, compaction deleted what it could not read, and a start read errors as zeros and deleted the good index.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** The fetch job panicked with an index out of range, and could be made to again after each restart.
 
 **Cause.** A late reply to an earlier, longer request brought the last wanted blocks, and then failed on junk for a block that was no longer wanted. The part was not done, and had nothing left to ask for.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** A test of the fix of [repair-80](repair-80.md). Who made that test was not recorded.
+
 **How it showed.** In a test of the fix of [repair-80](repair-80.md). Nobody had the bytes of a proven revision. Three members said that they had them, and were always busy or late. After a day none of the four honest members had reported a `loss`, as all did before that fix.
 
 **Cause.** The wait began again without end while more than f members vouched for the bytes. But a saved revision is lost just when more than f members have failed it, and losses are to be reported however many peers are bad.

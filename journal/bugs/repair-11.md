@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** After 30 periods five honest members still lacked a copy that a sixth had, and had moved 589 MB. In a handover, such a source held up 1,001 proofs for over eight minutes.
 
 **Cause.** A pruned proof, which is thrown away, counted as delivered. That earned its sender another round at once, ahead of the turns, and in a handover it kept the one claim.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** With three of four stewards replaced, `leave` never ended, and the log repeated "only retired stewards vouch for the charter".
 
 **Cause.** The search for the cohort began from the old charter that had unseated the peer, and gave up when that no longer verified.

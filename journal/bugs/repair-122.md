@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** A test of the fix of [reads-30](reads-30.md). Who made that test was not recorded.
+
 **How it showed.** In a test of the fix of [reads-30](reads-30.md). A cache or a member trickled its bytes, and for a while the other members were silent, lacked the bytes, could not read them, or took 5 s to refuse. An hour later the read had not asked them again.
 
 **Cause.** That fix asks again only those who were quick to say that they were busy. The rest were left to the next round, which the liar put off.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** It answered each read with zeros under a proof with an unknown council, and was never reported. A steward's hearing ended without a verdict on the same answer.
 
 **Cause.** An unknown council may mean that the auditor is behind, so that error was turned into a pass, and the bytes were never checked.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test. A member missed a revision once, and then for two days was not seated, had a bare seat, or was paused. Its next sweep reported a `loss` of what six members held, who were busy or away for that moment.
 
 **Cause.** The waits were measured from the first miss, whatever the member had done since.

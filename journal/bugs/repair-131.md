@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test. Three members pleaded busy for bytes that nobody had, and an honest member ran for eight hours a day. After four days it had reported nothing.
 
 **Cause.** The day of [repair-100](repair-100.md) was counted in memory.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test. A member had reported 2,100 losses. A revision whose six holders were busy was then reported within the day, and a new proof before its writer had had the wait that [repair-34](repair-34.md) relies on.
 
 **Cause.** Beyond 2,048 stuck revisions, a member guessed since when each was missed, from the oldest in its seat. [repair-121](repair-121.md) only made the guess better.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A member that lacked 84% of its seat, and every newest revision, was not reported in an hour.
 
 **Cause.** The draw took 16 entries from the start of a block, oldest first.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** A test of the fix of [repair-130](repair-130.md). Who made that test was not recorded.
+
 **How it showed.** In a test of [repair-130](repair-130.md). A member missed a revision once. Then it was paused for two days in the middle of a download, or for two days it had no room for the bytes that it was served. One sweep in which the six holders were busy then reported a `loss`.
 
 **Cause.** A pause was noticed only between rounds, and a round whose download the store had failed passed for a try.

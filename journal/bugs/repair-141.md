@@ -2,6 +2,8 @@
 
 Status: fixed. What a restart of the heirs leaves of it is part of [repair-60](repair-60.md).
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test. One of three honest voters was replaced, and another term began before the first had opened, as a liar's restart makes one do. Nobody ever inherited the proposal, though all three voters had it and would answer. Once the other two had left, its proof would have passed for a loss.
 
 **Cause.** A member asked only the present term and those that its last handover had met. In each of those only two members had the proposal.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A full store could neither vote for an order to prune 142 revisions nor take its bare proof. Once it was full of proofs too, it refused an empty order.
 
 **Cause.** An order had no more room than any write, and repeats the newest content. A bare proof also picked up a twin's bytes, and was then refused for them.

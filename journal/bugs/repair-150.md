@@ -2,6 +2,8 @@
 
 Status: fixed. It is the part of [repair-6](repair-6.md) that its fix missed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** By reading, and then in a test with the public timers. A voter missed the proof of a revision, got that of the next, and lost its seat. The cohort had both proofs, and lacked the bytes of the first. One member was down, or the voter was cut off, so the later revision was not released as the grace ended. Ten minutes later the voter deleted the last bytes, and it had asked nobody about them.
 
 **Cause.** A release asked the cohort about a block's proposals only if one of them was above the block's newest proof. The others expired by the clock, ten minutes after the grace.

@@ -2,6 +2,8 @@
 
 Status: fixed. It was found by the test of random faults that showed [store-50](store-50.md), in one run of 6,000.
 
+**Found by.** A test of random faults, during the work on the fixes. Who wrote it was not recorded.
+
 **How it showed.** Five members of seven lied, and gave receipts. A former member's file was missing, or a sector unreadable, for the whole of its wait, which other copies kept running. When it came back, its copies were offered once. Both honest members were away just then, and the holder dropped the last bytes.
 
 **Cause.** [repair-38](repair-38.md) gives a new wait to a copy that the holder has noted as unread. These copies were not in the index, so nothing noted them.

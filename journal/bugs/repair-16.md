@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** After 256 losses had been filed, a later one reached neither a book nor the ledger, so it would not have shown after an acknowledgement.
 
 **Cause.** Only a resolved finding gave up its place. Omissions are never resolved, so their list filled too.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** No member had the copy after ten graces, and the holder reported an honest former neighbour for an omission.
 
 **Cause.** A peer gave up a seat only on the stewards' word, so the copy was never a stray, and reconciling only pulls.

@@ -2,6 +2,8 @@
 
 Status: fixed. The fix for [repair-140](repair-140.md) brought it.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test. Two liars claimed a page of lost revisions, and trickled a refusal of each for as long as a call may last. Every round took over seven hours. Writes kept the rests between sweeps short, and no loss was reported in two days.
 
 **Cause.** A round that took over an hour was taken for a pause, and counted for no revision.

@@ -2,6 +2,8 @@
 
 Status: fixed. What a liar's claim left of it was [repair-172](repair-172.md).
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test. Five full members lacked a lost revision, and another that the other two served. None reported the loss in two days, and two reporters are too few to be believed. Both copies stayed in their backlog, so the verdict would have been `degraded` and never `ok`, but it should have been `damaged`.
 
 **Cause.** A download ends at the first bytes that the store refuses, and what nobody claims is searched for last.

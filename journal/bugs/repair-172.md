@@ -2,6 +2,8 @@
 
 Status: fixed. The fix for [repair-171](repair-171.md) did not reach it.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test. Five full members lacked a lost revision, and another that was served. A liar said that it had both. None of the five reported the loss in two days. Both copies stayed in their backlog, so the verdict would have been `degraded` where it should have been `damaged`.
 
 **Cause.** A full member gave up a page at the first bytes that it could not store, and then searched only for what nobody claimed. That search ended in the same way if somebody who did not claim a revision served it.

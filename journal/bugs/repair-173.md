@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test. A member could reach the stewards, and so kept its seat and its lease, but could not reach its neighbours for 14 to 21 minutes. Half a minute after it was back it had none of the writes that it had missed, and nothing but a turn would have brought them.
 
 **Cause.** Neighbours try a silent member for only one period after a write ([faults-4](faults-4.md)), and a member whose own turn had failed waited a whole period for the next.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** The ledger later listed the fork, and those who had signed twice kept their seats.
 
 **Cause.** The two proofs were sent once, when the second was new, and nobody looked at the answer.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In two tests. The only holder of a revision was away for five minutes at a time, and served it for an hour in between. A full member reported it lost after the fourth absence. And a full member that had rightly reported a loss went on doing so after the holder had come back.
 
 **Cause.** Only bytes that were stored ended a wait or a report.

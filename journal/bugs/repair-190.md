@@ -2,6 +2,8 @@
 
 Status: fixed. It is the part of [repair-180](repair-180.md) that its fix missed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test. A member's disk had become read-only. The only holder of some revisions was away for five minutes at a time, and served them in between. The member reported a loss after the fifth absence.
 
 **Cause.** Bytes that were not stored ended a wait only if the store said that it was full. A write that failed in another way left the wait where it was.

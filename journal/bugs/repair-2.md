@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A bit flipped in the proof at the only holder of the bytes. The proof came back from a neighbour, and the revision was lost all the same.
 
 **Cause.** The store dropped the whole row of a damaged proof, and with it the place of the bytes, which have their own checksum.

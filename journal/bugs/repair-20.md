@@ -2,6 +2,8 @@
 
 Status: fixed. What is left with more than f faults in one cohort, or where nobody could inherit, is [repair-60](repair-60.md).
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** The friend keeps the proof that [repair-8](repair-8.md) refuses, and shows it only in a handover to three newcomers. They found no bytes and reported a loss, so the verdict was `damaged`. It was the same whenever fewer than t members could say that the proof came late ([repair-26](repair-26.md)).
 
 **Cause.** A proof shows that t members voted, and nothing shows that t acknowledged it. Voters dropped a superseded proposal after ten minutes, and a handover carried only a block's highest. So a valid proof could have no bytes though nothing had failed, and no rule on the members' answers can tell that from a loss. Take members A to G, of whom B and C die, and A, B and C are then replaced. All seven vote for a revision, and a later one is saved.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`, among its unnumbered notes.
+
 **How it showed.** The last copy of a revision stayed with a former holder for a day, while every member lacked it.
 
 **Cause.** A member whose term is not open was taken to be in its handover, and left alone until the grace was over. No term is open while the stewards are down.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`, among its unnumbered notes.
+
 **How it showed.** With one member that took 2.7 s over each batch, the others waited over four minutes for one page of strays.
 
 **Cause.** A former member offered a whole page to one member after another, and first to the one that had answered its survey first.

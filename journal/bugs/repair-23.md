@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`, among its unnumbered notes.
+
 **How it showed.** The guide says that a program leaves a newer file alone. This one was set aside as damaged, and reported as corruption.
 
 **Cause.** Every file that could not be parsed was taken for a damaged one.

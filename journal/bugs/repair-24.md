@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** Five members gave receipts for bytes that they need not keep. The two honest members were silent, closed, busy or slow when the grace ended, and the holder dropped its copies all the same. A former voter dropped its proposal in the same way.
 
 **Cause.** Release waited for t members alone. The others were offered a page once, and only if they were open and answered at that moment.

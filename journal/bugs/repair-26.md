@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A writer held a proof back until its voters had dropped the bytes. It then gave it to a seated friend, or to an honest member that had missed the later revision, or to any member once the voters had left. The others copied it and reported a loss, so the verdict was `damaged`.
 
 **Cause.** [repair-8](repair-8.md) only made one member turn such a proof away. Nothing told the cohort that a proof which had got in was never saved.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A disk would not read a stray's bytes for some minutes, so the store set them aside. The cohort had only the proof. The holder released the revision, and the bytes were gone when the disk was well again.
 
 **Cause.** A revision whose bytes are set aside looks like a bare proof, for which receipts cover no bytes. To remove it also removed what was set aside.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A writer left a withheld proof with a member as its seat ended. That peer offered it for ever, so its `leave` would never have ended.
 
 **Cause.** Since [repair-8](repair-8.md), members ignore a stranger's bare proof of a superseded revision. A former member is a stranger to most of a large network, and only receipts let it drop anything.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A holder was cut off for four graces, or its cohort's earlier members were all full. Five liars then gave receipts, and it dropped the last copy at its first try, while the two honest members were away.
 
 **Cause.** The wait of [repair-24](repair-24.md) ran by the clock and for the cohort as a whole, whoever could be asked.

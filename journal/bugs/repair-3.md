@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** One file with 32 revisions was emptied. None of the 368 in the other files was served, and upkeep deleted their bytes.
 
 **Cause.** A charter is in the log once. The loss led to a rebuild, which deleted the index that had the second copy, and then dropped every row that used the charter.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** The holder's wait was over. Only a liar answered its survey, and so only the liar was offered the proof. All answered the second survey, said that they lacked it, and the holder dropped it.
 
 **Cause.** The fix of [repair-28](repair-28.md) took everyone who answered the second survey to have been offered the proof after the first.

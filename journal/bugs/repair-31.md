@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A former member never released a proposal that had come to nothing, once it had found the bytes damaged, so its `leave` would not have ended. And a peer that had anything at all set aside could end its `leave`, with 1, before it had handed over a proof without bytes.
 
 **Cause.** The fix of [repair-27](repair-27.md) kept proposals as well as revisions, though nobody can serve good bytes for those. It also told what was stuck by comparing two totals.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A writer held a proof back, and the members found that it was never saved. The writer then gave the bytes while one honest member was away, and they were lost before that member could fetch them. It and two liars said "never saved", and no honest member reported the loss.
 
 **Cause.** "Never saved" was an observation, which a later acknowledgement could make untrue. A member believes f+1 others who have found it, since one of them is honest, and that one could be out of date.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A cohort was full for the whole of a holder's wait, and was replaced as that ended. Five of the new members gave receipts, and the holder dropped the last copy at its first try, while the two honest members were away. A bare proof or a proposal went in the same way.
 
 **Cause.** Members who were seated during the wait of [repair-29](repair-29.md) got only the rest of it, which might be nothing.

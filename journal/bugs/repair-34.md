@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A writer slept between its proof and the publication, and the cohort found that the revision was never saved. Three newcomers and two liars then acknowledged it, while the two honest members who remembered the finding were away, and the writer was told that it was saved. All three copies rotted, and one of the three was replaced before it had reported that. Its successor believed the two honest members and the liars, so only two members reported the loss, and it takes three.
 
 **Cause.** The promise of [repair-32](repair-32.md) binds only those who made it, and does not cover a block's newest revision. Both holes need the acknowledgements of a later term than the revision's.

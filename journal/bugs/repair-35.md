@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** Five liars gave receipts. The two honest members said that they had the copy, and found that it had rotted when they were challenged. The holder dropped the last good copy at once.
 
 **Cause.** The wait of [repair-24](repair-24.md) ended as soon as every member claimed a copy in a survey, which reads no bytes and syncs nothing. Any t receipts then did.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** With the local timers, `leave` beside two members that stall took 166 s, and once over three minutes.
 
 **Cause.** We traced a leaver with nine cohorts. The grace and the wait of [repair-24](repair-24.md) take 120 s, and are meant to, since a member that stalls cannot be told from the only honest one on a bad line. But each page also waited 3 s for the same members, one page after another. So the last cohort's grace began a sweep late, and its copies went up to a sweep late. The leaver then asked each cohort in turn whether it had taken over, and again waited for everybody. All three grew with the number of cohorts, and the first two with the size of the store.

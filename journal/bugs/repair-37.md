@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** Five liars gave receipts, and the two honest members were away for ten minutes. The holder dropped the last copy long before they were back, though it should have waited for about forty.
 
 **Cause.** The wait of [repair-24](repair-24.md) is eight sweeps. A sweep also begins whenever one of the holder's seats changes, which a neighbour can bring about by restarting, and sooner than usual when another cohort's grace ends.

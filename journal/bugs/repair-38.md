@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** Five liars gave receipts, and the holder's disk would not read its copy. When the disk came back the two honest members were away for a moment, and the holder dropped the last copy.
 
 **Cause.** The wait for the honest members ran out while there was nothing to offer them.

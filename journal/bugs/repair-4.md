@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A file was missing at one start and back at the next. The store served nothing of it, and upkeep deleted it.
 
 **Cause.** A start looked for missing files, and not for ones that the index had never seen. Compaction took such a file for empty.

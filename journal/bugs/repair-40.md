@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A holder had 512 strays in one cohort, and one member took none. With the public timers they stayed for three more graces, and not for about 40 minutes.
 
 **Cause.** A full page was never taken for the last, and no page came after it. Only the last page counts a sweep towards the wait, and settles the proposals.

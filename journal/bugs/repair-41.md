@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A member had said that a revision came late. While its index could not be read, it was free to acknowledge that revision.
 
 **Cause.** An error in reading the note of [repair-32](repair-32.md) was taken for no note.

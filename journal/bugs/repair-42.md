@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A member served every block but one, for which it was always busy or silent. With the public timers and six neighbours, 2,000 audits made no finding.
 
 **Cause.** Silence is excused for 20 minutes, and any audit that the member passes ends it. With few neighbours, its turn to be asked for some other revision always came sooner than that.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** Five quick liars made a holder delete the last copy, which it had never offered to two honest members 120 ms away. Two quick liars kept it from ever releasing.
 
 **Cause.** Surveys and challenges stopped 50 ms after any t replies, whatever those said. A member that expected the bytes was offered them only if fewer than t claimed to have them.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test with six honest sources and a line of 1 Mbit/s, a handover asked for 16,145 proofs to get 4,000, and took 196 s instead of 61 s.
 
 **Cause.** [sim-14](sim-14.md) ended every claim after ten seconds. The requests to all the sources share one line, so each took longer than that. Every source then counted as slow, and none left a proof to another.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test, a paced handover of 600 proofs took 225 s instead of one, though five honest sources had them all.
 
 **Cause.** A paced handover has one batch out at a time, and gave each to the first source that could take it. That source kept its place unless it lost its claim by [sim-14](sim-14.md).

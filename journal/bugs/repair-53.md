@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** By reading, and then in a test. A holder had stopped waiting for two honest members. It got its seat back, saved a revision and lost the seat again, all between two rounds of release. Five liars gave receipts while the honest two could not take the copy, and the holder dropped it at its first sweep.
 
 **Cause.** The grace began again only if a round found the peer seated, and a round can take minutes. Until [repair-39](repair-39.md), the new term would at least have begun the wait again.

@@ -2,6 +2,8 @@
 
 Status: fixed. Superseded proposals were missed, which is [repair-150](repair-150.md).
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** The cohort had the proof and reported the bytes lost, while a voter that had missed the proof deleted them after its grace.
 
 **Cause.** Pending proposals outside the seats were dropped without asking the cohort about them.

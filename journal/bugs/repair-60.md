@@ -2,6 +2,8 @@
 
 Status: open. The fix of [repair-20](repair-20.md) does not reach these cases, and four more have been built and were not kept: signed acknowledgements, keeping a proposal until it is inherited, the same with a bound, and certificates of abandonment. [repair-141](repair-141.md) has narrowed one case. With more than f faults no fix is possible that hides no real loss. For the cases with only two liars a fix is possible: certificates of abandonment closed them in a trial, but need a new wire version, and hide a real loss that is reported today. To finish those is the one thing left to try.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test of repair-20's fix. Two liars and three honest members vote, and one of the three dies before the next term. The other two are replaced later, and the liars then show the proof in a handover. Five members report a loss of what was never saved. It is the same with a proof from a lost term, or one whose bytes an earlier release has dropped. It is also the same with no fault but the two liars, if the other members stay full until the voters have left and their grace is over, or if a voter leaves and a second term begins before the other members have inherited, and they then restart or have not noted the first, which they do within 15 seconds of taking over.
 
 **Cause.** A member inherits only what more than f members of this term or the last have, and here two have it. To go by fewer would let the liars fill every disk. To go by one member while the quota has room would not do, since the writer can spend its quota.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** Three members had a limit on the size of files. With three spare peers, their cohort never wrote again, and nothing was reported.
 
 **Cause.** A store called itself full by free space alone.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** By reading, and then in a test. Five liars gave receipts. The holder's process was paused, or its index could not be read, for longer than its wait lasts. When it went on, the two honest members were away for a moment, and it dropped the last copy.
 
 **Cause.** [repair-38](repair-38.md) covered a copy that could not be read in a sweep. With no sweep at all, nothing was noted, and all the time since the last one counted as waiting for every member.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A writer gathered votes, overwrote the block, and showed the first proof eleven minutes later without bytes. The verdict was `damaged`.
 
 **Cause.** Voters drop a superseded proposal after ten minutes. Members then answered its bare proof with "missing", and kept it all the same.

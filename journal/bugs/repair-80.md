@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** With every member at the least `--max-bandwidth` and flooded, a newcomer reported a `loss` of revisions that six members held ([transport-50](transport-50.md)). In a test three newcomers did so, which is enough to make the verdict `damaged`.
 
 **Cause.** A member reported whatever had not come for as long as a handover waits, whether the others had said that they lacked it, or that they had it and were busy.

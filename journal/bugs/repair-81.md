@@ -2,6 +2,8 @@
 
 Status: fixed. It is to repair what [transport-90](transport-90.md) was to a handover.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test the only holder served one request in twelve, as one at the least `--max-bandwidth` does in a flood. In an hour it sent 443 MB, and none of its twenty revisions of 256 KiB got a second copy.
 
 **Cause.** A download gives up a revision once every holder has refused one piece four times. It then threw away the pieces that had come, and the next sweep began with the first again.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A member voted for 199 MiB of a collection whose quota was 2 MiB, and a hundred such revisions were saved.
 
 **Cause.** Each order was credited with the same old revision, since nothing is pruned until one is published.

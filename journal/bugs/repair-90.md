@@ -2,6 +2,8 @@
 
 Status: fixed. Since [repair-150](repair-150.md), no proposal expires at any time.
 
+**Found by.** An independent review of the fix of [repair-20](repair-20.md).
+
 **How it showed.** In a test of the fix for [repair-20](repair-20.md). A seated member restarted a few times, and had then dropped a proposal whose proof its writer could still show.
 
 **Cause.** Upkeep begins before a peer has heard of its seats, and so took every proposal for a stray. It marked them at one start, and dropped them at the next.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** An independent review of the fix of [repair-20](repair-20.md).
+
 **How it showed.** In a test of the fix for [repair-20](repair-20.md). A writer with a grant had two unfinished writes at one revision. A member that inherited the second stopped vouching for both. Had the writer then been revoked, conditional writes would have been refused as in [writes-5](writes-5.md), though nobody lied or was away.
 
 **Cause.** A member notes the revision up to which it is no witness, and an inherited proposal raised that to the block's highest.

@@ -2,6 +2,8 @@
 
 Status: open. The fix for [repair-20](repair-20.md) brought it, and the one fix that was tried brought repair-20 back.
 
+**Found by.** An independent review of the fix of [repair-20](repair-20.md).
+
 **How it showed.** In a test. A writer sent each proposal to three members, so that none voted for more than the quota, and then superseded them. In the next term each member had all seven, which was over twice the quota. With f liars it can be n−f times.
 
 **Cause.** A member inherits whatever more than f members have, without regard to the quota. A handover could already spread as much, if the proposals were of different blocks and none was superseded. They are charged, so the collection can write no more until it is pruned.

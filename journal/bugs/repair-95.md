@@ -2,6 +2,8 @@
 
 Status: open. The fix for [repair-20](repair-20.md) made it last. It is fixed for an order that keeps up to 64 lost races, and remains for one that keeps more.
 
+**Found by.** An independent review of the fix of [repair-20](repair-20.md).
+
 **How it showed.** In a test. Each of a block's ten revisions had won a race, and an order dropped two of them. It freed more than it added, but was refused, and passed when it was tried again a minute later.
 
 **Cause.** An order must also pay for the block's pending proposals that it keeps ([repair-9](repair-9.md)). Superseded ones were all among those, and no longer expire after ten minutes.

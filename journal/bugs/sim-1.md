@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The simulator's [contests](../contests.md).
+
 **How it showed.** In the simulator's contest with seed 887, a conditional write failed after 20 s with one liar against it. The liar showed a revoked writer's proposal, and the write had to ask the members about that writer. Two near members said "not allowed", the liar gave another reason, and the other four were far away. A writer over its quota was likewise told only that too few members could take part.
 
 **Cause.** Three refusals lose a round, and it takes three with one reason to believe that reason. The round waited for the rest only for twice the trip so far. That wait grew only after a round that could still have been won.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** The caches' tests once checked that nothing is kept after a crowd has gone. When that check was put back, peers kept up to 29 permissions and rings. Their number was bounded, and they held no bytes of blocks.
 
 **Cause.** The sweep freed memory only after a piece had been asked for.

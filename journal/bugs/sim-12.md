@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac` listed it, among what the documents had already admitted. Who first found it was not recorded.
+
 **How it showed.** A test once wanted a clash to name both revisions with no peer running, and was weakened when it did not. The finding did name the block and the later revision, and nothing was lost.
 
 **Cause.** The ledger keeps one revision for each finding, and none of a peer's words.

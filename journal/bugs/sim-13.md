@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** [Runs of the simulator](../contests.md#what-they-find), in which its judge was wrong.
+
 **How it showed.** With seed 20017685, `where` named a former member that released its copy after it had answered. With seed 20016807, a conditional write ended as unknown after 196 ms. An honest writer whose clock was ahead had died and left a proposal at a few members, above the one that this write then signed. Seed 20012266 at `1695baf` was the same.
 
 **Cause.** The judge looked at the disks only after `where` had returned. And it wanted every conditional write to settle, though a write whose proposal may be proven, and lies under another's, has no other true outcome.

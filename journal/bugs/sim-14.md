@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The simulator's [contests](../contests.md).
+
 **How it showed.** In the contest with seed 21002181, a new member was not ready after a minute, though six honest old members answered it. One liar was sending it a batch of proofs as slowly as the transport allows, which can take nine minutes.
 
 **Cause.** In a handover, the other sources leave a proof to the one that was asked for it, until that request times out. A timeout stands still while bytes move.

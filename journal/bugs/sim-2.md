@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A put, a delete, a prune and then a put "only if absent" is a correct history, and the checker reported it. It also let such a put overwrite a live block if any delete had an unknown outcome, even one that began afterwards.
 
 **Cause.** It did not know that a prune leaves a tombstone a tombstone, and did not look at when a delete began.

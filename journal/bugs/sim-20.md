@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The simulator's [contests](../contests.md).
+
 **How it showed.** In contest 70111656 at `c581b7d`, a conditional put of one piece ended as unknown after 10 s. One liar let the piece time out, and the other then trickled its answer. A test of such pairs found many that cost from 10 to 53 s, at every size that it tried.
 
 **Cause.** There were three. The fix of sim-7 sent more copies only while the first liar was still trickling, and not if it had timed out, refused, or taken the piece and kept it.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test of the fix of writes-17. The registry had sixty pages, and every tenth request was lost. The peer's term never opened.
 
 **Cause.** A peer noted its place in a steward's registry only after the last page, and it fetches the whole registry at every start.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The simulator's [contests](../contests.md), when their slowest calls were traced.
+
 **How it showed.** In a contest whose gang was made to answer slowly far more often, a log took 9.6 s, though five honest members had listed theirs within one. A liar sent some forty pages of one revision each.
 
 **Cause.** A log waits for the remaining members while they show anything new, and revisions that an order had pruned counted as new, though the log leaves them out.

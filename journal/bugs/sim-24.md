@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The simulator's [contests](../contests.md), when their slowest calls were traced.
+
 **How it showed.** In a contest whose gang was made to answer slowly far more often, a log of an empty block took all of its 10 s. Six members had answered within 31 ms, and a liar was trickling its head. In a test, each read of an absent block took half as long again as the last.
 
 **Cause.** Before it says "absent", and whenever it is not confirmed, a read waits for each member by that member's own round trip, which a liar can make as long as it likes. The request's timeout was meant to bound that, but stands still while bytes are moving.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The simulator's [contests](../contests.md).
+
 **How it showed.** In the contest with seed 7000972, a write failed after 10 s with only two liars against it. They showed a revoked writer's seq above 2⁶², and gave their permits for it. One honest member had known the term for less long, and refused that seq. The liars then withheld their votes.
 
 **Cause.** The write went by such a seq after any lost round, even one that had only ended before the far members answered. Liars count among the t permits, and a write cannot go back below what it has signed.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The simulator's [contests](../contests.md).
+
 **How it showed.** In the contest with seed 7001034, a log was refused as unconfirmed with only two liars against it. They had given false addresses, and two far members answered at their true ones just after the search had ended.
 
 **Cause.** A search waits only so long for a member that is said to be in two places, and then goes by the votes, which liars can win. The listing threw away the answers that came later.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** [Runs of the simulator](../contests.md#what-they-find), in which its judge was wrong.
+
 **How it showed.** In the run with seed 20003497, three members of four had damaged records. The last write was saved just before their term ended with a gap, so every later read rightly had that gap. The judge reported that no read was confirmed within a minute.
 
 **Cause.** It wrote once, and then only read. Nothing confirms a revision that a gap hides, until the block is written again.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The simulator's [contests](../contests.md).
+
 **How it showed.** In a contest, once liars could send an answer slowly, a put of 8 KB had not ended after 10 s with only two liars against it.
 
 **Cause.** The only piece went to one member. With no other to compare it with, the writer gave that member five seconds, and then gave the next liar as long.

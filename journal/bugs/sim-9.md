@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** Histories written by hand passed, though a conflict in them was false, or a read showed a conditional write committed on the wrong revision. A correct one, in which rivals committed a write twice more, was reported. The simulator's older runs judged no conflict at all.
 
 **Cause.** The judges did not use the revision that a conflict names, and took any write of unknown outcome for a possible winner. The check from outside, and the lab on blocks with deletes, judged only conditional writes that had returned as saved.

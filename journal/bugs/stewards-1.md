@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A steward showed two of the others evidence against itself that was about to expire. The third halted, and panicked at each restart. A restored steward never caught up while another voted twice.
 
 **Cause.** Blocks could carry CometBFT's evidence. A steward takes evidence that it holds already without a check, and one that lacks it finds it expired, or lacks the header that it names. So honest stewards differed on whether a block was valid.

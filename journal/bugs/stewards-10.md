@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** In a quiet network, a second loss was confirmed between the first vote and the last. It was acknowledged, though two voters could not have seen it.
 
 **Cause.** A loss was dated by the newest epoch, which is older than the loss, and a quiet ledger issues no other.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** Two members took turns to be away, and nobody in their cohort left, rotated or was relieved. With half of all peers dead, one peer that came and went kept the dead seated for good.
 
 **Cause.** Every voluntary change waited until all members were live. And the grace of an outage began afresh each time that the count of silent peers crossed a half.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** All seven members reported the second loss, and were told that their transactions were out of date.
 
 **Cause.** A filing only moved forward, so that old transactions could not be replayed.

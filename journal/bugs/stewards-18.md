@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac` listed it, among what the documents had already admitted. Who first found it was not recorded.
+
 **How it showed.** The stewards removed a founder's key. Its `invite` still printed invitations, which admitted nobody.
 
 **Cause.** The command asked nobody about a key that the genesis names, so that a founder can invite before any steward runs.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A liar dawdled in each handover and kept saying that it had restarted. No term opened for 32 terms, and then one opened with a gap.
 
 **Cause.** The ledger began a new term for a restarted member after a lease and a quarter, which is just less than a liar can make a handover last.

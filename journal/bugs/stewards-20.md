@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`, among its unnumbered notes.
+
 **How it showed.** By reading. In a network that has shrunk about 300 times, the other cohorts would get no lease, and so could neither write nor merge.
 
 **Cause.** A steward's reply to a heartbeat lists at most 4,096 seats, and there was no way to ask for the rest.

@@ -2,6 +2,8 @@
 
 Status: open. It has been narrowed by [stewards-32](stewards-32.md), and no fix of the rest is possible.
 
+**Found by.** The review from outside of `b1b6fac` listed it, among what the documents had already admitted. Who first found it was not recorded.
+
 **How it showed.** A charter that is issued while the clocks of half the stewards and of most live peers are years ahead expires years ahead. The stewards' clocks alone are enough if they stay wrong until the ledger takes no peer for live. After a real outage of over 42 hours, stamps are dated early by its length for a week. In that time the writer and t former members could make a proof that verifies as anchored.
 
 **Cause.** The ledger cannot tell a clock that has been set wrong from one that has been put right, or from time that passed while the stewards were off. In all three its only evidence is that half of the stewards' clocks, and most peers', have leapt. It hedges: new charters last by the later time, and stamps go by the earlier one for half a charter's life.

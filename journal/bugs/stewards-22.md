@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** Three stewards of four decided a block. One of them was cut off, one lost its folder, and one pretended to have decided nothing. The last two then agreed on another block with the fourth, which had seen the restored steward's votes.
 
 **Cause.** The first fix of stewards-7 let a steward vote again without its lock if the rest of a quorum said that they remembered their votes. A liar can say so. Nor did it compare their locks when all had answered.

@@ -2,6 +2,8 @@
 
 Status: open. One fix was tried, and let a liar fork the ledger.
 
+**Found by.** The review from outside of `b1b6fac`, among its unnumbered notes.
+
 **How it showed.** One steward of four was dead. Another lost its folder after it had voted on the block being decided, and was restored. No block was agreed until the dead one came back. The same holds if two are restored while the other two have different locks, or if three are.
 
 **Cause.** The restored steward cannot tell a dead steward from one that is cut off, and has decided that block with its forgotten vote and a liar's.

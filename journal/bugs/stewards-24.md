@@ -2,6 +2,8 @@
 
 Status: open. It has been narrowed by [stewards-29](stewards-29.md), and no fix of the rest is possible.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** Three stewards of four decided a block while the fourth was cut off. Then one of the three was cut off, one lost its folder, and one pretended to have decided nothing. The last two agreed on another block with the fourth. The test has no peers. With peers, it also takes that over half of the live ones have never seen an epoch of the first block, or that the steward came back from a backup. A steward that has lost only its lock is in the same case if all the stewards start together, as after a power cut.
 
 **Cause.** Nothing that the restored steward can reach shows what it has forgotten. With the liar, that is two bad stewards of four.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A steward precommitted to a block and set its data aside. It sat that block out, but only until consensus next started, which it does by itself when the block is stuck. One whose log of messages was missing or damaged never sat out at all. With one liar, either could have decided the block a second time, which got round the rule of [stewards-22](stewards-22.md).
 
 **Cause.** The only sign of a lost lock was an empty block store, and that fills again within seconds. The lock itself is only in CometBFT's log, which CometBFT skips or cuts short without a word.

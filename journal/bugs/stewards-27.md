@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A steward that lagged by one block answered a restored one first, and the next answer, with the newer block, changed nothing. Nor did a steward sit out a decided block that held its own precommit, if its backup ended at the prevote.
 
 **Cause.** Each answer was compared with the record as the answers before it had left it, and a block counted only if it was above the record's height.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A steward whose folder `consensus/data/cs.wal` could not be read for five seconds ended with a panic. So would one whose disk filled just as that log began a new file.
 
 **Cause.** CometBFT checks the size of its log on a goroutine of its own, which panics at any error, and which nobody can recover.

@@ -2,6 +2,8 @@
 
 Status: fixed. What remains is [stewards-24](stewards-24.md).
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A steward that had lost its folder voted as soon as two others had answered. If one of those lied, and the other had been cut off, the three decided again blocks whose epochs every peer held, as long as no heartbeat reached the two honest ones first.
 
 **Cause.** Only stewards that had all just started listened for the peers, and only for two heartbeats.

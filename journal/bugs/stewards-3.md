@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** The steward that was voted out told the peers of the succession first, with false addresses. They lost the stewards, even after a restart.
 
 **Cause.** The addresses were left out of what the old council signs, and a verifier keeps the first form of a succession for good.

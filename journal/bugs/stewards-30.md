@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A steward told the others that it had 2^40 blocks, and cast no vote. Another restarted, and was still waiting for those blocks half a minute later. The ledger stood meanwhile, for longer than a lease.
 
 **Cause.** CometBFT joins consensus only once it has the highest block that anyone claims to have, or after a long time without a block.

@@ -2,6 +2,8 @@
 
 Status: fixed. What remains is [stewards-21](stewards-21.md).
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** Half of the stewards' clocks were set five years ahead for a minute. Every charter was renewed to last that long, and its members could backdate proofs for as long after they had retired.
 
 **Cause.** The stewards' clocks were the only evidence of the time, and they look the same after a true outage.

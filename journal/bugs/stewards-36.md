@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A proposer had a block decided by two others, and sent the third a twin of it, with another round in its commit. That steward's consensus halted. Its log held the twin, so each start would halt it again. The liar cast no more votes, and no block was agreed.
 
 **Cause.** A block's hash covers neither its encoding nor the height, round and block of the commit in it. CometBFT takes a block with the hash that a quorum has voted for to be the quorum's block, and panics when that one is invalid or has other bytes.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A proposer added a field that nobody reads to its block, and the others decided it. A steward that had been away never got past that block, and so did not vote, while the others made no checkpoint.
 
 **Cause.** Votes name the bytes that were proposed. CometBFT encodes an old block anew when it fetches it, and checks the votes against those bytes.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** Three of four stewards were replaced within one term. New proofs were unanchored and never stamped, and with the stewards down a new reader found no route.
 
 **Cause.** A term outlived its council. Members and busy writers kept its charter as they had first fetched it, without a bridge.

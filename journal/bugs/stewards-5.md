@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** Two newcomers that nobody ran were added to four stewards. The ledger stopped, with no way to vote back.
 
 **Cause.** The command asked for a quorum of the old council, and never for one of the new.

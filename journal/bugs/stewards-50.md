@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test: a steward had precommitted to a block, and its log was then cut short, or one bit of a message's length was flipped. It took the log for whole. With one liar, it could have decided the block a second time.
 
 **Cause.** A vote reaches the log only after its record, so a power cut can leave a good log without it. The check of [stewards-26](stewards-26.md) therefore accepted any log that it could read to the end.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A round with a block of 4 MB stood still, and a line broke nine times. The steward at its end had then used up its ration ([outside-60](outside-60.md)), and its votes were refused too.
 
 **Cause.** A steward sends the round's whole block again on each new connection, and every part was counted.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test: a steward had let a request in when its consensus started again from a checkpoint. It then listed the peers and the findings of that old ledger, or said that a collection was not registered.
 
 **Cause.** It looked whether it had caught up before it read the ledger, and only a heartbeat looked again. [stewards-39](stewards-39.md) had mended only how that mark is set.

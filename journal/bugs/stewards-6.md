@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** One steward was replaced, another was down, and two restarted before the next checkpoint. They waited for a quorum of the retired council, and refused the newcomer.
 
 **Cause.** A steward polls the council before it replays its blocks, and only those blocks held the succession.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** All four stewards were running, and no block was agreed.
 
 **Cause.** A steward that is shown a vote that it has forgotten sits out that whole block, since it may have lost a lock. If the others are no quorum, the block is never decided.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test, one member or former member had a new address each time that a steward was asked. All four stewards were honest, and no attempt to fetch the seat succeeded. The ledger takes several new addresses a second from one peer, so this can hit any member whose round trip to the stewards is longer than the time between two.
 
 **Cause.** The fix of [stewards-61](stewards-61.md) wanted the whole seat to be the same from two stewards, who are asked one after the other.

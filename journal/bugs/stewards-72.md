@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test, three peers of eight were evicted and kept running, and another was dead. The error said that the stewards were not working, and heard only four peers.
 
 **Cause.** [stewards-63](stewards-63.md) counts every peer that is not evicted as one that the stewards could hear, also a dead one. The stewards' figures are the same whether they fail to hear a member or an evicted member answers beside a dead peer.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** Three full members stopped a cohort's writes for as long as it looked for lost terms. Before a merge they did so for good, since the merge waited for them.
 
 **Cause.** A full peer's seat was moved only where a seat may be moved for no pressing reason.

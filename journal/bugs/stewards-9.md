@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A liar made 32 terms by restarting. Two honest members then restarted, and the charter let only four honest ones vote for a week.
 
 **Cause.** So as not to push a gap out of the charters that were kept, a cohort with 32 of them got no term for a restart, a leaver or a returning member.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** By reading, and then in a test. If the fault lasted for just that question, a member with a lost proof could count in a handover. One that had dropped its proposals could hand over what was left as if it were all.
 
 **Cause.** `Lost`, `Vouch` and `DroppedSince` took a failed read for an empty answer.

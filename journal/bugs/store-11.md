@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test that fails one operation on Pebble's files after another, the process ended with a panic.
 
 **Cause.** Pebble panics if it cannot sync its folder after it has begun a new manifest, and it may do that on a goroutine of its own.

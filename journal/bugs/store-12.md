@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** By reading, and then by hand: the program of b1b6fac opened a store of this release, rebuilt its index, and compacted away bytes that were set aside.
 
 **Cause.** That program rebuilds an index of any other version, and takes the notes of what is set aside for ordinary notes. So it also lets expire the pending proposals that a store keeps after a loss.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** By reading, and then in a test: after eight tombstones that got too few votes, a full member refused every further one for that block, however long the owner waited. With three such members, the block could not be deleted to make room.
 
 **Cause.** The further tries of [store-7](store-7.md) were given only after a refusal for the quota.

@@ -2,6 +2,8 @@
 
 Status: open. To hold those proofs to the quota was tried and undone.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test: a collection weighed 1 MB at the old members, nearly all for superseded proposals, and 2 kB at a member that took over from them.
 
 **Cause.** A member charges a collection for the proposals that it has ([store-4](store-4.md)), and a handover carries only what is pending above a block's newest revision. An owner who kept the proofs can publish them all later. They are charged from then on.

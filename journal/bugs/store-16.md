@@ -2,6 +2,8 @@
 
 Status: open. One fix was built, and undone because it shut out honest writers.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test: 60 MiB of proposals that were never published, at a member on a line of 10 Mbit/s, made a handover take 51 s. A collection with no quota, or a large one, can leave any amount. The cohort saves no write meanwhile.
 
 **Cause.** A member is ready only when it has every pending proposal with its bytes. The fix of [protocol-6](protocol-6.md) removed the round trips, and left the bytes.

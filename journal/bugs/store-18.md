@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** By reading, and then in a test: a store from a backup had grown before the stewards could judge it, and one read failed at its next start. It kept its id, so it could vouch for terms whose end it had forgotten. A read that failed during the check had the opposite effect: a whole store took a new id at its next start.
 
 **Cause.** The note of the mark at which the store was first opened was taken for absent whenever it could not be read. It was then overwritten, or left behind.

@@ -2,6 +2,8 @@
 
 Status: open. A fix was tried and undone, since it could lose a saved revision.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test: a new member took 40 MiB of revisions from an earlier term, for a collection with a quota of 4 MiB. This is how an owner could use the proofs of [store-15](store-15.md) with no help from any peer.
 
 **Cause.** Members take every valid proof, from anybody.

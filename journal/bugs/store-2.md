@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`, among its unnumbered notes.
+
 **How it showed.** By reading, and then in a test: a sync failed during compaction. Revisions that were whole on disk were reported lost, and the store took a new id.
 
 **Cause.** The log cuts off what a failed sync leaves in doubt. The index pointed there, and a short file counted as damage.

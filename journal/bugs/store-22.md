@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In two tests. In one, a read of the index failed just as a damaged record was being noted. In the other, a running store replayed its log after such a read, while one sector of the log was out of reach for half a minute. Each store took a new id, and so counted as emptied.
 
 **Cause.** The first took the failure for want of room to note the loss. The second judged the sector at once, as a start does.

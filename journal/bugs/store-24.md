@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test: the store opened, where it should have been refused.
 
 **Cause.** The index's version was checked in one read, whose failure was passed over. The next read took the same value for damage.

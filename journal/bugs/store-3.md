@@ -2,6 +2,8 @@
 
 Status: open. Its ordinary cause is fixed, and no safe fix was found for the rest.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A writer that asks for no permit leaves 70 MiB pending at the members that have room. A full member carries 64 MiB into the next term, and then cannot get ready. With three such members and no spare peer, the term stays closed: reads are unconfirmed, and nothing can be deleted. Disks with no free byte at all do the same with one pending write. No gap is opened, and nothing is lost.
 
 **Cause.** A member that is ready must have every pending proposal with its bytes, and a full store has only so much headroom.

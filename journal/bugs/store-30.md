@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test: at the start of a store from a backup, its note could not be written, or could not be read. The fault passed, and the store grew and was restarted before the next heartbeat. It kept its id, so it could vouch for terms whose end it had forgotten.
 
 **Cause.** [store-18](store-18.md) tried the note again at each heartbeat, and other writes could come first.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test: one member took no copies, and a sector under one of the holder's failed for a sweep in every few. The holder released nothing, so it could never have left.
 
 **Cause.** Each recovery began the wait of [repair-38](repair-38.md) again, for all the copies.

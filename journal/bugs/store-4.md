@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** By reading, and then in a test: an owner had a quota's worth of proposals voted for, kept the proofs, and superseded them with a tombstone. Ten minutes later it could do so again, and in the end publish them all. Superseded proposals were also left out of the cohort's limit and of the census.
 
 **Cause.** Members drop a superseded proposal after ten minutes, and with it went its weight. Its proof stays good, and must be taken.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test: five liars gave receipts for a copy, or denied the proof of a proposal. For longer than the wait, each round could read only a part of the holder's index, or the holder could not store the proof that an honest member gave it. The two honest members were away just as the disk recovered, and the holder dropped the last bytes.
 
 **Cause.** [repair-70](repair-70.md) took any round that found a stray for one that had worked. And a proposal whose proof could not be stored passed for one without a proof.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** A test of random faults, during the work on the fixes. Who wrote it was not recorded.
+
 **How it showed.** In a test that gave a former member's disk random faults, with an honest cohort that lacked the bytes. A voter writes the bytes in one record, and the proof in a later one. At a start the first was in a missing file, or its header in a sector that could not be read. So the store had a bare proof, and knew of no bytes to set aside. It released the proof against receipts for the proof alone. When the file or sector came back, the last bytes were gone with it.
 
 **Cause.** The record of a removal does not say what was removed. The replay found the bytes, then the proof, and then applied the removal to both.

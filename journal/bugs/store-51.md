@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** A test of random faults, during the work on the fixes. Who wrote it was not recorded.
+
 **How it showed.** In the test of random faults that showed [store-50](store-50.md). A store started with a file missing and no room, and so owed the log its notes of the loss. Room was made, the peer was stopped before it wrote anything else, and the file was put back. The store took it for empty, and compaction deleted it.
 
 **Cause.** The log takes no new list of files while notes are owed, so the index still had the old list, and was saved with it. Once the file was back, that index seemed to fit the log, though it had none of the file's rows.

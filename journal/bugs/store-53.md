@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** A test of random faults, during the work on the fixes. Who wrote it was not recorded.
+
 **How it showed.** In the test of random faults that showed [store-50](store-50.md). A cohort had lost the term in which a revision was saved. Its last holder had the bytes in one file, and the proof in another that was missing for longer than a grace. The members said truly that they had no proof, and the holder deleted the bytes. The proof then came back alone.
 
 **Cause.** [store-5](store-5.md) kept such a proposal from expiring, and not from being released. That the members have no proof shows that a proposal was never saved only if they have lost no term since.

@@ -2,6 +2,8 @@
 
 Status: fixed. It was found by the test of random faults that showed [store-50](store-50.md). No bytes were deleted.
 
+**Found by.** A test of random faults, during the work on the fixes. Who wrote it was not recorded.
+
 **How it showed.** A voter had missed a revision's proof, and its disk would not read the record of the proposal for some minutes. The bytes were set aside. It lost its seat, and the cohort had the proof and lacked the bytes. The disk recovered, and the bytes stayed aside.
 
 **Cause.** A vote that was set aside is not taken back, so its bytes wait for their proof. A seated member gets that by reconciling, but a release asked only about the proposals in the index.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** Ten writes shared a sync, the power failed, and a bit flipped in the first. The next start cut all ten off the file. The same happened at the end of an older file when the last one was missing.
 
 **Cause.** Damage that no seal covers was taken for a torn write. But a seal is not durable until the next sync, and the end of a file gets none.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In one of 1,500 random runs of power cuts, full disks and failed writes, a store took a new id though it had lost nothing. The release before does the same.
 
 **Cause.** Compaction may begin a file before the last one is full. If that failed and left an empty file, as in [store-14](store-14.md), the store went on writing to the old one. After a crash that was no longer the last file, so its torn end counted as damage.

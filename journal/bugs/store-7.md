@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A writer with a grant left half-voted tombstones on a block until no more passed. The owner's delete and prune were then refused too, however long it waited. Three unfinished writes were enough to stop a prune.
 
 **Cause.** The fixes of admitted-1 and repair-9 bound the tries that pass over a quota, and nothing ever gave any back.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a random test of faults that overlap. A file with a charter was missing at a start on a full disk, and after the next restart the revisions that used it were deleted. And bytes in a file that came back were deleted, if their proof had been set aside while it was away.
 
 **Cause.** Without room, only the index had the rescued charter, while the log went on to record that the loss had been dealt with. In the second case, replaying the removal of the damaged proof dropped bytes that its note had known nothing of.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** Eleven packets to each member stopped a cohort's reads for ten minutes, and the ledger then had its peers at a capacity of 43,200 bytes.
 
 **Cause.** The shaper took five reports from anybody for the speed of the line, kept that for ten minutes, and the peer made its capacity from it.

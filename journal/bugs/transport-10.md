@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A stranger's idle streams through a relay left no stream for a writer that came the same way.
 
 **Cause.** All relayed callers had the account of the relay's address, and an account never evicted its own holds.

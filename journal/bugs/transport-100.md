@@ -2,6 +2,8 @@
 
 Status: open. It is what [transport-48](transport-48.md) had left. It has been shown only in a test of the limiter, and not with real guides.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** Mute addresses kept twice the room for dials in demand without a pause, which is 2,048 dials in a process with enough descriptors. True dials that needed a second and a half were made again and again. About half had a connection within 10 s, and some had none after three minutes. With the mute dials spread at random in time, 3 of 100 had one within 10 s.
 
 **Cause.** A dial that has had a second makes way for a new one, unless it finds a place among the quarter that are spared. Mute addresses hold those places too, so each try is a lottery.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A reader of a hidden peer was told "PERMISSION_DENIED" while 64 strangers each held one silent circuit.
 
 **Cause.** The relay ousted only an account that had more circuits than the newcomer would. Idleness did not count.

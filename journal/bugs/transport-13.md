@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** The peer's enrolment did not decode: "length 325, limit 256".
 
 **Cause.** The peer made its address from the relay's first, and nothing checked the length.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** [Repeated runs](../rare-failures.md) of a test that had failed now and then. Who ran them was not recorded.
+
 **How it showed.** `TestStrangersHoldNothingThatOthersNeed` failed in about one run of 25 on cores of its own, with "a read on a slow line: no memory to spare for this call".
 
 **Cause.** The test's slow line drops what it cannot carry, so its reader draws about four times the reply's fragments. A server forgets a call once it has sent three times the fragments and 96 more, and the reader then asks again. But the server also counted that reply as abandoned, which is the mark by which the pool tells stallers from honest callers. In nearly every run, the reader therefore spent its last two seconds ranked with the attackers. A trace of a failing run shows the rest: it was evicted three times in 0.3 s while it moved at full speed, each eviction marked it again, and at last nothing in the pool was worse than it. A reader whose word that it was done got lost was marked in the same way. The rule is older than outside-81, which plays no part.

@@ -2,6 +2,8 @@
 
 Status: open. One fix was built, and undone because it brought a worse bug, [transport-191](transport-191.md).
 
+**Found by.** [Repeated runs](../rare-failures.md) of a test that had failed now and then. Who ran them was not recorded.
+
 **How it showed.** With the fix of [transport-130](transport-130.md), three copies of `TestStrangersHoldNothingThatOthersNeed` were run at once on four cores. In one run of 16, the read on a slow line got "no memory to spare for this call". The starved attackers had begun late, so that the pool filled only after the reader had begun.
 
 **Cause.** A new hold is presumed to move as fast as a slow line, and the pool evicts with no margin. The reader had been silent for 0.17 s, and so was a tenth slower than a crowd that had just come. It was evicted, which marks its account, and when it asked again nothing in the pool was worse than it. The same rule is what marks the attackers within a second or two, so it cannot simply be taken out: [strangers](../strangers.md) has the trial of a margin.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** 117 KB of answers made a caller send 10 MB. An answer to a call that had not been sent made the client expect a round trip of 40,000 hours.
 
 **Cause.** Each *wait* allowed another *again* to repeat the whole request. An answer to an unsent call was timed from the zero time.

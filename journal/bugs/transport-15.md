@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** After a lying guide had named eight mute addresses for a member, a call to its true address timed out.
 
 **Cause.** libp2p pools the addresses of one node, and dialled at most eight of them at once.

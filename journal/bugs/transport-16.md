@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`, among its unnumbered notes.
+
 **How it showed.** By reading. With `--max-bandwidth`, a flood of unverified asks made a peer ignore a neighbour's first ask, so that it got no cookie.
 
 **Cause.** All unverified asks were paid for by one account among the strangers'.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** Once, in `TestTheMixedLoadAmidLiarsGetsNoWrongAnswer`, just after five peers had been paused. For 35 s two gateways got their permits from a cohort of seven honest members, but too few votes, while new clients wrote there. A liar outside the cohort was misdirecting. An owner's deletes failed so often that they used up the tries that a spent quota allows, and were then refused for a minute.
 
 **Cause.** A call that goes by libp2p uses any connection that there is to the node, whatever address it is given. After a pause a client has such connections, since its datagrams went unanswered. So a member answered reads, searches and permits at a false address, and the client took that address for proven. But writes have connections of their own, and dialled it. The run kept no trace of the addresses, and six more runs did not repeat the failure, so we infer this from its pattern. The test below shows the fault itself.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** After the shaper was rebuilt for [transport-3](transport-3.md), an upload beside repair got 9.5 to 9.8 of 20 Mbit/s, where it must have half.
 
 **Cause.** We did not trace it fully. Short further asks of repair went with small blocks, and so passed repair's ceiling, and repair that was giving way still made the node try a higher rate.

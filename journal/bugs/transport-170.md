@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test, a stranger abandoned 50 replies at one address, and then filled the memory for reads with replies that it left unread from other addresses. Ten seconds later, an honest reader at the first address was told that there was no memory to spare. A reader anywhere else was served.
 
 **Cause.** A stalled reply is kept for 21 s unless somebody wants its room, and a claim evicted only what was worse than its own account. Ten seconds of silence weigh as much as nine abandoned replies, so an address with a worse name than that had to wait for up to 21 s.

@@ -2,6 +2,8 @@
 
 Status: open. The fix that was tried for [transport-131](transport-131.md) reached only a reader that had had time to show its speed, and has been undone.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a model of the pool, 1,500 addresses that had never been seen asked for long replies within about a second, and stalled. A reader that began in that second was usually evicted, and refused when it asked again. So was one that had begun earlier at a seventh of 1 Mbit/s, or at half of it if the crowd's replies were short. Readers that began three seconds into the flood were all served.
 
 **Cause.** Until it has had a round trip, a new reader has done nothing that the attackers have not. It is evicted as they are, and has the same mark. While the pool holds only newcomers without a mark, all who have one are refused. That ends when those are marked in their turn, or have stalled for about six seconds.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** After all of a node's round trips grew by 60 ms, as they do behind a new tunnel, it kept to its least rate on an empty line for good. The fix for [faults-1](faults-1.md) brought this.
 
 **Cause.** A ping counted as late against the shortest round trip that its landmark had ever had, and a landmark was kept for as long as it answered.

@@ -2,6 +2,8 @@
 
 Status: open. We tried two changes, and kept neither.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** With seed 3, `home` missed 155 of 2,343 reads in one run on a quiet host. On four cores of a busy one, three more runs of its first 70 s missed 39, 58 and 84, and one of `b1b6fac` missed 38. They were refused after ten seconds. Nearly all were due 45 to 60 s into the load.
 
 **Cause.** We logged every read, and each peer's shaper once a second. In those 15 s, that seed's reads and writes ask for 26 to 30 MB a second, and the peers that still serve send 24 to 27 between them. Every one of them has a queue. Three readers in half a second then make a block of 1 MB hot, and its members name caches whose lines are as full as their own. Filling those took 2.3 MB a second, ahead of the readers' pieces. With `no_caches`, the same seed missed one read. Seed 10 asks for 39 MB a second for 5 s, and missed 37.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** The nearest member named the six others as caches of the first piece. A plain read returned an older revision, and a strict one was refused.
 
 **Cause.** A source that had been added as a cache kept to that one piece when it was added again as a member. So the other pieces were asked of the liar alone.

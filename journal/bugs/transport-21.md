@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A stream that had the number of one that had just been reset held 200 KB, and none of it was charged. A stream of frames of one byte held thirty times what was charged. So the fix for [admitted-3](admitted-3.md) was incomplete.
 
 **Cause.** The count went by a stream's number, which yamux lets a caller use again, so the end of the old stream removed the new one. It also left out the buffer that yamux keeps for each frame.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`, among its unnumbered notes.
+
 **How it showed.** A peer answered an `Offer` of a proof from newer stewards than it knew with "invalid request". That costs the sender all its credit there, and its key.
 
 **Cause.** Repair reported every failure to verify as invalid, although a write in the same state was already answered with "busy".

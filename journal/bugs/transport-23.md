@@ -2,6 +2,8 @@
 
 Status: fixed. It was what was left of [transport-4](transport-4.md).
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A stranger sent 20,000 small requests a second under a hundred identities. A writer without credit at the same public address got a turn for none of its 40 datagrams. One at another address got its turns.
 
 **Cause.** The small rate that no other can take belongs to an account, and all strangers at one address have one account. The rest went to whoever asked first.

@@ -2,6 +2,8 @@
 
 Status: fixed. It was what was left of [transport-15](transport-15.md).
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A reader whose calls go by stream was sent to 21 nodes with eight mute addresses each. Its next call, to an honest member's true address, timed out after 4 s. One mute relay or one mute host name did the same to the member that it was named for, and 64 false addresses could push the true one out of libp2p's pool.
 
 **Cause.** libp2p makes at most 160 TCP dials at once, in the order in which they were asked for, and a mute address holds its place for 5 s. It also tries a node's relays one after another, looks up all of its names before it dials, and drops the address that expires soonest, which was the newest.

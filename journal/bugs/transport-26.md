@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A peer took a relayed caller from a stranger that it had never asked to relay. Since the fix for [transport-10](transport-10.md) each such caller has an account of its own, so one address could have many shares of every fair queue and pool.
 
 **Cause.** That fix trusts the relay to bound the callers from one address, and libp2p lets any node act as the relay.

@@ -2,6 +2,8 @@
 
 Status: fixed. What was left of it is [transport-29](transport-29.md).
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In the scenario `home` on two cores, 119 of 2,329 reads missed, small reads took 8 s at p99, and repair did not end in time. At `b1b6fac`, 5 had missed and small reads took 0.4 s.
 
 **Cause.** It came with the fixes of [transport-3](transport-3.md) and [faults-1](faults-1.md), and had two parts. A request's turn covered only the first flight of its reply. A caller on a lossy line asks in many short flights, and each of those queued again among the small reads, where thousands were refused, so the bytes that had been sent were wasted. And a ping crosses the node's own downlink too, so a queue there brought the ceiling of a line of 20 Mbit/s down to 6.

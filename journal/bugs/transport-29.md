@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In eight runs of `home` on two cores, 115 to 359 of 2,329 reads missed, because their bytes had not come within ten seconds. At `b1b6fac`, 1 to 41 missed. No run had a violation. In one of two runs, repair also did not end within the scenario's 30 s.
 
 **Cause.** Since [transport-3](transport-3.md), a reply by datagram is charged in steps: its expected length on admission, then each flight, and then the first charge is taken back. A priority's guarantee owed only for the largest single charge, so taking back the first one left it owing next to nothing. Pieces therefore passed on their guarantee at six times its rate and more, and no request waited. We logged each peer's shaper once a second. Within ten seconds the debt rose to the limit of [transport-28](transport-28.md) and stayed there, and then it was the replies that had been begun which waited and were refused. The same fault kept repair from giving way to a household.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** For 20 KB of asks, a peer that was limited to 2 MB a second sent 102 MB in two seconds. It also refused readers for bytes that it had never sent, and a greedy reader starved the others on a line of 20 Mbit/s.
 
 **Cause.** Only the request waited for the uplink. Further asks went straight to the socket, and were charged when they were made, as a debt without a bound.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** After eight conflicts, all of a writer's writes failed for as long as a stranger sent small requests to three members. Thirty frame headers a second left a known neighbour unread.
 
 **Cause.** All senders without credit shared one token bucket, first come first served, and a stream was charged for the length that it only announced.

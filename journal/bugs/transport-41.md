@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** Eighty connections held 6,400 streams that had named the relay's protocol and then said nothing. One address may have two thousand connections, which would be about 2 GB (calculated). So the fix for [admitted-3](admitted-3.md) was incomplete.
 
 **Cause.** A stream took a place in a pool only once it had named one of our own protocols. Until then it waited for 5 s, and for a minute if it named one of libp2p's.

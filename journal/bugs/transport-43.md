@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A stranger opened and closed a thousand circuits to a hidden peer, and each cost that peer a handshake. It could spend them faster still by asking over one circuit to be dialled back, which also had the peer dial its relay.
 
 **Cause.** A hidden peer sees only its relay's address, so all of its callers draw on one ration. The relay sees their own addresses, and bounded only the circuits that were open at once.

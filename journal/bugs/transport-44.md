@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A thousand refused requests with long paths wrote 60 MB to the log. A stranger can have any request refused, by naming a floor that no member reaches.
 
 **Cause.** Every failure of the gateway's own was logged, with the whole path.

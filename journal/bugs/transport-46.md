@@ -2,6 +2,8 @@
 
 Status: fixed. It was what was left of [transport-25](transport-25.md).
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** One connection that sent 250,000 frames of one byte, on streams that were left unread, took 41 MB. A full window would take about 130 MB (calculated), and strangers could have 64 connections. A guide could lead any node or client to dial QUIC, which with narrow windows still came to about 180 MB.
 
 **Cause.** QUIC's window counts bytes, and the library keeps each frame apart.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** One stranger, on one connection, had a peer with a limit of 100 kB a second send 2,258 kB a second by asking it to identify itself. Pings drew 753 kB, and the names of unknown protocols about 600 kB, both on streams and before the TLS handshake. Packet headers come on top of that.
 
 **Cause.** Only our own replies and relayed bytes went through the shaper. The multiplexer and the negotiation of protocols answer by themselves, as often as they are asked.

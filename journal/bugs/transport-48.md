@@ -2,6 +2,8 @@
 
 Status: fixed. It came with the fix for [transport-24](transport-24.md).
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test of the limiter, there was room for 32 dials, as in a process with 256 descriptors. Then 64 callers dialled true addresses, which took a second and a half, and tried again when they failed. After ten seconds half of them still had no connection.
 
 **Cause.** A dial that has had a second is given up for a new one. Its caller tries again, and that ends another dial, which was about to succeed.

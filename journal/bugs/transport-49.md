@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A listing failed after its first rows had been sent. A caller that spoke HTTP/1.0, as some proxies do by default, got the status 200, part of the rows and no error.
 
 **Cause.** The gateway only broke off the connection. In HTTP/1.0 that is how a page of unknown length ends anyway, and a browser shows the rows that it has in any version.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** The liar shrank the client's shared window by losing fragments, and then filled it with a reply that it trickled. A read from six honest members made no progress for 40 s.
 
 **Cause.** A call for bytes waited for room in the window, and one target could hold all of it.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A stranger kept asking a peer with a limit of 1 MB a second for heads, small blocks, pieces and repair. Of a neighbour's 24 requests for a piece none was served, and of its small reads one. A handover's requests fared the same.
 
 **Cause.** In the uplink's queue a band that begins to wait starts at the queue's clock. Repair has little weight, and is served on its guarantee far beyond that, so it drove the clock far ahead of the other bands. The stranger's bands never emptied and stayed behind the clock, so they always came before a neighbour's.

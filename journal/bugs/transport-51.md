@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** Over two minutes, a flood of heads and of long replies of every priority drew 1.18 times a limit of 1 MB a second, and 1.29 times one of 100 kB. Whole blocks on a stream drew 1.13 times the first, and 1.41 times a limit of 800 kB.
 
 **Cause.** The guarantees add up to three quarters of the rate, and strangers' short replies could have half beside them. Debt beyond a bound is forgiven, so the excess was never paid. That bound was also less than a second's debt and one whole block.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** While one member sent five fragments a second, another withheld for two minutes and was not reported.
 
 **Cause.** Audits run one at a time, and `rpc.Call` waited for as long as the transport did, which is 15 minutes while 2 KB a second come. The other side chooses how long its reply is.

@@ -2,6 +2,8 @@
 
 Status: open. We tried two changes to the pacer, and kept neither.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In `home`, the last seat is sometimes whole only 30 s or more after the load has ended, where 30 s are allowed. Two runs of twelve failed so, and were whole 3 and 4 s after their deadlines. No copy was stuck, and no run had a violation.
 
 **Cause.** The busiest cohort holds about 50 MB by the end, and a newcomer to it often has other seats to fill too. While the load lasts, every uplink is nearly full, and six or more peers share the eighth that each source guarantees to repair. Each gets 0.2 to 0.4 MB/s. Afterwards a peer gets 1.1 to 1.6 MB/s of a line that carries 2.3, since four parts in ten lose a packet, and the pacer cannot tell that delay from a queue. So a peer that lacks more than about 40 MB when the load ends is late. The seats of a liar that is evicted after `duration` have longer ([transport-30](transport-30.md)), but they also hold up the older seats of the same peer.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** Most runs of `TestReadsAtHomeRarelyMiss` missed three reads or fewer, but one in three missed 20 to 47, where 58 may.
 
 **Cause.** The refused reads were all of the busiest block, in a burst 42 to 48 s into the run that asks for about all that the lines carry. Evictions and most repair come later, and no ceiling was too low: every peer sent at its full rate. A reader gave up a source after four refusals, and so ended its round with a few pieces missing. The block is rewritten every second or two, so the next round found a newer revision and began again. Reads that missed had received up to four times the block. That waste made more refusals, so a run that once tipped over stayed so for ten seconds.

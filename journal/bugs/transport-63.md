@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** `TestACohortServesTheCrowdItselfIfNobodyElseCan` failed about 3 runs in 100, with a p99 of 2.0 to 2.9 s against 2 s when all 20 caches were dead. It failed at 36f2395 and at b1b6fac too.
 
 **Cause.** We logged every request of the slow reads. Until their calls to the caches have failed, members name some that they have not heard from, at random, so a reader may be given three dead ones for a piece. It tried all of them before any member. How long it waits for each follows from how long other pieces took, so after a few pieces from a member with a queue it waited over a second for each. Hedges from one dead cache to another also used up the budget that a hedge to a member needed.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** `TestACrowdOfAnySizeIsServedQuicklyWhileItsBlockIsRewritten` failed one run of 160, with a p99 of 430 ms against 400. Its crowd of the cohort's own size, run alone, went over in 4 runs of 1,839.
 
 **Cause.** When the lines grow, several caches are new at once, and each fetches its piece only when a reader asks. One whose parent is dead takes 350 ms. The reader should hedge after 140 ms, but it added the members' queues to that wait, which a hedge to another cache does not meet. It also took the other new caches' waits for a sign that its own line was slow, and so waited 300 ms.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A `FetchDirectory` whose sums had their top bit set made a 386 peer panic with a negative index.
 
 **Cause.** The sender's `uint32` was turned into an `int` before its remainder was taken.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** With a slow disk, 2,996 of a stranger's reads were at the disk together, and another reader timed out behind them.
 
 **Cause.** Nothing bounded how many reads ran, and a handler that blocks lets the next one start. So the backlog left the fair queue.

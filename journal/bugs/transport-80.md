@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** Two lying members can name six caches for one piece. In a scripted fetch in which those sent their bytes very slowly, the honest cache behind them had not been asked after a minute. With two such caches for each of eight pieces, or three liars and one that trickled, a fetch took nearly 3 s.
 
 **Cause.** A cache was given up only when its bytes stopped. So each one that trickled cost a hedge from a small budget. And each hedge beyond the second waited four times longer than the last, which assumes at most two bad sources. That is true of members, but not of caches.

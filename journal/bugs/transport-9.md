@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A thousand packets of queries made a member send 76,800 requests to caches.
 
 **Cause.** A few queries make a new crowd, each crowd recruits at once, and nothing limited a member's recruiting as a whole.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** The disk at `store` was unmounted while its peer was leaving, with the last copy of a block on it. `leave` exited with 0, and said that the folder could be deleted.
 
 **Cause.** A store that vanishes starts afresh, and the peer took a count of zero revisions for a finished handover.

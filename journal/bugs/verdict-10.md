@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** With 140,000 peers that had gone, no peer was asked.
 
 **Cause.** Stewards listed every peer that they remembered, and the survey dropped a list of over 512 pages.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test. Seven members held a block, and each said that it was busy, as a member does whose uplink is full. `where` said that nobody held it, which for a chunk lists its file as lost.
 
 **Cause.** [verdict-70](verdict-70.md) doubts an answer with no holder if more than f members were too slow, but a member that said to come back later counted as having answered.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test. Two members repeated an omission that a third reported, each in its own words, and `findings` gave only theirs. One member did the same with two friends that had no seat.
 
 **Cause.** [verdict-94](verdict-94.md) added only one other wording, and none if more than f peers gave the first, with seats or without.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test. One copy from a block's only holder was held up. The holder then answered at once, but the search found no holder for the rest of its life. That may be why a trial for [verdict-91](verdict-91.md) listed 9 files as lost.
 
 **Cause.** [verdict-9](verdict-9.md) never asks a member again that has once been too slow, and took its silence to show that nobody held the block.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test. A block's only holder showed its proof, and said once that it was too busy to send its copy. `where` found no holder.
 
 **Cause.** A busy member was not asked again, and [verdict-100](verdict-100.md) doubts the answer only if more than f are busy.

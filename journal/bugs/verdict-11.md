@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** All seven members held and served an unanchored revision, and nobody reported it. Forks and clashes could be lost in the same way.
 
 **Cause.** The proof was synced before the reply, the book of findings only once a second, and only a new proof was reported.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test. Five members had only the proof of a revision, one sent the revision before it, and the only holder had once been too slow. It was not asked, and `where` found no holder.
 
 **Cause.** [verdict-102](verdict-102.md) asked such a member only if no other held any revision at all.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** Every steward said that the peer's store had got further, and its term stayed open under the same id.
 
 **Cause.** Marks were compared once in the life of a process.

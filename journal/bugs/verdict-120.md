@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** [The check from outside](../outside-check.md), an independent check of the promises. A scripted test then showed it.
+
 **How it showed.** Under faults, three searches of a sound folder listed files as lost or out of reach while the honest peers had outages. In a test, two members denied a chunk, five were silent or refused from the start, and the loss was not marked as unknown, so the text would call the file lost. The same test shows that `where` never said absent unless t members had confirmed it.
 
 **Cause.** [verdict-103](verdict-103.md) marked a loss as unknown only for a member that was busy or slow, or had fallen silent after an answer.

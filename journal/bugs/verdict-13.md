@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A volunteer used one home for a peer and a collection, and `leave` said that the home could be deleted.
 
 **Cause.** The message named the whole home.

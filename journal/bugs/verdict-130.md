@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test. Two members were gone, two denied a chunk, and three were in a handover and had nothing yet. The loss was not marked as unknown, so the text would call the file lost, though only two members vouched for that.
 
 **Cause.** [verdict-120](verdict-120.md) counted every answer as a member's word, also one that vouches for nothing.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** With two members off, a third left before its successor had heard of the seat. The cohort got a gap, and the network was `damaged`.
 
 **Cause.** The leaver waited only for its count of revisions to reach zero.

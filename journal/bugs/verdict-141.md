@@ -2,6 +2,8 @@
 
 Status: fixed. [verdict-120](verdict-120.md) took it for part of a limit of the design.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test. One member did not answer the first query of a search, about a block that others held. An hour later in the same search it was back, and the only holder. It was not asked, and the loss was not marked as unknown.
 
 **Cause.** A search remembered a member that did not answer its first query, and never asked it again. So it took a short absence for one that lasted throughout.

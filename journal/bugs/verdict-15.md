@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A peer without a seat put its own words under the names of seven members and the ledger, and resolved a finding that others had filed.
 
 **Cause.** The text with the latest date was shown, and any peer's word replaced the ledger's on an allegation.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** With one steward down, another that always had one more page held `status` for 25 minutes. A call that needed only the stewards said that nobody answered. The page of a block with a gap had a green headline.
 
 **Cause.** Each page had a timeout and the whole list had none. The probe asked no peer. The page did not look at the gap.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`, among its unnumbered notes.
+
 **How it showed.** A peer that was restarted during the day that leaving takes took its seats back, and stayed.
 
 **Cause.** Only the process knew that it was leaving.

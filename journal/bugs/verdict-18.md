@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`, among its unnumbered notes.
+
 **How it showed.** The steward answered the survey, though it could not help to renew a lease or replace a peer.
 
 **Cause.** How long the ledger had stalled counted only if more than f stewards said so, and no steward said whom it heard.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`, among its unnumbered notes.
+
 **How it showed.** The survey asked healthy members at false addresses, and the verdict was `damaged`.
 
 **Cause.** It took the middle one of the addresses that were given, however few those were.

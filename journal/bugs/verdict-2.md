@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** All seven members found a proof damaged. The verdict was `ok`, and `where` said that all seven held the newest revision, which was the one before.
 
 **Cause.** A member did not say what it had lost, and `where` did not look at whether members vouched for their answers.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** With one steward down, another listed a thousand seats for each peer, page after page.
 
 **Cause.** Only the number of pages was bounded.

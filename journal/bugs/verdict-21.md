@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`, among its unnumbered notes.
+
 **How it showed.** With `WhereOptions.NoBytes`, a member that sent bytes all the same had them returned as `Whereabouts.Data`.
 
 **Cause.** Such a search takes members at their word, and kept whatever the last one sent.

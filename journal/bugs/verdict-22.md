@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`, among its unnumbered notes.
+
 **How it showed.** It named the newest revision and its seven holders, and did not say that this was a tombstone.
 
 **Cause.** Nothing looked at the proposal's mark.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`, among its unnumbered notes.
+
 **How it showed.** With the fourth steward slow, only one of the three that answered remembered the higher mark, and the restored store kept its id.
 
 **Cause.** One steward's word could not count, or a liar could have made every peer give up its store.

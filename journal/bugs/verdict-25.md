@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** With the stewards down and all seven members of a cohort dead, the verdict was `degraded`. So it was with 200 neighbours dead among 40,000 peers.
 
 **Cause.** The survey looked up one charter after another, for 30 s. It stopped at the first that nobody showed, and only a cohort's members have its charter.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** All seven members found the proof of an older revision damaged. The verdict was `damaged` only on their word, and no loss was filed. Their successors never hear of the revision, so it would have become `ok` again by rotation. Until then no acknowledgement could cover it.
 
 **Cause.** A loss was reported only for a proof whose bytes nobody served.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A peer whose store had been wiped long ago, and fully repaired, could not leave with exit code 0 while one other member was asleep. In a large network, where one always is, it never could. But an acknowledged write-off does not bear on the verdict, so it could while its missing disk might have the very revisions that were given up.
 
 **Cause.** The fix of verdict-1 took the verdict `ok` for the proof that the missing store had no last copy.

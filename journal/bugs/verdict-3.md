@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** Whole cohorts were dead, and the only reason given was that the survey had run out of time. With 14,336 healthy peers it gave up after 10 s.
 
 **Cause.** A silent peer held one of 64 places for 3 s, short answers were no progress to the call's watchdog, and a survey that was cut short dropped all that it had seen.

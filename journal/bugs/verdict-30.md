@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A cohort had been replaced since a client remembered its route, and all the new members had died. A client with no routes would have taken them from the directory, but this one said `degraded`.
 
 **Cause.** A survey did without the directory if its remembered routes covered every block. It learned that there were successors, and never asked them.

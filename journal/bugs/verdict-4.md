@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A peer without a seat that sent its reply slowly used up the dashboard's eight seconds. With 64 such peers the rest were never asked, and counted as silent.
 
 **Cause.** A reply whose bytes moved had no limit, each step of a survey waited for everyone, and whoever was not heard counted as silent.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test. A cohort had been replaced in good order since a gateway last asked about it. The gateway's line was out for the second and a half in which a glance asks for charters, and the dashboard said `damaged`. So did a full survey over a slow line, with two seeds or fewer.
 
 **Cause.** [verdict-28](verdict-28.md) doubts only the routes that a survey has had no time to ask about. But a search that hears too little returns the route that it began with, and that passed for the present one.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** Every member had every byte again, and six still reported "more of this kind than can be listed".
 
 **Cause.** Nothing resolved the entry that counts the losses for which the book has no room, and it could not be filed or acknowledged.

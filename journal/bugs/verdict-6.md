@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** With no ledger in reach, a cohort with two members left vanished from the survey, and three spare peers could report a loss as its members.
 
 **Cause.** A cohort was whoever answered and claimed it.

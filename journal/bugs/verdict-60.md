@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** One member was still sending when each timeout ran out. `where` then listed as lost every file with a compressed chunk, though six members held it, and every file that only one or two held. If a cohort was replaced during the search, it went on asking the former members.
 On real processes, with one of seven members paused and `--timeout 500ms`, it called all three files of a folder lost. It now calls them short of one copy.
 

@@ -2,6 +2,8 @@
 
 Status: open. It costs time, and the answer is true. One fix was built and given up, and two more were only weighed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In made-up time, a member sent each true answer just before it would have been called too slow. A thousand blocks, asked about in turn, took 8.6 hours where they had taken 10 s. They took 11.9 hours if it also spoke of a later term, and was slow to show it.
 
 **Cause.** [verdict-9](verdict-9.md) stops asking a member that overruns its 31 s, but each block gives it those anew, and 12 s to show a later term. With a shorter `--timeout` it never overruns, and costs one timeout for each block.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** The ledger kept a loss, its list took four seconds, and the verdict was `ok`.
 
 **Cause.** The survey gave a page 3 s though its bytes were moving, and did not look at how many stewards had finished.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** A review of the fix of [verdict-60](verdict-60.md).
+
 **How it showed.** On a line of 1 Mbit/s, `where --timeout 5s` called all twelve files of a healthy folder lost. On a busy machine with all seven members well, `--timeout 250ms` called 8 of 31 lost.
 
 **Cause.** [verdict-60](verdict-60.md) gave each call its own timeout, but a call that ran out of it still counted as showing that nobody held the chunk. The search makes up to 128 calls at once, so they can crowd one another out.

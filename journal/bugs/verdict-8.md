@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** A stranger that wrapped its requests for proofs in `Urgent` made a peer send 190 times its limit.
 
 **Cause.** The shaper went by a list of the requests whose replies are long, and let every other reply pass whatever its length.

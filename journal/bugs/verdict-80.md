@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** [Repeated runs](../rare-failures.md) of a test that had failed now and then. Who ran them was not recorded.
+
 **How it showed.** In one of twelve runs of `TestNoCallFailsWhileItsBytesAreMovingAndAllOthersDo`, `where` of a block of 1 MiB on a line of 1 Mbit/s ended after 20 s with exit code 0 and no holders. That run did not record its reasons. With the asker held to streams, the first try gave the same output after 15 s: five members timed out at 3 s and the other two at 14 and 15 s. By datagram no call came near a deadline. So the failed run had most likely turned to streams, as a client does when members that it has not yet heard from are silent for half a second.
 
 **Cause.** Each member had 3 s without progress on its own stream. Seven TCP connections on one slow line starve one another for longer than that, and a reply that has timed out still fills the line, so they timed out one after another. Silent members are asked again only after some copy has come, and none had. The call's own 10 s without progress never ran out, and neither verdict-60 nor verdict-70 brought this. Beneath it lay [verdict-81](verdict-81.md).

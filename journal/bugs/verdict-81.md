@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** Once [verdict-80](verdict-80.md) let `where` wait, all seven members reset their streams about half a minute into their copies, on a line of 1 Mbit/s.
 
 **Cause.** A frame had one deadline of 21 s, however long it was. Seven copies of 1 MiB need a minute on that line.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`.
+
 **How it showed.** Six members said at once that there was no such block, and `where` waited an hour for the seventh.
 
 **Cause.** It was patient without limit until more than f copies had come.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** Two members held a folder of 100 files, and the asker had a line of 4 Mbit/s. On real processes `where --timeout 5s` listed all 100 as lost, with exit code 0.
 
 **Cause.** [verdict-70](verdict-70.md) doubts the answer only if the time runs out on more than f members, but one holder is enough to keep a block.

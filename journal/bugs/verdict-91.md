@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** Two members held a folder of 100 files of 380 KiB, and the asker had a line of 4 Mbit/s. On real processes `where`, with no timeout, listed 54 of them as lost.
 
 **Cause.** If only f members say that they have a chunk, they must send it. The search checks 128 chunks at once, so all their copies shared the line, while each call allowed its members only the time that its own needed.

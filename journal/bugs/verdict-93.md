@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In tests. One member showed a writer's proof of a later revision under a chunk's name, without bytes, and left it out of the history. `where` listed the file as lost, though seven members held the chunk. It did the same for a chunk beneath a writer's junk, if ordinary reads ran out of time.
 
 **Cause.** A history of one revision was taken to be the revision that had no holder. And older revisions were looked for by ordinary reads, whose failure was taken to show that nobody held them.

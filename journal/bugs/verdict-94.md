@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test. A liar repeated an omission that one member reported, and a clash that one member had filed before it left. `findings` then gave "a false alarm" as the only detail of each, and a count of 0 for the clash.
 
 **Cause.** Between two wordings with one peer each, the choice went by a date that the liar gave. And any peer's report replaced the ledger's words and count, unless the finding was confirmed.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** By reading, and then in a test. One honest member had a proposal from a writer whose clock was an hour ahead, and two liars refused every bid with a very low one. The write ran out of time.
 
 **Cause.** A write passed over the f highest bids that it was shown, so it went by what the liars showed.

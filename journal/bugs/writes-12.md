@@ -2,6 +2,8 @@
 
 Status: open. The only way out that was found would let an owner and one liar pass the quota without end.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A write at the edge of the quota was pending at two members, and a third was silent. The prune of that block was refused. Two liars that show the write and will not vote for it can do the same.
 
 **Cause.** Four promises are too few to do without the two, and two votes are too few for the others to finish the write beyond the quota (protocol-16).

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** By reading, and then in a test. The quota was spent, and no honest member had anything pending. Two liars showed a present writer's proposal, and refused to vote for it. In each attempt they showed another, and the prune ran out of time.
 
 **Cause.** The prune did without the members who showed a write that it had found no room to finish, but it knew that write by its id, and took each new one on one member's word.

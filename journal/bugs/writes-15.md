@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** By reading, and then in a test. Five members voted for a write, and their votes did not reach its writer. A liar can fetch such votes and publish the proof. Another writer then signed a change with the same condition above it. The write was told of a conflict, though it was in the log.
 
 **Cause.** Two writes with the same condition cannot both take effect, so the write took the other for evidence that it had failed. But members do not judge conditions, and a writer can sign one that it has never tried.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** By reading, and then in a test with no liar. After a write-off, a write's proposal reached one member, and a lost revision came back before it tried again. It was told of a conflict. The next conditional write found the proposal, and finished it.
 
 **Cause.** A conflict buries what the write has sent only if the revision that is saved is above that. A gap can bring back a revision beneath it, or take away the one that it expected.

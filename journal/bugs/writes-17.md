@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** By reading, and then in a test. A peer's heartbeats were answered, but its requests for the registry failed. Its term stayed open for as long as that lasted. One such member and two liars are enough witnesses for a revoked writer's forgery.
 
 **Cause.** A lease waited only for the first copy of the registry, and a handover only for the copy as of its charter.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`, among its unnumbered notes.
+
 **How it showed.** After a whole network had been rolled back, a home that had seen a later revision could write `--if-absent`, or on an older revision, and was told that the condition held.
 
 **Cause.** A conditional write was never given the floor.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** By reading, and then in a test. It is the case of [writes-15](writes-15.md), but the writer heard from the members again only after twelve minutes, or after a prune had removed its revision.
 
 **Cause.** Members that lack a write were taken never to have voted for it. But a superseded proposal expires after ten minutes, and a prune removes proven ones.

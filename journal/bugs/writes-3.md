@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac`, among its unnumbered notes.
+
 **How it showed.** By reading, and then in a test. After a restart, a lying steward's old entry made a revoked writer pass for allowed during the handover. A running peer could also open a term without a revocation that came before its charter.
 
 **Cause.** Only leases waited for the registry, and only for the first copy of it.

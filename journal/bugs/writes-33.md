@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test with random distances, 11 writes of 1,000 failed after 10 s. Each honest member had voted for another seq, and the farthest for the highest. Two liars showed a revoked writer's seq above 2⁶², and gave their permits for it.
 
 **Cause.** [sim-8](sim-8.md) does without such a seq for three lost rounds. With the two liars, one honest member's bid ends a round, so the write learned of one bid in each and used them all up.

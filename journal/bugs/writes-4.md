@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac` listed it, among what the documents had already admitted. Who first found it was not recorded.
+
 **How it showed.** One member listed a revoked writer's proposals, and two others were dead when the term was handed over. The proposals were carried over, and a conditional write finished them. Within f, the same could happen to a block on which that writer had left an unfinished write at one or two honest members. It could happen in a later term too, after an unrelated change to the collection, or if too few honest members had wholly taken over.
 
 **Cause.** Nothing in a signature says when it was made, so a forgery can look just like a proposal that was proven and read. Handovers and conditional writes thought that they had to finish it or drop it, and as a last resort they believed fewer than f+1 members.

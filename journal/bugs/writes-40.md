@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test of what [writes-33](writes-33.md) had left. A write lost several races in a row to an ordinary rival, at four honest members. Two liars showed a revoked writer's seq above 2⁶² each time, and the write went there, and ended as unknown after 10 s.
 
 **Cause.** With the two liars, the first honest member's bid ended the round. So the write never heard that more members had outbid it than can be lying, and each round counted as one that liars might have cost it.

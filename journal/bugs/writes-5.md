@@ -2,6 +2,8 @@
 
 Status: open. The only ways out that were found trade a refusal for a forged write or a false condition.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** Two honest members have a revoked writer's unfinished write, and a third member stays silent. Conditional writes to that block are refused until the third answers, or the block is written without a condition. If the term is handed over without the third, only such a write ends it. The same can follow a handover when members keep several different tries of that writer's. With over f members lying, out, or slower than a lease at a handover, a liar and the revoked writer can bring it about for any block of the collection.
 
 **Cause.** Four members that lack the write are too few to show that it was never proven, and two witnesses could both be lying. To the writer, this is just like two liars with a forgery and one honest member that is cut off.

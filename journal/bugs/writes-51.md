@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test with no liar. Two members were down and a third could not write, so each try got four votes. In its ten seconds one write left nine copies of its bytes at each of the four, and thirty if three members failed at once. All were charged until they were pruned. At a spent quota of 1 MB, five such deletes used up the 130 tombstones that members let pass, and the owner's deletes were then refused for a minute, though the cohort was well again.
 
 **Cause.** Every try was a new proposal at a new revision, even if nobody had outbid the last. Members must keep each one, since it may yet be proven.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** A test of the fix of [sim-25](sim-25.md). Who made that test was not recorded.
+
 **How it showed.** In random tests of [sim-25](sim-25.md), which had not brought it. One liar said that its fellows gave it nothing, and so a fast writer sent it every piece. It took just under two seconds over each. The other withheld its share, and the honest members waited for the copies that were last in the first liar's line.
 
 **Cause.** [sim-20](sim-20.md) gave a member one allowance for its share of the first copy. But each receipt of a further copy still started its clock again.

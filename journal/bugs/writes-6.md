@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The review from outside of `b1b6fac` listed it, among what the documents had already admitted. Who first found it was not recorded.
+
 **How it showed.** The project had admitted it, and a test now shows it. When the lost revision came back, nobody reported that it had been overwritten, if the later write was made before the write-off or all its voters had gone.
 
 **Cause.** Only a member's own vote counted as a sign that the cohort had lacked the revision.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** A test of the fix of [reads-40](reads-40.md). Who made that test was not recorded.
+
 **How it showed.** In a test of [reads-40](reads-40.md), which had brought it. All five honest members answered, two of them from 500 ms away. Two near liars refused to vote, so the first few rounds did not wait for those. After each the write searched for nearly three seconds, and it ran out of time.
 
 **Cause.** A search waits for a member that is said to be in two places, for as long as that member's past answers suggest. One liar had answered a read slowly, and the other said that it was elsewhere.

@@ -2,6 +2,8 @@
 
 Status: open. The one small fix that was tried would give liars more than it takes from them.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test. An honest member that the client had reached nearby moved, within its term, to an address over 700 ms away. Two liars gave its old address and refused to vote. At a third of the distances tried, the write ran out of time. It also did at two of 24 shorter distances, 100 and 225 ms. Nothing is lost and no answer is wrong.
 
 **Cause.** A search waits for the member only as long as its old round trip suggests. Its late answer then counts only if it happens to come during another search, because [writes-14](writes-14.md) does not replace an address at which the member has once answered.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** The operating guide had already admitted it. Who first found it was not recorded.
+
 **How it showed.** The operating guide admitted it, and a test now shows it. With three members full, a write got four votes, and every prune of that block was then refused for want of room.
 
 **Cause.** As in protocol-16: the prune must finish that write first, and the full members had no room for it.

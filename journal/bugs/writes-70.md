@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** A test of the fix of [writes-61](writes-61.md). Who made that test was not recorded.
+
 **How it showed.** In a test of [writes-61](writes-61.md). Two near liars refused to vote, and two honest members took two seconds over their votes. The write ran out of time, though it had been saved before [reads-40](reads-40.md) added its searches.
 
 **Cause.** The limit on a search's wait for a disputed member grew with the patience of the write's rounds. So the write climbed that ladder twice, once in its rounds and once in the searches between them.

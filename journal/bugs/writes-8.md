@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** By reading, and then in a test. Two liars said that they still lacked the bytes, and one honest member's proposal was lost on the way. The write waited for the liars until its time ran out, however long that was.
 
 **Cause.** A member that was still gathering counted as awaited, but had no request that could time out.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** A conditional write lost the race to another, which got its votes but was never published, so that a liar could show its proof to a reader. A writer that was still allowed signed the first write's change above it. The first write took that for its own, and was told that its condition had held.
 
 **Cause.** The fix of protocol-2 looked beneath a copy only for proofs. A rival that members only have pending may have been proven too.
