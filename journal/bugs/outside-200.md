@@ -1,15 +1,5 @@
-# outside-200: Members that are killed just after they are seated forget their cohort while the stewards are away
+**Fix.** A member saves its routes before it begins a handover. If the disk refuses them, the term opens all the same and the write is tried again. The flag is gone: the peer compares what it knows with what it last saved. A new directory is saved as soon as the last write has been paid for, so the first is saved at once.
 
-Status: open. No fix has been tried.
+**Cost.** Each handover begins one synced write of the file of routes later. That file has the directory too, and seats that come together share a write. If the peer's home is stalled, it opens no new term, even if its store is on another disk; its leases are still renewed. A member whose disk refuses the file can still forget a route in a crash.
 
-**How it showed.** `TestACollectionOutlivesItsStewardsAndTheirKeys` failed once on two cores, and then passed 32 times. Its peers had their first seats for under three seconds, and had saved writes, when they and all the stewards were killed. The six that started again had their revisions, but no saved routes, so `move` was refused: no node showed the way to the cohort. That test can fail in the same way again.
-
-**Cause.** A peer saves its routes once in three heartbeats, which is 15 s with the public timers, and votes without waiting for that. It was the same at `b1b6fac`.
-
-**Fix.** None yet. A member should save a route before it says that it is ready.
-
-**Cost.** None.
-
-**Test.** `TestAMemberHasSavedItsRouteBeforeItVotes` in `internal/protocol/membership`, marked as expected to fail.
-
-**Meanwhile.** If all the stewards are down and a whole cohort was killed within 15 s of being seated, reads and `move` of its blocks can be refused until a steward is back; the bytes stay on disk, so keep the peers' stores and the stewards' keys.
+**Test.** `TestAMemberHasSavedItsRouteBeforeItVotes`, `TestHeartbeatsGoOnAndTheTermWaitsWhileItsRouteIsBeingSaved`, `TestAFullDiskHoldsUpNoTermAndGetsTheRouteOnceItHasRoom`, `TestARouteThatANeighbourBringsIsSavedToo` and `TestAPeersFirstDirectoryIsSavedAtOnce` in `internal/protocol/membership`.

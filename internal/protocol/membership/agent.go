@@ -42,7 +42,7 @@ type Config struct {
 	Log        *slog.Logger
 
 	// SaveRoutes keeps what [Agent.Restore] is given after a restart, so that the peer
-	// can show readers the way while the ledger is down. That may be lost at any time.
+	// can show readers the way while the ledger is down. That is durable on return, and calls do not overlap.
 	SaveRoutes func([]wire.Route, *directory.Saved) error
 	// Moved is called when the peer has taken up a seat, or lost one.
 	Moved func(ch *proof.Charter)
@@ -66,12 +66,14 @@ type Agent struct {
 	registry registry
 	spent    spentLists
 	bare     bareSeats
+	saver    saver
 	rand     *rand.Rand    // for the heartbeats alone, to keep peers out of step
 	patience time.Duration // for the last stewards of a beat, when the first disagree
 	nudged   rpc.Signal
 	readied  rpc.Signal
 	released rpc.Signal // the peer is departing, and nothing is gained by its staying
 	outdated rpc.Signal // the stewards have told of a newer directory, or cannot make one
+	copied   rpc.Signal // the peer has got a newer directory
 
 	edition      atomic.Uint64                 // of the directory, the newest that an honest steward has told of
 	visitor      atomic.Pointer[proof.Contact] // see Announced
@@ -81,7 +83,6 @@ type Agent struct {
 	departing    atomic.Bool
 	epoch        atomic.Uint64         // the newest that an honest steward has reached
 	stirred      atomic.Bool           // the peer has had news, or made progress, since its seats were last gone through
-	dirty        atomic.Bool           // the saved routes are out of date
 	refusal      atomic.Pointer[error] // set if the ledger will not admit the peer
 
 	mu     sync.Mutex
@@ -202,8 +203,8 @@ func (a *Agent) beat(link rpc.Link) *beat {
 		if err != nil {
 			continue
 		}
-		if len(lease.Successions) > 0 && a.verifier.Follow(lease.Successions) == nil {
-			a.dirty.Store(true)
+		if len(lease.Successions) > 0 {
+			_ = a.verifier.Follow(lease.Successions) // one steward may lie
 		}
 		full := len(lease.Seats) == wire.MaxLeases
 		if earlier := listed[answer.From.ID]; earlier != nil {

@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/cohort"
 	"lanternpost.org/lanternpost/internal/protocol/directory"
 	"lanternpost.org/lanternpost/internal/storage/store"
@@ -35,6 +34,11 @@ type stage struct {
 	marks    []uint64       // in the heartbeats
 	enrolled []proof.StoreID
 	saved    []wire.Route // as a restart would find them
+
+	savedDirectory *directory.Saved
+	saves          int
+	writeFile      func() error                               // if set, it is the disk that routes are saved on
+	directory      func(*wire.FetchDirectory) *wire.Directory // if set, the stewards' answer
 
 	// list, if set, answers a request for a page of the registry, after some time. Nil is silence.
 	list func(steward proof.Key, after uint64) (wire.Message, time.Duration)
@@ -71,10 +75,18 @@ func newStageOn(t *testing.T, disk *store.Store) *stage {
 	return s
 }
 
-func (s *stage) saveRoutes(routes []wire.Route, _ *directory.Saved) error {
+func (s *stage) saveRoutes(routes []wire.Route, saved *directory.Saved) error {
+	s.mu.Lock()
+	write := s.writeFile
+	s.mu.Unlock()
+	if write != nil {
+		if err := write(); err != nil {
+			return err
+		}
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.saved = routes
+	s.saved, s.savedDirectory, s.saves = routes, saved, s.saves+1
 	return nil
 }
 
@@ -102,6 +114,10 @@ func (s *stage) Go(to proof.Contact, request wire.Message, _ time.Duration, done
 		reply, s.marks = lease, append(s.marks, r.Mark)
 	case *wire.FetchSeat:
 		reply = &wire.Seat{Route: s.route}
+	case *wire.FetchDirectory:
+		if s.directory != nil {
+			reply = s.directory(r)
+		}
 	case *wire.Submit:
 		if enrol, ok := r.Tx.Body.(*record.Enrol); ok {
 			s.enrolled = append(s.enrolled, enrol.Store)
@@ -160,9 +176,6 @@ func TestATermIsOpenOnlyOnTheLeasesOfAQuorum(t *testing.T) {
 
 // A member that is killed, and starts again with the stewards away, knows only the routes that it had saved.
 func TestAMemberHasSavedItsRouteBeforeItVotes(t *testing.T) {
-	if knownbug.Open(t, "outside-200") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		s := newStage(t)
 		yes := &wire.Lease{Seats: []wire.SeatLease{{Term: s.route.Charter.Term, Leased: true}}}

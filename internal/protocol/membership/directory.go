@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/council"
-	"lanternpost.org/lanternpost/internal/protocol/directory"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -23,10 +22,6 @@ const (
 
 	// maxAcquaintances is plenty from which to draw a few relays and witnesses.
 	maxAcquaintances = 1024
-
-	beatsPerSave = 3
-	// savedPerSecond is how many bytes of writing the directory may cause. One of 4 MB is saved about once an hour.
-	savedPerSecond = 1 << 10
 )
 
 // Locate shows the way to a block's cohort.
@@ -110,6 +105,7 @@ func (a *Agent) followDirectory(task rpc.Task) {
 		}
 		switch {
 		case a.Directory.Table() != before:
+			a.copied.Raise()
 			task.Sleep(beat/2, nil) // a large network always has more news, and each edition costs its signatures
 		case a.behind() || failures > 0 && failures <= 4*pullsPerBeat:
 			task.Sleep(beat/pullsPerBeat, nil)
@@ -184,35 +180,4 @@ func (a *Agent) announce(own *record.Address, to ...proof.Contact) {
 			a.Caller.Go(peer, &wire.Announce{Address: *own}, council.Timeout, func(wire.Message, error) {})
 		}
 	}
-}
-
-// keepSaved saves the peer's routes and directory when they have changed, and at the end.
-func (a *Agent) keepSaved(task rpc.Task) {
-	writes, savedAt := a.Directory.Writes(), a.Member.Uptime()
-	for task.Err() == nil {
-		task.Sleep(beatsPerSave*a.genesis.Timing.Heartbeat.Std(), nil)
-		due := a.Member.Uptime()-savedAt > time.Duration(a.Directory.Table().Edition().Bytes/savedPerSecond)*time.Second
-		if now := a.Directory.Writes(); a.dirty.Swap(false) || now != writes && (due || task.Err() != nil) {
-			writes, savedAt = now, a.Member.Uptime()
-			a.save()
-		}
-	}
-}
-
-func (a *Agent) save() {
-	var routes []wire.Route
-	for _, r := range a.Member.Routes() {
-		routes = append(routes, *r)
-	}
-	if err := a.SaveRoutes(routes, a.Directory.Save()); err != nil {
-		a.Log.Warn("routes were not saved", "err", err)
-	}
-}
-
-// Restore takes up what the peer saved in an earlier life. Whatever does not verify is left out.
-func (a *Agent) Restore(routes []wire.Route, saved *directory.Saved) {
-	for i := range routes {
-		_ = a.Member.Learn(&routes[i])
-	}
-	a.Directory.Restore(saved)
 }

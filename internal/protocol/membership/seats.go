@@ -206,6 +206,8 @@ func (a *Agent) takeOver(link rpc.Link, id seatID, s *seat) (done bool, err erro
 	if ch.Term != id.term || !a.Member.Named(ch) {
 		return true, nil
 	}
+	// After a crash with the stewards away, only the saved route leads to what the member has voted for. A full disk holds up no term.
+	a.save(false)
 	a.mu.Lock()
 	a.Member.Lease(id.prefix, id.term, s.leaseEnd)
 	// The handover, and the votes after it, must know of every revocation that came before the charter.
@@ -257,10 +259,6 @@ func (a *Agent) fetch(link rpc.Link, request *wire.FetchSeat, term proof.Term) (
 			return errUnseconded
 		}
 		takeSignatures(a.verifier, agreed, shown[charters])
-		known := a.Member.Route(request.Prefix.First())
-		if known == nil || known.Charter.Term == term || gist(*known) != gist(agreed.Route) {
-			a.dirty.Store(true)
-		}
 		defer a.stirred.Store(true)
 		seat = agreed
 		return a.Member.Learn(&agreed.Route)
