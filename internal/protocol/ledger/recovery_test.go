@@ -253,3 +253,29 @@ func TestFullDisksAloneOpenNoGap(t *testing.T) {
 		}
 	}
 }
+
+// The search stands still while too few members have room. That time does not count, and nor does the ledger's age.
+func TestFullDisksDoNotHastenAWriteOff(t *testing.T) {
+	n := newNetwork(t, 7)
+	pass := func(d proof.Duration) {
+		for end := n.now.Add(d); n.now < end; n.run(time.Second) {
+			n.block() // as other cohorts would ask for, which keeps the ledger's clock running
+		}
+	}
+	writeOff := n.g.Timing.WriteOff
+	pass(2 * writeOff)
+	n.loseOldMembers()
+	n.restart(n.nodes...)
+	n.until(time.Minute, "incomplete", func() bool { return n.first().Incomplete() && n.writable() })
+	n.setFull(true, n.nodes[:3]...)
+	if pass(2 * writeOff); n.count(record.WrittenOff) > 0 {
+		t.Fatal("written off while the members had no room for what they might find")
+	}
+	n.setFull(false, n.nodes[:3]...)
+	if pass(writeOff / 2); n.count(record.WrittenOff) > 0 {
+		t.Fatal("written off before the members had had their time to look")
+	}
+	if pass(writeOff); n.count(record.WrittenOff) == 0 {
+		t.Fatal("the search did not go on once there was room")
+	}
+}

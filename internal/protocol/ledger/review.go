@@ -16,6 +16,8 @@ type stopwatch struct {
 	before uptime // how long it had run until then
 }
 
+func (w *stopwatch) running() bool { return w.since != 0 }
+
 // set starts or stops the stopwatch.
 func (w *stopwatch) set(running bool, now uptime) {
 	switch {
@@ -184,7 +186,7 @@ func (r *review) missed(p *peer) bool {
 // stalled reports whether the members have had long enough to find the old ones.
 // That is not long if the stewards cannot find them either.
 func (r *review) stalled() bool {
-	if r.stall.since == 0 {
+	if !r.stall.running() {
 		return false
 	}
 	patience := span(r.timing.Handover)
@@ -247,7 +249,7 @@ func (r *review) healed() bool {
 // stewards have voted to end it, or it has had its time and there is no outage, after which the missing may well return.
 func (r *review) writtenOff() bool {
 	return r.charter.Incomplete() && r.isReady() && (bits.OnesCount16(r.exhausted) >= r.genesis.Threshold || r.abandoned ||
-		r.able && r.elapsed(max(r.search.since+span(r.timing.WriteOff)-r.search.before, r.outage.until)))
+		r.search.running() && r.elapsed(max(r.search.since+span(r.timing.WriteOff)-r.search.before, r.outage.until)))
 }
 
 func (r *review) halfSpent() bool {
