@@ -458,9 +458,6 @@ func TestLiarsCannotLureAWriteThatKeepsLosingRacesAtOneMember(t *testing.T) {
 func TestLiarsCannotHoldUpAnUploadThatAnHonestMemberHasRefusedOnce(t *testing.T) {
 	for name, refuses := range map[string]bool{"control": false, "one refusal": true} {
 		t.Run(name, func(t *testing.T) {
-			if refuses && knownbug.Open(t, "writes-90") {
-				return
-			}
 			c := newLiveCohort(t)
 			c.save(t, "atlas", []byte("first edition"))
 			c.fronts[c.id(0)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
@@ -482,5 +479,42 @@ func TestLiarsCannotHoldUpAnUploadThatAnHonestMemberHasRefusedOnce(t *testing.T)
 				t.Error(err)
 			}
 		})
+	}
+}
+
+// The same at other sizes, and with other failures of the honest member.
+func TestLiarsCannotHoldUpAnUploadThatAnHonestMemberHasDroppedOutOf(t *testing.T) {
+	for name, c := range map[string]struct {
+		fails func(wire.Message) bool
+		times int
+		with  error
+	}{
+		"two drafts": {rpc.Is[*wire.Draft], 2, wire.ErrInternal},
+		"busy":       {rpc.Is[*wire.Draft], 1, wire.ErrBusy},
+		"a piece":    {rpc.Is[*wire.Supply], 1, wire.ErrBusy},
+		"an order":   {rpc.Is[*wire.Gather], 1, wire.ErrMissing},
+	} {
+		for _, size := range []int{10_000, 150_000, proof.MaxBlockBytes} {
+			cohort, failed := newLiveCohort(t), 0
+			cohort.save(t, "atlas", []byte("first edition"))
+			cohort.fronts[cohort.id(0)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+				if failed < c.times && c.fails(request) {
+					failed++
+					respond(wire.Fail(c.with))
+				} else {
+					respond(honest())
+				}
+			}
+			for _, liar := range []int{5, 6} {
+				cohort.fronts[cohort.id(liar)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+					if !rpc.Is[*wire.Supply](request) && !rpc.Is[*wire.Gather](request) {
+						respond(honest())
+					}
+				}
+			}
+			if _, err := cohort.client().Write(cohort.link(), cohort.write("atlas", make([]byte, size))); err != nil {
+				t.Errorf("%s, %d bytes: %v", name, size, err)
+			}
+		}
 	}
 }

@@ -149,7 +149,7 @@ func (p *planner) best(among []*member) *member {
 // doubts counts the reasons not to rely on a member.
 func (p *planner) doubts(m *member) int {
 	doubts := m.letDown + len(m.accusers)*wire.MaxPieces
-	if m.late || p.peers.Get(m.ID).ShunnedUntil.After(p.Now()) {
+	if m.late || m.recalled > 0 || p.peers.Get(m.ID).ShunnedUntil.After(p.Now()) {
 		doubts += wire.MaxPieces
 	}
 	return doubts

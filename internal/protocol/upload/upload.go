@@ -90,6 +90,8 @@ type line struct {
 type member struct {
 	proof.Contact
 	state       state
+	draft       *wire.Draft   // of this round; nil if it has no seat any more
+	recalled    int           // the look at which it was last sent that again, or zero
 	heard       bool          // it has answered something, if only with a refusal
 	pace, queue time.Duration // of its uplink
 	backlog     int           // the pieces of other writes that it was waiting for
@@ -132,7 +134,7 @@ func (u *Upload) Of(change *proof.Change) bool { return u.pieces[0].Proposal.Con
 // Restart is called before drafts are sent through the upload. Only the members that answer those take part from then on.
 func (u *Upload) Restart() {
 	for _, m := range u.members {
-		m.state = out
+		m.state, m.draft, m.recalled = out, nil, 0
 	}
 	u.looks = 0
 	u.beganAt, u.movedAt, u.planAt, u.lookAt = u.Now(), u.Now(), time.Time{}, time.Time{}
@@ -175,13 +177,13 @@ func (u *Upload) Expects(id proof.Key) bool {
 
 // Ask implements [rpc.Link].
 func (u *Upload) Ask(to proof.Contact, request wire.Message, timeout time.Duration) {
-	if rpc.Is[*wire.Draft](request) {
+	if draft, ok := request.(*wire.Draft); ok {
 		m := u.member(to.ID)
 		if m == nil {
 			m = new(member)
 			u.members = append(u.members, m)
 		}
-		m.Contact, m.state, u.requests[request] = to, drafted, m
+		m.Contact, m.state, m.draft, u.requests[request] = to, drafted, draft, m
 	}
 	u.Link.Ask(to, request, timeout)
 }
@@ -210,6 +212,7 @@ func (u *Upload) pursue() {
 	if !u.lookAt.IsZero() && !now.Before(u.lookAt) {
 		u.looks++
 		u.look()
+		u.recall()
 		u.lookAt, u.planAt = now.Add(patience), now
 	}
 	if !u.planAt.IsZero() && !now.Before(u.planAt) {
@@ -255,6 +258,21 @@ func (u *Upload) look() {
 	}
 }
 
+// recall sends the draft again to the members that are out, since they may be well by now, and those who are in may be liars.
+// It does so from the second look on, and then whenever the upload has taken twice as long. A member stays out until it takes the draft.
+func (u *Upload) recall() {
+	if done, _ := u.Done(); done || u.saved {
+		return
+	}
+	for _, m := range u.members {
+		if m.state == out && m.draft != nil && u.looks >= 2*max(m.recalled, 1) {
+			again := *m.draft // answers are told apart by their requests
+			m.recalled = u.looks
+			u.send(m, &again, gatherTimeout)
+		}
+	}
+}
+
 // awaitsFew reports whether a quorum could do without all the members that our pieces have yet to reach.
 func (u *Upload) awaitsFew() bool { return u.count((*member).awaited) <= u.spare() }
 
@@ -286,6 +304,9 @@ func (u *Upload) take(a rpc.Answer) {
 		return
 	}
 	staged, err := rpc.As[*wire.Staged](a)
+	if r, ok := a.Request.(*wire.Draft); ok && r != m.draft && (err != nil || m.draft == nil || m.state >= willing) {
+		return // a recall, or the draft of an earlier round, can only bring in a member that has a seat
+	}
 	if err != nil {
 		m.state, u.refusal, staged = out, a.Err, new(wire.Staged)
 	}
