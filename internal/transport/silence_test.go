@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -114,9 +113,6 @@ func TestAWriteDoesNotGiveUpASlowDialBecauseAnotherConnectionAnswers(t *testing.
 // As above, but the dial never completes. The older connection works all the while.
 func TestAWriteWhoseDialHangsFindsTheLiveOneOfTwoConnections(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "transport-200") {
-		return
-	}
 	var dying tunnel
 	c, key := start(t, Config{Listen: []string{anyTCP}, StreamsOnly: true}, library), proof.NewSecret()
 	for _, way := range []proof.Contact{contact(c), dying.front(t, c)} {
@@ -132,5 +128,19 @@ func TestAWriteWhoseDialHangsFindsTheLiveOneOfTwoConnections(t *testing.T) {
 		if time.Since(began) > stallTimeout/2 {
 			t.Fatalf("all writes of %v failed", stallTimeout/2)
 		}
+	}
+}
+
+// As above, but the dial is refused at once. The connection that has not answered may only be slow, and so stays open.
+func TestAWriteWhoseDialIsRefusedFindsTheLiveOneOfTwoConnections(t *testing.T) {
+	var dying tunnel
+	c, key := start(t, Config{Listen: []string{anyTCP}, StreamsOnly: true}, library), proof.NewSecret()
+	for _, way := range []proof.Contact{contact(c), dying.front(t, c)} {
+		must(t, fetch(start(t, Config{Identity: key, StreamsOnly: true}, library), way, 1000))
+	}
+	dying.losses.Add(1)
+	must(t, propose(c, proof.Contact{ID: key.Key(), Addrs: []string{"/ip4/127.0.0.1/tcp/1"}}))
+	if open := c.Traffic().Connections; open != 2 {
+		t.Errorf("%d connections are open, want 2", open)
 	}
 }

@@ -35,8 +35,59 @@ func needsLibp2p(addr ma.Multiaddr) bool {
 	return len(addr) != 2 || !slices.Contains(hosts, addr[0].Code()) || addr[1].Code() != ma.P_TCP
 }
 
-// openDirect returns a connection by whichever of a node's addresses answers first.
-func (h *Host) openDirect(id proof.Key, addrs []ma.Multiaddr) (s Stream, err error) {
+// maxProbes bounds the connections to one node that are probed at once. An honest node has one or two, and a liar any number.
+const maxProbes = 8
+
+// openForWrites returns a direct connection to a node, or else a stream on one that libp2p has.
+func (h *Host) openForWrites(id proof.Key, addrs []ma.Multiaddr) (Stream, error) {
+	live := sync.OnceValue(func() network.Conn { return h.liveConn(id) })
+	s, err := h.openDirect(id, addrs, func() bool { return live() != nil })
+	if err == nil {
+		return s, nil
+	}
+	// Reads get through on a connection whatever address they are sent to, and their caller then takes that for true.
+	if len(h.swarm.ConnsToPeer(peerID(id))) > 1 && live() != nil {
+		ctx, cancel := context.WithTimeout(network.WithAllowLimitedConn(h.ctx, "relayed"), dialTimeout)
+		defer cancel()
+		if shared, err := live().NewStream(ctx); err == nil {
+			return abruptStream{eager(shared, protocolOf(directClass))}, nil
+		}
+	}
+	if shared := h.openConnected(id, directClass); shared != nil { // one that has not answered may only be slow
+		return shared, nil
+	}
+	return nil, err
+}
+
+// liveConn returns the first of libp2p's newest connections to a node that answers a probe, or nil. It blocks.
+func (h *Host) liveConn(id proof.Key) network.Conn {
+	conns := h.swarm.ConnsToPeer(peerID(id))
+	conns = conns[max(len(conns)-maxProbes, 0):]
+	unrelayed := func(c network.Conn) bool { return !isRelayed(c.RemoteMultiaddr()) }
+	ctx, cancel := context.WithCancel(h.ctx)
+	defer cancel()
+	answered := make(chan network.Conn, len(conns))
+	for _, c := range conns {
+		go func() {
+			if !unrelayed(c) && slices.ContainsFunc(conns, unrelayed) { // a relay carries little, so the others get a head start
+				h.sleep(dialGrace)
+			}
+			if ctx.Err() != nil || !answers(ctx, c) {
+				c = nil
+			}
+			answered <- c
+		}()
+	}
+	for range conns {
+		if c := <-answered; c != nil {
+			return c
+		}
+	}
+	return nil
+}
+
+// openDirect returns a connection by whichever of a node's addresses answers first. It gives up a slow dial if there is another way.
+func (h *Host) openDirect(id proof.Key, addrs []ma.Multiaddr, hasOtherWay func() bool) (s Stream, err error) {
 	type attempt struct {
 		stream Stream
 		err    error
@@ -45,10 +96,7 @@ func (h *Host) openDirect(id proof.Key, addrs []ma.Multiaddr) (s Stream, err err
 	defer cancel()
 	// If Open has another way, it must try that before the calls time out. But a slow dial is better than a dead connection.
 	grace := time.AfterFunc(dialGrace, func() {
-		open := func(ctx context.Context) (network.Stream, error) { // on the connection that Open would use, of several
-			return h.swarm.NewStream(network.WithNoDial(ctx, "connected"), peerID(id))
-		}
-		if h.answers(open) {
+		if hasOtherWay() {
 			cancel()
 		}
 	})

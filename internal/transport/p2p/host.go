@@ -240,18 +240,19 @@ func (h *Host) Disconnect(id proof.Key) { h.swarm.ClosePeer(peerID(id)) }
 // Doubt is told that nothing is answered on a stream. If that shares a connection on which a new
 // stream is not answered either, it closes the connection, so that the next stream gets another. It blocks.
 func (h *Host) Doubt(s Stream) {
-	if shared, ok := s.(abruptStream); ok && !h.answers(shared.Conn().NewStream) {
+	if shared, ok := s.(abruptStream); ok && !answers(h.ctx, shared.Conn()) {
 		shared.Conn().Close()
 	}
 }
 
-// answers reports whether a new stream is answered. It blocks.
-func (h *Host) answers(open func(context.Context) (network.Stream, error)) bool {
-	ctx, cancel := context.WithTimeout(network.WithAllowLimitedConn(h.ctx, "relayed"), dialTimeout)
+// answers reports whether a new stream on a connection is answered. It blocks.
+func answers(ctx context.Context, c network.Conn) bool {
+	opening, cancel := context.WithTimeout(network.WithAllowLimitedConn(ctx, "relayed"), dialTimeout)
 	defer cancel()
-	probe, err := open(ctx)
+	probe, err := c.NewStream(opening)
 	if err == nil {
 		defer probe.Reset()
+		defer context.AfterFunc(ctx, func() { probe.Reset() })() // libp2p favours the connection that has most streams
 		probe.SetDeadline(time.Now().Add(dialTimeout))
 		_, err = probe.Read(make([]byte, 1)) // the other end speaks first, to agree on a protocol
 	}
@@ -261,14 +262,7 @@ func (h *Host) answers(open func(context.Context) (network.Stream, error)) bool 
 // Open returns a new stream to a node, and dials it if need be.
 func (h *Host) Open(to proof.Contact, class wire.Class) (Stream, error) {
 	if addrs := parseAddrs(to.Addrs); class == directClass && len(addrs) > 0 && !slices.ContainsFunc(addrs, needsLibp2p) {
-		s, err := h.openDirect(to.ID, addrs)
-		if err != nil {
-			// Reads get through on a connection whatever address they are sent to, and their caller then takes that for true.
-			if shared := h.openConnected(to.ID, class); shared != nil {
-				return shared, nil
-			}
-		}
-		return s, err
+		return h.openForWrites(to.ID, addrs)
 	}
 	if s := h.openConnected(to.ID, class); s != nil { // no lookup may delay a stream that needs no dial
 		return s, nil

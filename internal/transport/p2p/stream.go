@@ -25,13 +25,17 @@ func (h bareHost) NewStream(ctx context.Context, to peer.ID, protocols ...protoc
 	if err != nil {
 		return nil, err
 	}
-	return eagerStream{s, multistream.NewMSSelect(s, protocols[0])}, nil
+	return eager(s, protocols[0]), nil
 }
 
 // An eagerStream names its protocol along with its first bytes.
 type eagerStream struct {
 	network.Stream
 	data io.ReadWriter
+}
+
+func eager(s network.Stream, id protocol.ID) eagerStream {
+	return eagerStream{s, multistream.NewMSSelect(s, id)}
 }
 
 func (s eagerStream) Read(b []byte) (int, error)  { return s.data.Read(b) }
