@@ -96,4 +96,4 @@ The first two runs found a panic and stale addresses, both described below. In t
 - A public peer learns that it has become hidden, or has a new address, only at its next survey, up to five minutes later. One with a mapped port hears of a new address from its router.
 - A client keeps a member's old addresses beside its new ones until the term ends. If one of them is a relay's, it sends that member no datagrams.
 - A peer that stays hidden gets no datagrams, so cold reads of it are slow.
-- A peer that listens on both IPv4 and IPv6 finds out about only one of them, which is the open bug [outside-151](bugs/outside-151.md).
+- A peer that listens on both IPv4 and IPv6 finds out only about IPv4, which is the open bug [transport-210](bugs/transport-210.md).

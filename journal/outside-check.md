@@ -440,7 +440,7 @@ The rules judged about 110,000 calls and inquiries. No call within f got a wrong
 - **Two upgrades from bc8f4163,** with the public timers, took nine peers and four stewards one at a time under the mixed load. Old and new gateways ran side by side, and the same homes were used by old and new commands in turn. Six nodes then went back to the old release, the network had 12 faults with a power cut everywhere among them, and the six were upgraded again. All held.
 - **Behind NAT,** six of nine peers used relays, three of them behind symmetric NAT. Two and then all three public peers were killed, three routers changed address, and 12 more faults followed. Calls worked within 24 s of each step, in two runs. In three more runs every relay moved.
 - **With IPv6 alone,** a network held through 13 faults, and another held with four peers at homes, two of them behind firewalls. Clients with only IPv6 also read and wrote at peers with both families, in up to 7 s while the cores were full.
-- **With both families at homes,** a client with only IPv4 was refused, in both runs. That is [outside-151](bugs/outside-151.md), which is open. The first run also showed [outside-150](bugs/outside-150.md), which is fixed.
+- **With both families at homes,** a client with only IPv4 was refused, in both runs. That is [outside-151](bugs/outside-151.md), which has since been fixed. The first run also showed [outside-150](bugs/outside-150.md), which is fixed.
 - **Rolled-back stores made no fork.** Four times, three members voted, were rolled back at once, and were asked to vote for a rival in the same term; each refused. In eight more rounds an ordinary writer's second write fell in a later term, and both writes survived. Where three whole folders were restored within a heartbeat, some stale reads passed for fresh and some conditions did not hold, which is beyond f. In a ninth round all the stewards had been rolled back behind the peers, and waited as P68 says, so that run timed out.
 
 | rows | result |

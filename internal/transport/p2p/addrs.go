@@ -36,16 +36,15 @@ func (h *Host) Listening() []string {
 // Addrs returns the multiaddrs at which others can reach the host now.
 func (h *Host) Addrs() []string {
 	found := h.found.Load()
-	if len(found.circuits) > 0 {
-		return texts(found.circuits)
-	}
 	addrs, err := h.swarm.InterfaceListenAddresses()
 	if err != nil {
 		addrs = h.swarm.ListenAddresses()
 	}
 	addrs = slices.DeleteFunc(addrs, isRelayed)
 	slices.SortFunc(addrs, func(a, b ma.Multiaddr) int { return cmp.Or(reach(a)-reach(b), a.Compare(b)) })
-	if found.public != nil {
+	if len(found.circuits) > 0 {
+		addrs = whileHidden(found.circuits, addrs)
+	} else if found.public != nil {
 		addrs = slices.Insert(slices.DeleteFunc(addrs, found.public.Equal), 0, found.public)
 	}
 	return texts(addrs[:min(len(addrs), proof.MaxAddrs)])

@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -141,7 +142,13 @@ func (h *Host) probe(c proof.Contact, port int) (autonatv2.Result, error) {
 		return autonatv2.Result{}, err
 	}
 	at := said.outside[:1].Encapsulate(ma.StringCast(fmt.Sprint("/tcp/", port)))
-	return h.autoNAT.GetReachability(h.ctx, []autonatv2.Request{{Addr: at}})
+	// AutoNAT hears of a nomination in its own time. Without waiting for that, the survey would go on to nodes that it should ask last.
+	for began := time.Now(); ; {
+		r, err := h.autoNAT.GetReachability(h.ctx, []autonatv2.Request{{Addr: at}})
+		if !errors.Is(err, autonatv2.ErrNoPeers) || time.Since(began) > dialGrace || !h.sleep(dialGrace/100) {
+			return r, err
+		}
+	}
 }
 
 // nominate lets AutoNAT ask a node while it is connected. It asks no others, so no stranger has a say.

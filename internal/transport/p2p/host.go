@@ -180,7 +180,7 @@ func (h *Host) newSwarm(identity proof.Secret, dialTimeout time.Duration) (none 
 		return none, nil, err
 	}
 	bus := eventbus.NewBus()
-	s, err := swarm.NewSwarm(self, peers, bus, swarm.WithResourceManager(h.gate), swarm.WithDialTimeout(dialTimeout),
+	s, err := swarm.NewSwarm(self, peers, bus, swarm.WithResourceManager(h.gate), swarm.WithDialTimeout(dialTimeout), swarm.WithDialRanker(dialIPv4First),
 		// Dead peers are common, and no sign that UDP or IPv6 is blocked.
 		swarm.WithUDPBlackHoleSuccessCounter(nil), swarm.WithIPv6BlackHoleSuccessCounter(nil))
 	if err != nil {

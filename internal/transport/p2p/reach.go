@@ -89,7 +89,7 @@ func (h *Host) announce(found whereabouts) {
 
 // candidates returns some nodes that claim to be directly reachable.
 func (h *Host) candidates(preferred []proof.Contact) (list []proof.Contact) {
-	known := h.config.Relays()
+	known := withIPv4First(h.config.Relays())
 	for _, c := range slices.Concat(updated(preferred, known), known) {
 		if len(list) == maxCandidates {
 			break

@@ -103,19 +103,19 @@ func (h choosyHost) SetStreamHandler(id protocol.ID, handle network.StreamHandle
 func (h *Host) reserve(former []proof.Contact) (relays []proof.Contact) {
 	var circuits []ma.Multiaddr
 	for _, c := range h.candidates(former) {
-		via := circuitVia(c)
-		if via == nil {
+		via := circuitsVia(c)
+		if len(via) == 0 {
 			continue
 		}
 		err := h.reserveAt(c)
-		if err != nil && slices.ContainsFunc(h.found.Load().circuits, via.Equal) {
+		if err != nil && slices.ContainsFunc(h.found.Load().circuits, via[0].Equal) {
 			err = h.reserveAt(c) // it may be only the connection that is lost, with our former address
 		}
 		if err != nil {
 			h.config.Log.Debug("no place on a relay", "relay", c.ID.Short(), "err", err)
 			continue
 		}
-		if relays, circuits = append(relays, c), append(circuits, via); len(relays) == relaysWanted {
+		if relays, circuits = append(relays, c), append(circuits, via...); len(relays) == relaysWanted {
 			break
 		}
 	}
@@ -168,14 +168,22 @@ func (h *Host) askForPlace(relay peer.ID) error {
 	return nil
 }
 
-// circuitVia returns our address through a relay, or nil if none of the relay's own makes one that a message can carry.
-func circuitVia(relay proof.Contact) ma.Multiaddr {
+// circuitsVia returns our address through a relay, and one of the other family if the relay has both.
+// It returns none if none of the relay's own makes one that a message can carry.
+func circuitsVia(relay proof.Contact) []ma.Multiaddr {
+	var all []ma.Multiaddr
 	for _, addr := range parseAddrs(relay.Addrs) {
 		if via := addr.Encapsulate(ma.StringCast("/p2p/" + peerID(relay.ID).String() + "/p2p-circuit")); len(via.String()) <= proof.MaxAddrBytes {
-			return via
+			all = append(all, via)
 		}
 	}
-	return nil
+	if len(all) == 0 {
+		return nil
+	}
+	if other := otherFamily(all[0], all); other != nil {
+		return []ma.Multiaddr{all[0], other}
+	}
+	return all[:1]
 }
 
 // placeKey is where the peerstore keeps when a place was last renewed, whether ours on a node or its own on us.

@@ -28,6 +28,8 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
+func circuitVia(relay proof.Contact) ma.Multiaddr { return circuitsVia(relay)[0] }
+
 // Strangers who each hold one circuit to a hidden peer, and send nothing on it, must make way for a reader.
 // On loopback each identity has an account of its own, as each address has elsewhere.
 func TestIdleCircuitsMakeWayForAReader(t *testing.T) {
@@ -243,9 +245,6 @@ func TestAHiddenPeerAnnouncesTheNewAddressOfARelayThatHasMoved(t *testing.T) {
 
 // The relay's IPv6 address leads nowhere here, as it does for a reader who has only IPv4.
 func TestAReaderWithOnlyIPv4ReachesAHiddenPeerWhoseRelayHasIPv6Too(t *testing.T) {
-	if knownbug.Open(t, "outside-151") {
-		return
-	}
 	_, relay := startPeer(t, proof.NewSecret())
 	relay.Addrs = slices.Insert(relay.Addrs, 0, "/ip6/::1/tcp/1")
 	hidden, id := startHost(t, Config{Relay: true, Relays: func() []proof.Contact { return []proof.Contact{relay} }})

@@ -1,0 +1,17 @@
+# transport-210: A peer that is open on IPv4 and closed on IPv6 is out of reach of those who have only IPv6
+
+Status: open. The fix of [outside-151](outside-151.md) brought it, and stays, because that bug shut out callers who have only IPv4, and they are far more common.
+
+**Found by.** The developer who fixed outside-151.
+
+**How it showed.** In a test, a peer could be dialled only on IPv4, and its neighbours listened on both families. It found that it was public and took no relay, so a reader with only IPv6 did not reach it. Before, it took relays by their IPv6 addresses, and it was the reader with only IPv4 that did not reach it. No answer is wrong.
+
+**Cause.** A survey has one verdict, which is about IPv4 wherever that can be had.
+
+**Fix.** None. It needs a survey for each family, but libp2p makes no second connection to a node that it is connected to. A peer that announces a relay also gets no datagrams and relays for nobody, so all its callers on IPv4 would pay for the few without it.
+
+**Cost.** None.
+
+**Test.** `TestAPeerThatIsOpenOnlyOnIPv4IsReachedOverBothFamilies` in `internal/transport/p2p`, which is marked as expected to fail.
+
+**Meanwhile.** It hits only clients and peers that have no IPv4; if there are any, have every public peer listen on both families, and open its port on both.
