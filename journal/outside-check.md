@@ -527,7 +527,7 @@ The rules judged 29,689 calls, 1,738 inquiries and 662 looks, with every node as
 | P58 | Held when all the founders left at once, under 7,421 calls, and when a leaver's store had vanished. |
 | P59, P60 | Held in two tests of full cohorts, one of `--max-disk` and one of `--max-bandwidth`. |
 | P61 | Held against false accusations, an owner who prunes during a hearing, and the lying steward. |
-| P64 | Held under load for peers that moved with the stewards down. NAT was not tried, and [outside-151](bugs/outside-151.md) stands. |
+| P64 | Held under load for peers that moved with the stewards down. NAT was not tried, and [outside-151](bugs/outside-151.md) was still open. |
 | P65 | Held: writes ended 14.7 s after the stewards lost their quorum, and reads and repair went on. |
 | P66 to P69, P71, P72 | Held beside the lying steward, and in the tests of forgetful stewards, two ledgers, flipped bits, votes and cancelled invitations. No epoch was signed twice beside the liar. |
 | P70 | Held in the tests of replacement and of `nominate`, without the usual load. |

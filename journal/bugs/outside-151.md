@@ -2,6 +2,8 @@
 
 Status: fixed. The fix leaves [transport-210](transport-210.md).
 
+**Found by.** [The check from outside](../outside-check.md), an independent check of the promises.
+
 **How it showed.** All seven members of a cohort listened on both families. Three were at homes with NAT for IPv4 and an open IPv6 address. Two of those logged that others could reach them directly, and took no relay. The third had one relay by its IPv6 address, and the other by a stale one ([outside-150](outside-150.md)). A client with only IPv4 reached four members, so its writes and strict reads were refused. A client with both families was served. No answer was wrong, but P64 is broken.
 
 **Cause.** A survey has one verdict, for the family of whichever connection it happens to use, so a peer that is public on IPv6 never learns that it is hidden on IPv4. A hidden peer announces only the first address of each relay, which is the one that the relay's own survey found.

@@ -2,6 +2,8 @@
 
 Status: fixed. It is what [transport-190](transport-190.md) had left.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In tests. A writer had two libp2p connections to a member, the newer had died unnoticed, and a dial to the member's address never completed. Writes to that member failed for 16 to 26 s, and then got through on the older connection.
 
 **Cause.** When its own dial has failed, a write takes the connection that libp2p chooses, even though the probe of that one was not answered. It stays there until the transport has found the connection dead.

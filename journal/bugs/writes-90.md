@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** A test of random faults, during the work on the fixes. Who wrote it was not recorded.
+
 **How it showed.** In a random history, and then in a test. An honest member failed one draft of a 150 kB write, and was well from then on. Two liars took the draft and ignored the upload. The write was refused after ten seconds, with nothing written. Given a minute, it was saved after 20 s. Without the one refusal it took 2 s.
 
 **Cause.** A member that refuses a draft is left out until the next round of drafts. That begins only once fewer than t members are left, and a silent liar counts as one of them until an order to gather times out, after 20 s.
