@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -144,6 +145,34 @@ func testGatewayConditions(t *testing.T, n *network) {
 	b.get(200, name).is("third")
 	b.expect(200, http.MethodDelete, name, nil, token, "If-Match: *")
 	b.get(404, name)
+}
+
+// Whichever write wins a race, these conditions hold for the other as well.
+func testGatewayConditionsInARace(t *testing.T, n *network) {
+	b, token := blocks(t, n)
+	const name = "http/raced"
+	b.put(200, name, "first", token)
+	var writers sync.WaitGroup
+	for _, condition := range []string{"If-Match: *", `If-None-Match: "999999.1"`, "If-Match: *"} {
+		writers.Go(func() {
+			for range 10 {
+				request, _ := http.NewRequest(http.MethodPut, b.base+name, strings.NewReader("next"))
+				for _, h := range []string{token, condition} {
+					name, value, _ := strings.Cut(h, ": ")
+					request.Header.Set(name, value)
+				}
+				reply, err := http.DefaultTransport.RoundTrip(request)
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				if reply.Body.Close(); reply.StatusCode == http.StatusPreconditionFailed {
+					t.Errorf("%s was said not to hold", condition)
+				}
+			}
+		})
+	}
+	writers.Wait()
 }
 
 func testGatewayRefusals(t *testing.T, n *network) {

@@ -49,6 +49,7 @@ func TestWithTheDefaults(t *testing.T) {
 		"printed commands work":                      testPrintedCommands,
 		"gateway reads as HTTP does":                 testGatewayReads,
 		"gateway writes only if the condition holds": testGatewayConditions,
+		"gateway does not call a lost race a 412":    testGatewayConditionsInARace,
 		"gateway refuses bad requests":               testGatewayRefusals,
 		"gateway serves folders in a sandbox":        testGatewayFolders,
 		"gateway serves HTTPS, and pages elsewhere":  testGatewayTLS,

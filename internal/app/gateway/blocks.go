@@ -91,16 +91,12 @@ func (g *gateway) write(w http.ResponseWriter, r *http.Request, c *client.Client
 	http.NewResponseController(w).SetReadDeadline(time.Time{}) // or it would cancel a write that is under way
 	ctx, cancel := client.WithTimeout(r.Context(), g.Timeout)
 	defer cancel()
-	o, err := condition(ctx, r.Header, c, name)
-	if err != nil {
-		return err
-	}
-	var b *client.Block
-	if r.Method == http.MethodDelete {
-		b, err = c.Delete(ctx, name, o)
-	} else {
-		b, err = c.Put(ctx, name, data, o)
-	}
+	b, err := writeIf(ctx, r.Header, c, name, func(o client.PutOptions) (*client.Block, error) {
+		if r.Method == http.MethodDelete {
+			return c.Delete(ctx, name, o)
+		}
+		return c.Put(ctx, name, data, o)
+	})
 	if err != nil {
 		return err
 	}
@@ -144,19 +140,36 @@ func readBody(r *http.Request) ([]byte, error) {
 
 func etag(r proof.Revision) string { return `"` + r.String() + `"` }
 
-// condition turns If-Match and If-None-Match into a conditional write.
-func condition(ctx context.Context, h http.Header, c *client.Client, name string) (client.PutOptions, error) {
+// maxRaces is how often a write whose condition holds may lose to another. With one rival as quick, that is once in 65,000 writes.
+const maxRaces = 16
+
+// writeIf makes a write depend on If-Match and If-None-Match. It gives ErrConflict only if those do not hold.
+func writeIf(ctx context.Context, h http.Header, c *client.Client, name string, write func(client.PutOptions) (*client.Block, error)) (*client.Block, error) {
 	match := strings.Join(h.Values("If-Match"), ",")
 	noneMatch := strings.Join(h.Values("If-None-Match"), ",")
 	hasMatch := len(h.Values("If-Match")) > 0
 	if !hasMatch && (noneMatch == "" || noneMatch == "*") {
-		return client.PutOptions{IfAbsent: noneMatch == "*"}, nil
+		return write(client.PutOptions{IfAbsent: noneMatch == "*"})
 	}
 	if r, err := proof.ParseRevision(strings.Trim(match, `"`)); err == nil && !r.IsZero() && noneMatch == "" {
-		return client.PutOptions{IfRevision: r}, nil
+		return write(client.PutOptions{IfRevision: r})
 	}
-
 	// Anything else is judged against the newest revision, on which the write then depends.
+	// If another write comes between, the headers may still hold, so they are judged again.
+	for range maxRaces {
+		o, err := judge(ctx, c, name, hasMatch, match, noneMatch)
+		if err != nil {
+			return nil, err
+		}
+		if b, err := write(o); !errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrUnknown) {
+			return b, err
+		}
+	}
+	return nil, fmt.Errorf("%w: other writes to the block kept coming first, and nothing was written; try again", client.ErrRefused)
+}
+
+// judge holds the headers' lists of tags against the newest revision, and returns the condition that it still is the newest.
+func judge(ctx context.Context, c *client.Client, name string, hasMatch bool, match, noneMatch string) (client.PutOptions, error) {
 	newest, err := c.Get(ctx, name, client.GetOptions{Strict: true, NoBytes: true})
 	absent := errors.Is(err, client.ErrAbsent)
 	switch {
