@@ -131,6 +131,11 @@ func serveDir(w http.ResponseWriter, r *http.Request, folder *archive.Folder, di
 	if r.URL.Query().Has("revision") {
 		query = "?revision=" + folder.Block.Revision.String()
 	}
+	link := link
+	if here := r.URL.EscapedPath(); strings.Contains(here, "/./") {
+		// A link that does not begin with the URL that it asked for is passed over by rclone, and only an escaped dot outlasts resolving.
+		link = func(name string) string { return strings.ReplaceAll(here, "/./", "/%2E/") + url.PathEscape(name) }
+	}
 	page := listing{w: w, title: path.Join(folder.Name, dir.Path) + "/"}
 	for e, err := range folder.List(r.Context(), dir) {
 		if err != nil {

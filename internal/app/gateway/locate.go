@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 
 	"lanternpost.org/lanternpost/archive"
@@ -12,7 +13,7 @@ import (
 )
 
 const (
-	// maxNameSegments bounds the reads that one request can cause in looking for its folder.
+	// maxNameSegments bounds, to about twice itself, the reads that one request can cause in looking for its folder.
 	maxNameSegments = 8
 	// wideSlash stands for a slash in a link to a folder, since rclone passes over a link that has one, even escaped.
 	wideSlash = "\uff0f"
@@ -40,7 +41,20 @@ func narrow(segment string) string {
 type split struct{ name, path string }
 
 // splitsOf returns the ways to read the segments, the shortest name first.
-func splitsOf(segments []string) (splits []split) {
+//
+// Go's URLs, and so rclone's, have "./" before a relative path whose first segment has a colon.
+// A folder's name may really have that in it, so the readings without the dot come last.
+func splitsOf(segments []string) []split {
+	splits := literalSplits(segments)
+	for i := len(segments) - 2; i >= 0; i-- {
+		if segments[i] == "." && strings.Contains(segments[i+1], ":") {
+			return append(splits, literalSplits(slices.Concat(segments[:i], segments[i+1:]))...)
+		}
+	}
+	return splits
+}
+
+func literalSplits(segments []string) (splits []split) {
 	for n := 1; n <= min(len(segments), maxNameSegments); n++ {
 		s := split{strings.Join(segments[:n], "/"), strings.Join(segments[n:], "/")}
 		if n == 1 || proof.CheckName(s.name) == nil {
