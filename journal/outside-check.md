@@ -489,7 +489,7 @@ Three runs failed through our own mistakes. One had an invalid genesis, and two 
 
 ## The fifth check of rows 1 to 5, 10 to 43 and 75 to 84
 
-It ran at 4271e752 and then at 834c1b9a, two networks at a time on a busy machine. Later commits, which change `where` and the store's probe, were not checked. **It found no lost data and no wrong answer, and one new bug:** `leave` does not end while a block keeps being pruned ([outside-180](bugs/outside-180.md), open).
+It ran at 4271e752 and then at 834c1b9a, two networks at a time on a busy machine. Later commits, which change `where` and the store's probe, were not checked. **It found no lost data and no wrong answer, and one new bug:** `leave` does not end while a block keeps being pruned ([outside-180](bugs/outside-180.md), since fixed).
 The rules judged 49,432 calls, 10,767 inquiries and 709 looks. Eight storms, on seven fresh seeds from 59301 to 59310, had 251 faults and 51,409 false replies. The faults included power cuts, full and failing disks, and mass losses. The code of the new runs is not in the project.
 
 Six storms passed. One failed of outside-180, and in a run of its own a leaver then stayed through 117 prunes in 70 s, and left 8 s after the last. The other failure was our repeat of that storm, which gave `leave` a wrong path and so never ran it. Neither broke a rule of the record.

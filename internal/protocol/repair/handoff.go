@@ -33,6 +33,7 @@ type handoff struct {
 	asked   []proof.Contact // the members that are surveyed
 	members []surveyed      // those that answered under route's term
 	takers  []*taker        // those that have been offered something
+	orders  []store.Entry   // that have just been fetched, and have pruned a part of the page
 	rest    time.Duration   // that the pacer wants after checking their receipts
 
 	unstored bool // a member has given the proof of a stray proposal, and the store has not taken it
@@ -57,8 +58,9 @@ func (h *handoff) survey() {
 
 // ask returns the answers to a survey that are given under the route's term.
 // It hears every member that it asks, since the quickest may be the liars.
-func (h *handoff) ask(m *wire.Survey) (members []surveyed) {
-	everyone := h.asked
+func (h *handoff) ask(m *wire.Survey) []surveyed { return h.askOf(h.asked, m) }
+
+func (h *handoff) askOf(everyone []proof.Contact, m *wire.Survey) (members []surveyed) {
 	for a := range poll(h.link, everyone, m, len(everyone), callTimeout) {
 		h.r.releaser.silent[a.From.ID] = errors.Is(a.Err, rpc.ErrUnreachable)
 		s, err := rpc.As[*wire.Surveyed](a)
@@ -208,20 +210,11 @@ func (h *handoff) challenge() (safe []proof.Ref) {
 	for entries := range slices.Chunk(pruned, wire.MaxProofs) {
 		h.fetchOrders(entries)
 	}
+	h.noteOrders(pruned)
 	if len(m.Holdings) == 0 {
 		return nil
 	}
-	var members []proof.Contact
-	for _, member := range h.members {
-		members = append(members, member.Contact)
-	}
-	given := make(map[proof.Key]*wire.Receipts)
-	for a := range poll(h.link, members, m, len(members), 3*callTimeout) {
-		reply, err := rpc.As[*wire.Receipts](a)
-		if err == nil && reply.Term == h.route.Charter.Term && len(reply.Receipts) == len(m.Holdings) {
-			given[a.From.ID] = reply
-		}
-	}
+	given, _ := h.receipts(m)
 	start := h.r.cfg.Now()
 	for i, asked := range m.Holdings {
 		proved, open := h.goodReceipts(m, i, given)
@@ -232,6 +225,59 @@ func (h *handoff) challenge() (safe []proof.Ref) {
 		}
 	}
 	h.rest = h.r.cfg.Pacer.Worked(start, h.r.cfg.Now())
+	return safe
+}
+
+// receipts puts a challenge to the members that have answered the survey, and returns the replies under the route's term and their senders.
+func (h *handoff) receipts(m *wire.Challenge) (given map[proof.Key]*wire.Receipts, from []proof.Contact) {
+	var members []proof.Contact
+	for _, member := range h.members {
+		members = append(members, member.Contact)
+	}
+	given = make(map[proof.Key]*wire.Receipts)
+	for a := range poll(h.link, members, m, len(members), 3*callTimeout) {
+		reply, err := rpc.As[*wire.Receipts](a)
+		if err == nil && reply.Term == h.route.Charter.Term && len(reply.Receipts) == len(m.Holdings) {
+			given[a.From.ID], from = reply, append(from, a.From)
+		}
+	}
+	return given, from
+}
+
+// noteOrders lists the orders that have just pruned some entries. One with bytes here is left to be a stray like any other.
+func (h *handoff) noteOrders(entries []store.Entry) {
+	for _, e := range entries {
+		order, err := h.r.cfg.Store.Order(e.Block)
+		if err != nil || !order.Proposal.KeepFrom.After(e.Revision) {
+			continue
+		}
+		stored, err := h.r.cfg.Store.Entry(order.Proposal.Ref())
+		if err == nil && (!stored.Held || stored.Size == 0) && !slices.Contains(h.orders, stored) {
+			h.orders = append(h.orders, stored)
+		}
+	}
+}
+
+// challengeOrders returns the orders just fetched that the cohort has too. They cannot wait for the next sweep, by when each may have
+// given way to another. That can happen even between two questions, so a member that gives no receipt may say that it has pruned the order.
+func (h *handoff) challengeOrders() (safe []proof.Ref) {
+	if len(h.orders) == 0 {
+		return nil
+	}
+	m := &wire.Challenge{Nonce: h.r.randomHash()}
+	for _, e := range h.orders {
+		m.Holdings = append(m.Holdings, holding(e))
+	}
+	given, from := h.receipts(m)
+	members := h.askOf(from, &wire.Survey{Block: h.route.Charter.Prefix.First(), Holdings: m.Holdings})
+	for i, e := range h.orders {
+		proved, open := h.goodReceipts(m, i, given)
+		others := slices.DeleteFunc(slices.Clone(members), func(s surveyed) bool { return proved[s.ID] })
+		answered := func(id proof.Key) bool { return proved[id] || says(others, id, i, wire.Pruned) }
+		if open+count(others, i, wire.Pruned) >= h.r.genesis.Threshold && h.allAwaited(answered) {
+			safe = append(safe, e.Ref)
+		}
+	}
 	return safe
 }
 

@@ -170,6 +170,7 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 		h.survey()
 	}
 	safe := append(h.challenge(), h.turnedAway()...)
+	safe = append(safe, h.challengeOrders()...)
 	safe = h.withoutUnread(safe, append(unread, h.noteUnread(g)...))
 	h.fetchAside()
 	defer rpc.Sleep(link, h.rest)
@@ -191,7 +192,7 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 	if regained, err := r.waitForRegained(); regained || err != nil {
 		return err
 	}
-	if err := r.drop(link, route, safe, page); err != nil || !last {
+	if err := r.drop(link, route, safe, slices.Concat(page, h.orders)); err != nil || !last {
 		return err
 	}
 	return h.adoptAside(g)

@@ -183,6 +183,22 @@ func (s *Store) dropAside(ref proof.Ref) error {
 	return s.commit(&noteRecord{key: asideKey(ref)}, nil, 0)
 }
 
+// dropAsidePrunedBy does for an order that is about to be removed what upkeep could no longer do without it.
+func (s *Store) dropAsidePrunedBy(order proof.Ref) error {
+	if s.head(order.Block).order != order {
+		return nil
+	}
+	for _, ref := range sortedRefs(s.aside.rows) {
+		if ref.Block != order.Block || !s.pruned(ref) {
+			continue
+		}
+		if err := s.dropAside(ref); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // keepFindings sets aside what reading the log has found, for a caller that has the store to itself.
 func (s *Store) keepFindings(found findings) {
 	if found.regained && !s.state.last.IsZero() { // first, so that a restart finds either this note or the cause for it

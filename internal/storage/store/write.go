@@ -309,6 +309,9 @@ func (s *Store) Remove(ref proof.Ref) error {
 		if err := s.tidyHoles(ref.Block); err != nil {
 			return err
 		}
+		if err := s.dropAsidePrunedBy(ref); err != nil {
+			return err
+		}
 		if proven && !r.held() && s.hasMissedRecords() {
 			s.change(func() { s.editRow(ref, true, r, row{}) })
 		} else if err := s.commit(&removeRecord{ref}, nil, 0); err != nil || !proven {
