@@ -20,6 +20,8 @@ type (
 	Findings = survey.Findings
 	// A Finding is one fault, however many have reported it.
 	Finding = survey.Finding
+	// A Case is one of the differing reports of a Finding.
+	Case = survey.Case
 	// Status is a network's Epoch, its Peers, and the Backlog of repair with the Seconds that it should take.
 	// Its State sums all that up, and its Reasons say why in sentences.
 	Status = survey.Status

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** [verdict-94](verdict-94.md) added only one other wording, and none if more than f peers gave the first, with seats or without.
 
-**Fix.** Up to f other wordings are added. Those of members are added unless more than f members give the first. Liars of several cohorts can still do it, which is [verdict-111](verdict-111.md).
+**Fix.** Up to f other wordings are added. Those of members are added unless more than f members give the first. Liars of several cohorts could still do it, which was [verdict-111](verdict-111.md).
 
 **Cost.** The details of some findings are longer, by at most f wordings of 200 bytes.
 

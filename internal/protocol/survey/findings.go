@@ -25,6 +25,11 @@ const (
 	// maxPerKind bounds the merged list. One peer adds at most findings.MaxPerKind
 	// to a kind, so it takes many liars to fill it.
 	maxPerKind = 1 << 14
+	// maxCases bounds the cases of all findings of one kind: those of members, and apart from them those of other
+	// peers. A peer adds at most one to a finding, so it takes four times as many liars as it does to fill the list.
+	maxCases = 4 * maxPerKind
+	// maxOtherWords bounds the wordings that are added to a detail, to about 2 kB, unless f is larger.
+	maxOtherWords = 8
 	// maxCount is as far as one peer's count is believed, so that sums cannot wrap.
 	maxCount = 1 << 32
 )
@@ -47,18 +52,42 @@ type Finding struct {
 	// Acknowledged marks a loss that the stewards have voted to accept. It no longer bears on the verdict.
 	Acknowledged bool `json:"acknowledged"`
 
-	open    int       // of the reporters, how many sit in the block's cohort and say that it has not been put right
-	closed  int       // and how many such say that it has
-	words   []wording // until one is chosen
-	backers int       // the reporters who give the chosen one
+	// Cases are all that the reporters say, if they differ over an omission or a bad proof, the best attested first.
+	// Block and Revision are those of just one of them, which may be a liar's.
+	Cases []Case `json:"cases,omitempty"`
+	// Unlisted counts the reporters whose cases there was no room for.
+	Unlisted int `json:"unlisted,omitempty"`
+
+	open    int // of the reporters, how many sit in the block's cohort and say that it has not been put right
+	closed  int // and how many such say that it has
+	backers int // the reporters who give the chosen wording
+
+	// These are kept until a wording is chosen.
+	words   map[claim]wording
+	cohorts map[proof.Prefix]bool // in which reporters sit, each of which may have f liars
 }
 
-// A wording is one way in which peers describe a finding.
+// A Case is one block and revision on which a peer is said to have failed, and how.
+type Case struct {
+	Block     string    `json:"block"`
+	Revision  string    `json:"revision,omitempty"`
+	Detail    string    `json:"detail"`
+	Reporters int       `json:"reporters"` // how many peers say just this
+	Members   int       `json:"members"`   // how many of those sit in the block's cohort
+	Last      time.Time `json:"last"`
+}
+
+// A claim is what a peer says of a finding. Only those of an omission or a bad proof can differ in their ref.
+type claim struct {
+	ref    proof.Ref
+	detail string
+}
+
+// A wording is a claim, and who makes it.
 type wording struct {
-	detail         string
-	ref            proof.Ref
+	claim
 	last           time.Time
-	members, peers int // who give it: those that sit in the block's cohort, and all
+	members, peers int // those that sit in the block's cohort, and all
 }
 
 // Findings is what has gone wrong in a network, the gravest first.
@@ -121,6 +150,7 @@ type subject = findings.Subject
 type merger struct {
 	merged map[subject]*Finding
 	sizes  [findings.Kinds]int
+	cases  [findings.Kinds][2]int // of other peers, and of members
 	seats  seating
 	faults int
 	now    time.Time
@@ -142,9 +172,15 @@ func (m *merger) addPeer(peer proof.Key, book []findings.Finding) {
 		if !seen[s] {
 			seen[s] = true
 			into.Reporters++
-			seated := m.seats.has(peer, f.Ref.Block)
+			if into.words == nil {
+				into.words, into.cohorts = make(map[claim]wording), make(map[proof.Prefix]bool)
+			}
+			cohort, seated := m.seats.cohortOf(peer, f.Ref.Block)
+			if seated {
+				into.cohorts[cohort] = true
+			}
 			into.open, into.closed = into.open+count(seated && !f.Resolved), into.closed+count(seated && f.Resolved)
-			into.hear(wording{f.Detail, f.Ref, min(f.Last, proof.At(m.now)).Std(), count(seated), 1})
+			m.hear(into, f.Kind, wording{claim{f.Ref, f.Detail}, min(f.Last, proof.At(m.now)).Std(), count(seated), 1})
 		}
 		into.label(f.Label)
 		into.Count += min(f.Count, maxCount)
@@ -152,51 +188,84 @@ func (m *merger) addPeer(peer proof.Key, book []findings.Finding) {
 	}
 }
 
-// maxWordings bounds those of one finding from peers without a seat. Members' are always kept.
+// maxWordings bounds those of one finding from peers without a seat. Members' are bounded only by maxCases.
 const maxWordings = 2 * proof.MaxSigners
 
-func (f *Finding) hear(w wording) {
-	i := slices.IndexFunc(f.words, func(o wording) bool { return o.detail == w.detail })
+func (m *merger) hear(f *Finding, kind findings.Kind, w wording) {
+	known, isKnown := f.words[w.claim]
+	cases := &m.cases[kind][w.members]
 	switch {
-	case i >= 0:
-		known := &f.words[i]
+	case isKnown:
 		if w.last.After(known.last) && (w.members > 0 || known.members == 0) {
-			known.ref, known.last = w.ref, w.last
+			known.last = w.last
 		}
 		known.members, known.peers = known.members+w.members, known.peers+w.peers
-	case len(f.words) < maxWordings*(1+w.members):
-		f.words = append(f.words, w)
+		f.words[w.claim] = known
+	case len(f.words) == 0 || *cases < maxCases && (w.members > 0 || len(f.words) < maxWordings):
+		f.words[w.claim] = w
+		*cases += count(kind.HasCases())
+	default:
+		f.Unlisted += count(kind.HasCases())
 	}
 }
 
 // chooseWords gives each finding the wording of most members, or else of most peers. Among
 // equals it takes the middle one by date, since a liar can make its own the first or the last.
-// If all who give it could be lying, the best f of the other wordings are added, so that liars cannot crowd out an honest member's.
+// If all who give it could be lying, the best of the other wordings are added, f for each cohort, so that liars cannot crowd out
+// an honest member's. The liars of many cohorts would make a detail of any length, so there it is the cases that keep them all.
 func (m *merger) chooseWords() {
 	support := func(a, b wording) int {
 		return cmp.Or(cmp.Compare(b.members, a.members), cmp.Compare(b.peers, a.peers))
 	}
-	for _, f := range m.merged {
-		slices.SortFunc(f.words, func(a, b wording) int {
-			return cmp.Or(support(a, b), b.last.Compare(a.last), cmp.Compare(a.detail, b.detail))
+	for s, f := range m.merged {
+		words := slices.SortedFunc(maps.Values(f.words), func(a, b wording) int {
+			return cmp.Or(support(a, b), b.last.Compare(a.last), cmp.Compare(a.detail, b.detail),
+				a.ref.Block.Compare(b.ref.Block), a.ref.Revision.Compare(b.ref.Revision), a.ref.Hash.Compare(b.ref.Hash))
 		})
+		var note string
+		if s.Kind.HasCases() && len(words)+f.Unlisted > 1 {
+			note = f.listCases(words)
+		}
 		equals := 1
-		for equals < len(f.words) && support(f.words[equals], f.words[0]) == 0 {
+		for equals < len(words) && support(words[equals], words[0]) == 0 {
 			equals++
 		}
-		w := f.words[equals/2]
-		others := slices.Delete(f.words, equals/2, equals/2+1)
-		for _, other := range others[:min(len(others), m.faults)] {
-			if w.peers <= m.faults || w.members <= m.faults && other.members > 0 {
-				w.detail += "; in another peer's words: " + other.detail
+		w := words[equals/2]
+		others := slices.Delete(words, equals/2, equals/2+1)
+		liars := m.faults * max(len(f.cohorts), 1)
+		for _, other := range others[:min(len(others), liars, max(m.faults, maxOtherWords))] {
+			if w.peers <= m.faults || w.members <= liars && other.members > 0 {
+				w.detail += other.beside(w.ref)
 			}
 		}
 		if strings.HasPrefix(strings.TrimSpace(w.detail), "(") { // as the mark of a resolved finding does
 			w.detail = "in a peer's words: " + w.detail
 		}
-		f.describe(w.ref, w.detail, w.last)
-		f.words, f.backers = nil, w.peers
+		f.describe(w.ref, w.detail+note, w.last)
+		f.words, f.cohorts, f.backers = nil, nil, w.peers
 	}
+}
+
+// beside returns c as an addition to a detail that is about ref.
+func (c claim) beside(ref proof.Ref) string {
+	if c.ref == ref {
+		return "; in another peer's words: " + c.detail
+	}
+	return fmt.Sprintf("; in another peer's words, of block %.12s at %v: %s", c.ref.Block.String(), c.ref.Revision, c.detail)
+}
+
+// listCases sets f.Cases, and returns what the detail is to say of them.
+func (f *Finding) listCases(words []wording) (note string) {
+	for _, w := range words {
+		var shown Finding
+		shown.describe(w.ref, w.detail, w.last)
+		f.Cases = append(f.Cases, Case{shown.Block, shown.Revision, shown.Detail, w.peers, w.members, shown.Last})
+	}
+	note = fmt.Sprintf("; the reports differ, and findings --json lists %d of them as cases", len(words))
+	if f.Unlisted > 0 {
+		note += fmt.Sprintf(", but has no room for %d more", f.Unlisted)
+	}
+	return note
 }
 
 // filedDetails stand in for the words of peers that are gone.

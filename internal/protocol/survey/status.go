@@ -86,14 +86,14 @@ func (c CohortStatus) Unreachable(g *proof.Genesis) bool { return c.Silent >= g.
 // A seating is the members of each cohort. It keeps a peer from speaking for a seat that it does not have.
 type seating map[proof.Prefix][]proof.Key
 
-// has reports whether a peer sits in a block's cohort.
-func (s seating) has(peer proof.Key, block proof.BlockID) bool {
+// cohortOf returns a block's cohort, if a peer sits in it.
+func (s seating) cohortOf(peer proof.Key, block proof.BlockID) (_ proof.Prefix, seated bool) {
 	for length := range uint8(proof.MaxPrefixBits + 1) {
-		if slices.Contains(s[block.Prefix(length)], peer) {
-			return true
+		if prefix := block.Prefix(length); slices.Contains(s[prefix], peer) {
+			return prefix, true
 		}
 	}
-	return false
+	return proof.Prefix{}, false
 }
 
 // coversAll reports whether every block has a cohort. The stewards may split and merge cohorts while they are listing them.

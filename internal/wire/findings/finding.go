@@ -40,6 +40,9 @@ func (k Kind) String() string {
 // the peers that made them. They are the ones about a revision, and not about a peer or a term.
 func (k Kind) Lasting() bool { return k == Loss || k == Fork || k == Clash || k == Unanchored }
 
+// HasCases reports whether one finding of this kind stands for all the revisions on which a peer has failed.
+func (k Kind) HasCases() bool { return k == Omission || k == BadProof }
+
 func (k Kind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
 
 func (k *Kind) Code(c *codec.Coder) {
@@ -136,7 +139,7 @@ func (s Subject) Blamed() proof.Key {
 
 // About returns the revision that tells f from others of its kind and peer, if one does.
 func (f *Finding) About() proof.Ref {
-	if f.Kind == Omission || f.Kind == BadProof {
+	if f.Kind.HasCases() {
 		// One bad peer can fail on any number of blocks, and would crowd out the others.
 		return proof.Ref{}
 	}
