@@ -40,7 +40,8 @@ type RestoreOptions struct {
 // What the network cannot serve does not stop the rest. The error then names
 // each such file or folder, up to a few MiB of text, and is [client.ErrRefused]. Nor does a folder that stands where a file should: it is named, and left alone.
 // If dir's disk ignores case or how accents are written, so is a file or link that has an earlier one's path in another spelling.
-// A link, or a file's name, that the disk cannot hold is named and left out too.
+// A link, or a name, that the disk cannot hold is named and left out too. A folder that is left out is named
+// for all that is in it, which is counted, and is put nowhere else.
 func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) error {
 	start, err := f.Lookup(ctx, path.Clean("/"+o.Path))
 	if err != nil {
@@ -54,7 +55,7 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 		return err
 	}
 	defer root.Close()
-	r := &restorer{folder: f, root: root, progress: cmp.Or(o.Progress, new(Progress)), files: newTransfers(ctx), entered: make(map[pathKey]*enteredDir), claimed: make(map[[8]byte]Kind)}
+	r := &restorer{folder: f, root: root, progress: cmp.Or(o.Progress, new(Progress)), files: newTransfers(ctx), entered: make(map[pathKey]*enteredDir), leftOut: make(map[pathKey]bool), claimed: make(map[[8]byte]Kind)}
 	if err := r.files.finish(r.all(r.files.ctx, start)); err != nil {
 		return err
 	}
@@ -80,6 +81,7 @@ type restorer struct {
 	files    transfers
 	dirs     []*enteredDir
 	entered  map[pathKey]*enteredDir // dirs, each of which was a folder and no link
+	leftOut  map[pathKey]bool        // folders that could not be made, and those below them
 	claimed  map[[8]byte]Kind        // what came first at each path, by a short hash of its blurred form
 	pack     []Entry                 // files of one pack, which will be fetched once for them all
 	unlisted bool                    // a part of the index is missing, and with it perhaps the folders of later entries
@@ -181,27 +183,49 @@ func (r *restorer) leadTo(ctx context.Context, dir string) error {
 
 // leadBlindly makes a folder and those above it, whose own entries may have been in a part of the index that is missing.
 func (r *restorer) leadBlindly(dir string) error {
-	if dir == "" || r.entered[keyOf(dir)] != nil {
+	if dir == "" || r.entered[keyOf(dir)] != nil || r.leftOut[keyOf(dir)] {
 		return nil
-	} else if err := r.leadBlindly(parent(dir)); err != nil {
+	} else if err := r.leadBlindly(parent(dir)); err != nil || r.leftOut[keyOf(parent(dir))] {
 		return err
 	}
-	return r.passThrough(Entry{Path: dir, Perm: 0o755})
+	return r.doWithoutDir(dir, r.passThrough(Entry{Path: dir, Perm: 0o755}))
+}
+
+// doWithoutDir is doWithout for the outcome of making a folder.
+func (r *restorer) doWithoutDir(dir string, err error) error {
+	if err == nil {
+		return nil
+	} else if r.doWithout(fmt.Errorf("%w; all that is in that folder is left out too", err)) != nil {
+		return err
+	}
+	r.leftOut[keyOf(dir)] = true
+	return nil
 }
 
 func (r *restorer) entry(e Entry) error {
+	in := parent(e.Path)
 	if r.unlisted {
-		if err := r.leadBlindly(parent(e.Path)); err != nil {
-			return r.doWithout(err)
+		if err := r.leadBlindly(in); err != nil {
+			return err
 		}
 	}
+	// The disk may take the path of a folder that was left out for that of something else, so it is never used.
+	if len(r.leftOut) > 0 && in != "" && r.entered[keyOf(in)] == nil {
+		if e.Kind == Dir {
+			r.leftOut[keyOf(e.Path)] = true
+		}
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.misses++
+		return nil
+	}
 	switch err := r.claim(e); {
-	case err != nil && e.Kind == Dir: // what is in it would have nowhere to go
-		return err
+	case err != nil && e.Kind == Dir:
+		return r.doWithoutDir(e.Path, err)
 	case err != nil:
 		return r.doWithout(err)
 	case e.Kind == Dir:
-		return r.dir(e)
+		return r.doWithoutDir(e.Path, r.dir(e))
 	case e.Kind == Link:
 		return r.link(e)
 	case !e.packed || e.Size == 0:
@@ -324,7 +348,7 @@ func (r *restorer) networkGone() bool {
 func (r *restorer) dir(e Entry) error {
 	if info, err := r.root.Lstat(e.Path); err == nil && !info.IsDir() {
 		if err := r.unlessAlias(e.Path, func() error { return r.root.Remove(e.Path) }); err != nil {
-			return err
+			return fmt.Errorf("restore %q: %w", e.Path, err)
 		}
 	}
 	return r.enter(e)
@@ -346,11 +370,21 @@ func (r *restorer) enter(e Entry) error {
 	d := &enteredDir{r.entered[keyOf(parent(e.Path))], strings.Clone(e.Name()), e.Perm, e.Modified}
 	if d.in == nil && parent(e.Path) != "" {
 		return fmt.Errorf("%w: %q is not in a folder", ErrFormat, e.Path)
-	} else if r.entered[keyOf(e.Path)] = d; int64(len(r.entered)) > r.folder.FoldersAndLinks {
+	} else if r.entered[keyOf(e.Path)] == nil && int64(len(r.entered)) >= r.folder.FoldersAndLinks {
 		return errCounts
+	} else if err := r.makeDir(e); err != nil {
+		return fmt.Errorf("restore %q: %w", e.Path, err)
 	}
-	r.dirs = append(r.dirs, d)
-	if err := r.unlessAlias(e.Path, func() error { return r.root.Mkdir(e.Path, e.Perm.Perm()|0o700) }); !errors.Is(err, fs.ErrExist) {
+	r.entered[keyOf(e.Path)], r.dirs = d, append(r.dirs, d)
+	return nil
+}
+
+func (r *restorer) makeDir(e Entry) error {
+	err := r.unlessAlias(e.Path, func() error { return r.root.Mkdir(e.Path, e.Perm.Perm()|0o700) })
+	if !errors.Is(err, fs.ErrExist) {
+		if unfit := unfitIf(err, nameRefusals...); errors.Is(unfit, errUnfit) && r.takesDraft(e.Path) {
+			return unfit
+		}
 		return err
 	}
 	info, err := r.root.Lstat(e.Path)
@@ -358,12 +392,18 @@ func (r *restorer) enter(e Entry) error {
 	case err != nil:
 		return err
 	case !info.IsDir():
-		return fmt.Errorf("restore %q: %w", e.Path, errInTheWay)
+		return errInTheWay
 	case info.Mode()&0o700 != 0o700:
 		err = r.root.Chmod(e.Path, info.Mode()|0o700)
 	}
 	r.sweep(e.Path)
 	return err
+}
+
+// takesDraft reports whether a draft can be made beside name. If not, it is not the name that is at fault: somebody may have removed its folder.
+func (r *restorer) takesDraft(name string) bool {
+	file, draft, err := newDraft(r.root, name)
+	return err == nil && errors.Join(r.root.Remove(draft), file.Close()) == nil
 }
 
 // sweep clears up after restores that were killed in a folder, but leaves what the stored folder itself has.
@@ -380,7 +420,7 @@ func (r *restorer) install(draft, name string, err error) error {
 		if err = r.unlessAlias(name, func() error { return r.root.Rename(draft, name) }); errors.Is(err, fs.ErrExist) || errors.Is(err, syscall.EISDIR) {
 			err = errInTheWay // a folder, which may hold things that we do not have
 		} else if err != nil && r.has(draft) { // or else somebody has removed it, which is not the disk's doing
-			err = unfitIf(err, syscall.EINVAL, syscall.EILSEQ, syscall.ENAMETOOLONG, syscall.ENOENT) // the last is how exFAT under FUSE refuses a name
+			err = unfitIf(err, nameRefusals...)
 		}
 	}
 	if err != nil {
@@ -404,6 +444,9 @@ func (r *restorer) unlessAlias(name string, change func() error) error {
 	}
 	return change()
 }
+
+// nameRefusals are the ways in which disks refuse a name. The last is that of exFAT under FUSE.
+var nameRefusals = []error{syscall.EINVAL, syscall.EILSEQ, syscall.ENAMETOOLONG, syscall.ENOENT}
 
 // unfitIf marks an error as concerning only one entry, if it is among the ways in which a disk refuses such an entry.
 func unfitIf(err error, refusals ...error) error {

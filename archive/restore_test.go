@@ -20,7 +20,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -427,9 +426,6 @@ func TestADraftThatSomebodyRemovesIsNotBlamedOnTheDisk(t *testing.T) {
 
 // The usual disks take no name of over 255 bytes, as exFAT takes none with a colon.
 func TestAFolderWhoseNameTheDiskRefusesDoesNotStopARestore(t *testing.T) {
-	if knownbug.Open(t, "archive-150") {
-		return
-	}
 	a, m := newArchive()
 	root := leafOf(nil, Entry{Path: strings.Repeat("a", 1000), Kind: Dir, Perm: 0o755}, Entry{Path: "maps", Kind: Dir, Perm: 0o755})
 	f, out := m.plantFolder(t, a, manifestOf(Counts{FoldersAndLinks: 2}, root), nil), t.TempDir()
@@ -438,4 +434,59 @@ func TestAFolderWhoseNameTheDiskRefusesDoesNotStopARestore(t *testing.T) {
 		t.Errorf("the next folder: %v; the restore says: %s", missing, strings.ReplaceAll(fmt.Sprint(err), root.entries[0].Path, "aaa"))
 	}
 	check(t, f.Restore(t.Context(), out, RestoreOptions{Path: "maps"}))
+}
+
+func TestWhatIsBelowAFolderThatIsLeftOutIsCountedAndPutNowhere(t *testing.T) {
+	defer func(real func(*os.Root, string) (bool, error)) { ignoresCase = real }(ignoresCase)
+	ignoresCase = func(*os.Root, string) (bool, error) { return true, nil }
+	for name, want := range map[string]error{strings.Repeat("a", 1000): errUnfit, "link": errTwin} {
+		a, m := newArchive()
+		dir := func(path string) Entry { return Entry{Path: path, Kind: Dir, Perm: 0o755} }
+		link := func(path string) Entry { return Entry{Path: path, Kind: Link, Target: "maps"} }
+		root := leafOf(nil, link("LINK"), dir(name), dir("maps"), dir(name+"/deep"), link(name+"/one"), link(name+"/deep/two"), link("maps/three"))
+		f, out := m.plantFolder(t, a, manifestOf(Counts{FoldersAndLinks: 7}, root), nil), t.TempDir()
+		if want == errTwin { // as a disk that ignores case would find it
+			check(t, os.Symlink("maps", out+"/link"))
+		}
+		for range 2 {
+			err := f.Restore(t.Context(), out, RestoreOptions{})
+			if !errors.Is(err, want) || errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), `"`+name+`"`) || !strings.Contains(err.Error(), "\n4 files or folders") {
+				t.Errorf("it says: %v", err)
+			}
+			got := slices.DeleteFunc(slices.Sorted(maps.Keys(snapshot(t, out))), func(path string) bool { return path == "/link" })
+			if !slices.Equal(got, []string{"/LINK", "/maps", "/maps/three"}) {
+				t.Errorf("it restores %v", got)
+			}
+		}
+	}
+}
+
+// The part of the index that has the folders themselves is missing. The disk takes the first's name for another folder's short alias.
+func TestNothingGoesIntoAnUnlistedFolderThatCouldNotBeMade(t *testing.T) {
+	realCase, realList := ignoresCase, readDir
+	defer func() { ignoresCase, readDir = realCase, realList }()
+	ignoresCase = func(*os.Root, string) (bool, error) { return true, nil }
+	readDir = func(fs.FS, string) ([]fs.DirEntry, error) { return nil, nil }
+
+	a, m := newArchive()
+	link := func(path string) Entry { return Entry{Path: path, Kind: Link, Target: "x"} }
+	long, alias, out := strings.Repeat("a", 1000), "LONGNA~1", t.TempDir()
+	dirs := []Entry{{Path: alias, Kind: Dir}, {Path: long, Kind: Dir}, {Path: "maps", Kind: Dir}}
+	below := []Entry{link(alias + "/one"), link(alias + "/two"), link(alias + "/deep/three"), link(long + "/four"), link("maps/five")}
+	f := m.plantFolder(t, a, manifestOf(Counts{FoldersAndLinks: 9}, leafOf(nil, dirs...)), nil)
+	check(t, os.Mkdir(out+"/"+alias, 0o755))
+	root, err := os.OpenRoot(out)
+	check(t, err)
+	defer root.Close()
+	r := &restorer{
+		folder: f, root: root, files: newTransfers(t.Context()), unlisted: true,
+		entered: make(map[pathKey]*enteredDir), leftOut: make(map[pathKey]bool), claimed: make(map[[8]byte]Kind),
+	}
+	for _, e := range below {
+		check(t, r.entry(e))
+	}
+	check(t, errors.Join(r.files.finish(nil), r.finishDirs()))
+	if got := slices.Sorted(maps.Keys(snapshot(t, out))); !slices.Equal(got, []string{"/" + alias, "/maps", "/maps/five"}) || len(r.missed) != 2 {
+		t.Errorf("it restores %v, and names %d things", got, len(r.missed))
+	}
 }

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** A link, or a file's name, that the disk refuses is left out and named, and the rest is restored. The exit code is 1. A draft that somebody has removed is [not taken for such a refusal](archive-141.md).
 
-**Cost.** None. A folder whose own name the disk refuses [still stops the restore](archive-150.md), with an error that names it; `--path` restores the others.
+**Cost.** None. A folder whose own name the disk refuses [still stopped the restore](archive-150.md).
 
 **Test.** `TestADiskWithoutLinksGetsAllTheFiles` in `archive`. Both cases were run again on a real exFAT disk.
