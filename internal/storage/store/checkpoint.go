@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+
 	"lanternpost.org/lanternpost/internal/storage/store/index"
 )
 
@@ -44,11 +46,15 @@ func (s *Store) checkpointNow() {
 // checkpoint saves the index, for a caller that holds upkeep. It syncs the log
 // first, so that the saved index never knows more than a crash would leave.
 func (s *Store) checkpoint() error {
+	var from uint32
 	batch, err := guarded(s, &s.writing, func() (index.Batch, error) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.writer.unsaved = 0
-		return s.batch(), nil
+		batch := s.batch()
+		from = s.indexEnd()
+		s.writer.indexFrom = min(from, cmp.Or(s.writer.indexFrom, from)) // a save that fails may yet have reached the disk
+		return batch, nil
 	})
 	if err != nil {
 		return err
@@ -62,8 +68,16 @@ func (s *Store) checkpoint() error {
 		return err
 	}
 	s.index.Release(batch)
-	s.writer.backlog = 0
+	s.writer.backlog, s.writer.indexFrom = 0, from
 	return nil
+}
+
+// indexEnd returns the oldest segment without which [Store.checkIndex] would take the present state for a sign of loss.
+func (s *Store) indexEnd() uint32 {
+	if s.state.last.IsZero() {
+		return s.state.through.Segment
+	}
+	return min(s.state.through.Segment, s.state.last.Segment)
 }
 
 // batch completes the index with what is otherwise kept only in memory.

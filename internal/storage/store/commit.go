@@ -20,6 +20,9 @@ const (
 	// The disk is asked how much room it has after at most this many bytes.
 	measureBytes = 1 << 20
 
+	// While no file can be made, compaction may fill the last segment to so many times its size, or that of the largest block.
+	overrunSegments = 4
+
 	// A block's bytes must leave room for this many segments.
 	bytesReserve = 3
 
@@ -39,6 +42,8 @@ type writer struct {
 	relieved     int64    // bytes so written since compaction last freed any
 	refused      error    // why the disk last failed a write, until it is seen to take them again
 	skipTo       uint32   // the next segment must have a number above this
+	overrunning  bool     // the change under way is compaction's, and may go on in a last segment that is full
+	indexFrom    uint32   // the oldest segment in which a saved index may end, or zero if none can have been saved
 	unmeasured   int64    // bytes written since then
 	unsaved      int64    // bytes written since the last checkpoint began
 	backlog      int      // the index's unsaved bytes when a checkpoint last failed
@@ -61,6 +66,18 @@ func (w *writer) reserveOf(bodyBytes int64) int64 {
 		return bytesReserve * w.segmentBytes
 	}
 	return 2 * w.segmentBytes
+}
+
+func (w *writer) overrunBytes() int64 {
+	return overrunSegments * max(w.segmentBytes, proof.MaxBlockBytes)
+}
+
+// segmentLimit returns the size from which the last segment takes no more records.
+func (w *writer) segmentLimit() int64 {
+	if w.overrunning {
+		return w.overrunBytes()
+	}
+	return w.segmentBytes
 }
 
 // hasRoom reports whether a block of the largest size would be taken.
@@ -158,8 +175,8 @@ func (s *Store) commit(r record, body []byte, reserve int64) error {
 			return err
 		}
 	}
-	if end := s.log.End(); int64(end.Offset) >= w.segmentBytes || end.Segment <= w.skipTo {
-		if err := s.roll(); err != nil {
+	if end := s.log.End(); int64(end.Offset) >= w.segmentLimit() || end.Segment <= w.skipTo {
+		if err := s.roll(); err != nil && !s.takesRemoval(r, err) {
 			return err
 		}
 	}
@@ -169,6 +186,14 @@ func (s *Store) commit(r record, body []byte, reserve int64) error {
 		}
 	}
 	return s.append(r, body)
+}
+
+// takesRemoval reports whether r frees something, and can go into the last segment since the disk makes no new file.
+// Such records leave half of the overrun to compaction.
+func (s *Store) takesRemoval(r record, rollFailure error) bool {
+	w, end := &s.writer, s.log.End()
+	frees := w.relieving || r.kind() == kindRemove
+	return frees && end.Segment > w.skipTo && int64(end.Offset) < w.overrunBytes()/2 && s.lacksFiles(rollFailure)
 }
 
 // checkRoom returns ErrFull unless a body of some size leaves reserve bytes of room, or the change under way may do with less.

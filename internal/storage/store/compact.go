@@ -26,6 +26,7 @@ const (
 type compaction struct {
 	victims []uint32
 	ahead   []index.Range // what is left of the pass
+	inPlace bool          // the disk makes no new file, so everything goes into the last segment
 }
 
 func (c *compaction) takes(e seglog.Extent) bool { return slices.Contains(c.victims, e.Segment) }
@@ -49,7 +50,7 @@ func (s *Store) compact() error {
 	if err != nil {
 		return err
 	}
-	return s.retire(c.victims)
+	return s.retire(c)
 }
 
 // plan picks the emptiest segments, as many as there is room to empty.
@@ -84,8 +85,8 @@ func (s *Store) plan() error {
 	if err := s.writeFirst(); err != nil { // a new segment moves the mark, as any record does
 		return err
 	}
-	if slices.Contains(c.victims, last) {
-		if err := s.roll(); err != nil {
+	if slices.Contains(c.victims, last) || int64(s.log.End().Offset) >= w.segmentBytes {
+		if err := s.roll(); err != nil && !s.planInPlace(c, err) {
 			return err
 		}
 	}
@@ -93,6 +94,41 @@ func (s *Store) plan() error {
 	c.ahead = []index.Range{pendingSpace.all(), revisionSpace.all(), shareSpace.all(), noteSpace.all()}
 	s.maintenance.compaction = c
 	return nil
+}
+
+// planInPlace reports whether c can go on although no segment could be begun, as on a disk with no free inodes.
+// The last segment must then take all that is moved, so c keeps only its empty victims, or else its emptiest one.
+func (s *Store) planInPlace(c *compaction, failure error) bool {
+	last := s.log.End().Segment
+	if !s.lacksFiles(failure) || last <= s.writer.skipTo {
+		return false
+	}
+	c.inPlace, c.victims = true, slices.DeleteFunc(c.victims, func(n uint32) bool { return n == last })
+	if slices.ContainsFunc(c.victims, s.writer.beforeIndexEnd) { // the others might stay, and be picked for ever
+		c.victims = slices.DeleteFunc(c.victims, func(n uint32) bool { return !s.writer.beforeIndexEnd(n) })
+	}
+	if i := slices.IndexFunc(c.victims, func(n uint32) bool { return s.state.live[n] != 0 }); i >= 0 {
+		c.victims = c.victims[:max(i, 1)]
+	}
+	return len(c.victims) > 0
+}
+
+// lacksFiles reports whether a failure to make a file was for want of room, on a disk that has bytes to spare.
+func (s *Store) lacksFiles(failure error) bool {
+	if !errors.Is(failure, ErrFull) || isAny(failure, index.ErrDamaged, index.ErrUnreadable) {
+		return false
+	}
+	free, _, err := s.medium.Space()
+	return err == nil && free > 2*proof.MaxBlockBytes+int64(s.index.UnsavedBytes())
+}
+
+// stepOf is step for what a compaction writes.
+func (s *Store) stepOf(c *compaction, f func() error) error {
+	return s.step(func() error {
+		s.writer.overrunning = c.inPlace
+		defer func() { s.writer.overrunning = false }()
+		return f()
+	})
 }
 
 // overLimit reports whether c needs a first victim whatever the room, because
@@ -115,7 +151,7 @@ func (s *Store) sweep(c *compaction, moved *int) error {
 			next = key
 			break
 		}
-		err = s.step(func() error {
+		err = s.stepOf(c, func() error {
 			before := s.writer.unsaved
 			err := s.move(c, key)
 			*moved += int(s.writer.unsaved - before)
@@ -193,24 +229,60 @@ func (s *Store) moveProposal(c *compaction, ref proof.Ref) error {
 
 // retire deletes emptied segments, once both the log and the saved index say
 // that they are not needed.
-func (s *Store) retire(victims []uint32) error {
-	err := s.step(func() error {
+func (s *Store) retire(c *compaction) error {
+	victims := c.victims
+	err := s.stepOf(c, func() error {
 		victims = slices.DeleteFunc(victims, func(n uint32) bool { return s.state.live[n] != 0 || s.aside.pins(n) })
+		s.writer.relieved = 0
+		if len(victims) > 0 && slices.Equal(victims, s.writer.emptied) && !s.writer.layoutDue {
+			return nil // the log has said so already, and each try would make it longer
+		}
 		if err := s.noteEmptied(victims); err != nil {
 			return err
 		}
-		s.writer.emptied, s.writer.relieved = victims, 0
+		s.writer.emptied = victims
 		return s.writeLayout()
 	})
-	if err == nil {
-		err = s.checkpoint()
+	if err != nil {
+		return err
 	}
-	for _, n := range victims {
-		if err == nil {
-			err = s.log.Delete(n)
+	if err = s.checkpoint(); err != nil {
+		// Saving the index takes new files, and only a deletion may make room for them.
+		early := s.deletableUnsaved(victims, err)
+		if len(early) == 0 {
+			return err
+		} else if err := s.delete(early); err != nil {
+			return err
+		} else if err := s.checkpoint(); err != nil {
+			return err
+		}
+		victims = slices.DeleteFunc(slices.Clone(victims), func(n uint32) bool { return slices.Contains(early, n) })
+	}
+	return s.delete(victims)
+}
+
+// deletableUnsaved returns, oldest first, the victims that can go although a checkpoint has failed for want of files.
+// It has synced the log by then, which says that they are not needed. After a crash, the saved index is found to list them,
+// and is rebuilt. But the segment in which that index ends must stay, or the log would seem to have lost its end.
+func (s *Store) deletableUnsaved(victims []uint32, failure error) (early []uint32) {
+	_ = s.step(func() error {
+		if s.lacksFiles(failure) {
+			early = slices.DeleteFunc(slices.Sorted(slices.Values(victims)), func(n uint32) bool { return !s.writer.beforeIndexEnd(n) })
+		}
+		return nil
+	})
+	return early
+}
+
+func (w *writer) beforeIndexEnd(segment uint32) bool { return segment < w.indexFrom }
+
+func (s *Store) delete(segments []uint32) error {
+	for _, n := range segments {
+		if err := s.log.Delete(n); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 // emptiedNote lists the segments that were last to be deleted. It tells

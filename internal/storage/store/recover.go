@@ -283,6 +283,7 @@ func (s *Store) checkIndex() error {
 	if s.state.uncounted {
 		s.countRecords()
 	}
+	s.writer.indexFrom = s.indexEnd()
 	return s.index.Err()
 }
 
@@ -311,6 +312,7 @@ func (s *Store) rebuild(lost bool, reached Mark) (found findings, err error) {
 		return found, err
 	}
 	s.use(table)
+	s.writer.indexFrom = 0
 	found, err = s.replay(func() {
 		// The state is not among these changes, so a rebuild that is cut short starts again.
 		if s.index.UnsavedBytes()-s.writer.backlog >= checkpointIndexBytes {

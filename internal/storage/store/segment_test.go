@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"testing"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/disk"
 	"lanternpost.org/lanternpost/internal/storage/store/seglog"
@@ -185,9 +184,6 @@ func (f inodelessFolder) Open(name string) (seglog.File, int64, error) {
 func TestCompactionFreesSpaceOnADiskWithNoFreeInodes(t *testing.T) {
 	for name, runsOut := range map[string]bool{"control": false, "no inodes": true} {
 		t.Run(name, func(t *testing.T) {
-			if runsOut && knownbug.Open(t, "store-90") {
-				return
-			}
 			w, failing := newWorld(), false
 			r := &rig{t: t, options: store.Options{MaxBytes: 16 << 20}, dir: t.TempDir()}
 			r.Store = must(store.OpenOn(inodelessFolder{disk.New(r.dir), &failing}, r.options))

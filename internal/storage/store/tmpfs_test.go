@@ -64,3 +64,44 @@ func TestReallyFullDiskServesRestartsAndRecovers(t *testing.T) {
 		fullStoreRecovers(t, w, r, size)
 	})
 }
+
+// Pebble needs several new files to save the index, and more if it has never been saved.
+func TestCompactionFreesSpaceOnARealDiskWithNoFreeInodes(t *testing.T) {
+	onTmpfs(t, 16<<20, func(dir string) {
+		check(syscall.Mount("none", dir, "tmpfs", syscall.MS_REMOUNT, "nr_inodes=200"))
+		for _, saved := range []bool{false, true} {
+			folder := must(os.MkdirTemp(dir, ""))
+			w, r := newWorld(), &rig{t: t, dir: filepath.Join(folder, "store")}
+			r.open()
+			var all []commit
+			for i := range 50 {
+				all = append(all, w.commit(fmt.Sprint(i), 1, 50_000))
+				check(r.write(all[i]))
+			}
+			if saved {
+				r.reopen()
+			}
+			for i := 0; os.WriteFile(filepath.Join(folder, fmt.Sprint(i)), nil, 0o600) == nil; i++ {
+			}
+			for _, c := range all[:49] {
+				check(r.Remove(c.Ref()))
+			}
+			kept, id, before := append(fillLastFile(w, r), all[49]), r.ID(), r.Usage().Bytes
+			r.persevere()
+			if after := r.Usage().Bytes; after > before/2 {
+				t.Errorf("the store took %d bytes, and takes %d: %v", before, after, r.settle())
+			}
+			r.reopen()
+			r.mustHave(kept...)
+			for i := range 20 {
+				check(os.Remove(filepath.Join(folder, fmt.Sprint(i))))
+			}
+			later := w.commit("later", 1, 50_000)
+			check(errors.Join(r.write(later), r.settle()))
+			r.reopen()
+			r.mustHave(append(kept, later)...)
+			equal(t, "the id", r.ID(), id)
+			check(errors.Join(r.Close(), os.RemoveAll(folder)))
+		}
+	})
+}

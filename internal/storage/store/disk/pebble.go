@@ -119,7 +119,9 @@ func (t *table) makeWritable() error {
 	}
 	// Start clean: an earlier try may have failed half way.
 	t.damage.Store(nil)
-	if err := errors.Join(os.RemoveAll(t.dir), t.open(false)); err != nil {
+	if err := errors.Join(os.RemoveAll(t.dir), t.open(false)); errors.Is(err, syscall.ENOSPC) {
+		return fmt.Errorf("create the index: %w", syscall.ENOSPC)
+	} else if err != nil {
 		return fmt.Errorf("create the index: %v", err) // not ErrDamaged: there is nothing to rebuild
 	}
 	return nil

@@ -66,7 +66,10 @@ func (m *mount) List() (names []string, err error) {
 
 func (m *mount) Open(name string) (_ seglog.File, size int64, err error) {
 	err = m.write(func(d *Disk) error {
-		f := d.files[name]
+		f, exists := d.files[name]
+		if !exists && !d.canMake(1) {
+			return syscall.ENOSPC
+		}
 		d.files[name], size = f, int64(len(f.data))
 		return nil
 	})
@@ -186,6 +189,9 @@ func (r rows) merge(changes []index.Change) rows {
 	return append(merged, r...)
 }
 
+// filesPerSave is about how many files a real table makes for one save.
+const filesPerSave = 2
+
 // A table is the open index.
 type table struct{ *mount }
 
@@ -228,7 +234,7 @@ func (t table) Open(keys index.Range) index.Cursor {
 func (t table) Write(changes []index.Change) error {
 	return t.write(func(d *Disk) error {
 		merged := d.table.merge(changes)
-		if max(merged.bytes()-d.table.bytes(), 1) > d.free() {
+		if max(merged.bytes()-d.table.bytes(), 1) > d.free() || !d.canMake(filesPerSave) {
 			return syscall.ENOSPC
 		}
 		d.table = merged

@@ -39,6 +39,7 @@ type contents struct {
 	files    map[string]file
 	table    rows
 	capacity int64
+	maxFiles int    // or zero for no limit
 	next     uint64 // what Random returns next
 }
 
@@ -134,6 +135,11 @@ func (d *Disk) Stall() (stalled <-chan struct{}, resume func()) {
 
 // SetCapacity sets the size of the disk, which may be less than is in use.
 func (d *Disk) SetCapacity(n int64) { d.edit(func() { d.capacity = n }) }
+
+// SetMaxFiles sets how many inodes the disk has, or lifts the limit if n is zero. Saving the index needs some for a moment.
+func (d *Disk) SetMaxFiles(n int) { d.edit(func() { d.maxFiles = n }) }
+
+func (d *Disk) canMake(files int) bool { return d.maxFiles == 0 || len(d.files)+files <= d.maxFiles }
 
 // LoseIndex deletes the saved index of a store that is not open.
 func (d *Disk) LoseIndex() { d.edit(func() { d.table = nil }) }
