@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test. A stored folder had two folders in it, and the first had a name that was too long for the disk. The restore ended with an error that named it, and did not make the second. Another run ends at the same place.
 
 **Cause.** A restore can leave out a file or a link, but not a folder, since what is in that would have nowhere to go.

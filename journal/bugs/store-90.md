@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** On a tmpfs with no inodes left, and then in a test. Of 50 revisions 49 were removed, and the store still took all its 2.5 MB, in five files. Nothing is lost, and the space comes back once there are inodes again.
 
 **Cause.** If the last file is among those to be emptied, compaction first begins a new one. When that fails it gives up the whole plan, also for files that hold nothing any more, whose deletion would free inodes.

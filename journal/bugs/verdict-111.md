@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**Found by.** It was found during the work on the fixes, and who found it was not recorded.
+
 **How it showed.** In a test. One member reported an omission. Three liars, each alone in its cohort, repeated it in other words, and `findings` gave only their words and one of their blocks. Its kind and the peer to blame stayed true.
 
 **Cause.** All of one peer's omissions are one finding, and so are its bad proofs. A reporter counts as a member if it sits in the cohort of the block that it names. So more than f of those members can be lying, and [verdict-101](verdict-101.md) leaves room for only f.
