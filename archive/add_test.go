@@ -17,6 +17,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/storage/home"
@@ -1031,8 +1033,39 @@ func TestAFileThatChangesUnderItsOldTimeIsNotSavedAsAMixture(t *testing.T) {
 			change()
 			return make(chunkMap).save(chunk, isContent)
 		})
-		if err := copyFile(w, root, "recording", &Entry{Path: "recording"}); (err != nil) != rewritten {
+		if err := copyFile(t.Context(), w, root, "recording", &Entry{Path: "recording"}); (err != nil) != rewritten {
 			t.Errorf("rewritten %v: reading it gives %v", rewritten, err)
 		}
+	}
+}
+
+func changeTime(file *os.File) unix.Timespec {
+	var info unix.Stat_t
+	_ = unix.Fstat(int(file.Fd()), &info)
+	return info.Ctim
+}
+
+// A write to a mapped page that is dirty already moves none of the file's times.
+func TestAFileThatChangesThroughAMemoryMappingIsNotSavedAsAMixture(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "database")
+	write(t, path, noise(8*proof.MaxBlockBytes))
+	root, err := os.OpenRoot(filepath.Dir(path))
+	check(t, err)
+	defer root.Close()
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	check(t, err)
+	defer file.Close()
+	mapped, err := unix.Mmap(int(file.Fd()), 0, 8*proof.MaxBlockBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	check(t, err)
+	defer unix.Munmap(mapped)
+
+	stamp := func() { mapped[0]++; mapped[len(mapped)-1]++ }
+	stamp()
+	w := newTreeWriter(func(chunk []byte, isContent bool) (blob, error) {
+		stamp()
+		return make(chunkMap).save(chunk, isContent)
+	})
+	if err := copyFile(t.Context(), w, root, "database", &Entry{Path: "database"}); err == nil {
+		t.Error("it was saved with an old beginning and a new end")
 	}
 }

@@ -15,10 +15,9 @@ import (
 	"strings"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/proof"
 )
 
 // A diskTree is the files that an Add reads.
@@ -187,7 +186,7 @@ func (t *diskTree) copyTo(ctx context.Context, w *treeWriter, o AddOptions) erro
 		e := Entry{Path: at, Perm: info.Mode().Perm(), Modified: info.ModTime()}
 		switch info.Mode().Type() {
 		case 0:
-			err = copyFile(w, in, info.Name(), &e)
+			err = copyFile(ctx, w, in, info.Name(), &e)
 		case fs.ModeDir:
 			e.Kind = Dir
 			err = w.add(&e, nil)
@@ -232,7 +231,7 @@ func openFile(in *os.Root, name string) (*os.File, fs.FileInfo, error) {
 }
 
 // copyFile writes the entry of a file, and fails if what it has read may be a mixture of two versions.
-func copyFile(w *treeWriter, in *os.Root, name string, e *Entry) error {
+func copyFile(ctx context.Context, w *treeWriter, in *os.Root, name string, e *Entry) error {
 	file, before, err := openFile(in, name)
 	if err != nil {
 		return err
@@ -242,29 +241,24 @@ func copyFile(w *treeWriter, in *os.Root, name string, e *Entry) error {
 		return err
 	}
 	e.Perm, e.Modified = before.Mode().Perm(), before.ModTime()
-	touched := changeTime(file)
 	if err := w.add(e, file); err != nil {
 		return err
 	}
-	after, err := file.Stat()
-	if err == nil && (after.Size() != before.Size() || !after.ModTime().Equal(before.ModTime())) {
-		return errChanged(file)
-	} else if err != nil || changeTime(file) == touched {
+	if after, err := file.Stat(); err != nil {
 		return err
+	} else if after.Size() != before.Size() || !after.ModTime().Equal(before.ModTime()) {
+		return errChanged(file)
 	}
-	// Either only its attributes have changed, or a writer has put its time back.
-	hash := sha256.New()
-	if _, err = io.Copy(hash, io.NewSectionReader(file, 0, e.Size)); err == nil && Digest(hash.Sum(nil)) != e.SHA256 {
+	// No time of a file shows that it was still. A write through a memory mapping need not move any, and on some disks a program can set all of them back.
+	hash, again := sha256.New(), io.NewSectionReader(file, 0, e.Size)
+	for left := e.Size; left > 0 && err == nil; left -= proof.MaxBlockBytes {
+		_, err = io.CopyN(hash, again, min(left, proof.MaxBlockBytes))
+		err = cmp.Or(err, context.Cause(ctx))
+	}
+	if err == io.EOF || err == nil && Digest(hash.Sum(nil)) != e.SHA256 {
 		return errChanged(file)
 	}
 	return err
-}
-
-// changeTime returns when a file's bytes or attributes last changed, which no program can set back.
-func changeTime(file *os.File) unix.Timespec {
-	var info unix.Stat_t
-	_ = unix.Fstat(int(file.Fd()), &info) // on a failure it is zero, and so unlike any other
-	return info.Ctim
 }
 
 func errChanged(file *os.File) error {

@@ -1,6 +1,6 @@
 # archive-125: A file that was edited during an `add`, and given its old time again, was saved as a mixture
 
-Status: fixed. It is what [archive-29](archive-29.md) had left.
+Status: fixed. It is what [archive-29](archive-29.md) had left. [archive-172](archive-172.md) has since replaced this fix.
 
 **Found by.** It was found during the work on the fixes, and who found it was not recorded.
 
