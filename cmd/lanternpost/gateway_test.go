@@ -199,6 +199,25 @@ func testGatewayRefusals(t *testing.T, n *network) {
 	b.get(200, name).is(full)
 }
 
+// If a HEAD fails, rclone takes the file to be absent: a copy succeeds without it, and a sync deletes it.
+func testGatewayHeads(t *testing.T, n *network) {
+	b := browser{t, n.Gateway + "/files/" + n.Collection.String() + "/"}
+	for _, name := range []string{"kept", "lost"} {
+		dir := t.TempDir()
+		check(t, os.WriteFile(filepath.Join(dir, "LETTER"), []byte(name), 0o644))
+		n.owner(t).run("add", dir, name)
+	}
+	space := sha256.Sum256([]byte("lanternpost/space\x000.0\x00lost"))
+	chunk := fmt.Sprintf(".lanternpost/chunk/%x/%v", space[:8], proof.ContentRoot([]byte("lost")))
+	raw, token := blocks(t, n)
+	deleted := raw.expect(200, http.MethodDelete, chunk, nil, token).Get("Lanternpost-Revision")
+	n.owner(t).run("prune", chunk, "--keep-from", deleted)
+
+	b.expect(200, http.MethodHead, "kept/LETTER", nil).has("Content-Length: 4", "Content-Type: text/plain; charset=utf-8")
+	b.get(503, "lost/LETTER")
+	b.expect(200, http.MethodHead, "lost/LETTER", nil).has("Content-Length: 4")
+}
+
 func testGatewayFolders(t *testing.T, n *network) {
 	dir := t.TempDir()
 	const page = `<script>fetch("/")</script>`

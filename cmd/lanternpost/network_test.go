@@ -52,6 +52,7 @@ func TestWithTheDefaults(t *testing.T) {
 		"gateway does not call a lost race a 412":    testGatewayConditionsInARace,
 		"gateway refuses bad requests":               testGatewayRefusals,
 		"gateway serves folders in a sandbox":        testGatewayFolders,
+		"gateway answers a HEAD from the index":      testGatewayHeads,
 		"gateway serves HTTPS, and pages elsewhere":  testGatewayTLS,
 		"dashboard in a browser":                     testDashboard,
 		"reading room in a browser":                  testReadingRoom,

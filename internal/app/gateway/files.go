@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"iter"
@@ -138,7 +139,10 @@ func (g *gateway) serveFile(w http.ResponseWriter, r *http.Request, folder *arch
 	h := w.Header()
 	h["Etag"], h["Last-Modified"], h["Accept-Ranges"], h["Content-Length"], h["Content-Type"] = f.tag, f.modified, acceptBytes, f.length, f.kind
 	status, from, to := choosePart(w, r, f.Size, f.Modified)
-	if status >= http.StatusMultipleChoices || r.Method == http.MethodHead && f.kind != nil {
+	if status >= http.StatusMultipleChoices || r.Method == http.MethodHead {
+		if status < http.StatusMultipleChoices && f.kind == nil && from == 0 {
+			h["Content-Type"] = guessKind(r.Context(), folder, f.Entry)
+		}
 		w.WriteHeader(status)
 		return nil
 	}
@@ -165,6 +169,20 @@ func (g *gateway) serveFile(w http.ResponseWriter, r *http.Request, folder *arch
 	return g.stream(w, r, status, from == 0, folder.Read(r.Context(), f.Entry, from, to))
 }
 
+// guessKind returns a file's Content-Type, or nil if its first bytes cannot be had. A HEAD must not fail for
+// want of those, since rclone then takes the file to be absent, and would delete its copy.
+func guessKind(ctx context.Context, folder *archive.Folder, e archive.Entry) []string {
+	const sniffedBytes = 512
+	var head []byte
+	for data, err := range folder.Read(ctx, e, 0, min(e.Size, sniffedBytes)) {
+		if err != nil {
+			return nil
+		}
+		head = append(head, data...)
+	}
+	return []string{http.DetectContentType(head)}
+}
+
 // fileOverheadBytes is about what a cached file takes besides its bytes and its path.
 const fileOverheadBytes = 512
 
@@ -187,7 +205,7 @@ func (g *gateway) stream(w http.ResponseWriter, r *http.Request, status int, atS
 			}
 			w.WriteHeader(status)
 		}
-		if _, err := w.Write(data); err != nil || r.Method == http.MethodHead {
+		if _, err := w.Write(data); err != nil {
 			break
 		}
 	}
