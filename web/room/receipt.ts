@@ -24,21 +24,34 @@ function destination(link: v.Entry): v.Path {
   return names.join("/");
 }
 
+/** Chromium gives each backslash in a path as a slash. A file's own name is told apart, but a folder's cannot be. */
+const asShown = (path: v.Path): v.Path => v.parentOf(path).replaceAll("\\", "/") + path.slice(v.parentOf(path).length);
+
+function pathOf(file: File): v.Path {
+  const folders = file.webkitRelativePath.slice(0, -file.name.length).replace(/^[^/]*\//, "");
+  return asShown(v.toPath(v.utf8(folders + file.name)));
+}
+
 /**
  * compare holds the files that the reader chose against a receipt's. A browser shows no links. It may follow one, and
  * Chromium may leave out the very folder that one leads to. So a file that is absent from such a folder is only unseen.
  * One that is shown where the receipt has a link may be what the link leads to, or anything that has been put in its place.
  */
 async function compare(receipt: v.Receipt, chosen: File[], progress: (done: number) => void) {
-  const copies = new Map(chosen.map((file) => [v.toPath(v.utf8(file.webkitRelativePath.replace(/^[^/]*\//, ""))), file]));
+  const differences: string[] = [];
+  const copies = new Map<v.Path, File>();
+  for (const file of chosen) {
+    const path = pathOf(file);
+    if (copies.has(path)) differences.push(`${readable(path)} is shown twice, since this browser takes a backslash in a folder’s name for a slash`);
+    copies.set(path, file);
+  }
   const links = receipt.entries.filter((e) => e.kind === "link");
   const [linkPaths, linkedTo] = [new Set(links.map((e) => e.path)), new Set(links.map(destination))];
   const files = receipt.entries.filter((e) => e.kind === "file");
-  const differences: string[] = [];
   let unseen = 0;
   async function check(entry: v.Entry) {
-    const copy = copies.get(entry.path);
-    copies.delete(entry.path);
+    const copy = copies.get(asShown(entry.path));
+    copies.delete(asShown(entry.path));
     if (!copy && within(v.parentOf(entry.path), linkedTo)) unseen++;
     else if (!copy) differences.push(`${readable(entry.path)} is missing`);
     else if (!(await v.matches(receipt.chunks, entry, { size: copy.size, read: (from, to) => bytesOf(copy.slice(from, to)) }))) differences.push(`${readable(entry.path)} differs`);
@@ -62,7 +75,9 @@ function comparison(page: Page, receipt: v.Receipt): HTMLElement {
       "The receipt has a link there. This browser may have followed it, or something else may have taken its place. The command ", h("code", {}, "lanternpost verify"), " can tell.");
     if (!found.length && (partly || suspect)) return fill(result, partly, suspect, soft("All the others match."));
     const linksUnseen = links > 0 && soft(`A browser cannot see links, so the receipt’s ${counted(links, "link")} went unchecked.`);
-    if (!found.length) return fill(result, h("p.seal", {}, h("b", {}, "The files match."), ` That folder has exactly the receipt’s ${counted(receipt.folder.files, "file")}, byte for byte.`), linksUnseen);
+    const blindSpot = h("p.note", {}, "It would not show a link that has been added, or the folder that one leads to, and may take a backslash in a folder’s name for a slash. The command ",
+      h("code", {}, "lanternpost verify"), " sees those too.");
+    if (!found.length) return fill(result, h("p.seal", {}, h("b", {}, "The files match."), ` This browser shows the receipt’s ${counted(receipt.folder.files, "file")} there, byte for byte, and no others.`), linksUnseen, blindSpot);
     const list = new Catalogue("difference", 500, h("ul.differences"));
     for (const text of found) list.add(text, () => h("li", {}, text));
     list.draw();

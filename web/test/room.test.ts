@@ -416,7 +416,27 @@ test("a folder in which a link has been replaced does not match its receipt", as
   await page.getByLabel("A folder on this device").setInputFiles(library.at("kit"));
   const verdict = page.locator(".step [role=status] > p").first();
   await verdict.waitFor();
-  assert.doesNotMatch(await verdict.innerText(), /has exactly the receipt/);
+  assert.doesNotMatch(await verdict.innerText(), /The files match/);
+});
+
+test("a name with a backslash does not stand in for a file, and a match says what it cannot see", async () => {
+  library.write("tools/bin/setup", "good\n");
+  library.write("tools/odd\\folder/odd\\name", "odd\n");
+  library.run("add", "tools", "tools", "--receipt", "tools.receipt");
+  const verdictOn = async (name: string, change: () => void) => {
+    cpSync(library.at("tools"), library.at(name), { recursive: true });
+    change();
+    const page = await browser.newPage();
+    await page.goto(`${library.gateway}/read/#/receipt`);
+    await page.getByLabel("The receipt").setInputFiles(library.at("tools.receipt"));
+    await page.getByLabel("A folder on this device").setInputFiles(library.at(name));
+    await page.locator(".step [role=status] > p").first().waitFor();
+    return page.locator(".step").last().innerText().finally(() => page.close());
+  };
+  assert.match(await verdictOn("untouched", () => {}), /The files match.*would not show a link that has been added/s);
+  assert.match(await verdictOn("twin", () => library.write("twin/bin\\setup", "good\n")), /do not match/);
+  assert.match(await verdictOn("twin-folder", () => library.write("twin-folder/odd/folder/odd\\name", "odd\n")), /do not match/);
+  assert.match(await verdictOn("moved", () => (rmSync(library.at("moved/bin/setup")), library.write("moved/bin\\setup", "good\n"))), /do not match/);
 });
 
 test("a copy reads a folder of 753a175, and no other network's", async (t) => {
