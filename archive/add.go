@@ -151,7 +151,9 @@ func (a *Archive) last(ctx context.Context, name string) (m Manifest, holds *Pre
 	})
 	if err == nil {
 		b = a.confirm(ctx, name, b, client.GetOptions{}) // an older one may have another title
-		if m, err = ParseManifest(b.Data); confirmed(b) {
+		if m, err = ParseManifest(b.Data); errors.Is(err, ErrNewerFormat) {
+			return m, nil, fmt.Errorf("%q: %w; or delete it first", name, err)
+		} else if confirmed(b) {
 			holds = &Predecessor{Revision: b.Revision, IsFolder: err == nil}
 		}
 		if err == nil && m.root != nil {

@@ -1069,3 +1069,26 @@ func TestAFileThatChangesThroughAMemoryMappingIsNotSavedAsAMixture(t *testing.T)
 		t.Error("it was saved with an old beginning and a new end")
 	}
 }
+
+func TestAFolderOfANewerFormatIsNamedAndLeftAlone(t *testing.T) {
+	a, m := newArchive()
+	dir := t.TempDir()
+	write(t, filepath.Join(dir, "letter"), []byte("text"))
+	for name, header := range map[string]string{"newer": "LPA\x04", "text": "LPA\n"} {
+		f, err := a.Add(t.Context(), dir, name, AddOptions{})
+		check(t, err)
+		_, err = m.Put(t.Context(), name, append([]byte(header), f.Block.Data[len(header):]...), client.PutOptions{})
+		check(t, err)
+	}
+	if list, err := a.List(t.Context(), false); err != nil || list.Fresh() || !slices.Equal(list.Newer, []string{"newer"}) {
+		t.Errorf("the list is %+v, with the error %v", list, err)
+	}
+	if _, err := a.List(t.Context(), true); !errors.Is(err, client.ErrRefused) {
+		t.Errorf("a strict list gives %v", err)
+	}
+	if _, err := a.Add(t.Context(), dir, "newer", AddOptions{}); !errors.Is(err, ErrNewerFormat) {
+		t.Errorf("adding over it gives %v", err)
+	}
+	_, err := a.Add(t.Context(), dir, "text", AddOptions{})
+	check(t, err)
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 var (
 	// ErrFormat reports a block that is not what an archive would have stored.
 	ErrFormat = errors.New("not a stored folder")
+	// ErrNewerFormat reports a folder that a later release has stored. It is also ErrFormat.
+	ErrNewerFormat = fmt.Errorf("%w that this program can read: it has a newer format, so upgrade", ErrFormat)
 	// ErrMismatch reports files that are not the ones a receipt names.
 	ErrMismatch = errors.New("files do not match the receipt")
 )

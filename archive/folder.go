@@ -74,6 +74,8 @@ func (m *Manifest) encode() []byte { return manifestFormat.Encode(m) }
 // ParseManifest reads the bytes of a block as a manifest, or returns ErrFormat.
 func ParseManifest(data []byte) (m Manifest, err error) {
 	switch {
+	case isNewerManifest(data):
+		return m, fmt.Errorf("%w (format version %d)", ErrNewerFormat, data[len(manifestFormat.Magic)])
 	case len(data) > maxManifestBytes:
 		err = errors.New("too long for a manifest")
 	case bytes.HasPrefix(data, firstManifestFormat.Header()):
@@ -89,6 +91,12 @@ func ParseManifest(data []byte) (m Manifest, err error) {
 		return m, fmt.Errorf("%w: %w", ErrFormat, err)
 	}
 	return m, nil
+}
+
+// isNewerManifest takes only the bytes below a tab for versions, so that no text which begins with the same letters is mistaken for one.
+func isNewerManifest(data []byte) bool {
+	rest, ok := bytes.CutPrefix(data, []byte(manifestFormat.Magic))
+	return ok && len(rest) > 0 && rest[0] > manifestFormat.Version && rest[0] < '\t'
 }
 
 // A Folder is a manifest as the network holds it.

@@ -21,6 +21,8 @@ type List struct {
 	Unconfirmed bool
 	// Unread has the names whose folders are left out because a gap has taken them, or all that this client has seen of them.
 	Unread []string
+	// Newer has the names whose folders are left out because they have a newer format than this program knows.
+	Newer []string
 }
 
 // A Summary is what a list keeps of a folder, which is little however large its manifest is.
@@ -49,7 +51,7 @@ func (l *List) AnyGap() bool {
 
 // Fresh reports whether the list has every folder that was saved before it was asked for, each at its newest revision.
 func (l *List) Fresh() bool {
-	return !l.Gap && !l.Unconfirmed && !slices.ContainsFunc(l.Folders, func(s Summary) bool { return !s.Fresh })
+	return !l.Gap && !l.Unconfirmed && len(l.Newer) == 0 && !slices.ContainsFunc(l.Folders, func(s Summary) bool { return !s.Fresh })
 }
 
 // List returns the newest version of every folder that was added, except those that have since been
@@ -100,11 +102,14 @@ func (a *Archive) list(ctx context.Context, strict bool, found func(*Folder)) (*
 	}
 	slices.SortFunc(l.Folders, func(s, t Summary) int { return strings.Compare(s.Name, t.Name) })
 	slices.Sort(l.Unread)
+	slices.Sort(l.Newer)
 	switch {
 	case !strict || l.Fresh():
 		return l, nil
 	case l.AnyGap():
 		return nil, fmt.Errorf("%w: the list of folders may not be whole; %w", client.ErrRefused, client.ErrGap)
+	case len(l.Newer) > 0:
+		return nil, fmt.Errorf("%w: the list of folders would lack %q, which has a newer format than this program knows", client.ErrRefused, l.Newer[0])
 	}
 	return nil, fmt.Errorf("%w: the list of folders is unconfirmed", client.ErrRefused)
 }
@@ -114,6 +119,8 @@ func (l *List) leaveOut(name string, err error) error {
 	switch {
 	case errors.Is(err, client.ErrGap):
 		l.Gap, l.Unread = true, append(l.Unread, name)
+	case errors.Is(err, ErrNewerFormat):
+		l.Newer = append(l.Newer, name)
 	case errors.Is(err, ErrFormat):
 		l.Unconfirmed = l.Unconfirmed || errors.Is(err, client.ErrRefused)
 	case !errors.Is(err, client.ErrAbsent):

@@ -60,6 +60,9 @@ func warnOfList(list *archive.List) {
 	for _, name := range list.Unread {
 		warn("%q is left out: its newest revision may have been lost", name)
 	}
+	for _, name := range list.Newer {
+		warn("%q is left out: it has a newer format than this program knows, so upgrade", name)
+	}
 	for _, f := range list.Folders {
 		b := client.Block{Revision: f.Revision, Fresh: f.Fresh, Anchored: f.Anchored, Forked: f.Forked, Gap: f.Gap}
 		for _, doubt := range doubtsOf(&b, revision{}) {
@@ -78,7 +81,7 @@ func errSeemsEmpty(what string, gap bool) error {
 }
 
 func (g *globals) printFolders(list *archive.List) error {
-	whole := !list.Gap && !list.Unconfirmed
+	whole := !list.Gap && !list.Unconfirmed && len(list.Newer) == 0
 	if g.JSON && len(list.Folders) == 0 && !whole {
 		return errSeemsEmpty("the list of folders", list.Gap)
 	}

@@ -232,6 +232,8 @@ func status(err error) int {
 		return http.StatusPreconditionFailed
 	case is(client.ErrRefused):
 		return http.StatusServiceUnavailable
+	case is(archive.ErrNewerFormat): // it is there, so this must not pass for an absence
+		return http.StatusInternalServerError
 	case is(client.ErrAbsent), is(archive.ErrFormat):
 		return http.StatusNotFound
 	}
