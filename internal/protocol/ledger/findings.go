@@ -81,7 +81,7 @@ func (s *State) file(sender proof.Key, b *record.Findings) (change, error) {
 func (s *State) fileOne(sender proof.Key, f findings.Finding, heard proof.Term) (change, error) {
 	c, known := s.cohortOf(f.Ref.Block), s.cases.find(f.Subject())
 	switch {
-	case c == nil || c.charter.Seat(sender) < 0:
+	case c == nil || c.charter.Seat(sender) < 0 || f.Subject() == unnamedLosses.Subject():
 		return nil, errNoRoom
 	case known != nil && known.turnedAt != 0:
 		return s.revisit(c, known, word{member: sender, dissents: f.Resolved != known.Resolved, at: heard})
@@ -137,15 +137,46 @@ func (s *State) second(c *cohort, g *filing, sender proof.Key, f findings.Findin
 	}
 	if enough(g.reporters) {
 		g.Confirmed, g.confirmedAt, g.reporters, g.account = true, s.dateFinding(), nil, account{prefix: c.prefix()}
-		alleged, confirmed := &s.cases.alleged[g.Kind], &s.cases.confirmed[g.Kind]
-		victim, _ := displaced(*confirmed, g.account, maxCases)
-		*alleged, *confirmed = without(*alleged, g), append(without(*confirmed, victim), g)
+		s.cases.confirm(g)
 	}
 	g.Resolved = enough(g.resolvers) || !g.Confirmed && len(g.resolvers) == len(g.reporters)
 	if g.Confirmed && g.Resolved {
 		g.turnedAt, g.resolvers = s.dateFinding(), nil
 	}
 }
+
+// unnamedLosses stands for the open losses that have had to make way. The members who filed those count on the ledger to
+// remember them, and nobody can tell it that they have all ended. So it is open until the stewards acknowledge it.
+var unnamedLosses = findings.Finding{Kind: findings.Loss}
+
+// confirm moves a filing to the confirmed ones, and makes room for it there.
+func (cs *cases) confirm(g *filing) {
+	cs.alleged[g.Kind] = without(cs.alleged[g.Kind], g)
+	list := &cs.confirmed[g.Kind]
+	for len(*list) >= maxCases {
+		victim, _ := displaced(*list, g.account, maxCases)
+		for _, lesser := range []func(*filing) bool{
+			func(o *filing) bool { return o.Resolved },
+			func(o *filing) bool { return o.Acknowledged },
+		} {
+			if i := slices.IndexFunc(*list, lesser); i >= 0 && victim.isOpenLoss() {
+				victim = (*list)[i]
+			}
+		}
+		if *list = without(*list, victim); !victim.isOpenLoss() {
+			continue
+		}
+		rest := cs.find(unnamedLosses.Subject())
+		if rest == nil { // it comes last, so another makes way for it
+			rest = &filing{Filed: record.Filed{Finding: unnamedLosses, Confirmed: true}}
+			*list = append(*list, rest)
+		}
+		rest.confirmedAt, rest.Last, rest.Acknowledged = max(rest.confirmedAt, victim.confirmedAt), max(rest.Last, victim.Last), false
+	}
+	*list = append(*list, g)
+}
+
+func (g *filing) isOpenLoss() bool { return g.Kind == findings.Loss && !g.Resolved && !g.Acknowledged }
 
 // revisit takes a member's word that a resolved finding holds again, or that a reopened one is resolved.
 // Anyone can send an old transaction again, so a word counts only if it was signed after whatever it would undo.
@@ -243,7 +274,7 @@ func (s *State) Filed(skip, limit int) (page []record.Filed) {
 // OpenLosses returns the confirmed losses that are neither resolved nor acknowledged.
 func (s *State) OpenLosses() (list []record.Filed) {
 	for _, g := range s.cases.confirmed[findings.Loss] {
-		if !g.Resolved && !g.Acknowledged {
+		if g.isOpenLoss() {
 			list = append(list, g.Filed)
 		}
 	}

@@ -180,3 +180,46 @@ func TestOnlyNewWordsOfMoreThanFMembersReopenAFindingOrResolveItAgain(t *testing
 	n.tell(n.nodes[3:4], found)
 	n.expectFiled("after three have found it again", lost, true, true)
 }
+
+// Members forget a loss that the ledger has, so the ledger must not forget that it has had no room for it.
+func TestALossThatIsPushedOutStillCountsUntilItIsAcknowledged(t *testing.T) {
+	n := newNetwork(t, 7)
+	tell := func(from, to int, resolved bool) {
+		for ; from < to; from += record.MaxFindings {
+			var batch []findings.Finding
+			for seq := from; seq < min(from+record.MaxFindings, to); seq++ {
+				batch = append(batch, findings.Finding{Kind: findings.Loss, Ref: loss(seq).Ref, Resolved: resolved})
+			}
+			n.tell(n.nodes[:3], batch...)
+		}
+	}
+	acknowledge := func() {
+		n.run(time.Second)
+		if err := n.carry(record.Motion{Action: record.Acknowledge, Through: n.Status().Epoch}); err != nil || len(n.OpenLosses()) > 0 {
+			t.Fatalf("%d losses are open after the vote, which gave %v", len(n.OpenLosses()), err)
+		}
+	}
+	for round := range 2 {
+		first := 1 + round*2*maxCases
+		tell(first, first+maxCases+100, false)
+		tell(first+1, first+maxCases+100, true)
+		n.tell(n.nodes, findings.Finding{Kind: findings.Loss, Resolved: true})
+		if open := n.OpenLosses(); len(open) != 1 || len(n.cases.confirmed[findings.Loss]) > maxCases {
+			t.Fatalf("in round %d one loss has not ended, and %d are open", round, len(open))
+		}
+		acknowledge()
+	}
+}
+
+func TestALossThatHasEndedMakesWayBeforeAnOpenOneOfAnotherCohort(t *testing.T) {
+	n := newNetwork(t, 7)
+	ended := loss(1)
+	n.tell(n.nodes[:3], ended)
+	ended.Resolved = true
+	n.tell(n.nodes[:3], ended)
+	n.cases.find(ended.Subject()).account.prefix = proof.Prefix{Bits: 1 << 63, Len: 8}
+	for seq := range maxCases {
+		n.tell(n.nodes[:3], loss(2+seq))
+	}
+	n.expectFiled("with the list just full of open losses", loss(2), true, false)
+}

@@ -277,6 +277,9 @@ var filedDetails = [findings.Kinds]string{
 }
 
 func filedDetail(f record.Filed) string {
+	if f.Kind == findings.Loss && f.Ref.IsZero() {
+		return "more revisions were lost than the ledger could name; check your folders and blocks with \"lanternpost where\""
+	}
 	if returned := f.Subject().Returned(); !returned.IsZero() {
 		return findings.NewClash(f.Ref, returned).Detail
 	}
