@@ -43,12 +43,13 @@ Our first version let a backup pass in four more ways.
 
 | a backup passed if | what closed that |
 |---|---|
-| the stewards had restarted meanwhile | They save the marks once in a lease, and when they stop. That is about 2 MB every 20 s at 40,000 peers (calculated). |
+| the stewards had restarted meanwhile | They save the marks once in a lease, and when they stop. That is about 2 MB every 20 s at 40,000 peers, and now 5 MB with the peers' signatures (calculated). |
 | it grew past its old mark by repair, and was restarted before it reached them | The store keeps the mark at which it was first opened until the stewards have judged it. |
 | it was of an earlier store, as when one backup is restored twice | A store that the ledger does not name takes a new id. Remembering several stores for each peer would have let a liar flush out the rest. |
 | it was restored in the middle of a handover | Every request of a handover waits for the check, and not only the first. |
 
 Our wrong guess was the first row. We had thought that peers would simply say their marks again, but the peer that matters is the one that is down.
+The same guess let a backup pass once the stewards had been restored or replaced. A steward now [fetches the others' marks](bugs/stewards-91.md) before it answers a peer.
 
 ## What is left
 
@@ -61,4 +62,5 @@ It gives a wrong answer only if such members and the liars are over f in one coh
 | Never count a member that crashed | A power cut everywhere would leave every cohort with a gap for good. |
 | Note when the store's files were created | That sees `cp` and `tar`, but not a snapshot of the disk or `rsync`, and it takes a folder that was only moved for a backup. |
 
-A lying steward can also hide a backup, if only one honest steward among those who answer had heard the mark.
+A lying steward can also hide a backup, if no honest steward among those who answer had heard the mark, or only one that lacks the peer's signature.
+And the marks are gone if all the stewards lose them at once.

@@ -1,6 +1,7 @@
 package outside
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,18 +18,18 @@ func TestNewerFilesOfEpochsAndMarksAreRefusedAndLeftAlone(t *testing.T) {
 	n.stop()
 	peer, steward := n.withRole("peer")[0], n.withRole("steward")[0]
 	for _, c := range []struct {
-		dir, name, magic string
-		args             []string
+		dir, name, header string
+		args              []string
 	}{
-		{peer.Dir, "witnessed", "LPW", peer.Argv[1:]},
-		{steward.Dir, "witnessed", "LPW", steward.Argv[1:]},
-		{steward.Dir, "marks", "LPM", steward.Argv[1:]},
-		{n.Home, "witnessed", "LPW", []string{"get", "letter", "--home", n.Home}},
+		{peer.Dir, "witnessed", "LPW\x02", peer.Argv[1:]},
+		{steward.Dir, "witnessed", "LPW\x02", steward.Argv[1:]},
+		{steward.Dir, "marks", "LPM\x04", steward.Argv[1:]},
+		{n.Home, "witnessed", "LPW\x02", []string{"get", "letter", "--home", n.Home}},
 	} {
-		path, future := filepath.Join(c.dir, c.name), c.magic+"\x02from the future"
+		path, future := filepath.Join(c.dir, c.name), c.header+"from the future"
 		must(t, os.WriteFile(path, []byte(future), 0o600))
 		r := execute(30*time.Second, nil, nil, "lanternpost", c.args...)
-		if left, _ := os.ReadFile(path); r.code <= done || !strings.Contains(r.stderr, "format version 2") || string(left) != future {
+		if left, _ := os.ReadFile(path); r.code <= done || !strings.Contains(r.stderr, fmt.Sprint("format version ", c.header[3])) || string(left) != future {
 			t.Errorf("%s is now %.40q, after %v", path, left, r)
 		}
 		must(t, os.Remove(path))

@@ -1,6 +1,7 @@
 package steward
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"runtime"
@@ -155,11 +156,15 @@ func (s *steward) announce(o *ledger.Outcome) {
 // keepLedger catches up, and then gives the ledger what it needs to move on
 // by itself: this steward's duties, and a block whenever a deadline passes.
 func (s *steward) keepLedger() {
+	endRecall := func() {}
+	defer func() { endRecall() }()
 	for s.ctx.Err() == nil {
 		changed := s.replica.changed.next()
 		var err error
 		if !s.replica.caughtUp.Load() {
-			err = s.catchUp()
+			endRecall()
+			ctx, cancel := context.WithCancel(s.ctx)
+			endRecall, err = cancel, s.catchUp(ctx)
 		} else if duties := ledger.Query(s.read, func(l *ledger.State) []*record.Tx { return l.Duties(s.identity) }); len(duties) > 0 {
 			err = s.discharge(duties)
 		} else if wait := s.untilDeadline(); wait <= 0 {
@@ -173,12 +178,16 @@ func (s *steward) keepLedger() {
 	}
 }
 
-func (s *steward) catchUp() error {
+// catchUp may leave tasks behind that fetch marks from slow stewards, until ctx is done.
+func (s *steward) catchUp(ctx context.Context) error {
 	began := ledger.Query(s.read, func(l *ledger.State) *ledger.State { return l })
 	if err := s.engine.Sync(s.ctx); err != nil {
 		return err
 	}
 	if err := s.showClock(); err != nil {
+		return err
+	}
+	if err := s.recallMarks(ctx); err != nil {
 		return err
 	}
 	s.peerServer.StartListening()

@@ -41,6 +41,8 @@ func (s *steward) answer(from proof.Key, request wire.Message) (wire.Message, er
 	switch m := request.(type) {
 	case *wire.Endorsements:
 		return s.endorser.exchange(from, m)
+	case *wire.ListMarks:
+		return s.listMarks(from, m)
 	case *wire.Vouch:
 		return pass.Vouch(s.verifier, s.identity, from, m, s.Now())
 	case *wire.Heartbeat:

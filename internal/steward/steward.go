@@ -6,7 +6,7 @@
 //
 // Its folder holds the files identity.key, genesis.json, epochs, marks and witnessed, and the folders consensus
 // and epoch log. While the other stewards have the ledger, only the key is irreplaceable:
-// marks come again with the peers' heartbeats, and the rest from those stewards.
+// the rest comes from those stewards.
 package steward
 
 import (
@@ -90,6 +90,8 @@ type steward struct {
 	counters    *flow.Counters
 	submitters  *flow.RateLimit
 	bridgers    *flow.RateLimit
+	markListers *flow.RateLimit
+	recalls     sync.WaitGroup // the tasks that fetch other stewards' marks
 	epochLog    epochlog.Dir
 	spent       atomic.Pointer[wire.Spent]
 	seated      chan seating // peers to nudge
@@ -155,6 +157,7 @@ func Run(ctx context.Context, c Config) error {
 	err = s.engine.Run(ctx)
 	stop()
 	tasks.Wait()
+	s.recalls.Wait()
 	return err
 }
 
@@ -162,17 +165,18 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 	timing := &c.Genesis.Timing
 	s := &steward{
 		Config: c, ctx: ctx, identity: identity, timing: timing, caller: caller,
-		replica:    replica{state: ledger.New(c.Genesis)},
-		verifier:   proof.NewVerifier(c.Genesis, 1024),
-		testified:  recent.New[proof.Key, struct{}](maxConnections),
-		peerClocks: peerClocks{shown: recent.New[proof.Key, proof.Time](maxConnections)},
-		stamps:     newStampBatcher(timing),
-		audits:     newAuditQueue(timing),
-		counters:   new(flow.Counters),
-		submitters: flow.NewRateLimit(timing.Heartbeat.Std()/16, 256),
-		bridgers:   flow.NewRateLimit(timing.Stamp.Std()/2, 4),
-		epochLog:   epochlog.Dir(filepath.Join(c.Dir, "annals")),
-		seated:     make(chan seating, 64),
+		replica:     replica{state: ledger.New(c.Genesis)},
+		verifier:    proof.NewVerifier(c.Genesis, 1024),
+		testified:   recent.New[proof.Key, struct{}](maxConnections),
+		peerClocks:  peerClocks{shown: recent.New[proof.Key, proof.Time](maxConnections)},
+		stamps:      newStampBatcher(timing),
+		audits:      newAuditQueue(timing),
+		counters:    new(flow.Counters),
+		submitters:  flow.NewRateLimit(timing.Heartbeat.Std()/16, 256),
+		bridgers:    flow.NewRateLimit(timing.Stamp.Std()/2, 4),
+		markListers: flow.NewRateLimit(timing.Heartbeat.Std()/16, 256), // a burst is enough for all the pages twice
+		epochLog:    epochlog.Dir(filepath.Join(c.Dir, "annals")),
+		seated:      make(chan seating, 64),
 	}
 	s.successions.dir, s.successions.verifier = c.Dir, s.verifier
 	s.successions.load()

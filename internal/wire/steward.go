@@ -32,6 +32,8 @@ func init() {
 	define[Accuse](117, Repair, oneProof)
 	define[AskLeases](122, Control, small)
 	define[Leases](123, Control, small)
+	define[ListMarks](124, Control, small)
+	define[Marks](125, Control, 256*small)
 }
 
 // Heartbeat tells a steward that the sender is alive. The reply is a Lease, at
@@ -69,6 +71,37 @@ func (m StoreMark) Digest() proof.Hash { return proof.Digest("lanternpost/mark",
 func (m *StoreMark) Code(c *codec.Coder) {
 	m.Store.Code(c)
 	codec.Uint(c, &m.Mark)
+}
+
+// ListMarks asks a steward for the marks of the peers whose ids are above After, in order. The reply is Marks.
+// Only a serving steward may ask. It is answered even while catching up, since stewards that start together ask each other.
+type ListMarks struct {
+	After proof.Key
+}
+
+func (m *ListMarks) Code(c *codec.Coder) { m.After.Code(c) }
+
+// MaxMarks is the most marks in one message. A steward that is sent so many asks for the rest.
+const MaxMarks = 2048
+
+// Marks is a page of the marks that a steward remembers.
+type Marks struct {
+	Marks []PeerMark
+}
+
+func (m *Marks) Code(c *codec.Coder) { codec.List(c, &m.Marks, MaxMarks) }
+
+// A PeerMark is how far a peer has said that its store had got.
+type PeerMark struct {
+	Peer proof.Key
+	StoreMark
+	Signed proof.Signature // as the peer gave it, unchecked; zero if the steward has only the number
+}
+
+func (m *PeerMark) Code(c *codec.Coder) {
+	m.Peer.Code(c)
+	m.StoreMark.Code(c)
+	m.Signed.Code(c)
 }
 
 const (

@@ -2,6 +2,8 @@ package stewardship
 
 import (
 	"math"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
@@ -13,41 +15,53 @@ import (
 // maxMarks leaves room for four times the peers that a steward can serve at once, since some are away.
 const maxMarks = 4 << 16
 
-var marksFormat = codec.Format{Name: "file of marks", Magic: "LPM", Version: 1}
+// There is no version 2, since one flipped bit would turn that into the next version, which is refused.
+var (
+	marksFormat     = codec.Format{Name: "file of marks", Magic: "LPM", Version: 3}
+	bareMarksFormat = codec.Format{Name: "file of marks", Magic: "LPM", Version: 1} // without signatures
+)
 
-// Marks are how far each peer's store had got, by which a peer can tell that it is a backup.
-// The marks that matter are of peers that are down, and cannot say them again, so they are saved.
+// Marks are how far each peer's store had got, by which a peer can tell that it is a backup. The marks that
+// matter are of peers that are down, and cannot say them again. So they are saved, and passed on by a [Recall].
 type Marks struct {
-	byPeer  *recent.Map[proof.Key, peerMark]
+	mu      sync.Mutex // held from looking at a mark until it is replaced
+	byPeer  *recent.Map[proof.Key, wire.PeerMark]
 	unsaved atomic.Bool
+	saving  sync.Mutex
 }
 
-type peerMark struct {
-	peer proof.Key
-	wire.StoreMark
-	signed proof.Signature // by the peer; it is not saved, and only the peer checks it
+type markList []wire.PeerMark
+
+func (l *markList) Code(c *codec.Coder) { codec.List(c, (*[]wire.PeerMark)(l), maxMarks) }
+
+type bareMarkList []wire.PeerMark
+
+func (l *bareMarkList) Code(c *codec.Coder) {
+	codec.ListFunc(c, (*[]wire.PeerMark)(l), maxMarks, func(m *wire.PeerMark) {
+		m.Peer.Code(c)
+		m.StoreMark.Code(c)
+	})
 }
-
-func (m *peerMark) Code(c *codec.Coder) {
-	m.peer.Code(c)
-	m.StoreMark.Code(c)
-}
-
-type markList []peerMark
-
-func (l *markList) Code(c *codec.Coder) { codec.List(c, (*[]peerMark)(l), maxMarks) }
 
 // CheckMarks returns an error if a newer program wrote the file.
-func CheckMarks(file []byte) error { return marksFormat.RefuseNewer(file, new(markList)) }
+func CheckMarks(file []byte) error {
+	if marksFormat.RefuseNewer(file, new(bareMarkList)) == nil {
+		return nil
+	}
+	return marksFormat.RefuseNewer(file, new(markList))
+}
 
-// LoadMarks does without a file that it cannot read: peers go by several stewards' word.
+// LoadMarks does without a file that it cannot read: the other stewards have the marks too.
 func LoadMarks(file []byte) *Marks {
-	m := &Marks{byPeer: recent.New[proof.Key, peerMark](maxMarks)}
+	m := &Marks{byPeer: recent.New[proof.Key, wire.PeerMark](maxMarks)}
 	var saved markList
-	if marksFormat.Decode(file, &saved) == nil {
-		for _, mark := range saved {
-			m.byPeer.Put(mark.peer, mark)
-		}
+	if bare := new(bareMarkList); bareMarksFormat.Decode(file, bare) == nil {
+		saved = markList(*bare)
+	} else if marksFormat.Decode(file, &saved) != nil {
+		return m
+	}
+	for _, mark := range saved {
+		m.byPeer.Put(mark.Peer, mark)
 	}
 	return m
 }
@@ -60,19 +74,39 @@ func (m *Marks) Note(peer proof.Key, heard wire.StoreMark) uint64 {
 
 // NoteSigned is Note for a mark that the peer has signed. If a higher one was heard, it also returns the signature on that.
 func (m *Marks) NoteSigned(peer proof.Key, heard wire.StoreMark, signed proof.Signature) (uint64, *proof.Signature) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	last, _ := m.byPeer.Get(peer)
 	if last.Store == heard.Store && last.Mark > heard.Mark {
-		return last.Mark, new(last.signed)
+		return last.Mark, new(last.Signed)
 	}
-	if now := (peerMark{peer, heard, signed}); now != last {
+	if now := (wire.PeerMark{Peer: peer, StoreMark: heard, Signed: signed}); now != last {
 		m.byPeer.Put(peer, now)
 		m.unsaved.Store(true)
 	}
 	return heard.Mark, nil
 }
 
+// lacks reports whether a mark is higher than the one that is known of its store, or as high and adds a signature.
+func (m *Marks) lacks(mark wire.PeerMark) bool {
+	last, _ := m.byPeer.Get(mark.Peer)
+	return last.Store != mark.Store || last.Mark < mark.Mark || last.Mark == mark.Mark && isBare(last) && !isBare(mark)
+}
+
+func isBare(mark wire.PeerMark) bool { return mark.Signed == proof.Signature{} }
+
+// List answers another steward.
+func (m *Marks) List(request *wire.ListMarks) *wire.Marks {
+	rest := slices.DeleteFunc(m.byPeer.Values(math.MaxInt), func(mark wire.PeerMark) bool { return mark.Peer.Compare(request.After) <= 0 })
+	slices.SortFunc(rest, func(x, y wire.PeerMark) int { return x.Peer.Compare(y.Peer) })
+	page, _ := Page(rest, wire.MaxMarks)
+	return &wire.Marks{Marks: page}
+}
+
 // Save hands write the file that [LoadMarks] reads, if anything has changed since that last succeeded.
 func (m *Marks) Save(write func(file []byte) error) error {
+	m.saving.Lock()
+	defer m.saving.Unlock()
 	if !m.unsaved.Swap(false) {
 		return nil
 	}

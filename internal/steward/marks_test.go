@@ -1,0 +1,101 @@
+package steward_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"lanternpost.org/lanternpost/internal/base/slow"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+var lastMark = wire.StoreMark{Mark: 500}
+
+// goneAtLastMark starts the stewards, and returns a peer that has told them of lastMark and has since been silent.
+func (n *network) goneAtLastMark() *peer {
+	n.start(n.stewards...)
+	p := n.join(n.stewards[0], 4)[0]
+	p.silence()
+	for _, d := range n.stewards {
+		n.eventually("tell the mark", func() error {
+			if insist[*wire.Lease](n, p, d, &wire.Heartbeat{StoreMark: lastMark, MarkSigned: p.identity.Sign(lastMark.Digest())}).Peer == nil {
+				return errors.New("not enrolled")
+			}
+			return nil
+		})
+	}
+	return p
+}
+
+// givesAway returns an error unless the first answer that a steward gives to a backup of p shows lastMark under p's signature.
+func (n *network) givesAway(d *daemon, p *peer) error {
+	lease := insist[*wire.Lease](n, p, d, &wire.Heartbeat{StoreMark: wire.StoreMark{Mark: 100}})
+	if lease.Reached != lastMark.Mark || lease.ReachedBy == nil || !p.id().Signed(lastMark.Digest(), *lease.ReachedBy) {
+		return fmt.Errorf("a backup is told of mark %d, and not of %d under its own signature", lease.Reached, lastMark.Mark)
+	}
+	return nil
+}
+
+func (n *network) restore(d *daemon) {
+	d.stop()
+	n.wipe(d)
+	n.must(os.Remove(filepath.Join(d.config.Dir, "marks")))
+	n.start(d)
+}
+
+func TestStewardsThatWereRestoredOneAtATimeGiveABackupAway(t *testing.T) {
+	slow.Test(t)
+	n := newNetwork(t)
+	p := n.goneAtLastMark()
+	for _, d := range n.stewards {
+		n.restore(d)
+	}
+	for _, d := range n.stewards {
+		n.must(n.givesAway(d, p))
+	}
+}
+
+func TestANewcomerGivesABackupAway(t *testing.T) {
+	slow.Test(t)
+	n := newNetwork(t)
+	p, founders := n.goneAtLastMark(), slices.Clone(n.stewards)
+	newcomer := n.newSteward()
+	n.launch(newcomer)
+	next := proof.Council{founders[1].Steward, founders[2].Steward, founders[3].Steward, newcomer.Steward}
+	n.eventually("nominate", func() error { return n.handOver(next, founders[1:]...) })
+	n.must(n.givesAway(newcomer, p))
+	if _, err := call[*wire.Marks](p, newcomer, new(wire.ListMarks)); !errors.Is(err, wire.ErrForbidden) {
+		t.Errorf("a peer that asks for all the marks gets: %v", err)
+	}
+}
+
+// One steward says at once that it has no marks, and the two that have them are slow to say so.
+func TestARestoredStewardDoesNotGoByOneLiarsMarks(t *testing.T) {
+	slow.Test(t)
+	n := newNetwork(t)
+	var refusals atomic.Int64
+	for i, d := range n.stewards {
+		d.config.WrapHandler = func(h rpc.Handler) rpc.Handler {
+			return rpc.HandlerFunc(func(from proof.Key, request wire.Message) wire.Message {
+				switch {
+				case !rpc.Is[*wire.ListMarks](request):
+				case i == 1:
+					return new(wire.Marks)
+				case from == n.stewards[0].ID && refusals.Add(-1) >= 0:
+					return wire.Fail(wire.ErrBusy)
+				}
+				return h.Handle(from, request)
+			})
+		}
+	}
+	p := n.goneAtLastMark()
+	refusals.Store(20)
+	n.restore(n.stewards[0])
+	n.must(n.givesAway(n.stewards[0], p))
+}
