@@ -185,7 +185,7 @@ func (a *Archive) supplement(ctx context.Context, i int) part {
 		if err != nil || len(history) == 0 {
 			return err
 		}
-		var found part
+		found := part{gap: history[0].ListGap} // until a revision says that the list was mended
 		p.entered = make(map[string]proof.Revision)
 		lines, lost := a.supplementLines(ctx, p.name, history[:min(len(history), maxSupplementRevisions)])
 		healed := sync.OnceValue(func() bool { return a.hasLostNoTerms(ctx, p.name) })

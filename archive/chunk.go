@@ -132,7 +132,9 @@ func (a *Archive) chunk(ctx context.Context, id ChunkID, progress func(bytes int
 			return plain, err
 		}
 		plain, older := search(a.inHistory)
-		if errors.Is(older, client.ErrAbsent) {
+		if errors.Is(older, client.ErrAbsent) && errors.Is(older, client.ErrGap) && !errors.Is(err, client.ErrGap) {
+			return nil, fmt.Errorf("%w; %w", err, client.ErrGap)
+		} else if errors.Is(older, client.ErrAbsent) {
 			return nil, err // which says whether there is a gap
 		}
 		return plain, older
@@ -175,6 +177,9 @@ func (a *Archive) inHistory(ctx context.Context, name string, hash proof.Hash, p
 		return nil, nil, err
 	}
 	failure := client.ErrAbsent
+	if len(history) > 0 && history[0].ListGap {
+		failure = fmt.Errorf("%w; %w", failure, client.ErrGap)
+	}
 	for _, old := range slices.Backward(history) {
 		b, plain, err := a.inRevision(ctx, name, hash, client.GetOptions{Revision: old.Revision, Progress: progress})
 		switch {

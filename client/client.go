@@ -193,6 +193,9 @@ type Block struct {
 	// A read with a gap is never fresh, and the gap stays until the block is written again.
 	// From a conditional write, it means that the condition was judged without those terms.
 	Gap bool
+	// ListGap comes only from Log, on every item or on none. It means that lost terms may have held revisions that the list
+	// lacks, older ones too. Writing the block again does not end that, but pruning all that is from before the gap does.
+	ListGap bool
 
 	// Kept means that more members than can be lying say that they hold it. A proof
 	// alone does not show that: its write may have been cut short, or its bytes lost.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
@@ -88,9 +89,10 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 
 // Log returns every revision of a block that any member can prove, newest first.
 //
-// The first is Fresh only if the cohort has confirmed the whole list. Otherwise the list may
-// lack saved revisions, new or old, and does not show that any revision is absent.
-// A revision has Gap set if lost terms may have held others after it.
+// The first is Fresh only if the cohort has confirmed the whole list, and no gap bears on it. Otherwise
+// the list may lack saved revisions, new or old, and does not show that any revision is absent.
+// The first is Settled if the cohort has confirmed the list, and looks for no lost terms that could add to it.
+// Every revision has ListGap set if a gap bears on the list, and Gap too if lost terms may have held others after it.
 func (c *Client) Log(ctx context.Context, name string) (_ []*Block, err error) {
 	defer annotate(&err, "log", name)
 	id, floor, err := c.resolve(name)
@@ -104,15 +106,24 @@ func (c *Client) Log(ctx context.Context, name string) (_ []*Block, err error) {
 	if err != nil && !errors.Is(err, quorum.ErrUnconfirmed) {
 		return nil, err
 	}
+	log := newLog(proofs, gap, err == nil)
+	return log, c.floors.Raise(id, log[0].Revision)
+}
+
+// newLog gives a list its caveats. A gap may have taken every revision from before it, so what is listed
+// cannot show that the list has none. Only an order that has pruned all those revisions does.
+func newLog(proofs []proof.Verified, gap proof.Gap, confirmed bool) []*Block {
+	listGap := gap.Hides(proof.Revision{}) &&
+		!slices.ContainsFunc(proofs, func(v proof.Verified) bool { return !gap.Hides(v.Proof().Proposal.KeepFrom) })
 	log := make([]*Block, len(proofs))
 	for i, v := range proofs {
 		log[i] = newBlock(v)
-		log[i].Gap = gap.Hides(v.Revision())
+		log[i].Gap, log[i].ListGap = gap.Hides(v.Revision()), listGap
 		if i > 0 && log[i-1].Revision == log[i].Revision {
 			log[i-1].Forked, log[i].Forked = true, true
 		}
 	}
-	log[0].Fresh = err == nil && !log[0].Gap
-	log[0].Settled = err == nil && !(log[0].Gap && gap.From != 0) // lost terms are still looked for
-	return log, c.floors.Raise(id, log[0].Revision)
+	log[0].Fresh = confirmed && !listGap
+	log[0].Settled = confirmed && !(listGap && gap.From != 0) // lost terms are still looked for
+	return log
 }

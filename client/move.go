@@ -149,11 +149,11 @@ func (m *move) resume(ctx context.Context) (done bool, err error) {
 		return false, nil
 	case err != nil:
 		return false, err
-	case !log[0].Fresh && !log[0].Gap:
+	case !log[0].Settled && !log[0].Gap:
 		return false, fmt.Errorf("%w: the new network cannot confirm what it has of this block", ErrRefused)
 	}
 	m.condition = PutOptions{IfRevision: log[0].Revision}
-	fresh, untraced := log[0].Fresh, slices.ContainsFunc(log, isOrder) && !m.skipPruned(log)
+	fresh, untraced := !log[0].Gap, slices.ContainsFunc(log, isOrder) && !m.skipPruned(log)
 	foreign := false
 	log = slices.CompactFunc(log, func(a, b *Block) bool { return isRetry(a.Proof, b.Proof) })
 	for i, b := range slices.Backward(log) {

@@ -190,9 +190,7 @@ func (cmd *logCommand) Run(ctx context.Context, g *globals) error {
 
 // warnOfHistory says what is not known about a block's list of revisions.
 func warnOfHistory(history []*client.Block) {
-	if i := slices.IndexFunc(history, func(b *client.Block) bool { return b.Gap }); i >= 0 {
-		warnOfGap(history[i].Revision)
-	}
+	warnOfListGap(history)
 	if !history[0].Settled {
 		warn("this list is unconfirmed: each revision in it is proven, but others may be missing, newer or older")
 	}
@@ -203,7 +201,17 @@ func warnOfHistory(history []*client.Block) {
 	}
 }
 
+// warnOfListGap says so if lost terms may have held revisions that a block's list lacks.
+func warnOfListGap(history []*client.Block) {
+	if i := slices.IndexFunc(history, func(b *client.Block) bool { return b.Gap }); i >= 0 {
+		warnOfGap(history[i].Revision)
+	} else if oldest := history[len(history)-1]; oldest.ListGap {
+		warn("%v: revisions before %v may have been saved and lost; see \"lanternpost findings\"", client.ErrGap, oldest.Revision)
+	}
+}
+
 // printHistory marks each revision as unconfirmed if the list that it comes from is.
+// If that list has a gap, the oldest says so, even if it was written since.
 func (g *globals) printHistory(history []*client.Block, confirmed bool) error {
 	type result struct {
 		revisionResult
@@ -214,6 +222,7 @@ func (g *globals) printHistory(history []*client.Block, confirmed bool) error {
 	results, lines := make([]result, len(history)), make([]string, len(history))
 	for i, b := range history {
 		results[i] = result{resultOf(b), !confirmed, !b.Anchored, b.Forked}
+		results[i].Gap = b.Gap || b.ListGap && i == len(history)-1
 		lines[i] = results[i].String()
 	}
 	return g.print(results, "%s", strings.Join(lines, "\n"))
@@ -268,12 +277,10 @@ func (cmd *pruneCommand) Run(ctx context.Context, g *globals) error {
 		if !history[0].Settled {
 			warn("the list of revisions is unconfirmed, so there may be more below %v than are shown or counted", cmd.KeepFrom)
 		}
-		gap := slices.IndexFunc(history, func(b *client.Block) bool { return b.Gap })
-		if gap >= 0 {
-			warnOfGap(history[gap].Revision)
-		}
-		if cmd.DryRun && g.JSON && kept == len(history) && (gap >= 0 || !history[0].Settled) {
-			return errSeemsEmpty("the list of revisions that would go", gap >= 0)
+		warnOfListGap(history)
+		gap := history[0].ListGap
+		if cmd.DryRun && g.JSON && kept == len(history) && (gap || !history[0].Settled) {
+			return errSeemsEmpty("the list of revisions that would go", gap)
 		} else if cmd.DryRun {
 			defer g.warnOfChunks(ctx, c, cmd.Name)
 			return g.printHistory(history[kept:], history[0].Settled)
@@ -284,7 +291,7 @@ func (cmd *pruneCommand) Run(ctx context.Context, g *globals) error {
 		}
 		defer g.warnOfChunks(ctx, c, cmd.Name)
 		pruned := len(history) - kept
-		b.Gap = b.Gap || gap >= 0
+		b.Gap = b.Gap || gap
 		return g.print(struct {
 			revisionResult
 			Pruned int `json:"pruned"`
@@ -298,7 +305,7 @@ func errNotIn(history []*client.Block) error {
 	if !history[0].Settled {
 		err = fmt.Errorf("%w: it is not listed, but the list is unconfirmed", client.ErrRefused)
 	}
-	if slices.ContainsFunc(history, func(b *client.Block) bool { return b.Gap }) {
+	if history[0].ListGap {
 		return fmt.Errorf("%w; %w", err, client.ErrGap)
 	}
 	return err

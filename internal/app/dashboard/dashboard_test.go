@@ -112,6 +112,17 @@ func TestAHistoryThatIsNotConfirmedSaysSo(t *testing.T) {
 	}
 }
 
+func TestAHistoryWithAGapSaysSo(t *testing.T) {
+	p := prooftest.New(5, 7).Seat(proof.Prefix{}).Commit("letter", 1, nil)
+	for _, gap := range []bool{false, true} {
+		page := httptest.NewRecorder()
+		render(page, 200, "block", &blockPage{Where: new(client.Whereabouts), History: []revision{{Block: &client.Block{Proof: p, Settled: true, ListGap: gap}}}})
+		if text := page.Body.String(); page.Code != 200 || strings.Contains(text, "This list has a gap") != gap {
+			t.Errorf("the gap is %v, and the page is:\n%.100s", gap, text)
+		}
+	}
+}
+
 // One liar reports more losses than the page has room for. A loss is the gravest kind, so they are listed first.
 func TestALiarsFindingsDoNotPushThoseOfOtherKindsOffThePage(t *testing.T) {
 	genesis := prooftest.New(5, 7).Genesis

@@ -115,7 +115,7 @@ func (l *lists) leave(key listKey, q *listQueue) {
 // serveLog lists a block's revisions with their proofs, newest first. It is the only way to get a tombstone's proof.
 func serveLog(ctx context.Context, w http.ResponseWriter, c *client.Client, name string, t terms) error {
 	history, err := c.Log(ctx, name)
-	gap := errors.Is(err, client.ErrGap) || slices.ContainsFunc(history, func(b *client.Block) bool { return b.Gap })
+	gap := errors.Is(err, client.ErrGap) || err == nil && history[0].ListGap
 	markGap(w, gap)
 	switch absent := errors.Is(err, client.ErrAbsent); {
 	case err != nil && !absent:
