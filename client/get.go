@@ -59,7 +59,7 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 	link := call.link
 	read.Patient, read.InLine = call.patient(), func(since time.Time) { call.progress(since, 0) }
 	defer c.network.diagnose(ctx, &id)(&err)
-	reading, err := c.network.quorum.Read(link, read)
+	reading, err := c.network.quorum.Read(renewableLink{link, call}, read)
 	if err != nil {
 		return nil, err
 	}
@@ -99,10 +99,10 @@ func (c *Client) Log(ctx context.Context, name string) (_ []*Block, err error) {
 	if err != nil {
 		return nil, err
 	}
-	link, cancel := c.network.link(ctx)
-	defer cancel()
+	call := c.network.newCall(ctx)
+	defer call.end(0, nil)
 	defer c.network.diagnose(ctx, &id)(&err)
-	proofs, gap, err := c.network.quorum.Log(link, id, floor)
+	proofs, gap, err := c.network.quorum.Log(renewableLink{call.link, call}, id, floor)
 	if err != nil && !errors.Is(err, quorum.ErrUnconfirmed) {
 		return nil, err
 	}

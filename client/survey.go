@@ -68,6 +68,7 @@ func (l *Locator) Where(ctx context.Context, name string, o WhereOptions) (_ *Wh
 }
 
 // A renewableLink is a [survey.RenewableLink], so that one member whose copy stalls cannot end the whole call.
+// A log renews it too, while its pages keep coming.
 type renewableLink struct {
 	rpc.Link
 	call *call

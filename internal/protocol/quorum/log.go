@@ -20,6 +20,12 @@ var ErrUnconfirmed = fmt.Errorf("%w: the list of revisions is unconfirmed", ErrR
 // listingRounds is how often a busy member is asked for its list. The pauses between add up to about a second.
 const listingRounds = 4
 
+// leastPage is how many revisions make a page count as progress. An honest page is full but for forks and unreadable proofs.
+const leastPage = wire.MaxProofs / 2
+
+// A renewable link ends after a while without progress, and can have that while begin again.
+type renewable interface{ Renew() }
+
 // Log returns every revision of a block that any member can prove and that is not pruned, newest first. Unless t members of the
 // open term have vouched for all of their lists, it returns what it has found with ErrUnconfirmed.
 // Lost terms may have held more, after any revision that the gap hides.
@@ -89,6 +95,7 @@ type lister struct {
 
 func listed(m lister) bool     { return m.next == nil && m.err == nil }
 func vouchedFor(m lister) bool { return listed(m) && !m.doubted }
+func mayList(m lister) bool    { return m.err == nil }
 func mayVouch(m lister) bool   { return m.err == nil && !m.doubted }
 func isAsked(m lister) bool    { return m.asked }
 func isBusy(m lister) bool     { return errors.Is(m.err, wire.ErrBusy) }
@@ -117,6 +124,23 @@ func (l *listing) count(is func(lister) bool) (n int) {
 func (l *listing) enough() bool {
 	t := l.genesis.Threshold
 	return l.count(vouchedFor) >= t || l.count(listed) >= t && l.count(mayVouch) < t
+}
+
+// lacksLists reports whether the listing has yet to get what it waits for: enough lists or,
+// if too many members have failed for that, the list of one who is surely honest.
+func (l *listing) lacksLists() bool {
+	if l.count(mayList) < l.genesis.Threshold {
+		return l.count(listed) <= l.genesis.Faults()
+	}
+	return !l.enough()
+}
+
+// noteProgress gives the call its whole time again for a page that took a member's list well forward. Once the honest members
+// have listed theirs no page counts, and before that a liar can only pass through the real proofs as a slow member would.
+func (l *listing) noteProgress(revisions int) {
+	if link, ok := l.link.(renewable); ok && revisions >= leastPage && l.lacksLists() {
+		link.Renew()
+	}
 }
 
 // gather waits for the members that it needs however slow they are, and for the rest while they show anything new.
@@ -207,6 +231,7 @@ func (l *listing) takePage(a rpc.Answer) bool {
 	}
 	m.doubted = m.doubted || page.Standing != wire.Standing{Term: l.route.Charter.Term, Open: true}
 	var last proof.Revision
+	descended := 0 // through this many revisions to last, which the next page cannot repeat
 	for i := range page.Proofs {
 		v, err := l.verifier.Verify(&page.Proofs[i], l.now())
 		if err != nil || v.Ref().Block != l.block || !before.IsZero() && !before.After(v.Revision()) {
@@ -214,12 +239,18 @@ func (l *listing) takePage(a rpc.Answer) bool {
 			return true
 		}
 		l.keep(v)
+		if last.After(v.Revision()) {
+			descended++
+		} else if last != v.Revision() {
+			descended = 1
+		}
 		m.newest, last = cmp.Or(m.newest, v.Ref()), v.Revision()
 	}
 	if page.More && last.IsZero() {
 		m.doubted = true
 	} else if page.More && !l.keepFrom.After(last) { // a liar may have kept any number of pruned revisions
 		m.next = &wire.Log{Block: l.block, Before: last}
+		l.noteProgress(descended)
 	}
 	return true
 }
