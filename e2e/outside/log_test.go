@@ -2,6 +2,8 @@ package outside
 
 import (
 	"errors"
+	"fmt"
+	"net"
 	"strings"
 	"testing"
 
@@ -48,4 +50,28 @@ func TestALogKeepsItsGapWhenTheBlockIsWrittenAgain(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// Any stranger can ask for the log of a long history, and be slow to take it.
+func TestSlowReadersOfALogCannotFillAGatewaysMemory(t *testing.T) {
+	slow.Test(t)
+	const revisions, readers = 3000, 40
+	n := startNetwork(t, 7)
+	for range revisions {
+		n.request("PUT", n.blocks()+"diary", nil, n.authorization())
+	}
+	home, _ := n.newHome()
+	public := n.through(home, "--cache-mib", "64")
+	for range readers {
+		conn, err := net.Dial("tcp", strings.TrimPrefix(public.Gateway, "http://"))
+		must(t, err)
+		defer conn.Close()
+		must(t, conn.(*net.TCPConn).SetReadBuffer(4096))
+		fmt.Fprintf(conn, "GET %sdiary?log HTTP/1.1\r\nHost: localhost\r\n\r\n", n.blocks())
+		_, err = conn.Read(make([]byte, 1)) // of a refusal, if the proofs are still gaining their stamps
+		must(t, err)
+	}
+	if peak := peakMiB(t, public.up); peak > 300 {
+		t.Errorf("%d readers took a gateway with a cache of 64 MiB to %d MiB", readers, peak)
+	}
 }

@@ -35,11 +35,11 @@ func (g *gateway) read(w http.ResponseWriter, r *http.Request, c *client.Client,
 	if err != nil {
 		return err
 	}
+	if r.URL.Query().Has("log") {
+		return g.serveLog(w, r, c, name, t)
+	}
 	ctx, cancel := client.WithTimeout(r.Context(), g.Timeout)
 	defer cancel()
-	if r.URL.Query().Has("log") {
-		return serveLog(ctx, w, c, name, t)
-	}
 	// HEAD and ?proof fetch the bytes too, so that they name the revision that GET would.
 	b, err := c.Get(ctx, name, t.options())
 	if err != nil {

@@ -55,7 +55,7 @@ type Config struct {
 	// Timeout is the flag --timeout, whose comment in internal/app/cli says why it is off. See journal/slow-lines.md.
 	Timeout    time.Duration // of one whole call to the network; zero bounds only its time without progress
 	Pages      http.Handler  // the dashboard and the reading room, which take all other paths
-	CacheBytes int           // of memory for folders' chunks and files
+	CacheBytes int           // of memory for folders' chunks and files, and for long lists of revisions
 	Metrics    *prometheus.Registry
 	Log        *slog.Logger
 }
@@ -63,7 +63,8 @@ type Config struct {
 type gateway struct {
 	Config
 	heads        *heads
-	lists        lists
+	lists        lists[listKey, archive.List]
+	logs         *logs
 	archives     *recent.Map[string, *archive.Archive]
 	nameSegments *recent.Map[headKey, int] // how many names were tried for the last folder found under a first segment, if more than one
 	chunks       *archive.Cache
@@ -74,9 +75,9 @@ type gateway struct {
 // New returns the handler of a gateway.
 func New(c Config) http.Handler {
 	g := &gateway{
-		Config: c, heads: newHeads(headKey.open), lists: lists{queues: make(map[listKey]*listQueue)},
+		Config: c, heads: newHeads(headKey.open), logs: newLogs(max(c.CacheBytes/8, leastLogBytes)),
 		archives: recent.New[string, *archive.Archive](maxCollections), nameSegments: recent.New[headKey, int](maxCollections),
-		chunks: archive.NewCache(max(c.CacheBytes/2, leastChunkCache)), files: recent.NewCache[fileKey, *file](c.CacheBytes / 2),
+		chunks: archive.NewCache(max(c.CacheBytes/2, leastChunkCache)), files: recent.NewCache[fileKey, *file](c.CacheBytes / 8 * 3),
 		warnings: rate.NewLimiter(rate.Every(time.Second), 60),
 	}
 	measure := newMeter(c.Metrics)

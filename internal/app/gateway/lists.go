@@ -3,8 +3,6 @@ package gateway
 import (
 	"context"
 	"encoding/json"
-	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -12,8 +10,6 @@ import (
 	"sync"
 
 	"lanternpost.org/lanternpost/archive"
-	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/proof"
 )
 
 // folders lists the folders of a collection.
@@ -36,7 +32,8 @@ func (g *gateway) folders(w http.ResponseWriter, r *http.Request) error {
 
 // list returns the folders of an archive on a request's terms, and sets the headers that say how far to trust them.
 func (g *gateway) list(w http.ResponseWriter, r *http.Request, a *archive.Archive) (*archive.List, error) {
-	list, err := g.lists.read(r.Context(), listKey{a, r.URL.Query().Has("strict")})
+	strict := r.URL.Query().Has("strict")
+	list, err := g.lists.read(r.Context(), listKey{a, strict}, func() (*archive.List, error) { return a.List(r.Context(), strict) })
 	if err != nil {
 		return nil, err
 	}
@@ -48,11 +45,11 @@ func (g *gateway) list(w http.ResponseWriter, r *http.Request, a *archive.Archiv
 	return list, nil
 }
 
-// lists makes one list of a collection at a time. Those who wait meanwhile share the next,
+// lists makes one list for each key at a time. Those who wait meanwhile share the next,
 // so each has an answer that was begun after it asked.
-type lists struct {
+type lists[K comparable, L any] struct {
 	mu     sync.Mutex
-	queues map[listKey]*listQueue // while anybody waits
+	queues map[K]*listQueue[L] // while anybody waits
 }
 
 type listKey struct {
@@ -60,16 +57,17 @@ type listKey struct {
 	strict  bool
 }
 
-type listQueue struct {
+type listQueue[L any] struct {
 	waiting, begun int // guarded by lists.mu
 
 	turn   chan struct{} // has an element while somebody has the turn, and guards the rest
 	number int           // of the last list that was made, as begun counts them
-	list   *archive.List
+	list   *L
 	err    error
 }
 
-func (l *lists) read(ctx context.Context, key listKey) (*archive.List, error) {
+// read returns the list for a key. If it is this caller that must make it, it calls build, which must heed ctx.
+func (l *lists[K, L]) read(ctx context.Context, key K, build func() (*L, error)) (*L, error) {
 	q, before := l.join(key)
 	defer l.leave(key, q)
 	select {
@@ -85,7 +83,8 @@ func (l *lists) read(ctx context.Context, key listKey) (*archive.List, error) {
 	q.begun++
 	number := q.begun
 	l.mu.Unlock()
-	list, err := key.archive.List(ctx, key.strict)
+	q.number, q.list, q.err = 0, nil, nil // so that the last one is not kept while this one waits
+	list, err := build()
 	if ctx.Err() == nil { // or else it says nothing to the others
 		q.number, q.list, q.err = number, list, err
 	}
@@ -93,52 +92,26 @@ func (l *lists) read(ctx context.Context, key listKey) (*archive.List, error) {
 }
 
 // join returns the queue for a list, and how many lists it has begun so far.
-func (l *lists) join(key listKey) (q *listQueue, begun int) {
+func (l *lists[K, L]) join(key K) (q *listQueue[L], begun int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.queues == nil {
+		l.queues = make(map[K]*listQueue[L])
+	}
 	if q = l.queues[key]; q == nil {
-		q = &listQueue{turn: make(chan struct{}, 1)}
+		q = &listQueue[L]{turn: make(chan struct{}, 1)}
 		l.queues[key] = q
 	}
 	q.waiting++
 	return q, q.begun
 }
 
-func (l *lists) leave(key listKey, q *listQueue) {
+func (l *lists[K, L]) leave(key K, q *listQueue[L]) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if q.waiting--; q.waiting == 0 {
 		delete(l.queues, key)
 	}
-}
-
-// serveLog lists a block's revisions with their proofs, newest first. It is the only way to get a tombstone's proof.
-func serveLog(ctx context.Context, w http.ResponseWriter, c *client.Client, name string, t terms) error {
-	history, err := c.Log(ctx, name)
-	gap := errors.Is(err, client.ErrGap) || err == nil && history[0].ListGap
-	markGap(w, gap)
-	switch absent := errors.Is(err, client.ErrAbsent); {
-	case err != nil && !absent:
-		return err
-	case !t.floor.IsZero() && (absent || t.floor.After(history[0].Revision)):
-		return fmt.Errorf("%w: no member shows revision %v of %q, or a later one", client.ErrRefused, t.floor, name)
-	case t.strict && (gap || !absent && !history[0].Fresh):
-		return fmt.Errorf("%w: the cohort does not confirm that it can list every revision of %q", client.ErrRefused, name)
-	case absent:
-		return err
-	}
-	h := w.Header()
-	h["Lanternpost-Fresh"] = truth[history[0].Fresh]
-	h["Lanternpost-Anchored"] = truth[!slices.ContainsFunc(history, func(b *client.Block) bool { return !b.Anchored })]
-	h["Lanternpost-Forked"] = truth[slices.ContainsFunc(history, func(b *client.Block) bool { return b.Forked })]
-	type revision struct {
-		Revision proof.Revision `json:"revision"`
-		Proof    []byte         `json:"proof"`
-	}
-	return sendList(w, history, func(b *client.Block) (any, error) {
-		file, err := b.Proof.MarshalBinary()
-		return revision{b.Revision, file}, err
-	})
 }
 
 // sendList sends a JSON list one item at a time, so that a slow reader holds no copy of it.

@@ -1,0 +1,202 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/proof"
+)
+
+const (
+	// logsAtOnce bounds the histories that are being fetched, which take a few KiB for each revision.
+	logsAtOnce = 8
+	// leastLogBytes holds the replies for some twelve thousand revisions.
+	leastLogBytes = 32 << 20
+	// logPieceBytes is how much of a long reply a reader has to itself.
+	logPieceBytes = 32 << 10
+)
+
+var errLogsFull = fmt.Errorf("%w: this gateway is busy sending other long lists of revisions", client.ErrRefused)
+
+// logs bounds the memory of all the lists of revisions that a gateway is making or sending.
+type logs struct {
+	shared   lists[logKey, logReply]
+	fetching chan struct{} // has an element for each history that is being fetched
+	limit    int           // of the bytes in sending, unless that has only one reply
+
+	mu      sync.Mutex
+	sending map[[sha256.Size]byte]*longBody
+}
+
+func newLogs(limit int) *logs {
+	return &logs{fetching: make(chan struct{}, logsAtOnce), limit: limit, sending: make(map[[sha256.Size]byte]*longBody)}
+}
+
+type logKey struct {
+	collection proof.Key
+	name       string
+}
+
+// A logReply is a block's list of revisions as it is sent, with its caveats.
+type logReply struct {
+	newest                       proof.Revision
+	fresh, gap, anchored, forked bool
+	body                         []byte
+	// sum is the same for bodies that can stand in for each other. Their bytes seldom are, since each member has its own stamps.
+	sum [sha256.Size]byte
+}
+
+// A longBody is a body of over a chunk, of which all its readers share one copy.
+type longBody struct {
+	size    int    // never changes
+	bytes   []byte // nil once it has had to make room
+	readers int
+	due     time.Time // when a line of 1 Mbit/s would have carried it to its first reader
+}
+
+// serveLog lists a block's revisions with their proofs, newest first. It is the only way to get a tombstone's proof.
+func (g *gateway) serveLog(w http.ResponseWriter, r *http.Request, c *client.Client, name string, t terms) error {
+	reply, err := g.logs.read(r.Context(), logKey{c.Collection(), name}, func() ([]*client.Block, error) {
+		ctx, cancel := client.WithTimeout(r.Context(), g.Timeout)
+		defer cancel()
+		return c.Log(ctx, name)
+	})
+	gap := errors.Is(err, client.ErrGap) || err == nil && reply.gap
+	markGap(w, gap)
+	switch absent := errors.Is(err, client.ErrAbsent); {
+	case err != nil && !absent:
+		return err
+	case !t.floor.IsZero() && (absent || t.floor.After(reply.newest)):
+		return fmt.Errorf("%w: no member shows revision %v of %q, or a later one", client.ErrRefused, t.floor, name)
+	case t.strict && (gap || !absent && !reply.fresh):
+		return fmt.Errorf("%w: the cohort does not confirm that it can list every revision of %q", client.ErrRefused, name)
+	case absent:
+		return err
+	}
+	return g.logs.send(w, reply)
+}
+
+// read returns a reply that was begun after it was asked for. Those who wait for the same block share one.
+func (l *logs) read(ctx context.Context, key logKey, fetch func() ([]*client.Block, error)) (*logReply, error) {
+	return l.shared.read(ctx, key, func() (*logReply, error) {
+		select {
+		case l.fetching <- struct{}{}:
+			defer func() { <-l.fetching }()
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+		history, err := fetch()
+		if err != nil {
+			return nil, err
+		}
+		return newLogReply(history)
+	})
+}
+
+func newLogReply(history []*client.Block) (*logReply, error) {
+	type revision struct {
+		Revision proof.Revision `json:"revision"`
+		Proof    []byte         `json:"proof"`
+	}
+	reply := &logReply{newest: history[0].Revision, fresh: history[0].Fresh, gap: history[0].ListGap, anchored: true}
+	parts, sum := [][]byte{[]byte("[")}, sha256.New()
+	for i, b := range history {
+		file, err := b.Proof.MarshalBinary()
+		if err != nil {
+			return nil, err
+		}
+		if i > 0 {
+			parts = append(parts, []byte(","))
+		}
+		text, _ := json.Marshal(revision{b.Revision, file})
+		parts = append(parts, text)
+		proposal := b.Proof.Proposal.Hash()
+		fmt.Fprintln(sum, proposal[:], b.Anchored, b.Proof.Stamp != nil)
+		reply.anchored, reply.forked = reply.anchored && b.Anchored, reply.forked || b.Forked
+	}
+	reply.body = bytes.Join(append(parts, []byte("]\n")), nil)
+	reply.sum = [sha256.Size]byte(sum.Sum(nil))
+	return reply, nil
+}
+
+// send sends a reply, or refuses to if it is long and there is no room. The caller must not keep the reply meanwhile.
+func (l *logs) send(w http.ResponseWriter, reply *logReply) error {
+	size, sum := len(reply.body), reply.sum
+	var long *longBody
+	if size > proof.MaxBlockBytes {
+		if long = l.hold(sum, reply.body); long == nil {
+			return errLogsFull
+		}
+		defer l.release(sum, long)
+		size = long.size
+	}
+	h := w.Header()
+	h["Lanternpost-Fresh"], h["Lanternpost-Anchored"], h["Lanternpost-Forked"] = truth[reply.fresh], truth[reply.anchored], truth[reply.forked]
+	h.Set("Content-Type", "application/json")
+	h.Set("Content-Length", strconv.Itoa(size))
+	if long == nil {
+		w.Write(reply.body)
+		return nil
+	}
+	// Each piece is a copy, or a reader that stalls would keep the whole body in memory after it had made room.
+	piece := make([]byte, logPieceBytes)
+	for sent := 0; sent < size; {
+		n := l.copyPiece(piece, long, sent)
+		if n == 0 {
+			panic(http.ErrAbortHandler)
+		} else if _, err := w.Write(piece[:n]); err != nil {
+			break
+		}
+		sent += n
+	}
+	return nil
+}
+
+// hold returns the shared copy of a body, or nil if there is no room for it. Bodies that are overdue make room, the most overdue first.
+func (l *logs) hold(sum [sha256.Size]byte, body []byte) *longBody {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.sending[sum] == nil {
+		need, first := len(body), sum
+		for other, b := range l.sending {
+			if need += b.size; first == sum || b.due.Before(l.sending[first].due) {
+				first = other
+			}
+		}
+		switch {
+		case need <= l.limit || len(l.sending) == 0:
+			l.sending[sum] = &longBody{size: len(body), bytes: body, due: time.Now().Add(strangerLimit * time.Duration(1+len(body)/proof.MaxBlockBytes))}
+		case time.Now().After(l.sending[first].due):
+			l.sending[first].bytes = nil
+			delete(l.sending, first)
+		default:
+			return nil
+		}
+	}
+	l.sending[sum].readers++
+	return l.sending[sum]
+}
+
+func (l *logs) release(sum [sha256.Size]byte, b *longBody) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if b.readers--; b.readers == 0 && l.sending[sum] == b {
+		delete(l.sending, sum)
+	}
+}
+
+// copyPiece copies from an offset in a body, and copies nothing if that has had to make room.
+func (l *logs) copyPiece(piece []byte, b *longBody, offset int) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return copy(piece, b.bytes[min(offset, len(b.bytes)):])
+}
