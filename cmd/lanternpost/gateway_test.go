@@ -120,7 +120,7 @@ func testGatewayReads(t *testing.T, n *network) {
 	b.get(200, name+"?revision="+strings.Trim(first, `"`)).is("first").has("ETag: " + first)
 	b.get(206, name, "Range: bytes=1-3").is("eco")
 	b.get(416, name, "Range: bytes=100-")
-	b.get(304, name, "If-None-Match: "+second)
+	b.get(304, name, "If-None-Match: "+second).has("Lanternpost-Gap: false") // or a cache would keep an earlier gap
 	b.get(200, name, "If-None-Match: "+first)
 	b.get(412, name, "If-Match: "+first)
 	b.get(200, name, "Lanternpost-Min-Revision: "+strings.Trim(second, `"`))

@@ -168,6 +168,9 @@ func (g *gateway) stored(serve func(http.ResponseWriter, *http.Request) error) h
 			w.WriteHeader(http.StatusNoContent)
 			return
 		}
+		if r.Header["If-None-Match"] != nil || r.Header["If-Modified-Since"] != nil {
+			h["Lanternpost-Gap"] = truth[false] // a cache keeps whatever header a 304 leaves out
+		}
 		err := checkQuery(r)
 		if err == nil {
 			err = serve(w, r)
@@ -300,7 +303,7 @@ func (t terms) options() client.GetOptions {
 // allowCaching lets caches keep an answer for good if the request named its revision, and nothing casts doubt on that.
 // A strict answer also says that the revision is the newest, which does not last.
 func (t terms) allowCaching(w http.ResponseWriter, b *client.Block) {
-	if !t.revision.IsZero() && !t.strict && b.Anchored && !b.Forked {
+	if !t.revision.IsZero() && !t.strict && b.Anchored && !b.Forked && !b.Gap {
 		w.Header()["Cache-Control"] = cacheForGood
 	}
 }
