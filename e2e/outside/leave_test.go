@@ -161,6 +161,27 @@ func TestProofsStayAnchoredWhenStewardsAreReplacedInQuickTurn(t *testing.T) {
 	})
 }
 
+func TestHomesThatWereIdleWhileEveryStewardWasReplacedFindTheNewOnes(t *testing.T) {
+	onlyIfLong(t)
+	n := foundNetwork(t, 7, nil, "--timing", "local", "--seats-per-peer", "1")
+	owner, genesis := script{t, n, n.Home}, filepath.Join(n.dir, "reseeded.json")
+	owner.exits(done, "reseed", "-o", genesis)
+	invitation := n.asOwner("invite", "collection")
+	council := n.withRole("steward")
+	for range 4 {
+		council = n.replaceFirstSteward(council)
+	}
+	idle := func() script {
+		home, _ := n.newHome()
+		return script{t, n, home}
+	}
+	if reasons := fmt.Sprint(idle().answers("state", "status", "--genesis", genesis)["reasons"]); strings.Contains(reasons, "stewards are out of reach") {
+		t.Errorf("a first status says %s", reasons)
+	}
+	idle().exits(done, "stewards", "--genesis", genesis)
+	idle().exits(done, "register", invitation, "--genesis", genesis)
+}
+
 // replaceFirstSteward returns the new council.
 func (n *network) replaceFirstSteward(council []*node) []*node {
 	flag := func(s *node, name string) string { return s.Argv[slices.Index(s.Argv, name)+1] }

@@ -18,6 +18,8 @@ import (
 const (
 	// Timeout bounds one call to a steward.
 	Timeout = wire.SubmitWait + time.Second
+	// seedTimeout allows a distant seed a few round trips.
+	seedTimeout = 2 * time.Second
 	// hedge is how long one steward has before the next is asked as well.
 	hedge = 400 * time.Millisecond
 )
@@ -86,6 +88,7 @@ func Submit(link rpc.Link, v *proof.Verifier, tx *record.Tx, wait bool) error {
 }
 
 // Follow teaches v the successions that the stewards know of. It fails only if none of them answers.
+// If too few do, they may have been replaced, so it also asks the seeds.
 func Follow(link rpc.Link, v *proof.Verifier) error {
 	known, request := v.Council(), &wire.AskLedger{AfterReport: math.MaxUint64}
 	for _, s := range known {
@@ -108,10 +111,35 @@ func Follow(link rpc.Link, v *proof.Verifier) error {
 			answered++
 		}
 	}
+	if answered < known.Quorum() && followSeeds(link, v) {
+		return Follow(link, v)
+	}
 	if answered == 0 {
 		return fmt.Errorf("no steward answered: %w", errors.Join(failures, link.Err(), rpc.ErrUnreachable))
 	}
 	return nil
+}
+
+// followSeeds reports whether one of the genesis's seeds has shown a succession that v lacked.
+func followSeeds(link rpc.Link, v *proof.Verifier) bool {
+	seeds, request := v.Genesis().Seeds, &wire.Locate{Successions: len(v.Successions())}
+	for _, seed := range seeds {
+		link.Ask(seed, request, seedTimeout)
+	}
+	for left, until := len(seeds), link.Now().Add(seedTimeout); left > 0; {
+		a, ok := link.Next(until)
+		if !ok {
+			break
+		}
+		if a.Request != request {
+			continue
+		}
+		left--
+		if reply, err := rpc.As[*wire.Located](a); err == nil && v.Follow(reply.Successions) == nil && len(v.Successions()) > request.Successions {
+			return true
+		}
+	}
+	return false
 }
 
 // Collection returns the registry's entry for a collection, or wire.ErrUnregistered.

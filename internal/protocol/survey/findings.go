@@ -98,8 +98,8 @@ type Findings struct {
 
 // Findings gathers every peer's findings, and the ledger's. It fails only if nobody answers.
 func (s Surveyor) Findings(link rpc.Link) (*Findings, error) {
-	l := s.ledger(link, true)
-	c := s.newCensus(link, s.everyone(link, l, longWalk))
+	l, r := s.rollCall(link)
+	c := s.newCensus(link, r)
 	for _, peer := range c.inOrder() {
 		c.askFindings(peer)
 	}

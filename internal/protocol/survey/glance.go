@@ -16,9 +16,11 @@ const GlancePeers = 256
 // Glance is Status at a cost that does not grow with the network. If there are over
 // GlancePeers, it asks only the members of some cohorts that are spread evenly over the ids.
 func (s Surveyor) Glance(link rpc.Link) (*Status, error) {
-	l := s.ledger(link, true)
+	l, changes := s.ledger(link, true), len(s.Verifier.Successions())
 	if l == nil || figure(l, admitted) <= GlancePeers {
-		if r := s.everyone(link, l, shortWalk); len(r.peers) <= GlancePeers {
+		if r := s.everyone(link, l, shortWalk); l == nil && len(s.Verifier.Successions()) > changes {
+			return s.Glance(link) // the peers have shown that other stewards serve now
+		} else if len(r.peers) <= GlancePeers {
 			return s.status(link, l, r, nil)
 		}
 	}

@@ -107,8 +107,18 @@ func (s seating) coversAll() bool {
 
 // Status asks the stewards and every peer. It fails only if nobody answers.
 func (s Surveyor) Status(link rpc.Link) (*Status, error) {
-	l := s.ledger(link, true)
-	return s.status(link, l, s.everyone(link, l, longWalk), nil)
+	l, r := s.rollCall(link)
+	return s.status(link, l, r, nil)
+}
+
+// rollCall asks the stewards, and finds every peer. If it is the peers who show that other stewards serve now, it asks those.
+func (s Surveyor) rollCall(link rpc.Link) (*ledger, roll) {
+	for {
+		l, changes := s.ledger(link, true), len(s.Verifier.Successions())
+		if r := s.everyone(link, l, longWalk); l != nil || len(s.Verifier.Successions()) == changes {
+			return l, r
+		}
+	}
 }
 
 // status goes by the cohorts of a sample, if there is one, and scales what they say to the whole network.
