@@ -167,6 +167,8 @@ func TestHomesThatWereIdleWhileEveryStewardWasReplacedFindTheNewOnes(t *testing.
 	owner, genesis := script{t, n, n.Home}, filepath.Join(n.dir, "reseeded.json")
 	owner.exits(done, "reseed", "-o", genesis)
 	invitation := n.asOwner("invite", "collection")
+	unused, _ := n.newHome()
+	gateway := n.through(unused) // its genesis has no seeds
 	council := n.withRole("steward")
 	for range 4 {
 		council = n.replaceFirstSteward(council)
@@ -180,6 +182,12 @@ func TestHomesThatWereIdleWhileEveryStewardWasReplacedFindTheNewOnes(t *testing.
 	}
 	idle().exits(done, "stewards", "--genesis", genesis)
 	idle().exits(done, "register", invitation, "--genesis", genesis)
+	eventually(t, "a gateway that had served nothing finds the way", func() error {
+		if r := gateway.request("GET", "/v1/blocks/"+n.Collection+"/nothing", nil); r.code() != absent {
+			return errors.New(r.String())
+		}
+		return nil
+	})
 }
 
 // replaceFirstSteward returns the new council.

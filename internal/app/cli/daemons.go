@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -220,10 +221,30 @@ func (cmd *gatewayCommand) serveGateway(ctx context.Context, l net.Listener, c, 
 	shelf, pages := cmd.shelf(new(shown.Collection())), http.NewServeMux()
 	pages.Handle(room.Path, room.Handler(c.Network().Genesis, shelf))
 	pages.Handle("/", dashboard.New(ctx, dashboard.Config{Client: shown, Shelf: shelf, Timeout: timeout, Metrics: metrics}))
+	var exploring sync.WaitGroup
+	defer exploring.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	exploring.Go(func() { keepInTouch(ctx, c.Network()) })
 	return server.Serve(ctx, l, gateway.New(gateway.Config{
 		Client:  func(collection proof.Key) (*client.Client, error) { return visit(c, dir, collection) },
 		Pages:   pages,
 		Genesis: c.Network().Reseed,
 		Token:   token, Timeout: timeout, CacheBytes: cmd.cacheBytes() / 4 * 3, Metrics: metrics, Log: log,
 	}))
+}
+
+// keepInTouch meets some peers now, and again every hour. A client otherwise learns of peers and of
+// new stewards only in its calls, so a gateway with no readers would be left knowing nobody who still serves.
+func keepInTouch(ctx context.Context, n *client.Network) {
+	for ctx.Err() == nil {
+		wait := time.Hour
+		if _, err := n.Reseed(ctx); err != nil {
+			wait = client.DefaultTimeout
+		}
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+		}
+	}
 }
