@@ -538,6 +538,27 @@ The rules judged 29,689 calls, 1,738 inquiries and 662 looks, with every node as
 
 **Not checked:** storms with the public timers; NAT and relays; floods; expired invitations and a steward's silence while it catches up, but for the tests of their packages; a council that grows, shrinks or moves under load; `move` amid faults; and clocks whose rates differ. We planted no bug this time to show that the judge can fail.
 
+## The check of all rows at 0eb52352
+
+It ran at 0eb52352, with a new recorder, checker and verifier of proofs, whose code is not in the project. Later commits were not checked. **It found four bugs. In the storms within f, no saved revision was lost and no stale read of a block was marked fresh.**
+Ten storms, four of them with the public timers, had 85,540 calls and 583 faults: outages, partitions, power cuts, liars, harmed disks, and nine changes of the council. The load had folders, lists, logs, prunes, revoked writers and a quota, and five storms ended with a `move`.
+The checker can fail: we planted false answers in a record for 50 of its rules, and it caught them all. We also made 59 scripted checks, and ran 211 tests of `e2e` and `e2e/outside`, of which two failed.
+
+| rows | result |
+|---|---|
+| P11, P67, P68 | **Broken.** Three stewards that are restored from backups vote again on decided blocks, once they have caught up to the last epoch. If the steward with the whole ledger was then paused for 6 s, the ledger forked and stopped in four runs of five. With no pause, `ForgetfulStewards` stalled in one run of nine. |
+| P32, P33, P59, P76 | **Broken.** If a full disk leaves a cohort with a gap fewer than t members that have room, the gap is written off at once. The network is then `damaged`, though every member is back within seconds. |
+| P31, P83 | **Broken for logs.** After a loss and a new write, `?log` is marked fresh beside its gap. If all the older revisions were lost, it has no gap and passes `?strict`. |
+| P23 | **Broken.** While one member's disk takes no writes, a read by number returns revisions that were pruned. |
+| P55, P82 | In doubt. On crowded cores, one stop of 25 took 10.7 s, and the test of slow lines failed. That test passed when we ran it once more with cores to spare. |
+| P5, P36, P48, P49, P53, P62, P74, P85, P87 | Held in the existing tests alone. |
+| P7, P8, P44, P63 | Not checked from outside. |
+| all the others | Held in the storms or the scripted checks. |
+
+Five of our own checks were wrong at first, and were changed. For example, one wanted seven copies seconds after a seat had moved, and one cut only the padding off a `floors` file.
+
+**Not checked:** floods, NAT, lines with delay, lying stewards and caches, and the cases of the known issues. The storms had only one leaver, and we did not count the liars' false replies.
+
 ## Our wrong guesses
 
 - We expected exit code 6 from a put that has sent nothing, 7 for an edited genesis, and a read of a deleted block to succeed with no lease. The programs were right each time.
