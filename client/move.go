@@ -2,9 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -61,6 +58,7 @@ func (c *Client) Move(ctx context.Context, from *Network, history []*Remnant) (w
 // A block that has been given other content meanwhile is left as it is, with ErrConflict. A revision whose bytes nobody
 // serves is passed over, with ErrRefused, so that the later ones are not lost with it. If a later move
 // can have those bytes, it writes them, and then the newest again. What the owner has pruned in the new network is not written again.
+// If an earlier move wrote a newer revision than any in history, the block still ends on that one.
 func (c *Client) MoveWith(ctx context.Context, from *Network, history []*Remnant, o MoveOptions) (written int, err error) {
 	name := history[0].Proof().Proposal.Name
 	defer annotate(&err, "move", name)
@@ -68,7 +66,7 @@ func (c *Client) MoveWith(ctx context.Context, from *Network, history []*Remnant
 		return 0, err
 	}
 	for attempt := 1; ; attempt++ {
-		m := &move{MoveOptions: o, to: c, from: from, name: name, history: withoutRetries(history), condition: PutOptions{IfAbsent: true}, top: -1}
+		m := &move{MoveOptions: o, to: c, from: from, name: name, history: withoutRetries(history), condition: PutOptions{IfAbsent: true}, top: -1, topMarked: -1}
 		if done, err := m.resume(ctx); done || err != nil {
 			return written, err
 		}
@@ -119,7 +117,11 @@ func withoutRetries(history []*Remnant) (kept []*Remnant) {
 
 // isRetry reports whether two revisions are one write, which can be in a log twice. A writer chooses its ids, so those alone show nothing.
 func isRetry(a, b *proof.Proof) bool {
-	return a.Proposal.ID == b.Proposal.ID && a.Proposal.Content == b.Proposal.Content && a.Proposal.Deleted == b.Proposal.Deleted
+	return a.Proposal.ID == b.Proposal.ID && sameContent(a, b)
+}
+
+func sameContent(a, b *proof.Proof) bool {
+	return a.Proposal.Content == b.Proposal.Content && a.Proposal.Deleted == b.Proposal.Deleted
 }
 
 // A move brings one block over.
@@ -133,9 +135,17 @@ type move struct {
 	moved     []proof.Revision // where each of those is in the new network, or zero
 	sum       tally            // of those, and of the ones that have been moved and pruned
 	top       int              // the last of them that is there, or -1
-	buried    bool             // that one must be written again, for the block to end on it
+	topMarked int              // the last of them that is there by more than its content, or -1
+	unlisted  *oldCopy         // the newest of an earlier move's writes whose old revision is not among those
+	buried    bool             // the newest that is there must be written again, for the block to end on it
 	condition PutOptions       // that the block is as the move last saw it
 	written   int
+}
+
+// An oldCopy is a revision of the new network that is a copy of the old one at some place.
+type oldCopy struct {
+	*Block
+	place place
 }
 
 // resume finds out what earlier moves have written. It reports whether they wrote it all, and the owner has gone on from there.
@@ -154,17 +164,23 @@ func (m *move) resume(ctx context.Context) (done bool, err error) {
 	}
 	m.condition = PutOptions{IfRevision: log[0].Revision}
 	fresh, untraced := !log[0].Gap, slices.ContainsFunc(log, isOrder) && !m.skipPruned(log)
+	// This is whether the last write without a mark is in the way. Copies after it do not excuse it:
+	// the move that wrote them took it for the newest, and may have been shown too little.
 	foreign := false
 	log = slices.CompactFunc(log, func(a, b *Block) bool { return isRetry(a.Proof, b.Proof) })
 	for i, b := range slices.Backward(log) {
 		if isOrder(b) && i < len(log)-1 {
 			continue // it only repeats the revision before it
 		}
-		if foreign = !m.recognise(b); foreign && isInterim(b.Proof.Proposal.ID) {
-			foreign, m.buried = false, m.top >= 0 // an old revision that is no longer listed
+		if at, marked := placeIn(b.Proof.Proposal.ID, m.oldNetwork()); marked {
+			m.noteCopy(oldCopy{b, at})
+		} else {
+			foreign = !m.recognise(b)
 		}
 	}
-	unfinished := m.buried
+	// Equal content does not show that the newest was there before the owner went on: it may have been an earlier revision's.
+	last := newestSaved(m.history)
+	unfinished := m.buried || foreign && m.topMarked < last && !m.history[last].Unsaved
 	for i := range m.history {
 		unfinished = unfinished || m.owes(i)
 	}
@@ -175,6 +191,8 @@ func (m *move) resume(ctx context.Context) (done bool, err error) {
 		return true, nil
 	case foreign && unfinished:
 		return false, fmt.Errorf("%w: it has been given other content in this network", ErrConflict)
+	case unfinished && m.unlisted != nil && m.unlisted.place.compare(placeOf(m.history[last])) == 0:
+		return false, fmt.Errorf("%w: an earlier move wrote a revision that the old network no longer lists, and which may be the newest", ErrConflict)
 	case foreign || m.buried:
 		return foreign, nil
 	}
@@ -187,6 +205,8 @@ func (m *move) resume(ctx context.Context) (done bool, err error) {
 	return false, err
 }
 
+func (m *move) oldNetwork() proof.Hash { return m.history[0].Proof().Proposal.Network }
+
 func isOrder(b *Block) bool { return !b.Proof.Proposal.KeepFrom.IsZero() }
 
 // skipPruned leaves out the old revisions that come before the oldest which a prune has kept in the new network.
@@ -196,9 +216,10 @@ func (m *move) skipPruned(log []*Block) bool {
 	if !slices.ContainsFunc(log, func(b *Block) bool { return b.Proof.Proposal.KeepFrom == oldest.Revision }) {
 		return false // the one that was to be kept is lost
 	}
-	var before tally
+	id, before := oldest.Proof.Proposal.ID, tally(0)
+	at, marked := placeIn(id, m.oldNetwork())
 	for i, r := range m.history {
-		if id := oldest.Proof.Proposal.ID; id == reached(id, before, r) {
+		if marked && at == placeOf(r) && traceIn(id) == traceOf(before, r) {
 			m.history, m.moved, m.sum = m.history[i:], m.moved[i:], before
 			return true
 		}
@@ -210,13 +231,29 @@ func (m *move) skipPruned(log []*Block) bool {
 // owes reports whether the i'th revision may have been saved, and has yet to be moved.
 func (m *move) owes(i int) bool { return m.moved[i].IsZero() && !m.history[i].Unsaved }
 
-// recognise takes the next revision of the new network's log, and reports whether a move could have written it.
+// noteCopy takes the next revision of the new network's log, which a move has written.
+func (m *move) noteCopy(b oldCopy) {
+	if i := slices.IndexFunc(m.history, func(r *Remnant) bool { return placeOf(r) == b.place && r.Same(b.Proof) }); i >= 0 {
+		m.topMarked = max(m.topMarked, i)
+		m.note(i, b.Revision)
+		return
+	}
+	// It may have been pruned in the old network, or never saved, or those who have it may be down. So it can be of any age.
+	if m.unlisted == nil || b.place.compare(m.unlisted.place) >= 0 {
+		m.unlisted = &b
+	}
+	m.endOn(b.Proof)
+}
+
+// recognise takes the next revision of the new network's log, which bears no mark. It is the owner's, or that of an earlier
+// release's move, and stands for an old one with the same content. It reports whether the move may write over it.
 func (m *move) recognise(b *Block) bool {
-	// A write that bears no mark is the owner's, whatever it repeats, unless the move would end on the same.
-	id := b.Proof.Proposal.ID
-	owners := !isInterim(id) && id != final(id) && !m.history[newestSaved(m.history)].Same(b.Proof)
+	// It is taken for the owner's, whatever it repeats, unless the move would end on the same.
+	owners := !m.history[newestSaved(m.history)].Same(b.Proof)
 	if owners && b.Deleted {
 		return false // all deletions look alike, so it stands for no old one
+	} else if !owners {
+		m.unlisted = nil // the owner has chosen which is to be the newest
 	}
 	old := false
 	for i, r := range m.history {
@@ -229,7 +266,7 @@ func (m *move) recognise(b *Block) bool {
 		}
 	}
 	if old {
-		m.buried = !m.history[m.top].Same(b.Proof)
+		m.endOn(b.Proof)
 	}
 	return old && !m.buried && !owners
 }
@@ -240,7 +277,21 @@ func (m *move) note(i int, revision proof.Revision) {
 		m.sum = m.sum.with(m.history[i])
 	}
 	m.moved[i], m.top = revision, max(m.top, i)
-	m.buried = !m.history[m.top].Same(m.history[i].Proof())
+	m.endOn(m.history[i].Proof())
+}
+
+// endOn takes note that the block now ends on the content of p.
+func (m *move) endOn(p *proof.Proof) {
+	if m.isBelowUnlisted(m.top) {
+		m.buried = !sameContent(m.unlisted.Proof, p)
+	} else {
+		m.buried = !m.history[m.top].Same(p)
+	}
+}
+
+// isBelowUnlisted reports whether an earlier move wrote something newer than the i'th revision, which is not listed now. i may be -1.
+func (m *move) isBelowUnlisted(i int) bool {
+	return m.unlisted != nil && (i < 0 || m.unlisted.place.compare(placeOf(m.history[i])) > 0)
 }
 
 // run writes the revisions that are lacking, and sees to it that the block ends on the newest that could be had.
@@ -264,11 +315,26 @@ func (m *move) run(ctx context.Context) (missing error) {
 	if !m.buried {
 		return missing
 	}
-	data, err := m.bytes(ctx, m.top)
-	if err == nil {
-		err = m.write(ctx, m.top, data)
+	return errors.Join(missing, m.writeNewestAgain(ctx))
+}
+
+func (m *move) writeNewestAgain(ctx context.Context) error {
+	if !m.isBelowUnlisted(m.top) {
+		data, err := m.bytes(ctx, m.top)
+		if err != nil {
+			return err
+		}
+		return m.write(ctx, m.top, data)
 	}
-	return errors.Join(missing, err)
+	var data []byte
+	var err error
+	if !m.unlisted.Deleted {
+		data, err = m.bytesHere(ctx, m.unlisted.Revision)
+	}
+	if err == nil {
+		_, err = m.save(ctx, m.unlisted.Proof, m.unlisted.place, trace{}, data)
+	}
+	return err
 }
 
 // bytes fetches the content of the i'th revision from the old network, or else from the new one if that has it.
@@ -281,73 +347,46 @@ func (m *move) bytes(ctx context.Context, i int) ([]byte, error) {
 	if err == nil || m.moved[i].IsZero() {
 		return data, err
 	}
-	bounded, cancel = WithTimeout(ctx, m.Timeout)
+	return m.bytesHere(ctx, m.moved[i])
+}
+
+// bytesHere fetches the content of a revision of the new network.
+func (m *move) bytesHere(ctx context.Context, revision proof.Revision) ([]byte, error) {
+	ctx, cancel := WithTimeout(ctx, m.Timeout)
 	defer cancel()
-	b, err := m.to.Get(bounded, m.name, GetOptions{Revision: m.moved[i]})
+	b, err := m.to.Get(ctx, m.name, GetOptions{Revision: revision})
 	if err != nil {
 		return nil, err
 	}
 	return b.Data, nil
 }
 
+// write saves a copy of the i'th revision.
 func (m *move) write(ctx context.Context, i int, data []byte) error {
+	r, t := m.history[i], trace{}
+	switch {
+	case i < m.top || m.isBelowUnlisted(i): // it comes late, so a prune that keeps it drops newer ones too
+	case i == m.top:
+		t = traceOf(m.sum.without(r), r)
+	default:
+		t = traceOf(m.sum, r)
+	}
+	saved, err := m.save(ctx, r.Proof(), placeOf(r), t, data)
+	if err == nil {
+		m.note(i, saved)
+	}
+	return err
+}
+
+// save writes the content of like, marked as a copy of the old revision at a place.
+func (m *move) save(ctx context.Context, like *proof.Proof, at place, t trace, data []byte) (proof.Revision, error) {
 	ctx, cancel := WithTimeout(ctx, m.Timeout)
 	defer cancel()
-	change := proof.Change{Deleted: m.history[i].Proof().Proposal.Deleted}
-	rand.Read(change.ID[:])
-	if r := m.history[i]; i > m.top {
-		change.ID = reached(change.ID, m.sum, r)
-	} else if i == m.top {
-		change.ID = reached(change.ID, m.sum.without(r), r)
-	}
-	if i < m.top || slices.ContainsFunc(m.history[i+1:], func(r *Remnant) bool { return !r.Unsaved }) {
-		change.ID = interim(change.ID)
-	} else {
-		change.ID = final(change.ID)
-	}
+	change := proof.Change{ID: newMark(m.oldNetwork(), at, t), Deleted: like.Proposal.Deleted}
 	saved, err := m.to.write(ctx, m.name, change, data, m.condition)
 	if err != nil {
-		return err
+		return proof.Revision{}, err
 	}
 	m.written, m.condition = m.written+1, PutOptions{IfRevision: saved.Revision}
-	m.note(i, saved.Revision)
-	return nil
+	return saved.Revision, nil
 }
-
-// A tally stands for a set of old revisions. It leaves out those that were never saved.
-type tally uint64
-
-func tallyOf(r *Remnant) tally {
-	if hash := r.Ref().Hash; !r.Unsaved {
-		return tally(binary.BigEndian.Uint64(hash[:]))
-	}
-	return 0
-}
-
-func (t tally) with(r *Remnant) tally    { return t + tallyOf(r) }
-func (t tally) without(r *Remnant) tally { return t - tallyOf(r) }
-
-// reached marks the id of the write of r, in its second quarter, with r and with the old revisions that have been moved before it.
-// So whichever revision a prune leaves as the oldest says which old ones have gone with it.
-func reached(id proof.WriteID, before tally, r *Remnant) proof.WriteID {
-	own := r.Ref().Hash
-	hash := sha256.Sum256(binary.BigEndian.AppendUint64(own[:], uint64(before)))
-	copy(id[len(id)/4:len(id)/2], hash[:])
-	return id
-}
-
-// interim marks the id of a write that a move means to follow with a newer revision, by making its second half a hash
-// of the first. So a later move cannot take that write for the owner's own, whatever the old network lists by then.
-func interim(id proof.WriteID) proof.WriteID { return marked(id, "lanternpost/move") }
-
-// final marks the id of any other write of a move.
-func final(id proof.WriteID) proof.WriteID { return marked(id, "lanternpost/moved") }
-
-func marked(id proof.WriteID, label string) proof.WriteID {
-	const half = len(id) / 2
-	hash := sha256.Sum256(append([]byte(label), id[:half]...))
-	copy(id[half:], hash[:])
-	return id
-}
-
-func isInterim(id proof.WriteID) bool { return id == interim(id) }

@@ -76,13 +76,17 @@ type removal struct {
 	pruned map[string]bool       // from the new network
 	own    *string               // what the owner last wrote there
 
+	saved   map[proof.Revision]string // every text of the old network, pruned or not
+	reached proof.Revision            // the newest of those that was listed to a move which succeeded
+
 	endedOnOwn   bool // the old history has since ended on that text, so it may be a copy
-	endsUnmarked bool // the last release moved the newest, and that write looks like the owner's
+	endsUnmarked bool // the last release has moved some, and its writes look like the owner's
+	passedOwn    bool // the old network has been written since the owner's write
 	calm         bool // nothing has happened that could excuse a failure
 }
 
 func (n *twoNetworks) newRemoval(t *testing.T) *removal {
-	return &removal{twoNetworks: n, t: t, name: fmt.Sprint(n.blocks.Add(1)), texts: map[proof.Hash]string{}, seen: map[string]bool{}, pruned: map[string]bool{}, calm: true}
+	return &removal{twoNetworks: n, t: t, name: fmt.Sprint(n.blocks.Add(1)), texts: map[proof.Hash]string{}, seen: map[string]bool{}, pruned: map[string]bool{}, saved: map[proof.Revision]string{}, calm: true}
 }
 
 func (r *removal) tell(format string, args ...any) {
@@ -115,6 +119,8 @@ func (r *removal) log(c *client.Client) (log []*client.Block, texts []string) {
 		text := r.texts[b.Proof.Proposal.Content]
 		if texts = append(texts, text); c == r.atNext {
 			r.seen[text] = true
+		} else {
+			r.saved[b.Revision] = text
 		}
 	}
 	return log, texts
@@ -126,7 +132,7 @@ func (r *removal) writeOld(texts ...string) {
 		r.write(r.atOld, text)
 	}
 	r.endedOnOwn = r.endedOnOwn || r.own != nil && texts[len(texts)-1] == *r.own
-	r.calm = r.calm && !r.endsUnmarked
+	r.calm, r.passedOwn = r.calm && !r.endsUnmarked, true
 }
 
 func (r *removal) writeOwn(text string) {
@@ -134,6 +140,7 @@ func (r *removal) writeOwn(text string) {
 	r.write(r.atNext, text)
 	_, old := r.log(r.atOld)
 	r.own, r.calm, r.endedOnOwn = &text, false, old[len(old)-1] == text
+	r.passedOwn = false
 	delete(r.pruned, text)
 }
 
@@ -164,10 +171,10 @@ func (r *removal) history() []*client.Remnant {
 // beginAsEarlierRelease writes the first count of the old revisions.
 func (r *removal) beginAsEarlierRelease(count int) {
 	_, texts := r.log(r.atOld)
-	for i, text := range texts[:min(count, len(texts))] {
+	for _, text := range texts[:min(count, len(texts))] {
 		r.tell("the last release moves %q", text)
-		r.next.Must(r.atNext.WriteAsAnEarlierMove(r.t.Context(), r.name, []byte(text), text == tombstone, i == len(texts)-1))
-		r.endsUnmarked = i == len(texts)-1
+		r.write(r.atNext, text)
+		r.endsUnmarked, r.calm = true, text == texts[len(texts)-1]
 	}
 }
 
@@ -175,6 +182,7 @@ func (r *removal) beginAsEarlierRelease(count int) {
 type mishap struct {
 	unserved int // the old revision whose bytes nobody serves
 	unlisted int // the old revision that nobody lists
+	cutTail  int // how many of the newest revisions nobody lists
 	killedAt int // the proposal or proof that is the first not to be sent
 }
 
@@ -190,6 +198,7 @@ func (r *removal) move(m mishap) (written int, err error) {
 	if m.unlisted > 0 && m.unlisted < len(history) {
 		listed = slices.Delete(slices.Clone(history), m.unlisted-1, m.unlisted)
 	}
+	listed = listed[:max(1, len(listed)-m.cutTail)]
 
 	ctx, kill := context.WithCancel(r.t.Context())
 	defer kill()
@@ -209,8 +218,27 @@ func (r *removal) move(m mishap) (written int, err error) {
 	if err == nil {
 		r.requireCopies()
 	}
+	if newest := listed[len(listed)-1].Proof().Proposal; err != nil && r.own != nil && m.killedAt > 0 && r.texts[newest.Content] == *r.own {
+		r.endedOnOwn = true // as far as this run could see, and it was killed before it could write that text again
+	}
 	r.judge(m, len(listed) == len(history), err)
+	if err == nil && r.own == nil {
+		r.requireNoRollback(listed[len(listed)-1])
+	}
 	return written, err
+}
+
+// requireNoRollback checks that the block ends on the newest revision that any move has succeeded with, or on a later one.
+func (r *removal) requireNoRollback(newestListed *client.Remnant) {
+	if newestListed.Revision().After(r.reached) {
+		r.reached = newestListed.Revision()
+	}
+	_, now := r.log(r.atNext)
+	ok := false
+	for revision, text := range r.saved {
+		ok = ok || !r.reached.After(revision) && text == now[len(now)-1]
+	}
+	r.require(ok, "the move succeeded, and ends on something older than %q", r.saved[r.reached])
 }
 
 // requireCopies checks that no text is left in the new network with so few members that all of them could be lying.
@@ -252,7 +280,7 @@ func (r *removal) judge(m mishap, sawAll bool, err error) {
 		r.require(r.seen[text], "the move succeeded, and %q has never been in the new network", text)
 	}
 	newest := now[len(now)-1]
-	r.require(newest == old[len(old)-1] || r.own != nil && newest == *r.own, "the move succeeded, and the newest is %q", newest)
+	r.require(newest == old[len(old)-1] || r.own != nil && newest == *r.own && !r.passedOwn, "the move succeeded, and the newest is %q", newest)
 }
 
 // wander does random things. Most texts are unique, and some are deletions or repeat the first.
@@ -293,6 +321,87 @@ func (r *removal) wander(random *rand.Rand) {
 	if _, err := r.move(mishap{}); err == nil {
 		written, err := r.move(mishap{})
 		r.require(written == 0 && err == nil, "after a move that succeeded, the next wrote %d revisions", written)
+	}
+}
+
+// waver does random things with only two texts and deletions, so that content shows nothing.
+func (r *removal) waver(random *rand.Rand) {
+	anyText := func() string { return []string{"on", "off", tombstone}[random.IntN(3)] }
+	sometimes := func(most int) int { return (1 + random.IntN(most)) * (random.IntN(3) / 2) }
+	for range 1 + random.IntN(5) {
+		r.writeOld(anyText())
+	}
+	if random.IntN(4) == 0 {
+		r.beginAsEarlierRelease(1 + random.IntN(6))
+	}
+	for range 2 + random.IntN(8) {
+		switch random.IntN(12) {
+		case 0:
+			r.writeOld(anyText())
+		case 1, 2:
+			r.writeOld(anyText())
+			r.prune(r.atOld, func(n int) int { return n - 1 })
+		case 3:
+			r.prune(r.atOld, random.IntN)
+		case 4:
+			r.writeOwn(anyText())
+		case 5:
+			r.prune(r.atNext, random.IntN)
+		default:
+			r.move(mishap{unserved: sometimes(4), unlisted: sometimes(3), cutTail: sometimes(3), killedAt: sometimes(30)})
+		}
+	}
+	if _, err := r.move(mishap{}); err == nil {
+		written, err := r.move(mishap{})
+		r.require(written == 0 && err == nil, "after a move that succeeded, the next wrote %d revisions", written)
+	}
+}
+
+func TestAMoveIsNotMisledByContentThatRepeats(t *testing.T) {
+	slow.Test(t)
+	n := startTwoNetworks(t)
+	for seed := range uint64(*moveSeeds) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { n.newRemoval(t).waver(rand.New(rand.NewPCG(seed, 0))) })
+	}
+}
+
+// The prune leaves only revisions whose content the first move has written already.
+func TestASecondMoveBringsOverAWriteThatWasFollowedByAPrune(t *testing.T) {
+	slow.Test(t)
+	n := startTwoNetworks(t)
+	for _, texts := range [][]string{{"on", "off", "on", "off", "on"}, {"alice", tombstone, "bob", tombstone, "secret", tombstone}, {"v1", "v2"}} {
+		for _, byLastRelease := range []bool{false, true} {
+			t.Run(fmt.Sprint(texts[0], " ", byLastRelease), func(t *testing.T) {
+				r, last := n.newRemoval(t), len(texts)-1
+				if r.writeOld(texts[:last]...); byLastRelease {
+					r.beginAsEarlierRelease(last)
+				} else {
+					r.move(mishap{})
+				}
+				r.writeOld(texts[last])
+				r.prune(r.atOld, func(n int) int { return n - 1 })
+				_, err := r.move(mishap{})
+				r.require(err == nil != byLastRelease, "the move is to go on over its own writes, and only over those")
+			})
+		}
+	}
+}
+
+// Those who have the newest revisions are down in the second run.
+func TestAMoveThatIsShownLessDoesNotRollBack(t *testing.T) {
+	slow.Test(t)
+	n := startTwoNetworks(t)
+	for _, newest := range []string{"amended", tombstone} {
+		for _, first := range []mishap{{unserved: 4}, {unserved: 4, unlisted: 1}} {
+			t.Run(fmt.Sprintf("%q %+v", newest, first), func(t *testing.T) {
+				r := n.newRemoval(t)
+				r.writeOld("deed", "draft", newest, "final")
+				r.move(first)
+				_, err := r.move(mishap{cutTail: 2})
+				_, now := r.log(r.atNext)
+				r.require(err == nil && now[len(now)-1] == newest && slices.Contains(now, "deed"), "the block is to end on %q", newest)
+			})
+		}
 	}
 }
 
@@ -370,4 +479,14 @@ func TestAMoveDoesNotUndoTheOwnersPutOfAnOlderText(t *testing.T) {
 			r.require(err == nil, "the move does not go on over the newest text: %v", err)
 		})
 	}
+}
+
+// The first run is not shown the deletion, so it takes the owner's text for the newest, and writes the older ones and then that again.
+func TestAMoveThatWasShownLessDoesNotLetTheNextUndoTheOwnersPut(t *testing.T) {
+	slow.Test(t)
+	r := startTwoNetworks(t).newRemoval(t)
+	r.writeOld("on", "off", "on", tombstone)
+	r.writeOwn("on")
+	r.move(mishap{cutTail: 1})
+	r.move(mishap{})
 }
