@@ -11,6 +11,7 @@ import (
 	"iter"
 	"math"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -135,7 +136,7 @@ func (w walk) belowFirst(dir Entry) error {
 	}
 	for e, err := range w.source.listing(dir) {
 		if err != nil && w.unlisted != nil {
-			return w.unlisted(dir.Path, err)
+			return w.unlisted(slices.Values([]string{dir.Path}), err)
 		} else if err != nil {
 			return err
 		}

@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"iter"
+	"path"
 	"strings"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
@@ -170,7 +172,7 @@ func (w walk) scan(p *page, to string, want span) error {
 		if err == nil {
 			err = w.scan(below, bounds(i).to, want)
 		} else if w.unlisted != nil {
-			err = w.unlisted(parent(p.children[i].first), err)
+			err = w.unlisted(w.foldersIn(p.children[i], bounds(i), want), err)
 		}
 		if err != nil {
 			return err
@@ -179,16 +181,85 @@ func (w walk) scan(p *page, to string, want span) error {
 	return nil
 }
 
+// foldersIn yields the wanted folders that may have entries in a page that cannot be read.
+// One whose own entry is missing too is not known, but a folder above it is yielded.
+func (w walk) foldersIn(ch child, bounds, want span) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		w.ahead.skipTo(bounds.from)
+		if first := parent(ch.first); want.has(bounds.from) && w.ahead.isNew(first) && !yield(first) {
+			return
+		}
+		for dir, ok := w.ahead.next(bounds); ok; dir, ok = w.ahead.next(bounds) {
+			if w.met != nil {
+				w.met(dir, ch.page)
+			}
+			if w.ahead.isNew(dir) && !yield(dir) {
+				return
+			}
+		}
+	}
+}
+
+// An agenda has the folders that a walk has seen, and whose entries it has yet to reach.
+// It keeps names, since a few stored bytes can stand for a very long path.
+type agenda struct {
+	levels []agendaLevel // those of the last come first in the index
+	named  *string       // the folder that was last found to lack entries
+}
+
+type agendaLevel struct {
+	in    string
+	names []string
+}
+
+func (a *agenda) add(dir Entry) {
+	if in, n := parent(dir.Path), len(a.levels); n == 0 || a.levels[n-1].in != in {
+		a.levels = append(a.levels, agendaLevel{in: in})
+	}
+	last := &a.levels[len(a.levels)-1]
+	last.names = append(last.names, strings.Clone(dir.Path[strings.LastIndexByte(dir.Path, '/')+1:]))
+}
+
+// next takes off the first folder, if its entries would begin before s ends.
+func (a *agenda) next(s span) (dir string, ok bool) {
+	if len(a.levels) == 0 {
+		return "", false
+	}
+	last := &a.levels[len(a.levels)-1]
+	if dir = path.Join(last.in, last.names[0]); !s.endsAfter(keyPrefix(dir) + "\x00") {
+		return "", false
+	}
+	if last.names = last.names[1:]; len(last.names) == 0 {
+		a.levels = a.levels[:len(a.levels)-1]
+	}
+	return dir, true
+}
+
+func (a *agenda) skipTo(key string) {
+	for more := true; more; {
+		_, more = a.next(span{to: key})
+	}
+}
+
+// isNew keeps a folder whose entries fill several pages from being named for each.
+func (a *agenda) isNew(dir string) bool {
+	last := a.named
+	a.named = &dir
+	return last == nil || *last != dir
+}
+
 // A walk visits the entries of a folder in either format, each folder before its contents.
 type walk struct {
 	source source
 	visit  func(Entry) error
 	// met, if set, is told of each page or listing, with the folder whose entries it begins with.
+	// It is told of a page that cannot be read again for each further folder that may have entries in it.
 	met func(dir string, b blob)
-	// unlisted, if set, is told likewise of one that cannot be read. The walk goes on if it returns nil.
-	unlisted func(dir string, err error) error
+	// unlisted, if set, is told of one that cannot be read, with the folders that may lack entries for that. The walk goes on if it returns nil.
+	unlisted func(dirs iter.Seq[string], err error) error
 
-	held int64 // for the listings above this one, in the first format
+	ahead *agenda // kept only for unlisted
+	held  int64   // for the listings above this one, in the first format
 }
 
 // A pathKey stands for a path in a set, which a stranger's long paths would otherwise make large.
@@ -218,12 +289,17 @@ func (w walk) below(m *Manifest, dir Entry) error {
 			current = in
 		}
 		if e.Kind == Dir {
-			awaited[keyOf(e.Path)] = true
+			if awaited[keyOf(e.Path)] = true; w.ahead != nil {
+				w.ahead.skipTo(sortKey(e.Path))
+				w.ahead.add(e)
+			}
 		}
 		return visit(e)
 	}
 	if unlisted != nil {
-		w.unlisted = func(dir string, err error) error { whole = false; return unlisted(dir, err) }
+		w.unlisted = func(dirs iter.Seq[string], err error) error { whole = false; return unlisted(dirs, err) }
+		w.ahead = new(agenda)
+		w.ahead.add(dir)
 	}
 	if m.root == nil {
 		return w.belowFirst(dir)

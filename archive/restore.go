@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"os"
 	"path"
 	"slices"
@@ -151,9 +152,20 @@ func (r *restorer) all(ctx context.Context, start Entry) error {
 			return err
 		}
 	}
-	unlisted := func(dir string, err error) error {
+	unlisted := func(dirs iter.Seq[string], cause error) error {
 		r.unlisted = true
-		return r.doWithout(fmt.Errorf("restore %q: its list of files: %w", path.Join(".", dir), err))
+		goOn := r.concernsOnlySome(cause)
+		for dir := range dirs {
+			err := fmt.Errorf("restore %q: its list of files: %w", path.Join(".", dir), cause)
+			if !goOn {
+				return err
+			}
+			r.miss(err)
+		}
+		if !goOn {
+			return cause
+		}
+		return nil
 	}
 	if start.Kind == Dir {
 		if err := r.folder.walk(ctx, walk{source: r.folder.source(ctx), visit: visit, unlisted: unlisted}, start); err != nil {
@@ -323,15 +335,23 @@ func (r *restorer) counting(ctx context.Context) source {
 
 // doWithout notes for later an error that concerns only one file or folder, and returns any other.
 func (r *restorer) doWithout(err error) error {
-	if !errors.Is(err, errInTheWay) && !errors.Is(err, errTwin) && !errors.Is(err, errUnfit) && (!errors.Is(err, client.ErrRefused) || r.networkGone()) {
+	if !r.concernsOnlySome(err) {
 		return err
 	}
+	r.miss(err)
+	return nil
+}
+
+func (r *restorer) concernsOnlySome(err error) bool {
+	return errors.Is(err, errInTheWay) || errors.Is(err, errTwin) || errors.Is(err, errUnfit) || errors.Is(err, client.ErrRefused) && !r.networkGone()
+}
+
+func (r *restorer) miss(err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.misses++; r.missedBytes < maxMissedBytes {
 		r.missed, r.missedBytes = append(r.missed, err), r.missedBytes+len(err.Error())
 	}
-	return nil
 }
 
 // networkGone reports whether even the manifest cannot be had any more.

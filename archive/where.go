@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"path"
 	"slices"
@@ -20,6 +21,7 @@ type Locator interface {
 
 // Holdings says how well all the blocks of a folder are held. It names a file as
 // FOLDER/PATH. A name that ends in a slash stands for a part of the index that begins in that folder.
+// If such a part is lost, so is each further folder that may have entries in it.
 type Holdings struct {
 	Checked int      `json:"checked"` // distinct blocks, the manifest included
 	Lost    []string `json:"lost"`    // with a block that no member shows
@@ -60,11 +62,14 @@ func (a *Archive) Where(ctx context.Context, l Locator, name string, manifest *c
 	}
 	// The walk itself reads pages and listings, and reports what goes wrong with them.
 	w.met = func(dir string, b blob) { _ = s.cover(b, path.Join(name, dir)+"/", make(map[blob]bool)) }
-	w.unlisted = func(dir string, err error) error {
-		if errors.Is(err, errUnheld) {
-			unreadable[path.Join(name, dir)+"/"], err = true, nil
+	w.unlisted = func(dirs iter.Seq[string], err error) error {
+		if !errors.Is(err, errUnheld) {
+			return err
 		}
-		return err
+		for dir := range dirs {
+			unreadable[path.Join(name, dir)+"/"] = true
+		}
+		return nil
 	}
 	m, err := parsed.bounded(w.source)
 	if err == nil {
