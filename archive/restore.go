@@ -231,7 +231,8 @@ func (r *restorer) entry(e Entry) error {
 		r.misses++
 		return nil
 	}
-	switch err := r.claim(e); {
+	claims, err := r.claim(e)
+	switch {
 	case err != nil && e.Kind == Dir:
 		return r.doWithoutDir(e.Path, err)
 	case err != nil:
@@ -239,7 +240,12 @@ func (r *restorer) entry(e Entry) error {
 	case e.Kind == Dir:
 		return r.doWithoutDir(e.Path, r.dir(e))
 	case e.Kind == Link:
-		return r.link(e)
+		if err = r.link(e); err != nil {
+			for _, key := range claims { // it is in nothing's way
+				delete(r.claimed, key)
+			}
+		}
+		return r.doWithout(err)
 	case !e.packed || e.Size == 0:
 		return r.files.start(min(e.Size, windowBytes/3), func(ctx context.Context) error {
 			if r.alreadyThere(ctx, e) {
@@ -258,15 +264,16 @@ func (r *restorer) entry(e Entry) error {
 }
 
 // claim refuses an entry that would take an earlier one's place, since the disk blurs names, as exFAT does. Two folders can share one.
-func (r *restorer) claim(e Entry) error {
+// It returns the keys that it has added to r.claimed.
+func (r *restorer) claim(e Entry) (added [][8]byte, _ error) {
 	hash := keyOf(r.blur(e.Path))
 	key := [8]byte(hash[:])
 	first, taken := r.claimed[key]
 	if !taken {
-		r.claimed[key] = e.Kind
+		r.claimed[key], added = e.Kind, append(added, key)
 	}
 	if !taken || first == Dir && e.Kind == Dir {
-		return nil
+		return added, nil
 	}
 	same, err := ignoresCase(r.root, e.Path)
 	if same || r.normalizing {
@@ -275,9 +282,9 @@ func (r *restorer) claim(e Entry) error {
 		err = nil
 	}
 	if err != nil {
-		return fmt.Errorf("restore %q: %w", e.Path, err)
+		return added, fmt.Errorf("restore %q: %w", e.Path, err)
 	}
-	return nil
+	return added, nil
 }
 
 // blur drops from a path what the disk may ignore: case, dots and spaces at the end of a name, and how accents are written.
@@ -483,7 +490,7 @@ func (r *restorer) link(e Entry) error {
 	draft := draftName(e.Path)
 	made := unfitIf(symlink(r.root, e.Target, draft), syscall.EPERM, errors.ErrUnsupported)
 	if err := r.install(draft, e.Path, made); err != nil {
-		return r.doWithout(err)
+		return err
 	}
 	return setTime(r.root, e.Path, e.Modified)
 }

@@ -490,3 +490,23 @@ func TestNothingGoesIntoAnUnlistedFolderThatCouldNotBeMade(t *testing.T) {
 		t.Errorf("it restores %v, and names %d things", got, len(r.missed))
 	}
 }
+
+// exFAT has no links, and ignores case.
+func TestALinkThatTheDiskRefusesIsInNothingsWay(t *testing.T) {
+	a, _ := newArchive()
+	dir, out := t.TempDir(), t.TempDir()
+	write(t, dir+"/readme", []byte("read me"))
+	write(t, dir+"/docs/one", []byte("one"))
+	want := snapshot(t, dir)
+	check(t, errors.Join(os.Symlink("readme", dir+"/README"), os.Symlink("docs", dir+"/Docs")))
+	f, _ := add(t, a, dir, "tree")
+
+	realCase, realLink := ignoresCase, symlink
+	defer func() { ignoresCase, symlink = realCase, realLink }()
+	ignoresCase = func(*os.Root, string) (bool, error) { return true, nil }
+	symlink = func(*os.Root, string, string) error { return syscall.EPERM }
+	err := f.Restore(t.Context(), out, RestoreOptions{})
+	if got := snapshot(t, out); !maps.Equal(got, want) || !errors.Is(err, errUnfit) || errors.Is(err, errTwin) {
+		t.Errorf("it restores %v, and says: %v", got, err)
+	}
+}
