@@ -487,6 +487,11 @@ func unfitIf(err error, refusals ...error) error {
 var symlink = (*os.Root).Symlink
 
 func (r *restorer) link(e Entry) error {
+	if target, err := r.root.Readlink(e.Path); err == nil && target == e.Target {
+		if info, err := r.root.Lstat(e.Path); err == nil && (e.Modified.IsZero() || info.ModTime().Unix() == e.Modified.Unix()) {
+			return nil // it is right already, and its folder may be read-only
+		}
+	}
 	draft := draftName(e.Path)
 	made := unfitIf(symlink(r.root, e.Target, draft), syscall.EPERM, errors.ErrUnsupported)
 	if err := r.install(draft, e.Path, made); err != nil {

@@ -510,3 +510,24 @@ func TestALinkThatTheDiskRefusesIsInNothingsWay(t *testing.T) {
 		t.Errorf("it restores %v, and says: %v", got, err)
 	}
 }
+
+func TestALinkThatIsRightIsNotMadeAgain(t *testing.T) {
+	a, _ := newArchive()
+	dir, out := t.TempDir(), t.TempDir()
+	write(t, dir+"/sheets/one", []byte("one"))
+	check(t, os.Symlink("sheets", dir+"/maps"))
+	f, _ := add(t, a, dir, "tree")
+	check(t, f.Restore(t.Context(), out, RestoreOptions{}))
+	check(t, os.Remove(out+"/sheets/one"))
+
+	defer func(real func(*os.Root, string, string) error) { symlink = real }(symlink)
+	symlink = func(*os.Root, string, string) error { return syscall.EACCES } // as in a read-only target, which root would never be told
+	check(t, f.Restore(t.Context(), out, RestoreOptions{}))
+	if got, want := snapshot(t, out), snapshot(t, dir); !maps.Equal(got, want) {
+		t.Errorf("restored %v, want %v", got, want)
+	}
+	check(t, errors.Join(os.Remove(out+"/maps"), os.Symlink("elsewhere", out+"/maps")))
+	if err := f.Restore(t.Context(), out, RestoreOptions{}); !errors.Is(err, syscall.EACCES) {
+		t.Errorf("with a link that is wrong, it says: %v", err)
+	}
+}
