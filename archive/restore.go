@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
+	"math/bits"
 	"os"
 	"path"
 	"slices"
@@ -15,6 +16,8 @@ import (
 	"syscall"
 	"time"
 	"unicode"
+	"unicode/utf16"
+	"unicode/utf8"
 
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
@@ -266,13 +269,17 @@ func (r *restorer) entry(e Entry) error {
 // claim refuses an entry that would take an earlier one's place, since the disk blurs names, as exFAT does. Two folders can share one.
 // It returns the keys that it has added to r.claimed.
 func (r *restorer) claim(e Entry) (added [][8]byte, _ error) {
-	hash := keyOf(r.blur(e.Path))
-	key := [8]byte(hash[:])
-	first, taken := r.claimed[key]
-	if !taken {
-		r.claimed[key], added = e.Kind, append(added, key)
+	clash := false
+	for _, spelling := range slices.Compact([]string{e.Path, decodeLoosely(e.Path)}) {
+		hash := keyOf(r.blur(spelling))
+		key := [8]byte(hash[:])
+		if first, taken := r.claimed[key]; !taken {
+			r.claimed[key], added = e.Kind, append(added, key)
+		} else if !slices.Contains(added, key) && (first != Dir || e.Kind != Dir) {
+			clash = true
+		}
 	}
-	if !taken || first == Dir && e.Kind == Dir {
+	if !clash {
 		return added, nil
 	}
 	same, err := ignoresCase(r.root, e.Path)
@@ -299,6 +306,36 @@ func (r *restorer) blur(path string) string {
 	names := strings.Split(strings.ToUpper(path), "/")
 	for i, name := range names {
 		names[i] = strings.TrimRight(name, ". ")
+	}
+	return strings.Join(names, "/")
+}
+
+// decodeLoosely reads a path that is not UTF-8 as exFAT's driver under FUSE does. That takes overlong forms
+// and surrogate pairs, and looks only at the low six bits of the bytes that follow a character's first.
+func decodeLoosely(path string) string {
+	if utf8.ValidString(path) {
+		return path
+	}
+	names := strings.Split(path, "/")
+	for i, name := range names {
+		var units []uint16
+		for name != "" {
+			c, size := rune(name[0]), bits.LeadingZeros8(^name[0])
+			if size < 2 || size > len(name) {
+				size = 1
+			} else {
+				c &= 0x7f >> size
+			}
+			for _, b := range []byte(name[1:size]) {
+				c = c<<6 | rune(b&0x3f)
+			}
+			if name = name[size:]; utf16.IsSurrogate(c) {
+				units = append(units, uint16(c))
+			} else {
+				units = utf16.AppendRune(units, c)
+			}
+		}
+		names[i] = string(utf16.Decode(units))
 	}
 	return strings.Join(names, "/")
 }

@@ -531,3 +531,20 @@ func TestALinkThatIsRightIsNotMadeAgain(t *testing.T) {
 		t.Errorf("with a link that is wrong, it says: %v", err)
 	}
 }
+
+// exFAT's driver under FUSE decodes overlong forms and surrogate pairs.
+func TestANameThatIsNotUTF8DoesNotReplaceTheOneThatItDecodesTo(t *testing.T) {
+	defer func(real func(*os.Root, string) (bool, error)) { ignoresCase = real }(ignoresCase)
+	ignoresCase = func(*os.Root, string) (bool, error) { return true, nil }
+	for pair, want := range map[[2]string]error{
+		{"ca", "c\xc1\x81"}: errTwin, {"d\xed\xa0\xbd\xed\xb8\x80", "d\U0001F600"}: errTwin, {"\xc3\x29", "\u00e9"}: errTwin,
+		{"cb", "c\xc1\x81"}: nil, {"a\xff", "caf\xe9"}: nil,
+	} {
+		a, m := newArchive()
+		root := leafOf(nil, Entry{Path: pair[0], Kind: Link, Target: "one"}, Entry{Path: pair[1], Kind: Link, Target: "two"})
+		f := m.plantFolder(t, a, manifestOf(Counts{FoldersAndLinks: 2}, root), nil)
+		if err := f.Restore(t.Context(), t.TempDir(), RestoreOptions{}); !errors.Is(err, want) {
+			t.Errorf("%+q gives %v", pair, err)
+		}
+	}
+}
