@@ -2,6 +2,7 @@ package archive
 
 import (
 	"fmt"
+	"os"
 	"path"
 	"slices"
 	"strings"
@@ -72,5 +73,15 @@ func TestEveryFolderThatALostPageLeavesShortIsNamed(t *testing.T) {
 				t.Errorf("without the pages %b, where names %q, and not %q", c.lost, h.Lost, dir)
 			}
 		}
+	}
+}
+
+func TestAFolderWhoseEntryIsLostIsRestoredPrivate(t *testing.T) {
+	_, _, f := plantPages(t, somePages, 0b1)
+	out := t.TempDir()
+	said := f.Restore(t.Context(), out, RestoreOptions{})
+	info, err := os.Stat(out + "/e")
+	if check(t, err); info.Mode().Perm() != 0o700 {
+		t.Errorf("it has become %v, and the restore says: %v", info.Mode(), said)
 	}
 }

@@ -197,13 +197,14 @@ func (r *restorer) leadTo(ctx context.Context, dir string) error {
 }
 
 // leadBlindly makes a folder and those above it, whose own entries may have been in a part of the index that is missing.
+// It makes them private, since they may have been.
 func (r *restorer) leadBlindly(dir string) error {
 	if dir == "" || r.entered[keyOf(dir)] != nil || r.leftOut[keyOf(dir)] {
 		return nil
 	} else if err := r.leadBlindly(parent(dir)); err != nil || r.leftOut[keyOf(parent(dir))] {
 		return err
 	}
-	return r.doWithoutDir(dir, r.passThrough(Entry{Path: dir, Perm: 0o755}))
+	return r.doWithoutDir(dir, r.passThrough(Entry{Path: dir, Perm: 0o700}))
 }
 
 // doWithoutDir is doWithout for the outcome of making a folder.
