@@ -144,3 +144,23 @@ func TestAFileOfMarksKeepsTheSignaturesAndAnEarlierOneStillOpens(t *testing.T) {
 		t.Error("the next version is not refused")
 	}
 }
+
+// A peer has run for a moment on an empty disk, and the ledger has not taken that store's id.
+func TestAHeartbeatFromAnotherStoreDoesNotEraseTheMarkOfTheEnrolledOne(t *testing.T) {
+	peer := prooftest.Secret("peer")
+	s := recallOf(t, peer).server
+	s.CaughtUp, s.LastBlock = func() bool { return true }, time.Now
+	s.Spent = func() *wire.Spent { return new(wire.Spent) }
+	beat := func(store proof.StoreID, mark uint64) uint64 {
+		signed := signedBy(peer, peer.Key(), store, mark)
+		lease, err := s.heartbeat(peer.Key(), &wire.Heartbeat{StoreMark: signed.StoreMark, MarkSigned: signed.Signed})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return lease.Reached
+	}
+	beat(enrolledStore, 50)
+	if empty, backup := beat(proof.StoreID{9}, 1), beat(enrolledStore, 20); empty != 1 || backup != 50 {
+		t.Errorf("the empty store is told of the mark %d, and the backup of %d", empty, backup)
+	}
+}

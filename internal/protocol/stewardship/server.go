@@ -110,7 +110,10 @@ func (s *Server) heartbeat(from proof.Key, m *wire.Heartbeat) (*wire.Lease, erro
 		}
 		s.liveness.hear(from, now)
 		reply.Peer, reply.Needed = &peer, l.Needs(from)
-		reply.Reached, reply.ReachedBy = s.Marks.NoteSigned(from, m.StoreMark, m.MarkSigned)
+		// No charter names any other store, and its mark would take the place of the one that shows a backup.
+		if reply.Reached = m.Mark; m.Store == peer.Store {
+			reply.Reached, reply.ReachedBy = s.Marks.NoteSigned(from, m.StoreMark, m.MarkSigned)
+		}
 		var leasedTo proof.Key // no charter names the zero key
 		if l.MayLease(s.ID, m.Successions) && peer.Presence != record.Evicted {
 			leasedTo = m.VotingKey
