@@ -1,6 +1,6 @@
 # archive-171: `rclone copy` left out files with a colon in their names
 
-Status: fixed.
+Status: fixed, and amended by [archive-177](archive-177.md).
 
 **Found by.** The tester of the clients and connectors, on the real programs. The review of `b1b6fac` had seen it once, and had not traced it.
 

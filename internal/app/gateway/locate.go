@@ -43,12 +43,12 @@ type split struct{ name, path string }
 // splitsOf returns the ways to read the segments, the shortest name first.
 //
 // Go's URLs, and so rclone's, have "./" before a relative path whose first segment has a colon.
-// A folder's name may really have that in it, so the readings without the dot come last.
+// The readings without that dot come first, so that a link needs no block which its listing did not. But a name may really have one.
 func splitsOf(segments []string) []split {
 	splits := literalSplits(segments)
 	for i := len(segments) - 2; i >= 0; i-- {
 		if segments[i] == "." && strings.Contains(segments[i+1], ":") {
-			return append(splits, literalSplits(slices.Concat(segments[:i], segments[i+1:]))...)
+			return append(literalSplits(slices.Concat(segments[:i], segments[i+1:])), splits...)
 		}
 	}
 	return splits
