@@ -1086,6 +1086,9 @@ func TestAFolderOfANewerFormatIsNamedAndLeftAlone(t *testing.T) {
 	if _, err := a.List(t.Context(), true); !errors.Is(err, client.ErrRefused) {
 		t.Errorf("a strict list gives %v", err)
 	}
+	if b, err := m.Get(t.Context(), "newer", client.GetOptions{}); err != nil || !a.identify(t.Context(), "newer", b).IsFolder {
+		t.Errorf("a write over it would not know that it replaces a folder; reading it gives %v", err)
+	}
 	if _, err := a.Add(t.Context(), dir, "newer", AddOptions{}); !errors.Is(err, ErrNewerFormat) {
 		t.Errorf("adding over it gives %v", err)
 	}

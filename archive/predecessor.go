@@ -76,5 +76,5 @@ func (a *Archive) identify(ctx context.Context, name string, b *client.Block) Pr
 		return Predecessor{Revision: b.Revision, Unknown: err}
 	}
 	_, err = ParseManifest(whole.Data)
-	return Predecessor{Revision: b.Revision, IsFolder: err == nil}
+	return Predecessor{Revision: b.Revision, IsFolder: err == nil || errors.Is(err, ErrNewerFormat)}
 }

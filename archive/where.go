@@ -35,14 +35,16 @@ type Holdings struct {
 }
 
 // Where finds the holders of every block of the folder whose manifest has the given whereabouts.
-// It returns nil if that block is no manifest, or has no holder.
+// It returns nil if that block is no manifest, or has no holder, and ErrNewerFormat if it is one that cannot be read.
 //
 // Members show the proof of each chunk, and say whether they have its bytes. Only if
 // all that say so could be lying are they asked to send them. A compressed chunk is also read once,
 // since its proof does not show that it is the chunk.
 func (a *Archive) Where(ctx context.Context, l Locator, name string, manifest *client.Whereabouts) (*Holdings, error) {
 	parsed, err := ParseManifest(manifest.Data)
-	if err != nil {
+	if errors.Is(err, ErrNewerFormat) {
+		return nil, fmt.Errorf("where %q: %w", name, err)
+	} else if err != nil {
 		return nil, nil
 	}
 	s := &search{

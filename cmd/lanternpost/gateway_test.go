@@ -199,6 +199,19 @@ func testGatewayRefusals(t *testing.T, n *network) {
 	b.get(200, name).is(full)
 }
 
+// The commands and the gateway must not take a folder of a later release for a plain block.
+func testNewerFolder(t *testing.T, n *network) {
+	raw, token := blocks(t, n)
+	n.owner(t).run("add", t.TempDir(), "later")
+	raw.put(200, "later", "LPA\x04"+raw.get(200, "later").body[4:], token)
+	defer raw.expect(200, http.MethodDelete, "later", nil, token)
+
+	files := browser{t, n.Gateway + "/files/" + n.Collection.String() + "/"}
+	files.get(200, "").mentions(`href="./later/"`) // or a mirror would delete its copy
+	files.get(500, "later/")
+	n.owner(t).expect(2, "", "where", "later")
+}
+
 // If a HEAD fails, rclone takes the file to be absent: a copy succeeds without it, and a sync deletes it.
 func testGatewayHeads(t *testing.T, n *network) {
 	b := browser{t, n.Gateway + "/files/" + n.Collection.String() + "/"}

@@ -53,6 +53,7 @@ func TestWithTheDefaults(t *testing.T) {
 		"gateway refuses bad requests":               testGatewayRefusals,
 		"gateway serves folders in a sandbox":        testGatewayFolders,
 		"gateway answers a HEAD from the index":      testGatewayHeads,
+		"gateway and where name a newer folder":      testNewerFolder,
 		"gateway serves HTTPS, and pages elsewhere":  testGatewayTLS,
 		"dashboard in a browser":                     testDashboard,
 		"reading room in a browser":                  testReadingRoom,

@@ -107,6 +107,9 @@ func (g *gateway) serveFolders(w http.ResponseWriter, r *http.Request, a *archiv
 	for _, f := range list.Folders {
 		page.add(row{f.Name + "/", link(linkName(list, f.Name)) + "/", humanize.IBytes(uint64(f.Bytes)), "revision " + f.Revision.String()})
 	}
+	for _, name := range list.Newer { // a mirror then reports that it cannot follow the link, and keeps its copy
+		page.add(row{name + "/", link(linkName(list, name)) + "/", "", "in a newer format than this gateway knows"})
+	}
 	if !list.Fresh() {
 		page.add(row{Name: "The network cannot confirm this list: there may be more folders, or newer revisions."})
 	}
