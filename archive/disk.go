@@ -241,6 +241,7 @@ func copyFile(ctx context.Context, w *treeWriter, in *os.Root, name string, e *E
 		return err
 	}
 	e.Perm, e.Modified = before.Mode().Perm(), before.ModTime()
+	watchMappings(file)
 	if err := w.add(e, file); err != nil {
 		return err
 	}

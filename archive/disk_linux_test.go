@@ -1,0 +1,83 @@
+package archive
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A lookedAt is a context that tells when it is asked whether it has ended.
+type lookedAt struct {
+	context.Context
+	tell func()
+}
+
+func (c lookedAt) Err() error        { c.tell(); return nil }
+func (c lookedAt) Value(key any) any { c.tell(); return c.Context.Value(key) }
+
+// savesMixture reads a mapped file in dir whose first byte is 1 only while its last is too.
+// Both readings see a 1 at the start, and then a 0 at the end.
+func savesMixture(t *testing.T, dir string) bool {
+	const size = 4 * proof.MaxBlockBytes
+	path := filepath.Join(dir, "flags")
+	write(t, path, noise(size))
+	root, err := os.OpenRoot(dir)
+	check(t, err)
+	defer root.Close()
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	check(t, err)
+	defer file.Close()
+	mapped, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	check(t, err)
+	defer unix.Munmap(mapped)
+
+	raise, lower := func() { mapped[size-1] = 1; mapped[0] = 1 }, func() { mapped[0] = 0; mapped[size-1] = 0 }
+	raise()
+	old := time.Now().Add(-time.Hour) // the system's clock may be coarse
+	check(t, os.Chtimes(path, old, old))
+	w := newTreeWriter(func(chunk []byte, isContent bool) (blob, error) {
+		if isContent {
+			lower()
+		} else { // the list of its chunks comes once all of it has been read
+			raise()
+		}
+		return make(chunkMap).save(chunk, isContent)
+	})
+	return copyFile(lookedAt{t.Context(), sync.OnceFunc(lower)}, w, root, "flags", &Entry{Path: "flags"}) == nil
+}
+
+// onFileSystem returns a new folder in parent, if that is on a certain kind of file system.
+func onFileSystem(t *testing.T, parent string, kind int64) string {
+	var fs unix.Statfs_t
+	if err := unix.Statfs(parent, &fs); err != nil || int64(fs.Type) != kind {
+		t.Skipf("%s is not on the kind of file system that this test is about", parent)
+	}
+	dir, err := os.MkdirTemp(parent, "mapped")
+	check(t, err)
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	return dir
+}
+
+func TestAMappedFileThatGoesBackAndForthIsNotSavedAsAMixture(t *testing.T) {
+	if savesMixture(t, onFileSystem(t, os.TempDir(), unix.EXT4_SUPER_MAGIC)) {
+		t.Error("it was saved as it never was")
+	}
+}
+
+func TestAMappedFileInMemoryThatGoesBackAndForthIsNotSavedAsAMixture(t *testing.T) {
+	onFileSystem(t, "/dev/shm", unix.TMPFS_MAGIC)
+	if knownbug.Open(t, "archive-179") {
+		return
+	}
+	if savesMixture(t, onFileSystem(t, "/dev/shm", unix.TMPFS_MAGIC)) {
+		t.Error("it was saved as it never was")
+	}
+}
