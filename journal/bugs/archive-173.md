@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** Such a HEAD succeeds without a `Content-Type`. The GET that follows fails, and `rclone` reports that.
 
-**Cost.** None. A HEAD still fails if the folder's manifest or index cannot be had just after it was listed.
+**Cost.** None. A HEAD still fails if the folder's manifest or index cannot be had just after it was listed, which is [archive-200](archive-200.md).
 
 **Test.** `TestWithTheDefaults` in `cmd/lanternpost`, in its part "gateway answers a HEAD from the index".
