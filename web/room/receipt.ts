@@ -27,6 +27,9 @@ function destination(link: v.Entry): v.Path {
 /** Chromium gives each backslash in a path as a slash. A file's own name is told apart, but a folder's cannot be. */
 const asShown = (path: v.Path): v.Path => v.parentOf(path).replaceAll("\\", "/") + path.slice(v.parentOf(path).length);
 
+/** Chromium leaves out a file whose path is not. */
+const isUTF8 = (path: v.Path) => v.toPath(v.utf8(new TextDecoder("utf-8", { ignoreBOM: true }).decode(v.pathBytes(path)))) === path;
+
 function pathOf(file: File): v.Path {
   const folders = file.webkitRelativePath.slice(0, -file.name.length).replace(/^[^/]*\//, "");
   return asShown(v.toPath(v.utf8(folders + file.name)));
@@ -53,6 +56,7 @@ async function compare(receipt: v.Receipt, chosen: File[], progress: (done: numb
     const copy = copies.get(asShown(entry.path));
     copies.delete(asShown(entry.path));
     if (!copy && within(v.parentOf(entry.path), linkedTo)) unseen++;
+    else if (!copy && !isUTF8(entry.path)) unseen++;
     else if (!copy) differences.push(`${readable(entry.path)} is missing`);
     else if (!(await v.matches(receipt.chunks, entry, { size: copy.size, read: (from, to) => bytesOf(copy.slice(from, to)) }))) differences.push(`${readable(entry.path)} differs`);
   }
@@ -70,12 +74,12 @@ function comparison(page: Page, receipt: v.Receipt): HTMLElement {
     const { differences: found, unseen, atLinks, links } = await compare(receipt, [...input.files!], (done) => (progress.value = done));
     if (!progress.isConnected) return; // The reader has chosen another folder since.
     const partly = unseen > 0 && h("p.caution", {}, h("b", {}, `${counted(unseen, "file")} could not be compared. `),
-      "They are missing, or this browser hides their folder because a link leads to it. The command ", h("code", {}, "lanternpost verify"), " can tell.");
+      "They are missing, or this browser hides them because a link leads to their folder or their name is not UTF-8. The command ", h("code", {}, "lanternpost verify"), " can tell.");
     const suspect = atLinks.length > 0 && h("p.caution", {}, h("b", {}, `${counted(atLinks.length, "file")} could not be checked, such as ${readable(atLinks[0])}. `),
       "The receipt has a link there. This browser may have followed it, or something else may have taken its place. The command ", h("code", {}, "lanternpost verify"), " can tell.");
     if (!found.length && (partly || suspect)) return fill(result, partly, suspect, soft("All the others match."));
     const linksUnseen = links > 0 && soft(`A browser cannot see links, so the receipt’s ${counted(links, "link")} went unchecked.`);
-    const blindSpot = h("p.note", {}, "It would not show a link that has been added, or the folder that one leads to, and may take a backslash in a folder’s name for a slash. The command ",
+    const blindSpot = h("p.note", {}, "It would not show a link that has been added, the folder that one leads to, or a name that is not UTF-8, and may take a backslash in a folder’s name for a slash. The command ",
       h("code", {}, "lanternpost verify"), " sees those too.");
     if (!found.length) return fill(result, h("p.seal", {}, h("b", {}, "The files match."), ` This browser shows the receipt’s ${counted(receipt.folder.files, "file")} there, byte for byte, and no others.`), linksUnseen, blindSpot);
     const list = new Catalogue("difference", 500, h("ul.differences"));

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { cpSync, readFileSync, rmSync, symlinkSync } from "node:fs";
+import { cpSync, readFileSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
 import { type TestContext, after, test } from "node:test";
 import axe from "axe-core";
 import { type BrowserContextOptions, type Page, chromium } from "playwright-core";
@@ -433,10 +433,23 @@ test("a name with a backslash does not stand in for a file, and a match says wha
     await page.locator(".step [role=status] > p").first().waitFor();
     return page.locator(".step").last().innerText().finally(() => page.close());
   };
-  assert.match(await verdictOn("untouched", () => {}), /The files match.*would not show a link that has been added/s);
+  assert.match(await verdictOn("untouched", () => {}), /The files match.*would not show a link that has been added.*not UTF-8/s);
   assert.match(await verdictOn("twin", () => library.write("twin/bin\\setup", "good\n")), /do not match/);
   assert.match(await verdictOn("twin-folder", () => library.write("twin-folder/odd/folder/odd\\name", "odd\n")), /do not match/);
   assert.match(await verdictOn("moved", () => (rmSync(library.at("moved/bin/setup")), library.write("moved/bin\\setup", "good\n"))), /do not match/);
+});
+
+test("a file whose name is not UTF-8 is neither a match nor a difference", async () => {
+  library.write("latin/plain", "plain\n");
+  writeFileSync(Buffer.concat([Buffer.from(library.at("latin/caf")), Buffer.of(0xe9)]), "old\n");
+  library.run("add", "latin", "latin", "--receipt", "latin.receipt");
+  const page = await browser.newPage();
+  await page.goto(`${library.gateway}/read/#/receipt`);
+  await page.getByLabel("The receipt").setInputFiles(library.at("latin.receipt"));
+  await page.getByLabel("A folder on this device").setInputFiles(library.at("latin"));
+  const verdict = page.locator(".step [role=status] > p").first();
+  await verdict.waitFor();
+  assert.match(await verdict.innerText(), /1 file could not be compared/);
 });
 
 test("a copy reads a folder of 753a175, and no other network's", async (t) => {
