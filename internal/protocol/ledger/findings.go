@@ -155,13 +155,8 @@ func (cs *cases) confirm(g *filing) {
 	list := &cs.confirmed[g.Kind]
 	for len(*list) >= maxCases {
 		victim, _ := displaced(*list, g.account, maxCases)
-		for _, lesser := range []func(*filing) bool{
-			func(o *filing) bool { return o.Resolved },
-			func(o *filing) bool { return o.Acknowledged },
-		} {
-			if i := slices.IndexFunc(*list, lesser); i >= 0 && victim.isOpenLoss() {
-				victim = (*list)[i]
-			}
+		if i := slices.IndexFunc(*list, func(o *filing) bool { return o.Resolved }); i >= 0 && victim.isOpenLoss() {
+			victim = (*list)[i]
 		}
 		if *list = without(*list, victim); !victim.isOpenLoss() {
 			continue

@@ -223,3 +223,15 @@ func TestALossThatHasEndedMakesWayBeforeAnOpenOneOfAnotherCohort(t *testing.T) {
 	}
 	n.expectFiled("with the list just full of open losses", loss(2), true, false)
 }
+
+// Its members still report it, and do not file it again, so no later vote could cover it.
+func TestAnAcknowledgedLossDoesNotMakeWayForThoseOfAnotherCohort(t *testing.T) {
+	n := newNetwork(t, 7)
+	n.tell(n.nodes[:3], loss(1))
+	accepted := n.cases.find(findings.Subject{Kind: findings.Loss, Ref: loss(1).Ref})
+	accepted.Acknowledged, accepted.account.prefix = true, proof.Prefix{Bits: 1 << 63, Len: 8}
+	for seq := range maxCases + 1 {
+		n.tell(n.nodes[:3], loss(2+seq))
+	}
+	n.expectFiled("after a large loss elsewhere", loss(1), true, false)
+}

@@ -296,7 +296,7 @@ func (m *merger) addFiled(filed []record.Filed) {
 		if into.Count = max(into.Count, 1); into.Reporters == 0 {
 			into.Reporters, into.Resolved = 1, f.Resolved
 			into.describe(f.Ref, filedDetail(f), min(f.Last, proof.At(m.now)).Std())
-		} else if into.backers <= m.faults && into.Detail != filedDetail(f) {
+		} else if (into.backers <= m.faults || f.Ref.IsZero()) && into.Detail != filedDetail(f) {
 			into.Detail = fmt.Sprintf("%s; %d of the peers add: %s", filedDetail(f), into.backers, into.Detail)
 		}
 		if !f.Confirmed {
