@@ -26,7 +26,7 @@ type Holdings struct {
 	Checked int      `json:"checked"` // distinct blocks, the manifest included
 	Lost    []string `json:"lost"`    // with a block that no member shows
 	AtRisk  []string `json:"at_risk"` // with a block that only some members show
-	// Unknown has those of Lost that may only be out of reach, since a member was too busy or too slow to show what it has, or more than f were not heard.
+	// Unknown has those of Lost that may only be out of reach, since a member was too busy or too slow to show what it has, or more than f were not heard or are still fetching it.
 	// They stay in Lost, or one liar could empty that.
 	Unknown []string `json:"unknown,omitempty"`
 
@@ -265,13 +265,18 @@ func (s *search) holdersBeneath(newest *client.Whereabouts, name string, hash pr
 
 // locate finds the name under which a chunk has most holders, and notes it if they are too few.
 func (s *search) locate(id ChunkID, noBytes bool) (w *client.Whereabouts, err error) {
-	cutShort, unheard := false, false
+	var cutShort, unheard, unheardOfUnused, reported bool
 	for _, name := range id.names() {
 		other, err := s.holders(name, id.Hash, noBytes)
 		if err != nil {
 			return nil, err
 		}
-		cutShort, unheard = cutShort || other.CutShort, unheard || other.Unheard
+		cutShort, reported = cutShort || other.CutShort, reported || other.ReportedLost
+		if other.Revision.IsZero() && !other.Unconfirmed && !other.Gap {
+			unheardOfUnused = unheardOfUnused || other.Unheard
+		} else {
+			unheard = unheard || other.Unheard
+		}
 		if w == nil || len(other.Holders) > len(w.Holders) {
 			w = other
 		}
@@ -287,7 +292,8 @@ func (s *search) locate(id ChunkID, noBytes bool) (w *client.Whereabouts, err er
 	if known, ok := s.short[id]; len(w.Missing) > 0 && (!ok || len(w.Holders) < known) {
 		s.short[id] = len(w.Holders)
 	}
-	if unheard && len(w.Holders) == 0 {
+	// Or one liar could keep a reported loss unknown, by being busy when it is asked about a name that t members vouch is unused.
+	if (unheard || unheardOfUnused && !reported) && len(w.Holders) == 0 {
 		s.unheard[id] = true
 	}
 	if len(w.Holders) < len(s.weakest.Holders) {

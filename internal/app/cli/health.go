@@ -20,7 +20,7 @@ type whereCommand struct {
 // Help is shown by --help.
 func (*whereCommand) Help() string {
 	return `For a folder, a file is "lost" if no present member has just shown one of its blocks, and "short" if only some have. ` +
-		`It is "unknown" in place of "lost" if members were too busy, too slow, out of reach or still taking over; try again later. ` +
+		`It is "unknown" in place of "lost" if members were too busy, too slow, out of reach or still taking over, or are still trying to fetch the block; try again later. ` +
 		`With --json, "lost" has the unknown files too, and "unknown" names them again. None of these changes the exit code.`
 }
 
@@ -51,7 +51,7 @@ func (cmd *whereCommand) Run(ctx context.Context, g *globals) error {
 			return g.print(w, "revision %v of block %.12s is %s", w.Revision, w.Block, heldBy(w))
 		}
 		if len(h.Unknown) > 0 {
-			warn("some members were too busy, too slow or out of reach, so it is unknown whether %d of the files or listings are lost; try again later", len(h.Unknown))
+			warn("some members were too busy, too slow, out of reach or still fetching, so it is unknown whether %d of the files or listings are lost; try again later", len(h.Unknown))
 		}
 		// A folder is held no better than its weakest block, so the seats are that block's.
 		weakest := *h.Weakest

@@ -34,7 +34,10 @@ type Whereabouts struct {
 	CutShort bool `json:"-"`
 	// Unheard says that some member is there, but was too busy or too slow to show what it has. It may hold the block, or be lying.
 	// It is also set if more than f members have not said what they have, whatever the reason, or show no proof of the revision and do not vouch that there is none.
+	// For an expected block with no holder, a member that has only the proof counts among those until it reports the loss, since it may be fetching the bytes.
 	Unheard bool `json:"-"`
+	// ReportedLost says that an expected block has no holder, and that more than f members report its loss. Unheard is then never set.
+	ReportedLost bool `json:"-"`
 	// Doubtful says that all the holders could be lying, and that nobody has checked their bytes.
 	Doubtful bool `json:"-"`
 }
@@ -79,6 +82,7 @@ type Finder struct {
 	alive  sync.Map // of each proof.Key that has been asked, whether it has ever answered
 	failed sync.Map // of each proof.Key that has failed to answer, when it last did
 	slow   sync.Map // has each proof.Key that has once been too slow
+	losses lossReports
 }
 
 func (s *Finder) route(link rpc.Link, block proof.BlockID) (*wire.Route, error) {
@@ -136,9 +140,13 @@ func (s *Finder) whereIn(link rpc.Link, route *wire.Route, block proof.BlockID, 
 		w.Content, w.Deleted = best.Proof().Proposal.Content, best.Proof().Proposal.Deleted
 	}
 	unheard, mute, interrupted := 0, 0, false
+	var wanting []proof.Contact // have the proof, and say that they lack the bytes
 	for i, m := range route.Charter.Members {
 		w.Cohort, unheard = append(w.Cohort, m.ID), unheard+count(shown[i].givenUp())
 		mute += count(shown[i].head == nil || !shown[i].head.Open && (shown[i].proven.IsZero() || newest.Revision.After(shown[i].proven.Revision())))
+		if sh := shown[i]; !sh.proven.IsZero() && sh.proven.Ref() == newest && !sh.head.Held {
+			wanting = append(wanting, route.Contact(i))
+		}
 		if alive, _ := s.alive.Load(m.ID); alive == true {
 			interrupted = interrupted || shown[i].err == errOutOfTime
 			w.Unheard = w.Unheard || shown[i].givenUp() || errors.Is(shown[i].err, rpc.ErrUnreachable)
@@ -153,12 +161,18 @@ func (s *Finder) whereIn(link rpc.Link, route *wire.Route, block proof.BlockID, 
 			}
 		}
 	}
-	w.Unheard = w.Unheard || mute > s.Verifier.Genesis().Faults()
-	w.CutShort = unheard > s.Verifier.Genesis().Faults() || interrupted && len(w.Holders) == 0
+	faults := s.Verifier.Genesis().Faults()
+	w.CutShort = unheard > faults || interrupted && len(w.Holders) == 0
+	if o.Expected && len(w.Holders) == 0 && len(wanting) > 0 && !w.CutShort {
+		// A handover brings only proofs. The bytes follow from former members, whom the new ones know and we do not.
+		reporting := s.losses.reporting(link, wanting, newest, faults)
+		mute, w.ReportedLost = mute+len(wanting)-reporting, reporting > faults
+	}
+	w.Unheard = (w.Unheard || mute > faults) && !w.ReportedLost
 	if w.CutShort && len(w.Holders) == 0 && !o.Expected {
 		return nil, fmt.Errorf("%w: %d of the %d members were too slow or too busy, so it is not known who holds the block", quorum.ErrRefused, unheard, len(shown))
 	}
-	w.Doubtful = o.NoBytes && len(w.Holders) > 0 && len(w.Holders) <= s.Verifier.Genesis().Faults()
+	w.Doubtful = o.NoBytes && len(w.Holders) > 0 && len(w.Holders) <= faults
 	if w.Doubtful && !o.LeaveDoubt {
 		o.NoBytes = false
 		return s.whereIn(link, route, block, w.Revision, best, o) // a lookup with no time left would pass a former cohort as current

@@ -7,6 +7,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -192,7 +193,13 @@ func TestAMemberThatStaysBusyLeavesALossUnknownAndCannotWithholdTheAnswer(t *tes
 			}
 		}
 	}
-	dead := s.linkWith(time.Hour, 0, func(proof.Contact, wire.Message) (wire.Message, time.Duration) { return nil, rpctest.Never })
+	// Here the others vouch that they have nothing. With the proof they might be fetching, and a report of the loss would settle it by itself.
+	dead := rpctest.NewLink(s.Now.Std(), time.Hour, func(to proof.Contact, _ wire.Message) (wire.Message, time.Duration) {
+		if s.isHolder(to) {
+			return nil, rpctest.Never
+		}
+		return &wire.Head{Standing: wire.Standing{Term: s.first.Charter.Term, Open: true}}, time.Millisecond
+	})
 	if got := must(s.finder().Where(dead, s.block, proof.Revision{}, WhereOptions{Expected: true})); got.Unheard {
 		t.Errorf("it has never answered: %+v", got)
 	}
@@ -316,5 +323,50 @@ func TestAMemberThatMissedItsFirstQueryIsAskedForWhatNobodyElseHolds(t *testing.
 	})
 	if got := must(finder.Where(back, s.block, proof.Revision{}, chunk)); len(got.Holders) == 0 && !got.Unheard && !got.CutShort {
 		t.Errorf("the block is taken for lost, since its holder %s", got.Missing[0].Reason)
+	}
+}
+
+// Every member has the proof and not the bytes, as after a handover. Each letter says what one seat does when it is asked for its findings.
+func TestAChunkThatMembersAreStillFetchingIsUnknownUntilTheyReportItsLoss(t *testing.T) {
+	s := newScarce()
+	ref, other := s.first.Proposal.Ref(), s.second.Proposal.Ref()
+	var full []findings.Finding
+	for i := range findings.MaxPerKind {
+		full = append(full, findings.Finding{Kind: findings.Loss, Ref: proof.Ref{Block: proof.BlockID{1, byte(i)}}})
+	}
+	books := map[byte][]findings.Finding{
+		'.': {{Kind: findings.Loss, Ref: other}, {Kind: findings.Corruption, Ref: ref}, {Kind: findings.Loss, Ref: ref, Resolved: true}},
+		'L': {{Kind: findings.Loss, Ref: ref}},
+		'O': {{Kind: findings.Loss}}, // it has more than it can list
+		'F': full,                    // others have made way since the ledger got them
+	}
+	for seats, unknown := range map[string]bool{
+		".......": true, "LL.....": true, "OF.....": true, "sss....": true, // s is silent about its findings
+		"LLLLL..": false, "LLLLLss": false, "LOF....": false,
+		"LLLLLbb": false, // b is busy, whatever it is asked
+	} {
+		asked := make(map[proof.Key]int)
+		link := rpctest.NewLink(s.Now.Std(), time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			does := seats[s.first.Charter.Seat(to.ID)]
+			if _, query := request.(*wire.Query); does == 'b' {
+				return wire.Fail(wire.ErrBusy), time.Millisecond
+			} else if query {
+				return &wire.Head{Standing: wire.Standing{Term: s.first.Charter.Term, Open: true}, Revision: ref.Revision, Copy: &wire.Copy{Proof: *s.first}}, time.Millisecond
+			} else if asked[to.ID]++; does == 's' {
+				return nil, rpctest.Never
+			}
+			return &wire.Findings{Findings: books[does]}, time.Millisecond
+		})
+		finder := s.finder()
+		for _, noBytes := range []bool{false, true} {
+			if got := must(finder.Where(link, s.block, proof.Revision{}, WhereOptions{Expected: true, NoBytes: noBytes})); got.Unheard != unknown || got.CutShort {
+				t.Errorf("%s: unheard is %v, and cut short is %v", seats, got.Unheard, got.CutShort)
+			}
+		}
+		for id, times := range asked {
+			if times > 1 && seats[s.first.Charter.Seat(id)] != 's' || times > 1 && !unknown {
+				t.Errorf("%s: a member was asked for its findings %d times", seats, times)
+			}
+		}
 	}
 }
