@@ -87,7 +87,7 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 		return nil, cmp.Or(context.Cause(ctx), err) // the manifest was not sent, whatever became of a chunk that was cut short
 	}
 	if m.Counts = w.Counts; o.DryRun {
-		return &Folder{Manifest: m, Name: name, archive: a}, nil
+		return &Folder{Manifest: m, Name: name, archive: a, pinned: true}, nil
 	}
 
 	// The name is listed first, so that no interruption leaves a saved folder out.

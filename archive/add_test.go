@@ -1095,3 +1095,18 @@ func TestAFolderOfANewerFormatIsNamedAndLeftAlone(t *testing.T) {
 	_, err := a.Add(t.Context(), dir, "text", AddOptions{})
 	check(t, err)
 }
+
+func TestTheFolderOfADryRunAnswersWithoutABlock(t *testing.T) {
+	a, _ := newArchive()
+	f, err := a.Add(t.Context(), tree(t), "tree", AddOptions{DryRun: true})
+	check(t, err)
+	if _, err := f.Lookup(t.Context(), "nothing"); !errors.Is(err, client.ErrAbsent) {
+		t.Errorf("looking up a path that it lacks gives %v", err)
+	}
+	if err := f.Restore(t.Context(), t.TempDir(), RestoreOptions{}); !errors.Is(err, client.ErrRefused) {
+		t.Errorf("restoring what was never uploaded gives %v", err)
+	}
+	if err := f.WriteReceipt(t.Context(), new(strings.Builder)); !errors.Is(err, client.ErrBadInput) {
+		t.Errorf("its receipt gives %v", err)
+	}
+}

@@ -112,7 +112,7 @@ type Folder struct {
 	Replaced Predecessor // zero if Add had nothing to write
 
 	archive *Archive
-	pinned  bool // it was asked for by its revision, so no newer one matters
+	pinned  bool // it was asked for by its revision, or is a dry run's, so no newer one matters
 }
 
 // confirmed reports whether a block's cohort has confirmed that it has no newer revision.
@@ -128,7 +128,7 @@ func (f *Folder) Lacks(what string) error {
 }
 
 func (f *Folder) withGap(err error) error {
-	if f.Block.Gap && !f.pinned {
+	if !f.pinned && f.Block.Gap {
 		return fmt.Errorf("%w; %w", err, client.ErrGap)
 	}
 	return err

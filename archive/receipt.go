@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -21,6 +22,9 @@ var receiptFormat = codec.Format{Name: "receipt", Magic: "LPR", Version: 1}
 // this version of f: the manifest's proof and every hash below it, but none of
 // the files' bytes.
 func (f *Folder) WriteReceipt(ctx context.Context, w io.Writer) error {
+	if f.Block == nil {
+		return fmt.Errorf("%w: a dry run has no proof, and so no receipt", client.ErrBadInput)
+	}
 	file, err := f.Block.Proof.MarshalBinary()
 	if err != nil {
 		return err

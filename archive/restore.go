@@ -402,7 +402,7 @@ func (r *restorer) miss(err error) {
 // networkGone reports whether even the manifest cannot be had any more.
 func (r *restorer) networkGone() bool {
 	f, ctx := r.folder, r.files.ctx
-	if ctx.Err() != nil {
+	if ctx.Err() != nil || f.Block == nil { // a dry run has saved no manifest
 		return true
 	}
 	_, err := f.archive.get(ctx, f.archive.blocks, f.Name, client.GetOptions{Revision: f.Block.Revision, NoBytes: true})
