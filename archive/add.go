@@ -64,9 +64,13 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 		return nil, err
 	}
 	o.Progress.Total.Store(total)
-	last, before, err := a.last(ctx, name)
+	last, before, unread, err := a.last(ctx, name)
 	if err != nil {
 		return nil, err
+	}
+	var titleUnsure bool
+	if o.Title == "" && len(unread) > 0 {
+		last.Title, titleUnsure = a.titleAmong(ctx, name, unread)
 	}
 
 	// A name that has no folder is passed over in the list, so it can be entered while the chunks are uploaded.
@@ -87,7 +91,7 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 		return nil, cmp.Or(context.Cause(ctx), err) // the manifest was not sent, whatever became of a chunk that was cut short
 	}
 	if m.Counts = w.Counts; o.DryRun {
-		return &Folder{Manifest: m, Name: name, archive: a, pinned: true}, nil
+		return &Folder{Manifest: m, Name: name, TitleUnsure: titleUnsure, archive: a, pinned: true}, nil
 	}
 
 	// The name is listed first, so that no interruption leaves a saved folder out.
@@ -119,7 +123,7 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 	if list.err != nil {
 		list = a.enlist(ctx, name) // the manifest has waited for its own cohort, and the list's may be back too
 	}
-	return &Folder{Manifest: m, Name: name, Block: block, Unlisted: list.err, ListGap: list.gap, Replaced: replaced, archive: a}, nil
+	return &Folder{Manifest: m, Name: name, Block: block, Unlisted: list.err, ListGap: list.gap, Replaced: replaced, TitleUnsure: titleUnsure, archive: a}, nil
 }
 
 // confirm reads a name again, strictly, if b is unconfirmed. An ordinary read does not wait for
@@ -140,8 +144,8 @@ func blemished(b *client.Block) bool { return b.Settled && (b.Forked || !b.Ancho
 
 // last returns the manifest that a new version of name follows. If the name has
 // none in the present format, the result has only the space in which to begin.
-// It also returns what the name holds, or nil if the cohort has not confirmed that.
-func (a *Archive) last(ctx context.Context, name string) (m Manifest, holds *Predecessor, err error) {
+// It also returns what the name holds, or nil if the cohort has not confirmed that, and its revisions if the newest was not read.
+func (a *Archive) last(ctx context.Context, name string) (m Manifest, holds *Predecessor, unread []*client.Block, err error) {
 	var b *client.Block
 	err = a.persist(ctx, func() (err error) {
 		if b, err = a.get(ctx, a.blocks, name, client.GetOptions{}); errors.Is(err, client.ErrGap) {
@@ -152,24 +156,44 @@ func (a *Archive) last(ctx context.Context, name string) (m Manifest, holds *Pre
 	if err == nil {
 		b = a.confirm(ctx, name, b, client.GetOptions{}) // an older one may have another title
 		if m, err = ParseManifest(b.Data); errors.Is(err, ErrNewerFormat) {
-			return m, nil, fmt.Errorf("%q: %w; or delete it first", name, err)
+			return m, nil, nil, fmt.Errorf("%q: %w; or delete it first", name, err)
 		} else if confirmed(b) {
 			holds = &Predecessor{Revision: b.Revision, IsFolder: err == nil}
 		}
 		if err == nil && m.root != nil {
-			return m, holds, nil
+			return m, holds, nil, nil
 		}
-		return Manifest{space: newSpace(name, b.Revision)}, holds, nil
+		return Manifest{space: newSpace(name, b.Revision)}, holds, nil, nil
 	} else if errors.Is(err, client.ErrAbsent) {
 		holds = new(Predecessor)
 	}
 	// The newest revision may be a tombstone, or have lost its bytes.
 	if history, _ := a.log(ctx, a.blocks, name); len(history) > 0 {
-		return Manifest{space: newSpace(name, history[0].Revision)}, holds, nil
+		return Manifest{space: newSpace(name, history[0].Revision)}, holds, history, nil
 	} else if errors.Is(err, client.ErrAbsent) {
-		return Manifest{space: newSpace(name, proof.Revision{})}, holds, nil
+		return Manifest{space: newSpace(name, proof.Revision{})}, holds, nil, nil
 	}
-	return m, nil, err
+	return m, nil, nil, err
+}
+
+// titleTries bounds the revisions that are read for a title, since each that is lost may take a whole timeout.
+const titleTries = 4
+
+// titleAmong returns the title of the newest revision that can be read, and whether a later one may have had another.
+// It does not look beneath a tombstone or another kind of block, which ends a title.
+func (a *Archive) titleAmong(ctx context.Context, name string, history []*client.Block) (title string, unsure bool) {
+	for i, b := range history[:min(len(history), titleTries)] {
+		if b.Deleted || b.Size > maxManifestBytes {
+			return "", i > 0
+		}
+		if whole, err := a.get(ctx, a.chunks, name, client.GetOptions{Revision: b.Revision, AnyHolder: true}); err == nil {
+			if m, err := ParseManifest(whole.Data); err == nil {
+				title = m.Title
+			}
+			return title, i > 0
+		}
+	}
+	return "", true
 }
 
 // replacedBy returns what a saved manifest has replaced, which is looked up unless it is known.

@@ -1110,3 +1110,26 @@ func TestTheFolderOfADryRunAnswersWithoutABlock(t *testing.T) {
 		t.Errorf("its receipt gives %v", err)
 	}
 }
+
+func TestAFolderKeepsItsTitleThoughItsNewestManifestCannotBeRead(t *testing.T) {
+	a, m := newArchive()
+	dir := t.TempDir()
+	add := func(o AddOptions, unreadable *Folder) *Folder {
+		if a.blocks, a.chunks = m, m; unreadable != nil {
+			a.blocks, a.chunks = rotten{m, unreadable.Block.Revision}, rotten{m, unreadable.Block.Revision}
+		}
+		a.timeout = 100 * time.Millisecond
+		f, err := a.Add(t.Context(), dir, "tree", o)
+		check(t, err)
+		return f
+	}
+	if f := add(AddOptions{}, add(AddOptions{Title: "Drafts"}, nil)); !f.TitleUnsure {
+		t.Errorf("the only title was unreadable, and it has become %q in silence", f.Title)
+	}
+	if f := add(AddOptions{Title: "Letters"}, add(AddOptions{Note: "third"}, nil)); f.Title != "Letters" || f.TitleUnsure {
+		t.Errorf("a title was given, and it is %q; unsure: %v", f.Title, f.TitleUnsure)
+	}
+	if f := add(AddOptions{}, add(AddOptions{Note: "fifth"}, nil)); f.Title != "Letters" || !f.TitleUnsure {
+		t.Errorf("an older revision has the title, and it is %q; unsure: %v", f.Title, f.TitleUnsure)
+	}
+}

@@ -110,6 +110,8 @@ type Folder struct {
 	Unlisted error
 	ListGap  bool
 	Replaced Predecessor // zero if Add had nothing to write
+	// TitleUnsure means that Add was given no title and could not read the newest revision's, so Title is an older one's, or empty.
+	TitleUnsure bool
 
 	archive *Archive
 	pinned  bool // it was asked for by its revision, or is a dry run's, so no newer one matters

@@ -188,6 +188,9 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 			Unlisted bool  `json:"unlisted,omitempty"`
 			ListGap  bool  `json:"list_gap,omitempty"`
 		}{describeFolder(folder), moved, progress.Diverted.Load(), folder.Unlisted != nil, folder.ListGap && !cmd.MendList}
+		if folder.TitleUnsure {
+			warn("the last revision of %q could not be read, so its title is taken to be %q; if that is wrong, add it again with --title", cmd.Name, folder.Title)
+		}
 		if cmd.DryRun {
 			return g.print(result, "would save %d files, %v, of which %v would have to be uploaded", folder.Files, size(folder.Bytes), size(moved))
 		}
