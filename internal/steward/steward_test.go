@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/protocol/council"
 	"lanternpost.org/lanternpost/internal/steward"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -403,4 +404,32 @@ func TestAStewardSaysHowManyLivePeersItDoesNotHear(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// The guide to operating says that this metric is 0 at a steward that cannot reach a quorum of the others.
+func TestAStewardThatIsLeftAloneDoesNotSayThatItHasCaughtUp(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	n := newNetwork(t)
+	registry := prometheus.NewRegistry()
+	n.stewards[0].config.Metrics = registry
+	shows := func(want float64) {
+		n.eventually("the metric", func() error {
+			families, err := registry.Gather()
+			for _, f := range families {
+				if f.GetName() == "lanternpost_steward_caught_up" && f.Metric[0].Gauge.GetValue() == want {
+					return err
+				}
+			}
+			return fmt.Errorf("it is not %v", want)
+		})
+	}
+	n.start(n.stewards...)
+	shows(1)
+	for _, d := range n.stewards[1:] {
+		d.stop()
+	}
+	shows(0)
+	n.start(n.stewards[1:]...)
+	shows(1)
 }
