@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -13,6 +14,8 @@ const (
 	// maxSeeds keeps a genesis file small. With 5% of peers replaced each hour, one of so many
 	// is still there after two days, and far longer if any of them has a server or a host name.
 	maxSeeds = 32
+	// maxNamedSeeds leaves half of the places to peers that answer, however many host names have gone dead.
+	maxNamedSeeds = maxSeeds / 2
 	// exploredCohorts is enough to hear from as many peers as that.
 	exploredCohorts = 16
 )
@@ -25,7 +28,7 @@ type seeds struct {
 }
 
 // Reseed returns the network's genesis with other seeds: first some peers that answer now, and then
-// the seeds that it had. Seeds are no part of a network's id, so the result is as good as the original.
+// the seeds that it had, above all those with host names. Seeds are no part of a network's id, so the result is as good as the original.
 // However often it is called, it looks for peers only once in a heartbeat.
 func (n *Network) Reseed(ctx context.Context) (*proof.Genesis, error) {
 	peers, err := n.explore(ctx)
@@ -33,14 +36,40 @@ func (n *Network) Reseed(ctx context.Context) (*proof.Genesis, error) {
 		return nil, err
 	}
 	g := n.Genesis()
-	peers = slices.Clone(peers[:min(len(peers), maxSeeds-min(len(g.Seeds), maxSeeds/4))])
-	for _, old := range g.Seeds {
-		if len(peers) < maxSeeds && !slices.ContainsFunc(peers, func(c proof.Contact) bool { return c.ID == old.ID }) {
-			peers = append(peers, old)
+	g.Seeds = renewSeeds(g.Seeds, peers)
+	return g, nil
+}
+
+// renewSeeds returns some peers that have answered, then the old seeds that have host names, and then other old ones.
+//
+// A host name can be pointed elsewhere, so it is kept whether or not it answers. If there are too many, those that come
+// last are kept. They have been seeds for longest, so peers that announce names of their own cannot push them out.
+func renewSeeds(old, answered []proof.Contact) []proof.Contact {
+	find := func(list []proof.Contact, id proof.Key) int {
+		return slices.IndexFunc(list, func(c proof.Contact) bool { return c.ID == id })
+	}
+	var named []proof.Contact
+	for i, c := range old {
+		names := slices.DeleteFunc(slices.Clone(c.Addrs), func(addr string) bool { return !strings.HasPrefix(addr, "/dns") })
+		if len(names) == 0 || find(old, c.ID) < i {
+			continue
+		}
+		if at := find(answered, c.ID); at >= 0 {
+			others := slices.DeleteFunc(slices.Clone(answered[at].Addrs), func(addr string) bool { return slices.Contains(names, addr) })
+			c.Addrs = append(names, others[:min(len(others), max(proof.MaxAddrs-len(names), 0))]...)
+		}
+		named = append(named, c)
+	}
+	named = named[max(len(named)-maxNamedSeeds, 0):]
+
+	fresh := slices.DeleteFunc(slices.Clone(answered), func(c proof.Contact) bool { return find(named, c.ID) >= 0 })
+	seeds := append(fresh[:min(len(fresh), maxSeeds-max(len(named), min(len(old), maxSeeds/4)))], named...)
+	for _, c := range old {
+		if len(seeds) < maxSeeds && find(seeds, c.ID) < 0 {
+			seeds = append(seeds, c)
 		}
 	}
-	g.Seeds = peers
-	return g, nil
+	return seeds
 }
 
 // explore asks the way to cohorts all over the ids, and returns the peers that answered.
