@@ -44,7 +44,7 @@ type RestoreOptions struct {
 // What the network cannot serve does not stop the rest. The error then names
 // each such file or folder, up to a few MiB of text, and is [client.ErrRefused]. Nor does a folder that stands where a file should: it is named, and left alone.
 // If dir's disk ignores case or how accents are written, so is a file or link that has an earlier one's path in another spelling.
-// A link, or a name, that the disk cannot hold is named and left out too. A folder that is left out is named
+// A link, a name, or a large file that the disk cannot hold is named and left out too. A folder that is left out is named
 // for all that is in it, which is counted, and is put nowhere else.
 func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) error {
 	start, err := f.Lookup(ctx, path.Clean("/"+o.Path))
@@ -74,7 +74,7 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 
 var (
 	errInTheWay = errors.New("something of another kind has that name; move it away")
-	errUnfit    = errors.New("this disk cannot hold a link, or such a name; use another disk")
+	errUnfit    = errors.New("this disk cannot hold a link, such a name, or so large a file; use another disk")
 	errTwin     = errors.New("the folder has that name in another case or spelling too, and this disk may not tell the two apart; use another disk, or restore this path alone into another folder")
 )
 
@@ -543,7 +543,7 @@ func (r *restorer) write(e Entry, from source) error {
 	if err != nil {
 		return fmt.Errorf("restore %q: %w", e.Path, err)
 	}
-	err = r.install(draft, e.Path, r.fill(out, draft, e, from))
+	err = r.install(draft, e.Path, unfitIf(r.fill(out, draft, e, from), syscall.EFBIG))
 	return errors.Join(err, out.Close())
 }
 

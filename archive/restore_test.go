@@ -548,3 +548,23 @@ func TestANameThatIsNotUTF8DoesNotReplaceTheOneThatItDecodesTo(t *testing.T) {
 		}
 	}
 }
+
+// FAT32 holds no file of 4 GiB. A disk says so at a write, or as here at the sync.
+func TestAFileThatIsTooLargeForTheDiskDoesNotStopARestore(t *testing.T) {
+	a, _ := newArchive()
+	dir, out := tree(t), t.TempDir()
+	f, _ := add(t, a, dir, "tree")
+	defer func() { syncFile = (*os.File).Sync }()
+	syncFile = func(file *os.File) error {
+		if info, err := file.Stat(); err != nil || info.Size() < 1<<20 {
+			return err
+		}
+		return syscall.EFBIG
+	}
+	want := snapshot(t, dir)
+	delete(want, "/large")
+	err := f.Restore(t.Context(), out, RestoreOptions{})
+	if got := snapshot(t, out); !maps.Equal(got, want) || err == nil || !strings.Contains(err.Error(), `"large"`) {
+		t.Errorf("it restores %q, and says: %v", got, err)
+	}
+}
