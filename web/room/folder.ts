@@ -96,7 +96,7 @@ export async function showHistory(page: Page, place: Place & { name: string }) {
   const gateway = new Gateway(place.collection, page.signal);
   const trail = (title: string) => page.crumbs(...crumbs({ ...place, revision: undefined }, legible(title), place.path ?? ""));
   trail(place.name);
-  const { proofs, newest, gap, fresh } = await gateway.history(place.name);
+  const { proofs, newest, cut, hearsay: said } = await gateway.history(place.name);
   if (!newest) throw new Problem("Not found", `The gateway says that there is no folder called “${legible(place.name)}”. That is only its word.`);
 
   async function describe(item: HTMLElement, proof: v.Bytes) {
@@ -125,7 +125,11 @@ export async function showHistory(page: Page, place: Place & { name: string }) {
   }
   catalogue.draw();
   page.show("Revisions", {
-    lead: [h("p.note", {}, "Each revision is the whole folder as it was saved at one time."), listNotice({ gap, fresh }, "some revisions may be missing from this list")],
+    lead: [
+      h("p.note", {}, "Each revision is the whole folder as it was saved at one time."),
+      listNotice(said, "some revisions may be missing from this list"),
+      cut && h("p.caution", {}, `Only the newest ${proofs.length.toLocaleString("en")} revisions are listed, which is all that this page can take. “lanternpost log” lists the rest.`),
+    ],
     body: [catalogue.element],
     aside: [
       section("What this browser checked", h("ul.ticks", {}, tick("Each revision shown has a valid proof, and its note and size are those that were saved."), tick("The list reaches the newest revision that this browser has seen."))),

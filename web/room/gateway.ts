@@ -33,7 +33,7 @@ export interface Edition {
   hearsay: { fresh: boolean; gap: boolean; forked: boolean };
 }
 
-/** maxListBytes bounds a list of folders or of proofs. It has room for some ten thousand proofs. */
+/** maxListBytes bounds what is read of a list of folders or of proofs, which may honestly be longer. It has room for some ten thousand proofs. */
 const maxListBytes = 32 << 20;
 /** keptChunks is enough for the lists above a film's chunks and for those that are fetched ahead. */
 const keptChunks = 24;
@@ -50,26 +50,34 @@ export class Gateway {
 
   constructor(private collection: string, private signal: AbortSignal) {}
 
-  /** get passes a floor on, so that an honest gateway refuses rather than give something older. */
+  /** get is for what no honest gateway makes longer than the limit. */
   private async get(path: string, limit: number, floor?: Floor) {
+    const reply = await this.getStart(path, limit, floor);
+    if (reply.cut) throw altered("it is longer than it can be");
+    return reply;
+  }
+
+  /** getStart stops reading once it is past the limit. It passes a floor on, so that an honest gateway refuses rather than give something older. */
+  private async getStart(path: string, limit: number, floor?: Floor) {
     const headers = floor && { "Lanternpost-Min-Revision": v.formatRevision(floor.revision) };
     if (!gatewayURL()) throw new Problem("Choose a gateway first", "This page reads through a gateway, and has not been told of one. Give its address on the first page.");
     const parts = [];
     let reply: Response;
+    let cut = false;
     try {
       reply = await fetch(gatewayURL() + path, { signal: this.signal, headers, cache, credentials: "omit" });
       const body = reply.body!.getReader();
       for (let part, room = reply.ok ? limit : Infinity; (part = (await body.read()).value); ) {
-        if ((room -= part.length) < 0) throw altered("it is longer than it can be");
         parts.push(part);
-        if (!reply.ok) break;
+        if ((cut = (room -= part.length) < 0) || !reply.ok) break;
       }
-    } catch (error) {
-      throw error instanceof Lie ? error : new Problem("The gateway does not answer", `This browser could not get an answer from ${gatewayURL()}.`);
+      if (cut) body.cancel().catch(() => {});
+    } catch {
+      throw new Problem("The gateway does not answer", `This browser could not get an answer from ${gatewayURL()}.`);
     }
     const says = (header: string) => reply.headers.get(`Lanternpost-${header}`) === "true";
-    const bytes = v.concat(...parts);
-    if (reply.ok || reply.status === 404) return { found: reply.ok, bytes, hearsay: { fresh: says("Fresh"), gap: says("Gap"), forked: says("Forked") } };
+    const bytes: v.Bytes = v.concat(...parts);
+    if (reply.ok || reply.status === 404) return { found: reply.ok, bytes, cut, hearsay: { fresh: says("Fresh"), gap: says("Gap"), forked: says("Forked") } };
     const atLeast = headers ? " that is as new as the one this browser has seen" : "";
     throw new Problem("This cannot be had just now", `The gateway could not get an answer from the network${atLeast}. It says: “${new TextDecoder().decode(bytes).slice(0, 300).trim()}”`);
   }
@@ -77,10 +85,13 @@ export class Gateway {
   /** A browser would tidy away a name of "." or "..", so the slash before it is escaped, which the gateway reads all the same. */
   private block = (name: string) => `/v1/blocks/${this.collection}${name === "." || name === ".." ? "%2F" : "/"}${encodeURIComponent(name)}`;
 
-  private async list<T>(path: string, read: (item: any) => T, floor?: Floor): Promise<{ items: T[]; gap: boolean; fresh: boolean }> {
-    const { found, bytes, hearsay } = await this.get(path, maxListBytes, floor);
+  /** list reads a list in JSON. If that is too long, `shorten` makes a whole list of its start. */
+  private async list<T>(path: string, read: (item: any) => T, shorten: (start: string) => string, floor?: Floor) {
+    const { found, bytes, cut, hearsay } = await this.getStart(path, maxListBytes, floor);
+    const text = (cut ? shorten : String)(new TextDecoder().decode(bytes));
     try {
-      return { items: found ? JSON.parse(new TextDecoder().decode(bytes)).map(read) : [], gap: hearsay.gap, fresh: hearsay.fresh || !found };
+      const items: T[] = found ? JSON.parse(text).map(read) : [];
+      return { items, cut, ...hearsay, fresh: hearsay.fresh || !found };
     } catch {
       throw altered("a list cannot be read");
     }
@@ -108,16 +119,19 @@ export class Gateway {
   }
 
   /** folders returns the names of the collection's folders, on the gateway's word. */
-  folders = () => this.list(`/v1/folders/${this.collection}`, (folder) => ({ name: String(folder.name), title: String(folder.title) }));
+  folders = () => this.list(`/v1/folders/${this.collection}`, (folder) => ({ name: String(folder.name), title: String(folder.title) }), () => {
+    throw new Problem("This list is too long", "The gateway lists more folders than this page can take. A link to one of them still works.");
+  });
 
-  /** history returns a block's proofs, which the gateway says are newest first. It has verified the first, and held it against the floor. */
+  /** history returns a block's proofs, which the gateway says are newest first. It has verified the first, and held it against the floor. If `cut`, the oldest are left out. */
   async history(name: string) {
     const floor = floorOf(this.collection, name);
-    const { items, gap, fresh } = await this.list(this.block(name) + "?log", (entry) => v.pathBytes(atob(entry.proof)), floor);
+    const wholeEntries = (start: string) => start.slice(0, start.lastIndexOf("}") + 1) + "]"; // No entry has a brace inside it.
+    const { items, cut, ...hearsay } = await this.list(this.block(name) + "?log", (entry) => v.pathBytes(atob(entry.proof)), wholeEntries, floor);
     const newest = items.length ? await this.verify(name, items[0]) : undefined;
     if (floor && !newest) throw older(floor, "says that there is no such folder");
     if (floor && v.below(newest!.revision, floor.revision)) throw older(floor, `lists nothing after ${v.formatRevision(newest!.revision)}`);
-    return { proofs: items, newest, gap, fresh };
+    return { proofs: items, newest, cut, hearsay };
   }
 
   async content(p: v.Proven): Promise<v.Bytes> {
@@ -131,8 +145,13 @@ export class Gateway {
   async open(name: string, revision?: v.Revision, manifest = ""): Promise<Edition> {
     const floor = floorOf(this.collection, name);
     const query = revision ? `?revision=${v.formatRevision(revision)}&proof` : "?proof";
-    const { found, bytes: proof, hearsay } = await this.get(this.block(name) + query, v.maxProofBytes, revision ? undefined : floor);
-    const proven = found ? await this.verify(name, proof) : revision ? undefined : await this.tombstone(name, floor);
+    let { found, bytes: proof, hearsay } = await this.get(this.block(name) + query, v.maxProofBytes, revision ? undefined : floor);
+    let proven = found ? await this.verify(name, proof) : undefined;
+    if (!found && !revision) {
+      // Only the log has the proof of a tombstone. By now the name may have been written again, and then that is what to open.
+      const log = await this.history(name);
+      if (log.newest) [proven, proof, hearsay] = [log.newest, log.proofs[0], log.hearsay];
+    }
 
     if (!proven) {
       const what = revision ? `revision ${v.formatRevision(revision)} of “${name}”, which its owner may have dropped` : `folder called “${name}”`;
@@ -145,13 +164,6 @@ export class Gateway {
     if (!revision && floor && v.below(proven.revision, floor.revision)) throw older(floor, `offers ${v.formatRevision(proven.revision)} as the newest`);
     if (proven.deleted) throw new Withdrawn("This folder was withdrawn", `A writer of the collection deleted “${name}” in revision ${v.formatRevision(proven.revision)}, and this browser has checked the proof of that.`);
     return { proven, proof, bytes: await this.content(proven), floor, hearsay };
-  }
-
-  /** tombstone asks for proof that a block is absent, which there is only if it was deleted. */
-  private async tombstone(name: string, floor?: Floor): Promise<v.Proven | undefined> {
-    const { newest } = await this.history(name);
-    if (floor && !newest?.deleted) throw older(floor, "says that there is no such folder");
-    return newest?.deleted ? newest : undefined;
   }
 
   private fetchChunk = v.checked(async (blob) => {

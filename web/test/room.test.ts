@@ -312,6 +312,33 @@ test("a copy that was saved from the gateway plays a film once it has checked al
   await r.sees("Every byte checked.");
 });
 
+test("a name that is deleted and written again while it is being opened is no lie", async (t) => {
+  const r = await reader(t);
+  library.run("put", "again", "minutes/1920.txt");
+  await r.go(`#/${library.collection}/again`);
+  await r.sees("The trustees met.");
+  library.run("delete", "again");
+  let again = "";
+  r.gateway.conduct = changing(/again\?proof/, () => (again ||= library.run("put", "again", "minutes/1920.txt").revision));
+  await r.go(`#/${library.collection}/again`);
+  await r.sees("The trustees met.");
+  await r.sees(`signed revision ${again}`);
+});
+
+test("a list that is too long for the page is no lie", async (t) => {
+  const r = await reader(t);
+  r.gateway.conduct = changing(/\?log|v1\/folders/, (reply) => {
+    const items = JSON.parse(`${reply.body}`);
+    const last = "," + JSON.stringify(items.at(-1));
+    reply.body = Buffer.from(JSON.stringify(items).slice(0, -1) + last.repeat(Math.ceil((33 << 20) / last.length)) + "]");
+  });
+  await r.go(`${papers}?history`);
+  await r.sees(`Revision ${library.second}`, /Only the newest [\d,]+ revisions are listed/);
+  await r.go(`#/${library.collection}`);
+  await r.sees("This list is too long");
+  assert.equal(await r.page.locator(".alarm").count(), 0);
+});
+
 test("a folder that was really deleted, or a gateway that is down, is no lie", async (t) => {
   const r = await reader(t);
   library.run("add", "minutes", "mistake");
