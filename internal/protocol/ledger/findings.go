@@ -137,7 +137,7 @@ func (s *State) second(c *cohort, g *filing, sender proof.Key, f findings.Findin
 	}
 	if enough(g.reporters) {
 		g.Confirmed, g.confirmedAt, g.reporters, g.account = true, s.dateFinding(), nil, account{prefix: c.prefix()}
-		s.cases.confirm(g)
+		s.cases.confirm(g, s.Date())
 	}
 	g.Resolved = enough(g.resolvers) || !g.Confirmed && len(g.resolvers) == len(g.reporters)
 	if g.Confirmed && g.Resolved {
@@ -145,12 +145,12 @@ func (s *State) second(c *cohort, g *filing, sender proof.Key, f findings.Findin
 	}
 }
 
-// unnamedLosses stands for the open losses that have had to make way. The members who filed those count on the ledger to
-// remember them, and nobody can tell it that they have all ended. So it is open until the stewards acknowledge it.
+// unnamedLosses stands for the losses that have had to make way before they ended, and is dated when the last did. The members who filed
+// those count on the ledger to remember them, and nobody can tell it that they have all ended. So only the stewards can acknowledge it.
 var unnamedLosses = findings.Finding{Kind: findings.Loss}
 
 // confirm moves a filing to the confirmed ones, and makes room for it there.
-func (cs *cases) confirm(g *filing) {
+func (cs *cases) confirm(g *filing, date proof.Time) {
 	cs.alleged[g.Kind] = without(cs.alleged[g.Kind], g)
 	list := &cs.confirmed[g.Kind]
 	for len(*list) >= maxCases {
@@ -158,15 +158,15 @@ func (cs *cases) confirm(g *filing) {
 		if i := slices.IndexFunc(*list, func(o *filing) bool { return o.Resolved }); i >= 0 && victim.isOpenLoss() {
 			victim = (*list)[i]
 		}
-		if *list = without(*list, victim); !victim.isOpenLoss() {
+		if *list = without(*list, victim); victim.Kind != findings.Loss || victim.Resolved {
 			continue
 		}
 		rest := cs.find(unnamedLosses.Subject())
 		if rest == nil { // it comes last, so another makes way for it
-			rest = &filing{Filed: record.Filed{Finding: unnamedLosses, Confirmed: true}}
+			rest = &filing{Filed: record.Filed{Finding: unnamedLosses, Confirmed: true, Acknowledged: true}}
 			*list = append(*list, rest)
 		}
-		rest.confirmedAt, rest.Last, rest.Acknowledged = max(rest.confirmedAt, victim.confirmedAt), max(rest.Last, victim.Last), false
+		rest.confirmedAt, rest.Last, rest.Acknowledged = max(rest.confirmedAt, victim.confirmedAt), date, rest.Acknowledged && victim.Acknowledged
 	}
 	*list = append(*list, g)
 }

@@ -235,3 +235,18 @@ func TestAnAcknowledgedLossDoesNotMakeWayForThoseOfAnotherCohort(t *testing.T) {
 	}
 	n.expectFiled("after a large loss elsewhere", loss(1), true, false)
 }
+
+func TestAnAcknowledgedLossThatMakesWayStaysAcknowledged(t *testing.T) {
+	n := newNetwork(t, 7)
+	for seq := range maxCases {
+		n.tell(n.nodes[:3], loss(1+seq))
+	}
+	n.run(time.Second)
+	if err := n.carry(record.Motion{Action: record.Acknowledge, Through: n.Status().Epoch}); err != nil {
+		t.Fatal(err)
+	}
+	n.tell(n.nodes[:3], loss(1+maxCases))
+	if rest := n.cases.find(unnamedLosses.Subject()); rest == nil || !rest.Acknowledged || rest.Last != n.Date() || len(n.OpenLosses()) != 1 {
+		t.Errorf("%d losses are open, and for the rest there is %+v", len(n.OpenLosses()), rest)
+	}
+}

@@ -62,6 +62,8 @@ type Finding struct {
 	closed  int // and how many such say that it has
 	backers int // the reporters who give the chosen wording
 
+	since []proof.Time // when each of the open reports of a loss was first made, unless the ledger names it
+
 	// These are kept until a wording is chosen.
 	words   map[claim]wording
 	cohorts map[proof.Prefix]bool // in which reporters sit, each of which may have f liars
@@ -117,6 +119,7 @@ func (s Surveyor) conclude(c *census, l *ledger) *Findings {
 	m.chooseWords()
 	if l != nil {
 		m.addFiled(l.filed)
+		m.acceptUnnamed(l.filed)
 		m.dropLesserClashes()
 		m.addLedger(l.reports, l.acknowledged())
 	}
@@ -180,6 +183,9 @@ func (m *merger) addPeer(peer proof.Key, book []findings.Finding) {
 				into.cohorts[cohort] = true
 			}
 			into.open, into.closed = into.open+count(seated && !f.Resolved), into.closed+count(seated && f.Resolved)
+			if seated && !f.Resolved && f.Kind == findings.Loss {
+				into.since = append(into.since, f.First)
+			}
 			m.hear(into, f.Kind, wording{claim{f.Ref, f.Detail}, min(f.Last, proof.At(m.now)).Std(), count(seated), 1})
 		}
 		into.label(f.Label)
@@ -293,6 +299,7 @@ func (m *merger) addFiled(filed []record.Filed) {
 	for _, f := range filed {
 		into := m.entry(f.Subject())
 		into.label(f.Label)
+		into.since = nil
 		if into.Count = max(into.Count, 1); into.Reporters == 0 {
 			into.Reporters, into.Resolved = 1, f.Resolved
 			into.describe(f.Ref, filedDetail(f), min(f.Last, proof.At(m.now)).Std())
@@ -304,6 +311,21 @@ func (m *merger) addFiled(filed []record.Filed) {
 		} else {
 			into.Resolved = into.Resolved && f.Resolved
 			into.Ledger, into.Acknowledged = into.Resolved == f.Resolved, f.Acknowledged
+		}
+	}
+}
+
+// acceptUnnamed takes the losses that have made way in the ledger to be acknowledged, if the one that stands for them is.
+// A loss that more members than can be lying have first seen since then is a new one, which they have yet to file.
+func (m *merger) acceptUnnamed(filed []record.Filed) {
+	i := slices.IndexFunc(filed, func(f record.Filed) bool { return f.Subject() == subject{Kind: findings.Loss} })
+	if i < 0 || !filed[i].Confirmed || !filed[i].Acknowledged {
+		return
+	}
+	for _, f := range m.merged {
+		if len(f.since) > m.faults {
+			slices.Sort(f.since)
+			f.Acknowledged = f.since[len(f.since)-1-m.faults] <= filed[i].Last
 		}
 	}
 }
