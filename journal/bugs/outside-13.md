@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** A log was the sum of all members' lists. One that had missed the order, or a liar that had kept the proofs, put them back.
 
-**Fix.** The client ends the log where an order in it says, as stores and `move` do. A member that has yet to hear of the order can still serve such a revision to a reader who names it.
+**Fix.** The client ends the log where an order in it says, as stores and `move` do. A member that has yet to hear of the order could still serve such a revision to a reader who names it, which is [reads-60](reads-60.md).
 
 **Cost.** None.
 

@@ -35,6 +35,9 @@ func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
 	floor := q.Floor
 	q.Floor = proof.Revision{}
 	reading, err := c.ask(link, q)
+	if err == nil && reading.read.findsOrder() {
+		return Reading{}, ErrNoRevision
+	}
 	if errors.Is(err, ErrAbsent) && !q.Revision.After(floor) {
 		err = c.checkAbsence(link, q.Block, q.Revision, floor, err)
 	}
