@@ -12,6 +12,6 @@ On a real disk there were two more obstacles. No file was deleted until the inde
 **Fix.** If no file can be made although the disk has bytes to spare, compaction goes on in the last file, with the files that are empty or else the emptiest one. Removals and orders to prune go into that file too.
 If the index cannot be saved for the same reason, emptied files are deleted first, oldest first, once the log has synced its record that they are not needed. The file in which a saved index may end, and all later ones, stay until the next save, or a restart would take their absence for a loss. That leaves [store-100](store-100.md).
 
-**Cost.** The last file can grow to about four times its usual size, or 4 MiB if that is more. A restart between such a deletion and the next save rebuilds the index. As after any rebuild, a proposal that was removed may then come back; one that was pruned does not.
+**Cost.** The last file can grow to about four times its usual size, or 4 MiB if that is more (five times since [store-111](store-111.md)). A restart between such a deletion and the next save rebuilds the index. As after any rebuild, a proposal that was removed may then come back; one that was pruned does not.
 
 **Test.** `TestCompactionFreesSpaceOnADiskWithNoFreeInodes`, `TestCompactionFreesSpaceOnARealDiskWithNoFreeInodes`, `TestAnOrderToPruneFreesSpaceThoughTheLastFileIsFullAndNoOtherCanBeMade` and `TestCrashAtAnyPointOfCompactionWithNoFreeInodesLosesNothing` in `internal/storage/store`.

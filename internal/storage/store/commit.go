@@ -20,8 +20,11 @@ const (
 	// The disk is asked how much room it has after at most this many bytes.
 	measureBytes = 1 << 20
 
-	// While no file can be made, compaction may fill the last segment to so many times its size, or that of the largest block.
-	overrunSegments = 4
+	// While no file can be made, the last segment may grow to so many times its size, or that of the largest block.
+	// Each use stops in time to leave room for the next, since those are what brings files back.
+	overrunToCarry   = 2 // for handovers and notes
+	overrunToFree    = 3 // for removals and orders to prune
+	overrunToCompact = 5
 
 	// A block's bytes must leave room for this many segments.
 	bytesReserve = 3
@@ -68,14 +71,14 @@ func (w *writer) reserveOf(bodyBytes int64) int64 {
 	return 2 * w.segmentBytes
 }
 
-func (w *writer) overrunBytes() int64 {
-	return overrunSegments * max(w.segmentBytes, proof.MaxBlockBytes)
+func (w *writer) overrunBytes(segments int64) int64 {
+	return segments * max(w.segmentBytes, proof.MaxBlockBytes)
 }
 
 // segmentLimit returns the size from which the last segment takes no more records.
 func (w *writer) segmentLimit() int64 {
 	if w.overrunning {
-		return w.overrunBytes()
+		return w.overrunBytes(overrunToCompact)
 	}
 	return w.segmentBytes
 }
@@ -120,7 +123,7 @@ func (s *Store) Full() bool {
 func (s *Store) Unwritable() bool { return s.unwritable.Load() }
 
 // refusal returns an ErrFull while the disk takes no writes. Free space says
-// nothing of a user's quota or a read-only file system, so after a failed write it tries a block's worth.
+// nothing of inodes, a user's quota or a read-only file system, so after a failed write it tries a block's worth.
 func (s *Store) refusal() error {
 	w := &s.writer
 	if err := s.log.Err(); err != nil {
@@ -176,7 +179,7 @@ func (s *Store) commit(r record, body []byte, reserve int64) error {
 		}
 	}
 	if end := s.log.End(); int64(end.Offset) >= w.segmentLimit() || end.Segment <= w.skipTo {
-		if err := s.roll(); err != nil && !s.takesRemoval(r, err) {
+		if err := s.roll(); err != nil && !s.overruns(r.kind(), err) {
 			return err
 		}
 	}
@@ -188,12 +191,18 @@ func (s *Store) commit(r record, body []byte, reserve int64) error {
 	return s.append(r, body)
 }
 
-// takesRemoval reports whether r frees something, and can go into the last segment since the disk makes no new file.
-// Such records leave half of the overrun to compaction.
-func (s *Store) takesRemoval(r record, rollFailure error) bool {
+// overruns reports whether a record can go into the last segment since the disk makes no new file.
+// Those can that a store takes when it is short of bytes: what frees something, what a handover brings, and notes.
+func (s *Store) overruns(kind seglog.Kind, rollFailure error) bool {
 	w, end := &s.writer, s.log.End()
-	frees := w.relieving || r.kind() == kindRemove
-	return frees && end.Segment > w.skipTo && int64(end.Offset) < w.overrunBytes()/2 && s.lacksFiles(rollFailure)
+	var limit int64
+	switch {
+	case w.relieving, kind == kindRemove:
+		limit = w.overrunBytes(overrunToFree)
+	case w.carrying, kind == kindNote:
+		limit = w.overrunBytes(overrunToCarry)
+	}
+	return end.Segment > w.skipTo && int64(end.Offset) < limit && s.lacksFiles(rollFailure)
 }
 
 // checkRoom returns ErrFull unless a body of some size leaves reserve bytes of room, or the change under way may do with less.

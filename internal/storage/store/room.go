@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 
+	"lanternpost.org/lanternpost/internal/storage/store/seglog"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -154,10 +155,19 @@ func (s *Store) admits(ch *proof.Change, try func(fits func() error) error) erro
 		return nil
 	}
 	_, err := persist(s, &s.writing, func() (none struct{}, _ error) {
-		if err := cmp.Or(s.refusal(), s.measure()); err != nil {
+		refusal := s.refusal()
+		if refusal != nil && !errors.Is(refusal, seglog.ErrNoNewFile) {
+			return none, refusal
+		}
+		if err := s.measure(); err != nil {
 			return none, err
 		}
-		return none, try(func() error { return s.checkRoom(int64(ch.Size), s.writer.reserveOf(int64(ch.Size))) })
+		return none, try(func() error {
+			if refusal != nil && !s.overruns(kindBytes, asFull(s.writer.refused)) {
+				return refusal
+			}
+			return s.checkRoom(int64(ch.Size), s.writer.reserveOf(int64(ch.Size)))
+		})
 	})
 	return err
 }

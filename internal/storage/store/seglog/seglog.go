@@ -37,6 +37,9 @@ const (
 	version    = 1
 	nameFormat = "v%d-%d-%x.log"
 
+	// probeName is an empty file that Probe makes and removes. It is no segment's name, so one that a crash leaves means nothing.
+	probeName = "probe"
+
 	// copyBytes is the largest body that is cheaper to copy than to write by itself.
 	copyBytes = 32 << 10
 )
@@ -48,6 +51,8 @@ var (
 	ErrUnreadable = errors.New("the disk failed a read")
 	// ErrVanished reports a segment that someone else deleted, replaced or cut short.
 	ErrVanished = errors.New("a segment was deleted or replaced while in use")
+	// ErrNoNewFile reports a disk that makes no file. It may still take bytes for the files that it has.
+	ErrNoNewFile = errors.New("no new file can be made")
 	// ErrSync reports a failed sync. The system may have dropped the bytes and
 	// would call a second try a success, so the log takes no more.
 	ErrSync = errors.New("the disk failed to sync; check it, then restart")
@@ -308,6 +313,7 @@ func (l *Log) write(h header, meta, body []byte) (Place, error) {
 
 // Probe reports whether the disk would take so many more bytes. It writes zeros, and cuts them off again.
 // If a Roll has left a file, it tries to open that instead, since zeros before that file would pass for a loss.
+// If the last Roll could make none, it first tries to make one, and fails with [ErrNoNewFile].
 func (l *Log) Probe(bytes int) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -324,6 +330,15 @@ func (l *Log) Probe(bytes int) error {
 		return withoutPath(f.Close())
 	}
 	s := l.last()
+	if l.unborn != nil && l.unborn.number > s.number {
+		f, _, err := l.folder.Open(probeName)
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrNoNewFile, withoutPath(err))
+		}
+		if err := cmp.Or(f.Close(), l.folder.Remove(probeName)); err != nil {
+			return withoutPath(err)
+		}
+	}
 	end := int64(s.size.Load())
 	_, err := s.WriteAt(make([]byte, bytes), end)
 	return withoutPath(cmp.Or(err, s.trim()))
