@@ -138,6 +138,7 @@ func (f *peerFlags) serve(ctx context.Context, g *globals, invitation string) er
 
 // runPeer runs p until it ends or, once it is told to leave, until it has handed its data over.
 func runPeer(ctx context.Context, p *peer.Peer, dir string, leave <-chan os.Signal) error {
+	home.ReserveLeft(dir)
 	running, stop := context.WithCancel(ctx)
 	defer stop()
 	ended := make(chan error, 1)
@@ -153,7 +154,7 @@ func runPeer(ctx context.Context, p *peer.Peer, dir string, leave <-chan os.Sign
 	err := p.Leave(running)
 	switch {
 	case err == nil:
-		err = errors.Join(durable.WriteFile(home.LeftPath(dir), nil, 0o644), removeIfThere(home.LeavingPath(dir)))
+		err = errors.Join(home.NoteLeft(dir), removeIfThere(home.LeavingPath(dir)))
 	case errors.Is(err, peer.ErrUnaccounted):
 		err = errors.Join(err, durable.WriteFile(home.UnaccountedPath(dir), []byte(err.Error()), 0o644), removeIfThere(home.LeavingPath(dir)))
 	}

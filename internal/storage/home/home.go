@@ -24,6 +24,7 @@
 //	store.former    when earlier stores went missing, until a leave has shown that nothing went with them
 //	leaving         there while the peer is leaving, so that a restart does not cancel that
 //	left            there once the peer has handed its data over
+//	spare           an empty file that becomes left, since the disk may have no inode for that by then
 //	unaccounted     there instead, if it could not show that nothing is left behind; it says why
 //
 // A file that is there but cannot be understood is an error. It is never
@@ -74,6 +75,19 @@ func TokenPath(dir string) string     { return filepath.Join(dir, "gateway.token
 func FormerStoresPath(dir string) string { return filepath.Join(dir, "store.former") }
 func LeavingPath(dir string) string      { return filepath.Join(dir, "leaving") }
 func UnaccountedPath(dir string) string  { return filepath.Join(dir, "unaccounted") }
+
+func sparePath(dir string) string { return filepath.Join(dir, "spare") }
+
+// ReserveLeft makes the file that [NoteLeft] will need, if the disk allows.
+func ReserveLeft(dir string) { _ = os.WriteFile(sparePath(dir), nil, 0o644) }
+
+// NoteLeft durably notes that a peer has handed its data over.
+func NoteLeft(dir string) error {
+	if os.Rename(sparePath(dir), LeftPath(dir)) == nil {
+		return durable.SyncDir(dir)
+	}
+	return durable.WriteFile(LeftPath(dir), nil, 0o644)
+}
 
 // Identity returns the secret of a home, making one if it has never had one.
 func Identity(dir string) (proof.Secret, error) {
