@@ -109,6 +109,9 @@ func (s *Store) findPending(h *head, block proof.BlockID) {
 }
 
 func (s *Store) setRevision(h *head, ref proof.Ref, old, next row) {
+	if ref == h.order && !next.exists() {
+		s.finishPrune(h, ref.Block)
+	}
 	u := &s.state.usage
 	added := s.putRow(revisionSpace, ref, old, next)
 	u.Revisions += added
@@ -176,18 +179,4 @@ func (s *Store) setItem(ref proof.Ref, old, next row) {
 		s.index.Put(itemKey(ref), []byte{})
 	}
 	s.trie.Touch(ref)
-}
-
-// prune carries out an order to drop what its block has below keepFrom.
-func (s *Store) prune(h *head, order proof.Ref, keepFrom proof.Revision) {
-	block := order.Block
-	h.keepFrom, h.order = keepFrom, order
-	s.forgive(h.collection, block, keepFrom)
-	every := func(row) bool { return true }
-	for _, ref := range s.refs(revisionSpace.below(block, keepFrom), every) {
-		s.setRevision(h, ref, s.row(revisionSpace, ref), row{})
-	}
-	for _, ref := range s.refs(pendingSpace.below(block, keepFrom), every) {
-		s.setPending(h, ref, s.row(pendingSpace, ref), row{})
-	}
 }

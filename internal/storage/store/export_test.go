@@ -12,3 +12,18 @@ func (s *Store) AddUnverified(p *proof.Proof, bytes []byte) error {
 		return s.commit(&proofRecord{p.Proposal, p.Votes, charter, standing{stamped: true}}, bytes, 0)
 	})
 }
+
+// PruneWithoutOrder leaves the index as earlier releases did when they were stopped in the middle of a large prune.
+func (s *Store) PruneWithoutOrder(block proof.BlockID, reached proof.Revision) error {
+	return s.update(func() error {
+		s.change(func() {
+			h := *s.head(block)
+			h.keepFrom = reached
+			for _, ref := range s.refs(revisionSpace.below(block, reached), func(row) bool { return true }) {
+				s.setRevision(&h, ref, s.row(revisionSpace, ref), row{})
+			}
+			s.setHead(block, &h)
+		})
+		return nil
+	})
+}

@@ -19,6 +19,7 @@ const (
 	revisionSpace  keyspace = 'r' // ref: row
 	pendingSpace   keyspace = 'p' // ref: row
 	forfeitSpace   keyspace = 'f' // block and term, as a ref: forfeit
+	pruningSpace   keyspace = 'o' // block: the key of the next revision that its order has yet to drop
 	wantedSpace    keyspace = 'w' // ref: nothing
 	unstampedSpace keyspace = 'u' // ref: nothing
 	itemSpace      keyspace = 't' // tag, ref: whether unanchored

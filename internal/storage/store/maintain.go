@@ -93,6 +93,9 @@ func (s *Store) maintain(now time.Time) error {
 			return err
 		}
 	}
+	if err := s.step(s.tendPrunes); err != nil {
+		return err
+	}
 	if err := s.step(s.tidyLost); err != nil {
 		return err
 	}

@@ -28,6 +28,7 @@ var (
 	errOldIndex = errors.New("the index refers to segments that are gone")
 	errUnread   = errors.New("the log has records that the index has not seen")
 	errBadIndex = fmt.Errorf("%w: the disk reads other places, but not all of it", index.ErrDamaged)
+	errNoOrder  = errors.New("an earlier release has pruned revisions without keeping the order")
 	errLoss     = errors.New("the log has less than it should")
 	errNewIndex = errors.New("run the release that made it, or delete the folder named index to have it rebuilt")
 
@@ -279,6 +280,8 @@ func (s *Store) checkIndex() error {
 		return errOldIndex // or a loss, which the log will then show
 	case s.hasUnreadSegments():
 		return errUnread
+	case s.prunedWithoutOrder():
+		return errNoOrder
 	}
 	if s.state.uncounted {
 		s.countRecords()
@@ -422,6 +425,9 @@ func (s *Store) proofsOnlyIn(old *index.Index) map[proof.Ref]row {
 // replay applies the records that the index lacks.
 func (s *Store) replay(afterEach func()) (found findings, err error) {
 	found.rows = make(map[proof.Ref]row)
+	if s.finishPrunes(s.unfinishedPrunes()...); s.index.Err() != nil {
+		return found, s.index.Err()
+	}
 	losses, err := s.log.Replay(s.state.through, func(kind seglog.Kind, meta []byte, at seglog.Place) error {
 		r, err := decodeRecord(kind, meta)
 		if err != nil {
@@ -434,6 +440,9 @@ func (s *Store) replay(afterEach func()) (found findings, err error) {
 			found.rows[ref] = row{body: body}
 		}
 		s.apply(r, at)
+		if r, ok := r.(*proofRecord); ok && !r.proposal.KeepFrom.IsZero() {
+			s.finishPrunes(r.proposal.Ref().Block)
+		}
 		s.writer.unsaved += int64(at.Meta.Length + at.Body.Length)
 		afterEach()
 		return s.index.Err()

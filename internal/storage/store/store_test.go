@@ -15,7 +15,6 @@ import (
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/disk"
 	"lanternpost.org/lanternpost/internal/storage/store/index"
-	"lanternpost.org/lanternpost/internal/storage/store/storetest"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -123,18 +122,6 @@ func TestPruneDropsALongHistoryAndRefusesItsReturn(t *testing.T) {
 		equal(t, "the oldest", must(r.Scan(proof.Prefix{}, proof.Ref{}, 1))[0].Ref, refs[1990])
 		r.rebuild()
 	}
-}
-
-func TestWhatAnUnfinishedPruneHasDroppedIsNotTakenBack(t *testing.T) {
-	w, r := newWorld(), inMemory(t, store.Options{})
-	for seq := range uint64(600) {
-		must(r.AddProof(w.commit("block 0", 1+seq, 0).Verified, nil))
-	}
-	check(r.Sync())
-	r = r.fork(func(d *storetest.Disk) { d.SetCapacity(0) })
-	order := w.commit("block 0", 3000, 1000, keepFrom(600))
-	wantError(t, errorOf(r.AddProof(order.Verified, order.data)), store.ErrFull)
-	wantError(t, errorOf(r.AddProof(w.commit("block 0", 1, 0).Verified, nil)), store.ErrPruned)
 }
 
 func TestListsKeepToTheirBounds(t *testing.T) {

@@ -72,9 +72,6 @@ func (s *Store) add(update func(func() error) error, v proof.Verified, bytes []b
 		return Added{}, proof.ErrContent
 	}
 	ref := v.Ref()
-	if err := s.pruneAhead(ref.Block, v.Proof().Proposal.KeepFrom); err != nil {
-		return Added{}, err
-	}
 	var added Added
 	err := update(func() error {
 		if s.pruned(ref) {
@@ -96,44 +93,17 @@ func (s *Store) add(update func(func() error) error, v proof.Verified, bytes []b
 		}
 		return nil
 	})
+	for more := !v.Proof().Proposal.KeepFrom.IsZero(); more && err == nil; {
+		err = s.update(func() error {
+			more = s.continuePrune(ref.Block)
+			return nil
+		})
+	}
 	if err != nil {
 		return Added{}, err
 	}
 	added.GainedBytes = added.GainedBytes && added.Held
 	return added, nil
-}
-
-// pruneAhead does most of a large prune a page at a time, so that others can
-// use the store meanwhile. The order is not in the log yet, so it leaves the
-// newest revision alone. What it has dropped counts as pruned at once, even if
-// the order then finds no room: a peer that took such a revision back, only to
-// drop it again, would look like one that withholds.
-func (s *Store) pruneAhead(block proof.BlockID, keepFrom proof.Revision) (err error) {
-	var next []byte
-	for more := !keepFrom.IsZero(); more && err == nil; more = next != nil {
-		err = s.update(func() error {
-			limit := keepFrom
-			if newest := s.head(block).newest.Revision; limit.After(newest) {
-				limit = newest
-			}
-			var keys [][]byte
-			keys, next = s.page(from(revisionSpace.below(block, limit), next), func(_, _ []byte) bool { return true })
-			if next == nil {
-				return nil
-			}
-			if h, reached := *s.head(block), refOf(next).Revision; reached.After(h.keepFrom) {
-				h.keepFrom = reached
-				s.change(func() { s.setHead(block, &h) })
-			}
-			for _, key := range keys {
-				if ref := refOf(key); s.pruned(ref) {
-					s.change(func() { s.editRow(ref, true, s.revision(ref), row{}) })
-				}
-			}
-			return nil
-		})
-	}
-	return err
 }
 
 // fitProof adds a proof with as much as there is room for. Bytes that were given are left out only from an order to prune.
