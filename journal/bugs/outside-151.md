@@ -1,6 +1,6 @@
 # outside-151: Peers that listen on both IPv4 and IPv6 can put themselves and others out of reach of IPv4
 
-Status: fixed. The fix leaves [transport-210](transport-210.md).
+Status: fixed. The first fix did not work on the real programs, and [transport-220](transport-220.md) finished it. It leaves [transport-210](transport-210.md).
 
 **Found by.** [The check from outside](../outside-check.md), an independent check of the promises.
 

@@ -8,7 +8,7 @@ Status: open. The fix of [outside-151](outside-151.md) brought it, and stays, be
 
 **Cause.** A survey has one verdict, which is about IPv4 wherever that can be had.
 
-**Fix.** None. It needs a survey for each family, but libp2p makes no second connection to a node that it is connected to. A peer that announces a relay also gets no datagrams and relays for nobody, so all its callers on IPv4 would pay for the few without it.
+**Fix.** None. It needs a survey and a verdict for each family. A peer that announces a relay also gets no datagrams and relays for nobody, so all its callers on IPv4 would pay for the few without it.
 
 **Cost.** None.
 

@@ -83,6 +83,11 @@ type rationedHost struct {
 	running *flow.Pool
 }
 
+// NewStream sends a request on its probe's connection, if that has one, whichever nominee AutoNAT has drawn.
+func (h rationedHost) NewStream(ctx context.Context, to peer.ID, protocols ...protocol.ID) (network.Stream, error) {
+	return newPinnedStream(ctx, h.bareHost, to, protocols...)
+}
+
 func (h rationedHost) SetStreamHandler(id protocol.ID, handle network.StreamHandler) {
 	h.bareHost.SetStreamHandler(id, func(s network.Stream) {
 		if isRelayed(s.Conn().RemoteMultiaddr()) { // it would be the relay's address that was dialled and charged
@@ -136,15 +141,16 @@ func (h *Host) probe(c proof.Contact, port int) (autonatv2.Result, error) {
 	if err := h.dial(c); err != nil {
 		return autonatv2.Result{}, err
 	}
+	ctx := context.WithValue(h.ctx, pinnedKey{}, h.surveyConn(c))
 	h.nominate(id)
-	said, err := h.identify(id)
+	said, err := h.identifyIn(ctx, id)
 	if err != nil {
 		return autonatv2.Result{}, err
 	}
 	at := said.outside[:1].Encapsulate(ma.StringCast(fmt.Sprint("/tcp/", port)))
 	// AutoNAT hears of a nomination in its own time. Without waiting for that, the survey would go on to nodes that it should ask last.
 	for began := time.Now(); ; {
-		r, err := h.autoNAT.GetReachability(h.ctx, []autonatv2.Request{{Addr: at}})
+		r, err := h.autoNAT.GetReachability(ctx, []autonatv2.Request{{Addr: at}})
 		if !errors.Is(err, autonatv2.ErrNoPeers) || time.Since(began) > dialGrace || !h.sleep(dialGrace/100) {
 			return r, err
 		}

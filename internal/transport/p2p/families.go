@@ -41,6 +41,11 @@ func withIPv4First(contacts []proof.Contact) []proof.Contact {
 	return append(first, last...)
 }
 
+// countIPv4 returns how many of contacts IPv4 would reach.
+func countIPv4(contacts []proof.Contact) int {
+	return len(slices.DeleteFunc(slices.Clone(contacts), lacksIPv4))
+}
+
 func lacksIPv4(c proof.Contact) bool {
 	if len(c.Addrs) == 0 || !strings.HasPrefix(c.Addrs[0], "/ip6/") { // a node lists its farthest address first
 		return false

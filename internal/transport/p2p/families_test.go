@@ -4,11 +4,14 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
 
 	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -66,6 +69,39 @@ func TestAPeerThatIsOpenOnlyOnIPv6IsReachedOverBothFamilies(t *testing.T) {
 	settle(t, h)
 	echoesOver(t, "ip4", h)
 	echoesOver(t, "ip6", h)
+}
+
+// The peer's neighbours call it over IPv6 before its first survey, as the members of its cohort do after a restart.
+func TestAPeerThatWasCalledOverIPv6FirstIsReachedOverBothFamilies(t *testing.T) {
+	startRelays(t) // which skips the test if there is no IPv6
+	var relays []proof.Contact
+	h, id := startHost(t, Config{Relay: true, Listen: []string{loopback6}, Relays: func() []proof.Contact { return relays }})
+	for range relaysWanted {
+		relay, key := startHost(t, Config{Relay: true, Listen: []string{loopback4, loopback6}})
+		if err := echoes(relay, proof.Contact{ID: id, Addrs: h.Addrs()}); err != nil {
+			t.Fatal(err)
+		}
+		relays = append(relays, proof.Contact{ID: key, Addrs: relay.Addrs()})
+	}
+	settle(t, h)
+	echoesOver(t, "ip4", h)
+	echoesOver(t, "ip6", h)
+}
+
+// At first the peer knows its neighbours only by IPv6, as it may know seeds.
+func TestAPeerThatIsPublicOnIPv6SurveysAgainOnceItCanOverIPv4(t *testing.T) {
+	slow.Test(t)
+	both, six := []string{loopback4, loopback6}, []string{loopback6}
+	relays := startRelays(t, six, six, both, both)
+	var known atomic.Int32
+	known.Store(2)
+	h, _ := startHost(t, Config{Relay: true, Listen: six, Relays: func() []proof.Contact { return relays[:known.Load()] }})
+	h.loops.Go(func() { h.stayReachable(portOf(h)) })
+	eventually(t, "it is public", func() bool { return h.found.Load().public != nil })
+	known.Store(4)
+	time.Sleep(renewInterval)
+	eventually(t, "it has relays", func() bool { return len(h.found.Load().circuits) > 0 })
+	echoesOver(t, "ip4", h)
 }
 
 func TestAPeerAmongOthersWithOnlyIPv6TakesNoRelay(t *testing.T) {

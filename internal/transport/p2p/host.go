@@ -94,6 +94,8 @@ type Host struct {
 	swarm   *swarm.Swarm
 	libp2p  bareHost
 	closers []io.Closer
+	tcp     hostTCP
+	dialled chan transport.CapableConn // for the swarm to take, if the host listens on IPv6
 
 	identity *direct.Identity
 	directs  atomic.Int32 // connections that are open outside libp2p

@@ -25,10 +25,13 @@ type identification struct {
 }
 
 // identify asks a node to which the host is connected.
-func (h *Host) identify(id peer.ID) (identification, error) {
-	ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
+func (h *Host) identify(id peer.ID) (identification, error) { return h.identifyIn(h.ctx, id) }
+
+// identifyIn does so on the connection that ctx names, if it names one.
+func (h *Host) identifyIn(ctx context.Context, id peer.ID) (identification, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	s, err := h.libp2p.NewStream(network.WithAllowLimitedConn(network.WithNoDial(ctx, "identify"), "identify"), id, identify.ID)
+	s, err := newPinnedStream(network.WithAllowLimitedConn(network.WithNoDial(ctx, "identify"), "identify"), h.libp2p, id, identify.ID)
 	if err != nil {
 		return identification{}, err
 	}

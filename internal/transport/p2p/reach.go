@@ -70,6 +70,8 @@ func (h *Host) stayReachable(port int) {
 		for began := time.Now(); !router.changed() && time.Since(began) < surveyInterval && h.sleep(renewInterval); {
 			if hidden {
 				relays = h.reserve(relays)
+			} else if isIPv6(at) && countIPv4(h.candidates(nil)) > countIPv4(candidates) {
+				break // the first nodes that it knew, such as seeds, could tell it only about IPv6
 			}
 		}
 	}

@@ -20,7 +20,8 @@ func (h *Host) addTCP(up transport.Upgrader, gate *gate) error {
 	if err != nil {
 		return err
 	}
-	return h.swarm.AddTransport(hostTCP{t, h.ctx, h.dials})
+	h.tcp, h.dialled = hostTCP{t, h.ctx, h.dials}, make(chan transport.CapableConn)
+	return h.swarm.AddTransport(h.tcp)
 }
 
 // A hostTCP's dials fail as soon as the host is closed.
@@ -59,7 +60,11 @@ type watchfulUpgrader struct {
 }
 
 func (u watchfulUpgrader) UpgradeGatedMaListener(t transport.Transport, l transport.GatedMaListener) transport.Listener {
-	return u.Upgrader.UpgradeGatedMaListener(t, u.host.newPortMux(l))
+	upgraded := u.Upgrader.UpgradeGatedMaListener(t, u.host.newPortMux(l))
+	if isIPv6(l.Multiaddr()) {
+		return newAdoptingListener(upgraded, u.host.dialled)
+	}
+	return upgraded
 }
 
 func (u watchfulUpgrader) GateMaListener(l manet.Listener) transport.GatedMaListener {
