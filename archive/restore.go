@@ -313,6 +313,7 @@ func (r *restorer) blur(path string) string {
 
 // decodeLoosely reads a path that is not UTF-8 as exFAT's driver under FUSE does. That takes overlong forms
 // and surrogate pairs, and looks only at the low six bits of the bytes that follow a character's first.
+// It ends a name at a zero, and keeps only twenty bits of a value that is too large.
 func decodeLoosely(path string) string {
 	if utf8.ValidString(path) {
 		return path
@@ -330,10 +331,13 @@ func decodeLoosely(path string) string {
 			for _, b := range []byte(name[1:size]) {
 				c = c<<6 | rune(b&0x3f)
 			}
-			if name = name[size:]; utf16.IsSurrogate(c) {
+			switch name = name[size:]; {
+			case c == 0:
+				name = ""
+			case c > 0xffff:
+				units = utf16.AppendRune(units, 0x10000+(c-0x10000)&0xfffff)
+			default:
 				units = append(units, uint16(c))
-			} else {
-				units = utf16.AppendRune(units, c)
 			}
 		}
 		names[i] = string(utf16.Decode(units))

@@ -1,0 +1,15 @@
+# archive-203: On exFAT, two more kinds of name that are not UTF-8 could replace another file
+
+Status: fixed. It is what [archive-184](archive-184.md) had left.
+
+**Found by.** The tester who attacked that fix, with the real programs and a real exFAT disk.
+
+**How it showed.** A name with an overlong zero in it replaced the file that had the name up to there. One with a value above U+10FFFF replaced another. `restore` exited with 0.
+
+**Cause.** The driver ends a name at a zero, and keeps only twenty bits of such a value.
+
+**Fix.** The check for twins reads names so too. It was not run on the real disk again.
+
+**Cost.** None.
+
+**Test.** `TestANameThatIsNotUTF8DoesNotReplaceTheOneThatItDecodesTo` in `archive`.
