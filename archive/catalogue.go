@@ -189,16 +189,17 @@ func (a *Archive) supplement(ctx context.Context, i int) part {
 		p.entered = make(map[string]proof.Revision)
 		lines, lost := a.supplementLines(ctx, p.name, history[:min(len(history), maxSupplementRevisions)])
 		healed := sync.OnceValue(func() bool { return a.hasLostNoTerms(ctx, p.name) })
+		mended := false // by an earlier revision that no gap hides, so every gap since has healed
 		for i := range slices.Backward(lines) {
 			// After a name, the mark speaks of this block's own gap, which may have been open.
 			// A revision with a condition was moved here, and speaks of a gap in another network.
-			if name, marked := bytes.CutSuffix(lines[i], []byte("\n"+gapLine)); marked && !history[i].Proof.Proposal.Conditional && healed() {
+			if name, marked := bytes.CutSuffix(lines[i], []byte("\n"+gapLine)); marked && !history[i].Proof.Proposal.Conditional && (mended || healed()) {
 				lines[i] = name
 			}
 			name, _, _ := bytes.Cut(lines[i], []byte("\n"))
 			p.entered[string(name)] = history[i].Revision
 			if found.take(lines[i]); string(lines[i]) == wholeLine {
-				found.gap, found.unread = false, false
+				found.gap, found.unread, mended = false, false, !history[i].Gap
 			}
 			found.gap, found.unread = found.gap || history[i].Gap || DropsNames(history[i].Proof), found.unread || lost[i]
 		}

@@ -40,3 +40,27 @@ func TestAChunkThatWasLostAndWrittenOverIsMissingWithAGap(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// An old write-off, which the owner has mended, is no sign that a later gap has lost anything.
+func TestAGapThatHealsLeavesNoMarkOnAListThatWasMendedBefore(t *testing.T) {
+	a, m := newArchive()
+	add(t, a, t.TempDir(), "during")
+	for _, line := range []string{wholeLine, "during\n" + gapLine} {
+		_, err := m.Put(t.Context(), supplementName(0), []byte(line), client.PutOptions{})
+		check(t, err)
+	}
+	a.chunks = firstLost{m}
+	if names, l := listed(t, a); len(names) != 1 || l.Gap {
+		t.Errorf("the list is %q, with gap %v", names, l.Gap)
+	}
+
+	a.blocks = withLog{m, func(_ string, log []*client.Block) ([]*client.Block, error) {
+		for _, b := range log {
+			b.ListGap, b.Gap = true, b.Size == len(wholeLine)
+		}
+		return log, nil
+	}}
+	if _, l := listed(t, a); !l.Gap {
+		t.Error("had the later gap been written off too, the list would not say so")
+	}
+}
