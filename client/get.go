@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
@@ -93,7 +94,30 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 // the list may lack saved revisions, new or old, and does not show that any revision is absent.
 // The first is Settled if the cohort has confirmed the list, and looks for no lost terms that could add to it.
 // Every revision has ListGap set if a gap bears on the list, and Gap too if lost terms may have held others after it.
-func (c *Client) Log(ctx context.Context, name string) (_ []*Block, err error) {
+func (c *Client) Log(ctx context.Context, name string) ([]*Block, error) {
+	return c.LogWith(ctx, name, LogOptions{})
+}
+
+// LogOptions adjusts a log.
+type LogOptions struct {
+	// Long, if set, is called once a history has turned out to be longer than a page, and before more of it
+	// is fetched. It may wait for memory, but must return when ctx ends, which it does after a while without progress.
+	Long func(ctx context.Context)
+}
+
+// A pagingLink is renewed for each page that more will follow.
+type pagingLink struct {
+	renewableLink
+	long func()
+}
+
+func (l pagingLink) Renew() {
+	l.long()
+	l.renewableLink.Renew()
+}
+
+// LogWith is [Client.Log] with options.
+func (c *Client) LogWith(ctx context.Context, name string, o LogOptions) (_ []*Block, err error) {
 	defer annotate(&err, "log", name)
 	id, floor, err := c.resolve(name)
 	if err != nil {
@@ -102,7 +126,12 @@ func (c *Client) Log(ctx context.Context, name string) (_ []*Block, err error) {
 	call := c.network.newCall(ctx)
 	defer call.end(0, nil)
 	defer c.network.diagnose(ctx, &id)(&err)
-	proofs, gap, err := c.network.quorum.Log(renewableLink{call.link, call}, id, floor)
+	long := sync.OnceFunc(func() {
+		if o.Long != nil {
+			o.Long(call.ctx)
+		}
+	})
+	proofs, gap, err := c.network.quorum.Log(pagingLink{renewableLink{call.link, call}, long}, id, floor)
 	if err != nil && !errors.Is(err, quorum.ErrUnconfirmed) {
 		return nil, err
 	}

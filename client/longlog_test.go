@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -37,5 +38,17 @@ func TestALongLogIsNotCutOffWhileItsPagesKeepComing(t *testing.T) {
 	defer network.Close()
 	if log, err := network.Client(n.Owner, floors.InMemory()).Log(t.Context(), "atlas"); len(log) < revisions {
 		t.Errorf("%d revisions, and the error %v", len(log), err)
+	}
+
+	n.Put("note", nil)
+	quick, err := client.Dial(client.Config{Genesis: n.Genesis})
+	n.Must(err)
+	defer quick.Close()
+	for name, want := range map[string]int{"atlas": 1, "note": 0} {
+		calls := 0
+		_, err := quick.Client(n.Owner, floors.InMemory()).LogWith(t.Context(), name, client.LogOptions{Long: func(context.Context) { calls++ }})
+		if err != nil || calls != want {
+			t.Errorf("%s was called long %d times, with the error %v", name, calls, err)
+		}
 	}
 }

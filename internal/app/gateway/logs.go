@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// logsAtOnce bounds the histories that are being fetched, which take a few KiB for each revision.
+	// logsAtOnce bounds the histories of over a page that are being fetched, which take a few KiB for each revision.
 	logsAtOnce = 8
 	// leastLogBytes holds the replies for some twelve thousand revisions.
 	leastLogBytes = 32 << 20
@@ -25,12 +25,12 @@ const (
 	logPieceBytes = 32 << 10
 )
 
-var errLogsFull = fmt.Errorf("%w: this gateway is busy sending other long lists of revisions", client.ErrRefused)
+var errLogsFull = fmt.Errorf("%w: this gateway is busy with other long lists of revisions", client.ErrRefused)
 
 // logs bounds the memory of all the lists of revisions that a gateway is making or sending.
 type logs struct {
 	shared   lists[logKey, logReply]
-	fetching chan struct{} // has an element for each history that is being fetched
+	fetching chan struct{} // has an element for each long history that is being fetched
 	limit    int           // of the bytes in sending, unless that has only one reply
 
 	mu      sync.Mutex
@@ -65,11 +65,9 @@ type longBody struct {
 
 // serveLog lists a block's revisions with their proofs, newest first. It is the only way to get a tombstone's proof.
 func (g *gateway) serveLog(w http.ResponseWriter, r *http.Request, c *client.Client, name string, t terms) error {
-	reply, err := g.logs.read(r.Context(), logKey{c.Collection(), name}, func() ([]*client.Block, error) {
-		ctx, cancel := client.WithTimeout(r.Context(), g.Timeout)
-		defer cancel()
-		return c.Log(ctx, name)
-	})
+	ctx, cancel := client.WithTimeout(r.Context(), g.Timeout)
+	defer cancel()
+	reply, err := g.logs.read(ctx, logKey{c.Collection(), name}, func(o client.LogOptions) ([]*client.Block, error) { return c.LogWith(ctx, name, o) })
 	gap := errors.Is(err, client.ErrGap) || err == nil && reply.gap
 	markGap(w, gap)
 	switch absent := errors.Is(err, client.ErrAbsent); {
@@ -86,20 +84,31 @@ func (g *gateway) serveLog(w http.ResponseWriter, r *http.Request, c *client.Cli
 }
 
 // read returns a reply that was begun after it was asked for. Those who wait for the same block share one.
-func (l *logs) read(ctx context.Context, key logKey, fetch func() ([]*client.Block, error)) (*logReply, error) {
-	return l.shared.read(ctx, key, func() (*logReply, error) {
-		select {
-		case l.fetching <- struct{}{}:
+func (l *logs) read(ctx context.Context, key logKey, fetch func(client.LogOptions) ([]*client.Block, error)) (*logReply, error) {
+	reply, err := l.shared.read(ctx, key, func() (*logReply, error) {
+		var admitted, turnedAway bool
+		history, err := fetch(client.LogOptions{Long: func(ctx context.Context) {
+			select {
+			case l.fetching <- struct{}{}:
+				admitted = true
+			case <-ctx.Done():
+				turnedAway = true
+			}
+		}})
+		if admitted {
 			defer func() { <-l.fetching }()
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
 		}
-		history, err := fetch()
-		if err != nil {
+		if turnedAway {
+			return nil, errLogsFull
+		} else if err != nil {
 			return nil, err
 		}
 		return newLogReply(history)
 	})
+	if err != nil && err == context.Cause(ctx) {
+		err = fmt.Errorf("%w: the time ran out behind another reader of this list: %w", client.ErrRefused, err)
+	}
+	return reply, err
 }
 
 func newLogReply(history []*client.Block) (*logReply, error) {

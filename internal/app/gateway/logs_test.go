@@ -113,7 +113,8 @@ func TestFewHistoriesAreFetchedAtOnceAndThoseWhoWaitShareTheNext(t *testing.T) {
 			var readers sync.WaitGroup
 			for i := range 60 {
 				readers.Go(func() {
-					l.read(t.Context(), logKey{name: fmt.Sprint(i % blocks)}, func() ([]*client.Block, error) {
+					l.read(t.Context(), logKey{name: fmt.Sprint(i % blocks)}, func(o client.LogOptions) ([]*client.Block, error) {
+						o.Long(t.Context())
 						fetches.Add(1)
 						<-answer
 						return nil, client.ErrAbsent
@@ -128,4 +129,22 @@ func TestFewHistoriesAreFetchedAtOnceAndThoseWhoWaitShareTheNext(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLogsOfSilentCohortsDoNotHoldUpOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, answer := newLogs(0), make(chan struct{})
+		defer close(answer)
+		var fetches atomic.Int32
+		for i := range 60 {
+			go l.read(t.Context(), logKey{name: fmt.Sprint(i)}, func(client.LogOptions) ([]*client.Block, error) {
+				fetches.Add(1)
+				<-answer
+				return nil, client.ErrRefused
+			})
+		}
+		if synctest.Wait(); fetches.Load() != 60 {
+			t.Errorf("%d of 60 logs have been begun", fetches.Load())
+		}
+	})
 }
