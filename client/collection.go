@@ -93,10 +93,14 @@ func (n *Network) amend(ctx context.Context, owner proof.Secret, change func(*re
 	link, cancel := n.link(ctx)
 	defer cancel()
 	defer n.diagnose(ctx, nil)(&err)
-	var submitted bool
+	var submitted, askedPeers bool
 	for {
 		// Retired stewards would show an old entry, and the new ones' could not be checked. If none answers, the next call says so.
-		_ = council.Follow(link, n.verifier)
+		if council.Follow(link, n.verifier) != nil && !askedPeers {
+			askedPeers = true
+			_, _ = n.quorum.Refresh(link, proof.BlockID{}, nil) // the peers that we have met may know of other stewards
+			continue
+		}
 		known, err := council.Collection(link, n.verifier, owner.Key())
 		if err == nil || errors.Is(err, wire.ErrUnregistered) {
 			body := change(known)

@@ -139,10 +139,14 @@ func (n *Network) Close() error {
 	n.stop()
 	n.renewing.Wait()
 	n.bearer.save()
+	n.saveRoutes()
+	return n.node.Close()
+}
+
+func (n *Network) saveRoutes() {
 	if n.config.RouteCache != "" {
 		_ = routefile.Save(n.config.RouteCache, n.verifier, n.Memory())
 	}
-	return n.node.Close()
 }
 
 // linger runs the tail of a call after the caller has its answer. When too many

@@ -18,13 +18,16 @@ const (
 	maxNamedSeeds = maxSeeds / 2
 	// exploredCohorts is enough to hear from as many peers as that.
 	exploredCohorts = 16
+	// savePeersEvery keeps strangers who ask a gateway for its genesis from wearing out its disk.
+	savePeersEvery = 10 * time.Minute
 )
 
 // seeds are the peers that answered when a network last looked for some.
 type seeds struct {
-	mu    sync.Mutex
-	at    time.Time
-	peers []proof.Contact
+	mu      sync.Mutex
+	at      time.Time
+	savedAt time.Time
+	peers   []proof.Contact
 }
 
 // Reseed returns the network's genesis with other seeds: first some peers that answer now, and then
@@ -90,5 +93,9 @@ func (n *Network) explore(ctx context.Context) (_ []proof.Contact, err error) {
 		}
 	}
 	s.at, s.peers = time.Now(), n.quorum.HeardSince(began)
+	if s.at.Sub(s.savedAt) >= savePeersEvery { // a program that runs for long may never get to Close
+		s.savedAt = s.at
+		n.saveRoutes()
+	}
 	return s.peers, nil
 }

@@ -166,9 +166,11 @@ func TestHomesThatWereIdleWhileEveryStewardWasReplacedFindTheNewOnes(t *testing.
 	n := foundNetwork(t, 7, nil, "--timing", "local", "--seats-per-peer", "1")
 	owner, genesis := script{t, n, n.Home}, filepath.Join(n.dir, "reseeded.json")
 	owner.exits(done, "reseed", "-o", genesis)
-	invitation := n.asOwner("invite", "collection")
+	invitation, another := n.asOwner("invite", "collection"), n.asOwner("invite", "collection")
 	unused, _ := n.newHome()
 	gateway := n.through(unused) // its genesis has no seeds
+	crashed, _ := n.newHome()
+	beforeCrash := n.through(crashed)
 	council := n.withRole("steward")
 	for range 4 {
 		council = n.replaceFirstSteward(council)
@@ -188,6 +190,8 @@ func TestHomesThatWereIdleWhileEveryStewardWasReplacedFindTheNewOnes(t *testing.
 		}
 		return nil
 	})
+	must(t, beforeCrash.up.Kill())
+	script{t, n, crashed}.exits(done, "register", another) // its home has no seeds, and only the routes that it saved
 }
 
 // replaceFirstSteward returns the new council.

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** If fewer than a quorum of the known stewards answer, those commands also ask the seeds. A survey that learns of a succession while it looks for the peers asks the new stewards.
 
-**Cost.** With the stewards down and a seed silent, each such look takes up to two seconds longer. A home whose genesis has no running seed still needs a `get`, or the new file.
+**Cost.** With the stewards down and a seed silent, each such look takes up to two seconds longer. For a genesis with no running seed, see [stewards-113](stewards-113.md).
 
 **Test.** `TestHomesThatWereIdleWhileEveryStewardWasReplacedFindTheNewOnes` in `e2e/outside`, with `-long`.
