@@ -1,0 +1,17 @@
+# stewards-101: A steward crashed if a connection ended while it fetched old blocks
+
+Status: fixed.
+
+**Found by.** The developer who fixed [stewards-100](stewards-100.md).
+
+**How it showed.** A restored steward that was fetching blocks ended with a nil pointer in CometBFT's `PopRequest`. It took only that another steward hung up or restarted, or that its own consensus was stopped. Nothing was lost, but it had to be started again.
+
+**Cause.** When a connection ends, CometBFT drops the blocks that came over it. It does so even to the block that it is checking, and then uses that.
+
+**Fix.** When a connection ends during a fetch, the steward takes in no more blocks, and tells CometBFT only once no block has been applied for 50 ms. A liar had two other ways to make it drop blocks at once. A steward that takes back the range of blocks that it claimed is now ignored, and one that says it lacks a block is hung up on.
+
+The fault itself is inside CometBFT, in a goroutine where no panic can be caught. So this keeps it from arising, and goes by the clock: a check that is kept off the processor for the whole pause could still meet it. So could CometBFT's own dropping of a steward that sends too slowly. Neither has been seen.
+
+**Cost.** Each connection that ends during a fetch delays it by 50 ms or a little more.
+
+**Test.** `TestAStewardThatFetchesBlocksOutlivesItsConnections` in `internal/steward/comet`. Without the fix it crashed in four runs of six, and with it in none of 24.
