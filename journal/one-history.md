@@ -34,6 +34,8 @@ Refusing costs a healthy network nothing: if an epoch exists that a steward has 
 A quorum of *retired* stewards could. A steward that has just started hears witnesses before it has learned who has retired, and so took an invented epoch with a huge number, saved it, and would never have voted again.
 A verifier now judges what it has witnessed again whenever it learns of a change of stewards, which a steward does before it votes.
 
+An epoch vouches only for the blocks up to its own. A steward that it has found out must also be [shown where the ledger ends](bugs/stewards-100.md).
+
 A peer saves its highest epoch, so that it survives a power cut. When no more than a third of the stewards are already voting, each first listens for every live peer, for two heartbeats at most.
 That is what a start of the whole council costs if a peer is down: 10 s with public timing (calculated). The epoch adds about 330 bytes to a heartbeat (calculated), and a steward that already has it checks no signature.
 

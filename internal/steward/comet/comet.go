@@ -12,6 +12,7 @@
 //	orphan.json   what that is renamed to if data/ no longer shows how the vote came about
 //	checkpoints/  the two newest checkpoints
 //	data/         CometBFT's blocks since the older of them, its state and its log
+//	data/stale    a note that an epoch has shown the ledger to be old, and that the steward has signed nothing since
 //	damaged/      a data/ that was found damaged, if any was, and damaged.2/ and so on; they may be removed
 package comet
 
@@ -110,9 +111,10 @@ type Engine struct {
 	abstainsUpTo atomic.Int64 // the last block on which it may have cast votes that it has forgotten
 	stuckAt      int64        // the last block that its abstention has held up; it belongs to Run
 	owed         *types.Vote  // ends the last round of that block in which it had voted; it belongs to Run
-	shown        int64        // the highest block whose commit it was shown at a start; it belongs to Run
+	shown        int64        // the highest block whose commit it was shown before it voted; it belongs to Run
 	unsure       atomic.Bool  // it signs nothing, since it may have helped to decide blocks that nobody has shown it
 	assured      bool         // that doubt has been settled; it belongs to Run
+	standing     atomic.Int32 // what has come to light since a cold start; see stale.go
 
 	// together is set if no other steward was voting when this one started. To start all of them together is how their
 	// operators end a wait that nothing else would, so it then votes without a lock that it has lost. It belongs to Run.
@@ -207,6 +209,7 @@ func (e *Engine) runOnce(parent context.Context) error {
 	if cold {
 		e.machine.AwaitWitnesses(ctx)
 	}
+	e.checkStanding()
 	d.syncing.Store(node.ConsensusReactor().WaitSync())
 	if err := node.Start(); err != nil {
 		return fmt.Errorf("start consensus on %s: %w", e.Listen, err)
@@ -222,6 +225,11 @@ func (e *Engine) runOnce(parent context.Context) error {
 	if e.unsure.Load() {
 		tasks.Go(func() { fail(e.awaitAssurance(rpc.NewLink(ctx, e.Caller))) })
 	}
+	tasks.Go(func() {
+		if err := e.awaitLedgersEnd(rpc.NewLink(ctx, e.Caller), node); err != nil {
+			fail(err)
+		}
+	})
 	fail(e.watchForLag(link, node))
 	tasks.Wait()
 	return context.Cause(ctx)

@@ -52,7 +52,7 @@ func (e *Engine) progress(from proof.Key, m *wire.AskProgress) wire.Message {
 	if e.disk == nil {
 		return wire.Fail(fmt.Errorf("%w: starting", wire.ErrBusy))
 	}
-	out := e.sitsOut() || e.unsure.Load()
+	out := e.sitsOut() || e.doubts()
 	reply := &wire.Progress{Link: e.linkKey(), Voting: e.node != nil && !out, SitsOut: out, Successions: e.Verifier.Successions(), Witnessed: e.Verifier.Witnessed()}
 	kept := e.checkpoints.list()
 	reply.Checkpoints = kept[:min(len(kept), wire.MaxCheckpoints)]
@@ -148,7 +148,7 @@ func (e *Engine) rejoin(l rpc.Link, d *disk) (cold bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if !e.unsure.Load() {
+	if !e.doubts() {
 		e.together = countVoting(reports) == 0 && e.abstainsUpTo.Load() == 0 && !(d.lostLock && d.blocks().Height() == 0)
 	}
 	forgetful := e.Found == nil && e.Vouched != nil && !e.assured && (d.signer.LastSignState.Height == 0 || d.lostLock)
@@ -156,7 +156,7 @@ func (e *Engine) rejoin(l rpc.Link, d *disk) (cold bool, err error) {
 	few := func() bool {
 		return e.stuckAt > height && len(reports) < len(e.colleagues()) || forgetful && !e.heardQuorum(reports)
 	}
-	waited := e.unsure.Load() || few()
+	waited := e.doubts() || few()
 	cold = countVoting(reports) <= e.Verifier.Council().Faults()
 	for tries := 1; tries < patientTries && few(); tries++ {
 		if err = rpc.Sleep(l, e.proposeTimeout()/4); err == nil {
@@ -174,6 +174,9 @@ func (e *Engine) rejoin(l rpc.Link, d *disk) (cold bool, err error) {
 		}
 	}
 	e.restrain(&d.signer.LastSignState, d.lostLock && !e.together, reports)
+	if !cold || e.standing.Load() == informed {
+		e.standing.Store(current)
+	}
 	return cold, e.fetchCheckpoint(l, reports, height)
 }
 
@@ -181,11 +184,7 @@ func (e *Engine) rejoin(l rpc.Link, d *disk) (cold bool, err error) {
 func (e *Engine) awaitColleagues(l rpc.Link, height int64) ([]report, error) {
 	for tries := 1; ; tries++ {
 		reports, enough := e.poll(l, true)
-		var shown int64
-		for _, r := range reports {
-			shown = max(shown, e.shownBy(r))
-		}
-		e.shown = max(e.shown, shown)
+		shown := e.noteCommits(reports)
 		lost := height == 0 && e.Found == nil && shown == 0
 		if enough && !lost {
 			return reports, nil
@@ -200,6 +199,15 @@ func (e *Engine) awaitColleagues(l rpc.Link, height int64) ([]report, error) {
 			return nil, err
 		}
 	}
+}
+
+// noteCommits returns the highest block that the reports show to be decided, and raises e.shown to it.
+func (e *Engine) noteCommits(reports []report) (shown int64) {
+	for _, r := range reports {
+		shown = max(shown, e.shownBy(r))
+	}
+	e.shown = max(e.shown, shown)
+	return shown
 }
 
 func countVoting(reports []report) (n int) {
@@ -246,6 +254,9 @@ func (e *Engine) restrain(last *privval.FilePVLastSignState, lostLock bool, repo
 	}
 	if lostLock && last.Height != resumed {
 		upTo = last.Height
+	}
+	if e.shown > last.Height { // whoever showed it may not have answered again
+		upTo = e.shown
 	}
 	for _, r := range reports {
 		if vote := e.forgottenVote(last, r.Progress); vote != nil && vote.Height == resumed {

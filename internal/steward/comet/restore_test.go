@@ -46,6 +46,7 @@ type mortal struct {
 	engine       *Engine
 	doomed, dead atomic.Bool
 	listens      time.Duration // for witnesses
+	witnessed    int64         // the block whose epoch they hold
 }
 
 func (m *mortal) AwaitWitnesses(ctx context.Context) { sleep(ctx, m.listens) }
@@ -54,7 +55,7 @@ func (m *mortal) Behind() bool {
 	if m.doomed.Load() && m.engine.disk.signer.LastSignState.Step == stepOf(cmtproto.PrevoteType) {
 		m.dead.Store(true)
 	}
-	return m.dead.Load()
+	return m.dead.Load() || m.engine.Height() < m.witnessed
 }
 
 // A quartet is four engines, any of which can be stopped and started again.
@@ -64,10 +65,12 @@ type quartet struct {
 	engines [4]atomic.Pointer[Engine]
 	stop    [4]func()
 
-	listens time.Duration // for witnesses, after a cold start
-	mayHalt atomic.Bool
-	halted  [4]atomic.Bool
-	shown   atomic.Pointer[types.Vote] // if set, steward 0 holds this vote of whoever asks
+	listens   time.Duration  // for witnesses, after a cold start
+	witnessed int64          // the block whose epoch they hold
+	deaf      [4]atomic.Bool // it answers no polls
+	mayHalt   atomic.Bool
+	halted    [4]atomic.Bool
+	shown     atomic.Pointer[types.Vote] // if set, steward 0 holds this vote of whoever asks
 }
 
 func newQuartet(t *testing.T, checkpointBytes int) *quartet {
@@ -100,7 +103,7 @@ func (q *quartet) start(seat int, c Config) {
 	}
 	c.Caller, c.Now = quartetLine{q, c.Identity.Key()}, time.Now
 	c.Log = slog.New(slog.NewTextHandler(io.Discard, &slog.HandlerOptions{Level: slog.LevelError, ReplaceAttr: halt}))
-	m := &mortal{listens: q.listens}
+	m := &mortal{listens: q.listens, witnessed: q.witnessed}
 	e := New(c, m)
 	m.engine = e
 	q.engines[seat].Store(e)
@@ -132,7 +135,8 @@ type quartetLine struct {
 
 func (l quartetLine) Go(to proof.Contact, request wire.Message, _ time.Duration, done func(wire.Message, error)) {
 	go func() {
-		if e := l.engines[l.net.Genesis.Stewards.Seat(to.ID)].Load(); e != nil {
+		seat := l.net.Genesis.Stewards.Seat(to.ID)
+		if e := l.engines[seat].Load(); e != nil && !l.deaf[seat].Load() {
 			reply := e.Handle(l.from, request)
 			if p, ok := reply.(*wire.Progress); ok && e == l.engines[0].Load() && l.shown.Load() != nil {
 				p.Vote = voteEvidence(l.shown.Load()).Vote

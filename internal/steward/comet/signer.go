@@ -40,10 +40,10 @@ var errUnsure = errors.New("this steward may have helped to decide blocks that i
 // refusal returns why the steward signs nothing just now, or nil.
 func (s *signer) refusal() error {
 	switch {
-	case s.engine.unsure.Load():
-		return errUnsure
-	case s.engine.machine.Behind():
+	case s.engine.behind():
 		return errDecided
+	case s.engine.doubts():
+		return errUnsure
 	}
 	return nil
 }
@@ -68,6 +68,7 @@ func (s *signer) SignVote(chain string, v *cmtproto.Vote) error {
 		return err
 	}
 	if v.Type == cmtproto.PrecommitType && len(v.BlockID.Hash) > 0 {
+		s.engine.standing.CompareAndSwap(untested, current) // a quorum has prevoted for the block
 		block := cmp.Or(s.rounds.LockedBlock, s.rounds.ProposalBlock)
 		v.Timestamp = s.engine.clock.vote(v.Height, block.Time, time.Now(), s.engine.Now())
 	}
