@@ -50,7 +50,7 @@ func (f *waryFetcher) Receive(e p2p.Envelope) {
 		return
 	case *cmtsync.BlockResponse:
 		f.intake.RLock()
-		f.intake.RUnlock() //lint:ignore SA2001 it only waits for RemovePeer, which the call below may lead to
+		f.intake.RUnlock() // not held any longer, since the call below may lead to RemovePeer
 	}
 	f.Reactor.Receive(e)
 }
