@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
@@ -78,6 +79,21 @@ func TestAMappedFileInMemoryThatGoesBackAndForthIsNotSavedAsAMixture(t *testing.
 		return
 	}
 	if savesMixture(t, onFileSystem(t, "/dev/shm", unix.TMPFS_MAGIC)) {
+		t.Error("it was saved as it never was")
+	}
+}
+
+func TestAMappedFileOnAnOverlayThatGoesBackAndForthIsNotSavedAsAMixture(t *testing.T) {
+	dir := onFileSystem(t, os.TempDir(), unix.EXT4_SUPER_MAGIC)
+	for _, name := range []string{"lower", "upper", "work", "merged"} {
+		check(t, os.Mkdir(filepath.Join(dir, name), 0o755))
+	}
+	merged := filepath.Join(dir, "merged")
+	if err := unix.Mount("overlay", merged, "overlay", 0, fmt.Sprintf("lowerdir=%s/lower,upperdir=%[1]s/upper,workdir=%[1]s/work", dir)); err != nil {
+		t.Skip("it needs the right to mount an overlay: ", err)
+	}
+	defer unix.Unmount(merged, unix.MNT_DETACH)
+	if savesMixture(t, merged) {
 		t.Error("it was saved as it never was")
 	}
 }

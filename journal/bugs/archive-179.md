@@ -8,10 +8,10 @@ Status: open. It is what [archive-172](archive-172.md) has left, and has been fi
 
 **Cause.** Two equal readings show that a file was still only if its bytes never return to earlier values.
 
-**Fix.** On Linux, `add` first has the file's dirty pages written back. The next write through a mapping then moves the file's time, which `add` notices. That was tested on ext4. It does nothing where no pages are written back, as on tmpfs, and may do nothing through an overlay. There, no number of readings would be enough. To refuse every file that is open for writing would be, but only a file's owner can ask that, and it would refuse every idle log and database.
+**Fix.** On Linux, `add` first has the file's dirty pages written back. The next write through a mapping then moves the file's time, which `add` notices. That was tested on ext4. Another tester found that it did nothing through an overlay, where `add` now syncs the file instead. It does nothing where no pages are written back, as on tmpfs. There, no number of readings would be enough. To refuse every file that is open for writing would be, but only a file's owner can ask that, and it would refuse every idle log and database.
 
-**Cost.** `add` waits for a file's unwritten pages to reach the disk before it reads them.
+**Cost.** `add` waits for a file's unwritten pages to reach the disk before it reads them. On an overlay, that is a sync for each file that has been written in the upper layer.
 
-**Test.** `TestAMappedFileThatGoesBackAndForthIsNotSavedAsAMixture` in `archive` passes on ext4, and is skipped elsewhere. `TestAMappedFileInMemoryThatGoesBackAndForthIsNotSavedAsAMixture` is marked.
+**Test.** `TestAMappedFileThatGoesBackAndForthIsNotSavedAsAMixture` in `archive` passes on ext4, and is skipped elsewhere; so does `TestAMappedFileOnAnOverlayThatGoesBackAndForthIsNotSavedAsAMixture`, which needs root. `TestAMappedFileInMemoryThatGoesBackAndForthIsNotSavedAsAMixture` is marked.
 
 **Meanwhile.** On tmpfs, or on a system other than Linux, a file that a program keeps switching between the same values through a memory mapping can be saved in a state that it never had; stop such a program before you run `add`.
