@@ -60,7 +60,7 @@ type longBody struct {
 	size    int    // never changes
 	bytes   []byte // nil once it has had to make room
 	readers int
-	due     time.Time // when a line of 1 Mbit/s would have carried it to its first reader
+	due     time.Time // when a line of 1 Mbit/s would have carried it to its first reader, and to each later one as far as that has got
 }
 
 // serveLog lists a block's revisions with their proofs, newest first. It is the only way to get a tombstone's proof.
@@ -158,8 +158,8 @@ func (l *logs) send(w http.ResponseWriter, reply *logReply) error {
 	}
 	// Each piece is a copy, or a reader that stalls would keep the whole body in memory after it had made room.
 	piece := make([]byte, logPieceBytes)
-	for sent := 0; sent < size; {
-		n := l.copyPiece(piece, long, sent)
+	for sent, began := 0, time.Now(); sent < size; {
+		n := l.copyPiece(piece, long, sent, began)
 		if n == 0 {
 			panic(http.ErrAbortHandler)
 		} else if _, err := w.Write(piece[:n]); err != nil {
@@ -203,9 +203,12 @@ func (l *logs) release(sum [sha256.Size]byte, b *longBody) {
 	}
 }
 
-// copyPiece copies from an offset in a body, and copies nothing if that has had to make room.
-func (l *logs) copyPiece(piece []byte, b *longBody, offset int) int {
+// copyPiece copies from an offset in a body for a reader that began at some time, and copies nothing if that has had to make room.
+func (l *logs) copyPiece(piece []byte, b *longBody, offset int, began time.Time) int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if due := began.Add(strangerLimit * time.Duration(1+offset/proof.MaxBlockBytes)); due.After(b.due) {
+		b.due = due
+	}
 	return copy(piece, b.bytes[min(offset, len(b.bytes)):])
 }

@@ -148,3 +148,19 @@ func TestLogsOfSilentCohortsDoNotHoldUpOthers(t *testing.T) {
 		}
 	})
 }
+
+func TestALateReaderOfALogIsNotCutOffForAnEarlierOnesTime(t *testing.T) {
+	const long = proof.MaxBlockBytes + 1
+	synctest.Test(t, func(t *testing.T) {
+		l := newLogs(long)
+		first := sendSlowly(l, 'a', long)
+		time.Sleep(3 * strangerLimit)
+		late, other := sendSlowly(l, 'a', long), sendSlowly(l, 'b', long)
+		for _, r := range []*slowReader{first, late, other} {
+			close(r.letGo)
+		}
+		if err := <-late.ended; err != nil || late.Body.Len() != long {
+			t.Errorf("it got %d bytes, and the error %v", late.Body.Len(), err)
+		}
+	})
+}
