@@ -154,3 +154,20 @@ In `town`, the p99 of large reads was 844, 721 and 860 against 500, 573 and 655;
 In `home`, on a busy machine, two runs missed 93 and 241 reads of 2,329, where one of `b1b6fac` missed 1. That was [transport-27](bugs/transport-27.md), and then [transport-29](bugs/transport-29.md).
 
 We did not measure `world`, `town` without deaths, the comparison with etcd, or anything on several machines again.
+
+## The last fixes
+
+We measured `9796147` against `0eb5235`, alternately, three times each, on an idle machine with 32 cores. The calls are from `lanternlab bench --ops put,get --duration 2s --put-mib 256`, and each `add` ran against `lanternpost up`, with its files in memory.
+
+| | `0eb5235` | `9796147` |
+|---|---|---|
+| put 4 KB, CPU-ms a call | 6.9, 6.8, 6.8 | 6.7, 6.5, 6.7 |
+| get 4 KB, CPU-ms a call | 0.81, 0.81, 0.77 | 0.83, 0.87, 0.69 |
+| put 512 KB, CPU-ms a call | 55, 55, 52 | 51, 55, 52 |
+| get 512 KB, CPU-ms a call | 3.9, 3.7, 3.6 | 3.8, 3.6, 3.5 |
+| `add` of 1 GiB, s | 6.3, 4.1, 4.0 | 5.3, 4.8, 4.9 |
+| the same again, s | 2.6, 2.6, 2.3 | 3.3, 3.1, 3.2 |
+| `add` of Go's source tree, s | 0.99, 0.91, 0.90 | 1.16, 1.05, 1.07 |
+| the same again, s | 0.76, 0.77, 0.75 | 0.94, 0.91, 0.93 |
+
+Calls cost what they did. `add` takes about a fifth longer, since it [reads each file twice](bugs/archive-172.md); from a slow disk, a file that does not fit in memory will take twice as long to read. We did not run `town`, `home` or the storm again.

@@ -546,10 +546,10 @@ The checker can fail: we planted false answers in a record for 50 of its rules, 
 
 | rows | result |
 |---|---|
-| P11, P67, P68 | **Broken.** Three stewards that are restored from backups vote again on decided blocks, once they have caught up to the last epoch. If the steward with the whole ledger was then paused for 6 s, the ledger forked and stopped in four runs of five. With no pause, `ForgetfulStewards` stalled in one run of nine. |
-| P32, P33, P59, P76 | **Broken.** If a full disk leaves a cohort with a gap fewer than t members that have room, the gap is written off at once. The network is then `damaged`, though every member is back within seconds. |
-| P31, P83 | **Broken for logs.** After a loss and a new write, `?log` is marked fresh beside its gap. If all the older revisions were lost, it has no gap and passes `?strict`. |
-| P23 | **Broken.** While one member's disk takes no writes, a read by number returns revisions that were pruned. |
+| P11, P67, P68 | **Broken.** Three stewards that are restored from backups vote again on decided blocks, once they have caught up to the last epoch. If the steward with the whole ledger was then paused for 6 s, the ledger forked and stopped in four runs of five. With no pause, `ForgetfulStewards` stalled in one run of nine. That was [stewards-100](bugs/stewards-100.md). |
+| P32, P33, P59, P76 | **Broken.** If a full disk leaves a cohort with a gap fewer than t members that have room, the gap is written off at once. The network is then `damaged`, though every member is back within seconds. That was [stewards-90](bugs/stewards-90.md). |
+| P31, P83 | **Broken for logs.** After a loss and a new write, `?log` is marked fresh beside its gap. If all the older revisions were lost, it has no gap and passes `?strict`. That was [reads-50](bugs/reads-50.md). |
+| P23 | **Broken.** While one member's disk takes no writes, a read by number returns revisions that were pruned. That was [reads-60](bugs/reads-60.md). |
 | P55, P82 | In doubt. On crowded cores, one stop of 25 took 10.7 s, and the test of slow lines failed. That test passed when we ran it once more with cores to spare. |
 | P5, P36, P48, P49, P53, P62, P74, P85, P87 | Held in the existing tests alone. |
 | P7, P8, P44, P63 | Not checked from outside. |

@@ -10,6 +10,6 @@ Status: fixed. It is what [archive-125](archive-125.md) had left.
 
 **Fix.** Every file is read a second time, and `add` fails unless that gives the hash that was stored.
 
-**Cost.** `add` reads and hashes everything twice, and a file that does not fit in memory comes from the disk twice. That was not measured. A file whose writer pauses in the middle of a change for both readings is saved as it then stands on the disk.
+**Cost.** `add` reads and hashes everything twice, and a file that does not fit in memory comes from the disk twice. With its files in memory, it [takes about a fifth longer](../cost-of-the-fixes.md#the-last-fixes). A file whose writer pauses in the middle of a change for both readings is saved as it then stands on the disk.
 
 **Test.** `TestAFileThatChangesThroughAMemoryMappingIsNotSavedAsAMixture` in `archive`.
