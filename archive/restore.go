@@ -270,8 +270,13 @@ func (r *restorer) entry(e Entry) error {
 // claim refuses an entry that would take an earlier one's place, since the disk blurs names, as exFAT does. Two folders can share one.
 // It returns the keys that it has added to r.claimed.
 func (r *restorer) claim(e Entry) (added [][8]byte, _ error) {
-	clash := false
-	for _, spelling := range slices.Compact([]string{e.Path, decodeLoosely(e.Path)}) {
+	clash, decoded := false, decodeLoosely(e.Path)
+	if decoded != e.Path && (decoded == "" || strings.HasSuffix(decoded, "/")) { // an entry with no name would spoil its whole folder
+		if same, _ := ignoresCase(r.root, e.Path); same {
+			return nil, fmt.Errorf("restore %q: %w", e.Path, errUnfit)
+		}
+	}
+	for _, spelling := range slices.Compact([]string{e.Path, decoded}) {
 		hash := keyOf(r.blur(spelling))
 		key := [8]byte(hash[:])
 		if first, taken := r.claimed[key]; !taken {

@@ -539,6 +539,7 @@ func TestANameThatIsNotUTF8DoesNotReplaceTheOneThatItDecodesTo(t *testing.T) {
 	for pair, want := range map[[2]string]error{
 		{"ca", "c\xc1\x81"}: errTwin, {"d\xed\xa0\xbd\xed\xb8\x80", "d\U0001F600"}: errTwin, {"\xc3\x29", "\u00e9"}: errTwin,
 		{"report", "report\xc0\x80old"}: errTwin, {"e\U00010000", "e\xf4\x90\x80\x80"}: errTwin,
+		{"a", "\xc0\x80x"}:  errUnfit,
 		{"cb", "c\xc1\x81"}: nil, {"a\xff", "caf\xe9"}: nil,
 	} {
 		a, m := newArchive()
