@@ -10,6 +10,6 @@ Status: fixed. It came with the fix of [reads-52](reads-52.md).
 
 **Fix.** A log takes a turn only once it has proved to be longer than a page. The timeout covers all its waits.
 
-**Cost.** A long log that gets no turn within ten seconds is refused. The package `client` has one more call, `LogWith`.
+**Cost.** A long log that gets no turn within ten seconds is refused. Short logs no longer wait for each other, so 600 at once took a gateway to about 450 MB, where they had taken 112. The package `client` has one more call, `LogWith`.
 
 **Test.** `TestLogsOfSilentCohortsDoNotHoldUpOthers` in `internal/app/gateway`, which needs the new code, and the end of `TestALongLogIsNotCutOffWhileItsPagesKeepComing` in `client`. In the tester's own case the healthy log now took 0.01 s.

@@ -24,6 +24,7 @@ const (
 	// Each use stops in time to leave room for the next, since those are what brings files back.
 	overrunToCarry   = 2 // for handovers and notes
 	overrunToFree    = 3 // for removals and orders to prune
+	overrunAfterFree = 4 // for handovers and notes that have yet to write a segment's worth, since those others came first
 	overrunToCompact = 5
 
 	// A block's bytes must leave room for this many segments.
@@ -46,6 +47,7 @@ type writer struct {
 	refused      error    // why the disk last failed a write, until it is seen to take them again
 	skipTo       uint32   // the next segment must have a number above this
 	overrunning  bool     // the change under way is compaction's, and may go on in a last segment that is full
+	overran      int64    // bytes that handovers and notes have put past the usual end of the last segment
 	indexFrom    uint32   // the oldest segment in which a saved index may end, or zero if none can have been saved
 	unmeasured   int64    // bytes written since then
 	unsaved      int64    // bytes written since the last checkpoint began
@@ -179,8 +181,12 @@ func (s *Store) commit(r record, body []byte, reserve int64) error {
 		}
 	}
 	if end := s.log.End(); int64(end.Offset) >= w.segmentLimit() || end.Segment <= w.skipTo {
-		if err := s.roll(); err != nil && !s.overruns(r.kind(), err) {
+		if err := s.roll(); err == nil {
+			w.overran = 0
+		} else if !s.overruns(r.kind(), err) {
 			return err
+		} else if !w.frees(r.kind()) {
+			defer func() { w.overran += int64(s.log.End().Offset - end.Offset) }()
 		}
 	}
 	if w.layoutDue {
@@ -191,16 +197,21 @@ func (s *Store) commit(r record, body []byte, reserve int64) error {
 	return s.append(r, body)
 }
 
+func (w *writer) frees(kind seglog.Kind) bool { return w.relieving || kind == kindRemove }
+
 // overruns reports whether a record can go into the last segment since the disk makes no new file.
 // Those can that a store takes when it is short of bytes: what frees something, what a handover brings, and notes.
 func (s *Store) overruns(kind seglog.Kind, rollFailure error) bool {
 	w, end := &s.writer, s.log.End()
 	var limit int64
 	switch {
-	case w.relieving, kind == kindRemove:
+	case w.frees(kind):
 		limit = w.overrunBytes(overrunToFree)
 	case w.carrying, kind == kindNote:
 		limit = w.overrunBytes(overrunToCarry)
+		if w.overran < w.overrunBytes(1) {
+			limit = w.overrunBytes(overrunAfterFree)
+		}
 	}
 	return end.Segment > w.skipTo && int64(end.Offset) < limit && s.lacksFiles(rollFailure)
 }

@@ -248,3 +248,17 @@ func TestAStoreWithNoFreeByteReleasesACopy(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestPrunesLeaveRoomForAHandoverWithNoFreeInodes(t *testing.T) {
+	w, r, _ := outOfInodes(t)
+	seq := uint64(3)
+	for r.write(w.commit("atlas", seq, 8000, keepFrom(seq))) == nil && seq < 1000 {
+		seq++
+	}
+	if seq < 200 || seq == 1000 {
+		t.Fatalf("the prunes ended at revision %d, and not when they had used their room", seq)
+	}
+	c := w.commit("carried", 1, 500_000)
+	check(r.CarryPending(c.proposal(), c.data))
+	check(r.SetNote("note", []byte("value")))
+}
