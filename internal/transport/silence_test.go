@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -142,5 +143,25 @@ func TestAWriteWhoseDialIsRefusedFindsTheLiveOneOfTwoConnections(t *testing.T) {
 	must(t, propose(c, proof.Contact{ID: key.Key(), Addrs: []string{"/ip4/127.0.0.1/tcp/1"}}))
 	if open := c.Traffic().Connections; open != 2 {
 		t.Errorf("%d connections are open, want 2", open)
+	}
+}
+
+// A write begins with a request of the class of reads, which goes on the stream that an earlier read has left open.
+func TestAnOpenStreamOnADeadConnectionGivesWayToALiveOne(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "transport-230") {
+		return
+	}
+	var dying tunnel
+	c, key := start(t, Config{Listen: []string{anyTCP}, StreamsOnly: true}, library), proof.NewSecret()
+	member := proof.Contact{ID: key.Key(), Addrs: []string{"/ip4/127.0.0.1/tcp/1"}}
+	must(t, fetch(start(t, Config{Identity: key, StreamsOnly: true}, library), dying.front(t, c), 1000))
+	must(t, fetch(c, member, 1000))
+	must(t, fetch(start(t, Config{Identity: key, StreamsOnly: true}, library), contact(c), 1000))
+	dying.losses.Add(1)
+	for began := time.Now(); (<-begin(c, member, &wire.Query{MaxBytes: 1000}, time.Second)).Err != nil; {
+		if time.Since(began) > 8*time.Second {
+			t.Fatal("all the requests of 8 s failed, which is most of a write's time")
+		}
 	}
 }
