@@ -265,7 +265,7 @@ func (m *move) recognise(b *Block) bool {
 			return !owners
 		}
 	}
-	if old {
+	if old && !owners { // what the owner has written leaves a move nothing to write again
 		m.endOn(b.Proof)
 	}
 	return old && !m.buried && !owners

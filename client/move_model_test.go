@@ -490,3 +490,15 @@ func TestAMoveThatWasShownLessDoesNotLetTheNextUndoTheOwnersPut(t *testing.T) {
 	r.move(mishap{cutTail: 1})
 	r.move(mishap{})
 }
+
+func TestTheOwnersReturnToAnOlderTextAfterAWholeMoveIsNoConflict(t *testing.T) {
+	slow.Test(t)
+	r := startTwoNetworks(t).newRemoval(t)
+	r.writeOld("on", "off")
+	r.move(mishap{})
+	for _, text := range []string{"on", "auto"} {
+		r.writeOwn(text)
+		written, err := r.move(mishap{})
+		r.require(written == 0 && err == nil, "all of it had been moved")
+	}
+}
