@@ -140,6 +140,8 @@ type move struct {
 	buried    bool             // the newest that is there must be written again, for the block to end on it
 	condition PutOptions       // that the block is as the move last saw it
 	written   int
+
+	taken map[proof.WriteID]bool // the ids in the new network's log
 }
 
 // An oldCopy is a revision of the new network that is a copy of the old one at some place.
@@ -152,7 +154,7 @@ type oldCopy struct {
 func (m *move) resume(ctx context.Context) (done bool, err error) {
 	ctx, cancel := WithTimeout(ctx, m.Timeout)
 	defer cancel()
-	m.moved = make([]proof.Revision, len(m.history))
+	m.moved, m.taken = make([]proof.Revision, len(m.history)), make(map[proof.WriteID]bool)
 	log, err := m.to.Log(ctx, m.name)
 	switch {
 	case errors.Is(err, ErrAbsent):
@@ -161,6 +163,9 @@ func (m *move) resume(ctx context.Context) (done bool, err error) {
 		return false, err
 	case !log[0].Settled && !log[0].Gap:
 		return false, fmt.Errorf("%w: the new network cannot confirm what it has of this block", ErrRefused)
+	}
+	for _, b := range log {
+		m.taken[b.Proof.Proposal.ID] = true
 	}
 	m.condition = PutOptions{IfRevision: log[0].Revision}
 	fresh, untraced := !log[0].Gap, slices.ContainsFunc(log, isOrder) && !m.skipPruned(log)
@@ -382,7 +387,8 @@ func (m *move) write(ctx context.Context, i int, data []byte) error {
 func (m *move) save(ctx context.Context, like *proof.Proof, at place, t trace, data []byte) (proof.Revision, error) {
 	ctx, cancel := WithTimeout(ctx, m.Timeout)
 	defer cancel()
-	change := proof.Change{ID: newMark(m.oldNetwork(), at, t), Deleted: like.Proposal.Deleted}
+	change := proof.Change{ID: newMark(m.oldNetwork(), at, t, m.taken), Deleted: like.Proposal.Deleted}
+	m.taken[change.ID] = true
 	saved, err := m.to.write(ctx, m.name, change, data, m.condition)
 	if err != nil {
 		return proof.Revision{}, err

@@ -14,12 +14,18 @@ import (
 // These are the offsets at which they begin.
 const sealAt, traceAt, placeAt = 2, 5, 8
 
-// newMark returns the id for a move's write.
-func newMark(oldNetwork proof.Hash, at place, t trace) (id proof.WriteID) {
+// newMark returns the id for a move's write. It is none of those that are taken, if any other is left.
+func newMark(oldNetwork proof.Hash, at place, t trace, taken map[proof.WriteID]bool) (id proof.WriteID) {
 	rand.Read(id[:sealAt])
 	copy(id[traceAt:], t[:])
 	binary.BigEndian.PutUint64(id[placeAt:], uint64(at))
-	return sealed(id, oldNetwork)
+	for range 1 << (8 * sealAt) {
+		binary.BigEndian.PutUint16(id[:], binary.BigEndian.Uint16(id[:])+1)
+		if id = sealed(id, oldNetwork); !taken[id] {
+			break
+		}
+	}
+	return id
 }
 
 // placeIn returns the place of the revision that a write is a copy of, if a move from that network has made it.

@@ -42,7 +42,7 @@ func TestAMovesMarkNeverPutsTwoRevisionsInTheWrongOrder(t *testing.T) {
 			}
 			places = append(places, at)
 
-			id := newMark(proof.Hash{1}, at, trace{1, 2, 3})
+			id := newMark(proof.Hash{1}, at, trace{1, 2, 3}, nil)
 			if got, ok := placeIn(id, proof.Hash{1}); !ok || got != at || traceIn(id) != (trace{1, 2, 3}) {
 				t.Errorf("the id %x does not show the place %x", id, at)
 			}
@@ -50,5 +50,17 @@ func TestAMovesMarkNeverPutsTwoRevisionsInTheWrongOrder(t *testing.T) {
 				t.Errorf("the id %x passes for that of a move from another network", id)
 			}
 		}
+	}
+}
+
+// Two copies of one revision can differ in only two bytes of their ids, and writes with the same id and content pass for one.
+func TestAMoveNeverUsesAnIDThatIsInTheLog(t *testing.T) {
+	taken := make(map[proof.WriteID]bool)
+	for range 4000 {
+		id := newMark(proof.Hash{1}, 1, trace{}, taken)
+		if _, sealed := placeIn(id, proof.Hash{1}); taken[id] || !sealed {
+			t.Fatalf("the id %x is taken, or has no seal", id)
+		}
+		taken[id] = true
 	}
 }
