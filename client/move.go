@@ -37,6 +37,10 @@ type MoveOptions struct {
 	// then becomes fresh in the new network. Set it once every old peer that can be started is running. See
 	// journal/bugs/archive-3.md.
 	AcceptGap bool // move a block though lost terms may have held something newer
+	// AcceptHandover lets a move go back over a block whose cohort cannot show that its last handover ended. The gain was not measured.
+	// It is off because former members may have a later write or an order to prune. Set it once every old peer that can be started
+	// has had an hour to offer what it has. See journal/bugs/archive-210.md.
+	AcceptHandover bool // take the lists of such a cohort to be whole
 	// AcceptUnanchored moves blocks that would otherwise be left behind. The gain was not measured. It is off because a revision
 	// that may be forged then becomes anchored, and signed by the owner. Set it if the revisions that the move names are yours. See
 	// journal/bugs/archive-24.md.
@@ -55,10 +59,13 @@ func (c *Client) Move(ctx context.Context, from *Network, history []*Remnant) (w
 // its revisions in the same order. It returns how many it wrote, and leaves out those that an earlier move did.
 // It succeeds only if every revision that may have been saved is there, and the newest of them came last.
 //
-// A block that has been given other content meanwhile is left as it is, with ErrConflict. A revision whose bytes nobody
+// A block that has been given other content meanwhile is left with that content, and ErrConflict. A revision whose bytes nobody
 // serves is passed over, with ErrRefused, so that the later ones are not lost with it. If a later move
 // can have those bytes, it writes them, and then the newest again. What the owner has pruned in the new network is not written again.
 // If an earlier move wrote a newer revision than any in history, the block still ends on that one.
+//
+// If the block's cohort is unsure, history may lack a later write or an order to prune. The move then only adds to the end:
+// it writes nothing that is older than what has been moved, and nothing over a write of the owner's. It fails if that leaves something out.
 func (c *Client) MoveWith(ctx context.Context, from *Network, history []*Remnant, o MoveOptions) (written int, err error) {
 	name := history[0].Proof().Proposal.Name
 	defer annotate(&err, "move", name)
@@ -68,7 +75,10 @@ func (c *Client) MoveWith(ctx context.Context, from *Network, history []*Remnant
 	for attempt := 1; ; attempt++ {
 		m := &move{MoveOptions: o, to: c, from: from, name: name, history: withoutRetries(history), condition: PutOptions{IfAbsent: true}, top: -1, topMarked: -1}
 		if done, err := m.resume(ctx); done || err != nil {
-			return written, err
+			if errors.Is(err, ErrConflict) && m.ownBuried {
+				err = errors.Join(err, m.writeOwnAgain(ctx))
+			}
+			return written + m.written, err
 		}
 		err = m.run(ctx)
 		// A conflict may be with a write that an earlier move left unfinished. Only the log can tell.
@@ -138,6 +148,8 @@ type move struct {
 	topMarked int              // the last of them that is there by more than its content, or -1
 	unlisted  *oldCopy         // the newest of an earlier move's writes whose old revision is not among those
 	buried    bool             // the newest that is there must be written again, for the block to end on it
+	own       *Block           // the last write without a mark, or nil
+	ownBuried bool             // a move has written other content over that, and was stopped before it wrote that again
 	condition PutOptions       // that the block is as the move last saw it
 	written   int
 
@@ -180,9 +192,11 @@ func (m *move) resume(ctx context.Context) (done bool, err error) {
 		if at, marked := placeIn(b.Proof.Proposal.ID, m.oldNetwork()); marked {
 			m.noteCopy(oldCopy{b, at})
 		} else {
-			foreign = !m.recognise(b)
+			m.own, foreign = b, !m.recognise(b)
 		}
 	}
+	m.ownBuried = m.own != nil && !sameContent(m.own.Proof, log[0].Proof)
+	foreign = foreign || m.own != nil && m.unsure()
 	// Equal content does not show that the newest was there before the owner went on: it may have been an earlier revision's.
 	last := newestSaved(m.history)
 	unfinished := m.buried || foreign && m.topMarked < last && !m.history[last].Unsaved
@@ -194,6 +208,8 @@ func (m *move) resume(ctx context.Context) (done bool, err error) {
 		return false, fmt.Errorf("%w: it has been pruned in this network, and what is left does not show that all of it was moved", ErrConflict)
 	case untraced:
 		return true, nil
+	case foreign && unfinished && m.unsure():
+		return false, fmt.Errorf("%w: it has been written in this network, and its old cohort cannot show which revision is the newest", ErrConflict)
 	case foreign && unfinished:
 		return false, fmt.Errorf("%w: it has been given other content in this network", ErrConflict)
 	case unfinished && m.unlisted != nil && m.unlisted.place.compare(placeOf(m.history[last])) == 0:
@@ -211,6 +227,12 @@ func (m *move) resume(ctx context.Context) (done bool, err error) {
 }
 
 func (m *move) oldNetwork() proof.Hash { return m.history[0].Proof().Proposal.Network }
+
+// unsure reports whether the history may lack something that was saved.
+func (m *move) unsure() bool {
+	doubt := m.history[0].Unsure
+	return doubt != nil && !(doubt.Handover && m.AcceptHandover)
+}
 
 func isOrder(b *Block) bool { return !b.Proof.Proposal.KeepFrom.IsZero() }
 
@@ -299,10 +321,19 @@ func (m *move) isBelowUnlisted(i int) bool {
 	return m.unlisted != nil && (i < 0 || m.unlisted.place.compare(placeOf(m.history[i])) > 0)
 }
 
+// comesLate reports whether something newer than the i'th revision has been moved.
+func (m *move) comesLate(i int) bool { return i < m.top || m.isBelowUnlisted(i) }
+
 // run writes the revisions that are lacking, and sees to it that the block ends on the newest that could be had.
 func (m *move) run(ctx context.Context) (missing error) {
 	for i := range m.history {
 		if !m.moved[i].IsZero() {
+			continue
+		}
+		if m.unsure() && m.comesLate(i) {
+			if m.owes(i) && !errors.Is(missing, errMayBePruned) {
+				missing = errors.Join(missing, errMayBePruned)
+			}
 			continue
 		}
 		data, err := m.bytes(ctx, i)
@@ -321,6 +352,24 @@ func (m *move) run(ctx context.Context) (missing error) {
 		return missing
 	}
 	return errors.Join(missing, m.writeNewestAgain(ctx))
+}
+
+var errMayBePruned = fmt.Errorf("%w: an earlier move left out older revisions, and too few old members vouch that they were not pruned", ErrRefused)
+
+// writeOwnAgain puts the owner's write back on top. It bears no mark, so that it is still taken for the owner's.
+func (m *move) writeOwnAgain(ctx context.Context) (err error) {
+	var data []byte
+	if !m.own.Deleted {
+		if data, err = m.bytesHere(ctx, m.own.Revision); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := WithTimeout(ctx, m.Timeout)
+	defer cancel()
+	if _, err = m.to.write(ctx, m.name, proof.Change{Deleted: m.own.Deleted}, data, m.condition); err == nil {
+		m.written++
+	}
+	return err
 }
 
 func (m *move) writeNewestAgain(ctx context.Context) error {
@@ -349,10 +398,13 @@ func (m *move) bytes(ctx context.Context, i int) ([]byte, error) {
 	link, end := m.from.link(bounded)
 	defer end()
 	data, err := m.history[i].Bytes(link, m.from.quorum.Peers())
-	if err == nil || m.moved[i].IsZero() {
-		return data, err
+	switch {
+	case err != nil && !m.moved[i].IsZero():
+		return m.bytesHere(ctx, m.moved[i])
+	case err != nil && m.own != nil && m.history[i].Same(m.own.Proof):
+		return m.bytesHere(ctx, m.own.Revision)
 	}
-	return m.bytesHere(ctx, m.moved[i])
+	return data, err
 }
 
 // bytesHere fetches the content of a revision of the new network.
@@ -370,7 +422,7 @@ func (m *move) bytesHere(ctx context.Context, revision proof.Revision) ([]byte, 
 func (m *move) write(ctx context.Context, i int, data []byte) error {
 	r, t := m.history[i], trace{}
 	switch {
-	case i < m.top || m.isBelowUnlisted(i): // it comes late, so a prune that keeps it drops newer ones too
+	case m.comesLate(i): // a prune that keeps it drops newer ones too
 	case i == m.top:
 		t = traceOf(m.sum.without(r), r)
 	default:

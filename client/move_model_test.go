@@ -14,14 +14,18 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/app/localnet"
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/labtest"
+	"lanternpost.org/lanternpost/internal/protocol/survey"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
 var moveSeeds = flag.Int("move-seeds", 100, "how many random histories to move")
+
+var moveFirstSeed = flag.Uint64("move-first-seed", 0, "the seed of the first of them")
 
 // tombstone is the text that stands for a deletion.
 const tombstone = ""
@@ -73,6 +77,7 @@ type removal struct {
 
 	texts  map[proof.Hash]string // by their roots
 	seen   map[string]bool       // in the new network, at some time
+	wary   bool                  // the owner never accepts a list that is short
 	pruned map[string]bool       // from the new network
 	own    *string               // what the owner last wrote there
 
@@ -199,6 +204,10 @@ func (r *removal) move(m mishap) (written int, err error) {
 		listed = slices.Delete(slices.Clone(history), m.unlisted-1, m.unlisted)
 	}
 	listed = listed[:max(1, len(listed)-m.cutTail)]
+	// A list is short only if its cohort is unsure. An owner may accept that, and any run that is killed can then leave a copy on top.
+	if len(listed) < len(history) && (r.wary || r.own != nil && m.killedAt > 0) {
+		doubt(listed)
+	}
 
 	ctx, kill := context.WithCancel(r.t.Context())
 	defer kill()
@@ -218,14 +227,18 @@ func (r *removal) move(m mishap) (written int, err error) {
 	if err == nil {
 		r.requireCopies()
 	}
-	if newest := listed[len(listed)-1].Proof().Proposal; err != nil && r.own != nil && m.killedAt > 0 && r.texts[newest.Content] == *r.own {
-		r.endedOnOwn = true // as far as this run could see, and it was killed before it could write that text again
-	}
 	r.judge(m, len(listed) == len(history), err)
 	if err == nil && r.own == nil {
 		r.requireNoRollback(listed[len(listed)-1])
 	}
 	return written, err
+}
+
+// doubt makes a history that of a cohort in which too few members vouch for their lists.
+func doubt(history []*client.Remnant) {
+	for _, r := range history {
+		r.Unsure = new(survey.Doubt)
+	}
 }
 
 // requireNoRollback checks that the block ends on the newest revision that any move has succeeded with, or on a later one.
@@ -361,6 +374,7 @@ func TestAMoveIsNotMisledByContentThatRepeats(t *testing.T) {
 	slow.Test(t)
 	n := startTwoNetworks(t)
 	for seed := range uint64(*moveSeeds) {
+		seed += *moveFirstSeed
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { n.newRemoval(t).waver(rand.New(rand.NewPCG(seed, 0))) })
 	}
 }
@@ -410,6 +424,7 @@ func TestAMoveThatSucceedsLeavesNothingBehindAndUndoesNothing(t *testing.T) {
 	slow.Test(t)
 	n := startTwoNetworks(t)
 	for seed := range uint64(*moveSeeds) {
+		seed += *moveFirstSeed
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { n.newRemoval(t).wander(rand.New(rand.NewPCG(seed, 0))) })
 	}
 }
@@ -501,4 +516,86 @@ func TestTheOwnersReturnToAnOlderTextAfterAWholeMoveIsNoConflict(t *testing.T) {
 		written, err := r.move(mishap{})
 		r.require(written == 0 && err == nil, "all of it had been moved")
 	}
+}
+
+func TestMovesThatKnowTheirListsToBeShortUndoNothing(t *testing.T) {
+	slow.Test(t)
+	n := startTwoNetworks(t)
+	for seed := range uint64(*moveSeeds) {
+		seed += *moveFirstSeed
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			r := n.newRemoval(t)
+			r.wary = true
+			[]func(*rand.Rand){r.wander, r.waver}[seed%2](rand.New(rand.NewPCG(seed, 1)))
+		})
+	}
+}
+
+func (r *removal) requireNoSecret() {
+	_, now := r.log(r.atNext)
+	r.require(!slices.Contains(now, "secret 1") && !slices.Contains(now, "secret 2"), "what was pruned is in the new network: %q", now)
+}
+
+func TestAMoveThatMissesAPruneDoesNotUndoIt(t *testing.T) {
+	slow.Test(t)
+	r := startTwoNetworks(t).newRemoval(t)
+	r.writeOld("secret 1", "secret 2", tombstone)
+	// The first run is shown what a prune leaves, and the second what those have who missed it and the deletion.
+	history := r.history()
+	_, err := r.atNext.Move(t.Context(), r.from, history[2:])
+	r.require(err == nil, "move: %v", err)
+	doubt(history)
+	_, err = r.atNext.Move(t.Context(), r.from, history[:2])
+	r.requireNoSecret()
+	r.require(errors.Is(err, client.ErrRefused), "the move left revisions out, and gave %v", err)
+}
+
+func TestAWholeMoveDropsWhatAShortOneBeforeItDidNotKnowToBePruned(t *testing.T) {
+	slow.Test(t)
+	if knownbug.Open(t, "archive-214") {
+		return
+	}
+	r := startTwoNetworks(t).newRemoval(t)
+	r.writeOld("secret 1", "secret 2", tombstone)
+	r.wary = true
+	r.move(mishap{cutTail: 1})
+	r.prune(r.atOld, func(n int) int { return n - 1 })
+	if _, err := r.move(mishap{}); err == nil {
+		r.requireNoSecret()
+	}
+}
+
+func TestAShortMoveThatIsStoppedDoesNotBuryTheOwnersPut(t *testing.T) {
+	slow.Test(t)
+	n := startTwoNetworks(t)
+	for _, first := range []string{"draft", "good"} {
+		r := n.newRemoval(t)
+		r.writeOld(first, "draft 2", "draft 3", "draft 4", "good", "bad edit")
+		r.writeOwn("good")
+		r.move(mishap{cutTail: 1, killedAt: 20})
+		r.move(mishap{})
+	}
+}
+
+// The first run was right to go on over the put. The second is not, since the old network has had another write.
+func TestAMoveThatCannotGoOnPutsBackTheOwnersPutThatAStoppedOneBuried(t *testing.T) {
+	slow.Test(t)
+	r := startTwoNetworks(t).newRemoval(t)
+	r.writeOld("draft 1", "draft 2", "draft 3", "draft 4", "good")
+	r.writeOwn("good")
+	r.move(mishap{killedAt: 20})
+	r.writeOld("bad edit")
+	r.move(mishap{}) // it may meet a write that the first left pending
+	r.endedOnOwn = false
+	_, err := r.move(mishap{})
+	r.require(errors.Is(err, client.ErrConflict), "the block is to be named")
+}
+
+func TestAMoveDoesNotBuryTheOwnersPutForWantOfTheSameBytes(t *testing.T) {
+	slow.Test(t)
+	r := startTwoNetworks(t).newRemoval(t)
+	r.writeOld("on", "off", "on")
+	r.writeOwn("on")
+	r.endedOnOwn = false
+	r.move(mishap{unserved: 3})
 }

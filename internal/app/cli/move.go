@@ -66,7 +66,7 @@ func (cmd *moveCommand) run(ctx context.Context, g *globals) error {
 		if err := home.SetGenesis(cmd.Proofs, old.Genesis()); err != nil {
 			return fmt.Errorf("--proofs: %w", err)
 		}
-		o := client.MoveOptions{AcceptGap: cmd.AcceptGap, AcceptUnanchored: cmd.AcceptUnanchored, Timeout: g.timeout()}
+		o := client.MoveOptions{AcceptGap: cmd.AcceptGap, AcceptHandover: cmd.AcceptHandover, AcceptUnanchored: cmd.AcceptUnanchored, Timeout: g.timeout()}
 		written, failed, err := cmd.moveAll(ctx, c, old, salvage, o)
 		if err != nil {
 			return err

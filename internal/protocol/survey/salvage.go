@@ -40,6 +40,8 @@ type Remnant struct {
 	Gap bool // lost terms may have held something newer
 	// Unsaved says that t members vouch that they never had it, so its write was cut short. A liar can show such a proof for ever.
 	Unsaved bool
+	// Unsure is the entry in [Salvage.Unsure] for its cohort, or nil. With one, a later write or an order to prune may be missing.
+	Unsure *Doubt
 
 	holders []proof.Contact
 	cohort  *quorum.Route // nil if it was not found
@@ -72,8 +74,12 @@ func (s Surveyor) Salvage(link rpc.Link, collection proof.Key) (*Salvage, error)
 	}
 	salvage.Blocks = histories(inv.found, routes)
 	for _, history := range salvage.Blocks {
+		var unsure *Doubt
+		if i := slices.IndexFunc(salvage.Unsure, func(d Doubt) bool { return d.Cohort.Contains(history[0].Ref().Block) }); i >= 0 {
+			unsure = &salvage.Unsure[i]
+		}
 		for _, r := range history {
-			r.Unsaved = inv.neverSaved(r)
+			r.Unsaved, r.Unsure = inv.neverSaved(r), unsure
 		}
 	}
 	return salvage, nil
