@@ -54,11 +54,11 @@ func renewSeeds(old, answered []proof.Contact) []proof.Contact {
 	var named []proof.Contact
 	for i, c := range old {
 		names := slices.DeleteFunc(slices.Clone(c.Addrs), func(addr string) bool { return !strings.HasPrefix(addr, "/dns") })
-		if len(names) == 0 || find(old, c.ID) < i {
+		if len(names) == 0 || find(named, c.ID) >= 0 {
 			continue
 		}
-		if at := find(answered, c.ID); at >= 0 {
-			others := slices.DeleteFunc(slices.Clone(answered[at].Addrs), func(addr string) bool { return slices.Contains(names, addr) })
+		if newer := slices.Concat(old[:i], answered); find(newer, c.ID) >= 0 { // a seed that was just given comes first
+			others := slices.DeleteFunc(slices.Clone(newer[find(newer, c.ID)].Addrs), func(addr string) bool { return slices.Contains(names, addr) })
 			c.Addrs = append(names, others[:min(len(others), max(proof.MaxAddrs-len(names), 0))]...)
 		}
 		named = append(named, c)

@@ -32,3 +32,11 @@ func TestSeedsThatHaveHostNamesOutlastEveryReseed(t *testing.T) {
 		}
 	}
 }
+
+func TestASeedThatIsGivenByItsAddressKeepsItsHostName(t *testing.T) {
+	id, address, name := proof.Key{1}, "/ip4/192.0.2.1/tcp/4640", "/dns/a.example/tcp/4640"
+	seeds := renewSeeds([]proof.Contact{{ID: id, Addrs: []string{address}}, {ID: id, Addrs: []string{name}}}, nil)
+	if len(seeds) != 1 || !slices.Equal(seeds[0].Addrs, []string{name, address}) {
+		t.Errorf("the seeds are %v", seeds)
+	}
+}
