@@ -65,7 +65,7 @@ func (p *Peer) noteCohorts(cohorts owed, save bool) owed {
 		}
 	}
 	if save {
-		if err := durable.WriteFile(home.LeavingPath(p.config.Dir), codec.Encode(&cohorts), 0o644); err != nil {
+		if err := home.NoteLeaving(p.config.Dir, codec.Encode(&cohorts)); err != nil {
 			p.config.Log.Warn("the leave is not noted, so a restart would cancel it", "err", err)
 		}
 	}

@@ -25,6 +25,7 @@
 //	leaving         there while the peer is leaving, so that a restart does not cancel that
 //	left            there once the peer has handed its data over
 //	spare           an empty file that becomes left, since the disk may have no inode for that by then
+//	spare.leaving   the same for leaving
 //	unaccounted     there instead, if it could not show that nothing is left behind; it says why
 //
 // A file that is there but cannot be understood is an error. It is never
@@ -78,8 +79,30 @@ func UnaccountedPath(dir string) string  { return filepath.Join(dir, "unaccounte
 
 func sparePath(dir string) string { return filepath.Join(dir, "spare") }
 
-// ReserveLeft makes the file that [NoteLeft] will need, if the disk allows.
-func ReserveLeft(dir string) { _ = os.WriteFile(sparePath(dir), nil, 0o644) }
+func spareLeavingPath(dir string) string { return filepath.Join(dir, "spare.leaving") }
+
+// ReserveLeft makes the files that [NoteLeaving] and [NoteLeft] will need, if the disk allows.
+func ReserveLeft(dir string) {
+	_ = os.WriteFile(sparePath(dir), nil, 0o644)
+	_ = os.WriteFile(spareLeavingPath(dir), nil, 0o644)
+}
+
+// NoteLeaving durably replaces the note that a peer is leaving.
+func NoteLeaving(dir string, note []byte) error {
+	f, err := os.OpenFile(spareLeavingPath(dir), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o644)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(note)
+	if err = errors.Join(err, f.Sync(), f.Close()); err == nil {
+		err = os.Rename(f.Name(), LeavingPath(dir))
+	}
+	if err != nil {
+		return err
+	}
+	_ = os.WriteFile(spareLeavingPath(dir), nil, 0o644) // an earlier note has just given its inode back
+	return durable.SyncDir(dir)
+}
 
 // NoteLeft durably notes that a peer has handed its data over.
 func NoteLeft(dir string) error {

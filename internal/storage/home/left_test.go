@@ -27,3 +27,21 @@ func TestALeaveIsNotedWithoutANewFile(t *testing.T) {
 		}
 	}
 }
+
+func TestNotingALeaveTakesNoNewFile(t *testing.T) {
+	dir := t.TempDir()
+	home.ReserveLeft(dir)
+	for _, note := range []string{"the first cohorts", "more"} {
+		spare, err := os.Stat(filepath.Join(dir, "spare.leaving"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := home.NoteLeaving(dir, []byte(note)); err != nil {
+			t.Fatal(err)
+		}
+		leaving, _ := os.Stat(home.LeavingPath(dir))
+		if text, err := os.ReadFile(home.LeavingPath(dir)); err != nil || string(text) != note || !os.SameFile(leaving, spare) {
+			t.Fatalf("the note is %q, or is a new file; reading it gives %v", text, err)
+		}
+	}
+}
