@@ -10,6 +10,7 @@
 //
 //	signed.json   the last vote that this steward signed
 //	orphan.json   what that is renamed to if data/ no longer shows how the vote came about
+//	shown         the highest commit that another steward has shown it at a start
 //	checkpoints/  the two newest checkpoints
 //	data/         CometBFT's blocks since the older of them, its state and its log
 //	data/stale    a note that an epoch has shown the ledger to be old, and that the steward has signed nothing since

@@ -202,9 +202,16 @@ func (e *Engine) awaitColleagues(l rpc.Link, height int64) ([]report, error) {
 }
 
 // noteCommits returns the highest block that the reports show to be decided, and raises e.shown to it.
+// It saves the commit for the next start.
 func (e *Engine) noteCommits(reports []report) (shown int64) {
+	var commit []byte
 	for _, r := range reports {
-		shown = max(shown, e.shownBy(r))
+		if height := e.shownBy(r); height > shown {
+			shown, commit = height, r.Commit
+		}
+	}
+	if err := e.saveCommit(shown, commit); err != nil && shown > e.shown {
+		e.Log.Warn("note where this steward was shown the ledger to end", "err", err)
 	}
 	e.shown = max(e.shown, shown)
 	return shown
@@ -266,6 +273,7 @@ func (e *Engine) restrain(last *privval.FilePVLastSignState, lostLock bool, repo
 	for _, r := range reports {
 		upTo = max(upTo, e.forgottenUpTo(last, r.Progress))
 	}
+	upTo = max(upTo, e.shownEarlier(last))
 	e.abstainsUpTo.Store(upTo)
 	if e.owed = nil; upTo > 0 {
 		e.Log.Info("the others are ahead of this disk; not voting until past them", "block", upTo)
@@ -318,13 +326,18 @@ func (e *Engine) forgottenUpTo(last *privval.FilePVLastSignState, p *wire.Progre
 	if err != nil || commit.Height < last.Height || !decided(chainID(e.Verifier.Genesis()), e.Verifier, commit) {
 		return height
 	}
-	mine := slices.IndexFunc(commit.Signatures, func(sig types.CommitSig) bool {
-		return slices.Equal(sig.ValidatorAddress, publicKey(e.Identity.Key()).Address())
-	})
-	if commit.Height > last.Height || mine >= 0 && e.signedAfter(last, commit.GetVote(int32(mine))) {
+	if commit.Height > last.Height || e.forgottenIn(last, commit) {
 		return max(height, commit.Height)
 	}
 	return height
+}
+
+// forgottenIn reports whether a commit holds a vote that we signed later than what last records.
+func (e *Engine) forgottenIn(last *privval.FilePVLastSignState, commit *types.Commit) bool {
+	mine := slices.IndexFunc(commit.Signatures, func(sig types.CommitSig) bool {
+		return slices.Equal(sig.ValidatorAddress, publicKey(e.Identity.Key()).Address())
+	})
+	return mine >= 0 && e.signedAfter(last, commit.GetVote(int32(mine)))
 }
 
 // forgottenVote returns the vote that p shows, if we signed it later than what last records.

@@ -138,7 +138,7 @@ func TestAStewardIsStaleOnlyUntilItsNextSignature(t *testing.T) {
 
 func TestAStewardSitsOutABlockThatItWasShownBeforeConsensusStartedAgain(t *testing.T) {
 	net := prooftest.New(3, 4)
-	e := New(Config{Identity: net.Stewards[0], Verifier: net.Verifier(), Log: slog.New(slog.DiscardHandler)}, nil)
+	e := New(Config{Dir: t.TempDir(), Identity: net.Stewards[0], Verifier: net.Verifier(), Log: slog.New(slog.DiscardHandler)}, nil)
 	e.noteCommits([]report{{Progress: commitEvidence(net, 9, 1, 2, 3)}, {Progress: commitEvidence(net, 1000, 1)}})
 	if e.restrain(&privval.FilePVLastSignState{Height: 3}, false, nil); e.abstainsUpTo.Load() != 9 {
 		t.Errorf("it sits out up to block %d, want 9", e.abstainsUpTo.Load())
