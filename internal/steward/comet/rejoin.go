@@ -268,6 +268,9 @@ func (e *Engine) restrain(last *privval.FilePVLastSignState, lostLock bool, repo
 	for _, r := range reports {
 		if vote := e.forgottenVote(last, r.Progress); vote != nil && vote.Height == resumed {
 			skipPast(last, vote)
+			if upTo < resumed { // those blocks are refused now, and to abstain from them would undo the skip
+				upTo = 0
+			}
 		}
 	}
 	for _, r := range reports {
