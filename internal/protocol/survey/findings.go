@@ -62,7 +62,7 @@ type Finding struct {
 	closed  int // and how many such say that it has
 	backers int // the reporters who give the chosen wording
 
-	since []proof.Time // when each of the open reports of a loss was first made, unless the ledger names it
+	since []proof.Time // when each of the open reports of a loss was first made, unless the ledger has it as confirmed
 
 	// These are kept until a wording is chosen.
 	words   map[claim]wording
@@ -299,7 +299,9 @@ func (m *merger) addFiled(filed []record.Filed) {
 	for _, f := range filed {
 		into := m.entry(f.Subject())
 		into.label(f.Label)
-		into.since = nil
+		if f.Confirmed { // a slow member may allege a loss again after it has made way
+			into.since = nil
+		}
 		if into.Count = max(into.Count, 1); into.Reporters == 0 {
 			into.Reporters, into.Resolved = 1, f.Resolved
 			into.describe(f.Ref, filedDetail(f), min(f.Last, proof.At(m.now)).Std())
