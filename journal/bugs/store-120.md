@@ -12,10 +12,10 @@ In a test, a full disk, a failed write and a failed read of the index did the sa
 **Fix.** Nothing is pruned until the order's record is applied. That drops the first page, and notes in the index where to go on. The call that brought the order drops the rest, still a page at a time. The index is saved only after the log has been synced, so it never has a part of a prune without the order.
 A start finishes any prune that is noted, so does the removal of its order, and upkeep goes on with one whose call has failed.
 
-A store that an earlier release left in this state rebuilds its index at the next start. That brings back what compaction has not yet deleted, and lets it take the rest from its neighbours. It is recognised by a block that is pruned beyond the revision of its order, or with none. A half-done prune that stopped below the revision of an earlier order is not recognised. Pruning the block again mends that one.
+A store that an earlier release left in this state stays so until the block is pruned again. It was at first made to rebuild its index, which caused [store-121](store-121.md).
 
-**Cost.** The index has one new kind of key, which exists only during a large prune. A start reads the heads of all blocks once more, which took about 60 ms for 52,500 blocks on a busy machine. After a crash in a large prune, it also does the rest of the prune before it serves, at about a second for 100,000 revisions.
+**Cost.** The index has one new kind of key, which exists only during a large prune. After a crash in a large prune, a start does the rest of the prune before it serves, at about a second for 100,000 revisions.
 A disk that is too full even for the order no longer frees anything by it, as was always so for a short history.
 
-**Test.** `TestAPowerCutAtAnyWriteOfALargePruneLeavesAllOfItOrNone`, `TestAnOrderThatTheDiskRefusesPrunesNothing`, `TestAFailedReadOfTheIndexLeavesNoPruneHalfDone`, `TestAPruneThatWasLeftHalfDoneIsFinished` and `TestAnIndexThatWasPrunedWithoutTheOrderIsRebuilt` in `internal/storage/store`.
+**Test.** `TestAPowerCutAtAnyWriteOfALargePruneLeavesAllOfItOrNone`, `TestAnOrderThatTheDiskRefusesPrunesNothing`, `TestAFailedReadOfTheIndexLeavesNoPruneHalfDone` and `TestAPruneThatWasLeftHalfDoneIsFinished` in `internal/storage/store`.
 They replace `TestWhatAnUnfinishedPruneHasDroppedIsNotTakenBack`, which demanded the faulty state: that a store which had refused an order should call revisions pruned. Its purpose was that a store should not take back what it has dropped, and the fourth of these tests still checks that.

@@ -80,15 +80,3 @@ func (s *Store) tendPrunes() error {
 	}
 	return nil
 }
-
-// prunedWithoutOrder reports whether some block is pruned further than its order can have asked.
-// Earlier releases began a large prune before they logged its order, and a crash or a full disk left it so.
-func (s *Store) prunedWithoutOrder() bool {
-	var h head
-	for _, value := range s.index.Walk(headSpace.all()) {
-		if h = (head{}); s.decode(value, &h) && h.keepFrom.After(h.order.Revision) {
-			return true
-		}
-	}
-	return false
-}

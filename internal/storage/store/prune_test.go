@@ -152,13 +152,16 @@ func TestAFailedReadOfTheIndexLeavesNoPruneHalfDone(t *testing.T) {
 	}
 }
 
-func TestAnIndexThatWasPrunedWithoutTheOrderIsRebuilt(t *testing.T) {
+// A rebuild would bring back proofs whose bytes compaction has deleted, and those would pass for losses.
+func TestWhatAnEarlierReleasePrunedWithoutTheOrderStaysPruned(t *testing.T) {
 	r, h := longHistory(t, 20)
 	reached := h.order.Revision()
 	reached.Seq = 10
 	check(r.PruneWithoutOrder(h.order.Ref().Block, reached))
 	id := r.ID()
 	r.reopen()
-	equal(t, "being pruned", h.wholeOrPruned(r), false)
+	equal(t, "the number of revisions", r.Usage().Revisions, 11)
 	equal(t, "the id", r.ID(), id)
+	must(r.AddProof(h.order.Verified, nil))
+	equal(t, "being pruned at last", h.wholeOrPruned(r), true)
 }

@@ -28,7 +28,6 @@ var (
 	errOldIndex = errors.New("the index refers to segments that are gone")
 	errUnread   = errors.New("the log has records that the index has not seen")
 	errBadIndex = fmt.Errorf("%w: the disk reads other places, but not all of it", index.ErrDamaged)
-	errNoOrder  = errors.New("an earlier release has pruned revisions without keeping the order")
 	errLoss     = errors.New("the log has less than it should")
 	errNewIndex = errors.New("run the release that made it, or delete the folder named index to have it rebuilt")
 
@@ -280,8 +279,6 @@ func (s *Store) checkIndex() error {
 		return errOldIndex // or a loss, which the log will then show
 	case s.hasUnreadSegments():
 		return errUnread
-	case s.prunedWithoutOrder():
-		return errNoOrder
 	}
 	if s.state.uncounted {
 		s.countRecords()
