@@ -81,6 +81,8 @@ func (*evidenceSink) GetChannels() []*p2p.ChannelDescriptor {
 }
 
 func (n *running) stop() {
+	ignoreHangUps()
+	defer ignoreHangUps() // it may have been opening its log just then
 	if n.Stop() == nil {
 		n.Wait()
 	}

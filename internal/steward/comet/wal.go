@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"reflect"
+	"syscall"
 	"time"
 
 	"github.com/cometbft/cometbft/consensus"
@@ -25,7 +27,7 @@ func logLeadsTo(path string, last *privval.FilePVLastSignState) (whole bool, err
 			err = fmt.Errorf("%w: read its log: %v", errHalted, cause)
 		}
 	}()
-	log, err := consensus.NewWAL(path)
+	log, err := openLog(path)
 	if err != nil {
 		return false, err
 	}
@@ -74,6 +76,16 @@ func writeMessage(w io.Writer, m consensus.WALMessage) error {
 	return consensus.NewWALEncoder(w).Encode(&consensus.TimedWALMessage{Time: time.Now(), Msg: m})
 }
 
+// openLog opens CometBFT's log for a look of our own.
+func openLog(path string) (*consensus.BaseWAL, error) {
+	defer ignoreHangUps()
+	return consensus.NewWAL(path)
+}
+
+// ignoreHangUps must come before a log is closed. CometBFT listens for SIGHUP on a channel
+// that it then closes, and the next such signal would make the whole process panic.
+func ignoreHangUps() { signal.Ignore(syscall.SIGHUP) }
+
 // logOf returns CometBFT's log, or nil until that has been opened. No method of its own does.
 func logOf(rounds *consensus.State) *autofile.Group {
 	field := reflect.ValueOf(rounds).Elem().FieldByName("wal")
@@ -86,7 +98,7 @@ func logOf(rounds *consensus.State) *autofile.Group {
 // beginLog starts the log afresh after a block, unless it has the end of that block. CometBFT replays only
 // from such an end, and logs none for a block that it has fetched, or had just saved when it was killed.
 func beginLog(path string, after int64) error {
-	log, err := consensus.NewWAL(path)
+	log, err := openLog(path)
 	if err != nil {
 		return err
 	}
