@@ -195,7 +195,7 @@ func (m *move) resume(ctx context.Context) (done bool, err error) {
 			m.own, foreign = b, !m.recognise(b)
 		}
 	}
-	m.ownBuried = m.own != nil && !sameContent(m.own.Proof, log[0].Proof)
+	m.ownBuried = m.own != nil && !isOrder(m.own) && !sameContent(m.own.Proof, log[0].Proof)
 	foreign = foreign || m.own != nil && m.unsure()
 	// Equal content does not show that the newest was there before the owner went on: it may have been an earlier revision's.
 	last := newestSaved(m.history)

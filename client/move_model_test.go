@@ -599,3 +599,18 @@ func TestAMoveDoesNotBuryTheOwnersPutForWantOfTheSameBytes(t *testing.T) {
 	r.endedOnOwn = false
 	r.move(mishap{unserved: 3})
 }
+
+// An order to prune repeats what was then the newest. If it is the oldest revision that is left, it is no put of the owner's.
+func TestAMoveDoesNotPutAnOldPrunesContentBackOnTop(t *testing.T) {
+	slow.Test(t)
+	r := startTwoNetworks(t).newRemoval(t)
+	r.writeOld("first", "second")
+	r.move(mishap{})
+	r.prune(r.atNext, func(n int) int { return n - 1 })
+	r.writeOld("third")
+	r.move(mishap{})
+	r.prune(r.atNext, func(n int) int { return n - 2 })
+	_, _ = r.atNext.Move(t.Context(), r.from, r.history())
+	_, now := r.log(r.atNext)
+	r.require(now[len(now)-1] == "third", "the new network has %q", now)
+}
