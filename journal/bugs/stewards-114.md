@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** The signal is ignored before any such log is closed.
 
-**Cost.** SIGHUP does not stop a steward.
+**Cost.** SIGHUP does not stop a steward that has opened its log.
 
 **Test.** `TestAHangUpAfterALogWasClosedIsNoCrash` in `internal/steward/comet`.

@@ -77,7 +77,10 @@ func TestAnOrderThatTheDiskRefusesPrunesNothing(t *testing.T) {
 			f := r.fork(func(*storetest.Disk) {})
 			f.t = t
 			fault(f.disk)
-			equal(t, "the order's refusal", errorOf(f.AddProof(h.order.Verified, nil)) != nil, true)
+			err := errorOf(f.AddProof(h.order.Verified, nil))
+			if equal(t, "the order's refusal", err != nil, true); name == "full" {
+				wantError(t, err, store.ErrFull)
+			}
 			equal(t, "being pruned", h.wholeOrPruned(f), false)
 			f.disk.SetCapacity(1 << 30)
 			f.disk.FailWrites(nil)
@@ -161,6 +164,8 @@ func TestWhatAnEarlierReleasePrunedWithoutTheOrderStaysPruned(t *testing.T) {
 	id := r.ID()
 	r.reopen()
 	equal(t, "the number of revisions", r.Usage().Revisions, 11)
+	equal(t, "the summary's count", must(r.Summary(proof.Prefix{})).Count, 11)
+	wantError(t, errorOf(r.AddProof(h.oldest.Verified, nil)), store.ErrPruned)
 	equal(t, "the id", r.ID(), id)
 	must(r.AddProof(h.order.Verified, nil))
 	equal(t, "being pruned at last", h.wholeOrPruned(r), true)
