@@ -29,13 +29,15 @@ func (w *write) askPermit() error {
 	if _, ok := w.allowed.Get(w.author()); ok && w.wasOpenLately() {
 		return nil
 	}
-	bid := proof.Bid{Collection: w.Collection, Name: w.Name, Grant: w.Grant}
-	change := w.Change
-	err := w.canvass(func(int) wire.Message { return &wire.MayWrite{Bid: bid, Change: &change} })
+	err := w.canvass(func(int) wire.Message { return w.mayWrite() })
 	if err == nil {
 		w.allowed.Put(w.author(), struct{}{})
 	}
 	return err
+}
+
+func (w *write) mayWrite() *wire.MayWrite {
+	return &wire.MayWrite{Bid: proof.Bid{Collection: w.Collection, Name: w.Name, Grant: w.Grant}, Change: new(w.Change)}
 }
 
 // awaitOpen returns once t members say that the term is open, unless they have said so lately.
@@ -50,7 +52,7 @@ func (w *write) awaitOpen() error {
 func (w *write) canvass(question func(seat int) wire.Message) error {
 	for n := 0; ; n++ {
 		route := w.route
-		err := w.poll(question)
+		err := w.poll(question, n > 0)
 		if w.route != route {
 			continue
 		}
@@ -64,13 +66,18 @@ func (w *write) canvass(question func(seat int) wire.Message) error {
 }
 
 // poll puts a question to the cohort once, and succeeds if t members answer it in an open term.
-func (w *write) poll(question func(seat int) wire.Message) error {
+//
+// A member that is far behind hurries its handover only while writers ask for the term, and it takes a query for a reader's.
+// So a write that is waiting asks such a member for a permit too, and does not heed the answer.
+func (w *write) poll(question func(seat int) wire.Message, waiting bool) error {
 	var open seats.Set
 	return w.round(question, func(seat int, reply wire.Message) seats.Set {
 		var standing wire.Standing
 		switch reply := reply.(type) {
 		case *wire.Head:
-			standing = reply.Standing
+			if standing = reply.Standing; waiting && standing == (wire.Standing{Term: w.route.Charter.Term}) {
+				w.link.Ask(w.route.Contact(seat), w.mayWrite(), callTimeout)
+			}
 		case *wire.Staged:
 			standing = reply.Standing
 		case *wire.Permit:

@@ -259,7 +259,7 @@ func (w *write) doubtRumours(short, overtaken int, by []proof.Key) {
 func (w *write) weighRumours() {
 	for _, rumour := range w.rumours {
 		request := &wire.MayWrite{Bid: proof.Bid{Collection: w.Collection, Name: w.Name, Grant: w.Grant, Revision: rumour}}
-		if rumour.After(w.above) && w.poll(func(int) wire.Message { return request }) == nil {
+		if rumour.After(w.above) && w.poll(func(int) wire.Message { return request }, false) == nil {
 			w.raise(rumour)
 		}
 	}

@@ -197,3 +197,39 @@ func TestAWriteThatLacksOnlyMembersDoesNotSpendAQuota(t *testing.T) {
 		}
 	}
 }
+
+// The term has changed between a write's votes and its acknowledgements. Four members have opened the new one, and two
+// are far behind. They hurry only once they are asked as a writer asks, and a query does not tell them that one is waiting.
+func TestAProvenWriteThatWaitsForATermHasTheMembersThatAreBehindHurry(t *testing.T) {
+	net := prooftest.New(5, 7)
+	old, next := net.Seat(proof.Prefix{}), net.Seat(proof.Prefix{})
+	client := quorum.NewClient(net.Verifier(), 8, nil)
+	_, _ = client.Learn(routeTo(old))
+	hurried := make(map[int]bool)
+	link := rpctest.NewLink(net.Now.Std(), 10*time.Second, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		seat := next.Charter.Seat(to.ID)
+		standing := wire.Standing{Term: next.Charter.Term, Open: seat < 4 || seat < 6 && hurried[seat]}
+		switch r := request.(type) {
+		case *wire.MayWrite:
+			if seat < 0 {
+				return &wire.Permit{Standing: wire.Standing{Term: old.Charter.Term, Open: true}}, hop
+			}
+			hurried[seat] = true
+			return &wire.NotOpen{Standing: standing}, hop
+		case *wire.Propose:
+			return &wire.Vote{Signature: old.VotingKeys[old.Charter.Seat(to.ID)].Sign(proof.VoteDigest(r.Proposal.Hash()))}, hop
+		case *wire.Publish:
+			if seat < 0 {
+				_, _ = client.Learn(routeTo(next))
+				return &wire.NotOpen{Standing: wire.Standing{Term: next.Charter.Term}}, hop
+			}
+			return &wire.Ack{Standing: standing}, hop
+		case *wire.Locate:
+			return &wire.Located{Route: routeTo(next)}, hop
+		}
+		return &wire.Head{Standing: standing}, hop
+	})
+	if _, err := client.Write(link, quorum.Write{Collection: net.Owner.Key(), Name: "atlas", Writer: net.Owner}); err != nil {
+		t.Error(err)
+	}
+}
