@@ -62,6 +62,7 @@ In the fixed code they found [sim-1](bugs/sim-1.md), [sim-3](bugs/sim-3.md), [si
 | `ed3f5c1` | contests | 4,000 | 85000001 | none |
 | `bc8f416` | contests | 10,000 | 86000001 | none |
 | `3557a57` | contests | 10,000 | 93000001 | none |
+| `db03cae` | contests | 10,000 | 94000001 | none |
 
 From 20000000 to 22000000, 400 contests and 100 older runs took turns. A contest takes about 0.45 s of one core, and an older run 0.2 s. CI plays only fixed seeds.
 Until `c581b7d`, one contest in several thousand found a bug, so more seeds may well find more.

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** A peer saved its routes once in three heartbeats, which is 15 s with the public timers, and voted without waiting for that. It was the same at `b1b6fac`. A flag said whether there was anything to save, and it was wrong in three ways: it was lowered even if the write failed, it was raised just before the route was learned, and it was not raised for a route that came from a neighbour. A peer's first directory also waited as long as any later one, which is an hour for one of 4 MB.
 
-**Fix.** A member saves its routes before it begins a handover. If the disk refuses them, the term opens all the same and the write is tried again. The flag is gone: the peer compares what it knows with what it last saved. A new directory is saved as soon as the last write has been paid for, so the first is saved at once.
+**Fix.** A member saves its routes before it begins a handover. If the disk refuses them, the term opens all the same and the write is tried again. The flag is gone: the peer compares what it knows with what it last saved. The first directory is saved at once.
 
 **Cost.** Each handover begins one synced write of the file of routes later. That file has the directory too, and seats that come together share a write. If the peer's home is stalled, it opens no new term, even if its store is on another disk; its leases are still renewed. A member whose disk refuses the file can still forget a route in a crash.
 

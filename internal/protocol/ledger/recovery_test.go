@@ -279,3 +279,18 @@ func TestFullDisksDoNotHastenAWriteOff(t *testing.T) {
 		t.Fatal("the search did not go on once there was room")
 	}
 }
+
+// They stay for two heartbeats, and a newcomer on a busy machine may need more than one to copy their seat.
+func TestNoGapOpensWhileThoseWhoDepartAreStillThereToHandOver(t *testing.T) {
+	n := newNetwork(t, 20, public)
+	n.run(time.Hour)
+	beat := n.g.Timing.Heartbeat.Std()
+	n.loseOldMembers()
+	n.depart(n.members(n.first())[:3]...)
+	if n.run(2*beat - time.Second); n.count(record.OpenedIncomplete) > 0 {
+		t.Fatal("a gap has opened before they have gone")
+	}
+	if n.run(beat); n.count(record.OpenedIncomplete) == 0 {
+		t.Fatal("the cohort still waits for them")
+	}
+}

@@ -193,6 +193,9 @@ func (r *review) stalled() bool {
 	limit := stallLimit * patience
 	if r.oldMembersMissed() {
 		limit = pulse(r.timing)
+		if r.oldMembersLinger() {
+			limit = max(limit, 2*span(r.timing.Heartbeat))
+		}
 	}
 	if len(r.restarted()) > 0 { // a term that names them is tried first
 		patience = limit
@@ -202,6 +205,17 @@ func (r *review) stalled() bool {
 
 func (r *review) oldMembersMissed() bool {
 	return r.bereft(r.charter) || slices.ContainsFunc(r.past, r.bereft)
+}
+
+// oldMembersLinger reports whether some member of an earlier term has said that it is stopping.
+// It stays for up to two heartbeats to hand over, so the new members need not be hurried into a gap.
+func (r *review) oldMembersLinger() bool {
+	return slices.ContainsFunc(r.past, func(ch *Charter) bool {
+		return ch.Term >= r.charter.Since && slices.ContainsFunc(ch.Members, func(m proof.Member) bool {
+			p := r.peers[m.ID]
+			return p != nil && p.Departed
+		})
+	})
 }
 
 // bereft reports whether the next term would need t members of ch, and too many are

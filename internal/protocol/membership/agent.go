@@ -73,7 +73,7 @@ type Agent struct {
 	readied  rpc.Signal
 	released rpc.Signal // the peer is departing, and nothing is gained by its staying
 	outdated rpc.Signal // the stewards have told of a newer directory, or cannot make one
-	copied   rpc.Signal // the peer has got a newer directory
+	copied   rpc.Signal // the peer has got its first directory
 
 	edition      atomic.Uint64                 // of the directory, the newest that an honest steward has told of
 	visitor      atomic.Pointer[proof.Contact] // see Announced

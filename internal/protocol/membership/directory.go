@@ -105,7 +105,9 @@ func (a *Agent) followDirectory(task rpc.Task) {
 		}
 		switch {
 		case a.Directory.Table() != before:
-			a.copied.Raise()
+			if before.Edition().Term == 0 { // later ones can wait, and their syncs would slow the handovers that come with them
+				a.copied.Raise()
+			}
 			task.Sleep(beat/2, nil) // a large network always has more news, and each edition costs its signatures
 		case a.behind() || failures > 0 && failures <= 4*pullsPerBeat:
 			task.Sleep(beat/pullsPerBeat, nil)

@@ -40,7 +40,7 @@ func (k knowledge) sameRoutes(other knowledge) bool {
 		slices.EqualFunc(k.routes, other.routes, func(x, y *wire.Route) bool { return x == y || gist(*x) == gist(*y) })
 }
 
-// keepSaved saves what has changed every few heartbeats, and at the end. A new directory waits only until it is due.
+// keepSaved saves what has changed every few heartbeats, and at the end. The first directory waits only until it is due.
 func (a *Agent) keepSaved(task rpc.Task) {
 	every := beatsPerSave * a.genesis.Timing.Heartbeat.Std()
 	for task.Err() == nil {
