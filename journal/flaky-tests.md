@@ -40,3 +40,4 @@ So few runs cannot show a failure of one in a hundred. Reading the tests found m
 
 - **A starved network is slow to resume.** Under the race detector, with a third of a core each, two of three networks of 16 processes ran out of time in their handovers, and had not resumed two minutes later. With two cores to itself, the test passed 3 times of 3.
 - **The test of `headroom` can fail under `-count`,** because earlier rounds live on and set the same knob. It did so once in 25, and never in 1,000 separate processes.
+- **Two tests on real packets fail while a virtual machine's host is busy.** With about a fifth of the processors' time taken by the host, and seven other jobs beside it, `TestReadsAtHomeRarelyMiss` missed 665 and 444 of 2,329 reads, and once the upload in `TestRepairLeavesTheLineFitToUse` had 9 Mbit/s where it needs 10. On a calmer machine, the scenario with that test's seed missed 6 and 0 reads at `53621f6`, and 1 and 10 at `0eb5235`. So `.ci/run` runs those two before the other busy jobs. Their limits, loads, seeds and four cores are as they were.
