@@ -275,3 +275,76 @@ func FuzzRestore(f *testing.F) {
 		}
 	})
 }
+
+// handOver has those members of each unready term say that they are ready who could be: they
+// are running and have room, and can reach t members of each term that they take over from.
+func (n *network) handOver() {
+	running := func(ch *Charter) (count int) {
+		for _, p := range n.members(ch) {
+			if !p.down {
+				count++
+			}
+		}
+		return count
+	}
+	for c := range n.within(proof.Prefix{}) {
+		if slices.ContainsFunc(c.past, func(ch *Charter) bool { return ch.Term >= c.charter.Since && running(ch) < n.g.Threshold }) {
+			continue
+		}
+		for i, p := range n.members(c.charter) {
+			if !p.down && c.current(i) && !c.seats[i].Full && c.ready&(1<<i) == 0 {
+				n.send(p.identity, &record.Ready{Seats: []record.Readiness{{Prefix: c.prefix(), Term: c.charter.Term, Progress: record.Searching}}})
+			}
+		}
+	}
+}
+
+// Peers stop, return, die and fill up in the midst of handovers. Those that are gone or full in the end stay so.
+// There are enough others, and so the ledger must find every cohort a term without waiting out anybody's Silence.
+func TestNoCohortIsLeftWaitingWhileThereArePeersToSeat(t *testing.T) {
+	for seed := range *seeds {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			dice := rand.New(rand.NewPCG(seed, 1))
+			n := newNetwork(t, 12, public, func(g *proof.Genesis) { g.SeatsPerPeer = 4 })
+			n.stuck = func(*Charter) bool { return true } // but for handOver
+			n.handOver()
+			var out []*node
+			for range 8 {
+				for range 1 + dice.IntN(12) {
+					switch p, roll := n.nodes[dice.IntN(len(n.nodes))], dice.IntN(8); {
+					case len(out) == 4 || roll < 2 && len(out) > 0:
+						back := 1 + dice.IntN(len(out))
+						n.restart(out[:back]...)
+						out = out[back:]
+					case slices.Contains(out, p):
+					case roll < 3:
+						n.restart(p)
+					case roll < 6:
+						n.depart(p)
+						p.down, out = true, append(out, p)
+					case roll < 7:
+						n.kill(p)
+						out = append(out, p)
+					default:
+						n.setFull(true, p)
+						out = append(out, p)
+					}
+					if n.run(time.Duration(dice.Int64N(int64(8 * time.Second)))); dice.IntN(3) == 0 {
+						n.handOver()
+						n.run(0)
+					}
+				}
+				n.until(3*time.Minute, "every cohort has t voters", func() bool {
+					n.handOver()
+					for c := range n.within(proof.Prefix{}) {
+						if c.voters() < n.g.Threshold {
+							return false
+						}
+					}
+					return true
+				})
+			}
+		})
+	}
+}

@@ -90,6 +90,7 @@ func (s *State) pass(prefix proof.Prefix, old seat, to *peer) seat {
 
 // giveBack returns each seat to the first of its line that is present. That moves no bytes, but it starts a term.
 // So a stand-in stays for a Rekey, or two liars could keep their cohort in handovers by departing and returning.
+// And a term that is opening is not cut short for it, unless that term cannot open with the members that it has.
 func (r *review) giveBack() (given bool) {
 	for i, st := range r.seats {
 		for _, h := range st.seniors() {
@@ -100,7 +101,13 @@ func (r *review) giveBack() (given bool) {
 			}
 		}
 	}
-	return given && r.isReady()
+	return given && (r.isReady() || r.cannotOpen())
+}
+
+// cannotOpen reports whether too many of the term's members are gone or full. Those that have restarted get a term anyway.
+func (r *review) cannotOpen() bool {
+	t := r.genesis.Threshold
+	return countLive(r.cohort.seats) < t || r.able && r.lacksRoom(r.cohort.ready, t) > 0
 }
 
 func (s *State) mayReturn(seats []seat, i int, p *peer) bool {

@@ -181,3 +181,30 @@ func TestTwoMembersThatTakeTurnsToBeAwayKeepNobodySeatedBeyondItsTenure(t *testi
 		t.Errorf("after more than a tenure, %d members have never left their seats", len(members))
 	}
 }
+
+// Two members stop, and are back while the term of their stand-ins is still opening. Then the
+// stand-ins and one more fall silent or fill up, so that it never will.
+func TestATermThatCannotOpenIsEndedThoughASeatWaitsToBeGivenBack(t *testing.T) {
+	for name, lose := range map[string]func(*network, []*node){
+		"silent": func(n *network, lost []*node) { n.kill(lost...) },
+		"full":   func(n *network, lost []*node) { n.setFull(true, lost...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 12, public, func(g *proof.Genesis) { g.SeatsPerPeer = 1 })
+			n.run(6 * time.Hour)
+			members := n.members(n.first())
+			n.stuck = func(*Charter) bool { return true }
+			n.depart(members[:2]...)
+			n.run(time.Second)
+			opening := n.first()
+			n.restart(members[:2]...)
+			n.run(n.g.Timing.Rekey.Std())
+			if n.first() != opening || opening.Seat(members[0].id) >= 0 {
+				t.Fatal("no term of the stand-ins is opening")
+			}
+			n.stuck = func(*Charter) bool { return false }
+			lose(n, n.members(opening)[:3])
+			n.until(time.Minute, "writable", n.writable)
+		})
+	}
+}
