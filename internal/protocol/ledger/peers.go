@@ -33,7 +33,7 @@ type peer struct {
 	load  int       // the sum of the breadths of those that are not bare
 
 	away        absences
-	vacated     []proof.Prefix // where it may have a place in a seat's line
+	vacated     []proof.Prefix // where it may have a place in a seat's line, or a term to hand over
 	forfeitedAt proof.Time     // it has no claim to seats that it had left by then
 	restedAt    proof.Time     // before which it cannot leave and have its seats back again
 }

@@ -231,11 +231,16 @@ func (s *State) notePresence(p *peer, before record.Peer) {
 		p.restedAt = now.Add(s.timing.Handover * proof.Duration(len(p.vacated)))
 	}
 	p.vacated = slices.DeleteFunc(p.vacated, func(prefix proof.Prefix) bool {
-		inLine := false
+		matters := false
 		for c := range s.within(prefix) {
 			s.wake(c)
-			inLine = inLine || slices.ContainsFunc(c.seats, func(st seat) bool { return st.rank(p.ID) >= 0 })
+			matters = matters || c.takesOverFrom(p) || slices.ContainsFunc(c.seats, func(st seat) bool { return st.rank(p.ID) >= 0 })
 		}
-		return !inLine
+		return !matters
 	})
+}
+
+// takesOverFrom reports whether c is in a handover from some term in which p sat.
+func (c *cohort) takesOverFrom(p *peer) bool {
+	return !c.isReady() && slices.ContainsFunc(c.past, func(ch *Charter) bool { return ch.Term >= c.charter.Since && ch.Seat(p.ID) >= 0 })
 }

@@ -208,3 +208,24 @@ func TestATermThatCannotOpenIsEndedThoughASeatWaitsToBeGivenBack(t *testing.T) {
 		})
 	}
 }
+
+// Two stand-ins give their seats back, and die while the next term is opening. With a third, they leave too few to hand over.
+func TestOldMembersThatDieDuringAHandoverAreMissedThoughTheyHaveNoSeat(t *testing.T) {
+	n := newNetwork(t, 12, public, func(g *proof.Genesis) { g.SeatsPerPeer = 1 })
+	n.run(6 * time.Hour)
+	members := n.members(n.first())
+	n.depart(members[:2]...)
+	n.run(time.Minute)
+	standIns := n.members(n.first())[:2]
+	n.loseOldMembers()
+	n.restart(members[:2]...)
+	n.run(time.Minute)
+	n.kill(members[2])
+	n.restart(standIns...) // any news of them made the ledger forget where they had sat
+	n.run(time.Minute)
+	if n.first().Seat(standIns[0].id) >= 0 || n.first().Incomplete() {
+		t.Fatal("the seats were not given back in an ordinary handover")
+	}
+	n.kill(standIns...)
+	n.until(time.Minute, "writable", n.writable)
+}
