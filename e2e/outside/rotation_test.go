@@ -176,3 +176,17 @@ func TestAPeerThatIsNeverLetGoStopsWithinTwoHeartbeats(t *testing.T) {
 		t.Errorf("want less than %v", 2*heartbeat)
 	}
 }
+
+// Three members die, and the stewards vote one of them out before they have missed it. The timers are those that ship.
+func TestEvictingADeadMemberDoesNotHoldUpItsCohort(t *testing.T) {
+	onlyIfLong(t)
+	n := foundNetwork(t, 9, nil, "--seats-per-peer", "1")
+	l := n.newRecord()
+	l.retry(put, "atlas", 100)
+	dead := n.whole("atlas")[:3]
+	n.kill(dead...)
+	for _, steward := range n.withRole("steward")[:3] {
+		script{t, n, steward.Dir}.exits(done, "evict", dead[0].ID)
+	}
+	l.retry(put, "ballad", 100)
+}

@@ -44,6 +44,22 @@ type seat struct {
 func (c *cohort) prefix() proof.Prefix { return c.charter.Prefix }
 func (c *cohort) isReady() bool        { return c.readyAt != 0 }
 
+// oldMembers returns the members of the terms that c is taking over from, or none once it is ready.
+func (c *cohort) oldMembers() (ids []proof.Key) {
+	if c.isReady() {
+		return nil
+	}
+	for _, ch := range c.past {
+		if ch.Term < c.charter.Since {
+			continue
+		}
+		for _, m := range ch.Members {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
+}
+
 func holds(seats []seat, p *peer) bool {
 	return slices.ContainsFunc(seats, func(s seat) bool { return s.peer == p })
 }

@@ -210,11 +210,24 @@ func LookEvery(t *proof.Timing) time.Duration { return t.Heartbeat.Std() / 4 }
 
 // Watched yields each peer that should be sending heartbeats, in order of
 // admission, and whether the steward has it on record as silent.
-func (s *State) Watched(steward proof.Key) iter.Seq2[proof.Key, bool] {
+func (s *State) Watched(steward proof.Key) iter.Seq2[proof.Key, bool] { return s.watched(steward, nil) }
+
+// ListenedFor is like Watched, but also yields the leavers and convicts that a handover still needs.
+func (s *State) ListenedFor(steward proof.Key) iter.Seq2[proof.Key, bool] {
+	needed := make(map[proof.Key]bool)
+	for _, c := range s.cohorts {
+		for _, id := range c.oldMembers() {
+			needed[id] = true
+		}
+	}
+	return s.watched(steward, needed)
+}
+
+func (s *State) watched(steward proof.Key, needed map[proof.Key]bool) iter.Seq2[proof.Key, bool] {
 	seat := s.Council().Seat(steward)
 	return func(yield func(proof.Key, bool) bool) {
 		for _, p := range s.roll {
-			if p.Presence == record.Evicted || p.Leaving && len(p.seats) == 0 {
+			if (p.Presence == record.Evicted || p.Leaving && len(p.seats) == 0) && !needed[p.ID] {
 				continue
 			}
 			if !yield(p.ID, seat >= 0 && p.silentTo>>seat&1 == 1) {
@@ -239,8 +252,11 @@ func (s *State) observe(seat int, b *record.Observe) {
 
 // listen records which stewards do not hear p. It is silent if they are a quorum, or if it has departed.
 func (s *State) listen(p *peer, silentTo uint16) {
+	was := s.unheard(p)
 	p.silentTo = silentTo
-	switch silent := bits.OnesCount16(silentTo) >= s.Council().Quorum() || p.Departed; {
+	switch silent := s.unheard(p) || p.Departed; {
+	case p.Presence == record.Evicted && s.unheard(p) != was: // it stays evicted, but a handover may be waiting for it
+		s.update(p, func() { p.silentAt = s.clock.up })
 	case silent && p.live():
 		s.update(p, func() { p.Presence, p.silentAt = record.Silent, s.clock.up })
 		s.silences.set(p.ID, s.clock.up+span(s.timing.Silence-proof.Duration(SilentAfter(s.timing))))
@@ -248,6 +264,9 @@ func (s *State) listen(p *peer, silentTo uint16) {
 		s.update(p, func() { p.Presence = record.Live })
 	}
 }
+
+// unheard reports whether a quorum of the stewards do not hear p.
+func (s *State) unheard(p *peer) bool { return bits.OnesCount16(p.silentTo) >= s.Council().Quorum() }
 
 // An outage is the ledger's doubt that silence is the peers' fault.
 type outage struct {

@@ -180,7 +180,8 @@ func (r *review) missed(p *peer) bool {
 	if r.outage.phase != normal || p.silentAt < r.outage.since { // once an outage is over, only its stragglers are waited for
 		due = max(due, r.outage.until)
 	}
-	return p.Presence == record.Absent || p.Departed || p.Presence == record.Silent && r.elapsed(due)
+	silent := p.Presence == record.Silent || p.Presence == record.Evicted && r.unheard(p)
+	return p.Presence == record.Absent || p.Departed || silent && r.elapsed(due)
 }
 
 // stalled reports whether the members have had long enough to find the old ones.

@@ -234,13 +234,8 @@ func (s *State) notePresence(p *peer, before record.Peer) {
 		matters := false
 		for c := range s.within(prefix) {
 			s.wake(c)
-			matters = matters || c.takesOverFrom(p) || slices.ContainsFunc(c.seats, func(st seat) bool { return st.rank(p.ID) >= 0 })
+			matters = matters || slices.Contains(c.oldMembers(), p.ID) || slices.ContainsFunc(c.seats, func(st seat) bool { return st.rank(p.ID) >= 0 })
 		}
 		return !matters
 	})
-}
-
-// takesOverFrom reports whether c is in a handover from some term in which p sat.
-func (c *cohort) takesOverFrom(p *peer) bool {
-	return !c.isReady() && slices.ContainsFunc(c.past, func(ch *Charter) bool { return ch.Term >= c.charter.Since && ch.Seat(p.ID) >= 0 })
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -228,4 +229,36 @@ func TestOldMembersThatDieDuringAHandoverAreMissedThoughTheyHaveNoSeat(t *testin
 	}
 	n.kill(standIns...)
 	n.until(time.Minute, "writable", n.writable)
+}
+
+// Two members are dead. A third is evicted or leaves, and the next term cannot open without it.
+func TestAConvictOrLeaverThatAHandoverNeedsIsMissedOnlyIfItIsDead(t *testing.T) {
+	for name, unseat := range map[string]func(*network, *node){
+		"convict": func(n *network, p *node) { n.move(record.Evict, p.id, n.stewards...) },
+		"leaver":  (*network).leave,
+	} {
+		for _, dies := range []bool{false, true} {
+			n := newNetwork(t, 12, public, func(g *proof.Genesis) { g.SeatsPerPeer = 1 })
+			n.run(6 * time.Hour)
+			members := n.members(n.first())
+			n.loseOldMembers()
+			unseat(n, members[0])
+			n.run(0)
+			n.kill(members[1:3]...)
+			n.run(time.Minute)
+			listenedFor := func() bool {
+				_, found := maps.Collect(n.ListenedFor(n.stewards[0].Key()))[members[0].id]
+				return found
+			}
+			if len(n.Seats(members[0].id)) > 0 || !listenedFor() {
+				t.Fatalf("the %s still has a seat, or the stewards do not listen for it", name)
+			}
+			if dies {
+				n.kill(members[0])
+			}
+			if n.run(20 * time.Second); n.first().Incomplete() != dies || n.writable() != dies || listenedFor() == dies {
+				t.Errorf("the %s dies: %v. The stewards listen for it: %v. %+v", name, dies, listenedFor(), n.Status())
+			}
+		}
+	}
 }

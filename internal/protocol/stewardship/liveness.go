@@ -88,7 +88,7 @@ func (s *Server) ChangeInLiveness() *record.Observe {
 		mayBlame := s.listenedFor(now) > patience
 		var unheard int64
 		defer func() { s.liveness.unheard.Store(unheard) }()
-		for peer, reportedSilent := range l.Watched(s.ID) {
+		for peer, reportedSilent := range l.ListenedFor(s.ID) {
 			heard := now.Sub(s.liveness.lastHeard(peer)) <= patience
 			if !heard && mayBlame {
 				if p, _ := l.Peer(peer); p.Presence == record.Live {
