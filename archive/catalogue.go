@@ -280,20 +280,30 @@ func (a *Archive) readCatalogue(ctx context.Context, strict bool) (c catalogue, 
 // Added reports whether a folder was ever added under name. If so, its chunks
 // outlast any deletion or pruning of that block. It says no only if the whole list is confirmed.
 func (a *Archive) Added(ctx context.Context, name string) (bool, error) {
+	added, err := a.AddedAmong(ctx, []string{name})
+	return len(added) > 0, err
+}
+
+// AddedAmong returns those of the names under which a folder was ever added. It returns none only if the whole list is confirmed.
+func (a *Archive) AddedAmong(ctx context.Context, names []string) ([]string, error) {
 	started := time.Now()
 	for attempt := 1; ; attempt++ {
 		c, err := a.catalogue(ctx)
+		added := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+			_, listed := slices.BinarySearch(c.names, name)
+			return !listed
+		})
 		switch {
-		case slices.Contains(c.names, name):
-			return true, nil
+		case len(added) > 0:
+			return added, nil
 		case err != nil:
-			return false, err
+			return nil, err
 		case !c.unconfirmed && c.gap:
-			return false, fmt.Errorf("%w: the list of folders may have lost names", client.ErrRefused)
+			return nil, fmt.Errorf("%w: the list of folders may have lost names", client.ErrRefused)
 		case !c.unconfirmed:
-			return false, nil
+			return nil, nil
 		case attempt == attempts || time.Since(started) >= cmp.Or(a.timeout, client.DefaultTimeout) || !a.pause(ctx, attempt):
-			return false, fmt.Errorf("%w: the list of folders is unconfirmed", client.ErrRefused)
+			return nil, fmt.Errorf("%w: the list of folders is unconfirmed", client.ErrRefused)
 		}
 	}
 }

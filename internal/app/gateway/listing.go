@@ -116,14 +116,19 @@ func (g *gateway) serveFolders(w http.ResponseWriter, r *http.Request, a *archiv
 	return page.finish(nil)
 }
 
-// linkName returns the one segment by which to link to a folder. Its slashes stay only if wide ones would be ambiguous.
+// linkName returns the one segment by which to link to a folder. Its slashes stay only if every other way is ambiguous.
 func linkName(list *archive.List, name string) string {
-	wide := widen(name)
-	_, taken := slices.BinarySearchFunc(list.Folders, wide, func(f archive.Summary, name string) int { return strings.Compare(f.Name, name) })
-	if taken || strings.Contains(name, wideSlash) {
-		return name
+	taken := func(segment string) bool {
+		_, found := slices.BinarySearchFunc(list.Folders, segment, func(f archive.Summary, name string) int { return strings.Compare(f.Name, name) })
+		return found || slices.Contains(list.Newer, segment)
 	}
-	return wide
+	if wide := widen(name); !taken(wide) && !strings.Contains(name, wideSlash) {
+		return wide
+	}
+	if spelt := spell(name); strings.Contains(name, "/") && !taken(spelt) && !taken(narrow(spelt)) {
+		return spelt
+	}
+	return name
 }
 
 func serveDir(w http.ResponseWriter, r *http.Request, folder *archive.Folder, dir archive.Entry) error {

@@ -13,12 +13,19 @@ import (
 )
 
 const (
-	// maxNameSegments bounds, to about twice itself, the reads that one request can cause in looking for its folder.
+	// maxNameSegments bounds, to about twice itself, the names that one request tries in looking for its folder.
+	// Longer ones are tried only if the list of folders has them.
 	maxNameSegments = 8
 	// wideSlash stands for a slash in a link to a folder, since rclone passes over a link that has one, even escaped.
 	wideSlash = "\uff0f"
 	// wideDot stands for each dot of a folder called "." or "..", since a link to those leads elsewhere.
 	wideDot = "\uff0e"
+)
+
+// These spell out the slashes of a name for which wide ones would be ambiguous, and undo that.
+var (
+	spell   = strings.NewReplacer("%", "%25", "/", "%2F").Replace
+	unspell = strings.NewReplacer("%25", "%", "%2F", "/").Replace
 )
 
 // widen returns the segment that stands for a folder's name in a link.
@@ -44,30 +51,56 @@ type split struct{ name, path string }
 //
 // Go's URLs, and so rclone's, have "./" before a relative path whose first segment has a colon.
 // The readings without that dot come first, so that a link needs no block which its listing did not. But a name may really have one.
-func splitsOf(segments []string) []split {
-	splits := literalSplits(segments)
+func splitsOf(segments []string) []split { return splitsUpTo(maxNameSegments, segments) }
+
+func splitsUpTo(most int, segments []string) []split {
+	splits := literalSplits(most, segments)
 	for i := len(segments) - 2; i >= 0; i-- {
 		if segments[i] == "." && strings.Contains(segments[i+1], ":") {
-			return append(literalSplits(slices.Concat(segments[:i], segments[i+1:])), splits...)
+			return append(literalSplits(most, slices.Concat(segments[:i], segments[i+1:])), splits...)
 		}
 	}
 	return splits
 }
 
-func literalSplits(segments []string) (splits []split) {
-	for n := 1; n <= min(len(segments), maxNameSegments); n++ {
-		s := split{strings.Join(segments[:n], "/"), strings.Join(segments[n:], "/")}
-		if n == 1 || proof.CheckName(s.name) == nil {
+// literalSplits leaves out the names that no block can have, unless there are no others.
+func literalSplits(most int, segments []string) (splits []split) {
+	whole, end := strings.Join(segments, "/"), -1
+	var first split
+	add := func(s split) {
+		if proof.CheckName(s.name) == nil && !slices.ContainsFunc(splits, func(o split) bool { return o.name == s.name && len(o.path) == len(s.path) }) {
 			splits = append(splits, s)
 		}
-		if n == 1 && narrow(s.name) != s.name {
-			alias := split{narrow(s.name), s.path}
-			if splits = append(splits, alias); proof.CheckName(s.name) != nil { // wide slashes take more bytes
-				splits = splits[1:]
+	}
+	for n, segment := range segments[:min(len(segments), most)] {
+		end += 1 + len(segment)
+		s := split{whole[:end], whole[min(end+1, len(whole)):]}
+		if add(s); n == 0 {
+			first = s
+			add(split{narrow(s.name), s.path})
+			if strings.Contains(s.name, "%2F") {
+				add(split{unspell(s.name), s.path})
 			}
 		}
 	}
+	if len(splits) == 0 {
+		return []split{first}
+	}
 	return splits
+}
+
+// longSplits returns the further ways to read the segments whose names are in the list of folders.
+func longSplits(ctx context.Context, a *archive.Archive, segments []string, tried []split) ([]split, error) {
+	var names []string
+	splits := slices.DeleteFunc(splitsUpTo(proof.MaxNameBytes+1, segments), func(s split) bool { return slices.Contains(tried, s) })
+	for _, s := range splits {
+		names = append(names, s.name)
+	}
+	if len(names) == 0 {
+		return nil, nil
+	}
+	added, err := a.AddedAmong(ctx, names)
+	return slices.DeleteFunc(splits, func(s split) bool { return !slices.Contains(added, s.name) }), err
 }
 
 // A place is what a split has led to. Its folder may be set without its file.
@@ -89,8 +122,9 @@ func (g *gateway) locate(ctx context.Context, a *archive.Archive, segments []str
 	var reads []*headRead
 	var nearest place // the last folder that lacks its path
 	var lacks, gap error
-	suspects := splits // one of which the floor is for
-	for i, s := range splits {
+	var suspects []split // one of which the floor is for, if a folder has been found
+	for i, short := 0, len(splits); i < len(splits); i++ {
+		s := splits[i]
 		for len(reads) < min(max(i+1, needed), len(splits)) {
 			reads = append(reads, g.heads.join(headKey{a, splits[len(reads)].name, anyRevision}))
 		}
@@ -112,6 +146,16 @@ func (g *gateway) locate(ctx context.Context, a *archive.Archive, segments []str
 		if errors.Is(err, client.ErrGap) { // any of those names may have been the folder's
 			gap = client.ErrGap
 		}
+		if i+1 == short && len(segments) > maxNameSegments {
+			long, err := longSplits(ctx, a, segments, splits)
+			if err != nil {
+				return place{}, errors.Join(err, gap)
+			}
+			splits = append(splits, long...)
+		}
+	}
+	if suspects == nil {
+		suspects = splits
 	}
 	if !t.floor.IsZero() {
 		nearest, lacks = g.meetFloor(ctx, a, suspects, t)
