@@ -41,6 +41,13 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 	if err != nil {
 		return nil, err
 	}
+	if !o.Revision.IsZero() && !o.Strict { // the only members within reach may have missed the order
+		if kept, err := c.floors.Get(keptFrom(id)); err != nil {
+			return nil, err
+		} else if kept.After(o.Revision) {
+			return nil, ErrNoRevision
+		}
+	}
 	read := quorum.Read{Block: id, Revision: o.Revision, Floor: floor, Strict: o.Strict, NoBytes: o.NoBytes, AnyHolder: o.AnyHolder && !o.Strict}
 	if o.MinRevision.After(floor) {
 		read.Floor = o.MinRevision

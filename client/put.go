@@ -66,7 +66,19 @@ func (c *Client) Prune(ctx context.Context, name string, keepFrom proof.Revision
 		return nil, fmt.Errorf("%w: keep from %v, but the newest revision is %v", ErrBadInput, keepFrom, newest.Revision())
 	}
 	order := proof.Change{Deleted: newest.Proof().Proposal.Deleted, KeepFrom: keepFrom}
-	return c.write(ctx, name, order, newest.Bytes, PutOptions{IfRevision: newest.Revision()})
+	saved, err := c.write(ctx, name, order, newest.Bytes, PutOptions{IfRevision: newest.Revision()})
+	if err != nil {
+		return nil, err
+	}
+	if err := c.floors.Raise(keptFrom(id), keepFrom); err != nil {
+		return nil, fmt.Errorf("%w: the order is saved as revision %v, but this client could not note that: %w", ErrUnknown, saved.Revision, err)
+	}
+	return saved, nil
+}
+
+// keptFrom returns the id whose floor is the revision below which this client has pruned a block. No block has that id.
+func keptFrom(block proof.BlockID) proof.BlockID {
+	return proof.BlockID(proof.Digest("lanternpost/kept-from", &block))
 }
 
 func (c *Client) isOwner() bool { return !c.writer.IsZero() && c.writer.Key() == c.collection }

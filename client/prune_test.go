@@ -1,0 +1,60 @@
+package client_test
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/app/localnet"
+	"lanternpost.org/lanternpost/internal/base/slow"
+	"lanternpost.org/lanternpost/internal/lab/labtest"
+	"lanternpost.org/lanternpost/internal/storage/floors"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// laggards answers each query for a named revision with the head that it holds, if any, as members do that have missed a prune.
+type laggards struct {
+	rpc.Caller
+	head *atomic.Pointer[wire.Head]
+}
+
+func (l laggards) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+	query, isQuery := request.(*wire.Query)
+	if !isQuery || query.Revision.IsZero() {
+		l.Caller.Go(to, request, timeout, done)
+	} else if head := l.head.Load(); head != nil && head.Revision == query.Revision {
+		go done(head, nil)
+	} else {
+		l.Caller.Go(to, request, timeout, func(reply wire.Message, err error) {
+			if head, ok := reply.(*wire.Head); ok && head.Copy != nil {
+				l.head.Store(head)
+			}
+			done(reply, err)
+		})
+	}
+}
+
+func TestAClientDoesNotReadWhatItHasPrunedFromMembersThatMissedThat(t *testing.T) {
+	slow.Test(t)
+	n := labtest.Start(t, localnet.DefaultPlan(4, 1))
+	draft, final := n.Put("atlas", []byte("draft")), n.Put("atlas", []byte("final"))
+	var head atomic.Pointer[wire.Head]
+	network, err := client.Dial(client.Config{Genesis: n.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller { return laggards{c, &head} }})
+	n.Must(err)
+	defer network.Close()
+	owner := network.Client(n.Owner, floors.InMemory())
+	_, err = owner.Get(t.Context(), "atlas", client.GetOptions{Revision: draft.Revision})
+	n.Must(err)
+	_, err = owner.Prune(t.Context(), "atlas", final.Revision)
+	n.Must(err)
+	if got, err := owner.Get(t.Context(), "atlas", client.GetOptions{Revision: draft.Revision}); !errors.Is(err, client.ErrNoRevision) {
+		t.Errorf("the pruned revision: %+v, and the error %v", got, err)
+	}
+	if _, err := owner.Get(t.Context(), "atlas", client.GetOptions{Revision: final.Revision}); err != nil {
+		t.Errorf("the revision that was kept: %v", err)
+	}
+}
