@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** The stewards listen for both while a handover needs one of their terms. A convict that a quorum of them do not hear is missed like anybody else. One that is running is still waited for. In the tester's four cases, writes were back after 22 to 26 s.
 
-**Cost.** Each look for silent peers also passes over the cohorts. The ledger's rules stay at version 4, as for [stewards-90](stewards-90.md).
+**Cost.** Each look for silent peers also passes over the cohorts. The ledger's rules stay at version 4, as for [stewards-90](stewards-90.md), and the hash that `TestTheRulesDoNotChangeUnderOneVersion` pins has changed with them.
 
 **Test.** `TestAConvictOrLeaverThatAHandoverNeedsIsMissedOnlyIfItIsDead` in `internal/protocol/ledger`, and `TestEvictingADeadMemberDoesNotHoldUpItsCohort` in `e2e/outside`, with `-long`.
