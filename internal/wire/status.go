@@ -33,7 +33,7 @@ func (m *Findings) Code(c *codec.Coder) { codec.List(c, &m.Findings, findings.Ma
 // ListFiled asks a steward for the findings that the ledger keeps. The reply is Filed.
 type ListFiled struct {
 	Skip int // so many have been listed already
-	// OpenLosses asks only for the confirmed losses that are neither resolved nor acknowledged. They fit one page.
+	// OpenLosses asks only for the confirmed losses that are not resolved, acknowledged or not. They fit one page.
 	OpenLosses bool
 }
 

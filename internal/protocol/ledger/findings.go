@@ -266,10 +266,11 @@ func (s *State) Filed(skip, limit int) (page []record.Filed) {
 	return page
 }
 
-// OpenLosses returns the confirmed losses that are neither resolved nor acknowledged.
-func (s *State) OpenLosses() (list []record.Filed) {
+// UnresolvedLosses returns the confirmed losses that have not ended. The acknowledged ones are among
+// them, since one that is left standing after its end would pass for the next loss of that revision.
+func (s *State) UnresolvedLosses() (list []record.Filed) {
 	for _, g := range s.cases.confirmed[findings.Loss] {
-		if g.isOpenLoss() {
+		if !g.Resolved {
 			list = append(list, g.Filed)
 		}
 	}

@@ -38,6 +38,10 @@ func (n *network) expectFiled(when string, f findings.Finding, confirmed, resolv
 	}
 }
 
+func (n *network) openLosses() []record.Filed {
+	return slices.DeleteFunc(n.UnresolvedLosses(), func(f record.Filed) bool { return f.Acknowledged })
+}
+
 func TestOnlyMoreThanFMembersConfirmOrResolveAFinding(t *testing.T) {
 	n := newNetwork(t, 12)
 	members := n.members(n.first())
@@ -195,8 +199,8 @@ func TestALossThatIsPushedOutStillCountsUntilItIsAcknowledged(t *testing.T) {
 	}
 	acknowledge := func() {
 		n.run(time.Second)
-		if err := n.carry(record.Motion{Action: record.Acknowledge, Through: n.Status().Epoch}); err != nil || len(n.OpenLosses()) > 0 {
-			t.Fatalf("%d losses are open after the vote, which gave %v", len(n.OpenLosses()), err)
+		if err := n.carry(record.Motion{Action: record.Acknowledge, Through: n.Status().Epoch}); err != nil || len(n.openLosses()) > 0 {
+			t.Fatalf("%d losses are open after the vote, which gave %v", len(n.openLosses()), err)
 		}
 	}
 	for round := range 2 {
@@ -204,7 +208,7 @@ func TestALossThatIsPushedOutStillCountsUntilItIsAcknowledged(t *testing.T) {
 		tell(first, first+maxCases+100, false)
 		tell(first+1, first+maxCases+100, true)
 		n.tell(n.nodes, findings.Finding{Kind: findings.Loss, Resolved: true})
-		if open := n.OpenLosses(); len(open) != 1 || len(n.cases.confirmed[findings.Loss]) > maxCases {
+		if open := n.openLosses(); len(open) != 1 || len(n.cases.confirmed[findings.Loss]) > maxCases {
 			t.Fatalf("in round %d one loss has not ended, and %d are open", round, len(open))
 		}
 		acknowledge()
@@ -246,7 +250,23 @@ func TestAnAcknowledgedLossThatMakesWayStaysAcknowledged(t *testing.T) {
 		t.Fatal(err)
 	}
 	n.tell(n.nodes[:3], loss(1+maxCases))
-	if rest := n.cases.find(unnamedLosses.Subject()); rest == nil || !rest.Acknowledged || rest.Last != n.Date() || len(n.OpenLosses()) != 1 {
-		t.Errorf("%d losses are open, and for the rest there is %+v", len(n.OpenLosses()), rest)
+	if rest := n.cases.find(unnamedLosses.Subject()); rest == nil || !rest.Acknowledged || rest.Last != n.Date() || len(n.openLosses()) != 1 {
+		t.Errorf("%d losses are open, and for the rest there is %+v", len(n.openLosses()), rest)
+	}
+}
+
+// Those who filed it have forgotten it, so members resolve only what the ledger lists for them.
+func TestAnAcknowledgedLossThatEndsDoesNotHideTheNext(t *testing.T) {
+	n := newNetwork(t, 7)
+	n.tell(n.nodes[:3], loss(1))
+	n.run(time.Second)
+	if err := n.carry(record.Motion{Action: record.Acknowledge, Through: n.Status().Epoch}); err != nil {
+		t.Fatal(err)
+	}
+	for _, f := range n.UnresolvedLosses() {
+		n.tell(n.nodes[3:6], findings.Finding{Kind: findings.Loss, Ref: f.Ref, Resolved: true})
+	}
+	if n.tell(n.nodes[:3], loss(1)); len(n.openLosses()) != 1 {
+		t.Errorf("after the second loss, the ledger has %+v", n.Filed(0, 1))
 	}
 }

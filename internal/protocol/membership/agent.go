@@ -418,7 +418,7 @@ func (a *Agent) FileFindings(link rpc.Link, list []findings.Finding) (known bool
 	return false, err
 }
 
-// FiledLosses returns the losses that bear on the verdict, as some steward lists them.
+// FiledLosses returns the confirmed losses that are not resolved, as some steward lists them.
 func (a *Agent) FiledLosses(link rpc.Link) ([]record.Filed, error) {
 	page, err := council.Any[*wire.Filed](link, a.verifier, &wire.ListFiled{OpenLosses: true}, nil)
 	if err != nil {

@@ -57,7 +57,7 @@ func (r *Repairer) reportHoles() {
 	r.fetcher.holes = since
 }
 
-// Resolve tells the ledger which of its open losses have ended in this peer's seats. Those who filed
+// Resolve tells the ledger which of its losses have ended in this peer's seats. Those who filed
 // them may have left since, or have had no room to remember them. The list needs no trust, since the store decides.
 func (r *Repairer) Resolve(link rpc.Link) (time.Duration, error) {
 	wait := r.jitter(askLossesEvery * r.genesis.Timing.Reconcile.Std())

@@ -90,7 +90,7 @@ type Config struct {
 	FileFork func(link rpc.Link, a, b *proof.Proof) (known bool, err error)
 	// File hands findings to the ledger, and reports whether it had them all already.
 	File func(rpc.Link, []findings.Finding) (known bool, err error)
-	// FiledLosses returns the losses that bear on the verdict, as some steward lists them.
+	// FiledLosses returns the confirmed losses that are not resolved, as some steward lists them.
 	FiledLosses func(rpc.Link) ([]record.Filed, error)
 	// SaveFindings makes the book durable.
 	SaveFindings func() error
