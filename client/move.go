@@ -74,22 +74,37 @@ func (c *Client) MoveWith(ctx context.Context, from *Network, history []*Remnant
 	}
 	for attempt := 1; ; attempt++ {
 		m := &move{MoveOptions: o, to: c, from: from, name: name, history: withoutRetries(history), condition: PutOptions{IfAbsent: true}, top: -1, topMarked: -1}
-		if done, err := m.resume(ctx); done || err != nil {
-			if errors.Is(err, ErrConflict) && m.ownBuried {
-				err = errors.Join(err, m.writeOwnAgain(ctx))
-			}
-			return written + m.written, err
-		}
-		err = m.run(ctx)
-		// A conflict may be with a write that an earlier move left unfinished. Only the log can tell.
-		if written += m.written; !errors.Is(err, ErrConflict) || attempt == moveAttempts {
+		again, err := m.attempt(ctx)
+		if written += m.written; !again || attempt == moveAttempts {
 			return written, err
 		}
 	}
 }
 
-// moveAttempts leaves room to spare: one attempt finishes whatever earlier moves have left pending, and the next meets none of it.
+// moveAttempts leaves room to spare: one attempt finishes whatever earlier moves have left pending, one puts
+// back the owner's write, and the next meets neither.
 const moveAttempts = 4
+
+// attempt reports whether another is needed, and then its error is the one to give if there is none.
+// A write's conflict may be with one that an earlier move left unfinished. Only the log can tell.
+func (m *move) attempt(ctx context.Context) (again bool, err error) {
+	done, err := m.resume(ctx)
+	if err != nil && !errors.Is(err, ErrConflict) {
+		return false, err
+	}
+	// Only a move that goes on, and ends on a listed revision, brings the owner's content back by itself.
+	if m.ownBuried && (done || err != nil || m.isBelowUnlisted(len(m.history)-1)) {
+		if failed := m.writeOwnAgain(ctx); failed != nil {
+			return errors.Is(failed, ErrConflict), errors.Join(err, failed)
+		}
+		return true, fmt.Errorf("%w: an earlier move had written over the owner's content, which is now the newest again", ErrConflict)
+	}
+	if done || err != nil {
+		return false, err
+	}
+	err = m.run(ctx)
+	return errors.Is(err, ErrConflict), err
+}
 
 // check refuses a history with a doubt that has not been accepted.
 func (o MoveOptions) check(history []*Remnant) (err error) {

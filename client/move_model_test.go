@@ -80,11 +80,13 @@ type removal struct {
 	wary   bool                  // the owner never accepts a list that is short
 	pruned map[string]bool       // from the new network
 	own    *string               // what the owner last wrote there
+	ownAt  proof.Revision        // and where
 
 	saved   map[proof.Revision]string // every text of the old network, pruned or not
 	reached proof.Revision            // the newest of those that was listed to a move which succeeded
 
 	endedOnOwn   bool // the old history has since ended on that text, so it may be a copy
+	ownBuried    bool // a run that took a short list to be whole was killed, and may have left a copy on top of that text
 	endsUnmarked bool // the last release has moved some, and its writes look like the owner's
 	passedOwn    bool // the old network has been written since the owner's write
 	calm         bool // nothing has happened that could excuse a failure
@@ -105,14 +107,16 @@ func (r *removal) require(ok bool, format string, args ...any) {
 	}
 }
 
-func (r *removal) write(c *client.Client, text string) {
+func (r *removal) write(c *client.Client, text string) proof.Revision {
+	var b *client.Block
 	var err error
 	if r.texts[proof.ContentRoot([]byte(text))] = text; text == tombstone {
-		_, err = c.Delete(r.t.Context(), r.name, client.PutOptions{})
+		b, err = c.Delete(r.t.Context(), r.name, client.PutOptions{})
 	} else {
-		_, err = c.Put(r.t.Context(), r.name, []byte(text), client.PutOptions{})
+		b, err = c.Put(r.t.Context(), r.name, []byte(text), client.PutOptions{})
 	}
 	r.require(err == nil, "write: %v", err)
+	return b.Revision
 }
 
 // log returns the block's revisions and their texts, oldest first.
@@ -142,10 +146,10 @@ func (r *removal) writeOld(texts ...string) {
 
 func (r *removal) writeOwn(text string) {
 	r.tell("the owner writes %q", text)
-	r.write(r.atNext, text)
+	r.ownAt = r.write(r.atNext, text)
 	_, old := r.log(r.atOld)
 	r.own, r.calm, r.endedOnOwn = &text, false, old[len(old)-1] == text
-	r.passedOwn = false
+	r.passedOwn, r.ownBuried = false, false
 	delete(r.pruned, text)
 }
 
@@ -160,6 +164,9 @@ func (r *removal) prune(c *client.Client, pick func(int) int) {
 	// A write that a stopped move has left pending comes first, and the prune then does nothing.
 	if _, err := c.Prune(r.t.Context(), r.name, log[keep].Revision); !errors.Is(err, client.ErrConflict) {
 		r.require(err == nil, "prune: %v", err)
+		if c == r.atNext && r.ownBuried && log[keep].Revision.After(r.ownAt) {
+			r.endedOnOwn = true // the owner has dropped the write that a move would have put back
+		}
 		for _, text := range texts[:keep] {
 			r.pruned[text] = r.pruned[text] || c == r.atNext && !slices.Contains(texts[keep:], text)
 		}
@@ -204,8 +211,8 @@ func (r *removal) move(m mishap) (written int, err error) {
 		listed = slices.Delete(slices.Clone(history), m.unlisted-1, m.unlisted)
 	}
 	listed = listed[:max(1, len(listed)-m.cutTail)]
-	// A list is short only if its cohort is unsure. An owner may accept that, and any run that is killed can then leave a copy on top.
-	if len(listed) < len(history) && (r.wary || r.own != nil && m.killedAt > 0) {
+	// A list is short only if its cohort is unsure. An owner who is not wary accepts that.
+	if len(listed) < len(history) && r.wary {
 		doubt(listed)
 	}
 
@@ -227,6 +234,9 @@ func (r *removal) move(m mishap) (written int, err error) {
 	if err == nil {
 		r.requireCopies()
 	}
+	// Such a run goes on over the owner's text if its list ends on that. The next one that is not killed must put the text back.
+	endsOnOwn := r.own != nil && r.texts[listed[len(listed)-1].Proof().Proposal.Content] == *r.own
+	r.ownBuried = err != nil && ctx.Err() != nil && (r.ownBuried || endsOnOwn && !r.wary)
 	r.judge(m, len(listed) == len(history), err)
 	if err == nil && r.own == nil {
 		r.requireNoRollback(listed[len(listed)-1])
@@ -282,7 +292,7 @@ func (r *removal) judge(m mishap, sawAll bool, err error) {
 		r.require(!r.pruned[text] || !once || text == old[len(old)-1], "%q was pruned, and is back", text)
 	}
 	// A move goes on over the owner's write only if that is what the move would have ended on.
-	if r.own != nil && !r.endedOnOwn {
+	if r.own != nil && !r.endedOnOwn && !r.ownBuried {
 		r.require(now[len(now)-1] == *r.own, "the owner's %q is no longer the newest", *r.own)
 	}
 	r.require(err == nil || !r.calm || m != mishap{}, "nothing was in the way")
@@ -572,6 +582,7 @@ func TestAShortMoveThatIsStoppedDoesNotBuryTheOwnersPut(t *testing.T) {
 		r := n.newRemoval(t)
 		r.writeOld(first, "draft 2", "draft 3", "draft 4", "good", "bad edit")
 		r.writeOwn("good")
+		r.wary = true
 		r.move(mishap{cutTail: 1, killedAt: 20})
 		r.move(mishap{})
 	}
@@ -585,7 +596,6 @@ func TestAMoveThatCannotGoOnPutsBackTheOwnersPutThatAStoppedOneBuried(t *testing
 	r.writeOwn("good")
 	r.move(mishap{killedAt: 20})
 	r.writeOld("bad edit")
-	r.move(mishap{}) // it may meet a write that the first left pending
 	r.endedOnOwn = false
 	_, err := r.move(mishap{})
 	r.require(errors.Is(err, client.ErrConflict), "the block is to be named")
@@ -613,4 +623,52 @@ func TestAMoveDoesNotPutAnOldPrunesContentBackOnTop(t *testing.T) {
 	_, _ = r.atNext.Move(t.Context(), r.from, r.history())
 	_, now := r.log(r.atNext)
 	r.require(now[len(now)-1] == "third", "the new network has %q", now)
+}
+
+// Few of the other random histories have a run that is killed while it goes on over the owner's put. All of these begin with one.
+func TestTheRunAfterAKilledOneThatAcceptedAShortListPutsBackTheOwnersPut(t *testing.T) {
+	slow.Test(t)
+	n := startTwoNetworks(t)
+	ran, buried := 0, 0
+	for seed := range uint64(*moveSeeds) {
+		seed += *moveFirstSeed
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			r, random := n.newRemoval(t), rand.New(rand.NewPCG(seed, 2))
+			own := []string{"good", "draft 1", tombstone}[random.IntN(3)]
+			r.writeOld("draft 1", "draft 2", "draft 3", own, "bad edit")
+			r.writeOwn(own)
+			r.move(mishap{cutTail: 1, killedAt: 1 + random.IntN(30)})
+			ran++
+			if _, now := r.log(r.atNext); now[len(now)-1] != own {
+				buried++
+			}
+			for range random.IntN(3) {
+				r.move(mishap{unserved: random.IntN(5), cutTail: random.IntN(3), killedAt: random.IntN(2) * random.IntN(20)})
+			}
+			r.move(mishap{})
+		})
+	}
+	if buried == 0 && ran >= 20 {
+		t.Error("no run buried the owner's put")
+	}
+}
+
+// The second run is shown so little that all of it has been moved. Its list ends on the owner's text in one case.
+func TestAMoveWithNothingLeftToWritePutsBackTheOwnersPut(t *testing.T) {
+	slow.Test(t)
+	n := startTwoNetworks(t)
+	for _, own := range []string{"good", "draft 1"} {
+		r := n.newRemoval(t)
+		r.writeOld("draft 1", "draft 2", "draft 3", own)
+		r.writeOwn(own)
+		for killedAt := 1; ; killedAt++ {
+			r.move(mishap{killedAt: killedAt})
+			if _, now := r.log(r.atNext); now[len(now)-1] != own {
+				break
+			}
+			r.require(killedAt < 40, "no run buried the owner's put")
+		}
+		r.endedOnOwn = false
+		r.move(mishap{cutTail: 3})
+	}
 }

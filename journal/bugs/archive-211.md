@@ -1,6 +1,6 @@
 # archive-211: A short `move` that was stopped buried the owner's put under an old draft, for good
 
-Status: fixed, and amended by [archive-215](archive-215.md).
+Status: fixed, and amended by [archive-215](archive-215.md) and [archive-220](archive-220.md).
 
 **Found by.** A tester of moves, on the real programs.
 

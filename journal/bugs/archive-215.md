@@ -10,6 +10,6 @@ Status: fixed. It came with the fix of [archive-211](archive-211.md).
 
 **Fix.** An order is never put back on top.
 
-**Cost.** None. The same tester judged that the random histories, though their checks are now stricter, no longer kill a run over an owner's put after `--accept-handover` or `--accept-gap`. Only one fixed case shows that the next run then restores the put.
+**Cost.** None. The same tester judged that the random histories, though their checks are now stricter, no longer killed a run over an owner's put after `--accept-handover` or `--accept-gap`. They do so again, and now require that the next run which is not killed restores the put. That showed [archive-220](archive-220.md).
 
 **Test.** `TestAMoveDoesNotPutAnOldPrunesContentBackOnTop` in `client`.
