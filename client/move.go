@@ -66,6 +66,8 @@ func (c *Client) Move(ctx context.Context, from *Network, history []*Remnant) (w
 //
 // If the block's cohort is unsure, history may lack a later write or an order to prune. The move then only adds to the end:
 // it writes nothing that is older than what has been moved, and nothing over a write of the owner's. It fails if that leaves something out.
+// If a later move is sure, and is shown an order that had pruned what such a move copied, it prunes those copies.
+// It fails instead, with ErrConflict, if any other revision would go with them.
 func (c *Client) MoveWith(ctx context.Context, from *Network, history []*Remnant, o MoveOptions) (written int, err error) {
 	name := history[0].Proof().Proposal.Name
 	defer annotate(&err, "move", name)
@@ -74,6 +76,7 @@ func (c *Client) MoveWith(ctx context.Context, from *Network, history []*Remnant
 	}
 	for attempt := 1; ; attempt++ {
 		m := &move{MoveOptions: o, to: c, from: from, name: name, history: withoutRetries(history), condition: PutOptions{IfAbsent: true}, top: -1, topMarked: -1}
+		m.seal, m.keptFrom = sealFor(history), keptFrom(history)
 		again, err := m.attempt(ctx)
 		if written += m.written; !again || attempt == moveAttempts {
 			return written, err
@@ -99,10 +102,15 @@ func (m *move) attempt(ctx context.Context) (again bool, err error) {
 		}
 		return true, fmt.Errorf("%w: an earlier move had written over the owner's content, which is now the newest again", ErrConflict)
 	}
-	if done || err != nil {
+	if err != nil {
 		return false, err
 	}
-	err = m.run(ctx)
+	if !done {
+		err = m.run(ctx)
+	}
+	if err == nil && m.hasPruned {
+		return m.dropPruned(ctx)
+	}
 	return errors.Is(err, ErrConflict), err
 }
 
@@ -168,6 +176,10 @@ type move struct {
 	condition PutOptions       // that the block is as the move last saw it
 	written   int
 
+	seal      seal  // for this move's writes
+	keptFrom  place // the old network's orders have pruned all that is before this
+	hasPruned bool  // an earlier move was in doubt, and copied some of that
+
 	taken map[proof.WriteID]bool // the ids in the new network's log
 }
 
@@ -195,6 +207,9 @@ func (m *move) resume(ctx context.Context) (done bool, err error) {
 		m.taken[b.Proof.Proposal.ID] = true
 	}
 	m.condition = PutOptions{IfRevision: log[0].Revision}
+	m.hasPruned = slices.ContainsFunc(log, func(b *Block) bool {
+		return m.isPruned(b) && doubtSeal.isOn(b.Proof.Proposal.ID, m.oldNetwork())
+	})
 	fresh, untraced := !log[0].Gap, slices.ContainsFunc(log, isOrder) && !m.skipPruned(log)
 	// This is whether the last write without a mark is in the way. Copies after it do not excuse it:
 	// the move that wrote them took it for the newest, and may have been shown too little.
@@ -454,7 +469,7 @@ func (m *move) write(ctx context.Context, i int, data []byte) error {
 func (m *move) save(ctx context.Context, like *proof.Proof, at place, t trace, data []byte) (proof.Revision, error) {
 	ctx, cancel := WithTimeout(ctx, m.Timeout)
 	defer cancel()
-	change := proof.Change{ID: newMark(m.oldNetwork(), at, t, m.taken), Deleted: like.Proposal.Deleted}
+	change := proof.Change{ID: newMark(m.oldNetwork(), m.seal, at, t, m.taken), Deleted: like.Proposal.Deleted}
 	m.taken[change.ID] = true
 	saved, err := m.to.write(ctx, m.name, change, data, m.condition)
 	if err != nil {

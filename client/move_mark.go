@@ -15,13 +15,13 @@ import (
 const sealAt, traceAt, placeAt = 2, 5, 8
 
 // newMark returns the id for a move's write. It is none of those that are taken, if any other is left.
-func newMark(oldNetwork proof.Hash, at place, t trace, taken map[proof.WriteID]bool) (id proof.WriteID) {
+func newMark(oldNetwork proof.Hash, kind seal, at place, t trace, taken map[proof.WriteID]bool) (id proof.WriteID) {
 	rand.Read(id[:sealAt])
 	copy(id[traceAt:], t[:])
 	binary.BigEndian.PutUint64(id[placeAt:], uint64(at))
 	for range 1 << (8 * sealAt) {
 		binary.BigEndian.PutUint16(id[:], binary.BigEndian.Uint16(id[:])+1)
-		if id = sealed(id, oldNetwork); !taken[id] {
+		if id = kind.on(id, oldNetwork); !taken[id] {
 			break
 		}
 	}
@@ -30,12 +30,22 @@ func newMark(oldNetwork proof.Hash, at place, t trace, taken map[proof.WriteID]b
 
 // placeIn returns the place of the revision that a write is a copy of, if a move from that network has made it.
 func placeIn(id proof.WriteID, oldNetwork proof.Hash) (_ place, ok bool) {
-	return place(binary.BigEndian.Uint64(id[placeAt:])), id == sealed(id, oldNetwork)
+	return place(binary.BigEndian.Uint64(id[placeAt:])), plainSeal.isOn(id, oldNetwork) || doubtSeal.isOn(id, oldNetwork)
 }
 
-// sealed returns id with the hash that tells it from a random one, and from that of a move from another network.
-func sealed(id proof.WriteID, oldNetwork proof.Hash) proof.WriteID {
-	hash := sha256.Sum256(slices.Concat([]byte("lanternpost/move"), oldNetwork[:], id[:sealAt], id[traceAt:]))
+// A seal says what a move knew of the revision that it copied.
+type seal string
+
+const (
+	plainSeal seal = "lanternpost/move"
+	doubtSeal seal = "lanternpost/move-in-doubt" // it may have been pruned, by an order that the move was not shown
+)
+
+func (s seal) isOn(id proof.WriteID, oldNetwork proof.Hash) bool { return id == s.on(id, oldNetwork) }
+
+// on returns id with the hash that tells it from a random one, and from that of a move from another network.
+func (s seal) on(id proof.WriteID, oldNetwork proof.Hash) proof.WriteID {
+	hash := sha256.Sum256(slices.Concat([]byte(s), oldNetwork[:], id[:sealAt], id[traceAt:]))
 	copy(id[sealAt:traceAt], hash[:])
 	return id
 }

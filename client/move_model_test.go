@@ -82,6 +82,9 @@ type removal struct {
 	own    *string               // what the owner last wrote there
 	ownAt  proof.Revision        // and where
 
+	byHand    map[proof.Revision]bool // the writes in the new network that no move has made
+	prunedOld map[string]bool         // the texts of what has been pruned in the old one
+
 	saved   map[proof.Revision]string // every text of the old network, pruned or not
 	reached proof.Revision            // the newest of those that was listed to a move which succeeded
 
@@ -93,7 +96,8 @@ type removal struct {
 }
 
 func (n *twoNetworks) newRemoval(t *testing.T) *removal {
-	return &removal{twoNetworks: n, t: t, name: fmt.Sprint(n.blocks.Add(1)), texts: map[proof.Hash]string{}, seen: map[string]bool{}, pruned: map[string]bool{}, saved: map[proof.Revision]string{}, calm: true}
+	return &removal{twoNetworks: n, t: t, name: fmt.Sprint(n.blocks.Add(1)), texts: map[proof.Hash]string{}, seen: map[string]bool{}, pruned: map[string]bool{}, saved: map[proof.Revision]string{},
+		byHand: map[proof.Revision]bool{}, prunedOld: map[string]bool{}, calm: true}
 }
 
 func (r *removal) tell(format string, args ...any) {
@@ -116,6 +120,9 @@ func (r *removal) write(c *client.Client, text string) proof.Revision {
 		b, err = c.Put(r.t.Context(), r.name, []byte(text), client.PutOptions{})
 	}
 	r.require(err == nil, "write: %v", err)
+	if c == r.atNext {
+		r.byHand[b.Revision] = true
+	}
 	return b.Revision
 }
 
@@ -168,6 +175,7 @@ func (r *removal) prune(c *client.Client, pick func(int) int) {
 			r.endedOnOwn = true // the owner has dropped the write that a move would have put back
 		}
 		for _, text := range texts[:keep] {
+			r.prunedOld[text] = r.prunedOld[text] || c == r.atOld
 			r.pruned[text] = r.pruned[text] || c == r.atNext && !slices.Contains(texts[keep:], text)
 		}
 	}
@@ -227,10 +235,11 @@ func (r *removal) move(m mishap) (written int, err error) {
 		}
 		return false
 	}))
-	r.log(r.atNext)
+	before, _ := r.log(r.atNext)
 	to := dialCensored(r.next, &drops)
 	written, err = to.Client(r.next.Owner, nil).Move(ctx, r.from, listed)
 	to.Close()
+	r.requireOnlyPrunedGone(before)
 	if err == nil {
 		r.requireCopies()
 	}
@@ -242,6 +251,17 @@ func (r *removal) move(m mishap) (written int, err error) {
 		r.requireNoRollback(listed[len(listed)-1])
 	}
 	return written, err
+}
+
+// requireOnlyPrunedGone checks that a move has dropped no write of the owner's, and no text that the owner never pruned in the old network.
+func (r *removal) requireOnlyPrunedGone(before []*client.Block) {
+	after, _ := r.log(r.atNext)
+	for _, b := range before {
+		if after[0].Revision.After(b.Revision) {
+			r.require(!r.byHand[b.Revision], "the move has pruned the owner's revision %v", b.Revision)
+			r.require(r.prunedOld[r.texts[b.Proof.Proposal.Content]], "the move has pruned revision %v, which the old network has kept", b.Revision)
+		}
+	}
 }
 
 // doubt makes a history that of a cohort in which too few members vouch for their lists.
@@ -562,17 +582,93 @@ func TestAMoveThatMissesAPruneDoesNotUndoIt(t *testing.T) {
 
 func TestAWholeMoveDropsWhatAShortOneBeforeItDidNotKnowToBePruned(t *testing.T) {
 	slow.Test(t)
-	if knownbug.Open(t, "archive-214") {
-		return
-	}
 	r := startTwoNetworks(t).newRemoval(t)
 	r.writeOld("secret 1", "secret 2", tombstone)
 	r.wary = true
 	r.move(mishap{cutTail: 1})
 	r.prune(r.atOld, func(n int) int { return n - 1 })
-	if _, err := r.move(mishap{}); err == nil {
-		r.requireNoSecret()
+	_, err := r.move(mishap{})
+	r.require(err == nil, "move: %v", err)
+	r.requireNoSecret()
+}
+
+// copySecrets has a first run reach only members who have missed the last write, and the order to prune two secrets.
+func (r *removal) copySecrets(last string) {
+	r.writeOld("secret 1", "secret 2", "kept", last)
+	r.wary = true
+	r.move(mishap{cutTail: 1})
+	r.prune(r.atOld, func(int) int { return 2 })
+}
+
+func TestAFirstMoveThatMissesAPruneDoesNotPublishWhatWasPruned(t *testing.T) {
+	slow.Test(t)
+	if knownbug.Open(t, "archive-214") {
+		return
 	}
+	r := startTwoNetworks(t).newRemoval(t)
+	r.copySecrets(tombstone)
+	r.requireNoSecret()
+}
+
+func TestAMoveDropsThePrunedCopiesAndNothingElseWhereverItIsKilled(t *testing.T) {
+	slow.Test(t)
+	n := startTwoNetworks(t)
+	for killedAt := range 30 {
+		r, last := n.newRemoval(t), []string{"final", tombstone}[killedAt%2]
+		r.copySecrets(last)
+		r.move(mishap{killedAt: killedAt})
+		_, err := r.move(mishap{})
+		_, now := r.log(r.atNext)
+		r.require(err == nil && slices.Equal(slices.Compact(now), []string{"kept", last}), "only what the old network has kept is to be left")
+		written, err := r.move(mishap{})
+		r.require(written == 0 && err == nil, "after a move that succeeded, the next wrote %d revisions", written)
+	}
+}
+
+// The owner's write comes first, and a run that has accepted its short list goes on over it.
+func TestAMoveDoesNotPruneTheOwnersWriteAlongWithPrunedCopies(t *testing.T) {
+	slow.Test(t)
+	r := startTwoNetworks(t).newRemoval(t)
+	r.writeOld("secret 1", "secret 2", "kept")
+	r.writeOwn("mine")
+	r.writeOwn("kept")
+	history := r.history()
+	for _, old := range history {
+		old.Unsure = &survey.Doubt{Handover: true}
+	}
+	_, err := r.atNext.MoveWith(t.Context(), r.from, history, client.MoveOptions{AcceptHandover: true})
+	r.require(err == nil, "move: %v", err)
+	r.prune(r.atOld, func(int) int { return 2 })
+	_, err = r.move(mishap{})
+	_, now := r.log(r.atNext)
+	r.require(errors.Is(err, client.ErrConflict) && now[0] == "mine", "the block is to be named, and not pruned")
+
+	r.prune(r.atNext, func(int) int { return slices.Index(now, "secret 2") + 1 })
+	_, err = r.move(mishap{})
+	r.require(err == nil, "the owner has pruned the copies, and the move gives %v", err)
+}
+
+// An owner may prune the old network to make room. What a run copied that was shown everything stays.
+func TestAPruneAfterAWholeMoveDoesNotReachTheNewNetwork(t *testing.T) {
+	slow.Test(t)
+	r := startTwoNetworks(t).newRemoval(t)
+	r.writeOld("draft", "final")
+	r.move(mishap{})
+	r.prune(r.atOld, func(n int) int { return n - 1 })
+	_, err := r.move(mishap{})
+	_, now := r.log(r.atNext)
+	r.require(err == nil && now[0] == "draft", "the draft is to stay")
+}
+
+func TestAMoveThatIsUnsurePrunesNothing(t *testing.T) {
+	slow.Test(t)
+	r := startTwoNetworks(t).newRemoval(t)
+	r.copySecrets("final")
+	history := r.history()
+	doubt(history)
+	_, err := r.atNext.Move(t.Context(), r.from, history)
+	_, now := r.log(r.atNext)
+	r.require(errors.Is(err, client.ErrRefused) && now[0] == "secret 1", "the move gives %v, and leaves %q", err, now)
 }
 
 func TestAShortMoveThatIsStoppedDoesNotBuryTheOwnersPut(t *testing.T) {

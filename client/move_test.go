@@ -42,7 +42,7 @@ func TestAMovesMarkNeverPutsTwoRevisionsInTheWrongOrder(t *testing.T) {
 			}
 			places = append(places, at)
 
-			id := newMark(proof.Hash{1}, at, trace{1, 2, 3}, nil)
+			id := newMark(proof.Hash{1}, plainSeal, at, trace{1, 2, 3}, nil)
 			if got, ok := placeIn(id, proof.Hash{1}); !ok || got != at || traceIn(id) != (trace{1, 2, 3}) {
 				t.Errorf("the id %x does not show the place %x", id, at)
 			}
@@ -57,7 +57,7 @@ func TestAMovesMarkNeverPutsTwoRevisionsInTheWrongOrder(t *testing.T) {
 func TestAMoveNeverUsesAnIDThatIsInTheLog(t *testing.T) {
 	taken := make(map[proof.WriteID]bool)
 	for range 4000 {
-		id := newMark(proof.Hash{1}, 1, trace{}, taken)
+		id := newMark(proof.Hash{1}, plainSeal, 1, trace{}, taken)
 		if _, sealed := placeIn(id, proof.Hash{1}); taken[id] || !sealed {
 			t.Fatalf("the id %x is taken, or has no seal", id)
 		}

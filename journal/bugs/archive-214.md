@@ -1,17 +1,17 @@
 # archive-214: A first `move` that reaches only members who missed a prune publishes the pruned revisions
 
-Status: open.
+Status: open. It is what [archive-221](archive-221.md) has left.
 
 **Found by.** The tester who found [archive-210](archive-210.md), by reading the code.
 
-**How it showed.** A run that is shown neither a deletion nor the prune after it moves the pruned revisions. A later run that is shown both writes the tombstone, and exits with 0. The copies can still be read by their numbers.
+**How it showed.** On the real programs, two of seven members were off while a block was deleted and pruned. A run that reached only those two moved the pruned revisions, and exited with 4. Anybody could read them until the next run, which reached all seven.
 
-**Cause.** Nothing that the first run can reach shows the prune, and it moves what it finds because the other members may be gone for good. A move never prunes the new network.
+**Cause.** Nothing that the first run can reach shows the prune, and it moves what it finds because the other members may be gone for good.
 
-**Fix.** None was coded. A later run could prune the copies, but the traces in the ids of those that it kept would count revisions that are no longer listed, so that further runs could not show that all had been moved. It would also have to spare the owner's own writes among the copies.
+**Fix.** A later run now prunes the copies, which is [archive-221](archive-221.md). That cannot take back what has been read, and there is no such run if the other members never return. The first run gets the same replies whether or not there was a prune. So it could spare these revisions only by moving nothing from a cohort that is unsure, and that would lose the last copies of revisions that nobody has pruned.
 
 **Cost.** None.
 
-**Test.** `TestAWholeMoveDropsWhatAShortOneBeforeItDidNotKnowToBePruned` in `client` is marked.
+**Test.** `TestAFirstMoveThatMissesAPruneDoesNotPublishWhatWasPruned` in `client` is marked.
 
-**Meanwhile.** If a run says that too few members vouched for their lists, it may have moved revisions that you had pruned, and no later run drops or names them; once `move` has exited with 0, prune those blocks again in the new network.
+**Meanwhile.** If a run says that too few members vouched for their lists, it may have published revisions that you had pruned, until a later run hears from enough members and prunes or names them; start every old peer that you can before the first run, and if the rest are gone for good, prune those blocks again in the new network.
