@@ -270,13 +270,11 @@ func (r *restorer) entry(e Entry) error {
 // claim refuses an entry that would take an earlier one's place, since the disk blurs names, as exFAT does. Two folders can share one.
 // It returns the keys that it has added to r.claimed.
 func (r *restorer) claim(e Entry) (added [][8]byte, _ error) {
-	clash, decoded := false, decodeLoosely(e.Path)
-	if decoded != e.Path && (decoded == "" || strings.HasSuffix(decoded, "/")) { // an entry with no name would spoil its whole folder
-		if same, _ := ignoresCase(r.root, e.Path); same {
-			return nil, fmt.Errorf("restore %q: %w", e.Path, errUnfit)
-		}
+	if err := r.checkName(e.Path); err != nil {
+		return nil, err
 	}
-	for _, spelling := range slices.Compact([]string{e.Path, decoded}) {
+	clash := false
+	for _, spelling := range slices.Compact([]string{e.Path, decodeLoosely(e.Path)}) {
 		hash := keyOf(r.blur(spelling))
 		key := [8]byte(hash[:])
 		if first, taken := r.claimed[key]; !taken {
@@ -298,6 +296,16 @@ func (r *restorer) claim(e Entry) (added [][8]byte, _ error) {
 		return added, fmt.Errorf("restore %q: %w", e.Path, err)
 	}
 	return added, nil
+}
+
+// checkName refuses a path whose last name the disk may read as empty. Such an entry would spoil its whole folder.
+func (r *restorer) checkName(path string) error {
+	if decoded := decodeLoosely(path); decoded != path && (decoded == "" || strings.HasSuffix(decoded, "/")) {
+		if same, _ := ignoresCase(r.root, path); same {
+			return fmt.Errorf("restore %q: %w", path, errUnfit)
+		}
+	}
+	return nil
 }
 
 // blur drops from a path what the disk may ignore: case, dots and spaces at the end of a name, and how accents are written.
@@ -431,6 +439,9 @@ func (r *restorer) dir(e Entry) error {
 // passThrough enters a folder that only leads to what was asked for. If it is there already it keeps its
 // permissions, and nothing else in its place is removed or followed.
 func (r *restorer) passThrough(e Entry) error {
+	if err := r.checkName(e.Path); err != nil {
+		return err
+	}
 	if info, err := r.root.Lstat(e.Path); err == nil && !info.IsDir() {
 		return fmt.Errorf("restore %q: %w", e.Path, errInTheWay)
 	} else if err == nil {

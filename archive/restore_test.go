@@ -551,6 +551,34 @@ func TestANameThatIsNotUTF8DoesNotReplaceTheOneThatItDecodesTo(t *testing.T) {
 	}
 }
 
+// The folder's own entry is not restored, either because only a path below it is asked for, or because that part of the index is lost.
+func TestAFolderThatOnlyLeadsToAnEntryIsNotMadeIfItsNameReadsAsEmpty(t *testing.T) {
+	defer func(real func(*os.Root, string) (bool, error)) { ignoresCase = real }(ignoresCase)
+	ignoresCase = func(*os.Root, string) (bool, error) { return true, nil }
+	a, m := newArchive()
+	link := Entry{Path: "\xc0\x80x/link", Kind: Link, Target: "one"}
+	f := m.plantFolder(t, a, manifestOf(Counts{FoldersAndLinks: 2}, leafOf(nil, Entry{Path: parent(link.Path), Kind: Dir}, link)), nil)
+	for name, restore := range map[string]func(out string) error{
+		"by its path": func(out string) error { return f.Restore(t.Context(), out, RestoreOptions{Path: link.Path}) },
+		"unlisted": func(out string) error {
+			root, err := os.OpenRoot(out)
+			check(t, err)
+			defer root.Close()
+			r := &restorer{
+				folder: f, root: root, files: newTransfers(t.Context()), unlisted: true,
+				entered: make(map[pathKey]*enteredDir), leftOut: make(map[pathKey]bool), claimed: make(map[[8]byte]Kind),
+			}
+			check(t, r.files.finish(r.entry(link)))
+			return errors.Join(r.missed...)
+		},
+	} {
+		out := t.TempDir()
+		if err := restore(out); !errors.Is(err, errUnfit) || len(snapshot(t, out)) > 0 {
+			t.Errorf("%s: it restores %+q, and says: %v", name, snapshot(t, out), err)
+		}
+	}
+}
+
 // FAT32 holds no file of 4 GiB. A disk says so at a write, or as here at the sync.
 func TestAFileThatIsTooLargeForTheDiskDoesNotStopARestore(t *testing.T) {
 	a, _ := newArchive()
