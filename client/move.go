@@ -30,6 +30,13 @@ func (n *Network) Salvage(ctx context.Context, collection proof.Key) (*Salvage, 
 	return n.surveyor().Salvage(link, collection)
 }
 
+// Content fetches the bytes of a revision in one of this network's salvages. If nobody serves them, it gives ErrRefused.
+func (n *Network) Content(ctx context.Context, r *Remnant) ([]byte, error) {
+	link, end := n.link(ctx)
+	defer end()
+	return r.Bytes(link, n.quorum.Peers())
+}
+
 // MoveOptions adjusts a move. Whatever is moved is fresh and anchored in the new network,
 // so a block that is not so in the old one is refused unless its owner accepts that.
 type MoveOptions struct {

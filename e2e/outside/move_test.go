@@ -2,6 +2,7 @@ package outside
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -283,6 +284,32 @@ func TestAMoveKeepsTheGapOfAPrunedSupplement(t *testing.T) {
 		s.exits(done, "add", t.TempDir(), "album", "--mend-list")
 		if r := s.exits(done, "ls"); strings.Contains(r.stderr, "gap") {
 			t.Errorf("in %s the mended list gives %v", s.home, r)
+		}
+	}
+}
+
+// Both networks have added to the first volume and to a supplement, so neither's version of the list may replace the other's.
+func TestAFolderThatIsAddedBeforeAMoveDoesNotHideTheOldOnes(t *testing.T) {
+	slow.Test(t)
+	const volume, supplement = ".lanternpost/folders", ".lanternpost/folders/supplement/1"
+	old := startNetwork(t, 7)
+	moved, move := successorOf(t, old)
+	for _, name := range []string{"album", "letters", "maps"} {
+		script{t, old, old.Home}.exits(done, "add", t.TempDir(), name)
+	}
+	saveText(t, old, volume, "album")
+	saveText(t, old, supplement, "letters")
+	saveText(t, old, supplement, "maps")
+	moved.exits(done, "add", t.TempDir(), "new")
+	if r := lanternpost(moved.home, []byte("new"), "put", supplement, "-"); r.code != done {
+		t.Fatal(r)
+	}
+	for run := range 2 {
+		untilMoved(t, moved, append(move, "--accept-handover"))
+		var folders []struct{ Name string }
+		must(t, moved.exits(done, "ls", "--json").decode(&folders))
+		if got := fmt.Sprint(folders); got != "[{album} {letters} {maps} {new}]" {
+			t.Errorf("after run %d the list is %s", run+1, got)
 		}
 	}
 }

@@ -67,12 +67,14 @@ func (cmd *moveCommand) run(ctx context.Context, g *globals) error {
 			return fmt.Errorf("--proofs: %w", err)
 		}
 		o := client.MoveOptions{AcceptGap: cmd.AcceptGap, AcceptHandover: cmd.AcceptHandover, AcceptUnanchored: cmd.AcceptUnanchored, Timeout: g.timeout()}
-		written, failed, err := cmd.moveAll(ctx, c, old, salvage, o)
+		written, failed, contested, err := cmd.moveAll(ctx, c, old, salvage, o)
 		if err != nil {
 			return err
 		}
+		folders := archive.New(c, g.timeout())
+		failed = append(failed, mergeList(ctx, folders, old, salvage, failed, contested)...)
 		unanchored := warnOfSalvage(salvage)
-		if err := errors.Join(cmd.judge(salvage, int64(len(failed)), unanchored), cmd.keepGap(ctx, archive.New(c, g.timeout()), salvage, failed)); err != nil {
+		if err := errors.Join(cmd.judge(salvage, int64(len(failed)), unanchored), cmd.keepGap(ctx, folders, salvage, failed)); err != nil {
 			return err
 		}
 		if len(salvage.Blocks) == 0 {
@@ -85,6 +87,27 @@ func (cmd *moveCommand) run(ctx context.Context, g *globals) error {
 		}
 		return g.print(result, "all %d blocks are in the new network; %d revisions were written just now", len(salvage.Blocks), written)
 	})
+}
+
+// mergeList enters the old network's folders in a list that has been written in the new one, since neither version may replace the other.
+// It returns the contested parts unless it has done so. It reads no part that has failed, for that may have a doubt which is not accepted.
+func mergeList(ctx context.Context, a *archive.Archive, old *client.Network, salvage *client.Salvage, failed, contested []string) (unmerged []string) {
+	if len(contested) == 0 {
+		return nil
+	}
+	parts := slices.DeleteFunc(slices.Clone(salvage.Blocks), func(history []*client.Remnant) bool {
+		return !archive.IsPartOfList(nameOf(history)) || slices.Contains(failed, nameOf(history))
+	})
+	gap, err := a.MergeList(ctx, old, parts)
+	if err != nil {
+		warn("%v", err)
+		return contested
+	}
+	warn("the list of folders has been written in this network, so the old list's names are entered in it, and not all of that list's revisions are moved")
+	if gap {
+		warn("the old list of folders had a gap, and so has this one; %s", mendListAdvice)
+	}
+	return nil
 }
 
 // keepGap gives the new list of folders a gap that only the old network's charters or proofs show.
@@ -163,7 +186,8 @@ func (cmd *moveCommand) judge(salvage *client.Salvage, failed, unanchored int64)
 }
 
 // moveAll warns of each block that fails, and goes on. It gives up only if the proofs cannot be kept.
-func (cmd *moveCommand) moveAll(ctx context.Context, c *client.Client, old *client.Network, salvage *client.Salvage, o client.MoveOptions) (written int64, failed []string, err error) {
+// A part of the list of folders that has been written in the new network has not failed yet, but is contested.
+func (cmd *moveCommand) moveAll(ctx context.Context, c *client.Client, old *client.Network, salvage *client.Salvage, o client.MoveOptions) (written int64, failed, contested []string, err error) {
 	var mu sync.Mutex
 	movers, ctx := errgroup.WithContext(ctx)
 	movers.SetLimit(movesAtOnce)
@@ -177,7 +201,11 @@ func (cmd *moveCommand) moveAll(ctx context.Context, c *client.Client, old *clie
 			n, err := c.MoveWith(ctx, old, history, o)
 			mu.Lock()
 			defer mu.Unlock()
-			if written += int64(n); err != nil && ctx.Err() == nil {
+			switch written += int64(n); {
+			case err == nil || ctx.Err() != nil:
+			case archive.IsPartOfList(nameOf(history)) && isOnlyConflict(err):
+				contested = append(contested, nameOf(history))
+			default:
 				failed = append(failed, nameOf(history))
 				warn("%v", err)
 			}
@@ -185,7 +213,12 @@ func (cmd *moveCommand) moveAll(ctx context.Context, c *client.Client, old *clie
 		})
 	}
 	err = movers.Wait()
-	return written, failed, err
+	return written, failed, contested, err
+}
+
+// isOnlyConflict reports whether a block's move has met another's write, and has had no other trouble.
+func isOnlyConflict(err error) bool {
+	return errors.Is(err, client.ErrConflict) && !errors.Is(err, client.ErrRefused) && !errors.Is(err, client.ErrUnknown)
 }
 
 // keep saves an old proof under its block's id and revision. The hash tells the two sides of a fork apart.
