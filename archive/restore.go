@@ -327,6 +327,7 @@ func (r *restorer) blur(path string) string {
 // decodeLoosely reads a path that is not UTF-8 as exFAT's driver under FUSE does. That takes overlong forms
 // and surrogate pairs, and looks only at the low six bits of the bytes that follow a character's first.
 // It ends a name at a zero, and keeps only twenty bits of a value that is too large.
+// A name that the driver would store, but could not list, comes out empty.
 func decodeLoosely(path string) string {
 	if utf8.ValidString(path) {
 		return path
@@ -353,9 +354,22 @@ func decodeLoosely(path string) string {
 				units = append(units, uint16(c))
 			}
 		}
-		names[i] = string(utf16.Decode(units))
+		if names[i] = string(utf16.Decode(units)); names[i] == "." || names[i] == ".." || hasLoneHighSurrogate(units) {
+			names[i] = ""
+		}
 	}
 	return strings.Join(names, "/")
+}
+
+// hasLoneHighSurrogate reports whether some pair lacks its second half.
+func hasLoneHighSurrogate(units []uint16) bool {
+	const half, high, low = 0xfc00, 0xd800, 0xdc00
+	for i, unit := range units {
+		if unit&half == high && (i+1 == len(units) || units[i+1]&half != low) {
+			return true
+		}
+	}
+	return false
 }
 
 // startPack restores the files that have gathered in r.pack. It fetches their pack only if one of them is not there already.

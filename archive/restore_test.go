@@ -538,6 +538,8 @@ func TestANameThatIsNotUTF8DoesNotReplaceTheOneThatItDecodesTo(t *testing.T) {
 	ignoresCase = func(*os.Root, string) (bool, error) { return true, nil }
 	for pair, want := range map[[2]string]error{
 		{"ca", "c\xc1\x81"}: errTwin, {"d\xed\xa0\xbd\xed\xb8\x80", "d\U0001F600"}: errTwin, {"\xc3\x29", "\u00e9"}: errTwin,
+		{"a", "h\xed\xa0\xbdx"}: errUnfit, {"a", "h\xed\xa0\xbd"}: errUnfit, {"a", "d\xedas"}: errUnfit, {"a", "h\xed\xb0\x80x"}: nil,
+		{"a", "\xc0\xae"}: errUnfit, {"a", "\xc0\xae."}: errUnfit, {"a", "\xc0\xaex"}: nil, {"a", "\xed\xa0\xbd\xed\xb8\x80"}: nil,
 		{"report", "report\xc0\x80old"}: errTwin, {"e\U00010000", "e\xf4\x90\x80\x80"}: errTwin,
 		{"a", "\xc0\x80x"}:  errUnfit,
 		{"cb", "c\xc1\x81"}: nil, {"a\xff", "caf\xe9"}: nil,
