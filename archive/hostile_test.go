@@ -236,8 +236,8 @@ func TestNoWalkMeetsMoreFoldersAndLinksThanTheManifestAdmits(t *testing.T) {
 					t.Errorf("%s of %d levels: got %v, want ErrFormat", what, levels, err)
 				}
 			}
-			if made, _ := count(out); made > most || listed > most {
-				t.Errorf("made %d entries and listed %d, want at most %d", made, listed, most)
+			if made, _ := pathsBelow(out); made.count > most || listed > most {
+				t.Errorf("made %d entries and listed %d, want at most %d", made.count, listed, most)
 			}
 		}
 	}

@@ -6,10 +6,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"golang.org/x/text/unicode/norm"
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/base/codec"
@@ -184,9 +187,10 @@ func compare(s source, m *Manifest, path string) error {
 		return err
 	}
 	defer root.Close()
-	var named int
+	var named, decomposed pathSet
 	err = walk{source: s, visit: func(e Entry) error {
-		named++
+		named.add(e.Path)
+		decomposed.add(norm.NFD.String(e.Path))
 		if info.IsDir() {
 			return compareEntry(s, e, root, e.Path)
 		}
@@ -195,16 +199,35 @@ func compare(s source, m *Manifest, path string) error {
 	if err != nil {
 		return err
 	}
-	found := 1
+	found := pathSet{count: 1}
 	if info.IsDir() {
-		if found, err = count(path); err != nil {
+		if found, err = pathsBelow(path); err != nil {
 			return err
 		}
 	}
-	if found != named {
-		return fmt.Errorf("%w: it names %d files, folders and links, and %s has %d", ErrMismatch, named, path, found)
+	if found.count != named.count {
+		return fmt.Errorf("%w: it names %d files, folders and links, and %s has %d", ErrMismatch, named.count, path, found.count)
+	}
+	// A disk that ignores case finds one file under two names, which would leave room in the count for another.
+	// Some disks list every name with its accents decomposed.
+	if info.IsDir() && found != named && found != decomposed {
+		return fmt.Errorf("%w: it names other paths than %s lists; the disk may ignore case, or have changed a spelling", ErrMismatch, path)
 	}
 	return nil
+}
+
+// A pathSet stands for some paths in any order, and can be compared with ==.
+type pathSet struct {
+	count int
+	sum   uint64 // of their hashes
+}
+
+// pathSeed is random, so that nobody can choose paths that give the sum of others.
+var pathSeed = maphash.MakeSeed()
+
+func (s *pathSet) add(path string) {
+	s.count++
+	s.sum += maphash.String(pathSeed, path)
 }
 
 func compareEntry(s source, e Entry, root *os.Root, name string) error {
@@ -236,18 +259,18 @@ func compareEntry(s source, e Entry, root *os.Root, name string) error {
 	return err
 }
 
-// count returns how many things below dir an archive would store.
-func count(dir string) (n int, err error) {
+// pathsBelow returns the things below dir that an archive would store, as the disk lists them.
+func pathsBelow(dir string) (paths pathSet, err error) {
 	tree, err := openTree(dir, nil)
 	if err != nil {
-		return 0, err
+		return paths, err
 	}
 	defer tree.root.Close()
-	err = tree.walk(func(_ *os.Root, info fs.FileInfo, _ string) error {
+	err = tree.walk(func(_ *os.Root, info fs.FileInfo, at string) error {
 		if info.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink) == 0 {
-			n++
+			paths.add(at)
 		}
 		return nil
 	})
-	return n, err
+	return paths, err
 }
