@@ -52,10 +52,17 @@ type MoveOptions struct {
 	// that may be forged then becomes anchored, and signed by the owner. Set it if the revisions that the move names are yours. See
 	// journal/bugs/archive-24.md.
 	AcceptUnanchored bool // move a block though it has unanchored revisions
+	// AcceptNewGap lets a move write a block of which the new network may have lost revisions. The gain was not measured. It is off
+	// because an old revision then becomes fresh in place of a later write or deletion. Set it after [ErrNewGap], once every new peer
+	// that can be started is running. See journal/bugs/archive-233.md.
+	AcceptNewGap bool // write a block though that ends its gap in the new network
 	// Timeout is zero by default, so that a call goes on while its bytes move. Set it only if each call must end by a certain time,
 	// a gain that was not measured. See journal/slow-lines.md.
 	Timeout time.Duration // of each call that the move makes, as for [WithTimeout]
 }
+
+// ErrNewGap reports a block that was not moved because the new network may have lost later writes to it. It is also ErrRefused and ErrGap.
+var ErrNewGap = fmt.Errorf("%w: %w: revisions may have been saved in this network and lost", ErrRefused, ErrGap)
 
 // Move is [Client.MoveWith] with no options.
 func (c *Client) Move(ctx context.Context, from *Network, history []*Remnant) (written int, err error) {
@@ -170,6 +177,7 @@ type move struct {
 	to   *Client
 	from *Network
 	name string
+	gap  bool // the new network may have lost revisions after those that it lists
 
 	history   []*Remnant
 	moved     []proof.Revision // where each of those is in the new network, or zero
@@ -201,7 +209,7 @@ func (m *move) resume(ctx context.Context) (done bool, err error) {
 	ctx, cancel := WithTimeout(ctx, m.Timeout)
 	defer cancel()
 	m.moved, m.taken = make([]proof.Revision, len(m.history)), make(map[proof.WriteID]bool)
-	log, err := m.to.Log(ctx, m.name)
+	log, err := m.logHere(ctx)
 	switch {
 	case errors.Is(err, ErrAbsent):
 		return false, nil
@@ -261,6 +269,29 @@ func (m *move) resume(ctx context.Context) (done bool, err error) {
 	}
 	m.buried = err == nil && !newest.Kept
 	return false, err
+}
+
+// logHere lists the block in the new network, and notes whether it has a gap there.
+// A floor that is above what a gap has left would refuse it for good, so a move that accepts the gap goes on without floors.
+func (m *move) logHere(ctx context.Context) ([]*Block, error) {
+	log, err := m.to.Log(ctx, m.name)
+	m.gap = errors.Is(err, ErrGap) || err == nil && log[0].Gap
+	switch {
+	case !m.gap || !errors.Is(err, ErrRefused):
+		return log, err
+	case !m.AcceptNewGap:
+		return nil, ErrNewGap
+	}
+	m.to = m.to.WithoutFloors()
+	return m.to.Log(ctx, m.name)
+}
+
+// writeHere writes the block on condition that it is as the move last saw it. That would end a gap, so the gap must have been accepted.
+func (m *move) writeHere(ctx context.Context, change proof.Change, data []byte) (*Block, error) {
+	if m.gap && !m.AcceptNewGap {
+		return nil, ErrNewGap
+	}
+	return m.to.write(ctx, m.name, change, data, m.condition)
 }
 
 func (m *move) oldNetwork() proof.Hash { return m.history[0].Proof().Proposal.Network }
@@ -403,7 +434,7 @@ func (m *move) writeOwnAgain(ctx context.Context) (err error) {
 	}
 	ctx, cancel := WithTimeout(ctx, m.Timeout)
 	defer cancel()
-	if _, err = m.to.write(ctx, m.name, proof.Change{Deleted: m.own.Deleted}, data, m.condition); err == nil {
+	if _, err = m.writeHere(ctx, proof.Change{Deleted: m.own.Deleted}, data); err == nil {
 		m.written++
 	}
 	return err
@@ -478,7 +509,7 @@ func (m *move) save(ctx context.Context, like *proof.Proof, at place, t trace, d
 	defer cancel()
 	change := proof.Change{ID: newMark(m.oldNetwork(), m.seal, at, t, m.taken), Deleted: like.Proposal.Deleted}
 	m.taken[change.ID] = true
-	saved, err := m.to.write(ctx, m.name, change, data, m.condition)
+	saved, err := m.writeHere(ctx, change, data)
 	if err != nil {
 		return proof.Revision{}, err
 	}

@@ -314,6 +314,57 @@ func TestAFolderThatIsAddedBeforeAMoveDoesNotHideTheOldOnes(t *testing.T) {
 	}
 }
 
+// The new network loses its disks after a move, and with them a deletion and a folder. The owner's home has seen both.
+func TestAMoveEndsAGapInTheNewNetworkOnlyIfThatIsAccepted(t *testing.T) {
+	slow.Test(t)
+	old := startNetwork(t, 7)
+	moved, move := successorOf(t, old)
+	move = append(move, "--accept-handover")
+	saveText(t, old, "deed", "original")
+	script{t, old, old.Home}.exits(done, "add", t.TempDir(), "album")
+	untilMoved(t, moved, move)
+	moved.exits(done, "delete", "deed")
+	moved.exits(done, "add", t.TempDir(), "lost")
+
+	next := moved.net
+	peers := next.withRole("peer")
+	next.kill(peers...)
+	next.wipe(peers...)
+	next.start(peers...)
+	eventually(t, "the new network has a gap that is written off", func() error {
+		var s status
+		if r := next.asStranger("status", "--json", "--timeout", "3s"); r.decode(&s) != nil || s.WriteOffs == 0 {
+			return errors.New(r.String())
+		}
+		return nil
+	})
+	floorless := script{t, next, t.TempDir()}
+	for _, name := range []string{"identity.key", "genesis.json"} {
+		data, err := os.ReadFile(filepath.Join(moved.home, name))
+		must(t, err)
+		must(t, os.WriteFile(filepath.Join(floorless.home, name), data, 0o600))
+	}
+	for _, s := range []script{floorless, moved} {
+		eventually(t, "the move names the gap", func() error {
+			r := lanternpost(s.home, nil, append(move, "--json")...)
+			if r.code == done {
+				t.Fatalf("the deleted deed is back: %v", r)
+			} else if r.code != refused || !strings.Contains(r.stderr, "--accept-gap") || !strings.Contains(r.stdout, `"gap"`) {
+				return errors.New(r.String())
+			}
+			return nil
+		})
+	}
+	untilMoved(t, moved, append(move, "--accept-gap"))
+	untilMoved(t, moved, move)
+	if r := moved.exits(done, "get", "deed"); r.stdout != "original" {
+		t.Errorf("the deed gives %v", r)
+	}
+	if r := moved.exits(done, "ls"); !strings.Contains(r.stdout, "album") || !strings.Contains(r.stderr, "gap") {
+		t.Errorf("the list has lost a folder, and gives %v", r)
+	}
+}
+
 // untilMoved runs a move until it succeeds, which it does not while a term is changing.
 func untilMoved(t *testing.T, moved script, move []string) {
 	t.Helper()

@@ -27,7 +27,7 @@ type moveCommand struct {
 
 	// AcceptGap and AcceptUnanchored set the fields of [client.MoveOptions], which says what each gains, why it is off and when to
 	// give it.
-	AcceptGap bool `help:"Move what is left of the cohorts that have lost terms. It is then fresh in the new network, though something newer may have been saved and lost."`
+	AcceptGap bool `help:"Move what is left of the cohorts that have lost terms. It is then fresh in the new network, though something newer may have been saved and lost. This holds for the cohorts of both networks."`
 	// AcceptHandover lets a move succeed though idle cohorts cannot show that their last handover ended. The gain was not measured.
 	// It is off because their disks look the same if the handover never ran, and former members may then have revisions that were
 	// not moved. Give it after an upgrade if status was ok when the stewards stopped, or once every old peer that can be started
@@ -67,14 +67,14 @@ func (cmd *moveCommand) run(ctx context.Context, g *globals) error {
 			return fmt.Errorf("--proofs: %w", err)
 		}
 		o := client.MoveOptions{AcceptGap: cmd.AcceptGap, AcceptHandover: cmd.AcceptHandover, AcceptUnanchored: cmd.AcceptUnanchored, Timeout: g.timeout()}
-		written, failed, contested, err := cmd.moveAll(ctx, c, old, salvage, o)
+		moved, err := cmd.moveAll(ctx, c, old, salvage, o)
 		if err != nil {
 			return err
 		}
 		folders := archive.New(c, g.timeout())
-		failed = append(failed, mergeList(ctx, folders, old, salvage, failed, contested)...)
+		failed := append(moved.failed, mergeList(ctx, folders, old, salvage, moved.failed, moved.contested)...)
 		unanchored := warnOfSalvage(salvage)
-		if err := errors.Join(cmd.judge(salvage, int64(len(failed)), unanchored), cmd.keepGap(ctx, folders, salvage, failed)); err != nil {
+		if err := errors.Join(cmd.judge(salvage, int64(len(failed)), unanchored), cmd.judgeNewGaps(moved.newGaps), cmd.keepGap(ctx, folders, salvage, failed)); err != nil {
 			return err
 		}
 		if len(salvage.Blocks) == 0 {
@@ -82,14 +82,14 @@ func (cmd *moveCommand) run(ctx context.Context, g *globals) error {
 				"check that this home has the owner's identity.key, and that --from names the right network", client.ErrAbsent, c.Collection())
 		}
 		result := map[string]int64{
-			"blocks": int64(len(salvage.Blocks)), "revisions_written": written,
-			"gaps_accepted": int64(len(salvage.Gaps)), "unanchored_accepted": unanchored, "handovers_accepted": int64(len(salvage.Unsure)),
+			"blocks": int64(len(salvage.Blocks)), "revisions_written": moved.written,
+			"gaps_accepted": int64(len(salvage.Gaps)) + moved.newGaps, "unanchored_accepted": unanchored, "handovers_accepted": int64(len(salvage.Unsure)),
 		}
-		return g.print(result, "all %d blocks are in the new network; %d revisions were written just now", len(salvage.Blocks), written)
+		return g.print(result, "all %d blocks are in the new network; %d revisions were written just now", len(salvage.Blocks), moved.written)
 	})
 }
 
-// mergeList enters the old network's folders in a list that has been written in the new one, since neither version may replace the other.
+// mergeList enters the old network's folders in a list that has been written in the new one, or has a gap there, since neither version may replace the other.
 // It returns the contested parts unless it has done so. It reads no part that has failed, for that may have a doubt which is not accepted.
 func mergeList(ctx context.Context, a *archive.Archive, old *client.Network, salvage *client.Salvage, failed, contested []string) (unmerged []string) {
 	if len(contested) == 0 {
@@ -103,7 +103,7 @@ func mergeList(ctx context.Context, a *archive.Archive, old *client.Network, sal
 		warn("%v", err)
 		return contested
 	}
-	warn("the list of folders has been written in this network, so the old list's names are entered in it, and not all of that list's revisions are moved")
+	warn("the list of folders has been written in this network or has a gap here, so the old list's names are entered in it, and not all of that list's revisions are moved")
 	if gap {
 		warn("the old list of folders had a gap, and so has this one; %s", mendListAdvice)
 	}
@@ -185,10 +185,27 @@ func (cmd *moveCommand) judge(salvage *client.Salvage, failed, unanchored int64)
 	return fmt.Errorf("%w: do not delete the old peers yet: %s", err, strings.Join(reasons, ". "))
 }
 
+// judgeNewGaps returns nil unless blocks have been left out for a gap in the new network.
+func (cmd *moveCommand) judgeNewGaps(blocks int64) error {
+	if blocks == 0 || cmd.AcceptGap {
+		return nil
+	}
+	return fmt.Errorf("%w; for those %d blocks, start every new peer that you can, and then give --accept-gap to make the old revisions the newest", client.ErrNewGap, blocks)
+}
+
+// A moveOutcome is what became of the blocks.
+type moveOutcome struct {
+	written   int64    // revisions
+	newGaps   int64    // blocks that could be written only over a gap in the new network
+	failed    []string // names
+	contested []string // parts of the list of folders that have been written in the new network or have a gap there, and must be merged
+}
+
 // moveAll warns of each block that fails, and goes on. It gives up only if the proofs cannot be kept.
-// A part of the list of folders that has been written in the new network has not failed yet, but is contested.
-func (cmd *moveCommand) moveAll(ctx context.Context, c *client.Client, old *client.Network, salvage *client.Salvage, o client.MoveOptions) (written int64, failed, contested []string, err error) {
+func (cmd *moveCommand) moveAll(ctx context.Context, c *client.Client, old *client.Network, salvage *client.Salvage, o client.MoveOptions) (moved moveOutcome, err error) {
 	var mu sync.Mutex
+	overGap := o
+	overGap.AcceptNewGap = true
 	movers, ctx := errgroup.WithContext(ctx)
 	movers.SetLimit(movesAtOnce)
 	for _, history := range salvage.Blocks {
@@ -198,22 +215,33 @@ func (cmd *moveCommand) moveAll(ctx context.Context, c *client.Client, old *clie
 					return err
 				}
 			}
+			name := nameOf(history)
 			n, err := c.MoveWith(ctx, old, history, o)
+			isList, newGap := archive.IsPartOfList(name), errors.Is(err, client.ErrNewGap)
+			if newGap && !isList && cmd.AcceptGap { // copies would end the list's gap, and a merge keeps it
+				warn("this network may have saved and lost revisions of %.80q; the old ones take their place", name)
+				var more int
+				more, err = c.MoveWith(ctx, old, history, overGap)
+				n += more
+			}
 			mu.Lock()
 			defer mu.Unlock()
-			switch written += int64(n); {
+			if moved.written += int64(n); newGap && !isList {
+				moved.newGaps++
+			}
+			switch {
 			case err == nil || ctx.Err() != nil:
-			case archive.IsPartOfList(nameOf(history)) && isOnlyConflict(err):
-				contested = append(contested, nameOf(history))
+			case isList && (newGap || isOnlyConflict(err)):
+				moved.contested = append(moved.contested, name)
 			default:
-				failed = append(failed, nameOf(history))
+				moved.failed = append(moved.failed, name)
 				warn("%v", err)
 			}
 			return ctx.Err()
 		})
 	}
 	err = movers.Wait()
-	return written, failed, contested, err
+	return moved, err
 }
 
 // isOnlyConflict reports whether a block's move has met another's write, and has had no other trouble.
