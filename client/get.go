@@ -42,7 +42,7 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 		return nil, err
 	}
 	if !o.Revision.IsZero() && !o.Strict { // the only members within reach may have missed the order
-		if kept, err := c.floors.Get(keptFrom(id)); err != nil {
+		if kept, err := c.floors.Get(pruneFloor(id)); err != nil {
 			return nil, err
 		} else if kept.After(o.Revision) {
 			return nil, ErrNoRevision

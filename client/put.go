@@ -70,14 +70,14 @@ func (c *Client) Prune(ctx context.Context, name string, keepFrom proof.Revision
 	if err != nil {
 		return nil, err
 	}
-	if err := c.floors.Raise(keptFrom(id), keepFrom); err != nil {
+	if err := c.floors.Raise(pruneFloor(id), keepFrom); err != nil {
 		return nil, fmt.Errorf("%w: the order is saved as revision %v, but this client could not note that: %w", ErrUnknown, saved.Revision, err)
 	}
 	return saved, nil
 }
 
-// keptFrom returns the id whose floor is the revision below which this client has pruned a block. No block has that id.
-func keptFrom(block proof.BlockID) proof.BlockID {
+// pruneFloor returns the id whose floor is the revision below which this client has pruned a block. No block has that id.
+func pruneFloor(block proof.BlockID) proof.BlockID {
 	return proof.BlockID(proof.Digest("lanternpost/kept-from", &block))
 }
 
