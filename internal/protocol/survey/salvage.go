@@ -82,6 +82,9 @@ func (s Surveyor) Salvage(link rpc.Link, collection proof.Key) (*Salvage, error)
 			r.Unsaved, r.Unsure = inv.neverSaved(r), unsure
 		}
 	}
+	if inv.dropPrunedProofs(salvage.Blocks); link.Err() != nil {
+		return nil, link.Err()
+	}
 	return salvage, nil
 }
 
