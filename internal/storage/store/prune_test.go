@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"testing"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
@@ -169,4 +170,22 @@ func TestWhatAnEarlierReleasePrunedWithoutTheOrderStaysPruned(t *testing.T) {
 	equal(t, "the id", r.ID(), id)
 	must(r.AddProof(h.order.Verified, nil))
 	equal(t, "being pruned at last", h.wholeOrPruned(r), true)
+}
+
+// The vote that has the oldest revision's bytes fills a file, so its proof goes into the next.
+func TestARebuildDoesNotMissTheBytesOfWhatAnEarlierReleasePruned(t *testing.T) {
+	if knownbug.Open(t, "store-131") {
+		return
+	}
+	w, r := newWorld(), inMemory(t, store.Options{MaxBytes: 2 << 20})
+	oldest, newest := w.commit("atlas", 1, 70_000), w.commit("atlas", 2, 70_000)
+	check(r.write(oldest))
+	check(r.write(newest))
+	check(r.PruneWithoutOrder(newest.Ref().Block, newest.Revision()))
+	check(r.settle())
+	r.reopen()
+	equal(t, "the number of revisions that lack their bytes", r.Usage().Wanted, 0)
+	r.rebuild()
+	r.mustHave(newest)
+	equal(t, "the number of revisions that lack their bytes after a rebuild", r.Usage().Wanted, 0)
 }
