@@ -27,4 +27,4 @@ We found no single fix to blame. In one traced run of each version, about as man
 
 **Test.** `TestASiegeFromAThousandAddressesFailsAtMostAFifthOfTheWrites` in `internal/lab/run` is marked.
 
-**Meanwhile.** While a flood from many addresses fills the peers' processors, a third of the writes or more may fail; reads go on and nothing saved is lost, so write again once it has passed.
+**Meanwhile.** While a flood from many addresses fills the peers' processors, a third of the writes or more may fail; most reads go on and nothing saved is lost, so write again once it has passed.
