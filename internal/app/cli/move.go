@@ -233,6 +233,7 @@ func (cmd *moveCommand) moveAll(ctx context.Context, c *client.Client, old *clie
 			case err == nil || ctx.Err() != nil:
 			case isList && (newGap || isOnlyConflict(err)):
 				moved.contested = append(moved.contested, name)
+				warn("%v; its names are to be merged instead", err)
 			default:
 				moved.failed = append(moved.failed, name)
 				warn("%v", err)
