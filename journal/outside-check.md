@@ -559,6 +559,22 @@ Five of our own checks were wrong at first, and were changed. For example, one w
 
 **Not checked:** floods, NAT, lines with delay, lying stewards and caches, and the cases of the known issues. The storms had only one leaver, and we did not count the liars' false replies.
 
+## The check of all rows at a83e3f59
+
+It used the same recorder and checker, and later commits were not checked. **Of the 88 promises, 79 held and eight were broken, and P63 was not checked. No saved revision was lost within f, and no stale read was marked fresh.**
+Ten storms, three of them with the public timers, had 98,628 calls and 589 faults. The checker again caught all 50 planted answers. The 59 scripted checks held, and the four bugs of the last check did not show. Some rows rest only on the project's own tests.
+
+| rows | result |
+|---|---|
+| P10, P23, P28 | **Broken.** The home that had pruned a revision read it again from members that had missed the order. That was [reads-61](bugs/reads-61.md). |
+| P23 | **Broken** by `move`. That was [archive-221](bugs/archive-221.md), and [archive-214](bugs/archive-214.md) is left. |
+| P10, P37, P59, P69 | **Broken**, by the open bugs [archive-200](bugs/archive-200.md), [archive-179](bugs/archive-179.md), [store-3](bugs/store-3.md) and [stewards-23](bugs/stewards-23.md). |
+| P7, P8 | **Broken**, by the open bugs [outside-120](bugs/outside-120.md) and [faults-3](bugs/faults-3.md). The machine was very busy. Floods from 1,024 addresses failed 42 to 61% of the writes, and once 22% of the reads. |
+
+Other testers of the same commit broke further promises, each in a case that this check did not have. Their bugs are in the [index](README.md), and each says who found it.
+
+**Not checked:** NAT, lines with delay, lying stewards and caches, and whatever takes a changed client.
+
 ## Our wrong guesses
 
 - We expected exit code 6 from a put that has sent nothing, 7 for an edited genesis, and a read of a deleted block to succeed with no lease. The programs were right each time.
