@@ -2,6 +2,7 @@ package steward_test
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/slow"
+	"lanternpost.org/lanternpost/internal/protocol/stewardship"
+	"lanternpost.org/lanternpost/internal/wire"
 )
 
 const smallDiskEnv = "STEWARD_TEST_SMALL_DISK"
@@ -84,6 +87,48 @@ func TestAStewardWithAFullDiskSaysSoAndWaits(t *testing.T) {
 			time.Sleep(rand.N(1200 * time.Millisecond))
 			fill()
 			saysSoAndComesBack("while it fetches old blocks")
+		}
+	})
+}
+
+// startOnSmallDisk starts the stewards, and returns the first, whose folder is on the disk at dir, and a way to fill that.
+func (n *network) startOnSmallDisk(dir string) (d *daemon, fill func()) {
+	d = n.stewards[0]
+	n.must(os.CopyFS(filepath.Join(dir, "steward"), os.DirFS(d.config.Dir)))
+	d.config.Dir = filepath.Join(dir, "steward")
+	n.start(n.stewards...)
+	return d, func() {
+		f, err := os.OpenFile(filepath.Join(dir, "filler"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600) // so that a second call frees nothing
+		n.must(err)
+		defer f.Close()
+		if _, err := f.Write(make([]byte, 32<<20)); !errors.Is(err, syscall.ENOSPC) {
+			n.Fatalf("the disk is not full: %v", err)
+		}
+	}
+}
+
+func TestAStewardWithAFullDiskGoesOnSavingMarks(t *testing.T) {
+	slow.Test(t)
+	onSmallDisk(t, func(dir string) {
+		n := newNetwork(t)
+		d, fill := n.startOnSmallDisk(dir)
+		p := n.join(d, 4)[0]
+		p.silence()
+		saves := func(mark uint64) {
+			insist[*wire.Lease](n, p, d, &wire.Heartbeat{StoreMark: wire.StoreMark{Mark: mark}})
+			n.eventually("save the mark", func() error {
+				file, _ := os.ReadFile(filepath.Join(d.config.Dir, "marks"))
+				if saved := stewardship.LoadMarks(file).Note(p.id(), wire.StoreMark{}); saved != mark {
+					return fmt.Errorf("the file has %d, and not %d", saved, mark)
+				}
+				return nil
+			})
+		}
+		saves(1)
+		saves(2) // so the first save has ended, with room in reserve
+		for mark := range uint64(3) {
+			fill()
+			saves(1000 + mark)
 		}
 	})
 }

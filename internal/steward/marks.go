@@ -5,19 +5,26 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/durable"
 	"lanternpost.org/lanternpost/internal/protocol/stewardship"
+	"lanternpost.org/lanternpost/internal/steward/comet"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
 func marksPath(dir string) string { return filepath.Join(dir, "marks") }
+
+// The spare file holds room for the marks, and is never read. The former file exists only while the two change places.
+func spareMarksPath(dir string) string  { return marksPath(dir) + ".spare" }
+func formerMarksPath(dir string) string { return marksPath(dir) + ".former" }
 
 func checkMarks(dir string) error {
 	file, _ := os.ReadFile(marksPath(dir))
@@ -28,12 +35,79 @@ func checkMarks(dir string) error {
 }
 
 func loadMarks(dir string) *stewardship.Marks {
-	file, _ := os.ReadFile(marksPath(dir))
+	file, err := os.ReadFile(marksPath(dir))
+	if errors.Is(err, fs.ErrNotExist) {
+		file, _ = os.ReadFile(formerMarksPath(dir))
+	}
 	return stewardship.LoadMarks(file)
 }
 
 func saveMarks(dir string, m *stewardship.Marks) error {
-	return m.Save(func(file []byte) error { return durable.WriteFile(marksPath(dir), file, 0o600) })
+	return m.Save(func(file []byte) error {
+		if err := durable.WriteFile(marksPath(dir), file, 0o600); err != nil {
+			if !comet.DiskFull(err) || swapMarks(dir, file) != nil {
+				return err
+			}
+		} else if spare, err := os.Stat(spareMarksPath(dir)); err != nil || spare.Size() < int64(len(file)) {
+			_ = writeSpareMarks(dir, file) // the next save tries again
+		}
+		return nil
+	})
+}
+
+// writeSpareMarks writes over the spare file, in the room that it has.
+func writeSpareMarks(dir string, file []byte) error {
+	f, err := os.OpenFile(spareMarksPath(dir), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	if _, err = f.Write(file); err == nil {
+		err = f.Truncate(int64(len(file)))
+	}
+	return errors.Join(err, f.Sync(), f.Close())
+}
+
+// swapMarks saves the marks without a new block or inode: the spare file becomes the file of marks, and that becomes the spare.
+// A crash at any point leaves the old marks or the new ones for loadMarks.
+func swapMarks(dir string, file []byte) error {
+	if err := writeSpareMarks(dir, file); err != nil {
+		return err
+	}
+	current, spare, former := marksPath(dir), spareMarksPath(dir), formerMarksPath(dir)
+	for _, move := range [][2]string{{current, former}, {spare, current}, {former, spare}} {
+		if err := os.Rename(move[0], move[1]); err != nil && (move[0] == spare || !errors.Is(err, fs.ErrNotExist)) {
+			return err
+		}
+	}
+	return durable.SyncDir(dir)
+}
+
+// slowSaveLeases is how many leases a save may take before it counts as failed. A disk that is only busy takes far less.
+const slowSaveLeases = 4
+
+// markKeeping says whether the marks are reaching the disk. While they are not, the steward grants no lease,
+// or peers would go on writing, and after its restart it could not tell them from their backups.
+type markKeeping struct {
+	mu    sync.Mutex                // held during a save
+	until atomic.Pointer[time.Time] // when leases must stop; nil if the last save succeeded and none is under way
+}
+
+func (k *markKeeping) hasFailed() bool {
+	until := k.until.Load()
+	return until != nil && !time.Now().Before(*until)
+}
+
+// attempt calls save, which has failed if it returns an error or takes longer than limit.
+func (k *markKeeping) attempt(limit time.Duration, save func() error) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.until.CompareAndSwap(nil, new(time.Now().Add(limit)))
+	if err := save(); err != nil {
+		k.until.Store(new(time.Now()))
+		return err
+	}
+	k.until.Store(nil)
+	return nil
 }
 
 // keepMarks saves the marks once in a lease, and when the steward stops.
@@ -45,8 +119,9 @@ func (s *steward) keepMarks() {
 }
 
 func (s *steward) saveMarks() {
-	if err := saveMarks(s.Dir, s.peerServer.Marks); err != nil {
-		s.Log.Warn("the peers' marks are not saved", "err", err)
+	save := func() error { return saveMarks(s.Dir, s.peerServer.Marks) }
+	if err := s.markKeeping.attempt(slowSaveLeases*s.timing.Lease.Std(), save); err != nil {
+		s.Log.Warn("the peers' marks are not saved, so this steward grants no lease", "err", err)
 	}
 }
 

@@ -99,3 +99,30 @@ func TestARestoredStewardDoesNotGoByOneLiarsMarks(t *testing.T) {
 	n.restore(n.stewards[0])
 	n.must(n.givesAway(n.stewards[0], p))
 }
+
+func TestAStewardThatCannotSaveMarksGrantsNoLease(t *testing.T) {
+	slow.Test(t)
+	n := newNetwork(t)
+	n.start(n.stewards...)
+	d := n.stewards[0]
+	p, path := n.join(d, 4)[0], filepath.Join(d.config.Dir, "marks")
+	heartbeat := p.heartbeat()
+	leases := func(want bool) {
+		n.eventually(fmt.Sprint("leased: ", want), func() error {
+			heartbeat.Mark++
+			seats := insist[*wire.Lease](n, p, d, heartbeat).Seats
+			if len(seats) == 0 || slices.ContainsFunc(seats, func(s wire.SeatLease) bool { return s.Leased }) != want {
+				return fmt.Errorf("its seats are %+v", seats)
+			}
+			return nil
+		})
+	}
+	leases(true)
+	n.eventually("put a folder in the file's way", func() error {
+		_ = os.Remove(path) // if it is there yet
+		return os.Mkdir(path, 0o700)
+	})
+	leases(false)
+	n.must(os.Remove(path))
+	leases(true)
+}

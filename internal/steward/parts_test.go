@@ -209,3 +209,38 @@ func TestARequestThatARestoreOvertakesIsNotAnsweredFromTheOldLedger(t *testing.T
 		}
 	}
 }
+
+func TestASaveOfMarksThatHangsCountsAsFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var k markKeeping
+		for range 2 {
+			_ = k.attempt(time.Minute, func() error {
+				if time.Sleep(time.Minute - 1); k.hasFailed() {
+					t.Error("a slow save has failed")
+				}
+				if time.Sleep(1); !k.hasFailed() {
+					t.Error("a save may take for ever")
+				}
+				return nil
+			})
+			if k.hasFailed() {
+				t.Error("the failure outlasts the save")
+			}
+		}
+	})
+}
+
+func TestMarksOutlastACrashWhileTheirFilesChangePlaces(t *testing.T) {
+	dir, peer := t.TempDir(), proof.Key{1}
+	for mark := uint64(1); mark < 4; mark++ {
+		marks := loadMarks(dir)
+		if saved := marks.Note(peer, wire.StoreMark{}); saved != mark-1 {
+			t.Fatalf("the mark is %d, and not %d", saved, mark-1)
+		}
+		marks.Note(peer, wire.StoreMark{Mark: mark})
+		err := marks.Save(func(file []byte) error { return swapMarks(dir, file) })
+		if err := errors.Join(err, os.Rename(marksPath(dir), formerMarksPath(dir))); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

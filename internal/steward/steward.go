@@ -4,8 +4,8 @@
 // what touches the world: it answers peers from memory, watches for silence,
 // gathers signatures on epochs, folds stamps, and audits the accused.
 //
-// Its folder holds the files identity.key, genesis.json, epochs, marks and witnessed, and the folders consensus
-// and epoch log. While the other stewards have the ledger, only the key is irreplaceable:
+// Its folder holds the files identity.key, genesis.json, epochs, marks, marks.spare and witnessed, and the folders
+// consensus and epoch log. While the other stewards have the ledger, only the key is irreplaceable:
 // the rest comes from those stewards.
 package steward
 
@@ -80,6 +80,7 @@ type steward struct {
 	replica     replica
 	endorser    *endorser
 	peerServer  *stewardship.Server
+	markKeeping markKeeping
 	witness     *home.Witness
 	successions successionFile
 	testified   *recent.Map[proof.Key, struct{}] // who sent a heartbeat while this steward was catching up
@@ -184,6 +185,7 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 	s.peerServer = stewardship.New(stewardship.Config{
 		ID: identity.Key(), Verifier: s.verifier, Marks: loadMarks(c.Dir), Read: s.read, CaughtUp: s.replica.caughtUp.Load,
 		SignedEpoch: s.signedEpoch, Spent: s.spent.Load, Now: time.Now, LastBlock: func() time.Time { return s.replica.appliedAt },
+		MarksUnsaved: s.markKeeping.hasFailed,
 	})
 	if s.ConsensusListen == "" {
 		seat := s.seat()

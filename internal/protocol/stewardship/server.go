@@ -29,6 +29,8 @@ type Config struct {
 	Read func(f func(*ledger.State))
 	// CaughtUp reports whether a block that was agreed after the steward's start has been applied.
 	CaughtUp func() bool
+	// MarksUnsaved, if set, reports whether the marks cannot be saved. No lease is granted meanwhile.
+	MarksUnsaved func() bool
 	// SignedEpoch returns an epoch with its quorum of signatures, as it goes into an anchor.
 	SignedEpoch func(proof.Term) (proof.SignedEpoch, error)
 	// Spent returns this steward's list of the collections that have spent their quota.
@@ -115,7 +117,7 @@ func (s *Server) heartbeat(from proof.Key, m *wire.Heartbeat) (*wire.Lease, erro
 			reply.Reached, reply.ReachedBy = s.Marks.NoteSigned(from, m.StoreMark, m.MarkSigned)
 		}
 		var leasedTo proof.Key // no charter names the zero key
-		if l.MayLease(s.ID, m.Successions) && peer.Presence != record.Evicted {
+		if l.MayLease(s.ID, m.Successions) && peer.Presence != record.Evicted && (s.MarksUnsaved == nil || !s.MarksUnsaved()) {
 			leasedTo = m.VotingKey
 		}
 		reply.Seats = l.Leases(from, leasedTo, l.Date().Add(proof.Duration(now.Sub(s.LastBlock()))), m.After)
