@@ -436,3 +436,20 @@ func TestNominateRefusesMoreChangesThanAMessageHolds(t *testing.T) {
 		t.Errorf("%d changes were let through, and a message holds %d", len(all), wire.MaxSuccessions)
 	}
 }
+
+func TestNominateDoesNotCountAStewardThatIsStalled(t *testing.T) {
+	net := prooftest.New(3, 4)
+	serving := net.Genesis.Stewards
+	link := rpctest.NewLink(net.Now.Std(), time.Hour, func(to proof.Contact, _ wire.Message) (wire.Message, time.Duration) {
+		if to.ID == serving[0].ID {
+			return &wire.Ledger{Stalled: time.Hour}, 0
+		}
+		return &wire.Ledger{Stalled: time.Second}, 0
+	})
+	if steward.CheckNomination(link, net.Verifier(), serving[:3]) == nil {
+		t.Error("a council may need a steward that takes no part")
+	}
+	if err := steward.CheckNomination(link, net.Verifier(), serving[1:]); err != nil {
+		t.Errorf("that steward cannot be dropped: %v", err)
+	}
+}

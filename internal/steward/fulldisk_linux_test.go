@@ -132,3 +132,23 @@ func TestAStewardWithAFullDiskGoesOnSavingMarks(t *testing.T) {
 		}
 	})
 }
+
+func TestAStewardWithAFullDiskSaysThatItIsStalled(t *testing.T) {
+	slow.Test(t)
+	onSmallDisk(t, func(dir string) {
+		n := newNetwork(t)
+		d, fill := n.startOnSmallDisk(dir)
+		says := func(stalled bool) {
+			n.eventually("say how long it has waited", func() error {
+				if waited := insist[*wire.Ledger](n, n.client, d, new(wire.AskLedger)).Stalled; (waited > n.genesis.Timing.Lease.Std()) != stalled {
+					return fmt.Errorf("it says %v", waited)
+				}
+				return nil
+			})
+		}
+		fill()
+		says(true)
+		n.must(os.Remove(filepath.Join(dir, "filler")))
+		says(false)
+	})
+}

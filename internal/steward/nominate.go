@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/council"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -48,6 +49,7 @@ func CheckNomination(l rpc.Link, v *proof.Verifier, next proof.Council) error {
 		}
 		switch stays := serving.Seat(a.From.ID) >= 0; {
 		case a.Request != request:
+		case stays && a.Err == nil && isStalled(a.Reply, v.Genesis()): // it answers, but takes no part
 		case stays && a.Err == nil:
 			caughtUp++
 			// A new address cannot be tried beforehand. A council that bears no fault has no way to do without that steward.
@@ -66,6 +68,15 @@ func CheckNomination(l rpc.Link, v *proof.Verifier, next proof.Council) error {
 			"check the ids and addresses, start the newcomers first, and move one steward at a time", next.Quorum(), running)
 	}
 	return nil
+}
+
+// minStall is longer than a block takes on a machine that is only busy, however short the network's lease.
+const minStall = 5 * time.Second
+
+// isStalled reports whether a steward says that it has waited longer than a lease for a block.
+func isStalled(reply wire.Message, g *proof.Genesis) bool {
+	ledger, ok := reply.(*wire.Ledger)
+	return ok && ledger.Stalled > max(g.Timing.Lease.Std(), minStall)
 }
 
 // moves reports whether a steward of both councils has other addresses in the next.

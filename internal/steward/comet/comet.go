@@ -159,8 +159,10 @@ func (e *Engine) Run(ctx context.Context) error {
 		case ctx.Err() != nil:
 			return nil
 		case DiskFull(err): // which says nothing about the data
+			e.noteHalt()
 			AwaitRoom(ctx, e.Dir, e.Log)
 		case errors.Is(err, errHalted) && tryRoom(e.Dir) != nil:
+			e.noteHalt()
 			e.Log.Error("the disk takes no writes; this steward takes no part until it does", "dir", e.Dir, "err", err)
 			for sleep(ctx, roomPause) && tryRoom(e.Dir) != nil {
 			}

@@ -51,6 +51,9 @@ type outbox struct {
 	queued  int                 // bytes
 	flying  *sentBundle         // sent, and not yet in a block
 	ordered *sentBundle         // in the last block, and so applied in the next
+
+	haltedSince time.Time // when the disk first stopped consensus; zero once there has been a block after haltedAt
+	haltedAt    int64
 }
 
 // A Future waits for a transaction to be applied, and returns the machine's
@@ -110,17 +113,31 @@ func (e *Engine) Sync(ctx context.Context) error {
 	return future(ctx)
 }
 
-// Overdue returns how long this steward's oldest bundle has waited to be applied.
+// Overdue returns how long this steward's oldest bundle has waited to be applied,
+// or how long its disk has kept it from applying a block, in which time it sends no bundle.
 func (e *Engine) Overdue() time.Duration {
 	o := &e.outbox
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if !o.haltedSince.IsZero() {
+		return time.Since(o.haltedSince)
+	}
 	for _, p := range []*sentBundle{o.ordered, o.flying} {
 		if p != nil {
 			return time.Since(p.sealed)
 		}
 	}
 	return 0
+}
+
+// noteHalt says that the disk has stopped consensus. Only a new block ends that, since a disk may have room for a probe and no more.
+func (e *Engine) noteHalt() {
+	o := &e.outbox
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.haltedSince.IsZero() {
+		o.haltedSince, o.haltedAt = time.Now(), e.Height()
+	}
 }
 
 func (o *outbox) rouse() {
@@ -201,6 +218,9 @@ func (e *Engine) publish(k book, bundles []*bundle) {
 	defer o.mu.Unlock()
 	defer o.rouse()
 	e.book.Store(&k)
+	if k.Height > o.haltedAt {
+		o.haltedSince = time.Time{}
+	}
 	p := o.flying
 	if mine := k.account(e.Identity.Key()); p == nil || mine != nil && mine.Last == p.After {
 		return
