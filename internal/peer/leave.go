@@ -33,10 +33,11 @@ func (o *owed) Code(c *codec.Coder) { codec.List(c, (*[]proof.Prefix)(o), maxOwe
 func (p *Peer) Leave(ctx context.Context) error {
 	began := p.store.ID()
 	var cohorts owed
-	if file, err := os.ReadFile(home.LeavingPath(p.config.Dir)); err == nil && codec.Decode(file, &cohorts) != nil {
+	file, err := os.ReadFile(home.LeavingPath(p.config.Dir))
+	if err == nil && codec.Decode(file, &cohorts) != nil {
 		cohorts = owed{{}} // any cohort may be among them
 	}
-	cohorts = p.noteCohorts(cohorts, true)
+	cohorts, unsaved := p.noteCohorts(cohorts, err != nil, false)
 	p.settleFormerStores(ctx, began)
 	p.agent.Leave()
 	for {
@@ -46,7 +47,7 @@ func (p *Peer) Leave(ctx context.Context) error {
 			return fmt.Errorf("leave, with %d seats and %d revisions still to hand over: %w",
 				len(p.member.Routes()), p.store.Usage().Revisions, ctx.Err())
 		}
-		cohorts = p.noteCohorts(cohorts, false)
+		cohorts, unsaved = p.noteCohorts(cohorts, unsaved, unsaved)
 		// A store that has just taken a new id is of no use to a handover.
 		if p.isEmpty() && (p.store.ID() != began || p.takenOver(ctx, cohorts)) {
 			p.settleFormerStores(ctx, began)
@@ -57,19 +58,23 @@ func (p *Peer) Leave(ctx context.Context) error {
 	}
 }
 
-// noteCohorts adds the cohorts that the peer sits in, or has lately, and saves the list if it has grown or is new.
-func (p *Peer) noteCohorts(cohorts owed, save bool) owed {
+// noteCohorts adds the cohorts that the peer sits in, or has lately, and saves the list if it has grown or save is set.
+// It reports whether the list has yet to be saved.
+func (p *Peer) noteCohorts(cohorts owed, save, warned bool) (_ owed, unsaved bool) {
 	for _, prefix := range p.member.Prefixes() {
 		if !slices.Contains(cohorts, prefix) {
 			cohorts, save = append(cohorts, prefix), true
 		}
 	}
-	if save {
-		if err := home.NoteLeaving(p.config.Dir, codec.Encode(&cohorts)); err != nil {
-			p.config.Log.Warn("the leave is not noted, so a restart would cancel it", "err", err)
-		}
+	if !save {
+		return cohorts, false
 	}
-	return cohorts
+	err := home.NoteLeaving(p.config.Dir, codec.Encode(&cohorts))
+	// An empty note takes no room, and stands for any cohort.
+	if err != nil && home.NoteLeaving(p.config.Dir, nil) != nil && !warned {
+		p.config.Log.Warn("the leave is not noted yet, so a restart would cancel it", "err", err)
+	}
+	return cohorts, err != nil
 }
 
 // isEmpty reports whether the peer has no seat, no revision and no vote left.
