@@ -218,7 +218,7 @@ func TestASaveOfMarksThatHangsCountsAsFailed(t *testing.T) {
 				if time.Sleep(time.Minute - 1); k.hasFailed() {
 					t.Error("a slow save has failed")
 				}
-				if time.Sleep(1); !k.hasFailed() {
+				if time.Sleep(time.Nanosecond); !k.hasFailed() {
 					t.Error("a save may take for ever")
 				}
 				return nil
