@@ -354,7 +354,7 @@ func decodeLoosely(path string) string {
 				units = append(units, uint16(c))
 			}
 		}
-		if names[i] = string(utf16.Decode(units)); names[i] == "." || names[i] == ".." || hasLoneHighSurrogate(units) {
+		if names[i] = string(utf16.Decode(units)); names[i] == "." || names[i] == ".." || strings.Contains(names[i], "/") || hasLoneHighSurrogate(units) {
 			names[i] = ""
 		}
 	}

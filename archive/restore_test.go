@@ -539,6 +539,7 @@ func TestANameThatIsNotUTF8DoesNotReplaceTheOneThatItDecodesTo(t *testing.T) {
 	for pair, want := range map[[2]string]error{
 		{"ca", "c\xc1\x81"}: errTwin, {"d\xed\xa0\xbd\xed\xb8\x80", "d\U0001F600"}: errTwin, {"\xc3\x29", "\u00e9"}: errTwin,
 		{"a", "h\xed\xa0\xbdx"}: errUnfit, {"a", "h\xed\xa0\xbd"}: errUnfit, {"a", "d\xedas"}: errUnfit, {"a", "h\xed\xb0\x80x"}: nil,
+		{"a", "s\xc0\xafx"}: errUnfit, {"a", "s\xe0\x80\xafx"}: errUnfit, {"a", "s\xc0\xadx"}: nil,
 		{"a", "\xc0\xae"}: errUnfit, {"a", "\xc0\xae."}: errUnfit, {"a", "\xc0\xaex"}: nil, {"a", "\xed\xa0\xbd\xed\xb8\x80"}: nil,
 		{"report", "report\xc0\x80old"}: errTwin, {"e\U00010000", "e\xf4\x90\x80\x80"}: errTwin,
 		{"a", "\xc0\x80x"}:  errUnfit,
