@@ -477,10 +477,10 @@ func TestARefusedWriteCannotHoldItsConnectionWithAnEndlessBody(t *testing.T) {
 
 // A refusal ends the search, so a link must not lead through a name that its listing did not need.
 func TestALinkWithADotIsFirstReadAsItsListingWas(t *testing.T) {
-	for path, want := range map[string]split{"logs/./12:00.txt": {"logs", "12:00.txt"}, "./12:00/log": {"12:00", "log"}} {
+	for path, want := range map[string]split{"logs/./12:00.txt": {name: "logs", path: "12:00.txt"}, "./12:00/log": {name: "12:00", path: "log"}} {
 		splits := splitsOf(strings.Split(path, "/"))
-		if splits[0] != want || splits[len(splits)-1] != (split{path, ""}) {
-			t.Errorf("%s is read as %q", path, splits)
+		if splits[0] != want || splits[len(splits)-1] != (split{name: path}) {
+			t.Errorf("%s is read as %+v", path, splits)
 		}
 	}
 }

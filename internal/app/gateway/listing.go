@@ -125,7 +125,7 @@ func linkName(list *archive.List, name string) string {
 	if wide := widen(name); !taken(wide) && !strings.Contains(name, wideSlash) {
 		return wide
 	}
-	if spelt := spell(name); strings.Contains(name, "/") && !taken(spelt) && !taken(narrow(spelt)) {
+	if spelt := spell(name); unspell(spelt) == name && !taken(spelt) && !taken(narrow(spelt)) {
 		return spelt
 	}
 	return name

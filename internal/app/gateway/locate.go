@@ -22,11 +22,24 @@ const (
 	wideDot = "\uff0e"
 )
 
-// These spell out the slashes of a name for which wide ones would be ambiguous, and undo that.
-var (
-	spell   = strings.NewReplacer("%", "%25", "/", "%2F").Replace
-	unspell = strings.NewReplacer("%25", "%", "%2F", "/").Replace
-)
+// spell returns the segment that stands for a folder's name where a wide one would be ambiguous.
+func spell(name string) string {
+	if name == "." || name == ".." {
+		return strings.Repeat("%2E", len(name))
+	}
+	return strings.NewReplacer("%", "%25", "/", "%2F").Replace(name)
+}
+
+// unspell undoes spell, for a name that has a slash or is only dots.
+func unspell(segment string) string {
+	switch {
+	case segment == "%2E" || segment == "%2E%2E":
+		return strings.ReplaceAll(segment, "%2E", ".")
+	case strings.Contains(segment, "%2F"):
+		return strings.NewReplacer("%25", "%", "%2F", "/").Replace(segment)
+	}
+	return segment
+}
 
 // widen returns the segment that stands for a folder's name in a link.
 func widen(name string) string {
@@ -45,7 +58,10 @@ func narrow(segment string) string {
 }
 
 // A split is one way to read a request's segments as a folder's name and a path in it.
-type split struct{ name, path string }
+type split struct {
+	name, path string
+	alias      bool // the first segment only stands for the name
+}
 
 // splitsOf returns the ways to read the segments, the shortest name first.
 //
@@ -74,13 +90,11 @@ func literalSplits(most int, segments []string) (splits []split) {
 	}
 	for n, segment := range segments[:min(len(segments), most)] {
 		end += 1 + len(segment)
-		s := split{whole[:end], whole[min(end+1, len(whole)):]}
+		s := split{name: whole[:end], path: whole[min(end+1, len(whole)):]}
 		if add(s); n == 0 {
 			first = s
-			add(split{narrow(s.name), s.path})
-			if strings.Contains(s.name, "%2F") {
-				add(split{unspell(s.name), s.path})
-			}
+			add(split{name: narrow(s.name), path: s.path, alias: true})
+			add(split{name: unspell(s.name), path: s.path, alias: true})
 		}
 	}
 	if len(splits) == 0 {
@@ -125,6 +139,9 @@ func (g *gateway) locate(ctx context.Context, a *archive.Archive, segments []str
 	var suspects []split // one of which the floor is for, if a folder has been found
 	for i, short := 0, len(splits); i < len(splits); i++ {
 		s := splits[i]
+		if s.alias && nearest.folder != nil && nearest.key.path == s.path { // one segment stands for one folder
+			continue
+		}
 		for len(reads) < min(max(i+1, needed), len(splits)) {
 			reads = append(reads, g.heads.join(headKey{a, splits[len(reads)].name, anyRevision}))
 		}
