@@ -57,7 +57,7 @@ var (
 )
 
 // Floors remembers the newest revision of each block that a client has returned
-// or saved. Losing a floor would let the client go back in time. How far it has pruned a block is kept as one more floor.
+// or saved. Losing a floor would let the client go back in time. How far it has seen a block pruned is kept as one more floor.
 type Floors interface {
 	// Get returns the zero revision for a block that has no floor.
 	Get(block proof.BlockID) (proof.Revision, error)

@@ -86,6 +86,9 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 			return nil, err
 		}
 	}
+	if err := c.noteOrders(id, block); err != nil {
+		return nil, err
+	}
 	switch {
 	case block.Deleted && (reading.Settled || !o.Revision.IsZero()):
 		return nil, reading.Qualify(fmt.Errorf("%w: %w at revision %v", ErrAbsent, ErrDeleted, block.Revision))
@@ -143,7 +146,7 @@ func (c *Client) LogWith(ctx context.Context, name string, o LogOptions) (_ []*B
 		return nil, err
 	}
 	log := newLog(proofs, gap, err == nil)
-	return log, c.floors.Raise(id, log[0].Revision)
+	return log, errors.Join(c.floors.Raise(id, log[0].Revision), c.noteOrders(id, log...))
 }
 
 // newLog gives a list its caveats. A gap may have taken every revision from before it, so what is listed

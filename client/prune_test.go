@@ -51,10 +51,19 @@ func TestAClientDoesNotReadWhatItHasPrunedFromMembersThatMissedThat(t *testing.T
 	n.Must(err)
 	_, err = owner.Prune(t.Context(), "atlas", final.Revision)
 	n.Must(err)
-	if got, err := owner.Get(t.Context(), "atlas", client.GetOptions{Revision: draft.Revision}); !errors.Is(err, client.ErrNoRevision) {
-		t.Errorf("the pruned revision: %+v, and the error %v", got, err)
-	}
-	if _, err := owner.Get(t.Context(), "atlas", client.GetOptions{Revision: final.Revision}); err != nil {
-		t.Errorf("the revision that was kept: %v", err)
+	reader, lister := network.Client(n.Owner, floors.InMemory()), network.Client(n.Owner, floors.InMemory())
+	_, err = reader.Get(t.Context(), "atlas", client.GetOptions{Strict: true})
+	n.Must(err)
+	n.Eventually("the log has the order", func() bool {
+		log, err := lister.Log(t.Context(), "atlas")
+		return err == nil && log[0].Revision.After(final.Revision)
+	})
+	for who, c := range map[string]*client.Client{"gave": owner, "read": reader, "listed": lister} {
+		if got, err := c.Get(t.Context(), "atlas", client.GetOptions{Revision: draft.Revision}); !errors.Is(err, client.ErrNoRevision) {
+			t.Errorf("the client that %s the order gets %+v, and the error %v", who, got, err)
+		}
+		if _, err := c.Get(t.Context(), "atlas", client.GetOptions{Revision: final.Revision}); err != nil {
+			t.Errorf("the client that %s the order does not get the revision that was kept: %v", who, err)
+		}
 	}
 }

@@ -70,13 +70,26 @@ func (c *Client) Prune(ctx context.Context, name string, keepFrom proof.Revision
 	if err != nil {
 		return nil, err
 	}
-	if err := c.floors.Raise(pruneFloor(id), keepFrom); err != nil {
+	if err := c.noteOrders(id, saved); err != nil {
 		return nil, fmt.Errorf("%w: the order is saved as revision %v, but this client could not note that: %w", ErrUnknown, saved.Revision, err)
 	}
 	return saved, nil
 }
 
-// pruneFloor returns the id whose floor is the revision below which this client has pruned a block. No block has that id.
+// noteOrders remembers how far a block has been pruned, if any of these revisions is an order to prune.
+func (c *Client) noteOrders(block proof.BlockID, revisions ...*Block) error {
+	for _, b := range revisions {
+		if !isOrder(b) {
+			continue
+		}
+		if err := c.floors.Raise(pruneFloor(block), b.Proof.Proposal.KeepFrom); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// pruneFloor returns the id whose floor is the revision below which this client knows a block to be pruned. No block has that id.
 func pruneFloor(block proof.BlockID) proof.BlockID {
 	return proof.BlockID(proof.Digest("lanternpost/kept-from", &block))
 }

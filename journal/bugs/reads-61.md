@@ -1,6 +1,6 @@
 # reads-61: A home that had pruned a revision could read it again from members that had missed the order
 
-Status: fixed. It is what [reads-60](reads-60.md) had left.
+Status: fixed, and amended by [reads-62](reads-62.md). It is what [reads-60](reads-60.md) had left.
 
 **Found by.** A tester of the promises, on the real programs.
 
@@ -10,7 +10,7 @@ Status: fixed. It is what [reads-60](reads-60.md) had left.
 
 **Fix.** A client notes how far it has pruned a block, as the floor of an id that no block has, and calls any revision below that absent. The file of floors keeps its format.
 
-A reader that has not itself pruned the block still gets the copy in this case, and no fix of that is possible. It hears just the same as if the five had died and nothing had been pruned, and then it must be served.
+A reader that has never seen the order still gets the copy in this case, and no fix of that is possible. It hears just the same as if the five had died and nothing had been pruned, and then it must be served.
 
 **Cost.** One more floor, and one more sync, for each block that a home prunes.
 
