@@ -31,7 +31,7 @@ func (l laggards) Go(to proof.Contact, request wire.Message, timeout time.Durati
 	} else {
 		l.Caller.Go(to, request, timeout, func(reply wire.Message, err error) {
 			if head, ok := reply.(*wire.Head); ok && head.Copy != nil {
-				l.head.Store(head)
+				l.head.CompareAndSwap(nil, head)
 			}
 			done(reply, err)
 		})
