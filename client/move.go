@@ -177,7 +177,7 @@ type move struct {
 	to   *Client
 	from *Network
 	name string
-	gap  bool // the new network may have lost revisions after those that it lists
+	gap  bool // the new network may have lost revisions of the block, or an order to prune it
 
 	history   []*Remnant
 	moved     []proof.Revision // where each of those is in the new network, or zero
@@ -275,7 +275,7 @@ func (m *move) resume(ctx context.Context) (done bool, err error) {
 // A floor that is above what a gap has left would refuse it for good, so a move that accepts the gap goes on without floors.
 func (m *move) logHere(ctx context.Context) ([]*Block, error) {
 	log, err := m.to.Log(ctx, m.name)
-	m.gap = errors.Is(err, ErrGap) || err == nil && log[0].Gap
+	m.gap = errors.Is(err, ErrGap) || err == nil && (log[0].Gap || log[0].ListGap)
 	switch {
 	case !m.gap || !errors.Is(err, ErrRefused):
 		return log, err

@@ -327,17 +327,7 @@ func TestAMoveEndsAGapInTheNewNetworkOnlyIfThatIsAccepted(t *testing.T) {
 	moved.exits(done, "add", t.TempDir(), "lost")
 
 	next := moved.net
-	peers := next.withRole("peer")
-	next.kill(peers...)
-	next.wipe(peers...)
-	next.start(peers...)
-	eventually(t, "the new network has a gap that is written off", func() error {
-		var s status
-		if r := next.asStranger("status", "--json", "--timeout", "3s"); r.decode(&s) != nil || s.WriteOffs == 0 {
-			return errors.New(r.String())
-		}
-		return nil
-	})
+	loseAllDisks(t, next)
 	floorless := script{t, next, t.TempDir()}
 	for _, name := range []string{"identity.key", "genesis.json"} {
 		data, err := os.ReadFile(filepath.Join(moved.home, name))
@@ -363,6 +353,49 @@ func TestAMoveEndsAGapInTheNewNetworkOnlyIfThatIsAccepted(t *testing.T) {
 	if r := moved.exits(done, "ls"); !strings.Contains(r.stdout, "album") || !strings.Contains(r.stderr, "gap") {
 		t.Errorf("the list has lost a folder, and gives %v", r)
 	}
+}
+
+// loseAllDisks wipes every peer, and waits for the write-off.
+func loseAllDisks(t *testing.T, next *network) {
+	peers := next.withRole("peer")
+	next.kill(peers...)
+	next.wipe(peers...)
+	next.start(peers...)
+	eventually(t, "the new network has a gap that is written off", func() error {
+		var s status
+		if r := next.asStranger("status", "--json", "--timeout", "3s"); r.decode(&s) != nil || s.WriteOffs == 0 {
+			return errors.New(r.String())
+		}
+		return nil
+	})
+}
+
+// The new network loses its disks, and with them the owner's prune. The owner then writes the block again.
+func TestAMoveDoesNotBringBackWhatALostOrderHadPruned(t *testing.T) {
+	slow.Test(t)
+	old := startNetwork(t, 7)
+	moved, move := successorOf(t, old)
+	move = append(move, "--accept-handover")
+	saveText(t, old, "deed", "secret")
+	saveText(t, old, "deed", "clean")
+	untilMoved(t, moved, move)
+	moved.exits(done, "prune", "deed", "--keep-from", moved.answers("revision", "get", "deed", "-o", filepath.Join(t.TempDir(), "deed"))["revision"].(string))
+	loseAllDisks(t, moved.net)
+	eventually(t, "the deed is written again", func() error {
+		if r := lanternpost(moved.home, []byte("clean"), "put", "deed", "-"); r.code != done {
+			return errors.New(r.String())
+		}
+		return nil
+	})
+	eventually(t, "the move names the gap", func() error {
+		r := lanternpost(moved.home, nil, move...)
+		if log := lanternpost(moved.home, nil, "log", "deed"); strings.Contains(log.stdout, "\t6 B") {
+			t.Fatalf("the pruned revision is back: %v", log)
+		} else if !strings.Contains(r.stderr, `"deed"`) || !strings.Contains(r.stderr, "--accept-gap") {
+			return errors.New(r.String())
+		}
+		return nil
+	})
 }
 
 // untilMoved runs a move until it succeeds, which it does not while a term is changing.
