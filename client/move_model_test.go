@@ -768,3 +768,20 @@ func TestAMoveWithNothingLeftToWritePutsBackTheOwnersPut(t *testing.T) {
 		r.move(mishap{cutTail: 3})
 	}
 }
+
+// The owner prunes the new network too early, and that order repeats a copy which the old network had pruned.
+func TestAMoveNamesAnOrderThatRepeatsAPrunedCopy(t *testing.T) {
+	slow.Test(t)
+	r := startTwoNetworks(t).newRemoval(t)
+	r.writeOld("draft", "secret", "kept")
+	history := r.history()[:2]
+	doubt(history)
+	_, _ = r.atNext.Move(t.Context(), r.from, history)
+	r.prune(r.atOld, func(int) int { return 2 })
+	r.prune(r.atNext, func(int) int { return 1 })
+	r.writeOwn("kept")
+	r.writeOwn("kept")
+	_, err := r.atNext.Move(t.Context(), r.from, r.history())
+	_, now := r.log(r.atNext)
+	r.require(err != nil || !slices.Contains(now, "secret"), "the move succeeds, and leaves %q", now)
+}

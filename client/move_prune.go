@@ -48,6 +48,9 @@ func (m *move) dropPruned(ctx context.Context) (again bool, err error) {
 		return false, err
 	}
 	newest := slices.IndexFunc(log, m.isPruned)
+	for newest > 0 && isOrder(log[newest-1]) { // it repeats that copy, but is the owner's
+		newest--
+	}
 	switch {
 	case newest < 0:
 		return false, nil
