@@ -785,3 +785,27 @@ func TestAMoveNamesAnOrderThatRepeatsAPrunedCopy(t *testing.T) {
 	_, now := r.log(r.atNext)
 	r.require(err != nil || !slices.Contains(now, "secret"), "the move succeeds, and leaves %q", now)
 }
+
+func TestTheOwnersPutIsPutBackThoughTheOldNetworkNoLongerShowsTheBlock(t *testing.T) {
+	slow.Test(t)
+	r := startTwoNetworks(t).newRemoval(t)
+	mend := func() (mended bool, newest string) {
+		mended, err := r.atNext.MendStoppedMove(t.Context(), r.from, r.name, client.MoveOptions{})
+		r.require(err == nil, "mend: %v", err)
+		_, now := r.log(r.atNext)
+		return mended, now[len(now)-1]
+	}
+	r.writeOld("draft 1", "draft 2", "draft 3", "good")
+	r.writeOwn("good")
+	mended, _ := mend()
+	r.require(!mended, "a put that nothing has buried is written again")
+	for killedAt := 1; ; killedAt++ {
+		r.move(mishap{killedAt: killedAt})
+		if _, now := r.log(r.atNext); now[len(now)-1] != "good" {
+			break
+		}
+		r.require(killedAt < 40, "no run buried the owner's put")
+	}
+	mended, newest := mend()
+	r.require(mended && newest == "good", "the block ends on %q", newest)
+}

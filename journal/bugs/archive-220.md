@@ -1,6 +1,6 @@
 # archive-220: The `move` after a stopped one could leave the owner's put buried, even with exit code 0
 
-Status: fixed. It is what [archive-211](archive-211.md) had left.
+Status: fixed, and amended by [archive-244](archive-244.md). It is what [archive-211](archive-211.md) had left.
 
 **Found by.** The developer who gave the random histories back the case that [archive-215](archive-215.md) names.
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -73,6 +74,11 @@ func (cmd *moveCommand) run(ctx context.Context, g *globals) error {
 		}
 		folders := archive.New(c, g.timeout())
 		failed := append(moved.failed, mergeList(ctx, folders, old, salvage, moved.failed, moved.contested)...)
+		unmended, err := cmd.mendStopped(ctx, c, old, salvage, moved.failed, o)
+		if err != nil {
+			return err
+		}
+		failed = append(failed, unmended...)
 		unanchored := warnOfSalvage(salvage)
 		if err := errors.Join(cmd.judge(salvage, int64(len(failed)), unanchored), cmd.judgeNewGaps(moved.newGaps), cmd.keepGap(ctx, folders, salvage, failed)); err != nil {
 			return err
@@ -243,6 +249,62 @@ func (cmd *moveCommand) moveAll(ctx context.Context, c *client.Client, old *clie
 	}
 	err = movers.Wait()
 	return moved, err
+}
+
+// mendStopped puts the owner's writes back on top in the blocks that an earlier run began, and that this one
+// has not been shown or could not move. It returns those of the former for which that has failed.
+func (cmd *moveCommand) mendStopped(ctx context.Context, c *client.Client, old *client.Network, salvage *client.Salvage, failed []string, o client.MoveOptions) (unmended []string, _ error) {
+	unshown, err := cmd.begunBefore(c.Collection(), salvage)
+	if err != nil {
+		return nil, fmt.Errorf("--proofs: %w", err)
+	}
+	o.AcceptNewGap = cmd.AcceptGap
+	var mu sync.Mutex
+	var menders errgroup.Group
+	menders.SetLimit(movesAtOnce)
+	for i, name := range slices.Concat(unshown, failed) {
+		menders.Go(func() error {
+			mended, err := c.MendStoppedMove(ctx, old, name, o)
+			mu.Lock()
+			defer mu.Unlock()
+			if mended {
+				warn("an earlier move had written over your content of %.80q, which is now the newest again", name)
+			} else if err != nil && ctx.Err() == nil && i < len(unshown) {
+				unmended = append(unmended, name)
+				warn("%v", err)
+			}
+			return ctx.Err()
+		})
+	}
+	err = menders.Wait()
+	return unmended, err
+}
+
+// begunBefore returns the names of the collection's blocks of which an earlier run has kept a proof, and that are not in the salvage.
+func (cmd *moveCommand) begunBefore(collection proof.Key, salvage *client.Salvage) (names []string, _ error) {
+	files, err := os.ReadDir(cmd.Proofs)
+	if err != nil {
+		return nil, err
+	}
+	seen := make(map[string]bool)
+	for _, history := range salvage.Blocks {
+		seen[history[0].Ref().Block.String()] = true
+	}
+	for _, file := range files {
+		block, _, _ := strings.Cut(file.Name(), "-")
+		if seen[block] || filepath.Ext(file.Name()) != ".proof" {
+			continue
+		}
+		// Only the name is taken, so the proof need not be checked. Whatever else is in the folder is passed over.
+		var p proof.Proof
+		if data, err := os.ReadFile(filepath.Join(cmd.Proofs, file.Name())); err != nil || p.UnmarshalBinary(data) != nil {
+			continue
+		}
+		if seen[block] = true; p.Proposal.Collection == collection {
+			names = append(names, p.Proposal.Name)
+		}
+	}
+	return names, nil
 }
 
 // isOnlyConflict reports whether a block's move has met another's write, and has had no other trouble.
