@@ -152,3 +152,50 @@ func TestAStewardWithAFullDiskSaysThatItIsStalled(t *testing.T) {
 		says(false)
 	})
 }
+
+// No mark has changed since the start, so nothing has been saved yet.
+func TestAStewardHoldsRoomForTheMarksBeforeItHasAny(t *testing.T) {
+	slow.Test(t)
+	n := newNetwork(t)
+	d := n.stewards[0]
+	n.launch(d)
+	n.eventually("make the spare file", func() error {
+		info, err := os.Stat(filepath.Join(d.config.Dir, "marks.spare"))
+		if err == nil && info.Size() == 0 {
+			return errors.New("it is empty")
+		}
+		return err
+	})
+}
+
+func TestANewcomerWithAFullDiskDoesNotPassForOneThatIsWaiting(t *testing.T) {
+	slow.Test(t)
+	onSmallDisk(t, func(dir string) {
+		n := newNetwork(t)
+		n.start(n.stewards...)
+		d, filler := n.newSteward(), filepath.Join(dir, "filler")
+		n.must(os.CopyFS(filepath.Join(dir, "steward"), os.DirFS(d.config.Dir)))
+		d.config.Dir = filepath.Join(dir, "steward")
+		n.launch(d)
+		says := func(want error) {
+			n.eventually(fmt.Sprint("say: ", want), func() error {
+				if _, err := call[*wire.Ledger](n.client, d, new(wire.AskLedger)); !errors.Is(err, want) {
+					return fmt.Errorf("it says: %v", err)
+				}
+				return nil
+			})
+		}
+		says(wire.ErrBusy)
+		f, err := os.Create(filler)
+		n.must(err)
+		n.eventually("say that the disk is full", func() error {
+			_, _ = f.Write(make([]byte, 32<<20)) // each time, in case its probe had some of the room
+			if _, err := call[*wire.Ledger](n.client, d, new(wire.AskLedger)); !errors.Is(err, wire.ErrFull) {
+				return fmt.Errorf("it says: %v", err)
+			}
+			return nil
+		})
+		n.must(errors.Join(f.Close(), os.Remove(filler)))
+		says(wire.ErrBusy)
+	})
+}

@@ -43,16 +43,28 @@ func loadMarks(dir string) *stewardship.Marks {
 }
 
 func saveMarks(dir string, m *stewardship.Marks) error {
+	defer holdRoomForMarks(dir)
 	return m.Save(func(file []byte) error {
-		if err := durable.WriteFile(marksPath(dir), file, 0o600); err != nil {
-			if !comet.DiskFull(err) || swapMarks(dir, file) != nil {
-				return err
-			}
-		} else if spare, err := os.Stat(spareMarksPath(dir)); err != nil || spare.Size() < int64(len(file)) {
-			_ = writeSpareMarks(dir, file) // the next save tries again
+		err := durable.WriteFile(marksPath(dir), file, 0o600)
+		if comet.DiskFull(err) && swapMarks(dir, file) == nil {
+			return nil
 		}
-		return nil
+		return err
 	})
+}
+
+// leastSpareBytes is the room that is held before there are any marks.
+const leastSpareBytes = 4096
+
+// holdRoomForMarks sees that the spare file is as large as the file of marks, whether or not those have changed.
+func holdRoomForMarks(dir string) {
+	size := int64(leastSpareBytes)
+	if marks, err := os.Stat(marksPath(dir)); err == nil {
+		size = max(size, marks.Size())
+	}
+	if spare, err := os.Stat(spareMarksPath(dir)); err != nil || spare.Size() < size {
+		_ = writeSpareMarks(dir, make([]byte, size)) // the next save tries again
+	}
 }
 
 // writeSpareMarks writes over the spare file, in the room that it has.
@@ -112,6 +124,7 @@ func (k *markKeeping) attempt(limit time.Duration, save func() error) error {
 
 // keepMarks saves the marks once in a lease, and when the steward stops.
 func (s *steward) keepMarks() {
+	s.saveMarks() // to hold room for them
 	for running := true; running; {
 		running = s.sleep(s.timing.Lease.Std())
 		s.saveMarks()
