@@ -109,13 +109,23 @@ func (k *markKeeping) hasFailed() bool {
 	return until != nil && !time.Now().Before(*until)
 }
 
+// failedFor returns how long the steward has granted no lease.
+func (k *markKeeping) failedFor() time.Duration {
+	if until := k.until.Load(); until != nil {
+		return max(time.Since(*until), 0)
+	}
+	return 0
+}
+
 // attempt calls save, which has failed if it returns an error or takes longer than limit.
 func (k *markKeeping) attempt(limit time.Duration, save func() error) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.until.CompareAndSwap(nil, new(time.Now().Add(limit)))
 	if err := save(); err != nil {
-		k.until.Store(new(time.Now()))
+		if !k.hasFailed() {
+			k.until.Store(new(time.Now()))
+		}
 		return err
 	}
 	k.until.Store(nil)

@@ -123,6 +123,12 @@ func TestAStewardThatCannotSaveMarksGrantsNoLease(t *testing.T) {
 		return os.Mkdir(path, 0o700)
 	})
 	leases(false)
+	n.eventually("say that it is stalled", func() error {
+		if waited := insist[*wire.Ledger](n, n.client, d, new(wire.AskLedger)).Stalled; waited <= n.genesis.Timing.Lease.Std() {
+			return fmt.Errorf("it says %v", waited)
+		}
+		return nil
+	})
 	n.must(os.Remove(path))
 	leases(true)
 }

@@ -29,7 +29,7 @@ func newMetrics(s *steward) *metrics {
 	m.gauge("block", "The last block applied.", nil, func() int { return int(s.engine.Height()) })
 	m.gauge("unsigned_epochs", "Epochs that lack a quorum of signatures.", nil, s.endorser.backlog)
 	m.gauge("caught_up", "1 while the steward has caught up, and has not waited longer than a lease for a block.", nil, func() int {
-		if s.replica.caughtUp.Load() && s.engine.Overdue() <= s.timing.Lease.Std() {
+		if s.replica.caughtUp.Load() && s.stalled() <= s.timing.Lease.Std() {
 			return 1
 		}
 		return 0

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/steward/comet"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -65,9 +66,16 @@ func CheckNomination(l rpc.Link, v *proof.Verifier, next proof.Council) error {
 		return fmt.Errorf("nominate: %d of the stewards who would stay are running and have caught up, but %d must be; try again when they are", caughtUp, need)
 	case running < next.Quorum():
 		return fmt.Errorf("nominate: the new council needs %d stewards, but only %d are running at the addresses given; "+
-			"check the ids and addresses, start the newcomers first, and move one steward at a time", next.Quorum(), running)
+			"check the ids, addresses and disks, start the newcomers first, and move one steward at a time", next.Quorum(), running)
 	}
 	return nil
+}
+
+// watchRoom tries the disk of a newcomer, which writes nothing while it waits to be let in, so that no nomination counts on a full one.
+func (s *steward) watchRoom() {
+	for running := true; running; running = s.sleep(s.timing.Heartbeat.Std()) {
+		s.lacksRoom.Store(s.seat() < 0 && !s.replica.caughtUp.Load() && !comet.HasRoom(s.Dir))
+	}
 }
 
 // minStall is longer than a block takes on a machine that is only busy, however short the network's lease.

@@ -49,7 +49,9 @@ func (s *steward) answer(from proof.Key, request wire.Message) (wire.Message, er
 		s.hearWitness(from, m.Witnessed)
 		s.peerClocks.note(from, m.Clock)
 	case *wire.AskLedger:
-		s.compare(m.Equivocation)
+		if s.compare(m.Equivocation); s.lacksRoom.Load() {
+			return nil, fmt.Errorf("%w: this steward could not join a council", wire.ErrFull)
+		}
 	}
 	restores := s.replica.restores.Load()
 	if !s.replica.caughtUp.Load() {
@@ -112,9 +114,12 @@ func (s *steward) submit(m *wire.Submit) error {
 
 func (s *steward) status(m *wire.AskLedger) *wire.Ledger {
 	reply := s.peerServer.Ledger(m)
-	reply.Stalled = s.engine.Overdue()
+	reply.Stalled = s.stalled()
 	return reply
 }
+
+// stalled returns how long this steward has waited for a block, or has been unable to grant leases.
+func (s *steward) stalled() time.Duration { return max(s.engine.Overdue(), s.markKeeping.failedFor()) }
 
 func (s *steward) listInvitations(m *wire.ListInvitations) *wire.Invitations {
 	reply := new(wire.Invitations)

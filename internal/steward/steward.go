@@ -81,6 +81,7 @@ type steward struct {
 	endorser    *endorser
 	peerServer  *stewardship.Server
 	markKeeping markKeeping
+	lacksRoom   atomic.Bool // see watchRoom
 	witness     *home.Witness
 	successions successionFile
 	testified   *recent.Map[proof.Key, struct{}] // who sent a heartbeat while this steward was catching up
@@ -152,7 +153,7 @@ func Run(ctx context.Context, c Config) error {
 	c.Log.Info("steward started", "id", identity.Key().Short(), "addrs", node.Addrs(), "consensus", s.ConsensusListen)
 
 	var tasks sync.WaitGroup
-	for _, task := range []func(){s.keepLedger, s.endorse, s.keepPulse, s.observe, s.foldStamps, s.nudgeSeated, s.runAudits, s.watchQuotas, s.keepEpochLog, s.keepMarks, s.keepWitness, s.keepClock} {
+	for _, task := range []func(){s.keepLedger, s.endorse, s.keepPulse, s.observe, s.foldStamps, s.nudgeSeated, s.runAudits, s.watchQuotas, s.keepEpochLog, s.keepMarks, s.keepWitness, s.keepClock, s.watchRoom} {
 		tasks.Go(task)
 	}
 	err = s.engine.Run(ctx)

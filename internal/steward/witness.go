@@ -102,7 +102,7 @@ func (s *steward) keepWitness() {
 		}
 		epoch, highest := ledger.Query(s.read, (*ledger.State).Status).Epoch, s.verifier.HighestEpoch()
 		wasStuck := stuck
-		stuck, stuckAt = epoch < highest && epoch == stuckAt && s.engine.Overdue() > s.timing.Lease.Std(), epoch
+		stuck, stuckAt = epoch < highest && epoch == stuckAt && !s.engine.Halted() && s.engine.Overdue() > s.timing.Lease.Std(), epoch
 		if stuck && !wasStuck {
 			s.Log.Error("this steward's ledger is older than an epoch that others hold, so it does not vote; start a steward that has the newer ledger",
 				"epoch", epoch, "held", highest)

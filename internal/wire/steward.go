@@ -329,7 +329,7 @@ type Ledger struct {
 	Reports     []record.Report // oldest first
 	More        bool
 
-	// Stalled is how long this steward has waited for a block that the ledger needs.
+	// Stalled is how long this steward has waited for a block that the ledger needs, or has been unable to grant leases.
 	Stalled time.Duration
 	// Unheard counts the peers that the ledger takes for live, and that this steward does not hear.
 	Unheard int

@@ -135,6 +135,9 @@ func AwaitRoom(ctx context.Context, dir string, log *slog.Logger) {
 	}
 }
 
+// HasRoom reports whether the disk of a folder could take a few blocks.
+func HasRoom(dir string) bool { return tryRoom(dir) == nil }
+
 func tryRoom(dir string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err

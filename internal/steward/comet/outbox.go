@@ -130,6 +130,14 @@ func (e *Engine) Overdue() time.Duration {
 	return 0
 }
 
+// Halted reports whether the disk has stopped consensus, and no block has been applied since.
+func (e *Engine) Halted() bool {
+	o := &e.outbox
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return !o.haltedSince.IsZero()
+}
+
 // noteHalt says that the disk has stopped consensus. Only a new block ends that, since a disk may have room for a probe and no more.
 func (e *Engine) noteHalt() {
 	o := &e.outbox
