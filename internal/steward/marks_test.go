@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -131,4 +132,28 @@ func TestAStewardThatCannotSaveMarksGrantsNoLease(t *testing.T) {
 	})
 	n.must(os.Remove(path))
 	leases(true)
+}
+
+// The steward's disk fails, and it hears two more heartbeats before it is stopped in good order.
+func TestAStewardThatCouldNotSaveMarksGivesABackupAwayAfterItsRestart(t *testing.T) {
+	slow.Test(t)
+	if knownbug.Open(t, "stewards-135") {
+		return
+	}
+	n := newNetwork(t)
+	n.start(n.stewards...)
+	d := n.stewards[0]
+	p, path := n.join(d, 4)[0], filepath.Join(d.config.Dir, "marks")
+	p.silence()
+	n.eventually("put a folder in the file's way", func() error {
+		_ = os.Remove(path) // if it is there yet
+		return os.Mkdir(path, 0o700)
+	})
+	for range 2 {
+		insist[*wire.Lease](n, p, d, &wire.Heartbeat{StoreMark: lastMark, MarkSigned: p.identity.Sign(lastMark.Digest())})
+	}
+	d.stop()
+	n.must(os.Remove(path))
+	n.start(d)
+	n.must(n.givesAway(d, p))
 }
