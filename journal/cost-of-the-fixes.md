@@ -171,3 +171,6 @@ We measured `9796147` against `0eb5235`, alternately, three times each, on an id
 | the same again, s | 0.76, 0.77, 0.75 | 0.94, 0.91, 0.93 |
 
 Calls cost what they did. `add` takes about a fifth longer, since it [reads each file twice](bugs/archive-172.md); from a slow disk, a file that does not fit in memory will take twice as long to read. We did not run `town`, `home` or the storm again.
+
+The fixes after `a83e3f59` were not measured. None changes a message or the format of an existing file. [stewards-120](bugs/stewards-120.md) to [122](bugs/stewards-122.md) change what the ledger decides, still under version 4 of its rules, so stewards of earlier commits of that version must be upgraded together.
+A steward's folder has one more file, and one that cannot save the marks [grants no lease](bugs/stewards-130.md). `move` has [a second seal](bugs/archive-221.md) for its copies, and needs `--accept-gap` [in a new network that has lost terms](bugs/archive-233.md).
