@@ -36,6 +36,21 @@ type response struct {
 // expect sends a request with headers in the form "Name: value", and insists on its status.
 func (b browser) expect(status int, method, path string, body io.Reader, headers ...string) response {
 	b.Helper()
+	reply, text := b.send(method, path, body, headers)
+	// A read is unconfirmed if three members are a moment late, and the gateway then must not call a path absent.
+	for deadline := time.Now().Add(patience); status == 404 && method == http.MethodGet && reply.StatusCode == 503 &&
+		strings.Contains(string(text), "but there may be a newer one") && time.Now().Before(deadline); {
+		time.Sleep(100 * time.Millisecond)
+		reply, text = b.send(method, path, body, headers)
+	}
+	if reply.StatusCode != status {
+		b.Fatalf("%s %s %q: %s, want %d\n%.200s", method, path, headers, reply.Status, status, text)
+	}
+	return response{b.T, reply.Header, string(text)}
+}
+
+func (b browser) send(method, path string, body io.Reader, headers []string) (*http.Response, []byte) {
+	b.Helper()
 	request, err := http.NewRequest(method, b.base+path, body)
 	check(b.T, err)
 	for _, h := range headers {
@@ -47,10 +62,7 @@ func (b browser) expect(status int, method, path string, body io.Reader, headers
 	defer reply.Body.Close()
 	text, err := io.ReadAll(reply.Body)
 	check(b.T, err)
-	if reply.StatusCode != status {
-		b.Fatalf("%s %s %q: %s, want %d\n%.200s", method, path, headers, reply.Status, status, text)
-	}
-	return response{b.T, reply.Header, string(text)}
+	return reply, text
 }
 
 func (b browser) get(status int, path string, headers ...string) response {
