@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -808,4 +809,24 @@ func TestTheOwnersPutIsPutBackThoughTheOldNetworkNoLongerShowsTheBlock(t *testin
 	}
 	mended, newest := mend()
 	r.require(mended && newest == "good", "the block ends on %q", newest)
+}
+
+// The deletion comes after the move has found nothing in the new network, and before its first write.
+func TestAMoveDoesNotWriteOverADeletionThatComesMeanwhile(t *testing.T) {
+	slow.Test(t)
+	r := startTwoNetworks(t).newRemoval(t)
+	r.writeOld("draft", "final")
+	history := r.history()
+	var deleted sync.Once
+	var failed error
+	r.hiddenFromMoves.Store(new(func(request wire.Message) bool {
+		if rpc.Is[*wire.FetchBytes](request) {
+			deleted.Do(func() { _, failed = r.atNext.Delete(t.Context(), r.name, client.PutOptions{}) })
+		}
+		return false
+	}))
+	_, err := r.atNext.Move(t.Context(), r.from, history)
+	log, _ := r.log(r.atNext)
+	r.require(failed == nil, "delete: %v", failed)
+	r.require(errors.Is(err, client.ErrConflict) && log[len(log)-1].Deleted, "the deletion is to stay, and the move gives %v", err)
 }

@@ -23,6 +23,8 @@ type PutOptions struct {
 	IfRevision proof.Revision // only if this is the newest revision
 	IfAbsent   bool           // only if the block has no revision, or is deleted
 
+	ifUnwritten bool // with IfAbsent, not if it is deleted
+
 	// Progress, if set, is told about how many more bytes of the data have reached
 	// the cohort while a slow write runs. It must not block.
 	Progress func(bytes int)
@@ -101,7 +103,7 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 	if err != nil {
 		return nil, err
 	}
-	w := quorum.Write{Collection: c.collection, Name: name, Writer: c.writer, Floor: floor}
+	w := quorum.Write{Collection: c.collection, Name: name, Writer: c.writer, Floor: floor, IfUnwritten: o.ifUnwritten}
 	switch {
 	case o.IfAbsent && !o.IfRevision.IsZero():
 		return nil, fmt.Errorf("%w: a block cannot be both absent and at a revision", ErrBadInput)

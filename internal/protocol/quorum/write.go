@@ -23,9 +23,10 @@ type Write struct {
 	Grant      *proof.Grant // nil if the writer is the owner
 
 	// Change has a new random ID. If it is conditional on a zero Parent,
-	// a tombstone counts as no revision.
-	Change proof.Change
-	Bytes  []byte
+	// a tombstone counts as no revision, unless IfUnwritten is set.
+	Change      proof.Change
+	Bytes       []byte
+	IfUnwritten bool
 
 	Floor proof.Revision // a condition is not judged by anything older, except across a gap
 
@@ -48,7 +49,7 @@ func (c *Client) Write(link rpc.Link, q Write) (proof.Verified, error) {
 	if err != nil {
 		return proof.Verified{}, err
 	}
-	w := &write{call: c.beginCall(link, block, route), Write: q, ifAbsent: q.Change.Parent.IsZero()}
+	w := &write{call: c.beginCall(link, block, route), Write: q, ifAbsent: q.Change.Parent.IsZero() && !q.IfUnwritten}
 	attempt := w.conditional
 	if !q.Change.Conditional {
 		attempt = w.unconditional
