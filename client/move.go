@@ -177,7 +177,9 @@ type move struct {
 	to   *Client
 	from *Network
 	name string
-	gap  bool // the new network may have lost revisions of the block, or an order to prune it
+
+	gap      bool // the new network may have lost revisions of the block, or an order to prune it
+	gapOnTop bool // and those may have been newer than any that it lists
 
 	history   []*Remnant
 	moved     []proof.Revision // where each of those is in the new network, or zero
@@ -275,7 +277,8 @@ func (m *move) resume(ctx context.Context) (done bool, err error) {
 // A floor that is above what a gap has left would refuse it for good, so a move that accepts the gap goes on without floors.
 func (m *move) logHere(ctx context.Context) ([]*Block, error) {
 	log, err := m.to.Log(ctx, m.name)
-	m.gap = errors.Is(err, ErrGap) || err == nil && (log[0].Gap || log[0].ListGap)
+	m.gapOnTop = errors.Is(err, ErrGap) || err == nil && log[0].Gap
+	m.gap = m.gapOnTop || err == nil && log[0].ListGap
 	switch {
 	case !m.gap || !errors.Is(err, ErrRefused):
 		return log, err
@@ -286,9 +289,9 @@ func (m *move) logHere(ctx context.Context) ([]*Block, error) {
 	return m.to.Log(ctx, m.name)
 }
 
-// writeHere writes the block on condition that it is as the move last saw it. That would end a gap, so the gap must have been accepted.
-func (m *move) writeHere(ctx context.Context, change proof.Change, data []byte) (*Block, error) {
-	if m.gap && !m.AcceptNewGap {
+// writeHere writes the block on condition that it is as the move last saw it. If that would hide a gap, the gap must have been accepted.
+func (m *move) writeHere(ctx context.Context, change proof.Change, data []byte, hidesGap bool) (*Block, error) {
+	if hidesGap && !m.AcceptNewGap {
 		return nil, ErrNewGap
 	}
 	return m.to.write(ctx, m.name, change, data, m.condition)
@@ -434,7 +437,7 @@ func (m *move) writeOwnAgain(ctx context.Context) (err error) {
 	}
 	ctx, cancel := WithTimeout(ctx, m.Timeout)
 	defer cancel()
-	if _, err = m.writeHere(ctx, proof.Change{Deleted: m.own.Deleted}, data); err == nil {
+	if _, err = m.writeHere(ctx, proof.Change{Deleted: m.own.Deleted}, data, m.gapOnTop); err == nil {
 		m.written++
 	}
 	return err
@@ -509,7 +512,7 @@ func (m *move) save(ctx context.Context, like *proof.Proof, at place, t trace, d
 	defer cancel()
 	change := proof.Change{ID: newMark(m.oldNetwork(), m.seal, at, t, m.taken), Deleted: like.Proposal.Deleted}
 	m.taken[change.ID] = true
-	saved, err := m.writeHere(ctx, change, data)
+	saved, err := m.writeHere(ctx, change, data, m.gap)
 	if err != nil {
 		return proof.Revision{}, err
 	}

@@ -830,3 +830,37 @@ func TestAMoveDoesNotWriteOverADeletionThatComesMeanwhile(t *testing.T) {
 	r.require(failed == nil, "delete: %v", failed)
 	r.require(errors.Is(err, client.ErrConflict) && log[len(log)-1].Deleted, "the deletion is to stay, and the move gives %v", err)
 }
+
+// The new cohort has lost terms, but before the owner wrote the block. To write that content again hides no loss.
+func TestTheOwnersPutIsPutBackThoughTheNewCohortOnceHadAGap(t *testing.T) {
+	slow.Test(t)
+	r := startTwoNetworks(t).newRemoval(t)
+	for _, peer := range r.next.Peers() {
+		peer.Kill()
+	}
+	for _, peer := range r.next.Peers() {
+		r.next.Must(peer.Wipe(), peer.Start())
+	}
+	r.next.Eventually("the gap is written off", func() bool {
+		route, err := r.next.Locate(t.Context(), r.next.Block(r.name))
+		return err == nil && route.Charter.Gap != proof.Gap{} && !route.Charter.Incomplete()
+	})
+	r.next.Put(r.name, []byte("good"))
+	r.writeOld("draft 1", "draft 2", "good")
+	history := r.history()
+	ctx, kill := context.WithCancel(t.Context())
+	defer kill()
+	r.hiddenFromMoves.Store(new(func(request wire.Message) bool {
+		if fetch, ok := request.(*wire.FetchBytes); ok && fetch.Ref == history[1].Ref() {
+			kill()
+		}
+		return ctx.Err() != nil
+	}))
+	r.next.Eventually("a move buries the owner's put", func() bool {
+		_, _ = r.atNext.MoveWith(ctx, r.from, history, client.MoveOptions{AcceptNewGap: true})
+		return ctx.Err() != nil
+	})
+	mended, err := r.atNext.MendStoppedMove(t.Context(), r.from, r.name, client.MoveOptions{})
+	_, now := r.log(r.atNext)
+	r.require(mended && now[len(now)-1] == "good", "the block has %q, and the error is %v", now, err)
+}
