@@ -57,7 +57,7 @@ func (m *move) dropPruned(ctx context.Context) (again bool, err error) {
 	case !log[0].Fresh:
 		return false, fmt.Errorf("%w: %s, and the new network cannot confirm what else a prune would drop; prune them yourself", ErrRefused, found)
 	case newest == 0 || slices.ContainsFunc(log[newest:], func(b *Block) bool { return b.Forked || !m.isPruned(b) }):
-		return false, fmt.Errorf("%w: %s, and other revisions would go with them; get those that you want, and prune all up to revision %v", ErrConflict, found, log[newest].Revision)
+		return false, fmt.Errorf("%w: %s, and other revisions would go with them; get those that you want, and prune with a --keep-from that is after revision %v", ErrConflict, found, log[newest].Revision)
 	}
 	ctx, cancel = WithTimeout(ctx, m.Timeout)
 	defer cancel()

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/protocol/stewardship"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -197,5 +198,25 @@ func TestANewcomerWithAFullDiskDoesNotPassForOneThatIsWaiting(t *testing.T) {
 		})
 		n.must(errors.Join(f.Close(), os.Remove(filler)))
 		says(wire.ErrBusy)
+	})
+}
+
+func TestANewcomerThatIsStartedOnAFullDiskSaysSo(t *testing.T) {
+	slow.Test(t)
+	if knownbug.Open(t, "stewards-136") {
+		return
+	}
+	onSmallDisk(t, func(dir string) {
+		n := newNetwork(t)
+		d := n.newSteward()
+		n.must(os.CopyFS(filepath.Join(dir, "steward"), os.DirFS(d.config.Dir)))
+		d.config.Dir = filepath.Join(dir, "steward")
+		_ = os.WriteFile(filepath.Join(dir, "filler"), make([]byte, 32<<20), 0o600)
+		log := d.transcribe()
+		n.launch(d)
+		n.eventually("log that the disk is full", func() error { return log.has("the disk is full") })
+		if _, err := call[*wire.Ledger](n.client, d, new(wire.AskLedger)); !errors.Is(err, wire.ErrFull) {
+			t.Errorf("it says: %v", err)
+		}
 	})
 }

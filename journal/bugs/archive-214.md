@@ -14,4 +14,4 @@ Status: open. It is what [archive-221](archive-221.md) has left.
 
 **Test.** `TestAFirstMoveThatMissesAPruneDoesNotPublishWhatWasPruned` in `client` is marked.
 
-**Meanwhile.** If a run says that too few members vouched for their lists, it may have published revisions that you had pruned, until a later run hears from enough members and prunes or names them; start every old peer that you can before the first run, and if the rest are gone for good, prune those blocks again in the new network.
+**Meanwhile.** If a run says that too few members vouched for their lists, it may have published revisions that you had pruned, until a later run hears from enough members and prunes or names them; start every old peer that you can before the first run, and if the rest are gone for good, or you have pruned the new network meanwhile, prune those blocks again in the new network.

@@ -10,6 +10,8 @@ Status: fixed. It is what [archive-221](archive-221.md) had left.
 
 **Fix.** Such an order counts with the copy. Since it is the owner's write, the move prunes nothing, and names the block and the revision up to which to prune.
 
+An order is known only by the copy beneath it. If the owner has pruned that too, nothing shows where its content came from, which is a part of [archive-214](archive-214.md).
+
 **Cost.** None.
 
 **Test.** `TestAMoveNamesAnOrderThatRepeatsAPrunedCopy` in `client`.

@@ -10,6 +10,6 @@ Status: fixed. It came with the fix of [stewards-130](stewards-130.md).
 
 **Fix.** The time without leases counts as a stall too, which the verdict words as a steward that is cut off. That warning is not given during a wait for the disk.
 
-**Cost.** None.
+**Cost.** If two stewards of four are in this state, the verdict and errors say that the ledger is stuck, though only the leases are. `nominate` then refuses every council, also a larger one that would bring the writes back, so their disks must be mended first.
 
 **Test.** `TestAStewardThatCannotSaveMarksGrantsNoLease` in `internal/steward`. The warning has no test.
