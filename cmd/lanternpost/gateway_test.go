@@ -39,6 +39,7 @@ func (b browser) expect(status int, method, path string, body io.Reader, headers
 	reply, text := b.send(method, path, body, headers)
 	// A read is unconfirmed if three members are a moment late, and the gateway then must not call a path absent.
 	for deadline := time.Now().Add(patience); status == 404 && method == http.MethodGet && reply.StatusCode == 503 &&
+		!strings.Contains(path, "revision=") &&
 		strings.Contains(string(text), "but there may be a newer one") && time.Now().Before(deadline); {
 		time.Sleep(100 * time.Millisecond)
 		reply, text = b.send(method, path, body, headers)

@@ -8,7 +8,7 @@ Status: fixed. The test was wrong, and the gateway was not.
 
 **Cause.** A read is unconfirmed if three members are a moment late, and the gateway must then not say that a path is absent. The test allowed for that where it wanted a fresh read, and not where it wanted 404. That the members were late is inferred from the answer; their logs show no handover.
 
-**Fix.** The test repeats such a request for as long as it gets that very refusal. It must still end in 404, and any other answer fails at once.
+**Fix.** Unless it names a revision, the test repeats such a request for as long as it gets that very refusal. It must still end in 404, and any other answer fails at once.
 
 **Cost.** None.
 
