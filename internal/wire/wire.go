@@ -15,7 +15,7 @@ import (
 
 // Version is the protocol's, and starts every frame and datagram. It must rise with any change
 // to them or to a message that a released program would misread. A new kind of message is no such change.
-const Version = 5
+const Version = 6
 
 // MaxMessageBytes bounds any encoded message: a block, two proofs and some slack.
 const MaxMessageBytes = proof.MaxBlockBytes + 64<<10
