@@ -37,6 +37,9 @@ func (s *State) Now() proof.Time { return s.clock.now }
 // NextDeadline returns the running time from which the ledger wants a block even if
 // there are no transactions, which may be past, or false if it wants none.
 func (s *State) NextDeadline() (deadline proof.Time, ok bool) {
+	if s.Rising() {
+		return s.clock.now, true
+	}
 	if s.council.retiring() {
 		return 0, false
 	}

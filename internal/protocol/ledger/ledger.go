@@ -39,6 +39,7 @@ type State struct {
 	verifier *proof.Verifier
 
 	hash     proof.Hash
+	levels   record.Levels
 	clock    clock
 	calendar calendar
 	history  history
@@ -86,6 +87,7 @@ func New(g *proof.Genesis) *State {
 		timing:      &g.Timing,
 		verifier:    proof.NewVerifier(&founding, 64),
 		hash:        g.Network,
+		levels:      record.Levels{Now: firstLevel(g)},
 		clock:       clock{up: 1},
 		history:     history{users: make(map[proof.Term]int)},
 		beacon:      beacon{seed: g.Network},
@@ -106,7 +108,10 @@ func (s *State) Hash() proof.Hash { return s.hash }
 
 // Begin starts a block at a running time: one that advances as time passes, and
 // does not step when wall clocks do. It never runs backwards, whatever now says.
-func (s *State) Begin(now proof.Time) { s.followWall(s.clock.advance(now, s.timing)) }
+func (s *State) Begin(now proof.Time) {
+	s.followWall(s.clock.advance(now, s.timing))
+	s.rise()
+}
 
 // Check reports whether Apply would accept tx now.
 func (s *State) Check(tx record.Checked) error {
@@ -171,6 +176,9 @@ type change func()
 // prepare judges a transaction without changing anything.
 func (s *State) prepare(checked record.Checked) (change, error) {
 	tx := checked.Tx()
+	if err := s.require(tx.Body.Kind().Level()); err != nil {
+		return nil, err
+	}
 	switch body := tx.Body.(type) {
 	case *record.Enrol:
 		return s.enrol(tx.Sender, body, checked.Hash())

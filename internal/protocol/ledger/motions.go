@@ -26,6 +26,8 @@ func (s *State) enact(m *record.Motion) (change, error) {
 		return s.overrule(m.Subject)
 	case record.WriteOff:
 		return s.abandon(m.Prefix, m.Through)
+	case record.RaiseLevel:
+		return s.scheduleRaise(m.Level, m.Through)
 	case record.Acknowledge:
 		return s.acknowledge(m.Through)
 	}
@@ -42,6 +44,9 @@ func (s *State) vote(seat int, b *record.Vote) (change, error) {
 		return same(m) || m.Action == record.Nominate && b.Motion.Action == record.Nominate
 	}
 	c := &s.council
+	if err := s.require(b.Motion.Action.Level()); err != nil {
+		return nil, err // even to withdraw, since a steward on the older release could not read the vote
+	}
 	switch {
 	case b.Withdraw:
 		return func() { c.withdraw(voter, same) }, nil

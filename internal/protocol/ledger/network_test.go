@@ -73,6 +73,11 @@ func newNetwork(t testing.TB, peers int, options ...func(*proof.Genesis)) *netwo
 	return n
 }
 
+// atLevel founds the network at a level. Without it, that is the newest.
+func atLevel(level record.Level) func(*proof.Genesis) {
+	return func(g *proof.Genesis) { g.Rules = int(level) }
+}
+
 func public(g *proof.Genesis) { g.Timing = proof.PublicTiming() }
 
 func (n *network) invite(offer record.Offer) *record.Token {

@@ -14,10 +14,14 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
+// A ledger writes the oldest format that holds its state, so that a steward can go back
+// to the release before for as long as the level has not been raised.
 const (
-	snapshotVersion = 6
-	unlimited       = math.MaxInt32 // a list is still no longer than its input
+	formatOfLevel4 = 6
+	formatOfLevels = 7 // has the levels after the network, and each later level's sections at its end
 )
+
+const unlimited = math.MaxInt32 // a list is still no longer than its input
 
 // ErrSnapshot reports a snapshot that cannot be restored.
 var ErrSnapshot = errors.New("bad ledger snapshot")
@@ -26,8 +30,11 @@ var ErrSnapshot = errors.New("bad ledger snapshot")
 // blocks return the same bytes.
 func (s *State) Snapshot() []byte {
 	im := image{
-		State: s, version: snapshotVersion, network: s.genesis.Network,
+		State: s, version: formatOfLevels, network: s.genesis.Network,
 		successions: s.Successions(), kept: s.history.inUse(), directory: *s.editor.Table(),
+	}
+	if s.levels == (record.Levels{Now: record.Level4}) {
+		im.version = formatOfLevel4
 	}
 	im.banned = slices.SortedFunc(maps.Keys(s.memory.banned), proof.Key.Compare)
 	im.seated = slices.Collect(s.within(proof.Prefix{}))
@@ -38,10 +45,11 @@ func (s *State) Snapshot() []byte {
 // parts fit together, not that they are true: [State.Hash] is one of them.
 func Restore(g *proof.Genesis, snapshot []byte) (*State, error) {
 	im := image{State: New(g)}
+	im.levels.Now = record.Level4 // unless the snapshot names one
 	err := codec.Decode(snapshot, &im)
 	switch {
-	case im.version != snapshotVersion:
-		err = fmt.Errorf("format version %d, but this program reads version %d", im.version, snapshotVersion)
+	case im.version != formatOfLevel4 && im.version != formatOfLevels:
+		err = fmt.Errorf("format version %d, but this program reads versions %d and %d", im.version, formatOfLevel4, formatOfLevels)
 	case im.network != g.Network:
 		err = proof.ErrNetwork
 	case err == nil:
@@ -68,6 +76,9 @@ type image struct {
 func (im *image) Code(c *codec.Coder) {
 	codec.Uint(c, &im.version)
 	im.network.Code(c)
+	if im.version != formatOfLevel4 {
+		im.levels.Code(c)
+	}
 	im.hash.Code(c)
 	codec.Uint(c, &im.clock.now)
 	codec.Uint(c, &im.clock.up)
@@ -117,6 +128,14 @@ func (im *image) Code(c *codec.Coder) {
 	im.turns.code(c, (*proof.Key).Code)
 	im.waits.code(c, (*proof.Prefix).Code)
 	im.dates.code(c, (*proof.Prefix).Code)
+	if im.Level() >= record.Level5 {
+		im.codeLevel5(c)
+	}
+}
+
+// codeLevel5 codes the state that level 5 has added, which is zero when a network is raised to it.
+// What it adds to peers or cohorts is coded here too, by a loop over im.roll or im.seated.
+func (im *image) codeLevel5(c *codec.Coder) {
 }
 
 // index rebuilds what a snapshot leaves out.

@@ -148,7 +148,7 @@ func Refusal(err error) error {
 		reason = wire.ErrBusy
 	case errors.Is(err, ledger.ErrStale):
 		reason = wire.ErrMissing
-	case errors.Is(err, record.ErrInvitation), errors.Is(err, ledger.ErrSender), errors.Is(err, ledger.ErrEvicted):
+	case errors.Is(err, record.ErrInvitation), errors.Is(err, ledger.ErrSender), errors.Is(err, ledger.ErrEvicted), errors.Is(err, ledger.ErrLevel):
 		reason = wire.ErrForbidden
 	}
 	return fmt.Errorf("%w: %w", reason, err)

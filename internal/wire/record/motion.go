@@ -26,11 +26,17 @@ const (
 	CancelInvitation               // the invitation whose hash is Subject admits nobody more
 	WriteOff                       // the gaps under Prefix that had opened by the epoch Through are to be written off now
 	Acknowledge                    // the losses up to the epoch Through are known, and no longer make the network damaged
+	RaiseLevel                     // the network is to be at Level from the epoch Through, or at once if that has come
+
+	// The ledger accepts those that follow from [Level5] on.
+
 	actions
 )
 
 func (a Action) String() string {
-	return [actions]string{"nominate", "pardon", "evict", "add inviter", "remove inviter", "cancel invitation", "write off", "acknowledge"}[a]
+	return [actions]string{
+		"nominate", "pardon", "evict", "add inviter", "remove inviter", "cancel invitation", "write off", "acknowledge", "raise level",
+	}[a]
 }
 
 // A Motion is something that happens once a quorum of the stewards has voted for it.
@@ -39,7 +45,8 @@ type Motion struct {
 	Action   Action
 	Subject  proof.Hash    // of the actions that name one
 	Stewards proof.Council // of Nominate
-	Through  proof.Term    // of WriteOff and Acknowledge
+	Through  proof.Term    // of WriteOff, Acknowledge and RaiseLevel
+	Level    Level         // of RaiseLevel
 	Prefix   proof.Prefix  // of WriteOff
 }
 
@@ -49,6 +56,9 @@ func (m *Motion) Code(c *codec.Coder) {
 	switch m.Action {
 	case Nominate:
 		codec.List(c, (*[]proof.Steward)(&m.Stewards), proof.MaxSigners)
+	case RaiseLevel:
+		codec.Uint(c, &m.Level)
+		codec.Uint(c, &m.Through)
 	case WriteOff:
 		m.Prefix.Code(c)
 		fallthrough
@@ -70,6 +80,11 @@ func (m *Motion) String() string {
 			text += " " + s.ID.Short()
 		}
 		return text
+	case RaiseLevel:
+		if m.Through == 0 {
+			return fmt.Sprintf("raise the level to %d from the next epoch", m.Level)
+		}
+		return fmt.Sprintf("raise the level to %d from epoch %d", m.Level, m.Through)
 	case WriteOff:
 		return fmt.Sprintf("write off the gaps of %v up to epoch %d", m.Prefix, m.Through)
 	case Acknowledge:

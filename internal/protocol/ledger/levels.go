@@ -1,0 +1,47 @@
+package ledger
+
+import (
+	"fmt"
+
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// Levels returns the level in force, and any raise that waits for its epoch.
+func (s *State) Levels() record.Levels { return s.levels }
+
+// scheduleRaise agrees on the next level, or on another epoch for it.
+//
+// It must not ask whether this program supports that level, since stewards on adjacent
+// releases have to judge the votes alike. One that does not stops when [State.Rising].
+func (s *State) scheduleRaise(level record.Level, from proof.Term) (change, error) {
+	switch l := &s.levels; {
+	case level <= l.Now:
+		return nil, fmt.Errorf("%w: the network is at level %d already", ErrStale, l.Now)
+	case level > l.Now+1:
+		return nil, fmt.Errorf("%w: the network is at level %d, and rises one level at a time", ErrEvidence, l.Now)
+	case level == l.Next && from == l.From:
+		return nil, fmt.Errorf("%w: that raise is agreed already", ErrStale)
+	default:
+		return func() { l.Next, l.From = level, from }, nil
+	}
+}
+
+// Rising reports whether the next block is the first at the next level.
+func (s *State) Rising() bool { return s.levels.Next != 0 && s.levels.From <= s.nextTerm() }
+
+// rise happens as a block begins, so that no snapshot is of a level that its writer does not know.
+func (s *State) rise() {
+	if !s.Rising() {
+		return
+	}
+	s.levels = record.Levels{Now: s.levels.Next, From: s.nextTerm()}
+	s.absorb(proof.Digest("lanternpost/level", &s.levels))
+	if s.Level() == record.Level5 {
+		s.enterLevel5()
+	}
+}
+
+// enterLevel5 adapts the state of a network that has just been raised from level 4.
+func (s *State) enterLevel5() {
+}

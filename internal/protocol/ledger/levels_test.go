@@ -1,0 +1,73 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"lanternpost.org/lanternpost/internal/wire/record"
+)
+
+// raise has the stewards take the network to the next level.
+func (n *network) raise() {
+	n.t.Helper()
+	next := n.Level() + 1
+	for _, steward := range n.stewards {
+		n.send(steward, &record.Vote{Motion: record.Motion{Action: record.RaiseLevel, Level: next}})
+	}
+	if n.run(0); n.Level() != next {
+		n.t.Fatalf("the network is at %+v after a vote for level %d", n.Levels(), next)
+	}
+}
+
+// reopen replaces the ledger with one restored from its snapshot, and returns the snapshot's format.
+func (n *network) reopen() byte {
+	n.t.Helper()
+	snapshot := n.Snapshot()
+	restored, err := Restore(n.g, snapshot)
+	if err != nil || restored.Levels() != n.Levels() || !bytes.Equal(restored.Snapshot(), snapshot) {
+		n.t.Fatalf("the snapshot at %+v does not restore to the same ledger: %v", n.Levels(), err)
+	}
+	n.State = restored
+	return snapshot[0]
+}
+
+func TestTheLevelRisesAtTheNamedEpochAndSurvivesSnapshots(t *testing.T) {
+	n := newNetwork(t, 7, atLevel(record.Level4))
+	from := n.Status().Epoch + 3
+	raise := &record.Vote{Motion: record.Motion{Action: record.RaiseLevel, Level: record.Level5, Through: from}}
+	for i, steward := range n.stewards[:3] {
+		if format := n.reopen(); format != formatOfLevel4 || n.Levels().Next != 0 {
+			t.Fatalf("after %d votes the format is %d, and the levels %+v", i, format, n.Levels())
+		}
+		if err := n.try(n.sign(steward, raise)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for n.Status().Epoch+1 < from {
+		if n.reopen(); n.Levels() != (record.Levels{Now: record.Level4, Next: record.Level5, From: from}) {
+			t.Fatalf("at epoch %d the levels are %+v", n.Status().Epoch, n.Levels())
+		}
+		n.send(n.stewards[0], &record.Stamps{})
+		n.run(0)
+	}
+	if n.reopen(); n.Levels() != (record.Levels{Now: record.Level5, From: from}) {
+		t.Errorf("just before epoch %d the levels are %+v", from, n.Levels())
+	}
+}
+
+func TestTheLevelNeitherFallsNorSkips(t *testing.T) {
+	n := newNetwork(t, 7, atLevel(record.Level4))
+	vote := func(level record.Level) error {
+		return n.try(n.sign(n.stewards[0], &record.Vote{Motion: record.Motion{Action: record.RaiseLevel, Level: level}}))
+	}
+	if err := vote(6); !errors.Is(err, ErrEvidence) {
+		t.Errorf("a vote to skip a level: %v", err)
+	}
+	n.raise()
+	for _, level := range []record.Level{0, 4, 5} {
+		if err := vote(level); !errors.Is(err, ErrStale) {
+			t.Errorf("a vote for level %d at level 5: %v", level, err)
+		}
+	}
+}

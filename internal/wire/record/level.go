@@ -1,0 +1,49 @@
+package record
+
+import (
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A Level numbers a set of the ledger's rules, with the messages and stores that go with them.
+// A network begins at the level that its genesis names, and its stewards raise it by a motion.
+type Level int
+
+const (
+	// Level4 is the oldest level that this program runs. Earlier networks are copied with `move`.
+	Level4 Level = 4
+	// Level5 is the first level that a network can be raised to.
+	Level5 Level = 5
+
+	// NewestLevel is the highest level that this program supports. New networks begin at it.
+	NewestLevel = Level5
+)
+
+// Level returns the level from which the ledger accepts a kind of transaction.
+func (k Kind) Level() Level {
+	if k >= 62 {
+		return Level5
+	}
+	return Level4
+}
+
+// Level returns the level from which the ledger accepts votes on a sort of motion.
+func (a Action) Level() Level {
+	if a > RaiseLevel {
+		return Level5
+	}
+	return Level4
+}
+
+// Levels says which level a network is at, and to which its stewards have agreed to raise it.
+type Levels struct {
+	Now  Level
+	Next Level      // zero unless a motion has carried whose epoch has yet to come
+	From proof.Term // the first epoch of Next, or else of Now; zero for the level of the genesis
+}
+
+func (l *Levels) Code(c *codec.Coder) {
+	codec.Uint(c, &l.Now)
+	codec.Uint(c, &l.Next)
+	codec.Uint(c, &l.From)
+}
