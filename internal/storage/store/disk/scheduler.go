@@ -29,6 +29,14 @@ func (s *scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 	return !s.paused.Load() && s.running.CompareAndSwap(false, true), s
 }
 
+// resume ends a pause, and starts the job that was refused meanwhile. Pebble asks only once, and then waits to be called.
+func (s *scheduler) resume() {
+	s.paused.Store(false)
+	if s.running.CompareAndSwap(false, true) {
+		s.Done()
+	}
+}
+
 // Done starts the next job, if one is waiting.
 func (s *scheduler) Done() {
 	s.calling.Lock()

@@ -106,7 +106,7 @@ func (t *table) Write(changes []index.Change) (err error) {
 	path := filepath.Join(t.dir, batchName)
 	defer os.Remove(path)
 	if err = t.writeFile(path, changes); err == nil {
-		t.scheduler.paused.Store(false)
+		t.scheduler.resume()
 		err = t.db.Load().Ingest(context.Background(), []string{path})
 	}
 	t.judge(err)
