@@ -18,11 +18,10 @@ import (
 type AddOptions struct {
 	Title string // of the folder; if it is empty, the folder keeps the one that it has
 	Note  string // on this version
-	// Exclude leaves out whatever matches one of these patterns, and all below it. They are those of [path.Match].
-	// One without a slash is matched against each name, and one with a slash against the path from the top.
-	// One whose only slash is at its end is [client.ErrBadInput] if it would match something deeper without it.
+	// Exclude leaves out whatever matches one of these patterns, and all below it. They are those of git and rsync, with braces,
+	// or paths that lead into the tree; docs/folders.md has the rules. One that has two meanings in this tree is [client.ErrBadInput].
 	// It keeps out what must not be published, which cannot be taken back. The gain was not measured. It is empty by default, so
-	// that nothing is left out unasked. Set it when the tree has such files. See journal/bugs/archive-38.md.
+	// that nothing is left out unasked. Set it when the tree has such files. See journal/exclude.md.
 	Exclude []string
 	// DryRun writes nothing. The Progress says what would be uploaded, and the Folder has no Block.
 	// Its gain was not measured. It is off because nothing is then stored. Set it to see first what an add would publish and
@@ -40,6 +39,8 @@ type AddOptions struct {
 	Added func(Entry)
 	// Skipped is told of each socket, pipe or device, none of which can be stored.
 	Skipped func(path string)
+	// Unmatched is told, before anything is uploaded, of each pattern that leaves nothing out.
+	Unmatched func(pattern string)
 }
 
 // Add stores the tree at path as the newest version of name. A lone file is
@@ -62,6 +63,13 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 	total, err := tree.measure()
 	if err != nil {
 		return nil, err
+	}
+	unmatched, err := tree.exclude.unmatched()
+	if err != nil {
+		return nil, err
+	}
+	for i := 0; i < len(unmatched) && o.Unmatched != nil; i++ {
+		o.Unmatched(unmatched[i])
 	}
 	o.Progress.Total.Store(total)
 	last, before, unread, err := a.last(ctx, name)

@@ -380,29 +380,6 @@ func TestWhatAnUnconfirmedRevisionLacksIsNotAbsent(t *testing.T) {
 	}
 }
 
-func TestAPatternThatEndsInASlashIsMatchedFromTheTop(t *testing.T) {
-	a, m := newArchive()
-	dir := t.TempDir()
-	write(t, dir+"/atlas", noise(4<<20))
-	write(t, dir+"/build/junk", nil)
-	write(t, dir+"/houses/build/plans", nil)
-	// The plans are neither left out nor published in silence.
-	if _, err := a.Add(t.Context(), dir, "tree", AddOptions{Exclude: []string{"build/"}}); !errors.Is(err, client.ErrBadInput) || m.puts > 0 {
-		t.Errorf("a pattern that has two meanings gives %v, after %d writes", err, m.puts)
-	}
-	for _, pattern := range []string{"/build/", "./build/", "/build"} {
-		f, err := a.Add(t.Context(), dir, "tree", AddOptions{Exclude: []string{pattern}})
-		check(t, err)
-		if _, err := f.Lookup(t.Context(), "houses/build/plans"); err != nil || f.Files != 2 {
-			t.Errorf("%s: %d files were saved, and the plans give %v", pattern, f.Files, err)
-		}
-	}
-	f, err := a.Add(t.Context(), dir, "tree", AddOptions{Exclude: []string{"build/", "houses/build/"}})
-	if check(t, err); f.Files != 1 {
-		t.Errorf("with nothing in doubt, %d files were saved", f.Files)
-	}
-}
-
 func TestAddingAgainReplacesAManifestThatIsUnanchoredOrForked(t *testing.T) {
 	for _, c := range []struct{ anchored, forked, written bool }{{true, false, false}, {false, false, true}, {true, true, true}} {
 		a, m := newArchive()

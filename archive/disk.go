@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -12,7 +11,6 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 
 	"lanternpost.org/lanternpost/client"
@@ -23,18 +21,14 @@ import (
 // A diskTree is the files that an Add reads.
 type diskTree struct {
 	root    *os.Root // so that nobody can swap in a link, and have us publish what is outside
-	exclude []string
+	top     string   // the absolute path of root, if there are patterns
+	exclude exclusions
 	// If the tree is a lone file, lone is its name in root, and alias the name that it is stored under.
 	lone, alias string
 }
 
 func openTree(at string, exclude []string) (*diskTree, error) {
-	t := &diskTree{exclude: exclude}
-	for _, pattern := range exclude {
-		if _, err := path.Match(pattern, ""); err != nil {
-			return nil, fmt.Errorf("%w: exclude %q: %w", client.ErrBadInput, pattern, err)
-		}
-	}
+	t := new(diskTree)
 	info, err := os.Stat(at) // first, for EvalSymlinks would take an empty path for the working folder
 	if err != nil {
 		return nil, err
@@ -48,32 +42,38 @@ func openTree(at string, exclude []string) (*diskTree, error) {
 	} else if !info.IsDir() {
 		return nil, fmt.Errorf("%w: %s is neither a file nor a folder", client.ErrBadInput, at)
 	}
+	if len(exclude) > 0 {
+		if t.top, t.exclude, err = readPatterns(exclude, at, dir); err != nil {
+			return nil, err
+		}
+	}
 	t.root, err = os.OpenRoot(dir)
 	return t, err
 }
 
-func (t *diskTree) excludes(at string) bool {
-	return slices.ContainsFunc(t.exclude, func(pattern string) bool {
-		subject := path.Base(at)
-		if strings.Contains(pattern, "/") {
-			pattern, subject = strings.TrimPrefix(path.Clean(pattern), "/"), at
-		}
-		matches, _ := path.Match(pattern, subject)
-		return matches
-	})
+// readPatterns reads the patterns for a tree that was given as at, and is in dir. It also returns dir as an absolute path.
+func readPatterns(patterns []string, at, dir string) (top string, _ exclusions, err error) {
+	p := patternReader{top: dir}
+	if p.working, err = syscall.Getwd(); err != nil { // os.Getwd may give the way by which the shell came here
+		return "", nil, fmt.Errorf("find the working folder, in which a pattern may begin: %w", err)
+	}
+	if !filepath.IsAbs(dir) {
+		p.top = filepath.Join(p.working, dir)
+	}
+	p.name = filepath.Base(at)
+	if p.topInfo, err = os.Stat(dir); err != nil {
+		return "", nil, err
+	}
+	list, err := p.read(patterns)
+	return p.top, list, err
 }
 
-// checkExcluded refuses a path that a pattern such as "build/" may have been meant for. By our rule that
-// matches only at the top, but by git's and rsync's at every depth, and what is published cannot be taken back.
-func (t *diskTree) checkExcluded(at string) error {
-	for _, pattern := range t.exclude {
-		name, slash := strings.CutSuffix(pattern, "/")
-		if matches, _ := path.Match(name, path.Base(at)); slash && matches {
-			return fmt.Errorf("%w: the pattern %q may or may not be meant for %q; write %q to exclude it at every depth, or %q for the top alone",
-				client.ErrBadInput, pattern, at, name, "/"+name)
-		}
+// excludes reports whether what is to be stored at a path is left out. It is at another path below the top only if it is a lone file.
+func (t *diskTree) excludes(at, below string, info fs.FileInfo) (bool, error) {
+	if len(t.exclude) == 0 {
+		return false, nil
 	}
-	return nil
+	return t.exclude.leaveOut(subject{path: at, onDisk: path.Join(t.top, below), isDir: info != nil && info.IsDir()})
 }
 
 // A diskVisitor is told of one thing in the open folder in, which is to be stored at a path.
@@ -85,7 +85,9 @@ func (t *diskTree) walk(visit diskVisitor) error {
 		return t.walkDir(t.root, "", visit)
 	}
 	info, err := t.root.Lstat(t.lone)
-	if err != nil || t.excludes(t.alias) {
+	if err != nil {
+		return err
+	} else if out, err := t.excludes(t.alias, t.lone, info); out || err != nil {
 		return err
 	}
 	return visit(t.root, info, t.alias)
@@ -104,16 +106,15 @@ func (t *diskTree) walkDir(in *os.Root, dir string, visit diskVisitor) error {
 	var subfolders []string
 	for _, name := range names {
 		at := path.Join(dir, name)
-		if t.excludes(at) {
-			continue
-		} else if err := t.checkExcluded(at); err != nil {
+		info, unseen := in.Lstat(name)
+		if out, err := t.excludes(at, at, info); err != nil {
 			return err
+		} else if out {
+			continue
 		} else if len(at) > maxPathBytes {
 			return fmt.Errorf("%w: the path %q is longer than %d bytes", client.ErrBadInput, at, maxPathBytes)
-		}
-		info, err := in.Lstat(name)
-		if err != nil {
-			return within(in, err)
+		} else if unseen != nil {
+			return within(in, unseen)
 		}
 		if err := visit(in, info, at); err != nil {
 			return err
@@ -138,8 +139,8 @@ func (t *diskTree) walkDir(in *os.Root, dir string, visit diskVisitor) error {
 // within says in which folder an error arose, since it names only the file.
 func within(in *os.Root, err error) error { return fmt.Errorf("in %s: %w", in.Name(), err) }
 
-// measure returns the bytes in the tree. It refuses bad input, such as a tree that has a home in it,
-// so that nothing of it is uploaded, and leaves other errors to the reading proper.
+// measure returns the bytes in the tree. It refuses bad input, such as a tree that has a home in it or a pattern that
+// has two meanings, so that nothing of it is uploaded. So it fails if it cannot see the whole tree.
 func (t *diskTree) measure() (total int64, err error) {
 	err = t.walk(func(in *os.Root, info fs.FileInfo, at string) (secret error) {
 		if !info.Mode().IsRegular() {
@@ -154,9 +155,6 @@ func (t *diskTree) measure() (total int64, err error) {
 		}
 		return secret
 	})
-	if !errors.Is(err, client.ErrBadInput) {
-		err = nil
-	}
 	return total, err
 }
 

@@ -12,4 +12,6 @@ Status: fixed.
 
 **Cost.** A script with such a pattern and such a tree stops until it says which it means.
 
-**Test.** `TestAPatternThatEndsInASlashIsMatchedFromTheTop` in `archive`.
+**Since.** Patterns are now [those of git and rsync](../exclude.md), and the help says so: `build/` is every folder of that name, and `/build` the top one.
+
+**Test.** `TestPatternsAreThoseOfGitAndRsync` in `archive`.

@@ -147,7 +147,7 @@ type addCommand struct {
 	Note    string `placeholder:"TEXT" help:"A note on this revision."`
 	// Exclude, DryRun and Resend set the fields of [archive.AddOptions], which says what each gains, why it is off and when to give
 	// it.
-	Exclude []string `placeholder:"PATTERN" sep:"none" help:"Leave out every file or folder whose name matches, such as '*.tmp'. A pattern with a slash, such as '/build', is matched against the path from the top. 'build/' is refused if there is a deeper build. May be repeated."`
+	Exclude []string `placeholder:"PATTERN" sep:"none" help:"Leave out what matches, as in .gitignore: '*.tmp' or 'cache/' at any depth, '/build' from the top, '**/old/*.{key,pem}'. A path that leads into DIR works too. If a pattern can mean two things, nothing is added. May be repeated."`
 	DryRun  bool     `short:"n" help:"List what would be stored and say how much would be uploaded, but change nothing."`
 	Resend  bool     `help:"Upload everything, even what the network says it has."`
 	// MendList ends the gap on the list of folders, and the warnings that come with it. The gain was not measured. It is off
@@ -168,7 +168,8 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 		progress, stop := showProgress()
 		o := archive.AddOptions{
 			Title: cmd.Title, Note: cmd.Note, Exclude: cmd.Exclude, DryRun: cmd.DryRun, Resend: cmd.Resend, Progress: progress,
-			Skipped: func(path string) { warn("skipped %q: not a file, folder or link", path) },
+			Skipped:   func(path string) { warn("skipped %q: not a file, folder or link", path) },
+			Unmatched: func(pattern string) { warn("--exclude %q matches nothing, so it leaves nothing out", pattern) },
 		}
 		if cmd.DryRun && !g.JSON {
 			o.Added = func(e archive.Entry) { fmt.Println(entryLine(e)) }

@@ -1,0 +1,321 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/user"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/bmatcuk/doublestar/v4"
+	"golang.org/x/text/encoding/charmap"
+	"golang.org/x/text/unicode/norm"
+
+	"lanternpost.org/lanternpost/client"
+)
+
+// maxAlternatives bounds what the braces of one pattern may stand for.
+const maxAlternatives = 1024
+
+// A subject is a file or folder that patterns are matched against.
+type subject struct {
+	path   string // from the top of the tree
+	onDisk string // absolute, with no link in it
+	isDir  bool
+}
+
+// A scope is the part of a subject that a reading looks at.
+type scope int
+
+const (
+	lastName scope = iota
+	fromTop
+	onDisk
+)
+
+// A reading is one meaning of a pattern, as a glob of the doublestar package.
+type reading struct {
+	glob     string
+	scope    scope
+	dirsOnly bool
+	anyCase  bool
+}
+
+// matches takes an accent for the same whether or not it is a character of its own, as it is in names from a Mac.
+func (r reading) matches(s subject) bool {
+	if r.dirsOnly && !s.isDir {
+		return false
+	}
+	text := asUTF8([...]string{lastName: path.Base(s.path), fromTop: s.path, onDisk: s.onDisk}[r.scope])
+	if r.anyCase {
+		text = strings.ToLower(text)
+	}
+	composed := norm.NFC.String(text)
+	return doublestar.MatchUnvalidated(r.glob, composed) || composed != text && doublestar.MatchUnvalidated(r.glob, text)
+}
+
+// asUTF8 reads a name that is not UTF-8 as Latin-1. The matcher would take all its odd bytes for one character.
+func asUTF8(text string) string {
+	if utf8.ValidString(text) {
+		return text
+	}
+	names := strings.Split(text, "/")
+	for i, name := range names {
+		if !utf8.ValidString(name) {
+			names[i], _ = charmap.ISO8859_1.NewDecoder().String(name)
+		}
+	}
+	return strings.Join(names, "/")
+}
+
+var (
+	escapeAll      = strings.NewReplacer(`\`, `\\`, "[", `\[`, "]", `\]`, "{", `\{`, "}", `\}`, "*", `\*`, "?", `\?`)
+	escapeBrackets = strings.NewReplacer(`\`, `\\`, "[", `\[`, "]", `\]`, "{", `\{`, "}", `\}`)
+
+	// The matcher lacks the named classes that git and rsync have.
+	spellOutClasses = strings.NewReplacer(
+		"[:alnum:]", "0-9A-Za-z", "[:alpha:]", "A-Za-z", "[:blank:]", " \t", "[:cntrl:]", "\x01-\x1f\x7f", "[:digit:]", "0-9", "[:graph:]", `\!-~`,
+		"[:lower:]", "a-z", "[:print:]", " -~", "[:punct:]", "\\!-/:-@[-`\\{-~", "[:space:]", " \t-\r", "[:upper:]", "A-Z", "[:xdigit:]", "0-9A-Fa-f")
+
+	starsInName = regexp.MustCompile(`\*{2,}`)
+	errRule     = errors.New(`patterns only leave things out, so none begins with "!", "+ " or "- "; put "\" before a name that does`)
+)
+
+// A patternReader turns patterns into exclusions for one tree.
+type patternReader struct {
+	top     string      // the tree's folder: absolute, with no link in it
+	topInfo os.FileInfo // by which it is known under another name
+	name    string      // the last name in the path that it was given by
+	working string      // the working folder, likewise with no link in it
+}
+
+func (p patternReader) read(patterns []string) (list exclusions, _ error) {
+	for _, pattern := range patterns {
+		texts := expandBraces(pattern)
+		if strings.TrimSpace(pattern) == "" {
+			return nil, fmt.Errorf("%w: a pattern to exclude is empty", client.ErrBadInput)
+		} else if len(texts) > maxAlternatives {
+			return nil, fmt.Errorf("%w: the braces in %q stand for more than %d patterns", client.ErrBadInput, pattern, maxAlternatives)
+		}
+		var asName []reading // the braces may be a part of a name
+		if len(texts) > 1 {
+			asName = p.readings(pattern, escapeBrackets.Replace)
+		}
+		for _, text := range sortedSet(texts) {
+			x := p.exclusion(text)
+			x.readings = append(x.readings, asName...)
+			list = append(list, x)
+		}
+	}
+	return list, nil
+}
+
+func (p patternReader) exclusion(text string) *exclusion {
+	x := &exclusion{text: text}
+	if strings.HasPrefix(text, "!") || strings.HasPrefix(text, "+ ") || strings.HasPrefix(text, "- ") {
+		x.invalid = errRule
+	} else if !doublestar.ValidatePattern(asGlob(text)) {
+		x.invalid = doublestar.ErrBadPattern
+	}
+	x.readings = p.readings(text, asGlob)
+	if asGlob(text) != escapeBrackets.Replace(text) {
+		x.readings = append(x.readings, p.readings(text, escapeBrackets.Replace)...)
+	}
+	x.doubts = append(rsyncReadings(text, asGlob), rsyncReadings(text, escapeBrackets.Replace)...)
+	x.slips = p.slips(text)
+	return x
+}
+
+// asGlob spells a pattern whose braces have been expanded as the matcher wants it. Any that are left are a part of a name.
+func asGlob(text string) string {
+	var glob strings.Builder
+	escaped := false
+	for _, c := range []byte(text) {
+		if !escaped && (c == '{' || c == '}') {
+			glob.WriteByte('\\')
+		}
+		glob.WriteByte(c)
+		escaped = !escaped && c == '\\'
+	}
+	return spellOutClasses.Replace(glob.String())
+}
+
+// newReading returns one reading, or none if its glob is not valid.
+func newReading(glob string, in scope, dirsOnly bool) []reading {
+	if folder, all := strings.CutSuffix(glob, "/***"); all { // rsync's way to name a folder and all that is in it
+		glob = folder
+	} else if strings.HasSuffix(glob, "/**") { // which the matcher would take for the folder itself too
+		glob += "/*"
+	}
+	if glob = norm.NFC.String(asUTF8(glob)); !doublestar.ValidatePattern(glob) {
+		return nil
+	}
+	return []reading{{glob: glob, scope: in, dirsOnly: dirsOnly}}
+}
+
+// isName reports whether a pattern has no slash but at its end, and so is matched at every depth.
+func isName(text string) bool {
+	return !strings.Contains(strings.TrimRight(strings.TrimSuffix(text, "/***"), "/"), "/")
+}
+
+// readings returns what a text means to git, and as a path on this disk. Spell turns a part of it into a glob.
+func (p patternReader) readings(text string, spell func(string) string) (readings []reading) {
+	clean, dirsOnly := strings.TrimPrefix(path.Clean(text), "/"), strings.HasSuffix(text, "/")
+	if isName(text) {
+		readings = newReading(spell(clean), lastName, dirsOnly)
+	} else {
+		readings = append(newReading(spell(clean), fromTop, dirsOnly), p.asPath(p.top, text, spell)...) // the second goes through links
+	}
+	if below, ok := strings.CutPrefix(clean, p.name+"/"); ok { // rsync and tar begin a path with the folder's own name
+		readings = append(readings, newReading(spell(below), fromTop, dirsOnly)...)
+	}
+	// A wildcard does not lead from the working folder into the tree, or "*/x" would always have two meanings.
+	if first, _, _ := strings.Cut(text, "/"); !strings.Contains(first, "*") || p.has(p.working) {
+		from, rest := p.origin(text)
+		readings = append(readings, p.asPath(from, rest, spell)...)
+	}
+	return readings
+}
+
+// origin returns the folder in which the shell would begin to follow a path, and the rest of that path.
+func (p patternReader) origin(text string) (from, rest string) {
+	first, rest, _ := strings.Cut(text, "/")
+	name, tilde := strings.CutPrefix(first, "~")
+	switch {
+	case first == "":
+		return "/", rest
+	case !tilde:
+	case name == "":
+		if home, err := os.UserHomeDir(); err == nil {
+			return "/", home + "/" + rest
+		}
+	default:
+		if other, err := user.Lookup(name); err == nil {
+			return "/", other.HomeDir + "/" + rest
+		}
+	}
+	return p.working, text
+}
+
+// has reports whether a path with no link in it is the tree's folder, or lies below it.
+func (p patternReader) has(at string) bool { return isWithin(at, p.top) }
+
+func isWithin(at, dir string) bool {
+	return strings.HasPrefix(at+"/", strings.TrimSuffix(dir, "/")+"/")
+}
+
+// follow goes from a folder along names for as long as they exist, and returns where that leads and the names that are left.
+func (p patternReader) follow(from string, names []string) (at string, left []string) {
+	for at = from; len(names) > 0; names = names[1:] {
+		next, err := filepath.EvalSymlinks(filepath.Join(at, names[0]))
+		if err != nil || strings.Trim(names[0], "*") == "" {
+			break
+		}
+		if info, err := os.Stat(next); err == nil && os.SameFile(info, p.topInfo) {
+			next = p.top
+		}
+		at = next
+	}
+	return at, names
+}
+
+func namesIn(text string) []string {
+	return strings.FieldsFunc(text, func(c rune) bool { return c == '/' })
+}
+
+// asPath returns the readings of a path that begins in a folder, and whose end may be a glob.
+// A link in the tree stands for itself. With a slash after it, it may also stand for what it leads to.
+func (p patternReader) asPath(from, text string, spell func(string) string) (readings []reading) {
+	names, slash := namesIn(text), strings.HasSuffix(text, "/")
+	at, left := p.follow(from, names)
+	if len(left) > 0 {
+		return newReading(path.Join(escapeAll.Replace(at), spell(path.Join(left...))), onDisk, slash)
+	} else if len(names) == 0 {
+		return nil
+	}
+	in, _ := p.follow(from, names[:len(names)-1])
+	if named := filepath.Join(in, names[len(names)-1]); named != at && p.has(named) {
+		if readings = newReading(escapeAll.Replace(named), onDisk, false); !slash {
+			return readings
+		}
+	}
+	return append(readings, newReading(escapeAll.Replace(at), onDisk, false)...)
+}
+
+// rsyncReadings returns where rsync goes further than git: it matches a pattern with a slash
+// in the middle at every depth, and lets "**" stand for slashes even within a name.
+func rsyncReadings(text string, spell func(string) string) []reading {
+	names := namesIn(spell(path.Clean(text)))
+	for i, name := range names {
+		if strings.Trim(name, "*") != "" {
+			names[i] = starsInName.ReplaceAllLiteralString(name, "{*,*/**/*}")
+		}
+	}
+	if !strings.HasPrefix(text, "/") && !strings.HasPrefix(text, "./") {
+		names = slices.Insert(names, 0, "**")
+	}
+	if isName(text) && !strings.Contains(text, "**") {
+		return nil
+	}
+	return newReading(strings.Join(names, "/"), fromTop, strings.HasSuffix(text, "/"))
+}
+
+// slips returns what somebody may have meant by a text that matches nothing: another case, no slash at the end,
+// no quotes or spaces around it, several patterns, a path from Windows, a variable, or the whole tree.
+func (p patternReader) slips(text string) (slips []reading) {
+	bare := strings.TrimFunc(text, func(c rune) bool { return unicode.IsSpace(c) || strings.ContainsRune("\"'‘’“”\ufeff", c) })
+	guesses := strings.FieldsFunc(bare, func(c rune) bool { return unicode.IsSpace(c) || strings.ContainsRune(",;|", c) })
+	guesses = append(guesses, text, bare, strings.ReplaceAll(bare, `\`, "/"))
+	if strings.HasPrefix(bare, "$") && strings.Contains(bare, "/") {
+		guesses = append(guesses, os.ExpandEnv(bare))
+	}
+	for _, guess := range sortedSet(guesses) {
+		slips = slices.Concat(slips, p.readings(guess, asGlob), p.readings(guess, escapeBrackets.Replace))
+	}
+	from, rest := p.origin(text)
+	slips = append(slips, p.asPath(from, rest, asGlob)...)
+	if at, left := p.follow(from, namesIn(rest)); len(left) == 0 && text != "" && isWithin(p.top, at) {
+		slips = append(slips, reading{glob: "*", scope: lastName})
+	}
+	var loose []reading
+	for _, r := range slips {
+		r.dirsOnly = false
+		for _, r := range []reading{r, {glob: strings.ToLower(r.glob), scope: r.scope, anyCase: true}} {
+			if !slices.Contains(loose, r) && doublestar.ValidatePattern(r.glob) {
+				loose = append(loose, r)
+			}
+		}
+	}
+	return loose
+}
+
+// expandBraces returns the patterns that one with "{a,b}" in it stands for, as a shell would, or some number above maxAlternatives.
+// The matcher knows braces too, but each alternative may be a name, a path from the top or a path on the disk.
+func expandBraces(pattern string) (texts []string) {
+	var open [][]int // for each brace that is open, where it and its commas are
+	for i := 0; i < len(pattern); i++ {
+		switch c, top := pattern[i], len(open)-1; {
+		case c == '\\':
+			i++
+		case c == '{':
+			open = append(open, []int{i})
+		case c == ',' && top >= 0:
+			open[top] = append(open[top], i)
+		case c == '}' && top >= 0 && len(open[top]) == 1:
+			open = open[:top]
+		case c == '}' && top >= 0:
+			marks := append(open[top], i)
+			for k := 1; k < len(marks) && len(texts) <= maxAlternatives; k++ {
+				texts = append(texts, expandBraces(pattern[:marks[0]]+pattern[marks[k-1]+1:marks[k]]+pattern[i+1:])...)
+			}
+			return texts
+		}
+	}
+	return []string{pattern}
+}

@@ -1,0 +1,27 @@
+# What a pattern to exclude means
+
+**What ships.** A pattern is read in every way that its writer may have meant: as git reads it, as a name with brackets in it, and as a path on the disk.
+All that any reading matches is left out, and `add` refuses unless one reading accounts for all of that. [The manual](../docs/folders.md#leaving-things-out) has the rules.
+
+## The problem
+
+Patterns were those of Go's `path.Match`. On the real programs, `**/*.key`, `[!k]*.key`, `src/private` and an absolute path each exited with 0 and published what they were meant to keep out.
+Nothing that is published can be taken back.
+
+## Options
+
+| | why not |
+|---|---|
+| git's rules and nothing else | The shell completes `src/private`, which then matches nothing. |
+| the same, with a warning for a pattern that matches nothing | The warning comes as the upload begins. `a/b` can also match one thing and miss another that rsync would leave out. |
+| refuse every pattern that matches nothing | A nightly `--exclude '*.tmp'` would fail whenever the tree is clean. |
+| leave out whatever any reading matches | It drops files from an archive without a word, as in [archive-38](bugs/archive-38.md). |
+| **all readings, and a refusal where they differ in this tree** | It needs a look at the whole tree before the upload, which `add` took already. |
+
+The matcher is `bmatcuk/doublestar`. It lacks named classes, which we spell out. We expand braces before it sees them, since in `{src/private,*.key}` one alternative is a path and the other a name, and a match of the second would hide a miss of the first.
+
+`build/` once meant the top alone, and was refused if there was a deeper one. Git and rsync agree that it means every depth, so now it does.
+
+## What is left
+
+A mistyped name, such as `privte`, gets only a warning. `*.jpg` does not match `A.JPG` once it has matched anything else, as in git and rsync.
