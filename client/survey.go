@@ -25,6 +25,8 @@ type (
 	// Status is a network's Epoch, its Peers, and the Backlog of repair with the Seconds that it should take.
 	// Its State sums all that up, and its Reasons say why in sentences.
 	Status = survey.Status
+	// A Release is the Stewards and Peers that run one program, and the highest level that it Supports.
+	Release = survey.Release
 	// A State is a network's health in one word.
 	State = survey.State
 )

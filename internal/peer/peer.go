@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/base/release"
 	"lanternpost.org/lanternpost/internal/base/uptime"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/peer/hot"
@@ -170,7 +171,7 @@ func (p *Peer) assemble(invitation *record.Token) {
 		Identity: p.identity, VotingKey: c.VotingKey, Invitation: invitation, CapacityBytes: p.capacity, Addrs: p.node.Addrs,
 		Verifier: p.verifier, Store: p.store, Directory: p.directory, Findings: p.findings.Book, Caller: p.caller, Log: c.Log,
 		Uptime: uptime.Now, Now: time.Now, Date: c.Now, Pacer: p.pacer, HoldVote: p.holdVote, Uplink: p.node.Uplink,
-		AsStranger: p.asStranger, SaveFindings: p.findings.Sync,
+		AsStranger: p.asStranger, SaveFindings: p.findings.Sync, Release: release.Name(),
 		SaveRoutes: func(routes []wire.Route, saved *directory.Saved) error {
 			return routefile.Save(home.DirectoryPath(c.Dir), p.verifier, &savedRoutes{routes, *saved})
 		},
@@ -223,7 +224,7 @@ func (p *Peer) LimitUplink(bytesPerSecond int64) { p.node.LimitUplink(bytesPerSe
 func (p *Peer) Store() *store.Store { return p.store }
 
 // Run serves until ctx is done, and its cohorts can do without the peer, then stops cleanly. It returns sooner only if
-// the ledger will not admit the peer.
+// the ledger will not admit the peer, or the network has outgrown this program.
 func (p *Peer) Run(ctx context.Context) error {
 	p.config.Log.Info("peer started", "id", p.ID(), "addrs", p.node.Addrs(), "revisions", p.store.Usage().Revisions)
 	running, cancel := context.WithCancel(context.WithoutCancel(ctx))

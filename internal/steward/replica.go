@@ -84,10 +84,14 @@ func (m machine) parse(encoded [][]byte) ([]record.Checked, []error) {
 }
 
 func (m machine) Apply(b comet.Block) comet.Outcome {
+	if err := ledger.Query(m.read, (*ledger.State).Outgrown); err != nil {
+		return comet.Outcome{Halt: err}
+	}
 	r := &m.replica
 	txs, errs := m.parse(b.Txs)
 	result := comet.Outcome{Errs: errs}
 	r.mu.Lock()
+	levels := r.state.Levels()
 	r.state.Begin(b.Time)
 	for i, tx := range txs {
 		if errs[i] == nil {
@@ -98,6 +102,7 @@ func (m machine) Apply(b comet.Block) comet.Outcome {
 		}
 	}
 	outcome := r.state.End()
+	m.noteLevels(levels, r.state.Levels())
 	if outcome.Succession != nil {
 		m.peerServer.CouncilMayHaveChanged()
 	}
@@ -150,6 +155,18 @@ func (s *steward) announce(o *ledger.Outcome) {
 	}
 	if o.Succession != nil {
 		s.Log.Info("the council changed", "stewards", len(o.Succession.Stewards), "serving", s.seat() >= 0)
+	}
+}
+
+// noteLevels logs what a block has done to the network's level.
+func (s *steward) noteLevels(before, now record.Levels) {
+	switch {
+	case now == before:
+	case now.Next > record.NewestLevel:
+		s.Log.Warn("the stewards have agreed on a level that this program does not support; install a newer release, or this steward will stop when it begins",
+			"level", now.Next, "from_epoch", now.From, "supported", record.NewestLevel)
+	case now.Next == 0:
+		s.Log.Info("the network's level rose", "level", now.Now, "from_epoch", now.From)
 	}
 }
 

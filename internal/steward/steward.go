@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/internal/base/release"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
 	"lanternpost.org/lanternpost/internal/protocol/stewardship"
@@ -160,6 +161,9 @@ func Run(ctx context.Context, c Config) error {
 	stop()
 	tasks.Wait()
 	s.recalls.Wait()
+	if outgrown := ledger.Query(s.read, (*ledger.State).Outgrown); outgrown != nil && err != nil {
+		return outgrown // in its own words, which consensus does not always pass on
+	}
 	return err
 }
 
@@ -186,7 +190,7 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 	s.peerServer = stewardship.New(stewardship.Config{
 		ID: identity.Key(), Verifier: s.verifier, Marks: loadMarks(c.Dir), Read: s.read, CaughtUp: s.replica.caughtUp.Load,
 		SignedEpoch: s.signedEpoch, Spent: s.spent.Load, Now: time.Now, LastBlock: func() time.Time { return s.replica.appliedAt },
-		MarksUnsaved: s.markKeeping.hasFailed,
+		MarksUnsaved: s.markKeeping.hasFailed, Release: release.Name(),
 	})
 	if s.ConsensusListen == "" {
 		seat := s.seat()

@@ -14,8 +14,8 @@ import (
 )
 
 // The flag -update saves writing the file by hand, a gain that was not measured. It is off because the test could not then
-// notice that a message has changed. Give it for a change that is meant, after raising Version if a released program would
-// misread it. See journal/versions.md, which covers the test and not the flag.
+// notice that a message has changed. Give it for a new message, or a change to one that has not been
+// released. See journal/versions.md, which covers the test and not the flag.
 var update = flag.Bool("update", false, "rewrite this version's file in testdata")
 
 // Each version has a file, with a line for every message and kind of transaction.
@@ -39,7 +39,7 @@ func TestMessagesDoNotChangeUnderOneVersion(t *testing.T) {
 	}
 	if pinned, _ := os.ReadFile(path); string(pinned) != lines.String() {
 		t.Errorf(`the messages differ from %s. Run "go test ./internal/wire -update", and see what changed.
-If a released program would misread it, raise Version first.`, path)
+A message that has been released must not change: give its successor a new code, as docs/upgrading.md says.`, path)
 	}
 }
 

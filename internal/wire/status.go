@@ -69,6 +69,7 @@ const MaxHoles = 64
 
 // Status is a peer's word on itself.
 type Status struct {
+	Runs      Program
 	Backlog   Backlog
 	Revisions uint64 // proven ones in its store
 	Bytes     uint64 // that its store takes up
@@ -78,6 +79,7 @@ type Status struct {
 }
 
 func (m *Status) Code(c *codec.Coder) {
+	m.Runs.Code(c)
 	m.Backlog.Code(c)
 	codec.Uint(c, &m.Revisions)
 	codec.Uint(c, &m.Bytes)

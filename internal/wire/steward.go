@@ -45,6 +45,7 @@ type Heartbeat struct {
 	MarkSigned proof.Signature // by the sender, over the mark's Digest
 	Witnessed  Witnessed       // by which stewards who came back from backups find that out
 	Clock      proof.Time      // the sender's wall clock, by which a steward checks a leap of its own; zero if it tells none
+	Runs       Program         // a sender that is too old for the network is told the level, and counts as silent
 
 	After *proof.Prefix // asks for the seats after this one, when the last reply was full
 }
@@ -56,6 +57,7 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	m.MarkSigned.Code(c)
 	m.Witnessed.Code(c)
 	codec.Uint(c, &m.Clock)
+	m.Runs.Code(c)
 	codec.Optional(c, &m.After)
 }
 
@@ -115,6 +117,8 @@ const (
 // lease on a term for Timing.Lease from when it sent heartbeats to which a
 // quorum of the council replied with that term Leased.
 type Lease struct {
+	Level       record.Level       // in force
+	NextLevel   record.Level       // agreed on, if any
 	Epoch       proof.Term         // the newest
 	Directory   proof.Term         // the newest edition
 	Registry    uint64             // the registry's version
@@ -128,6 +132,8 @@ type Lease struct {
 }
 
 func (m *Lease) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Level)
+	codec.Uint(c, &m.NextLevel)
 	codec.Uint(c, &m.Epoch)
 	codec.Uint(c, &m.Directory)
 	codec.Uint(c, &m.Registry)
@@ -312,10 +318,12 @@ func (m *Stamped) Code(c *codec.Coder) {
 type AskLedger struct {
 	AfterReport  uint64
 	Equivocation Witnessed // if the sender has seen one
+	WithLevels   bool
 }
 
 func (m *AskLedger) Code(c *codec.Coder) {
 	codec.Uint(c, &m.AfterReport)
+	c.Bool(&m.WithLevels)
 	m.Equivocation.Code(c)
 }
 
@@ -335,6 +343,8 @@ type Ledger struct {
 	Unheard int
 	// Equivocation is two epochs of one number, if this steward has seen any.
 	Equivocation Witnessed
+	// Levels is set if it was asked for.
+	Levels *LevelReport
 }
 
 func (m *Ledger) Code(c *codec.Coder) {
@@ -345,6 +355,7 @@ func (m *Ledger) Code(c *codec.Coder) {
 	c.Bool(&m.More)
 	codec.Uint(c, &m.Stalled)
 	codec.Uint(c, &m.Unheard)
+	codec.Optional(c, &m.Levels)
 }
 
 // ListPeers asks for the peers whose ids are above After, in order. The reply is Peers.

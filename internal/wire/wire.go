@@ -13,8 +13,8 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// Version is the protocol's, and starts every frame and datagram. It must rise with any change
-// to them or to a message that a released program would misread. A new kind of message is no such change.
+// Version is the protocol's, and starts every frame and datagram. Nodes of two versions cannot talk, so it
+// stays as it is: a released message never changes, and gets a successor with a new code. See docs/upgrading.md.
 const Version = 6
 
 // MaxMessageBytes bounds any encoded message: a block, two proofs and some slack.
@@ -96,7 +96,7 @@ func AppendAround(grow codec.Grower, dst []byte, m Message, gap *codec.Gap) []by
 // Decode parses one message. Byte slices in it alias b.
 func Decode(b []byte) (Message, error) {
 	if len(b) == 0 || kindByCode[b[0]] == nil {
-		return nil, fmt.Errorf("%w: unknown kind of message; the sender may run a newer version", codec.ErrMalformed)
+		return nil, fmt.Errorf("%w: unknown kind of message; one end needs an upgrade", codec.ErrMalformed)
 	}
 	k := kindByCode[b[0]]
 	if len(b) > k.maxBytes {

@@ -12,7 +12,7 @@ import (
 	"os"
 	"os/signal"
 	"reflect"
-	"runtime/debug"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -21,6 +21,7 @@ import (
 
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/release"
 	"lanternpost.org/lanternpost/internal/storage/floors"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -72,6 +73,7 @@ type grammar struct {
 	Pardon      pardonCommand      `cmd:"" group:"Governing a network" ignores:"collection" help:"As a steward, vote to let an evicted peer hold seats again."`
 	WriteOff    writeOffCommand    `cmd:"" group:"Governing a network" ignores:"collection" help:"As a steward, vote to stop waiting for members that will not come back."`
 	Acknowledge acknowledgeCommand `cmd:"" group:"Governing a network" ignores:"collection" help:"As a steward, vote to accept the losses so far, so that status can show new ones."`
+	RaiseLevel  raiseLevelCommand  `cmd:"" group:"Governing a network" ignores:"collection" help:"As a steward, vote to put a newer release's rules in force."`
 	Inviters    invitersCommand    `cmd:"" group:"Governing a network" ignores:"collection" help:"List who may invite, or vote to change that."`
 	Invitations invitationsCommand `cmd:"" group:"Governing a network" ignores:"collection" help:"List invitations, or cancel one."`
 
@@ -153,11 +155,7 @@ func interruptible() context.Context {
 }
 
 func version() string {
-	info, ok := debug.ReadBuildInfo()
-	if !ok {
-		return "lanternpost (unknown version)"
-	}
-	return fmt.Sprintf("lanternpost %s, built with %s", info.Main.Version, info.GoVersion)
+	return fmt.Sprintf("lanternpost %s, built with %s; supports levels %d to %d", release.Name(), runtime.Version(), record.Level4, record.NewestLevel)
 }
 
 const (

@@ -139,14 +139,14 @@ func (*statusCommand) Run(ctx context.Context, g *globals) error {
 		for _, reason := range s.Reasons {
 			state += "\n\t" + reason
 		}
-		return g.print(s, "%s", columns([]string{
+		return g.print(s, "%s", columns(append([]string{
 			state,
 			fmt.Sprintf("epoch\t%d", s.Epoch),
 			fmt.Sprintf("peers\t%d live%s%s%s", s.Peers, also(s.Silent, "silent"), also(s.Evicted, "evicted"), also(s.Unanswered, "did not answer just now")),
 			fmt.Sprintf("cohorts\t%d%s%s", s.Cohorts, also(s.InHandover, "in handover"), also(s.Incomplete, "incomplete")),
 			fmt.Sprintf("revisions\t%d", s.Revisions),
 			"repair backlog\t" + outlook(s),
-		}))
+		}, levelRows(s)...)))
 	})
 }
 

@@ -128,6 +128,7 @@ func (*motionsCommand) Run(ctx context.Context, g *globals) error {
 		Subject     proof.Hash    `json:"subject,omitzero"`
 		Stewards    proof.Council `json:"stewards,omitempty"`
 		Epoch       proof.Term    `json:"epoch,omitempty"`
+		Level       record.Level  `json:"level,omitempty"`
 		Motion      string        `json:"motion"` // in words
 		Voters      []proof.Key   `json:"voters"`
 		VotesNeeded int           `json:"votes_needed"`
@@ -143,7 +144,7 @@ func (*motionsCommand) Run(ctx context.Context, g *globals) error {
 		}
 		rows := []string{"MOTION\tVOTES\tVOTERS"}
 		for _, m := range open {
-			list = append(list, shown{m.Action.String(), m.Subject, m.Stewards, m.Through, m.Motion.String(), m.Voters, needed})
+			list = append(list, shown{m.Action.String(), m.Subject, m.Stewards, m.Through, m.Level, m.Motion.String(), m.Voters, needed})
 			var voters []string
 			for _, voter := range m.Voters {
 				voters = append(voters, voter.Short())

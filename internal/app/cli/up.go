@@ -81,6 +81,10 @@ func (cmd *upCommand) serve(ctx context.Context, g *globals, n *localnet.Network
 		return fmt.Errorf("the network did not start: %v; its logs are in %s", err, filepath.Dir(n.LogPath(n.Nodes[0])))
 	}
 
+	if err := raiseToNewest(starting, n); err != nil && starting.Err() == nil {
+		warn(`the network stays at its level, and "lanternpost raise-level" can try again: %v`, err)
+	}
+
 	manifest, err := n.Publish(url)
 	if err != nil {
 		return err

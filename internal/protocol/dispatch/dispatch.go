@@ -50,6 +50,7 @@ type Config struct {
 	Date   func() time.Time     // the wall clock
 
 	// The rest is optional.
+	Release      string       // the name of this program's
 	SaveFindings func() error // see [repair.Config]
 	Pacer        *flow.Pacer
 	Rand         *rand.ChaCha8       // see [repair.Config]
@@ -102,7 +103,7 @@ func New(c Config) *Peer {
 	p.Member.Stage = p.Stage
 	p.Agent = membership.New(membership.Config{
 		Identity: c.Identity, Invitation: c.Invitation, Capacity: c.CapacityBytes, Addrs: c.Addrs, Date: c.Date,
-		Member: p.Member, Directory: c.Directory, Caller: c.Caller, Log: c.Log, SaveRoutes: c.SaveRoutes, Moved: p.moved,
+		Member: p.Member, Directory: c.Directory, Caller: c.Caller, Log: c.Log, SaveRoutes: c.SaveRoutes, Moved: p.moved, Release: c.Release,
 	})
 	if c.Watcher != nil {
 		p.Agent.TookOver = c.Watcher.TookOver
@@ -123,7 +124,7 @@ func New(c Config) *Peer {
 }
 
 // Run does the peer's background work until the task should give up.
-// It fails only if the ledger will not admit the peer.
+// It fails only if the ledger will not admit the peer, or the network has outgrown this program.
 func (p *Peer) Run(task rpc.Task) error {
 	p.Repairer.Start(task, p.Jobs)
 	task.Go(p.weigh)
@@ -175,7 +176,11 @@ func (p *Peer) Handle(from proof.Key, request wire.Message) wire.Message {
 	if reply := p.Member.Handle(from, request); reply != nil {
 		return reply
 	}
-	return p.Repairer.Handle(from, request)
+	reply := p.Repairer.Handle(from, request)
+	if status, ok := reply.(*wire.Status); ok {
+		status.Runs = wire.ThisProgram(p.config.Release)
+	}
+	return reply
 }
 
 func (p *Peer) isSteward(id proof.Key) bool { return p.config.Verifier.Council().Seat(id) >= 0 }

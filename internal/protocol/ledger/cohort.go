@@ -44,15 +44,17 @@ type seat struct {
 func (c *cohort) prefix() proof.Prefix { return c.charter.Prefix }
 func (c *cohort) isReady() bool        { return c.readyAt != 0 }
 
-// oldMembers returns the members of the terms that c is taking over from, or none once it is ready.
-func (c *cohort) oldMembers() (ids []proof.Key) {
+// oldTerms returns the charters that c is taking over from, or none once it is ready.
+func (c *cohort) oldTerms() []*Charter {
 	if c.isReady() {
 		return nil
 	}
-	for _, ch := range c.past {
-		if ch.Term < c.charter.Since {
-			continue
-		}
+	return slices.DeleteFunc(slices.Clone(c.past), func(ch *Charter) bool { return ch.Term < c.charter.Since })
+}
+
+// oldMembers returns the members of those.
+func (c *cohort) oldMembers() (ids []proof.Key) {
+	for _, ch := range c.oldTerms() {
 		for _, m := range ch.Members {
 			ids = append(ids, m.ID)
 		}

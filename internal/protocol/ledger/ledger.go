@@ -87,7 +87,7 @@ func New(g *proof.Genesis) *State {
 		timing:      &g.Timing,
 		verifier:    proof.NewVerifier(&founding, 64),
 		hash:        g.Network,
-		levels:      record.Levels{Now: firstLevel(g)},
+		levels:      record.Levels{Now: record.FirstLevel(g)},
 		clock:       clock{up: 1},
 		history:     history{users: make(map[proof.Term]int)},
 		beacon:      beacon{seed: g.Network},

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"iter"
 
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
@@ -13,7 +14,7 @@ func (s *State) Levels() record.Levels { return s.levels }
 // scheduleRaise agrees on the next level, or on another epoch for it.
 //
 // It must not ask whether this program supports that level, since stewards on adjacent
-// releases have to judge the votes alike. One that does not stops when [State.Rising].
+// releases have to judge the votes alike. One that does not stops when it is [State.Outgrown].
 func (s *State) scheduleRaise(level record.Level, from proof.Term) (change, error) {
 	switch l := &s.levels; {
 	case level <= l.Now:
@@ -29,6 +30,26 @@ func (s *State) scheduleRaise(level record.Level, from proof.Term) (change, erro
 
 // Rising reports whether the next block is the first at the next level.
 func (s *State) Rising() bool { return s.levels.Next != 0 && s.levels.From <= s.nextTerm() }
+
+// Outgrown says why this program must not begin the next block, if it must not.
+func (s *State) Outgrown() error {
+	if !s.Rising() {
+		return nil
+	}
+	return s.levels.Next.Supported()
+}
+
+// NeededCharters yields each cohort, in order, with the charters whose members it needs a quorum of:
+// its own and, until it is ready, those that it is taking over from.
+func (s *State) NeededCharters() iter.Seq2[proof.Prefix, []*Charter] {
+	return func(yield func(proof.Prefix, []*Charter) bool) {
+		for c := range s.within(proof.Prefix{}) {
+			if !yield(c.prefix(), append([]*Charter{c.charter}, c.oldTerms()...)) {
+				return
+			}
+		}
+	}
+}
 
 // rise happens as a block begins, so that no snapshot is of a level that its writer does not know.
 func (s *State) rise() {

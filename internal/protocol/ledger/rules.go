@@ -16,20 +16,15 @@ var ErrLevel = errors.New("the network's level is too low for that")
 
 // CheckRules refuses a network that began at a level which this program cannot run.
 func CheckRules(g *proof.Genesis) error {
-	if wanted := record.Level(max(g.Rules, 1)); wanted < record.Level4 || wanted > record.NewestLevel {
+	first := record.Level(max(g.Rules, 1))
+	if first < record.Level4 {
 		return fmt.Errorf("%w: this network's ledger goes by version %d of the rules, and this program by versions %d to %d; run the release that the other stewards run",
-			proof.ErrGenesis, wanted, record.Level4, record.NewestLevel)
+			proof.ErrGenesis, first, record.Level4, record.NewestLevel)
+	}
+	if err := first.Supported(); err != nil {
+		return fmt.Errorf("%w: %w", proof.ErrGenesis, err)
 	}
 	return nil
-}
-
-// firstLevel returns the level at which a network began. A genesis that names none
-// does not pass [CheckRules], so it is a test's, and gets the newest.
-func firstLevel(g *proof.Genesis) record.Level {
-	if g.Rules == 0 {
-		return record.NewestLevel
-	}
-	return record.Level(g.Rules)
 }
 
 // Level returns the level whose rules are in force. It changes only between blocks, and never falls.

@@ -52,6 +52,8 @@ func Restore(g *proof.Genesis, snapshot []byte) (*State, error) {
 		err = fmt.Errorf("format version %d, but this program reads versions %d and %d", im.version, formatOfLevel4, formatOfLevels)
 	case im.network != g.Network:
 		err = proof.ErrNetwork
+	case im.Level().Supported() != nil:
+		return nil, im.Level().Supported()
 	case err == nil:
 		err = im.index()
 	}

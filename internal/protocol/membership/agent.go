@@ -40,6 +40,7 @@ type Config struct {
 	Directory  *directory.Replica
 	Caller     rpc.Caller
 	Log        *slog.Logger
+	Release    string // the name of this program's
 
 	// SaveRoutes keeps what [Agent.Restore] is given after a restart, so that the peer
 	// can show readers the way while the ledger is down. That is durable on return, and calls do not overlap.
@@ -83,7 +84,10 @@ type Agent struct {
 	departing    atomic.Bool
 	epoch        atomic.Uint64         // the newest that an honest steward has reached
 	stirred      atomic.Bool           // the peer has had news, or made progress, since its seats were last gone through
-	refusal      atomic.Pointer[error] // set if the ledger will not admit the peer
+	refusal      atomic.Pointer[error] // set if the ledger will not admit the peer, or has outgrown its program
+
+	level         atomic.Int64 // see Level
+	warnedOfLevel bool         // that a raise is coming which this program does not support
 
 	mu     sync.Mutex
 	seats  map[seatID]*seat
@@ -137,7 +141,8 @@ func (a *Agent) Depart(task rpc.Task) {
 // minBeatGap limits the heartbeats that nudges can cause.
 const minBeatGap = 20 * time.Millisecond
 
-// Run acts for the peer until the task should give up. It fails only if the ledger will not admit the peer.
+// Run acts for the peer until the task should give up. It fails only if the ledger will not admit the peer,
+// or with [record.ErrTooOld].
 func (a *Agent) Run(task rpc.Task) error {
 	task.Go(a.reportReadiness)
 	task.Go(a.followDirectory)
@@ -184,7 +189,7 @@ func (a *Agent) beat(link rpc.Link) *beat {
 	// In this order, or we might claim to know of a later council than the one whose replies we count.
 	request := &wire.Heartbeat{VotingKey: a.Member.VotingKey.Key(), Successions: len(a.verifier.Successions()), StoreMark: a.trail.tell(a.mark())}
 	request.MarkSigned = a.trail.sign(a.Identity, request.StoreMark)
-	request.Witnessed = a.verifier.Witnessed()
+	request.Witnessed, request.Runs = a.verifier.Witnessed(), wire.ThisProgram(a.Release)
 	if a.Date != nil {
 		request.Clock = max(proof.At(a.Date()), 1)
 	}
@@ -266,6 +271,9 @@ func attested[T cmp.Ordered](b *beat, figure func(*wire.Lease) T) T {
 
 // heed acts on a beat, and reports whether that left nothing to ask about soon.
 func (a *Agent) heed(task rpc.Task, b *beat) (settled bool) {
+	if len(b.leases) > b.council.Faults() && !a.heedLevel(b) {
+		return false
+	}
 	for i, lease := range b.leases {
 		from := b.from[i]
 		if a.spent.edition(from.ID) != lease.Spent {

@@ -1,6 +1,7 @@
 package stewardship
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
+	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -15,32 +17,51 @@ import (
 // liveness is when this steward last heard each admitted peer.
 type liveness struct {
 	mu        sync.Mutex
-	heard     map[proof.Key]time.Time
+	heard     map[proof.Key]sign
 	listening time.Time    // since when this steward has run without a break
 	pulse     time.Time    // when it last noticed that it was running
 	unheard   atomic.Int64 // see [Server.Unheard]
 }
 
-func (l *liveness) hear(peer proof.Key, now time.Time) {
+// A sign is a peer's latest sign of life.
+type sign struct {
+	at   time.Time
+	runs wire.Program // as its latest heartbeat said
+}
+
+func (l *liveness) hear(peer proof.Key, latest sign) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.heard == nil {
-		l.heard = make(map[proof.Key]time.Time)
+		l.heard = make(map[proof.Key]sign)
 	}
-	l.heard[peer] = now
+	l.heard[peer] = sign{latest.at, cmp.Or(latest.runs, l.heard[peer].runs)}
+}
+
+// programs returns what the peers run that have been heard since a time.
+func (l *liveness) programs(since time.Time) map[proof.Key]wire.Program {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	running := make(map[proof.Key]wire.Program, len(l.heard))
+	for peer, latest := range l.heard {
+		if !latest.at.Before(since) {
+			running[peer] = latest.runs
+		}
+	}
+	return running
 }
 
 func (l *liveness) lastHeard(peer proof.Key) time.Time {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.heard[peer]
+	return l.heard[peer].at
 }
 
 // forget drops the peers that were last heard before a time.
 func (l *liveness) forget(before time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	maps.DeleteFunc(l.heard, func(_ proof.Key, at time.Time) bool { return at.Before(before) })
+	maps.DeleteFunc(l.heard, func(_ proof.Key, latest sign) bool { return latest.at.Before(before) })
 }
 
 // restart forgets everything, such as the enrolments in replayed blocks.
@@ -71,7 +92,7 @@ func (s *Server) listenedFor(now time.Time) time.Duration {
 func (s *Server) StartListening() { s.liveness.restart(s.Now()) }
 
 // Hear notes a sign of life other than a heartbeat, such as an enrolment.
-func (s *Server) Hear(peer proof.Key) { s.liveness.hear(peer, s.Now()) }
+func (s *Server) Hear(peer proof.Key) { s.liveness.hear(peer, sign{at: s.Now()}) }
 
 // Tick tells the server that the steward is running. It must be called at least twice in a heartbeat.
 func (s *Server) Tick() {

@@ -24,6 +24,7 @@ type Config struct {
 	ID       proof.Key
 	Verifier *proof.Verifier
 	Marks    *Marks
+	Release  string // the name of this program's
 
 	// Read calls f on the steward's copy of the ledger, and keeps blocks from changing it meanwhile.
 	Read func(f func(*ledger.State))
@@ -44,10 +45,11 @@ type Config struct {
 // A Server answers peers for one steward. It is safe for concurrent use.
 type Server struct {
 	Config
-	genesis  *proof.Genesis
-	timing   *proof.Timing
-	liveness liveness
-	leases   *leaseBook
+	genesis   *proof.Genesis
+	timing    *proof.Timing
+	liveness  liveness
+	leases    *leaseBook
+	lastCount lastCount
 }
 
 // New returns a server that has heard from nobody, and takes any lease to have been granted just now.
@@ -106,11 +108,12 @@ func (s *Server) heartbeat(from proof.Key, m *wire.Heartbeat) (*wire.Lease, erro
 		status := l.Status()
 		table, _ := l.Directory()
 		reply.Epoch, reply.Directory, reply.Registry = status.Epoch, table.Edition().Term, status.Registry
+		reply.Level, reply.NextLevel = l.Level(), l.Levels().Next
 		peer, known := l.Peer(from)
-		if !known {
+		if !known || m.Runs.TooOldFor(l.Level()) {
 			return
 		}
-		s.liveness.hear(from, now)
+		s.liveness.hear(from, sign{now, m.Runs})
 		reply.Peer, reply.Needed = &peer, l.Needs(from)
 		// No charter names any other store, and its mark would take the place of the one that shows a backup.
 		if reply.Reached = m.Mark; m.Store == peer.Store {

@@ -12,6 +12,9 @@ func (s *Server) Ledger(m *wire.AskLedger) *wire.Ledger {
 	s.Read(func(l *ledger.State) {
 		reply.Status, reply.Successions = l.Status(), l.Successions()
 		reply.Reports, reply.More = Page(l.Reports(m.AfterReport, wire.MaxReports+1), wire.MaxReports)
+		if m.WithLevels {
+			reply.Levels = s.levelReport(l)
+		}
 	})
 	return reply
 }

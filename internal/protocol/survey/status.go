@@ -23,6 +23,8 @@ type Status struct {
 	Silent  int        `json:"silent_peers"`
 	Evicted int        `json:"evicted_peers"`
 	Stewardship
+	Levels
+	Releases []Release `json:"releases"` // that the stewards and peers who answered say that they run
 
 	Cohorts      int `json:"cohorts"`
 	InHandover   int `json:"cohorts_in_handover"`
@@ -65,6 +67,7 @@ type PeerStatus struct {
 	ID                        proof.Key
 	Seats                     int
 	Revisions, Bytes, Backlog uint64
+	Runs                      wire.Program
 }
 
 // CohortStatus is what the members of one cohort say of it.
@@ -126,7 +129,7 @@ func (s Surveyor) status(link rpc.Link, l *ledger, r roll, part sample) (*Status
 	g, status, c := s.Verifier.Genesis(), new(Status), s.newCensus(link, r)
 	for _, peer := range c.inOrder() {
 		c.askStatus(peer, func(reply *wire.Status) *wire.Status {
-			status.ByPeer = append(status.ByPeer, PeerStatus{peer.ID, len(reply.Seats), reply.Revisions, reply.Bytes, reply.Backlog.Copies})
+			status.ByPeer = append(status.ByPeer, PeerStatus{peer.ID, len(reply.Seats), reply.Revisions, reply.Bytes, reply.Backlog.Copies, reply.Runs})
 			if !peer.seated {
 				return new(wire.Status)
 			}
@@ -169,11 +172,12 @@ func (s Surveyor) status(link rpc.Link, l *ledger, r roll, part sample) (*Status
 		}
 	} else {
 		status.readLedger(l)
+		status.Levels = l.levels(g)
 		if status.Unlisted = r.unlisted; len(part) == 0 {
 			status.Unlisted = max(status.Cohorts-len(r.seats), count(status.Cohorts > 0 && !r.seats.coversAll()))
 		}
 	}
-	status.Unsaved = s.Unsaved
+	status.Unsaved, status.Releases = s.Unsaved, releases(l, status.ByPeer)
 	status.Verdict = Judge(g, status)
 	return status, nil
 }

@@ -156,7 +156,7 @@ func (s Stewardship) stalled(g *proof.Genesis) bool { return s.Stalled > g.Timin
 // ledger returns nil if all the stewards that answer could be liars.
 func (s Surveyor) ledger(link rpc.Link, withReports bool) *ledger {
 	changes := len(s.Verifier.Successions())
-	council, first := s.Verifier.Council(), &wire.AskLedger{Equivocation: s.Verifier.Equivocation()}
+	council, first := s.Verifier.Council(), &wire.AskLedger{Equivocation: s.Verifier.Equivocation(), WithLevels: true}
 	if !withReports {
 		first.AfterReport = noReports
 	}
@@ -167,7 +167,7 @@ func (s Surveyor) ledger(link rpc.Link, withReports bool) *ledger {
 		if !page.More || len(page.Reports) == 0 {
 			return nil
 		}
-		return &wire.AskLedger{AfterReport: page.Reports[len(page.Reports)-1].Number}
+		return &wire.AskLedger{AfterReport: page.Reports[len(page.Reports)-1].Number, WithLevels: true}
 	}})
 	if len(s.Verifier.Successions()) > changes {
 		return s.ledger(link, withReports) // we have just learned that other stewards serve now, or that one has moved

@@ -157,6 +157,10 @@ func (a *application) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBl
 	reply, book := new(abci.ResponseFinalizeBlock), a.at.next(proof.At(r.Time), bundles)
 	if len(a.at.Held) > 0 {
 		outcome := a.applyHeld(book.Time)
+		if outcome.Halt != nil {
+			a.data.fail(outcome.Halt)
+			return nil, a.data.check(outcome.Halt)
+		}
 		a.at.State, book.LogBytes = outcome.State, max(outcome.LogBytes, minLogBytes)
 		if outcome.Council != nil {
 			book = book.seat(outcome.Council)
@@ -186,6 +190,9 @@ func (a *application) applyHeld(at proof.Time) Outcome {
 		block.Txs = append(block.Txs, b.Txs...)
 	}
 	outcome := a.machine.Apply(block)
+	if outcome.Halt != nil {
+		return outcome
+	}
 	errs := outcome.Errs
 	for _, b := range a.at.Held {
 		a.outbox.finish(b, errs[:len(b.Txs)])

@@ -69,6 +69,9 @@ type Outcome struct {
 	// LogBytes is how much log is worth a checkpoint, which grows with the state.
 	// It also sets how fast each steward may add to the log.
 	LogBytes int
+
+	// Halt is set, and nothing else, if the machine cannot apply the block. [Engine.Run] then fails.
+	Halt error
 }
 
 // Config describes one steward's part in consensus.

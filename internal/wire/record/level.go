@@ -1,6 +1,9 @@
 package record
 
 import (
+	"errors"
+	"fmt"
+
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -18,6 +21,27 @@ const (
 	// NewestLevel is the highest level that this program supports. New networks begin at it.
 	NewestLevel = Level5
 )
+
+// ErrTooOld reports a network whose level is above this program's.
+var ErrTooOld = errors.New("this program is too old for the network")
+
+// Supported returns nil if this program can serve at the level, and otherwise says what to do.
+func (l Level) Supported() error {
+	if l <= NewestLevel {
+		return nil
+	}
+	return fmt.Errorf("%w, which is at level %d, while the program supports up to level %d; install a newer release and start it with the same command, keeping this node's folder as it is",
+		ErrTooOld, l, NewestLevel)
+}
+
+// FirstLevel returns the level at which a network began. No steward runs a genesis
+// that names none, so such a one is a test's, and gets the newest.
+func FirstLevel(g *proof.Genesis) Level {
+	if g.Rules == 0 {
+		return NewestLevel
+	}
+	return Level(g.Rules)
+}
 
 // Level returns the level from which the ledger accepts a kind of transaction.
 func (k Kind) Level() Level {
