@@ -169,7 +169,7 @@ func (f *federation) join(name string, flags ...string) *localnet.Process {
 
 // register gives the founder a collection, and waits for the first cohort. Until there is one, every call is refused at once.
 func (f *federation) register() {
-	f.founder.run("register", f.founder.run("invite", "collection"))
+	f.founder.run("register", f.founder.run("invite", "collection", "--quota", "10GB"))
 	for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
 		get := f.reader().command("get", "unused")
 		if output, _ := get.CombinedOutput(); get.ProcessState.ExitCode() == 3 {

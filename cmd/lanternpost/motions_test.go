@@ -64,7 +64,7 @@ func TestInvitersAndInvitationsCanBeRevoked(t *testing.T) {
 
 	// Its inviter cancels one that is in use, and the stewards one that they have never seen.
 	var used, unseen struct{ Invitation, ID string }
-	check(t, json.Unmarshal([]byte(f.founder.run("invite", "collection", "--uses", "9", "--json")), &used))
+	check(t, json.Unmarshal([]byte(f.founder.run("invite", "collection", "--quota", "10GB", "--uses", "9", "--json")), &used))
 	check(t, json.Unmarshal([]byte(f.founder.run("invite", "peer", "--json")), &unseen))
 	stranger().run("register", used.Invitation)
 	stranger().expect(2, "", "invitations", "cancel", used.ID)
@@ -77,15 +77,15 @@ func TestInvitersAndInvitationsCanBeRevoked(t *testing.T) {
 	expectAll(t, state(unseen.ID), "cancelled")
 
 	// The founder's key is lost, and another takes its place.
-	outstanding := f.founder.run("invite", "collection")
-	heir.expect(2, "", "invite", "collection", "--genesis", f.genesis)
+	outstanding := f.founder.run("invite", "collection", "--quota", "10GB")
+	heir.expect(2, "", "invite", "collection", "--quota", "10GB", "--genesis", f.genesis)
 	f.carry("inviters", "add", heirID)
 	f.carry("inviters", "remove", founder)
 	if got := strings.Fields(stranger().run("inviters")); !slices.Equal(got, []string{heirID}) {
 		t.Errorf("the inviters are %v", got)
 	}
 	refused(outstanding)
-	f.founder.expect(2, "", "invite", "collection")
-	stranger().run("register", heir.run("invite", "collection"))
+	f.founder.expect(2, "", "invite", "collection", "--quota", "10GB")
+	stranger().run("register", heir.run("invite", "collection", "--quota", "10GB"))
 	f.founder.put("atlas", "the founder's collection stays")
 }

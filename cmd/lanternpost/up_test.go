@@ -134,6 +134,6 @@ func TestOldProofsHoldAfterAStewardIsAdded(t *testing.T) {
 		}
 	}
 	newcomer := userOf(t, t.TempDir(), "--genesis", home.GenesisPath(n.Home))
-	newcomer.run("register", owner.run("invite", "collection"))
+	newcomer.run("register", owner.run("invite", "collection", "--quota", "10GB"))
 	newcomer.run("verify", old)
 }

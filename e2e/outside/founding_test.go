@@ -46,7 +46,7 @@ func foundNetwork(t *testing.T, peers int, timers map[string]string, flags ...st
 		os.Remove(filepath.Join(n.Home, "genesis.json"))
 	}
 	n.start(n.Nodes...)
-	n.asOwner("register", n.asOwner("invite", "collection", "--genesis", n.Genesis))
+	n.asOwner("register", n.asOwner("invite", "collection", "--quota", "10GB", "--genesis", n.Genesis))
 	for i := range peers {
 		n.joinAs(fmt.Sprint("founder", i))
 	}

@@ -166,7 +166,7 @@ func TestHomesThatWereIdleWhileEveryStewardWasReplacedFindTheNewOnes(t *testing.
 	n := foundNetwork(t, 7, nil, "--timing", "local", "--seats-per-peer", "1")
 	owner, genesis := script{t, n, n.Home}, filepath.Join(n.dir, "reseeded.json")
 	owner.exits(done, "reseed", "-o", genesis)
-	invitation, another := n.asOwner("invite", "collection"), n.asOwner("invite", "collection")
+	invitation, another := n.asOwner("invite", "collection", "--quota", "10GB"), n.asOwner("invite", "collection", "--quota", "10GB")
 	unused, _ := n.newHome()
 	gateway := n.through(unused) // its genesis has no seeds
 	crashed, _ := n.newHome()
@@ -237,7 +237,7 @@ func TestLeaveDoesNotOfferTheKeyOfACollectionForDeletion(t *testing.T) {
 	n := startNetwork(t, 8)
 	home := n.withRole("peer")[0].Dir
 	s := script{t, n, home}
-	if r := lanternpost(home, nil, "register", n.asOwner("invite", "collection")); r.code != done {
+	if r := lanternpost(home, nil, "register", n.asOwner("invite", "collection", "--quota", "10GB")); r.code != done {
 		return // to refuse a peer's home would do as well
 	}
 	eventually(t, "the volunteer's letter is saved", func() error {

@@ -48,7 +48,7 @@ func TestACollectionOutlivesItsStewardsAndTheirKeys(t *testing.T) {
 	must(t, err)
 	must(t, os.Mkdir(moved.home, 0o700))
 	must(t, os.WriteFile(filepath.Join(moved.home, "identity.key"), key, 0o600))
-	moved.exits(done, "register", next.asOwner("invite", "collection"), "--genesis", next.Genesis)
+	moved.exits(done, "register", next.asOwner("invite", "collection", "--quota", "10GB"), "--genesis", next.Genesis)
 	move := []string{"move", "--from", old.Genesis, "--proofs", proofs}
 	owner.exits(badInput, move...)
 
@@ -99,7 +99,7 @@ func successorOf(t *testing.T, old *network) (moved script, move []string) {
 	must(t, err)
 	must(t, os.Mkdir(moved.home, 0o700))
 	must(t, os.WriteFile(filepath.Join(moved.home, "identity.key"), key, 0o600))
-	moved.exits(done, "register", next.asOwner("invite", "collection"), "--genesis", next.Genesis)
+	moved.exits(done, "register", next.asOwner("invite", "collection", "--quota", "10GB"), "--genesis", next.Genesis)
 	return moved, []string{"move", "--from", old.Genesis, "--proofs", filepath.Join(t.TempDir(), "proofs")}
 }
 
@@ -416,7 +416,7 @@ func TestAMoveWithAnotherKeyDoesNotSucceed(t *testing.T) {
 	moved, move := successorOf(t, old)
 	saveText(t, old, "deed", "the only deed")
 	must(t, os.RemoveAll(moved.home))
-	moved.exits(done, "register", moved.net.asOwner("invite", "collection"), "--genesis", moved.net.Genesis)
+	moved.exits(done, "register", moved.net.asOwner("invite", "collection", "--quota", "10GB"), "--genesis", moved.net.Genesis)
 	var r result
 	eventually(t, "the old cohort vouches for its lists", func() error {
 		if r = lanternpost(moved.home, nil, append(move, "--accept-handover")...); r.code == refused {

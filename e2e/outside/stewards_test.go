@@ -258,7 +258,7 @@ func TestACancelledInvitationAdmitsNobody(t *testing.T) {
 	n.vote(func() {}, "inviters", "add", strings.TrimSpace(thief.exits(done, "key").stdout))
 	n.vote(register(done, last), "inviters", "remove", n.Collection)
 	register(badInput, last)()
-	register(done, strings.TrimSpace(thief.exits(done, "invite", "collection").stdout))()
+	register(done, strings.TrimSpace(thief.exits(done, "invite", "collection", "--quota", "10GB").stdout))()
 	l.works("for those whom the removed inviter had admitted")
 	l.finish(0)
 }

@@ -42,6 +42,17 @@ func (s *size) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// A quota is a size that cannot be given as zero, which would mean no limit.
+type quota size
+
+func (q *quota) UnmarshalText(text []byte) error {
+	err := (*size)(q).UnmarshalText(text)
+	if err == nil && *q == 0 {
+		return errors.New("a quota must be above zero")
+	}
+	return err
+}
+
 // exactString takes an argument byte for byte. Kong's own mapper mends invalid
 // UTF-8, which would turn one name into another.
 func exactString(ctx *kong.DecodeContext, target reflect.Value) error {

@@ -73,6 +73,7 @@ type grammar struct {
 	Pardon      pardonCommand      `cmd:"" group:"Governing a network" ignores:"collection" help:"As a steward, vote to let an evicted peer hold seats again."`
 	WriteOff    writeOffCommand    `cmd:"" group:"Governing a network" ignores:"collection" help:"As a steward, vote to stop waiting for members that will not come back."`
 	Acknowledge acknowledgeCommand `cmd:"" group:"Governing a network" ignores:"collection" help:"As a steward, vote to accept the losses so far, so that status can show new ones."`
+	SetQuota    setQuotaCommand    `cmd:"" group:"Governing a network" ignores:"collection" help:"As a steward, vote to give a quota to a collection that has none."`
 	RaiseLevel  raiseLevelCommand  `cmd:"" group:"Governing a network" ignores:"collection" help:"As a steward, vote to put a newer release's rules in force."`
 	Inviters    invitersCommand    `cmd:"" group:"Governing a network" ignores:"collection" help:"List who may invite, or vote to change that."`
 	Invitations invitationsCommand `cmd:"" group:"Governing a network" ignores:"collection" help:"List invitations, or cancel one."`

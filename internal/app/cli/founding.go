@@ -143,11 +143,7 @@ func (cmd *invitePeerCommand) Run(ctx context.Context, g *globals) error {
 }
 
 type inviteCollectionCommand struct {
-	// Quota keeps one collection from filling the volunteers' disks. On twelve real peers, a collection with a quota of 96 MiB that
-	// aimed its names at one cohort was refused at 76 MiB. No reason for having none by default is recorded, but a network without
-	// quotas does none of the work of counting, and a quota can never be lowered. Give one to any owner whom you do not trust with
-	// all the room. See journal/quota.md.
-	Quota size `placeholder:"SIZE" help:"How much the collection may hold, such as 50GB. By default, any amount."`
+	Quota quota `required:"" placeholder:"SIZE" help:"How much the collection may hold, such as 50GB. A later invitation can raise that, and nothing lowers it."`
 	offerFlags
 }
 

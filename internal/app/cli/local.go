@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -33,7 +34,7 @@ func startNodes(n *localnet.Network, nodes []*localnet.Node) error {
 		if node.Role == localnet.Steward {
 			args = append(args, "--consensus", node.Consensus)
 		} else {
-			args = append(args, "--invitation", invitation(n, record.ForPeers))
+			args = append(args, "--invitation", invitation(n, record.Offer{For: record.ForPeers}))
 		}
 		cmd := exec.Command(program, args...)
 		cmd.Env = localnet.Environ(node.Role, len(n.All(localnet.Peer)))
@@ -44,16 +45,26 @@ func startNodes(n *localnet.Network, nodes []*localnet.Node) error {
 	return nil
 }
 
-func invitation(n *localnet.Network, purpose record.Purpose) string {
-	return record.Invite(n.Genesis.Network, n.Owner, proof.NewSecret(), record.Offer{For: purpose, Uses: 1}).String()
+// localQuotaBytes is for the collection of a local network, where the disk is the owner's own. Seven copies of it are more than one machine holds.
+const localQuotaBytes = 10e12
+
+func invitation(n *localnet.Network, offer record.Offer) string {
+	offer.Uses = 1
+	return record.Invite(n.Genesis.Network, n.Owner, proof.NewSecret(), offer).String()
 }
 
 // awaitWrites registers the network's collection, and returns once every cohort has saved a block in it.
 func awaitWrites(ctx context.Context, n *localnet.Network, c *client.Client) error {
 	ctx, cancel := context.WithTimeout(ctx, startPatience)
 	defer cancel()
-	token := invitation(n, record.ForCollections)
-	if err := insist(ctx, func(ctx context.Context) error { return c.Network().Register(ctx, n.Owner, token) }); err != nil {
+	token := invitation(n, record.Offer{For: record.ForCollections, QuotaBytes: localQuotaBytes})
+	register := func(ctx context.Context) error {
+		if err := c.Network().Register(ctx, n.Owner, token); !errors.Is(err, client.ErrConflict) {
+			return err
+		}
+		return nil // it has a larger quota already, or none
+	}
+	if err := insist(ctx, register); err != nil {
 		return err
 	}
 	var working []proof.Prefix

@@ -93,6 +93,16 @@ func (cmd *evictCommand) Run(ctx context.Context, g *globals) error {
 	return cmd.voteTo(ctx, g, record.Evict)
 }
 
+type setQuotaCommand struct {
+	ballot
+	ID    proof.Key `arg:"" help:"The collection's id."`
+	Quota quota     `arg:"" help:"How much it may hold, such as 50GB. If it holds more, that stays, and it can add nothing. All who vote must give the same."`
+}
+
+func (cmd *setQuotaCommand) Run(ctx context.Context, g *globals) error {
+	return cmd.vote(ctx, g, record.Motion{Action: record.SetQuota, Subject: proof.Hash(cmd.ID), Bytes: int64(cmd.Quota)}, nil)
+}
+
 // An epochBallot is a vote on a motion about all that had happened by some epoch.
 type epochBallot struct {
 	ballot
@@ -129,6 +139,7 @@ func (*motionsCommand) Run(ctx context.Context, g *globals) error {
 		Stewards    proof.Council `json:"stewards,omitempty"`
 		Epoch       proof.Term    `json:"epoch,omitempty"`
 		Level       record.Level  `json:"level,omitempty"`
+		Quota       int64         `json:"quota,omitempty"`
 		Motion      string        `json:"motion"` // in words
 		Voters      []proof.Key   `json:"voters"`
 		VotesNeeded int           `json:"votes_needed"`
@@ -144,7 +155,7 @@ func (*motionsCommand) Run(ctx context.Context, g *globals) error {
 		}
 		rows := []string{"MOTION\tVOTES\tVOTERS"}
 		for _, m := range open {
-			list = append(list, shown{m.Action.String(), m.Subject, m.Stewards, m.Through, m.Level, m.Motion.String(), m.Voters, needed})
+			list = append(list, shown{m.Action.String(), m.Subject, m.Stewards, m.Through, m.Level, m.Bytes, m.Motion.String(), m.Voters, needed})
 			var voters []string
 			for _, voter := range m.Voters {
 				voters = append(voters, voter.Short())

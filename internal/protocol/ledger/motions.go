@@ -26,6 +26,8 @@ func (s *State) enact(m *record.Motion) (change, error) {
 		return s.overrule(m.Subject)
 	case record.WriteOff:
 		return s.abandon(m.Prefix, m.Through)
+	case record.SetQuota:
+		return s.setQuota(subject, m.Bytes)
 	case record.RaiseLevel:
 		return s.scheduleRaise(m.Level, m.Through)
 	case record.Acknowledge:

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -58,6 +59,9 @@ func (s *State) register(owner proof.Key, b *record.Register) (change, error) {
 		if use, err = s.admit(b.Admission); err != nil {
 			return nil, err
 		}
+		if s.Level() >= record.Level5 && entry.QuotaBytes > 0 && b.Admission.Invitation.QuotaBytes == 0 {
+			return nil, fmt.Errorf("%w: it names no quota, and so cannot raise one; ask for a new invitation", record.ErrInvitation)
+		}
 		entry.QuotaBytes = b.Admission.Invitation.QuotaBytes
 	}
 	if s.council.retiring() {
@@ -65,11 +69,33 @@ func (s *State) register(owner proof.Key, b *record.Register) (change, error) {
 	}
 	return func() {
 		use()
-		entry.Version, entry.Writers = s.registry.version()+1, b.Writers
-		cl := &Collection{Collection: entry, Epoch: s.nextTerm()}
-		s.enter(cl)
-		s.outcome.Collections = append(s.outcome.Collections, cl)
+		entry.Writers = b.Writers
+		s.amend(entry)
 	}, nil
+}
+
+// setQuota limits a collection that was registered without a quota. No motion lowers one that an inviter has given.
+func (s *State) setQuota(owner proof.Key, bytes int64) (change, error) {
+	old := s.registry.byOwner[owner]
+	switch {
+	case old == nil:
+		return nil, fmt.Errorf("%w: %s is not a registered collection", ErrEvidence, owner.Short())
+	case old.QuotaBytes > 0:
+		return nil, fmt.Errorf("%w: the collection has a quota already, of %d bytes", ErrStale, old.QuotaBytes)
+	case bytes <= 0:
+		return nil, fmt.Errorf("%w: a quota must be above zero", ErrEvidence)
+	}
+	entry := old.Collection
+	entry.QuotaBytes = bytes
+	return func() { s.amend(entry) }, nil
+}
+
+// amend issues an entry as the registry's next version.
+func (s *State) amend(entry record.Collection) {
+	entry.Version = s.registry.version() + 1
+	cl := &Collection{Collection: entry, Epoch: s.nextTerm()}
+	s.enter(cl)
+	s.outcome.Collections = append(s.outcome.Collections, cl)
 }
 
 // Collection returns the entry of the collection with that owner, or nil.

@@ -30,12 +30,14 @@ const (
 
 	// The ledger accepts those that follow from [Level5] on.
 
+	SetQuota // the collection Subject, which has no quota, is to have one of Bytes
 	actions
 )
 
 func (a Action) String() string {
 	return [actions]string{
 		"nominate", "pardon", "evict", "add inviter", "remove inviter", "cancel invitation", "write off", "acknowledge", "raise level",
+		"set quota",
 	}[a]
 }
 
@@ -47,6 +49,7 @@ type Motion struct {
 	Stewards proof.Council // of Nominate
 	Through  proof.Term    // of WriteOff, Acknowledge and RaiseLevel
 	Level    Level         // of RaiseLevel
+	Bytes    int64         // of SetQuota
 	Prefix   proof.Prefix  // of WriteOff
 }
 
@@ -56,6 +59,9 @@ func (m *Motion) Code(c *codec.Coder) {
 	switch m.Action {
 	case Nominate:
 		codec.List(c, (*[]proof.Steward)(&m.Stewards), proof.MaxSigners)
+	case SetQuota:
+		m.Subject.Code(c)
+		codec.Uint(c, &m.Bytes)
 	case RaiseLevel:
 		codec.Uint(c, &m.Level)
 		codec.Uint(c, &m.Through)
@@ -80,6 +86,8 @@ func (m *Motion) String() string {
 			text += " " + s.ID.Short()
 		}
 		return text
+	case SetQuota:
+		return fmt.Sprintf("set a quota of %d bytes on %v", m.Bytes, m.Subject)
 	case RaiseLevel:
 		if m.Through == 0 {
 			return fmt.Sprintf("raise the level to %d from the next epoch", m.Level)
